@@ -1,0 +1,106 @@
+// Package node joins links, fields, the relay, the directory and mail into one state machine.
+//
+// A Node has no clock, goroutine or I/O, and is not safe for concurrent use. Its driver reports events, each
+// with the time on a monotonic clock. After any event or burst of events the driver calls [Node.Advance], and it
+// calls that again no later than the time that Advance returned. Effects come out through the [Host].
+// Neither the Host nor a completion callback may call back into the Node.
+package node
+
+import (
+	"net/netip"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// MaxFriends is the most friends that a node can have.
+const MaxFriends = 64
+
+// A Friend is a node that this one links to.
+type Friend struct {
+	Certificate identity.Certificate
+	Address     netip.AddrPort // invalid if only the friend dials
+	KbitPerS    int            // the link's nominal rate, or 0 if it is not known
+}
+
+// Config is all that a node starts with, besides its disk.
+type Config struct {
+	Self    identity.Self
+	Friends []Friend
+	Random  identity.Seed // must be new at every boot
+	Damaged bool          // the store lost records since the last boot
+	Tap     func(Hop)     // optional: sees each piece of a message that arrives from a friend
+}
+
+// A Hop is one step of one piece of a message.
+type Hop struct {
+	Tag   uint64 // well mixed, and the same at every step of one sending of the piece
+	From  identity.Name
+	Hops  int  // links crossed so far, so 1 means that From is the sender
+	Final bool // this node is the destination
+}
+
+// A Host is the world around a node.
+type Host interface {
+	disk.Disk
+	// Transmit sends one UDP datagram. The packet is valid only during the call.
+	Transmit(to netip.AddrPort, packet []byte)
+	// Wall is the time of day. It may be wrong by any amount, and may step.
+	Wall() time.Time
+	// InboxGrew and OutcomesGrew say that a reader who is waiting may now find more.
+	InboxGrew()
+	OutcomesGrew()
+	// LinkChanged says that the link to a friend has joined or left the circuit.
+	LinkChanged(friend identity.Name, up bool)
+}
+
+// A Route is the answer to a trace.
+type Route struct {
+	Path      []identity.Name // from the first friend to the destination; cut short if it would not fit a packet
+	Hops      int
+	RoundTrip time.Duration
+}
+
+// Status describes a node. Counters start from zero at each boot.
+type Status struct {
+	Name    identity.Name
+	Friends []FriendStatus
+	Mail    mail.Status
+
+	// Settled says that this node has nothing left to do to be reachable: mail has caught up, its anchors are
+	// confirmed, its record is registered and it has no advert left to send. A connected network has settled
+	// when all of its nodes have, with the same LandmarkDigest.
+	Settled        bool
+	Landmark       bool
+	Landmarks      int
+	LandmarkDigest uint64
+	Anchors        []wire.ID
+	Fields         int
+	RoutingBytes   int
+	DirectoryBytes int
+	QueuedPackets  int
+
+	Forwarded     uint64  // pieces of messages that were given a next hop
+	TopShareSum   float64 // over those, the share of the current on the strongest link
+	AdvertsSent   uint64
+	Detours       uint64 // packets taken back from a silent link
+	Stranded      uint64 // packets given up because no route was left
+	HopLimitDrops uint64
+	OverloadDrops uint64 // pieces of messages discarded for lack of room
+	BadPackets    uint64 // malformed, forged, replayed or from strangers
+}
+
+// FriendStatus describes the link to one friend.
+type FriendStatus struct {
+	Name    identity.Name
+	Address netip.AddrPort
+	Up      bool
+	Delay   time.Duration // one way
+	Loss    float64       // one way
+	Length  float64       // in nepers
+	Queued  int
+	Deaths  uint64
+}

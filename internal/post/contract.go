@@ -1,0 +1,52 @@
+// Package post carries sealed datagrams between named nodes. A datagram may be lost, repeated or overtaken,
+// but it is never forged, read on the way, or handed to the wrong node.
+package post
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// MaxPayload is the longest datagram. It fits the MTU even with the sender's certificate attached.
+const MaxPayload = 880
+
+// A Class says how a datagram travels.
+type Class uint8
+
+const (
+	// Body carries a piece of a message. It shares each link fairly with other senders' bodies.
+	Body Class = iota
+	// Signal is small and goes ahead of bodies: a receipt or a probe.
+	Signal
+	// Keeping goes to a friend, over their own link if it is up and through the mesh if not.
+	Keeping
+	// Upkeep is like Keeping, for traffic that no message caused.
+	Upkeep
+)
+
+// A Datagram is what arrives. Its receiver may keep the payload.
+type Datagram struct {
+	From      identity.Name
+	Class     Class
+	Hops      int
+	Congested bool // it waited in a long queue on the way
+	Payload   []byte
+}
+
+// An Office sends datagrams. None of its methods calls back into its user.
+type Office interface {
+	// Locate reports whether a datagram for that name could leave now, and the era in the name's record.
+	// If not, it starts a look-up, and the user hears Reachable if that succeeds or a route returns within
+	// about 20 s. A user that still cares asks again, at whatever pace it likes: look-ups are rate-limited.
+	// The era is a hint that may be stale, and is 0 if the address came from a datagram and not from a record.
+	Locate(now time.Duration, to identity.Name) (era uint64, ok bool)
+	// Send copies the payload and sends it, or drops it if there is no way to address it yet.
+	// A reply to a datagram that has just arrived needs no Locate. A node can send to itself.
+	Send(now time.Duration, to identity.Name, class Class, payload []byte)
+	// Unanswered says that the name has gone quiet, so that its address is looked up again.
+	// The user hears Reachable if the address changed, or if a route that was gone returns.
+	Unanswered(now time.Duration, to identity.Name)
+	// Queued is the number of this node's own bodies for that name that have not left it yet.
+	Queued(to identity.Name) int
+}

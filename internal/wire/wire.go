@@ -1,0 +1,54 @@
+// Package wire holds the pieces that every encoding in Voltmesh is made of.
+//
+// Encoders append to a slice. Decoders take fields from a [Reader] and check for an error once, at the end.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+)
+
+// Never is a deadline that does not come. Times in the core are durations since an origin of the driver's choice.
+const Never = time.Duration(math.MaxInt64)
+
+// ErrMalformed reports input that is cut short, out of range or followed by extra bytes.
+var ErrMalformed = errors.New("malformed encoding")
+
+// An ID names a field in 48 bits. A node's own ID is even, and is a hash of its name. A landmark's is odd.
+type ID uint64
+
+// IDSize is the length of an encoded ID.
+const IDSize = 6
+
+// Landmark reports whether the ID names a landmark's field.
+func (id ID) Landmark() bool { return id&1 == 1 }
+
+func (id ID) String() string { return fmt.Sprintf("%012x", uint64(id)) }
+
+// AppendID appends the ID's six bytes.
+func AppendID(b []byte, id ID) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, uint16(id>>32)), uint32(id))
+}
+
+// AppendBytes appends p behind its length.
+func AppendBytes[T ~string | ~[]byte](b []byte, p T) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(p))), p...)
+}
+
+// AppendBool appends one byte.
+func AppendBool(b []byte, v bool) []byte {
+	if v {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// Mix scrambles x, so that close inputs give unrelated outputs. It is the finaliser of SplitMix64.
+func Mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
