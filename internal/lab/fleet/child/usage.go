@@ -1,0 +1,43 @@
+//go:build linux
+
+package child
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// CPU is the processor time that the process has used, in all its threads. It stays known after the end.
+func (p *Process) CPU() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// A process's CPU clock counts nanoseconds. /proc rounds down to 10 ms, which is many seconds of a quiet node.
+	const schedulerClock = 2
+	var used unix.Timespec
+	if p.reaped || unix.ClockGettime(int32(^p.pid<<3|schedulerClock), &used) != nil {
+		return p.cpu
+	}
+	return time.Duration(used.Nano())
+}
+
+// PrivateBytes is the resident memory that the process shares with no other, or 0 if it has ended.
+func (p *Process) PrivateBytes() (total int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.reaped {
+		return 0
+	}
+	rollup, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", p.pid))
+	for line := range strings.Lines(string(rollup)) {
+		var kind string
+		var kib int64
+		if _, err := fmt.Sscanf(line, "Private_%s %d kB", &kind, &kib); err == nil {
+			total += kib << 10
+		}
+	}
+	return total
+}

@@ -1,0 +1,103 @@
+//go:build linux
+
+package udprelay
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync/atomic"
+
+	"harborline.example/voltmesh/internal/lab/radio"
+)
+
+// A frame carries a node's packet between machines: the version, the run, the sender, the receiver, the packet.
+const (
+	frameVersion = 1
+	frameHeader  = 1 + 8 + 4 + 4
+)
+
+// TrunkConfig says how the nodes are spread over machines.
+type TrunkConfig struct {
+	Machines  []netip.AddrPort // where each machine's relay listens
+	Index     int              // which of them this is
+	MachineOf []int            // by node
+	Run       uint64           // the same on all machines of one run, so that two runs never mix
+}
+
+// The trunk is the one socket that joins this relay to the others. A packet has had its link's delay before it
+// is sent, so the real network's delay comes on top.
+type trunk struct {
+	TrunkConfig
+	conn     *net.UDPConn
+	incoming map[[2]int]bool // the directions, by sender and receiver, that lead here from another machine
+	strays   atomic.Uint64
+	unsent   atomic.Uint64
+}
+
+func openTrunk(config TrunkConfig, links []Link) (*trunk, error) {
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(config.Machines[config.Index]))
+	if err != nil {
+		return nil, fmt.Errorf("listening as machine %d of the hosts file: %w", config.Index, err)
+	}
+	if err := errors.Join(conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	t := &trunk{TrunkConfig: config, conn: conn, incoming: map[[2]int]bool{}}
+	for _, link := range links {
+		for _, ends := range [2][2]int{{link.A, link.B}, {link.B, link.A}} {
+			if t.MachineOf[ends[0]] != t.Index && t.MachineOf[ends[1]] == t.Index {
+				t.incoming[ends] = true
+			}
+		}
+	}
+	return t, nil
+}
+
+func appendFrame(b []byte, run uint64, from, to int, packet []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, frameVersion), run)
+	b = binary.BigEndian.AppendUint32(b, uint32(from))
+	return append(binary.BigEndian.AppendUint32(b, uint32(to)), packet...)
+}
+
+func readFrame(b []byte, run uint64) (from, to int, packet []byte, ok bool) {
+	if len(b) < frameHeader || b[0] != frameVersion || binary.BigEndian.Uint64(b[1:]) != run {
+		return 0, 0, nil, false
+	}
+	return int(binary.BigEndian.Uint32(b[9:])), int(binary.BigEndian.Uint32(b[13:])), b[frameHeader:], true
+}
+
+func (t *trunk) send(from, to int, packet []byte) error {
+	var buffer [frameHeader + radio.MTU]byte
+	_, err := t.conn.WriteToUDPAddrPort(appendFrame(buffer[:0], t.Run, from, to, packet), t.Machines[t.MachineOf[to]])
+	return err
+}
+
+// receive hands over what other machines send, until the trunk is closed.
+func (t *trunk) receive(handOver func(from, to int, packet []byte) error) {
+	buffer := make([]byte, frameHeader+radio.MTU)
+	for {
+		size, err := t.conn.Read(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		from, to, packet, ok := readFrame(buffer[:max(size, 0)], t.Run)
+		if !ok || !t.incoming[[2]int{from, to}] {
+			t.strays.Add(1)
+		} else if handOver(from, to, packet) != nil {
+			t.unsent.Add(1)
+		}
+	}
+}
+
+// drops counts the packets that reached this machine and were not handed over.
+func (t *trunk) drops() uint64 {
+	drops := t.unsent.Load()
+	if raw, err := t.conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(socket uintptr) { drops += kernelDrops(socket) })
+	}
+	return drops
+}

@@ -1,0 +1,211 @@
+//go:build linux
+
+// Package udprelay stands between real node processes, and gives each link its delay, rate, loss and cuts.
+//
+// Every node has one stand-in: a socket that receives what the node's friends send to it, and from which those
+// friends receive what it sends. So a friend's packets always come from the address that it is dialled at, and the
+// relay needs one socket a node, however many links there are.
+//
+// Nodes and stand-ins share one port, each on a loopback address of its own that follows from the node's number.
+// The relay holds that port from start to end, so no other lab takes it and a restarted node finds it free.
+package udprelay
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/internal/lab/radio"
+)
+
+// MaxNodes is the most nodes that the loopback addresses can tell apart.
+const MaxNodes = 1 << 22
+
+const (
+	firstNode    = 127<<24 | 1<<16
+	firstStandIn = firstNode + MaxNodes
+	socketBuffer = 4 << 20 // the kernel may grant less
+	maxShards    = 8
+)
+
+// A Link joins two nodes, which are numbered from 0.
+type Link struct {
+	A, B       int
+	Conditions radio.Conditions
+}
+
+// Config describes the whole network, also when this machine runs only a share of it.
+type Config struct {
+	Nodes int
+	Links []Link
+	Seed  uint64
+	Trunk *TrunkConfig // nil if every node is on this machine
+}
+
+// A direction is one way of a link. It is modelled on the machine of its sender.
+type direction struct {
+	from, to int
+	shard    *shard // its lock guards what follows
+	channel  radio.Channel
+	offered  time.Duration // when the channel was given its last packet
+}
+
+// A Relay carries the packets of the nodes on this machine.
+type Relay struct {
+	began      time.Time
+	claim      *net.UDPConn
+	port       uint16
+	standIns   map[int]int     // socket by node, for the nodes here and their friends
+	directions [][2]*direction // by link: A to B, then B to A; nil if the sender is elsewhere
+	shards     []*shard
+	trunk      *trunk
+	dropsTaken atomic.Uint64 // the drops that TakeHealth has already reported
+	closing    atomic.Bool
+	running    sync.WaitGroup
+}
+
+// Start opens the sockets and starts to carry packets.
+func Start(config Config) (_ *Relay, err error) {
+	if config.Nodes > MaxNodes {
+		return nil, fmt.Errorf("%d nodes are more than the %d that can run as processes", config.Nodes, MaxNodes)
+	}
+	r := &Relay{began: time.Now(), standIns: map[int]int{}, directions: make([][2]*direction, len(config.Links))}
+	defer func() {
+		if err != nil {
+			r.Close()
+		}
+	}()
+	if r.claim, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}); err != nil {
+		return nil, err
+	}
+	r.port = r.claim.LocalAddr().(*net.UDPAddr).AddrPort().Port()
+	if config.Trunk != nil {
+		if r.trunk, err = openTrunk(*config.Trunk, config.Links); err != nil {
+			return nil, err
+		}
+	}
+	for range min(maxShards, (runtime.GOMAXPROCS(0)+3)/4) {
+		s, err := newShard(r)
+		if err != nil {
+			return nil, err
+		}
+		r.shards = append(r.shards, s)
+	}
+	for i, link := range config.Links {
+		for way, ends := range [2][2]int{{link.A, link.B}, {link.B, link.A}} {
+			from, to := ends[0], ends[1]
+			if !r.isHere(from) {
+				continue
+			}
+			if err := errors.Join(r.openStandIn(from), r.openStandIn(to)); err != nil {
+				return nil, err
+			}
+			d := &direction{from: from, to: to, shard: r.shardOf(to), channel: radio.New(link.Conditions, config.Seed<<32+uint64(2*i+way))}
+			r.directions[i][way], d.shard.directions[ends] = d, d
+		}
+	}
+	for _, s := range r.shards {
+		r.running.Go(s.run)
+	}
+	if r.trunk != nil {
+		r.running.Go(func() { r.trunk.receive(r.handOver) })
+	}
+	return r, nil
+}
+
+// Listen is where a node must listen.
+func (r *Relay) Listen(node int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4(address(firstNode, node)), r.port)
+}
+
+// StandIn is where a node's friends must dial it.
+func (r *Relay) StandIn(node int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4(address(firstStandIn, node)), r.port)
+}
+
+// SetCut cuts or restores a link, which is named by its place in Config.Links.
+func (r *Relay) SetCut(link int, cut bool) {
+	for _, d := range r.directions[link] {
+		if d != nil {
+			d.shard.mu.Lock()
+			d.channel.Cut = cut
+			d.shard.mu.Unlock()
+		}
+	}
+}
+
+// Counters says what each link has carried, from A to B and from B to A. What is sent elsewhere counts as zero.
+func (r *Relay) Counters() [][2]radio.Counters {
+	counters := make([][2]radio.Counters, len(r.directions))
+	for link, both := range r.directions {
+		for way, d := range both {
+			if d != nil {
+				d.shard.mu.Lock()
+				counters[link][way] = d.channel.Counters
+				d.shard.mu.Unlock()
+			}
+		}
+	}
+	return counters
+}
+
+// Close stops the relay and frees its sockets.
+func (r *Relay) Close() {
+	r.closing.Store(true)
+	if r.trunk != nil {
+		r.trunk.conn.Close()
+	}
+	r.running.Wait()
+	for _, s := range r.shards {
+		unix.Close(s.poll)
+	}
+	for _, socket := range r.standIns {
+		unix.Close(socket)
+	}
+	if r.claim != nil {
+		r.claim.Close()
+	}
+}
+
+func (r *Relay) isHere(node int) bool {
+	return r.trunk == nil || r.trunk.MachineOf[node] == r.trunk.Index
+}
+
+func (r *Relay) shardOf(node int) *shard { return r.shards[node%len(r.shards)] }
+
+func (r *Relay) openStandIn(node int) error {
+	if _, open := r.standIns[node]; open {
+		return nil
+	}
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err == nil {
+		r.standIns[node] = socket
+		err = errors.Join(
+			unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer),
+			unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+			unix.Bind(socket, &unix.SockaddrInet4{Addr: address(firstStandIn, node), Port: int(r.port)}),
+			r.shardOf(node).watch(socket, node))
+	}
+	if err != nil {
+		return fmt.Errorf("opening the relay's socket at %s: %w", r.StandIn(node), err)
+	}
+	return nil
+}
+
+// handOver gives a packet to a node on this machine, as if it came straight from its friend.
+func (r *Relay) handOver(from, to int, packet []byte) error {
+	return unix.Sendto(r.standIns[from], packet, 0, &unix.SockaddrInet4{Addr: address(firstNode, to), Port: int(r.port)})
+}
+
+func address(first uint32, node int) (ip [4]byte) {
+	binary.BigEndian.PutUint32(ip[:], first+uint32(node))
+	return ip
+}
