@@ -1,0 +1,176 @@
+// Package client talks to a Voltmesh node through its HTTP API. Its types are the API's JSON.
+//
+// A refusal by the node is an [*Error]. Calls have no time limit but that of their context.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"harborline.example/voltmesh/internal/folder"
+)
+
+// maxAnswer is well above the largest page of an inbox.
+const maxAnswer = 32 << 20
+
+// A Client calls one node. It is safe for concurrent use.
+type Client struct {
+	// HTTP makes the calls. It may be replaced before the first one.
+	HTTP *http.Client
+
+	base, authorization string
+}
+
+// New returns a client for the API at address (HOST:PORT or a URL), given the contents of the node's api.token.
+func New(address, token string) *Client {
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	// No proxy, so that the token goes only to the node. Idle connections close before the node closes them.
+	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, DisableCompression: true}
+	return &Client{&http.Client{Transport: transport}, strings.TrimSuffix(address, "/"), "Bearer " + strings.TrimSpace(token)}
+}
+
+// Open returns a client for the node whose folder is dir.
+func Open(dir string) (*Client, error) {
+	address, token, err := folder.Access(dir)
+	if err != nil {
+		return nil, err
+	}
+	return New(address, token), nil
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.HTTP.CloseIdleConnections() }
+
+// Send offers a message of up to 64 KiB, and returns once it is on disk.
+func (c *Client) Send(ctx context.Context, to string, body []byte, options SendOptions) (accepted Accepted, err error) {
+	query := url.Values{}
+	if options.Deadline != 0 {
+		query.Set("deadline", options.Deadline.String())
+	}
+	request, err := c.request(ctx, http.MethodPost, "/v1/send/"+url.PathEscape(to), query, body)
+	if err != nil {
+		return accepted, err
+	}
+	if options.IdempotencyKey != "" {
+		request.Header.Set("Idempotency-Key", options.IdempotencyKey)
+	}
+	err = c.do(request, &accepted)
+	return accepted, err
+}
+
+// Sent returns the state of a sent message. While that is pending, it waits for up to wait.
+func (c *Client) Sent(ctx context.Context, id string, wait time.Duration) (Outcome, error) {
+	return call[Outcome](ctx, c, http.MethodGet, "/v1/sent/"+url.PathEscape(id), poll("", wait), nil)
+}
+
+// Outcomes returns changes of state after a cursor ("" for the oldest). If there are none, it waits for up to wait.
+func (c *Client) Outcomes(ctx context.Context, after string, wait time.Duration) (OutcomePage, error) {
+	return call[OutcomePage](ctx, c, http.MethodGet, "/v1/outcomes", poll(after, wait), nil)
+}
+
+// Inbox returns messages after a cursor ("" for the oldest that is not acknowledged). If there are none, it waits
+// for up to wait.
+func (c *Client) Inbox(ctx context.Context, after string, wait time.Duration) (InboxPage, error) {
+	return call[InboxPage](ctx, c, http.MethodGet, "/v1/inbox", poll(after, wait), nil)
+}
+
+// Ack frees the messages of the inbox up to a cursor.
+func (c *Client) Ack(ctx context.Context, cursor string) error {
+	body, err := json.Marshal(map[string]string{"cursor": cursor})
+	if err == nil {
+		_, err = call[struct{}](ctx, c, http.MethodPost, "/v1/inbox/ack", nil, body)
+	}
+	return err
+}
+
+// Status describes the node.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return call[Status](ctx, c, http.MethodGet, "/v1/status", nil, nil)
+}
+
+// Trace sends a probe to a name, and returns the way that it took. The node gives up after 10 s.
+func (c *Client) Trace(ctx context.Context, to string) (Route, error) {
+	return call[Route](ctx, c, http.MethodGet, "/v1/trace/"+url.PathEscape(to), nil, nil)
+}
+
+// Reload makes the node read its friends from its settings again.
+func (c *Client) Reload(ctx context.Context) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/reload", nil, nil)
+	return err
+}
+
+// Health returns nil if the API is up.
+func (c *Client) Health(ctx context.Context) error {
+	_, err := call[struct{}](ctx, c, http.MethodGet, "/healthz", nil, nil)
+	return err
+}
+
+func poll(after string, wait time.Duration) url.Values {
+	query := url.Values{}
+	if after != "" {
+		query.Set("after", after)
+	}
+	if wait > 0 {
+		query.Set("wait", wait.String())
+	}
+	return query
+}
+
+func call[T any](ctx context.Context, c *Client, method, path string, query url.Values, body []byte) (answer T, err error) {
+	request, err := c.request(ctx, method, path, query, body)
+	if err == nil {
+		err = c.do(request, &answer)
+	}
+	return answer, err
+}
+
+func (c *Client) request(ctx context.Context, method, path string, query url.Values, body []byte) (*http.Request, error) {
+	if len(query) > 0 {
+		path += "?" + query.Encode()
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.base+path, bytes.NewReader(body))
+	if err == nil {
+		request.Header.Set("Authorization", c.authorization)
+	}
+	return request, err
+}
+
+func (c *Client) do(request *http.Request, answer any) error {
+	response, err := c.HTTP.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	if err == nil && response.StatusCode/100 != 2 {
+		return refusal(response, body)
+	}
+	if err == nil {
+		err = json.Unmarshal(body, answer)
+	}
+	if err != nil {
+		return fmt.Errorf("reading the answer to %s: %w", request.URL.Path, err)
+	}
+	return nil
+}
+
+func refusal(response *http.Response, body []byte) *Error {
+	e := &Error{StatusCode: response.StatusCode}
+	if json.Unmarshal(body, e) != nil || e.Message == "" {
+		e.Message = http.StatusText(response.StatusCode)
+	}
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31); err == nil {
+		e.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return e
+}

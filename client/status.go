@@ -1,0 +1,68 @@
+package client
+
+// Status describes a node. Counters start from zero each time the node starts.
+type Status struct {
+	Name    string         `json:"name"`
+	Network string         `json:"network"`
+	UptimeS float64        `json:"uptime_s"`
+	Friends []FriendStatus `json:"friends"`
+	Mail    MailStatus     `json:"mail"`
+	Store   StoreStatus    `json:"store"`
+
+	// Settled says that the node has nothing left to do to be reachable. A connected network has settled when
+	// all of its nodes have, with the same LandmarkDigest.
+	Settled        bool     `json:"settled"`
+	Landmark       bool     `json:"landmark"`
+	Landmarks      int      `json:"landmarks"`
+	LandmarkDigest uint64   `json:"landmark_digest,string"`
+	Anchors        []string `json:"anchors"`
+	Fields         int      `json:"fields"`
+	RoutingBytes   int      `json:"routing_bytes"`
+	DirectoryBytes int      `json:"directory_bytes"`
+	QueuedPackets  int      `json:"queued_packets"`
+
+	Forwarded     uint64  `json:"forwarded"`     // pieces of messages that were given a next hop
+	TopShareSum   float64 `json:"top_share_sum"` // over those, the share of the current on the strongest link
+	AdvertsSent   uint64  `json:"adverts_sent"`
+	Detours       uint64  `json:"detours"`  // packets taken back from a silent link
+	Stranded      uint64  `json:"stranded"` // packets given up because no route was left
+	HopLimitDrops uint64  `json:"hop_limit_drops"`
+	OverloadDrops uint64  `json:"overload_drops"` // pieces of messages discarded for lack of room
+	BadPackets    uint64  `json:"bad_packets"`    // malformed, forged, replayed or from strangers
+}
+
+// FriendStatus describes the link to one friend.
+type FriendStatus struct {
+	Name    string  `json:"name"`
+	Address string  `json:"address"` // empty until it is known
+	Up      bool    `json:"up"`
+	DelayMs float64 `json:"delay_ms"` // one way
+	Loss    float64 `json:"loss"`     // one way
+	Length  float64 `json:"length"`   // in nepers
+	Queued  int     `json:"queued"`
+	Deaths  uint64  `json:"deaths"` // times that the link left the circuit
+}
+
+// MailStatus describes the mailbox.
+type MailStatus struct {
+	CaughtUp     bool     `json:"caught_up"`
+	Keepers      []string `json:"keepers"`
+	Pending      int      `json:"pending"` // accepted, and neither delivered nor failed
+	Unconfirmed  int      `json:"unconfirmed"`
+	Unread       int      `json:"unread"`     // in the inbox and not acknowledged
+	KeptBytes    int      `json:"kept_bytes"` // held for friends
+	Accepted     uint64   `json:"accepted"`
+	Refused      uint64   `json:"refused"`
+	Received     uint64   `json:"received"`
+	Pieces       uint64   `json:"pieces"`       // pieces of bodies that were sent at least once
+	PieceCopies  uint64   `json:"piece_copies"` // times that those were sent
+	BadDatagrams uint64   `json:"bad_datagrams"`
+}
+
+// StoreStatus describes the node's disk.
+type StoreStatus struct {
+	Commits       uint64 `json:"commits"`
+	FailedCommits uint64 `json:"failed_commits"`
+	Error         string `json:"error"`  // why the latest commit failed, or empty if it did not
+	Damage        string `json:"damage"` // what was found damaged at this start, or empty
+}

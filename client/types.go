@@ -1,0 +1,85 @@
+package client
+
+import (
+	"fmt"
+	"time"
+)
+
+// SendOptions are the optional parts of a send.
+type SendOptions struct {
+	// Deadline is how long the node keeps trying: 1 s to 7 days, or 0 for 24 h.
+	Deadline time.Duration
+	// IdempotencyKey makes a repeat of the same send return the first one's id, also after a crash.
+	IdempotencyKey string
+}
+
+// Accepted says that a message is on disk.
+type Accepted struct {
+	ID     string `json:"id"`
+	Copies int    `json:"copies"` // disks that hold it, the node's own included
+}
+
+// State is where a sent message stands.
+type State string
+
+// The states.
+const (
+	Pending   State = "pending"
+	Delivered State = "delivered"
+	Failed    State = "failed"
+)
+
+// Reason says why a message failed. It is empty in the other states.
+type Reason string
+
+// The reasons.
+const (
+	Expired     Reason = "expired"     // it never arrived, and never will
+	Unconfirmed Reason = "unconfirmed" // no word by the deadline; the outcome will change once more
+	Unknown     Reason = "unknown"     // the destination has lost that part of its history
+)
+
+// An Outcome is the state of one sent message.
+type Outcome struct {
+	ID     string `json:"id"`
+	To     string `json:"to"`
+	State  State  `json:"state"`
+	Reason Reason `json:"reason"`
+}
+
+// An OutcomePage holds changes of state, oldest first, and the cursor to go on from.
+type OutcomePage struct {
+	Outcomes []Outcome `json:"outcomes"`
+	Cursor   string    `json:"cursor"`
+}
+
+// A Message is an entry of the inbox. Its ID is the one that its sender was given.
+type Message struct {
+	ID   string `json:"id"`
+	From string `json:"from"`
+	Body []byte `json:"body"`
+	Hops int    `json:"hops"`
+}
+
+// An InboxPage holds messages, oldest first, and the cursor to go on from or to acknowledge.
+type InboxPage struct {
+	Messages []Message `json:"messages"`
+	Cursor   string    `json:"cursor"`
+}
+
+// A Route is the way that one probe took.
+type Route struct {
+	Path        []string `json:"path"` // from the first friend on; shorter than Hops if it did not fit a packet
+	Hops        int      `json:"hops"`
+	RoundTripMs float64  `json:"round_trip_ms"`
+}
+
+// An Error is a node's refusal. Any other error from a Client leaves open whether the node acted.
+type Error struct {
+	StatusCode int           `json:"-"`
+	RetryAfter time.Duration `json:"-"`    // 0 if the node gave no advice
+	Code       string        `json:"code"` // a fixed word for programs, such as "busy" or "disk_full"
+	Message    string        `json:"error"`
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.StatusCode) }

@@ -1,0 +1,111 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// An authority's folder holds its key, the network's name, and each certificate that it has issued. A certificate is
+// filed under its name's ID, so one look finds both a name that is taken and a name whose ID is.
+const (
+	authorityKeyFile = "authority.key"
+	networkFile      = "network.toml"
+	issuedDir        = "issued"
+)
+
+// CreateNetwork makes an authority's folder. It refuses a folder that holds one already.
+func CreateNetwork(dir string, name identity.Name) (network identity.Network, err error) {
+	if err := MakeDir(filepath.Join(dir, issuedDir)); err != nil {
+		return network, err
+	}
+	err = editing(dir, func() error {
+		if old, err := readNetworkName(dir); err == nil {
+			return fmt.Errorf("%s already holds the authority of the network %s", dir, old)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		seed, err := ensureKey(filepath.Join(dir, authorityKeyFile))
+		if err != nil {
+			return err
+		}
+		network = identity.Network{Name: name, Authority: identity.NewKeys(seed).Public().Verify}
+		return save(filepath.Join(dir, networkFile), fmt.Sprintf("version = %d\nname = %q\n", settingsVersion, name))
+	})
+	return network, err
+}
+
+// Enroll gives a request its name. A name is given once: the same request gets the same certificate again.
+func Enroll(dir string, request identity.Request) (identity.Membership, error) {
+	name, err := readNetworkName(dir)
+	if err != nil {
+		return identity.Membership{}, err
+	}
+	seed, err := readKey(filepath.Join(dir, authorityKeyFile))
+	if err != nil {
+		return identity.Membership{}, err
+	}
+	keys := identity.NewKeys(seed)
+	m := identity.Membership{
+		Network:     identity.Network{Name: name, Authority: keys.Public().Verify},
+		Certificate: identity.Issue(keys, request.Name(), request.Keys()),
+	}
+	if err := editing(dir, func() error { return record(dir, m) }); err != nil {
+		return identity.Membership{}, err
+	}
+	return m, nil
+}
+
+func record(dir string, m identity.Membership) error {
+	name := m.Certificate.Name
+	if _, err := os.Stat(filepath.Join(dir, issuedDir)); err != nil {
+		return fmt.Errorf("the record of the names that were given is gone, so restore it from a backup: %w", err)
+	}
+	path := filepath.Join(dir, issuedDir, name.ID().String()+".cert")
+	text, err := readText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return save(path, m.String()+"\n")
+	}
+	if err != nil {
+		return err
+	}
+	old, err := identity.ParseMembership(text)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w", path, err)
+	case old.Network.Authority != m.Network.Authority:
+		return fmt.Errorf("%s was not issued with the key in %s", path, authorityKeyFile)
+	case old.Certificate.Name != name:
+		return fmt.Errorf("the name %s has the same short ID as %s, which is taken: choose another name", name, old.Certificate.Name)
+	case old.Certificate.Keys != m.Certificate.Keys:
+		return fmt.Errorf("the name %s is already given to another node: choose another name", name)
+	}
+	return nil
+}
+
+func readNetworkName(dir string) (name identity.Name, err error) {
+	path := filepath.Join(dir, networkFile)
+	text, err := readText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", missing(`there is no authority in %s: run "voltmesh network create NAME", or name its folder with --dir`, dir)
+	}
+	if err != nil {
+		return "", err
+	}
+	tables, err := parseTables(path, text)
+	if err != nil {
+		return "", err
+	}
+	if len(tables) > 1 {
+		return "", tables[1].errorAt(tables[1].firstLine, "unknown section %.80q", tables[1].name)
+	}
+	err = tables[0].read(
+		setting{"version", required, number(checkVersion, new(int))},
+		setting{"name", required, quoted(identity.ParseName, &name)},
+	)
+	return name, err
+}

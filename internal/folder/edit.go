@@ -1,0 +1,146 @@
+package folder
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// Init makes a node's folder and returns its request. An empty address means the default.
+// On a folder that already holds that node it changes nothing, and returns the same request.
+func Init(dir string, name identity.Name, listen, api string) (request identity.Request, err error) {
+	wantListen, err := parseListen(cmp.Or(listen, DefaultListen))
+	if err != nil {
+		return request, fmt.Errorf("listen: %w", err)
+	}
+	wantAPI, err := parseAPI(cmp.Or(api, DefaultAPI))
+	if err != nil {
+		return request, fmt.Errorf("api: %w", err)
+	}
+	if err := MakeDir(dir); err != nil {
+		return request, err
+	}
+	err = editing(dir, func() error {
+		var seed identity.Seed
+		s, err := readSettings(dir)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			seed, err = create(dir, formatSettings(name, wantListen, wantAPI))
+		case err != nil:
+		case s.name != name:
+			err = fmt.Errorf("%s already holds the node %s: give %s a folder of its own with --dir", dir, s.name, name)
+		case listen != "" && wantListen != s.listen || api != "" && wantAPI != s.api:
+			err = fmt.Errorf("%s already exists with other addresses: change them in %s", name, s.path)
+		default:
+			seed, err = readKey(filepath.Join(dir, KeyFile))
+		}
+		if err == nil {
+			request = identity.NewRequest(name, identity.NewKeys(seed))
+		}
+		return err
+	})
+	return request, err
+}
+
+// create writes the settings last, so that an Init that is cut short can be run again.
+func create(dir, settings string) (identity.Seed, error) {
+	seed, err := ensureKey(filepath.Join(dir, KeyFile))
+	if err == nil {
+		err = save(filepath.Join(dir, TokenFile), NewToken()+"\n")
+	}
+	if err == nil {
+		err = save(filepath.Join(dir, SettingsFile), settings)
+	}
+	return seed, err
+}
+
+// Join stores the node's certificate. A node belongs to one network for good.
+func Join(dir string, m identity.Membership) error {
+	return editing(dir, func() error {
+		s, err := readSettings(dir)
+		if err != nil {
+			return err
+		}
+		seed, err := readKey(filepath.Join(dir, KeyFile))
+		if err != nil {
+			return err
+		}
+		if err := checkOwn(m, s.name, seed); err != nil {
+			return err
+		}
+		if old, err := readMembership(dir); err == nil && old.Network.Authority != m.Network.Authority {
+			return fmt.Errorf("%s already belongs to the network %s, and the certificate is from %s", s.name, old.Network, m.Network)
+		}
+		return save(filepath.Join(dir, CertificateFile), m.String()+"\n")
+	})
+}
+
+// AddFriend adds the card's owner to the friend list and returns the entry. If the friend is there already, it takes
+// the card's address and the rate, each only if it is given.
+func AddFriend(dir string, card identity.Card, kbitPerS int) (friend Friend, err error) {
+	friend = Friend{Certificate: card.Membership.Certificate, KbitPerS: kbitPerS}
+	if friend.Address, err = ParseFriendAddress(card.Address); err != nil {
+		return friend, err
+	}
+	if err := checkRate(kbitPerS); err != nil {
+		return friend, err
+	}
+	err = editing(dir, func() error {
+		n, s, err := load(dir)
+		if err != nil {
+			return err
+		}
+		if err := n.Membership.CanBefriend(card.Membership); err != nil {
+			return err
+		}
+		text := s.text
+		if old := s.friend(friend.Certificate.Name); old != nil {
+			friend.Address, friend.KbitPerS = cmp.Or(friend.Address, old.address), cmp.Or(friend.KbitPerS, old.kbitPerS)
+			text = s.without(old)
+		} else if len(s.friends) == node.MaxFriends {
+			return fmt.Errorf("a node can have at most %d friends: remove one first", node.MaxFriends)
+		}
+		return s.replace(strings.TrimRight(text, "\n") + "\n" + formatFriend(n.Membership.Network, friend))
+	})
+	return friend, err
+}
+
+// RemoveFriend takes a name off the friend list.
+func RemoveFriend(dir string, name identity.Name) error {
+	return editing(dir, func() error {
+		s, err := readSettings(dir)
+		if err != nil {
+			return err
+		}
+		old := s.friend(name)
+		if old == nil {
+			return fmt.Errorf("%s is not a friend of %s", name, s.name)
+		}
+		return s.replace(s.without(old))
+	})
+}
+
+// without is the text less a friend's table and the empty line above it.
+func (s *settings) without(f *friendEntry) string {
+	lines := strings.SplitAfter(s.text, "\n")
+	first := f.table.firstLine - 1
+	if lines[first-1] == "\n" { // the required settings come first, so there is a line above
+		first--
+	}
+	return strings.Join(slices.Delete(lines, first, f.table.lastLine), "")
+}
+
+// replace saves new text, but never text that the node could not start with.
+func (s *settings) replace(text string) error {
+	if _, err := parseSettings(s.path, text); err != nil {
+		return fmt.Errorf("the change was not saved, because it would give: %w", err)
+	}
+	return save(s.path, text)
+}

@@ -1,0 +1,154 @@
+// Package folder reads and writes what a node, or a network's authority, keeps outside its store.
+//
+// A node's folder holds voltmesh.toml, node.key, node.cert, api.token and data/. Every file is replaced whole, by a
+// synced rename, so a power cut leaves the old file or the new one.
+package folder
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// The entries of a node's folder.
+const (
+	SettingsFile    = "voltmesh.toml"
+	KeyFile         = "node.key"
+	CertificateFile = "node.cert"
+	TokenFile       = "api.token"
+	DataDir         = "data"
+)
+
+// The addresses of a node whose settings give none.
+const (
+	DefaultListen = "0.0.0.0:7117"
+	DefaultAPI    = "127.0.0.1:7118"
+)
+
+// minToken is the length of the shortest API token.
+const minToken = 16
+
+// A Node is all that the folder of a node that has joined a network says.
+type Node struct {
+	Seed       identity.Seed
+	Membership identity.Membership
+	Listen     string // HOST:PORT for UDP
+	API        string // HOST:PORT for HTTP
+	Token      string
+	Friends    []Friend
+}
+
+// A Friend is an entry of the friend list.
+type Friend struct {
+	Certificate identity.Certificate
+	Address     string // HOST:PORT, or empty if only the friend dials
+	KbitPerS    int    // the link's nominal rate, or 0 if it is not known
+}
+
+// NewToken returns a random API token.
+func NewToken() string { return rand.Text() }
+
+// Write makes a complete folder, for tools that set up many nodes. It checks nothing and syncs nothing.
+// The network's name and the token must be set.
+func Write(dir string, n Node) error {
+	text := formatSettings(n.Membership.Certificate.Name, n.Listen, n.API)
+	for _, friend := range n.Friends {
+		text += formatFriend(n.Membership.Network, friend)
+	}
+	if err := os.MkdirAll(dir, dirMode); err != nil {
+		return err
+	}
+	for name, text := range map[string]string{
+		SettingsFile:    text,
+		KeyFile:         formatKey(n.Seed),
+		CertificateFile: n.Membership.String() + "\n",
+		TokenFile:       n.Token + "\n",
+	} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), fileMode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Load reads and checks a node's folder.
+func Load(dir string) (Node, error) {
+	n, _, err := load(dir)
+	return n, err
+}
+
+func load(dir string) (n Node, s *settings, err error) {
+	if s, err = readSettings(dir); err != nil {
+		return n, nil, err
+	}
+	n.Listen, n.API = s.listen, s.api
+	if n.Seed, err = readKey(filepath.Join(dir, KeyFile)); err != nil {
+		return n, nil, err
+	}
+	if n.Membership, err = readMembership(dir); err != nil {
+		return n, nil, err
+	}
+	if err = checkOwn(n.Membership, s.name, n.Seed); err != nil {
+		return n, nil, fmt.Errorf("%s: %w", filepath.Join(dir, CertificateFile), err)
+	}
+	if n.Token, err = readToken(dir); err != nil {
+		return n, nil, err
+	}
+	n.Friends, err = s.checkFriends(n.Membership)
+	return n, s, err
+}
+
+// Access returns what a client needs: the address of the node's API, and its token. It reads no key.
+func Access(dir string) (address, token string, err error) {
+	s, err := readSettings(dir)
+	if err != nil {
+		return "", "", err
+	}
+	token, err = readToken(dir)
+	return s.api, token, err
+}
+
+func readMembership(dir string) (identity.Membership, error) {
+	path := filepath.Join(dir, CertificateFile)
+	text, err := readText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = missing(`the node in %s has not joined a network: have its request enrolled, then run "voltmesh join"`, dir)
+	}
+	if err != nil {
+		return identity.Membership{}, err
+	}
+	m, err := identity.ParseMembership(text)
+	if err != nil {
+		return m, fmt.Errorf("%s: %w", path, err)
+	}
+	return m, nil
+}
+
+func checkOwn(m identity.Membership, name identity.Name, seed identity.Seed) error {
+	if m.Certificate.Name != name {
+		return fmt.Errorf("the certificate is for %s, and %s calls this node %s", m.Certificate.Name, SettingsFile, name)
+	}
+	if m.Certificate.Keys != identity.NewKeys(seed).Public() {
+		return fmt.Errorf("the certificate is for another node called %s: its keys are not those in %s", name, KeyFile)
+	}
+	return nil
+}
+
+func readToken(dir string) (string, error) {
+	path := filepath.Join(dir, TokenFile)
+	text, err := readText(path)
+	if err != nil {
+		return "", err
+	}
+	token := strings.TrimSpace(text)
+	if len(token) < minToken || strings.ContainsFunc(token, func(c rune) bool { return c <= ' ' || c > '~' }) {
+		return "", fmt.Errorf("%s: a token is one word of at least %d ASCII characters", path, minToken)
+	}
+	return token, nil
+}

@@ -1,0 +1,195 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/node"
+)
+
+const (
+	settingsVersion = 1
+	maxKbitPerS     = 1_000_000_000
+)
+
+// settings is voltmesh.toml. It keeps the text, so that an edit leaves the owner's comments alone.
+type settings struct {
+	path, text  string
+	name        identity.Name
+	listen, api string
+	friends     []friendEntry
+}
+
+// A friendEntry is one [[friend]] table. Its certificate is checked only when the friend is needed.
+type friendEntry struct {
+	name        identity.Name
+	certificate string
+	address     string
+	kbitPerS    int
+	table       table
+}
+
+func noNode(dir string) error {
+	return missing(`there is no node in %s: run "voltmesh init NAME", or name the node's folder with --dir`, dir)
+}
+
+func readSettings(dir string) (*settings, error) {
+	path := filepath.Join(dir, SettingsFile)
+	text, err := readText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, noNode(dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return parseSettings(path, text)
+}
+
+func parseSettings(path, text string) (*settings, error) {
+	s := &settings{path: path, text: strings.ReplaceAll(text, "\r\n", "\n"), listen: DefaultListen, api: DefaultAPI}
+	tables, err := parseTables(path, s.text)
+	if err != nil {
+		return nil, err
+	}
+	err = tables[0].read(
+		setting{"version", required, number(checkVersion, new(int))},
+		setting{"name", required, quoted(identity.ParseName, &s.name)},
+		setting{"listen", optional, quoted(parseListen, &s.listen)},
+		setting{"api", optional, quoted(parseAPI, &s.api)},
+	)
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range tables[1:] {
+		if t.name != "friend" {
+			return nil, t.errorAt(t.firstLine, "unknown section %.80q: the only section is [[friend]]", t.name)
+		}
+		if len(s.friends) == node.MaxFriends {
+			return nil, t.errorAt(t.firstLine, "a node can have at most %d friends", node.MaxFriends)
+		}
+		f := friendEntry{table: t}
+		err := t.read(
+			setting{"name", required, quoted(identity.ParseName, &f.name)},
+			setting{"address", optional, quoted(ParseFriendAddress, &f.address)},
+			setting{"kbit_s", optional, number(checkRate, &f.kbitPerS)},
+			setting{"certificate", required, quoted(func(s string) (string, error) { return s, nil }, &f.certificate)},
+		)
+		if err != nil {
+			return nil, err
+		}
+		if first := s.friend(f.name); first != nil {
+			return nil, t.errorAt(t.firstLine, "%s is already a friend, on line %d", f.name, first.table.firstLine)
+		}
+		s.friends = append(s.friends, f)
+	}
+	return s, nil
+}
+
+func (s *settings) friend(name identity.Name) *friendEntry {
+	for i := range s.friends {
+		if s.friends[i].name == name {
+			return &s.friends[i]
+		}
+	}
+	return nil
+}
+
+func (s *settings) checkFriends(self identity.Membership) (friends []Friend, err error) {
+	for _, f := range s.friends {
+		m, err := identity.ParseMembership(f.certificate)
+		if err == nil {
+			err = self.CanBefriend(m)
+		}
+		if err == nil && m.Certificate.Name != f.name {
+			err = fmt.Errorf("the certificate is that of %s", m.Certificate.Name)
+		}
+		if err != nil {
+			return nil, f.table.errorAt(f.table.firstLine, "friend %s: %v", f.name, err)
+		}
+		friends = append(friends, Friend{m.Certificate, f.address, f.kbitPerS})
+	}
+	return friends, nil
+}
+
+// Names, addresses and certificates are printable ASCII, which Go and TOML quote alike.
+
+func formatSettings(name identity.Name, listen, api string) string {
+	return fmt.Sprintf(`# The settings of one Voltmesh node. Changes to listen and api need a restart.
+version = %d
+name = %q
+listen = %q # UDP, for friends
+api = %q # HTTP, for programs that hold api.token
+`, settingsVersion, name, listen, api)
+}
+
+func formatFriend(network identity.Network, f Friend) string {
+	text := fmt.Sprintf("\n[[friend]]\nname = %q\n", f.Certificate.Name)
+	if f.Address != "" {
+		text += fmt.Sprintf("address = %q\n", f.Address)
+	}
+	if f.KbitPerS != 0 {
+		text += fmt.Sprintf("kbit_s = %d\n", f.KbitPerS)
+	}
+	return text + fmt.Sprintf("certificate = %q\n", identity.Membership{Network: network, Certificate: f.Certificate})
+}
+
+func checkVersion(version int) error {
+	if version != settingsVersion {
+		return fmt.Errorf("this program reads version %d, not %d", settingsVersion, version)
+	}
+	return nil
+}
+
+func checkRate(kbitPerS int) error {
+	if kbitPerS < 0 || kbitPerS > maxKbitPerS {
+		return fmt.Errorf("a rate is 1 to %d kbit/s, or 0 if it is not known, not %d", maxKbitPerS, kbitPerS)
+	}
+	return nil
+}
+
+// parseListen allows port 0, for a node that only dials.
+func parseListen(text string) (string, error) { return parseAddress(text, 0) }
+
+func parseAPI(text string) (string, error) { return parseAddress(text, 1) }
+
+// ParseFriendAddress checks an address at which a friend can be dialled. It may be empty.
+func ParseFriendAddress(text string) (string, error) {
+	if strings.TrimSpace(text) == "" {
+		return "", nil
+	}
+	address, err := parseAddress(text, 1)
+	if literal, _ := netip.ParseAddrPort(address); literal.Addr().IsUnspecified() || strings.HasPrefix(address, ":") {
+		return "", fmt.Errorf("%q names no machine: give the address at which the friend's node can be reached", address)
+	}
+	return address, err
+}
+
+func parseAddress(text string, minPort uint64) (string, error) {
+	text = strings.TrimSpace(text)
+	host, digits, err := net.SplitHostPort(text)
+	if err != nil || !validHost(host) {
+		return "", fmt.Errorf("%.80q is not HOST:PORT, such as 192.0.2.7:7117, [2001:db8::7]:7117 or clinic.example:7117", text)
+	}
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil || port < minPort {
+		return "", fmt.Errorf("%.80q has no port from %d to 65535", text, minPort)
+	}
+	return net.JoinHostPort(host, strconv.FormatUint(port, 10)), nil
+}
+
+func validHost(host string) bool {
+	name := host
+	if ip, err := netip.ParseAddr(host); err == nil {
+		name = ip.Zone()
+	} else if host != "" && strings.Trim(host, "0123456789.") == "" {
+		return false // a mistyped IPv4 address
+	}
+	return len(host) <= 253 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_") == ""
+}
