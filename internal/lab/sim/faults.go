@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Faults strike between windows, when no shard is running. One that would change nothing does nothing.
+
+// Cut makes packets between two friends vanish, those in flight too. Neither is told.
+func (n *Network) Cut(a, b identity.Name) {
+	n.CutOneWay(a, b)
+	n.CutOneWay(b, a)
+}
+
+// CutOneWay cuts one direction of a link.
+func (n *Network) CutOneWay(from, to identity.Name) { n.setCut(from, to, true) }
+
+// Restore ends any cut between two friends.
+func (n *Network) Restore(a, b identity.Name) {
+	n.setCut(a, b, false)
+	n.setCut(b, a, false)
+}
+
+func (n *Network) setCut(from, to identity.Name, cut bool) {
+	p := n.port(from, to)
+	p.out.Cut = cut
+	p.peer.deaf &^= 1 << p.back
+	if cut {
+		p.peer.deaf |= 1 << p.back
+	}
+	p.link.noteChange(n.now)
+}
+
+// Change alters the conditions of both directions of a link. The nominal rate that its ends were told stays.
+func (n *Network) Change(a, b identity.Name, change func(*radio.Conditions)) {
+	n.ChangeOneWay(a, b, change)
+	n.ChangeOneWay(b, a, change)
+}
+
+// ChangeOneWay alters the conditions of one direction of a link.
+func (n *Network) ChangeOneWay(from, to identity.Name, change func(*radio.Conditions)) {
+	p := n.port(from, to)
+	change(&p.out.Conditions)
+	p.link.noteChange(n.now)
+	n.narrowWindow(p.link)
+}
+
+// Kill ends a node's process. A batch that it was writing reaches the disk or not, by seeded chance.
+func (n *Network) Kill(name identity.Name) {
+	s := n.station(name)
+	s.kill(s.InFlight() && !s.diskFull && s.dice.IntN(2) == 0)
+}
+
+// CutPower is like Kill, but a batch that was not yet synced is always lost.
+func (n *Network) CutPower(name identity.Name) { n.station(name).kill(false) }
+
+func (s *station) kill(keepBatch bool) {
+	if s.state == killed {
+		return
+	}
+	if keepBatch {
+		s.Complete()
+	}
+	s.Drop()
+	s.setState(killed)
+	s.endedBoots, s.uncounted = append(s.endedBoots, s.measure()), history.Node{}
+	s.node, s.held, s.heldBytes = nil, nil, 0
+	s.boots++
+	s.client.disconnect()
+}
+
+// Start starts a killed node again on the same disk.
+func (n *Network) Start(name identity.Name) { n.station(name).start() }
+
+func (s *station) start() {
+	if s.state != killed {
+		return
+	}
+	s.setState(running)
+	s.booted, s.alarmAt = s.shard.now, wire.Never
+	s.client.connect()
+	s.wakeAt(s.shard.now)
+}
+
+// Pause stops a running node without ending it. Its clocks go on, and its socket fills.
+func (n *Network) Pause(name identity.Name) {
+	if s := n.station(name); s.state == running {
+		s.setState(paused)
+	}
+}
+
+// Resume lets a paused node go on.
+func (n *Network) Resume(name identity.Name) {
+	s := n.station(name)
+	if s.state != paused {
+		return
+	}
+	s.setState(running)
+	for _, e := range s.held {
+		s.schedule(n.now, e)
+	}
+	s.held, s.heldBytes = nil, 0
+	s.wakeAt(n.now)
+}
+
+func (s *station) setState(state runState) {
+	s.state = state
+	s.running.set(s.shard.now, state == running)
+}
+
+// Snapshot copies what a node has synced.
+func (n *Network) Snapshot(name identity.Name) {
+	s := n.station(name)
+	s.snapshot = s.Clone()
+}
+
+// Rollback puts a killed node's last snapshot back. The node is not told.
+func (n *Network) Rollback(name identity.Name) {
+	s := n.killedStation(name)
+	if s.snapshot == nil {
+		panic(fmt.Sprintf("sim: %s has no snapshot", name))
+	}
+	s.Memory = s.snapshot.Clone()
+}
+
+// Wipe erases a killed node's disk.
+func (n *Network) Wipe(name identity.Name) { n.killedStation(name).Memory = &disk.Memory{} }
+
+// Damage erases the records of a killed node that lose picks, as failed checksums would, and has its store
+// report damage at the next boot.
+func (n *Network) Damage(name identity.Name, lose func(key string) bool) {
+	s := n.killedStation(name)
+	var erasures []disk.Change
+	for key := range s.Scan("", "") {
+		if lose(key) {
+			erasures = append(erasures, disk.Change{Key: key})
+		}
+	}
+	s.Memory.Commit(erasures)
+	s.Complete()
+	s.damaged = true
+}
+
+// SetDiskFull makes every write of a node fail, or work again.
+func (n *Network) SetDiskFull(name identity.Name, full bool) { n.station(name).diskFull = full }
+
+// StepClock moves a node's time of day.
+func (n *Network) StepClock(name identity.Name, by time.Duration) { n.station(name).clockError += by }
+
+// SetClock sets a node's time of day, which then runs on, or stays there if frozen.
+func (n *Network) SetClock(name identity.Name, to time.Time, frozen bool) {
+	s := n.station(name)
+	s.clockFrozen = frozen
+	s.clockError += to.Sub(s.Wall())
+}
+
+// Move gives a node a new address and port, as a NAT may. Packets for the old one go nowhere, and its friends'
+// settings still name the first.
+func (n *Network) Move(name identity.Name) {
+	s := n.station(name)
+	s.address = s.address.moved()
+	for _, p := range s.ports {
+		p.peer.neighbours[p.back] = s.address
+		p.link.usable.set(n.now, false) // for an instant, so that giving the link up is no false death
+		p.link.noteChange(n.now)
+	}
+}
+
+func (n *Network) station(name identity.Name) *station {
+	s := n.byName[name]
+	if s == nil {
+		panic(fmt.Sprintf("sim: no node is named %q", name))
+	}
+	return s
+}
+
+func (n *Network) killedStation(name identity.Name) *station {
+	s := n.station(name)
+	if s.state != killed {
+		panic(fmt.Sprintf("sim: %s must be killed first", name))
+	}
+	return s
+}
+
+func (n *Network) port(from, to identity.Name) *port {
+	p := n.station(from).portTo(to)
+	if p == nil {
+		panic(fmt.Sprintf("sim: %s and %s are not friends", from, to))
+	}
+	return p
+}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A duplex is a link with both of its directions.
+type duplex struct {
+	Link   // as it was made
+	ends   [2]*station
+	ports  [2]*port
+	usable upSince // neither direction is cut or too lossy
+}
+
+// A port is one station's end of a link. Only that station's shard touches it during a window.
+type port struct {
+	out       radio.Channel
+	peer      *station
+	peerShard *shard
+	back      uint8 // the index of the peer's port
+	link      *duplex
+}
+
+func (l *duplex) leastLatency() time.Duration {
+	a, b := &l.ports[0].out, &l.ports[1].out
+	return min(a.Delay+a.Airtime(0), b.Delay+b.Airtime(0))
+}
+
+// noteChange must follow every change to either direction.
+func (l *duplex) noteChange(now time.Duration) {
+	a, b := &l.ports[0].out, &l.ports[1].out
+	l.usable.set(now, !a.Cut && !b.Cut && max(a.Loss, b.Loss) <= scenario.MaxPathLoss)
+}
+
+// workingSince is when the link last became usable with both of its ends running, or wire.Never if it is not.
+func (l *duplex) workingSince() time.Duration {
+	return time.Duration(max(l.usable, l.ends[0].running, l.ends[1].running))
+}
+
+// upSince is the time at which something last came up, or wire.Never while it is down.
+type upSince time.Duration
+
+func (u *upSince) set(now time.Duration, up bool) {
+	if !up {
+		*u = upSince(wire.Never)
+	} else {
+		*u = min(*u, upSince(now))
+	}
+}
+
+// An address is an IPv4 address and a port in 48 bits, so that a station's neighbours fit a cache line or two.
+// The addresses are only labels: the simulator opens no socket.
+type address uint64
+
+func firstAddress(index int) address { return address(10<<24+1+index)<<16 | 7117 }
+
+// moved is an address with another host and port, which no other station has had.
+func (a address) moved() address { return a + 1<<40 + 1 }
+
+func addressOf(a netip.AddrPort) address {
+	if !a.Addr().Is4() {
+		return 0
+	}
+	host := a.Addr().As4()
+	return address(binary.BigEndian.Uint32(host[:]))<<16 | address(a.Port())
+}
+
+func (a address) addrPort() netip.AddrPort {
+	var host [4]byte
+	binary.BigEndian.PutUint32(host[:], uint32(a>>16))
+	return netip.AddrPortFrom(netip.AddrFrom4(host), uint16(a))
+}
+
+func (s *station) portTo(friend identity.Name) *port {
+	if i := slices.IndexFunc(s.ports, func(p *port) bool { return p.peer.name == friend }); i >= 0 {
+		return s.ports[i]
+	}
+	return nil
+}
+
+// Transmit implements node.Host. A packet for an address that no friend has now goes nowhere.
+func (s *station) Transmit(to netip.AddrPort, packet []byte) {
+	i := slices.Index(s.neighbours, addressOf(to))
+	if i < 0 {
+		return
+	}
+	p := s.ports[i]
+	arrivals, copies := p.out.Send(s.shard.now, packet)
+	for _, at := range arrivals[:copies] {
+		e := newPacketEvent(packet)
+		e.due, e.to, e.port, e.from = s.dueAt(at), p.peer, p.back, s.address
+		s.shard.post(e, p.peerShard)
+	}
+}

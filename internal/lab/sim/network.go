@@ -1,0 +1,227 @@
+// Package sim runs real nodes in virtual time, over modelled links and disks.
+//
+// [Run] plays a scenario and returns what its clients recorded. A [Network] is the same engine driven step by
+// step, for tests. Either way, the same seed gives the same result on any number of cores.
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	// nodesPerWorker is the fewest nodes that repay a thread of their own.
+	nodesPerWorker = 128
+	// crewThreshold is the fewest events in a window that repay sharing it out.
+	crewThreshold = 24
+)
+
+// Options are the settings of a simulation.
+type Options struct {
+	Seed     uint64
+	Workers  int            // threads, or 0 to suit the machine and the network; it never affects a result
+	Progress func(Progress) // optional; called between steps, on the caller's goroutine
+}
+
+// A Link makes two nodes friends. Its conditions apply to each direction.
+type Link struct {
+	A, B identity.Name
+	radio.Conditions
+	OnlyADials  bool // B is not told A's address
+	UnknownRate bool // neither is told the nominal rate
+}
+
+// A Network is a set of nodes, each with a disk and a client, and the links between them.
+//
+// Time passes only in Run, RunUntil, Settle and Finish. Its methods panic on a name or link that does not exist, and pass
+// on any node's panic. It is not safe for concurrent use, and needs no closing.
+type Network struct {
+	options  Options
+	stations []*station
+	byName   map[identity.Name]*station
+	links    []*duplex
+
+	now    time.Duration
+	shards []*shard
+	crew   *crew         // nil if there is one shard
+	window time.Duration // the least time that a packet takes between shards
+
+	scenario *scenario.Scenario // nil if it was made from links
+	play     *play              // nil until Play
+}
+
+// New makes a network of the nodes that the links name. They start at once, on empty disks.
+func New(links []Link, options Options) (*Network, error) { return build(nil, links, options) }
+
+// build numbers the named nodes first, in order, and then any others that the links name.
+func build(names []identity.Name, links []Link, options Options) (*Network, error) {
+	n := &Network{options: options, byName: map[identity.Name]*station{}}
+	for _, name := range names {
+		n.add(name)
+	}
+	for _, l := range links {
+		if err := n.connect(l); err != nil {
+			return nil, fmt.Errorf("the link from %s to %s: %w", l.A, l.B, err)
+		}
+	}
+	if options.Workers <= 0 {
+		n.options.Workers = max(1, min(runtime.GOMAXPROCS(0), len(n.stations)/nodesPerWorker))
+	}
+	n.enrol()
+	n.divide()
+	for _, s := range n.stations {
+		s.start()
+	}
+	return n, nil
+}
+
+func (n *Network) connect(l Link) error {
+	a, b := n.add(l.A), n.add(l.B)
+	switch {
+	case a == b:
+		return errors.New("a node cannot be its own friend")
+	case a.portTo(b.name) != nil:
+		return errors.New("it is given twice")
+	case !(l.KbitPerS > 0) || l.Delay < 0:
+		return errors.New("it needs a rate above 0 and a delay of at least 0")
+	case max(len(a.ports), len(b.ports)) == node.MaxFriends:
+		return fmt.Errorf("a node can have at most %d friends", node.MaxFriends)
+	}
+	d := &duplex{Link: l, ends: [2]*station{a, b}}
+	for side, s := range d.ends {
+		peer := d.ends[1-side]
+		d.ports[side] = &port{
+			out:  radio.New(l.Conditions, s.dice.Uint64()),
+			link: d, peer: peer, back: uint8(len(peer.ports)),
+		}
+	}
+	for side, s := range d.ends {
+		s.ports = append(s.ports, d.ports[side])
+		s.neighbours = append(s.neighbours, d.ends[1-side].address)
+	}
+	d.noteChange(0)
+	n.links = append(n.links, d)
+	return nil
+}
+
+func (n *Network) add(name identity.Name) *station {
+	if s := n.byName[name]; s != nil {
+		return s
+	}
+	index := len(n.stations)
+	s := &station{net: n, index: index, name: name, address: firstAddress(index), Memory: &disk.Memory{}}
+	s.dice = rand.New(rand.NewPCG(wire.Mix(n.options.Seed), wire.Mix(uint64(index))))
+	s.alarm = event{to: s, kind: alarmRings}
+	s.client.station = s
+	n.stations, n.byName[name] = append(n.stations, s), s
+	return s
+}
+
+// enrol gives every station its keys and a certificate.
+func (n *Network) enrol() {
+	var seed identity.Seed
+	binary.BigEndian.PutUint64(seed[:], n.options.Seed)
+	authority := identity.NewKeys(seed)
+	verify := authority.Public().Verify
+	inParallel(n.options.Workers, len(n.stations), func(i int) {
+		s := n.stations[i]
+		keys := identity.NewKeys(seed.Derive(string(s.name)))
+		s.self = identity.Self{Keys: keys, Certificate: identity.Issue(authority, s.name, keys.Public()), Authority: verify}
+	})
+}
+
+func (n *Network) divide() {
+	n.shards = make([]*shard, 1)
+	if n.options.Workers > 1 {
+		n.shards = make([]*shard, n.options.Workers*shardsPerWorker)
+	}
+	for i := range n.shards {
+		n.shards[i] = &shard{firstPosted: wire.Never}
+	}
+	if n.options.Workers > 1 {
+		n.crew = newCrew(n.shards)
+	}
+	partition(n.stations, n.links, n.shards)
+	n.window = time.Hour
+	for _, l := range n.links {
+		for _, p := range l.ports {
+			p.peerShard = p.peer.shard
+		}
+		n.narrowWindow(l)
+	}
+}
+
+func (n *Network) narrowWindow(l *duplex) {
+	if l.ends[0].shard != l.ends[1].shard {
+		n.window = min(n.window, l.leastLatency())
+	}
+}
+
+// Now is the virtual time since the network was made.
+func (n *Network) Now() time.Duration { return n.now }
+
+// Run lets that much time pass.
+func (n *Network) Run(d time.Duration) {
+	until := n.now + max(0, d)
+	for n.play.nextFault() <= until {
+		n.runTo(n.play.nextFault())
+		n.play.applyFault()
+	}
+	n.runTo(until)
+}
+
+// runTo handles the events that are due before until.
+func (n *Network) runTo(until time.Duration) {
+	for {
+		next, handled := n.play.nextRow(), 0
+		for _, s := range n.shards {
+			if s.failure != "" {
+				panic(s.failure)
+			}
+			next, handled = min(next, s.next()), handled+s.handled
+		}
+		if next >= until {
+			break
+		}
+		end := min(next+n.window, until)
+		for n.play.nextRow() < end {
+			n.play.scheduleRow()
+		}
+		if n.crew != nil && handled >= crewThreshold {
+			n.crew.run(end)
+			continue
+		}
+		for _, s := range n.shards {
+			s.run(end)
+		}
+	}
+	n.now = until
+	for _, s := range n.shards {
+		s.now = until
+	}
+}
+
+// RunUntil runs until done, which it asks every 10 ms, and reports whether that came within the limit.
+func (n *Network) RunUntil(limit time.Duration, done func() bool) bool {
+	return n.poll(10*time.Millisecond, limit, done)
+}
+
+func (n *Network) poll(step, limit time.Duration, done func() bool) bool {
+	for end := n.now + limit; !done(); n.Run(min(step, end-n.now)) {
+		if n.now >= end {
+			return false
+		}
+	}
+	return true
+}

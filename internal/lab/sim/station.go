@@ -1,0 +1,236 @@
+package sim
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	syncTime = 5 * time.Millisecond
+
+	// A paused node's socket holds this much, and each packet costs its length and the kernel's bookkeeping.
+	socketBuffer   = 208 << 10
+	socketOverhead = 640
+
+	// A node that asks to be woken at once is woken after leastSleep. If it never stops asking, that is a bug,
+	// which would otherwise show only as a slow run.
+	leastSleep = time.Microsecond
+	mostSpins  = 100_000
+)
+
+// firstWall is the time of day at which every network is made.
+var firstWall = time.Date(2030, time.September, 1, 12, 0, 0, 0, time.UTC)
+
+type runState uint8
+
+const (
+	killed runState = iota
+	running
+	paused
+)
+
+// A station is one machine: a node's process and the Host around it. During a window only its shard touches it,
+// except for fields that change between windows alone.
+type station struct {
+	// What every event touches comes first.
+	shard      *shard
+	node       *node.Node // nil while killed, and from a start until the first event
+	state      runState
+	deaf       uint64        // a bit for each port whose incoming direction is cut
+	booted     time.Duration // the origin of the node's monotonic clock
+	wake       time.Duration // when the node wants Advance
+	alarmAt    time.Duration // when the alarm is set for: never later than wake
+	spins      int
+	caused     uint64 // events so far
+	index      int
+	address    address
+	neighbours []address // by port
+	ports      []*port
+	client     client
+
+	net   *Network
+	name  identity.Name
+	self  identity.Self
+	dice  *rand.Rand
+	alarm event
+	boots uint32
+
+	*disk.Memory
+	snapshot *disk.Memory
+	diskFull bool
+	damaged  bool // for the next boot
+
+	clockError  time.Duration
+	clockFrozen bool
+
+	held      []*event // what came while it was paused
+	heldBytes int
+
+	running     upSince
+	uncounted   history.Node // what this boot's counters showed at time 0
+	endedBoots  []history.Node
+	falseDeaths int
+}
+
+// dueAt gives an event that this station causes its place in the order.
+func (s *station) dueAt(at time.Duration) due {
+	s.caused++
+	return due{at, uint64(s.index)<<rankCountBits | s.caused}
+}
+
+func (s *station) schedule(at time.Duration, e *event) {
+	e.to = s
+	s.shard.agenda.push(s.dueAt(at), e)
+}
+
+// clock is what the node's monotonic clock reads. Like a real one, it starts anew at each boot.
+func (s *station) clock() time.Duration { return s.shard.now - s.booted }
+
+func (s *station) handle(e *event) {
+	switch {
+	case e.kind == clientActs:
+		e.act()
+	case e.kind == alarmRings:
+		s.ring()
+	case e.kind == syncEnds && e.boot != s.boots:
+	case s.state == paused:
+		s.hold(e)
+	case e.kind == syncEnds:
+		s.endSync()
+	default:
+		if s.state == running && s.deaf>>e.port&1 == 0 {
+			s.process().Receive(s.clock(), e.from.addrPort(), e.packet)
+			s.advance()
+		}
+		releasePacketEvent(e)
+	}
+}
+
+func (s *station) hold(e *event) {
+	if e.kind == packetArrives {
+		cost := len(e.packet) + socketOverhead
+		if s.deaf>>e.port&1 == 1 || s.heldBytes+cost > socketBuffer {
+			releasePacketEvent(e)
+			return
+		}
+		s.heldBytes += cost
+	}
+	s.held = append(s.held, e)
+}
+
+// process returns the node, and makes it if this is the first event since a start. Making it here, and not in
+// start, spreads a mass restart over all threads.
+func (s *station) process() *node.Node {
+	if s.node != nil {
+		return s.node
+	}
+	config := node.Config{Self: s.self, Friends: s.friends(), Damaged: s.damaged, Tap: s.tap}
+	for i := 0; i < len(config.Random); i += 8 {
+		binary.BigEndian.PutUint64(config.Random[i:], s.dice.Uint64())
+	}
+	made, err := node.New(s.clock(), config, s)
+	if err != nil {
+		panic(err)
+	}
+	s.node, s.damaged = made, false
+	return made
+}
+
+func (s *station) friends() (friends []node.Friend) {
+	for _, p := range s.ports {
+		friend := node.Friend{Certificate: p.peer.self.Certificate}
+		if !p.link.OnlyADials || p.link.A == s.name {
+			friend.Address = firstAddress(p.peer.index).addrPort()
+		}
+		if !p.link.UnknownRate {
+			friend.KbitPerS = int(math.Ceil(p.link.KbitPerS))
+		}
+		friends = append(friends, friend)
+	}
+	return friends
+}
+
+// advance must follow every call into the node.
+func (s *station) advance() {
+	next := s.process().Advance(s.clock())
+	for s.client.read() {
+		next = s.node.Advance(s.clock())
+	}
+	switch {
+	case next > wire.Never-s.booted:
+		s.spins, s.wake = 0, wire.Never
+	case next > s.clock():
+		s.spins = 0
+		s.wakeAt(next + s.booted)
+	case s.spins == mostSpins:
+		panic("Advance keeps returning a time that has passed")
+	default:
+		s.spins++
+		s.wakeAt(s.shard.now + leastSleep)
+	}
+}
+
+// wakeAt moves the alarm only if it must ring sooner. Most events put a node's deadline off, and an alarm that
+// rings early and is set again costs less than moving it in the agenda each time.
+func (s *station) wakeAt(at time.Duration) {
+	s.wake = at
+	if at < s.alarmAt {
+		s.alarmAt = at
+		s.shard.agenda.push(s.dueAt(at), &s.alarm)
+	}
+}
+
+func (s *station) ring() {
+	if s.shard.now != s.alarmAt {
+		return // it was moved
+	}
+	s.alarmAt = wire.Never
+	switch {
+	case s.state != running:
+	case s.wake > s.shard.now:
+		s.wakeAt(s.wake)
+	default:
+		s.advance()
+	}
+}
+
+// Commit implements node.Host.
+func (s *station) Commit(changes []disk.Change) {
+	s.Memory.Commit(changes)
+	s.schedule(s.shard.now+syncTime, &event{kind: syncEnds, boot: s.boots})
+}
+
+func (s *station) endSync() {
+	var err error
+	if s.diskFull {
+		s.Drop()
+		err = mail.ErrDiskFull
+	} else {
+		s.Complete()
+	}
+	s.node.Synced(s.clock(), err)
+	s.advance()
+}
+
+// Wall implements node.Host.
+func (s *station) Wall() time.Time {
+	if s.clockFrozen {
+		return firstWall.Add(s.clockError)
+	}
+	return firstWall.Add(s.clockError + s.shard.now)
+}
+
+// InboxGrew implements node.Host.
+func (s *station) InboxGrew() { s.client.inboxGrew = true }
+
+// OutcomesGrew implements node.Host.
+func (s *station) OutcomesGrew() { s.client.outcomesGrew = true }
