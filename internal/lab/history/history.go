@@ -1,0 +1,141 @@
+// Package history holds the record of a run: what clients sent and got back, and what the driver measured.
+//
+// Nodes, links, rows and faults are named by their index in the scenario, and times are on the scenario's clock.
+// Each machine of a run keeps its own history, and [Merge] joins them. docs/lab.md describes the file.
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+)
+
+// A History is the record of a run, or of one machine's share of it.
+type History struct {
+	Mode     string        // ModeRun or ModeSim
+	Scenario uint64        // the scenario's Fingerprint
+	End      time.Duration // when the clients stopped, after a last look at every running node's inbox and outcomes
+	Offers   []Offer
+	Reads    []Read    // each node's are in the order in which its client got them
+	Outcomes []Outcome // likewise
+	Applied  []Applied // optional
+	Measures Measures
+}
+
+// The modes.
+const (
+	ModeRun = "run" // real processes
+	ModeSim = "sim" // the simulator
+)
+
+// An ID stands for a message's id, which is opaque text. Zero is no id.
+type ID uint64
+
+// IDOf shortens a message's id to 64 bits.
+func IDOf(id string) ID {
+	if id == "" {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(id))
+	return ID(binary.LittleEndian.Uint64(sum[:]))
+}
+
+// Digest is the checksum of a body.
+func Digest(body []byte) uint32 { return crc32.ChecksumIEEE(body) }
+
+// An Answer is what came of an offer.
+type Answer uint8
+
+// The answers.
+const (
+	Accepted   Answer = iota // 202
+	Skipped                  // not offered, because the sender was killed or paused
+	NoAnswer                 // the call broke or was still open at the end, so the node may have accepted it
+	Busy                     // 429
+	CatchingUp               // 503
+	DiskFull                 // 507
+	Rejected                 // any other refusal, a refused connection included
+)
+
+// Refused reports whether the node is known not to have taken the message.
+func (a Answer) Refused() bool { return a >= Busy }
+
+// An Offer is one attempt to send a row. A client makes the offers for one destination in the order of their rows,
+// so that the node sees them in that order. After NoAnswer it may repeat the row with the same idempotency key,
+// and records that as a further Offer.
+type Offer struct {
+	Row      int
+	At       time.Duration // just before the call
+	Answered time.Duration // just after it; At for a skipped row
+	Answer   Answer
+	ID       ID  // if accepted
+	Copies   int // if accepted
+}
+
+// Stranger stands for a sender's name that is not in the scenario.
+const Stranger = -1
+
+// A Read is one message that a client got from its node's inbox. Clients keep their cursors while their nodes
+// restart or lose their disks.
+type Read struct {
+	Node    int
+	At      time.Duration
+	ID      ID
+	From    int // or Stranger
+	Hops    int
+	Bytes   int
+	Digest  uint32
+	Rewound bool // the first read after the client itself lost its cursor, so unacknowledged mail comes again
+}
+
+// A State is where a sent message stands, with the reason if it failed.
+type State uint8
+
+// The states.
+const (
+	Pending State = iota
+	Delivered
+	Expired
+	Unconfirmed
+	Unknown
+	Garbled // anything that the API doesn't define, such as a failure with no reason
+)
+
+var stateNames = []string{"pending", "delivered", "expired", "unconfirmed", "unknown", "garbled"}
+
+func (s State) String() string { return stateNames[s] }
+
+// Open reports whether the state must still change.
+func (s State) Open() bool { return s == Pending || s == Unconfirmed }
+
+// StateOf reads the state and reason that the API gives.
+func StateOf(state, reason string) State {
+	switch [2]string{state, reason} {
+	case [2]string{"pending", ""}:
+		return Pending
+	case [2]string{"delivered", ""}:
+		return Delivered
+	case [2]string{"failed", "expired"}:
+		return Expired
+	case [2]string{"failed", "unconfirmed"}:
+		return Unconfirmed
+	case [2]string{"failed", "unknown"}:
+		return Unknown
+	}
+	return Garbled
+}
+
+// An Outcome is one change of state that a sender's client saw.
+type Outcome struct {
+	Node  int
+	At    time.Duration
+	ID    ID
+	State State
+}
+
+// Applied is the time at which a fault had really taken effect.
+type Applied struct {
+	Fault int
+	At    time.Duration
+}

@@ -1,0 +1,89 @@
+package history
+
+import "time"
+
+// Measures are the driver's own figures. What a driver leaves empty is null in the report.
+// Counts run from time 0 until the history's End.
+type Measures struct {
+	Flows           []Flow         `json:"flows,omitempty"`
+	Nodes           []Node         `json:"nodes,omitempty"`
+	Processes       []Process      `json:"processes,omitempty"`
+	Stretch         []Stretch      `json:"stretch,omitempty"`
+	Settle          *time.Duration `json:"settle_ns,omitempty"`         // from the cold start until time 0
+	FalseLinkDeaths *int           `json:"false_link_deaths,omitempty"` // links given up while they worked
+	// Counts are any further totals. They add up across machines, and appear in the report under "counts".
+	Counts map[string]float64 `json:"counts,omitempty"`
+}
+
+// A Flow is what was sent in one direction of a link. Bytes include IP and UDP headers.
+// Flows for the same direction add up, and a direction with no Flow carried nothing.
+type Flow struct {
+	Link    int    `json:"link"`
+	Back    bool   `json:"back,omitempty"`  // from the link's B to its A
+	Control uint64 `json:"control"`         // bytes that no message caused
+	Other   uint64 `json:"other,omitempty"` // all other bytes
+	Drops   uint64 `json:"drops,omitempty"` // packets that overflowed the link's buffer
+}
+
+// A Node is what one node said of itself.
+type Node struct {
+	Node int `json:"node"`
+
+	// Counters add up, so a driver may give one entry for each boot or one for the whole run.
+	OverloadDrops uint64  `json:"overload_drops,omitempty"`
+	HopLimitDrops uint64  `json:"hop_limit_drops,omitempty"`
+	Stranded      uint64  `json:"stranded,omitempty"`
+	Detours       uint64  `json:"detours,omitempty"`
+	BadPackets    uint64  `json:"bad_packets,omitempty"`
+	AdvertsSent   uint64  `json:"adverts_sent,omitempty"`
+	Pieces        uint64  `json:"pieces,omitempty"`
+	PieceCopies   uint64  `json:"piece_copies,omitempty"`
+	Forwarded     uint64  `json:"forwarded,omitempty"`
+	TopShareSum   float64 `json:"top_share_sum,omitempty"`
+
+	// Gauges count only in an entry that is Final: one taken from a running node at the end.
+	Final          bool `json:"final,omitempty"`
+	Landmark       bool `json:"landmark,omitempty"`
+	Fields         int  `json:"fields,omitempty"`
+	RoutingBytes   int  `json:"routing_bytes,omitempty"`
+	DirectoryBytes int  `json:"directory_bytes,omitempty"`
+}
+
+// A Process is what the kernel counted for one node's process.
+type Process struct {
+	Node         int           `json:"node"`
+	PrivateBytes uint64        `json:"private_bytes,omitempty"` // zero if it was not read
+	CPU          time.Duration `json:"cpu_ns"`                  // user and system
+	Lived        time.Duration `json:"lived_ns"`                // the time in which CPU was counted
+}
+
+// A Stretch compares the link delay of the path that a message took with the least possible.
+type Stretch struct {
+	Path  time.Duration `json:"path_ns"`
+	Least time.Duration `json:"least_ns"`
+}
+
+func (m *Measures) merge(other Measures) {
+	m.Flows = append(m.Flows, other.Flows...)
+	m.Nodes = append(m.Nodes, other.Nodes...)
+	m.Processes = append(m.Processes, other.Processes...)
+	m.Stretch = append(m.Stretch, other.Stretch...)
+	m.Settle = combine(m.Settle, other.Settle, func(a, b time.Duration) time.Duration { return max(a, b) })
+	m.FalseLinkDeaths = combine(m.FalseLinkDeaths, other.FalseLinkDeaths, func(a, b int) int { return a + b })
+	for name, count := range other.Counts {
+		if m.Counts == nil {
+			m.Counts = map[string]float64{}
+		}
+		m.Counts[name] += count
+	}
+}
+
+func combine[T any](a, b *T, both func(a, b T) T) *T {
+	switch {
+	case a == nil:
+		return b
+	case b == nil:
+		return a
+	}
+	return new(both(*a, *b))
+}

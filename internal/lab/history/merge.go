@@ -1,0 +1,27 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Merge joins the histories of one run. If a node's client appears in several, give them in order of time.
+// The run ended when the last of them did.
+func Merge(parts ...*History) (*History, error) {
+	if len(parts) == 0 {
+		return nil, errors.New("there is no history")
+	}
+	all := &History{Mode: parts[0].Mode, Scenario: parts[0].Scenario}
+	for i, h := range parts {
+		if h.Mode != all.Mode || h.Scenario != all.Scenario {
+			return nil, fmt.Errorf("history %d is of another scenario or mode than the first", i+1)
+		}
+		all.End = max(all.End, h.End)
+		all.Offers = append(all.Offers, h.Offers...)
+		all.Reads = append(all.Reads, h.Reads...)
+		all.Outcomes = append(all.Outcomes, h.Outcomes...)
+		all.Applied = append(all.Applied, h.Applied...)
+		all.Measures.merge(h.Measures)
+	}
+	return all, nil
+}

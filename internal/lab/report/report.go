@@ -1,0 +1,151 @@
+// Package report holds the judgement of a run, as a JSON object and as a verdict for a person.
+// docs/lab.md says what each key means.
+package report
+
+import (
+	"encoding/json"
+	"os"
+)
+
+// Version is the version of the JSON object. Keys may be added without changing it.
+const Version = 1
+
+// Never stands for the delay of something that did not happen.
+const Never = 1e9
+
+// A Report is the judgement of one run. A nil figure was not measured.
+type Report struct {
+	Version int     `json:"version"`
+	Mode    string  `json:"mode"`
+	Nodes   int     `json:"nodes"`
+	Links   int     `json:"links"`
+	Seconds float64 `json:"seconds"`
+
+	Skipped     int `json:"skipped"`
+	Offered     int `json:"offered"` // accepted, refused or unanswered
+	Refused     int `json:"refused"`
+	Unanswered  int `json:"unanswered"`
+	Accepted    int `json:"accepted"` // delivered, failed or pending
+	Delivered   int `json:"delivered"`
+	Pending     int `json:"pending"`
+	Failed      int `json:"failed"` // expired, unconfirmed or unknown
+	Expired     int `json:"expired"`
+	Unconfirmed int `json:"unconfirmed"`
+	Unknown     int `json:"unknown"`
+	Arrived     int `json:"arrived"`
+	Erased      int `json:"erased"`
+	Exempt      int `json:"overload_exempt"`
+
+	Violations Violations `json:"violations"`
+
+	Eligible        int      `json:"eligible"`
+	P50Ms           *float64 `json:"p50_ms"`
+	P90Ms           *float64 `json:"p90_ms"`
+	P99Ms           *float64 `json:"p99_ms"`
+	P999Ms          *float64 `json:"p999_ms"`
+	OnTime          *float64 `json:"on_time"`
+	WorstTown       *string  `json:"worst_town"`
+	WorstTownOnTime *float64 `json:"worst_town_on_time"`
+	Worst10sP99Ms   *float64 `json:"worst_10s_p99_ms"`
+	ResumeMaxS      *float64 `json:"resume_max_s"`
+
+	Stretch                 *float64 `json:"stretch"`
+	HopsMean                *float64 `json:"hops_mean"`
+	HopsMax                 *float64 `json:"hops_max"`
+	BusiestLink             *float64 `json:"busiest_link"`
+	BusiestLinkEnds         *string  `json:"busiest_link_ends"`
+	CutBound                *float64 `json:"cut_bound"`
+	LinkDrops               *float64 `json:"link_drops"`
+	ControlBytesPerLinkS    *float64 `json:"control_bytes_per_link_s"`
+	OverheadBytesPerMessage *float64 `json:"overhead_bytes_per_message"`
+	CopiesPerMessage        *float64 `json:"copies_per_message"`
+	TopShare                *float64 `json:"top_share"`
+	FalseLinkDeaths         *int     `json:"false_link_deaths"`
+	FieldsMean              *float64 `json:"fields_mean"`
+	FieldsMax               *float64 `json:"fields_max"`
+	RoutingKiBMean          *float64 `json:"routing_kib_mean"`
+	DirectoryKiBMean        *float64 `json:"directory_kib_mean"`
+	SettleS                 *float64 `json:"settle_s"`
+	PrivateMiBMean          *float64 `json:"private_mib_mean"`
+	CPUMsPerNodeS           *float64 `json:"cpu_ms_per_node_s"`
+	OfferLagMaxMs           *float64 `json:"offer_lag_max_ms"`
+	FaultLagMaxMs           *float64 `json:"fault_lag_max_ms"`
+
+	Counts   map[string]float64 `json:"counts"`
+	Windows  []Window           `json:"windows"`
+	Examples []Example          `json:"examples"` // a few of each violation
+	Slowest  []Example          `json:"slowest"`  // of the eligible messages
+}
+
+// Violations counts broken promises. One fails the run.
+type Violations struct {
+	Lost          int  `json:"lost"`
+	Duplicated    int  `json:"duplicated"`
+	Misdelivered  int  `json:"misdelivered"`
+	Corrupted     int  `json:"corrupted"`
+	Reordered     int  `json:"reordered"`
+	FalseStatus   int  `json:"false_status"`
+	OverHopLimit  int  `json:"over_hop_limit"`
+	LateResume    int  `json:"late_resume"`
+	OverloadDrops *int `json:"overload_drops"` // nil without the nodes' counters
+}
+
+// Total is the number of violations of all kinds.
+func (v Violations) Total() (total int) {
+	for _, count := range v.ByKey() {
+		total += count
+	}
+	return total
+}
+
+// ByKey returns the counts that are above zero, by their JSON keys.
+func (v Violations) ByKey() map[string]int {
+	counts := map[string]int{}
+	for key, count := range map[string]*int{
+		"lost": &v.Lost, "duplicated": &v.Duplicated, "misdelivered": &v.Misdelivered, "corrupted": &v.Corrupted,
+		"reordered": &v.Reordered, "false_status": &v.FalseStatus, "over_hop_limit": &v.OverHopLimit,
+		"late_resume": &v.LateResume, "overload_drops": v.OverloadDrops,
+	} {
+		if count != nil && *count > 0 {
+			counts[key] = *count
+		}
+	}
+	return counts
+}
+
+// A Window is the eligible messages that were offered in ten seconds.
+type Window struct {
+	FromS    float64 `json:"from_s"`
+	Eligible int     `json:"eligible"`
+	OnTime   float64 `json:"on_time"`
+	P50Ms    float64 `json:"p50_ms"`
+	P99Ms    float64 `json:"p99_ms"`
+}
+
+// An Example is one message to look at.
+type Example struct {
+	Violation string `json:"violation,omitempty"`
+	Row       int    `json:"row"` // the index in the traffic, or -1 if no row matches
+	From      string `json:"from"`
+	To        string `json:"to"`
+	AtMs      int64  `json:"at_ms"`
+	What      string `json:"what"`
+}
+
+// Passed reports whether the run kept every promise.
+func (r *Report) Passed() bool { return r.Violations.Total() == 0 }
+
+// JSON is the report as an indented object.
+func (r *Report) JSON() ([]byte, error) {
+	b, err := json.MarshalIndent(r, "", "  ")
+	return append(b, '\n'), err
+}
+
+// Save writes the JSON to a file.
+func (r *Report) Save(path string) error {
+	b, err := r.JSON()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, b, 0o644)
+}

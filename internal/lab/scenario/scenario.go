@@ -1,0 +1,163 @@
+// Package scenario reads and writes what the lab runs: a graph, the traffic offered to it and its faults.
+//
+// Nodes, towns, links, rows and faults are named by their index. Times count from the moment when the network has
+// settled. A fault takes effect before a row with the same time. docs/lab.md describes the files.
+package scenario
+
+import (
+	"math"
+	"time"
+)
+
+// Limits on a scenario.
+const (
+	MaxNodes    = 1_000_000
+	MaxLinks    = 10_000_000
+	MaxRows     = 50_000_000 // of traffic, and of faults
+	MaxName     = 63
+	MaxBody     = 64 << 10
+	MinDeadline = time.Second
+	MaxDeadline = 7 * 24 * time.Hour
+	MaxTime     = 30 * 24 * time.Hour
+	MaxDelay    = time.Minute
+	MaxKbitPerS = 1_000_000_000
+)
+
+// A path has at most MaxHops links, and none of them loses more than MaxPathLoss of its packets.
+const (
+	MaxHops     = 512
+	MaxPathLoss = 0.5
+)
+
+// Overtime is how long a run goes on after its last row while messages are pending or unconfirmed.
+const Overtime = 60 * time.Second
+
+// Forever is a time that does not come.
+const Forever = time.Duration(math.MaxInt64)
+
+// A Scenario is plain data, and is not changed once it is in use.
+type Scenario struct {
+	Nodes   []Node
+	Towns   []string // a node that nodes.csv doesn't place is in a town with an empty name
+	Links   []Link
+	Traffic []Row   // in order of time, then in send order
+	Faults  []Fault // in order of time; each changes something
+}
+
+// A Node is one member of the network. Only the lab sees its town and place.
+type Node struct {
+	Name string
+	Town int
+	X, Y float64 // km
+}
+
+// A Kind is what a link is made of.
+type Kind uint8
+
+// The kinds.
+const (
+	Radio Kind = iota
+	Fiber
+	Uplink
+)
+
+var kindNames = []string{"radio", "fiber", "uplink"}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// A Link joins two friends. Its figures hold for each direction.
+type Link struct {
+	A, B     int
+	Kind     Kind
+	Delay    time.Duration
+	KbitPerS int
+	Loss     float64
+}
+
+// Other is the end of the link that is not node.
+func (l Link) Other(node int) int { return l.A + l.B - node }
+
+// Usable reports whether the link can be part of a path.
+func (l Link) Usable() bool { return l.Loss <= MaxPathLoss }
+
+// A Row is one message that a client offers to its node.
+type Row struct {
+	At       time.Duration
+	From, To int
+	Bytes    int
+	Deadline time.Duration // counted from the offer
+}
+
+// An Action is a kind of fault.
+type Action uint8
+
+// The actions. Cut and Restore act on a link, and the others on a node.
+const (
+	Cut Action = iota
+	Restore
+	Kill
+	Start
+	Pause
+	Resume
+	Snapshot
+	Rollback
+	Wipe
+)
+
+var actionNames = []string{"cut", "restore", "kill", "start", "pause", "resume", "snapshot", "rollback", "wipe"}
+
+func (a Action) String() string { return actionNames[a] }
+
+// OnLink reports whether the action's target is a link.
+func (a Action) OnLink() bool { return a == Cut || a == Restore }
+
+// A Fault is one change to the network.
+type Fault struct {
+	At     time.Duration
+	Action Action
+	Target int // a link if Action.OnLink, and otherwise a node
+}
+
+// LastRow is the time of the last row of traffic or of faults. A run lasts until then, and at most Overtime more.
+func (s *Scenario) LastRow() (at time.Duration) {
+	if n := len(s.Traffic); n > 0 {
+		at = s.Traffic[n-1].At
+	}
+	if n := len(s.Faults); n > 0 {
+		at = max(at, s.Faults[n-1].At)
+	}
+	return at
+}
+
+// Index maps each node's name to its index.
+func (s *Scenario) Index() map[string]int {
+	index := make(map[string]int, len(s.Nodes))
+	for i, n := range s.Nodes {
+		index[n.Name] = i
+	}
+	return index
+}
+
+// An Edge is a link as one of its ends sees it.
+type Edge struct {
+	Friend, Link int
+}
+
+// Edges lists each node's links, in the order of Links.
+func (s *Scenario) Edges() [][]Edge {
+	degree := make([]int, len(s.Nodes))
+	for _, l := range s.Links {
+		degree[l.A]++
+		degree[l.B]++
+	}
+	all := make([]Edge, 2*len(s.Links))
+	edges := make([][]Edge, len(s.Nodes))
+	for v, d := range degree {
+		edges[v], all = all[:0:d], all[d:]
+	}
+	for i, l := range s.Links {
+		edges[l.A] = append(edges[l.A], Edge{l.B, i})
+		edges[l.B] = append(edges[l.B], Edge{l.A, i})
+	}
+	return edges
+}

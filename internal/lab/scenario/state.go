@@ -1,0 +1,49 @@
+package scenario
+
+import "fmt"
+
+// A State follows a sequence of faults, and knows which of them are possible.
+type State struct {
+	nodes                       []Node
+	cut                         []bool
+	killed, paused, snapshotted []bool
+}
+
+// NewState starts with every node running and every link whole.
+func (s *Scenario) NewState() *State {
+	n := len(s.Nodes)
+	return &State{s.Nodes, make([]bool, len(s.Links)), make([]bool, n), make([]bool, n), make([]bool, n)}
+}
+
+// Apply takes the next fault. One that changes nothing, such as a second cut of a link, is not an error.
+func (s *State) Apply(f Fault) (changed bool, err error) {
+	v := f.Target
+	set := func(flag *bool, to bool) (bool, error) {
+		changed, *flag = *flag != to, to
+		return changed, nil
+	}
+	switch f.Action {
+	case Cut, Restore:
+		return set(&s.cut[v], f.Action == Cut)
+	case Kill:
+		s.paused[v] = false
+		return set(&s.killed[v], true)
+	case Start:
+		return set(&s.killed[v], false)
+	case Pause, Resume:
+		return set(&s.paused[v], f.Action == Pause && !s.killed[v])
+	case Snapshot:
+		if s.killed[v] {
+			return false, fmt.Errorf("snapshot needs a running node, but %s is killed", s.nodes[v].Name)
+		}
+		s.snapshotted[v] = true
+	case Rollback, Wipe:
+		if !s.killed[v] {
+			return false, fmt.Errorf("%s needs a killed node, but %s is not killed", f.Action, s.nodes[v].Name)
+		}
+		if f.Action == Rollback && !s.snapshotted[v] {
+			return false, fmt.Errorf("rollback needs an earlier snapshot of %s", s.nodes[v].Name)
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,50 @@
+package scenario
+
+import (
+	"encoding/csv"
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+)
+
+// Write saves the scenario's four files in a folder, which it makes if need be.
+func (s *Scenario) Write(dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	name := func(v int) string { return s.Nodes[v].Name }
+	in := func(unit, d time.Duration) string { return decimal(float64(d) / float64(unit)) }
+	return errors.Join(
+		writeFile(dir, nodesFile, s.Nodes, func(n Node) []string {
+			return []string{n.Name, s.Towns[n.Town], decimal(n.X), decimal(n.Y)}
+		}),
+		writeFile(dir, linksFile, s.Links, func(l Link) []string {
+			return []string{name(l.A), name(l.B), l.Kind.String(), in(time.Millisecond, l.Delay), strconv.Itoa(l.KbitPerS), decimal(l.Loss)}
+		}),
+		writeFile(dir, trafficFile, s.Traffic, func(r Row) []string {
+			return []string{in(time.Millisecond, r.At), name(r.From), name(r.To), strconv.Itoa(r.Bytes), in(time.Second, r.Deadline)}
+		}),
+		writeFile(dir, faultsFile, s.Faults, func(f Fault) []string {
+			if f.Action.OnLink() {
+				return []string{in(time.Millisecond, f.At), f.Action.String(), name(s.Links[f.Target].A), name(s.Links[f.Target].B)}
+			}
+			return []string{in(time.Millisecond, f.At), f.Action.String(), name(f.Target), ""}
+		}),
+	)
+}
+
+func writeFile[T any](dir string, f file, rows []T, cells func(T) []string) error {
+	out, err := os.Create(filepath.Join(dir, f.name))
+	if err != nil {
+		return err
+	}
+	w := csv.NewWriter(out)
+	err = w.Write(f.columns)
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = w.Write(cells(rows[i]))
+	}
+	w.Flush()
+	return errors.Join(w.Error(), out.Close())
+}
