@@ -1,0 +1,256 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/field"
+	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A node's reach is how far above the noise floor it holds its own field. A circuit is reciprocal, so the fall
+// from an anchor to here is a good first guess at the fall from here to there. The anchor then confirms it.
+const (
+	leastReach = 6 * field.Neper
+	// firstMargin is added to the distance of the furthest anchor for the first guess.
+	firstMargin = -field.Neper
+	// A step must exceed the dead band, or nobody would pass it on.
+	reachStep = field.DeadBand + field.Neper/4
+	// An anchor that is silent at this margin is cut off or busy, and a wider field would not help.
+	widestMargin = 6 * field.Neper
+	// Reach that is this far beyond need is given back, once that has lasted for narrowAfter.
+	spareReach  = 2 * field.Neper
+	narrowAfter = 15 * time.Second
+
+	// An anchor is replaced only for one that is this much nearer, since senders have cached it.
+	swapGain = 3 * field.Neper
+	// A further anchor is not worth a field that reaches this much beyond the nearest.
+	anchorSpread = 12 * field.Neper
+
+	// Anchors are chosen once their voltages have been still for this long, or have kept moving for the longer time.
+	stillFor    = 1200 * time.Millisecond
+	restlessFor = 6 * time.Second
+	// While landmarks are still being elected, the nearest are far away and would make every field huge.
+	electionTime = leastWait + doublings*waitPerDoubling + time.Second
+
+	helloPatience = 1200 * time.Millisecond
+	slowHello     = 10 * time.Second
+	// Dead bands can hide a slow drift, so anchors confirm again at about this interval.
+	reconfirmEvery = 15 * time.Minute
+)
+
+type anchor struct {
+	id          wire.ID
+	distance    field.Level // as last seen
+	confirmed   bool
+	confirmedAt field.Level // the distance when it confirmed
+}
+
+type anchoring struct {
+	chosen    []anchor
+	published relay.Anchors
+	reach     field.Level
+	margin    field.Level // reach, less the furthest distance, that proved enough
+	settled   bool
+
+	candidates  []anchor // the last choice, which waits for stillness
+	movedAt     time.Duration
+	movingSince time.Duration
+	moving      bool
+	firstHeard  time.Duration
+
+	hellos      int // rounds since the last change
+	helloAt     time.Duration
+	spareSince  time.Duration
+	reconfirmAt time.Duration
+}
+
+// Anchors are those that have confirmed that this node's field reaches them.
+func (d *Directory) Anchors() relay.Anchors { return d.anchoring.published }
+
+func (d *Directory) setReach(now time.Duration, reach field.Level) {
+	d.anchoring.reach = min(max(reach, leastReach), field.Top/2)
+	d.relay.Fields.Hold(now, d.id, field.Floor+d.anchoring.reach)
+}
+
+// nearest picks the anchors that this node should have, in ID order.
+func (d *Directory) nearest() []anchor {
+	a := &d.anchoring
+	handicap := func(c anchor) field.Level {
+		if slices.ContainsFunc(a.chosen, func(old anchor) bool { return old.id == c.id }) {
+			return c.distance - swapGain
+		}
+		return c.distance
+	}
+	best := make([]anchor, 0, relay.MaxAnchors+1)
+	for id, level := range d.relay.Fields.Landmarks() {
+		c := anchor{id: id, distance: field.Top - level}
+		if len(best) == relay.MaxAnchors && c.distance-swapGain >= handicap(best[len(best)-1]) {
+			continue
+		}
+		best = append(best, c)
+		slices.SortStableFunc(best, func(x, y anchor) int { return cmp.Compare(handicap(x), handicap(y)) })
+		best = best[:min(len(best), relay.MaxAnchors)]
+	}
+	for len(best) > 2 && handicap(best[len(best)-1]) > best[0].distance+anchorSpread {
+		best = best[:len(best)-1]
+	}
+	slices.SortFunc(best, func(x, y anchor) int { return cmp.Compare(x.id, y.id) })
+	return best
+}
+
+// anchor chooses anchors and sizes this node's field, and returns when to look again.
+func (d *Directory) anchor(now time.Duration) time.Duration {
+	a := &d.anchoring
+	a.settled = false
+	if next := d.nearest(); !slices.Equal(next, a.candidates) {
+		if len(a.candidates) == 0 {
+			a.firstHeard = now
+		}
+		if !a.moving {
+			a.moving, a.movingSince = true, now
+		}
+		a.candidates, a.movedAt = next, now
+	}
+	if len(a.candidates) == 0 { // the field stays as it is, and serves those that it reaches
+		a.moving = false
+		return wire.Never
+	}
+	if a.moving {
+		at := min(a.movedAt+stillFor, a.movingSince+restlessFor)
+		if size := estimateSize(d.landmarks); len(a.chosen) == 0 && float64(len(d.landmarks)) < 0.6*size*highestRank(size) ||
+			len(a.chosen) == 0 && len(d.landmarks) < homes {
+			at = max(at, a.firstHeard+electionTime)
+		}
+		if now < at {
+			return at
+		}
+		a.moving = false
+		d.adopt(now)
+	}
+	return d.confirm(now)
+}
+
+func (a *anchoring) furthest() (distance field.Level) {
+	for _, c := range a.chosen {
+		distance = max(distance, c.distance)
+	}
+	return distance
+}
+
+// adopt takes the candidates as anchors. One that has moved away must confirm again.
+func (d *Directory) adopt(now time.Duration) {
+	a := &d.anchoring
+	chosen, fresh := slices.Clone(a.candidates), false
+	for i := range chosen {
+		c := &chosen[i]
+		if j := slices.IndexFunc(a.chosen, func(old anchor) bool { return old.id == c.id }); j >= 0 {
+			c.confirmedAt = a.chosen[j].confirmedAt
+			c.confirmed = a.chosen[j].confirmed && c.distance <= c.confirmedAt+field.DeadBand/2
+		} else {
+			fresh = true
+		}
+	}
+	a.chosen, a.hellos, a.helloAt = chosen, 0, now
+	if guess := a.furthest() + firstMargin; fresh && guess > a.reach {
+		d.setReach(now, max(guess, a.reach+reachStep))
+		a.margin, a.helloAt = firstMargin, now+2*a.furthest().Travel()+helloPatience/4
+	}
+}
+
+func (d *Directory) confirm(now time.Duration) time.Duration {
+	a := &d.anchoring
+	if a.reconfirmAt != 0 && a.reconfirmAt <= now {
+		a.reconfirmAt = 0
+		for i := range a.chosen {
+			a.chosen[i].confirmed = false
+		}
+	}
+	if !slices.ContainsFunc(a.chosen, func(c anchor) bool { return !c.confirmed }) {
+		d.publish()
+		if a.reconfirmAt == 0 {
+			a.reconfirmAt = now + reconfirmEvery + d.jitter(reconfirmEvery)
+		}
+		a.hellos, a.settled = 0, true
+		return min(a.reconfirmAt, d.narrow(now))
+	}
+	if now < a.helloAt {
+		return a.helloAt
+	}
+	a.hellos++
+	wait := helloPatience + 2*a.furthest().Travel()
+	// Rounds alternate: say hello, and if that went unanswered, widen.
+	switch widen := a.hellos%2 == 0; {
+	case widen && a.reach < a.furthest()+widestMargin:
+		d.setReach(now, max(a.reach+reachStep, a.furthest()+firstMargin))
+		a.margin, a.helloAt = a.reach-a.furthest(), now+wait/2
+		d.publish()
+		return a.helloAt
+	case widen:
+		d.publish()
+		a.settled = a.published != relay.Anchors{}
+		if a.helloAt = now + wait; a.settled {
+			a.helloAt = now + slowHello
+		}
+		return a.helloAt
+	}
+	for _, c := range a.chosen {
+		if !c.confirmed {
+			d.send(now, relay.Address{ID: c.id}, message{verb: verbHello})
+		}
+	}
+	a.helloAt = now + wait
+	return a.helloAt
+}
+
+// publish lists the chosen anchors that have confirmed. One that is only confirming again stays listed.
+func (d *Directory) publish() {
+	a := &d.anchoring
+	var anchors relay.Anchors
+	list := anchors[:0]
+	for _, c := range a.chosen {
+		if c.confirmed || a.hellos <= 4 && slices.Contains(a.published.List(), c.id) {
+			list = append(list, c.id)
+		}
+	}
+	if len(list) > 0 {
+		a.published = anchors
+	}
+}
+
+func (d *Directory) narrow(now time.Duration) time.Duration {
+	a := &d.anchoring
+	need := max(leastReach, a.furthest()+a.margin)
+	if a.reach < need+spareReach {
+		a.spareSince = 0
+		return wire.Never
+	}
+	if a.spareSince == 0 {
+		a.spareSince = now + d.jitter(narrowAfter)
+	}
+	if now < a.spareSince+narrowAfter {
+		return a.spareSince + narrowAfter
+	}
+	d.setReach(now, need)
+	a.spareSince, a.reconfirmAt = 0, now+helloPatience+2*a.furthest().Travel()
+	return a.reconfirmAt
+}
+
+// hearHello answers by the asker's own field and no other, so an answer proves the whole way from here.
+// The relay holds the answer for a moment if the field has yet to arrive.
+func (d *Directory) hearHello(now time.Duration, p *relay.Packet) {
+	if p.To.ID.Landmark() {
+		d.send(now, relay.Address{ID: p.From}, message{verb: verbHeard, subject: p.To.ID})
+	}
+}
+
+func (d *Directory) hearHeard(now time.Duration, id wire.ID) {
+	for i := range d.anchoring.chosen {
+		if c := &d.anchoring.chosen[i]; c.id == id && !c.confirmed {
+			c.confirmed, c.confirmedAt = true, c.distance
+			d.reviewSoon(now)
+		}
+	}
+}

@@ -1,0 +1,169 @@
+// Package directory turns names into addresses, with no node knowing all of either.
+//
+// Some nodes elect themselves landmarks, whose fields reach everyone. Every node widens its own small field until
+// it reaches its nearest landmarks, its anchors. It signs a record of them, and registers that with its homes:
+// three landmarks that anyone can work out from the name.
+package directory
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/field"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// While landmarks' voltages move, the directory looks at them this often. It sets no timer while they are still.
+const reviewGap = 250 * time.Millisecond
+
+// A Directory is one node's part in finding names.
+type Directory struct {
+	self   identity.Self
+	id     wire.ID
+	relay  *relay.Relay
+	random *rand.Rand
+	found  func(now time.Duration, id wire.ID, record Record)
+
+	landmarks   []wire.ID // whose fields reach this node, by rank
+	seenChanges uint64
+	reviewedAt  time.Duration
+	reviewAt    time.Duration
+
+	election  election
+	anchoring anchoring
+	registrar registrar
+	shelf     shelf
+	lookups   lookups
+
+	// BadMessages counts those that were malformed or forged.
+	BadMessages uint64
+}
+
+// New makes a directory. It calls found with each genuine record that a look-up brings.
+func New(now time.Duration, self identity.Self, seed identity.Seed, restarted bool, r *relay.Relay,
+	found func(now time.Duration, id wire.ID, record Record)) *Directory {
+	d := &Directory{
+		self: self, id: self.Certificate.Name.ID(), relay: r, random: rand.New(rand.NewChaCha8(seed)), found: found,
+		reviewAt: wire.Never, reviewedAt: now - reviewGap,
+		election: election{restarted: restarted, bootAt: now, wantedSince: wire.Never},
+		lookups:  lookups{dueAt: wire.Never},
+	}
+	d.setReach(now, leastReach)
+	return d
+}
+
+// Advance does what is due.
+func (d *Directory) Advance(now time.Duration) {
+	if d.reviewDue() <= now {
+		d.review(now)
+	}
+	if d.lookups.dueAt <= now {
+		d.chaseLookups(now)
+	}
+}
+
+// Due is when Advance next has work.
+func (d *Directory) Due() time.Duration { return min(d.reviewDue(), d.lookups.dueAt) }
+
+func (d *Directory) reviewDue() time.Duration {
+	if d.relay.Fields.LandmarkChanges != d.seenChanges {
+		return min(d.reviewAt, d.reviewedAt+reviewGap)
+	}
+	return d.reviewAt
+}
+
+// LinksChanged says that a link has joined or left the circuit.
+func (d *Directory) LinksChanged(now time.Duration) { d.reviewSoon(now) }
+
+func (d *Directory) reviewSoon(now time.Duration) {
+	d.reviewAt = min(d.reviewAt, max(now, d.reviewedAt+reviewGap/4))
+}
+
+func (d *Directory) review(now time.Duration) {
+	if changes := d.relay.Fields.LandmarkChanges; changes != d.seenChanges {
+		d.seenChanges = changes
+		d.listLandmarks()
+	}
+	d.reviewedAt = now
+	d.reviewAt = min(d.elect(now), d.anchor(now), d.register(now))
+}
+
+// listLandmarks keeps the list sorted, and sorts only if its members have changed.
+func (d *Directory) listLandmarks() {
+	var sum uint64
+	for id := range d.relay.Fields.Landmarks() {
+		sum += wire.Mix(uint64(id))
+	}
+	if sum == d.Digest() {
+		return
+	}
+	d.landmarks = d.landmarks[:0]
+	for id := range d.relay.Fields.Landmarks() {
+		d.landmarks = append(d.landmarks, id)
+	}
+	slices.Sort(d.landmarks)
+}
+
+// Landmarks is the number of landmarks in reach.
+func (d *Directory) Landmarks() int { return len(d.landmarks) }
+
+// Digest is the same at all nodes that have the same landmarks in reach.
+func (d *Directory) Digest() (sum uint64) {
+	for _, id := range d.landmarks {
+		sum += wire.Mix(uint64(id))
+	}
+	return sum
+}
+
+// Settled reports whether this node can be found by name, and has no change of role ahead.
+func (d *Directory) Settled() bool {
+	return d.election.wantedSince == wire.Never && d.anchoring.settled && d.registrar.settled
+}
+
+// Bytes is about the memory that records and landmark lists take.
+func (d *Directory) Bytes() int { return d.shelf.bytes + 8*cap(d.landmarks) + len(d.registrar.encoded) }
+
+// Receive takes a directory packet that has arrived.
+func (d *Directory) Receive(now time.Duration, p *relay.Packet) {
+	m, err := parseMessage(p.Payload)
+	ok := err == nil
+	switch {
+	case !ok:
+	case m.verb == verbHello:
+		d.hearHello(now, p)
+	case m.verb == verbHeard:
+		d.hearHeard(now, m.subject)
+	case m.verb == verbRegister:
+		ok = d.hearRegister(now, m.record)
+	case m.verb == verbRegistered:
+		ok = d.hearRegistered(now, m)
+	case m.verb == verbLookUp:
+		d.hearLookUp(now, relay.Address{ID: p.From, Anchors: m.anchors}, m.subject)
+	case m.verb == verbFound:
+		ok = d.hearFound(now, m)
+	}
+	if !ok {
+		d.BadMessages++
+	}
+}
+
+func (d *Directory) send(now time.Duration, to relay.Address, m message) {
+	d.relay.Send(now, &relay.Packet{Kind: relay.Directory, Upkeep: m.verb < verbLookUp, To: to, Payload: m.encode()})
+}
+
+// distance is how far the voltage of a landmark has fallen on its way here. It is huge for one out of reach.
+func (d *Directory) distance(landmark wire.ID) field.Level {
+	return field.Top - d.relay.Fields.Level(landmark)
+}
+
+// roundTrip is a generous time for an answer from a landmark.
+func (d *Directory) roundTrip(landmark wire.ID) time.Duration {
+	return min(2*d.distance(landmark).Travel(), 20*time.Second)
+}
+
+func (d *Directory) jitter(span time.Duration) time.Duration {
+	return time.Duration(d.random.Int64N(int64(span)))
+}

@@ -1,0 +1,114 @@
+package directory
+
+import (
+	"math"
+	"time"
+
+	"harborline.example/voltmesh/internal/field"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Every node has a rank between 0 and 1, from the hash of its name, and a landmark's ID begins with its rank.
+// The lowest ranks elect themselves first. If the kth lowest is r, the network has about k/r nodes, so everyone
+// can work out the highest rank that should serve, without being told the size.
+const (
+	landmarksPerRoot = 1.5 // times the square root of the network's size
+	rankBits         = 24
+	sizeSample       = 24 // ranks that the size is estimated from
+
+	// A node waits this much longer for each doubling of its rank, so that it first hears of those below it.
+	waitPerDoubling = 400 * time.Millisecond
+	leastWait       = time.Second
+	doublings       = 20 // covers a million nodes
+
+	// A landmark's arrival and its death are the only events that everyone hears. So a node that has just
+	// restarted serves only if landmarks are short; a piece that has been cut off makes do with the landmarks that
+	// it has, which would otherwise flood the rest when it heals; and a landmark retires only if far too high.
+	restartProbation = 5 * time.Minute
+	sizeMemory       = 10 * time.Minute
+	retireAbove      = 2.5 // times the highest rank that should serve
+	retireWait       = 8 * time.Second
+)
+
+type election struct {
+	restarted   bool
+	bootAt      time.Duration
+	wantedSince time.Duration // since when this node has wanted to change its role, or Never
+	size        float64       // the largest lately estimated
+	sizeAt      time.Duration
+}
+
+func rank(id wire.ID) float64 { return (float64(id>>(8*wire.IDSize-rankBits)) + 0.5) / (1 << rankBits) }
+
+// estimateSize takes landmarks in rank order.
+func estimateSize(landmarks []wire.ID) float64 {
+	k := min(len(landmarks), sizeSample)
+	if k < 2 {
+		return 1
+	}
+	return max(float64(len(landmarks)), float64(k-1)/rank(landmarks[k-1]))
+}
+
+func highestRank(size float64) float64 { return landmarksPerRoot / math.Sqrt(size) }
+
+// elect makes this node a landmark or retires it, and returns when to look again.
+func (d *Directory) elect(now time.Duration) time.Duration {
+	e := &d.election
+	size := estimateSize(d.landmarks)
+	if now-e.sizeAt >= sizeMemory || size >= e.size && len(d.landmarks) >= sizeSample {
+		e.size, e.sizeAt = size, now
+		if len(d.landmarks) < sizeSample {
+			e.size = 0
+		}
+	}
+	mine := rank(d.id)
+	var wanted bool
+	var wait time.Duration
+	again := wire.Never
+	if d.relay.Landmark != 0 {
+		wanted, wait = len(d.landmarks) > 2*homes && mine > retireAbove*highestRank(size), retireWait
+	} else {
+		wanted, again = d.shouldServe(now, size)
+		wait = leastWait + time.Duration(max(0, doublings+math.Log2(mine))*float64(waitPerDoubling))
+	}
+	if !wanted {
+		e.wantedSince = wire.Never
+		return again
+	}
+	if e.wantedSince = min(e.wantedSince, now); now < e.wantedSince+wait {
+		return e.wantedSince + wait
+	}
+	e.wantedSince = wire.Never
+	if d.relay.Landmark != 0 {
+		d.relay.Fields.Hold(now, d.relay.Landmark, field.None)
+		d.relay.Landmark, d.shelf = 0, shelf{}
+		return wire.Never
+	}
+	// The rest of the ID is new for each term. An ID that is still heard thus still has the records that it was given.
+	const termMask = 1<<(8*wire.IDSize-rankBits) - 1
+	d.relay.Landmark = d.id&^termMask | wire.ID(d.random.Uint64())&termMask | 1
+	d.relay.Fields.Hold(now, d.relay.Landmark, field.Top)
+	return wire.Never
+}
+
+// shouldServe also says when a no may turn into a yes with nothing else changing.
+func (d *Directory) shouldServe(now time.Duration, size float64) (yes bool, again time.Duration) {
+	e, mine, heard := &d.election, rank(d.id), len(d.landmarks)
+	linked := false
+	for l := range d.relay.Links.All() {
+		linked = linked || l.State().InCircuit()
+	}
+	switch {
+	case !linked:
+		return false, wire.Never
+	case heard < homes:
+		return true, wire.Never
+	case mine >= highestRank(size):
+		return false, wire.Never
+	case mine >= highestRank(max(size, e.size)):
+		return false, e.sizeAt + sizeMemory
+	case e.restarted && now < e.bootAt+restartProbation && float64(heard) > size*highestRank(size)/2:
+		return false, e.bootAt + restartProbation
+	}
+	return true, wire.Never
+}

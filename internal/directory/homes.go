@@ -1,0 +1,112 @@
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	homes = 3
+	// mostRecords is what one landmark keeps. Its fair share in a network of 400,000 is about 1,300.
+	mostRecords = 16384
+	// shelfEntry is a record's cost in memory beyond its own bytes.
+	shelfEntry = 64
+)
+
+// homesOf returns the landmarks in reach that keep a node's record, best first. Rendezvous hashing moves only the
+// records of a landmark that comes or goes, and gives each cut-off piece homes of its own.
+func (d *Directory) homesOf(id wire.ID) []wire.ID {
+	salt := wire.Mix(uint64(id))
+	weight := func(landmark wire.ID) uint64 { return wire.Mix(salt ^ uint64(landmark)) }
+	best, least := make([]wire.ID, 0, homes+1), uint64(0)
+	for _, landmark := range d.landmarks {
+		if weight(landmark) < least {
+			continue
+		}
+		best = append(best, landmark)
+		slices.SortFunc(best, func(a, b wire.ID) int { return cmp.Compare(weight(b), weight(a)) })
+		if len(best) >= homes {
+			best, least = best[:homes], weight(best[homes-1])
+		}
+	}
+	return best
+}
+
+// A shelf holds the records that a landmark keeps, encoded, in memory only.
+type shelf struct {
+	records map[wire.ID][]byte
+	bytes   int
+}
+
+func (s *shelf) put(id wire.ID, encoded []byte) {
+	s.remove(id)
+	if s.records == nil {
+		s.records = map[wire.ID][]byte{}
+	}
+	s.records[id] = bytes.Clone(encoded)
+	s.bytes += len(encoded) + shelfEntry
+}
+
+func (s *shelf) remove(id wire.ID) {
+	if old, ok := s.records[id]; ok {
+		s.bytes -= len(old) + shelfEntry
+		delete(s.records, id)
+	}
+}
+
+// makeRoom clears out the records of nodes that have other homes now. If that is not enough, a random eighth goes,
+// so that a full shelf is not searched for every new record. Their owners have two more homes, and register again.
+func (d *Directory) makeRoom() {
+	for _, id := range slices.Sorted(maps.Keys(d.shelf.records)) {
+		if !slices.Contains(d.homesOf(id), d.relay.Landmark) {
+			d.shelf.remove(id)
+		}
+	}
+	if len(d.shelf.records) > mostRecords*7/8 {
+		for _, id := range slices.Sorted(maps.Keys(d.shelf.records)) {
+			if d.random.IntN(8) == 0 {
+				d.shelf.remove(id)
+			}
+		}
+	}
+}
+
+func (d *Directory) hearRegister(now time.Duration, encoded []byte) bool {
+	record, err := parseRecord(encoded)
+	if err != nil || d.relay.Landmark == 0 {
+		return err == nil
+	}
+	id := record.Certificate.Name.ID()
+	answer := message{verb: verbRegistered, subject: d.relay.Landmark, version: record.Version}
+	if kept := d.shelf.records[id]; !bytes.Equal(kept, encoded) {
+		if !record.genuine(d.self.Authority) {
+			return false
+		}
+		if old, err := parseRecord(kept); err == nil && old.Version >= record.Version {
+			answer.record = kept
+		} else {
+			if kept == nil && len(d.shelf.records) >= mostRecords {
+				d.makeRoom()
+			}
+			d.shelf.put(id, encoded)
+		}
+	}
+	d.send(now, relay.Address{ID: id, Anchors: record.Anchors}, answer)
+	return true
+}
+
+func (d *Directory) hearLookUp(now time.Duration, asker relay.Address, id wire.ID) {
+	record := d.shelf.records[id]
+	if id == d.id {
+		record = d.ownRecord()
+	}
+	if record != nil {
+		d.send(now, asker, message{verb: verbFound, subject: id, record: record})
+	}
+}

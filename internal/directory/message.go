@@ -1,0 +1,41 @@
+package directory
+
+import (
+	"encoding/binary"
+
+	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+type verb uint8
+
+const (
+	verbHello      verb = iota // to an anchor: does my field reach you?
+	verbHeard                  // subject, an anchor, says yes
+	verbRegister               // to a home: keep this record
+	verbRegistered             // subject, a home, holds that version; with its record if that is not the one offered
+	verbLookUp                 // to a home or to the node itself: send subject's record, by these anchors
+	verbFound                  // the record
+	verbs
+)
+
+// A message is the payload of a directory packet. Every verb has the same layout, and leaves unused parts empty.
+type message struct {
+	verb    verb
+	subject wire.ID
+	version uint64
+	anchors relay.Anchors
+	record  []byte
+}
+
+func (m message) encode() []byte {
+	b := make([]byte, 0, 1+wire.IDSize+binary.MaxVarintLen64+relay.MaxAnchorsSize+len(m.record))
+	b = binary.AppendUvarint(wire.AppendID(append(b, byte(m.verb)), m.subject), m.version)
+	return append(m.anchors.Append(b), m.record...)
+}
+
+func parseMessage(payload []byte) (message, error) {
+	in := wire.NewReader(payload)
+	m := message{verb(in.Int(int(verbs - 1))), in.ID(), in.Uvarint(), relay.ReadAnchors(in), in.Rest()}
+	return m, in.Err()
+}

@@ -1,0 +1,171 @@
+package field
+
+import (
+	"encoding/binary"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// An advert is a field's ID and a code. After any code but withdrawn comes an epoch.
+// A small field's code grows with its level, and a landmark's with its distance from Top, so both are short.
+const (
+	codeWithdrawn = iota
+	codeRequest
+	codeLevel
+
+	// MaxAdvert is the length of the longest advert.
+	MaxAdvert = wire.IDSize + 4 + binary.MaxVarintLen32
+)
+
+type advert struct {
+	id      wire.ID
+	level   Level
+	epoch   uint32
+	request bool // asks for an epoch newer than this one, and has no level
+}
+
+func (a advert) append(b []byte) []byte {
+	b = wire.AppendID(b, a.id)
+	code := codeLevel + a.level - 1
+	switch {
+	case a.request:
+		code = codeRequest
+	case a.level == None:
+		return append(b, codeWithdrawn)
+	case a.id.Landmark():
+		code = codeLevel + Top - a.level
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(code)), uint64(a.epoch))
+}
+
+func readAdvert(r *wire.Reader) (a advert) {
+	a.id = r.ID()
+	switch code := Level(r.Int(int(codeLevel + Top - 1))); {
+	case code == codeWithdrawn:
+		return a
+	case code == codeRequest:
+		a.request = true
+	case a.id.Landmark():
+		a.level = Top - (code - codeLevel)
+	default:
+		a.level = code - codeLevel + 1
+	}
+	epoch := r.Uvarint()
+	if a.epoch = uint32(epoch); uint64(a.epoch) != epoch {
+		r.Fail()
+	}
+	return a
+}
+
+// audible reports whether this node's level would still be above the noise at the far end of a link.
+func (t *Table) audible(r uint16, slot int) bool {
+	floor, drop := Floor, t.ports[slot].drop
+	if t.cellsOf(r)[slot]&told != 0 {
+		floor -= rimSlack
+	}
+	return drop > 0 && t.rows[r].said-drop >= floor
+}
+
+// mark queues something to tell. A row is queued once however often it changes, and its newest level is told.
+func (t *Table) mark(r uint16, slot int, what cell) {
+	c, p := &t.cellsOf(r)[slot], &t.ports[slot]
+	if p.drop == 0 {
+		return
+	}
+	if *c&queued == 0 {
+		if p.queue = append(p.queue, r); len(p.queue) == 1 {
+			t.wake(slot)
+		}
+	}
+	*c |= what | queued
+}
+
+// Untold is the number of fields on which the friend in a slot is behind.
+func (t *Table) Untold(slot int) int { return len(t.ports[slot].queue) }
+
+// advertFor is what the friend in a slot should believe.
+func (t *Table) advertFor(r uint16, slot int) advert {
+	w := &t.rows[r]
+	if !t.audible(r, slot) {
+		return advert{id: w.id}
+	}
+	return advert{id: w.id, level: w.said, epoch: w.epoch}
+}
+
+// Tell appends the next adverts for a friend while b stays within limit. Levels are absolute and are never
+// refreshed, so each batch must reach the friend's Hear, and before the next one does.
+func (t *Table) Tell(slot int, b []byte, limit int) []byte {
+	p := &t.ports[slot]
+	for len(p.queue) > 0 && len(b)+2*MaxAdvert <= limit {
+		r := p.queue[0]
+		p.queue = p.queue[1:]
+		c := &t.cellsOf(r)[slot]
+		if a := t.advertFor(r, slot); *c&stale != 0 && (a.level != None || *c&told != 0) {
+			b = a.append(b)
+			t.AdvertsSent++
+			if *c |= told; a.level == None {
+				*c &^= told
+			}
+		}
+		if *c&asking != 0 {
+			if q := t.findRequest(r); q != nil {
+				b = advert{id: t.rows[r].id, epoch: q.epoch, request: true}.append(b)
+			}
+		}
+		*c &^= stale | asking | queued
+	}
+	if len(p.queue) == 0 {
+		p.queue = nil
+	}
+	return b
+}
+
+// Preview appends a field's advert if the friend is behind on it, to travel with a packet that follows the field.
+// A packet then never meets a friend who would send it straight back. The advert stays queued, so a preview may
+// be lost, and must be ignored if a later batch has overtaken it.
+func (t *Table) Preview(slot int, b []byte, id wire.ID) []byte {
+	if len(t.ports[slot].queue) == 0 {
+		return b
+	}
+	if r, ok := t.index[id]; ok && t.cellsOf(r)[slot]&(stale|told) == stale|told {
+		return t.advertFor(r, slot).append(b)
+	}
+	return b
+}
+
+// Hear takes adverts from the friend in a slot.
+func (t *Table) Hear(now time.Duration, slot int, adverts []byte) error {
+	r := wire.NewReader(adverts)
+	for r.Len() > 0 {
+		if a := readAdvert(r); r.Err() == nil {
+			t.hear(now, slot, a)
+		}
+	}
+	return r.Err()
+}
+
+func (t *Table) hear(now time.Duration, slot int, a advert) {
+	r, ok := t.index[a.id]
+	if !ok && a.level != None {
+		if r, ok = t.insert(a.id, false); !ok {
+			t.AdvertsRefused++
+			return
+		}
+		t.rows[r].epoch = a.epoch
+	}
+	if !ok {
+		return
+	}
+	if a.request {
+		t.hearRequest(now, r, slot, a.epoch)
+		return
+	}
+	c := &t.cellsOf(r)[slot]
+	*c = *c&^levelMask | cell(a.level)
+	t.Changes++
+	if a.level != None && newer(a.epoch, t.rows[r].epoch) {
+		t.enterEpoch(now, r, a.epoch)
+	}
+	t.solve(now, r)
+}

@@ -1,0 +1,148 @@
+package field
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A node that has used up its allowance withdraws the field. If a friend still offers it, the node requests a
+// new epoch, which only a live sink can give. Requests climb the field and merge. The answer comes back as ordinary
+// adverts to those who asked, and from there spreads only with adverts that were due anyway.
+const (
+	// Most offers that outlive a withdrawal are echoes that vanish within this time, and need no request.
+	firstRequestAfter = 60 * time.Millisecond
+	firstRequestRetry = 500 * time.Millisecond
+	lastRequestRetry  = 4 * time.Second
+	// Requests for one field by one link are merged for this long.
+	mergeRequestsFor = 400 * time.Millisecond
+	// Those who asked through this node are remembered for this long. It covers the longest path both ways.
+	rememberAskers = 30 * time.Second
+)
+
+// A request is an open wish for a newer epoch, this node's own or its friends'.
+type request struct {
+	row     uint16
+	via     int8 // the slot that it last went by, or -1
+	epoch   uint32
+	askers  uint64 // by slot
+	sentAt  time.Duration
+	retryAt time.Duration // Never unless this node wants the epoch itself
+	backoff time.Duration
+	expires time.Duration
+}
+
+// newer compares epochs on a circle, so that no value is the last.
+func newer(a, b uint32) bool { return int32(a-b) > 0 }
+
+func (t *Table) searchRequests(r uint16) (int, bool) {
+	return slices.BinarySearchFunc(t.requests, r, func(q request, r uint16) int { return cmp.Compare(q.row, r) })
+}
+
+func (t *Table) findRequest(r uint16) *request {
+	if i, ok := t.searchRequests(r); ok {
+		return &t.requests[i]
+	}
+	return nil
+}
+
+func (t *Table) openRequest(now time.Duration, r uint16, epoch uint32) *request {
+	i, ok := t.searchRequests(r)
+	if !ok {
+		t.requests = slices.Insert(t.requests, i, request{row: r, via: -1, epoch: epoch, retryAt: wire.Never})
+	}
+	q := &t.requests[i]
+	if newer(epoch, q.epoch) {
+		q.epoch, q.via = epoch, -1
+	}
+	q.expires = now + rememberAskers
+	t.requestAt = min(t.requestAt, q.expires)
+	return q
+}
+
+// wantEpoch is called whenever an offer is turned down for lack of allowance.
+func (t *Table) wantEpoch(now time.Duration, r uint16) {
+	q := t.openRequest(now, r, t.rows[r].epoch)
+	if q.retryAt == wire.Never || t.bestOffer(r) != q.via {
+		q.retryAt, q.backoff = min(q.retryAt, now+firstRequestAfter), firstRequestRetry
+		t.requestAt = min(t.requestAt, q.retryAt)
+	}
+}
+
+// bestOffer is the slot that carries the most current toward the sink, or -1.
+func (t *Table) bestOffer(r uint16) int8 {
+	var space [16]Current
+	if currents := t.uphill(r, t.rows[r].said, space[:0]); len(currents) > 0 {
+		return int8(Strongest(currents).Slot)
+	}
+	return -1
+}
+
+func (t *Table) sendRequest(now time.Duration, q *request) {
+	if via := t.bestOffer(q.row); via >= 0 && (via != q.via || now-q.sentAt >= mergeRequestsFor) {
+		q.via, q.sentAt = via, now
+		t.mark(q.row, int(via), asking)
+	}
+}
+
+func (t *Table) chaseRequests(now time.Duration) {
+	t.requestAt = wire.Never
+	for i := range t.requests {
+		q := &t.requests[i]
+		if q.retryAt <= now {
+			q.retryAt = wire.Never
+			if t.rows[q.row].said == None && t.bestOffer(q.row) >= 0 {
+				t.sendRequest(now, q)
+				q.retryAt, q.backoff, q.expires = now+q.backoff, min(2*q.backoff, lastRequestRetry), now+rememberAskers
+			} else if q.askers == 0 {
+				q.expires = now
+			}
+		}
+		if q.expires > now {
+			t.requestAt = min(t.requestAt, q.retryAt, q.expires)
+		}
+	}
+	if t.requests = slices.DeleteFunc(t.requests, func(q request) bool { return q.expires <= now }); len(t.requests) == 0 {
+		t.requests = nil
+	}
+}
+
+func (t *Table) hearRequest(now time.Duration, r uint16, slot int, epoch uint32) {
+	w := &t.rows[r]
+	if w.sink && !newer(w.epoch, epoch) {
+		w.epoch = epoch + 1
+	}
+	switch {
+	case w.said == None: // the asker will hear of the withdrawal
+	case newer(w.epoch, epoch):
+		t.mark(r, slot, stale)
+	default:
+		q := t.openRequest(now, r, epoch)
+		q.askers |= 1 << slot
+		t.sendRequest(now, q)
+	}
+}
+
+// enterEpoch renews the allowance and answers those who asked.
+func (t *Table) enterEpoch(now time.Duration, r uint16, epoch uint32) {
+	w := &t.rows[r]
+	if w.sink { // an epoch from before this node restarted
+		w.epoch = epoch + 1
+		t.say(now, r, w.said)
+		return
+	}
+	w.epoch, w.best = epoch, None
+	i, ok := t.searchRequests(r)
+	if !ok {
+		return
+	}
+	for askers := t.requests[i].askers; askers != 0; askers &= askers - 1 {
+		t.mark(r, bits.TrailingZeros64(askers), stale)
+	}
+	if newer(epoch, t.requests[i].epoch) {
+		t.requests = slices.Delete(t.requests, i, i+1)
+	}
+}

@@ -1,0 +1,81 @@
+// Package field solves one node's part of a leaky resistor network, for every field that reaches the node.
+//
+// Each link is a cable that conducts between its ends and leaks to ground. Each field has one sink, held at a fixed
+// voltage. Every other node applies Kirchhoff's current law to what its friends last said, and tells them when
+// its own voltage has moved. Because of the leak, a solved node is always below some friend, so the current
+// leads from anywhere to the sink.
+package field
+
+import (
+	"math"
+	"time"
+)
+
+// A Level is a voltage on a logarithmic scale, in sixteenths of a neper. Volts would underflow on a long coast.
+type Level int32
+
+const (
+	// Neper is a factor of e in voltage.
+	Neper Level = 16
+	// None is no voltage at all: the field does not reach the node.
+	None Level = 0
+	// Floor is the noise floor. A voltage is not told across a link that would take it below this.
+	// A sink sets how far its field reaches by how far above the floor it holds itself.
+	Floor = 16 * Neper
+	// Top is where a landmark holds itself: too high for any path to bring it down to the floor.
+	Top Level = 1 << 21
+
+	// DeadBand is how far a voltage may move before it is told again.
+	DeadBand = Neper
+	// rimSlack is how far below the floor a field that was told may sink before it is withdrawn.
+	rimSlack = 3 * Neper / 2
+	// allowance is how far a voltage may fall within one epoch. Without a limit, the nodes around a dead sink
+	// would prop each other up all the way down to the floor.
+	allowance = 16 * Neper
+
+	longestCable = 40.0 // nepers
+)
+
+// Nepers converts a difference of levels.
+func (l Level) Nepers() float64 { return float64(l) / float64(Neper) }
+
+// Travel estimates the time to cross a stretch of the network along which voltage falls by l. It errs on the long side.
+func (l Level) Travel() time.Duration { return time.Duration(l) * delayPerNeper / time.Duration(Neper) }
+
+// ratios holds e^-x for each step of a Level. Anything weaker is lost even behind the longest cable.
+var ratios = func() (r [64 * Neper]float64) {
+	for i := range r {
+		r[i] = math.Exp(-Level(i).Nepers())
+	}
+	return r
+}()
+
+// volts is the voltage at level l, in units of the voltage at the higher level unit.
+func volts(l, unit Level) float64 {
+	if drop := uint32(unit - l); drop < uint32(len(ratios)) {
+		return ratios[drop]
+	}
+	return 0
+}
+
+const delayPerNeper = 5 * time.Millisecond
+
+// A Cable is a link as the circuit sees it: a uniform leaky line.
+type Cable struct {
+	Length     float64 // nepers
+	Admittance float64
+}
+
+// NewCable models a link. The neper for each hop keeps the two ends of a fast link from propping each other up.
+func NewCable(expectedDelay time.Duration, kbitPerS int) Cable {
+	return Cable{
+		Length:     min(longestCable, 1+float64(expectedDelay)/float64(delayPerNeper)),
+		Admittance: math.Sqrt(float64(kbitPerS)),
+	}
+}
+
+// Series is the conductance between the cable's ends.
+func (c Cable) Series() float64 { return c.Admittance / math.Sinh(c.Length) }
+
+// Shunt is the conductance from each end to ground.
+func (c Cable) Shunt() float64 { return c.Admittance * math.Tanh(c.Length/2) }

@@ -1,0 +1,174 @@
+package field
+
+import (
+	"math"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// kirchhoff returns the level at which the currents into this node sum to zero, and the highest friend's level.
+//
+//	V = sum(series * V(friend)) / sum(series + shunt)
+func (t *Table) kirchhoff(r uint16) (level, highest Level) {
+	cells := t.cellsOf(r)
+	for i, c := range cells {
+		if t.ports[i].series > 0 {
+			highest = max(highest, c.level())
+		}
+	}
+	if highest == None {
+		return None, None
+	}
+	inflow := 0.0
+	for i, c := range cells {
+		if l := c.level(); l != None && l <= highest {
+			inflow += t.ports[i].series * volts(l, highest)
+		}
+	}
+	return max(None+1, highest+Level(math.Floor(math.Log(inflow/t.total)*float64(Neper)))), highest
+}
+
+// solve works out this node's level in a field again, and speaks if friends need to know.
+func (t *Table) solve(now time.Duration, r uint16) {
+	w := &t.rows[r]
+	if w.sink {
+		return
+	}
+	level, highest := t.kirchhoff(r)
+	if level != None && level < w.best-allowance {
+		level = None
+		t.wantEpoch(now, r)
+	}
+	w.best = max(w.best, level)
+	falsePeak := highest <= w.said
+	if moved := level - w.said; moved != 0 && (falsePeak || level == None || w.said == None || max(moved, -moved) > DeadBand) {
+		t.say(now, r, level)
+	}
+	if w.said == None && t.sweepAt == wire.Never {
+		t.sweepAt = now + sweepEvery
+	}
+}
+
+func (t *Table) say(now time.Duration, r uint16, level Level) {
+	w := &t.rows[r]
+	switch {
+	case w.said == None && level != None:
+		t.held++
+	case w.said != None && level == None:
+		t.held--
+		t.sweepAt = min(t.sweepAt, now+sweepEvery)
+	}
+	w.said, w.idle = level, false
+	t.Changes++
+	if w.id.Landmark() {
+		t.LandmarkChanges++
+	}
+	for slot, c := range t.cellsOf(r) {
+		if c&told != 0 || t.audible(r, slot) {
+			t.mark(r, slot, stale)
+		}
+	}
+}
+
+// Hold makes this node the sink of a field, at that level. None gives the field up.
+func (t *Table) Hold(now time.Duration, id wire.ID, level Level) {
+	r, ok := t.index[id]
+	if !ok {
+		r, _ = t.insert(id, true)
+	}
+	w := &t.rows[r]
+	if level != None && level < w.said {
+		w.epoch++ // a fall that the sink chose must not use up anyone's allowance
+	}
+	// A field that was given up keeps its best level, so its echoes here die like everyone else's.
+	w.sink, w.best = level != None, max(level, w.said)
+	t.say(now, r, level)
+}
+
+// Connect says that the friend in a slot can be told things, what the cable is like, and whether it conducts.
+func (t *Table) Connect(now time.Duration, slot int, cable Cable, conducts bool) {
+	p := &t.ports[slot]
+	next := port{drop: Level(math.Round(cable.Length * float64(Neper))), queue: p.queue}
+	if conducts {
+		next.series, next.shunt = cable.Series(), cable.Shunt()
+	}
+	newReach, newCircuit := next.drop != p.drop, next.series != p.series
+	*p = next
+	if newCircuit {
+		t.solveAll(now)
+	}
+	for r := 0; newReach && r < len(t.rows); r++ {
+		if t.cellsOf(uint16(r))[slot]&told == 0 && t.audible(uint16(r), slot) {
+			t.mark(uint16(r), slot, stale)
+		}
+	}
+}
+
+// Disconnect forgets all that the friend in a slot has said and been told.
+func (t *Table) Disconnect(now time.Duration, slot int) {
+	conducted := t.ports[slot].series > 0
+	t.ports[slot] = port{}
+	for r := range t.rows {
+		t.cellsOf(uint16(r))[slot] = 0
+	}
+	if conducted {
+		t.solveAll(now)
+	}
+}
+
+func (t *Table) solveAll(now time.Duration) {
+	t.total = 0
+	for _, p := range t.ports {
+		t.total += p.series + p.shunt
+	}
+	t.Changes++
+	for r := range t.rows {
+		if t.rows[r].used {
+			t.solve(now, uint16(r))
+		}
+	}
+}
+
+// A Current flows toward the sink through one link. Its unit is the same for all links of one call, and no more.
+type Current struct {
+	Slot int
+	Amps float64
+}
+
+// Currents appends the current on each link that leads uphill. It goes by the levels that were told,
+// so that every hop climbs. Unless this node is the sink, a field that reaches it has at least one.
+func (t *Table) Currents(id wire.ID, currents []Current) []Current {
+	if r, ok := t.index[id]; ok && t.rows[r].said != None {
+		return t.uphill(r, t.rows[r].said, currents)
+	}
+	return currents
+}
+
+func (t *Table) uphill(r uint16, from Level, currents []Current) []Current {
+	cells, highest := t.cellsOf(r), from
+	for i, c := range cells {
+		if t.ports[i].series > 0 {
+			highest = max(highest, c.level())
+		}
+	}
+	for i, c := range cells {
+		if series := t.ports[i].series; series > 0 && c.level() > from {
+			if amps := series * (volts(c.level(), highest) - volts(from, highest)); amps > 0 {
+				currents = append(currents, Current{i, amps})
+			}
+		}
+	}
+	return currents
+}
+
+// Strongest returns the largest of some currents, of which there must be one.
+func Strongest(currents []Current) Current {
+	top := currents[0]
+	for _, c := range currents[1:] {
+		if c.Amps > top.Amps {
+			top = c
+		}
+	}
+	return top
+}

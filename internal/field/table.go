@@ -1,0 +1,186 @@
+package field
+
+import (
+	"iter"
+	"slices"
+	"time"
+	"unsafe"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Limits on what friends can make a node hold. Adverts for further fields are counted and ignored.
+const (
+	MaxFields    = 1 << 15
+	MaxLandmarks = 1 << 12
+)
+
+// A withdrawn field's best level is remembered for one to two of these, so that an echo can't revive it.
+const sweepEvery = 30 * time.Second
+
+// A row is one field at this node.
+type row struct {
+	id    wire.ID
+	said  Level  // what friends have been, or are about to be, told; forwarding goes by it too
+	best  Level  // the highest level of this epoch
+	epoch uint32 // raised by the sink alone, so a new one proves that the sink is alive
+	sink  bool
+	used  bool
+	idle  bool // nothing has referred to it since the last sweep
+}
+
+// A cell is one field on one link: the friend's level, and flags.
+type cell uint32
+
+const (
+	told   cell = 1 << (31 - iota) // the friend may hold a level of ours
+	stale                          // the friend needs our level
+	asking                         // the friend needs our request for an epoch
+	queued                         // the row is in the port's queue
+
+	levelMask cell = 1<<24 - 1
+)
+
+func (c cell) level() Level { return Level(c & levelMask) }
+
+// A port is this node's end of a link.
+type port struct {
+	series float64 // 0 while out of the circuit
+	shunt  float64
+	drop   Level // the cable's length; 0 until the friend can be told things
+	queue  []uint16
+}
+
+// A Table holds every field that reaches a node, with the friends' levels. Links are known by slot.
+type Table struct {
+	index map[wire.ID]uint16
+	rows  []row
+	cells []cell // len(ports) for each row
+	free  []uint16
+	ports []port
+	total float64 // all conductance at this node, series and shunt
+	wake  func(slot int)
+
+	requests  []request
+	requestAt time.Duration
+	sweepAt   time.Duration
+
+	held, landmarkRows int
+
+	// Changes grows whenever any level changes. LandmarkChanges grows when this node's level for a landmark does.
+	Changes, LandmarkChanges uint64
+	// AdvertsSent and AdvertsRefused count entries.
+	AdvertsSent, AdvertsRefused uint64
+}
+
+// NewTable makes an empty table, which calls wake when it has something to tell the friend in a slot.
+func NewTable(wake func(slot int)) *Table {
+	return &Table{index: map[wire.ID]uint16{}, wake: wake, requestAt: wire.Never, sweepAt: wire.Never}
+}
+
+func (t *Table) cellsOf(r uint16) []cell {
+	n := len(t.ports)
+	return t.cells[int(r)*n:][:n]
+}
+
+// Grow makes room for that many slots.
+func (t *Table) Grow(slots int) {
+	if slots <= len(t.ports) {
+		return
+	}
+	cells := make([]cell, len(t.rows)*slots)
+	for r := range t.rows {
+		copy(cells[r*slots:], t.cellsOf(uint16(r)))
+	}
+	t.cells, t.ports = cells, append(t.ports, make([]port, slots-len(t.ports))...)
+}
+
+// insert adds a row. This node's own fields are exempt from the limits.
+func (t *Table) insert(id wire.ID, own bool) (r uint16, ok bool) {
+	if !own && (id.Landmark() && t.landmarkRows >= MaxLandmarks || !id.Landmark() && len(t.index)-t.landmarkRows >= MaxFields) {
+		return 0, false
+	}
+	if n := len(t.free); n > 0 {
+		r, t.free = t.free[n-1], t.free[:n-1]
+	} else {
+		r = uint16(len(t.rows))
+		t.rows, t.cells = extend(t.rows, 1), extend(t.cells, len(t.ports))
+	}
+	t.rows[r], t.index[id] = row{id: id, used: true}, r
+	if id.Landmark() {
+		t.landmarkRows++
+	}
+	return r, true
+}
+
+// extend adds n zero elements. It grows by an eighth, where append would leave up to half unused.
+func extend[T any](s []T, n int) []T {
+	if len(s)+n > cap(s) {
+		s = append(make([]T, 0, len(s)+len(s)/8+32*n), s...)
+	}
+	return s[:len(s)+n]
+}
+
+// sweep frees the rows that nothing has referred to for a whole period.
+func (t *Table) sweep(now time.Duration) {
+	t.sweepAt = wire.Never
+	for i := range t.rows {
+		r, w := uint16(i), &t.rows[i]
+		switch {
+		case !w.used || w.said != None:
+		case !w.idle || t.findRequest(r) != nil || slices.ContainsFunc(t.cellsOf(r), func(c cell) bool { return c != 0 }):
+			w.idle, t.sweepAt = true, now+sweepEvery
+		default:
+			if w.id.Landmark() {
+				t.landmarkRows--
+			}
+			delete(t.index, w.id)
+			*w, t.free = row{}, append(t.free, r)
+		}
+	}
+}
+
+// Advance does what is due.
+func (t *Table) Advance(now time.Duration) {
+	if t.requestAt <= now {
+		t.chaseRequests(now)
+	}
+	if t.sweepAt <= now {
+		t.sweep(now)
+	}
+}
+
+// Due is when Advance next has work.
+func (t *Table) Due() time.Duration { return min(t.requestAt, t.sweepAt) }
+
+// Level is this node's voltage in a field, as its friends know it.
+func (t *Table) Level(id wire.ID) Level {
+	if r, ok := t.index[id]; ok {
+		return t.rows[r].said
+	}
+	return None
+}
+
+// Landmarks yields the landmarks whose fields reach this node, with its level in each.
+func (t *Table) Landmarks() iter.Seq2[wire.ID, Level] {
+	return func(yield func(wire.ID, Level) bool) {
+		for i := range t.rows {
+			if w := &t.rows[i]; w.id.Landmark() && w.said != None && !yield(w.id, w.said) {
+				return
+			}
+		}
+	}
+}
+
+// Len is the number of fields that reach this node.
+func (t *Table) Len() int { return t.held }
+
+// Bytes is the memory that the table takes.
+func (t *Table) Bytes() int {
+	const mapEntry = 25 // a 16-byte slot and a control byte, at a map's usual load
+	size := cap(t.rows)*int(unsafe.Sizeof(row{})) + cap(t.cells)*int(unsafe.Sizeof(cell(0))) + len(t.index)*mapEntry
+	for _, p := range t.ports {
+		size += 2 * cap(p.queue)
+	}
+	return size
+}

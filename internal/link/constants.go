@@ -1,0 +1,52 @@
+package link
+
+import "time"
+
+const (
+	// MaxLinks is the most friends that a node can have.
+	MaxLinks = 64
+	// MaxPacket is the longest UDP payload: what a 1,280-byte MTU leaves after IPv6 and UDP headers.
+	MaxPacket = 1280 - 48
+	// MaxParcel is the longest parcel.
+	MaxParcel = MaxPacket - sealedHeader - tagSize - frameHeader
+
+	ipHeaders = 28
+
+	// A link is pinged after this long without a packet. Traffic finds a cut far sooner.
+	heartbeat = 3200 * time.Millisecond
+	// The end that pinged last waits this much longer, so that the two take turns and both get to measure.
+	heartbeatTurn = 400 * time.Millisecond
+
+	// A link leaves the circuit when its measured loss explains the silence with no more than this chance,
+	// and the silence has outlasted an ordinary stall of the friend's process.
+	deathChance  = 1e-5
+	leastSilence = 400 * time.Millisecond
+	// Packets take another way much sooner, because a wrong guess costs only a duplicate.
+	detourChance = 0.02
+	// A session outlives a silence of this length, so that a short cut costs no exchange of whole tables.
+	sessionPatience = 5 * time.Second
+
+	// A new session carries nothing until it has measured this many round trips.
+	firstSamples = 3
+	// A link that fails more of its round trips than this is left out of the circuit.
+	worstFailureRate = 0.9
+
+	firstRedial   = 250 * time.Millisecond
+	steadyRedial  = 2 * time.Second
+	idleRedial    = 8 * time.Second // after idleDialsFrom dials in a row
+	idleDialsFrom = 300
+	// At most one handshake message from a friend is checked in this time, since each costs public-key steps.
+	handshakeGap = 20 * time.Millisecond
+
+	// A link that keeps dying must stay good for a doubling time, up to this, before it joins again.
+	longestHoldDown = 10 * time.Second
+	flapHalfLife    = 30 * time.Second
+
+	// Unacknowledged parcels span fewer numbers than this, which keeps them inside the receiver's window.
+	parcelSpan = 192
+	// Keys are renewed long before packet numbers could wrap.
+	lastPacketNumber = 1 << 31
+
+	// assumedKbitPerS sets timeouts and admittance when a link's nominal rate is not known.
+	assumedKbitPerS = 250
+)

@@ -1,0 +1,176 @@
+package link
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashSHA256)
+
+// A handshake is Noise KK, since friends know each other's keys. Each message's payload is its sender's session index.
+//
+// Both ends may dial at once, so only the dial of the lower ID is ever answered. The other's is a knock, which
+// asks to be dialled at its source address. A dial can be replayed, so it never disturbs a working session:
+// the answering end changes keys only when the first packet sealed with them arrives.
+type handshake struct {
+	outgoing *noise.HandshakeState
+	dial     []byte // sent again unchanged, which saves the public-key steps
+	index    uint16
+	dials    int
+	redialAt time.Duration
+	knocked  netip.AddrPort
+
+	incoming []byte // the last dial that passed its check
+	answer   []byte
+	offered  *session
+
+	checkedAt, openedAt time.Duration
+}
+
+func (l *Link) leads() bool { return l.set.id < l.ID }
+
+func (l *Link) newNoise(initiator bool) (*noise.HandshakeState, error) {
+	self := &l.set.self
+	return noise.NewHandshakeState(noise.Config{
+		CipherSuite:   suite,
+		Random:        l.set.entropy,
+		Pattern:       noise.HandshakeKK,
+		Initiator:     initiator,
+		Prologue:      append([]byte("voltmesh link 1"), self.Authority[:]...),
+		StaticKeypair: noise.DHKey{Private: self.Keys.ExchangeSecret(), Public: self.Certificate.Keys.Exchange[:]},
+		PeerStatic:    l.Friend.Keys.Exchange[:],
+	})
+}
+
+// newIndex names a session. Its low bits are the slot, so a packet finds its link without a search.
+func (l *Link) newIndex() uint16 {
+	for {
+		index := uint16(l.set.random.UintN(1<<16/MaxLinks)*MaxLinks) + uint16(l.Slot)
+		if l.session == nil || index != l.session.index {
+			return index
+		}
+	}
+}
+
+// dial sends the dial if it is due, and returns when it next is.
+func (l *Link) dial(now time.Duration) time.Duration {
+	h := &l.handshake
+	if now < h.redialAt {
+		return h.redialAt
+	}
+	// A knock that leads nowhere while the session works was a replay.
+	if l.session != nil && h.dials >= 4 {
+		*h = handshake{checkedAt: h.checkedAt}
+		return wire.Never
+	}
+	var sent [3]netip.AddrPort
+	for i, to := range [...]netip.AddrPort{h.knocked, l.address, l.configured} {
+		if to.IsValid() && to != sent[0] && to != sent[1] && l.prepareDial() {
+			sent[i] = to
+			l.set.handler.Transmit(to, h.dial)
+		}
+	}
+	if h.outgoing == nil {
+		return wire.Never
+	}
+	h.dials++
+	wait := min(steadyRedial, firstRedial<<min(h.dials/3, 3))
+	if h.dials > idleDialsFrom {
+		wait = idleRedial
+	}
+	h.redialAt = now + wait + l.set.jitter(wait/4)
+	return h.redialAt
+}
+
+// prepareDial fails only if the friend's key is no usable point.
+func (l *Link) prepareDial() bool {
+	h := &l.handshake
+	if h.outgoing != nil {
+		return true
+	}
+	state, err := l.newNoise(true)
+	if err == nil {
+		h.index = l.newIndex()
+		h.dial, _, _, err = state.WriteMessage(wire.AppendID([]byte{version | kindDial}, l.set.id), binary.BigEndian.AppendUint16(nil, h.index))
+	}
+	if err == nil {
+		h.outgoing = state
+	}
+	return err == nil
+}
+
+const handshakeMessage = 32 + 2 + tagSize
+
+// mayCheck limits the work that forged handshake messages can cause.
+func (l *Link) mayCheck(now time.Duration, message []byte) bool {
+	return len(message) == handshakeMessage && (l.handshake.checkedAt == 0 || now-l.handshake.checkedAt >= handshakeGap)
+}
+
+func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, message []byte) bool {
+	h := &l.handshake
+	if h.incoming == nil || !bytes.Equal(message, h.incoming) {
+		if !l.mayCheck(now, message) {
+			return false
+		}
+		if !l.checkDial(message) {
+			h.checkedAt = now
+			return false
+		}
+	}
+	switch {
+	case !l.leads():
+		l.set.handler.Transmit(from, h.answer)
+	case l.session == nil || now-h.openedAt > time.Second: // else it crossed the dial that opened this session
+		h.knocked, h.dials, h.redialAt = from, 0, now
+		l.dial(now)
+		l.set.Wake(l.Slot)
+	}
+	return true
+}
+
+// checkDial authenticates a dial and, unless it is a knock, prepares the answer.
+func (l *Link) checkDial(message []byte) bool {
+	h := &l.handshake
+	state, err := l.newNoise(false)
+	if err != nil {
+		return false
+	}
+	theirs, _, _, err := state.ReadMessage(nil, message)
+	if err != nil {
+		return false
+	}
+	if !l.leads() {
+		index := l.newIndex()
+		answer, receive, send, err := state.WriteMessage(append([]byte{version | kindAnswer}, theirs...), binary.BigEndian.AppendUint16(nil, index))
+		if err != nil {
+			return false
+		}
+		h.answer, h.offered = answer, newSession(index, theirs, send, receive)
+	}
+	h.incoming = bytes.Clone(message)
+	return true
+}
+
+func (l *Link) receiveAnswer(now time.Duration, from netip.AddrPort, index uint16, message []byte) bool {
+	h := &l.handshake
+	if h.outgoing == nil {
+		return l.session != nil && index == l.session.index // the answer to a repeated dial
+	}
+	if index != h.index || !l.leads() || !l.mayCheck(now, message) {
+		return false
+	}
+	theirs, send, receive, err := h.outgoing.ReadMessage(nil, message)
+	if err != nil {
+		h.outgoing, h.checkedAt = nil, now // not every failure leaves the Noise state as it was
+		return false
+	}
+	l.address = from
+	l.open(now, newSession(index, theirs, send, receive))
+	return true
+}

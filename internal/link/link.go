@@ -1,0 +1,170 @@
+package link
+
+import (
+	"math"
+	"net/netip"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A State says how far a link can be trusted.
+type State uint8
+
+const (
+	// Closed has no session.
+	Closed State = iota
+	// Out has a session but is not in the circuit: it is new, silent, too lossy or held down.
+	Out
+	// Doubtful is in the circuit, but has missed acknowledgements. Packets should take another way if they can.
+	Doubtful
+	// Up works in both directions.
+	Up
+)
+
+// InCircuit reports whether the link conducts.
+func (s State) InCircuit() bool { return s >= Doubtful }
+
+// A Link joins this node to one friend.
+type Link struct {
+	Slot   int
+	ID     wire.ID
+	Friend identity.Certificate
+	Deaths uint64
+
+	set        *Set
+	state      State
+	session    *session
+	handshake  handshake
+	configured netip.AddrPort
+	address    netip.AddrPort // where the friend's last fresh packet came from
+	meter      meter
+	pacer      pacer
+	delay      time.Duration // the expected delay as last reported
+
+	flaps     float64 // deaths, fading
+	diedAt    time.Duration
+	goodSince time.Duration
+}
+
+// Configure sets where to dial, if anywhere, and the nominal rate, or 0.
+func (l *Link) Configure(now time.Duration, address netip.AddrPort, kbitPerS int) {
+	if address != l.configured {
+		l.configured, l.handshake.dials, l.handshake.redialAt = address, 0, now
+	}
+	if kbitPerS != l.pacer.kbitPerS {
+		l.pacer.kbitPerS = kbitPerS
+		l.set.handler.Changed(now, l.Slot)
+	}
+	l.set.Wake(l.Slot)
+}
+
+// State says how far the link can be trusted.
+func (l *Link) State() State { return l.state }
+
+// Address is where the friend was last heard, or else where it is dialled.
+func (l *Link) Address() netip.AddrPort {
+	if l.address.IsValid() {
+		return l.address
+	}
+	return l.configured
+}
+
+// ExpectedDelay is the mean time for a parcel to cross. It moves only in large steps, so noise causes no adverts.
+func (l *Link) ExpectedDelay() time.Duration { return l.delay }
+
+// Delay is the least time that a packet has lately taken to cross.
+func (l *Link) Delay() time.Duration { return l.meter.base() / 2 }
+
+// Loss is the share of packets lost in one direction.
+func (l *Link) Loss() float64 { return l.meter.loss() }
+
+// KbitPerS is the nominal rate, or a cautious guess.
+func (l *Link) KbitPerS() int { return l.pacer.rate() }
+
+func (l *Link) advance(now time.Duration) time.Duration {
+	if s := l.session; s != nil && (l.abandoned(now) || s.sent >= lastPacketNumber) {
+		l.close(now)
+	}
+	if l.session == nil {
+		return l.dial(now)
+	}
+	l.expire(now)
+	l.judge(now)
+	next := l.flush(now)
+	if l.handshake.outgoing != nil {
+		next = min(next, l.dial(now))
+	}
+	return next
+}
+
+// abandoned is also true when this node wakes from a long pause, so that it spreads no stale voltages.
+func (l *Link) abandoned(now time.Duration) bool {
+	s := l.session
+	return now-s.heardAt > heartbeat+sessionPatience ||
+		l.state == Out && s.misses > 0 && now-s.silentSince > sessionPatience
+}
+
+func (l *Link) silent(now time.Duration) bool {
+	s := l.session
+	return s.misses > 0 && now-s.silentSince >= leastSilence && s.misses >= l.meter.unlikelyMisses(deathChance)
+}
+
+// judge brings the state and the expected delay up to date.
+func (l *Link) judge(now time.Duration) {
+	s, state := l.session, Up
+	switch {
+	case s.samples < firstSamples || l.silent(now) || l.meter.failureRate() > worstFailureRate:
+		state, l.goodSince = Out, now
+	case l.state == Out && (s.misses > 0 || now-l.goodSince < l.holdDown()):
+		state = Out
+	case s.misses > 0 && s.misses >= l.meter.unlikelyMisses(detourChance):
+		state = Doubtful
+	}
+	moved := false
+	if s.measured && s.samples >= firstSamples {
+		delay := l.meter.expectedDelay()
+		if moved = l.delay == 0 || (delay-l.delay).Abs() > max(3*time.Millisecond, l.delay/4); moved {
+			l.delay = max(delay, time.Microsecond)
+		}
+	}
+	s.measured = false
+	if moved || state != l.state {
+		l.enter(now, state)
+	}
+}
+
+func (l *Link) enter(now time.Duration, state State) {
+	if l.state.InCircuit() && !state.InCircuit() {
+		l.Deaths++
+		l.flaps, l.diedAt = 1+l.flaps*math.Exp2(-float64(now-l.diedAt)/float64(flapHalfLife)), now
+	}
+	l.state = state
+	l.set.handler.Changed(now, l.Slot)
+}
+
+func (l *Link) holdDown() time.Duration {
+	if l.flaps < 2.5 {
+		return 0
+	}
+	return time.Duration(min(float64(longestHoldDown), float64(time.Second)*math.Exp2(l.flaps-3)))
+}
+
+func (l *Link) close(now time.Duration) {
+	if l.session != nil {
+		l.enter(now, Closed)
+		l.session = nil
+	}
+}
+
+// open starts a session whose keys the friend is known to hold.
+func (l *Link) open(now time.Duration, s *session) {
+	l.close(now)
+	s.heardAt, s.silentSince = now, now
+	l.session, l.pacer.window = s, firstWindow
+	l.handshake = handshake{checkedAt: l.handshake.checkedAt, openedAt: now}
+	l.meter.samples = 0
+	l.enter(now, Out)
+	l.set.Wake(l.Slot)
+}

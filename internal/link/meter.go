@@ -1,0 +1,68 @@
+package link
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// A meter measures one link. It outlives sessions, since a link's loss does too.
+type meter struct {
+	recent       [8]time.Duration // the last round trips
+	samples      int
+	smooth, vary time.Duration
+	tries, fails float64 // round trips, fading
+}
+
+// sample takes a round trip, less the time that the packet itself spent going onto the wire.
+func (m *meter) sample(rtt time.Duration) {
+	if m.samples == 0 {
+		m.smooth, m.vary = rtt, rtt/4
+	}
+	m.vary += ((m.smooth - rtt).Abs() - m.vary) / 4
+	m.smooth += (rtt - m.smooth) / 8
+	m.recent[m.samples%len(m.recent)] = rtt
+	m.samples++
+}
+
+// base is the round trip without queues.
+func (m *meter) base() time.Duration {
+	return slices.Min(m.recent[:max(1, min(m.samples, len(m.recent)))])
+}
+
+// timeout is how long to wait for an acknowledgement.
+func (m *meter) timeout() time.Duration {
+	if m.samples == 0 {
+		return 150 * time.Millisecond
+	}
+	return m.smooth + max(3*m.vary, 8*time.Millisecond)
+}
+
+// succeeded counts one round trip that worked after that many that did not.
+func (m *meter) succeeded(misses int) {
+	const memory = 200
+	m.tries += float64(misses + 1)
+	m.fails += float64(misses)
+	if m.tries > memory {
+		m.tries, m.fails = memory, m.fails*memory/m.tries
+	}
+}
+
+// failureRate is the share of round trips that fail. With little evidence it leans toward none.
+func (m *meter) failureRate() float64 { return m.fails / (m.tries + 8) }
+
+// loss is the share of packets lost in one direction, taking both to be alike.
+func (m *meter) loss() float64 { return 1 - math.Sqrt(1-m.failureRate()) }
+
+// expectedDelay is the mean time for a parcel to cross, resends included.
+func (m *meter) expectedDelay() time.Duration {
+	loss, base := m.loss(), m.base()
+	return base/2 + time.Duration(loss/(1-loss)*float64(base+10*time.Millisecond))
+}
+
+// unlikelyMisses is the shortest run of misses that loss alone would cause with less than that chance.
+// With little evidence it leans toward a lossy link.
+func (m *meter) unlikelyMisses(chance float64) int {
+	const longest = 80
+	return min(longest, max(2, int(math.Ceil(math.Log(chance)/math.Log((m.fails+1.5)/(m.tries+6))))))
+}

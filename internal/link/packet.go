@@ -1,0 +1,71 @@
+package link
+
+import (
+	"encoding/binary"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A packet's first byte is in the clear: the wire version, a bit for traffic that a message caused, and the kind.
+const (
+	version     = 1 << 4
+	versionMask = 0xf0
+	mailBit     = 0x08
+	kindMask    = 0x07
+
+	kindDial   = 1 // sender's ID, then the first Noise message
+	kindAnswer = 2 // dialler's session index, then the second Noise message
+	kindSealed = 3 // receiver's session index, packet number, then a sealed frame
+
+	sealedHeader = 1 + 2 + 4
+	tagSize      = 16
+	frameHeader  = 1 + 2 + 4 + 2
+)
+
+// IsControl reports, from the clear first byte of a packet, that no message caused it.
+func IsControl(packet []byte) bool { return len(packet) == 0 || packet[0]&mailBit == 0 }
+
+const (
+	wantsAck  = 1 << iota // a ping, or a parcel
+	hasAck                // acknowledges packets
+	promptAck             // the newest of them arrived just now, so the round trip is a true sample
+	hasParcel
+	knownFlags = hasParcel<<1 - 1
+)
+
+// A frame is the plain text of a sealed packet. Numbers travel as their low 16 bits.
+type frame struct {
+	flags   byte
+	newest  uint16 // the highest packet number received
+	earlier uint32 // bit i: packet newest-1-i was received too
+	seq     uint16 // the parcel's number, the same in every resend
+	parcel  []byte
+}
+
+func (f frame) append(b []byte) []byte {
+	b = append(b, f.flags)
+	if f.flags&hasAck != 0 {
+		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, f.newest), f.earlier)
+	}
+	if f.flags&hasParcel != 0 {
+		b = append(binary.BigEndian.AppendUint16(b, f.seq), f.parcel...)
+	}
+	return b
+}
+
+func readFrame(b []byte) (f frame, err error) {
+	r := wire.NewReader(b)
+	if f.flags = r.Byte(); f.flags&^knownFlags != 0 {
+		r.Fail()
+	}
+	if f.flags&hasAck != 0 {
+		f.newest, f.earlier = r.Uint16(), r.Uint32()
+	}
+	if f.flags&hasParcel != 0 {
+		f.seq, f.parcel = r.Uint16(), r.Rest()
+	}
+	return f, r.Close()
+}
+
+// widen returns the number with those low bits that is closest to near.
+func widen(low uint16, near uint32) uint32 { return near + uint32(int16(low-uint16(near))) }

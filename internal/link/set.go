@@ -1,0 +1,161 @@
+// Package link carries parcels between friends: a Noise session over UDP, acknowledgements and resends, pacing,
+// and the measurements that tell the circuit how long each link is.
+//
+// Parcels arrive at most once, in any order. The sender keeps each until it is acknowledged or recalled.
+package link
+
+import (
+	"iter"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A Parcel is what a link carries.
+type Parcel struct {
+	Bytes []byte
+	Mail  bool // a message caused it
+	Owner any  // comes back in Acknowledged or Recall
+}
+
+// A Handler is the layer above. Links are known to it by slot, a small number that is reused after Remove.
+type Handler interface {
+	Transmit(to netip.AddrPort, packet []byte)
+	// Next asks for a parcel, because the link can take one. With none, it says when to ask again without a Wake.
+	Next(now time.Duration, slot int) (parcel Parcel, again time.Duration)
+	// Deliver hands over a parcel, valid only during the call. Parcels of a session are numbered in send order.
+	Deliver(now time.Duration, slot int, seq uint32, parcel []byte)
+	Acknowledged(now time.Duration, slot int, owner any)
+	// Changed says that the link's State or ExpectedDelay is new. When the state is Closed, all that the friend
+	// was told is void, and this call is the last chance to Recall.
+	Changed(now time.Duration, slot int)
+}
+
+// A Set is all of a node's links, which share one socket.
+type Set struct {
+	self    identity.Self
+	id      wire.ID
+	handler Handler
+	entropy *rand.ChaCha8
+	random  *rand.Rand
+	links   []*Link
+	due     []time.Duration // by slot; apart from the links, so that finding the next one touches little memory
+	buffer  [MaxPacket]byte
+	nonce   [12]byte
+
+	// BadPackets counts packets that were malformed, forged, replayed or from strangers.
+	BadPackets uint64
+}
+
+// NewSet makes an empty set. The seed must never be used twice.
+func NewSet(self identity.Self, seed identity.Seed, handler Handler) *Set {
+	entropy := rand.NewChaCha8(seed)
+	return &Set{self: self, id: self.Certificate.Name.ID(), handler: handler, entropy: entropy, random: rand.New(entropy)}
+}
+
+// Add makes a link in the lowest free slot. There must be fewer than MaxLinks.
+func (s *Set) Add(friend identity.Certificate) *Link {
+	slot := 0
+	for slot < len(s.links) && s.links[slot] != nil {
+		slot++
+	}
+	if slot == len(s.links) {
+		s.links, s.due = append(s.links, nil), append(s.due, 0)
+	}
+	s.links[slot] = &Link{set: s, Slot: slot, Friend: friend, ID: friend.Name.ID()}
+	s.Wake(slot)
+	return s.links[slot]
+}
+
+// Remove closes a link and frees its slot.
+func (s *Set) Remove(now time.Duration, slot int) {
+	s.links[slot].close(now)
+	s.links[slot], s.due[slot] = nil, wire.Never
+}
+
+// At returns the link in a slot.
+func (s *Set) At(slot int) *Link { return s.links[slot] }
+
+// All yields the links in slot order.
+func (s *Set) All() iter.Seq[*Link] {
+	return func(yield func(*Link) bool) {
+		for _, l := range s.links {
+			if l != nil && !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+// Find returns the link to the friend with that ID, or nil.
+func (s *Set) Find(id wire.ID) *Link {
+	for l := range s.All() {
+		if l.ID == id {
+			return l
+		}
+	}
+	return nil
+}
+
+// Wake says that the handler may have a parcel for that slot.
+func (s *Set) Wake(slot int) { s.due[slot] = -wire.Never }
+
+// Advance does what is due.
+func (s *Set) Advance(now time.Duration) {
+	for slot, due := range s.due {
+		if due <= now {
+			s.due[slot] = wire.Never
+			if l := s.links[slot]; l != nil {
+				next := l.advance(now) // the handler may Wake this slot meanwhile
+				s.due[slot] = min(s.due[slot], next)
+			}
+		}
+	}
+}
+
+// Due is when Advance next has work.
+func (s *Set) Due() time.Duration {
+	next := wire.Never
+	for _, due := range s.due {
+		next = min(next, due)
+	}
+	return next
+}
+
+// Receive takes one UDP datagram, and may overwrite it. A stranger gets no reply.
+func (s *Set) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
+	if len(packet) > MaxPacket || !s.receive(now, from, packet) {
+		s.BadPackets++
+	}
+}
+
+func (s *Set) receive(now time.Duration, from netip.AddrPort, packet []byte) bool {
+	r := wire.NewReader(packet)
+	first := r.Byte()
+	if first&versionMask != version {
+		return false
+	}
+	if first&kindMask == kindDial {
+		l := s.Find(r.ID())
+		return l != nil && l.receiveDial(now, from, r.Rest())
+	}
+	index := r.Uint16()
+	slot := int(index % MaxLinks)
+	if r.Err() != nil || slot >= len(s.links) || s.links[slot] == nil {
+		return false
+	}
+	switch first & kindMask {
+	case kindAnswer:
+		return s.links[slot].receiveAnswer(now, from, index, r.Rest())
+	case kindSealed:
+		return s.links[slot].receiveSealed(now, from, index, packet)
+	}
+	return false
+}
+
+func (s *Set) jitter(span time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(span)))
+}

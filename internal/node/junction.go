@@ -1,0 +1,53 @@
+package node
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/link"
+	"harborline.example/voltmesh/internal/relay"
+)
+
+// A linkChange waits for Advance, so that mail never sends from inside a link's own bookkeeping.
+type linkChange struct {
+	friend    identity.Name
+	up        bool
+	roundTrip time.Duration
+}
+
+// junction is the node as its relay sees it. It hands each event to the part that it concerns.
+type junction Node
+
+func (j *junction) Transmit(to netip.AddrPort, packet []byte) { j.host.Transmit(to, packet) }
+
+func (j *junction) Seen(from *link.Link, p *relay.Packet) {
+	switch {
+	case p.Kind == relay.Trace:
+		(*Node)(j).signTrace(p)
+	case p.Kind == relay.Body && j.tap != nil && len(p.Payload) >= 8:
+		tag := binary.BigEndian.Uint64(p.Payload[len(p.Payload)-8:]) // the end of the seal
+		j.tap(Hop{Tag: tag, From: from.Friend.Name, Hops: p.Hops, Final: p.To.ID == j.relay.ID()})
+	}
+}
+
+func (j *junction) Arrived(now time.Duration, p *relay.Packet) {
+	switch p.Kind {
+	case relay.Directory:
+		j.directory.Receive(now, p)
+	case relay.Trace, relay.TraceAnswer:
+		(*Node)(j).receiveTrace(now, p)
+	default:
+		j.post.Receive(now, p)
+	}
+}
+
+func (j *junction) LinkChanged(now time.Duration, l *link.Link, flipped bool) {
+	up := l.State().InCircuit()
+	j.changedLinks = append(j.changedLinks, linkChange{l.Friend.Name, up, 2 * l.ExpectedDelay()})
+	if flipped {
+		j.host.LinkChanged(l.Friend.Name, up)
+		j.directory.LinksChanged(now)
+	}
+}

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/directory"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/post"
+	"harborline.example/voltmesh/internal/relay"
+)
+
+// A Node is one member of the mesh.
+type Node struct {
+	self      identity.Self
+	host      Host
+	tap       func(Hop)
+	relay     *relay.Relay
+	directory *directory.Directory
+	post      *post.Service
+	mail      *mail.Box
+	traces    traces
+
+	changedLinks []linkChange
+}
+
+// New boots a node from its disk.
+func New(now time.Duration, config Config, host Host) (*Node, error) {
+	if !config.Self.Certificate.IssuedBy(config.Self.Authority) || config.Self.Certificate.Keys != config.Self.Keys.Public() {
+		return nil, fmt.Errorf("the certificate of %s does not match this node's keys and network", config.Self.Certificate.Name)
+	}
+	n := &Node{self: config.Self, host: host, tap: config.Tap}
+	if err := n.checkFriends(config.Friends); err != nil {
+		return nil, err
+	}
+	n.relay = relay.New(n.self, config.Random.Derive("links"), (*junction)(n))
+	n.post = post.NewService(n.self, config.Random.Derive("post"), n.relay)
+	box, err := mail.New(now, mail.Config{
+		Self: n.self, Friends: names(config.Friends), Random: config.Random.Derive("mail"), Damaged: config.Damaged,
+	}, host, n.post)
+	if err != nil {
+		return nil, err
+	}
+	n.mail = box
+	n.directory = directory.New(now, n.self, config.Random.Derive("directory"), box.Restarted(), n.relay, n.post.Found)
+	n.post.Directory, n.post.User = n.directory, box
+	n.linkFriends(now, config.Friends)
+	return n, nil
+}
+
+// Advance does all that is due, and returns when it must next be called.
+func (n *Node) Advance(now time.Duration) (next time.Duration) {
+	for {
+		n.tellMailOfLinks(now)
+		n.relay.Advance(now)
+		n.post.Advance(now)
+		next = min(n.mail.Advance(now), n.chaseTraces(now))
+		if era, known := n.mail.Era(); known {
+			n.directory.SetEra(now, era)
+		}
+		n.directory.Advance(now)
+		n.relay.Links.Advance(now)
+		if next = min(next, n.relay.Due(), n.post.Due(), n.directory.Due()); next > now && len(n.changedLinks) == 0 {
+			return next
+		}
+	}
+}
+
+func (n *Node) tellMailOfLinks(now time.Duration) {
+	for _, c := range n.changedLinks {
+		n.mail.LinkChanged(now, c.friend, c.up, c.roundTrip)
+	}
+	n.changedLinks = n.changedLinks[:0]
+}
+
+// Receive takes one UDP datagram. It may overwrite the packet, and does not keep it.
+func (n *Node) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
+	n.relay.Links.Receive(now, from, packet)
+}
+
+// Synced reports the end of the last Commit.
+func (n *Node) Synced(now time.Duration, err error) { n.mail.Synced(now, err) }
+
+// SetFriends replaces the list of friends. Links to those who stay are not disturbed.
+func (n *Node) SetFriends(now time.Duration, friends []Friend) error {
+	if err := n.checkFriends(friends); err != nil {
+		return err
+	}
+	n.linkFriends(now, friends)
+	n.tellMailOfLinks(now)
+	n.mail.SetFriends(now, names(friends))
+	return nil
+}
+
+func (n *Node) checkFriends(friends []Friend) error {
+	if len(friends) > MaxFriends {
+		return fmt.Errorf("%d friends are too many: the limit is %d", len(friends), MaxFriends)
+	}
+	for i, f := range friends {
+		switch name := f.Certificate.Name; {
+		case name == n.self.Certificate.Name:
+			return fmt.Errorf("%s cannot be its own friend", name)
+		case slices.Contains(names(friends[:i]), name):
+			return fmt.Errorf("friend %s is listed twice", name)
+		case f.KbitPerS < 0:
+			return fmt.Errorf("friend %s has a negative rate", name)
+		case !f.Certificate.IssuedBy(n.self.Authority):
+			return fmt.Errorf("friend %s is not of this network", name)
+		}
+	}
+	return nil
+}
+
+func (n *Node) linkFriends(now time.Duration, friends []Friend) {
+	for l := range n.relay.Links.All() {
+		if !slices.ContainsFunc(friends, func(f Friend) bool { return f.Certificate == l.Friend }) {
+			n.relay.Links.Remove(now, l.Slot)
+		}
+	}
+	for _, f := range friends {
+		l := n.relay.Links.Find(f.Certificate.Name.ID())
+		if l == nil {
+			l = n.relay.AddFriend(f.Certificate)
+		}
+		l.Configure(now, f.Address, f.KbitPerS)
+	}
+}
+
+func names(friends []Friend) []identity.Name {
+	list := make([]identity.Name, len(friends))
+	for i, f := range friends {
+		list[i] = f.Certificate.Name
+	}
+	return list
+}
+
+// Send offers a message. It calls done exactly once, perhaps before it returns. It keeps the body.
+func (n *Node) Send(now time.Duration, offer mail.Offer, done func(mail.Accepted, error)) {
+	n.mail.Send(now, offer, done)
+}
+
+// Sent returns the state of a message that this node accepted.
+func (n *Node) Sent(id string) (mail.Outcome, error) { return n.mail.Sent(id) }
+
+// Outcomes returns at most limit changes of state after the cursor ("" for the start), and the cursor to go on from.
+func (n *Node) Outcomes(after string, limit int) ([]mail.Outcome, string, error) {
+	return n.mail.Outcomes(after, limit)
+}
+
+// Inbox returns at most limit messages after the cursor ("" for the start), and the cursor to go on from.
+func (n *Node) Inbox(after string, limit int) ([]mail.Message, string, error) {
+	return n.mail.Inbox(after, limit)
+}
+
+// Ack frees the messages up to a cursor. It calls done exactly once.
+func (n *Node) Ack(now time.Duration, cursor string, done func(error)) { n.mail.Ack(now, cursor, done) }

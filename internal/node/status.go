@@ -1,0 +1,47 @@
+package node
+
+import (
+	"harborline.example/voltmesh/internal/field"
+	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Status describes the node as it is now.
+func (n *Node) Status() Status {
+	r, anchors := n.relay, n.directory.Anchors()
+	s := Status{
+		Name:           n.self.Certificate.Name,
+		Mail:           n.mail.Status(),
+		Landmark:       r.Landmark != 0,
+		Landmarks:      n.directory.Landmarks(),
+		LandmarkDigest: n.directory.Digest(),
+		Anchors:        anchors.List(),
+		Fields:         r.Fields.Len(),
+		RoutingBytes:   r.Fields.Bytes(),
+		DirectoryBytes: n.directory.Bytes() + n.post.Bytes(),
+		QueuedPackets:  r.Held(),
+		Forwarded:      r.Forwarded,
+		TopShareSum:    r.TopShareSum,
+		AdvertsSent:    r.Fields.AdvertsSent,
+		Detours:        r.Detours,
+		Stranded:       r.Stranded,
+		HopLimitDrops:  r.HopLimitDrops,
+		OverloadDrops:  r.OverloadDrops,
+		BadPackets: r.Links.BadPackets + r.BadParcels + r.Fields.AdvertsRefused +
+			n.directory.BadMessages + n.post.BadDatagrams + n.traces.bad,
+	}
+	for l := range r.Links.All() {
+		s.Friends = append(s.Friends, FriendStatus{
+			Name: l.Friend.Name, Address: l.Address(), Up: l.State().InCircuit(), Delay: l.Delay(), Loss: l.Loss(),
+			Length: relay.Cable(l).Length, Queued: r.Queued(l.Slot), Deaths: l.Deaths,
+		})
+	}
+	s.Settled = s.Mail.CaughtUp && n.directory.Settled() && r.Quiet()
+	return s
+}
+
+// Voltage is this node's level in a field, as its friends know it.
+func (n *Node) Voltage(id wire.ID) field.Level { return n.relay.Fields.Level(id) }
+
+// LandmarkID names the field that this node holds as a landmark. It is zero if the node is none.
+func (n *Node) LandmarkID() wire.ID { return n.relay.Landmark }

@@ -1,0 +1,134 @@
+package post
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"harborline.example/voltmesh/internal/directory"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// mostUnopened is how many datagrams may wait for their sender's certificate.
+const mostUnopened = 128
+
+// A User is who an Office works for.
+type User interface {
+	Receive(now time.Duration, d Datagram)
+	Reachable(now time.Duration, name identity.Name)
+}
+
+// A Service is the Office of a real node.
+type Service struct {
+	// Directory and User must be set before the first call.
+	Directory *directory.Directory
+	User      User
+	// BadDatagrams counts those that were malformed or forged.
+	BadDatagrams uint64
+
+	self        identity.Self
+	id          wire.ID
+	relay       *relay.Relay
+	boot, count uint64
+	peers       peers
+	unopened    []*relay.Packet
+	watch       watch
+}
+
+// NewService makes an office. The seed must never be used twice.
+func NewService(self identity.Self, seed identity.Seed, r *relay.Relay) *Service {
+	return &Service{self: self, id: self.Certificate.Name.ID(), relay: r, boot: binary.BigEndian.Uint64(seed[:])}
+}
+
+var kinds = [...]relay.Kind{Body: relay.Body, Signal: relay.Signal, Keeping: relay.Keeping, Upkeep: relay.Keeping}
+
+// Send implements Office.
+func (s *Service) Send(now time.Duration, to identity.Name, class Class, payload []byte) {
+	p, ok := s.locate(now, to)
+	if !ok {
+		return
+	}
+	s.count++
+	h := header{class: class, anchors: s.Directory.Anchors(), boot: s.boot, count: s.count}
+	room := maxHeader - identity.MaxCertificate + len(payload) + chacha20poly1305.Overhead
+	if !p.knowsUs {
+		h.certificate, room = &s.self.Certificate, room+identity.MaxCertificate
+	}
+	front := h.append(make([]byte, 0, room))
+	sealed := p.cipher.Seal(front, h.nonce(s.id), payload, front)
+	s.relay.Send(now, &relay.Packet{Kind: kinds[class], Upkeep: class == Upkeep, To: p.address, Payload: sealed})
+}
+
+// Queued implements Office.
+func (s *Service) Queued(to identity.Name) int { return s.relay.Unsent(to.ID()) }
+
+// Receive takes a sealed packet that has arrived.
+func (s *Service) Receive(now time.Duration, packet *relay.Packet) {
+	if !s.open(now, packet) {
+		s.BadDatagrams++
+	}
+}
+
+func (s *Service) open(now time.Duration, packet *relay.Packet) bool {
+	h, size, err := readHeader(packet.Payload)
+	if err != nil {
+		return false
+	}
+	p := s.known(packet.From)
+	stranger := p == nil
+	if stranger {
+		if h.certificate == nil { // this node has restarted, or has forgotten the sender
+			s.unopened = append(slices.Delete(s.unopened, 0, max(0, len(s.unopened)+1-mostUnopened)), packet)
+			s.Directory.LookUp(now, relay.Address{ID: packet.From, Anchors: h.anchors})
+			return true
+		}
+		if h.certificate.Name.ID() != packet.From || !h.certificate.IssuedBy(s.self.Authority) {
+			return false
+		}
+		if p = s.meet(*h.certificate); p == nil {
+			return false
+		}
+	}
+	front, sealed := packet.Payload[:size], packet.Payload[size:]
+	payload, err := p.cipher.Open(sealed[:0], h.nonce(packet.From), sealed, front)
+	if err != nil || len(payload) > MaxPayload {
+		return false
+	}
+	if stranger {
+		s.peers.put(p)
+	}
+	if p.knowsUs = true; h.anchors != (relay.Anchors{}) {
+		p.address.Anchors = h.anchors
+	}
+	s.watch.remove(packet.From)
+	s.User.Receive(now, Datagram{From: p.name, Class: h.class, Hops: packet.Hops, Congested: packet.Congested, Payload: payload})
+	return true
+}
+
+// Found takes a genuine record that a look-up brought.
+func (s *Service) Found(now time.Duration, id wire.ID, record directory.Record) {
+	p := s.known(id)
+	if p == nil {
+		if p = s.meet(record.Certificate); p == nil {
+			return
+		}
+		s.peers.put(p)
+	}
+	moved := p.address.Anchors != record.Anchors
+	p.address.Anchors, p.era = record.Anchors, record.Era
+	s.recheck(now, id, moved)
+
+	waiting := s.unopened
+	s.unopened = nil
+	for _, packet := range waiting {
+		if packet.From == id {
+			s.Receive(now, packet)
+		} else {
+			s.unopened = append(s.unopened, packet)
+		}
+	}
+}

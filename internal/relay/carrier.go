@@ -1,0 +1,142 @@
+package relay
+
+import (
+	"net/netip"
+	"time"
+
+	"harborline.example/voltmesh/internal/field"
+	"harborline.example/voltmesh/internal/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A parcel's first byte.
+const (
+	parcelAdverts  = iota // adverts
+	parcelPacket          // previews behind their length, then a packet
+	parcelPressure        // see pressure
+)
+
+const (
+	// One batch of adverts is on a link at a time, which keeps them in order. This gap lets changes merge.
+	advertGap = 20 * time.Millisecond
+	// A batch takes about this long on the wire at most, since mail waits behind it.
+	advertAirtimeMS = 12
+	leastBatch      = 300
+
+	// A body that waited this long in one node tells its sender to slow down.
+	congestedAfter = 150 * time.Millisecond
+
+	maxPreviews = (1 + MaxAnchors) * field.MaxAdvert
+)
+
+// carrier is the relay as its links see it.
+type carrier Relay
+
+// batch is the Owner of a parcel of adverts.
+type batch struct{}
+
+func (c *carrier) Transmit(to netip.AddrPort, packet []byte) { c.host.Transmit(to, packet) }
+
+func (c *carrier) Next(now time.Duration, slot int) (link.Parcel, time.Duration) {
+	r, port := (*Relay)(c), &c.ports[slot]
+	if parcel := port.pressure.next(); parcel != nil {
+		return link.Parcel{Bytes: parcel, Mail: true}, 0
+	}
+	again := wire.Never
+	if !port.telling && r.Fields.Untold(slot) > 0 {
+		if again = port.tellAt; again <= now {
+			limit := min(link.MaxParcel, max(leastBatch, r.Links.At(slot).KbitPerS()*advertAirtimeMS/8))
+			room := min(limit, 1+r.Fields.Untold(slot)*field.MaxAdvert)
+			b := r.Fields.Tell(slot, append(make([]byte, 0, room), parcelAdverts), limit)
+			if again = wire.Never; len(b) > 1 {
+				port.telling, port.tellAt = true, now+advertGap
+				return link.Parcel{Bytes: b, Owner: batch{}}, 0
+			}
+		}
+	}
+	if p := r.dequeue(now, slot); p != nil {
+		return link.Parcel{Bytes: r.wrap(now, slot, p), Mail: !p.Upkeep, Owner: p}, 0
+	}
+	return link.Parcel{}, min(again, port.pressure.nextRelease())
+}
+
+func (r *Relay) wrap(now time.Duration, slot int, p *Packet) []byte {
+	var space [maxPreviews]byte
+	previews := r.Fields.Preview(slot, space[:0], p.To.ID)
+	for _, anchor := range p.To.Anchors.List() {
+		previews = r.Fields.Preview(slot, previews, anchor)
+	}
+	if len(previews)+len(p.Payload) > MaxPayload {
+		previews = nil
+	}
+	p.Congested = p.Congested || p.Kind == Body && r.ports[slot].len() > 0 && now-p.since > congestedAfter
+	b := make([]byte, 0, 2+len(previews)+maxEnvelope+len(p.Payload))
+	return p.append(wire.AppendBytes(append(b, parcelPacket), previews))
+}
+
+func (c *carrier) Deliver(now time.Duration, slot int, seq uint32, parcel []byte) {
+	if (*Relay)(c).unwrap(now, slot, seq, parcel) != nil {
+		c.BadParcels++
+	}
+}
+
+func (r *Relay) unwrap(now time.Duration, slot int, seq uint32, parcel []byte) error {
+	in, port := wire.NewReader(parcel), &r.ports[slot]
+	switch kind := in.Byte(); {
+	case in.Err() != nil:
+	case kind == parcelAdverts:
+		port.heardSeq = seq
+		return r.Fields.Hear(now, slot, in.Rest())
+	case kind == parcelPressure:
+		return r.hearPressure(now, slot, seq, in)
+	case kind == parcelPacket:
+		previews := in.Bytes(maxPreviews)
+		p, err := readPacket(in)
+		if err == nil && seq > port.heardSeq {
+			err = r.Fields.Hear(now, slot, previews)
+		}
+		if err == nil {
+			r.host.Seen(r.Links.At(slot), p)
+			r.admit(now, p)
+			r.pushBack(now, slot, p)
+		}
+		return err
+	}
+	return wire.ErrMalformed
+}
+
+func (c *carrier) Acknowledged(_ time.Duration, slot int, owner any) {
+	switch owner := owner.(type) {
+	case batch:
+		c.ports[slot].telling = false
+	case *Packet:
+		(*Relay)(c).endCustody(owner)
+	}
+}
+
+func (c *carrier) Changed(now time.Duration, slot int) {
+	r, l, p := (*Relay)(c), c.Links.At(slot), &c.ports[slot]
+	was := p.state
+	p.state = l.State()
+	switch {
+	case p.state == link.Closed:
+		r.Fields.Disconnect(now, slot)
+	case l.ExpectedDelay() > 0:
+		r.Fields.Connect(now, slot, Cable(l), p.state.InCircuit())
+	}
+	if p.state != link.Up {
+		p.credit = 0
+		r.detour(now, slot)
+	}
+	if p.state == link.Closed {
+		*p = port{}
+	} else if was == link.Closed {
+		p.pressure.setGate(r.load.gate)
+	}
+	if flipped := was.InCircuit() != p.state.InCircuit(); flipped || p.state == link.Up {
+		r.host.LinkChanged(now, l, flipped)
+	}
+}
+
+// Cable is a link's place in the circuit.
+func Cable(l *link.Link) field.Cable { return field.NewCable(l.ExpectedDelay(), l.KbitPerS()) }

@@ -1,0 +1,134 @@
+package relay
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	// HopLimit is the most links that a packet may cross.
+	HopLimit = 512
+	// MaxAnchors is the most anchors in an address.
+	MaxAnchors = 3
+	// MaxAnchorsSize is the length of the longest encoded Anchors.
+	MaxAnchorsSize = 1 + MaxAnchors*wire.IDSize
+	// MaxPayload is the longest payload.
+	MaxPayload = link.MaxParcel - 2 - maxEnvelope
+
+	maxEnvelope = 1 + 2 + 2*wire.IDSize + MaxAnchorsSize
+)
+
+// Anchors are the landmarks that a node's own field reaches. Unused places are zero and come last.
+type Anchors [MaxAnchors]wire.ID
+
+// List returns the anchors that are set.
+func (a *Anchors) List() []wire.ID {
+	if n := slices.Index(a[:], 0); n >= 0 {
+		return a[:n]
+	}
+	return a[:]
+}
+
+// Append encodes the anchors.
+func (a Anchors) Append(b []byte) []byte {
+	b = append(b, byte(len(a.List())))
+	for _, id := range a.List() {
+		b = wire.AppendID(b, id)
+	}
+	return b
+}
+
+// ReadAnchors decodes anchors.
+func ReadAnchors(r *wire.Reader) (a Anchors) {
+	for i := range r.Int(MaxAnchors) {
+		if a[i] = r.ID(); !a[i].Landmark() {
+			r.Fail()
+		}
+	}
+	return a
+}
+
+// An Address says where to send a packet. It is only a hint: keys decide who can read it.
+// A landmark's address is its ID alone.
+type Address struct {
+	ID      wire.ID
+	Anchors Anchors
+}
+
+// A Kind says who reads a packet's payload, and how the packet queues.
+type Kind uint8
+
+const (
+	// Body is sealed. It is split by the rotor, shares links fairly, and is never dropped for lack of room.
+	Body Kind = iota
+	// Signal is sealed. Like the kinds after Keeping, it takes the strongest link and goes ahead of bodies.
+	Signal
+	// Keeping is sealed and for a friend. It takes their own link if that is up, and queues as one more sender.
+	Keeping
+	// Directory is for package directory.
+	Directory
+	// Trace collects the name of each node on its way.
+	Trace
+	// TraceAnswer brings those names back.
+	TraceAnswer
+	kinds
+)
+
+// A Packet is what relays pass on.
+type Packet struct {
+	Kind      Kind
+	Upkeep    bool // no message caused it
+	Congested bool
+	Hops      int
+	From      wire.ID
+	To        Address
+	Payload   []byte
+
+	near      bool  // the last hop followed the destination's own field
+	fallbacks uint8 // times that it has lost that field and gone back to the anchors
+
+	since time.Duration // when it came to this node
+	turn  uint64        // its place in a queue
+	order uint64
+}
+
+const (
+	kindMask       = 7
+	upkeepBit      = 1 << 3
+	congestedBit   = 1 << 4
+	nearBit        = 1 << 5
+	fallbacksShift = 6
+	mostFallbacks  = 3
+)
+
+func bit(set bool, value byte) byte {
+	if set {
+		return value
+	}
+	return 0
+}
+
+// append encodes the packet as it will be after one more hop.
+func (p *Packet) append(b []byte) []byte {
+	b = append(b, byte(p.Kind)|bit(p.Upkeep, upkeepBit)|bit(p.Congested, congestedBit)|bit(p.near, nearBit)|p.fallbacks<<fallbacksShift)
+	b = wire.AppendID(wire.AppendID(binary.AppendUvarint(b, uint64(p.Hops+1)), p.From), p.To.ID)
+	return append(p.To.Anchors.Append(b), p.Payload...)
+}
+
+func readPacket(r *wire.Reader) (*Packet, error) {
+	flags := r.Byte()
+	p := &Packet{
+		Kind: Kind(flags & kindMask), Upkeep: flags&upkeepBit != 0, Congested: flags&congestedBit != 0,
+		near: flags&nearBit != 0, fallbacks: flags >> fallbacksShift,
+		Hops: r.Int(HopLimit), From: r.ID(), To: Address{r.ID(), ReadAnchors(r)},
+	}
+	if p.Kind >= kinds || r.Len() > MaxPayload {
+		r.Fail()
+	}
+	p.Payload = slices.Clone(r.Rest())
+	return p, r.Err()
+}

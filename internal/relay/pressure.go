@@ -1,0 +1,250 @@
+package relay
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A relay never drops a body for lack of room. It asks its friends to keep theirs, in two ways.
+//
+// A stop holds back one destination, so a flooded name slows only those who write to it. It lapses by itself,
+// which breaks any circle of nodes that wait for each other.
+//
+// The gate bounds all bodies together. A full node takes only those that have come further than any that it
+// holds. The body that has come furthest in the whole network can therefore always move, so gates can't deadlock.
+const (
+	stopAt, goAt  = 48, 24 // bodies held for one destination
+	closeAt       = 2048   // bodies held in all
+	openAt        = closeAt / 2
+	mostBodies    = 8 * closeAt // reached only if friends ignore the gate
+	mostOthers    = 4096        // packets of other kinds, whose senders repeat them
+	mostStops     = 1024        // that one friend may have in force
+	stopLapse     = 2 * time.Second
+	gateReviewGap = 100 * time.Millisecond
+)
+
+// load is what a node has in its custody.
+type load struct {
+	bodies, others int
+	byDestination  map[wire.ID]backlog
+	gate           int // friends may send only bodies with at least this many hops behind them
+	reviewAt       time.Duration
+	byHops         map[int]int // bodies
+}
+
+type backlog struct {
+	bodies  int
+	unsent  int           // this node's own that have not left
+	stopped uint64        // by slot
+	since   time.Duration // of the oldest stop
+}
+
+func newLoad() load {
+	return load{byDestination: map[wire.ID]backlog{}, byHops: map[int]int{}, reviewAt: wire.Never}
+}
+
+func (l *load) send(p *Packet, self wire.ID)   { l.addUnsent(p, self, -1) }
+func (l *load) unsend(p *Packet, self wire.ID) { l.addUnsent(p, self, 1) }
+
+func (l *load) addUnsent(p *Packet, self wire.ID, n int) {
+	if p.Kind == Body && p.From == self && p.Hops == 0 {
+		b := l.byDestination[p.To.ID]
+		b.unsent += n
+		l.byDestination[p.To.ID] = b
+	}
+}
+
+// Unsent is the number of this node's own bodies for that destination that have not left it.
+func (r *Relay) Unsent(to wire.ID) int { return r.load.byDestination[to].unsent }
+
+func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
+	l := &r.load
+	if p.Kind != Body {
+		if l.others >= mostOthers {
+			return false
+		}
+		l.others++
+		return true
+	}
+	if l.bodies >= mostBodies && p.Hops > 0 {
+		r.OverloadDrops++
+		return false
+	}
+	b := l.byDestination[p.To.ID]
+	b.bodies++
+	l.byDestination[p.To.ID] = b
+	l.unsend(p, r.id)
+	l.bodies++
+	if l.byHops[p.Hops]++; l.bodies >= closeAt && max(1, p.Hops) > l.gate {
+		r.setGate(now, max(1, r.furthestBody()))
+	}
+	return true
+}
+
+func (r *Relay) endCustody(p *Packet) {
+	l := &r.load
+	if p.Kind != Body {
+		l.others--
+		return
+	}
+	l.bodies--
+	if l.byHops[p.Hops]--; l.byHops[p.Hops] == 0 {
+		delete(l.byHops, p.Hops)
+	}
+	b := l.byDestination[p.To.ID]
+	if b.bodies--; b.bodies <= goAt && b.stopped != 0 {
+		for slot := range r.ports {
+			if b.stopped>>slot&1 == 1 {
+				r.tellStop(slot, p.To.ID, false)
+			}
+		}
+		b.stopped = 0
+	}
+	if l.byDestination[p.To.ID] = b; b.bodies == 0 {
+		delete(l.byDestination, p.To.ID)
+	}
+}
+
+// pushBack stops the friend who brought a body, if too many wait for its destination.
+func (r *Relay) pushBack(now time.Duration, slot int, p *Packet) {
+	b := r.load.byDestination[p.To.ID]
+	if p.Kind != Body || b.bodies < stopAt {
+		return
+	}
+	if b.stopped == 0 || now-b.since > stopLapse/2 {
+		b.stopped, b.since = 0, now
+	}
+	if b.stopped>>slot&1 == 0 {
+		b.stopped |= 1 << slot
+		r.tellStop(slot, p.To.ID, true)
+	}
+	r.load.byDestination[p.To.ID] = b
+}
+
+func (r *Relay) tellStop(slot int, to wire.ID, stop bool) {
+	if port := &r.ports[slot]; port.state != link.Closed {
+		port.orders = append(slices.DeleteFunc(port.orders, func(o order) bool { return o.to == to }), order{to, stop})
+		r.Links.Wake(slot)
+	}
+}
+
+func (r *Relay) furthestBody() (hops int) {
+	for h := range r.load.byHops {
+		hops = max(hops, h)
+	}
+	return hops
+}
+
+func (r *Relay) setGate(now time.Duration, gate int) {
+	if r.load.reviewAt = now + gateReviewGap; gate == 0 {
+		r.load.reviewAt = wire.Never
+	}
+	if gate == r.load.gate {
+		return
+	}
+	r.load.gate = gate
+	for slot := range r.ports {
+		if r.ports[slot].state != link.Closed {
+			r.ports[slot].pressure.setGate(gate)
+			r.Links.Wake(slot)
+		}
+	}
+}
+
+func (r *Relay) easePressure(now time.Duration) {
+	switch {
+	case r.load.reviewAt > now:
+	case r.load.bodies <= openAt:
+		r.setGate(now, 0)
+	default:
+		r.setGate(now, r.furthestBody())
+	}
+}
+
+// An order stops or frees one destination.
+type order struct {
+	to   wire.ID
+	stop bool
+}
+
+// pressure is what one friend must be told, and what that friend has asked for.
+// Its parcel is the gate, then any number of orders.
+type pressure struct {
+	orders          []order
+	gate, toldGate  int
+	theirGate       int
+	theirGateSeq    uint32
+	stops           map[wire.ID]time.Duration // when each lapses
+	firstLapse      time.Duration
+	somethingOpened bool
+}
+
+func (p *pressure) setGate(gate int) { p.gate = gate }
+
+func (p *pressure) next() []byte {
+	if p.gate == p.toldGate && len(p.orders) == 0 {
+		return nil
+	}
+	b := binary.AppendUvarint([]byte{parcelPressure}, uint64(p.gate))
+	n := min(len(p.orders), (link.MaxParcel-len(b))/(wire.IDSize+1))
+	for _, o := range p.orders[:n] {
+		b = wire.AppendBool(wire.AppendID(b, o.to), o.stop)
+	}
+	p.toldGate, p.orders = p.gate, p.orders[n:]
+	return b
+}
+
+func (r *Relay) hearPressure(now time.Duration, slot int, seq uint32, in *wire.Reader) error {
+	p := &r.ports[slot].pressure
+	if gate := in.Int(HopLimit); in.Err() == nil && seq > p.theirGateSeq {
+		p.somethingOpened = p.somethingOpened || gate < p.theirGate
+		p.theirGate, p.theirGateSeq = gate, seq
+	}
+	for in.Len() > 0 {
+		switch to, stop := in.ID(), in.Bool(); {
+		case in.Err() != nil:
+		case !stop:
+			delete(p.stops, to)
+			p.somethingOpened = true
+		case len(p.stops) < mostStops:
+			if len(p.stops) == 0 {
+				p.stops, p.firstLapse = map[wire.ID]time.Duration{}, now+stopLapse
+			}
+			p.stops[to] = now + stopLapse
+		}
+	}
+	return in.Err()
+}
+
+func (p *pressure) blocks(packet *Packet) bool {
+	_, stopped := p.stops[packet.To.ID]
+	return stopped || packet.Hops < p.theirGate
+}
+
+func (p *pressure) nextRelease() time.Duration {
+	if len(p.stops) == 0 {
+		return wire.Never
+	}
+	return p.firstLapse
+}
+
+// release drops the stops that have lapsed, and reports whether a parked body may now be free to go.
+func (p *pressure) release(now time.Duration) (opened bool) {
+	if p.nextRelease() <= now {
+		p.firstLapse = wire.Never
+		for to, lapse := range p.stops {
+			if lapse <= now {
+				delete(p.stops, to)
+				p.somethingOpened = true
+			} else {
+				p.firstLapse = min(p.firstLapse, lapse)
+			}
+		}
+	}
+	opened, p.somethingOpened = p.somethingOpened, false
+	return opened
+}

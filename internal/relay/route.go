@@ -1,0 +1,168 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/field"
+	"harborline.example/voltmesh/internal/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	// A packet with no way up waits this long for a repair. After that it is its sender's to send again.
+	strandedPatience = 1500 * time.Millisecond
+	strandedRetryGap = 10 * time.Millisecond
+)
+
+// Reaches reports whether a packet for that address could leave now.
+func (r *Relay) Reaches(to Address) bool {
+	return r.Strength(to) != field.None || r.friendSlot(to.ID) >= 0
+}
+
+// Strength is this node's level in the field that a packet for that address would follow.
+func (r *Relay) Strength(to Address) field.Level {
+	level := r.Fields.Level(to.ID)
+	if level == field.None {
+		_, level = r.strongestAnchor(&to.Anchors)
+	}
+	return level
+}
+
+func (r *Relay) strongestAnchor(anchors *Anchors) (id wire.ID, level field.Level) {
+	for _, anchor := range anchors.List() {
+		if l := r.Fields.Level(anchor); l > level {
+			id, level = anchor, l
+		}
+	}
+	return id, level
+}
+
+// friendSlot is the slot of the link to that node if it is in the circuit, or -1.
+func (r *Relay) friendSlot(id wire.ID) int {
+	if l := r.Links.Find(id); l != nil && l.State().InCircuit() {
+		return l.Slot
+	}
+	return -1
+}
+
+// uphill returns the currents that a packet follows from here: those of its destination's own field if that
+// reaches this node, and otherwise those of its strongest anchor. The slice is valid until the next call.
+func (r *Relay) uphill(p *Packet) []field.Current {
+	if r.currents = r.Fields.Currents(p.To.ID, r.currents[:0]); len(r.currents) > 0 {
+		p.near = true
+		return r.currents
+	}
+	// At the rim of a field under repair, a packet could bounce between that field and an anchor's.
+	if p.near {
+		if p.fallbacks == mostFallbacks {
+			return nil
+		}
+		p.near, p.fallbacks = false, p.fallbacks+1
+	}
+	// An anchor that the destination's field does not reach is of no more use to this packet.
+	if r.Landmark != 0 {
+		_ = slices.DeleteFunc(p.To.Anchors[:], func(id wire.ID) bool { return id == r.Landmark })
+	}
+	if anchor, level := r.strongestAnchor(&p.To.Anchors); level != field.None {
+		r.currents = r.Fields.Currents(anchor, r.currents)
+	}
+	return r.currents
+}
+
+// nextHop picks a link for a packet, or returns -1. It picks a doubtful link only if there is no other.
+func (r *Relay) nextHop(p *Packet) int {
+	direct := -1
+	if p.Kind == Keeping {
+		if direct = r.friendSlot(p.To.ID); direct >= 0 && r.ports[direct].state == link.Up {
+			return direct
+		}
+	}
+	currents := r.uphill(p)
+	if len(currents) == 0 || !p.near {
+		if direct = r.friendSlot(p.To.ID); direct >= 0 && (len(currents) == 0 || p.To.Anchors == Anchors{}) {
+			return direct
+		}
+	}
+	if len(currents) == 0 {
+		return -1
+	}
+	strongest := field.Strongest(currents)
+	currents = slices.DeleteFunc(currents, func(c field.Current) bool { return r.ports[c.Slot].state != link.Up })
+	switch {
+	case len(currents) == 0:
+		return strongest.Slot
+	case p.Kind == Body:
+		return r.turnRotor(currents, len(p.Payload))
+	}
+	return field.Strongest(currents).Slot
+}
+
+func (r *Relay) route(now time.Duration, p *Packet) {
+	if slot := r.nextHop(p); slot >= 0 {
+		r.enqueue(slot, p)
+		return
+	}
+	if len(r.stranded) == 0 {
+		r.retryAt, r.triedChanges = now, r.Fields.Changes
+	}
+	r.stranded = append(r.stranded, p)
+}
+
+// detour finds another way for the packets of a link that has gone quiet. While the link is only doubtful,
+// those with no other way stay with it.
+func (r *Relay) detour(now time.Duration, slot int) {
+	port := &r.ports[slot]
+	for _, p := range port.drain() {
+		r.route(now, p)
+	}
+	r.Links.At(slot).Recall(func(owner any) bool {
+		p, ok := owner.(*Packet)
+		if !ok {
+			return false
+		}
+		next := r.nextHop(p)
+		if next >= 0 && port.state.InCircuit() && r.ports[next].state != link.Up {
+			return false
+		}
+		r.Detours++
+		r.load.unsend(p, r.id)
+		if p.since = now; next >= 0 {
+			r.enqueue(next, p)
+		} else {
+			r.route(now, p)
+		}
+		return true
+	})
+}
+
+func (r *Relay) strandedDue() time.Duration {
+	switch {
+	case len(r.stranded) == 0:
+		return wire.Never
+	case r.Fields.Changes != r.triedChanges:
+		return r.retryAt
+	}
+	return max(r.retryAt, r.stranded[0].since+strandedPatience)
+}
+
+func (r *Relay) retryStranded(now time.Duration) {
+	if r.strandedDue() > now {
+		return
+	}
+	r.retryAt, r.triedChanges = now+strandedRetryGap, r.Fields.Changes
+	r.stranded = slices.DeleteFunc(r.stranded, func(p *Packet) bool {
+		switch slot := r.nextHop(p); {
+		case slot >= 0:
+			p.since = now
+			r.enqueue(slot, p)
+		case now-p.since >= strandedPatience:
+			r.Stranded++
+			r.load.send(p, r.id)
+			r.endCustody(p)
+		default:
+			return false
+		}
+		return true
+	})
+}
