@@ -23,8 +23,8 @@ import (
 const (
 	// nodesPerWorker is the fewest nodes that repay a thread of their own.
 	nodesPerWorker = 128
-	// crewThreshold is the fewest events in a window that repay sharing it out.
-	crewThreshold = 24
+	// crewThreshold is the fewest shards with work in a window that repay sharing it out.
+	crewThreshold = 4
 )
 
 // Options are the settings of a simulation.
@@ -184,12 +184,12 @@ func (n *Network) Run(d time.Duration) {
 // runTo handles the events that are due before until.
 func (n *Network) runTo(until time.Duration) {
 	for {
-		next, handled := n.play.nextRow(), 0
+		next := n.play.nextRow()
 		for _, s := range n.shards {
 			if s.failure != "" {
 				panic(s.failure)
 			}
-			next, handled = min(next, s.next()), handled+s.handled
+			next = min(next, s.next())
 		}
 		if next >= until {
 			break
@@ -198,7 +198,7 @@ func (n *Network) runTo(until time.Duration) {
 		for n.play.nextRow() < end {
 			n.play.scheduleRow()
 		}
-		if n.crew != nil && handled >= crewThreshold {
+		if n.crowded(end) {
 			n.crew.run(end)
 			continue
 		}
@@ -210,6 +210,19 @@ func (n *Network) runTo(until time.Duration) {
 	for _, s := range n.shards {
 		s.now = until
 	}
+}
+
+// crowded reports whether the window up to end is worth the crew.
+func (n *Network) crowded(end time.Duration) bool {
+	busy := 0
+	for _, s := range n.shards {
+		if s.next() < end {
+			if busy++; busy == crewThreshold {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // RunUntil runs until done, which it asks every 10 ms, and reports whether that came within the limit.

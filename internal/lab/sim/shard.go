@@ -22,7 +22,6 @@ type shard struct {
 	agenda      agenda
 	now         time.Duration
 	firstPosted time.Duration // the earliest event that it sent to another shard since its last window began
-	handled     int           // events in its last window
 	failure     string        // a node's panic, for the goroutine that drives the simulation
 	hops        []hop
 
@@ -62,7 +61,7 @@ func (s *shard) run(end time.Duration) {
 			s.failure = fmt.Sprintf("%s at %v: %v\n\n%s", current.name, s.now, cause, debug.Stack())
 		}
 	}()
-	s.firstPosted, s.handled = wire.Never, 0
+	s.firstPosted = wire.Never
 	if s.mailbox.Load() != nil {
 		for e := s.mailbox.Swap(nil); e != nil; e = e.next {
 			s.agenda.push(e.due, e)
@@ -72,7 +71,6 @@ func (s *shard) run(end time.Duration) {
 		first := s.agenda.pop()
 		s.now, current = first.at, first.event.to
 		current.handle(first.event)
-		s.handled++
 	}
 }
 
