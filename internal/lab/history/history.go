@@ -58,6 +58,10 @@ const (
 	Rejected                 // any other refusal, a refused connection included
 )
 
+var answerNames = []string{"accepted", "skipped", "no answer", "busy", "catching up", "disk full", "rejected"}
+
+func (a Answer) String() string { return answerNames[a] }
+
 // Refused reports whether the node is known not to have taken the message.
 func (a Answer) Refused() bool { return a >= Busy }
 

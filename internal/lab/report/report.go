@@ -75,6 +75,8 @@ type Report struct {
 	Windows  []Window           `json:"windows"`
 	Examples []Example          `json:"examples"` // a few of each violation
 	Slowest  []Example          `json:"slowest"`  // of the eligible messages
+
+	SlowestResume *Example `json:"slowest_resume"`
 }
 
 // Violations counts broken promises. One fails the run.

@@ -40,11 +40,12 @@ func (o Outages) set(at time.Duration, down bool) Outages {
 	return o
 }
 
-func (o Outages) union(other Outages) Outages {
-	if len(other) == 0 {
-		return o
-	}
+// Union returns the times that either list covers. The lists may be in any order, and may overlap.
+func (o Outages) Union(other Outages) Outages {
 	all := slices.Concat(o, other)
+	if len(all) == 0 {
+		return nil
+	}
 	slices.SortFunc(all, func(a, b Span) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
 	merged := all[:1]
 	for _, span := range all[1:] {
@@ -75,7 +76,22 @@ func (s *Scenario) Timeline() *Timeline {
 		}
 	}
 	for i, l := range s.Links {
-		t.Links[i] = t.Links[i].union(t.Nodes[l.A]).union(t.Nodes[l.B])
+		t.Links[i] = t.Links[i].Union(t.Nodes[l.A]).Union(t.Nodes[l.B])
 	}
 	return t
+}
+
+// Early returns the timeline with every outage starting earlier by a lead. What is up in it stays up for that long.
+func (t *Timeline) Early(lead time.Duration) *Timeline {
+	shift := func(all []Outages) []Outages {
+		early := make([]Outages, len(all))
+		for i, outages := range all {
+			for _, o := range outages {
+				early[i] = append(early[i], Span{o.From - lead, o.To})
+			}
+			early[i] = early[i].Union(nil)
+		}
+		return early
+	}
+	return &Timeline{shift(t.Nodes), shift(t.Links)}
 }

@@ -1,0 +1,107 @@
+// Package check judges a run, from its scenario and its history alone. It shares no code with the node, so that a
+// mistake there can't hide itself here. docs/lab.md states each rule.
+package check
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// The figures in the promises.
+const (
+	resumeWithin  = 30 * time.Second
+	failWithin    = 2 * time.Second
+	onTimeWithin  = 2 * time.Second
+	eligibleBytes = 1000
+)
+
+const examplesEach = 5
+
+// A judge holds what is known of one run.
+type judge struct {
+	s        *scenario.Scenario
+	h        *history.History
+	r        *report.Report
+	edges    [][]scenario.Edge
+	timeline *scenario.Timeline
+	joined   *reach
+	steady   func() *reach // joined by a path that stays up for resumeWithin
+	lives    []life        // of each node
+	overload *overload
+
+	messages []message // one for each row
+	rowOf    map[sentID]int
+}
+
+// Judge checks a history against the promises. It returns an error, and no report, if the history is not a whole
+// record of this scenario: every row whose sender was running needs an Offer.
+func Judge(s *scenario.Scenario, h *history.History) (*report.Report, error) {
+	if err := validate(s, h); err != nil {
+		return nil, err
+	}
+	j := &judge{s: s, h: h, edges: s.Edges(), timeline: s.Timeline(), r: &report.Report{
+		Version: report.Version, Mode: h.Mode, Nodes: len(s.Nodes), Links: len(s.Links), Seconds: h.End.Seconds(),
+		Counts: map[string]float64{}, Windows: []report.Window{}, Examples: []report.Example{}, Slowest: []report.Example{},
+	}}
+	if err := j.takeOffers(); err != nil {
+		return nil, err
+	}
+	j.joined = newReach(s, j.edges, j.timeline, 0, scenario.MaxHops)
+	j.steady = sync.OnceValue(func() *reach { return newReach(s, j.edges, j.timeline, resumeWithin, scenario.MaxHops) })
+	j.overload = newOverload(s, j.edges, j.timeline)
+	j.traceLives()
+	j.takeReads()
+	j.takeOutcomes()
+	for row := range j.messages {
+		j.checkFate(row)
+		j.checkResumed(row)
+	}
+	j.measureLatency()
+	j.measureResume()
+	j.measureLinks()
+	j.measureNodes()
+	return j.r, nil
+}
+
+// violation counts a broken promise, and keeps it as an example if there are few of its kind so far.
+func (j *judge) violation(count *int, key string, e report.Example, format string, args ...any) {
+	if *count++; *count <= examplesEach {
+		e.Violation, e.What = key, fmt.Sprintf(format, args...)
+		j.r.Examples = append(j.r.Examples, e)
+	}
+}
+
+func (j *judge) falseStatus(e report.Example, format string, args ...any) {
+	j.violation(&j.r.Violations.FalseStatus, "false_status", e, format, args...)
+}
+
+func (j *judge) aboutRow(row int) report.Example {
+	r := j.s.Traffic[row]
+	return report.Example{Row: row, From: j.name(r.From), To: j.name(r.To), AtMs: r.At.Milliseconds()}
+}
+
+func (j *judge) aboutNode(node int, at time.Duration) report.Example {
+	return report.Example{Row: -1, To: j.name(node), AtMs: at.Milliseconds()}
+}
+
+func (j *judge) name(node int) string {
+	if node == history.Stranger {
+		return "a stranger"
+	}
+	return j.s.Nodes[node].Name
+}
+
+// A moment prints as a time on the scenario's clock.
+type moment time.Duration
+
+func (m moment) String() string {
+	if time.Duration(m) == forever {
+		return "never"
+	}
+	return fmt.Sprintf("at %.3f s", time.Duration(m).Seconds())
+}

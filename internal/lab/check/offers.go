@@ -1,0 +1,90 @@
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+)
+
+// A message is all that clients saw of one row.
+type message struct {
+	offered  time.Duration // the first attempt
+	answered time.Duration // the last
+	arrived  time.Duration // the first intact read at the destination, or forever
+	left     time.Duration // when it stopped being pending, or forever
+	settled  time.Duration // when it reached a final state, or forever
+	id       history.ID
+	copies   int32
+	hops     int32
+	readIn   int32 // the rewind of the destination's cursor in which it was last read
+	answer   history.Answer
+	state    history.State
+	seen     uint8 // a bit for each state that it has had
+	recorded bool
+	unsure   bool // an attempt got no answer, so the node may have taken it at any time since
+	damaged  bool // it was read, but not intact at its destination
+	erased   bool
+}
+
+// An id need only be unique for its sender.
+type sentID struct {
+	sender int
+	id     history.ID
+}
+
+func (j *judge) takeOffers() error {
+	j.messages = make([]message, len(j.s.Traffic))
+	j.rowOf = make(map[sentID]int, len(j.h.Offers))
+	for row := range j.messages {
+		j.messages[row] = message{arrived: forever, left: forever, settled: forever, answer: history.Skipped}
+	}
+	var lag summary
+	for _, o := range j.h.Offers {
+		m := &j.messages[o.Row]
+		switch {
+		case m.answer == history.Skipped:
+			m.offered = o.At
+			if o.Answer != history.Skipped {
+				lag.add(milliseconds(o.At - j.s.Traffic[o.Row].At))
+			}
+		case o.Answer == history.Skipped:
+			continue
+		case m.answer != history.NoAnswer:
+			return fmt.Errorf("row %d was offered again after its answer; is a history given twice?", o.Row)
+		case o.Answer.Refused():
+			continue // says nothing of the first attempt
+		}
+		m.recorded, m.answer, m.answered, m.id, m.copies = true, o.Answer, o.Answered, o.ID, int32(o.Copies)
+		m.unsure = m.unsure || o.Answer == history.NoAnswer
+	}
+	j.r.OfferLagMaxMs = lag.max()
+	for row, m := range j.messages {
+		r := j.s.Traffic[row]
+		running := j.timeline.Nodes[r.From].UpAt(r.At)
+		switch {
+		case !m.recorded && running:
+			return fmt.Errorf("the history has no offer for row %d, from %s %s; is a machine's history missing, or was the run cut short?",
+				row, j.name(r.From), moment(r.At))
+		case m.answer == history.Skipped:
+			if j.r.Skipped++; running {
+				j.r.Counts["skipped_while_running"]++
+			}
+		case m.answer == history.NoAnswer:
+			j.r.Unanswered++
+		case m.answer.Refused():
+			j.r.Refused++
+		default:
+			j.r.Accepted++
+			if other, taken := j.rowOf[sentID{r.From, m.id}]; taken {
+				j.falseStatus(j.aboutRow(row), "accepted with the same id as row %d", other)
+			} else if m.id == 0 {
+				j.falseStatus(j.aboutRow(row), "accepted with no id")
+			} else {
+				j.rowOf[sentID{r.From, m.id}] = row
+			}
+		}
+	}
+	j.r.Offered = j.r.Accepted + j.r.Refused + j.r.Unanswered
+	return nil
+}

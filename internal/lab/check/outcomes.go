@@ -1,0 +1,116 @@
+package check
+
+import "harborline.example/voltmesh/internal/lab/history"
+
+// takeOutcomes follows each message's state, and checks that every change is one that the promises allow.
+func (j *judge) takeOutcomes() {
+	// An offer that got no answer, and never arrived, may still have a state under an id that no client knows.
+	spare := map[int]int{}
+	for row, m := range j.messages {
+		if m.answer == history.NoAnswer && m.arrived == forever {
+			spare[j.s.Traffic[row].From]++
+		}
+	}
+	nameless := map[sentID]bool{}
+	for _, o := range j.h.Outcomes {
+		key := sentID{o.Node, o.ID}
+		if row, known := j.rowOf[key]; known {
+			j.change(row, o)
+		} else if !nameless[key] {
+			nameless[key] = true
+			if spare[o.Node]--; spare[o.Node] < 0 {
+				j.falseStatus(j.aboutNode(o.Node, o.At), "reported %s %s for a message that it never accepted", o.State, moment(o.At))
+			}
+		}
+	}
+}
+
+func (j *judge) change(row int, o history.Outcome) {
+	m, r, at := &j.messages[row], j.s.Traffic[row], moment(o.At)
+	bit := uint8(1) << o.State
+	switch {
+	case o.State == history.Pending && m.state == history.Pending:
+		return
+	case m.seen&bit != 0 && j.lives[r.From].lost(m.offered, forever) <= o.At:
+		// A node that lost its disk can't know how far its client had read, so it may say the same things again.
+		j.r.Counts["outcomes_repeated"]++
+		return
+	case o.State == history.Garbled:
+		j.falseStatus(j.aboutRow(row), "a state or reason that is not defined was reported %s", at)
+		return
+	case o.State == m.state:
+		j.falseStatus(j.aboutRow(row), "reported %s a second time %s", o.State, at)
+		return
+	case !m.state.Open() || o.State == history.Pending:
+		j.falseStatus(j.aboutRow(row), "changed from %s to %s %s", m.state, o.State, at)
+		return
+	case o.State != history.Delivered && o.At < m.offered+r.Deadline:
+		j.falseStatus(j.aboutRow(row), "failed as %s %s, before its deadline %s", o.State, at, moment(m.offered+r.Deadline))
+	case o.State == history.Unknown && j.lives[r.To].firstKill > o.At:
+		j.falseStatus(j.aboutRow(row), "unknown %s, but the destination had never stopped, so it had lost no history", at)
+	}
+	m.state, m.seen, m.left = o.State, m.seen|bit, min(m.left, o.At)
+	if !o.State.Open() {
+		m.settled = o.At
+	}
+}
+
+// checkFate checks that a message's last state is true, and came in time.
+func (j *judge) checkFate(row int) {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	if m.state == history.Expired && m.arrived != forever {
+		j.falseStatus(j.aboutRow(row), "expired %s, but it arrived %s", moment(m.settled), moment(m.arrived))
+	}
+	if m.answer != history.Accepted {
+		return
+	}
+	j.count(m.state)
+	missing := m.arrived == forever && !m.damaged
+	if m.state.Open() && j.erasedAt(r.From, m.offered, m.answered, m.copies <= 1) ||
+		missing && (m.state == history.Delivered || m.state == history.Unknown) && j.erasedAt(r.To, m.offered, m.settled, true) {
+		m.erased = true
+		j.r.Erased++
+		return
+	}
+	lost := &j.r.Violations.Lost
+	if m.state == history.Delivered && missing && !j.unreadable(r.To, m) {
+		j.violation(lost, "lost", j.aboutRow(row), "it never arrived, and never failed")
+		j.falseStatus(j.aboutRow(row), "delivered %s, but it never arrived", moment(m.settled))
+	}
+	deadline := m.answered + r.Deadline
+	switch due := j.lives[r.From].due(deadline); {
+	case m.left <= due || due > j.h.End:
+	case m.left == forever && missing:
+		j.violation(lost, "lost", j.aboutRow(row), "it never arrived, and was still pending after its deadline %s", moment(deadline))
+	default:
+		j.falseStatus(j.aboutRow(row), "its deadline was %s and an outcome was due %s; the first came %s", moment(deadline), moment(due), moment(m.left))
+	}
+	if last := min(m.settled-1, j.h.End) - resumeWithin; m.seen&(1<<history.Unconfirmed) != 0 && m.left <= last {
+		if since := j.steady().first(true, r.From, r.To, m.left, last); since != forever {
+			j.falseStatus(j.aboutRow(row), "still unconfirmed 30 s after its ends were joined %s; it settled %s", moment(since), moment(m.settled))
+		}
+	}
+}
+
+// unreadable reports whether a delivered message may still lie in an inbox that its client had no chance to read.
+func (j *judge) unreadable(node int, m *message) bool {
+	l, down := &j.lives[node], j.timeline.Nodes[node].Next(m.offered)
+	couldTakeIt := down.From > m.offered || down.To <= m.settled
+	return couldTakeIt && !l.absent.UpAt(j.h.End) && l.due(m.settled) > j.h.End
+}
+
+func (j *judge) count(state history.State) {
+	switch state {
+	case history.Pending:
+		j.r.Pending++
+	case history.Delivered:
+		j.r.Delivered++
+	case history.Expired:
+		j.r.Expired++
+	case history.Unconfirmed:
+		j.r.Unconfirmed++
+	case history.Unknown:
+		j.r.Unknown++
+	}
+	j.r.Failed = j.r.Expired + j.r.Unconfirmed + j.r.Unknown
+}

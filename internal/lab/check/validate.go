@@ -1,0 +1,60 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// validate makes sure that every index and time in a history can be used without further checks.
+func validate(s *scenario.Scenario, h *history.History) (err error) {
+	if h.Scenario != s.Fingerprint() {
+		return errors.New("the history is of another scenario: its nodes, links or traffic differ")
+	}
+	if h.Mode != history.ModeRun && h.Mode != history.ModeSim {
+		return fmt.Errorf("the history has the unknown mode %.40q", h.Mode)
+	}
+	index := func(what string, i, count int) {
+		if err == nil && (i < 0 || i >= count) {
+			err = fmt.Errorf("the history names %s %d, but there are only %d", what, i, count)
+		}
+	}
+	when := func(at time.Duration) {
+		if err == nil && (at < -scenario.MaxTime || at > 2*scenario.MaxTime) {
+			err = fmt.Errorf("the history holds the impossible time %s", at)
+		}
+	}
+	when(h.End)
+	for _, o := range h.Offers {
+		index("row", o.Row, len(s.Traffic))
+		index("answer", int(o.Answer), int(history.Rejected)+1)
+		when(o.At)
+		when(o.Answered)
+	}
+	for _, r := range h.Reads {
+		index("node", r.Node, len(s.Nodes))
+		if r.From != history.Stranger {
+			index("node", r.From, len(s.Nodes))
+		}
+		when(r.At)
+	}
+	for _, o := range h.Outcomes {
+		index("node", o.Node, len(s.Nodes))
+		index("state", int(o.State), int(history.Garbled)+1)
+		when(o.At)
+	}
+	for _, a := range h.Applied {
+		index("fault", a.Fault, len(s.Faults))
+		when(a.At)
+	}
+	for _, f := range h.Measures.Flows {
+		index("link", f.Link, len(s.Links))
+	}
+	for _, n := range h.Measures.Nodes {
+		index("node", n.Node, len(s.Nodes))
+	}
+	return err
+}
