@@ -11,7 +11,7 @@ import (
 )
 
 // The janitor's input ends when the lab does. The pause lets the nodes die first, so that none writes afterwards.
-const janitorScript = `read -r nothing; sleep 1; rm -rf -- "$@"`
+const janitorScript = `read -r nothing; sleep 0.2; rm -rf -- "$@" || { sleep 5; rm -rf -- "$@"; }`
 
 // RemoveAtExit sees to it that paths are removed even if the lab is killed, by leaving a shell to wait for that.
 // The function that it returns removes them at once, and dismisses the shell.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 
 	"harborline.example/voltmesh/internal/lab/radio"
@@ -38,7 +39,12 @@ type trunk struct {
 }
 
 func openTrunk(config TrunkConfig, links []Link) (*trunk, error) {
-	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(config.Machines[config.Index]))
+	// Others may know this machine by an address that is not on it, so only a run on one machine binds its own.
+	listen := net.UDPAddrFromAddrPort(config.Machines[config.Index])
+	if slices.ContainsFunc(config.Machines, func(m netip.AddrPort) bool { return !m.Addr().IsLoopback() }) {
+		listen.IP = nil
+	}
+	conn, err := net.ListenUDP("udp", listen)
 	if err != nil {
 		return nil, fmt.Errorf("listening as machine %d of the hosts file: %w", config.Index, err)
 	}

@@ -1,0 +1,196 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/signal"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/internal/lab/fleet"
+	"harborline.example/voltmesh/internal/lab/gen"
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+func fleetCommands() []*cobra.Command {
+	return []*cobra.Command{demoCommand(), runCommand(), upCommand(), faultCommand()}
+}
+
+func addFleetFlags(cmd *cobra.Command, o *fleet.Options, dirUsage string) {
+	flags := cmd.Flags()
+	flags.StringVar(&o.Dir, "dir", "", dirUsage)
+	flags.BoolVar(&o.Keep, "keep", false, "leave the nodes' folders and logs behind")
+	flags.StringVar(&o.Binary, "voltmesh", "", "the node's `program` (default: the one beside the lab, or a new build)")
+	flags.Uint64Var(&o.Seed, "seed", 1, "decides the keys and the links' losses")
+	flags.DurationVar(&o.SettleTimeout, "settle-timeout", 90*time.Second, "how long to wait for the network to settle")
+	cmd.PreRun = func(cmd *cobra.Command, _ []string) { o.Progress = cmd.ErrOrStderr() }
+}
+
+const workDirUsage = "make the nodes' folders under this `folder` (default: a temporary one on a real disk)"
+
+// untilSignal gives a fleet the chance to clean up. A second signal ends the lab at once.
+func untilSignal(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
+}
+
+func runFleet(cmd *cobra.Command, s *scenario.Scenario, o fleet.Options, spread *fleet.Spread) (*history.History, error) {
+	ctx, stop := untilSignal(cmd)
+	defer stop()
+	fmt.Fprintf(cmd.ErrOrStderr(), "Running %s.\n", describe(s))
+	return fleet.Run(ctx, s, o, spread)
+}
+
+func demoCommand() *cobra.Command {
+	var out outputs
+	var options fleet.Options
+	var coast gen.Options
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Run a small coast of real processes through a storm, and judge it",
+		Args:  takes(cobra.NoArgs),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			coast.Seed = options.Seed
+			s, err := gen.Coast(coast)
+			if err := errors.Join(err, checkWritable(out.report)); err != nil {
+				return err
+			}
+			h, err := runFleet(cmd, s, options, nil)
+			if err != nil {
+				return err
+			}
+			return out.judge(cmd, s, h)
+		},
+	}
+	out.addReportFlag(cmd)
+	addCoastFlags(cmd, &coast, gen.Options{Nodes: 60, Weather: "storm", Load: 4, Seconds: 40})
+	addFleetFlags(cmd, &options, workDirUsage)
+	return cmd
+}
+
+func runCommand() *cobra.Command {
+	var out outputs
+	var options fleet.Options
+	var spread fleet.Spread
+	var hosts, start string
+	cmd := &cobra.Command{
+		Use:   "run SCENARIO",
+		Short: "Run a scenario with one real process a node, and judge it",
+		Args:  takes(cobra.ExactArgs(1)),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if hosts == "" && cmd.Flags().Changed("overtime") {
+				return errors.New("--overtime goes with --hosts: a run on one machine ends when nothing is pending")
+			}
+			s, err := out.prepare(args[0])
+			if err != nil {
+				return err
+			}
+			if hosts != "" {
+				if spread.Start, err = parseStart(start); err != nil {
+					return err
+				}
+				if spread.Machines, err = fleet.ReadHosts(cmd.Context(), hosts); err != nil {
+					return err
+				}
+				return runShare(cmd, s, options, &spread, out)
+			}
+			h, err := runFleet(cmd, s, options, nil)
+			if err != nil {
+				return err
+			}
+			return out.judge(cmd, s, h)
+		},
+	}
+	out.addFlags(cmd)
+	addFleetFlags(cmd, &options, workDirUsage)
+	flags := cmd.Flags()
+	flags.StringVar(&hosts, "hosts", "", "run one machine's share; this `file` has one HOST or HOST:PORT for each machine")
+	flags.IntVar(&spread.Index, "index", 0, "which machine of --hosts this is, counted from 0")
+	flags.StringVar(&start, "start", "", "with --hosts, the `time` when traffic starts: Unix seconds, or like 2030-06-01T12:00:00Z")
+	flags.DurationVar(&spread.Overtime, "overtime", scenario.Overtime, "with --hosts, how long to go on after the last row")
+	cmd.MarkFlagsRequiredTogether("hosts", "index", "start")
+	return cmd
+}
+
+// runShare judges nothing, because one machine's clients see only one end of many messages.
+func runShare(cmd *cobra.Command, s *scenario.Scenario, o fleet.Options, spread *fleet.Spread, out outputs) error {
+	if out.history == "" {
+		return errors.New("--hosts needs --history: check judges the histories of all machines together")
+	}
+	if out.report != "" {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: one machine's share has no report. Give --report to check.")
+	}
+	h, err := runFleet(cmd, s, o, spread)
+	if err == nil {
+		err = h.Save(out.history)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Machine %d has saved its history in %s. Give all %d histories to check.\n",
+		spread.Index, out.history, len(spread.Machines))
+	if !printDoubts(cmd, h) {
+		return errFailed
+	}
+	return nil
+}
+
+func parseStart(text string) (time.Time, error) {
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	start, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return start, fmt.Errorf("--start %q is neither Unix seconds nor a time like 2030-06-01T12:00:00Z", text)
+	}
+	return start, nil
+}
+
+func upCommand() *cobra.Command {
+	var options fleet.Options
+	cmd := &cobra.Command{
+		Use:   "up SCENARIO --dir DIR",
+		Short: "Start a scenario's nodes and links, and leave them running until stopped",
+		Args:  takes(cobra.ExactArgs(1)),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := scenario.Read(args[0])
+			if err != nil {
+				return err
+			}
+			ctx, stop := untilSignal(cmd)
+			defer stop()
+			return fleet.Up(ctx, s, options)
+		},
+	}
+	addFleetFlags(cmd, &options, "the `folder` for nodes.csv and the nodes' folders")
+	require(cmd, "dir")
+	return cmd
+}
+
+func faultCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "fault --dir DIR ACTION A [B]",
+		Short: "Do one fault on a network that is up",
+		Long: `Do one fault on a network that is up.
+
+  cut A B, restore A B   packets between two friends vanish, or pass again
+  kill A, start A        end a node with SIGKILL, or start it on the same folder
+  pause A, resume A      SIGSTOP, SIGCONT
+  snapshot A             copy a running node's data
+  rollback A, wipe A     put a killed node's last snapshot back, or erase its data`,
+		Args: takes(cobra.RangeArgs(2, 3)),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return fleet.Fault(cmd.Context(), dir, args[0], args[1], append(args, "")[2])
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the `folder` that was given to up")
+	require(cmd, "dir")
+	return cmd
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/internal/lab/sim"
+)
+
+const simProgressEvery = 5 * time.Second // of real time
+
+func simCommand() *cobra.Command {
+	var out outputs
+	var options sim.Options
+	var cpuProfile, memProfile string
+	cmd := &cobra.Command{
+		Use:   "sim SCENARIO",
+		Short: "Run a scenario on the same node code in virtual time, and judge it",
+		Args:  takes(cobra.ExactArgs(1)),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := out.prepare(args[0])
+			if err != nil {
+				return err
+			}
+			finishProfiles, err := startProfiles(cpuProfile, memProfile)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Simulating %s.\n", describe(s))
+			options.Progress = simProgress(cmd.ErrOrStderr())
+			h, err := sim.Run(s, options)
+			if err := errors.Join(err, finishProfiles()); err != nil {
+				return err
+			}
+			return out.judge(cmd, s, h)
+		},
+	}
+	out.addFlags(cmd)
+	flags := cmd.Flags()
+	flags.Uint64Var(&options.Seed, "seed", 1, "the same seed gives the same report")
+	flags.IntVar(&options.Workers, "workers", 0, "threads to use, which never affects the result (default: to suit the machine)")
+	flags.StringVar(&cpuProfile, "cpuprofile", "", "write a profile of processor time to this `file`")
+	flags.StringVar(&memProfile, "memprofile", "", "write a profile of memory to this `file`")
+	return cmd
+}
+
+func simProgress(w io.Writer) func(sim.Progress) {
+	said := time.Now()
+	return func(p sim.Progress) {
+		if p.Phase != sim.GaveUp && time.Since(said) < simProgressEvery {
+			return
+		}
+		said = time.Now()
+		switch p.Phase {
+		case sim.Settling:
+			fmt.Fprintf(w, "Settling for %.1f s: %.1f%% of the nodes are ready, with %d landmarks and %.0f fields a node.\n",
+				p.Now.Seconds(), 100*p.Settled, p.Landmarks, p.FieldsMean)
+		case sim.GaveUp:
+			fmt.Fprintf(w, "Gave up waiting for the network to settle after %s: %.1f%% of the nodes have. Going on.\n",
+				sim.SettleLimit, 100*p.Settled)
+		case sim.Playing:
+			fmt.Fprintf(w, "%4.0f s of %.0f: %d accepted, %d refused, %d read, %d waiting\n",
+				p.Now.Seconds(), p.LastRow.Seconds(), p.Accepted, p.Refused, p.Read, p.Open)
+		}
+	}
+}
+
+// startProfiles starts those that have a path. The memory profile is as of the last collection before finish,
+// and so still shows the network.
+func startProfiles(cpuPath, memPath string) (finish func() error, err error) {
+	if err := checkWritable(memPath); err != nil {
+		return nil, err
+	}
+	var cpu *os.File
+	if cpuPath != "" {
+		if cpu, err = os.Create(cpuPath); err != nil {
+			return nil, err
+		}
+		if err := pprof.StartCPUProfile(cpu); err != nil {
+			return nil, errors.Join(err, cpu.Close())
+		}
+	}
+	return func() (err error) {
+		if cpu != nil {
+			pprof.StopCPUProfile()
+			err = cpu.Close()
+		}
+		if memPath == "" {
+			return err
+		}
+		mem, createErr := os.Create(memPath)
+		if createErr != nil {
+			return errors.Join(err, createErr)
+		}
+		return errors.Join(err, pprof.WriteHeapProfile(mem), mem.Close())
+	}, nil
+}

@@ -1,0 +1,179 @@
+//go:build linux
+
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/internal/lab/fleet/udprelay"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+const (
+	// A node takes the relay's socket, the hold on its API port, two long polls and up to two idle connections.
+	filesPerNode = 6
+	spareFiles   = 200
+	atOnce       = 32 // nodes that the lab works on together when it goes through all of them
+	sweepEvery   = 500 * time.Millisecond
+)
+
+// Options are what Run and Up share.
+type Options struct {
+	Binary        string        // the voltmesh program, or "" to find or build it
+	Dir           string        // where to make the folder for the nodes, or "" for a temporary place on a real disk
+	Keep          bool          // leaves the nodes' folders and logs behind
+	Seed          uint64        // decides the keys and the links' losses
+	SettleTimeout time.Duration // how long to wait for the network to settle before going on without that
+	Progress      io.Writer     // gets lines for a person
+}
+
+// A fleet is the processes on this machine and the relay between them.
+type fleet struct {
+	Options
+	scenario *scenario.Scenario
+	edges    [][]scenario.Edge
+	log      *log.Logger
+	root     string
+	relay    *udprelay.Relay
+	members  []*member // the nodes on this machine
+	byNode   []*member // nil for a node on another machine
+	launched time.Time
+	crashes  atomic.Int64
+	counts   map[string]float64 // for the report
+	undo     []func() error     // in the order of doing
+}
+
+// launch starts this machine's nodes. trunk is nil if that is all of them.
+func launch(ctx context.Context, s *scenario.Scenario, o Options, trunk *udprelay.TrunkConfig) (_ *fleet, err error) {
+	f := &fleet{
+		Options: o, scenario: s, edges: s.Edges(), log: log.New(o.Progress, "", 0),
+		byNode: make([]*member, len(s.Nodes)), counts: map[string]float64{},
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, f.close())
+		}
+	}()
+	for node := range s.Nodes {
+		if trunk == nil || trunk.MachineOf[node] == trunk.Index {
+			f.byNode[node] = &member{fleet: f, node: node, name: s.Nodes[node].Name, started: make(chan struct{})}
+			f.members = append(f.members, f.byNode[node])
+		}
+	}
+	if err := checkOpenFiles(len(f.members)); err != nil {
+		return nil, err
+	}
+	if err := f.makeRoot(); err != nil {
+		return nil, err
+	}
+	if f.Binary, err = f.findBinary(ctx); err != nil {
+		return nil, err
+	}
+	if err := f.startRelay(trunk); err != nil {
+		return nil, err
+	}
+	if err := f.writeFolders(); err != nil {
+		return nil, err
+	}
+
+	f.log.Printf("Starting %d nodes in %s.", len(f.members), f.root)
+	f.undo = append(f.undo, func() error { return f.each((*member).shutDown) }, f.sweep())
+	f.launched = time.Now()
+	err = f.each(func(m *member) error {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return m.apply(scenario.Start)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func checkOpenFiles(nodes int) error {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	if need := uint64(filesPerNode*nodes + spareFiles); need > limit.Cur {
+		return fmt.Errorf("%d nodes need %d open files and the limit is %d: raise it with ulimit -n, "+
+			"spread the run with --hosts, or use sim", nodes, need, limit.Cur)
+	}
+	return nil
+}
+
+func (f *fleet) startRelay(trunk *udprelay.TrunkConfig) (err error) {
+	config := udprelay.Config{Nodes: len(f.scenario.Nodes), Seed: f.Seed, Trunk: trunk}
+	for _, l := range f.scenario.Links {
+		conditions := radio.Conditions{Delay: l.Delay, KbitPerS: float64(l.KbitPerS), Loss: l.Loss}
+		config.Links = append(config.Links, udprelay.Link{A: l.A, B: l.B, Conditions: conditions})
+	}
+	if f.relay, err = udprelay.Start(config); err == nil {
+		f.undo = append(f.undo, func() error { f.relay.Close(); return nil })
+	}
+	return err
+}
+
+// sweep looks out for nodes that end by themselves, until stop is called.
+func (f *fleet) sweep() (stop func() error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var sweeping sync.WaitGroup
+	sweeping.Go(func() {
+		for sleep(ctx, sweepEvery) {
+			for _, m := range f.members {
+				m.noticeCrash()
+			}
+		}
+	})
+	return func() error { cancel(); sweeping.Wait(); return nil }
+}
+
+// apply carries out one fault, as far as it concerns this machine.
+func (f *fleet) apply(fault scenario.Fault) error {
+	if fault.Action.OnLink() {
+		f.relay.SetCut(fault.Target, fault.Action == scenario.Cut)
+		return nil
+	}
+	return f.byNode[fault.Target].apply(fault.Action)
+}
+
+// each calls do for every node on this machine, and returns the first error.
+func (f *fleet) each(do func(*member) error) error {
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for _, m := range f.members {
+		group.Go(func() error { return do(m) })
+	}
+	return group.Wait()
+}
+
+// close ends the processes, and frees all that the fleet holds.
+func (f *fleet) close() (err error) {
+	for i := len(f.undo) - 1; i >= 0; i-- {
+		err = errors.Join(err, f.undo[i]())
+	}
+	return err
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,141 @@
+//go:build linux
+
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/fleet/child"
+)
+
+const nodePackage = "harborline.example/voltmesh/cmd/voltmesh"
+
+// makeRoot makes the folder that holds all that the lab writes.
+func (f *fleet) makeRoot() (err error) {
+	parent := f.Dir
+	if parent == "" {
+		if parent = os.TempDir(); inMemory(parent) {
+			parent = "/var/tmp"
+		}
+	}
+	if parent, err = filepath.Abs(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(parent, 0o777); err != nil {
+		return err
+	}
+	if inMemory(parent) {
+		f.log.Printf("Warning: %s is in memory, so syncs cost nothing. Give --dir a place on a real disk.", parent)
+	}
+	if f.root, err = os.MkdirTemp(parent, "voltmesh-lab-"); err != nil {
+		return err
+	}
+	if f.Keep {
+		f.undo = append(f.undo, func() error { f.log.Printf("The nodes' folders and logs are kept in %s.", f.root); return nil })
+		return nil
+	}
+	return f.removeAtExit(f.root)
+}
+
+func (f *fleet) removeAtExit(paths ...string) error {
+	remove, err := child.RemoveAtExit(paths...)
+	if err == nil {
+		f.undo = append(f.undo, remove)
+	}
+	return err
+}
+
+func inMemory(dir string) bool {
+	var fs unix.Statfs_t
+	return unix.Statfs(dir, &fs) == nil && (fs.Type == unix.TMPFS_MAGIC || uint32(fs.Type) == unix.RAMFS_MAGIC)
+}
+
+// findBinary returns the voltmesh that was asked for, or else the one beside the lab, or else a new build.
+func (f *fleet) findBinary(ctx context.Context) (string, error) {
+	if f.Binary != "" {
+		return exec.LookPath(f.Binary)
+	}
+	if lab, err := os.Executable(); err == nil {
+		if beside, err := exec.LookPath(filepath.Join(filepath.Dir(lab), "voltmesh")); err == nil {
+			return beside, nil
+		}
+	}
+	f.log.Print("Building voltmesh.")
+	binary := filepath.Join(f.root, "voltmesh")
+	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", binary, nodePackage)
+	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOTMPDIR="+f.root)
+	if output, err := build.CombinedOutput(); ctx.Err() != nil {
+		return "", context.Cause(ctx)
+	} else if err != nil {
+		return "", fmt.Errorf("there is no voltmesh beside voltmesh-lab, and it could not be built here; "+
+			"name one with --voltmesh, or run from the source folder: %w\n%s", err, output)
+	}
+	return binary, nil
+}
+
+// writeFolders gives each node its identity and its friends' cards, and nothing else. Keys follow from the scenario
+// and the seed, so machines agree on them without talking. Anyone can derive them: they are for the lab alone.
+func (f *fleet) writeFolders() error {
+	secret := identity.Seed{}.Derive(fmt.Sprint("voltmesh lab ", f.scenario.Fingerprint(), f.Seed))
+	authority := identity.NewKeys(secret.Derive("authority"))
+	network := identity.Network{Name: "lab", Authority: authority.Public().Verify}
+	seedOf := func(node int) identity.Seed { return secret.Derive("node " + f.scenario.Nodes[node].Name) }
+	certificates := make([]func() identity.Certificate, len(f.scenario.Nodes))
+	for node, n := range f.scenario.Nodes {
+		certificates[node] = sync.OnceValue(func() identity.Certificate {
+			return identity.Issue(authority, identity.Name(n.Name), identity.NewKeys(seedOf(node)).Public())
+		})
+	}
+	for _, m := range f.members {
+		if err := m.holdAPIPort(); err != nil {
+			return fmt.Errorf("finding a port for the API of %s: %w", m.name, err)
+		}
+	}
+	return f.each(func(m *member) error {
+		m.dir, m.token = filepath.Join(f.root, "nodes", m.name), folder.NewToken()
+		n := folder.Node{
+			Seed:       seedOf(m.node),
+			Membership: identity.Membership{Network: network, Certificate: certificates[m.node]()},
+			Listen:     f.relay.Listen(m.node).String(),
+			API:        m.api,
+			Token:      m.token,
+		}
+		for _, edge := range f.edges[m.node] {
+			n.Friends = append(n.Friends, folder.Friend{
+				Certificate: certificates[edge.Friend](),
+				Address:     f.relay.StandIn(edge.Friend).String(),
+				KbitPerS:    f.scenario.Links[edge.Link].KbitPerS,
+			})
+		}
+		return folder.Write(m.dir, n)
+	})
+}
+
+// holdAPIPort binds a free port and never listens on it. The kernel then gives that port to nobody who asks for a
+// free one, even while the node is dead, but the node can listen on it, because both sockets allow reuse.
+func (m *member) holdAPIPort() error {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	m.fleet.undo = append(m.fleet.undo, func() error { return unix.Close(socket) })
+	// Reuse is allowed only after the bind, so that the port is not one that another socket already shares.
+	if err := unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}); err != nil {
+		return err
+	}
+	bound, err := unix.Getsockname(socket)
+	if err != nil {
+		return err
+	}
+	m.api = fmt.Sprint("127.0.0.1:", bound.(*unix.SockaddrInet4).Port)
+	return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+}

@@ -1,0 +1,137 @@
+//go:build linux
+
+package fleet
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+const (
+	traceSample  = 500 // on all machines together
+	tracesAtOnce = 128
+	traceTime    = 3 * time.Second
+)
+
+// measure collects the figures of a run that has just ended. Bytes and processor time come first, so that they
+// leave out the cost of collecting.
+func (r *run) measure(ctx context.Context, end time.Duration) history.Measures {
+	measures := history.Measures{Counts: r.counts, FalseLinkDeaths: new(int)}
+	for i, flow := range r.flows() {
+		flow.Control -= r.flowsAt0[i].Control
+		flow.Other -= r.flowsAt0[i].Other
+		flow.Drops -= r.flowsAt0[i].Drops
+		measures.Flows = append(measures.Flows, flow)
+	}
+	r.countRelay("")
+	var mu sync.Mutex
+	_ = r.each(func(m *member) error {
+		m.noticeCrash()
+		process := m.process()
+		node, deaths := m.account(ctx)
+		mu.Lock()
+		defer mu.Unlock()
+		measures.Processes = append(measures.Processes, process)
+		measures.Nodes = append(measures.Nodes, node)
+		*measures.FalseLinkDeaths += r.falseDeaths(m.node, deaths)
+		return nil
+	})
+	measures.Stretch = r.traceSample(ctx, end)
+	r.counts[countCrashes] = float64(r.crashes.Load())
+	r.counts[countSurprises] = float64(r.surprises.Load())
+	return measures
+}
+
+// flows is what this machine's nodes have sent since the launch, always in the same order.
+func (r *run) flows() (flows []history.Flow) {
+	for link, both := range r.relay.Counters() {
+		for way, from := range [2]int{r.scenario.Links[link].A, r.scenario.Links[link].B} {
+			if c := both[way]; r.byNode[from] != nil {
+				flows = append(flows, history.Flow{Link: link, Back: way == 1, Control: c.ControlBytes, Other: c.OtherBytes, Drops: c.Overflow})
+			}
+		}
+	}
+	return flows
+}
+
+// falseDeaths is a lower bound: each outage of a link excuses one death, whether or not it caused one.
+func (r *run) falseDeaths(node int, deaths map[string]int) (count int) {
+	for _, edge := range r.edges[node] {
+		if r.scenario.Links[edge.Link].Usable() {
+			count += max(0, deaths[r.scenario.Nodes[edge.Friend].Name]-len(r.timeline.Links[edge.Link]))
+		}
+	}
+	return count
+}
+
+// traceSample traces between the ends of random rows, or between random nodes if there are no rows.
+func (r *run) traceSample(ctx context.Context, end time.Duration) (sample []history.Stretch) {
+	ctx, cancel := context.WithTimeout(ctx, traceTime)
+	defer cancel()
+	random, paths := rand.New(rand.NewPCG(r.Seed, 0)), r.scenario.Paths()
+	var mu sync.Mutex
+	var tracing errgroup.Group
+	tracing.SetLimit(tracesAtOnce)
+	for range traceSample {
+		row := scenario.Row{From: random.IntN(len(r.byNode)), To: random.IntN(len(r.byNode))}
+		if traffic := r.scenario.Traffic; len(traffic) > 0 {
+			row = traffic[random.IntN(len(traffic))]
+		}
+		if r.byNode[row.From] == nil || ctx.Err() != nil {
+			continue
+		}
+		b := r.byNode[row.From].running()
+		least, joined := paths.LeastDelay(row.From, row.To, end)
+		if b == nil || !joined || least == 0 {
+			continue
+		}
+		tracing.Go(func() error {
+			route, err := b.client.Trace(ctx, r.scenario.Nodes[row.To].Name)
+			delay, whole := r.delayOf(row.From, route)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && whole {
+				sample = append(sample, history.Stretch{Path: delay, Least: least})
+			} else {
+				r.counts["traces_unanswered"]++
+			}
+			return nil
+		})
+	}
+	_ = tracing.Wait()
+	return sample
+}
+
+// delayOf adds up the scenario's delays along a route. It reports false unless every hop is named and is a link.
+func (r *run) delayOf(from int, route client.Route) (delay time.Duration, whole bool) {
+	for _, name := range route.Path {
+		i := slices.IndexFunc(r.edges[from], func(e scenario.Edge) bool { return r.scenario.Nodes[e.Friend].Name == name })
+		if i < 0 {
+			return 0, false
+		}
+		edge := r.edges[from][i]
+		from, delay = edge.Friend, delay+r.scenario.Links[edge.Link].Delay
+	}
+	return delay, len(route.Path) == route.Hops
+}
+
+// countRelay records the relay's health since it was last asked.
+func (r *run) countRelay(prefix string) {
+	h := r.relay.TakeHealth()
+	r.counts[prefix+countPackets] = float64(h.Packets)
+	r.counts[prefix+countLate] = float64(h.Late)
+	r.counts[prefix+countOverflows] = float64(h.Overflows)
+	r.counts[prefix+"relay_lateness_ms"] = h.Lateness.Seconds() * 1000
+	r.counts[prefix+"relay_strays"] = float64(h.Strays)
+	r.log.Printf("The lab's relay passed %d packets, %s late on average and %s at worst, and dropped %d.", h.Packets,
+		(h.Lateness / time.Duration(max(h.Packets, 1))).Round(time.Microsecond), h.WorstLateness.Round(time.Microsecond), h.Overflows)
+}
