@@ -1,0 +1,121 @@
+package store
+
+import (
+	"bytes"
+	"iter"
+	"strings"
+
+	bolt "go.etcd.io/bbolt"
+
+	"harborline.example/voltmesh/internal/disk"
+)
+
+// A scan reads ahead in runs that double up to these bounds, so it never reads much more than its user takes.
+const (
+	maxRun      = 256
+	maxRunBytes = 256 << 10
+)
+
+// Get implements [disk.Disk].
+func (s *Store) Get(key string) (value []byte) {
+	s.view(func(bucket *bolt.Bucket, undo overlay) {
+		if undo = undo.from(key); len(undo) > 0 && undo[0].Key == key {
+			value = undo[0].Value
+		} else if bucket != nil {
+			value = s.get(bucket, key)
+		}
+	})
+	return value
+}
+
+// Scan implements [disk.Disk]. It holds no transaction while it yields, so the loop's body may use the store freely.
+func (s *Store) Scan(prefix, from string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for next, size := max(prefix, from), 1; ; size = min(2*size, maxRun) {
+			run, more := s.run(prefix, next, size)
+			for _, record := range run {
+				if record.Value != nil && !yield(record.Key, record.Value) {
+					return
+				}
+			}
+			if !more {
+				return
+			}
+			next = run[len(run)-1].Key + "\x00"
+		}
+	}
+}
+
+// run merges the next keys of the file and of the overlay. Those that are absent have a nil value.
+func (s *Store) run(prefix, from string, size int) (run []disk.Change, more bool) {
+	s.view(func(bucket *bolt.Bucket, undo overlay) {
+		var cursor *bolt.Cursor
+		var key, record []byte
+		if bucket != nil {
+			cursor = bucket.Cursor()
+			key, record = cursor.Seek([]byte(from))
+		}
+		undo = undo.from(from)
+		for total := 0; key != nil || len(undo) > 0; {
+			next := disk.Change{Key: string(key)}
+			overlaid := len(undo) > 0 && (key == nil || undo[0].Key <= next.Key)
+			if overlaid {
+				next, undo = undo[0], undo[1:]
+			}
+			if !strings.HasPrefix(next.Key, prefix) {
+				return
+			}
+			if more = len(run) == size || total > maxRunBytes; more {
+				return
+			}
+			if !overlaid {
+				next.Value = s.value(key, record)
+			}
+			run, total = append(run, next), total+len(next.Value)
+			if string(key) == next.Key {
+				key, record = cursor.Next()
+			}
+		}
+	})
+	return run, more
+}
+
+// view shows read the file's bucket, which is nil if there is no file yet, and the overlay that goes with it.
+func (s *Store) view(read func(*bolt.Bucket, overlay)) {
+	s.guard(func() error {
+		db := s.db.Load()
+		if db == nil {
+			read(nil, *s.undo.Load())
+			return nil
+		}
+		tx, err := db.Begin(false)
+		if err != nil {
+			return s.fail(err)
+		}
+		defer tx.Rollback()
+		bucket := tx.Bucket(bucketName)
+		if bucket == nil {
+			return s.fail(errChecksum)
+		}
+		// A commit publishes its overlay first, so one that this transaction sees is in the overlay loaded after it.
+		read(bucket, *s.undo.Load())
+		return nil
+	})
+}
+
+func (s *Store) get(bucket *bolt.Bucket, key string) []byte {
+	k := []byte(key)
+	if record := bucket.Get(k); record != nil {
+		return s.value(k, record)
+	}
+	return nil
+}
+
+// value copies a record's value out of the memory map.
+func (s *Store) value(key, record []byte) []byte {
+	value := unseal(key, record)
+	if value == nil {
+		s.fail(errChecksum)
+	}
+	return bytes.Clone(value)
+}

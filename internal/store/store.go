@@ -1,0 +1,198 @@
+// Package store keeps a node's records in one bbolt file, as a [disk.Disk].
+//
+// A batch is in the file before the node hears that it is, and a failed one may be there too. So a commit first
+// publishes the values that it is about to replace, and reads prefer those until the success is settled.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	bolt "go.etcd.io/bbolt"
+
+	"harborline.example/voltmesh/internal/disk"
+)
+
+// Events tell the driver what happens in the background.
+type Events struct {
+	// Finished is called on the commit's goroutine when a commit has ended. The driver then calls Settle.
+	Finished func()
+	// Broken is called once, on any goroutine and perhaps from within a read, if damage shows while the store is
+	// open. No commit succeeds from then on. Opening the store again salvages it.
+	Broken func(error)
+}
+
+// Stats count the commits since the store was opened.
+type Stats struct {
+	Commits, Failures uint64
+	Err               error // why the latest write failed, or nil if it did not
+}
+
+// A Store's methods are for one goroutine at a time. Only commits run beside them.
+type Store struct {
+	path   string
+	events Events
+	damage string
+	stats  Stats
+
+	db      atomic.Pointer[bolt.DB] // nil until there is room for the file
+	undo    atomic.Pointer[overlay] // where the settled state may differ from the file
+	broken  atomic.Bool
+	writing sync.WaitGroup
+	result  error
+}
+
+var errChecksum = errors.New("a record fails its checksum")
+
+// Damage describes what Open found damaged, or is empty.
+func (s *Store) Damage() string { return s.damage }
+
+// Stats counts the settled commits.
+func (s *Store) Stats() Stats { return s.stats }
+
+// Commit implements [disk.Disk].
+func (s *Store) Commit(changes []disk.Change) {
+	s.writing.Add(1)
+	go func() {
+		s.result = s.guard(func() error { return s.write(changes) })
+		s.writing.Done()
+		s.events.Finished()
+	}()
+}
+
+// Settle returns the result of the commit that has finished. If that is nil, reads see the batch from now on.
+func (s *Store) Settle() error {
+	if s.stats.Err = s.result; s.result != nil {
+		s.stats.Failures++
+		return s.result
+	}
+	s.stats.Commits++
+	s.undo.Store(new(overlay))
+	return nil
+}
+
+// Close waits for a commit in flight, and closes the file.
+func (s *Store) Close() error {
+	s.writing.Wait()
+	if db := s.db.Load(); db != nil {
+		return db.Close()
+	}
+	return nil
+}
+
+func (s *Store) write(changes []disk.Change) error {
+	if s.broken.Load() {
+		return errors.New("the store is damaged")
+	}
+	settled := s.undo.Load()
+	if s.db.Load() == nil {
+		if err := s.create(settled.visit); err != nil {
+			return err
+		}
+	}
+	db := s.db.Load()
+	tx, err := db.Begin(true)
+	if err != nil {
+		return s.fail(err)
+	}
+	defer tx.Rollback()
+	bucket := tx.Bucket(bucketName)
+	if err := apply(bucket, *settled, false); err != nil { // takes back a failed batch that reached the file
+		return err
+	}
+	before := make(overlay, len(changes))
+	for i, change := range changes {
+		before[i] = disk.Change{Key: change.Key, Value: s.get(bucket, change.Key)}
+	}
+	if s.broken.Load() {
+		return errChecksum
+	}
+	if err := apply(bucket, changes, false); err != nil {
+		return err
+	}
+	undo, id := settled.with(before), tx.ID()
+	s.undo.Store(&undo)
+	if err = tx.Commit(); err != nil {
+		s.view(func(latest *bolt.Bucket, _ overlay) {
+			if latest.Tx().ID() < id { // the batch left no trace, so a full disk does not grow the overlay
+				s.undo.Store(settled)
+			}
+		})
+	}
+	return err
+}
+
+// apply makes the changes and keeps the tally.
+func apply(bucket *bolt.Bucket, changes []disk.Change, salvaged bool) (err error) {
+	sum := tally(bucket.Sequence()) &^ salvagedMark
+	for _, change := range changes {
+		key := []byte(change.Key)
+		if old := bucket.Get(key); old != nil {
+			sum -= tallyOf(old)
+		}
+		if change.Value == nil {
+			err = bucket.Delete(key)
+		} else {
+			record := seal(key, change.Value)
+			sum += tallyOf(record)
+			err = bucket.Put(key, record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if salvaged {
+		sum |= salvagedMark
+	}
+	return bucket.SetSequence(uint64(sum))
+}
+
+// guard turns a panic in bbolt, or a fault in its memory map, into damage.
+func (s *Store) guard(access func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = s.fail(fmt.Errorf("a page cannot be read: %v", cause))
+		}
+	}()
+	return access()
+}
+
+func (s *Store) fail(err error) error {
+	if !s.broken.Swap(true) {
+		s.events.Broken(err)
+	}
+	return err
+}
+
+// An overlay holds values in the order of their keys, each key once. A nil value is a key that is absent.
+// It never changes once it is published.
+type overlay []disk.Change
+
+func compareKey(c disk.Change, key string) int { return strings.Compare(c.Key, key) }
+
+// with returns the union. Where a key repeats, the first value stays.
+func (o overlay) with(more overlay) overlay {
+	union := slices.Concat(o, more)
+	slices.SortStableFunc(union, func(a, b disk.Change) int { return compareKey(a, b.Key) })
+	return slices.CompactFunc(union, func(a, b disk.Change) bool { return a.Key == b.Key })
+}
+
+// from returns the part that is not below key.
+func (o overlay) from(key string) overlay {
+	i, _ := slices.BinarySearchFunc(o, key, compareKey)
+	return o[i:]
+}
+
+func (o overlay) visit(visit func(key, value []byte)) {
+	for _, c := range o {
+		if c.Value != nil {
+			visit([]byte(c.Key), c.Value)
+		}
+	}
+}
