@@ -1,0 +1,113 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
+)
+
+func friendCommands() *cobra.Command {
+	return group("friend", "Swap cards with the nodes that this one links to", cardCommand(), addCommand(),
+		leaf("list", "List the friends in the settings", 0, 0, listFriends),
+		leaf("remove NAME", "Remove a friend", 1, 1, removeFriend))
+}
+
+func cardCommand() *cobra.Command {
+	var address string
+	cmd := leaf("card", "Print this node's card", 0, 0, func(_ *cobra.Command, dir string, _ []string) error {
+		n, err := folder.Load(dir)
+		if err != nil {
+			return err
+		}
+		// A node that listens on one address can be reached there. One that listens on all cannot know which to give.
+		listen, _ := folder.ParseFriendAddress(n.Listen)
+		card := identity.Card{Membership: n.Membership}
+		if card.Address, err = folder.ParseFriendAddress(cmp.Or(address, listen)); err != nil {
+			return err
+		}
+		if card.Address == "" {
+			note("This card has no address, so this node must do the dialling. To be dialled too, use --address HOST:PORT.")
+		}
+		return say("%s", card)
+	})
+	cmd.Flags().StringVar(&address, "address", "", "the HOST:PORT at which the friend can reach this node (default: listen, if that names one host)")
+	return cmd
+}
+
+func addCommand() *cobra.Command {
+	var address string
+	var kbitPerS int
+	cmd := leaf("add CARD", "Add a friend, or update one; the friend must add this node too", 0, anyNumber, func(cmd *cobra.Command, dir string, args []string) error {
+		card, err := parsePasted(args, identity.ParseCard)
+		if err != nil {
+			return err
+		}
+		card.Address = cmp.Or(address, card.Address)
+		friend, err := folder.AddFriend(dir, card, kbitPerS)
+		if err != nil {
+			return err
+		}
+		note("%s is a friend, at %s.", friend.Certificate.Name, cmp.Or(friend.Address, "no address, so it must do the dialling"))
+		return tellNode(cmd.Context(), dir)
+	})
+	cmd.Flags().StringVar(&address, "address", "", "the friend's HOST:PORT, in place of the one on the card")
+	cmd.Flags().IntVar(&kbitPerS, "kbit-s", 0, "the link's nominal rate in kbit/s, if it is known")
+	return cmd
+}
+
+func listFriends(_ *cobra.Command, dir string, _ []string) error {
+	n, err := folder.Load(dir)
+	if err != nil {
+		return err
+	}
+	rows := []string{"FRIEND\tADDRESS\tKBIT/S"}
+	for _, f := range n.Friends {
+		rate := "-"
+		if f.KbitPerS != 0 {
+			rate = fmt.Sprint(f.KbitPerS)
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", f.Certificate.Name, cmp.Or(f.Address, "-"), rate))
+	}
+	return sayTable(rows)
+}
+
+func removeFriend(cmd *cobra.Command, dir string, args []string) error {
+	name, err := identity.ParseName(args[0])
+	if err != nil {
+		return err
+	}
+	if err := folder.RemoveFriend(dir, name); err != nil {
+		return err
+	}
+	note("%s is no longer a friend.", name)
+	return tellNode(cmd.Context(), dir)
+}
+
+// tellNode has the folder's node, if it is running, take the new friend list. It waits for one that is just starting.
+func tellNode(ctx context.Context, dir string) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for folder.Running(dir) {
+		c, err := client.Open(dir)
+		if err == nil {
+			err = c.Reload(ctx)
+		}
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			return fmt.Errorf("the change is saved, but the running node has not taken it (%w): send it SIGHUP, or restart it", err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return nil
+}

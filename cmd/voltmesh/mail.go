@@ -1,0 +1,179 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+const (
+	longPoll = time.Minute
+	// catchUpWait is longer than a node ever takes to catch up.
+	catchUpWait = 35 * time.Second
+	retryPause  = 200 * time.Millisecond
+)
+
+// online makes a command of one that talks to the running node.
+func online(run func(ctx context.Context, c *client.Client, args []string) error) command {
+	return func(cmd *cobra.Command, dir string, args []string) error {
+		c, err := client.Open(dir)
+		if err != nil {
+			return err
+		}
+		if err = run(cmd.Context(), c, args); unanswered(err) && !folder.Running(dir) {
+			return fmt.Errorf(`the node in %s is not running: start it with "voltmesh run" (%w)`, dir, err)
+		}
+		return err
+	}
+}
+
+// unanswered reports whether a call failed between this program and the node.
+func unanswered(err error) bool {
+	_, ok := errors.AsType[*url.Error](err)
+	return ok
+}
+
+// patiently repeats a call while the node says that it is catching up. With outlast, it also repeats it for as long
+// as the node is away, which is safe only for a read.
+func patiently[T any](outlast bool, call func() (T, error)) (T, error) {
+	for start, told := time.Now(), false; ; time.Sleep(retryPause) {
+		answer, err := call()
+		refusal, refused := errors.AsType[*client.Error](err)
+		unavailable := refused && refusal.StatusCode == http.StatusServiceUnavailable
+		if again := unavailable && time.Since(start) < catchUpWait || outlast && (unavailable || unanswered(err)); !again {
+			return answer, err
+		}
+		if !told && time.Since(start) > time.Second {
+			note("Waiting for the node: %v", err)
+			told = true
+		}
+	}
+}
+
+func sendCommand() *cobra.Command {
+	var options client.SendOptions
+	var deadline string
+	var wait bool
+	cmd := leaf("send NAME [TEXT]", "Send the text, or standard input, and print the message's id", 1, 2, online(func(ctx context.Context, c *client.Client, args []string) error {
+		to, err := identity.ParseName(args[0])
+		if err != nil {
+			return err
+		}
+		if options.Deadline, err = api.ParseDuration(deadline); err != nil || options.Deadline <= 0 {
+			return fmt.Errorf("the deadline %.80q is not a duration such as 30s, 10m, 12h or 7d", deadline)
+		}
+		var body []byte
+		if len(args) == 2 {
+			body = []byte(args[1])
+		} else if body, err = readInput(mail.MaxBody, "Type the message"); err != nil {
+			return err
+		}
+		accepted, err := patiently(false, func() (client.Accepted, error) { return c.Send(ctx, string(to), body, options) })
+		if err != nil {
+			return err
+		}
+		if err := say("%s", accepted.ID); err != nil || !wait {
+			return err
+		}
+		outcome, err := awaitOutcome(ctx, c, accepted.ID)
+		if err == nil {
+			note("%s", describe(outcome))
+		}
+		return err
+	}))
+	cmd.Flags().StringVar(&deadline, "deadline", "24h", "how long to keep trying, from 1s to 7d")
+	cmd.Flags().StringVar(&options.IdempotencyKey, "key", "", "an idempotency key: a repeat with the same key sends nothing new")
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the outcome, and exit 0 only if it is delivered")
+	return cmd
+}
+
+func sentCommand() *cobra.Command {
+	var wait bool
+	cmd := leaf("sent ID", "Print the state of a sent message", 1, 1, online(func(ctx context.Context, c *client.Client, args []string) error {
+		id := strings.TrimSpace(args[0])
+		outcome, err := patiently(false, func() (client.Outcome, error) { return c.Sent(ctx, id, 0) })
+		if err == nil && wait {
+			outcome, err = awaitOutcome(ctx, c, id)
+		}
+		if err != nil {
+			return err
+		}
+		return say("%s", describe(outcome))
+	}))
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the outcome, and exit 0 only if it is delivered")
+	return cmd
+}
+
+// awaitOutcome waits through restarts of the node. Any outcome but delivery is an error.
+func awaitOutcome(ctx context.Context, c *client.Client, id string) (client.Outcome, error) {
+	for {
+		outcome, err := patiently(true, func() (client.Outcome, error) { return c.Sent(ctx, id, longPoll) })
+		if err != nil || outcome.State == client.Delivered {
+			return outcome, err
+		}
+		if outcome.State != client.Pending {
+			return outcome, errors.New(describe(outcome))
+		}
+	}
+}
+
+func describe(o client.Outcome) string {
+	switch o.Reason {
+	case client.Expired:
+		return fmt.Sprintf("failed (expired): it never reached %s, and never will", o.To)
+	case client.Unconfirmed:
+		return fmt.Sprintf(`failed (unconfirmed): no word from %s by the deadline; ask again later with "voltmesh sent %s"`, o.To, o.ID)
+	case client.Unknown:
+		return fmt.Sprintf("failed (unknown): %s has lost its record of whether it arrived", o.To)
+	}
+	return fmt.Sprintf("%s (to %s)", o.State, o.To)
+}
+
+func inboxCommand() *cobra.Command {
+	var follow, asJSON, ack bool
+	cmd := leaf("inbox", "Print the messages that are not acknowledged, oldest first", 0, 0, online(func(ctx context.Context, c *client.Client, _ []string) error {
+		for cursor, wait := "", time.Duration(0); ; {
+			page, err := patiently(wait > 0, func() (client.InboxPage, error) { return c.Inbox(ctx, cursor, wait) })
+			if err != nil || len(page.Messages) == 0 && !follow {
+				return err
+			}
+			for _, m := range page.Messages {
+				if err := sayMessage(m, asJSON); err != nil {
+					return err
+				}
+			}
+			if cursor = page.Cursor; ack && len(page.Messages) > 0 {
+				if _, err := patiently(follow, func() (any, error) { return nil, c.Ack(ctx, cursor) }); err != nil {
+					return err
+				}
+			}
+			if follow {
+				wait = longPoll
+			}
+		}
+	}))
+	cmd.Flags().BoolVar(&follow, "follow", false, "go on, and print each message as it arrives")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object a line, with the exact body in base64")
+	cmd.Flags().BoolVar(&ack, "ack", false, "acknowledge the messages once they are printed, which frees them for good")
+	return cmd
+}
+
+// sayMessage indents a body's further lines, so that none can pass for a message from someone else.
+func sayMessage(m client.Message, asJSON bool) error {
+	if asJSON {
+		return sayJSON(m)
+	}
+	return say("%s: %s", m.From, printable(strings.TrimRight(string(m.Body), "\r\n"), "\n  | "))
+}

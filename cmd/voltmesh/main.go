@@ -1,0 +1,110 @@
+// Voltmesh runs one node of a mesh that carries messages by name, and sets up and talks to such nodes.
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/internal/daemon"
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// A command is run with the folder that it is to work on.
+type command func(cmd *cobra.Command, dir string, args []string) error
+
+func main() {
+	root := group("voltmesh", "Send messages by name over a mesh of friends",
+		initCommand(), joinCommand(), friendCommands(), runCommand(),
+		sendCommand(), sentCommand(), inboxCommand(), statusCommand(), traceCommand(), networkCommands())
+	root.PersistentFlags().String("dir", "",
+		"the node's folder (default $VOLTMESH_DIR or ~/.voltmesh), or for \"network\" the authority's (default ~/.voltmesh-authority)")
+	root.SilenceUsage, root.SilenceErrors = true, true
+	if err := root.Execute(); err != nil {
+		fmt.Fprintln(os.Stderr, "voltmesh:", printable(err.Error(), "\n"))
+		os.Exit(1)
+	}
+}
+
+// group makes a command that only holds others. Unlike cobra's default, it fails on one that it does not hold.
+func group(use, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+const anyNumber = -1
+
+// leaf makes a command that takes from least to most arguments.
+func leaf(use, short string, least, most int, run command) *cobra.Command {
+	return &cobra.Command{Use: use, Short: short, RunE: func(cmd *cobra.Command, args []string) error {
+		if len(args) < least || most != anyNumber && len(args) > most {
+			return fmt.Errorf("usage: %s (put text that has spaces in quotes)", cmd.UseLine())
+		}
+		dir, err := folderOf(cmd)
+		if err != nil {
+			return err
+		}
+		return run(cmd, dir, args)
+	}}
+}
+
+func folderOf(cmd *cobra.Command) (string, error) {
+	flag := cmd.Flag("dir")
+	if flag.Changed && flag.Value.String() == "" {
+		return "", errors.New("--dir is empty")
+	}
+	dir, name := cmp.Or(flag.Value.String(), os.Getenv("VOLTMESH_DIR")), ".voltmesh"
+	if cmd.Parent().Name() == "network" {
+		dir, name = flag.Value.String(), ".voltmesh-authority"
+	}
+	if dir != "" {
+		return dir, nil
+	}
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return "", fmt.Errorf("%w: name the folder with --dir", err)
+	}
+	return filepath.Join(home, name), nil
+}
+
+// parsePasted reads a request, certificate or card from all the arguments, since wrapping may have split it, or else
+// from standard input.
+func parsePasted[T any](args []string, parse func(string) (T, error)) (none T, _ error) {
+	if len(args) > 1 || len(args) == 1 && args[0] != "-" {
+		return parse(strings.Join(args, " "))
+	}
+	text, err := readInput(identity.MaxText, "Paste it")
+	if err != nil {
+		return none, err
+	}
+	return parse(string(text))
+}
+
+// readInput reads one byte past the limit, so that its user can refuse what is too long.
+func readInput(limit int64, prompt string) ([]byte, error) {
+	if info, err := os.Stdin.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+		note("%s, then press Enter and Ctrl-D.", prompt)
+	}
+	return io.ReadAll(io.LimitReader(os.Stdin, limit+1))
+}
+
+func runCommand() *cobra.Command {
+	return leaf("run", "Run the node until it is stopped", 0, 0, func(cmd *cobra.Command, dir string, _ []string) error {
+		daemon.TuneRuntime()
+		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		reload := make(chan os.Signal, 1)
+		signal.Notify(reload, syscall.SIGHUP)
+		signal.Ignore(syscall.SIGPIPE) // a log that nobody reads any more is no reason to stop relaying
+		return daemon.Run(ctx, daemon.Options{Dir: dir, Log: os.Stderr, Reload: reload})
+	})
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
+)
+
+func networkCommands() *cobra.Command {
+	create := leaf("create NAME", "Make a network's authority", 1, 1, func(_ *cobra.Command, dir string, args []string) error {
+		name, err := identity.ParseName(args[0])
+		if err != nil {
+			return err
+		}
+		network, err := folder.CreateNetwork(dir, name)
+		if err == nil {
+			note("Created the network %s in %s. Keep that folder offline, and keep a copy of it.", network, dir)
+		}
+		return err
+	})
+	enroll := leaf("enroll REQUEST", "Give a node its name, and print its certificate", 0, anyNumber, func(_ *cobra.Command, dir string, args []string) error {
+		request, err := parsePasted(args, identity.ParseRequest)
+		if err != nil {
+			return err
+		}
+		m, err := folder.Enroll(dir, request)
+		if err != nil {
+			return err
+		}
+		note("Enrolled %s in %s. On that node, give this certificate to \"voltmesh join\".", request.Name(), m.Network)
+		return say("%s", m)
+	})
+	return group("network", "Act as a network's authority", create, enroll)
+}
+
+func initCommand() *cobra.Command {
+	var listen, api string
+	cmd := leaf("init NAME", "Make a node's folder, and print its request", 1, 1, func(_ *cobra.Command, dir string, args []string) error {
+		name, err := identity.ParseName(args[0])
+		if err != nil {
+			return err
+		}
+		request, err := folder.Init(dir, name, listen, api)
+		if err != nil {
+			return err
+		}
+		note("The node %s is in %s. Give this request to the authority, for \"voltmesh network enroll\".", name, dir)
+		return say("%s", request)
+	})
+	cmd.Flags().StringVar(&listen, "listen", "", "the UDP address for friends (default "+folder.DefaultListen+")")
+	cmd.Flags().StringVar(&api, "api", "", "the address of the HTTP API (default "+folder.DefaultAPI+")")
+	return cmd
+}
+
+func joinCommand() *cobra.Command {
+	return leaf("join CERTIFICATE", "Take the certificate that the authority gave", 0, anyNumber, func(_ *cobra.Command, dir string, args []string) error {
+		m, err := parsePasted(args, identity.ParseMembership)
+		if err != nil {
+			return err
+		}
+		if err := folder.Join(dir, m); err != nil {
+			return err
+		}
+		note("%s has joined %s. Next, swap cards with a friend: see \"voltmesh friend\".", m.Certificate.Name, m.Network)
+		return nil
+	})
+}

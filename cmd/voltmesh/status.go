@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// answerTimeout ends a call to a node that is frozen. It is longer than a trace.
+const answerTimeout = 15 * time.Second
+
+func statusCommand() *cobra.Command {
+	var asJSON bool
+	cmd := leaf("status", "Show the node's friends, routes and queues", 0, 0, online(func(ctx context.Context, c *client.Client, _ []string) error {
+		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+		defer cancel()
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			return sayJSON(status)
+		}
+		return sayStatus(status)
+	}))
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print all of it as JSON")
+	return cmd
+}
+
+func sayStatus(s client.Status) error {
+	rows := []string{
+		fmt.Sprintf("node\t%s of %s, up %s", s.Name, s.Network, time.Duration(s.UptimeS)*time.Second),
+		fmt.Sprintf("routes\t%s; fields %d, landmarks %d%s, anchors %d, packets queued %d", either(s.Settled, "settled", "settling"),
+			s.Fields, s.Landmarks, either(s.Landmark, " (this node is one)", ""), len(s.Anchors), s.QueuedPackets),
+		fmt.Sprintf("mail\t%s%d unread, %d pending, %d unconfirmed", either(s.Mail.CaughtUp, "", "catching up; "),
+			s.Mail.Unread, s.Mail.Pending, s.Mail.Unconfirmed),
+		"keepers\t" + cmp.Or(strings.Join(s.Mail.Keepers, ", "), "none"),
+	}
+	if s.Store.Error != "" {
+		rows = append(rows, "disk\tcannot be written: "+printable(s.Store.Error, " "))
+	}
+	if s.Store.Damage != "" {
+		rows = append(rows, "disk\twas found damaged at this start: "+printable(s.Store.Damage, " "))
+	}
+	rows = append(rows, "", either(len(s.Friends) > 0, "FRIEND\tLINK\tADDRESS\tDELAY\tLOSS\tQUEUED", `No friends yet: see "voltmesh friend".`))
+	for _, f := range s.Friends {
+		measured := either(f.Up, fmt.Sprintf("%.1f ms\t%.0f%%", f.DelayMs, 100*f.Loss), "-\t-")
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d", f.Name, either(f.Up, "up", "down"), cmp.Or(f.Address, "-"), measured, f.Queued))
+	}
+	return sayTable(rows)
+}
+
+func either(condition bool, yes, no string) string {
+	if condition {
+		return yes
+	}
+	return no
+}
+
+func traceCommand() *cobra.Command {
+	return leaf("trace NAME", "Show the way that a message to a name takes now", 1, 1, online(func(ctx context.Context, c *client.Client, args []string) error {
+		to, err := identity.ParseName(args[0])
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+		defer cancel()
+		route, err := c.Trace(ctx, string(to))
+		if err != nil {
+			return err
+		}
+		var rows []string
+		for i, name := range route.Path {
+			rows = append(rows, fmt.Sprintf("%d\t%s", i+1, name))
+		}
+		if len(route.Path) < route.Hops {
+			rows = append(rows, "\t(the rest did not fit the probe)")
+		}
+		return sayTable(append(rows, fmt.Sprintf("%d %s to %s, %.1f ms there and back", route.Hops, either(route.Hops == 1, "hop", "hops"), to, route.RoundTripMs)))
+	}))
+}

@@ -1,0 +1,91 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+func (s *server) send(r *http.Request) (_ any, err error) {
+	offer := mail.Offer{IdempotencyKey: r.Header.Get("Idempotency-Key")}
+	if offer.To, err = nameParameter(r); err != nil {
+		return nil, err
+	}
+	if offer.Deadline, err = durationParameter(r, "deadline", mail.DefaultDeadline, mail.MinDeadline, mail.MaxDeadline); err != nil {
+		return nil, err
+	}
+	if offer.Body, err = readBody(r, mail.MaxBody, mail.ErrTooLarge); err != nil {
+		return nil, err
+	}
+	accepted, err := s.backend.Send(offer)
+	return client.Accepted(accepted), err
+}
+
+func (s *server) sent(r *http.Request) (any, error) {
+	var outcome mail.Outcome
+	err := poll(r, s.backend.OutcomeGrowth, func() (_ bool, err error) {
+		outcome, err = s.backend.Sent(r.PathValue("id"))
+		return outcome.State != mail.Pending, err
+	})
+	return outcomeJSON(outcome), err
+}
+
+func (s *server) outcomes(r *http.Request) (any, error) {
+	var page client.OutcomePage
+	err := poll(r, s.backend.OutcomeGrowth, func() (bool, error) {
+		outcomes, cursor, err := s.backend.Outcomes(r.Form.Get("after"), outcomePage)
+		page = client.OutcomePage{Outcomes: convert(outcomes, outcomeJSON), Cursor: cursor}
+		return len(outcomes) > 0, err
+	})
+	return page, err
+}
+
+func (s *server) inbox(r *http.Request) (any, error) {
+	var page client.InboxPage
+	err := poll(r, s.backend.InboxGrowth, func() (bool, error) {
+		messages, cursor, err := s.backend.Inbox(r.Form.Get("after"), inboxPage)
+		page = client.InboxPage{Messages: convert(messages, messageJSON), Cursor: cursor}
+		return len(messages) > 0, err
+	})
+	return page, err
+}
+
+func (s *server) ack(r *http.Request) (any, error) {
+	body, err := readBody(r, maxAckBody, refusal(http.StatusRequestEntityTooLarge, "too_large", "the body is larger than %d bytes", maxAckBody))
+	if err != nil {
+		return nil, err
+	}
+	var ack struct {
+		Cursor string `json:"cursor"`
+	}
+	if err := json.Unmarshal(body, &ack); err != nil || ack.Cursor == "" {
+		return nil, badRequest(`the body must be {"cursor": "CURSOR"}, with a cursor from /v1/inbox`)
+	}
+	return done, s.backend.Ack(ack.Cursor)
+}
+
+func (s *server) trace(r *http.Request) (any, error) {
+	to, err := nameParameter(r)
+	if err != nil {
+		return nil, err
+	}
+	route, err := s.backend.Trace(r.Context(), to)
+	if err != nil {
+		return nil, orElse(err, http.StatusGatewayTimeout, "no_answer")
+	}
+	return client.Route{Path: convert(route.Path, nameJSON), Hops: route.Hops, RoundTripMs: milliseconds(route.RoundTrip)}, nil
+}
+
+func (s *server) status(*http.Request) (any, error) {
+	status, err := s.backend.Status()
+	return statusJSON(status), err
+}
+
+func (s *server) reload(*http.Request) (any, error) {
+	if err := s.backend.Reload(); err != nil {
+		return nil, orElse(err, http.StatusConflict, "bad_settings")
+	}
+	return done, nil
+}

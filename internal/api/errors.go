@@ -1,0 +1,76 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// ErrStopping is a Backend's answer to a call that it did not begin, because the node is stopping.
+var ErrStopping = errors.New("the node is stopping")
+
+var causes = []struct {
+	err        error
+	status     int
+	code       string
+	retryAfter time.Duration
+}{
+	{mail.ErrCatchingUp, http.StatusServiceUnavailable, "catching_up", time.Second},
+	{ErrStopping, http.StatusServiceUnavailable, "stopping", time.Second},
+	{mail.ErrDiskFull, http.StatusInsufficientStorage, "disk_full", 0},
+	{mail.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large", 0},
+	{mail.ErrBadOffer, http.StatusBadRequest, "bad_request", 0},
+	{mail.ErrKeyReused, http.StatusBadRequest, "key_reused", 0},
+	{mail.ErrBadCursor, http.StatusBadRequest, "bad_cursor", 0},
+	{mail.ErrNoSuchID, http.StatusNotFound, "no_such_id", 0},
+}
+
+func refusal(status int, code, format string, args ...any) *client.Error {
+	return &client.Error{StatusCode: status, Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func badRequest(format string, args ...any) error {
+	return refusal(http.StatusBadRequest, "bad_request", format, args...)
+}
+
+// explain gives an error its status, or returns nil if it is not one of the known causes.
+func explain(err error) *client.Error {
+	if e, ok := errors.AsType[*client.Error](err); ok {
+		return e
+	}
+	if busy, ok := errors.AsType[*mail.Busy](err); ok {
+		return &client.Error{StatusCode: http.StatusTooManyRequests, Code: "busy", Message: err.Error(), RetryAfter: max(busy.RetryAfter, time.Second)}
+	}
+	for _, c := range causes {
+		if errors.Is(err, c.err) {
+			return &client.Error{StatusCode: c.status, Code: c.code, Message: err.Error(), RetryAfter: c.retryAfter}
+		}
+	}
+	return nil
+}
+
+// orElse gives a status to an error that has none of the known causes.
+func orElse(err error, status int, code string) error {
+	if explain(err) != nil || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return refusal(status, code, "%v", err)
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	if errors.Is(err, context.Canceled) {
+		// The call was cut off halfway and may yet take effect. Any status would claim to know, so it gets none.
+		panic(http.ErrAbortHandler)
+	}
+	e := explain(orElse(err, http.StatusInternalServerError, "internal"))
+	if e.RetryAfter > 0 {
+		w.Header().Set("Retry-After", strconv.FormatInt(int64((e.RetryAfter+time.Second-1)/time.Second), 10))
+	}
+	answer(w, e.StatusCode, e)
+}

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// convert never returns nil, so that an empty list is [] and not null.
+func convert[From, To any](from []From, each func(From) To) []To {
+	to := make([]To, len(from))
+	for i := range from {
+		to[i] = each(from[i])
+	}
+	return to
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func nameJSON(name identity.Name) string { return string(name) }
+
+func outcomeJSON(o mail.Outcome) client.Outcome {
+	return client.Outcome{ID: o.ID, To: string(o.To), State: client.State(o.State), Reason: client.Reason(o.Reason)}
+}
+
+func messageJSON(m mail.Message) client.Message {
+	if m.Body == nil {
+		m.Body = []byte{}
+	}
+	return client.Message{ID: m.ID, From: string(m.From), Body: m.Body, Hops: m.Hops}
+}
+
+func friendJSON(f node.FriendStatus) client.FriendStatus {
+	friend := client.FriendStatus{
+		Name: string(f.Name), Up: f.Up, DelayMs: milliseconds(f.Delay), Loss: f.Loss, Length: f.Length, Queued: f.Queued, Deaths: f.Deaths,
+	}
+	if f.Address.IsValid() {
+		friend.Address = f.Address.String()
+	}
+	return friend
+}
+
+func statusJSON(s Status) client.Status {
+	n, m := s.Node, s.Node.Mail
+	return client.Status{
+		Name:    string(n.Name),
+		Network: string(s.Network),
+		UptimeS: s.Uptime.Round(time.Millisecond).Seconds(),
+		Friends: convert(n.Friends, friendJSON),
+		Store:   s.Store,
+		Mail: client.MailStatus{
+			CaughtUp:     m.CaughtUp,
+			Keepers:      convert(m.Keepers, nameJSON),
+			Pending:      m.Pending,
+			Unconfirmed:  m.Unconfirmed,
+			Unread:       m.Unread,
+			KeptBytes:    m.KeptBytes,
+			Accepted:     m.Accepted,
+			Refused:      m.Refused,
+			Received:     m.Received,
+			Pieces:       m.Pieces,
+			PieceCopies:  m.PieceCopies,
+			BadDatagrams: m.BadDatagrams,
+		},
+		Settled:        n.Settled,
+		Landmark:       n.Landmark,
+		Landmarks:      n.Landmarks,
+		LandmarkDigest: n.LandmarkDigest,
+		Anchors:        convert(n.Anchors, wire.ID.String),
+		Fields:         n.Fields,
+		RoutingBytes:   n.RoutingBytes,
+		DirectoryBytes: n.DirectoryBytes,
+		QueuedPackets:  n.QueuedPackets,
+		Forwarded:      n.Forwarded,
+		TopShareSum:    n.TopShareSum,
+		AdvertsSent:    n.AdvertsSent,
+		Detours:        n.Detours,
+		Stranded:       n.Stranded,
+		HopLimitDrops:  n.HopLimitDrops,
+		OverloadDrops:  n.OverloadDrops,
+		BadPackets:     n.BadPackets,
+	}
+}

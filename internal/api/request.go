@@ -1,0 +1,102 @@
+package api
+
+import (
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// checkQuery fills r.Form. A misspelt parameter is refused, or its default would quietly take its place.
+func checkQuery(r *http.Request, known []string) (err error) {
+	if r.Form, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return badRequest("the query is malformed: %v", err)
+	}
+	for key, values := range r.Form {
+		if !slices.Contains(known, key) {
+			return badRequest("unknown parameter %.80q: this call takes %q", key, known)
+		}
+		if len(values) > 1 {
+			return badRequest("the parameter %s is given twice", key)
+		}
+	}
+	return nil
+}
+
+// ParseDuration reads a duration as Go writes it, or a number of days such as 7d.
+func ParseDuration(text string) (time.Duration, error) {
+	text = strings.ToLower(strings.TrimSpace(text))
+	if number, ok := strings.CutSuffix(text, "d"); ok {
+		if days, err := strconv.ParseUint(number, 10, 16); err == nil {
+			return time.Duration(days) * 24 * time.Hour, nil
+		}
+	}
+	return time.ParseDuration(text)
+}
+
+func durationParameter(r *http.Request, key string, otherwise, least, most time.Duration) (time.Duration, error) {
+	text := r.Form.Get(key)
+	if text == "" {
+		return otherwise, nil
+	}
+	d, err := ParseDuration(text)
+	if err != nil || d < least || d > most {
+		return 0, badRequest("%s is %.80q: it must be a duration such as 30s or 10m, from %s to %s", key, text, least, most)
+	}
+	return d, nil
+}
+
+func nameParameter(r *http.Request) (identity.Name, error) {
+	name, err := identity.ParseName(r.PathValue("name"))
+	if err != nil {
+		return "", badRequest("%v", err)
+	}
+	return name, nil
+}
+
+func readBody(r *http.Request, limit int, tooLarge error) (body []byte, err error) {
+	switch {
+	case r.ContentLength > int64(limit):
+		return nil, tooLarge
+	case r.ContentLength >= 0: // the node keeps the body, so it gets no spare room
+		body = make([]byte, r.ContentLength)
+		_, err = io.ReadFull(r.Body, body)
+	default:
+		body, err = io.ReadAll(io.LimitReader(r.Body, int64(limit)+1))
+	}
+	if err != nil {
+		return nil, badRequest("the body could not be read: %v", err)
+	}
+	if len(body) > limit {
+		return nil, tooLarge
+	}
+	return body, nil
+}
+
+// poll calls look until that finds what the client waits for, or the request's wait is over.
+func poll(r *http.Request, growth func() <-chan struct{}, look func() (found bool, err error)) error {
+	wait, err := durationParameter(r, "wait", 0, 0, maxWait)
+	if err != nil {
+		return err
+	}
+	over := time.NewTimer(wait)
+	defer over.Stop()
+	for {
+		grown := growth() // taken before the look, so that nothing falls between the two
+		if found, err := look(); found || err != nil {
+			return err
+		}
+		select {
+		case <-grown:
+		case <-over.C:
+			return nil
+		case <-r.Context().Done():
+			return nil
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package daemon
+
+import (
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// farAhead is the longest that an alarm is set for. It keeps the seconds within 32 bits.
+const farAhead = 365 * 24 * time.Hour
+
+// A clock reads CLOCK_BOOTTIME, which never steps and goes on while the machine is suspended, so deadlines count
+// that time. Its alarm is a timerfd, which unlike a Go timer wakes only one thread.
+type clock struct {
+	origin time.Duration
+	alarm  *os.File
+	fd     uintptr // valid until close, and the daemon halts before that
+}
+
+func newClock() (*clock, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("timerfd_create", err)
+	}
+	c := &clock{alarm: os.NewFile(uintptr(fd), "alarm"), fd: uintptr(fd)}
+	c.origin = c.now()
+	return c, nil
+}
+
+func (c *clock) close() { c.alarm.Close() }
+
+func (c *clock) now() time.Duration {
+	var t unix.Timespec
+	unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&t)), 0)
+	return time.Duration(t.Nano()) - c.origin
+}
+
+// setAlarm replaces the alarm. One that is in the past rings at once.
+func (c *clock) setAlarm(at time.Duration) {
+	if at > farAhead {
+		at = min(at, c.now()+farAhead)
+	}
+	when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(c.origin + max(at, 0)))}
+	unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, c.fd, unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
+}
+
+// serve calls ring at the start and whenever the alarm goes, until the clock is closed. Ring must set the alarm
+// again, which also clears it.
+func (c *clock) serve(ring func()) error {
+	raw, err := c.alarm.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Read(func(uintptr) (stopWaiting bool) {
+		ring()
+		return false
+	})
+}

@@ -1,0 +1,183 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"runtime/debug"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// notSet is no time that the core can ask for.
+const notSet = time.Duration(-1)
+
+// A datagram's packet is valid until the handler that is given it returns.
+type datagram struct {
+	from   netip.AddrPort
+	packet []byte
+}
+
+// locked runs f with the core to itself, unless the node has halted.
+func (d *daemon) locked(f func()) (ran bool) {
+	d.mu.Lock()
+	defer func() {
+		if cause := recover(); cause != nil {
+			// net/http would swallow the panic and leave the core half-changed. End the process with the mutex held.
+			go panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
+			select {}
+		}
+		d.mu.Unlock()
+	}()
+	if ran = !d.halted.Load(); ran {
+		f()
+	}
+	return ran
+}
+
+// event lets f tell the core of something, and then advances the core.
+func (d *daemon) event(f func(now time.Duration)) (ran bool) {
+	return d.locked(func() {
+		now := d.clock.now()
+		f(now)
+		d.advance(now)
+	})
+}
+
+func (d *daemon) advance(now time.Duration) {
+	if next := d.node.Advance(now); next != d.alarmAt {
+		d.alarmAt = next
+		d.clock.setAlarm(next)
+	}
+}
+
+func (d *daemon) ring() { d.event(func(time.Duration) { d.alarmAt = notSet }) }
+
+func (d *daemon) receive(burst []datagram) {
+	d.event(func(now time.Duration) {
+		for _, datagram := range burst {
+			d.node.Receive(now, datagram.from, datagram.packet)
+		}
+	})
+}
+
+func (d *daemon) committed() {
+	d.event(func(now time.Duration) {
+		before := d.store.Stats().Err
+		err := d.store.Settle()
+		d.logStore(before, err)
+		d.node.Synced(now, err)
+	})
+}
+
+// read answers from the core's state. An answer during which the store broke is not given.
+func (d *daemon) read(f func() error) (err error) {
+	if !d.locked(func() { err = f() }) || d.halted.Load() {
+		return api.ErrStopping
+	}
+	return err
+}
+
+// await starts a call that the core answers later, and waits for that answer or for cutOff.
+func await[T any](d *daemon, cutOff <-chan struct{}, start func(now time.Duration, done func(T, error))) (none T, _ error) {
+	type result struct {
+		value T
+		err   error
+	}
+	answer := make(chan result, 1)
+	done := func(value T, err error) {
+		if !d.halted.Load() {
+			answer <- result{value, err}
+		}
+	}
+	if !d.event(func(now time.Duration) { start(now, done) }) {
+		return none, api.ErrStopping
+	}
+	select {
+	case r := <-answer:
+		return r.value, r.err
+	case <-cutOff:
+		return none, context.Canceled
+	}
+}
+
+// The methods below make a daemon an [api.Backend].
+
+func (d *daemon) Send(offer mail.Offer) (mail.Accepted, error) {
+	return await(d, d.ended, func(now time.Duration, done func(mail.Accepted, error)) { d.node.Send(now, offer, done) })
+}
+
+func (d *daemon) Ack(cursor string) error {
+	_, err := await(d, d.ended, func(now time.Duration, done func(struct{}, error)) {
+		d.node.Ack(now, cursor, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+func (d *daemon) Trace(ctx context.Context, to identity.Name) (node.Route, error) {
+	return await(d, ctx.Done(), func(now time.Duration, done func(node.Route, error)) { d.node.Trace(now, to, done) })
+}
+
+func (d *daemon) Sent(id string) (outcome mail.Outcome, err error) {
+	err = d.read(func() error { outcome, err = d.node.Sent(id); return err })
+	return outcome, err
+}
+
+func (d *daemon) Outcomes(after string, limit int) (outcomes []mail.Outcome, cursor string, err error) {
+	err = d.read(func() error { outcomes, cursor, err = d.node.Outcomes(after, limit); return err })
+	return outcomes, cursor, err
+}
+
+func (d *daemon) Inbox(after string, limit int) (messages []mail.Message, cursor string, err error) {
+	err = d.read(func() error { messages, cursor, err = d.node.Inbox(after, limit); return err })
+	return messages, cursor, err
+}
+
+func (d *daemon) Status() (status api.Status, err error) {
+	err = d.read(func() error {
+		stats := d.store.Stats()
+		status = api.Status{
+			Node:    d.node.Status(),
+			Network: d.settings.Membership.Network.Name,
+			Uptime:  d.clock.now(),
+			Store:   client.StoreStatus{Commits: stats.Commits, FailedCommits: stats.Failures, Damage: d.store.Damage()},
+		}
+		if stats.Err != nil {
+			status.Store.Error = stats.Err.Error()
+		}
+		return nil
+	})
+	return status, err
+}
+
+func (d *daemon) InboxGrowth() (grown <-chan struct{}) {
+	d.locked(func() { grown = d.inbox.next() })
+	return grown
+}
+
+func (d *daemon) OutcomeGrowth() (grown <-chan struct{}) {
+	d.locked(func() { grown = d.outcomes.next() })
+	return grown
+}
+
+// A growth wakes all who wait for more to read. It costs nothing while nobody does.
+type growth struct{ waiting chan struct{} }
+
+func (g *growth) next() <-chan struct{} {
+	if g.waiting == nil {
+		g.waiting = make(chan struct{})
+	}
+	return g.waiting
+}
+
+func (g *growth) grew() {
+	if g.waiting != nil {
+		close(g.waiting)
+		g.waiting = nil
+	}
+}

@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"net"
+	"net/netip"
+)
+
+const (
+	// maxDatagram is above any packet of the protocol. A longer one is cut, and then fails its authentication.
+	maxDatagram = 1500
+	// socketBuffer holds the bursts of many friends at once. The kernel charges only for what is queued, and Linux
+	// grants no more than net.core.rmem_max.
+	socketBuffer = 4 << 20
+)
+
+// A socket is the node's one UDP socket.
+type socket struct {
+	conn  *net.UDPConn
+	local netip.Addr
+	platformSocket
+}
+
+func listen(address string) (*socket, error) {
+	local, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := net.ListenUDP("udp", local)
+	if err != nil {
+		return nil, err
+	}
+	// A system that refuses the size keeps its default, which only costs resends.
+	conn.SetReadBuffer(socketBuffer)
+	conn.SetWriteBuffer(socketBuffer)
+	s := &socket{conn: conn, local: conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()}
+	if err := s.prepare(); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *socket) close() { s.conn.Close() }
+
+// reaches reports whether the socket can send to that kind of address. One on the IPv6 wildcard speaks both kinds.
+func (s *socket) reaches(to netip.Addr) bool {
+	return to.Is4() == s.local.Is4() || s.local == netip.IPv6Unspecified()
+}
+
+// unmap gives an IPv4 address its one form, however the socket saw it.
+func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

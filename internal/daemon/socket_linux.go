@@ -1,0 +1,122 @@
+package daemon
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"os"
+	"runtime"
+	"strconv"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// An ordinary system call wakes the Go runtime's monitor thread, which costs a quiet node more than the packet does.
+// These calls never block, so they are made raw.
+
+// maxBurst is the most datagrams that one call reads, and so that the core sees before it answers.
+const maxBurst = 16
+
+type platformSocket struct {
+	raw syscall.RawConn
+	fd  uintptr // valid until close, and the daemon halts before that
+}
+
+// A sockaddr is a struct sockaddr_in or sockaddr_in6.
+type sockaddr [unix.SizeofSockaddrInet6]byte
+
+// mmsghdr is struct mmsghdr of recvmmsg(2).
+type mmsghdr struct {
+	header unix.Msghdr
+	length uint32
+}
+
+func (s *socket) prepare() (err error) {
+	if s.raw, err = s.conn.SyscallConn(); err != nil {
+		return err
+	}
+	return s.raw.Control(func(fd uintptr) { s.fd = fd })
+}
+
+// send drops what the kernel will not take now, as a radio would. The link notices, and sends it again.
+func (s *socket) send(to netip.AddrPort, packet []byte) {
+	if !to.IsValid() || !s.reaches(to.Addr()) {
+		return
+	}
+	var name sockaddr
+	name.set(to, s.local.Is4())
+	unix.RawSyscall6(unix.SYS_SENDTO, s.fd, uintptr(unsafe.Pointer(unsafe.SliceData(packet))), uintptr(len(packet)),
+		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&name)), uintptr(len(name)))
+}
+
+// serve hands over each burst of datagrams, until the socket is closed.
+func (s *socket) serve(handle func([]datagram)) error {
+	in := new(struct {
+		headers [maxBurst]mmsghdr
+		vectors [maxBurst]unix.Iovec
+		names   [maxBurst]sockaddr
+		burst   [maxBurst]datagram
+	})
+	buffers := new([maxBurst][maxDatagram]byte)
+	for i := range maxBurst {
+		in.vectors[i] = unix.Iovec{Base: &buffers[i][0], Len: maxDatagram}
+		in.headers[i].header = unix.Msghdr{Name: &in.names[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &in.vectors[i], Iovlen: 1}
+	}
+	var failure error
+	flooded := false
+	read := func(fd uintptr) (stopWaiting bool) {
+		n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&in.headers)), maxBurst, unix.MSG_DONTWAIT, 0, 0)
+		if errno != 0 {
+			if errno != unix.EAGAIN && errno != unix.EINTR && errno != unix.ENOMEM {
+				failure = os.NewSyscallError("recvmmsg", errno)
+			}
+			return errno != unix.EAGAIN
+		}
+		for i := range n {
+			in.burst[i] = datagram{in.names[i].get(), buffers[i][:in.headers[i].length]}
+		}
+		handle(in.burst[:n])
+		flooded = n == maxBurst // a short burst has emptied the queue, and the next datagram will wake the poller
+		return flooded
+	}
+	for failure == nil {
+		if err := s.raw.Read(read); err != nil {
+			return err
+		}
+		if flooded {
+			// While this goroutine is busy, only the monitor thread polls for the API's sockets. Any ordinary call wakes it.
+			unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
+			runtime.Gosched()
+		}
+	}
+	return failure
+}
+
+func (a *sockaddr) set(to netip.AddrPort, ipv4 bool) {
+	ip := to.Addr().As16()
+	binary.BigEndian.PutUint16(a[2:], to.Port())
+	if ipv4 {
+		binary.NativeEndian.PutUint16(a[0:], unix.AF_INET)
+		copy(a[4:], ip[12:])
+		return
+	}
+	binary.NativeEndian.PutUint16(a[0:], unix.AF_INET6)
+	copy(a[8:], ip[:])
+	if zone := to.Addr().Zone(); zone != "" {
+		index, _ := strconv.Atoi(zone) // resolve and get write every zone as a number
+		binary.NativeEndian.PutUint32(a[24:], uint32(index))
+	}
+}
+
+func (a *sockaddr) get() netip.AddrPort {
+	port := binary.BigEndian.Uint16(a[2:])
+	if binary.NativeEndian.Uint16(a[0:]) == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(a[4:])), port)
+	}
+	ip := netip.AddrFrom16([16]byte(a[8:]))
+	if index := binary.NativeEndian.Uint32(a[24:]); index != 0 {
+		ip = ip.WithZone(strconv.Itoa(int(index)))
+	}
+	return unmap(netip.AddrPortFrom(ip, port))
+}
