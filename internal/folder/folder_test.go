@@ -172,7 +172,7 @@ func TestSetUp(t *testing.T) {
 
 	request := must(Init(a, "a", "", ""))
 	check(t, os.Remove(filepath.Join(a, SettingsFile))) // as if the power went just before the last step
-	if must(Init(a, "a", "", "")) != request || must(Init(a, "a", "", "")) != request {
+	if finished, again := must(Init(a, "a", "", "")), must(Init(a, "a", "", "")); finished != request || again != request {
 		t.Error("a second init changed the keys")
 	}
 	_, err = Init(a, "b", "", "")
