@@ -52,6 +52,9 @@ func Open(dir string, events Events) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A process that was killed in its last sync leaves a commit that can be read but that a power cut would undo.
+	// The node is about to act on what it reads. If this fails the disk is failing, and so will the first commit.
+	s.stats.Err = errors.Join(file.Sync(), folder.SyncDir(dir))
 	if s.damage = auditFile(file, info.Size(), func(_, _ []byte) {}); s.damage == "" {
 		db, err := openBolt(s.path)
 		s.db.Store(db)
