@@ -20,6 +20,8 @@ const (
 	waitPerDoubling = 400 * time.Millisecond
 	leastWait       = time.Second
 	doublings       = 20 // covers a million nodes
+	// The first few ranks give a rough estimate. A node that it turns away for no longer than this keeps its turn.
+	keepTurnFor = 3 * time.Second
 
 	// A landmark's arrival and its death are the only events that everyone hears. So a node that has just
 	// restarted serves only if landmarks are short; a piece that has been cut off makes do with the landmarks that
@@ -34,6 +36,8 @@ type election struct {
 	restarted   bool
 	bootAt      time.Duration
 	wantedSince time.Duration // since when this node has wanted to change its role, or Never
+	lapsedAt    time.Duration // when it last stopped wanting to
+	lapsedSince time.Duration // wantedSince as it was then
 	size        float64       // the largest lately estimated
 	sizeAt      time.Duration
 }
@@ -72,13 +76,18 @@ func (d *Directory) elect(now time.Duration) time.Duration {
 		wait = leastWait + time.Duration(max(0, doublings+math.Log2(mine))*float64(waitPerDoubling))
 	}
 	if !wanted {
-		e.wantedSince = wire.Never
+		if e.wantedSince != wire.Never {
+			e.wantedSince, e.lapsedSince, e.lapsedAt = wire.Never, e.wantedSince, now
+		}
 		return again
+	}
+	if now < e.lapsedAt+keepTurnFor && e.lapsedAt != 0 {
+		e.wantedSince = e.lapsedSince
 	}
 	if e.wantedSince = min(e.wantedSince, now); now < e.wantedSince+wait {
 		return e.wantedSince + wait
 	}
-	e.wantedSince = wire.Never
+	e.wantedSince, e.lapsedAt = wire.Never, 0
 	if d.relay.Landmark != 0 {
 		d.relay.Fields.Hold(now, d.relay.Landmark, field.None)
 		d.relay.Landmark, d.shelf = 0, shelf{}

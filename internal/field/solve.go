@@ -26,7 +26,7 @@ func (t *Table) kirchhoff(r uint16) (level, highest Level) {
 			inflow += t.ports[i].series * volts(l, highest)
 		}
 	}
-	return max(None+1, highest+Level(math.Floor(math.Log(inflow/t.total)*float64(Neper)))), highest
+	return max(None+1, highest+Level(math.Round(math.Log(inflow/t.total)*float64(Neper)))), highest
 }
 
 // solve works out this node's level in a field again, and speaks if friends need to know.
@@ -55,6 +55,7 @@ func (t *Table) say(now time.Duration, r uint16, level Level) {
 	switch {
 	case w.said == None && level != None:
 		t.held++
+		t.startPolishing(now, r)
 	case w.said != None && level == None:
 		t.held--
 		t.sweepAt = min(t.sweepAt, now+sweepEvery)

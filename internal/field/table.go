@@ -24,6 +24,7 @@ type row struct {
 	said  Level  // what friends have been, or are about to be, told; forwarding goes by it too
 	best  Level  // the highest level of this epoch
 	epoch uint32 // raised by the sink alone, so a new one proves that the sink is alive
+	beats uint8  // of polishing, still to come
 	sink  bool
 	used  bool
 	idle  bool // nothing has referred to it since the last sweep
@@ -64,6 +65,7 @@ type Table struct {
 	requests  []request
 	requestAt time.Duration
 	sweepAt   time.Duration
+	polishAt  time.Duration
 
 	held, landmarkRows int
 
@@ -75,7 +77,7 @@ type Table struct {
 
 // NewTable makes an empty table, which calls wake when it has something to tell the friend in a slot.
 func NewTable(wake func(slot int)) *Table {
-	return &Table{index: map[wire.ID]uint16{}, wake: wake, requestAt: wire.Never, sweepAt: wire.Never}
+	return &Table{index: map[wire.ID]uint16{}, wake: wake, requestAt: wire.Never, sweepAt: wire.Never, polishAt: wire.Never}
 }
 
 func (t *Table) cellsOf(r uint16) []cell {
@@ -145,13 +147,16 @@ func (t *Table) Advance(now time.Duration) {
 	if t.requestAt <= now {
 		t.chaseRequests(now)
 	}
+	if t.polishAt <= now {
+		t.polish(now)
+	}
 	if t.sweepAt <= now {
 		t.sweep(now)
 	}
 }
 
 // Due is when Advance next has work.
-func (t *Table) Due() time.Duration { return min(t.requestAt, t.sweepAt) }
+func (t *Table) Due() time.Duration { return min(t.requestAt, t.sweepAt, t.polishAt) }
 
 // Level is this node's voltage in a field, as its friends know it.
 func (t *Table) Level(id wire.ID) Level {

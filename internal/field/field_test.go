@@ -1,0 +1,208 @@
+package field
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	landmark = wire.ID(101)
+	small    = wire.ID(100)
+	round    = 20 * time.Millisecond
+)
+
+type end struct{ node, slot int }
+
+// A mesh is tables joined by perfect links, which pass one batch each way in a round, in random order.
+type mesh struct {
+	tables []*Table
+	peers  [][]end
+	cables [][]Cable
+	cut    map[end]bool
+	dice   *rand.Rand
+	now    time.Duration
+}
+
+func newMesh(seed uint64, nodes int) *mesh {
+	m := &mesh{peers: make([][]end, nodes), cables: make([][]Cable, nodes), cut: map[end]bool{}, dice: rand.New(rand.NewPCG(seed, 0))}
+	for range nodes {
+		m.tables = append(m.tables, NewTable(func(int) {}))
+	}
+	return m
+}
+
+func (m *mesh) join(a, b int, delay time.Duration) {
+	cable := NewCable(delay, []int{250, 1000, 20000}[m.dice.IntN(3)])
+	x, y := end{a, len(m.peers[a])}, end{b, len(m.peers[b])}
+	for _, pair := range [][2]end{{x, y}, {y, x}} {
+		v := pair[0].node
+		m.peers[v], m.cables[v] = append(m.peers[v], pair[1]), append(m.cables[v], cable)
+		m.tables[v].Grow(len(m.peers[v]))
+	}
+	m.set(x, true)
+}
+
+func (m *mesh) set(x end, up bool) {
+	for _, e := range []end{x, m.peers[x.node][x.slot]} {
+		if m.cut[e] = !up; up {
+			m.tables[e.node].Connect(m.now, e.slot, m.cables[e.node][e.slot], true)
+		} else {
+			m.tables[e.node].Disconnect(m.now, e.slot)
+		}
+	}
+}
+
+func ring(seed uint64, nodes, chords int) *mesh {
+	m := newMesh(seed, nodes)
+	for i := range nodes + chords {
+		a, b := i%nodes, (i+1)%nodes
+		if i >= nodes {
+			a = m.dice.IntN(nodes)
+			b = (a + 2 + m.dice.IntN(5)) % nodes
+		}
+		m.join(a, b, time.Duration(1+m.dice.IntN(30))*time.Millisecond)
+	}
+	return m
+}
+
+func (m *mesh) run(t *testing.T, d time.Duration) (adverts uint64) {
+	for until := m.now + d; m.now < until; m.now += round {
+		for _, v := range m.dice.Perm(len(m.tables)) {
+			from := m.tables[v]
+			from.Advance(m.now)
+			adverts -= from.AdvertsSent
+			for slot, to := range m.peers[v] {
+				if err := m.tables[to.node].Hear(m.now, to.slot, from.Tell(slot, nil, 300)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			adverts += from.AdvertsSent
+		}
+	}
+	return adverts
+}
+
+// joined is the naive answer to who can reach a node.
+func (m *mesh) joined(sink int) map[int]bool {
+	seen := map[int]bool{sink: true}
+	for queue := []int{sink}; len(queue) > 0; queue = queue[1:] {
+		for slot, to := range m.peers[queue[0]] {
+			if !m.cut[end{queue[0], slot}] && !seen[to.node] {
+				seen[to.node], queue = true, append(queue, to.node)
+			}
+		}
+	}
+	return seen
+}
+
+// checkClimb wants every current to lead strictly upward, and every node but the sink to have one.
+func (m *mesh) checkClimb(t *testing.T, id wire.ID, sink int) {
+	t.Helper()
+	for v, table := range m.tables {
+		currents := table.Currents(id, nil)
+		if table.Level(id) != None && v != sink && len(currents) == 0 {
+			t.Fatalf("node %d is a false peak", v)
+		}
+		for _, c := range currents {
+			if next := m.peers[v][c.Slot].node; m.tables[next].Level(id) <= table.Level(id) {
+				t.Fatalf("the hop from %d to %d does not climb", v, next)
+			}
+		}
+	}
+}
+
+func TestFieldsFollowRandomCutsAndRepairs(t *testing.T) {
+	for seed := range uint64(30) {
+		m := ring(seed, 40, int(seed))
+		m.tables[0].Hold(0, landmark, Top)
+		for range 8 {
+			for range 1 + m.dice.IntN(6) {
+				v := m.dice.IntN(len(m.tables))
+				e := end{v, m.dice.IntN(len(m.peers[v]))}
+				m.set(e, m.cut[e])
+				m.run(t, time.Duration(m.dice.IntN(5))*round)
+			}
+			m.tables[7].Hold(m.now, small, Floor+Level(5+m.dice.IntN(60))*Neper)
+			m.run(t, 6*time.Second)
+			if n := m.run(t, time.Second); n > 0 {
+				t.Fatalf("seed %d: %d adverts after 6 s", seed, n)
+			}
+			joined := m.joined(0)
+			for v, table := range m.tables {
+				if (table.Level(landmark) != None) != joined[v] {
+					t.Fatalf("seed %d: node %d has level %d, and joined is %t", seed, v, table.Level(landmark), joined[v])
+				}
+			}
+			m.checkClimb(t, landmark, 0)
+			m.checkClimb(t, small, 7)
+		}
+	}
+}
+
+func TestDeadFieldIsForgottenCheaply(t *testing.T) {
+	m := ring(1, 100, 200)
+	m.tables[0].Hold(0, landmark, Top)
+	m.run(t, 10*time.Second)
+	m.tables[0].Hold(m.now, landmark, None)
+	if perLink := m.run(t, 3*sweepEvery) / 600; perLink > 12 {
+		t.Errorf("%d adverts on each link", perLink)
+	}
+	for v, table := range m.tables {
+		if len(table.index) > 0 || table.Due() != wire.Never {
+			t.Fatalf("node %d still holds a row or a timer", v)
+		}
+	}
+}
+
+func TestSmallFieldReachesAsFarAsItsSinkChooses(t *testing.T) {
+	m := ring(1, 200, 0)
+	var sizes []int
+	for _, reach := range []Level{20, 100, 40} {
+		m.tables[0].Hold(m.now, small, Floor+reach*Neper)
+		m.run(t, 10*time.Second)
+		m.checkClimb(t, small, 0)
+		sizes = append(sizes, len(slices.DeleteFunc(slices.Clone(m.tables), func(t *Table) bool { return t.Len() == 0 })))
+	}
+	if !(1 < sizes[0] && sizes[0] < sizes[2] && sizes[2] < sizes[1] && sizes[1] < 100) {
+		t.Fatalf("reaches of 20, 100 and 40 nepers covered %v nodes", sizes)
+	}
+}
+
+func TestLongLineDoesNotUnderflow(t *testing.T) {
+	m := newMesh(1, 513)
+	for i := range 512 {
+		m.join(i, i+1, time.Second)
+	}
+	m.tables[0].Hold(0, landmark, Top)
+	m.run(t, 12*time.Second)
+	if m.checkClimb(t, landmark, 0); m.tables[512].Level(landmark) == None {
+		t.Fatal("the field did not reach the end")
+	}
+}
+
+func TestFriendCannotOverfillTheTable(t *testing.T) {
+	m := ring(1, 3, 0)
+	for id := range wire.ID(4 * MaxFields) {
+		if err := m.tables[0].Hear(0, 0, advert{id: id, level: Floor}.append(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if table := m.tables[0]; table.Len() != MaxFields+MaxLandmarks || table.AdvertsRefused == 0 {
+		t.Fatalf("%d fields held, %d refused", table.Len(), table.AdvertsRefused)
+	}
+}
+
+func FuzzHear(f *testing.F) {
+	f.Add(advert{id: landmark, epoch: 3, request: true}.append(advert{id: landmark, level: Top, epoch: 2}.append(nil)))
+	f.Add(advert{id: small}.append(advert{id: small, level: 1}.append(nil)))
+	f.Fuzz(func(t *testing.T, adverts []byte) {
+		m := ring(1, 4, 0)
+		m.tables[0].Hold(0, small, 2*Floor)
+		_ = m.tables[0].Hear(0, 0, adverts)
+		m.run(t, time.Second) // fails if the table passes on anything malformed
+	})
+}

@@ -1,0 +1,129 @@
+package relay
+
+import (
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/field"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+type testHost struct{ arrived []*Packet }
+
+func (*testHost) Transmit(netip.AddrPort, []byte)             {}
+func (*testHost) Seen(*link.Link, *Packet)                    {}
+func (*testHost) LinkChanged(time.Duration, *link.Link, bool) {}
+func (h *testHost) Arrived(_ time.Duration, p *Packet)        { h.arrived = append(h.arrived, p) }
+
+func testRelay() (*Relay, *testHost) {
+	host := &testHost{}
+	r := New(identity.Self{Certificate: identity.Certificate{Name: "relay"}}, identity.Seed{}, host)
+	for _, name := range []identity.Name{"a", "b", "c"} {
+		r.AddFriend(identity.Certificate{Name: name})
+	}
+	return r, host
+}
+
+func parcelOf(p *Packet) []byte { return p.append([]byte{parcelPacket, 0}) }
+
+func TestRotorStaysWithinAFewPacketsOfTheShares(t *testing.T) {
+	r, _ := testRelay()
+	dice := rand.New(rand.NewPCG(1, 1))
+	var owed [3]float64
+	for range 20_000 { // each turn is another field's, with other shares
+		size, sum := 30+dice.IntN(900), 0.0
+		var currents []field.Current
+		for _, slot := range dice.Perm(3)[:1+dice.IntN(3)] {
+			currents = append(currents, field.Current{Slot: slot, Amps: 0.1 + dice.Float64()})
+			sum += currents[len(currents)-1].Amps
+		}
+		for _, c := range currents {
+			owed[c.Slot] += float64(size) * c.Amps / sum
+		}
+		owed[r.turnRotor(currents, size)] -= float64(size)
+		for slot, bytes := range owed {
+			if math.Abs(bytes) > 2*930 {
+				t.Fatalf("link %d is %.0f bytes off its share", slot, bytes)
+			}
+		}
+	}
+}
+
+func TestRotorPrunesTinyShares(t *testing.T) {
+	r, _ := testRelay()
+	for range 1000 {
+		if r.turnRotor([]field.Current{{Slot: 0, Amps: 1}, {Slot: 1, Amps: leastShare / 2}}, 100) != 0 {
+			t.Fatal("a tiny share got a packet")
+		}
+	}
+}
+
+func TestLightSenderAndSignalsPassAFlood(t *testing.T) {
+	r, _ := testRelay()
+	for range 100 {
+		r.enqueue(0, &Packet{From: 2, Payload: make([]byte, 500)})
+	}
+	r.dequeue(0, 0)
+	r.enqueue(0, &Packet{From: 4, Payload: make([]byte, 500)})
+	r.enqueue(0, &Packet{From: 6, Kind: Signal})
+	if a, b, c := r.dequeue(0, 0), r.dequeue(0, 0), r.dequeue(0, 0); a.From != 6 || b.From != 4 && c.From != 4 {
+		t.Fatalf("served senders %d, %d, %d", a.From, b.From, c.From)
+	}
+}
+
+func TestHopLimit(t *testing.T) {
+	r, host := testRelay()
+	for _, to := range []wire.ID{r.id, 2} {
+		for _, hops := range []int{HopLimit - 1, HopLimit} { // one more on arrival
+			(*carrier)(r).Deliver(0, 0, 1, parcelOf(&Packet{To: Address{ID: to}, Hops: hops}))
+		}
+	}
+	if r.Advance(0); len(host.arrived) != 1 || host.arrived[0].Hops != HopLimit || r.HopLimitDrops != 1 || r.BadParcels != 2 || r.Held() != 0 {
+		t.Fatalf("%d arrived, %d held, counters %+v", len(host.arrived), r.Held(), r.Counters)
+	}
+}
+
+func TestFullRelayAdmitsOnlyBodiesThatCameFurther(t *testing.T) {
+	full, _ := testRelay()
+	friend, _ := testRelay()
+	full.ports[0].state = link.Up
+	for i := range closeAt {
+		full.admit(0, &Packet{To: Address{ID: wire.ID(2 * i)}, Hops: 5})
+	}
+	(*carrier)(friend).Deliver(0, 0, 1, full.ports[0].pressure.next())
+	friend.enqueue(0, &Packet{Hops: 4})
+	friend.enqueue(0, &Packet{Hops: 5})
+	if a, b := friend.dequeue(0, 0), friend.dequeue(0, 0); a == nil || a.Hops != 5 || b != nil {
+		t.Fatalf("sent %+v and %+v", a, b)
+	}
+	full.Advance(strandedPatience)
+	(*carrier)(friend).Deliver(0, 0, 2, full.ports[0].pressure.next())
+	if friend.dequeue(0, 0) == nil {
+		t.Fatal("the gate stayed closed after the relay emptied")
+	}
+}
+
+func FuzzParcel(f *testing.F) {
+	f.Add(parcelOf(&Packet{Kind: Signal, Congested: true, From: 4, To: Address{2, Anchors{3, 5}}, Payload: []byte("x")}))
+	f.Add([]byte{parcelPressure, 3, 0, 0, 0, 0, 0, 2, 1})
+	f.Add([]byte{parcelAdverts, 0, 0, 0, 0, 0, 3, 9, 0})
+	f.Fuzz(func(t *testing.T, parcel []byte) {
+		r, _ := testRelay()
+		(*carrier)(r).Deliver(0, 0, 1, parcel)
+		if r.Advance(time.Minute); r.Held() != 0 {
+			t.Fatal("a packet with no route is still held")
+		}
+		if p, err := readPacket(wire.NewReader(parcel)); err == nil && p.Hops < HopLimit {
+			again, err := readPacket(wire.NewReader(p.append(nil)))
+			if p.Hops++; err != nil || !reflect.DeepEqual(p, again) {
+				t.Fatalf("%+v came back as %+v (%v)", p, again, err)
+			}
+		}
+	})
+}
