@@ -18,6 +18,7 @@ type forest struct {
 	up      []bool
 	root    []int
 	depth   []int
+	along   []int // hops from one far end of the piece, with every usable link up
 	size    []int // of each root's piece
 	changed []int // nodes that were placed since the caller last emptied this list
 }
@@ -26,7 +27,7 @@ type forest struct {
 func newForest(links []scenario.Link, edges [][]scenario.Edge) *forest {
 	n := len(edges)
 	f := &forest{links: links, edges: edges, up: make([]bool, len(links)),
-		root: make([]int, n), depth: slices.Repeat([]int{unplaced}, n), size: make([]int, n)}
+		root: make([]int, n), depth: slices.Repeat([]int{unplaced}, n), along: make([]int, n), size: make([]int, n)}
 	for i, l := range links {
 		f.up[i] = l.Usable()
 	}
@@ -43,6 +44,9 @@ func newForest(links []scenario.Link, edges [][]scenario.Edge) *forest {
 			return f.changed[len(f.changed)-1]
 		}
 		middle := replant(replant(v))
+		for _, u := range f.changed {
+			f.along[u] = f.depth[u]
+		}
 		for half := f.depth[middle] / 2; f.depth[middle] > half; {
 			middle, _ = f.nearestFriend(middle)
 		}

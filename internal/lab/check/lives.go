@@ -27,6 +27,9 @@ func (j *judge) traceLives() {
 	}
 	var lag summary
 	for _, a := range j.h.Applied {
+		if j.h.Faults != len(j.s.Faults) {
+			break // faults were listed after the run, so the indices have moved
+		}
 		applied[a.Fault] = max(applied[a.Fault], a.At)
 		lag.add(milliseconds(a.At - j.s.Faults[a.Fault].At))
 	}
@@ -111,24 +114,35 @@ func (l *life) lost(first, last time.Duration) time.Duration {
 // and so did those of its keepers, if it had friends in reach. A node that may have been alone is given
 // resumeWithin to notice that a friend is back.
 func (j *judge) erasedAt(node int, first, last time.Duration, maybeAlone bool) bool {
+	down := j.timeline.Nodes[node].Next(first)
+	if down.From <= first && down.To <= last { // it wrote nothing until it was back
+		first = down.To
+		down = j.timeline.Nodes[node].Next(first)
+	}
 	lost := j.lives[node].lost(first, last)
 	if lost == forever {
 		return false
+	}
+	if down.From > first {
+		last = min(last, down.From-1)
 	}
 	notice := first
 	if maybeAlone {
 		notice -= resumeWithin
 	}
-	if killed := j.timeline.Nodes[node].Next(first); killed.From > first {
-		last = min(last, killed.From-1)
-	}
 	inReach, gone := 0, 0
 	for _, e := range j.edges[node] {
-		outages := j.timeline.Links[e.Link]
-		if j.s.Links[e.Link].Usable() && (outages.UpThrough(notice, last) || upFor(outages, resumeWithin, first, lost)) {
-			inReach++
+		outages, copied := j.timeline.Links[e.Link], last
+		switch {
+		case !j.s.Links[e.Link].Usable():
+			continue
+		case outages.UpThrough(notice, last):
+		case upFor(outages, resumeWithin, first, lost):
+			copied = lost
+		default:
+			continue
 		}
-		if j.lives[e.Friend].lost(first, lost) != forever {
+		if inReach++; j.lives[e.Friend].lost(first, copied) != forever {
 			gone++
 		}
 	}

@@ -24,7 +24,7 @@ type message struct {
 	recorded bool
 	unsure   bool // an attempt got no answer, so the node may have taken it at any time since
 	damaged  bool // it was read, but not intact at its destination
-	erased   bool
+	excused  bool // from arriving, because the scenario erased what one of its ends knew
 }
 
 // An id need only be unique for its sender.

@@ -66,9 +66,10 @@ func (j *judge) checkFate(row int) {
 	}
 	j.count(m.state)
 	missing := m.arrived == forever && !m.damaged
-	if m.state.Open() && j.erasedAt(r.From, m.offered, m.answered, m.copies <= 1) ||
-		missing && (m.state == history.Delivered || m.state == history.Unknown) && j.erasedAt(r.To, m.offered, m.settled, true) {
-		m.erased = true
+	// A destination whose history was erased can't tell whether it took a message, so it must not take it again.
+	m.excused = missing && m.state != history.Expired && j.erasedAt(r.To, m.offered, min(m.settled, j.h.End), true)
+	if m.excused && m.state == history.Delivered || m.state.Open() && j.erasedAt(r.From, m.offered, m.answered, m.copies <= 1) {
+		m.excused = true
 		j.r.Erased++
 		return
 	}

@@ -28,6 +28,7 @@ type reach struct {
 	nodes   []scenario.Outages
 	outages []scenario.Outages // of each link
 	marks   [][]mark           // of each node, in order of time
+	along   []int              // see forest
 	maxHops int
 	scratch sync.Pool
 }
@@ -63,6 +64,7 @@ func newReach(s *scenario.Scenario, edges [][]scenario.Edge, t *scenario.Timelin
 	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.at, b.at), a.cut-b.cut, a.link-b.link) })
 
 	f := newForest(s.Links, edges)
+	r.along = f.along
 	note := func(v int, at time.Duration) {
 		m, marks := mark{at, int32(f.root[v]), f.depth[v] > maxHops/2}, r.marks[v]
 		if n := len(marks); n == 0 || marks[n-1].root != m.root || marks[n-1].deep != m.deep {
@@ -122,13 +124,11 @@ func (r *reach) state(a, b int, at time.Duration) (joined bool, until time.Durat
 	}
 	s := r.scratch.Get().(*search)
 	defer r.scratch.Put(s)
-	if joined, until = s.run(r, a, b, at); !joined {
-		if ever, _ := s.run(r, a, b, dawn); !ever {
-			return false, forever
-		}
-	}
-	return joined, until
+	return s.run(r, a, b, at)
 }
+
+// fewestHops is a lower bound on the length of any path between two nodes at any time.
+func (r *reach) fewestHops(a, b int) int { return max(r.along[a]-r.along[b], r.along[b]-r.along[a]) }
 
 func (r *reach) markAt(v int, at time.Duration) (m mark, until time.Duration) {
 	marks := r.marks[v]
@@ -157,10 +157,10 @@ func (s *search) run(r *reach, from, to int, at time.Duration) (found bool, unti
 		s.seen[old.node] = false
 	}
 	s.queue, s.seen[from], until = append(s.queue[:0], step{from, 0, forever}), true, forever
-	for i := 0; i < len(s.queue) && s.queue[i].hops < r.maxHops; i++ {
+	for i := 0; i < len(s.queue); i++ {
 		here := s.queue[i]
 		for _, e := range r.edges[here.node] {
-			if s.seen[e.Friend] || !r.links[e.Link].Usable() {
+			if s.seen[e.Friend] || here.hops+1+r.fewestHops(e.Friend, to) > r.maxHops || !r.links[e.Link].Usable() {
 				continue
 			}
 			outage := r.outages[e.Link].Next(at)

@@ -10,7 +10,7 @@ import (
 // checkResumed checks that a row was not refused or kept waiting once a path had been up for resumeWithin.
 func (j *judge) checkResumed(row int) {
 	m, r := &j.messages[row], j.s.Traffic[row]
-	if m.answer == history.Skipped || m.erased || m.damaged {
+	if m.answer == history.Skipped || m.excused || m.damaged {
 		return
 	}
 	// The 30 s of an unbroken path must start between first and last.
@@ -57,7 +57,7 @@ func (j *judge) measureResume() {
 	waits := map[rejoin]wait{}
 	for row := range j.messages {
 		m, r := &j.messages[row], j.s.Traffic[row]
-		if m.answer != history.Accepted || m.erased {
+		if m.answer != history.Accepted || m.excused {
 			continue
 		}
 		last := min(m.arrived, m.offered+r.Deadline, j.h.End)

@@ -47,7 +47,7 @@ func validate(s *scenario.Scenario, h *history.History) (err error) {
 		when(o.At)
 	}
 	for _, a := range h.Applied {
-		index("fault", a.Fault, len(s.Faults))
+		index("fault", a.Fault, h.Faults)
 		when(a.At)
 	}
 	for _, f := range h.Measures.Flows {

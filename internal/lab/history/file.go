@@ -29,6 +29,7 @@ type header struct {
 	Version  int           `json:"version"`
 	Mode     string        `json:"mode"`
 	Scenario uint64        `json:"scenario,string"`
+	Faults   int           `json:"faults"`
 	End      time.Duration `json:"end_ns"`
 	Measures Measures      `json:"measures"`
 }
@@ -68,7 +69,7 @@ func Load(paths ...string) (*History, error) {
 func (h *History) Write(w io.Writer) error {
 	zipped := gzip.NewWriter(w)
 	e := &encoder{out: bufio.NewWriter(zipped), seen: map[ID]int{}}
-	if err := json.NewEncoder(e.out).Encode(header{formatName, formatVersion, h.Mode, h.Scenario, h.End, h.Measures}); err != nil {
+	if err := json.NewEncoder(e.out).Encode(header{formatName, formatVersion, h.Mode, h.Scenario, h.Faults, h.End, h.Measures}); err != nil {
 		return err
 	}
 	h.records(e)
@@ -96,7 +97,7 @@ func decode(r io.Reader) (*History, error) {
 	case head.Format != formatName:
 		return nil, errors.New("not a history file")
 	}
-	h := &History{Mode: head.Mode, Scenario: head.Scenario, End: head.End, Measures: head.Measures}
+	h := &History{Mode: head.Mode, Scenario: head.Scenario, Faults: head.Faults, End: head.End, Measures: head.Measures}
 	d := &decoder{in: bufio.NewReader(io.MultiReader(text.Buffered(), r))}
 	if b, _ := d.in.ReadByte(); b != '\n' {
 		d.fail(errors.New("no newline after the header"))

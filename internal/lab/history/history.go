@@ -15,6 +15,7 @@ import (
 type History struct {
 	Mode     string        // ModeRun or ModeSim
 	Scenario uint64        // the scenario's Fingerprint
+	Faults   int           // how many it had; Applied holds only while that is still so
 	End      time.Duration // when the clients stopped, after a last look at every running node's inbox and outcomes
 	Offers   []Offer
 	Reads    []Read    // each node's are in the order in which its client got them

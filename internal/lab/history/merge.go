@@ -11,7 +11,7 @@ func Merge(parts ...*History) (*History, error) {
 	if len(parts) == 0 {
 		return nil, errors.New("there is no history")
 	}
-	all := &History{Mode: parts[0].Mode, Scenario: parts[0].Scenario}
+	all := &History{Mode: parts[0].Mode, Scenario: parts[0].Scenario, Faults: parts[0].Faults}
 	for i, h := range parts {
 		if h.Mode != all.Mode || h.Scenario != all.Scenario {
 			return nil, fmt.Errorf("history %d is of another scenario or mode than the first", i+1)
@@ -20,7 +20,9 @@ func Merge(parts ...*History) (*History, error) {
 		all.Offers = append(all.Offers, h.Offers...)
 		all.Reads = append(all.Reads, h.Reads...)
 		all.Outcomes = append(all.Outcomes, h.Outcomes...)
-		all.Applied = append(all.Applied, h.Applied...)
+		if h.Faults == all.Faults {
+			all.Applied = append(all.Applied, h.Applied...)
+		}
 		all.Measures.merge(h.Measures)
 	}
 	return all, nil

@@ -34,7 +34,7 @@ type standing struct {
 // NewRecorder starts the history of a run in the given mode.
 func NewRecorder(s *scenario.Scenario, mode string) *Recorder {
 	return &Recorder{
-		history:  History{Mode: mode, Scenario: s.Fingerprint()},
+		history:  History{Mode: mode, Scenario: s.Fingerprint(), Faults: len(s.Faults)},
 		lastRow:  s.LastRow(),
 		messages: map[ID]standing{},
 	}

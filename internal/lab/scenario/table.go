@@ -42,7 +42,7 @@ type table struct {
 // newTable finds the header: the first line that names the first `required` columns, in any order.
 func newTable(file string, r io.Reader, columns []string, required, limit int) *table {
 	t := &table{file: file, columns: columns, limit: limit}
-	text := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(unicode.UTF8.NewDecoder())), headerWithin)
+	text := bufio.NewReaderSize(&lineEnds{Reader: transform.NewReader(r, unicode.BOMOverride(unicode.UTF8.NewDecoder()))}, headerWithin)
 	top, err := text.Peek(headerWithin)
 	if err != nil && err != io.EOF {
 		t.err = fmt.Errorf("%s: %w", file, err)
@@ -72,6 +72,26 @@ func newTable(file string, r io.Reader, columns []string, required, limit int) *
 	t.line = closest
 	t.fail("the header lacks %s; it should be %s", strings.Join(missing, ", "), strings.Join(columns, ","))
 	return t
+}
+
+// lineEnds turns CR and CRLF into LF. The CSV reader takes a lone CR for part of a cell.
+type lineEnds struct {
+	io.Reader
+	afterCR bool
+}
+
+func (l *lineEnds) Read(p []byte) (int, error) {
+	n, err := l.Reader.Read(p)
+	kept := p[:0]
+	for _, b := range p[:n] {
+		if b == '\r' {
+			kept = append(kept, '\n')
+		} else if b != '\n' || !l.afterCR {
+			kept = append(kept, b)
+		}
+		l.afterCR = b == '\r'
+	}
+	return len(kept), err
 }
 
 var headerSpelling = strings.NewReplacer(" ", "_", "-", "_")
