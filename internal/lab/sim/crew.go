@@ -101,10 +101,13 @@ func spinUntil(ready func() bool) bool {
 
 // inParallel calls do for 0 to n-1, on up to that many threads. It is for coarse work outside windows.
 func inParallel(workers, n int, do func(i int)) {
-	var next atomic.Int64
+	const batch = 32 // so that threads seldom write next to each other
+	var taken atomic.Int64
 	work := func() {
-		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-			do(i)
+		for end := int(taken.Add(batch)); end-batch < n; end = int(taken.Add(batch)) {
+			for i := end - batch; i < min(end, n); i++ {
+				do(i)
+			}
 		}
 	}
 	var others sync.WaitGroup

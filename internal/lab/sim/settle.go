@@ -75,8 +75,17 @@ func (n *Network) survey() (p Progress) {
 			pieces.join(l.ends[0].index, l.ends[1].index)
 		}
 	}
-	statuses := make([]node.Status, len(n.stations))
-	inParallel(n.options.Workers, len(statuses), func(i int) { statuses[i] = n.stations[i].status() })
+	// A whole Status for every node, four times a second, would be a large share of a cold start's garbage.
+	type summary struct {
+		settled, landmark bool
+		fields            int
+		digest            uint64
+	}
+	statuses := make([]summary, len(n.stations))
+	inParallel(n.options.Workers, len(statuses), func(i int) {
+		s := n.stations[i].status()
+		statuses[i] = summary{s.Settled, s.Landmark, s.Fields, s.LandmarkDigest}
+	})
 
 	// In each piece, the nodes that hold the most common view count as settled.
 	votes, most := map[view]int{}, map[int]int{}
@@ -86,11 +95,11 @@ func (n *Network) survey() (p Progress) {
 			continue
 		}
 		up++
-		fields += status.Fields
-		if status.Landmark {
+		fields += status.fields
+		if status.landmark {
 			p.Landmarks++
 		}
-		if v := (view{pieces.find(i), status.LandmarkDigest}); status.Settled {
+		if v := (view{pieces.find(i), status.digest}); status.settled {
 			if votes[v]++; votes[v] > most[v.piece] {
 				most[v.piece]++
 				agreed++
