@@ -89,6 +89,7 @@ type Message struct {
 // Status describes the mailbox. Counters start from zero at each boot.
 type Status struct {
 	CaughtUp     bool
+	Blind        bool // caught up, but without proof that its history is complete
 	Keepers      []identity.Name
 	Pending      int // accepted, and neither delivered nor failed
 	Unconfirmed  int

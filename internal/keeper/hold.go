@@ -1,0 +1,229 @@
+package keeper
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/post"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A guest is a friend in its part as an owner, whose facts this node may hold.
+type guest struct {
+	parcel       assembly
+	parcelBoot   uint64
+	writtenAt    Ticket // of the last change to its copy
+	owed         bool   // a report, once owedAt is durable
+	owedAt       Ticket
+	class        post.Class
+	refusedUntil time.Duration
+}
+
+func (g *guest) owe(at Ticket, class post.Class) {
+	g.owed, g.owedAt, g.class = true, max(g.owedAt, at), class
+}
+
+// A shelf is the stored head of one owner's copy.
+type shelf struct {
+	holding
+	round uint64 // counts the copies that were begun; records of earlier rounds go when one ends
+	bytes int
+}
+
+func decodeShelf(b []byte) shelf {
+	r := wire.NewReader(b)
+	sh := shelf{readHolding(r), r.Uvarint(), r.Int(math.MaxInt32)}
+	if r.Close() != nil {
+		return shelf{}
+	}
+	return sh
+}
+
+func (s *Store) shelf(owner identity.Name) shelf {
+	return decodeShelf(s.Get(holdingKeys + string(owner)))
+}
+
+func (s *Store) putShelf(owner identity.Name, sh shelf) {
+	s.heldBytes += sh.bytes - s.shelf(owner).bytes
+	s.Put(holdingKeys+string(owner), binary.AppendUvarint(binary.AppendUvarint(sh.append(nil), sh.round), uint64(sh.bytes)))
+}
+
+// A held record is stored with the round and the mark of the parcel that brought it.
+func decodeHeld(b []byte) (round uint64, at mark, sealed []byte) {
+	r := wire.NewReader(b)
+	return r.Uvarint(), readMark(r), r.Rest()
+}
+
+func heldSize(value []byte) int {
+	if value == nil {
+		return 0
+	}
+	return len(value) + recordOverhead
+}
+
+func copyPrefix(owner identity.Name) string { return copyKeys + string(owner) + "/" }
+
+func (s *Store) owners() (names []identity.Name) {
+	for key := range s.Scan(holdingKeys, "") {
+		names = append(names, identity.Name(key[len(holdingKeys):]))
+	}
+	return names
+}
+
+func (s *Store) openHoldings(damaged bool) {
+	for _, owner := range s.owners() {
+		sh := s.shelf(owner)
+		s.heldBytes += sh.bytes
+		if damaged {
+			sh.whole, sh.place.serial = false, 0 // the owner sees a place that it never made, and starts over
+			s.putShelf(owner, sh)
+			s.repairedAt = s.Ticket()
+		}
+	}
+}
+
+func (s *Store) evictStrangers() {
+	for _, owner := range s.owners() {
+		if s.friend(owner) == nil {
+			s.sweep(owner, math.MaxUint64, nil)
+			s.heldBytes -= s.shelf(owner).bytes
+			s.Delete(holdingKeys + string(owner))
+		}
+	}
+}
+
+// sweep deletes an owner's durable records from before that round, unless they are spared. It returns their size.
+func (s *Store) sweep(owner identity.Name, round uint64, spared map[string]int) (freed int) {
+	for key, value := range s.Scan(copyPrefix(owner), "") {
+		if r, _, _ := decodeHeld(value); r < round {
+			if _, ok := spared[key]; !ok {
+				s.Delete(key)
+				freed += heldSize(value)
+			}
+		}
+	}
+	return freed
+}
+
+func (s *Store) onRoster(f *friend, r roster) {
+	old := s.shelf(f.name)
+	sh := old
+	if r.version > sh.version {
+		sh.version, sh.keeper = r.version, r.keeper
+	}
+	if r.release.boot != 0 && r.release == sh.place && f.guest.writtenAt <= s.durable {
+		s.sweep(f.name, math.MaxUint64, nil)
+		sh.place, sh.whole, sh.bytes = place{}, false, 0
+		f.guest.writtenAt = s.building
+	}
+	if sh != old {
+		s.putShelf(f.name, sh)
+	}
+	f.guest.owe(s.Ticket(), post.Upkeep)
+}
+
+func (s *Store) onParcel(now time.Duration, f *friend, class post.Class, fr frame) bool {
+	g := &f.guest
+	sh := s.shelf(f.name)
+	if s.failing || g.writtenAt > s.durable || sh.place.boot == f.boot && sh.place.serial == fr.id {
+		g.owe(g.writtenAt, class)
+		return true
+	}
+	if g.parcelBoot != f.boot {
+		g.parcel, g.parcelBoot = assembly{}, f.boot
+	}
+	had := g.parcel.have
+	whole := g.parcel.add(fr)
+	if whole == nil {
+		if g.parcel.have/framesPerAck != had/framesPerAck {
+			g.owe(0, class)
+		}
+		return true
+	}
+	p, err := decodeParcel(whole)
+	if err != nil {
+		return false
+	}
+	if p.from == sh.place {
+		s.applyParcel(now, f, sh, p, place{mark{f.boot, p.ticket}, fr.id})
+	}
+	g.owe(g.writtenAt, class)
+	return true
+}
+
+func (s *Store) applyParcel(now time.Duration, f *friend, sh shelf, p parcel, to place) {
+	if p.begins {
+		sh.round, sh.whole = sh.round+1, false
+	}
+	var changes batch
+	prefix, stamp := copyPrefix(f.name), to.mark.append(binary.AppendUvarint(nil, sh.round))
+	for _, rec := range p.records {
+		var c change
+		c.Key = prefix + string(rec.slot[:])
+		if len(rec.sealed) > 0 {
+			c.Value = append(stamp[:len(stamp):len(stamp)], rec.sealed...)
+		}
+		changes.add(c)
+	}
+	for _, c := range changes.changes {
+		sh.bytes += heldSize(c.Value) - heldSize(s.Get(c.Key))
+	}
+	if sh.bytes > quota {
+		f.guest.refusedUntil = now + refusalPeriod
+		return
+	}
+	if p.ends {
+		sh.bytes -= s.sweep(f.name, sh.round, changes.index)
+		sh.whole = true
+	}
+	for _, c := range changes.changes {
+		s.Put(c.Key, c.Value)
+	}
+	sh.place, sh.bytes = to, max(0, sh.bytes)
+	s.putShelf(f.name, sh)
+	f.guest.writtenAt = s.Ticket()
+}
+
+// answerGuest sends the report that is owed. It speaks only of what is durable.
+func (s *Store) answerGuest(now time.Duration, f *friend) {
+	g := &f.guest
+	if !g.owed || max(g.owedAt, s.repairedAt) > s.durable && !s.failing {
+		return
+	}
+	s.serial++
+	r := report{
+		owner: f.boot, serial: s.serial, holding: decodeShelf(s.disk.Get(holdingKeys + string(f.name))).holding,
+		refusing: s.failing || now < g.refusedUntil, parcel: g.parcel.id, have: g.parcel.have,
+	}
+	r.whole = r.whole && s.repairedAt <= s.durable
+	g.owed = false
+	s.office.Send(now, f.name, g.class, r.append(s.header(kindReport)))
+}
+
+// onPull sends a window of frames of one page. The page is built afresh each time, so a pull leaves no state.
+func (s *Store) onPull(now time.Duration, f *friend, p pull) {
+	var pg page
+	prefix, size, scanned := copyPrefix(f.name), 0, 0
+	for key, value := range s.Scan(prefix, prefix+string(p.from[:])) {
+		at := readSlot(wire.NewReader([]byte(key[len(prefix):])))
+		if scanned++; size >= pageSize || scanned > pageScan {
+			pg.more, pg.next = true, at
+			break
+		}
+		if _, m, sealed := decodeHeld(value); p.since.boot == 0 || m.boot == p.since.boot && m.ticket > p.since.ticket {
+			pg.records = append(pg.records, record{at, sealed})
+			size += len(value)
+		}
+	}
+	whole := pg.encode()
+	id := uint64(p.serial)<<32 | uint64(crc32.ChecksumIEEE(whole))
+	if p.frame >= frameCount(whole) {
+		p.frame = 0
+	}
+	for i := p.frame; i < min(frameCount(whole), p.frame+frameWindow); i++ {
+		s.office.Send(now, f.name, post.Upkeep, appendFrame(s.header(kindPage), id, whole, i))
+	}
+}

@@ -1,0 +1,54 @@
+package keeper
+
+import "time"
+
+// Facts is the prefix of the keys that keepers hold copies of. Keys that begin with "k" are this package's own.
+const Facts = "f"
+
+// MaxBacklog is the most that [Store.Backlog] may be. All of it has to fit in one parcel.
+const MaxBacklog = 3 << 20
+
+const (
+	storeVersion = 1
+	versionKey   = "kv"
+	ledgerKey    = "kl"
+	holdingKeys  = "kh" // + owner
+	copyKeys     = "kc" // + owner + "/" + slot
+)
+
+// Sizes and counts.
+const (
+	wantedKeepers  = 2
+	quota          = 512 << 20 // held for one friend; over twice what a full inbox and outbox need
+	recordOverhead = 48        // what sealing and framing add to a fact
+	maxSealed      = 128 << 10
+	maxParcel      = 4 << 20
+	frameSize      = 840
+	frameWindow    = 24 // frames on their way to one friend
+	framesPerAck   = 4
+	minCopyStep    = 2 << 10 // of old facts in one parcel; new changes wait behind it
+	maxCopyStep    = 64 << 10
+	pageSize       = 16 << 10
+	pageScan       = 4096      // records looked at for one page
+	maxIdleLog     = 256 << 10 // of changes remembered for a keeper that may come back
+	maxLedgerKeys  = 2048
+	maxLedgerBoots = 16
+	maxMeshTries   = 8 // requests to a friend whose link is down
+)
+
+// Times.
+const (
+	basePatience  = 250 * time.Millisecond // for a keeper's answer, on top of what links and disks have needed
+	noSpareGrace  = 700 * time.Millisecond // more, if no friend could take over
+	lastGrace     = 3 * time.Second        // more, for the last keeper
+	maxSlowness   = 2 * time.Second
+	quickParcel   = 50 * time.Millisecond
+	quorumGrace   = 500 * time.Millisecond // for the other friends, once a majority has answered
+	newLinkGrace  = 3 * time.Second        // for the answer of a friend whose link has just come up
+	lonelyGrace   = 5 * time.Second        // before Kept does without friends that are in reach but no use
+	rosterHold    = time.Minute            // between changes of keeper that only lower the cost
+	meshDelay     = time.Second            // before a friend whose link is down is asked through the mesh
+	maxRetry      = time.Minute
+	refusalPeriod = time.Minute
+	diskRetry     = time.Second
+)

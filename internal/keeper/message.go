@@ -1,0 +1,231 @@
+package keeper
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A kind is the first byte of a message. Its high half is the protocol's version.
+type kind byte
+
+const (
+	kindAsk    kind = 0x10 + iota // owner: what do you hold?
+	kindReport                    // holder: this
+	kindRoster                    // owner: you are, or are not, a keeper
+	kindParcel                    // owner: a frame of changes
+	kindPull                      // owner: send me a page of my facts
+	kindPage                      // holder: a frame of that page
+)
+
+type message struct {
+	kind   kind
+	boot   uint64 // the sender's
+	report report
+	roster roster
+	frame  frame
+	pull   pull
+}
+
+func decodeMessage(b []byte) (message, error) {
+	r := wire.NewReader(b)
+	m := message{kind: kind(r.Byte()), boot: r.Uint64()}
+	switch m.kind {
+	case kindAsk:
+	case kindReport:
+		m.report = report{r.Uint64(), r.Uvarint(), readHolding(r), r.Bool(), r.Uvarint(), r.Int(maxFrames)}
+	case kindRoster:
+		m.roster = roster{readVersion(r), r.Bool(), readPlace(r)}
+	case kindParcel, kindPage:
+		m.frame = frame{r.Uvarint(), r.Int(maxFrames), r.Int(maxFrames), r.Rest()}
+		if m.frame.index >= m.frame.count || len(m.frame.data) == 0 || len(m.frame.data) > frameSize {
+			r.Fail()
+		}
+	case kindPull:
+		m.pull = pull{r.Uint32(), readMark(r), readSlot(r), r.Int(maxFrames)}
+	default:
+		r.Fail()
+	}
+	if m.boot == 0 {
+		r.Fail()
+	}
+	return m, r.Close()
+}
+
+// readVersion leaves room above the highest version, so that the next one never wraps.
+func readVersion(r *wire.Reader) uint64 {
+	v := r.Uvarint()
+	if v >= 1<<62 {
+		r.Fail()
+	}
+	return v
+}
+
+// A place names one state of one keeper's copy. No place is used twice, so a parcel that names the place that it
+// starts from cannot be replayed. The zero place is no copy.
+type place struct {
+	mark
+	serial uint64
+}
+
+func (p place) append(b []byte) []byte { return binary.AppendUvarint(p.mark.append(b), p.serial) }
+
+func readPlace(r *wire.Reader) place { return place{readMark(r), r.Uvarint()} }
+
+// A holding is what a friend has of an owner's.
+type holding struct {
+	version uint64 // of the last roster that it heard
+	keeper  bool   // in that roster
+	place   place
+	whole   bool // the copy has every fact as of its place
+}
+
+func (h holding) append(b []byte) []byte {
+	b = wire.AppendBool(binary.AppendUvarint(b, h.version), h.keeper)
+	return wire.AppendBool(h.place.append(b), h.whole)
+}
+
+func readHolding(r *wire.Reader) holding {
+	return holding{readVersion(r), r.Bool(), readPlace(r), r.Bool()}
+}
+
+// A report tells an owner what is durable at a friend.
+type report struct {
+	owner  uint64 // the boot that it answers
+	serial uint64 // orders the reports of one boot of the holder
+	holding
+	refusing bool   // its disk or the quota is full
+	parcel   uint64 // the parcel that it is receiving
+	have     int    // and how many frames of it, from the first
+}
+
+func (r report) append(b []byte) []byte {
+	b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, r.owner), r.serial)
+	b = wire.AppendBool(r.holding.append(b), r.refusing)
+	return binary.AppendUvarint(binary.AppendUvarint(b, r.parcel), uint64(r.have))
+}
+
+type roster struct {
+	version uint64
+	keeper  bool
+	release place // a copy at this place is no longer needed
+}
+
+func (r roster) append(b []byte) []byte {
+	return r.release.append(wire.AppendBool(binary.AppendUvarint(b, r.version), r.keeper))
+}
+
+type pull struct {
+	serial uint32
+	since  mark // if not zero, only what that boot wrote after that ticket
+	from   slot
+	frame  int // the first frame wanted
+}
+
+func (p pull) append(b []byte) []byte {
+	b = append(p.since.append(binary.BigEndian.AppendUint32(b, p.serial)), p.from[:]...)
+	return binary.AppendUvarint(b, uint64(p.frame))
+}
+
+// A record is a sealed fact, or with nothing sealed, a deletion.
+type record struct {
+	slot   slot
+	sealed []byte
+}
+
+func (rec record) append(b []byte) []byte {
+	return wire.AppendBytes(append(b, rec.slot[:]...), rec.sealed)
+}
+
+func appendRecords(b []byte, records []record) []byte {
+	for _, rec := range records {
+		b = rec.append(b)
+	}
+	return b
+}
+
+func readRecords(r *wire.Reader) (records []record) {
+	for r.Len() > 0 {
+		records = append(records, record{readSlot(r), r.Bytes(maxSealed)})
+	}
+	return records
+}
+
+// A parcel moves a copy from one place to the next, all or nothing.
+type parcel struct {
+	from    place
+	ticket  Ticket
+	begins  bool // a new copy; the old one stays until the new one ends
+	ends    bool
+	records []record
+}
+
+func (p parcel) encode() []byte {
+	b := binary.AppendUvarint(p.from.append(nil), uint64(p.ticket))
+	return appendRecords(wire.AppendBool(wire.AppendBool(b, p.begins), p.ends), p.records)
+}
+
+func decodeParcel(b []byte) (parcel, error) {
+	r := wire.NewReader(b)
+	p := parcel{readPlace(r), Ticket(r.Uvarint()), r.Bool(), r.Bool(), readRecords(r)}
+	return p, r.Close()
+}
+
+// A page is a run of a copy's records, in the order of their slots.
+type page struct {
+	more    bool
+	next    slot
+	records []record
+}
+
+func (p page) encode() []byte {
+	return appendRecords(append(wire.AppendBool(nil, p.more), p.next[:]...), p.records)
+}
+
+func decodePage(b []byte) (page, error) {
+	r := wire.NewReader(b)
+	p := page{r.Bool(), readSlot(r), readRecords(r)}
+	return p, r.Close()
+}
+
+// A frame is the part of a parcel or page that fits a datagram.
+type frame struct {
+	id           uint64
+	index, count int
+	data         []byte
+}
+
+const maxFrames = maxParcel/frameSize + 1
+
+func frameCount(whole []byte) int { return (len(whole) + frameSize - 1) / frameSize }
+
+func appendFrame(b []byte, id uint64, whole []byte, index int) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(b, id), uint64(index))
+	b = binary.AppendUvarint(b, uint64(frameCount(whole)))
+	return append(b, whole[index*frameSize:min(len(whole), (index+1)*frameSize)]...)
+}
+
+// An assembly joins the frames of one parcel or page. A frame of another starts it afresh.
+type assembly struct {
+	id     uint64
+	frames [][]byte
+	have   int // frames from the first, with none missing
+}
+
+// add returns the whole once the last frame is in.
+func (a *assembly) add(f frame) []byte {
+	if f.id != a.id || f.count != len(a.frames) {
+		*a = assembly{id: f.id, frames: make([][]byte, f.count)}
+	}
+	a.frames[f.index] = f.data
+	for a.have < f.count && a.frames[a.have] != nil {
+		a.have++
+	}
+	if a.have < f.count {
+		return nil
+	}
+	whole := slices.Concat(a.frames...)
+	*a = assembly{}
+	return whole
+}

@@ -1,0 +1,136 @@
+package keeper
+
+import (
+	"bytes"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// History is how much of its past a node has found since it booted. Complete and Final never turn false again.
+type History struct {
+	// Complete says that the disk now has every fact that an earlier boot confirmed.
+	Complete bool
+	// Final says that every friend has answered. If the history is not complete by then, part of it is lost.
+	Final bool
+	// Fetches counts the friends' copies that have been merged.
+	Fetches int
+	// Fetching says that a copy is on its way.
+	Fetching bool
+}
+
+// History reports what is known as of the last Advance.
+func (s *Store) History() History { return s.recall.History }
+
+type recall struct {
+	History
+	behind    bool   // the disk is known to be empty, damaged or old
+	hadKeeper bool   // as the disk said at boot
+	version   uint64 // of the roster, as the disk said at boot
+	quorumAt  time.Duration
+}
+
+// A fetch brings a friend's copy back, a page at a time.
+type fetch struct {
+	pull pull
+	page assembly
+}
+
+// onFirstReport starts to fetch the friend's copy, unless the disk has all of it.
+func (s *Store) onFirstReport(f *friend) {
+	f.heard, f.first, f.fetch = true, f.report.holding, nil
+	at := f.first.place.mark
+	if s.ledger.covers(at) {
+		f.mergedAt = 1
+		s.recall.behind = s.recall.behind || f.first.version > s.recall.version
+		return
+	}
+	s.recall.behind = true
+	s.serial++
+	f.fetch = &fetch{pull: pull{serial: uint32(s.serial)}}
+	if i := s.ledger.find(at.boot); i >= 0 && f.first.whole {
+		f.fetch.pull.since = s.ledger.boots[i]
+	}
+}
+
+func (s *Store) onPage(now time.Duration, f *friend, fr frame) bool {
+	ft := f.fetch
+	if ft == nil || f.unsure || uint32(fr.id>>32) != ft.pull.serial {
+		return true
+	}
+	had := ft.page.have
+	whole := ft.page.add(fr)
+	if whole == nil {
+		if ft.page.have >= ft.pull.frame+frameWindow {
+			f.request = request{}
+		} else if ft.page.have > had {
+			f.request.at, f.request.tries = now+s.patience(f), 0
+		}
+		return true
+	}
+	pg, err := decodePage(whole)
+	if err != nil || pg.more && bytes.Compare(pg.next[:], ft.pull.from[:]) <= 0 {
+		return false
+	}
+	sound := true
+	for _, rec := range pg.records {
+		if key, value, ok := s.sealer.open(rec); ok {
+			s.merge(key, value)
+		} else {
+			f.first.whole, sound = false, false
+		}
+	}
+	s.serial++
+	ft.pull.serial, ft.pull.from, f.request = uint32(s.serial), pg.next, request{}
+	if !pg.more {
+		f.fetch, f.mergedAt = nil, s.Ticket()
+	}
+	return sound
+}
+
+// judgeHistory decides from the friends' first answers whether the history is complete.
+//
+// A node with a single friend in reach has that friend as its only keeper, so strictly only an answer from every
+// friend is proof. That is the rule whenever there is a sign that the disk is behind. With no such sign, a majority
+// is enough, if it includes a keeper of the newest roster with a whole copy: rosters are announced to all friends.
+func (s *Store) judgeHistory(now time.Duration) {
+	r := &s.recall
+	answers, newest := 0, uint64(0)
+	r.Fetching = false
+	for _, f := range s.friends {
+		if !f.answered && f.mergedAt != 0 && f.mergedAt <= s.durable {
+			f.answered = true
+			if !s.ledger.covers(f.first.place.mark) {
+				r.Fetches++
+			}
+		}
+		if f.answered {
+			answers++
+		}
+		r.Fetching = r.Fetching || f.fetch != nil
+		newest = max(newest, f.first.version)
+	}
+	if r.Final {
+		return
+	}
+	var anyCopy, anyWhole, keeperHasCopy, vouched bool
+	for _, f := range s.friends {
+		h := f.first
+		current := h.keeper && h.version == newest
+		anyCopy = anyCopy || h.place.boot != 0
+		anyWhole = anyWhole || h.whole
+		keeperHasCopy = keeperHasCopy || current && h.place.boot != 0
+		vouched = vouched || current && h.whole && newest == r.version
+	}
+	switch {
+	case answers == len(s.friends):
+		r.Final = true
+		neverKept := !r.hadKeeper && !anyCopy && (newest == 0 || !r.behind)
+		r.Complete = r.Complete || neverKept || !r.behind && anyCopy || anyWhole && keeperHasCopy
+	case !r.Complete && !r.behind && vouched && 2*answers > len(s.friends):
+		r.quorumAt = min(r.quorumAt, now+quorumGrace)
+		r.Complete = s.due(now, r.quorumAt)
+	default:
+		r.quorumAt = wire.Never
+	}
+}

@@ -1,0 +1,279 @@
+// Package keeper makes a node's facts outlive its disk. Two friends, its keepers, hold sealed copies.
+//
+// A change goes to the node's own disk first and to its keepers second, so a keeper never holds what the disk
+// refused, and a keeper that is ahead of the disk proves that the disk is old. At boot the node asks every friend
+// what it holds, merges whatever the disk lacks, and works out whether its history is complete.
+//
+// Every node plays both parts: it owns facts (feed.go, roster.go, recall.go), and holds its friends' (hold.go).
+package keeper
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/post"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Config is all that a Store starts with, besides its disk.
+type Config struct {
+	Secret  identity.Seed // the same at every boot; seals the copies
+	Random  identity.Seed // new at every boot
+	Friends []identity.Name
+	Damaged bool // the disk lost records since the last boot
+	// Merge is given each fact that a friend held. It writes the union of that fact and the node's own.
+	// Facts may be stale, and come in any order.
+	Merge func(key string, value []byte)
+}
+
+// A Store is a node's disk and its keepers, as one. It is a state machine with no clock or I/O of its own.
+//
+// Its user waits for a change by taking a [Ticket], and watching [Store.Durable], [Store.Safe] or [Store.Kept].
+type Store struct {
+	batcher
+	office post.Office
+	merge  func(key string, value []byte)
+	sealer sealer
+	boot   uint64 // random; ties answers and parcels to this boot
+	serial uint64 // numbers this boot's parcels, pulls and reports
+
+	friends []*friend
+	ledger  ledger
+	recall  recall
+	log     changeLog
+
+	started     Ticket // keepers are fed once this is durable; 0 before Start
+	safe, kept  Ticket
+	keepers     int
+	rosterAt    Ticket        // the roster is announced once this is durable
+	rosterSince time.Duration // when it last changed
+	lonelySince time.Duration // since when a link has been up with no keeper
+	slowness    time.Duration // how long keepers have lately taken to answer
+	heldBytes   int
+	repairedAt  Ticket // friends' copies are marked as damaged once this is durable
+
+	stirred bool // something happened that the last plan did not see
+	next    time.Duration
+}
+
+// A friend is both a possible keeper of this node's facts and an owner of facts that this node holds.
+type friend struct {
+	name    identity.Name
+	up      bool
+	upSince time.Duration
+	cost    time.Duration
+	boot    uint64 // its boot, as last heard
+
+	report   report // the last that it said about our facts
+	heard    bool   // it has reported in this boot
+	unsure   bool   // the report may be out of date
+	fetch    *fetch
+	mergedAt Ticket // all that it held is on our disk once this is durable; 0 until it is fetched
+	answered bool   // and now it is
+	first    holding
+	feed     *feed // not nil if it is a keeper
+	request  request
+
+	guest guest
+}
+
+// New opens the store on d. It sends nothing before the first Advance.
+func New(now time.Duration, config Config, d disk.Disk, office post.Office) (*Store, error) {
+	random := rand.NewChaCha8(config.Random)
+	s := &Store{
+		batcher: batcher{disk: d, durable: 1, building: 2},
+		office:  office, merge: config.Merge, sealer: newSealer(config.Secret, random), boot: random.Uint64() | 1,
+		lonelySince: wire.Never, rosterSince: now, stirred: true,
+	}
+	switch version := d.Get(versionKey); {
+	case version == nil:
+		s.stage(versionKey, []byte{storeVersion}, false)
+	case !slices.Equal(version, []byte{storeVersion}):
+		return nil, fmt.Errorf("the store has format %x and this program reads format %02x: run a newer voltmesh", version, storeVersion)
+	}
+	s.openLedger(config.Damaged)
+	s.openHoldings(config.Damaged)
+	s.SetFriends(now, config.Friends)
+	return s, nil
+}
+
+// SetFriends replaces the list of friends. What was held for a former friend is deleted.
+func (s *Store) SetFriends(now time.Duration, names []identity.Name) {
+	friends := make([]*friend, 0, len(names))
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		f := s.friend(name)
+		if f == nil {
+			f = &friend{name: name, upSince: now}
+		}
+		friends = append(friends, f)
+	}
+	s.friends, s.stirred = friends, true
+	s.evictStrangers()
+}
+
+func (s *Store) friend(name identity.Name) *friend {
+	for _, f := range s.friends {
+		if f.name == name {
+			return f
+		}
+	}
+	return nil
+}
+
+// LinkChanged reports the state of the link to a friend, and its expected round trip.
+func (s *Store) LinkChanged(now time.Duration, name identity.Name, up bool, cost time.Duration) {
+	f := s.friend(name)
+	if f == nil {
+		return
+	}
+	if up != f.up {
+		f.upSince, f.request = now, request{}
+	}
+	f.up, f.cost, s.stirred = up, min(cost, maxRetry), true
+}
+
+// Reachable reports that a datagram for that name can now leave.
+func (s *Store) Reachable(name identity.Name) {
+	if f := s.friend(name); f != nil && !f.up && f.request.unsent {
+		f.request.at, s.stirred = 0, true
+	}
+}
+
+// Start lets the store choose keepers. The caller first writes down whether its history is complete, because a
+// keeper will vouch for whatever it is given.
+func (s *Store) Start() {
+	s.ledger.suspect, s.ledger.dirty = false, true
+	s.started, s.stirred = s.building, true
+}
+
+// Receive takes a datagram of class Keeping or Upkeep. It reports whether that was well formed and from a friend.
+func (s *Store) Receive(now time.Duration, d post.Datagram) bool {
+	f := s.friend(d.From)
+	m, err := decodeMessage(d.Payload)
+	if f == nil || err != nil {
+		return false
+	}
+	s.stirred = true
+	if m.boot != f.boot {
+		// It has restarted, perhaps on another disk.
+		f.boot, f.report.serial, f.unsure, f.request = m.boot, 0, true, request{}
+	}
+	switch m.kind {
+	case kindReport:
+		s.onReport(now, f, m.report)
+	case kindPage:
+		return s.onPage(now, f, m.frame)
+	case kindAsk:
+		f.guest.owe(0, post.Upkeep)
+	case kindRoster:
+		s.onRoster(f, m.roster)
+	case kindPull:
+		s.onPull(now, f, m.pull)
+	case kindParcel:
+		return s.onParcel(now, f, d.Class, m.frame)
+	}
+	return true
+}
+
+// Synced reports the result of the batch in flight. A batch that failed is tried again, with later changes.
+func (s *Store) Synced(now time.Duration, err error) {
+	for _, c := range s.finish(now, err) {
+		if c.fact {
+			s.log.add(s.durable, c.Key, c.size())
+		}
+	}
+	s.stirred = true
+}
+
+// Advance does what is due, apart from writing.
+func (s *Store) Advance(now time.Duration) {
+	if !s.stirred && now < s.next {
+		return
+	}
+	s.stirred, s.next = false, wire.Never
+	s.judgeHistory(now)
+	if s.started != 0 && s.durable >= s.started {
+		s.chooseKeepers(now)
+	}
+	s.confirm(now)
+	for _, f := range s.friends {
+		s.answerGuest(now, f)
+		s.makeRequest(now, f)
+		if f.feed != nil {
+			s.runFeed(now, f)
+		}
+	}
+}
+
+// Flush starts to write what is staged, as one batch, and returns when Advance and Flush are next needed.
+func (s *Store) Flush(now time.Duration) (next time.Duration) {
+	next = s.next
+	if s.stirred {
+		next = now
+	}
+	if s.inFlight() || len(s.staged.changes) == 0 && !s.ledger.dirty {
+		return next
+	}
+	if now < s.retryAt {
+		return min(next, s.retryAt)
+	}
+	if s.staged.factBytes > 0 || s.ledger.dirty {
+		s.stageLedger()
+	}
+	s.commit(now)
+	return next
+}
+
+// Safe is the last ticket that is on this node's disk and at all its keepers, or on the disk alone if no friend
+// can keep it.
+func (s *Store) Safe() Ticket { return s.safe }
+
+// Kept is like Safe, but stands still while no friend is in reach.
+func (s *Store) Kept() Ticket { return s.kept }
+
+// Backlog is about how many bytes of facts are not yet safe. Users stop writing when it is high, and never let it
+// pass [MaxBacklog].
+func (s *Store) Backlog() int {
+	n := s.staged.factBytes + s.flight.factBytes
+	if s.started != 0 && s.safe < s.durable {
+		n += s.log.bytes
+	}
+	return n
+}
+
+// Copies is the number of disks that a change goes to.
+func (s *Store) Copies() int { return 1 + s.keepers }
+
+// Keepers names the friends that are keepers now.
+func (s *Store) Keepers() (names []identity.Name) {
+	for _, f := range s.friends {
+		if f.feed != nil {
+			names = append(names, f.name)
+		}
+	}
+	return names
+}
+
+// HeldBytes is the size of all that is held for friends.
+func (s *Store) HeldBytes() int { return s.heldBytes }
+
+// due reports whether that time has come, and asks to be woken then if not.
+func (s *Store) due(now, at time.Duration) bool {
+	if now < at {
+		s.next = min(s.next, at)
+	}
+	return now >= at
+}
+
+// header begins a message.
+func (s *Store) header(k kind) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), byte(k)), s.boot)
+}
+
+// Friendless reports whether the node has no friends at all, in reach or not.
+func (s *Store) Friendless() bool { return len(s.friends) == 0 }

@@ -1,0 +1,117 @@
+package mail
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A time of day is believed only between 2020 and 2080, in Unix seconds.
+const (
+	earliestWall = 1_577_836_800
+	latestWall   = 3_471_292_800
+)
+
+func plausible(wall time.Time) bool { return wall.Unix() >= earliestWall && wall.Unix() < latestWall }
+
+// A bootFact is the clock that one boot's deadlines are set by. It starts with that boot, and later boots keep it
+// running for as long as they hold its letters.
+type bootFact struct {
+	reading time.Duration
+	wall    time.Time // at that reading
+	after   []bootID  // blind boots that are known to have come before
+}
+
+func (f bootFact) encode() []byte {
+	b := appendMillis(nil, f.reading.Truncate(time.Millisecond))
+	return appendList(binary.BigEndian.AppendUint64(b, uint64(f.wall.UnixMilli())), f.after)
+}
+
+func decodeBootFact(b []byte) (bootFact, error) {
+	r := wire.NewReader(b)
+	f := bootFact{readMillis(r), time.UnixMilli(int64(r.Uint64())), readList[bootID](r, maxBlindBoots)}
+	return f, r.Close()
+}
+
+// A clock is a bootFact that runs.
+type clock struct {
+	boot    bootID
+	origin  time.Duration // when it read zero, on this boot's monotonic clock
+	after   []bootID
+	letters int
+}
+
+type clocks struct {
+	list      []*clock
+	wall      time.Time // when they were last written
+	writtenAt time.Duration
+	refreshAt time.Duration
+}
+
+// clock returns a boot's clock, and starts it if need be. Time spent switched off counts only if the time of day
+// is plausible at both ends and has not gone back.
+func (b *Box) clock(now time.Duration, boot bootID) *clock {
+	if i := slices.IndexFunc(b.clocks.list, func(c *clock) bool { return c.boot == boot }); i >= 0 {
+		return b.clocks.list[i]
+	}
+	c, wall := &clock{boot: boot, origin: now}, b.host.Wall().Round(0)
+	if boot == b.self.boot {
+		c.origin, c.after = b.bootedAt, b.past.blind
+	} else if f, err := decodeBootFact(b.store.Get(boot.key(bootKeys))); err == nil {
+		c.origin, c.after = now-f.reading, f.after
+		if plausible(f.wall) && plausible(wall) && wall.After(f.wall) {
+			c.origin -= max(0, wall.Sub(f.wall)-time.Millisecond)
+		}
+	}
+	b.clocks.list = append(b.clocks.list, c)
+	b.writeClocks(now, wall, b.store.Put)
+	return c
+}
+
+func (b *Box) writeClocks(now time.Duration, wall time.Time, put func(string, []byte)) {
+	b.clocks.wall, b.clocks.writtenAt = wall, now
+	for _, c := range b.clocks.list {
+		put(c.boot.key(bootKeys), bootFact{now - c.origin, wall, c.after}.encode())
+	}
+}
+
+// release notes that one of a clock's letters is settled.
+func (b *Box) release(c *clock) {
+	if c.letters--; c.letters == 0 && c.boot != b.self.boot {
+		b.clocks.list = slices.DeleteFunc(b.clocks.list, func(other *clock) bool { return other == c })
+		b.store.Delete(c.boot.key(bootKeys))
+	}
+}
+
+// watchClocks keeps the stored clocks true while mail is pending, and returns when it is next needed.
+// A step in the time of day is written down at once, or the next boot would take it for time spent switched off.
+// Readings are refreshed now and then, for a next boot whose time of day cannot be believed.
+func (b *Box) watchClocks(now time.Duration) (next time.Duration) {
+	k := &b.clocks
+	if b.status.Pending == 0 {
+		k.refreshAt = wire.Never
+		return wire.Never
+	}
+	wall := b.host.Wall().Round(0) // without its monotonic reading, which would hide a step
+	if wall.Sub(k.wall.Add(now-k.writtenAt)).Abs() > clockTolerance {
+		b.writeClocks(now, wall, b.store.Put)
+	}
+	if now >= k.refreshAt {
+		b.writeClocks(now, wall, b.store.Touch)
+		k.refreshAt = now + min(max((b.deadlines.next()-now)/8, linger), maxClockRefresh)
+	}
+	if k.refreshAt == wire.Never {
+		k.refreshAt = now + linger
+	}
+	return k.refreshAt
+}
+
+func (b *Box) mergeBootFact(key string, value []byte) {
+	theirs, err := decodeBootFact(value)
+	ours, missing := decodeBootFact(b.store.Get(key))
+	if err == nil && (missing != nil || theirs.reading > ours.reading) {
+		b.store.Put(key, value)
+	}
+}

@@ -1,0 +1,180 @@
+package mail
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/keeper"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+type inbox struct {
+	lastEntry, shownEntry uint64 // of this boot
+	inboxBytes            int
+	acked                 map[bootID]uint64
+	unswept               bool // acknowledged entries may still be on disk
+	sweptAt               keeper.Ticket
+
+	arrivals   map[identity.Name]*arrival
+	stale      timers[*arrival]
+	heldPieces int
+	replies    []reply
+	replyIndex map[replyKey]int
+	unsent     int // receipts that wait for a sync
+}
+
+type entry struct {
+	from identity.Name
+	id   position
+	hops int
+	body []byte
+}
+
+func (e entry) encode() []byte {
+	b := e.id.append(wire.AppendBytes(make([]byte, 0, len(e.from)+len(e.body)+20), e.from))
+	return append(binary.AppendUvarint(b, uint64(e.hops)), e.body...)
+}
+
+func decodeEntry(b []byte) (entry, error) {
+	r := wire.NewReader(b)
+	e := entry{identity.ReadName(r), readPosition(r), r.Int(1 << 16), r.Rest()}
+	return e, r.Close()
+}
+
+func (b *Box) countEntry(value []byte, sign int) {
+	b.status.Unread += sign
+	b.inboxBytes += sign * (len(value) + messageOverhead)
+}
+
+func (b *Box) loadInbox() {
+	for key, value := range b.store.Scan(ackedKeys, "") {
+		b.noteAcked(position{bootOfKey(key, ackedKeys), readNumber(wire.NewReader(value))})
+	}
+	for _, value := range b.store.Scan(inboxKeys, "") {
+		b.countEntry(value, +1)
+	}
+}
+
+func (b *Box) inboxFull() bool { return b.inboxBytes >= maxInboxBytes }
+
+// deliver adds an entry. Clients see it once a friend has it too, or a lost disk could make them see it twice.
+func (b *Box) deliver(now time.Duration, e entry) {
+	b.lastEntry++
+	n, value := b.lastEntry, e.encode()
+	b.store.Put(position{b.self.boot, n}.key(inboxKeys), value)
+	b.countEntry(value, +1)
+	b.status.Received++
+	from := e.from
+	if b.shownEntry != n-1 && len(b.kept) > 0 {
+		from = "" // it must not uncover an earlier entry that is not yet kept
+	}
+	b.awaitFor(now, from, func(time.Duration, error) {
+		b.shownEntry = max(b.shownEntry, n)
+		b.host.InboxGrew()
+	})
+}
+
+// Inbox returns at most limit messages after the cursor, and the cursor to go on from.
+// With "" it starts at the oldest message that is not acknowledged.
+func (b *Box) Inbox(after string, limit int) (list []Message, next string, err error) {
+	series := series{inboxKeys, b.shownEntry, b.acked, b.history.Fetching || !b.history.Complete && !b.history.Final}
+	next, err = b.list(series, after, limit, func(value []byte) {
+		if e, err := decodeEntry(value); err == nil {
+			list = append(list, Message{messageID(e.from, e.id), e.from, e.body, e.hops})
+		}
+	})
+	return list, next, err
+}
+
+// Ack frees the messages up to a cursor. It calls done exactly once, perhaps before it returns.
+func (b *Box) Ack(now time.Duration, text string, done func(error)) {
+	c, err := b.parseCursor(inboxKeys, text)
+	if err == nil && text == "" {
+		err = ErrBadCursor
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	for boot, ok := b.nextBoot(inboxKeys, 0); ok && boot < c.floor; boot, ok = b.nextBoot(inboxKeys, boot+1) {
+		c.mark(position{boot, maxNumber})
+	}
+	for _, p := range c.marks {
+		b.acknowledge(p)
+	}
+	b.sweepInbox()
+	b.await(now, &b.requests, func(_ time.Duration, err error) { done(err) })
+}
+
+func (b *Box) noteAcked(p position) {
+	if b.acked == nil {
+		b.acked = map[bootID]uint64{}
+	}
+	b.acked[p.boot], b.unswept = p.n, true
+}
+
+func (b *Box) acknowledge(p position) {
+	if p.n > b.acked[p.boot] {
+		b.noteAcked(p)
+		b.store.Put(p.boot.key(ackedKeys), binary.AppendUvarint(nil, p.n))
+	}
+}
+
+// sweepInbox deletes acknowledged entries, as fast as the keepers can follow.
+func (b *Box) sweepInbox() {
+	if !b.unswept || b.store.Backlog() >= choreBacklog {
+		return
+	}
+	const step = 2048
+	var keys []string
+	boots := slices.Sorted(maps.Keys(b.acked))
+	for _, boot := range boots {
+		for key := range b.store.Scan(boot.key(inboxKeys), "") {
+			if len(keys) == step || positionOfKey(key, inboxKeys).n > b.acked[boot] {
+				break
+			}
+			keys = append(keys, key)
+		}
+	}
+	for _, key := range keys {
+		if value := b.store.Get(key); value != nil {
+			b.countEntry(value, -1)
+			b.store.Delete(key)
+		}
+	}
+	b.sweptAt = b.store.Ticket()
+	if b.unswept = len(keys) == step; b.unswept {
+		return
+	}
+	for _, boot := range boots[:max(0, len(boots)-maxAckedBoots)] {
+		if first, ok := b.nextBoot(inboxKeys, boot); boot != b.self.boot && (!ok || first != boot) {
+			delete(b.acked, boot)
+			b.store.Delete(boot.key(ackedKeys))
+		}
+	}
+}
+
+func (b *Box) runInbox(now time.Duration) (next time.Duration) {
+	if b.unswept && b.sweptAt <= b.store.Durable() {
+		b.sweepInbox()
+	}
+	for b.stale.next() <= now {
+		b.discard(b.stale.pop())
+	}
+	return b.stale.next()
+}
+
+func (b *Box) mergeEntry(key string, value []byte) {
+	if at := positionOfKey(key, inboxKeys); at.n > b.acked[at.boot] && b.store.Get(key) == nil {
+		b.store.Put(key, value)
+		b.countEntry(value, +1)
+	}
+}
+
+func (b *Box) mergeAcked(key string, value []byte) {
+	b.acknowledge(position{bootOfKey(key, ackedKeys), readNumber(wire.NewReader(value))})
+	b.sweptAt = b.store.Ticket()
+}

@@ -1,0 +1,90 @@
+package mail
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/keeper"
+)
+
+// Keys on disk. Keepers hold the facts, and the indexes are rebuilt from those.
+const (
+	lineageKey  = keeper.Facts + "l"
+	bootKeys    = keeper.Facts + "b" // + boot: its clock, while it has letters
+	letterKeys  = keeper.Facts + "m" // + position: a message that is not settled
+	noteKeys    = keeper.Facts + "n" // + position: what has happened to it
+	resultKeys  = keeper.Facts + "r" // + position: how it ended
+	sourceKeys  = keeper.Facts + "s" // + sender: what has been taken from it
+	inboxKeys   = keeper.Facts + "i" // + position
+	ackedKeys   = keeper.Facts + "a" // + boot: how much of that boot's inbox is acknowledged
+	archiveKeys = "a"                // + position: an older result
+	eventKeys   = "e"                // + position: a change of state
+	repeatKeys  = "i"                // + hash of an idempotency key: a position
+)
+
+// Quotas. A message counts as its body and messageOverhead.
+const (
+	messageOverhead = 128
+	maxInboxBytes   = 128 << 20
+	maxOutboxBytes  = 64 << 20
+	maxPeerBytes    = 48 << 20 // of the outbox, for one destination
+	maxPeerLetters  = 100_000
+	maxLetters      = 200_000
+	maxEvents       = 100_000 // outcomes remembered, with their idempotency keys
+	maxKeptResults  = 2048    // of those, the newest are at the keepers too
+	maxAckedBoots   = 64
+	maxEras         = 64
+	maxBlindBoots   = 16
+	maxCursorMarks  = 32
+	maxStreams      = 8 // remembered for one sender
+	maxHints        = 1024
+	maxEarly        = 256  // datagrams put by while catching up
+	maxReplies      = 4096 // receipts that wait for a sync
+	maxNumber       = 1 << 40
+)
+
+// Work stops when this many bytes wait for the disk and the keepers. Receiving goes on longer than sending, and
+// deadlines go on longest.
+const (
+	choreBacklog    = 128 << 10
+	offerBacklog    = 256 << 10
+	receiveBacklog  = 512 << 10
+	deadlineBacklog = keeper.MaxBacklog - 1<<20
+)
+
+// Pieces, windows and reassembly.
+const (
+	pieceSize     = 808
+	maxPieces     = (MaxBody + pieceSize - 1) / pieceSize
+	firstWindow   = 8
+	resendWindow  = 2
+	maxWindow     = 256
+	piecesPerAck  = 4
+	maxPeerHeld   = maxWindow + 2*maxPieces
+	maxHeld       = 4096 // pieces in memory, from all senders
+	maxHeldSmall  = maxHeld + 1024
+	dataResends   = 3  // timeouts that resend pieces; later ones only probe
+	fullPeerQueue = 64 // letters accepted for a destination whose inbox is full
+)
+
+// Times.
+const (
+	alonePatience   = 8 * time.Second  // before a node with no link up serves its client
+	historyPatience = 15 * time.Second // from the first link, before it does without a complete history
+	fetchPatience   = 25 * time.Second // the same, while a copy is still coming in
+	linger          = time.Second      // before a letter's era is written down
+	outcomePatience = time.Second      // for the keepers, before an outcome is shown without them
+	firstTimeout    = 800 * time.Millisecond
+	minTimeout      = 500 * time.Millisecond
+	maxTimeout      = 20 * time.Second
+	probeInterval   = 4 * time.Second
+	slowProbe       = 10 * time.Second
+	slowProbeAfter  = 18 // timeouts, which is about a minute
+	wakeInterval    = 200 * time.Millisecond
+	congestionSpan  = 10 * time.Second // for which a path counts as congested after a mark
+	congestedQueue  = 3 * time.Second  // of mail accepted for a congested path
+	clearQueue      = 20 * time.Second // and for a clear one
+	heldPatience    = 30 * time.Second // for the rest of a message
+	lastWord        = 30 * 24 * time.Hour
+	clockTolerance  = time.Second
+	maxClockRefresh = 5 * time.Minute
+)

@@ -1,0 +1,125 @@
+package mail
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"harborline.example/voltmesh/internal/keeper"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// An era is a random name for an unbroken stretch of a node's history. A node that cannot prove its history
+// complete starts a new one. It takes a message only if it owns the era that the message was first sent to, because
+// only then can it tell that it has not taken the message before.
+type era uint64
+
+// allEras is named by a message whose first era is not known. A node owns it if it has never lost history.
+const allEras era = 1
+
+func (e era) append(b []byte) []byte { return binary.BigEndian.AppendUint64(b, uint64(e)) }
+
+func readEra(r *wire.Reader) era { return era(r.Uint64()) }
+
+// A lineage is what a boot hands on to the next.
+type lineage struct {
+	rank    uint64 // above that of every lineage that it has absorbed; 0 before a node's first boot
+	boot    bootID
+	era     era
+	doubt   bool     // some friend that has not answered may hold history that was never merged
+	owned   []era    // oldest first
+	claimed []era    // will be owned if the doubt is cleared
+	blind   []bootID // the latest blind boots, oldest first
+}
+
+func (l *lineage) encode() []byte {
+	b := wire.AppendBool(l.era.append(l.boot.append(binary.AppendUvarint(nil, l.rank))), l.doubt)
+	return appendList(appendList(appendList(b, l.owned), l.claimed), l.blind)
+}
+
+func decodeLineage(b []byte) (lineage, error) {
+	r := wire.NewReader(b)
+	l := lineage{
+		readNumber(r), readBoot(r), readEra(r), r.Bool(),
+		readList[era](r, maxEras), readList[era](r, maxEras), readList[bootID](r, maxBlindBoots),
+	}
+	return l, r.Close()
+}
+
+// union joins lists in order. Past the limit it drops the oldest, but never the very first.
+func union[T comparable](limit int, lists ...[]T) (all []T) {
+	for _, v := range slices.Concat(lists...) {
+		if !slices.Contains(all, v) {
+			all = append(all, v)
+		}
+	}
+	return slices.Delete(all, min(1, len(all)), min(1, len(all))+max(0, len(all)-limit))
+}
+
+// absorb joins the lineage of another earlier boot.
+func (l *lineage) absorb(other lineage) {
+	if other.rank > l.rank || other.rank == l.rank && other.boot > l.boot {
+		*l, other = other, *l
+	}
+	l.blind = union(maxBlindBoots, other.blind, l.blind)
+	if l.doubt && other.rank > 0 {
+		l.claimed = union(maxEras, other.owned, other.claimed, l.claimed)
+	}
+}
+
+// sure reports whether nothing that an earlier boot confirmed can still be out there.
+func (b *Box) sure(h keeper.History) bool { return h.Complete && (h.Final || !b.past.doubt) }
+
+// beginLineage gives this boot its id and its era.
+func (b *Box) beginLineage(h keeper.History) {
+	// The time of day only helps to order boots that know nothing of each other. Nothing depends on its being right.
+	generation := b.past.rank + 1
+	if wall := b.host.Wall(); plausible(wall) {
+		generation = max(generation, uint64(wall.Unix()-earliestWall)/16)
+	}
+	random := wire.NewReader(b.random[:])
+	b.self = lineage{rank: generation, boot: newBootID(generation, random.Uint64(), !b.sure(h)), era: b.past.era}
+	if !h.Complete || b.past.rank == 0 {
+		b.self.era = readEra(random) | 2
+	}
+	b.updateLineage(h)
+}
+
+// updateLineage writes down what this boot can vouch for. That grows as late answers come in.
+func (b *Box) updateLineage(h keeper.History) {
+	self, past := &b.self, &b.past
+	var inherited []era
+	if h.Complete {
+		inherited = past.owned
+	}
+	if h.Complete && h.Final {
+		inherited = slices.Concat(past.claimed, past.owned)
+	}
+	self.owned = union(maxEras, inherited, self.owned, []era{self.era})
+	self.doubt, self.claimed = !h.Final && !b.sure(h), nil
+	if self.doubt {
+		self.claimed = union(maxEras, past.claimed, past.owned)
+	}
+	if self.blind = past.blind; self.boot.blind() {
+		self.blind = union(maxBlindBoots, past.blind, []bootID{self.boot})
+	}
+	self.rank = max(self.rank, past.rank+1)
+	if old := b.store.Get(lineageKey); !bytes.Equal(old, self.encode()) {
+		self.rank++
+		b.store.Put(lineageKey, self.encode())
+	}
+}
+
+func (b *Box) owns(e era) bool { return slices.Contains(b.self.owned, e) }
+
+func (b *Box) mergeLineage(value []byte) {
+	other, err := decodeLineage(value)
+	if err != nil || other.boot == b.self.boot {
+		return
+	}
+	if b.past.absorb(other); b.phase == catchingUp {
+		b.store.Put(lineageKey, b.past.encode())
+	} else {
+		b.updateLineage(b.history)
+	}
+}

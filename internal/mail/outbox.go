@@ -1,0 +1,255 @@
+package mail
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/keeper"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+type outbox struct {
+	serial      uint64 // of the last letter of this boot
+	letters     map[position]*letter
+	letterBytes int
+	deadlines   timers[*letter]
+	clocks      clocks
+	peers       map[identity.Name]*peer
+	timeouts    timers[*peer]
+	dispatched  []*peer
+	hints       map[identity.Name]era // of nodes that have written to this one
+}
+
+// A stream is the letters of one boot to one destination, in order.
+type stream struct {
+	boot     bootID
+	peer     *peer
+	letters  []*letter
+	gone     int    // of those, the ones that are only waiting to be removed
+	replaces bootID // the destination's current stream, if it is another
+	partial  uint64 // the letter of which the destination holds some pieces
+	have     int
+}
+
+// Send offers a message. It calls done exactly once, perhaps before it returns.
+func (b *Box) Send(now time.Duration, offer Offer, done func(Accepted, error)) {
+	answer := func(id position, err error) {
+		if err != nil {
+			b.status.Refused++
+			done(Accepted{}, err)
+		} else {
+			done(Accepted{messageID(b.name, id), b.store.Copies()}, nil)
+		}
+	}
+	if err := b.checkOffer(&offer); err != nil {
+		answer(position{}, err)
+		return
+	}
+	rep := newRepeat(&offer)
+	if id, same, found := b.findRepeat(rep); found {
+		if l := b.letters[id]; !same {
+			answer(id, ErrKeyReused)
+		} else if l == nil || l.ready {
+			answer(id, nil)
+		} else {
+			b.awaitLetter(l, func(_ time.Duration, err error) { answer(id, err) })
+		}
+		return
+	}
+	if err := b.checkRoom(now, &offer); err != nil {
+		answer(position{}, err)
+		return
+	}
+	b.serial++
+	l := &letter{
+		id: position{b.self.boot, b.serial}, note: note{to: offer.To}, size: len(offer.Body), repeat: rep,
+		due: now + offer.Deadline, lifetime: offer.Deadline, clock: b.clock(now, b.self.boot),
+	}
+	p := b.peer(offer.To)
+	p.number++
+	l.number = p.number
+	b.enqueue(now, l)
+	b.store.Put(l.id.key(letterKeys), l.encode(offer.Body))
+	b.indexRepeat(l.id, rep)
+	l.ticket = b.store.Ticket()
+	b.awaitLetter(l, func(now time.Duration, err error) {
+		if err != nil {
+			b.withdraw(l)
+		} else {
+			b.status.Accepted++
+			l.ready = true
+			b.deadlines.set(l, min(now+linger, l.due))
+			b.dispatch(p)
+		}
+		answer(l.id, err)
+	})
+	if b.talksTo(p.name) && !p.armed() {
+		b.locate(now, p) // the look-up runs while the disks sync
+	}
+}
+
+func (b *Box) awaitLetter(l *letter, run func(time.Duration, error)) {
+	i, _ := slices.BinarySearchFunc(b.requests, l.ticket+1, func(w waiter, t keeper.Ticket) int { return cmp.Compare(w.ticket, t) })
+	b.requests = slices.Insert(b.requests, i, waiter{ticket: l.ticket, run: run})
+}
+
+func (b *Box) checkOffer(o *Offer) error {
+	o.Deadline = cmp.Or(o.Deadline, DefaultDeadline)
+	name, err := identity.ParseName(string(o.To))
+	switch o.To = name; {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrBadOffer, err)
+	case len(o.Body) > MaxBody:
+		return ErrTooLarge
+	case o.Deadline < MinDeadline || o.Deadline > MaxDeadline:
+		return fmt.Errorf("%w: the deadline is %s, and must be from 1 s to 7 days", ErrBadOffer, o.Deadline)
+	case len(o.IdempotencyKey) > MaxIdempotencyKey:
+		return fmt.Errorf("%w: the idempotency key is longer than %d bytes", ErrBadOffer, MaxIdempotencyKey)
+	case b.phase == open:
+		return nil
+	case b.store.Failing():
+		return ErrDiskFull
+	}
+	return ErrCatchingUp
+}
+
+func (b *Box) checkRoom(now time.Duration, o *Offer) error {
+	weight := len(o.Body) + messageOverhead
+	switch {
+	case b.store.Failing():
+		return ErrDiskFull
+	case b.store.Backlog() >= offerBacklog:
+		return &Busy{"the disk and the keepers are behind", time.Second}
+	case len(b.letters) >= maxLetters || b.letterBytes+weight > maxOutboxBytes:
+		return &Busy{"the outbox is full", slowProbe}
+	}
+	if p := b.peers[o.To]; p != nil {
+		return b.checkPeer(now, p, weight)
+	}
+	return nil
+}
+
+// enqueue puts a letter in its stream. A peer's streams are oldest first, and this boot's is last.
+func (b *Box) enqueue(now time.Duration, l *letter) *peer {
+	p := b.peer(l.to)
+	i := slices.IndexFunc(p.streams, func(s *stream) bool {
+		return s.boot == b.self.boot || l.id.boot != b.self.boot && s.boot >= l.id.boot
+	})
+	if i < 0 {
+		i = len(p.streams)
+	}
+	if i == len(p.streams) || p.streams[i].boot != l.id.boot {
+		p.streams = slices.Insert(p.streams, i, &stream{boot: l.id.boot, peer: p})
+	}
+	s := p.streams[i]
+	i, _ = slices.BinarySearchFunc(s.letters, l.number, func(l *letter, n uint64) int { return cmp.Compare(l.number, n) })
+	s.letters, l.stream, l.leftAt = slices.Insert(s.letters, i, l), s, wire.Never
+	if b.letters == nil {
+		b.letters = map[position]*letter{}
+	}
+	b.letters[l.id] = l
+	l.clock.letters++
+	b.count(l, +1)
+	switch {
+	case l.shown == unconfirmed:
+		b.deadlines.set(l, max(now+linger, l.due)+lastWord)
+	case l.ready:
+		b.deadlines.set(l, l.due)
+	}
+	return p
+}
+
+// count adds a letter to the totals, or takes it out.
+func (b *Box) count(l *letter, sign int) {
+	p := l.stream.peer
+	b.letterBytes += sign * l.weight()
+	p.bytes += sign * l.weight()
+	p.letters += sign
+	p.pieces += sign * pieceCount(l.size)
+	if l.shown == unconfirmed {
+		b.status.Unconfirmed += sign
+	} else {
+		b.status.Pending += sign
+	}
+}
+
+// withdraw takes back a letter that the disk refused. It was never written, so no keeper has it either.
+func (b *Box) withdraw(l *letter) {
+	b.store.Delete(l.id.key(letterKeys))
+	b.forgetRepeat(l.id, l.repeat)
+	l.decided = true
+	b.remove(l)
+}
+
+// remove drops a decided letter from memory.
+func (b *Box) remove(l *letter) {
+	s, p := l.stream, l.stream.peer
+	delete(b.letters, l.id)
+	b.count(l, -1)
+	b.release(l.clock)
+	l.gone = true
+	for s.gone++; len(s.letters) > 0 && s.letters[0].gone; s.gone-- {
+		s.letters[0], s.letters = nil, s.letters[1:]
+	}
+	if 2*s.gone > len(s.letters) {
+		s.letters, s.gone = slices.DeleteFunc(s.letters, func(l *letter) bool { return l.gone }), 0
+	}
+	if len(s.letters) == 0 {
+		p.streams = slices.DeleteFunc(p.streams, func(other *stream) bool { return other == s })
+	}
+	if len(p.streams) == 0 {
+		b.rest(p)
+	}
+	if len(b.letters) == 0 {
+		b.letters, b.deadlines = nil, nil
+	}
+}
+
+// runOutbox handles deadlines and timeouts, and sends what may be sent.
+func (b *Box) runOutbox(now time.Duration) (next time.Duration) {
+	for b.deadlines.next() <= now && b.store.Backlog() < deadlineBacklog {
+		b.age(now, b.deadlines.pop())
+	}
+	for b.timeouts.next() <= now {
+		b.onTimeout(now, b.timeouts.pop())
+	}
+	for _, p := range b.dispatched {
+		p.dispatched = false
+		b.pump(now, p)
+	}
+	b.dispatched = nil
+	next = min(b.timeouts.next(), b.watchClocks(now))
+	if at := b.deadlines.next(); at > now { // if not, the store will wake us when the backlog shrinks
+		next = min(next, at)
+	}
+	return next
+}
+
+// age takes a letter's next step toward its deadline, and past it.
+func (b *Box) age(now time.Duration, l *letter) {
+	p := l.stream.peer
+	switch {
+	case now < l.due:
+		// It is slow enough that a crash may find it here, so write down where it went, or that it is waiting.
+		if l.era == 0 && p.era != 0 && p.tries == 0 && p.located {
+			l.era = p.era
+		}
+		l.parked = l.parked || l.era == 0
+		b.store.Put(l.id.key(noteKeys), l.note.encode())
+		b.deadlines.set(l, l.due)
+	case l.failedAt.n != 0:
+		b.settle(now, l, unknown) // nothing has been heard for a month
+	case !l.recovered && !l.mayHaveLeft && (b.store.Copies() > 1 || b.store.Friendless()):
+		// With no keeper to witness this, an old disk could bring the letter back and send it.
+		b.settle(now, l, expired)
+		b.dispatch(p)
+	default:
+		b.fail(now, l)
+		b.deadlines.set(l, now+lastWord)
+		p.probedAt = 0
+		b.dispatch(p)
+	}
+}

@@ -1,0 +1,207 @@
+package mail
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// A peer is a destination, and what is known of the path to it. Its timer is set while it owes an answer.
+type peer struct {
+	timer
+	name    identity.Name
+	number  uint64 // of the last letter of this boot
+	streams []*stream
+	letters int
+	bytes   int
+	pieces  int
+
+	era       era // as last heard
+	recordEra era // as last looked up
+	located   bool
+
+	window, threshold float64 // in pieces
+	rtt, deviation    time.Duration
+	congestedAt       time.Duration // when the window last shrank for a mark; 0 if never
+	probedAt          time.Duration
+	wokenAt           time.Duration
+	tries             int  // timeouts since the last progress
+	stalled           bool // only probes are sent, until one is answered
+	full              bool // its inbox is
+	heard             bool // since the last timeout
+	dispatched        bool
+}
+
+func (b *Box) peer(name identity.Name) *peer {
+	p := b.peers[name]
+	if p == nil {
+		if b.peers == nil {
+			b.peers = map[identity.Name]*peer{}
+		}
+		p = &peer{name: name, era: b.hints[name], window: firstWindow, threshold: maxWindow}
+		b.peers[name] = p
+	}
+	return p
+}
+
+// rest resets a peer that is owed nothing. It stays for the rest of the boot, because its numbers must go on.
+func (b *Box) rest(p *peer) {
+	b.timeouts.stop(p)
+	p.streams, p.tries, p.stalled, p.full, p.probedAt = nil, 0, false, false, 0
+	p.window = min(p.window, firstWindow)
+}
+
+// dispatch has the next Advance send what the peer's window allows.
+func (b *Box) dispatch(p *peer) {
+	if !p.dispatched {
+		p.dispatched, b.dispatched = true, append(b.dispatched, p)
+	}
+}
+
+func (b *Box) locate(now time.Duration, p *peer) bool {
+	if p.name == b.name {
+		p.era, p.located = b.self.era, true
+		return true
+	}
+	var recorded uint64
+	recorded, p.located = b.office.Locate(now, p.name)
+	if e := era(recorded); p.located && e != 0 && e != p.recordEra {
+		if p.era == 0 || p.recordEra != 0 {
+			p.era = e
+		}
+		p.recordEra = e
+	}
+	return p.located
+}
+
+// heardFrom notes a sign of life that is not a receipt, so that a reply needs no look-up.
+func (b *Box) heardFrom(now time.Duration, name identity.Name, e era) {
+	if p := b.peers[name]; p != nil {
+		if p.era = e; !p.full && (p.stalled || !p.located) {
+			b.wake(now, p)
+		}
+		return
+	}
+	if b.hints == nil || len(b.hints) >= maxHints {
+		b.hints = map[identity.Name]era{}
+	}
+	b.hints[name] = e
+}
+
+// wake sends again at once, if the peer is waiting for a way or has been silent.
+func (b *Box) wake(now time.Duration, p *peer) {
+	if !p.armed() || p.located && (p.tries == 0 || p.full || now < p.wokenAt+wakeInterval) {
+		return
+	}
+	if p.located {
+		p.wokenAt = now
+	} else {
+		p.tries = min(p.tries, 1)
+	}
+	p.stalled, p.probedAt = false, 0
+	p.rewind()
+	b.timeouts.stop(p)
+	b.dispatch(p)
+}
+
+// rewind forgets what is on its way, so that it is sent again.
+func (p *peer) rewind() {
+	for _, s := range p.streams {
+		for _, l := range s.letters {
+			if l.pursued() && l.sent == 0 {
+				break
+			}
+			l.sent = 0
+		}
+	}
+}
+
+// timeout is how long to wait for the next receipt.
+func (p *peer) timeout() time.Duration {
+	wait := firstTimeout
+	if p.rtt != 0 {
+		wait = min(max(p.rtt+4*p.deviation, minTimeout), maxTimeout)
+	}
+	switch {
+	case p.tries >= slowProbeAfter:
+		return slowProbe
+	case p.tries > dataResends:
+		return probeInterval
+	case p.tries > 1:
+		return min(wait<<(p.tries-1), max(wait, probeInterval))
+	}
+	return wait
+}
+
+func (b *Box) onTimeout(now time.Duration, p *peer) {
+	if b.office.Queued(p.name) > 0 {
+		b.timeouts.set(p, now+p.timeout()) // the last copy has not even left
+		return
+	}
+	if p.located && !p.heard {
+		b.office.Unanswered(now, p.name)
+	}
+	if p.tries++; p.tries == 1 && p.located && p.window > firstWindow {
+		p.threshold = p.window / 2
+	}
+	if p.located {
+		p.window = min(p.window, resendWindow)
+	}
+	p.heard, p.probedAt = false, 0
+	p.stalled = p.full || p.located && p.tries > dataResends
+	p.rewind()
+	b.dispatch(p)
+}
+
+func (p *peer) measure(rtt time.Duration) {
+	rtt = min(max(rtt, stampStep), maxTimeout)
+	if p.rtt == 0 {
+		p.rtt, p.deviation = rtt, rtt/2
+		return
+	}
+	p.deviation += ((p.rtt - rtt).Abs() - p.deviation) / 4
+	p.rtt += (rtt - p.rtt) / 8
+}
+
+// steer halves the window at most once a round trip on a mark, and otherwise grows it as TCP does.
+func (p *peer) steer(now time.Duration, pieces int, congested bool) {
+	switch {
+	case congested && (p.congestedAt == 0 || now >= p.congestedAt+p.rtt):
+		p.window = max(1, p.window/2)
+		p.threshold, p.congestedAt = p.window, now
+	case congested:
+	case p.window < p.threshold:
+		p.window = min(p.window+float64(pieces), p.threshold)
+	default:
+		p.window = min(p.window+min(1, float64(pieces)/p.window), maxWindow)
+	}
+}
+
+// checkPeer refuses what cannot be expected to move. A peer that is merely out of reach gets the whole quota.
+func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
+	if p.letters >= maxPeerLetters || p.bytes+weight > maxPeerBytes {
+		return &Busy{"too much mail is waiting for " + string(p.name), slowProbe}
+	}
+	if p.full && p.letters >= fullPeerQueue {
+		return &Busy{"the inbox of " + string(p.name) + " is full", probeInterval}
+	}
+	if p.letters == 0 {
+		return nil
+	}
+	busy := &Busy{"the path to " + string(p.name) + " is congested", time.Second}
+	if first := p.streams[0].letters[0]; first.pursued() && first.leftAt < now-congestedQueue && b.office.Queued(p.name) > 0 {
+		return busy
+	}
+	if p.tries > 0 || p.rtt == 0 {
+		return nil
+	}
+	allowed := clearQueue
+	if p.congestedAt != 0 && now < p.congestedAt+congestionSpan {
+		allowed = congestedQueue
+	}
+	if queue := time.Duration((float64(p.pieces) - p.window) / p.window * float64(p.rtt)); queue > allowed {
+		busy.RetryAfter = min(max((queue-allowed/2).Round(time.Second), time.Second), time.Minute)
+		return busy
+	}
+	return nil
+}

@@ -1,0 +1,227 @@
+package mail
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/post"
+)
+
+// An arrival holds the pieces from one sender that cannot enter the inbox yet. Its timer discards them.
+type arrival struct {
+	timer
+	from     identity.Name
+	stream   bootID
+	messages []*partial // by number
+	reserved int        // pieces
+}
+
+type partial struct {
+	piece  // the first that came, without its data
+	pieces [][]byte
+	have   int // from the first, with none missing
+	hops   int
+}
+
+// A reply is a receipt that is owed. Requests that come together share one.
+type reply struct {
+	replyKey
+	live      bool
+	stamp     stamp
+	congested bool
+	noRoom    bool
+}
+
+type replyKey struct {
+	to     identity.Name
+	stream bootID
+	asked  era
+}
+
+func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
+	if b.store.Failing() || b.unsent+len(b.replies) >= maxReplies {
+		return // no receipt could be sent; the sender will ask again
+	}
+	r := reply{replyKey{d.From, q.stream, q.era}, q.live, q.stamp, d.Congested, false}
+	answer := true
+	if src := b.source(d.From); b.owns(q.era) {
+		if in := src.admit(q, b.self.boot); in != nil {
+			in.prune(q.settled)
+			for _, void := range q.voids {
+				in.refuse(void)
+			}
+			if q.piece != nil && src.current == q.stream && in.verdict(q.piece.number) == undecided {
+				answer, r.noRoom = b.hold(now, d, q, in.next)
+			}
+			answer = b.drain(now, d.From, &src) || answer
+			b.putSource(d.From, &src)
+		}
+	}
+	if answer || q.urgent || d.Congested {
+		b.owe(r)
+	}
+}
+
+// hold puts a piece with the others of its message. It reports whether the sender should hear at once.
+//
+// A message reserves room for all its pieces with its first, so that any that has begun can finish. Half the room is
+// only for messages that are next in their streams.
+func (b *Box) hold(now time.Duration, d post.Datagram, q *request, next uint64) (answer, noRoom bool) {
+	pc, a := q.piece, b.arrivals[d.From]
+	if a != nil && a.stream != q.stream {
+		b.discard(a)
+		a = nil
+	}
+	if a == nil {
+		a = &arrival{from: d.From, stream: q.stream}
+	}
+	i, found := slices.BinarySearchFunc(a.messages, pc.number, func(m *partial, n uint64) int { return cmp.Compare(m.number, n) })
+	if !found {
+		count, room, share := pieceCount(pc.size), maxHeld/2, maxPeerHeld-maxPieces
+		isNext := pc.after < next
+		if isNext {
+			if room, share = maxHeld, maxPeerHeld; count == 1 {
+				room = maxHeldSmall
+			}
+			b.dropHeld(a, func(m *partial) bool { return m.number < pc.number && m.number > pc.after })
+			i, _ = slices.BinarySearchFunc(a.messages, pc.number, func(m *partial, n uint64) int { return cmp.Compare(m.number, n) })
+		}
+		if b.inboxFull() || b.heldPieces+count > room || a.reserved+count > share {
+			return true, isNext
+		}
+		a.messages = slices.Insert(a.messages, i, &partial{piece: *pc, pieces: make([][]byte, count)})
+		a.reserved += count
+		b.heldPieces += count
+	}
+	m := a.messages[i]
+	if m.size != pc.size || m.serial != pc.serial {
+		b.status.BadDatagrams++
+		return false, false
+	}
+	had := m.have
+	m.pieces[pc.index], m.data, m.after, m.hops = pc.data, nil, min(m.after, pc.after), max(m.hops, d.Hops)
+	for m.have < len(m.pieces) && m.pieces[m.have] != nil {
+		m.have++
+	}
+	if b.arrivals == nil {
+		b.arrivals = map[identity.Name]*arrival{}
+	}
+	b.arrivals[d.From] = a
+	if !a.armed() || m.have > had {
+		b.stale.set(a, now+heldPatience)
+	}
+	return m.after < next && m.have > had && (m.have > had+1 || m.have%piecesPerAck == 0), false
+}
+
+// drain moves the messages that are whole and next in order to the inbox. It reports whether there were any.
+func (b *Box) drain(now time.Duration, from identity.Name, src *source) (took bool) {
+	a := b.arrivals[from]
+	if a == nil {
+		return false
+	}
+	in := src.find(a.stream)
+	if in == nil || src.current != a.stream {
+		b.discard(a)
+		return false
+	}
+	for _, m := range a.messages {
+		if b.inboxFull() || b.store.Backlog() >= receiveBacklog {
+			break
+		}
+		if m.have == len(m.pieces) && m.after < in.next && in.verdict(m.number) == undecided && in.take(m.number) {
+			b.deliver(now, entry{from, position{a.stream, m.serial}, m.hops, slices.Concat(m.pieces...)})
+			took = true
+		}
+	}
+	if b.dropHeld(a, func(m *partial) bool { return in.verdict(m.number) != undecided }); len(a.messages) == 0 {
+		b.discard(a)
+	}
+	return took
+}
+
+func (b *Box) dropHeld(a *arrival, drop func(*partial) bool) {
+	a.messages = slices.DeleteFunc(a.messages, func(m *partial) bool {
+		if !drop(m) {
+			return false
+		}
+		a.reserved -= len(m.pieces)
+		b.heldPieces -= len(m.pieces)
+		return true
+	})
+}
+
+func (b *Box) discard(a *arrival) {
+	b.heldPieces -= a.reserved
+	b.stale.stop(a)
+	delete(b.arrivals, a.from)
+}
+
+func (b *Box) owe(r reply) {
+	if i, ok := b.replyIndex[r.replyKey]; ok {
+		r.congested, r.noRoom = r.congested || b.replies[i].congested, r.noRoom || b.replies[i].noRoom
+		b.replies[i] = r
+		return
+	}
+	if b.replyIndex == nil {
+		b.replyIndex = map[replyKey]int{}
+	}
+	b.replyIndex[r.replyKey] = len(b.replies)
+	b.replies = append(b.replies, r)
+}
+
+// queueReplies writes the receipts that are owed, to be sent when what they say is kept.
+// It reports whether there were any.
+func (b *Box) queueReplies(now time.Duration) bool {
+	replies := b.replies
+	b.replies, b.replyIndex = nil, nil
+	for _, r := range replies {
+		payload := b.receipt(now, r).encode()
+		b.unsent++
+		b.awaitFor(now, r.to, func(now time.Duration, _ error) {
+			b.unsent--
+			b.office.Send(now, r.to, post.Signal, payload)
+			b.resume(now, r)
+		})
+	}
+	return len(replies) > 0
+}
+
+// resume takes the messages that only a backlog of writes held up.
+func (b *Box) resume(now time.Duration, r reply) {
+	if a := b.arrivals[r.to]; a == nil || a.stream != r.stream || b.store.Failing() {
+		return
+	}
+	if src := b.source(r.to); b.drain(now, r.to, &src) {
+		b.putSource(r.to, &src)
+		b.owe(r)
+	}
+}
+
+func (b *Box) receipt(now time.Duration, r reply) *receipt {
+	src := b.source(r.to)
+	c := &receipt{
+		stream: r.stream, current: src.current, asked: r.asked, owned: b.owns(r.asked), era: b.self.era, stamp: r.stamp,
+		full: r.noRoom || b.inboxFull(), congested: r.congested || b.store.Backlog() >= offerBacklog,
+	}
+	if !c.owned {
+		c.uptime = now - b.bootedAt
+	}
+	in := src.find(r.stream)
+	if in == nil {
+		if !r.live && r.stream <= src.forgot {
+			c.progress = progress{floor: maxNumber, next: maxNumber}
+		}
+		return c
+	}
+	c.progress = in.brief()
+	if a := b.arrivals[r.to]; a != nil && a.stream == r.stream {
+		for _, m := range a.messages {
+			if m.after < in.next {
+				c.partial, c.have = m.number, m.have
+			}
+		}
+	}
+	return c
+}

@@ -1,0 +1,181 @@
+package mail
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// catchUp follows the search for the node's history, and returns when it next gives up on something.
+func (b *Box) catchUp(now time.Duration) (next time.Duration) {
+	h := b.store.History()
+	if h != b.history {
+		fetched := h.Fetches != b.history.Fetches
+		if b.history = h; b.phase != catchingUp {
+			b.updateLineage(h)
+		}
+		if b.phase == open {
+			if fetched {
+				b.adoptLetters(now)
+			}
+			b.host.InboxGrew()
+			b.host.OutcomesGrew()
+		}
+	}
+	if b.talking {
+		return wire.Never
+	}
+	talkAt, openAt := wire.Never, b.bootedAt+alonePatience
+	switch {
+	case h.Complete || h.Final:
+		talkAt, openAt = now, now
+	case b.firstLinkAt != wire.Never:
+		if talkAt = b.firstLinkAt + historyPatience; h.Fetching {
+			talkAt = b.firstLinkAt + fetchPatience
+		}
+		openAt = talkAt
+	}
+	if b.phase == catchingUp {
+		if now < openAt {
+			return openAt
+		}
+		// The box opens without waiting for the new lineage to be written, so that a full disk can still be read.
+		b.await(now, &b.safe, func(now time.Duration, _ error) { b.open(now) })
+		b.phase = opening
+		b.beginLineage(h)
+		b.store.Start()
+	}
+	if b.phase != open {
+		return wire.Never
+	}
+	if now < talkAt {
+		return talkAt
+	}
+	b.startTalking(now)
+	return wire.Never
+}
+
+func (b *Box) open(now time.Duration) {
+	b.phase = open
+	b.adoptLetters(now)
+	for key := range b.store.Scan(bootKeys, "") {
+		boot := bootOfKey(key, bootKeys)
+		if b.sure(b.history) && !slices.ContainsFunc(b.clocks.list, func(c *clock) bool { return c.boot == boot }) {
+			b.store.Delete(key)
+		}
+	}
+	b.host.InboxGrew()
+	b.host.OutcomesGrew()
+}
+
+func (b *Box) startTalking(now time.Duration) {
+	b.talking = true
+	for _, d := range b.early {
+		b.Receive(now, d)
+	}
+	b.early = nil
+	for _, name := range slices.Sorted(maps.Keys(b.peers)) {
+		b.dispatch(b.peers[name])
+	}
+}
+
+// adoptLetters takes up the letters of earlier boots that are on disk and not yet in memory.
+func (b *Box) adoptLetters(now time.Duration) {
+	var found []*letter
+	for key, value := range b.store.Scan(letterKeys, "") {
+		if l, _, err := decodeLetter(positionOfKey(key, letterKeys), value); err == nil && b.letters[l.id] == nil {
+			found = append(found, l)
+		}
+	}
+	for _, l := range found {
+		if b.store.Get(l.id.key(letterKeys)) == nil {
+			continue
+		}
+		if n, err := decodeNote(b.store.Get(l.id.key(noteKeys))); err == nil {
+			l.note = n
+		}
+		l.ready, l.recovered, l.abandoned = true, true, l.failedAt.n != 0
+		if l.abandoned {
+			l.shown = unconfirmed
+		}
+		l.clock = b.clock(now, l.id.boot)
+		l.due = min(l.due+l.clock.origin, now+l.lifetime)
+		b.dispatch(b.enqueue(now, l))
+	}
+}
+
+// merge writes the union of a fact that a friend held and this node's own.
+func (b *Box) merge(key string, value []byte) {
+	for _, kind := range [...]struct {
+		prefix string
+		merge  func(key string, value []byte)
+	}{
+		{lineageKey, func(_ string, value []byte) { b.mergeLineage(value) }},
+		{bootKeys, b.mergeBootFact},
+		{letterKeys, b.mergeLetter},
+		{noteKeys, b.mergeNote},
+		{resultKeys, b.mergeResult},
+		{sourceKeys, b.mergeSource},
+		{inboxKeys, b.mergeEntry},
+		{ackedKeys, b.mergeAcked},
+	} {
+		if strings.HasPrefix(key, kind.prefix) {
+			kind.merge(key, value)
+		}
+	}
+}
+
+func (b *Box) mergeLetter(key string, value []byte) {
+	l, _, err := decodeLetter(positionOfKey(key, letterKeys), value)
+	if err != nil || b.store.Get(key) != nil {
+		return
+	}
+	if _, settled := b.result(l.id); !settled {
+		b.store.Put(key, value)
+		b.indexRepeat(l.id, l.repeat)
+	}
+}
+
+func (b *Box) mergeNote(key string, value []byte) {
+	id := positionOfKey(key, noteKeys)
+	theirs, err := decodeNote(value)
+	if _, settled := b.result(id); err != nil || settled {
+		return
+	}
+	ours, _ := decodeNote(b.store.Get(key))
+	merged := ours
+	merged.to, merged.parked = theirs.to, ours.parked || theirs.parked
+	if ours.era == 0 {
+		merged.era = theirs.era
+	}
+	if ours.failedAt.n == 0 && theirs.failedAt.n != 0 {
+		merged.failedAt = theirs.failedAt
+		b.putEvent(theirs.failedAt, event{id, theirs.to, unconfirmed})
+	}
+	if merged != ours {
+		b.store.Put(key, merged.encode())
+	}
+	if l := b.letters[id]; l != nil && !l.decided {
+		if l.era == 0 {
+			l.era = merged.era
+		}
+		l.abandoned = l.abandoned || merged.failedAt.n != 0
+	}
+}
+
+func (b *Box) mergeResult(key string, value []byte) {
+	id := positionOfKey(key, resultKeys)
+	r, err := decodeResult(value)
+	if _, settled := b.result(id); err != nil || settled {
+		return
+	}
+	if l := b.letters[id]; l != nil {
+		// Clients may have seen it pending in this boot, so it needs an event of this boot.
+		b.settle(0, l, r.fate)
+		return
+	}
+	b.putResult(id, r)
+}
