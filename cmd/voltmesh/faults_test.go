@@ -1,0 +1,97 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/store"
+)
+
+var storeFile = filepath.Join(folder.DataDir, store.FileName)
+
+func TestDamagedStoreIsRecoveredFromKeepers(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(*member){
+		"flipped bit": func(m *member) { m.edit(storeFile, "need insulin", "need insulio") },
+		"zeroed end": func(m *member) {
+			path := filepath.Join(m.dir, storeFile)
+			content, err := os.ReadFile(path)
+			check(m.t, err)
+			clear(content[2*4096:]) // all but the two pages that say where the rest is
+			check(m.t, os.WriteFile(path, content, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			members := line(t, 2)
+			a, b := members[0], members[1]
+			a.do("send", b.name, "need insulin", "--wait")
+			b.kill()
+			harm(b)
+			b.start()
+			a.do("send", b.name, "and water", "--wait")
+			b.expectInbox("node-0: need insulin", "node-0: and water")
+			if b.status().Store.Damage == "" || !strings.Contains(b.log.String(), "damaged") {
+				t.Error("the damage was not reported")
+			}
+		})
+	}
+}
+
+func TestStoreDamagedUnderARunningNode(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	a, b := members[0], members[1]
+	a.do("send", b.name, "need insulin", "--wait")
+	check(t, os.Truncate(filepath.Join(b.dir, storeFile), 2*4096))
+	eventually(t, "the damage to be noticed", func() bool {
+		if page, err := b.api.Inbox(t.Context(), "", 0); err == nil && len(page.Messages) != 1 {
+			t.Fatalf("the inbox holds %d messages", len(page.Messages))
+		}
+		a.do("send", "nobody", "makes its keeper write", "--deadline", "1s")
+		return strings.Contains(b.log.String(), "the store is damaged")
+	})
+	a.do("send", b.name, "and water", "--wait")
+	b.expectInbox("node-0: need insulin", "node-0: and water")
+}
+
+// Only b dials, and it knows a by a host name. Then b moves, as it does behind a NAT, and each side restarts.
+func TestChangedAddress(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	a, b := enroll(authority, "a"), enroll(authority, "b")
+	a.do("friend", "add", b.do("friend", "card"))
+	a.edit(folder.SettingsFile, `address = "`+b.listen+`"`, "")
+	b.do("friend", "add", a.do("friend", "card", "--address", strings.Replace(a.listen, "127.0.0.1", "localhost", 1)))
+	a.start()
+	b.start()
+	a.do("send", "b", "one", "--wait")
+
+	b.kill()
+	moved := freeAddress()
+	b.edit(folder.SettingsFile, b.listen, moved)
+	b.start()
+	a.do("send", "b", "two", "--wait")
+	if got := a.status().Friends[0].Address; got != moved {
+		t.Errorf("a has b at %s, not %s", got, moved)
+	}
+
+	a.kill()
+	a.start()
+	a.do("send", "b", "three", "--wait")
+
+	// Now a moves, and b's owner edits the settings by hand.
+	a.kill()
+	moved = freeAddress()
+	a.edit(folder.SettingsFile, a.listen, moved)
+	a.start()
+	b.edit(folder.SettingsFile, strings.Replace(a.listen, "127.0.0.1", "localhost", 1), moved)
+	check(t, b.process.Process.Signal(syscall.SIGHUP))
+	a.awaitLink(b)
+	a.do("send", "b", "four", "--wait")
+	b.expectInbox("a: one", "a: two", "a: three", "a: four")
+}

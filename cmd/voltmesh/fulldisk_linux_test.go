@@ -1,0 +1,60 @@
+package main
+
+import (
+	"errors"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/client"
+)
+
+// onFullDisk runs a command that cannot write a byte to any file.
+var onFullDisk = []string{"sh", "-c", `ulimit -S -f 0 && exec "$0" "$@"`}
+
+func TestFullDisk(t *testing.T) {
+	t.Parallel()
+	members := line(t, 3)
+	a, relay, c := members[0], members[1], members[2]
+	a.do("send", relay.name, "before", "--wait")
+	relay.kill()
+	relay.start(onFullDisk...)
+
+	eventually(t, "a refusal for the full disk", func() bool {
+		_, err := relay.api.Send(t.Context(), a.name, []byte("refused"), client.SendOptions{})
+		refusal, ok := errors.AsType[*client.Error](err)
+		if !ok {
+			t.Fatalf("a send on a full disk gave %v", err)
+		}
+		return refusal.StatusCode == http.StatusInsufficientStorage
+	})
+	a.do("send", c.name, "relayed", "--wait")
+	during := a.do("send", relay.name, "during")
+
+	var limit unix.Rlimit
+	check(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &limit))
+	check(t, unix.Prlimit(relay.process.Process.Pid, unix.RLIMIT_FSIZE, &limit, nil))
+	a.do("sent", during, "--wait")
+	relay.do("send", a.name, "after", "--wait")
+	a.expectInbox("node-1: after")
+	relay.expectInbox("node-0: before", "node-0: during")
+	c.expectInbox("node-0: relayed")
+}
+
+func TestSaveThatIsCutShortLeavesTheFolderWhole(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	a, b, c := enroll(authority, "a"), enroll(authority, "b"), enroll(authority, "c")
+	befriend(a, b)
+	before := a.do("friend", "card") + a.do("friend", "list")
+	args := append(onFullDisk[1:], binary, "friend", "add", c.do("friend", "card"), "--dir", a.dir)
+	if out, err := exec.Command(onFullDisk[0], args...).CombinedOutput(); err == nil || !strings.Contains(string(out), "saving") {
+		t.Errorf("got %v: %s", err, out)
+	}
+	if after := a.do("friend", "card") + a.do("friend", "list"); after != before {
+		t.Errorf("the folder changed to:\n%s", after)
+	}
+}

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+)
+
+func TestTwoNodesThroughKills(t *testing.T)   { testKills(t, 2, 0, 1) }
+func TestLineOfFiveThroughKills(t *testing.T) { testKills(t, 5, 0, 2, 4) }
+
+// numbered is the body of message i. Some take many packets.
+func numbered(i int) string { return strings.Repeat(fmt.Sprint(i, ";"), 1+i%7/6*1500) }
+
+// testKills keeps mail flowing from one end of a line to the other, while each victim is killed and started again.
+func testKills(t *testing.T, n int, victims ...int) {
+	t.Parallel()
+	members := line(t, n)
+	from, to := members[0], members[n-1]
+	ctx, cancel := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer cancel()
+
+	// The sender repeats each offer under its key until it is accepted, as a client must that loses an answer.
+	var ids []string
+	var allowed, accepted, read atomic.Int64
+	clients.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+			if i := len(ids); int64(i) < allowed.Load() {
+				if a, err := from.api.Send(ctx, to.name, []byte(numbered(i)), client.SendOptions{IdempotencyKey: fmt.Sprint(i)}); err == nil {
+					ids = append(ids, a.ID)
+					accepted.Add(1)
+				}
+			}
+		}
+	})
+	// The reader keeps its cursor across the restarts.
+	var inbox []client.Message
+	clients.Go(func() {
+		for cursor := ""; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+			if page, err := to.api.Inbox(ctx, cursor, time.Minute); err == nil {
+				cursor, inbox = page.Cursor, append(inbox, page.Messages...)
+				read.Store(int64(len(inbox)))
+			}
+		}
+	})
+	const round = 40
+	for _, i := range victims {
+		before := allowed.Add(round) - round
+		eventually(t, "mail to flow", func() bool { return read.Load() >= before+5 })
+		members[i].kill()
+		allowed.Add(round)
+		if i > 0 {
+			eventually(t, "mail to pile up", func() bool { return accepted.Load() >= before+round+5 })
+		}
+		members[i].start()
+	}
+	total := allowed.Load()
+	eventually(t, "all mail to arrive", func() bool { return accepted.Load() == total && read.Load() >= total })
+	cancel()
+	clients.Wait()
+
+	var lines, wandered []string
+	for i, m := range inbox {
+		if i >= len(ids) || m.ID != ids[i] || m.From != from.name || string(m.Body) != numbered(i) {
+			t.Fatalf("message %d of %d is %s from %s: %.20q", i, len(ids), m.ID, m.From, m.Body)
+		}
+		if m.Hops != n-1 {
+			wandered = append(wandered, fmt.Sprintf("%d took %d", i, m.Hops))
+		}
+		if outcome, err := from.api.Sent(t.Context(), m.ID, patience); err != nil || outcome.State != client.Delivered {
+			t.Fatalf("message %d: %+v, %v", i, outcome, err)
+		}
+		lines = append(lines, from.name+": "+numbered(i))
+	}
+	if len(wandered) > 0 { // a message with no way forward must wait, and not go back and forth
+		t.Errorf("the line has %d hops, but message %s", n-1, strings.Join(wandered, ", "))
+	}
+	from.do("send", to.name, "last", "--wait") // any late copy of an earlier message would come before this one
+	to.expectInbox(append(lines, from.name+": last")...)
+
+	want := ""
+	for i, m := range members[1:] {
+		want += fmt.Sprintf("%d  %s\n", i+1, m.name)
+	}
+	if got := from.do("trace", to.name); !strings.HasPrefix(got, want) {
+		t.Errorf("the trace is:\n%s", got)
+	}
+}
