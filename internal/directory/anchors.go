@@ -17,7 +17,8 @@ const (
 	// firstMargin is added to the distance of the furthest anchor for the first guess.
 	firstMargin = -field.Neper
 	// A step must exceed the dead band, or nobody would pass it on.
-	reachStep = field.DeadBand + field.Neper/4
+	reachStep   = field.DeadBand + field.Neper/4
+	longestStep = 3 * field.Neper
 	// An anchor that is silent at this margin is cut off or busy, and a wider field would not help.
 	widestMargin = 6 * field.Neper
 	// Reach that is this far beyond need is given back, once that has lasted for narrowAfter.
@@ -154,10 +155,22 @@ func (d *Directory) adopt(now time.Duration) {
 		}
 	}
 	a.chosen, a.hellos, a.helloAt = chosen, 0, now
-	if guess := a.furthest() + firstMargin; fresh && guess > a.reach {
-		d.setReach(now, max(guess, a.reach+reachStep))
-		a.margin, a.helloAt = firstMargin, now+2*a.furthest().Travel()+helloPatience/4
+	if fresh && a.furthest()+firstMargin > a.reach {
+		d.widen(now)
+		a.helloAt = now + 2*a.furthest().Travel() + helloPatience/4
 	}
+}
+
+// widen goes straight to the first guess only while the node has no address. Prices can make an anchor seem much
+// further than it is, and a field grows about exponentially with its reach.
+func (d *Directory) widen(now time.Duration) {
+	a := &d.anchoring
+	reach := a.furthest() + firstMargin
+	if slices.ContainsFunc(a.published.List(), func(id wire.ID) bool { return d.relay.Fields.Level(id) != field.None }) {
+		reach = min(reach, a.reach+max(longestStep, a.reach/8))
+	}
+	d.setReach(now, max(reach, a.reach+reachStep))
+	a.margin = max(firstMargin, a.reach-a.furthest())
 }
 
 func (d *Directory) confirm(now time.Duration) time.Duration {
@@ -184,8 +197,8 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 	// Rounds alternate: say hello, and if that went unanswered, widen.
 	switch widen := a.hellos%2 == 0; {
 	case widen && a.reach < a.furthest()+widestMargin:
-		d.setReach(now, max(a.reach+reachStep, a.furthest()+firstMargin))
-		a.margin, a.helloAt = a.reach-a.furthest(), now+wait/2
+		d.widen(now)
+		a.helloAt = now + wait/2
 		d.publish()
 		return a.helloAt
 	case widen:

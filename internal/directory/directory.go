@@ -151,7 +151,11 @@ func (d *Directory) Receive(now time.Duration, p *relay.Packet) {
 }
 
 func (d *Directory) send(now time.Duration, to relay.Address, m message) {
-	d.relay.Send(now, &relay.Packet{Kind: relay.Directory, Upkeep: m.verb < verbLookUp, To: to, Payload: m.encode()})
+	kind := relay.Directory
+	if m.verb == verbRegister || m.verb == verbRegistered {
+		kind = relay.Bulk
+	}
+	d.relay.Send(now, &relay.Packet{Kind: kind, Upkeep: m.verb < verbLookUp, To: to, Payload: m.encode()})
 }
 
 // distance is how far the voltage of a landmark has fallen on its way here. It is huge for one out of reach.

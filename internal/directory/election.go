@@ -28,6 +28,7 @@ const (
 	// it has, which would otherwise flood the rest when it heals; and a landmark retires only if far too high.
 	restartProbation = 5 * time.Minute
 	sizeMemory       = 10 * time.Minute
+	sizeHolds        = 3 * time.Second
 	retireAbove      = 2.5 // times the highest rank that should serve
 	retireWait       = 8 * time.Second
 )
@@ -38,7 +39,9 @@ type election struct {
 	wantedSince time.Duration // since when this node has wanted to change its role, or Never
 	lapsedAt    time.Duration // when it last stopped wanting to
 	lapsedSince time.Duration // wantedSince as it was then
-	size        float64       // the largest lately estimated
+	estimate    float64
+	estimateAt  time.Duration
+	size        float64 // the largest lately estimated
 	sizeAt      time.Duration
 }
 
@@ -55,16 +58,24 @@ func estimateSize(landmarks []wire.ID) float64 {
 
 func highestRank(size float64) float64 { return landmarksPerRoot / math.Sqrt(size) }
 
+// noteSize remembers the largest estimate that has lately held for a while.
+func (e *election) noteSize(now time.Duration, size float64) float64 {
+	if now-e.sizeAt >= sizeMemory {
+		e.size = 0
+	}
+	if size != e.estimate {
+		if now-e.estimateAt >= sizeHolds && e.estimate >= e.size {
+			e.size, e.sizeAt = e.estimate, now
+		}
+		e.estimate, e.estimateAt = size, now
+	}
+	return size
+}
+
 // elect makes this node a landmark or retires it, and returns when to look again.
 func (d *Directory) elect(now time.Duration) time.Duration {
 	e := &d.election
-	size := estimateSize(d.landmarks)
-	if now-e.sizeAt >= sizeMemory || size >= e.size && len(d.landmarks) >= sizeSample {
-		e.size, e.sizeAt = size, now
-		if len(d.landmarks) < sizeSample {
-			e.size = 0
-		}
-	}
+	size := e.noteSize(now, estimateSize(d.landmarks))
 	mine := rank(d.id)
 	var wanted bool
 	var wait time.Duration

@@ -38,6 +38,13 @@ func (d *Directory) homesOf(id wire.ID) []wire.ID {
 	return best
 }
 
+// nearestHomes is homesOf in order of distance from here.
+func (d *Directory) nearestHomes(id wire.ID) []wire.ID {
+	list := d.homesOf(id)
+	slices.SortStableFunc(list, func(a, b wire.ID) int { return cmp.Compare(d.distance(a), d.distance(b)) })
+	return list
+}
+
 // A shelf holds the records that a landmark keeps, encoded, in memory only.
 type shelf struct {
 	records map[wire.ID][]byte

@@ -57,10 +57,9 @@ func (d *Directory) LookUp(now time.Duration, node relay.Address) {
 
 func (d *Directory) ask(now time.Duration, q *lookup) {
 	sources := make([]relay.Address, 0, 1+homes)
-	for _, home := range d.homesOf(q.id) {
+	for _, home := range d.nearestHomes(q.id) {
 		sources = append(sources, relay.Address{ID: home})
 	}
-	slices.SortStableFunc(sources, func(a, b relay.Address) int { return cmp.Compare(d.distance(a.ID), d.distance(b.ID)) })
 	wait := min(firstLookWait<<min(q.round, 4), lastLookWait)
 	switch {
 	case len(sources) == 0:

@@ -13,8 +13,9 @@ const (
 	// and a landmark that is only gone for a moment causes nothing.
 	newHomeJitter = 2 * time.Second
 	// Retries double from the first wait to the last.
-	firstRegisterWait = time.Second
-	lastRegisterWait  = 6 * time.Second
+	firstRegisterWait = 2 * time.Second
+	lastRegisterWait  = 8 * time.Second
+	lastSpareWait     = time.Minute // once one home has the record
 	// A full shelf drops records unannounced, so they are registered again at about this interval.
 	refreshEvery = time.Hour
 	// Former homes are remembered, so that nothing need be sent when a partition heals.
@@ -70,8 +71,8 @@ func (d *Directory) register(now time.Duration) time.Duration {
 		g.homes, g.refreshAt = nil, now+refreshEvery+d.jitter(refreshEvery)
 	}
 	g.settled = true
-	again := g.refreshAt
-	for _, home := range d.homesOf(d.id) {
+	again, holdBack, longestWait := g.refreshAt, false, lastRegisterWait
+	for _, home := range d.nearestHomes(d.id) {
 		h := registration{home: home, wait: firstRegisterWait}
 		if i := slices.IndexFunc(g.homes, func(h registration) bool { return h.home == home }); i >= 0 {
 			h = g.homes[i]
@@ -80,11 +81,18 @@ func (d *Directory) register(now time.Duration) time.Duration {
 			h.sendAt = now + d.jitter(newHomeJitter)
 		}
 		if h.version != g.record.Version {
-			if h.sendAt <= now {
+			// One record is enough to be found by. When all nodes register at once, each waits with its next,
+			// further home until the last has answered or been tried several times.
+			if h.sendAt <= now && !holdBack {
 				d.send(now, relay.Address{ID: home}, message{verb: verbRegister, record: g.encoded})
-				h.sendAt, h.wait = now+d.roundTrip(home)+h.wait+d.jitter(h.wait/2), min(2*h.wait, lastRegisterWait)
+				h.sendAt, h.wait = now+d.roundTrip(home)+h.wait+d.jitter(h.wait/2), min(2*h.wait, longestWait)
 			}
-			g.settled, again = false, min(again, h.sendAt)
+			if g.settled = false; !holdBack {
+				again = min(again, h.sendAt)
+			}
+			holdBack = holdBack || h.wait < lastRegisterWait
+		} else {
+			longestWait = lastSpareWait
 		}
 		g.homes = append(g.homes, h) // the current homes go last, and the first are forgotten
 	}

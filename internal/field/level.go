@@ -64,6 +64,9 @@ const delayPerNeper = 5 * time.Millisecond
 type Cable struct {
 	Length     float64 // nepers
 	Admittance float64
+	// Price is further length, for a busy link. Only landmarks' fields feel it: they carry the long-haul traffic,
+	// and a price that shrank small fields could cut nodes off from their anchors.
+	Price float64
 }
 
 // NewCable models a link. The neper for each hop keeps the two ends of a fast link from propping each other up.
@@ -74,8 +77,10 @@ func NewCable(expectedDelay time.Duration, kbitPerS int) Cable {
 	}
 }
 
-// Series is the conductance between the cable's ends.
-func (c Cable) Series() float64 { return c.Admittance / math.Sinh(c.Length) }
+// A conductance is what a cable amounts to: one resistor between its ends, and one from each end to ground.
+type conductance struct{ series, shunt float64 }
 
-// Shunt is the conductance from each end to ground.
-func (c Cable) Shunt() float64 { return c.Admittance * math.Tanh(c.Length/2) }
+func (c Cable) conductance(length float64) conductance {
+	length = min(length, longestCable)
+	return conductance{c.Admittance / math.Sinh(length), c.Admittance * math.Tanh(length/2)}
+}

@@ -8,11 +8,15 @@ import (
 
 // A new field is solved from below: each node speaks before its friends further out have fed anything back. So all
 // that the dead band hides has the same sign, and adds up along a path. For its first moments at a node, a field
-// is therefore also looked at on a slow beat, and told again if it has risen by more than a finer band.
+// is therefore also looked at on a slow beat, and told again if it has moved by more than a finer band.
 const (
 	fineBand    = Neper / 4
 	polishGap   = 300 * time.Millisecond
 	polishBeats = 5
+
+	// The same beat gives back allowance to a field that is still held, so that the slow fall which prices cause
+	// never uses it up. The field of a dead sink falls ten times faster than this.
+	refund = Neper
 )
 
 func (t *Table) startPolishing(now time.Duration, r uint16) {
@@ -23,10 +27,13 @@ func (t *Table) polish(now time.Duration) {
 	t.polishAt = wire.Never
 	for i := range t.rows {
 		w := &t.rows[i]
+		if w.said != None && w.best-w.said > allowance/4 {
+			w.best, t.polishAt = w.best-refund, now+polishGap
+		}
 		if w.beats == 0 {
 			continue
 		}
-		if level, _ := t.kirchhoff(uint16(i)); !w.sink && w.said != None && level-w.said > fineBand {
+		if level, _ := t.kirchhoff(uint16(i)); !w.sink && w.said != None && max(level-w.said, w.said-level) > fineBand {
 			t.say(now, uint16(i), level)
 		}
 		if w.beats--; w.beats > 0 {

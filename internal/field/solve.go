@@ -11,22 +11,27 @@ import (
 //
 //	V = sum(series * V(friend)) / sum(series + shunt)
 func (t *Table) kirchhoff(r uint16) (level, highest Level) {
-	cells := t.cellsOf(r)
-	for i, c := range cells {
-		if t.ports[i].series > 0 {
-			highest = max(highest, c.level())
-		}
-	}
-	if highest == None {
+	cells, circuit := t.cellsOf(r), t.circuitOf(r)
+	if highest = circuit.highest(cells); highest == None {
 		return None, None
 	}
 	inflow := 0.0
 	for i, c := range cells {
 		if l := c.level(); l != None && l <= highest {
-			inflow += t.ports[i].series * volts(l, highest)
+			inflow += circuit.links[i].series * volts(l, highest)
 		}
 	}
-	return max(None+1, highest+Level(math.Round(math.Log(inflow/t.total)*float64(Neper)))), highest
+	return max(None+1, highest+Level(math.Round(math.Log(inflow/circuit.total)*float64(Neper)))), highest
+}
+
+// highest is the highest level among the friends in the circuit.
+func (c *circuit) highest(cells []cell) (level Level) {
+	for i, cell := range cells {
+		if c.links[i].series > 0 {
+			level = max(level, cell.level())
+		}
+	}
+	return level
 }
 
 // solve works out this node's level in a field again, and speaks if friends need to know.
@@ -60,7 +65,9 @@ func (t *Table) say(now time.Duration, r uint16, level Level) {
 		t.held--
 		t.sweepAt = min(t.sweepAt, now+sweepEvery)
 	}
-	w.said, w.idle = level, false
+	if w.said, w.idle = level, false; level != None && w.best-level > allowance/4 {
+		t.polishAt = min(t.polishAt, now+polishGap)
+	}
 	t.Changes++
 	if w.id.Landmark() {
 		t.LandmarkChanges++
@@ -89,17 +96,15 @@ func (t *Table) Hold(now time.Duration, id wire.ID, level Level) {
 
 // Connect says that the friend in a slot can be told things, what the cable is like, and whether it conducts.
 func (t *Table) Connect(now time.Duration, slot int, cable Cable, conducts bool) {
-	p := &t.ports[slot]
-	next := port{drop: Level(math.Round(cable.Length * float64(Neper))), queue: p.queue}
+	p, drop := &t.ports[slot], Level(math.Round(cable.Length*float64(Neper)))
+	moved := drop != p.drop
+	p.drop = drop
 	if conducts {
-		next.series, next.shunt = cable.Series(), cable.Shunt()
+		t.rewire(now, slot, [2]conductance{cable.conductance(cable.Length), cable.conductance(cable.Length + cable.Price)})
+	} else {
+		t.rewire(now, slot, [2]conductance{})
 	}
-	newReach, newCircuit := next.drop != p.drop, next.series != p.series
-	*p = next
-	if newCircuit {
-		t.solveAll(now)
-	}
-	for r := 0; newReach && r < len(t.rows); r++ {
+	for r := 0; moved && r < len(t.rows); r++ {
 		if t.cellsOf(uint16(r))[slot]&told == 0 && t.audible(uint16(r), slot) {
 			t.mark(uint16(r), slot, stale)
 		}
@@ -108,25 +113,29 @@ func (t *Table) Connect(now time.Duration, slot int, cable Cable, conducts bool)
 
 // Disconnect forgets all that the friend in a slot has said and been told.
 func (t *Table) Disconnect(now time.Duration, slot int) {
-	conducted := t.ports[slot].series > 0
 	t.ports[slot] = port{}
 	for r := range t.rows {
 		t.cellsOf(uint16(r))[slot] = 0
 	}
-	if conducted {
-		t.solveAll(now)
-	}
+	t.rewire(now, slot, [2]conductance{})
 }
 
-func (t *Table) solveAll(now time.Duration) {
-	t.total = 0
-	for _, p := range t.ports {
-		t.total += p.series + p.shunt
-	}
-	t.Changes++
-	for r := range t.rows {
-		if t.rows[r].used {
-			t.solve(now, uint16(r))
+// rewire changes one link in both circuits, and solves the fields of each that is now different.
+func (t *Table) rewire(now time.Duration, slot int, to [2]conductance) {
+	for i := range t.circuits {
+		c := &t.circuits[i]
+		if c.links[slot] == to[i] {
+			continue
+		}
+		c.links[slot], c.total = to[i], 0
+		for _, l := range c.links {
+			c.total += l.series + l.shunt
+		}
+		t.Changes++
+		for r := range t.rows {
+			if t.rows[r].used && t.circuitOf(uint16(r)) == c {
+				t.solve(now, uint16(r))
+			}
 		}
 	}
 }
@@ -147,14 +156,10 @@ func (t *Table) Currents(id wire.ID, currents []Current) []Current {
 }
 
 func (t *Table) uphill(r uint16, from Level, currents []Current) []Current {
-	cells, highest := t.cellsOf(r), from
+	cells, circuit := t.cellsOf(r), t.circuitOf(r)
+	highest := circuit.highest(cells)
 	for i, c := range cells {
-		if t.ports[i].series > 0 {
-			highest = max(highest, c.level())
-		}
-	}
-	for i, c := range cells {
-		if series := t.ports[i].series; series > 0 && c.level() > from {
+		if series := circuit.links[i].series; series > 0 && c.level() > from {
 			if amps := series * (volts(c.level(), highest) - volts(from, highest)); amps > 0 {
 				currents = append(currents, Current{i, amps})
 			}

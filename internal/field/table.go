@@ -46,11 +46,17 @@ func (c cell) level() Level { return Level(c & levelMask) }
 
 // A port is this node's end of a link.
 type port struct {
-	series float64 // 0 while out of the circuit
-	shunt  float64
-	drop   Level // the cable's length; 0 until the friend can be told things
-	queue  []uint16
+	drop  Level // the cable's length; 0 until the friend can be told things
+	queue []uint16
 }
+
+// A circuit is the resistors at this node.
+type circuit struct {
+	links []conductance // by slot; zero for a link that is out of the circuit
+	total float64       // series and shunt
+}
+
+func (t *Table) circuitOf(r uint16) *circuit { return &t.circuits[t.rows[r].id&1] }
 
 // A Table holds every field that reaches a node, with the friends' levels. Links are known by slot.
 type Table struct {
@@ -59,8 +65,9 @@ type Table struct {
 	cells []cell // len(ports) for each row
 	free  []uint16
 	ports []port
-	total float64 // all conductance at this node, series and shunt
-	wake  func(slot int)
+	// Small fields and landmarks' fields are solved on the same cables, without and with their prices.
+	circuits [2]circuit
+	wake     func(slot int)
 
 	requests  []request
 	requestAt time.Duration
@@ -93,6 +100,9 @@ func (t *Table) Grow(slots int) {
 	cells := make([]cell, len(t.rows)*slots)
 	for r := range t.rows {
 		copy(cells[r*slots:], t.cellsOf(uint16(r)))
+	}
+	for i := range t.circuits {
+		t.circuits[i].links = append(t.circuits[i].links, make([]conductance, slots-len(t.ports))...)
 	}
 	t.cells, t.ports = cells, append(t.ports, make([]port, slots-len(t.ports))...)
 }

@@ -83,6 +83,9 @@ func (l *Link) Loss() float64 { return l.meter.loss() }
 // KbitPerS is the nominal rate, or a cautious guess.
 func (l *Link) KbitPerS() int { return l.pacer.rate() }
 
+// RateKnown reports whether KbitPerS is more than a guess.
+func (l *Link) RateKnown() bool { return l.pacer.kbitPerS > 0 }
+
 func (l *Link) advance(now time.Duration) time.Duration {
 	if s := l.session; s != nil && (l.abandoned(now) || s.sent >= lastPacketNumber) {
 		l.close(now)

@@ -8,22 +8,28 @@ import (
 
 // A meter measures one link. It outlives sessions, since a link's loss does too.
 type meter struct {
-	recent       [8]time.Duration // the last round trips
+	recent       [8]time.Duration // the last round trips that met no queue of this node's making
 	samples      int
+	crowded      int // samples since the last of those
 	smooth, vary time.Duration
 	tries, fails float64 // round trips, fading
 }
 
 // sample takes a round trip, less the time that the packet itself spent going onto the wire.
-func (m *meter) sample(rtt time.Duration) {
+func (m *meter) sample(rtt time.Duration, alone bool) {
 	if m.samples == 0 {
 		m.smooth, m.vary = rtt, rtt/4
 	}
 	m.vary += ((m.smooth - rtt).Abs() - m.vary) / 4
 	m.smooth += (rtt - m.smooth) / 8
-	m.recent[m.samples%len(m.recent)] = rtt
-	m.samples++
+	if m.crowded++; alone || m.samples == 0 || rtt < m.base() {
+		m.recent[m.samples%len(m.recent)] = rtt
+		m.samples, m.crowded = m.samples+1, 0
+	}
 }
+
+// wantsQuiet asks a link that is never idle to empty itself once, so that a queue is not taken for its delay.
+func (m *meter) wantsQuiet() bool { return m.crowded > 1000 }
 
 // base is the round trip without queues.
 func (m *meter) base() time.Duration {

@@ -20,6 +20,7 @@ type carried struct {
 type flight struct {
 	number   uint32
 	missed   bool
+	alone    bool     // no parcel was ahead of it
 	parcel   *carried // nil for a ping
 	size     int
 	sentAt   time.Duration // when it had gone onto the wire, by the nominal rate
@@ -81,7 +82,7 @@ func (l *Link) sendParcels(now time.Duration) (again time.Duration) {
 			l.launch(now, c)
 		}
 	}
-	for s.inFlight < l.pacer.window && (len(s.unacked) == 0 || s.lastSeq-s.unacked[0].seq < parcelSpan) {
+	for (s.inFlight == 0 || s.inFlight < l.pacer.window && !l.meter.wantsQuiet()) && (len(s.unacked) == 0 || s.lastSeq-s.unacked[0].seq < parcelSpan) {
 		if l.pacer.opens() > now {
 			return l.pacer.opens()
 		}
@@ -110,7 +111,7 @@ func (l *Link) launch(now time.Duration, c *carried) time.Duration {
 	if l.pacer.kbitPerS > 0 {
 		sentAt += airtime
 	}
-	s.flights = append(s.flights, flight{number: s.sent, parcel: c, size: len(f.parcel), sentAt: sentAt, deadline: deadline})
+	s.flights = append(s.flights, flight{number: s.sent, alone: s.inFlight == len(f.parcel), parcel: c, size: len(f.parcel), sentAt: sentAt, deadline: deadline})
 	return deadline
 }
 
@@ -142,7 +143,7 @@ func (l *Link) expire(now time.Duration) {
 func (l *Link) acknowledge(now time.Duration, ack frame) {
 	s := l.session
 	newest := widen(ack.newest, s.sent)
-	answered, misses := false, s.misses
+	answered, misses, wasSilent := false, s.misses, l.silent(now)
 	s.flights = slices.DeleteFunc(s.flights, func(f flight) bool {
 		age := newest - f.number
 		if f.number > newest || age > 32 || age > 0 && ack.earlier>>(age-1)&1 == 0 {
@@ -161,7 +162,9 @@ func (l *Link) acknowledge(now time.Duration, ack frame) {
 		return true
 	})
 	if answered {
-		l.meter.succeeded(min(misses, l.meter.unlikelyMisses(deathChance)))
+		if !wasSilent { // an outage says nothing of the loss
+			l.meter.succeeded(misses)
+		}
 		s.misses, s.evidenceAfter, s.measured = 0, max(s.evidenceAfter, newest), true
 	}
 }
@@ -171,7 +174,7 @@ func (l *Link) measure(now time.Duration, f flight) {
 	if rtt < 0 { // the link is faster than its nominal rate
 		rtt = l.meter.base()
 	}
-	l.meter.sample(rtt)
+	l.meter.sample(rtt, f.alone)
 	l.session.samples++
 	l.pacer.acknowledged(f.size, l.session.inFlight, rtt-l.meter.base())
 }

@@ -86,31 +86,25 @@ func TestTrafficSplitsInProportionToCurrent(t *testing.T) {
 		"both differ":   {cable("from", "via-1", 9*ms, 20000), cable("from", "via-2", 4*ms, 1000), cable("from", "via-3", 12*ms, 2000)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// The ends have nearer friends, who become their keepers, so the parallel paths carry only the messages.
-			links := append(first[:], cable("from", "a", ms, 20000), cable("from", "b", ms, 20000))
+			links := first[:]
 			for _, via := range vias {
 				links = append(links, cable(via, "to", 5*ms, 4000))
 			}
 			net := settled(t, 1, links...)
-			deliver(t, net, "from", "to", time.Second)
-
 			volts := solveDirectly(net.Names(), links, "to")
-			var amps, carried [3]float64
-			for i, via := range vias {
-				series, _ := conductances(links[i])
-				amps[i], carried[i] = series*(volts[via]-volts["from"]), -float64(net.Counters("from", via).OtherBytes)
-			}
 			for range 500 {
 				deliverSize(t, net, "from", "to", 800, time.Second)
 			}
+			var amps, carried [3]float64
 			for i, via := range vias {
-				carried[i] += float64(net.Counters("from", via).OtherBytes)
+				series, _ := conductances(links[i])
+				amps[i], carried[i] = series*(volts[via]-volts["from"]), float64(net.Node(via).Status().Forwarded)
 			}
 			for i, via := range vias {
 				want, got := amps[i]/(amps[0]+amps[1]+amps[2]), carried[i]/(carried[0]+carried[1]+carried[2])
-				t.Logf("%s has %.3f of the current and carried %.3f of the bytes", via, want, got)
-				if math.Abs(got-want) > 0.05 {
-					t.Errorf("%s is off by more than 0.05", via)
+				t.Logf("%s has %.3f of the current and carried %.3f of the messages", via, want, got)
+				if math.Abs(got-want) > 0.03 {
+					t.Errorf("%s is off by more than 0.03", via)
 				}
 			}
 		})

@@ -34,7 +34,7 @@ func (j *junction) Seen(from *link.Link, p *relay.Packet) {
 
 func (j *junction) Arrived(now time.Duration, p *relay.Packet) {
 	switch p.Kind {
-	case relay.Directory:
+	case relay.Directory, relay.Bulk:
 		j.directory.Receive(now, p)
 	case relay.Trace, relay.TraceAnswer:
 		(*Node)(j).receiveTrace(now, p)

@@ -49,12 +49,18 @@ func TestLinkFollowsAFriendBehindANAT(t *testing.T) {
 func TestFlappingLinkIsHeldDown(t *testing.T) {
 	net := settled(t, 1, line(4)...)
 	net.Send("n0", offer("n3", 10)) // its receipt and resends keep the link under watch
+	var answers []*sim.Answer
 	for range 100 {
 		net.Cut("n1", "n2")
-		net.Send("n1", offer("n2", 10))
+		answers = append(answers, net.Send("n1", offer("n2", 10)))
 		net.Run(1500 * ms)
 		net.Restore("n1", "n2")
 		net.Run(1500 * ms)
+	}
+	for i, answer := range answers {
+		if answer.Err != nil {
+			t.Errorf("offer %d: %v", i, answer.Err)
+		}
 	}
 	if deaths := friendStatus(t, net, "n1", "n2").Deaths; deaths == 0 || deaths > 25 {
 		t.Errorf("the link left the circuit %d times", deaths)

@@ -2,7 +2,6 @@ package node
 
 import (
 	"harborline.example/voltmesh/internal/field"
-	"harborline.example/voltmesh/internal/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -31,9 +30,10 @@ func (n *Node) Status() Status {
 			n.directory.BadMessages + n.post.BadDatagrams + n.traces.bad,
 	}
 	for l := range r.Links.All() {
+		cable := r.Cable(l)
 		s.Friends = append(s.Friends, FriendStatus{
 			Name: l.Friend.Name, Address: l.Address(), Up: l.State().InCircuit(), Delay: l.Delay(), Loss: l.Loss(),
-			Length: relay.Cable(l).Length, Queued: r.Queued(l.Slot), Deaths: l.Deaths,
+			Length: cable.Length + cable.Price, Queued: r.Queued(l.Slot), Deaths: l.Deaths,
 		})
 	}
 	s.Settled = s.Mail.CaughtUp && n.directory.Settled() && r.Quiet()

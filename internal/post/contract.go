@@ -47,6 +47,6 @@ type Office interface {
 	// Unanswered says that the name has gone quiet, so that its address is looked up again.
 	// The user hears Reachable if the address changed, or if a route that was gone returns.
 	Unanswered(now time.Duration, to identity.Name)
-	// Queued is the number of this node's own bodies for that name that have not left it yet.
+	// Queued is the number of this node's own bodies for that name that wait in its queues.
 	Queued(to identity.Name) int
 }

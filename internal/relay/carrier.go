@@ -71,7 +71,9 @@ func (r *Relay) wrap(now time.Duration, slot int, p *Packet) []byte {
 	}
 	p.Congested = p.Congested || p.Kind == Body && r.ports[slot].len() > 0 && now-p.since > congestedAfter
 	b := make([]byte, 0, 2+len(previews)+maxEnvelope+len(p.Payload))
-	return p.append(wire.AppendBytes(append(b, parcelPacket), previews))
+	b = p.append(wire.AppendBytes(append(b, parcelPacket), previews))
+	r.charge(now, slot, p, len(b))
+	return b
 }
 
 func (c *carrier) Deliver(now time.Duration, slot int, seq uint32, parcel []byte) {
@@ -122,7 +124,7 @@ func (c *carrier) Changed(now time.Duration, slot int) {
 	case p.state == link.Closed:
 		r.Fields.Disconnect(now, slot)
 	case l.ExpectedDelay() > 0:
-		r.Fields.Connect(now, slot, Cable(l), p.state.InCircuit())
+		r.Fields.Connect(now, slot, r.Cable(l), p.state.InCircuit())
 	}
 	if p.state != link.Up {
 		p.credit = 0
@@ -137,6 +139,3 @@ func (c *carrier) Changed(now time.Duration, slot int) {
 		r.host.LinkChanged(now, l, flipped)
 	}
 }
-
-// Cable is a link's place in the circuit.
-func Cable(l *link.Link) field.Cable { return field.NewCable(l.ExpectedDelay(), l.KbitPerS()) }

@@ -65,12 +65,15 @@ type Kind uint8
 const (
 	// Body is sealed. It is split by the rotor, shares links fairly, and is never dropped for lack of room.
 	Body Kind = iota
-	// Signal is sealed. Like the kinds after Keeping, it takes the strongest link and goes ahead of bodies.
+	// Signal is sealed. Like Directory and traces, it takes the strongest link and goes ahead of bodies.
 	Signal
 	// Keeping is sealed and for a friend. It takes their own link if that is up, and queues as one more sender.
 	Keeping
 	// Directory is for package directory.
 	Directory
+	// Bulk is too, and can wait. It is split like bodies, and all of it together queues as one heavy sender.
+	// A relay holds one for each pair of ends, so that repeats can't pile up in front of a thin link.
+	Bulk
 	// Trace collects the name of each node on its way.
 	Trace
 	// TraceAnswer brings those names back.

@@ -30,6 +30,7 @@ const (
 // load is what a node has in its custody.
 type load struct {
 	bodies, others int
+	bulk           map[[2]wire.ID]*Packet
 	byDestination  map[wire.ID]backlog
 	gate           int // friends may send only bodies with at least this many hops behind them
 	reviewAt       time.Duration
@@ -38,31 +39,41 @@ type load struct {
 
 type backlog struct {
 	bodies  int
-	unsent  int           // this node's own that have not left
+	unsent  int           // this node's own that wait for a link
 	stopped uint64        // by slot
 	since   time.Duration // of the oldest stop
 }
 
 func newLoad() load {
-	return load{byDestination: map[wire.ID]backlog{}, byHops: map[int]int{}, reviewAt: wire.Never}
+	return load{bulk: map[[2]wire.ID]*Packet{}, byDestination: map[wire.ID]backlog{}, byHops: map[int]int{}, reviewAt: wire.Never}
 }
 
-func (l *load) send(p *Packet, self wire.ID)   { l.addUnsent(p, self, -1) }
-func (l *load) unsend(p *Packet, self wire.ID) { l.addUnsent(p, self, 1) }
-
-func (l *load) addUnsent(p *Packet, self wire.ID, n int) {
-	if p.Kind == Body && p.From == self && p.Hops == 0 {
-		b := l.byDestination[p.To.ID]
+// noteQueued counts a packet into a queue, or out of one.
+func (r *Relay) noteQueued(p *Packet, n int) {
+	if p.Kind == Body && p.From == r.id && p.Hops == 0 {
+		b := r.load.byDestination[p.To.ID]
 		b.unsent += n
-		l.byDestination[p.To.ID] = b
+		r.load.byDestination[p.To.ID] = b
 	}
 }
 
-// Unsent is the number of this node's own bodies for that destination that have not left it.
+// Unsent is the number of this node's own bodies for that destination that wait for a link.
 func (r *Relay) Unsent(to wire.ID) int { return r.load.byDestination[to].unsent }
 
 func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
 	l := &r.load
+	if p.Kind == Bulk {
+		ends := [2]wire.ID{p.From, p.To.ID}
+		if held := l.bulk[ends]; held != nil {
+			held.Payload = p.Payload
+			return false
+		}
+		if len(l.bulk) >= mostOthers {
+			return false
+		}
+		l.bulk[ends] = p
+		return true
+	}
 	if p.Kind != Body {
 		if l.others >= mostOthers {
 			return false
@@ -77,7 +88,6 @@ func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
 	b := l.byDestination[p.To.ID]
 	b.bodies++
 	l.byDestination[p.To.ID] = b
-	l.unsend(p, r.id)
 	l.bodies++
 	if l.byHops[p.Hops]++; l.bodies >= closeAt && max(1, p.Hops) > l.gate {
 		r.setGate(now, max(1, r.furthestBody()))
@@ -87,6 +97,10 @@ func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
 
 func (r *Relay) endCustody(p *Packet) {
 	l := &r.load
+	if p.Kind == Bulk {
+		delete(l.bulk, [2]wire.ID{p.From, p.To.ID})
+		return
+	}
 	if p.Kind != Body {
 		l.others--
 		return

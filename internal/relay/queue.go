@@ -7,6 +7,9 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
+// bulkWeight is the number of senders that all Bulk packets count as.
+const bulkWeight = 4
+
 // A queue holds the packets that wait for one link. Signals go first. The rest take turns by sender, in bytes
 // (start-time fair queueing), so a light sender waits for one packet of each heavy one and no more.
 type queue struct {
@@ -35,14 +38,17 @@ func (q *queue) len() int { return len(q.ready) + len(q.parked) }
 
 func (q *queue) push(p *Packet) {
 	p.turn = 0
-	if p.Kind == Body || p.Kind == Keeping {
-		sender := p.From | wire.ID(bit(p.Kind == Keeping, 1))
+	if p.Kind == Body || p.Kind == Keeping || p.Kind == Bulk {
+		sender, cost := p.From|wire.ID(bit(p.Kind == Keeping, 1)), uint64(maxEnvelope+len(p.Payload))
+		if p.Kind == Bulk {
+			sender, cost = 0, cost/bulkWeight
+		}
 		p.turn = max(q.clock+1, q.turns[sender])
 		if q.len() > 0 {
 			if q.turns == nil {
 				q.turns = map[wire.ID]uint64{}
 			}
-			q.turns[sender] = p.turn + uint64(maxEnvelope+len(p.Payload))
+			q.turns[sender] = p.turn + cost
 		}
 	}
 	heap.Push(&q.ready, p)
@@ -84,7 +90,16 @@ func (r *Relay) enqueue(slot int, p *Packet) {
 	r.order++
 	p.order = r.order
 	r.ports[slot].push(p)
+	r.noteQueued(p, 1)
 	r.Links.Wake(slot)
+}
+
+// reroute routes all that waits for a link afresh.
+func (r *Relay) reroute(now time.Duration, slot int) {
+	for _, p := range r.ports[slot].drain() {
+		r.noteQueued(p, -1)
+		r.route(now, p)
+	}
 }
 
 func (r *Relay) dequeue(now time.Duration, slot int) *Packet {
@@ -99,7 +114,7 @@ func (r *Relay) dequeue(now time.Duration, slot int) *Packet {
 			continue
 		}
 		port.served(p)
-		r.load.send(p, r.id)
+		r.noteQueued(p, -1)
 		return p
 	}
 	return nil

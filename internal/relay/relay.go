@@ -48,6 +48,7 @@ type Relay struct {
 	arrived []*Packet
 	load    load
 	order   uint64
+	priceAt time.Duration
 
 	stranded     []*Packet
 	retryAt      time.Duration
@@ -59,6 +60,7 @@ type Relay struct {
 type port struct {
 	queue
 	state  link.State
+	toll   toll
 	credit float64 // the rotor's: bytes that this link is owed
 
 	telling  bool          // a batch of adverts is on its way
@@ -69,7 +71,7 @@ type port struct {
 
 // New makes a relay with no links.
 func New(self identity.Self, seed identity.Seed, host Host) *Relay {
-	r := &Relay{id: self.Certificate.Name.ID(), host: host, retryAt: wire.Never, load: newLoad()}
+	r := &Relay{id: self.Certificate.Name.ID(), host: host, retryAt: wire.Never, priceAt: wire.Never, load: newLoad()}
 	r.Links = link.NewSet(self, seed, (*carrier)(r))
 	r.Fields = field.NewTable(r.Links.Wake)
 	return r
@@ -114,6 +116,9 @@ func (r *Relay) Advance(now time.Duration) {
 	r.Fields.Advance(now)
 	r.retryStranded(now)
 	r.easePressure(now)
+	if r.priceAt <= now {
+		r.reprice(now)
+	}
 	for i := 0; i < len(r.arrived); i++ {
 		r.host.Arrived(now, r.arrived[i])
 	}
@@ -126,14 +131,14 @@ func (r *Relay) Due() time.Duration {
 	if len(r.arrived) > 0 {
 		return -wire.Never
 	}
-	return min(r.Links.Due(), r.Fields.Due(), r.strandedDue(), r.load.reviewAt)
+	return min(r.Links.Due(), r.Fields.Due(), r.strandedDue(), r.load.reviewAt, r.priceAt)
 }
 
 // Queued is the number of packets that wait for the link in a slot.
 func (r *Relay) Queued(slot int) int { return r.ports[slot].len() }
 
 // Held is the number of packets in this node's custody.
-func (r *Relay) Held() int { return r.load.bodies + r.load.others }
+func (r *Relay) Held() int { return r.load.bodies + r.load.others + len(r.load.bulk) }
 
 // Quiet reports whether every friend in the circuit has been told everything.
 func (r *Relay) Quiet() bool {

@@ -46,7 +46,8 @@ func TestRotorStaysWithinAFewPacketsOfTheShares(t *testing.T) {
 		for _, c := range currents {
 			owed[c.Slot] += float64(size) * c.Amps / sum
 		}
-		owed[r.turnRotor(currents, size)] -= float64(size)
+		taker, _ := r.turnRotor(currents, size)
+		owed[taker] -= float64(size)
 		for slot, bytes := range owed {
 			if math.Abs(bytes) > 2*930 {
 				t.Fatalf("link %d is %.0f bytes off its share", slot, bytes)
@@ -58,7 +59,7 @@ func TestRotorStaysWithinAFewPacketsOfTheShares(t *testing.T) {
 func TestRotorPrunesTinyShares(t *testing.T) {
 	r, _ := testRelay()
 	for range 1000 {
-		if r.turnRotor([]field.Current{{Slot: 0, Amps: 1}, {Slot: 1, Amps: leastShare / 2}}, 100) != 0 {
+		if slot, _ := r.turnRotor([]field.Current{{Slot: 0, Amps: 1}, {Slot: 1, Amps: leastShare / 2}}, 100); slot != 0 {
 			t.Fatal("a tiny share got a packet")
 		}
 	}

@@ -8,7 +8,7 @@ const leastShare = 0.04
 // turnRotor splits bodies between links in proportion to current, without dice: smooth weighted round robin,
 // counted in bytes. Each link earns its share of the packet, and the link that is owed most takes it and pays for
 // all of it. The credit is kept for each link and not for each field, because one field turns too seldom to even out.
-func (r *Relay) turnRotor(currents []field.Current, size int) (slot int) {
+func (r *Relay) turnRotor(currents []field.Current, size int) (slot int, topShare float64) {
 	top := field.Strongest(currents).Amps
 	all, kept := 0.0, 0.0
 	for _, c := range currents {
@@ -26,7 +26,5 @@ func (r *Relay) turnRotor(currents []field.Current, size int) (slot int) {
 		}
 	}
 	r.ports[slot].credit -= float64(size)
-	r.Forwarded++
-	r.TopShareSum += top / all
-	return slot
+	return slot, top / all
 }

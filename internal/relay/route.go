@@ -92,8 +92,12 @@ func (r *Relay) nextHop(p *Packet) int {
 	switch {
 	case len(currents) == 0:
 		return strongest.Slot
-	case p.Kind == Body:
-		return r.turnRotor(currents, len(p.Payload))
+	case p.Kind == Body || p.Kind == Bulk:
+		slot, topShare := r.turnRotor(currents, len(p.Payload))
+		if p.Kind == Body {
+			r.Forwarded, r.TopShareSum = r.Forwarded+1, r.TopShareSum+topShare
+		}
+		return slot
 	}
 	return field.Strongest(currents).Slot
 }
@@ -113,9 +117,7 @@ func (r *Relay) route(now time.Duration, p *Packet) {
 // those with no other way stay with it.
 func (r *Relay) detour(now time.Duration, slot int) {
 	port := &r.ports[slot]
-	for _, p := range port.drain() {
-		r.route(now, p)
-	}
+	r.reroute(now, slot)
 	r.Links.At(slot).Recall(func(owner any) bool {
 		p, ok := owner.(*Packet)
 		if !ok {
@@ -126,7 +128,6 @@ func (r *Relay) detour(now time.Duration, slot int) {
 			return false
 		}
 		r.Detours++
-		r.load.unsend(p, r.id)
 		if p.since = now; next >= 0 {
 			r.enqueue(next, p)
 		} else {
@@ -158,7 +159,6 @@ func (r *Relay) retryStranded(now time.Duration) {
 			r.enqueue(slot, p)
 		case now-p.since >= strandedPatience:
 			r.Stranded++
-			r.load.send(p, r.id)
 			r.endCustody(p)
 		default:
 			return false
