@@ -59,7 +59,7 @@ func (s *Store) onFeedReport(now time.Duration, f *friend) {
 		if !s.ledger.hadKeeper {
 			s.ledger.hadKeeper, s.ledger.dirty = true, true
 		}
-	case r.place != fd.at:
+	case r.place != fd.at, fd.whole && !r.whole:
 		f.feed = s.newFeed(f) // its disk is not the one that we wrote to
 		f.feed.listed = true
 	case fd.parcel != nil && r.parcel == fd.to.serial && r.have > fd.acked && r.have <= frameCount(fd.parcel):

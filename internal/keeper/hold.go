@@ -80,7 +80,6 @@ func (s *Store) openHoldings(damaged bool) {
 		if damaged {
 			sh.whole, sh.place.serial = false, 0 // the owner sees a place that it never made, and starts over
 			s.putShelf(owner, sh)
-			s.repairedAt = s.Ticket()
 		}
 	}
 }
@@ -128,6 +127,11 @@ func (s *Store) onRoster(f *friend, r roster) {
 func (s *Store) onParcel(now time.Duration, f *friend, class post.Class, fr frame) bool {
 	g := &f.guest
 	sh := s.shelf(f.name)
+	if s.failing && sh.whole {
+		// The owner may now go on without any keeper, so this copy can no longer vouch for its history.
+		sh.whole = false
+		s.putShelf(f.name, sh)
+	}
 	if s.failing || g.writtenAt > s.durable || sh.place.boot == f.boot && sh.place.serial == fr.id {
 		g.owe(g.writtenAt, class)
 		return true
@@ -190,7 +194,7 @@ func (s *Store) applyParcel(now time.Duration, f *friend, sh shelf, p parcel, to
 // answerGuest sends the report that is owed. It speaks only of what is durable.
 func (s *Store) answerGuest(now time.Duration, f *friend) {
 	g := &f.guest
-	if !g.owed || max(g.owedAt, s.repairedAt) > s.durable && !s.failing {
+	if !g.owed || g.owedAt > s.durable && !s.failing {
 		return
 	}
 	s.serial++
@@ -198,7 +202,7 @@ func (s *Store) answerGuest(now time.Duration, f *friend) {
 		owner: f.boot, serial: s.serial, holding: decodeShelf(s.disk.Get(holdingKeys + string(f.name))).holding,
 		refusing: s.failing || now < g.refusedUntil, parcel: g.parcel.id, have: g.parcel.have,
 	}
-	r.whole = r.whole && s.repairedAt <= s.durable
+	r.whole = r.whole && s.shelf(f.name).whole
 	g.owed = false
 	s.office.Send(now, f.name, g.class, r.append(s.header(kindReport)))
 }

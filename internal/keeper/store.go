@@ -55,7 +55,6 @@ type Store struct {
 	lonelySince time.Duration // since when a link has been up with no keeper
 	slowness    time.Duration // how long keepers have lately taken to answer
 	heldBytes   int
-	repairedAt  Ticket // friends' copies are marked as damaged once this is durable
 
 	stirred bool // something happened that the last plan did not see
 	next    time.Duration

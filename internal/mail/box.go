@@ -99,6 +99,10 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 	b.clocks.refreshAt = wire.Never
 	b.loadInbox()
 	b.loadOutcomes()
+	if config.Damaged {
+		b.reindex()
+		b.rebuildSources()
+	}
 	return b, nil
 }
 

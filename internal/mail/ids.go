@@ -1,7 +1,6 @@
 package mail
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"strconv"
@@ -63,10 +62,6 @@ func (p position) key(prefix string) string {
 func positionOfKey(key, prefix string) position {
 	r := wire.NewReader([]byte(key[len(prefix):]))
 	return position{readBoot(r), r.Uint64()}
-}
-
-func (p position) compare(q position) int {
-	return cmp.Or(cmp.Compare(p.boot, q.boot), cmp.Compare(p.n, q.n))
 }
 
 func readNumber(r *wire.Reader) uint64 {

@@ -27,20 +27,21 @@ type inbox struct {
 }
 
 type entry struct {
-	from identity.Name
-	id   position
-	hops int
-	body []byte
+	from   identity.Name
+	id     position
+	number uint64 // in its stream
+	hops   int
+	body   []byte
 }
 
 func (e entry) encode() []byte {
 	b := e.id.append(wire.AppendBytes(make([]byte, 0, len(e.from)+len(e.body)+20), e.from))
-	return append(binary.AppendUvarint(b, uint64(e.hops)), e.body...)
+	return append(binary.AppendUvarint(binary.AppendUvarint(b, e.number), uint64(e.hops)), e.body...)
 }
 
 func decodeEntry(b []byte) (entry, error) {
 	r := wire.NewReader(b)
-	e := entry{identity.ReadName(r), readPosition(r), r.Int(1 << 16), r.Rest()}
+	e := entry{identity.ReadName(r), readPosition(r), readNumber(r), r.Int(1 << 16), r.Rest()}
 	return e, r.Close()
 }
 

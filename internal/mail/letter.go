@@ -70,16 +70,17 @@ type note struct {
 	to       identity.Name
 	era      era
 	parked   bool
+	dropped  bool     // it was given up before it ever left
 	failedAt position // the event that made it unconfirmed
 }
 
 func (n note) encode() []byte {
-	return n.failedAt.append(wire.AppendBool(n.era.append(wire.AppendBytes(nil, n.to)), n.parked))
+	return n.failedAt.append(wire.AppendBool(wire.AppendBool(n.era.append(wire.AppendBytes(nil, n.to)), n.parked), n.dropped))
 }
 
 func decodeNote(b []byte) (note, error) {
 	r := wire.NewReader(b)
-	n := note{identity.ReadName(r), readEra(r), r.Bool(), readPosition(r)}
+	n := note{identity.ReadName(r), readEra(r), r.Bool(), r.Bool(), readPosition(r)}
 	if err := r.Close(); err != nil {
 		return note{}, err
 	}

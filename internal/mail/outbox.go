@@ -242,9 +242,16 @@ func (b *Box) age(now time.Duration, l *letter) {
 		b.deadlines.set(l, l.due)
 	case l.failedAt.n != 0:
 		b.settle(now, l, unknown) // nothing has been heard for a month
-	case !l.recovered && !l.mayHaveLeft && (b.store.Copies() > 1 || b.store.Friendless()):
-		// With no keeper to witness this, an old disk could bring the letter back and send it.
-		b.settle(now, l, expired)
+	case !l.recovered && !l.mayHaveLeft && !l.dropped:
+		// It has expired only once a keeper knows that it must not leave. Until then an old disk could send it.
+		l.dropped, l.abandoned = true, true
+		b.store.Put(l.id.key(noteKeys), l.note.encode())
+		b.deadlines.set(l, now+outcomePatience/2)
+		b.await(now, &b.kept, func(now time.Duration, _ error) {
+			if !l.decided && (b.store.Copies() > 1 || b.store.Friendless()) {
+				b.settle(now, l, expired)
+			}
+		})
 		b.dispatch(p)
 	default:
 		b.fail(now, l)

@@ -75,7 +75,8 @@ func decodeResult(b []byte) (result, error) {
 }
 
 type outcomes struct {
-	lastEvent, shownEvent uint64 // of this boot
+	lastEvent, shownEvent uint64     // of this boot
+	restate               []position // results that need a new event
 	unshown               waiters
 	events, keptResults   int
 	archivedTo            string // the event from which to look for results to archive
@@ -115,6 +116,10 @@ func (b *Box) putResult(id position, res result) {
 	}
 	b.store.Put(id.key(resultKeys), res.encode())
 	b.keptResults++
+	b.indexResult(id, res)
+}
+
+func (b *Box) indexResult(id position, res result) {
 	b.putEvent(res.at, event{id, res.to, res.fate})
 	b.indexRepeat(id, res.repeat)
 }

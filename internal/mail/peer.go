@@ -153,9 +153,11 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 	b.dispatch(p)
 }
 
+// measure takes a round trip. A relay that was paused releases very old datagrams, so the estimate rises by steps,
+// and falls at once when it proves far too high.
 func (p *peer) measure(rtt time.Duration) {
-	rtt = min(max(rtt, stampStep), maxTimeout)
-	if p.rtt == 0 {
+	rtt = min(max(rtt, stampStep), 2*p.rtt+2*time.Second, maxTimeout)
+	if p.rtt == 0 || p.rtt > time.Second && rtt < p.rtt/4 {
 		p.rtt, p.deviation = rtt, rtt/2
 		return
 	}

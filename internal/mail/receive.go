@@ -131,7 +131,7 @@ func (b *Box) drain(now time.Duration, from identity.Name, src *source) (took bo
 			break
 		}
 		if m.have == len(m.pieces) && m.after < in.next && in.verdict(m.number) == undecided && in.take(m.number) {
-			b.deliver(now, entry{from, position{a.stream, m.serial}, m.hops, slices.Concat(m.pieces...)})
+			b.deliver(now, entry{from, position{a.stream, m.serial}, m.number, m.hops, slices.Concat(m.pieces...)})
 			took = true
 		}
 	}

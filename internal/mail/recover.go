@@ -1,6 +1,7 @@
 package mail
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -84,26 +85,71 @@ func (b *Box) startTalking(now time.Duration) {
 
 // adoptLetters takes up the letters of earlier boots that are on disk and not yet in memory.
 func (b *Box) adoptLetters(now time.Duration) {
-	var found []*letter
-	for key, value := range b.store.Scan(letterKeys, "") {
-		if l, _, err := decodeLetter(positionOfKey(key, letterKeys), value); err == nil && b.letters[l.id] == nil {
-			found = append(found, l)
-		}
-	}
-	for _, l := range found {
-		if b.store.Get(l.id.key(letterKeys)) == nil {
+	for key, value := range b.records(letterKeys) {
+		l, _, err := decodeLetter(positionOfKey(key, letterKeys), value)
+		if err != nil || b.letters[l.id] != nil {
 			continue
 		}
 		if n, err := decodeNote(b.store.Get(l.id.key(noteKeys))); err == nil {
 			l.note = n
 		}
-		l.ready, l.recovered, l.abandoned = true, true, l.failedAt.n != 0
-		if l.abandoned {
+		l.ready, l.recovered, l.abandoned = true, true, l.dropped || l.failedAt.n != 0
+		if l.failedAt.n != 0 {
 			l.shown = unconfirmed
 		}
 		l.clock = b.clock(now, l.id.boot)
 		l.due = min(l.due+l.clock.origin, now+l.lifetime)
+		if l.dropped {
+			l.due = min(l.due, now)
+		}
 		b.dispatch(b.enqueue(now, l))
+	}
+	for _, id := range b.restate {
+		if res, settled := b.result(id); settled {
+			at := b.nextEvent()
+			b.putEvent(at, event{id, res.to, res.fate})
+			b.await(now, &b.unshown, func(time.Duration, error) { b.shownEvent = at.n })
+		}
+	}
+	b.restate = nil
+}
+
+// reindex rebuilds the indexes of a damaged disk. Keepers bring back only facts.
+func (b *Box) reindex() {
+	for key := range b.store.Scan(repeatKeys, "") {
+		b.store.Delete(key)
+	}
+	for key, value := range b.records(letterKeys) {
+		if l, _, err := decodeLetter(positionOfKey(key, letterKeys), value); err == nil {
+			b.indexRepeat(l.id, l.repeat)
+		}
+	}
+	for key, value := range b.records(noteKeys) {
+		if n, err := decodeNote(value); err == nil && n.failedAt.n != 0 {
+			b.putEvent(n.failedAt, event{positionOfKey(key, noteKeys), n.to, unconfirmed})
+		}
+	}
+	for _, prefix := range []string{resultKeys, archiveKeys} {
+		for key, value := range b.records(prefix) {
+			if res, err := decodeResult(value); err == nil {
+				b.indexResult(positionOfKey(key, prefix), res)
+			}
+		}
+	}
+}
+
+// records is a scan during which the disk may be read.
+func (b *Box) records(prefix string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		var keys []string
+		for key := range b.store.Scan(prefix, "") {
+			keys = append(keys, key)
+		}
+		for _, key := range keys {
+			if value := b.store.Get(key); value != nil && !yield(key, value) {
+				return
+			}
+		}
 	}
 }
 
@@ -142,12 +188,13 @@ func (b *Box) mergeLetter(key string, value []byte) {
 func (b *Box) mergeNote(key string, value []byte) {
 	id := positionOfKey(key, noteKeys)
 	theirs, err := decodeNote(value)
-	if _, settled := b.result(id); err != nil || settled {
+	if res, settled := b.result(id); err != nil || settled {
+		b.checkLastWord(id, theirs, res)
 		return
 	}
 	ours, _ := decodeNote(b.store.Get(key))
 	merged := ours
-	merged.to, merged.parked = theirs.to, ours.parked || theirs.parked
+	merged.to, merged.parked, merged.dropped = theirs.to, ours.parked || theirs.parked, ours.dropped || theirs.dropped
 	if ours.era == 0 {
 		merged.era = theirs.era
 	}
@@ -162,7 +209,7 @@ func (b *Box) mergeNote(key string, value []byte) {
 		if l.era == 0 {
 			l.era = merged.era
 		}
-		l.abandoned = l.abandoned || merged.failedAt.n != 0
+		l.abandoned = l.abandoned || merged.dropped || merged.failedAt.n != 0
 	}
 }
 
@@ -177,5 +224,14 @@ func (b *Box) mergeResult(key string, value []byte) {
 		b.settle(0, l, r.fate)
 		return
 	}
+	n, _ := decodeNote(b.store.Get(id.key(noteKeys)))
+	b.checkLastWord(id, n, r)
 	b.putResult(id, r)
+}
+
+// checkLastWord has a result told again, if a boot that did not know of it has since called the letter unconfirmed.
+func (b *Box) checkLastWord(id position, n note, res result) {
+	if n.failedAt.n != 0 && n.failedAt.boot != res.at.boot && (n.failedAt.boot > res.at.boot || n.failedAt.boot.blind()) {
+		b.restate = append(b.restate, id)
+	}
 }

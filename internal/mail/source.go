@@ -113,6 +113,23 @@ func (s *source) merge(other *source, self bootID) {
 	s.forgot = max(s.forgot, other.forgot)
 }
 
+// rebuildSources is for a damaged disk, where an entry may have outlived its source record, or the other way round.
+// It leaves only what the surviving entries prove. The keepers bring back the rest, or else a new era begins.
+func (b *Box) rebuildSources() {
+	for key := range b.store.Scan(sourceKeys, "") {
+		b.store.Delete(key)
+	}
+	for key, value := range b.records(inboxKeys) {
+		if e, err := decodeEntry(value); err == nil {
+			proved := progress{next: 1}
+			proved.take(e.number)
+			src := b.source(e.from)
+			src.merge(&source{current: e.id.boot, writer: bootOfKey(key, inboxKeys), streams: []inflow{{e.id.boot, proved}}}, 0)
+			b.putSource(e.from, &src)
+		}
+	}
+}
+
 func (b *Box) mergeSource(key string, value []byte) {
 	if theirs, err := decodeSource(value); err == nil {
 		name := identity.Name(key[len(sourceKeys):])
