@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,8 @@ const (
 	// A node takes the relay's socket, the hold on its API port, two long polls and up to two idle connections.
 	filesPerNode = 6
 	spareFiles   = 200
-	atOnce       = 32 // nodes that the lab works on together when it goes through all of them
+	atOnce       = 32  // nodes that the lab works on together when it goes through all of them
+	gcPercent    = 400 // each collection stops the relay too, for milliseconds on a busy machine
 	sweepEvery   = 500 * time.Millisecond
 )
 
@@ -65,6 +67,7 @@ func launch(ctx context.Context, s *scenario.Scenario, o Options, trunk *udprela
 			err = errors.Join(err, f.close())
 		}
 	}()
+	debug.SetGCPercent(gcPercent)
 	for node := range s.Nodes {
 		if trunk == nil || trunk.MachineOf[node] == trunk.Index {
 			f.byNode[node] = &member{fleet: f, node: node, name: s.Nodes[node].Name, started: make(chan struct{})}

@@ -19,6 +19,7 @@ import (
 const (
 	longestSleep  = 100 * time.Millisecond // so that a shard notices Close
 	longestQueued = 10 * time.Second       // an older kernel timestamp means that the time of day stepped
+	shardSlice    = 100 * time.Microsecond
 	shardNiceness = -10
 )
 
@@ -87,9 +88,10 @@ func (s *shard) watch(socket, node int) error {
 }
 
 func (s *shard) run() {
-	// The thread is never unlocked, so its priority ends with it. Only a privileged lab may raise that;
-	// for any other, Health shows what competing with the nodes has cost.
+	// The thread is never unlocked, so its scheduling ends with it. A short slice lets it in ahead of busy nodes
+	// when it wakes, and so does a higher priority. The kernel may refuse either; Health shows what that costs.
 	runtime.LockOSThread()
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(shardSlice)}, 0)
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), shardNiceness)
 
 	events := make([]unix.EpollEvent, 32)
