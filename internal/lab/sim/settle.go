@@ -84,7 +84,9 @@ func (n *Network) survey() (p Progress) {
 	statuses := make([]summary, len(n.stations))
 	inParallel(n.options.Workers, len(statuses), func(i int) {
 		s := n.stations[i].status()
-		statuses[i] = summary{s.Settled, s.Landmark, s.Fields, s.LandmarkDigest}
+		// A node that no usable link reaches has nobody to be reachable by, and only has to be ready for mail.
+		alone := pieces.parent[i] == i && pieces.size[i] == 1
+		statuses[i] = summary{s.Settled || alone && s.Mail.CaughtUp, s.Landmark, s.Fields, s.LandmarkDigest}
 	})
 
 	// In each piece, the nodes that hold the most common view count as settled.

@@ -110,6 +110,14 @@ func TestSettleSaysWhenItGivesUp(t *testing.T) {
 	}
 }
 
+func TestNodeWithNoUsableLinkDoesNotHoldUpSettling(t *testing.T) {
+	links := line(ms, ms)
+	links[1].Loss = 1
+	if _, settled := mustNew(t, links, Options{}).Settle(SettleLimit); !settled {
+		t.Error("not settled")
+	}
+}
+
 func TestScriptedFaults(t *testing.T) {
 	n := mustNew(t, line(5*ms, 5*ms), Options{Seed: 1})
 	if _, settled := n.Settle(SettleLimit); !settled {
