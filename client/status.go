@@ -46,6 +46,7 @@ type FriendStatus struct {
 // MailStatus describes the mailbox.
 type MailStatus struct {
 	CaughtUp     bool     `json:"caught_up"`
+	Blind        bool     `json:"blind"` // caught up, but without proof that its history is complete
 	Keepers      []string `json:"keepers"`
 	Pending      int      `json:"pending"` // accepted, and neither delivered nor failed
 	Unconfirmed  int      `json:"unconfirmed"`

@@ -43,6 +43,9 @@ func sayStatus(s client.Status) error {
 			s.Mail.Unread, s.Mail.Pending, s.Mail.Unconfirmed),
 		"keepers\t" + cmp.Or(strings.Join(s.Mail.Keepers, ", "), "none"),
 	}
+	if s.Mail.Blind {
+		rows = append(rows, "history\tmay be incomplete: not enough friends have answered since this start")
+	}
 	if s.Store.Error != "" {
 		rows = append(rows, "disk\tcannot be written: "+printable(s.Store.Error, " "))
 	}

@@ -54,6 +54,7 @@ func statusJSON(s Status) client.Status {
 		Store:   s.Store,
 		Mail: client.MailStatus{
 			CaughtUp:     m.CaughtUp,
+			Blind:        m.Blind,
 			Keepers:      convert(m.Keepers, nameJSON),
 			Pending:      m.Pending,
 			Unconfirmed:  m.Unconfirmed,
