@@ -1,6 +1,7 @@
 //go:build linux
 
 // Package child runs thousands of processes that never outlive the lab, without a thread or an open file for each.
+// The first one that starts also raises the lab's own priority above theirs.
 package child
 
 import (
@@ -22,10 +23,11 @@ const (
 // parents returns a queue of work for threads that live as long as the program. The kernel sends the
 // parent-death signal when the thread that forked ends, and Go may end any thread that is not locked for good.
 var parents = sync.OnceValue(func() chan<- func() {
-	work := make(chan func())
+	work, stepBack := make(chan func()), putLabFirst()
 	for range parentThreads {
 		go func() {
 			runtime.LockOSThread()
+			stepBack() // children inherit this thread's scheduling
 			for do := range work {
 				do()
 			}

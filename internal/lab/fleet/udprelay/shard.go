@@ -6,7 +6,6 @@ import (
 	"container/heap"
 	"encoding/binary"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 	"unsafe"
@@ -19,12 +18,11 @@ import (
 const (
 	longestSleep  = 100 * time.Millisecond // so that a shard notices Close
 	longestQueued = 10 * time.Second       // an older kernel timestamp means that the time of day stepped
-	shardSlice    = 100 * time.Microsecond
-	shardNiceness = -10
 )
 
-// A shard is one thread with a share of the stand-ins, and with the packets that are on their way to those nodes.
+// A shard is one goroutine with a share of the stand-ins, and with the packets that are on their way to those nodes.
 // It waits in the kernel, because Go's timers round up to a millisecond. It allocates nothing for a packet.
+// It is not locked to a thread: each time that Go preempted it, it would then wait for a second thread to be run.
 type shard struct {
 	relay      *Relay
 	poll       int
@@ -88,12 +86,6 @@ func (s *shard) watch(socket, node int) error {
 }
 
 func (s *shard) run() {
-	// The thread is never unlocked, so its scheduling ends with it. A short slice lets it in ahead of busy nodes
-	// when it wakes, and so does a higher priority. The kernel may refuse either; Health shows what that costs.
-	runtime.LockOSThread()
-	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(shardSlice)}, 0)
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), shardNiceness)
-
 	events := make([]unix.EpollEvent, 32)
 	poll := []unix.PollFd{{Fd: int32(s.poll), Events: unix.POLLIN}}
 	for !s.relay.closing.Load() {
