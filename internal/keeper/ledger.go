@@ -22,7 +22,7 @@ func readMark(r *wire.Reader) mark { return mark{r.Uint64(), Ticket(r.Uvarint())
 // A ledger says how far the disk has come, so that a restart need neither fetch nor resend a whole copy.
 // It is written with every batch that changes a fact.
 type ledger struct {
-	boots     []mark   // that wrote to this disk, oldest first, each with its last change
+	boots     []mark   // whose history this disk has, each with its last change; the writer is last
 	base      mark     // a whole copy from here on lacks only the keys in the change log
 	logged    []string // those keys; only on disk
 	version   uint64   // of the roster
@@ -69,6 +69,19 @@ func (l *ledger) covers(m mark) bool {
 	return m.boot == 0 || i >= 0 && m.ticket <= l.boots[i].ticket
 }
 
+// absorb records that a whole copy at that mark has been merged.
+func (l *ledger) absorb(m mark) {
+	if i := l.find(m.boot); i >= 0 {
+		l.boots[i].ticket = max(l.boots[i].ticket, m.ticket)
+		return
+	}
+	own := len(l.boots) - 1
+	if l.base.boot != l.boots[own].boot {
+		l.base = mark{} // the change log does not say how that copy differs from this disk
+	}
+	l.boots = slices.Insert(l.boots, own, m)[max(0, own+2-maxLedgerBoots):]
+}
+
 // reachesBase reports whether the change log brings a whole copy at that mark up to date.
 func (l *ledger) reachesBase(m mark) bool {
 	i, base := l.find(m.boot), l.find(l.base.boot)
@@ -87,7 +100,7 @@ func (s *Store) openLedger(damaged bool) {
 		s.log.add(1, key, len(key)+len(s.disk.Get(key))+recordOverhead)
 	}
 	s.recall = recall{behind: l.suspect, hadKeeper: l.hadKeeper, version: l.version, quorumAt: wire.Never}
-	l.logged = nil
+	s.recall.lastKeys, l.logged = l.logged, nil
 	l.boots = append(l.boots[max(0, len(l.boots)+1-maxLedgerBoots):], mark{s.boot, 1})
 	s.ledger, s.log.head = l, 1
 }

@@ -24,9 +24,10 @@ func (s *Store) History() History { return s.recall.History }
 
 type recall struct {
 	History
-	behind    bool   // the disk is known to be empty, damaged or old
-	hadKeeper bool   // as the disk said at boot
-	version   uint64 // of the roster, as the disk said at boot
+	behind    bool     // the disk is known to be empty, damaged or old
+	hadKeeper bool     // as the disk said at boot
+	version   uint64   // of the roster, as the disk said at boot
+	lastKeys  []string // that the disk changed last, and that keepers may not have confirmed
 	quorumAt  time.Duration
 }
 
@@ -40,16 +41,34 @@ type fetch struct {
 func (s *Store) onFirstReport(f *friend) {
 	f.heard, f.first, f.fetch = true, f.report.holding, nil
 	at := f.first.place.mark
+	if h := f.first; s.started == 0 && h.whole && h.keeper && h.version >= s.recall.version && s.ledger.find(at.boot) < 0 {
+		s.offerRetraction(f)
+	}
 	if s.ledger.covers(at) {
 		f.mergedAt = 1
 		s.recall.behind = s.recall.behind || f.first.version > s.recall.version
 		return
 	}
-	s.recall.behind = true
+	s.recall.behind, s.ledger.suspect = true, s.started == 0
 	s.serial++
 	f.fetch = &fetch{pull: pull{serial: uint32(s.serial)}}
 	if i := s.ledger.find(at.boot); i >= 0 && f.first.whole {
 		f.fetch.pull.since = s.ledger.boots[i]
+	}
+}
+
+func (s *Store) offerRetraction(witness *friend) {
+	keys := s.recall.lastKeys
+	if s.recall.lastKeys = nil; len(keys) == 0 || !s.retract(keys) {
+		return
+	}
+	l := &s.ledger
+	l.boots, l.base, l.suspect, l.dirty = l.boots[len(l.boots)-1:], mark{}, true, true
+	for _, f := range s.friends {
+		if f.heard && f != witness {
+			f.answered, f.mergedAt = false, 0
+			s.onFirstReport(f)
+		}
 	}
 }
 
@@ -83,7 +102,11 @@ func (s *Store) onPage(now time.Duration, f *friend, fr frame) bool {
 	s.serial++
 	ft.pull.serial, ft.pull.from, f.request = uint32(s.serial), pg.next, request{}
 	if !pg.more {
-		f.fetch, f.mergedAt = nil, s.Ticket()
+		if f.first.whole {
+			s.ledger.absorb(f.first.place.mark)
+		}
+		f.fetch, f.mergedAt, f.fetched = nil, s.building, true
+		s.ledger.dirty = true
 	}
 	return sound
 }
@@ -100,7 +123,7 @@ func (s *Store) judgeHistory(now time.Duration) {
 	for _, f := range s.friends {
 		if !f.answered && f.mergedAt != 0 && f.mergedAt <= s.durable {
 			f.answered = true
-			if !s.ledger.covers(f.first.place.mark) {
+			if f.fetched {
 				r.Fetches++
 			}
 		}

@@ -29,6 +29,10 @@ type Config struct {
 	// Merge is given each fact that a friend held. It writes the union of that fact and the node's own.
 	// Facts may be stale, and come in any order.
 	Merge func(key string, value []byte)
+	// Retract is called if the disk turns out to be from before another boot, which may never have seen the disk's
+	// last changes. It is given their keys, and may delete those facts. If it says that it did, every friend's copy
+	// is fetched in full, which brings back any that had been confirmed.
+	Retract func(keys []string) bool
 }
 
 // A Store is a node's disk and its keepers, as one. It is a state machine with no clock or I/O of its own.
@@ -36,11 +40,12 @@ type Config struct {
 // Its user waits for a change by taking a [Ticket], and watching [Store.Durable], [Store.Safe] or [Store.Kept].
 type Store struct {
 	batcher
-	office post.Office
-	merge  func(key string, value []byte)
-	sealer sealer
-	boot   uint64 // random; ties answers and parcels to this boot
-	serial uint64 // numbers this boot's parcels, pulls and reports
+	office  post.Office
+	merge   func(key string, value []byte)
+	retract func(keys []string) bool
+	sealer  sealer
+	boot    uint64 // random; ties answers and parcels to this boot
+	serial  uint64 // numbers this boot's parcels, pulls and reports
 
 	friends []*friend
 	ledger  ledger
@@ -73,7 +78,8 @@ type friend struct {
 	unsure   bool   // the report may be out of date
 	fetch    *fetch
 	mergedAt Ticket // all that it held is on our disk once this is durable; 0 until it is fetched
-	answered bool   // and now it is
+	fetched  bool
+	answered bool // and now it is
 	first    holding
 	feed     *feed // not nil if it is a keeper
 	request  request
@@ -86,7 +92,7 @@ func New(now time.Duration, config Config, d disk.Disk, office post.Office) (*St
 	random := rand.NewChaCha8(config.Random)
 	s := &Store{
 		batcher: batcher{disk: d, durable: 1, building: 2},
-		office:  office, merge: config.Merge, sealer: newSealer(config.Secret, random), boot: random.Uint64() | 1,
+		office:  office, merge: config.Merge, retract: config.Retract, sealer: newSealer(config.Secret, random), boot: random.Uint64() | 1,
 		lonelySince: wire.Never, rosterSince: now, stirred: true,
 	}
 	switch version := d.Get(versionKey); {
@@ -146,7 +152,7 @@ func (s *Store) Reachable(name identity.Name) {
 // Start lets the store choose keepers. The caller first writes down whether its history is complete, because a
 // keeper will vouch for whatever it is given.
 func (s *Store) Start() {
-	s.ledger.suspect, s.ledger.dirty = false, true
+	s.ledger.suspect, s.ledger.dirty, s.recall.lastKeys = false, true, nil
 	s.started, s.stirred = s.building, true
 }
 
@@ -243,6 +249,11 @@ func (s *Store) Backlog() int {
 		n += s.log.bytes
 	}
 	return n
+}
+
+// Covered reports whether there are keepers, and they have every fact.
+func (s *Store) Covered() bool {
+	return s.copiesWhole() && s.staged.factBytes+s.flight.factBytes+s.log.bytes == 0
 }
 
 // Copies is the number of disks that a change goes to.

@@ -91,7 +91,8 @@ type Status struct {
 	CaughtUp     bool
 	Blind        bool // caught up, but without proof that its history is complete
 	Keepers      []identity.Name
-	Pending      int // accepted, and neither delivered nor failed
+	Covered      bool // the keepers have a copy of everything
+	Pending      int  // accepted, and neither delivered nor failed
 	Unconfirmed  int
 	Unread       int // in the inbox and not acknowledged
 	KeptBytes    int // held for friends

@@ -63,6 +63,7 @@ type Box struct {
 	firstLinkAt time.Duration
 	history     keeper.History
 	past, self  lineage
+	diskDoubt   bool // the disk's last boot was blind, so a boot that it does not know may be an earlier one
 	early       []post.Datagram
 
 	requests waiters // clients' offers and acknowledgements, until safe
@@ -88,13 +89,13 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 	var err error
 	b.store, err = keeper.New(now, keeper.Config{
 		Secret: config.Self.Keys.Secret("voltmesh keepers"), Random: config.Random.Derive("keepers"),
-		Friends: config.Friends, Damaged: config.Damaged, Merge: b.merge,
+		Friends: config.Friends, Damaged: config.Damaged, Merge: b.merge, Retract: b.retract,
 	}, host, office)
 	if err != nil {
 		return nil, err
 	}
 	if past, err := decodeLineage(host.Get(lineageKey)); err == nil {
-		b.past = past
+		b.past, b.diskDoubt = past, past.boot.blind()
 	}
 	b.clocks.refreshAt = wire.Never
 	b.loadInbox()
@@ -203,7 +204,7 @@ func (b *Box) Status() Status {
 	s := b.status
 	s.CaughtUp = b.phase == open
 	s.Blind = s.CaughtUp && !b.history.Complete
-	s.Keepers, s.KeptBytes = b.store.Keepers(), b.store.HeldBytes()
+	s.Keepers, s.Covered, s.KeptBytes = b.store.Keepers(), b.store.Covered(), b.store.HeldBytes()
 	return s
 }
 

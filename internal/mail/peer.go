@@ -23,6 +23,8 @@ type peer struct {
 	window, threshold float64 // in pieces
 	rtt, deviation    time.Duration
 	congestedAt       time.Duration // when the window last shrank for a mark; 0 if never
+	waitingSince      time.Duration
+	echoedAt          time.Duration // when the newest request that was answered had left
 	probedAt          time.Duration
 	wokenAt           time.Duration
 	tries             int  // timeouts since the last progress
@@ -133,9 +135,25 @@ func (p *peer) timeout() time.Duration {
 	return wait
 }
 
+// expect starts the wait for a receipt.
+func (b *Box) expect(now time.Duration, p *peer) {
+	p.waitingSince = now
+	if p.tries > dataResends {
+		b.timeouts.set(p, now+p.timeout())
+	} else {
+		b.timeouts.set(p, now+min(p.timeout(), probeInterval))
+	}
+}
+
 func (b *Box) onTimeout(now time.Duration, p *peer) {
 	if b.office.Queued(p.name) > 0 {
-		b.timeouts.set(p, now+p.timeout()) // the last copy has not even left
+		b.expect(now, p) // the last copy has not even left
+		return
+	}
+	if at, head := p.waitingSince+p.timeout(), p.head(); now < at && head != nil {
+		// The path seems very slow. A probe shows whether it still is.
+		b.sendProbe(now, head)
+		b.timeouts.set(p, min(at, now+probeInterval))
 		return
 	}
 	if p.located && !p.heard {
@@ -157,7 +175,7 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 // and falls at once when it proves far too high.
 func (p *peer) measure(rtt time.Duration) {
 	rtt = min(max(rtt, stampStep), 2*p.rtt+2*time.Second, maxTimeout)
-	if p.rtt == 0 || p.rtt > time.Second && rtt < p.rtt/4 {
+	if p.rtt == 0 || p.rtt+4*p.deviation > max(8*rtt, 2*time.Second) {
 		p.rtt, p.deviation = rtt, rtt/2
 		return
 	}

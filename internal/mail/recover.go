@@ -153,6 +153,24 @@ func (b *Box) records(prefix string) iter.Seq2[string, []byte] {
 	}
 }
 
+// retract drops the last inbox entries of a disk that a later boot did without. If no keeper had them, that boot
+// may have taken the same messages again, or promised never to.
+func (b *Box) retract(keys []string) bool {
+	isEntry := func(key string) bool { return strings.HasPrefix(key, inboxKeys) && b.store.Get(key) != nil }
+	if b.diskDoubt || !slices.ContainsFunc(keys, isEntry) {
+		return false
+	}
+	for _, key := range keys {
+		if isEntry(key) {
+			b.countEntry(b.store.Get(key), -1)
+			b.store.Delete(key)
+		} else if strings.HasPrefix(key, sourceKeys) {
+			b.store.Delete(key)
+		}
+	}
+	return true
+}
+
 // merge writes the union of a fact that a friend held and this node's own.
 func (b *Box) merge(key string, value []byte) {
 	for _, kind := range [...]struct {

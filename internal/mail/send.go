@@ -40,7 +40,7 @@ func (b *Box) pump(now time.Duration, p *peer) {
 		}
 	}
 	if !p.armed() {
-		b.timeouts.set(p, now+p.timeout())
+		b.expect(now, p)
 	}
 }
 
@@ -162,10 +162,15 @@ func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
 		return
 	}
 	s := p.streams[i]
-	p.measure(c.stamp.age(now))
-	p.era, p.heard, p.located = c.era, true, true
+	// A receipt that was overtaken by a much later one still has true verdicts, but the rest of it is out of date.
+	age := c.stamp.age(now)
+	fresh := now-age >= p.echoedAt-firstTimeout
+	if p.heard, p.located = true, true; fresh {
+		p.measure(age)
+		p.era, p.echoedAt = c.era, max(p.echoedAt, now-age)
+	}
 	pieces, moved, again := b.applyVerdicts(now, s, c)
-	if c.owned {
+	if c.owned && fresh {
 		again = b.followCurrent(s, c.current) || again
 		if c.partial != s.partial {
 			s.partial, s.have = c.partial, 0
@@ -182,7 +187,7 @@ func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
 		p.stalled = true
 	case p.full:
 		p.stalled, p.tries = true, 0
-		b.timeouts.set(p, now+p.timeout())
+		b.expect(now, p)
 	case moved || p.stalled:
 		if p.stalled {
 			p.rewind()
