@@ -28,6 +28,7 @@ type ledger struct {
 	version   uint64   // of the roster
 	keepers   int      // in the roster
 	hadKeeper bool
+	alone     bool // there was no keeper, so the disk alone may have confirmed the logged changes
 	suspect   bool // the disk was found empty or damaged, and the user has not yet written down what follows
 	dirty     bool
 }
@@ -42,7 +43,7 @@ func (l *ledger) append(b []byte) []byte {
 		b = wire.AppendBytes(b, key)
 	}
 	b = binary.AppendUvarint(binary.AppendUvarint(b, l.version), uint64(l.keepers))
-	return wire.AppendBool(wire.AppendBool(b, l.hadKeeper), l.suspect)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, l.hadKeeper), l.alone), l.suspect)
 }
 
 func decodeLedger(b []byte) (l ledger, err error) {
@@ -54,7 +55,7 @@ func decodeLedger(b []byte) (l ledger, err error) {
 	for range r.Int(maxLedgerKeys) {
 		l.logged = append(l.logged, string(r.Bytes(len(b))))
 	}
-	l.version, l.keepers, l.hadKeeper, l.suspect = r.Uvarint(), r.Int(wantedKeepers), r.Bool(), r.Bool()
+	l.version, l.keepers, l.hadKeeper, l.alone, l.suspect = r.Uvarint(), r.Int(wantedKeepers), r.Bool(), r.Bool(), r.Bool()
 	return l, r.Close()
 }
 
@@ -97,10 +98,13 @@ func (s *Store) openLedger(damaged bool) {
 		l = ledger{suspect: true, hadKeeper: true, version: l.version, dirty: true}
 	}
 	for _, key := range l.logged {
-		s.log.add(1, key, len(key)+len(s.disk.Get(key))+recordOverhead)
+		s.log.add(0, 1, key, len(key)+len(s.disk.Get(key))+recordOverhead)
 	}
 	s.recall = recall{behind: l.suspect, hadKeeper: l.hadKeeper, version: l.version, quorumAt: wire.Never}
-	s.recall.lastKeys, l.logged = l.logged, nil
+	if !l.alone {
+		s.recall.lastKeys = l.logged
+	}
+	l.logged = nil
 	l.boots = append(l.boots[max(0, len(l.boots)+1-maxLedgerBoots):], mark{s.boot, 1})
 	s.ledger, s.log.head = l, 1
 }
@@ -112,7 +116,7 @@ func (s *Store) stageLedger() {
 		own.ticket = s.building
 	}
 	l := s.ledger
-	l.logged = s.log.keysAfter(0)
+	l.logged, l.alone = s.log.keysAfter(0), s.keepers == 0
 	for _, c := range s.staged.changes {
 		if c.fact {
 			l.logged = append(l.logged, c.Key)
@@ -132,13 +136,14 @@ type changeLog struct {
 }
 
 type logEntry struct {
+	before Ticket // the last that was durable without it; batches that failed in between are part of its own
 	ticket Ticket
 	key    string
 	size   int
 }
 
-func (l *changeLog) add(ticket Ticket, key string, size int) {
-	l.entries = append(l.entries, logEntry{ticket, key, size})
+func (l *changeLog) add(before, ticket Ticket, key string, size int) {
+	l.entries = append(l.entries, logEntry{before, ticket, key, size})
 	l.bytes += size
 	l.head = ticket
 }

@@ -147,7 +147,7 @@ func (s *Store) confirm(now time.Duration) {
 		s.lonelySince = wire.Never
 		s.trimLog(through)
 		if through = s.durable; len(s.log.entries) > 0 {
-			through = s.log.entries[0].ticket - 1
+			through = s.log.entries[0].before
 		}
 		s.safe, s.kept = max(s.safe, through), max(s.kept, through)
 		return

@@ -187,9 +187,10 @@ func (s *Store) Receive(now time.Duration, d post.Datagram) bool {
 
 // Synced reports the result of the batch in flight. A batch that failed is tried again, with later changes.
 func (s *Store) Synced(now time.Duration, err error) {
+	before := s.durable
 	for _, c := range s.finish(now, err) {
 		if c.fact {
-			s.log.add(s.durable, c.Key, c.size())
+			s.log.add(before, s.durable, c.Key, c.size())
 		}
 	}
 	s.stirred = true

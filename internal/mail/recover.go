@@ -244,6 +244,12 @@ func (b *Box) mergeResult(key string, value []byte) {
 	}
 	n, _ := decodeNote(b.store.Get(id.key(noteKeys)))
 	b.checkLastWord(id, n, r)
+	if b.phase == open || b.diskDoubt {
+		for range b.store.Scan(r.at.boot.key(eventKeys), r.at.key(eventKeys)) {
+			b.restate = append(b.restate, id) // a client's cursor may have passed its event
+			break
+		}
+	}
 	b.putResult(id, r)
 }
 
