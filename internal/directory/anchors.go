@@ -157,7 +157,7 @@ func (d *Directory) adopt(now time.Duration) {
 	a.chosen, a.hellos, a.helloAt = chosen, 0, now
 	if fresh && a.furthest()+firstMargin > a.reach {
 		d.widen(now)
-		a.helloAt = now + 2*a.furthest().Travel() + helloPatience/4
+		a.helloAt = now + 2*a.furthest().Travel() + helloPatience/2
 	}
 }
 

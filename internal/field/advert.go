@@ -67,22 +67,54 @@ func (t *Table) audible(r uint16, slot int) bool {
 	return drop > 0 && t.rows[r].said-drop >= floor
 }
 
-// mark queues something to tell. A row is queued once however often it changes, and its newest level is told.
-func (t *Table) mark(r uint16, slot int, what cell) {
+// How long news may wait for more to share its packet. Most of a packet with one advert is overhead.
+const (
+	// A friend must hear at once of a fall in a way that it uses, or of a way if it has none.
+	atOnce time.Duration = 0
+	// A better way can wait a little.
+	shortly = 200 * time.Millisecond
+	// A friend who is higher needs this node only once it has fallen itself, and then it says so.
+	eventually = 800 * time.Millisecond
+)
+
+// haste says how soon a friend needs to know that this node has moved from one level to another.
+func haste(from, to, friend Level) time.Duration {
+	switch {
+	case friend > max(from, to):
+		return eventually
+	case friend == None || to < from:
+		return atOnce
+	}
+	return shortly
+}
+
+// mark queues something to tell by that time. A row is queued once however often it changes, and its newest
+// level is told.
+func (t *Table) mark(r uint16, slot int, what cell, by time.Duration) {
 	c, p := &t.cellsOf(r)[slot], &t.ports[slot]
 	if p.drop == 0 {
 		return
 	}
+	if len(p.queue) == 0 || by < p.tellBy {
+		p.tellBy = by
+		t.wake(slot)
+	}
 	if *c&queued == 0 {
-		if p.queue = append(p.queue, r); len(p.queue) == 1 {
-			t.wake(slot)
-		}
+		p.queue = append(p.queue, r)
 	}
 	*c |= what | queued
 }
 
 // Untold is the number of fields on which the friend in a slot is behind.
 func (t *Table) Untold(slot int) int { return len(t.ports[slot].queue) }
+
+// TellBy is when Tell should next be called for a slot.
+func (t *Table) TellBy(slot int) time.Duration {
+	if t.Untold(slot) == 0 {
+		return wire.Never
+	}
+	return t.ports[slot].tellBy
+}
 
 // advertFor is what the friend in a slot should believe.
 func (t *Table) advertFor(r uint16, slot int) advert {
@@ -162,6 +194,9 @@ func (t *Table) hear(now time.Duration, slot int, a advert) {
 		return
 	}
 	c := &t.cellsOf(r)[slot]
+	if *c&stale != 0 && a.level < c.level() { // it may be leaning on a level that this node no longer has
+		t.mark(r, slot, stale, now)
+	}
 	*c = *c&^levelMask | cell(a.level)
 	t.Changes++
 	if a.level != None && newer(a.epoch, t.rows[r].epoch) {

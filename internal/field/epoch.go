@@ -84,7 +84,7 @@ func (t *Table) bestOffer(r uint16) int8 {
 func (t *Table) sendRequest(now time.Duration, q *request) {
 	if via := t.bestOffer(q.row); via >= 0 && (via != q.via || now-q.sentAt >= mergeRequestsFor) {
 		q.via, q.sentAt = via, now
-		t.mark(q.row, int(via), asking)
+		t.mark(q.row, int(via), asking, now)
 	}
 }
 
@@ -118,7 +118,7 @@ func (t *Table) hearRequest(now time.Duration, r uint16, slot int, epoch uint32)
 	switch {
 	case w.said == None: // the asker will hear of the withdrawal
 	case newer(w.epoch, epoch):
-		t.mark(r, slot, stale)
+		t.mark(r, slot, stale, now)
 	default:
 		q := t.openRequest(now, r, epoch)
 		q.askers |= 1 << slot
@@ -140,7 +140,7 @@ func (t *Table) enterEpoch(now time.Duration, r uint16, epoch uint32) {
 		return
 	}
 	for askers := t.requests[i].askers; askers != 0; askers &= askers - 1 {
-		t.mark(r, bits.TrailingZeros64(askers), stale)
+		t.mark(r, bits.TrailingZeros64(askers), stale, now)
 	}
 	if newer(epoch, t.requests[i].epoch) {
 		t.requests = slices.Delete(t.requests, i, i+1)

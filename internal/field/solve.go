@@ -57,6 +57,7 @@ func (t *Table) solve(now time.Duration, r uint16) {
 
 func (t *Table) say(now time.Duration, r uint16, level Level) {
 	w := &t.rows[r]
+	was := w.said
 	switch {
 	case w.said == None && level != None:
 		t.held++
@@ -74,7 +75,7 @@ func (t *Table) say(now time.Duration, r uint16, level Level) {
 	}
 	for slot, c := range t.cellsOf(r) {
 		if c&told != 0 || t.audible(r, slot) {
-			t.mark(r, slot, stale)
+			t.mark(r, slot, stale, now+haste(was, level, c.level()))
 		}
 	}
 }
@@ -106,7 +107,7 @@ func (t *Table) Connect(now time.Duration, slot int, cable Cable, conducts bool)
 	}
 	for r := 0; moved && r < len(t.rows); r++ {
 		if t.cellsOf(uint16(r))[slot]&told == 0 && t.audible(uint16(r), slot) {
-			t.mark(uint16(r), slot, stale)
+			t.mark(uint16(r), slot, stale, now)
 		}
 	}
 }

@@ -46,8 +46,9 @@ func (c cell) level() Level { return Level(c & levelMask) }
 
 // A port is this node's end of a link.
 type port struct {
-	drop  Level // the cable's length; 0 until the friend can be told things
-	queue []uint16
+	drop   Level // the cable's length; 0 until the friend can be told things
+	tellBy time.Duration
+	queue  []uint16
 }
 
 // A circuit is the resistors at this node.

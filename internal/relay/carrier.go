@@ -44,7 +44,7 @@ func (c *carrier) Next(now time.Duration, slot int) (link.Parcel, time.Duration)
 	}
 	again := wire.Never
 	if !port.telling && r.Fields.Untold(slot) > 0 {
-		if again = port.tellAt; again <= now {
+		if again = max(port.tellAt, r.Fields.TellBy(slot)); again <= now {
 			limit := min(link.MaxParcel, max(leastBatch, r.Links.At(slot).KbitPerS()*advertAirtimeMS/8))
 			room := min(limit, 1+r.Fields.Untold(slot)*field.MaxAdvert)
 			b := r.Fields.Tell(slot, append(make([]byte, 0, room), parcelAdverts), limit)
