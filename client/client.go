@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -164,10 +165,13 @@ func (c *Client) do(request *http.Request, answer any) error {
 	return nil
 }
 
-func refusal(response *http.Response, body []byte) *Error {
+func refusal(response *http.Response, body []byte) error {
 	e := &Error{StatusCode: response.StatusCode}
 	if json.Unmarshal(body, e) != nil || e.Message == "" {
 		e.Message = http.StatusText(response.StatusCode)
+	}
+	if e.Code == "result_unknown" { // it is no refusal, so it must not pass for one
+		return errors.New(e.Message)
 	}
 	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31); err == nil {
 		e.RetryAfter = time.Duration(seconds) * time.Second

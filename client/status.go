@@ -48,6 +48,7 @@ type MailStatus struct {
 	CaughtUp     bool     `json:"caught_up"`
 	Blind        bool     `json:"blind"` // caught up, but without proof that its history is complete
 	Keepers      []string `json:"keepers"`
+	Covered      bool     `json:"covered"` // the keepers have a copy of everything
 	Pending      int      `json:"pending"` // accepted, and neither delivered nor failed
 	Unconfirmed  int      `json:"unconfirmed"`
 	Unread       int      `json:"unread"`     // in the inbox and not acknowledged

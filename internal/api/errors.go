@@ -65,8 +65,8 @@ func orElse(err error, status int, code string) error {
 
 func refuse(w http.ResponseWriter, err error) {
 	if errors.Is(err, context.Canceled) {
-		// The call was cut off halfway and may yet take effect. Any status would claim to know, so it gets none.
-		panic(http.ErrAbortHandler)
+		err = refusal(http.StatusInternalServerError, "result_unknown", "the node stopped during the call, which may or may not "+
+			"take effect: repeat it, and if it is a send, with the same idempotency key")
 	}
 	e := explain(orElse(err, http.StatusInternalServerError, "internal"))
 	if e.RetryAfter > 0 {

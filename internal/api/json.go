@@ -56,6 +56,7 @@ func statusJSON(s Status) client.Status {
 			CaughtUp:     m.CaughtUp,
 			Blind:        m.Blind,
 			Keepers:      convert(m.Keepers, nameJSON),
+			Covered:      m.Covered,
 			Pending:      m.Pending,
 			Unconfirmed:  m.Unconfirmed,
 			Unread:       m.Unread,

@@ -48,6 +48,7 @@ func (s *server) metrics(w http.ResponseWriter, _ *http.Request) {
 	flag("mail_caught_up", m.CaughtUp)
 	flag("mail_blind", m.Blind)
 	size("mail_keepers", len(m.Keepers))
+	flag("mail_covered", m.Covered)
 	size("mail_pending", m.Pending)
 	size("mail_unconfirmed", m.Unconfirmed)
 	size("mail_unread", m.Unread)

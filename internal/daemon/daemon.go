@@ -34,7 +34,7 @@ const (
 	restartPause = time.Second
 )
 
-var errBroken = errors.New("the store broke while the node ran")
+var errBroken = errors.New("the store must be opened again")
 
 // Options are what a node takes from its process.
 type Options struct {
@@ -43,7 +43,7 @@ type Options struct {
 	Reload <-chan os.Signal // optional: each signal makes the node read its friends again
 }
 
-// Run runs the node in a folder until ctx ends. If the store shows damage, it starts the node afresh on what is intact.
+// Run runs the node in a folder until ctx ends. If the store breaks, it starts the node afresh on what is intact.
 func Run(ctx context.Context, options Options) error {
 	settings, claim, err := folder.Claim(options.Dir)
 	if err != nil {
@@ -82,6 +82,7 @@ type daemon struct {
 	stop      context.CancelCauseFunc // begins the end of this boot
 	halted    atomic.Bool             // the core takes no more events, and its answers no longer count
 	ended     chan struct{}           // closed once no answer can come any more
+	end       func()                  // sets halted and closes ended
 	reloading sync.Mutex
 
 	mu       sync.Mutex // guards the rest
@@ -97,6 +98,10 @@ func (d *daemon) run(outer context.Context) (err error) {
 	ctx, stop := context.WithCancelCause(outer)
 	defer stop(nil)
 	d.stop, d.ended = stop, make(chan struct{})
+	d.end = sync.OnceFunc(func() {
+		d.halted.Store(true)
+		close(d.ended)
+	})
 
 	if d.socket, err = listen(d.settings.Listen); err != nil {
 		return d.explainListen("listen", err)
@@ -151,8 +156,9 @@ func (d *daemon) openStore() (err error) {
 	d.store, err = store.Open(filepath.Join(d.options.Dir, folder.DataDir), store.Events{
 		Finished: d.committed,
 		Broken: func(err error) {
-			// The core may just have read a damaged record as absent, so nothing that it says from here on may leave.
-			d.halted.Store(true)
+			// The core may just have read a damaged record as absent, or be about to refuse mail that is in the file.
+			// Nothing that it says from here on may leave.
+			d.end()
 			d.stop(fmt.Errorf("%w: %w", errBroken, err))
 		},
 	})
@@ -200,8 +206,7 @@ func (d *daemon) boot() (err error) {
 func (d *daemon) halt() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.halted.Store(true)
-	close(d.ended)
+	d.end()
 }
 
 // host is the world as the core sees it. The core calls it with the mutex held.

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"runtime/debug"
@@ -91,6 +92,9 @@ func await[T any](d *daemon, cutOff <-chan struct{}, start func(now time.Duratio
 	}
 	answer := make(chan result, 1)
 	done := func(value T, err error) {
+		if errors.Is(err, mail.ErrDiskFull) && d.store.Stats().Err != nil {
+			err = fmt.Errorf("%w: %v", err, d.store.Stats().Err)
+		}
 		if !d.halted.Load() {
 			answer <- result{value, err}
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,14 +29,17 @@ var bucketName = []byte("records")
 // errUnmappable is the one failure to make a file that will not pass with time.
 var errUnmappable = errors.New("the store cannot be mapped into memory")
 
+// openFile opens every file that is to be written. Tests make it fail.
+var openFile = os.OpenFile
+
 // A source shows its visitor records in order. They are valid only during the visit.
 type source func(visit func(key, value []byte))
 
 // Open opens or makes the store in dir. It reads every record. If it finds damage, it keeps what is intact, leaves
-// the damaged file beside the new one, and says so through Damage. A full disk does not stop it: commits then fail
-// until there is room.
+// the damaged file beside the new one, and says so through Damage. A disk that is full or read-only does not stop
+// it: commits then fail until that has passed.
 func Open(dir string, events Events) (*Store, error) {
-	s := &Store{path: filepath.Join(dir, FileName), events: events}
+	s := &Store{path: filepath.Join(dir, FileName), events: events, commit: (*bolt.Tx).Commit}
 	s.undo.Store(new(overlay))
 	if err := checkFormat(dir); err != nil {
 		return nil, err
@@ -52,17 +56,44 @@ func Open(dir string, events Events) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A process that was killed in its last sync leaves a commit that can be read but that a power cut would undo.
-	// The node is about to act on what it reads. If this fails the disk is failing, and so will the first commit.
-	s.stats.Err = errors.Join(file.Sync(), folder.SyncDir(dir))
+	s.stats.Err = explainWrite(s.secure())
 	if s.damage = auditFile(file, info.Size(), func(_, _ []byte) {}); s.damage == "" {
-		db, err := openBolt(s.path)
+		db, err := openBolt(s.path, errors.Is(s.stats.Err, syscall.EROFS))
 		s.db.Store(db)
-		return s, err
+		return s, explainWrite(err)
 	}
 	os.Remove(s.path + ".damaged")
 	os.Link(s.path, s.path+".damaged") // for the owner's eyes only, so it may fail
 	return s, s.start(func(visit func(key, value []byte)) { auditFile(file, info.Size(), visit) })
+}
+
+// secure makes the file outlive a power cut as it reads now. A process that was killed in its last sync, or whose
+// last sync failed, leaves a commit that can be read but is not on the disk. Linux does not try a failed page again,
+// so the meta pages are written afresh. Until this has succeeded, a commit could overwrite pages that the disk's
+// meta pages still lead to.
+func (s *Store) secure() error {
+	file, err := openFile(s.path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	metas := make([]byte, 2*pageSize)
+	n, err := file.ReadAt(metas, 0)
+	if err == nil || err == io.EOF {
+		_, err = file.WriteAt(metas[:n], 0)
+	}
+	if err == nil {
+		err = errors.Join(file.Sync(), s.syncNames())
+	}
+	s.secured = err == nil
+	return err
+}
+
+// syncNames makes the file's name durable, and its directory's. bbolt syncs no directory, and the process that made
+// this one may have died before it did.
+func (s *Store) syncNames() error {
+	dir := filepath.Dir(s.path)
+	return errors.Join(folder.SyncDir(dir), folder.SyncDir(filepath.Dir(dir)))
 }
 
 func checkFormat(dir string) error {
@@ -82,9 +113,9 @@ func checkFormat(dir string) error {
 func (s *Store) start(records source) error {
 	err := s.create(records)
 	if errors.Is(err, errUnmappable) || errors.Is(err, fs.ErrPermission) {
-		return err
+		return explainWrite(err)
 	}
-	if s.stats.Err = err; err != nil {
+	if s.stats.Err = explainWrite(err); err != nil {
 		var held overlay
 		records(func(key, value []byte) { held = append(held, disk.Change{Key: string(key), Value: bytes.Clone(value)}) })
 		held = held.with(nil)
@@ -95,13 +126,13 @@ func (s *Store) start(records source) error {
 
 // create builds a file aside and then renames it, so that a file under the store's name is always whole.
 func (s *Store) create(records source) (err error) {
-	dir, aside := filepath.Dir(s.path), s.path+".new"
-	if err := folder.MakeDir(dir); err != nil {
+	aside := s.path + ".new"
+	if err := folder.MakeDir(filepath.Dir(s.path)); err != nil {
 		return err
 	}
 	os.Remove(aside)
 	defer os.Remove(aside)
-	db, err := openBolt(aside)
+	db, err := openBolt(aside, false)
 	if err != nil {
 		return err
 	}
@@ -109,12 +140,13 @@ func (s *Store) create(records source) (err error) {
 		err = os.Rename(aside, s.path)
 	}
 	if err == nil {
-		err = folder.SyncDir(dir)
+		err = s.syncNames()
 	}
 	if err != nil {
 		db.Close()
 		return err
 	}
+	s.secured = true
 	s.db.Store(db)
 	return nil
 }
@@ -144,10 +176,10 @@ func fill(db *bolt.DB, records source, salvaged bool) (err error) {
 	return err
 }
 
-func openBolt(path string) (*bolt.DB, error) {
+func openBolt(path string, readOnly bool) (*bolt.DB, error) {
 	// The list of free pages is rebuilt at each start: that saves a write in every commit, and it cannot be damaged.
 	db, err := bolt.Open(path, 0o600, &bolt.Options{
-		Timeout: time.Second, PageSize: pageSize, NoFreelistSync: true, NoStatistics: true,
+		Timeout: time.Second, PageSize: pageSize, NoFreelistSync: true, NoStatistics: true, ReadOnly: readOnly, OpenFile: openFile,
 	})
 	if err != nil {
 		return nil, explainOpen(path, err)
@@ -168,4 +200,15 @@ func explainOpen(path string, err error) error {
 			"make data/ a symbolic link to a folder on ext4, F2FS or UBIFS", path, errUnmappable, err)
 	}
 	return fmt.Errorf("opening %s: %w", path, err)
+}
+
+// explainWrite names the remedy for a disk that takes no writes at all.
+func explainWrite(err error) error {
+	switch {
+	case errors.Is(err, syscall.EROFS):
+		return fmt.Errorf("%w: the system may have made it so after disk errors; check the disk and mount it for writing", err)
+	case errors.Is(err, fs.ErrPermission):
+		return fmt.Errorf("%w: the user who runs the node must be able to write data/ and the files in it", err)
+	}
+	return err
 }

@@ -1,7 +1,10 @@
 // Package store keeps a node's records in one bbolt file, as a [disk.Disk].
 //
-// A batch is in the file before the node hears that it is, and a failed one may be there too. So a commit first
-// publishes the values that it is about to replace, and reads prefer those until the success is settled.
+// A batch is in the file before the node hears that it is. So a commit first publishes the values that it is about to
+// replace, and reads prefer those until the success is settled.
+//
+// A failure that the node hears of has left nothing in the file. If only the last sync fails, nobody can say whether
+// the batch will outlive a power cut. That breaks the store, so the node starts again as it would after a crash.
 package store
 
 import (
@@ -22,8 +25,9 @@ import (
 type Events struct {
 	// Finished is called on the commit's goroutine when a commit has ended. The driver then calls Settle.
 	Finished func()
-	// Broken is called once, on any goroutine and perhaps from within a read, if damage shows while the store is
-	// open. No commit succeeds from then on. Opening the store again salvages it.
+	// Broken is called once, on any goroutine and perhaps from within a read, if the store has to be opened again:
+	// damage has shown, a commit is in doubt, or a read-only disk can be written. No commit succeeds from then on,
+	// and the one in flight may or may not be in the file.
 	Broken func(error)
 }
 
@@ -39,12 +43,14 @@ type Store struct {
 	events Events
 	damage string
 	stats  Stats
+	commit func(*bolt.Tx) error // tests make it fail
 
 	db      atomic.Pointer[bolt.DB] // nil until there is room for the file
 	undo    atomic.Pointer[overlay] // where the settled state may differ from the file
 	broken  atomic.Bool
 	writing sync.WaitGroup
 	result  error
+	secured bool // what Open read will outlive a power cut
 }
 
 var errChecksum = errors.New("a record fails its checksum")
@@ -59,7 +65,7 @@ func (s *Store) Stats() Stats { return s.stats }
 func (s *Store) Commit(changes []disk.Change) {
 	s.writing.Add(1)
 	go func() {
-		s.result = s.guard(func() error { return s.write(changes) })
+		s.result = s.guard(func() error { return explainWrite(s.write(changes)) })
 		s.writing.Done()
 		s.events.Finished()
 	}()
@@ -90,21 +96,15 @@ func (s *Store) write(changes []disk.Change) error {
 		return errors.New("the store is damaged")
 	}
 	settled := s.undo.Load()
-	if s.db.Load() == nil {
-		if err := s.create(settled.visit); err != nil {
-			return err
-		}
+	if err := s.prepare(settled.visit); err != nil {
+		return err
 	}
-	db := s.db.Load()
-	tx, err := db.Begin(true)
+	tx, err := s.db.Load().Begin(true)
 	if err != nil {
 		return s.fail(err)
 	}
 	defer tx.Rollback()
 	bucket := tx.Bucket(bucketName)
-	if err := apply(bucket, *settled, false); err != nil { // takes back a failed batch that reached the file
-		return err
-	}
 	before := make(overlay, len(changes))
 	for i, change := range changes {
 		before[i] = disk.Change{Key: change.Key, Value: s.get(bucket, change.Key)}
@@ -117,14 +117,33 @@ func (s *Store) write(changes []disk.Change) error {
 	}
 	undo, id := settled.with(before), tx.ID()
 	s.undo.Store(&undo)
-	if err = tx.Commit(); err != nil {
+	if err = s.commit(tx); err != nil {
 		s.view(func(latest *bolt.Bucket, _ overlay) {
-			if latest.Tx().ID() < id { // the batch left no trace, so a full disk does not grow the overlay
+			if latest.Tx().ID() < id {
 				s.undo.Store(settled)
+			} else {
+				s.fail(fmt.Errorf("the last sync of a commit failed: %w", err))
 			}
 		})
 	}
 	return err
+}
+
+// prepare does what the disk did not let Open do.
+func (s *Store) prepare(held source) error {
+	db := s.db.Load()
+	if db == nil {
+		return s.create(held)
+	}
+	if !s.secured {
+		if err := s.secure(); err != nil {
+			return err
+		}
+	}
+	if db.IsReadOnly() {
+		return s.fail(errors.New("the disk is no longer read-only"))
+	}
+	return nil
 }
 
 // apply makes the changes and keeps the tally.

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 
+	bolt "go.etcd.io/bbolt"
+
 	"harborline.example/voltmesh/internal/disk"
 )
 
@@ -117,24 +119,76 @@ func TestReadsSeeOnlySettledBatches(t *testing.T) {
 	r := open(t, dir)
 	for step := range 200 {
 		batch := randomBatch(rng)
+		if r.Store.commit = (*bolt.Tx).Commit; step%5 == 1 || step%15 == 2 {
+			r.Store.commit = func(tx *bolt.Tx) error { return errors.Join(syscall.EIO, tx.Rollback()) }
+		}
 		r.Commit(slices.Clone(batch))
 		r.expect(m, "", "")
 		<-r.finished
 		r.expect(m, "b/", randomKey(rng))
-		if step%5 == 1 || step%15 == 2 {
-			r.result = syscall.EIO // as when the last sync fails: the batch is in the file, and has failed
-		}
 		if r.Settle() == nil {
 			m.apply(batch)
 		}
 		r.expect(m, "", randomKey(rng))
-		if step%20 == 19 {
+		if r.breaks.Load() != 0 {
+			t.Fatal("a failure that left no trace broke the store")
+		}
+		if step%20 == 19 || step%20 == 6 { // the second follows a failure
 			check(t, r.Close())
 			if r = open(t, dir); r.Damage() != "" {
 				t.Fatalf("a sound store was called damaged: %s", r.Damage())
 			}
 		}
 	}
+}
+
+func TestFailedLastSyncBreaksTheStoreBeforeItIsReported(t *testing.T) {
+	m, file := filled(t)
+	dir := folderWith(t, file)
+	r := open(t, dir)
+	r.Store.commit = func(tx *bolt.Tx) error { return errors.Join(tx.Commit(), syscall.EIO) }
+	batch := randomBatch(rand.New(rand.NewPCG(5, 5)))
+	r.Commit(slices.Clone(batch))
+	if <-r.finished; r.breaks.Load() != 1 {
+		t.Fatal("a batch that is in the file would be reported as refused")
+	}
+	r.Store.commit = (*bolt.Tx).Commit
+	if r.Settle() == nil || r.commit(disk.Change{Key: "later", Value: []byte("x")}) == nil {
+		t.Error("the store went on")
+	}
+	r.expect(m, "", "")
+	check(t, r.Close())
+	m.apply(batch)
+	if r = open(t, dir); r.Damage() != "" {
+		t.Error(r.Damage())
+	}
+	r.expect(m, "", "")
+}
+
+func TestReadOnlyDisk(t *testing.T) {
+	m, file := filled(t)
+	dir, refusal := folderWith(t, file), error(syscall.EACCES)
+	defer func() { openFile = os.OpenFile }()
+	openFile = func(name string, flag int, mode os.FileMode) (*os.File, error) {
+		if flag&os.O_RDWR != 0 && refusal != nil {
+			return nil, &os.PathError{Op: "open", Path: name, Err: refusal}
+		}
+		return os.OpenFile(name, flag, mode)
+	}
+	if _, err := Open(dir, Events{}); err == nil || !strings.Contains(err.Error(), "must be able to write") {
+		t.Errorf("a file that may not be written gave %v", err)
+	}
+	refusal = syscall.EROFS
+	r, change := open(t, dir), disk.Change{Key: "k", Value: []byte("v")}
+	if err := r.commit(change); err == nil || !strings.Contains(err.Error(), "mount it for writing") || r.breaks.Load() != 0 {
+		t.Errorf("a read-only disk gave %v", err)
+	}
+	r.expect(m, "", "")
+	if refusal = nil; r.commit(change) == nil || r.breaks.Load() != 1 {
+		t.Error("the store did not ask to be opened again")
+	}
+	check(t, r.Close())
+	check(t, open(t, dir).commit(change))
 }
 
 func TestCopyTakenDuringACommitOpens(t *testing.T) {
