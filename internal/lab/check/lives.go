@@ -15,7 +15,11 @@ const keepers = 2
 type life struct {
 	absent    scenario.Outages // down, or started and not known to have caught up
 	firstKill time.Duration
-	losses    []scenario.Span // each rollback or wipe, at To, erased what was written since From
+	losses    []scenario.Span  // each rollback, wipe or damage, at To, may have erased what was written since From
+	off       scenario.Outages // killed
+	full      scenario.Outages // its disk
+	unread    scenario.Outages // its client neglects the inbox
+	steps     []scenario.Fault // of its clock
 }
 
 // traceLives uses the times at which faults were really applied where that is fairer to the node: a process that
@@ -49,8 +53,12 @@ func (j *judge) traceLives() {
 		return since + resumeWithin
 	}
 	j.lives = make([]life, len(j.s.Nodes))
+	spells := func(begin, end scenario.Action) []scenario.Outages {
+		return j.s.Spells(len(j.s.Nodes), func(f scenario.Fault) (bool, bool) { return f.Action == begin || f.Action == end, f.Action == begin })
+	}
+	off, full, unread := spells(scenario.Kill, scenario.Start), spells(scenario.FillDisk, scenario.FreeDisk), spells(scenario.Neglect, scenario.Attend)
 	for v := range j.lives {
-		j.lives[v].firstKill = forever
+		j.lives[v] = life{firstKill: forever, off: off[v], full: full[v], unread: unread[v]}
 		slices.Sort(accepts[v])
 	}
 	booting := make([]bool, len(j.s.Nodes))
@@ -82,8 +90,20 @@ func (j *judge) traceLives() {
 			snapshot[v] = f.At
 		case scenario.Rollback:
 			l.losses = append(l.losses, scenario.Span{From: snapshot[v], To: applied[i]})
-		case scenario.Wipe:
+		case scenario.Wipe, scenario.Damage:
 			l.losses = append(l.losses, scenario.Span{From: dawn, To: applied[i]})
+		case scenario.StepClock:
+			l.steps = append(l.steps, f)
+		}
+	}
+	// A change of state is written down before it is shown, so a node with a full disk may show none.
+	for v := range j.lives {
+		l := &j.lives[v]
+		for _, spell := range l.full {
+			if spell.To != forever {
+				spell.To = caughtUp(v, spell.To)
+			}
+			l.absent = l.absent.Union(scenario.Outages{spell})
 		}
 	}
 }
@@ -132,7 +152,7 @@ func (j *judge) erasedAt(node int, first, last time.Duration, maybeAlone bool) b
 	}
 	inReach, gone := 0, 0
 	for _, e := range j.edges[node] {
-		outages, copied := j.timeline.Links[e.Link], last
+		outages, copied := j.timeline.Links[e.Link].Union(j.lives[e.Friend].full), last
 		switch {
 		case !j.s.Links[e.Link].Usable():
 			continue

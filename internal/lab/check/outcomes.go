@@ -28,6 +28,7 @@ func (j *judge) takeOutcomes() {
 func (j *judge) change(row int, o history.Outcome) {
 	m, r, at := &j.messages[row], j.s.Traffic[row], moment(o.At)
 	bit := uint8(1) << o.State
+	early, _ := j.lives[r.From].deadlineSlack(m.offered, o.At, r.Deadline)
 	switch {
 	case o.State == history.Pending && m.state == history.Pending:
 		return
@@ -44,7 +45,7 @@ func (j *judge) change(row int, o history.Outcome) {
 	case !m.state.Open() || o.State == history.Pending:
 		j.falseStatus(j.aboutRow(row), "changed from %s to %s %s", m.state, o.State, at)
 		return
-	case o.State != history.Delivered && o.At < m.offered+r.Deadline:
+	case (o.State == history.Expired || o.State == history.Unconfirmed) && o.At < m.offered+r.Deadline-early:
 		j.falseStatus(j.aboutRow(row), "failed as %s %s, before its deadline %s", o.State, at, moment(m.offered+r.Deadline))
 	case o.State == history.Unknown && j.lives[r.To].firstKill > o.At:
 		j.falseStatus(j.aboutRow(row), "unknown %s, but the destination had never stopped, so it had lost no history", at)
@@ -78,7 +79,8 @@ func (j *judge) checkFate(row int) {
 		j.violation(lost, "lost", j.aboutRow(row), "it never arrived, and never failed")
 		j.falseStatus(j.aboutRow(row), "delivered %s, but it never arrived", moment(m.settled))
 	}
-	deadline := m.answered + r.Deadline
+	_, late := j.lives[r.From].deadlineSlack(m.offered, min(m.left, j.h.End), r.Deadline)
+	deadline := m.answered + r.Deadline + late
 	switch due := j.lives[r.From].due(deadline); {
 	case m.left <= due || due > j.h.End:
 	case m.left == forever && missing:
@@ -87,7 +89,7 @@ func (j *judge) checkFate(row int) {
 		j.falseStatus(j.aboutRow(row), "its deadline was %s and an outcome was due %s; the first came %s", moment(deadline), moment(due), moment(m.left))
 	}
 	if last := min(m.settled-1, j.h.End) - resumeWithin; m.seen&(1<<history.Unconfirmed) != 0 && m.left <= last {
-		if since := j.steady().first(true, r.From, r.To, m.left, last); since != forever {
+		if since := j.steadySince(r, m.left, last, nil); since != forever {
 			j.falseStatus(j.aboutRow(row), "still unconfirmed 30 s after its ends were joined %s; it settled %s", moment(since), moment(m.settled))
 		}
 	}

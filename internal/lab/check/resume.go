@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
 // checkResumed checks that a row was not refused or kept waiting once a path had been up for resumeWithin.
@@ -14,7 +15,8 @@ func (j *judge) checkResumed(row int) {
 		return
 	}
 	// The 30 s of an unbroken path must start between first and last.
-	first, last := m.offered, min(m.arrived-1, m.offered+r.Deadline, j.h.End)-resumeWithin
+	early, _ := j.lives[r.From].deadlineSlack(m.offered, min(m.left, j.h.End), r.Deadline)
+	first, last := m.offered, min(m.arrived-1, m.offered+r.Deadline-early, j.h.End)-resumeWithin
 	switch {
 	case m.answer.Refused():
 		first, last = m.answered-resumeWithin, m.answered-resumeWithin
@@ -24,7 +26,7 @@ func (j *judge) checkResumed(row int) {
 	if first > last {
 		return
 	}
-	since := j.steady().first(true, r.From, r.To, first, last)
+	since := j.steadySince(r, first, last, j.lives[r.To].unread)
 	if since == forever {
 		return
 	}
@@ -40,6 +42,19 @@ func (j *judge) checkResumed(row int) {
 	default:
 		j.violation(late, "late_resume", j.aboutRow(row), "a path was up for 30 s, starting %s; it arrived %s, and ended as %s",
 			moment(since), moment(m.arrived), m.state)
+	}
+}
+
+// steadySince finds the earliest time from first to last at which resumeWithin begins in which one path joins a
+// row's ends, both can write to their disks, and none of the other outages falls. A full disk stops no relay.
+func (j *judge) steadySince(r scenario.Row, first, last time.Duration, other scenario.Outages) time.Duration {
+	unable := other.Union(j.lives[r.From].full).Union(j.lives[r.To].full)
+	for {
+		since := j.steady().first(true, r.From, r.To, first, last)
+		if since == forever || unable.UpThrough(since, since+resumeWithin) {
+			return since
+		}
+		first = unable.Next(since).To
 	}
 }
 

@@ -20,7 +20,7 @@ func (r *Report) Verdict() string {
 		nodes = "simulated nodes"
 	}
 	line("Network", fmt.Sprintf("%d %s and %d links for %.0f s", r.Nodes, nodes, r.Links, r.Seconds),
-		figure("settled in %.1f s", r.SettleS, 1))
+		settling(r.SettleS))
 	line("Messages", fmt.Sprintf("%d offered, %d accepted, %d delivered", r.Offered, r.Accepted, r.Delivered),
 		some(r.Refused, "refused"), some(r.Unanswered, "unanswered"), some(r.Pending, "pending"),
 		some(r.Expired, "expired"), some(r.Unconfirmed, "unconfirmed"), some(r.Unknown, "unknown"),
@@ -67,6 +67,13 @@ func figure(format string, value *float64, scale float64) string {
 		return ""
 	}
 	return fmt.Sprintf(format, *value*scale)
+}
+
+func settling(seconds *float64) string {
+	if seconds != nil && *seconds >= Never {
+		return "never settled"
+	}
+	return figure("settled in %.1f s", seconds, 1)
 }
 
 func wait(label string, value *float64, format string) string {

@@ -165,8 +165,8 @@ func (l *loader) links(t *table) {
 			t.fail("kind is %.40q, which is not one of %s", t.text(2), strings.Join(kindNames, ", "))
 		}
 		l.linkOf[pair(a, b)] = len(l.Links)
-		l.Links = append(l.Links, Link{a, b, Kind(kind),
-			t.duration(3, time.Millisecond, 0, MaxDelay), t.whole(4, 1, MaxKbitPerS), t.number(5, 0, 1)})
+		l.Links = append(l.Links, Link{A: a, B: b, Kind: Kind(kind),
+			Delay: t.duration(3, time.Millisecond, 0, MaxDelay), KbitPerS: t.whole(4, 1, MaxKbitPerS), Loss: t.number(5, 0, 1)})
 	}
 	if len(l.Links) == 0 {
 		t.fail("there are no links")
@@ -189,9 +189,9 @@ func (l *loader) traffic(t *table) {
 }
 
 func (l *loader) fault(action, a, b string) (Fault, error) {
-	i := slices.Index(actionNames, fold(action))
+	i := slices.Index(fileActions, fold(action))
 	if i < 0 {
-		return Fault{}, fmt.Errorf("the action %.40q is not one of %s", action, strings.Join(actionNames, ", "))
+		return Fault{}, fmt.Errorf("the action %.40q is not one of %s", action, strings.Join(fileActions, ", "))
 	}
 	f := Fault{Action: Action(i)}
 	if f.Action.OnLink() != filled(b) {

@@ -25,9 +25,9 @@ const ms = time.Millisecond
 var cleanScenario = &Scenario{
 	Nodes:   []Node{{"clinic-1", 0, 1.5, -2}, {"home-1", 0, 0, 0}, {"home-2", 1, 0, 0}},
 	Towns:   []string{"bay", ""},
-	Links:   []Link{{0, 1, Radio, 7500 * time.Microsecond, 250, 0.02}, {2, 1, Fiber, ms, 20000, 0}},
+	Links:   []Link{{A: 0, B: 1, Delay: 7500 * time.Microsecond, KbitPerS: 250, Loss: 0.02}, {A: 2, B: 1, Kind: Fiber, Delay: ms, KbitPerS: 20000}},
 	Traffic: []Row{{5 * ms, 2, 0, 65536, 2 * time.Minute}, {90 * ms, 1, 2, 0, time.Second}, {90 * ms, 1, 2, 1, time.Second}},
-	Faults:  []Fault{{10 * ms, Cut, 0}, {20 * ms, Kill, 2}, {30 * ms, Wipe, 2}},
+	Faults:  []Fault{{At: 10 * ms, Action: Cut, Target: 0}, {At: 20 * ms, Action: Kill, Target: 2}, {At: 30 * ms, Action: Wipe, Target: 2}},
 }
 
 func readFiles(t *testing.T, files map[string]string) (*Scenario, error) {
@@ -131,7 +131,7 @@ func TestWriteThenRead(t *testing.T) {
 }
 
 func TestParseFault(t *testing.T) {
-	if got, err := cleanScenario.ParseFault("Restore", " HOME-1", "home-2"); got != (Fault{0, Restore, 1}) {
+	if got, err := cleanScenario.ParseFault("Restore", " HOME-1", "home-2"); got != (Fault{At: 0, Action: Restore, Target: 1}) {
 		t.Error(got, err)
 	}
 }

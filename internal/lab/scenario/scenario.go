@@ -72,6 +72,10 @@ type Link struct {
 	Delay    time.Duration
 	KbitPerS int
 	Loss     float64
+
+	// These two have no form in a file, and only the simulator heeds them.
+	OnlyADials  bool // B is not told A's address
+	UnknownRate bool // neither end is told the rate
 }
 
 // Other is the end of the link that is not node.
@@ -86,36 +90,6 @@ type Row struct {
 	From, To int
 	Bytes    int
 	Deadline time.Duration // counted from the offer
-}
-
-// An Action is a kind of fault.
-type Action uint8
-
-// The actions. Cut and Restore act on a link, and the others on a node.
-const (
-	Cut Action = iota
-	Restore
-	Kill
-	Start
-	Pause
-	Resume
-	Snapshot
-	Rollback
-	Wipe
-)
-
-var actionNames = []string{"cut", "restore", "kill", "start", "pause", "resume", "snapshot", "rollback", "wipe"}
-
-func (a Action) String() string { return actionNames[a] }
-
-// OnLink reports whether the action's target is a link.
-func (a Action) OnLink() bool { return a == Cut || a == Restore }
-
-// A Fault is one change to the network.
-type Fault struct {
-	At     time.Duration
-	Action Action
-	Target int // a link if Action.OnLink, and otherwise a node
 }
 
 // LastRow is the time of the last row of traffic or of faults. A run lasts until then, and at most Overtime more.

@@ -25,7 +25,7 @@ func TestBodies(t *testing.T) {
 
 func TestTimeline(t *testing.T) {
 	s := &Scenario{Nodes: make([]Node, 2), Links: []Link{{A: 0, B: 1}}, Faults: []Fault{
-		{1, Pause, 0}, {2, Kill, 0}, {3, Cut, 0}, {4, Start, 0}, {5, Restore, 0}, {7, Kill, 1}, {7, Start, 1}, {9, Cut, 0}}}
+		{At: 1, Action: Pause, Target: 0}, {At: 2, Action: Kill, Target: 0}, {At: 3, Action: Cut, Target: 0}, {At: 4, Action: Start, Target: 0}, {At: 5, Action: Restore, Target: 0}, {At: 7, Action: Kill, Target: 1}, {At: 7, Action: Start, Target: 1}, {At: 9, Action: Cut, Target: 0}}}
 	timeline := s.Timeline()
 	link := timeline.Links[0]
 	if !slices.Equal(link, Outages{{1, 5}, {7, 7}, {9, Forever}}) || !slices.Equal(timeline.Nodes[0], Outages{{1, 4}}) {
@@ -47,7 +47,7 @@ func TestLeastDelayMatchesANaiveSearch(t *testing.T) {
 		for i := range 40 {
 			s.Links = append(s.Links, Link{A: random.IntN(nodes), B: random.IntN(nodes), Delay: time.Duration(random.IntN(30)), Loss: random.Float64() * 0.6})
 			if i%5 == 0 {
-				s.Faults = append(s.Faults, Fault{time.Duration(i), Cut, i})
+				s.Faults = append(s.Faults, Fault{At: time.Duration(i), Action: Cut, Target: i})
 			}
 		}
 		paths := s.Paths()

@@ -37,7 +37,7 @@ func (s *State) Apply(f Fault) (changed bool, err error) {
 			return false, fmt.Errorf("snapshot needs a running node, but %s is killed", s.nodes[v].Name)
 		}
 		s.snapshotted[v] = true
-	case Rollback, Wipe:
+	case Rollback, Wipe, Damage:
 		if !s.killed[v] {
 			return false, fmt.Errorf("%s needs a killed node, but %s is not killed", f.Action, s.nodes[v].Name)
 		}

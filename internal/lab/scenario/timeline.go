@@ -61,14 +61,20 @@ func (o Outages) Union(other Outages) Outages {
 // A Timeline says when each node and link is down. It is safe for concurrent use.
 type Timeline struct {
 	Nodes []Outages // killed or paused
-	Links []Outages // cut, or with an end that is killed or paused
+	Links []Outages // cut either way, too lossy for a path, or with an end that is killed or paused
 }
 
 // Timeline plays the faults.
 func (s *Scenario) Timeline() *Timeline {
 	t := &Timeline{Nodes: make([]Outages, len(s.Nodes)), Links: make([]Outages, len(s.Links))}
+	lossy := s.Spells(len(s.Links), func(f Fault) (bool, bool) {
+		return f.Action == Disturb || f.Action == Calm, f.Air.Loss > MaxPathLoss
+	})
+	moves := make([]Outages, len(s.Nodes))
 	for _, f := range s.Faults {
 		switch f.Action {
+		case Move: // a path through the old address ends, and another begins
+			moves[f.Target] = append(moves[f.Target], Span{f.At, f.At})
 		case Cut, Restore:
 			t.Links[f.Target] = t.Links[f.Target].set(f.At, f.Action == Cut)
 		case Kill, Start, Pause, Resume:
@@ -76,9 +82,21 @@ func (s *Scenario) Timeline() *Timeline {
 		}
 	}
 	for i, l := range s.Links {
-		t.Links[i] = t.Links[i].Union(t.Nodes[l.A]).Union(t.Nodes[l.B])
+		t.Links[i] = t.Links[i].Union(slices.Concat(lossy[i], t.Nodes[l.A], t.Nodes[l.B], moves[l.A], moves[l.B]))
 	}
 	return t
+}
+
+// Spells lists, for each of that many targets, the times in which a condition held. The function says whether a
+// fault bears on the condition, and if so whether it holds from then on.
+func (s *Scenario) Spells(targets int, effect func(Fault) (bears, holds bool)) []Outages {
+	spells := make([]Outages, targets)
+	for _, f := range s.Faults {
+		if bears, holds := effect(f); bears {
+			spells[f.Target] = spells[f.Target].set(f.At, holds)
+		}
+	}
+	return spells
 }
 
 // Early returns the timeline with every outage starting earlier by a lead. What is up in it stays up for that long.

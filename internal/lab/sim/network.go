@@ -31,6 +31,7 @@ const (
 type Options struct {
 	Seed     uint64
 	Workers  int            // threads, or 0 to suit the machine and the network; it never affects a result
+	Repeats  bool           // clients use idempotency keys, and repeat a row whose answer was lost until it is accepted
 	Progress func(Progress) // optional; called between steps, on the caller's goroutine
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 )
 
 const (
-	finishStep = 250 * time.Millisecond
+	finishStep  = 250 * time.Millisecond
+	repeatAfter = 300 * time.Millisecond
 	// rowRank puts a row after all else that happens at its time, and keeps rows in their order.
 	rowRank = 1 << 63
 )
@@ -47,7 +49,7 @@ func FromScenario(s *scenario.Scenario, options Options) (*Network, error) {
 	}
 	links := make([]Link, len(s.Links))
 	for i, l := range s.Links {
-		links[i] = Link{A: names[l.A], B: names[l.B]}
+		links[i] = Link{A: names[l.A], B: names[l.B], OnlyADials: l.OnlyADials, UnknownRate: l.UnknownRate}
 		links[i].Conditions = radio.Conditions{Delay: l.Delay, KbitPerS: float64(l.KbitPerS), Loss: l.Loss}
 	}
 	n, err := build(names, links, options)
@@ -96,7 +98,7 @@ func (n *Network) Finish() *history.History {
 	}
 	h := p.recorder.Finish(n.now-p.origin, n.measures())
 	// Threads record in any order, but each node's entries are in the node's own.
-	slices.SortFunc(h.Offers, func(a, b history.Offer) int { return a.Row - b.Row })
+	slices.SortStableFunc(h.Offers, func(a, b history.Offer) int { return a.Row - b.Row })
 	slices.SortStableFunc(h.Reads, func(a, b history.Read) int { return a.Node - b.Node })
 	slices.SortStableFunc(h.Outcomes, func(a, b history.Outcome) int { return a.Node - b.Node })
 	return h
@@ -107,28 +109,6 @@ func (p *play) nextFault() time.Duration {
 		return wire.Never
 	}
 	return p.origin + p.Faults[p.fault].At
-}
-
-var (
-	linkFaults = map[scenario.Action]func(*Network, identity.Name, identity.Name){
-		scenario.Cut: (*Network).Cut, scenario.Restore: (*Network).Restore,
-	}
-	nodeFaults = map[scenario.Action]func(*Network, identity.Name){
-		scenario.Kill: (*Network).Kill, scenario.Start: (*Network).Start,
-		scenario.Pause: (*Network).Pause, scenario.Resume: (*Network).Resume,
-		scenario.Snapshot: (*Network).Snapshot, scenario.Rollback: (*Network).Rollback, scenario.Wipe: (*Network).Wipe,
-	}
-)
-
-func (p *play) applyFault() {
-	f := p.Faults[p.fault]
-	p.fault++
-	if f.Action.OnLink() {
-		l := p.net.links[f.Target]
-		linkFaults[f.Action](p.net, l.A, l.B)
-	} else {
-		nodeFaults[f.Action](p.net, p.net.stations[f.Target].name)
-	}
 }
 
 func (p *play) nextRow() time.Duration {
@@ -146,20 +126,44 @@ func (p *play) scheduleRow() {
 }
 
 func (p *play) offer(s *station, index int) {
-	row := p.Traffic[index]
-	record := func(answer history.Answer, accepted mail.Accepted) {
-		p.recorder.Offer(history.Offer{
-			Row: index, At: row.At, Answered: s.shard.now - p.origin,
-			Answer: answer, ID: history.IDOf(accepted.ID), Copies: accepted.Copies,
-		})
-		p.unanswered.Add(-1)
-	}
-	if s.state != running {
-		record(history.Skipped, mail.Accepted{})
+	if s.state == running {
+		p.attempt(s, index, false)
 		return
 	}
+	at := p.Traffic[index].At
+	p.recorder.Offer(history.Offer{Row: index, At: at, Answered: at, Answer: history.Skipped})
+	p.unanswered.Add(-1)
+}
+
+// attempt offers a row to a running node, for the first time or again.
+func (p *play) attempt(s *station, index int, again bool) {
+	row, at := p.Traffic[index], s.shard.now-p.origin
 	offer := mail.Offer{To: p.net.stations[row.To].name, Body: p.Body(index), Deadline: row.Deadline}
-	s.client.offer(offer, func(accepted mail.Accepted, err error) { record(answerOf(err), accepted) })
+	if p.net.options.Repeats {
+		offer.IdempotencyKey = strconv.Itoa(index)
+	}
+	s.client.offer(offer, func(accepted mail.Accepted, err error) {
+		answer := answerOf(err)
+		p.recorder.Offer(history.Offer{
+			Row: index, At: at, Answered: s.shard.now - p.origin,
+			Answer: answer, ID: history.IDOf(accepted.ID), Copies: accepted.Copies,
+		})
+		if p.net.options.Repeats && (answer == history.NoAnswer || again && answer.Refused() && answer != history.Rejected) {
+			p.repeat(s, index)
+		} else {
+			p.unanswered.Add(-1)
+		}
+	})
+}
+
+func (p *play) repeat(s *station, index int) {
+	s.schedule(s.shard.now+repeatAfter, &event{kind: clientActs, act: func() {
+		if s.state == running {
+			p.attempt(s, index, true)
+		} else {
+			p.repeat(s, index)
+		}
+	}})
 }
 
 func answerOf(err error) history.Answer {

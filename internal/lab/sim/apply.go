@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// plainFaults are the actions on a node that have no detail.
+var plainFaults = map[scenario.Action]func(*Network, identity.Name){
+	scenario.Start: (*Network).Start, scenario.Pause: (*Network).Pause, scenario.Resume: (*Network).Resume,
+	scenario.Snapshot: (*Network).Snapshot, scenario.Rollback: (*Network).Rollback, scenario.Wipe: (*Network).Wipe,
+	scenario.Move: (*Network).Move,
+}
+
+// applyFault plays the scenario's next fault.
+func (p *play) applyFault() {
+	f := p.Faults[p.fault]
+	p.fault++
+	if f.Action.OnLink() {
+		p.net.strikeLink(p.net.links[f.Target], f)
+	} else {
+		p.net.strikeNode(p.net.stations[f.Target], f)
+	}
+}
+
+func (n *Network) strikeNode(s *station, f scenario.Fault) {
+	switch f.Action {
+	case scenario.Kill:
+		if f.PowerCut {
+			n.CutPower(s.name)
+		} else {
+			n.Kill(s.name)
+		}
+	case scenario.Damage:
+		n.Damage(s.name, func(string) bool { return s.dice.Float64() < f.Share })
+	case scenario.FillDisk, scenario.FreeDisk:
+		n.SetDiskFull(s.name, f.Action == scenario.FillDisk)
+	case scenario.StepClock:
+		n.StepClock(s.name, f.Step)
+	case scenario.Neglect, scenario.Attend:
+		n.IgnoreInbox(s.name, f.Action == scenario.Neglect)
+	default:
+		plainFaults[f.Action](n, s.name)
+	}
+}
+
+func (n *Network) strikeLink(l *duplex, f scenario.Fault) {
+	for side, way := range []scenario.Way{scenario.FromA, scenario.FromB} {
+		from, to := l.ends[side].name, l.ends[1-side].name
+		meant := f.Way == scenario.BothWays || f.Way == way
+		switch f.Action {
+		case scenario.Cut, scenario.Restore:
+			n.setCut(from, to, meant && f.Action == scenario.Cut)
+		default: // each disturbance replaces the last, in both directions
+			conditions := l.Conditions
+			if a := f.Air; meant && f.Action == scenario.Disturb {
+				conditions = radio.Conditions{
+					Delay: a.Delay, KbitPerS: l.KbitPerS, Loss: a.Loss, Duplicate: a.Duplicate, Reorder: a.Reorder, Hold: a.Hold,
+				}
+			}
+			n.ChangeOneWay(from, to, func(c *radio.Conditions) { *c = conditions })
+		}
+	}
+}
