@@ -14,6 +14,7 @@ import (
 // A guest is a friend in its part as an owner, whose facts this node may hold.
 type guest struct {
 	parcel       assembly
+	asker        uint64 // the last of its boots that asked; parcels of another would change a copy that it has merged
 	parcelBoot   uint64
 	writtenAt    Ticket // of the last change to its copy
 	owed         bool   // a report, once owedAt is durable
@@ -126,6 +127,9 @@ func (s *Store) onRoster(f *friend, r roster) {
 
 func (s *Store) onParcel(now time.Duration, f *friend, class post.Class, fr frame) bool {
 	g := &f.guest
+	if g.asker != 0 && g.asker != f.boot {
+		return true
+	}
 	sh := s.shelf(f.name)
 	if s.failing && sh.whole {
 		// The owner may now go on without any keeper, so this copy can no longer vouch for its history.

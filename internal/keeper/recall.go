@@ -118,7 +118,7 @@ func (s *Store) onPage(now time.Duration, f *friend, fr frame) bool {
 // is enough, if it includes a keeper of the newest roster with a whole copy: rosters are announced to all friends.
 func (s *Store) judgeHistory(now time.Duration) {
 	r := &s.recall
-	answers, newest := 0, uint64(0)
+	answers, witnesses, newest := 0, 0, uint64(0)
 	r.Fetching = false
 	for _, f := range s.friends {
 		if !f.answered && f.mergedAt != 0 && f.mergedAt <= s.durable {
@@ -128,7 +128,9 @@ func (s *Store) judgeHistory(now time.Duration) {
 			}
 		}
 		if f.answered {
-			answers++
+			if answers++; !f.report.refusing { // a full disk may have missed a roster
+				witnesses++
+			}
 		}
 		r.Fetching = r.Fetching || f.fetch != nil
 		newest = max(newest, f.first.version)
@@ -150,7 +152,7 @@ func (s *Store) judgeHistory(now time.Duration) {
 		r.Final = true
 		neverKept := !r.hadKeeper && !anyCopy && (newest == 0 || !r.behind)
 		r.Complete = r.Complete || neverKept || !r.behind && anyCopy || anyWhole && keeperHasCopy
-	case !r.Complete && !r.behind && vouched && 2*answers > len(s.friends):
+	case !r.Complete && !r.behind && vouched && 2*witnesses > len(s.friends):
 		r.quorumAt = min(r.quorumAt, now+quorumGrace)
 		r.Complete = s.due(now, r.quorumAt)
 	default:

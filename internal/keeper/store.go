@@ -174,7 +174,8 @@ func (s *Store) Receive(now time.Duration, d post.Datagram) bool {
 	case kindPage:
 		return s.onPage(now, f, m.frame)
 	case kindAsk:
-		f.guest.owe(0, post.Upkeep)
+		f.guest.asker = m.boot
+		f.guest.owe(f.guest.writtenAt, post.Upkeep)
 	case kindRoster:
 		s.onRoster(f, m.roster)
 	case kindPull:

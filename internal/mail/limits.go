@@ -78,7 +78,8 @@ const (
 	maxTimeout      = 20 * time.Second
 	probeInterval   = 4 * time.Second
 	slowProbe       = 10 * time.Second
-	slowProbeAfter  = 18 // timeouts, which is about a minute
+	slowProbeAfter  = 18                     // timeouts, which is about a minute
+	trickle         = 100 * time.Millisecond // between pieces, at the least window of a long path
 	wakeInterval    = 200 * time.Millisecond
 	congestionSpan  = 10 * time.Second // for which a path counts as congested after a mark
 	congestedQueue  = 3 * time.Second  // of mail accepted for a congested path

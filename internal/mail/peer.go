@@ -174,13 +174,26 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 // measure takes a round trip. A relay that was paused releases very old datagrams, so the estimate rises by steps,
 // and falls at once when it proves far too high.
 func (p *peer) measure(rtt time.Duration) {
-	rtt = min(max(rtt, stampStep), 2*p.rtt+2*time.Second, maxTimeout)
-	if p.rtt == 0 || p.rtt+4*p.deviation > max(8*rtt, 2*time.Second) {
+	step := min(2*p.rtt+2*time.Second, maxTimeout)
+	if rtt = min(max(rtt, stampStep), step); rtt == step || p.rtt == 0 || p.rtt+4*p.deviation > max(8*rtt, 2*time.Second) {
 		p.rtt, p.deviation = rtt, rtt/2
 		return
 	}
 	p.deviation += ((p.rtt - rtt).Abs() - p.deviation) / 4
 	p.rtt += (rtt - p.rtt) / 8
+}
+
+func (p *peer) congested(now time.Duration) bool {
+	return p.congestedAt != 0 && now < p.congestedAt+congestionSpan+p.rtt
+}
+
+// room is how many pieces may be on their way. A long path that answers and is not congested gets a trickle at
+// least, because its window would take minutes to grow.
+func (p *peer) room(now time.Duration) int {
+	if p.tries > 0 || p.congested(now) {
+		return int(p.window)
+	}
+	return max(int(p.window), int(p.rtt/trickle))
 }
 
 // steer halves the window at most once a round trip on a mark, and otherwise grows it as TCP does.
@@ -216,10 +229,11 @@ func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
 		return nil
 	}
 	allowed := clearQueue
-	if p.congestedAt != 0 && now < p.congestedAt+congestionSpan {
+	if p.congested(now) {
 		allowed = congestedQueue
 	}
-	if queue := time.Duration((float64(p.pieces) - p.window) / p.window * float64(p.rtt)); queue > allowed {
+	room := p.room(now)
+	if queue := time.Duration(p.pieces-room) * p.rtt / time.Duration(room); queue > allowed {
 		busy.RetryAfter = min(max((queue-allowed/2).Round(time.Second), time.Second), time.Minute)
 		return busy
 	}

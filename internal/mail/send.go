@@ -74,7 +74,7 @@ func (b *Box) bind(now time.Duration, l *letter) bool {
 func (b *Box) sendPieces(now time.Duration, s *stream) {
 	var burst []request
 	var after uint64
-	room, blocked := int(s.peer.window), false
+	room, blocked := s.peer.room(now), false
 	for _, l := range s.letters {
 		if room <= 0 || !l.ready {
 			break

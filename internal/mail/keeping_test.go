@@ -1,0 +1,197 @@
+package mail
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/post"
+)
+
+func (s *station) keepers() string { return fmt.Sprint(s.box.Status().Keepers) }
+
+func TestMailSurvivesALostDiskAtEitherEnd(t *testing.T) {
+	for name, lose := range map[string]func(*station){
+		"wipe": (*station).wipe, "rollback": (*station).rollBack, "damage": func(s *station) { s.damage(0.3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 5, append(clique(4), [2]int{3, 4})...)
+			a, b, far := w.nodes[0], w.nodes[1], w.nodes[4]
+			a.snapshot = a.Clone()
+			read := b.mail(a, "read", time.Hour)
+			w.run(time.Second)
+			a.away = true
+			far.kill()
+			var all []*sending
+			for i := range 60 {
+				body := strings.Repeat(fmt.Sprint(i), 500)
+				all = append(all, b.mail(a, body, time.Hour), a.mail(far, body, time.Hour))
+			}
+			w.run(5 * time.Second)
+			a.restart(time.Second, func() { lose(a) })
+			if early := a.mail(b, "early", time.Hour); !errors.Is(early.err, ErrCatchingUp) {
+				t.Errorf("before catching up, an offer got %v", early.err)
+			}
+			far.start()
+			w.run(10 * time.Second)
+			a.inboxCursor = "" // the acknowledgement must have survived too
+			a.comeBack()
+			for _, m := range append(all, read) {
+				m.expect("delivered", 1)
+			}
+		})
+	}
+}
+
+func TestKeepersCannotRead(t *testing.T) {
+	w := newWorld(t, 1, 4, append(clique(3), [2]int{2, 3})...)
+	w.nodes[3].kill()
+	w.nodes[0].mail(&station{name: "secret-clinic"}, "need insulin", time.Hour)
+	w.run(2 * time.Second)
+	for _, keeper := range w.nodes[1:3] {
+		for key, value := range keeper.Scan("", "") {
+			if record := key + string(value); strings.Contains(record, "insulin") || strings.Contains(record, "secret") {
+				t.Errorf("%s can read %q", keeper.name, record)
+			}
+		}
+		if keeper.box.Status().KeptBytes == 0 {
+			t.Errorf("%s holds nothing", keeper.name)
+		}
+	}
+}
+
+func TestAnotherFriendTakesOverFromAQuietKeeper(t *testing.T) {
+	w := newWorld(t, 1, 5, clique(5)...)
+	a := w.nodes[0]
+	if a.keepers() != "[n1 n2]" {
+		t.Fatalf("the keepers are %s, not the cheapest friends", a.keepers())
+	}
+	w.filter = func(from, _ *station, _ *post.Datagram) bool { return from != w.nodes[1] }
+	m := a.mail(w.nodes[4], "hello", time.Hour)
+	w.run(time.Second)
+	if m.expect("delivered", 1); m.Copies != 3 || m.acceptedAt-m.at > 500*ms || a.keepers() != "[n2 n3]" {
+		t.Errorf("%d copies after %v, at %s", m.Copies, m.acceptedAt-m.at, a.keepers())
+	}
+	w.filter = nil
+	w.run(time.Minute)
+	for range w.nodes[1].Scan("kcn0/", "") {
+		t.Fatal("the former keeper still has a copy")
+	}
+}
+
+func TestANodeWithNoFriendInReachTakesMail(t *testing.T) {
+	w := newWorld(t, 1, 2, line(2)...)
+	a, b := w.nodes[0], w.nodes[1]
+	first := b.mail(a, "first", time.Hour)
+	w.run(time.Second)
+	a.kill()
+	waiting := b.mail(a, "sent to the old era", time.Hour)
+	w.run(2 * time.Second)
+	b.kill()
+	for range 3 {
+		a.start()
+		w.run(alonePatience + 100*ms)
+		a.kill()
+	}
+	a.start()
+	w.run(alonePatience + 100*ms)
+	m, own := a.mail(b, "alone", time.Hour), a.mail(a, "to myself", time.Hour)
+	w.run(time.Second)
+	if own.expect("delivered", 1); m.Copies != 1 || !a.box.Status().Blind {
+		t.Errorf("%d copies, and %+v", m.Copies, a.box.Status())
+	}
+	b.start()
+	w.run(5 * time.Second)
+	for _, m := range []*sending{first, waiting, m} {
+		m.expect("delivered", 1)
+	}
+}
+
+func TestLostHistoryGivesUnknownAndNoDuplicate(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+	w.filter = func(from, _ *station, d *post.Datagram) bool { return from != c || !isMail(d) }
+	m := a.mail(c, "read, and then forgotten", time.Hour)
+	w.run(3 * time.Second)
+	c.kill()
+	c.wipe()
+	b.restart(time.Second, b.wipe)
+	c.start()
+	w.run(5 * time.Second)
+	later := a.mail(c, "sent to a stale era", time.Hour)
+	w.filter = nil
+	w.run(30 * time.Second)
+	m.expect("unknown", 1)
+	later.expect("delivered", 1)
+}
+
+func TestAMajorityIsEnoughOnlyForADiskThatIsNotBehind(t *testing.T) {
+	w := newWorld(t, 1, 5, clique(5)...)
+	a := w.nodes[0]
+	w.nodes[1].kill()
+	w.run(5 * time.Second)
+	a.restart(time.Second, func() {})
+	if w.run(time.Second); !a.box.Status().CaughtUp || a.box.Status().Blind {
+		t.Errorf("a second after an ordinary restart: %+v", a.box.Status())
+	}
+	a.restart(time.Second, a.wipe)
+	if w.run(10 * time.Second); a.box.Status().CaughtUp {
+		t.Error("a wiped node did not wait for its last friend")
+	}
+	if w.run(10 * time.Second); !a.box.Status().Blind {
+		t.Errorf("20 s after a wipe: %+v", a.box.Status())
+	}
+	w.nodes[1].start()
+	if w.run(3 * time.Second); a.box.Status().Blind {
+		t.Error("a late answer did not complete the history")
+	}
+}
+
+func TestAnOrdinaryRestartMovesNoCopy(t *testing.T) {
+	w := newWorld(t, 1, 3, clique(3)...)
+	a, b := w.nodes[0], w.nodes[1]
+	a.away = true
+	for range 200 {
+		b.mail(a, strings.Repeat("x", 500), time.Hour)
+	}
+	w.run(5 * time.Second)
+	moved := 0
+	w.filter = func(_, _ *station, d *post.Datagram) bool { moved += len(d.Payload); return true }
+	a.restart(time.Second, func() {})
+	if w.run(5 * time.Second); moved > 2000 || !a.box.Status().Covered || a.box.Status().Unread != 200 {
+		t.Errorf("%d bytes moved, and %+v", moved, a.box.Status())
+	}
+}
+
+func TestAWipedKeeperIsFilledAgain(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+	a.away = true
+	m := c.mail(a, "unread", time.Hour)
+	w.run(time.Second)
+	b.restart(time.Second, b.wipe)
+	w.run(5 * time.Second)
+	a.restart(time.Second, a.wipe)
+	w.run(5 * time.Second)
+	a.comeBack()
+	m.expect("delivered", 1)
+}
+
+func TestAFormerFriendsCopyIsDeleted(t *testing.T) {
+	w := newWorld(t, 1, 3, clique(3)...)
+	a := w.nodes[0]
+	a.do(func() { a.box.SetFriends(w.now, []identity.Name{"n2"}) })
+	w.run(time.Second)
+	for key := range a.Scan("k", "") {
+		if strings.Contains(key, "n1/") {
+			t.Fatalf("%q is still there", key)
+		}
+	}
+	if keepers := a.box.Status().Keepers; !slices.Equal(keepers, []identity.Name{"n2"}) {
+		t.Errorf("the keepers are %v", keepers)
+	}
+}

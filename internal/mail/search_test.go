@@ -1,0 +1,263 @@
+package mail
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 300, "how many seeds the fault search tries")
+	firstSeed = flag.Uint64("seed", 1, "its first seed")
+)
+
+// A search is one random run. Faults and offers come for a while; then all is mended, and the record is judged.
+type search struct {
+	*world
+	links    [][2]int
+	fragile  map[*station]bool // may lose their disks; no two are friends, so a copy always survives
+	lostDisk map[*station]bool
+	erased   map[*station]bool // lost a disk that had the only record of some mail that it took
+	skewed   map[*station]bool
+	offers   []*sending
+}
+
+// TestFaultSearch mixes every fault at random. MAIL_TRACE=1 with -seed N -seeds 1 prints a run.
+func TestFaultSearch(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runSearch(t, seed)
+		})
+	}
+}
+
+func TestTheSameSeedGivesTheSameRun(t *testing.T) {
+	record := func() (ids string) {
+		for _, m := range runSearch(t, 7).offers {
+			ids += fmt.Sprint(m.ID, m.acceptedAt, m.from.outcomes[m.ID])
+		}
+		return ids
+	}
+	if first, second := record(), record(); first != second {
+		t.Fatal("two runs differ")
+	}
+}
+
+func runSearch(t *testing.T, seed uint64) *search {
+	n := 2 + int(seed%5)
+	links := line(n)
+	for i, l := range clique(n) {
+		if seed/5%3 > 0 && seed*0x9e3779b97f4a7c15>>(20+i)&1 == 1 && !slices.Contains(links, l) {
+			links = append(links, l)
+		}
+	}
+	s := &search{world: newWorld(t, seed, n, links...), links: links}
+	s.fragile, s.lostDisk, s.skewed = map[*station]bool{}, map[*station]bool{}, map[*station]bool{}
+	s.erased = map[*station]bool{}
+	for _, i := range s.rand.Perm(n) {
+		node := s.nodes[i]
+		s.fragile[node] = seed%4 != 0 && !slices.ContainsFunc(node.friends, func(f int) bool { return s.fragile[s.nodes[f]] })
+		node.snapshot, node.hoarding = node.Clone(), s.chance(0.2)
+	}
+	if s.chance(0.7) {
+		s.loss, s.duplication, s.lateness = 0.2*s.rand.Float64(), 0.2*s.rand.Float64(), 0.1*s.rand.Float64()
+	}
+	pace := []time.Duration{30 * ms, 300 * ms, 3 * time.Second}[s.rand.IntN(3)]
+	for range 150 {
+		s.act()
+		if s.run(s.upTo(pace)); s.chance(0.02) {
+			s.run(s.upTo(30 * time.Second))
+		}
+	}
+	s.mend()
+	s.judge()
+	return s
+}
+
+func (s *search) pick() *station { return s.nodes[s.rand.IntN(len(s.nodes))] }
+
+func (s *search) send(from, to *station, deadline time.Duration) *sending {
+	size := s.rand.IntN(300)
+	if s.chance(0.1) {
+		size = s.rand.IntN(MaxBody / (1 + s.rand.IntN(20)))
+	}
+	label := fmt.Sprintf("%d:", len(s.offers))
+	body := []byte(label + strings.Repeat(label, size/len(label)))
+	m := from.offer(to, Offer{Body: body[:min(len(body), MaxBody)], Deadline: deadline, IdempotencyKey: label})
+	s.offers = append(s.offers, m)
+	return m
+}
+
+func (s *search) act() {
+	node := s.pick()
+	switch roll := s.rand.IntN(100); {
+	case node.box == nil:
+		s.revive(node)
+	case roll < 55:
+		to := s.pick()
+		for range 1 + s.rand.IntN(3) {
+			s.send(node, to, []time.Duration{time.Second, 5 * time.Second, time.Hour, time.Hour}[s.rand.IntN(4)])
+		}
+	case roll < 67:
+		s.after(s.upTo(100*ms), func() {
+			if node.box != nil {
+				node.kill()
+			}
+		})
+		s.run(100 * ms)
+	case roll < 82:
+		l := s.links[s.rand.IntN(len(s.links))]
+		s.setCut(l[0], l[1], !s.cut[l] && s.chance(0.6))
+	case roll < 87:
+		s.logf("%s is copied", node.name)
+		if !node.damaged {
+			node.snapshot = node.Clone()
+		}
+	case roll < 92:
+		node.full = !node.full && s.chance(0.4)
+		s.logf("%s full=%v", node.name, node.full)
+	case roll < 94:
+		s.stepClock(node)
+	case s.chance(0.3):
+		node.away = true
+	default:
+		node.comeBack()
+	}
+}
+
+func (s *search) stepClock(node *station) {
+	node.skew = []time.Duration{0, 24 * time.Hour, -24 * time.Hour, -60 * 365 * 24 * time.Hour}[s.rand.IntN(4)]
+	s.skewed[node] = true
+	s.logf("%s skew=%v", node.name, node.skew)
+}
+
+func (s *search) revive(node *station) {
+	if s.fragile[node] && s.chance(0.5) {
+		s.lostDisk[node] = true
+		s.erased[node] = s.erased[node] || node.alone
+		[]func(){node.wipe, node.rollBack, node.rollBack, func() { node.damage(0.2) }}[s.rand.IntN(4)]()
+	}
+	if s.chance(0.05) {
+		s.stepClock(node)
+	}
+	node.start()
+}
+
+func (s *search) mend() {
+	s.logf("all is mended")
+	s.loss, s.lateness = 0, 0
+	for _, l := range s.links {
+		s.setCut(l[0], l[1], false)
+	}
+	for _, node := range s.nodes {
+		if node.full = false; node.box == nil {
+			node.start()
+		}
+		node.comeBack()
+	}
+	s.run(30 * time.Second)
+}
+
+func (s *search) judge() {
+	s.judgeReads()
+	for _, m := range s.offers {
+		if m.answered && m.err == nil {
+			s.judgeAccepted(m)
+		}
+	}
+	// Whatever happened, new mail flows, old keys are remembered, and then everything falls silent.
+	var fresh []*sending
+	for _, m := range s.offers {
+		if again := *m; m.ID != "" && !s.erasable(m) {
+			again.ID = ""
+			if again.try(); again.ID != m.ID {
+				s.t.Errorf("repeating %s gave %q, %v", m.ID, again.ID, again.err)
+			}
+		}
+	}
+	for _, from := range s.nodes {
+		for _, to := range s.nodes {
+			fresh = append(fresh, s.send(from, to, time.Hour))
+		}
+	}
+	s.run(2 * time.Minute)
+	for _, m := range fresh {
+		m.expect("delivered", 1)
+	}
+	s.judgeReads()
+	for _, node := range s.nodes {
+		status := node.box.Status()
+		if node.alarm.armed() || status.Pending+status.Unconfirmed > 0 || len(status.Keepers) != min(2, len(node.friends)) {
+			s.t.Errorf("%s is not at rest: timer %v, %+v", node.name, node.alarm.armed(), status)
+		}
+	}
+}
+
+// erasable reports whether the only copy of a message may have been lost.
+func (s *search) erasable(m *sending) bool { return m.Copies == 1 && s.lostDisk[m.from] }
+
+func (s *search) judgeReads() {
+	for _, node := range s.nodes {
+		last, read := map[*station]int{}, map[int]bool{}
+		for _, got := range node.read {
+			var i int
+			if _, err := fmt.Sscanf(string(got.Body[:min(8, len(got.Body))]), "%d:", &i); err != nil {
+				s.t.Fatalf("%s read a body that nobody sent", node.name)
+			}
+			m := s.offers[i]
+			switch {
+			case m.to != node || m.from.name != got.From || string(m.Body) != string(got.Body) || m.ID != "" && m.ID != got.ID:
+				s.t.Errorf("%s read %s, which is not what was sent", node.name, got.ID)
+			case m.err != nil:
+				s.t.Errorf("%s was refused (%v), and arrived", got.ID, m.err)
+			case s.erased[node]:
+			case read[i]:
+				s.t.Errorf("%s arrived twice at %s", got.ID, node.name)
+			case i < last[m.from] && !(s.lostDisk[node] && node.blind):
+				s.t.Errorf("%s arrived out of order at %s", got.ID, node.name)
+			}
+			read[i], last[m.from] = true, max(i, last[m.from])
+		}
+	}
+}
+
+func (s *search) judgeAccepted(m *sending) {
+	history, arrived := m.from.outcomes[m.ID], m.arrivals() > 0
+	if s.erased[m.to] {
+		if state := m.state(); state == "pending" || state == "unconfirmed" {
+			s.t.Errorf("%s is still %s", m.ID, state)
+		}
+		return
+	}
+	for i, o := range history {
+		switch {
+		case o.State == Delivered && !arrived, o.Reason == Expired && arrived:
+			s.t.Errorf("%s was %v, and arrived: %v", m.ID, o, arrived)
+		case o.Reason == Unknown && !m.to.blind && !m.from.blind:
+			s.t.Errorf("%s is unknown, though no history was in doubt", m.ID)
+		case o.Reason == Unconfirmed && o.at < m.at+m.Deadline && !s.skewed[m.from]:
+			s.t.Errorf("%s failed early", m.ID)
+		case i > 0 && history[i-1].Reason != Unconfirmed && !s.lostDisk[m.from], i > 1 && !s.lostDisk[m.from]:
+			s.t.Errorf("%s changed after it was settled: %v", m.ID, history)
+		}
+	}
+	switch state := m.state(); {
+	case state == "delivered" && !arrived, state == "expired" && arrived:
+		s.t.Errorf("%s is %s, and arrived: %v", m.ID, state, arrived)
+	case state == "expired" && m.Deadline == time.Hour && !s.skewed[m.from] && !m.from.blind && !m.to.blind &&
+		!s.lostDisk[m.from] && !s.lostDisk[m.to]:
+		s.t.Errorf("%s expired early", m.ID)
+	case state == "pending" || state == "unconfirmed":
+		s.t.Errorf("%s is still %s, 30 s after all was mended", m.ID, state)
+	case s.erasable(m):
+	case state != "delivered" && state != "expired" && state != "unknown":
+		s.t.Errorf("%s is lost: %s", m.ID, state)
+	case !slices.ContainsFunc(history, func(o seen) bool { return o.Reason != Unconfirmed }),
+		history[len(history)-1].Reason == Unconfirmed && !s.lostDisk[m.from]:
+		s.t.Errorf("%s is %s, but the feed of outcomes says %v", m.ID, state, history)
+	}
+}
