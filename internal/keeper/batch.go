@@ -85,6 +85,17 @@ func (b *batcher) stage(key string, value []byte, fact bool) {
 	b.staged.add(change{disk.Change{Key: key, Value: value}, fact})
 }
 
+// unstage takes back the staged changes to the keys with that prefix.
+func (b *batcher) unstage(prefix string) {
+	old := b.staged.changes
+	b.staged = batch{}
+	for _, c := range old {
+		if !strings.HasPrefix(c.Key, prefix) {
+			b.staged.add(c)
+		}
+	}
+}
+
 // Ticket covers every change made so far.
 func (b *batcher) Ticket() Ticket {
 	if len(b.staged.changes) > 0 {

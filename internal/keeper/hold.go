@@ -79,8 +79,26 @@ func (s *Store) openHoldings(damaged bool) {
 		sh := s.shelf(owner)
 		s.heldBytes += sh.bytes
 		if damaged {
-			sh.whole, sh.place.serial = false, 0 // the owner sees a place that it never made, and starts over
-			s.putShelf(owner, sh)
+			s.spoil(owner, sh)
+		}
+	}
+}
+
+// spoil marks a copy that has missed something. It no longer vouches for its owner's history, and the owner,
+// seeing a place that it never made, starts a new one.
+func (s *Store) spoil(owner identity.Name, sh shelf) {
+	sh.whole, sh.place.serial = false, 0
+	s.putShelf(owner, sh)
+}
+
+// refuseGuests drops friends' parcels from a batch that failed. Their owners are told no, so they must not be
+// written later.
+func (s *Store) refuseGuests() {
+	for _, f := range s.friends {
+		if f.guest.writtenAt > s.durable {
+			f.guest.writtenAt = 0
+			s.unstage(copyPrefix(f.name))
+			s.spoil(f.name, decodeShelf(s.disk.Get(holdingKeys+string(f.name))))
 		}
 	}
 }
@@ -131,10 +149,8 @@ func (s *Store) onParcel(now time.Duration, f *friend, class post.Class, fr fram
 		return true
 	}
 	sh := s.shelf(f.name)
-	if s.failing && sh.whole {
-		// The owner may now go on without any keeper, so this copy can no longer vouch for its history.
-		sh.whole = false
-		s.putShelf(f.name, sh)
+	if s.failing {
+		s.spoil(f.name, sh)
 	}
 	if s.failing || g.writtenAt > s.durable || sh.place.boot == f.boot && sh.place.serial == fr.id {
 		g.owe(g.writtenAt, class)

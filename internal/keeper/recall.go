@@ -50,11 +50,16 @@ func (s *Store) onFirstReport(f *friend) {
 		return
 	}
 	s.recall.behind, s.ledger.suspect = true, s.started == 0
-	s.serial++
-	f.fetch = &fetch{pull: pull{serial: uint32(s.serial)}}
+	f.fetch = &fetch{pull: pull{serial: s.nextPull()}}
 	if i := s.ledger.find(at.boot); i >= 0 && f.first.whole {
 		f.fetch.pull.since = s.ledger.boots[i]
 	}
+}
+
+// nextPull numbers a pull. Numbers start at random, so that a late page for an earlier boot is not taken.
+func (s *Store) nextPull() uint32 {
+	s.serial++
+	return uint32(s.boot>>32 + s.serial)
 }
 
 func (s *Store) offerRetraction(witness *friend) {
@@ -99,8 +104,7 @@ func (s *Store) onPage(now time.Duration, f *friend, fr frame) bool {
 			f.first.whole, sound = false, false
 		}
 	}
-	s.serial++
-	ft.pull.serial, ft.pull.from, f.request = uint32(s.serial), pg.next, request{}
+	ft.pull.serial, ft.pull.from, f.request = s.nextPull(), pg.next, request{}
 	if !pg.more {
 		if f.first.whole {
 			s.ledger.absorb(f.first.place.mark)

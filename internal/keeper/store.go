@@ -194,7 +194,9 @@ func (s *Store) Synced(now time.Duration, err error) {
 			s.log.add(before, s.durable, c.Key, c.size())
 		}
 	}
-	s.stirred = true
+	if s.stirred = true; err != nil {
+		s.refuseGuests()
+	}
 }
 
 // Advance does what is due, apart from writing.

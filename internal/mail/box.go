@@ -115,7 +115,7 @@ func (b *Box) Advance(now time.Duration) (next time.Duration) {
 		busy = b.requests.release(now, b.store.Safe())
 		busy = b.safe.release(now, b.store.Safe()) || busy
 		busy = b.kept.release(now, b.store.Kept()) || busy
-		if b.phase == open {
+		if next = min(next, b.runLobby(now)); b.phase == open {
 			next = min(next, b.showOutcomes(now), b.runOutbox(now), b.runInbox(now))
 			b.pruneOutcomes()
 		}

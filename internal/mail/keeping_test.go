@@ -33,9 +33,10 @@ func TestMailSurvivesALostDiskAtEitherEnd(t *testing.T) {
 			}
 			w.run(5 * time.Second)
 			a.restart(time.Second, func() { lose(a) })
-			if early := a.mail(b, "early", time.Hour); !errors.Is(early.err, ErrCatchingUp) {
-				t.Errorf("before catching up, an offer got %v", early.err)
+			if _, err := a.box.Sent(all[1].ID); !errors.Is(err, ErrCatchingUp) {
+				t.Errorf("before catching up, a question got %v", err)
 			}
+			all = append(all, a.mail(b, "early", time.Hour))
 			far.start()
 			w.run(10 * time.Second)
 			a.inboxCursor = "" // the acknowledgement must have survived too
@@ -139,7 +140,8 @@ func TestAMajorityIsEnoughOnlyForADiskThatIsNotBehind(t *testing.T) {
 		t.Errorf("a second after an ordinary restart: %+v", a.box.Status())
 	}
 	a.restart(time.Second, a.wipe)
-	if w.run(10 * time.Second); a.box.Status().CaughtUp {
+	early := a.mail(w.nodes[2], "early", time.Hour)
+	if w.run(10 * time.Second); a.box.Status().CaughtUp || !errors.Is(early.err, ErrCatchingUp) {
 		t.Error("a wiped node did not wait for its last friend")
 	}
 	if w.run(10 * time.Second); !a.box.Status().Blind {

@@ -37,6 +37,7 @@ const (
 	maxCursorMarks  = 32
 	maxStreams      = 8 // remembered for one sender
 	maxHints        = 1024
+	maxLobby        = 32   // offers put by while catching up
 	maxEarly        = 256  // datagrams put by while catching up
 	maxReplies      = 4096 // receipts that wait for a sync
 	maxNumber       = 1 << 40
@@ -71,6 +72,7 @@ const (
 	alonePatience   = 8 * time.Second  // before a node with no link up serves its client
 	historyPatience = 15 * time.Second // from the first link, before it does without a complete history
 	fetchPatience   = 25 * time.Second // the same, while a copy is still coming in
+	lobbyPatience   = 2 * time.Second  // before an offer is told that the node is catching up
 	linger          = time.Second      // before a letter's era is written down
 	outcomePatience = time.Second      // for the keepers, before an outcome is shown without them
 	firstTimeout    = 800 * time.Millisecond

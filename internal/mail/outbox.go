@@ -2,6 +2,7 @@ package mail
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 )
 
 type outbox struct {
+	lobby       []earlyOffer
 	serial      uint64 // of the last letter of this boot
 	letters     map[position]*letter
 	letterBytes int
@@ -35,7 +37,35 @@ type stream struct {
 }
 
 // Send offers a message. It calls done exactly once, perhaps before it returns.
+// While the node is catching up, a few offers wait a moment for that to end.
 func (b *Box) Send(now time.Duration, offer Offer, done func(Accepted, error)) {
+	if len(b.lobby) < maxLobby && errors.Is(b.checkOffer(&offer), ErrCatchingUp) {
+		b.lobby = append(b.lobby, earlyOffer{offer, now, done})
+		return
+	}
+	b.accept(now, now, offer, done)
+}
+
+type earlyOffer struct {
+	offer Offer
+	at    time.Duration
+	done  func(Accepted, error)
+}
+
+// runLobby answers the offers that need wait no longer, and returns when the next runs out of patience.
+func (b *Box) runLobby(now time.Duration) (next time.Duration) {
+	for ; len(b.lobby) > 0; b.lobby = b.lobby[1:] {
+		o := b.lobby[0]
+		if b.phase != open && now < o.at+lobbyPatience {
+			return o.at + lobbyPatience
+		}
+		b.accept(now, o.at, o.offer, o.done)
+	}
+	b.lobby = nil
+	return wire.Never
+}
+
+func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accepted, error)) {
 	answer := func(id position, err error) {
 		if err != nil {
 			b.status.Refused++
@@ -66,7 +96,7 @@ func (b *Box) Send(now time.Duration, offer Offer, done func(Accepted, error)) {
 	b.serial++
 	l := &letter{
 		id: position{b.self.boot, b.serial}, note: note{to: offer.To}, size: len(offer.Body), repeat: rep,
-		due: now + offer.Deadline, lifetime: offer.Deadline, clock: b.clock(now, b.self.boot),
+		due: offeredAt + offer.Deadline, lifetime: offer.Deadline, clock: b.clock(now, b.self.boot),
 	}
 	p := b.peer(offer.To)
 	p.number++
