@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/csv"
 	"errors"
+	"flag"
 	"fmt"
 	"net"
 	"net/netip"
@@ -38,6 +39,7 @@ func TestMain(m *testing.M) {
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, nodePackage).CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, output))
 	}
+	_ = flag.Set("test.parallel", "4") // the tests mostly wait for their networks to settle
 	m.Run()
 }
 

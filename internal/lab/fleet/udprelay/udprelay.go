@@ -33,7 +33,7 @@ const (
 	firstNode    = 127<<24 | 1<<16
 	firstStandIn = firstNode + MaxNodes
 	socketBuffer = 4 << 20 // the kernel may grant less
-	maxShards    = 8
+	maxShards    = 16
 )
 
 // A Link joins two nodes, which are numbered from 0.
@@ -92,7 +92,7 @@ func Start(config Config) (_ *Relay, err error) {
 			return nil, err
 		}
 	}
-	for range min(maxShards, (runtime.GOMAXPROCS(0)+3)/4) {
+	for range min(maxShards, (runtime.GOMAXPROCS(0)+1)/2) {
 		s, err := newShard(r)
 		if err != nil {
 			return nil, err
