@@ -119,19 +119,30 @@ func (d *Directory) anchor(now time.Duration) time.Duration {
 		a.moving = false
 		return wire.Never
 	}
+	adoptAt := wire.Never
 	if a.moving {
-		at := min(a.movedAt+stillFor, a.movingSince+restlessFor)
-		if size := estimateSize(d.landmarks); len(a.chosen) == 0 && float64(len(d.landmarks)) < 0.6*size*highestRank(size) ||
-			len(a.chosen) == 0 && len(d.landmarks) < homes {
-			at = max(at, a.firstHeard+electionTime)
+		adoptAt = min(a.movedAt+stillFor, a.movingSince+restlessFor)
+		if len(a.chosen) == 0 && d.electing() {
+			adoptAt = max(adoptAt, a.firstHeard+electionTime)
 		}
-		if now < at {
-			return at
+		if adoptAt <= now {
+			a.moving, adoptAt = false, wire.Never
+			d.adopt(now)
 		}
-		a.moving = false
-		d.adopt(now)
 	}
-	return d.confirm(now)
+	if len(a.chosen) == 0 {
+		return adoptAt
+	}
+	// Confirming goes on while voltages move, since they may never stop.
+	next := d.confirm(now)
+	a.settled = a.settled && !a.moving
+	return min(adoptAt, next)
+}
+
+// electing reports whether many landmarks seem still to come.
+func (d *Directory) electing() bool {
+	size := estimateSize(d.landmarks)
+	return len(d.landmarks) < homes || float64(len(d.landmarks)) < 0.6*size*highestRank(size)
 }
 
 func (a *anchoring) furthest() (distance field.Level) {
@@ -154,7 +165,9 @@ func (d *Directory) adopt(now time.Duration) {
 			fresh = true
 		}
 	}
-	a.chosen, a.hellos, a.helloAt = chosen, 0, now
+	if a.chosen = chosen; fresh || a.hellos == 0 {
+		a.hellos, a.helloAt = 0, now
+	}
 	if fresh && a.furthest()+firstMargin > a.reach {
 		d.widen(now)
 		a.helloAt = now + 2*a.furthest().Travel() + helloPatience/2
@@ -191,6 +204,10 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 	}
 	if now < a.helloAt {
 		return a.helloAt
+	}
+	// An anchor whose own field has gone can't answer, and is about to be replaced.
+	if !slices.ContainsFunc(a.chosen, func(c anchor) bool { return !c.confirmed && d.relay.Fields.Level(c.id) != field.None }) {
+		return wire.Never
 	}
 	a.hellos++
 	wait := helloPatience + 2*a.furthest().Travel()

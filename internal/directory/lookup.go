@@ -19,7 +19,7 @@ const (
 	hedgeSlack    = 30 * time.Millisecond
 	firstLookWait = 300 * time.Millisecond
 	lastLookWait  = 3 * time.Second
-	eagerRounds   = 3 // that ask every home
+	eagerRounds   = 2 // that ask every home
 	mostLookups   = 4096
 )
 

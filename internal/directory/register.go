@@ -15,7 +15,7 @@ const (
 	// Retries double from the first wait to the last.
 	firstRegisterWait = 2 * time.Second
 	lastRegisterWait  = 8 * time.Second
-	lastSpareWait     = time.Minute // once one home has the record
+	lastSpareWait     = 20 * time.Second // once one home has the record
 	// A full shelf drops records unannounced, so they are registered again at about this interval.
 	refreshEvery = time.Hour
 	// Former homes are remembered, so that nothing need be sent when a partition heals.

@@ -15,6 +15,9 @@ import (
 const (
 	// Most offers that outlive a withdrawal are echoes that vanish within this time, and need no request.
 	firstRequestAfter = 60 * time.Millisecond
+	// A node that has used half of its allowance asks early, so that the slow fall which prices cause never makes
+	// it withdraw. The field of a dead sink is mostly gone before this time is up.
+	earlyRequestAfter = 400 * time.Millisecond
 	firstRequestRetry = 500 * time.Millisecond
 	lastRequestRetry  = 4 * time.Second
 	// Requests for one field by one link are merged for this long.
@@ -63,11 +66,11 @@ func (t *Table) openRequest(now time.Duration, r uint16, epoch uint32) *request 
 	return q
 }
 
-// wantEpoch is called whenever an offer is turned down for lack of allowance.
-func (t *Table) wantEpoch(now time.Duration, r uint16) {
+// wantEpoch is called whenever a solve finds the allowance short.
+func (t *Table) wantEpoch(now time.Duration, r uint16, after time.Duration) {
 	q := t.openRequest(now, r, t.rows[r].epoch)
 	if q.retryAt == wire.Never || t.bestOffer(r) != q.via {
-		q.retryAt, q.backoff = min(q.retryAt, now+firstRequestAfter), firstRequestRetry
+		q.retryAt, q.backoff = min(q.retryAt, now+after), firstRequestRetry
 		t.requestAt = min(t.requestAt, q.retryAt)
 	}
 }
@@ -94,7 +97,7 @@ func (t *Table) chaseRequests(now time.Duration) {
 		q := &t.requests[i]
 		if q.retryAt <= now {
 			q.retryAt = wire.Never
-			if t.rows[q.row].said == None && t.bestOffer(q.row) >= 0 {
+			if w := &t.rows[q.row]; w.said < w.best-allowance/2 && t.bestOffer(q.row) >= 0 {
 				t.sendRequest(now, q)
 				q.retryAt, q.backoff, q.expires = now+q.backoff, min(2*q.backoff, lastRequestRetry), now+rememberAskers
 			} else if q.askers == 0 {

@@ -13,10 +13,6 @@ const (
 	fineBand    = Neper / 4
 	polishGap   = 300 * time.Millisecond
 	polishBeats = 5
-
-	// The same beat gives back allowance to a field that is still held, so that the slow fall which prices cause
-	// never uses it up. The field of a dead sink falls ten times faster than this.
-	refund = Neper
 )
 
 func (t *Table) startPolishing(now time.Duration, r uint16) {
@@ -27,9 +23,6 @@ func (t *Table) polish(now time.Duration) {
 	t.polishAt = wire.Never
 	for i := range t.rows {
 		w := &t.rows[i]
-		if w.said != None && w.best-w.said > allowance/4 {
-			w.best, t.polishAt = w.best-refund, now+polishGap
-		}
 		if w.beats == 0 {
 			continue
 		}

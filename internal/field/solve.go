@@ -41,9 +41,13 @@ func (t *Table) solve(now time.Duration, r uint16) {
 		return
 	}
 	level, highest := t.kirchhoff(r)
-	if level != None && level < w.best-allowance {
+	switch {
+	case level == None:
+	case level < w.best-allowance:
 		level = None
-		t.wantEpoch(now, r)
+		t.wantEpoch(now, r, firstRequestAfter)
+	case level < w.best-allowance/2:
+		t.wantEpoch(now, r, earlyRequestAfter)
 	}
 	w.best = max(w.best, level)
 	falsePeak := highest <= w.said
@@ -66,9 +70,7 @@ func (t *Table) say(now time.Duration, r uint16, level Level) {
 		t.held--
 		t.sweepAt = min(t.sweepAt, now+sweepEvery)
 	}
-	if w.said, w.idle = level, false; level != None && w.best-level > allowance/4 {
-		t.polishAt = min(t.polishAt, now+polishGap)
-	}
+	w.said, w.idle = level, false
 	t.Changes++
 	if w.id.Landmark() {
 		t.LandmarkChanges++

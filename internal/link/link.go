@@ -167,7 +167,6 @@ func (l *Link) open(now time.Duration, s *session) {
 	s.heardAt, s.silentSince = now, now
 	l.session, l.pacer.window = s, firstWindow
 	l.handshake = handshake{checkedAt: l.handshake.checkedAt, openedAt: now}
-	l.meter.samples = 0
 	l.enter(now, Out)
 	l.set.Wake(l.Slot)
 }

@@ -2,43 +2,53 @@ package link
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
-// A meter measures one link. It outlives sessions, since a link's loss does too.
+// A meter measures one link. It outlives sessions, since a link's delay and loss do too.
 type meter struct {
-	recent       [8]time.Duration // the last round trips that met no queue of this node's making
-	samples      int
-	crowded      int // samples since the last of those
+	// The least round trips of this period and the last. A longer delay must last a whole period to be believed:
+	// a busy processor delays packets too, and the adverts that this would cause would make it busier.
+	least, leastBefore time.Duration
+	periodAt           time.Duration
+	periodSamples      int
+	crowded            int // samples in a row that met a queue of this node's making
+
 	smooth, vary time.Duration
 	tries, fails float64 // round trips, fading
 }
 
+const (
+	basePeriod       = 10 * time.Second
+	samplesPerPeriod = 2
+)
+
 // sample takes a round trip, less the time that the packet itself spent going onto the wire.
-func (m *meter) sample(rtt time.Duration, alone bool) {
-	if m.samples == 0 {
-		m.smooth, m.vary = rtt, rtt/4
+func (m *meter) sample(now, rtt time.Duration, alone bool) {
+	rtt = max(rtt, time.Microsecond)
+	if m.smooth == 0 {
+		m.smooth, m.vary, m.least, m.leastBefore, m.periodAt = rtt, rtt/4, rtt, rtt, now
 	}
 	m.vary += ((m.smooth - rtt).Abs() - m.vary) / 4
 	m.smooth += (rtt - m.smooth) / 8
-	if m.crowded++; alone || m.samples == 0 || rtt < m.base() {
-		m.recent[m.samples%len(m.recent)] = rtt
-		m.samples, m.crowded = m.samples+1, 0
+	if m.crowded++; alone {
+		if m.periodSamples >= samplesPerPeriod && now-m.periodAt >= basePeriod {
+			m.least, m.leastBefore, m.periodAt, m.periodSamples = rtt, m.least, now, 0
+		}
+		m.periodSamples, m.crowded = m.periodSamples+1, 0
 	}
+	m.least = min(m.least, rtt)
 }
 
 // wantsQuiet asks a link that is never idle to empty itself once, so that a queue is not taken for its delay.
 func (m *meter) wantsQuiet() bool { return m.crowded > 1000 }
 
 // base is the round trip without queues.
-func (m *meter) base() time.Duration {
-	return slices.Min(m.recent[:max(1, min(m.samples, len(m.recent)))])
-}
+func (m *meter) base() time.Duration { return min(m.least, m.leastBefore) }
 
 // timeout is how long to wait for an acknowledgement.
 func (m *meter) timeout() time.Duration {
-	if m.samples == 0 {
+	if m.smooth == 0 {
 		return 150 * time.Millisecond
 	}
 	return m.smooth + max(3*m.vary, 8*time.Millisecond)

@@ -174,7 +174,7 @@ func (l *Link) measure(now time.Duration, f flight) {
 	if rtt < 0 { // the link is faster than its nominal rate
 		rtt = l.meter.base()
 	}
-	l.meter.sample(rtt, f.alone)
+	l.meter.sample(now, rtt, f.alone)
 	l.session.samples++
 	l.pacer.acknowledged(f.size, l.session.inFlight, rtt-l.meter.base())
 }

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -87,6 +88,26 @@ func TestTrafficLeavesAPathThatHasSlowed(t *testing.T) {
 	}
 	if via := trace(t, net, "from", "to").Path[0]; via != "other" || net.FalseLinkDeaths() > 0 {
 		t.Fatalf("the way is by %s, after %d false deaths", via, net.FalseLinkDeaths())
+	}
+}
+
+// A machine that is short of processor time delays packets at random. If that caused adverts, it would get worse.
+func TestJitterCausesFewAdverts(t *testing.T) {
+	links, dice := grid(8), rand.New(rand.NewPCG(1, 1))
+	net := settled(t, 1, links...)
+	before := advertsSent(net)["n27"]
+	for range 120 {
+		extra := time.Duration(dice.IntN(3)) * 30 * ms
+		for _, l := range links {
+			net.Change(l.A, l.B, func(c *radio.Conditions) { c.Delay = l.Delay + extra })
+		}
+		for i := range 64 {
+			net.Send(nth(i), offer(nth(dice.IntN(64)), 10))
+		}
+		net.Run(500 * ms)
+	}
+	if sent := advertsSent(net)["n27"] - before; sent > before {
+		t.Errorf("a minute of jitter caused %d adverts at a node, and the cold start %d", sent, before)
 	}
 }
 

@@ -71,9 +71,8 @@ func (r *Relay) wrap(now time.Duration, slot int, p *Packet) []byte {
 	}
 	p.Congested = p.Congested || p.Kind == Body && r.ports[slot].len() > 0 && now-p.since > congestedAfter
 	b := make([]byte, 0, 2+len(previews)+maxEnvelope+len(p.Payload))
-	b = p.append(wire.AppendBytes(append(b, parcelPacket), previews))
-	r.charge(now, slot, p, len(b))
-	return b
+	r.charge(now, slot, p)
+	return p.append(wire.AppendBytes(append(b, parcelPacket), previews))
 }
 
 func (c *carrier) Deliver(now time.Duration, slot int, seq uint32, parcel []byte) {

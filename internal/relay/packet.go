@@ -20,6 +20,9 @@ const (
 	MaxPayload = link.MaxParcel - 2 - maxEnvelope
 
 	maxEnvelope = 1 + 2 + 2*wire.IDSize + MaxAnchorsSize
+	// overhead is about what the envelope, the link, and UDP and IP add to a payload.
+	overhead    = 90
+	maxWireSize = MaxPayload + overhead
 )
 
 // Anchors are the landmarks that a node's own field reaches. Unused places are zero and come last.
@@ -63,16 +66,15 @@ type Address struct {
 type Kind uint8
 
 const (
-	// Body is sealed. It is split by the rotor, shares links fairly, and is never dropped for lack of room.
+	// Body is sealed. It is split by the rotor, and is never dropped for lack of room.
 	Body Kind = iota
-	// Signal is sealed. Like Directory and traces, it takes the strongest link and goes ahead of bodies.
+	// Signal is sealed. Like Directory and traces, it takes the strongest link, in a lane apart from bodies.
 	Signal
 	// Keeping is sealed and for a friend. It takes their own link if that is up, and queues as one more sender.
 	Keeping
 	// Directory is for package directory.
 	Directory
-	// Bulk is too, and can wait. It is split like bodies, and all of it together queues as one heavy sender.
-	// A relay holds one for each pair of ends, so that repeats can't pile up in front of a thin link.
+	// Bulk is too, and can wait. It is split like bodies, in a lane of its own.
 	Bulk
 	// Trace collects the name of each node on its way.
 	Trace
@@ -114,6 +116,8 @@ func bit(set bool, value byte) byte {
 	}
 	return 0
 }
+
+func (p *Packet) wireSize() int { return len(p.Payload) + overhead }
 
 // append encodes the packet as it will be after one more hop.
 func (p *Packet) append(b []byte) []byte {

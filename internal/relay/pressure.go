@@ -2,6 +2,7 @@ package relay
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ const (
 // load is what a node has in its custody.
 type load struct {
 	bodies, others int
-	bulk           map[[2]wire.ID]*Packet
+	directory      map[[3]uint64]bool // by repeatKey
 	byDestination  map[wire.ID]backlog
 	gate           int // friends may send only bodies with at least this many hops behind them
 	reviewAt       time.Duration
@@ -45,7 +46,7 @@ type backlog struct {
 }
 
 func newLoad() load {
-	return load{bulk: map[[2]wire.ID]*Packet{}, byDestination: map[wire.ID]backlog{}, byHops: map[int]int{}, reviewAt: wire.Never}
+	return load{directory: map[[3]uint64]bool{}, byDestination: map[wire.ID]backlog{}, byHops: map[int]int{}, reviewAt: wire.Never}
 }
 
 // noteQueued counts a packet into a queue, or out of one.
@@ -60,18 +61,19 @@ func (r *Relay) noteQueued(p *Packet, n int) {
 // Unsent is the number of this node's own bodies for that destination that wait for a link.
 func (r *Relay) Unsent(to wire.ID) int { return r.load.byDestination[to].unsent }
 
+// repeatKey is the same for a directory packet and its repeats, which must not pile up in front of a thin link.
+func repeatKey(p *Packet) [3]uint64 {
+	return [3]uint64{uint64(p.From), uint64(p.To.ID), uint64(crc32.ChecksumIEEE(p.Payload))}
+}
+
 func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
 	l := &r.load
-	if p.Kind == Bulk {
-		ends := [2]wire.ID{p.From, p.To.ID}
-		if held := l.bulk[ends]; held != nil {
-			held.Payload = p.Payload
+	if p.Kind == Bulk || p.Kind == Directory {
+		key := repeatKey(p)
+		if l.directory[key] || len(l.directory) >= mostOthers {
 			return false
 		}
-		if len(l.bulk) >= mostOthers {
-			return false
-		}
-		l.bulk[ends] = p
+		l.directory[key] = true
 		return true
 	}
 	if p.Kind != Body {
@@ -97,8 +99,8 @@ func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
 
 func (r *Relay) endCustody(p *Packet) {
 	l := &r.load
-	if p.Kind == Bulk {
-		delete(l.bulk, [2]wire.ID{p.From, p.To.ID})
+	if p.Kind == Bulk || p.Kind == Directory {
+		delete(l.directory, repeatKey(p))
 		return
 	}
 	if p.Kind != Body {

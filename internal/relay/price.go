@@ -12,37 +12,85 @@ import (
 // A hot link grows resistance. Its price rises quickly while it is asked for more than a share of its rate, and
 // falls slowly, so that traffic which has moved away does not rush back. Each end prices its own direction.
 const (
-	priceStep   = time.Second
+	// PriceStep is how often a busy link's price is worked out.
+	PriceStep = 500 * time.Millisecond
+
 	targetUse   = 0.6
-	priceGain   = 1.5
-	fastestRise = 2.0 // nepers a step
-	fastestFall = 0.05
+	priceGain   = 1.0
+	fastestRise = 1.5 // nepers a step
+	fastestFall = 0.025
+
 	// When all ways across a cut are hot, their prices would rise together for ever. So a price has a ceiling,
 	// which grows with the link's queue: among full links, traffic still leans toward the shortest wait.
 	leastCeiling   = 8.0
-	ceilingPerWait = 4.0 // nepers for each factor of e in the wait
-	fallToCeiling  = 0.5 // nepers a step
-	// What a link adds to a packet on the wire, roughly.
-	linkOverhead = 60
+	ceilingPerWait = 4.0  // nepers for each factor of e in the wait
+	fallToCeiling  = 0.25 // nepers a step
+
+	// Prices take seconds to act. Meanwhile a queue is resistance that only its own node feels: past freeWait,
+	// the link's current falls by a factor of e for each waitPerNeper.
+	freeWait     = 30 * time.Millisecond
+	waitPerNeper = 20 * time.Millisecond
 )
 
-// A toll is one link's price, and what it is worked out from.
-type toll struct {
-	price   float64
-	sent    int           // bytes in this step
-	waited  time.Duration // the shortest wait of a packet in this step
+// A Price is the extra length of one direction of a link.
+type Price struct {
+	Nepers  float64
 	lastUse float64
 }
 
-// charge counts a packet that is leaving. Keepers' copies have no other way to go, and don't count.
-func (r *Relay) charge(now time.Duration, slot int, p *Packet, size int) {
-	if t := &r.ports[slot].toll; p.Kind != Keeping {
-		if p.Kind == Body || p.Kind == Bulk {
-			t.waited = min(t.waited, now-p.since)
-		}
-		t.sent += size + linkOverhead
-		if r.priceAt == wire.Never {
-			r.priceAt = now + priceStep
+// Step takes the share of the link's rate that was used in the last PriceStep, and the wait in its queue.
+// It reports whether further steps are needed even if the link falls idle.
+func (p *Price) Step(use float64, wait time.Duration) (again bool) {
+	ceiling := leastCeiling
+	if wait > congestedAfter { // demand that the link could not carry
+		use = 1 + wait.Seconds()/PriceStep.Seconds()
+		ceiling += ceilingPerWait * math.Log(float64(wait)/float64(congestedAfter))
+	}
+	change := min(fastestRise, max(-fastestFall, priceGain*math.Log(use/targetUse)))
+	if p.lastUse < targetUse/2 { // one burst moves no voltage
+		change = min(change, 0)
+	}
+	p.Nepers, p.lastUse = min(max(0, p.Nepers+change), max(ceiling, p.Nepers-fallToCeiling)), use
+	return p.Nepers > 0 || use >= targetUse/2
+}
+
+// A toll is a link's price, and what it is worked out from.
+type toll struct {
+	Price
+	sent, sentBefore int           // bytes, in this step and in the last
+	waited           time.Duration // the shortest wait of a body in this step
+}
+
+// charge counts a packet that is leaving.
+func (r *Relay) charge(now time.Duration, slot int, p *Packet) {
+	t := &r.ports[slot].toll
+	if t.sent += p.wireSize(); p.Kind == Body {
+		t.waited = min(t.waited, now-p.since)
+	}
+	if r.priceAt == wire.Never {
+		r.priceAt = now + PriceStep
+	}
+}
+
+// wait estimates how long a link needs to empty its queue.
+func (r *Relay) wait(slot int) time.Duration {
+	p := &r.ports[slot]
+	if p.ready == 0 {
+		return 0
+	}
+	perStep := max(r.Links.At(slot).KbitPerS()*int(PriceStep/time.Millisecond)/8, p.toll.sentBefore)
+	return PriceStep * time.Duration(p.bytes) / time.Duration(perStep)
+}
+
+// resistQueues weakens the currents of links that have a queue. All still lead uphill.
+func (r *Relay) resistQueues(currents []field.Current) {
+	least := wire.Never
+	for _, c := range currents {
+		least = min(least, r.wait(c.Slot))
+	}
+	for i, c := range currents {
+		if excess := r.wait(c.Slot) - max(least, freeWait); excess > 0 {
+			currents[i].Amps *= math.Exp(-float64(excess) / float64(waitPerNeper))
 		}
 	}
 }
@@ -51,32 +99,23 @@ func (r *Relay) reprice(now time.Duration) {
 	r.priceAt = wire.Never
 	for l := range r.Links.All() {
 		p := &r.ports[l.Slot]
-		t, use := &p.toll, float64(p.toll.sent)*8/1000/priceStep.Seconds()/float64(l.KbitPerS())
-		if !l.RateKnown() {
-			use = 0
+		t, use, wait := &p.toll, 0.0, r.wait(l.Slot)
+		if l.RateKnown() {
+			use = float64(t.sent) * 8 / 1000 / PriceStep.Seconds() / float64(l.KbitPerS())
 		}
-		// A queue that never emptied shows demand that the link could not carry, whatever its nominal rate.
-		ceiling := leastCeiling
-		if t.waited != wire.Never && t.waited > congestedAfter && len(p.ready) > 0 {
-			use = 1 + t.waited.Seconds()/priceStep.Seconds()
-			ceiling += ceilingPerWait * math.Log(float64(t.waited)/float64(congestedAfter))
+		if p.ready > 0 && t.waited != wire.Never { // this holds even if the nominal rate is far too high
+			wait = max(wait, t.waited)
 		}
-		// It takes two hot steps in a row, so that one large message moves no voltage.
-		change := priceGain * math.Log(use/targetUse)
-		if change > 0 && t.lastUse < targetUse/2 {
-			change = 0
+		was := t.Nepers
+		if t.Step(use, wait) {
+			r.priceAt = now + PriceStep
 		}
-		was := t.price
-		price := max(0, was+min(fastestRise, max(-fastestFall, change)))
-		*t = toll{price: min(price, max(ceiling, was-fallToCeiling)), waited: wire.Never, lastUse: use}
-		if t.price != was && p.state.InCircuit() {
+		t.sent, t.sentBefore, t.waited = 0, t.sent, wire.Never
+		if t.Nepers != was && p.state.InCircuit() {
 			r.Fields.Connect(now, l.Slot, r.Cable(l), true)
 		}
-		if t.price > 0 && len(p.ready) > 1 { // the currents are no longer those that filled this queue
+		if t.Nepers > 0 && wait > congestedAfter { // the currents are no longer those that filled this queue
 			r.reroute(now, l.Slot)
-		}
-		if t.price > 0 || use >= targetUse/2 {
-			r.priceAt = now + priceStep
 		}
 	}
 }
@@ -84,6 +123,6 @@ func (r *Relay) reprice(now time.Duration) {
 // Cable is a link's place in the circuit.
 func (r *Relay) Cable(l *link.Link) field.Cable {
 	cable := field.NewCable(l.ExpectedDelay(), l.KbitPerS())
-	cable.Price = r.ports[l.Slot].toll.price
+	cable.Price = r.ports[l.Slot].toll.Nepers
 	return cable
 }

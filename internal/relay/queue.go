@@ -7,16 +7,35 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// bulkWeight is the number of senders that all Bulk packets count as.
-const bulkWeight = 4
+// A link's queue has three lanes. When all are busy they share the link by weight, so none can starve another.
+const (
+	signalLane = iota
+	bodyLane
+	bulkLane
+	lanes
+)
 
-// A queue holds the packets that wait for one link. Signals go first. The rest take turns by sender, in bytes
-// (start-time fair queueing), so a light sender waits for one packet of each heavy one and no more.
+// laneCost is the inverse of each lane's weight.
+var laneCost = [lanes]uint64{signalLane: 2, bodyLane: 2, bulkLane: 8}
+
+var laneOf = [kinds]int{Body: bodyLane, Keeping: bodyLane, Bulk: bulkLane}
+
+// A queue holds the packets that wait for one link.
 type queue struct {
-	ready  byTurn
-	parked []*Packet          // bodies that the friend has no room for yet
-	clock  uint64             // the turn last served
-	turns  map[wire.ID]uint64 // each backlogged sender's next turn
+	lanes  [lanes]lane
+	used   [lanes]uint64 // weighted bytes
+	clock  uint64        // used, of the lane last served
+	ready  int           // packets in the lanes
+	bytes  int           // and their size on the wire
+	parked []*Packet     // bodies that the friend has no room for yet
+}
+
+// In a lane, senders take turns by bytes (start-time fair queueing). So a light sender waits for one packet of
+// each heavy one and no more.
+type lane struct {
+	packets byTurn
+	clock   uint64             // the turn last served
+	turns   map[wire.ID]uint64 // each backlogged sender's next turn
 }
 
 type byTurn []*Packet
@@ -34,36 +53,53 @@ func (q *byTurn) Pop() any {
 	return p
 }
 
-func (q *queue) len() int { return len(q.ready) + len(q.parked) }
+func (q *queue) len() int { return q.ready + len(q.parked) }
 
 func (q *queue) push(p *Packet) {
-	p.turn = 0
-	if p.Kind == Body || p.Kind == Keeping || p.Kind == Bulk {
-		sender, cost := p.From|wire.ID(bit(p.Kind == Keeping, 1)), uint64(maxEnvelope+len(p.Payload))
-		if p.Kind == Bulk {
-			sender, cost = 0, cost/bulkWeight
+	l := &q.lanes[laneOf[p.Kind]]
+	sender := p.From | wire.ID(bit(p.Kind == Keeping, 1)) // a node's copies for its keepers don't wait for its mail
+	if p.turn = max(l.clock, l.turns[sender]); q.len() > 0 {
+		if l.turns == nil {
+			l.turns = map[wire.ID]uint64{}
 		}
-		p.turn = max(q.clock+1, q.turns[sender])
-		if q.len() > 0 {
-			if q.turns == nil {
-				q.turns = map[wire.ID]uint64{}
-			}
-			q.turns[sender] = p.turn + cost
-		}
+		l.turns[sender] = p.turn + uint64(p.wireSize())
 	}
-	heap.Push(&q.ready, p)
+	q.insert(p)
 }
 
-// served forgets the senders who are no longer ahead of the clock, once they outnumber the packets.
+func (q *queue) insert(p *Packet) {
+	i := laneOf[p.Kind]
+	q.used[i] = max(q.used[i], q.clock) // an idle lane saves nothing up
+	q.ready, q.bytes = q.ready+1, q.bytes+p.wireSize()
+	heap.Push(&q.lanes[i].packets, p)
+}
+
+// pop takes the next packet out of the lanes, of which there must be one.
+func (q *queue) pop() *Packet {
+	next := -1
+	for i := range q.lanes {
+		if len(q.lanes[i].packets) > 0 && (next < 0 || q.used[i] < q.used[next]) {
+			next = i
+		}
+	}
+	p := heap.Pop(&q.lanes[next].packets).(*Packet)
+	q.ready, q.bytes = q.ready-1, q.bytes-p.wireSize()
+	return p
+}
+
+// served charges a popped packet to its lane. Senders who are no longer ahead are forgotten once they are many.
 func (q *queue) served(p *Packet) {
-	q.clock = max(q.clock, p.turn)
+	i := laneOf[p.Kind]
+	q.clock, q.used[i] = q.used[i], q.used[i]+laneCost[i]*uint64(p.wireSize())
+	l := &q.lanes[i]
+	l.clock = max(l.clock, p.turn)
 	switch {
-	case q.len() == 0:
-		q.turns = nil
-	case len(q.turns) > 64+2*q.len():
-		for sender, turn := range q.turns {
-			if turn <= q.clock+maxEnvelope+MaxPayload {
-				delete(q.turns, sender)
+	case len(l.packets)+len(q.parked) == 0:
+		l.turns = nil
+	case len(l.turns) > 64+2*q.len():
+		for sender, turn := range l.turns {
+			if turn <= l.clock+maxWireSize {
+				delete(l.turns, sender)
 			}
 		}
 	}
@@ -72,17 +108,19 @@ func (q *queue) served(p *Packet) {
 // unpark puts the parked packets back in their old turns.
 func (q *queue) unpark() {
 	for _, p := range q.parked {
-		heap.Push(&q.ready, p)
+		q.insert(p)
 	}
 	q.parked = nil
 }
 
-// drain empties the queue, in turn order.
+// drain empties the queue.
 func (q *queue) drain() (packets []*Packet) {
-	for q.unpark(); len(q.ready) > 0; {
-		packets = append(packets, heap.Pop(&q.ready).(*Packet))
+	for q.unpark(); q.ready > 0; {
+		packets = append(packets, q.pop())
 	}
-	q.turns = nil
+	for i := range q.lanes {
+		q.lanes[i].turns = nil
+	}
 	return packets
 }
 
@@ -107,8 +145,8 @@ func (r *Relay) dequeue(now time.Duration, slot int) *Packet {
 	if port.pressure.release(now) {
 		port.unpark()
 	}
-	for len(port.ready) > 0 {
-		p := heap.Pop(&port.ready).(*Packet)
+	for port.ready > 0 {
+		p := port.pop()
 		if p.Kind == Body && p.To.ID != r.Links.At(slot).ID && port.pressure.blocks(p) {
 			port.parked = append(port.parked, p)
 			continue
