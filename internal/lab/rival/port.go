@@ -19,7 +19,6 @@ type packet struct {
 	path         []int32 // the arcs still ahead
 	hops         int
 	left         time.Duration // when it set out
-	since        time.Duration // when it came to this node
 	delay        time.Duration // of the links so far
 	next         *packet       // in a lane
 }
@@ -82,7 +81,7 @@ func (r *run) route(p *packet) {
 func (r *run) reroute(arc int32) {
 	port := &r.ports[arc]
 	heads := port.head
-	port.head = [lanes]*packet{}
+	port.head, port.toll.queued = [lanes]*packet{}, 0
 	for _, p := range heads {
 		for p != nil {
 			next := p.next
@@ -99,7 +98,7 @@ func (r *run) enqueue(p *packet, in lane) {
 	} else {
 		port.tail[in].next = p
 	}
-	port.tail[in] = p
+	port.tail[in], port.toll.queued = p, port.toll.queued+p.wireSize()
 	r.serve(p.path[0])
 }
 
@@ -117,7 +116,7 @@ func (r *run) serve(arc int32) {
 			}
 			p := port.head[in]
 			port.head[in] = p.next
-			port.toll.charge(r.now, p)
+			port.toll.sent, port.toll.queued = port.toll.sent+p.wireSize(), port.toll.queued-p.wireSize()
 			at, arrives := port.transmit(r.now, p.size)
 			if !arrives {
 				at = port.free + 2*port.out.Delay + port.out.Airtime(ackSize) + resendSlack
@@ -149,7 +148,7 @@ func (r *run) happen(e event) {
 	default:
 		// An acknowledgement takes airtime, but its loss costs nothing: on a busy link the next one would cover it.
 		r.ports[a.back].transmit(r.now, ackSize)
-		p.at, p.path, p.hops, p.since, p.delay = int(a.to), p.path[1:], p.hops+1, r.now, p.delay+r.ports[e.arc].out.Delay
+		p.at, p.path, p.hops, p.delay = int(a.to), p.path[1:], p.hops+1, p.delay+r.ports[e.arc].out.Delay
 		switch {
 		case p.at == p.to:
 			r.arrive(p)

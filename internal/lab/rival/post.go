@@ -88,7 +88,7 @@ func (r *run) offer(row int) {
 }
 
 func (r *run) send(p *packet) {
-	if p.at, p.since = p.from, r.now; p.at == p.to {
+	if p.at = p.from; p.at == p.to {
 		r.arrive(p)
 	} else {
 		r.route(p)

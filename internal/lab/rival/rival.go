@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/relay"
 )
 
 // A Kind is a way to choose paths.
@@ -76,7 +77,7 @@ func Run(s *scenario.Scenario, kind Kind, seed uint64) (*history.History, error)
 }
 
 // tick is the time between two steps of the prices, and between two looks at the deadlines.
-const tick = time.Second
+const tick = relay.PriceStep
 
 func (r *run) play() {
 	faults, row, nextTick, lastRow := r.s.Faults, 0, tick, r.s.LastRow()
