@@ -52,7 +52,6 @@ func (s *Store) spare() (best *friend) {
 
 // chooseKeepers drops the keepers that are gone, quiet or full, and fills their places.
 func (s *Store) chooseKeepers(now time.Duration) {
-	s.keepers = len(s.Keepers())
 	changed := false
 	for _, f := range s.friends {
 		if f.feed != nil && (!f.up || f.report.refusing || s.quiet(now, f) || !changed && s.outbid(now, f)) {

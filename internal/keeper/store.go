@@ -118,6 +118,7 @@ func (s *Store) SetFriends(now time.Duration, names []identity.Name) {
 		friends = append(friends, f)
 	}
 	s.friends, s.stirred = friends, true
+	s.keepers = len(s.Keepers())
 	s.evictStrangers()
 }
 

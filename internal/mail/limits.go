@@ -36,6 +36,7 @@ const (
 	maxBlindBoots   = 16
 	maxCursorMarks  = 32
 	maxStreams      = 8 // remembered for one sender
+	maxIdlePeers    = 4096
 	maxHints        = 1024
 	maxLobby        = 32   // offers put by while catching up
 	maxEarly        = 256  // datagrams put by while catching up

@@ -196,3 +196,21 @@ func TestANewerStoreIsRefused(t *testing.T) {
 		t.Error("a store of a later format was opened")
 	}
 }
+
+func TestAForgottenPeerReusesNoNumber(t *testing.T) {
+	w := newWorld(t, 1, 2, line(2)...)
+	a, b := w.nodes[0], w.nodes[1]
+	for i := range maxIdlePeers + 500 {
+		a.mail(&station{name: identity.Name(fmt.Sprint("nobody-", i))}, "", time.Second)
+		w.run(ms)
+	}
+	w.run(3 * time.Second)
+	for i := range 3 {
+		m := a.mail(b, fmt.Sprint(i), time.Hour)
+		w.run(time.Second)
+		m.expect("delivered", 1)
+	}
+	if len(a.box.peers) > maxIdlePeers {
+		t.Errorf("%d peers are remembered", len(a.box.peers))
+	}
+}

@@ -20,6 +20,7 @@ type outbox struct {
 	deadlines   timers[*letter]
 	clocks      clocks
 	peers       map[identity.Name]*peer
+	numberFloor uint64 // the highest number of any peer that was forgotten
 	timeouts    timers[*peer]
 	dispatched  []*peer
 	hints       map[identity.Name]era // of nodes that have written to this one

@@ -40,15 +40,19 @@ func (b *Box) peer(name identity.Name) *peer {
 		if b.peers == nil {
 			b.peers = map[identity.Name]*peer{}
 		}
-		p = &peer{name: name, era: b.hints[name], window: firstWindow, threshold: maxWindow}
+		p = &peer{name: name, number: b.numberFloor, era: b.hints[name], window: firstWindow, threshold: maxWindow}
 		b.peers[name] = p
 	}
 	return p
 }
 
-// rest resets a peer that is owed nothing. It stays for the rest of the boot, because its numbers must go on.
+// rest resets a peer that is owed nothing, or forgets it if there are many. Its numbers are never used again.
 func (b *Box) rest(p *peer) {
 	b.timeouts.stop(p)
+	if len(b.peers) > maxIdlePeers {
+		b.numberFloor = max(b.numberFloor, p.number)
+		delete(b.peers, p.name)
+	}
 	p.streams, p.tries, p.stalled, p.full, p.probedAt = nil, 0, false, false, 0
 	p.window = min(p.window, firstWindow)
 }

@@ -217,7 +217,7 @@ func (s *search) judgeReads() {
 			case s.erased[node]:
 			case read[i]:
 				s.t.Errorf("%s arrived twice at %s", got.ID, node.name)
-			case i < last[m.from] && !(s.lostDisk[node] && node.blind):
+			case i < last[m.from] && !(s.lostDisk[node] && node.blind) && !s.erasable(m):
 				s.t.Errorf("%s arrived out of order at %s", got.ID, node.name)
 			}
 			read[i], last[m.from] = true, max(i, last[m.from])
