@@ -36,7 +36,7 @@ func (d *daemon) locked(f func()) (ran bool) {
 		d.mu.Unlock()
 	}()
 	if ran = !d.halted.Load(); ran {
-		f()
+		d.store.Together(f)
 	}
 	return ran
 }
@@ -50,10 +50,22 @@ func (d *daemon) event(f func(now time.Duration)) (ran bool) {
 	})
 }
 
-func (d *daemon) advance(now time.Duration) {
-	if next := d.node.Advance(now); next != d.alarmAt {
-		d.alarmAt = next
-		d.clock.setAlarm(next)
+// gather is like event, but leaves the advance to the alarm. That rings once the goroutines that are ready have run,
+// so all the calls that are waiting share one commit. Otherwise each would have its own, because on one thread a
+// commit runs before the next call does.
+func (d *daemon) gather(f func(now time.Duration)) (ran bool) {
+	return d.locked(func() {
+		f(d.clock.now())
+		d.setAlarm(0)
+	})
+}
+
+func (d *daemon) advance(now time.Duration) { d.setAlarm(d.node.Advance(now)) }
+
+func (d *daemon) setAlarm(at time.Duration) {
+	if at != d.alarmAt {
+		d.alarmAt = at
+		d.clock.setAlarm(at)
 	}
 }
 
@@ -99,7 +111,7 @@ func await[T any](d *daemon, cutOff <-chan struct{}, start func(now time.Duratio
 			answer <- result{value, err}
 		}
 	}
-	if !d.event(func(now time.Duration) { start(now, done) }) {
+	if !d.gather(func(now time.Duration) { start(now, done) }) {
 		return none, api.ErrStopping
 	}
 	select {

@@ -4,10 +4,22 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
 )
 
-// gcPercent also sets the heap at which collection starts: 4 MiB times this share.
-const gcPercent = 50
+const (
+	// quietPercent also sets the heap at which collection starts: 4 MiB times this share.
+	quietPercent = 50
+
+	// A node is busy from busyCycles collections within busySpan, until that long passes with none.
+	busyCycles = 20
+	busySpan   = time.Second
+	// It may then have this much garbage. busyPercent keeps the heap at which collection starts within that too.
+	busyGarbage = 16 << 20
+	busyPercent = 100 * busyGarbage / (4 << 20)
+)
 
 // TuneRuntime fits the Go runtime to a process that is one node: the core runs on one thread anyway, and routers have
 // little memory. GOMAXPROCS and GOGC in the environment still have the last word.
@@ -16,6 +28,45 @@ func TuneRuntime() {
 		runtime.GOMAXPROCS(1)
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		debug.SetGCPercent(quietPercent)
+		new(collector).watch()
 	}
+}
+
+// A collector lends a busy node memory, because a heap that suits a quiet one is collected a hundred times a second.
+type collector struct {
+	mu     sync.Mutex
+	since  time.Time
+	cycles int
+	calm   *time.Timer // set while the node is busy
+}
+
+// watch has collected called after the next collection. An object with a pointer is never batched with others.
+func (c *collector) watch() { runtime.AddCleanup(new(*int), (*collector).collected, c) }
+
+func (c *collector) collected() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.watch()
+	if now := time.Now(); now.Sub(c.since) > busySpan {
+		c.since, c.cycles = now, 0
+	}
+	if c.cycles++; c.calm != nil {
+		c.calm.Reset(busySpan)
+	} else if c.cycles >= busyCycles {
+		c.calm = time.AfterFunc(busySpan, c.giveBack)
+	} else {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetGCPercent(int(min(max(100*busyGarbage/(1+live[0].Value.Uint64()), quietPercent), busyPercent)))
+}
+
+func (c *collector) giveBack() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.calm, c.cycles = nil, 0
+	debug.SetGCPercent(quietPercent)
+	debug.FreeOSMemory()
 }

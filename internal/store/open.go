@@ -161,7 +161,7 @@ func fill(db *bolt.DB, records source, salvaged bool) (err error) {
 				if err != nil {
 					return err
 				}
-				return apply(bucket, batch, salvaged)
+				return apply(bucket, batch, salvaged, func(string, []byte) {})
 			})
 		}
 		batch, size = nil, 0

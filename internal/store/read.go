@@ -18,17 +18,19 @@ const (
 
 // Get implements [disk.Disk].
 func (s *Store) Get(key string) (value []byte) {
-	s.view(func(bucket *bolt.Bucket, undo overlay) {
+	s.view(func(cursor *bolt.Cursor, undo overlay) {
 		if undo = undo.from(key); len(undo) > 0 && undo[0].Key == key {
 			value = undo[0].Value
-		} else if bucket != nil {
-			value = s.get(bucket, key)
+		} else if cursor != nil {
+			if found, record := cursor.Seek([]byte(key)); found != nil && string(found) == key {
+				value = s.value(found, record)
+			}
 		}
 	})
 	return value
 }
 
-// Scan implements [disk.Disk]. It holds no transaction while it yields, so the loop's body may use the store freely.
+// Scan implements [disk.Disk]. It holds no place in the file while it yields, so the loop's body may use the store freely.
 func (s *Store) Scan(prefix, from string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		for next, size := max(prefix, from), 1; ; size = min(2*size, maxRun) {
@@ -48,11 +50,9 @@ func (s *Store) Scan(prefix, from string) iter.Seq2[string, []byte] {
 
 // run merges the next keys of the file and of the overlay. Those that are absent have a nil value.
 func (s *Store) run(prefix, from string, size int) (run []disk.Change, more bool) {
-	s.view(func(bucket *bolt.Bucket, undo overlay) {
-		var cursor *bolt.Cursor
+	s.view(func(cursor *bolt.Cursor, undo overlay) {
 		var key, record []byte
-		if bucket != nil {
-			cursor = bucket.Cursor()
+		if cursor != nil {
 			key, record = cursor.Seek([]byte(from))
 		}
 		undo = undo.from(from)
@@ -80,35 +80,52 @@ func (s *Store) run(prefix, from string, size int) (run []disk.Change, more bool
 	return run, more
 }
 
-// view shows read the file's bucket, which is nil if there is no file yet, and the overlay that goes with it.
-func (s *Store) view(read func(*bolt.Bucket, overlay)) {
-	s.guard(func() error {
-		db := s.db.Load()
-		if db == nil {
-			read(nil, *s.undo.Load())
-			return nil
-		}
-		tx, err := db.Begin(false)
-		if err != nil {
-			return s.fail(err)
-		}
-		defer tx.Rollback()
-		bucket := tx.Bucket(bucketName)
-		if bucket == nil {
-			return s.fail(errChecksum)
-		}
-		// A commit publishes its overlay first, so one that this transaction sees is in the overlay loaded after it.
-		read(bucket, *s.undo.Load())
-		return nil
-	})
+// A reading is a read transaction. Its cursor is nil until there is one.
+type reading struct {
+	tx     *bolt.Tx
+	cursor *bolt.Cursor
 }
 
-func (s *Store) get(bucket *bolt.Bucket, key string) []byte {
-	k := []byte(key)
-	if record := bucket.Get(k); record != nil {
-		return s.value(k, record)
+func (r *reading) end() {
+	if r.tx != nil {
+		r.tx.Rollback()
 	}
-	return nil
+	*r = reading{}
+}
+
+// Together lets the reads that f makes share one transaction, which halves their cost. A commit that grows the file
+// waits for f, so f must not wait for a commit.
+func (s *Store) Together(f func()) {
+	s.together = true
+	defer func() {
+		s.together = false
+		s.reading.end()
+	}()
+	f()
+}
+
+// view shows read a cursor on the file, which is nil if there is no file yet, and the overlay that goes with it.
+func (s *Store) view(read func(*bolt.Cursor, overlay)) {
+	s.guard(func() (err error) {
+		r := &s.reading
+		if !s.together {
+			defer r.end()
+		}
+		if db := s.db.Load(); db != nil && r.cursor == nil {
+			r.end()
+			if r.tx, err = db.Begin(false); err != nil {
+				return s.fail(err)
+			}
+			bucket := r.tx.Bucket(bucketName)
+			if bucket == nil {
+				return s.fail(errChecksum)
+			}
+			r.cursor = bucket.Cursor()
+		}
+		// A commit publishes its overlay first, so one that this transaction sees is in the overlay loaded after it.
+		read(r.cursor, *s.undo.Load())
+		return nil
+	})
 }
 
 // value copies a record's value out of the memory map.

@@ -45,6 +45,9 @@ type Store struct {
 	stats  Stats
 	commit func(*bolt.Tx) error // tests make it fail
 
+	reading  reading
+	together bool
+
 	db      atomic.Pointer[bolt.DB] // nil until there is room for the file
 	undo    atomic.Pointer[overlay] // where the settled state may differ from the file
 	broken  atomic.Bool
@@ -78,6 +81,7 @@ func (s *Store) Settle() error {
 		return s.result
 	}
 	s.stats.Commits++
+	s.reading.end()
 	s.undo.Store(new(overlay))
 	return nil
 }
@@ -99,33 +103,39 @@ func (s *Store) write(changes []disk.Change) error {
 	if err := s.prepare(settled.visit); err != nil {
 		return err
 	}
-	tx, err := s.db.Load().Begin(true)
+	db := s.db.Load()
+	tx, err := db.Begin(true)
 	if err != nil {
 		return s.fail(err)
 	}
 	defer tx.Rollback()
-	bucket := tx.Bucket(bucketName)
-	before := make(overlay, len(changes))
-	for i, change := range changes {
-		before[i] = disk.Change{Key: change.Key, Value: s.get(bucket, change.Key)}
-	}
+	before := make(overlay, 0, len(changes))
+	err = apply(tx.Bucket(bucketName), changes, false, func(key string, record []byte) {
+		old := disk.Change{Key: key}
+		if record != nil {
+			old.Value = s.value([]byte(key), record)
+		}
+		before = append(before, old)
+	})
 	if s.broken.Load() {
 		return errChecksum
 	}
-	if err := apply(bucket, changes, false); err != nil {
+	if err != nil {
 		return err
 	}
 	undo, id := settled.with(before), tx.ID()
 	s.undo.Store(&undo)
-	if err = s.commit(tx); err != nil {
-		s.view(func(latest *bolt.Bucket, _ overlay) {
-			if latest.Tx().ID() < id {
-				s.undo.Store(settled)
-			} else {
-				s.fail(fmt.Errorf("the last sync of a commit failed: %w", err))
-			}
-		})
+	if err = s.commit(tx); err == nil {
+		return nil
 	}
+	var inFile bool
+	if cause := db.View(func(latest *bolt.Tx) error { inFile = latest.ID() >= id; return nil }); cause != nil {
+		return s.fail(errors.Join(err, cause))
+	}
+	if inFile {
+		return s.fail(fmt.Errorf("the last sync of a commit failed: %w", err))
+	}
+	s.undo.Store(settled)
 	return err
 }
 
@@ -146,12 +156,13 @@ func (s *Store) prepare(held source) error {
 	return nil
 }
 
-// apply makes the changes and keeps the tally.
-func apply(bucket *bolt.Bucket, changes []disk.Change, salvaged bool) (err error) {
+// apply makes the changes and keeps the tally. It shows replaced each key's old record, or nil.
+func apply(bucket *bolt.Bucket, changes []disk.Change, salvaged bool, replaced func(key string, record []byte)) (err error) {
 	sum := tally(bucket.Sequence()) &^ salvagedMark
 	for _, change := range changes {
 		key := []byte(change.Key)
-		if old := bucket.Get(key); old != nil {
+		old := bucket.Get(key)
+		if replaced(change.Key, old); old != nil {
 			sum -= tallyOf(old)
 		}
 		if change.Value == nil {

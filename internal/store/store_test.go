@@ -123,12 +123,16 @@ func TestReadsSeeOnlySettledBatches(t *testing.T) {
 			r.Store.commit = func(tx *bolt.Tx) error { return errors.Join(syscall.EIO, tx.Rollback()) }
 		}
 		r.Commit(slices.Clone(batch))
-		r.expect(m, "", "")
+		r.Together(func() { r.expect(m, "", "") })
+		r.expect(m, "a/", "")
 		<-r.finished
-		r.expect(m, "b/", randomKey(rng))
-		if r.Settle() == nil {
-			m.apply(batch)
-		}
+		r.Together(func() {
+			r.expect(m, "b/", randomKey(rng))
+			if r.Settle() == nil {
+				m.apply(batch)
+			}
+			r.expect(m, "", "")
+		})
 		r.expect(m, "", randomKey(rng))
 		if r.breaks.Load() != 0 {
 			t.Fatal("a failure that left no trace broke the store")
