@@ -1,11 +1,14 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
@@ -149,10 +152,8 @@ func inboxCommand() *cobra.Command {
 			if err != nil || len(page.Messages) == 0 && !follow {
 				return err
 			}
-			for _, m := range page.Messages {
-				if err := sayMessage(m, asJSON); err != nil {
-					return err
-				}
+			if err := sayMessages(page.Messages, asJSON); err != nil {
+				return err
 			}
 			if cursor = page.Cursor; ack && len(page.Messages) > 0 {
 				if _, err := patiently(follow, func() (any, error) { return nil, c.Ack(ctx, cursor) }); err != nil {
@@ -170,10 +171,15 @@ func inboxCommand() *cobra.Command {
 	return cmd
 }
 
-// sayMessage indents a body's further lines, so that none can pass for a message from someone else.
-func sayMessage(m client.Message, asJSON bool) error {
-	if asJSON {
-		return sayJSON(m)
+// sayMessages indents a body's further lines, so that none can pass for a message from someone else.
+func sayMessages(messages []client.Message, asJSON bool) error {
+	out := bufio.NewWriterSize(os.Stdout, 32<<10) // it keeps its first error for Flush
+	for _, m := range messages {
+		if asJSON {
+			json.NewEncoder(out).Encode(m)
+		} else {
+			fmt.Fprintf(out, "%s: %s\n", m.From, printable(strings.TrimRight(string(m.Body), "\r\n"), "\n  | "))
+		}
 	}
-	return say("%s: %s", m.From, printable(strings.TrimRight(string(m.Body), "\r\n"), "\n  | "))
+	return out.Flush()
 }

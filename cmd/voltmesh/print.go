@@ -34,6 +34,14 @@ func sayTable(rows []string) error {
 func printable(text, newline string) string {
 	var b strings.Builder
 	for text = strings.ReplaceAll(text, "\r\n", "\n"); text != ""; {
+		plain := 0
+		for plain < len(text) && ' ' <= text[plain] && text[plain] <= '~' {
+			plain++
+		}
+		if b.WriteString(text[:plain]); plain == len(text) {
+			break
+		}
+		text = text[plain:]
 		c, size := utf8.DecodeRuneInString(text)
 		switch {
 		case c == '\n':

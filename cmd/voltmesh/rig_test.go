@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -26,6 +27,13 @@ const patience = 40 * time.Second
 var binary string
 
 func TestMain(m *testing.M) {
+	flag.StringVar(&binary, "program", "", "run this build of voltmesh, and not a new one")
+	flag.Parse()
+	lastPort.Store(10000 + rand.Int32N(20000))
+	if binary != "" {
+		m.Run()
+		return
+	}
 	dir, err := os.MkdirTemp("", "voltmesh-test-")
 	if err != nil {
 		panic(err)
@@ -37,7 +45,6 @@ func TestMain(m *testing.M) {
 	if out, err := build.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, out))
 	}
-	lastPort.Store(10000 + rand.Int32N(20000))
 	m.Run()
 }
 
@@ -57,16 +64,16 @@ func freeAddress() string {
 	}
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
+func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for start := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
+	for start := time.Now(); !holds(); time.Sleep(min(time.Since(start)/8+time.Millisecond, 20*time.Millisecond)) {
 		if time.Since(start) > patience {
 			t.Fatalf("gave up waiting for %s", what)
 		}
@@ -75,7 +82,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 // A place is a folder that commands are run on.
 type place struct {
-	t   *testing.T
+	t   testing.TB
 	dir string
 }
 
@@ -105,7 +112,7 @@ func (p place) refuses(words string, args ...string) {
 	}
 }
 
-func newAuthority(t *testing.T) place {
+func newAuthority(t testing.TB) place {
 	authority := place{t, filepath.Join(t.TempDir(), "authority")}
 	authority.do("network", "create", "harborline")
 	return authority
@@ -152,7 +159,7 @@ func befriend(a, b *member) {
 }
 
 // line starts n nodes, each a friend of the next.
-func line(t *testing.T, n int) (members []*member) {
+func line(t testing.TB, n int) (members []*member) {
 	authority := newAuthority(t)
 	for i := range n {
 		if members = append(members, enroll(authority, fmt.Sprint("node-", i))); i > 0 {

@@ -131,7 +131,11 @@ func serve(status int, c call, parameters ...string) http.HandlerFunc {
 
 func answer(w http.ResponseWriter, status int, value any) {
 	begin(w, status, "application/json")
-	json.NewEncoder(w).Encode(value)
+	if page, ok := value.(client.InboxPage); ok {
+		writeInbox(w, page)
+	} else {
+		json.NewEncoder(w).Encode(value)
+	}
 }
 
 func begin(w http.ResponseWriter, status int, contentType string) {

@@ -1,6 +1,10 @@
 package api
 
 import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
 	"time"
 
 	"harborline.example/voltmesh/client"
@@ -32,6 +36,28 @@ func messageJSON(m mail.Message) client.Message {
 		m.Body = []byte{}
 	}
 	return client.Message{ID: m.ID, From: string(m.From), Body: m.Body, Hops: m.Hops}
+}
+
+// writeInbox writes what json.Encoder would, but in parts. A whole page can be over 5 MiB, and the encoder would keep
+// a buffer that large.
+func writeInbox(w io.Writer, page client.InboxPage) {
+	const partSize = 32 << 10
+	part := bytes.NewBufferString(`{"messages":[`)
+	encoder := json.NewEncoder(part)
+	for i := range page.Messages {
+		if i > 0 {
+			part.WriteByte(',')
+		}
+		encoder.Encode(&page.Messages[i])
+		if part.Truncate(part.Len() - len("\n")); part.Len() >= partSize {
+			if _, err := part.WriteTo(w); err != nil {
+				return
+			}
+		}
+	}
+	cursor, _ := json.Marshal(page.Cursor) // a string always can be
+	fmt.Fprintf(part, `],"cursor":%s}`+"\n", cursor)
+	part.WriteTo(w)
 }
 
 func friendJSON(f node.FriendStatus) client.FriendStatus {
