@@ -18,7 +18,7 @@ import (
 )
 
 func fleetCommands() []*cobra.Command {
-	return []*cobra.Command{demoCommand(), runCommand(), upCommand(), faultCommand()}
+	return []*cobra.Command{demoCommand(), runCommand(), outageCommand(), upCommand(), faultCommand()}
 }
 
 func addFleetFlags(cmd *cobra.Command, o *fleet.Options, dirUsage string) {
@@ -78,19 +78,27 @@ func runCommand() *cobra.Command {
 	var out outputs
 	var options fleet.Options
 	var spread fleet.Spread
-	var hosts, start string
+	var hosts, start, cpuProfile string
 	cmd := &cobra.Command{
 		Use:   "run SCENARIO",
 		Short: "Run a scenario with one real process a node, and judge it",
 		Args:  takes(cobra.ExactArgs(1)),
-		RunE: func(cmd *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if hosts == "" && cmd.Flags().Changed("overtime") {
 				return errors.New("--overtime goes with --hosts: a run on one machine ends when nothing is pending")
+			}
+			if spread.Journal != "" && (hosts == "" || options.Dir == "") {
+				return errors.New("--journal needs --hosts, and a --dir that outlasts the machine's outage")
 			}
 			s, err := out.prepare(args[0])
 			if err != nil {
 				return err
 			}
+			finishProfile, err := startProfiles(cpuProfile, "")
+			if err != nil {
+				return err
+			}
+			defer func() { err = errors.Join(err, finishProfile()) }()
 			if hosts != "" {
 				if spread.Start, err = parseStart(start); err != nil {
 					return err
@@ -114,6 +122,8 @@ func runCommand() *cobra.Command {
 	flags.IntVar(&spread.Index, "index", 0, "which machine of --hosts this is, counted from 0")
 	flags.StringVar(&start, "start", "", "with --hosts, the `time` when traffic starts: Unix seconds, or like 2030-06-01T12:00:00Z")
 	flags.DurationVar(&spread.Overtime, "overtime", scenario.Overtime, "with --hosts, how long to go on after the last row")
+	flags.StringVar(&spread.Journal, "journal", "", "with --hosts and --dir, record in this `file` as the run goes, so that the same command can rejoin it")
+	flags.StringVar(&cpuProfile, "cpuprofile", "", "write a profile of the lab's own processor time to this `file`")
 	cmd.MarkFlagsRequiredTogether("hosts", "index", "start")
 	return cmd
 }
@@ -127,6 +137,10 @@ func runShare(cmd *cobra.Command, s *scenario.Scenario, o fleet.Options, spread 
 		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: one machine's share has no report. Give --report to check.")
 	}
 	h, err := runFleet(cmd, s, o, spread)
+	if errors.Is(err, fleet.ErrAway) {
+		fmt.Fprintf(cmd.OutOrStdout(), "FAIL: %s.\n", err)
+		return errFailed
+	}
 	if err == nil {
 		err = h.Save(out.history)
 	}

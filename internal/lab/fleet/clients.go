@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/lab/fleet/journal"
 	"harborline.example/voltmesh/internal/lab/history"
 )
 
@@ -28,7 +29,7 @@ func (r *run) offer(ctx context.Context, index int) history.Offer {
 	b, _ := r.byNode[row.From].state()
 	ready := b != nil && closes(ctx, b.ready)
 	o.At = r.now()
-	if ready {
+	if ready && r.note(journal.Entry{At: o.At, Offering: &index}) {
 		options := client.SendOptions{Deadline: row.Deadline}
 		accepted, err := b.client.Send(ctx, r.scenario.Nodes[row.To].Name, r.scenario.Body(index), options)
 		if o.Answer = answerOf(err); err == nil {
@@ -105,14 +106,17 @@ func (r *reader) next(ctx context.Context, b *boot, wait time.Duration) (some bo
 }
 
 func (r *run) outcomeReader(m *member) *reader {
-	return &reader{read: func(ctx context.Context, c *client.Client, after string, wait time.Duration) (int, string, error) {
+	return &reader{r.past.outcomes[m.node], func(ctx context.Context, c *client.Client, after string, wait time.Duration) (int, string, error) {
 		page, err := c.Outcomes(ctx, after, wait)
-		now := r.now()
+		e := journal.Entry{At: r.now(), Cursor: page.Cursor}
 		for _, o := range page.Outcomes {
 			state := history.StateOf(string(o.State), string(o.Reason))
-			r.recorder.Outcome(history.Outcome{Node: m.node, At: now, ID: history.IDOf(o.ID), State: state})
+			e.Outcomes = append(e.Outcomes, history.Outcome{Node: m.node, At: e.At, ID: history.IDOf(o.ID), State: state})
 		}
-		return len(page.Outcomes), page.Cursor, err
+		if len(e.Outcomes) > 0 {
+			r.note(e)
+		}
+		return len(e.Outcomes), page.Cursor, err
 	}}
 }
 
@@ -120,20 +124,20 @@ func (r *run) outcomeReader(m *member) *reader {
 func (r *run) inboxReader(acking context.Context, m *member) *reader {
 	unacknowledged := make(chan string, 1)
 	go r.acknowledge(acking, m, unacknowledged)
-	return &reader{read: func(ctx context.Context, c *client.Client, after string, wait time.Duration) (int, string, error) {
+	return &reader{r.past.inbox[m.node], func(ctx context.Context, c *client.Client, after string, wait time.Duration) (int, string, error) {
 		page, err := c.Inbox(ctx, after, wait)
-		now := r.now()
+		e := journal.Entry{At: r.now(), Cursor: page.Cursor}
 		for _, message := range page.Messages {
 			from, known := r.index[message.From]
 			if !known {
 				from = history.Stranger
 			}
-			r.recorder.Read(history.Read{
-				Node: m.node, At: now, ID: history.IDOf(message.ID), From: from,
+			e.Reads = append(e.Reads, history.Read{
+				Node: m.node, At: e.At, ID: history.IDOf(message.ID), From: from,
 				Hops: message.Hops, Bytes: len(message.Body), Digest: history.Digest(message.Body),
 			})
 		}
-		if len(page.Messages) > 0 {
+		if len(e.Reads) > 0 && r.note(e) {
 			select {
 			case <-unacknowledged: // the newer cursor covers it
 			default:

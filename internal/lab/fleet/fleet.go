@@ -46,7 +46,9 @@ type fleet struct {
 	scenario *scenario.Scenario
 	edges    [][]scenario.Edge
 	log      *log.Logger
+	trunk    *udprelay.TrunkConfig // nil if every node is on this machine
 	root     string
+	needed   bool // the root, by a lab that may rejoin
 	relay    *udprelay.Relay
 	members  []*member // the nodes on this machine
 	byNode   []*member // nil for a node on another machine
@@ -56,69 +58,89 @@ type fleet struct {
 	undo     []func() error     // in the order of doing
 }
 
-// launch starts this machine's nodes. trunk is nil if that is all of them.
-func launch(ctx context.Context, s *scenario.Scenario, o Options, trunk *udprelay.TrunkConfig) (_ *fleet, err error) {
+// newFleet does nothing yet. Whatever follows, the fleet must be closed.
+func newFleet(s *scenario.Scenario, o Options, trunk *udprelay.TrunkConfig) *fleet {
 	f := &fleet{
-		Options: o, scenario: s, edges: s.Edges(), log: log.New(o.Progress, "", 0),
+		Options: o, scenario: s, edges: s.Edges(), log: log.New(o.Progress, "", 0), trunk: trunk,
 		byNode: make([]*member, len(s.Nodes)), counts: map[string]float64{},
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, f.close())
-		}
-	}()
-	debug.SetGCPercent(gcPercent)
 	for node := range s.Nodes {
 		if trunk == nil || trunk.MachineOf[node] == trunk.Index {
 			f.byNode[node] = &member{fleet: f, node: node, name: s.Nodes[node].Name, started: make(chan struct{})}
 			f.members = append(f.members, f.byNode[node])
 		}
 	}
-	if err := checkOpenFiles(len(f.members)); err != nil {
-		return nil, err
-	}
+	return f
+}
+
+// launch starts this machine's nodes in new folders.
+func (f *fleet) launch(ctx context.Context) error {
 	if err := f.makeRoot(); err != nil {
-		return nil, err
+		return err
+	}
+	if err := f.prepare(ctx, 0); err != nil {
+		return err
+	}
+	return f.startAll(ctx)
+}
+
+// prepare does all that comes between having a root and starting a node. relayPort is zero, or else that of an
+// earlier lab whose folders are in the root.
+func (f *fleet) prepare(ctx context.Context, relayPort uint16) (err error) {
+	if err := f.checkOpenFiles(); err != nil {
+		return err
 	}
 	if f.Binary, err = f.findBinary(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	if err := f.startRelay(trunk); err != nil {
-		return nil, err
+	if err := f.startRelay(relayPort); err != nil {
+		return err
 	}
-	if err := f.writeFolders(); err != nil {
-		return nil, err
+	if relayPort == 0 {
+		err = f.writeFolders()
+	} else {
+		err = f.readFolders()
 	}
-
-	f.log.Printf("Starting %d nodes in %s.", len(f.members), f.root)
+	debug.FreeOSMemory() // reading a large scenario leaves much garbage
+	debug.SetGCPercent(gcPercent)
 	f.undo = append(f.undo, func() error { return f.each((*member).shutDown) }, f.sweep())
+	return err
+}
+
+func (f *fleet) startAll(ctx context.Context) error {
+	f.log.Printf("Starting %d nodes in %s.", len(f.members), f.root)
 	f.launched = time.Now()
-	err = f.each(func(m *member) error {
+	return f.each(func(m *member) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		return m.apply(scenario.Start)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return f, nil
 }
 
-func checkOpenFiles(nodes int) error {
+func (f *fleet) checkOpenFiles() error {
+	nodes, elsewhere := len(f.members), map[int]bool{} // the relay has a socket for each friend on another machine
+	for _, m := range f.members {
+		for _, edge := range f.edges[m.node] {
+			if f.byNode[edge.Friend] == nil {
+				elsewhere[edge.Friend] = true
+			}
+		}
+	}
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return err
 	}
-	if need := uint64(filesPerNode*nodes + spareFiles); need > limit.Cur {
+	if need := uint64(filesPerNode*nodes + len(elsewhere) + spareFiles); need > limit.Cur {
 		return fmt.Errorf("%d nodes need %d open files and the limit is %d: raise it with ulimit -n, "+
 			"spread the run with --hosts, or use sim", nodes, need, limit.Cur)
 	}
 	return nil
 }
 
-func (f *fleet) startRelay(trunk *udprelay.TrunkConfig) (err error) {
-	config := udprelay.Config{Nodes: len(f.scenario.Nodes), Seed: f.Seed, Trunk: trunk}
+func (f *fleet) startRelay(port uint16) (err error) {
+	config := udprelay.Config{Nodes: len(f.scenario.Nodes), Seed: f.Seed, Trunk: f.trunk, Port: port}
+	config.Links = make([]udprelay.Link, 0, len(f.scenario.Links))
 	for _, l := range f.scenario.Links {
 		conditions := radio.Conditions{Delay: l.Delay, KbitPerS: float64(l.KbitPerS), Loss: l.Loss}
 		config.Links = append(config.Links, udprelay.Link{A: l.A, B: l.B, Conditions: conditions})

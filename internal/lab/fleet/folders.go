@@ -4,7 +4,10 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,33 +20,85 @@ import (
 	"harborline.example/voltmesh/internal/lab/fleet/child"
 )
 
-const nodePackage = "harborline.example/voltmesh/cmd/voltmesh"
+const (
+	nodePackage = "harborline.example/voltmesh/cmd/voltmesh"
+	rootPrefix  = "voltmesh-lab-"
+)
 
-// makeRoot makes the folder that holds all that the lab writes.
-func (f *fleet) makeRoot() (err error) {
-	parent := f.Dir
-	if parent == "" {
+// makeRoot makes a new folder to hold all that the lab writes.
+func (f *fleet) makeRoot() error {
+	parent, err := f.makeParent()
+	if err != nil {
+		return err
+	}
+	if f.root, err = os.MkdirTemp(parent, rootPrefix); err != nil {
+		return err
+	}
+	if f.Keep {
+		f.undo = append(f.undo, f.leaveRoot)
+		return nil
+	}
+	return f.removeAtExit(f.root)
+}
+
+// makeLastingRoot is makeRoot for a folder that outlives the lab for as long as it is needed.
+func (f *fleet) makeLastingRoot(share string) error {
+	parent, err := f.makeParent()
+	if err != nil {
+		return err
+	}
+	f.root, f.needed = filepath.Join(parent, rootPrefix+share), true
+	f.undo = append(f.undo, f.leaveRoot)
+	return os.MkdirAll(f.root, 0o700)
+}
+
+func (f *fleet) leaveRoot() error {
+	if !f.Keep && !f.needed {
+		return os.RemoveAll(f.root)
+	}
+	f.log.Printf("The nodes' folders and logs are kept in %s.", f.root)
+	return nil
+}
+
+func (f *fleet) makeParent() (parent string, err error) {
+	if parent = f.Dir; parent == "" {
 		if parent = os.TempDir(); inMemory(parent) {
 			parent = "/var/tmp"
 		}
 	}
 	if parent, err = filepath.Abs(parent); err != nil {
-		return err
+		return "", err
 	}
 	if err := os.MkdirAll(parent, 0o777); err != nil {
-		return err
+		return "", err
 	}
 	if inMemory(parent) {
 		f.log.Printf("Warning: %s is in memory, so syncs cost nothing. Give --dir a place on a real disk.", parent)
 	}
-	if f.root, err = os.MkdirTemp(parent, "voltmesh-lab-"); err != nil {
+	return parent, nil
+}
+
+// syncRoot syncs the whole file system. It is for a time when no node has run, or it would do a node's syncs for it.
+func (f *fleet) syncRoot() error {
+	root, err := os.Open(f.root)
+	if err != nil {
 		return err
 	}
-	if f.Keep {
-		f.undo = append(f.undo, func() error { f.log.Printf("The nodes' folders and logs are kept in %s.", f.root); return nil })
-		return nil
-	}
-	return f.removeAtExit(f.root)
+	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(root.Fd()))), root.Close())
+}
+
+// syncTree makes a folder that the lab has written survive a power cut.
+func syncTree(dir string) error {
+	return errors.Join(filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	}), folder.SyncDir(filepath.Dir(dir)))
 }
 
 func (f *fleet) removeAtExit(paths ...string) error {
@@ -96,12 +151,12 @@ func (f *fleet) writeFolders() error {
 		})
 	}
 	for _, m := range f.members {
-		if err := m.holdAPIPort(); err != nil {
+		if err := m.holdAPIPort(0); err != nil {
 			return fmt.Errorf("finding a port for the API of %s: %w", m.name, err)
 		}
 	}
 	return f.each(func(m *member) error {
-		m.dir, m.token = filepath.Join(f.root, "nodes", m.name), folder.NewToken()
+		m.dir, m.token = f.dirOf(m), folder.NewToken()
 		n := folder.Node{
 			Seed:       seedOf(m.node),
 			Membership: identity.Membership{Network: network, Certificate: certificates[m.node]()},
@@ -120,16 +175,40 @@ func (f *fleet) writeFolders() error {
 	})
 }
 
-// holdAPIPort binds a free port and never listens on it. The kernel then gives that port to nobody who asks for a
-// free one, even while the node is dead, but the node can listen on it, because both sockets allow reuse.
-func (m *member) holdAPIPort() error {
+func (f *fleet) dirOf(m *member) string { return filepath.Join(f.root, "nodes", m.name) }
+
+// readFolders takes over the folders and the ports that an earlier lab gave the nodes.
+func (f *fleet) readFolders() (err error) {
+	for _, m := range f.members {
+		m.dir = f.dirOf(m)
+		var api netip.AddrPort
+		if m.api, m.token, err = folder.Access(m.dir); err == nil {
+			api, err = netip.ParseAddrPort(m.api)
+		}
+		if err == nil {
+			err = m.holdAPIPort(int(api.Port()))
+		}
+		if err != nil {
+			return fmt.Errorf("taking over the folder and the port of %s: %w", m.name, err)
+		}
+	}
+	return nil
+}
+
+// holdAPIPort binds a port, or a free one for 0, and never listens on it. The kernel then gives it to nobody who asks
+// for a free one, even while the node is dead, but the node can listen on it, because both sockets allow reuse.
+func (m *member) holdAPIPort(port int) error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
 	m.fleet.undo = append(m.fleet.undo, func() error { return unix.Close(socket) })
-	// Reuse is allowed only after the bind, so that the port is not one that another socket already shares.
-	if err := unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}); err != nil {
+	allowReuse := func() error { return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) }
+	// A given port may still have a dead node's connections. A free one must be one that no other socket shares.
+	if port != 0 {
+		err = allowReuse()
+	}
+	if err := errors.Join(err, unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: port})); err != nil {
 		return err
 	}
 	bound, err := unix.Getsockname(socket)
@@ -137,5 +216,5 @@ func (m *member) holdAPIPort() error {
 		return err
 	}
 	m.api = fmt.Sprint("127.0.0.1:", bound.(*unix.SockaddrInet4).Port)
-	return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+	return allowReuse()
 }

@@ -32,14 +32,9 @@ type host struct {
 // ReadHosts reads a file with one HOST or HOST:PORT a line, and looks the names up.
 // A machine's port is by default 7200 plus its index.
 func ReadHosts(ctx context.Context, path string) (machines []netip.AddrPort, err error) {
-	file, err := os.Open(path)
+	hosts, err := readHosts(path)
 	if err != nil {
 		return nil, err
-	}
-	defer file.Close()
-	hosts, err := parseHosts(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	lineOf := map[netip.AddrPort]int{}
 	for _, h := range hosts {
@@ -54,6 +49,25 @@ func ReadHosts(ctx context.Context, path string) (machines []netip.AddrPort, err
 		lineOf[machine], machines = h.line, append(machines, machine)
 	}
 	return machines, nil
+}
+
+// CountHosts counts the machines of a hosts file. It looks no name up, so it works away from their network.
+func CountHosts(path string) (int, error) {
+	hosts, err := readHosts(path)
+	return len(hosts), err
+}
+
+func readHosts(path string) ([]host, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	hosts, err := parseHosts(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return hosts, nil
 }
 
 func parseHosts(r io.Reader) (hosts []host, err error) {

@@ -2,6 +2,11 @@
 
 package fleet
 
+import (
+	"maps"
+	"slices"
+)
+
 // lanes keep work in order for each key, while different keys never wait for each other.
 // One goroutine adds all the work. A lane is the channel that its newest work closes.
 type lanes[K comparable] map[K]chan struct{}
@@ -14,6 +19,16 @@ func (l lanes[K]) join(key K, work func()) func() {
 		defer close(done)
 		wait()
 		work()
+	}
+}
+
+// endAll returns a function that waits for the work that is in any lane now.
+func (l lanes[K]) endAll() (wait func()) {
+	lasts := slices.Collect(maps.Values(l))
+	return func() {
+		for _, last := range lasts {
+			<-last
+		}
 	}
 }
 

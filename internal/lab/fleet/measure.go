@@ -4,12 +4,14 @@ package fleet
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/lab/history"
@@ -22,10 +24,11 @@ const (
 	traceTime    = 3 * time.Second
 )
 
-// measure collects the figures of a run that has just ended. Bytes and processor time come first, so that they
-// leave out the cost of collecting.
-func (r *run) measure(ctx context.Context, end time.Duration) history.Measures {
-	measures := history.Measures{Counts: r.counts, FalseLinkDeaths: new(int)}
+// measure collects this lab's figures since time 0. Bytes and processor time come first, so that they leave out the
+// cost of collecting.
+func (r *run) measure(ctx context.Context) history.Measures {
+	measures := history.Measures{Settle: r.settled, FalseLinkDeaths: new(int)}
+	r.counts["lab_cpu_s"] = (labCPU() - r.labCPUAt0).Seconds()
 	for i, flow := range r.flows() {
 		flow.Control -= r.flowsAt0[i].Control
 		flow.Other -= r.flowsAt0[i].Other
@@ -45,10 +48,17 @@ func (r *run) measure(ctx context.Context, end time.Duration) history.Measures {
 		*measures.FalseLinkDeaths += r.falseDeaths(m.node, deaths)
 		return nil
 	})
-	measures.Stretch = r.traceSample(ctx, end)
 	r.counts[countCrashes] = float64(r.crashes.Load())
 	r.counts[countSurprises] = float64(r.surprises.Load())
+	measures.Counts = maps.Clone(r.counts)
 	return measures
+}
+
+// labCPU is the processor time that the lab itself has used.
+func labCPU() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for other arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // flows is what this machine's nodes have sent since the launch, always in the same order.
@@ -74,10 +84,10 @@ func (r *run) falseDeaths(node int, deaths map[string]int) (count int) {
 }
 
 // traceSample traces between the ends of random rows, or between random nodes if there are no rows.
-func (r *run) traceSample(ctx context.Context, end time.Duration) (sample []history.Stretch) {
+func (r *run) traceSample(ctx context.Context, end time.Duration, into *history.Measures) {
+	random, paths := rand.New(rand.NewPCG(r.Seed, 0)), r.scenario.Paths()
 	ctx, cancel := context.WithTimeout(ctx, traceTime)
 	defer cancel()
-	random, paths := rand.New(rand.NewPCG(r.Seed, 0)), r.scenario.Paths()
 	var mu sync.Mutex
 	var tracing errgroup.Group
 	tracing.SetLimit(tracesAtOnce)
@@ -100,15 +110,14 @@ func (r *run) traceSample(ctx context.Context, end time.Duration) (sample []hist
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil && whole {
-				sample = append(sample, history.Stretch{Path: delay, Least: least})
+				into.Stretch = append(into.Stretch, history.Stretch{Path: delay, Least: least})
 			} else {
-				r.counts["traces_unanswered"]++
+				into.Counts["traces_unanswered"]++
 			}
 			return nil
 		})
 	}
 	_ = tracing.Wait()
-	return sample
 }
 
 // delayOf adds up the scenario's delays along a route. It reports false unless every hop is named and is a link.
@@ -124,14 +133,14 @@ func (r *run) delayOf(from int, route client.Route) (delay time.Duration, whole 
 	return delay, len(route.Path) == route.Hops
 }
 
-// countRelay records the relay's health since it was last asked.
+// countRelay adds the relay's health since it was last asked.
 func (r *run) countRelay(prefix string) {
 	h := r.relay.TakeHealth()
-	r.counts[prefix+countPackets] = float64(h.Packets)
-	r.counts[prefix+countLate] = float64(h.Late)
-	r.counts[prefix+countOverflows] = float64(h.Overflows)
-	r.counts[prefix+"relay_lateness_ms"] = h.Lateness.Seconds() * 1000
-	r.counts[prefix+"relay_strays"] = float64(h.Strays)
+	r.counts[prefix+countPackets] += float64(h.Packets)
+	r.counts[prefix+countLate] += float64(h.Late)
+	r.counts[prefix+countOverflows] += float64(h.Overflows)
+	r.counts[prefix+"relay_lateness_ms"] += h.Lateness.Seconds() * 1000
+	r.counts[prefix+"relay_strays"] += float64(h.Strays)
 	r.log.Printf("The lab's relay passed %d packets, %s late on average and %s at worst, and dropped %d.", h.Packets,
 		(h.Lateness / time.Duration(max(h.Packets, 1))).Round(time.Microsecond), h.WorstLateness.Round(time.Microsecond), h.Overflows)
 }

@@ -56,7 +56,8 @@ type boot struct {
 	tally   tally              // guarded by the member's mu
 }
 
-// apply carries out a fault on the node, or says why the node's state doesn't allow it.
+// apply carries out a fault on the node, or says why the node's state doesn't allow it. What it does to the
+// node's folder is synced, so that a power cut cannot undo it.
 func (m *member) apply(action scenario.Action) (err error) {
 	m.faults.Lock()
 	defer m.faults.Unlock()
@@ -84,14 +85,15 @@ func (m *member) apply(action scenario.Action) (err error) {
 		if !paused {
 			b.process.Signal(syscall.SIGCONT)
 		}
+		err = errors.Join(err, syncTree(snapshot))
 	case action == scenario.Rollback:
 		if _, err = os.Stat(snapshot); err != nil {
 			err = errors.New("it has no snapshot")
 		} else {
-			err = replaceDir(data, snapshot)
+			err = errors.Join(replaceDir(data, snapshot), syncTree(data))
 		}
 	case action == scenario.Wipe:
-		err = os.RemoveAll(data)
+		err = errors.Join(os.RemoveAll(data), folder.SyncDir(m.dir))
 	}
 	if err != nil {
 		return fmt.Errorf("cannot %s %s: %w", action, m.name, err)
@@ -120,8 +122,8 @@ func (m *member) start() error {
 	b.tally.runningSince = time.Now()
 	go func() {
 		defer close(b.ready)
-		for pause := 2 * time.Millisecond; sleep(ctx, pause) && b.client.Health(ctx) != nil; {
-			pause = min(pause*3/2, 100*time.Millisecond)
+		for pause := 5 * time.Millisecond; sleep(ctx, pause) && b.client.Health(ctx) != nil; {
+			pause = min(pause*3/2, 250*time.Millisecond)
 		}
 	}()
 

@@ -9,13 +9,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/fleet/journal"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
 const (
 	warmUp     = 200 * time.Millisecond // for the long polls to connect before time 0
-	lastWords  = 100 * time.Millisecond // how long before a kill or a pause a node is asked for its counters
+	askingGap  = time.Millisecond       // the time that one node's status is allowed, when many are asked
 	endPoll    = 50 * time.Millisecond
 	clockSlack = time.Second // how far the clocks of two machines may differ
 )
@@ -28,46 +29,49 @@ type run struct {
 	timeline *scenario.Timeline
 	recorder *history.Recorder
 	zero     atomic.Pointer[time.Time]
+	stop     context.CancelCauseFunc
+
+	journal *journal.Journal // nil unless the machine may rejoin
+	past    past
+	joined  time.Duration // when this lab came in, if that was after time 0
 
 	unanswered atomic.Int64 // rows of this machine's senders that are not recorded yet
 	surprises  atomic.Int64
 	flowsAt0   []history.Flow
+	labCPUAt0  time.Duration
+	settled    *time.Duration
 }
 
 // Run plays a scenario on real processes, and returns what this machine's clients recorded. spread is nil for a run
-// on one machine. Whatever happens, it leaves no process behind, and no folder unless it is told to keep them.
+// on one machine. Whatever happens, it leaves no process behind. It leaves the nodes' folders only if it is told to
+// keep them, or if it has a journal and did not finish.
 func Run(ctx context.Context, s *scenario.Scenario, o Options, spread *Spread) (_ *history.History, err error) {
 	trunk, err := spread.trunk(s, o.Seed)
 	if err != nil {
 		return nil, err
 	}
-	f, err := launch(ctx, s, o, trunk)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, f.close()) }()
 	r := &run{
-		fleet: f, spread: spread, index: s.Index(), timeline: s.Timeline(),
+		fleet: newFleet(s, o, trunk), spread: spread, index: s.Index(), timeline: s.Timeline(),
 		recorder: history.NewRecorder(s, history.ModeRun),
 	}
-	r.zero.Store(&f.launched)
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-
-	var settle *time.Duration
+	defer func() { err = errors.Join(err, r.close()) }()
+	ctx, r.stop = context.WithCancelCause(ctx)
+	defer r.stop(nil)
 	if spread == nil {
-		settle = new(time.Duration)
-		*settle, err = f.settle(ctx)
+		err = r.startAlone(ctx)
 	} else {
-		err = r.awaitStart(ctx)
+		err = r.startShare(ctx)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if r.past.end != nil {
+		return r.history(*r.past.end, history.Measures{})
 	}
 	finishOutcomes := r.follow(ctx, r.outcomeReader)
 	finishInboxes := r.follow(ctx, func(m *member) *reader { return r.inboxReader(ctx, m) })
 	r.begin(ctx)
-	r.play(ctx, stop)
+	r.play(ctx)
 
 	// Outcomes stop first, so that a message that was seen to be delivered is also seen in its inbox.
 	finishOutcomes()
@@ -76,15 +80,30 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options, spread *Spread) (
 	}
 	finishInboxes()
 	end := r.now()
-	measures := r.measure(ctx, end)
-	measures.Settle = settle
+	measures := r.measure(ctx)
+	r.traceSample(ctx, end, &measures)
+	if ctx.Err() == nil {
+		r.noteDurably(journal.Entry{At: end, Finished: true, Measures: &measures})
+	}
 	if spread != nil {
-		r.sleepUntil(ctx, end+traceTime+2*clockSlack) // other machines' traces cross this one
+		// Other machines' traces cross this one, once they have asked all their nodes.
+		r.sleepUntil(ctx, end+traceTime+2*clockSlack+2*askingGap*time.Duration(len(r.members)))
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	return r.recorder.Finish(end, measures), nil
+	r.needed = false
+	return r.history(end, measures)
+}
+
+func (r *run) startAlone(ctx context.Context) error {
+	if err := r.launch(ctx); err != nil {
+		return err
+	}
+	r.zero.Store(&r.launched)
+	took, err := r.settle(ctx)
+	r.settled = &took
+	return err
 }
 
 // now is the time on the scenario's clock.
@@ -92,26 +111,27 @@ func (r *run) now() time.Duration { return time.Since(*r.zero.Load()) }
 
 func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool { return sleep(ctx, at-r.now()) }
 
-// begin sets time 0, from which everything is counted.
+// begin waits for time 0, from which everything is counted. On one machine, it sets it.
 func (r *run) begin(ctx context.Context) {
-	sleep(ctx, warmUp)
-	if r.spread != nil {
-		sleep(ctx, time.Until(r.spread.Start))
+	if r.spread == nil {
+		sleep(ctx, warmUp)
+	} else {
+		r.sleepUntil(ctx, 0)
 	}
 	for _, m := range r.members {
 		m.startTally()
 	}
-	r.flowsAt0 = r.flows()
-	r.countRelay("cold_start_")
-	zero := time.Now()
-	if r.spread != nil {
-		zero = zero.Add(r.spread.Start.Sub(zero)) // keeps the monotonic reading
+	r.flowsAt0, r.labCPUAt0 = r.flows(), labCPU()
+	if r.joined == 0 {
+		r.countRelay("cold_start_")
 	}
-	r.zero.Store(&zero)
+	if r.spread == nil {
+		r.zero.Store(new(time.Now()))
+	}
 }
 
 // play returns when the run is over, or has been stopped by a fault that could not be carried out.
-func (r *run) play(ctx context.Context, stop context.CancelCauseFunc) {
+func (r *run) play(ctx context.Context) {
 	for _, row := range r.scenario.Traffic {
 		if r.byNode[row.From] != nil {
 			r.unanswered.Add(1)
@@ -121,7 +141,7 @@ func (r *run) play(ctx context.Context, stop context.CancelCauseFunc) {
 	var work sync.WaitGroup
 	work.Go(func() { r.hearLastWords(playing) })
 	work.Go(func() { r.showProgress(playing) })
-	r.dispatch(playing, &work, stop)
+	r.dispatch(playing, &work)
 	if r.spread != nil {
 		// No machine knows whether another still waits for mail, so all use the whole overtime.
 		r.sleepUntil(ctx, r.scenario.LastRow()+r.spread.Overtime)
@@ -133,86 +153,8 @@ func (r *run) play(ctx context.Context, stop context.CancelCauseFunc) {
 	work.Wait()
 }
 
-// dispatch sets off each fault and row at its time, and never waits for one: a node's faults keep their order in
-// one lane, and the rows from one sender to one destination in another.
-func (r *run) dispatch(ctx context.Context, work *sync.WaitGroup, stop context.CancelCauseFunc) {
-	faults, rows := r.scenario.Faults, r.scenario.Traffic
-	faultLanes, rowLanes := lanes[int]{}, lanes[[2]int]{}
-	for fault, row := 0, 0; fault < len(faults) || row < len(rows); {
-		if row == len(rows) || fault < len(faults) && faults[fault].At <= rows[row].At {
-			index, f := fault, faults[fault]
-			fault++
-			if !r.sleepUntil(ctx, f.At) {
-				return
-			}
-			if f.Action.OnLink() {
-				stopOn(stop, r.strike(index))
-			} else if r.byNode[f.Target] != nil {
-				work.Go(faultLanes.join(f.Target, func() { stopOn(stop, r.strike(index)) }))
-			}
-			continue
-		}
-		index, from, at := row, rows[row].From, rows[row].At
-		row++
-		if r.byNode[from] == nil {
-			continue
-		}
-		if !r.sleepUntil(ctx, at) {
-			return
-		}
-		if !r.timeline.Nodes[from].UpAt(at) {
-			r.record(history.Offer{Row: index, At: at, Answered: at, Answer: history.Skipped})
-			continue
-		}
-		afterFaults := faultLanes.end(from)
-		work.Go(rowLanes.join([2]int{from, rows[index].To}, func() {
-			afterFaults()
-			r.record(r.offer(ctx, index))
-		}))
-	}
-}
-
-// strike carries out one of the scenario's faults.
-func (r *run) strike(index int) error {
-	fault := r.scenario.Faults[index]
-	if fault.Action.OnLink() {
-		if link := r.scenario.Links[fault.Target]; r.byNode[link.A] == nil && r.byNode[link.B] == nil {
-			return nil
-		}
-	}
-	err := r.apply(fault)
-	if errors.Is(err, errNotRunning) {
-		return nil // it has crashed, which fails the run already; the rest of the record is still worth having
-	}
-	r.recorder.Applied(history.Applied{Fault: index, At: r.now()})
-	return err
-}
-
-func stopOn(stop context.CancelCauseFunc, err error) {
-	if err != nil {
-		stop(err)
-	}
-}
-
-func (r *run) record(o history.Offer) {
-	r.recorder.Offer(o)
-	r.unanswered.Add(-1)
-}
-
-// hearLastWords asks each node for its counters just before it is killed or paused. The fault does not wait for them.
-func (r *run) hearLastWords(ctx context.Context) {
-	for _, f := range r.scenario.Faults {
-		if (f.Action == scenario.Kill || f.Action == scenario.Pause) && r.byNode[f.Target] != nil {
-			if !r.sleepUntil(ctx, f.At-lastWords) {
-				return
-			}
-			go r.byNode[f.Target].askStatus(ctx)
-		}
-	}
-}
-
 func (r *run) showProgress(ctx context.Context) {
-	for at := progressEvery; r.sleepUntil(ctx, at); at += progressEvery {
+	for at := r.joined.Truncate(progressEvery) + progressEvery; r.sleepUntil(ctx, at); at += progressEvery {
 		p := r.recorder.Progress()
 		r.log.Printf("%4.0f s of %.0f: %d accepted, %d refused, %d read, %d waiting; %d nodes and %d links down",
 			at.Seconds(), r.scenario.LastRow().Seconds(), p.Accepted, p.Refused, p.Read, p.Open,

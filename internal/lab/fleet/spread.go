@@ -11,34 +11,39 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/fleet/journal"
 	"harborline.example/voltmesh/internal/lab/fleet/udprelay"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
-// settleCheck is how long before time 0 a machine looks whether its nodes have settled.
-const settleCheck = 2 * time.Second
-
-// A Spread makes a run one machine's share of a larger one. All machines give the same values, but for Index.
+// A Spread makes a run one machine's share of a larger one. All machines give the same values, but for Index
+// and Journal.
 type Spread struct {
 	Machines []netip.AddrPort // see ReadHosts
 	Index    int
 	Start    time.Time     // time 0
 	Overtime time.Duration // how long the run goes on after the last row
+	Journal  string        // the file that lets this machine rejoin, or ""
 }
 
 // trunk works out who runs what. It returns nil for a run on one machine.
 func (p *Spread) trunk(s *scenario.Scenario, seed uint64) (*udprelay.TrunkConfig, error) {
-	switch {
-	case p == nil:
+	if p == nil {
 		return nil, nil
-	case p.Index < 0 || p.Index >= len(p.Machines):
-		return nil, fmt.Errorf("the index is %d, but the hosts file lists machines 0 to %d", p.Index, len(p.Machines)-1)
-	case time.Until(p.Start) <= 0:
-		return nil, fmt.Errorf("the start time %s has passed", p.Start.Format(time.RFC3339))
+	}
+	if err := checkIndex(p.Index, len(p.Machines)); err != nil {
+		return nil, err
 	}
 	run := fnv.New64a()
 	fmt.Fprint(run, s.Fingerprint(), seed, p.Start.UnixNano(), len(p.Machines))
 	return &udprelay.TrunkConfig{Machines: p.Machines, Index: p.Index, MachineOf: shares(s, len(p.Machines)), Run: run.Sum64()}, nil
+}
+
+func checkIndex(index, machines int) error {
+	if index < 0 || index >= machines {
+		return fmt.Errorf("the index is %d, but the hosts file lists machines 0 to %d", index, machines-1)
+	}
+	return nil
 }
 
 // shares gives each node a machine. It lines the nodes up by town and from west to east, and cuts the line into
@@ -72,15 +77,56 @@ func shares(s *scenario.Scenario, machines int) (machineOf []int) {
 	return machineOf
 }
 
-// awaitStart waits until just before the agreed time 0. One machine cannot see the whole network settle,
-// so it only notes whether its own nodes have.
-func (r *run) awaitStart(ctx context.Context) error {
-	r.log.Printf("Time 0 is in %.0f s.", time.Until(r.spread.Start).Seconds())
-	for time.Until(r.spread.Start) > settleCheck && r.crashes.Load() == 0 && sleep(ctx, settlePoll) {
+// startShare brings this machine to just before time 0, or to where it can carry on a run that is under way.
+func (r *run) startShare(ctx context.Context) error {
+	now := time.Now()
+	r.zero.Store(new(now.Add(r.spread.Start.Sub(now)))) // keeps the monotonic reading
+	share := r.shareName()
+	if r.spread.Journal != "" {
+		if err := r.openJournal(share); err != nil {
+			return err
+		}
+		r.undo = append(r.undo, r.journal.Close)
 	}
-	if r.crashes.Load() > 0 {
-		return errCrashedEarly
+	first := r.past.relayPort == 0
+	switch {
+	case r.past.end != nil:
+		r.log.Print("The journal says that this machine has finished the run.")
+		return nil
+	case first && r.now() >= 0:
+		return fmt.Errorf("the start time %s has passed", r.spread.Start.Format(time.RFC3339))
+	case r.journal == nil:
+		if err := r.launch(ctx); err != nil {
+			return err
+		}
+		return r.awaitStart(ctx)
 	}
-	r.counts[countUnsettled] = float64(len(r.unsettled(ctx, r.pieces())))
-	return context.Cause(ctx)
+	err := r.makeLastingRoot(share)
+	if err == nil {
+		err = r.prepare(ctx, r.past.relayPort)
+	}
+	if err == nil && first {
+		err = r.syncRoot()
+	}
+	if err != nil {
+		return err
+	}
+	r.noteDurably(journal.Entry{RelayPort: r.relay.Port()})
+	if !first && r.now() > 0 {
+		return r.rejoin()
+	}
+	if err := r.startAll(ctx); err != nil {
+		return err
+	}
+	return r.awaitStart(ctx)
+}
+
+// shareName differs for each machine of each run. It covers the faults, because a journal names them by their place.
+func (r *run) shareName() string {
+	hash := fnv.New64a()
+	fmt.Fprintln(hash, r.trunk.Run)
+	for _, f := range r.scenario.Faults {
+		fmt.Fprintln(hash, int64(f.At), uint8(f.Action), f.Target)
+	}
+	return fmt.Sprintf("%016x-%d", hash.Sum64(), r.spread.Index)
 }

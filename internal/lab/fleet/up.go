@@ -51,11 +51,11 @@ func Up(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 			return fmt.Errorf("%s exists, so the folder holds another network or a scenario: choose another --dir", path)
 		}
 	}
-	f, err := launch(ctx, s, o, nil)
-	if err != nil {
+	f := newFleet(s, o, nil)
+	defer func() { err = errors.Join(err, f.close()) }()
+	if err := f.launch(ctx); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, f.close()) }()
 	listener, err := inFolder(o.Dir, func(address *net.UnixAddr) (*net.UnixListener, error) { return net.ListenUnix("unix", address) })
 	if err != nil {
 		return fmt.Errorf("making %s: %w", socket, err)

@@ -18,6 +18,7 @@ import (
 const (
 	parentThreads = 8
 	pollEvery     = time.Millisecond
+	slowestPoll   = 32 * time.Millisecond // a thousand processes that die at once need the processor themselves
 )
 
 // parents returns a queue of work for threads that live as long as the program. The kernel sends the
@@ -104,8 +105,11 @@ func (p *Process) Ended() (how string, ended bool) {
 
 // Wait returns when the process has ended, and so has let go of its files and ports.
 func (p *Process) Wait() {
-	for _, ended := p.Ended(); !ended; _, ended = p.Ended() {
-		time.Sleep(pollEvery)
+	for pause := pollEvery; ; pause = min(2*pause, slowestPoll) {
+		if _, ended := p.Ended(); ended {
+			return
+		}
+		time.Sleep(pause)
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"harborline.example/voltmesh/internal/lab/radio"
 )
 
@@ -19,6 +21,9 @@ const (
 	frameVersion = 1
 	frameHeader  = 1 + 8 + 4 + 4
 )
+
+// trunkBuffer holds tens of thousands of frames, because all that a machine gets waits in the one socket.
+const trunkBuffer = 32 << 20
 
 // TrunkConfig says how the nodes are spread over machines.
 type TrunkConfig struct {
@@ -48,7 +53,7 @@ func openTrunk(config TrunkConfig, links []Link) (*trunk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listening as machine %d of the hosts file: %w", config.Index, err)
 	}
-	if err := errors.Join(conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)); err != nil {
+	if err := makeRoom(conn); err != nil {
 		conn.Close()
 		return nil, err
 	}
@@ -61,6 +66,18 @@ func openTrunk(config TrunkConfig, links []Link) (*trunk, error) {
 		}
 	}
 	return t, nil
+}
+
+func makeRoom(conn *net.UDPConn) (err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(socket uintptr) {
+		err = errors.Join(setBuffer(int(socket), unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, trunkBuffer),
+			setBuffer(int(socket), unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, trunkBuffer))
+	})
+	return errors.Join(closed, err)
 }
 
 func appendFrame(b []byte, run uint64, from, to int, packet []byte) []byte {

@@ -32,7 +32,7 @@ const MaxNodes = 1 << 22
 const (
 	firstNode    = 127<<24 | 1<<16
 	firstStandIn = firstNode + MaxNodes
-	socketBuffer = 4 << 20 // the kernel may grant less
+	socketBuffer = 4 << 20
 	maxShards    = 16
 )
 
@@ -47,6 +47,7 @@ type Config struct {
 	Nodes int
 	Links []Link
 	Seed  uint64
+	Port  uint16       // for the nodes and their stand-ins, or 0 for a free one
 	Trunk *TrunkConfig // nil if every node is on this machine
 }
 
@@ -83,7 +84,7 @@ func Start(config Config) (_ *Relay, err error) {
 			r.Close()
 		}
 	}()
-	if r.claim, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}); err != nil {
+	if r.claim, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(config.Port)}); err != nil {
 		return nil, err
 	}
 	r.port = r.claim.LocalAddr().(*net.UDPAddr).AddrPort().Port()
@@ -120,6 +121,9 @@ func Start(config Config) (_ *Relay, err error) {
 	}
 	return r, nil
 }
+
+// Port is the port of every node and stand-in.
+func (r *Relay) Port() uint16 { return r.port }
 
 // Listen is where a node must listen.
 func (r *Relay) Listen(node int) netip.AddrPort {
@@ -189,7 +193,7 @@ func (r *Relay) openStandIn(node int) error {
 	if err == nil {
 		r.standIns[node] = socket
 		err = errors.Join(
-			unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer),
+			setBuffer(socket, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, socketBuffer),
 			unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 			unix.Bind(socket, &unix.SockaddrInet4{Addr: address(firstStandIn, node), Port: int(r.port)}),
 			r.shardOf(node).watch(socket, node))
@@ -198,6 +202,15 @@ func (r *Relay) openStandIn(node int) error {
 		return fmt.Errorf("opening the relay's socket at %s: %w", r.StandIn(node), err)
 	}
 	return nil
+}
+
+// setBuffer sizes one of a socket's buffers. A privileged lab gets that size, and any other as much of it as the
+// system's limit allows, which is often a few hundred packets.
+func setBuffer(socket, privileged, plain, size int) error {
+	if unix.SetsockoptInt(socket, unix.SOL_SOCKET, privileged, size) == nil {
+		return nil
+	}
+	return unix.SetsockoptInt(socket, unix.SOL_SOCKET, plain, size)
 }
 
 // handOver gives a packet to a node on this machine, as if it came straight from its friend.

@@ -1,0 +1,70 @@
+//go:build linux
+
+package fleet
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+func TestOutageMergesWithAnyFaults(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	diskFaults := func(s *scenario.Scenario) (byNode [4][]scenario.Action) {
+		for _, f := range s.Faults {
+			if f.Action >= scenario.Snapshot {
+				byNode[f.Target] = append(byNode[f.Target], f.Action)
+			}
+		}
+		return byNode
+	}
+	for range 2000 {
+		s := ring()
+		state := s.NewState()
+		for at := range time.Duration(80) {
+			f := scenario.Fault{At: at / 4, Action: scenario.Action(random.IntN(int(scenario.Wipe) + 1)), Target: random.IntN(4)}
+			if changed, _ := state.Apply(f); changed {
+				s.Faults = append(s.Faults, f)
+			}
+		}
+		for range 3 {
+			before, disks, machine := s.Timeline(), diskFaults(s), random.IntN(2)
+			span := scenario.Span{From: time.Duration(random.IntN(20))}
+			span.To = span.From + 1 + time.Duration(random.IntN(8))
+			var err error
+			if s.Faults, _, err = Outage(s, 2, []int{machine}, span); err != nil {
+				t.Fatal(err)
+			}
+			state = s.NewState()
+			for _, f := range s.Faults {
+				inside := !f.Action.OnLink() && f.Target/2 == machine && f.At >= span.From && f.At < span.To
+				if changed, err := state.Apply(f); !changed || inside && f.Action != scenario.Kill {
+					t.Fatalf("an outage of %v left %+v (%v) in %v", span, f, err, s.Faults)
+				}
+			}
+			after, disksAfter := s.Timeline(), diskFaults(s)
+			for node := range 4 {
+				if !slices.Equal(disks[node], disksAfter[node]) {
+					t.Fatalf("%v became %v", disks[node], disksAfter[node])
+				}
+				for at := range time.Duration(30) {
+					out := node/2 == machine && at >= span.From && at < span.To
+					if want := before.Nodes[node].UpAt(at) && !out; after.Nodes[node].UpAt(at) != want {
+						t.Fatalf("with an outage of %v, node %d at %d should be up: %v\n%v", span, node, at, want, s.Faults)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestOutageRefusesNonsense(t *testing.T) {
+	for index, span := range []scenario.Span{{From: 2, To: 2}, {From: -1, To: 2}, {From: 1, To: 2}} {
+		if _, _, err := Outage(ring(), 2, []int{index}, span); err == nil {
+			t.Errorf("machine %d of 2 may be out for %v", index, span)
+		}
+	}
+}
