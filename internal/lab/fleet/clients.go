@@ -28,7 +28,7 @@ func (r *run) offer(ctx context.Context, index int) history.Offer {
 	o := history.Offer{Row: index, Answer: history.Rejected}
 	b, _ := r.byNode[row.From].state()
 	ready := b != nil && closes(ctx, b.ready)
-	o.At = r.now()
+	o.At = r.stamp()
 	if ready && r.note(journal.Entry{At: o.At, Offering: &index}) {
 		options := client.SendOptions{Deadline: row.Deadline}
 		accepted, err := b.client.Send(ctx, r.scenario.Nodes[row.To].Name, r.scenario.Body(index), options)
@@ -37,7 +37,7 @@ func (r *run) offer(ctx context.Context, index int) history.Offer {
 		}
 		r.noteSurprise(r.byNode[row.From], err)
 	}
-	o.Answered = r.now()
+	o.Answered = r.stamp()
 	return o
 }
 
@@ -108,7 +108,7 @@ func (r *reader) next(ctx context.Context, b *boot, wait time.Duration) (some bo
 func (r *run) outcomeReader(m *member) *reader {
 	return &reader{r.past.outcomes[m.node], func(ctx context.Context, c *client.Client, after string, wait time.Duration) (int, string, error) {
 		page, err := c.Outcomes(ctx, after, wait)
-		e := journal.Entry{At: r.now(), Cursor: page.Cursor}
+		e := journal.Entry{At: r.stamp(), Cursor: page.Cursor}
 		for _, o := range page.Outcomes {
 			state := history.StateOf(string(o.State), string(o.Reason))
 			e.Outcomes = append(e.Outcomes, history.Outcome{Node: m.node, At: e.At, ID: history.IDOf(o.ID), State: state})
@@ -126,7 +126,7 @@ func (r *run) inboxReader(acking context.Context, m *member) *reader {
 	go r.acknowledge(acking, m, unacknowledged)
 	return &reader{r.past.inbox[m.node], func(ctx context.Context, c *client.Client, after string, wait time.Duration) (int, string, error) {
 		page, err := c.Inbox(ctx, after, wait)
-		e := journal.Entry{At: r.now(), Cursor: page.Cursor}
+		e := journal.Entry{At: r.stamp(), Cursor: page.Cursor}
 		for _, message := range page.Messages {
 			from, known := r.index[message.From]
 			if !known {

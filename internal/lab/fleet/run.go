@@ -17,6 +17,7 @@ import (
 const (
 	warmUp     = 200 * time.Millisecond // for the long polls to connect before time 0
 	askingGap  = time.Millisecond       // the time that one node's status is allowed, when many are asked
+	grain      = time.Duration(1 << 16) // a power of two, so that the history's file packs it away
 	endPoll    = 50 * time.Millisecond
 	clockSlack = time.Second // how far the clocks of two machines may differ
 )
@@ -79,7 +80,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options, spread *Spread) (
 		sleep(ctx, clockSlack)
 	}
 	finishInboxes()
-	end := r.now()
+	end := r.stamp()
 	measures := r.measure(ctx)
 	r.traceSample(ctx, end, &measures)
 	if ctx.Err() == nil {
@@ -108,6 +109,9 @@ func (r *run) startAlone(ctx context.Context) error {
 
 // now is the time on the scenario's clock.
 func (r *run) now() time.Duration { return time.Since(*r.zero.Load()) }
+
+// stamp is now, rounded up for the record. Finer times would be noise, and a sixth of a history's size.
+func (r *run) stamp() time.Duration { return (r.now() + grain - 1) &^ (grain - 1) }
 
 func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool { return sleep(ctx, at-r.now()) }
 
