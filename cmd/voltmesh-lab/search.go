@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/voltmesh/internal/lab/check"
 	"harborline.example/voltmesh/internal/lab/search"
 )
 
@@ -23,7 +24,7 @@ func searchCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// Each network is small and soon garbage, so the collector would otherwise run all the time.
 			defer debug.SetGCPercent(debug.SetGCPercent(1000))
-			out, sum := cmd.OutOrStdout(), searchTotals{kinds: map[string]int{}}
+			out, sum := cmd.OutOrStdout(), searchTotals{kinds: map[string]int{}, dilemmas: map[string]int{}}
 			search.Seeds(from, seeds, workers, func(r search.Result) {
 				if sum.add(r); len(r.Problems) == 0 {
 					return
@@ -36,6 +37,11 @@ func searchCommand() *cobra.Command {
 			})
 			fmt.Fprintf(out, "%d faults; %d messages accepted, %d delivered, %d unknown, %d erased, %d excused by overload\n",
 				sum.faults, sum.accepted, sum.delivered, sum.unknown, sum.erased, sum.exempt)
+			fmt.Fprint(out, "Counted apart:")
+			for _, key := range check.Dilemmas {
+				fmt.Fprintf(out, " %s %d", key, sum.dilemmas[key])
+			}
+			fmt.Fprintln(out)
 			if len(sum.failed) == 0 {
 				fmt.Fprintf(out, "PASS: %d seeds from %d broke no promise.\n", seeds, from)
 				return nil
@@ -59,6 +65,7 @@ func searchCommand() *cobra.Command {
 type searchTotals struct {
 	failed                                               []uint64
 	kinds                                                map[string]int // seeds with each kind of problem
+	dilemmas                                             map[string]int
 	faults, accepted, delivered, unknown, erased, exempt int
 }
 
@@ -76,5 +83,8 @@ func (t *searchTotals) add(result search.Result) {
 		t.unknown += r.Unknown
 		t.erased += r.Erased
 		t.exempt += r.Exempt
+		for _, key := range check.Dilemmas {
+			t.dilemmas[key] += int(r.Counts[key])
+		}
 	}
 }

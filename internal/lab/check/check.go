@@ -33,6 +33,7 @@ type judge struct {
 	steady   func() *reach // joined by a path that stays up for resumeWithin
 	lives    []life        // of each node
 	overload *overload
+	dilemmas bool // are counted apart from violations
 
 	messages []message // one for each row
 	rowOf    map[sentID]int
@@ -41,10 +42,14 @@ type judge struct {
 // Judge checks a history against the promises. It returns an error, and no report, if the history is not a whole
 // record of this scenario: every row whose sender was running needs an Offer.
 func Judge(s *scenario.Scenario, h *history.History) (*report.Report, error) {
+	return judgeRun(s, h, false)
+}
+
+func judgeRun(s *scenario.Scenario, h *history.History, dilemmas bool) (*report.Report, error) {
 	if err := validate(s, h); err != nil {
 		return nil, err
 	}
-	j := &judge{s: s, h: h, edges: s.Edges(), timeline: s.Timeline(), r: &report.Report{
+	j := &judge{s: s, h: h, dilemmas: dilemmas, edges: s.Edges(), timeline: s.Timeline(), r: &report.Report{
 		Version: report.Version, Mode: h.Mode, Nodes: len(s.Nodes), Links: len(s.Links), Seconds: h.End.Seconds(),
 		Counts: map[string]float64{}, Windows: []report.Window{}, Examples: []report.Example{}, Slowest: []report.Example{},
 	}}

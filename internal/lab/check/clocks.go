@@ -42,6 +42,9 @@ func (l *life) deadlineSlack(first, last, deadline time.Duration) (early, late t
 		}
 		if doubted && off.To != forever {
 			late += off.To - off.From + max(time.Second, deadline/readingsPerDeadline)
+			if next := l.off.Next(off.To); next.From < l.absent.Next(off.From).To {
+				late += next.From - off.To // it was killed again before it had caught up, and so wrote nothing
+			}
 		}
 	}
 	return early, late

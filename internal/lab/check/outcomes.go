@@ -1,6 +1,12 @@
 package check
 
-import "harborline.example/voltmesh/internal/lab/history"
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
 
 // takeOutcomes follows each message's state, and checks that every change is one that the promises allow.
 func (j *judge) takeOutcomes() {
@@ -11,6 +17,12 @@ func (j *judge) takeOutcomes() {
 			spare[j.s.Traffic[row].From]++
 		}
 	}
+	twins := map[int]int{}
+	for row := range j.messages {
+		if j.dilemmas && j.twinned(row) {
+			twins[j.s.Traffic[row].From]++
+		}
+	}
 	nameless := map[sentID]bool{}
 	for _, o := range j.h.Outcomes {
 		key := sentID{o.Node, o.ID}
@@ -18,7 +30,7 @@ func (j *judge) takeOutcomes() {
 			j.change(row, o)
 		} else if !nameless[key] {
 			nameless[key] = true
-			if spare[o.Node]--; spare[o.Node] < 0 {
+			if spare[o.Node]--; spare[o.Node] < 0 && !j.dilemma(DilemmaRepeat, func() bool { return -spare[o.Node] <= twins[o.Node] }) {
 				j.falseStatus(j.aboutNode(o.Node, o.At), "reported %s %s for a message that it never accepted", o.State, moment(o.At))
 			}
 		}
@@ -36,6 +48,8 @@ func (j *judge) change(row int, o history.Outcome) {
 		// A node that lost its disk can't know how far its client had read, so it may say the same things again.
 		j.r.Counts["outcomes_repeated"]++
 		return
+	case j.dilemma(DilemmaOutcome, func() bool { return j.outcomeLost(r, m, o) }):
+		return
 	case o.State == history.Garbled:
 		j.falseStatus(j.aboutRow(row), "a state or reason that is not defined was reported %s", at)
 		return
@@ -45,7 +59,8 @@ func (j *judge) change(row int, o history.Outcome) {
 	case !m.state.Open() || o.State == history.Pending:
 		j.falseStatus(j.aboutRow(row), "changed from %s to %s %s", m.state, o.State, at)
 		return
-	case (o.State == history.Expired || o.State == history.Unconfirmed) && o.At < m.offered+r.Deadline-early:
+	case (o.State == history.Expired || o.State == history.Unconfirmed) && o.At < m.offered+r.Deadline-early &&
+		!j.dilemma(DilemmaGivenUp, func() bool { return o.State == history.Expired && j.unordered(r, m, o.At) }):
 		j.falseStatus(j.aboutRow(row), "failed as %s %s, before its deadline %s", o.State, at, moment(m.offered+r.Deadline))
 	case o.State == history.Unknown && j.lives[r.To].firstKill > o.At:
 		j.falseStatus(j.aboutRow(row), "unknown %s, but the destination had never stopped, so it had lost no history", at)
@@ -59,7 +74,7 @@ func (j *judge) change(row int, o history.Outcome) {
 // checkFate checks that a message's last state is true, and came in time.
 func (j *judge) checkFate(row int) {
 	m, r := &j.messages[row], j.s.Traffic[row]
-	if m.state == history.Expired && m.arrived != forever {
+	if m.state == history.Expired && m.arrived != forever && !j.dilemma(DilemmaUndone, func() bool { return j.undone(r, m, m.settled) }) {
 		j.falseStatus(j.aboutRow(row), "expired %s, but it arrived %s", moment(m.settled), moment(m.arrived))
 	}
 	if m.answer != history.Accepted {
@@ -69,7 +84,7 @@ func (j *judge) checkFate(row int) {
 	missing := m.arrived == forever && !m.damaged
 	// A destination whose history was erased can't tell whether it took a message, so it must not take it again.
 	m.excused = missing && m.state != history.Expired && j.erasedAt(r.To, m.offered, min(m.settled, j.h.End), true)
-	if m.excused && m.state == history.Delivered || m.state.Open() && j.erasedAt(r.From, m.offered, m.answered, m.copies <= 1) {
+	if m.excused && m.state == history.Delivered || m.state.Open() && j.senderErased(r, m) {
 		m.excused = true
 		j.r.Erased++
 		return
@@ -83,23 +98,46 @@ func (j *judge) checkFate(row int) {
 	deadline := m.answered + r.Deadline + late
 	switch due := j.lives[r.From].due(deadline); {
 	case m.left <= due || due > j.h.End:
+	case m.left != forever && j.senderErased(r, m): // its clock may be gone
+	case j.dilemma(DilemmaHeld, func() bool { return j.heldAway(r.From, m.offered, due-resumeWithin, due) }):
+	case j.dilemma(SlowCopies, func() bool { // it was still catching up
+		return !j.lives[r.From].off.UpThrough(due-failWithin-resumeWithin-1, due) && m.left <= due+j.copyTime(r, due-resumeWithin, due)
+	}):
 	case m.left == forever && missing:
 		j.violation(lost, "lost", j.aboutRow(row), "it never arrived, and was still pending after its deadline %s", moment(deadline))
 	default:
 		j.falseStatus(j.aboutRow(row), "its deadline was %s and an outcome was due %s; the first came %s", moment(deadline), moment(due), moment(m.left))
 	}
 	if last := min(m.settled-1, j.h.End) - resumeWithin; m.seen&(1<<history.Unconfirmed) != 0 && m.left <= last {
-		if since := j.steadySince(r, m.left, last, nil); since != forever {
+		if since := j.steadySince(r, m.left, last, nil); since != forever &&
+			!j.dilemma(DilemmaHeld, func() bool { return j.heldAway(r.From, m.offered, since, since+resumeWithin) }) &&
+			!j.dilemma(SlowCopies, func() bool { return j.copiesExplain(r, since, min(m.settled, j.h.End)) }) {
 			j.falseStatus(j.aboutRow(row), "still unconfirmed 30 s after its ends were joined %s; it settled %s", moment(since), moment(m.settled))
 		}
 	}
+}
+
+// senderErased reports whether the scenario erased every copy that a message's sender made. One that says it made
+// fewer than it would like is given time to notice that a friend is back, but those that it claims must be gone.
+func (j *judge) senderErased(r scenario.Row, m *message) bool {
+	friendLost := func(e scenario.Edge) bool { return j.lives[e.Friend].lost(m.offered, m.answered) != forever }
+	maybeAlone := m.copies <= 1 || m.copies == keepers && slices.ContainsFunc(j.edges[r.From], friendLost)
+	return j.erasedAt(r.From, m.offered, m.answered, maybeAlone) || maybeAlone && j.erasedAt(r.From, m.offered, m.answered, false)
 }
 
 // unreadable reports whether a delivered message may still lie in an inbox that its client had no chance to read.
 func (j *judge) unreadable(node int, m *message) bool {
 	l, down := &j.lives[node], j.timeline.Nodes[node].Next(m.offered)
 	couldTakeIt := down.From > m.offered || down.To <= m.settled
-	return couldTakeIt && !l.absent.UpAt(j.h.End) && l.due(m.settled) > j.h.End
+	return couldTakeIt && !l.absent.UpAt(j.h.End) && l.due(j.attendedFrom(node, m.settled)) > j.h.End
+}
+
+// attendedFrom is the end of the last neglect of a node's inbox, or that time if it is later.
+func (j *judge) attendedFrom(node int, at time.Duration) time.Duration {
+	if unread := j.lives[node].unread; len(unread) > 0 {
+		return max(at, unread[len(unread)-1].To)
+	}
+	return at
 }
 
 func (j *judge) count(state history.State) {

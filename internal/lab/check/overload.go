@@ -21,6 +21,8 @@ const (
 	pieceOverhead = 200
 )
 
+func wireBytes(body int) int { return body + max(1, (body+pieceBytes-1)/pieceBytes)*pieceOverhead }
+
 // maxCutSearches bounds the time spent on a run with very many late messages. Past it, only known cuts exempt.
 const maxCutSearches = 100
 
@@ -146,8 +148,7 @@ func (o *overload) loads(members []int, inside func(int) bool, out bool) (loads 
 		for _, row := range o.rowsOf[v] {
 			r := o.s.Traffic[row]
 			if inside(r.From) == out && inside(r.To) != out && o.timeline.Nodes[r.From].UpAt(r.At) {
-				pieces := max(1, (r.Bytes+pieceBytes-1)/pieceBytes)
-				loads = append(loads, load{at: r.At, bytes: float64(r.Bytes + pieces*pieceOverhead)})
+				loads = append(loads, load{at: r.At, bytes: float64(wireBytes(r.Bytes))})
 			}
 		}
 	}

@@ -52,13 +52,14 @@ func (j *judge) takeReads() {
 			j.r.Arrived++
 			if later := latest[[2]int{r.From, r.To}]; later <= row {
 				latest[[2]int{r.From, r.To}] = row
-			} else if !m.unsure {
+			} else if !m.unsure && !j.dilemma(DilemmaHeld, func() bool { return j.heldAway(r.To, m.offered, dawn, read.At) }) {
 				j.violation(&v.Reordered, "reordered", about, "arrived %s, after row %d", at, later)
 			}
 		case box.rereading && m.readIn < box.rewinds && read.ID == m.id:
 			// An inbox is read oldest first, so all that comes again after a rewind comes once, before anything new.
 			m.readIn = box.rewinds
 			j.r.Counts["reread"]++
+		case j.dilemma(DilemmaUndone, func() bool { return j.undone(r, m, read.At) }):
 		default:
 			j.violation(&v.Duplicated, "duplicated", about, "arrived %s and again %s", moment(m.arrived), at)
 		}
@@ -98,6 +99,7 @@ func (j *judge) identifier() func(history.Read) (row int, ok bool) {
 				"read %d bytes %s that %s never sent to it", read.Bytes, at, j.name(read.From))
 		case j.messages[rows[0]].answer.Refused():
 			j.falseStatus(j.aboutRow(rows[0]), "refused, but it arrived %s", at)
+		case j.dilemma(DilemmaRepeat, func() bool { return j.twinned(rows[0]) }):
 		case j.messages[rows[0]].arrived != forever:
 			return rows[0], true
 		default:

@@ -62,7 +62,7 @@ func (t Trial) Run() (result Result) {
 	}()
 	h, err := sim.Run(t.Scenario, t.options())
 	if err == nil {
-		result.Report, err = check.Judge(t.Scenario, h)
+		result.Report, err = check.JudgeApartFromDilemmas(t.Scenario, h)
 	}
 	if err != nil {
 		found("error", err)

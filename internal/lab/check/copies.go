@@ -1,0 +1,62 @@
+package check
+
+import (
+	"math"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// A body crosses to its sender's keepers, to its destination and to the keepers there, one after another.
+// A node that restarts may have to fetch its copy as well.
+const crossings = 4
+
+// copiesExplain reports whether a wait from since until end overran resumeWithin by no more than copyTime.
+func (j *judge) copiesExplain(r scenario.Row, since, end time.Duration) bool {
+	extra := j.copyTime(r, since, end)
+	due := since + resumeWithin + extra
+	return extra > 0 && (end <= due || !j.joined.throughout(r.From, r.To, since, due))
+}
+
+// copyTime is what the mail that was open at either end of a row, between two times, needs for its crossings.
+// It is zero unless one crossing takes a second.
+func (j *judge) copyTime(r scenario.Row, since, end time.Duration) time.Duration {
+	var longest time.Duration
+	for _, node := range []int{r.From, r.To} {
+		slowest, bytes := j.widestPath(r.From, r.To), 0
+		for _, e := range j.edges[node] {
+			if l := j.s.Links[e.Link]; l.Usable() {
+				slowest = min(slowest, acknowledgedRate(l))
+			}
+		}
+		for row, other := range j.s.Traffic {
+			m := &j.messages[row]
+			if (other.From == node || other.To == node) && (m.answer == history.Accepted || m.unsure) && m.offered < end && m.settled > since {
+				bytes += wireBytes(other.Bytes)
+			}
+		}
+		longest = max(longest, time.Duration(float64(bytes)/max(1, slowest)*float64(time.Second)))
+	}
+	if longest < time.Second {
+		return 0
+	}
+	return crossings * longest
+}
+
+// acknowledgedRate is the bytes a second that cross a link and are known to have.
+func acknowledgedRate(l scenario.Link) float64 { return goodput(l) * (1 - l.Loss) }
+
+// widestPath is the rate of the slowest link on the best path, with no link down.
+func (j *judge) widestPath(from, to int) float64 {
+	width := make([]float64, len(j.edges))
+	width[from] = math.Inf(1)
+	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
+		for _, e := range j.edges[queue[0]] {
+			if w := min(width[queue[0]], acknowledgedRate(j.s.Links[e.Link])); w > width[e.Friend] {
+				width[e.Friend], queue = w, append(queue, e.Friend)
+			}
+		}
+	}
+	return width[to]
+}
