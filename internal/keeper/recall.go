@@ -44,6 +44,13 @@ func (s *Store) onFirstReport(f *friend) {
 	if h := f.first; s.started == 0 && h.whole && h.keeper && h.version >= s.recall.version && s.ledger.find(at.boot) < 0 {
 		s.offerRetraction(f)
 	}
+	if h := f.first; s.recall.Complete && !s.recall.Final && h.keeper && h.version == s.recall.version &&
+		s.ledger.find(at.boot) >= 0 && s.ledger.base.boot == s.boot {
+		// The other keeper of this roster has vouched for the disk, so whatever else this one has was never
+		// confirmed. This boot may since have done the same things again.
+		s.ledger.absorb(at)
+		s.ledger.dirty = true
+	}
 	if s.ledger.covers(at) {
 		f.mergedAt = 1
 		s.recall.behind = s.recall.behind || f.first.version > s.recall.version

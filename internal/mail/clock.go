@@ -60,10 +60,11 @@ func (b *Box) clock(now time.Duration, boot bootID) *clock {
 	if boot == b.self.boot {
 		c.origin, c.after = b.bootedAt, b.past.blind
 	} else if f, err := decodeBootFact(b.store.Get(boot.key(bootKeys))); err == nil {
-		c.origin, c.after = now-f.reading, f.after
-		if plausible(f.wall) && plausible(wall) && wall.After(f.wall) {
-			c.origin -= max(0, wall.Sub(f.wall)-time.Millisecond)
+		passed := now - b.bootedAt
+		if plausible(f.wall) && plausible(wall) {
+			passed = max(passed, wall.Sub(f.wall)-time.Millisecond)
 		}
+		c.origin, c.after = now-passed-f.reading, f.after
 	}
 	b.clocks.list = append(b.clocks.list, c)
 	b.writeClocks(now, wall, b.store.Put)

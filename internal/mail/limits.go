@@ -71,8 +71,9 @@ const (
 // Times.
 const (
 	alonePatience   = 8 * time.Second  // before a node with no link up serves its client
-	historyPatience = 15 * time.Second // from the first link, before it does without a complete history
-	fetchPatience   = 25 * time.Second // the same, while a copy is still coming in
+	historyPatience = 10 * time.Second // from the first link, before it does without a complete history
+	fetchPatience   = 20 * time.Second // the same, while a copy is still coming in
+	shortLife       = historyPatience  // a deadline that is over by the time that a boot goes blind
 	lobbyPatience   = 2 * time.Second  // before an offer is told that the node is catching up
 	linger          = time.Second      // before a letter's era is written down
 	outcomePatience = time.Second      // for the keepers, before an outcome is shown without them

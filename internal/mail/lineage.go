@@ -77,6 +77,11 @@ func (b *Box) beginLineage(h keeper.History) {
 	if wall := b.host.Wall(); plausible(wall) {
 		generation = max(generation, uint64(wall.Unix()-earliestWall)/16)
 	}
+	for _, prefix := range [...]string{inboxKeys, letterKeys} { // damage may have taken the lineage and left these
+		for boot, ok := b.nextBoot(prefix, 0); ok; boot, ok = b.nextBoot(prefix, boot+1) {
+			generation = max(generation, uint64(boot>>generationShift)+1)
+		}
+	}
 	random := wire.NewReader(b.random[:])
 	b.self = lineage{rank: generation, boot: newBootID(generation, random.Uint64(), !b.sure(h)), era: b.past.era}
 	if !h.Complete || b.past.rank == 0 {

@@ -273,8 +273,9 @@ func (b *Box) age(now time.Duration, l *letter) {
 		b.deadlines.set(l, l.due)
 	case l.failedAt.n != 0:
 		b.settle(now, l, unknown) // nothing has been heard for a month
-	case !l.recovered && !l.mayHaveLeft && !l.dropped:
-		// It has expired only once a keeper knows that it must not leave. Until then an old disk could send it.
+	case !l.recovered && !l.mayHaveLeft && !l.dropped && (l.lifetime <= shortLife || b.store.Friendless()):
+		// It never left, but an old disk could still send it. So it expires here only once a keeper knows of this,
+		// and only if a boot that cannot ask the keepers would find its deadline passed.
 		l.dropped, l.abandoned = true, true
 		b.store.Put(l.id.key(noteKeys), l.note.encode())
 		b.deadlines.set(l, now+outcomePatience/2)

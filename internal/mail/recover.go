@@ -98,7 +98,7 @@ func (b *Box) adoptLetters(now time.Duration) {
 			l.shown = unconfirmed
 		}
 		l.clock = b.clock(now, l.id.boot)
-		l.due = min(l.due+l.clock.origin, now+l.lifetime)
+		l.due = min(l.due+l.clock.origin, b.bootedAt+l.lifetime)
 		if l.dropped {
 			l.due = min(l.due, now)
 		}

@@ -1,0 +1,67 @@
+# Keepers
+
+## The problem
+
+A node cannot tell from its own disk that the disk is old. Friends must hold enough to bring back its mail and to say
+whether anything is missing. That has to be quick after an ordinary restart, cheap over a 250 kbit/s radio, and still
+work with one friend in reach.
+
+## Decisions
+
+The losers were ruled out on paper.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| What does a keeper hold? | A sealed map of the live facts | A log with snapshots | A deletion frees space at once, and a new keeper can confirm changes while it is still being filled. |
+| Own disk and keepers: together or in turn? | In turn | In parallel, as first planned | In parallel, a keeper can hold an offer that the disk then refuses, and a restart would send what got a 507. In turn also makes "the keeper is ahead" proof of an old disk. It costs one sync at each end: 10 ms in the simulator, against a median of 160 ms. |
+| How does a restart avoid moving the copy? | A ledger of marks and unconfirmed keys | Digests of key ranges | No scan and no extra round trip. With 200 unread messages, a restart moves under 2,000 bytes. |
+| When is history complete? | All friends; or a majority with a whole current keeper, if nothing says that the disk is behind | A majority always; all friends always | See below. |
+| Can mail be read with no link up? | Not if it came from another node and no keeper has it | Settle for the own disk | Its sender cannot get a receipt then anyway, and a wipe would deliver it twice. |
+
+### Completeness
+
+A node with one friend in reach must go on, so any single friend can be the only one that knows something. Then only an
+answer from every friend is proof. But every restart next to a dead friend would be blind, and its waiting mail would end
+as `unknown`. The first plan was a majority for every boot, which is wrong after any lost disk that follows a spell with a
+minority. Asking for all friends whenever the disk is empty, damaged or behind some answer leaves only a rollback that
+no reachable friend can see. The fault search met that once in 20,000 seeds. It is still open, and is listed in
+`docs/promises.md`.
+
+### How long to wait
+
+Simulated, on the Leipzig graph in a hurricane of 200 s, seeds 3, 4 and 5. No run had an `unknown`.
+
+| Wait before a blind boot | Slowest probe | Slowest resume |
+|---|---|---|
+| 15 s | 10 s | 28.2, 13.7, 8.9 s |
+| 15 s | 5 s | 28.4, 13.1, 7.7 s |
+| **10 s** | **10 s** | 15.9, 13.1, 15.8 s |
+
+28 s is too near the promised 30. Faster probes were the wrong guess.
+
+## What the fault search found
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| A write that failed and was retried counted as kept before the keeper had it | 1 of 10,000 | The log records the last ticket that was durable without it. Put back, this bug fails none of 1,000 seeds, so it has a test of its own. |
+| A late page for an earlier boot's pull ended a fetch early, and an accepted message was lost | 1 of 6,000 | Pulls are numbered from a random start. |
+| A full keeper refused a parcel, and wrote it when space came back | 1 of 6,000 | A failed batch drops friends' parcels. |
+| A dead boot's parcel changed a copy after the next boot had merged it | 1 of 20,000 | A keeper takes parcels only from the boot that last asked. |
+| After a rollback, the slower keeper to answer had an unconfirmed entry that had since been taken again | 1 of 30,000 | Once one keeper has vouched for the disk, the other's surplus is ignored. This works only if it answers in that boot. |
+
+The second to fourth causes were inferred from traces. A fix changes what a seed does, so a seed that passes afterwards
+proves little.
+
+## In the simulator
+
+`harborline.py --nodes 2000 --seconds 120 --weather hurricane`, seeds 1 and 2: no violation, and no `unknown` among
+37,500 accepted messages. At first 25 and 23 offers were refused; those examined had come while their node caught up.
+Letting offers wait for 2 s brought that to 0 and 1.
+
+## Costs and loose ends
+
+- A message causes four rounds with keepers (accept, take, settle, acknowledge), each with two friends. The last two could
+  be delayed and batched.
+- A new keeper needs the whole copy: over half an hour for 64 MiB at 250 kbit/s. A wiped node that cannot fetch its copy
+  within 20 s starts blind, and merges the rest as it comes.
+- A wiped node fetches from both keepers in full.
