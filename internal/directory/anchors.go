@@ -73,7 +73,13 @@ func (d *Directory) Anchors() relay.Anchors { return d.anchoring.published }
 
 func (d *Directory) setReach(now time.Duration, reach field.Level) {
 	d.anchoring.reach = min(max(reach, leastReach), field.Top/2)
-	d.relay.Fields.Hold(now, d.id, field.Floor+d.anchoring.reach)
+	level := field.Floor + d.anchoring.reach
+	if d.boost.until != 0 {
+		level += boostBy
+	}
+	if level != d.relay.Fields.Level(d.id) {
+		d.relay.Fields.Hold(now, d.id, level)
+	}
 }
 
 // nearest picks the anchors that this node should have, in ID order.
@@ -272,6 +278,7 @@ func (d *Directory) narrow(now time.Duration) time.Duration {
 // The relay holds the answer for a moment if the field has yet to arrive.
 func (d *Directory) hearHello(now time.Duration, p *relay.Packet) {
 	if p.To.ID.Landmark() {
+		d.roll.enter(now, p.From)
 		d.send(now, relay.Address{ID: p.From}, message{verb: verbHeard, subject: p.To.ID})
 	}
 }

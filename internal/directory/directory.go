@@ -25,7 +25,7 @@ type Directory struct {
 	id     wire.ID
 	relay  *relay.Relay
 	random *rand.Rand
-	found  func(now time.Duration, id wire.ID, record Record)
+	found  func(now time.Duration, id wire.ID, record Record, congested bool)
 
 	landmarks   []wire.ID // whose fields reach this node, by rank
 	seenChanges uint64
@@ -34,17 +34,20 @@ type Directory struct {
 
 	election  election
 	anchoring anchoring
+	boost     boost
 	registrar registrar
 	shelf     shelf
 	lookups   lookups
+	roll      roll
 
 	// BadMessages counts those that were malformed or forged.
 	BadMessages uint64
 }
 
-// New makes a directory. It calls found with each genuine record that a look-up brings.
+// New makes a directory. It calls found with each genuine record that a look-up brings, and says
+// whether that met congestion either way.
 func New(now time.Duration, self identity.Self, seed identity.Seed, restarted bool, r *relay.Relay,
-	found func(now time.Duration, id wire.ID, record Record)) *Directory {
+	found func(now time.Duration, id wire.ID, record Record, congested bool)) *Directory {
 	d := &Directory{
 		self: self, id: self.Certificate.Name.ID(), relay: r, random: rand.New(rand.NewChaCha8(seed)), found: found,
 		reviewAt: wire.Never, reviewedAt: now - reviewGap,
@@ -88,7 +91,7 @@ func (d *Directory) review(now time.Duration) {
 		d.listLandmarks()
 	}
 	d.reviewedAt = now
-	d.reviewAt = min(d.elect(now), d.anchor(now), d.register(now))
+	d.reviewAt = min(d.elect(now), d.anchor(now), d.register(now), d.endBoost(now))
 }
 
 // listLandmarks keeps the list sorted, and sorts only if its members have changed.
@@ -124,7 +127,10 @@ func (d *Directory) Settled() bool {
 }
 
 // Bytes is about the memory that records and landmark lists take.
-func (d *Directory) Bytes() int { return d.shelf.bytes + 8*cap(d.landmarks) + len(d.registrar.encoded) }
+func (d *Directory) Bytes() int {
+	const rollEntry = 25
+	return d.shelf.bytes + 8*cap(d.landmarks) + len(d.registrar.encoded) + rollEntry*(len(d.roll.anchored)+len(d.roll.near))
+}
 
 // Receive takes a directory packet that has arrived.
 func (d *Directory) Receive(now time.Duration, p *relay.Packet) {
@@ -141,9 +147,13 @@ func (d *Directory) Receive(now time.Duration, p *relay.Packet) {
 	case m.verb == verbRegistered:
 		ok = d.hearRegistered(now, m)
 	case m.verb == verbLookUp:
-		d.hearLookUp(now, relay.Address{ID: p.From, Anchors: m.anchors}, m.subject)
+		d.hearLookUp(now, relay.Address{ID: p.From, Anchors: m.anchors}, m.subject, p.Congested)
 	case m.verb == verbFound:
-		ok = d.hearFound(now, m)
+		ok = d.hearFound(now, m, p.Congested)
+	case m.verb == verbCallRoll:
+		d.hearCallRoll(now, p, m.anchors)
+	case m.verb == verbRoll:
+		ok = d.hearRoll(m)
 	}
 	if !ok {
 		d.BadMessages++
@@ -155,7 +165,7 @@ func (d *Directory) send(now time.Duration, to relay.Address, m message) {
 	if m.verb == verbRegister || m.verb == verbRegistered {
 		kind = relay.Bulk
 	}
-	d.relay.Send(now, &relay.Packet{Kind: kind, Upkeep: m.verb < verbLookUp, To: to, Payload: m.encode()})
+	d.relay.Send(now, &relay.Packet{Kind: kind, Upkeep: m.verb < verbLookUp, Congested: m.congested, To: to, Payload: m.encode()})
 }
 
 // distance is how far the voltage of a landmark has fallen on its way here. It is huge for one out of reach.

@@ -20,7 +20,7 @@ func testSelf(network byte, name identity.Name) identity.Self {
 // testHome is a landmark with no links. It has a look-up open for "clinic".
 func testHome(found *[]Record) *Directory {
 	self := testSelf(1, "home")
-	d := New(0, self, identity.Seed{}, false, relay.New(self, identity.Seed{}, nil), func(_ time.Duration, _ wire.ID, r Record) {
+	d := New(0, self, identity.Seed{}, false, relay.New(self, identity.Seed{}, nil), func(_ time.Duration, _ wire.ID, r Record, _ bool) {
 		*found = append(*found, r)
 	})
 	d.relay.Landmark = 7

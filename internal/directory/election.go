@@ -101,7 +101,7 @@ func (d *Directory) elect(now time.Duration) time.Duration {
 	e.wantedSince, e.lapsedAt = wire.Never, 0
 	if d.relay.Landmark != 0 {
 		d.relay.Fields.Hold(now, d.relay.Landmark, field.None)
-		d.relay.Landmark, d.shelf = 0, shelf{}
+		d.relay.Landmark, d.shelf, d.roll.anchored = 0, shelf{}, nil
 		return wire.Never
 	}
 	// The rest of the ID is new for each term. An ID that is still heard thus still has the records that it was given.

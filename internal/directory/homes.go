@@ -108,12 +108,12 @@ func (d *Directory) hearRegister(now time.Duration, encoded []byte) bool {
 	return true
 }
 
-func (d *Directory) hearLookUp(now time.Duration, asker relay.Address, id wire.ID) {
+func (d *Directory) hearLookUp(now time.Duration, asker relay.Address, id wire.ID, congested bool) {
 	record := d.shelf.records[id]
 	if id == d.id {
 		record = d.ownRecord()
 	}
 	if record != nil {
-		d.send(now, asker, message{verb: verbFound, subject: id, record: record})
+		d.send(now, asker, message{verb: verbFound, subject: id, record: record, congested: congested})
 	}
 }

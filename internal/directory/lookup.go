@@ -32,8 +32,9 @@ type lookup struct {
 }
 
 type lookups struct {
-	open  []lookup // by ID
-	dueAt time.Duration
+	open         []lookup // by ID
+	dueAt        time.Duration
+	patientUntil time.Duration
 }
 
 func (l *lookups) search(id wire.ID) (int, bool) {
@@ -47,6 +48,9 @@ func (d *Directory) LookUp(now time.Duration, node relay.Address) {
 	if !ok {
 		if len(l.open) >= mostLookups {
 			return
+		}
+		if node.Anchors == (relay.Anchors{}) {
+			node.Anchors[0] = d.roll.near[node.ID]
 		}
 		l.open = slices.Insert(l.open, i, lookup{id: node.ID, hint: node.Anchors})
 		d.ask(now, &l.open[i])
@@ -67,6 +71,9 @@ func (d *Directory) ask(now time.Duration, q *lookup) {
 		wait = d.roundTrip(sources[0].ID) + hedgeSlack
 	default:
 		wait = max(wait, d.roundTrip(sources[len(sources)-1].ID))
+	}
+	if now < d.lookups.patientUntil { // a slow answer is only queued, and asking others would add to the queue
+		wait = max(wait, lastLookWait)
 	}
 	if q.round > eagerRounds && len(sources) > 0 {
 		sources = sources[q.round%len(sources):][:1]
@@ -97,7 +104,7 @@ func (d *Directory) chaseLookups(now time.Duration) {
 	}
 }
 
-func (d *Directory) hearFound(now time.Duration, m message) bool {
+func (d *Directory) hearFound(now time.Duration, m message, congested bool) bool {
 	i, ok := d.lookups.search(m.subject)
 	if !ok {
 		return true // the slower answer to a hedged look-up
@@ -110,6 +117,9 @@ func (d *Directory) hearFound(now time.Duration, m message) bool {
 	if d.relay.Reaches(relay.Address{ID: m.subject, Anchors: record.Anchors}) {
 		d.lookups.open = slices.Delete(d.lookups.open, i, i+1)
 	}
-	d.found(now, m.subject, record)
+	if congested {
+		d.lookups.patientUntil = now + lastLookWait
+	}
+	d.found(now, m.subject, record, congested)
 	return true
 }

@@ -16,6 +16,8 @@ const (
 	verbRegistered             // subject, a home, holds that version; with its record if that is not the one offered
 	verbLookUp                 // to a home or to the node itself: send subject's record, by these anchors
 	verbFound                  // the record
+	verbCallRoll               // to a landmark: say whom you anchor, by these anchors
+	verbRoll                   // subject anchors the IDs that stand in place of a record
 	verbs
 )
 
@@ -26,6 +28,8 @@ type message struct {
 	version uint64
 	anchors relay.Anchors
 	record  []byte
+
+	congested bool // for the envelope
 }
 
 func (m message) encode() []byte {
@@ -36,6 +40,6 @@ func (m message) encode() []byte {
 
 func parseMessage(payload []byte) (message, error) {
 	in := wire.NewReader(payload)
-	m := message{verb(in.Int(int(verbs - 1))), in.ID(), in.Uvarint(), relay.ReadAnchors(in), in.Rest()}
+	m := message{verb: verb(in.Int(int(verbs - 1))), subject: in.ID(), version: in.Uvarint(), anchors: relay.ReadAnchors(in), record: in.Rest()}
 	return m, in.Err()
 }

@@ -60,12 +60,15 @@ func volts(l, unit Level) float64 {
 
 const delayPerNeper = 5 * time.Millisecond
 
+// HotPrice is the most that one link's price lowers a hot small field.
+const HotPrice = 8 * Neper
+
 // A Cable is a link as the circuit sees it: a uniform leaky line.
 type Cable struct {
 	Length     float64 // nepers
 	Admittance float64
-	// Price is further length, for a busy link. Only landmarks' fields feel it: they carry the long-haul traffic,
-	// and a price that shrank small fields could cut nodes off from their anchors.
+	// Price is further length, for a busy link. Landmarks' fields feel it, since they carry the long-haul traffic.
+	// A small field does only while it is hot, and up to HotPrice, because it must still reach its anchors.
 	Price float64
 }
 

@@ -97,15 +97,27 @@ func (t *Table) Hold(now time.Duration, id wire.ID, level Level) {
 	t.say(now, r, level)
 }
 
+// Heat makes a small field feel this node's prices, or stop feeling them.
+func (t *Table) Heat(now time.Duration, id wire.ID, hot bool) {
+	if r, ok := t.index[id]; ok && !id.Landmark() && t.rows[r].hot != hot {
+		t.rows[r].hot = hot
+		t.solve(now, r)
+	}
+}
+
 // Connect says that the friend in a slot can be told things, what the cable is like, and whether it conducts.
 func (t *Table) Connect(now time.Duration, slot int, cable Cable, conducts bool) {
 	p, drop := &t.ports[slot], Level(math.Round(cable.Length*float64(Neper)))
 	moved := drop != p.drop
 	p.drop = drop
 	if conducts {
-		t.rewire(now, slot, [2]conductance{cable.conductance(cable.Length), cable.conductance(cable.Length + cable.Price)})
+		t.rewire(now, slot, [circuits]conductance{
+			smallCircuit:    cable.conductance(cable.Length),
+			landmarkCircuit: cable.conductance(cable.Length + cable.Price),
+			hotCircuit:      cable.conductance(cable.Length + min(cable.Price, HotPrice.Nepers())),
+		})
 	} else {
-		t.rewire(now, slot, [2]conductance{})
+		t.rewire(now, slot, [circuits]conductance{})
 	}
 	for r := 0; moved && r < len(t.rows); r++ {
 		if t.cellsOf(uint16(r))[slot]&told == 0 && t.audible(uint16(r), slot) {
@@ -120,11 +132,11 @@ func (t *Table) Disconnect(now time.Duration, slot int) {
 	for r := range t.rows {
 		t.cellsOf(uint16(r))[slot] = 0
 	}
-	t.rewire(now, slot, [2]conductance{})
+	t.rewire(now, slot, [circuits]conductance{})
 }
 
-// rewire changes one link in both circuits, and solves the fields of each that is now different.
-func (t *Table) rewire(now time.Duration, slot int, to [2]conductance) {
+// rewire changes one link in all circuits, and solves the fields of each that is now different.
+func (t *Table) rewire(now time.Duration, slot int, to [circuits]conductance) {
 	for i := range t.circuits {
 		c := &t.circuits[i]
 		if c.links[slot] == to[i] {

@@ -24,7 +24,8 @@ type row struct {
 	said  Level  // what friends have been, or are about to be, told; forwarding goes by it too
 	best  Level  // the highest level of this epoch
 	epoch uint32 // raised by the sink alone, so a new one proves that the sink is alive
-	beats uint8  // of polishing, still to come
+	hot   bool
+	beats uint8 // of polishing, still to come
 	sink  bool
 	used  bool
 	idle  bool // nothing has referred to it since the last sweep
@@ -57,17 +58,29 @@ type circuit struct {
 	total float64       // series and shunt
 }
 
-func (t *Table) circuitOf(r uint16) *circuit { return &t.circuits[t.rows[r].id&1] }
+// All fields are solved on the same cables, but they differ in how much of the prices they feel.
+const (
+	smallCircuit = iota
+	landmarkCircuit
+	hotCircuit
+	circuits
+)
+
+func (t *Table) circuitOf(r uint16) *circuit {
+	if t.rows[r].hot {
+		return &t.circuits[hotCircuit]
+	}
+	return &t.circuits[t.rows[r].id&1]
+}
 
 // A Table holds every field that reaches a node, with the friends' levels. Links are known by slot.
 type Table struct {
-	index map[wire.ID]uint16
-	rows  []row
-	cells []cell // len(ports) for each row
-	free  []uint16
-	ports []port
-	// Small fields and landmarks' fields are solved on the same cables, without and with their prices.
-	circuits [2]circuit
+	index    map[wire.ID]uint16
+	rows     []row
+	cells    []cell // len(ports) for each row
+	free     []uint16
+	ports    []port
+	circuits [circuits]circuit
 	wake     func(slot int)
 
 	requests  []request

@@ -163,6 +163,13 @@ func (b *Box) Reachable(now time.Duration, name identity.Name) {
 	}
 }
 
+// LookedUp says that a look-up was answered, and whether it met congestion.
+func (b *Box) LookedUp(now time.Duration, congested bool) {
+	if congested || !b.crowd.pressed { // once it is, most look-ups are for near names
+		b.crowd.notePath(now, congested)
+	}
+}
+
 // Synced reports the result of the batch in flight.
 func (b *Box) Synced(now time.Duration, err error) {
 	b.store.Synced(now, err)

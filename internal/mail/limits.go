@@ -65,6 +65,7 @@ const (
 	maxHeld       = 4096 // pieces in memory, from all senders
 	maxHeldSmall  = maxHeld + 1024
 	dataResends   = 3  // timeouts that resend pieces; later ones only probe
+	shortQueue    = 8  // letters accepted for a destination however slow the path
 	fullPeerQueue = 64 // letters accepted for a destination whose inbox is full
 )
 

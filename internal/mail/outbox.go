@@ -23,6 +23,7 @@ type outbox struct {
 	numberFloor uint64 // the highest number of any peer that was forgotten
 	timeouts    timers[*peer]
 	dispatched  []*peer
+	crowd       crowd
 	hints       map[identity.Name]era // of nodes that have written to this one
 }
 
@@ -117,7 +118,7 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 		}
 		answer(l.id, err)
 	})
-	if b.talksTo(p.name) && !p.armed() {
+	if b.talksTo(p.name) && !p.armed() && b.takeTurn(now, p) {
 		b.locate(now, p) // the look-up runs while the disks sync
 	}
 }
@@ -158,9 +159,11 @@ func (b *Box) checkRoom(now time.Duration, o *Offer) error {
 		return &Busy{"the outbox is full", slowProbe}
 	}
 	if p := b.peers[o.To]; p != nil {
-		return b.checkPeer(now, p, weight)
+		if err := b.checkPeer(now, p, weight); err != nil {
+			return err
+		}
 	}
-	return nil
+	return b.checkCrowd(now, o.To)
 }
 
 // enqueue puts a letter in its stream. A peer's streams are oldest first, and this boot's is last.
@@ -247,12 +250,13 @@ func (b *Box) runOutbox(now time.Duration) (next time.Duration) {
 	for b.timeouts.next() <= now {
 		b.onTimeout(now, b.timeouts.pop())
 	}
+	next = b.runCrowd(now)
 	for _, p := range b.dispatched {
 		p.dispatched = false
 		b.pump(now, p)
 	}
 	b.dispatched = nil
-	next = min(b.timeouts.next(), b.watchClocks(now))
+	next = min(next, b.timeouts.next(), b.watchClocks(now))
 	if at := b.deadlines.next(); at > now { // if not, the store will wake us when the backlog shrinks
 		next = min(next, at)
 	}

@@ -31,6 +31,7 @@ type peer struct {
 	stalled           bool // only probes are sent, until one is answered
 	full              bool // its inbox is
 	heard             bool // since the last timeout
+	turn              turn
 	dispatched        bool
 }
 
@@ -49,6 +50,7 @@ func (b *Box) peer(name identity.Name) *peer {
 // rest resets a peer that is owed nothing, or forgets it if there are many. Its numbers are never used again.
 func (b *Box) rest(p *peer) {
 	b.timeouts.stop(p)
+	b.leaveCrowd(p)
 	if len(b.peers) > maxIdlePeers {
 		b.numberFloor = max(b.numberFloor, p.number)
 		delete(b.peers, p.name)
@@ -154,6 +156,10 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 		b.expect(now, p) // the last copy has not even left
 		return
 	}
+	if b.onlyQueued(now, p) {
+		b.timeouts.set(p, now+minTimeout)
+		return
+	}
 	if at, head := p.waitingSince+p.timeout(), p.head(); now < at && head != nil {
 		// The path seems very slow. A probe shows whether it still is.
 		b.sendProbe(now, head)
@@ -169,6 +175,7 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 	if p.located {
 		p.window = min(p.window, resendWindow)
 	}
+	b.endTurn(now, p)
 	p.heard, p.probedAt = false, 0
 	p.stalled = p.full || p.located && p.tries > dataResends
 	p.rewind()
@@ -187,8 +194,10 @@ func (p *peer) measure(rtt time.Duration) {
 	p.rtt += (rtt - p.rtt) / 8
 }
 
-func (p *peer) congested(now time.Duration) bool {
-	return p.congestedAt != 0 && now < p.congestedAt+congestionSpan+p.rtt
+func (p *peer) congested(now time.Duration) bool { return p.congestedWithin(now, congestionSpan) }
+
+func (p *peer) congestedWithin(now, span time.Duration) bool {
+	return p.congestedAt != 0 && now < p.congestedAt+span+p.rtt
 }
 
 // room is how many pieces may be on their way. A long path that answers and is not congested gets a trickle at
@@ -222,18 +231,19 @@ func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
 	if p.full && p.letters >= fullPeerQueue {
 		return &Busy{"the inbox of " + string(p.name) + " is full", probeInterval}
 	}
-	if p.letters == 0 {
+	if p.letters < shortQueue {
 		return nil
 	}
 	busy := &Busy{"the path to " + string(p.name) + " is congested", time.Second}
 	if first := p.streams[0].letters[0]; first.pursued() && first.leftAt < now-congestedQueue && b.office.Queued(p.name) > 0 {
 		return busy
 	}
-	if p.tries > 0 || p.rtt == 0 {
+	lately := p.congestedWithin(now, 3*congestionSpan) // a full path may also be silent for a while
+	if p.tries > 0 && !lately || p.rtt == 0 {
 		return nil
 	}
 	allowed := clearQueue
-	if p.congested(now) {
+	if lately {
 		allowed = congestedQueue
 	}
 	room := p.room(now)

@@ -31,6 +31,9 @@ func (b *Box) pump(now time.Duration, p *peer) {
 		b.timeouts.stop(p)
 		return
 	}
+	if !b.takeTurn(now, p) {
+		return
+	}
 	if b.locate(now, p) {
 		if !p.stalled {
 			b.sendPieces(now, head.stream)
@@ -181,6 +184,9 @@ func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
 	p.steer(now, pieces, c.congested)
 	if moved = moved || again || pieces > 0; again {
 		p.rewind()
+	}
+	if moved {
+		b.steerCrowd(now, p, age, c.congested)
 	}
 	switch {
 	case p.full && !moved:

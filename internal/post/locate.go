@@ -93,6 +93,12 @@ func (s *Service) locate(now time.Duration, to identity.Name) (*peer, bool) {
 	return nil, false
 }
 
+// Near implements Office.
+func (s *Service) Near(now time.Duration, to identity.Name) bool {
+	id := to.ID()
+	return s.Directory.Near(now, id) || s.relay.Reaches(relay.Address{ID: id})
+}
+
 // Unanswered implements Office.
 func (s *Service) Unanswered(now time.Duration, to identity.Name) {
 	p, ok := s.locate(now, to)

@@ -22,6 +22,7 @@ type desk struct {
 func (*desk) Transmit(netip.AddrPort, []byte)             {}
 func (*desk) Seen(*link.Link, *relay.Packet)              {}
 func (*desk) LinkChanged(time.Duration, *link.Link, bool) {}
+func (*desk) LookedUp(time.Duration, bool)                {}
 func (*desk) Reachable(time.Duration, identity.Name)      {}
 func (d *desk) Arrived(_ time.Duration, p *relay.Packet)  { d.caught = p }
 func (d *desk) Receive(_ time.Duration, got Datagram)     { d.got = append(d.got, got) }
@@ -37,7 +38,7 @@ func newDesk(network byte, name identity.Name) *desk {
 }
 
 func (d *desk) seal(to *desk, text string, withCertificate bool) *relay.Packet {
-	d.Found(0, to.id, directory.Record{Certificate: to.self.Certificate})
+	d.Found(0, to.id, directory.Record{Certificate: to.self.Certificate}, false)
 	d.peers.get(to.id).knowsUs = !withCertificate
 	d.relay.Landmark = to.id // makes the packet arrive here
 	d.relay.Fields.Hold(0, to.id, 1)
@@ -78,7 +79,7 @@ func TestDatagramWaitsForItsSendersCertificate(t *testing.T) {
 	if clinic.take(home.seal(clinic, "hello", false)); len(clinic.got) != 0 {
 		t.Fatal("it opened with no certificate")
 	}
-	if clinic.Found(0, home.id, directory.Record{Certificate: home.self.Certificate}); len(clinic.got) != 1 {
+	if clinic.Found(0, home.id, directory.Record{Certificate: home.self.Certificate}, false); len(clinic.got) != 1 {
 		t.Fatal("it stayed shut")
 	}
 }

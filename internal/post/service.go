@@ -20,6 +20,7 @@ const mostUnopened = 128
 type User interface {
 	Receive(now time.Duration, d Datagram)
 	Reachable(now time.Duration, name identity.Name)
+	LookedUp(now time.Duration, congested bool)
 }
 
 // A Service is the Office of a real node.
@@ -110,7 +111,8 @@ func (s *Service) open(now time.Duration, packet *relay.Packet) bool {
 }
 
 // Found takes a genuine record that a look-up brought.
-func (s *Service) Found(now time.Duration, id wire.ID, record directory.Record) {
+func (s *Service) Found(now time.Duration, id wire.ID, record directory.Record, congested bool) {
+	s.User.LookedUp(now, congested)
 	p := s.known(id)
 	if p == nil {
 		if p = s.meet(record.Certificate); p == nil {

@@ -69,7 +69,11 @@ func (r *Relay) wrap(now time.Duration, slot int, p *Packet) []byte {
 	if len(previews)+len(p.Payload) > MaxPayload {
 		previews = nil
 	}
-	p.Congested = p.Congested || p.Kind == Body && r.ports[slot].len() > 0 && now-p.since > congestedAfter
+	if port := &r.ports[slot]; p.Kind == Body {
+		p.Congested = p.Congested || port.len() > 0 && now-p.since > congestedAfter
+	} else if p.Kind == Directory { // its own lane is quick, but it can tell what a body would meet
+		p.Congested = p.Congested || r.wait(slot) > congestedAfter
+	}
 	b := make([]byte, 0, 2+len(previews)+maxEnvelope+len(p.Payload))
 	r.charge(now, slot, p)
 	return p.append(wire.AppendBytes(append(b, parcelPacket), previews))

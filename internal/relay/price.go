@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/field"
@@ -14,6 +16,9 @@ import (
 const (
 	// PriceStep is how often a busy link's price is worked out.
 	PriceStep = 500 * time.Millisecond
+
+	// HotFor is how long a small field stays hot after its last backlog.
+	HotFor = 30 * time.Second
 
 	targetUse   = 0.6
 	priceGain   = 1.0
@@ -95,8 +100,24 @@ func (r *Relay) resistQueues(currents []field.Current) {
 	}
 }
 
+// heat lets prices act on the fields of destinations that are flooded through this node.
+func (r *Relay) heat(now time.Duration) {
+	for to, b := range r.load.byDestination {
+		if b.bodies >= goAt {
+			r.hot[to] = now + HotFor
+		}
+	}
+	for _, to := range slices.Sorted(maps.Keys(r.hot)) {
+		if r.Fields.Heat(now, to, now < r.hot[to]); now >= r.hot[to] {
+			delete(r.hot, to)
+		}
+		r.priceAt = now + PriceStep
+	}
+}
+
 func (r *Relay) reprice(now time.Duration) {
 	r.priceAt = wire.Never
+	r.heat(now)
 	for l := range r.Links.All() {
 		p := &r.ports[l.Slot]
 		t, use, wait := &p.toll, 0.0, r.wait(l.Slot)

@@ -49,6 +49,7 @@ type Relay struct {
 	load    load
 	order   uint64
 	priceAt time.Duration
+	hot     map[wire.ID]time.Duration // small fields, and until when
 
 	stranded     []*Packet
 	retryAt      time.Duration
@@ -71,7 +72,7 @@ type port struct {
 
 // New makes a relay with no links.
 func New(self identity.Self, seed identity.Seed, host Host) *Relay {
-	r := &Relay{id: self.Certificate.Name.ID(), host: host, retryAt: wire.Never, priceAt: wire.Never, load: newLoad()}
+	r := &Relay{id: self.Certificate.Name.ID(), host: host, retryAt: wire.Never, priceAt: wire.Never, load: newLoad(), hot: map[wire.ID]time.Duration{}}
 	r.Links = link.NewSet(self, seed, (*carrier)(r))
 	r.Fields = field.NewTable(r.Links.Wake)
 	return r
