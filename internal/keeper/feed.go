@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/post"
@@ -93,10 +94,8 @@ func (s *Store) runFeed(now time.Duration, f *friend) {
 func (s *Store) pack(fd *feed) {
 	p := parcel{from: fd.at, ticket: s.log.head, begins: !fd.begun}
 	changed := s.log.keysAfter(fd.through)
-	packed := make(map[string]bool, len(changed))
 	for _, key := range changed {
 		p.records = append(p.records, s.sealer.seal(key, s.disk.Get(key)))
-		packed[key] = true
 	}
 	fd.class = post.Keeping
 	if len(changed) == 0 || fd.through < s.started && s.log.head <= s.started {
@@ -110,7 +109,7 @@ func (s *Store) pack(fd *feed) {
 				fd.copyKey, p.ends = key, false
 				break
 			}
-			if !packed[key] {
+			if _, packed := slices.BinarySearch(changed, key); !packed {
 				p.records = append(p.records, s.sealer.seal(key, value))
 				room -= len(key) + len(value) + recordOverhead
 			}

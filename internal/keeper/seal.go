@@ -4,6 +4,7 @@ import (
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
+	"hash"
 	"math/rand/v2"
 	"strings"
 
@@ -24,7 +25,7 @@ func readSlot(r *wire.Reader) (s slot) {
 // A sealer hides facts from their keepers.
 type sealer struct {
 	aead    cipher.AEAD
-	slotKey identity.Seed
+	slots   hash.Hash
 	nonces  *rand.ChaCha8 // seeded at each boot, so an old disk cannot repeat a nonce
 }
 
@@ -34,13 +35,14 @@ func newSealer(secret identity.Seed, nonces *rand.ChaCha8) sealer {
 	if err != nil {
 		panic(err) // the key has the right length
 	}
-	return sealer{aead, secret.Derive("slot"), nonces}
+	slotKey := secret.Derive("slot")
+	return sealer{aead, hmac.New(sha256.New, slotKey[:]), nonces}
 }
 
 func (s *sealer) slot(key string) slot {
-	mac := hmac.New(sha256.New, s.slotKey[:])
-	mac.Write([]byte(key))
-	return slot(mac.Sum(nil))
+	s.slots.Reset()
+	s.slots.Write([]byte(key))
+	return slot(s.slots.Sum(nil))
 }
 
 // seal makes the record of a fact, or of its deletion if the value is nil.
