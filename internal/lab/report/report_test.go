@@ -41,8 +41,8 @@ func TestEveryPublicKeyIsWritten(t *testing.T) {
 }
 
 func TestVerdict(t *testing.T) {
-	r := Report{Mode: "sim", Nodes: 3, Links: 2, Seconds: 60, Offered: 5, Accepted: 4, Refused: 1, Delivered: 4, OnTime: new(0.8), P50Ms: new(41.2), P99Ms: new(Never)}
-	const want = `Network   3 simulated nodes and 2 links for 60 s
+	r := Report{Mode: "sim", Nodes: 3, Links: 2, Seconds: 60, Offered: 5, Accepted: 4, Refused: 1, Delivered: 4, SettleS: new(Never), OnTime: new(0.8), P50Ms: new(41.2), P99Ms: new(Never)}
+	const want = `Network   3 simulated nodes and 2 links for 60 s, never settled
 Messages  5 offered, 4 accepted, 4 delivered, 1 refused
 Speed     80.00% within 2 s, median 41 ms, p99 never
 PASS: no promise was broken.

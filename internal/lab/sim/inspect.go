@@ -44,6 +44,9 @@ func (n *Network) Friends(name identity.Name) []node.Friend { return n.station(n
 // Disk returns a node's disk, to look at.
 func (n *Network) Disk(name identity.Name) *disk.Memory { return n.station(name).Memory }
 
+// Writes counts the batches that a node has given its disk, over all of its boots.
+func (n *Network) Writes(name identity.Name) int { return n.station(name).writes }
+
 // Counters says what one direction of a link has carried, since Play if that was called.
 func (n *Network) Counters(from, to identity.Name) radio.Counters {
 	return n.port(from, to).out.Counters

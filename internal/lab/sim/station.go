@@ -66,6 +66,7 @@ type station struct {
 
 	*disk.Memory
 	snapshot *disk.Memory
+	writes   int
 	diskFull bool
 	damaged  bool // for the next boot
 
@@ -205,6 +206,7 @@ func (s *station) ring() {
 
 // Commit implements node.Host.
 func (s *station) Commit(changes []disk.Change) {
+	s.writes++
 	s.Memory.Commit(changes)
 	s.schedule(s.shard.now+syncTime, &event{kind: syncEnds, boot: s.boots})
 }
