@@ -66,6 +66,8 @@ const (
 	maxHeldSmall  = maxHeld + 1024
 	dataResends   = 3  // timeouts that resend pieces; later ones only probe
 	shortQueue    = 8  // letters accepted for a destination however slow the path
+	modestLetters = 64 // for one destination; so few are refused only if they stand still for modestPatience
+	modestBytes   = 4 * MaxBody
 	fullPeerQueue = 64 // letters accepted for a destination whose inbox is full
 )
 
@@ -89,6 +91,7 @@ const (
 	congestionSpan  = 10 * time.Second // for which a path counts as congested after a mark
 	congestedQueue  = 3 * time.Second  // of mail accepted for a congested path
 	clearQueue      = 20 * time.Second // and for a clear one
+	modestPatience  = time.Minute
 	heldPatience    = 30 * time.Second // for the rest of a message
 	lastWord        = 30 * 24 * time.Hour
 	clockTolerance  = time.Second

@@ -234,12 +234,17 @@ func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
 	if p.letters < shortQueue {
 		return nil
 	}
+	// One burst, or a few large letters, fill any slow link for a while. That is no sign of overload.
+	modest, patience := p.letters < modestLetters && p.bytes < modestBytes, congestedQueue
+	if modest {
+		patience = modestPatience
+	}
 	busy := &Busy{"the path to " + string(p.name) + " is congested", time.Second}
-	if first := p.streams[0].letters[0]; first.pursued() && first.leftAt < now-congestedQueue && b.office.Queued(p.name) > 0 {
+	if first := p.streams[0].letters[0]; first.pursued() && first.leftAt < now-patience && b.office.Queued(p.name) > 0 {
 		return busy
 	}
 	lately := p.congestedWithin(now, 3*congestionSpan) // a full path may also be silent for a while
-	if p.tries > 0 && !lately || p.rtt == 0 {
+	if modest || p.tries > 0 && !lately || p.rtt == 0 {
 		return nil
 	}
 	allowed := clearQueue
