@@ -101,11 +101,10 @@ func (b *Box) watchClocks(now time.Duration) (next time.Duration) {
 	}
 	if now >= k.refreshAt {
 		b.writeClocks(now, wall, b.store.Touch)
-		k.refreshAt = now + min(max((b.deadlines.next()-now)/8, linger), maxClockRefresh)
+		k.refreshAt = wire.Never
 	}
-	if k.refreshAt == wire.Never {
-		k.refreshAt = now + linger
-	}
+	// A new letter may have a nearer deadline than those that set the pace so far.
+	k.refreshAt = min(k.refreshAt, now+min(max((b.deadlines.next()-now)/8, linger), maxClockRefresh))
 	return k.refreshAt
 }
 

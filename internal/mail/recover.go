@@ -98,7 +98,9 @@ func (b *Box) adoptLetters(now time.Duration) {
 			l.shown = unconfirmed
 		}
 		l.clock = b.clock(now, l.id.boot)
-		l.due = min(l.due+l.clock.origin, b.bootedAt+l.lifetime)
+		// The stored reading may be from long before the letter, which was accepted before this boot.
+		l.clock.origin = min(l.clock.origin, b.bootedAt-(l.due-l.lifetime))
+		l.due += l.clock.origin
 		if l.dropped {
 			l.due = min(l.due, now)
 		}
