@@ -177,11 +177,14 @@ func (b *Box) queueReplies(now time.Duration) bool {
 	replies := b.replies
 	b.replies, b.replyIndex = nil, nil
 	for _, r := range replies {
-		payload := b.receipt(now, r).encode()
+		c := b.receipt(r)
 		b.unsent++
 		b.awaitFor(now, r.to, func(now time.Duration, _ error) {
 			b.unsent--
-			b.office.Send(now, r.to, post.Signal, payload)
+			if !c.owned {
+				c.uptime = now - b.bootedAt // as it leaves, since the sender counts back from its arrival
+			}
+			b.office.Send(now, r.to, post.Signal, c.encode())
 			b.resume(now, r)
 		})
 	}
@@ -199,14 +202,11 @@ func (b *Box) resume(now time.Duration, r reply) {
 	}
 }
 
-func (b *Box) receipt(now time.Duration, r reply) *receipt {
+func (b *Box) receipt(r reply) *receipt {
 	src := b.source(r.to)
 	c := &receipt{
 		stream: r.stream, current: src.current, asked: r.asked, owned: b.owns(r.asked), era: b.self.era, stamp: r.stamp,
 		full: r.noRoom || b.inboxFull(), congested: r.congested || b.store.Backlog() >= offerBacklog,
-	}
-	if !c.owned {
-		c.uptime = now - b.bootedAt
 	}
 	in := src.find(r.stream)
 	if in == nil {
