@@ -134,7 +134,7 @@ func (b *Box) fail(now time.Duration, l *letter) {
 	l.abandoned, l.failedAt = true, b.nextEvent()
 	b.store.Put(l.id.key(noteKeys), l.note.encode())
 	b.putEvent(l.failedAt, event{l.id, l.to, unconfirmed})
-	b.await(now, &b.unshown, func(time.Duration, error) {
+	b.awaitShowing(now, func(time.Duration, error) {
 		b.count(l, -1)
 		l.shown, b.shownEvent = unconfirmed, l.failedAt.n
 		b.count(l, +1)
@@ -147,14 +147,23 @@ func (b *Box) settle(now time.Duration, l *letter, f fate) {
 	l.decided = true
 	b.deadlines.stop(l)
 	b.putResult(l.id, result{at, l.to, f, l.repeat})
-	b.await(now, &b.unshown, func(time.Duration, error) {
+	b.awaitShowing(max(now, l.due), func(time.Duration, error) {
 		b.shownEvent = at.n
 		b.remove(l)
 	})
 }
 
-// showOutcomes lets clients see the changes that are safe. A deadline does not wait long for a slow keeper: if that
-// outcome is lost with the disk, the destination gives the same verdict again.
+// awaitShowing runs something once the changes so far are safe, or are on disk and outcomePatience overdue.
+// Changes are shown in order, so one that is due takes those before it along.
+func (b *Box) awaitShowing(due time.Duration, run func(time.Duration, error)) {
+	for i := len(b.unshown) - 1; i >= 0 && b.unshown[i].since > due; i-- {
+		b.unshown[i].since = due
+	}
+	b.await(due, &b.unshown, run)
+}
+
+// showOutcomes lets clients see the changes that are safe. Only a deadline does not wait for a slow keeper: if that
+// outcome is lost with the disk, the letter comes back, and may be unconfirmed until the destination is heard again.
 func (b *Box) showOutcomes(now time.Duration) (next time.Duration) {
 	shown := b.unshown.release(now, b.store.Safe())
 	next = wire.Never

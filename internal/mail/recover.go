@@ -110,7 +110,7 @@ func (b *Box) adoptLetters(now time.Duration) {
 		if res, settled := b.result(id); settled {
 			at := b.nextEvent()
 			b.putEvent(at, event{id, res.to, res.fate})
-			b.await(now, &b.unshown, func(time.Duration, error) { b.shownEvent = at.n })
+			b.awaitShowing(now, func(time.Duration, error) { b.shownEvent = at.n })
 		}
 	}
 	b.restate = nil
