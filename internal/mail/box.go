@@ -102,7 +102,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 	b.loadOutcomes()
 	if config.Damaged {
 		b.reindex()
-		b.rebuildSources()
+		b.doubtSources()
 	}
 	return b, nil
 }

@@ -17,6 +17,7 @@ const (
 	inboxKeys   = keeper.Facts + "i" // + position
 	ackedKeys   = keeper.Facts + "a" // + boot: how much of that boot's inbox is acknowledged
 	archiveKeys = "a"                // + position: an older result
+	damagedKey  = "d"                // the sources have yet to be rebuilt
 	eventKeys   = "e"                // + position: a change of state
 	repeatKeys  = "i"                // + hash of an idempotency key: a position
 )

@@ -84,6 +84,10 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 	if id, same, found := b.findRepeat(rep); found {
 		if l := b.letters[id]; !same {
 			answer(id, ErrKeyReused)
+		} else if l != nil && l.recovered && !l.decided && !b.store.Covered() {
+			// Its first offer may have died before any keeper had it, and old facts reach a keeper last.
+			b.store.Put(id.key(letterKeys), b.store.Get(id.key(letterKeys)))
+			b.await(now, &b.requests, func(_ time.Duration, err error) { answer(id, err) })
 		} else if l == nil || l.ready {
 			answer(id, nil)
 		} else {

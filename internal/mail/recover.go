@@ -46,6 +46,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		// The box opens without waiting for the new lineage to be written, so that a full disk can still be read.
 		b.await(now, &b.safe, func(now time.Duration, _ error) { b.open(now) })
 		b.phase = opening
+		b.rebuildSources(b.sure(h))
 		b.beginLineage(h)
 		b.store.Start()
 	}

@@ -113,18 +113,41 @@ func (s *source) merge(other *source, self bootID) {
 	s.forgot = max(s.forgot, other.forgot)
 }
 
-// rebuildSources is for a damaged disk, where an entry may have outlived its source record, or the other way round.
-// It leaves only what the surviving entries prove. The keepers bring back the rest, or else a new era begins.
-func (b *Box) rebuildSources() {
+// doubtSources is for a damaged disk, where an entry may have outlived its source record, or the other way round.
+// The keepers bring the records back, or else a new era begins.
+func (b *Box) doubtSources() {
 	for key := range b.store.Scan(sourceKeys, "") {
 		b.store.Delete(key)
 	}
+	b.store.Put(damagedKey, []byte{1})
+}
+
+// rebuildSources adds what the surviving entries prove, once the keepers have been heard.
+//
+// A complete history has every entry that was ever shown. So entries beyond a hole in it never were, and they go:
+// their senders still hold them, and the lost one can then arrive again in its turn.
+func (b *Box) rebuildSources(complete bool) {
+	if b.store.Get(damagedKey) == nil {
+		return
+	}
+	b.store.Delete(damagedKey)
+	last := map[bootID]uint64{}
 	for key, value := range b.records(inboxKeys) {
+		at := positionOfKey(key, inboxKeys)
+		if complete && at.n > max(last[at.boot], b.acked[at.boot])+1 {
+			b.countEntry(value, -1)
+			b.store.Delete(key)
+			continue
+		}
+		last[at.boot] = at.n
 		if e, err := decodeEntry(value); err == nil {
 			proved := progress{next: 1}
 			proved.take(e.number)
 			src := b.source(e.from)
-			src.merge(&source{current: e.id.boot, writer: bootOfKey(key, inboxKeys), streams: []inflow{{e.id.boot, proved}}}, 0)
+			if in := src.find(e.id.boot); e.number > 1 && (in == nil || in.next < e.number) {
+				proved = progress{floor: e.number, next: e.number + 1} // those before it may have been read and freed
+			}
+			src.merge(&source{current: e.id.boot, writer: at.boot, streams: []inflow{{e.id.boot, proved}}}, 0)
 			b.putSource(e.from, &src)
 		}
 	}
