@@ -155,6 +155,11 @@ func (s *Store) Reachable(name identity.Name) {
 func (s *Store) Start() {
 	s.ledger.suspect, s.ledger.dirty, s.recall.lastKeys = false, true, nil
 	s.started, s.stirred = s.building, true
+	// What was fetched is at a friend already. If it is much, it goes out again with the old facts, which nothing
+	// waits for.
+	if s.recall.behind && s.log.bytes > pageSize {
+		s.trimLog(s.durable)
+	}
 }
 
 // Receive takes a datagram of class Keeping or Upkeep. It reports whether that was well formed and from a friend.

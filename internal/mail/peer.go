@@ -22,6 +22,7 @@ type peer struct {
 
 	window, threshold float64 // in pieces
 	rtt, deviation    time.Duration
+	leastRTT          time.Duration // a path that is long, and not just queued, regains its window quickly
 	congestedAt       time.Duration // when the window last shrank for a mark; 0 if never
 	waitingSince      time.Duration
 	echoedAt          time.Duration // when the newest request that was answered had left
@@ -173,7 +174,7 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 		p.threshold = p.window / 2
 	}
 	if p.located {
-		p.window = min(p.window, resendWindow)
+		p.window = min(p.window, max(resendWindow, p.leastWindow()))
 	}
 	b.endTurn(now, p)
 	p.heard, p.probedAt = false, 0
@@ -185,6 +186,9 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 // measure takes a round trip. A relay that was paused releases very old datagrams, so the estimate rises by steps,
 // and falls at once when it proves far too high.
 func (p *peer) measure(rtt time.Duration) {
+	if p.leastRTT == 0 || rtt < p.leastRTT {
+		p.leastRTT = max(rtt, stampStep)
+	}
 	step := min(2*p.rtt+2*time.Second, maxTimeout)
 	if rtt = min(max(rtt, stampStep), step); rtt == step || p.rtt == 0 || p.rtt+4*p.deviation > max(8*rtt, 2*time.Second) {
 		p.rtt, p.deviation = rtt, rtt/2
@@ -209,12 +213,15 @@ func (p *peer) room(now time.Duration) int {
 	return max(int(p.window), int(p.rtt/trickle))
 }
 
+// leastWindow is one piece, unless the path is so long that one piece in a round trip would be next to nothing.
+func (p *peer) leastWindow() float64 { return min(firstWindow, max(1, float64(p.leastRTT/trickle/2))) }
+
 // steer halves the window at most once a round trip on a mark, and otherwise grows it as TCP does.
 func (p *peer) steer(now time.Duration, pieces int, congested bool) {
 	switch {
 	case congested && (p.congestedAt == 0 || now >= p.congestedAt+p.rtt):
-		p.window = max(1, p.window/2)
-		p.threshold, p.congestedAt = p.window, now
+		p.window = max(p.leastWindow(), p.window/2)
+		p.threshold, p.congestedAt = max(p.window, min(2*firstWindow, float64(p.leastRTT/trickle))), now
 	case congested:
 	case p.window < p.threshold:
 		p.window = min(p.window+float64(pieces), p.threshold)
