@@ -139,6 +139,18 @@ func (b *Box) reindex() {
 			}
 		}
 	}
+	// A client may have seen an event whose result is gone. The letter must not come back from a keeper and fail.
+	for key, value := range b.records(eventKeys) {
+		e, err := decodeEvent(value)
+		if _, settled := b.result(e.id); err != nil || settled || e.fate < delivered {
+			continue
+		}
+		res := result{at: positionOfKey(key, eventKeys), to: e.to, fate: e.fate}
+		if l, _, err := decodeLetter(e.id, b.store.Get(e.id.key(letterKeys))); err == nil {
+			res.repeat = l.repeat
+		}
+		b.putResult(e.id, res)
+	}
 }
 
 // records is a scan during which the disk may be read.
@@ -202,8 +214,17 @@ func (b *Box) mergeLetter(key string, value []byte) {
 	}
 	if _, settled := b.result(l.id); !settled {
 		b.store.Put(key, value)
-		b.indexRepeat(l.id, l.repeat)
 	}
+	b.recoverRepeat(l.id, l.repeat)
+}
+
+// recoverRepeat indexes an idempotency key, and gives it back to a result that was rebuilt without it.
+func (b *Box) recoverRepeat(id position, rep repeat) {
+	if res, err := decodeResult(b.store.Get(id.key(resultKeys))); err == nil && res.repeat != rep && rep != (repeat{}) {
+		res.repeat = rep
+		b.store.Put(id.key(resultKeys), res.encode())
+	}
+	b.indexRepeat(id, rep)
 }
 
 func (b *Box) mergeNote(key string, value []byte) {
@@ -238,6 +259,7 @@ func (b *Box) mergeResult(key string, value []byte) {
 	id := positionOfKey(key, resultKeys)
 	r, err := decodeResult(value)
 	if _, settled := b.result(id); err != nil || settled {
+		b.recoverRepeat(id, r.repeat)
 		return
 	}
 	if l := b.letters[id]; l != nil {
