@@ -31,6 +31,7 @@ type peer struct {
 	tries             int  // timeouts since the last progress
 	stalled           bool // only probes are sent, until one is answered
 	full              bool // its inbox is
+	heldUp            bool // at the last timeout, its pieces had not even left
 	heard             bool // since the last timeout
 	turn              turn
 	dispatched        bool
@@ -153,7 +154,7 @@ func (b *Box) expect(now time.Duration, p *peer) {
 }
 
 func (b *Box) onTimeout(now time.Duration, p *peer) {
-	if b.office.Queued(p.name) > 0 {
+	if p.heldUp = b.office.Queued(p.name) > 0; p.heldUp {
 		b.expect(now, p) // the last copy has not even left
 		return
 	}
@@ -247,7 +248,8 @@ func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
 		patience = modestPatience
 	}
 	busy := &Busy{"the path to " + string(p.name) + " is congested", time.Second}
-	if first := p.streams[0].letters[0]; first.pursued() && first.leftAt < now-patience && b.office.Queued(p.name) > 0 {
+	stuck := b.office.Queued(p.name) > 0 && (p.tries == 0 || p.heldUp) // and not just being sent again to a silent peer
+	if first := p.streams[0].letters[0]; stuck && first.pursued() && first.leftAt < now-patience {
 		return busy
 	}
 	lately := p.congestedWithin(now, 3*congestionSpan) // a full path may also be silent for a while
