@@ -21,6 +21,8 @@ const (
 	longestStep = 3 * field.Neper
 	// An anchor that is silent at this margin is cut off or busy, and a wider field would not help.
 	widestMargin = 6 * field.Neper
+	// The distance beyond which a node with no address widens no faster and no further.
+	longestSlack = 40 * field.Neper
 	// Reach that is this far beyond need is given back, once that has lasted for narrowAfter.
 	spareReach  = 2 * field.Neper
 	narrowAfter = 15 * time.Second
@@ -184,12 +186,29 @@ func (d *Directory) adopt(now time.Duration) {
 // further than it is, and a field grows about exponentially with its reach.
 func (d *Directory) widen(now time.Duration) {
 	a := &d.anchoring
-	reach := a.furthest() + firstMargin
-	if slices.ContainsFunc(a.published.List(), func(id wire.ID) bool { return d.relay.Fields.Level(id) != field.None }) {
+	reach, step := a.furthest()+firstMargin, reachStep
+	if d.addressable() {
 		reach = min(reach, a.reach+max(longestStep, a.reach/8))
+	} else if a.hellos > 2 {
+		step = max(step, min(a.furthest(), longestSlack)/8)
 	}
-	d.setReach(now, max(reach, a.reach+reachStep))
+	d.setReach(now, max(reach, a.reach+step))
 	a.margin = max(firstMargin, a.reach-a.furthest())
+}
+
+// addressable reports whether a published anchor is still in reach.
+func (d *Directory) addressable() bool {
+	return slices.ContainsFunc(d.anchoring.published.List(), func(id wire.ID) bool { return d.relay.Fields.Level(id) != field.None })
+}
+
+// widestReach is where widening stops. A node that nobody can reach goes further, because the fall is not quite the
+// same both ways: a weak link hardly lifts a hub, and the two ends of a long lossy link differ on its length.
+func (d *Directory) widestReach() field.Level {
+	distance := d.anchoring.furthest()
+	if d.addressable() {
+		return distance + widestMargin
+	}
+	return distance + widestMargin + min(distance, longestSlack)/2
 }
 
 func (d *Directory) confirm(now time.Duration) time.Duration {
@@ -219,7 +238,7 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 	wait := helloPatience + 2*a.furthest().Travel()
 	// Rounds alternate: say hello, and if that went unanswered, widen.
 	switch widen := a.hellos%2 == 0; {
-	case widen && a.reach < a.furthest()+widestMargin:
+	case widen && a.reach < d.widestReach():
 		d.widen(now)
 		a.helloAt = now + wait/2
 		d.publish()

@@ -153,3 +153,16 @@ func TestTrace(t *testing.T) {
 		t.Errorf("a trace to nobody ended with %v", err)
 	}
 }
+
+// The way from such a leaf to its anchors loses far more voltage than the way back.
+func TestLeafOnAWeakLinkToAHubCanBeReached(t *testing.T) {
+	for seed := range uint64(4) {
+		weak := cable("hub", "leaf", 90*ms, 64)
+		weak.Loss = 0.3
+		links := []sim.Link{weak}
+		for i := range 40 {
+			links = append(links, cable("hub", nth(i), ms, 100_000))
+		}
+		deliver(t, settled(t, seed, links...), nth(0), "leaf", 30*time.Second)
+	}
+}
