@@ -84,6 +84,8 @@ func (l *Link) dial(now time.Duration) time.Duration {
 	if h.dials > idleDialsFrom {
 		wait = idleRedial
 	}
+	// A link that is known to be lossy needs more tries in the same time.
+	wait = max(firstRedial, time.Duration(float64(wait)*(1-l.meter.failureRate())))
 	h.redialAt = now + wait + l.set.jitter(wait/4)
 	return h.redialAt
 }
@@ -114,7 +116,8 @@ func (l *Link) mayCheck(now time.Duration, message []byte) bool {
 
 func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, message []byte) bool {
 	h := &l.handshake
-	if h.incoming == nil || !bytes.Equal(message, h.incoming) {
+	repeated := h.incoming != nil && bytes.Equal(message, h.incoming)
+	if !repeated {
 		if !l.mayCheck(now, message) {
 			return false
 		}
@@ -125,7 +128,9 @@ func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, message []byt
 	}
 	switch {
 	case !l.leads():
-		l.set.handler.Transmit(from, h.answer)
+		if l.set.handler.Transmit(from, h.answer); repeated && from == l.Address() {
+			l.set.handler.Transmit(from, h.answer) // the last was lost, so this one may be too
+		}
 	case l.session == nil || now-h.openedAt > time.Second: // else it crossed the dial that opened this session
 		h.knocked, h.dials, h.redialAt = from, 0, now
 		l.dial(now)

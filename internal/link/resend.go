@@ -149,10 +149,11 @@ func (l *Link) acknowledge(now time.Duration, ack frame) {
 		if f.number > newest || age > 32 || age > 0 && ack.earlier>>(age-1)&1 == 0 {
 			return false
 		}
-		if answered = true; f.missed {
-			misses = 0 // late, not lost
-		}
-		if age == 0 && ack.flags&promptAck != 0 {
+		// A missed packet that only a later acknowledgement names was not late: its own was lost.
+		if answered = true; age == 0 && ack.flags&promptAck != 0 {
+			if f.missed {
+				misses = 0
+			}
 			l.measure(now, f)
 		}
 		if c := f.parcel; c != nil && !c.done {

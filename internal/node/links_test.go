@@ -150,3 +150,15 @@ func TestFriendsChangeWithoutARestart(t *testing.T) {
 		t.Fatal("a bad list of friends was taken")
 	}
 }
+
+func TestLinkThatLosesHalfItsPacketsStaysInTheCircuit(t *testing.T) {
+	lossy := cable("a", "b", 20*ms, 250)
+	lossy.Loss = 0.5
+	net := settled(t, 1, lossy)
+	net.Run(2 * time.Minute)
+	before := net.FalseLinkDeaths()
+	net.Run(20 * time.Minute)
+	if deaths, loss := net.FalseLinkDeaths()-before, friendStatus(t, net, "a", "b").Loss; deaths > 2 || loss < 0.38 {
+		t.Fatalf("it was given up %d times, and its loss was measured as %.2f", deaths, loss)
+	}
+}
