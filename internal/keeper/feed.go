@@ -27,6 +27,12 @@ type feed struct {
 	sentAt      time.Duration
 	movedAt     time.Duration // when the keeper last showed progress
 	resendAt    time.Duration
+
+	// In the office's count of datagrams for this friend:
+	gone      uint64 // as last seen
+	lastOut   uint64 // the last frame that was sent
+	lastFresh uint64 // the last that was not a repeat
+	everSent  int    // frames
 }
 
 func (s *Store) resumable(f *friend) bool {
@@ -69,6 +75,19 @@ func (s *Store) onFeedReport(now time.Duration, f *friend) {
 	}
 }
 
+// watchLink counts it as the keeper's progress while its link works through a parcel, however slowly.
+func (s *Store) watchLink(now time.Duration, f *friend) {
+	fd := f.feed
+	if fd == nil || fd.parcel == nil {
+		return
+	}
+	_, gone := s.office.Carried(f.name)
+	if gone > fd.gone && fd.gone < fd.lastFresh && fd.lastFresh-fd.gone > 1 {
+		fd.movedAt, fd.resendAt = now, now+s.patience(f)
+	}
+	fd.gone = gone
+}
+
 func (s *Store) runFeed(now time.Duration, f *friend) {
 	fd := f.feed
 	if fd.parcel == nil {
@@ -76,16 +95,29 @@ func (s *Store) runFeed(now time.Duration, f *friend) {
 			return
 		}
 		s.pack(fd)
-		fd.sent, fd.acked, fd.sentAt, fd.movedAt, fd.resendAt = 0, 0, now, now, now+s.patience(f)
+		fd.sent, fd.everSent, fd.acked, fd.sentAt, fd.movedAt, fd.resendAt = 0, 0, 0, now, now, now+s.patience(f)
 	}
+	given, gone := s.office.Carried(f.name)
 	if now >= fd.resendAt {
-		// A keeper that has restarted has lost the frames that it acknowledged.
-		if fd.sent, fd.resendAt = fd.acked, now+s.patience(f); f.report.parcel != fd.to.serial {
-			fd.sent, fd.acked = 0, 0
+		fd.resendAt = now + s.patience(f)
+		// Frames that still wait for the link are not lost. A keeper that has restarted has lost even those that
+		// it acknowledged.
+		if gone >= fd.lastOut {
+			if fd.sent = fd.acked; f.report.parcel != fd.to.serial {
+				fd.sent, fd.acked = 0, 0
+			}
 		}
 	}
-	for ; fd.sent < min(frameCount(fd.parcel), fd.acked+frameWindow); fd.sent++ {
+	// Frames of a parcel that was given up count against the window too, or each new try would only wait longer.
+	for ; fd.sent < min(frameCount(fd.parcel), fd.acked+frameWindow) && given-gone <= frameWindow; fd.sent++ {
 		s.office.Send(now, f.name, fd.class, appendFrame(s.header(kindParcel), fd.to.serial, fd.parcel, fd.sent))
+		given, _ = s.office.Carried(f.name)
+		if fd.lastOut = given; fd.sent == fd.everSent {
+			fd.everSent, fd.lastFresh = fd.sent+1, given
+		}
+	}
+	if fd.gone = gone; fd.sent == 0 { // the whole parcel waits behind other datagrams
+		fd.lastFresh = given
 	}
 	s.due(now, fd.resendAt)
 }

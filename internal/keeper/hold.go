@@ -21,6 +21,14 @@ type guest struct {
 	owedAt       Ticket
 	class        post.Class
 	refusedUntil time.Duration
+	page         pageOut
+}
+
+// A pageOut is how far a page has been sent.
+type pageOut struct {
+	id     uint64
+	frames int
+	last   uint64 // in the office's count
 }
 
 func (g *guest) owe(at Ticket, class post.Class) {
@@ -227,7 +235,7 @@ func (s *Store) answerGuest(now time.Duration, f *friend) {
 	s.office.Send(now, f.name, g.class, r.append(s.header(kindReport)))
 }
 
-// onPull sends a window of frames of one page. The page is built afresh each time, so a pull leaves no state.
+// onPull sends a window of frames of one page. The page is built afresh each time, so none is kept in memory.
 func (s *Store) onPull(now time.Duration, f *friend, p pull) {
 	var pg page
 	prefix, size, scanned := copyPrefix(f.name), 0, 0
@@ -247,7 +255,13 @@ func (s *Store) onPull(now time.Duration, f *friend, p pull) {
 	if p.frame >= frameCount(whole) {
 		p.frame = 0
 	}
-	for i := p.frame; i < min(frameCount(whole), p.frame+frameWindow); i++ {
-		s.office.Send(now, f.name, post.Upkeep, appendFrame(s.header(kindPage), id, whole, i))
+	out := &f.guest.page
+	if _, gone := s.office.Carried(f.name); out.id != id || gone >= out.last {
+		*out = pageOut{id: id}
+	}
+	// While frames of the last window wait for the link, a pull that is repeated only moves the window on.
+	for out.frames = max(out.frames, p.frame); out.frames < min(frameCount(whole), p.frame+frameWindow); out.frames++ {
+		s.office.Send(now, f.name, post.Upkeep, appendFrame(s.header(kindPage), id, whole, out.frames))
+		out.last, _ = s.office.Carried(f.name)
 	}
 }

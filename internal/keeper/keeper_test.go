@@ -222,3 +222,5 @@ func roundTrip[T any](t *testing.T, b []byte, decode func([]byte) (T, error), en
 		}
 	}
 }
+
+func (e *end) Carried(identity.Name) (given, gone uint64) { return 0, 0 }

@@ -212,6 +212,9 @@ func (s *Store) Advance(now time.Duration) {
 	}
 	s.stirred, s.next = false, wire.Never
 	s.judgeHistory(now)
+	for _, f := range s.friends {
+		s.watchLink(now, f)
+	}
 	if s.started != 0 && s.durable >= s.started {
 		s.chooseKeepers(now)
 	}

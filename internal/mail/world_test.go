@@ -343,6 +343,8 @@ func (s *station) lookUp(name identity.Name) {
 func (s *station) Near(time.Duration, identity.Name) bool { return false }
 func (s *station) Queued(identity.Name) int               { return 0 }
 
+func (s *station) Carried(identity.Name) (given, gone uint64) { return 0, 0 }
+
 func (s *station) Send(_ time.Duration, name identity.Name, class post.Class, payload []byte) {
 	w, to := s.w, s.w.find(name)
 	if len(payload) > post.MaxPayload {

@@ -51,4 +51,7 @@ type Office interface {
 	Near(now time.Duration, to identity.Name) bool
 	// Queued is the number of this node's own bodies for that name that wait in its queues.
 	Queued(to identity.Name) int
+	// Carried counts the Keeping and Upkeep datagrams for a friend that have entered this node's queues since it
+	// started, and those that have gone from there.
+	Carried(friend identity.Name) (given, gone uint64)
 }

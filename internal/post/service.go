@@ -67,6 +67,12 @@ func (s *Service) Send(now time.Duration, to identity.Name, class Class, payload
 // Queued implements Office.
 func (s *Service) Queued(to identity.Name) int { return s.relay.Unsent(to.ID()) }
 
+// Carried implements Office.
+func (s *Service) Carried(friend identity.Name) (given, gone uint64) {
+	t := s.relay.Tally(friend.ID())
+	return t.Given, t.Gone
+}
+
 // Receive takes a sealed packet that has arrived.
 func (s *Service) Receive(now time.Duration, packet *relay.Packet) {
 	if !s.open(now, packet) {

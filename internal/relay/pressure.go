@@ -98,6 +98,7 @@ func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
 }
 
 func (r *Relay) endCustody(p *Packet) {
+	r.tally(p, 0, 1)
 	l := &r.load
 	if p.Kind == Bulk || p.Kind == Directory {
 		delete(l.directory, repeatKey(p))

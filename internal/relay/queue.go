@@ -18,7 +18,19 @@ const (
 // laneCost is the inverse of each lane's weight.
 var laneCost = [lanes]uint64{signalLane: 2, bodyLane: 2, bulkLane: 8}
 
-var laneOf = [kinds]int{Body: bodyLane, Keeping: bodyLane, Bulk: bulkLane}
+// smallKeeping is the longest payload that holds a keeper's question or answer, and not a part of a copy.
+const smallKeeping = 200
+
+// lane keeps a keeper's answers from waiting behind its own copies, which take seconds on a slow link.
+func (p *Packet) lane() int {
+	switch {
+	case p.Kind == Body, p.Kind == Keeping && len(p.Payload) > smallKeeping:
+		return bodyLane
+	case p.Kind == Bulk:
+		return bulkLane
+	}
+	return signalLane
+}
 
 // A queue holds the packets that wait for one link.
 type queue struct {
@@ -56,7 +68,7 @@ func (q *byTurn) Pop() any {
 func (q *queue) len() int { return q.ready + len(q.parked) }
 
 func (q *queue) push(p *Packet) {
-	l := &q.lanes[laneOf[p.Kind]]
+	l := &q.lanes[p.lane()]
 	sender := p.From | wire.ID(bit(p.Kind == Keeping, 1)) // a node's copies for its keepers don't wait for its mail
 	if p.turn = max(l.clock, l.turns[sender]); q.len() > 0 {
 		if l.turns == nil {
@@ -68,7 +80,7 @@ func (q *queue) push(p *Packet) {
 }
 
 func (q *queue) insert(p *Packet) {
-	i := laneOf[p.Kind]
+	i := p.lane()
 	q.used[i] = max(q.used[i], q.clock) // an idle lane saves nothing up
 	q.ready, q.bytes = q.ready+1, q.bytes+p.wireSize()
 	heap.Push(&q.lanes[i].packets, p)
@@ -89,7 +101,7 @@ func (q *queue) pop() *Packet {
 
 // served charges a popped packet to its lane. Senders who are no longer ahead are forgotten once they are many.
 func (q *queue) served(p *Packet) {
-	i := laneOf[p.Kind]
+	i := p.lane()
 	q.clock, q.used[i] = q.used[i], q.used[i]+laneCost[i]*uint64(p.wireSize())
 	l := &q.lanes[i]
 	l.clock = max(l.clock, p.turn)

@@ -47,6 +47,7 @@ type Relay struct {
 	ports   []port
 	arrived []*Packet
 	load    load
+	tallies map[wire.ID]Tally
 	order   uint64
 	priceAt time.Duration
 	hot     map[wire.ID]time.Duration // small fields, and until when
@@ -72,7 +73,8 @@ type port struct {
 
 // New makes a relay with no links.
 func New(self identity.Self, seed identity.Seed, host Host) *Relay {
-	r := &Relay{id: self.Certificate.Name.ID(), host: host, retryAt: wire.Never, priceAt: wire.Never, load: newLoad(), hot: map[wire.ID]time.Duration{}}
+	r := &Relay{id: self.Certificate.Name.ID(), host: host, retryAt: wire.Never, priceAt: wire.Never, load: newLoad(),
+		hot: map[wire.ID]time.Duration{}, tallies: map[wire.ID]Tally{}}
 	r.Links = link.NewSet(self, seed, (*carrier)(r))
 	r.Fields = field.NewTable(r.Links.Wake)
 	return r
@@ -108,6 +110,7 @@ func (r *Relay) admit(now time.Duration, p *Packet) {
 	}
 	if r.takeCustody(now, p) {
 		p.since = now
+		r.tally(p, 1, 0)
 		r.route(now, p)
 	}
 }

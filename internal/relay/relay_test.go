@@ -128,3 +128,14 @@ func FuzzParcel(f *testing.F) {
 		}
 	})
 }
+
+func TestKeepersAnswerPassesItsOwnCopies(t *testing.T) {
+	r, _ := testRelay()
+	for range 24 {
+		r.enqueue(0, &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 900)})
+	}
+	answer := &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 100)}
+	if r.enqueue(0, answer); r.dequeue(0, 0) != answer && r.dequeue(0, 0) != answer {
+		t.Fatal("it waited behind them")
+	}
+}
