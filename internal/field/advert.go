@@ -160,7 +160,7 @@ func (t *Table) Preview(slot int, b []byte, id wire.ID) []byte {
 	if len(t.ports[slot].queue) == 0 {
 		return b
 	}
-	if r, ok := t.index[id]; ok && t.cellsOf(r)[slot]&(stale|told) == stale|told {
+	if r, ok := t.find(id); ok && t.cellsOf(r)[slot]&(stale|told) == stale|told {
 		return t.advertFor(r, slot).append(b)
 	}
 	return b
@@ -178,7 +178,7 @@ func (t *Table) Hear(now time.Duration, slot int, adverts []byte) error {
 }
 
 func (t *Table) hear(now time.Duration, slot int, a advert) {
-	r, ok := t.index[a.id]
+	r, ok := t.find(a.id)
 	if !ok && a.level != None {
 		if r, ok = t.insert(a.id, false); !ok {
 			t.AdvertsRefused++

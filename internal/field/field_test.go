@@ -30,7 +30,7 @@ type mesh struct {
 func newMesh(seed uint64, nodes int) *mesh {
 	m := &mesh{peers: make([][]end, nodes), cables: make([][]Cable, nodes), cut: map[end]bool{}, dice: rand.New(rand.NewPCG(seed, 0))}
 	for range nodes {
-		m.tables = append(m.tables, NewTable(func(int) {}))
+		m.tables = append(m.tables, NewTable(seed, func(int) {}))
 	}
 	return m
 }
@@ -152,7 +152,7 @@ func TestDeadFieldIsForgottenCheaply(t *testing.T) {
 		t.Errorf("%d adverts on each link", perLink)
 	}
 	for v, table := range m.tables {
-		if len(table.index) > 0 || table.Due() != wire.Never {
+		if table.rowsUsed() > 0 || table.Due() != wire.Never {
 			t.Fatalf("node %d still holds a row or a timer", v)
 		}
 	}

@@ -70,7 +70,7 @@ func (t *Table) say(now time.Duration, r uint16, level Level) {
 		t.held--
 		t.sweepAt = min(t.sweepAt, now+sweepEvery)
 	}
-	w.said, w.idle = level, false
+	w.said, w.use = level, inUse
 	t.Changes++
 	if w.id.Landmark() {
 		t.LandmarkChanges++
@@ -84,7 +84,7 @@ func (t *Table) say(now time.Duration, r uint16, level Level) {
 
 // Hold makes this node the sink of a field, at that level. None gives the field up.
 func (t *Table) Hold(now time.Duration, id wire.ID, level Level) {
-	r, ok := t.index[id]
+	r, ok := t.find(id)
 	if !ok {
 		r, _ = t.insert(id, true)
 	}
@@ -99,7 +99,7 @@ func (t *Table) Hold(now time.Duration, id wire.ID, level Level) {
 
 // Heat makes a small field feel this node's prices, or stop feeling them.
 func (t *Table) Heat(now time.Duration, id wire.ID, hot bool) {
-	if r, ok := t.index[id]; ok && !id.Landmark() && t.rows[r].hot != hot {
+	if r, ok := t.find(id); ok && !id.Landmark() && t.rows[r].hot != hot {
 		t.rows[r].hot = hot
 		t.solve(now, r)
 	}
@@ -148,7 +148,7 @@ func (t *Table) rewire(now time.Duration, slot int, to [circuits]conductance) {
 		}
 		t.Changes++
 		for r := range t.rows {
-			if t.rows[r].used && t.circuitOf(uint16(r)) == c {
+			if t.rows[r].use != unused && t.circuitOf(uint16(r)) == c {
 				t.solve(now, uint16(r))
 			}
 		}
@@ -164,7 +164,7 @@ type Current struct {
 // Currents appends the current on each link that leads uphill. It goes by the levels that were told,
 // so that every hop climbs. Unless this node is the sink, a field that reaches it has at least one.
 func (t *Table) Currents(id wire.ID, currents []Current) []Current {
-	if r, ok := t.index[id]; ok && t.rows[r].said != None {
+	if r, ok := t.find(id); ok && t.rows[r].said != None {
 		return t.uphill(r, t.rows[r].said, currents)
 	}
 	return currents

@@ -27,9 +27,16 @@ type row struct {
 	hot   bool
 	beats uint8 // of polishing, still to come
 	sink  bool
-	used  bool
-	idle  bool // nothing has referred to it since the last sweep
+	use   use
 }
+
+type use uint8
+
+const (
+	unused use = iota
+	inUse
+	idle // nothing has referred to the row since the last sweep
+)
 
 // A cell is one field on one link: the friend's level, and flags.
 type cell uint32
@@ -75,7 +82,7 @@ func (t *Table) circuitOf(r uint16) *circuit {
 
 // A Table holds every field that reaches a node, with the friends' levels. Links are known by slot.
 type Table struct {
-	index    map[wire.ID]uint16
+	index    index
 	rows     []row
 	cells    []cell // len(ports) for each row
 	free     []uint16
@@ -97,8 +104,9 @@ type Table struct {
 }
 
 // NewTable makes an empty table, which calls wake when it has something to tell the friend in a slot.
-func NewTable(wake func(slot int)) *Table {
-	return &Table{index: map[wire.ID]uint16{}, wake: wake, requestAt: wire.Never, sweepAt: wire.Never, polishAt: wire.Never}
+// The salt should be random.
+func NewTable(salt uint64, wake func(slot int)) *Table {
+	return &Table{index: index{make([]uint16, 16), salt}, wake: wake, requestAt: wire.Never, sweepAt: wire.Never, polishAt: wire.Never}
 }
 
 func (t *Table) cellsOf(r uint16) []cell {
@@ -123,8 +131,11 @@ func (t *Table) Grow(slots int) {
 
 // insert adds a row. This node's own fields are exempt from the limits.
 func (t *Table) insert(id wire.ID, own bool) (r uint16, ok bool) {
-	if !own && (id.Landmark() && t.landmarkRows >= MaxLandmarks || !id.Landmark() && len(t.index)-t.landmarkRows >= MaxFields) {
+	if !own && (id.Landmark() && t.landmarkRows >= MaxLandmarks || !id.Landmark() && t.rowsUsed()-t.landmarkRows >= MaxFields) {
 		return 0, false
+	}
+	if crowded(t.rowsUsed()+1, len(t.index.slots)) {
+		t.reindex()
 	}
 	if n := len(t.free); n > 0 {
 		r, t.free = t.free[n-1], t.free[:n-1]
@@ -132,7 +143,8 @@ func (t *Table) insert(id wire.ID, own bool) (r uint16, ok bool) {
 		r = uint16(len(t.rows))
 		t.rows, t.cells = extend(t.rows, 1), extend(t.cells, len(t.ports))
 	}
-	t.rows[r], t.index[id] = row{id: id, used: true}, r
+	t.rows[r] = row{id: id, use: inUse}
+	*t.slotOf(id) = r + 1
 	if id.Landmark() {
 		t.landmarkRows++
 	}
@@ -153,17 +165,17 @@ func (t *Table) sweep(now time.Duration) {
 	for i := range t.rows {
 		r, w := uint16(i), &t.rows[i]
 		switch {
-		case !w.used || w.said != None:
-		case !w.idle || t.findRequest(r) != nil || slices.ContainsFunc(t.cellsOf(r), func(c cell) bool { return c != 0 }):
-			w.idle, t.sweepAt = true, now+sweepEvery
+		case w.use == unused || w.said != None:
+		case w.use != idle || t.findRequest(r) != nil || slices.ContainsFunc(t.cellsOf(r), func(c cell) bool { return c != 0 }):
+			w.use, t.sweepAt = idle, now+sweepEvery
 		default:
 			if w.id.Landmark() {
 				t.landmarkRows--
 			}
-			delete(t.index, w.id)
 			*w, t.free = row{}, append(t.free, r)
 		}
 	}
+	t.reindex()
 }
 
 // Advance does what is due.
@@ -184,7 +196,7 @@ func (t *Table) Due() time.Duration { return min(t.requestAt, t.sweepAt, t.polis
 
 // Level is this node's voltage in a field, as its friends know it.
 func (t *Table) Level(id wire.ID) Level {
-	if r, ok := t.index[id]; ok {
+	if r, ok := t.find(id); ok {
 		return t.rows[r].said
 	}
 	return None
@@ -206,8 +218,7 @@ func (t *Table) Len() int { return t.held }
 
 // Bytes is the memory that the table takes.
 func (t *Table) Bytes() int {
-	const mapEntry = 25 // a 16-byte slot and a control byte, at a map's usual load
-	size := cap(t.rows)*int(unsafe.Sizeof(row{})) + cap(t.cells)*int(unsafe.Sizeof(cell(0))) + len(t.index)*mapEntry
+	size := cap(t.rows)*int(unsafe.Sizeof(row{})) + cap(t.cells)*int(unsafe.Sizeof(cell(0))) + 2*len(t.index.slots)
 	for _, p := range t.ports {
 		size += 2 * cap(p.queue)
 	}

@@ -3,6 +3,7 @@
 package relay
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -76,7 +77,8 @@ func New(self identity.Self, seed identity.Seed, host Host) *Relay {
 	r := &Relay{id: self.Certificate.Name.ID(), host: host, retryAt: wire.Never, priceAt: wire.Never, load: newLoad(),
 		hot: map[wire.ID]time.Duration{}, tallies: map[wire.ID]Tally{}}
 	r.Links = link.NewSet(self, seed, (*carrier)(r))
-	r.Fields = field.NewTable(r.Links.Wake)
+	salt := seed.Derive("field index")
+	r.Fields = field.NewTable(binary.BigEndian.Uint64(salt[:]), r.Links.Wake)
 	return r
 }
 

@@ -1,0 +1,44 @@
+package field
+
+import "harborline.example/voltmesh/internal/wire"
+
+// An index finds a field's row. It is a hash table of row numbers with linear probing, at 3 to 5 bytes a field.
+// Go's map takes 25, which would be a quarter of a node's routing state.
+type index struct {
+	slots []uint16 // a row's number plus one, or 0; the length is a power of two
+	salt  uint64   // keeps a friend from choosing IDs that collide
+}
+
+// find returns a field's row.
+func (t *Table) find(id wire.ID) (r uint16, ok bool) {
+	entry := *t.slotOf(id)
+	return entry - 1, entry != 0
+}
+
+// slotOf returns the slot that holds an ID, or the empty one where it belongs.
+func (t *Table) slotOf(id wire.ID) *uint16 {
+	slots := t.index.slots
+	for i := wire.Mix(uint64(id) ^ t.index.salt); ; i++ {
+		if slot := &slots[i&uint64(len(slots)-1)]; *slot == 0 || t.rows[*slot-1].id == id {
+			return slot
+		}
+	}
+}
+
+// reindex makes the index anew, with room for one more row.
+func (t *Table) reindex() {
+	size := 16
+	for crowded(t.rowsUsed()+1, size) {
+		size *= 2
+	}
+	t.index.slots = make([]uint16, size)
+	for r := range t.rows {
+		if t.rows[r].use != unused {
+			*t.slotOf(t.rows[r].id) = uint16(r) + 1
+		}
+	}
+}
+
+func crowded(rows, slots int) bool { return 3*rows > 2*slots }
+
+func (t *Table) rowsUsed() int { return len(t.rows) - len(t.free) }
