@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"os"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -57,4 +58,11 @@ func (c *clock) serve(ring func()) error {
 		ring()
 		return false
 	})
+}
+
+// slackenTimers lets the sleeps of all threads run up to 1 ms over. The runtime's monitor thread otherwise wakes every
+// 20 µs during a commit, and hands the work to another thread in the middle of even a quick sync. The alarm has no
+// slack. A system that refuses, or a build with cgo, only uses a little more processor time.
+func slackenTimers() {
+	syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0)
 }

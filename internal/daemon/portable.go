@@ -29,6 +29,8 @@ func (s *socket) serve(handle func([]datagram)) error {
 	}
 }
 
+func slackenTimers() {}
+
 type clock struct {
 	origin time.Time
 	alarm  *time.Timer

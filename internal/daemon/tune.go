@@ -24,6 +24,7 @@ const (
 // TuneRuntime fits the Go runtime to a process that is one node: the core runs on one thread anyway, and routers have
 // little memory. GOMAXPROCS and GOGC in the environment still have the last word.
 func TuneRuntime() {
+	slackenTimers()
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
 	}
