@@ -85,10 +85,11 @@ func (b *Box) parseCursor(prefix, text string) (c cursor, err error) {
 
 // A series is a kind of entry that clients read in order.
 type series struct {
-	prefix string
-	shown  uint64            // the last entry of this boot that may be read
-	freed  map[bootID]uint64 // entries up to these are gone
-	dense  bool              // stop at a hole, because a friend may yet fill it
+	prefix    string
+	shown     uint64            // the last entry of this boot that may be read
+	shownTwin uint64            // and of its twin
+	freed     map[bootID]uint64 // entries up to these are gone
+	dense     bool              // stop at a hole, because a friend may yet fill it
 }
 
 // list visits at most limit entries after a cursor, and returns the cursor to go on from.
@@ -98,20 +99,23 @@ func (b *Box) list(s series, after string, limit int, visit func(value []byte)) 
 		return "", err
 	}
 	for boot, ok := b.nextBoot(s.prefix, c.floor); ok && limit > 0; boot, ok = b.nextBoot(s.prefix, boot+1) {
-		at := position{boot, s.freed[boot]}
+		at, shown, live := position{boot, s.freed[boot]}, s.shown, boot == b.self.boot
+		if boot == b.self.boot.twin() {
+			shown, live = s.shownTwin, true
+		}
 		if i, marked := c.find(boot); marked {
 			at.n = max(at.n, c.marks[i].n)
 		}
 		for key, value := range b.store.Scan(boot.key(s.prefix), position{boot, at.n + 1}.key(s.prefix)) {
 			n := positionOfKey(key, s.prefix).n
-			if limit == 0 || boot == b.self.boot && n > s.shown || boot != b.self.boot && s.dense && n != at.n+1 {
+			if limit == 0 || live && n > shown || !live && s.dense && n != at.n+1 {
 				break
 			}
 			at.n, limit = n, limit-1
 			c.mark(at)
 			visit(value)
 		}
-		for len(c.marks) > maxCursorMarks && c.marks[0].boot < min(boot, b.self.boot) {
+		for len(c.marks) > maxCursorMarks && c.marks[0].boot < min(boot, b.self.boot, b.self.boot.twin()) {
 			c.floor, c.era, c.marks = max(c.floor, c.marks[0].boot+1), b.self.era, c.marks[1:]
 		}
 	}

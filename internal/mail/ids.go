@@ -27,6 +27,9 @@ func newBootID(generation, random uint64, blind bool) bootID {
 	return id
 }
 
+// twin names a second series of entries for a boot, and sorts beside it.
+func (id bootID) twin() bootID { return id ^ 2 }
+
 // blind reports whether the boot may have been unaware of an earlier one.
 func (id bootID) blind() bool { return id&1 == 1 }
 

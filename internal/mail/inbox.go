@@ -12,11 +12,11 @@ import (
 )
 
 type inbox struct {
-	lastEntry, shownEntry uint64 // of this boot
-	inboxBytes            int
-	acked                 map[bootID]uint64
-	unswept               bool // acknowledged entries may still be on disk
-	sweptAt               keeper.Ticket
+	fromOthers, fromSelf entries
+	inboxBytes           int
+	acked                map[bootID]uint64
+	unswept              bool // acknowledged entries may still be on disk
+	sweptAt              keeper.Ticket
 
 	arrivals   map[identity.Name]*arrival
 	stale      timers[*arrival]
@@ -25,6 +25,10 @@ type inbox struct {
 	replyIndex map[replyKey]int
 	unsent     int // receipts that wait for a sync
 }
+
+// entries counts one of this boot's two series. A node's mail to itself has its own, so that it never waits behind
+// mail that is hidden for lack of a keeper.
+type entries struct{ last, shown uint64 }
 
 type entry struct {
 	from   identity.Name
@@ -63,17 +67,17 @@ func (b *Box) inboxFull() bool { return b.inboxBytes >= maxInboxBytes }
 
 // deliver adds an entry. Clients see it once a friend has it too, or a lost disk could make them see it twice.
 func (b *Box) deliver(now time.Duration, e entry) {
-	b.lastEntry++
-	n, value := b.lastEntry, e.encode()
-	b.store.Put(position{b.self.boot, n}.key(inboxKeys), value)
+	boot, run := b.self.boot, &b.fromOthers
+	if e.from == b.name {
+		boot, run = boot.twin(), &b.fromSelf
+	}
+	run.last++
+	n, value := run.last, e.encode()
+	b.store.Put(position{boot, n}.key(inboxKeys), value)
 	b.countEntry(value, +1)
 	b.status.Received++
-	from := e.from
-	if b.shownEntry != n-1 && len(b.kept) > 0 {
-		from = "" // it must not uncover an earlier entry that is not yet kept
-	}
-	b.awaitFor(now, from, func(time.Duration, error) {
-		b.shownEntry = max(b.shownEntry, n)
+	b.awaitFor(now, e.from, func(time.Duration, error) {
+		run.shown = max(run.shown, n)
 		b.host.InboxGrew()
 	})
 }
@@ -81,7 +85,7 @@ func (b *Box) deliver(now time.Duration, e entry) {
 // Inbox returns at most limit messages after the cursor, and the cursor to go on from.
 // With "" it starts at the oldest message that is not acknowledged.
 func (b *Box) Inbox(after string, limit int) (list []Message, next string, err error) {
-	series := series{inboxKeys, b.shownEntry, b.acked, b.history.Fetching || !b.history.Complete && !b.history.Final}
+	series := series{inboxKeys, b.fromOthers.shown, b.fromSelf.shown, b.acked, b.history.Fetching || !b.history.Complete && !b.history.Final}
 	next, err = b.list(series, after, limit, func(value []byte) {
 		if e, err := decodeEntry(value); err == nil {
 			list = append(list, Message{messageID(e.from, e.id), e.from, e.body, e.hops})
@@ -151,7 +155,7 @@ func (b *Box) sweepInbox() {
 		return
 	}
 	for _, boot := range boots[:max(0, len(boots)-maxAckedBoots)] {
-		if first, ok := b.nextBoot(inboxKeys, boot); boot != b.self.boot && (!ok || first != boot) {
+		if first, ok := b.nextBoot(inboxKeys, boot); boot != b.self.boot && boot != b.self.boot.twin() && (!ok || first != boot) {
 			delete(b.acked, boot)
 			b.store.Delete(boot.key(ackedKeys))
 		}
