@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -13,6 +14,8 @@ type History struct {
 	Complete bool
 	// Final says that every friend has answered. If the history is not complete by then, part of it is lost.
 	Final bool
+	// Behind says that the disk is known to be empty, damaged or old.
+	Behind bool
 	// Fetches counts the friends' copies that have been merged.
 	Fetches int
 	// Fetching says that a copy is on its way.
@@ -20,7 +23,11 @@ type History struct {
 }
 
 // History reports what is known as of the last Advance.
-func (s *Store) History() History { return s.recall.History }
+func (s *Store) History() History {
+	h := s.recall.History
+	h.Behind = s.recall.behind
+	return h
+}
 
 type recall struct {
 	History
@@ -122,6 +129,14 @@ func (s *Store) onPage(now time.Duration, f *friend, fr frame) bool {
 	return sound
 }
 
+// overtaken reports whether a spoilt copy went further than that mark, which suggests that its holder was rolled back.
+func (s *Store) overtaken(m mark) bool {
+	return slices.ContainsFunc(s.friends, func(f *friend) bool {
+		at := f.first.place
+		return at.serial == 0 && at.boot == m.boot && at.ticket > m.ticket
+	})
+}
+
 // judgeHistory decides from the friends' first answers whether the history is complete.
 //
 // A node with a single friend in reach has that friend as its only keeper, so strictly only an answer from every
@@ -154,7 +169,7 @@ func (s *Store) judgeHistory(now time.Duration) {
 		h := f.first
 		current := h.keeper && h.version == newest
 		anyCopy = anyCopy || h.place.boot != 0
-		anyWhole = anyWhole || h.whole
+		anyWhole = anyWhole || h.whole && !s.overtaken(h.place.mark)
 		keeperHasCopy = keeperHasCopy || current && h.place.boot != 0
 		vouched = vouched || current && h.whole && newest == r.version
 	}

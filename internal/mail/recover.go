@@ -30,6 +30,9 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		return wire.Never
 	}
 	talkAt, openAt := wire.Never, b.bootedAt+alonePatience
+	if h.Behind {
+		openAt = b.bootedAt + lostPatience
+	}
 	switch {
 	case h.Complete || h.Final:
 		talkAt, openAt = now, now
