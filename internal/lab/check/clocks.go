@@ -24,6 +24,7 @@ func (l *life) deadlineSlack(first, last, deadline time.Duration) (early, late t
 	if len(l.steps) == 0 {
 		return 0, 0
 	}
+	started := first
 	for _, off := range l.off {
 		if off.To < first || off.From > last {
 			continue
@@ -41,11 +42,11 @@ func (l *life) deadlineSlack(first, last, deadline time.Duration) (early, late t
 			doubted = doubted || step.At <= off.To && clockError.Abs() > believableError && !l.stepsBetween(step.At, off.From)
 		}
 		if doubted && off.To != forever {
-			late += off.To - off.From + max(time.Second, deadline/readingsPerDeadline)
-			if next := l.off.Next(off.To); next.From < l.absent.Next(off.From).To {
-				late += next.From - off.To // it was killed again before it had caught up, and so wrote nothing
-			}
+			// It wrote nothing while it was paused, full or catching up just before.
+			from := min(max(l.absent.Next(off.From).From, started), off.From)
+			late += off.To - from + max(time.Second, deadline/readingsPerDeadline)
 		}
+		started = off.To
 	}
 	return early, late
 }

@@ -10,7 +10,8 @@ import (
 // A message is all that clients saw of one row.
 type message struct {
 	offered  time.Duration // the first attempt
-	answered time.Duration // the last
+	tried    time.Duration // the last
+	answered time.Duration
 	arrived  time.Duration // the first intact read at the destination, or forever
 	left     time.Duration // when it stopped being pending, or forever
 	settled  time.Duration // when it reached a final state, or forever
@@ -56,6 +57,7 @@ func (j *judge) takeOffers() error {
 			continue // says nothing of the first attempt
 		}
 		m.recorded, m.answer, m.answered, m.id, m.copies = true, o.Answer, o.Answered, o.ID, int32(o.Copies)
+		m.tried = o.At
 		m.unsure = m.unsure || o.Answer == history.NoAnswer
 	}
 	j.r.OfferLagMaxMs = lag.max()

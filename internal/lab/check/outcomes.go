@@ -120,9 +120,9 @@ func (j *judge) checkFate(row int) {
 // senderErased reports whether the scenario erased every copy that a message's sender made. One that says it made
 // fewer than it would like is given time to notice that a friend is back, but those that it claims must be gone.
 func (j *judge) senderErased(r scenario.Row, m *message) bool {
-	friendLost := func(e scenario.Edge) bool { return j.lives[e.Friend].lost(m.offered, m.answered) != forever }
+	friendLost := func(e scenario.Edge) bool { return j.lives[e.Friend].lost(m.tried, m.answered) != forever }
 	maybeAlone := m.copies <= 1 || m.copies == keepers && slices.ContainsFunc(j.edges[r.From], friendLost)
-	return j.erasedAt(r.From, m.offered, m.answered, maybeAlone) || maybeAlone && j.erasedAt(r.From, m.offered, m.answered, false)
+	return j.erasedAt(r.From, m.tried, m.answered, maybeAlone) || maybeAlone && j.erasedAt(r.From, m.tried, m.answered, false)
 }
 
 // unreadable reports whether a delivered message may still lie in an inbox that its client had no chance to read.

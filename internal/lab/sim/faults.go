@@ -67,6 +67,7 @@ func (s *station) kill(keepBatch bool) {
 	}
 	if keepBatch {
 		s.Complete()
+		s.damaged = false
 	}
 	s.Drop()
 	s.setState(killed)
@@ -118,7 +119,7 @@ func (s *station) setState(state runState) {
 // Snapshot copies what a node has synced.
 func (n *Network) Snapshot(name identity.Name) {
 	s := n.station(name)
-	s.snapshot = s.Clone()
+	s.snapshot, s.snapshotDamaged = s.Clone(), s.damaged
 }
 
 // Rollback puts a killed node's last snapshot back. The node is not told.
@@ -127,11 +128,14 @@ func (n *Network) Rollback(name identity.Name) {
 	if s.snapshot == nil {
 		panic(fmt.Sprintf("sim: %s has no snapshot", name))
 	}
-	s.Memory = s.snapshot.Clone()
+	s.Memory, s.damaged = s.snapshot.Clone(), s.snapshotDamaged
 }
 
 // Wipe erases a killed node's disk.
-func (n *Network) Wipe(name identity.Name) { n.killedStation(name).Memory = &disk.Memory{} }
+func (n *Network) Wipe(name identity.Name) {
+	s := n.killedStation(name)
+	s.Memory, s.damaged = &disk.Memory{}, false
+}
 
 // Damage erases the records of a killed node that lose picks, as failed checksums would, and has its store
 // report damage at the next boot.

@@ -68,7 +68,8 @@ type station struct {
 	snapshot *disk.Memory
 	writes   int
 	diskFull bool
-	damaged  bool // for the next boot
+	// As a real store does, it reports damage at each boot until a commit has followed.
+	damaged, snapshotDamaged bool
 
 	clockError  time.Duration
 	clockFrozen bool
@@ -142,7 +143,7 @@ func (s *station) process() *node.Node {
 	if err != nil {
 		panic(err)
 	}
-	s.node, s.damaged = made, false
+	s.node = made
 	return made
 }
 
@@ -218,6 +219,7 @@ func (s *station) endSync() {
 		err = mail.ErrDiskFull
 	} else {
 		s.Complete()
+		s.damaged = false
 	}
 	s.node.Synced(s.clock(), err)
 	s.advance()
