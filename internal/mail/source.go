@@ -144,7 +144,7 @@ func (b *Box) rebuildSources(complete bool) {
 			proved := progress{next: 1}
 			proved.take(e.number)
 			src := b.source(e.from)
-			if in := src.find(e.id.boot); e.number > 1 && (in == nil || in.next < e.number) {
+			if in := src.find(e.id.boot); !complete && e.number > 1 && (in == nil || in.next < e.number) {
 				proved = progress{floor: e.number, next: e.number + 1} // those before it may have been read and freed
 			}
 			src.merge(&source{current: e.id.boot, writer: at.boot, streams: []inflow{{e.id.boot, proved}}}, 0)
