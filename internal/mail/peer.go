@@ -25,6 +25,7 @@ type peer struct {
 	leastRTT          time.Duration // a path that is long, and not just queued, regains its window quickly
 	congestedAt       time.Duration // when the window last shrank for a mark; 0 if never
 	waitingSince      time.Duration
+	flowedAt          time.Duration // when a piece last left or arrived; 0 once they are taken for lost
 	echoedAt          time.Duration // when the newest request that was answered had left
 	probedAt          time.Duration
 	wokenAt           time.Duration

@@ -117,6 +117,7 @@ func (b *Box) sendPieces(now time.Duration, s *stream) {
 		after = l.number
 	}
 	for i := range burst {
+		s.peer.flowedAt = now
 		burst[i].urgent = i == len(burst)-1
 		b.office.Send(now, s.peer.name, post.Body, burst[i].encode())
 	}
@@ -182,6 +183,12 @@ func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
 		s.have, p.full = c.have, c.full
 	}
 	p.steer(now, pieces, c.congested)
+	// A probe that left long after the last piece has found none of them, and no queue that they could be in.
+	if pieces > 0 {
+		p.flowedAt = now
+	} else if fresh && p.flowedAt != 0 && now-age >= p.flowedAt+probeInterval && !p.full && !p.congestedWithin(now, 3*congestionSpan) {
+		again, p.flowedAt = true, 0
+	}
 	if moved = moved || again || pieces > 0; again {
 		p.rewind()
 	}
