@@ -24,10 +24,10 @@ func (j *judge) copiesExplain(r scenario.Row, since, end time.Duration) bool {
 func (j *judge) copyTime(r scenario.Row, since, end time.Duration) time.Duration {
 	var longest time.Duration
 	for _, node := range []int{r.From, r.To} {
-		slowest, bytes := j.widestPath(r.From, r.To), 0
+		slowest, bytes := j.widestPath(r.From, r.To, since, end), 0
 		for _, e := range j.edges[node] {
-			if l := j.s.Links[e.Link]; l.Usable() {
-				slowest = min(slowest, acknowledgedRate(l))
+			if j.s.Links[e.Link].Usable() {
+				slowest = min(slowest, j.acknowledgedRate(e.Link, since, end))
 			}
 		}
 		for row, other := range j.s.Traffic {
@@ -44,16 +44,30 @@ func (j *judge) copyTime(r scenario.Row, since, end time.Duration) time.Duration
 	return crossings * longest
 }
 
-// acknowledgedRate is the bytes a second that cross a link and are known to have.
-func acknowledgedRate(l scenario.Link) float64 { return goodput(l) * (1 - l.Loss) }
+// acknowledgedRate is the bytes a second that cross a link and are known to have, at its worst between two times.
+func (j *judge) acknowledgedRate(link int, since, end time.Duration) float64 {
+	l := j.s.Links[link]
+	calm, worst := l.Loss, l.Loss
+	for _, f := range j.s.Faults {
+		if f.Target != link || f.At > end || f.Action != scenario.Disturb && f.Action != scenario.Calm {
+			continue
+		}
+		if f.At <= since {
+			worst = calm
+		}
+		worst = max(worst, min(f.Air.Loss, scenario.MaxPathLoss))
+	}
+	l.Loss = worst
+	return goodput(l) * (1 - l.Loss)
+}
 
 // widestPath is the rate of the slowest link on the best path, with no link down.
-func (j *judge) widestPath(from, to int) float64 {
+func (j *judge) widestPath(from, to int, since, end time.Duration) float64 {
 	width := make([]float64, len(j.edges))
 	width[from] = math.Inf(1)
 	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
 		for _, e := range j.edges[queue[0]] {
-			if w := min(width[queue[0]], acknowledgedRate(j.s.Links[e.Link])); w > width[e.Friend] {
+			if w := min(width[queue[0]], j.acknowledgedRate(e.Link, since, end)); w > width[e.Friend] {
 				width[e.Friend], queue = w, append(queue, e.Friend)
 			}
 		}

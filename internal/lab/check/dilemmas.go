@@ -51,6 +51,23 @@ func (j *judge) dilemma(key string, is func() bool) bool {
 	return true
 }
 
+// lateForAReason counts a row that was refused, or that waited from since until end, if it is one of the cases.
+func (j *judge) lateForAReason(r scenario.Row, m *message, since, end time.Duration) bool {
+	if m.answer.Refused() {
+		return j.dilemma(SlowCopies, func() bool {
+			return m.answer == history.CatchingUp && j.copiesExplain(r, since, end) ||
+				m.answer == history.Busy && j.copyTime(r, since, end) > resumeWithin
+		})
+	}
+	if m.state == history.Expired && m.settled < m.offered+r.Deadline && j.unordered(r, m, m.settled) {
+		return true // counted as an early failure
+	}
+	held := func(node int) bool { return j.heldAway(node, m.offered, since, since+resumeWithin) }
+	return j.dilemma(DilemmaUnknown, func() bool { return m.state == history.Unknown && m.arrived == forever && j.unknowable(r, m) }) ||
+		j.dilemma(DilemmaHeld, func() bool { return held(r.From) || m.settled < m.arrived && held(r.To) }) ||
+		j.dilemma(SlowCopies, func() bool { return j.copiesExplain(r, since, end) })
+}
+
 // startedBlind reports whether a node started between two times, and had no way to learn all of its history:
 // some friend was out of reach by every path, or may have lost or failed to write what it held.
 func (j *judge) startedBlind(node int, first, last time.Duration) bool {

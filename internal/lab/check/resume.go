@@ -37,17 +37,9 @@ func (j *judge) checkResumed(row int) {
 	switch {
 	case j.overload.exempts(r.From, r.To, m.offered, since+resumeWithin, backlog):
 		j.r.Exempt++
-	case m.state == history.Unknown && m.arrived == forever && j.dilemma(DilemmaUnknown, func() bool { return j.unknowable(r, m) }):
+	case j.dilemmas && j.lateForAReason(r, m, since, last+resumeWithin):
 	case m.answer.Refused():
 		j.violation(late, "late_resume", j.aboutRow(row), "refused (%s) %s, when a path had been up for 30 s", m.answer, moment(m.answered))
-	case m.state == history.Expired && j.dilemmas && m.settled < m.offered+r.Deadline && j.unordered(r, m, m.settled): // counted already
-	case j.dilemma(DilemmaHeld, func() bool {
-		return j.heldAway(r.To, m.offered, since, since+resumeWithin) && !m.state.Open() && m.settled < m.arrived
-	}):
-	case j.dilemma(DilemmaHeld, func() bool { return j.heldAway(r.From, m.offered, since, since+resumeWithin) }):
-	case j.dilemma(SlowCopies, func() bool {
-		return (m.answer == history.CatchingUp || !m.answer.Refused()) && j.copiesExplain(r, since, last+resumeWithin)
-	}):
 	default:
 		j.violation(late, "late_resume", j.aboutRow(row), "a path was up for 30 s, starting %s; it arrived %s, and ended as %s",
 			moment(since), moment(m.arrived), m.state)
