@@ -12,6 +12,9 @@ import (
 // A node that restarts may have to fetch its copy as well.
 const crossings = 4
 
+// A sender can't know what a path holds, so it starts with about this many bytes in a round trip.
+const firstWindow = 8000
+
 // copiesExplain reports whether a wait from since until end overran resumeWithin by no more than copyTime.
 func (j *judge) copiesExplain(r scenario.Row, since, end time.Duration) bool {
 	extra := j.copyTime(r, since, end)
@@ -19,7 +22,8 @@ func (j *judge) copiesExplain(r scenario.Row, since, end time.Duration) bool {
 	return extra > 0 && (end <= due || !j.joined.throughout(r.From, r.To, since, due))
 }
 
-// copyTime is what the mail that was open at either end of a row, between two times, needs for its crossings.
+// copyTime is what the mail that was open at either end of a row, between two times or just before, needs for its
+// crossings.
 // It is zero unless one crossing takes a second.
 func (j *judge) copyTime(r scenario.Row, since, end time.Duration) time.Duration {
 	var longest time.Duration
@@ -32,11 +36,12 @@ func (j *judge) copyTime(r scenario.Row, since, end time.Duration) time.Duration
 		}
 		for row, other := range j.s.Traffic {
 			m := &j.messages[row]
-			if (other.From == node || other.To == node) && (m.answer == history.Accepted || m.unsure) && m.offered < end && m.settled > since {
+			if (other.From == node || other.To == node) && (m.answer == history.Accepted || m.unsure) && m.offered < end && m.settled > since-resumeWithin {
 				bytes += wireBytes(other.Bytes)
 			}
 		}
-		longest = max(longest, time.Duration(float64(bytes)/max(1, slowest)*float64(time.Second)))
+		longest = max(longest, time.Duration(float64(bytes)/max(1, slowest)*float64(time.Second)),
+			time.Duration(bytes/firstWindow)*j.roundTrip(r.From, r.To))
 	}
 	if longest < time.Second {
 		return 0
@@ -73,4 +78,20 @@ func (j *judge) widestPath(from, to int, since, end time.Duration) float64 {
 		}
 	}
 	return width[to]
+}
+
+// roundTrip is the mean time there and back by the quickest path, resends included, with no link down.
+func (j *judge) roundTrip(from, to int) time.Duration {
+	times := map[int]time.Duration{from: 0}
+	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
+		for _, e := range j.edges[queue[0]] {
+			if l := j.s.Links[e.Link]; l.Usable() {
+				t := times[queue[0]] + time.Duration(2*float64(l.Delay)/(1-l.Loss)/(1-l.Loss))
+				if known, ok := times[e.Friend]; !ok || t < known {
+					times[e.Friend], queue = t, append(queue, e.Friend)
+				}
+			}
+		}
+	}
+	return times[to]
 }

@@ -27,7 +27,7 @@ const (
 	// DilemmaUndone is a message that arrived again, or expired, after its arrival was erased from every disk.
 	DilemmaUndone = "dilemma_undone"
 	// SlowCopies is no dilemma, but the price of two keepers. It is a message or a verdict that was late by no more
-	// than large messages took to be copied over a slow link.
+	// than large messages took to be copied over a slow or very long way.
 	SlowCopies = "slow_copies"
 )
 
