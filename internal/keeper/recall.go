@@ -20,6 +20,8 @@ type History struct {
 	Fetches int
 	// Fetching says that a copy is on its way.
 	Fetching bool
+	// Flowing says that one is, from a friend whose link is up.
+	Flowing bool
 }
 
 // History reports what is known as of the last Advance.
@@ -145,7 +147,7 @@ func (s *Store) overtaken(m mark) bool {
 func (s *Store) judgeHistory(now time.Duration) {
 	r := &s.recall
 	answers, witnesses, newest := 0, 0, uint64(0)
-	r.Fetching = false
+	r.Fetching, r.Flowing = false, false
 	for _, f := range s.friends {
 		if !f.answered && f.mergedAt != 0 && f.mergedAt <= s.durable {
 			f.answered = true
@@ -158,7 +160,7 @@ func (s *Store) judgeHistory(now time.Duration) {
 				witnesses++
 			}
 		}
-		r.Fetching = r.Fetching || f.fetch != nil
+		r.Fetching, r.Flowing = r.Fetching || f.fetch != nil, r.Flowing || f.fetch != nil && f.up
 		newest = max(newest, f.first.version)
 	}
 	if r.Final {

@@ -79,6 +79,7 @@ const (
 	historyPatience = 10 * time.Second // from the first link, before it does without a complete history
 	fetchPatience   = 20 * time.Second // the same, while a copy is still coming in
 	shortLife       = historyPatience  // a deadline that is over by the time that a boot goes blind
+	longestFetch    = 2 * time.Minute  // that recovered letters wait for the rest of a copy
 	lobbyPatience   = 2 * time.Second  // before an offer is told that the node is catching up
 	linger          = time.Second      // before a letter's era is written down
 	outcomePatience = time.Second      // for the keepers, before an outcome is shown without them

@@ -155,6 +155,10 @@ func (b *Box) expect(now time.Duration, p *peer) {
 }
 
 func (b *Box) onTimeout(now time.Duration, p *peer) {
+	if p.waitingSince == 0 { // nothing has been sent yet
+		b.dispatch(p)
+		return
+	}
 	if p.heldUp = b.office.Queued(p.name) > 0; p.heldUp {
 		b.expect(now, p) // the last copy has not even left
 		return

@@ -34,6 +34,13 @@ func (b *Box) pump(now time.Duration, p *peer) {
 	if !b.takeTurn(now, p) {
 		return
 	}
+	// A copy comes back in no order. A letter that left now could pass one that is still on its way, and void it.
+	if head.recovered && b.history.Flowing && !b.history.Complete && now < b.bootedAt+longestFetch {
+		if !p.armed() {
+			b.timeouts.set(p, now+linger)
+		}
+		return
+	}
 	if b.locate(now, p) {
 		if !p.stalled {
 			b.sendPieces(now, head.stream)
