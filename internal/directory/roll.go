@@ -16,8 +16,9 @@ import (
 const (
 	rollLandmarks = 16
 	rollLife      = time.Minute
-	rollRetry     = 2 * time.Second // for the first few calls, in case of loss
-	mostOnRoll    = 4096            // at one anchor; a fair share in a network of 400,000 is about 1,300
+	rollRetry     = 2 * time.Second // the first seconds of a flood are hot everywhere
+	rollCalls     = 8
+	mostOnRoll    = 4096 // at one anchor; a fair share in a network of 400,000 is about 1,300
 	rollPage      = relay.MaxPayload/wire.IDSize - 8
 )
 
@@ -49,7 +50,7 @@ func (d *Directory) Near(now time.Duration, id wire.ID) bool {
 		}
 		r.answered, r.calls = map[wire.ID]bool{}, 0
 	}
-	if r.calls == 0 || r.calls < 3 && now-r.calledAt > rollRetry {
+	if r.calls == 0 || r.calls < rollCalls && now-r.calledAt > rollRetry {
 		r.calls, r.calledAt = r.calls+1, now
 		nearest := slices.SortedStableFunc(slices.Values(d.landmarks), func(a, b wire.ID) int { return cmp.Compare(d.distance(a), d.distance(b)) })
 		for _, landmark := range nearest[:min(len(nearest), rollLandmarks)] {

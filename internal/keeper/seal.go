@@ -24,9 +24,9 @@ func readSlot(r *wire.Reader) (s slot) {
 
 // A sealer hides facts from their keepers.
 type sealer struct {
-	aead    cipher.AEAD
-	slots   hash.Hash
-	nonces  *rand.ChaCha8 // seeded at each boot, so an old disk cannot repeat a nonce
+	aead   cipher.AEAD
+	slots  hash.Hash
+	nonces *rand.ChaCha8 // seeded at each boot, so an old disk cannot repeat a nonce
 }
 
 func newSealer(secret identity.Seed, nonces *rand.ChaCha8) sealer {

@@ -19,6 +19,8 @@ const (
 	leastTurns = 2
 	// A node stays pressed for this long after the last word of congestion.
 	pressedFor = 20 * time.Second
+	// Notices put a resend off for this long at most, since a relay may lie.
+	longestQueued = 20 * time.Second
 	// It refuses nothing for this long at first, while it learns which names are near.
 	learnNear = 500 * time.Millisecond
 	// While it is, waiting peers are looked through this often for any that have turned out to be near.
@@ -58,7 +60,7 @@ func (c *crowd) markedWithin(now, span time.Duration) bool {
 // far reports whether mail for a name may have to cross the hot link.
 func (b *Box) far(now time.Duration, to identity.Name) bool {
 	p := b.peers[to]
-	return p != nil && p.congestedWithin(now, 3*pressedFor) || !b.office.Near(now, to)
+	return p != nil && (p.markedInARow >= 2 && p.congestedWithin(now, 3*pressedFor) || now < p.queuedUntil) || !b.office.Near(now, to)
 }
 
 // takeTurn reports whether something may be sent to the peer now. If not, it is dispatched when its turn comes.
@@ -157,6 +159,9 @@ func (c *crowd) notePath(now time.Duration, congested bool) {
 // steerCrowd takes a receipt that shows progress.
 func (b *Box) steerCrowd(now time.Duration, p *peer, rtt time.Duration, congested bool) {
 	c := &b.crowd
+	if p.markedInARow++; !congested {
+		p.markedInARow, p.queuedUntil = 0, 0
+	}
 	if congested || p.turn == hasTurn {
 		c.notePath(now, congested)
 	}
@@ -171,9 +176,21 @@ func (b *Box) steerCrowd(now time.Duration, p *peer, rtt time.Duration, congeste
 	b.endTurn(now, p)
 }
 
+// Delayed takes a relay's word that a body for that name is queued there.
+func (b *Box) Delayed(now time.Duration, name identity.Name, next time.Duration) {
+	if p := b.peers[name]; p != nil && p.armed() {
+		p.queuedUntil = max(p.queuedUntil, now+next+congestedQueue)
+		p.steer(now, 0, true)
+		b.crowd.notePath(now, true)
+	}
+}
+
 // onlyQueued reports whether a peer's silence is explained by the queues that this node's mail has lately met.
 func (b *Box) onlyQueued(now time.Duration, p *peer) bool {
 	c := &b.crowd
+	if now < p.queuedUntil && now-p.waitingSince < longestQueued {
+		return true
+	}
 	suspect := p.congested(now) || p.turn == hasTurn && (c.pressed || c.marks > 0.4 && c.markedWithin(now, congestedQueue))
 	return suspect && now-p.waitingSince < max(congestedQueue, 2*c.rtt, 2*p.rtt)
 }

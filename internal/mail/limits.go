@@ -93,6 +93,7 @@ const (
 	wakeInterval    = 200 * time.Millisecond
 	congestionSpan  = 10 * time.Second // for which a path counts as congested after a mark
 	congestedQueue  = 3 * time.Second  // of mail accepted for a congested path
+	delayedQueue    = 10 * time.Second // the same for a few letters, once a relay has said that it holds one
 	clearQueue      = 20 * time.Second // and for a clear one
 	modestPatience  = time.Minute
 	heldPatience    = 30 * time.Second // for the rest of a message

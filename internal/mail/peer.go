@@ -35,6 +35,8 @@ type peer struct {
 	heldUp            bool // at the last timeout, its pieces had not even left
 	heard             bool // since the last timeout
 	turn              turn
+	queuedUntil       time.Duration // a relay has said that it holds a copy
+	markedInARow      int           // receipts
 	dispatched        bool
 }
 
@@ -59,7 +61,7 @@ func (b *Box) rest(p *peer) {
 		delete(b.peers, p.name)
 	}
 	p.streams, p.tries, p.stalled, p.full, p.probedAt = nil, 0, false, false, 0
-	p.window = min(p.window, firstWindow)
+	p.window, p.queuedUntil = min(p.window, firstWindow), 0
 }
 
 // dispatch has the next Advance send what the peer's window allows.
@@ -246,6 +248,9 @@ func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
 	}
 	if p.letters < shortQueue {
 		return nil
+	}
+	if wait := max(p.rtt, now-p.waitingSince) * time.Duration(p.letters) / time.Duration(p.room(now)); now < p.queuedUntil && wait > delayedQueue {
+		return &Busy{"the path to " + string(p.name) + " is congested", min(wait.Round(time.Second), time.Minute)}
 	}
 	// One burst, or a few large letters, fill any slow link for a while. That is no sign of overload.
 	modest, patience := p.letters < modestLetters && p.bytes < modestBytes, congestedQueue

@@ -19,13 +19,18 @@ type desk struct {
 	got    []Datagram
 }
 
-func (*desk) Transmit(netip.AddrPort, []byte)             {}
-func (*desk) Seen(*link.Link, *relay.Packet)              {}
-func (*desk) LinkChanged(time.Duration, *link.Link, bool) {}
-func (*desk) LookedUp(time.Duration, bool)                {}
-func (*desk) Reachable(time.Duration, identity.Name)      {}
-func (d *desk) Arrived(_ time.Duration, p *relay.Packet)  { d.caught = p }
-func (d *desk) Receive(_ time.Duration, got Datagram)     { d.got = append(d.got, got) }
+func (*desk) Transmit(netip.AddrPort, []byte)                     {}
+func (*desk) Delayed(time.Duration, *relay.Packet, time.Duration) {}
+func (*desk) Seen(*link.Link, *relay.Packet)                      {}
+func (*desk) LinkChanged(time.Duration, *link.Link, bool)         {}
+func (*desk) LookedUp(time.Duration, bool)                        {}
+func (*desk) Reachable(time.Duration, identity.Name)              {}
+func (d *desk) Arrived(_ time.Duration, p *relay.Packet)          { d.caught = p }
+func (d *desk) Receive(_ time.Duration, got Datagram)             { d.got = append(d.got, got) }
+
+type user struct{ *desk }
+
+func (user) Delayed(time.Duration, identity.Name, time.Duration) {}
 
 func newDesk(network byte, name identity.Name) *desk {
 	authority, keys := identity.NewKeys(identity.Seed{network}), identity.NewKeys(identity.Seed{network}.Derive(string(name)))
@@ -33,7 +38,7 @@ func newDesk(network byte, name identity.Name) *desk {
 	d := &desk{}
 	r := relay.New(self, identity.Seed{}, d)
 	d.Service = NewService(self, identity.Seed{1}, r)
-	d.Directory, d.User = directory.New(0, self, identity.Seed{}, false, r, d.Found), d
+	d.Directory, d.User = directory.New(0, self, identity.Seed{}, false, r, d.Found), user{d}
 	return d
 }
 
@@ -89,6 +94,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(p.Payload)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		clinic := newDesk(1, "clinic")
+		clinic.Service.Receive(0, &relay.Packet{Kind: relay.Notice, Payload: payload})
 		if clinic.take(&relay.Packet{From: p.From, Payload: payload}); len(clinic.got) > 0 != bytes.Equal(payload, p.Payload) {
 			t.Fatalf("got %+v", clinic.got)
 		}

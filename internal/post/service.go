@@ -20,6 +20,8 @@ const mostUnopened = 128
 type User interface {
 	Receive(now time.Duration, d Datagram)
 	Reachable(now time.Duration, name identity.Name)
+	// Delayed says that a body for that name is queued on its way, and that more will be heard within next if it stays so.
+	Delayed(now time.Duration, name identity.Name, next time.Duration)
 	LookedUp(now time.Duration, congested bool)
 }
 
@@ -73,9 +75,9 @@ func (s *Service) Carried(friend identity.Name) (given, gone uint64) {
 	return t.Given, t.Gone
 }
 
-// Receive takes a sealed packet that has arrived.
+// Receive takes a sealed packet or a notice that has arrived.
 func (s *Service) Receive(now time.Duration, packet *relay.Packet) {
-	if !s.open(now, packet) {
+	if packet.Kind == relay.Notice && !s.hearNotice(now, packet.Payload) || packet.Kind != relay.Notice && !s.open(now, packet) {
 		s.BadDatagrams++
 	}
 }

@@ -57,8 +57,9 @@ func (s *station) Transmit(to netip.AddrPort, packet []byte) {
 		heap.Push(&n.air, datagram{n.now + 5*time.Millisecond, s.address, to, slices.Clone(packet)})
 	}
 }
-func (*station) Seen(*link.Link, *Packet)                    {}
-func (*station) LinkChanged(time.Duration, *link.Link, bool) {}
+func (*station) Delayed(time.Duration, *Packet, time.Duration) {}
+func (*station) Seen(*link.Link, *Packet)                      {}
+func (*station) LinkChanged(time.Duration, *link.Link, bool)   {}
 func (s *station) Arrived(now time.Duration, p *Packet) {
 	s.net.arrived[binary.BigEndian.Uint32(p.Payload)] = now
 }

@@ -80,6 +80,8 @@ const (
 	Trace
 	// TraceAnswer brings those names back.
 	TraceAnswer
+	// Notice tells a sender that its body is queued.
+	Notice
 	kinds
 )
 
@@ -133,7 +135,7 @@ func readPacket(r *wire.Reader) (*Packet, error) {
 		near: flags&nearBit != 0, fallbacks: flags >> fallbacksShift,
 		Hops: r.Int(HopLimit), From: r.ID(), To: Address{r.ID(), ReadAnchors(r)},
 	}
-	if p.Kind >= kinds || r.Len() > MaxPayload {
+	if r.Len() > MaxPayload {
 		r.Fail()
 	}
 	p.Payload = slices.Clone(r.Rest())

@@ -18,7 +18,7 @@ import (
 // The gate bounds all bodies together. A full node takes only those that have come further than any that it
 // holds. The body that has come furthest in the whole network can therefore always move, so gates can't deadlock.
 const (
-	stopAt, goAt  = 48, 24 // bodies held for one destination
+	stopAt, goAt  = 48, 24 // the excess of bodies held for one destination
 	closeAt       = 2048   // bodies held in all
 	openAt        = closeAt / 2
 	mostBodies    = 8 * closeAt // reached only if friends ignore the gate
@@ -33,6 +33,7 @@ type load struct {
 	bodies, others int
 	directory      map[[3]uint64]bool // by repeatKey
 	byDestination  map[wire.ID]backlog
+	flows          map[[2]wire.ID]flow
 	gate           int // friends may send only bodies with at least this many hops behind them
 	reviewAt       time.Duration
 	byHops         map[int]int // bodies
@@ -40,13 +41,18 @@ type load struct {
 
 type backlog struct {
 	bodies  int
+	flows   int
 	unsent  int           // this node's own that wait for a link
 	stopped uint64        // by slot
 	since   time.Duration // of the oldest stop
 }
 
+// excess allows each sender two bodies. Only a queue that holds every sender can be fair to them: if they were
+// stopped further back, those who join the way last would take most of it.
+func (b backlog) excess() int { return b.bodies - 2*b.flows }
+
 func newLoad() load {
-	return load{directory: map[[3]uint64]bool{}, byDestination: map[wire.ID]backlog{}, byHops: map[int]int{}, reviewAt: wire.Never}
+	return load{flows: map[[2]wire.ID]flow{}, directory: map[[3]uint64]bool{}, byDestination: map[wire.ID]backlog{}, byHops: map[int]int{}, reviewAt: wire.Never}
 }
 
 // noteQueued counts a packet into a queue, or out of one.
@@ -88,8 +94,11 @@ func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
 		return false
 	}
 	b := l.byDestination[p.To.ID]
-	b.bodies++
-	l.byDestination[p.To.ID] = b
+	f := l.flows[flowOf(p)]
+	if b.bodies, f.bodies = b.bodies+1, f.bodies+1; f.bodies == 1 {
+		b.flows++
+	}
+	l.byDestination[p.To.ID], l.flows[flowOf(p)] = b, f
 	l.bodies++
 	if l.byHops[p.Hops]++; l.bodies >= closeAt && max(1, p.Hops) > l.gate {
 		r.setGate(now, max(1, r.furthestBody()))
@@ -113,7 +122,13 @@ func (r *Relay) endCustody(p *Packet) {
 		delete(l.byHops, p.Hops)
 	}
 	b := l.byDestination[p.To.ID]
-	if b.bodies--; b.bodies <= goAt && b.stopped != 0 {
+	if f := l.flows[flowOf(p)]; f.bodies > 1 {
+		l.flows[flowOf(p)] = flow{f.bodies - 1, f.noticeAt}
+	} else {
+		delete(l.flows, flowOf(p))
+		b.flows--
+	}
+	if b.bodies--; b.excess() <= goAt && b.stopped != 0 {
 		for slot := range r.ports {
 			if b.stopped>>slot&1 == 1 {
 				r.tellStop(slot, p.To.ID, false)
@@ -129,7 +144,7 @@ func (r *Relay) endCustody(p *Packet) {
 // pushBack stops the friend who brought a body, if too many wait for its destination.
 func (r *Relay) pushBack(now time.Duration, slot int, p *Packet) {
 	b := r.load.byDestination[p.To.ID]
-	if p.Kind != Body || b.bodies < stopAt {
+	if p.Kind != Body || b.excess() < stopAt {
 		return
 	}
 	if b.stopped == 0 || now-b.since > stopLapse/2 {

@@ -20,6 +20,8 @@ const (
 	// HotFor is how long a small field stays hot after its last backlog.
 	HotFor = 30 * time.Second
 
+	hotAt = 24 // bodies held for one destination
+
 	targetUse   = 0.6
 	priceGain   = 1.0
 	fastestRise = 1.5 // nepers a step
@@ -72,9 +74,6 @@ func (r *Relay) charge(now time.Duration, slot int, p *Packet) {
 	if t.sent += p.wireSize(); p.Kind == Body {
 		t.waited = min(t.waited, now-p.since)
 	}
-	if r.priceAt == wire.Never {
-		r.priceAt = now + PriceStep
-	}
 }
 
 // wait estimates how long a link needs to empty its queue.
@@ -103,7 +102,7 @@ func (r *Relay) resistQueues(currents []field.Current) {
 // heat lets prices act on the fields of destinations that are flooded through this node.
 func (r *Relay) heat(now time.Duration) {
 	for to, b := range r.load.byDestination {
-		if b.bodies >= goAt {
+		if b.bodies >= hotAt {
 			r.hot[to] = now + HotFor
 		}
 	}
@@ -118,6 +117,7 @@ func (r *Relay) heat(now time.Duration) {
 func (r *Relay) reprice(now time.Duration) {
 	r.priceAt = wire.Never
 	r.heat(now)
+	r.sendNotices(now)
 	for l := range r.Links.All() {
 		p := &r.ports[l.Slot]
 		t, use, wait := &p.toll, 0.0, r.wait(l.Slot)

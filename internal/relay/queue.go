@@ -136,7 +136,8 @@ func (q *queue) drain() (packets []*Packet) {
 	return packets
 }
 
-func (r *Relay) enqueue(slot int, p *Packet) {
+func (r *Relay) enqueue(now time.Duration, slot int, p *Packet) {
+	r.priceAt = min(r.priceAt, now+PriceStep)
 	r.order++
 	p.order = r.order
 	r.ports[slot].push(p)

@@ -20,6 +20,8 @@ type Host interface {
 	Seen(from *link.Link, p *Packet)
 	// Arrived hands over a packet for this node. It is called only from Advance.
 	Arrived(now time.Duration, p *Packet)
+	// Delayed says that a body has been queued here for a while. It is said again within next if that goes on.
+	Delayed(now time.Duration, body *Packet, next time.Duration)
 	// LinkChanged says that a link has joined or left the circuit (if flipped), or that its delay is new.
 	LinkChanged(now time.Duration, l *link.Link, flipped bool)
 }

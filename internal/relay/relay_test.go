@@ -16,10 +16,11 @@ import (
 
 type testHost struct{ arrived []*Packet }
 
-func (*testHost) Transmit(netip.AddrPort, []byte)             {}
-func (*testHost) Seen(*link.Link, *Packet)                    {}
-func (*testHost) LinkChanged(time.Duration, *link.Link, bool) {}
-func (h *testHost) Arrived(_ time.Duration, p *Packet)        { h.arrived = append(h.arrived, p) }
+func (*testHost) Transmit(netip.AddrPort, []byte)               {}
+func (*testHost) Delayed(time.Duration, *Packet, time.Duration) {}
+func (*testHost) Seen(*link.Link, *Packet)                      {}
+func (*testHost) LinkChanged(time.Duration, *link.Link, bool)   {}
+func (h *testHost) Arrived(_ time.Duration, p *Packet)          { h.arrived = append(h.arrived, p) }
 
 func testRelay() (*Relay, *testHost) {
 	host := &testHost{}
@@ -68,11 +69,11 @@ func TestRotorPrunesTinyShares(t *testing.T) {
 func TestLightSenderAndSignalsPassAFlood(t *testing.T) {
 	r, _ := testRelay()
 	for range 100 {
-		r.enqueue(0, &Packet{From: 2, Payload: make([]byte, 500)})
+		r.enqueue(0, 0, &Packet{From: 2, Payload: make([]byte, 500)})
 	}
 	r.dequeue(0, 0)
-	r.enqueue(0, &Packet{From: 4, Payload: make([]byte, 500)})
-	r.enqueue(0, &Packet{From: 6, Kind: Signal})
+	r.enqueue(0, 0, &Packet{From: 4, Payload: make([]byte, 500)})
+	r.enqueue(0, 0, &Packet{From: 6, Kind: Signal})
 	if a, b, c := r.dequeue(0, 0), r.dequeue(0, 0), r.dequeue(0, 0); a.From != 6 || b.From != 4 && c.From != 4 {
 		t.Fatalf("served senders %d, %d, %d", a.From, b.From, c.From)
 	}
@@ -98,8 +99,8 @@ func TestFullRelayAdmitsOnlyBodiesThatCameFurther(t *testing.T) {
 		full.admit(0, &Packet{To: Address{ID: wire.ID(2 * i)}, Hops: 5})
 	}
 	(*carrier)(friend).Deliver(0, 0, 1, full.ports[0].pressure.next())
-	friend.enqueue(0, &Packet{Hops: 4})
-	friend.enqueue(0, &Packet{Hops: 5})
+	friend.enqueue(0, 0, &Packet{Hops: 4})
+	friend.enqueue(0, 0, &Packet{Hops: 5})
 	if a, b := friend.dequeue(0, 0), friend.dequeue(0, 0); a == nil || a.Hops != 5 || b != nil {
 		t.Fatalf("sent %+v and %+v", a, b)
 	}
@@ -132,10 +133,10 @@ func FuzzParcel(f *testing.F) {
 func TestKeepersAnswerPassesItsOwnCopies(t *testing.T) {
 	r, _ := testRelay()
 	for range 24 {
-		r.enqueue(0, &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 900)})
+		r.enqueue(0, 0, &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 900)})
 	}
 	answer := &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 100)}
-	if r.enqueue(0, answer); r.dequeue(0, 0) != answer && r.dequeue(0, 0) != answer {
+	if r.enqueue(0, 0, answer); r.dequeue(0, 0) != answer && r.dequeue(0, 0) != answer {
 		t.Fatal("it waited behind them")
 	}
 }

@@ -107,7 +107,7 @@ func (r *Relay) nextHop(p *Packet) int {
 
 func (r *Relay) route(now time.Duration, p *Packet) {
 	if slot := r.nextHop(p); slot >= 0 {
-		r.enqueue(slot, p)
+		r.enqueue(now, slot, p)
 		return
 	}
 	if len(r.stranded) == 0 {
@@ -132,7 +132,7 @@ func (r *Relay) detour(now time.Duration, slot int) {
 		}
 		r.Detours++
 		if p.since = now; next >= 0 {
-			r.enqueue(next, p)
+			r.enqueue(now, next, p)
 		} else {
 			r.route(now, p)
 		}
@@ -159,7 +159,7 @@ func (r *Relay) retryStranded(now time.Duration) {
 		switch slot := r.nextHop(p); {
 		case slot >= 0:
 			p.since = now
-			r.enqueue(slot, p)
+			r.enqueue(now, slot, p)
 		case now-p.since >= strandedPatience:
 			r.Stranded++
 			r.endCustody(p)

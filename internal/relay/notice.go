@@ -1,0 +1,42 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A sender can't tell a body that is queued from one that is lost, and its repeats would fill the queue that
+// delays it. So a relay tells it, again after each doubling of the wait.
+const (
+	noticeAfter   = 400 * time.Millisecond
+	shortestQuiet = time.Second
+	// LongestQuiet is the longest time between two notices of one body.
+	LongestQuiet = 8 * time.Second
+)
+
+// A flow is the bodies of one sender for one destination that are in this node's custody.
+type flow struct {
+	bodies   int
+	noticeAt time.Duration
+}
+
+func flowOf(p *Packet) [2]wire.ID { return [2]wire.ID{p.From, p.To.ID} }
+
+func (r *Relay) sendNotices(now time.Duration) {
+	for slot := range r.ports {
+		port := &r.ports[slot]
+		if port.len() == 0 {
+			continue
+		}
+		r.priceAt = now + PriceStep
+		for _, p := range slices.Concat(port.lanes[bodyLane].packets, port.parked) {
+			if f, waited := r.load.flows[flowOf(p)], now-p.since; p.Kind == Body && waited >= noticeAfter && f.noticeAt <= now {
+				quiet := min(max(waited, shortestQuiet), LongestQuiet)
+				r.load.flows[flowOf(p)] = flow{f.bodies, now + quiet}
+				r.host.Delayed(now, p, quiet+PriceStep)
+			}
+		}
+	}
+}
