@@ -188,7 +188,12 @@ func (d *Directory) widen(now time.Duration) {
 	a := &d.anchoring
 	reach, step := a.furthest()+firstMargin, reachStep
 	if d.addressable() {
-		reach = min(reach, a.reach+max(longestStep, a.reach/8))
+		longest := max(longestStep, a.reach/8)
+		// A broken ring leaves the old anchors audible but far away. Steps double while no anchor answers.
+		if !slices.ContainsFunc(a.chosen, func(c anchor) bool { return c.confirmed }) {
+			longest <<= min(max(0, a.hellos/2-1), 3)
+		}
+		reach = min(reach, a.reach+longest)
 	} else if a.hellos > 2 {
 		step = max(step, min(a.furthest(), longestSlack)/8)
 	}

@@ -166,3 +166,18 @@ func TestLeafOnAWeakLinkToAHubCanBeReached(t *testing.T) {
 		deliver(t, settled(t, seed, links...), nth(0), "leaf", 30*time.Second)
 	}
 }
+
+func TestNodesBesideABreakInARingFindNewAnchors(t *testing.T) {
+	const nodes = 25
+	var links []sim.Link
+	for i := range nodes {
+		links = append(links, cable(nth(i), nth((i+1)%nodes), 30*ms, 250))
+	}
+	for gone := 0; gone < nodes; gone += 2 {
+		net := settled(t, 1, links...)
+		net.Kill(nth(gone))
+		before, after := nth((gone+nodes-1)%nodes), nth((gone+1)%nodes)
+		net.Send(after, offer(before, 10))
+		deliver(t, net, before, after, 30*time.Second)
+	}
+}
