@@ -25,6 +25,9 @@ const (
 	detourChance = 0.02
 	// A session outlives a silence of this length, so that a short cut costs no exchange of whole tables.
 	sessionPatience = 5 * time.Second
+	// On a long link it outlives this many timeouts, up to longestPatience, or loss alone would often end it.
+	patientTries    = 30
+	longestPatience = 20 * time.Second
 
 	// A new session carries nothing until it has measured this many round trips.
 	firstSamples = 3

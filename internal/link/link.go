@@ -105,8 +105,9 @@ func (l *Link) advance(now time.Duration) time.Duration {
 // abandoned is also true when this node wakes from a long pause, so that it spreads no stale voltages.
 func (l *Link) abandoned(now time.Duration) bool {
 	s := l.session
-	return now-s.heardAt > heartbeat+sessionPatience ||
-		l.state == Out && s.misses > 0 && now-s.silentSince > sessionPatience
+	patience := min(max(sessionPatience, patientTries*l.meter.timeout()), longestPatience)
+	return now-s.heardAt > heartbeat+patience ||
+		l.state == Out && s.misses > 0 && now-s.silentSince > patience
 }
 
 func (l *Link) silent(now time.Duration) bool {
