@@ -140,8 +140,8 @@ func (d *Directory) Receive(now time.Duration, p *relay.Packet) {
 	case !ok:
 	case m.verb == verbHello:
 		d.hearHello(now, p)
-	case m.verb == verbHeard:
-		d.hearHeard(now, m.subject)
+	case m.verb == verbHeard || m.verb == verbShort:
+		d.hearAnswer(now, m.subject, m.verb == verbHeard)
 	case m.verb == verbRegister:
 		ok = d.hearRegister(now, m.record)
 	case m.verb == verbRegistered:
@@ -161,11 +161,15 @@ func (d *Directory) Receive(now time.Duration, p *relay.Packet) {
 }
 
 func (d *Directory) send(now time.Duration, to relay.Address, m message) {
+	d.relay.Send(now, packetOf(to, m))
+}
+
+func packetOf(to relay.Address, m message) *relay.Packet {
 	kind := relay.Directory
 	if m.verb == verbRegister || m.verb == verbRegistered {
 		kind = relay.Bulk
 	}
-	d.relay.Send(now, &relay.Packet{Kind: kind, Upkeep: m.verb < verbLookUp, Congested: m.congested, To: to, Payload: m.encode()})
+	return &relay.Packet{Kind: kind, Upkeep: m.verb < verbLookUp, Congested: m.congested, To: to, Payload: m.encode()}
 }
 
 // distance is how far the voltage of a landmark has fallen on its way here. It is huge for one out of reach.

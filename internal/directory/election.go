@@ -19,12 +19,13 @@ const (
 	// A node waits this much longer for each doubling of its rank, so that it first hears of those below it.
 	waitPerDoubling = 400 * time.Millisecond
 	leastWait       = time.Second
+	lateWait        = 1500 * time.Millisecond
 	doublings       = 20 // covers a million nodes
 	// The first few ranks give a rough estimate. A node that it turns away for no longer than this keeps its turn.
 	keepTurnFor = 3 * time.Second
 
 	// A landmark's arrival and its death are the only events that everyone hears. So a node that has just
-	// restarted serves only if landmarks are short; a piece that has been cut off makes do with the landmarks that
+	// restarted serves only if landmarks are short or its whole district has restarted; a piece that has been cut off makes do with the landmarks that
 	// it has, which would otherwise flood the rest when it heals; and a landmark retires only if far too high.
 	restartProbation = 5 * time.Minute
 	sizeMemory       = 10 * time.Minute
@@ -86,6 +87,9 @@ func (d *Directory) elect(now time.Duration) time.Duration {
 		wanted, again = d.shouldServe(now, size)
 		wait = leastWait + time.Duration(max(0, doublings+math.Log2(mine))*float64(waitPerDoubling))
 	}
+	if d.relay.Landmark == 0 && len(d.landmarks) >= sizeSample { // the estimate is as good as it will get
+		wait = min(wait, lateWait)
+	}
 	if !wanted {
 		if e.wantedSince != wire.Never {
 			e.wantedSince, e.lapsedSince, e.lapsedAt = wire.Never, e.wantedSince, now
@@ -111,6 +115,22 @@ func (d *Directory) elect(now time.Duration) time.Duration {
 	return wire.Never
 }
 
+// newDistrict reports whether most friends have no anchors yet, as when the power has come back.
+// Such a district has no landmarks of its own, and every field in it would have to cover all of it.
+func (d *Directory) newDistrict() bool {
+	balance := 0
+	for l := range d.relay.Links.All() {
+		switch {
+		case !l.State().InCircuit():
+		case d.relay.Fields.FriendLevel(l.ID, l.Slot) <= field.Floor+leastReach:
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance > 0
+}
+
 // shouldServe also says when a no may turn into a yes with nothing else changing.
 func (d *Directory) shouldServe(now time.Duration, size float64) (yes bool, again time.Duration) {
 	e, mine, heard := &d.election, rank(d.id), len(d.landmarks)
@@ -127,7 +147,7 @@ func (d *Directory) shouldServe(now time.Duration, size float64) (yes bool, agai
 		return false, wire.Never
 	case mine >= highestRank(max(size, e.size)):
 		return false, e.sizeAt + sizeMemory
-	case e.restarted && now < e.bootAt+restartProbation && float64(heard) > size*highestRank(size)/2:
+	case e.restarted && now < e.bootAt+restartProbation && float64(heard) > size*highestRank(size)/2 && !d.newDistrict():
 		return false, e.bootAt + restartProbation
 	}
 	return true, wire.Never

@@ -12,6 +12,7 @@ type verb uint8
 const (
 	verbHello      verb = iota // to an anchor: does my field reach you?
 	verbHeard                  // subject, an anchor, says yes
+	verbShort                  // a node on the way to subject says no
 	verbRegister               // to a home: keep this record
 	verbRegistered             // subject, a home, holds that version; with its record if that is not the one offered
 	verbLookUp                 // to a home or to the node itself: send subject's record, by these anchors

@@ -160,8 +160,13 @@ func (t *Table) Preview(slot int, b []byte, id wire.ID) []byte {
 	if len(t.ports[slot].queue) == 0 {
 		return b
 	}
-	if r, ok := t.find(id); ok && t.cellsOf(r)[slot]&(stale|told) == stale|told {
-		return t.advertFor(r, slot).append(b)
+	r, ok := t.find(id)
+	if !ok {
+		return b
+	}
+	if c, a := &t.cellsOf(r)[slot], t.advertFor(r, slot); *c&stale != 0 && (*c&told != 0 || a.level != None) {
+		*c |= told
+		return a.append(b)
 	}
 	return b
 }

@@ -202,6 +202,14 @@ func (t *Table) Level(id wire.ID) Level {
 	return None
 }
 
+// FriendLevel is what the friend in a slot last said of its voltage in a field.
+func (t *Table) FriendLevel(id wire.ID, slot int) Level {
+	if r, ok := t.find(id); ok {
+		return t.cellsOf(r)[slot].level()
+	}
+	return None
+}
+
 // Landmarks yields the landmarks whose fields reach this node, with its level in each.
 func (t *Table) Landmarks() iter.Seq2[wire.ID, Level] {
 	return func(yield func(wire.ID, Level) bool) {

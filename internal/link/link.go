@@ -83,6 +83,9 @@ func (l *Link) Loss() float64 { return l.meter.loss() }
 // KbitPerS is the nominal rate, or a cautious guess.
 func (l *Link) KbitPerS() int { return l.pacer.rate() }
 
+// Airtime is how long that many bytes take at that rate.
+func (l *Link) Airtime(bytes int) time.Duration { return l.pacer.airtime(bytes) }
+
 // RateKnown reports whether KbitPerS is more than a guess.
 func (l *Link) RateKnown() bool { return l.pacer.kbitPerS > 0 }
 
@@ -112,7 +115,7 @@ func (l *Link) abandoned(now time.Duration) bool {
 
 func (l *Link) silent(now time.Duration) bool {
 	s := l.session
-	return s.misses > 0 && now-s.silentSince >= leastSilence && s.misses >= l.meter.unlikelyMisses(deathChance)
+	return s.misses > 0 && now-s.silentSince >= leastSilence+2*l.set.Stall(now) && s.misses >= l.meter.unlikelyMisses(deathChance)
 }
 
 // judge brings the state and the expected delay up to date.

@@ -12,6 +12,8 @@ type meter struct {
 	least, leastBefore time.Duration
 	periodAt           time.Duration
 	periodSamples      int
+	agreeing           int // of those, the ones close to the least
+	believedAt         time.Duration
 	crowded            int // samples in a row that met a queue of this node's making
 
 	smooth, vary time.Duration
@@ -20,6 +22,7 @@ type meter struct {
 
 const (
 	basePeriod       = 10 * time.Second
+	jitteryPeriod    = 3 * time.Minute
 	samplesPerPeriod = 2
 )
 
@@ -33,11 +36,25 @@ func (m *meter) sample(now, rtt time.Duration, alone bool) {
 	m.smooth += (rtt - m.smooth) / 8
 	if m.crowded++; alone {
 		if m.periodSamples >= samplesPerPeriod && now-m.periodAt >= basePeriod {
-			m.least, m.leastBefore, m.periodAt, m.periodSamples = rtt, m.least, now, 0
+			m.endPeriod(now, rtt)
+		}
+		switch slack := m.least/8 + time.Millisecond; {
+		case rtt < m.least-slack:
+			m.agreeing = 1
+		case rtt < m.least+slack:
+			m.agreeing++
 		}
 		m.periodSamples, m.crowded = m.periodSamples+1, 0
 	}
 	m.least = min(m.least, rtt)
+}
+
+// endPeriod believes a longer delay if most samples agreed on it. One that came with jitter must last much longer.
+func (m *meter) endPeriod(now, rtt time.Duration) {
+	if m.least <= m.leastBefore || 2*m.agreeing > m.periodSamples || now-m.believedAt >= jitteryPeriod {
+		m.leastBefore, m.believedAt = m.least, now
+	}
+	m.least, m.periodAt, m.periodSamples, m.agreeing = rtt, now, 0, 0
 }
 
 // wantsQuiet asks a link that is never idle to empty itself once, so that a queue is not taken for its delay.

@@ -177,6 +177,9 @@ func (l *Link) measure(now time.Duration, f flight) {
 	}
 	l.meter.sample(now, rtt, f.alone)
 	l.session.samples++
+	if f.missed {
+		l.set.noteStall(now, rtt-l.meter.base()-l.pacer.airtime(f.size))
+	}
 	l.pacer.acknowledged(f.size, l.session.inFlight, rtt-l.meter.base())
 }
 

@@ -44,6 +44,7 @@ type Set struct {
 	links   []*Link
 	due     []time.Duration // by slot; apart from the links, so that finding the next one touches little memory
 	buffer  [MaxPacket]byte
+	stall   stall
 	nonce   [12]byte
 
 	// BadPackets counts packets that were malformed, forged, replayed or from strangers.

@@ -10,6 +10,9 @@ import (
 	"harborline.example/voltmesh/internal/relay"
 )
 
+// typicalCopy is the bytes that a keeper is sent for one message. Counting them makes fast links the cheapest.
+const typicalCopy = 800
+
 // A linkChange waits for Advance, so that mail never sends from inside a link's own bookkeeping.
 type linkChange struct {
 	friend    identity.Name
@@ -22,8 +25,10 @@ type junction Node
 
 func (j *junction) Transmit(to netip.AddrPort, packet []byte) { j.host.Transmit(to, packet) }
 
-func (j *junction) Seen(from *link.Link, p *relay.Packet) {
+func (j *junction) Seen(now time.Duration, from *link.Link, p *relay.Packet) {
 	switch {
+	case p.Kind == relay.Directory && p.Upkeep:
+		j.directory.Passing(now, from.Slot, p)
 	case p.Kind == relay.Trace:
 		(*Node)(j).signTrace(p)
 	case p.Kind == relay.Body && j.tap != nil && len(p.Payload) >= 8:
@@ -52,7 +57,7 @@ func (j *junction) Delayed(now time.Duration, body *relay.Packet, next time.Dura
 
 func (j *junction) LinkChanged(now time.Duration, l *link.Link, flipped bool) {
 	up := l.State().InCircuit()
-	j.changedLinks = append(j.changedLinks, linkChange{l.Friend.Name, up, 2 * l.ExpectedDelay()})
+	j.changedLinks = append(j.changedLinks, linkChange{l.Friend.Name, up, 2*l.ExpectedDelay() + l.Airtime(typicalCopy)})
 	if flipped {
 		j.host.LinkChanged(l.Friend.Name, up)
 		j.directory.LinksChanged(now)

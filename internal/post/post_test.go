@@ -21,7 +21,7 @@ type desk struct {
 
 func (*desk) Transmit(netip.AddrPort, []byte)                     {}
 func (*desk) Delayed(time.Duration, *relay.Packet, time.Duration) {}
-func (*desk) Seen(*link.Link, *relay.Packet)                      {}
+func (*desk) Seen(time.Duration, *link.Link, *relay.Packet)       {}
 func (*desk) LinkChanged(time.Duration, *link.Link, bool)         {}
 func (*desk) LookedUp(time.Duration, bool)                        {}
 func (*desk) Reachable(time.Duration, identity.Name)              {}

@@ -19,6 +19,8 @@ const (
 const (
 	// One batch of adverts is on a link at a time, which keeps them in order. This gap lets changes merge.
 	advertGap = 20 * time.Millisecond
+	// The gap grows by up to this much while packets are held up, since each batch costs processor time.
+	longestAdvertGap = 250 * time.Millisecond
 	// A batch takes about this long on the wire at most, since mail waits behind it.
 	advertAirtimeMS = 12
 	leastBatch      = 300
@@ -26,7 +28,7 @@ const (
 	// A body that waited this long in one node tells its sender to slow down.
 	congestedAfter = 150 * time.Millisecond
 
-	maxPreviews = (1 + MaxAnchors) * field.MaxAdvert
+	maxPreviews = (2 + MaxAnchors) * field.MaxAdvert
 )
 
 // carrier is the relay as its links see it.
@@ -49,7 +51,7 @@ func (c *carrier) Next(now time.Duration, slot int) (link.Parcel, time.Duration)
 			room := min(limit, 1+r.Fields.Untold(slot)*field.MaxAdvert)
 			b := r.Fields.Tell(slot, append(make([]byte, 0, room), parcelAdverts), limit)
 			if again = wire.Never; len(b) > 1 {
-				port.telling, port.tellAt = true, now+advertGap
+				port.telling, port.tellAt = true, now+advertGap+min(r.Links.Stall(now)/4, longestAdvertGap)
 				return link.Parcel{Bytes: b, Owner: batch{}}, 0
 			}
 		}
@@ -65,6 +67,9 @@ func (r *Relay) wrap(now time.Duration, slot int, p *Packet) []byte {
 	previews := r.Fields.Preview(slot, space[:0], p.To.ID)
 	for _, anchor := range p.To.Anchors.List() {
 		previews = r.Fields.Preview(slot, previews, anchor)
+	}
+	if p.Kind == Directory { // its answer will follow the sender's field back
+		previews = r.Fields.Preview(slot, previews, p.From)
 	}
 	if len(previews)+len(p.Payload) > MaxPayload {
 		previews = nil
@@ -101,7 +106,7 @@ func (r *Relay) unwrap(now time.Duration, slot int, seq uint32, parcel []byte) e
 			err = r.Fields.Hear(now, slot, previews)
 		}
 		if err == nil {
-			r.host.Seen(r.Links.At(slot), p)
+			r.host.Seen(now, r.Links.At(slot), p)
 			r.admit(now, p)
 			r.pushBack(now, slot, p)
 		}

@@ -58,7 +58,7 @@ func (s *station) Transmit(to netip.AddrPort, packet []byte) {
 	}
 }
 func (*station) Delayed(time.Duration, *Packet, time.Duration) {}
-func (*station) Seen(*link.Link, *Packet)                      {}
+func (*station) Seen(time.Duration, *link.Link, *Packet)       {}
 func (*station) LinkChanged(time.Duration, *link.Link, bool)   {}
 func (s *station) Arrived(now time.Duration, p *Packet) {
 	s.net.arrived[binary.BigEndian.Uint32(p.Payload)] = now

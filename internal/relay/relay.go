@@ -17,7 +17,7 @@ import (
 type Host interface {
 	Transmit(to netip.AddrPort, packet []byte)
 	// Seen shows each packet that comes from a friend, before it is routed.
-	Seen(from *link.Link, p *Packet)
+	Seen(now time.Duration, from *link.Link, p *Packet)
 	// Arrived hands over a packet for this node. It is called only from Advance.
 	Arrived(now time.Duration, p *Packet)
 	// Delayed says that a body has been queued here for a while. It is said again within next if that goes on.
@@ -101,6 +101,13 @@ func (r *Relay) AddFriend(friend identity.Certificate) *link.Link {
 func (r *Relay) Send(now time.Duration, p *Packet) {
 	p.From = r.id
 	r.admit(now, p)
+}
+
+// SendBy is like Send, and chooses the first hop.
+func (r *Relay) SendBy(now time.Duration, slot int, p *Packet) {
+	if p.From, p.since = r.id, now; r.takeCustody(now, p) {
+		r.enqueue(now, slot, p)
+	}
 }
 
 func (r *Relay) admit(now time.Duration, p *Packet) {

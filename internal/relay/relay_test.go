@@ -18,7 +18,7 @@ type testHost struct{ arrived []*Packet }
 
 func (*testHost) Transmit(netip.AddrPort, []byte)               {}
 func (*testHost) Delayed(time.Duration, *Packet, time.Duration) {}
-func (*testHost) Seen(*link.Link, *Packet)                      {}
+func (*testHost) Seen(time.Duration, *link.Link, *Packet)       {}
 func (*testHost) LinkChanged(time.Duration, *link.Link, bool)   {}
 func (h *testHost) Arrived(_ time.Duration, p *Packet)          { h.arrived = append(h.arrived, p) }
 

@@ -1,0 +1,173 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/field"
+	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A node's reach is how far above the noise floor it holds its own field. A circuit is reciprocal, so the fall
+// from an anchor to here is a good first guess at the fall from here to there. A hello then tests it: the anchor
+// answers that the field reaches it, or the first node on the way that it does not reach says so.
+//
+// Silence never widens a field. Under overload everything is silent, and wider fields would add to the load.
+const (
+	leastReach = 6 * field.Neper
+	// firstMargin is added to the distance of the furthest anchor for the first guess.
+	firstMargin = -field.Neper
+	// A step must exceed the dead band, or nobody would pass it on.
+	reachStep   = field.DeadBand + field.Neper/4
+	longestStep = 3 * field.Neper
+	// A field that is still short at this margin is not worth widening for a further anchor.
+	widestMargin = 6 * field.Neper
+	// The distance beyond which a node with no address widens no faster and no further.
+	longestSlack = 40 * field.Neper
+	// Reach that is this far beyond need is given back once that has lasted for narrowAfter, and twice as much at once.
+	spareReach  = 2 * field.Neper
+	narrowAfter = 15 * time.Second
+
+	helloPatience = 1200 * time.Millisecond
+	slowHello     = 10 * time.Second
+	// Dead bands can hide a slow drift, so anchors confirm again at about this interval.
+	reconfirmEvery = 15 * time.Minute
+)
+
+func (d *Directory) setReach(now time.Duration, reach field.Level) {
+	d.anchoring.reach = min(max(reach, leastReach), field.Top/2)
+	level := field.Floor + d.anchoring.reach
+	if d.boost.until != 0 {
+		level += boostBy
+	}
+	if level != d.relay.Fields.Level(d.id) {
+		d.relay.Fields.Hold(now, d.id, level)
+	}
+}
+
+// widen goes straight to the first guess only for a node's first anchors. Later, prices or the dying field of a
+// dead landmark can make an anchor seem much further than it is, and a field grows about exponentially with its reach.
+func (d *Directory) widen(now time.Duration) {
+	a := &d.anchoring
+	reach, step, longest := a.furthest()+firstMargin, reachStep, max(longestStep, a.reach/8)
+	// A broken ring leaves the nearest landmarks far away. Steps double while none of them answers.
+	if !slices.ContainsFunc(a.chosen, func(c anchor) bool { return c.confirmed }) {
+		longest <<= min(a.steps, 4)
+		if a.steps > 0 && !d.addressable() {
+			step = max(step, min(a.furthest(), longestSlack)/8)
+		}
+	}
+	if a.published != (relay.Anchors{}) {
+		reach = min(reach, a.reach+longest)
+	}
+	d.setReach(now, max(reach, a.reach+step))
+	a.margin = max(firstMargin, a.reach-a.furthest())
+}
+
+// addressable reports whether a published anchor is still in reach.
+func (d *Directory) addressable() bool {
+	return slices.ContainsFunc(d.anchoring.published.List(), func(id wire.ID) bool { return d.relay.Fields.Level(id) != field.None })
+}
+
+// widestReach is where widening stops. A node that nobody can reach goes further, because the fall is not quite the
+// same both ways: a weak link hardly lifts a hub, and the two ends of a long lossy link differ on its length.
+func (d *Directory) widestReach() field.Level {
+	distance := d.anchoring.furthest()
+	if slices.ContainsFunc(d.anchoring.chosen, func(c anchor) bool { return c.confirmed }) {
+		return distance + widestMargin
+	}
+	return distance + widestMargin + min(distance, longestSlack)/2
+}
+
+// narrow gives back spare reach, and returns when to look again.
+func (d *Directory) narrow(now time.Duration) time.Duration {
+	a := &d.anchoring
+	need := max(leastReach, a.furthest()+a.margin)
+	if a.reach < need+spareReach {
+		a.spareSince = 0
+		return wire.Never
+	}
+	if a.spareSince == 0 {
+		a.spareSince = now + d.jitter(narrowAfter)
+	}
+	if now < a.spareSince+narrowAfter && a.reach < need+2*spareReach {
+		return a.spareSince + narrowAfter
+	}
+	d.setReach(now, need)
+	a.spareSince, a.reconfirmAt = 0, now+helloPatience+2*a.furthest().Travel()
+	return a.reconfirmAt
+}
+
+// confirm says hello to the anchors that have not confirmed, and returns when to look again.
+func (d *Directory) confirm(now time.Duration) time.Duration {
+	a := &d.anchoring
+	if a.reconfirmAt != 0 && a.reconfirmAt <= now {
+		a.reconfirmAt = 0
+		for i := range a.chosen {
+			a.chosen[i].confirmed = false
+		}
+	}
+	if !slices.ContainsFunc(a.chosen, func(c anchor) bool { return !c.confirmed }) {
+		d.publish()
+		if a.reconfirmAt == 0 {
+			a.reconfirmAt = now + reconfirmEvery + d.jitter(reconfirmEvery)
+		}
+		a.hellos, a.steps, a.settled = 0, 0, true
+		return a.reconfirmAt
+	}
+	a.settled = a.hellos > patientHellos && d.addressable()
+	if now < a.helloAt {
+		return a.helloAt
+	}
+	// An anchor whose own field has gone can't answer, and is about to be replaced.
+	if !slices.ContainsFunc(a.chosen, func(c anchor) bool { return !c.confirmed && d.relay.Fields.Level(c.id) != field.None }) {
+		return wire.Never
+	}
+	if a.hellos > 0 {
+		d.publish()
+	}
+	wait := helloPatience + 2*a.furthest().Travel()
+	if slices.ContainsFunc(a.chosen, func(c anchor) bool { return c.short && !c.confirmed }) && a.reach < d.widestReach() {
+		d.widen(now)
+		a.steps++
+	} else if a.hellos > patientHellos && d.addressable() {
+		wait = max(wait, slowHello)
+	}
+	for i := range a.chosen {
+		if c := &a.chosen[i]; !c.confirmed {
+			c.short = false
+			d.send(now, relay.Address{ID: c.id}, message{verb: verbHello})
+		}
+	}
+	a.hellos, a.helloAt = a.hellos+1, now+wait
+	return a.helloAt
+}
+
+// Passing sees each directory packet that comes from the friend in a slot. If it is a hello whose sender's field
+// ends there, the sender is told by way of that friend. The hello goes on: the field may get there by another way.
+func (d *Directory) Passing(now time.Duration, slot int, p *relay.Packet) {
+	const reported = 1
+	if m, err := parseMessage(p.Payload); err == nil && m.verb == verbHello && m.version != reported && d.relay.Fields.Level(p.From) == field.None {
+		p.Payload = message{verb: verbHello, version: reported}.encode()
+		d.relay.SendBy(now, slot, packetOf(relay.Address{ID: p.From}, message{verb: verbShort, subject: p.To.ID}))
+	}
+}
+
+// hearHello answers by the asker's own field and no other, so an answer proves the whole way from here.
+func (d *Directory) hearHello(now time.Duration, p *relay.Packet) {
+	if p.To.ID.Landmark() {
+		d.roll.enter(now, p.From)
+		d.send(now, relay.Address{ID: p.From}, message{verb: verbHeard, subject: p.To.ID})
+	}
+}
+
+// hearAnswer takes word of whether this node's field reaches an anchor.
+func (d *Directory) hearAnswer(now time.Duration, id wire.ID, reaches bool) {
+	for i := range d.anchoring.chosen {
+		if c := &d.anchoring.chosen[i]; c.id == id && !c.confirmed {
+			c.confirmed, c.short, c.confirmedAt = reaches, !reaches, c.distance
+			d.reviewSoon(now)
+		}
+	}
+}
