@@ -50,7 +50,7 @@ func (j *judge) change(row int, o history.Outcome) {
 		return
 	case j.dilemma(DilemmaOutcome, func() bool { return j.outcomeLost(r, m, o) }):
 		return
-	case o.State == history.Expired && m.arrived <= o.At && j.dilemma(DilemmaUndone, func() bool { return j.undone(r, m, o.At) }):
+	case o.State == history.Expired && m.state == history.Delivered && j.dilemma(DilemmaUndone, func() bool { return j.undone(r, m, o.At) }):
 		return
 	case o.State == history.Garbled:
 		j.falseStatus(j.aboutRow(row), "a state or reason that is not defined was reported %s", at)
