@@ -16,7 +16,7 @@ type Change struct {
 type Disk interface {
 	// Get returns the value under key, or nil.
 	Get(key string) []byte
-	// Scan yields, in order, the keys that begin with prefix and are not below from.
+	// Scan yields, in order, the keys that begin with prefix and are not below from. Get may be called meanwhile.
 	Scan(prefix, from string) iter.Seq2[string, []byte]
 	// Commit starts to write the changes, in order, all or none. It returns at once, and owns the slice.
 	// The driver reports the result through the node's Synced. At most one batch is in flight.

@@ -100,7 +100,7 @@ func (s *Store) openLedger(damaged bool) {
 	for _, key := range l.logged {
 		s.log.add(0, 1, key, len(key)+len(s.disk.Get(key))+recordOverhead)
 	}
-	s.recall = recall{behind: l.suspect, hadKeeper: l.hadKeeper, version: l.version, quorumAt: wire.Never}
+	s.recall = recall{History: History{Behind: l.suspect}, hadKeeper: l.hadKeeper, version: l.version, quorumAt: wire.Never}
 	if !l.alone {
 		s.recall.lastKeys = l.logged
 	}

@@ -33,7 +33,8 @@ const (
 	maxIdleLog     = 256 << 10 // of changes remembered for a keeper that may come back
 	maxLedgerKeys  = 2048
 	maxLedgerBoots = 16
-	maxMeshTries   = 8 // requests to a friend whose link is down
+	rosterLeap     = 1 << 12 // more rosters than a node makes while most friends are out of reach
+	maxMeshTries   = 8       // requests to a friend whose link is down
 )
 
 // Times.

@@ -10,8 +10,11 @@ import (
 
 // History is how much of its past a node has found since it booted. Complete and Final never turn false again.
 type History struct {
-	// Complete says that the disk now has every fact that an earlier boot confirmed.
+	// Complete says that the disk now has every fact that an earlier boot confirmed. Until Final, that leaves out
+	// what was confirmed while the [Trace] was not known.
 	Complete bool
+	// Roster is the one whose keeper vouched for that, if a majority did before Final.
+	Roster uint64
 	// Final says that every friend has answered. If the history is not complete by then, part of it is lost.
 	Final bool
 	// Behind says that the disk is known to be empty, damaged or old.
@@ -25,15 +28,10 @@ type History struct {
 }
 
 // History reports what is known as of the last Advance.
-func (s *Store) History() History {
-	h := s.recall.History
-	h.Behind = s.recall.behind
-	return h
-}
+func (s *Store) History() History { return s.recall.History }
 
 type recall struct {
 	History
-	behind    bool     // the disk is known to be empty, damaged or old
 	hadKeeper bool     // as the disk said at boot
 	version   uint64   // of the roster, as the disk said at boot
 	lastKeys  []string // that the disk changed last, and that keepers may not have confirmed
@@ -53,19 +51,12 @@ func (s *Store) onFirstReport(f *friend) {
 	if h := f.first; s.started == 0 && h.whole && h.keeper && h.version >= s.recall.version && s.ledger.find(at.boot) < 0 {
 		s.offerRetraction(f)
 	}
-	if h := f.first; s.recall.Complete && !s.recall.Final && h.keeper && h.version == s.recall.version &&
-		s.ledger.find(at.boot) >= 0 && s.ledger.base.boot == s.boot {
-		// The other keeper of this roster has vouched for the disk, so whatever else this one has was never
-		// confirmed. This boot may since have done the same things again.
-		s.ledger.absorb(at)
-		s.ledger.dirty = true
-	}
 	if s.ledger.covers(at) {
 		f.mergedAt = 1
-		s.recall.behind = s.recall.behind || f.first.version > s.recall.version
+		s.recall.Behind = s.recall.Behind || f.first.version > s.recall.version
 		return
 	}
-	s.recall.behind, s.ledger.suspect = true, s.started == 0
+	s.recall.Behind, s.ledger.suspect = true, s.started == 0
 	f.fetch = &fetch{pull: pull{serial: s.nextPull()}}
 	if i := s.ledger.find(at.boot); i >= 0 && f.first.whole {
 		f.fetch.pull.since = s.ledger.boots[i]
@@ -112,10 +103,13 @@ func (s *Store) onPage(now time.Duration, f *friend, fr frame) bool {
 	if err != nil || pg.more && bytes.Compare(pg.next[:], ft.pull.from[:]) <= 0 {
 		return false
 	}
-	sound := true
+	sound, roster := true, uint64(0)
+	if f.first.keeper && f.first.whole {
+		roster = f.first.version
+	}
 	for _, rec := range pg.records {
 		if key, value, ok := s.sealer.open(rec); ok {
-			s.merge(key, value)
+			s.merge(key, value, roster)
 		} else {
 			f.first.whole, sound = false, false
 		}
@@ -141,9 +135,9 @@ func (s *Store) overtaken(m mark) bool {
 
 // judgeHistory decides from the friends' first answers whether the history is complete.
 //
-// A node with a single friend in reach has that friend as its only keeper, so strictly only an answer from every
-// friend is proof. That is the rule whenever there is a sign that the disk is behind. With no such sign, a majority
-// is enough, if it includes a keeper of the newest roster with a whole copy: rosters are announced to all friends.
+// A node with a single friend in reach has that friend as its only keeper, so only an answer from every friend
+// finds everything. A majority finds the last roster that half of the friends knew, or a later one. If it includes
+// a keeper of that roster with a whole copy, it finds all that was confirmed while the [Trace] was known.
 func (s *Store) judgeHistory(now time.Duration) {
 	r := &s.recall
 	answers, witnesses, newest := 0, 0, uint64(0)
@@ -156,7 +150,7 @@ func (s *Store) judgeHistory(now time.Duration) {
 			}
 		}
 		if f.answered {
-			if answers++; !f.report.refusing { // a full disk may have missed a roster
+			if answers++; !f.report.refusing && (f.first.version > 0 || !r.Behind) { // else it may have missed a roster
 				witnesses++
 			}
 		}
@@ -173,16 +167,18 @@ func (s *Store) judgeHistory(now time.Duration) {
 		anyCopy = anyCopy || h.place.boot != 0
 		anyWhole = anyWhole || h.whole && !s.overtaken(h.place.mark)
 		keeperHasCopy = keeperHasCopy || current && h.place.boot != 0
-		vouched = vouched || current && h.whole && newest == r.version
+		vouched = vouched || current && h.whole && !s.overtaken(h.place.mark) && f.answered && newest >= r.version
 	}
 	switch {
 	case answers == len(s.friends):
 		r.Final = true
-		neverKept := !r.hadKeeper && !anyCopy && (newest == 0 || !r.behind)
-		r.Complete = r.Complete || neverKept || !r.behind && anyCopy || anyWhole && keeperHasCopy
-	case !r.Complete && !r.behind && vouched && 2*witnesses > len(s.friends):
+		neverKept := !r.hadKeeper && !anyCopy && (newest == 0 || !r.Behind)
+		r.Complete = r.Complete || neverKept || !r.Behind && anyCopy || anyWhole && keeperHasCopy
+	case !r.Complete && !r.Fetching && vouched && 2*witnesses > len(s.friends):
 		r.quorumAt = min(r.quorumAt, now+quorumGrace)
-		r.Complete = s.due(now, r.quorumAt)
+		if r.Complete = s.due(now, r.quorumAt); r.Complete {
+			r.Roster = newest
+		}
 	default:
 		r.quorumAt = wire.Never
 	}

@@ -180,6 +180,8 @@ func (s *Store) need(f *friend) kind {
 		return kindAsk
 	case s.keepers == 0 || !f.answered || f.report.refusing || s.rosterAt > s.durable:
 		return 0
+	case f.feed != nil && !f.feed.whole && f.report.whole:
+		return 0 // its stale copy would pass for a keeper's, until the first parcel of the new one is there
 	case f.report.version < s.ledger.version, s.releasable(f):
 		return kindRoster
 	}

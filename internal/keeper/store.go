@@ -27,8 +27,9 @@ type Config struct {
 	Friends []identity.Name
 	Damaged bool // the disk lost records since the last boot
 	// Merge is given each fact that a friend held. It writes the union of that fact and the node's own.
-	// Facts may be stale, and come in any order.
-	Merge func(key string, value []byte)
+	// Facts may be stale, and come in any order. If the friend is a keeper with a whole copy, roster is the
+	// version that made it one, and otherwise 0.
+	Merge func(key string, value []byte, roster uint64)
 	// Retract is called if the disk turns out to be from before another boot, which may never have seen the disk's
 	// last changes. It is given their keys, and may delete those facts. If it says that it did, every friend's copy
 	// is fetched in full, which brings back any that had been confirmed.
@@ -41,7 +42,7 @@ type Config struct {
 type Store struct {
 	batcher
 	office  post.Office
-	merge   func(key string, value []byte)
+	merge   func(key string, value []byte, roster uint64)
 	retract func(keys []string) bool
 	sealer  sealer
 	boot    uint64 // random; ties answers and parcels to this boot
@@ -60,6 +61,8 @@ type Store struct {
 	lonelySince time.Duration // since when a link has been up with no keeper
 	slowness    time.Duration // how long keepers have lately taken to answer
 	heldBytes   int
+	trace       Trace
+	untoldSince time.Duration // since when enough friends to know the roster have been in reach, and do not
 
 	stirred bool // something happened that the last plan did not see
 	next    time.Duration
@@ -93,7 +96,7 @@ func New(now time.Duration, config Config, d disk.Disk, office post.Office) (*St
 	s := &Store{
 		batcher: batcher{disk: d, durable: 1, building: 2},
 		office:  office, merge: config.Merge, retract: config.Retract, sealer: newSealer(config.Secret, random), boot: random.Uint64() | 1,
-		lonelySince: wire.Never, rosterSince: now, stirred: true,
+		lonelySince: wire.Never, untoldSince: wire.Never, rosterSince: now, stirred: true,
 	}
 	switch version := d.Get(versionKey); {
 	case version == nil:
@@ -155,9 +158,16 @@ func (s *Store) Reachable(name identity.Name) {
 func (s *Store) Start() {
 	s.ledger.suspect, s.ledger.dirty, s.recall.lastKeys = false, true, nil
 	s.started, s.stirred = s.building, true
+	if s.recall.Behind && !s.recall.Final {
+		// A friend that has not answered may know rosters that the lost disk made. Those must not pass for newer.
+		for _, f := range s.friends {
+			s.ledger.version = max(s.ledger.version, f.first.version)
+		}
+		s.ledger.version += rosterLeap
+	}
 	// What was fetched is at a friend already. If it is much, it goes out again with the old facts, which nothing
 	// waits for.
-	if s.recall.behind && s.log.bytes > pageSize {
+	if s.recall.Behind && s.log.bytes > pageSize {
 		s.trimLog(s.durable)
 	}
 }
@@ -219,6 +229,7 @@ func (s *Store) Advance(now time.Duration) {
 		s.chooseKeepers(now)
 	}
 	s.confirm(now)
+	s.judgeTrace(now)
 	for _, f := range s.friends {
 		s.answerGuest(now, f)
 		s.makeRequest(now, f)

@@ -63,6 +63,7 @@ type Box struct {
 	firstLinkAt time.Duration
 	history     keeper.History
 	past, self  lineage
+	vouched     vouched
 	diskDoubt   bool // the disk's last boot was blind, so a boot that it does not know may be an earlier one
 	early       []post.Datagram
 
@@ -70,6 +71,7 @@ type Box struct {
 	safe     waiters
 	kept     waiters
 
+	fence
 	outbox
 	inbox
 	outcomes
@@ -112,6 +114,7 @@ func (b *Box) Advance(now time.Duration) (next time.Duration) {
 	for busy := true; busy; {
 		b.store.Advance(now)
 		next = b.catchUp(now)
+		b.unpause(now)
 		busy = b.requests.release(now, b.store.Safe())
 		busy = b.safe.release(now, b.store.Safe()) || busy
 		busy = b.kept.release(now, b.store.Kept()) || busy
@@ -141,7 +144,7 @@ func (b *Box) Receive(now time.Duration, d post.Datagram) {
 		}
 	default:
 		q, err := decodeRequest(d.Payload)
-		if ok = err == nil; ok {
+		if ok = err == nil; ok && (q.piece == nil || !b.pause(d)) {
 			b.onRequest(now, d, &q)
 			b.heardFrom(now, d.From, q.senderEra)
 		}
@@ -201,7 +204,7 @@ func (b *Box) LinkChanged(now time.Duration, friend identity.Name, up bool, cost
 }
 
 // Era is the value to publish in the node's record, once it is known.
-func (b *Box) Era() (era uint64, known bool) { return uint64(b.self.era), b.phase != catchingUp }
+func (b *Box) Era() (era uint64, known bool) { return uint64(b.published), b.phase != catchingUp }
 
 // Restarted reports whether the disk was in use before this boot.
 func (b *Box) Restarted() bool { return b.restarted }

@@ -43,7 +43,9 @@ func (s *station) poll() {
 		s.inboxCursor, s.inboxGrew, s.read = next, len(list) > 0, append(s.read, list...)
 		for _, m := range list {
 			w.logf("%s reads %s", s.name, m.ID)
-			s.alone = s.alone || s.box.store.Copies() == 1
+			if s.box.store.Copies() == 1 {
+				s.alone[m.From] = true
+			}
 		}
 		if len(list) > 0 && !s.hoarding {
 			s.later(w.upTo(200*ms), func() { s.box.Ack(w.now, next, func(error) {}) })

@@ -93,12 +93,15 @@ type series struct {
 }
 
 // list visits at most limit entries after a cursor, and returns the cursor to go on from.
-func (b *Box) list(s series, after string, limit int, visit func(value []byte)) (string, error) {
+func (b *Box) list(s series, after string, limit int, visit func(at position, value []byte) (listed bool)) (string, error) {
 	c, err := b.parseCursor(s.prefix, after)
 	if err != nil {
 		return "", err
 	}
 	for boot, ok := b.nextBoot(s.prefix, c.floor); ok && limit > 0; boot, ok = b.nextBoot(s.prefix, boot+1) {
+		if s.prefix == inboxKeys && b.outran(&c, boot) {
+			continue
+		}
 		at, shown, live := position{boot, s.freed[boot]}, s.shown, boot == b.self.boot
 		if boot == b.self.boot.twin() {
 			shown, live = s.shownTwin, true
@@ -111,9 +114,10 @@ func (b *Box) list(s series, after string, limit int, visit func(value []byte)) 
 			if limit == 0 || live && n > shown || !live && s.dense && n != at.n+1 {
 				break
 			}
-			at.n, limit = n, limit-1
-			c.mark(at)
-			visit(value)
+			at.n = n
+			if c.mark(at); visit(at, value) {
+				limit--
+			}
 		}
 		for len(c.marks) > maxCursorMarks && c.marks[0].boot < min(boot, b.self.boot, b.self.boot.twin()) {
 			c.floor, c.era, c.marks = max(c.floor, c.marks[0].boot+1), b.self.era, c.marks[1:]

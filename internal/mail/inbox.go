@@ -17,6 +17,8 @@ type inbox struct {
 	acked                map[bootID]uint64
 	unswept              bool // acknowledged entries may still be on disk
 	sweptAt              keeper.Ticket
+	readBlind            map[messageKey]position // entries of earlier boots that were shown before every friend had answered
+	ackedBefore          []bootID                // whose entries had been acknowledged before this boot
 
 	arrivals   map[identity.Name]*arrival
 	stale      timers[*arrival]
@@ -58,6 +60,7 @@ func (b *Box) loadInbox() {
 	for key, value := range b.store.Scan(ackedKeys, "") {
 		b.noteAcked(position{bootOfKey(key, ackedKeys), readNumber(wire.NewReader(value))})
 	}
+	b.ackedBefore = slices.Collect(maps.Keys(b.acked))
 	for _, value := range b.store.Scan(inboxKeys, "") {
 		b.countEntry(value, +1)
 	}
@@ -86,10 +89,13 @@ func (b *Box) deliver(now time.Duration, e entry) {
 // With "" it starts at the oldest message that is not acknowledged.
 func (b *Box) Inbox(after string, limit int) (list []Message, next string, err error) {
 	series := series{inboxKeys, b.fromOthers.shown, b.fromSelf.shown, b.acked, b.history.Fetching || !b.history.Complete && !b.history.Final}
-	next, err = b.list(series, after, limit, func(value []byte) {
-		if e, err := decodeEntry(value); err == nil {
-			list = append(list, Message{messageID(e.from, e.id), e.from, e.body, e.hops})
+	next, err = b.list(series, after, limit, func(at position, value []byte) bool {
+		e, err := decodeEntry(value)
+		if err != nil || !b.shows(at, e) {
+			return false
 		}
+		list = append(list, Message{messageID(e.from, e.id), e.from, e.body, e.hops})
+		return true
 	})
 	return list, next, err
 }

@@ -130,27 +130,56 @@ func TestLostHistoryGivesUnknownAndNoDuplicate(t *testing.T) {
 	later.expect("delivered", 1)
 }
 
-func TestAMajorityIsEnoughOnlyForADiskThatIsNotBehind(t *testing.T) {
-	w := newWorld(t, 1, 5, clique(5)...)
-	a := w.nodes[0]
+func TestAMajorityWithAKeeperIsEnoughForAnyDisk(t *testing.T) {
+	for name, lose := range map[string]func(*station){
+		"intact": func(*station) {}, "wipe": (*station).wipe, "rollback": (*station).rollBack,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 5, clique(5)...)
+			a, b := w.nodes[0], w.nodes[4]
+			a.snapshot = a.Clone()
+			first := b.mail(a, "first", time.Hour)
+			w.run(time.Second)
+			w.nodes[1].kill()
+			a.kill()
+			waiting := b.mail(a, "sent while it was off", time.Hour)
+			lose(a)
+			w.run(3 * time.Second)
+			a.start()
+			if w.run(2 * time.Second); !a.box.Status().CaughtUp || a.box.Status().Blind {
+				t.Errorf("2 s after the restart: %+v", a.box.Status())
+			}
+			w.run(10 * time.Second)
+			first.expect("delivered", 1)
+			waiting.expect("delivered", 1)
+		})
+	}
+}
+
+func TestAMajorityWithoutAKeeperIsNotEnough(t *testing.T) {
+	w := newWorld(t, 1, 6, clique(6)...)
+	a, b := w.nodes[0], w.nodes[5]
+	b.mail(a, "first", time.Hour)
+	w.run(time.Second)
+	a.kill()
 	w.nodes[1].kill()
-	w.run(5 * time.Second)
-	a.restart(time.Second, func() {})
-	if w.run(time.Second); !a.box.Status().CaughtUp || a.box.Status().Blind {
-		t.Errorf("a second after an ordinary restart: %+v", a.box.Status())
-	}
-	a.restart(time.Second, a.wipe)
-	early := a.mail(w.nodes[2], "early", time.Hour)
+	w.nodes[2].kill()
+	waiting := b.mail(a, "sent while it was off", time.Hour)
+	w.run(time.Second)
+	a.wipe()
+	a.start()
+	early := a.mail(b, "early", time.Hour)
 	if w.run(10 * time.Second); a.box.Status().CaughtUp || !errors.Is(early.err, ErrCatchingUp) {
-		t.Error("a wiped node did not wait for its last friend")
+		t.Error("a wiped node did not wait for a keeper")
 	}
-	if w.run(10 * time.Second); !a.box.Status().Blind {
-		t.Errorf("20 s after a wipe: %+v", a.box.Status())
+	if w.run(5 * time.Second); !a.box.Status().Blind {
+		t.Errorf("15 s after a wipe: %+v", a.box.Status())
 	}
 	w.nodes[1].start()
-	if w.run(3 * time.Second); a.box.Status().Blind {
+	if w.run(10 * time.Second); a.box.Status().Blind {
 		t.Error("a late answer did not complete the history")
 	}
+	waiting.expect("delivered", 1)
 }
 
 func TestAnOrdinaryRestartMovesNoCopy(t *testing.T) {

@@ -23,6 +23,7 @@ type letter struct {
 	clock    *clock
 	stream   *stream
 	ticket   keeper.Ticket // of its first write
+	boundAt  keeper.Ticket // of the last write of its era
 
 	ready     bool // it is safe, and so may leave
 	recovered bool // from an earlier boot
@@ -69,18 +70,27 @@ func decodeLetter(id position, b []byte) (*letter, []byte, error) {
 type note struct {
 	to       identity.Name
 	era      era
+	renames  uint64 // how often the era has changed
 	parked   bool
 	dropped  bool     // it was given up before it ever left
 	failedAt position // the event that made it unconfirmed
 }
 
 func (n note) encode() []byte {
-	return n.failedAt.append(wire.AppendBool(wire.AppendBool(n.era.append(wire.AppendBytes(nil, n.to)), n.parked), n.dropped))
+	b := binary.AppendUvarint(n.era.append(wire.AppendBytes(nil, n.to)), n.renames)
+	return n.failedAt.append(wire.AppendBool(wire.AppendBool(b, n.parked), n.dropped))
+}
+
+// takeEra adopts the era of another disk's note, if that is the later one.
+func (n *note) takeEra(other note) {
+	if n.era == 0 || other.renames > n.renames {
+		n.era, n.renames = other.era, other.renames
+	}
 }
 
 func decodeNote(b []byte) (note, error) {
 	r := wire.NewReader(b)
-	n := note{identity.ReadName(r), readEra(r), r.Bool(), r.Bool(), readPosition(r)}
+	n := note{identity.ReadName(r), readEra(r), readNumber(r), r.Bool(), r.Bool(), readPosition(r)}
 	if err := r.Close(); err != nil {
 		return note{}, err
 	}

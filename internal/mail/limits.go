@@ -37,6 +37,8 @@ const (
 	maxBlindBoots   = 16
 	maxCursorMarks  = 32
 	maxStreams      = 8 // remembered for one sender
+	maxRuns         = 8 // remembered for one stream
+	maxReadBlind    = 4096
 	maxIdlePeers    = 4096
 	maxHints        = 1024
 	maxLobby        = 32   // offers put by while catching up
@@ -78,6 +80,7 @@ const (
 	lostPatience    = 20 * time.Second // the same, if it knows that its disk is empty or damaged
 	historyPatience = 10 * time.Second // from the first link, before it does without a complete history
 	fetchPatience   = 20 * time.Second // the same, while a copy is still coming in
+	doubtPatience   = 8 * time.Second  // for a destination to find its history, before a letter is unknown
 	shortLife       = historyPatience  // a deadline that is over by the time that a boot goes blind
 	longestFetch    = 2 * time.Minute  // that recovered letters wait for the rest of a copy
 	lobbyPatience   = 2 * time.Second  // before an offer is told that the node is catching up

@@ -14,8 +14,17 @@ import (
 // only then can it tell that it has not taken the message before.
 type era uint64
 
-// allEras is named by a message whose first era is not known. A node owns it if it has never lost history.
-const allEras era = 1
+const (
+	// allEras is named by a message whose first era is not known. A node owns it if it has never lost history.
+	// It does not stand for hidden eras, so a letter that names one must have that written down before it leaves.
+	allEras era = 1
+
+	// One of these bits is set in every other era.
+	plainEra  era = 2
+	hiddenEra era = 4
+)
+
+func (e era) hidden() bool { return e&hiddenEra != 0 }
 
 func (e era) append(b []byte) []byte { return binary.BigEndian.AppendUint64(b, uint64(e)) }
 
@@ -68,7 +77,9 @@ func (l *lineage) absorb(other lineage) {
 }
 
 // sure reports whether nothing that an earlier boot confirmed can still be out there.
-func (b *Box) sure(h keeper.History) bool { return h.Complete && (h.Final || !b.past.doubt) }
+func (b *Box) sure(h keeper.History) bool {
+	return h.Complete && (h.Final || !b.past.doubt && !h.Behind)
+}
 
 // beginLineage gives this boot its id and its era.
 func (b *Box) beginLineage(h keeper.History) {
@@ -84,8 +95,8 @@ func (b *Box) beginLineage(h keeper.History) {
 	}
 	random := wire.NewReader(b.random[:])
 	b.self = lineage{rank: generation, boot: newBootID(generation, random.Uint64(), !b.sure(h)), era: b.past.era}
-	if !h.Complete || b.past.rank == 0 {
-		b.self.era = readEra(random) | 2
+	if !h.Complete || !h.Final || b.past.rank == 0 {
+		b.self.era = b.beginEra(plainEra)
 	}
 	b.updateLineage(h)
 }
@@ -97,10 +108,14 @@ func (b *Box) updateLineage(h keeper.History) {
 	if h.Complete {
 		inherited = past.owned
 	}
+	if h.Complete && b.vouched.roster == h.Roster {
+		// The disk or another friend may be from a branch of history that this keeper knows nothing of.
+		inherited = b.vouched.owned
+	}
 	if h.Complete && h.Final {
 		inherited = slices.Concat(past.claimed, past.owned)
 	}
-	self.owned = union(maxEras, inherited, self.owned, []era{self.era})
+	self.owned = union(maxEras, inherited, self.owned, b.begun, []era{self.era})
 	self.doubt, self.claimed = !h.Final && !b.sure(h), nil
 	if self.doubt {
 		self.claimed = union(maxEras, past.claimed, past.owned)
@@ -115,7 +130,17 @@ func (b *Box) updateLineage(h keeper.History) {
 	}
 }
 
-func (b *Box) owns(e era) bool { return slices.Contains(b.self.owned, e) }
+// vouched is the eras that the keeper of the newest roster has in its whole copy.
+type vouched struct {
+	roster uint64
+	owned  []era
+}
+
+func (b *Box) noteVouched(roster uint64, value []byte) {
+	if l, err := decodeLineage(value); err == nil && roster > b.vouched.roster {
+		b.vouched = vouched{roster, l.owned}
+	}
+}
 
 func (b *Box) mergeLineage(value []byte) {
 	other, err := decodeLineage(value)

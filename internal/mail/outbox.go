@@ -273,7 +273,7 @@ func (b *Box) age(now time.Duration, l *letter) {
 	switch {
 	case now < l.due:
 		// It is slow enough that a crash may find it here, so write down where it went, or that it is waiting.
-		if l.era == 0 && p.era != 0 && p.tries == 0 && p.located {
+		if l.era == 0 && p.era != 0 && !p.era.hidden() && p.tries == 0 && p.located {
 			l.era = p.era
 		}
 		l.parked = l.parked || l.era == 0
@@ -282,13 +282,13 @@ func (b *Box) age(now time.Duration, l *letter) {
 	case l.failedAt.n != 0:
 		b.settle(now, l, unknown) // nothing has been heard for a month
 	case !l.recovered && !l.mayHaveLeft && !l.dropped && (l.lifetime <= shortLife || b.store.Friendless()):
-		// It never left, but an old disk could still send it. So it expires here only once a keeper knows of this,
-		// and only if a boot that cannot ask the keepers would find its deadline passed.
+		// It never left, but an old disk could still send it. So it expires here only once a keeper that a
+		// majority would find knows of this, and only if a boot that cannot ask the keepers would find its deadline passed.
 		l.dropped, l.abandoned = true, true
 		b.store.Put(l.id.key(noteKeys), l.note.encode())
 		b.deadlines.set(l, now+outcomePatience/2)
 		b.await(now, &b.kept, func(now time.Duration, _ error) {
-			if !l.decided && (b.store.Copies() > 1 || b.store.Friendless()) {
+			if !l.decided && (b.store.Trace().Known || b.store.Friendless()) {
 				b.settle(now, l, expired)
 			}
 		})

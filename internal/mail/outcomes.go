@@ -207,10 +207,12 @@ func (b *Box) Sent(id string) (Outcome, error) {
 // Outcomes returns at most limit changes of state after the cursor ("" for the start), and the cursor to go on from.
 func (b *Box) Outcomes(after string, limit int) (list []Outcome, next string, err error) {
 	series := series{prefix: eventKeys, shown: b.shownEvent}
-	next, err = b.list(series, after, limit, func(value []byte) {
-		if e, err := decodeEvent(value); err == nil {
+	next, err = b.list(series, after, limit, func(_ position, value []byte) bool {
+		e, err := decodeEvent(value)
+		if err == nil {
 			list = append(list, b.outcome(e))
 		}
+		return err == nil
 	})
 	return list, next, err
 }

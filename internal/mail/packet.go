@@ -128,6 +128,8 @@ type receipt struct {
 	current   bootID // the only stream of this sender that the destination takes mail from
 	asked     era    // that the request named
 	owned     bool   // the destination has the whole history of that era
+	fenced    bool   // but takes no more mail under that name
+	searching bool   // it does not, but friends that may have it have yet to answer
 	era       era
 	uptime    time.Duration // of the destination, if asked is not owned
 	full      bool
@@ -140,7 +142,7 @@ type receipt struct {
 
 func (c *receipt) encode() []byte {
 	other, renamed := c.current != c.stream, c.era != c.asked
-	b := appendFlags(append(make([]byte, 0, 64), kindReceipt), c.owned, c.full, c.congested, other, renamed)
+	b := appendFlags(append(make([]byte, 0, 64), kindReceipt), c.owned, c.full, c.congested, other, renamed, c.fenced, c.searching)
 	b = c.asked.append(c.stream.append(b))
 	if other {
 		b = c.current.append(b)
@@ -159,7 +161,7 @@ func decodeReceipt(b []byte) (c receipt, err error) {
 		r.Fail()
 	}
 	var other, renamed bool
-	readFlags(r, &c.owned, &c.full, &c.congested, &other, &renamed)
+	readFlags(r, &c.owned, &c.full, &c.congested, &other, &renamed, &c.fenced, &c.searching)
 	c.stream, c.asked = readBoot(r), readEra(r)
 	c.current, c.era = c.stream, c.asked
 	if other {
@@ -170,7 +172,7 @@ func decodeReceipt(b []byte) (c receipt, err error) {
 	}
 	c.uptime, c.stamp = readMillis(r), stamp(r.Uint16())
 	c.progress, c.partial, c.have = readProgress(r, maxGaps), readNumber(r), r.Int(maxPieces)
-	if c.era == 0 {
+	if c.era == 0 || c.fenced && (!c.owned || c.era == c.asked) {
 		r.Fail()
 	}
 	return c, r.Close()

@@ -29,11 +29,12 @@ type peer struct {
 	echoedAt          time.Duration // when the newest request that was answered had left
 	probedAt          time.Duration
 	wokenAt           time.Duration
-	tries             int  // timeouts since the last progress
-	stalled           bool // only probes are sent, until one is answered
-	full              bool // its inbox is
-	heldUp            bool // at the last timeout, its pieces had not even left
-	heard             bool // since the last timeout
+	doubtUntil        time.Duration // letters whose era it does not own are left undecided until then
+	tries             int           // timeouts since the last progress
+	stalled           bool          // only probes are sent, until one is answered
+	full              bool          // its inbox is
+	heldUp            bool          // at the last timeout, its pieces had not even left
+	heard             bool          // since the last timeout
 	turn              turn
 	queuedUntil       time.Duration // a relay has said that it holds a copy
 	markedInARow      int           // receipts

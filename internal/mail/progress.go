@@ -124,7 +124,7 @@ func (p *progress) skipGaps() {
 // prune makes room, by forgetting old gaps that lie below what the sender has durably settled.
 func (p *progress) prune(settled uint64) {
 	for len(p.gaps) > easyGaps && p.gaps[0].to <= min(settled, p.next) {
-		p.floor, p.gaps = p.gaps[0].to, p.gaps[1:]
+		p.floor, p.gaps = max(p.floor, p.gaps[0].to), p.gaps[1:]
 	}
 }
 
@@ -136,9 +136,9 @@ func (p *progress) brief() progress {
 	return progress{p.floor, min(p.next, p.gaps[maxGaps].from), slices.Clone(p.gaps[:maxGaps])}
 }
 
-// merge joins two records of a stream. A number that either took is taken.
-func (p *progress) merge(q *progress) progress {
-	m := progress{floor: max(p.floor, q.floor), next: max(p.next, q.next)}
+// merge joins two records of a stream. A number that either took is taken, unless it is in a firm gap.
+func (p *progress) merge(q *progress, firm ...span) progress {
+	m := progress{floor: max(p.floor, q.floor), next: max(p.next, q.next), gaps: firm}
 	edges := []uint64{m.floor, p.next, q.next}
 	for _, g := range slices.Concat(p.gaps, q.gaps) {
 		edges = append(edges, g.from, g.to)
@@ -154,7 +154,7 @@ func (p *progress) merge(q *progress) progress {
 	m.gaps = joinSpans(m.gaps)
 	m.skipGaps()
 	for len(m.gaps) > storedGaps-maxGaps {
-		m.floor, m.gaps = m.gaps[0].to, m.gaps[1:]
+		m.floor, m.gaps = max(m.floor, m.gaps[0].to), m.gaps[1:]
 		m.next = max(m.next, m.floor)
 	}
 	return m

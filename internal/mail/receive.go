@@ -23,6 +23,7 @@ type partial struct {
 	pieces [][]byte
 	have   int // from the first, with none missing
 	hops   int
+	era    era // that its last piece named
 }
 
 // A reply is a receipt that is owed. Requests that come together share one.
@@ -46,16 +47,18 @@ func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 	}
 	r := reply{replyKey{d.From, q.stream, q.era}, q.live, q.stamp, d.Congested, false}
 	answer := true
-	if src := b.source(d.From); b.owns(q.era) {
+	if src := b.source(d.From); b.ownsFor(d.From, q.era) {
 		if in := src.admit(q, b.self.boot); in != nil {
 			in.prune(q.settled)
+			from := max(in.next, q.settled)
 			for _, void := range q.voids {
 				in.refuse(void)
 			}
-			if q.piece != nil && src.current == q.stream && in.verdict(q.piece.number) == undecided {
+			if q.piece != nil && b.takes(d.From, q.era) && src.current == q.stream && in.verdict(q.piece.number) == undecided {
 				answer, r.noRoom = b.hold(now, d, q, in.next)
 			}
 			answer = b.drain(now, d.From, &src) || answer
+			b.noteRefusals(in, from)
 			b.putSource(d.From, &src)
 		}
 	}
@@ -101,6 +104,7 @@ func (b *Box) hold(now time.Duration, d post.Datagram, q *request, next uint64) 
 		return false, false
 	}
 	had := m.have
+	m.era = q.era
 	m.pieces[pc.index], m.data, m.after, m.hops = pc.data, nil, min(m.after, pc.after), max(m.hops, d.Hops)
 	for m.have < len(m.pieces) && m.pieces[m.have] != nil {
 		m.have++
@@ -130,7 +134,9 @@ func (b *Box) drain(now time.Duration, from identity.Name, src *source) (took bo
 		if b.inboxFull() || b.store.Backlog() >= receiveBacklog {
 			break
 		}
-		if m.have == len(m.pieces) && m.after < in.next && in.verdict(m.number) == undecided && in.take(m.number) {
+		if m.have == len(m.pieces) && m.after < in.next && in.verdict(m.number) == undecided &&
+			b.takes(from, m.era) && in.take(m.number) {
+			in.noteRun(b.self.boot, m.number, m.era)
 			b.deliver(now, entry{from, position{a.stream, m.serial}, m.number, m.hops, slices.Concat(m.pieces...)})
 			took = true
 		}
@@ -205,9 +211,11 @@ func (b *Box) resume(now time.Duration, r reply) {
 func (b *Box) receipt(r reply) *receipt {
 	src := b.source(r.to)
 	c := &receipt{
-		stream: r.stream, current: src.current, asked: r.asked, owned: b.owns(r.asked), era: b.self.era, stamp: r.stamp,
+		stream: r.stream, current: src.current, asked: r.asked, owned: b.ownsFor(r.to, r.asked), era: b.eraFor(r.to), stamp: r.stamp,
 		full: r.noRoom || b.inboxFull(), congested: r.congested || b.store.Backlog() >= offerBacklog,
 	}
+	c.searching = !c.owned && !b.history.Final
+	c.fenced = c.owned && c.era != c.asked && !b.takes(r.to, r.asked)
 	in := src.find(r.stream)
 	if in == nil {
 		if !r.live && r.stream <= src.forgot {
@@ -218,7 +226,7 @@ func (b *Box) receipt(r reply) *receipt {
 	c.progress = in.brief()
 	if a := b.arrivals[r.to]; a != nil && a.stream == r.stream {
 		for _, m := range a.messages {
-			if m.after < in.next {
+			if m.after < in.next && b.takes(r.to, m.era) {
 				c.partial, c.have = m.number, m.have
 			}
 		}

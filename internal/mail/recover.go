@@ -51,6 +51,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		b.phase = opening
 		b.rebuildSources(b.sure(h))
 		b.beginLineage(h)
+		b.publishEra(now)
 		b.store.Start()
 	}
 	if b.phase != open {
@@ -190,7 +191,10 @@ func (b *Box) retract(keys []string) bool {
 }
 
 // merge writes the union of a fact that a friend held and this node's own.
-func (b *Box) merge(key string, value []byte) {
+func (b *Box) merge(key string, value []byte, roster uint64) {
+	if key == lineageKey {
+		b.noteVouched(roster, value)
+	}
 	for _, kind := range [...]struct {
 		prefix string
 		merge  func(key string, value []byte)
@@ -240,9 +244,7 @@ func (b *Box) mergeNote(key string, value []byte) {
 	ours, _ := decodeNote(b.store.Get(key))
 	merged := ours
 	merged.to, merged.parked, merged.dropped = theirs.to, ours.parked || theirs.parked, ours.dropped || theirs.dropped
-	if ours.era == 0 {
-		merged.era = theirs.era
-	}
+	merged.takeEra(theirs)
 	if ours.failedAt.n == 0 && theirs.failedAt.n != 0 {
 		merged.failedAt = theirs.failedAt
 		b.putEvent(theirs.failedAt, event{id, theirs.to, unconfirmed})
@@ -251,9 +253,7 @@ func (b *Box) mergeNote(key string, value []byte) {
 		b.store.Put(key, merged.encode())
 	}
 	if l := b.letters[id]; l != nil && !l.decided {
-		if l.era == 0 {
-			l.era = merged.era
-		}
+		l.takeEra(merged)
 		l.abandoned = l.abandoned || merged.dropped || merged.failedAt.n != 0
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/post"
 )
 
 var (
@@ -17,12 +19,15 @@ var (
 // A search is one random run. Faults and offers come for a while; then all is mended, and the record is judged.
 type search struct {
 	*world
-	links    [][2]int
-	fragile  map[*station]bool // may lose their disks; no two are friends, so a copy always survives
-	lostDisk map[*station]bool
-	erased   map[*station]bool // lost a disk that had the only record of some mail that it took
-	skewed   map[*station]bool
-	offers   []*sending
+	links   [][2]int
+	fragile map[*station]bool // may lose their disks; no two are friends, so a copy always survives
+	lostAt  map[*station]time.Duration
+	erased  map[[2]*station]time.Duration // when a destination last lost its only record of mail from a sender
+	mute    map[*station]bool             // their receipts are lost
+	heard   map[*station][]post.Datagram  // all mail that was sent to them
+	filled  map[*station]bool
+	skewed  map[*station]bool
+	offers  []*sending
 }
 
 // TestFaultSearch mixes every fault at random. MAIL_TRACE=1 with -seed N -seeds 1 prints a run.
@@ -56,8 +61,15 @@ func runSearch(t *testing.T, seed uint64) *search {
 		}
 	}
 	s := &search{world: newWorld(t, seed, n, links...), links: links}
-	s.fragile, s.lostDisk, s.skewed = map[*station]bool{}, map[*station]bool{}, map[*station]bool{}
-	s.erased = map[*station]bool{}
+	s.fragile, s.filled, s.skewed = map[*station]bool{}, map[*station]bool{}, map[*station]bool{}
+	s.lostAt, s.erased = map[*station]time.Duration{}, map[[2]*station]time.Duration{}
+	s.mute, s.heard = map[*station]bool{}, map[*station][]post.Datagram{}
+	s.filter = func(from, to *station, d *post.Datagram) bool {
+		if isMail(d) {
+			s.heard[to] = append(s.heard[to], *d)
+		}
+		return !s.mute[from] || !isMail(d) || d.Payload[0] != kindReceipt
+	}
 	for _, i := range s.rand.Perm(n) {
 		node := s.nodes[i]
 		s.fragile[node] = seed%4 != 0 && !slices.ContainsFunc(node.friends, func(f int) bool { return s.fragile[s.nodes[f]] })
@@ -68,7 +80,9 @@ func runSearch(t *testing.T, seed uint64) *search {
 	}
 	pace := []time.Duration{30 * ms, 300 * ms, 3 * time.Second}[s.rand.IntN(3)]
 	for range 150 {
-		s.act()
+		if s.act(); seed%2 == 1 && s.chance(0.2) {
+			s.harass()
+		}
 		if s.run(s.upTo(pace)); s.chance(0.02) {
 			s.run(s.upTo(30 * time.Second))
 		}
@@ -119,6 +133,7 @@ func (s *search) act() {
 		}
 	case roll < 92:
 		node.full = !node.full && s.chance(0.4)
+		s.filled[node] = s.filled[node] || node.full
 		s.logf("%s full=%v", node.name, node.full)
 	case roll < 94:
 		s.stepClock(node)
@@ -126,6 +141,32 @@ func (s *search) act() {
 		node.away = true
 	default:
 		node.comeBack()
+	}
+}
+
+// harass makes the faults that only streams and eras stand up to: old datagrams, lost receipts, and a lost disk
+// among other friends than before.
+func (s *search) harass() {
+	node := s.pick()
+	switch s.rand.IntN(5) {
+	case 0, 1:
+		for range min(20, len(s.heard[node])) {
+			node.receiveAfter(s.upTo(time.Second), s.heard[node][s.rand.IntN(len(s.heard[node]))])
+		}
+	case 2:
+		s.mute[node] = !s.mute[node]
+		s.logf("%s mute=%v", node.name, s.mute[node])
+	case 3:
+		node.reachOnly(node.friends[s.rand.IntN(len(node.friends))])
+	case 4:
+		if node.box != nil {
+			node.kill()
+		}
+		for _, f := range node.friends {
+			s.setCut(node.index, f, node.linkUp[f] && s.chance(0.7))
+		}
+		s.revive(node)
+		s.run(s.upTo(2 * historyPatience))
 	}
 }
 
@@ -137,8 +178,10 @@ func (s *search) stepClock(node *station) {
 
 func (s *search) revive(node *station) {
 	if s.fragile[node] && s.chance(0.5) {
-		s.lostDisk[node] = true
-		s.erased[node] = s.erased[node] || node.alone
+		s.lostAt[node] = s.now
+		for name := range node.alone {
+			s.erased[[2]*station{s.find(name), node}] = s.now
+		}
 		[]func(){node.wipe, node.rollBack, node.rollBack, func() { node.damage(0.2) }}[s.rand.IntN(4)]()
 	}
 	if s.chance(0.05) {
@@ -149,7 +192,7 @@ func (s *search) revive(node *station) {
 
 func (s *search) mend() {
 	s.logf("all is mended")
-	s.loss, s.lateness = 0, 0
+	s.loss, s.lateness, s.filter = 0, 0, nil
 	for _, l := range s.links {
 		s.setCut(l[0], l[1], false)
 	}
@@ -198,7 +241,13 @@ func (s *search) judge() {
 }
 
 // erasable reports whether the only copy of a message may have been lost.
-func (s *search) erasable(m *sending) bool { return m.Copies == 1 && s.lostDisk[m.from] }
+func (s *search) erasable(m *sending) bool { return m.Copies == 1 && s.predatesLoss(m, m.from) }
+
+// forgettable reports whether the only record that a message was taken may have been lost.
+func (s *search) forgettable(m *sending) bool { return m.at <= s.erased[[2]*station{m.from, m.to}] }
+
+// predatesLoss reports whether a message was offered before that node last lost its disk.
+func (s *search) predatesLoss(m *sending, node *station) bool { return m.at <= s.lostAt[node] }
 
 func (s *search) judgeReads() {
 	for _, node := range s.nodes {
@@ -214,10 +263,10 @@ func (s *search) judgeReads() {
 				s.t.Errorf("%s read %s, which is not what was sent", node.name, got.ID)
 			case m.err != nil:
 				s.t.Errorf("%s was refused (%v), and arrived", got.ID, m.err)
-			case s.erased[node]:
+			case s.forgettable(m):
 			case read[i]:
 				s.t.Errorf("%s arrived twice at %s", got.ID, node.name)
-			case i < last[m.from] && !(s.lostDisk[node] && node.blind) && !s.erasable(m):
+			case i < last[m.from] && !(s.predatesLoss(m, node) && (node.blind || node.hid)) && !s.erasable(m):
 				s.t.Errorf("%s arrived out of order at %s", got.ID, node.name)
 			}
 			read[i], last[m.from] = true, max(i, last[m.from])
@@ -227,7 +276,7 @@ func (s *search) judgeReads() {
 
 func (s *search) judgeAccepted(m *sending) {
 	history, arrived := m.from.outcomes[m.ID], m.arrivals() > 0
-	if s.erased[m.to] {
+	if s.forgettable(m) {
 		if state := m.state(); state == "pending" || state == "unconfirmed" {
 			s.t.Errorf("%s is still %s", m.ID, state)
 		}
@@ -237,19 +286,20 @@ func (s *search) judgeAccepted(m *sending) {
 		switch {
 		case o.State == Delivered && !arrived, o.Reason == Expired && arrived:
 			s.t.Errorf("%s was %v, and arrived: %v", m.ID, o, arrived)
-		case o.Reason == Unknown && !m.to.blind && !m.from.blind:
+		case o.Reason == Unknown && !m.to.blind && !(m.to.hid && s.lostAt[m.to] != 0):
 			s.t.Errorf("%s is unknown, though no history was in doubt", m.ID)
 		case o.Reason == Unconfirmed && o.at < m.at+m.Deadline && !s.skewed[m.from]:
 			s.t.Errorf("%s failed early", m.ID)
-		case i > 0 && history[i-1].Reason != Unconfirmed && !s.lostDisk[m.from], i > 1 && !s.lostDisk[m.from]:
+		case i > 0 && history[i-1].Reason != Unconfirmed && !s.predatesLoss(m, m.from), i > 1 && !s.predatesLoss(m, m.from):
 			s.t.Errorf("%s changed after it was settled: %v", m.ID, history)
 		}
 	}
 	switch state := m.state(); {
 	case state == "delivered" && !arrived, state == "expired" && arrived:
 		s.t.Errorf("%s is %s, and arrived: %v", m.ID, state, arrived)
-	case state == "expired" && m.Deadline == time.Hour && !s.skewed[m.from] && !m.from.blind && !m.to.blind &&
-		!s.lostDisk[m.from] && !s.lostDisk[m.to]:
+	case state == "expired" && m.Deadline == time.Hour && !s.skewed[m.from] &&
+		s.lostAt[m.from] == 0 && !s.predatesLoss(m, m.to) &&
+		!(m.to.blind && s.filled[m.from]): // it was unknown, but that could not be written down
 		s.t.Errorf("%s expired early", m.ID)
 	case state == "pending" || state == "unconfirmed":
 		s.t.Errorf("%s is still %s, 30 s after all was mended", m.ID, state)
@@ -257,7 +307,7 @@ func (s *search) judgeAccepted(m *sending) {
 	case state != "delivered" && state != "expired" && state != "unknown":
 		s.t.Errorf("%s is lost: %s", m.ID, state)
 	case !slices.ContainsFunc(history, func(o seen) bool { return o.Reason != Unconfirmed }),
-		history[len(history)-1].Reason == Unconfirmed && !s.lostDisk[m.from]:
+		history[len(history)-1].Reason == Unconfirmed && history[len(history)-1].at > s.lostAt[m.from]:
 		s.t.Errorf("%s is %s, but the feed of outcomes says %v", m.ID, state, history)
 	}
 }

@@ -68,17 +68,24 @@ func (b *Box) chooseEra(l *letter) bool {
 	return true
 }
 
-// bind reports whether a letter may leave. A parked one must first have its era written down.
+// bind reports whether a letter may leave. Its era must first be written down, if it is parked or that is hidden.
 func (b *Box) bind(now time.Duration, l *letter) bool {
-	if b.chooseEra(l) && l.parked {
-		l.binding = true
-		b.store.Put(l.id.key(noteKeys), l.note.encode())
-		b.awaitFor(now, l.to, func(time.Duration, error) {
-			l.binding = false
-			b.dispatch(l.stream.peer)
-		})
+	if b.chooseEra(l) && (l.parked || l.era.hidden()) {
+		b.writeEra(now, l)
 	}
 	return !l.binding
+}
+
+// writeEra holds a letter back until no later boot can think that it names another era.
+func (b *Box) writeEra(now time.Duration, l *letter) {
+	l.binding = true
+	b.store.Put(l.id.key(noteKeys), l.note.encode())
+	ticket := b.store.Ticket()
+	l.boundAt = ticket
+	b.awaitFor(now, l.to, func(time.Duration, error) {
+		l.binding = l.boundAt != ticket
+		b.dispatch(l.stream.peer)
+	})
 }
 
 func (b *Box) sendPieces(now time.Duration, s *stream) {
@@ -133,7 +140,7 @@ func (b *Box) sendPieces(now time.Duration, s *stream) {
 func (b *Box) request(now time.Duration, l *letter) request {
 	s := l.stream
 	return request{
-		stream: s.boot, live: s.boot == b.self.boot, replaces: s.replaces, era: l.era, senderEra: b.self.era,
+		stream: s.boot, live: s.boot == b.self.boot, replaces: s.replaces, era: l.era, senderEra: b.published,
 		stamp: stampAt(now), settled: s.letters[0].number,
 	}
 }
@@ -222,7 +229,7 @@ func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
 // moved on, and whether what is on its way must be sent again.
 func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces int, moved, again bool) {
 	for _, l := range s.letters {
-		if !l.ready || c.owned && l.number >= c.progress.end() || b.store.Backlog() >= receiveBacklog {
+		if !l.ready || c.owned && !c.fenced && l.number >= c.progress.end() || b.store.Backlog() >= receiveBacklog {
 			break
 		}
 		if l.decided {
@@ -239,7 +246,9 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 		case v == forgotten:
 			b.settle(now, l, unknown)
 		case l.era == c.asked && !c.owned:
-			b.rename(now, l, c)
+			if !b.rename(now, l, c) {
+				continue
+			}
 			again = true
 		case v == refused && (l.era == c.era || l.era == c.asked || !l.recovered && !l.mayHaveLeft):
 			b.settle(now, l, expired)
@@ -251,6 +260,9 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 			} else if asking {
 				continue
 			}
+		case c.fenced && l.era == c.asked && !l.abandoned:
+			b.moveEra(now, l, c.era)
+			again = true
 		default:
 			continue
 		}
@@ -263,15 +275,36 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 
 // rename handles a letter whose era the destination does not own. If no copy left before the destination's present
 // boot began, none can be in the history that it lost, and the letter takes the new era. If not, nobody can tell.
-func (b *Box) rename(now time.Duration, l *letter, c *receipt) {
+// It reports whether the letter moved on.
+func (b *Box) rename(now time.Duration, l *letter, c *receipt) bool {
 	b.chooseEra(l)
 	// The margin covers clocks that run at different rates.
 	if c.era == c.asked || l.mayHaveLeft && (l.leftAt == wire.Never || now-l.leftAt >= c.uptime-c.uptime/50) {
+		if l.stream.peer.awaitsHistory(now, c) {
+			return false
+		}
 		b.settle(now, l, unknown)
-		return
+		return true
 	}
-	l.era = c.era
-	b.store.Put(l.id.key(noteKeys), l.note.encode())
+	b.moveEra(now, l, c.era)
+	return true
+}
+
+// awaitsHistory reports whether to give the destination's friends a little longer. When a cut heals, they come back
+// in the same moment as the sender. Later letters wait too, and must still arrive within 30 s of its boot.
+func (p *peer) awaitsHistory(now time.Duration, c *receipt) bool {
+	if c.searching && (p.doubtUntil == 0 || now > p.doubtUntil+time.Minute) {
+		if p.doubtUntil = now + doubtPatience; c.uptime < fetchPatience+doubtPatience {
+			p.doubtUntil = min(p.doubtUntil, now+fetchPatience-c.uptime)
+		}
+	}
+	return c.searching && now < p.doubtUntil
+}
+
+func (b *Box) moveEra(now time.Duration, l *letter, to era) {
+	l.era = to
+	l.renames++
+	b.writeEra(now, l)
 }
 
 // followCurrent deals with a destination that is on another stream, and reports whether anything changed.

@@ -21,12 +21,13 @@ type source struct {
 type inflow struct {
 	boot bootID
 	progress
+	runs []run
 }
 
 func (s *source) encode() []byte {
 	b := binary.AppendUvarint(s.forgot.append(s.writer.append(s.current.append(nil))), uint64(len(s.streams)))
 	for _, in := range s.streams {
-		b = in.progress.append(in.boot.append(b))
+		b = appendRuns(in.progress.append(in.boot.append(b)), in.runs)
 	}
 	return b
 }
@@ -35,7 +36,7 @@ func decodeSource(b []byte) (source, error) {
 	r := wire.NewReader(b)
 	s := source{current: readBoot(r), writer: readBoot(r), forgot: readBoot(r)}
 	for range r.Int(maxStreams) {
-		s.streams = append(s.streams, inflow{readBoot(r), readProgress(r, storedGaps)})
+		s.streams = append(s.streams, inflow{readBoot(r), readProgress(r, storedGaps), readRuns(r)})
 	}
 	if err := r.Close(); err != nil {
 		return source{}, err
@@ -83,7 +84,7 @@ func (s *source) admit(q *request, self bootID) *inflow {
 		s.current, s.writer = q.stream, self
 	}
 	if in == nil {
-		s.streams = append(s.streams, inflow{q.stream, progress{next: 1}})
+		s.streams = append(s.streams, inflow{boot: q.stream, progress: progress{next: 1}})
 		in = &s.streams[len(s.streams)-1]
 	}
 	return in
@@ -105,7 +106,7 @@ func (s *source) merge(other *source, self bootID) {
 	})
 	for _, theirs := range other.streams {
 		if ours := s.find(theirs.boot); ours != nil {
-			ours.progress = ours.merge(&theirs.progress)
+			ours.absorb(&theirs)
 		} else if theirs.boot > s.forgot || theirs.boot == s.current {
 			s.streams = append(s.streams, theirs)
 		}
@@ -147,7 +148,7 @@ func (b *Box) rebuildSources(complete bool) {
 			if in := src.find(e.id.boot); !complete && e.number > 1 && (in == nil || in.next < e.number) {
 				proved = progress{floor: e.number, next: e.number + 1} // those before it may have been read and freed
 			}
-			src.merge(&source{current: e.id.boot, writer: at.boot, streams: []inflow{{e.id.boot, proved}}}, 0)
+			src.merge(&source{current: e.id.boot, writer: at.boot, streams: []inflow{{boot: e.id.boot, progress: proved}}}, 0)
 			b.putSource(e.from, &src)
 		}
 	}

@@ -63,7 +63,8 @@ type station struct {
 	known     map[identity.Name]uint64 // addresses, with their eras
 	published []uint64                 // eras, oldest first
 	blind     bool                     // in some boot
-	alone     bool                     // it has vouched for mail that no keeper has
+	hid       bool                     // it has used a hidden era
+	alone     map[identity.Name]bool   // senders for whose mail it has vouched, though no keeper has it
 	traced    string
 	client
 }
@@ -72,7 +73,7 @@ type station struct {
 func newWorld(t testing.TB, seed uint64, n int, links ...[2]int) *world {
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), cut: map[[2]int]bool{}, delay: 30 * ms}
 	for i := range n {
-		s := &station{w: w, index: i, name: identity.Name(fmt.Sprint("n", i)), Memory: &disk.Memory{}}
+		s := &station{w: w, index: i, name: identity.Name(fmt.Sprint("n", i)), Memory: &disk.Memory{}, alone: map[identity.Name]bool{}}
 		s.self = identity.Self{Keys: identity.NewKeys(identity.Seed{byte(i)}), Certificate: identity.Certificate{Name: s.name}}
 		s.alarm.run = func() { s.do(func() {}) }
 		w.nodes = append(w.nodes, s)
@@ -206,9 +207,10 @@ func (s *station) do(event func()) {
 			s.w.logf("%s state %s", s.name, state)
 		}
 	}
+	s.hid = s.hid || s.box.hidden != 0
 	s.poll()
 	if s.box.store.Covered() {
-		s.alone = false
+		clear(s.alone)
 	}
 }
 
@@ -354,7 +356,9 @@ func (s *station) Send(_ time.Duration, name identity.Name, class post.Class, pa
 		return
 	}
 	hops := w.hops(s.index, to.index)
-	s.alone = s.alone || class == post.Signal && payload[0] == kindReceipt && s.box.store.Copies() == 1
+	if class == post.Signal && payload[0] == kindReceipt && s.box.store.Copies() == 1 {
+		s.alone[name] = true
+	}
 	d := post.Datagram{From: s.name, Class: class, Hops: hops, Payload: slices.Clone(payload)}
 	if tracing {
 		w.logf("  %s > %s (%d hops) %s", s.name, name, hops, describe(d))
