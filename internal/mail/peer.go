@@ -250,7 +250,9 @@ func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
 	if p.letters < shortQueue {
 		return nil
 	}
-	if wait := max(p.rtt, now-p.waitingSince) * time.Duration(p.letters) / time.Duration(p.room(now)); now < p.queuedUntil && wait > delayedQueue {
+	oldest := p.streams[0].letters[0]
+	lasting := now-(oldest.due-oldest.lifetime) > delayedQueue
+	if wait := max(p.rtt, now-p.waitingSince) * time.Duration(p.letters) / time.Duration(p.room(now)); lasting && now < p.queuedUntil && wait > delayedQueue {
 		return &Busy{"the path to " + string(p.name) + " is congested", min(wait.Round(time.Second), time.Minute)}
 	}
 	// One burst, or a few large letters, fill any slow link for a while. That is no sign of overload.
