@@ -219,6 +219,10 @@ func (b *Box) mergeLetter(key string, value []byte) {
 	if err != nil || b.store.Get(key) != nil {
 		return
 	}
+	// A letter that a complete history lacked was never confirmed, and never left. Its repeat has taken its place.
+	if other, same, found := b.findRepeat(l.repeat); found && same && other != l.id && b.history.Complete {
+		return
+	}
 	if _, settled := b.result(l.id); !settled {
 		b.store.Put(key, value)
 	}
