@@ -151,7 +151,8 @@ func (j *judge) heldAway(node int, written, first, last time.Duration) bool {
 // a new node, which misleads only a sender that was killed before it had written down where the message went.
 func (j *judge) undone(r scenario.Row, m *message, by time.Duration) bool {
 	restarted := !j.lives[r.From].off.UpThrough(m.offered, by)
-	return j.erasedAt(r.To, m.offered, m.arrived, true) && slices.ContainsFunc(j.lives[r.To].losses, func(loss scenario.Span) bool {
+	erased := j.erasedAt(r.To, m.offered, m.arrived, true) || j.erasedAt(r.To, m.arrived, m.arrived, true)
+	return erased && slices.ContainsFunc(j.lives[r.To].losses, func(loss scenario.Span) bool {
 		return (loss.From != dawn || restarted) && loss.From <= m.arrived && m.arrived <= loss.To && loss.To <= by
 	})
 }
