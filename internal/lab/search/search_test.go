@@ -1,0 +1,106 @@
+package search
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+const quickSeeds = 150
+
+func TestQuickSlice(t *testing.T) {
+	ran, delivered := 0, 0
+	Seeds(1, quickSeeds, runtime.GOMAXPROCS(0), func(r Result) {
+		if ran++; len(r.Problems) > 0 {
+			t.Error(r)
+		} else {
+			delivered += r.Report.Delivered
+		}
+	})
+	if ran != quickSeeds || delivered < 20*quickSeeds {
+		t.Errorf("%d seeds ran, and delivered %d messages", ran, delivered)
+	}
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for bug, seeds := range map[string][]uint64{
+		"keepers' copies choke a slow link":         {389, 716, 826, 941},
+		"one burst is refused as overload":          {213, 235, 276, 430, 1524},
+		"running time is lost in 1970":              {494, 666, 1001, 1939},
+		"a receipt's uptime is stale":               {873},
+		"an outcome is shown before it is kept":     {706, 846},
+		"a damaged inbox makes up verdicts":         {470, 561, 1291},
+		"a repeat is accepted with no keeper":       {691},
+		"opening waits to copy back what it found":  {2392},
+		"a long path never regains its window":      {4907, 6156},
+		"half a copy is sent out of order":          {1131},
+		"a first try turns up after its repeat":     {5280},
+		"a weak leaf gets no address":               {3323, 5235, 6122},
+		"loss is measured far too low":              {4721},
+		"a damaged result comes back unconfirmed":   {4643},
+		"mail to oneself is delivered but hidden":   {7515, 8468},
+		"a broken ring widens too slowly":           {7538},
+		"lost pieces wait out a long timeout":       {8804},
+		"a wiped node gives up on its friend early": {7838, 9036},
+		"a long lossy link keeps losing its keys":   {11290},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				if r := NewTrial(seed).Run(); len(r.Problems) > 0 {
+					t.Error(r)
+				}
+			})
+		}
+	}
+}
+
+func TestASeedRepeatsItsRun(t *testing.T) {
+	for seed := range uint64(5) {
+		if a, b := NewTrial(seed).Run(), NewTrial(seed).Run(); !reflect.DeepEqual(a, b) {
+			t.Errorf("seed %d gave\n%s\nand\n%s", seed, a.Report.Verdict(), b.Report.Verdict())
+		}
+	}
+}
+
+func TestTheQuickSliceHasEveryShapeAndFault(t *testing.T) {
+	drawn, actions := map[string]bool{}, map[scenario.Action]bool{}
+	for seed := range uint64(quickSeeds) {
+		trial := NewTrial(1 + seed)
+		drawn[trial.Shape] = true
+		for _, f := range trial.Faults {
+			actions[f.Action] = true
+		}
+	}
+	if len(drawn) != len(shapes) || len(actions) != int(scenario.Calm)+1 {
+		t.Errorf("only %q and %v", slices.Sorted(maps.Keys(drawn)), slices.Sorted(maps.Keys(actions)))
+	}
+}
+
+// Two nodes that have both moved can't find each other, though the scenario says that they are joined.
+func TestAFailureIsFoundAndShrunk(t *testing.T) {
+	s := &scenario.Scenario{
+		Towns: []string{""}, Nodes: []scenario.Node{{Name: "a"}, {Name: "b"}}, Links: []scenario.Link{{B: 1, KbitPerS: 250}},
+		Faults: []scenario.Fault{
+			{At: time.Second, Action: scenario.Pause}, {At: 2 * time.Second, Action: scenario.Resume},
+			{At: 3 * time.Second, Action: scenario.Move}, {At: 3 * time.Second, Action: scenario.Move, Target: 1},
+		},
+	}
+	for i := range 6 {
+		s.Traffic = append(s.Traffic, scenario.Row{At: time.Duration(i) * time.Second, To: 1, Bytes: 10, Deadline: time.Hour})
+	}
+	failed := Trial{Seed: 7, Scenario: s}.Run()
+	if text := failed.String(); !strings.HasPrefix(text, "seed 7 ") || !strings.Contains(text, "late_resume") {
+		t.Fatal(text)
+	}
+	if small := Shrink(failed); len(small.Traffic) != 1 || len(small.Faults) != 2 || strings.Count(small.Story(), "move") != 2 {
+		t.Error(small.Story())
+	}
+}
