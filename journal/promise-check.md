@@ -1,0 +1,132 @@
+# Checking the promises from outside
+
+Clients and a judge that share no code with the product or the lab's checker were run against real processes. They
+use plain HTTP, the `voltmesh` commands, and `voltmesh-lab up` and `fault`. They are not part of this repository.
+
+## The promises
+
+| Source | Promise | Result |
+|---|---|---|
+| 1 | An accepted message survives kills and lost disks; a refused one never arrives | held |
+| 1 | `copies` is 1 only with no friend in reach, and at most 1 more than the friends | held |
+| 2 | Read once and intact; `delivered` is true; what arrives ends `delivered` or `unknown` | held, but see finding 3 |
+| 2 | Not pending 2 s after the deadline or the catching up; time switched off counts | held |
+| 3 | `expired` never arrives; `unconfirmed` is never early; only the listed changes of state | held |
+| 3 | `unconfirmed` settles within 30 s of a path | **broken** until 87d86ef, finding 1 |
+| 3 | `unknown` only where history was lost | only as the docs weaken it, finding 2 |
+| 4 | The right destination and sender; hops from the graph's distance to 512 | held, 130 hops at most |
+| 4 | No plain text on the wire or on a relay's or keeper's disk; damaged and replayed packets do nothing | held |
+| 5 | Order for each sender and destination; a failure blocks nothing | held |
+| 6 | Mail arrives, and modest offers are taken, once a path has been up for 30 s | **broken** until 87d86ef, finding 1 |
+| 6 | The same inside a piece that is cut off | held |
+| 7 | A flood draws 429 with `Retry-After`; what it got accepted settles; relays count no drops | held |
+| 7 | A full inbox of 128 MiB pushes back and overwrites nothing | held |
+| 8 | Unread mail, acknowledgements and cursors survive wipes, rollbacks and damage; a node serves within 20 s | held |
+| 8 | An old or empty disk gives no wrong answer | only as the docs weaken it, finding 3 |
+| API | One id for a key, across kills and in a race of 30; `/v1/outcomes` has every final state; pages of 64, oldest first | held, but see finding 3 |
+| API | The token on every call; JSON errors; 400, 401, 404, 405, 413 and 503; limits of body, deadline, name and key; `wait`; status, metrics, trace and reload | held |
+| Commands | Enrolment in single lines, repeatable, a name given once; names in any case; mangled cards; friends added and removed while running; private files; one node a folder | held |
+| Commands | `send --wait`, `--key` and stdin; `sent`; `inbox` with `--json`, `--ack` and escaping; `--follow` and `--wait` through restarts; `status`; `trace`; SIGTERM | held |
+
+Not exercised: loss of power (SIGKILL keeps the page cache), a path of over 512 links, a friend who lies, 507 and
+`result_unknown`, steps of the clock, that a change re-solves only what it affects, NAT and host names, mistakes in
+`voltmesh.toml`, SIGHUP, the limits on connections, the outbox, outcomes and a friend's quota, the Go client, and the
+lab's other commands and its report.
+
+## Method
+
+A round plays four networks and five nodes set up by hand, in about five minutes.
+
+| | |
+|---|---|
+| Networks | A ring with a tail (40 nodes), a grid (49), six hubs with leaves (60), and a generated coast (180) |
+| Load | 98 s at about 70 offers a second, 200 on the coast. Bodies of 0 bytes to 64 KiB, deadlines of 1 s to 7 days. One name is busy. 32 clients on four nodes flood another. |
+| Clients | A doubtful offer is repeated under its key, and one call in ten repeats an old key. Readers keep cursors, acknowledge late, and list the whole inbox after each outage. |
+| Faults | For 62 s: kills and pauses at ends and relays, wipes and rollbacks at eight nodes of which no two are friends, cuts, and a third of the network cut off for 44 s. From round 2, a seventh of the nodes also die together. |
+| Exceptions | Those in `docs/promises.md` are counted apart. The list of faults decides whether a boot could be blind. |
+| Can it fail? | Each of the 26 checks on the record has a fault planted in a copy of it. All 26 are caught. |
+
+| Round | Commit | Seed | Accepted | Read | Late | Settled late | `unknown` | Of those, both disks intact |
+|---|---|---|---|---|---|---|---|---|
+| 1 | d334bd3 | 1 | 33,384 | 28,354 | 17 | 5 | 28 | 9 |
+| 2 | 077f00d | 1 | 39,052 | 33,305 | 5 | 0 | 30 | 3 |
+| 3 | a0e2352 | 2 | 39,194 | 34,792 | 0 | 0 | 73 | 29 |
+| 4 | ad45bdd | 1 | 39,485 | 33,852 | 0 | 0 | 8 | 0 |
+
+Round 3 has another seed, and clears nothing. Other work overloaded the machine in rounds 1 and 2, with a load average
+of up to 460 on 32 cores. Finding 1 does not depend on that: its control ran at the same time.
+
+The judge had one mistake. It called four 429s unjust, because it counted a sender's recent bytes from the start of each
+call. Those senders had floods in calls that were still open after more than 5 s, which the limit of 256 KiB covers. It
+now counts open calls too.
+
+## Findings
+
+### 1. Slow keepers throttled a node that has fast friends (fixed)
+
+All the late mail was for the busy name on the coast. It was offered about 200 kbit/s, and has 5,250 kbit/s of links.
+Mail came up to 49 s after the ends were joined, and an acknowledgement took up to 14 s.
+
+Six nodes and no fault show it. Give `d` two friends at 5 ms and 250 kbit/s, and three at 11 ms and 1,000 kbit/s. The
+three send it six messages of 8,000 bytes a second in all, for 60 s, which is 11% of its links' rate.
+
+| At 077f00d | Keepers | Refused, of 360 | Median | Longest | Over 30 s |
+|---|---|---|---|---|---|
+| With the two slow friends | the slow two | 85 | 24.2 s | 35.7 s | 90 |
+| Without them | two fast ones | 0 | 0.36 s | 0.38 s | 0 |
+
+A keeper's cost was twice the link's delay (`junction.LinkChanged`), with no term for its rate. `spare` and `outbid`
+compare only costs. Every inbox entry must cross both keepers' links before its receipt, so the slower sets the node's
+intake.
+
+Commit 87d86ef adds the airtime of a copy to the cost. At ad45bdd, `d` chose fast keepers in five starts of five. The one
+that was played through refused nothing and took 0.39 s at most, and round 4, with the seed that had failed, was clean.
+
+### 2. An ordinary restart loses mail as `unknown`
+
+On a line `a b c d`, send once from `a` to `c`. Kill `d` and `c`. Send again with a deadline of 7 days, and start `c`
+after 3 s. The message ends `unknown` and never arrives, although no disk was lost and `d` returns a moment later.
+
+One friend of two is no majority, so `c` boots blind and disowns its era. `rename` takes that for final. The docs allow
+it, but promise 3 speaks of history that is lost, and here it is only unproven. It met 0.04% of the accepted mail in
+rounds 1 to 3, once about a second after the missing friend's link came back. A blind destination could answer "not
+yet" while friends are still to be heard, and the sender keep the message until its deadline.
+
+### 3. A blind node denies its own past
+
+On the same line, send from `c` to `a` under a key. Cut both of `c`'s links, wipe it, start it and wait 22 s.
+`/v1/sent` answers 404 for the delivered message. A repeat under the key gets a new id, and once the links are back
+`a` has the message twice. Both keepers had the record all along.
+
+The rounds showed three such doubles, one at a node with seven of its ten friends in reach, and twice `delivered` going
+back to `unconfirmed`. The docs list all this, but it is a wrong answer from an empty disk. An id of a boot that a blind
+node does not know could get 503. A new key cannot be told from a forgotten one, so the 202 should say that the node is
+blind, and `docs/api.md` should name this exception where it says how to send exactly once.
+
+Findings 2 and 3 both repeat at ad45bdd.
+
+### 4. Small offers are refused after a cut and after a repair
+
+In round 4, 45 senders on the coast that were not flooding got 279 answers of 429, "the path is congested". Of those,
+271 were for at most 1,000 bytes, and 70 said to wait 60 s. They fell at 15 to 25 s and 55 to 70 s, just after the
+partition began and ended. Round 2, with the same seed, had none. No promise covers the first 30 s of a path, so this is
+no violation, but a client that obeys `Retry-After` resumes late. The cause was not traced. The notices of queued mail
+from f794c07 are the first thing to look at. In the same round, one message took 130 hops between ends at most 5 apart.
+
+## The hop count in `kill_test.go`
+
+Commit 766184c replaced "exactly n-1 hops under kills" by parity and at most 64 extra hops.
+
+**The old check was wrong.** Only 512 hops are promised. At a false peak a node falls below a friend and then forwards
+to it, and on a broken line that friend is behind it. In 12 runs on the line of five, all had such messages: 6 to 57 of
+240, with up to 16 extra hops.
+
+**The new check is looser than it needs to be.**
+
+- Two nodes have no relay, so the count must be exactly 1, as it was for all 1,920 messages. The check allows 65.
+- Nothing checks the count once the line has healed, so a router that always bounced once would pass.
+- The bound of 64 does not follow from the allowance, which each epoch renews. The hubs showed 128 hops more than
+  the shortest path. It is a fair guard on a line of five, and its comment should call it that.
+
+A better check adds `n == 2 && extra != 0` to the condition. After the faults it waits until every node has settled,
+sends 14 more messages, and wants exactly n-1 hops of each. That passed five runs of five at a0e2352.
