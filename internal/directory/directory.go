@@ -153,10 +153,21 @@ func (d *Directory) Receive(now time.Duration, p *relay.Packet) {
 	case m.verb == verbCallRoll:
 		d.hearCallRoll(now, p, m.anchors)
 	case m.verb == verbRoll:
-		ok = d.hearRoll(m)
+		ok = d.hearRoll(m, p.Congested)
 	}
 	if !ok {
 		d.BadMessages++
+	}
+}
+
+// Passing sees each directory packet that comes from the friend in a slot, before it is routed.
+func (d *Directory) Passing(now time.Duration, slot int, p *relay.Packet) {
+	switch m, err := parseMessage(p.Payload); {
+	case err != nil:
+	case m.verb == verbHello:
+		d.passHello(now, slot, p, m)
+	case m.verb == verbRoll && d.relay.Cable(d.relay.Links.At(slot)).Price >= hotPrice:
+		p.Congested = true
 	}
 }
 

@@ -144,11 +144,11 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 	return a.helloAt
 }
 
-// Passing sees each directory packet that comes from the friend in a slot. If it is a hello whose sender's field
-// ends there, the sender is told by way of that friend. The hello goes on: the field may get there by another way.
-func (d *Directory) Passing(now time.Duration, slot int, p *relay.Packet) {
+// passHello tells a hello's sender if its field ends at the friend in that slot, by way of that friend.
+// The hello goes on, since the field may reach the anchor by another way.
+func (d *Directory) passHello(now time.Duration, slot int, p *relay.Packet, m message) {
 	const reported = 1
-	if m, err := parseMessage(p.Payload); err == nil && m.verb == verbHello && m.version != reported && d.relay.Fields.Level(p.From) == field.None {
+	if m.version != reported && d.relay.Fields.Level(p.From) == field.None {
 		p.Payload = message{verb: verbHello, version: reported}.encode()
 		d.relay.SendBy(now, slot, packetOf(relay.Address{ID: p.From}, message{verb: verbShort, subject: p.To.ID}))
 	}

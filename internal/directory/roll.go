@@ -12,8 +12,9 @@ import (
 
 // A town whose bridges are flooded must still find its own names, whose homes are mostly on the far side.
 // So a node that needs to can call the roll at its nearest landmarks. Each answers with the nodes that it anchors,
-// unless the call came over a hot link.
+// unless the call met a long queue. An answer that comes back over a link with this price the other way is ignored.
 const (
+	hotPrice      = 3.0
 	rollLandmarks = 16
 	rollLife      = time.Minute
 	rollRetry     = 2 * time.Second // the first seconds of a flood are hot everywhere
@@ -76,12 +77,12 @@ func (d *Directory) hearCallRoll(now time.Duration, p *relay.Packet, caller rela
 	}
 }
 
-func (d *Directory) hearRoll(m message) bool {
+func (d *Directory) hearRoll(m message, hot bool) bool {
 	r, in := &d.roll, wire.NewReader(m.record)
 	if !m.subject.Landmark() || in.Len()%wire.IDSize != 0 {
 		return false
 	}
-	for r.near != nil && in.Len() > 0 && len(r.near)+len(r.answered) < rollLandmarks*mostOnRoll {
+	for !hot && r.near != nil && in.Len() > 0 && len(r.near)+len(r.answered) < rollLandmarks*mostOnRoll {
 		r.near[in.ID()], r.answered[m.subject] = m.subject, true
 	}
 	return true

@@ -61,7 +61,7 @@ func volts(l, unit Level) float64 {
 const delayPerNeper = 5 * time.Millisecond
 
 // HotPrice is the most that one link's price lowers a hot small field.
-const HotPrice = 8 * Neper
+const HotPrice = 12 * Neper
 
 // A Cable is a link as the circuit sees it: a uniform leaky line.
 type Cable struct {

@@ -1,6 +1,7 @@
 package mail
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,10 @@ import (
 const (
 	firstTurns = 8
 	leastTurns = 2
+	// A node that is offered under two messages a second is light. It keeps its first turns, and a longer line.
+	offerMemory  = 5 * time.Second
+	lightOffers  = 10
+	lightWaiting = 64
 	// A node stays pressed for this long after the last word of congestion.
 	pressedFor = 20 * time.Second
 	// Notices put a resend off for this long at most, since a relay may lie.
@@ -41,6 +46,9 @@ type crowd struct {
 	taken   int
 	waiting []*peer
 
+	offers    float64 // refused ones too, fading
+	offeredAt time.Duration
+
 	pressed   bool
 	marks     float64       // the share of answers that tell of congestion, fading
 	markedAt  time.Duration // 0 if never
@@ -49,7 +57,14 @@ type crowd struct {
 	checkedAt time.Duration
 }
 
-func (c *crowd) turns() float64 { return firstTurns + c.extra }
+func (c *crowd) turns() float64 {
+	if c.light() {
+		return firstTurns + max(0, c.extra)
+	}
+	return firstTurns + c.extra
+}
+
+func (c *crowd) light() bool { return c.offers < lightOffers }
 
 func (c *crowd) grow(by float64) { c.extra = max(leastTurns-firstTurns, c.extra+by) }
 
@@ -135,14 +150,20 @@ func (b *Box) leaveCrowd(p *peer) {
 	p.turn = needsTurn
 }
 
+// checkCrowd counts an offer, and refuses it if it would only add to those who wait. A near name is never refused
+// for the sake of others, even if its way is congested too: there are few of them, and each waits in line once.
 func (b *Box) checkCrowd(now time.Duration, to identity.Name) error {
 	c := &b.crowd
-	if c.pressed && c.markedWithin(now, pressedFor) && float64(len(c.waiting)) >= c.turns() && b.far(now, to) &&
-		now-c.pressedAt >= learnNear {
-		wait := time.Duration(float64(len(c.waiting)) / c.turns() * float64(max(c.rtt, time.Second)))
-		return &Busy{"the way out of this part of the network is congested", min(wait.Round(time.Second), time.Minute)}
+	c.offers, c.offeredAt = 1+c.offers*math.Exp(-float64(now-c.offeredAt)/float64(offerMemory)), now
+	if !c.pressed || !c.markedWithin(now, pressedFor) || float64(len(c.waiting)) < c.turns() || c.light() && len(c.waiting) < lightWaiting {
+		return nil
 	}
-	return nil
+	p := b.peers[to]
+	if b.office.Near(now, to) && (p == nil || p.turn != waitsForTurn || p.letters < shortQueue) || now-c.pressedAt < learnNear {
+		return nil
+	}
+	wait := time.Duration(float64(len(c.waiting)) / c.turns() * float64(max(c.rtt, time.Second)))
+	return &Busy{"the way out of this part of the network is congested", min(wait.Round(time.Second), time.Minute)}
 }
 
 // notePath takes word of whether the way to a far name is congested, from a receipt or from a look-up.

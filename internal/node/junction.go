@@ -27,7 +27,7 @@ func (j *junction) Transmit(to netip.AddrPort, packet []byte) { j.host.Transmit(
 
 func (j *junction) Seen(now time.Duration, from *link.Link, p *relay.Packet) {
 	switch {
-	case p.Kind == relay.Directory && p.Upkeep:
+	case p.Kind == relay.Directory:
 		j.directory.Passing(now, from.Slot, p)
 	case p.Kind == relay.Trace:
 		(*Node)(j).signTrace(p)
