@@ -92,6 +92,7 @@ func (d *Directory) review(now time.Duration) {
 	}
 	d.reviewedAt = now
 	d.reviewAt = min(d.elect(now), d.anchor(now), d.register(now), d.endBoost(now))
+	d.lookAgain(now)
 }
 
 // listLandmarks keeps the list sorted, and sorts only if its members have changed.

@@ -18,15 +18,19 @@ const (
 
 	hedgeSlack    = 30 * time.Millisecond
 	firstLookWait = 300 * time.Millisecond
-	lastLookWait  = 3 * time.Second
-	eagerRounds   = 2 // that ask every home
-	mostLookups   = 4096
+	patientWait   = 3 * time.Second // the least, while answers tell of congestion
+	lastLookWait  = 8 * time.Second
+	// When landmarks come or go, or this node gets an address, slow look-ups start again within this time.
+	lookAgainWithin = 2 * time.Second
+	eagerRounds     = 2 // that ask every home
+	mostLookups     = 4096
 )
 
 type lookup struct {
 	id      wire.ID
 	hint    relay.Anchors
 	round   int
+	hurried int // rounds that come sooner, since a new home gets its records over some seconds
 	nextAt  time.Duration
 	expires time.Duration
 }
@@ -34,6 +38,7 @@ type lookup struct {
 type lookups struct {
 	open         []lookup // by ID
 	dueAt        time.Duration
+	view         uint64
 	patientUntil time.Duration
 }
 
@@ -62,9 +67,15 @@ func (d *Directory) LookUp(now time.Duration, node relay.Address) {
 func (d *Directory) ask(now time.Duration, q *lookup) {
 	sources := make([]relay.Address, 0, 1+homes)
 	for _, home := range d.nearestHomes(q.id) {
-		sources = append(sources, relay.Address{ID: home})
+		// With no address, an answer can come only from where this node's own field reaches.
+		if d.addressable() || d.distance(home) < d.anchoring.reach {
+			sources = append(sources, relay.Address{ID: home})
+		}
 	}
-	wait := min(firstLookWait<<min(q.round, 4), lastLookWait)
+	wait := min(firstLookWait<<min(q.round, 5), lastLookWait)
+	if q.hurried > 0 {
+		wait, q.hurried = min(wait, patientWait), q.hurried-1
+	}
 	switch {
 	case len(sources) == 0:
 	case q.round == 0:
@@ -73,7 +84,7 @@ func (d *Directory) ask(now time.Duration, q *lookup) {
 		wait = max(wait, d.roundTrip(sources[len(sources)-1].ID))
 	}
 	if now < d.lookups.patientUntil { // a slow answer is only queued, and asking others would add to the queue
-		wait = max(wait, lastLookWait)
+		wait = max(wait, patientWait)
 	}
 	if q.round > eagerRounds && len(sources) > 0 {
 		sources = sources[q.round%len(sources):][:1]
@@ -91,6 +102,25 @@ func (d *Directory) ask(now time.Duration, q *lookup) {
 		d.send(now, to, message{verb: verbLookUp, subject: q.id, anchors: d.Anchors()})
 	}
 	q.round, q.nextAt = q.round+1, now+wait
+}
+
+// lookAgain hurries the look-ups if what they depend on has changed, so that they need not poll.
+func (d *Directory) lookAgain(now time.Duration) {
+	l, view := &d.lookups, d.Digest()
+	if d.addressable() {
+		view++
+	}
+	if view == l.view {
+		return
+	}
+	l.view = view
+	for i := range l.open {
+		q := &l.open[i]
+		if q.hurried = homes; q.nextAt > now+lookAgainWithin {
+			q.nextAt = now + d.jitter(lookAgainWithin)
+			l.dueAt = min(l.dueAt, q.nextAt)
+		}
+	}
 }
 
 func (d *Directory) chaseLookups(now time.Duration) {
@@ -118,7 +148,7 @@ func (d *Directory) hearFound(now time.Duration, m message, congested bool) bool
 		d.lookups.open = slices.Delete(d.lookups.open, i, i+1)
 	}
 	if congested {
-		d.lookups.patientUntil = now + lastLookWait
+		d.lookups.patientUntil = now + patientWait
 	}
 	d.found(now, m.subject, record, congested)
 	return true

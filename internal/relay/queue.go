@@ -69,7 +69,7 @@ func (q *queue) len() int { return q.ready + len(q.parked) }
 
 func (q *queue) push(p *Packet) {
 	l := &q.lanes[p.lane()]
-	sender := p.From | wire.ID(bit(p.Kind == Keeping, 1)) // a node's copies for its keepers don't wait for its mail
+	sender := p.From | wire.ID(bit(p.Kind == Keeping || p.Upkeep, 1)) // a node's upkeep and its copies don't wait for its mail
 	if p.turn = max(l.clock, l.turns[sender]); q.len() > 0 {
 		if l.turns == nil {
 			l.turns = map[wire.ID]uint64{}
