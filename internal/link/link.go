@@ -99,7 +99,8 @@ func (l *Link) advance(now time.Duration) time.Duration {
 	l.expire(now)
 	l.judge(now)
 	next := l.flush(now)
-	if l.handshake.outgoing != nil {
+	// A friend that has restarted and can't dial must not wait for a long link's patience to run out.
+	if s := l.session; l.handshake.outgoing != nil || l.state == Out && s.misses > 0 && now-s.silentSince > sessionPatience {
 		next = min(next, l.dial(now))
 	}
 	return next
