@@ -170,6 +170,9 @@ func (l *Link) close(now time.Duration) {
 func (l *Link) open(now time.Duration, s *session) {
 	l.close(now)
 	s.heardAt, s.silentSince = now, now
+	if l.delay > 0 && l.meter.failureRate() > 0.25 { // its delay is known, and each sample takes many tries
+		s.samples = firstSamples - 1
+	}
 	l.session, l.pacer.window = s, firstWindow
 	l.handshake = handshake{checkedAt: l.handshake.checkedAt, openedAt: now}
 	l.enter(now, Out)
