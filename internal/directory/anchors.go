@@ -13,8 +13,6 @@ import (
 const (
 	// An anchor is replaced only for one that is this much nearer, since senders have cached it.
 	swapGain = 3 * field.Neper
-	// A further anchor is not worth a field that reaches this much beyond the nearest.
-	anchorSpread = 12 * field.Neper
 
 	// Anchors are chosen once their voltages have been still for this long, or have kept moving for the longer time.
 	stillFor    = 1200 * time.Millisecond
@@ -29,6 +27,9 @@ const (
 	patientHellos = 3
 )
 
+// A second anchor, or a third, is not worth a field that reaches this much beyond the nearest.
+var anchorSpread = [relay.MaxAnchors + 1]field.Level{2: 30 * field.Neper, 3: 12 * field.Neper}
+
 type anchor struct {
 	id          wire.ID
 	distance    field.Level // as last seen
@@ -42,6 +43,7 @@ type anchoring struct {
 	published relay.Anchors
 	reach     field.Level
 	margin    field.Level // reach, less the furthest distance, that proved enough
+	usual     field.Level // the furthest distance lately confirmed; it falls only slowly
 	settled   bool
 
 	candidates  []anchor // the last choice, which waits for stillness
@@ -79,7 +81,7 @@ func (d *Directory) nearest() []anchor {
 		slices.SortStableFunc(best, func(x, y anchor) int { return cmp.Compare(handicap(x), handicap(y)) })
 		best = best[:min(len(best), relay.MaxAnchors)]
 	}
-	for len(best) > 2 && handicap(best[len(best)-1]) > best[0].distance+anchorSpread {
+	for len(best) > 1 && handicap(best[len(best)-1]) > best[0].distance+anchorSpread[len(best)] {
 		best = best[:len(best)-1]
 	}
 	slices.SortFunc(best, func(x, y anchor) int { return cmp.Compare(x.id, y.id) })
@@ -106,6 +108,9 @@ func (d *Directory) anchor(now time.Duration) time.Duration {
 	adoptAt := wire.Never
 	if a.moving {
 		adoptAt = min(a.movedAt+stillFor, a.movingSince+restlessFor)
+		if d.relay.Landmark == 0 && d.remote() { // a nearer landmark is about to be elected
+			adoptAt = max(adoptAt, a.movingSince+restlessFor)
+		}
 		if len(a.chosen) == 0 {
 			adoptAt = max(adoptAt, a.firstHeard+d.electionLeft())
 		}

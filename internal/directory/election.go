@@ -2,6 +2,7 @@ package directory
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/field"
@@ -19,6 +20,8 @@ const (
 	// A node waits this much longer for each doubling of its rank, so that it first hears of those below it.
 	waitPerDoubling = 400 * time.Millisecond
 	leastWait       = time.Second
+	remoteDoublings = 9 // covers a town
+	remoteBeyond    = 10 * field.Neper
 	lateWait        = 1500 * time.Millisecond
 	doublings       = 20 // covers a million nodes
 	// The first few ranks give a rough estimate. A node that it turns away for no longer than this keeps its turn.
@@ -81,15 +84,18 @@ func (d *Directory) elect(now time.Duration) time.Duration {
 	var wanted bool
 	var wait time.Duration
 	again := wire.Never
-	if d.relay.Landmark != 0 {
-		wanted, wait = len(d.landmarks) > 2*homes && mine > retireAbove*highestRank(size), retireWait
-	} else {
+	switch {
+	case d.relay.Landmark != 0:
+		wanted, wait = len(d.landmarks) > 2*homes && mine > retireAbove*highestRank(size) && !d.remote(), retireWait
+	case d.linked() && d.remote():
+		wanted, wait = true, rankWait(mine, remoteDoublings)
+	default:
 		wanted, again = d.shouldServe(now, size)
-		wait = leastWait + time.Duration(max(0, doublings+math.Log2(mine))*float64(waitPerDoubling))
+		if wait = rankWait(mine, doublings); len(d.landmarks) >= sizeSample { // the estimate is as good as it will get
+			wait = min(wait, lateWait)
+		}
 	}
-	if d.relay.Landmark == 0 && len(d.landmarks) >= sizeSample { // the estimate is as good as it will get
-		wait = min(wait, lateWait)
-	}
+	wait += 2 * d.relay.Links.Stall(now) // word of others is that much slower
 	if !wanted {
 		if e.wantedSince != wire.Never {
 			e.wantedSince, e.lapsedSince, e.lapsedAt = wire.Never, e.wantedSince, now
@@ -115,6 +121,29 @@ func (d *Directory) elect(now time.Duration) time.Duration {
 	return wire.Never
 }
 
+func rankWait(rank, doublings float64) time.Duration {
+	return leastWait + time.Duration(max(0, doublings+math.Log2(rank))*float64(waitPerDoubling))
+}
+
+func (d *Directory) linked() bool {
+	for l := range d.relay.Links.All() {
+		if l.State().InCircuit() {
+			return true
+		}
+	}
+	return false
+}
+
+// remote reports whether all landmarks are much further away than this node's anchors used to be, as in a remnant
+// of a town that hangs on one link. It needs one of its own, whatever the ranks, or all of its fields would have to
+// cross that link. A landmark looks only at those of lower rank, so that one of two neighbours stays.
+func (d *Directory) remote() bool {
+	usual := d.anchoring.usual
+	return usual != 0 && !slices.ContainsFunc(d.landmarks, func(id wire.ID) bool {
+		return (d.relay.Landmark == 0 || id < d.relay.Landmark) && d.distance(id) <= usual+usual/2+remoteBeyond
+	})
+}
+
 // newDistrict reports whether most friends have no anchors yet, as when the power has come back.
 // Such a district has no landmarks of its own, and every field in it would have to cover all of it.
 func (d *Directory) newDistrict() bool {
@@ -134,12 +163,8 @@ func (d *Directory) newDistrict() bool {
 // shouldServe also says when a no may turn into a yes with nothing else changing.
 func (d *Directory) shouldServe(now time.Duration, size float64) (yes bool, again time.Duration) {
 	e, mine, heard := &d.election, rank(d.id), len(d.landmarks)
-	linked := false
-	for l := range d.relay.Links.All() {
-		linked = linked || l.State().InCircuit()
-	}
 	switch {
-	case !linked:
+	case !d.linked():
 		return false, wire.Never
 	case heard < homes:
 		return true, wire.Never

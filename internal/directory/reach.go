@@ -113,6 +113,9 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 		if a.reconfirmAt == 0 {
 			a.reconfirmAt = now + reconfirmEvery + d.jitter(reconfirmEvery)
 		}
+		if a.hellos > 0 && (a.usual == 0 || !d.remote()) {
+			a.usual = max(a.furthest(), a.usual-field.Neper, leastReach)
+		}
 		a.hellos, a.steps, a.settled = 0, 0, true
 		return a.reconfirmAt
 	}
