@@ -26,9 +26,10 @@ type stub struct {
 	ready   atomic.Bool // it has a way to the stub that it sends to
 }
 
-func (s *stub) Transmit(to netip.AddrPort, packet []byte)   { s.conn.WriteToUDPAddrPort(packet, to) }
-func (s *stub) Seen(*link.Link, *relay.Packet)              {}
-func (s *stub) LinkChanged(time.Duration, *link.Link, bool) {}
+func (s *stub) Transmit(to netip.AddrPort, packet []byte)         { s.conn.WriteToUDPAddrPort(packet, to) }
+func (*stub) Seen(time.Duration, *link.Link, *relay.Packet)       {}
+func (*stub) Delayed(time.Duration, *relay.Packet, time.Duration) {}
+func (s *stub) LinkChanged(time.Duration, *link.Link, bool)       {}
 
 func (s *stub) Arrived(_ time.Duration, p *relay.Packet) {
 	if p.Kind == relay.Body {

@@ -5,24 +5,22 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/field"
 	"harborline.example/voltmesh/internal/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
 
 // A look-up asks the nearest source first: the node itself if its field reaches here, or else its nearest home.
-// If that is late it asks all the others, and after that one home at a time, ever more slowly.
+// If that is late it asks the homes in turn, ever more slowly. An answer is three times the size of its question.
 const (
 	// LookUpLife is how long a look-up goes on after it was last asked for.
 	LookUpLife = 20 * time.Second
 
 	hedgeSlack    = 30 * time.Millisecond
-	firstLookWait = 300 * time.Millisecond
+	firstLookWait = 200 * time.Millisecond
 	patientWait   = 3 * time.Second // the least, while answers tell of congestion
 	lastLookWait  = 8 * time.Second
 	// When landmarks come or go, or this node gets an address, slow look-ups start again within this time.
 	lookAgainWithin = 2 * time.Second
-	eagerRounds     = 2 // that ask every home
 	mostLookups     = 4096
 )
 
@@ -30,6 +28,7 @@ type lookup struct {
 	id      wire.ID
 	hint    relay.Anchors
 	round   int
+	asked   int // homes
 	hurried int // rounds that come sooner, since a new home gets its records over some seconds
 	nextAt  time.Duration
 	expires time.Duration
@@ -65,41 +64,31 @@ func (d *Directory) LookUp(now time.Duration, node relay.Address) {
 }
 
 func (d *Directory) ask(now time.Duration, q *lookup) {
-	sources := make([]relay.Address, 0, 1+homes)
-	for _, home := range d.nearestHomes(q.id) {
-		// With no address, an answer can come only from where this node's own field reaches.
-		if d.addressable() || d.distance(home) < d.anchoring.reach {
-			sources = append(sources, relay.Address{ID: home})
-		}
-	}
-	wait := min(firstLookWait<<min(q.round, 5), lastLookWait)
+	question := message{verb: verbLookUp, subject: q.id, anchors: d.Anchors()}
+	wait := min(firstLookWait<<min(q.round, 6), lastLookWait)
 	if q.hurried > 0 {
 		wait, q.hurried = min(wait, patientWait), q.hurried-1
 	}
+	itself := relay.Address{ID: q.id, Anchors: q.hint}
+	direct := d.relay.Reaches(itself)
+	if direct {
+		d.send(now, itself, question)
+	}
+	// With no address, an answer can come only from where this node's own field reaches.
+	homes := slices.DeleteFunc(d.nearestHomes(q.id), func(home wire.ID) bool { return !d.addressable() && d.distance(home) >= d.anchoring.reach })
 	switch {
-	case len(sources) == 0:
-	case q.round == 0:
-		wait = d.roundTrip(sources[0].ID) + hedgeSlack
-	default:
-		wait = max(wait, d.roundTrip(sources[len(sources)-1].ID))
-	}
-	if now < d.lookups.patientUntil { // a slow answer is only queued, and asking others would add to the queue
-		wait = max(wait, patientWait)
-	}
-	if q.round > eagerRounds && len(sources) > 0 {
-		sources = sources[q.round%len(sources):][:1]
-	}
-	if itself := (relay.Address{ID: q.id, Anchors: q.hint}); d.relay.Reaches(itself) {
-		sources = slices.Insert(sources, 0, itself)
-		if q.round == 0 && d.relay.Fields.Level(q.id) != field.None { // it is about as near as this node's anchors
-			wait = min(wait, 2*d.anchoring.reach.Travel()+hedgeSlack)
+	case direct && q.round == 0: // it is about as near as this node's anchors
+		wait = 2*d.anchoring.reach.Travel() + hedgeSlack
+	case len(homes) > 0:
+		home := homes[q.asked%len(homes)]
+		d.send(now, relay.Address{ID: home}, question)
+		if q.asked++; q.asked == 1 {
+			wait = 0
 		}
+		wait = max(wait, d.roundTrip(home)+hedgeSlack)
 	}
-	if q.round == 0 {
-		sources = sources[:min(1, len(sources))]
-	}
-	for _, to := range sources {
-		d.send(now, to, message{verb: verbLookUp, subject: q.id, anchors: d.Anchors()})
+	if now < d.lookups.patientUntil { // a slow answer is only queued, and asking again would add to the queue
+		wait = max(wait, patientWait)
 	}
 	q.round, q.nextAt = q.round+1, now+wait
 }

@@ -217,6 +217,13 @@ func (s *Store) makeRequest(now time.Duration, f *friend) {
 		return
 	}
 	wait := s.patience(f)
+	// A friend whose field has gone is most likely off. In a blackout, looking up all of those would fill the links
+	// that are left, and a roster can wait.
+	if !f.up && k == kindRoster && !s.office.Beside(f.name) {
+		q.at, q.tries = now+min(meshDelay<<q.tries, maxRetry), q.tries+1
+		s.due(now, q.at)
+		return
+	}
 	if !f.up {
 		wait = meshDelay
 		if q.tries > 0 && !q.unsent {

@@ -342,6 +342,8 @@ func (s *station) lookUp(name identity.Name) {
 	})
 }
 
+func (s *station) Beside(identity.Name) bool { return true }
+
 func (s *station) Near(time.Duration, identity.Name) bool { return false }
 func (s *station) Queued(identity.Name) int               { return 0 }
 

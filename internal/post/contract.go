@@ -47,6 +47,8 @@ type Office interface {
 	// Unanswered says that the name has gone quiet, so that its address is looked up again.
 	// The user hears Reachable if the address changed, or if a route that was gone returns.
 	Unanswered(now time.Duration, to identity.Name)
+	// Beside reports whether the name's own field reaches this node, so that a friend needs no look-up.
+	Beside(to identity.Name) bool
 	// Near reports whether the name is known to be close by, with no hot link between. It learns more once asked.
 	Near(now time.Duration, to identity.Name) bool
 	// Queued is the number of this node's own bodies for that name that wait in its queues.

@@ -93,10 +93,12 @@ func (s *Service) locate(now time.Duration, to identity.Name) (*peer, bool) {
 	return nil, false
 }
 
+// Beside implements Office.
+func (s *Service) Beside(to identity.Name) bool { return s.relay.Reaches(relay.Address{ID: to.ID()}) }
+
 // Near implements Office.
 func (s *Service) Near(now time.Duration, to identity.Name) bool {
-	id := to.ID()
-	return s.Directory.Near(now, id) || s.relay.Reaches(relay.Address{ID: id})
+	return s.Directory.Near(now, to.ID()) || s.Beside(to)
 }
 
 // Unanswered implements Office.

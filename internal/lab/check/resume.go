@@ -62,6 +62,12 @@ func (j *judge) steadySince(r scenario.Row, first, last time.Duration, other sce
 // measureResume finds the longest wait from two ends being joined again to the first of their waiting messages
 // arriving. A wait also ends if they are parted again.
 func (j *judge) measureResume() {
+	j.r.ResumeMaxS, j.r.SlowestResume = j.longestResume(0)
+	j.r.ResumeMaxTimelyS, _ = j.longestResume(resumeWithin)
+}
+
+// longestResume counts only messages that had at least that much of their deadline left when the ends were joined.
+func (j *judge) longestResume(left time.Duration) (seconds *float64, example *report.Example) {
 	type rejoin struct {
 		from, to int
 		at       time.Duration
@@ -79,7 +85,7 @@ func (j *judge) measureResume() {
 		last := min(m.arrived, m.offered+r.Deadline, j.h.End)
 		for parted := j.joined.first(false, r.From, r.To, m.offered, last); parted <= last; {
 			at := j.joined.first(true, r.From, r.To, parted, last)
-			if at == forever {
+			if at == forever || at+left > m.offered+r.Deadline {
 				break
 			}
 			parted = j.joined.first(false, r.From, r.To, at, min(m.arrived, j.h.End))
@@ -98,10 +104,11 @@ func (j *judge) measureResume() {
 			worst, since = w, key.at
 		}
 	}
-	j.r.ResumeMaxS = new(min(worst.length.Seconds(), report.Never))
+	seconds = new(min(worst.length.Seconds(), report.Never))
 	if worst.row >= 0 {
 		e := j.aboutRow(worst.row)
 		e.What = "joined again " + moment(since).String() + "; it arrived " + moment(j.messages[worst.row].arrived).String()
-		j.r.SlowestResume = &e
+		example = &e
 	}
+	return seconds, example
 }

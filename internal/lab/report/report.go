@@ -48,6 +48,8 @@ type Report struct {
 	WorstTownOnTime *float64 `json:"worst_town_on_time"`
 	Worst10sP99Ms   *float64 `json:"worst_10s_p99_ms"`
 	ResumeMaxS      *float64 `json:"resume_max_s"`
+	// The same, without messages whose deadline came within 30 s of the ends being joined.
+	ResumeMaxTimelyS *float64 `json:"resume_max_timely_s"`
 
 	Stretch                 *float64 `json:"stretch"`
 	HopsMean                *float64 `json:"hops_mean"`
