@@ -73,8 +73,8 @@ func testKills(t *testing.T, n int, victims ...int) {
 			t.Fatalf("message %d of %d is %s from %s: %.20q", i, len(ids), m.ID, m.From, m.Body)
 		}
 		// A message that meets a break may turn back while the fields fall, so it takes an even number of extra hops.
-		// Each field can fall by 16 nepers at over one a hop, and a message follows at most four of them.
-		if extra := m.Hops - (n - 1); extra < 0 || extra%2 == 1 || extra > 4*16 {
+		// That needs a relay. Only 512 hops are promised: 64 extra is a guard against wandering, four times the most seen.
+		if extra := m.Hops - (n - 1); extra < 0 || extra%2 == 1 || extra > 64 || n == 2 && extra != 0 {
 			wandered = append(wandered, fmt.Sprintf("%d took %d", i, m.Hops))
 		}
 		if outcome, err := from.api.Sent(t.Context(), m.ID, patience); err != nil || outcome.State != client.Delivered {
@@ -87,6 +87,24 @@ func testKills(t *testing.T, n int, victims ...int) {
 	}
 	from.do("send", to.name, "last", "--wait") // any late copy of an earlier message would come before this one
 	to.expectInbox(append(lines, from.name+": last")...)
+
+	// Once the line has settled, nothing may turn back.
+	for _, m := range members {
+		eventually(t, m.name+" to settle", func() bool { s, err := m.api.Status(t.Context()); return err == nil && s.Settled })
+	}
+	to.do("inbox", "--ack")
+	for i := range 14 {
+		from.do("send", to.name, numbered(i), "--wait")
+	}
+	page, err := to.api.Inbox(t.Context(), "", 0)
+	if err != nil || len(page.Messages) != 14 {
+		t.Fatalf("read %d of 14: %v", len(page.Messages), err)
+	}
+	for _, m := range page.Messages {
+		if m.Hops != n-1 {
+			t.Errorf("%s took %d hops on a settled line of %d", m.ID, m.Hops, n-1)
+		}
+	}
 
 	want := ""
 	for i, m := range members[1:] {
