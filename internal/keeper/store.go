@@ -166,9 +166,15 @@ func (s *Store) Start() {
 		s.ledger.version += rosterLeap
 	}
 	// What was fetched is at a friend already. If it is much, it goes out again with the old facts, which nothing
-	// waits for.
+	// waits for. The disk's own last changes may be at none.
 	if s.recall.Behind && s.log.bytes > pageSize {
+		entries := s.log.entries
 		s.trimLog(s.durable)
+		for _, e := range entries {
+			if e.ticket == 1 {
+				s.log.add(0, s.log.head, e.key, e.size)
+			}
+		}
 	}
 }
 

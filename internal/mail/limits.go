@@ -19,6 +19,7 @@ const (
 	archiveKeys = "a"                // + position: an older result
 	damagedKey  = "d"                // the sources have yet to be rebuilt
 	eventKeys   = "e"                // + position: a change of state
+	restateKeys = "t"                // + position: a result that needs a new event
 	repeatKeys  = "i"                // + hash of an idempotency key: a position
 )
 

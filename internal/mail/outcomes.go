@@ -75,8 +75,7 @@ func decodeResult(b []byte) (result, error) {
 }
 
 type outcomes struct {
-	lastEvent, shownEvent uint64     // of this boot
-	restate               []position // results that need a new event
+	lastEvent, shownEvent uint64 // of this boot
 	unshown               waiters
 	events, keptResults   int
 	archivedTo            string // the event from which to look for results to archive

@@ -111,14 +111,15 @@ func (b *Box) adoptLetters(now time.Duration) {
 		}
 		b.dispatch(b.enqueue(now, l))
 	}
-	for _, id := range b.restate {
+	for key := range b.records(restateKeys) {
+		b.store.Delete(key)
+		id := positionOfKey(key, restateKeys)
 		if res, settled := b.result(id); settled {
 			at := b.nextEvent()
 			b.putEvent(at, event{id, res.to, res.fate})
 			b.awaitShowing(now, func(time.Duration, error) { b.shownEvent = at.n })
 		}
 	}
-	b.restate = nil
 }
 
 // reindex rebuilds the indexes of a damaged disk. Keepers bring back only facts.
@@ -278,7 +279,7 @@ func (b *Box) mergeResult(key string, value []byte) {
 	b.checkLastWord(id, n, r)
 	if b.phase == open || b.diskDoubt {
 		for range b.store.Scan(r.at.boot.key(eventKeys), r.at.key(eventKeys)) {
-			b.restate = append(b.restate, id) // a client's cursor may have passed its event
+			b.store.Put(id.key(restateKeys), []byte{1}) // a client's cursor may have passed its event
 			break
 		}
 	}
@@ -288,6 +289,6 @@ func (b *Box) mergeResult(key string, value []byte) {
 // checkLastWord has a result told again, if a boot that did not know of it has since called the letter unconfirmed.
 func (b *Box) checkLastWord(id position, n note, res result) {
 	if n.failedAt.n != 0 && n.failedAt.boot != res.at.boot && (n.failedAt.boot > res.at.boot || n.failedAt.boot.blind()) {
-		b.restate = append(b.restate, id)
+		b.store.Put(id.key(restateKeys), []byte{1})
 	}
 }

@@ -65,7 +65,7 @@ func strand(w *world, deadline time.Duration, keepers ...int) *sending {
 		return from != a || len(keepers) > 0 && to.index == keepers[0] && !isMail(d)
 	}
 	m := w.nodes[len(w.nodes)-1].mail(a, "twice?", deadline)
-	for a.box.Status().Received == 0 {
+	for a.box.Status().Received == 0 && w.now < time.Minute {
 		w.run(ms)
 	}
 	w.run(100 * ms)
@@ -115,6 +115,32 @@ func TestARollbackPastAWipeKeepsAPromise(t *testing.T) {
 	a.restart(time.Second, func() { a.rollBack(); a.damaged = true })
 	w.run(15 * time.Second)
 	m.expect("expired", 0)
+}
+
+// An old disk's unconfirmed entries must reach the keepers before a client sees them, however large they are.
+func TestAnOldDisksLastEntriesAreKeptBeforeTheyAreShown(t *testing.T) {
+	w := newWorld(t, 1, 3, clique(3)...)
+	a := w.nodes[0]
+	const kindParcel = 0x13
+	w.filter = func(from, _ *station, d *post.Datagram) bool {
+		return from != a || isMail(d) || d.Payload[0] != kindParcel || a.box.Status().Received == 0
+	}
+	m := w.nodes[1].offer(a, Offer{Body: make([]byte, 20<<10)})
+	for a.box.Status().Received == 0 && w.now < time.Minute {
+		w.run(ms)
+	}
+	w.run(20 * ms)
+	a.snapshot = a.Clone()
+	w.run(2 * time.Second) // it gives up on a keeper, and tells of the new roster
+	w.filter = func(_, _ *station, d *post.Datagram) bool { return !isMail(d) }
+	a.restart(time.Second, a.rollBack)
+	for len(a.read) == 0 && w.now < time.Minute {
+		w.run(ms)
+	}
+	w.filter = nil
+	a.restart(time.Second, a.wipe)
+	w.run(30 * time.Second)
+	m.expect("delivered", 1)
 }
 
 func TestAKeeperThatMissedItsRosterIsStillHeard(t *testing.T) {
