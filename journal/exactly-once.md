@@ -46,13 +46,56 @@ stream may take over, 4; every era is owned, 3. The last two are low, so the sea
 - "It never left, so it can expire here" looked free. It is the only outcome that no other node remembers.
 - The search's first judge demanded more than any design can give, and was loosened as failures were traced. It now
   excuses duplicates, loss and order for a node or message whose only copy was on a lost disk. After a lost disk or a
-  blind boot it lets a message expire early, and after a lost disk it lets the last event of its feed be stale. Nobody
-  but its author has checked these changes.
+  blind boot it lets a message expire early, and after a lost disk it lets the last event of its feed be stale. A review
+  narrowed these; see below.
+
+## Rollbacks that leave no trace
+
+A node took mail with a minority of its friends, was rolled back, booted with the others, and took it again. The fix is
+the fence in `docs/mail.md`. These were wrong on the way:
+
+| First try | What went wrong | Now |
+|---|---|---|
+| Publish a boot's new era at once | With a full disk it was never written, and mail to it ended as `unknown`. | The old era stays published until the new one is kept. |
+| A majority boot gives up era 1 | Ruled out on paper: a sender's crash would give `unknown` with no lost disk. | Hidden eras have a bit, and are synced before a copy leaves. |
+| Ignore a late keeper's surplus once the other has vouched | It lost accepted mail (1 of 8,000 seeds): that keeper had been the only one, and had missed its roster. | Everything is merged, and runs hide doubles. |
+| Mail to oneself needs no fence | It came twice after a wipe, since letter and record were lost together (1 of 1,500). | A boot in doubt does not vouch for it. |
+
+Simulated storms of 1,000 nodes, six seeds, p99 in ms. No run had an `unknown` or a violation.
+
+| | | | | | | |
+|---|---|---|---|---|---|---|
+| Before | 418.5 | 407.6 | 473.3 | 423.3 | 403.9 | 383.0 |
+| With the fence | 421.7 | 411.5 | 466.2 | 423.0 | 405.3 | 391.5 |
+
+In one hurricane, with an earlier form of the fence, p99 went from 599 to 621 ms, and the share on time from 0.9950 to 0.9953.
+
+## Rollbacks past an earlier loss
+
+The first idea was for each boot to record the last entry that it knew of. That cannot help a blind boot, which has not
+seen the record, and it would drop entries that were never taken again. Runs are positive evidence, and the client's
+cursor is the one witness that a blind boot has.
+
+The same search found an older bug (1 of 12,000 seeds). A boot on an old disk with over 16 KiB of unconfirmed changes
+dropped its change log, and showed entries that no keeper had.
+
+## The judge, reviewed
+
+| It excused | Now |
+|---|---|
+| Everything at a node that had ever lost a disk while alone | Only earlier mail from the senders that it had then vouched for |
+| Order, changed outcomes and lone copies, after any lost disk | Only for mail offered before the loss |
+| `unknown` if the sender had been blind | Never. The destination must have been blind, or have lost a disk and used a hidden era. |
+| Early `expired` after any blind boot or lost disk | If the sender lost a disk, the destination lost one after the offer, or an `unknown` met a full disk |
+| A stale last event after any lost disk | Only if the disk that wrote it was lost later. This exposed one failure; a result that must be told again is now written down. |
+
+Half the seeds now add replays, lost receipts, and boots among other friends than before. The planted bugs were not
+counted again with this mix.
 
 ## Still open
 
-- A rollback to a copy from before an earlier wipe or damage can bring back an entry that no keeper had. The retraction
-  needs a whole copy from a keeper and a sound ledger, and misses it otherwise (about 1 seed in 10,000: mostly a
-  duplicate, and once an entry that a cursor had passed). A full fix would have each boot record the last entry that it knew of.
-
-The last search, `-seed 300000 -seeds 20000`, had one failure: seed 310091, a duplicate of that kind.
+- An entry that is between disk and keepers when the cut comes was taken under the old era, and the minority confirms it.
+  The fence misses it (seed 406439 at the time, 1 of 12,000: `expired`, though it had arrived). Since a majority now
+  vouches for any disk, a wipe can expose this as well as a rollback. A fix must hide such entries, across restarts, until
+  the roster is known or the sender has renamed them, without holding up other senders' mail.
+- A sender that has lost its own record of a new name can have the letter renamed twice. Both ends must lose a disk.

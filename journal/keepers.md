@@ -15,7 +15,7 @@ The losers were ruled out on paper.
 | What does a keeper hold? | A sealed map of the live facts | A log with snapshots | A deletion frees space at once, and a new keeper can confirm changes while it is still being filled. |
 | Own disk and keepers: together or in turn? | In turn | In parallel, as first planned | In parallel, a keeper can hold an offer that the disk then refuses, and a restart would send what got a 507. In turn also makes "the keeper is ahead" proof of an old disk. It costs one sync at each end: 10 ms in the simulator, against a median of 160 ms. |
 | How does a restart avoid moving the copy? | A ledger of marks and unconfirmed keys | Digests of key ranges | No scan and no extra round trip. With 200 unread messages, a restart moves under 2,000 bytes. |
-| When is history complete? | All friends; or a majority with a whole current keeper, if nothing says that the disk is behind | A majority always; all friends always | See below. |
+| When is history complete? | All friends; or a majority with a whole current keeper, behind a fence | A majority always; all friends always | See below. |
 | Can mail be read with no link up? | Not if it came from another node and no keeper has it | Settle for the own disk | Its sender cannot get a receipt then anyway, and a wipe would deliver it twice. |
 
 ### Completeness
@@ -24,8 +24,14 @@ A node with one friend in reach must go on, so any single friend can be the only
 answer from every friend is proof. But every restart next to a dead friend would be blind, and its waiting mail would end
 as `unknown`. The first plan was a majority for every boot, which is wrong after any lost disk that follows a spell with a
 minority. Asking for all friends whenever the disk is empty, damaged or behind some answer leaves only a rollback that
-no reachable friend can see. The fault search met that once in 20,000 seeds. It is still open, and is listed in
-`docs/promises.md`.
+no reachable friend can see. The fault search met that once in 20,000 seeds. That rule also failed hurricanes of
+5,000 nodes: a wiped node next to one dark friend went blind, and mail sent in its 3 s off ended as `unknown`.
+
+The fence (`exactly-once.md`) makes a majority enough for any disk. Three things keep that sound. A friend with a stale
+whole copy is not told that it is a keeper until the new copy has begun. A boot inherits only the eras in the vouching
+keeper's copy. And a boot on a lost disk adds 4,096 to the roster's version, to pass any that it cannot see. With an
+earlier form of this, one of the two failing hurricanes was run again (seed 31): no violation and no `unknown` among
+117,678 offers.
 
 ### How long to wait
 
@@ -47,7 +53,7 @@ Simulated, on the Leipzig graph in a hurricane of 200 s, seeds 3, 4 and 5. No ru
 | A late page for an earlier boot's pull ended a fetch early, and an accepted message was lost | 1 of 6,000 | Pulls are numbered from a random start. |
 | A full keeper refused a parcel, and wrote it when space came back | 1 of 6,000 | A failed batch drops friends' parcels. |
 | A dead boot's parcel changed a copy after the next boot had merged it | 1 of 20,000 | A keeper takes parcels only from the boot that last asked. |
-| After a rollback, the slower keeper to answer had an unconfirmed entry that had since been taken again | 1 of 30,000 | Once one keeper has vouched for the disk, the other's surplus is ignored. This works only if it answers in that boot. |
+| After a rollback, the slower keeper to answer had an unconfirmed entry that had since been taken again | 1 of 30,000 | At first its surplus was ignored, which could lose mail. Now it is merged, and the double is not shown. |
 
 The second to fourth causes were inferred from traces. A fix changes what a seed does, so a seed that passes afterwards
 proves little.
