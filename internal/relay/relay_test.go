@@ -136,7 +136,8 @@ func TestKeepersAnswerPassesItsOwnCopies(t *testing.T) {
 		r.enqueue(0, 0, &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 900)})
 	}
 	answer := &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 100)}
-	if r.enqueue(0, 0, answer); r.dequeue(0, 0) != answer && r.dequeue(0, 0) != answer {
+	r.enqueue(0, 0, answer)
+	if first, second := r.dequeue(0, 0), r.dequeue(0, 0); first != answer && second != answer {
 		t.Fatal("it waited behind them")
 	}
 }
