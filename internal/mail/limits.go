@@ -51,10 +51,12 @@ const (
 // Work stops when this many bytes wait for the disk and the keepers. Receiving goes on longer than sending, and
 // deadlines go on longest.
 const (
-	choreBacklog    = 128 << 10
-	offerBacklog    = 256 << 10
-	receiveBacklog  = 512 << 10
-	deadlineBacklog = keeper.MaxBacklog - 1<<20
+	choreBacklog     = 128 << 10
+	offerBacklog     = 256 << 10
+	receiveBacklog   = 512 << 10
+	fewOffersBacklog = 1 << 20 // while fewer than fewRequests of clients wait
+	fewRequests      = 8
+	deadlineBacklog  = keeper.MaxBacklog - 1<<20
 )
 
 // Pieces, windows and reassembly.

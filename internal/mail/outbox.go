@@ -157,7 +157,8 @@ func (b *Box) checkRoom(now time.Duration, o *Offer) error {
 	switch {
 	case b.store.Failing():
 		return ErrDiskFull
-	case b.store.Backlog() >= offerBacklog:
+	// A flood of incoming mail fills the backlog too, and must not keep its victim from sending.
+	case b.store.Backlog() >= offerBacklog && len(b.requests) >= fewRequests, b.store.Backlog() >= fewOffersBacklog:
 		return &Busy{"the disk and the keepers are behind", time.Second}
 	case len(b.letters) >= maxLetters || b.letterBytes+weight > maxOutboxBytes:
 		return &Busy{"the outbox is full", slowProbe}
