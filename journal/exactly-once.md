@@ -99,3 +99,14 @@ counted again with this mix.
   vouches for any disk, a wipe can expose this as well as a rollback. A fix must hide such entries, across restarts, until
   the roster is known or the sender has renamed them, without holding up other senders' mail.
 - A sender that has lost its own record of a new name can have the letter renamed twice. Both ends must lose a disk.
+
+The last search covered about 40,000 of the seeds from 500000 to 549999. Two runs overwrote some of each other's logs, so
+there may have been more failures than these seven. None is fixed. The causes are inferred from traces.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 501726, 508301 | `delivered`, and never read | Not found. Both follow a damaged disk whose boot was killed within a second. They fail without the hiding of doubles too. |
+| 526814 | `expired`, and read | A wiped boot took a lower id than the boot before it, so a late keeper's unconfirmed entry overruled its refusal. |
+| 528142 | `expired`, and read | A blind boot, on a disk older than a wipe, showed an entry that had since been refused. The cursor held no evidence. |
+| 545370 | Read twice | Not traced. |
+| 502107, 515563 | The feed's last event is `unconfirmed`, though the state is `delivered` | Not traced. |
