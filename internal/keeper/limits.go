@@ -44,7 +44,7 @@ const (
 	lastGrace     = 3 * time.Second        // more, for the last keeper
 	maxSlowness   = 2 * time.Second
 	quickParcel   = 50 * time.Millisecond
-	quorumGrace   = 500 * time.Millisecond // for the other friends, once a majority has answered
+	quorumGrace   = 500 * time.Millisecond // for the other friends, once half have answered
 	newLinkGrace  = 3 * time.Second        // for the answer of a friend whose link has just come up
 	lonelyGrace   = 5 * time.Second        // before Kept does without friends that are in reach but no use
 	rosterHold    = time.Minute            // between changes of keeper that only lower the cost

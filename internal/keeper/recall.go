@@ -136,7 +136,7 @@ func (s *Store) overtaken(m mark) bool {
 // judgeHistory decides from the friends' first answers whether the history is complete.
 //
 // A node with a single friend in reach has that friend as its only keeper, so only an answer from every friend
-// finds everything. A majority finds the last roster that half of the friends knew, or a later one. If it includes
+// finds everything. Half of them find the last roster that more than half knew, or a later one. If it includes
 // a keeper of that roster with a whole copy, it finds all that was confirmed while the [Trace] was known.
 func (s *Store) judgeHistory(now time.Duration) {
 	r := &s.recall
@@ -174,7 +174,7 @@ func (s *Store) judgeHistory(now time.Duration) {
 		r.Final = true
 		neverKept := !r.hadKeeper && !anyCopy && (newest == 0 || !r.Behind)
 		r.Complete = r.Complete || neverKept || !r.Behind && anyCopy || anyWhole && keeperHasCopy
-	case !r.Complete && !r.Fetching && vouched && 2*witnesses > len(s.friends):
+	case !r.Complete && !r.Fetching && vouched && 2*witnesses >= len(s.friends):
 		r.quorumAt = min(r.quorumAt, now+quorumGrace)
 		if r.Complete = s.due(now, r.quorumAt); r.Complete {
 			r.Roster = newest

@@ -7,10 +7,10 @@ import (
 )
 
 // A Trace says whether a later boot on an old disk would notice what is confirmed now. Such a boot may hear only
-// a majority of the friends, so it is sure to notice only if half of them know the roster.
+// half of the friends, so it is sure to notice only if more than half know the roster.
 type Trace struct {
 	Roster   uint64 // its version
-	Known    bool   // half of the friends have synced it
+	Known    bool   // more than half of the friends have synced it
 	Expected bool   // they have not, but should have in a moment
 }
 
@@ -26,8 +26,8 @@ func (s *Store) judgeTrace(now time.Duration) {
 			hopeful, patience = hopeful+1, max(patience, s.patience(f))
 		}
 	}
-	s.trace = Trace{Roster: s.ledger.version, Known: 2*told >= len(s.friends)}
-	if s.trace.Known || s.started == 0 || 2*(told+hopeful) < len(s.friends) {
+	s.trace = Trace{Roster: s.ledger.version, Known: 2*told > len(s.friends)}
+	if s.trace.Known || s.started == 0 || 2*(told+hopeful) <= len(s.friends) {
 		s.untoldSince = wire.Never
 		return
 	}
