@@ -315,5 +315,10 @@ func (s *Store) header(k kind) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), byte(k)), s.boot)
 }
 
+// InReach reports whether the link to any friend is up.
+func (s *Store) InReach() bool {
+	return slices.ContainsFunc(s.friends, func(f *friend) bool { return f.up })
+}
+
 // Friendless reports whether the node has no friends at all, in reach or not.
 func (s *Store) Friendless() bool { return len(s.friends) == 0 }

@@ -65,6 +65,7 @@ type Box struct {
 	past, self  lineage
 	vouched     vouched
 	diskDoubt   bool // the disk's last boot was blind, so a boot that it does not know may be an earlier one
+	openedAlone bool // no link had come up, and no keeper has yet confirmed what the disk held
 	early       []post.Datagram
 
 	requests waiters // clients' offers and acknowledgements, until safe
@@ -200,7 +201,9 @@ func (b *Box) LinkChanged(now time.Duration, friend identity.Name, up bool, cost
 	if up {
 		b.firstLinkAt = min(b.firstLinkAt, now)
 	}
-	b.store.LinkChanged(now, friend, up, cost)
+	if b.store.LinkChanged(now, friend, up, cost); !up && b.openedAlone && b.phase == open {
+		b.host.InboxGrew()
+	}
 }
 
 // Era is the value to publish in the node's record, once it is known.

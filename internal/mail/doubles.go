@@ -83,6 +83,18 @@ func (in *inflow) firmGaps(other *inflow) (firm []span) {
 	return firm
 }
 
+// outrank makes the running boot's refusals count as later than all that the other record took. They are, although
+// a boot on a lost disk may have a lower id than one that it did not know.
+func (in *inflow) outrank(other *inflow, self bootID) {
+	for _, r := range slices.Clone(in.runs) {
+		for _, o := range other.runs {
+			if r.boot == self && r.kind == refusedRun && o.kind == takenRun && o.boot > self && o.from < r.to && r.from < o.to {
+				in.addRuns(run{max(o.boot, o.boot.twin()) + 1, refusedRun, r.span})
+			}
+		}
+	}
+}
+
 // absorb joins another record of the stream.
 func (in *inflow) absorb(other *inflow) {
 	in.progress = in.merge(&other.progress, slices.Concat(in.firmGaps(other), other.firmGaps(in))...)
@@ -147,6 +159,10 @@ func (b *Box) outran(c *cursor, boot bootID) bool {
 		return p.boot > max(boot, boot.twin()) && !known
 	})
 }
+
+// awaitsKeeper reports whether the inbox must wait for a friend that has come in reach of a boot that opened alone.
+// The friend may know that an entry has since been refused or taken again, and if not, it must have the entry first.
+func (b *Box) awaitsKeeper() bool { return b.openedAlone && b.store.InReach() }
 
 // live reports whether this boot writes that series of entries.
 func (b *Box) live(boot bootID) bool { return boot == b.self.boot || boot == b.self.boot.twin() }

@@ -89,6 +89,9 @@ func (b *Box) deliver(now time.Duration, e entry) {
 // With "" it starts at the oldest message that is not acknowledged.
 func (b *Box) Inbox(after string, limit int) (list []Message, next string, err error) {
 	series := series{inboxKeys, b.fromOthers.shown, b.fromSelf.shown, b.acked, b.history.Fetching || !b.history.Complete && !b.history.Final}
+	if b.awaitsKeeper() {
+		limit = 0
+	}
 	next, err = b.list(series, after, limit, func(at position, value []byte) bool {
 		e, err := decodeEntry(value)
 		if err != nil || !b.shows(at, e) {

@@ -197,8 +197,8 @@ func (b *Box) Sent(id string) (Outcome, error) {
 	if res, ok := b.result(at); ok {
 		return b.outcome(event{at, res.to, res.fate}), nil
 	}
-	if b.history.Fetching {
-		return Outcome{}, ErrCatchingUp
+	if h := b.history; h.Fetching || at.boot != b.self.boot && !h.Final && !b.sure(h) {
+		return Outcome{}, ErrCatchingUp // a friend may yet bring it back
 	}
 	return Outcome{}, ErrNoSuchID
 }

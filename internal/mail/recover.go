@@ -48,6 +48,12 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		}
 		// The box opens without waiting for the new lineage to be written, so that a full disk can still be read.
 		b.await(now, &b.safe, func(now time.Duration, _ error) { b.open(now) })
+		if b.openedAlone = b.firstLinkAt == wire.Never && !h.Final; b.openedAlone {
+			b.await(now, &b.kept, func(time.Duration, error) {
+				b.openedAlone = false
+				b.host.InboxGrew()
+			})
+		}
 		b.phase = opening
 		b.rebuildSources(b.sure(h))
 		b.beginLineage(h)
@@ -277,6 +283,13 @@ func (b *Box) mergeResult(key string, value []byte) {
 	}
 	n, _ := decodeNote(b.store.Get(id.key(noteKeys)))
 	b.checkLastWord(id, n, r)
+	if stale := n.failedAt.key(eventKeys); n.failedAt.boot != r.at.boot && b.store.Get(stale) != nil {
+		// A client may have read the result from another disk, and not this event. It must not be the last word.
+		b.store.Delete(stale)
+		if b.events--; b.phase == open || b.diskDoubt {
+			b.store.Put(id.key(restateKeys), []byte{1})
+		}
+	}
 	if b.phase == open || b.diskDoubt {
 		for range b.store.Scan(r.at.boot.key(eventKeys), r.at.key(eventKeys)) {
 			b.store.Put(id.key(restateKeys), []byte{1}) // a client's cursor may have passed its event

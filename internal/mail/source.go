@@ -106,6 +106,7 @@ func (s *source) merge(other *source, self bootID) {
 	})
 	for _, theirs := range other.streams {
 		if ours := s.find(theirs.boot); ours != nil {
+			ours.outrank(&theirs, self)
 			ours.absorb(&theirs)
 		} else if theirs.boot > s.forgot || theirs.boot == s.current {
 			s.streams = append(s.streams, theirs)
@@ -125,32 +126,42 @@ func (b *Box) doubtSources() {
 
 // rebuildSources adds what the surviving entries prove, once the keepers have been heard.
 //
-// A complete history has every entry that was ever shown. So entries beyond a hole in it never were, and they go:
-// their senders still hold them, and the lost one can then arrive again in its turn.
+// A complete history has the record of every entry that was ever shown. So entries beyond a hole that it lacks
+// never were, and they go: their senders still hold them, and the lost one can then arrive again in its turn.
+//
+// Other entries that it lacks may be at no keeper. They are written again, so that no keeper learns that they were
+// taken without getting them too.
 func (b *Box) rebuildSources(complete bool) {
 	if b.store.Get(damagedKey) == nil {
 		return
 	}
 	b.store.Delete(damagedKey)
-	last := map[bootID]uint64{}
+	last, room := map[bootID]uint64{}, receiveBacklog
 	for key, value := range b.records(inboxKeys) {
 		at := positionOfKey(key, inboxKeys)
-		if complete && at.n > max(last[at.boot], b.acked[at.boot])+1 {
+		e, err := decodeEntry(value)
+		src := b.source(e.from)
+		in := src.find(e.id.boot)
+		recorded := in == nil && e.id.boot <= src.forgot || in != nil && e.number < in.next && in.verdict(e.number) != refused
+		if complete && !recorded && at.n > max(last[at.boot], b.acked[at.boot])+1 {
 			b.countEntry(value, -1)
 			b.store.Delete(key)
 			continue
 		}
-		last[at.boot] = at.n
-		if e, err := decodeEntry(value); err == nil {
-			proved := progress{next: 1}
-			proved.take(e.number)
-			src := b.source(e.from)
-			if in := src.find(e.id.boot); !complete && e.number > 1 && (in == nil || in.next < e.number) {
-				proved = progress{floor: e.number, next: e.number + 1} // those before it may have been read and freed
-			}
-			src.merge(&source{current: e.id.boot, writer: at.boot, streams: []inflow{{boot: e.id.boot, progress: proved}}}, 0)
-			b.putSource(e.from, &src)
+		if last[at.boot] = at.n; err != nil {
+			continue
 		}
+		if !recorded && room > 0 { // there is more only if no keeper has been heard
+			b.store.Put(key, value)
+			room -= len(value) + messageOverhead
+		}
+		proved := progress{next: 1}
+		proved.take(e.number)
+		if !complete && e.number > 1 && (in == nil || in.next < e.number) {
+			proved = progress{floor: e.number, next: e.number + 1} // those before it may have been read and freed
+		}
+		src.merge(&source{current: e.id.boot, writer: at.boot, streams: []inflow{{boot: e.id.boot, progress: proved}}}, 0)
+		b.putSource(e.from, &src)
 	}
 }
 

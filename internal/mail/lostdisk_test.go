@@ -1,0 +1,174 @@
+package mail
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/post"
+)
+
+func isParcel(d *post.Datagram) bool { return !isMail(d) && d.Payload[0] == 0x13 }
+
+func (w *world) runUntil(done func() bool) {
+	w.t.Helper()
+	for end := w.now + time.Minute; !done(); w.run(ms) {
+		if w.now > end {
+			w.t.Fatal("it never happened")
+		}
+	}
+}
+
+// After damage a keeper's copy begins anew. It must not say that a message was taken before it has the entry.
+func TestARebuiltRecordReachesAKeeperWithItsEntry(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a := w.nodes[0]
+	a.away = true
+	for range 3 { // old facts, which go first
+		w.nodes[1].offer(a, Offer{Body: make([]byte, MaxBody)})
+	}
+	w.run(5 * time.Second)
+	w.filter = func(from, _ *station, _ *post.Datagram) bool { return from != a }
+	m := w.nodes[2].mail(a, "on one disk", time.Hour)
+	w.runUntil(func() bool { return a.box.Status().Received == 4 })
+	w.run(50 * ms)
+	var first byte
+	w.filter = func(from, _ *station, d *post.Datagram) bool {
+		if from == a && isParcel(d) && first == 0 {
+			first = d.Payload[9] // the parcel's id
+		}
+		return from != a || !isMail(d) && (!isParcel(d) || d.Payload[9] == first)
+	}
+	a.restart(0, func() { a.damaged = true })
+	w.runUntil(func() bool { return first != 0 })
+	w.run(200 * ms)
+	a.restart(time.Second, a.wipe)
+	w.filter = nil
+	a.comeBack()
+	w.run(30 * time.Second)
+	m.expect("delivered", 1)
+}
+
+func TestASecondDamageSparesAConfirmedEntryBeyondAHole(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a, sender := w.nodes[0], w.nodes[2]
+	a.away = true
+	w.filter = func(from, _ *station, _ *post.Datagram) bool { return from != a }
+	sender.mail(a, "lost", time.Hour)
+	m := sender.mail(a, "beyond the hole", time.Hour)
+	w.runUntil(func() bool { return a.box.Status().Received == 2 })
+	w.run(50 * ms)
+	hole := position{a.box.self.boot, 1}.key(inboxKeys)
+	a.restart(0, func() {
+		a.Memory.Commit([]disk.Change{{Key: hole}})
+		a.Complete()
+		a.damaged, w.filter = true, nil
+		w.setCut(0, 1, true)
+	})
+	w.run(lostPatience + time.Second)
+	w.setCut(0, 1, false)
+	w.run(30 * time.Second)
+	m.expect("delivered", 0)
+	a.restart(time.Second, func() { a.damaged = true })
+	a.comeBack()
+	w.run(10 * time.Second)
+	m.expect("delivered", 1)
+}
+
+func TestARefusalOutranksAnEarlierBootWithAHigherID(t *testing.T) {
+	const stream, self, earlier bootID = 1 << 40, 2 << 40, 3 << 40
+	ours := source{current: stream, writer: self, streams: []inflow{
+		{stream, progress{next: 3, gaps: []span{{1, 3}}}, []run{{self, refusedRun, span{1, 3}}}},
+	}}
+	late := source{current: stream, writer: earlier, streams: []inflow{
+		{stream, progress{next: 3}, []run{{earlier, takenRun, span{1, 3}}}},
+	}}
+	for _, boot := range []bootID{self, 4 << 40} { // a later boot may be given the same copy
+		ours.merge(&late, boot)
+		if v := ours.find(stream).verdict(2); v != refused {
+			t.Fatalf("boot %x has verdict %d for a number that was refused", boot, v)
+		}
+	}
+}
+
+func TestABootThatOpenedAloneHearsAFriendBeforeItShowsMore(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a := w.nodes[0]
+	m := strand(w, 2*time.Second)
+	a.snapshot, a.away = a.Clone(), true
+	a.wipe()
+	w.run(3 * time.Second)
+	a.start()
+	w.run(15 * time.Second)
+	a.restart(time.Second, func() { a.rollBack(); w.setCut(0, 1, true) })
+	w.run(alonePatience + time.Second)
+	w.setCut(0, 1, false)
+	w.runUntil(func() bool { return a.linkUp[1] })
+	a.comeBack()
+	w.run(15 * time.Second)
+	m.expect("expired", 0)
+}
+
+func TestABootThatOpenedAloneShowsNothingThatItsKeeperLacks(t *testing.T) {
+	for _, lost := range []bool{true, false} {
+		w := newWorld(t, 1, 3, line(3)...)
+		a := w.nodes[0]
+		m := strand(w, time.Hour)
+		a.away = true
+		w.setCut(0, 1, true)
+		a.start()
+		w.run(alonePatience + time.Second)
+		w.filter = func(from, _ *station, d *post.Datagram) bool { return from != a || !isParcel(d) }
+		w.setCut(0, 1, false)
+		w.runUntil(func() bool { return len(a.box.Status().Keepers) == 1 })
+		if a.comeBack(); lost {
+			a.restart(time.Second, a.wipe)
+		}
+		w.filter = nil
+		w.run(30 * time.Second)
+		m.expect("delivered", 1)
+	}
+}
+
+func TestAnOldDisksUnconfirmedIsNotTheLastWord(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a, b := w.nodes[0], w.nodes[2]
+	w.filter = func(from, _ *station, d *post.Datagram) bool { return from != b || !isMail(d) }
+	m := a.mail(b, "no receipt", 2*time.Second)
+	w.run(1900 * ms)
+	w.filter = func(from, _ *station, d *post.Datagram) bool { return from != a && !isMail(d) }
+	w.run(200 * ms)
+	a.snapshot = a.Clone()
+	a.restart(time.Second, a.wipe)
+	w.filter = nil
+	w.run(10 * time.Second)
+	a.restart(time.Second, a.rollBack)
+	w.run(10 * time.Second)
+	m.expect("delivered", 1)
+	if feed := a.outcomes[m.ID]; feed[len(feed)-1].State != Delivered {
+		t.Errorf("the feed says %v", feed)
+	}
+}
+
+func TestABlindNodeDeniesNoIDOfAnEarlierBoot(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a := w.nodes[0]
+	m := a.mail(w.nodes[2], "before the wipe", time.Hour)
+	never := messageID(a.name, position{a.box.self.boot, 99})
+	expect := func(id string, want error) {
+		t.Helper()
+		if _, err := a.box.Sent(id); !errors.Is(err, want) {
+			t.Errorf("%s gives %v, want %v", id, err, want)
+		}
+	}
+	w.run(time.Second)
+	a.restart(time.Second, func() { a.wipe(); w.setCut(0, 1, true) })
+	w.run(lostPatience + time.Second)
+	expect(m.ID, ErrCatchingUp)
+	expect(messageID(a.name, position{a.box.self.boot, 99}), ErrNoSuchID)
+	w.setCut(0, 1, false)
+	w.run(5 * time.Second)
+	m.expect("delivered", 1)
+	expect(never, ErrNoSuchID)
+}
