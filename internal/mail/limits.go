@@ -93,6 +93,7 @@ const (
 	minTimeout      = 500 * time.Millisecond
 	maxTimeout      = 20 * time.Second
 	probeInterval   = 4 * time.Second
+	asidePatience   = 10 * time.Second // past its deadline, before a letter behind slow mail is asked about
 	slowProbe       = 10 * time.Second
 	slowProbeAfter  = 18                     // timeouts, which is about a minute
 	trickle         = 100 * time.Millisecond // between pieces, at the least window of a long path

@@ -28,6 +28,7 @@ type request struct {
 	stream    bootID // the boot that accepted the stream's messages
 	live      bool   // that boot is the sender's present one
 	urgent    bool   // the sender can do nothing until it has a receipt
+	aside     bool   // the stream only asks for verdicts, and must not become current
 	replaces  bootID // if this is the destination's current stream, the sender is done with it
 	era       era    // of the destination, to which the message was first sent
 	senderEra era
@@ -76,7 +77,7 @@ func readFlags(r *wire.Reader, flags ...*bool) {
 
 func (q *request) encode() []byte {
 	b := append(make([]byte, 0, 64), kindProbe)
-	b = q.stream.append(appendFlags(b, q.live, q.urgent, q.replaces != 0))
+	b = q.stream.append(appendFlags(b, q.live, q.urgent, q.replaces != 0, q.aside))
 	if q.replaces != 0 {
 		b = q.replaces.append(b)
 	}
@@ -97,7 +98,7 @@ func decodeRequest(b []byte) (q request, err error) {
 	r := wire.NewReader(b)
 	kind := r.Byte()
 	var replaces bool
-	readFlags(r, &q.live, &q.urgent, &replaces)
+	readFlags(r, &q.live, &q.urgent, &replaces, &q.aside)
 	q.stream = readBoot(r)
 	if replaces {
 		q.replaces = readBoot(r)

@@ -28,6 +28,7 @@ type peer struct {
 	flowedAt          time.Duration // when a piece last left or arrived; 0 once they are taken for lost
 	echoedAt          time.Duration // when the newest request that was answered had left
 	probedAt          time.Duration
+	askedAsideAt      time.Duration
 	wokenAt           time.Duration
 	doubtUntil        time.Duration // letters whose era it does not own are left undecided until then
 	tries             int           // timeouts since the last progress

@@ -48,6 +48,7 @@ func (b *Box) pump(now time.Duration, p *peer) {
 		if head = p.head(); head != nil && (p.stalled || head.abandoned && (p.probedAt == 0 || now >= p.probedAt+p.timeout())) {
 			b.sendProbe(now, head)
 		}
+		b.askAside(now, p, head)
 	}
 	if !p.armed() {
 		b.expect(now, p)
@@ -147,6 +148,13 @@ func (b *Box) request(now time.Duration, l *letter) request {
 
 // sendProbe asks for a receipt, and for a promise never to take the letters that were given up.
 func (b *Box) sendProbe(now time.Duration, head *letter) {
+	q := b.probe(now, head)
+	head.stream.peer.probedAt = now
+	b.office.Send(now, head.to, post.Signal, q.encode())
+}
+
+// probe names the era of that letter, and what its stream has given up.
+func (b *Box) probe(now time.Duration, head *letter) request {
 	s := head.stream
 	if head.abandoned {
 		b.chooseEra(head)
@@ -166,8 +174,7 @@ func (b *Box) sendProbe(now time.Duration, head *letter) {
 			q.voids = append(q.voids, span{from, l.number + 1})
 		}
 	}
-	s.peer.probedAt = now
-	b.office.Send(now, s.peer.name, post.Signal, q.encode())
+	return q
 }
 
 func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
@@ -187,8 +194,10 @@ func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
 		p.measure(age)
 		p.era, p.echoedAt = c.era, max(p.echoedAt, now-age)
 	}
+	head := p.head()
+	aside := head != nil && slices.Index(p.streams, head.stream) < i
 	pieces, moved, again := b.applyVerdicts(now, s, c)
-	if c.owned && fresh {
+	if c.owned && fresh && !aside {
 		again = b.followCurrent(s, c.current) || again
 		if c.partial != s.partial {
 			s.partial, s.have = c.partial, 0

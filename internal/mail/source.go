@@ -70,17 +70,17 @@ func (s *source) find(boot bootID) *inflow {
 }
 
 // admit returns the record of a request's stream, and makes that stream current if it has the right. It returns nil
-// for a stream that may have been forgotten.
+// for a stream that may have been forgotten, and for an aside that would push another out.
 //
 // A stream takes over if it is the first, if its id proves it later than the current one, or if it names the current
 // one. None of these can be replayed, because a stream that has been current is listed or forgotten.
 func (s *source) admit(q *request, self bootID) *inflow {
 	in := s.find(q.stream)
-	named := q.replaces != 0 && q.replaces == s.current
-	if in == nil && q.stream <= s.forgot && (!q.live || !named) {
+	named := !q.aside && q.replaces != 0 && q.replaces == s.current
+	if in == nil && q.stream <= s.forgot && (!q.live || !named) || in == nil && q.aside && len(s.streams) >= maxStreams {
 		return nil
 	}
-	if s.current != q.stream && (s.current == 0 || named || in == nil && s.current.precedes(q.stream)) {
+	if !q.aside && s.current != q.stream && (s.current == 0 || named || in == nil && s.current.precedes(q.stream)) {
 		s.current, s.writer = q.stream, self
 	}
 	if in == nil {

@@ -50,6 +50,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"lost pieces wait out a long timeout":       {8804},
 		"a wiped node gives up on its friend early": {7838, 9036},
 		"a long lossy link keeps losing its keys":   {11290},
+		"a verdict waits behind slow mail":          {2315},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {

@@ -1,0 +1,26 @@
+package mail
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/post"
+)
+
+// askAside gets verdicts for letters that have long been unconfirmed behind slow mail, which may be that of an
+// earlier stream. It asks only while the destination answers, and leaves its current stream as it is.
+func (b *Box) askAside(now time.Duration, p *peer, head *letter) {
+	if head == nil || !p.heard || b.status.Unconfirmed == 0 || now < p.askedAsideAt+probeInterval {
+		return
+	}
+	p.askedAsideAt = now
+	for _, s := range p.streams {
+		i := slices.IndexFunc(s.letters, func(l *letter) bool { return !l.decided && l.failedAt.n != 0 })
+		if i < 0 || s.letters[i] == head || now < s.letters[i].due+asidePatience {
+			continue
+		}
+		q := b.probe(now, s.letters[i])
+		q.aside = true
+		b.office.Send(now, p.name, post.Signal, q.encode())
+	}
+}
