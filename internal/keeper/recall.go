@@ -13,8 +13,10 @@ type History struct {
 	// Complete says that the disk now has every fact that an earlier boot confirmed. Until Final, that leaves out
 	// what was confirmed while the [Trace] was not known.
 	Complete bool
-	// Roster is the one whose keeper vouched for that, if a majority did before Final.
+	// Roster is the one whose keeper vouched for that, if one did before Final.
 	Roster uint64
+	// Tied says that only half of the friends had answered then. The other half may have served a boot just as well.
+	Tied bool
 	// Final says that every friend has answered. If the history is not complete by then, part of it is lost.
 	Final bool
 	// Behind says that the disk is known to be empty, damaged or old.
@@ -138,6 +140,9 @@ func (s *Store) overtaken(m mark) bool {
 // A node with a single friend in reach has that friend as its only keeper, so only an answer from every friend
 // finds everything. Half of them find the last roster that more than half knew, or a later one. If it includes
 // a keeper of that roster with a whole copy, it finds all that was confirmed while the [Trace] was known.
+//
+// A change that is on its way as the roster stops being known is confirmed by the rest alone. With two friends one
+// quiet keeper is enough for that, so a disk that is known to be behind needs more than half.
 func (s *Store) judgeHistory(now time.Duration) {
 	r := &s.recall
 	answers, witnesses, newest := 0, 0, uint64(0)
@@ -169,15 +174,16 @@ func (s *Store) judgeHistory(now time.Duration) {
 		keeperHasCopy = keeperHasCopy || current && h.place.boot != 0
 		vouched = vouched || current && h.whole && !s.overtaken(h.place.mark) && f.answered && newest >= r.version
 	}
+	tied := 2*witnesses == len(s.friends)
 	switch {
 	case answers == len(s.friends):
 		r.Final = true
 		neverKept := !r.hadKeeper && !anyCopy && (newest == 0 || !r.Behind)
 		r.Complete = r.Complete || neverKept || !r.Behind && anyCopy || anyWhole && keeperHasCopy
-	case !r.Complete && !r.Fetching && vouched && 2*witnesses >= len(s.friends):
+	case !r.Complete && !r.Fetching && vouched && (2*witnesses > len(s.friends) || tied && !r.Behind):
 		r.quorumAt = min(r.quorumAt, now+quorumGrace)
 		if r.Complete = s.due(now, r.quorumAt); r.Complete {
-			r.Roster = newest
+			r.Roster, r.Tied = newest, tied
 		}
 	default:
 		r.quorumAt = wire.Never

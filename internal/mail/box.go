@@ -65,7 +65,8 @@ type Box struct {
 	past, self  lineage
 	vouched     vouched
 	diskDoubt   bool // the disk's last boot was blind, so a boot that it does not know may be an earlier one
-	openedAlone bool // no link had come up, and no keeper has yet confirmed what the disk held
+	openedAlone bool // no link had come up
+	unkept      bool // no keeper has yet confirmed what the boot opened with
 	early       []post.Datagram
 
 	requests waiters // clients' offers and acknowledgements, until safe
@@ -201,7 +202,7 @@ func (b *Box) LinkChanged(now time.Duration, friend identity.Name, up bool, cost
 	if up {
 		b.firstLinkAt = min(b.firstLinkAt, now)
 	}
-	if b.store.LinkChanged(now, friend, up, cost); !up && b.openedAlone && b.phase == open {
+	if b.store.LinkChanged(now, friend, up, cost); !up && b.unkept && b.phase == open {
 		b.host.InboxGrew()
 	}
 }

@@ -160,9 +160,11 @@ func (b *Box) outran(c *cursor, boot bootID) bool {
 	})
 }
 
-// awaitsKeeper reports whether the inbox must wait for a friend that has come in reach of a boot that opened alone.
+// awaitsKeeper reports whether the inbox must wait for a friend that has come since the boot opened without a keeper.
 // The friend may know that an entry has since been refused or taken again, and if not, it must have the entry first.
-func (b *Box) awaitsKeeper() bool { return b.openedAlone && b.store.InReach() }
+func (b *Box) awaitsKeeper() bool {
+	return b.unkept && (b.store.Copies() > 1 || b.openedAlone && b.store.InReach())
+}
 
 // live reports whether this boot writes that series of entries.
 func (b *Box) live(boot bootID) bool { return boot == b.self.boot || boot == b.self.boot.twin() }

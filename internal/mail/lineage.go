@@ -78,7 +78,7 @@ func (l *lineage) absorb(other lineage) {
 
 // sure reports whether nothing that an earlier boot confirmed can still be out there.
 func (b *Box) sure(h keeper.History) bool {
-	return h.Complete && (h.Final || !b.past.doubt && !h.Behind)
+	return h.Complete && (h.Final || !b.past.doubt && !h.Behind && !h.Tied)
 }
 
 // beginLineage gives this boot its id and its era.

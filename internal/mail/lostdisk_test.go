@@ -172,3 +172,29 @@ func TestABlindNodeDeniesNoIDOfAnEarlierBoot(t *testing.T) {
 	m.expect("delivered", 1)
 	expect(never, ErrNoSuchID)
 }
+
+func TestOneOfTwoFriendsVouchesForAnIntactDisk(t *testing.T) {
+	w := newWorld(t, 1, 3, clique(3)...)
+	a := w.nodes[0]
+	w.nodes[1].kill()
+	a.kill()
+	m := w.nodes[2].mail(a, "sent while it was off", time.Hour)
+	w.run(5 * time.Second)
+	a.start()
+	w.run(10 * time.Second)
+	m.expect("delivered", 1)
+}
+
+// n0 takes a message as n2 falls quiet, so n1 alone confirms it. n2 must not vouch for the empty disk.
+func TestOneOfTwoFriendsDoesNotVouchForALostDisk(t *testing.T) {
+	w := newWorld(t, 1, 3, clique(3)...)
+	a, sender := w.nodes[0], w.nodes[2]
+	w.filter = func(from, to *station, _ *post.Datagram) bool { return from != a || to != sender }
+	m := sender.mail(a, "kept by n1 alone", time.Hour)
+	w.runUntil(func() bool { return len(a.read) == 1 })
+	w.nodes[1].kill()
+	a.restart(time.Second, a.wipe)
+	w.filter = nil
+	w.run(time.Minute)
+	m.expect("unknown", 1)
+}

@@ -48,12 +48,12 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		}
 		// The box opens without waiting for the new lineage to be written, so that a full disk can still be read.
 		b.await(now, &b.safe, func(now time.Duration, _ error) { b.open(now) })
-		if b.openedAlone = b.firstLinkAt == wire.Never && !h.Final; b.openedAlone {
-			b.await(now, &b.kept, func(time.Duration, error) {
-				b.openedAlone = false
+		b.openedAlone, b.unkept = b.firstLinkAt == wire.Never, true
+		b.await(now, &b.kept, func(time.Duration, error) {
+			if b.unkept = false; b.phase == open {
 				b.host.InboxGrew()
-			})
-		}
+			}
+		})
 		b.phase = opening
 		b.rebuildSources(b.sure(h))
 		b.beginLineage(h)
