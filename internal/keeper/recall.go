@@ -23,7 +23,7 @@ type History struct {
 	Behind bool
 	// Fetches counts the friends' copies that have been merged.
 	Fetches int
-	// Fetching says that a copy is on its way.
+	// Fetching says that a copy is on its way to the disk.
 	Fetching bool
 	// Flowing says that one is, from a friend whose link is up.
 	Flowing bool
@@ -159,7 +159,8 @@ func (s *Store) judgeHistory(now time.Duration) {
 				witnesses++
 			}
 		}
-		r.Fetching, r.Flowing = r.Fetching || f.fetch != nil, r.Flowing || f.fetch != nil && f.up
+		fetching := f.fetch != nil || f.fetched && !f.answered // a scan does not see the last page before it is durable
+		r.Fetching, r.Flowing = r.Fetching || fetching, r.Flowing || fetching && f.up
 		newest = max(newest, f.first.version)
 	}
 	if r.Final {

@@ -198,3 +198,32 @@ func TestOneOfTwoFriendsDoesNotVouchForALostDisk(t *testing.T) {
 	w.run(time.Minute)
 	m.expect("unknown", 1)
 }
+
+// A late copy comes in pages, in no order. A cursor must not pass an entry whose page is not yet on disk.
+func TestACursorWaitsForTheLastPageOfALateCopy(t *testing.T) {
+	w := newWorld(t, 1, 6, clique(6)...)
+	a := w.nodes[0]
+	a.away = true
+	a.reachOnly(5)
+	for _, n := range w.nodes[1:5] {
+		n.kill()
+	}
+	w.run(5 * time.Second)
+	var all []*sending
+	for range 12 {
+		all = append(all, w.nodes[5].offer(a, Offer{Body: make([]byte, 8<<10)}))
+	}
+	w.run(10 * time.Second)
+	w.nodes[5].kill()
+	a.restart(time.Second, func() { a.wipe(); a.reachOnly(1, 2, 3, 4, 5) })
+	for _, n := range w.nodes[1:5] {
+		n.start()
+	}
+	w.run(5 * time.Second)
+	a.comeBack()
+	w.nodes[5].start()
+	w.run(10 * time.Second)
+	for _, m := range all {
+		m.expect("delivered", 1)
+	}
+}
