@@ -15,7 +15,7 @@ The losers were ruled out on paper.
 | What does a keeper hold? | A sealed map of the live facts | A log with snapshots | A deletion frees space at once, and a new keeper can confirm changes while it is still being filled. |
 | Own disk and keepers: together or in turn? | In turn | In parallel, as first planned | In parallel, a keeper can hold an offer that the disk then refuses, and a restart would send what got a 507. In turn also makes "the keeper is ahead" proof of an old disk. It costs one sync at each end: 10 ms in the simulator, against a median of 160 ms. |
 | How does a restart avoid moving the copy? | A ledger of marks and unconfirmed keys | Digests of key ranges | No scan and no extra round trip. With 200 unread messages, a restart moves under 2,000 bytes. |
-| When is history complete? | All friends; or a majority with a whole current keeper, behind a fence | A majority always; all friends always | See below. |
+| When is history complete? | All friends; or a majority with a whole current keeper, behind a fence; or half, if the disk is not known to be behind | A majority always; all friends always | See below. |
 | Can mail be read with no link up? | Not if it came from another node and no keeper has it | Settle for the own disk | Its sender cannot get a receipt then anyway, and a wipe would deliver it twice. |
 
 ### Completeness
