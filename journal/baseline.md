@@ -21,3 +21,32 @@ Run this in a checkout of each version, alternately, at least three times each, 
     CGO_ENABLED=0 go build -o bin/ ./cmd/...
     python3 ../shared/scenarios/harborline.py --nodes 1000 --seconds 120 --seed 104 --out storm
     bin/voltmesh-lab run storm --report report.json
+
+## 8378142 against the baseline
+
+Baseline 37ae2ed14c0d8d42d20a8617df3aadf230bdaa1b, current 83781420d9e624efc6ddd197925e7bdcd063cdad. The benchmark above, in the
+order shown, with no warm-up. Real processes on an otherwise idle machine of 32 cores (AMD EPYC; virtual, on a shared host).
+
+| Run | Version | p50 ms | p99 ms | On time (2 s) | Stretch | Control bytes/s | MiB | CPU ms/s | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | baseline | 152 | 469 | 99.97% | 1.23 | 100 | 4.3 | 2.53 | pass |
+| 2 | current | 150 | 580 | 99.99% | 1.22 | 121 | 4.2 | 2.46 | pass |
+| 3 | baseline | 159 | 542 | 99.98% | 1.24 | 100 | 4.3 | 2.46 | pass |
+| 4 | current | 149 | 501 | 99.95% | 1.22 | 119 | 4.2 | 2.26 | pass |
+| 5 | baseline | 160 | 550 | 99.96% | 1.22 | 101 | 4.3 | 2.38 | pass |
+| 6 | current | 149 | 493 | 99.97% | 1.23 | 118 | 4.2 | 2.23 | pass |
+
+**No gain in p99 is shown:** the medians differ by less than the baseline's own range, and the worst run is the current version's.
+
+| Figure | Baseline median | Current median | Baseline's range (max - min) | Difference larger than that range? |
+|---|---|---|---|---|
+| p99 ms | 542 | 501 | 81 | no |
+| p50 ms | 159 | 149 | 8 | yes, narrowly: better |
+| On time | 99.97% | 99.97% | 0.02 points | no |
+| Stretch | 1.23 | 1.22 | 0.02 | no |
+| Control bytes/s | 100 | 119 | 1 | yes: 19% worse |
+| MiB | 4.3 | 4.2 | 0.0 | yes, but by one step of rounding |
+| CPU ms/s | 2.46 | 2.26 | 0.15 | yes, narrowly: better, though the runs overlap |
+
+This is three runs each of one seed, and each version ran under its own build of the lab. Every run warned that the lab's relay was
+over 1 ms late, with 10.6% to 17.1% of the packets (4.6 to 8.9 ms on average, 455 ms at worst), so the latencies include the lab's delay.
