@@ -92,21 +92,42 @@ dropped its change log, and showed entries that no keeper had.
 Half the seeds now add replays, lost receipts, and boots among other friends than before. The planted bugs were not
 counted again with this mix.
 
+## Faults on top of a lost disk
+
+About 40,000 of the seeds from 500000 to 549999 gave seven failures at e6a0a6c. Each was traced through the node's writes.
+Each fix has a test in `lostdisk_test.go` that fails without it.
+
+| Seeds | Failure | Cause | Fix |
+|---|---|---|---|
+| 501726 | `delivered`, never read | After damage, a rebuilt record reached the keeper before the entry that it rested on. Then the disk was lost. | The entry goes in the same batch, up to 512 KiB in all. |
+| 508301 | The same | A blind boot confirmed an entry beyond a hole. A second damage dropped it as never shown. | An entry that a keeper's record names stays. |
+| 602327, 610518 (at af4aa4c) | The same | A fetch counted as over before its last page was on disk. A cursor passed the hole, and the acknowledgement freed it. | A fetch lasts until that sync. |
+| 526814 | `expired`, and read | The refusing boot had a lower id than the boot before it. | The running boot's refusals outrank what is merged. |
+| 528142, 545370; 606495 (at af4aa4c) | `expired` and read, or read twice | A boot opened with no keeper, and was read after a friend had come but before it had confirmed. | The inbox waits for that friend. |
+| 502107, 515563 | A stale last event | An old disk had an `unconfirmed` event that no client had read. | It is deleted when the result is merged. |
+
+The first guess for 501726 and 508301, that the kill within a second of the boot was the common cause, was wrong.
+
+Whole-node seed 2315 left a letter `unconfirmed` for 36 s. The first answer came 8 s after the ends were joined, and the
+letter then waited behind an earlier boot's 29 KB on a lossy path of 17 links. Such letters are now probed aside.
+
 ## Still open
+
+Seeds 600000 to 619999, which led to the last fixes, pass at ad0160c. Of the fresh seeds 700000 to 739999, two fail there.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 715826 | `expired`, and read | The first case below, with two friends. The friend in reach could not tell that the disk was old. |
+| 706614 | `expired`, and read | A late keeper had an unconfirmed entry from a hidden era. That overruled a refusal by a boot that owned the era. Runs do not say whether it did. |
+| 603759, at cb6fd68 with the quorums of 5c7ed09 | Read twice | A blind boot's only keeper confirmed an old entry, and a rollback followed. It looks like the first case below. It passes at ad0160c, but no fix was aimed at it. |
 
 - An entry that is between disk and keepers when the cut comes was taken under the old era, and the minority confirms it.
   The fence misses it (seed 406439 at the time, 1 of 12,000: `expired`, though it had arrived). Since a majority now
   vouches for any disk, a wipe can expose this as well as a rollback. A fix must hide such entries, across restarts, until
   the roster is known or the sender has renamed them, without holding up other senders' mail.
 - A sender that has lost its own record of a new name can have the letter renamed twice. Both ends must lose a disk.
-
-The last search covered about 40,000 of the seeds from 500000 to 549999. Two runs overwrote some of each other's logs, so
-there may have been more failures than these seven. None is fixed. The causes are inferred from traces.
-
-| Seeds | Failure | Cause |
-|---|---|---|
-| 501726, 508301 | `delivered`, and never read | Not found. Both follow a damaged disk whose boot was killed within a second. They fail without the hiding of doubles too. |
-| 526814 | `expired`, and read | A wiped boot took a lower id than the boot before it, so a late keeper's unconfirmed entry overruled its refusal. |
-| 528142 | `expired`, and read | A blind boot, on a disk older than a wipe, showed an entry that had since been refused. The cursor held no evidence. |
-| 545370 | Read twice | Not traced. |
-| 502107, 515563 | The feed's last event is `unconfirmed`, though the state is `delivered` | Not traced. |
+- A boot on an old disk that is read while no friend is in reach can show an entry that was refused or taken again.
+- Reasoned, and not seen: a fetch that a crash cuts short leaves holes in the inbox. If the next boot completes without
+  that friend, a cursor can pass them.
+- 610999 (`unknown` with no history in doubt) and 611443 (a repeated offer became a second message) fail at af4aa4c.
+  They pass at ad0160c, and were not traced.

@@ -33,6 +33,23 @@ keeper's copy. And a boot on a lost disk adds 4,096 to the roster's version, to 
 earlier form of this, one of the two failing hurricanes was run again (seed 31): no violation and no `unknown` among
 117,678 offers.
 
+### Half of the friends
+
+With a majority, a node with two friends went blind at every restart while one was off. So half may complete a boot, and
+a roster is known once more than half hold it. The two always meet. But the fence misses an entry that is on its way as
+the roster stops being known, and with two friends one quiet keeper is enough for that.
+
+| A boot is complete with | Failures in mail seeds 600000 to 619999 | `unknown` in 3,000 whole-node seeds |
+|---|---|---|
+| A majority | 2 | 705 |
+| Half, on any disk | 17 | 562 |
+| **Half, unless the disk is known to be behind** | 0 | 627 |
+
+The rows are not like for like. The last has two more fixes, for causes behind one of the 2 and three of the 17, and the
+first two counts of `unknown` are from before all the fixes. A boot with just half takes a blind id, since the other half
+may have served a boot that it does not know. What is left is a rollback that the half in reach cannot see: 1 in 40,000
+fresh seeds.
+
 ### How long to wait
 
 Simulated, on the Leipzig graph in a hurricane of 200 s, seeds 3, 4 and 5. No run had an `unknown`.
