@@ -36,9 +36,6 @@ const (
 	longestCable = 40.0 // nepers
 )
 
-// Leak scales every length, and all that is measured in lengths: one Neper stands for this many true nepers.
-const Leak = 0.4
-
 // Nepers converts a difference of levels.
 func (l Level) Nepers() float64 { return float64(l) / float64(Neper) }
 
@@ -48,7 +45,7 @@ func (l Level) Travel() time.Duration { return time.Duration(l) * delayPerNeper 
 // ratios holds e^-x for each step of a Level. Anything weaker is lost even behind the longest cable.
 var ratios = func() (r [64 * Neper]float64) {
 	for i := range r {
-		r[i] = math.Exp(-Leak * Level(i).Nepers())
+		r[i] = math.Exp(-Level(i).Nepers())
 	}
 	return r
 }()
@@ -87,6 +84,6 @@ func NewCable(expectedDelay time.Duration, kbitPerS int) Cable {
 type conductance struct{ series, shunt float64 }
 
 func (c Cable) conductance(length float64) conductance {
-	length = Leak * min(length, longestCable)
+	length = min(length, longestCable)
 	return conductance{c.Admittance / math.Sinh(length), c.Admittance * math.Tanh(length/2)}
 }

@@ -21,7 +21,7 @@ func (t *Table) kirchhoff(r uint16) (level, highest Level) {
 			inflow += circuit.links[i].series * volts(l, highest)
 		}
 	}
-	return max(None+1, highest+Level(math.Round(math.Log(inflow/circuit.total)*float64(Neper)/Leak))), highest
+	return max(None+1, highest+Level(math.Round(math.Log(inflow/circuit.total)*float64(Neper)))), highest
 }
 
 // highest is the highest level among the friends in the circuit.

@@ -94,7 +94,7 @@ func (r *Relay) resistQueues(currents []field.Current) {
 	}
 	for i, c := range currents {
 		if excess := r.wait(c.Slot) - max(least, freeWait); excess > 0 {
-			currents[i].Amps *= math.Exp(-field.Leak * float64(excess) / float64(waitPerNeper))
+			currents[i].Amps *= math.Exp(-float64(excess) / float64(waitPerNeper))
 		}
 	}
 }
