@@ -81,7 +81,6 @@ func (d *Directory) nearest() []anchor {
 		slices.SortStableFunc(best, func(x, y anchor) int { return cmp.Compare(handicap(x), handicap(y)) })
 		best = best[:min(len(best), relay.MaxAnchors)]
 	}
-	best = best[:min(len(best), 2)]
 	for len(best) > 1 && handicap(best[len(best)-1]) > best[0].distance+anchorSpread[len(best)] {
 		best = best[:len(best)-1]
 	}
