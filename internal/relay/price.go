@@ -22,7 +22,7 @@ const (
 
 	hotAt = 24 // bodies held for one destination
 
-	targetUse   = 0.6
+	targetUse   = 1e9 // never reached
 	priceGain   = 1.0
 	fastestRise = 1.5 // nepers a step
 	fastestFall = 0.025
