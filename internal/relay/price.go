@@ -22,7 +22,7 @@ const (
 
 	hotAt = 24 // bodies held for one destination
 
-	targetUse   = 1e9 // never reached
+	targetUse   = 0.6
 	priceGain   = 1.0
 	fastestRise = 1.5 // nepers a step
 	fastestFall = 0.025
