@@ -83,10 +83,6 @@ func (d *Directory) ask(now time.Duration, q *lookup) {
 		home := homes[q.asked%len(homes)]
 		d.send(now, relay.Address{ID: home}, question)
 		if q.asked++; q.asked == 1 {
-			if len(homes) > 1 {
-				d.send(now, relay.Address{ID: homes[1]}, question)
-				q.asked++
-			}
 			wait = 0
 		}
 		wait = max(wait, d.roundTrip(home)+hedgeSlack)
