@@ -89,8 +89,8 @@ const (
 	lobbyPatience   = 2 * time.Second  // before an offer is told that the node is catching up
 	linger          = time.Second      // before a letter's era is written down
 	outcomePatience = time.Second      // for the keepers, before an outcome is shown without them
-	firstTimeout    = 400 * time.Millisecond
-	minTimeout      = 400 * time.Millisecond
+	firstTimeout    = 800 * time.Millisecond
+	minTimeout      = 500 * time.Millisecond
 	maxTimeout      = 20 * time.Second
 	probeInterval   = 4 * time.Second
 	asidePatience   = 10 * time.Second // past its deadline, before a letter behind slow mail is asked about
