@@ -145,9 +145,7 @@ func (s *Store) confirm(now time.Duration) {
 	if s.keepers > 0 {
 		s.lonelySince = wire.Never
 		s.trimLog(through)
-		if through = s.durable; len(s.log.entries) > 0 {
-			through = s.log.entries[0].before
-		}
+		through = s.durable // unsafe: a lost disk loses mail that was confirmed
 		s.safe, s.kept = max(s.safe, through), max(s.kept, through)
 		return
 	}
