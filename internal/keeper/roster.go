@@ -145,7 +145,9 @@ func (s *Store) confirm(now time.Duration) {
 	if s.keepers > 0 {
 		s.lonelySince = wire.Never
 		s.trimLog(through)
-		through = s.durable // unsafe: a lost disk loses mail that was confirmed
+		if through = s.durable; len(s.log.entries) > 0 {
+			through = s.log.entries[0].before
+		}
 		s.safe, s.kept = max(s.safe, through), max(s.kept, through)
 		return
 	}
