@@ -65,6 +65,7 @@ func (t *Table) say(now time.Duration, r uint16, level Level) {
 	switch {
 	case w.said == None && level != None:
 		t.held++
+		t.startPolishing(now, r)
 	case w.said != None && level == None:
 		t.held--
 		t.sweepAt = min(t.sweepAt, now+sweepEvery)
