@@ -3,7 +3,7 @@ package relay
 import "harborline.example/voltmesh/internal/field"
 
 // leastShare prunes links with less than this part of the strongest link's current. They only lengthen the tail.
-const leastShare = 1.0
+const leastShare = 0.04
 
 // turnRotor splits bodies between links in proportion to current, without dice: smooth weighted round robin,
 // counted in bytes. Each link earns its share of the packet, and the link that is owed most takes it and pays for
