@@ -160,6 +160,9 @@ func (d *Directory) adopt(now time.Duration) {
 			fresh = true
 		}
 	}
+	if len(chosen) < len(a.chosen) && len(chosen) == 1 {
+		a.reconfirmAt = 0 // it is now due sooner
+	}
 	if a.chosen = chosen; fresh || a.hellos == 0 {
 		a.hellos, a.helloAt = 0, now
 	}

@@ -33,6 +33,8 @@ const (
 	slowHello     = 10 * time.Second
 	// Dead bands can hide a slow drift, so anchors confirm again at about this interval.
 	reconfirmEvery = 15 * time.Minute
+	// A node that drifts out of reach of its only anchor gets no mail, and nobody can tell it.
+	reconfirmOnlyAnchor = 6 * time.Second
 )
 
 func (d *Directory) setReach(now time.Duration, reach field.Level) {
@@ -111,7 +113,11 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 	if !slices.ContainsFunc(a.chosen, func(c anchor) bool { return !c.confirmed }) {
 		d.publish()
 		if a.reconfirmAt == 0 {
-			a.reconfirmAt = now + reconfirmEvery + d.jitter(reconfirmEvery)
+			every := reconfirmEvery
+			if len(a.chosen) == 1 && a.chosen[0].id != d.relay.Landmark {
+				every = reconfirmOnlyAnchor
+			}
+			a.reconfirmAt = now + every + d.jitter(every)
 		}
 		if a.hellos > 0 && (a.usual == 0 || !d.remote()) {
 			a.usual = max(a.furthest(), a.usual-field.Neper, leastReach)
