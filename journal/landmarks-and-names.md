@@ -49,3 +49,10 @@ A first message can't travel with its look-up, because it must be sealed to a ke
 HPKE in the standard library has no sender authentication and draws its own randomness, which the simulator could not repeat. A key
 from the two certified X25519 keys gives both, for one public-key step at each end. Neither gives forward secrecy against a stolen
 receiver's key.
+
+## A lone anchor
+
+With one anchor for every node ([trade-offs.md](trade-offs.md)), some nodes stayed out of reach for good: voltages had drifted
+within the dead band until the field no longer reached the anchor, and nothing told its node. A node with one anchor now says hello
+every 6 to 12 s. On that variant, 16 late resumes became none. With two or three anchors the same can happen if all are lost at
+once, which no run has shown.

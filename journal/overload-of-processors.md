@@ -32,3 +32,15 @@ recovers, but at 62 processes a core the restart and the heal still take over 30
 half as much as the nodes, and was 100 ms late on average.
 
 The rule that came of it: **silence must never cause more work.**
+
+## With more machines
+
+At 21 processes a core, three new hurricanes of 2,000 passed. At 40,000 processes and 37 a core, the storm passed and the
+hurricane did not: 22,254 late resumes, most of the sampled ones after the heal, and 4.7 billion adverts against 1.5 to 1.7 in the
+simulator. It was not traced, and could not be run again within the machines' budget.
+
+Two leads:
+
+- In the storm's cold start, 639 landmarks were elected for an aim of 300. A node that has heard 24 serves after 1.5 s, whatever
+  its rank. That is probably too soon when fronts travel slowly, and only a restarted district needs it.
+- Prices on the first links to heal move every landmark's field in half of the coast.
