@@ -142,3 +142,14 @@ and those in `voltmesh` use real processes.
 
 The test of the thousand found one more bug: a piece that was resent to a dead node made the next offer get 429.
 No test counts an idle daemon's log lines, and the save is cut short by a failed write and not by a real power cut.
+
+## At 252333d
+
+Seeds 1 to 10,000: two fail, and neither is fixed.
+
+| Seed | What | Shrinks to |
+|---|---|---|
+| 8005 | `expired` is reported for an id that the client was never given. | Offers, then a power cut and a wipe within 40 ms, and a second kill 3 s later. |
+| 9464 | A message arrives 33 s after its path was up. | One restart behind a link of 146 ms that loses half its packets. |
+
+Of 475,814 accepted messages, 653 were counted apart as dilemmas and 1,737 as slow copies.
