@@ -17,9 +17,9 @@ use plain HTTP, the `voltmesh` commands, and `voltmesh-lab up` and `fault`. They
 | 4 | The right destination and sender; hops from the graph's distance to 512 | held, 130 hops at most |
 | 4 | No plain text on the wire or on a relay's or keeper's disk; damaged and replayed packets do nothing | held |
 | 5 | Order for each sender and destination; a failure blocks nothing | held |
-| 6 | Mail arrives, and modest offers are taken, once a path has been up for 30 s | **broken** until 87d86ef, finding 1 |
+| 6 | Mail arrives, and modest offers are taken, once a path has been up for 30 s | **broken**: finding 1 until 87d86ef, and finding 5 still |
 | 6 | The same inside a piece that is cut off | held |
-| 7 | A flood draws 429 with `Retry-After`; what it got accepted settles; relays count no drops | held |
+| 7 | A flood draws 429 with `Retry-After`; what it got accepted settles; relays count no drops | held until round 5, finding 6 |
 | 7 | A full inbox of 128 MiB pushes back and overwrites nothing | held |
 | 8 | Unread mail, acknowledgements and cursors survive wipes, rollbacks and damage; a node serves within 20 s | held |
 | 8 | An old or empty disk gives no wrong answer | only as the docs weaken it, finding 3 |
@@ -52,6 +52,7 @@ A round plays four networks and five nodes set up by hand, in about five minutes
 | 2 | 077f00d | 1 | 39,052 | 33,305 | 5 | 0 | 30 | 3 |
 | 3 | a0e2352 | 2 | 39,194 | 34,792 | 0 | 0 | 73 | 29 |
 | 4 | ad45bdd | 1 | 39,485 | 33,852 | 0 | 0 | 8 | 0 |
+| 5 | a25f524 | 7 | 39,225 | 33,844 | 129 | 0 | 88 | 52 |
 
 Round 3 has another seed, and clears nothing. Other work overloaded the machine in rounds 1 and 2, with a load average
 of up to 460 on 32 cores. Finding 1 does not depend on that: its control ran at the same time.
@@ -130,3 +131,111 @@ to it, and on a broken line that friend is behind it. In 12 runs on the line of 
 
 A better check adds `n == 2 && extra != 0` to the condition. After the faults it waits until every node has settled,
 sends 14 more messages, and wants exactly n-1 hops of each. That passed five runs of five at a0e2352.
+
+## Round 5, at a25f524: promise 6 is broken
+
+A second checker ran the same clients and judge once, on a clean clone, with the new seed 7. The load average was 9 to
+11 on 32 cores. The ring, grid, hubs and nodes set up by hand passed. The coast failed three of the 26 checks. All 26
+planted faults were caught. Commit 07ff802, which reconfirms anchors, came later and has not been through a round.
+
+| Check | Count | What it was |
+|---|---|---|
+| Arrives within 30 s of a path | 129 of 15,130 | Finding 5 |
+| Accepted flood mail settles | 39 | Finding 6 |
+| `delivered` was read | 3 | The driver's mistake. It stopped reading at 134.5 s, and the receipts were seen at 134.7 to 134.8 s. All three bodies are in the destination's store. It should read once more after the last outcome. |
+
+No message was doubled, reordered, damaged or falsely `expired`.
+
+### 5. A busy name on slow links resumes late (open)
+
+All 129 were for the coast's busy name, which has nine links of 250 kbit/s and one of 1,000. It was offered about
+160 kbit/s of bodies, or 5% of their sum. A third of the coast was cut off for 44 s. Mail came up to 58 s after the ends were
+joined, and seven small messages with a deadline of 45 s expired. The name's acknowledgements took 4 to 10 s until 118 s.
+
+The coast's accepted offers and faults, played as a scenario, fail the lab's own checker too. It exempts none as overload.
+
+| `sim` | `late_resume` |
+|---|---|
+| As recorded, at a25f524 and at 61af06a | 131 |
+| The same at ad45bdd, so the fault is not new | 148, and 21 `false_status` |
+| Without the flood | 64 |
+| Without the flood, wipes and rollbacks, at a25f524 and at 61af06a | 89 |
+| That, with two more of the name's links at 1,000 kbit/s | 65 |
+| That, with the links as they were and no body over 1,000 bytes | 0 |
+
+So cuts, kills and pauses are enough, given a backlog in which one body in 200 has 64 KiB. The slow acknowledgements
+point to the keepers, as in finding 1, but faster links for them cure only a part. The cause was not traced further.
+The assumption "Large messages fit the way" in `docs/promises.md` comes nearest. The interface has no such exception.
+
+### 6. An accepted flood drains slowly (open)
+
+Four senders had 3.5 MB accepted for a name with 4,250 kbit/s of links. From 60 s it read about 100 kbit/s, and 39
+messages were still pending at 132 s, 71 s after the last fault. It was still moving, and their deadline was 600 s.
+The replay above counts mail of this flood as `late_resume`.
+
+### The earlier findings
+
+| Finding | At a25f524 |
+|---|---|
+| 1, slow keepers | Its six nodes pass, twice: none refused of 360, and 0.39 s at most. But see finding 5. |
+| 2, `unknown` after a restart | The line of four now delivers. The round had 88 `unknown`, 0.22% of the accepted, and 73 were for destinations that never lost a disk. Of those, 57 were for a hub that restarted with 14 of its 15 links cut, and ended at 55 to 60 s, around their repair at 58 s. The other 16 were for a node with two of four friends in reach. |
+| 3, a blind node's past | `/v1/sent` now answers 503. A repeat under the key still gets a new id, and arrives twice. The round had no such double. |
+| 4, small offers refused | Nearly gone after a cut, and still there after a repair. On the coast, 33 senders that were not flooding got 134 answers of 429: one at 15 to 20 s, and 133 at 55 to 75 s. Of those, 131 were for at most 1,000 bytes, 89 were for the busy name, and 56 said to wait 60 s. The other networks had 7. None came after 30 s of a path. |
+
+### What the judge excused
+
+- 43 messages ended as `unknown` and had not arrived after 30 s of a path. They are among the 88 above. `docs/promises.md`
+  allows that. The interface does not, unless history was lost, and the lab would count them as `late_resume`.
+- Eight failed checks concern five messages that one node accepted with `copies: 1` before it lost its disk. That is fair.
+
+### Does the list still cover the promises?
+
+It has a row for each of the interface's eight promises, its API and its node commands. The lab's commands and report
+stay outside it. These statements in `docs/promises.md` are newer than the list, and nothing in a round checks them:
+
+- The waits at boot (0.5, 8, 10, 12 and 20 s), and which friends are enough. Only the 20 s in all is checked. The judge
+  takes any boot with one friend out of reach as possibly blind, which is much wider than the docs.
+- 503 for an earlier boot's id. The judge would excuse a 404, so only the case of finding 3 shows it.
+- The floors under 429 (64 messages, 256 KiB, 1 MiB), and the turns for far names.
+- The assumptions about lost disks. No two friends lose disks in a round. The mail search's seeds 715826 and 706614 do
+  reach them: both still give `expired` for a message that was read, which breaks promise 3 as the interface states it.
+
+## Review of the changes to three judges
+
+By a second checker, who wrote none of the code, the tests or the first check. "Storm" means `sim`, `run` or `check` on
+a scenario with kills, pauses and cuts, and no wipe or rollback. Cases marked * were played as hand-written histories
+through the checker, at cec4a57 and at ad0160c.
+
+### The lab's checker, since cec4a57
+
+| Change | Against the interface | Storm |
+|---|---|---|
+| `unknown` may come before the deadline | **Looser.** The interface has `unknown` only after `unconfirmed`, and only for lost history. The checker asks only that the destination was killed at some time. * One kill 99 s before the offer, with no disk lost, now lets an early `unknown` pass, if the message was read or its deadline is under 30 s. Both were `false_status`. With a longer deadline an unread one is still `late_resume`. After the deadline such an `unknown` always passed. | **Yes.** Read the report's `unknown` too. It was 0 in three simulated storms of 1,000 nodes at a25f524. |
+| A late outcome, if the sender's copies were erased | Slightly looser. Promise 2 has no such exception, the delay has no bound, and the case is not counted. The outcome must still be true, and no outcome at all would pass as `erased`. | No |
+| 30 s for a `copies: 2` sender to notice a friend | **Looser.** Any friend's lost disk turns it on, even that of a friend never in reach. * The sender's one keeper had been back for 19 s and kept its disk; the sender was wiped, and a friend who was cut off throughout was wiped 125 s later. The vanished message was `lost`, and is now `erased`. The friend who lost a disk should have to be in reach. `docs/lab.md` gives the 30 s only to `copies: 1`. | No |
+| A repeat's copies are judged at its last try | As strict. That try's 202 is the promise. | No |
+| Cases that `search` counts apart | **They excuse what the interface forbids:** doubles and a false `expired` (`_undone`, `_repeat`), final states taken back (`_outcome`), order and lateness (`_held`, `_given_up`, `_unknown`). `slow_copies` needs no lost disk and is the largest, at 1,741 in 10,000 seeds. `_unknown` needs none either. All are behind one flag that only `search` sets, and are printed. So "no seed failed" is a weaker claim than a passed `sim`. | No |
+| `resume_max_timely_s` | As strict. It is an extra figure that decides no verdict, and `resume_max_s` is worked out as before. It also leaves out messages that had up to 30 s to arrive, so quote the two together. | No |
+
+The allowances for clock steps, full disks and idle clients need faults that scenario files cannot hold.
+
+### The mail search's excuses
+
+Each row of the table in [exactly-once.md](exactly-once.md) is narrower than what it replaced, and matches
+`search_test.go`. None is as strict as the interface. None touches `sim`, `run` or `check`, which share no code with it.
+
+| Excuse | What it still lets through |
+|---|---|
+| Earlier mail from senders vouched for alone | Doubles, loss and a false `expired` for *all* earlier mail of that sender, also what keepers hold. Promise 8 covers that mail. |
+| Order, changed outcomes and lone copies, before a loss | Lone copies are fair. A final state may change after any lost disk at the sender, even with whole keepers in reach. |
+| `unknown` at a blind destination | Blindness is the node's own word, and one blind boot excuses the whole run. No disk need be lost, and a node that went blind for no reason would pass. |
+| Early `expired` | Any lost disk at the sender, even one before the offer. Promise 6 wants that mail delivered. |
+| A stale last event | Only after the disk that wrote it is lost. It is the mildest, but the feed is to carry every change. |
+
+### The split test in `electric_test.go`
+
+Commit c1a73b5 counts forwarded messages within 0.03, in place of bytes on the link within 0.05. **It is stricter.** The
+bodies are all one piece of one size, so messages and bytes give the same shares, less the keepers' and receipts'
+bytes. A rotor that spreads a fifth of the traffic evenly fails all three new cases and passes the old ones. The old
+test still passes at ad0160c, so the change hides no failure today. The count is now the nodes' own and not the
+wire's. It has no bearing on a storm's verdict.
