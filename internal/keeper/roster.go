@@ -52,14 +52,14 @@ func (s *Store) spare() (best *friend) {
 
 // chooseKeepers drops the keepers that are gone, quiet or full, and fills their places.
 func (s *Store) chooseKeepers(now time.Duration) {
-	changed, burden := false, s.burden(now)
+	changed := false
 	for _, f := range s.friends {
-		if f.feed != nil && (!f.up || f.report.refusing || f == burden || s.quiet(now, f) || !changed && s.outbid(now, f)) {
+		if f.feed != nil && (!f.up || f.report.refusing || s.quiet(now, f) || !changed && s.outbid(now, f)) {
 			f.feed, f.unsure, changed = nil, true, true
 			s.keepers--
 		}
 	}
-	for s.keepers < s.wanted(now) {
+	for s.keepers < wantedKeepers {
 		f := s.spare()
 		if f == nil {
 			break

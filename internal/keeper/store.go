@@ -59,7 +59,6 @@ type Store struct {
 	rosterAt    Ticket        // the roster is announced once this is durable
 	rosterSince time.Duration // when it last changed
 	lonelySince time.Duration // since when a link has been up with no keeper
-	rush        rush
 	slowness    time.Duration // how long keepers have lately taken to answer
 	heldBytes   int
 	trace       Trace
