@@ -88,3 +88,18 @@ Letting offers wait for 2 s brought that to 0 and 1.
 - A new keeper needs the whole copy: over half an hour for 64 MiB at 250 kbit/s. A wiped node that cannot fetch its copy
   within 20 s starts blind, and merges the rest as it comes.
 - A wiped node fetches from both keepers in full.
+
+## The slower keeper limits a busy node (open)
+
+The second promise check found 129 messages to one busy name up to 58 s late. That name was offered 5% of its links' rate: 3,096
+messages and 1.9 MB in 98 s, over nine links of 250 kbit/s and one of 1,000. All of it must go out again to each of two keepers, and
+the second keeper's link was full. Replayed in the simulator:
+
+| Design | Late resumes |
+|---|---|
+| Two keepers, as shipped (seed 1) | 89 |
+| Always one keeper, as a test of the cause (seed 1) | 0 |
+| Shed the slower keeper after 2 s behind, 1bfc551 (seeds 1 to 4) | 0, 61, 120, 0 |
+
+Shedding also made seed 2251 of the whole-node search lose mail, which was not traced. It was removed in 9f6e74d. A design that stripes
+the second copy over several friends would use the idle links, and has not been tried.
