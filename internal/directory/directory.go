@@ -28,6 +28,7 @@ type Directory struct {
 	found  func(now time.Duration, id wire.ID, record Record, congested bool)
 
 	landmarks   []wire.ID // whose fields reach this node, by rank
+	digest      uint64    // of those
 	seenChanges uint64
 	reviewedAt  time.Duration
 	reviewAt    time.Duration
@@ -101,10 +102,10 @@ func (d *Directory) listLandmarks() {
 	for id := range d.relay.Fields.Landmarks() {
 		sum += wire.Mix(uint64(id))
 	}
-	if sum == d.Digest() {
+	if sum == d.digest {
 		return
 	}
-	d.landmarks = d.landmarks[:0]
+	d.landmarks, d.digest = d.landmarks[:0], sum
 	for id := range d.relay.Fields.Landmarks() {
 		d.landmarks = append(d.landmarks, id)
 	}
@@ -115,12 +116,7 @@ func (d *Directory) listLandmarks() {
 func (d *Directory) Landmarks() int { return len(d.landmarks) }
 
 // Digest is the same at all nodes that have the same landmarks in reach.
-func (d *Directory) Digest() (sum uint64) {
-	for _, id := range d.landmarks {
-		sum += wire.Mix(uint64(id))
-	}
-	return sum
-}
+func (d *Directory) Digest() uint64 { return d.digest }
 
 // Settled reports whether this node can be found by name, and has no change of role ahead.
 func (d *Directory) Settled() bool {

@@ -63,7 +63,7 @@ func estimateSize(landmarks []wire.ID) float64 {
 func highestRank(size float64) float64 { return landmarksPerRoot / math.Sqrt(size) }
 
 // noteSize remembers the largest estimate that has lately held for a while.
-func (e *election) noteSize(now time.Duration, size float64) float64 {
+func (e *election) noteSize(now time.Duration, size float64) {
 	if now-e.sizeAt >= sizeMemory {
 		e.size = 0
 	}
@@ -73,13 +73,13 @@ func (e *election) noteSize(now time.Duration, size float64) float64 {
 		}
 		e.estimate, e.estimateAt = size, now
 	}
-	return size
 }
 
 // elect makes this node a landmark or retires it, and returns when to look again.
 func (d *Directory) elect(now time.Duration) time.Duration {
 	e := &d.election
-	size := e.noteSize(now, estimateSize(d.landmarks))
+	size := estimateSize(d.landmarks)
+	e.noteSize(now, size)
 	mine := rank(d.id)
 	var wanted bool
 	var wait time.Duration

@@ -41,7 +41,7 @@ func (c *carrier) Transmit(to netip.AddrPort, packet []byte) { c.host.Transmit(t
 
 func (c *carrier) Next(now time.Duration, slot int) (link.Parcel, time.Duration) {
 	r, port := (*Relay)(c), &c.ports[slot]
-	if parcel := port.pressure.next(); parcel != nil {
+	if parcel := port.pressure.next(r.load.gate); parcel != nil {
 		return link.Parcel{Bytes: parcel, Mail: true}, 0
 	}
 	again := wire.Never
@@ -140,8 +140,6 @@ func (c *carrier) Changed(now time.Duration, slot int) {
 	}
 	if p.state == link.Closed {
 		*p = port{}
-	} else if was == link.Closed {
-		p.pressure.setGate(r.load.gate)
 	}
 	if flipped := was.InCircuit() != p.state.InCircuit(); flipped || p.state == link.Up {
 		r.host.LinkChanged(now, l, flipped)

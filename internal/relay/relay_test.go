@@ -98,14 +98,14 @@ func TestFullRelayAdmitsOnlyBodiesThatCameFurther(t *testing.T) {
 	for i := range closeAt {
 		full.admit(0, &Packet{To: Address{ID: wire.ID(2 * i)}, Hops: 5})
 	}
-	(*carrier)(friend).Deliver(0, 0, 1, full.ports[0].pressure.next())
+	(*carrier)(friend).Deliver(0, 0, 1, full.ports[0].pressure.next(full.load.gate))
 	friend.enqueue(0, 0, &Packet{Hops: 4})
 	friend.enqueue(0, 0, &Packet{Hops: 5})
 	if a, b := friend.dequeue(0, 0), friend.dequeue(0, 0); a == nil || a.Hops != 5 || b != nil {
 		t.Fatalf("sent %+v and %+v", a, b)
 	}
 	full.Advance(strandedPatience)
-	(*carrier)(friend).Deliver(0, 0, 2, full.ports[0].pressure.next())
+	(*carrier)(friend).Deliver(0, 0, 2, full.ports[0].pressure.next(full.load.gate))
 	if friend.dequeue(0, 0) == nil {
 		t.Fatal("the gate stayed closed after the relay emptied")
 	}

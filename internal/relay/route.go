@@ -17,16 +17,8 @@ const (
 
 // Reaches reports whether a packet for that address could leave now.
 func (r *Relay) Reaches(to Address) bool {
-	return r.Strength(to) != field.None || r.friendSlot(to.ID) >= 0
-}
-
-// Strength is this node's level in the field that a packet for that address would follow.
-func (r *Relay) Strength(to Address) field.Level {
-	level := r.Fields.Level(to.ID)
-	if level == field.None {
-		_, level = r.strongestAnchor(&to.Anchors)
-	}
-	return level
+	holds := func(id wire.ID) bool { return r.Fields.Level(id) != field.None }
+	return holds(to.ID) || slices.ContainsFunc(to.Anchors.List(), holds) || r.friendSlot(to.ID) >= 0
 }
 
 func (r *Relay) strongestAnchor(anchors *Anchors) (id wire.ID, level field.Level) {

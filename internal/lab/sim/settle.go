@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/settle"
 	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -65,10 +66,6 @@ func (n *Network) report(p Progress) {
 }
 
 func (n *Network) survey() (p Progress) {
-	type view struct {
-		piece  int
-		digest uint64
-	}
 	pieces := newGroups(len(n.stations))
 	for _, l := range n.links {
 		if l.workingSince() != wire.Never {
@@ -77,41 +74,34 @@ func (n *Network) survey() (p Progress) {
 	}
 	// A whole Status for every node, four times a second, would be a large share of a cold start's garbage.
 	type summary struct {
-		settled, landmark bool
-		fields            int
-		digest            uint64
+		view     settle.View
+		landmark bool
+		fields   int
 	}
 	statuses := make([]summary, len(n.stations))
 	inParallel(n.options.Workers, len(statuses), func(i int) {
-		s := n.stations[i].status()
-		// A node that no usable link reaches has nobody to be reachable by, and only has to be ready for mail.
-		alone := pieces.parent[i] == i && pieces.size[i] == 1
-		statuses[i] = summary{s.Settled || alone && s.Mail.CaughtUp, s.Landmark, s.Fields, s.LandmarkDigest}
+		s, alone := n.stations[i].status(), pieces.parent[i] == i && pieces.size[i] == 1
+		view := settle.View{Alone: alone, Settled: s.Settled, CaughtUp: s.Mail.CaughtUp, Landmarks: s.LandmarkDigest}
+		statuses[i] = summary{view, s.Landmark, s.Fields}
 	})
 
-	// In each piece, the nodes that hold the most common view count as settled.
-	votes, most := map[view]int{}, map[int]int{}
-	var up, agreed, fields int
+	var views []settle.View
+	fields := 0
 	for i, status := range statuses {
 		if n.stations[i].state != running {
 			continue
 		}
-		up++
-		fields += status.fields
+		status.view.Piece = pieces.find(i)
+		views, fields = append(views, status.view), fields+status.fields
 		if status.landmark {
 			p.Landmarks++
 		}
-		if v := (view{pieces.find(i), status.digest}); status.settled {
-			if votes[v]++; votes[v] > most[v.piece] {
-				most[v.piece]++
-				agreed++
-			}
-		}
 	}
+	up := len(views)
 	if up == 0 {
 		return Progress{Settled: 1}
 	}
-	p.Settled, p.FieldsMean = float64(agreed)/float64(up), float64(fields)/float64(up)
+	p.Settled, p.FieldsMean = float64(up-len(settle.Laggards(views)))/float64(up), float64(fields)/float64(up)
 	return p
 }
 
