@@ -59,11 +59,13 @@ func (j *judge) lateForAReason(r scenario.Row, m *message, since, end time.Durat
 				m.answer == history.Busy && j.copyTime(r, since, end) > resumeWithin
 		})
 	}
-	if m.state == history.Expired && m.settled < m.offered+r.Deadline && j.unordered(r, m, m.settled) {
-		return true // counted as an early failure
+	if m.unknowable || m.state == history.Expired && m.settled < m.offered+r.Deadline && j.unordered(r, m, m.settled) {
+		return true // counted when it failed
 	}
 	held := func(node int) bool { return j.heldAway(node, m.offered, since, since+resumeWithin) }
-	return j.dilemma(DilemmaUnknown, func() bool { return m.state == history.Unknown && m.arrived == forever && j.unknowable(r, m) }) ||
+	return j.dilemma(DilemmaUnknown, func() bool {
+		return m.state == history.Unknown && m.arrived == forever && j.unknowable(r, m, m.settled)
+	}) ||
 		j.dilemma(DilemmaHeld, func() bool { return held(r.From) || m.settled < m.arrived && held(r.To) }) ||
 		j.dilemma(SlowCopies, func() bool { return j.copiesExplain(r, since, end) })
 }
@@ -95,12 +97,12 @@ func (j *judge) mayLackCopy(e scenario.Edge, killed, end time.Duration) bool {
 
 // unknowable reports whether a message's destination could not rule out having taken it. Either it started blind
 // after the offer, or it had before, and a restart since has hidden which of the two came first.
-func (j *judge) unknowable(r scenario.Row, m *message) bool {
+func (j *judge) unknowable(r scenario.Row, m *message, at time.Duration) bool {
 	since := m.offered - failWithin
-	if !j.lives[r.From].off.UpThrough(since, m.settled) || !j.lives[r.To].off.UpThrough(since, m.settled) {
+	if !j.lives[r.From].off.UpThrough(since, at) || !j.lives[r.To].off.UpThrough(since, at) {
 		since = dawn
 	}
-	return j.startedBlind(r.To, since, m.settled)
+	return j.startedBlind(r.To, since, at)
 }
 
 // forgot reports whether a node lost its disk between two times, and then started blind.

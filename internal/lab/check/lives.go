@@ -13,13 +13,12 @@ const keepers = 2
 
 // A life is what the faults did to one node.
 type life struct {
-	absent    scenario.Outages // down, or started and not known to have caught up
-	firstKill time.Duration
-	losses    []scenario.Span  // each rollback, wipe or damage, at To, may have erased what was written since From
-	off       scenario.Outages // killed
-	full      scenario.Outages // its disk
-	unread    scenario.Outages // its client neglects the inbox
-	steps     []scenario.Fault // of its clock
+	absent scenario.Outages // down, or started and not known to have caught up
+	losses []scenario.Span  // each rollback, wipe or damage, at To, may have erased what was written since From
+	off    scenario.Outages // killed
+	full   scenario.Outages // its disk
+	unread scenario.Outages // its client neglects the inbox
+	steps  []scenario.Fault // of its clock
 }
 
 // traceLives uses the times at which faults were really applied where that is fairer to the node: a process that
@@ -58,7 +57,7 @@ func (j *judge) traceLives() {
 	}
 	off, full, unread := spells(scenario.Kill, scenario.Start), spells(scenario.FillDisk, scenario.FreeDisk), spells(scenario.Neglect, scenario.Attend)
 	for v := range j.lives {
-		j.lives[v] = life{firstKill: forever, off: off[v], full: full[v], unread: unread[v]}
+		j.lives[v] = life{off: off[v], full: full[v], unread: unread[v]}
 		slices.Sort(accepts[v])
 	}
 	booting := make([]bool, len(j.s.Nodes))
@@ -76,9 +75,6 @@ func (j *judge) traceLives() {
 				l.absent[last].To = forever
 			} else {
 				l.absent = append(l.absent, scenario.Span{From: f.At, To: forever})
-			}
-			if f.Action == scenario.Kill {
-				l.firstKill = min(l.firstKill, f.At)
 			}
 		case scenario.Start, scenario.Resume:
 			if last >= 0 && booting[v] {

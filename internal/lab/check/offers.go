@@ -15,6 +15,8 @@ type message struct {
 	arrived  time.Duration // the first intact read at the destination, or forever
 	left     time.Duration // when it stopped being pending, or forever
 	settled  time.Duration // when it reached a final state, or forever
+	told     time.Duration // when its sender last gave a state for it
+	erased   time.Duration // when its sender lost the last copy, or forever
 	id       history.ID
 	copies   int32
 	hops     int32
@@ -25,7 +27,9 @@ type message struct {
 	recorded bool
 	unsure   bool // an attempt got no answer, so the node may have taken it at any time since
 	damaged  bool // it was read, but not intact at its destination
-	excused  bool // from arriving, because the scenario erased what one of its ends knew
+	excused  bool // from arriving, because the scenario erased what its destination knew
+
+	unknowable bool // it has been counted as DilemmaUnknown
 }
 
 // An id need only be unique for its sender.
@@ -38,7 +42,7 @@ func (j *judge) takeOffers() error {
 	j.messages = make([]message, len(j.s.Traffic))
 	j.rowOf = make(map[sentID]int, len(j.h.Offers))
 	for row := range j.messages {
-		j.messages[row] = message{arrived: forever, left: forever, settled: forever, answer: history.Skipped}
+		j.messages[row] = message{arrived: forever, left: forever, settled: forever, erased: forever, answer: history.Skipped}
 	}
 	var lag summary
 	for _, o := range j.h.Offers {

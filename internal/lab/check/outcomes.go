@@ -41,6 +41,7 @@ func (j *judge) change(row int, o history.Outcome) {
 	m, r, at := &j.messages[row], j.s.Traffic[row], moment(o.At)
 	bit := uint8(1) << o.State
 	early, _ := j.lives[r.From].deadlineSlack(m.offered, o.At, r.Deadline)
+	m.told = o.At
 	switch {
 	case o.State == history.Pending && m.state == history.Pending:
 		return
@@ -64,12 +65,28 @@ func (j *judge) change(row int, o history.Outcome) {
 	case (o.State == history.Expired || o.State == history.Unconfirmed) && o.At < m.offered+r.Deadline-early &&
 		!j.dilemma(DilemmaGivenUp, func() bool { return o.State == history.Expired && j.unordered(r, m, o.At) }):
 		j.falseStatus(j.aboutRow(row), "failed as %s %s, before its deadline %s", o.State, at, moment(m.offered+r.Deadline))
-	case o.State == history.Unknown && j.lives[r.To].firstKill > o.At:
-		j.falseStatus(j.aboutRow(row), "unknown %s, but the destination had never stopped, so it had lost no history", at)
+	case o.State == history.Unknown:
+		j.checkUnknown(row, o.At, m.offered+r.Deadline-early)
 	}
 	m.state, m.seen, m.left = o.State, m.seen|bit, min(m.left, o.At)
 	if !o.State.Open() {
 		m.settled = o.At
+	}
+}
+
+// checkUnknown checks that a message became unknown only once its deadline had passed, and only for lost history: the
+// destination's disk went after the offer, and its friends' copies were erased too or were out of its reach.
+func (j *judge) checkUnknown(row int, at, deadline time.Duration) {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	lost := j.lives[r.To].lost(m.offered, at) <= at && (j.erasedAt(r.To, m.offered, at, true) || j.forgot(r.To, m.offered, at))
+	switch {
+	case lost && at >= deadline:
+	case j.dilemma(DilemmaUnknown, func() bool { return m.arrived == forever && j.unknowable(r, m, at) }):
+		m.unknowable = true
+	case lost:
+		j.falseStatus(j.aboutRow(row), "failed as unknown %s, before its deadline %s", moment(at), moment(deadline))
+	default:
+		j.falseStatus(j.aboutRow(row), "unknown %s, but the destination had lost no history since the offer", moment(at))
 	}
 }
 
@@ -86,21 +103,22 @@ func (j *judge) checkFate(row int) {
 	missing := m.arrived == forever && !m.damaged
 	// A destination whose history was erased can't tell whether it took a message, so it must not take it again.
 	m.excused = missing && m.state != history.Expired && j.erasedAt(r.To, m.offered, min(m.settled, j.h.End), true)
-	if m.excused && m.state == history.Delivered || m.state.Open() && j.senderErased(r, m) {
-		m.excused = true
-		j.r.Erased++
-		return
+	if m.state.Open() && j.senderErased(r, m) {
+		m.erased = j.lives[r.From].lost(max(m.tried, m.told), m.answered) // a sender that speaks of it still has a copy
 	}
+	if m.excused && m.state == history.Delivered || m.erased != forever {
+		j.r.Erased++
+	}
+	end := min(j.h.End, m.erased) // what fell due before the erasure is still owed
 	lost := &j.r.Violations.Lost
-	if m.state == history.Delivered && missing && !j.unreadable(r.To, m) {
+	if m.state == history.Delivered && missing && !m.excused && !j.unreadable(r.To, m) {
 		j.violation(lost, "lost", j.aboutRow(row), "it never arrived, and never failed")
 		j.falseStatus(j.aboutRow(row), "delivered %s, but it never arrived", moment(m.settled))
 	}
 	_, late := j.lives[r.From].deadlineSlack(m.offered, min(m.left, j.h.End), r.Deadline)
 	deadline := m.answered + r.Deadline + late
 	switch due := j.lives[r.From].due(deadline); {
-	case m.left <= due || due > j.h.End:
-	case m.left != forever && j.senderErased(r, m): // its clock may be gone
+	case m.left <= due || due > end:
 	case j.dilemma(DilemmaHeld, func() bool { return j.heldAway(r.From, m.offered, due-resumeWithin, due) }):
 	case j.dilemma(SlowCopies, func() bool { // it was still catching up
 		return !j.lives[r.From].off.UpThrough(due-failWithin-resumeWithin-1, due) && m.left <= due+j.copyTime(r, due-resumeWithin, due)
@@ -110,7 +128,7 @@ func (j *judge) checkFate(row int) {
 	default:
 		j.falseStatus(j.aboutRow(row), "its deadline was %s and an outcome was due %s; the first came %s", moment(deadline), moment(due), moment(m.left))
 	}
-	if last := min(m.settled-1, j.h.End) - resumeWithin; m.seen&(1<<history.Unconfirmed) != 0 && m.left <= last {
+	if last := min(m.settled-1, end) - resumeWithin; m.seen&(1<<history.Unconfirmed) != 0 && m.left <= last {
 		if since := j.steadySince(r, m.left, last, nil); since != forever &&
 			!j.dilemma(DilemmaHeld, func() bool { return j.heldAway(r.From, m.offered, since, since+resumeWithin) }) &&
 			!j.dilemma(SlowCopies, func() bool { return j.copiesExplain(r, since, min(m.settled, j.h.End)) }) {
@@ -122,8 +140,12 @@ func (j *judge) checkFate(row int) {
 // senderErased reports whether the scenario erased every copy that a message's sender made. One that says it made
 // fewer than it would like is given time to notice that a friend is back, but those that it claims must be gone.
 func (j *judge) senderErased(r scenario.Row, m *message) bool {
-	friendLost := func(e scenario.Edge) bool { return j.lives[e.Friend].lost(m.tried, m.answered) != forever }
-	maybeAlone := m.copies <= 1 || m.copies == keepers && slices.ContainsFunc(j.edges[r.From], friendLost)
+	lostACopy := func(e scenario.Edge) bool {
+		outage := j.timeline.Links[e.Link].Next(m.offered)
+		inReach := j.s.Links[e.Link].Usable() && (outage.From > m.offered || outage.To <= m.answered)
+		return inReach && j.lives[e.Friend].lost(m.tried, m.answered) != forever
+	}
+	maybeAlone := m.copies <= 1 || m.copies == keepers && slices.ContainsFunc(j.edges[r.From], lostACopy)
 	return j.erasedAt(r.From, m.tried, m.answered, maybeAlone) || maybeAlone && j.erasedAt(r.From, m.tried, m.answered, false)
 }
 

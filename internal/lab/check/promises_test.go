@@ -122,6 +122,48 @@ func TestStates(t *testing.T) {
 	})
 }
 
+func TestUnknown(t *testing.T) {
+	short := func(r run) letter { return r.send(100, 0, 2).deadline(10) }
+	erase := func(r run, at float64) { r.loseDisk(scenario.Wipe, 2, at); r.loseDisk(scenario.Wipe, 1, at) }
+	runCases(t, map[string]func(run){
+		"ok: every copy of that history is erased": func(r run) { erase(r, 101); short(r).state(110, history.Unconfirmed).state(115, history.Unknown) },
+		"ok: the disk is gone, and its keeper away": func(r run) {
+			r.link(0, 2, 250)
+			r.outage(scenario.Kill, 1, 102, 190)
+			r.loseDisk(scenario.Wipe, 2, 101)
+			short(r).state(110, history.Unconfirmed).state(125, history.Unknown)
+		},
+		"false_status: before the deadline":         func(r run) { erase(r, 101); short(r).state(109, history.Unknown) },
+		"false_status: erased before the offer":     func(r run) { erase(r, 1); short(r).state(110, history.Unknown) },
+		"false_status: erased only afterwards":      func(r run) { erase(r, 120); short(r).state(110, history.Unknown) },
+		"false_status: the keeper has it":           func(r run) { r.loseDisk(scenario.Wipe, 2, 101); short(r).state(110, history.Unknown) },
+		"false_status: early, after a kill":         func(r run) { r.outage(scenario.Kill, 2, 1, 2); short(r).read(101).state(102, history.Unknown) },
+		"false_status: a kill that lost no history": func(r run) { r.outage(scenario.Kill, 2, 101, 105); short(r).state(110, history.Unknown) },
+	})
+}
+
+// Node 0 confirms a message alone at 5 s, and loses its disk at 100 s.
+func TestWhatIsOwedForErasedMail(t *testing.T) {
+	alone := func(r run) letter {
+		r.fault(0, scenario.Cut, 0)
+		r.loseDisk(scenario.Wipe, 0, 100)
+		l := r.send(5, 0, 2)
+		r.h.Offers[0].Copies = 1
+		return l
+	}
+	runCases(t, map[string]func(run){
+		"ok: erased before its deadline":             func(r run) { alone(r) },
+		"lost: its outcome was due before":           func(r run) { alone(r).deadline(50) },
+		"false_status: an outcome comes, but late":   func(r run) { alone(r).state(150, history.Expired) },
+		"false_status: it speaks, so it must settle": func(r run) { alone(r).state(105, history.Unconfirmed); r.fault(110, scenario.Restore, 0) },
+		"late_resume: it had 30 s of a path before": func(r run) {
+			alone(r)
+			r.fault(20, scenario.Restore, 0)
+			r.loseDisk(scenario.Wipe, 1, 100)
+		},
+	})
+}
+
 func TestResume(t *testing.T) {
 	flood := func(r run, from, to, count int) {
 		for range count {
@@ -210,6 +252,15 @@ func TestErased(t *testing.T) {
 			}
 		})
 	}
+	t.Run("a friend who was never in reach lost its disk", func(t *testing.T) {
+		r := line(4)
+		r.outage(scenario.Cut, 0, 0, 21) // the one keeper is back for 19 s
+		r.fault(0, scenario.Cut, 1)
+		r.send(40, 1, 3)
+		r.loseDisk(scenario.Wipe, 1, 41)
+		r.loseDisk(scenario.Wipe, 2, 165)
+		r.expect(t, "lost")
+	})
 	t.Run("sent while the destination was off", func(t *testing.T) {
 		r := line(3)
 		r.loseDisk(scenario.Wipe, 2, 6)
@@ -220,7 +271,7 @@ func TestErased(t *testing.T) {
 		r := line(3)
 		r.send(5, 0, 2).state(105, history.Unknown)
 		r.loseDisk(scenario.Wipe, 2, 6)
-		r.expect(t, "late_resume")
+		r.expect(t, "late_resume", "false_status")
 		r.loseDisk(scenario.Wipe, 1, 6)
 		if j := r.expect(t); j.Erased != 0 || j.Unknown != 1 {
 			t.Errorf("%d erased, %d unknown", j.Erased, j.Unknown)

@@ -16,7 +16,7 @@ func (j *judge) checkResumed(row int) {
 	}
 	// The 30 s of an unbroken path must start between first and last.
 	early, _ := j.lives[r.From].deadlineSlack(m.offered, min(m.left, j.h.End), r.Deadline)
-	first, last := m.offered, min(m.arrived-1, m.offered+r.Deadline-early, j.h.End)-resumeWithin
+	first, last := m.offered, min(m.arrived-1, m.offered+r.Deadline-early, m.erased, j.h.End)-resumeWithin
 	switch {
 	case m.answer.Refused():
 		first, last = m.answered-resumeWithin, m.answered-resumeWithin
@@ -79,7 +79,7 @@ func (j *judge) longestResume(left time.Duration) (seconds *float64, example *re
 	waits := map[rejoin]wait{}
 	for row := range j.messages {
 		m, r := &j.messages[row], j.s.Traffic[row]
-		if m.answer != history.Accepted || m.excused {
+		if m.answer != history.Accepted || m.excused || m.erased != forever {
 			continue
 		}
 		last := min(m.arrived, m.offered+r.Deadline, j.h.End)
