@@ -70,6 +70,7 @@ func judgeRun(s *scenario.Scenario, h *history.History, dilemmas bool) (*report.
 	j.measureResume()
 	j.measureLinks()
 	j.measureNodes()
+	j.measureMemory()
 	return j.r, nil
 }
 

@@ -166,6 +166,26 @@ func TestCosts(t *testing.T) {
 	})
 }
 
+func TestMemory(t *testing.T) {
+	r := line(3)
+	r.send(120, 0, 2).deliver(121)
+	// One machine has two flat processes. The other's swells at first, then leaks 6 MiB a minute, and shrinks at the end.
+	for at, leaky := range map[float64]uint64{0: 2, 30: 20, 60: 8, 90: 11, 120: 14, 150: 5} {
+		flat, other := history.Memory{At: sec(at)}, history.Memory{At: sec(at)}
+		flat.Add(0, 5*mib)
+		flat.Add(1, 5*mib)
+		other.Add(2, leaky*mib)
+		r.h.Measures.Memory = append(r.h.Measures.Memory, flat, other)
+	}
+	j := r.expect(t)
+	if len(j.Memory) != 6 || j.Memory[2] != (report.Memory{FromS: 60, MeanMiB: 6, MaxMiB: 8}) || *j.PrivateMiBPeakNode != "n2" {
+		t.Error(j.Memory, *j.PrivateMiBPeakNode)
+	}
+	figures(t, map[string][2]*float64{
+		"peak": {j.PrivateMiBPeak, new(20.0)}, "mean's trend": {j.PrivateMiBMeanPerMin, new(2.0)}, "largest's trend": {j.PrivateMiBMaxPerMin, new(6.0)},
+	})
+}
+
 // FuzzJudge wants any history to get a report or an error.
 func FuzzJudge(f *testing.F) {
 	f.Add([]byte{0, 0, 1, 0, 1, 1, 0, 9, 1, 2, 2, 0, 9, 3, 0})

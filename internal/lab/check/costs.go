@@ -120,7 +120,7 @@ func (j *judge) measureNodes() {
 	var cpu, lived time.Duration
 	for _, p := range m.Processes {
 		if cpu, lived = cpu+p.CPU, lived+p.Lived; p.PrivateBytes > 0 {
-			private.add(float64(p.PrivateBytes) / (1 << 20))
+			private.add(float64(p.PrivateBytes) / mib)
 		}
 	}
 	r.PrivateMiBMean, r.CPUMsPerNodeS = private.mean(), ratio(cpu.Seconds()*1000, lived.Seconds())

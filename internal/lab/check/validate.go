@@ -56,5 +56,12 @@ func validate(s *scenario.Scenario, h *history.History) (err error) {
 	for _, n := range h.Measures.Nodes {
 		index("node", n.Node, len(s.Nodes))
 	}
+	for _, p := range h.Measures.Processes {
+		index("node", p.Node, len(s.Nodes))
+	}
+	for _, m := range h.Measures.Memory {
+		index("node", m.MostNode, len(s.Nodes))
+		when(m.At)
+	}
 	return err
 }

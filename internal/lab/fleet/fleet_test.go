@@ -107,11 +107,15 @@ func TestRunPlaysEveryFault(t *testing.T) {
 		{At: 2000 * ms, Action: scenario.Wipe, Target: 3},
 		{At: 2100 * ms, Action: scenario.Start, Target: 3},
 	}
+	s.Faults = append(s.Faults, scenario.Fault{At: memoryEvery, Action: scenario.Snapshot, Target: 1}) // outlasts one reading of each process
 	h, err := Run(t.Context(), s, o, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	r := passes(t, s, h)
+	if len(r.Memory) == 0 || r.Memory[0].MeanMiB <= 0 || *r.PrivateMiBPeak < r.Memory[0].MaxMiB {
+		t.Errorf("memory through the run: %v", r.Memory)
+	}
 	if want := 2 + 3*2; r.Skipped != want || len(h.Offers) != len(s.Traffic) || len(h.Applied) != len(s.Faults) {
 		t.Errorf("%d skipped, want %d; %d offers and %d faults are recorded", r.Skipped, want, len(h.Offers), len(h.Applied))
 	}

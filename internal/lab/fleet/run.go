@@ -41,6 +41,9 @@ type run struct {
 	flowsAt0   []history.Flow
 	labCPUAt0  time.Duration
 	settled    *time.Duration
+
+	memoryMu sync.Mutex
+	memory   []history.Memory
 }
 
 // Run plays a scenario on real processes, and returns what this machine's clients recorded. spread is nil for a run
@@ -145,6 +148,7 @@ func (r *run) play(ctx context.Context) {
 	var work sync.WaitGroup
 	work.Go(func() { r.hearLastWords(playing) })
 	work.Go(func() { r.showProgress(playing) })
+	work.Go(func() { r.watchMemory(playing) })
 	r.dispatch(playing, &work)
 	if r.spread != nil {
 		// No machine knows whether another still waits for mail, so all use the whole overtime.

@@ -8,6 +8,7 @@ type Measures struct {
 	Flows           []Flow         `json:"flows,omitempty"`
 	Nodes           []Node         `json:"nodes,omitempty"`
 	Processes       []Process      `json:"processes,omitempty"`
+	Memory          []Memory       `json:"memory,omitempty"`
 	Stretch         []Stretch      `json:"stretch,omitempty"`
 	Settle          *time.Duration `json:"settle_ns,omitempty"`         // from the cold start until time 0
 	FalseLinkDeaths *int           `json:"false_link_deaths,omitempty"` // links given up while they worked
@@ -57,6 +58,30 @@ type Process struct {
 	Lived        time.Duration `json:"lived_ns"`                // the time in which CPU was counted
 }
 
+// A Memory is one reading of the private memory of each of a machine's processes. Those with the same At add up.
+type Memory struct {
+	At        time.Duration `json:"at_ns"` // when the readings began
+	Processes int           `json:"processes"`
+	Bytes     uint64        `json:"bytes"`
+	MostBytes uint64        `json:"most_bytes"` // of one process
+	MostNode  int           `json:"most_node"`
+}
+
+// Add takes one process's reading. Zero means that it was not read.
+func (m *Memory) Add(node int, bytes uint64) {
+	if bytes > 0 {
+		*m = m.Join(Memory{Processes: 1, Bytes: bytes, MostBytes: bytes, MostNode: node})
+	}
+}
+
+// Join adds up two sets of readings, and keeps the time of the first.
+func (m Memory) Join(other Memory) Memory {
+	if m.Processes, m.Bytes = m.Processes+other.Processes, m.Bytes+other.Bytes; other.MostBytes > m.MostBytes {
+		m.MostBytes, m.MostNode = other.MostBytes, other.MostNode
+	}
+	return m
+}
+
 // A Stretch compares the link delay of the path that a message took with the least possible.
 type Stretch struct {
 	Path  time.Duration `json:"path_ns"`
@@ -67,6 +92,7 @@ func (m *Measures) merge(other Measures) {
 	m.Flows = append(m.Flows, other.Flows...)
 	m.Nodes = append(m.Nodes, other.Nodes...)
 	m.Processes = append(m.Processes, other.Processes...)
+	m.Memory = append(m.Memory, other.Memory...)
 	m.Stretch = append(m.Stretch, other.Stretch...)
 	m.Settle = combine(m.Settle, other.Settle, func(a, b time.Duration) time.Duration { return max(a, b) })
 	m.FalseLinkDeaths = combine(m.FalseLinkDeaths, other.FalseLinkDeaths, func(a, b int) int { return a + b })

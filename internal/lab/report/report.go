@@ -69,12 +69,17 @@ type Report struct {
 	DirectoryKiBMean        *float64 `json:"directory_kib_mean"`
 	SettleS                 *float64 `json:"settle_s"`
 	PrivateMiBMean          *float64 `json:"private_mib_mean"`
+	PrivateMiBPeak          *float64 `json:"private_mib_peak"`
+	PrivateMiBPeakNode      *string  `json:"private_mib_peak_node"`
+	PrivateMiBMeanPerMin    *float64 `json:"private_mib_mean_per_min"`
+	PrivateMiBMaxPerMin     *float64 `json:"private_mib_max_per_min"`
 	CPUMsPerNodeS           *float64 `json:"cpu_ms_per_node_s"`
 	OfferLagMaxMs           *float64 `json:"offer_lag_max_ms"`
 	FaultLagMaxMs           *float64 `json:"fault_lag_max_ms"`
 
 	Counts   map[string]float64 `json:"counts"`
 	Windows  []Window           `json:"windows"`
+	Memory   []Memory           `json:"memory"`
 	Examples []Example          `json:"examples"` // a few of each violation
 	Slowest  []Example          `json:"slowest"`  // of the eligible messages
 
@@ -124,6 +129,13 @@ type Window struct {
 	OnTime   float64 `json:"on_time"`
 	P50Ms    float64 `json:"p50_ms"`
 	P99Ms    float64 `json:"p99_ms"`
+}
+
+// A Memory is the private memory of the nodes' processes, each read once in five seconds.
+type Memory struct {
+	FromS   float64 `json:"from_s"`
+	MeanMiB float64 `json:"mean_mib"`
+	MaxMiB  float64 `json:"max_mib"`
 }
 
 // An Example is one message to look at.

@@ -31,7 +31,8 @@ func (r *Report) Verdict() string {
 		figure("%.0f fields a node", r.FieldsMean, 1), figure("%.2f copies a message", r.CopiesPerMessage, 1))
 	line("Links", figure("the busiest %.1f%% used", r.BusiestLink, 100),
 		figure("%.0f control bytes a second", r.ControlBytesPerLinkS, 1))
-	line("Process", figure("%.1f MiB private", r.PrivateMiBMean, 1), figure("%.2f ms of CPU a second", r.CPUMsPerNodeS, 1))
+	line("Process", figure("%.1f MiB private", r.PrivateMiBMean, 1), figure("%.1f at most", r.PrivateMiBPeak, 1),
+		figure("the largest changing by %+.1f a minute", r.PrivateMiBMaxPerMin, 1), figure("%.2f ms of CPU a second", r.CPUMsPerNodeS, 1))
 	if r.Passed() {
 		b.WriteString("PASS: no promise was broken.\n")
 		return b.String()

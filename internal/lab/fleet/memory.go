@@ -1,0 +1,37 @@
+//go:build linux
+
+package fleet
+
+import (
+	"context"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+)
+
+const memoryEvery = 5 * time.Second
+
+// watchMemory reads every live process's private memory once in each memoryEvery, until ctx ends. The readings are
+// spread over that time, because a burst of them would make the relay late.
+func (r *run) watchMemory(ctx context.Context) {
+	for at := r.joined.Truncate(memoryEvery); len(r.members) > 0; at += memoryEvery {
+		sample := history.Memory{At: at}
+		for i, m := range r.members {
+			if !r.sleepUntil(ctx, at+memoryEvery*time.Duration(i)/time.Duration(len(r.members))) {
+				return
+			}
+			if b, _ := m.state(); b != nil {
+				sample.Add(m.node, uint64(b.process.PrivateBytes()))
+			}
+		}
+		r.memoryMu.Lock()
+		r.memory = append(r.memory, sample)
+		r.memoryMu.Unlock()
+	}
+}
+
+func (r *run) memorySoFar() []history.Memory {
+	r.memoryMu.Lock()
+	defer r.memoryMu.Unlock()
+	return r.memory[:len(r.memory):len(r.memory)]
+}
