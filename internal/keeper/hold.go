@@ -19,6 +19,7 @@ type guest struct {
 	writtenAt    Ticket // of the last change to its copy
 	owed         bool   // a report, once owedAt is durable
 	owedAt       Ticket
+	oweAt        time.Duration // when one will be, for frames that no other may follow; 0 if never
 	class        post.Class
 	refusedUntil time.Duration
 	page         pageOut
@@ -151,8 +152,8 @@ func (s *Store) onRoster(f *friend, r roster) {
 	f.guest.owe(s.Ticket(), post.Upkeep)
 }
 
-func (s *Store) onParcel(now time.Duration, f *friend, class post.Class, fr frame) bool {
-	g := &f.guest
+func (s *Store) onParcel(now time.Duration, f *friend, d post.Datagram, fr frame) bool {
+	g, class := &f.guest, d.Class
 	if g.asker != 0 && g.asker != f.boot {
 		return true
 	}
@@ -167,11 +168,16 @@ func (s *Store) onParcel(now time.Duration, f *friend, class post.Class, fr fram
 	if g.parcelBoot != f.boot {
 		g.parcel, g.parcelBoot = assembly{}, f.boot
 	}
-	had := g.parcel.have
+	if fr.id < g.parcel.id || sh.place.boot == f.boot && fr.id < sh.place.serial {
+		return true // a straggler, which must not displace the parcel that is coming in
+	}
+	had := g.parcel.count
 	whole := g.parcel.add(fr)
 	if whole == nil {
-		if g.parcel.have/framesPerAck != had/framesPerAck {
+		if g.parcel.count != had && g.parcel.count%framesPerAck == 0 {
 			g.owe(0, class)
+		} else if g.oweAt == 0 && (d.Hops > 1 || g.parcel.count == had) {
+			g.oweAt, g.class = now+ackDelay, class
 		}
 		return true
 	}
@@ -222,16 +228,19 @@ func (s *Store) applyParcel(now time.Duration, f *friend, sh shelf, p parcel, to
 // answerGuest sends the report that is owed. It speaks only of what is durable.
 func (s *Store) answerGuest(now time.Duration, f *friend) {
 	g := &f.guest
+	if g.oweAt != 0 && s.due(now, g.oweAt) {
+		g.owed = true
+	}
 	if !g.owed || g.owedAt > s.durable && !s.failing {
 		return
 	}
 	s.serial++
 	r := report{
 		owner: f.boot, serial: s.serial, holding: decodeShelf(s.disk.Get(holdingKeys + string(f.name))).holding,
-		refusing: s.failing || now < g.refusedUntil, parcel: g.parcel.id, have: g.parcel.have,
+		refusing: s.failing || now < g.refusedUntil, parcel: g.parcel.id, progress: g.parcel.progress(),
 	}
 	r.whole = r.whole && s.shelf(f.name).whole
-	g.owed = false
+	g.owed, g.oweAt = false, 0
 	s.office.Send(now, f.name, g.class, r.append(s.header(kindReport)))
 }
 

@@ -24,7 +24,10 @@ const (
 	maxSealed      = 128 << 10
 	maxParcel      = 4 << 20
 	frameSize      = 840
-	frameWindow    = 24 // frames on their way to one friend
+	frameWindow    = 24  // frames on one way to a friend
+	frameSpan      = 256 // from the first frame that is missing to the last that is sent
+	leastDirect    = 6   // the window of a keeper's own link, while detours carry the rest
+	leastDetour    = 2
 	framesPerAck   = 4
 	minCopyStep    = 2 << 10 // of old facts in one parcel; new changes wait behind it
 	maxCopyStep    = 64 << 10
@@ -44,6 +47,11 @@ const (
 	lastGrace     = 3 * time.Second        // more, for the last keeper
 	maxSlowness   = 2 * time.Second
 	quickParcel   = 50 * time.Millisecond
+	ackDelay      = 40 * time.Millisecond
+	quickFrame    = 100 * time.Millisecond // in queues; a way on which frames wait longer is full
+	fullFor       = 2 * time.Second
+	firstRest     = 250 * time.Millisecond // of a detour that was too slow
+	longestRest   = 30 * time.Second
 	quorumGrace   = 500 * time.Millisecond // for the other friends, once half have answered
 	newLinkGrace  = 3 * time.Second        // for the answer of a friend whose link has just come up
 	lonelyGrace   = 5 * time.Second        // before Kept does without friends that are in reach but no use

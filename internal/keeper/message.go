@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -34,7 +33,7 @@ func decodeMessage(b []byte) (message, error) {
 	switch m.kind {
 	case kindAsk:
 	case kindReport:
-		m.report = report{r.Uint64(), r.Uvarint(), readHolding(r), r.Bool(), r.Uvarint(), r.Int(maxFrames)}
+		m.report = report{r.Uint64(), r.Uvarint(), readHolding(r), r.Bool(), r.Uvarint(), readProgress(r)}
 	case kindRoster:
 		m.roster = roster{readVersion(r), r.Bool(), readPlace(r)}
 	case kindParcel, kindPage:
@@ -97,13 +96,13 @@ type report struct {
 	holding
 	refusing bool   // its disk or the quota is full
 	parcel   uint64 // the parcel that it is receiving
-	have     int    // and how many frames of it, from the first
+	progress progress
 }
 
 func (r report) append(b []byte) []byte {
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, r.owner), r.serial)
 	b = wire.AppendBool(r.holding.append(b), r.refusing)
-	return binary.AppendUvarint(binary.AppendUvarint(b, r.parcel), uint64(r.have))
+	return r.progress.append(binary.AppendUvarint(b, r.parcel))
 }
 
 type roster struct {
@@ -187,45 +186,4 @@ func decodePage(b []byte) (page, error) {
 	r := wire.NewReader(b)
 	p := page{r.Bool(), readSlot(r), readRecords(r)}
 	return p, r.Close()
-}
-
-// A frame is the part of a parcel or page that fits a datagram.
-type frame struct {
-	id           uint64
-	index, count int
-	data         []byte
-}
-
-const maxFrames = maxParcel/frameSize + 1
-
-func frameCount(whole []byte) int { return (len(whole) + frameSize - 1) / frameSize }
-
-func appendFrame(b []byte, id uint64, whole []byte, index int) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(b, id), uint64(index))
-	b = binary.AppendUvarint(b, uint64(frameCount(whole)))
-	return append(b, whole[index*frameSize:min(len(whole), (index+1)*frameSize)]...)
-}
-
-// An assembly joins the frames of one parcel or page. A frame of another starts it afresh.
-type assembly struct {
-	id     uint64
-	frames [][]byte
-	have   int // frames from the first, with none missing
-}
-
-// add returns the whole once the last frame is in.
-func (a *assembly) add(f frame) []byte {
-	if f.id != a.id || f.count != len(a.frames) {
-		*a = assembly{id: f.id, frames: make([][]byte, f.count)}
-	}
-	a.frames[f.index] = f.data
-	for a.have < f.count && a.frames[a.have] != nil {
-		a.have++
-	}
-	if a.have < f.count {
-		return nil
-	}
-	whole := slices.Concat(a.frames...)
-	*a = assembly{}
-	return whole
 }

@@ -203,7 +203,7 @@ func (s *Store) Receive(now time.Duration, d post.Datagram) bool {
 	case kindPull:
 		s.onPull(now, f, m.pull)
 	case kindParcel:
-		return s.onParcel(now, f, d.Class, m.frame)
+		return s.onParcel(now, f, d, m.frame)
 	}
 	return true
 }

@@ -349,6 +349,13 @@ func (s *station) Queued(identity.Name) int               { return 0 }
 
 func (s *station) Carried(identity.Name) (given, gone uint64) { return 0, 0 }
 
+func (s *station) SendVia(now time.Duration, via, to identity.Name, payload []byte) bool {
+	if s.w.works(s.index, s.w.find(via).index) {
+		s.later(s.w.upTo(10*s.w.delay), func() { s.Send(now, to, post.Keeping, payload) })
+	}
+	return true
+}
+
 func (s *station) Send(_ time.Duration, name identity.Name, class post.Class, payload []byte) {
 	w, to := s.w, s.w.find(name)
 	if len(payload) > post.MaxPayload {

@@ -44,6 +44,9 @@ type Office interface {
 	// Send copies the payload and sends it, or drops it if there is no way to address it yet.
 	// A reply to a datagram that has just arrived needs no Locate. A node can send to itself.
 	Send(now time.Duration, to identity.Name, class Class, payload []byte)
+	// SendVia sends a Keeping datagram to a friend by way of another. It refuses if the link to that one has a queue,
+	// or if that way has lately led back here.
+	SendVia(now time.Duration, via, to identity.Name, payload []byte) (sent bool)
 	// Unanswered says that the name has gone quiet, so that its address is looked up again.
 	// The user hears Reachable if the address changed, or if a route that was gone returns.
 	Unanswered(now time.Duration, to identity.Name)
@@ -53,7 +56,7 @@ type Office interface {
 	Near(now time.Duration, to identity.Name) bool
 	// Queued is the number of this node's own bodies for that name that wait in its queues.
 	Queued(to identity.Name) int
-	// Carried counts the Keeping and Upkeep datagrams for a friend that have entered this node's queues since it
+	// Carried counts the Keeping and Upkeep datagrams that Send has put in this node's queues for a friend since it
 	// started, and those that have gone from there.
 	Carried(friend identity.Name) (given, gone uint64)
 }

@@ -40,6 +40,7 @@ type Service struct {
 	peers       peers
 	unopened    []*relay.Packet
 	watch       watch
+	deadEnds    map[detour]time.Duration // until when
 }
 
 // NewService makes an office. The seed must never be used twice.
@@ -51,10 +52,12 @@ var kinds = [...]relay.Kind{Body: relay.Body, Signal: relay.Signal, Keeping: rel
 
 // Send implements Office.
 func (s *Service) Send(now time.Duration, to identity.Name, class Class, payload []byte) {
-	p, ok := s.locate(now, to)
-	if !ok {
-		return
+	if p, ok := s.locate(now, to); ok {
+		s.relay.Send(now, s.seal(p, class, payload))
 	}
+}
+
+func (s *Service) seal(p *peer, class Class, payload []byte) *relay.Packet {
 	s.count++
 	h := header{class: class, anchors: s.Directory.Anchors(), boot: s.boot, count: s.count}
 	room := maxHeader - identity.MaxCertificate + len(payload) + chacha20poly1305.Overhead
@@ -63,7 +66,7 @@ func (s *Service) Send(now time.Duration, to identity.Name, class Class, payload
 	}
 	front := h.append(make([]byte, 0, room))
 	sealed := p.cipher.Seal(front, h.nonce(s.id), payload, front)
-	s.relay.Send(now, &relay.Packet{Kind: kinds[class], Upkeep: class == Upkeep, To: p.address, Payload: sealed})
+	return &relay.Packet{Kind: kinds[class], Upkeep: class == Upkeep, To: p.address, Payload: sealed}
 }
 
 // Queued implements Office.

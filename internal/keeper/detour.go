@@ -1,0 +1,85 @@
+package keeper
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// A way leads to a keeper: its own link, or a detour through another friend.
+//
+// All that a node sends or takes goes to each keeper, so one link would cap a node that has many. While that link is
+// full, detours share the frames. No parcel depends on them: a frame that is slow to arrive goes again, directly.
+type way struct {
+	window, out int // frames
+	rest        time.Duration
+	restUntil   time.Duration
+}
+
+// ways are those to one keeper.
+type ways struct {
+	direct    way
+	fullUntil time.Duration
+	detours   map[identity.Name]*way
+}
+
+func newWays() ways { return ways{direct: way{window: leastDirect}} }
+
+// quickTrip is the longest that a frame and its report take on a way with room.
+func quickTrip(f *friend) time.Duration { return quickFrame + 2*f.cost }
+
+// arrivedBy gives a way as many frames as it carries without a queue.
+func (ws *ways) arrivedBy(now time.Duration, w *way, quick bool) {
+	switch w.rest = 0; {
+	case quick && w.out >= w.window:
+		w.window = min(w.window+1, frameWindow)
+	case quick:
+	case w == &ws.direct:
+		w.window, ws.fullUntil = max(w.window-1, leastDirect), now+fullFor
+	default:
+		w.window = max(w.window-1, leastDetour)
+	}
+}
+
+func (fd *feed) detouring() bool {
+	return slices.ContainsFunc(fd.open(), func(fl flight) bool { return fl.way != nil && fl.way != &fd.direct })
+}
+
+// sendDetours offers the frames that have never been sent to each other friend in turn.
+func (s *Store) sendDetours(now time.Duration, f *friend) {
+	fd := f.feed
+	for _, via := range s.friends {
+		if via == f || !via.up || fd.reach >= fd.limit() {
+			continue
+		}
+		w := fd.detours[via.name]
+		if w == nil {
+			if w = (&way{window: leastDetour}); fd.detours == nil {
+				fd.detours = map[identity.Name]*way{}
+			}
+			fd.detours[via.name] = w
+		}
+		for now >= w.restUntil && w.out < w.window && fd.reach < fd.limit() && s.office.SendVia(now, via.name, f.name, s.frame(fd, fd.reach)) {
+			fd.frames[fd.reach].start(now, w)
+			fd.reach++
+			s.due(now, now+2*quickTrip(f))
+		}
+	}
+}
+
+// recallDetours gives up on the frames that are overdue on a detour, and rests that for longer each time.
+func (s *Store) recallDetours(now time.Duration, f *friend) {
+	fd := f.feed
+	for i := range fd.open() {
+		fl := &fd.open()[i]
+		w := fl.way
+		if w == nil || w == &fd.direct || !s.due(now, fl.sentAt+2*quickTrip(f)) {
+			continue
+		}
+		if fl.stop(); now >= w.restUntil {
+			w.rest = min(max(2*w.rest, firstRest), longestRest)
+			w.window, w.restUntil = max(w.window/2, leastDetour), now+w.rest
+		}
+	}
+}

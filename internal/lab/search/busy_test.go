@@ -1,0 +1,95 @@
+package search
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/check"
+	"harborline.example/voltmesh/internal/lab/gen"
+	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/lab/sim"
+)
+
+const (
+	busyFor     = 98 * time.Second
+	cutAt       = 14 * time.Second
+	cutFor      = 44 * time.Second
+	lastTrouble = 62 * time.Second
+)
+
+// busyCoast has one name, with nine links of 250 kbit/s and one of 1,000, that takes or sends perSecond messages.
+// They are 600 bytes on average, since one in 200 has 64 KiB. A third of the coast is cut off meanwhile.
+func busyCoast(seed uint64, perSecond float64, sends bool) (s *scenario.Scenario, busy int, err error) {
+	if s, err = gen.Coast(gen.Options{Nodes: 180, Weather: "calm", Load: 2, Seconds: int(busyFor.Seconds()), Seed: seed}); err != nil {
+		return nil, 0, err
+	}
+	d, edges := newDice(seed), s.Edges()
+	byPlace := d.Perm(len(s.Nodes))
+	slices.SortStableFunc(byPlace, func(a, b int) int { return cmp.Compare(s.Nodes[a].X, s.Nodes[b].X) })
+	mainland, island := byPlace[:120], byPlace[120:]
+	busy = mainland[slices.IndexFunc(mainland, func(v int) bool { return len(edges[v]) == 10 })]
+	for _, e := range edges[busy] {
+		s.Links[e.Link].KbitPerS = 250
+	}
+	s.Links[oneOf(d, edges[busy]...).Link].KbitPerS = 1000
+
+	for i := range int(perSecond * busyFor.Seconds()) {
+		row := scenario.Row{
+			At: d.within(busyFor).Round(ms), From: (busy + 1 + d.IntN(len(s.Nodes)-1)) % len(s.Nodes), To: busy,
+			Bytes: d.count(32, 1000), Deadline: oneOf(d, 45*time.Second, 10*time.Minute, time.Hour),
+		}
+		if i%200 == 0 {
+			row.Bytes = scenario.MaxBody
+		}
+		if sends {
+			row.From, row.To = row.To, row.From
+		}
+		s.Traffic = append(s.Traffic, row)
+	}
+	slices.SortStableFunc(s.Traffic, func(a, b scenario.Row) int { return cmp.Compare(a.At, b.At) })
+
+	outage := func(begin, end scenario.Action, target int, at, length time.Duration) {
+		s.Faults = append(s.Faults, scenario.Fault{At: at, Action: begin, Target: target}, scenario.Fault{At: at + length, Action: end, Target: target})
+	}
+	for i, l := range s.Links {
+		if slices.Contains(island, l.A) != slices.Contains(island, l.B) {
+			outage(scenario.Cut, scenario.Restore, i, cutAt, cutFor)
+		}
+	}
+	for i, v := range d.Perm(len(s.Nodes))[:30] {
+		length := d.duration(time.Second, 10*time.Second).Round(ms)
+		if at := d.within(lastTrouble - length).Round(ms); i%2 == 0 {
+			outage(scenario.Kill, scenario.Start, v, at, length)
+		} else {
+			outage(scenario.Pause, scenario.Resume, v, at, length)
+		}
+	}
+	slices.SortStableFunc(s.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	return s, busy, nil
+}
+
+func TestABusyNameOnSlowLinksResumesInTime(t *testing.T) {
+	for name, sends := range map[string]bool{"it takes": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const seed = 3
+			s, _, err := busyCoast(seed, 32, sends)
+			if err != nil {
+				t.Fatal(err)
+			}
+			h, err := sim.Run(s, sim.Options{Seed: seed, Workers: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			r, err := check.Judge(s, h)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if broken := r.Violations.ByKey(); len(broken) > 0 || r.Exempt > 0 {
+				t.Errorf("violations %v, and %d rows exempt: %v", broken, r.Exempt, r.Examples)
+			}
+		})
+	}
+}
