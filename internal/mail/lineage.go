@@ -38,7 +38,7 @@ type lineage struct {
 	doubt   bool     // some friend that has not answered may hold history that was never merged
 	owned   []era    // oldest first
 	claimed []era    // will be owned if the doubt is cleared
-	blind   []bootID // the latest blind boots, oldest first
+	blind   []bootID // the latest boots whose ids do not show their order, oldest first
 }
 
 func (l *lineage) encode() []byte {
@@ -146,6 +146,9 @@ func (b *Box) mergeLineage(value []byte) {
 	other, err := decodeLineage(value)
 	if err != nil || other.boot == b.self.boot {
 		return
+	}
+	if b.phase != catchingUp && other.boot > b.self.boot { // it came first, though the ids say otherwise
+		other.blind = union(maxBlindBoots, other.blind, []bootID{other.boot})
 	}
 	if b.past.absorb(other); b.phase == catchingUp {
 		b.store.Put(lineageKey, b.past.encode())
