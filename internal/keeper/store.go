@@ -68,28 +68,6 @@ type Store struct {
 	next    time.Duration
 }
 
-// A friend is both a possible keeper of this node's facts and an owner of facts that this node holds.
-type friend struct {
-	name    identity.Name
-	up      bool
-	upSince time.Duration
-	cost    time.Duration
-	boot    uint64 // its boot, as last heard
-
-	report   report // the last that it said about our facts
-	heard    bool   // it has reported in this boot
-	unsure   bool   // the report may be out of date
-	fetch    *fetch
-	mergedAt Ticket // all that it held is on our disk once this is durable; 0 until it is fetched
-	fetched  bool
-	answered bool // and now it is
-	first    holding
-	feed     *feed // not nil if it is a keeper
-	request  request
-
-	guest guest
-}
-
 // New opens the store on d. It sends nothing before the first Advance.
 func New(now time.Duration, config Config, d disk.Disk, office post.Office) (*Store, error) {
 	random := rand.NewChaCha8(config.Random)
@@ -108,49 +86,6 @@ func New(now time.Duration, config Config, d disk.Disk, office post.Office) (*St
 	s.openHoldings(config.Damaged)
 	s.SetFriends(now, config.Friends)
 	return s, nil
-}
-
-// SetFriends replaces the list of friends. What was held for a former friend is deleted.
-func (s *Store) SetFriends(now time.Duration, names []identity.Name) {
-	friends := make([]*friend, 0, len(names))
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		f := s.friend(name)
-		if f == nil {
-			f = &friend{name: name, upSince: now}
-		}
-		friends = append(friends, f)
-	}
-	s.friends, s.stirred = friends, true
-	s.keepers = len(s.Keepers())
-	s.evictStrangers()
-}
-
-func (s *Store) friend(name identity.Name) *friend {
-	for _, f := range s.friends {
-		if f.name == name {
-			return f
-		}
-	}
-	return nil
-}
-
-// LinkChanged reports the state of the link to a friend, and its expected round trip.
-func (s *Store) LinkChanged(now time.Duration, name identity.Name, up bool, cost time.Duration) {
-	f := s.friend(name)
-	if f == nil {
-		return
-	}
-	if up != f.up {
-		f.upSince, f.request = now, request{}
-	}
-	f.up, f.cost, s.stirred = up, min(cost, maxRetry), true
-}
-
-// Reachable reports that a datagram for that name can now leave.
-func (s *Store) Reachable(name identity.Name) {
-	if f := s.friend(name); f != nil && !f.up && f.request.unsent {
-		f.request.at, s.stirred = 0, true
-	}
 }
 
 // Start lets the store choose keepers. The caller first writes down whether its history is complete, because a
@@ -289,16 +224,6 @@ func (s *Store) Covered() bool {
 // Copies is the number of disks that a change goes to.
 func (s *Store) Copies() int { return 1 + s.keepers }
 
-// Keepers names the friends that are keepers now.
-func (s *Store) Keepers() (names []identity.Name) {
-	for _, f := range s.friends {
-		if f.feed != nil {
-			names = append(names, f.name)
-		}
-	}
-	return names
-}
-
 // HeldBytes is the size of all that is held for friends.
 func (s *Store) HeldBytes() int { return s.heldBytes }
 
@@ -314,11 +239,3 @@ func (s *Store) due(now, at time.Duration) bool {
 func (s *Store) header(k kind) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), byte(k)), s.boot)
 }
-
-// InReach reports whether the link to any friend is up.
-func (s *Store) InReach() bool {
-	return slices.ContainsFunc(s.friends, func(f *friend) bool { return f.up })
-}
-
-// Friendless reports whether the node has no friends at all, in reach or not.
-func (s *Store) Friendless() bool { return len(s.friends) == 0 }

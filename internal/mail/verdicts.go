@@ -1,0 +1,169 @@
+package mail
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
+	p := b.peers[from]
+	if p == nil {
+		return
+	}
+	i := slices.IndexFunc(p.streams, func(s *stream) bool { return s.boot == c.stream })
+	if i < 0 {
+		return
+	}
+	s := p.streams[i]
+	// A receipt that was overtaken by a much later one still has true verdicts, but the rest of it is out of date.
+	age := c.stamp.age(now)
+	fresh := now-age >= p.echoedAt-firstTimeout
+	if p.heard, p.located = true, true; fresh {
+		p.measure(age)
+		p.era, p.echoedAt = c.era, max(p.echoedAt, now-age)
+	}
+	head := p.head()
+	aside := head != nil && slices.Index(p.streams, head.stream) < i
+	pieces, moved, again := b.applyVerdicts(now, s, c)
+	if c.owned && fresh && !aside {
+		again = b.followCurrent(s, c.current) || again
+		if c.partial != s.partial {
+			s.partial, s.have = c.partial, 0
+		}
+		pieces += max(0, c.have-s.have)
+		s.have, p.full = c.have, c.full
+	}
+	p.steer(now, pieces, c.congested)
+	// A probe that left long after the last piece has found none of them, and no queue that they could be in.
+	if pieces > 0 {
+		p.flowedAt = now
+	} else if fresh && p.flowedAt != 0 && now-age >= p.flowedAt+probeInterval && !p.full && !p.congestedWithin(now, 3*congestionSpan) {
+		again, p.flowedAt = true, 0
+	}
+	if moved = moved || again || pieces > 0; again {
+		p.rewind()
+	}
+	if moved {
+		b.steerCrowd(now, p, age, c.congested)
+	}
+	switch {
+	case p.full && !moved:
+		p.stalled = true
+	case p.full:
+		p.stalled, p.tries = true, 0
+		b.expect(now, p)
+	case moved || p.stalled:
+		if p.stalled {
+			p.rewind()
+		}
+		p.stalled, p.tries = false, 0
+		b.timeouts.stop(p)
+	}
+	b.dispatch(p)
+}
+
+// applyVerdicts settles the letters that a receipt decides. It returns how many pieces arrived, whether any letter
+// moved on, and whether what is on its way must be sent again.
+func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces int, moved, again bool) {
+	for _, l := range s.letters {
+		if !l.ready || c.owned && !c.fenced && l.number >= c.progress.end() || b.store.Backlog() >= receiveBacklog {
+			break
+		}
+		if l.decided {
+			continue
+		}
+		asking := l.abandoned
+		switch v := c.progress.verdict(l.number); {
+		case v == taken:
+			pieces += pieceCount(l.size)
+			if l.number == s.partial {
+				pieces -= min(s.have, pieceCount(l.size))
+			}
+			b.settle(now, l, delivered)
+		case v == forgotten:
+			b.settle(now, l, unknown)
+		case l.era == c.asked && !c.owned:
+			if !b.rename(now, l, c) {
+				continue
+			}
+			again = true
+		case v == refused && (l.era == c.era || l.era == c.asked || !l.recovered && !l.mayHaveLeft):
+			b.settle(now, l, expired)
+		case v == refused:
+			// Only a destination that owns the letter's era can say that it never arrived, so ask with that.
+			b.chooseEra(l)
+			if l.abandoned = true; l.era == c.era || l.era == c.asked && c.owned {
+				b.settle(now, l, expired)
+			} else if asking {
+				continue
+			}
+		case c.fenced && l.era == c.asked && !l.abandoned:
+			b.moveEra(now, l, c.era)
+			again = true
+		default:
+			continue
+		}
+		if moved = true; l.abandoned {
+			s.peer.probedAt = 0
+		}
+	}
+	return pieces, moved, again
+}
+
+// rename handles a letter whose era the destination does not own. If no copy left before the destination's present
+// boot began, none can be in the history that it lost, and the letter takes the new era. If not, nobody can tell.
+// It reports whether the letter moved on.
+func (b *Box) rename(now time.Duration, l *letter, c *receipt) bool {
+	b.chooseEra(l)
+	// The margin covers clocks that run at different rates.
+	if c.era == c.asked || l.mayHaveLeft && (l.leftAt == wire.Never || now-l.leftAt >= c.uptime-c.uptime/50) {
+		if l.stream.peer.awaitsHistory(now, c) {
+			return false
+		}
+		b.settle(now, l, unknown)
+		return true
+	}
+	b.moveEra(now, l, c.era)
+	return true
+}
+
+// awaitsHistory reports whether to give the destination's friends a little longer. When a cut heals, they come back
+// in the same moment as the sender. Later letters wait too, and must still arrive within 30 s of its boot.
+func (p *peer) awaitsHistory(now time.Duration, c *receipt) bool {
+	if c.searching && (p.doubtUntil == 0 || now > p.doubtUntil+time.Minute) {
+		if p.doubtUntil = now + doubtPatience; c.uptime < fetchPatience+doubtPatience {
+			p.doubtUntil = min(p.doubtUntil, now+fetchPatience-c.uptime)
+		}
+	}
+	return c.searching && now < p.doubtUntil
+}
+
+func (b *Box) moveEra(now time.Duration, l *letter, to era) {
+	l.era = to
+	l.renames++
+	b.writeEra(now, l)
+}
+
+// followCurrent deals with a destination that is on another stream, and reports whether anything changed.
+// A stream may take over only from an earlier one. If that cannot be proved, its letters might arrive out of order,
+// so they are given up.
+func (b *Box) followCurrent(s *stream, current bootID) bool {
+	if current == s.boot || current == 0 || current == s.replaces {
+		return false
+	}
+	known := s.letters[0].clock.after
+	if s.boot == b.self.boot || current != b.self.boot && (current.precedes(s.boot) || slices.Contains(known, current)) {
+		s.replaces = current
+		return true
+	}
+	changed := false
+	for _, l := range s.letters {
+		if l.pursued() {
+			l.abandoned, changed, s.peer.probedAt = true, true, 0
+		}
+	}
+	return changed
+}
