@@ -144,6 +144,11 @@ func (b *Box) Receive(now time.Duration, d post.Datagram) {
 		if ok = err == nil; ok {
 			b.onReceipt(now, d.From, &c)
 		}
+	case len(d.Payload) > 0 && d.Payload[0] == kindLanding:
+		g, err := decodeLanding(d.Payload)
+		if ok = err == nil; ok {
+			b.onLanding(now, d.From, g)
+		}
 	default:
 		q, err := decodeRequest(d.Payload)
 		if ok = err == nil; ok && (q.piece == nil || !b.pause(d)) {

@@ -76,6 +76,7 @@ func FuzzPackets(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, decodeRequest, func(q request) []byte { return q.encode() })
+		roundTrip(t, b, decodeLanding, landing.encode)
 		roundTrip(t, b, decodeReceipt, func(c receipt) []byte { return c.encode() })
 	})
 }

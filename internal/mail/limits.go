@@ -51,6 +51,7 @@ const (
 // Work stops when this many bytes wait for the disk and the keepers. Receiving goes on longer than sending, and
 // deadlines go on longest.
 const (
+	landingBacklog   = 8 << 10 // from here on, a receipt will take a while
 	choreBacklog     = 128 << 10
 	offerBacklog     = 256 << 10
 	receiveBacklog   = 512 << 10
@@ -93,7 +94,9 @@ const (
 	minTimeout      = 500 * time.Millisecond
 	maxTimeout      = 20 * time.Second
 	probeInterval   = 4 * time.Second
-	asidePatience   = 10 * time.Second // past its deadline, before a letter behind slow mail is asked about
+	slowKeeping     = 250 * time.Millisecond // a wait for the keepers that senders are told of
+	landedPatience  = 2 * time.Second        // between probes for a letter that only lacks its receipt
+	asidePatience   = 10 * time.Second       // past its deadline, before a letter behind slow mail is asked about
 	slowProbe       = 10 * time.Second
 	slowProbeAfter  = 18                     // timeouts, which is about a minute
 	trickle         = 100 * time.Millisecond // between pieces, at the least window of a long path

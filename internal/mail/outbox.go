@@ -36,6 +36,7 @@ type stream struct {
 	replaces bootID // the destination's current stream, if it is another
 	partial  uint64 // the letter of which the destination holds some pieces
 	have     int
+	landings
 }
 
 // Send offers a message. It calls done exactly once, perhaps before it returns.

@@ -12,6 +12,7 @@ const (
 	kindPiece   = 0x10
 	kindProbe   = 0x11
 	kindReceipt = 0x12
+	kindLanding = 0x13
 )
 
 // A stamp is a sender's time in steps of 4 ms. A receipt echoes it.

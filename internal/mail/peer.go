@@ -123,7 +123,7 @@ func (b *Box) wake(now time.Duration, p *peer) {
 func (p *peer) rewind() {
 	for _, s := range p.streams {
 		for _, l := range s.letters {
-			if l.pursued() && l.sent == 0 {
+			if l.pursued() && l.sent == 0 && !l.landed() {
 				break
 			}
 			l.sent = 0
@@ -161,6 +161,9 @@ func (b *Box) expect(now time.Duration, p *peer) {
 func (b *Box) onTimeout(now time.Duration, p *peer) {
 	if p.waitingSince == 0 { // nothing has been sent yet
 		b.dispatch(p)
+		return
+	}
+	if b.awaitVerdicts(now, p) {
 		return
 	}
 	if p.heldUp = b.office.Queued(p.name) > 0; p.heldUp {

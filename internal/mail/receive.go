@@ -184,6 +184,7 @@ func (b *Box) queueReplies(now time.Duration) bool {
 	b.replies, b.replyIndex = nil, nil
 	for _, r := range replies {
 		c := b.receipt(r)
+		b.sendLanding(now, r.to, c)
 		b.unsent++
 		b.awaitFor(now, r.to, func(now time.Duration, _ error) {
 			b.unsent--

@@ -43,7 +43,7 @@ func (b *Box) pump(now time.Duration, p *peer) {
 		if !p.stalled {
 			b.sendPieces(now, head.stream)
 		}
-		if head = p.head(); head != nil && (p.stalled || head.abandoned && (p.probedAt == 0 || now >= p.probedAt+p.timeout())) {
+		if head = p.head(); head != nil && (p.stalled || (head.abandoned || head.landed() && p.tries > 0) && (p.probedAt == 0 || now >= p.probedAt+p.timeout())) {
 			b.sendProbe(now, head)
 		}
 		b.askAside(now, p, head)
@@ -103,6 +103,12 @@ func (b *Box) sendPieces(now time.Duration, s *stream) {
 			continue
 		}
 		count, have := pieceCount(l.size), 0
+		if l.landed() {
+			if after = l.number; s.behind {
+				room -= count
+			}
+			continue
+		}
 		if l.number == s.partial {
 			have = min(s.have, count-1)
 		}

@@ -8,35 +8,43 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
+func (b *Box) findStream(to identity.Name, boot bootID) *stream {
+	if p := b.peers[to]; p != nil {
+		if i := slices.IndexFunc(p.streams, func(s *stream) bool { return s.boot == boot }); i >= 0 {
+			return p.streams[i]
+		}
+	}
+	return nil
+}
+
 func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
-	p := b.peers[from]
-	if p == nil {
+	s := b.findStream(from, c.stream)
+	if s == nil {
 		return
 	}
-	i := slices.IndexFunc(p.streams, func(s *stream) bool { return s.boot == c.stream })
-	if i < 0 {
-		return
-	}
-	s := p.streams[i]
+	p := s.peer
 	// A receipt that was overtaken by a much later one still has true verdicts, but the rest of it is out of date.
 	age := c.stamp.age(now)
 	fresh := now-age >= p.echoedAt-firstTimeout
+	told := s.told(now, c.stamp) // a landing has said all that it says of the path
 	if p.heard, p.located = true, true; fresh {
-		p.measure(age)
 		p.era, p.echoedAt = c.era, max(p.echoedAt, now-age)
 	}
+	if fresh && (!told || s.behind) {
+		p.measure(age)
+	}
 	head := p.head()
-	aside := head != nil && slices.Index(p.streams, head.stream) < i
+	aside := head != nil && slices.Index(p.streams, head.stream) < slices.Index(p.streams, s)
 	pieces, moved, again := b.applyVerdicts(now, s, c)
 	if c.owned && fresh && !aside {
 		again = b.followCurrent(s, c.current) || again
-		if c.partial != s.partial {
-			s.partial, s.have = c.partial, 0
-		}
-		pieces += max(0, c.have-s.have)
-		s.have, p.full = c.have, c.full
+		pieces += s.notePartial(c.partial, c.have, told)
+		p.full = c.full
 	}
-	p.steer(now, pieces, c.congested)
+	again = s.doubtLandings(now, c.stamp) || again
+	if !told || pieces > 0 {
+		p.steer(now, pieces, c.congested)
+	}
 	// A probe that left long after the last piece has found none of them, and no queue that they could be in.
 	if pieces > 0 {
 		p.flowedAt = now
@@ -46,9 +54,14 @@ func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
 	if moved = moved || again || pieces > 0; again {
 		p.rewind()
 	}
-	if moved {
+	if moved && (!told || pieces > 0) {
 		b.steerCrowd(now, p, age, c.congested)
 	}
+	b.carryOn(now, p, moved)
+}
+
+// carryOn follows an answer from the peer, which may show that a letter has moved on.
+func (b *Box) carryOn(now time.Duration, p *peer, moved bool) {
 	switch {
 	case p.full && !moved:
 		p.stalled = true
@@ -78,10 +91,7 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 		asking := l.abandoned
 		switch v := c.progress.verdict(l.number); {
 		case v == taken:
-			pieces += pieceCount(l.size)
-			if l.number == s.partial {
-				pieces -= min(s.have, pieceCount(l.size))
-			}
+			pieces += l.missing()
 			b.settle(now, l, delivered)
 		case v == forgotten:
 			b.settle(now, l, unknown)

@@ -401,6 +401,9 @@ func describe(d post.Datagram) string {
 	if c, err := decodeReceipt(d.Payload); err == nil {
 		return fmt.Sprintf("receipt %+v", c)
 	}
+	if g, err := decodeLanding(d.Payload); err == nil {
+		return fmt.Sprintf("landing %+v", g)
+	}
 	q, _ := decodeRequest(d.Payload)
 	p := q.piece
 	if q.piece = nil; p != nil {
