@@ -1,0 +1,181 @@
+// Package drive plays a plan on real processes, as a user would: with the programs' commands and plain HTTP.
+// It records what happens, and judges nothing.
+package drive
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/voltmesh/internal/audit/record"
+)
+
+const (
+	faultsAtOnce = 8
+	floodClients = 8 // at each flooding node
+	retryAfter   = 100 * time.Millisecond
+)
+
+// Programs are the paths of `voltmesh` and `voltmesh-lab`.
+type Programs struct{ Node, Lab string }
+
+type driver struct {
+	programs Programs
+	dir      string
+	zero     time.Time
+	nodes    map[string]*node
+	faulting chan struct{} // has one entry for each fault under way
+	acking   sync.WaitGroup
+
+	mu sync.Mutex // guards the record's lists, and each node's ids
+	*record.Network
+}
+
+type node struct {
+	*api
+	name, dir string
+	boots     atomic.Int32  // since time 0
+	flooding  chan struct{} // has one entry for each of the flood's open calls
+	ids       []string      // that it has given out
+}
+
+// Play adds to a plan what happens when it is played. Its files go in dir.
+func Play(ctx context.Context, n *record.Network, programs Programs, dir string) (err error) {
+	d := &driver{Network: n, programs: programs, dir: dir, nodes: map[string]*node{}, faulting: make(chan struct{}, faultsAtOnce)}
+	lab, err := d.up(ctx)
+	if lab != nil {
+		defer func() {
+			if crash := lab.stop(os.Interrupt); crash != nil {
+				d.Probes = append(d.Probes, record.Probe{What: "no node ends by itself", Got: crash.Error()})
+			}
+		}()
+	}
+	if err != nil {
+		return err
+	}
+	d.zero, d.Drops = time.Now(), map[string]int{}
+	following, stop := context.WithCancel(ctx)
+	defer stop()
+	var readers sync.WaitGroup
+	var inboxes []*inbox
+	var feeds []*feed
+	for _, n := range d.nodes {
+		box, outcomes := &inbox{driver: d, node: n}, &feed{driver: d, node: n}
+		inboxes, feeds = append(inboxes, box), append(feeds, outcomes)
+		readers.Go(func() { box.follow(following) })
+		readers.Go(func() { outcomes.follow(following) })
+	}
+	err = d.play(ctx)
+	stop()
+	readers.Wait()
+	if d.acking.Wait(); err != nil {
+		return err
+	}
+	// In this order, whatever one list shows at the end is in the next one too.
+	for _, f := range feeds {
+		f.query(ctx, lastQueries)
+		for f.read(ctx, 0) > 0 {
+		}
+	}
+	for _, box := range inboxes {
+		for box.read(ctx, 0) > 0 {
+		}
+		err = errors.Join(err, d.inspect(ctx, box.node))
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+// play does the faults and offers the letters, and returns at the plan's end.
+func (d *driver) play(ctx context.Context) error {
+	work, ctx := errgroup.WithContext(ctx)
+	targets := map[[2]string][]*record.Fault{}
+	for i, f := range d.Faults {
+		targets[[2]string{f.A, f.B}] = append(targets[[2]string{f.A, f.B}], &d.Faults[i])
+	}
+	for _, faults := range targets {
+		work.Go(func() error { return d.playFaults(ctx, faults) })
+	}
+	for i := range d.Letters {
+		if !d.sleepUntil(ctx, d.Letters[i].At) {
+			break
+		}
+		d.Lag = max(d.Lag, d.now()-d.Letters[i].At)
+		work.Go(func() error { d.send(ctx, i); return nil })
+	}
+	d.sleepUntil(ctx, d.End)
+	return work.Wait()
+}
+
+// send offers a letter, and again at each of its repeats. With a key, it goes on while the offer is in doubt.
+func (d *driver) send(ctx context.Context, i int) {
+	l := &d.Letters[i]
+	n, key := d.nodes[l.From], ""
+	if l.Keyed {
+		key = "letter-" + strconv.Itoa(i)
+	}
+	if l.Flood {
+		select {
+		case n.flooding <- struct{}{}:
+			defer func() { <-n.flooding }()
+		default:
+			return
+		}
+	}
+	for _, at := range append([]record.Time{l.At}, l.Repeats...) {
+		for inDoubt := false; d.sleepUntil(ctx, at); at = d.now() + 5*retryAfter {
+			begun := d.now()
+			got := n.call(ctx, http.MethodPost, "/v1/send/"+l.To+"?deadline="+l.Deadline.String(), key, d.Body(i))
+			c := record.Call{
+				Begun: begun, Done: d.now(), Status: got.status, ID: got.ID, Copies: got.Copies,
+				RetryAfter: got.header.Get("Retry-After"), Error: got.Error,
+			}
+			if l.Calls = append(l.Calls, c); c.Status == http.StatusAccepted {
+				add(d, &n.ids, c.ID)
+				break
+			}
+			if inDoubt = inDoubt || c.Doubtful(); !inDoubt || !l.Keyed || d.now() > d.End-5*time.Second {
+				break
+			}
+		}
+	}
+}
+
+var plainText = regexp.MustCompile(record.Marker + `(\d{1,9}):`)
+
+// inspect takes a node's count of drops, and looks for letters' plain text on its disk.
+func (d *driver) inspect(ctx context.Context, n *node) error {
+	if got, ok := d.ask(n, "status", func() answer { return n.get(ctx, "/v1/status") }); ok {
+		d.Drops[n.name] = got.OverloadDrops
+	}
+	files, err := filepath.Glob(filepath.Join(n.dir, "data", "*"))
+	for _, file := range files {
+		data, readErr := os.ReadFile(file)
+		err = errors.Join(err, readErr)
+		seen := map[int]bool{}
+		for _, match := range plainText.FindAllSubmatch(data, -1) {
+			if i, _ := strconv.Atoi(string(match[1])); !seen[i] {
+				seen[i], d.Sightings = true, append(d.Sightings, record.Sighting{Node: n.name, Letter: i})
+			}
+		}
+	}
+	return err
+}
+
+func (d *driver) now() record.Time { return time.Since(d.zero) }
+
+func (d *driver) sleepUntil(ctx context.Context, at record.Time) bool { return sleep(ctx, at-d.now()) }
+
+func add[T any](d *driver, list *[]T, item T) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	*list = append(*list, item)
+}

@@ -1,0 +1,137 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"harborline.example/voltmesh/internal/audit/record"
+)
+
+const (
+	commandTimeout = 40 * time.Second
+	serveWithin    = 30 * time.Second
+)
+
+// A hand sets up three nodes in a line, a-b-c, as the guide says, and tries what the documents say of them.
+type hand struct {
+	*record.Network
+	ctx       context.Context
+	program   string
+	dir       string
+	apis      map[string]*api
+	processes map[string]*process
+}
+
+// ByHand records probes of the commands and of the API. Its files go in dir.
+func ByHand(ctx context.Context, n *record.Network, programs Programs, dir string) error {
+	h := &hand{Network: n, ctx: ctx, program: programs.Node, dir: dir, apis: map[string]*api{}, processes: map[string]*process{}}
+	defer func() {
+		for name, p := range h.processes {
+			h.probe(name+" stops cleanly on Ctrl-C", nil, p.stop(os.Interrupt))
+		}
+	}()
+	if err := h.setUp(); err != nil {
+		return err
+	}
+	h.tryCommands()
+	h.tryRefusals()
+	h.tryCalls()
+	return errors.Join(h.tryDamage(), ctx.Err())
+}
+
+func (h *hand) probe(what string, want, got any) {
+	h.Probes = append(h.Probes, record.Probe{What: what, Want: fmt.Sprint(want), Got: fmt.Sprint(got)})
+}
+
+// command runs `voltmesh` on a node's folder, and returns its standard output and exit status.
+func (h *hand) command(node, input string, args ...string) (string, int) {
+	ctx, cancel := context.WithTimeout(h.ctx, commandTimeout)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, h.program, append(args, "--dir", filepath.Join(h.dir, node))...)
+	cmd.Stdin = strings.NewReader(input)
+	output, _ := cmd.Output() // the status tells
+	return string(output), cmd.ProcessState.ExitCode()
+}
+
+func (h *hand) exit(node string, args ...string) int {
+	_, status := h.command(node, "", args...)
+	return status
+}
+
+// line runs a command that should print one line.
+func (h *hand) line(node string, args ...string) string {
+	output, status := h.command(node, "", args...)
+	h.probe(args[0]+" prints one line and exits 0", "1 0", fmt.Sprint(strings.Count(output, "\n"), status))
+	return strings.TrimSpace(output)
+}
+
+func (h *hand) setUp() error {
+	h.probe("network create", 0, h.exit("authority", "network", "create", "audit"))
+	for _, name := range []string{"a", "b", "c"} {
+		listen, address, err := freePorts()
+		if err != nil {
+			return err
+		}
+		request := h.line(name, "init", name, "--listen", listen, "--api", address)
+		certificate := h.line("authority", "network", "enroll", request)
+		h.probe("a request gets the same certificate again", certificate, h.line("authority", "network", "enroll", request))
+		h.probe("join", 0, h.exit(name, "join", certificate))
+		if h.apis[name], err = openAPI(filepath.Join(h.dir, name), address); err != nil {
+			return err
+		}
+		if err := h.run(name); err != nil {
+			return err
+		}
+	}
+	for _, ends := range [][2]string{{"a", "b"}, {"b", "a"}, {"b", "c"}, {"c", "b"}} {
+		card := h.line(ends[1], "friend", "card")
+		_, status := h.command(ends[0], "My card:\r\n> "+card[:len(card)/2]+"\r\n> "+card[len(card)/2:]+"\r\n", "friend", "add")
+		h.probe("a running node takes a card that was wrapped in a chat", 0, status)
+	}
+	for name := range h.apis {
+		h.awaitServing(name)
+	}
+	return nil
+}
+
+// freePorts finds a UDP and a TCP address on loopback.
+func freePorts() (udp, tcp string, err error) {
+	packets, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		return "", "", err
+	}
+	defer packets.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", "", err
+	}
+	defer listener.Close()
+	return packets.LocalAddr().String(), listener.Addr().String(), nil
+}
+
+func (h *hand) run(name string) error {
+	p, err := start(filepath.Join(h.dir, name+".log"), h.program, "run", "--dir", filepath.Join(h.dir, name))
+	if err == nil {
+		h.processes[name] = p
+		h.probe(name+"'s API comes up", 200, h.await(name, "/healthz"))
+	}
+	return err
+}
+
+func (h *hand) awaitServing(name string) {
+	h.probe(name+" serves within 30 s", 200, h.await(name, "/v1/inbox"))
+}
+
+func (h *hand) await(name, path string) (status int) {
+	for until := time.Now().Add(serveWithin); status != 200 && time.Now().Before(until) && sleep(h.ctx, retryAfter); {
+		status = h.apis[name].get(h.ctx, path).status
+	}
+	return status
+}

@@ -1,0 +1,191 @@
+package judge
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/audit/record"
+)
+
+func final(state string) bool {
+	return state == "delivered" || state == "expired" || state == "unknown"
+}
+
+// senderErased finds when the faults erased the last of the copies that a letter's 202 counted, or never.
+func (j *judge) senderErased(f *fate) record.Time {
+	if f.accepted == nil {
+		return never
+	}
+	return j.erased(f.From, f.accepted.Begun, f.accepted.Done, f.accepted.Copies-1)
+}
+
+// A course is how a letter's state went.
+type course struct {
+	state                      string
+	left, unconfirmed, settled record.Time
+}
+
+// follow checks each change of an accepted letter's state.
+func (j *judge) follow(f *fate) course {
+	c := course{"pending", never, never, never}
+	for _, s := range j.states[sentID{f.From, f.accepted.ID}] {
+		if s.State == c.state && (s.State == "pending" || j.lost(f.From, f.taken, s.At) <= s.At) {
+			continue // a node that lost its disk can't know how far its client had read
+		}
+		if final(c.state) || s.State == c.state || s.State != "unconfirmed" && !final(s.State) {
+			if j.senderErased(f) > s.At {
+				j.found(statesGoForward, j.forgot(f.From, s.At), "%s went from %s to %s at %s", f, c.state, s.State, at(s.At))
+			}
+			continue
+		}
+		if s.State != "delivered" && s.At < f.taken+f.Deadline {
+			blind := s.State == "unknown" && j.blind(f.To, 0, s.At) || s.State == "expired" && j.forgot(f.From, s.At)
+			j.found(noEarlyFailure, blind, "%s was %s at %s", f, s.State, at(s.At))
+		}
+		if c.state, c.left = s.State, min(c.left, s.At); final(s.State) {
+			c.settled = s.At
+		} else {
+			c.unconfirmed = s.At
+		}
+	}
+	return c
+}
+
+// checkFate checks that an accepted letter's state is true, and that it and the letter came in time.
+func (j *judge) checkFate(f *fate, floodOver record.Time) {
+	c := j.follow(f)
+	inboxErased := f.read == nil && j.inboxErased(f.To, f.taken, min(c.settled, j.End))
+	switch {
+	case c.state == "delivered" && f.read == nil && !inboxErased:
+		j.found(deliveredIsRead, false, "%s was delivered at %s, and never read", f, at(c.settled))
+	case c.state == "expired" && f.read != nil && f.read.ID == f.accepted.ID && !j.inboxErased(f.To, f.arrived-readWithin, f.arrived):
+		j.found(expiredIsTrue, j.forgot(f.To, c.settled), "%s expired at %s, and was read at %s", f, at(c.settled), at(f.arrived))
+	case c.state == "unknown":
+		j.Unknown++
+		lost := j.lost(f.To, f.taken, c.settled)
+		if lost > c.settled || !j.blind(f.To, lost, c.settled) && !j.inboxErased(f.To, f.taken, c.settled) {
+			j.found(unknownIsTrue, j.blind(f.To, 0, c.settled), "%s was unknown at %s", f, at(c.settled))
+		}
+	}
+	end := j.End
+	if erased := j.senderErased(f); erased != never && c.settled == never || inboxErased && c.state == "delivered" {
+		j.Erased, end = j.Erased+1, min(end, erased)
+	}
+	if due := max(j.due(f.From, f.accepted.Done+f.Deadline), j.recovered(f)); due < min(c.left, end) {
+		j.found(outcomeInTime, j.forgot(f.From, due), "%s had an outcome due at %s; the first came at %s", f, at(due), at(c.left))
+	}
+	if since := j.steadyBefore(f.From, f.To, c.unconfirmed, min(c.settled, end)); since != never {
+		j.found(settlesInTime, j.forgot(f.From, since), "%s had a path from %s, and settled at %s", f, at(since), at(c.settled))
+	}
+	check, since := arrivesInTime, f.accepted.Done
+	if j.Flooded(f.Letter) && f.taken < floodOver {
+		check, since = floodDrains, max(since, floodOver)
+	}
+	if since = j.steadyBefore(f.From, f.To, since, min(f.arrived, f.taken+f.Deadline, end)); since != never && !inboxErased {
+		givenUp := c.state == "expired" && c.settled < f.taken+f.Deadline && j.forgot(f.From, c.settled)
+		blind := c.state == "unknown" && j.blind(f.To, 0, c.settled) || givenUp || f.arrived <= j.recovered(f)
+		j.found(check, blind, "%s had a free path from %s, arrived at %s, and is %s", f, at(since), at(f.arrived), c.state)
+	}
+}
+
+// due is when a node has had 2 s to act since a time, leaving out its outages and its catching up.
+func (j *judge) due(node string, since record.Time) record.Time {
+	for _, off := range j.nodes[node] {
+		back := off.to
+		if slices.Contains(j.starts[node], back) {
+			back += resumeWithin
+			for _, l := range j.Listings {
+				if l.Node == node && l.At > off.from {
+					back = max(off.to, min(back, l.At))
+				}
+			}
+		}
+		if off.from <= since+failWithin {
+			since = max(since, back)
+		}
+	}
+	return since + failWithin
+}
+
+// recovered is when a sender that lost a letter with its disk, and then started with a friend out of reach, must have
+// caught up with it: 30 s after that friend is back. It is 0 for any other letter.
+func (j *judge) recovered(f *fate) (by record.Time) {
+	lost := j.lost(f.From, f.accepted.Begun, f.accepted.Done)
+	i, _ := slices.BinarySearch(j.starts[f.From], lost)
+	if i == len(j.starts[f.From]) {
+		return 0
+	}
+	start := j.starts[f.From][i]
+	for _, friend := range j.friends[f.From] {
+		if !j.links[pair(f.From, friend)].upThrough(start, start+bootWait) {
+			by = max(by, min(j.End, j.steadyBefore(f.From, friend, start, j.End))+resumeWithin)
+		}
+	}
+	return by
+}
+
+// checkRefusals checks that a letter was refused only without a steady path, or because of the flood.
+func (j *judge) checkRefusals(f *fate, floodOver record.Time) {
+	for _, c := range f.Calls {
+		refused := c.Status == http.StatusTooManyRequests || c.Status == http.StatusServiceUnavailable
+		flooded := j.Flooded(f.Letter) && c.Begun < floodOver+resumeWithin
+		if refused && !flooded && j.joined(f.From, f.To, c.Begun-resumeWithin, c.Done) {
+			j.found(offersAreTaken, false, "%s got %d at %s: %s", f, c.Status, at(c.Done), c.Error)
+		}
+	}
+}
+
+// floodOver checks that the flood was refused. It returns when the flooded name's links could have carried all that
+// was accepted and still unread as the flood ended. From then on, nothing is offered more than it can take.
+func (j *judge) floodOver() record.Time {
+	if j.Flood.To == "" {
+		return 0
+	}
+	refused, backlog := false, 0
+	for _, f := range j.fates {
+		refused = refused || f.Flood && slices.ContainsFunc(f.Calls, func(c record.Call) bool { return c.Status == http.StatusTooManyRequests })
+		if f.To == j.Flood.To && f.accepted != nil && f.taken < j.Flood.Until && f.arrived > j.Flood.Until && f.taken+f.Deadline > j.Flood.Until {
+			backlog += f.Size
+		}
+	}
+	if !refused {
+		j.found(floodIsRefused, false, "the flood to %s never got 429", j.Flood.To)
+	}
+	repaired := j.Flood.Until // its links carry that much only once all are up
+	for _, friend := range j.friends[j.Flood.To] {
+		for _, off := range j.links[pair(j.Flood.To, friend)] {
+			repaired = max(repaired, min(off.to, j.End))
+		}
+	}
+	return repaired + time.Duration(float64(backlog)/max(1, j.BytesPerSecond(j.Flood.To))*float64(time.Second))
+}
+
+// checkQueries checks that /v1/sent knows every id, takes back nothing that the outcomes have shown, and shows no
+// change that they leave out.
+func (j *judge) checkQueries() {
+	fates := map[sentID]*fate{}
+	for i, f := range j.fates {
+		if f.accepted != nil {
+			fates[sentID{f.From, f.accepted.ID}] = &j.fates[i]
+		}
+	}
+	for _, q := range j.Queries {
+		said, node := q.Said, q.Said.Node
+		f, states := fates[sentID{node, said.ID}], j.states[sentID{node, said.ID}]
+		if f == nil || j.senderErased(f) < said.At {
+			continue
+		}
+		takenBack := slices.ContainsFunc(states, func(s record.State) bool {
+			return s.At < q.Begun && s.State != said.State && (final(s.State) || said.State == "pending")
+		})
+		shown := said.State == "pending" || slices.ContainsFunc(states, func(s record.State) bool { return s.State == said.State })
+		switch stopped := !j.nodes[node].upThrough(q.Begun, said.At); {
+		case q.Status == http.StatusOK && (takenBack || !shown):
+			j.found(sentAgrees, j.forgot(node, said.At), "%s was %s at %s, which its outcomes contradict or leave out", f, said.State, at(said.At))
+		case q.Status == http.StatusOK || stopped:
+		case q.Status != http.StatusServiceUnavailable || len(j.inReach(node, q.Begun-resumeWithin, said.At)) == len(j.friends[node]):
+			j.found(sentAgrees, j.forgot(node, said.At), "%s got %d from /v1/sent at %s", f, q.Status, at(said.At))
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package judge
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Verdict gives the counts, and then each broken check with up to that many examples. Findings at a blind node come
+// under their own heading.
+func (r Result) Verdict(examples int) string {
+	var b strings.Builder
+	if r.Offered > 0 {
+		fmt.Fprintf(&b, "  %d offered, %d accepted, %d read, %d repeats accepted, %d unknown, %d erased\n",
+			r.Offered, r.Accepted, r.Read, r.Repeats, r.Unknown, r.Erased)
+	}
+	for _, blind := range []bool{false, true} {
+		heading := "  Broken:\n"
+		if blind {
+			heading = "  Broken after a blind start, for which docs/promises.md has exceptions and the interface has none:\n"
+		}
+		for _, check := range Checks {
+			var cases []string
+			for _, f := range r.Findings {
+				if f.Check == check && f.Blind == blind {
+					cases = append(cases, f.What)
+				}
+			}
+			if len(cases) == 0 {
+				continue
+			}
+			fmt.Fprintf(&b, "%s    [%s] %s: %d\n", heading, check.Promise, check.Rule, len(cases))
+			for _, what := range cases[:min(len(cases), examples)] {
+				fmt.Fprintf(&b, "      %s\n", strings.Trim(fmt.Sprintf("%q", what), `"`)) // a node wrote parts of it
+			}
+			heading = ""
+		}
+	}
+	return b.String()
+}

@@ -1,0 +1,48 @@
+package plan
+
+// The cases are tiny networks with one hard restart each, so that a failure there needs no further cutting down.
+
+func (p *planner) line(nodes ...string) {
+	for i := range nodes[1:] {
+		p.link(nodes[i], nodes[i+1], 1000)
+	}
+}
+
+// steady sends a small letter every two seconds, in turn with a long deadline and a short one.
+func (p *planner) steady(from, to string) {
+	for i := range calm / 2 {
+		l := p.letter(float64(2*i), from, to)
+		l.Size, l.Deadline = 100, seconds([]float64{week, 10}[i%2])
+	}
+}
+
+// restartCase restarts a node while all its friends but one are dead. No disk is lost.
+func (p *planner) restartCase() {
+	p.line("a", "b", "c", "d")
+	p.link("c", "e", 1000)
+	p.kill("c", span{10, 13}, "")
+	p.kill("d", span{10, 60}, "")
+	p.kill("e", span{10, 60}, "")
+	p.steady("a", "c")
+}
+
+// hubCase restarts a hub with 14 of its 15 links cut. No disk is lost.
+func (p *planner) hubCase() {
+	for i := range 15 {
+		p.link("hub", name(i), 1000)
+	}
+	p.cutLinks("hub", p.friends["hub"][1:], span{10, 55})
+	p.kill("hub", span{15, 18}, "")
+	p.steady(name(0), "hub")
+	p.steady(name(1), "hub")
+}
+
+// wipedCase wipes a node whose two friends keep their disks, but are out of its reach for 30 s.
+func (p *planner) wipedCase() {
+	p.line("a", "b", "c", "d")
+	p.cutLinks("c", p.friends["c"], span{12, 45})
+	p.kill("c", span{13, 15}, "wipe")
+	p.steady("a", "c")
+	l := p.letter(5, "c", "a")
+	l.Keyed, l.Size, l.Deadline, l.Repeats = true, 100, seconds(week), append(l.Repeats, seconds(38), seconds(80))
+}

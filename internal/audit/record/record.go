@@ -1,0 +1,191 @@
+// Package record holds what the audit's clients were to do on a network, and what they sent and got back.
+// A plan fills in the first, the driver adds the second, and the judge reads nothing else. docs/audit.md says more.
+package record
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// A Time is counted from the moment that the network was ready.
+type Time = time.Duration
+
+// A Network is one network's plan and record.
+type Network struct {
+	Name    string
+	Links   []Link
+	Faults  []Fault // in order of At
+	Letters []Letter
+	Flood   Flood
+	Busy    string // a name that is sent much, though far less than its links carry
+	End     Time   // until when clients follow the mail
+
+	Reads     []Read  // by each inbox's one cursor, in its order
+	States    []State // from /v1/outcomes, in each node's order
+	Queries   []Query // of /v1/sent
+	Acks      []Ack
+	Listings  []Listing
+	Oddities  []Oddity
+	Sightings []Sighting
+	Probes    []Probe
+	Drops     map[string]int // each node's count of pieces discarded for lack of room
+	Lag       Time           // the most that the clients fell behind their plan
+}
+
+// A Link joins two friends.
+type Link struct {
+	A, B    string
+	DelayMs int
+	KbitS   int
+	Loss    float64
+}
+
+// A Fault is one call of `voltmesh-lab fault`. It took effect between Begun and Done.
+type Fault struct {
+	At          Time
+	Action      string
+	A, B        string
+	Begun, Done Time
+}
+
+// A Flood offers a name more than its links carry, until a time.
+type Flood struct {
+	From  []string
+	To    string
+	Until Time
+}
+
+// A Letter is one message, with every call that offered it.
+type Letter struct {
+	At       Time
+	From, To string
+	Size     int
+	Deadline time.Duration
+	Keyed    bool   // it has an Idempotency-Key, so a doubtful call is repeated
+	Repeats  []Time // at which it is offered again under its key
+	Flood    bool
+	Calls    []Call
+}
+
+// The statuses of a call that got no HTTP answer.
+const (
+	NotSent = 0  // the connection was refused
+	Broken  = -1 // the node may or may not have acted
+)
+
+// A Call is one offer and its answer.
+type Call struct {
+	Begun, Done Time
+	Status      int
+	ID          string `json:",omitempty"`
+	Copies      int    `json:",omitempty"`
+	RetryAfter  string `json:",omitempty"`
+	Error       string `json:",omitempty"`
+}
+
+// Doubtful reports whether the call leaves open that the node took the message.
+func (c Call) Doubtful() bool { return c.Status == Broken || c.Status == 500 }
+
+// A Read is one message of an inbox.
+type Read struct {
+	At             Time
+	Node, From, ID string
+	Digest         string
+	Hops           int
+}
+
+// A State is what a sender said of a message: pending, delivered, or the reason of its failure.
+type State struct {
+	At                  Time
+	Node, ID, To, State string
+}
+
+// A Query is one call of /v1/sent.
+type Query struct {
+	Said   State
+	Begun  Time
+	Status int
+}
+
+// An Ack frees a node's first Reads reads. It is recorded before the call, and again as OK if that succeeds.
+type Ack struct {
+	At    Time
+	Node  string
+	Reads int
+	OK    bool
+}
+
+// A Listing is a whole inbox, read without a cursor. Each boot gets one as soon as it serves.
+type Listing struct {
+	Begun, At Time // of its first page
+	Node      string
+	IDs       []string
+}
+
+// An Oddity is an answer, or a lack of one, that a reader had no use for.
+type Oddity struct {
+	Begun, Done Time
+	Node, What  string
+	Status      int
+}
+
+// A Sighting is a letter's plain text in a node's data folder.
+type Sighting struct {
+	Node   string
+	Letter int
+}
+
+// A Probe is one statement of the documents, tried on nodes that were set up by hand.
+type Probe struct {
+	What, Want, Got string
+}
+
+// Marker starts every body, and is followed by the letter's index and a colon.
+const Marker = "audit-letter:"
+
+// MinSize is the least size that holds the marker and the index.
+const MinSize = 24
+
+// Body is the text of letter i, which no other letter has.
+func (n *Network) Body(i int) []byte {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], uint64(i))
+	body := make([]byte, n.Letters[i].Size)
+	_, _ = rand.NewChaCha8(seed).Read(body) // never fails
+	copy(body, fmt.Sprintf("%s%d:", Marker, i))
+	return body
+}
+
+// Digest stands for a body in the record.
+func Digest(body []byte) string {
+	sum := sha256.Sum256(body)
+	return fmt.Sprintf("%x", sum[:12])
+}
+
+// Friends gives each node's friends, in the order of the links.
+func (n *Network) Friends() map[string][]string {
+	friends := map[string][]string{}
+	for _, l := range n.Links {
+		friends[l.A], friends[l.B] = append(friends[l.A], l.B), append(friends[l.B], l.A)
+	}
+	return friends
+}
+
+// BytesPerSecond is what all of a node's links carry in one direction.
+func (n *Network) BytesPerSecond(node string) (total float64) {
+	for _, l := range n.Links {
+		if l.A == node || l.B == node {
+			total += float64(l.KbitS) * 125 * (1 - l.Loss)
+		}
+	}
+	return total
+}
+
+// Flooded reports whether the flood goes to a letter's destination, or comes from its sender.
+func (n *Network) Flooded(l *Letter) bool {
+	return l.To == n.Flood.To || slices.Contains(n.Flood.From, l.From)
+}
