@@ -15,6 +15,9 @@ type History struct {
 	Complete bool
 	// Roster is the one whose keeper vouched for that, if one did before Final.
 	Roster uint64
+	// Backed is the disk's own last roster, once a keeper that has heard of no later one has answered with a whole copy.
+	// The disk then has all that was confirmed under that roster.
+	Backed uint64
 	// Tied says that only half of the friends had answered then. The other half may have served a boot just as well.
 	Tied bool
 	// Final says that every friend has answered. If the history is not complete by then, part of it is lost.
@@ -170,6 +173,9 @@ func (s *Store) judgeHistory(now time.Duration) {
 	for _, f := range s.friends {
 		h := f.first
 		current := h.keeper && h.version == newest
+		if h.keeper && h.version == r.version && h.whole && !s.overtaken(h.place.mark) && f.answered {
+			r.Backed = r.version
+		}
 		anyCopy = anyCopy || h.place.boot != 0
 		anyWhole = anyWhole || h.whole && !s.overtaken(h.place.mark)
 		keeperHasCopy = keeperHasCopy || current && h.place.boot != 0

@@ -72,10 +72,12 @@ type Box struct {
 	requests waiters // clients' offers and acknowledgements, until safe
 	safe     waiters
 	kept     waiters
+	durable  waiters
 
 	fence
 	outbox
 	inbox
+	holdback
 	outcomes
 }
 
@@ -101,6 +103,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 	if past, err := decodeLineage(host.Get(lineageKey)); err == nil {
 		b.past, b.diskDoubt = past, past.boot.blind()
 	}
+	b.closed, _ = decodeClosed(host.Get(closedKey))
 	b.clocks.refreshAt = wire.Never
 	b.loadInbox()
 	b.loadOutcomes()
@@ -115,11 +118,12 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 func (b *Box) Advance(now time.Duration) (next time.Duration) {
 	for busy := true; busy; {
 		b.store.Advance(now)
-		next = b.catchUp(now)
+		next = min(b.catchUp(now), b.watchRoster(now))
 		b.unpause(now)
 		busy = b.requests.release(now, b.store.Safe())
 		busy = b.safe.release(now, b.store.Safe()) || busy
 		busy = b.kept.release(now, b.store.Kept()) || busy
+		busy = b.durable.release(now, b.store.Durable()) || busy
 		if next = min(next, b.runLobby(now)); b.phase == open {
 			next = min(next, b.showOutcomes(now), b.runOutbox(now), b.runInbox(now))
 			b.pruneOutcomes()
@@ -151,7 +155,7 @@ func (b *Box) Receive(now time.Duration, d post.Datagram) {
 		}
 	default:
 		q, err := decodeRequest(d.Payload)
-		if ok = err == nil; ok && (q.piece == nil || !b.pause(d)) {
+		if ok = err == nil; ok && !b.pause(d) {
 			b.onRequest(now, d, &q)
 			b.heardFrom(now, d.From, q.senderEra)
 		}
@@ -213,7 +217,7 @@ func (b *Box) LinkChanged(now time.Duration, friend identity.Name, up bool, cost
 }
 
 // Era is the value to publish in the node's record, once it is known.
-func (b *Box) Era() (era uint64, known bool) { return uint64(b.published), b.phase != catchingUp }
+func (b *Box) Era() (era uint64, known bool) { return uint64(b.published), b.published != 0 }
 
 // Restarted reports whether the disk was in use before this boot.
 func (b *Box) Restarted() bool { return b.restarted }

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
 	"slices"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -18,20 +19,45 @@ const (
 // A cursor says how far a client has read in each boot's series. So it stays right when a disk goes back in time,
 // and when an earlier boot's entries turn up late.
 type cursor struct {
-	marks []position // by boot
-	floor bootID     // earlier boots were read to the end, and their marks were dropped
-	era   era        // in which the floor was set
+	marks []mark // by boot
+	floor bootID // earlier boots were read to the end, and their marks were dropped
+	era   era    // in which the floor was set
 }
+
+// A mark is the entries of one boot that a cursor has passed. They are one span, unless it has stepped over some.
+type mark struct {
+	boot   bootID
+	passed []span
+}
+
+// append is brief for the usual mark. Others have a 0 in place of its end.
+func (m mark) append(b []byte) []byte {
+	if b = m.boot.append(b); len(m.passed) == 1 && m.passed[0].from == everything.from {
+		return binary.AppendUvarint(b, m.passed[0].to)
+	}
+	return appendSpans(append(b, 0), m.passed)
+}
+
+func readMark(r *wire.Reader) mark {
+	boot, end := readBoot(r), readNumber(r)
+	if end == 0 {
+		return mark{boot, readSpans(r, maxAckedSpans+maxCursorSpans)}
+	}
+	return mark{boot, []span{{everything.from, end}}}
+}
+
+// everything is all the numbers that an entry can have.
+var everything = span{1, maxNumber}
 
 func (c *cursor) find(boot bootID) (int, bool) {
-	return slices.BinarySearchFunc(c.marks, boot, func(p position, boot bootID) int { return cmp.Compare(p.boot, boot) })
+	return slices.BinarySearchFunc(c.marks, boot, func(m mark, boot bootID) int { return cmp.Compare(m.boot, boot) })
 }
 
-func (c *cursor) mark(p position) {
-	if i, ok := c.find(p.boot); ok {
-		c.marks[i] = p
+func (c *cursor) mark(m mark) {
+	if i, ok := c.find(m.boot); ok {
+		c.marks[i] = m
 	} else {
-		c.marks = slices.Insert(c.marks, i, p)
+		c.marks = slices.Insert(c.marks, i, m)
 	}
 }
 
@@ -47,8 +73,8 @@ func (b *Box) formatCursor(prefix string, c cursor) string {
 	if c.floor != 0 {
 		body = c.era.append(c.floor.append(body))
 	}
-	for _, p := range c.marks {
-		body = p.append(body)
+	for _, m := range c.marks {
+		body = m.append(body)
 	}
 	return base64.RawURLEncoding.EncodeToString(append(b.cursorTag(prefix, body), body...))
 }
@@ -72,7 +98,7 @@ func (b *Box) parseCursor(prefix, text string) (c cursor, err error) {
 		c.floor, c.era = readBoot(r), readEra(r)
 	}
 	for r.Len() > 0 {
-		c.mark(readPosition(r))
+		c.mark(readMark(r))
 	}
 	if r.Close() != nil {
 		return cursor{}, ErrBadCursor
@@ -80,6 +106,7 @@ func (b *Box) parseCursor(prefix, text string) (c cursor, err error) {
 	if !b.owns(c.era) {
 		c.floor = 0 // boots may since have come in any order; better to repeat than to miss
 	}
+	c.era = b.self.era
 	return c, nil
 }
 
@@ -88,12 +115,16 @@ type series struct {
 	prefix    string
 	shown     uint64            // the last entry of this boot that may be read
 	shownTwin uint64            // and of its twin
-	freed     map[bootID]uint64 // entries up to these are gone
+	freed     map[bootID][]span // these entries are gone
 	dense     bool              // stop at a hole, because a friend may yet fill it
+	withheld  func(at position, value []byte) bool
 }
 
+// A visitor is given an entry that a cursor passes, and reports whether it counts toward the limit.
+type visitor func(at position, value []byte) (listed bool)
+
 // list visits at most limit entries after a cursor, and returns the cursor to go on from.
-func (b *Box) list(s series, after string, limit int, visit func(at position, value []byte) (listed bool)) (string, error) {
+func (b *Box) list(s series, after string, limit int, visit visitor) (string, error) {
 	c, err := b.parseCursor(s.prefix, after)
 	if err != nil {
 		return "", err
@@ -102,28 +133,50 @@ func (b *Box) list(s series, after string, limit int, visit func(at position, va
 		if s.prefix == inboxKeys && b.outran(&c, boot) {
 			continue
 		}
-		at, shown, live := position{boot, s.freed[boot]}, s.shown, boot == b.self.boot
-		if boot == b.self.boot.twin() {
-			shown, live = s.shownTwin, true
-		}
-		if i, marked := c.find(boot); marked {
-			at.n = max(at.n, c.marks[i].n)
-		}
-		for key, value := range b.store.Scan(boot.key(s.prefix), position{boot, at.n + 1}.key(s.prefix)) {
-			n := positionOfKey(key, s.prefix).n
-			if limit == 0 || live && n > shown || !live && s.dense && n != at.n+1 {
-				break
-			}
-			at.n = n
-			if c.mark(at); visit(at, value) {
-				limit--
-			}
-		}
-		for len(c.marks) > maxCursorMarks && c.marks[0].boot < min(boot, b.self.boot, b.self.boot.twin()) {
-			c.floor, c.era, c.marks = max(c.floor, c.marks[0].boot+1), b.self.era, c.marks[1:]
+		limit = b.listBoot(s, &c, boot, limit, visit)
+		for len(c.marks) > maxCursorMarks && c.marks[0].boot < min(boot, b.self.boot, b.self.boot.twin(), b.firstHeld()) {
+			c.floor, c.marks = max(c.floor, c.marks[0].boot+1), c.marks[1:]
 		}
 	}
 	return b.formatCursor(s.prefix, c), nil
+}
+
+// listBoot moves a cursor on through one boot's entries, and returns what is left of the limit.
+func (b *Box) listBoot(s series, c *cursor, boot bootID, limit int, visit visitor) int {
+	passed, shown := s.freed[boot], uint64(maxNumber)
+	if i, marked := c.find(boot); marked {
+		passed = unite(passed, c.marks[i].passed)
+	}
+	if boot == b.self.boot {
+		shown = s.shown
+	} else if boot == b.self.boot.twin() {
+		shown = s.shownTwin
+	}
+	for _, ahead := range everything.without(passed) {
+		last := ahead.to == everything.to
+		for key, value := range b.store.Scan(boot.key(s.prefix), position{boot, ahead.from}.key(s.prefix)) {
+			at := positionOfKey(key, s.prefix)
+			if !ahead.has(at.n) || at.n > shown || !b.live(boot) && s.dense && at.n != ahead.from {
+				break
+			}
+			step := only(at.n)
+			if last {
+				step.from = ahead.from // numbers that have no entry are passed too
+			}
+			if ahead.from = step.to; s.withheld != nil && s.withheld(at, value) {
+				continue
+			}
+			further := unite(passed, []span{step})
+			if limit == 0 || len(further) > max(len(passed), maxCursorSpans) {
+				return limit
+			}
+			passed = further
+			if c.mark(mark{boot, passed}); visit(at, value) {
+				limit--
+			}
+		}
+	}
+	return limit
 }
 
 // nextBoot returns the first boot from that one on that has an entry.

@@ -1,96 +1,146 @@
 package mail
 
 import (
-	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/keeper"
 	"harborline.example/voltmesh/internal/post"
 	"harborline.example/voltmesh/internal/wire"
 )
 
 // A fence lets a boot vouch for an era without hearing every friend.
 //
-// What a node takes while most of its friends do not know its keepers is hidden from a boot that hears only those
-// friends. So the node takes it under a hidden era, and has senders rename their letters first. A boot that has not
-// heard every friend has them renamed too, because a late copy of a hidden message may still bear the old name.
-// Either way the node still owns the old era: it knows all that was taken under that name.
+// A node takes mail under one era at a time, which this boot began, and never goes back to an earlier one. Senders
+// rename letters that name another, so whoever knows of the new era knows all that was taken under the old.
+//
+// Mail under a plain era is shown only while most friends know the roster, so half of them will find it. Otherwise it
+// is taken under a hidden era, which lasts for one roster, and which only that roster's keepers can vouch for.
 type fence struct {
-	begun        []era // by this boot
-	published    era
-	hidden       era
-	hiddenRoster uint64 // the roster that the hidden era is for
-	paused       []post.Datagram
+	begun         eras // by this boot
+	first         era
+	current       era // 0 until it is needed
+	currentRoster uint64
+	published     era
+	announced     era    // is published, or soon will be
+	closed        closed // as the disk said at boot
+
+	trace       keeper.Trace // as last seen
+	backed      bool         // most friends are in reach, and know the roster
+	backedSince time.Duration
+	paused      []post.Datagram
 }
 
-// beginEra makes a new era. The caller writes the lineage.
-func (b *Box) beginEra(kind era) era {
-	b.random = b.random.Derive("era")
-	e := readEra(wire.NewReader(b.random[:]))&^hiddenEra | kind
-	b.begun = union(maxEras, b.begun, []era{e})
-	return e
-}
-
-// publishEra tells other nodes of this boot's era. If it has an older one, that does until a crash cannot lose the new.
-func (b *Box) publishEra(now time.Duration) {
-	if b.published = b.self.era; b.owns(b.past.era) {
-		b.published = b.past.era
-		b.await(now, &b.kept, func(time.Duration, error) { b.published = b.self.era })
+// shiftEra closes the current era for a new one of that kind, or for none.
+func (b *Box) shiftEra(kind era) {
+	if b.current, b.currentRoster = 0, b.store.Trace().Roster; kind != 0 {
+		b.current = b.latestEra().next(kind)
+		b.begun = joinEras(maxEras, b.begun, eras{b.current})
 	}
+	if b.current.plain() {
+		b.self.era = b.current
+	}
+	b.updateLineage(b.history)
 }
 
-// owns reports whether the node knows all that was taken under that name.
-func (b *Box) owns(e era) bool { return slices.Contains(b.self.owned, e) }
+func (b *Box) raiseFence(now time.Duration) {
+	if b.backedSince = now; b.owns(b.past.era) {
+		b.published = b.past.era // it does for now, and with a full disk for longer
+	}
+	b.publishEra(now)
+}
+
+// publishEra tells other nodes of the plain era, once a crash cannot lose it.
+func (b *Box) publishEra(now time.Duration) {
+	e := b.self.era
+	b.announced = e
+	b.await(now, &b.kept, func(time.Duration, error) { b.published = e })
+}
+
+// watchRoster keeps the era fit for the friends in reach, and returns when it is next needed. The plain era is closed
+// as soon as a restart could be blind, and not only when mail comes, so that the disk can then vouch for it.
+func (b *Box) watchRoster(now time.Duration) (next time.Duration) {
+	if b.phase == catchingUp || b.store.Friendless() {
+		return wire.Never
+	}
+	trace := b.store.Trace()
+	if b.current.hidden() && trace.Roster != b.currentRoster {
+		b.shiftEra(0)
+	}
+	if backed := trace.InReach && (trace.Known || trace.Expected); backed != b.backed {
+		b.backed, b.backedSince = backed, now
+	}
+	if trace != b.trace {
+		b.trace = trace
+		b.reviewAllHeld()
+	}
+	switch {
+	case b.backed == b.current.plain() && (!b.backed || b.announced == b.self.era):
+	case now < b.backedSince+eraPatience:
+		return b.backedSince + eraPatience
+	case !b.backed:
+		b.shiftEra(0)
+	default:
+		if !b.current.plain() {
+			b.shiftEra(plainEra)
+		}
+		b.publishEra(now)
+	}
+	return wire.Never
+}
+
+// owns reports whether the node knows all that was shown under that name.
+func (b *Box) owns(e era) bool { return b.self.owned.has(e) }
 
 // ownsFor is owns, for one sender. The node's own letters are not fenced, because a lost disk would take their new
 // names with the rest. So a boot that is in doubt cannot vouch for them.
 func (b *Box) ownsFor(from identity.Name, e era) bool {
-	return b.owns(e) && (from != b.name || b.sure(b.history) || slices.Contains(b.begun, e))
-}
-
-// hiding reports whether mail is taken under the hidden era alone.
-func (b *Box) hiding() bool {
-	trace := b.store.Trace()
-	return !trace.Known && b.hidden != 0 && b.hiddenRoster == trace.Roster
+	return b.owns(e) && (from != b.name || b.sure(b.history) || b.begun.has(e))
 }
 
 // takes reports whether a message that names that era may enter the inbox now.
 func (b *Box) takes(from identity.Name, e era) bool {
-	switch {
+	switch trace := b.store.Trace(); {
 	case from == b.name:
 		return b.ownsFor(from, e)
-	case b.hiding():
-		return e == b.hidden
+	case e.hidden():
+		return e == b.current && trace.Roster == b.currentRoster
+	case e == allEras: // no boot can vouch for that name without a majority, and no receipt has yet offered another
+		return b.current == b.first && trace.Known && b.history.Final && b.owns(e)
+	default:
+		return e == b.current && e != 0 && trace.Known
 	}
-	return b.store.Trace().Known && b.owns(e) && (b.history.Final || slices.Contains(b.begun, e))
 }
 
-// eraFor is the era that a sender should name.
+// eraFor is the era that a sender should name. If it has just been closed, the next request begins another.
 func (b *Box) eraFor(from identity.Name) era {
-	if from != b.name && b.hiding() {
-		return b.hidden
+	if from == b.name {
+		return b.self.era
 	}
-	return b.self.era
+	return b.latestEra()
 }
 
-// pause puts a piece by while the roster is on its way to the friends, and reports whether it did.
-// If the roster will not reach enough of them, it sees to it that there is an era to take the piece under.
+func (b *Box) latestEra() era { return b.begun[len(b.begun)-1] }
+
+// pause puts a request by while the roster is on its way to the friends, and reports whether it did.
+// Otherwise it sees to it that there is an era to take mail under.
 func (b *Box) pause(d post.Datagram) bool {
 	switch trace := b.store.Trace(); {
-	case trace.Known || d.From == b.name || b.hiding():
+	case d.From == b.name || b.takes(d.From, b.current):
 	case trace.Expected:
 		if len(b.paused) < maxEarly {
 			b.paused = append(b.paused, d)
 		}
 		return true
+	case trace.Known && trace.InReach:
+		b.shiftEra(plainEra)
 	default:
-		b.hidden, b.hiddenRoster = b.beginEra(hiddenEra), trace.Roster
-		b.updateLineage(b.history)
+		b.shiftEra(hiddenEra)
 	}
 	return false
 }
 
-// unpause takes the pieces that were put by, once the roster's fate is clear.
+// unpause takes the requests that were put by, once the roster's fate is clear.
 func (b *Box) unpause(now time.Duration) {
 	if b.store.Trace().Expected {
 		return

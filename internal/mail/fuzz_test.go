@@ -59,6 +59,7 @@ func FuzzStoredValues(f *testing.F) {
 		roundTrip(t, b, decodeLineage, func(v lineage) []byte { return v.encode() })
 		roundTrip(t, b, decodeSource, func(v source) []byte { return v.encode() })
 		roundTrip(t, b, decodeBootFact, bootFact.encode)
+		roundTrip(t, b, decodeClosed, closed.encode)
 		roundTrip(t, b, decodeNote, note.encode)
 		roundTrip(t, b, decodeEvent, event.encode)
 		roundTrip(t, b, decodeResult, result.encode)
@@ -112,7 +113,7 @@ func TestTheLargestPacketsFit(t *testing.T) {
 	q := request{stream: 1, replaces: 2, settled: maxNumber, piece: &piece{
 		maxNumber, maxNumber, maxNumber, MaxBody, maxPieces, make([]byte, pieceSize),
 	}}
-	c := receipt{current: 1, era: 1, uptime: 1 << 62, progress: progress{maxNumber, maxNumber, gaps}, partial: maxNumber}
+	c := receipt{current: 1, era: 1, uptime: 1 << 62, progress: progress{maxNumber, maxNumber, gaps}, held: maxNumber, partial: maxNumber}
 	if size := max(len(q.encode()), len(c.encode())); size > post.MaxPayload {
 		t.Errorf("%d bytes", size)
 	}

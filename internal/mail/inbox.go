@@ -14,7 +14,7 @@ import (
 type inbox struct {
 	fromOthers, fromSelf entries
 	inboxBytes           int
-	acked                map[bootID]uint64
+	acked                map[bootID][]span
 	unswept              bool // acknowledged entries may still be on disk
 	sweptAt              keeper.Ticket
 	readBlind            map[messageKey]position // entries of earlier boots that were shown before every friend had answered
@@ -58,7 +58,7 @@ func (b *Box) countEntry(value []byte, sign int) {
 
 func (b *Box) loadInbox() {
 	for key, value := range b.store.Scan(ackedKeys, "") {
-		b.noteAcked(position{bootOfKey(key, ackedKeys), readNumber(wire.NewReader(value))})
+		b.noteAcked(decodeAcked(key, value))
 	}
 	b.ackedBefore = slices.Collect(maps.Keys(b.acked))
 	for _, value := range b.store.Scan(inboxKeys, "") {
@@ -83,12 +83,15 @@ func (b *Box) deliver(now time.Duration, e entry) {
 		run.shown = max(run.shown, n)
 		b.host.InboxGrew()
 	})
+	if e.from != b.name {
+		b.holdBack(now, position{boot, n}, e, b.current)
+	}
 }
 
 // Inbox returns at most limit messages after the cursor, and the cursor to go on from.
 // With "" it starts at the oldest message that is not acknowledged.
 func (b *Box) Inbox(after string, limit int) (list []Message, next string, err error) {
-	series := series{inboxKeys, b.fromOthers.shown, b.fromSelf.shown, b.acked, b.history.Fetching || !b.history.Complete && !b.history.Final}
+	series := series{inboxKeys, b.fromOthers.shown, b.fromSelf.shown, b.acked, b.history.Fetching || !b.history.Complete && !b.history.Final, b.withholds}
 	if b.awaitsKeeper() {
 		limit = 0
 	}
@@ -103,6 +106,16 @@ func (b *Box) Inbox(after string, limit int) (list []Message, next string, err e
 	return list, next, err
 }
 
+// withholds reports whether a cursor must leave an entry for later. An earlier boot's entry may follow one that is
+// held, if a disk was lost. And a copy comes back in no order, so until then an entry may only seem to be overruled.
+func (b *Box) withholds(at position, value []byte) bool {
+	if b.heldAt[at] || b.live(at.boot) {
+		return b.heldAt[at]
+	}
+	e, err := decodeEntry(value)
+	return err == nil && (b.followsHeld(e) || b.history.Fetching && b.overruled(at, e))
+}
+
 // Ack frees the messages up to a cursor. It calls done exactly once, perhaps before it returns.
 func (b *Box) Ack(now time.Duration, text string, done func(error)) {
 	c, err := b.parseCursor(inboxKeys, text)
@@ -114,7 +127,7 @@ func (b *Box) Ack(now time.Duration, text string, done func(error)) {
 		return
 	}
 	for boot, ok := b.nextBoot(inboxKeys, 0); ok && boot < c.floor; boot, ok = b.nextBoot(inboxKeys, boot+1) {
-		c.mark(position{boot, maxNumber})
+		c.mark(mark{boot, []span{everything}})
 	}
 	for _, p := range c.marks {
 		b.acknowledge(p)
@@ -123,17 +136,22 @@ func (b *Box) Ack(now time.Duration, text string, done func(error)) {
 	b.await(now, &b.requests, func(_ time.Duration, err error) { done(err) })
 }
 
-func (b *Box) noteAcked(p position) {
-	if b.acked == nil {
-		b.acked = map[bootID]uint64{}
-	}
-	b.acked[p.boot], b.unswept = p.n, true
+func decodeAcked(key string, value []byte) mark {
+	return mark{bootOfKey(key, ackedKeys), readSpans(wire.NewReader(value), maxAckedSpans)}
 }
 
-func (b *Box) acknowledge(p position) {
-	if p.n > b.acked[p.boot] {
-		b.noteAcked(p)
-		b.store.Put(p.boot.key(ackedKeys), binary.AppendUvarint(nil, p.n))
+func (b *Box) noteAcked(m mark) {
+	if b.acked == nil {
+		b.acked = map[bootID][]span{}
+	}
+	b.acked[m.boot], b.unswept = m.passed, true
+}
+
+func (b *Box) acknowledge(m mark) {
+	m.passed = unite(m.passed, b.acked[m.boot])
+	if m.passed = m.passed[:min(len(m.passed), maxAckedSpans)]; !slices.Equal(m.passed, b.acked[m.boot]) {
+		b.noteAcked(m)
+		b.store.Put(m.boot.key(ackedKeys), appendSpans(nil, m.passed))
 	}
 }
 
@@ -146,11 +164,13 @@ func (b *Box) sweepInbox() {
 	var keys []string
 	boots := slices.Sorted(maps.Keys(b.acked))
 	for _, boot := range boots {
-		for key := range b.store.Scan(boot.key(inboxKeys), "") {
-			if len(keys) == step || positionOfKey(key, inboxKeys).n > b.acked[boot] {
-				break
+		for _, freed := range b.acked[boot] {
+			for key := range b.store.Scan(boot.key(inboxKeys), position{boot, freed.from}.key(inboxKeys)) {
+				if len(keys) == step || !freed.has(positionOfKey(key, inboxKeys).n) {
+					break
+				}
+				keys = append(keys, key)
 			}
-			keys = append(keys, key)
 		}
 	}
 	for _, key := range keys {
@@ -182,13 +202,13 @@ func (b *Box) runInbox(now time.Duration) (next time.Duration) {
 }
 
 func (b *Box) mergeEntry(key string, value []byte) {
-	if at := positionOfKey(key, inboxKeys); at.n > b.acked[at.boot] && b.store.Get(key) == nil {
+	if at := positionOfKey(key, inboxKeys); !covers(b.acked[at.boot], at.n) && b.store.Get(key) == nil {
 		b.store.Put(key, value)
 		b.countEntry(value, +1)
 	}
 }
 
 func (b *Box) mergeAcked(key string, value []byte) {
-	b.acknowledge(position{bootOfKey(key, ackedKeys), readNumber(wire.NewReader(value))})
+	b.acknowledge(decodeAcked(key, value))
 	b.sweptAt = b.store.Ticket()
 }

@@ -17,6 +17,8 @@ const (
 	inboxKeys   = keeper.Facts + "i" // + position
 	ackedKeys   = keeper.Facts + "a" // + boot: how much of that boot's inbox is acknowledged
 	archiveKeys = "a"                // + position: an older result
+	closedKey   = "c"                // the eras that this disk knows in full
+	heldKeys    = "h"                // + position: the era of an inbox entry that may not be shown yet
 	damagedKey  = "d"                // the sources have yet to be rebuilt
 	eventKeys   = "e"                // + position: a change of state
 	restateKeys = "t"                // + position: a result that needs a new event
@@ -39,6 +41,10 @@ const (
 	maxCursorMarks  = 32
 	maxStreams      = 8 // remembered for one sender
 	maxRuns         = 8 // remembered for one stream
+	maxRefusals     = 3 // likewise
+	maxRefusalEras  = 8
+	maxCursorSpans  = 32 // for one boot
+	maxAckedSpans   = 1024
 	maxReadBlind    = 4096
 	maxIdlePeers    = 4096
 	maxHints        = 1024
@@ -88,6 +94,7 @@ const (
 	shortLife       = historyPatience  // a deadline that is over by the time that a boot goes blind
 	longestFetch    = 2 * time.Minute  // that recovered letters wait for the rest of a copy
 	lobbyPatience   = 2 * time.Second  // before an offer is told that the node is catching up
+	eraPatience     = 2 * time.Second  // for which most friends are gone, or back, before the era changes
 	linger          = time.Second      // before a letter's era is written down
 	outcomePatience = time.Second      // for the keepers, before an outcome is shown without them
 	firstTimeout    = 800 * time.Millisecond

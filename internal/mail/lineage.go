@@ -9,35 +9,14 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// An era is a random name for an unbroken stretch of a node's history. A node that cannot prove its history
-// complete starts a new one. It takes a message only if it owns the era that the message was first sent to, because
-// only then can it tell that it has not taken the message before.
-type era uint64
-
-const (
-	// allEras is named by a message whose first era is not known. A node owns it if it has never lost history.
-	// It does not stand for hidden eras, so a letter that names one must have that written down before it leaves.
-	allEras era = 1
-
-	// One of these bits is set in every other era.
-	plainEra  era = 2
-	hiddenEra era = 4
-)
-
-func (e era) hidden() bool { return e&hiddenEra != 0 }
-
-func (e era) append(b []byte) []byte { return binary.BigEndian.AppendUint64(b, uint64(e)) }
-
-func readEra(r *wire.Reader) era { return era(r.Uint64()) }
-
 // A lineage is what a boot hands on to the next.
 type lineage struct {
 	rank    uint64 // above that of every lineage that it has absorbed; 0 before a node's first boot
 	boot    bootID
 	era     era
-	doubt   bool     // some friend that has not answered may hold history that was never merged
-	owned   []era    // oldest first
-	claimed []era    // will be owned if the doubt is cleared
+	doubt   bool // some friend that has not answered may hold history that was never merged
+	owned   eras
+	claimed eras     // will be owned if the doubt is cleared
 	blind   []bootID // the latest boots whose ids do not show their order, oldest first
 }
 
@@ -72,7 +51,7 @@ func (l *lineage) absorb(other lineage) {
 	}
 	l.blind = union(maxBlindBoots, other.blind, l.blind)
 	if l.doubt && other.rank > 0 {
-		l.claimed = union(maxEras, other.owned, other.claimed, l.claimed)
+		l.claimed = joinEras(maxEras, other.owned, other.claimed, l.claimed)
 	}
 }
 
@@ -94,17 +73,15 @@ func (b *Box) beginLineage(h keeper.History) {
 		}
 	}
 	random := wire.NewReader(b.random[:])
-	b.self = lineage{rank: generation, boot: newBootID(generation, random.Uint64(), !b.sure(h)), era: b.past.era}
-	if !h.Complete || !h.Final || b.past.rank == 0 {
-		b.self.era = b.beginEra(plainEra)
-	}
+	b.self = lineage{rank: generation, boot: newBootID(generation, random.Uint64(), !b.sure(h)), era: readEra(random)/eraFamily*eraFamily + plainEra}
+	b.first, b.current, b.begun = b.self.era, b.self.era, eras{b.self.era}
 	b.updateLineage(h)
 }
 
 // updateLineage writes down what this boot can vouch for. That grows as late answers come in.
 func (b *Box) updateLineage(h keeper.History) {
 	self, past := &b.self, &b.past
-	var inherited []era
+	var inherited eras
 	if h.Complete {
 		inherited = past.owned
 	}
@@ -115,10 +92,10 @@ func (b *Box) updateLineage(h keeper.History) {
 	if h.Complete && h.Final {
 		inherited = slices.Concat(past.claimed, past.owned)
 	}
-	self.owned = union(maxEras, inherited, self.owned, b.begun, []era{self.era})
+	self.owned = joinEras(maxEras, inherited, b.closed.inherit(h), self.owned, b.begun)
 	self.doubt, self.claimed = !h.Final && !b.sure(h), nil
 	if self.doubt {
-		self.claimed = union(maxEras, past.claimed, past.owned)
+		self.claimed = joinEras(maxEras, past.claimed, past.owned)
 	}
 	if self.blind = past.blind; self.boot.blind() {
 		self.blind = union(maxBlindBoots, past.blind, []bootID{self.boot})
@@ -128,12 +105,13 @@ func (b *Box) updateLineage(h keeper.History) {
 		self.rank++
 		b.store.Put(lineageKey, self.encode())
 	}
+	b.writeClosed()
 }
 
 // vouched is the eras that the keeper of the newest roster has in its whole copy.
 type vouched struct {
 	roster uint64
-	owned  []era
+	owned  eras
 }
 
 func (b *Box) noteVouched(roster uint64, value []byte) {

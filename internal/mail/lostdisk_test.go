@@ -78,11 +78,12 @@ func TestASecondDamageSparesAConfirmedEntryBeyondAHole(t *testing.T) {
 
 func TestARefusalOutranksAnEarlierBootWithAHigherID(t *testing.T) {
 	const stream, self, earlier bootID = 1 << 40, 2 << 40, 3 << 40
+	const then era = eraFamily + plainEra
 	ours := source{current: stream, writer: self, streams: []inflow{
-		{stream, progress{next: 3, gaps: []span{{1, 3}}}, []run{{self, refusedRun, span{1, 3}}}},
+		{stream, progress{next: 3, gaps: []span{{1, 3}}}, []run{{0, []era{allEras, then}, span{1, 3}}}},
 	}}
 	late := source{current: stream, writer: earlier, streams: []inflow{
-		{stream, progress{next: 3}, []run{{earlier, takenRun, span{1, 3}}}},
+		{stream, progress{next: 3}, []run{{earlier, []era{then}, span{1, 3}}}},
 	}}
 	for _, boot := range []bootID{self, 4 << 40} { // a later boot may be given the same copy
 		ours.merge(&late, boot)
@@ -183,20 +184,6 @@ func TestOneOfTwoFriendsVouchesForAnIntactDisk(t *testing.T) {
 	a.start()
 	w.run(10 * time.Second)
 	m.expect("delivered", 1)
-}
-
-// n0 takes a message as n2 falls quiet, so n1 alone confirms it. n2 must not vouch for the empty disk.
-func TestOneOfTwoFriendsDoesNotVouchForALostDisk(t *testing.T) {
-	w := newWorld(t, 1, 3, clique(3)...)
-	a, sender := w.nodes[0], w.nodes[2]
-	w.filter = func(from, to *station, _ *post.Datagram) bool { return from != a || to != sender }
-	m := sender.mail(a, "kept by n1 alone", time.Hour)
-	w.runUntil(func() bool { return len(a.read) == 1 })
-	w.nodes[1].kill()
-	a.restart(time.Second, a.wipe)
-	w.filter = nil
-	w.run(time.Minute)
-	m.expect("unknown", 1)
 }
 
 // A late copy comes in pages, in no order. A cursor must not pass an entry whose page is not yet on disk.

@@ -38,6 +38,15 @@ type request struct {
 
 	piece *piece
 	voids []span // of a probe: numbers that the sender has given up
+	named span   // of a probe: letters that name its era, and whose later boots will too
+}
+
+// names returns the letters that name the request's era.
+func (q *request) names() span {
+	if q.piece != nil {
+		return only(q.piece.number)
+	}
+	return q.named
 }
 
 // A piece is part of a message.
@@ -86,7 +95,7 @@ func (q *request) encode() []byte {
 	b = binary.AppendUvarint(b, q.settled)
 	p := q.piece
 	if p == nil {
-		return appendSpans(b, q.voids)
+		return binary.AppendUvarint(binary.AppendUvarint(appendSpans(b, q.voids), q.named.from), q.named.to)
 	}
 	b[0] = kindPiece
 	for _, v := range [...]uint64{p.number, p.after, p.serial, uint64(p.size), uint64(p.index)} {
@@ -107,7 +116,7 @@ func decodeRequest(b []byte) (q request, err error) {
 	q.era, q.senderEra, q.stamp, q.settled = readEra(r), readEra(r), stamp(r.Uint16()), readNumber(r)
 	switch kind {
 	case kindProbe:
-		q.voids = readSpans(r, easyGaps)
+		q.voids, q.named = readSpans(r, easyGaps), span{readNumber(r), readNumber(r)}
 	case kindPiece:
 		p := &piece{readNumber(r), readNumber(r), readNumber(r), r.Int(MaxBody), r.Int(maxPieces), r.Rest()}
 		if p.after >= p.number || p.number >= maxNumber || p.index >= pieceCount(p.size) ||
@@ -138,6 +147,7 @@ type receipt struct {
 	congested bool
 	stamp     stamp
 	progress  progress
+	held      uint64 // from progress.next up to this number, letters are there, but must name era before they count
 	partial   uint64 // the next message, of which the destination holds the first pieces in memory
 	have      int
 }
@@ -154,7 +164,7 @@ func (c *receipt) encode() []byte {
 	}
 	b = binary.AppendUvarint(b, uint64(c.uptime/time.Millisecond))
 	b = c.progress.append(binary.BigEndian.AppendUint16(b, uint16(c.stamp)))
-	return binary.AppendUvarint(binary.AppendUvarint(b, c.partial), uint64(c.have))
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, c.held), c.partial), uint64(c.have))
 }
 
 func decodeReceipt(b []byte) (c receipt, err error) {
@@ -173,7 +183,7 @@ func decodeReceipt(b []byte) (c receipt, err error) {
 		c.era = readEra(r)
 	}
 	c.uptime, c.stamp = readMillis(r), stamp(r.Uint16())
-	c.progress, c.partial, c.have = readProgress(r, maxGaps), readNumber(r), r.Int(maxPieces)
+	c.progress, c.held, c.partial, c.have = readProgress(r, maxGaps), readNumber(r), readNumber(r), r.Int(maxPieces)
 	if c.era == 0 || c.fenced && (!c.owned || c.era == c.asked) {
 		r.Fail()
 	}

@@ -1,7 +1,6 @@
 package mail
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -15,34 +14,6 @@ const (
 	maxGaps    = 64 // over this, none is added; this many fit a receipt
 	storedGaps = 1024
 )
-
-// A span is the numbers from one up to, but not including, another.
-type span struct{ from, to uint64 }
-
-func appendSpans(b []byte, spans []span) []byte {
-	b = binary.AppendUvarint(b, uint64(len(spans)))
-	var last uint64
-	for _, s := range spans {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, s.from-last), s.to-s.from)
-		last = s.to
-	}
-	return b
-}
-
-// readSpans reads spans that are in order and not empty.
-func readSpans(r *wire.Reader, limit int) (spans []span) {
-	var last uint64
-	for range r.Int(limit) {
-		from := last + readNumber(r)
-		last = from + readNumber(r)
-		if last == from || last > maxNumber {
-			r.Fail()
-			return nil
-		}
-		spans = append(spans, span{from, last})
-	}
-	return spans
-}
 
 // A verdict is what a destination knows of one number of a stream.
 type verdict uint8
@@ -74,7 +45,7 @@ func (p *progress) verdict(n uint64) verdict {
 	switch {
 	case n < p.floor:
 		return forgotten
-	case slices.ContainsFunc(p.gaps, func(g span) bool { return g.from <= n && n < g.to }):
+	case covers(p.gaps, n):
 		return refused
 	case n < p.next:
 		return taken
@@ -115,7 +86,7 @@ func (p *progress) take(n uint64) bool {
 
 func (p *progress) skipGaps() {
 	for _, g := range p.gaps {
-		if g.from <= p.next && p.next < g.to {
+		if g.has(p.next) {
 			p.next = g.to
 		}
 	}
@@ -138,38 +109,16 @@ func (p *progress) brief() progress {
 
 // merge joins two records of a stream. A number that either took is taken, unless it is in a firm gap.
 func (p *progress) merge(q *progress, firm ...span) progress {
-	m := progress{floor: max(p.floor, q.floor), next: max(p.next, q.next), gaps: firm}
-	edges := []uint64{m.floor, p.next, q.next}
-	for _, g := range slices.Concat(p.gaps, q.gaps) {
-		edges = append(edges, g.from, g.to)
-	}
-	slices.Sort(edges)
-	edges = slices.Compact(edges)
-	for i, from := range edges[:len(edges)-1] {
-		a, b := p.verdict(from), q.verdict(from)
-		if from >= m.floor && a != taken && b != taken && (a == refused || b == refused) {
-			m.gaps = append(m.gaps, span{from, edges[i+1]})
-		}
-	}
-	m.gaps = joinSpans(m.gaps)
+	m := progress{floor: max(p.floor, q.floor), next: max(p.next, q.next)}
+	edges := appendEdges([]uint64{m.floor, p.next, q.next}, slices.Concat(p.gaps, q.gaps)...)
+	m.gaps = unite(firm, pick(edges, func(n uint64) bool {
+		a, b := p.verdict(n), q.verdict(n)
+		return n >= m.floor && a != taken && b != taken && (a == refused || b == refused)
+	}))
 	m.skipGaps()
 	for len(m.gaps) > storedGaps-maxGaps {
 		m.floor, m.gaps = max(m.floor, m.gaps[0].to), m.gaps[1:]
 		m.next = max(m.next, m.floor)
 	}
 	return m
-}
-
-// joinSpans sorts spans, and joins those that touch.
-func joinSpans(spans []span) []span {
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
-	var joined []span
-	for _, s := range spans {
-		if last := len(joined) - 1; last >= 0 && s.from <= joined[last].to {
-			joined[last].to = max(joined[last].to, s.to)
-		} else {
-			joined = append(joined, s)
-		}
-	}
-	return joined
 }

@@ -50,7 +50,7 @@ func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 	if src := b.source(d.From); b.ownsFor(d.From, q.era) {
 		if in := src.admit(q, b.self.boot); in != nil {
 			in.prune(q.settled)
-			from := max(in.next, q.settled)
+			b.hearSender(now, d.From, q, in)
 			for _, void := range q.voids {
 				in.refuse(void)
 			}
@@ -58,7 +58,7 @@ func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 				answer, r.noRoom = b.hold(now, d, q, in.next)
 			}
 			answer = b.drain(now, d.From, &src) || answer
-			b.noteRefusals(in, from)
+			b.noteRefusals(in, q)
 			b.putSource(d.From, &src)
 		}
 	}
@@ -136,7 +136,7 @@ func (b *Box) drain(now time.Duration, from identity.Name, src *source) (took bo
 		}
 		if m.have == len(m.pieces) && m.after < in.next && in.verdict(m.number) == undecided &&
 			b.takes(from, m.era) && in.take(m.number) {
-			in.noteRun(b.self.boot, m.number, m.era)
+			in.noteTaken(b.self.boot, m.number, b.eraFor(from))
 			b.deliver(now, entry{from, position{a.stream, m.serial}, m.number, m.hops, slices.Concat(m.pieces...)})
 			took = true
 		}
@@ -187,15 +187,20 @@ func (b *Box) queueReplies(now time.Duration) bool {
 		b.sendLanding(now, r.to, c)
 		b.unsent++
 		b.awaitFor(now, r.to, func(now time.Duration, _ error) {
-			b.unsent--
-			if !c.owned {
-				c.uptime = now - b.bootedAt // as it leaves, since the sender counts back from its arrival
-			}
-			b.office.Send(now, r.to, post.Signal, c.encode())
+			b.leaveOutHeld(r, c)
+			b.durable = append(b.durable, waiter{ticket: b.releasedAt, run: func(now time.Duration, _ error) { b.sendReceipt(now, r.to, c) }})
 			b.resume(now, r)
 		})
 	}
 	return len(replies) > 0
+}
+
+func (b *Box) sendReceipt(now time.Duration, to identity.Name, c *receipt) {
+	b.unsent--
+	if !c.owned {
+		c.uptime = now - b.bootedAt // as it leaves, since the sender counts back from its arrival
+	}
+	b.office.Send(now, to, post.Signal, c.encode())
 }
 
 // resume takes the messages that only a backlog of writes held up.

@@ -22,6 +22,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 			if fetched {
 				b.adoptLetters(now)
 			}
+			b.reviewAllHeld()
 			b.host.InboxGrew()
 			b.host.OutcomesGrew()
 		}
@@ -57,8 +58,11 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		b.phase = opening
 		b.rebuildSources(b.sure(h))
 		b.beginLineage(h)
-		b.publishEra(now)
+		b.raiseFence(now)
 		b.store.Start()
+	}
+	if b.store.Failing() {
+		b.open(now) // friends' copies may be among the writes that it waits for
 	}
 	if b.phase != open {
 		return wire.Never
@@ -71,8 +75,12 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 }
 
 func (b *Box) open(now time.Duration) {
+	if b.phase == open {
+		return
+	}
 	b.phase = open
 	b.adoptLetters(now)
+	b.adoptHeld(now)
 	for key := range b.store.Scan(bootKeys, "") {
 		boot := bootOfKey(key, bootKeys)
 		if b.sure(b.history) && !slices.ContainsFunc(b.clocks.list, func(c *clock) bool { return c.boot == boot }) {
@@ -194,6 +202,7 @@ func (b *Box) retract(keys []string) bool {
 			b.store.Delete(key)
 		}
 	}
+	b.forgetClosed()
 	return true
 }
 

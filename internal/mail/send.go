@@ -82,7 +82,9 @@ func (b *Box) writeEra(now time.Duration, l *letter) {
 	ticket := b.store.Ticket()
 	l.boundAt = ticket
 	b.awaitFor(now, l.to, func(time.Duration, error) {
-		l.binding = l.boundAt != ticket
+		if l.binding = l.boundAt != ticket; l.abandoned {
+			l.stream.peer.probedAt = 0
+		}
 		b.dispatch(l.stream.peer)
 	})
 }
@@ -165,8 +167,12 @@ func (b *Box) probe(now time.Duration, head *letter) request {
 	}
 	q := b.request(now, head)
 	q.urgent, q.era = true, cmp.Or(head.era, s.peer.era, allEras)
+	q.named = span{head.number, head.number}
 	from := uint64(1)
 	for _, l := range s.letters {
+		if l.number == q.named.to && l.era == q.era && !l.decided && !l.binding {
+			q.named.to++
+		}
 		last := len(q.voids) - 1
 		switch {
 		case l.pursued():

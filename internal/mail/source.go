@@ -106,7 +106,6 @@ func (s *source) merge(other *source, self bootID) {
 	})
 	for _, theirs := range other.streams {
 		if ours := s.find(theirs.boot); ours != nil {
-			ours.outrank(&theirs, self)
 			ours.absorb(&theirs)
 		} else if theirs.boot > s.forgot || theirs.boot == s.current {
 			s.streams = append(s.streams, theirs)
@@ -121,6 +120,7 @@ func (b *Box) doubtSources() {
 	for key := range b.store.Scan(sourceKeys, "") {
 		b.store.Delete(key)
 	}
+	b.forgetClosed()
 	b.store.Put(damagedKey, []byte{1})
 }
 
@@ -143,7 +143,7 @@ func (b *Box) rebuildSources(complete bool) {
 		src := b.source(e.from)
 		in := src.find(e.id.boot)
 		recorded := in == nil && e.id.boot <= src.forgot || in != nil && e.number < in.next && in.verdict(e.number) != refused
-		if complete && !recorded && at.n > max(last[at.boot], b.acked[at.boot])+1 {
+		if complete && !recorded && at.n > last[at.boot]+1 && !covers(b.acked[at.boot], at.n-1) && !covers(b.acked[at.boot], at.n) {
 			b.countEntry(value, -1)
 			b.store.Delete(key)
 			continue

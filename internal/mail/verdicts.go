@@ -82,7 +82,7 @@ func (b *Box) carryOn(now time.Duration, p *peer, moved bool) {
 // moved on, and whether what is on its way must be sent again.
 func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces int, moved, again bool) {
 	for _, l := range s.letters {
-		if !l.ready || c.owned && !c.fenced && l.number >= c.progress.end() || b.store.Backlog() >= receiveBacklog {
+		if !l.ready || c.owned && !c.fenced && l.number >= max(c.progress.end(), c.held) || b.store.Backlog() >= receiveBacklog {
 			break
 		}
 		if l.decided {
@@ -95,6 +95,12 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 			b.settle(now, l, delivered)
 		case v == forgotten:
 			b.settle(now, l, unknown)
+		case v == undecided && l.number < c.held:
+			if b.chooseEra(l); l.era != c.asked || l.era == c.era {
+				continue
+			}
+			b.moveEra(now, l, c.era)
+			again = true
 		case l.era == c.asked && !c.owned:
 			if !b.rename(now, l, c) {
 				continue

@@ -207,7 +207,7 @@ func (s *station) do(event func()) {
 			s.w.logf("%s state %s", s.name, state)
 		}
 	}
-	s.hid = s.hid || s.box.hidden != 0
+	s.hid = s.hid || s.box.current.hidden()
 	s.poll()
 	if s.box.store.Covered() {
 		clear(s.alone)

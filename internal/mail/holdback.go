@@ -1,0 +1,173 @@
+package mail
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/keeper"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// holdback keeps an inbox entry from clients and receipts until every boot that could own its era would find it.
+//
+// That is nearly always so once the keepers have it. But if most friends went out of reach meanwhile, the few that are
+// left cannot answer for the era that it was taken under. The sender is then asked to rename its letter to the current
+// era, and the entry is shown once it has. Cursors step over held entries, so other senders' mail does not wait.
+type holdback struct {
+	held       map[identity.Name]*heldMail
+	heldAt     map[position]bool
+	releasedAt keeper.Ticket // receipts wait for this, or a crash could hold back what they call taken
+}
+
+// heldMail is the held entries of one sender, in order.
+type heldMail struct {
+	entries []*heldEntry
+	owed    *reply // a receipt that had to leave some of them out
+}
+
+type heldEntry struct {
+	at      position
+	stream  bootID
+	number  uint64
+	era     era  // that its sender is known to name
+	kept    bool // the keepers have confirmed it since
+	settled bool // its sender has stopped asking, which takes a lost disk; later mail need not wait for it
+}
+
+// holdBack holds an entry until its keepers have it, at least.
+func (b *Box) holdBack(now time.Duration, at position, e entry, under era) {
+	if b.held == nil {
+		b.held, b.heldAt = map[identity.Name]*heldMail{}, map[position]bool{}
+	}
+	if b.held[e.from] == nil {
+		b.held[e.from] = &heldMail{}
+	}
+	h := &heldEntry{at: at, stream: e.id.boot, number: e.number}
+	b.held[e.from].entries, b.heldAt[at] = append(b.held[e.from].entries, h), true
+	b.holdUnder(now, e.from, h, under)
+}
+
+func (b *Box) holdUnder(now time.Duration, from identity.Name, h *heldEntry, under era) {
+	h.era, h.kept = under, false
+	b.store.Put(h.at.key(heldKeys), under.append(nil))
+	b.await(now, &b.kept, func(time.Duration, error) {
+		h.kept = h.era == under
+		b.reviewHeld(from)
+	})
+}
+
+// adoptHeld takes up the entries that earlier boots left held on this disk.
+func (b *Box) adoptHeld(now time.Duration) {
+	for key, value := range b.records(heldKeys) {
+		at := positionOfKey(key, heldKeys)
+		if e, err := decodeEntry(b.store.Get(at.key(inboxKeys))); err == nil {
+			b.holdBack(now, at, e, readEra(wire.NewReader(value)))
+		} else {
+			b.store.Delete(key)
+		}
+	}
+}
+
+// hearSender notes what a request says of the letters whose entries are held.
+func (b *Box) hearSender(now time.Duration, from identity.Name, q *request, in *inflow) {
+	mail := b.held[from]
+	if mail == nil {
+		return
+	}
+	for _, h := range mail.entries {
+		if h.stream != q.stream {
+			continue
+		}
+		h.settled = h.settled || h.number < q.settled
+		if h.era != q.era && q.era == b.current && q.names().has(h.number) {
+			in.noteTaken(h.at.boot, h.number, q.era)
+			b.holdUnder(now, from, h, q.era)
+		}
+	}
+	b.reviewHeld(from)
+}
+
+// findable reports whether every later boot that owns a held entry's era will know of it.
+func (b *Box) findable(from identity.Name, h *heldEntry) bool {
+	if !h.kept || b.takes(from, h.era) {
+		return h.kept
+	}
+	trace := b.store.Trace()
+	informed := b.history.Complete || b.history.Final || b.begun.has(h.era) // of any boot that refused it
+	return informed && trace.Known && (h.era.plain() || h.settled || trace.Unanimous)
+}
+
+// reviewHeld shows those of a sender's entries that need wait no longer.
+func (b *Box) reviewHeld(from identity.Name) {
+	mail := b.held[from]
+	if mail == nil {
+		return
+	}
+	var blocked []bootID
+	count := len(mail.entries)
+	mail.entries = slices.DeleteFunc(mail.entries, func(h *heldEntry) bool {
+		if slices.Contains(blocked, h.stream) {
+			return false
+		}
+		if !b.findable(from, h) {
+			if !h.settled {
+				blocked = append(blocked, h.stream)
+			}
+			return false
+		}
+		delete(b.heldAt, h.at)
+		b.store.Delete(h.at.key(heldKeys))
+		return true
+	})
+	if len(mail.entries) == count {
+		return
+	}
+	b.releasedAt = b.store.Ticket()
+	b.host.InboxGrew()
+	if mail.owed != nil {
+		b.owe(*mail.owed)
+		mail.owed = nil
+	}
+	if len(mail.entries) == 0 {
+		delete(b.held, from)
+	}
+}
+
+func (b *Box) reviewAllHeld() {
+	for _, from := range slices.Sorted(maps.Keys(b.held)) {
+		b.reviewHeld(from)
+	}
+}
+
+// leaveOutHeld ends a receipt's verdicts before the first entry that is still held.
+func (b *Box) leaveOutHeld(r reply, c *receipt) {
+	mail := b.held[r.to]
+	if mail == nil {
+		return
+	}
+	for _, h := range mail.entries {
+		if h.stream == r.stream && !h.settled && c.progress.verdict(h.number) == taken {
+			c.held, c.progress.next, c.partial, c.have = cmp.Or(c.held, c.progress.next), h.number, 0, 0
+			mail.owed = &r
+		}
+	}
+}
+
+func (b *Box) followsHeld(e entry) bool {
+	mail := b.held[e.from]
+	return mail != nil && slices.ContainsFunc(mail.entries, func(h *heldEntry) bool {
+		return !h.settled && h.stream == e.id.boot && h.number < e.number
+	})
+}
+
+// firstHeld is the earliest boot that has a held entry.
+func (b *Box) firstHeld() bootID {
+	first := ^bootID(0)
+	for at := range b.heldAt {
+		first = min(first, at.boot)
+	}
+	return first
+}

@@ -1,0 +1,131 @@
+package mail
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A run is numbers of a stream that one boot of the destination took, or refused for good.
+//
+// A disk can be lost with an inbox entry that no client has seen, and the next boot takes the message again, or
+// promises never to. If an old disk or a slow keeper then brings the first entry back, runs show that it must not count.
+type run struct {
+	boot bootID // 0 for a refusal
+	// The one era that the numbers were taken under. For a refusal, the eras that were owned when it was made: what
+	// another record took under one of those was never shown.
+	eras eras
+	span
+}
+
+func (r run) refusal() bool { return r.boot == 0 }
+
+func (r run) like(other run) bool { return r.boot == other.boot && slices.Equal(r.eras, other.eras) }
+
+func appendRuns(b []byte, runs []run) []byte {
+	b = binary.AppendUvarint(b, uint64(len(runs)))
+	for _, r := range runs {
+		b = binary.AppendUvarint(binary.AppendUvarint(appendList(r.boot.append(b), r.eras), r.from), r.to)
+	}
+	return b
+}
+
+func readRuns(r *wire.Reader) (runs []run) {
+	for range r.Int(maxRuns + maxRefusals) {
+		next := run{readBoot(r), readList[era](r, maxRefusalEras), span{readNumber(r), readNumber(r)}}
+		if runs = append(runs, next); len(next.eras) == 0 {
+			r.Fail()
+			return nil
+		}
+	}
+	return runs
+}
+
+// noteTaken records that a boot has taken that number.
+func (in *inflow) noteTaken(boot bootID, n uint64, under era) {
+	taken := run{boot, []era{under}, only(n)}
+	for _, r := range in.runs {
+		skipped := func(g span) bool { return g.from <= r.to && n <= g.to }
+		if r.like(taken) && r.to < n && slices.ContainsFunc(in.gaps, skipped) {
+			taken.from = r.to
+		}
+	}
+	in.addRuns(taken)
+}
+
+// noteRefusals makes a run of the gaps that the answer to a request will show, and that its sender may take for a promise.
+func (b *Box) noteRefusals(in *inflow, q *request) {
+	var noted, fresh []span
+	for _, r := range in.runs {
+		if r.refusal() && r.eras.has(q.era) {
+			noted = unite(noted, []span{r.span})
+		}
+	}
+	for _, g := range in.gaps {
+		fresh = append(fresh, span{max(g.from, q.settled), g.to}.without(noted)...)
+	}
+	if len(fresh) > 0 {
+		owned := joinEras(maxRefusalEras, joinEras(maxRefusalEras-1, b.self.owned), eras{q.era})
+		in.addRuns(run{0, owned, span{fresh[0].from, fresh[len(fresh)-1].to}})
+	}
+}
+
+// firmGaps returns the numbers that stay refused although one of two records took them: all that took one did so
+// under an era that a refusal owned. A record that was rebuilt from the inbox has no runs, and names no era.
+func firmGaps(a, b *inflow) []span {
+	runs := slices.Concat(a.runs, b.runs)
+	edges := appendEdges(nil, slices.Concat(a.gaps, b.gaps)...)
+	for _, r := range runs {
+		edges = appendEdges(edges, r.span)
+	}
+	return pick(edges, func(n uint64) bool {
+		var owned eras
+		for _, in := range [...]*inflow{a, b} {
+			for _, r := range in.runs {
+				if r.refusal() && r.has(n) && in.verdict(n) == refused {
+					owned = append(owned, r.eras...)
+				}
+			}
+		}
+		firm := owned.has(allEras)
+		for _, r := range runs {
+			if r.refusal() || !r.has(n) {
+				continue
+			}
+			if firm = owned.has(r.eras[0]); !firm {
+				return false
+			}
+		}
+		return firm
+	})
+}
+
+// absorb joins another record of the stream.
+func (in *inflow) absorb(other *inflow) {
+	in.progress = in.merge(&other.progress, firmGaps(in, other)...)
+	in.addRuns(other.runs...)
+}
+
+// addRuns joins like runs that touch. Past the limits it drops the lowest refusals, and the earliest boots' takings.
+func (in *inflow) addRuns(runs ...run) {
+	all := slices.Concat(in.runs, runs)
+	slices.SortFunc(all, func(a, b run) int {
+		return cmp.Or(cmp.Compare(a.boot, b.boot), slices.Compare(a.eras, b.eras), cmp.Compare(a.from, b.from))
+	})
+	var refusals, takings []run
+	for _, r := range all {
+		list := &takings
+		if r.refusal() {
+			list = &refusals
+		}
+		if last := len(*list) - 1; last >= 0 && (*list)[last].like(r) && (r.refusal() || r.from <= (*list)[last].to) {
+			(*list)[last].to = max((*list)[last].to, r.to)
+		} else {
+			*list = append(*list, r)
+		}
+	}
+	slices.SortStableFunc(refusals, func(a, b run) int { return cmp.Compare(a.to, b.to) })
+	in.runs = slices.Concat(refusals[max(0, len(refusals)-maxRefusals):], takings[max(0, len(takings)-maxRuns):])
+}
