@@ -33,6 +33,7 @@ type judge struct {
 	steady   func() *reach // joined by a path that stays up for resumeWithin
 	lives    []life        // of each node
 	overload *overload
+	lateRows []func()
 	dilemmas bool // are counted apart from violations
 
 	messages []message // one for each row
@@ -65,6 +66,9 @@ func judgeRun(s *scenario.Scenario, h *history.History, dilemmas bool) (*report.
 	for row := range j.messages {
 		j.checkFate(row)
 		j.checkResumed(row)
+	}
+	for _, judgeLate := range j.lateRows {
+		judgeLate()
 	}
 	j.measureLatency()
 	j.measureResume()

@@ -30,20 +30,28 @@ func (j *judge) checkResumed(row int) {
 	if since == forever {
 		return
 	}
-	late, backlog := &j.r.Violations.LateResume, backlogForWaiting
+	backlog := backlogForWaiting
 	if m.answer.Refused() {
 		backlog = backlogForRefusal
 	}
-	switch {
-	case j.overload.exempts(r.From, r.To, m.offered, since+resumeWithin, backlog):
+	exempt := func() bool { return j.overload.exempts(r.From, r.To, m.offered, since+resumeWithin, backlog) }
+	if exempt() {
 		j.r.Exempt++
-	case j.dilemmas && j.lateForAReason(r, m, since, last+resumeWithin):
-	case m.answer.Refused():
-		j.violation(late, "late_resume", j.aboutRow(row), "refused (%s) %s, when a path had been up for 30 s", m.answer, moment(m.answered))
-	default:
-		j.violation(late, "late_resume", j.aboutRow(row), "a path was up for 30 s, starting %s; it arrived %s, and ended as %s",
-			moment(since), moment(m.arrived), m.state)
+		return
 	}
+	// A later row may lead to an overloaded cut that this one crosses too, so its verdict waits for all of them.
+	j.lateRows = append(j.lateRows, func() {
+		switch late := &j.r.Violations.LateResume; {
+		case exempt():
+			j.r.Exempt++
+		case j.dilemmas && j.lateForAReason(r, m, since, last+resumeWithin):
+		case m.answer.Refused():
+			j.violation(late, "late_resume", j.aboutRow(row), "refused (%s) %s, when a path had been up for 30 s", m.answer, moment(m.answered))
+		default:
+			j.violation(late, "late_resume", j.aboutRow(row), "a path was up for 30 s, starting %s; it arrived %s, and ended as %s",
+				moment(since), moment(m.arrived), m.state)
+		}
+	})
 }
 
 // steadySince finds the earliest time from first to last at which resumeWithin begins in which one path joins a
