@@ -89,6 +89,7 @@ func Play(ctx context.Context, n *record.Network, programs Programs, dir string)
 	for _, box := range inboxes {
 		for box.read(ctx, 0) > 0 {
 		}
+		box.list(ctx)
 		err = errors.Join(err, d.inspect(ctx, box.node))
 	}
 	return errors.Join(err, ctx.Err())

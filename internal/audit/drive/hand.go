@@ -2,9 +2,9 @@ package drive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,6 +27,7 @@ type hand struct {
 	dir       string
 	apis      map[string]*api
 	processes map[string]*process
+	tap       *tap // on the link a-b
 }
 
 // ByHand records probes of the commands and of the API. Its files go in dir.
@@ -36,6 +37,9 @@ func ByHand(ctx context.Context, n *record.Network, programs Programs, dir strin
 		for name, p := range h.processes {
 			h.probe(name+" stops cleanly on Ctrl-C", nil, p.stop(os.Interrupt))
 		}
+		if h.tap != nil {
+			h.tap.Close()
+		}
 	}()
 	if err := h.setUp(); err != nil {
 		return err
@@ -43,7 +47,15 @@ func ByHand(ctx context.Context, n *record.Network, programs Programs, dir strin
 	h.tryCommands()
 	h.tryRefusals()
 	h.tryCalls()
-	return errors.Join(h.tryDamage(), ctx.Err())
+	h.probe("no plain text crosses a link", "true 0", fmt.Sprint(h.tap.packets.Load() > 0, h.tap.secrets.Load()))
+	h.tap.faulty.Store(false)
+	if err := h.tryDamage(); err != nil {
+		return err
+	}
+	h.tryFullInbox()
+	h.probe("friend remove", 0, h.exit("b", "friend", "remove", "c"))
+	h.probe("a removed friend is cut off", 1, h.exit("a", "send", "c", "hello", "--wait", "--deadline", "2s"))
+	return ctx.Err()
 }
 
 func (h *hand) probe(what string, want, got any) {
@@ -72,13 +84,15 @@ func (h *hand) line(node string, args ...string) string {
 	return strings.TrimSpace(output)
 }
 
-func (h *hand) setUp() error {
+func (h *hand) setUp() (err error) {
+	listens := map[string]netip.AddrPort{}
 	h.probe("network create", 0, h.exit("authority", "network", "create", "audit"))
 	for _, name := range []string{"a", "b", "c"} {
 		listen, address, err := freePorts()
 		if err != nil {
 			return err
 		}
+		listens[name] = netip.MustParseAddrPort(listen)
 		request := h.line(name, "init", name, "--listen", listen, "--api", address)
 		certificate := h.line("authority", "network", "enroll", request)
 		h.probe("a request gets the same certificate again", certificate, h.line("authority", "network", "enroll", request))
@@ -90,8 +104,15 @@ func (h *hand) setUp() error {
 			return err
 		}
 	}
+	if h.tap, err = newTap(listens["a"], listens["b"]); err != nil {
+		return err
+	}
 	for _, ends := range [][2]string{{"a", "b"}, {"b", "a"}, {"b", "c"}, {"c", "b"}} {
-		card := h.line(ends[1], "friend", "card")
+		args := []string{"friend", "card"}
+		if ends[0] == "a" || ends[1] == "a" {
+			args = append(args, "--address", h.tap.LocalAddr().String())
+		}
+		card := h.line(ends[1], args...)
 		_, status := h.command(ends[0], "My card:\r\n> "+card[:len(card)/2]+"\r\n> "+card[len(card)/2:]+"\r\n", "friend", "add")
 		h.probe("a running node takes a card that was wrapped in a chat", 0, status)
 	}

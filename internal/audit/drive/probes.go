@@ -26,10 +26,10 @@ func (h *hand) tryCommands() {
 	id := h.line("a", "send", "c", "once", "--key", "k")
 	h.probe("send --key, repeated", id, h.line("a", "send", "c", "once", "--key", "k"))
 	h.probe("sent --wait", 0, h.exit("a", "sent", id, "--wait"))
-	_, status := h.command("a", "from stdin", "send", "c", "--wait")
+	_, status := h.command("a", secret, "send", "c", "--wait")
 	h.probe("send from standard input", 0, status)
 	text, _ := h.command("c", "", "inbox")
-	h.probe("inbox shows text, with control characters escaped", true, strings.Contains(text, "from stdin") && !strings.Contains(text, "\x1b"))
+	h.probe("inbox shows text, with control characters escaped", true, strings.Contains(text, secret) && !strings.Contains(text, "\x1b"))
 	text, _ = h.command("c", "", "inbox", "--json", "--ack")
 	var bodies []string
 	for line := range strings.Lines(text) {
@@ -37,7 +37,7 @@ func (h *hand) tryCommands() {
 		_ = json.Unmarshal([]byte(line), &m) // an empty body fails the probe
 		bodies = append(bodies, string(m.Body))
 	}
-	h.probe("inbox --json", []string{"red\x1b[31m", "once", "from stdin"}, bodies)
+	h.probe("inbox --json", []string{"red\x1b[31m", "once", secret}, bodies)
 	text, _ = h.command("c", "", "inbox", "--json")
 	h.probe("inbox --ack frees the messages", "", text)
 	text, status = h.command("a", "", "status", "--json")

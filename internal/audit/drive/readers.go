@@ -3,6 +3,7 @@ package drive
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,7 +49,7 @@ func (b *inbox) follow(ctx context.Context) {
 			listed = boots
 		} else if boots != listed || b.read(ctx, longPoll) < 0 {
 			sleep(ctx, retryAfter)
-		} else {
+		} else if !slices.Contains(b.Hoarders, b.node.name) {
 			b.acknowledge(ctx)
 		}
 	}

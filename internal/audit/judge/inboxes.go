@@ -54,7 +54,7 @@ func (j *judge) checkOrder() {
 		ends := [2]string{f.From, f.To}
 		if ahead := newest[ends]; ahead == nil || ahead.taken < f.taken {
 			newest[ends] = f
-		} else if f.accepted != nil && f.accepted.Done < ahead.taken && j.senderErased(f) == never {
+		} else if f.accepted != nil && f.read.ID == f.accepted.ID && f.accepted.Done < ahead.taken && j.senderErased(f) == never {
 			j.found(inOrder, j.forgot(f.To, f.arrived) || j.forgot(f.From, f.arrived), "%s was read at %s, after letter %d", f, at(f.arrived), ahead.index)
 		}
 	}
@@ -78,12 +78,13 @@ func (j *judge) checkListings() {
 		}
 		// Mail that only an absent friend holds may be missing for now. It must not be wrong.
 		blind := j.forgot(l.Node, l.At)
+		waiting := blind && len(j.inReach(l.Node, l.Begun-resumeWithin, l.At)) < len(j.friends[l.Node])
 		for i, r := range reads[l.Node] {
 			switch listed := slices.Contains(l.IDs, r.ID); {
 			case i < freed && listed && !j.inboxErased(l.Node, freedAt-readWithin, freedAt):
 				j.found(acksSurvive, blind, "%s listed %s at %s, which it had freed by %s", l.Node, r.ID, at(l.At), at(freedAt))
-			case i >= asked && r.At < l.Begun && !listed && !blind && !j.inboxErased(l.Node, r.At-readWithin, r.At):
-				j.found(unreadSurvives, false, "%s did not list %s at %s, which was read at %s", l.Node, r.ID, at(l.At), at(r.At))
+			case i >= asked && r.At < l.Begun && !listed && !waiting && !j.inboxErased(l.Node, r.At-readWithin, r.At):
+				j.found(unreadSurvives, blind, "%s did not list %s at %s, which was read at %s", l.Node, r.ID, at(l.At), at(r.At))
 			}
 		}
 	}

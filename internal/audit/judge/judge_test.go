@@ -142,6 +142,13 @@ var plants = []struct {
 	{floodDrains, func(s script) { s.flood().deliver(55.1) }},
 	{noDrops, func(s script) { s.Drops["b"] = 1 }},
 	{unreadSurvives, func(s script) { s.send(1, 9).deliver(2); s.restart("c", 5, "wipe"); s.list("c", 7) }},
+	{unreadSurvives, func(s script) {
+		s.send(1, 9).deliver(2)
+		s.cut("c", "d", 4, 50)
+		s.restart("c", 5, "wipe")
+		s.list("c", 7)
+		s.list("c", 81)
+	}},
 	{acksSurvive, func(s script) {
 		s.send(1, 9).deliver(2).Acks = []record.Ack{{At: sec(3), Node: "c", Reads: 1, OK: true}}
 		s.restart("c", 5, "wipe")

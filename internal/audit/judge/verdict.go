@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"strings"
+	"unicode"
 )
 
 // Verdict gives the counts, and then each broken check with up to that many examples. Findings at a blind node come
@@ -30,10 +31,20 @@ func (r Result) Verdict(examples int) string {
 			}
 			fmt.Fprintf(&b, "%s    [%s] %s: %d\n", heading, check.Promise, check.Rule, len(cases))
 			for _, what := range cases[:min(len(cases), examples)] {
-				fmt.Fprintf(&b, "      %s\n", strings.Trim(fmt.Sprintf("%q", what), `"`)) // a node wrote parts of it
+				fmt.Fprintf(&b, "      %s\n", printable(what))
 			}
 			heading = ""
 		}
 	}
 	return b.String()
+}
+
+// printable keeps what a node wrote from driving the terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return ' '
+	}, text)
 }

@@ -42,7 +42,7 @@ func (p *planner) storm(rate float64, flood bool) {
 }
 
 // loseDisks wipes or rolls back eight nodes that are no friends of each other. The first does not hear any friend
-// for 26 s after it, and the second loses its disk together with a friend.
+// for 26 s after it, and the second loses its disk together with a friend. Half of them acknowledge nothing.
 func (p *planner) loseDisks() {
 	var near []string
 	for i := range 8 {
@@ -61,6 +61,9 @@ func (p *planner) loseDisks() {
 			friend := pick(p, p.friends[node]...)
 			p.kill(friend, off, "wipe")
 			near = append(near, p.friends[friend]...)
+		}
+		if i%4 < 2 {
+			p.Hoarders = append(p.Hoarders, node)
 		}
 		p.kill(node, off, []string{"wipe", "rollback"}[i%2])
 	}

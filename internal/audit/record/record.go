@@ -16,13 +16,14 @@ type Time = time.Duration
 
 // A Network is one network's plan and record.
 type Network struct {
-	Name    string
-	Links   []Link
-	Faults  []Fault // in order of At
-	Letters []Letter
-	Flood   Flood
-	Busy    string // a name that is sent much, though far less than its links carry
-	End     Time   // until when clients follow the mail
+	Name     string
+	Links    []Link
+	Faults   []Fault // in order of At
+	Letters  []Letter
+	Flood    Flood
+	Busy     string   // a name that is sent much, though far less than its links carry
+	Hoarders []string // nodes whose clients acknowledge nothing
+	End      Time     // until when clients follow the mail
 
 	Reads     []Read  // by each inbox's one cursor, in its order
 	States    []State // from /v1/outcomes, in each node's order
@@ -119,7 +120,7 @@ type Ack struct {
 	OK    bool
 }
 
-// A Listing is a whole inbox, read without a cursor. Each boot gets one as soon as it serves.
+// A Listing is a whole inbox, read without a cursor. Each boot gets one as soon as it serves, and each node at the end.
 type Listing struct {
 	Begun, At Time // of its first page
 	Node      string

@@ -1,0 +1,61 @@
+package drive
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync/atomic"
+)
+
+// secret is in a body that crosses the tap.
+const secret = "a body from standard input"
+
+const tapMemory = 256 // packets
+
+// A tap passes the packets between two of the hand's nodes, and looks for the secret in them.
+type tap struct {
+	*net.UDPConn
+	packets, secrets atomic.Int64
+	faulty           atomic.Bool // it mixes each packet with a damaged copy and an old packet
+}
+
+func newTap(a, b netip.AddrPort) (*tap, error) {
+	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return nil, err
+	}
+	t := &tap{UDPConn: conn}
+	t.faulty.Store(true)
+	go t.pass(map[netip.AddrPort]netip.AddrPort{a: b, b: a})
+	return t, nil
+}
+
+// pass returns when the tap is closed. A packet that cannot be sent is lost, as on any link.
+func (t *tap) pass(other map[netip.AddrPort]netip.AddrPort) {
+	old, buffer := map[netip.AddrPort][][]byte{}, make([]byte, 1<<16)
+	for {
+		size, from, err := t.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			return
+		}
+		to, known := other[from]
+		if !known || size == 0 {
+			continue
+		}
+		packet := bytes.Clone(buffer[:size])
+		if t.packets.Add(1); bytes.Contains(packet, []byte(secret)) {
+			t.secrets.Add(1)
+		}
+		old[to] = append(old[to][max(0, len(old[to])-tapMemory):], packet)
+		packets := [][]byte{packet}
+		if t.faulty.Load() {
+			buffer[rand.IntN(size)] ^= 1 << rand.IntN(8)
+			packets = append(packets, buffer[:size], old[to][rand.IntN(len(old[to]))])
+			rand.Shuffle(len(packets), func(a, b int) { packets[a], packets[b] = packets[b], packets[a] })
+		}
+		for _, p := range packets {
+			_, _ = t.WriteToUDPAddrPort(p, to)
+		}
+	}
+}
