@@ -45,6 +45,7 @@ func simCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "the same seed gives the same report")
 	flags.IntVar(&options.Workers, "workers", 0, "threads to use, which never affects the result (default: to suit the machine)")
+	flags.IntVar(&options.PerCore, "nodes-per-core", 0, "model processors that this many nodes share (default: work takes no time)")
 	flags.StringVar(&cpuProfile, "cpuprofile", "", "write a profile of processor time to this `file`")
 	flags.StringVar(&memProfile, "memprofile", "", "write a profile of memory to this `file`")
 	return cmd

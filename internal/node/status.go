@@ -45,3 +45,6 @@ func (n *Node) Voltage(id wire.ID) field.Level { return n.relay.Fields.Level(id)
 
 // LandmarkID names the field that this node holds as a landmark. It is zero if the node is none.
 func (n *Node) LandmarkID() wire.ID { return n.relay.Landmark }
+
+// AdvertsSent is the one of Status, for a caller who asks often.
+func (n *Node) AdvertsSent() uint64 { return n.relay.Fields.AdvertsSent }

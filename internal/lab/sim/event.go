@@ -14,6 +14,7 @@ const (
 	alarmRings
 	syncEnds
 	clientActs
+	turnComes
 )
 
 // An event is something that will happen to one station.

@@ -92,6 +92,7 @@ func (s *station) Transmit(to netip.AddrPort, packet []byte) {
 	if i < 0 {
 		return
 	}
+	s.spend(sendCost)
 	p := s.ports[i]
 	arrivals, copies := p.out.Send(s.shard.now, packet)
 	for _, at := range arrivals[:copies] {

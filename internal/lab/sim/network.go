@@ -31,6 +31,7 @@ const (
 type Options struct {
 	Seed     uint64
 	Workers  int            // threads, or 0 to suit the machine and the network; it never affects a result
+	PerCore  int            // nodes that share each modelled processor core, or 0 for work that takes no time
 	Repeats  bool           // clients use idempotency keys, and repeat a row whose answer was lost until it is accepted
 	Progress func(Progress) // optional; called between steps, on the caller's goroutine
 }
@@ -78,6 +79,9 @@ func build(names []identity.Name, links []Link, options Options) (*Network, erro
 	}
 	if options.Workers <= 0 {
 		n.options.Workers = max(1, min(runtime.GOMAXPROCS(0), len(n.stations)/nodesPerWorker))
+	}
+	if options.PerCore > 0 {
+		shareProcessors(n.stations, options.PerCore)
 	}
 	n.enrol()
 	n.divide()

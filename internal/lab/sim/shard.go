@@ -81,6 +81,11 @@ func (s *shard) run(end time.Duration) {
 func partition(stations []*station, links []*duplex, shards []*shard) {
 	const negligible = 100 * time.Microsecond
 	groups := newGroups(len(stations))
+	for i := 1; i < len(stations); i++ {
+		if p := stations[i].processor; p != nil && p == stations[i-1].processor {
+			groups.join(i-1, i)
+		}
+	}
 	largest := len(stations) / len(shards) / 2
 	for _, l := range slices.SortedStableFunc(slices.Values(links), func(a, b *duplex) int {
 		return cmp.Compare(a.leastLatency(), b.leastLatency())

@@ -44,7 +44,9 @@ type station struct {
 	// What every event touches comes first.
 	shard      *shard
 	node       *node.Node // nil while killed, and from a start until the first event
+	processor  *processor // nil if work takes no time
 	state      runState
+	awaitsTurn bool
 	deaf       uint64        // a bit for each port whose incoming direction is cut
 	booted     time.Duration // the origin of the node's monotonic clock
 	wake       time.Duration // when the node wants Advance
@@ -62,6 +64,7 @@ type station struct {
 	self  identity.Self
 	dice  *rand.Rand
 	alarm event
+	turn  event
 	boots uint32
 
 	*disk.Memory
@@ -74,7 +77,7 @@ type station struct {
 	clockError  time.Duration
 	clockFrozen bool
 
-	held      []*event // what came while it was paused
+	held      []*event // what came while it was paused, or waited for its turn
 	heldBytes int
 
 	running     upSince
@@ -103,24 +106,37 @@ func (s *station) handle(e *event) {
 		e.act()
 	case e.kind == alarmRings:
 		s.ring()
+	case e.kind == turnComes:
+		s.takeTurn()
 	case e.kind == syncEnds && e.boot != s.boots:
+	case e.kind == packetArrives && (s.state == killed || s.deaf>>e.port&1 == 1):
+		releasePacketEvent(e)
 	case s.state == paused:
 		s.hold(e)
-	case e.kind == syncEnds:
-		s.endSync()
+	case s.processor != nil:
+		s.hold(e)
+		s.awaitTurn()
 	default:
-		if s.state == running && s.deaf>>e.port&1 == 0 {
-			s.process().Receive(s.clock(), e.from.addrPort(), e.packet)
-			s.advance()
-		}
-		releasePacketEvent(e)
+		s.take(e)
+		s.advance()
 	}
+}
+
+// take gives a running node a packet, or the end of a sync.
+func (s *station) take(e *event) {
+	if e.kind == syncEnds {
+		s.endSync()
+		return
+	}
+	s.spend(receiveCost)
+	s.process().Receive(s.clock(), e.from.addrPort(), e.packet)
+	releasePacketEvent(e)
 }
 
 func (s *station) hold(e *event) {
 	if e.kind == packetArrives {
 		cost := len(e.packet) + socketOverhead
-		if s.deaf>>e.port&1 == 1 || s.heldBytes+cost > socketBuffer {
+		if s.heldBytes+cost > socketBuffer {
 			releasePacketEvent(e)
 			return
 		}
@@ -144,6 +160,7 @@ func (s *station) process() *node.Node {
 		panic(err)
 	}
 	s.node = made
+	s.spend(bootCost)
 	return made
 }
 
@@ -200,6 +217,8 @@ func (s *station) ring() {
 	case s.state != running:
 	case s.wake > s.shard.now:
 		s.wakeAt(s.wake)
+	case s.processor != nil:
+		s.awaitTurn()
 	default:
 		s.advance()
 	}
@@ -208,6 +227,7 @@ func (s *station) ring() {
 // Commit implements node.Host.
 func (s *station) Commit(changes []disk.Change) {
 	s.writes++
+	s.spend(commitCost)
 	s.Memory.Commit(changes)
 	s.schedule(s.shard.now+syncTime, &event{kind: syncEnds, boot: s.boots})
 }
@@ -222,7 +242,6 @@ func (s *station) endSync() {
 		s.damaged = false
 	}
 	s.node.Synced(s.clock(), err)
-	s.advance()
 }
 
 // Wall implements node.Host.
