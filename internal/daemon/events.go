@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -69,7 +70,12 @@ func (d *daemon) setAlarm(at time.Duration) {
 	}
 }
 
-func (d *daemon) ring() { d.event(func(time.Duration) { d.alarmAt = notSet }) }
+// ring lets the socket's reader go first. A process that was kept waiting would otherwise miss the acknowledgements
+// that are already there, and send everything again.
+func (d *daemon) ring() {
+	runtime.Gosched()
+	d.event(func(time.Duration) { d.alarmAt = notSet })
+}
 
 func (d *daemon) receive(burst []datagram) {
 	d.event(func(now time.Duration) {

@@ -13,7 +13,7 @@ const (
 	ipHeaders = 28
 
 	// A link is pinged after this long without a packet. Traffic finds a cut far sooner.
-	heartbeat = 3200 * time.Millisecond
+	heartbeat = 3600 * time.Millisecond
 	// The end that pinged last waits this much longer, so that the two take turns and both get to measure.
 	heartbeatTurn = 400 * time.Millisecond
 

@@ -27,6 +27,7 @@ type handshake struct {
 	knocked  netip.AddrPort
 
 	incoming []byte // the last dial that passed its check
+	spent    []byte // the same, from before this session opened
 	answer   []byte
 	offered  *session
 
@@ -86,7 +87,7 @@ func (l *Link) dial(now time.Duration) time.Duration {
 	}
 	// A link that is known to be lossy needs more tries in the same time.
 	wait = max(firstRedial, time.Duration(float64(wait)*(1-l.meter.failureRate())))
-	h.redialAt = now + wait + l.set.jitter(wait/4)
+	h.redialAt = now + wait + l.set.Stall(now) + l.set.jitter(wait/4)
 	return h.redialAt
 }
 
@@ -116,6 +117,9 @@ func (l *Link) mayCheck(now time.Duration, message []byte) bool {
 
 func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, message []byte) bool {
 	h := &l.handshake
+	if l.session != nil && h.spent != nil && bytes.Equal(message, h.spent) { // a repeat that was held up
+		return true
+	}
 	repeated := h.incoming != nil && bytes.Equal(message, h.incoming)
 	if !repeated {
 		if !l.mayCheck(now, message) {
@@ -131,7 +135,7 @@ func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, message []byt
 		if l.set.handler.Transmit(from, h.answer); repeated && from == l.Address() {
 			l.set.handler.Transmit(from, h.answer) // the last was lost, so this one may be too
 		}
-	case l.session == nil || now-h.openedAt > time.Second: // else it crossed the dial that opened this session
+	case l.session == nil || now-h.openedAt > time.Second+l.set.Stall(now): // else it crossed the dial that opened this session
 		h.knocked, h.dials, h.redialAt = from, 0, now
 		l.dial(now)
 		l.set.Wake(l.Slot)

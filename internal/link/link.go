@@ -32,6 +32,8 @@ type Link struct {
 	ID     wire.ID
 	Friend identity.Certificate
 	Deaths uint64
+	// JoinedAt is when the link last joined the circuit.
+	JoinedAt time.Duration
 
 	set        *Set
 	state      State
@@ -98,9 +100,12 @@ func (l *Link) advance(now time.Duration) time.Duration {
 	}
 	l.expire(now)
 	l.judge(now)
+	if l.unwitnessed(now) {
+		l.set.callWitness(now)
+	}
 	next := l.flush(now)
 	// A friend that has restarted and can't dial must not wait for a long link's patience to run out.
-	if s := l.session; l.handshake.outgoing != nil || l.state == Out && s.misses > 0 && now-s.silentSince > sessionPatience {
+	if s := l.session; l.handshake.outgoing != nil || l.state == Out && s.misses > 0 && now-s.silentSince > sessionPatience+2*l.set.Stall(now) {
 		next = min(next, l.dial(now))
 	}
 	return next
@@ -109,14 +114,15 @@ func (l *Link) advance(now time.Duration) time.Duration {
 // abandoned is also true when this node wakes from a long pause, so that it spreads no stale voltages.
 func (l *Link) abandoned(now time.Duration) bool {
 	s := l.session
-	patience := min(max(sessionPatience, patientTries*l.meter.timeout()), longestPatience)
+	patience := min(max(sessionPatience, patientTries*l.meter.timeout()), longestPatience) + 4*l.set.Stall(now)
 	return now-s.heardAt > heartbeat+patience ||
 		l.state == Out && s.misses > 0 && now-s.silentSince > patience
 }
 
 func (l *Link) silent(now time.Duration) bool {
 	s := l.session
-	return s.misses > 0 && now-s.silentSince >= leastSilence+2*l.set.Stall(now) && s.misses >= l.meter.unlikelyMisses(deathChance)
+	return s.misses > 0 && now-s.silentSince >= leastSilence+2*l.set.Stall(now) && s.misses >= l.meter.unlikelyMisses(deathChance) &&
+		!l.unwitnessed(now)
 }
 
 // judge brings the state and the expected delay up to date.
@@ -133,7 +139,7 @@ func (l *Link) judge(now time.Duration) {
 	moved := false
 	if s.measured && s.samples >= firstSamples {
 		delay := l.meter.expectedDelay()
-		if moved = l.delay == 0 || (delay-l.delay).Abs() > max(3*time.Millisecond, l.delay/4); moved {
+		if moved = l.delay == 0 || (delay-l.delay).Abs() > max(3*time.Millisecond, l.delay/4, l.set.Lag(now)); moved {
 			l.delay = max(delay, time.Microsecond)
 		}
 	}
@@ -147,6 +153,9 @@ func (l *Link) enter(now time.Duration, state State) {
 	if l.state.InCircuit() && !state.InCircuit() {
 		l.Deaths++
 		l.flaps, l.diedAt = 1+l.flaps*math.Exp2(-float64(now-l.diedAt)/float64(flapHalfLife)), now
+	}
+	if state.InCircuit() && !l.state.InCircuit() {
+		l.JoinedAt = now
 	}
 	l.state = state
 	l.set.handler.Changed(now, l.Slot)
@@ -174,7 +183,7 @@ func (l *Link) open(now time.Duration, s *session) {
 		s.samples = firstSamples - 1
 	}
 	l.session, l.pacer.window = s, firstWindow
-	l.handshake = handshake{checkedAt: l.handshake.checkedAt, openedAt: now}
+	l.handshake = handshake{checkedAt: l.handshake.checkedAt, openedAt: now, spent: l.handshake.incoming}
 	l.enter(now, Out)
 	l.set.Wake(l.Slot)
 }

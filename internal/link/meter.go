@@ -14,7 +14,8 @@ type meter struct {
 	periodSamples      int
 	agreeing           int // of those, the ones close to the least
 	believedAt         time.Duration
-	crowded            int // samples in a row that met a queue of this node's making
+	crowded            int  // samples in a row that met a queue of this node's making
+	late               bool // the last sample with no queue of this node's making was well over the base
 
 	smooth, vary time.Duration
 	tries, fails float64 // round trips, fading
@@ -27,7 +28,7 @@ const (
 )
 
 // sample takes a round trip, less the time that the packet itself spent going onto the wire.
-func (m *meter) sample(now, rtt time.Duration, alone bool) {
+func (m *meter) sample(now, rtt time.Duration, alone bool, mostLate func() bool) {
 	rtt = max(rtt, time.Microsecond)
 	if m.smooth == 0 {
 		m.smooth, m.vary, m.least, m.leastBefore, m.periodAt = rtt, rtt/4, rtt, rtt, now
@@ -36,7 +37,7 @@ func (m *meter) sample(now, rtt time.Duration, alone bool) {
 	m.smooth += (rtt - m.smooth) / 8
 	if m.crowded++; alone {
 		if m.periodSamples >= samplesPerPeriod && now-m.periodAt >= basePeriod {
-			m.endPeriod(now, rtt)
+			m.endPeriod(now, rtt, mostLate())
 		}
 		switch slack := m.least/8 + time.Millisecond; {
 		case rtt < m.least-slack:
@@ -44,14 +45,15 @@ func (m *meter) sample(now, rtt time.Duration, alone bool) {
 		case rtt < m.least+slack:
 			m.agreeing++
 		}
-		m.periodSamples, m.crowded = m.periodSamples+1, 0
+		m.periodSamples, m.crowded, m.late = m.periodSamples+1, 0, rtt > m.base()+m.base()/8+time.Millisecond
 	}
 	m.least = min(m.least, rtt)
 }
 
-// endPeriod believes a longer delay if most samples agreed on it. One that came with jitter must last much longer.
-func (m *meter) endPeriod(now, rtt time.Duration) {
-	if m.least <= m.leastBefore || 2*m.agreeing > m.periodSamples || now-m.believedAt >= jitteryPeriod {
+// endPeriod believes a longer delay if most samples agreed on it. One that came with jitter, or to most of the node's
+// links together, must last much longer.
+func (m *meter) endPeriod(now, rtt time.Duration, mostLate bool) {
+	if m.least <= m.leastBefore || 2*m.agreeing > m.periodSamples && !mostLate || now-m.believedAt >= jitteryPeriod {
 		m.leastBefore, m.believedAt = m.least, now
 	}
 	m.least, m.periodAt, m.periodSamples, m.agreeing = rtt, now, 0, 0

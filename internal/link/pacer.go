@@ -8,6 +8,8 @@ type pacer struct {
 	kbitPerS int // 0 if not known
 	free     time.Duration
 	window   int
+	wakeAt   time.Duration // when it last asked to be called again, or 0
+	late     time.Duration // how long after that it was
 }
 
 const (
@@ -15,6 +17,7 @@ const (
 	firstWindow  = 3 * MaxPacket
 	targetQueue  = 45 * time.Millisecond // one full packet on the slowest usual radio
 	pacingLeeway = 2 * time.Millisecond  // timers are no finer
+	longestBurst = 40 * time.Millisecond
 )
 
 func (p *pacer) rate() int {
@@ -39,8 +42,22 @@ func (p *pacer) charge(now time.Duration, size int) (wait time.Duration) {
 	return wait
 }
 
-// opens is when the next parcel may go.
-func (p *pacer) opens() time.Duration { return p.free - pacingLeeway }
+// woken begins a turn of sending. A node that gets the processor late must send enough to last until its next turn,
+// or a link would carry one packet a turn whatever its rate.
+func (p *pacer) woken(now time.Duration) {
+	if p.late = 0; p.wakeAt != 0 {
+		p.late, p.wakeAt = min(max(0, now-p.wakeAt), longestBurst), 0
+	}
+}
+
+// closed reports whether the next parcel must wait, and until when.
+func (p *pacer) closed(now time.Duration) (until time.Duration, closed bool) {
+	if p.free-pacingLeeway-p.late <= now {
+		return 0, false
+	}
+	p.wakeAt = p.free - pacingLeeway
+	return p.wakeAt, true
+}
 
 // acknowledged adapts the window to the queue that a packet of that size met.
 func (p *pacer) acknowledged(size, inFlight int, queue time.Duration) {

@@ -30,7 +30,8 @@ const (
 	hasAck                // acknowledges packets
 	promptAck             // the newest of them arrived just now, so the round trip is a true sample
 	hasParcel
-	knownFlags = hasParcel<<1 - 1
+	sharedAck  // answers several packets that were read together, so the earlier ones had no answer to lose
+	knownFlags = sharedAck<<1 - 1
 )
 
 // A frame is the plain text of a sealed packet. Numbers travel as their low 16 bits.

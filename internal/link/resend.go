@@ -28,7 +28,7 @@ type flight struct {
 }
 
 const (
-	missedFlightMemory = 3 * time.Second
+	missedFlightMemory = 4 * longestStall
 	mostMissedFlights  = 2 * parcelSpan
 )
 
@@ -61,10 +61,10 @@ func (l *Link) flush(now time.Duration) time.Duration {
 	return next
 }
 
-// probeGap slows the pings once a link has been given up.
+// probeGap slows the pings once a link has been given up, and more as the silence lasts.
 func (l *Link) probeGap(now time.Duration) time.Duration {
 	if l.state == Out && l.silent(now) {
-		return 200 * time.Millisecond
+		return min(max(200*time.Millisecond, (now-l.session.silentSince)/4), heartbeat)
 	}
 	return 0
 }
@@ -74,17 +74,18 @@ func (l *Link) sendParcels(now time.Duration) (again time.Duration) {
 	if s.samples < firstSamples || l.state == Out && s.misses > 0 {
 		return wire.Never
 	}
+	l.pacer.woken(now)
 	for _, c := range s.unacked {
 		if c.resend {
-			if l.pacer.opens() > now {
-				return l.pacer.opens()
+			if until, closed := l.pacer.closed(now); closed {
+				return until
 			}
 			l.launch(now, c)
 		}
 	}
 	for (s.inFlight == 0 || s.inFlight < l.pacer.window && !l.meter.wantsQuiet()) && (len(s.unacked) == 0 || s.lastSeq-s.unacked[0].seq < parcelSpan) {
-		if l.pacer.opens() > now {
-			return l.pacer.opens()
+		if until, closed := l.pacer.closed(now); closed {
+			return until
 		}
 		parcel, again := l.set.handler.Next(now, l.Slot)
 		if parcel.Bytes == nil {
@@ -106,8 +107,14 @@ func (l *Link) launch(now time.Duration, c *carried) time.Duration {
 	}
 	sentAt := now + l.transmit(now, f, mail)
 	airtime := l.pacer.airtime(len(f.parcel))
-	timeout := l.meter.timeout()
+	timeout := max(l.meter.timeout(), l.meter.base()+3*l.set.Lag(now))
 	deadline := sentAt + airtime + timeout + timeout*time.Duration(min(s.misses, 8))/8
+	if s.misses > 0 || s.samples == 0 { // a stall must not multiply the tries
+		deadline += l.set.Stall(now)
+	}
+	if l.unwitnessed(now) {
+		deadline += max(0, now-s.silentSince) / 2
+	}
 	if l.pacer.kbitPerS > 0 {
 		sentAt += airtime
 	}
@@ -149,9 +156,10 @@ func (l *Link) acknowledge(now time.Duration, ack frame) {
 		if f.number > newest || age > 32 || age > 0 && ack.earlier>>(age-1)&1 == 0 {
 			return false
 		}
+		l.set.answered = max(l.set.answered, f.sentAt)
 		// A missed packet that only a later acknowledgement names was not late: its own was lost.
 		if answered = true; age == 0 && ack.flags&promptAck != 0 {
-			if f.missed {
+			if f.missed || ack.flags&sharedAck != 0 {
 				misses = 0
 			}
 			l.measure(now, f)
@@ -175,12 +183,20 @@ func (l *Link) measure(now time.Duration, f flight) {
 	if rtt < 0 { // the link is faster than its nominal rate
 		rtt = l.meter.base()
 	}
-	l.meter.sample(now, rtt, f.alone)
+	l.meter.sample(now, rtt, f.alone, l.set.mostLate)
 	l.session.samples++
-	if f.missed {
-		l.set.noteStall(now, rtt-l.meter.base()-l.pacer.airtime(f.size))
+	late := rtt - l.meter.base()
+	if !l.RateKnown() {
+		late -= l.pacer.airtime(f.size)
 	}
-	l.pacer.acknowledged(f.size, l.session.inFlight, rtt-l.meter.base())
+	if f.missed {
+		l.set.noteStall(now, late)
+	}
+	if f.alone {
+		l.set.noteLag(now, late)
+	}
+	// A smaller window would not shorten a wait for the processor, and the queue behind it would raise prices.
+	l.pacer.acknowledged(f.size, l.session.inFlight, rtt-l.meter.base()-2*l.set.Lag(now))
 }
 
 func (l *Link) release(c *carried) {

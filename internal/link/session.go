@@ -62,6 +62,9 @@ func (l *Link) transmit(now time.Duration, f frame, mail bool) (wait time.Durati
 		if s.owed > 0 {
 			f.flags |= promptAck
 		}
+		if s.owed > 1 {
+			f.flags |= sharedAck
+		}
 	}
 	first := byte(version | kindSealed)
 	if mail || s.owedMail && f.flags&wantsAck == 0 {

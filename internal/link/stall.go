@@ -5,28 +5,92 @@ import (
 	"time"
 )
 
-// A machine that is short of processor time holds up packets on all of its links. If they were given up for that,
-// the repairs would take more processor time. So the node remembers how late its overdue packets were answered.
+// A machine that is short of processor time holds up packets on all of its links. If they were given up for that, or
+// tried again at the usual pace, the shortage would feed on itself. So the node remembers how late it was answered.
 const (
-	longestStall  = 2 * time.Second
-	stallHalfLife = 10 * time.Second
+	longestStall  = 5 * time.Second
+	stallHalfLife = 6 * time.Second
+	lagHalfLife   = 2 * time.Second
+	leastLag      = 2 * time.Millisecond
+
+	// The first that a node sees of a stall is silence on every link that it uses. So a silent link is given up only
+	// once a witness, which is any other link, has answered since, or else after this long.
+	unwitnessedSilence = 2500 * time.Millisecond
+	witnessGap         = 120 * time.Millisecond
 )
 
-type stall struct {
-	length, at time.Duration
-}
+// A fading is a length of time that is forgotten by halves.
+type fading struct{ length, at time.Duration }
 
-// Stall is how long packets have lately been held up on their way, without being lost.
-func (s *Set) Stall(now time.Duration) time.Duration {
-	if s.stall.length == 0 || now-s.stall.at > 10*stallHalfLife {
+func (f fading) left(now, halfLife time.Duration) time.Duration {
+	if f.length == 0 || now-f.at > 10*halfLife {
 		return 0
 	}
-	return time.Duration(float64(s.stall.length) * math.Exp2(-float64(now-s.stall.at)/float64(stallHalfLife)))
+	return time.Duration(float64(f.length) * math.Exp2(-float64(now-f.at)/float64(halfLife)))
 }
+
+// Stall is how long packets have lately been held up at worst, without being lost.
+func (s *Set) Stall(now time.Duration) time.Duration { return s.stall.left(now, stallHalfLife) }
+
+// Lag is how long most packets are being held up, by something other than a queue of this node's making.
+func (s *Set) Lag(now time.Duration) time.Duration { return s.lag.left(now, lagHalfLife) }
 
 // noteStall moves half way, so that one friend's pause counts for less than a stall of all.
 func (s *Set) noteStall(now, late time.Duration) {
 	if length := s.Stall(now); late > length {
-		s.stall = stall{(length + min(late, longestStall)) / 2, now}
+		s.stall = fading{(length + min(late, longestStall)) / 2, now}
+	}
+}
+
+// noteLag falls faster than it rises, and never rises for the jitter or the wrong rate of one link.
+func (s *Set) noteLag(now, late time.Duration) {
+	if lag := s.Lag(now); late < lag {
+		s.lag = fading{lag - (lag-max(0, late))/4, now}
+	} else if late > leastLag && s.mostLate() {
+		s.lag = fading{lag + (min(late, longestStall)-lag)/8, now}
+	}
+}
+
+// mostLate reports whether most links, and at least three, took longer than usual over their last round trip.
+func (s *Set) mostLate() bool {
+	late, prompt := 0, 0
+	for l := range s.All() {
+		if l.state.InCircuit() && l.meter.late {
+			late++
+		} else if l.state.InCircuit() {
+			prompt++
+		}
+	}
+	return late > max(2, prompt)
+}
+
+// unwitnessed reports whether the link's silence may yet be a stall of all.
+func (l *Link) unwitnessed(now time.Duration) bool {
+	since := l.session.silentSince
+	if l.state != Doubtful || l.set.answered > since || now-since >= unwitnessedSilence {
+		return false
+	}
+	for other := range l.set.All() {
+		if other != l && other.state.InCircuit() {
+			return true
+		}
+	}
+	return false
+}
+
+// callWitness pings the working link that was last heard from.
+func (s *Set) callWitness(now time.Duration) {
+	if now < s.witnessAt {
+		return
+	}
+	var best *Link
+	for l := range s.All() {
+		if l.state == Up && (best == nil || l.session.heardAt > best.session.heardAt) {
+			best = l
+		}
+	}
+	if s.witnessAt = now + witnessGap; best != nil {
+		best.session.pingAt = now
+		s.Wake(best.Slot)
 	}
 }
