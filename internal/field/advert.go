@@ -105,6 +105,19 @@ func (t *Table) mark(r uint16, slot int, what cell, by time.Duration) {
 	*c |= what | queued
 }
 
+// urge is like mark, for news that may have to cross the whole network before mail can: a landmark's front, and a
+// new epoch for one who asked.
+func (t *Table) urge(now time.Duration, r uint16, slot int, what cell) {
+	t.mark(r, slot, what, now)
+	if p := &t.ports[slot]; p.drop > 0 && !p.urgent {
+		p.urgent = true
+		t.wake(slot)
+	}
+}
+
+// Urgent reports whether some of the news for a slot has far to go.
+func (t *Table) Urgent(slot int) bool { return t.ports[slot].urgent }
+
 // Untold is the number of fields on which the friend in a slot is behind.
 func (t *Table) Untold(slot int) int { return len(t.ports[slot].queue) }
 
@@ -148,7 +161,7 @@ func (t *Table) Tell(slot int, b []byte, limit int) []byte {
 		*c &^= stale | asking | queued
 	}
 	if len(p.queue) == 0 {
-		p.queue = nil
+		p.queue, p.urgent = nil, false
 	}
 	return b
 }

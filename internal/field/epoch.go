@@ -121,7 +121,7 @@ func (t *Table) hearRequest(now time.Duration, r uint16, slot int, epoch uint32)
 	switch {
 	case w.said == None: // the asker will hear of the withdrawal
 	case newer(w.epoch, epoch):
-		t.mark(r, slot, stale, now)
+		t.urge(now, r, slot, stale)
 	default:
 		q := t.openRequest(now, r, epoch)
 		q.askers |= 1 << slot
@@ -143,7 +143,7 @@ func (t *Table) enterEpoch(now time.Duration, r uint16, epoch uint32) {
 		return
 	}
 	for askers := t.requests[i].askers; askers != 0; askers &= askers - 1 {
-		t.mark(r, bits.TrailingZeros64(askers), stale, now)
+		t.urge(now, r, bits.TrailingZeros64(askers), stale)
 	}
 	if newer(epoch, t.requests[i].epoch) {
 		t.requests = slices.Delete(t.requests, i, i+1)

@@ -76,7 +76,9 @@ func (t *Table) say(now time.Duration, r uint16, level Level) {
 		t.LandmarkChanges++
 	}
 	for slot, c := range t.cellsOf(r) {
-		if c&told != 0 || t.audible(r, slot) {
+		if was == None && level != None && w.id.Landmark() && c.level() == None {
+			t.urge(now, r, slot, stale)
+		} else if c&told != 0 || t.audible(r, slot) {
 			t.mark(r, slot, stale, now+haste(was, level, c.level()))
 		}
 	}

@@ -55,6 +55,7 @@ func (c cell) level() Level { return Level(c & levelMask) }
 // A port is this node's end of a link.
 type port struct {
 	drop   Level // the cable's length; 0 until the friend can be told things
+	urgent bool  // the queue holds news that has far to go
 	tellBy time.Duration
 	queue  []uint16
 }

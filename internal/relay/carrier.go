@@ -17,14 +17,6 @@ const (
 )
 
 const (
-	// One batch of adverts is on a link at a time, which keeps them in order. This gap lets changes merge.
-	advertGap = 20 * time.Millisecond
-	// The gap grows by up to this much while packets are held up, since each batch costs processor time.
-	longestAdvertGap = 250 * time.Millisecond
-	// A batch takes about this long on the wire at most, since mail waits behind it.
-	advertAirtimeMS = 12
-	leastBatch      = 300
-
 	// A body that waited this long in one node tells its sender to slow down.
 	congestedAfter = 150 * time.Millisecond
 
@@ -34,9 +26,6 @@ const (
 // carrier is the relay as its links see it.
 type carrier Relay
 
-// batch is the Owner of a parcel of adverts.
-type batch struct{}
-
 func (c *carrier) Transmit(to netip.AddrPort, packet []byte) { c.host.Transmit(to, packet) }
 
 func (c *carrier) Next(now time.Duration, slot int) (link.Parcel, time.Duration) {
@@ -44,17 +33,9 @@ func (c *carrier) Next(now time.Duration, slot int) (link.Parcel, time.Duration)
 	if parcel := port.pressure.next(r.load.gate); parcel != nil {
 		return link.Parcel{Bytes: parcel, Mail: true}, 0
 	}
-	again := wire.Never
-	if !port.telling && r.Fields.Untold(slot) > 0 {
-		if again = max(port.tellAt, r.Fields.TellBy(slot)); again <= now {
-			limit := min(link.MaxParcel, max(leastBatch, r.Links.At(slot).KbitPerS()*advertAirtimeMS/8))
-			room := min(limit, 1+r.Fields.Untold(slot)*field.MaxAdvert)
-			b := r.Fields.Tell(slot, append(make([]byte, 0, room), parcelAdverts), limit)
-			if again = wire.Never; len(b) > 1 {
-				port.telling, port.tellAt = true, now+advertGap+min(r.Links.Stall(now)/4, longestAdvertGap)
-				return link.Parcel{Bytes: b, Owner: batch{}}, 0
-			}
-		}
+	adverts, again := r.nextAdverts(now, slot)
+	if adverts != nil {
+		return link.Parcel{Bytes: adverts, Owner: batch{}}, 0
 	}
 	if p := r.dequeue(now, slot); p != nil {
 		return link.Parcel{Bytes: r.wrap(now, slot, p), Mail: !p.Upkeep, Owner: p}, 0

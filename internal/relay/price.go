@@ -127,6 +127,9 @@ func (r *Relay) reprice(now time.Duration) {
 		if p.ready > 0 && t.waited != wire.Never { // this holds even if the nominal rate is far too high
 			wait = max(wait, t.waited)
 		}
+		if r.passingRush(now, l) {
+			use, wait = min(use, targetUse), 0
+		}
 		was := t.Nepers
 		if t.Step(use, wait) {
 			r.priceAt = now + PriceStep

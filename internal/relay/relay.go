@@ -68,9 +68,8 @@ type port struct {
 	toll   toll
 	credit float64 // the rotor's: bytes that this link is owed
 
-	telling  bool          // a batch of adverts is on its way
-	tellAt   time.Duration // the earliest time for the next
-	heardSeq uint32        // the parcel that brought the friend's last batch
+	teller
+	heardSeq uint32 // the parcel that brought the friend's last batch
 	pressure
 }
 
