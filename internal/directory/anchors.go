@@ -45,6 +45,7 @@ type anchoring struct {
 	margin    field.Level // reach, less the furthest distance, that proved enough
 	usual     field.Level // the furthest distance lately confirmed; it falls only slowly
 	settled   bool
+	tested    bool // hellos have run their course once
 
 	candidates  []anchor // the last choice, which waits for stillness
 	movedAt     time.Duration
@@ -114,7 +115,7 @@ func (d *Directory) anchor(now time.Duration) time.Duration {
 		if len(a.chosen) == 0 {
 			adoptAt = max(adoptAt, a.firstHeard+d.electionLeft())
 		}
-		if adoptAt <= now {
+		if adoptAt += d.slowness(now); adoptAt <= now {
 			a.moving, adoptAt = false, wire.Never
 			d.adopt(now)
 		}
@@ -124,6 +125,7 @@ func (d *Directory) anchor(now time.Duration) time.Duration {
 	}
 	// Confirming goes on while voltages move, since they may never stop.
 	next := min(d.narrow(now), d.confirm(now))
+	a.tested = a.tested || a.settled
 	a.settled = a.settled && !a.moving
 	return min(adoptAt, next)
 }

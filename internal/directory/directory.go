@@ -120,8 +120,11 @@ func (d *Directory) Digest() uint64 { return d.digest }
 
 // Settled reports whether this node can be found by name, and has no change of role ahead.
 func (d *Directory) Settled() bool {
-	return d.election.wantedSince == wire.Never && d.anchoring.settled && d.registrar.settled
+	return d.election.wantedSince == wire.Never && d.anchoring.tested && d.addressable() && d.registrar.settled
 }
+
+// Still reports whether this node's anchors are all that they should be, with no change in sight.
+func (d *Directory) Still() bool { return d.anchoring.settled }
 
 // Bytes is about the memory that records and landmark lists take.
 func (d *Directory) Bytes() int {
@@ -188,6 +191,12 @@ func (d *Directory) distance(landmark wire.ID) field.Level {
 // roundTrip is a generous time for an answer from a landmark.
 func (d *Directory) roundTrip(landmark wire.ID) time.Duration {
 	return min(2*d.distance(landmark).Travel(), 20*time.Second)
+}
+
+// slowness is added to every wait for word from afar, so that a shortage of processor time causes no more work.
+func (d *Directory) slowness(now time.Duration) time.Duration {
+	const hops = 10
+	return min(hops*d.relay.Links.Lag(now)+d.relay.Links.Stall(now), 6*time.Second)
 }
 
 func (d *Directory) jitter(span time.Duration) time.Duration {

@@ -71,12 +71,12 @@ func TestLosingALandmarkMovesOnlyItsOwnRecords(t *testing.T) {
 	fewer, moved := &Directory{landmarks: all.landmarks[1:]}, 0
 	for id := range wire.ID(5000) {
 		kept := slices.DeleteFunc(all.homesOf(id), func(home wire.ID) bool { return home == all.landmarks[0] })
-		if moved += homes - len(kept); !slices.Equal(kept, fewer.homesOf(id)[:len(kept)]) {
+		if moved += allHomes - len(kept); !slices.Equal(kept, fewer.homesOf(id)[:len(kept)]) {
 			t.Fatalf("the homes of %d changed for no reason", id)
 		}
 	}
-	if moved < 230 || moved > 370 {
-		t.Errorf("one landmark in 50 held %d of 15,000 records", moved)
+	if moved < 5000*allHomes/50*23/30 || moved > 5000*allHomes/50*37/30 {
+		t.Errorf("one landmark in 50 held %d of %d records", moved, 5000*allHomes)
 	}
 }
 

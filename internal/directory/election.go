@@ -23,7 +23,8 @@ const (
 	remoteDoublings = 9 // covers a town
 	remoteBeyond    = 10 * field.Neper
 	lateWait        = 1500 * time.Millisecond
-	doublings       = 20 // covers a million nodes
+	notableGrowth   = 1.25 // of the estimate
+	doublings       = 20   // covers a million nodes
 	// The first few ranks give a rough estimate. A node that it turns away for no longer than this keeps its turn.
 	keepTurnFor = 3 * time.Second
 
@@ -45,6 +46,7 @@ type election struct {
 	lapsedSince time.Duration // wantedSince as it was then
 	estimate    float64
 	estimateAt  time.Duration
+	grewAt      time.Duration
 	size        float64 // the largest lately estimated
 	sizeAt      time.Duration
 }
@@ -66,6 +68,9 @@ func highestRank(size float64) float64 { return landmarksPerRoot / math.Sqrt(siz
 func (e *election) noteSize(now time.Duration, size float64) {
 	if now-e.sizeAt >= sizeMemory {
 		e.size = 0
+	}
+	if size > notableGrowth*e.estimate {
+		e.grewAt = now
 	}
 	if size != e.estimate {
 		if now-e.estimateAt >= sizeHolds && e.estimate >= e.size {
@@ -91,11 +96,12 @@ func (d *Directory) elect(now time.Duration) time.Duration {
 		wanted, wait = true, rankWait(mine, remoteDoublings)
 	default:
 		wanted, again = d.shouldServe(now, size)
-		if wait = rankWait(mine, doublings); len(d.landmarks) >= sizeSample { // the estimate is as good as it will get
-			wait = min(wait, lateWait)
+		// An estimate that has stopped growing is as good as it will get. While it grows, lower ranks are on their way.
+		if wait = rankWait(mine, doublings); len(d.landmarks) >= sizeSample {
+			wait = min(wait, lateWait+max(0, e.grewAt-min(now, e.wantedSince)))
 		}
 	}
-	wait += 2 * d.relay.Links.Stall(now) // word of others is that much slower
+	wait += d.slowness(now)
 	if !wanted {
 		if e.wantedSince != wire.Never {
 			e.wantedSince, e.lapsedSince, e.lapsedAt = wire.Never, e.wantedSince, now

@@ -13,7 +13,10 @@ import (
 
 const (
 	homes = 3
-	// mostRecords is what one landmark keeps. Its fair share in a network of 400,000 is about 1,300.
+	// Spare homes are there to be near the sender, since a first message waits for its look-up. They are written to
+	// at leisure, so a look-up asks one only once, and never when it doubts an address.
+	allHomes = 9
+	// mostRecords is what one landmark keeps. Its fair share in a network of 400,000 is about 3,800.
 	mostRecords = 16384
 	// shelfEntry is a record's cost in memory beyond its own bytes.
 	shelfEntry = 64
@@ -24,26 +27,30 @@ const (
 func (d *Directory) homesOf(id wire.ID) []wire.ID {
 	salt := wire.Mix(uint64(id))
 	weight := func(landmark wire.ID) uint64 { return wire.Mix(salt ^ uint64(landmark)) }
-	best, least := make([]wire.ID, 0, homes+1), uint64(0)
+	best, least := make([]wire.ID, 0, allHomes+1), uint64(0)
 	for _, landmark := range d.landmarks {
 		if weight(landmark) < least {
 			continue
 		}
 		best = append(best, landmark)
 		slices.SortFunc(best, func(a, b wire.ID) int { return cmp.Compare(weight(b), weight(a)) })
-		if len(best) >= homes {
-			best, least = best[:homes], weight(best[homes-1])
+		if len(best) >= allHomes {
+			best, least = best[:allHomes], weight(best[allHomes-1])
 		}
 	}
 	return best
 }
 
-// nearestHomes is homesOf in order of distance from here.
-func (d *Directory) nearestHomes(id wire.ID) []wire.ID {
+// nearestHomes splits homesOf, and puts each part in order of distance from here.
+func (d *Directory) nearestHomes(id wire.ID) (main, spare []wire.ID) {
 	list := d.homesOf(id)
-	slices.SortStableFunc(list, func(a, b wire.ID) int { return cmp.Compare(d.distance(a), d.distance(b)) })
-	return list
+	main, spare = list[:min(len(list), homes)], list[min(len(list), homes):]
+	slices.SortStableFunc(main, d.byDistance)
+	slices.SortStableFunc(spare, d.byDistance)
+	return main, spare
 }
+
+func (d *Directory) byDistance(a, b wire.ID) int { return cmp.Compare(d.distance(a), d.distance(b)) }
 
 // A shelf holds the records that a landmark keeps, encoded, in memory only.
 type shelf struct {
@@ -68,7 +75,7 @@ func (s *shelf) remove(id wire.ID) {
 }
 
 // makeRoom clears out the records of nodes that have other homes now. If that is not enough, a random eighth goes,
-// so that a full shelf is not searched for every new record. Their owners have two more homes, and register again.
+// so that a full shelf is not searched for every new record. Their owners have more homes, and register again.
 func (d *Directory) makeRoom() {
 	for _, id := range slices.Sorted(maps.Keys(d.shelf.records)) {
 		if !slices.Contains(d.homesOf(id), d.relay.Landmark) {

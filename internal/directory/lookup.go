@@ -9,8 +9,8 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A look-up asks the nearest source first: the node itself if its field reaches here, or else its nearest home.
-// If that is late it asks the homes in turn, ever more slowly. An answer is three times the size of its question.
+// A look-up asks the nearest source first: the node itself if its field reaches here, or else its nearest home,
+// spare or not. If that is late it asks the three homes in turn, ever more slowly. An answer is three times the size of its question.
 const (
 	// LookUpLife is how long a look-up goes on after it was last asked for.
 	LookUpLife = 20 * time.Second
@@ -28,8 +28,9 @@ type lookup struct {
 	id      wire.ID
 	hint    relay.Anchors
 	round   int
-	asked   int // homes
-	hurried int // rounds that come sooner, since a new home gets its records over some seconds
+	asked   int  // homes
+	spare   bool // a spare home may still be asked
+	hurried int  // rounds that come sooner, since a new home gets its records over some seconds
 	nextAt  time.Duration
 	expires time.Duration
 }
@@ -46,7 +47,12 @@ func (l *lookups) search(id wire.ID) (int, bool) {
 }
 
 // LookUp starts to fetch a node's record, unless that is under way. Anchors, if given, let the node itself be asked.
-func (d *Directory) LookUp(now time.Duration, node relay.Address) {
+func (d *Directory) LookUp(now time.Duration, node relay.Address) { d.lookUp(now, node, true) }
+
+// Doubt is like LookUp, for a node whose known address has failed.
+func (d *Directory) Doubt(now time.Duration, id wire.ID) { d.lookUp(now, relay.Address{ID: id}, false) }
+
+func (d *Directory) lookUp(now time.Duration, node relay.Address, spare bool) {
 	l := &d.lookups
 	i, ok := l.search(node.ID)
 	if !ok {
@@ -56,7 +62,7 @@ func (d *Directory) LookUp(now time.Duration, node relay.Address) {
 		if node.Anchors == (relay.Anchors{}) {
 			node.Anchors[0] = d.roll.near[node.ID]
 		}
-		l.open = slices.Insert(l.open, i, lookup{id: node.ID, hint: node.Anchors})
+		l.open = slices.Insert(l.open, i, lookup{id: node.ID, hint: node.Anchors, spare: spare})
 		d.ask(now, &l.open[i])
 	}
 	l.open[i].expires = now + LookUpLife
@@ -75,11 +81,16 @@ func (d *Directory) ask(now time.Duration, q *lookup) {
 		d.send(now, itself, question)
 	}
 	// With no address, an answer can come only from where this node's own field reaches.
-	homes := slices.DeleteFunc(d.nearestHomes(q.id), func(home wire.ID) bool { return !d.addressable() && d.distance(home) >= d.anchoring.reach })
+	homes, spares := d.nearestHomes(q.id)
+	homes = slices.DeleteFunc(homes, func(home wire.ID) bool { return !d.addressable() && d.distance(home) >= d.anchoring.reach })
 	switch {
 	case direct && q.round == 0: // it is about as near as this node's anchors
 		wait = 2*d.anchoring.reach.Travel() + hedgeSlack
+	case q.spare && len(spares) > 0 && len(homes) > 0 && d.distance(spares[0]) < d.distance(homes[0]):
+		d.send(now, relay.Address{ID: spares[0]}, question)
+		wait, q.spare = d.roundTrip(spares[0])+hedgeSlack, false
 	case len(homes) > 0:
+		q.spare = false
 		home := homes[q.asked%len(homes)]
 		d.send(now, relay.Address{ID: home}, question)
 		if q.asked++; q.asked == 1 {
@@ -90,7 +101,7 @@ func (d *Directory) ask(now time.Duration, q *lookup) {
 	if now < d.lookups.patientUntil { // a slow answer is only queued, and asking again would add to the queue
 		wait = max(wait, patientWait)
 	}
-	q.round, q.nextAt = q.round+1, now+wait
+	q.round, q.nextAt = q.round+1, now+wait+d.slowness(now)
 }
 
 // lookAgain hurries the look-ups if what they depend on has changed, so that they need not poll.

@@ -149,7 +149,7 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 			d.send(now, relay.Address{ID: c.id}, message{verb: verbHello})
 		}
 	}
-	a.hellos, a.helloAt = a.hellos+1, now+wait
+	a.hellos, a.helloAt = a.hellos+1, now+wait+d.slowness(now)
 	return a.helloAt
 }
 

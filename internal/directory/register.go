@@ -8,35 +8,48 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
+// One home is enough to be found by, and whole districts register at once. So a node writes to one home at a time,
+// hurries only until one has its record, and pauses after an answer that was late.
 const (
-	// A new home is written to after a random part of this, so that a landmark's death causes no rush,
-	// and a landmark that is only gone for a moment causes nothing.
-	newHomeJitter = 2 * time.Second
 	// Retries double from the first wait to the last.
 	firstRegisterWait = 2 * time.Second
 	lastRegisterWait  = 8 * time.Second
-	lastSpareWait     = 20 * time.Second // once one home has the record
+	lastSpareWait     = 20 * time.Second // once the node can be found
+	triesInARow       = 2                // at one home
+	pausePerLateness  = 2
+	// A node that can be found is settled once all of its homes have its record, or after this long.
+	fillingTime = 10 * time.Second
 	// A full shelf drops records unannounced, so they are registered again at about this interval.
 	refreshEvery = time.Hour
 	// Former homes are remembered, so that nothing need be sent when a partition heals.
-	homesRemembered = 3 * homes
+	homesRemembered = 3 * allHomes
 )
 
+// A registration is what one home has been told.
 type registration struct {
-	home    wire.ID
-	version uint64 // that it has confirmed
-	sendAt  time.Duration
-	wait    time.Duration
+	home wire.ID
+	// Of the record that it has confirmed:
+	version, era uint64
+	anchors      relay.Anchors
+
+	added  bool          // it became a home later, and so holds no record of this node's that could mislead
+	since  time.Duration // when it first fell behind
+	chance float64       // from 0 to 1, and spreads the nodes' writing over time
+	tries  int
+	sentAt time.Duration // the first of those
 }
 
 type registrar struct {
-	era       uint64
-	record    Record
-	encoded   []byte
-	least     uint64 // the next version must be above this
-	homes     []registration
-	refreshAt time.Duration
-	settled   bool
+	era        uint64
+	record     Record
+	encoded    []byte
+	least      uint64 // the next version must be above this
+	homes      []registration
+	refreshAt  time.Duration
+	nextAt     time.Duration // no record is sent before this
+	wait       time.Duration // for the last one's answer
+	findableAt time.Duration // when a home first had the record, or 0
+	settled    bool
 }
 
 // SetEra says what to publish as this node's era. Until then the node has no record.
@@ -53,11 +66,53 @@ func (d *Directory) ownRecord() []byte {
 	if g.era != 0 && (g.record.Era != g.era || g.record.Anchors != d.Anchors() || g.record.Version <= g.least) {
 		g.record = Record{Certificate: d.self.Certificate, Anchors: d.Anchors(), Era: g.era, Version: max(g.record.Version, g.least) + 1}
 		g.encoded = g.record.signed(d.self.Keys)
-		for i := range g.homes {
-			g.homes[i].sendAt, g.homes[i].wait = 0, firstRegisterWait
-		}
 	}
 	return g.encoded
+}
+
+// serves reports whether the record that a home has confirmed still leads to this node.
+func (g *registrar) serves(h *registration) bool {
+	return h.era == g.era && slices.ContainsFunc(h.anchors.List(), func(id wire.ID) bool { return slices.Contains(g.record.Anchors.List(), id) })
+}
+
+// leisure is the most time that a home may stay behind. Half of it always passes, so that changes merge, and a
+// landmark that is only gone for a moment causes nothing.
+func (d *Directory) leisure(h *registration, spare, findable bool) time.Duration {
+	switch serves := d.registrar.serves(h); {
+	case spare && serves:
+		return 20 * time.Minute
+	case spare && (h.added || h.version == 0 && d.election.restarted):
+		return 3 * time.Minute
+	case serves:
+		return 20 * time.Second
+	case h.added && findable, spare && h.version != 0:
+		return 10 * time.Second
+	case h.added:
+		return 1500 * time.Millisecond
+	}
+	return 0
+}
+
+// listHomes returns the registrations at this node's present homes: the nearest first, and the spare ones last.
+func (d *Directory) listHomes(now time.Duration) []registration {
+	g := &d.registrar
+	main, spare := d.nearestHomes(d.id)
+	added := len(g.homes) > 0
+	for _, home := range slices.Concat(main, spare) {
+		var h registration
+		if i := slices.IndexFunc(g.homes, func(h registration) bool { return h.home == home }); i >= 0 {
+			h = g.homes[i]
+			g.homes = slices.Delete(g.homes, i, i+1)
+		} else {
+			h = registration{home: home, added: added, chance: d.random.Float64()}
+		}
+		if h.version != g.record.Version && h.since == 0 {
+			h.since = now
+		}
+		g.homes = append(g.homes, h) // the present homes go last, and the first are forgotten
+	}
+	g.homes = slices.Delete(g.homes, 0, max(0, len(g.homes)-homesRemembered))
+	return g.homes[len(g.homes)-len(main)-len(spare):]
 }
 
 // register keeps this node's record at its homes, and returns when to look again.
@@ -70,45 +125,60 @@ func (d *Directory) register(now time.Duration) time.Duration {
 	if g.refreshAt <= now {
 		g.homes, g.refreshAt = nil, now+refreshEvery+d.jitter(refreshEvery)
 	}
-	g.settled = true
-	again, holdBack, longestWait := g.refreshAt, false, lastRegisterWait
-	for _, home := range d.nearestHomes(d.id) {
-		h := registration{home: home, wait: firstRegisterWait}
-		if i := slices.IndexFunc(g.homes, func(h registration) bool { return h.home == home }); i >= 0 {
-			h = g.homes[i]
-			g.homes = slices.Delete(g.homes, i, i+1)
-		} else {
-			h.sendAt = now + d.jitter(newHomeJitter)
+	list, longestWait := d.listHomes(now), lastSpareWait
+	main := list[:min(len(list), homes)]
+	findable := slices.ContainsFunc(main, func(h registration) bool { return g.serves(&h) })
+	if !findable {
+		if g.findableAt != 0 { // a pause that was for the sake of others is over
+			g.nextAt, g.wait = min(g.nextAt, now), 0
 		}
-		if h.version != g.record.Version {
-			// One record is enough to be found by. When all nodes register at once, each waits with its next,
-			// further home until the last has answered or been tried several times.
-			if h.sendAt <= now && !holdBack {
-				d.send(now, relay.Address{ID: home}, message{verb: verbRegister, record: g.encoded})
-				h.sendAt, h.wait = now+d.roundTrip(home)+h.wait+d.jitter(h.wait/2), min(2*h.wait, longestWait)
-			}
-			if g.settled = false; !holdBack {
-				again = min(again, h.sendAt)
-			}
-			holdBack = holdBack || h.wait < lastRegisterWait
-		} else {
-			longestWait = lastSpareWait
-		}
-		g.homes = append(g.homes, h) // the current homes go last, and the first are forgotten
+		list, longestWait, g.findableAt = main, lastRegisterWait, 0
+	} else if g.findableAt == 0 {
+		g.findableAt = now
 	}
-	g.homes = slices.Delete(g.homes, 0, max(0, len(g.homes)-homesRemembered))
-	return again
+
+	var next *registration
+	again := g.refreshAt
+	for i := range list {
+		h := &list[i]
+		if h.version == g.record.Version {
+			continue
+		}
+		if at := h.since + time.Duration((1+h.chance)/2*float64(d.leisure(h, i >= homes, findable))); at > now {
+			again = min(again, at)
+		} else if next == nil || h.tries/triesInARow < next.tries/triesInARow {
+			next = h
+		}
+	}
+	if g.settled = findable && (next == nil || now >= g.findableAt+fillingTime); findable && !g.settled {
+		again = min(again, g.findableAt+fillingTime)
+	}
+	if next == nil {
+		return again
+	}
+	if g.nextAt <= now {
+		d.send(now, relay.Address{ID: next.home}, message{verb: verbRegister, record: g.encoded})
+		if next.tries++; next.tries == 1 {
+			next.sentAt = now
+		}
+		g.wait = min(max(2*g.wait, firstRegisterWait), longestWait)
+		g.nextAt = now + d.roundTrip(next.home) + d.slowness(now) + g.wait + d.jitter(g.wait/2)
+	}
+	return min(again, g.nextAt)
 }
 
 func (d *Directory) hearRegistered(now time.Duration, m message) bool {
 	g := &d.registrar
 	i := slices.IndexFunc(g.homes, func(h registration) bool { return h.home == m.subject })
-	if i < 0 || m.version != g.record.Version {
+	if i < 0 || m.version != g.record.Version || g.homes[i].tries == 0 {
 		return true
 	}
 	d.reviewSoon(now)
+	h := &g.homes[i]
+	g.nextAt, g.wait, h.tries = now, 0, 0
 	if len(m.record) == 0 {
-		g.homes[i].version = m.version
+		g.nextAt += min(pausePerLateness*max(0, now-h.sentAt-d.roundTrip(h.home)), lastSpareWait)
+		*h = registration{home: h.home, version: m.version, era: g.record.Era, anchors: g.record.Anchors, chance: h.chance}
 		return true
 	}
 	// The home holds a record from before a restart. Only this node's own signature can make it skip versions.

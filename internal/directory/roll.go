@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -53,7 +52,7 @@ func (d *Directory) Near(now time.Duration, id wire.ID) bool {
 	}
 	if r.calls == 0 || r.calls < rollCalls && now-r.calledAt > rollRetry {
 		r.calls, r.calledAt = r.calls+1, now
-		nearest := slices.SortedStableFunc(slices.Values(d.landmarks), func(a, b wire.ID) int { return cmp.Compare(d.distance(a), d.distance(b)) })
+		nearest := slices.SortedStableFunc(slices.Values(d.landmarks), d.byDistance)
 		for _, landmark := range nearest[:min(len(nearest), rollLandmarks)] {
 			if !r.answered[landmark] {
 				d.send(now, relay.Address{ID: landmark}, message{verb: verbCallRoll, anchors: d.Anchors()})

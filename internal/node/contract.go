@@ -70,9 +70,9 @@ type Status struct {
 	Friends []FriendStatus
 	Mail    mail.Status
 
-	// Settled says that this node has nothing left to do to be reachable: mail has caught up, its anchors are
-	// confirmed, its record is registered and it has no advert left to send. A connected network has settled
-	// when all of its nodes have, with the same LandmarkDigest.
+	// Settled says that this node has nothing left to do to be reachable: mail has caught up, an anchor has
+	// confirmed and a home has its record. When all nodes of a connected network have settled, with the same
+	// LandmarkDigest, each can reach every name.
 	Settled        bool
 	Landmark       bool
 	Landmarks      int

@@ -36,9 +36,12 @@ func (n *Node) Status() Status {
 			Length: cable.Length + cable.Price, Queued: r.Queued(l.Slot), Deaths: l.Deaths,
 		})
 	}
-	s.Settled = s.Mail.CaughtUp && n.directory.Settled() && r.Quiet()
+	s.Settled = s.Mail.CaughtUp && n.directory.Settled()
 	return s
 }
+
+// Quiet reports whether this node's anchors are still, and it has no advert left to send.
+func (n *Node) Quiet() bool { return n.directory.Still() && n.relay.Quiet() }
 
 // Voltage is this node's level in a field, as its friends know it.
 func (n *Node) Voltage(id wire.ID) field.Level { return n.relay.Fields.Level(id) }

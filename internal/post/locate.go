@@ -109,7 +109,7 @@ func (s *Service) Unanswered(now time.Duration, to identity.Name) {
 	}
 	p.doubtAt, p.knowsUs = now, false
 	s.watch.add(now, p.address.ID, to, false)
-	s.Directory.LookUp(now, relay.Address{ID: p.address.ID})
+	s.Directory.Doubt(now, p.address.ID)
 }
 
 // recheck tells the user if a watched name has a route that it did not have before.

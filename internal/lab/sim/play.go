@@ -30,7 +30,7 @@ func Run(s *scenario.Scenario, options Options) (*history.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	took, settled := n.Settle(SettleLimit)
+	took, settled := n.settle(SettleLimit, false)
 	if !settled {
 		took = report.Never * time.Second
 	}

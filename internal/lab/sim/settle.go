@@ -41,13 +41,18 @@ type Progress struct {
 	history.Progress
 }
 
-// Settle runs until every running node has settled, and those that working links join agree on the landmarks.
-// It returns the time that this took, to a quarter of a second, and whether it came within the limit.
+// Settle runs until every running node has settled and is quiet, and those that working links join agree on the
+// landmarks. It returns the time that this took, to a quarter of a second, and whether it came within the limit.
 func (n *Network) Settle(limit time.Duration) (took time.Duration, settled bool) {
+	return n.settle(limit, true)
+}
+
+// settle need not wait for quiet. A large network is seldom without an advert, long after every name is in reach.
+func (n *Network) settle(limit time.Duration, quiet bool) (took time.Duration, settled bool) {
 	start := n.now
 	var progress Progress
 	settled = n.poll(settleStep, limit, func() bool {
-		progress = n.survey()
+		progress = n.survey(quiet)
 		progress.Now = n.now - start
 		n.report(progress)
 		return progress.Settled == 1
@@ -65,7 +70,7 @@ func (n *Network) report(p Progress) {
 	}
 }
 
-func (n *Network) survey() (p Progress) {
+func (n *Network) survey(quiet bool) (p Progress) {
 	pieces := newGroups(len(n.stations))
 	for _, l := range n.links {
 		if l.workingSince() != wire.Never {
@@ -81,7 +86,7 @@ func (n *Network) survey() (p Progress) {
 	statuses := make([]summary, len(n.stations))
 	inParallel(n.options.Workers, len(statuses), func(i int) {
 		s, alone := n.stations[i].status(), pieces.parent[i] == i && pieces.size[i] == 1
-		view := settle.View{Alone: alone, Settled: s.Settled, CaughtUp: s.Mail.CaughtUp, Landmarks: s.LandmarkDigest}
+		view := settle.View{Alone: alone, Settled: s.Settled && (!quiet || n.stations[i].node.Quiet()), CaughtUp: s.Mail.CaughtUp, Landmarks: s.LandmarkDigest}
 		statuses[i] = summary{view, s.Landmark, s.Fields}
 	})
 
