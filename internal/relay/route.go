@@ -79,6 +79,9 @@ func (r *Relay) nextHop(p *Packet) int {
 	if len(currents) == 0 {
 		return -1
 	}
+	if p.Kind == Keeping && len(currents) > 1 { // a detour round its sender's own link
+		currents = slices.DeleteFunc(currents, func(c field.Current) bool { return r.Links.At(c.Slot).ID == p.From })
+	}
 	strongest := field.Strongest(currents)
 	currents = slices.DeleteFunc(currents, func(c field.Current) bool { return r.ports[c.Slot].state != link.Up })
 	if len(currents) > 1 {
