@@ -81,6 +81,9 @@ func (s *Store) runFeed(now time.Duration, f *friend) {
 func (s *Store) pack(fd *feed) ([]byte, post.Class) {
 	p := parcel{from: fd.at, ticket: s.log.head, begins: !fd.begun}
 	changed := s.log.keysAfter(fd.through)
+	if fd.whole && fd.through >= s.started {
+		p.ticket, changed = s.log.firstPart(fd.through)
+	}
 	for _, key := range changed {
 		p.records = append(p.records, s.sealer.seal(key, s.disk.Get(key)))
 	}
@@ -105,4 +108,28 @@ func (s *Store) pack(fd *feed) ([]byte, post.Class) {
 	s.serial++
 	fd.to, fd.begun = place{mark{s.boot, p.ticket}, s.serial}, true
 	return p.encode(), class
+}
+
+// firstPart returns the keys that changed after a ticket, up to a later one. It stops on either side of a large batch,
+// so that no change waits for a large one that came after it. Only the latest values can be read, so it never stops
+// between two changes to one key.
+func (l *changeLog) firstPart(after Ticket) (through Ticket, keys []string) {
+	last, sizes := map[string]Ticket{}, map[Ticket]int{}
+	for _, e := range l.entries {
+		last[e.key], sizes[e.ticket] = e.ticket, sizes[e.ticket]+e.size
+	}
+	through, taken := l.head, 0
+	var needed Ticket
+	for _, e := range l.entries {
+		if e.ticket <= after {
+			continue
+		}
+		if needed != 0 && e.ticket > needed && taken+sizes[e.ticket] > largeBatch && sizes[e.ticket] > largeBatch/4 {
+			through = needed
+			break
+		}
+		keys, needed, taken = append(keys, e.key), max(needed, last[e.key]), taken+e.size
+	}
+	slices.Sort(keys)
+	return through, slices.Compact(keys)
 }
