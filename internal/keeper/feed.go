@@ -20,9 +20,6 @@ type feed struct {
 	copyKey string // the next old fact to send
 	step    int    // bytes of old facts in a parcel
 
-	drafted    map[*draft]int // sealed bytes that the keeper holds in memory
-	usesDrafts bool           // the last parcel does
-
 	to place
 	transfer
 	ways
@@ -71,7 +68,7 @@ func (s *Store) onFeedReport(now time.Duration, f *friend) {
 func (s *Store) runFeed(now time.Duration, f *friend) {
 	fd := f.feed
 	if fd.parcel == nil {
-		if fd.whole && fd.through >= s.log.head && !s.draftsGrew(fd) {
+		if fd.whole && fd.through >= s.log.head {
 			return
 		}
 		parcel, class := s.pack(fd)
@@ -88,17 +85,10 @@ func (s *Store) pack(fd *feed) ([]byte, post.Class) {
 		p.ticket, changed = s.log.firstPart(fd.through)
 	}
 	for _, key := range changed {
-		value := s.disk.Get(key)
-		if last, ok := s.finishDraft(fd, key, value); ok {
-			p.instalments = append(p.instalments, last)
-		} else {
-			p.records = append(p.records, s.sealer.seal(key, value))
-		}
+		p.records = append(p.records, s.sealer.seal(key, s.disk.Get(key)))
 	}
-	p.instalments = append(p.instalments, s.extendDrafts(fd)...)
-	fd.usesDrafts = len(p.instalments) > 0
 	class := post.Keeping
-	if len(changed)+len(p.instalments) == 0 || fd.through < s.started && s.log.head <= s.started {
+	if len(changed) == 0 || fd.through < s.started && s.log.head <= s.started {
 		class = post.Upkeep
 	}
 	if !fd.whole && (fd.begun || class == post.Upkeep) {

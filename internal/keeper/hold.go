@@ -14,7 +14,6 @@ import (
 // A guest is a friend in its part as an owner, whose facts this node may hold.
 type guest struct {
 	parcel       assembly
-	drafts       map[uint64][]byte
 	asker        uint64 // the last of its boots that asked; parcels of another would change a copy that it has merged
 	parcelBoot   uint64
 	writtenAt    Ticket // of the last change to its copy
@@ -167,7 +166,7 @@ func (s *Store) onParcel(now time.Duration, f *friend, d post.Datagram, fr frame
 		return true
 	}
 	if g.parcelBoot != f.boot {
-		g.parcel, g.drafts, g.parcelBoot = assembly{}, nil, f.boot
+		g.parcel, g.parcelBoot = assembly{}, f.boot
 	}
 	if fr.id < g.parcel.id || sh.place.boot == f.boot && fr.id < sh.place.serial {
 		return true // a straggler, which must not displace the parcel that is coming in
@@ -186,7 +185,7 @@ func (s *Store) onParcel(now time.Duration, f *friend, d post.Datagram, fr frame
 	if err != nil {
 		return false
 	}
-	if p.from == sh.place && g.joinInstalments(&p) {
+	if p.from == sh.place {
 		s.applyParcel(now, f, sh, p, place{mark{f.boot, p.ticket}, fr.id})
 	}
 	g.owe(g.writtenAt, class)

@@ -31,9 +31,6 @@ const (
 	framesPerAck   = 4
 	minCopyStep    = 2 << 10 // of old facts in one parcel; new changes wait behind it
 	maxCopyStep    = 64 << 10
-	leastDraft     = 8 << 10
-	draftStep      = 4 << 10 // of drafts in one parcel, unless links are quick
-	maxDrafts      = 4
 	largeBatch     = 16 << 10
 	pageSize       = 16 << 10
 	pageScan       = 4096      // records looked at for one page
@@ -61,7 +58,6 @@ const (
 	lonelyGrace   = 5 * time.Second        // before Kept does without friends that are in reach but no use
 	rosterHold    = time.Minute            // between changes of keeper that only lower the cost
 	meshDelay     = time.Second            // before a friend whose link is down is asked through the mesh
-	draftLife     = 15 * time.Second       // after it last grew
 	maxRetry      = time.Minute
 	refusalPeriod = time.Minute
 	diskRetry     = time.Second

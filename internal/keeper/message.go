@@ -153,22 +153,21 @@ func readRecords(r *wire.Reader) (records []record) {
 
 // A parcel moves a copy from one place to the next, all or nothing.
 type parcel struct {
-	from        place
-	ticket      Ticket
-	begins      bool // a new copy; the old one stays until the new one ends
-	ends        bool
-	instalments []instalment
-	records     []record
+	from    place
+	ticket  Ticket
+	begins  bool // a new copy; the old one stays until the new one ends
+	ends    bool
+	records []record
 }
 
 func (p parcel) encode() []byte {
 	b := binary.AppendUvarint(p.from.append(nil), uint64(p.ticket))
-	return appendRecords(appendInstalments(wire.AppendBool(wire.AppendBool(b, p.begins), p.ends), p.instalments), p.records)
+	return appendRecords(wire.AppendBool(wire.AppendBool(b, p.begins), p.ends), p.records)
 }
 
 func decodeParcel(b []byte) (parcel, error) {
 	r := wire.NewReader(b)
-	p := parcel{readPlace(r), Ticket(r.Uvarint()), r.Bool(), r.Bool(), readInstalments(r), readRecords(r)}
+	p := parcel{readPlace(r), Ticket(r.Uvarint()), r.Bool(), r.Bool(), readRecords(r)}
 	return p, r.Close()
 }
 

@@ -4,10 +4,8 @@ import (
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/binary"
 	"hash"
 	"math/rand/v2"
-	"slices"
 	"strings"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -47,37 +45,16 @@ func (s *sealer) slot(key string) slot {
 	return slot(s.slots.Sum(nil))
 }
 
-func (s *sealer) nonce() []byte {
-	nonce := make([]byte, chacha20poly1305.NonceSize)
-	_, _ = s.nonces.Read(nonce) // never fails
-	return nonce
-}
-
 // seal makes the record of a fact, or of its deletion if the value is nil.
 func (s *sealer) seal(key string, value []byte) record {
-	if value == nil {
-		return record{slot: s.slot(key)}
+	rec := record{slot: s.slot(key)}
+	if value != nil {
+		plain := append(wire.AppendBytes([]byte{storeVersion}, key), value...)
+		nonce := make([]byte, chacha20poly1305.NonceSize, len(plain)+recordOverhead)
+		_, _ = s.nonces.Read(nonce) // never fails
+		rec.sealed = s.aead.Seal(nonce, nonce, plain, rec.slot[:])
 	}
-	return s.sealTailFirst(s.nonce(), key, value, 0)
-}
-
-// sealTailFirst puts the last bytes of the value at the front, so that they can be sealed before the rest is known.
-func (s *sealer) sealTailFirst(nonce []byte, key string, value []byte, tail int) record {
-	rec, head := record{slot: s.slot(key)}, len(value)-tail
-	plain := append(plainFront(tail, value[head:]), append(wire.AppendBytes(nil, key), value[:head]...)...)
-	rec.sealed = s.aead.Seal(slices.Clip(nonce), nonce, plain, rec.slot[:])
 	return rec
-}
-
-// sealFront returns how a record begins, given the start of a tail of that size. It holds no tag, and the cipher is a
-// stream, so the nonce is still good for one record with that front.
-func (s *sealer) sealFront(nonce []byte, tail int, start []byte) []byte {
-	sealed := s.aead.Seal(slices.Clip(nonce), nonce, plainFront(tail, start), nil)
-	return sealed[:len(sealed)-s.aead.Overhead()]
-}
-
-func plainFront(tail int, start []byte) []byte {
-	return append(binary.AppendUvarint([]byte{storeVersion}, uint64(tail)), start...)
 }
 
 func (s *sealer) open(rec record) (key string, value []byte, ok bool) {
@@ -88,7 +65,6 @@ func (s *sealer) open(rec record) (key string, value []byte, ok bool) {
 	}
 	plain, err := s.aead.Open(nil, nonce, r.Rest(), rec.slot[:])
 	r = wire.NewReader(plain)
-	version, tail, key := r.Byte(), r.Bytes(len(plain)), string(r.Bytes(len(plain)))
-	value = slices.Concat(r.Rest(), tail)
+	version, key, value := r.Byte(), string(r.Bytes(len(plain))), r.Rest()
 	return key, value, err == nil && version == storeVersion && strings.HasPrefix(key, Facts) && len(value) > 0
 }

@@ -52,7 +52,6 @@ type Store struct {
 	ledger  ledger
 	recall  recall
 	log     changeLog
-	drafts  []*draft
 
 	started     Ticket // keepers are fed once this is durable; 0 before Start
 	safe, kept  Ticket
@@ -125,9 +124,6 @@ func (s *Store) Receive(now time.Duration, d post.Datagram) bool {
 	if m.boot != f.boot {
 		// It has restarted, perhaps on another disk.
 		f.boot, f.report.serial, f.unsure, f.request = m.boot, 0, true, request{}
-		if f.feed != nil {
-			f.feed.forgetDrafts()
-		}
 	}
 	switch m.kind {
 	case kindReport:
@@ -175,7 +171,6 @@ func (s *Store) Advance(now time.Duration) {
 	}
 	s.confirm(now)
 	s.judgeTrace(now)
-	s.dropDrafts(now)
 	for _, f := range s.friends {
 		s.answerGuest(now, f)
 		s.makeRequest(now, f)

@@ -109,9 +109,6 @@ func (b *Box) hold(now time.Duration, d post.Datagram, q *request, next uint64) 
 	for m.have < len(m.pieces) && m.pieces[m.have] != nil {
 		m.have++
 	}
-	if m.after < next && m.have > had {
-		b.store.Foresee(now, m, m.size, m.pieces[:m.have])
-	}
 	if b.arrivals == nil {
 		b.arrivals = map[identity.Name]*arrival{}
 	}
