@@ -55,16 +55,16 @@ func (j *judge) follow(f *fate) course {
 // checkFate checks that an accepted letter's state is true, and that it and the letter came in time.
 func (j *judge) checkFate(f *fate, floodOver record.Time) {
 	c := j.follow(f)
-	inboxErased := f.read == nil && j.inboxErased(f.To, f.taken, min(c.settled, j.End))
+	inboxErased := f.read == nil && j.inboxErased(f.To, f.From, f.taken, min(c.settled, j.End))
 	switch {
 	case c.state == "delivered" && f.read == nil && !inboxErased:
 		j.found(deliveredIsRead, false, "%s was delivered at %s, and never read", f, at(c.settled))
-	case c.state == "expired" && f.read != nil && f.read.ID == f.accepted.ID && !j.inboxErased(f.To, f.arrived-readWithin, f.arrived):
+	case c.state == "expired" && f.read != nil && f.read.ID == f.accepted.ID && !j.inboxErased(f.To, f.From, f.arrived-readWithin, f.arrived):
 		j.found(expiredIsTrue, j.forgot(f.To, c.settled), "%s expired at %s, and was read at %s", f, at(c.settled), at(f.arrived))
 	case c.state == "unknown":
 		j.Unknown++
 		lost := j.lost(f.To, f.taken, c.settled)
-		if lost > c.settled || !j.blind(f.To, lost, c.settled) && !j.inboxErased(f.To, f.taken, c.settled) {
+		if lost > c.settled || !j.blind(f.To, lost, c.settled) && !j.inboxErased(f.To, f.From, f.taken, c.settled) {
 			j.found(unknownIsTrue, j.blind(f.To, 0, c.settled), "%s was unknown at %s", f, at(c.settled))
 		}
 	}

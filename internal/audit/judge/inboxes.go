@@ -31,7 +31,7 @@ func (j *judge) checkReads() {
 		}
 		if f.read == nil {
 			j.Read, f.read, f.arrived = j.Read+1, &j.Reads[i], r.At
-		} else if r.ID == f.read.ID && !j.inboxErased(f.To, f.arrived-readWithin, f.arrived) {
+		} else if r.ID == f.read.ID && !j.inboxErased(f.To, f.From, f.arrived-readWithin, f.arrived) {
 			j.found(readOnce, j.forgot(f.To, r.At), "%s was read at %s and at %s", f, at(f.arrived), at(r.At))
 		} else if r.ID != f.read.ID && j.senderErased(f) > r.At {
 			j.found(readOnce, j.forgot(f.From, r.At), "%s was read at %s, and under another id at %s", f, at(f.arrived), at(r.At))
@@ -69,7 +69,7 @@ func (j *judge) checkListings() {
 	for _, l := range j.Listings {
 		freed, asked, freedAt := 0, 0, record.Time(0)
 		for _, a := range j.Acks {
-			if a.Node == l.Node && a.OK && a.At < l.Begun && a.Reads > freed {
+			if a.Node == l.Node && a.OK && a.At < l.Begun && a.Reads > freed && !j.inboxErased(a.Node, a.Node, a.At-readWithin, a.At) {
 				freed, freedAt = a.Reads, a.At
 			}
 			if a.Node == l.Node && a.At < l.At {
@@ -81,9 +81,9 @@ func (j *judge) checkListings() {
 		waiting := blind && len(j.inReach(l.Node, l.Begun-resumeWithin, l.At)) < len(j.friends[l.Node])
 		for i, r := range reads[l.Node] {
 			switch listed := slices.Contains(l.IDs, r.ID); {
-			case i < freed && listed && !j.inboxErased(l.Node, freedAt-readWithin, freedAt):
+			case i < freed && listed:
 				j.found(acksSurvive, blind, "%s listed %s at %s, which it had freed by %s", l.Node, r.ID, at(l.At), at(freedAt))
-			case i >= asked && r.At < l.Begun && !listed && !waiting && !j.inboxErased(l.Node, r.At-readWithin, r.At):
+			case i >= asked && r.At < l.Begun && !listed && !waiting && !j.inboxErased(l.Node, r.From, r.At-readWithin, r.At):
 				j.found(unreadSurvives, blind, "%s did not list %s at %s, which was read at %s", l.Node, r.ID, at(l.At), at(r.At))
 			}
 		}

@@ -197,6 +197,13 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"offers at once":      func(s script) { first := s.send(1, 9); s.send(1.005, 9).deliver(3); first.deliver(4) },
 		"a doubtful offer":    func(s script) { s.restart("a", 1); s.offer(1, 9, record.Broken).deliver(4) },
 		"said again":          func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9).deliver(2).state(9, "delivered") },
+		"acknowledged alone": func(s script) {
+			s.send(1, 9).deliver(2).Acks = []record.Ack{{At: sec(9), Node: "c", Reads: 1, OK: true}}
+			s.cut("b", "c", 3, 20)
+			s.cut("c", "d", 3, 20)
+			s.restart("c", 15, "wipe")
+			s.list("c", 21, "id0")
+		},
 		"every copy is erased": func(s script) {
 			s.restart("a", 5, "wipe")
 			s.restart("b", 5, "wipe")

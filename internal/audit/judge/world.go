@@ -163,13 +163,13 @@ func (w *world) erased(node string, from, to record.Time, copies int) record.Tim
 	return w.lost(node, from, to)
 }
 
-// inboxErased reports whether, at some moment between two times, a node could have taken a message of which every copy
-// was then erased. It should have two at friends, if that many had been in reach for 30 s.
-func (w *world) inboxErased(node string, from, to record.Time) bool {
+// inboxErased reports whether, at some moment between two times, a node could have taken something from a source,
+// and every copy of that was then erased. It should have two at friends, if that many had been in reach for 30 s.
+func (w *world) inboxErased(node, source string, from, to record.Time) bool {
 	for _, loss := range w.losses[node] {
 		for t := max(from, loss.from); t <= min(to, loss.to); t += 100 * time.Millisecond {
 			copies := min(2, len(w.inReach(node, t-resumeWithin, t)))
-			if len(w.inReach(node, t, t)) > 0 && w.erased(node, t, t, copies) != never {
+			if (source == node || len(w.inReach(node, t, t)) > 0) && w.erased(node, t, t, copies) != never {
 				return true
 			}
 		}

@@ -1,6 +1,6 @@
 package plan
 
-// The cases are tiny networks with one hard restart each, so that a failure there needs no further cutting down.
+// The cases are tiny networks with one trouble each, so that a failure there needs no further cutting down.
 
 func (p *planner) line(nodes ...string) {
 	for i := range nodes[1:] {
@@ -45,4 +45,24 @@ func (p *planner) wipedCase() {
 	p.steady("a", "c")
 	l := p.letter(5, "c", "a")
 	l.Keyed, l.Size, l.Deadline, l.Repeats = true, 100, seconds(week), append(l.Repeats, seconds(38), seconds(80))
+}
+
+// rolledCase is the same with a rollback, to before the node's last acknowledgements.
+func (p *planner) rolledCase() {
+	p.line("a", "b", "c", "d")
+	p.cutLinks("c", p.friends["c"], span{29, 62})
+	p.kill("c", span{30, 32}, "rollback")
+	for at := range 60 {
+		p.letter(float64(at)/2, "a", "c").Size = 100
+	}
+}
+
+// floodCase floods one of nine nodes in a grid, with no fault. The flooded name sends small letters too.
+func (p *planner) floodCase() {
+	p.grid(3)
+	p.Busy = ""
+	p.flood()
+	for _, node := range p.free() {
+		p.steady(p.Flood.To, node)
+	}
 }

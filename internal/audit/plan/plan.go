@@ -21,16 +21,18 @@ const (
 )
 
 // Names lists the networks of a round.
-var Names = []string{"ring", "grid", "hubs", "coast", "restart", "hub", "wiped"}
+var Names = []string{"ring", "grid", "hubs", "coast", "restart", "hub", "wiped", "rolled", "flood"}
 
 var networks = map[string]func(*planner){
 	"ring":    func(p *planner) { p.ring(); p.storm(70, false) },
-	"grid":    func(p *planner) { p.grid(); p.storm(70, true) },
+	"grid":    func(p *planner) { p.grid(7); p.storm(70, true) },
 	"hubs":    func(p *planner) { p.hubs(); p.storm(70, true) },
 	"coast":   func(p *planner) { p.coast(); p.storm(200, true) },
 	"restart": (*planner).restartCase,
 	"hub":     (*planner).hubCase,
 	"wiped":   (*planner).wipedCase,
+	"rolled":  (*planner).rolledCase,
+	"flood":   (*planner).floodCase,
 }
 
 type planner struct {

@@ -36,9 +36,8 @@ func (p *planner) ring() {
 	p.Busy = name(p.IntN(32))
 }
 
-// grid is seven by seven.
-func (p *planner) grid() {
-	const side = 7
+// grid is a square.
+func (p *planner) grid(side int) {
 	for i := range side * side {
 		if i%side > 0 {
 			p.link(name(i-1), name(i), pick(p, 500, 1000, 2000))
