@@ -54,6 +54,7 @@ type Box struct {
 	store     *keeper.Store
 	random    identity.Seed
 	cursorKey identity.Seed
+	tagKey    identity.Seed
 	restarted bool
 	status    Status
 
@@ -78,6 +79,7 @@ type Box struct {
 	outbox
 	inbox
 	holdback
+	tags
 	outcomes
 }
 
@@ -86,6 +88,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 	b := &Box{
 		name: config.Self.Certificate.Name, host: host, office: office, restarted: config.Damaged,
 		random: config.Random.Derive("mail"), cursorKey: config.Self.Keys.Secret("voltmesh cursors"),
+		tagKey:   config.Self.Keys.Secret("voltmesh tags"),
 		bootedAt: now, firstLinkAt: wire.Never, past: lineage{owned: []era{allEras}},
 	}
 	for range host.Scan("", "") {
@@ -106,6 +109,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 	b.closed, _ = decodeClosed(host.Get(closedKey))
 	b.clocks.refreshAt = wire.Never
 	b.loadInbox()
+	b.loadTags()
 	b.loadOutcomes()
 	if config.Damaged {
 		b.reindex()
@@ -127,6 +131,7 @@ func (b *Box) Advance(now time.Duration) (next time.Duration) {
 		if next = min(next, b.runLobby(now)); b.phase == open {
 			next = min(next, b.showOutcomes(now), b.runOutbox(now), b.runInbox(now))
 			b.pruneOutcomes()
+			b.pruneTags()
 		}
 		busy = b.queueReplies(now) || busy
 	}
@@ -152,6 +157,11 @@ func (b *Box) Receive(now time.Duration, d post.Datagram) {
 		g, err := decodeLanding(d.Payload)
 		if ok = err == nil; ok {
 			b.onLanding(now, d.From, g)
+		}
+	case len(d.Payload) > 0 && d.Payload[0] == kindCheck:
+		c, err := decodeCheck(d.Payload)
+		if ok = err == nil; ok {
+			b.onCheck(now, d.From, c)
 		}
 	default:
 		q, err := decodeRequest(d.Payload)

@@ -7,14 +7,14 @@ import (
 )
 
 type messageKey struct {
-	from identity.Name
-	id   position
+	from  identity.Name
+	place position
 }
 
 // shows reports whether clients are to see the entry at that position, which they are unless it has a double.
 // A boot that has not heard every friend may not know of the double yet, so it remembers which one it showed.
 func (b *Box) shows(at position, e entry) bool {
-	key := messageKey{e.from, e.id}
+	key := messageKey{e.from, e.place()}
 	if first, ok := b.readBlind[key]; ok {
 		return first == at
 	}

@@ -2,6 +2,7 @@ package mail
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,6 +79,7 @@ func FuzzPackets(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, decodeRequest, func(q request) []byte { return q.encode() })
 		roundTrip(t, b, decodeLanding, landing.encode)
+		roundTrip(t, b, decodeCheck, check.encode)
 		roundTrip(t, b, decodeReceipt, func(c receipt) []byte { return c.encode() })
 	})
 }
@@ -86,7 +88,7 @@ func FuzzCursorsAndIDs(f *testing.F) {
 	w, _ := session(f)
 	b := w.nodes[1]
 	f.Add(b.inboxCursor)
-	f.Add(messageID(b.name, position{b.box.self.boot, 1}))
+	f.Add(messageID(b.name, position{b.box.self.boot, 1}, tag{}))
 	f.Fuzz(func(t *testing.T, text string) {
 		if _, next, err := b.box.Inbox(text, 10); err == nil && next == "" {
 			t.Error("no cursor to go on from")
@@ -114,7 +116,8 @@ func TestTheLargestPacketsFit(t *testing.T) {
 		maxNumber, maxNumber, maxNumber, MaxBody, maxPieces, make([]byte, pieceSize),
 	}}
 	c := receipt{current: 1, era: 1, uptime: 1 << 62, progress: progress{maxNumber, maxNumber, gaps}, held: maxNumber, partial: maxNumber}
-	if size := max(len(q.encode()), len(c.encode())); size > post.MaxPayload {
+	full := check{letters: slices.Repeat([]checked{{id: position{1, maxNumber}, tag: tag{1}}}, maxChecked)}
+	if size := max(len(q.encode()), len(c.encode()), len(full.encode())); size > post.MaxPayload {
 		t.Errorf("%d bytes", size)
 	}
 }

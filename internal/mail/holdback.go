@@ -30,8 +30,8 @@ type heldMail struct {
 
 type heldEntry struct {
 	at      position
-	stream  bootID
-	number  uint64
+	place   position // in its stream
+	tag     tag
 	era     era  // that its sender is known to name
 	kept    bool // the keepers have confirmed it since
 	settled bool // its sender has stopped asking, which takes a lost disk; later mail need not wait for it
@@ -45,7 +45,7 @@ func (b *Box) holdBack(now time.Duration, at position, e entry, under era) {
 	if b.held[e.from] == nil {
 		b.held[e.from] = &heldMail{}
 	}
-	h := &heldEntry{at: at, stream: e.id.boot, number: e.number}
+	h := &heldEntry{at: at, place: e.place(), tag: e.tag}
 	b.held[e.from].entries, b.heldAt[at] = append(b.held[e.from].entries, h), true
 	b.holdUnder(now, e.from, h, under)
 }
@@ -78,12 +78,12 @@ func (b *Box) hearSender(now time.Duration, from identity.Name, q *request, in *
 		return
 	}
 	for _, h := range mail.entries {
-		if h.stream != q.stream {
+		if h.place.boot != q.stream {
 			continue
 		}
-		h.settled = h.settled || h.number < q.settled
-		if h.era != q.era && q.era == b.current && q.names().has(h.number) {
-			in.noteTaken(h.at.boot, h.number, q.era)
+		h.settled = h.settled || h.place.n < q.settled
+		if h.era != q.era && q.era == b.current && q.names().has(h.place.n) {
+			in.noteTaken(h.at.boot, h.place.n, q.era)
 			b.holdUnder(now, from, h, q.era)
 		}
 	}
@@ -109,17 +109,18 @@ func (b *Box) reviewHeld(from identity.Name) {
 	var blocked []bootID
 	count := len(mail.entries)
 	mail.entries = slices.DeleteFunc(mail.entries, func(h *heldEntry) bool {
-		if slices.Contains(blocked, h.stream) {
+		if slices.Contains(blocked, h.place.boot) {
 			return false
 		}
 		if !b.findable(from, h) {
 			if !h.settled {
-				blocked = append(blocked, h.stream)
+				blocked = append(blocked, h.place.boot)
 			}
 			return false
 		}
 		delete(b.heldAt, h.at)
 		b.store.Delete(h.at.key(heldKeys))
+		b.rememberTag(h.at, from, h.tag, h.place)
 		return true
 	})
 	if len(mail.entries) == count {
@@ -149,8 +150,8 @@ func (b *Box) leaveOutHeld(r reply, c *receipt) {
 		return
 	}
 	for _, h := range mail.entries {
-		if h.stream == r.stream && !h.settled && c.progress.verdict(h.number) == taken {
-			c.held, c.progress.next, c.partial, c.have = cmp.Or(c.held, c.progress.next), h.number, 0, 0
+		if h.place.boot == r.stream && !h.settled && c.progress.verdict(h.place.n) == taken {
+			c.held, c.progress.next, c.partial, c.have = cmp.Or(c.held, c.progress.next), h.place.n, 0, 0
 			mail.owed = &r
 		}
 	}
@@ -159,7 +160,7 @@ func (b *Box) leaveOutHeld(r reply, c *receipt) {
 func (b *Box) followsHeld(e entry) bool {
 	mail := b.held[e.from]
 	return mail != nil && slices.ContainsFunc(mail.entries, func(h *heldEntry) bool {
-		return !h.settled && h.stream == e.id.boot && h.number < e.number
+		return !h.settled && h.place.boot == e.id.boot && h.place.n < e.number
 	})
 }
 

@@ -2,6 +2,7 @@ package mail
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"strconv"
 	"strings"
@@ -77,18 +78,25 @@ func readNumber(r *wire.Reader) uint64 {
 }
 
 // messageID is unique in the network, because it holds the sender's name.
-func messageID(sender identity.Name, p position) string {
+func messageID(sender identity.Name, p position, t tag) string {
+	if t.keyed() {
+		return fmt.Sprintf("%s.%x", sender, t[:])
+	}
 	return fmt.Sprintf("%s.%016x.%d", sender, uint64(p.boot), p.n)
 }
 
-func parseMessageID(sender identity.Name, id string) (p position, ok bool) {
+func parseMessageID(sender identity.Name, id string) (p position, t tag, ok bool) {
 	_, rest, _ := strings.Cut(id, ".")
-	boot, n, _ := strings.Cut(rest, ".")
 	// A part that does not parse gives another id below.
-	bits, _ := strconv.ParseUint(boot, 16, 64)
-	p.n, _ = strconv.ParseUint(n, 10, 64)
-	p.boot = bootID(bits)
-	return p, messageID(sender, p) == id
+	if boot, n, found := strings.Cut(rest, "."); found {
+		bits, _ := strconv.ParseUint(boot, 16, 64)
+		p.n, _ = strconv.ParseUint(n, 10, 64)
+		p.boot = bootID(bits)
+	} else {
+		raw, _ := hex.DecodeString(rest)
+		copy(t[:], raw)
+	}
+	return p, t, messageID(sender, p, t) == id
 }
 
 func appendList[T ~uint64](b []byte, list []T) []byte {

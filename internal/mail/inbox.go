@@ -34,20 +34,24 @@ type entries struct{ last, shown uint64 }
 
 type entry struct {
 	from   identity.Name
-	id     position
+	id     position // with no number, if it has a tag
+	tag    tag
 	number uint64 // in its stream
 	hops   int
 	body   []byte
 }
 
+// place is where its letter stands in its stream.
+func (e entry) place() position { return position{e.id.boot, e.number} }
+
 func (e entry) encode() []byte {
-	b := e.id.append(wire.AppendBytes(make([]byte, 0, len(e.from)+len(e.body)+20), e.from))
+	b := e.tag.append(e.id.append(wire.AppendBytes(make([]byte, 0, len(e.from)+len(e.body)+40), e.from)))
 	return append(binary.AppendUvarint(binary.AppendUvarint(b, e.number), uint64(e.hops)), e.body...)
 }
 
 func decodeEntry(b []byte) (entry, error) {
 	r := wire.NewReader(b)
-	e := entry{identity.ReadName(r), readPosition(r), readNumber(r), r.Int(1 << 16), r.Rest()}
+	e := entry{identity.ReadName(r), readPosition(r), readTag(r), readNumber(r), r.Int(1 << 16), r.Rest()}
 	return e, r.Close()
 }
 
@@ -83,8 +87,10 @@ func (b *Box) deliver(now time.Duration, e entry) {
 		run.shown = max(run.shown, n)
 		b.host.InboxGrew()
 	})
-	if e.from != b.name {
-		b.holdBack(now, position{boot, n}, e, b.current)
+	if at := (position{boot, n}); e.from == b.name {
+		b.rememberTag(at, e.from, e.tag, e.place())
+	} else {
+		b.holdBack(now, at, e, b.current)
 	}
 }
 
@@ -100,7 +106,7 @@ func (b *Box) Inbox(after string, limit int) (list []Message, next string, err e
 		if err != nil || !b.shows(at, e) {
 			return false
 		}
-		list = append(list, Message{messageID(e.from, e.id), e.from, e.body, e.hops})
+		list = append(list, Message{messageID(e.from, e.id, e.tag), e.from, e.body, e.hops})
 		return true
 	})
 	return list, next, err
@@ -205,6 +211,9 @@ func (b *Box) mergeEntry(key string, value []byte) {
 	if at := positionOfKey(key, inboxKeys); !covers(b.acked[at.boot], at.n) && b.store.Get(key) == nil {
 		b.store.Put(key, value)
 		b.countEntry(value, +1)
+		if e, err := decodeEntry(value); err == nil {
+			b.rememberTag(at, e.from, e.tag, e.place())
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package mail
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"time"
 
@@ -16,10 +15,9 @@ type letter struct {
 	id    position
 	note
 	number   uint64 // in its stream
-	size     int
+	size     int    // of its load
 	due      time.Duration
 	lifetime time.Duration
-	repeat   repeat
 	clock    *clock
 	stream   *stream
 	ticket   keeper.Ticket // of its first write
@@ -27,6 +25,7 @@ type letter struct {
 
 	ready     bool // it is safe, and so may leave
 	recovered bool // from an earlier boot
+	doubtful  bool // it was accepted while some of this node's history was missing
 	binding   bool // its era is on the way to the disk, and it must not leave before that
 	abandoned bool // it is no longer pursued, and needs the destination's verdict
 	decided   bool // its result is written
@@ -34,6 +33,7 @@ type letter struct {
 	shown     fate
 
 	mayHaveLeft bool
+	checkAt     time.Duration // when to ask after its twin; 0 until the destination has refused it
 	judged      bool          // mayHaveLeft has been worked out for a recovered letter
 	leftAt      time.Duration // when it first left; wire.Never if that is not known
 	sent        int           // pieces since the last timeout
@@ -42,25 +42,33 @@ type letter struct {
 
 func (l *letter) pursued() bool { return !l.abandoned && !l.decided }
 
+func (l *letter) serial() uint64 {
+	if l.tag.keyed() {
+		return 0
+	}
+	return l.id.n
+}
+
 func (l *letter) weight() int { return l.size + messageOverhead }
 
 // encode stores the deadline on the clock of the letter's boot.
 func (l *letter) encode(body []byte) []byte {
 	b := binary.AppendUvarint(wire.AppendBytes(make([]byte, 0, len(l.to)+len(body)+48), l.to), l.number)
 	b = appendMillis(appendMillis(b, l.due-l.clock.origin), l.lifetime)
-	return append(l.repeat.append(b), body...)
+	return append(l.tag.append(b), body...)
 }
 
+// decodeLetter also returns its load, which is what crosses to the destination: its tag, if it has one, and its body.
 func decodeLetter(id position, b []byte) (*letter, []byte, error) {
 	r := wire.NewReader(b)
 	l := &letter{id: id}
 	to := identity.ReadName(r)
-	l.number, l.due, l.lifetime, l.repeat = readNumber(r), readMillis(r), readMillis(r), readRepeat(r)
+	l.number, l.due, l.lifetime, l.tag = readNumber(r), readMillis(r), readMillis(r), readTag(r)
 	body := r.Rest()
-	if l.to, l.size = to, len(body); l.size > MaxBody || l.number == 0 {
+	if l.to, l.size = to, l.tag.size()+len(body); len(body) > MaxBody || l.number == 0 {
 		r.Fail()
 	}
-	return l, body, r.Close()
+	return l, b[max(0, len(b)-l.size):], r.Close()
 }
 
 // A note is the part of a letter that changes. Most letters are settled before they need one.
@@ -69,6 +77,7 @@ func decodeLetter(id position, b []byte) (*letter, []byte, error) {
 // But a parked letter never leaves before its era is safe.
 type note struct {
 	to       identity.Name
+	tag      tag
 	era      era
 	renames  uint64 // how often the era has changed
 	parked   bool
@@ -77,9 +86,11 @@ type note struct {
 }
 
 func (n note) encode() []byte {
-	b := binary.AppendUvarint(n.era.append(wire.AppendBytes(nil, n.to)), n.renames)
+	b := binary.AppendUvarint(n.era.append(n.tag.append(wire.AppendBytes(nil, n.to))), n.renames)
 	return n.failedAt.append(wire.AppendBool(wire.AppendBool(b, n.parked), n.dropped))
 }
+
+func (n note) event(id position, f fate) event { return event{id, n.to, n.tag, f} }
 
 // takeEra adopts the era of another disk's note, if that is the later one.
 func (n *note) takeEra(other note) {
@@ -90,64 +101,9 @@ func (n *note) takeEra(other note) {
 
 func decodeNote(b []byte) (note, error) {
 	r := wire.NewReader(b)
-	n := note{identity.ReadName(r), readEra(r), readNumber(r), r.Bool(), r.Bool(), readPosition(r)}
+	n := note{identity.ReadName(r), readTag(r), readEra(r), readNumber(r), r.Bool(), r.Bool(), readPosition(r)}
 	if err := r.Close(); err != nil {
 		return note{}, err
 	}
 	return n, nil
-}
-
-// A repeat recognises an offer that is made again. It is zero if the offer had no idempotency key.
-type repeat struct {
-	key    [16]byte
-	digest [8]byte // of the destination and the body
-}
-
-func newRepeat(o *Offer) (r repeat) {
-	if o.IdempotencyKey != "" {
-		key, digest := sha256.Sum256([]byte(o.IdempotencyKey)), sha256.Sum256(append(wire.AppendBytes(nil, o.To), o.Body...))
-		copy(r.key[:], key[:])
-		copy(r.digest[:], digest[:])
-	}
-	return r
-}
-
-func (r repeat) indexKey() string { return repeatKeys + string(r.key[:]) }
-
-func (r repeat) append(b []byte) []byte {
-	if r == (repeat{}) {
-		return wire.AppendBool(b, false)
-	}
-	return append(append(wire.AppendBool(b, true), r.key[:]...), r.digest[:]...)
-}
-
-func readRepeat(r *wire.Reader) (rep repeat) {
-	if r.Bool() {
-		copy(rep.key[:], r.Take(len(rep.key)))
-		copy(rep.digest[:], r.Take(len(rep.digest)))
-	}
-	return rep
-}
-
-func (b *Box) indexRepeat(id position, r repeat) {
-	if r != (repeat{}) && b.store.Get(r.indexKey()) == nil {
-		b.store.Put(r.indexKey(), append(id.append(nil), r.digest[:]...))
-	}
-}
-
-// findRepeat returns the message that was accepted with this key, and whether it was the same message.
-func (b *Box) findRepeat(rep repeat) (id position, same, found bool) {
-	if rep == (repeat{}) {
-		return position{}, false, false
-	}
-	r := wire.NewReader(b.store.Get(rep.indexKey()))
-	id = readPosition(r)
-	same = string(r.Rest()) == string(rep.digest[:])
-	return id, same, r.Err() == nil
-}
-
-func (b *Box) forgetRepeat(id position, rep repeat) {
-	if indexed, _, found := b.findRepeat(rep); found && indexed == id {
-		b.store.Delete(rep.indexKey())
-	}
 }

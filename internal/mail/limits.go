@@ -8,21 +8,23 @@ import (
 
 // Keys on disk. Keepers hold the facts, and the indexes are rebuilt from those.
 const (
-	lineageKey  = keeper.Facts + "l"
-	bootKeys    = keeper.Facts + "b" // + boot: its clock, while it has letters
-	letterKeys  = keeper.Facts + "m" // + position: a message that is not settled
-	noteKeys    = keeper.Facts + "n" // + position: what has happened to it
-	resultKeys  = keeper.Facts + "r" // + position: how it ended
-	sourceKeys  = keeper.Facts + "s" // + sender: what has been taken from it
-	inboxKeys   = keeper.Facts + "i" // + position
-	ackedKeys   = keeper.Facts + "a" // + boot: how much of that boot's inbox is acknowledged
-	archiveKeys = "a"                // + position: an older result
-	closedKey   = "c"                // the eras that this disk knows in full
-	heldKeys    = "h"                // + position: the era of an inbox entry that may not be shown yet
-	damagedKey  = "d"                // the sources have yet to be rebuilt
-	eventKeys   = "e"                // + position: a change of state
-	restateKeys = "t"                // + position: a result that needs a new event
-	repeatKeys  = "i"                // + hash of an idempotency key: a position
+	lineageKey     = keeper.Facts + "l"
+	bootKeys       = keeper.Facts + "b" // + boot: its clock, while it has letters
+	letterKeys     = keeper.Facts + "m" // + position: a message that is not settled
+	noteKeys       = keeper.Facts + "n" // + position: what has happened to it
+	resultKeys     = keeper.Facts + "r" // + position: how it ended
+	sourceKeys     = keeper.Facts + "s" // + sender: what has been taken from it
+	inboxKeys      = keeper.Facts + "i" // + position
+	ackedKeys      = keeper.Facts + "a" // + boot: how much of that boot's inbox is acknowledged
+	archiveKeys    = "a"                // + position: an older result
+	closedKey      = "c"                // the eras that this disk knows in full
+	heldKeys       = "h"                // + position: the era of an inbox entry that may not be shown yet
+	damagedKey     = "d"                // the sources have yet to be rebuilt
+	eventKeys      = "e"                // + position: a change of state
+	restateKeys    = "t"                // + position: a result that needs a new event
+	shownKeys      = "g"                // + tag + sender: the place in its stream of a letter whose entry was shown
+	shownOrderKeys = "o"                // + position of that entry: the key above
+	repeatKeys     = "i"                // + hash of an idempotency key: a position
 )
 
 // Quotas. A message counts as its body and messageOverhead.
@@ -34,7 +36,9 @@ const (
 	maxPeerLetters  = 100_000
 	maxLetters      = 200_000
 	maxEvents       = 100_000 // outcomes remembered, with their idempotency keys
-	maxKeptResults  = 2048    // of those, the newest are at the keepers too
+	maxShownTags    = 100_000
+	maxChecked      = 26   // letters in one check
+	maxKeptResults  = 2048 // of those, the newest are at the keepers too
 	maxAckedBoots   = 64
 	maxEras         = 64
 	maxBlindBoots   = 16
@@ -68,8 +72,9 @@ const (
 
 // Pieces, windows and reassembly.
 const (
+	maxLoad       = tagSize + MaxBody
 	pieceSize     = 808
-	maxPieces     = (MaxBody + pieceSize - 1) / pieceSize
+	maxPieces     = (maxLoad + pieceSize - 1) / pieceSize
 	firstWindow   = 8
 	resendWindow  = 2
 	maxWindow     = 256

@@ -156,7 +156,7 @@ func TestABlindNodeDeniesNoIDOfAnEarlierBoot(t *testing.T) {
 	w := newWorld(t, 1, 3, line(3)...)
 	a := w.nodes[0]
 	m := a.mail(w.nodes[2], "before the wipe", time.Hour)
-	never := messageID(a.name, position{a.box.self.boot, 99})
+	never := messageID(a.name, position{a.box.self.boot, 99}, tag{})
 	expect := func(id string, want error) {
 		t.Helper()
 		if _, err := a.box.Sent(id); !errors.Is(err, want) {
@@ -167,7 +167,7 @@ func TestABlindNodeDeniesNoIDOfAnEarlierBoot(t *testing.T) {
 	a.restart(time.Second, func() { a.wipe(); w.setCut(0, 1, true) })
 	w.run(lostPatience + time.Second)
 	expect(m.ID, ErrCatchingUp)
-	expect(messageID(a.name, position{a.box.self.boot, 99}), ErrNoSuchID)
+	expect(messageID(a.name, position{a.box.self.boot, 99}, tag{}), ErrNoSuchID)
 	w.setCut(0, 1, false)
 	w.run(5 * time.Second)
 	m.expect("delivered", 1)

@@ -34,6 +34,7 @@ type stream struct {
 	letters  []*letter
 	gone     int    // of those, the ones that are only waiting to be removed
 	replaces bootID // the destination's current stream, if it is another
+	checking bool   // some of them wait for word of their twins
 	partial  uint64 // the letter of which the destination holds some pieces
 	have     int
 	landings
@@ -69,19 +70,20 @@ func (b *Box) runLobby(now time.Duration) (next time.Duration) {
 }
 
 func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accepted, error)) {
+	var rep tag
 	answer := func(id position, err error) {
 		if err != nil {
 			b.status.Refused++
 			done(Accepted{}, err)
 		} else {
-			done(Accepted{messageID(b.name, id), b.store.Copies()}, nil)
+			done(Accepted{messageID(b.name, id, rep), b.store.Copies()}, nil)
 		}
 	}
 	if err := b.checkOffer(&offer); err != nil {
 		answer(position{}, err)
 		return
 	}
-	rep := newRepeat(&offer)
+	rep = b.newTag(&offer)
 	if id, same, found := b.findRepeat(rep); found {
 		if l := b.letters[id]; !same {
 			answer(id, ErrKeyReused)
@@ -102,8 +104,9 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 	}
 	b.serial++
 	l := &letter{
-		id: position{b.self.boot, b.serial}, note: note{to: offer.To}, size: len(offer.Body), repeat: rep,
-		due: offeredAt + offer.Deadline, lifetime: offer.Deadline, clock: b.clock(now, b.self.boot),
+		id: position{b.self.boot, b.serial}, note: note{to: offer.To, tag: rep}, size: rep.size() + len(offer.Body),
+		doubtful: rep.keyed() && !b.sure(b.history),
+		due:      offeredAt + offer.Deadline, lifetime: offer.Deadline, clock: b.clock(now, b.self.boot),
 	}
 	p := b.peer(offer.To)
 	p.number++
@@ -219,7 +222,7 @@ func (b *Box) count(l *letter, sign int) {
 // withdraw takes back a letter that the disk refused. It was never written, so no keeper has it either.
 func (b *Box) withdraw(l *letter) {
 	b.store.Delete(l.id.key(letterKeys))
-	b.forgetRepeat(l.id, l.repeat)
+	b.forgetRepeat(l.id, l.tag)
 	l.decided = true
 	b.remove(l)
 }
@@ -283,7 +286,7 @@ func (b *Box) age(now time.Duration, l *letter) {
 		b.deadlines.set(l, l.due)
 	case l.failedAt.n != 0:
 		b.settle(now, l, unknown) // nothing has been heard for a month
-	case !l.recovered && !l.mayHaveLeft && !l.dropped && (l.lifetime <= shortLife || b.store.Friendless()):
+	case !l.recovered && !l.doubtful && !l.mayHaveLeft && !l.dropped && (l.lifetime <= shortLife || b.store.Friendless()):
 		// It never left, but an old disk could still send it. So it expires here only once a keeper that a
 		// majority would find knows of this, and only if a boot that cannot ask the keepers would find its deadline passed.
 		l.dropped, l.abandoned = true, true

@@ -22,7 +22,7 @@ const (
 func readFate(r *wire.Reader) fate { return fate(r.Int(int(unknown))) }
 
 func (b *Box) outcome(e event) Outcome {
-	o := Outcome{ID: messageID(b.name, e.id), To: e.to, State: Failed}
+	o := Outcome{ID: messageID(b.name, e.id, e.tag), To: e.to, State: Failed}
 	switch e.fate {
 	case pending:
 		o.State = Pending
@@ -42,36 +42,38 @@ func (b *Box) outcome(e event) Outcome {
 type event struct {
 	id   position
 	to   identity.Name
+	tag  tag
 	fate fate
 }
 
-func (e event) encode() []byte { return append(wire.AppendBytes(e.id.append(nil), e.to), byte(e.fate)) }
+func (e event) encode() []byte {
+	return append(e.tag.append(wire.AppendBytes(e.id.append(nil), e.to)), byte(e.fate))
+}
 
 func decodeEvent(b []byte) (event, error) {
 	r := wire.NewReader(b)
-	e := event{readPosition(r), identity.ReadName(r), readFate(r)}
+	e := event{readPosition(r), identity.ReadName(r), readTag(r), readFate(r)}
 	return e, r.Close()
 }
 
 // A result replaces a letter that is settled.
 type result struct {
-	at     position // of its event
-	to     identity.Name
-	fate   fate
-	repeat repeat
+	at   position // of its event
+	to   identity.Name
+	tag  tag
+	fate fate
 }
 
-func (res result) encode() []byte {
-	return res.repeat.append(event{res.at, res.to, res.fate}.encode())
-}
+func (res result) event(id position) event { return event{id, res.to, res.tag, res.fate} }
+
+func (res result) encode() []byte { return res.event(res.at).encode() }
 
 func decodeResult(b []byte) (result, error) {
-	r := wire.NewReader(b)
-	res := result{readPosition(r), identity.ReadName(r), readFate(r), readRepeat(r)}
-	if res.fate < delivered {
-		r.Fail()
+	e, err := decodeEvent(b)
+	if err == nil && e.fate < delivered {
+		err = wire.ErrMalformed
 	}
-	return res, r.Close()
+	return result{e.id, e.to, e.tag, e.fate}, err
 }
 
 type outcomes struct {
@@ -119,8 +121,8 @@ func (b *Box) putResult(id position, res result) {
 }
 
 func (b *Box) indexResult(id position, res result) {
-	b.putEvent(res.at, event{id, res.to, res.fate})
-	b.indexRepeat(id, res.repeat)
+	b.putEvent(res.at, res.event(id))
+	b.indexRepeat(id, res.tag)
 }
 
 func (b *Box) nextEvent() position {
@@ -132,7 +134,7 @@ func (b *Box) nextEvent() position {
 func (b *Box) fail(now time.Duration, l *letter) {
 	l.abandoned, l.failedAt = true, b.nextEvent()
 	b.store.Put(l.id.key(noteKeys), l.note.encode())
-	b.putEvent(l.failedAt, event{l.id, l.to, unconfirmed})
+	b.putEvent(l.failedAt, l.event(l.id, unconfirmed))
 	b.awaitShowing(now, func(time.Duration, error) {
 		b.count(l, -1)
 		l.shown, b.shownEvent = unconfirmed, l.failedAt.n
@@ -145,7 +147,7 @@ func (b *Box) settle(now time.Duration, l *letter, f fate) {
 	at := b.nextEvent()
 	l.decided = true
 	b.deadlines.stop(l)
-	b.putResult(l.id, result{at, l.to, f, l.repeat})
+	b.putResult(l.id, result{at, l.to, l.tag, f})
 	b.awaitShowing(max(now, l.due), func(time.Duration, error) {
 		b.shownEvent = at.n
 		b.remove(l)
@@ -184,18 +186,21 @@ func (b *Box) Sent(id string) (Outcome, error) {
 	if b.phase != open {
 		return Outcome{}, ErrCatchingUp
 	}
-	at, ok := parseMessageID(b.name, id)
+	at, t, ok := parseMessageID(b.name, id)
 	if !ok {
 		return Outcome{}, ErrNoSuchID
 	}
-	if l := b.letters[at]; l != nil {
-		if l.failedAt.n != 0 && b.store.Failing() {
-			return b.outcome(event{at, l.to, unconfirmed}), nil // true, though it cannot be written down
-		}
-		return b.outcome(event{at, l.to, l.shown}), nil
+	if indexed, same, found := b.findRepeat(t); found && same {
+		at = indexed
 	}
-	if res, ok := b.result(at); ok {
-		return b.outcome(event{at, res.to, res.fate}), nil
+	if l := b.letters[at]; l != nil && l.tag == t {
+		if l.failedAt.n != 0 && b.store.Failing() {
+			return b.outcome(l.event(at, unconfirmed)), nil // true, though it cannot be written down
+		}
+		return b.outcome(l.event(at, l.shown)), nil
+	}
+	if res, ok := b.result(at); ok && res.tag == t {
+		return b.outcome(res.event(at)), nil
 	}
 	if h := b.history; h.Fetching || at.boot != b.self.boot && !h.Final && !b.sure(h) {
 		return Outcome{}, ErrCatchingUp // a friend may yet bring it back
@@ -208,10 +213,11 @@ func (b *Box) Outcomes(after string, limit int) (list []Outcome, next string, er
 	series := series{prefix: eventKeys, shown: b.shownEvent}
 	next, err = b.list(series, after, limit, func(_ position, value []byte) bool {
 		e, err := decodeEvent(value)
-		if err == nil {
-			list = append(list, b.outcome(e))
+		if err != nil || b.outshone(e.id, e.tag) {
+			return false
 		}
-		return err == nil
+		list = append(list, b.outcome(e))
+		return true
 	})
 	return list, next, err
 }
@@ -250,7 +256,7 @@ func (b *Box) pruneOutcomes() {
 		b.events--
 		if settled {
 			b.store.Delete(e.id.key(archiveKeys))
-			b.forgetRepeat(e.id, res.repeat)
+			b.forgetRepeat(e.id, res.tag)
 		}
 	}
 	b.prunedAt = b.store.Ticket()

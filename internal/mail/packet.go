@@ -13,6 +13,7 @@ const (
 	kindProbe   = 0x11
 	kindReceipt = 0x12
 	kindLanding = 0x13
+	kindCheck   = 0x14
 )
 
 // A stamp is a sender's time in steps of 4 ms. A receipt echoes it.
@@ -53,8 +54,8 @@ func (q *request) names() span {
 type piece struct {
 	number uint64 // in its stream
 	after  uint64 // the number before it that is still pursued, or 0; those between are given up
-	serial uint64 // in its id
-	size   int    // of the whole body
+	serial uint64 // in its id; 0 if that is the tag with which its load begins
+	size   int    // of the whole load
 	index  int
 	data   []byte
 }
@@ -118,8 +119,8 @@ func decodeRequest(b []byte) (q request, err error) {
 	case kindProbe:
 		q.voids, q.named = readSpans(r, easyGaps), span{readNumber(r), readNumber(r)}
 	case kindPiece:
-		p := &piece{readNumber(r), readNumber(r), readNumber(r), r.Int(MaxBody), r.Int(maxPieces), r.Rest()}
-		if p.after >= p.number || p.number >= maxNumber || p.index >= pieceCount(p.size) ||
+		p := &piece{readNumber(r), readNumber(r), readNumber(r), r.Int(maxLoad), r.Int(maxPieces), r.Rest()}
+		if p.serial == 0 && p.size < tagSize || p.serial != 0 && p.size > MaxBody || p.after >= p.number || p.number >= maxNumber || p.index >= pieceCount(p.size) ||
 			len(p.data) != min(pieceSize, p.size-p.index*pieceSize) {
 			r.Fail()
 		}

@@ -134,11 +134,18 @@ func (b *Box) drain(now time.Duration, from identity.Name, src *source) (took bo
 		if b.inboxFull() || b.store.Backlog() >= receiveBacklog {
 			break
 		}
-		if m.have == len(m.pieces) && m.after < in.next && in.verdict(m.number) == undecided &&
-			b.takes(from, m.era) && in.take(m.number) {
+		if m.have < len(m.pieces) || m.after >= in.next || in.verdict(m.number) != undecided || !b.takes(from, m.era) {
+			continue
+		}
+		e := entry{from: from, id: position{a.stream, m.serial}, number: m.number, hops: m.hops, body: slices.Concat(m.pieces...)}
+		if m.serial == 0 {
+			e.body = e.body[copy(e.tag[:], e.body):]
+		}
+		if twin, held := b.findTwin(from, e.tag, e.place()); !held && in.take(m.number) {
 			in.noteTaken(b.self.boot, m.number, b.eraFor(from))
-			b.deliver(now, entry{from, position{a.stream, m.serial}, m.number, m.hops, slices.Concat(m.pieces...)})
-			took = true
+			if took = true; !twin {
+				b.deliver(now, e)
+			}
 		}
 	}
 	if b.dropHeld(a, func(m *partial) bool { return in.verdict(m.number) != undecided }); len(a.messages) == 0 {

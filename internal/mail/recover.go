@@ -113,6 +113,9 @@ func (b *Box) adoptLetters(now time.Duration) {
 			l.note = n
 		}
 		l.ready, l.recovered, l.abandoned = true, true, l.dropped || l.failedAt.n != 0
+		if twin, same, found := b.findRepeat(l.tag); found && same && twin.boot < l.id.boot {
+			l.abandoned = true // or it could arrive after its twin was called expired
+		}
 		if l.failedAt.n != 0 {
 			l.shown = unconfirmed
 		}
@@ -130,7 +133,7 @@ func (b *Box) adoptLetters(now time.Duration) {
 		id := positionOfKey(key, restateKeys)
 		if res, settled := b.result(id); settled {
 			at := b.nextEvent()
-			b.putEvent(at, event{id, res.to, res.fate})
+			b.putEvent(at, res.event(id))
 			b.awaitShowing(now, func(time.Duration, error) { b.shownEvent = at.n })
 		}
 	}
@@ -143,12 +146,12 @@ func (b *Box) reindex() {
 	}
 	for key, value := range b.records(letterKeys) {
 		if l, _, err := decodeLetter(positionOfKey(key, letterKeys), value); err == nil {
-			b.indexRepeat(l.id, l.repeat)
+			b.indexRepeat(l.id, l.tag)
 		}
 	}
 	for key, value := range b.records(noteKeys) {
 		if n, err := decodeNote(value); err == nil && n.failedAt.n != 0 {
-			b.putEvent(n.failedAt, event{positionOfKey(key, noteKeys), n.to, unconfirmed})
+			b.putEvent(n.failedAt, n.event(positionOfKey(key, noteKeys), unconfirmed))
 		}
 	}
 	for _, prefix := range []string{resultKeys, archiveKeys} {
@@ -164,11 +167,7 @@ func (b *Box) reindex() {
 		if _, settled := b.result(e.id); err != nil || settled || e.fate < delivered {
 			continue
 		}
-		res := result{at: positionOfKey(key, eventKeys), to: e.to, fate: e.fate}
-		if l, _, err := decodeLetter(e.id, b.store.Get(e.id.key(letterKeys))); err == nil {
-			res.repeat = l.repeat
-		}
-		b.putResult(e.id, res)
+		b.putResult(e.id, result{positionOfKey(key, eventKeys), e.to, e.tag, e.fate})
 	}
 }
 
@@ -236,22 +235,13 @@ func (b *Box) mergeLetter(key string, value []byte) {
 		return
 	}
 	// A letter that a complete history lacked was never confirmed, and never left. Its repeat has taken its place.
-	if other, same, found := b.findRepeat(l.repeat); found && same && other != l.id && b.history.Complete {
+	if b.history.Complete && b.outshone(l.id, l.tag) {
 		return
 	}
 	if _, settled := b.result(l.id); !settled {
 		b.store.Put(key, value)
 	}
-	b.recoverRepeat(l.id, l.repeat)
-}
-
-// recoverRepeat indexes an idempotency key, and gives it back to a result that was rebuilt without it.
-func (b *Box) recoverRepeat(id position, rep repeat) {
-	if res, err := decodeResult(b.store.Get(id.key(resultKeys))); err == nil && res.repeat != rep && rep != (repeat{}) {
-		res.repeat = rep
-		b.store.Put(id.key(resultKeys), res.encode())
-	}
-	b.indexRepeat(id, rep)
+	b.indexRepeat(l.id, l.tag)
 }
 
 func (b *Box) mergeNote(key string, value []byte) {
@@ -263,11 +253,11 @@ func (b *Box) mergeNote(key string, value []byte) {
 	}
 	ours, _ := decodeNote(b.store.Get(key))
 	merged := ours
-	merged.to, merged.parked, merged.dropped = theirs.to, ours.parked || theirs.parked, ours.dropped || theirs.dropped
+	merged.to, merged.tag, merged.parked, merged.dropped = theirs.to, theirs.tag, ours.parked || theirs.parked, ours.dropped || theirs.dropped
 	merged.takeEra(theirs)
 	if ours.failedAt.n == 0 && theirs.failedAt.n != 0 {
 		merged.failedAt = theirs.failedAt
-		b.putEvent(theirs.failedAt, event{id, theirs.to, unconfirmed})
+		b.putEvent(theirs.failedAt, theirs.event(id, unconfirmed))
 	}
 	if merged != ours {
 		b.store.Put(key, merged.encode())
@@ -282,7 +272,7 @@ func (b *Box) mergeResult(key string, value []byte) {
 	id := positionOfKey(key, resultKeys)
 	r, err := decodeResult(value)
 	if _, settled := b.result(id); err != nil || settled {
-		b.recoverRepeat(id, r.repeat)
+		b.indexRepeat(id, r.tag)
 		return
 	}
 	if l := b.letters[id]; l != nil {

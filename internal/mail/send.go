@@ -126,7 +126,7 @@ func (b *Box) sendPieces(now time.Duration, s *stream) {
 			}
 			for ; room > 0 && l.sent < count; room, l.sent = room-1, l.sent+1 {
 				q := b.request(now, l)
-				q.piece = &piece{l.number, after, l.id.n, l.size, l.sent, pieceOf(body, l.sent)}
+				q.piece = &piece{l.number, after, l.serial(), l.size, l.sent, pieceOf(body, l.sent)}
 				burst = append(burst, q)
 				b.status.PieceCopies++
 				if l.sent >= l.everSent {

@@ -36,6 +36,7 @@ func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
 	head := p.head()
 	aside := head != nil && slices.Index(p.streams, head.stream) < slices.Index(p.streams, s)
 	pieces, moved, again := b.applyVerdicts(now, s, c)
+	b.sendChecks(now, s)
 	if c.owned && fresh && !aside {
 		again = b.followCurrent(s, c.current) || again
 		pieces += s.notePartial(c.partial, c.have, told)
@@ -107,12 +108,14 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 			}
 			again = true
 		case v == refused && (l.era == c.era || l.era == c.asked || !l.recovered && !l.mayHaveLeft):
-			b.settle(now, l, expired)
+			if !b.expire(now, l) {
+				continue
+			}
 		case v == refused:
 			// Only a destination that owns the letter's era can say that it never arrived, so ask with that.
 			b.chooseEra(l)
 			if l.abandoned = true; l.era == c.era || l.era == c.asked && c.owned {
-				b.settle(now, l, expired)
+				b.expire(now, l)
 			} else if asking {
 				continue
 			}

@@ -1,0 +1,67 @@
+package mail
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/post"
+)
+
+// A node loses its disk while its keepers are off, so it cannot know that an offer is a repeat.
+func TestARepeatThatTheNodeHasForgottenArrivesOnce(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		firstArrives bool
+		deadline     time.Duration
+		cutOff       time.Duration // from the destination, after the repeat
+		state        string
+		arrivals     int
+	}{
+		{"the first arrived", true, time.Hour, 0, "delivered", 1},
+		{"the first arrived, and the repeat runs out of time", true, 5 * time.Second, 10 * time.Second, "delivered", 1},
+		{"the first is at the keepers", false, time.Hour, 0, "delivered", 1},
+		{"neither is in time", false, 5 * time.Second, 10 * time.Second, "expired", 0},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, 1, 5, [][2]int{{0, 1}, {0, 2}, {0, 3}, {3, 4}}...)
+			a, to := w.nodes[0], w.nodes[4]
+			pass := c.firstArrives
+			w.filter = func(_, _ *station, d *post.Datagram) bool { return pass || !isMail(d) }
+			offer := Offer{Body: []byte("once"), IdempotencyKey: "key", Deadline: c.deadline}
+			first := a.offer(to, offer)
+			w.run(900 * ms)
+			a.restart(time.Second, func() { a.wipe(); a.reachOnly(3) })
+			w.run(25 * time.Second)
+			pass = c.cutOff == 0
+			again := a.offer(to, offer)
+			w.run(c.cutOff)
+			pass = true
+			w.run(20 * time.Second)
+			if again.expect(c.state, c.arrivals); again.ID != first.ID || len(to.read) != c.arrivals {
+				t.Errorf("the ids are %s and %s, and %d messages arrived", first.ID, again.ID, len(to.read))
+			}
+			a.reachOnly(1, 2, 3)
+			w.run(time.Minute)
+			again.expect(c.state, c.arrivals)
+			feed := a.outcomes[first.ID]
+			if last, _ := a.box.Sent(first.ID); len(a.outcomes) != 1 || feed[len(feed)-1].Outcome != last {
+				t.Errorf("the feed says %v", a.outcomes)
+			}
+		})
+	}
+}
+
+func TestADestinationRemembersOnlySoManyTags(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	a := w.nodes[0]
+	for n := range uint64(maxShownTags + 1000) {
+		a.box.rememberTag(position{1, n + 1}, "n1", tag{1, byte(n), byte(n >> 8), byte(n >> 16)}, position{2, n})
+	}
+	a.do(func() {})
+	w.run(time.Second)
+	oldest, _ := a.box.findTwin("n1", tag{1}, position{})
+	recent, _ := a.box.findTwin("n1", tag{1, 0, 8}, position{})
+	if oldest || !recent {
+		t.Errorf("it remembers the oldest: %v; a recent one: %v", oldest, recent)
+	}
+}
