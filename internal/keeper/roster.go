@@ -176,7 +176,7 @@ func (s *Store) need(f *friend) kind {
 	switch {
 	case f.fetch != nil && !f.unsure:
 		return kindPull
-	case !f.heard, f.unsure && (f.up || !f.answered), f.report.refusing && s.keepers < wantedKeepers:
+	case !f.heard, f.unsure && (f.up || !f.answered), f.report.refusing && (s.keepers < wantedKeepers || !s.trace.Unanimous):
 		return kindAsk
 	case s.keepers == 0 || !f.answered || f.report.refusing || s.rosterAt > s.durable:
 		return 0

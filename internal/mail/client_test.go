@@ -114,6 +114,16 @@ func (m *sending) arrivals() (n int) {
 	return n
 }
 
+// expectAtDeadline checks that a message is pending until its deadline, and what it is just after.
+func (m *sending) expectAtDeadline(state string, arrivals int) {
+	w := m.from.w
+	w.t.Helper()
+	w.run(m.at + m.Deadline - w.now - time.Second)
+	m.expect("pending", arrivals)
+	w.run(30 * time.Second)
+	m.expect(state, arrivals)
+}
+
 func (m *sending) expect(state string, arrivals int) {
 	t := m.from.w.t
 	t.Helper()

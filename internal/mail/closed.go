@@ -14,17 +14,18 @@ import (
 // keeper's copy may come back in part.
 type closed struct {
 	eras   eras
-	hidden era    // was still open; the keepers of its roster have all that was shown under it
-	roster uint64 // the one that it was for
+	hidden era      // was still open; the keepers of its roster have all that was shown under it
+	roster uint64   // the one that it was for
+	boots  []bootID // the latest that ran on this disk
 }
 
 func (c closed) encode() []byte {
-	return binary.AppendUvarint(c.hidden.append(appendList(nil, c.eras)), c.roster)
+	return appendList(binary.AppendUvarint(c.hidden.append(appendList(nil, c.eras)), c.roster), c.boots)
 }
 
 func decodeClosed(b []byte) (closed, error) {
 	r := wire.NewReader(b)
-	c := closed{readList[era](r, maxEras), readEra(r), r.Uvarint()}
+	c := closed{readList[era](r, maxEras), readEra(r), r.Uvarint(), readList[bootID](r, maxCursorMarks)}
 	if err := r.Close(); err != nil {
 		return closed{}, err
 	}
@@ -41,6 +42,7 @@ func (c closed) inherit(h keeper.History) eras {
 
 func (b *Box) writeClosed() {
 	c := closed{eras: slices.DeleteFunc(slices.Clone(b.self.owned), func(e era) bool { return e == allEras || e == b.current })}
+	c.boots = union(maxCursorMarks, b.closed.boots, []bootID{b.self.boot})
 	if b.current%eraFamily >= eraStep {
 		c.eras = append(c.eras, b.current-b.current%eraStep-1) // every one before it
 	}

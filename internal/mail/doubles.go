@@ -49,7 +49,8 @@ func (b *Box) overruled(at position, e entry) bool {
 // the earlier boot's entries may then be doubles of what the client has had, so they wait for the history.
 func (b *Box) outran(c *cursor, boot bootID) bool {
 	return !b.history.Complete && !b.history.Final && !b.live(boot) && slices.ContainsFunc(c.marks, func(p mark) bool {
-		known := slices.Contains(b.self.blind, p.boot) || slices.Contains(b.self.blind, p.boot.twin()) ||
+		same := func(other bootID) bool { return other == p.boot || other == p.boot.twin() }
+		known := slices.ContainsFunc(b.self.blind, same) || slices.ContainsFunc(b.closed.boots, same) ||
 			!b.diskDoubt && slices.Contains(b.ackedBefore, p.boot)
 		return p.boot > max(boot, boot.twin()) && !known
 	})

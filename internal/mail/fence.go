@@ -54,7 +54,13 @@ func (b *Box) raiseFence(now time.Duration) {
 func (b *Box) publishEra(now time.Duration) {
 	e := b.self.era
 	b.announced = e
-	b.await(now, &b.kept, func(time.Duration, error) { b.published = e })
+	b.await(now, &b.kept, func(time.Duration, error) {
+		if b.store.Copies() > 1 || b.published == 0 {
+			b.published = e
+		} else {
+			b.announced = 0
+		}
+	})
 }
 
 // watchRoster keeps the era fit for the friends in reach, and returns when it is next needed. The plain era is closed
@@ -80,7 +86,7 @@ func (b *Box) watchRoster(now time.Duration) (next time.Duration) {
 		return b.backedSince + eraPatience
 	case !b.backed:
 		b.shiftEra(0)
-	default:
+	case trace.Known:
 		if !b.current.plain() {
 			b.shiftEra(plainEra)
 		}

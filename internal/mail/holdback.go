@@ -95,6 +95,9 @@ func (b *Box) findable(from identity.Name, h *heldEntry) bool {
 	if !h.kept || b.takes(from, h.era) {
 		return h.kept
 	}
+	if !b.live(h.at.boot) && b.history.Behind && (b.history.Complete || b.history.Final) {
+		return true // an old disk may hold back what was shown since, and its sender would never ask again
+	}
 	trace := b.store.Trace()
 	informed := b.history.Complete || b.history.Final || b.begun.has(h.era) // of any boot that refused it
 	return informed && trace.Known && (h.era.plain() || h.settled || trace.Unanimous)

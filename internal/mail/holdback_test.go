@@ -81,9 +81,8 @@ func TestOneOfTwoFriendsCannotBringADouble(t *testing.T) {
 		w.filter = nil
 		w.run(time.Minute)
 		w.nodes[1].start()
-		if w.run(time.Minute); m.arrivals() > 1 || m.state() != "unknown" && (m.state() != "delivered" || m.arrivals() != 1) {
-			t.Errorf("it is %s, and arrived %d times", m.state(), m.arrivals())
-		}
+		w.run(30 * time.Second)
+		m.expect("delivered", 1)
 	}
 }
 
@@ -119,4 +118,23 @@ func TestARefusalStandsOnlyAgainstErasThatItOwned(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A node that restarts with most friends gone cannot vouch for mail that was sent to it meanwhile.
+func TestMailWaitsForABlindNodesFriendsUnlessItBlocksOtherMail(t *testing.T) {
+	w := newWorld(t, 1, 6, [][2]int{{0, 1}, {0, 2}, {0, 3}, {3, 4}, {3, 5}}...)
+	a := w.nodes[0]
+	a.kill()
+	a.reachOnly(3)
+	alone, passed := w.nodes[4].mail(a, "alone", time.Hour), w.nodes[5].mail(a, "passed", time.Hour)
+	w.run(3 * time.Second)
+	a.start()
+	w.run(time.Minute)
+	later := w.nodes[5].mail(a, "later", time.Hour)
+	w.run(20 * time.Second)
+	later.expect("delivered", 1)
+	a.reachOnly(1, 2, 3)
+	w.run(20 * time.Second)
+	alone.expect("delivered", 1)
+	passed.expectAtDeadline("expired", 0)
 }

@@ -126,7 +126,7 @@ func TestLostHistoryGivesUnknownAndNoDuplicate(t *testing.T) {
 	later := a.mail(c, "sent to a stale era", time.Hour)
 	w.filter = nil
 	w.run(30 * time.Second)
-	m.expect("unknown", 1)
+	m.expectAtDeadline("unknown", 1)
 	later.expect("delivered", 1)
 }
 

@@ -19,7 +19,7 @@ type letter struct {
 	due      time.Duration
 	lifetime time.Duration
 	clock    *clock
-	stream   *stream
+	stream   *stream       // nil while it only waits for its deadline
 	ticket   keeper.Ticket // of its first write
 	boundAt  keeper.Ticket // of the last write of its era
 

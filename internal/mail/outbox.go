@@ -175,8 +175,25 @@ func (b *Box) checkRoom(now time.Duration, o *Offer) error {
 	return b.checkCrowd(now, o.To)
 }
 
-// enqueue puts a letter in its stream. A peer's streams are oldest first, and this boot's is last.
+// enqueue takes up a letter.
 func (b *Box) enqueue(now time.Duration, l *letter) *peer {
+	if b.letters == nil {
+		b.letters = map[position]*letter{}
+	}
+	b.letters[l.id], l.leftAt = l, wire.Never
+	l.clock.letters++
+	b.count(l, +1)
+	switch {
+	case l.shown == unconfirmed:
+		b.deadlines.set(l, max(now+linger, l.due)+lastWord)
+	case l.ready:
+		b.deadlines.set(l, l.due)
+	}
+	return b.join(l)
+}
+
+// join puts a letter in its stream. A peer's streams are oldest first, and this boot's is last.
+func (b *Box) join(l *letter) *peer {
 	p := b.peer(l.to)
 	i := slices.IndexFunc(p.streams, func(s *stream) bool {
 		return s.boot == b.self.boot || l.id.boot != b.self.boot && s.boot >= l.id.boot
@@ -189,29 +206,20 @@ func (b *Box) enqueue(now time.Duration, l *letter) *peer {
 	}
 	s := p.streams[i]
 	i, _ = slices.BinarySearchFunc(s.letters, l.number, func(l *letter, n uint64) int { return cmp.Compare(l.number, n) })
-	s.letters, l.stream, l.leftAt = slices.Insert(s.letters, i, l), s, wire.Never
-	if b.letters == nil {
-		b.letters = map[position]*letter{}
-	}
-	b.letters[l.id] = l
-	l.clock.letters++
-	b.count(l, +1)
-	switch {
-	case l.shown == unconfirmed:
-		b.deadlines.set(l, max(now+linger, l.due)+lastWord)
-	case l.ready:
-		b.deadlines.set(l, l.due)
-	}
+	s.letters, l.stream = slices.Insert(s.letters, i, l), s
+	p.count(l, +1)
 	return p
+}
+
+func (p *peer) count(l *letter, sign int) {
+	p.bytes += sign * l.weight()
+	p.letters += sign
+	p.pieces += sign * pieceCount(l.size)
 }
 
 // count adds a letter to the totals, or takes it out.
 func (b *Box) count(l *letter, sign int) {
-	p := l.stream.peer
 	b.letterBytes += sign * l.weight()
-	p.bytes += sign * l.weight()
-	p.letters += sign
-	p.pieces += sign * pieceCount(l.size)
 	if l.shown == unconfirmed {
 		b.status.Unconfirmed += sign
 	} else {
@@ -229,10 +237,21 @@ func (b *Box) withdraw(l *letter) {
 
 // remove drops a decided letter from memory.
 func (b *Box) remove(l *letter) {
-	s, p := l.stream, l.stream.peer
 	delete(b.letters, l.id)
 	b.count(l, -1)
 	b.release(l.clock)
+	if l.stream != nil {
+		b.leave(l)
+	}
+	if len(b.letters) == 0 {
+		b.letters, b.deadlines = nil, nil
+	}
+}
+
+// leave takes a decided letter out of its stream.
+func (b *Box) leave(l *letter) {
+	s, p := l.stream, l.stream.peer
+	p.count(l, -1)
 	l.gone = true
 	for s.gone++; len(s.letters) > 0 && s.letters[0].gone; s.gone-- {
 		s.letters[0], s.letters = nil, s.letters[1:]
@@ -245,9 +264,6 @@ func (b *Box) remove(l *letter) {
 	}
 	if len(p.streams) == 0 {
 		b.rest(p)
-	}
-	if len(b.letters) == 0 {
-		b.letters, b.deadlines = nil, nil
 	}
 }
 
@@ -274,6 +290,9 @@ func (b *Box) runOutbox(now time.Duration) (next time.Duration) {
 
 // age takes a letter's next step toward its deadline, and past it.
 func (b *Box) age(now time.Duration, l *letter) {
+	if l.stream == nil {
+		b.join(l)
+	}
 	p := l.stream.peer
 	switch {
 	case now < l.due:
@@ -286,7 +305,7 @@ func (b *Box) age(now time.Duration, l *letter) {
 		b.deadlines.set(l, l.due)
 	case l.failedAt.n != 0:
 		b.settle(now, l, unknown) // nothing has been heard for a month
-	case !l.recovered && !l.doubtful && !l.mayHaveLeft && !l.dropped && (l.lifetime <= shortLife || b.store.Friendless()):
+	case !l.abandoned && !l.recovered && !l.doubtful && !l.mayHaveLeft && !l.dropped && (l.lifetime <= shortLife || b.store.Friendless()):
 		// It never left, but an old disk could still send it. So it expires here only once a keeper that a
 		// majority would find knows of this, and only if a boot that cannot ask the keepers would find its deadline passed.
 		l.dropped, l.abandoned = true, true

@@ -61,7 +61,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		b.raiseFence(now)
 		b.store.Start()
 	}
-	if b.store.Failing() {
+	if b.store.Failing() && !h.Fetching {
 		b.open(now) // friends' copies may be among the writes that it waits for
 	}
 	if b.phase != open {

@@ -53,8 +53,8 @@ func TestARollbackThatLeavesNoTrace(t *testing.T) {
 		}
 		later := sender.mail(a, "later", time.Hour)
 		w.run(30 * time.Second)
-		m.expect("unknown", 1)
 		later.expect("delivered", 1)
+		m.expectAtDeadline("unknown", 1)
 	}
 }
 

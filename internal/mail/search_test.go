@@ -205,7 +205,35 @@ func (s *search) mend() {
 	s.run(30 * time.Second)
 }
 
+// outwait checks that what has not settled by now never arrives, and lets every deadline pass.
+func (s *search) outwait() {
+	var open []*sending
+	for _, m := range s.offers {
+		if state := m.state(); state == "unconfirmed" {
+			s.t.Errorf("%s is still unconfirmed, 30 s after all was mended", m.ID)
+		} else if state == "pending" {
+			open = append(open, m)
+		}
+	}
+	arrivals := func() (n int) {
+		for _, m := range open {
+			n += m.arrivals()
+		}
+		return n
+	}
+	before := arrivals()
+	if s.run(time.Hour + 30*time.Second); arrivals() != before {
+		s.t.Error("mail arrived more than 30 s after all was mended")
+	}
+	for _, m := range open {
+		if m.state() == "delivered" && !m.to.blind && s.lostAt[m.to] == 0 && s.lostAt[m.from] == 0 {
+			s.t.Errorf("%s was still open 30 s after all was mended", m.ID)
+		}
+	}
+}
+
 func (s *search) judge() {
+	s.outwait()
 	s.judgeReads()
 	for _, m := range s.offers {
 		if m.answered && m.err == nil {
@@ -288,7 +316,7 @@ func (s *search) judgeAccepted(m *sending) {
 			s.t.Errorf("%s was %v, and arrived: %v", m.ID, o, arrived)
 		case o.Reason == Unknown && !m.to.blind && !(m.to.hid && s.lostAt[m.to] != 0):
 			s.t.Errorf("%s is unknown, though no history was in doubt", m.ID)
-		case o.Reason == Unconfirmed && o.at < m.at+m.Deadline && !s.skewed[m.from]:
+		case o.State == Failed && o.at < m.at+m.Deadline && !s.skewed[m.from]:
 			s.t.Errorf("%s failed early", m.ID)
 		case i > 0 && history[i-1].Reason != Unconfirmed && !s.predatesLoss(m, m.from), i > 1 && !s.predatesLoss(m, m.from):
 			s.t.Errorf("%s changed after it was settled: %v", m.ID, history)
@@ -300,9 +328,9 @@ func (s *search) judgeAccepted(m *sending) {
 	case state == "expired" && m.Deadline == time.Hour && !s.skewed[m.from] &&
 		s.lostAt[m.from] == 0 && !s.predatesLoss(m, m.to) &&
 		!(m.to.blind && s.filled[m.from]): // it was unknown, but that could not be written down
-		s.t.Errorf("%s expired early", m.ID)
+		s.t.Errorf("%s was given up", m.ID)
 	case state == "pending" || state == "unconfirmed":
-		s.t.Errorf("%s is still %s, 30 s after all was mended", m.ID, state)
+		s.t.Errorf("%s is still %s, 30 s after its deadline", m.ID, state)
 	case s.erasable(m):
 	case state != "delivered" && state != "expired" && state != "unknown":
 		s.t.Errorf("%s is lost: %s", m.ID, state)

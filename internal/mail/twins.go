@@ -107,7 +107,7 @@ func (b *Box) expire(now time.Duration, l *letter) bool {
 		l.abandoned, l.checkAt, l.stream.checking = true, max(l.checkAt, 1), true
 		return false
 	}
-	b.settle(now, l, expired)
+	b.giveUp(now, l, expired)
 	return true
 }
 
@@ -153,11 +153,11 @@ func (b *Box) onChecked(now time.Duration, from identity.Name, answers []checked
 	var s *stream
 	for _, a := range answers {
 		if l := b.letters[a.id]; l != nil && l.to == from && l.checkAt != 0 && !l.decided && b.store.Backlog() < receiveBacklog {
-			f := expired
 			if a.arrived {
-				f = delivered
+				b.settle(now, l, delivered)
+			} else {
+				b.giveUp(now, l, expired)
 			}
-			b.settle(now, l, f)
 			s = l.stream
 		}
 	}

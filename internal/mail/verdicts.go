@@ -2,6 +2,7 @@ package mail
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -82,6 +83,7 @@ func (b *Box) carryOn(now time.Duration, p *peer, moved bool) {
 // applyVerdicts settles the letters that a receipt decides. It returns how many pieces arrived, whether any letter
 // moved on, and whether what is on its way must be sent again.
 func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces int, moved, again bool) {
+	blocks := sync.OnceValue(func() bool { return s.peer.hasOthers(now, s, c) })
 	for _, l := range s.letters {
 		if !l.ready || c.owned && !c.fenced && l.number >= max(c.progress.end(), c.held) || b.store.Backlog() >= receiveBacklog {
 			break
@@ -95,7 +97,7 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 			pieces += l.missing()
 			b.settle(now, l, delivered)
 		case v == forgotten:
-			b.settle(now, l, unknown)
+			b.giveUp(now, l, unknown)
 		case v == undecided && l.number < c.held:
 			if b.chooseEra(l); l.era != c.asked || l.era == c.era {
 				continue
@@ -103,7 +105,7 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 			b.moveEra(now, l, c.era)
 			again = true
 		case l.era == c.asked && !c.owned:
-			if !b.rename(now, l, c) {
+			if !b.rename(now, l, c, blocks) {
 				continue
 			}
 			again = true
@@ -134,19 +136,47 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 
 // rename handles a letter whose era the destination does not own. If no copy left before the destination's present
 // boot began, none can be in the history that it lost, and the letter takes the new era. If not, nobody can tell.
-// It reports whether the letter moved on.
-func (b *Box) rename(now time.Duration, l *letter, c *receipt) bool {
+// It then waits for the missing friends for as long as it blocks no other mail. It reports whether the letter moved on.
+func (b *Box) rename(now time.Duration, l *letter, c *receipt, blocks func() bool) bool {
 	b.chooseEra(l)
-	// The margin covers clocks that run at different rates.
-	if c.era == c.asked || l.mayHaveLeft && (l.leftAt == wire.Never || now-l.leftAt >= c.uptime-c.uptime/50) {
-		if l.stream.peer.awaitsHistory(now, c) {
+	if !l.renamable(now, c) {
+		if l.stream.peer.awaitsHistory(now, c) || c.searching && !l.abandoned && !blocks() {
 			return false
 		}
-		b.settle(now, l, unknown)
+		b.giveUp(now, l, unknown)
 		return true
 	}
 	b.moveEra(now, l, c.era)
 	return true
+}
+
+// renamable reports whether no copy left before the destination's present boot. The margin covers clocks that run at
+// different rates.
+func (l *letter) renamable(now time.Duration, c *receipt) bool {
+	return c.era != c.asked && (!l.mayHaveLeft || l.leftAt != wire.Never && now-l.leftAt < c.uptime-c.uptime/50)
+}
+
+// hasOthers reports whether the peer is owed anything but letters of a stream whose history a receipt calls missing.
+func (p *peer) hasOthers(now time.Duration, s *stream, c *receipt) bool {
+	return len(p.streams) > 1 || slices.ContainsFunc(s.letters, func(l *letter) bool {
+		return !l.decided && (l.abandoned || l.era != c.asked || l.renamable(now, c))
+	})
+}
+
+// giveUp settles a letter that cannot arrive. But nothing fails before its deadline. Until then it leaves its stream,
+// so that it blocks nothing, and the destination is then asked again, as it may have found its history.
+func (b *Box) giveUp(now time.Duration, l *letter, f fate) {
+	if now >= l.due || l.failedAt.n != 0 {
+		b.settle(now, l, f)
+		return
+	}
+	b.deadlines.stop(l)
+	waiting := *l
+	waiting.stream, waiting.abandoned, waiting.binding, waiting.checkAt = nil, true, false, 0
+	b.letters[l.id] = &waiting
+	b.deadlines.set(&waiting, l.due)
+	l.decided = true // what is left of it in the stream
+	b.awaitShowing(l.due, func(time.Duration, error) { b.leave(l) })
 }
 
 // awaitsHistory reports whether to give the destination's friends a little longer. When a cut heals, they come back

@@ -13,11 +13,12 @@ import (
 // it must go on without it, and then no node can keep every promise: whatever it does is right for one disk and
 // wrong for the other. These are the keys under which JudgeApartFromDilemmas counts what follows from that.
 const (
-	// DilemmaUnknown is a message that ended as unknown and did not arrive.
+	// DilemmaUnknown is a message that its destination could not rule out having taken. It never arrived, or only once
+	// the missing friends were back.
 	DilemmaUnknown = "dilemma_unknown"
 	// DilemmaOutcome is a message that was called unconfirmed or unknown after its final state had gone with the disk.
 	DilemmaOutcome = "dilemma_outcome"
-	// DilemmaGivenUp is a message that expired early, because its sender could no longer tell its place in the order.
+	// DilemmaGivenUp is a message that never arrived, because its sender could no longer tell its place in the order.
 	DilemmaGivenUp = "dilemma_given_up"
 	// DilemmaRepeat is a read of, or a state for, the first try of a repeated offer whose key had gone with the disk.
 	DilemmaRepeat = "dilemma_repeat"
@@ -59,13 +60,15 @@ func (j *judge) lateForAReason(r scenario.Row, m *message, since, end time.Durat
 				m.answer == history.Busy && j.copyTime(r, since, end) > resumeWithin
 		})
 	}
-	if m.unknowable || m.state == history.Expired && m.settled < m.offered+r.Deadline && j.unordered(r, m, m.settled) {
+	if m.unknowable {
 		return true // counted when it failed
 	}
 	held := func(node int) bool { return j.heldAway(node, m.offered, since, since+resumeWithin) }
+	over := min(m.arrived, m.settled, j.h.End)
 	return j.dilemma(DilemmaUnknown, func() bool {
-		return m.state == history.Unknown && m.arrived == forever && j.unknowable(r, m, m.settled)
+		return (m.arrived == forever || j.lacksFriend(r.To, m.arrived-resumeWithin, m.arrived)) && j.unknowable(r, m, over)
 	}) ||
+		j.dilemma(DilemmaGivenUp, func() bool { return m.arrived == forever && j.unordered(r, m, over) }) ||
 		j.dilemma(DilemmaHeld, func() bool { return held(r.From) || m.settled < m.arrived && held(r.To) }) ||
 		j.dilemma(SlowCopies, func() bool { return j.copiesExplain(r, since, end) })
 }
@@ -145,7 +148,12 @@ func (j *judge) heldAway(node int, written, first, last time.Duration) bool {
 		return false
 	}
 	first = max(first, l.off.Next(lost).To)
-	return first <= last && slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool { return !j.joined.throughout(node, e.Friend, first, last) })
+	return first <= last && j.lacksFriend(node, first, last)
+}
+
+// lacksFriend reports whether a friend of a node was out of reach by every path at some moment from first to last.
+func (j *judge) lacksFriend(node int, first, last time.Duration) bool {
+	return slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool { return !j.joined.throughout(node, e.Friend, first, last) })
 }
 
 // undone reports whether, by a time, a rollback had put the destination back before a message's arrival, and its

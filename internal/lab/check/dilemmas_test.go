@@ -59,13 +59,23 @@ func TestDilemmas(t *testing.T) {
 		"dilemma_unknown: a start with a friend away": func(r run) {
 			friendAway(r, 3)
 			r.outage(scenario.Kill, 2, 1, 5)
+			r.send(1, 0, 2).state(102, history.Unknown)
+		},
+		": unknown before the deadline": func(r run) {
+			friendAway(r, 3)
+			r.outage(scenario.Kill, 2, 1, 5)
 			r.send(1, 0, 2).state(20, history.Unknown)
 		},
-		": unknown with every friend there": func(r run) { r.outage(scenario.Kill, 2, 1, 5); r.send(1, 0, 2).state(20, history.Unknown) },
+		": late although the friend is back": func(r run) {
+			r.outage(scenario.Kill, 3, 4, 20)
+			r.outage(scenario.Kill, 2, 1, 5)
+			r.send(1, 0, 2).deliver(60)
+		},
+		": unknown with every friend there": func(r run) { r.outage(scenario.Kill, 2, 1, 5); r.send(1, 0, 2).state(102, history.Unknown) },
 		": unknown long after such a start": func(r run) {
 			friendAway(r, 3)
 			r.outage(scenario.Kill, 2, 1, 5)
-			r.send(50, 0, 2).state(51, history.Unknown)
+			r.send(50, 0, 2).state(151, history.Unknown)
 		},
 		"dilemma_outcome: lost with the disk": func(r run) {
 			friendAway(r, 1)

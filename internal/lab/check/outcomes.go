@@ -62,11 +62,10 @@ func (j *judge) change(row int, o history.Outcome) {
 	case !m.state.Open() || o.State == history.Pending:
 		j.falseStatus(j.aboutRow(row), "changed from %s to %s %s", m.state, o.State, at)
 		return
-	case (o.State == history.Expired || o.State == history.Unconfirmed) && o.At < m.offered+r.Deadline-early &&
-		!j.dilemma(DilemmaGivenUp, func() bool { return o.State == history.Expired && j.unordered(r, m, o.At) }):
+	case o.State != history.Delivered && o.At < m.offered+r.Deadline-early:
 		j.falseStatus(j.aboutRow(row), "failed as %s %s, before its deadline %s", o.State, at, moment(m.offered+r.Deadline))
 	case o.State == history.Unknown:
-		j.checkUnknown(row, o.At, m.offered+r.Deadline-early)
+		j.checkUnknown(row, o.At)
 	}
 	m.state, m.seen, m.left = o.State, m.seen|bit, min(m.left, o.At)
 	if !o.State.Open() {
@@ -74,17 +73,15 @@ func (j *judge) change(row int, o history.Outcome) {
 	}
 }
 
-// checkUnknown checks that a message became unknown only once its deadline had passed, and only for lost history: the
+// checkUnknown checks that a message became unknown only for lost history: the
 // destination's disk went after the offer, and its friends' copies were erased too or were out of its reach.
-func (j *judge) checkUnknown(row int, at, deadline time.Duration) {
+func (j *judge) checkUnknown(row int, at time.Duration) {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	lost := j.lives[r.To].lost(m.offered, at) <= at && (j.erasedAt(r.To, m.offered, at, true) || j.forgot(r.To, m.offered, at))
 	switch {
-	case lost && at >= deadline:
+	case lost:
 	case j.dilemma(DilemmaUnknown, func() bool { return m.arrived == forever && j.unknowable(r, m, at) }):
 		m.unknowable = true
-	case lost:
-		j.falseStatus(j.aboutRow(row), "failed as unknown %s, before its deadline %s", moment(at), moment(deadline))
 	default:
 		j.falseStatus(j.aboutRow(row), "unknown %s, but the destination had lost no history since the offer", moment(at))
 	}
