@@ -106,7 +106,7 @@ func (b *Box) parseCursor(prefix, text string) (c cursor, err error) {
 	if !b.owns(c.era) {
 		c.floor = 0 // boots may since have come in any order; better to repeat than to miss
 	}
-	c.era = b.self.era
+	c.era = b.plain
 	return c, nil
 }
 

@@ -1,6 +1,7 @@
 package mail
 
 import (
+	"cmp"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -18,8 +19,8 @@ import (
 // is taken under a hidden era, which lasts for one roster, and which only that roster's keepers can vouch for.
 type fence struct {
 	begun         eras // by this boot
-	first         era
-	current       era // 0 until it is needed
+	first, plain  era  // the latest of that kind
+	current       era  // 0 until it is needed
 	currentRoster uint64
 	published     era
 	announced     era    // is published, or soon will be
@@ -38,27 +39,29 @@ func (b *Box) shiftEra(kind era) {
 		b.begun = joinEras(maxEras, b.begun, eras{b.current})
 	}
 	if b.current.plain() {
-		b.self.era = b.current
+		b.plain = b.current
 	}
 	b.updateLineage(b.history)
 }
 
+// raiseFence begins the boot's first era.
 func (b *Box) raiseFence(now time.Duration) {
-	if b.backedSince = now; b.owns(b.past.era) {
-		b.published = b.past.era // it does for now, and with a full disk for longer
-	}
+	seed := b.random.Derive("era")
+	b.first = readEra(wire.NewReader(seed[:]))/eraFamily*eraFamily + plainEra
+	b.plain, b.current, b.begun, b.backedSince = b.first, b.first, eras{b.first}, now
+	b.updateLineage(b.history)
 	b.publishEra(now)
 }
 
-// publishEra tells other nodes of the plain era, once a crash cannot lose it.
+// publishEra tells other nodes of the plain era, once a lost disk cannot take it along.
 func (b *Box) publishEra(now time.Duration) {
-	e := b.self.era
+	e := b.plain
 	b.announced = e
 	b.await(now, &b.kept, func(time.Duration, error) {
-		if b.store.Copies() > 1 || b.published == 0 {
+		if b.store.Copies() > 1 {
 			b.published = e
 		} else {
-			b.announced = 0
+			b.published, b.announced = cmp.Or(b.published, allEras), 0
 		}
 	})
 }
@@ -81,7 +84,7 @@ func (b *Box) watchRoster(now time.Duration) (next time.Duration) {
 		b.reviewAllHeld()
 	}
 	switch {
-	case b.backed == b.current.plain() && (!b.backed || b.announced == b.self.era):
+	case b.backed == b.current.plain() && (!b.backed || b.announced == b.plain):
 	case now < b.backedSince+eraPatience:
 		return b.backedSince + eraPatience
 	case !b.backed:
@@ -121,7 +124,7 @@ func (b *Box) takes(from identity.Name, e era) bool {
 // eraFor is the era that a sender should name. If it has just been closed, the next request begins another.
 func (b *Box) eraFor(from identity.Name) era {
 	if from == b.name {
-		return b.self.era
+		return b.plain
 	}
 	return b.latestEra()
 }

@@ -13,7 +13,6 @@ import (
 type lineage struct {
 	rank    uint64 // above that of every lineage that it has absorbed; 0 before a node's first boot
 	boot    bootID
-	era     era
 	doubt   bool // some friend that has not answered may hold history that was never merged
 	owned   eras
 	claimed eras     // will be owned if the doubt is cleared
@@ -21,14 +20,14 @@ type lineage struct {
 }
 
 func (l *lineage) encode() []byte {
-	b := wire.AppendBool(l.era.append(l.boot.append(binary.AppendUvarint(nil, l.rank))), l.doubt)
+	b := wire.AppendBool(l.boot.append(binary.AppendUvarint(nil, l.rank)), l.doubt)
 	return appendList(appendList(appendList(b, l.owned), l.claimed), l.blind)
 }
 
 func decodeLineage(b []byte) (lineage, error) {
 	r := wire.NewReader(b)
 	l := lineage{
-		readNumber(r), readBoot(r), readEra(r), r.Bool(),
+		readNumber(r), readBoot(r), r.Bool(),
 		readList[era](r, maxEras), readList[era](r, maxEras), readList[bootID](r, maxBlindBoots),
 	}
 	return l, r.Close()
@@ -60,7 +59,7 @@ func (b *Box) sure(h keeper.History) bool {
 	return h.Complete && (h.Final || !b.past.doubt && !h.Behind && !h.Tied)
 }
 
-// beginLineage gives this boot its id and its era.
+// beginLineage gives this boot its id.
 func (b *Box) beginLineage(h keeper.History) {
 	// The time of day only helps to order boots that know nothing of each other. Nothing depends on its being right.
 	generation := b.past.rank + 1
@@ -73,9 +72,7 @@ func (b *Box) beginLineage(h keeper.History) {
 		}
 	}
 	random := wire.NewReader(b.random[:])
-	b.self = lineage{rank: generation, boot: newBootID(generation, random.Uint64(), !b.sure(h)), era: readEra(random)/eraFamily*eraFamily + plainEra}
-	b.first, b.current, b.begun = b.self.era, b.self.era, eras{b.self.era}
-	b.updateLineage(h)
+	b.self = lineage{rank: generation, boot: newBootID(generation, random.Uint64(), !b.sure(h))}
 }
 
 // updateLineage writes down what this boot can vouch for. That grows as late answers come in.

@@ -1,6 +1,7 @@
 package mail
 
 import (
+	"cmp"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -75,7 +76,7 @@ func (b *Box) dispatch(p *peer) {
 
 func (b *Box) locate(now time.Duration, p *peer) bool {
 	if p.name == b.name {
-		p.era, p.located = b.self.era, true
+		p.era, p.located = b.plain, true
 		return true
 	}
 	var recorded uint64
@@ -92,7 +93,7 @@ func (b *Box) locate(now time.Duration, p *peer) bool {
 // heardFrom notes a sign of life that is not a receipt, so that a reply needs no look-up.
 func (b *Box) heardFrom(now time.Duration, name identity.Name, e era) {
 	if p := b.peers[name]; p != nil {
-		if p.era = e; !p.full && (p.stalled || !p.located) {
+		if p.era = cmp.Or(e, p.era); !p.full && (p.stalled || !p.located) {
 			b.wake(now, p)
 		}
 		return

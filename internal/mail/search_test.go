@@ -19,15 +19,15 @@ var (
 // A search is one random run. Faults and offers come for a while; then all is mended, and the record is judged.
 type search struct {
 	*world
-	links   [][2]int
-	fragile map[*station]bool // may lose their disks; no two are friends, so a copy always survives
-	lostAt  map[*station]time.Duration
-	erased  map[[2]*station]time.Duration // when a destination last lost its only record of mail from a sender
-	mute    map[*station]bool             // their receipts are lost
-	heard   map[*station][]post.Datagram  // all mail that was sent to them
-	filled  map[*station]bool
-	skewed  map[*station]bool
-	offers  []*sending
+	links    [][2]int
+	fragile  map[*station]bool // may lose their disks; no two are friends, so a copy always survives
+	lostAt   map[*station]time.Duration
+	erased   map[[2]*station]time.Duration // when a destination last lost its only record of mail from a sender
+	mute     map[*station]bool             // their receipts are lost
+	heard    map[*station][]post.Datagram  // all mail that was sent to them
+	disowned map[[2]*station]bool          // a destination has told that sender that it does not own an era
+	skewed   map[*station]bool
+	offers   []*sending
 }
 
 // TestFaultSearch mixes every fault at random. MAIL_TRACE=1 with -seed N -seeds 1 prints a run.
@@ -61,12 +61,15 @@ func runSearch(t *testing.T, seed uint64) *search {
 		}
 	}
 	s := &search{world: newWorld(t, seed, n, links...), links: links}
-	s.fragile, s.filled, s.skewed = map[*station]bool{}, map[*station]bool{}, map[*station]bool{}
+	s.fragile, s.disowned, s.skewed = map[*station]bool{}, map[[2]*station]bool{}, map[*station]bool{}
 	s.lostAt, s.erased = map[*station]time.Duration{}, map[[2]*station]time.Duration{}
 	s.mute, s.heard = map[*station]bool{}, map[*station][]post.Datagram{}
 	s.filter = func(from, to *station, d *post.Datagram) bool {
 		if isMail(d) {
 			s.heard[to] = append(s.heard[to], *d)
+			if c, err := decodeReceipt(d.Payload); err == nil && !c.owned {
+				s.disowned[[2]*station{to, from}] = true
+			}
 		}
 		return !s.mute[from] || !isMail(d) || d.Payload[0] != kindReceipt
 	}
@@ -133,7 +136,6 @@ func (s *search) act() {
 		}
 	case roll < 92:
 		node.full = !node.full && s.chance(0.4)
-		s.filled[node] = s.filled[node] || node.full
 		s.logf("%s full=%v", node.name, node.full)
 	case roll < 94:
 		s.stepClock(node)
@@ -192,7 +194,8 @@ func (s *search) revive(node *station) {
 
 func (s *search) mend() {
 	s.logf("all is mended")
-	s.loss, s.lateness, s.filter = 0, 0, nil
+	s.loss, s.lateness = 0, 0
+	clear(s.mute)
 	for _, l := range s.links {
 		s.setCut(l[0], l[1], false)
 	}
@@ -304,6 +307,7 @@ func (s *search) judgeReads() {
 
 func (s *search) judgeAccepted(m *sending) {
 	history, arrived := m.from.outcomes[m.ID], m.arrivals() > 0
+	doubted := m.to.blind || m.to.hid && s.lostAt[m.to] != 0
 	if s.forgettable(m) {
 		if state := m.state(); state == "pending" || state == "unconfirmed" {
 			s.t.Errorf("%s is still %s", m.ID, state)
@@ -314,7 +318,7 @@ func (s *search) judgeAccepted(m *sending) {
 		switch {
 		case o.State == Delivered && !arrived, o.Reason == Expired && arrived:
 			s.t.Errorf("%s was %v, and arrived: %v", m.ID, o, arrived)
-		case o.Reason == Unknown && !m.to.blind && !(m.to.hid && s.lostAt[m.to] != 0):
+		case o.Reason == Unknown && !doubted:
 			s.t.Errorf("%s is unknown, though no history was in doubt", m.ID)
 		case o.State == Failed && o.at < m.at+m.Deadline && !s.skewed[m.from]:
 			s.t.Errorf("%s failed early", m.ID)
@@ -327,7 +331,7 @@ func (s *search) judgeAccepted(m *sending) {
 		s.t.Errorf("%s is %s, and arrived: %v", m.ID, state, arrived)
 	case state == "expired" && m.Deadline == time.Hour && !s.skewed[m.from] &&
 		s.lostAt[m.from] == 0 && !s.predatesLoss(m, m.to) &&
-		!(m.to.blind && s.filled[m.from]): // it was unknown, but that could not be written down
+		!(doubted && s.disowned[[2]*station{m.from, m.to}]): // later mail passed it while its history was missing
 		s.t.Errorf("%s was given up", m.ID)
 	case state == "pending" || state == "unconfirmed":
 		s.t.Errorf("%s is still %s, 30 s after its deadline", m.ID, state)
