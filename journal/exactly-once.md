@@ -111,23 +111,8 @@ The first guess for 501726 and 508301, that the kill within a second of the boot
 Whole-node seed 2315 left a letter `unconfirmed` for 36 s. The first answer came 8 s after the ends were joined, and the
 letter then waited behind an earlier boot's 29 KB on a lossy path of 17 links. Such letters are now probed aside.
 
-## Still open
+## What was left at ad0160c
 
-Seeds 600000 to 619999, which led to the last fixes, pass at ad0160c. Of the fresh seeds 700000 to 739999, two fail there.
-
-| Seed | Failure | Cause |
-|---|---|---|
-| 715826 | `expired`, and read | The first case below, with two friends. The friend in reach could not tell that the disk was old. |
-| 706614 | `expired`, and read | A late keeper had an unconfirmed entry from a hidden era. That overruled a refusal by a boot that owned the era. Runs do not say whether it did. |
-| 603759, at cb6fd68 with the quorums of 5c7ed09 | Read twice | A blind boot's only keeper confirmed an old entry, and a rollback followed. It looks like the first case below. It passes at ad0160c, but no fix was aimed at it. |
-
-- An entry that is between disk and keepers when the cut comes was taken under the old era, and the minority confirms it.
-  The fence misses it (seed 406439 at the time, 1 of 12,000: `expired`, though it had arrived). Since a majority now
-  vouches for any disk, a wipe can expose this as well as a rollback. A fix must hide such entries, across restarts, until
-  the roster is known or the sender has renamed them, without holding up other senders' mail.
-- A sender that has lost its own record of a new name can have the letter renamed twice. Both ends must lose a disk.
-- A boot on an old disk that is read while no friend is in reach can show an entry that was refused or taken again.
-- Reasoned, and not seen: a fetch that a crash cuts short leaves holes in the inbox. If the next boot completes without
-  that friend, a cursor can pass them.
-- 610999 (`unknown` with no history in doubt) and 611443 (a repeated offer became a second message) fail at af4aa4c.
-  They pass at ad0160c, and were not traced.
+Of the fresh seeds 700000 to 739999, two failed: 715826 and 706614 said `expired` of a message that was read.
+[held-entries.md](held-entries.md) has their causes and the design that removed them, and [repeats.md](repeats.md) that for
+a repeated offer on a lost disk.
