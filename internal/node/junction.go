@@ -47,7 +47,7 @@ func (j *junction) Arrived(now time.Duration, p *relay.Packet) {
 		(*Node)(j).receiveTrace(now, p)
 	default:
 		if p.Kind == relay.Body {
-			j.directory.BodyArrived(now, p.Congested)
+			j.directory.BodyArrived(now, p.Congested || p.Steered)
 		}
 		j.post.Receive(now, p)
 	}

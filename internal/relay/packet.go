@@ -19,7 +19,7 @@ const (
 	// MaxPayload is the longest payload.
 	MaxPayload = link.MaxParcel - 2 - maxEnvelope
 
-	maxEnvelope = 1 + 2 + 2*wire.IDSize + MaxAnchorsSize
+	maxEnvelope = 1 + 2 + 2*wire.IDSize + MaxAnchorsSize + 2
 	// overhead is about what the envelope, the link, and UDP and IP add to a payload.
 	overhead    = 90
 	maxWireSize = MaxPayload + overhead
@@ -90,6 +90,7 @@ type Packet struct {
 	Kind      Kind
 	Upkeep    bool // no message caused it
 	Congested bool
+	Steered   bool // prices have lowered its destination's field on the way
 	Hops      int
 	From      wire.ID
 	To        Address
@@ -112,6 +113,10 @@ const (
 	nearBit        = 1 << 5
 	fallbacksShift = 6
 	mostFallbacks  = 3
+
+	// Further flags lie below the hop count.
+	steeredBit = 1 << 0
+	hopsShift  = 1
 )
 
 func bit(set bool, value byte) byte {
@@ -121,25 +126,27 @@ func bit(set bool, value byte) byte {
 	return 0
 }
 
+// size is the most that append adds.
+func (p *Packet) size() int { return maxEnvelope + len(p.Payload) }
+
 func (p *Packet) wireSize() int { return len(p.Payload) + overhead }
 
 // append encodes the packet as it will be after one more hop.
 func (p *Packet) append(b []byte) []byte {
 	b = append(b, byte(p.Kind)|bit(p.Upkeep, upkeepBit)|bit(p.Congested, congestedBit)|bit(p.near, nearBit)|p.fallbacks<<fallbacksShift)
-	b = wire.AppendID(wire.AppendID(binary.AppendUvarint(b, uint64(p.Hops+1)), p.From), p.To.ID)
-	return append(p.To.Anchors.Append(b), p.Payload...)
+	b = binary.AppendUvarint(b, uint64(p.Hops+1)<<hopsShift|uint64(bit(p.Steered, steeredBit)))
+	b = wire.AppendID(wire.AppendID(b, p.From), p.To.ID)
+	return wire.AppendBytes(p.To.Anchors.Append(b), p.Payload)
 }
 
 func readPacket(r *wire.Reader) (*Packet, error) {
-	flags := r.Byte()
+	flags, hops := r.Byte(), r.Int((HopLimit+1)<<hopsShift-1)
 	p := &Packet{
 		Kind: Kind(flags & kindMask), Upkeep: flags&upkeepBit != 0, Congested: flags&congestedBit != 0,
 		near: flags&nearBit != 0, fallbacks: flags >> fallbacksShift,
-		Hops: r.Int(HopLimit), From: r.ID(), To: Address{r.ID(), ReadAnchors(r)},
+		Steered: hops&steeredBit != 0,
+		Hops:    hops >> hopsShift, From: r.ID(), To: Address{r.ID(), ReadAnchors(r)},
 	}
-	if r.Len() > MaxPayload {
-		r.Fail()
-	}
-	p.Payload = slices.Clone(r.Rest())
+	p.Payload = slices.Clone(r.Bytes(MaxPayload))
 	return p, r.Err()
 }

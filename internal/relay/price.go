@@ -1,9 +1,7 @@
 package relay
 
 import (
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/field"
@@ -16,11 +14,6 @@ import (
 const (
 	// PriceStep is how often a busy link's price is worked out.
 	PriceStep = 500 * time.Millisecond
-
-	// HotFor is how long a small field stays hot after its last backlog.
-	HotFor = 30 * time.Second
-
-	hotAt = 24 // bodies held for one destination
 
 	targetUse   = 0.6
 	priceGain   = 1.0
@@ -66,6 +59,9 @@ type toll struct {
 	Price
 	sent, sentBefore int           // bytes, in this step and in the last
 	waited           time.Duration // the shortest wait of a body in this step
+	steppedAt        time.Duration
+	linkSent         uint64          // the link's own count at that time
+	byField          map[wire.ID]int // bytes of bodies in this step that followed each small field, while there is a price
 }
 
 // charge counts a packet that is leaving.
@@ -73,6 +69,7 @@ func (r *Relay) charge(now time.Duration, slot int, p *Packet) {
 	t := &r.ports[slot].toll
 	if t.sent += p.wireSize(); p.Kind == Body {
 		t.waited = min(t.waited, now-p.since)
+		r.watchField(t, p)
 	}
 }
 
@@ -86,31 +83,23 @@ func (r *Relay) wait(slot int) time.Duration {
 	return PriceStep * time.Duration(p.bytes) / time.Duration(perStep)
 }
 
-// resistQueues weakens the currents of links that have a queue. All still lead uphill.
-func (r *Relay) resistQueues(currents []field.Current) {
+// resist weakens the currents of links that have a queue, or a price that the packet's field does not feel.
+// All still lead uphill.
+func (r *Relay) resist(p *Packet, currents []field.Current) {
+	_, hot := r.hot[p.To.ID]
+	unfelt := p.near && !hot && !p.To.ID.Landmark()
 	least := wire.Never
 	for _, c := range currents {
 		least = min(least, r.wait(c.Slot))
 	}
 	for i, c := range currents {
-		if excess := r.wait(c.Slot) - max(least, freeWait); excess > 0 {
-			currents[i].Amps *= math.Exp(-float64(excess) / float64(waitPerNeper))
+		nepers := float64(max(0, r.wait(c.Slot)-max(least, freeWait))) / float64(waitPerNeper)
+		if unfelt {
+			nepers += r.ports[c.Slot].toll.Nepers
 		}
-	}
-}
-
-// heat lets prices act on the fields of destinations that are flooded through this node.
-func (r *Relay) heat(now time.Duration) {
-	for to, b := range r.load.byDestination {
-		if b.bodies >= hotAt {
-			r.hot[to] = now + HotFor
+		if nepers > 0 {
+			currents[i].Amps *= math.Exp(-nepers)
 		}
-	}
-	for _, to := range slices.Sorted(maps.Keys(r.hot)) {
-		if r.Fields.Heat(now, to, now < r.hot[to]); now >= r.hot[to] {
-			delete(r.hot, to)
-		}
-		r.priceAt = now + PriceStep
 	}
 }
 
@@ -122,7 +111,7 @@ func (r *Relay) reprice(now time.Duration) {
 		p := &r.ports[l.Slot]
 		t, use, wait := &p.toll, 0.0, r.wait(l.Slot)
 		if l.RateKnown() {
-			use = float64(t.sent) * 8 / 1000 / PriceStep.Seconds() / float64(l.KbitPerS())
+			use = float64(l.Airtime(int(l.Sent()-t.linkSent))) / float64(max(now-t.steppedAt, PriceStep))
 		}
 		if p.ready > 0 && t.waited != wire.Never { // this holds even if the nominal rate is far too high
 			wait = max(wait, t.waited)
@@ -134,7 +123,7 @@ func (r *Relay) reprice(now time.Duration) {
 		if t.Step(use, wait) {
 			r.priceAt = now + PriceStep
 		}
-		t.sent, t.sentBefore, t.waited = 0, t.sent, wire.Never
+		t.sent, t.sentBefore, t.waited, t.steppedAt, t.linkSent = 0, t.sent, wire.Never, now, l.Sent()
 		if t.Nepers != was && p.state.InCircuit() {
 			r.Fields.Connect(now, l.Slot, r.Cable(l), true)
 		}

@@ -86,13 +86,17 @@ func (q *queue) insert(p *Packet) {
 	heap.Push(&q.lanes[i].packets, p)
 }
 
-// pop takes the next packet out of the lanes, of which there must be one.
-func (q *queue) pop() *Packet {
+// pop takes the next packet out of the lanes, of which there must be one. If fits is not nil and refuses that
+// packet, it returns nil.
+func (q *queue) pop(fits func(*Packet) bool) *Packet {
 	next := -1
 	for i := range q.lanes {
 		if len(q.lanes[i].packets) > 0 && (next < 0 || q.used[i] < q.used[next]) {
 			next = i
 		}
+	}
+	if fits != nil && !fits(q.lanes[next].packets[0]) {
+		return nil
 	}
 	p := heap.Pop(&q.lanes[next].packets).(*Packet)
 	q.ready, q.bytes = q.ready-1, q.bytes-p.wireSize()
@@ -128,7 +132,7 @@ func (q *queue) unpark() {
 // drain empties the queue.
 func (q *queue) drain() (packets []*Packet) {
 	for q.unpark(); q.ready > 0; {
-		packets = append(packets, q.pop())
+		packets = append(packets, q.pop(nil))
 	}
 	for i := range q.lanes {
 		q.lanes[i].turns = nil
@@ -153,13 +157,16 @@ func (r *Relay) reroute(now time.Duration, slot int) {
 	}
 }
 
-func (r *Relay) dequeue(now time.Duration, slot int) *Packet {
+func (r *Relay) dequeue(now time.Duration, slot int, fits func(*Packet) bool) *Packet {
 	port := &r.ports[slot]
 	if port.pressure.release(now) {
 		port.unpark()
 	}
 	for port.ready > 0 {
-		p := port.pop()
+		p := port.pop(fits)
+		if p == nil {
+			break
+		}
 		if p.Kind == Body && p.To.ID != r.Links.At(slot).ID && port.pressure.blocks(p) {
 			port.parked = append(port.parked, p)
 			continue

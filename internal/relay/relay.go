@@ -68,6 +68,8 @@ type port struct {
 	toll   toll
 	credit float64 // the rotor's: bytes that this link is owed
 
+	packedAt time.Duration // when the last bundle left
+
 	teller
 	heardSeq uint32 // the parcel that brought the friend's last batch
 	pressure

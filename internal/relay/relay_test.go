@@ -31,7 +31,7 @@ func testRelay() (*Relay, *testHost) {
 	return r, host
 }
 
-func parcelOf(p *Packet) []byte { return p.append([]byte{parcelPacket, 0}) }
+func parcelOf(p *Packet) []byte { return p.append([]byte{parcelPackets, 0}) }
 
 func TestRotorStaysWithinAFewPacketsOfTheShares(t *testing.T) {
 	r, _ := testRelay()
@@ -71,10 +71,10 @@ func TestLightSenderAndSignalsPassAFlood(t *testing.T) {
 	for range 100 {
 		r.enqueue(0, 0, &Packet{From: 2, Payload: make([]byte, 500)})
 	}
-	r.dequeue(0, 0)
+	r.dequeue(0, 0, nil)
 	r.enqueue(0, 0, &Packet{From: 4, Payload: make([]byte, 500)})
 	r.enqueue(0, 0, &Packet{From: 6, Kind: Signal})
-	if a, b, c := r.dequeue(0, 0), r.dequeue(0, 0), r.dequeue(0, 0); a.From != 6 || b.From != 4 && c.From != 4 {
+	if a, b, c := r.dequeue(0, 0, nil), r.dequeue(0, 0, nil), r.dequeue(0, 0, nil); a.From != 6 || b.From != 4 && c.From != 4 {
 		t.Fatalf("served senders %d, %d, %d", a.From, b.From, c.From)
 	}
 }
@@ -101,12 +101,12 @@ func TestFullRelayAdmitsOnlyBodiesThatCameFurther(t *testing.T) {
 	(*carrier)(friend).Deliver(0, 0, 1, full.ports[0].pressure.next(full.load.gate))
 	friend.enqueue(0, 0, &Packet{Hops: 4})
 	friend.enqueue(0, 0, &Packet{Hops: 5})
-	if a, b := friend.dequeue(0, 0), friend.dequeue(0, 0); a == nil || a.Hops != 5 || b != nil {
+	if a, b := friend.dequeue(0, 0, nil), friend.dequeue(0, 0, nil); a == nil || a.Hops != 5 || b != nil {
 		t.Fatalf("sent %+v and %+v", a, b)
 	}
 	full.Advance(strandedPatience)
 	(*carrier)(friend).Deliver(0, 0, 2, full.ports[0].pressure.next(full.load.gate))
-	if friend.dequeue(0, 0) == nil {
+	if friend.dequeue(0, 0, nil) == nil {
 		t.Fatal("the gate stayed closed after the relay emptied")
 	}
 }
@@ -137,7 +137,7 @@ func TestKeepersAnswerPassesItsOwnCopies(t *testing.T) {
 	}
 	answer := &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 100)}
 	r.enqueue(0, 0, answer)
-	if first, second := r.dequeue(0, 0), r.dequeue(0, 0); first != answer && second != answer {
+	if first, second := r.dequeue(0, 0, nil), r.dequeue(0, 0, nil); first != answer && second != answer {
 		t.Fatal("it waited behind them")
 	}
 }

@@ -85,7 +85,7 @@ func (r *Relay) nextHop(p *Packet) int {
 	strongest := field.Strongest(currents)
 	currents = slices.DeleteFunc(currents, func(c field.Current) bool { return r.ports[c.Slot].state != link.Up })
 	if len(currents) > 1 {
-		r.resistQueues(currents)
+		r.resist(p, currents)
 	}
 	switch {
 	case len(currents) == 0:
@@ -100,8 +100,11 @@ func (r *Relay) nextHop(p *Packet) int {
 	return field.Strongest(currents).Slot
 }
 
-func (r *Relay) route(now time.Duration, p *Packet) {
-	if slot := r.nextHop(p); slot >= 0 {
+func (r *Relay) route(now time.Duration, p *Packet) { r.forward(now, r.nextHop(p), p) }
+
+// forward queues a packet for the link in a slot, or strands it if that is -1.
+func (r *Relay) forward(now time.Duration, slot int, p *Packet) {
+	if slot >= 0 {
 		r.enqueue(now, slot, p)
 		return
 	}
@@ -117,21 +120,18 @@ func (r *Relay) detour(now time.Duration, slot int) {
 	port := &r.ports[slot]
 	r.reroute(now, slot)
 	r.Links.At(slot).Recall(func(owner any) bool {
-		p, ok := owner.(*Packet)
-		if !ok {
-			return false
+		packets, _ := owner.(bundle)
+		next, leave := make([]int, len(packets)), false
+		for i, p := range packets {
+			next[i] = r.nextHop(p)
+			leave = leave || next[i] < 0 || !port.state.InCircuit() || r.ports[next[i]].state == link.Up
 		}
-		next := r.nextHop(p)
-		if next >= 0 && port.state.InCircuit() && r.ports[next].state != link.Up {
-			return false
+		for i := 0; leave && i < len(packets); i++ {
+			r.Detours++
+			packets[i].since = now
+			r.forward(now, next[i], packets[i])
 		}
-		r.Detours++
-		if p.since = now; next >= 0 {
-			r.enqueue(now, next, p)
-		} else {
-			r.route(now, p)
-		}
-		return true
+		return leave
 	})
 }
 
