@@ -1,7 +1,6 @@
 package mail
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -148,22 +147,6 @@ func (b *Box) leaveCrowd(p *peer) {
 		b.crowd.waiting = slices.DeleteFunc(b.crowd.waiting, func(other *peer) bool { return other == p })
 	}
 	p.turn = needsTurn
-}
-
-// checkCrowd counts an offer, and refuses it if it would only add to those who wait. A near name is never refused
-// for the sake of others, even if its way is congested too: there are few of them, and each waits in line once.
-func (b *Box) checkCrowd(now time.Duration, to identity.Name) error {
-	c := &b.crowd
-	c.offers, c.offeredAt = 1+c.offers*math.Exp(-float64(now-c.offeredAt)/float64(offerMemory)), now
-	if !c.pressed || !c.markedWithin(now, pressedFor) || float64(len(c.waiting)) < c.turns() || c.light() && len(c.waiting) < lightWaiting {
-		return nil
-	}
-	p := b.peers[to]
-	if b.office.Near(now, to) && (p == nil || p.turn != waitsForTurn || p.letters < shortQueue) || now-c.pressedAt < learnNear {
-		return nil
-	}
-	wait := time.Duration(float64(len(c.waiting)) / c.turns() * float64(max(c.rtt, time.Second)))
-	return &Busy{"the way out of this part of the network is congested", min(wait.Round(time.Second), time.Minute)}
 }
 
 // notePath takes word of whether the way to a far name is congested, from a receipt or from a look-up.

@@ -40,6 +40,7 @@ type peer struct {
 	turn              turn
 	queuedUntil       time.Duration // a relay has said that it holds a copy
 	markedInARow      int           // receipts
+	stranded          backlog
 	dispatched        bool
 }
 
@@ -64,7 +65,7 @@ func (b *Box) rest(p *peer) {
 		delete(b.peers, p.name)
 	}
 	p.streams, p.tries, p.stalled, p.full, p.probedAt = nil, 0, false, false, 0
-	p.window, p.queuedUntil = min(p.window, firstWindow), 0
+	p.window, p.queuedUntil, p.stranded = min(p.window, firstWindow), 0, backlog{}
 }
 
 // dispatch has the next Advance send what the peer's window allows.
@@ -190,6 +191,7 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 	if p.located {
 		p.window = min(p.window, max(resendWindow, p.leastWindow()))
 	}
+	p.noteStranded(now)
 	b.endTurn(now, p)
 	p.heard, p.probedAt = false, 0
 	p.stalled = p.full || p.located && p.tries > dataResends
@@ -242,46 +244,4 @@ func (p *peer) steer(now time.Duration, pieces int, congested bool) {
 	default:
 		p.window = min(p.window+min(1, float64(pieces)/p.window), maxWindow)
 	}
-}
-
-// checkPeer refuses what cannot be expected to move. A peer that is merely out of reach gets the whole quota.
-func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
-	if p.letters >= maxPeerLetters || p.bytes+weight > maxPeerBytes {
-		return &Busy{"too much mail is waiting for " + string(p.name), slowProbe}
-	}
-	if p.full && p.letters >= fullPeerQueue {
-		return &Busy{"the inbox of " + string(p.name) + " is full", probeInterval}
-	}
-	if p.letters < shortQueue {
-		return nil
-	}
-	oldest := p.streams[0].letters[0]
-	lasting := now-(oldest.due-oldest.lifetime) > delayedQueue
-	if wait := max(p.rtt, now-p.waitingSince) * time.Duration(p.letters) / time.Duration(p.room(now)); lasting && now < p.queuedUntil && wait > delayedQueue {
-		return &Busy{"the path to " + string(p.name) + " is congested", min(wait.Round(time.Second), time.Minute)}
-	}
-	// One burst, or a few large letters, fill any slow link for a while. That is no sign of overload.
-	modest, patience := p.letters < modestLetters && p.bytes < modestBytes, congestedQueue
-	if modest {
-		patience = modestPatience
-	}
-	busy := &Busy{"the path to " + string(p.name) + " is congested", time.Second}
-	stuck := b.office.Queued(p.name) > 0 && (p.tries == 0 || p.heldUp) // and not just being sent again to a silent peer
-	if first := p.streams[0].letters[0]; stuck && first.pursued() && first.leftAt < now-patience {
-		return busy
-	}
-	lately := p.congestedWithin(now, 3*congestionSpan) // a full path may also be silent for a while
-	if modest || p.tries > 0 && !lately || p.rtt == 0 {
-		return nil
-	}
-	allowed := clearQueue
-	if lately {
-		allowed = congestedQueue
-	}
-	room := p.room(now)
-	if queue := time.Duration(p.pieces-room) * p.rtt / time.Duration(room); queue > allowed {
-		busy.RetryAfter = min(max((queue-allowed/2).Round(time.Second), time.Second), time.Minute)
-		return busy
-	}
-	return nil
 }
