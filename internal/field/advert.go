@@ -8,7 +8,7 @@ import (
 )
 
 // An advert is a field's ID and a code. After any code but withdrawn comes an epoch.
-// A small field's code grows with its level, and a landmark's with its distance from Top, so both are short.
+// A small field's code grows with its level and sag, and a landmark's with its distance from Top, so both are short.
 const (
 	codeWithdrawn = iota
 	codeRequest
@@ -21,13 +21,14 @@ const (
 type advert struct {
 	id      wire.ID
 	level   Level
+	sag     sag
 	epoch   uint32
 	request bool // asks for an epoch newer than this one, and has no level
 }
 
 func (a advert) append(b []byte) []byte {
 	b = wire.AppendID(b, a.id)
-	code := codeLevel + a.level - 1
+	code := codeLevel + Level(pack(a.level, a.sag)) - 1
 	switch {
 	case a.request:
 		code = codeRequest
@@ -41,7 +42,7 @@ func (a advert) append(b []byte) []byte {
 
 func readAdvert(r *wire.Reader) (a advert) {
 	a.id = r.ID()
-	switch code := Level(r.Int(int(codeLevel + Top - 1))); {
+	switch code := Level(r.Int(int(codeLevel + pack(Top, mostSag) - 1))); {
 	case code == codeWithdrawn:
 		return a
 	case code == codeRequest:
@@ -49,7 +50,10 @@ func readAdvert(r *wire.Reader) (a advert) {
 	case a.id.Landmark():
 		a.level = Top - (code - codeLevel)
 	default:
-		a.level = code - codeLevel + 1
+		a.level, a.sag = unpack(uint32(code - codeLevel + 1))
+	}
+	if !a.request && (a.level <= None || a.level > Top) {
+		r.Fail()
 	}
 	epoch := r.Uvarint()
 	if a.epoch = uint32(epoch); uint64(a.epoch) != epoch {
@@ -64,7 +68,7 @@ func (t *Table) audible(r uint16, slot int) bool {
 	if t.cellsOf(r)[slot]&told != 0 {
 		floor -= rimSlack
 	}
-	return drop > 0 && t.rows[r].said-drop >= floor
+	return drop > 0 && t.rows[r].plain()-drop >= floor
 }
 
 // How long news may wait for more to share its packet. Most of a packet with one advert is overhead.
@@ -135,7 +139,7 @@ func (t *Table) advertFor(r uint16, slot int) advert {
 	if !t.audible(r, slot) {
 		return advert{id: w.id}
 	}
-	return advert{id: w.id, level: w.said, epoch: w.epoch}
+	return advert{id: w.id, level: w.said, sag: w.sag, epoch: w.epoch}
 }
 
 // Tell appends the next adverts for a friend while b stays within limit. Levels are absolute and are never
@@ -215,7 +219,7 @@ func (t *Table) hear(now time.Duration, slot int, a advert) {
 	if *c&stale != 0 && a.level < c.level() { // it may be leaning on a level that this node no longer has
 		t.mark(r, slot, stale, now)
 	}
-	*c = *c&^levelMask | cell(a.level)
+	*c = *c&^levelMask | cell(pack(a.level, a.sag))
 	t.Changes++
 	if a.level != None && newer(a.epoch, t.rows[r].epoch) {
 		t.enterEpoch(now, r, a.epoch)

@@ -97,7 +97,7 @@ func (t *Table) chaseRequests(now time.Duration) {
 		q := &t.requests[i]
 		if q.retryAt <= now {
 			q.retryAt = wire.Never
-			if w := &t.rows[q.row]; w.said < w.best-allowance/2 && t.bestOffer(q.row) >= 0 {
+			if w := &t.rows[q.row]; w.plain() < w.best-allowance/2 && t.bestOffer(q.row) >= 0 {
 				t.sendRequest(now, q)
 				q.retryAt, q.backoff, q.expires = now+q.backoff, min(2*q.backoff, lastRequestRetry), now+rememberAskers
 			} else if q.askers == 0 {
@@ -134,7 +134,7 @@ func (t *Table) enterEpoch(now time.Duration, r uint16, epoch uint32) {
 	w := &t.rows[r]
 	if w.sink { // an epoch from before this node restarted
 		w.epoch = epoch + 1
-		t.say(now, r, w.said)
+		t.say(now, r, w.said, 0)
 		return
 	}
 	w.epoch, w.best = epoch, None

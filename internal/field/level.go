@@ -21,7 +21,7 @@ const (
 	None Level = 0
 	// Floor is the noise floor. A voltage is not told across a link that would take it below this.
 	// A sink sets how far its field reaches by how far above the floor it holds itself.
-	Floor = 16 * Neper
+	Floor = 32 * Neper
 	// Top is where a landmark holds itself: too high for any path to bring it down to the floor.
 	Top Level = 1 << 21
 
@@ -60,16 +60,11 @@ func volts(l, unit Level) float64 {
 
 const delayPerNeper = 5 * time.Millisecond
 
-// HotPrice is the most that one link's price lowers a hot small field.
-const HotPrice = 12 * Neper
-
 // A Cable is a link as the circuit sees it: a uniform leaky line.
 type Cable struct {
 	Length     float64 // nepers
 	Admittance float64
-	// Price is further length, for a busy link. Landmarks' fields feel it, since they carry the long-haul traffic.
-	// A small field does only while it is hot, and up to HotPrice, because it must still reach its anchors.
-	Price float64
+	Price      float64 // further length, for a busy link
 }
 
 // NewCable models a link. The neper for each hop keeps the two ends of a fast link from propping each other up.

@@ -26,8 +26,8 @@ func (t *Table) polish(now time.Duration) {
 		if w.beats == 0 {
 			continue
 		}
-		if level, _ := t.kirchhoff(uint16(i)); !w.sink && w.said != None && max(level-w.said, w.said-level) > fineBand {
-			t.say(now, uint16(i), level)
+		if level, sag, _ := t.voltage(uint16(i)); !w.sink && w.said != None && w.moved(level, sag) > fineBand {
+			t.say(now, uint16(i), level, sag)
 		}
 		if w.beats--; w.beats > 0 {
 			t.polishAt = now + polishGap

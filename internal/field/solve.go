@@ -10,18 +10,22 @@ import (
 // kirchhoff returns the level at which the currents into this node sum to zero, and the highest friend's level.
 //
 //	V = sum(series * V(friend)) / sum(series + shunt)
-func (t *Table) kirchhoff(r uint16) (level, highest Level) {
-	cells, circuit := t.cellsOf(r), t.circuitOf(r)
-	if highest = circuit.highest(cells); highest == None {
+func (c *circuit) kirchhoff(friends []Level) (level, highest Level) {
+	for i, l := range friends {
+		if c.links[i].series > 0 {
+			highest = max(highest, l)
+		}
+	}
+	if highest == None {
 		return None, None
 	}
 	inflow := 0.0
-	for i, c := range cells {
-		if l := c.level(); l != None && l <= highest {
-			inflow += circuit.links[i].series * volts(l, highest)
+	for i, l := range friends {
+		if l != None && l <= highest {
+			inflow += c.links[i].series * volts(l, highest)
 		}
 	}
-	return max(None+1, highest+Level(math.Round(math.Log(inflow/circuit.total)*float64(Neper)))), highest
+	return max(None+1, highest+Level(math.Round(math.Log(inflow/c.total)*float64(Neper)))), highest
 }
 
 // highest is the highest level among the friends in the circuit.
@@ -40,26 +44,26 @@ func (t *Table) solve(now time.Duration, r uint16) {
 	if w.sink {
 		return
 	}
-	level, highest := t.kirchhoff(r)
-	switch {
+	level, sag, highest := t.voltage(r)
+	switch plain := level + sag.level(); {
 	case level == None:
-	case level < w.best-allowance:
-		level = None
+	case plain < w.best-allowance:
+		level, sag = None, 0
 		t.wantEpoch(now, r, firstRequestAfter)
-	case level < w.best-allowance/2:
+	case plain < w.best-allowance/2:
 		t.wantEpoch(now, r, earlyRequestAfter)
 	}
-	w.best = max(w.best, level)
+	w.best = max(w.best, level+sag.level())
 	falsePeak := highest <= w.said
-	if moved := level - w.said; moved != 0 && (falsePeak || level == None || w.said == None || max(moved, -moved) > DeadBand) {
-		t.say(now, r, level)
+	if moved := w.moved(level, sag); moved != 0 && (falsePeak || level == None || w.said == None || moved > DeadBand) {
+		t.say(now, r, level, sag)
 	}
 	if w.said == None && t.sweepAt == wire.Never {
 		t.sweepAt = now + sweepEvery
 	}
 }
 
-func (t *Table) say(now time.Duration, r uint16, level Level) {
+func (t *Table) say(now time.Duration, r uint16, level Level, s sag) {
 	w := &t.rows[r]
 	was := w.said
 	switch {
@@ -70,7 +74,7 @@ func (t *Table) say(now time.Duration, r uint16, level Level) {
 		t.held--
 		t.sweepAt = min(t.sweepAt, now+sweepEvery)
 	}
-	w.said, w.use = level, inUse
+	w.said, w.sag, w.use = level, s, inUse
 	t.Changes++
 	if w.id.Landmark() {
 		t.LandmarkChanges++
@@ -96,15 +100,7 @@ func (t *Table) Hold(now time.Duration, id wire.ID, level Level) {
 	}
 	// A field that was given up keeps its best level, so its echoes here die like everyone else's.
 	w.sink, w.best = level != None, max(level, w.said)
-	t.say(now, r, level)
-}
-
-// Heat makes a small field feel this node's prices, or stop feeling them.
-func (t *Table) Heat(now time.Duration, id wire.ID, hot bool) {
-	if r, ok := t.find(id); ok && !id.Landmark() && t.rows[r].hot != hot {
-		t.rows[r].hot = hot
-		t.solve(now, r)
-	}
+	t.say(now, r, level, 0)
 }
 
 // Connect says that the friend in a slot can be told things, what the cable is like, and whether it conducts.
@@ -113,13 +109,9 @@ func (t *Table) Connect(now time.Duration, slot int, cable Cable, conducts bool)
 	moved := drop != p.drop
 	p.drop = drop
 	if conducts {
-		t.rewire(now, slot, [circuits]conductance{
-			smallCircuit:    cable.conductance(cable.Length),
-			landmarkCircuit: cable.conductance(cable.Length + cable.Price),
-			hotCircuit:      cable.conductance(cable.Length + min(cable.Price, HotPrice.Nepers())),
-		})
+		t.rewire(now, slot, cable.conductance(cable.Length+cable.Price), cable.conductance(cable.Length))
 	} else {
-		t.rewire(now, slot, [circuits]conductance{})
+		t.rewire(now, slot, conductance{}, conductance{})
 	}
 	for r := 0; moved && r < len(t.rows); r++ {
 		if t.cellsOf(uint16(r))[slot]&told == 0 && t.audible(uint16(r), slot) {
@@ -134,26 +126,28 @@ func (t *Table) Disconnect(now time.Duration, slot int) {
 	for r := range t.rows {
 		t.cellsOf(uint16(r))[slot] = 0
 	}
-	t.rewire(now, slot, [circuits]conductance{})
+	t.rewire(now, slot, conductance{}, conductance{})
 }
 
-// rewire changes one link in all circuits, and solves the fields of each that is now different.
-func (t *Table) rewire(now time.Duration, slot int, to [circuits]conductance) {
-	for i := range t.circuits {
-		c := &t.circuits[i]
-		if c.links[slot] == to[i] {
-			continue
+// rewire changes one link, and solves the fields again if it is now different.
+func (t *Table) rewire(now time.Duration, slot int, priced, plain conductance) {
+	if t.priced.links[slot] == priced && t.plain.links[slot] == plain {
+		return
+	}
+	t.priced.set(slot, priced)
+	t.plain.set(slot, plain)
+	t.Changes++
+	for r := range t.rows {
+		if t.rows[r].use != unused {
+			t.solve(now, uint16(r))
 		}
-		c.links[slot], c.total = to[i], 0
-		for _, l := range c.links {
-			c.total += l.series + l.shunt
-		}
-		t.Changes++
-		for r := range t.rows {
-			if t.rows[r].use != unused && t.circuitOf(uint16(r)) == c {
-				t.solve(now, uint16(r))
-			}
-		}
+	}
+}
+
+func (c *circuit) set(slot int, to conductance) {
+	c.links[slot], c.total = to, 0
+	for _, l := range c.links {
+		c.total += l.series + l.shunt
 	}
 }
 
@@ -173,7 +167,7 @@ func (t *Table) Currents(id wire.ID, currents []Current) []Current {
 }
 
 func (t *Table) uphill(r uint16, from Level, currents []Current) []Current {
-	cells, circuit := t.cellsOf(r), t.circuitOf(r)
+	cells, circuit := t.cellsOf(r), &t.priced
 	highest := circuit.highest(cells)
 	for i, c := range cells {
 		if series := circuit.links[i].series; series > 0 && c.level() > from {

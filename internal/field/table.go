@@ -22,10 +22,10 @@ const sweepEvery = 30 * time.Second
 type row struct {
 	id    wire.ID
 	said  Level  // what friends have been, or are about to be, told; forwarding goes by it too
-	best  Level  // the highest level of this epoch
+	best  Level  // the highest level of this epoch, without its sag
 	epoch uint32 // raised by the sink alone, so a new one proves that the sink is alive
-	hot   bool
-	beats uint8 // of polishing, still to come
+	sag   sag    // of said
+	beats uint8  // of polishing, still to come
 	sink  bool
 	use   use
 }
@@ -38,7 +38,7 @@ const (
 	idle // nothing has referred to the row since the last sweep
 )
 
-// A cell is one field on one link: the friend's level, and flags.
+// A cell is one field on one link: the friend's level and sag, and flags.
 type cell uint32
 
 const (
@@ -47,10 +47,18 @@ const (
 	asking                         // the friend needs our request for an epoch
 	queued                         // the row is in the port's queue
 
-	levelMask cell = 1<<24 - 1
+	levelMask cell = 1<<(levelBits+sagBits) - 1
 )
 
-func (c cell) level() Level { return Level(c & levelMask) }
+func (c cell) level() Level {
+	l, _ := unpack(uint32(c))
+	return l
+}
+
+func (c cell) sag() sag {
+	_, s := unpack(uint32(c))
+	return s
+}
 
 // A port is this node's end of a link.
 type port struct {
@@ -66,30 +74,16 @@ type circuit struct {
 	total float64       // series and shunt
 }
 
-// All fields are solved on the same cables, but they differ in how much of the prices they feel.
-const (
-	smallCircuit = iota
-	landmarkCircuit
-	hotCircuit
-	circuits
-)
-
-func (t *Table) circuitOf(r uint16) *circuit {
-	if t.rows[r].hot {
-		return &t.circuits[hotCircuit]
-	}
-	return &t.circuits[t.rows[r].id&1]
-}
-
 // A Table holds every field that reaches a node, with the friends' levels. Links are known by slot.
 type Table struct {
-	index    index
-	rows     []row
-	cells    []cell // len(ports) for each row
-	free     []uint16
-	ports    []port
-	circuits [circuits]circuit
-	wake     func(slot int)
+	index  index
+	rows   []row
+	cells  []cell // len(ports) for each row
+	free   []uint16
+	ports  []port
+	priced circuit
+	plain  circuit // the same cables without their prices
+	wake   func(slot int)
 
 	requests  []request
 	requestAt time.Duration
@@ -124,8 +118,8 @@ func (t *Table) Grow(slots int) {
 	for r := range t.rows {
 		copy(cells[r*slots:], t.cellsOf(uint16(r)))
 	}
-	for i := range t.circuits {
-		t.circuits[i].links = append(t.circuits[i].links, make([]conductance, slots-len(t.ports))...)
+	for _, c := range []*circuit{&t.priced, &t.plain} {
+		c.links = append(c.links, make([]conductance, slots-len(t.ports))...)
 	}
 	t.cells, t.ports = cells, append(t.ports, make([]port, slots-len(t.ports))...)
 }

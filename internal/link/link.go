@@ -34,6 +34,8 @@ type Link struct {
 	Deaths uint64
 	// JoinedAt is when the link last joined the circuit.
 	JoinedAt time.Duration
+	// MailBytes counts what messages have made this end send, with headers, acknowledgements and resends.
+	MailBytes uint64
 
 	set        *Set
 	state      State
@@ -87,9 +89,6 @@ func (l *Link) KbitPerS() int { return l.pacer.rate() }
 
 // Airtime is how long that many bytes take at that rate.
 func (l *Link) Airtime(bytes int) time.Duration { return l.pacer.airtime(bytes) }
-
-// Sent counts the bytes of all sealed packets, acknowledgements and resends too, as the wire does.
-func (l *Link) Sent() uint64 { return l.pacer.sent }
 
 // RateKnown reports whether KbitPerS is more than a guess.
 func (l *Link) RateKnown() bool { return l.pacer.kbitPerS > 0 }

@@ -10,7 +10,6 @@ type pacer struct {
 	window   int
 	wakeAt   time.Duration // when it last asked to be called again, or 0
 	late     time.Duration // how long after that it was
-	sent     uint64        // bytes, with IP and UDP headers
 }
 
 const (
@@ -35,7 +34,7 @@ func (p *pacer) airtime(bytes int) time.Duration {
 
 // charge counts a packet, and returns how long it waits behind earlier ones.
 func (p *pacer) charge(now time.Duration, size int) (wait time.Duration) {
-	if p.sent += uint64(size + ipHeaders); p.kbitPerS == 0 {
+	if p.kbitPerS == 0 {
 		return 0
 	}
 	wait = max(0, p.free-now)

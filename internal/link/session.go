@@ -73,6 +73,9 @@ func (l *Link) transmit(now time.Duration, f frame, mail bool) (wait time.Durati
 	s.sent, s.owed, s.owedMail = s.sent+1, 0, false
 	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(append(l.set.buffer[:0], first), s.theirIndex), s.sent)
 	packet := s.seal.Seal(header, l.set.nonceFor(s.sent), f.append(header)[sealedHeader:], header)
+	if first&mailBit != 0 {
+		l.MailBytes += uint64(len(packet) + ipHeaders)
+	}
 	l.set.handler.Transmit(l.address, packet)
 	return l.pacer.charge(now, len(packet))
 }

@@ -46,9 +46,6 @@ func (j *junction) Arrived(now time.Duration, p *relay.Packet) {
 	case relay.Trace, relay.TraceAnswer:
 		(*Node)(j).receiveTrace(now, p)
 	default:
-		if p.Kind == relay.Body {
-			j.directory.BodyArrived(now, p.Congested || p.Steered)
-		}
 		j.post.Receive(now, p)
 	}
 }

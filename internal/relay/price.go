@@ -60,8 +60,7 @@ type toll struct {
 	sent, sentBefore int           // bytes, in this step and in the last
 	waited           time.Duration // the shortest wait of a body in this step
 	steppedAt        time.Duration
-	linkSent         uint64          // the link's own count at that time
-	byField          map[wire.ID]int // bytes of bodies in this step that followed each small field, while there is a price
+	linkSent         uint64 // the link's own count at that time
 }
 
 // charge counts a packet that is leaving.
@@ -69,7 +68,6 @@ func (r *Relay) charge(now time.Duration, slot int, p *Packet) {
 	t := &r.ports[slot].toll
 	if t.sent += p.wireSize(); p.Kind == Body {
 		t.waited = min(t.waited, now-p.since)
-		r.watchField(t, p)
 	}
 }
 
@@ -83,35 +81,27 @@ func (r *Relay) wait(slot int) time.Duration {
 	return PriceStep * time.Duration(p.bytes) / time.Duration(perStep)
 }
 
-// resist weakens the currents of links that have a queue, or a price that the packet's field does not feel.
-// All still lead uphill.
-func (r *Relay) resist(p *Packet, currents []field.Current) {
-	_, hot := r.hot[p.To.ID]
-	unfelt := p.near && !hot && !p.To.ID.Landmark()
+// resistQueues weakens the currents of links that have a queue. All still lead uphill.
+func (r *Relay) resistQueues(currents []field.Current) {
 	least := wire.Never
 	for _, c := range currents {
 		least = min(least, r.wait(c.Slot))
 	}
 	for i, c := range currents {
-		nepers := float64(max(0, r.wait(c.Slot)-max(least, freeWait))) / float64(waitPerNeper)
-		if unfelt {
-			nepers += r.ports[c.Slot].toll.Nepers
-		}
-		if nepers > 0 {
-			currents[i].Amps *= math.Exp(-nepers)
+		if excess := r.wait(c.Slot) - max(least, freeWait); excess > 0 {
+			currents[i].Amps *= math.Exp(-float64(excess) / float64(waitPerNeper))
 		}
 	}
 }
 
 func (r *Relay) reprice(now time.Duration) {
 	r.priceAt = wire.Never
-	r.heat(now)
 	r.sendNotices(now)
 	for l := range r.Links.All() {
 		p := &r.ports[l.Slot]
 		t, use, wait := &p.toll, 0.0, r.wait(l.Slot)
 		if l.RateKnown() {
-			use = float64(l.Airtime(int(l.Sent()-t.linkSent))) / float64(max(now-t.steppedAt, PriceStep))
+			use = float64(l.Airtime(int(l.MailBytes-t.linkSent))) / float64(max(now-t.steppedAt, PriceStep))
 		}
 		if p.ready > 0 && t.waited != wire.Never { // this holds even if the nominal rate is far too high
 			wait = max(wait, t.waited)
@@ -123,7 +113,7 @@ func (r *Relay) reprice(now time.Duration) {
 		if t.Step(use, wait) {
 			r.priceAt = now + PriceStep
 		}
-		t.sent, t.sentBefore, t.waited, t.steppedAt, t.linkSent = 0, t.sent, wire.Never, now, l.Sent()
+		t.sent, t.sentBefore, t.waited, t.steppedAt, t.linkSent = 0, t.sent, wire.Never, now, l.MailBytes
 		if t.Nepers != was && p.state.InCircuit() {
 			r.Fields.Connect(now, l.Slot, r.Cable(l), true)
 		}

@@ -53,7 +53,6 @@ type Relay struct {
 	tallies map[wire.ID]Tally
 	order   uint64
 	priceAt time.Duration
-	hot     map[wire.ID]time.Duration // small fields, and until when
 
 	stranded     []*Packet
 	retryAt      time.Duration
@@ -78,7 +77,7 @@ type port struct {
 // New makes a relay with no links.
 func New(self identity.Self, seed identity.Seed, host Host) *Relay {
 	r := &Relay{id: self.Certificate.Name.ID(), host: host, retryAt: wire.Never, priceAt: wire.Never, load: newLoad(),
-		hot: map[wire.ID]time.Duration{}, tallies: map[wire.ID]Tally{}}
+		tallies: map[wire.ID]Tally{}}
 	r.Links = link.NewSet(self, seed, (*carrier)(r))
 	salt := seed.Derive("field index")
 	r.Fields = field.NewTable(binary.BigEndian.Uint64(salt[:]), r.Links.Wake)

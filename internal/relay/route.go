@@ -85,7 +85,7 @@ func (r *Relay) nextHop(p *Packet) int {
 	strongest := field.Strongest(currents)
 	currents = slices.DeleteFunc(currents, func(c field.Current) bool { return r.ports[c.Slot].state != link.Up })
 	if len(currents) > 1 {
-		r.resist(p, currents)
+		r.resistQueues(currents)
 	}
 	switch {
 	case len(currents) == 0:
