@@ -21,8 +21,9 @@ const (
 	fastestFall = 0.025
 
 	// When all ways across a cut are hot, their prices would rise together for ever. So a price has a ceiling,
-	// which grows with the link's queue: among full links, traffic still leans toward the shortest wait.
+	// which grows with the link's use and queue: among hot links, traffic still leans toward the least full.
 	leastCeiling   = 8.0
+	ceilingPerUse  = 20.0 // nepers for each whole rate beyond targetUse
 	ceilingPerWait = 4.0  // nepers for each factor of e in the wait
 	fallToCeiling  = 0.25 // nepers a step
 
@@ -41,7 +42,7 @@ type Price struct {
 // Step takes the share of the link's rate that was used in the last PriceStep, and the wait in its queue.
 // It reports whether further steps are needed even if the link falls idle.
 func (p *Price) Step(use float64, wait time.Duration) (again bool) {
-	ceiling := leastCeiling
+	ceiling := leastCeiling + ceilingPerUse*max(0, min(use, p.lastUse, 1)-targetUse)
 	if wait > congestedAfter { // demand that the link could not carry
 		use = 1 + wait.Seconds()/PriceStep.Seconds()
 		ceiling += ceilingPerWait * math.Log(float64(wait)/float64(congestedAfter))
