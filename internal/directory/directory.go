@@ -35,6 +35,7 @@ type Directory struct {
 
 	election  election
 	anchoring anchoring
+	boost     boost
 	registrar registrar
 	shelf     shelf
 	lookups   lookups
@@ -91,7 +92,7 @@ func (d *Directory) review(now time.Duration) {
 		d.listLandmarks()
 	}
 	d.reviewedAt = now
-	d.reviewAt = min(d.elect(now), d.anchor(now), d.register(now))
+	d.reviewAt = min(d.elect(now), d.anchor(now), d.register(now), d.endBoost(now))
 	d.lookAgain(now)
 }
 

@@ -39,7 +39,11 @@ const (
 
 func (d *Directory) setReach(now time.Duration, reach field.Level) {
 	d.anchoring.reach = min(max(reach, leastReach), field.Top/2)
-	if level := field.Floor + d.anchoring.reach; level != d.relay.Fields.Level(d.id) {
+	level := field.Floor + d.anchoring.reach
+	if d.boost.until != 0 {
+		level += boostBy
+	}
+	if level != d.relay.Fields.Level(d.id) {
 		d.relay.Fields.Hold(now, d.id, level)
 	}
 }

@@ -46,6 +46,9 @@ func (j *junction) Arrived(now time.Duration, p *relay.Packet) {
 	case relay.Trace, relay.TraceAnswer:
 		(*Node)(j).receiveTrace(now, p)
 	default:
+		if p.Kind == relay.Body {
+			j.directory.BodyArrived(now, p.Congested)
+		}
 		j.post.Receive(now, p)
 	}
 }
