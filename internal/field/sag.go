@@ -1,7 +1,5 @@
 package field
 
-import "harborline.example/voltmesh/internal/wire"
-
 // Prices lower a small field, so that its traffic turns aside before a hot link. But the field must still reach its
 // anchors. So each voltage is told with its sag: how much higher it would be without prices. Current follows the
 // voltage as it is, and the voltage without its sag decides how far the field is told. Landmarks' fields have no rim,
@@ -26,14 +24,6 @@ func unpack(packed uint32) (Level, sag) {
 
 // plain is the level that was said, without its sag.
 func (w *row) plain() Level { return w.said + w.sag.level() }
-
-// Sunk is how far prices have taken a field below its floor at this node.
-func (t *Table) Sunk(id wire.ID) Level {
-	if r, ok := t.find(id); ok {
-		return min(t.rows[r].sag.level(), max(0, Floor-t.rows[r].said))
-	}
-	return 0
-}
 
 // voltage solves a field with prices and, if it is small and they matter, without them.
 func (t *Table) voltage(r uint16) (level Level, s sag, highest Level) {

@@ -42,10 +42,6 @@ func (r *Relay) friendSlot(id wire.ID) int {
 // reaches this node, and otherwise those of its strongest anchor. The slice is valid until the next call.
 func (r *Relay) uphill(p *Packet) []field.Current {
 	if r.currents = r.Fields.Currents(p.To.ID, r.currents[:0]); len(r.currents) > 0 {
-		if around := r.aroundSag(p); around != 0 {
-			r.currents = r.Fields.Currents(around, r.currents[:0])
-			return r.currents
-		}
 		p.near = true
 		return r.currents
 	}
@@ -64,20 +60,6 @@ func (r *Relay) uphill(p *Packet) []field.Current {
 		r.currents = r.Fields.Currents(anchor, r.currents)
 	}
 	return r.currents
-}
-
-// aroundSag returns an anchor to follow for now, or zero. A node on the rim of a field may have only one way up,
-// and would send all that it meets over a hot link. So where prices have sunk the field well below its floor, a packet
-// that has not yet begun to follow it keeps to the anchors, whose fields know every way.
-func (r *Relay) aroundSag(p *Packet) wire.ID {
-	sunk := r.Fields.Sunk(p.To.ID)
-	if p.near || sunk == 0 {
-		return 0
-	}
-	if anchor, level := r.strongestAnchor(&p.To.Anchors); anchor != r.Landmark && sunk > (field.Top-level)/2 {
-		return anchor
-	}
-	return 0
 }
 
 // nextHop picks a link for a packet, or returns -1. It picks a doubtful link only if there is no other.
