@@ -7,8 +7,8 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// Relays let prices lower the field of a flooded name, so that its traffic spreads over all ways in. The flooded
-// node turns its voltage up by more than that, so that the field still reaches its anchors.
+// A field is only as wide as its anchors need, so a node on its rim may have one way up, and prices can't turn traffic
+// from that. A flooded node turns its voltage up, so that its field takes in other ways.
 const (
 	boostBy = 12 * field.Neper
 	// A flood is this many congested bodies within floodSpan. As many bodies of any kind keep a boost going.

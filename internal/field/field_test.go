@@ -172,6 +172,40 @@ func TestSmallFieldReachesAsFarAsItsSinkChooses(t *testing.T) {
 	}
 }
 
+func TestPricesTurnASmallFieldAndDoNotNarrowIt(t *testing.T) {
+	for seed := range uint64(20) {
+		m := ring(seed, 60, 120)
+		m.tables[0].Hold(0, small, Floor+18*Neper)
+		m.run(t, 5*time.Second)
+		var before []Level
+		for _, table := range m.tables {
+			before = append(before, table.Level(small))
+		}
+		// Price the strongest way of the sink's strongest friend, as fast as a relay may.
+		v := m.peers[0][0].node
+		for _, e := range m.peers[0] {
+			if before[e.node] > before[v] {
+				v = e.node
+			}
+		}
+		slot := Strongest(m.tables[v].Currents(small, nil)).Slot
+		for cable := m.cables[v][slot]; cable.Price < 24; m.run(t, 500*time.Millisecond) {
+			cable.Price += 1.5
+			m.tables[v].Connect(m.now, slot, cable, true)
+		}
+		m.run(t, 3*time.Second)
+		m.checkClimb(t, small, 0)
+		if Strongest(m.tables[v].Currents(small, nil)).Slot == slot {
+			t.Errorf("seed %d: the current did not leave the priced link", seed)
+		}
+		for u, table := range m.tables {
+			if before[u] >= Floor && table.Level(small) == None {
+				t.Errorf("seed %d: the field no longer reaches node %d", seed, u)
+			}
+		}
+	}
+}
+
 func TestLongLineDoesNotUnderflow(t *testing.T) {
 	m := newMesh(1, 513)
 	for i := range 512 {
@@ -198,7 +232,7 @@ func TestFriendCannotOverfillTheTable(t *testing.T) {
 
 func FuzzHear(f *testing.F) {
 	f.Add(advert{id: landmark, epoch: 3, request: true}.append(advert{id: landmark, level: Top, epoch: 2}.append(nil)))
-	f.Add(advert{id: small}.append(advert{id: small, level: 1}.append(nil)))
+	f.Add(advert{id: small}.append(advert{id: small, level: 1, sag: mostSag}.append(nil)))
 	f.Fuzz(func(t *testing.T, adverts []byte) {
 		m := ring(1, 4, 0)
 		m.tables[0].Hold(0, small, 2*Floor)

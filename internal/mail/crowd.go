@@ -44,6 +44,7 @@ type crowd struct {
 	extra   float64 // turns beyond firstTurns; negative if there are fewer
 	taken   int
 	waiting []*peer
+	drain   drain // of those
 
 	offers    float64 // refused ones too, fading
 	offeredAt time.Duration
@@ -88,6 +89,9 @@ func (b *Box) takeTurn(now time.Duration, p *peer) bool {
 	case c.pressed && !b.far(now, p.name), !c.pressed && p.turn == hadTurn:
 		p.turn = hadTurn
 	case len(c.waiting) > 0 || float64(c.taken) >= c.turns():
+		if len(c.waiting) == 0 {
+			c.drain = newDrain(now)
+		}
 		p.turn, c.waiting = waitsForTurn, append(c.waiting, p)
 		return false
 	default:
@@ -130,6 +134,7 @@ func (b *Box) runCrowd(now time.Duration) (next time.Duration) {
 	}
 	for ; len(c.waiting) > 0 && float64(c.taken) < c.turns(); c.waiting = c.waiting[1:] {
 		c.waiting[0].turn, c.taken = hasTurn, c.taken+1
+		c.drain.add(now, 1)
 		b.dispatch(c.waiting[0])
 	}
 	if c.pressed && len(c.waiting) > 0 {
@@ -156,7 +161,7 @@ func (c *crowd) notePath(now time.Duration, congested bool) {
 	}
 	c.marks, c.markedAt = c.marks+0.25, now
 	if !c.pressed && c.marks > 0.5 && len(c.waiting) > 0 {
-		c.pressed, c.pressedAt, c.extra = true, now, leastTurns-firstTurns
+		c.pressed, c.pressedAt, c.extra, c.drain = true, now, leastTurns-firstTurns, newDrain(now)
 	}
 }
 

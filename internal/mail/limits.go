@@ -114,9 +114,8 @@ const (
 	trickle         = 100 * time.Millisecond // between pieces, at the least window of a long path
 	wakeInterval    = 200 * time.Millisecond
 	congestionSpan  = 10 * time.Second // for which a path counts as congested after a mark
-	congestedQueue  = 3 * time.Second  // of mail accepted for a congested path
-	delayedQueue    = 10 * time.Second // the same for a few letters, once a relay has said that it holds one
-	clearQueue      = 20 * time.Second // and for a clear one
+	congestedQueue  = 3 * time.Second  // that a body may be expected to spend in the queues of a congested path
+	clearQueue      = 20 * time.Second // of mail accepted for a path that is not congested
 	modestPatience  = time.Minute
 	heldPatience    = 30 * time.Second // for the rest of a message
 	lastWord        = 30 * 24 * time.Hour

@@ -136,6 +136,34 @@ func TestACongestedPathRefusesAFlood(t *testing.T) {
 	}
 }
 
+func TestMailThatAnOutageStrandedCausesNoRefusal(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a, c := w.nodes[0], w.nodes[2]
+	w.setCut(1, 2, true)
+	// The way back passes 10 pieces a second, and marks them all.
+	var free time.Duration
+	w.filter = func(_, to *station, d *post.Datagram) bool {
+		if d.Class == post.Body {
+			free, d.Congested = max(free, w.now)+100*ms, true
+			to.receiveAfter(free-w.now, *d)
+		}
+		return d.Class != post.Body
+	}
+	const offers = 200
+	for i := range offers {
+		if i == offers/2 {
+			w.setCut(1, 2, false)
+		}
+		if err := a.mail(c, "ordinary", time.Hour).err; err != nil {
+			t.Fatalf("offer %d: %v", i, err)
+		}
+		w.run(500 * ms)
+	}
+	if w.run(5 * time.Second); len(c.read) != offers {
+		t.Errorf("%d of %d arrived", len(c.read), offers)
+	}
+}
+
 func TestReassemblyIsBounded(t *testing.T) {
 	w := newWorld(t, 1, 2, line(2)...)
 	a, b := w.nodes[0], w.nodes[1]

@@ -41,6 +41,7 @@ type peer struct {
 	queuedUntil       time.Duration // a relay has said that it holds a copy
 	markedInARow      int           // receipts
 	stranded          backlog
+	drain             drain // of pieces
 	dispatched        bool
 }
 
@@ -234,6 +235,7 @@ func (p *peer) leastWindow() float64 { return min(firstWindow, max(1, float64(p.
 
 // steer halves the window at most once a round trip on a mark, and otherwise grows it as TCP does.
 func (p *peer) steer(now time.Duration, pieces int, congested bool) {
+	p.drain.add(now, pieces)
 	switch {
 	case congested && (p.congestedAt == 0 || now >= p.congestedAt+p.rtt):
 		p.window = max(p.leastWindow(), p.window/2)

@@ -11,21 +11,51 @@ import (
 // outage has stranded is no sign of overload, and so is left out of that count until it has had time to drain.
 const (
 	drainStranded = 30 * time.Second
-	longestLine   = 8 * time.Second // that a far name may expect to wait for its turn
+	// On a congested path an offer may expect to wait this long. That rides out the seconds that prices need.
+	longestWait = 16 * time.Second
+	// Behind many letters for one name, while the marks keep coming, it is this long.
+	floodedWait = 8 * time.Second
+	// A few letters are not judged until the oldest has waited for this long.
+	modestWait = 4 * time.Second
 	// A guess at a long wait is poor, and a refusal costs the network nothing. So clients are asked back soon.
 	longestRetry = 5 * time.Second
 )
 
 // A backlog is what waited for a peer when it was last out of reach.
 type backlog struct {
-	letters, bytes int
-	until          time.Duration
+	letters, bytes, pieces int
+	until                  time.Duration
+}
+
+// A drain measures how fast a queue has lately moved. A window and a round trip can't say that, as both swing widely.
+type drain struct {
+	count     float64 // fading
+	since, at time.Duration
+}
+
+const (
+	drainMemory = 5 * time.Second
+	drainCredit = 4 // what a queue is taken to have moved when it begins
+)
+
+func newDrain(now time.Duration) drain { return drain{drainCredit, now, now} }
+
+func fading(age time.Duration) float64 { return math.Exp(-float64(age) / float64(drainMemory)) }
+
+func (d *drain) add(now time.Duration, n int) {
+	d.count, d.at = d.count*fading(now-d.at)+float64(n), now
+}
+
+// wait is how long that many would take, up to an hour.
+func (d *drain) wait(now time.Duration, n int) time.Duration {
+	span := float64(drainMemory) * (1 - fading(now-d.since))
+	return time.Duration(min(float64(n)*span/(d.count*fading(now-d.at)+1e-9), float64(time.Hour)))
 }
 
 // noteStranded is called at a timeout.
 func (p *peer) noteStranded(now time.Duration) {
 	if (!p.located || p.tries > dataResends) && !p.congestedWithin(now, congestionSpan) {
-		p.stranded = backlog{p.letters, p.bytes, now + drainStranded}
+		p.stranded, p.drain = backlog{p.letters, p.bytes, p.pieces, now + drainStranded}, newDrain(now)
 	}
 }
 
@@ -41,38 +71,37 @@ func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
 	if p.full && p.letters >= fullPeerQueue {
 		return &Busy{"the inbox of " + string(p.name) + " is full", probeInterval}
 	}
-	letters, bytes := p.letters, p.bytes
+	var old backlog
 	if now < p.stranded.until {
-		letters, bytes = letters-p.stranded.letters, bytes-p.stranded.bytes
+		old = p.stranded
 	}
-	if letters < shortQueue {
+	if p.letters-old.letters < shortQueue {
 		return nil
-	}
-	path, room := "the path to "+string(p.name), p.room(now)
-	first := p.streams[0].letters[0]
-	lasting := now-(first.due-first.lifetime) > delayedQueue && now >= p.stranded.until
-	if wait := max(p.rtt, now-p.waitingSince) * time.Duration(letters) / time.Duration(room); lasting && now < p.queuedUntil && wait > delayedQueue {
-		return congestedPath(path, wait)
 	}
 	// One burst, or a few large letters, fill any slow link for a while. That is no sign of overload.
-	modest, patience := letters < modestLetters && bytes < modestBytes, congestedQueue
-	if modest {
-		patience = modestPatience
-	}
-	stuck := b.office.Queued(p.name) > 0 && (p.tries == 0 || p.heldUp) // and not just being sent again to a silent peer
-	if stuck && first.pursued() && first.leftAt < now-patience && (!modest || now >= p.stranded.until) {
-		return congestedPath(path, 0)
-	}
-	lately := p.congestedWithin(now, 3*congestionSpan) // a full path may also be silent for a while
-	if modest || p.tries > 0 && !lately || p.rtt == 0 {
-		return nil
-	}
-	allowed := clearQueue
-	if lately {
-		allowed = congestedQueue
-	}
-	if queue := time.Duration(p.pieces-room) * p.rtt / time.Duration(room); queue > allowed {
-		return congestedPath(path, queue-allowed/2)
+	modest := p.letters-old.letters < modestLetters && p.bytes-old.bytes < modestBytes
+	path, first := "the path to "+string(p.name), p.streams[0].letters[0]
+	// Its pieces wait in this node's queues, and are not just being sent again to a silent peer.
+	stuck := b.office.Queued(p.name) > 0 && (p.tries == 0 || p.heldUp) && first.pursued() && first.leftAt < now-congestedQueue
+	wait := p.drain.wait(now, p.pieces-old.pieces)
+	switch room := p.room(now); {
+	case modest:
+		lasting := old.until == 0 && now-(first.due-first.lifetime) > modestWait
+		if held := now < p.queuedUntil || p.congested(now) || stuck && first.leftAt < now-modestPatience; lasting && held && wait > longestWait {
+			return congestedPath(path, wait-longestWait)
+		}
+	case stuck || p.congestedWithin(now, 3*congestionSpan): // a full path may also be silent for a while
+		allowed := longestWait
+		if p.congestedWithin(now, time.Second) {
+			allowed = floodedWait
+		}
+		if wait > allowed {
+			return congestedPath(path, wait-allowed)
+		}
+	case p.tries == 0 && p.rtt != 0:
+		if wait = time.Duration(p.pieces-old.pieces-room) * p.rtt / time.Duration(room); wait > clearQueue {
+			return congestedPath(path, wait-clearQueue)
+		}
 	}
 	return nil
 }
@@ -89,17 +118,14 @@ func (b *Box) checkCrowd(now time.Duration, to identity.Name) error {
 	if b.office.Near(now, to) && (p == nil || p.turn != waitsForTurn || p.letters < shortQueue) || now-c.pressedAt < learnNear {
 		return nil
 	}
-	var wait time.Duration
+	ahead := 0
 	for _, other := range c.waiting {
 		if now >= other.stranded.until {
-			wait += time.Duration(float64(max(c.rtt, time.Second)) / c.turns())
-		}
-		if wait > longestLine+longestRetry {
-			break
+			ahead++
 		}
 	}
-	if wait <= longestLine {
-		return nil
+	if wait := c.drain.wait(now, ahead); wait > longestWait {
+		return congestedPath("the way out of this part of the network", wait-longestWait)
 	}
-	return congestedPath("the way out of this part of the network", wait-longestLine)
+	return nil
 }

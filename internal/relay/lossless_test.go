@@ -147,3 +147,36 @@ func TestFullRingNeitherDropsNorDeadlocks(t *testing.T) {
 	}
 	n.expectAll(t, 3*time.Minute)
 }
+
+// No name is busy, and the node before the thin link has no other way up until the fields feel its price.
+func TestManyQuietNamesLeaveAHotLinkWhichThenSettles(t *testing.T) {
+	const names, thin = 20, 250
+	links := [][3]int{{0, 1, thin}, {0, 2, 2000}, {2, 3, 2000}, {3, 4, 2000}, {4, 1, 2000}}
+	for i := range names {
+		links = append(links, [3]int{1, 5 + i, 2000})
+	}
+	n := newNetwork(5+names, links...)
+	hot := n.stations[0].Links.At(0)
+	for window := range 12 {
+		before := hot.MailBytes
+		for i := range 1500 { // in 5 s, about twice what the link can take
+			n.send(0, 5+i%names)
+			n.run(time.Duration(3+i%3/2) * time.Millisecond)
+		}
+		use := float64(hot.MailBytes-before) * 8 / 1000 / 5 / thin
+		if waiting := int(n.sent) - len(n.arrived); window > 0 && (use < 0.3 || use > 0.8 || waiting > 50) {
+			t.Errorf("after %d s the link is %.2f used, and %d bodies are on their way", 5*window, use, waiting)
+		}
+	}
+}
+
+func TestPacketsThatWaitTogetherCrossTogether(t *testing.T) {
+	n := newNetwork(2, [3]int{0, 1, 250})
+	for range 400 {
+		n.send(0, 1)
+	}
+	n.expectAll(t, 5*time.Second)
+	if each := n.stations[0].Links.At(0).MailBytes / 400; each > 140 {
+		t.Errorf("104 bytes of payload cost %d on the wire", each)
+	}
+}
