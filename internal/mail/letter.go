@@ -49,6 +49,8 @@ func (l *letter) serial() uint64 {
 	return l.id.n
 }
 
+func (l *letter) offeredAt() time.Duration { return l.due - l.lifetime }
+
 func (l *letter) weight() int { return l.size + messageOverhead }
 
 // encode stores the deadline on the clock of the letter's boot.

@@ -2,6 +2,7 @@ package mail
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -15,8 +16,10 @@ const (
 	longestWait = 16 * time.Second
 	// Behind many letters for one name, while the marks keep coming, it is this long.
 	floodedWait = 8 * time.Second
-	// A few letters are not judged until the oldest has waited for this long.
-	modestWait = 4 * time.Second
+	// A few letters are judged only while a relay holds them up, and once the oldest has waited for modestWait.
+	// If they have come in every second, steadyFor is enough.
+	modestWait = 10 * time.Second
+	steadyFor  = 4 * time.Second
 	// A guess at a long wait is poor, and a refusal costs the network nothing. So clients are asked back soon.
 	longestRetry = 5 * time.Second
 )
@@ -86,8 +89,10 @@ func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
 	wait := p.drain.wait(now, p.pieces-old.pieces)
 	switch room := p.room(now); {
 	case modest:
-		lasting := old.until == 0 && now-(first.due-first.lifetime) > modestWait
-		if held := now < p.queuedUntil || p.congested(now) || stuck && first.leftAt < now-modestPatience; lasting && held && wait > longestWait {
+		age := now - first.offeredAt()
+		lasting := age > modestWait && max(p.rtt, now-p.waitingSince)*time.Duration(p.letters/room) > modestWait || p.steady(now)
+		held := now < p.queuedUntil && lasting || stuck && first.leftAt < now-modestPatience
+		if held && old.until == 0 && wait > longestWait {
 			return congestedPath(path, wait-longestWait)
 		}
 	case stuck || p.congestedWithin(now, 3*congestionSpan): // a full path may also be silent for a while
@@ -104,6 +109,18 @@ func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
 		}
 	}
 	return nil
+}
+
+// steady reports whether the letters that wait are a stream, and not a burst or two.
+func (p *peer) steady(now time.Duration) bool {
+	since := now
+	for _, l := range slices.Backward(p.streams[len(p.streams)-1].letters) {
+		if since-l.offeredAt() > time.Second {
+			break
+		}
+		since = l.offeredAt()
+	}
+	return now-since > steadyFor
 }
 
 // checkCrowd counts an offer, and refuses it if it would wait too long for a turn. A near name is never refused
