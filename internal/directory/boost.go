@@ -7,46 +7,43 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A field is only as wide as its anchors need, so a node on its rim may have one way up, and prices can't turn traffic
-// from that. A flooded node turns its voltage up, so that its field takes in other ways.
+// A field is only as wide as its anchors need, so near its rim a hot link may be the only way up, and no price can
+// turn traffic from it. A node that hears of this turns its voltage up by a step, so that its field takes in other ways.
+// It gives the steps back one at a time, and hears again before a queue forms if one was still needed.
 const (
-	boostBy = 12 * field.Neper
-	// A flood is this many congested bodies within floodSpan. As many bodies of any kind keep a boost going.
-	floodBodies = 8
-	floodSpan   = 1500 * time.Millisecond
-	boostFor    = 40 * time.Second
+	boostStep = 4 * field.Neper
+	mostBoost = 4 * boostStep
+	// A step takes about this long to change the ways that packets take.
+	boostGap = time.Second
+	boostFor = 40 * time.Second
 )
 
 type boost struct {
-	bodies  int
-	countAt time.Duration
-	until   time.Duration // 0 while there is none
+	level    field.Level
+	raisedAt time.Duration
+	until    time.Duration
 }
 
-// BodyArrived watches for a flood.
-func (d *Directory) BodyArrived(now time.Duration, congested bool) {
+// Cramped takes a packet's word that this node's field is too narrow to lead around a hot link.
+func (d *Directory) Cramped(now time.Duration) {
 	b := &d.boost
-	if !congested && b.until == 0 {
-		return
-	}
-	if now-b.countAt > floodSpan {
-		b.bodies, b.countAt = 0, now
-	}
-	if b.bodies++; b.bodies == floodBodies {
-		b.until = now + boostFor
+	b.until = now + boostFor
+	if b.level == 0 || b.level < mostBoost && now-b.raisedAt >= boostGap {
+		b.level, b.raisedAt = b.level+boostStep, now
 		d.setReach(now, d.anchoring.reach)
 		d.reviewSoon(now)
 	}
 }
 
-// endBoost returns when to look again.
-func (d *Directory) endBoost(now time.Duration) time.Duration {
-	if d.boost.until > now {
-		return d.boost.until
-	}
-	if d.boost.until != 0 {
-		d.boost.until = 0
+// easeBoost returns when to look again.
+func (d *Directory) easeBoost(now time.Duration) time.Duration {
+	b := &d.boost
+	if b.level > 0 && b.until <= now {
+		b.level, b.until = b.level-boostStep, now+boostFor/2+d.jitter(boostFor)
 		d.setReach(now, d.anchoring.reach)
 	}
-	return wire.Never
+	if b.level == 0 {
+		return wire.Never
+	}
+	return b.until
 }

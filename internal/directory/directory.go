@@ -92,7 +92,7 @@ func (d *Directory) review(now time.Duration) {
 		d.listLandmarks()
 	}
 	d.reviewedAt = now
-	d.reviewAt = min(d.elect(now), d.anchor(now), d.register(now), d.endBoost(now))
+	d.reviewAt = min(d.elect(now), d.anchor(now), d.register(now), d.easeBoost(now))
 	d.lookAgain(now)
 }
 

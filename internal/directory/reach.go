@@ -39,11 +39,7 @@ const (
 
 func (d *Directory) setReach(now time.Duration, reach field.Level) {
 	d.anchoring.reach = min(max(reach, leastReach), field.Top/2)
-	level := field.Floor + d.anchoring.reach
-	if d.boost.until != 0 {
-		level += boostBy
-	}
-	if level != d.relay.Fields.Level(d.id) {
+	if level := field.Floor + d.anchoring.reach + d.boost.level; level != d.relay.Fields.Level(d.id) {
 		d.relay.Fields.Hold(now, d.id, level)
 	}
 }

@@ -40,15 +40,15 @@ func (j *junction) Seen(now time.Duration, from *link.Link, p *relay.Packet) {
 }
 
 func (j *junction) Arrived(now time.Duration, p *relay.Packet) {
+	if p.Cramped && !p.To.ID.Landmark() {
+		j.directory.Cramped(now)
+	}
 	switch p.Kind {
 	case relay.Directory, relay.Bulk:
 		j.directory.Receive(now, p)
 	case relay.Trace, relay.TraceAnswer:
 		(*Node)(j).receiveTrace(now, p)
 	default:
-		if p.Kind == relay.Body {
-			j.directory.BodyArrived(now, p.Congested)
-		}
 		j.post.Receive(now, p)
 	}
 }

@@ -90,6 +90,7 @@ type Packet struct {
 	Kind      Kind
 	Upkeep    bool // no message caused it
 	Congested bool
+	Cramped   bool // it had to take a hot link near the rim of its destination's field
 	Hops      int
 	From      wire.ID
 	To        Address
@@ -112,6 +113,10 @@ const (
 	nearBit        = 1 << 5
 	fallbacksShift = 6
 	mostFallbacks  = 3
+
+	// Further flags lie below the hop count.
+	crampedBit = 1 << 0
+	hopsShift  = 1
 )
 
 func bit(set bool, value byte) byte {
@@ -129,16 +134,18 @@ func (p *Packet) wireSize() int { return len(p.Payload) + overhead }
 // append encodes the packet as it will be after one more hop.
 func (p *Packet) append(b []byte) []byte {
 	b = append(b, byte(p.Kind)|bit(p.Upkeep, upkeepBit)|bit(p.Congested, congestedBit)|bit(p.near, nearBit)|p.fallbacks<<fallbacksShift)
-	b = wire.AppendID(wire.AppendID(binary.AppendUvarint(b, uint64(p.Hops+1)), p.From), p.To.ID)
+	b = binary.AppendUvarint(b, uint64(p.Hops+1)<<hopsShift|uint64(bit(p.Cramped, crampedBit)))
+	b = wire.AppendID(wire.AppendID(b, p.From), p.To.ID)
 	return wire.AppendBytes(p.To.Anchors.Append(b), p.Payload)
 }
 
 func readPacket(r *wire.Reader) (*Packet, error) {
-	flags := r.Byte()
+	flags, hops := r.Byte(), r.Int((HopLimit+1)<<hopsShift-1)
 	p := &Packet{
 		Kind: Kind(flags & kindMask), Upkeep: flags&upkeepBit != 0, Congested: flags&congestedBit != 0,
 		near: flags&nearBit != 0, fallbacks: flags >> fallbacksShift,
-		Hops: r.Int(HopLimit), From: r.ID(), To: Address{r.ID(), ReadAnchors(r)},
+		Cramped: hops&crampedBit != 0, Hops: hops >> hopsShift,
+		From: r.ID(), To: Address{r.ID(), ReadAnchors(r)},
 	}
 	p.Payload = slices.Clone(r.Bytes(MaxPayload))
 	return p, r.Err()

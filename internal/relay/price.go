@@ -27,6 +27,10 @@ const (
 	ceilingPerWait = 4.0  // nepers for each factor of e in the wait
 	fallToCeiling  = 0.25 // nepers a step
 
+	// If a packet pays this price where prices have sunk its field below the floor, a cheaper way may lie outside
+	// the field. The packet tells its destination so.
+	crampingPrice = 3.0
+
 	// Prices take seconds to act. Meanwhile a queue is resistance that only its own node feels: past freeWait,
 	// the link's current falls by a factor of e for each waitPerNeper.
 	freeWait     = 30 * time.Millisecond
@@ -67,6 +71,9 @@ type toll struct {
 // charge counts a packet that is leaving.
 func (r *Relay) charge(now time.Duration, slot int, p *Packet) {
 	t := &r.ports[slot].toll
+	if t.Nepers >= crampingPrice && p.near && p.Kind != Keeping && !p.Upkeep && r.Fields.Level(p.To.ID) < field.Floor {
+		p.Cramped = true
+	}
 	if t.sent += p.wireSize(); p.Kind == Body {
 		t.waited = min(t.waited, now-p.since)
 	}
