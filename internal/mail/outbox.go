@@ -189,15 +189,16 @@ func (b *Box) enqueue(now time.Duration, l *letter) *peer {
 	case l.ready:
 		b.deadlines.set(l, l.due)
 	}
-	return b.join(l)
+	p := b.join(l)
+	if p.letters == 1 {
+		p.drain = newDrain(now)
+	}
+	return p
 }
 
 // join puts a letter in its stream. A peer's streams are oldest first, and this boot's is last.
 func (b *Box) join(l *letter) *peer {
 	p := b.peer(l.to)
-	if p.letters == 0 {
-		p.drain = newDrain(now)
-	}
 	i := slices.IndexFunc(p.streams, func(s *stream) bool {
 		return s.boot == b.self.boot || l.id.boot != b.self.boot && s.boot >= l.id.boot
 	})
