@@ -33,7 +33,7 @@ func TestSetUpMistakes(t *testing.T) {
 	a.do("friend", "add", card[:70], card[70:])
 	_, _, err := a.try("b wrote:\r\n> "+card[:70]+"\r\n> "+card[70:]+"\r\n", "friend", "add", "--kbit-s", "250")
 	check(t, err)
-	if got := strings.Fields(a.do("friend", "list"))[3:]; strings.Join(got, " ") != "b "+b.listen+" 250" {
+	if got := strings.Fields(a.do("friend", "list"))[4:]; strings.Join(got, " ") != "b "+b.listen+" 250 -" {
 		t.Errorf("the friends are %q", got)
 	}
 	a.edit("voltmesh.toml", "listen", "lisen")

@@ -45,14 +45,21 @@ func cardCommand() *cobra.Command {
 
 func addCommand() *cobra.Command {
 	var address string
-	var kbitPerS int
+	var nominal, limit int
 	cmd := leaf("add CARD", "Add a friend, or update one; the friend must add this node too", 0, anyNumber, func(cmd *cobra.Command, dir string, args []string) error {
 		card, err := parsePasted(args, identity.ParseCard)
 		if err != nil {
 			return err
 		}
 		card.Address = cmp.Or(address, card.Address)
-		friend, err := folder.AddFriend(dir, card, kbitPerS)
+		var rates folder.Rates
+		if cmd.Flags().Changed("kbit-s") {
+			rates.Nominal = &nominal
+		}
+		if cmd.Flags().Changed("cap-kbit-s") {
+			rates.Cap = &limit
+		}
+		friend, err := folder.AddFriend(dir, card, rates)
 		if err != nil {
 			return err
 		}
@@ -60,7 +67,8 @@ func addCommand() *cobra.Command {
 		return tellNode(cmd.Context(), dir)
 	})
 	cmd.Flags().StringVar(&address, "address", "", "the friend's HOST:PORT, in place of the one on the card")
-	cmd.Flags().IntVar(&kbitPerS, "kbit-s", 0, "the link's nominal rate in kbit/s, if it is known")
+	cmd.Flags().IntVar(&nominal, "kbit-s", 0, "the link's nominal rate in kbit/s, if it is known")
+	cmd.Flags().IntVar(&limit, "cap-kbit-s", 0, "the most that the link may carry each way in kbit/s, as on a borrowed uplink; 0 removes the cap")
 	return cmd
 }
 
@@ -69,13 +77,10 @@ func listFriends(_ *cobra.Command, dir string, _ []string) error {
 	if err != nil {
 		return err
 	}
-	rows := []string{"FRIEND\tADDRESS\tKBIT/S"}
+	rate := func(kbitPerS int) string { return either(kbitPerS == 0, "-", fmt.Sprint(kbitPerS)) }
+	rows := []string{"FRIEND\tADDRESS\tKBIT/S\tCAP"}
 	for _, f := range n.Friends {
-		rate := "-"
-		if f.KbitPerS != 0 {
-			rate = fmt.Sprint(f.KbitPerS)
-		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", f.Certificate.Name, cmp.Or(f.Address, "-"), rate))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s", f.Certificate.Name, cmp.Or(f.Address, "-"), rate(f.KbitPerS), rate(f.CapKbitPerS)))
 	}
 	return sayTable(rows)
 }

@@ -20,7 +20,8 @@ type friends struct {
 type friend struct {
 	folder.Friend
 	dial    netip.AddrPort
-	named   bool // its address must be looked up
+	spares  []netip.AddrPort // the further addresses of its host name
+	named   bool             // its address must be looked up
 	up      bool
 	failing bool // the latest look-up failed, and that is in the log
 }
@@ -36,7 +37,7 @@ func (fs *friends) set(configured []folder.Friend) {
 		}
 		if old := fs.find(c.Certificate.Name); old != nil {
 			if f.up = old.up; old.Address == c.Address {
-				f.dial = old.dial
+				f.dial, f.spares = old.dial, old.spares
 			}
 		}
 		list[i] = f
@@ -70,7 +71,7 @@ func (fs *friends) linkChanged(name identity.Name, up bool) {
 func (fs *friends) forCore() []node.Friend {
 	list := make([]node.Friend, len(fs.list))
 	for i, f := range fs.list {
-		list[i] = node.Friend{Certificate: f.Certificate, Address: f.dial, KbitPerS: f.KbitPerS}
+		list[i] = node.Friend{Certificate: f.Certificate, Address: f.dial, Spares: f.spares, KbitPerS: f.KbitPerS, CapKbitPerS: f.CapKbitPerS}
 	}
 	return list
 }

@@ -17,6 +17,9 @@ const (
 	lookUpTimeout = 5 * time.Second
 )
 
+// mostAddresses of each kind, IPv4 and IPv6, are taken from a name server's answer.
+const mostAddresses = 8
+
 // maintainFriends reloads on a signal and looks up host names, until ctx ends. It sleeps while all named friends are up.
 func (d *daemon) maintainFriends(ctx context.Context) {
 	var again <-chan time.Time
@@ -46,13 +49,13 @@ func (d *daemon) maintainFriends(ctx context.Context) {
 	}
 }
 
-// lookUp gives a friend the next of its host's addresses, so that each gets its turn while the link is down.
+// lookUp gives a friend its host's addresses.
 // A failed look-up leaves the last address in use: in a storm, name servers go before radios do.
 func (d *daemon) lookUp(ctx context.Context, f *friend) {
 	addresses, err := resolve(ctx, f.Address, d.socket.reaches)
 	d.event(func(now time.Duration) {
 		if err == nil {
-			f.dial = addresses[(slices.Index(addresses, f.dial)+1)%len(addresses)]
+			f.dial, f.spares = addresses[0], addresses[1:]
 			err = d.node.SetFriends(now, d.friends.forCore())
 		}
 		if err != nil && !f.failing && ctx.Err() == nil {
@@ -78,6 +81,7 @@ func resolve(ctx context.Context, address string, usable func(netip.Addr) bool) 
 	if err != nil {
 		return nil, err
 	}
+	taken := map[bool]int{}
 	for _, each := range found {
 		ip, _ := netip.AddrFromSlice(each.IP)
 		if _, err := strconv.Atoi(each.Zone); err != nil && each.Zone != "" {
@@ -87,7 +91,8 @@ func resolve(ctx context.Context, address string, usable func(netip.Addr) bool) 
 			}
 			each.Zone = strconv.Itoa(device.Index)
 		}
-		if ip = ip.Unmap().WithZone(each.Zone); usable(ip) {
+		if ip = ip.Unmap().WithZone(each.Zone); usable(ip) && taken[ip.Is4()] < mostAddresses {
+			taken[ip.Is4()]++
 			addresses = append(addresses, netip.AddrPortFrom(ip, uint16(port)))
 		}
 	}

@@ -82,14 +82,14 @@ func Join(dir string, m identity.Membership) error {
 	})
 }
 
+// Rates are changes to a friend's rates in kbit/s. Nil leaves a rate as it is, and 0 removes it.
+type Rates struct{ Nominal, Cap *int }
+
 // AddFriend adds the card's owner to the friend list and returns the entry. If the friend is there already, it takes
-// the card's address and the rate, each only if it is given.
-func AddFriend(dir string, card identity.Card, kbitPerS int) (friend Friend, err error) {
-	friend = Friend{Certificate: card.Membership.Certificate, KbitPerS: kbitPerS}
+// the card's address and the rates, each only if it is given.
+func AddFriend(dir string, card identity.Card, rates Rates) (friend Friend, err error) {
+	friend = Friend{Certificate: card.Membership.Certificate}
 	if friend.Address, err = ParseFriendAddress(card.Address); err != nil {
-		return friend, err
-	}
-	if err := checkRate(kbitPerS); err != nil {
 		return friend, err
 	}
 	err = editing(dir, func() error {
@@ -102,10 +102,14 @@ func AddFriend(dir string, card identity.Card, kbitPerS int) (friend Friend, err
 		}
 		text := s.text
 		if old := s.friend(friend.Certificate.Name); old != nil {
-			friend.Address, friend.KbitPerS = cmp.Or(friend.Address, old.address), cmp.Or(friend.KbitPerS, old.kbitPerS)
+			friend.Address, friend.KbitPerS, friend.CapKbitPerS = cmp.Or(friend.Address, old.address), old.kbitPerS, old.capKbitPerS
 			text = s.without(old)
 		} else if len(s.friends) == node.MaxFriends {
 			return fmt.Errorf("a node can have at most %d friends: remove one first", node.MaxFriends)
+		}
+		friend.KbitPerS, friend.CapKbitPerS = *cmp.Or(rates.Nominal, &friend.KbitPerS), *cmp.Or(rates.Cap, &friend.CapKbitPerS)
+		if err := cmp.Or(checkRate(friend.KbitPerS), checkCap(friend.CapKbitPerS)); err != nil {
+			return err
 		}
 		return s.replace(strings.TrimRight(text, "\n") + "\n" + formatFriend(n.Membership.Network, friend))
 	})

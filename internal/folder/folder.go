@@ -49,6 +49,7 @@ type Friend struct {
 	Certificate identity.Certificate
 	Address     string // HOST:PORT, or empty if only the friend dials
 	KbitPerS    int    // the link's nominal rate, or 0 if it is not known
+	CapKbitPerS int    // the most that the link may carry each way, or 0
 }
 
 // NewToken returns a random API token.

@@ -51,7 +51,7 @@ func wantError(t *testing.T, err error, words string) {
 func sample(t testing.TB) (dir string, n Node, text string) {
 	dir = t.TempDir()
 	n = Node{seedOf("a"), member("a"), "127.0.0.1:7000", "[::1]:7001", NewToken(), []Friend{
-		{member("b").Certificate, "b.example:7117", 250}, {member("c").Certificate, "", 0},
+		{member("b").Certificate, "b.example:7117", 250, 0}, {member("c").Certificate, "", 0, 64},
 	}}
 	check(t, Write(dir, n))
 	return dir, n, must(readText(filepath.Join(dir, SettingsFile)))
@@ -90,7 +90,7 @@ func TestEachMisspeltSettingIsNamed(t *testing.T) {
 			tried++
 		}
 	}
-	if tried != 10 {
+	if tried != 11 {
 		t.Errorf("tried %d settings", tried)
 	}
 }
@@ -123,19 +123,19 @@ func TestFriendEditsKeepTheRest(t *testing.T) {
 	dir, n, text := sample(t)
 	text += "# mast on the school roof\n"
 	must(loadWith(t, dir, text))
-	must(AddFriend(dir, identity.Card{Membership: member("d"), Address: "192.0.2.1:1"}, 0))
+	must(AddFriend(dir, identity.Card{Membership: member("d"), Address: "192.0.2.1:1"}, Rates{}))
 	check(t, RemoveFriend(dir, "d"))
 	if got := must(readText(filepath.Join(dir, SettingsFile))); got != text {
 		t.Errorf("adding and removing a friend left:\n%s", got)
 	}
-	must(AddFriend(dir, identity.Card{Membership: member("b"), Address: "192.0.2.2:2"}, 0))
-	if got, want := must(Load(dir)).Friends, []Friend{n.Friends[1], {member("b").Certificate, "192.0.2.2:2", 250}}; !reflect.DeepEqual(got, want) {
+	must(AddFriend(dir, identity.Card{Membership: member("b"), Address: "192.0.2.2:2"}, Rates{}))
+	if got, want := must(Load(dir)).Friends, []Friend{n.Friends[1], {member("b").Certificate, "192.0.2.2:2", 250, 0}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("after a new card: %+v", got)
 	}
 	wantError(t, RemoveFriend(dir, "d"), "not a friend")
-	_, err := AddFriend(dir, identity.Card{Membership: member("a")}, 0)
+	_, err := AddFriend(dir, identity.Card{Membership: member("a")}, Rates{})
 	wantError(t, err, "own name")
-	_, err = AddFriend(dir, identity.Card{Membership: member("e"), Address: "x\"\napi = \"0.0.0.0:1"}, 0)
+	_, err = AddFriend(dir, identity.Card{Membership: member("e"), Address: "x\"\napi = \"0.0.0.0:1"}, Rates{})
 	wantError(t, err, "is not HOST:PORT")
 }
 
@@ -145,7 +145,7 @@ func TestEditsAtOnceAreWholeAndAllKept(t *testing.T) {
 	var edits sync.WaitGroup
 	for i := range node.MaxFriends - 2 {
 		edits.Go(func() {
-			if _, err := AddFriend(dir, identity.Card{Membership: member(identity.Name(fmt.Sprint("n", i)))}, 0); err != nil {
+			if _, err := AddFriend(dir, identity.Card{Membership: member(identity.Name(fmt.Sprint("n", i)))}, Rates{}); err != nil {
 				t.Error(err)
 			}
 		})
@@ -158,7 +158,7 @@ func TestEditsAtOnceAreWholeAndAllKept(t *testing.T) {
 		}
 		friends = len(s.friends)
 	}
-	_, err := AddFriend(dir, identity.Card{Membership: member("last")}, 0)
+	_, err := AddFriend(dir, identity.Card{Membership: member("last")}, Rates{})
 	wantError(t, err, "at most 64 friends")
 }
 

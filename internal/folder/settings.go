@@ -33,6 +33,7 @@ type friendEntry struct {
 	certificate string
 	address     string
 	kbitPerS    int
+	capKbitPerS int
 	table       table
 }
 
@@ -79,6 +80,7 @@ func parseSettings(path, text string) (*settings, error) {
 			setting{"name", required, quoted(identity.ParseName, &f.name)},
 			setting{"address", optional, quoted(ParseFriendAddress, &f.address)},
 			setting{"kbit_s", optional, number(checkRate, &f.kbitPerS)},
+			setting{"cap_kbit_s", optional, number(checkCap, &f.capKbitPerS)},
 			setting{"certificate", required, quoted(func(s string) (string, error) { return s, nil }, &f.certificate)},
 		)
 		if err != nil {
@@ -113,7 +115,7 @@ func (s *settings) checkFriends(self identity.Membership) (friends []Friend, err
 		if err != nil {
 			return nil, f.table.errorAt(f.table.firstLine, "friend %s: %v", f.name, err)
 		}
-		friends = append(friends, Friend{m.Certificate, f.address, f.kbitPerS})
+		friends = append(friends, Friend{m.Certificate, f.address, f.kbitPerS, f.capKbitPerS})
 	}
 	return friends, nil
 }
@@ -137,6 +139,9 @@ func formatFriend(network identity.Network, f Friend) string {
 	if f.KbitPerS != 0 {
 		text += fmt.Sprintf("kbit_s = %d\n", f.KbitPerS)
 	}
+	if f.CapKbitPerS != 0 {
+		text += fmt.Sprintf("cap_kbit_s = %d\n", f.CapKbitPerS)
+	}
 	return text + fmt.Sprintf("certificate = %q\n", identity.Membership{Network: network, Certificate: f.Certificate})
 }
 
@@ -150,6 +155,13 @@ func checkVersion(version int) error {
 func checkRate(kbitPerS int) error {
 	if kbitPerS < 0 || kbitPerS > maxKbitPerS {
 		return fmt.Errorf("a rate is 1 to %d kbit/s, or 0 if it is not known, not %d", maxKbitPerS, kbitPerS)
+	}
+	return nil
+}
+
+func checkCap(kbitPerS int) error {
+	if kbitPerS != 0 && (kbitPerS < node.LeastCap || kbitPerS > maxKbitPerS) {
+		return fmt.Errorf("a cap is %d to %d kbit/s, or 0 for none, not %d", node.LeastCap, maxKbitPerS, kbitPerS)
 	}
 	return nil
 }

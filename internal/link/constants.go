@@ -6,11 +6,13 @@ const (
 	// MaxLinks is the most friends that a node can have.
 	MaxLinks = 64
 	// MaxPacket is the longest UDP payload: what a 1,280-byte MTU leaves after IPv6 and UDP headers.
-	MaxPacket = 1280 - 48
+	MaxPacket = mtu - ipv6Headers
 	// MaxParcel is the longest parcel.
 	MaxParcel = MaxPacket - sealedHeader - tagSize - frameHeader
 
-	ipHeaders = 28
+	mtu         = 1280
+	ipHeaders   = 28
+	ipv6Headers = 48
 
 	// A link is pinged after this long without a packet. Traffic finds a cut far sooner.
 	heartbeat = 3600 * time.Millisecond
@@ -47,7 +49,7 @@ const (
 
 	// Unacknowledged parcels span fewer numbers than this, which keeps them inside the receiver's window.
 	parcelSpan = 192
-	// Keys are renewed long before packet numbers could wrap.
+	// A session ends long before packet numbers could wrap.
 	lastPacketNumber = 1 << 31
 
 	// assumedKbitPerS sets timeouts and admittance when a link's nominal rate is not known.

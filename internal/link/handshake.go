@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/flynn/noise"
@@ -70,11 +71,10 @@ func (l *Link) dial(now time.Duration) time.Duration {
 		*h = handshake{checkedAt: h.checkedAt}
 		return wire.Never
 	}
-	var sent [3]netip.AddrPort
-	for i, to := range [...]netip.AddrPort{h.knocked, l.address, l.configured} {
-		if to.IsValid() && to != sent[0] && to != sent[1] && l.prepareDial() {
-			sent[i] = to
-			l.set.handler.Transmit(to, h.dial)
+	targets := append([]netip.AddrPort{h.knocked, l.address, l.configured}, l.spares...)
+	for i, to := range targets {
+		if to.IsValid() && !slices.Contains(targets[:i], to) && l.prepareDial() {
+			l.emit(now, to, h.dial)
 		}
 	}
 	if h.outgoing == nil {
@@ -132,8 +132,8 @@ func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, message []byt
 	}
 	switch {
 	case !l.leads():
-		if l.set.handler.Transmit(from, h.answer); repeated && from == l.Address() {
-			l.set.handler.Transmit(from, h.answer) // the last was lost, so this one may be too
+		if l.emit(now, from, h.answer); repeated && from == l.Address() {
+			l.emit(now, from, h.answer) // the last was lost, so this one may be too
 		}
 	case l.session == nil || now-h.openedAt > time.Second+l.set.Stall(now): // else it crossed the dial that opened this session
 		h.knocked, h.dials, h.redialAt = from, 0, now

@@ -1,8 +1,10 @@
 package link
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -42,7 +44,8 @@ type Link struct {
 	session    *session
 	handshake  handshake
 	configured netip.AddrPort
-	address    netip.AddrPort // where the friend's last fresh packet came from
+	spares     []netip.AddrPort // dialled too
+	address    netip.AddrPort   // where the friend's last fresh packet came from
 	meter      meter
 	pacer      pacer
 	delay      time.Duration // the expected delay as last reported
@@ -62,6 +65,14 @@ func (l *Link) Configure(now time.Duration, address netip.AddrPort, kbitPerS int
 		l.set.handler.Changed(now, l.Slot)
 	}
 	l.set.Wake(l.Slot)
+}
+
+// SetSpares sets the friend's further addresses. All are dialled together, and the one that answers is used.
+func (l *Link) SetSpares(now time.Duration, spares []netip.AddrPort) {
+	if !slices.Equal(spares, l.spares) {
+		l.spares, l.handshake.dials, l.handshake.redialAt = spares, 0, now
+		l.set.Wake(l.Slot)
+	}
 }
 
 // State says how far the link can be trusted.
@@ -84,14 +95,14 @@ func (l *Link) Delay() time.Duration { return l.meter.base() / 2 }
 // Loss is the share of packets lost in one direction.
 func (l *Link) Loss() float64 { return l.meter.loss() }
 
-// KbitPerS is the nominal rate, or a cautious guess.
-func (l *Link) KbitPerS() int { return l.pacer.rate() }
+// KbitPerS is the lower of the nominal rate and the cap, or a cautious guess.
+func (l *Link) KbitPerS() int { return cmp.Or(l.pacer.usable(), assumedKbitPerS) }
 
 // Airtime is how long that many bytes take at that rate.
-func (l *Link) Airtime(bytes int) time.Duration { return l.pacer.airtime(bytes) }
+func (l *Link) Airtime(bytes int) time.Duration { return airtime(bytes, l.KbitPerS()) }
 
 // RateKnown reports whether KbitPerS is more than a guess.
-func (l *Link) RateKnown() bool { return l.pacer.kbitPerS > 0 }
+func (l *Link) RateKnown() bool { return l.pacer.usable() > 0 }
 
 func (l *Link) advance(now time.Duration) time.Duration {
 	if s := l.session; s != nil && (l.abandoned(now) || s.sent >= lastPacketNumber) {
@@ -180,7 +191,7 @@ func (l *Link) close(now time.Duration) {
 // open starts a session whose keys the friend is known to hold.
 func (l *Link) open(now time.Duration, s *session) {
 	l.close(now)
-	s.heardAt, s.silentSince = now, now
+	s.heardAt, s.silentSince, s.keys.sealFrom = now, now, now
 	if l.delay > 0 && l.meter.failureRate() > 0.25 { // its delay is known, and each sample takes many tries
 		s.samples = firstSamples - 1
 	}

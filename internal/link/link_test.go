@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ type end struct {
 	pair           *pair
 	address        netip.AddrPort
 	toSend, sent   int
+	padding        int
 	acked          int
 	got            []uint32
 	packets, bytes int
@@ -68,7 +70,7 @@ func (p *pair) boot(i int) {
 func (e *end) Transmit(to netip.AddrPort, packet []byte) {
 	p := e.pair
 	e.packets, e.bytes = e.packets+1, e.bytes+len(packet)+ipHeaders
-	p.overheard = append(p.overheard, inFlight{from: e.address, to: to, packet: bytes.Clone(packet)})
+	p.overheard = append(p.overheard, inFlight{at: p.now, from: e.address, to: to, packet: bytes.Clone(packet)})
 	for again := p.dice.Float64() >= p.loss; again; again = p.dice.Float64() < p.duplicate {
 		p.air = append(p.air, inFlight{p.now + p.delay + time.Duration(p.dice.Int64N(int64(p.jitter)+1)), e.address, to, bytes.Clone(packet)})
 	}
@@ -79,7 +81,7 @@ func (e *end) Next(time.Duration, int) (Parcel, time.Duration) {
 		return Parcel{}, wire.Never
 	}
 	e.sent++
-	return Parcel{Bytes: append(binary.BigEndian.AppendUint32(nil, uint32(e.sent)), "a secret"...)}, 0
+	return Parcel{Bytes: append(binary.BigEndian.AppendUint32(nil, uint32(e.sent)), "a secret"+strings.Repeat(".", e.padding)...)}, 0
 }
 
 func (e *end) Deliver(_ time.Duration, _ int, _ uint32, parcel []byte) {
@@ -249,7 +251,8 @@ func FuzzReceive(f *testing.F) {
 }
 
 func FuzzFrame(f *testing.F) {
-	f.Add(frame{flags: knownFlags, newest: 7, earlier: 5, seq: 3, parcel: []byte("x")}.append(nil))
+	f.Add(frame{flags: hasCap, cap: 64}.append(nil))
+	f.Add(frame{flags: knownFlags &^ hasCap, newest: 7, earlier: 5, seq: 3, parcel: []byte("x")}.append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if decoded, err := readFrame(b); err == nil && !bytes.Equal(decoded.append(nil), b) {
 			t.Fatal("the frame encodes differently")

@@ -1,6 +1,9 @@
 package link
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A pacer keeps the queue in the node, where it can be reordered and rerouted, and out of the radio.
 // The nominal rate spaces packets. A window that shrinks as the round trip grows covers a missing or wrong rate.
@@ -8,6 +11,7 @@ type pacer struct {
 	kbitPerS int // 0 if not known
 	free     time.Duration
 	window   int
+	cap      rateCap
 	wakeAt   time.Duration // when it last asked to be called again, or 0
 	late     time.Duration // how long after that it was
 }
@@ -20,16 +24,16 @@ const (
 	longestBurst = 40 * time.Millisecond
 )
 
-func (p *pacer) rate() int {
-	if p.kbitPerS == 0 {
-		return assumedKbitPerS
-	}
-	return p.kbitPerS
-}
+// usable is the rate that the link can and may carry, or 0 if neither is known.
+func (p *pacer) usable() int { return lowerRate(p.kbitPerS, p.cap.kbitPerS()) }
 
 // airtime is how long that many bytes take to go onto the wire.
 func (p *pacer) airtime(bytes int) time.Duration {
-	return time.Duration(bytes) * 8 * time.Millisecond / time.Duration(p.rate())
+	return airtime(bytes, cmp.Or(p.kbitPerS, assumedKbitPerS))
+}
+
+func airtime(bytes, kbitPerS int) time.Duration {
+	return time.Duration(bytes) * 8 * time.Millisecond / time.Duration(kbitPerS)
 }
 
 // charge counts a packet, and returns how long it waits behind earlier ones.
@@ -52,10 +56,11 @@ func (p *pacer) woken(now time.Duration) {
 
 // closed reports whether the next parcel must wait, and until when.
 func (p *pacer) closed(now time.Duration) (until time.Duration, closed bool) {
-	if p.free-pacingLeeway-p.late <= now {
+	free := max(p.free, p.cap.free)
+	if free-pacingLeeway-p.late <= now {
 		return 0, false
 	}
-	p.wakeAt = p.free - pacingLeeway
+	p.wakeAt = free - pacingLeeway
 	return p.wakeAt, true
 }
 

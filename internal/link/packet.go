@@ -2,6 +2,7 @@ package link
 
 import (
 	"encoding/binary"
+	"math"
 
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -13,9 +14,10 @@ const (
 	mailBit     = 0x08
 	kindMask    = 0x07
 
-	kindDial   = 1 // sender's ID, then the first Noise message
-	kindAnswer = 2 // dialler's session index, then the second Noise message
-	kindSealed = 3 // receiver's session index, packet number, then a sealed frame
+	kindDial      = 1 // sender's ID, then the first Noise message
+	kindAnswer    = 2 // dialler's session index, then the second Noise message
+	kindSealed    = 3 // receiver's session index, packet number, then a sealed frame
+	kindSealedOdd = 4 // the same under every second key
 
 	sealedHeader = 1 + 2 + 4
 	tagSize      = 16
@@ -31,7 +33,8 @@ const (
 	promptAck             // the newest of them arrived just now, so the round trip is a true sample
 	hasParcel
 	sharedAck  // answers several packets that were read together, so the earlier ones had no answer to lose
-	knownFlags = sharedAck<<1 - 1
+	hasCap     // only without a parcel; such a frame without it says that its sender has no cap
+	knownFlags = hasCap<<1 - 1
 )
 
 // A frame is the plain text of a sealed packet. Numbers travel as their low 16 bits.
@@ -41,12 +44,16 @@ type frame struct {
 	earlier uint32 // bit i: packet newest-1-i was received too
 	seq     uint16 // the parcel's number, the same in every resend
 	parcel  []byte
+	cap     uint32 // kbit/s
 }
 
 func (f frame) append(b []byte) []byte {
 	b = append(b, f.flags)
 	if f.flags&hasAck != 0 {
 		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, f.newest), f.earlier)
+	}
+	if f.flags&hasCap != 0 {
+		b = binary.BigEndian.AppendUint32(b, f.cap)
 	}
 	if f.flags&hasParcel != 0 {
 		b = append(binary.BigEndian.AppendUint16(b, f.seq), f.parcel...)
@@ -61,6 +68,11 @@ func readFrame(b []byte) (f frame, err error) {
 	}
 	if f.flags&hasAck != 0 {
 		f.newest, f.earlier = r.Uint16(), r.Uint32()
+	}
+	if f.flags&hasCap != 0 {
+		if f.cap = r.Uint32(); f.cap < LeastCap || f.cap > math.MaxInt32 || f.flags&hasParcel != 0 {
+			r.Fail()
+		}
 	}
 	if f.flags&hasParcel != 0 {
 		f.seq, f.parcel = r.Uint16(), r.Rest()

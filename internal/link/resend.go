@@ -186,7 +186,7 @@ func (l *Link) measure(now time.Duration, f flight) {
 	l.meter.sample(now, rtt, f.alone, l.set.mostLate)
 	l.session.samples++
 	late := rtt - l.meter.base()
-	if !l.RateKnown() {
+	if l.pacer.kbitPerS == 0 {
 		late -= l.pacer.airtime(f.size)
 	}
 	if f.missed {

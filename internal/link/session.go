@@ -1,19 +1,17 @@
 package link
 
 import (
-	"crypto/cipher"
 	"encoding/binary"
 	"net/netip"
 	"time"
 
 	"github.com/flynn/noise"
-	"golang.org/x/crypto/chacha20poly1305"
 )
 
-// A session is one set of keys, with all that is numbered under them.
+// A session is the keys that come of one handshake, with all that is numbered under them.
 type session struct {
 	index, theirIndex uint16
-	seal, open        cipher.AEAD
+	keys              keys
 
 	received window // packets
 	parcels  window
@@ -37,15 +35,8 @@ type session struct {
 
 // newSession takes the keys out of Noise because packets arrive out of order and so carry their own nonces.
 func newSession(index uint16, theirIndex []byte, send, receive *noise.CipherState) *session {
-	aead := func(c *noise.CipherState) cipher.AEAD {
-		key := c.UnsafeKey()
-		a, err := chacha20poly1305.New(key[:])
-		if err != nil {
-			panic(err) // the key has the right length
-		}
-		return a
-	}
-	return &session{index: index, theirIndex: binary.BigEndian.Uint16(theirIndex), seal: aead(send), open: aead(receive)}
+	seal, open := send.UnsafeKey(), receive.UnsafeKey()
+	return &session{index: index, theirIndex: binary.BigEndian.Uint16(theirIndex), keys: keys{seal: newKey(seal[:], false), open: newKey(open[:], false)}}
 }
 
 // nonceFor lays out a packet number as Noise does for ChaChaPoly.
@@ -66,17 +57,21 @@ func (l *Link) transmit(now time.Duration, f frame, mail bool) (wait time.Durati
 			f.flags |= sharedAck
 		}
 	}
-	first := byte(version | kindSealed)
+	if own := l.pacer.cap.own; own > 0 && f.flags&hasParcel == 0 {
+		f.flags, f.cap = f.flags|hasCap, uint32(own)
+	}
+	key := s.keys.sealer(now)
+	first := version | key.kind()
 	if mail || s.owedMail && f.flags&wantsAck == 0 {
 		first |= mailBit
 	}
 	s.sent, s.owed, s.owedMail = s.sent+1, 0, false
 	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(append(l.set.buffer[:0], first), s.theirIndex), s.sent)
-	packet := s.seal.Seal(header, l.set.nonceFor(s.sent), f.append(header)[sealedHeader:], header)
+	packet := key.Seal(header, l.set.nonceFor(s.sent), f.append(header)[sealedHeader:], header)
 	if first&mailBit != 0 {
 		l.MailBytes += uint64(len(packet) + ipHeaders)
 	}
-	l.set.handler.Transmit(l.address, packet)
+	l.emit(now, l.address, packet)
 	return l.pacer.charge(now, len(packet))
 }
 
@@ -92,10 +87,9 @@ func (l *Link) receiveSealed(now time.Duration, from netip.AddrPort, index uint1
 		l.set.Wake(l.Slot)
 		return true
 	}
-	header, sealed := packet[:sealedHeader], packet[sealedHeader:]
-	number := binary.BigEndian.Uint32(header[3:])
-	plain, err := s.open.Open(sealed[:0], l.set.nonceFor(number), sealed, header)
-	if err != nil || !s.received.add(number) {
+	number := binary.BigEndian.Uint32(packet[3:])
+	plain, genuine := s.keys.unseal(now, number, l.set.nonceFor(number), packet)
+	if !genuine || !s.received.add(number) {
 		return false
 	}
 	f, err := readFrame(plain)
@@ -106,7 +100,9 @@ func (l *Link) receiveSealed(now time.Duration, from netip.AddrPort, index uint1
 		l.open(now, s)
 	}
 	if number == s.received.newest {
-		l.address = from
+		if l.address = from; f.flags&hasParcel == 0 {
+			l.changeCap(now, &l.pacer.cap.friends, int(f.cap))
+		}
 	}
 	s.heardAt, s.pingAt = now, now+heartbeat
 	l.set.Wake(l.Slot)

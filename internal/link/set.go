@@ -154,7 +154,7 @@ func (s *Set) receive(now time.Duration, from netip.AddrPort, packet []byte) boo
 	switch first & kindMask {
 	case kindAnswer:
 		return s.links[slot].receiveAnswer(now, from, index, r.Rest())
-	case kindSealed:
+	case kindSealed, kindSealedOdd:
 		return s.links[slot].receiveSealed(now, from, index, packet)
 	}
 	return false

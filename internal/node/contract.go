@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/link"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -19,11 +20,16 @@ import (
 // MaxFriends is the most friends that a node can have.
 const MaxFriends = 64
 
+// LeastCap is the lowest cap on a link, in kbit/s.
+const LeastCap = link.LeastCap
+
 // A Friend is a node that this one links to.
 type Friend struct {
 	Certificate identity.Certificate
-	Address     netip.AddrPort // invalid if only the friend dials
-	KbitPerS    int            // the link's nominal rate, or 0 if it is not known
+	Address     netip.AddrPort   // invalid if only the friend dials
+	KbitPerS    int              // the link's nominal rate, or 0 if it is not known
+	CapKbitPerS int              // the most that the link may carry each way, or 0
+	Spares      []netip.AddrPort // dialled as well as Address
 }
 
 // Config is all that a node starts with, besides its disk.

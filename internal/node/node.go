@@ -107,6 +107,8 @@ func (n *Node) checkFriends(friends []Friend) error {
 			return fmt.Errorf("friend %s is listed twice", name)
 		case f.KbitPerS < 0:
 			return fmt.Errorf("friend %s has a negative rate", name)
+		case f.CapKbitPerS != 0 && f.CapKbitPerS < LeastCap:
+			return fmt.Errorf("friend %s has a cap below %d kbit/s", name, LeastCap)
 		case !f.Certificate.IssuedBy(n.self.Authority):
 			return fmt.Errorf("friend %s is not of this network", name)
 		}
@@ -126,6 +128,8 @@ func (n *Node) linkFriends(now time.Duration, friends []Friend) {
 			l = n.relay.AddFriend(f.Certificate)
 		}
 		l.Configure(now, f.Address, f.KbitPerS)
+		l.SetSpares(now, f.Spares)
+		l.SetCap(now, f.CapKbitPerS)
 	}
 }
 
