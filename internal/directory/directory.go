@@ -55,6 +55,7 @@ func New(now time.Duration, self identity.Self, seed identity.Seed, restarted bo
 		election: election{restarted: restarted, bootAt: now, wantedSince: wire.Never},
 		lookups:  lookups{dueAt: wire.Never},
 	}
+	r.Fields.Lost = d.fieldLost
 	d.setReach(now, leastReach)
 	return d
 }
@@ -118,13 +119,13 @@ func (d *Directory) Landmarks() int { return len(d.landmarks) }
 // Digest is the same at all nodes that have the same landmarks in reach.
 func (d *Directory) Digest() uint64 { return d.digest }
 
-// Settled reports whether this node can be found by name, and has no change of role ahead.
+// Settled reports whether this node can be found by name, and is not about to become a landmark.
 func (d *Directory) Settled() bool {
-	return d.election.wantedSince == wire.Never && d.anchoring.tested && d.addressable() && d.registrar.settled
+	return (d.election.wantedSince == wire.Never || d.relay.Landmark != 0) && d.anchoring.tested && d.addressable() && d.registrar.settled
 }
 
-// Still reports whether this node's anchors are all that they should be, with no change in sight.
-func (d *Directory) Still() bool { return d.anchoring.settled }
+// Still reports whether this node's anchors are all that they should be, with no change of role ahead.
+func (d *Directory) Still() bool { return d.anchoring.settled && d.election.wantedSince == wire.Never }
 
 // Bytes is about the memory that records and landmark lists take.
 func (d *Directory) Bytes() int {

@@ -35,7 +35,8 @@ const (
 	sizeMemory       = 10 * time.Minute
 	sizeHolds        = 3 * time.Second
 	retireAbove      = 2.5 // times the highest rank that should serve
-	retireWait       = 8 * time.Second
+	// Its nodes need new anchors then. That must not add to the wait, or to the work, of a heal.
+	retireWait = 40 * time.Second
 )
 
 type election struct {

@@ -30,6 +30,7 @@ type lookup struct {
 	round   int
 	asked   int  // homes
 	spare   bool // a spare home may still be asked
+	first   int  // the place of the home to ask first
 	hurried int  // rounds that come sooner, since a new home gets its records over some seconds
 	nextAt  time.Duration
 	expires time.Duration
@@ -63,6 +64,9 @@ func (d *Directory) lookUp(now time.Duration, node relay.Address, spare bool) {
 			node.Anchors[0] = d.roll.near[node.ID]
 		}
 		l.open = slices.Insert(l.open, i, lookup{id: node.ID, hint: node.Anchors, spare: spare})
+		if !spare { // the nearest home may be the one that is behind
+			l.open[i].first = d.random.IntN(homes)
+		}
 		d.ask(now, &l.open[i])
 	}
 	l.open[i].expires = now + LookUpLife
@@ -91,7 +95,7 @@ func (d *Directory) ask(now time.Duration, q *lookup) {
 		wait, q.spare = d.roundTrip(spares[0])+hedgeSlack, false
 	case len(homes) > 0:
 		q.spare = false
-		home := homes[q.asked%len(homes)]
+		home := homes[(q.first+q.asked)%len(homes)]
 		d.send(now, relay.Address{ID: home}, question)
 		if q.asked++; q.asked == 1 {
 			wait = 0

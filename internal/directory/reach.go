@@ -51,7 +51,11 @@ func (d *Directory) widen(now time.Duration) {
 	reach, step, longest := a.furthest()+firstMargin, reachStep, max(longestStep, a.reach/8)
 	// A broken ring leaves the nearest landmarks far away. Steps double while none of them answers.
 	if !slices.ContainsFunc(a.chosen, func(c anchor) bool { return c.confirmed }) {
-		longest <<= min(a.steps, 4)
+		doublings := a.steps
+		if !d.addressable() && !a.moving { // the distance is to be believed, and nobody can reach this node meanwhile
+			doublings += 2
+		}
+		longest <<= min(doublings, 4)
 		if a.steps > 0 && !d.addressable() {
 			step = max(step, min(a.furthest(), longestSlack)/8)
 		}
@@ -167,10 +171,18 @@ func (d *Directory) hearHello(now time.Duration, p *relay.Packet) {
 	}
 }
 
+// fieldLost tells a node that this anchor is now beyond its field, by way of the friend at the rim. Links can grow
+// longer toward the anchor alone, and then the node sees nothing of it.
+func (d *Directory) fieldLost(now time.Duration, id wire.ID, slot int) {
+	if _, anchored := d.roll.anchored[id]; anchored {
+		d.relay.SendBy(now, slot, packetOf(relay.Address{ID: id}, message{verb: verbShort, subject: d.relay.Landmark}))
+	}
+}
+
 // hearAnswer takes word of whether this node's field reaches an anchor.
 func (d *Directory) hearAnswer(now time.Duration, id wire.ID, reaches bool) {
 	for i := range d.anchoring.chosen {
-		if c := &d.anchoring.chosen[i]; c.id == id && !c.confirmed {
+		if c := &d.anchoring.chosen[i]; c.id == id && (!c.confirmed || !reaches) {
 			c.confirmed, c.short, c.confirmedAt = reaches, !reaches, c.distance
 			d.reviewSoon(now)
 		}

@@ -16,7 +16,9 @@ const (
 	lastRegisterWait  = 8 * time.Second
 	lastSpareWait     = 20 * time.Second // once the node can be found
 	triesInARow       = 2                // at one home
-	pausePerLateness  = 2
+	// The pause grows as the square of the lateness, so that a thin cut is left to those who can't be found yet.
+	longestPause      = 4 * time.Second
+	longestSparePause = 3 * time.Minute
 	// A node that can be found is settled once all of its homes have its record, or after this long.
 	fillingTime = 10 * time.Second
 	// A full shelf drops records unannounced, so they are registered again at about this interval.
@@ -47,6 +49,7 @@ type registrar struct {
 	homes      []registration
 	refreshAt  time.Duration
 	nextAt     time.Duration // no record is sent before this
+	sparesAt   time.Duration // and none to a spare home before this
 	wait       time.Duration // for the last one's answer
 	findableAt time.Duration // when a home first had the record, or 0
 	settled    bool
@@ -86,7 +89,7 @@ func (d *Directory) leisure(h *registration, spare, findable bool) time.Duration
 	case serves:
 		return 20 * time.Second
 	case h.added && findable, spare && h.version != 0:
-		return 10 * time.Second
+		return 6 * time.Second
 	case h.added:
 		return 1500 * time.Millisecond
 	}
@@ -144,14 +147,21 @@ func (d *Directory) register(now time.Duration) time.Duration {
 		if h.version == g.record.Version {
 			continue
 		}
-		if at := h.since + time.Duration((1+h.chance)/2*float64(d.leisure(h, i >= homes, findable))); at > now {
+		at := h.since + time.Duration((1+h.chance)/2*float64(d.leisure(h, i >= homes, findable)))
+		if i >= homes {
+			at = max(at, g.sparesAt)
+		}
+		if at > now {
 			again = min(again, at)
 		} else if next == nil || h.tries/triesInARow < next.tries/triesInARow {
 			next = h
 		}
 	}
-	if g.settled = findable && (next == nil || now >= g.findableAt+fillingTime); findable && !g.settled {
+	if g.settled = findable && (next == nil && g.sparesAt <= now || now >= g.findableAt+fillingTime); findable && !g.settled {
 		again = min(again, g.findableAt+fillingTime)
+		if g.sparesAt > now {
+			again = min(again, g.sparesAt)
+		}
 	}
 	if next == nil {
 		return again
@@ -177,7 +187,9 @@ func (d *Directory) hearRegistered(now time.Duration, m message) bool {
 	h := &g.homes[i]
 	g.nextAt, g.wait, h.tries = now, 0, 0
 	if len(m.record) == 0 {
-		g.nextAt += min(pausePerLateness*max(0, now-h.sentAt-d.roundTrip(h.home)), lastSpareWait)
+		late := max(0, now-h.sentAt-d.roundTrip(h.home)).Seconds()
+		pause := time.Duration(min(late*(1+late), longestSparePause.Seconds()) * float64(time.Second))
+		g.nextAt, g.sparesAt = now+min(pause, longestPause), max(g.sparesAt, now+pause)
 		*h = registration{home: h.home, version: m.version, era: g.record.Era, anchors: g.record.Anchors, chance: h.chance}
 		return true
 	}

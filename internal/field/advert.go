@@ -224,5 +224,8 @@ func (t *Table) hear(now time.Duration, slot int, a advert) {
 	if a.level != None && newer(a.epoch, t.rows[r].epoch) {
 		t.enterEpoch(now, r, a.epoch)
 	}
-	t.solve(now, r)
+	held := t.rows[r].said != None
+	if t.solve(now, r); held && a.level == None && t.rows[r].said == None && t.Lost != nil {
+		t.Lost(now, a.id, slot)
+	}
 }

@@ -92,6 +92,9 @@ type Table struct {
 
 	held, landmarkRows int
 
+	// Lost, if set, hears of a field that no longer reaches this node, because the friend in a slot has withdrawn it.
+	Lost func(now time.Duration, id wire.ID, slot int)
+
 	// Changes grows whenever any level changes. LandmarkChanges grows when this node's level for a landmark does.
 	Changes, LandmarkChanges uint64
 	// AdvertsSent and AdvertsRefused count entries.

@@ -109,7 +109,7 @@ func (l *Link) launch(now time.Duration, c *carried) time.Duration {
 	airtime := l.pacer.airtime(len(f.parcel))
 	timeout := max(l.meter.timeout(), l.meter.base()+3*l.set.Lag(now))
 	deadline := sentAt + airtime + timeout + timeout*time.Duration(min(s.misses, 8))/8
-	if s.misses > 0 || s.samples == 0 { // a stall must not multiply the tries
+	if s.samples == 0 { // it has no round trip of its own to go by
 		deadline += l.set.Stall(now)
 	}
 	if l.unwitnessed(now) {

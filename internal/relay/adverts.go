@@ -14,8 +14,8 @@ const (
 	// One batch is on a link at a time, which keeps them in order. This gap lets changes merge.
 	leastGap = 20 * time.Millisecond
 	// A tired link waits this long, except with news that has far to go.
-	tiredGap = 120 * time.Millisecond
-	burst    = 8 * tiredGap
+	tiredGap = 100 * time.Millisecond
+	burst    = 12 * tiredGap
 
 	// Both gaps grow while packets are late, until the processors have time to spare for mail.
 	leastGapPerLag  = 2
