@@ -3,6 +3,7 @@ module harborline.example/voltmesh
 go 1.26.8
 
 require (
+	filippo.io/age v1.4.0
 	github.com/VictoriaMetrics/metrics v1.45.0
 	github.com/flynn/noise v1.1.0
 	github.com/google/btree v1.1.3
@@ -12,12 +13,14 @@ require (
 	go.etcd.io/bbolt v1.5.0
 	golang.org/x/crypto v0.60.0
 	golang.org/x/sync v0.25.0
-	golang.org/x/sys v0.50.0
+	golang.org/x/sys v0.51.0
+	golang.org/x/term v0.49.0
 	golang.org/x/text v0.44.0
 	gonum.org/v1/gonum v0.17.0
 )
 
 require (
+	filippo.io/hpke v0.4.0 // indirect
 	github.com/inconshreveable/mousetrap v1.1.0 // indirect
 	github.com/spf13/pflag v1.0.10 // indirect
 	github.com/valyala/fastrand v1.1.0 // indirect

@@ -15,6 +15,8 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 )
 
+const staleBackup = `A backup holds the friends too, so make a new one with "voltmesh backup FILE".`
+
 func friendCommands() *cobra.Command {
 	return group("friend", "Swap cards with the nodes that this one links to", cardCommand(), addCommand(),
 		leaf("list", "List the friends in the settings", 0, 0, listFriends),
@@ -64,6 +66,7 @@ func addCommand() *cobra.Command {
 			return err
 		}
 		note("%s is a friend, at %s.", friend.Certificate.Name, cmp.Or(friend.Address, "no address, so it must do the dialling"))
+		note(staleBackup)
 		return tellNode(cmd.Context(), dir)
 	})
 	cmd.Flags().StringVar(&address, "address", "", "the friend's HOST:PORT, in place of the one on the card")
@@ -94,6 +97,7 @@ func removeFriend(cmd *cobra.Command, dir string, args []string) error {
 		return err
 	}
 	note("%s is no longer a friend.", name)
+	note(staleBackup)
 	return tellNode(cmd.Context(), dir)
 }
 

@@ -2,13 +2,12 @@
 package main
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
-	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -23,10 +22,12 @@ type command func(cmd *cobra.Command, dir string, args []string) error
 
 func main() {
 	root := group("voltmesh", "Send messages by name over a mesh of friends",
-		initCommand(), joinCommand(), friendCommands(), runCommand(),
+		initCommand(), joinCommand(), friendCommands(), runCommand(), backupCommand(), restoreCommand(),
 		sendCommand(), sentCommand(), inboxCommand(), statusCommand(), traceCommand(), networkCommands())
 	root.PersistentFlags().String("dir", "",
-		"the node's folder (default $VOLTMESH_DIR or ~/.voltmesh), or for \"network\" the authority's (default ~/.voltmesh-authority)")
+		"the node's folder (default $VOLTMESH_DIR, ~/.voltmesh or the package's "+serviceDir+"), or for \"network\" the authority's (default ~/.voltmesh-authority)")
+	root.MarkPersistentFlagDirname("dir")
+	root.Version = version()
 	root.SilenceUsage, root.SilenceErrors = true, true
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "voltmesh:", printable(err.Error(), "\n"))
@@ -45,11 +46,14 @@ const anyNumber = -1
 
 // leaf makes a command that takes from least to most arguments.
 func leaf(use, short string, least, most int, run command) *cobra.Command {
-	return &cobra.Command{Use: use, Short: short, RunE: func(cmd *cobra.Command, args []string) error {
+	return &cobra.Command{Use: use, Short: short, ValidArgsFunction: completer(use), RunE: func(cmd *cobra.Command, args []string) error {
 		if len(args) < least || most != anyNumber && len(args) > most {
 			return fmt.Errorf("usage: %s (put text that has spaces in quotes)", cmd.UseLine())
 		}
 		dir, err := folderOf(cmd)
+		if err == nil && cmd.Annotations[staysCaller] == "" {
+			err = becomeOwner(dir)
+		}
 		if err != nil {
 			return err
 		}
@@ -57,23 +61,13 @@ func leaf(use, short string, least, most int, run command) *cobra.Command {
 	}}
 }
 
-func folderOf(cmd *cobra.Command) (string, error) {
-	flag := cmd.Flag("dir")
-	if flag.Changed && flag.Value.String() == "" {
-		return "", errors.New("--dir is empty")
+// version is the tag or commit that Go recorded in the program.
+func version() string {
+	v := "(unknown)"
+	if info, ok := debug.ReadBuildInfo(); ok {
+		v = info.Main.Version
 	}
-	dir, name := cmp.Or(flag.Value.String(), os.Getenv("VOLTMESH_DIR")), ".voltmesh"
-	if cmd.Parent().Name() == "network" {
-		dir, name = flag.Value.String(), ".voltmesh-authority"
-	}
-	if dir != "" {
-		return dir, nil
-	}
-	home, err := os.UserHomeDir()
-	if err != nil {
-		return "", fmt.Errorf("%w: name the folder with --dir", err)
-	}
-	return filepath.Join(home, name), nil
+	return fmt.Sprintf("%s (%s, %s/%s)", v, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 // parsePasted reads a request, certificate or card from all the arguments, since wrapping may have split it, or else

@@ -46,6 +46,7 @@ func initCommand() *cobra.Command {
 			return err
 		}
 		note("The node %s is in %s. Give this request to the authority, for \"voltmesh network enroll\".", name, dir)
+		note("Its name is lost with its key, so run \"voltmesh backup %s.backup\" now, and again once it has friends.", name)
 		return say("%s", request)
 	})
 	cmd.Flags().StringVar(&listen, "listen", "", "the UDP address for friends (default "+folder.DefaultListen+")")

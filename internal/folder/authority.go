@@ -66,7 +66,7 @@ func record(dir string, m identity.Membership) error {
 		return fmt.Errorf("the record of the names that were given is gone, so restore it from a backup: %w", err)
 	}
 	path := filepath.Join(dir, issuedDir, name.ID().String()+".cert")
-	text, err := readText(path)
+	text, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return save(path, m.String()+"\n")
 	}
@@ -89,7 +89,7 @@ func record(dir string, m identity.Membership) error {
 
 func readNetworkName(dir string) (name identity.Name, err error) {
 	path := filepath.Join(dir, networkFile)
-	text, err := readText(path)
+	text, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", missing(`there is no authority in %s: run "voltmesh network create NAME", or name its folder with --dir`, dir)
 	}

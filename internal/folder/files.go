@@ -33,7 +33,8 @@ func (e missingError) Unwrap() error { return fs.ErrNotExist }
 
 func missing(format string, args ...any) error { return missingError(fmt.Sprintf(format, args...)) }
 
-func readText(path string) (string, error) {
+// ReadText reads a small file that a person may have saved.
+func ReadText(path string) (string, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return "", err
@@ -83,7 +84,7 @@ func MakeDir(dir string) error {
 func formatKey(seed identity.Seed) string { return keyPrefix + hex.EncodeToString(seed[:]) + "\n" }
 
 func readKey(path string) (identity.Seed, error) {
-	text, err := readText(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return identity.Seed{}, err
 	}

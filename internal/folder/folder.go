@@ -117,7 +117,7 @@ func Access(dir string) (address, token string, err error) {
 
 func readMembership(dir string) (identity.Membership, error) {
 	path := filepath.Join(dir, CertificateFile)
-	text, err := readText(path)
+	text, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = missing(`the node in %s has not joined a network: have its request enrolled, then run "voltmesh join"`, dir)
 	}
@@ -143,7 +143,7 @@ func checkOwn(m identity.Membership, name identity.Name, seed identity.Seed) err
 
 func readToken(dir string) (string, error) {
 	path := filepath.Join(dir, TokenFile)
-	text, err := readText(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return "", err
 	}

@@ -54,7 +54,7 @@ func sample(t testing.TB) (dir string, n Node, text string) {
 		{member("b").Certificate, "b.example:7117", 250, 0}, {member("c").Certificate, "", 0, 64},
 	}}
 	check(t, Write(dir, n))
-	return dir, n, must(readText(filepath.Join(dir, SettingsFile)))
+	return dir, n, must(ReadText(filepath.Join(dir, SettingsFile)))
 }
 
 func loadWith(t *testing.T, dir, settings string) (Node, error) {
@@ -125,7 +125,7 @@ func TestFriendEditsKeepTheRest(t *testing.T) {
 	must(loadWith(t, dir, text))
 	must(AddFriend(dir, identity.Card{Membership: member("d"), Address: "192.0.2.1:1"}, Rates{}))
 	check(t, RemoveFriend(dir, "d"))
-	if got := must(readText(filepath.Join(dir, SettingsFile))); got != text {
+	if got := must(ReadText(filepath.Join(dir, SettingsFile))); got != text {
 		t.Errorf("adding and removing a friend left:\n%s", got)
 	}
 	must(AddFriend(dir, identity.Card{Membership: member("b"), Address: "192.0.2.2:2"}, Rates{}))

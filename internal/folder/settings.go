@@ -43,7 +43,7 @@ func noNode(dir string) error {
 
 func readSettings(dir string) (*settings, error) {
 	path := filepath.Join(dir, SettingsFile)
-	text, err := readText(path)
+	text, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, noNode(dir)
 	}

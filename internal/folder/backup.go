@@ -1,0 +1,211 @@
+package folder
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"filippo.io/age"
+	"filippo.io/age/armor"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// A backup file is JSON, encrypted with age under a passphrase and armored, so "age -d" opens it too.
+const (
+	backupVersion = 1
+	// scrypt then takes 32 MiB. age's own choice takes 256 MiB, which a router does not have.
+	workFactor = 15
+	// mostWorkFactor admits a backup that was encrypted again with age.
+	mostWorkFactor = 18
+	// MinPassphrase is the least number of characters in a new backup's passphrase.
+	MinPassphrase = 12
+)
+
+// backupFiles has the settings last, so that a Restore that is cut short leaves no node and can be run again.
+var backupFiles = []string{KeyFile, CertificateFile, TokenFile, SettingsFile}
+
+// A Backup is all of a node's folder but its mail, which its keepers hold.
+type Backup struct {
+	Version int               `json:"voltmesh_backup"`
+	Files   map[string]string `json:"files"`
+
+	Name    identity.Name `json:"-"`
+	Friends int           `json:"-"`
+}
+
+// Joined reports whether the node had its certificate.
+func (b Backup) Joined() bool { return b.Files[CertificateFile] != "" }
+
+// NewBackup reads a node's folder. The node may be running, and need not have joined a network.
+func NewBackup(dir string) (Backup, error) {
+	b := Backup{Version: backupVersion, Files: map[string]string{}}
+	err := editing(dir, func() error {
+		s, err := readSettings(dir)
+		if err != nil {
+			return err
+		}
+		b.Name, b.Friends = s.name, len(s.friends)
+		for _, name := range backupFiles {
+			text, err := ReadText(filepath.Join(dir, name))
+			if err == nil {
+				b.Files[name] = text
+			} else if name != CertificateFile || !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+		// A damaged folder must not replace a good backup.
+		if b.Joined() {
+			_, err = Load(dir)
+		} else {
+			_, err = readKey(filepath.Join(dir, KeyFile))
+		}
+		return err
+	})
+	return b, err
+}
+
+// Seal encrypts the backup.
+func (b Backup) Seal(passphrase string) (string, error) {
+	if len([]rune(passphrase)) < MinPassphrase {
+		return "", fmt.Errorf("a passphrase has at least %d characters: five random words are a good one", MinPassphrase)
+	}
+	recipient, err := age.NewScryptRecipient(passphrase)
+	if err != nil {
+		return "", err
+	}
+	recipient.SetWorkFactor(workFactor)
+	var text strings.Builder
+	armored := armor.NewWriter(&text)
+	plain, err := age.Encrypt(armored, recipient)
+	if err != nil {
+		return "", err
+	}
+	if err := errors.Join(json.NewEncoder(plain).Encode(b), plain.Close(), armored.Close()); err != nil {
+		return "", err
+	}
+	if text.Len() > maxFile {
+		return "", fmt.Errorf("the backup would be larger than 1 MiB: shorten the comments in %s", SettingsFile)
+	}
+	return text.String(), nil
+}
+
+// Save writes the backup to a file that only its owner can read. It replaces no file but an earlier backup of the
+// same key under the same passphrase, so neither another identity nor a mistyped passphrase can cost a good copy.
+func (b Backup) Save(path, passphrase string) error {
+	text, err := b.Seal(passphrase)
+	if err != nil {
+		return err
+	}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a file: name one, such as %s.backup", path, b.Name)
+	} else if err == nil && info.Size() > 0 {
+		old, err := ReadBackup(path, passphrase)
+		if err == nil && strings.TrimSpace(old.Files[KeyFile]) != strings.TrimSpace(b.Files[KeyFile]) {
+			err = fmt.Errorf("%s holds the key of another node, %s", path, old.Name)
+		}
+		if err != nil {
+			return fmt.Errorf("%w; it was left as it is: remove it, or name another file", err)
+		}
+	}
+	os.Chmod(path, fileMode) // save keeps the mode of a file that is there; a memory stick may have no modes
+	return save(path, text)
+}
+
+// ReadBackup opens a backup file.
+func ReadBackup(path, passphrase string) (Backup, error) {
+	text, err := ReadText(path)
+	if err != nil {
+		return Backup{}, err
+	}
+	plain, err := unseal(text, passphrase)
+	if err != nil {
+		return Backup{}, fmt.Errorf("%s: %w", path, err)
+	}
+	b, err := parseBackup(plain)
+	if err != nil {
+		return Backup{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return b, nil
+}
+
+// unseal takes the armor from among the words and margins that a mail or a password manager's note adds.
+func unseal(text, passphrase string) ([]byte, error) {
+	_, text, found := strings.Cut(text, armor.Header)
+	if !found {
+		return nil, fmt.Errorf("this is not a backup: one begins with %q", armor.Header)
+	}
+	text, _, _ = strings.Cut(text, armor.Footer)
+	lines := append([]string{armor.Header}, strings.Fields(strings.ReplaceAll(text, ">", " "))...)
+	key, err := age.NewScryptIdentity(passphrase)
+	if err != nil {
+		return nil, err
+	}
+	key.SetMaxWorkFactor(mostWorkFactor)
+	var plain bytes.Buffer
+	opened, err := age.Decrypt(armor.NewReader(strings.NewReader(strings.Join(append(lines, armor.Footer), "\n"))), key)
+	if err == nil {
+		_, err = io.Copy(&plain, opened)
+	}
+	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
+		return nil, errors.New("the passphrase does not open it")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup is damaged or cut short (%w)", err)
+	}
+	return plain.Bytes(), nil
+}
+
+func parseBackup(plain []byte) (b Backup, err error) {
+	err = json.Unmarshal(plain, &b)
+	switch {
+	case b.Version != 0 && b.Version != backupVersion:
+		return b, fmt.Errorf("the backup is of version %d, and this program reads version %d", b.Version, backupVersion)
+	case err != nil || b.Version == 0 || b.Files[KeyFile] == "" || b.Files[TokenFile] == "":
+		return b, errors.New("this is not the backup of a Voltmesh node")
+	}
+	s, err := parseSettings(SettingsFile, b.Files[SettingsFile])
+	if err == nil {
+		b.Name, b.Friends = s.name, len(s.friends)
+	}
+	return b, err
+}
+
+// Restore makes a node's folder of the backup. It never replaces a file.
+func (b Backup) Restore(dir string) error {
+	if err := MakeDir(dir); err != nil {
+		return err
+	}
+	return editing(dir, func() error {
+		var lacking []string
+		for _, name := range backupFiles {
+			text, err := ReadText(filepath.Join(dir, name))
+			switch want, saved := b.Files[name]; {
+			case errors.Is(err, fs.ErrNotExist):
+				if saved {
+					lacking = append(lacking, name)
+				}
+			case err != nil:
+				return err
+			case text != want:
+				return fmt.Errorf("%s already holds a node, whose %s is not the backup's; nothing was changed: "+
+					"move its files away, or name another folder with --dir", dir, name)
+			}
+		}
+		if _, err := os.Stat(filepath.Join(dir, DataDir)); err == nil && len(lacking) == len(b.Files) {
+			return fmt.Errorf("%s holds mail that may be another node's; nothing was changed: move %s away", dir, DataDir)
+		}
+		for _, name := range lacking {
+			if err := save(filepath.Join(dir, name), b.Files[name]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
