@@ -48,11 +48,12 @@ func (b *Box) overruled(at position, e entry) bool {
 // outran reports whether a cursor has read from a later boot, which this one may know nothing of. What is left of
 // the earlier boot's entries may then be doubles of what the client has had, so they wait for the history.
 func (b *Box) outran(c *cursor, boot bootID) bool {
-	return !b.history.Complete && !b.history.Final && !b.live(boot) && slices.ContainsFunc(c.marks, func(p mark) bool {
-		same := func(other bootID) bool { return other == p.boot || other == p.boot.twin() }
-		known := slices.ContainsFunc(b.self.blind, same) || slices.ContainsFunc(b.closed.boots, same) ||
-			!b.diskDoubt && slices.Contains(b.ackedBefore, p.boot)
-		return p.boot > max(boot, boot.twin()) && !known
+	if b.history.Complete || b.history.Final || b.live(boot) || boot.blind() && boot.among(b.closed.boots) {
+		return false // a blind boot's id does not say which came first
+	}
+	return slices.ContainsFunc(c.marks, func(m mark) bool {
+		known := m.boot.among(b.self.blind) || m.boot.among(b.closed.boots) || !b.diskDoubt && slices.Contains(b.ackedBefore, m.boot)
+		return m.boot > max(boot, boot.twin()) && !known
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -30,6 +31,11 @@ func newBootID(generation, random uint64, blind bool) bootID {
 
 // twin names a second series of entries for a boot, and sorts beside it.
 func (id bootID) twin() bootID { return id ^ 2 }
+
+// among reports whether the boot that wrote that series is in a list.
+func (id bootID) among(boots []bootID) bool {
+	return slices.Contains(boots, id) || slices.Contains(boots, id.twin())
+}
 
 // blind reports whether the boot may have been unaware of an earlier one.
 func (id bootID) blind() bool { return id&1 == 1 }

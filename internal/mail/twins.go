@@ -31,11 +31,31 @@ func (b *Box) loadTags() {
 
 // rememberTag notes an entry that clients may see. Its letter's place in its stream tells it from a twin.
 func (b *Box) rememberTag(at position, from identity.Name, t tag, place position) {
-	if key := shownKey(from, t); t.keyed() && b.store.Get(key) == nil {
-		b.store.Put(key, place.append(nil))
-		b.store.Put(at.key(shownOrderKeys), []byte(key))
-		b.tagCount++
+	if !t.keyed() {
+		return
 	}
+	if _, known := b.shownPlace(from, t); !known {
+		key := shownKey(from, t)
+		b.store.Put(key, place.append(nil))
+		if b.store.Get(at.key(shownOrderKeys)) == nil {
+			b.tagCount++
+		}
+		b.store.Put(at.key(shownOrderKeys), []byte(key))
+	}
+}
+
+// shownPlace returns the letter that was shown with that tag. An entry from a lost disk may have been overruled since.
+func (b *Box) shownPlace(from identity.Name, t tag) (place position, known bool) {
+	value := b.store.Get(shownKey(from, t))
+	if value == nil {
+		return position{}, false
+	}
+	place = readPosition(wire.NewReader(value))
+	src := b.source(from)
+	if in := src.find(place.boot); in != nil {
+		return place, in.verdict(place.n) == taken || in.verdict(place.n) == forgotten
+	}
+	return place, true
 }
 
 // findTwin reports whether another letter with that tag has an entry, and whether that is still held.
@@ -43,8 +63,8 @@ func (b *Box) findTwin(from identity.Name, t tag, place position) (found, held b
 	if !t.keyed() {
 		return false, false
 	}
-	if value := b.store.Get(shownKey(from, t)); value != nil {
-		return readPosition(wire.NewReader(value)) != place, false
+	if shown, known := b.shownPlace(from, t); known {
+		return shown != place, false
 	}
 	mail := b.held[from]
 	held = mail != nil && slices.ContainsFunc(mail.entries, func(h *heldEntry) bool { return h.tag == t && h.place != place })
