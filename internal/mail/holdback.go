@@ -34,7 +34,7 @@ type heldEntry struct {
 	tag     tag
 	era     era  // that its sender is known to name
 	kept    bool // the keepers have confirmed it since
-	settled bool // its sender has stopped asking, which takes a lost disk; later mail need not wait for it
+	settled bool // its sender has moved on, which takes a lost disk, so it may never rename the letter
 }
 
 // holdBack holds an entry until its keepers have it, at least.
@@ -72,18 +72,18 @@ func (b *Box) adoptHeld(now time.Duration) {
 }
 
 // hearSender notes what a request says of the letters whose entries are held.
-func (b *Box) hearSender(now time.Duration, from identity.Name, q *request, in *inflow) {
+func (b *Box) hearSender(now time.Duration, from identity.Name, q *request, src *source) {
 	mail := b.held[from]
 	if mail == nil {
 		return
 	}
 	for _, h := range mail.entries {
-		if h.place.boot != q.stream {
+		if h.settled = h.settled || h.place.boot != src.current; h.place.boot != q.stream {
 			continue
 		}
 		h.settled = h.settled || h.place.n < q.settled
 		if h.era != q.era && q.era == b.current && q.names().has(h.place.n) {
-			in.noteTaken(h.at.boot, h.place.n, q.era)
+			src.find(q.stream).noteTaken(h.at.boot, h.place.n, q.era)
 			b.holdUnder(now, from, h, q.era)
 		}
 	}
@@ -100,7 +100,7 @@ func (b *Box) findable(from identity.Name, h *heldEntry) bool {
 	}
 	trace := b.store.Trace()
 	informed := b.history.Complete || b.history.Final || b.begun.has(h.era) // of any boot that refused it
-	return informed && trace.Known && (h.era.plain() || h.settled || trace.Unanimous)
+	return informed && (h.settled || trace.Known && h.era.plain() || trace.Unanimous)
 }
 
 // reviewHeld shows those of a sender's entries that need wait no longer.

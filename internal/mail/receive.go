@@ -50,7 +50,7 @@ func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 	if src := b.source(d.From); b.ownsFor(d.From, q.era) {
 		if in := src.admit(q, b.self.boot); in != nil {
 			in.prune(q.settled)
-			b.hearSender(now, d.From, q, in)
+			b.hearSender(now, d.From, q, &src)
 			for _, void := range q.voids {
 				in.refuse(void)
 			}
