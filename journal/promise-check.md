@@ -1,7 +1,8 @@
 # Checking the promises from outside
 
 Clients and a judge that share no code with the product or the lab's checker were run against real processes. They
-use plain HTTP, the `voltmesh` commands, and `voltmesh-lab up` and `fault`. They are not part of this repository.
+use plain HTTP, the `voltmesh` commands, and `voltmesh-lab up` and `fault`. Those of rounds 1 to 5 were not kept.
+From round 6 they are `voltmesh-audit`, and [docs/audit.md](../docs/audit.md) has their list of promises.
 
 ## The promises
 
@@ -239,3 +240,82 @@ bodies are all one piece of one size, so messages and bytes give the same shares
 bytes. A rotor that spreads a fifth of the traffic evenly fails all three new cases and passes the old ones. The old
 test still passes at ad0160c, so the change hides no failure today. The count is now the nodes' own and not the
 wire's. It has no bearing on a storm's verdict.
+
+## The lab's checker, made strict
+
+Commit b74b872 closes the three looser rows above. Ten planted histories that passed before it now fail.
+
+| Rule | Now |
+|---|---|
+| `unknown` | Not before the deadline. The destination's disk must have gone after the offer, with its friends' copies erased or a friend out of reach at its start. |
+| 30 s for a sender with `copies: 2` | Only if a friend that was in reach lost its disk. |
+| Erased mail | What fell due before the loss is owed. A sender that speaks of a message after the loss is bound as usual. |
+
+The seeds in `go test` still passed. Of seeds 1 to 3,000, none had failed, and five then did for their `unknown`: 1459,
+1744, 1809, 2855 and 2980. `dilemma_unknown` rose from 139 to 429. Its cause is unchanged, but it now counts cases that
+had passed uncounted. At 100c49d two fail: 1809 for an outcome 17 s late, and 851 for mail that never arrives.
+
+## Rounds 6 to 8: the audit, with seed 11
+
+All are real processes, on four cores, so each round was played in two halves. All eight networks of the first trial at
+once left clients 2 s late and gave 7,488 findings, most of which a quiet machine did not repeat. Rounds 7 and 8 have two
+more small cases.
+
+| | Round 6 | Round 7 | Round 8 |
+|---|---|---|---|
+| Commit | f51d921 | c2f0370 | 100c49d |
+| Accepted; read | 43,394; 36,419 | 44,229; 37,942 | 43,867; 36,918 |
+| The clients' worst delay | 205 ms | 376 ms | 735 ms |
+| Accepted flood mail is late (finding 6) | 371 | 263 | 171 |
+| Other mail is late or never comes | 40 | 19 | 17 |
+| Refused on a steady path (finding 4) | 12 | 0 | 0 |
+| `unknown` with no history lost (finding 2) | 29 | 36 | 13 |
+| Failed before the deadline | 18 | 23 | 1 |
+| A second id for a key; read twice (finding 3) | 12; 11 | 13; 12 | 0; 0 |
+| Missing from the inbox after a restart (finding 7) | 0 | 0 | 2 |
+| A state taken back (finding 8) | 0 | 0 | 2 |
+| An outcome is late | 0 | 0 | 4 |
+
+The other checks, and all 85 probes, held in each round. `docs/promises.md` has exceptions for a blind start, which is
+where every `unknown`, second id and double came from. The interface has none.
+
+**Finding 2 remains, in a new form.** In `restart`, `c` is dead from 10 to 13 s, and two of its three friends until
+60 s. No disk is lost. A letter offered at 12 s with a deadline of 7 days used to end `unknown` at 32 s. In round 8 it is
+still pending at 132 s, and has not arrived. One with a short deadline still ends `unknown`.
+
+**Finding 3 is fixed** by c92ce45, as far as ids and doubles go. `wiped` and `rolled` failed before it, and pass.
+
+**Finding 5** showed in a trial with seed 5 at 5ef442c, with mail for the busy name 67 s after a repair. In round 6, 25
+letters between other ends took up to 38 s, many behind a large body or from the flooded name. Round 7 had none. Round 8 had
+six on the hubs, and the four late outcomes, on a machine that was short of processor time.
+
+**Finding 6 needs a cut.** `flood`, which has no fault, passes, and so does the grid's flood alone in the simulator. In
+round 7, three of the coast's flooders had 251 bodies of 16 KB accepted, 184 of them during the partition, in which none
+was read. From 70 to 130 s, 128 were read: 270 kbit/s, over links of 3,750. The grid read 300 kbit/s over 1,500.
+
+### 7. Mail that was read is not listed after a restart (open)
+
+On the ring, a client read a message at 40.89 s, as its node was being killed, and did not acknowledge it. The node
+started on the same disk with both friends in reach. Its inbox, read without a cursor 0.3 s later, had the 13 messages
+before that one, but not that one. On the coast, a message that was read during a snapshot was missing after the
+rollback, between others that were listed. So both disks were caught just as the entry was first shown. The record does not say
+whether the entries came back later. A client that had lost its page would depend on that.
+
+### 8. States go back after a lost disk (open)
+
+- A repeat at a wiped node with no friend in reach now has its old id, so a delivered message was reported as
+  `unconfirmed`, and then as `delivered` again.
+- Just after a rollback, `/v1/sent` said `pending` of a message that had been `unconfirmed` for 11 s.
+
+The one early failure was 0.7 ms early, after two restarts of its sender.
+
+### The audit's own mistakes
+
+- It wanted an acknowledgement to outlive a wipe even if the node had made it with no friend in reach. That erases the only
+  copy. Round 6 is counted above without those ten cases.
+- It wanted an outcome on time from a wiped node whose every copy was out of reach. That node has not caught up.
+- Its clients kept unused connections past the node's 10 s for headers, and called the closing an error.
+- Its noisy link first put a damaged copy ahead of *every* packet. The link then stayed down for as long as that lasted,
+  217 s. A failed check of a handshake makes the node drop the next 20 ms of them, and so the real one. That limit is documented,
+  and the promises name no such fault, so the three packets now go in random order. The link then took 7 s to come up. Still, a
+  stranger who can forge a friend's dial 50 times a second may be able to keep a link down. That was not tried.
