@@ -12,7 +12,7 @@ import (
 // It gives the steps back one at a time, and hears again before a queue forms if one was still needed.
 const (
 	boostStep = 4 * field.Neper
-	mostBoost = 4 * boostStep
+	mostBoost = 3 * boostStep
 	// A step takes about this long to change the ways that packets take.
 	boostGap = time.Second
 	boostFor = 40 * time.Second

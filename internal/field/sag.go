@@ -1,5 +1,7 @@
 package field
 
+import "harborline.example/voltmesh/internal/wire"
+
 // Prices lower a small field, so that its traffic turns aside before a hot link. But the field must still reach its
 // anchors. So each voltage is told with its sag: how much higher it would be without prices. Current follows the
 // voltage as it is, and the voltage without its sag decides how far the field is told. Landmarks' fields have no rim,
@@ -24,6 +26,14 @@ func unpack(packed uint32) (Level, sag) {
 
 // plain is the level that was said, without its sag.
 func (w *row) plain() Level { return w.said + w.sag.level() }
+
+// Sag is how far prices have lowered a small field at this node.
+func (t *Table) Sag(id wire.ID) Level {
+	if r, ok := t.find(id); ok {
+		return t.rows[r].sag.level()
+	}
+	return 0
+}
 
 // voltage solves a field with prices and, if it is small and they matter, without them.
 func (t *Table) voltage(r uint16) (level Level, s sag, highest Level) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/directory"
+	"harborline.example/voltmesh/internal/field"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/relay"
 	"harborline.example/voltmesh/internal/wire"
@@ -17,6 +18,8 @@ const (
 	// While fields change, watched names are checked for a route this often.
 	watchGap    = 100 * time.Millisecond
 	mostWatched = 4096
+	// A field that has sagged this far comes over a hot link.
+	hotSag = 6 * field.Neper
 )
 
 // A watched name is one whose user waits to hear Reachable.
@@ -98,7 +101,7 @@ func (s *Service) Beside(to identity.Name) bool { return s.relay.Reaches(relay.A
 
 // Near implements Office.
 func (s *Service) Near(now time.Duration, to identity.Name) bool {
-	return s.Directory.Near(now, to.ID()) || s.Beside(to)
+	return s.Directory.Near(now, to.ID()) || s.Beside(to) && s.relay.Fields.Sag(to.ID()) < hotSag
 }
 
 // Unanswered implements Office.
