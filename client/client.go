@@ -58,6 +58,9 @@ func (c *Client) Send(ctx context.Context, to string, body []byte, options SendO
 	if options.Deadline != 0 {
 		query.Set("deadline", options.Deadline.String())
 	}
+	if options.Urgent {
+		query.Set("urgent", "true")
+	}
 	request, err := c.request(ctx, http.MethodPost, "/v1/send/"+url.PathEscape(to), query, body)
 	if err != nil {
 		return accepted, err

@@ -11,6 +11,8 @@ type SendOptions struct {
 	Deadline time.Duration
 	// IdempotencyKey makes a repeat of the same send return the first one's id, also after a crash.
 	IdempotencyKey string
+	// Urgent goes ahead of ordinary mail. A node refuses more than about two small ones a second, after a burst of 128.
+	Urgent bool
 }
 
 // Accepted says that a message is on disk.

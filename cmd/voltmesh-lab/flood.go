@@ -13,6 +13,7 @@ import (
 func floodCommand() *cobra.Command {
 	var name, out string
 	var seed uint64
+	var urgent bool
 	read := func(dir string) (*scenario.Scenario, *flood.Flood, error) {
 		s, err := scenario.Read(dir)
 		if err != nil {
@@ -30,12 +31,13 @@ func floodCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			f.Add(seed)
+			f.Add(seed, urgent)
 			return s.Write(out)
 		},
 	}
 	add.Flags().StringVar(&out, "out", "", "the `folder` to write")
 	add.Flags().Uint64Var(&seed, "seed", 1, "decides the flood's rows")
+	add.Flags().BoolVar(&urgent, "urgent", false, "flooders also send five urgent messages a second in all")
 	require(add, "out")
 	measure := &cobra.Command{
 		Use:   "measure SCENARIO HISTORY...",

@@ -55,7 +55,7 @@ func TestDailyUse(t *testing.T) {
 	check(t, follow.Start())
 	t.Cleanup(func() { follow.Wait() })
 
-	id := a.do("send", " B ", "hi\x1b[2J\nc: forged", "--wait", "--key", "k", "--deadline", "7d")
+	id := a.do("send", " B ", "hi\x1b[2J\nc: forged", "--wait", "--urgent", "--key", "k", "--deadline", "7d")
 	if again := a.do("send", "b", "hi\x1b[2J\nc: forged", "--key", "k", "--deadline", "7d"); again != id {
 		t.Errorf("one key gave the ids %s and %s", id, again)
 	}

@@ -98,6 +98,7 @@ func sendCommand() *cobra.Command {
 	}))
 	cmd.Flags().StringVar(&deadline, "deadline", "24h", "how long to keep trying, from 1s to 7d")
 	cmd.Flags().StringVar(&options.IdempotencyKey, "key", "", "an idempotency key: a repeat with the same key sends nothing new")
+	cmd.Flags().BoolVar(&options.Urgent, "urgent", false, "go ahead of ordinary mail; each node may send only a little of this")
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the outcome, and exit 0 only if it is delivered")
 	return cmd
 }

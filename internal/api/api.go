@@ -79,7 +79,7 @@ func NewServer(ctx context.Context, backend Backend, token string, errors *log.L
 			handler(w, r)
 		})
 	}
-	route(http.MethodPost, "/v1/send/{name...}", serve(http.StatusAccepted, s.send, "deadline"))
+	route(http.MethodPost, "/v1/send/{name...}", serve(http.StatusAccepted, s.send, "deadline", "urgent"))
 	route(http.MethodGet, "/v1/sent/{id}", serve(http.StatusOK, s.sent, "wait"))
 	route(http.MethodGet, "/v1/outcomes", serve(http.StatusOK, s.outcomes, "after", "wait"))
 	route(http.MethodGet, "/v1/inbox", serve(http.StatusOK, s.inbox, "after", "wait"))

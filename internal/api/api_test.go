@@ -110,12 +110,12 @@ func TestSendAndAck(t *testing.T) {
 	f := newFake()
 	c, _ := start(t, t.Context(), f)
 	body := []byte(strings.Repeat("\xff\x00", mail.MaxBody/2))
-	accepted, err := c.Send(t.Context(), " Clinic-17 ", body, client.SendOptions{Deadline: 90 * time.Second, IdempotencyKey: "k"})
-	want := &mail.Offer{To: "clinic-17", Body: body, Deadline: 90 * time.Second, IdempotencyKey: "k"}
+	accepted, err := c.Send(t.Context(), " Clinic-17 ", body, client.SendOptions{Deadline: 90 * time.Second, IdempotencyKey: "k", Urgent: true})
+	want := &mail.Offer{To: "clinic-17", Body: body, Deadline: 90 * time.Second, IdempotencyKey: "k", Urgent: true}
 	if err != nil || accepted != (client.Accepted{ID: "id", Copies: 2}) || !reflect.DeepEqual(f.look(), want) {
 		t.Errorf("got %+v, %v", accepted, err)
 	}
-	if _, err := c.Send(t.Context(), "a", nil, client.SendOptions{}); err != nil || f.look().Deadline != 24*time.Hour {
+	if _, err := c.Send(t.Context(), "a", nil, client.SendOptions{}); err != nil || f.look().Deadline != 24*time.Hour || f.look().Urgent {
 		t.Errorf("with no deadline: %v", err)
 	}
 	if err := c.Ack(t.Context(), "c&1"); err != nil || f.acked != "c&1" {
@@ -162,6 +162,7 @@ func TestRequests(t *testing.T) {
 		{"POST /v1/reload", "right", nil, 409, "line 3"},
 		{"POST /v1/send/a?deadline=7d", "right", nil, 202, `"copies":2`},
 		{"POST /v1/send/a?deadline=169h", "right", nil, 400, "deadline is"},
+		{"POST /v1/send/a?urgent=very", "right", nil, 400, "true or false"},
 		{"POST /v1/send/a?deadline=0s", "right", nil, 400, "deadline is"},
 		{"POST /v1/send/a?dedline=1m", "right", nil, 400, "dedline"},
 		{"POST /v1/send/a_b", "right", nil, 400, "not a name"},

@@ -16,6 +16,9 @@ func (s *server) send(r *http.Request) (_ any, err error) {
 	if offer.Deadline, err = durationParameter(r, "deadline", mail.DefaultDeadline, mail.MinDeadline, mail.MaxDeadline); err != nil {
 		return nil, err
 	}
+	if offer.Urgent, err = boolParameter(r, "urgent"); err != nil {
+		return nil, err
+	}
 	if offer.Body, err = readBody(r, mail.MaxBody, mail.ErrTooLarge); err != nil {
 		return nil, err
 	}

@@ -51,6 +51,17 @@ func durationParameter(r *http.Request, key string, otherwise, least, most time.
 	return d, nil
 }
 
+func boolParameter(r *http.Request, key string) (bool, error) {
+	if !r.Form.Has(key) {
+		return false, nil
+	}
+	value, err := strconv.ParseBool(r.Form.Get(key))
+	if err != nil {
+		return false, badRequest("%s is %.80q: it must be true or false", key, r.Form.Get(key))
+	}
+	return value, nil
+}
+
 func nameParameter(r *http.Request) (identity.Name, error) {
 	name, err := identity.ParseName(r.PathValue("name"))
 	if err != nil {

@@ -23,6 +23,7 @@ type Offer struct {
 	Body           []byte
 	Deadline       time.Duration
 	IdempotencyKey string
+	Urgent         bool
 }
 
 // Accepted answers an offer that is now on disk.

@@ -85,7 +85,7 @@ func (b *Box) takeTurn(now time.Duration, p *peer) bool {
 	switch {
 	case p.turn == waitsForTurn:
 		return false
-	case p.turn == hasTurn || p.armed() || p.name == b.name:
+	case p.turn == hasTurn || p.armed() || p.name == b.name || p.urgent > 0:
 	case c.pressed && !b.far(now, p.name), !c.pressed && p.turn == hadTurn:
 		p.turn = hadTurn
 	case len(c.waiting) > 0 || float64(c.taken) >= c.turns():

@@ -18,6 +18,7 @@ type letter struct {
 	size     int    // of its load
 	due      time.Duration
 	lifetime time.Duration
+	urgent   bool
 	clock    *clock
 	stream   *stream       // nil while it only waits for its deadline
 	ticket   keeper.Ticket // of its first write
@@ -56,7 +57,7 @@ func (l *letter) weight() int { return l.size + messageOverhead }
 // encode stores the deadline on the clock of the letter's boot.
 func (l *letter) encode(body []byte) []byte {
 	b := binary.AppendUvarint(wire.AppendBytes(make([]byte, 0, len(l.to)+len(body)+48), l.to), l.number)
-	b = appendMillis(appendMillis(b, l.due-l.clock.origin), l.lifetime)
+	b = wire.AppendBool(appendMillis(appendMillis(b, l.due-l.clock.origin), l.lifetime), l.urgent)
 	return append(l.tag.append(b), body...)
 }
 
@@ -65,7 +66,7 @@ func decodeLetter(id position, b []byte) (*letter, []byte, error) {
 	r := wire.NewReader(b)
 	l := &letter{id: id}
 	to := identity.ReadName(r)
-	l.number, l.due, l.lifetime, l.tag = readNumber(r), readMillis(r), readMillis(r), readTag(r)
+	l.number, l.due, l.lifetime, l.urgent, l.tag = readNumber(r), readMillis(r), readMillis(r), r.Bool(), readTag(r)
 	body := r.Rest()
 	if l.to, l.size = to, l.tag.size()+len(body); len(body) > MaxBody || l.number == 0 {
 		r.Fail()

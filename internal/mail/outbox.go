@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/keeper"
+	"harborline.example/voltmesh/internal/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -24,6 +25,7 @@ type outbox struct {
 	timeouts    timers[*peer]
 	dispatched  []*peer
 	crowd       crowd
+	urgent      relay.Allowance
 	hints       map[identity.Name]era // of nodes that have written to this one
 }
 
@@ -106,9 +108,12 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 	l := &letter{
 		id: position{b.self.boot, b.serial}, note: note{to: offer.To, tag: rep}, size: rep.size() + len(offer.Body),
 		doubtful: rep.keyed() && !b.sure(b.history),
-		due:      offeredAt + offer.Deadline, lifetime: offer.Deadline, clock: b.clock(now, b.self.boot),
+		due:      offeredAt + offer.Deadline, lifetime: offer.Deadline, urgent: offer.Urgent, clock: b.clock(now, b.self.boot),
 	}
 	p := b.peer(offer.To)
+	if l.urgent {
+		b.hurry(now, p)
+	}
 	p.number++
 	l.number = p.number
 	b.enqueue(now, l)
@@ -156,21 +161,25 @@ func (b *Box) checkOffer(o *Offer) error {
 	return ErrCatchingUp
 }
 
+func (o *Offer) weight() int { return len(o.Body) + messageOverhead }
+
 func (b *Box) checkRoom(now time.Duration, o *Offer) error {
-	weight := len(o.Body) + messageOverhead
 	switch {
 	case b.store.Failing():
 		return ErrDiskFull
 	// A flood of incoming mail fills the backlog too, and must not keep its victim from sending.
-	case b.store.Backlog() >= offerBacklog && len(b.requests) >= fewRequests, b.store.Backlog() >= fewOffersBacklog:
+	case b.store.Backlog() >= offerBacklog && len(b.requests) >= fewRequests && !o.Urgent, b.store.Backlog() >= fewOffersBacklog:
 		return &Busy{"the disk and the keepers are behind", time.Second}
-	case len(b.letters) >= maxLetters || b.letterBytes+weight > maxOutboxBytes:
+	case len(b.letters) >= maxLetters || b.letterBytes+o.weight() > maxOutboxBytes:
 		return &Busy{"the outbox is full", slowProbe}
 	}
 	if p := b.peers[o.To]; p != nil {
-		if err := b.checkPeer(now, p, weight); err != nil {
+		if err := b.checkPeer(now, p, o); err != nil {
 			return err
 		}
+	}
+	if o.Urgent {
+		return b.allowUrgent(now, o)
 	}
 	return b.checkCrowd(now, o.To)
 }
@@ -219,6 +228,9 @@ func (p *peer) count(l *letter, sign int) {
 	p.bytes += sign * l.weight()
 	p.letters += sign
 	p.pieces += sign * pieceCount(l.size)
+	if l.urgent {
+		p.urgent += sign
+	}
 }
 
 // count adds a letter to the totals, or takes it out.

@@ -29,7 +29,7 @@ func (s stamp) age(now time.Duration) time.Duration { return time.Duration(stamp
 type request struct {
 	stream    bootID // the boot that accepted the stream's messages
 	live      bool   // that boot is the sender's present one
-	urgent    bool   // the sender can do nothing until it has a receipt
+	waiting   bool   // the sender can do nothing until it has a receipt
 	aside     bool   // the stream only asks for verdicts, and must not become current
 	replaces  bootID // if this is the destination's current stream, the sender is done with it
 	era       era    // of the destination, to which the message was first sent
@@ -88,7 +88,7 @@ func readFlags(r *wire.Reader, flags ...*bool) {
 
 func (q *request) encode() []byte {
 	b := append(make([]byte, 0, 64), kindProbe)
-	b = q.stream.append(appendFlags(b, q.live, q.urgent, q.replaces != 0, q.aside))
+	b = q.stream.append(appendFlags(b, q.live, q.waiting, q.replaces != 0, q.aside))
 	if q.replaces != 0 {
 		b = q.replaces.append(b)
 	}
@@ -109,7 +109,7 @@ func decodeRequest(b []byte) (q request, err error) {
 	r := wire.NewReader(b)
 	kind := r.Byte()
 	var replaces bool
-	readFlags(r, &q.live, &q.urgent, &replaces, &q.aside)
+	readFlags(r, &q.live, &q.waiting, &replaces, &q.aside)
 	q.stream = readBoot(r)
 	if replaces {
 		q.replaces = readBoot(r)

@@ -16,6 +16,7 @@ type peer struct {
 	letters int
 	bytes   int
 	pieces  int
+	urgent  int // letters
 
 	era       era // as last heard
 	recordEra era // as last looked up
@@ -224,6 +225,9 @@ func (p *peer) congestedWithin(now, span time.Duration) bool {
 // room is how many pieces may be on their way. A long path that answers and is not congested gets a trickle at
 // least, because its window would take minutes to grow.
 func (p *peer) room(now time.Duration) int {
+	if p.urgent > 0 && p.markedInARow == 0 && p.tries == 0 { // the window is that of another lane
+		return max(int(p.window), urgentWindow)
+	}
 	if p.tries > 0 || p.congested(now) {
 		return int(p.window)
 	}

@@ -62,7 +62,7 @@ func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 			b.putSource(d.From, &src)
 		}
 	}
-	if answer || q.urgent || d.Congested {
+	if answer || q.waiting || d.Congested {
 		b.owe(r)
 	}
 }

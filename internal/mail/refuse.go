@@ -67,8 +67,8 @@ func congestedPath(cause string, wait time.Duration) *Busy {
 }
 
 // checkPeer refuses what cannot be expected to move. A peer that is merely out of reach gets the whole quota.
-func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
-	if p.letters >= maxPeerLetters || p.bytes+weight > maxPeerBytes {
+func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
+	if p.letters >= maxPeerLetters || p.bytes+o.weight() > maxPeerBytes {
 		return &Busy{"too much mail is waiting for " + string(p.name), slowProbe}
 	}
 	if p.full && p.letters >= fullPeerQueue {
@@ -78,7 +78,7 @@ func (b *Box) checkPeer(now time.Duration, p *peer, weight int) error {
 	if now < p.stranded.until {
 		old = p.stranded
 	}
-	if p.letters-old.letters < shortQueue {
+	if p.letters-old.letters < shortQueue || o.Urgent {
 		return nil
 	}
 	// One burst, or a few large letters, fill any slow link for a while. That is no sign of overload.

@@ -93,7 +93,12 @@ func (b *Box) sendPieces(now time.Duration, s *stream) {
 	var burst []request
 	var after uint64
 	room, blocked := s.peer.room(now), false
+	urgentLeft, hurried := s.peer.urgent, 0 // letters from here on, and pieces of the burst
 	for _, l := range s.letters {
+		hurry := urgentLeft > 0
+		if l.urgent && !l.gone {
+			urgentLeft--
+		}
 		if room <= 0 || !l.ready {
 			break
 		}
@@ -127,7 +132,9 @@ func (b *Box) sendPieces(now time.Duration, s *stream) {
 			for ; room > 0 && l.sent < count; room, l.sent = room-1, l.sent+1 {
 				q := b.request(now, l)
 				q.piece = &piece{l.number, after, l.serial(), l.size, l.sent, pieceOf(body, l.sent)}
-				burst = append(burst, q)
+				if burst = append(burst, q); hurry {
+					hurried = len(burst)
+				}
 				b.status.PieceCopies++
 				if l.sent >= l.everSent {
 					l.everSent = l.sent + 1
@@ -139,8 +146,12 @@ func (b *Box) sendPieces(now time.Duration, s *stream) {
 	}
 	for i := range burst {
 		s.peer.flowedAt = now
-		burst[i].urgent = i == len(burst)-1
-		b.office.Send(now, s.peer.name, post.Body, burst[i].encode())
+		burst[i].waiting = i == len(burst)-1
+		class := post.Body
+		if i < hurried {
+			class = post.Urgent
+		}
+		b.office.Send(now, s.peer.name, class, burst[i].encode())
 	}
 }
 
@@ -166,7 +177,7 @@ func (b *Box) probe(now time.Duration, head *letter) request {
 		b.chooseEra(head)
 	}
 	q := b.request(now, head)
-	q.urgent, q.era = true, cmp.Or(head.era, s.peer.era, allEras)
+	q.waiting, q.era = true, cmp.Or(head.era, s.peer.era, allEras)
 	q.named = span{head.number, head.number}
 	from := uint64(1)
 	for _, l := range s.letters {

@@ -23,6 +23,8 @@ const (
 	Keeping
 	// Upkeep is like Keeping, for traffic that no message caused.
 	Upkeep
+	// Urgent is a Body that goes ahead of others. It arrives as a Body.
+	Urgent
 )
 
 // A Datagram is what arrives. Its receiver may keep the payload.

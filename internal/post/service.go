@@ -58,6 +58,10 @@ func (s *Service) Send(now time.Duration, to identity.Name, class Class, payload
 }
 
 func (s *Service) seal(p *peer, class Class, payload []byte) *relay.Packet {
+	urgent := class == Urgent
+	if urgent {
+		class = Body
+	}
 	s.count++
 	h := header{class: class, anchors: s.Directory.Anchors(), boot: s.boot, count: s.count}
 	room := maxHeader - identity.MaxCertificate + len(payload) + chacha20poly1305.Overhead
@@ -66,7 +70,7 @@ func (s *Service) seal(p *peer, class Class, payload []byte) *relay.Packet {
 	}
 	front := h.append(make([]byte, 0, room))
 	sealed := p.cipher.Seal(front, h.nonce(s.id), payload, front)
-	return &relay.Packet{Kind: kinds[class], Upkeep: class == Upkeep, To: p.address, Payload: sealed}
+	return &relay.Packet{Kind: kinds[class], Upkeep: class == Upkeep, Urgent: urgent, To: p.address, Payload: sealed}
 }
 
 // Queued implements Office.

@@ -16,9 +16,11 @@ import (
 //
 // The gate bounds all bodies together. A full node takes only those that have come further than any that it
 // holds. The body that has come furthest in the whole network can therefore always move, so gates can't deadlock.
+// Urgent bodies pass the gate until they have filled some further room. Then the same rule holds for them.
 const (
 	stopAt, goAt  = 48, 24 // the excess of bodies held for one destination
 	closeAt       = 2048   // bodies held in all
+	closeToAllAt  = closeAt + closeAt/2
 	openAt        = closeAt / 2
 	mostBodies    = 8 * closeAt // reached only if friends ignore the gate
 	mostOthers    = 4096        // packets of other kinds, whose senders repeat them
@@ -33,7 +35,7 @@ type load struct {
 	directory      map[[3]uint64]bool // by repeatKey
 	byDestination  map[wire.ID]backlog
 	flows          map[[2]wire.ID]flow
-	gate           int // friends may send only bodies with at least this many hops behind them
+	gate           gate
 	reviewAt       time.Duration
 	byHops         map[int]int // bodies
 }
@@ -99,7 +101,7 @@ func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
 	}
 	l.byDestination[p.To.ID], l.flows[flowOf(p)] = b, f
 	l.bodies++
-	if l.byHops[p.Hops]++; l.bodies >= closeAt && max(1, p.Hops) > l.gate {
+	if l.byHops[p.Hops]++; l.bodies >= closeAt && (max(1, p.Hops) > l.gate.hops || l.bodies == closeToAllAt) {
 		r.setGate(now, max(1, r.furthestBody()))
 	}
 	return true
@@ -170,10 +172,11 @@ func (r *Relay) furthestBody() (hops int) {
 	return hops
 }
 
-func (r *Relay) setGate(now time.Duration, gate int) {
-	if r.load.reviewAt = now + gateReviewGap; gate == 0 {
+func (r *Relay) setGate(now time.Duration, hops int) {
+	if r.load.reviewAt = now + gateReviewGap; hops == 0 {
 		r.load.reviewAt = wire.Never
 	}
+	gate := gate{hops, r.load.bodies >= closeToAllAt}
 	if gate == r.load.gate {
 		return
 	}

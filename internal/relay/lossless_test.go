@@ -85,10 +85,12 @@ func newNetwork(nodes int, links ...[3]int) *network {
 	return n
 }
 
-func (n *network) send(from, to int) (number uint32) {
+func (n *network) send(from, to int) (number uint32) { return n.sendAs(from, to, false) }
+
+func (n *network) sendAs(from, to int, urgent bool) (number uint32) {
 	n.sent++
 	payload := binary.BigEndian.AppendUint32(nil, n.sent)
-	n.stations[from].Send(n.now, &Packet{To: Address{ID: n.stations[to].id}, Payload: append(payload, make([]byte, 100)...)})
+	n.stations[from].Send(n.now, &Packet{Urgent: urgent, To: Address{ID: n.stations[to].id}, Payload: append(payload, make([]byte, 100)...)})
 	return n.sent
 }
 
@@ -142,7 +144,7 @@ func TestFullRingNeitherDropsNorDeadlocks(t *testing.T) {
 	for i := range 2 * closeAt * nodes {
 		n.send(i%nodes, (i+2+i/nodes%3)%nodes)
 	}
-	if n.run(time.Second); n.stations[0].load.gate == 0 || n.stations[0].load.reviewAt == wire.Never {
+	if n.run(time.Second); n.stations[0].load.gate.hops == 0 || n.stations[0].load.reviewAt == wire.Never {
 		t.Fatal("the gates did not close")
 	}
 	n.expectAll(t, 3*time.Minute)

@@ -89,6 +89,7 @@ const (
 type Packet struct {
 	Kind      Kind
 	Upkeep    bool // no message caused it
+	Urgent    bool // for a body
 	Congested bool
 	Cramped   bool // it had to take a hot link near the rim of its destination's field
 	Hops      int
@@ -116,7 +117,8 @@ const (
 
 	// Further flags lie below the hop count.
 	crampedBit = 1 << 0
-	hopsShift  = 1
+	urgentBit  = 1 << 1
+	hopsShift  = 2
 )
 
 func bit(set bool, value byte) byte {
@@ -134,7 +136,7 @@ func (p *Packet) wireSize() int { return len(p.Payload) + overhead }
 // append encodes the packet as it will be after one more hop.
 func (p *Packet) append(b []byte) []byte {
 	b = append(b, byte(p.Kind)|bit(p.Upkeep, upkeepBit)|bit(p.Congested, congestedBit)|bit(p.near, nearBit)|p.fallbacks<<fallbacksShift)
-	b = binary.AppendUvarint(b, uint64(p.Hops+1)<<hopsShift|uint64(bit(p.Cramped, crampedBit)))
+	b = binary.AppendUvarint(b, uint64(p.Hops+1)<<hopsShift|uint64(bit(p.Cramped, crampedBit)|bit(p.Urgent, urgentBit)))
 	b = wire.AppendID(wire.AppendID(b, p.From), p.To.ID)
 	return wire.AppendBytes(p.To.Anchors.Append(b), p.Payload)
 }
@@ -144,7 +146,8 @@ func readPacket(r *wire.Reader) (*Packet, error) {
 	p := &Packet{
 		Kind: Kind(flags & kindMask), Upkeep: flags&upkeepBit != 0, Congested: flags&congestedBit != 0,
 		near: flags&nearBit != 0, fallbacks: flags >> fallbacksShift,
-		Cramped: hops&crampedBit != 0, Hops: hops >> hopsShift,
+
+		Urgent: hops&urgentBit != 0, Cramped: hops&crampedBit != 0, Hops: hops >> hopsShift,
 		From: r.ID(), To: Address{r.ID(), ReadAnchors(r)},
 	}
 	p.Payload = slices.Clone(r.Bytes(MaxPayload))

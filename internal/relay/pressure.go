@@ -14,12 +14,18 @@ type order struct {
 	stop bool
 }
 
+// A gate lets in only bodies that have at least that many hops behind them.
+type gate struct {
+	hops  int
+	toAll bool // urgent ones too
+}
+
 // pressure is what one friend must be told, and what that friend has asked for.
 // Its parcel is the gate, then any number of orders.
 type pressure struct {
 	orders          []order
-	toldGate        int
-	theirGate       int
+	toldGate        gate
+	theirGate       gate
 	theirGateSeq    uint32
 	stops           map[wire.ID]time.Duration // when each lapses
 	firstLapse      time.Duration
@@ -27,11 +33,11 @@ type pressure struct {
 }
 
 // next returns a parcel if the friend has not been told that gate, or has orders waiting.
-func (p *pressure) next(gate int) []byte {
+func (p *pressure) next(gate gate) []byte {
 	if gate == p.toldGate && len(p.orders) == 0 {
 		return nil
 	}
-	b := binary.AppendUvarint([]byte{parcelPressure}, uint64(gate))
+	b := wire.AppendBool(binary.AppendUvarint([]byte{parcelPressure}, uint64(gate.hops)), gate.toAll)
 	n := min(len(p.orders), (link.MaxParcel-len(b))/(wire.IDSize+1))
 	for _, o := range p.orders[:n] {
 		b = wire.AppendBool(wire.AppendID(b, o.to), o.stop)
@@ -42,8 +48,8 @@ func (p *pressure) next(gate int) []byte {
 
 func (r *Relay) hearPressure(now time.Duration, slot int, seq uint32, in *wire.Reader) error {
 	p := &r.ports[slot].pressure
-	if gate := in.Int(HopLimit); in.Err() == nil && seq > p.theirGateSeq {
-		p.somethingOpened = p.somethingOpened || gate < p.theirGate
+	if gate := (gate{in.Int(HopLimit), in.Bool()}); in.Err() == nil && seq > p.theirGateSeq {
+		p.somethingOpened = p.somethingOpened || gate.hops < p.theirGate.hops || p.theirGate.toAll && !gate.toAll
 		p.theirGate, p.theirGateSeq = gate, seq
 	}
 	for in.Len() > 0 {
@@ -63,8 +69,12 @@ func (r *Relay) hearPressure(now time.Duration, slot int, seq uint32, in *wire.R
 }
 
 func (p *pressure) blocks(packet *Packet) bool {
+	gated := packet.Hops < p.theirGate.hops
+	if packet.Urgent {
+		return gated && p.theirGate.toAll
+	}
 	_, stopped := p.stops[packet.To.ID]
-	return stopped || packet.Hops < p.theirGate
+	return gated || stopped
 }
 
 func (p *pressure) nextRelease() time.Duration {

@@ -74,7 +74,7 @@ func (r *Relay) charge(now time.Duration, slot int, p *Packet) {
 	if t.Nepers >= crampingPrice && p.near && p.Kind != Keeping && !p.Upkeep && r.Fields.Level(p.To.ID) < field.Floor {
 		p.Cramped = true
 	}
-	if t.sent += p.wireSize(); p.Kind == Body {
+	if t.sent += p.wireSize(); p.Kind == Body && !p.Urgent {
 		t.waited = min(t.waited, now-p.since)
 	}
 }

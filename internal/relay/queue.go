@@ -7,16 +7,18 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A link's queue has three lanes. When all are busy they share the link by weight, so none can starve another.
+// A link's queue has four lanes. When all are busy they share the link by weight, so none can starve another.
+// A lane that was idle goes next.
 const (
-	signalLane = iota
+	urgentLane = iota
+	signalLane
 	bodyLane
 	bulkLane
 	lanes
 )
 
 // laneCost is the inverse of each lane's weight.
-var laneCost = [lanes]uint64{signalLane: 2, bodyLane: 2, bulkLane: 8}
+var laneCost = [lanes]uint64{urgentLane: 1, signalLane: 4, bodyLane: 4, bulkLane: 16}
 
 // smallKeeping is the longest payload that holds a keeper's question or answer, and not a part of a copy.
 const smallKeeping = 200
@@ -24,6 +26,8 @@ const smallKeeping = 200
 // lane keeps a keeper's answers from waiting behind its own copies, which take seconds on a slow link.
 func (p *Packet) lane() int {
 	switch {
+	case p.Urgent:
+		return urgentLane
 	case p.Kind == Body, p.Kind == Keeping && len(p.Payload) > smallKeeping:
 		return bodyLane
 	case p.Kind == Bulk:

@@ -50,6 +50,7 @@ type Relay struct {
 	ports   []port
 	arrived []*Packet
 	load    load
+	urgent  allowances
 	tallies map[wire.ID]Tally
 	order   uint64
 	priceAt time.Duration
@@ -119,6 +120,7 @@ func (r *Relay) admit(now time.Duration, p *Packet) {
 		r.HopLimitDrops++
 		return
 	}
+	p.Urgent = p.Urgent && p.Kind == Body && r.urgent.allow(now, p.From)
 	if r.takeCustody(now, p) {
 		p.since = now
 		r.tally(p, 1, 0)

@@ -112,8 +112,8 @@ func TestFullRelayAdmitsOnlyBodiesThatCameFurther(t *testing.T) {
 }
 
 func FuzzParcel(f *testing.F) {
-	f.Add(parcelOf(&Packet{Kind: Signal, Congested: true, From: 4, To: Address{2, Anchors{3, 5}}, Payload: []byte("x")}))
-	f.Add([]byte{parcelPressure, 3, 0, 0, 0, 0, 0, 2, 1})
+	f.Add(parcelOf(&Packet{Kind: Signal, Congested: true, Urgent: true, Cramped: true, From: 4, To: Address{2, Anchors{3, 5}}, Payload: []byte("x")}))
+	f.Add([]byte{parcelPressure, 3, 1, 0, 0, 0, 0, 0, 2, 1})
 	f.Add([]byte{parcelAdverts, 0, 0, 0, 0, 0, 3, 9, 0})
 	f.Fuzz(func(t *testing.T, parcel []byte) {
 		r, _ := testRelay()

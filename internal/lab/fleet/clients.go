@@ -30,7 +30,7 @@ func (r *run) offer(ctx context.Context, index int) history.Offer {
 	ready := b != nil && closes(ctx, b.ready)
 	o.At = r.stamp()
 	if ready && r.note(journal.Entry{At: o.At, Offering: &index}) {
-		options := client.SendOptions{Deadline: row.Deadline}
+		options := client.SendOptions{Deadline: row.Deadline, Urgent: row.Urgent}
 		accepted, err := b.client.Send(ctx, r.scenario.Nodes[row.To].Name, r.scenario.Body(index), options)
 		if o.Answer = answerOf(err); err == nil {
 			o.ID, o.Copies = history.IDOf(accepted.ID), accepted.Copies

@@ -21,6 +21,7 @@ const (
 
 	lightGap   = time.Second
 	lightBytes = 200
+	urgentGap  = 200 * time.Millisecond
 )
 
 // A Flood is either a town on two bridges writing to all outside it, or everyone writing to one name.
@@ -68,8 +69,9 @@ func (f *Flood) bytesPerSecond() (rate float64) {
 	return rate
 }
 
-// Add adds the flood's rows, from 5 s until the scenario's last row.
-func (f *Flood) Add(seed uint64) {
+// Add adds the flood's rows, from 5 s until the scenario's last row. With urgent, flooders also send small urgent
+// messages the same way as the flood, five a second in all.
+func (f *Flood) Add(seed uint64, urgent bool) {
 	var senders, outside []int
 	for v := range f.s.Nodes {
 		if !f.inside(v) {
@@ -81,16 +83,24 @@ func (f *Flood) Add(seed uint64) {
 	}
 	dice, end := rand.New(rand.NewPCG(seed, 0)), f.s.LastRow()
 	pick := func(nodes []int) int { return nodes[dice.IntN(len(nodes))] }
-	for range int(overload * f.bytesPerSecond() / floodBytes * (end - start).Seconds()) {
-		at := start + time.Duration(dice.Int64N(int64(end-start))).Truncate(time.Millisecond)
+	flooding := func(at time.Duration) scenario.Row {
 		row := scenario.Row{At: at, From: pick(senders), To: f.target, Bytes: floodBytes, Deadline: floodDeadline}
 		if f.target < 0 {
 			row.To = pick(outside)
 		}
-		f.s.Traffic = append(f.s.Traffic, row)
+		return row
+	}
+	for range int(overload * f.bytesPerSecond() / floodBytes * (end - start).Seconds()) {
+		at := start + time.Duration(dice.Int64N(int64(end-start))).Truncate(time.Millisecond)
+		f.s.Traffic = append(f.s.Traffic, flooding(at))
 	}
 	for at := start; at < end; at += lightGap {
 		f.s.Traffic = append(f.s.Traffic, scenario.Row{At: at, From: f.light, To: pick(outside), Bytes: lightBytes, Deadline: 2 * time.Minute})
+	}
+	for at := start; urgent && at < end; at += urgentGap {
+		row := flooding(at)
+		row.Bytes, row.Urgent = lightBytes, true
+		f.s.Traffic = append(f.s.Traffic, row)
 	}
 	slices.SortStableFunc(f.s.Traffic, func(a, b scenario.Row) int { return cmp.Compare(a.At, b.At) })
 }

@@ -36,7 +36,7 @@ func TestFloodIsRefusedAtItsSendersAndSparesOthers(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			f.Add(1)
+			f.Add(1, false)
 			figures, r := play(t, s, f)
 			t.Logf("%+v", figures)
 			if r.Violations.Total() > 0 || r.Refused == 0 || r.Delivered != r.Accepted {

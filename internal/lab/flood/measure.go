@@ -14,12 +14,14 @@ import (
 type Group struct {
 	Offered   int     `json:"offered"`
 	Delivered float64 `json:"delivered"`
+	P50MS     float64 `json:"p50_ms"`
 	P99MS     float64 `json:"p99_ms"`
 }
 
 // Figures say who suffered.
 type Figures struct {
 	Flood      Group `json:"flood"`
+	Urgent     Group `json:"urgent"`
 	Light      Group `json:"light_sender"`
 	Bystanders Group `json:"bystanders"` // rows that neither cross the bridges nor go to the flooded name
 
@@ -53,7 +55,7 @@ func (f *Flood) Measure(h *history.History) (figures Figures) {
 	for group, ms := range late {
 		slices.Sort(ms)
 		delivered, _ := slices.BinarySearch(ms, report.Never)
-		*group = Group{len(ms), float64(delivered) / float64(len(ms)), ms[int(math.Ceil(0.99*float64(len(ms))))-1]}
+		*group = Group{len(ms), float64(delivered) / float64(len(ms)), ms[(len(ms)-1)/2], ms[int(math.Ceil(0.99*float64(len(ms))))-1]}
 	}
 	if seconds := (end - start).Seconds(); seconds > 0 {
 		control, other := f.outward(h)
@@ -66,6 +68,8 @@ func (f *Flood) Measure(h *history.History) (figures Figures) {
 
 func (f *Flood) groupOf(row scenario.Row, figures *Figures) *Group {
 	switch {
+	case row.Urgent:
+		return &figures.Urgent
 	case row.Deadline == floodDeadline:
 		return &figures.Flood
 	case row.From == f.light:

@@ -26,6 +26,9 @@ func (s *Scenario) Fingerprint() uint64 {
 	}
 	for _, r := range s.Traffic {
 		write("", r.At.Microseconds(), int64(r.From), int64(r.To), int64(r.Bytes), r.Deadline.Microseconds())
+		if r.Urgent {
+			write("urgent")
+		}
 	}
 	return binary.LittleEndian.Uint64(hash.Sum(nil))
 }

@@ -24,7 +24,7 @@ type file struct {
 var (
 	nodesFile   = file{"nodes.csv", []string{"name", "town", "x_km", "y_km"}, 2, MaxNodes, (*loader).nodes}
 	linksFile   = file{"links.csv", []string{"a", "b", "kind", "delay_ms", "kbit_s", "loss"}, 6, MaxLinks, (*loader).links}
-	trafficFile = file{"traffic.csv", []string{"at_ms", "from", "to", "bytes", "deadline_s"}, 5, MaxRows, (*loader).traffic}
+	trafficFile = file{"traffic.csv", []string{"at_ms", "from", "to", "bytes", "deadline_s", "urgent"}, 5, MaxRows, (*loader).traffic}
 	faultsFile  = file{"faults.csv", []string{"at_ms", "action", "a", "b"}, 4, MaxRows, (*loader).faults}
 )
 
@@ -183,7 +183,7 @@ func (l *loader) traffic(t *table) {
 	}
 	for t.next() {
 		l.Traffic = append(l.Traffic, Row{t.duration(0, time.Millisecond, 0, MaxTime), end(1), end(2),
-			t.whole(3, 0, MaxBody), t.duration(4, time.Second, MinDeadline, MaxDeadline)})
+			t.whole(3, 0, MaxBody), t.duration(4, time.Second, MinDeadline, MaxDeadline), t.text(5) != "" && t.whole(5, 0, 1) == 1})
 	}
 	slices.SortStableFunc(l.Traffic, func(a, b Row) int { return cmp.Compare(a.At, b.At) })
 }

@@ -26,7 +26,7 @@ var cleanScenario = &Scenario{
 	Nodes:   []Node{{"clinic-1", 0, 1.5, -2}, {"home-1", 0, 0, 0}, {"home-2", 1, 0, 0}},
 	Towns:   []string{"bay", ""},
 	Links:   []Link{{A: 0, B: 1, Delay: 7500 * time.Microsecond, KbitPerS: 250, Loss: 0.02}, {A: 2, B: 1, Kind: Fiber, Delay: ms, KbitPerS: 20000}},
-	Traffic: []Row{{5 * ms, 2, 0, 65536, 2 * time.Minute}, {90 * ms, 1, 2, 0, time.Second}, {90 * ms, 1, 2, 1, time.Second}},
+	Traffic: []Row{{5 * ms, 2, 0, 65536, 2 * time.Minute, false}, {90 * ms, 1, 2, 0, time.Second, false}, {90 * ms, 1, 2, 1, time.Second, false}},
 	Faults:  []Fault{{At: 10 * ms, Action: Cut, Target: 0}, {At: 20 * ms, Action: Kill, Target: 2}, {At: 30 * ms, Action: Wipe, Target: 2}},
 }
 
@@ -39,6 +39,17 @@ func readFiles(t *testing.T, files map[string]string) (*Scenario, error) {
 		}
 	}
 	return Read(dir)
+}
+
+func TestUrgentRowsAreWrittenAndReadBack(t *testing.T) {
+	s, dir := *cleanScenario, t.TempDir()
+	s.Traffic = []Row{{ms, 1, 2, 1, time.Second, true}, {ms, 1, 2, 1, time.Second, false}}
+	if err := s.Write(dir); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Read(dir); err != nil || !reflect.DeepEqual(got.Traffic, s.Traffic) {
+		t.Fatalf("read %+v, %v", got, err)
+	}
 }
 
 func TestFilesAsPeopleSaveThem(t *testing.T) {

@@ -90,6 +90,7 @@ type Row struct {
 	From, To int
 	Bytes    int
 	Deadline time.Duration // counted from the offer
+	Urgent   bool
 }
 
 // LastRow is the time of the last row of traffic or of faults. A run lasts until then, and at most Overtime more.

@@ -24,7 +24,11 @@ func (s *Scenario) Write(dir string) error {
 			return []string{name(l.A), name(l.B), l.Kind.String(), in(time.Millisecond, l.Delay), strconv.Itoa(l.KbitPerS), decimal(l.Loss)}
 		}),
 		writeFile(dir, trafficFile, s.Traffic, func(r Row) []string {
-			return []string{in(time.Millisecond, r.At), name(r.From), name(r.To), strconv.Itoa(r.Bytes), in(time.Second, r.Deadline)}
+			urgent := ""
+			if r.Urgent {
+				urgent = "1"
+			}
+			return []string{in(time.Millisecond, r.At), name(r.From), name(r.To), strconv.Itoa(r.Bytes), in(time.Second, r.Deadline), urgent}
 		}),
 		writeFile(dir, faultsFile, s.Faults, func(f Fault) []string {
 			if f.Action.OnLink() {

@@ -138,7 +138,7 @@ func (p *play) offer(s *station, index int) {
 // attempt offers a row to a running node, for the first time or again.
 func (p *play) attempt(s *station, index int, again bool) {
 	row, at := p.Traffic[index], s.shard.now-p.origin
-	offer := mail.Offer{To: p.net.stations[row.To].name, Body: p.Body(index), Deadline: row.Deadline}
+	offer := mail.Offer{To: p.net.stations[row.To].name, Body: p.Body(index), Deadline: row.Deadline, Urgent: row.Urgent}
 	if p.net.options.Repeats {
 		offer.IdempotencyKey = strconv.Itoa(index)
 	}
