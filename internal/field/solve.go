@@ -79,8 +79,9 @@ func (t *Table) say(now time.Duration, r uint16, level Level, s sag) {
 	if w.id.Landmark() {
 		t.LandmarkChanges++
 	}
+	front := w.id.Landmark() && was == None && level > max(None, w.best-allowance/4) // and not the echo of a dead field
 	for slot, c := range t.cellsOf(r) {
-		if was == None && level != None && w.id.Landmark() && c.level() == None {
+		if front && c.level() == None {
 			t.urge(now, r, slot, stale)
 		} else if c&told != 0 || t.audible(r, slot) {
 			t.mark(r, slot, stale, now+haste(was, level, c.level()))

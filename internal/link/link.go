@@ -114,7 +114,7 @@ func (l *Link) advance(now time.Duration) time.Duration {
 	l.expire(now)
 	l.judge(now)
 	if l.unwitnessed(now) {
-		l.set.callWitness(now)
+		l.set.callWitness(now, now-l.session.silentSince)
 	}
 	next := l.flush(now)
 	// A friend that has restarted and can't dial must not wait for a long link's patience to run out.

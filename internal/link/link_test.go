@@ -259,3 +259,24 @@ func FuzzFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestNodeThatIsWokenLateStillFillsItsLink(t *testing.T) {
+	const turn, span = 20 * ms, 2 * time.Second
+	p := newPair(1)
+	p.run(5 * time.Second)
+	sender := p.ends[0]
+	sender.send(100_000)
+	before := sender.bytes
+	for until := p.now + span; p.now < until; p.now += turn {
+		air := p.air
+		p.air = nil
+		for _, f := range air {
+			p.hand(f)
+		}
+		sender.Advance(p.now)
+		p.ends[1].Advance(p.now)
+	}
+	if use := float64(sender.At(0).Airtime(sender.bytes-before)) / float64(span); use < 0.8 || use > 1.05 {
+		t.Errorf("the link was %.0f%% used", 100*use)
+	}
+}

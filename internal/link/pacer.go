@@ -13,15 +13,16 @@ type pacer struct {
 	window   int
 	cap      rateCap
 	wakeAt   time.Duration // when it last asked to be called again, or 0
-	late     time.Duration // how long after that it was
+	ahead    fading        // how far it sends ahead, since those calls have come late
 }
 
 const (
-	leastWindow  = 2 * MaxPacket
-	firstWindow  = 3 * MaxPacket
-	targetQueue  = 45 * time.Millisecond // one full packet on the slowest usual radio
-	pacingLeeway = 2 * time.Millisecond  // timers are no finer
-	longestBurst = 40 * time.Millisecond
+	leastWindow   = 2 * MaxPacket
+	firstWindow   = 3 * MaxPacket
+	targetQueue   = 45 * time.Millisecond // one full packet on the slowest usual radio
+	pacingLeeway  = 2 * time.Millisecond  // timers are no finer
+	longestBurst  = 40 * time.Millisecond
+	burstHalfLife = 500 * time.Millisecond
 )
 
 // usable is the rate that the link can and may carry, or 0 if neither is known.
@@ -49,15 +50,16 @@ func (p *pacer) charge(now time.Duration, size int) (wait time.Duration) {
 // woken begins a turn of sending. A node that gets the processor late must send enough to last until its next turn,
 // or a link would carry one packet a turn whatever its rate.
 func (p *pacer) woken(now time.Duration) {
-	if p.late = 0; p.wakeAt != 0 {
-		p.late, p.wakeAt = min(max(0, now-p.wakeAt), longestBurst), 0
+	if idle := now - p.wakeAt - pacingLeeway; p.wakeAt != 0 && idle > 0 {
+		p.ahead = fading{min(p.ahead.left(now, burstHalfLife)+idle, longestBurst), now}
 	}
+	p.wakeAt = 0
 }
 
 // closed reports whether the next parcel must wait, and until when.
 func (p *pacer) closed(now time.Duration) (until time.Duration, closed bool) {
 	free := max(p.free, p.cap.free)
-	if free-pacingLeeway-p.late <= now {
+	if free-pacingLeeway-p.ahead.left(now, burstHalfLife) <= now {
 		return 0, false
 	}
 	p.wakeAt = free - pacingLeeway

@@ -36,19 +36,20 @@ type Handler interface {
 
 // A Set is all of a node's links, which share one socket.
 type Set struct {
-	self      identity.Self
-	id        wire.ID
-	handler   Handler
-	entropy   *rand.ChaCha8
-	random    *rand.Rand
-	links     []*Link
-	due       []time.Duration // by slot; apart from the links, so that finding the next one touches little memory
-	buffer    [MaxPacket]byte
-	stall     fading
-	lag       fading
-	answered  time.Duration // when the latest packet that any link has acknowledged was sent
-	witnessAt time.Duration // no witness is called before this
-	nonce     [12]byte
+	self        identity.Self
+	id          wire.ID
+	handler     Handler
+	entropy     *rand.ChaCha8
+	random      *rand.Rand
+	links       []*Link
+	due         []time.Duration // by slot; apart from the links, so that finding the next one touches little memory
+	buffer      [MaxPacket]byte
+	stall       fading
+	lag         fading
+	answered    time.Duration // when the latest packet that any link has acknowledged was sent
+	witnessAt   time.Duration // no witness is called before this
+	hushedUntil time.Duration
+	nonce       [12]byte
 
 	// BadPackets counts packets that were malformed, forged, replayed or from strangers.
 	BadPackets uint64

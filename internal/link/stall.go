@@ -16,6 +16,7 @@ const (
 	// The first that a node sees of a stall is silence on every link that it uses. So a silent link is given up only
 	// once a witness, which is any other link, has answered since, or else after this long.
 	unwitnessedSilence = 2500 * time.Millisecond
+	hush               = 500 * time.Millisecond // the guess at a stall, while no witness answers
 	witnessGap         = 120 * time.Millisecond
 )
 
@@ -34,6 +35,14 @@ func (s *Set) Stall(now time.Duration) time.Duration { return s.stall.left(now, 
 
 // Lag is how long most packets are being held up, by something other than a queue of this node's making.
 func (s *Set) Lag(now time.Duration) time.Duration { return s.lag.left(now, lagHalfLife) }
+
+// Holdup is like Lag, and also allows for a stall that has only just begun.
+func (s *Set) Holdup(now time.Duration) time.Duration {
+	if now < s.hushedUntil {
+		return s.Lag(now) + hush
+	}
+	return s.Lag(now)
+}
 
 // noteStall moves half way, so that one friend's pause counts for less than a stall of all.
 func (s *Set) noteStall(now, late time.Duration) {
@@ -79,7 +88,10 @@ func (l *Link) unwitnessed(now time.Duration) bool {
 }
 
 // callWitness pings the working link that was last heard from.
-func (s *Set) callWitness(now time.Duration) {
+func (s *Set) callWitness(now, silence time.Duration) {
+	if silence > 2*witnessGap {
+		s.hushedUntil = now + 2*hush
+	}
 	if now < s.witnessAt {
 		return
 	}

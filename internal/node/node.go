@@ -25,6 +25,7 @@ type Node struct {
 	traces    traces
 
 	changedLinks []linkChange
+	holdup       time.Duration // as mail was last told
 }
 
 // New boots a node from its disk.
@@ -69,9 +70,18 @@ func (n *Node) Advance(now time.Duration) (next time.Duration) {
 	}
 }
 
+// tellMailOfLinks adds to each round trip what the processors add. Keepers that are slow for that reason would
+// otherwise be replaced, and the new copies would slow them more.
 func (n *Node) tellMailOfLinks(now time.Duration) {
+	const notable = 30 * time.Millisecond
+	if holdup := n.relay.Links.Holdup(now).Truncate(notable); holdup > n.holdup+n.holdup/2 || holdup < n.holdup/2 {
+		n.holdup = holdup
+		for l := range n.relay.Links.All() {
+			(*junction)(n).LinkChanged(now, l, false)
+		}
+	}
 	for _, c := range n.changedLinks {
-		n.mail.LinkChanged(now, c.friend, c.up, c.roundTrip)
+		n.mail.LinkChanged(now, c.friend, c.up, c.roundTrip+n.holdup)
 	}
 	n.changedLinks = n.changedLinks[:0]
 }

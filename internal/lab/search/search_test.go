@@ -50,6 +50,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"lost pieces wait out a long timeout":       {8804},
 		"a wiped node gives up on its friend early": {7838, 9036},
 		"a long lossy link keeps losing its keys":   {11290},
+		"a field drifts short of its anchors":       {851},
+		"a stall slows the tries on a lossy link":   {1146},
 		"a verdict waits behind slow mail":          {2315},
 	} {
 		for _, seed := range seeds {

@@ -38,6 +38,10 @@ func TestHistoryDependsOnTheSeedAndNotOnTheWorkers(t *testing.T) {
 			t.Errorf("a second run, with %d workers, gave another history", workers)
 		}
 	}
+	crowded := mustRun(t, s, Options{Seed: 1, Workers: 1, PerCore: 10})
+	if reflect.DeepEqual(alone, crowded) || !reflect.DeepEqual(crowded, mustRun(t, s, Options{Seed: 1, Workers: 3, PerCore: 10})) {
+		t.Error("shared processors changed nothing, or made the history depend on the workers")
+	}
 	if reflect.DeepEqual(alone, mustRun(t, s, Options{Seed: 2})) {
 		t.Error("two seeds gave one history")
 	}
