@@ -62,6 +62,7 @@ type Box struct {
 	talking     bool // with other nodes; a box that opened with no friend in reach first hears them out
 	bootedAt    time.Duration
 	firstLinkAt time.Duration
+	safeAt      time.Duration // when what the boot opens with became safe
 	history     keeper.History
 	past, self  lineage
 	vouched     vouched
@@ -89,7 +90,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 		name: config.Self.Certificate.Name, host: host, office: office, restarted: config.Damaged,
 		random: config.Random.Derive("mail"), cursorKey: config.Self.Keys.Secret("voltmesh cursors"),
 		tagKey:   config.Self.Keys.Secret("voltmesh tags"),
-		bootedAt: now, firstLinkAt: wire.Never, past: lineage{owned: []era{allEras}},
+		bootedAt: now, firstLinkAt: wire.Never, safeAt: wire.Never, past: lineage{owned: []era{allEras}},
 	}
 	for range host.Scan("", "") {
 		b.restarted = true
@@ -122,7 +123,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 func (b *Box) Advance(now time.Duration) (next time.Duration) {
 	for busy := true; busy; {
 		b.store.Advance(now)
-		next = min(b.catchUp(now), b.watchRoster(now))
+		next = min(b.watchRoster(now), b.catchUp(now))
 		b.unpause(now)
 		busy = b.requests.release(now, b.store.Safe())
 		busy = b.safe.release(now, b.store.Safe()) || busy

@@ -62,7 +62,7 @@ func (b *Box) clock(now time.Duration, boot bootID) *clock {
 	} else if f, err := decodeBootFact(b.store.Get(boot.key(bootKeys))); err == nil {
 		passed := now - b.bootedAt
 		if plausible(f.wall) && plausible(wall) {
-			passed = max(passed, wall.Sub(f.wall)-time.Millisecond)
+			passed = max(passed, wall.Sub(f.wall)-wallMargin)
 		}
 		c.origin, c.after = now-passed-f.reading, f.after
 	}

@@ -130,7 +130,9 @@ func (b *Box) reviewHeld(from identity.Name) {
 		return
 	}
 	b.releasedAt = b.store.Ticket()
-	b.host.InboxGrew()
+	if b.phase == open {
+		b.host.InboxGrew()
+	}
 	if mail.owed != nil {
 		b.owe(*mail.owed)
 		mail.owed = nil
@@ -158,6 +160,17 @@ func (b *Box) leaveOutHeld(r reply, c *receipt) {
 			mail.owed = &r
 		}
 	}
+}
+
+// heldBriefly reports whether some entry waits only for answers that are on their way.
+func (b *Box) heldBriefly() bool {
+	for _, mail := range b.held {
+		unkept := slices.ContainsFunc(mail.entries, func(h *heldEntry) bool { return !h.kept })
+		if trace := b.store.Trace(); unkept && b.store.Copies() > 1 || trace.Expected || trace.Known && !trace.Unanimous && b.history.Final {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *Box) followsHeld(e entry) bool {

@@ -138,3 +138,17 @@ func TestMailWaitsForABlindNodesFriendsUnlessItBlocksOtherMail(t *testing.T) {
 	alone.expect("delivered", 1)
 	passed.expectAtDeadline("expired", 0)
 }
+
+func TestAnEntryThatWasReadJustBeforeACrashIsInTheFirstListing(t *testing.T) {
+	w := newWorld(t, 1, 3, clique(3)...)
+	a := w.nodes[0]
+	a.hoarding = true
+	w.nodes[1].mail(a, "read", time.Hour)
+	w.runUntil(func() bool { return len(a.read) == 1 })
+	a.Drop()
+	a.restart(time.Second, func() {})
+	w.runUntil(func() bool { return a.box.Status().CaughtUp })
+	if list, _, err := a.box.Inbox("", 10); len(list) != 1 {
+		t.Errorf("the inbox has %d messages (%v)", len(list), err)
+	}
+}

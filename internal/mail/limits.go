@@ -119,6 +119,7 @@ const (
 	modestPatience  = time.Minute
 	heldPatience    = 30 * time.Second // for the rest of a message
 	lastWord        = 30 * 24 * time.Hour
+	wallMargin      = 10 * time.Millisecond // the time of day is read a little after the monotonic clock
 	clockTolerance  = time.Second
 	maxClockRefresh = 5 * time.Minute
 )

@@ -194,8 +194,8 @@ func (b *Box) Sent(id string) (Outcome, error) {
 		at = indexed
 	}
 	if l := b.letters[at]; l != nil && l.tag == t {
-		if l.failedAt.n != 0 && b.store.Failing() {
-			return b.outcome(l.event(at, unconfirmed)), nil // true, though it cannot be written down
+		if l.failedAt.n != 0 && (b.store.Failing() || l.recovered) {
+			return b.outcome(l.event(at, unconfirmed)), nil // true, though not yet safe, and a lost disk may have said it
 		}
 		return b.outcome(l.event(at, l.shown)), nil
 	}

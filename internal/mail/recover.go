@@ -48,7 +48,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 			return openAt
 		}
 		// The box opens without waiting for the new lineage to be written, so that a full disk can still be read.
-		b.await(now, &b.safe, func(now time.Duration, _ error) { b.open(now) })
+		b.await(now, &b.safe, func(now time.Duration, _ error) { b.safeAt = now })
 		b.openedAlone, b.unkept = b.firstLinkAt == wire.Never, true
 		b.await(now, &b.kept, func(time.Duration, error) {
 			if b.unkept = false; b.phase == open {
@@ -59,13 +59,19 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		b.rebuildSources(b.sure(h))
 		b.beginLineage(h)
 		b.raiseFence(now)
+		b.adoptHeld(now)
 		b.store.Start()
 	}
-	if b.store.Failing() && !h.Fetching {
-		b.open(now) // friends' copies may be among the writes that it waits for
-	}
-	if b.phase != open {
-		return wire.Never
+	if b.phase == opening {
+		// A client may have read a held entry just before the crash, and would miss it in its first listing.
+		if openAt = b.safeAt; openAt != wire.Never && b.heldBriefly() {
+			openAt += lobbyPatience
+		}
+		// With a full disk, friends' copies may be among the writes that it waits for.
+		if now < openAt && (!b.store.Failing() || h.Fetching) {
+			return openAt
+		}
+		b.open(now)
 	}
 	if now < talkAt {
 		return talkAt
@@ -75,12 +81,8 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 }
 
 func (b *Box) open(now time.Duration) {
-	if b.phase == open {
-		return
-	}
 	b.phase = open
 	b.adoptLetters(now)
-	b.adoptHeld(now)
 	for key := range b.store.Scan(bootKeys, "") {
 		boot := bootOfKey(key, bootKeys)
 		if b.sure(b.history) && !slices.ContainsFunc(b.clocks.list, func(c *clock) bool { return c.boot == boot }) {
