@@ -51,6 +51,7 @@ type registrar struct {
 	nextAt     time.Duration // no record is sent before this
 	sparesAt   time.Duration // and none to a spare home before this
 	wait       time.Duration // for the last one's answer
+	last       wire.ID       // the home that it went to
 	findableAt time.Duration // when a home first had the record, or 0
 	settled    bool
 }
@@ -132,7 +133,8 @@ func (d *Directory) register(now time.Duration) time.Duration {
 	main := list[:min(len(list), homes)]
 	findable := slices.ContainsFunc(main, func(h registration) bool { return g.serves(&h) })
 	if !findable {
-		if g.findableAt != 0 { // a pause that was for the sake of others is over
+		// No pause is worth it now, and no wait for an answer from a landmark that is no longer a home.
+		if g.findableAt != 0 || !slices.ContainsFunc(main, func(h registration) bool { return h.home == g.last }) {
 			g.nextAt, g.wait = min(g.nextAt, now), 0
 		}
 		list, longestWait, g.findableAt = main, lastRegisterWait, 0
@@ -171,7 +173,7 @@ func (d *Directory) register(now time.Duration) time.Duration {
 		if next.tries++; next.tries == 1 {
 			next.sentAt = now
 		}
-		g.wait = min(max(2*g.wait, firstRegisterWait), longestWait)
+		g.last, g.wait = next.home, min(max(2*g.wait, firstRegisterWait), longestWait)
 		g.nextAt = now + d.roundTrip(next.home) + d.slowness(now) + g.wait + d.jitter(g.wait/2)
 	}
 	return min(again, g.nextAt)

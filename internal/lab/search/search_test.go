@@ -51,6 +51,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a wiped node gives up on its friend early": {7838, 9036},
 		"a long lossy link keeps losing its keys":   {11290},
 		"a field drifts short of its anchors":       {851},
+		"a record waits for a former home":          {3282},
 		"a stall slows the tries on a lossy link":   {1146},
 		"a verdict waits behind slow mail":          {2315},
 	} {
