@@ -53,7 +53,11 @@ func Open(dir string) (*Client, error) {
 func (c *Client) Close() { c.HTTP.CloseIdleConnections() }
 
 // Send offers a message of up to 64 KiB, and returns once it is on disk.
-func (c *Client) Send(ctx context.Context, to string, body []byte, options SendOptions) (accepted Accepted, err error) {
+func (c *Client) Send(ctx context.Context, to string, body []byte, options SendOptions) (Accepted, error) {
+	return c.offer(ctx, "/v1/send/", to, body, options)
+}
+
+func (c *Client) offer(ctx context.Context, path, to string, body []byte, options SendOptions) (accepted Accepted, err error) {
 	query := url.Values{}
 	if options.Deadline != 0 {
 		query.Set("deadline", options.Deadline.String())
@@ -61,7 +65,7 @@ func (c *Client) Send(ctx context.Context, to string, body []byte, options SendO
 	if options.Urgent {
 		query.Set("urgent", "true")
 	}
-	request, err := c.request(ctx, http.MethodPost, "/v1/send/"+url.PathEscape(to), query, body)
+	request, err := c.request(ctx, http.MethodPost, path+url.PathEscape(to), query, body)
 	if err != nil {
 		return accepted, err
 	}

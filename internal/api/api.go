@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/page"
 )
 
 // Limits on clients.
@@ -35,18 +37,15 @@ const (
 // A Backend is the node behind the API. Its methods are safe for concurrent use. One that was cut off, and may or
 // may not have taken effect, returns context.Canceled.
 type Backend interface {
-	Send(mail.Offer) (mail.Accepted, error)
-	Sent(id string) (mail.Outcome, error)
+	conversation.Mailbox
 	Outcomes(after string, limit int) ([]mail.Outcome, string, error)
-	Inbox(after string, limit int) ([]mail.Message, string, error)
-	Ack(cursor string) error
 	Trace(context.Context, identity.Name) (node.Route, error)
+	Split(context.Context, identity.Name) ([]node.Share, error)
 	Status() (Status, error)
+	Card(address string) (identity.Card, error)
+	AddFriend(identity.Card) (client.Friend, error)
 	Reload() error
-
-	// InboxGrowth and OutcomeGrowth return a channel that is closed when there may next be more to read.
-	InboxGrowth() <-chan struct{}
-	OutcomeGrowth() <-chan struct{}
+	Conversations() *conversation.Book
 }
 
 // Status is the core's status, and what only its driver knows.
@@ -65,40 +64,80 @@ type server struct {
 	token   []byte
 }
 
-// NewServer returns the API's server. Once ctx ends, calls that are waiting answer at once.
+// A route is one operation of docs/openapi.yaml.
+type route struct {
+	method, pattern string
+	handler         http.HandlerFunc
+	parameters      []string // of the query
+}
+
+func (s *server) routes() []route {
+	const get, post, ok, accepted = http.MethodGet, http.MethodPost, http.StatusOK, http.StatusAccepted
+	offer, paging := []string{"deadline", "urgent"}, []string{"after", "wait"}
+	return []route{
+		{post, "/v1/send/{name...}", serve(accepted, s.send), offer},
+		{get, "/v1/sent/{id}", serve(ok, s.sent), []string{"wait"}},
+		{get, "/v1/outcomes", serve(ok, s.outcomes), paging},
+		{get, "/v1/inbox", serve(ok, s.inbox), paging},
+		{post, "/v1/inbox/ack", serve(ok, s.ack), nil},
+		{get, "/v1/trace/{name...}", serve(ok, s.trace), nil},
+		{get, "/v1/split/{name...}", serve(ok, s.split), nil},
+		{get, "/v1/status", serve(ok, s.status), nil},
+		{get, "/v1/card", serve(ok, s.card), []string{"address"}},
+		{post, "/v1/friends", serve(ok, s.addFriend), nil},
+		{post, "/v1/reload", serve(ok, s.reload), nil},
+		{get, "/v1/conversations", serve(ok, s.conversations), paging},
+		{http.MethodPut, "/v1/conversations", serve(ok, s.beginConversations), nil},
+		{http.MethodDelete, "/v1/conversations", serve(ok, s.eraseConversations), nil},
+		{post, "/v1/conversations/{name...}", serve(accepted, s.say), offer},
+		{get, "/metrics", s.metrics, nil},
+		{get, "/healthz", func(w http.ResponseWriter, _ *http.Request) { answer(w, ok, done) }, nil},
+	}
+}
+
+// NewServer returns the server of the API and the page. Once ctx ends, calls that are waiting answer at once.
 func NewServer(ctx context.Context, backend Backend, token string, errors *log.Logger) *http.Server {
 	s := &server{backend, []byte(token)}
-	mux := http.NewServeMux()
-	route := func(method, pattern string, handler http.HandlerFunc) {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			if r.Method != method && (r.Method != http.MethodHead || method != http.MethodGet) {
-				w.Header().Set("Allow", method)
-				refuse(w, refusal(http.StatusMethodNotAllowed, "wrong_method", "this call takes %s", method))
-				return
-			}
-			handler(w, r)
-		})
+	byPattern := map[string][]route{}
+	for _, r := range s.routes() {
+		byPattern[r.pattern] = append(byPattern[r.pattern], r)
 	}
-	route(http.MethodPost, "/v1/send/{name...}", serve(http.StatusAccepted, s.send, "deadline", "urgent"))
-	route(http.MethodGet, "/v1/sent/{id}", serve(http.StatusOK, s.sent, "wait"))
-	route(http.MethodGet, "/v1/outcomes", serve(http.StatusOK, s.outcomes, "after", "wait"))
-	route(http.MethodGet, "/v1/inbox", serve(http.StatusOK, s.inbox, "after", "wait"))
-	route(http.MethodPost, "/v1/inbox/ack", serve(http.StatusOK, s.ack))
-	route(http.MethodGet, "/v1/trace/{name...}", serve(http.StatusOK, s.trace))
-	route(http.MethodGet, "/v1/status", serve(http.StatusOK, s.status))
-	route(http.MethodPost, "/v1/reload", serve(http.StatusOK, s.reload))
-	route(http.MethodGet, "/metrics", s.metrics)
-	route(http.MethodGet, "/healthz", func(w http.ResponseWriter, _ *http.Request) { answer(w, http.StatusOK, done) })
+	mux := http.NewServeMux()
+	for pattern, routes := range byPattern {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { dispatch(w, r, routes) })
+	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		refuse(w, refusal(http.StatusNotFound, "no_such_call", "there is no call %.80q", r.URL.Path))
 	})
 	return newHTTPServer(ctx, s.authorize(mux), errors)
 }
 
+// dispatch gives a request to the one of its path's routes that takes its method.
+func dispatch(w http.ResponseWriter, r *http.Request, routes []route) {
+	for _, route := range routes {
+		if r.Method != route.method && (r.Method != http.MethodHead || route.method != http.MethodGet) {
+			continue
+		}
+		// Monitors add parameters of their own to /metrics and /healthz.
+		if err := checkQuery(r, route.parameters); err != nil && strings.HasPrefix(route.pattern, "/v1/") {
+			refuse(w, err)
+		} else {
+			route.handler(w, r)
+		}
+		return
+	}
+	methods := strings.Join(convert(routes, func(r route) string { return r.method }), ", ")
+	w.Header().Set("Allow", methods)
+	refuse(w, refusal(http.StatusMethodNotAllowed, "wrong_method", "this call takes %s", methods))
+}
+
 var done = map[string]bool{"ok": true}
 
 func (s *server) authorize(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if page.Serve(w, r) {
+			return
+		}
 		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		known := strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(strings.TrimSpace(token)), s.token) == 1
 		if !known && r.URL.Path != "/healthz" {
@@ -111,14 +150,10 @@ func (s *server) authorize(next http.Handler) http.Handler {
 	})
 }
 
-// serve makes a handler of a call that takes the given query parameters.
-func serve(status int, c call, parameters ...string) http.HandlerFunc {
+// serve makes a handler of a call.
+func serve(status int, c call) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		var value any
-		err := checkQuery(r, parameters)
-		if err == nil {
-			value, err = c(r)
-		}
+		value, err := c(r)
 		if err != nil {
 			refuse(w, err)
 			return
@@ -131,8 +166,8 @@ func serve(status int, c call, parameters ...string) http.HandlerFunc {
 
 func answer(w http.ResponseWriter, status int, value any) {
 	begin(w, status, "application/json")
-	if page, ok := value.(client.InboxPage); ok {
-		writeInbox(w, page)
+	if inbox, ok := value.(client.InboxPage); ok {
+		writeInbox(w, inbox)
 	} else {
 		json.NewEncoder(w).Encode(value)
 	}

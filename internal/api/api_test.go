@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -33,6 +34,7 @@ type fake struct {
 	status Status
 	grown  chan struct{}
 	looked chan struct{}
+	book   *conversation.Book
 }
 
 func (f *fake) Send(offer mail.Offer) (mail.Accepted, error) {
@@ -86,7 +88,26 @@ func (f *fake) Reload() error                  { return errors.New("line 3") }
 func (f *fake) InboxGrowth() <-chan struct{}   { return f.grown }
 func (f *fake) OutcomeGrowth() <-chan struct{} { return f.grown }
 
-func newFake() *fake { return &fake{grown: make(chan struct{}), looked: make(chan struct{}, 1)} }
+func (f *fake) Split(context.Context, identity.Name) ([]node.Share, error) {
+	return []node.Share{{Friend: "b", Share: 1}}, f.err
+}
+
+func (f *fake) Card(address string) (identity.Card, error) {
+	return identity.Card{Address: address}, f.err
+}
+
+func (f *fake) AddFriend(card identity.Card) (client.Friend, error) {
+	return client.Friend{Name: string(card.Membership.Certificate.Name), Address: card.Address}, f.err
+}
+
+func (f *fake) Conversations() *conversation.Book { return f.book }
+
+// newFake returns one that keeps no conversations.
+func newFake() *fake {
+	f := &fake{grown: make(chan struct{}), looked: make(chan struct{}, 1)}
+	f.book = conversation.Open("no-such-folder", f)
+	return f
+}
 
 func start(t *testing.T, ctx context.Context, f *fake) (c *client.Client, address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -8,7 +8,10 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 )
 
-func (s *server) send(r *http.Request) (_ any, err error) {
+func (s *server) send(r *http.Request) (any, error) { return submit(r, s.backend.Send) }
+
+// submit gives the offer in a request to send.
+func submit(r *http.Request, send func(mail.Offer) (mail.Accepted, error)) (_ any, err error) {
 	offer := mail.Offer{IdempotencyKey: r.Header.Get("Idempotency-Key")}
 	if offer.To, err = nameParameter(r); err != nil {
 		return nil, err
@@ -22,7 +25,7 @@ func (s *server) send(r *http.Request) (_ any, err error) {
 	if offer.Body, err = readBody(r, mail.MaxBody, mail.ErrTooLarge); err != nil {
 		return nil, err
 	}
-	accepted, err := s.backend.Send(offer)
+	accepted, err := send(offer)
 	return client.Accepted(accepted), err
 }
 
@@ -56,7 +59,7 @@ func (s *server) inbox(r *http.Request) (any, error) {
 }
 
 func (s *server) ack(r *http.Request) (any, error) {
-	body, err := readBody(r, maxAckBody, refusal(http.StatusRequestEntityTooLarge, "too_large", "the body is larger than %d bytes", maxAckBody))
+	body, err := readBody(r, maxAckBody, tooLarge(maxAckBody))
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +69,7 @@ func (s *server) ack(r *http.Request) (any, error) {
 	if err := json.Unmarshal(body, &ack); err != nil || ack.Cursor == "" {
 		return nil, badRequest(`the body must be {"cursor": "CURSOR"}, with a cursor from /v1/inbox`)
 	}
-	return done, s.backend.Ack(ack.Cursor)
+	return done, s.backend.Conversations().Ack(ack.Cursor)
 }
 
 func (s *server) trace(r *http.Request) (any, error) {

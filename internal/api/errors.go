@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -29,6 +30,7 @@ var causes = []struct {
 	{mail.ErrKeyReused, http.StatusBadRequest, "key_reused", 0},
 	{mail.ErrBadCursor, http.StatusBadRequest, "bad_cursor", 0},
 	{mail.ErrNoSuchID, http.StatusNotFound, "no_such_id", 0},
+	{conversation.ErrNotKept, http.StatusConflict, "not_kept", 0},
 }
 
 func refusal(status int, code, format string, args ...any) *client.Error {
@@ -37,6 +39,10 @@ func refusal(status int, code, format string, args ...any) *client.Error {
 
 func badRequest(format string, args ...any) error {
 	return refusal(http.StatusBadRequest, "bad_request", format, args...)
+}
+
+func tooLarge(limit int) error {
+	return refusal(http.StatusRequestEntityTooLarge, "too_large", "the body is larger than %d bytes", limit)
 }
 
 // explain gives an error its status, or returns nil if it is not one of the known causes.

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/node"
@@ -78,6 +79,7 @@ type daemon struct {
 	log      *log.Logger
 	socket   *socket
 	clock    *clock
+	book     *conversation.Book
 
 	stop      context.CancelCauseFunc // begins the end of this boot
 	halted    atomic.Bool             // the core takes no more events, and its answers no longer count
@@ -129,7 +131,10 @@ func (d *daemon) run(outer context.Context) (err error) {
 	}
 	d.log.Printf("%s of %s is running: friends on udp %s, API on http://%s", d.settings.Membership.Certificate.Name,
 		d.settings.Membership.Network.Name, d.socket.conn.LocalAddr(), listener.Addr())
+	d.log.Printf("for a link to this node's web page, run: voltmesh page --dir %q", d.options.Dir)
 
+	d.book = conversation.Open(filepath.Join(d.options.Dir, folder.DataDir), d)
+	go d.book.Follow(ctx)
 	server := api.NewServer(ctx, d, d.settings.Token, d.log)
 	go func() { stop(server.Serve(listener)) }()
 	go func() { stop(d.socket.serve(d.receive)) }()

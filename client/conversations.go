@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// EntryKind says what an entry of the conversations records.
+type EntryKind string
+
+// The kinds.
+const (
+	EntryReceived EntryKind = "received"
+	EntrySent     EntryKind = "sent"
+	EntryOutcome  EntryKind = "outcome" // the new state of an earlier sent entry
+	EntryGap      EntryKind = "gap"     // entries may be missing here
+)
+
+// An Entry is one event of the conversations that a node keeps for its page. A message can be entered twice, and
+// then has the same kind and ID.
+type Entry struct {
+	Kind   EntryKind `json:"kind"`
+	ID     string    `json:"id,omitempty"`
+	With   string    `json:"with,omitempty"` // the other node
+	Body   []byte    `json:"body,omitempty"`
+	At     time.Time `json:"at,omitzero"`   // by this node's clock; zero for mail from before it kept conversations
+	Key    string    `json:"key,omitempty"` // a sent message's idempotency key
+	State  State     `json:"state,omitempty"`
+	Reason Reason    `json:"reason,omitempty"`
+}
+
+// A ConversationPage holds entries, oldest first, and the cursor to go on from.
+type ConversationPage struct {
+	Kept        bool    `json:"kept"`   // the node keeps conversations
+	Afresh      bool    `json:"afresh"` // the entries begin at the oldest, so drop those of earlier pages
+	Entries     []Entry `json:"entries"`
+	More        bool    `json:"more"`
+	Cursor      string  `json:"cursor"`
+	InboxCursor string  `json:"inbox_cursor"` // how far the inbox has been copied
+	Trouble     string  `json:"trouble"`      // why new entries cannot be saved, or empty
+}
+
+// Conversations returns entries after a cursor ("" for the oldest). If nothing has changed, it waits for up to wait.
+func (c *Client) Conversations(ctx context.Context, after string, wait time.Duration) (ConversationPage, error) {
+	return call[ConversationPage](ctx, c, http.MethodGet, "/v1/conversations", poll(after, wait), nil)
+}
+
+// KeepConversations makes the node keep conversations from now on, or erase them and stop.
+func (c *Client) KeepConversations(ctx context.Context, keep bool) error {
+	method := http.MethodDelete
+	if keep {
+		method = http.MethodPut
+	}
+	_, err := call[struct{}](ctx, c, method, "/v1/conversations", nil, nil)
+	return err
+}
+
+// Say is like Send, and also enters the message in the conversations.
+func (c *Client) Say(ctx context.Context, to string, body []byte, options SendOptions) (Accepted, error) {
+	return c.offer(ctx, "/v1/conversations/", to, body, options)
+}

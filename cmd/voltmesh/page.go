@@ -1,0 +1,58 @@
+package main
+
+import (
+	"net"
+	"net/netip"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/internal/folder"
+)
+
+func pageCommand() *cobra.Command {
+	return leaf("page", "Print a link that opens the node's web page", 0, 0, func(_ *cobra.Command, dir string, _ []string) error {
+		address, token, err := folder.Access(dir)
+		if err != nil {
+			return err
+		}
+		host, port, err := net.SplitHostPort(address)
+		if err != nil {
+			return err
+		}
+		hosts, err := hostsOf(host)
+		if err != nil {
+			return err
+		}
+		for _, host := range hosts {
+			// A browser sends no fragment, so the token stays out of request lines and whatever logs them.
+			if err := say("http://%s/#token=%s", net.JoinHostPort(host, port), url.QueryEscape(token)); err != nil {
+				return err
+			}
+		}
+		note("Open it in a browser. It holds the node's token, so share it only with those who may read and send its mail.")
+		if ip, err := netip.ParseAddr(host); err == nil && ip.IsLoopback() {
+			note(`It works only on this machine. For a phone, set api = "0.0.0.0:%s" in %s and restart, but only on a network that you trust.`,
+				port, folder.SettingsFile)
+		}
+		if !folder.Running(dir) {
+			note(`The node is not running: start it with "voltmesh run".`)
+		}
+		return nil
+	})
+}
+
+// hostsOf returns the hosts at which a browser finds a server that listens on host.
+func hostsOf(host string) (hosts []string, _ error) {
+	if ip, _ := netip.ParseAddr(host); host != "" && !ip.IsUnspecified() {
+		return []string{host}, nil
+	}
+	addresses, err := net.InterfaceAddrs()
+	hosts = []string{"127.0.0.1"}
+	for _, address := range addresses {
+		if network, ok := address.(*net.IPNet); ok && network.IP.IsGlobalUnicast() {
+			hosts = append(hosts, network.IP.String())
+		}
+	}
+	return hosts, err
+}

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+)
+
+// need returns the path of a program or file that a machine with only Go lacks. Without it the test is skipped,
+// unless VOLTMESH_TEST_ALL is set, as it is by .ci/run.
+func need(t *testing.T, names ...string) string {
+	t.Helper()
+	for _, name := range names {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	if os.Getenv("VOLTMESH_TEST_ALL") != "" {
+		t.Fatalf("%s is not installed", names[0])
+	}
+	t.Skipf("%s is not installed: .ci/run installs it", names[0])
+	return ""
+}
+
+// TestPageInABrowser gives internal/page/browser a diamond of nodes, and one more that has no friend yet.
+func TestPageInABrowser(t *testing.T) {
+	t.Parallel()
+	const pageDir = "../../internal/page"
+	node, chromium := need(t, "node"), need(t, "chromium", "chromium-browser", "google-chrome")
+	need(t, filepath.Join(pageDir, "node_modules/.bin/playwright-core"))
+	authority, members, dirs := newAuthority(t), map[string]*member{}, map[string]string{}
+	for _, name := range []string{"home-12", "harbor", "school", "clinic-17", "shelter-4"} {
+		members[name] = enroll(authority, name)
+		dirs[name] = members[name].dir
+	}
+	for _, relay := range []string{"harbor", "school"} {
+		befriend(members["home-12"], members[relay])
+		befriend(members["clinic-17"], members[relay])
+	}
+	for _, m := range members {
+		m.start()
+	}
+	setting, err := json.Marshal(map[string]any{"program": binary, "chromium": chromium, "dirs": dirs})
+	check(t, err)
+	cmd := exec.CommandContext(t.Context(), node, "--test", "--test-reporter=spec", filepath.Join(pageDir, "browser/page.test.js"))
+	cmd.Env = append(os.Environ(), "VOLTMESH_RIG="+string(setting))
+	out, err := cmd.CombinedOutput()
+	t.Logf("%s", out)
+	check(t, err)
+}
+
+func TestTheTokenIsInThePageLinkAndNotInTheLog(t *testing.T) {
+	t.Parallel()
+	m := line(t, 1)[0]
+	token, err := os.ReadFile(filepath.Join(m.dir, "api.token"))
+	check(t, err)
+	base, linked, _ := strings.Cut(m.do("page"), "#token=")
+	if linked != strings.TrimSpace(string(token)) || client.New(base, linked).Reload(t.Context()) != nil {
+		t.Errorf("the link is to %s with %q", base, linked)
+	}
+	eventually(t, "the log to name the command", func() bool { return strings.Contains(m.log.String(), "voltmesh page") })
+	if strings.Contains(m.log.String(), linked) {
+		t.Error("the token is in the log")
+	}
+	for host, first := range map[string]string{"0.0.0.0": "127.0.0.1", "": "127.0.0.1", "::": "127.0.0.1", "::1": "::1", "clinic.example": "clinic.example"} {
+		if hosts, err := hostsOf(host); err != nil || hosts[0] != first {
+			t.Errorf("a server on %q is at %q, %v", host, hosts, err)
+		}
+	}
+}
+
+func TestConversationsOutliveAReaderAndACrash(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	home, clinic := members[0], members[1]
+	check(t, home.api.KeepConversations(t.Context(), true))
+	clinic.do("send", home.name, "first", "--wait")
+	eventually(t, "a program to take the mail", func() bool { return home.do("inbox", "--ack") == "node-1: first" })
+	clinic.kill()
+	options := client.SendOptions{IdempotencyKey: "k", Deadline: time.Hour}
+	_, err := home.api.Say(t.Context(), clinic.name, []byte("second"), options)
+	check(t, err)
+	home.kill()
+	home.start()
+	clinic.start()
+	want := []string{"received first", "sent second", "outcome delivered"}
+	eventually(t, "the conversation", func() bool {
+		page, err := home.api.Conversations(t.Context(), "", 0)
+		return err == nil && slices.EqualFunc(page.Entries, want, func(e client.Entry, want string) bool {
+			return string(e.Kind)+" "+string(e.Body)+string(e.State) == want
+		})
+	})
+}

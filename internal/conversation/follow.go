@@ -1,0 +1,121 @@
+package conversation
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+const (
+	// copyBatch is the most messages in one write. Even the largest leave room in a trimmed file.
+	copyBatch = 32
+	// followPause lets a busy node's mail share a sync.
+	followPause = 50 * time.Millisecond
+	retryPause  = time.Second
+)
+
+// Follow enters arrivals and outcomes until ctx ends. It sleeps while there are none, or no conversations are kept.
+func (b *Book) Follow(ctx context.Context) {
+	for ctx.Err() == nil {
+		var arrived, settled <-chan struct{}
+		var again <-chan time.Time
+		b.mu.Lock()
+		grown, kept := b.grown, b.kept
+		b.mu.Unlock()
+		if kept {
+			arrived, settled = b.mailbox.InboxGrowth(), b.mailbox.OutcomeGrowth()
+			if errors.Join(b.copyInbox(), b.copyOutcomes()) != nil {
+				again, grown, arrived, settled = time.After(retryPause), nil, nil, nil
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-again:
+		case <-grown:
+		case <-arrived:
+		case <-settled:
+		}
+		time.Sleep(followPause)
+	}
+}
+
+// Ack passes on an acknowledgement once the mail that it frees is copied. A book that cannot be written does not
+// hold up the inbox's reader, and owns up to a gap.
+func (b *Book) Ack(cursor string) error {
+	if err := b.copyInbox(); err != nil {
+		b.mu.Lock()
+		unwritten := errors.Is(err, b.trouble)
+		b.missed = b.missed || unwritten
+		b.mu.Unlock()
+		if !unwritten {
+			return err
+		}
+	}
+	return b.mailbox.Ack(cursor)
+}
+
+func (b *Book) copyInbox() error {
+	for {
+		if more, err := b.copySome(); !more || err != nil {
+			return err
+		}
+	}
+}
+
+func (b *Book) copySome() (more bool, _ error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.kept {
+		return false, nil
+	}
+	messages, cursor, err := b.mailbox.Inbox(b.inbox, copyBatch)
+	if errors.Is(err, mail.ErrBadCursor) && b.inbox != "" { // the file is from another node
+		b.inbox = ""
+		return true, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	lines := make([]line, len(messages))
+	for i, m := range messages {
+		if lines[i].Entry = (client.Entry{Kind: client.EntryReceived, ID: m.ID, With: string(m.From), Body: m.Body}); !b.undated {
+			lines[i].At = now()
+		}
+	}
+	if len(lines) > 0 {
+		lines[len(lines)-1].Inbox = cursor
+	}
+	if len(lines) > 0 || b.missed {
+		err = b.write(lines...)
+	}
+	more = len(messages) == copyBatch
+	b.undated = b.undated && (more || err != nil)
+	return more, err
+}
+
+func (b *Book) copyOutcomes() (err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var lines []line
+	for id, reason := range b.open {
+		outcome, failure := b.mailbox.Sent(id)
+		if errors.Is(failure, mail.ErrNoSuchID) {
+			outcome = mail.Outcome{State: mail.Failed, Reason: mail.Unknown}
+		} else if failure != nil {
+			err = failure
+			continue
+		}
+		if outcome.State == mail.Delivered || client.Reason(outcome.Reason) != reason {
+			lines = append(lines, line{Entry: client.Entry{
+				Kind: client.EntryOutcome, ID: id, At: now(), State: client.State(outcome.State), Reason: client.Reason(outcome.Reason),
+			}})
+		}
+	}
+	if len(lines) > 0 {
+		return errors.Join(err, b.write(lines...))
+	}
+	return err
+}

@@ -1,0 +1,53 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/conversation"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// Split waits for a name to be looked up, and asks at this pace.
+const (
+	splitPatience = 2 * time.Second
+	splitPoll     = 50 * time.Millisecond
+)
+
+// The methods below are the part of [api.Backend] that the page needs besides mail.
+
+func (d *daemon) Conversations() *conversation.Book { return d.book }
+
+func (d *daemon) Split(ctx context.Context, to identity.Name) (split []node.Share, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, splitPatience)
+	defer cancel()
+	for len(split) == 0 && ctx.Err() == nil {
+		if !d.event(func(now time.Duration) { split = d.node.Split(now, to) }) {
+			return nil, api.ErrStopping
+		}
+		if len(split) == 0 {
+			time.Sleep(splitPoll)
+		}
+	}
+	return split, nil
+}
+
+func (d *daemon) Card(address string) (card identity.Card, err error) {
+	listen, _ := folder.ParseFriendAddress(d.settings.Listen) // empty if the node listens on all addresses
+	card.Membership = d.settings.Membership
+	card.Address, err = folder.ParseFriendAddress(cmp.Or(address, listen))
+	return card, err
+}
+
+func (d *daemon) AddFriend(card identity.Card) (client.Friend, error) {
+	friend, err := folder.AddFriend(d.options.Dir, card, folder.Rates{})
+	if err == nil {
+		err = d.Reload()
+	}
+	return client.Friend{Name: string(friend.Certificate.Name), Address: friend.Address}, err
+}

@@ -1,0 +1,230 @@
+// One household's day with the page. Each test goes on from where the one before it ended.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { after, afterEach, test } from "node:test";
+import { browser, complaints, desktop, inspect, open, phone, see, voltmesh } from "./rig.js";
+
+/** @import { Page } from "playwright-core" */
+
+const [home, clinic] = ["home-12", "clinic-17"];
+const laptop = await open(home, desktop);
+const link = await voltmesh(home, ["page"]);
+const origin = new URL(link).origin;
+
+after(() => browser.close());
+afterEach(() => assert.deepEqual(complaints.splice(0), []));
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+async function writeTo(page, name) {
+  await page.getByLabel("Write to a name").fill(name);
+  await page.getByRole("button", { name: "Write" }).click();
+  await see(page, "#peer", name.trim().toLowerCase());
+}
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ */
+async function say(page, text) {
+  await page.getByLabel("Message", { exact: true }).fill(text);
+  await page.getByRole("button", { name: "Send" }).click();
+}
+
+/** @param {Page} page */
+const bodies = (page) => page.locator(".bubble .body").allTextContents();
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+const goTo = (page, name) => page.getByRole("navigation").getByRole("link", { name }).click();
+
+test("the link signs in, and the token leaves the address", async () => {
+  await laptop.getByRole("button", { name: "Start" }).waitFor();
+  await see(laptop, "h1", home);
+  assert.equal(laptop.url(), `${origin}/`);
+  assert.deepEqual(await laptop.context().cookies(), []);
+  await inspect(laptop, "welcome");
+  await laptop.getByRole("button", { name: "Start" }).click();
+});
+
+test("a message is delivered, and answered", async () => {
+  await writeTo(laptop, " Clinic-17 ");
+  await say(laptop, "We need insulin for two people by tonight.");
+  await see(laptop, ".bubble", "insulin", "Delivered");
+  assert.equal(await voltmesh(clinic, ["inbox", "--ack"]), `${home}: We need insulin for two people by tonight.`);
+  await voltmesh(clinic, ["send", home, "A boat leaves at four. Can someone meet it at the school?"]);
+  await see(laptop, ".bubble", "A boat leaves");
+  await laptop.getByLabel("Message", { exact: true }).fill("Yes, we will be there.");
+  await laptop.keyboard.press("Enter");
+  await see(laptop, ".bubble", "we will be there", "Delivered");
+});
+
+test("a message waits, and says why it failed", async () => {
+  await voltmesh("school", ["send", home, "The hall is open and dry. Bring blankets."]);
+  await writeTo(laptop, "farm-3");
+  await say(laptop, "Is the road still open?");
+  await see(laptop, ".bubble", "road", "Waiting");
+  await laptop.getByLabel("Keep trying for").evaluate((select) => select.append(new Option("3 seconds", "3")));
+  await laptop.getByLabel("Keep trying for").selectOption("3");
+  await say(laptop, "Call us");
+  await see(laptop, ".bubble", "Call us", "Not delivered", "It never reached farm-3");
+  await laptop.getByLabel("Keep trying for").selectOption("1 day");
+  await inspect(laptop, "failed");
+  await laptop.getByRole("link", { name: clinic }).click();
+  await see(laptop, "#peers a", "school", "1 new");
+  await inspect(laptop, "desktop");
+});
+
+test("a second device shows everything, also after a program has taken the mail", async () => {
+  assert.match(await voltmesh(home, ["inbox", "--ack"]), /A boat leaves.*\n.*blankets/);
+  const mobile = await open(home, phone);
+  await see(mobile, "#peers a", clinic, "1 new");
+  await inspect(mobile, "phone-list");
+  await mobile.getByRole("link", { name: clinic }).click();
+  await see(mobile, ".bubble", "we will be there", "Delivered");
+  assert.deepEqual(await bodies(mobile), await bodies(laptop));
+  await inspect(mobile, "phone-thread");
+  await say(mobile, "From the phone");
+  await see(laptop, ".bubble", "From the phone", "Delivered");
+  await mobile.getByRole("link", { name: "Back" }).click();
+  await see(mobile, "#peers a", clinic, "Delivered");
+  await mobile.context().close();
+});
+
+test("a broken connection and a reload neither lose nor double a message", async () => {
+  await voltmesh(clinic, ["inbox", "--ack"]);
+  const mobile = await open(home, phone);
+  await writeTo(mobile, clinic);
+  await see(mobile, ".bubble", "From the phone");
+  await mobile.route("**/v1/conversations?*", (route) => route.abort());
+  await mobile.reload();
+  let offers = 0;
+  await mobile.route("**/v1/conversations/*", async (route) => {
+    if (++offers <= 2) await route.fetch(); // the node takes it, and its answer is lost
+    await route.abort();
+  });
+  await say(mobile, "one");
+  await say(mobile, "two");
+  await see(mobile, "#warnings", "The node does not answer");
+  while (offers < 3) await mobile.waitForEvent("requestfailed");
+  await see(mobile, ".bubble", "one", "Still sending");
+  await inspect(mobile, "phone-offline");
+  await mobile.unrouteAll({ behavior: "wait" });
+  await mobile.reload();
+  await see(mobile, ".bubble", "two", "Delivered");
+  assert.deepEqual((await bodies(mobile)).slice(-3), ["From the phone", "one", "two"]);
+  assert.equal(await voltmesh(clinic, ["inbox", "--ack"]), `${home}: one\n${home}: two`);
+  await mobile.context().close();
+});
+
+test("a body stays text, and fits a phone", async () => {
+  const texts = ['<img src="x" onerror="document.title=1"><b>bold</b> &amp;', "w".repeat(500), "سلام\n\u202eline two 🌧️"];
+  for (const text of texts) await voltmesh("harbor", ["send", home, text]);
+  await voltmesh("harbor", ["send", home], new Uint8Array([0xff, 0, 1]));
+  const mobile = await open(home, phone);
+  await writeTo(mobile, "harbor");
+  await see(mobile, ".bubble", "not text");
+  assert.deepEqual(await bodies(mobile), [...texts, "Data that is not text (3 bytes)"]);
+  assert.equal(await mobile.locator("main img, .body b").count(), 0);
+  await say(mobile, "é".repeat(32 * 1024 + 1));
+  await see(mobile, "#compose output", "too long");
+  await inspect(mobile, "phone-text");
+  await mobile.context().close();
+});
+
+test("the split adds up over the two friends", async () => {
+  await laptop.getByRole("link", { name: "Route" }).click();
+  await see(laptop, "#shares", "harbor", "school");
+  const percents = (await laptop.locator("#shares span").allTextContents()).map((text) => Number.parseInt(text, 10));
+  assert.ok(Math.abs(percents.reduce((a, b) => a + b) - 100) <= 1, String(percents));
+  await inspect(laptop, "route");
+  await laptop.getByLabel("To the name").fill("farm-3");
+  await laptop.getByRole("button", { name: "Show" }).click();
+  await see(laptop, "#route-note", "No way to farm-3");
+});
+
+test("two nodes become friends by their pages", async () => {
+  const shelter = await open("shelter-4", phone);
+  await see(shelter, "#warnings", "no friends yet");
+  await goTo(shelter, "Friends");
+  /** @type {(from: Page, to: Page) => Promise<void>} */
+  const give = async (from, to) => {
+    await from.getByRole("button", { name: "Copy card" }).click();
+    await see(from, "#give output", "Copied");
+    const card = await from.getByLabel("Card", { exact: true }).inputValue();
+    await to.getByLabel("Their card").fill(card.slice(0, -20));
+    await to.getByRole("button", { name: "Add friend" }).click();
+    await see(to, "#add output", "cut short");
+    await to.getByLabel("Their card").fill(`Here is mine:\n${card.replace(/.{60}/g, "> $&\n")} thanks`);
+    await to.getByRole("button", { name: "Add friend" }).click();
+    await see(to, "#add output", "is now a friend");
+  };
+  await give(shelter, laptop);
+  await see(laptop, "#links li", "shelter-4", "Not connected");
+  await laptop.getByRole("heading", { name: "Friends" }).scrollIntoViewIfNeeded();
+  await inspect(laptop, "friends");
+  await give(laptop, shelter);
+  await see(shelter, "#links li", home, "ms away");
+  await inspect(shelter, "phone-friends");
+  await shelter.context().close();
+});
+
+test("without the token the page shows nothing, and a wrong link does no harm", async () => {
+  const stranger = await open(home, phone, (link) => `${link}x`);
+  await see(stranger, "#unlock output", "not the node's token");
+  assert.doesNotMatch(await stranger.content(), /home-12/);
+  await inspect(stranger, "phone-locked");
+  await stranger.getByLabel("Link or token").fill(link);
+  await stranger.getByRole("button", { name: "Open" }).click();
+  await see(stranger, "#peers a", clinic);
+  await stranger.goto(`${link}x`);
+  await stranger.reload();
+  await see(stranger, "#peers a", clinic);
+  await goTo(stranger, "This node");
+  await inspect(stranger, "phone-node");
+  await stranger.getByRole("button", { name: "Sign out" }).click();
+  await stranger.getByLabel("Link or token").waitFor();
+  assert.equal(await stranger.evaluate(() => localStorage.length), 0);
+  await stranger.context().close();
+});
+
+test("another site in the same browser can neither frame the page nor call the node", async (t) => {
+  const site = createServer((_, response) => response.setHeader("Content-Type", "text/html").end(`<iframe src="${origin}/"></iframe>`));
+  t.after(() => site.close());
+  await once(site.listen(0, "127.0.0.1"), "listening");
+  const other = await laptop.context().newPage();
+  await other.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (site.address()).port}/`);
+  assert.equal(await other.frames()[1]?.locator("#tabs").count(), 0);
+  const answered = other.waitForResponse(/v1\/send/);
+  const read = await other.evaluate(async (origin) => {
+    await fetch(`${origin}/v1/send/clinic-17`, { method: "POST", body: "x", mode: "no-cors", credentials: "include" }).catch(() => {});
+    return fetch(`${origin}/healthz`).then(
+      () => true,
+      () => false,
+    );
+  }, origin);
+  assert.deepEqual([read, (await answered).status()], [false, 401]);
+  await other.close();
+});
+
+test("emptying the inbox keeps the conversations, and erasing them does not", async () => {
+  laptop.on("dialog", (dialog) => dialog.accept());
+  assert.match(await voltmesh(home, ["inbox"]), /harbor/);
+  await goTo(laptop, "This node");
+  await laptop.getByRole("button", { name: "Empty the inbox" }).click();
+  await see(laptop, "#free output", "emptied");
+  assert.equal(await voltmesh(home, ["inbox"]), "");
+  await laptop.goto(`${origin}/`);
+  await see(laptop, "#peers a", "harbor");
+  await goTo(laptop, "This node");
+  await laptop.getByRole("button", { name: "Erase conversations" }).click();
+  await goTo(laptop, "Messages");
+  await laptop.getByRole("button", { name: "Start" }).waitFor();
+  assert.equal(await laptop.locator("#peers a").count(), 0);
+});

@@ -1,0 +1,100 @@
+// The nodes that cmd/voltmesh/page_test.go has started, and a browser to open their pages in.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import axe from "axe-core";
+import { chromium } from "playwright-core";
+
+/** @import { BrowserContextOptions, Page } from "playwright-core" */
+
+/** @type {{ program: string, chromium: string, dirs: Record<string, string> }} */
+const rig = JSON.parse(process.env.VOLTMESH_RIG ?? assert.fail("run this with: go test ./cmd/voltmesh -run Browser"));
+
+/** Delivery resumes within 30 s, and the machine may be busy. */
+const patience = 40_000;
+
+export const desktop = { viewport: { width: 1100, height: 680 } };
+export const phone = { viewport: { width: 360, height: 700 }, isMobile: true, hasTouch: true };
+
+export const browser = await chromium.launch({
+  executablePath: rig.chromium,
+  args: [
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+  ],
+});
+
+/**
+ * Runs a command on a node, and returns what it prints.
+ * @param {string} node
+ * @param {string[]} args
+ * @param {Uint8Array} [input]
+ */
+export async function voltmesh(node, args, input) {
+  const running = promisify(execFile)(rig.program, ["--dir", rig.dirs[node] ?? assert.fail(node), ...args], { timeout: patience });
+  running.child.stdin?.end(input);
+  return (await running).stdout.trim();
+}
+
+/** @type {string[]} errors in scripts, breaches of the security policy, and requests to anything but the node */
+export const complaints = [];
+
+/**
+ * Opens a node's link on a device that has never seen it.
+ * @param {string} node
+ * @param {BrowserContextOptions} device
+ * @param {(link: string) => string} change
+ */
+export async function open(node, device, change = (link) => link) {
+  const link = await voltmesh(node, ["page"]);
+  const page = await (await browser.newContext(device)).newPage();
+  page.context().setDefaultTimeout(patience);
+  page.on("pageerror", (error) => complaints.push(error.message));
+  page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && complaints.push(line.text()));
+  page.on("request", (request) => new URL(request.url()).origin === new URL(link).origin || complaints.push(request.url()));
+  await page.goto(change(link));
+  return page;
+}
+
+/**
+ * Waits for an element that holds all the texts.
+ * @param {Page} page
+ * @param {string} selector
+ * @param {...(string | RegExp)} texts
+ */
+export function see(page, selector, ...texts) {
+  return texts.reduce((found, hasText) => found.filter({ hasText }), page.locator(selector)).waitFor();
+}
+
+/**
+ * Checks that what is shown is accessible and fits the screen, light and dark. With VOLTMESH_SCREENSHOTS set to a
+ * folder, it also saves pictures there.
+ * @param {Page} page
+ * @param {string} name
+ */
+export async function inspect(page, name) {
+  await page.evaluate(axe.source);
+  for (const colorScheme of /** @type {const} */ (["dark", "light"])) {
+    await page.emulateMedia({ colorScheme });
+    const folder = process.env.VOLTMESH_SCREENSHOTS;
+    if (folder) await page.screenshot({ path: join(folder, `${name}-${colorScheme}.png`), caret: "initial" });
+    /** @type {axe.AxeResults} */
+    const { violations } = await page.evaluate("axe.run({ preload: false })");
+    assert.deepEqual(
+      violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${name}, ${colorScheme}: ${id}: ${html}`)),
+      [],
+    );
+  }
+  const tooWide = await page.evaluate(() =>
+    [...document.querySelectorAll("html, main, #scroller, #list")]
+      .filter((each) => each.scrollWidth > each.clientWidth)
+      .map((each) => each.tagName + each.id),
+  );
+  assert.deepEqual(tooWide, [], name);
+}

@@ -1,0 +1,83 @@
+// Calls to the node. The token is in the storage of this origin and goes in a header, never in a cookie, so a
+// browser adds it to no request that another site makes.
+
+const answerSeconds = 15;
+
+/** A Refusal is an answer that is no success. After any other error, the node may or may not have acted. */
+export class Refusal extends Error {
+  /**
+   * @param {Response} response
+   * @param {string} cause
+   */
+  constructor(response, cause) {
+    super(cause);
+    this.status = response.status;
+    this.retryAfter = Number(response.headers.get("Retry-After"));
+  }
+}
+
+/**
+ * @template T
+ * @param {string} method
+ * @param {string} path after /v1/
+ * @param {{ body?: string, headers?: Record<string, string>, wait?: number }} options wait is in seconds
+ * @returns {Promise<T>}
+ */
+export async function call(method, path, { body, headers, wait = 0 } = {}) {
+  let response;
+  let answer;
+  try {
+    response = await fetch(`v1/${path}`, {
+      method,
+      body,
+      headers: { Authorization: `Bearer ${localStorage.getItem("token")}`, ...headers },
+      cache: "no-store",
+      signal: AbortSignal.timeout(1000 * (wait + answerSeconds)),
+    });
+    answer = await response.json();
+  } catch (cause) {
+    throw new Error("the node does not answer", { cause });
+  }
+  if (response.status === 401 && !headers?.Authorization) {
+    localStorage.removeItem("token"); // the node has a new one
+    location.reload();
+  }
+  if (!response.ok) throw new Refusal(response, answer.error);
+  return answer;
+}
+
+export const signedIn = () => localStorage.getItem("token") !== null;
+
+/**
+ * Remembers the token in a link from "voltmesh page", or a bare one. It asks the node first, so that a link from
+ * elsewhere cannot replace a good token.
+ * @param {string} text
+ */
+export async function signIn(text) {
+  const inLink = text.split("#token=")[1];
+  const token = (inLink === undefined ? text : decodeURIComponent(inLink)).trim();
+  const wrong = new Error("this is not the node's token");
+  if (!/^[!-~]+$/.test(token)) throw wrong;
+  try {
+    await call("GET", "card", { headers: { Authorization: `Bearer ${token}` } });
+  } catch (error) {
+    throw error instanceof Refusal && error.status === 401 ? wrong : error;
+  }
+  localStorage.setItem("token", token);
+}
+
+/** @param {number} seconds */
+export const sleep = (seconds) => new Promise((wake) => setTimeout(wake, 1000 * seconds));
+
+/**
+ * Reads a name as the node does.
+ * @param {string} text
+ */
+export function parseName(text) {
+  const name = text.trim().toLowerCase();
+  if (!isName(name)) throw new Error("a name has up to 63 letters (a to z), digits and hyphens");
+  return name;
+}
+
+/** @param {string} text */
+export const isName = (text) => /^[a-z0-9-]{1,63}$/.test(text);

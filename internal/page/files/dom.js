@@ -1,0 +1,104 @@
+// Helpers for the document. Text enters it only as text nodes, so that no message or name can become markup.
+
+/**
+ * Returns the element with an id, which must be of that type.
+ * @template {Element} T
+ * @param {string} id
+ * @param {new () => T} type
+ * @returns {T}
+ */
+export function find(id, type) {
+  const found = document.getElementById(id);
+  if (!(found instanceof type)) throw new Error(`the page has no ${type.name} #${id}`);
+  return found;
+}
+
+/** @param {string} id */
+export const part = (id) => find(id, HTMLElement);
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string>} attributes
+ * @param {...(Node | string)} children
+ */
+export function make(tag, attributes, ...children) {
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Gives an element new children, but leaves alone those that are the same. So focus and selection survive, and a
+ * screen reader tells only of what changed.
+ * @param {Element} parent
+ * @param {...(Node | string)} children
+ */
+export function update(parent, ...children) {
+  const old = [...parent.childNodes];
+  for (const [i, child] of children.entries()) {
+    const node = typeof child === "string" ? new Text(child) : child;
+    if (!old[i]) parent.append(node);
+    else if (!old[i].isEqualNode(node)) old[i].replaceWith(node);
+  }
+  for (const extra of old.slice(children.length)) extra.remove();
+}
+
+/**
+ * Has a form run an action, and show what that returns or throws.
+ * @param {string} id
+ * @param {() => unknown} action
+ */
+export function onSubmit(id, action) {
+  part(id).addEventListener("submit", (event) => {
+    event.preventDefault();
+    attempt(id, action);
+  });
+}
+
+/**
+ * Runs an action, and shows the text that it returns or the error that it throws in a form's output.
+ * @param {string} id
+ * @param {() => unknown} action
+ */
+export async function attempt(id, action) {
+  let [tone, text] = ["good", ""];
+  try {
+    const result = await action();
+    if (typeof result === "string") text = result;
+  } catch (error) {
+    [tone, text] = ["bad", explain(error)];
+  }
+  for (const output of part(id).querySelectorAll("output")) {
+    output.className = `result ${tone}`;
+    output.value = text;
+  }
+}
+
+/**
+ * Makes a sentence of an error.
+ * @param {unknown} error
+ */
+export function explain(error) {
+  const text = error instanceof Error ? error.message : String(error);
+  return `${text.replace(/^(a|no|the|this) /, (word) => word.charAt(0).toUpperCase() + word.slice(1))}.`; // not a name
+}
+
+/** @type {Map<string, string>} */
+const warnings = new Map();
+
+/**
+ * Shows a warning at the top of the page, or with "" takes it away.
+ * @param {string} topic
+ * @param {string} text
+ */
+export function warn(topic, text) {
+  warnings.set(topic, text);
+  update(part("warnings"), ...[...new Set(warnings.values())].filter(Boolean).map((each) => make("p", {}, each)));
+}
+
+/**
+ * @param {number} n
+ * @param {string} thing
+ */
+export const count = (n, thing) => `${n.toLocaleString()} ${thing}${n === 1 ? "" : "s"}`;

@@ -1,0 +1,85 @@
+// Signs in, picks the section that the address names, and keeps it fresh.
+
+/** @import { Status } from "../types.js" */
+import { call, isName, signedIn, signIn, sleep } from "./api.js";
+import { book, followBook } from "./book.js";
+import { attempt, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
+import { offerDrafts } from "./drafts.js";
+import { openFriends, refreshRoute, showLinks } from "./friends.js";
+import { showMessages } from "./messages.js";
+import { showNode } from "./node.js";
+
+const refreshSeconds = 2;
+let started = false;
+
+/** Reads an address such as #/messages/clinic-17. */
+function place() {
+  const [, tab = "", name = ""] = location.hash.split("/");
+  return { tab: ["friends", "node"].includes(tab) ? tab : "messages", name: isName(name) ? name : "" };
+}
+
+function show() {
+  const { tab, name } = place();
+  const welcome = tab === "messages" && book.loaded && !book.kept;
+  const section = !started ? "locked" : welcome ? "welcome" : tab;
+  for (const each of document.querySelectorAll("section")) each.hidden = each.id !== section;
+  part("tabs").hidden = !started;
+  for (const link of part("tabs").querySelectorAll("a")) link.ariaCurrent = link.hash === `#/${tab}` ? "page" : null;
+  const peer = section === "messages" ? name : "";
+  document.body.classList.toggle("in-thread", peer !== "");
+  showMessages(peer);
+}
+
+async function followStatus() {
+  for (; ; await sleep(refreshSeconds)) {
+    if (document.hidden) continue;
+    try {
+      /** @type {Status} */
+      const status = await call("GET", "status");
+      showNode(status);
+      showLinks(status.friends);
+      const names = new Set([...status.friends.map(({ name }) => name), ...book.threads.keys()]);
+      update(part("names"), ...[...names].map((value) => make("option", { value })));
+      if (place().tab === "friends") await refreshRoute();
+    } catch (error) {
+      warn("status", `${explain(error)} Trying again…`);
+    }
+  }
+}
+
+async function navigate() {
+  const link = location.hash;
+  if (link.startsWith("#token=")) {
+    history.replaceState(null, "", location.pathname);
+    await attempt("unlock", () => signIn(link));
+  }
+  if (!started && signedIn()) {
+    started = true;
+    followStatus();
+    followBook(show);
+    offerDrafts();
+  }
+  show();
+  // As on a new page, the keyboard and a screen reader begin at the heading.
+  const { tab, name } = place();
+  const heading = document.querySelector(tab === "messages" && name ? "#peer" : "section:not([hidden]) h2");
+  if (heading instanceof HTMLElement) heading.focus();
+  if (started && tab === "friends") openFriends(name);
+}
+
+onSubmit("unlock", async () => {
+  const input = find("token", HTMLInputElement);
+  await signIn(input.value);
+  input.value = "";
+  await navigate();
+});
+
+addEventListener("hashchange", navigate);
+document.addEventListener("visibilitychange", show);
+addEventListener("storage", () => {
+  // Another tab has signed out, or has changed a draft and may be closed before it is sent.
+  if (started && !signedIn()) location.reload();
+  else if (started) offerDrafts();
+  show();
+});
+navigate();

@@ -1,0 +1,175 @@
+// The list of conversations, and the one that is open.
+
+/** @import { Entry } from "../types.js" */
+/** @import { Draft } from "./drafts.js" */
+import { call, parseName } from "./api.js";
+import { book, markSeen, unread } from "./book.js";
+import { count, find, make, onSubmit, part, update } from "./dom.js";
+import { draftEvents, drafts, forget, send } from "./drafts.js";
+
+const shownAtOnce = 100;
+const text = find("text", HTMLTextAreaElement);
+/** @type {Map<string, string>} what was typed in the conversations that are not open */
+const typed = new Map();
+let peer = "";
+/** @type {number | undefined} the first message of the open conversation that is shown */
+let first;
+
+/**
+ * Returns a sent message's tone, its state in a word or two, and what that means.
+ * @param {Entry} message
+ * @returns {[string, string, string]}
+ */
+function describe({ state, reason, with: to }) {
+  if (state === "delivered") return ["good", "Delivered", ""];
+  if (state !== "failed") return ["wait", "Waiting", "The node has it, and keeps trying."];
+  if (reason === "expired") return ["bad", "Not delivered", `Time ran out. It never reached ${to}, and never will.`];
+  if (reason === "unconfirmed") {
+    return ["bad", "Not confirmed", `Time ran out with no word from ${to}. It may have arrived: you will see here once that is known.`];
+  }
+  return ["bad", "Unknown", "It may have arrived, but the record of that is lost."];
+}
+
+/** @param {Entry} message */
+function bodyOf({ body = "" }) {
+  const bytes = Uint8Array.from(atob(body), (c) => c.charCodeAt(0));
+  try {
+    if (bytes.length > 0) return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+  } catch {
+    return make("i", {}, `Data that is not text (${count(bytes.length, "byte")})`);
+  }
+  return make("i", {}, "An empty message");
+}
+
+/** @param {Entry | undefined} message */
+function timeOf(message) {
+  if (!message?.at) return "";
+  const at = new Date(message.at);
+  const today = at.toDateString() === new Date().toDateString();
+  return at.toLocaleString([], { dateStyle: today ? undefined : "medium", timeStyle: "short" });
+}
+
+/**
+ * @param {boolean} mine
+ * @param {Node | string} body
+ * @param {string} time
+ * @param {[string, string, string]} [state] as from describe
+ */
+function bubble(mine, body, time, state) {
+  const notes = make("p", { class: "quiet" }, time);
+  if (state) notes.append(time && " · ", make("b", { class: state[0] }, state[1]), state[2] && `. ${state[2]}`);
+  const speaker = make("span", { class: "unseen" }, mine ? "You: " : `${peer}: `);
+  return make("li", { class: mine ? "bubble mine" : "bubble" }, speaker, make("p", { class: "body", dir: "auto" }, body), notes);
+}
+
+/** @param {Entry} message */
+function messageBubble(message) {
+  const mine = message.kind === "sent";
+  return bubble(mine, bodyOf(message), timeOf(message), mine ? describe(message) : undefined);
+}
+
+/** @param {Draft} draft */
+function draftBubble({ key, text, trouble, stopped }) {
+  if (!trouble) return bubble(true, text, "", ["wait", "Sending", ""]);
+  /** @type {[string, string, string]} */
+  const state = stopped ? ["bad", "Given up", trouble] : ["wait", "Still sending", `${trouble} Keep this page open, and it tries again.`];
+  const item = bubble(true, text, "", state);
+  const discard = make("button", { type: "button", class: "plain", value: key }, stopped ? "Remove" : "Stop trying");
+  discard.addEventListener("click", () => {
+    forget(key);
+    showMessages(peer);
+    part("text").focus();
+  });
+  item.append(discard);
+  return item;
+}
+
+function showThread() {
+  const thread = book.threads.get(peer) ?? [];
+  const scroller = part("scroller");
+  const atEnd = first === undefined || scroller.scrollHeight - scroller.scrollTop - scroller.clientHeight < 80;
+  if (first === undefined || first >= thread.length) first = Math.max(0, thread.length - Math.max(shownAtOnce, unread(peer)));
+  part("earlier").hidden = first === 0;
+  const unsent = drafts().filter(({ to }) => to === peer);
+  update(part("bubbles"), ...thread.slice(first).map(messageBubble), ...unsent.map(draftBubble));
+  if (!book.loaded) first = undefined; // the thread is not all here yet
+  if (atEnd) scroller.scrollTop = scroller.scrollHeight;
+  if (!document.hidden && book.loaded) markSeen(peer);
+}
+
+/** @param {string} name */
+function peerRow(name) {
+  const last = book.threads.get(name)?.at(-1);
+  const draft = drafts().findLast(({ to }) => to === name);
+  const body = draft?.text ?? (last ? bodyOf(last) : "");
+  const [tone, state] = draft ? ["wait", draft.stopped ? "Given up" : "Sending"] : last?.kind === "sent" ? describe(last) : [];
+  const fresh = unread(name);
+  const link = make(
+    "a",
+    { href: `#/messages/${name}` },
+    make("b", {}, name),
+    make("span", { class: "quiet" }, timeOf(last)),
+    make("span", { class: "quiet", dir: "auto" }, typeof body === "string" ? body.slice(0, 200) : body),
+    fresh > 0 ? make("span", { class: "badge" }, `${fresh} new`) : make("span", { class: `quiet ${tone ?? ""}` }, state ?? ""),
+  );
+  if (name === peer) link.ariaCurrent = "true";
+  return make("li", {}, link);
+}
+
+/**
+ * Shows the conversations, with the one with that node open, or none for "".
+ * @param {string} name
+ */
+export function showMessages(name) {
+  if (name !== peer) {
+    typed.set(peer, text.value);
+    [peer, first, text.value] = [name, undefined, typed.get(name) ?? ""];
+    update(part("bubbles"));
+  }
+  part("thread").hidden = !peer;
+  part("no-thread").hidden = !!peer;
+  if (peer) {
+    update(part("peer"), peer);
+    part("peer-route").setAttribute("href", `#/friends/${peer}`);
+    showThread();
+  }
+  const names = [...new Set([...book.threads.keys(), ...drafts().map(({ to }) => to)])].reverse();
+  update(part("peers"), ...names.map(peerRow));
+  part("gap").hidden = !book.gap;
+  const fresh = names.reduce((sum, each) => sum + unread(each), 0);
+  update(part("unread"), ...(fresh > 0 ? [String(fresh)] : []));
+  document.title = fresh > 0 ? `(${fresh}) Voltmesh` : "Voltmesh";
+}
+
+draftEvents.addEventListener("change", () => showMessages(peer));
+
+onSubmit("begin", () => call("PUT", "conversations"));
+
+onSubmit("new", () => {
+  const input = find("new-name", HTMLInputElement);
+  location.hash = `#/messages/${parseName(input.value)}`;
+  input.value = "";
+});
+
+onSubmit("compose", () => {
+  send(peer, text.value, Number(find("deadline", HTMLSelectElement).value));
+  text.value = "";
+  text.focus();
+  part("scroller").scrollTop = part("scroller").scrollHeight;
+});
+
+// On a phone, Enter starts a new line, because there is no Shift-Enter.
+text.addEventListener("keydown", (event) => {
+  if (event.key === "Enter" && !event.shiftKey && !event.isComposing && matchMedia("(hover: hover)").matches) {
+    event.preventDefault();
+    text.form?.requestSubmit();
+  }
+});
+
+part("earlier").addEventListener("click", () => {
+  const scroller = part("scroller");
+  const below = scroller.scrollHeight - scroller.scrollTop;
+  first = Math.max(0, (first ?? 0) - shownAtOnce);
+  showThread();
+  scroller.scrollTop = scroller.scrollHeight - below;
+});

@@ -1,0 +1,52 @@
+// Package page holds the node's web page. Its files are the same for every node and hold no secret, so they are
+// served without the token. The script in them gets all else from the API.
+package page
+
+import (
+	"embed"
+	"io"
+	"net/http"
+	"path"
+	"strings"
+)
+
+//go:embed files
+var files embed.FS
+
+// policy lets the page load only its own files and call only its own node, lets no site frame it, and makes the
+// browser refuse to turn a string into markup.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+// contentTypes spares the node the system's table of types, which package mime would keep in memory.
+var contentTypes = map[string]string{
+	".html": "text/html; charset=utf-8",
+	".css":  "text/css; charset=utf-8",
+	".js":   "text/javascript; charset=utf-8",
+	".svg":  "image/svg+xml",
+}
+
+// Serve answers a request for one of the page's files, and reports whether it was one.
+func Serve(w http.ResponseWriter, r *http.Request) bool {
+	name, ok := strings.CutPrefix(r.URL.Path, "/page/")
+	if r.URL.Path == "/" {
+		name, ok = "index.html", true
+	}
+	if !ok || r.Method != http.MethodGet && r.Method != http.MethodHead || contentTypes[path.Ext(name)] == "" {
+		return false
+	}
+	file, err := files.Open("files/" + name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	header := w.Header()
+	header.Set("Content-Type", contentTypes[path.Ext(name)])
+	header.Set("Content-Security-Policy", policy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Referrer-Policy", "no-referrer")
+	header.Set("Cache-Control", "no-cache")
+	header.Set("Connection", "close") // like any caller without the token, it may not keep one of the API's connections
+	io.Copy(w, file)
+	return true
+}
