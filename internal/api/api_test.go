@@ -314,3 +314,17 @@ func FuzzRequests(f *testing.F) {
 		}
 	})
 }
+
+func TestThePageNeedsNoTokenAndOpensNothingElse(t *testing.T) {
+	for request, status := range map[string]int{
+		"GET /": 200, "HEAD /": 200, "GET /page/main.js": 200, "GET /page/page.css": 200,
+		"POST /": 401, "GET /page/": 401, "GET /page/none.js": 401, "GET /page/../page.go": 401, "GET /page/../v1/status": 401,
+	} {
+		method, target, _ := strings.Cut(request, " ")
+		w := record(newFake(), method, target, "", nil)
+		policy := w.Header().Get("Content-Security-Policy")
+		if w.Code != status || status == 200 && !strings.HasPrefix(policy, "default-src 'none'") {
+			t.Errorf("%s: %d, with the policy %q", request, w.Code, policy)
+		}
+	}
+}

@@ -1,0 +1,569 @@
+openapi: 3.0.3
+info:
+  title: Voltmesh node API
+  version: "1"
+  description: |
+    Sends and reads small, durable messages by name. docs/api.md has the limits, and how to send and read exactly once.
+
+    A duration is written like `500ms`, `30s`, `1h30m` or `7d`. Under `/v1/`, a query parameter that is unknown or
+    given twice is refused. Any other path gets 404 `no_such_call`, and any other method 405 `wrong_method`.
+    Later versions may add properties to an answer.
+  license:
+    name: MIT
+servers:
+  - url: http://127.0.0.1:7118
+security:
+  - token: []
+
+paths:
+  /v1/send/{name}:
+    post:
+      operationId: send
+      summary: Send a message
+      description: Answers once the message is on disk. After a broken connection or a 500, repeat it with the same key.
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/deadline"
+        - $ref: "#/components/parameters/key"
+      requestBody: { $ref: "#/components/requestBodies/Message" }
+      responses:
+        "202": { $ref: "#/components/responses/Accepted" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+
+  /v1/sent/{id}:
+    get:
+      operationId: sent
+      summary: Get the state of a sent message
+      description: With `wait`, it waits while the state is `pending`.
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string }, example: shelter-4.00000012a5c0de10.1 }
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The state.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404":
+          description: "`no_such_id`: the node never had this message, or has forgotten it."
+          content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/outcomes:
+    get:
+      operationId: outcomes
+      summary: Follow the changes of state of all sent messages
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: Up to 1,024 changes, oldest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/OutcomePage" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/inbox:
+    get:
+      operationId: inbox
+      summary: Read messages
+      description: Without `after`, it starts at the oldest message that is not acknowledged.
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: Up to 64 messages, oldest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/InboxPage" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/inbox/ack:
+    post:
+      operationId: ack
+      summary: Free the messages up to a cursor
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [cursor]
+              properties:
+                cursor: { type: string, minLength: 1 }
+            example: { cursor: 3q2-7wAAAQA }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+
+  /v1/trace/{name}:
+    get:
+      operationId: trace
+      summary: Send a probe to a name, and get the way that it took
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: The way.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Route" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "504":
+          description: "`no_answer`: the probe did not come back in 10 s."
+          content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+
+  /v1/split/{name}:
+    get:
+      operationId: split
+      summary: Get the share of mail for a name that each friend would take now
+      description: It sends no probe, and waits up to 2 s for the name to be looked up.
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: The shares.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Split" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: Describe the node's friends, routes, mail and store
+      responses:
+        "200":
+          description: The status.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/card:
+    get:
+      operationId: card
+      summary: Get the node's card
+      parameters:
+        - name: address
+          in: query
+          description: The HOST:PORT to put on the card. The default is the node's `listen`, if that names one host.
+          schema: { type: string }
+          example: 192.0.2.17:7117
+      responses:
+        "200":
+          description: The card.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Card" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/friends:
+    post:
+      operationId: addFriend
+      summary: Add a friend by its card, or update its address
+      description: The friend is saved in `voltmesh.toml`. The link comes up once the friend has added this node too.
+      requestBody:
+        required: true
+        description: Up to 64 KiB of text that holds one card. Line breaks and words around it do no harm.
+        content: { text/plain: { schema: { type: string } } }
+      responses:
+        "200":
+          description: The friend.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Friend" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409":
+          description: "`not_added`: the card is this node's own or another network's, the list is full, or it cannot be saved."
+          content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/reload:
+    post:
+      operationId: reload
+      summary: Read the friends from `voltmesh.toml` again
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409":
+          description: "`bad_settings`: the file has a mistake. The old friends stay."
+          content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/conversations:
+    get:
+      operationId: conversations
+      summary: Follow the conversations that the node keeps for its page
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: Entries, oldest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ConversationPage" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    put:
+      operationId: beginConversations
+      summary: Keep conversations, from the oldest message that is not acknowledged
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+    delete:
+      operationId: eraseConversations
+      summary: Erase the conversations, and stop keeping them
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+
+  /v1/conversations/{name}:
+    post:
+      operationId: say
+      summary: Send a message, and enter it in the conversations
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/deadline"
+        - $ref: "#/components/parameters/key"
+      requestBody: { $ref: "#/components/requestBodies/Message" }
+      responses:
+        "202": { $ref: "#/components/responses/Accepted" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409":
+          description: "`not_kept`: the node keeps no conversations. Nothing was sent."
+          content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Get the status as Prometheus text
+      responses:
+        "200":
+          description: Metrics named `voltmesh_*`, and the process's own.
+          content: { text/plain: { schema: { type: string } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /healthz:
+    get:
+      operationId: health
+      summary: Check that the API is up
+      description: The node may still be catching up.
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: The contents of `api.token` in the node's folder.
+
+  parameters:
+    name:
+      name: name
+      in: path
+      required: true
+      description: Up to 63 letters, digits and hyphens. Letter case and spaces around it do not matter.
+      schema: { type: string }
+      example: clinic-17
+    deadline:
+      name: deadline
+      in: query
+      description: How long the node keeps trying, from 1 s to 7 days.
+      schema: { type: string, default: 24h }
+      example: 10m
+    key:
+      name: Idempotency-Key
+      in: header
+      description: >
+        A repeat with the same key, name and body sends nothing new. The id is worked out from those three and the
+        node's secret key, so it is the same for every repeat, also after a crash or a lost disk.
+      schema: { type: string, maxLength: 255 }
+      example: order-41
+    after:
+      name: after
+      in: query
+      description: The cursor of an earlier answer to the same call. It is opaque.
+      schema: { type: string }
+      example: 3q2-7wAAAQA
+    wait:
+      name: wait
+      in: query
+      description: How long to wait, up to 5 minutes, for something to report. After that the answer is still 200.
+      schema: { type: string, default: 0s }
+      example: 30s
+
+  requestBodies:
+    Message:
+      description: Up to 64 KiB of any bytes. The content type is ignored.
+      content:
+        application/octet-stream:
+          schema: { type: string, format: binary }
+          example: need insulin
+
+  headers:
+    RetryAfter:
+      description: The seconds after which to try again.
+      required: true
+      schema: { type: integer, minimum: 1 }
+
+  responses:
+    Accepted:
+      description: The message is on disk.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+    Done:
+      description: It is done.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+    BadRequest:
+      description: >
+        `bad_request`: a bad name, duration, body or parameter. `bad_cursor`: the cursor is not one of this node's.
+        `key_reused`: the idempotency key was used for a different message.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Unauthorized:
+      description: "`unauthorized`: the token is missing or wrong."
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    TooLarge:
+      description: "`too_large`: the body is over the limit."
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Busy:
+      description: "`busy`: backpressure. The message was not taken."
+      headers: { Retry-After: { $ref: "#/components/headers/RetryAfter" } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Internal:
+      description: >
+        `result_unknown`: the node stopped, or its disk failed, in the middle of the call. Treat it like a broken
+        connection. `internal`: anything else.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Unavailable:
+      description: "`catching_up`, `stopping` or `too_many_connections`: the call was not begun."
+      headers: { Retry-After: { $ref: "#/components/headers/RetryAfter" } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    DiskFull:
+      description: "`disk_full`: the disk is full, failing or read-only. A message was not taken, and will not arrive."
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+
+  schemas:
+    Error:
+      type: object
+      required: [code, error]
+      properties:
+        code:
+          type: string
+          enum: [bad_request, bad_cursor, key_reused, unauthorized, no_such_id, no_such_call, wrong_method, bad_settings,
+            not_added, not_kept, too_large, busy, result_unknown, internal, catching_up, stopping, too_many_connections,
+            no_answer, disk_full]
+        error: { type: string, description: "The cause, for people." }
+    Done:
+      type: object
+      required: [ok]
+      properties:
+        ok: { type: boolean }
+    Accepted:
+      type: object
+      required: [id, copies]
+      properties:
+        id: { type: string, description: "Opaque, and unique in the network." }
+        copies: { type: integer, description: "The disks that hold it, the node's own included." }
+    State:
+      type: string
+      enum: [pending, delivered, failed]
+    Reason:
+      type: string
+      enum: ["", expired, unconfirmed, unknown]
+      description: >
+        Empty unless the state is `failed`. `expired`: it never arrived, and never will. `unconfirmed`: there was no
+        word by the deadline, and the outcome will change once more. `unknown`: the record of it is lost.
+    Outcome:
+      type: object
+      required: [id, to, state, reason]
+      properties:
+        id: { type: string }
+        to: { type: string }
+        state: { $ref: "#/components/schemas/State" }
+        reason: { $ref: "#/components/schemas/Reason" }
+    OutcomePage:
+      type: object
+      required: [outcomes, cursor]
+      properties:
+        outcomes: { type: array, items: { $ref: "#/components/schemas/Outcome" } }
+        cursor: { type: string }
+    Message:
+      type: object
+      required: [id, from, body, hops]
+      properties:
+        id: { type: string, description: The one that its sender was given. }
+        from: { type: string }
+        body: { type: string, format: byte }
+        hops: { type: integer }
+    InboxPage:
+      type: object
+      required: [messages, cursor]
+      properties:
+        messages: { type: array, items: { $ref: "#/components/schemas/Message" } }
+        cursor: { type: string, description: "To go on from, or to acknowledge." }
+    Route:
+      type: object
+      required: [path, hops, round_trip_ms]
+      properties:
+        path: { type: array, items: { type: string }, description: From the first friend on. It is cut short if it does not fit a packet. }
+        hops: { type: integer }
+        round_trip_ms: { type: number }
+    Split:
+      type: object
+      required: [shares]
+      properties:
+        shares: { type: array, items: { $ref: "#/components/schemas/Share" }, description: The largest first. None if no way is known. }
+    Share:
+      type: object
+      required: [friend, share]
+      properties:
+        friend: { type: string }
+        share: { type: number, minimum: 0, maximum: 1 }
+    Card:
+      type: object
+      required: [card, address]
+      properties:
+        card: { type: string, description: "One line, with no secret." }
+        address: { type: string, description: Empty if this node must do the dialling. }
+    Friend:
+      type: object
+      required: [name, address]
+      properties:
+        name: { type: string }
+        address: { type: string, description: Empty if the friend must do the dialling. }
+    Entry:
+      type: object
+      description: A message can be entered twice, and then has the same kind and id.
+      required: [kind]
+      properties:
+        kind:
+          type: string
+          enum: [received, sent, outcome, gap]
+          description: An `outcome` is the new state of a `sent` entry. At a `gap`, entries may be missing.
+        id: { type: string }
+        with: { type: string, description: The other node. }
+        body: { type: string, format: byte }
+        at: { type: string, format: date-time, description: By this node's clock. }
+        key: { type: string, description: A sent message's idempotency key. }
+        state: { $ref: "#/components/schemas/State" }
+        reason: { $ref: "#/components/schemas/Reason" }
+    ConversationPage:
+      type: object
+      required: [kept, afresh, entries, more, cursor, inbox_cursor, trouble]
+      properties:
+        kept: { type: boolean, description: The node keeps conversations. }
+        afresh: { type: boolean, description: "The entries begin at the oldest, so drop those of earlier answers." }
+        entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }
+        more: { type: boolean }
+        cursor: { type: string }
+        inbox_cursor: { type: string, description: How far the inbox has been copied. }
+        trouble: { type: string, description: "Why new entries cannot be saved, or empty." }
+    Status:
+      type: object
+      description: Counters start from zero each time the node starts.
+      required: [name, network, uptime_s, friends, mail, store, settled, landmark, landmarks, landmark_digest, anchors, fields,
+        routing_bytes, directory_bytes, queued_packets, forwarded, top_share_sum, adverts_sent, detours, stranded,
+        hop_limit_drops, overload_drops, bad_packets]
+      properties:
+        name: { type: string }
+        network: { type: string }
+        uptime_s: { type: number }
+        friends: { type: array, items: { $ref: "#/components/schemas/FriendStatus" } }
+        mail: { $ref: "#/components/schemas/MailStatus" }
+        store: { $ref: "#/components/schemas/StoreStatus" }
+        settled: { type: boolean, description: The node has nothing left to do to be reachable. }
+        landmark: { type: boolean }
+        landmarks: { type: integer }
+        landmark_digest: { type: string, description: The same on all nodes of a network that has settled. }
+        anchors: { type: array, items: { type: string } }
+        fields: { type: integer }
+        routing_bytes: { type: integer }
+        directory_bytes: { type: integer }
+        queued_packets: { type: integer }
+        forwarded: { type: integer, format: int64, description: Pieces of messages that were given a next hop. }
+        top_share_sum: { type: number, description: "Over those, the share of the current on the strongest link." }
+        adverts_sent: { type: integer, format: int64 }
+        detours: { type: integer, format: int64, description: Packets taken back from a silent link. }
+        stranded: { type: integer, format: int64, description: Packets given up because no route was left. }
+        hop_limit_drops: { type: integer, format: int64 }
+        overload_drops: { type: integer, format: int64, description: Pieces of messages discarded for lack of room. }
+        bad_packets: { type: integer, format: int64, description: "Malformed, forged, replayed or from strangers." }
+    FriendStatus:
+      type: object
+      required: [name, address, up, delay_ms, loss, length, queued, deaths]
+      properties:
+        name: { type: string }
+        address: { type: string, description: Empty until it is known. }
+        up: { type: boolean }
+        delay_ms: { type: number, description: One way. }
+        loss: { type: number, description: One way. }
+        length: { type: number, description: In nepers. }
+        queued: { type: integer }
+        deaths: { type: integer, format: int64, description: Times that the link left the circuit. }
+    MailStatus:
+      type: object
+      required: [caught_up, blind, keepers, covered, pending, unconfirmed, unread, kept_bytes, accepted, refused, received,
+        pieces, piece_copies, bad_datagrams]
+      properties:
+        caught_up: { type: boolean }
+        blind: { type: boolean, description: "Caught up, but without proof that its history is complete." }
+        keepers: { type: array, items: { type: string } }
+        covered: { type: boolean, description: The keepers have a copy of everything. }
+        pending: { type: integer, description: "Accepted, and neither delivered nor failed." }
+        unconfirmed: { type: integer }
+        unread: { type: integer, description: In the inbox and not acknowledged. }
+        kept_bytes: { type: integer, description: Held for friends. }
+        accepted: { type: integer, format: int64 }
+        refused: { type: integer, format: int64 }
+        received: { type: integer, format: int64 }
+        pieces: { type: integer, format: int64, description: Pieces of bodies that were sent at least once. }
+        piece_copies: { type: integer, format: int64, description: Times that those were sent. }
+        bad_datagrams: { type: integer, format: int64 }
+    StoreStatus:
+      type: object
+      required: [commits, failed_commits, error, damage]
+      properties:
+        commits: { type: integer, format: int64 }
+        failed_commits: { type: integer, format: int64 }
+        error: { type: string, description: "Why the latest commit failed, or empty if it did not." }
+        damage: { type: string, description: "What was found damaged at this start, or empty." }

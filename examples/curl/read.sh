@@ -1,0 +1,15 @@
+#!/bin/sh
+# Waits up to 30 s for mail, prints each message as a line of JSON, and then frees those that it printed.
+set -eu
+api=${VOLTMESH_API:-127.0.0.1:7118}
+token=$(cat "${VOLTMESH_DIR:-$HOME/.voltmesh}/api.token")
+
+call() {
+  curl --silent --show-error --fail --noproxy '*' --header @- "$@" <<END
+Authorization: Bearer $token
+END
+}
+
+page=$(call "http://$api/v1/inbox?wait=30s")
+printf %s "$page" | jq -c '.messages[] | {from, text: (.body | @base64d)}'
+call --data-raw "$(printf %s "$page" | jq -c '{cursor}')" "http://$api/v1/inbox/ack" >/dev/null

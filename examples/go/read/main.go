@@ -1,0 +1,41 @@
+// Read prints each message as it arrives, and then frees it.
+//
+//	go run ./examples/go/read DIR
+//
+// If it is stopped between the two, it prints that message again at its next start. To handle each exactly once, save
+// the cursor in the same transaction as your results, and start from that.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"time"
+
+	"harborline.example/voltmesh/client"
+)
+
+func main() {
+	if len(os.Args) != 2 {
+		log.Fatal("usage: read DIR")
+	}
+	node, err := client.Open(os.Args[1])
+	if err != nil {
+		log.Fatal(err)
+	}
+	for ctx, cursor := context.Background(), ""; ; {
+		page, err := node.Inbox(ctx, cursor, 30*time.Second)
+		if len(page.Messages) > 0 {
+			for _, message := range page.Messages {
+				fmt.Printf("%s: %q\n", message.From, message.Body)
+			}
+			cursor = page.Cursor
+			err = node.Ack(ctx, cursor)
+		}
+		if err != nil { // the node may be restarting, and the cursor stays good
+			log.Printf("%v; trying again", err)
+			time.Sleep(time.Second)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package api_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/daemon"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
+)
+
+const patience = 40 * time.Second
+
+// held is a transport whose every answer must keep to the contract.
+type held struct {
+	*api.Contract
+	http.RoundTripper
+}
+
+func (h held) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := h.RoundTripper.RoundTrip(request)
+	if err == nil {
+		h.Hold(request, response)
+	}
+	return response, err
+}
+
+func startNode(t *testing.T, contract *api.Contract, authority string, name identity.Name) (*client.Client, string) {
+	udp, err := net.ListenPacket("udp", "127.0.0.1:0")
+	api.Check(t, err)
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	api.Check(t, err)
+	dir, stopped := t.TempDir(), make(chan error, 1)
+	api.Enroll(t, authority, dir, name, udp.LocalAddr().String(), tcp.Addr().String())
+	api.Check(t, errors.Join(udp.Close(), tcp.Close()))
+	go func() { stopped <- daemon.Run(t.Context(), daemon.Options{Dir: dir, Log: io.Discard}) }()
+	t.Cleanup(func() { api.Check(t, <-stopped) })
+	c, err := client.Open(dir)
+	api.Check(t, err)
+	c.HTTP.Transport = held{contract, c.HTTP.Transport}
+	until(t, func(ctx context.Context) error { return c.Health(ctx) })
+	return c, dir
+}
+
+func until(t *testing.T, succeeds func(context.Context) error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	for err := succeeds(ctx); err != nil; err = succeeds(ctx) {
+		if time.Sleep(20 * time.Millisecond); ctx.Err() != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestRealNodesKeepToOpenAPI(t *testing.T) {
+	ctx, contract, authority := t.Context(), api.NewContract(t), t.TempDir()
+	home, dir := startNode(t, contract, authority, "home")
+	clinic, _ := startNode(t, contract, authority, "clinic")
+	expect := func(holds bool, got any, err error) {
+		t.Helper()
+		if !holds || err != nil {
+			t.Fatalf("got %+v, %v", got, err)
+		}
+	}
+	for from, to := range map[*client.Client]*client.Client{home: clinic, clinic: home} {
+		card, err := from.Card(ctx, "")
+		api.Check(t, err)
+		_, err = from.AddFriend(ctx, card.Card)
+		refusal, refused := errors.AsType[*client.Error](err)
+		expect(refused && refusal.Code == "not_added", err, nil)
+		friend, err := to.AddFriend(ctx, card.Card)
+		expect(friend.Address == card.Address, friend, err)
+	}
+	api.Check(t, errors.Join(home.Reload(ctx), home.KeepConversations(ctx, true)))
+
+	var id string
+	for _, send := range []func(context.Context, string, []byte, client.SendOptions) (client.Accepted, error){home.Send, home.Say} {
+		until(t, func(ctx context.Context) error {
+			accepted, err := send(ctx, "clinic", []byte("need insulin"), client.SendOptions{IdempotencyKey: "order-41"})
+			expect(id == "" || accepted.ID == id, accepted, nil)
+			id = accepted.ID
+			return err
+		})
+	}
+	outcome, err := home.Sent(ctx, id, patience)
+	expect(outcome.State == client.Delivered, outcome, err)
+	outcomes, err := home.Outcomes(ctx, "", patience)
+	expect(len(outcomes.Outcomes) == 1, outcomes, err)
+	inbox, err := clinic.Inbox(ctx, "", patience)
+	expect(len(inbox.Messages) == 1 && inbox.Messages[0].ID == id, inbox, err)
+	api.Check(t, clinic.Ack(ctx, inbox.Cursor))
+	route, err := home.Trace(ctx, "clinic")
+	expect(route.Hops == 1, route, err)
+	split, err := home.Split(ctx, "clinic")
+	expect(len(split.Shares) == 1 && split.Shares[0] == client.Share{Friend: "clinic", Share: 1}, split, err)
+	status, err := home.Status(ctx)
+	expect(len(status.Friends) == 1, status, err)
+	page, err := home.Conversations(ctx, "", 0)
+	expect(len(page.Entries) > 0 && page.Entries[0].ID == id, page, err)
+	api.Check(t, home.KeepConversations(ctx, false))
+
+	address, token, err := folder.Access(dir)
+	api.Check(t, err)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
+	api.Check(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := home.HTTP.Do(request)
+	api.Check(t, err)
+	response.Body.Close()
+
+	if unseen := contract.Unseen("2"); len(unseen) > 0 {
+		t.Errorf("no real node gave %q", unseen)
+	}
+}

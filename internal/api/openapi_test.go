@@ -1,0 +1,217 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/conversation"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+func TestOpenAPIHasEveryRouteAndParameter(t *testing.T) {
+	served, described := map[string][]string{}, map[string][]string{}
+	for _, r := range new(server).routes() {
+		served[r.method+" "+strings.ReplaceAll(r.pattern, "...", "")] = slices.Sorted(slices.Values(r.parameters))
+	}
+	for path, item := range NewContract(t).Paths.Map() {
+		for method, operation := range item.Operations() {
+			var query []string
+			for _, p := range operation.Parameters {
+				if p.Value.In == openapi3.ParameterInQuery {
+					query = append(query, p.Value.Name)
+				}
+			}
+			described[method+" "+path] = slices.Sorted(slices.Values(query))
+		}
+	}
+	if !reflect.DeepEqual(served, described) {
+		t.Errorf("the server has\n%v\nand the document\n%v", served, described)
+	}
+}
+
+// TestOpenAPIHasEveryField covers the fields that an answer may leave out, which a validator cannot miss.
+func TestOpenAPIHasEveryField(t *testing.T) {
+	schemas := NewContract(t).Components.Schemas
+	for _, value := range []any{client.Entry{}, client.Outcome{}, client.Message{}, client.Error{}} {
+		var fields []string
+		kind := reflect.TypeOf(value)
+		for field := range kind.Fields() {
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "-" {
+				fields = append(fields, name)
+			}
+		}
+		slices.Sort(fields)
+		if described := slices.Sorted(maps.Keys(schemas[kind.Name()].Value.Properties)); !slices.Equal(fields, described) {
+			t.Errorf("%s has %v, and the document %v", kind, fields, described)
+		}
+	}
+}
+
+// failing is a node whose every call fails with one cause, or none does.
+type failing struct{ *fake }
+
+func (f failing) Sent(id string) (mail.Outcome, error) {
+	return mail.Outcome{ID: id, To: "b", State: mail.Delivered}, f.err
+}
+func (f failing) Outcomes(string, int) ([]mail.Outcome, string, error) {
+	return []mail.Outcome{{State: mail.Failed, Reason: mail.Unconfirmed}}, "c", f.err
+}
+func (f failing) Inbox(string, int) ([]mail.Message, string, error) {
+	return []mail.Message{{}}, "c", f.err
+}
+func (f failing) Trace(context.Context, identity.Name) (node.Route, error) {
+	return node.Route{}, f.err
+}
+func (f failing) Status() (Status, error) { return f.status, f.err }
+func (f failing) Ack(string) error        { return f.err }
+func (f failing) Reload() error           { return f.err }
+
+var (
+	errSurprise = errors.New("surprise")
+	ofAnyCall   = []error{ErrStopping, context.Canceled, errSurprise}
+	ofMail      = append([]error{mail.ErrCatchingUp}, ofAnyCall...)
+	ofAnOffer   = append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrBadOffer, mail.ErrKeyReused}, ofMail...)
+
+	// causesOf lists what a node can answer besides ofAnyCall.
+	causesOf = map[string][]error{
+		"send":     ofAnOffer,
+		"say":      ofAnOffer,
+		"sent":     append([]error{mail.ErrNoSuchID}, ofMail...),
+		"outcomes": append([]error{mail.ErrBadCursor}, ofMail...),
+		"inbox":    append([]error{mail.ErrBadCursor}, ofMail...),
+		"ack":      append([]error{mail.ErrBadCursor, mail.ErrDiskFull}, ofMail...),
+	}
+)
+
+// example makes a request of an operation's examples.
+func example(t *testing.T, method, path string, operation *openapi3.Operation, card string) *http.Request {
+	query, header, body := url.Values{}, http.Header{"Authorization": {"Bearer " + token}}, ""
+	for _, p := range operation.Parameters {
+		switch name, value := p.Value.Name, fmt.Sprint(p.Value.Example); p.Value.In {
+		case openapi3.ParameterInPath:
+			path = strings.Replace(path, "{"+name+"}", value, 1)
+		case openapi3.ParameterInQuery:
+			query.Set(name, value)
+		default:
+			header.Set(name, value)
+		}
+	}
+	if operation.RequestBody != nil {
+		for contentType, content := range operation.RequestBody.Value.Content {
+			header.Set("Content-Type", contentType)
+			switch value := content.Example.(type) {
+			case nil:
+				body = card
+			case string:
+				body = value
+			default:
+				text, _ := json.Marshal(value)
+				body = string(text)
+			}
+		}
+	}
+	request := httptest.NewRequestWithContext(t.Context(), method, path+"?"+query.Encode(), strings.NewReader(body))
+	request.Header = header
+	return request
+}
+
+// Enroll makes a node's folder, and returns its card. The authority's folder is made at the first call.
+func Enroll(t *testing.T, authority, dir string, name identity.Name, listen, api string) identity.Card {
+	if entries, _ := os.ReadDir(authority); len(entries) == 0 {
+		_, err := folder.CreateNetwork(authority, "harborline")
+		Check(t, err)
+	}
+	request, err := folder.Init(dir, name, listen, api)
+	Check(t, err)
+	membership, err := folder.Enroll(authority, request)
+	Check(t, err)
+	Check(t, folder.Join(dir, membership))
+	return identity.Card{Membership: membership, Address: listen}
+}
+
+func Check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// TestOpenAPIHasEveryAnswer tries each operation in every way that it can go. All answers must be in the document,
+// and all that are in the document must be given.
+func TestOpenAPIHasEveryAnswer(t *testing.T) {
+	contract, codes := NewContract(t), map[any]bool{}
+	card := Enroll(t, t.TempDir(), t.TempDir(), "clinic-17", "", "").String()
+	noteCode := func(response *http.Response) {
+		var refusal client.Error
+		if json.NewDecoder(response.Body).Decode(&refusal); refusal.Code != "" {
+			codes[refusal.Code] = true
+		}
+	}
+	for path, item := range contract.Paths.Map() {
+		for method, operation := range item.Operations() {
+			try := func(change func(f *fake, r *http.Request, dir string)) int {
+				f, dir, w, request := newFake(), t.TempDir(), httptest.NewRecorder(), example(t, method, path, operation, card)
+				fill(reflect.ValueOf(&f.status).Elem())
+				f.book = conversation.Open(dir, failing{f})
+				Check(t, f.book.Begin())
+				change(f, request, dir)
+				NewServer(t.Context(), failing{f}, token, nil).Handler.ServeHTTP(w, request)
+				response := w.Result()
+				contract.Hold(request, response)
+				noteCode(response)
+				return w.Code
+			}
+			if status := try(func(_ *fake, r *http.Request, _ string) {
+				Check(t, openapi3filter.ValidateRequest(t.Context(), contract.input(r)))
+			}); status/100 != 2 {
+				t.Errorf("the example of %s got %d", operation.OperationID, status)
+			}
+			try(func(_ *fake, r *http.Request, _ string) { r.Header.Del("Authorization") })
+			try(func(_ *fake, r *http.Request, _ string) { r.URL.RawQuery += "&misspelt=1" })
+			try(func(_ *fake, r *http.Request, _ string) { r.ContentLength = 1 << 20 })
+			try(func(f *fake, _ *http.Request, _ string) { Check(t, f.book.Erase()) })
+			try(func(_ *fake, _ *http.Request, dir string) { Check(t, os.RemoveAll(dir)) })
+			try(func(f *fake, _ *http.Request, dir string) { Check(t, errors.Join(f.book.Erase(), os.RemoveAll(dir))) })
+			for _, cause := range slices.Concat(ofAnyCall, causesOf[operation.OperationID]) {
+				try(func(f *fake, _ *http.Request, _ string) { f.err = cause })
+			}
+
+			near, far := net.Pipe()
+			go turnAway(far)
+			request := example(t, method, path, operation, card)
+			response, err := http.ReadResponse(bufio.NewReader(near), request)
+			Check(t, err)
+			contract.Hold(request, response)
+			noteCode(response)
+		}
+	}
+	if unseen := contract.Unseen(""); len(unseen) > 0 {
+		t.Errorf("the server never gave %q", unseen)
+	}
+	noteCode(record(newFake(), http.MethodGet, "/v2", "right", nil).Result())
+	noteCode(record(newFake(), http.MethodPut, "/v1/status", "right", nil).Result())
+	described := contract.Components.Schemas["Error"].Value.Properties["code"].Value.Enum
+	if len(codes) != len(described) || slices.ContainsFunc(described, func(code any) bool { return !codes[code] }) {
+		t.Errorf("the server gave the codes %v, and the document has %v", codes, described)
+	}
+}
