@@ -24,8 +24,9 @@ type Entry struct {
 	ID     string    `json:"id,omitempty"`
 	With   string    `json:"with,omitempty"` // the other node
 	Body   []byte    `json:"body,omitempty"`
-	At     time.Time `json:"at,omitzero"`   // by this node's clock; zero for mail from before it kept conversations
-	Key    string    `json:"key,omitempty"` // a sent message's idempotency key
+	At     time.Time `json:"at,omitzero"`      // by this node's clock; zero for mail from before it kept conversations
+	Key    string    `json:"key,omitempty"`    // a sent message's idempotency key
+	Urgent bool      `json:"urgent,omitempty"` // it was sent as urgent
 	State  State     `json:"state,omitempty"`
 	Reason Reason    `json:"reason,omitempty"`
 }

@@ -24,6 +24,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/deadline"
+        - $ref: "#/components/parameters/urgent"
         - $ref: "#/components/parameters/key"
       requestBody: { $ref: "#/components/requestBodies/Message" }
       responses:
@@ -254,6 +255,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/deadline"
+        - $ref: "#/components/parameters/urgent"
         - $ref: "#/components/parameters/key"
       requestBody: { $ref: "#/components/requestBodies/Message" }
       responses:
@@ -312,6 +314,14 @@ components:
       description: How long the node keeps trying, from 1 s to 7 days.
       schema: { type: string, default: 24h }
       example: 10m
+    urgent:
+      name: urgent
+      in: query
+      description: >
+        Go ahead of ordinary mail, though never of this node's earlier mail to that name. A node may send 128 urgent
+        pieces of 808 bytes at once, and then 2 a second. Past that it answers 429.
+      schema: { type: boolean, default: false }
+      example: true
     key:
       name: Idempotency-Key
       in: header
@@ -485,6 +495,7 @@ components:
         body: { type: string, format: byte }
         at: { type: string, format: date-time, description: By this node's clock. }
         key: { type: string, description: A sent message's idempotency key. }
+        urgent: { type: boolean, description: It was sent as urgent. }
         state: { $ref: "#/components/schemas/State" }
         reason: { $ref: "#/components/schemas/Reason" }
     ConversationPage:

@@ -49,6 +49,8 @@ func TestPageInABrowser(t *testing.T) {
 	}
 	setting, err := json.Marshal(map[string]any{"program": binary, "chromium": chromium, "dirs": dirs})
 	check(t, err)
+	_, err = os.ReadDir(filepath.Join(pageDir, "browser")) // so that go test does not answer from its cache after an edit there
+	check(t, err)
 	cmd := exec.CommandContext(t.Context(), node, "--test", "--test-reporter=spec", filepath.Join(pageDir, "browser/page.test.js"))
 	cmd.Env = append(os.Environ(), "VOLTMESH_RIG="+string(setting))
 	out, err := cmd.CombinedOutput()

@@ -51,7 +51,7 @@ func (s *server) outcomes(r *http.Request) (any, error) {
 func (s *server) inbox(r *http.Request) (any, error) {
 	var page client.InboxPage
 	err := poll(r, s.backend.InboxGrowth, func() (bool, error) {
-		messages, cursor, err := s.backend.Inbox(r.Form.Get("after"), inboxPage)
+		messages, cursor, err := s.backend.Conversations().Inbox(r.Form.Get("after"), inboxPage)
 		page = client.InboxPage{Messages: convert(messages, messageJSON), Cursor: cursor}
 		return len(messages) > 0, err
 	})

@@ -2,7 +2,7 @@
 // page. The mailbox forgets both, and a browser would keep them for only one device.
 //
 // A Book never acknowledges mail of its own accord, so a program that reads the inbox misses nothing. And it copies
-// before it passes on a program's acknowledgement, so the page misses nothing either.
+// mail before a program can read or acknowledge it, so the page misses nothing either.
 package conversation
 
 import (
@@ -157,7 +157,9 @@ func (b *Book) Say(offer mail.Offer) (accepted mail.Accepted, err error) {
 	if open >= maxOpen {
 		return accepted, &mail.Busy{Cause: fmt.Sprintf("%d messages from the page are still waiting", open), RetryAfter: 10 * time.Second}
 	}
-	entry := client.Entry{Kind: client.EntrySent, With: string(offer.To), Body: offer.Body, At: now(), Key: offer.IdempotencyKey}
+	entry := client.Entry{
+		Kind: client.EntrySent, With: string(offer.To), Body: offer.Body, At: now(), Key: offer.IdempotencyKey, Urgent: offer.Urgent,
+	}
 	if accepted, err = b.mailbox.Send(offer); err != nil {
 		return accepted, err
 	}

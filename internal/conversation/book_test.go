@@ -158,6 +158,16 @@ func TestAnAcknowledgementWaitsForTheCopy(t *testing.T) {
 	}
 }
 
+func TestMailIsCopiedBeforeAProgramSeesIt(t *testing.T) {
+	b, f := newBook(t)
+	check(t, b.Begin())
+	f.arrive("a")
+	if messages, _, err := b.Inbox("", 1); len(messages) != 1 || err != nil {
+		t.Errorf("got %v, %v", messages, err)
+	}
+	expect(t, b.reopen(), "received a")
+}
+
 func TestAFailedWriteIsOwnedUpTo(t *testing.T) {
 	b, f := newBook(t)
 	check(t, b.Begin())

@@ -42,6 +42,16 @@ func (b *Book) Follow(ctx context.Context) {
 	}
 }
 
+// Inbox passes on a read, and first copies what that shows. To copy it at its acknowledgement could be too late: after a
+// crash, the mailbox may hide its mail for a while and still take acknowledgements.
+func (b *Book) Inbox(after string, limit int) ([]mail.Message, string, error) {
+	messages, cursor, err := b.mailbox.Inbox(after, limit)
+	if len(messages) > 0 {
+		b.copyInbox() // Ack tries again, and answers for a failure
+	}
+	return messages, cursor, err
+}
+
 // Ack passes on an acknowledgement once the mail that it frees is copied. A book that cannot be written does not
 // hold up the inbox's reader, and owns up to a gap.
 func (b *Book) Ack(cursor string) error {

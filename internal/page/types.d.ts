@@ -7,6 +7,7 @@ export interface Entry {
   body?: string;
   at?: string;
   key?: string;
+  urgent?: boolean;
   state?: "delivered" | "failed";
   reason?: "expired" | "unconfirmed" | "unknown";
 }

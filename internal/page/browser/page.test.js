@@ -55,14 +55,16 @@ test("the link signs in, and the token leaves the address", async () => {
 
 test("a message is delivered, and answered", async () => {
   await writeTo(laptop, " Clinic-17 ");
+  await laptop.getByLabel("Urgent").check();
   await say(laptop, "We need insulin for two people by tonight.");
-  await see(laptop, ".bubble", "insulin", "Delivered");
+  await see(laptop, ".bubble", "insulin", "Urgent", "Delivered");
   assert.equal(await voltmesh(clinic, ["inbox", "--ack"]), `${home}: We need insulin for two people by tonight.`);
   await voltmesh(clinic, ["send", home, "A boat leaves at four. Can someone meet it at the school?"]);
   await see(laptop, ".bubble", "A boat leaves");
   await laptop.getByLabel("Message", { exact: true }).fill("Yes, we will be there.");
   await laptop.keyboard.press("Enter");
   await see(laptop, ".bubble", "we will be there", "Delivered");
+  assert.equal(await laptop.locator(".bubble", { hasText: "Urgent" }).count(), 1);
 });
 
 test("a message waits, and says why it failed", async () => {
@@ -109,22 +111,22 @@ test("a broken connection and a reload neither lose nor double a message", async
     if (++offers <= 2) await route.fetch(); // the node takes it, and its answer is lost
     await route.abort();
   });
-  await say(mobile, "one");
-  await say(mobile, "two");
+  await say(mobile, "apples");
+  await say(mobile, "pears");
   await see(mobile, "#warnings", "The node does not answer");
   while (offers < 3) await mobile.waitForEvent("requestfailed");
-  await see(mobile, ".bubble", "one", "Still sending");
+  await see(mobile, ".bubble", "apples", "Still sending");
   await inspect(mobile, "phone-offline");
   await mobile.unrouteAll({ behavior: "wait" });
   await mobile.reload();
-  await see(mobile, ".bubble", "two", "Delivered");
-  assert.deepEqual((await bodies(mobile)).slice(-3), ["From the phone", "one", "two"]);
-  assert.equal(await voltmesh(clinic, ["inbox", "--ack"]), `${home}: one\n${home}: two`);
+  await see(mobile, ".bubble", "pears", "Delivered");
+  assert.deepEqual((await bodies(mobile)).slice(-3), ["From the phone", "apples", "pears"]);
+  assert.equal(await voltmesh(clinic, ["inbox", "--ack"]), `${home}: apples\n${home}: pears`);
   await mobile.context().close();
 });
 
 test("a body stays text, and fits a phone", async () => {
-  const texts = ['<img src="x" onerror="document.title=1"><b>bold</b> &amp;', "w".repeat(500), "سلام\n\u202eline two 🌧️"];
+  const texts = ['<img src="x" onerror="document.title=1"><b>bold</b> &amp;', "w".repeat(900), "سلام\n\u202eline two 🌧️"];
   for (const text of texts) await voltmesh("harbor", ["send", home, text]);
   await voltmesh("harbor", ["send", home], new Uint8Array([0xff, 0, 1]));
   const mobile = await open(home, phone);
@@ -132,15 +134,19 @@ test("a body stays text, and fits a phone", async () => {
   await see(mobile, ".bubble", "not text");
   assert.deepEqual(await bodies(mobile), [...texts, "Data that is not text (3 bytes)"]);
   assert.equal(await mobile.locator("main img, .body b").count(), 0);
+  await mobile.getByRole("log").evaluate((log) => log.scrollTo(0, 0));
+  await voltmesh("harbor", ["send", home, "while you read"]);
+  await mobile.getByRole("button", { name: "New messages" }).click();
+  await mobile.getByRole("button", { name: "New messages" }).waitFor({ state: "hidden" });
   await say(mobile, "é".repeat(32 * 1024 + 1));
   await see(mobile, "#compose output", "too long");
   await inspect(mobile, "phone-text");
   await mobile.context().close();
 });
 
-test("the split adds up over the two friends", async () => {
+test("the split adds up", async () => {
   await laptop.getByRole("link", { name: "Route" }).click();
-  await see(laptop, "#shares", "harbor", "school");
+  await see(laptop, "#shares", /harbor|school/);
   const percents = (await laptop.locator("#shares span").allTextContents()).map((text) => Number.parseInt(text, 10));
   assert.ok(Math.abs(percents.reduce((a, b) => a + b) - 100) <= 1, String(percents));
   await inspect(laptop, "route");

@@ -39,7 +39,11 @@ export function update(parent, ...children) {
   for (const [i, child] of children.entries()) {
     const node = typeof child === "string" ? new Text(child) : child;
     if (!old[i]) parent.append(node);
-    else if (!old[i].isEqualNode(node)) old[i].replaceWith(node);
+    else if (!old[i].isEqualNode(node)) {
+      const focused = old[i].contains(document.activeElement);
+      old[i].replaceWith(node);
+      if (focused && node instanceof Element) /** @type {HTMLElement | null} */ (node.querySelector("a, button"))?.focus();
+    }
   }
   for (const extra of old.slice(children.length)) extra.remove();
 }

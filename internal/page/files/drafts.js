@@ -12,6 +12,7 @@ const retrySeconds = 2;
  * @property {string} key its idempotency key, which sorts by age
  * @property {string} to
  * @property {string} text
+ * @property {boolean} urgent
  * @property {number} until its deadline, in milliseconds by this device's clock
  * @property {string} [trouble] why the latest offer failed
  * @property {boolean} [stopped] it is offered no more
@@ -39,11 +40,12 @@ export const forget = (key) => localStorage.removeItem(`draft ${key}`);
  * @param {string} to
  * @param {string} text
  * @param {number} seconds until the deadline
+ * @param {boolean} urgent
  */
-export function send(to, text, seconds) {
+export function send(to, text, seconds, urgent) {
   if (new Blob([text]).size > maxBody) throw new Error("the message is too long: the limit is 64 KiB");
   const key = `page-${Date.now()}-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`;
-  save({ key, to, text, until: Date.now() + 1000 * seconds });
+  save({ key, to, text, urgent, until: Date.now() + 1000 * seconds });
   offerDrafts();
 }
 
@@ -71,7 +73,7 @@ async function offer(draft) {
   const seconds = Math.floor((draft.until - Date.now()) / 1000);
   if (seconds < 1) return save({ ...draft, stopped: true, trouble: "The node did not confirm it in time." });
   try {
-    const path = `conversations/${draft.to}?deadline=${Math.min(seconds, 7 * 86400)}s`;
+    const path = `conversations/${draft.to}?deadline=${Math.min(seconds, 7 * 86400)}s&urgent=${draft.urgent}`;
     await call("POST", path, { body: draft.text, headers: { "Idempotency-Key": draft.key } });
     forget(draft.key);
     draftEvents.dispatchEvent(new Event("change"));

@@ -42,6 +42,7 @@ async function followStatus() {
       update(part("names"), ...[...names].map((value) => make("option", { value })));
       if (place().tab === "friends") await refreshRoute();
     } catch (error) {
+      update(part("summary"), "No word from the node");
       warn("status", `${explain(error)} Trying again…`);
     }
   }

@@ -8,6 +8,7 @@ import { count, find, make, onSubmit, part, update } from "./dom.js";
 import { draftEvents, drafts, forget, send } from "./drafts.js";
 
 const shownAtOnce = 100;
+const scroller = part("scroller");
 const text = find("text", HTMLTextAreaElement);
 /** @type {Map<string, string>} what was typed in the conversations that are not open */
 const typed = new Map();
@@ -65,7 +66,7 @@ function bubble(mine, body, time, state) {
 /** @param {Entry} message */
 function messageBubble(message) {
   const mine = message.kind === "sent";
-  return bubble(mine, bodyOf(message), timeOf(message), mine ? describe(message) : undefined);
+  return bubble(mine, bodyOf(message), `${timeOf(message)}${message.urgent ? " · Urgent" : ""}`, mine ? describe(message) : undefined);
 }
 
 /** @param {Draft} draft */
@@ -84,17 +85,20 @@ function draftBubble({ key, text, trouble, stopped }) {
   return item;
 }
 
+const scrolledToEnd = () => scroller.scrollHeight - scroller.scrollTop - scroller.clientHeight < 80;
+const scrollToEnd = () => scroller.scrollTo(0, scroller.scrollHeight);
+
 function showThread() {
   const thread = book.threads.get(peer) ?? [];
-  const scroller = part("scroller");
-  const atEnd = first === undefined || scroller.scrollHeight - scroller.scrollTop - scroller.clientHeight < 80;
+  const atEnd = first === undefined || scrolledToEnd();
   if (first === undefined || first >= thread.length) first = Math.max(0, thread.length - Math.max(shownAtOnce, unread(peer)));
   part("earlier").hidden = first === 0;
   const unsent = drafts().filter(({ to }) => to === peer);
   update(part("bubbles"), ...thread.slice(first).map(messageBubble), ...unsent.map(draftBubble));
   if (!book.loaded) first = undefined; // the thread is not all here yet
-  if (atEnd) scroller.scrollTop = scroller.scrollHeight;
-  if (!document.hidden && book.loaded) markSeen(peer);
+  if (atEnd) scrollToEnd();
+  if (atEnd && !document.hidden && book.loaded) markSeen(peer);
+  part("newer").hidden = atEnd || unread(peer) === 0;
 }
 
 /** @param {string} name */
@@ -152,10 +156,11 @@ onSubmit("new", () => {
 });
 
 onSubmit("compose", () => {
-  send(peer, text.value, Number(find("deadline", HTMLSelectElement).value));
-  text.value = "";
+  const urgent = find("urgent", HTMLInputElement);
+  send(peer, text.value, Number(find("deadline", HTMLSelectElement).value), urgent.checked);
+  [text.value, urgent.checked] = ["", false];
   text.focus();
-  part("scroller").scrollTop = part("scroller").scrollHeight;
+  scrollToEnd();
 });
 
 // On a phone, Enter starts a new line, because there is no Shift-Enter.
@@ -166,8 +171,13 @@ text.addEventListener("keydown", (event) => {
   }
 });
 
+// What arrives while an older part of the conversation is being read stays new until it is scrolled to.
+part("newer").addEventListener("click", scrollToEnd);
+scroller.addEventListener("scroll", () => {
+  if (!part("newer").hidden && scrolledToEnd()) showMessages(peer);
+});
+
 part("earlier").addEventListener("click", () => {
-  const scroller = part("scroller");
   const below = scroller.scrollHeight - scroller.scrollTop;
   first = Math.max(0, (first ?? 0) - shownAtOnce);
   showThread();
