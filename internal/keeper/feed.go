@@ -77,12 +77,14 @@ func (s *Store) runFeed(now time.Duration, f *friend) {
 	s.sendFrames(now, f)
 }
 
-// pack makes the next parcel. It has every change that the keeper lacks, so it never splits a batch.
+// pack makes the next parcel. It never splits a batch.
 func (s *Store) pack(fd *feed) ([]byte, post.Class) {
 	p := parcel{from: fd.at, ticket: s.log.head, begins: !fd.begun}
-	changed := s.log.keysAfter(fd.through)
-	if fd.whole && fd.through >= s.started {
+	var changed []string
+	if fd.whole && fd.through >= s.started && s.log.bytes > fullParcel {
 		p.ticket, changed = s.log.firstPart(fd.through)
+	} else {
+		changed = s.log.keysAfter(fd.through)
 	}
 	for _, key := range changed {
 		p.records = append(p.records, s.sealer.seal(key, s.disk.Get(key)))
@@ -110,8 +112,8 @@ func (s *Store) pack(fd *feed) ([]byte, post.Class) {
 	return p.encode(), class
 }
 
-// firstPart returns the keys that changed after a ticket, up to a later one. It stops on either side of a large batch,
-// so that no change waits for a large one that came after it. Only the latest values can be read, so it never stops
+// firstPart returns the keys that changed after a ticket, up to a later one. It stops before a large batch, so
+// that no change waits for a large one that came after it. Only the latest values can be read, so it never stops
 // between two changes to one key.
 func (l *changeLog) firstPart(after Ticket) (through Ticket, keys []string) {
 	last, sizes := map[string]Ticket{}, map[Ticket]int{}
@@ -124,7 +126,7 @@ func (l *changeLog) firstPart(after Ticket) (through Ticket, keys []string) {
 		if e.ticket <= after {
 			continue
 		}
-		if needed != 0 && e.ticket > needed && taken+sizes[e.ticket] > largeBatch && sizes[e.ticket] > largeBatch/4 {
+		if needed != 0 && e.ticket > needed && taken+sizes[e.ticket] > fullParcel && sizes[e.ticket] > largeBatch {
 			through = needed
 			break
 		}

@@ -31,7 +31,8 @@ const (
 	framesPerAck   = 4
 	minCopyStep    = 2 << 10 // of old facts in one parcel; new changes wait behind it
 	maxCopyStep    = 64 << 10
-	largeBatch     = 16 << 10
+	fullParcel     = 16 << 10 // no large batch is added beyond this
+	largeBatch     = 4 << 10
 	pageSize       = 16 << 10
 	pageScan       = 4096      // records looked at for one page
 	maxIdleLog     = 256 << 10 // of changes remembered for a keeper that may come back

@@ -15,7 +15,6 @@ import (
 type landing struct {
 	stream    bootID
 	congested bool
-	behind    bool // the keepers are, so letters count against the window until their receipts
 	stamp     stamp
 	next      uint64 // the letters before it have landed
 	partial   uint64
@@ -23,7 +22,7 @@ type landing struct {
 }
 
 func (g landing) encode() []byte {
-	b := g.stream.append(appendFlags(append(make([]byte, 0, 24), kindLanding), g.congested, g.behind))
+	b := g.stream.append(appendFlags(append(make([]byte, 0, 24), kindLanding), g.congested))
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, uint16(g.stamp)), g.next)
 	return binary.AppendUvarint(binary.AppendUvarint(b, g.partial), uint64(g.have))
 }
@@ -33,17 +32,19 @@ func decodeLanding(b []byte) (g landing, err error) {
 	if r.Byte() != kindLanding {
 		r.Fail()
 	}
-	readFlags(r, &g.congested, &g.behind)
+	readFlags(r, &g.congested)
 	g.stream, g.stamp, g.next, g.partial, g.have = readBoot(r), stamp(r.Uint16()), readNumber(r), readNumber(r), r.Int(maxPieces)
 	return g, r.Close()
 }
 
-// sendLanding sends one for a receipt that is about to wait, unless the wait should be short.
+// sendLanding sends one for a receipt that is about to wait, if the wait looks long or would hold up the rest of
+// a letter. If the keepers are far behind, senders have to wait for them.
 func (b *Box) sendLanding(now time.Duration, to identity.Name, c *receipt) {
 	backlog := b.store.Backlog()
 	slow := backlog >= landingBacklog || len(b.kept) > 0 && now-b.kept[0].since >= slowKeeping
-	if slow && to != b.name && c.owned && !c.fenced && !c.full && c.current == c.stream {
-		g := landing{c.stream, c.congested, backlog >= choreBacklog, c.stamp, c.progress.next, c.partial, c.have}
+	midway := c.have > 0 && b.store.Kept() < b.store.Ticket()
+	if (slow || midway) && backlog < offerBacklog && to != b.name && c.owned && !c.fenced && !c.full && c.current == c.stream {
+		g := landing{c.stream, c.congested, c.stamp, c.progress.next, c.partial, c.have}
 		b.office.Send(now, to, post.Signal, g.encode())
 	}
 }
@@ -53,7 +54,6 @@ type landings struct {
 	landedTo uint64
 	landedAt time.Duration // for the landing that last raised that
 	toldAt   time.Duration // for the newest; 0 if there was none
-	behind   bool
 }
 
 // sentAt is when a request with that stamp left. Equal stamps give equal times.
@@ -98,9 +98,8 @@ func (b *Box) onLanding(now time.Duration, from identity.Name, g landing) {
 	}
 	s.landedTo = next
 	pieces += s.notePartial(g.partial, g.have, at == s.toldAt)
-	if s.toldAt, s.behind, p.heard = at, g.behind, true; !g.behind {
-		p.measure(age)
-	}
+	s.toldAt, p.heard = at, true
+	p.measure(age)
 	if p.steer(now, pieces, g.congested); pieces > 0 {
 		p.flowedAt = now
 		b.steerCrowd(now, p, age, g.congested)

@@ -111,9 +111,7 @@ func (b *Box) sendPieces(now time.Duration, s *stream) {
 		}
 		count, have := pieceCount(l.size), 0
 		if l.landed() {
-			if after = l.number; s.behind {
-				room -= count
-			}
+			after = l.number
 			continue
 		}
 		if l.number == s.partial {

@@ -31,7 +31,7 @@ func (b *Box) onReceipt(now time.Duration, from identity.Name, c *receipt) {
 	if p.heard, p.located = true, true; fresh {
 		p.era, p.echoedAt = c.era, max(p.echoedAt, now-age)
 	}
-	if fresh && (!told || s.behind) {
+	if fresh && !told {
 		p.measure(age)
 	}
 	head := p.head()

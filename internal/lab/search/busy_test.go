@@ -70,14 +70,33 @@ func busyCoast(seed uint64, perSecond float64, sends bool) (s *scenario.Scenario
 	return s, busy, nil
 }
 
+// estrange leaves none of a node's friends linked to another.
+func estrange(s *scenario.Scenario, node int) {
+	friends := s.Edges()[node]
+	isFriend := func(v int) bool {
+		return slices.ContainsFunc(friends, func(e scenario.Edge) bool { return e.Friend == v })
+	}
+	for i, l := range s.Links {
+		if isFriend(l.A) && isFriend(l.B) {
+			s.Links[i].Loss = 1
+		}
+	}
+}
+
+// All of its mail goes to two keepers, and is more than one of its slow links can carry.
 func TestABusyNameOnSlowLinksResumesInTime(t *testing.T) {
-	for name, sends := range map[string]bool{"it takes": false} {
+	for name, c := range map[string]struct{ sends, estranged bool }{
+		"it takes": {}, "no friends in common": {estranged: true}, "it sends": {sends: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const seed = 3
-			s, _, err := busyCoast(seed, 32, sends)
+			s, busy, err := busyCoast(seed, 32, c.sends)
 			if err != nil {
 				t.Fatal(err)
+			}
+			if c.estranged {
+				estrange(s, busy)
 			}
 			h, err := sim.Run(s, sim.Options{Seed: seed, Workers: 1})
 			if err != nil {
