@@ -84,22 +84,78 @@ Letting offers wait for 2 s brought that to 0 and 1.
 ## Costs and loose ends
 
 - A message causes four rounds with keepers (accept, take, settle, acknowledge), each with two friends. The last two could
-  be delayed and batched.
+  be delayed and batched, but a client that acknowledges before it reads on would then wait that long for each message.
 - A new keeper needs the whole copy: over half an hour for 64 MiB at 250 kbit/s. A wiped node that cannot fetch its copy
   within 20 s starts blind, and merges the rest as it comes.
 - A wiped node fetches from both keepers in full.
 
-## The slower keeper limits a busy node (open)
+## The slower keeper limited a busy node
 
-The second promise check found 129 messages to one busy name up to 58 s late. That name was offered 5% of its links' rate: 3,096
-messages and 1.9 MB in 98 s, over nine links of 250 kbit/s and one of 1,000. All of it must go out again to each of two keepers, and
-the second keeper's link was full. Replayed in the simulator:
+The second promise check found 129 messages to one busy name up to 58 s late. That name was offered 5% of its links' rate: 32
+messages and 20 kB a second, over nine links of 250 kbit/s and one of 1,000. All of it must go out again to each of two keepers, and
+the second keeper's link was full while eight stood idle. `busyCoast` in internal/lab/search rebuilds that case. All figures here are
+from the simulator, unless they say otherwise.
 
-| Design | Late resumes |
+Two things were wrong. One link capped the node. And every receipt waited for the keepers, even one that only counted pieces, so a
+body of 64 KiB needed a wait of several seconds for each window.
+
+### Options
+
+| Design | Result |
 |---|---|
-| Two keepers, as shipped (seed 1) | 89 |
-| Always one keeper, as a test of the cause (seed 1) | 0 |
-| Shed the slower keeper after 2 s behind, 1bfc551 (seeds 1 to 4) | 0, 61, 120, 0 |
+| Shed the slower keeper after 2 s behind, 1bfc551 | 0, 61, 120 and 0 late on four seeds of the recorded case. It also lost mail in search seed 2251, which was not traced. Removed in 9f6e74d. |
+| Stripe the copies over many friends | Not built. A boot would need every friend for a complete history. |
+| Show an entry before a keeper has its body | Not built. It changes what `delivered` rests on, and does nothing for a busy sender. |
+| **Detours:** frames go through other friends while the keeper's link is full | Chosen. Who holds what, and when a change is safe, stay as they were. |
+| **Landings:** tell the sender what has come, ahead of the receipt | Chosen, with a limit. |
 
-Shedding also made seed 2251 of the whole-node search lose mail, which was not traced. It was removed in 9f6e74d. A design that stripes
-the second copy over several friends would use the idle links, and has not been tried.
+Late resumes on seeds 21 to 26, with each part switched off in turn. Landings had no limit yet.
+
+| | Neither | Landings | Detours | Both |
+|---|---|---|---|---|
+| Takes 32 a second | 5 to 32 | 16 to 263 | 0 | 0 |
+| The same, and no two of its friends are linked | 14 to 40 | 30 to 303 | 0 | 0 |
+| Takes 64 a second | 833 to 1,964 | 2,732 to 3,588 | 0 to 40 | 0 |
+| Sends 32 a second | 4 to 259 | 12 to 318 | 0 | 0 |
+
+At 32 a second, the share of all mail that came within 2 s rose from 68 to 79% to over 97%. On real processes, the audit's coast with
+seed 7 had no late mail for the busy name. On a reference storm of 1,000 nodes at load 10 the p99 stayed at 568 ms, and the overhead
+at 9.8 kB a message.
+
+### Wrong guesses
+
+- **Landings alone made it worse.** The wait for the keepers had been holding large letters back. Without it the backlog grew to its
+  limit, and small mail was late too. Keeping landed letters in the window from 128 KiB on did not help. Sending no landing from
+  256 KiB on gave 2 to 29 late with no detours, and still none at 64 a second. From 128 KiB on, one seed in six failed at 64 a second.
+  Landings cost 7% more overhead at that rate, since each comes on top of a receipt.
+- **A friend's best way to a keeper is mostly back through its owner.** With no friends in common, two seeds of six had 79 and 169 late.
+  A relay now passes over the packet's sender if any other way leads uphill.
+
+### What is left
+
+- A keeper that only its own link reaches still caps the node. A hub with nothing but leaves has no detour.
+- On seeds 41 to 46, two busy senders had 2 and 3 offers refused during the cut. No message was late.
+- Four senders flooded the busy name with 1.4 Mbit/s. The last accepted message came 19 to 88 s after the repair, against 28 to over
+  99 s before. In the slow runs, what limited it was one or two full links on the way in. The keepers' ways had room.
+
+## Large bodies on slow links
+
+A body crosses to its sender's keepers, to the destination and to its keepers in turn. The whole-node search counts what is late for
+that reason as `slow_copies`. Nearly all cases have a link of 64 kbit/s, and in nine of ten the late message is large or follows a large
+one of its own sender, which it may not pass.
+
+| Design | `slow_copies` in seeds 1 to 3,000 |
+|---|---|
+| Before | 570 |
+| Detours | 516 |
+| And landings | 532 |
+| **And a parcel ends before a large batch** | **486** |
+| And a body goes to the keepers' memory while it arrives, cce0ad6 | 399 |
+
+The last cost 200 lines and a nonce that was used before its record was known. Small mail at a busy node waited behind the instalments,
+which took its median from 0.33 to 0.43 s, and the storm's p99 did not move. It was removed in d9278d6.
+
+Two tests of the cause, on a later commit that had 512: one keeper in place of two gave 384, and a least window of six pieces gave 560.
+So most of what is left is a sender with one slow link, which has to carry the keeper's copy and then the body.
+
+In seeds 1 to 10,000 at the end, the count was 1,528, and 1,863 with all three parts switched off.
