@@ -141,7 +141,7 @@ and those in `voltmesh` use real processes.
 | Two nodes on one folder | | folder `TestOneNodeToAFolder` |
 
 The test of the thousand found one more bug: a piece that was resent to a dead node made the next offer get 429.
-No test counts an idle daemon's log lines, and the save is cut short by a failed write and not by a real power cut.
+Since then, voltmesh `TestIdleNodeIsSilentAndStopsCleanly` watches an idle daemon's log and store for 9 s. The save is cut short by a failed write and not by a real power cut.
 
 ## At 252333d
 

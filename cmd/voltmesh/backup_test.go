@@ -54,6 +54,25 @@ func TestRuinedNodeIsReplaced(t *testing.T) {
 	}
 }
 
+func TestKeeperThatTheBackupLacksStillHandsBackTheMail(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	a, b := enroll(authority, "a"), enroll(authority, "b")
+	file, passphrase := filepath.Join(t.TempDir(), "backup"), passphraseFlag(t, "the right passphrase")
+	a.do("backup", file, passphrase)
+	befriend(a, b)
+	a.start()
+	b.start()
+	b.do("send", "a", "unread", "--wait")
+	a.kill()
+	check(t, os.RemoveAll(a.dir))
+	a.do("restore", file, passphrase)
+	a.start()
+	a.expectInbox()
+	befriend(a, b)
+	eventually(t, "the mail", func() bool { return a.do("inbox") == "b: unread" })
+}
+
 func TestBackupOverwritesNoIdentity(t *testing.T) {
 	t.Parallel()
 	authority := newAuthority(t)

@@ -67,6 +67,8 @@ func TestSettingsAsPeopleSaveThem(t *testing.T) {
 	for name, variant := range map[string]string{
 		"clean":  text,
 		"BOM":    "\ufeff" + text,
+		"CR":     strings.ReplaceAll(text, "\n", "\r"),
+		"pasted": strings.ReplaceAll(text, " ", "\u00a0"),
 		"CRLF":   strings.ReplaceAll(text, "\n", "\r\n"),
 		"UTF-16": must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)),
 		"case":   strings.NewReplacer("listen", "Listen", "kbit_s", "KBIT_S", `"b"`, `" B "`).Replace(strings.Replace(text, "[friend]", "[Friend]", 1)),
@@ -107,6 +109,8 @@ func TestBadSettingsHaveALine(t *testing.T) {
 		{":7001", ":0", ":5: api: "},
 		{"[[friend]]", "[[freind]]", `:7: unknown section "freind"`},
 		{"b.example", "0.0.0.0", ":9: address: "},
+		{"= 64", "= 15", ":15: cap_kbit_s: a cap is 16 to"},
+		{`name = "b"`, "name = “b”", ":8: quotes must be straight"},
 		{"= 250", "= -1", ":10: kbit_s: "},
 		{"= 250", "= 2.5", ":10: kbit_s: the value must be a whole number"},
 		{`"c"`, `"b"`, ":13: b is already a friend, on line 7"},

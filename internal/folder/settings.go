@@ -53,8 +53,11 @@ func readSettings(dir string) (*settings, error) {
 	return parseSettings(path, text)
 }
 
+// plainSpaces undoes what editors and web pages do to white space.
+var plainSpaces = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
+
 func parseSettings(path, text string) (*settings, error) {
-	s := &settings{path: path, text: strings.ReplaceAll(text, "\r\n", "\n"), listen: DefaultListen, api: DefaultAPI}
+	s := &settings{path: path, text: plainSpaces.Replace(text), listen: DefaultListen, api: DefaultAPI}
 	tables, err := parseTables(path, s.text)
 	if err != nil {
 		return nil, err

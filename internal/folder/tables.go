@@ -67,7 +67,11 @@ func parseTables(path, text string) ([]table, error) {
 		if syntax, ok := errors.AsType[*unstable.ParserError](err); ok {
 			lineAt(parser.Range(syntax.Highlight).Offset)
 		}
-		return nil, tables[0].errorAt(line, "%v, in %.80q; a setting looks like: listen = %q", err, strings.Split(text, "\n")[line-1], DefaultListen)
+		written := strings.Split(text, "\n")[line-1]
+		if strings.ContainsAny(written, "“”„") {
+			err = errors.New("quotes must be straight")
+		}
+		return nil, tables[0].errorAt(line, "%v, in %.80q; a setting looks like: listen = %q", err, written, DefaultListen)
 	}
 	return tables, nil
 }
