@@ -136,7 +136,10 @@ func (l *loader) nodes(t *table) {
 		return t.number(column, -1e6, 1e6)
 	}
 	for t.next() {
-		name := fold(t.text(0))
+		name := fold(t.word(0))
+		if name == "total" && t.text(1) == "" {
+			t.fail("this looks like a row of sums: remove it, or give the node a town")
+		}
 		if _, again := l.nodeNamed[name]; again {
 			t.fail("%s is listed twice", name)
 		}
@@ -146,7 +149,7 @@ func (l *loader) nodes(t *table) {
 
 func (l *loader) links(t *table) {
 	end := func(column int) int {
-		name := fold(t.text(column))
+		name := fold(t.word(column))
 		if v, ok := l.nodeNamed[name]; ok {
 			return v
 		}
@@ -175,7 +178,7 @@ func (l *loader) links(t *table) {
 
 func (l *loader) traffic(t *table) {
 	end := func(column int) int {
-		v, err := l.node(t.text(column))
+		v, err := l.node(t.word(column))
 		if err != nil {
 			t.fail("%w", err)
 		}
@@ -220,7 +223,7 @@ func (l *loader) faults(t *table) {
 	}
 	var all []numbered
 	for t.next() {
-		f, err := l.fault(t.text(1), t.text(2), t.text(3))
+		f, err := l.fault(t.word(1), t.word(2), t.text(3))
 		if err != nil {
 			t.fail("%w", err)
 		}

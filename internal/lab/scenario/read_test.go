@@ -69,6 +69,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"capitals":       strings.ToUpper,
 		"empty rows":     replace("\n", "\n\n,,,\n"),
 		"title":          func(s string) string { return "The \"coast\", spring\n\n" + s },
+		"grouped digits": replace("20000", "20\u00a0000", "65536", "65\u202f536"),
 		"percent":        replace("0.02", "2%"),
 		"quotes":         func(s string) string { return regexp.MustCompile(`[^,\n]+`).ReplaceAllString(s, `"$0"`) },
 		"a first column": func(s string) string { return regexp.MustCompile(`.+`).ReplaceAllString(s, "note,$0") },
@@ -86,6 +87,8 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 func TestErrorsNameFileLineAndCause(t *testing.T) {
 	for row, want := range map[string]string{
 		"Home-1,again,0,0":               "nodes.csv:4: home-1 is listed twice",
+		"Total,,1.5,-2":                  "nodes.csv:4: this looks like a row of sums",
+		"1,,home-2,1,1":                  `traffic.csv:5: the column "from" is empty`,
 		"my home,bay,0,0":                `nodes.csv:4: "my home" is not a name`,
 		"home-1,clinic-1,radio,1,1,0":    "links.csv:4: the link between home-1 and clinic-1 is listed twice",
 		"x,x,radio,1,1,0":                "links.csv:4: x is linked to itself",

@@ -159,10 +159,19 @@ func (t *table) text(column int) string {
 	return ""
 }
 
+// word is a cell that must not be empty.
+func (t *table) word(column int) string {
+	cell := t.text(column)
+	if cell == "" {
+		t.fail("the column %q is empty in this row", t.columns[column])
+	}
+	return cell
+}
+
 // number reads a cell with a decimal point or comma, and perhaps a percent sign.
 func (t *table) number(column int, least, most float64) float64 {
 	cell := t.text(column)
-	digits, percent := strings.CutSuffix(cell, "%")
+	digits, percent := strings.CutSuffix(thousandsSpaces.Replace(cell), "%")
 	v, err := strconv.ParseFloat(strings.Replace(strings.TrimSpace(digits), ",", ".", 1), 64)
 	if percent {
 		v /= 100
@@ -173,6 +182,9 @@ func (t *table) number(column int, least, most float64) float64 {
 	}
 	return v
 }
+
+// thousandsSpaces are the no-break spaces with which many locales group digits.
+var thousandsSpaces = strings.NewReplacer("\u00a0", "", "\u202f", "")
 
 var maybeThousands = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 
