@@ -27,6 +27,7 @@ func TestSetUpMistakes(t *testing.T) {
 	a.refuses("unknown command", "friend", "ad")
 	a.refuses("usage", "send", "b", "need", "insulin")
 	a.refuses("not a duration", "send", "b", "hi", "--deadline", "10")
+	a.refuses(`"8d" is not a duration from 1s to 7d`, "send", "b", "hi", "--deadline", "8d")
 	a.refuses("is not running", "status")
 
 	card := b.do("friend", "card")

@@ -74,8 +74,8 @@ func sendCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if options.Deadline, err = api.ParseDuration(deadline); err != nil || options.Deadline <= 0 {
-			return fmt.Errorf("the deadline %.80q is not a duration such as 30s, 10m, 12h or 7d", deadline)
+		if options.Deadline, err = api.ParseDuration(deadline); err != nil || options.Deadline < mail.MinDeadline || options.Deadline > mail.MaxDeadline {
+			return fmt.Errorf("the deadline %.80q is not a duration from 1s to 7d, such as 30s, 10m or 12h", deadline)
 		}
 		var body []byte
 		if len(args) == 2 {
