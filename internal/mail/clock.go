@@ -71,6 +71,14 @@ func (b *Box) clock(now time.Duration, boot bootID) *clock {
 	return c
 }
 
+// recoverClock returns the clock of a letter from an earlier boot. If damage took that, the letter says what it read.
+func (b *Box) recoverClock(now time.Duration, l *letter) *clock {
+	if key := l.id.boot.key(bootKeys); b.store.Get(key) == nil {
+		b.store.Put(key, bootFact{reading: l.due - l.lifetime, wall: time.UnixMilli(int64(l.wall))}.encode())
+	}
+	return b.clock(now, l.id.boot)
+}
+
 func (b *Box) writeClocks(now time.Duration, wall time.Time, put func(string, []byte)) {
 	b.clocks.wall, b.clocks.writtenAt = wall, now
 	for _, c := range b.clocks.list {

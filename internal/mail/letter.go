@@ -18,6 +18,7 @@ type letter struct {
 	size     int    // of its load
 	due      time.Duration
 	lifetime time.Duration
+	wall     uint64 // the time of day at its acceptance, in Unix milliseconds
 	urgent   bool
 	clock    *clock
 	stream   *stream       // nil while it only waits for its deadline
@@ -58,6 +59,7 @@ func (l *letter) weight() int { return l.size + messageOverhead }
 func (l *letter) encode(body []byte) []byte {
 	b := binary.AppendUvarint(wire.AppendBytes(make([]byte, 0, len(l.to)+len(body)+48), l.to), l.number)
 	b = wire.AppendBool(appendMillis(appendMillis(b, l.due-l.clock.origin), l.lifetime), l.urgent)
+	b = binary.AppendUvarint(b, l.wall)
 	return append(l.tag.append(b), body...)
 }
 
@@ -66,7 +68,8 @@ func decodeLetter(id position, b []byte) (*letter, []byte, error) {
 	r := wire.NewReader(b)
 	l := &letter{id: id}
 	to := identity.ReadName(r)
-	l.number, l.due, l.lifetime, l.urgent, l.tag = readNumber(r), readMillis(r), readMillis(r), r.Bool(), readTag(r)
+	l.number, l.due, l.lifetime, l.urgent = readNumber(r), readMillis(r), readMillis(r), r.Bool()
+	l.wall, l.tag = r.Uvarint(), readTag(r)
 	body := r.Rest()
 	if l.to, l.size = to, l.tag.size()+len(body); len(body) > MaxBody || l.number == 0 {
 		r.Fail()

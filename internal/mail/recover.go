@@ -121,7 +121,7 @@ func (b *Box) adoptLetters(now time.Duration) {
 		if l.failedAt.n != 0 {
 			l.shown = unconfirmed
 		}
-		l.clock = b.clock(now, l.id.boot)
+		l.clock = b.recoverClock(now, l)
 		// The stored reading may be from long before the letter, which was accepted before this boot.
 		l.clock.origin = min(l.clock.origin, b.bootedAt-(l.due-l.lifetime))
 		l.due += l.clock.origin
