@@ -64,6 +64,7 @@ const (
 	landingBacklog   = 8 << 10 // from here on, a receipt will take a while
 	choreBacklog     = 128 << 10
 	offerBacklog     = 256 << 10
+	quietBacklog     = 384 << 10 // for a name with little waiting, so that a flood to another does not shut it out
 	receiveBacklog   = 512 << 10
 	fewOffersBacklog = 1 << 20 // while fewer than fewRequests of clients wait
 	fewRequests      = 8

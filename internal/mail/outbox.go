@@ -165,16 +165,20 @@ func (b *Box) checkOffer(o *Offer) error {
 func (o *Offer) weight() int { return len(o.Body) + messageOverhead }
 
 func (b *Box) checkRoom(now time.Duration, o *Offer) error {
+	p, backlog := b.peers[o.To], offerBacklog
+	if p == nil || p.letters < shortQueue {
+		backlog = quietBacklog
+	}
 	switch {
 	case b.store.Failing():
 		return ErrDiskFull
 	// A flood of incoming mail fills the backlog too, and must not keep its victim from sending.
-	case b.store.Backlog() >= offerBacklog && len(b.requests) >= fewRequests && !o.Urgent, b.store.Backlog() >= fewOffersBacklog:
+	case b.store.Backlog() >= backlog && len(b.requests) >= fewRequests && !o.Urgent, b.store.Backlog() >= fewOffersBacklog:
 		return &Busy{"the disk and the keepers are behind", time.Second}
 	case len(b.letters) >= maxLetters || b.letterBytes+o.weight() > maxOutboxBytes:
 		return &Busy{"the outbox is full", slowProbe}
 	}
-	if p := b.peers[o.To]; p != nil {
+	if p != nil {
 		if err := b.checkPeer(now, p, o); err != nil {
 			return err
 		}

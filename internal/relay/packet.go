@@ -70,7 +70,7 @@ const (
 	Body Kind = iota
 	// Signal is sealed. Like Directory and traces, it takes the strongest link, in a lane apart from bodies.
 	Signal
-	// Keeping is sealed and for a friend. It takes their own link if that is up, and queues as one more sender.
+	// Keeping is sealed and for a friend. It takes their own link if that is up, and copies have a lane of their own.
 	Keeping
 	// Directory is for package directory.
 	Directory

@@ -7,18 +7,19 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A link's queue has four lanes. When all are busy they share the link by weight, so none can starve another.
+// A link's queue has five lanes. When all are busy they share the link by weight, so none can starve another.
 // A lane that was idle goes next.
 const (
 	urgentLane = iota
 	signalLane
+	copyLane // all of a node's mail waits for its keepers' copies, so they must not wait behind a flood that passes through it
 	bodyLane
 	bulkLane
 	lanes
 )
 
 // laneCost is the inverse of each lane's weight.
-var laneCost = [lanes]uint64{urgentLane: 1, signalLane: 4, bodyLane: 4, bulkLane: 16}
+var laneCost = [lanes]uint64{urgentLane: 1, signalLane: 4, copyLane: 4, bodyLane: 4, bulkLane: 16}
 
 // smallKeeping is the longest payload that holds a keeper's question or answer, and not a part of a copy.
 const smallKeeping = 200
@@ -28,8 +29,10 @@ func (p *Packet) lane() int {
 	switch {
 	case p.Urgent:
 		return urgentLane
-	case p.Kind == Body, p.Kind == Keeping && len(p.Payload) > smallKeeping:
+	case p.Kind == Body:
 		return bodyLane
+	case p.Kind == Keeping && len(p.Payload) > smallKeeping:
+		return copyLane
 	case p.Kind == Bulk:
 		return bulkLane
 	}
@@ -73,7 +76,7 @@ func (q *queue) len() int { return q.ready + len(q.parked) }
 
 func (q *queue) push(p *Packet) {
 	l := &q.lanes[p.lane()]
-	sender := p.From | wire.ID(bit(p.Kind == Keeping || p.Upkeep, 1)) // a node's upkeep and its copies don't wait for its mail
+	sender := p.From | wire.ID(bit(p.Kind == Keeping || p.Upkeep, 1)) // a node's upkeep and its keepers' answers don't wait for its receipts
 	if p.turn = max(l.clock, l.turns[sender]); q.len() > 0 {
 		if l.turns == nil {
 			l.turns = map[wire.ID]uint64{}

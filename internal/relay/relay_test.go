@@ -141,3 +141,20 @@ func TestKeepersAnswerPassesItsOwnCopies(t *testing.T) {
 		t.Fatal("it waited behind them")
 	}
 }
+
+func TestKeepersCopiesGetHalfOfAFloodedLink(t *testing.T) {
+	r, _ := testRelay()
+	for i := range 200 {
+		r.enqueue(0, 0, &Packet{From: wire.ID(4 + 2*i), Payload: make([]byte, 900)})
+		r.enqueue(0, 0, &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 900)})
+	}
+	copies := 0
+	for range 100 {
+		if r.dequeue(0, 0, nil).Kind == Keeping {
+			copies++
+		}
+	}
+	if copies != 50 {
+		t.Fatalf("%d of 100 packets were copies", copies)
+	}
+}
