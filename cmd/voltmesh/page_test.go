@@ -44,10 +44,12 @@ func TestPageInABrowser(t *testing.T) {
 		befriend(members["home-12"], members[relay])
 		befriend(members["clinic-17"], members[relay])
 	}
-	for _, m := range members {
+	pids := map[string]int{}
+	for name, m := range members {
 		m.start()
+		pids[name] = m.process.Process.Pid
 	}
-	setting, err := json.Marshal(map[string]any{"program": binary, "chromium": chromium, "dirs": dirs})
+	setting, err := json.Marshal(map[string]any{"program": binary, "chromium": chromium, "dirs": dirs, "pids": pids})
 	check(t, err)
 	_, err = os.ReadDir(filepath.Join(pageDir, "browser")) // so that go test does not answer from its cache after an edit there
 	check(t, err)

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, afterEach, test } from "node:test";
-import { browser, complaints, desktop, inspect, open, phone, see, voltmesh } from "./rig.js";
+import { browser, complaints, desktop, inspect, open, otherName, phone, see, signal, voltmesh } from "./rig.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -33,6 +33,19 @@ async function writeTo(page, name) {
 async function say(page, text) {
   await page.getByLabel("Message", { exact: true }).fill(text);
   await page.getByRole("button", { name: "Send" }).click();
+}
+
+/**
+ * Sends with a deadline of seconds, which the page does not offer.
+ * @param {Page} page
+ * @param {string} text
+ */
+async function sayBriefly(page, text) {
+  const deadline = page.getByLabel("Keep trying for");
+  await deadline.evaluate((select) => select.append(new Option("3 seconds", "3")));
+  await deadline.selectOption("3");
+  await say(page, text);
+  await deadline.selectOption("1 day");
 }
 
 /** @param {Page} page */
@@ -72,11 +85,8 @@ test("a message waits, and says why it failed", async () => {
   await writeTo(laptop, "farm-3");
   await say(laptop, "Is the road still open?");
   await see(laptop, ".bubble", "road", "Waiting");
-  await laptop.getByLabel("Keep trying for").evaluate((select) => select.append(new Option("3 seconds", "3")));
-  await laptop.getByLabel("Keep trying for").selectOption("3");
-  await say(laptop, "Call us");
+  await sayBriefly(laptop, "Call us");
   await see(laptop, ".bubble", "Call us", "Not delivered", "It never reached farm-3");
-  await laptop.getByLabel("Keep trying for").selectOption("1 day");
   await inspect(laptop, "failed");
   await laptop.getByRole("link", { name: clinic }).click();
   await see(laptop, "#peers a", "school", "1 new");
@@ -141,6 +151,8 @@ test("a body stays text, and fits a phone", async () => {
   await say(mobile, "é".repeat(32 * 1024 + 1));
   await see(mobile, "#compose output", "too long");
   await inspect(mobile, "phone-text");
+  const [log, newest] = await Promise.all([mobile.getByRole("log").boundingBox(), mobile.locator(".bubble").last().boundingBox()]);
+  assert.ok(log && newest && newest.y + newest.height <= log.y + log.height, "the draft covers the newest message");
   await mobile.context().close();
 });
 
@@ -217,6 +229,30 @@ test("another site in the same browser can neither frame the page nor call the n
   }, origin);
   assert.deepEqual([read, (await answered).status()], [false, 401]);
   await other.close();
+});
+
+test("under another host name the browser has no token, and with the link all works", async () => {
+  const other = await laptop.context().newPage();
+  await other.goto(origin.replace("127.0.0.1", otherName));
+  assert.equal(await other.evaluate(() => isSecureContext), false);
+  await other.getByLabel("Link or token").fill(link);
+  await other.getByRole("button", { name: "Open" }).click();
+  await writeTo(other, "school");
+  await say(other, "Thank you");
+  await see(other, ".bubble", "Thank you", "Delivered");
+  await other.close();
+});
+
+test("a message that is not confirmed in time is settled later", async (t) => {
+  await laptop.goto(`${origin}/#/messages/${clinic}`);
+  t.after(() => signal(clinic, "SIGCONT"));
+  signal(clinic, "SIGSTOP");
+  await sayBriefly(laptop, "Are you there?");
+  await see(laptop, ".bubble", "Are you there?", /Not confirmed.*may have arrived/);
+  signal(clinic, "SIGCONT");
+  await see(laptop, ".bubble", "Are you there?", /Delivered|Not delivered/);
+  const arrived = (await voltmesh(clinic, ["inbox"])).includes("Are you there?");
+  await see(laptop, ".bubble", "Are you there?", arrived ? /Delivered/ : /Not delivered/);
 });
 
 test("emptying the inbox keeps the conversations, and erasing them does not", async () => {

@@ -9,7 +9,7 @@ import { chromium } from "playwright-core";
 
 /** @import { BrowserContextOptions, Page } from "playwright-core" */
 
-/** @type {{ program: string, chromium: string, dirs: Record<string, string> }} */
+/** @type {{ program: string, chromium: string, dirs: Record<string, string>, pids: Record<string, number> }} */
 const rig = JSON.parse(process.env.VOLTMESH_RIG ?? assert.fail("run this with: go test ./cmd/voltmesh -run Browser"));
 
 /** Delivery resumes within 30 s, and the machine may be busy. */
@@ -17,6 +17,9 @@ const patience = 40_000;
 
 export const desktop = { viewport: { width: 1100, height: 680 } };
 export const phone = { viewport: { width: 360, height: 700 }, isMobile: true, hasTouch: true };
+
+/** A name that leads to the nodes too, as after DNS rebinding. Like any address but loopback, it is no secure context. */
+export const otherName = "node.test";
 
 export const browser = await chromium.launch({
   executablePath: rig.chromium,
@@ -27,6 +30,7 @@ export const browser = await chromium.launch({
     "--disable-background-networking",
     "--disable-component-update",
     "--disable-sync",
+    `--host-resolver-rules=MAP ${otherName} 127.0.0.1`,
   ],
 });
 
@@ -41,6 +45,12 @@ export async function voltmesh(node, args, input) {
   running.child.stdin?.end(input);
   return (await running).stdout.trim();
 }
+
+/**
+ * @param {string} node
+ * @param {"SIGSTOP" | "SIGCONT"} name
+ */
+export const signal = (node, name) => process.kill(rig.pids[node] ?? assert.fail(node), name);
 
 /** @type {string[]} errors in scripts, breaches of the security policy, and requests to anything but the node */
 export const complaints = [];

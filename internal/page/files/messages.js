@@ -8,6 +8,8 @@ import { count, find, make, onSubmit, part, update } from "./dom.js";
 import { draftEvents, drafts, forget, send } from "./drafts.js";
 
 const shownAtOnce = 100;
+const clock = new Intl.DateTimeFormat([], { timeStyle: "short" });
+const calendar = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "short" });
 const scroller = part("scroller");
 const text = find("text", HTMLTextAreaElement);
 /** @type {Map<string, string>} what was typed in the conversations that are not open */
@@ -33,7 +35,8 @@ function describe({ state, reason, with: to }) {
 
 /** @param {Entry} message */
 function bodyOf({ body = "" }) {
-  const bytes = Uint8Array.from(atob(body), (c) => c.charCodeAt(0));
+  const raw = atob(body);
+  const bytes = new Uint8Array(raw.length).map((_, i) => raw.charCodeAt(i));
   try {
     if (bytes.length > 0) return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
   } catch {
@@ -46,8 +49,7 @@ function bodyOf({ body = "" }) {
 function timeOf(message) {
   if (!message?.at) return "";
   const at = new Date(message.at);
-  const today = at.toDateString() === new Date().toDateString();
-  return at.toLocaleString([], { dateStyle: today ? undefined : "medium", timeStyle: "short" });
+  return (at.toDateString() === new Date().toDateString() ? clock : calendar).format(at);
 }
 
 /**
@@ -85,13 +87,13 @@ function draftBubble({ key, text, trouble, stopped }) {
   return item;
 }
 
-const scrolledToEnd = () => scroller.scrollHeight - scroller.scrollTop - scroller.clientHeight < 80;
+const scrolledToEnd = (height = scroller.clientHeight) => scroller.scrollHeight - scroller.scrollTop - height < 80;
 const scrollToEnd = () => scroller.scrollTo(0, scroller.scrollHeight);
 
 function showThread() {
   const thread = book.threads.get(peer) ?? [];
   const atEnd = first === undefined || scrolledToEnd();
-  if (first === undefined || first >= thread.length) first = Math.max(0, thread.length - Math.max(shownAtOnce, unread(peer)));
+  if (first === undefined || first >= thread.length) first = Math.max(0, thread.length - shownAtOnce);
   part("earlier").hidden = first === 0;
   const unsent = drafts().filter(({ to }) => to === peer);
   update(part("bubbles"), ...thread.slice(first).map(messageBubble), ...unsent.map(draftBubble));
@@ -101,10 +103,12 @@ function showThread() {
   part("newer").hidden = atEnd || unread(peer) === 0;
 }
 
-/** @param {string} name */
-function peerRow(name) {
+/**
+ * @param {string} name
+ * @param {Draft | undefined} draft its newest
+ */
+function peerRow(name, draft) {
   const last = book.threads.get(name)?.at(-1);
-  const draft = drafts().findLast(({ to }) => to === name);
   const body = draft?.text ?? (last ? bodyOf(last) : "");
   const [tone, state] = draft ? ["wait", draft.stopped ? "Given up" : "Sending"] : last?.kind === "sent" ? describe(last) : [];
   const fresh = unread(name);
@@ -137,8 +141,9 @@ export function showMessages(name) {
     part("peer-route").setAttribute("href", `#/friends/${peer}`);
     showThread();
   }
-  const names = [...new Set([...book.threads.keys(), ...drafts().map(({ to }) => to)])].reverse();
-  update(part("peers"), ...names.map(peerRow));
+  const unsent = new Map(drafts().map((draft) => [draft.to, draft]));
+  const names = [...new Set([...book.threads.keys(), ...unsent.keys()])].reverse();
+  update(part("peers"), ...names.map((each) => peerRow(each, unsent.get(each))));
   part("gap").hidden = !book.gap;
   const fresh = names.reduce((sum, each) => sum + unread(each), 0);
   update(part("unread"), ...(fresh > 0 ? [String(fresh)] : []));
@@ -176,6 +181,13 @@ part("newer").addEventListener("click", scrollToEnd);
 scroller.addEventListener("scroll", () => {
   if (!part("newer").hidden && scrolledToEnd()) showMessages(peer);
 });
+
+// A phone's keyboard, or a long draft, must not cover the newest message.
+let lastHeight = 0;
+new ResizeObserver(() => {
+  if (scrolledToEnd(lastHeight)) scrollToEnd();
+  lastHeight = scroller.clientHeight;
+}).observe(scroller);
 
 part("earlier").addEventListener("click", () => {
   const below = scroller.scrollHeight - scroller.scrollTop;
