@@ -69,8 +69,6 @@ type Cable struct {
 
 // NewCable models a link. The neper for each hop keeps the two ends of a fast link from propping each other up.
 func NewCable(expectedDelay time.Duration, kbitPerS int) Cable {
-	const typicalPacket = 300 // bytes
-	expectedDelay += typicalPacket * 8 * time.Millisecond / time.Duration(kbitPerS)
 	return Cable{
 		Length:     min(longestCable, 1+float64(expectedDelay)/float64(delayPerNeper)),
 		Admittance: math.Sqrt(float64(kbitPerS)),
