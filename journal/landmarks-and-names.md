@@ -34,7 +34,26 @@ each cut, ahead of everything else, and their retries piled up.
 | A lane of their own, repeats merged at relays, nearest home first, and prices | 87% | 6,700 |
 | A price ceiling that grows with the queue (all nine links of a cut had stopped at one cap) | 91% (at 57 s) | 3,900 |
 
-That chain still does not settle within the lab's 90 s, though it then carries a storm with no violation.
+That chain did not settle within the lab's 90 s. A node now hurries only until one home has its record, and `settle_s` no longer waits
+for a moment with no advert anywhere. It then took 88 s: the first record of each node is still too much for its cuts.
+
+Leisure has a price. A home with an old record answers with it, so a sender that doubts an address asks any of the three, and not
+always the nearest.
+
+## Retiring
+
+On Aachen, pieces that had elected their own landmarks were joined again, and those all retired 8 s later. Their nodes had no address
+for another 14 s, and one message took 39 s. In storms of 100 s at load 1:
+
+| Retire after | Slowest resume, s | Worst 10 s p99, ms | Packets, millions |
+|---|---|---|---|
+| 8 s (two seeds) | 25 to 28 | 8,500 to 10,700 | 4.4 to 4.5 |
+| 40 to 80 s, at random (five) | 9 to 15 | 3,000 to 4,300 | 5.6 to 6.0 |
+| **40 s** (six) | 8 to 11 | 2,900 to 4,400 | 4.7 |
+
+Each landmark that dies alone costs a wave of its own, so spreading them out is worse. The last two rows also widen a field faster when
+its node has no address. One run in each still had a late message, of 7 KB in the first. Its sender had measured a very slow path, and
+looked the name up again only when that long timeout ended.
 
 ## Look-ups
 
@@ -54,5 +73,5 @@ receiver's key.
 
 With one anchor for every node ([trade-offs.md](trade-offs.md)), some nodes stayed out of reach for good: voltages had drifted
 within the dead band until the field no longer reached the anchor, and nothing told its node. A node with one anchor now says hello
-every 6 to 12 s. On that variant, 16 late resumes became none. With two or three anchors the same can happen if all are lost at
-once, which no run has shown.
+every 6 to 12 s. On that variant, 16 late resumes became none. Seed 851 of the fault search then showed the same with two anchors.
+So an anchor that loses a field now tells its node, by way of the friend who withdrew it.

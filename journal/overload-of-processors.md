@@ -1,6 +1,6 @@
 # When the processor is what runs short
 
-The simulator gives work no time, so it showed none of this. All figures are from real processes, one run each.
+The simulator at first gave work no time, so it showed none of this. Figures are from real processes unless marked, one run each.
 
 ## A storm that did not end
 
@@ -39,8 +39,62 @@ At 21 processes a core, three new hurricanes of 2,000 passed. At 40,000 processe
 hurricane did not: 22,254 late resumes, most of the sampled ones after the heal, and 4.7 billion adverts against 1.5 to 1.7 in the
 simulator. It was not traced, and could not be run again within the machines' budget.
 
-Two leads:
+## Reproducing it on three cores
 
-- In the storm's cold start, 639 landmarks were elected for an aim of 300. A node that has heard 24 serves after 1.5 s, whatever
-  its rank. That is probably too soon when fronts travel slowly, and only a restarted district needs it.
-- Prices on the first links to heal move every landmark's field in half of the coast.
+Two stand-ins failed in the same way. Both ran `harborline.py --weather hurricane --seconds 120`.
+
+- **Real:** 600 processes and the lab under `taskset` on 3 cores of an AMD EPYC, seed 41. The cold start never settled, and 101
+  landmarks were left for an aim of 37. After the mass restart almost nothing was read for a minute. The lab's relay, which
+  shares the cores, was up to 10 s late.
+- **Simulated:** 5,000 nodes with `--nodes-per-core 150`, seed 11. Without the model that run sends 88 million adverts, and passes.
+
+Counting packets by kind every 4 s showed what each run was busy with. The steps add up:
+
+| Step | Real: violations | False link deaths | Simulated: violations | Adverts, millions | Slowest resume, s |
+|---|---|---|---|---|---|
+| At first | 3,213 | 3,776 | 6,390 | 799 | never |
+| Late answers are remembered for 20 s, not 3; pings slow down; a late knock starts no new session; links tire | 52 | | | | |
+| The window and prices allow for lag; the directory waits longer | 162 | 162 | 21 | 103 | 42 |
+| Longer timeouts under lag; no longer delay is believed for most links at once | 263 | 1,641 | | | |
+| Registration at leisure | | | 46 | 100 | 42 |
+| **A late node sends ahead** | 466 | 1,990 | 6 | 86 | 34 |
+| **A witness before a link is given up** | 0 | 9 | | | |
+| Landmarks retire later | | | 0 | 97 | 26 |
+| **Keepers get longer under lag** | 0 | 20 | | | |
+
+The real runs vary much from one to the next, so only the large steps mean anything. In the last, `on_time` was 0.97 and the slowest
+resume 13 s, against 0.89 to 0.91 and 21 to 30 s in two runs before it.
+
+What fed on itself:
+
+1. **A link carried one packet a turn.** The pacer let a node send 2 ms ahead. One that got the processor every 15 ms used an eighth
+   of a thin link. Queues of 1,500 packets then stood for 40 s on a town's bridges, and raised prices, whose adverts took the processor.
+   The first fix made up for only every other turn, which a unit test found.
+2. **The first second of a stall killed links.** A node learned of a stall only from a late answer, and by then it had given up three
+   or four links. The repairs and the new keepers' copies prolonged the stall.
+3. **No answer over 3 s late counted,** so once round trips were that long, no link could come back, and all went on pinging.
+4. **Keepers were replaced** after about 0.3 s of silence. In the 4 s after the heal a node sent 34 to 40 packets for keepers, where 5
+   is usual. With the lag added to their patience it sent 7 to 17.
+
+Wrong guesses, in the simulator at 2,000 nodes:
+
+| Guess | Result |
+|---|---|
+| Adverts that wait longer will do | A tired link's gap of 120 ms took a hurricane from 8.5 million packets to 7.4, and 250 ms to 6.7. That alone cured nothing. On Aachen it sent more bodies round stale fields, so the gap is 100 ms. |
+| A dead landmark's 16 adverts a link can be saved by a smaller allowance | 8 nepers saved 13% of the adverts and no packets. Left at 16. |
+| A friend who is much higher need not be told | 6% of the adverts and no packets. Not kept. |
+
+Acknowledgements that wait for a packet going the other way were not built. A node that is behind already answers several at once.
+The election now waits while its estimate still grows. Its share in the cure was not measured apart: the crowded simulation used to end
+with 242 landmarks, for an aim of 106, and now starts with 111 and ends with 133.
+
+New seeds, with nearly all of the changes:
+
+| Run | Violations | Slowest resume, s |
+|---|---|---|
+| Simulated, 10,000 nodes at 100 a core, seed 12 | 0 | 21 |
+| 600 processes on 3 cores, seed 42 | 0 | 20 |
+| The same, seed 43 | **1** `late_resume`, by 0.1 s | 30 |
+
+On seed 43 the cores were full for 30 s after the restart. Links that come up under lag measure twice their length, and shrink to it in
+several steps. Each step moves fields, and fields that were sized meanwhile are too wide. That is not fixed.

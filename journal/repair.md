@@ -48,6 +48,9 @@ at 30 s, and 5 between 40 and 60 s, while nodes were being stopped and started. 
 Nothing holds control to a share of the rate. A batch of adverts may take 12 ms of airtime, and the next may follow 20 ms later. A
 budget of bytes for each link over 10 s would bound them, and would slow the repair on those few links. It was not built.
 
+Since links tire ([overload-of-processors.md](overload-of-processors.md)), the worst direction of a like storm (seed 77) takes 11.6%, and
+10 are over the target.
+
 ## Stale voltages after a 10% cut
 
 At 30 s the storm cuts 4,592 links at once. The table follows the eligible messages by the second in which they were offered,

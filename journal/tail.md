@@ -48,7 +48,7 @@ to send again after a relay gave up a stranded copy.
 
 ## What would remove it
 
-None of these was built, except the first.
+None of these was built, except the first. Spare homes, below, go part of the way to the fourth.
 
 | Design | Gain | Cost |
 |---|---|---|
@@ -60,3 +60,38 @@ None of these was built, except the first.
 
 Only the last two remove the cause. Of them, regional homes need nothing from the user. For the slowest 0.1%, a relay that
 gives up a stranded body could tell its sender, who would look the name up again at once in place of waiting for its timeout.
+
+## Spare homes
+
+A record in every town would need about 100 copies at 40,000 nodes: 9 MB into each town at a cold start, and 2.5 MB through each
+landmark's own radio links. Spreading those copies over all nodes would fit the memory, but move about 7 GB. Both were left on that
+arithmetic. More homes by the same hash need no new protocol, and bring the nearest one closer.
+
+| Run | Homes | p50, ms | p99, ms | `settle_s` | Directory KiB |
+|---|---|---|---|---|---|
+| 10,000 nodes, 30 s of churn, seed 13 | 3 | 249 | 575 | 17 | 6.0 |
+| | **9** | 214 | 512 | 24 | 7.7 |
+| | 16 | 203 | 484 | 26 | 9.7 |
+| 10,000 nodes, a storm of 120 s, seed 77 | 3 | 212 | 592 | 25 | 7.8 |
+| | **9** | 197 | 548 | 29 | 9.5 |
+| 40,000 nodes, a storm of 120 s, seed 401 | 3, on an earlier version | 233 | 731 | | |
+| | **9** | 223 | 699 | 29 | 11.5 |
+
+The gain shrinks with size, because the nearest of nine is still in another town. Sixteen would gain more, but at 40,000 nodes nine
+already bring `settle_s` to 29, for a target of 30: a landmark takes in 1,200 records, often through one 250 kbit/s link.
+
+A relay that tells a sender of a stranded body was not built. It gives the body up after 1.5 s, and on a new path the sender has by
+then looked the name up again.
+
+## Airtime in a cable's length
+
+A first message takes 17 ms to go onto a 250 kbit/s link, which is twice that link's delay. The trial (9f4b51f) adds the airtime of
+300 bytes to each cable. On the 30 s of churn:
+
+| Bytes | p99, ms | Stretch | Fields |
+|---|---|---|---|
+| **0** | 512 | 1.246 | 414 |
+| 300 | 491 | 1.273 | 393 |
+| 600 | 479 | 1.326 | 378 |
+
+Stretch counts delay alone, and is 1.19 at 40,000 nodes for a target of 1.2. So 4% of p99 would cost that target, and it was left out.
