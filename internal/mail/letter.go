@@ -14,8 +14,7 @@ type letter struct {
 	timer // its next step toward the deadline
 	id    position
 	note
-	number   uint64 // in its stream
-	size     int    // of its load
+	size     int // of its load
 	due      time.Duration
 	lifetime time.Duration
 	wall     uint64 // the time of day at its acceptance, in Unix milliseconds
@@ -84,6 +83,7 @@ func decodeLetter(id position, b []byte) (*letter, []byte, error) {
 type note struct {
 	to       identity.Name
 	tag      tag
+	number   uint64 // in its stream
 	era      era
 	renames  uint64 // how often the era has changed
 	parked   bool
@@ -92,7 +92,7 @@ type note struct {
 }
 
 func (n note) encode() []byte {
-	b := binary.AppendUvarint(n.era.append(n.tag.append(wire.AppendBytes(nil, n.to))), n.renames)
+	b := binary.AppendUvarint(n.era.append(binary.AppendUvarint(n.tag.append(wire.AppendBytes(nil, n.to)), n.number)), n.renames)
 	return n.failedAt.append(wire.AppendBool(wire.AppendBool(b, n.parked), n.dropped))
 }
 
@@ -107,7 +107,7 @@ func (n *note) takeEra(other note) {
 
 func decodeNote(b []byte) (note, error) {
 	r := wire.NewReader(b)
-	n := note{identity.ReadName(r), readTag(r), readEra(r), readNumber(r), r.Bool(), r.Bool(), readPosition(r)}
+	n := note{identity.ReadName(r), readTag(r), readNumber(r), readEra(r), readNumber(r), r.Bool(), r.Bool(), readPosition(r)}
 	if err := r.Close(); err != nil {
 		return note{}, err
 	}

@@ -111,24 +111,15 @@ func (b *Box) adoptLetters(now time.Duration) {
 		if err != nil || b.letters[l.id] != nil {
 			continue
 		}
-		if n, err := decodeNote(b.store.Get(l.id.key(noteKeys))); err == nil {
-			l.note = n
+		b.adopt(now, l)
+	}
+	// Damage may have left a letter that was called unconfirmed with only its note. That is enough to ask after it.
+	for key, value := range b.records(noteKeys) {
+		id := positionOfKey(key, noteKeys)
+		n, err := decodeNote(value)
+		if _, settled := b.result(id); err == nil && n.failedAt.n != 0 && n.number != 0 && !settled && b.letters[id] == nil {
+			b.adopt(now, &letter{id: id})
 		}
-		l.ready, l.recovered, l.abandoned = true, true, l.dropped || l.failedAt.n != 0
-		if twin, same, found := b.findRepeat(l.tag); found && same && twin.boot < l.id.boot {
-			l.abandoned = true // or it could arrive after its twin was called expired
-		}
-		if l.failedAt.n != 0 {
-			l.shown = unconfirmed
-		}
-		l.clock = b.recoverClock(now, l)
-		// The stored reading may be from long before the letter, which was accepted before this boot.
-		l.clock.origin = min(l.clock.origin, b.bootedAt-(l.due-l.lifetime))
-		l.due += l.clock.origin
-		if l.dropped {
-			l.due = min(l.due, now)
-		}
-		b.dispatch(b.enqueue(now, l))
 	}
 	for key := range b.records(restateKeys) {
 		b.store.Delete(key)
@@ -139,6 +130,27 @@ func (b *Box) adoptLetters(now time.Duration) {
 			b.awaitShowing(now, func(time.Duration, error) { b.shownEvent = at.n })
 		}
 	}
+}
+
+func (b *Box) adopt(now time.Duration, l *letter) {
+	if n, err := decodeNote(b.store.Get(l.id.key(noteKeys))); err == nil {
+		l.note = n
+	}
+	l.ready, l.recovered, l.abandoned = true, true, l.dropped || l.failedAt.n != 0
+	if twin, same, found := b.findRepeat(l.tag); found && same && twin.boot < l.id.boot {
+		l.abandoned = true // or it could arrive after its twin was called expired
+	}
+	if l.failedAt.n != 0 {
+		l.shown = unconfirmed
+	}
+	l.clock = b.recoverClock(now, l)
+	// The stored reading may be from long before the letter, which was accepted before this boot.
+	l.clock.origin = min(l.clock.origin, b.bootedAt-(l.due-l.lifetime))
+	l.due += l.clock.origin
+	if l.dropped {
+		l.due = min(l.due, now)
+	}
+	b.dispatch(b.enqueue(now, l))
 }
 
 // reindex rebuilds the indexes of a damaged disk. Keepers bring back only facts.
@@ -166,7 +178,14 @@ func (b *Box) reindex() {
 	// A client may have seen an event whose result is gone. The letter must not come back from a keeper and fail.
 	for key, value := range b.records(eventKeys) {
 		e, err := decodeEvent(value)
-		if _, settled := b.result(e.id); err != nil || settled || e.fate < delivered {
+		if _, settled := b.result(e.id); err != nil || settled {
+			continue
+		}
+		if e.fate < delivered {
+			if b.store.Get(e.id.key(noteKeys)) == nil { // it would never settle, unless a keeper brings both back
+				b.store.Delete(key)
+				b.events--
+			}
 			continue
 		}
 		b.putResult(e.id, result{positionOfKey(key, eventKeys), e.to, e.tag, e.fate})
@@ -255,7 +274,8 @@ func (b *Box) mergeNote(key string, value []byte) {
 	}
 	ours, _ := decodeNote(b.store.Get(key))
 	merged := ours
-	merged.to, merged.tag, merged.parked, merged.dropped = theirs.to, theirs.tag, ours.parked || theirs.parked, ours.dropped || theirs.dropped
+	merged.to, merged.tag, merged.number = theirs.to, theirs.tag, theirs.number
+	merged.parked, merged.dropped = ours.parked || theirs.parked, ours.dropped || theirs.dropped
 	merged.takeEra(theirs)
 	if ours.failedAt.n == 0 && theirs.failedAt.n != 0 {
 		merged.failedAt = theirs.failedAt
