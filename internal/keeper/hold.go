@@ -139,7 +139,7 @@ func (s *Store) onRoster(f *friend, r roster) {
 	old := s.shelf(f.name)
 	sh := old
 	if r.version > sh.version {
-		sh.version, sh.keeper = r.version, r.keeper
+		sh.version, sh.keeper, sh.friends = r.version, r.keeper, r.friends
 	}
 	if r.release.boot != 0 && r.release == sh.place && f.guest.writtenAt <= s.durable {
 		s.sweep(f.name, math.MaxUint64, nil)

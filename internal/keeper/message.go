@@ -35,7 +35,7 @@ func decodeMessage(b []byte) (message, error) {
 	case kindReport:
 		m.report = report{r.Uint64(), r.Uvarint(), readHolding(r), r.Bool(), r.Uvarint(), readProgress(r)}
 	case kindRoster:
-		m.roster = roster{readVersion(r), r.Bool(), readPlace(r)}
+		m.roster = roster{readVersion(r), r.Bool(), int(r.Byte()), readPlace(r)}
 	case kindParcel, kindPage:
 		m.frame = frame{r.Uvarint(), r.Int(maxFrames), r.Int(maxFrames), r.Rest()}
 		if m.frame.index >= m.frame.count || len(m.frame.data) == 0 || len(m.frame.data) > frameSize {
@@ -76,17 +76,18 @@ func readPlace(r *wire.Reader) place { return place{readMark(r), r.Uvarint()} }
 type holding struct {
 	version uint64 // of the last roster that it heard
 	keeper  bool   // in that roster
+	friends int    // that the owner had then
 	place   place
 	whole   bool // the copy has every fact as of its place
 }
 
 func (h holding) append(b []byte) []byte {
-	b = wire.AppendBool(binary.AppendUvarint(b, h.version), h.keeper)
+	b = append(wire.AppendBool(binary.AppendUvarint(b, h.version), h.keeper), byte(h.friends))
 	return wire.AppendBool(h.place.append(b), h.whole)
 }
 
 func readHolding(r *wire.Reader) holding {
-	return holding{readVersion(r), r.Bool(), readPlace(r), r.Bool()}
+	return holding{readVersion(r), r.Bool(), int(r.Byte()), readPlace(r), r.Bool()}
 }
 
 // A report tells an owner what is durable at a friend.
@@ -108,11 +109,12 @@ func (r report) append(b []byte) []byte {
 type roster struct {
 	version uint64
 	keeper  bool
+	friends int
 	release place // a copy at this place is no longer needed
 }
 
 func (r roster) append(b []byte) []byte {
-	return r.release.append(wire.AppendBool(binary.AppendUvarint(b, r.version), r.keeper))
+	return r.release.append(append(wire.AppendBool(binary.AppendUvarint(b, r.version), r.keeper), byte(r.friends)))
 }
 
 type pull struct {

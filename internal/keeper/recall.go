@@ -169,9 +169,13 @@ func (s *Store) judgeHistory(now time.Duration) {
 	if r.Final {
 		return
 	}
+	friends := len(s.friends)
 	var anyCopy, anyWhole, keeperHasCopy, vouched bool
 	for _, f := range s.friends {
 		h := f.first
+		if r.Behind && h.version == newest { // settings from an old backup may lack some
+			friends = max(friends, h.friends)
+		}
 		current := h.keeper && h.version == newest
 		if h.keeper && h.version == r.version && h.whole && !s.overtaken(h.place.mark) && f.answered {
 			r.Backed = r.version
@@ -181,13 +185,13 @@ func (s *Store) judgeHistory(now time.Duration) {
 		keeperHasCopy = keeperHasCopy || current && h.place.boot != 0
 		vouched = vouched || current && h.whole && !s.overtaken(h.place.mark) && f.answered && newest >= r.version
 	}
-	tied := 2*witnesses == len(s.friends)
+	tied := 2*witnesses == friends
 	switch {
-	case answers == len(s.friends):
+	case answers == friends:
 		r.Final = true
 		neverKept := !r.hadKeeper && !anyCopy && (newest == 0 || !r.Behind)
 		r.Complete = r.Complete || neverKept || !r.Behind && anyCopy || anyWhole && keeperHasCopy
-	case !r.Complete && !r.Fetching && vouched && (2*witnesses > len(s.friends) || tied && !r.Behind):
+	case !r.Complete && !r.Fetching && vouched && (2*witnesses > friends || tied && !r.Behind):
 		r.quorumAt = min(r.quorumAt, now+quorumGrace)
 		if r.Complete = s.due(now, r.quorumAt); r.Complete {
 			r.Roster, r.Tied = newest, tied

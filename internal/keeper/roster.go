@@ -76,7 +76,7 @@ func (s *Store) chooseKeepers(now time.Duration) {
 	for _, f := range s.friends {
 		h := f.report.holding
 		version = max(version, h.version)
-		stale = stale || h.version > l.version || h.version == l.version && f.heard && h.keeper != (f.feed != nil)
+		stale = stale || h.version > l.version || h.version == l.version && f.heard && (h.keeper != (f.feed != nil) || h.friends != len(s.friends))
 		if f.feed != nil && !f.feed.listed {
 			f.feed.listed, stale = true, stale || h.version != l.version
 		}
@@ -241,7 +241,7 @@ func (s *Store) makeRequest(now time.Duration, f *friend) {
 		f.fetch.pull.frame = f.fetch.page.have
 		message = f.fetch.pull.append(message)
 	case kindRoster:
-		r := roster{version: s.ledger.version, keeper: f.feed != nil}
+		r := roster{version: s.ledger.version, keeper: f.feed != nil, friends: len(s.friends)}
 		if s.releasable(f) {
 			r.release = f.report.place
 		}

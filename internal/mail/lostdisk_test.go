@@ -214,3 +214,13 @@ func TestACursorWaitsForTheLastPageOfALateCopy(t *testing.T) {
 		m.expect("delivered", 1)
 	}
 }
+
+func TestFriendsThatAnOldBackupLacksCountAsSilent(t *testing.T) {
+	w := newWorld(t, 1, 6, clique(6)...)
+	a := w.nodes[0]
+	a.restart(time.Second, func() { a.wipe(); a.reachOnly(1, 2); a.friends = a.friends[:2] })
+	w.run(30 * time.Second)
+	if status := a.box.Status(); !status.CaughtUp || !status.Blind {
+		t.Errorf("two of five friends have answered, and the status is %+v", status)
+	}
+}
