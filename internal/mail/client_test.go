@@ -27,6 +27,7 @@ type sending struct {
 	from     *station
 	to       *station
 	at       time.Duration
+	boot     bootID // of its sender
 	answered bool
 	Accepted
 	acceptedAt time.Duration
@@ -74,7 +75,7 @@ func (s *station) comeBack() {
 
 func (s *station) offer(to *station, o Offer) *sending {
 	o.To = to.name
-	m := &sending{Offer: o, from: s, to: to, at: s.w.now}
+	m := &sending{Offer: o, from: s, to: to, at: s.w.now, boot: s.box.self.boot}
 	m.try()
 	return m
 }
@@ -120,7 +121,10 @@ func (m *sending) expectAtDeadline(state string, arrivals int) {
 	w.t.Helper()
 	w.run(m.at + m.Deadline - w.now - time.Second)
 	m.expect("pending", arrivals)
-	w.run(30 * time.Second)
+	if w.run(3 * time.Second); m.state() == "pending" {
+		w.t.Fatalf("%.20q is still pending, 2 s after its deadline", m.Body)
+	}
+	w.run(27 * time.Second)
 	m.expect(state, arrivals)
 }
 

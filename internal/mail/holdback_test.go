@@ -75,6 +75,7 @@ func TestOneOfTwoFriendsCannotBringADouble(t *testing.T) {
 		a.snapshot = a.Clone()
 		w.filter = func(from, to *station, _ *post.Datagram) bool { return from != a || to != sender }
 		m := sender.mail(a, "kept by n1 alone", time.Hour)
+		w.runUntil(func() bool { return a.box.Status().Received == 1 })
 		w.run(10 * time.Second)
 		w.nodes[1].kill()
 		a.restart(time.Second, func() { lose(a) })

@@ -25,7 +25,7 @@ type search struct {
 	erased   map[[2]*station]time.Duration // when a destination last lost its only record of mail from a sender
 	mute     map[*station]bool             // their receipts are lost
 	heard    map[*station][]post.Datagram  // all mail that was sent to them
-	disowned map[[2]*station]bool          // a destination has told that sender that it does not own an era
+	disowned map[[2]*station]time.Duration // when a destination last told a sender that it lacks an era or old verdicts
 	skewed   map[*station]bool
 	offers   []*sending
 }
@@ -61,14 +61,14 @@ func runSearch(t *testing.T, seed uint64) *search {
 		}
 	}
 	s := &search{world: newWorld(t, seed, n, links...), links: links}
-	s.fragile, s.disowned, s.skewed = map[*station]bool{}, map[[2]*station]bool{}, map[*station]bool{}
+	s.fragile, s.disowned, s.skewed = map[*station]bool{}, map[[2]*station]time.Duration{}, map[*station]bool{}
 	s.lostAt, s.erased = map[*station]time.Duration{}, map[[2]*station]time.Duration{}
 	s.mute, s.heard = map[*station]bool{}, map[*station][]post.Datagram{}
 	s.filter = func(from, to *station, d *post.Datagram) bool {
 		if isMail(d) {
 			s.heard[to] = append(s.heard[to], *d)
-			if c, err := decodeReceipt(d.Payload); err == nil && !c.owned {
-				s.disowned[[2]*station{to, from}] = true
+			if c, err := decodeReceipt(d.Payload); err == nil && (!c.owned || c.progress.floor > 0) {
+				s.disowned[[2]*station{to, from}] = s.now
 			}
 		}
 		return !s.mute[from] || !isMail(d) || d.Payload[0] != kindReceipt
@@ -208,14 +208,16 @@ func (s *search) mend() {
 	s.run(30 * time.Second)
 }
 
-// outwait checks that what has not settled by now never arrives, and lets every deadline pass.
+// outwait checks that what has not settled by now was given up for a reason, never arrives, and settles on time.
 func (s *search) outwait() {
 	var open []*sending
 	for _, m := range s.offers {
 		if state := m.state(); state == "unconfirmed" {
 			s.t.Errorf("%s is still unconfirmed, 30 s after all was mended", m.ID)
 		} else if state == "pending" {
-			open = append(open, m)
+			if open = append(open, m); !s.disownedSince(m) && !s.unordered(m) {
+				s.t.Errorf("%s is still pending, 30 s after all was mended", m.ID)
+			}
 		}
 	}
 	arrivals := func() (n int) {
@@ -229,8 +231,9 @@ func (s *search) outwait() {
 		s.t.Error("mail arrived more than 30 s after all was mended")
 	}
 	for _, m := range open {
-		if m.state() == "delivered" && !m.to.blind && s.lostAt[m.to] == 0 && s.lostAt[m.from] == 0 {
-			s.t.Errorf("%s was still open 30 s after all was mended", m.ID)
+		onTime := func(o seen) bool { return o.at <= m.acceptedAt+m.Deadline+2*time.Second }
+		if !s.skewed[m.from] && !slices.ContainsFunc(m.from.outcomes[m.ID], onTime) {
+			s.t.Errorf("%s had no outcome within 2 s of its deadline", m.ID)
 		}
 	}
 }
@@ -277,6 +280,28 @@ func (s *search) erasable(m *sending) bool { return m.Copies == 1 && s.predatesL
 // forgettable reports whether the only record that a message was taken may have been lost.
 func (s *search) forgettable(m *sending) bool { return m.at <= s.erased[[2]*station{m.from, m.to}] }
 
+// doubted reports whether a node may have been unsure of its own history.
+func (s *search) doubted(node *station) bool { return node.blind || node.hid && s.lostAt[node] != 0 }
+
+// disownedSince reports whether a message's destination has, since the offer, told its sender that history is missing.
+func (s *search) disownedSince(m *sending) bool {
+	return s.doubted(m.to) && m.at < s.disowned[[2]*station{m.from, m.to}]
+}
+
+// passed reports whether later mail may have passed a message while its destination's history was missing.
+func (s *search) passed(m *sending) bool {
+	return s.disownedSince(m) && slices.ContainsFunc(s.offers[slices.Index(s.offers, m)+1:], func(later *sending) bool {
+		return later.from == m.from && later.to == m.to && later.at <= s.disowned[[2]*station{m.from, m.to}]
+	})
+}
+
+// unordered reports whether a message's sender may have lost the knowledge of where it stands among its other mail.
+func (s *search) unordered(m *sending) bool {
+	return s.lostAt[m.from] != 0 && slices.ContainsFunc(s.offers, func(other *sending) bool {
+		return other.from == m.from && other.to == m.to && other.boot != m.boot
+	})
+}
+
 // predatesLoss reports whether a message was offered before that node last lost its disk.
 func (s *search) predatesLoss(m *sending, node *station) bool { return m.at <= s.lostAt[node] }
 
@@ -307,7 +332,6 @@ func (s *search) judgeReads() {
 
 func (s *search) judgeAccepted(m *sending) {
 	history, arrived := m.from.outcomes[m.ID], m.arrivals() > 0
-	doubted := m.to.blind || m.to.hid && s.lostAt[m.to] != 0
 	if s.forgettable(m) {
 		if state := m.state(); state == "pending" || state == "unconfirmed" {
 			s.t.Errorf("%s is still %s", m.ID, state)
@@ -318,7 +342,7 @@ func (s *search) judgeAccepted(m *sending) {
 		switch {
 		case o.State == Delivered && !arrived, o.Reason == Expired && arrived:
 			s.t.Errorf("%s was %v, and arrived: %v", m.ID, o, arrived)
-		case o.Reason == Unknown && !doubted:
+		case o.Reason == Unknown && !s.doubted(m.to):
 			s.t.Errorf("%s is unknown, though no history was in doubt", m.ID)
 		case o.State == Failed && o.at < m.at+m.Deadline && !s.skewed[m.from]:
 			s.t.Errorf("%s failed early", m.ID)
@@ -330,8 +354,7 @@ func (s *search) judgeAccepted(m *sending) {
 	case state == "delivered" && !arrived, state == "expired" && arrived:
 		s.t.Errorf("%s is %s, and arrived: %v", m.ID, state, arrived)
 	case state == "expired" && m.Deadline == time.Hour && !s.skewed[m.from] &&
-		s.lostAt[m.from] == 0 && !s.predatesLoss(m, m.to) &&
-		!(doubted && s.disowned[[2]*station{m.from, m.to}]): // later mail passed it while its history was missing
+		!s.unordered(m) && !s.predatesLoss(m, m.to) && !s.passed(m):
 		s.t.Errorf("%s was given up", m.ID)
 	case state == "pending" || state == "unconfirmed":
 		s.t.Errorf("%s is still %s, 30 s after its deadline", m.ID, state)

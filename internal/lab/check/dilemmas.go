@@ -53,7 +53,8 @@ func (j *judge) dilemma(key string, is func() bool) bool {
 }
 
 // lateForAReason counts a row that was refused, or that waited from since until end, if it is one of the cases.
-func (j *judge) lateForAReason(r scenario.Row, m *message, since, end time.Duration) bool {
+func (j *judge) lateForAReason(row int, since, end time.Duration) bool {
+	m, r := &j.messages[row], j.s.Traffic[row]
 	if m.answer.Refused() {
 		return j.dilemma(SlowCopies, func() bool {
 			return m.answer == history.CatchingUp && j.copiesExplain(r, since, end) ||
@@ -66,9 +67,9 @@ func (j *judge) lateForAReason(r scenario.Row, m *message, since, end time.Durat
 	held := func(node int) bool { return j.heldAway(node, m.offered, since, since+resumeWithin) }
 	over := min(m.arrived, m.settled, j.h.End)
 	return j.dilemma(DilemmaUnknown, func() bool {
-		return (m.arrived == forever || j.lacksFriend(r.To, m.arrived-resumeWithin, m.arrived)) && j.unknowable(r, m, over)
+		return j.unknowable(r, m, over) && (j.lacksFriend(r.To, end-resumeWithin, end+1) || m.arrived == forever && j.leftBehind(row, end))
 	}) ||
-		j.dilemma(DilemmaGivenUp, func() bool { return m.arrived == forever && j.unordered(r, m, over) }) ||
+		j.dilemma(DilemmaGivenUp, func() bool { return m.arrived == forever && j.unordered(row, over) }) ||
 		j.dilemma(DilemmaHeld, func() bool { return held(r.From) || m.settled < m.arrived && held(r.To) }) ||
 		j.dilemma(SlowCopies, func() bool { return j.copiesExplain(r, since, end) })
 }
@@ -108,6 +109,29 @@ func (j *judge) unknowable(r scenario.Row, m *message, at time.Duration) bool {
 	return j.startedBlind(r.To, since, at)
 }
 
+// leftBehind reports whether a message whose destination started blind may have been given up before a time, although
+// the friends then came back: a copy was gone for good, or later mail between its ends came while one was away.
+func (j *judge) leftBehind(row int, by time.Duration) bool {
+	r := j.s.Traffic[row]
+	gone := func(off scenario.Span) bool {
+		return off.To <= by && slices.ContainsFunc(j.edges[r.To], func(e scenario.Edge) bool { return j.mayLackCopy(e, off.From, by) })
+	}
+	return j.messages[row].state == history.Unknown || slices.ContainsFunc(j.lives[r.To].off, gone) || j.hasFellow(row, func(other int) bool {
+		return other > row && j.messages[other].offered <= by && j.lacksFriend(r.To, j.messages[other].offered-resumeWithin, by)
+	})
+}
+
+// hasFellow reports whether another row between the same ends may have been accepted, and meets a condition.
+func (j *judge) hasFellow(row int, meets func(other int) bool) bool {
+	r := j.s.Traffic[row]
+	for other, o := range j.s.Traffic {
+		if m := &j.messages[other]; other != row && o.From == r.From && o.To == r.To && (m.answer == history.Accepted || m.unsure) && meets(other) {
+			return true
+		}
+	}
+	return false
+}
+
 // forgot reports whether a node lost its disk between two times, and then started blind.
 func (j *judge) forgot(node int, first, last time.Duration) bool {
 	lost := j.lives[node].lost(first, forever)
@@ -128,9 +152,14 @@ func (j *judge) outcomeLost(r scenario.Row, m *message, o history.Outcome) bool 
 
 // unordered reports whether a message's sender has restarted since the offer, and has at some time lost its disk and
 // started blind. It may then have had boots of which it knows nothing, whose mail this message must not follow.
-func (j *judge) unordered(r scenario.Row, m *message, at time.Duration) bool {
-	l := &j.lives[r.From]
-	return !l.off.UpThrough(m.offered, at) && len(l.losses) > 0 && j.startedBlind(r.From, l.losses[0].To, at)
+// That matters only if another boot did send to the same destination.
+func (j *judge) unordered(row int, at time.Duration) bool {
+	m, from := &j.messages[row], j.s.Traffic[row].From
+	l := &j.lives[from]
+	return !l.off.UpThrough(m.offered, at) && len(l.losses) > 0 && j.startedBlind(from, l.losses[0].To, at) && j.hasFellow(row, func(other int) bool {
+		o := &j.messages[other]
+		return o.offered <= at && !l.off.UpThrough(min(m.offered, o.offered), max(m.answered, o.answered))
+	})
 }
 
 // twinned reports whether a row may have been accepted twice, under two ids.

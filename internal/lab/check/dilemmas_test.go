@@ -71,6 +71,29 @@ func TestDilemmas(t *testing.T) {
 			r.outage(scenario.Kill, 2, 1, 5)
 			r.send(1, 0, 2).deliver(60)
 		},
+		": stuck although the friend is back": func(r run) {
+			r.outage(scenario.Kill, 3, 4, 20)
+			r.outage(scenario.Kill, 2, 1, 5)
+			r.send(1, 0, 2).state(102, history.Expired)
+		},
+		"dilemma_unknown: passed while the friend was away": func(r run) {
+			r.outage(scenario.Kill, 3, 4, 20)
+			r.outage(scenario.Kill, 2, 1, 5)
+			r.send(1, 0, 2).state(102, history.Expired)
+			r.send(15, 0, 2).deliver(19)
+		},
+		"dilemma_given_up: another boot's mail came first": func(r run) {
+			friendAway(r, 0)
+			r.loseDisk(scenario.Wipe, 1, 5)
+			r.send(1, 1, 2).deadline(190).state(191.5, history.Expired)
+			r.send(30, 1, 2).deliver(31)
+		},
+		": given up with no other mail": func(r run) {
+			friendAway(r, 0)
+			r.loseDisk(scenario.Wipe, 1, 5)
+			r.outage(scenario.Cut, 1, 0, 155)
+			r.send(1, 1, 2).deadline(190).state(191.5, history.Expired)
+		},
 		": unknown with every friend there": func(r run) { r.outage(scenario.Kill, 2, 1, 5); r.send(1, 0, 2).state(102, history.Unknown) },
 		": unknown long after such a start": func(r run) {
 			friendAway(r, 3)

@@ -289,3 +289,21 @@ func TestErased(t *testing.T) {
 		}
 	})
 }
+
+// The flood between n0 and n4 fills the link n2-n3. For n1 the narrowest cut is its own link, which is idle.
+func TestARowIsExemptAtACutThatOnlyALaterRowLeadsTo(t *testing.T) {
+	r := line(5)
+	r.s.Links[0] = scenario.Link{A: 0, B: 2, KbitPerS: 100_000}
+	r.s.Links[1].KbitPerS, r.s.Links[3].KbitPerS = 100, 100_000
+	for range 3 {
+		r.send(40, 0, 4).sized(60_000).deliver(45)
+	}
+	r.offer(41, 1, 4, history.Busy)
+	r.offer(41, 4, 1, history.Busy) // the other way
+	r.offer(41, 1, 2, history.Busy) // short of the cut
+	r.offer(42, 0, 4, history.Busy)
+	r.offer(60, 1, 4, history.Busy) // after the queue has drained
+	if j := r.expect(t, "late_resume", "late_resume", "late_resume"); j.Exempt != 2 || j.Examples[0].From != "n4" {
+		t.Errorf("%d exempt; %v", j.Exempt, j.Examples)
+	}
+}

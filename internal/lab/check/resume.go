@@ -44,7 +44,7 @@ func (j *judge) checkResumed(row int) {
 		switch late := &j.r.Violations.LateResume; {
 		case exempt():
 			j.r.Exempt++
-		case j.dilemmas && j.lateForAReason(r, m, since, last+resumeWithin):
+		case j.dilemmas && j.lateForAReason(row, since, last+resumeWithin):
 		case m.answer.Refused():
 			j.violation(late, "late_resume", j.aboutRow(row), "refused (%s) %s, when a path had been up for 30 s", m.answer, moment(m.answered))
 		default:
