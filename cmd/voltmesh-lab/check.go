@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/check"
 	"harborline.example/voltmesh/internal/lab/fleet"
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/page"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -32,28 +33,34 @@ func checkCommand() *cobra.Command {
 			return out.judge(cmd, s, h)
 		},
 	}
-	out.addReportFlag(cmd)
+	out.addReportFlags(cmd)
 	return cmd
 }
 
 // outputs are the files that a command is asked to write.
-type outputs struct{ report, history string }
+type outputs struct{ report, html, history string }
 
-func (o *outputs) addReportFlag(cmd *cobra.Command) {
+// addReportFlags takes the default of --html from o.
+func (o *outputs) addReportFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&o.html, "html", o.html, "write a page with the map, the latency and the verdict to this `file`")
 	cmd.Flags().StringVar(&o.report, "report", "", "write the report to this `file`, as JSON")
 }
 
 func (o *outputs) addFlags(cmd *cobra.Command) {
-	o.addReportFlag(cmd)
+	o.addReportFlags(cmd)
 	cmd.Flags().StringVar(&o.history, "history", "", "write the clients' record to this `file`")
 }
 
 // prepare reads a scenario, and finds out before a long run whether its results can be written.
 func (o *outputs) prepare(dir string) (*scenario.Scenario, error) {
-	if err := errors.Join(checkWritable(o.report), checkWritable(o.history)); err != nil {
+	if err := o.checkWritable(); err != nil {
 		return nil, err
 	}
 	return scenario.Read(dir)
+}
+
+func (o *outputs) checkWritable() error {
+	return errors.Join(checkWritable(o.report), checkWritable(o.html), checkWritable(o.history))
 }
 
 // checkWritable leaves the file as it was. An empty path asks for no file.
@@ -83,6 +90,13 @@ func (o *outputs) judge(cmd *cobra.Command, s *scenario.Scenario, h *history.His
 	}
 	if o.report != "" {
 		saving = errors.Join(saving, r.Save(o.report))
+	}
+	if o.html != "" {
+		warnings, unsound := fleet.Doubts(h.Measures.Counts)
+		err := page.Run{Scenario: s, History: h, Report: r, Warnings: warnings, Unsound: unsound}.Save(o.html)
+		if saving = errors.Join(saving, err); err == nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Open %s in a browser for the map and the latency.\n", o.html)
+		}
 	}
 	fmt.Fprint(cmd.OutOrStdout(), r.Verdict())
 	if sound := printDoubts(cmd, h); saving == nil && (!sound || !r.Passed()) {

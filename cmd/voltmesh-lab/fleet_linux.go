@@ -48,7 +48,7 @@ func runFleet(cmd *cobra.Command, s *scenario.Scenario, o fleet.Options, spread 
 }
 
 func demoCommand() *cobra.Command {
-	var out outputs
+	out := outputs{html: "voltmesh-demo.html"}
 	var options fleet.Options
 	var coast gen.Options
 	cmd := &cobra.Command{
@@ -58,7 +58,7 @@ func demoCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			coast.Seed = options.Seed
 			s, err := gen.Coast(coast)
-			if err := errors.Join(err, checkWritable(out.report)); err != nil {
+			if err := errors.Join(err, out.checkWritable()); err != nil {
 				return err
 			}
 			h, err := runFleet(cmd, s, options, nil)
@@ -68,7 +68,7 @@ func demoCommand() *cobra.Command {
 			return out.judge(cmd, s, h)
 		},
 	}
-	out.addReportFlag(cmd)
+	out.addReportFlags(cmd)
 	addCoastFlags(cmd, &coast, gen.Options{Nodes: 60, Weather: "storm", Load: 4, Seconds: 40})
 	addFleetFlags(cmd, &options, workDirUsage)
 	return cmd
@@ -133,8 +133,8 @@ func runShare(cmd *cobra.Command, s *scenario.Scenario, o fleet.Options, spread 
 	if out.history == "" {
 		return errors.New("--hosts needs --history: check judges the histories of all machines together")
 	}
-	if out.report != "" {
-		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: one machine's share has no report. Give --report to check.")
+	if out.report != "" || out.html != "" {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: one machine's share has no report. Give --report and --html to check.")
 	}
 	h, err := runFleet(cmd, s, o, spread)
 	if errors.Is(err, fleet.ErrAway) {

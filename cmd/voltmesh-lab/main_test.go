@@ -27,14 +27,14 @@ func TestGenSimCheck(t *testing.T) {
 		"gen --out graph --nodes 20 --seconds 5",
 		"gen --out coast --links graph/links.csv --weather calm --load 3 --seconds 5",
 		"sim coast --history history --report sim.json --cpuprofile cpu --memprofile mem",
-		"check coast history --report check.json",
+		"check coast history --report check.json --html page",
 	} {
 		if output, err := lab(strings.Fields(command)...); err != nil {
 			t.Fatalf("%s: %v\n%s", command, err, output)
 		}
 	}
 	files := map[string]string{}
-	for _, name := range []string{"sim.json", "check.json", "cpu", "mem"} {
+	for _, name := range []string{"sim.json", "check.json", "page", "cpu", "mem"} {
 		content, err := os.ReadFile(name)
 		if files[name] = string(content); len(content) == 0 {
 			t.Errorf("%s is empty (%v)", name, err)
@@ -56,8 +56,11 @@ func TestGenSimCheck(t *testing.T) {
 		if err := h.Save("spoilt"); err != nil {
 			t.Fatal(err)
 		}
-		if output, err := lab("check", "coast", "spoilt"); !errors.Is(err, errFailed) || !strings.Contains(output, want) {
+		if output, err := lab("check", "coast", "spoilt", "--html", "page"); !errors.Is(err, errFailed) || !strings.Contains(output, want) {
 			t.Errorf("want a failure for %q, got %v\n%s", want, err, output)
+		}
+		if page, _ := os.ReadFile("page"); !bytes.Contains(page, []byte(want)) || bytes.Contains(page, []byte("PASS")) {
+			t.Errorf("the page does not fail for %q", want)
 		}
 	}
 }
@@ -68,6 +71,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"sim":                           "Usage: voltmesh-lab sim SCENARIO",
 		"sim nowhere":                   "nowhere",
 		"sim x --report missing/r.json": filepath.Join("missing", "r.json"),
+		"sim x --html missing/r.html":   filepath.Join("missing", "r.html"),
 		"gen":                           `"out"`,
 		"gen --out x --weather drizzle": "drizzle",
 	} {

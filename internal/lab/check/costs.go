@@ -56,19 +56,14 @@ func (j *judge) measureLinks() {
 	if len(j.h.Measures.Flows) == 0 || seconds <= 0 {
 		return
 	}
-	carried := make([][2]float64, len(j.s.Links))
 	var control, other, drops float64
 	for _, f := range j.h.Measures.Flows {
-		direction := 0
-		if f.Back {
-			direction = 1
-		}
-		carried[f.Link][direction] += float64(f.Control) + float64(f.Other)
 		control, other, drops = control+float64(f.Control), other+float64(f.Other), drops+float64(f.Drops)
 	}
+	uses := j.h.Measures.Use(j.s, j.h.End)
 	for i, l := range j.s.Links {
 		for direction, from := range []int{l.A, l.B} {
-			if use := carried[i][direction] / bytesPerSecond(l) / seconds; j.r.BusiestLink == nil || use > *j.r.BusiestLink {
+			if use := uses[i][direction]; j.r.BusiestLink == nil || use > *j.r.BusiestLink {
 				j.r.BusiestLink, j.r.BusiestLinkEnds = new(use), new(j.name(from)+" to "+j.name(l.Other(from)))
 			}
 		}

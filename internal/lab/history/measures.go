@@ -1,6 +1,10 @@
 package history
 
-import "time"
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
 
 // Measures are the driver's own figures. What a driver leaves empty is null in the report.
 // Counts run from time 0 until the history's End.
@@ -24,6 +28,24 @@ type Flow struct {
 	Control uint64 `json:"control"`         // bytes that no message caused
 	Other   uint64 `json:"other,omitempty"` // all other bytes
 	Drops   uint64 `json:"drops,omitempty"` // packets that overflowed the link's buffer
+}
+
+// Use is the share of its rate that each link needed, from A and from B, to carry its flows in that time.
+// The flows must be of the scenario's links.
+func (m *Measures) Use(s *scenario.Scenario, over time.Duration) [][2]float64 {
+	use := make([][2]float64, len(s.Links))
+	if over <= 0 {
+		return use
+	}
+	for _, f := range m.Flows {
+		direction := 0
+		if f.Back {
+			direction = 1
+		}
+		kbit := (float64(f.Control) + float64(f.Other)) * 8 / 1000
+		use[f.Link][direction] += kbit / float64(s.Links[f.Link].KbitPerS) / over.Seconds()
+	}
+	return use
 }
 
 // A Node is what one node said of itself.

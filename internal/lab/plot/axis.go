@@ -11,8 +11,9 @@ import (
 
 // An Axis starts at zero, unless it is logarithmic. It ends at the round figures that just cover its values.
 type Axis struct {
-	Label string
-	Log   bool
+	Label   string
+	Log     bool
+	Reaches float64 // if set, a linear axis covers this too
 }
 
 // Values beyond these are not figures of any run, and would overflow a scale.
@@ -34,7 +35,7 @@ type tick struct {
 }
 
 func (a Axis) fit(values []float64, from, to float64) scale {
-	marks := linearMarks(slices.Max(values))
+	marks := linearMarks(max(a.Reaches, slices.Max(values)))
 	if a.Log {
 		marks = logMarks(slices.Min(values), slices.Max(values))
 	}

@@ -13,10 +13,15 @@ import (
 
 // A Chart is some lines on two axes.
 type Chart struct {
-	Title string
-	X, Y  Axis
-	Lines []Line
+	Title   string
+	X, Y    Axis
+	Lines   []Line
+	Shades  []Shade
+	Shading string // what the legend calls the shades
 }
+
+// A Shade tints the background between two values of X. Its Depth is from 0 to 1.
+type Shade struct{ From, To, Depth float64 }
 
 // A Line joins its points in order. Lines of one Group share a colour.
 type Line struct {
@@ -73,7 +78,12 @@ func (c Chart) Write(w io.Writer) error {
 		}
 		strokes[i].Path = path.String()
 	}
-	return svg.Execute(w, map[string]any{"Chart": c, "XTicks": x.ticks, "YTicks": y.ticks, "Strokes": strokes})
+	var shades []Shade
+	for _, s := range c.Shades {
+		shades = append(shades, Shade{x.pixel(s.From), x.pixel(s.To), max(0.1, tenths(s.Depth))})
+	}
+	return svg.Execute(w, map[string]any{"Chart": c, "XTicks": x.ticks, "YTicks": y.ticks, "Strokes": strokes,
+		"Shades": shades, "ShadingY": top + 8 + legendGap*len(strokes)})
 }
 
 func tenths(v float64) float64 { return math.Round(10*v) / 10 }

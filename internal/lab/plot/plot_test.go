@@ -77,3 +77,15 @@ func TestLatencyAndState(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestStormShadesTheTimeOfAFault(t *testing.T) {
+	s := &scenario.Scenario{Nodes: make([]scenario.Node, 2), Links: []scenario.Link{{B: 1}}, Traffic: []scenario.Row{{At: steps * time.Second}},
+		Faults: []scenario.Fault{{At: 30 * time.Second, Action: scenario.Cut}, {At: 32 * time.Second, Action: scenario.Restore}}}
+	charts := Storm(s, &report.Report{Windows: []report.Window{{P50Ms: 7, P99Ms: 9}}})
+	if want := []Shade{{30, 31, 1}, {31, 32, 1}}; len(charts) != 2 || !slices.Equal(charts[0].Shades, want) {
+		t.Errorf("got %+v, want the shades %v", charts[0].Shades, want)
+	}
+	if charts := Storm(&scenario.Scenario{}, &report.Report{}); len(charts) > 0 {
+		t.Errorf("got %+v for no run", charts)
+	}
+}

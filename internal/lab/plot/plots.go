@@ -17,9 +17,11 @@ type Named[T any] struct {
 	Run  *T
 }
 
+const halfWindowS = 5
+
 // Latency shows the p99 and the median of each ten seconds. A delay that never ended is drawn as 100 s.
 func Latency(reports []Named[report.Report]) Chart {
-	const halfWindowS, longestMs = 5, 100_000
+	const longestMs = 100_000
 	c := Chart{Title: "Latency through the run", X: Axis{Label: "Time of sending (s)"}, Y: Axis{Label: "Delay (ms)", Log: true}}
 	for i, r := range reports {
 		p99, p50 := Line{Name: r.Name + ", p99", Group: i}, Line{Name: r.Name + ", median", Group: i, Dashed: true}
@@ -40,17 +42,14 @@ func Links(s *scenario.Scenario, histories []Named[history.History]) (Chart, err
 		if h.Run.Scenario != s.Fingerprint() {
 			return c, fmt.Errorf("the history for %q is of another scenario", h.Name)
 		}
-		percent := make([]float64, 2*len(s.Links))
 		for _, f := range h.Run.Measures.Flows {
 			if f.Link < 0 || f.Link >= len(s.Links) {
 				return c, fmt.Errorf("the history for %q names link %d, but there are only %d", h.Name, f.Link, len(s.Links))
 			}
-			direction := 2 * f.Link
-			if f.Back {
-				direction++
-			}
-			kbit := (float64(f.Control) + float64(f.Other)) * 8 / 1000
-			percent[direction] += 100 * kbit / float64(s.Links[f.Link].KbitPerS) / s.LastRow().Seconds()
+		}
+		var percent []float64
+		for _, use := range h.Run.Measures.Use(s, s.LastRow()) {
+			percent = append(percent, 100*use[0], 100*use[1])
 		}
 		slices.Sort(percent)
 		line := Line{Name: h.Name, Group: i}

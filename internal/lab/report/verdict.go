@@ -9,18 +9,46 @@ import (
 
 // Verdict sums up the report in a few lines. The last one starts with PASS or FAIL.
 func (r *Report) Verdict() string {
+	var cases strings.Builder
+	for _, key := range slices.Sorted(maps.Keys(r.Violations.ByKey())) {
+		if i := slices.IndexFunc(r.Examples, func(e Example) bool { return e.Violation == key }); i >= 0 {
+			fmt.Fprintf(&cases, "%s, such as %s\n", key, r.Examples[i])
+		}
+	}
+	return r.Summary() + cases.String() + r.Conclusion() + "\n"
+}
+
+// Conclusion is the verdict's last line.
+func (r *Report) Conclusion() string {
+	if r.Passed() {
+		return "PASS: no promise was broken."
+	}
+	counts := r.Violations.ByKey()
+	var broken []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		broken = append(broken, some(counts[key], key))
+	}
+	return fmt.Sprintf("FAIL: %s.", strings.Join(broken, ", "))
+}
+
+// Network says what was run.
+func (r *Report) Network() string {
+	nodes := "real processes"
+	if r.Mode == "sim" {
+		nodes = "simulated nodes"
+	}
+	return fmt.Sprintf("%d %s and %d links for %.0f s", r.Nodes, nodes, r.Links, r.Seconds)
+}
+
+// Summary is the verdict's figures, with a line for each subject.
+func (r *Report) Summary() string {
 	var b strings.Builder
 	line := func(label string, parts ...string) {
 		if parts = slices.DeleteFunc(parts, func(p string) bool { return p == "" }); len(parts) > 0 {
 			fmt.Fprintf(&b, "%-9s %s\n", label, strings.Join(parts, ", "))
 		}
 	}
-	nodes := "real processes"
-	if r.Mode == "sim" {
-		nodes = "simulated nodes"
-	}
-	line("Network", fmt.Sprintf("%d %s and %d links for %.0f s", r.Nodes, nodes, r.Links, r.Seconds),
-		settling(r.SettleS))
+	line("Network", r.Network(), settling(r.SettleS))
 	line("Messages", fmt.Sprintf("%d offered, %d accepted, %d delivered", r.Offered, r.Accepted, r.Delivered),
 		some(r.Refused, "refused"), some(r.Unanswered, "unanswered"), some(r.Pending, "pending"),
 		some(r.Expired, "expired"), some(r.Unconfirmed, "unconfirmed"), some(r.Unknown, "unknown"),
@@ -33,20 +61,23 @@ func (r *Report) Verdict() string {
 		figure("%.0f control bytes a second", r.ControlBytesPerLinkS, 1))
 	line("Process", figure("%.1f MiB private", r.PrivateMiBMean, 1), figure("%.1f at most", r.PrivateMiBPeak, 1),
 		figure("the largest changing by %+.1f a minute", r.PrivateMiBMaxPerMin, 1), figure("%.2f ms of CPU a second", r.CPUMsPerNodeS, 1))
-	if r.Passed() {
-		b.WriteString("PASS: no promise was broken.\n")
-		return b.String()
-	}
-	counts := r.Violations.ByKey()
-	var broken []string
-	for _, key := range slices.Sorted(maps.Keys(counts)) {
-		broken = append(broken, some(counts[key], key))
-		if i := slices.IndexFunc(r.Examples, func(e Example) bool { return e.Violation == key }); i >= 0 {
-			fmt.Fprintf(&b, "%s, such as %s\n", key, r.Examples[i])
-		}
-	}
-	fmt.Fprintf(&b, "FAIL: %s.\n", strings.Join(broken, ", "))
 	return b.String()
+}
+
+// A Figure is a measured value in words.
+type Figure struct{ Label, Value string }
+
+// KeyFigures are those to look at first, if they were measured.
+func (r *Report) KeyFigures() []Figure {
+	delay := func(value *float64, format string) string { return strings.TrimSpace(wait("", value, format)) }
+	return slices.DeleteFunc([]Figure{
+		{"p99, offer to inbox", delay(r.P99Ms, "%.0f ms")},
+		{"Median", delay(r.P50Ms, "%.0f ms")},
+		{"Within 2 s", figure("%.2f%%", r.OnTime, 100)},
+		{fmt.Sprintf("Delivered, of %d", r.Offered), fmt.Sprint(r.Delivered)},
+		{"Slowest resume", delay(r.ResumeMaxS, "%.1f s")},
+		{"Busiest link", figure("%.1f%%", r.BusiestLink, 100)},
+	}, func(f Figure) bool { return f.Value == "" })
 }
 
 func (e Example) String() string {
