@@ -319,3 +319,33 @@ The one early failure was 0.7 ms early, after two restarts of its sender.
   217 s. A failed check of a handshake makes the node drop the next 20 ms of them, and so the real one. That limit is documented,
   and the promises name no such fault, so the three packets now go in random order. The link then took 7 s to come up. Still, a
   stranger who can forge a friend's dial 50 times a second may be able to keep a link down. That was not tried.
+
+## Review of the tests that changed with held entries
+
+By a checker who wrote none of those changes. All runs are of the checker, the mail search or the simulator.
+
+| Change | The old check | The new one |
+|---|---|---|
+| 7f12165, late rows wait for all cuts | **Wrong.** A verdict depended on the order of rows. Without the change, the flood test has 31 `late_resume`. | **Sound.** A cut still exempts only rows that must cross it, in its direction, while it is overloaded. It had no test. A planted history now shows all three, and fails on the old code. |
+| e5946bf, one of two friends | **Outdated.** It waited for a read that is now held back. | **Stricter** since 9c499f2: `delivered`, once. It fails if nothing is held back. It now also makes sure that the entry was taken. |
+| 9c499f2, nothing fails early | **Too loose** in both searches. | **Stricter.** A planted early failure fails 22 of 300 mail seeds. |
+| 9c499f2, `expectAtDeadline` | Outdated. | It allowed 30 s where the promise is 2 s. **Tightened.** |
+| 9c499f2, `dilemma_unknown` and `dilemma_given_up` | Outdated: they needed an early state. | **Looser.** After a blind start, any message that stuck for good passed, even with every friend back. **Tightened** to need a friend still away, a lost copy or later mail; or mail from another boot. |
+| 9c499f2, the mail search outwaits deadlines | Outdated. | **Looser.** Any clock step or lost disk at a sender excused a message that stuck for an hour. **Tightened:** what is pending 30 s after the repair needs a cause, and an outcome within 2 s of its deadline. |
+| 7663cf2, `expired` after a disowned era | Outdated. | **Looser.** One disowning excused all mail of that pair, before and after. **Tightened** to need one after the offer, and other mail. |
+
+A planted sender that never waits for a blind node's friends passed 400 whole-node seeds and 300 mail seeds before the
+tightening. Now it fails whole-node seed 310. Of 2,000 mail seeds it fails one more, or nine more with `-strict`.
+
+My first version was wrong in three ways, each seen in a trace. It missed verdicts that a damaged destination had forgotten, a clock
+that was set forward while the sender was off, and later mail that came 2 s after the last disowning. It also found outcomes up
+to 8 s late after a sender's disk was damaged. Those no longer show at 8c33d62.
+
+At 8c33d62 the whole-node search passes seeds 1 to 1,000. Two faults are open in mail seeds 1 to 2,000:
+
+- **Mail is given up for earlier mail** (293, 1269, 1646). A destination restarts blind. If an earlier message to it is past its
+  deadline, `hasOthers` counts that, and a message with an hour left is never sent again, though the friends then return.
+  It ends as `expired`, which is true, but promise 6 wants it delivered, and the docs name only later mail. The old search excused
+  these as `unknown`. They fail only with `-strict`, which should become the rule once this is fixed.
+- **An arrival 30.5 s after the repair** (1034), of mail to itself at a node that was rolled back and then damaged. Its state stays
+  `pending` until the deadline. This fails without the tightening too.
