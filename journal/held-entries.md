@@ -60,6 +60,7 @@ still `pending` when a run ends; the second column counts that too.
 | Publish the last boot's era until the new one is kept | That era had never reached a keeper either (720502). | Only what a keeper has is published. |
 | Hold only the marked entries | Damage took one mark of three, and the last entry passed the others (50). | Later entries of a stream wait too. |
 | Hold a hidden era's entry until its sender speaks | A rollback brought back the mark of an entry that had been delivered. Its sender never asked again (713093). | A disk that is known to be old drops its marks once the history is complete. |
+| Mail to oneself goes the usual way | A minority confirmed its entry, and a rollback delivered it again (71783). | It is taken in the batch that accepts it. |
 | Two seconds in hiding after any stumble | With 10% loss and two friends, a 64 KiB message never finished. | A request reopens a plain era at once. Only publishing waits. |
 
 ## Tests that changed

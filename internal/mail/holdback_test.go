@@ -153,3 +153,19 @@ func TestAnEntryThatWasReadJustBeforeACrashIsInTheFirstListing(t *testing.T) {
 		t.Errorf("the inbox has %d messages (%v)", len(list), err)
 	}
 }
+
+func TestMailToOneselfThatTheDiskRefusedNeverArrives(t *testing.T) {
+	w := newWorld(t, 1, 2, line(2)...)
+	a := w.nodes[0]
+	offer := Offer{Body: []byte("note"), IdempotencyKey: "key"}
+	a.full = true
+	refused := a.offer(a, offer)
+	w.run(time.Second)
+	a.full = false
+	if w.run(5 * time.Second); refused.err == nil || len(a.read) != 0 {
+		t.Fatalf("the offer got %v, and %d messages arrived", refused.err, len(a.read))
+	}
+	again := a.offer(a, offer)
+	w.run(time.Second)
+	again.expect("delivered", 1)
+}

@@ -17,6 +17,7 @@ type letter struct {
 	size     int // of its load
 	due      time.Duration
 	lifetime time.Duration
+	entry    uint64 // in this node's own inbox, if it was taken at once
 	wall     uint64 // the time of day at its acceptance, in Unix milliseconds
 	urgent   bool
 	clock    *clock

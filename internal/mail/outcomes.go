@@ -210,7 +210,7 @@ func (b *Box) Sent(id string) (Outcome, error) {
 
 // Outcomes returns at most limit changes of state after the cursor ("" for the start), and the cursor to go on from.
 func (b *Box) Outcomes(after string, limit int) (list []Outcome, next string, err error) {
-	series := series{prefix: eventKeys, shown: b.shownEvent}
+	series := series{prefix: eventKeys, shown: b.shownEvent, dense: b.store.Failing()} // rebuilt events may wait for the disk
 	next, err = b.list(series, after, limit, func(_ position, value []byte) bool {
 		e, err := decodeEvent(value)
 		if err != nil || b.outshone(e.id, e.tag) {

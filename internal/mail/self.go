@@ -1,0 +1,31 @@
+package mail
+
+import "time"
+
+// takeAtOnce puts a node's letter to itself in the inbox in the batch that accepts it, unless earlier ones still wait.
+// No other node can witness such a letter, so a copy that had it without its entry could deliver it again.
+func (b *Box) takeAtOnce(now time.Duration, l *letter, body []byte) {
+	s := l.stream
+	src := b.source(b.name)
+	in := src.admit(&request{stream: s.boot, live: true, replaces: src.current}, b.self.boot)
+	if before := len(s.letters) - 2; len(s.peer.streams) > 1 || before >= 0 && s.letters[before].entry == 0 || b.inboxFull() {
+		return
+	}
+	e := entry{b.name, position{s.boot, l.serial()}, l.tag, l.number, 0, body}
+	if twin, _ := b.findTwin(b.name, l.tag, e.place()); twin || in == nil || !in.take(l.number) {
+		return
+	}
+	in.noteTaken(b.self.boot, l.number, b.plain)
+	b.putSource(b.name, &src)
+	b.deliver(now, e)
+	l.entry, l.era, l.mayHaveLeft = b.fromSelf.last, b.plain, true
+}
+
+// takeBack removes the entry of a letter that the disk refused.
+func (b *Box) takeBack(l *letter) {
+	key := position{b.self.boot.twin(), l.entry}.key(inboxKeys)
+	b.countEntry(b.store.Get(key), -1)
+	b.store.Delete(key)
+	b.store.Delete(shownKey(b.name, l.tag))
+	b.status.Received--
+}
