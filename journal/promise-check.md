@@ -335,7 +335,7 @@ By a checker who wrote none of those changes. All runs are of the checker, the m
 | 7663cf2, `expired` after a disowned era | Outdated. | **Looser.** One disowning excused all mail of that pair, before and after. **Tightened** to need one after the offer, and other mail. |
 
 A planted sender that never waits for a blind node's friends passed 400 whole-node seeds and 300 mail seeds before the
-tightening. Now it fails whole-node seed 310. Of 2,000 mail seeds it fails one more, or nine more with `-strict`.
+tightening. Now it fails whole-node seed 310. Of 2,000 mail seeds it fails one more, or nine more once only later mail is an excuse.
 
 My first version was wrong in three ways, each seen in a trace. It missed verdicts that a damaged destination had forgotten, a clock
 that was set forward while the sender was off, and later mail that came 2 s after the last disowning. It also found outcomes up
@@ -346,6 +346,6 @@ At 8c33d62 the whole-node search passes seeds 1 to 1,000. Two faults are open in
 - **Mail is given up for earlier mail** (293, 1269, 1646). A destination restarts blind. If an earlier message to it is past its
   deadline, `hasOthers` counts that, and a message with an hour left is never sent again, though the friends then return.
   It ends as `expired`, which is true, but promise 6 wants it delivered, and the docs name only later mail. The old search excused
-  these as `unknown`. They fail only with `-strict`, which should become the rule once this is fixed.
+  these as `unknown`. Only later mail counts now, in the node and in the search.
 - **An arrival 30.5 s after the repair** (1034), of mail to itself at a node that was rolled back and then damaged. Its state stays
   `pending` until the deadline. This fails without the tightening too.

@@ -14,7 +14,6 @@ import (
 var (
 	seeds     = flag.Uint64("seeds", 300, "how many seeds the fault search tries")
 	firstSeed = flag.Uint64("seed", 1, "its first seed")
-	strict    = flag.Bool("strict", false, "also fail if a message is given up for earlier mail, which is an open fault")
 )
 
 // A search is one random run. Faults and offers come for a while; then all is mended, and the record is judged.
@@ -297,10 +296,7 @@ func (s *search) disownedSince(m *sending) bool {
 // passed reports whether a message may have made way for other mail while its destination's history was missing.
 // Only later mail is meant to have that effect.
 func (s *search) passed(m *sending) bool {
-	others := s.offers
-	if *strict {
-		others = others[slices.Index(others, m):]
-	}
+	others := s.offers[slices.Index(s.offers, m):]
 	return s.disownedSince(m) && slices.ContainsFunc(others, func(o *sending) bool {
 		return o != m && o.from == m.from && o.to == m.to && o.at <= s.disowned[[2]*station{m.from, m.to}]+30*time.Second
 	})

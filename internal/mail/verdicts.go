@@ -156,10 +156,12 @@ func (l *letter) renamable(now time.Duration, c *receipt) bool {
 	return c.era != c.asked && (!l.mayHaveLeft || l.leftAt != wire.Never && now-l.leftAt < c.uptime-c.uptime/50)
 }
 
-// hasOthers reports whether the peer is owed anything but letters of a stream whose history a receipt calls missing.
+// hasOthers reports whether mail waits behind those letters of a stream whose history a receipt calls missing.
 func (p *peer) hasOthers(now time.Duration, s *stream, c *receipt) bool {
-	return len(p.streams) > 1 || slices.ContainsFunc(s.letters, func(l *letter) bool {
-		return !l.decided && (l.abandoned || l.era != c.asked || l.renamable(now, c))
+	return slices.ContainsFunc(p.streams[slices.Index(p.streams, s):], func(other *stream) bool {
+		return slices.ContainsFunc(other.letters, func(l *letter) bool {
+			return l.pursued() && (other != s || l.era != c.asked || l.renamable(now, c))
+		})
 	})
 }
 
