@@ -83,7 +83,7 @@ func (b *Box) carryOn(now time.Duration, p *peer, moved bool) {
 // applyVerdicts settles the letters that a receipt decides. It returns how many pieces arrived, whether any letter
 // moved on, and whether what is on its way must be sent again.
 func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces int, moved, again bool) {
-	blocks := sync.OnceValue(func() bool { return s.peer.hasOthers(now, s, c) })
+	lastBlocked := sync.OnceValue(func() uint64 { return s.lastBlocked(now, c) })
 	for _, l := range s.letters {
 		if !l.ready || c.owned && !c.fenced && l.number >= max(c.progress.end(), c.held) || b.store.Backlog() >= receiveBacklog {
 			break
@@ -105,7 +105,7 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 			b.moveEra(now, l, c.era)
 			again = true
 		case l.era == c.asked && !c.owned:
-			if !b.rename(now, l, c, blocks) {
+			if !b.rename(now, l, c, lastBlocked) {
 				continue
 			}
 			again = true
@@ -137,10 +137,10 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 // rename handles a letter whose era the destination does not own. If no copy left before the destination's present
 // boot began, none can be in the history that it lost, and the letter takes the new era. If not, nobody can tell.
 // It then waits for the missing friends for as long as it blocks no other mail. It reports whether the letter moved on.
-func (b *Box) rename(now time.Duration, l *letter, c *receipt, blocks func() bool) bool {
+func (b *Box) rename(now time.Duration, l *letter, c *receipt, lastBlocked func() uint64) bool {
 	b.chooseEra(l)
 	if !l.renamable(now, c) {
-		if l.stream.peer.awaitsHistory(now, c) || c.searching && !l.abandoned && !blocks() {
+		if l.stream.peer.awaitsHistory(now, c) || c.searching && !l.abandoned && lastBlocked() < l.number {
 			return false
 		}
 		b.giveUp(now, l, unknown)
@@ -156,13 +156,20 @@ func (l *letter) renamable(now time.Duration, c *receipt) bool {
 	return c.era != c.asked && (!l.mayHaveLeft || l.leftAt != wire.Never && now-l.leftAt < c.uptime-c.uptime/50)
 }
 
-// hasOthers reports whether mail waits behind those letters of a stream whose history a receipt calls missing.
-func (p *peer) hasOthers(now time.Duration, s *stream, c *receipt) bool {
-	return slices.ContainsFunc(p.streams[slices.Index(p.streams, s):], func(other *stream) bool {
-		return slices.ContainsFunc(other.letters, func(l *letter) bool {
-			return l.pursued() && (other != s || l.era != c.asked || l.renamable(now, c))
-		})
-	})
+// lastBlocked is the number of the stream's last letter that could arrive although a receipt calls some history missing.
+// Those of later streams count as the highest.
+func (s *stream) lastBlocked(now time.Duration, c *receipt) uint64 {
+	for _, later := range s.peer.streams[slices.Index(s.peer.streams, s)+1:] {
+		if slices.ContainsFunc(later.letters, (*letter).pursued) {
+			return maxNumber
+		}
+	}
+	for _, l := range slices.Backward(s.letters) {
+		if l.pursued() && (l.era != c.asked || l.renamable(now, c)) {
+			return l.number
+		}
+	}
+	return 0
 }
 
 // giveUp settles a letter that cannot arrive. But nothing fails before its deadline. Until then it leaves its stream,
@@ -186,7 +193,7 @@ func (b *Box) giveUp(now time.Duration, l *letter, f fate) {
 func (p *peer) awaitsHistory(now time.Duration, c *receipt) bool {
 	if c.searching && (p.doubtUntil == 0 || now > p.doubtUntil+time.Minute) {
 		if p.doubtUntil = now + doubtPatience; c.uptime < fetchPatience+doubtPatience {
-			p.doubtUntil = min(p.doubtUntil, now+fetchPatience-c.uptime)
+			p.doubtUntil = min(p.doubtUntil, now+max(fetchPatience-c.uptime, firstTimeout))
 		}
 	}
 	return c.searching && now < p.doubtUntil
