@@ -117,6 +117,7 @@ type series struct {
 	shownTwin uint64            // and of its twin
 	freed     map[bootID][]span // these entries are gone
 	dense     bool              // stop at a hole, because a friend may yet fill it
+	porous    bool              // step over a hole, because a late friend may fill it
 	withheld  func(at position, value []byte) bool
 }
 
@@ -160,7 +161,7 @@ func (b *Box) listBoot(s series, c *cursor, boot bootID, limit int, visit visito
 				break
 			}
 			step := only(at.n)
-			if last {
+			if last && (!s.porous || len(passed) >= maxCursorSpans) {
 				step.from = ahead.from // numbers that have no entry are passed too
 			}
 			if ahead.from = step.to; s.withheld != nil && s.withheld(at, value) {

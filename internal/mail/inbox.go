@@ -97,7 +97,11 @@ func (b *Box) deliver(now time.Duration, e entry) {
 // Inbox returns at most limit messages after the cursor, and the cursor to go on from.
 // With "" it starts at the oldest message that is not acknowledged.
 func (b *Box) Inbox(after string, limit int) (list []Message, next string, err error) {
-	series := series{inboxKeys, b.fromOthers.shown, b.fromSelf.shown, b.acked, b.history.Fetching || !b.history.Complete && !b.history.Final, b.withholds}
+	h := b.history
+	series := series{
+		prefix: inboxKeys, shown: b.fromOthers.shown, shownTwin: b.fromSelf.shown, freed: b.acked,
+		dense: h.Fetching || !h.Complete && !h.Final, porous: !h.Final, withheld: b.withholds,
+	}
 	if b.awaitsKeeper() {
 		limit = 0
 	}
