@@ -26,6 +26,7 @@ func (b *Box) takeBack(l *letter) {
 	key := position{b.self.boot.twin(), l.entry}.key(inboxKeys)
 	b.countEntry(b.store.Get(key), -1)
 	b.store.Delete(key)
+	b.acknowledge(mark{b.self.boot.twin(), []span{only(l.entry)}}) // a hole would hold up a blind boot's cursors
 	b.store.Delete(shownKey(b.name, l.tag))
 	b.status.Received--
 }
