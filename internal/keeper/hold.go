@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"math"
@@ -155,6 +156,7 @@ func (s *Store) onRoster(f *friend, r roster) {
 func (s *Store) onParcel(now time.Duration, f *friend, d post.Datagram, fr frame) bool {
 	g, class := &f.guest, d.Class
 	if g.asker != 0 && g.asker != f.boot {
+		g.owe(0, class) // it names the asker, so a boot that is alive asks again
 		return true
 	}
 	sh := s.shelf(f.name)
@@ -236,7 +238,7 @@ func (s *Store) answerGuest(now time.Duration, f *friend) {
 	}
 	s.serial++
 	r := report{
-		owner: f.boot, serial: s.serial, holding: decodeShelf(s.disk.Get(holdingKeys + string(f.name))).holding,
+		owner: cmp.Or(g.asker, f.boot), serial: s.serial, holding: decodeShelf(s.disk.Get(holdingKeys + string(f.name))).holding,
 		refusing: s.failing || now < g.refusedUntil, parcel: g.parcel.id, progress: g.parcel.progress(),
 	}
 	r.whole = r.whole && s.shelf(f.name).whole

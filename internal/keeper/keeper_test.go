@@ -224,3 +224,22 @@ func roundTrip[T any](t *testing.T, b []byte, decode func([]byte) (T, error), en
 }
 
 func (e *end) Carried(identity.Name) (given, gone uint64) { return 0, 0 }
+
+func TestALateAskFromAnEarlierBootHoldsNothingUp(t *testing.T) {
+	for _, reportIsLost := range []bool{false, true} {
+		r := newRig(t)
+		late := post.Datagram{From: "a", Class: post.Upkeep, Payload: r.a.header(kindAsk)}
+		r.boot(t, r.a, "b")
+		r.run(100)
+		r.b.Receive(r.now, late)
+		if r.run(1); reportIsLost {
+			r.flying = nil
+		}
+		r.a.Put("fact", []byte("value"))
+		ticket := r.a.Ticket()
+		r.run(int(2 * basePatience / time.Millisecond))
+		if r.a.Kept() < ticket || len(r.a.Keepers()) != 1 {
+			t.Errorf("with the report lost %t, the change is not kept, or the keepers are %q", reportIsLost, r.a.Keepers())
+		}
+	}
+}

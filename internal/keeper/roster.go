@@ -16,7 +16,11 @@ type request struct {
 }
 
 func (s *Store) onReport(now time.Duration, f *friend, r report) {
-	if r.owner != s.boot || r.serial <= f.report.serial {
+	if r.serial <= f.report.serial {
+		return
+	}
+	if r.owner != s.boot { // an earlier boot's ask came late, and the friend takes no parcel until this one asks again
+		f.unsure = true
 		return
 	}
 	moved := r.place != f.report.place
