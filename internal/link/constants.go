@@ -31,8 +31,9 @@ const (
 	patientTries    = 30
 	longestPatience = 20 * time.Second
 
-	// A new session carries nothing until it has measured this many round trips.
+	// A new session carries nothing until it has measured this many round trips. After samplingTime, one will do.
 	firstSamples = 3
+	samplingTime = 2 * time.Second
 	// A link that fails more of its round trips than this is left out of the circuit.
 	worstFailureRate = 0.9
 
@@ -40,6 +41,8 @@ const (
 	steadyRedial  = 2 * time.Second
 	idleRedial    = 8 * time.Second // after idleDialsFrom dials in a row
 	idleDialsFrom = 300
+	// After this much silence, a link that is lossy or still in the circuit asks whether the friend has restarted.
+	inquireAfter = 1500 * time.Millisecond
 	// At most one handshake message from a friend is checked in this time, since each costs public-key steps.
 	handshakeGap = 20 * time.Millisecond
 

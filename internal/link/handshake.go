@@ -27,6 +27,9 @@ type handshake struct {
 	redialAt time.Duration
 	knocked  netip.AddrPort
 
+	inquiring bool // the dial has only been sent as an inquiry
+	inquireAt time.Duration
+
 	incoming []byte // the last dial that passed its check
 	spent    []byte // the same, from before this session opened
 	answer   []byte
@@ -63,7 +66,7 @@ func (l *Link) newIndex() uint16 {
 // dial sends the dial if it is due, and returns when it next is.
 func (l *Link) dial(now time.Duration) time.Duration {
 	h := &l.handshake
-	if now < h.redialAt {
+	if h.inquiring = false; now < h.redialAt {
 		return h.redialAt
 	}
 	// A knock that leads nowhere while the session works was a replay.
@@ -89,6 +92,19 @@ func (l *Link) dial(now time.Duration) time.Duration {
 	wait = max(firstRedial, time.Duration(float64(wait)*(1-l.meter.failureRate())))
 	h.redialAt = now + wait + l.set.Stall(now) + l.set.jitter(wait/4)
 	return h.redialAt
+}
+
+// inquire is like dial, and leaves a working session alone. A lossy link takes long to be given up, and a friend
+// that has restarted may be unable to dial. It costs the friend nothing, and this end one dial's keys in a session.
+func (l *Link) inquire(now time.Duration) time.Duration {
+	h := &l.handshake
+	if now >= h.inquireAt {
+		h.inquireAt = now + firstRedial + l.set.Stall(now)
+		if h.inquiring = l.prepareDial(); h.inquiring {
+			l.emit(now, l.address, append([]byte{version | kindInquiry}, h.dial[1:]...))
+		}
+	}
+	return h.inquireAt
 }
 
 // prepareDial fails only if the friend's key is no usable point.

@@ -118,8 +118,15 @@ func (l *Link) advance(now time.Duration) time.Duration {
 	}
 	next := l.flush(now)
 	// A friend that has restarted and can't dial must not wait for a long link's patience to run out.
-	if s := l.session; l.handshake.outgoing != nil || l.state == Out && s.misses > 0 && now-s.silentSince > sessionPatience+2*l.set.Stall(now) {
+	var silence time.Duration
+	if s := l.session; s.misses > 0 {
+		silence = now - s.silentSince - 2*l.set.Stall(now)
+	}
+	switch h := &l.handshake; {
+	case h.outgoing != nil && !h.inquiring || l.state == Out && min(silence, now-l.session.heardAt) > sessionPatience:
 		next = min(next, l.dial(now))
+	case silence > inquireAfter && (l.state.InCircuit() || l.meter.lossy()):
+		next = min(next, l.inquire(now))
 	}
 	return next
 }
@@ -141,6 +148,9 @@ func (l *Link) silent(now time.Duration) bool {
 // judge brings the state and the expected delay up to date.
 func (l *Link) judge(now time.Duration) {
 	s, state := l.session, Up
+	if 0 < s.samples && s.samples < firstSamples && now-l.handshake.openedAt > samplingTime+4*l.set.Stall(now) {
+		s.samples, s.measured = firstSamples, true
+	}
 	switch {
 	case s.samples < firstSamples || l.silent(now) || l.meter.failureRate() > worstFailureRate:
 		state, l.goodSince = Out, now
@@ -192,7 +202,7 @@ func (l *Link) close(now time.Duration) {
 func (l *Link) open(now time.Duration, s *session) {
 	l.close(now)
 	s.heardAt, s.silentSince, s.keys.sealFrom = now, now, now
-	if l.delay > 0 && l.meter.failureRate() > 0.25 { // its delay is known, and each sample takes many tries
+	if l.delay > 0 && l.meter.lossy() { // its delay is known, and each sample takes many tries
 		s.samples = firstSamples - 1
 	}
 	l.session, l.pacer.window = s, firstWindow

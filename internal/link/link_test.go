@@ -192,6 +192,57 @@ func TestEitherEndCanRestart(t *testing.T) {
 	}
 }
 
+func TestLossyLinkSoonFindsARestartedFriendWhoCannotDial(t *testing.T) {
+	for seed := range uint64(20) {
+		p, quiet := newPair(seed), int(seed%2)
+		p.delay, p.loss = 150*ms, 0.5
+		p.run(3 * time.Minute)
+		p.loss, p.overheard = 0, nil
+		p.run(3 * time.Second)
+		p.boot(quiet)
+		p.ends[quiet].At(0).Configure(p.now, netip.AddrPort{}, 1000)
+		p.ends[1-quiet].send(1)
+		p.run(5 * time.Second)
+		p.expect(t, true)
+
+		packets := p.ends[quiet].packets
+		p.hand(p.overheard[slices.IndexFunc(p.overheard, func(f inFlight) bool { return f.packet[0]&kindMask == kindInquiry })])
+		if p.ends[quiet].packets != packets {
+			t.Fatal("an end with a session answered an inquiry")
+		}
+	}
+}
+
+func TestAPauseDoesNotSlowLaterResends(t *testing.T) {
+	p := newPair(1)
+	p.delay = 250 * ms
+	p.run(10 * time.Second)
+	p.delay = 4 * time.Second // each way, so that all is answered 8 s late
+	p.ends[0].send(20)
+	p.run(7 * time.Second)
+	p.delay = 250 * ms
+	p.run(1100 * ms)
+	if l := p.ends[0].At(0); p.ends[0].acked == 0 || l.meter.timeout() > 3*time.Second {
+		t.Errorf("%d parcels were acknowledged, and a lost one would be resent after %s", p.ends[0].acked, l.meter.timeout())
+	}
+}
+
+func TestALongLossyLinkJoinsSoon(t *testing.T) {
+	const runs = 50
+	var total time.Duration
+	for seed := range uint64(runs) {
+		p := newPair(seed)
+		p.delay, p.loss = 250*ms, 0.5
+		for p.ends[0].At(0).JoinedAt == 0 || p.ends[1].At(0).JoinedAt == 0 {
+			p.run(100 * ms)
+		}
+		total += p.now
+	}
+	if total/runs > 10*time.Second {
+		t.Errorf("both ends joined after %s on average", total/runs)
+	}
+}
+
 func TestReplayDisturbsNothing(t *testing.T) {
 	p := newPair(1)
 	p.ends[0].send(10)

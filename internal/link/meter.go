@@ -17,14 +17,16 @@ type meter struct {
 	crowded            int  // samples in a row that met a queue of this node's making
 	late               bool // the last sample with no queue of this node's making was well over the base
 
-	smooth, vary time.Duration
-	tries, fails float64 // round trips, fading
+	smooth, vary       time.Duration
+	overdue, overdueAt time.Duration // the limit that a round trip last passed, and when
+	tries, fails       float64       // round trips, fading
 }
 
 const (
 	basePeriod       = 10 * time.Second
 	jitteryPeriod    = 3 * time.Minute
 	samplesPerPeriod = 2
+	leastOverdue     = time.Second
 )
 
 // sample takes a round trip, less the time that the packet itself spent going onto the wire.
@@ -33,8 +35,7 @@ func (m *meter) sample(now, rtt time.Duration, alone bool, mostLate func() bool)
 	if m.smooth == 0 {
 		m.smooth, m.vary, m.least, m.leastBefore, m.periodAt = rtt, rtt/4, rtt, rtt, now
 	}
-	m.vary += ((m.smooth - rtt).Abs() - m.vary) / 4
-	m.smooth += (rtt - m.smooth) / 8
+	m.average(now, rtt)
 	if m.crowded++; alone {
 		if m.periodSamples >= samplesPerPeriod && now-m.periodAt >= basePeriod {
 			m.endPeriod(now, rtt, mostLate())
@@ -48,6 +49,19 @@ func (m *meter) sample(now, rtt time.Duration, alone bool, mostLate func() bool)
 		m.periodSamples, m.crowded, m.late = m.periodSamples+1, 0, rtt > m.base()+m.base()/8+time.Millisecond
 	}
 	m.least = min(m.least, rtt)
+}
+
+// average moves the timeout. After a pause at either end, a burst of packets is answered very late. Those count as one,
+// and only up to a limit, or each packet that is lost next would cost as long as the pause did.
+func (m *meter) average(now, rtt time.Duration) {
+	if now-rtt < m.overdueAt && rtt > m.overdue {
+		return
+	}
+	if limit := max(2*m.timeout(), leastOverdue); rtt > limit {
+		rtt, m.overdue, m.overdueAt = limit, limit, now
+	}
+	m.vary += ((m.smooth - rtt).Abs() - m.vary) / 4
+	m.smooth += (rtt - m.smooth) / 8
 }
 
 // endPeriod believes a longer delay if most samples agreed on it. One that came with jitter, or to most of the node's
@@ -85,6 +99,8 @@ func (m *meter) succeeded(misses int) {
 
 // failureRate is the share of round trips that fail. With little evidence it leans toward none.
 func (m *meter) failureRate() float64 { return m.fails / (m.tries + 8) }
+
+func (m *meter) lossy() bool { return m.failureRate() > 0.25 }
 
 // loss is the share of packets lost in one direction, taking both to be alike.
 func (m *meter) loss() float64 { return 1 - math.Sqrt(1-m.failureRate()) }

@@ -18,6 +18,7 @@ const (
 	kindAnswer    = 2 // dialler's session index, then the second Noise message
 	kindSealed    = 3 // receiver's session index, packet number, then a sealed frame
 	kindSealedOdd = 4 // the same under every second key
+	kindInquiry   = 5 // a dial that only a friend with no session heeds
 
 	sealedHeader = 1 + 2 + 4
 	tagSize      = 16

@@ -143,9 +143,9 @@ func (s *Set) receive(now time.Duration, from netip.AddrPort, packet []byte) boo
 	if first&versionMask != version {
 		return false
 	}
-	if first&kindMask == kindDial {
+	if kind := first & kindMask; kind == kindDial || kind == kindInquiry {
 		l := s.Find(r.ID())
-		return l != nil && l.receiveDial(now, from, r.Rest())
+		return l != nil && (kind == kindInquiry && l.session != nil || l.receiveDial(now, from, r.Rest()))
 	}
 	index := r.Uint16()
 	slot := int(index % MaxLinks)

@@ -221,7 +221,7 @@ func TestRestartsWithOldPacketsInFlight(t *testing.T) {
 	}
 	var want []string
 	var spent []uint64
-	for i := range 12 {
+	for i := range 24 {
 		before := net.TotalCounters().ControlBytes
 		want = append(want, fmt.Sprint(i))
 		send(net, "a", "c", want[i], time.Hour)
@@ -233,7 +233,8 @@ func TestRestartsWithOldPacketsInFlight(t *testing.T) {
 	}
 	net.Run(30 * time.Second)
 	wantInbox(t, net, "c", want...)
-	if early, late := slices.Max(spent[:6]), slices.Min(spent[6:]); late > early {
+	// The first restarts cost less, until the links' hold-down has reached its limit.
+	if late := slices.Min(spent[18:]); late > slices.Max(spent[12:18]) || late > slices.Max(spent[:6])*5/4 {
 		t.Errorf("control bytes grew with each restart: %d", spent)
 	}
 }
