@@ -23,6 +23,9 @@ const (
 	// Once the lowest ranks have been heard, all the others serve within this time.
 	lateElectionTime = 4 * time.Second
 
+	// In a network of up to about this many nodes no field can be huge, so nobody waits for an election.
+	smallNetwork = 128
+
 	// An anchor stays published, and a node unsettled, for this many hellos that it does not confirm.
 	patientHellos = 3
 )
@@ -134,6 +137,8 @@ func (d *Directory) anchor(now time.Duration) time.Duration {
 func (d *Directory) electionLeft() time.Duration {
 	heard, size := len(d.landmarks), estimateSize(d.landmarks)
 	switch few := heard < homes || float64(heard) < 0.6*size*highestRank(size); {
+	case size <= smallNetwork && (heard >= homes || heard > 0 && rank(d.landmarks[0]) >= 1.0/smallNetwork):
+		return 0
 	case !few && !d.newDistrict():
 		return 0
 	case !few && heard >= sizeSample:

@@ -130,7 +130,7 @@ func (d *Directory) Still() bool { return d.anchoring.settled && d.election.want
 // Bytes is about the memory that records and landmark lists take.
 func (d *Directory) Bytes() int {
 	const rollEntry = 25
-	return d.shelf.bytes + 8*cap(d.landmarks) + len(d.registrar.encoded) + rollEntry*(len(d.roll.anchored)+len(d.roll.near))
+	return d.shelf.bytes + askerBytes*len(d.shelf.askers) + 8*cap(d.landmarks) + len(d.registrar.encoded) + rollEntry*(len(d.roll.anchored)+len(d.roll.near))
 }
 
 // Receive takes a directory packet that has arrived.
@@ -148,7 +148,7 @@ func (d *Directory) Receive(now time.Duration, p *relay.Packet) {
 	case m.verb == verbRegistered:
 		ok = d.hearRegistered(now, m)
 	case m.verb == verbLookUp:
-		d.hearLookUp(now, relay.Address{ID: p.From, Anchors: m.anchors}, m.subject, p.Congested)
+		d.hearLookUp(now, relay.Address{ID: p.From, Anchors: m.anchors}, m, p.Congested)
 	case m.verb == verbFound:
 		ok = d.hearFound(now, m, p.Congested)
 	case m.verb == verbCallRoll:

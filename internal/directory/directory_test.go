@@ -101,3 +101,19 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestAHomeTellsThoseWhoAskedInVainOnce(t *testing.T) {
+	clinic := testSelf(1, "clinic")
+	id := clinic.Certificate.Name.ID()
+	d := testHome(new([]Record))
+	for from := range wire.ID(mostAskers + 10) {
+		d.Receive(0, &relay.Packet{From: 2 * from, Payload: message{verb: verbLookUp, subject: id, version: wantsNews}.encode()})
+	}
+	if len(d.shelf.askers) != mostAskers {
+		t.Fatalf("%d askers are remembered", len(d.shelf.askers))
+	}
+	d.Receive(0, &relay.Packet{Payload: message{verb: verbRegister, record: recordOf(clinic, clinic.Keys, 1)}.encode()})
+	if len(d.shelf.askers) != 0 {
+		t.Fatalf("%d askers would be told again", len(d.shelf.askers))
+	}
+}

@@ -157,7 +157,7 @@ func (d *Directory) newDistrict() bool {
 	balance := 0
 	for l := range d.relay.Links.All() {
 		switch {
-		case !l.State().InCircuit():
+		case !l.State().InCircuit(), d.serving(l.ID): // a landmark's own field is always narrow
 		case d.relay.Fields.FriendLevel(l.ID, l.Slot) <= field.Floor+leastReach:
 			balance++
 		default:
@@ -165,6 +165,11 @@ func (d *Directory) newDistrict() bool {
 		}
 	}
 	return balance > 0
+}
+
+// serving reports whether a node is a landmark, going by its rank.
+func (d *Directory) serving(id wire.ID) bool {
+	return slices.ContainsFunc(d.landmarks, func(landmark wire.ID) bool { return rank(landmark) == rank(id) })
 }
 
 // shouldServe also says when a no may turn into a yes with nothing else changing.

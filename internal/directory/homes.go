@@ -56,6 +56,7 @@ func (d *Directory) byDistance(a, b wire.ID) int { return cmp.Compare(d.distance
 type shelf struct {
 	records map[wire.ID][]byte
 	bytes   int
+	askers  askers
 }
 
 func (s *shelf) put(id wire.ID, encoded []byte) {
@@ -109,16 +110,20 @@ func (d *Directory) hearRegister(now time.Duration, encoded []byte) bool {
 				d.makeRoom()
 			}
 			d.shelf.put(id, encoded)
+			d.tellAskers(now, id, encoded)
 		}
 	}
 	d.send(now, relay.Address{ID: id, Anchors: record.Anchors}, answer)
 	return true
 }
 
-func (d *Directory) hearLookUp(now time.Duration, asker relay.Address, id wire.ID, congested bool) {
+func (d *Directory) hearLookUp(now time.Duration, asker relay.Address, m message, congested bool) {
+	id := m.subject
 	record := d.shelf.records[id]
 	if id == d.id {
 		record = d.ownRecord()
+	} else if m.version == wantsNews && d.relay.Landmark != 0 {
+		d.shelf.askers.note(now, id, asker)
 	}
 	if record != nil {
 		d.send(now, asker, message{verb: verbFound, subject: id, record: record, congested: congested})

@@ -31,6 +31,8 @@ type lookup struct {
 	asked   int  // homes
 	spare   bool // a spare home may still be asked
 	first   int  // the place of the home to ask first
+	doubt   bool // a known address has failed
+	resting bool // it has been answered, and only listens for news
 	hurried int  // rounds that come sooner, since a new home gets its records over some seconds
 	nextAt  time.Duration
 	expires time.Duration
@@ -56,6 +58,9 @@ func (d *Directory) Doubt(now time.Duration, id wire.ID) { d.lookUp(now, relay.A
 func (d *Directory) lookUp(now time.Duration, node relay.Address, spare bool) {
 	l := &d.lookups
 	i, ok := l.search(node.ID)
+	if ok && l.open[i].resting {
+		l.open, ok = slices.Delete(l.open, i, i+1), false
+	}
 	if !ok {
 		if len(l.open) >= mostLookups {
 			return
@@ -63,7 +68,7 @@ func (d *Directory) lookUp(now time.Duration, node relay.Address, spare bool) {
 		if node.Anchors == (relay.Anchors{}) {
 			node.Anchors[0] = d.roll.near[node.ID]
 		}
-		l.open = slices.Insert(l.open, i, lookup{id: node.ID, hint: node.Anchors, spare: spare})
+		l.open = slices.Insert(l.open, i, lookup{id: node.ID, hint: node.Anchors, spare: spare, doubt: !spare})
 		if !spare { // the nearest home may be the one that is behind
 			l.open[i].first = d.random.IntN(homes)
 		}
@@ -75,6 +80,9 @@ func (d *Directory) lookUp(now time.Duration, node relay.Address, spare bool) {
 
 func (d *Directory) ask(now time.Duration, q *lookup) {
 	question := message{verb: verbLookUp, subject: q.id, anchors: d.Anchors()}
+	if q.doubt || q.round > 0 {
+		question.version = wantsNews
+	}
 	wait := min(firstLookWait<<min(q.round, 6), lastLookWait)
 	if q.hurried > 0 {
 		wait, q.hurried = min(wait, patientWait), q.hurried-1
@@ -120,7 +128,7 @@ func (d *Directory) lookAgain(now time.Duration) {
 	l.view = view
 	for i := range l.open {
 		q := &l.open[i]
-		if q.hurried = homes; q.nextAt > now+lookAgainWithin {
+		if q.hurried = homes; !q.resting && q.nextAt > now+lookAgainWithin {
 			q.nextAt = now + d.jitter(lookAgainWithin)
 			l.dueAt = min(l.dueAt, q.nextAt)
 		}
@@ -140,7 +148,7 @@ func (d *Directory) chaseLookups(now time.Duration) {
 
 func (d *Directory) hearFound(now time.Duration, m message, congested bool) bool {
 	i, ok := d.lookups.search(m.subject)
-	if !ok {
+	if !ok || d.lookups.open[i].resting && m.version != isNews {
 		return true // the slower answer to a hedged look-up
 	}
 	record, err := parseRecord(m.record)
@@ -148,7 +156,11 @@ func (d *Directory) hearFound(now time.Duration, m message, congested bool) bool
 		return false
 	}
 	// A home that has been cut off from the node may hold anchors that are long dead. Another may know better.
-	if d.relay.Reaches(relay.Address{ID: m.subject, Anchors: record.Anchors}) {
+	switch q := &d.lookups.open[i]; {
+	case !d.relay.Reaches(relay.Address{ID: m.subject, Anchors: record.Anchors}):
+	case q.doubt && m.version != isNews:
+		q.resting, q.nextAt = true, q.expires
+	default:
 		d.lookups.open = slices.Delete(d.lookups.open, i, i+1)
 	}
 	if congested {

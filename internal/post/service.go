@@ -135,7 +135,9 @@ func (s *Service) Found(now time.Duration, id wire.ID, record directory.Record, 
 		}
 		s.peers.put(p)
 	}
-	moved := p.address.Anchors != record.Anchors
+	restarted := p.era != 0 && p.era != record.Era
+	moved := restarted || p.address.Anchors != record.Anchors
+	p.knowsUs = p.knowsUs && !restarted
 	p.address.Anchors, p.era = record.Anchors, record.Era
 	s.recheck(now, id, moved)
 
