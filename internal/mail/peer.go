@@ -190,7 +190,7 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 	if p.tries++; p.tries == 1 && p.located && p.window > firstWindow {
 		p.threshold = p.window / 2
 	}
-	if p.located {
+	if p.located && p.flowedAt != 0 { // else no piece was lost
 		p.window = min(p.window, max(resendWindow, p.leastWindow()))
 	}
 	p.noteStranded(now)

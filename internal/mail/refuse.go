@@ -17,9 +17,10 @@ const (
 	// Behind many letters for one name, while the marks keep coming, it is this long.
 	floodedWait = 8 * time.Second
 	// A few letters are judged only while a relay holds them up, and once the oldest has waited for modestWait.
-	// If they have come in every second, steadyFor is enough.
+	// If they have come in every second, steadyFor is enough, unless they wait behind a large body.
 	modestWait = 10 * time.Second
 	steadyFor  = 4 * time.Second
+	outsized   = 8 // times the median
 	// A guess at a long wait is poor, and a refusal costs the network nothing. So clients are asked back soon.
 	longestRetry = 5 * time.Second
 )
@@ -90,7 +91,7 @@ func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 	switch room := p.room(now); {
 	case modest:
 		age := now - first.offeredAt()
-		lasting := age > modestWait && max(p.rtt, now-p.waitingSince)*time.Duration(p.letters/room) > modestWait || p.steady(now)
+		lasting := age > modestWait && max(p.rtt, now-p.waitingSince)*time.Duration(p.letters/room) > modestWait || p.steady(now) && !p.behindLarge()
 		held := now < p.queuedUntil && lasting || stuck && first.leftAt < now-modestPatience
 		if held && old.until == 0 && wait > longestWait {
 			return congestedPath(path, wait-longestWait)
@@ -121,6 +122,25 @@ func (p *peer) steady(now time.Duration) bool {
 		since = l.offeredAt()
 	}
 	return now-since > steadyFor
+}
+
+// behindLarge reports whether letters that are far larger than the rest make up most of what waits. The wait then
+// says nothing of whether the path can keep up.
+func (p *peer) behindLarge() bool {
+	var counts []int
+	for _, l := range p.streams[len(p.streams)-1].letters {
+		counts = append(counts, pieceCount(l.size))
+	}
+	slices.Sort(counts)
+	balance := 0
+	for _, count := range counts {
+		if count >= outsized*counts[(len(counts)-1)/2] {
+			balance += count
+		} else {
+			balance -= count
+		}
+	}
+	return balance > 0
 }
 
 // checkCrowd counts an offer, and refuses it if it would wait too long for a turn. A near name is never refused
