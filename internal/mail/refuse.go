@@ -83,11 +83,14 @@ func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 		return nil
 	}
 	// One burst, or a few large letters, fill any slow link for a while. That is no sign of overload.
-	modest := p.letters-old.letters < modestLetters && p.bytes-old.bytes < modestBytes
+	modest, ahead := false, p.pieces-old.pieces
+	if letters := p.letters - old.letters; p.bytes-old.bytes < modestBytes {
+		modest, ahead = letters < modestLetters, letters
+	}
 	path, first := "the path to "+string(p.name), p.streams[0].letters[0]
 	// Its pieces wait in this node's queues, and are not just being sent again to a silent peer.
 	stuck := b.office.Queued(p.name) > 0 && (p.tries == 0 || p.heldUp) && first.pursued() && first.leftAt < now-congestedQueue
-	wait := p.drain.wait(now, p.pieces-old.pieces)
+	wait := p.drain.wait(now, ahead)
 	switch room := p.room(now); {
 	case modest:
 		age := now - first.offeredAt()

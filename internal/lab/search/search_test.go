@@ -32,7 +32,7 @@ func TestQuickSlice(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for bug, seeds := range map[string][]uint64{
 		"keepers' copies choke a slow link":         {389, 716, 826, 941},
-		"one burst is refused as overload":          {213, 235, 276, 430, 1524},
+		"one burst is refused as overload":          {213, 235, 276, 430, 1524, 22499, 22794},
 		"running time is lost in 1970":              {494, 666, 1001, 1939},
 		"a receipt's uptime is stale":               {873},
 		"an outcome is shown before it is kept":     {706, 846},
