@@ -46,5 +46,31 @@ answered too, whenever its queue was short for a moment.
 - A cap of 12 nepers in place of 8 took the bystanders' p99 at 200 nodes from 2.7 s to 1.0 s. At 1,000 nodes late resumes went
   from 12 to 89, mostly early refusals. Other changes were in the same runs.
 
-**Open:** the shelter flood still has late resumes by the checker's rule. It exempts traffic only through the cuts that it tries,
-and does not look for a cut that many senders fill together. Whether those messages could have been carried is not known.
+[hot-links.md](hot-links.md) has what replaced the heating of fields.
+
+## When to refuse
+
+A wait was estimated from the window and the round trip. That was wrong both ways.
+
+- After a repair the window is one or two pieces, and the queue is what the outage stranded. Ordinary senders got 429, some for 60 s.
+- In a flood nothing was refused for 10 s, or under 64 letters, and accepted mail then waited for over 30 s.
+
+Now the estimate is the queue over the rate at which it has lately drained. Stranded mail is left out for 30 s, and `Retry-After` is
+at most 5 s. The cases below are coasts of 200 at load 8, with a third cut off for 44 s, one name that gets a fifth of the mail, and
+one body in 300 of 64 KiB.
+
+| | Before | After |
+|---|---|---|
+| Offers refused, on two seeds | 17 and 46 | 0 and 0 |
+| Four senders flood one name until 50 s; its last message arrives at | 153 s | 96 s |
+| Late resumes when everyone floods one shelter, 1,000 nodes | 14 | 0 |
+
+Bundles, sag and faster keepers are in the same rows. The checker also changed: it now finds every cut before it judges a row.
+
+Wrong guess: the drain alone could judge a few letters too, after 4 s. The fault search refused bursts behind a stalled link in 5
+seeds of 1,500. So under 64 letters a relay must have said that it holds one, and either they have come in every second for 4 s,
+or the oldest has waited 10 s and the old estimate agrees. Two more seeds of 3,000 then refused small letters behind one large one,
+so under 256 KiB each letter counts as one piece.
+
+A flood to one name also filled the backlog of writes, and so shut out its sender's mail to others. Names with little waiting now
+have half as much room again.

@@ -106,3 +106,14 @@ limit and that another comes before load 20. The overload also feeds itself: in 
 about 140 a node to over 400, control traffic to 800 to 1,000 bytes a second on each link, and messages took over two
 copies each. Neither had drained 60 s after the last offer. Fewer syncs and fewer datagrams for keepers would attack
 both limits.
+
+## Later
+
+A busy sender's copies did fill links at 1,000 to 4,000 nodes. At 40,000 it was something else: see [hot-links.md](hot-links.md).
+Voltmesh's highest loads in docs/rivals.md are of 61702da to d670c00. The `priced` rival was not run again after the ceiling of a
+price began to grow with use.
+
+At d670c00, 1,000 real processes ran at load 5.5 on 8 cores. A message caused 78 packets on all links. The nodes took 4.8 cores and the
+lab about 1.5, which is about 140 µs of a node's time for each packet. The shared disk was 86% busy,
+with 9,400 flushes a second from all its users. At that cost load 22 needs up to 25 cores, so the limit is the waking of processes and
+the disk, not routing. The busiest link was at 30%.
