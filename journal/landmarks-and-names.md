@@ -35,7 +35,8 @@ each cut, ahead of everything else, and their retries piled up.
 | A price ceiling that grows with the queue (all nine links of a cut had stopped at one cap) | 91% (at 57 s) | 3,900 |
 
 That chain did not settle within the lab's 90 s. A node now hurries only until one home has its record, and `settle_s` no longer waits
-for a moment with no advert anywhere. It then took 88 s: the first record of each node is still too much for its cuts.
+for a moment with no advert anywhere. It then took 88 s, and 55 s once spare homes paused for longer. The first record of each node is
+still too much for its cuts.
 
 Leisure has a price. A home with an old record answers with it, so a sender that doubts an address asks any of the three, and not
 always the nearest.

@@ -94,7 +94,15 @@ New seeds, with nearly all of the changes:
 |---|---|---|
 | Simulated, 10,000 nodes at 100 a core, seed 12 | 0 | 21 |
 | 600 processes on 3 cores, seed 42 | 0 | 20 |
-| The same, seed 43 | **1** `late_resume`, by 0.1 s | 30 |
+| The same, seed 43, two versions | **1** `late_resume`, by 0.1 s; and 0 | 30; 28 |
+| The same, seed 44, twice | **30** and **107** | 41; 49 |
+| The same, while two more such runs shared the machine | **987** | 79 |
+| Seed 44 on 5 cores | 0 | 12 |
+| Seed 44 on 5 cores, before all of these changes | 0 | 16 |
 
-On seed 43 the cores were full for 30 s after the restart. Links that come up under lag measure twice their length, and shrink to it in
-several steps. Each step moves fields, and fields that were sized meanwhile are too wide. That is not fixed.
+**So 200 processes a core is still too many.** On seeds 43 and 44 the cores stay full for 30 to 45 s after the restart. The runs that
+were alone then recovered by themselves.
+
+Links that come up under lag measure twice their length, and shrink to it over half a minute. Each step moves fields, and fields that
+were sized meanwhile are too wide. That is not fixed. Believing a halved delay at once, whatever the lag, gave 592 and 738 violations
+beside the 987, which is within the noise of such runs. It was not kept.

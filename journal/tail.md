@@ -94,4 +94,6 @@ A first message takes 17 ms to go onto a 250 kbit/s link, which is twice that li
 | 300 | 491 | 1.273 | 393 |
 | 600 | 479 | 1.326 | 378 |
 
+In the storm of 10,000 nodes, 300 bytes took p99 from 548 ms to 533, and stretch from 1.217 to 1.257.
+
 Stretch counts delay alone, and is 1.19 at 40,000 nodes for a target of 1.2. So 4% of p99 would cost that target, and it was left out.
