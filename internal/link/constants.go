@@ -43,8 +43,9 @@ const (
 	idleDialsFrom = 300
 	// After this much silence, a link that is lossy or still in the circuit asks whether the friend has restarted.
 	inquireAfter = 1500 * time.Millisecond
-	// At most one handshake message from a friend is checked in this time, since each costs public-key steps.
-	handshakeGap = 20 * time.Millisecond
+	// Each check of a handshake message costs public-key steps. After a burst, one may fail in each gap.
+	handshakeGap   = 20 * time.Millisecond
+	handshakeBurst = 8
 
 	// A link that keeps dying must stay good for a doubling time, up to this, before it joins again.
 	longestHoldDown = 10 * time.Second

@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"net/netip"
 	"slices"
 	"time"
@@ -20,12 +21,13 @@ var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.Ha
 // asks to be dialled at its source address. A dial can be replayed, so it never disturbs a working session:
 // the answering end changes keys only when the first packet sealed with them arrives.
 type handshake struct {
-	outgoing *noise.HandshakeState
-	dial     []byte // sent again unchanged, which saves the public-key steps
-	index    uint16
-	dials    int
-	redialAt time.Duration
-	knocked  netip.AddrPort
+	outgoing  *noise.HandshakeState
+	dial      []byte // sent again unchanged, which saves the public-key steps
+	index     uint16
+	ephemeral [32]byte
+	dials     int
+	redialAt  time.Duration
+	knocked   netip.AddrPort
 
 	inquiring bool // the dial has only been sent as an inquiry
 	inquireAt time.Duration
@@ -35,16 +37,17 @@ type handshake struct {
 	answer   []byte
 	offered  *session
 
-	checkedAt, openedAt time.Duration
+	openedAt time.Duration
+	failures struct{ known, others time.Duration } // when the failed checks from such addresses are paid off
 }
 
 func (l *Link) leads() bool { return l.set.id < l.ID }
 
-func (l *Link) newNoise(initiator bool) (*noise.HandshakeState, error) {
+func (l *Link) newNoise(initiator bool, entropy io.Reader) (*noise.HandshakeState, error) {
 	self := &l.set.self
 	return noise.NewHandshakeState(noise.Config{
 		CipherSuite:   suite,
-		Random:        l.set.entropy,
+		Random:        entropy,
 		Pattern:       noise.HandshakeKK,
 		Initiator:     initiator,
 		Prologue:      append([]byte("voltmesh link 1"), self.Authority[:]...),
@@ -71,7 +74,7 @@ func (l *Link) dial(now time.Duration) time.Duration {
 	}
 	// A knock that leads nowhere while the session works was a replay.
 	if l.session != nil && h.dials >= 4 {
-		*h = handshake{checkedAt: h.checkedAt}
+		*h = handshake{failures: h.failures}
 		return wire.Never
 	}
 	targets := append([]netip.AddrPort{h.knocked, l.address, l.configured}, l.spares...)
@@ -113,9 +116,16 @@ func (l *Link) prepareDial() bool {
 	if h.outgoing != nil {
 		return true
 	}
-	state, err := l.newNoise(true)
+	h.index = l.newIndex()
+	l.set.entropy.Read(h.ephemeral[:])
+	return l.writeDial()
+}
+
+// writeDial gives the same dial and Noise state each time, until the next prepareDial.
+func (l *Link) writeDial() bool {
+	h := &l.handshake
+	state, err := l.newNoise(true, bytes.NewReader(h.ephemeral[:]))
 	if err == nil {
-		h.index = l.newIndex()
 		h.dial, _, _, err = state.WriteMessage(wire.AppendID([]byte{version | kindDial}, l.set.id), binary.BigEndian.AppendUint16(nil, h.index))
 	}
 	if err == nil {
@@ -127,8 +137,22 @@ func (l *Link) prepareDial() bool {
 const handshakeMessage = 32 + 2 + tagSize
 
 // mayCheck limits the work that forged handshake messages can cause.
-func (l *Link) mayCheck(now time.Duration, message []byte) bool {
-	return len(message) == handshakeMessage && (l.handshake.checkedAt == 0 || now-l.handshake.checkedAt >= handshakeGap)
+func (l *Link) mayCheck(now time.Duration, from netip.AddrPort, message []byte) bool {
+	return len(message) == handshakeMessage && *l.failuresOf(from)-now < handshakeBurst*handshakeGap
+}
+
+func (l *Link) checkFailed(now time.Duration, from netip.AddrPort) {
+	paidOff := l.failuresOf(from)
+	*paidOff = max(*paidOff, now) + handshakeGap
+}
+
+// failuresOf keeps the friend's own hosts apart, so that a flood from elsewhere cannot shut them out.
+func (l *Link) failuresOf(from netip.AddrPort) *time.Duration {
+	sameHost := func(a netip.AddrPort) bool { return a.Addr() == from.Addr() }
+	if sameHost(l.address) || sameHost(l.configured) || slices.ContainsFunc(l.spares, sameHost) {
+		return &l.handshake.failures.known
+	}
+	return &l.handshake.failures.others
 }
 
 func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, message []byte) bool {
@@ -138,11 +162,11 @@ func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, message []byt
 	}
 	repeated := h.incoming != nil && bytes.Equal(message, h.incoming)
 	if !repeated {
-		if !l.mayCheck(now, message) {
+		if !l.mayCheck(now, from, message) {
 			return false
 		}
 		if !l.checkDial(message) {
-			h.checkedAt = now
+			l.checkFailed(now, from)
 			return false
 		}
 	}
@@ -162,7 +186,7 @@ func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, message []byt
 // checkDial authenticates a dial and, unless it is a knock, prepares the answer.
 func (l *Link) checkDial(message []byte) bool {
 	h := &l.handshake
-	state, err := l.newNoise(false)
+	state, err := l.newNoise(false, l.set.entropy)
 	if err != nil {
 		return false
 	}
@@ -187,12 +211,13 @@ func (l *Link) receiveAnswer(now time.Duration, from netip.AddrPort, index uint1
 	if h.outgoing == nil {
 		return l.session != nil && index == l.session.index // the answer to a repeated dial
 	}
-	if index != h.index || !l.leads() || !l.mayCheck(now, message) {
+	if index != h.index || !l.leads() || !l.mayCheck(now, from, message) {
 		return false
 	}
 	theirs, send, receive, err := h.outgoing.ReadMessage(nil, message)
 	if err != nil {
-		h.outgoing, h.checkedAt = nil, now // not every failure leaves the Noise state as it was
+		l.checkFailed(now, from)
+		l.writeDial() // not every failure leaves the Noise state as it was, and the true answer may be next
 		return false
 	}
 	l.address = from

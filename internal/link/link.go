@@ -206,7 +206,7 @@ func (l *Link) open(now time.Duration, s *session) {
 		s.samples = firstSamples - 1
 	}
 	l.session, l.pacer.window = s, firstWindow
-	l.handshake = handshake{checkedAt: l.handshake.checkedAt, openedAt: now, spent: l.handshake.incoming}
+	l.handshake = handshake{failures: l.handshake.failures, openedAt: now, spent: l.handshake.incoming}
 	l.enter(now, Out)
 	l.set.Wake(l.Slot)
 }

@@ -43,6 +43,7 @@ type pair struct {
 	delay, jitter   time.Duration
 	loss, duplicate float64
 	air, overheard  []inFlight
+	ahead           func(inFlight) // if set, is called just before each arrival
 }
 
 func testSelf(name identity.Name) identity.Self {
@@ -106,6 +107,9 @@ func (p *pair) run(d time.Duration) {
 			return
 		}
 		if len(p.air) > 0 && p.air[0].at <= p.now {
+			if p.ahead != nil {
+				p.ahead(p.air[0])
+			}
 			p.hand(p.air[0])
 			p.air = p.air[1:]
 		}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 )
 
@@ -17,7 +18,7 @@ const tapMemory = 256 // packets
 type tap struct {
 	*net.UDPConn
 	packets, secrets atomic.Int64
-	faulty           atomic.Bool // it mixes each packet with a damaged copy and an old packet
+	faulty           atomic.Bool // it puts a damaged copy ahead of each packet, and adds an old packet
 }
 
 func newTap(a, b netip.AddrPort) (*tap, error) {
@@ -51,8 +52,8 @@ func (t *tap) pass(other map[netip.AddrPort]netip.AddrPort) {
 		packets := [][]byte{packet}
 		if t.faulty.Load() {
 			buffer[rand.IntN(size)] ^= 1 << rand.IntN(8)
-			packets = append(packets, buffer[:size], old[to][rand.IntN(len(old[to]))])
-			rand.Shuffle(len(packets), func(a, b int) { packets[a], packets[b] = packets[b], packets[a] })
+			packets = [][]byte{buffer[:size], packet}
+			packets = slices.Insert(packets, rand.IntN(3), old[to][rand.IntN(len(old[to]))])
 		}
 		for _, p := range packets {
 			_, _ = t.WriteToUDPAddrPort(p, to)
