@@ -137,3 +137,27 @@ func TestNetworkRenewsKeys(t *testing.T) {
 	a.reaches(b, "192.0.2.2")
 	b.reaches(a, "192.0.2.1")
 }
+
+// Left alone, the kernel would answer from the address that a did not dial, and a's firewall would drop that.
+func TestNetworkAnswersFromTheAddressThatWasDialled(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ a, b, second, dial, then string }{
+		"IPv4": {"192.0.2.1/24", "192.0.2.2/24", "192.0.2.3/24", "192.0.2.3:7117", "192.0.2.2:7117"},
+		"IPv6": {"2001:db8::1/64", "2001:db8::2/64", "2001:db8::8003/64", "[2001:db8::8003]:7117", "[2001:db8::2]:7117"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			left, right := newHost(t), newHost(t)
+			cable("wire", left, c.a, right, c.b)
+			right.shell("ip address add %s dev wire", c.second)
+			left.shell("nft 'table inet strict { chain in { type filter hook input priority 0; meta l4proto udp ct state new drop; }; }'")
+			a, b := residents(left, right, c.dial)
+			a.reaches(b, c.dial)
+
+			left.shell("nft flush ruleset")
+			right.shell("ip address del %s dev wire", c.second)
+			b.reaches(a, "")
+			a.reaches(b, c.then)
+		})
+	}
+}

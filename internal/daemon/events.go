@@ -79,6 +79,7 @@ func (d *daemon) ring() {
 
 func (d *daemon) receive(burst []datagram) {
 	d.event(func(now time.Duration) {
+		d.socket.heard(burst)
 		for _, datagram := range burst {
 			d.node.Receive(now, datagram.from, datagram.packet)
 		}

@@ -15,6 +15,8 @@ type platformSocket struct{}
 
 func (s *socket) prepare() error { return nil }
 
+func (s *socket) heard([]datagram) {}
+
 func (s *socket) send(to netip.AddrPort, packet []byte) { s.conn.WriteToUDPAddrPort(packet, to) }
 
 func (s *socket) serve(handle func([]datagram)) error {

@@ -21,6 +21,9 @@ const maxBurst = 16
 type platformSocket struct {
 	raw syscall.RawConn
 	fd  uintptr // valid until close, and the daemon halts before that
+
+	sources map[netip.AddrPort]source // by remote address; nil if the socket has only one
+	infos   [maxBurst]packetInfo      // of the latest burst
 }
 
 // A sockaddr is a struct sockaddr_in or sockaddr_in6.
@@ -36,7 +39,10 @@ func (s *socket) prepare() (err error) {
 	if s.raw, err = s.conn.SyscallConn(); err != nil {
 		return err
 	}
-	return s.raw.Control(func(fd uintptr) { s.fd = fd })
+	return s.raw.Control(func(fd uintptr) {
+		s.fd = fd
+		s.askForSources()
+	})
 }
 
 // send drops what the kernel will not take now, as a radio would. The link notices, and sends it again.
@@ -46,6 +52,9 @@ func (s *socket) send(to netip.AddrPort, packet []byte) {
 	}
 	var name sockaddr
 	name.set(to, s.local.Is4())
+	if s.sendFromSource(to, &name, packet) {
+		return
+	}
 	unix.RawSyscall6(unix.SYS_SENDTO, s.fd, uintptr(unsafe.Pointer(unsafe.SliceData(packet))), uintptr(len(packet)),
 		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&name)), uintptr(len(name)))
 }
@@ -62,6 +71,8 @@ func (s *socket) serve(handle func([]datagram)) error {
 	for i := range maxBurst {
 		in.vectors[i] = unix.Iovec{Base: &buffers[i][0], Len: maxDatagram}
 		in.headers[i].header = unix.Msghdr{Name: &in.names[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &in.vectors[i], Iovlen: 1}
+		in.headers[i].header.Control = (*byte)(unsafe.Pointer(&s.infos[i]))
+		in.headers[i].header.SetControllen(int(unsafe.Sizeof(packetInfo{})))
 	}
 	var failure error
 	flooded := false
@@ -75,6 +86,7 @@ func (s *socket) serve(handle func([]datagram)) error {
 		}
 		for i := range n {
 			in.burst[i] = datagram{in.names[i].get(), buffers[i][:in.headers[i].length]}
+			in.headers[i].header.SetControllen(int(unsafe.Sizeof(packetInfo{}))) // the kernel wrote what it used
 		}
 		handle(in.burst[:n])
 		flooded = n == maxBurst // a short burst has emptied the queue, and the next datagram will wake the poller
