@@ -1,0 +1,102 @@
+// Package internal holds only the tests of the layout.
+package internal
+
+import (
+	"go/ast"
+	"go/build"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "harborline.example/voltmesh/"
+
+// Imports point only down these lists. An entry stands for the packages below its folder too.
+var (
+	shell = []string{
+		"cmd", "examples", "internal/audit", "internal/lab",
+		"internal/daemon", "internal/api", "internal/page", "internal/conversation", "internal/store", "client", "internal/folder",
+	}
+	core = []string{
+		"internal/node", "internal/mail", "internal/keeper", "internal/post", "internal/directory", "internal/relay",
+		"internal/field", "internal/link", "internal/identity", "internal/disk", "internal/wire",
+	}
+)
+
+func layerOf(dir string) int {
+	return slices.IndexFunc(slices.Concat(shell, core), func(layer string) bool { return strings.HasPrefix(dir+"/", layer+"/") })
+}
+
+func TestImportsPointDown(t *testing.T) {
+	found := 0
+	err := filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || path == ".." {
+			return err
+		}
+		if name := entry.Name(); name[0] == '.' || name == "node_modules" || name == "testdata" {
+			return fs.SkipDir
+		}
+		pkg, _ := build.ImportDir(path, 0)
+		if len(pkg.GoFiles) == 0 {
+			return nil
+		}
+		found++
+		dir := strings.TrimPrefix(path, "../")
+		if layerOf(dir) < 0 || pkg.Doc == "" {
+			t.Errorf("%s needs a place in the list, and a package comment", dir)
+		}
+		for _, imported := range pkg.Imports {
+			if other, ours := strings.CutPrefix(imported, module); ours && layerOf(other) < layerOf(dir) {
+				t.Errorf("%s imports %s, which is above it", dir, other)
+			}
+		}
+		return nil
+	})
+	if err != nil || found < len(shell)+len(core) {
+		t.Fatal(found, err)
+	}
+}
+
+// The simulator can repeat a run only because the core gets its time, randomness and I/O from its driver.
+func TestTheCoreHasNoClockGoroutineOrIO(t *testing.T) {
+	imports := []string{"os", "net", "net/http", "syscall", "log", "runtime", "context", "crypto/rand", "math/rand", "golang.org/x/sys/unix"}
+	calls := map[string][]string{
+		"time": {"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"},
+		"fmt":  {"Print", "Printf", "Println"},
+		"rand": {"N", "Int", "IntN", "Int32N", "Int64", "Int64N", "UintN", "Uint32", "Uint64", "Float64", "Perm", "Shuffle"},
+	}
+	files := token.NewFileSet()
+	for _, dir := range core {
+		pkg, err := build.ImportDir("../"+dir, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range pkg.GoFiles {
+			file, err := parser.ParseFile(files, filepath.Join(pkg.Dir, name), nil, parser.SkipObjectResolution)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for n := range ast.Preorder(file) {
+				barred := false
+				switch n := n.(type) {
+				case *ast.GoStmt, *ast.ChanType:
+					barred = true
+				case *ast.ImportSpec:
+					path, _ := strconv.Unquote(n.Path.Value)
+					barred = slices.Contains(imports, path)
+				case *ast.SelectorExpr:
+					from, named := n.X.(*ast.Ident)
+					barred = named && slices.Contains(calls[from.Name], n.Sel.Name)
+				}
+				if barred {
+					t.Errorf("%s: the core may not do this", files.Position(n.Pos()))
+				}
+			}
+		}
+	}
+}
