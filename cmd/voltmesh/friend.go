@@ -30,10 +30,8 @@ func cardCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// A node that listens on one address can be reached there. One that listens on all cannot know which to give.
-		listen, _ := folder.ParseFriendAddress(n.Listen)
-		card := identity.Card{Membership: n.Membership}
-		if card.Address, err = folder.ParseFriendAddress(cmp.Or(address, listen)); err != nil {
+		card, err := n.Card(address)
+		if err != nil {
 			return err
 		}
 		if card.Address == "" {

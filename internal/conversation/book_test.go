@@ -196,7 +196,7 @@ func TestAWriteThatWasCutShortIsMadeAgain(t *testing.T) {
 	}
 	text, err := os.ReadFile(string(b.file))
 	check(t, err)
-	check(t, os.WriteFile(string(b.file), text[:len(text)-5], fileMode))
+	check(t, os.WriteFile(string(b.file), text[:len(text)-5], 0o600))
 	b = b.reopen()
 	check(t, b.copyInbox())
 	expect(t, b, "received one", "gap", "received two")
@@ -243,7 +243,7 @@ func FuzzFile(f *testing.F) {
 	f.Add(`{"kind":"sent","id":"a","body":"eA==","at":"2027-01-01T00:00:00Z"}`+"\n"+`{"kind":"received","inbox":"foreign"}`+"\n{", "3")
 	f.Fuzz(func(t *testing.T, text, offset string) {
 		b, mailbox := newBook(t)
-		check(t, os.WriteFile(string(b.file), []byte(text), fileMode))
+		check(t, os.WriteFile(string(b.file), []byte(text), 0o600))
 		b = b.reopen()
 		_, err := b.Read(b.edition + "." + offset)
 		check(t, errors.Join(err, b.copyInbox(), b.copyOutcomes()))

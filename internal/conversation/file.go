@@ -9,17 +9,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
 )
 
-const (
-	// A file that grows past maxFile is cut to its newer half.
-	maxFile  = 8 << 20
-	fileMode = 0o600
-)
+// A file that grows past maxFile is cut to its newer half.
+const maxFile = 8 << 20
 
 // A line is an entry on disk. It may also say how far the inbox has been copied.
 type line struct {
@@ -98,13 +93,7 @@ func (f file) trim(inbox string) error {
 	return f.replace(append(text, newest...))
 }
 
-func (f file) replace(text []byte) error {
-	dir := filepath.Dir(string(f))
-	if err := renameio.WriteFile(string(f), text, fileMode, renameio.WithTempDir(dir)); err != nil {
-		return err
-	}
-	return folder.SyncDir(dir)
-}
+func (f file) replace(text []byte) error { return folder.Save(string(f), string(text)) }
 
 func (f file) remove() error {
 	if err := os.Remove(string(f)); err != nil && !errors.Is(err, os.ErrNotExist) {

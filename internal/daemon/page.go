@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -37,12 +36,7 @@ func (d *daemon) Split(ctx context.Context, to identity.Name) (split []node.Shar
 	return split, nil
 }
 
-func (d *daemon) Card(address string) (card identity.Card, err error) {
-	listen, _ := folder.ParseFriendAddress(d.settings.Listen) // empty if the node listens on all addresses
-	card.Membership = d.settings.Membership
-	card.Address, err = folder.ParseFriendAddress(cmp.Or(address, listen))
-	return card, err
-}
+func (d *daemon) Card(address string) (identity.Card, error) { return d.settings.Card(address) }
 
 func (d *daemon) AddFriend(card identity.Card) (client.Friend, error) {
 	friend, err := folder.AddFriend(d.options.Dir, card, folder.Rates{})

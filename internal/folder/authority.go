@@ -34,7 +34,7 @@ func CreateNetwork(dir string, name identity.Name) (network identity.Network, er
 			return err
 		}
 		network = identity.Network{Name: name, Authority: identity.NewKeys(seed).Public().Verify}
-		return save(filepath.Join(dir, networkFile), fmt.Sprintf("version = %d\nname = %q\n", settingsVersion, name))
+		return Save(filepath.Join(dir, networkFile), fmt.Sprintf("version = %d\nname = %q\n", settingsVersion, name))
 	})
 	return network, err
 }
@@ -68,7 +68,7 @@ func record(dir string, m identity.Membership) error {
 	path := filepath.Join(dir, issuedDir, name.ID().String()+".cert")
 	text, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return save(path, m.String()+"\n")
+		return Save(path, m.String()+"\n")
 	}
 	if err != nil {
 		return err

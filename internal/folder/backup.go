@@ -114,8 +114,8 @@ func (b Backup) Save(path, passphrase string) error {
 			return fmt.Errorf("%w; it was left as it is: remove it, or name another file", err)
 		}
 	}
-	os.Chmod(path, fileMode) // save keeps the mode of a file that is there; a memory stick may have no modes
-	return save(path, text)
+	os.Chmod(path, fileMode) // Save keeps the mode of a file that is there; a memory stick may have no modes
+	return Save(path, text)
 }
 
 // ReadBackup opens a backup file.
@@ -202,7 +202,7 @@ func (b Backup) Restore(dir string) error {
 			return fmt.Errorf("%s holds mail that may be another node's; nothing was changed: move %s away", dir, DataDir)
 		}
 		for _, name := range lacking {
-			if err := save(filepath.Join(dir, name), b.Files[name]); err != nil {
+			if err := Save(filepath.Join(dir, name), b.Files[name]); err != nil {
 				return err
 			}
 		}

@@ -53,10 +53,10 @@ func Init(dir string, name identity.Name, listen, api string) (request identity.
 func create(dir, settings string) (identity.Seed, error) {
 	seed, err := ensureKey(filepath.Join(dir, KeyFile))
 	if err == nil {
-		err = save(filepath.Join(dir, TokenFile), NewToken()+"\n")
+		err = Save(filepath.Join(dir, TokenFile), NewToken()+"\n")
 	}
 	if err == nil {
-		err = save(filepath.Join(dir, SettingsFile), settings)
+		err = Save(filepath.Join(dir, SettingsFile), settings)
 	}
 	return seed, err
 }
@@ -78,7 +78,7 @@ func Join(dir string, m identity.Membership) error {
 		if old, err := readMembership(dir); err == nil && old.Network.Authority != m.Network.Authority {
 			return fmt.Errorf("%s already belongs to the network %s, and the certificate is from %s", s.name, old.Network, m.Network)
 		}
-		return save(filepath.Join(dir, CertificateFile), m.String()+"\n")
+		return Save(filepath.Join(dir, CertificateFile), m.String()+"\n")
 	})
 }
 
@@ -146,5 +146,5 @@ func (s *settings) replace(text string) error {
 	if _, err := parseSettings(s.path, text); err != nil {
 		return fmt.Errorf("the change was not saved, because it would give: %w", err)
 	}
-	return save(s.path, text)
+	return Save(s.path, text)
 }

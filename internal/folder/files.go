@@ -47,8 +47,8 @@ func ReadText(path string) (string, error) {
 	return string(text), err
 }
 
-// save replaces a file, keeping its mode if it has one. When it returns, the new file survives a power cut.
-func save(path, text string) error {
+// Save replaces a file, keeping its mode if it has one. When it returns, the new file survives a power cut.
+func Save(path, text string) error {
 	dir := filepath.Dir(path)
 	if err := renameio.WriteFile(path, []byte(text), fileMode, renameio.WithTempDir(dir)); err != nil {
 		return fmt.Errorf("saving %s: %w", path, err)
@@ -101,7 +101,7 @@ func ensureKey(path string) (identity.Seed, error) {
 	seed, err := readKey(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		rand.Read(seed[:])
-		err = save(path, formatKey(seed))
+		err = Save(path, formatKey(seed))
 	}
 	return seed, err
 }

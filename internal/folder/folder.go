@@ -5,6 +5,7 @@
 package folder
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -50,6 +51,14 @@ type Friend struct {
 	Address     string // HOST:PORT, or empty if only the friend dials
 	KbitPerS    int    // the link's nominal rate, or 0 if it is not known
 	CapKbitPerS int    // the most that the link may carry each way, or 0
+}
+
+// Card returns the node's card. With no address given, a node that listens on one address can be reached there. One
+// that listens on all cannot know which to give, and gives none.
+func (n Node) Card(address string) (identity.Card, error) {
+	listen, _ := ParseFriendAddress(n.Listen)
+	address, err := ParseFriendAddress(cmp.Or(address, listen))
+	return identity.Card{Membership: n.Membership, Address: address}, err
 }
 
 // NewToken returns a random API token.
