@@ -109,18 +109,24 @@ func (j *judge) due(node string, since record.Time) record.Time {
 }
 
 // recovered is when a sender that lost a letter with its disk, and then started with a friend out of reach, must have
-// caught up with it: 30 s after that friend is back. It is 0 for any other letter.
+// caught up with it: 30 s after that friend is back. It is 0 for any other letter, and if a copy must have been in reach.
 func (j *judge) recovered(f *fate) (by record.Time) {
 	lost := j.lost(f.From, f.accepted.Begun, f.accepted.Done)
 	i, _ := slices.BinarySearch(j.starts[f.From], lost)
 	if i == len(j.starts[f.From]) {
 		return 0
 	}
-	start := j.starts[f.From][i]
+	start, missing := j.starts[f.From][i], 0
 	for _, friend := range j.friends[f.From] {
 		if !j.links[pair(f.From, friend)].upThrough(start, start+bootWait) {
 			by = max(by, min(j.End, j.steadyBefore(f.From, friend, start, j.End))+resumeWithin)
+			missing++
+		} else if j.lost(friend, f.accepted.Begun, f.accepted.Done) != never {
+			missing++
 		}
+	}
+	if missing < f.accepted.Copies-1 {
+		return 0
 	}
 	return by
 }
@@ -180,11 +186,12 @@ func (j *judge) checkQueries() {
 			return s.At < q.Begun && s.State != said.State && (final(s.State) || said.State == "pending")
 		})
 		shown := said.State == "pending" || slices.ContainsFunc(states, func(s record.State) bool { return s.State == said.State })
+		restarted := slices.ContainsFunc(j.starts[node], func(start record.Time) bool { return f.taken <= start && start <= said.At })
 		switch stopped := !j.nodes[node].upThrough(q.Begun, said.At); {
 		case q.Status == http.StatusOK && (takenBack || !shown):
 			j.found(sentAgrees, j.forgot(node, said.At), "%s was %s at %s, which its outcomes contradict or leave out", f, said.State, at(said.At))
 		case q.Status == http.StatusOK || stopped:
-		case q.Status != http.StatusServiceUnavailable || len(j.inReach(node, q.Begun-resumeWithin, said.At)) == len(j.friends[node]):
+		case q.Status != http.StatusServiceUnavailable || !restarted || len(j.inReach(node, q.Begun-resumeWithin, said.At)) == len(j.friends[node]):
 			j.found(sentAgrees, j.forgot(node, said.At), "%s got %d from /v1/sent at %s", f, q.Status, at(said.At))
 		}
 	}

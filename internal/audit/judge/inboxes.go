@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"net/http"
 	"slices"
 	"time"
 
@@ -54,10 +55,19 @@ func (j *judge) checkOrder() {
 		ends := [2]string{f.From, f.To}
 		if ahead := newest[ends]; ahead == nil || ahead.taken < f.taken {
 			newest[ends] = f
-		} else if f.accepted != nil && f.read.ID == f.accepted.ID && f.accepted.Done < ahead.taken && j.senderErased(f) == never {
+		} else if c := f.callOfRead(); c != nil && c.Done < ahead.taken && j.erased(f.From, c.Begun, c.Done, c.Copies-1) == never {
 			j.found(inOrder, j.forgot(f.To, f.arrived) || j.forgot(f.From, f.arrived), "%s was read at %s, after letter %d", f, at(f.arrived), ahead.index)
 		}
 	}
+}
+
+// callOfRead is the 202 that first gave the id which was read, or nil. A letter may have been given two.
+func (f *fate) callOfRead() *record.Call {
+	i := slices.IndexFunc(f.Calls, func(c record.Call) bool { return c.Status == http.StatusAccepted && c.ID == f.read.ID })
+	if i < 0 {
+		return nil
+	}
+	return &f.Calls[i]
 }
 
 // checkListings compares each boot's inbox with what its client had read and acknowledged.

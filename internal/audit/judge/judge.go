@@ -210,7 +210,7 @@ func (j *judge) checkNodes() {
 	for _, o := range j.Oddities {
 		stopped := o.Status <= 0 || o.Status == http.StatusInternalServerError
 		if !(stopped && !j.nodes[o.Node].upThrough(o.Begun, o.Done) ||
-			o.Status == http.StatusServiceUnavailable && len(j.inReach(o.Node, o.Begun-resumeWithin, o.Done)) == 0) {
+			o.Status == http.StatusServiceUnavailable && j.mayCatchUp(o.Node, o.Begun, o.Done)) {
 			j.found(answersProperly, false, "%s answered %d at %s to %s", o.Node, o.Status, at(o.Done), o.What)
 		}
 	}

@@ -167,6 +167,29 @@ var plants = []struct {
 		s.restart("c", 1)
 		s.Oddities = []record.Oddity{{Begun: sec(33), Done: sec(33), Node: "c", Status: 503}}
 	}},
+	{answersProperly, func(s script) { // cut off, but it never restarted
+		s.cut("a", "b", 1, 99)
+		s.Oddities = []record.Oddity{{Begun: sec(9), Done: sec(9), Node: "a", Status: 503}}
+	}},
+	{answersProperly, func(s script) { // cut off after it had caught up
+		s.restart("a", 1)
+		s.cut("a", "b", 33, 99)
+		s.Oddities = []record.Oddity{{Begun: sec(40), Done: sec(40), Node: "a", Status: 503}}
+	}},
+	{sentAgrees, func(s script) { s.cut("a", "b", 5, 99); s.send(1, 9).deliver(2).query(7, 503, "") }},
+	{outcomeInTime, func(s script) { // one of its two keepers is in reach
+		s.Links = append(s.Links, record.Link{A: "a", B: "d", KbitS: 80})
+		s.cut("a", "b", 4, 50)
+		s.restart("a", 5, "wipe")
+		s.send(1, 9).state(60, "expired").first().Copies = 3
+	}},
+	{inOrder, func(s script) { // its first id was erased, and its second is passed
+		s.restart("a", 2, "wipe")
+		s.restart("b", 2, "wipe")
+		twin := s.send(1, 9).call(5, 202, "other")
+		s.send(6, 9).deliver(7)
+		twin.read(8).Reads[1].ID = "other"
+	}},
 	{probesHold, func(s script) { s.Probes = []record.Probe{{Want: "401", Got: "200"}} }},
 }
 
@@ -193,10 +216,15 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a relay restarts":    func(s script) { s.restart("b", 25); s.send(1, 99).deliver(56); s.offer(55, 9, 429) },
 		"catching up":         func(s script) { s.restart("a", 9); s.list("a", 15); s.send(1, 9).state(17, "expired") },
 		"a copy out of reach": func(s script) { s.cut("a", "b", 4, 50); s.restart("a", 5, "wipe"); s.send(1, 9).state(80, "expired") },
-		"a flood":             func(s script) { s.flood().deliver(55) },
-		"offers at once":      func(s script) { first := s.send(1, 9); s.send(1.005, 9).deliver(3); first.deliver(4) },
-		"a doubtful offer":    func(s script) { s.restart("a", 1); s.offer(1, 9, record.Broken).deliver(4) },
-		"said again":          func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9).deliver(2).state(9, "delivered") },
+		"alone since its start": func(s script) {
+			s.cut("a", "b", 0, 50)
+			s.restart("a", 1)
+			s.Oddities = []record.Oddity{{Begun: sec(79), Done: sec(79), Node: "a", Status: 503}}
+		},
+		"a flood":          func(s script) { s.flood().deliver(55) },
+		"offers at once":   func(s script) { first := s.send(1, 9); s.send(1.005, 9).deliver(3); first.deliver(4) },
+		"a doubtful offer": func(s script) { s.restart("a", 1); s.offer(1, 9, record.Broken).deliver(4) },
+		"said again":       func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9).deliver(2).state(9, "delivered") },
 		"acknowledged alone": func(s script) {
 			s.send(1, 9).deliver(2).Acks = []record.Ack{{At: sec(9), Node: "c", Reads: 1, OK: true}}
 			s.cut("b", "c", 3, 20)

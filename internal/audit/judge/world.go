@@ -186,6 +186,15 @@ func (w *world) blind(node string, from, to record.Time) bool {
 	})
 }
 
+// mayCatchUp reports whether a node may have been catching up during a call: it was not running, or has restarted and
+// not yet had a friend in reach for 30 s.
+func (w *world) mayCatchUp(node string, begun, done record.Time) bool {
+	i, _ := slices.BinarySearch(w.starts[node], begun)
+	return !w.nodes[node].upThrough(begun, done) || i > 0 && !slices.ContainsFunc(w.repairs, func(repair record.Time) bool {
+		return w.starts[node][i-1] <= repair && repair+resumeWithin <= begun && len(w.inReach(node, repair, repair+resumeWithin)) > 0
+	})
+}
+
 // forgot reports whether a node had, by a time, lost its disk and then started blind.
 func (w *world) forgot(node string, by record.Time) bool {
 	return w.blind(node, w.lost(node, -never, by), by)
