@@ -52,6 +52,7 @@ type MailStatus struct {
 	Pending      int      `json:"pending"` // accepted, and neither delivered nor failed
 	Unconfirmed  int      `json:"unconfirmed"`
 	Unread       int      `json:"unread"`     // in the inbox and not acknowledged
+	InboxUsed    float64  `json:"inbox_used"` // the share of its room that those take; at 1, senders wait
 	KeptBytes    int      `json:"kept_bytes"` // held for friends
 	Accepted     uint64   `json:"accepted"`
 	Refused      uint64   `json:"refused"`

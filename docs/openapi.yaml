@@ -553,7 +553,7 @@ components:
         deaths: { type: integer, format: int64, description: Times that the link left the circuit. }
     MailStatus:
       type: object
-      required: [caught_up, blind, keepers, covered, pending, unconfirmed, unread, kept_bytes, accepted, refused, received,
+      required: [caught_up, blind, keepers, covered, pending, unconfirmed, unread, inbox_used, kept_bytes, accepted, refused, received,
         pieces, piece_copies, bad_datagrams]
       properties:
         caught_up: { type: boolean }
@@ -563,6 +563,7 @@ components:
         pending: { type: integer, description: "Accepted, and neither delivered nor failed." }
         unconfirmed: { type: integer }
         unread: { type: integer, description: In the inbox and not acknowledged. }
+        inbox_used: { type: number, description: "The share of the inbox that those take. At 1, senders wait." }
         kept_bytes: { type: integer, description: Held for friends. }
         accepted: { type: integer, format: int64 }
         refused: { type: integer, format: int64 }

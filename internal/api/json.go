@@ -86,6 +86,7 @@ func statusJSON(s Status) client.Status {
 			Pending:      m.Pending,
 			Unconfirmed:  m.Unconfirmed,
 			Unread:       m.Unread,
+			InboxUsed:    m.InboxUsed,
 			KeptBytes:    m.KeptBytes,
 			Accepted:     m.Accepted,
 			Refused:      m.Refused,

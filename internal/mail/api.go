@@ -95,8 +95,9 @@ type Status struct {
 	Covered      bool // the keepers have a copy of everything
 	Pending      int  // accepted, and neither delivered nor failed
 	Unconfirmed  int
-	Unread       int // in the inbox and not acknowledged
-	KeptBytes    int // held for friends
+	Unread       int     // in the inbox and not acknowledged
+	InboxUsed    float64 // the share of its room that those take
+	KeptBytes    int     // held for friends
 	Accepted     uint64
 	Refused      uint64
 	Received     uint64

@@ -237,6 +237,7 @@ func (b *Box) Restarted() bool { return b.restarted }
 func (b *Box) Status() Status {
 	s := b.status
 	s.CaughtUp = b.phase == open
+	s.InboxUsed = min(1, float64(b.inboxBytes)/maxInboxBytes)
 	s.Blind = s.CaughtUp && !b.history.Complete
 	s.Keepers, s.Covered, s.KeptBytes = b.store.Keepers(), b.store.Covered(), b.store.HeldBytes()
 	return s

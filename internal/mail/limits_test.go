@@ -99,7 +99,7 @@ func TestAFullInboxPushesBack(t *testing.T) {
 		}
 		w.run(100 * ms)
 	}
-	if busy == nil || busy.RetryAfter <= 0 || b.box.Status().Unread > 10 {
+	if busy == nil || busy.RetryAfter <= 0 || b.box.Status().Unread > 10 || b.box.Status().InboxUsed != 1 {
 		t.Fatalf("%v, with %d unread", busy, b.box.Status().Unread)
 	}
 	accepted[len(accepted)-1].expect("pending", 0)

@@ -36,7 +36,7 @@ export interface Status {
   network: string;
   uptime_s: number;
   friends: Link[];
-  mail: { caught_up: boolean; keepers: string[]; pending: number; unread: number };
+  mail: { caught_up: boolean; keepers: string[]; pending: number; unread: number; inbox_used: number };
   store: { error: string };
 }
 

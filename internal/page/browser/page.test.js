@@ -255,6 +255,22 @@ test("a message that is not confirmed in time is settled later", async (t) => {
   await see(laptop, ".bubble", "Are you there?", arrived ? /Delivered/ : /Not delivered/);
 });
 
+test("the page warns before the inbox is full", async () => {
+  const page = await open(home, phone);
+  let used = 0.8;
+  await page.route("**/v1/status", async (route) => {
+    const json = await (await route.fetch()).json();
+    assert.ok(json.mail.inbox_used > 0 && json.mail.inbox_used < 0.01);
+    json.mail.inbox_used = used;
+    await route.fulfill({ json });
+  });
+  await see(page, "#warnings", "The inbox is nearly full");
+  used = 1;
+  await see(page, "#warnings", "The inbox is full");
+  await page.unrouteAll({ behavior: "wait" });
+  await page.context().close();
+});
+
 test("emptying the inbox keeps the conversations, and erasing them does not", async () => {
   laptop.on("dialog", (dialog) => dialog.accept());
   assert.match(await voltmesh(home, ["inbox"]), /harbor/);

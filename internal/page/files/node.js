@@ -17,6 +17,8 @@ function span(seconds) {
 function worry({ store, mail, friends }) {
   if (store.error) return `The node cannot write to its disk, so it takes no new messages: ${store.error}`;
   if (!mail.caught_up) return "The node has just started, and is catching up from its friends.";
+  if (mail.inbox_used >= 1) return "The inbox is full, so no new messages arrive. Empty it under This node.";
+  if (mail.inbox_used >= 0.8) return "The inbox is nearly full. Empty it under This node, or new messages will stop arriving.";
   if (friends.length === 0) return "This node has no friends yet. Add one under Friends.";
   return friends.some(({ up }) => up) ? "" : "No friend is connected. Messages wait here until one is.";
 }
