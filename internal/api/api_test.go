@@ -315,6 +315,27 @@ func FuzzRequests(f *testing.F) {
 	})
 }
 
+// FuzzQueries gives every call that only reads, and the one that takes a card, whatever a client may write.
+func FuzzQueries(f *testing.F) {
+	f.Add("a", "after=1.2&wait=1s", "voltmesh-card-v1-")
+	f.Add("Clinic-17", "address=[::1]:7117", "")
+	f.Fuzz(func(t *testing.T, name, query, body string) {
+		ended, end := context.WithCancel(t.Context())
+		end() // so that no call waits
+		for _, route := range new(server).routes() {
+			if route.method != http.MethodGet && route.pattern != "/v1/friends" {
+				continue
+			}
+			w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ended, route.method, "/", strings.NewReader(body))
+			r.URL.Path, r.URL.RawQuery = strings.NewReplacer("{name...}", name, "{id}", name).Replace(route.pattern), query
+			r.Header.Set("Authorization", "Bearer "+token)
+			if NewServer(ended, newFake(), token, nil).Handler.ServeHTTP(w, r); w.Code == http.StatusInternalServerError {
+				t.Errorf("%s: %s", r.URL, w.Body)
+			}
+		}
+	})
+}
+
 func TestThePageNeedsNoTokenAndOpensNothingElse(t *testing.T) {
 	for request, status := range map[string]int{
 		"GET /": 200, "HEAD /": 200, "GET /page/main.js": 200, "GET /page/page.css": 200,
