@@ -149,7 +149,7 @@ func TestNetworkAnswersFromTheAddressThatWasDialled(t *testing.T) {
 			t.Parallel()
 			left, right := newHost(t), newHost(t)
 			cable("wire", left, c.a, right, c.b)
-			right.shell("ip address add %s dev wire", c.second)
+			right.shell("ip address add %s dev wire preferred_lft 0", c.second)
 			left.shell("nft 'table inet strict { chain in { type filter hook input priority 0; meta l4proto udp ct state new drop; }; }'")
 			a, b := residents(left, right, c.dial)
 			a.reaches(b, c.dial)
