@@ -298,7 +298,7 @@ func (s *search) disownedSince(m *sending) bool {
 func (s *search) passed(m *sending) bool {
 	others := s.offers[slices.Index(s.offers, m):]
 	return s.disownedSince(m) && slices.ContainsFunc(others, func(o *sending) bool {
-		return o != m && o.from == m.from && o.to == m.to && o.at <= s.disowned[[2]*station{m.from, m.to}]+30*time.Second
+		return o != m && o.from == m.from && o.to == m.to && o.at <= s.disowned[[2]*station{m.from, m.to}]+5*time.Second
 	})
 }
 
@@ -309,7 +309,7 @@ func (s *search) seemedDue(m *sending) bool {
 
 // unordered reports whether a message's sender may have lost the knowledge of where it stands among its other mail.
 func (s *search) unordered(m *sending) bool {
-	return s.lostAt[m.from] != 0 && slices.ContainsFunc(s.offers, func(other *sending) bool {
+	return s.lostAt[m.from] != 0 && s.doubted(m.from) && slices.ContainsFunc(s.offers, func(other *sending) bool {
 		return other.from == m.from && other.to == m.to && other.boot != m.boot
 	})
 }

@@ -116,7 +116,7 @@ func (j *judge) leftBehind(row int, by time.Duration) bool {
 	gone := func(off scenario.Span) bool {
 		return off.To <= by && slices.ContainsFunc(j.edges[r.To], func(e scenario.Edge) bool { return j.mayLackCopy(e, off.From, by) })
 	}
-	return j.messages[row].state == history.Unknown || slices.ContainsFunc(j.lives[r.To].off, gone) || j.hasFellow(row, func(other int) bool {
+	return slices.ContainsFunc(j.lives[r.To].off, gone) || j.hasFellow(row, func(other int) bool {
 		return other > row && j.messages[other].offered <= by && j.lacksFriend(r.To, j.messages[other].offered-resumeWithin, by)
 	})
 }
