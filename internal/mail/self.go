@@ -12,13 +12,16 @@ func (b *Box) takeAtOnce(now time.Duration, l *letter, body []byte) {
 		return
 	}
 	e := entry{b.name, position{s.boot, l.serial()}, l.tag, l.number, 0, body}
-	if twin, _ := b.findTwin(b.name, l.tag, e.place()); twin || in == nil || !in.take(l.number) {
+	twin, _ := b.findTwin(b.name, l.tag, e.place())
+	if in == nil || !in.take(l.number) {
 		return
 	}
 	in.noteTaken(b.self.boot, l.number, b.plain)
 	b.putSource(b.name, &src)
-	b.deliver(now, e)
-	l.entry, l.era, l.mayHaveLeft = b.fromSelf.last, b.plain, true
+	if l.era, l.mayHaveLeft = b.plain, true; !twin {
+		b.deliver(now, e)
+		l.entry = b.fromSelf.last
+	}
 }
 
 // takeBack removes the entry of a letter that the disk refused.

@@ -162,6 +162,9 @@ func (b *Box) rebuildSources(complete bool) {
 		}
 		src.merge(&source{current: e.id.boot, writer: at.boot, streams: []inflow{{boot: e.id.boot, progress: proved}}}, 0)
 		b.putSource(e.from, &src)
+		if e.from == b.name { // the entry may be all that is left of its letter
+			b.rememberTag(at, e.from, e.tag, e.place())
+		}
 	}
 }
 

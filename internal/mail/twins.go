@@ -55,7 +55,9 @@ func (b *Box) shownPlace(from identity.Name, t tag) (place position, known bool)
 	if in := src.find(place.boot); in != nil {
 		return place, in.verdict(place.n) == taken || in.verdict(place.n) == forgotten
 	}
-	return place, true
+	// A letter to this node is remembered before any keeper has it, so damage may have left the tag and nothing else.
+	unrecorded := from == b.name && place.boot > src.forgot && b.history.Complete && !b.history.Fetching
+	return place, !unrecorded
 }
 
 // findTwin reports whether another letter with that tag has an entry, and whether that is still held.
