@@ -349,3 +349,24 @@ At 8c33d62 the whole-node search passes seeds 1 to 1,000. Two faults are open in
   these as `unknown`. Only later mail counts now, in the node and in the search.
 - **An arrival 30.5 s after the repair** (1034), of mail to itself at a node that was rolled back and then damaged. Its state stays
   `pending` until the deadline. This fails without the tightening too.
+
+## Review of those tightenings, and of the audit's corrections
+
+By a checker who wrote none of them. Each narrower rule of the audit has a planted fault, and changes no verdict on four saved sets of records.
+
+| Change | Against the interface | Now |
+|---|---|---|
+| 4c7d8c0 and adeba28 | Stricter than before, but for 30 s of slack for later mail, where 2 s had been seen. Any lost disk at a sender still excused giving up, and so did a node's own word, `unknown`. | 5 s; only a sender that doubted its history; the word counts for nothing. No new failure in 4,000 mail seeds or 2,000 whole-node seeds. |
+| An acknowledgement with no friend in reach; idle connections | **Fair.** The first has one copy, and the second was the client's mistake. | Unchanged. |
+| A wiped sender's outcome may wait | **Too loose.** Any absent friend excused it, even with a keeper in reach. | Enough friends must be missing to hold every copy. |
+| 503 to readers, with no friend in reach for 30 s | **Too loose.** It passed at a node that was only cut off. So did a 503 from `/v1/sent`. | Only after a restart, and for readers until a friend has been in reach for 30 s. |
+| A twin's read is no reordering | Fair against the first 202, but the twin went unchecked. | It is held to the 202 that gave its id. |
+| The noisy link's random order | **Not fair.** It changed the workload after a failure. | The node is fixed, and the damaged copy goes first again. |
+
+Those runs found two faults that the old rules saw too:
+
+- **A repeat to oneself after damage** (whole-node seed 526, fixed). The first letter had reached no keeper. With its entry left
+  and its tag gone, the repeat arrived twice. With the tag left and the entry gone, it was `delivered` and never arrived. Later changes of
+  timing hid the seed, so `self_test.go` tries all 128 subsets of the records. Of those, 32 failed.
+- **Mail is given up on an old receipt** (mail seed 2547 at bf98f78, open). The sender gave up a letter with an hour left while its destination
+  was dead, 125 s after a blind boot's last receipt. The search replays old datagrams, which is the likely cause. It ends `expired`, which is true.
