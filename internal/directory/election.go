@@ -143,7 +143,7 @@ func (d *Directory) linked() bool {
 
 // remote reports whether all landmarks are much further away than this node's anchors used to be, as in a remnant
 // of a town that hangs on one link. It needs one of its own, whatever the ranks, or all of its fields would have to
-// cross that link. A landmark looks only at those of lower rank, so that one of two neighbours stays.
+// cross that link. A landmark looks only at those of lower rank, so that one of the two stays.
 func (d *Directory) remote() bool {
 	usual := d.anchoring.usual
 	return usual != 0 && !slices.ContainsFunc(d.landmarks, func(id wire.ID) bool {

@@ -56,7 +56,7 @@ func (u *upSince) set(now time.Duration, up bool) {
 	}
 }
 
-// An address is an IPv4 address and a port in 48 bits, so that a station's neighbours fit a cache line or two.
+// An address is an IPv4 address and a port in 48 bits, so that a station's friends fit a cache line or two.
 // The addresses are only labels: the simulator opens no socket.
 type address uint64
 
@@ -88,7 +88,7 @@ func (s *station) portTo(friend identity.Name) *port {
 
 // Transmit implements node.Host. A packet for an address that no friend has now goes nowhere.
 func (s *station) Transmit(to netip.AddrPort, packet []byte) {
-	i := slices.Index(s.neighbours, addressOf(to))
+	i := slices.Index(s.friendsAt, addressOf(to))
 	if i < 0 {
 		return
 	}

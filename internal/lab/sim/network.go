@@ -113,7 +113,7 @@ func (n *Network) connect(l Link) error {
 	}
 	for side, s := range d.ends {
 		s.ports = append(s.ports, d.ports[side])
-		s.neighbours = append(s.neighbours, d.ends[1-side].address)
+		s.friendsAt = append(s.friendsAt, d.ends[1-side].address)
 	}
 	d.noteChange(0)
 	n.links = append(n.links, d)

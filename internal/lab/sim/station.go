@@ -55,7 +55,7 @@ type station struct {
 	caused     uint64 // events so far
 	index      int
 	address    address
-	neighbours []address // by port
+	friendsAt  []address // by port
 	ports      []*port
 	client     client
 
