@@ -51,6 +51,17 @@ func (m *meter) sample(now, rtt time.Duration, alone bool, mostLate func() bool)
 	m.least = min(m.least, rtt)
 }
 
+// doubts reports whether a link's first round trip is so long that a pause may be in it. It is tried once more.
+func (m *meter) doubts(now, rtt time.Duration) bool {
+	if m.smooth != 0 || rtt <= leastOverdue {
+		return false
+	}
+	if m.overdueAt == 0 {
+		m.overdueAt = now
+	}
+	return now-rtt < m.overdueAt
+}
+
 // average moves the timeout. After a pause at either end, a burst of packets is answered very late. Those count as one,
 // and only up to a limit, or each packet that is lost next would cost as long as the pause did.
 func (m *meter) average(now, rtt time.Duration) {

@@ -183,6 +183,10 @@ func (l *Link) measure(now time.Duration, f flight) {
 	if rtt < 0 { // the link is faster than its nominal rate
 		rtt = l.meter.base()
 	}
+	if l.meter.doubts(now, rtt) {
+		l.set.noteStall(now, rtt-leastOverdue)
+		return
+	}
 	l.meter.sample(now, rtt, f.alone, l.set.mostLate)
 	l.session.samples++
 	late := rtt - l.meter.base()

@@ -56,6 +56,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"damage takes a deadline's clock":           {1809},
 		"damage leaves a note alone":                {8113},
 		"a verdict waits behind slow mail":          {2315},
+		"letters behind a large body are refused":   {3085, 7709},
+		"a restart waits for an election":           {5943, 9464},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {
