@@ -19,6 +19,11 @@ func (b *Box) askAside(now time.Duration, p *peer, head *letter) {
 		if i < 0 || s.letters[i] == head || now < s.letters[i].due+asidePatience {
 			continue
 		}
+		for _, l := range s.letters[i:] { // one answer then serves all that name the same era
+			if !l.decided && l.abandoned && l.failedAt.n != 0 {
+				b.chooseEra(l)
+			}
+		}
 		q := b.probe(now, s.letters[i])
 		q.aside = true
 		b.office.Send(now, p.name, post.Signal, q.encode())

@@ -139,7 +139,7 @@ func (o *Offer) weight() int { return len(o.Body) + messageOverhead }
 
 func (b *Box) checkRoom(now time.Duration, o *Offer) error {
 	p, backlog := b.peers[o.To], offerBacklog
-	if p == nil || p.letters < shortQueue {
+	if p == nil || p.letters < shortQueue || o.To == b.name { // a letter to oneself is written twice at once
 		backlog = quietBacklog
 	}
 	switch {
