@@ -48,6 +48,7 @@ type anchoring struct {
 	margin    field.Level // reach, less the furthest distance, that proved enough
 	usual     field.Level // the furthest distance lately confirmed; it falls only slowly
 	settled   bool
+	suspect   bool // an anchor has moved far off, so its yes may come of a field that is still falling
 	tested    bool // hellos have run their course once
 
 	candidates  []anchor // the last choice, which waits for stillness
@@ -163,6 +164,9 @@ func (d *Directory) adopt(now time.Duration) {
 		if j := slices.IndexFunc(a.chosen, func(old anchor) bool { return old.id == c.id }); j >= 0 {
 			c.confirmedAt, c.short = a.chosen[j].confirmedAt, a.chosen[j].short
 			c.confirmed = a.chosen[j].confirmed && c.distance <= c.confirmedAt+field.DeadBand/2
+			if a.chosen[j].confirmed && c.distance > max(c.confirmedAt, a.reach-firstMargin)+spareReach {
+				a.suspect, a.reconfirmAt = true, 0
+			}
 		} else {
 			fresh = true
 		}

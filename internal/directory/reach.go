@@ -114,10 +114,10 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 		d.publish()
 		if a.reconfirmAt == 0 {
 			every := reconfirmEvery
-			if len(a.chosen) == 1 && a.chosen[0].id != d.relay.Landmark {
+			if a.suspect || len(a.chosen) == 1 && a.chosen[0].id != d.relay.Landmark {
 				every = reconfirmOnlyAnchor
 			}
-			a.reconfirmAt = now + every + d.jitter(every)
+			a.reconfirmAt, a.suspect = now+every+d.jitter(every), false
 		}
 		if a.hellos > 0 && (a.usual == 0 || !d.remote()) {
 			a.usual = max(a.furthest(), a.usual-field.Neper, leastReach)

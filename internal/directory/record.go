@@ -15,7 +15,7 @@ type Record struct {
 	Certificate identity.Certificate
 	Anchors     relay.Anchors
 	Era         uint64 // see package mail
-	Version     uint64 // a counter that its owner relearns from its homes after a restart
+	Version     uint64 // a counter that starts at the time of day; its owner relearns it from its homes if that is wrong
 	Signature   identity.Signature
 }
 

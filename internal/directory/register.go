@@ -64,6 +64,10 @@ func (d *Directory) SetEra(now time.Duration, era uint64) {
 	}
 }
 
+// CountFrom starts this boot's versions at the time of day, which is most likely above those of earlier boots.
+// If it is not, a home says so, at the cost of a round trip.
+func (d *Directory) CountFrom(wall time.Time) { d.registrar.least = uint64(max(0, wall.Unix())) }
+
 // ownRecord returns this node's encoded record, signing a new version if need be. It is nil until the era is known.
 func (d *Directory) ownRecord() []byte {
 	g := &d.registrar

@@ -47,6 +47,7 @@ func New(now time.Duration, config Config, host Host) (*Node, error) {
 	}
 	n.mail = box
 	n.directory = directory.New(now, n.self, config.Random.Derive("directory"), box.Restarted(), n.relay, n.post.Found)
+	n.directory.CountFrom(host.Wall())
 	n.post.Directory, n.post.User = n.directory, box
 	n.linkFriends(now, config.Friends)
 	return n, nil
