@@ -83,9 +83,9 @@ const (
 	maxPeerHeld   = maxWindow + 2*maxPieces
 	maxHeld       = 4096 // pieces in memory, from all senders
 	maxHeldSmall  = maxHeld + 1024
-	dataResends   = 3  // timeouts that resend pieces; later ones only probe
-	shortQueue    = 8  // letters accepted for a destination however slow the path
-	modestLetters = 64 // for one destination; so few are refused only if they stand still for modestPatience
+	dataResends   = 3   // timeouts that resend pieces; later ones only probe
+	shortQueue    = 8   // letters accepted for a destination however slow the path
+	modestLetters = 128 // for one destination; so few are refused only if they stand still for modestPatience
 	modestBytes   = 4 * MaxBody
 	fullPeerQueue = 64 // letters accepted for a destination whose inbox is full
 )

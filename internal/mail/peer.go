@@ -40,6 +40,7 @@ type peer struct {
 	heard             bool          // since the last timeout
 	turn              turn
 	queuedUntil       time.Duration // a relay has said that it holds a copy
+	floodedUntil      time.Duration // a few letters have lately been refused
 	markedInARow      int           // receipts
 	stranded          backlog
 	drain             drain // of pieces
@@ -67,7 +68,7 @@ func (b *Box) rest(p *peer) {
 		delete(b.peers, p.name)
 	}
 	p.streams, p.tries, p.stalled, p.full, p.probedAt = nil, 0, false, false, 0
-	p.window, p.queuedUntil, p.stranded = min(p.window, firstWindow), 0, backlog{}
+	p.window, p.queuedUntil, p.floodedUntil, p.stranded = min(p.window, firstWindow), 0, 0, backlog{}
 }
 
 // dispatch has the next Advance send what the peer's window allows.

@@ -19,7 +19,7 @@ const (
 	// A few letters are judged only while a relay holds them up, and once the oldest has waited for modestWait.
 	// If they have come in every second, steadyFor is enough, unless they wait behind a large body.
 	modestWait = 10 * time.Second
-	steadyFor  = 4 * time.Second
+	steadyFor  = 6 * time.Second
 	outsized   = 8 // times the median
 	// A guess at a long wait is poor, and a refusal costs the network nothing. So clients are asked back soon.
 	longestRetry = 5 * time.Second
@@ -94,9 +94,11 @@ func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 	switch room := p.room(now); {
 	case modest:
 		age := now - first.offeredAt()
-		lasting := age > modestWait && max(p.rtt, now-p.waitingSince)*time.Duration(p.letters/room) > modestWait || p.steady(now) && !p.behindLarge()
+		lasting := age > modestWait && max(p.rtt, now-p.waitingSince)*time.Duration(p.letters/room) > modestWait
+		lasting = lasting || now < p.floodedUntil || p.steady(now) && !p.behindLarge()
 		held := now < p.queuedUntil && lasting || stuck && first.leftAt < now-modestPatience
 		if held && old.until == 0 && wait > longestWait {
+			p.floodedUntil = now + congestionSpan // refusals leave gaps, after which the stream would pass for a burst
 			return congestedPath(path, wait-longestWait)
 		}
 	case stuck || p.congestedWithin(now, 3*congestionSpan): // a full path may also be silent for a while
