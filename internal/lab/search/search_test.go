@@ -56,6 +56,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"damage takes a deadline's clock":           {1809},
 		"damage leaves a note alone":                {8113},
 		"a verdict waits behind slow mail":          {2315},
+		"a burst to oneself is refused":             {2106, 6501},
+		"a long burst is refused":                   {202891, 206124, 206684},
+		"expired letters are settled one by one":    {2991},
+		"a falling field is confirmed":              {200616},
 		"letters behind a large body are refused":   {3085, 7709},
 		"a restart waits for an election":           {5943, 9464},
 	} {
