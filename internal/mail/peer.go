@@ -180,7 +180,10 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 		return
 	}
 	if at, head := p.waitingSince+p.timeout(), p.head(); now < at && head != nil {
-		// The path seems very slow. A probe shows whether it still is.
+		// The path seems very slow. A probe shows whether it still is, and a look-up whether the address is stale.
+		if p.located && !p.heard {
+			b.office.Unanswered(now, p.name)
+		}
 		b.sendProbe(now, head)
 		b.timeouts.set(p, min(at, now+probeInterval))
 		return

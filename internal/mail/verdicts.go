@@ -140,6 +140,9 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 func (b *Box) rename(now time.Duration, l *letter, c *receipt, lastBlocked func() uint64) bool {
 	b.chooseEra(l)
 	if !l.renamable(now, c) {
+		if !l.abandoned && c.stamp.age(now) > slowProbe { // the destination may have found its history since
+			return false
+		}
 		if l.stream.peer.awaitsHistory(now, c) || c.searching && !l.abandoned && lastBlocked() < l.number {
 			return false
 		}
