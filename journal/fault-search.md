@@ -153,3 +153,21 @@ Seeds 1 to 10,000: two fail, and neither is fixed.
 | 9464 | A message arrives 33 s after its path was up. | One restart behind a link of 146 ms that loses half its packets. |
 
 Of 475,814 accepted messages, 653 were counted apart as dilemmas and 1,737 as slow copies.
+
+## At eef1cd8
+
+[coming-back.md](coming-back.md) has the fixes for slow returns and refused bursts, 9464 among them.
+
+| Seeds | Failed | Too slow | A wrong answer |
+|---|---|---|---|
+| 1 to 10,000, at d670c00 | 6 | 3085, 5229, 5943, 9464, 9698 | 8113 never settles |
+| 1 to 10,000 | 3 | | 4382, 7524, 9967 |
+| 210,001 to 220,000, never run before | 7 | 216565, 217089, 219896 | 210151, 212548, 218296, 219555 |
+
+| Seeds | What, still open at that commit |
+|---|---|
+| 7524, 212548, 218296; 210151, 219555 | Mail to oneself arrives twice; or arrives and is called `expired`. |
+| 4382 | `expired` after arriving, when both ends are rolled back and the third node is cut off. |
+| 9967 | `unknown` after the destination is wiped twice in 4 s. |
+| 216565, 217089 | Lines of about 40 nodes take 31 to 35 s. They were not traced. |
+| 219896 | 64 KiB takes a minute over one link of 234 ms and 128 kbit/s whose rate is not known, after its sender restarts. |
