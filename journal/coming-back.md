@@ -28,6 +28,7 @@ So each was shrunk and then played under 40 or more of the simulator's seeds. Mo
 | 14 s on average to join such a link | Three round trips at a chance of 1 in 4, and a redial that began again though the friend was heard. | One will do after 2 s: 7 s on average. |
 | 9 s for each lost packet after a pause | A burst of late answers set the link's timeout to the length of the pause. | They count once, and about double it. |
 | 15 minutes out of reach (200616) | After a cut, anchors confirmed a field that was still falling, and their later notice did not arrive. | An anchor that has moved far off confirms twice. |
+| 61 s for 64 KiB (219896) | On a link of 128 kbit/s whose rate was not known, a packet's own time passed for a queue, so two were sent in each round trip. | A long link bears a queue of a quarter of its round trip: 21 s. |
 | 4 s without a keeper | A dead boot's late ask shut out the live boot. | Reports name the asker, and the live boot asks again. |
 
 Only the inquiry is work that silence causes: small packets that the friend drops unread if it has a session, and one dial's keys

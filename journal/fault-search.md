@@ -171,3 +171,5 @@ Of 475,814 accepted messages, 653 were counted apart as dilemmas and 1,737 as sl
 | 9967 | `unknown` after the destination is wiped twice in 4 s. |
 | 216565, 217089 | Lines of about 40 nodes take 31 to 35 s. They were not traced. |
 | 219896 | 64 KiB takes a minute over one link of 234 ms and 128 kbit/s whose rate is not known, after its sender restarts. |
+
+With the next fixes, to 219896 and to repeats to oneself, seeds 1 to 10,000 leave 4382 and 9967.

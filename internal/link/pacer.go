@@ -66,10 +66,11 @@ func (p *pacer) closed(now time.Duration) (until time.Duration, closed bool) {
 	return p.wakeAt, true
 }
 
-// acknowledged adapts the window to the queue that a packet of that size met.
-func (p *pacer) acknowledged(size, inFlight int, queue time.Duration) {
+// acknowledged adapts the window to the queue that a packet of that size met. A long link bears a longer one,
+// or a packet's own time on a slow wire would hold it to two packets in a round trip.
+func (p *pacer) acknowledged(size, inFlight int, queue, roundTrip time.Duration) {
 	switch {
-	case queue > targetQueue:
+	case queue > max(targetQueue, roundTrip/4):
 		p.window = max(leastWindow, p.window-size/2)
 	case 2*inFlight >= p.window:
 		p.window = min(parcelSpan*MaxPacket, p.window+size/2)

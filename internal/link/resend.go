@@ -200,7 +200,7 @@ func (l *Link) measure(now time.Duration, f flight) {
 		l.set.noteLag(now, late)
 	}
 	// A smaller window would not shorten a wait for the processor, and the queue behind it would raise prices.
-	l.pacer.acknowledged(f.size, l.session.inFlight, rtt-l.meter.base()-2*l.set.Lag(now))
+	l.pacer.acknowledged(f.size, l.session.inFlight, rtt-l.meter.base()-2*l.set.Lag(now), l.meter.base())
 }
 
 func (l *Link) release(c *carried) {
