@@ -75,6 +75,13 @@ Simulated, on the Leipzig graph in a hurricane of 200 s, seeds 3, 4 and 5. No ru
 The second to fourth causes were inferred from traces. A fix changes what a seed does, so a seed that passes afterwards
 proves little.
 
+Two more came from the whole-node search.
+
+| Seed | Bug | Fix |
+|---|---|---|
+| 4382 | A node and one keeper were rolled back together, and that keeper vouched before the other was heard. | A keeper that finds its disk old withdraws its copies, and a boot waits 4 s for a second keeper that seems to be running. If it stays silent, this can't be told from an ordinary restart. |
+| 9967 | A node was wiped again before its new keepers had a copy, and took its history for lost. | Keepers hear of a roster first. An empty keeper that knows it, or one that is being refilled, has lost nothing. |
+
 ## In the simulator
 
 `harborline.py --nodes 2000 --seconds 120 --weather hurricane`, seeds 1 and 2: no violation, and no `unknown` among

@@ -97,8 +97,20 @@ func (s *Store) openHoldings(damaged bool) {
 // spoil marks a copy that has missed something. It no longer vouches for its owner's history, and the owner,
 // seeing a place that it never made, starts a new one.
 func (s *Store) spoil(owner identity.Name, sh shelf) {
-	sh.whole, sh.place.serial = false, 0
+	sh.whole, sh.refilling, sh.place.serial = false, false, 0
 	s.putShelf(owner, sh)
+}
+
+// doubtHoldings is for a disk that turns out to be old. The copies on it are too, unless their owners have since written
+// to them. An owner that is catching up may be about to trust one, so it is told.
+func (s *Store) doubtHoldings() {
+	for _, f := range s.friends {
+		if sh := s.shelf(f.name); f.guest.writtenAt == 0 && (sh.whole || sh.refilling) {
+			if s.spoil(f.name, sh); f.guest.asker != 0 {
+				f.guest.owe(s.Ticket(), post.Upkeep)
+			}
+		}
+	}
 }
 
 // refuseGuests drops friends' parcels from a batch that failed. Their owners are told no, so they must not be
@@ -144,7 +156,7 @@ func (s *Store) onRoster(f *friend, r roster) {
 	}
 	if r.release.boot != 0 && r.release == sh.place && f.guest.writtenAt <= s.durable {
 		s.sweep(f.name, math.MaxUint64, nil)
-		sh.place, sh.whole, sh.bytes = place{}, false, 0
+		sh.place, sh.whole, sh.refilling, sh.bytes = place{}, false, false, 0
 		f.guest.writtenAt = s.building
 	}
 	if sh != old {
@@ -196,7 +208,7 @@ func (s *Store) onParcel(now time.Duration, f *friend, d post.Datagram, fr frame
 
 func (s *Store) applyParcel(now time.Duration, f *friend, sh shelf, p parcel, to place) {
 	if p.begins {
-		sh.round, sh.whole = sh.round+1, false
+		sh.round, sh.whole, sh.refilling = sh.round+1, false, sh.whole || sh.refilling
 	}
 	var changes batch
 	prefix, stamp := copyPrefix(f.name), to.mark.append(binary.AppendUvarint(nil, sh.round))
@@ -217,7 +229,7 @@ func (s *Store) applyParcel(now time.Duration, f *friend, sh shelf, p parcel, to
 	}
 	if p.ends {
 		sh.bytes -= s.sweep(f.name, sh.round, changes.index)
-		sh.whole = true
+		sh.whole, sh.refilling = true, false
 	}
 	for _, c := range changes.changes {
 		s.Put(c.Key, c.Value)
@@ -241,7 +253,8 @@ func (s *Store) answerGuest(now time.Duration, f *friend) {
 		owner: cmp.Or(g.asker, f.boot), serial: s.serial, holding: decodeShelf(s.disk.Get(holdingKeys + string(f.name))).holding,
 		refusing: s.failing || now < g.refusedUntil, parcel: g.parcel.id, progress: g.parcel.progress(),
 	}
-	r.whole = r.whole && s.shelf(f.name).whole
+	staged := s.shelf(f.name)
+	r.whole, r.refilling = r.whole && staged.whole, r.refilling && (staged.refilling || staged.whole)
 	g.owed, g.oweAt = false, 0
 	s.office.Send(now, f.name, g.class, r.append(s.header(kindReport)))
 }

@@ -55,6 +55,7 @@ const (
 	firstRest     = 250 * time.Millisecond // of a detour that was too slow
 	longestRest   = 30 * time.Second
 	quorumGrace   = 500 * time.Millisecond // for the other friends, once half have answered
+	keeperGrace   = 4 * time.Second        // the same, if one that seems to be running may be the other keeper
 	newLinkGrace  = 3 * time.Second        // for the answer of a friend whose link has just come up
 	lonelyGrace   = 5 * time.Second        // before Kept does without friends that are in reach but no use
 	rosterHold    = time.Minute            // between changes of keeper that only lower the cost

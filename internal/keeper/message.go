@@ -74,20 +74,21 @@ func readPlace(r *wire.Reader) place { return place{readMark(r), r.Uvarint()} }
 
 // A holding is what a friend has of an owner's.
 type holding struct {
-	version uint64 // of the last roster that it heard
-	keeper  bool   // in that roster
-	friends int    // that the owner had then
-	place   place
-	whole   bool // the copy has every fact as of its place
+	version   uint64 // of the last roster that it heard
+	keeper    bool   // in that roster
+	friends   int    // that the owner had then
+	place     place
+	whole     bool // the copy has every fact as of its place
+	refilling bool // it had when its owner began it anew, and has lost none since
 }
 
 func (h holding) append(b []byte) []byte {
 	b = append(wire.AppendBool(binary.AppendUvarint(b, h.version), h.keeper), byte(h.friends))
-	return wire.AppendBool(h.place.append(b), h.whole)
+	return wire.AppendBool(wire.AppendBool(h.place.append(b), h.whole), h.refilling)
 }
 
 func readHolding(r *wire.Reader) holding {
-	return holding{readVersion(r), r.Bool(), int(r.Byte()), readPlace(r), r.Bool()}
+	return holding{readVersion(r), r.Bool(), int(r.Byte()), readPlace(r), r.Bool(), r.Bool()}
 }
 
 // A report tells an owner what is durable at a friend.

@@ -52,6 +52,13 @@ type fetch struct {
 // onFirstReport starts to fetch the friend's copy, unless the disk has all of it.
 func (s *Store) onFirstReport(f *friend) {
 	f.heard, f.first, f.fetch = true, f.report.holding, nil
+	if !s.recall.Behind {
+		defer func() {
+			if s.recall.Behind {
+				s.doubtHoldings()
+			}
+		}()
+	}
 	at := f.first.place.mark
 	if h := f.first; s.started == 0 && h.whole && h.keeper && h.version >= s.recall.version && s.ledger.find(at.boot) < 0 {
 		s.offerRetraction(f)
@@ -116,7 +123,7 @@ func (s *Store) onPage(now time.Duration, f *friend, fr frame) bool {
 		if key, value, ok := s.sealer.open(rec); ok {
 			s.merge(key, value, roster)
 		} else {
-			f.first.whole, sound = false, false
+			f.first.whole, f.first.refilling, sound = false, false, false
 		}
 	}
 	ft.pull.serial, ft.pull.from, f.request = s.nextPull(), pg.next, request{}
@@ -170,7 +177,8 @@ func (s *Store) judgeHistory(now time.Duration) {
 		return
 	}
 	friends := len(s.friends)
-	var anyCopy, anyWhole, keeperHasCopy, vouched bool
+	keepers := 0 // of the newest roster; one that had lost its copy would have lost the roster too
+	var anyCopy, anyWhole, vouched, near bool
 	for _, f := range s.friends {
 		h := f.first
 		if r.Behind && h.version == newest { // settings from an old backup may lack some
@@ -180,9 +188,12 @@ func (s *Store) judgeHistory(now time.Duration) {
 		if h.keeper && h.version == r.version && h.whole && !s.overtaken(h.place.mark) && f.answered {
 			r.Backed = r.version
 		}
+		if current {
+			keepers++
+		}
+		near = near || !f.answered && (f.up || s.office.Beside(f.name))
 		anyCopy = anyCopy || h.place.boot != 0
-		anyWhole = anyWhole || h.whole && !s.overtaken(h.place.mark)
-		keeperHasCopy = keeperHasCopy || current && h.place.boot != 0
+		anyWhole = anyWhole || (h.whole || h.refilling) && !s.overtaken(h.place.mark)
 		vouched = vouched || current && h.whole && !s.overtaken(h.place.mark) && f.answered && newest >= r.version
 	}
 	tied := 2*witnesses == friends
@@ -190,10 +201,14 @@ func (s *Store) judgeHistory(now time.Duration) {
 	case answers == friends:
 		r.Final = true
 		neverKept := !r.hadKeeper && !anyCopy && (newest == 0 || !r.Behind)
-		r.Complete = r.Complete || neverKept || !r.Behind && anyCopy || anyWhole && keeperHasCopy
+		r.Complete = r.Complete || neverKept || !r.Behind && anyCopy || anyWhole && keepers > 0
 	case !r.Complete && !r.Fetching && vouched && (2*witnesses > friends || tied && !r.Behind):
-		r.quorumAt = min(r.quorumAt, now+quorumGrace)
-		if r.Complete = s.due(now, r.quorumAt); r.Complete {
+		grace := quorumGrace
+		if keepers < wantedKeepers && near { // this keeper's disk may be old too, and the other may be alive
+			grace = keeperGrace
+		}
+		r.quorumAt = min(r.quorumAt, now)
+		if r.Complete = s.due(now, r.quorumAt+grace); r.Complete {
 			r.Roster, r.Tied = newest, tied
 		}
 	default:

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/post"
@@ -32,6 +33,8 @@ func (s *Store) onReport(now time.Duration, f *friend, r report) {
 		s.onFirstReport(f) // the copy changed under the fetch
 	case f.feed != nil:
 		s.onFeedReport(now, f)
+	case s.started == 0 && !r.whole && !r.refilling:
+		f.first.whole, f.first.refilling = false, false // it has found that its own disk is old
 	}
 }
 
@@ -184,8 +187,10 @@ func (s *Store) need(f *friend) kind {
 		return kindAsk
 	case s.keepers == 0 || !f.answered || f.report.refusing || s.rosterAt > s.durable:
 		return 0
-	case f.feed != nil && !f.feed.whole && f.report.whole:
-		return 0 // its stale copy would pass for a keeper's, until the first parcel of the new one is there
+	case f.feed != nil && (!f.feed.whole && f.report.whole || f.report.version == 0 && f.report.place.boot == 0):
+		return 0 // its stale copy or wiped disk would pass for a keeper's, until the first parcel is there
+	case f.feed == nil && !slices.ContainsFunc(s.friends, func(k *friend) bool { return k.feed != nil && k.report.version >= s.ledger.version }):
+		return 0 // a roster that none of its keepers knows would look as if they had lost their disks
 	case f.report.version < s.ledger.version, s.releasable(f):
 		return kindRoster
 	}

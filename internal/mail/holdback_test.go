@@ -125,6 +125,9 @@ func TestARefusalStandsOnlyAgainstErasThatItOwned(t *testing.T) {
 func TestMailWaitsForABlindNodesFriendsUnlessItBlocksOtherMail(t *testing.T) {
 	w := newWorld(t, 1, 6, [][2]int{{0, 1}, {0, 2}, {0, 3}, {3, 4}, {3, 5}}...)
 	a := w.nodes[0]
+	w.nodes[4].mail(a, "so that the next leaves at once", time.Hour)
+	w.nodes[5].mail(a, "so that the next leaves at once", time.Hour)
+	w.run(2 * time.Second)
 	a.kill()
 	a.reachOnly(3)
 	alone, passed := w.nodes[4].mail(a, "alone", time.Hour), w.nodes[5].mail(a, "passed", time.Hour)

@@ -342,7 +342,10 @@ func (s *station) lookUp(name identity.Name) {
 	})
 }
 
-func (s *station) Beside(identity.Name) bool { return true }
+func (s *station) Beside(name identity.Name) bool {
+	to := s.w.find(name)
+	return to != nil && s.w.hops(s.index, to.index) >= 0
+}
 
 func (s *station) Near(time.Duration, identity.Name) bool { return false }
 func (s *station) Queued(identity.Name) int               { return 0 }
