@@ -108,6 +108,9 @@ func (d *Directory) anchor(now time.Duration) time.Duration {
 	}
 	if len(a.candidates) == 0 { // the field stays as it is, and serves those that it reaches
 		a.moving = false
+		for i := range a.chosen { // a rim may have held it only because it already did, and will not take it back
+			a.chosen[i].confirmed = false
+		}
 		return wire.Never
 	}
 	adoptAt := wire.Never
