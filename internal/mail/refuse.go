@@ -14,6 +14,8 @@ const (
 	drainStranded = 30 * time.Second
 	// On a congested path an offer may expect to wait this long. That rides out the seconds that prices need.
 	longestWait = 16 * time.Second
+	// A few letters are first refused only at this wait, which still keeps the 30 seconds.
+	firstRefusalWait = 22 * time.Second
 	// Behind many letters for one name, while the marks keep coming, it is this long.
 	floodedWait = 8 * time.Second
 	// A few letters are judged only while a relay holds them up, and once the oldest has waited for modestWait.
@@ -97,7 +99,11 @@ func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 		lasting := age > modestWait && max(p.rtt, now-p.waitingSince)*time.Duration(p.letters/room) > modestWait
 		lasting = lasting || now < p.floodedUntil || p.steady(now) && !p.behindLarge()
 		held := now < p.queuedUntil && lasting || stuck && first.leftAt < now-modestPatience
-		if held && old.until == 0 && wait > longestWait {
+		allowed := firstRefusalWait
+		if now < p.floodedUntil {
+			allowed = longestWait
+		}
+		if held && old.until == 0 && wait > allowed {
 			p.floodedUntil = now + congestionSpan // refusals leave gaps, after which the stream would pass for a burst
 			return congestedPath(path, wait-longestWait)
 		}
