@@ -80,6 +80,7 @@ Two more came from the whole-node search.
 | Seed | Bug | Fix |
 |---|---|---|
 | 4382 | A node and one keeper were rolled back together, and that keeper vouched before the other was heard. | A keeper that finds its disk old withdraws its copies, and a boot waits 4 s for a second keeper that seems to be running. If it stays silent, this can't be told from an ordinary restart. |
+| A hurricane of 40,000, seed 601 | A node died just after ten of its twelve friends, restarted beside one cut link, and one message never arrived. By the faults' times its last keepers had no whole copy; that run was not traced. | A disk that no answer is ahead of needs no whole copy. |
 | 9967 | A node was wiped again before its new keepers had a copy, and took its history for lost. | Keepers hear of a roster first. An empty keeper that knows it, or one that is being refilled, has lost nothing. |
 
 ## In the simulator

@@ -13,7 +13,7 @@ type History struct {
 	// Complete says that the disk now has every fact that an earlier boot confirmed. Until Final, that leaves out
 	// what was confirmed while the [Trace] was not known.
 	Complete bool
-	// Roster is the one whose keeper vouched for that, if one did before Final.
+	// Roster is the newest that the friends knew, if that came before Final.
 	Roster uint64
 	// Backed is the disk's own last roster, once a keeper that has heard of no later one has answered with a whole copy.
 	// The disk then has all that was confirmed under that roster.
@@ -178,7 +178,7 @@ func (s *Store) judgeHistory(now time.Duration) {
 	}
 	friends := len(s.friends)
 	keepers := 0 // of the newest roster; one that had lost its copy would have lost the roster too
-	var anyCopy, anyWhole, vouched, near bool
+	var anyCopy, anyWhole, vouched, level, near bool
 	for _, f := range s.friends {
 		h := f.first
 		if r.Behind && h.version == newest { // settings from an old backup may lack some
@@ -190,12 +190,16 @@ func (s *Store) judgeHistory(now time.Duration) {
 		}
 		if current {
 			keepers++
+			level = level || f.answered && (h.place.serial != 0 || h.place.boot == 0) && !s.overtaken(h.place.mark)
 		}
 		near = near || !f.answered && (f.up || s.office.Beside(f.name))
 		anyCopy = anyCopy || h.place.boot != 0
 		anyWhole = anyWhole || (h.whole || h.refilling) && !s.overtaken(h.place.mark)
 		vouched = vouched || current && h.whole && !s.overtaken(h.place.mark) && f.answered && newest >= r.version
 	}
+	// A disk that no answer is ahead of needs no whole copy, as when keepers died one after another just before it.
+	// Changes reach a new keeper first, and nothing is shown under a roster that most friends have not heard of.
+	vouched = vouched || !r.Behind && r.hadKeeper && newest > 0 && (level || newest < r.version)
 	tied := 2*witnesses == friends
 	switch {
 	case answers == friends:

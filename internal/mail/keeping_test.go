@@ -226,3 +226,34 @@ func TestAFormerFriendsCopyIsDeleted(t *testing.T) {
 		t.Errorf("the keepers are %v", keepers)
 	}
 }
+
+// A node's keepers die one after another, and it follows before the next has a whole copy, or any.
+func TestAMajorityVouchesForAnIntactDiskWithNoWholeCopy(t *testing.T) {
+	for _, parcels := range []int{0, 1} {
+		w := newWorld(t, 1, 8, clique(8)...)
+		a, sender := w.nodes[0], w.nodes[6]
+		a.away = true
+		for range 3 {
+			sender.offer(a, Offer{Body: make([]byte, 8<<10)})
+		}
+		w.run(5 * time.Second)
+		passed := map[*station]int{}
+		w.filter = func(from, to *station, d *post.Datagram) bool {
+			if from == a && isParcel(d) {
+				passed[to]++
+			}
+			return from != a || !isParcel(d) || passed[to] <= parcels
+		}
+		w.nodes[1].kill()
+		w.nodes[2].kill()
+		w.run(4 * time.Second)
+		a.kill()
+		m := sender.mail(a, "sent while it was off", time.Hour)
+		w.filter = nil
+		w.run(2 * time.Second)
+		a.start()
+		a.comeBack()
+		w.run(20 * time.Second)
+		m.expect("delivered", 1)
+	}
+}

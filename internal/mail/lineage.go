@@ -82,6 +82,9 @@ func (b *Box) updateLineage(h keeper.History) {
 	if h.Complete {
 		inherited = past.owned
 	}
+	if h.Complete && h.Roster < b.closed.roster { // the keepers of the disk's hidden era have not been heard
+		inherited = slices.DeleteFunc(slices.Clone(inherited), b.closed.hidden.includes)
+	}
 	if h.Complete && b.vouched.roster == h.Roster {
 		// The disk or another friend may be from a branch of history that this keeper knows nothing of.
 		inherited = b.vouched.owned
