@@ -90,7 +90,7 @@ func (d *Directory) reviewSoon(now time.Duration) {
 func (d *Directory) review(now time.Duration) {
 	if changes := d.relay.Fields.LandmarkChanges; changes != d.seenChanges {
 		d.seenChanges = changes
-		d.listLandmarks()
+		d.listLandmarks(now)
 	}
 	d.reviewedAt = now
 	d.reviewAt = min(d.elect(now), d.anchor(now), d.register(now), d.easeBoost(now))
@@ -98,7 +98,7 @@ func (d *Directory) review(now time.Duration) {
 }
 
 // listLandmarks keeps the list sorted, and sorts only if its members have changed.
-func (d *Directory) listLandmarks() {
+func (d *Directory) listLandmarks(now time.Duration) {
 	var sum uint64
 	for id := range d.relay.Fields.Landmarks() {
 		sum += wire.Mix(uint64(id))
@@ -111,6 +111,7 @@ func (d *Directory) listLandmarks() {
 		d.landmarks = append(d.landmarks, id)
 	}
 	slices.Sort(d.landmarks)
+	d.lookups.noteLandmarks(now, len(d.landmarks))
 }
 
 // Landmarks is the number of landmarks in reach.

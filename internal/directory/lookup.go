@@ -43,6 +43,19 @@ type lookups struct {
 	dueAt        time.Duration
 	view         uint64
 	patientUntil time.Duration
+
+	mostLandmarks int           // since the last upheaval
+	atUpheaval    int           // 0 before the first
+	sparesAt      time.Duration // spare homes are not asked before this
+}
+
+// noteLandmarks notices an upheaval: the loss of a tenth of the landmarks, and their return. Many spare homes are then
+// new and empty for some minutes, and asking one would cost a round trip.
+func (l *lookups) noteLandmarks(now time.Duration, count int) {
+	lost, back := 10*count < 9*l.mostLandmarks, l.atUpheaval > 0 && 9*count > 10*l.atUpheaval
+	if l.mostLandmarks = max(l.mostLandmarks, count); lost || back {
+		l.mostLandmarks, l.atUpheaval, l.sparesAt = count, count, now+spareLeisure
+	}
 }
 
 func (l *lookups) search(id wire.ID) (int, bool) {
@@ -98,7 +111,7 @@ func (d *Directory) ask(now time.Duration, q *lookup) {
 	switch {
 	case direct && q.round == 0: // it is about as near as this node's anchors
 		wait = 2*d.anchoring.reach.Travel() + hedgeSlack
-	case q.spare && len(spares) > 0 && len(homes) > 0 && d.distance(spares[0]) < d.distance(homes[0]):
+	case q.spare && now >= d.lookups.sparesAt && len(spares) > 0 && len(homes) > 0 && d.distance(spares[0]) < d.distance(homes[0]):
 		d.send(now, relay.Address{ID: spares[0]}, question)
 		wait, q.spare = d.roundTrip(spares[0])+hedgeSlack, false
 	case len(homes) > 0:

@@ -19,6 +19,8 @@ const (
 	// The pause grows as the square of the lateness, so that a thin cut is left to those who can't be found yet.
 	longestPause      = 4 * time.Second
 	longestSparePause = 3 * time.Minute
+	// A spare home that has no record gets one within this time.
+	spareLeisure = 3 * time.Minute
 	// A node that can be found is settled once all of its homes have its record, or after this long.
 	fillingTime = 10 * time.Second
 	// A full shelf drops records unannounced, so they are registered again at about this interval.
@@ -90,7 +92,7 @@ func (d *Directory) leisure(h *registration, spare, findable bool) time.Duration
 	case spare && serves:
 		return 20 * time.Minute
 	case spare && (h.added || h.version == 0 && d.election.restarted):
-		return 3 * time.Minute
+		return spareLeisure
 	case serves:
 		return 20 * time.Second
 	case h.added && findable, spare && h.version != 0:

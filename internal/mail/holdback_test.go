@@ -172,3 +172,21 @@ func TestMailToOneselfThatTheDiskRefusedNeverArrives(t *testing.T) {
 	w.run(time.Second)
 	again.expect("delivered", 1)
 }
+
+func TestAnUnconfirmedLetterWaitsMostOfTheThirtySecondsForABlindNodesFriends(t *testing.T) {
+	for away, want := range map[time.Duration]string{23 * time.Second: "expired", 29 * time.Second: "unknown"} {
+		w := newWorld(t, 1, 5, [][2]int{{0, 1}, {0, 2}, {0, 3}, {3, 4}}...)
+		a, sender := w.nodes[0], w.nodes[4]
+		sender.mail(a, "so that the next leaves at once", time.Hour)
+		w.run(2 * time.Second)
+		a.kill()
+		a.reachOnly(3)
+		m := sender.mail(a, "doubtful", time.Second)
+		w.run(3 * time.Second)
+		a.start()
+		w.run(away)
+		a.reachOnly(1, 2, 3)
+		w.run(30*time.Second - away)
+		m.expect(want, 0)
+	}
+}

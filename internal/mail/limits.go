@@ -96,7 +96,8 @@ const (
 	lostPatience    = 20 * time.Second // the same, if it knows that its disk is empty or damaged
 	historyPatience = 10 * time.Second // from the first link, before it does without a complete history
 	fetchPatience   = 20 * time.Second // the same, while a copy is still coming in
-	doubtPatience   = 8 * time.Second  // for a destination to find its history, before a letter is unknown
+	doubtPatience   = 8 * time.Second  // for a destination to find its history, before later mail passes a letter
+	verdictPatience = 25 * time.Second // the same, for an unconfirmed letter that blocks nothing
 	shortLife       = historyPatience  // a deadline that is over by the time that a boot goes blind
 	longestFetch    = 2 * time.Minute  // that recovered letters wait for the rest of a copy
 	lobbyPatience   = 2 * time.Second  // before an offer is told that the node is catching up

@@ -56,7 +56,7 @@ func (l *lineage) absorb(other lineage) {
 
 // sure reports whether nothing that an earlier boot confirmed can still be out there.
 func (b *Box) sure(h keeper.History) bool {
-	return h.Complete && (h.Final || !b.past.doubt && !h.Behind && !h.Tied)
+	return h.Complete && (h.Final || !b.past.doubt && !h.Behind && !h.Tied && h.Roster >= b.closed.roster)
 }
 
 // beginLineage gives this boot its id.

@@ -164,11 +164,16 @@ func (b *Box) runOutbox(now time.Duration) (next time.Duration) {
 
 // age takes a letter's next step toward its deadline, and past it.
 func (b *Box) age(now time.Duration, l *letter) {
-	if l.stream == nil {
+	aside := l.stream == nil
+	if aside {
 		b.join(l)
 	}
 	p := l.stream.peer
 	switch {
+	case aside && l.failedAt.n != 0:
+		b.deadlines.set(l, now+lastWord)
+		p.probedAt = 0
+		b.dispatch(p)
 	case now < l.due:
 		// It is slow enough that a crash may find it here, so write down where it went, or that it is waiting.
 		if l.era == 0 && p.era != 0 && !p.era.hidden() && p.tries == 0 && p.located {

@@ -143,10 +143,15 @@ func (b *Box) rename(now time.Duration, l *letter, c *receipt, lastBlocked func(
 		if !l.abandoned && c.stamp.age(now) > slowProbe { // the destination may have found its history since
 			return false
 		}
-		if l.stream.peer.awaitsHistory(now, c) || c.searching && !l.abandoned && lastBlocked() < l.number {
+		if c.searching && l.failedAt.n != 0 && l.shown != unconfirmed || l.stream.peer.awaitsHistory(now, c) || c.searching && !l.abandoned && lastBlocked() < l.number {
 			return false
 		}
-		b.giveUp(now, l, unknown)
+		// The ends were not joined before that boot, so this much of the 30 seconds is surely left.
+		if last := max(l.due, now-c.uptime) + verdictPatience; c.searching && l.shown == unconfirmed && now < last-probeInterval {
+			b.setAside(l, last)
+		} else {
+			b.giveUp(now, l, unknown)
+		}
 		return true
 	}
 	b.moveEra(now, l, c.era)
@@ -175,20 +180,25 @@ func (s *stream) lastBlocked(now time.Duration, c *receipt) uint64 {
 	return 0
 }
 
-// giveUp settles a letter that cannot arrive. But nothing fails before its deadline. Until then it leaves its stream,
-// so that it blocks nothing, and the destination is then asked again, as it may have found its history.
+// giveUp settles a letter that cannot arrive. But nothing fails before its deadline.
 func (b *Box) giveUp(now time.Duration, l *letter, f fate) {
 	if now >= l.due || l.failedAt.n != 0 {
 		b.settle(now, l, f)
-		return
+	} else {
+		b.setAside(l, l.due)
 	}
+}
+
+// setAside takes a letter out of its stream, so that it blocks nothing. At that time the destination is asked again,
+// as it may have found its history.
+func (b *Box) setAside(l *letter, until time.Duration) {
 	b.deadlines.stop(l)
 	waiting := *l
 	waiting.stream, waiting.abandoned, waiting.binding, waiting.checkAt = nil, true, false, 0
 	b.letters[l.id] = &waiting
-	b.deadlines.set(&waiting, l.due)
+	b.deadlines.set(&waiting, until)
 	l.decided = true // what is left of it in the stream
-	b.awaitShowing(l.due, func(time.Duration, error) { b.leave(l) })
+	b.awaitShowing(until, func(time.Duration, error) { b.leave(l) })
 }
 
 // awaitsHistory reports whether to give the destination's friends a little longer. When a cut heals, they come back
