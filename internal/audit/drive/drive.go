@@ -123,6 +123,10 @@ func (d *driver) send(ctx context.Context, i int) {
 	if l.Keyed {
 		key = "letter-" + strconv.Itoa(i)
 	}
+	path := "/v1/send/" + l.To + "?deadline=" + l.Deadline.String()
+	if l.Urgent {
+		path += "&urgent=true"
+	}
 	if l.Flood {
 		select {
 		case n.flooding <- struct{}{}:
@@ -134,7 +138,7 @@ func (d *driver) send(ctx context.Context, i int) {
 	for _, at := range append([]record.Time{l.At}, l.Repeats...) {
 		for inDoubt := false; d.sleepUntil(ctx, at); at = d.now() + 5*retryAfter {
 			begun := d.now()
-			got := n.call(ctx, http.MethodPost, "/v1/send/"+l.To+"?deadline="+l.Deadline.String(), key, d.Body(i))
+			got := n.call(ctx, http.MethodPost, path, key, d.Body(i))
 			c := record.Call{
 				Begun: begun, Done: d.now(), Status: got.status, ID: got.ID, Copies: got.Copies,
 				RetryAfter: got.header.Get("Retry-After"), Error: got.Error,

@@ -41,7 +41,7 @@ func TestOnlyADoubtfulOfferWithAKeyIsRepeated(t *testing.T) {
 	d := scripted(t, asked, `429 {}`, "", "", `202 {"id":"x","copies":3}`)
 	l := record.Letter{From: "a", To: "b", Size: record.MinSize, Deadline: time.Second}
 	d.Letters = []record.Letter{l, l, l}
-	d.Letters[0].Keyed, d.Letters[2].Keyed = true, true
+	d.Letters[0].Keyed, d.Letters[2].Keyed, d.Letters[1].Urgent = true, true, true
 	var got []string
 	for i := range d.Letters {
 		d.send(t.Context(), i)
@@ -50,7 +50,7 @@ func TestOnlyADoubtfulOfferWithAKeyIsRepeated(t *testing.T) {
 		}
 	}
 	const send = "/v1/send/b?deadline=1s "
-	if want := []string{"letter-0" + send + "429", send + "-1", "letter-2" + send + "-1", "letter-2" + send + "202x"}; !reflect.DeepEqual(got, want) {
+	if want := []string{"letter-0" + send + "429", "/v1/send/b?deadline=1s&urgent=true -1", "letter-2" + send + "-1", "letter-2" + send + "202x"}; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %q", got)
 	}
 }

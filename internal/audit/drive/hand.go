@@ -52,6 +52,9 @@ func ByHand(ctx context.Context, n *record.Network, programs Programs, dir strin
 	if err := h.tryDamage(); err != nil {
 		return err
 	}
+	if err := h.tryRestore(); err != nil {
+		return err
+	}
 	h.tryFullInbox()
 	h.probe("friend remove", 0, h.exit("b", "friend", "remove", "c"))
 	h.probe("a removed friend is cut off", 1, h.exit("a", "send", "c", "hello", "--wait", "--deadline", "2s"))

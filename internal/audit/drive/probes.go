@@ -53,10 +53,13 @@ func (h *hand) tryRefusals() {
 		h.probe(fmt.Sprint(method, " ", path, " is refused, and names a cause"), fmt.Sprint(want, true), fmt.Sprint(got.status, got.Error != ""))
 	}
 	stranger := &api{a.address, "not-the-token-of-this-node", a.client}
-	for _, path := range []string{"/v1/inbox", "/v1/outcomes", "/v1/status", "/v1/sent/x"} {
+	for _, path := range []string{"/v1/inbox", "/v1/outcomes", "/v1/status", "/v1/sent/x", "/v1/conversations", "/v1/card", "/v1/split/c"} {
 		refused(stranger, 401, "GET", path, "", 0)
 	}
-	refused(stranger, 401, "POST", "/v1/send/c", "", 1)
+	for _, path := range []string{"/v1/send/c", "/v1/conversations/c", "/v1/friends"} {
+		refused(stranger, 401, "POST", path, "", 1)
+	}
+	refused(a, 409, "POST", "/v1/conversations/c", "", 1)
 	h.probe("/metrics and /healthz without the token", "401 200", fmt.Sprint(stranger.get(h.ctx, "/metrics").status, stranger.get(h.ctx, "/healthz").status))
 	for _, path := range []string{"c?deadline=999ms", "c?deadline=169h", "c?deadline=soon", "c?dead=1s", "no_name"} {
 		refused(a, 400, "POST", "/v1/send/"+path, "", 1)

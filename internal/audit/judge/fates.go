@@ -131,11 +131,11 @@ func (j *judge) recovered(f *fate) (by record.Time) {
 	return by
 }
 
-// checkRefusals checks that a letter was refused only without a steady path, or because of the flood.
+// checkRefusals checks that a letter was refused only without a steady path, or because of the flood if it is not urgent.
 func (j *judge) checkRefusals(f *fate, floodOver record.Time) {
 	for _, c := range f.Calls {
 		refused := c.Status == http.StatusTooManyRequests || c.Status == http.StatusServiceUnavailable
-		flooded := j.Flooded(f.Letter) && c.Begun < floodOver+resumeWithin
+		flooded := !f.Urgent && j.Flooded(f.Letter) && c.Begun < floodOver+resumeWithin
 		if refused && !flooded && j.joined(f.From, f.To, c.Begun-resumeWithin, c.Done) {
 			j.found(offersAreTaken, false, "%s got %d at %s: %s", f, c.Status, at(c.Done), c.Error)
 		}

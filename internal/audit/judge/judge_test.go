@@ -137,6 +137,7 @@ var plants = []struct {
 	{arrivesInTime, func(s script) { s.send(1, 45).state(46, "expired") }},
 	{offersAreTaken, func(s script) { s.cut("b", "c", 0, 50); s.offer(80, 9, 429) }},
 	{offersAreTaken, func(s script) { s.flood().deliver(30); s.offer(56, 9, 429) }},
+	{offersAreTaken, func(s script) { s.flood().deliver(30); s.offer(40, 9, 429); s.Letters[2].Urgent = true }},
 	{floodIsRefused, func(s script) { s.flood().deliver(30); s.Letters[0].Calls = nil }},
 	{floodIsRefused, func(s script) { s.flood().deliver(30); s.Letters[0].Calls[0].RetryAfter = "" }},
 	{floodDrains, func(s script) { s.flood().deliver(55.1) }},

@@ -31,6 +31,13 @@ func (p *planner) letter(at float64, from, to string) *record.Letter {
 	return &p.Letters[len(p.Letters)-1]
 }
 
+// markUrgent makes one short letter in eight urgent, which keeps each sender well under the limit for those.
+func (p *planner) markUrgent() {
+	for i := range p.Letters {
+		p.Letters[i].Urgent = p.Letters[i].Size <= 800 && p.IntN(8) == 0
+	}
+}
+
 // load is letters to the busy name, to each sender's two contacts, and to strangers. One in ten is repeated later.
 func (p *planner) load(rate float64) {
 	contacts := map[string][]string{}

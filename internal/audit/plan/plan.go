@@ -62,6 +62,7 @@ func New(name string, seed uint64) (*record.Network, error) {
 	p.listCuts()
 	slices.SortStableFunc(p.Faults, func(a, b record.Fault) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(p.Letters, func(a, b record.Letter) int { return cmp.Compare(a.At, b.At) })
+	p.markUrgent()
 	return p.Network, nil
 }
 

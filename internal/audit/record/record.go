@@ -69,6 +69,7 @@ type Letter struct {
 	Keyed    bool   // it has an Idempotency-Key, so a doubtful call is repeated
 	Repeats  []Time // at which it is offered again under its key
 	Flood    bool
+	Urgent   bool
 	Calls    []Call
 }
 
