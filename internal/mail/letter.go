@@ -30,6 +30,7 @@ type letter struct {
 	doubtful  bool // it was accepted while some of this node's history was missing
 	binding   bool // its era is on the way to the disk, and it must not leave before that
 	abandoned bool // it is no longer pursued, and needs the destination's verdict
+	outwaited bool // its destination has had all the time there is to find its history
 	decided   bool // its result is written
 	gone      bool // and shown
 	shown     fate

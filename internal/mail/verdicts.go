@@ -139,22 +139,25 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 // It then waits for the missing friends for as long as it blocks no other mail. It reports whether the letter moved on.
 func (b *Box) rename(now time.Duration, l *letter, c *receipt, lastBlocked func() uint64) bool {
 	b.chooseEra(l)
-	if !l.renamable(now, c) {
-		if !l.abandoned && c.stamp.age(now) > slowProbe { // the destination may have found its history since
-			return false
-		}
-		if c.searching && l.failedAt.n != 0 && l.shown != unconfirmed || l.stream.peer.awaitsHistory(now, c) || c.searching && !l.abandoned && lastBlocked() < l.number {
-			return false
-		}
-		// The ends were not joined before that boot, so this much of the 30 seconds is surely left.
-		if last := max(l.due, now-c.uptime) + verdictPatience; c.searching && l.shown == unconfirmed && now < last-probeInterval {
-			b.setAside(l, last)
-		} else {
-			b.giveUp(now, l, unknown)
-		}
-		return true
+	// The ends were not joined before the destination's boot, so this much of the 30 seconds is surely left.
+	last := max(l.due, now-c.uptime) + verdictPatience
+	switch {
+	case l.renamable(now, c):
+		b.moveEra(now, l, c.era)
+	case !l.abandoned && c.stamp.age(now) > slowProbe: // the destination may have found its history since
+		return false
+	case !c.searching || l.outwaited:
+		b.giveUp(now, l, unknown)
+	case l.failedAt.n != 0 && l.shown != unconfirmed:
+		return false
+	case l.shown == unconfirmed && now < last:
+		l.outwaited = true
+		b.setAside(l, last)
+	case l.stream.peer.awaitsHistory(now, c), !l.abandoned && lastBlocked() < l.number:
+		return false
+	default:
+		b.giveUp(now, l, unknown)
 	}
-	b.moveEra(now, l, c.era)
 	return true
 }
 

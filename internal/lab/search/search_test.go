@@ -54,6 +54,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a record waits for a former home":               {3282},
 		"a stall slows the tries on a lossy link":        {1146},
 		"damage takes a deadline's clock":                {1809},
+		"two waits for a history add up":                 {4462, 6195, 8011},
 		"a field does not return after a cut":            {1623},
 		"damage leaves a note alone":                     {8113},
 		"a verdict waits behind slow mail":               {2315},
