@@ -238,6 +238,9 @@ func TestALongLossyLinkJoinsSoon(t *testing.T) {
 		p := newPair(seed)
 		p.delay, p.loss = 250*ms, 0.5
 		for p.ends[0].At(0).JoinedAt == 0 || p.ends[1].At(0).JoinedAt == 0 {
+			if p.now >= 30*time.Second {
+				t.Fatalf("seed %d has not joined after %s", seed, p.now)
+			}
 			p.run(100 * ms)
 		}
 		total += p.now

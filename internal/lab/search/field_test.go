@@ -221,7 +221,8 @@ func TestRestartsWithOldPacketsInFlight(t *testing.T) {
 	}
 	var want []string
 	var spent []uint64
-	for i := range 24 {
+	var thirds [3]uint64
+	for i := range 144 {
 		before := net.TotalCounters().ControlBytes
 		want = append(want, fmt.Sprint(i))
 		send(net, "a", "c", want[i], time.Hour)
@@ -230,12 +231,16 @@ func TestRestartsWithOldPacketsInFlight(t *testing.T) {
 		net.Start("b")
 		net.Run(20 * time.Second)
 		spent = append(spent, net.TotalCounters().ControlBytes-before)
+		thirds[i/48] += spent[i]
 	}
 	net.Run(30 * time.Second)
 	wantInbox(t, net, "c", want...)
 	// The first restarts cost less, until the links' hold-down has reached its limit.
-	if late := slices.Min(spent[18:]); late > slices.Max(spent[12:18]) || late > slices.Max(spent[:6])*5/4 {
+	if late := slices.Min(spent[18:24]); late > slices.Max(spent[12:18]) || late > slices.Max(spent[:6])*5/4 {
 		t.Errorf("control bytes grew with each restart: %d", spent)
+	}
+	if thirds[2] > thirds[1]*106/100 {
+		t.Errorf("control bytes did not level off: %d for each third of the restarts", thirds)
 	}
 }
 
