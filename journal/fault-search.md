@@ -113,6 +113,20 @@ Each was put back alone, on the commit on which 10,000 seeds first passed.
 A seed stands for the same scenario for good, but any change to the node changes the run. So a seed that once failed is a
 weaker guard than a scripted test, and the quick slice finds only common bugs.
 
+A checker who wrote none of the fixes put three more back, each alone, at e3e6c62. Each fails its own pinned seed, and no other pinned one.
+
+| Bug | Pinned seed | Failed, of seeds 1 to 1,500 |
+|---|---|---|
+| Anchors are not confirmed again after a spell with none (c986258) | 1623: 9 `late_resume`, 4 `false_status` | none |
+| Damage takes a deadline's clock (`recoverClock`) | 1809: an outcome 2.4 s late | none |
+| A roster is announced before its keepers know it | 9967: 9 `false_status`, 3 `late_resume` | 326: mail to oneself arrives twice |
+| None | All pass | none |
+
+**Seed 326 shows a bug that is open in the real node too.** At 5ced317, with nothing put back, its scenario gives a double under 3 of
+the simulator's seeds 326 to 345: take `NewTrial(326)`, and set its `Seed` to 327, 333 or 345. A hub with two of its 11 friends dead offers
+a letter to itself, loses power 26 ms later with no answer given, and is rolled back. The repeat is accepted, and read. The same id is read again
+0.5 s later. The likely cause is that a friend who answers late brings back the first try's entry. One lost disk is enough, so this breaks promises 2 and 8.
+
 ## Faults seen in the field
 
 Tests in `search` are in internal/lab/search/field_test.go, and use whole nodes. Those in `mail` use a pretend network,
