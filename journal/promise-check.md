@@ -370,3 +370,52 @@ Those runs found two faults that the old rules saw too:
   timing hid the seed, so `self_test.go` tries all 128 subsets of the records. Of those, 32 failed.
 - **Mail is given up on an old receipt** (mail seed 2547 at bf98f78, open). The sender gave up a letter with an hour left while its destination
   was dead, 125 s after a blind boot's last receipt. The search replays old datagrams, which is the likely cause. It ends `expired`, which is true.
+
+## The last rounds
+
+Real processes on eight cores, by two checkers who wrote none of the code or the audit. No seed was played twice at one commit.
+Seed 11 used the audit from before urgent letters changed its mix. At 13bfe42 all networks ran at once, and three warned of too
+little processor time. Later `coast` ran apart, none warned, and the clients were at most 82 ms late. **Every round failed.**
+
+| | 13bfe42, seed 11 | 13bfe42, 4127 | e3e6c62, 11 | e3e6c62, 4127 | 5ced317, 4127 |
+|---|---|---|---|---|---|
+| Findings | 202 | 402 | 350 | 307 | 394 |
+| Accepted flood mail is late | 182 | 341 | 335 | 254 | 348 |
+| `unknown` with no history lost | 11 | 31 | 7 | 26 | 21 |
+| Other mail is late or never comes | 8 | 20 | 7 | 17 | 16 |
+| A state taken back | 1 | 4 | 1 | 4 | 3 |
+| Out of order | 0 | 1 | 0 | 1 | 1 |
+| An outcome is late | 0 | 5 | 0 | 5 | 5 |
+
+No round had a double or a false `expired`, and every probe held. At 13bfe42, `unknown` came 6 to 20 s after a path had returned,
+though 30 s are allowed. Commit e3e6c62 waits longer, and 5ced317 waits only once. Its round was counted, but not traced.
+The simulator does show a double: see "Bugs put back" in [fault-search.md](fault-search.md). The kinds at e3e6c62, of 91,182 accepted letters:
+
+| Kind, for 11 and 4127 | Against the interface | Could the node do better? |
+|---|---|---|
+| A flood drains slowly: 335 and 252, on the coast. Of those, 246 and 104 were still unread at the end. | **Exempt as written.** The name was offered three times its links' rate, and delivery resumed in time. The audit is stricter: it ends the exemption once the links could have carried the backlog. | Yes. It drained at 494 of 3,750 kbit/s, and 935 of 4,250. The first checker put that down to the keepers' limit. Senders shared it unevenly: one got 90 kbit/s, and another over 400. |
+| `unknown`: 7 and 26. The destination never lost its disk in 1 and 24 of those, and lost it before the offer in the rest. | **Breaks promise 3,** which wants that part of the history lost. Section 9 of the design, to which promise 8 refers, prescribes `unknown` for a history that *may* be incomplete, and wants it rare. It met 0.04%. | In part. The 25 s count from the deadline or the boot, so after a long cut it still came 2 s after the path, and 6 s before the last friend. Sixteen were at two intact leaves whose hub had been wiped. |
+| Mail waits for a blind node's friends, or is passed by later mail: 4 and 5. Three came after 30 to 50 s, and six never. | **Breaks promise 6.** Section 9 forbids the delivery, but `late_resume` has no such exemption. | In part: see below. |
+| Mail is given up, as the destination's history is lost for good: 3 and 13. Two of those are a flooder's, and are counted as flood mail above. Nine were for the intact leaves. | **Breaks promise 6,** in the same way. The sender sees `pending` until the deadline. | In part: see below. |
+| A settled message is `unconfirmed` again, for 1 to 10 s: 1 and 4. The sender had lost its disk, and had no friend in reach. | **Breaks promises 3 and 8.** Each returned to its true state. | Yes, by holding such outcomes back until it has caught up, which promise 2 allows. |
+| Out of order: 0 and 1. A wiped sender with no friend in reach took a new letter, and then the repeat of an older one. | **Breaks promises 5 and 8.** | Probably. Its keepers were back, with the first order, 5 s before either letter arrived. |
+| Five late outcomes and a late letter, on the ring of 4127. | **No.** They had `copies: 1`, were erased by a rollback, and were offered again at 100 s. They arrived 1 s later. | The mistake is the audit's, and is left in it. |
+
+"What no protocol can keep", in [fault-search.md](fault-search.md), is overstated. It holds for a letter that may have reached the old boot. Many
+of these were offered when the destination was already dead, and a round trip before a first send would save them. Others were
+offered after the blind start, and were lost only because their sender then restarted.
+
+The audit's list still covers the interface's promises. It lacked urgent mail, restores and the page's token, which are now in it.
+`docs/promises.md` promised too much in four places, now corrected: that a node cut off before it stopped is spared (a hub was
+not), that only an old disk loses history, the order of repeats, and how soon a backlog arrives.
+
+### Review of five more changes to tests
+
+| Change | The old test | The new one |
+|---|---|---|
+| `TestRestartsWithOldPacketsInFlight` | **Wrong.** It fails 5 seeds of 40, though the cost levels off: at 16.4 kB a restart, over 480 of them. | **Looser.** With 200 bytes more added for each restart, it fails 5 of 40, and the old one 17. **Tightened:** it also compares the last two thirds of 144 restarts. That catches 25 bytes in 20 seeds of 20, and fails none without. |
+| `TestALongLossyLinkJoinsSoon` | There was none. | It checked a mean, and could hang. **Tightened:** each run must join within 30 s. Its slowest takes 28.4 s. **Of 500 seeds, three take longer,** up to 40.4 s, on a link that promise 6 just covers. |
+| `TestLosingALandmarkMovesOnlyItsOwnRecords` | Outdated by the spare homes. | **As strict.** It checks the order of all nine, and the same 23% around the expected share. |
+| `sim.Run` starts without waiting for quiet | Wrong. `settle_s` is the time until every name is in reach, and real runs do not wait for quiet. | **Stricter** on the nodes, since traffic starts sooner. `settle_s` is smaller for it, so figures from before ad8c9e1 do not compare. |
+| `Beside` in mail's pretend network | **Wrong.** It said that a dead friend's field was still there, so each boot waited for that keeper. | **Fair,** and no assertion changed. It knows of a death at once, so only tests of whole nodes meet a field that lingers. |
+| The first letters in `TestMailWaitsForABlindNodesFriendsUnlessItBlocksOtherMail` | Outdated. Without them the doubtful letter is now simply delivered, once. | **As strict.** They bring the case back, and no assertion changed. |
