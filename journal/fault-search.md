@@ -122,10 +122,11 @@ A checker who wrote none of the fixes put three more back, each alone, at e3e6c6
 | A roster is announced before its keepers know it | 9967: 9 `false_status`, 3 `late_resume` | 326: mail to oneself arrives twice |
 | None | All pass | none |
 
-**Seed 326 shows a bug that is open in the real node too.** At 5ced317, with nothing put back, its scenario gives a double under 3 of
+**Seed 326 showed a bug in the real node too.** At 5ced317, with nothing put back, its scenario gives a double under 3 of
 the simulator's seeds 326 to 345: take `NewTrial(326)`, and set its `Seed` to 327, 333 or 345. A hub with two of its 11 friends dead offers
 a letter to itself, loses power 26 ms later with no answer given, and is rolled back. The repeat is accepted, and read. The same id is read again
-0.5 s later. The likely cause is that a friend who answers late brings back the first try's entry. One lost disk is enough, so this breaks promises 2 and 8.
+0.5 s later. The likely cause is that a friend who answers late brings back the first try's entry. One lost disk is enough, so this broke promises 2 and 8.
+A merged entry whose tag has been shown is now dropped, and those three runs are a test.
 
 ## Faults seen in the field
 

@@ -212,12 +212,18 @@ func (b *Box) runInbox(now time.Duration) (next time.Duration) {
 }
 
 func (b *Box) mergeEntry(key string, value []byte) {
-	if at := positionOfKey(key, inboxKeys); !covers(b.acked[at.boot], at.n) && b.store.Get(key) == nil {
-		b.store.Put(key, value)
-		b.countEntry(value, +1)
-		if e, err := decodeEntry(value); err == nil {
-			b.rememberTag(at, e.from, e.tag, e.place())
-		}
+	at := positionOfKey(key, inboxKeys)
+	if covers(b.acked[at.boot], at.n) || b.store.Get(key) != nil {
+		return
+	}
+	e, err := decodeEntry(value)
+	if twin, held := b.findTwin(e.from, e.tag, e.place()); err == nil && twin && !held {
+		b.acknowledge(mark{at.boot, []span{only(at.n)}}) // its repeat has been shown in its place
+		return
+	}
+	b.store.Put(key, value)
+	if b.countEntry(value, +1); err == nil {
+		b.rememberTag(at, e.from, e.tag, e.place())
 	}
 }
 

@@ -121,3 +121,14 @@ func TestAFailureIsFoundAndShrunk(t *testing.T) {
 		t.Error(small.Story())
 	}
 }
+
+// A hub is rolled back before it has answered an offer to itself. A late friend brings back the first try's entry.
+func TestARepeatToOneselfOutlivesItsFirstTry(t *testing.T) {
+	for _, seed := range []uint64{327, 333, 345} {
+		trial := NewTrial(326)
+		trial.Seed = seed
+		if r := trial.Run(); len(r.Problems) > 0 {
+			t.Error(r)
+		}
+	}
+}
