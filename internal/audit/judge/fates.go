@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -55,9 +56,72 @@ func (j *judge) follow(f *fate) course {
 // checkFate checks that an accepted letter's state is true, and that it and the letter came in time.
 func (j *judge) checkFate(f *fate, floodOver record.Time) {
 	c := j.follow(f)
-	inboxErased := f.read == nil && j.inboxErased(f.To, f.From, f.taken, min(c.settled, j.End))
+	j.checkTruth(f, c)
+	end, erased, again := j.End, j.senderErased(f), j.reoffered(f, c)
+	if erased != never && c.settled == never || again != nil || c.state == "delivered" && j.unreadErased(f, c) {
+		j.Erased, end = j.Erased+1, min(end, erased)
+	}
+	j.checkTimes(f, c, end, floodOver)
+	if again != nil {
+		j.checkReoffered(again, c, floodOver)
+		f.doubted = f.doubted || again.doubted
+	}
+	if f.doubted {
+		j.Doubted = append(j.Doubted, fmt.Sprintf("%s arrived at %s, and is %s", f, at(f.arrived), c.state))
+	}
+}
+
+// reoffered is an unsettled letter's new fate, if the faults erased it and a repeat was then accepted. Every friend
+// that was in reach before the loss counts as having had a copy, up to two, even if the 202 counted fewer.
+func (j *judge) reoffered(f *fate, c course) *fate {
+	erased, copies := j.senderErased(f), 0
+	if erased == never {
+		return nil
+	}
+	for _, friend := range j.friends[f.From] {
+		if j.links[pair(f.From, friend)].nextUp(f.accepted.Begun) < erased {
+			copies++
+		}
+	}
+	if j.erased(f.From, f.accepted.Begun, f.accepted.Done, min(keepers, copies)) == never {
+		return nil
+	}
+	again := *f
+	again.taken = never
+	for i, call := range f.Calls {
+		if call.Begun > erased && (call.Doubtful() || call.Status == http.StatusAccepted) {
+			again.taken, again.accepted = min(again.taken, call.Begun), &f.Calls[i]
+			if !call.Doubtful() && again.taken < c.settled {
+				return &again
+			}
+		}
+	}
+	return nil
+}
+
+// checkReoffered holds a repeat to all that a new letter is held to. The course is that of the letter's first id.
+func (j *judge) checkReoffered(f *fate, c course, floodOver record.Time) {
+	j.Reoffered++
+	if f.accepted.ID != f.ids[0] {
+		c = j.follow(f)
+		j.checkTruth(f, c)
+	} else if c.state != "delivered" && c.settled < f.taken+f.Deadline {
+		j.found(noEarlyFailure, false, "%s was offered again at %s, and was %s at %s", f, at(f.taken), c.state, at(c.settled))
+	} else if c.unconfirmed < f.taken { // it need not be said twice
+		c.unconfirmed = f.accepted.Done + f.Deadline
+	}
+	j.checkTimes(f, c, min(j.End, j.senderErased(f)), floodOver)
+}
+
+// unreadErased reports whether a letter that nobody read can have been erased with its destination's inbox.
+func (j *judge) unreadErased(f *fate, c course) bool {
+	return f.read == nil && j.inboxErased(f.To, f.From, f.taken, min(c.settled, j.End))
+}
+
+// checkTruth checks a letter's last state against what its destination's client read.
+func (j *judge) checkTruth(f *fate, c course) {
 	switch {
-	case c.state == "delivered" && f.read == nil && !inboxErased:
+	case c.state == "delivered" && f.read == nil && !j.unreadErased(f, c):
 		j.found(deliveredIsRead, false, "%s was delivered at %s, and never read", f, at(c.settled))
 	case c.state == "expired" && f.read != nil && f.read.ID == f.accepted.ID && !j.inboxErased(f.To, f.From, f.arrived-readWithin, f.arrived):
 		j.found(expiredIsTrue, j.forgot(f.To, c.settled), "%s expired at %s, and was read at %s", f, at(c.settled), at(f.arrived))
@@ -65,14 +129,20 @@ func (j *judge) checkFate(f *fate, floodOver record.Time) {
 		j.Unknown++
 		lost := j.lost(f.To, f.taken, c.settled)
 		if lost > c.settled || !j.blind(f.To, lost, c.settled) && !j.inboxErased(f.To, f.From, f.taken, c.settled) {
-			j.found(unknownIsTrue, j.blind(f.To, 0, c.settled), "%s was unknown at %s", f, at(c.settled))
+			if f.doubted = j.mayBeUnknown(f, c.settled); !f.doubted {
+				j.found(unknownIsTrue, j.blind(f.To, 0, c.settled), "%s was unknown at %s", f, at(c.settled))
+			}
 		}
 	}
-	end := j.End
-	if erased := j.senderErased(f); erased != never && c.settled == never || inboxErased && c.state == "delivered" {
-		j.Erased, end = j.Erased+1, min(end, erased)
+}
+
+// checkTimes checks whatever was due of a letter before end.
+func (j *judge) checkTimes(f *fate, c course, end, floodOver record.Time) {
+	due := j.due(f.From, f.accepted.Done+f.Deadline)
+	if j.lost(f.From, f.accepted.Begun, f.accepted.Done) <= due {
+		due = max(due, j.recovered(f))
 	}
-	if due := max(j.due(f.From, f.accepted.Done+f.Deadline), j.recovered(f)); due < min(c.left, end) {
+	if due < min(c.left, end) {
 		j.found(outcomeInTime, j.forgot(f.From, due), "%s had an outcome due at %s; the first came at %s", f, at(due), at(c.left))
 	}
 	if since := j.steadyBefore(f.From, f.To, c.unconfirmed, min(c.settled, end)); since != never {
@@ -82,11 +152,17 @@ func (j *judge) checkFate(f *fate, floodOver record.Time) {
 	if j.Flooded(f.Letter) && f.taken < floodOver {
 		check, since = floodDrains, max(since, floodOver)
 	}
-	if since = j.steadyBefore(f.From, f.To, since, min(f.arrived, f.taken+f.Deadline, end)); since != never && !inboxErased {
-		givenUp := c.state == "expired" && c.settled < f.taken+f.Deadline && j.forgot(f.From, c.settled)
-		blind := c.state == "unknown" && j.blind(f.To, 0, c.settled) || givenUp || f.arrived <= j.recovered(f)
-		j.found(check, blind, "%s had a free path from %s, arrived at %s, and is %s", f, at(since), at(f.arrived), c.state)
+	end = min(end, f.arrived, f.taken+f.Deadline)
+	if since = j.steadyBefore(f.From, f.To, since, end); since == never || j.unreadErased(f, c) {
+		return
 	}
+	if since = j.beyondDoubt(f, since, end); since == never {
+		f.doubted = true
+		return
+	}
+	givenUp := c.state == "expired" && c.settled < f.taken+f.Deadline && j.forgot(f.From, c.settled)
+	blind := c.state == "unknown" && j.blind(f.To, 0, c.settled) || givenUp || f.arrived <= j.recovered(f)
+	j.found(check, blind, "%s had a free path from %s, arrived at %s, and is %s", f, at(since), at(f.arrived), c.state)
 }
 
 // due is when a node has had 2 s to act since a time, leaving out its outages and its catching up.

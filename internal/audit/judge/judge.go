@@ -77,6 +77,9 @@ type Result struct {
 	Findings                                  []Finding
 	Offered, Accepted, Read, Unknown, Repeats int
 	Erased                                    int // accepted, and excused because the faults erased every copy
+	Reoffered                                 int // of those, accepted again, and timed from then
+	// Doubted lists the letters that are late, missing or unknown because their destination had to doubt them.
+	Doubted []string
 }
 
 type judge struct {
@@ -99,6 +102,7 @@ type fate struct {
 	ids      []string
 	read     *record.Read // the first
 	arrived  record.Time
+	doubted  bool // a doubt excused something
 }
 
 // Judge checks a record.

@@ -95,6 +95,25 @@ func (s script) flood() (accepted letter) {
 	return accepted
 }
 
+// parted gives c a third friend, e, and restarts c at 10 s. Its friends d and e, which may be its keepers, are cut
+// off from then until a time.
+func (s script) parted(until float64) script {
+	s.Links = append(s.Links, record.Link{A: "c", B: "e", KbitS: 80})
+	s.cut("c", "d", 10, until)
+	s.cut("c", "e", 10, until)
+	s.restart("c", 10)
+	return s
+}
+
+// erasedAlone has a accept a letter while it is cut off, and lose its disk. The repeat at 100 s gets that id.
+func (s script) erasedAlone(deadline float64, id string) letter {
+	s.cut("a", "b", 0, 20)
+	s.restart("a", 15, "wipe")
+	l := s.send(1, deadline)
+	l.first().Copies = 1
+	return l.call(100, 202, id)
+}
+
 var plants = []struct {
 	Check
 	plant func(s script)
@@ -189,8 +208,88 @@ var plants = []struct {
 		s.restart("b", 2, "wipe")
 		twin := s.send(1, 9).call(5, 202, "other")
 		s.send(6, 9).deliver(7)
-		twin.read(8).Reads[1].ID = "other"
+		twin.deliver(8)
+		s.Reads[1].ID, s.States[1].ID = "other", "other"
 	}},
+
+	// Nodes that hide behind a doubt.
+	{unknownIsTrue, func(s script) { s.parted(60).send(10.5, 9).state(20, "unconfirmed").state(45, "unknown") }}, // c was dead
+	{arrivesInTime, func(s script) { s.parted(60).send(10.5, 999).deliver(61) }},
+	{arrivesInTime, func(s script) { s.parted(60).send(12, 999).deliver(61) }},                        // new mail
+	{arrivesInTime, func(s script) { s.cut("a", "b", 5, 12); s.parted(60).send(9, 999).deliver(61) }}, // it had no way
+	{unknownIsTrue, func(s script) { // it had no way before its deadline
+		s.cut("a", "b", 0, 9)
+		s.parted(60).send(1, 3).state(4, "unconfirmed").state(38, "unknown")
+	}},
+	{unknownIsTrue, func(s script) { s.parted(40).send(9, 9).state(18, "unconfirmed").state(36, "unknown") }}, // back within 30 s
+	{arrivesInTime, func(s script) { s.parted(40).send(9, 999); s.send(12, 99).deliver(20) }},
+	{arrivesInTime, func(s script) { s.parted(60).send(9, 999).deliver(90.1) }},
+	{arrivesInTime, func(s script) { s.parted(60).send(9, 999) }},                             // nothing passed it
+	{arrivesInTime, func(s script) { s.parted(60).send(9, 999); s.send(61, 99).deliver(62) }}, // nothing had to
+	{unknownIsTrue, func(s script) { s.parted(60).send(9, 52).state(61, "unknown") }},         // back by its deadline
+	{unknownIsTrue, func(s script) { // the sender came back with the keepers
+		s.cut("a", "b", 10, 60)
+		s.parted(60).send(9, 9).state(18, "unconfirmed").state(61, "unknown")
+	}},
+	{unknownIsTrue, func(s script) { // the keepers had been back for 30 s
+		s.cut("a", "b", 19, 95)
+		s.parted(60).send(9, 9).state(18, "unconfirmed").state(96, "unknown")
+	}},
+	{settlesInTime, func(s script) { s.parted(60).send(9, 9).state(18, "unconfirmed").state(48.1, "unknown") }},
+	{outcomeInTime, func(s script) { s.parted(60).send(9, 9).state(45, "unknown") }},
+	{arrivesInTime, func(s script) { s.cut("c", "d", 10, 60); s.restart("c", 10); s.send(9, 999).deliver(61) }}, // one of two keepers is there
+	{arrivesInTime, func(s script) { // a keeper is in reach through the mesh
+		s.Links = append(s.Links, record.Link{A: "b", B: "d", KbitS: 80})
+		s.parted(60).send(9, 999).deliver(61)
+	}},
+	{arrivesInTime, func(s script) { // the absent friends had gone before it was sent
+		s.parted(60).send(9, 999).deliver(61)
+		s.Faults[0].Begun, s.Faults[0].Done = sec(5), sec(5)
+	}},
+	{arrivesInTime, func(s script) { // the only friend lost its disk, and could have had a new copy
+		s.Links = s.Links[:2]
+		s.restart("b", 5, "wipe")
+		s.restart("c", 10)
+		s.send(1, 999)
+	}},
+	{arrivesInTime, func(s script) { // b had 30 s to take over
+		s.Links = append(s.Links, record.Link{A: "c", B: "e", KbitS: 80})
+		s.cut("c", "d", 2, 99)
+		s.cut("c", "e", 2, 99)
+		s.cut("a", "b", 2, 41)
+		s.restart("c", 40)
+		s.send(1, 999).deliver(99)
+	}},
+	{unknownIsTrue, func(s script) { s.parted(60).send(1, 3).state(4, "unknown") }}, // before the restart
+	{arrivesInTime, func(s script) { // it was overdue before the restart
+		s.Links = s.Links[:2]
+		s.restart("c", 40)
+		s.restart("b", 40, "wipe")
+		s.send(1, 999)
+	}},
+	{arrivesInTime, func(s script) { // it was passed long after the doubt
+		s.cut("a", "b", 13, 120)
+		s.parted(60).send(9, 999)
+		s.send(12, 999).deliver(121)
+	}},
+	{arrivesInTime, func(s script) { // a letter to the node itself
+		s.parted(199).send(9, 999)
+		s.Letters[0].From = "c"
+	}},
+
+	// Nodes that hide behind an erased first offer.
+	{outcomeInTime, func(s script) { s.erasedAlone(20, "id0") }},
+	{outcomeInTime, func(s script) { s.erasedAlone(20, "other") }},
+	{outcomeInTime, func(s script) { s.erasedAlone(20, "id0").state(122.1, "expired") }},
+	{outcomeInTime, func(s script) { s.erasedAlone(9, "id0").deliver(101) }}, // it was due before the loss
+	{noEarlyFailure, func(s script) { s.erasedAlone(20, "id0").state(101, "expired") }},
+	{arrivesInTime, func(s script) { s.erasedAlone(999, "id0").deliver(130.1) }},
+	{settlesInTime, func(s script) { s.erasedAlone(9, "id0").state(10, "unconfirmed").state(139.1, "expired") }},
+	{arrivesInTime, func(s script) { // a friend was in reach, whatever the 202 said
+		s.erasedAlone(999, "id0").deliver(101)
+		s.Faults[1].Begun, s.Faults[1].Done = sec(5), sec(5)
+	}},
+
 	{probesHold, func(s script) { s.Probes = []record.Probe{{Want: "401", Got: "200"}} }},
 }
 
@@ -238,6 +337,8 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.restart("b", 5, "wipe")
 			s.send(1, 9)
 		},
+		"erased, and offered again":     func(s script) { s.erasedAlone(999, "id0").deliver(130) },
+		"erased, and unconfirmed again": func(s script) { s.erasedAlone(9, "id0").state(10, "unconfirmed").state(139, "expired") },
 		"history is lost": func(s script) {
 			for _, node := range []string{"b", "c", "d"} {
 				s.restart(node, 5, "wipe")
@@ -247,7 +348,33 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 	} {
 		s := newScript()
 		write(s)
-		if r := Judge(s.Network); len(r.Findings) > 0 {
+		if r := Judge(s.Network); len(r.Findings)+len(r.Doubted) > 0 {
+			t.Errorf("%s:\n%s", name, r.Verdict(9))
+		}
+	}
+}
+
+func TestWhatADoubtForcesIsSetApartAndShown(t *testing.T) {
+	for name, write := range map[string]func(s script){
+		"unknown":            func(s script) { s.parted(41).send(9, 9).state(18, "unconfirmed").state(45, "unknown") },
+		"late":               func(s script) { s.parted(60).send(9, 999).deliver(90) },
+		"passed":             func(s script) { s.parted(60).send(9, 999); s.send(12, 99).deliver(40) },
+		"late, then unknown": func(s script) { s.parted(60).send(9, 45).state(54, "unknown") },
+		"passed before a cut": func(s script) {
+			s.cut("a", "b", 39, 70)
+			s.parted(60).send(9, 999)
+			s.send(12, 999).deliver(38)
+		},
+		"the only keeper lost its copy": func(s script) {
+			s.Links = s.Links[:2]
+			s.restart("c", 10)
+			s.restart("b", 10, "wipe")
+			s.send(9, 999)
+		},
+	} {
+		s := newScript()
+		write(s)
+		if r := Judge(s.Network); len(r.Findings) > 0 || len(r.Doubted) != 1 || !strings.Contains(r.Verdict(1), "keepers: 1\n      letter 0 ") {
 			t.Errorf("%s:\n%s", name, r.Verdict(9))
 		}
 	}

@@ -6,13 +6,20 @@ import (
 	"unicode"
 )
 
-// Verdict gives the counts, and then each broken check with up to that many examples. Findings at a blind node come
+// Verdict gives the counts and what was set apart, and then each broken check with up to that many examples. Findings at a blind node come
 // under their own heading.
 func (r Result) Verdict(examples int) string {
 	var b strings.Builder
 	if r.Offered > 0 {
 		fmt.Fprintf(&b, "  %d offered, %d accepted, %d read, %d repeats accepted, %d unknown, %d erased\n",
 			r.Offered, r.Accepted, r.Read, r.Repeats, r.Unknown, r.Erased)
+	}
+	if r.Reoffered > 0 {
+		fmt.Fprintf(&b, "  Erased, offered again, and timed from then: %d\n", r.Reoffered)
+	}
+	if len(r.Doubted) > 0 {
+		fmt.Fprintf(&b, "  Set apart, as they may have reached a node that then restarted without its keepers: %d\n", len(r.Doubted))
+		list(&b, r.Doubted, examples)
 	}
 	for _, blind := range []bool{false, true} {
 		heading := "  Broken:\n"
@@ -30,13 +37,17 @@ func (r Result) Verdict(examples int) string {
 				continue
 			}
 			fmt.Fprintf(&b, "%s    [%s] %s: %d\n", heading, check.Promise, check.Rule, len(cases))
-			for _, what := range cases[:min(len(cases), examples)] {
-				fmt.Fprintf(&b, "      %s\n", printable(what))
-			}
+			list(&b, cases, examples)
 			heading = ""
 		}
 	}
 	return b.String()
+}
+
+func list(b *strings.Builder, cases []string, examples int) {
+	for _, what := range cases[:min(len(cases), examples)] {
+		fmt.Fprintf(b, "      %s\n", printable(what))
+	}
 }
 
 // printable keeps what a node wrote from driving the terminal.

@@ -21,6 +21,15 @@ type world struct {
 	repairs []record.Time
 	pieces  map[record.Time]map[string]string // what piecesFrom found for a repair
 	hops    map[string]map[string]int
+
+	surelyDown map[[2]string]outages // like links, but from each fault's confirmation until its repair was asked for
+	stops      map[string][]stop
+}
+
+// A stop runs from when a node was surely dead until it had started again.
+type stop struct {
+	span
+	asked record.Time // for the kill
 }
 
 type span struct{ from, to record.Time }
@@ -31,25 +40,41 @@ func (o outages) upThrough(from, to record.Time) bool {
 	return !slices.ContainsFunc(o, func(s span) bool { return s.from <= to && from < s.to })
 }
 
+// nextUp is the first moment from a time on that no outage covers.
+func (o outages) nextUp(from record.Time) record.Time {
+	if i := slices.IndexFunc(o, func(s span) bool { return s.from <= from && from < s.to }); i >= 0 {
+		return o.nextUp(o[i].to)
+	}
+	return from
+}
+
 func pair(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} }
 
 func newWorld(n *record.Network) *world {
 	w := &world{
 		friends: n.Friends(), nodes: map[string]outages{}, links: map[[2]string]outages{}, starts: map[string][]record.Time{},
 		losses: map[string][]span{}, pieces: map[record.Time]map[string]string{}, hops: map[string]map[string]int{},
+		surelyDown: map[[2]string]outages{}, stops: map[string][]stop{},
 	}
-	down, snapshots := map[[2]string]outages{}, map[string]record.Time{}
+	down, surely, snapshots := map[[2]string]outages{}, map[[2]string]outages{}, map[string]record.Time{}
 	for _, f := range n.Faults {
 		target := pair(f.A, f.B)
 		switch f.Action {
 		case "cut", "kill", "pause":
 			down[target] = append(down[target], span{f.Begun, never})
+			surely[target] = append(surely[target], span{f.Done, never})
 		case "snapshot": // stops the process for a moment
 			down[target], snapshots[f.A] = append(down[target], span{f.Begun, f.Done}), f.Begun
 			w.repairs = append(w.repairs, f.Done)
 		case "restore", "start", "resume":
 			if spans := down[target]; len(spans) > 0 {
 				spans[len(spans)-1].to, w.repairs = f.Done, append(w.repairs, f.Done)
+			}
+			if spans := surely[target]; len(spans) > 0 {
+				last := &spans[len(spans)-1]
+				if last.to = f.Begun; f.Action == "start" {
+					w.stops[f.A] = append(w.stops[f.A], stop{span{last.from, f.Done}, down[target][len(down[target])-1].from})
+				}
 			}
 			if f.Action == "start" {
 				w.starts[f.A] = append(w.starts[f.A], f.Done)
@@ -64,6 +89,7 @@ func newWorld(n *record.Network) *world {
 	for _, l := range n.Links {
 		w.nodes[l.A], w.nodes[l.B] = down[pair(l.A, "")], down[pair(l.B, "")]
 		w.links[pair(l.A, l.B)] = slices.Concat(down[pair(l.A, l.B)], w.nodes[l.A], w.nodes[l.B])
+		w.surelyDown[pair(l.A, l.B)] = slices.Concat(surely[pair(l.A, l.B)], surely[pair(l.A, "")], surely[pair(l.B, "")])
 	}
 	return w
 }
@@ -103,6 +129,34 @@ func (w *world) distance(a, b string) int {
 func (w *world) joined(a, b string, from, to record.Time) bool {
 	_, reached := w.walk(a, from, to)[b]
 	return reached && w.nodes[a].upThrough(from, to)
+}
+
+// firstJoined is the first moment from a time on at which a path is up, or never.
+func (w *world) firstJoined(a, b string, from record.Time) record.Time {
+	if w.joined(a, b, from, from) {
+		return from
+	}
+	for _, repair := range w.repairs {
+		if repair > from && w.joined(a, b, repair, repair) {
+			return repair
+		}
+	}
+	return never
+}
+
+// earliest is the soonest that something sent at a time can have come, if links take no time and relays keep it.
+func (w *world) earliest(a, b string, sent record.Time) record.Time {
+	came := map[string]record.Time{b: never}
+	came[a] = sent
+	for queue := []string{a}; len(queue) > 0; queue = queue[1:] {
+		for _, friend := range w.friends[queue[0]] {
+			t := w.surelyDown[pair(queue[0], friend)].nextUp(came[queue[0]])
+			if best, seen := came[friend]; !seen || t < best {
+				came[friend], queue = t, append(queue, friend)
+			}
+		}
+	}
+	return came[b]
 }
 
 // piecesFrom names, for each node, one of those to which a path stays up for 30 s after a repair.
@@ -168,7 +222,7 @@ func (w *world) erased(node string, from, to record.Time, copies int) record.Tim
 func (w *world) inboxErased(node, source string, from, to record.Time) bool {
 	for _, loss := range w.losses[node] {
 		for t := max(from, loss.from); t <= min(to, loss.to); t += 100 * time.Millisecond {
-			copies := min(2, len(w.inReach(node, t-resumeWithin, t)))
+			copies := min(keepers, len(w.inReach(node, t-resumeWithin, t)))
 			if (source == node || len(w.inReach(node, t, t)) > 0) && w.erased(node, t, t, copies) != never {
 				return true
 			}

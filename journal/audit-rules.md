@@ -1,0 +1,104 @@
+# Is the node wrong, or the check?
+
+The audit failed, and a checker who wrote none of the node ruled on each kind of finding. Only the brief's texts counted:
+INTERFACE.md, the part of DESIGN.md to which promise 8 refers, RULES.md and FIELD-FAULTS.md. A check was wrong only if it had a
+plain mistake, failed what those texts prescribe or exempt in so many words, or wanted two things that no node can give together.
+
+**Both rounds still fail.** Ten of 528 findings were the audit's fault. The old rules are those of commit 719caaf. The counts come from
+judging the same two saved rounds of real processes with both: `voltmesh-audit round/*.json.gz --examples 1000`.
+
+| Findings | Seed 4127: old, new | Seed 11: old, new | Wrong |
+|---|---|---|---|
+| An accepted flood drains late | 224, 224 | 237, 237 | the node |
+| `unknown` with no history lost | 22, 20 | 7, 6 | the node; the check for 3 |
+| Late or never, after the destination restarted | 22, 21 | 7, 7 | the node; the check for 1 |
+| A state taken back | 1, 1 | 1, 1 | the node |
+| Out of order | 1, 1 | 0, 0 | the node |
+| An erased letter, timed from its first offer | 6, 0 | 0, 0 | the check |
+| All | 276, 267 | 252, 251 | |
+
+Two of 4127's late letters are printed under the flood's rule, since a flooder sent them to another name. They are in the third row here.
+
+## The flood: the check stays
+
+> Only traffic through a cut, or to a destination, that is offered more than it can take is exempt, and the scenario decides that.
+
+An earlier checker called these letters exempt as written. That is one reading: a letter offered during an overload is exempt for
+ever. The other is that traffic is exempt while the destination *is* offered too much. The text does not choose, so it does not exempt
+them in so many words. The check follows the second reading, and then adds the time that the name's links need for the backlog, and 30 s.
+
+A node can meet that. In all three cases the maximum flow from any one flooder to the name is at least 97% of the name's links, so no cut
+is in the way. And how much to accept is the node's own choice: "overload is refused at the sender".
+
+| | Flooders' backlog at 60 s | Due by | Mean rate needed | Rate from 70 to 100 s | The name's links |
+|---|---|---|---|---|---|
+| `coast`, 4127 | 9.6 MB | 108.3 s | 1,590 kbit/s | 1,130 | 4,250 |
+| `coast`, 11 | 8.2 MB | 111.2 s | 1,280 | 725 | 3,750 |
+| `grid`, 4127 | 2.2 MB | 98.9 s | 450 | 410, of which one sender's 294 | 2,000 |
+
+## A destination that restarts without its keepers: a narrow exception
+
+> Promise 3: [...] or to `unknown` if the destination has lost that part of its history.
+>
+> Section 9: A node can't tell from its own disk that the disk is an old copy. [...] If it can't find out within the 30 seconds, it
+> carries on with new mail. Each message names the boot of the destination that it was first sent to. For a boot whose history may be
+> incomplete, the destination neither delivers nor says `expired`: it answers `unknown`. An ordinary restart [...] should almost never
+> come to that. Count how often it does.
+
+Suppose that a letter can have reached the old boot, and that the two friends who may have been its keepers are gone. The new boot then
+sees the same as one that had shown the letter and was rolled back. Delivering would break promise 2 in that world, so section 9
+forbids it and prescribes `unknown`. The old rules failed exactly that.
+
+The design does not lift promises 3 and 6 where a node can keep them, though: `late_resume` names its only exemption. It says how to
+answer a letter that names a doubtful boot. It does not make a sender name a boot that is dead or out of reach. So the new rule, in
+`judge/doubt.go`, covers only what no sender can avoid. [docs/audit.md](../docs/audit.md#what-is-excused) states it.
+
+It sets apart letters 2832 and 2841 of `coast` 4127, and letter 41 of `restart` in both rounds: 4 letters. The other 50 remain.
+
+| The letter was offered | 4127 | 11 | The node should have |
+|---|---|---|---|
+| with no way to the destination until after its restart | 22 | 5 | named no boot, and sent no body, until the destination answered. Section 7 wants only a probe for a name that is out of reach. |
+| to a dead destination, 0.01 to 3.7 s after the kill | 13 | 5 | done the same |
+| to a running later boot, whose keepers were in reach, or back within 30 s | 2 | 3 | named that boot, and kept the name through the sender's restart. It should also have waited for friends, since 30 s from the path are allowed for settling. |
+
+The price of the second row is real. A sender cannot see at once that a destination has died, so closing it fully takes something like
+a round trip before a letter names a boot. Section 8 advises against one on first contact, but says so of opening a stream, and a
+cost in speed does not make a promise impossible.
+
+**The reading not taken.** "First sent to" could mean whichever boot the sender knew of, dead or not. A trial rule that doubted every letter
+offered before a restart set apart 38 and 7 letters, and left 228 and 245 findings. It would let a node lose mail that was accepted
+long before the restart, on a disk that never failed, and that had never left its sender.
+
+**Bounds.** The text gives no number for "almost never", so the rule has none, and the verdict prints the count. Its one figure is
+the 30 s: if a keeper is in reach by then, nothing may be given up.
+
+**Where the rule errs, it fails the node.** A keeper counts as back at the first instant of any path to it. And a node that gives up
+just before 30 s fails if a keeper returns in the time that was left.
+
+## A state taken back, and a repeat out of order: the checks stay
+
+> Promise 8: An old or empty disk gives no wrong answer. The node catches up from its friends first.
+
+All three have one cause. The sender was wiped, started at 35 s with no friend in reach, and accepted a repeat at 58 s as if it were
+new. Its keepers were back at 61 s, within the 30 s that section 9 gives it to find out. It could have answered 503, which no check
+forbids without a path.
+
+- Letters 2175 (`ring`, 4127) and 1644 (`ring`, 11) had been `delivered`, and became `unconfirmed` 3 s after the repeat. Promise 2
+  counts its 2 s from when the node has caught up, so it could also have held that outcome back.
+- Letter 3376 (`grid`, 4127) was accepted at 30 s with three copies, and read at 63.70 s, after letter 3776, which was first
+  accepted at 58 s. The first order had been in reach since 61 s.
+
+## An erased letter that is offered again: a mistake in the check
+
+> `erased`: Messages whose every copy the scenario erased, counted apart from `lost`. The scenario must show it: the node's disk went,
+> and either no friend was in reach or enough friends' disks went too.
+
+Node n32 of `ring` 4127 took six letters with both links cut, and was rolled back. Its client offered them again at 100 s, and they
+arrived within 1.5 s. The old rule counted a letter as erased only if it never settled, so it held these to the times of an offer of
+which no trace was left. Had the node dropped the repeats, it would have passed.
+
+Now the first offer is held to all that was due before the loss, and the repeat to all that is due of a new letter. That is 29 and 56
+letters, with no finding. The faults must show the erasure: every friend that was ever in reach counts, whatever the 202 said.
+
+Planting faults for this showed a hole. An outcome that was due *before* the sender lost its disk was put off until its friends were
+back. That is closed, and changes neither round.
