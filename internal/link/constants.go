@@ -34,6 +34,7 @@ const (
 	// A new session carries nothing until it has measured this many round trips. After samplingTime, one will do.
 	firstSamples = 3
 	samplingTime = 2 * time.Second
+	hurriedPing  = 200 * time.Millisecond
 	// A link that fails more of its round trips than this is left out of the circuit.
 	worstFailureRate = 0.9
 
@@ -41,6 +42,8 @@ const (
 	steadyRedial  = 2 * time.Second
 	idleRedial    = 8 * time.Second // after idleDialsFrom dials in a row
 	idleDialsFrom = 300
+	// Dials allow for this share of failed round trips until a link has been measured.
+	assumedFailureRate = 0.4
 	// After this much silence, a link that is lossy or still in the circuit asks whether the friend has restarted.
 	inquireAfter = 1500 * time.Millisecond
 	// Each check of a handshake message costs public-key steps. After a burst, one may fail in each gap.

@@ -36,6 +36,7 @@ type handshake struct {
 	spent    []byte // the same, from before this session opened
 	answer   []byte
 	offered  *session
+	insistAt time.Duration // no answer is sent more than once before this
 
 	openedAt time.Duration
 	failures struct{ known, others time.Duration } // when the failed checks from such addresses are paid off
@@ -91,8 +92,12 @@ func (l *Link) dial(now time.Duration) time.Duration {
 	if h.dials > idleDialsFrom {
 		wait = idleRedial
 	}
-	// A link that is known to be lossy needs more tries in the same time.
-	wait = max(firstRedial, time.Duration(float64(wait)*(1-l.meter.failureRate())))
+	// A link that is known to be lossy needs more tries in the same time, and so may one that has never been measured.
+	failures := l.meter.failureRate()
+	if l.delay == 0 {
+		failures = assumedFailureRate
+	}
+	wait = max(firstRedial, time.Duration(float64(wait)*(1-failures)))
 	h.redialAt = now + wait + l.set.Stall(now) + l.set.jitter(wait/4)
 	return h.redialAt
 }
@@ -172,8 +177,12 @@ func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, message []byt
 	}
 	switch {
 	case !l.leads():
-		if l.emit(now, from, h.answer); repeated && from == l.Address() {
-			l.emit(now, from, h.answer) // the last was lost, so this one may be too
+		l.emit(now, from, h.answer)
+		// The last was lost, so this one may be too. The pause keeps a replay from being amplified.
+		if repeated && now >= h.insistAt && (from == l.Address() || !l.Address().IsValid()) {
+			h.insistAt = now + firstRedial
+			l.emit(now, from, h.answer)
+			l.emit(now, from, h.answer)
 		}
 	case l.session == nil || now-h.openedAt > time.Second+l.set.Stall(now): // else it crossed the dial that opened this session
 		h.knocked, h.dials, h.redialAt = from, 0, now

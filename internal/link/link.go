@@ -117,6 +117,7 @@ func (l *Link) advance(now time.Duration) time.Duration {
 		l.set.callWitness(now, now-l.session.silentSince)
 	}
 	next := l.flush(now)
+	next = min(next, l.hurry(now))
 	// A friend that has restarted and can't dial must not wait for a long link's patience to run out.
 	var silence time.Duration
 	if s := l.session; s.misses > 0 {
@@ -129,6 +130,22 @@ func (l *Link) advance(now time.Duration) time.Duration {
 		next = min(next, l.inquire(now))
 	}
 	return next
+}
+
+// hurry pings a link that is new, or that is out though the friend is heard, without waiting for each answer. On a long
+// lossy link, one try in each timeout would often take half a minute. It returns when to ping again.
+func (l *Link) hurry(now time.Duration) time.Duration {
+	s := l.session
+	wanted := s.samples < firstSamples || s.misses > 0 && (l.JoinedAt < l.handshake.openedAt || s.heardAt > s.silentSince)
+	if l.state != Out || !wanted || len(s.flights) == 0 {
+		return wire.Never
+	}
+	gap := hurriedPing + 2*l.set.Stall(now)
+	if at := s.flights[len(s.flights)-1].sentAt + gap; now < at {
+		return at
+	}
+	l.launch(now, nil)
+	return now + gap
 }
 
 // abandoned is also true when this node wakes from a long pause, so that it spreads no stale voltages.

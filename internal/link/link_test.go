@@ -232,21 +232,29 @@ func TestAPauseDoesNotSlowLaterResends(t *testing.T) {
 }
 
 func TestALongLossyLinkJoinsSoon(t *testing.T) {
-	const runs = 50
-	var total time.Duration
-	for seed := range uint64(runs) {
-		p := newPair(seed)
-		p.delay, p.loss = 250*ms, 0.5
-		for p.ends[0].At(0).JoinedAt == 0 || p.ends[1].At(0).JoinedAt == 0 {
-			if p.now >= 30*time.Second {
-				t.Fatalf("seed %d has not joined after %s", seed, p.now)
+	const runs = 200
+	for name, mute := range map[string][]int{"both dial": nil, "the left dials": {1}, "the right dials": {0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var total time.Duration
+			for seed := range uint64(runs) {
+				p := newPair(seed)
+				p.delay, p.loss = 250*ms, 0.5
+				for _, i := range mute {
+					p.ends[i].At(0).Configure(0, netip.AddrPort{}, 1000)
+				}
+				for p.ends[0].At(0).JoinedAt == 0 || p.ends[1].At(0).JoinedAt == 0 {
+					if p.now >= 15*time.Second {
+						t.Fatalf("seed %d has not joined after %s", seed, p.now)
+					}
+					p.run(100 * ms)
+				}
+				total += p.now
 			}
-			p.run(100 * ms)
-		}
-		total += p.now
-	}
-	if total/runs > 10*time.Second {
-		t.Errorf("both ends joined after %s on average", total/runs)
+			if total/runs > 5*time.Second {
+				t.Errorf("both ends joined after %s on average", total/runs)
+			}
+		})
 	}
 }
 
