@@ -78,9 +78,6 @@ func (b *batcher) Put(key string, value []byte) { b.stage(key, value, strings.Ha
 // Delete stages the removal of a key. An old disk or a former keeper may bring a deleted fact back.
 func (b *batcher) Delete(key string) { b.Put(key, nil) }
 
-// Touch is Put for a change that is not worth telling the keepers.
-func (b *batcher) Touch(key string, value []byte) { b.stage(key, value, false) }
-
 func (b *batcher) stage(key string, value []byte, fact bool) {
 	b.staged.add(change{disk.Change{Key: key, Value: value}, fact})
 }

@@ -67,7 +67,7 @@ func (b *Box) clock(now time.Duration, boot bootID) *clock {
 		c.origin, c.after = now-passed-f.reading, f.after
 	}
 	b.clocks.list = append(b.clocks.list, c)
-	b.writeClocks(now, wall, b.store.Put)
+	b.writeClocks(now, wall)
 	return c
 }
 
@@ -79,10 +79,10 @@ func (b *Box) recoverClock(now time.Duration, l *letter) *clock {
 	return b.clock(now, l.id.boot)
 }
 
-func (b *Box) writeClocks(now time.Duration, wall time.Time, put func(string, []byte)) {
+func (b *Box) writeClocks(now time.Duration, wall time.Time) {
 	b.clocks.wall, b.clocks.writtenAt = wall, now
 	for _, c := range b.clocks.list {
-		put(c.boot.key(bootKeys), bootFact{now - c.origin, wall, c.after}.encode())
+		b.store.Put(c.boot.key(bootKeys), bootFact{now - c.origin, wall, c.after}.encode())
 	}
 }
 
@@ -96,7 +96,8 @@ func (b *Box) release(c *clock) {
 
 // watchClocks keeps the stored clocks true while mail is pending, and returns when it is next needed.
 // A step in the time of day is written down at once, or the next boot would take it for time spent switched off.
-// Readings are refreshed now and then, for a next boot whose time of day cannot be believed.
+// Readings are refreshed now and then, for a next boot whose time of day cannot be believed. That boot may have
+// only the keepers' copies.
 func (b *Box) watchClocks(now time.Duration) (next time.Duration) {
 	k := &b.clocks
 	if b.status.Pending == 0 {
@@ -104,11 +105,8 @@ func (b *Box) watchClocks(now time.Duration) (next time.Duration) {
 		return wire.Never
 	}
 	wall := b.host.Wall().Round(0) // without its monotonic reading, which would hide a step
-	if wall.Sub(k.wall.Add(now-k.writtenAt)).Abs() > clockTolerance {
-		b.writeClocks(now, wall, b.store.Put)
-	}
-	if now >= k.refreshAt {
-		b.writeClocks(now, wall, b.store.Touch)
+	if now >= k.refreshAt || wall.Sub(k.wall.Add(now-k.writtenAt)).Abs() > clockTolerance {
+		b.writeClocks(now, wall)
 		k.refreshAt = wire.Never
 	}
 	// A new letter may have a nearer deadline than those that set the pace so far.

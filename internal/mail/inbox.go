@@ -122,6 +122,9 @@ func (b *Box) withholds(at position, value []byte) bool {
 	if b.heldAt[at] || b.live(at.boot) {
 		return b.heldAt[at]
 	}
+	if b.store.Get(at.key(inboxKeys)) == nil { // it has been dropped, which a scan does not see yet
+		return true
+	}
 	e, err := decodeEntry(value)
 	return err == nil && (b.followsHeld(e) || b.history.Fetching && b.overruled(at, e))
 }

@@ -142,6 +142,7 @@ type receipt struct {
 	owned     bool   // the destination has the whole history of that era
 	fenced    bool   // but takes no more mail under that name
 	searching bool   // it does not, but friends that may have it have yet to answer
+	fetching  bool   // and a copy is coming in from one of them
 	era       era
 	uptime    time.Duration // of the destination, if asked is not owned
 	full      bool
@@ -155,7 +156,7 @@ type receipt struct {
 
 func (c *receipt) encode() []byte {
 	other, renamed := c.current != c.stream, c.era != c.asked
-	b := appendFlags(append(make([]byte, 0, 64), kindReceipt), c.owned, c.full, c.congested, other, renamed, c.fenced, c.searching)
+	b := appendFlags(append(make([]byte, 0, 64), kindReceipt), c.owned, c.full, c.congested, other, renamed, c.fenced, c.searching, c.fetching)
 	b = c.asked.append(c.stream.append(b))
 	if other {
 		b = c.current.append(b)
@@ -174,7 +175,7 @@ func decodeReceipt(b []byte) (c receipt, err error) {
 		r.Fail()
 	}
 	var other, renamed bool
-	readFlags(r, &c.owned, &c.full, &c.congested, &other, &renamed, &c.fenced, &c.searching)
+	readFlags(r, &c.owned, &c.full, &c.congested, &other, &renamed, &c.fenced, &c.searching, &c.fetching)
 	c.stream, c.asked = readBoot(r), readEra(r)
 	c.current, c.era = c.stream, c.asked
 	if other {

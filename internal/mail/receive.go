@@ -228,6 +228,7 @@ func (b *Box) receipt(r reply) *receipt {
 		full: r.noRoom || b.inboxFull(), congested: r.congested || b.store.Backlog() >= offerBacklog,
 	}
 	c.searching = !c.owned && !b.history.Final
+	c.fetching = c.searching && b.history.Flowing
 	c.fenced = c.owned && c.era != c.asked && !b.takes(r.to, r.asked)
 	in := src.find(r.stream)
 	if in == nil {

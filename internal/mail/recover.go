@@ -15,6 +15,9 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 	if h != b.history {
 		fetched := h.Fetches != b.history.Fetches
 		if b.history = h; b.phase != catchingUp {
+			if !h.Fetching {
+				b.rebuildSources(h)
+			}
 			b.updateLineage(h)
 		}
 		if b.phase == open {
@@ -55,7 +58,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 			}
 		})
 		b.phase = opening
-		b.rebuildSources(b.sure(h))
+		b.rebuildSources(h)
 		b.beginLineage(h)
 		b.raiseFence(now)
 		b.adoptHeld(now)

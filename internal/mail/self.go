@@ -33,3 +33,9 @@ func (b *Box) takeBack(l *letter) {
 	b.store.Delete(shownKey(b.name, l.tag))
 	b.status.Received--
 }
+
+// shownToSelf reports whether a letter to this node with that tag has an entry. Damage may have left nothing else of it.
+func (b *Box) shownToSelf(t tag) bool {
+	_, shown := b.shownPlace(b.name, t)
+	return shown
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/keeper"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -131,11 +132,16 @@ func (b *Box) doubtSources() {
 //
 // Other entries that it lacks may be at no keeper. They are written again, so that no keeper learns that they were
 // taken without getting them too.
-func (b *Box) rebuildSources(complete bool) {
+//
+// While a copy is still coming in, it may yet say what came before an entry. Such entries are left for a second call.
+func (b *Box) rebuildSources(h keeper.History) {
 	if b.store.Get(damagedKey) == nil {
 		return
 	}
-	b.store.Delete(damagedKey)
+	complete, early := b.sure(h), h.Fetching && !h.Complete
+	if !early {
+		b.store.Delete(damagedKey)
+	}
 	last, room := map[bootID]uint64{}, receiveBacklog
 	for key, value := range b.records(inboxKeys) {
 		at := positionOfKey(key, inboxKeys)
@@ -143,7 +149,11 @@ func (b *Box) rebuildSources(complete bool) {
 		src := b.source(e.from)
 		in := src.find(e.id.boot)
 		recorded := in == nil && e.id.boot <= src.forgot || in != nil && e.number < in.next && in.verdict(e.number) != refused
-		if complete && !recorded && at.n > last[at.boot]+1 && !covers(b.acked[at.boot], at.n-1) && !covers(b.acked[at.boot], at.n) {
+		stray := !recorded && at.n > last[at.boot]+1 && !covers(b.acked[at.boot], at.n-1) && !covers(b.acked[at.boot], at.n)
+		if stray && early && e.from != b.name {
+			continue
+		}
+		if stray && complete {
 			b.countEntry(value, -1)
 			b.store.Delete(key)
 			continue
@@ -158,6 +168,9 @@ func (b *Box) rebuildSources(complete bool) {
 		proved := progress{next: 1}
 		proved.take(e.number)
 		if !complete && e.number > 1 && (in == nil || in.next < e.number) {
+			if early && e.from != b.name {
+				continue
+			}
 			proved = progress{floor: e.number, next: e.number + 1} // those before it may have been read and freed
 		}
 		src.merge(&source{current: e.id.boot, writer: at.boot, streams: []inflow{{boot: e.id.boot, progress: proved}}}, 0)

@@ -141,12 +141,15 @@ func (b *Box) rename(now time.Duration, l *letter, c *receipt, lastBlocked func(
 	b.chooseEra(l)
 	// The ends were not joined before the destination's boot, so this much of the 30 seconds is surely left.
 	last := max(l.due, now-c.uptime) + verdictPatience
+	if c.fetching { // it has lost nothing, and will soon know
+		last = max(last, now+probeInterval)
+	}
 	switch {
 	case l.renamable(now, c):
 		b.moveEra(now, l, c.era)
 	case !l.abandoned && c.stamp.age(now) > slowProbe: // the destination may have found its history since
 		return false
-	case !c.searching || l.outwaited:
+	case !c.searching || l.outwaited && !c.fetching:
 		b.giveUp(now, l, unknown)
 	case l.failedAt.n != 0 && l.shown != unconfirmed:
 		return false

@@ -67,6 +67,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a restart waits for an election":                {5943, 9464},
 		"an old keeper vouches for an old disk":          {4382},
 		"a second wipe meets a copy that was begun anew": {9967},
+		"keepers hold a stale reading of a clock":        {205401},
+		"damage leaves only an entry to oneself":         {223831},
+		"a slow copy is taken for a lost one":            {227289, 228132},
+		"a lossy link is dialled too seldom":             {229431},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {
