@@ -190,3 +190,19 @@ func TestAnUnconfirmedLetterWaitsMostOfTheThirtySecondsForABlindNodesFriends(t *
 		m.expect(want, 0)
 	}
 }
+
+func TestMailToASilentNodeStaysAtItsSenderAndSoSurvivesABlindStart(t *testing.T) {
+	w := newWorld(t, 1, 5, [][2]int{{0, 1}, {0, 2}, {0, 3}, {3, 4}}...)
+	a, sender := w.nodes[0], w.nodes[4]
+	sender.mail(a, "so that the next leaves at once", time.Hour)
+	w.run(2 * time.Second)
+	a.kill()
+	a.reachOnly(3)
+	sender.mail(a, "doubtful", time.Hour)
+	w.run(2 * time.Second)
+	second := sender.mail(a, "second", time.Hour)
+	w.run(time.Minute)
+	a.start()
+	w.run(30 * time.Second)
+	second.expect("delivered", 1)
+}

@@ -100,6 +100,9 @@ func (b *Box) mergeResult(key string, value []byte) {
 		b.settle(0, l, r.fate)
 		return
 	}
+	if twin := b.repeatOf(r.tag); twin != nil && twin.ready && !twin.mayHaveLeft {
+		b.settle(0, twin, r.fate) // a client may have been told that it never arrives
+	}
 	n, _ := decodeNote(b.store.Get(id.key(noteKeys)))
 	b.checkLastWord(id, n, r)
 	if stale := n.failedAt.key(eventKeys); n.failedAt.boot != r.at.boot && b.store.Get(stale) != nil {

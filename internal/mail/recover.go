@@ -152,6 +152,7 @@ func (b *Box) adopt(now time.Duration, l *letter) {
 	if l.dropped {
 		l.due = min(l.due, now)
 	}
+	b.shareDeadline(now, l)
 	b.dispatch(b.enqueue(now, l))
 }
 

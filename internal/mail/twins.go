@@ -91,6 +91,31 @@ func (b *Box) pruneTags() {
 	b.tagCount, b.tagsPrunedAt = b.tagCount-step, b.store.Ticket()
 }
 
+// repeatOf returns this boot's undecided letter with that tag, or nil.
+func (b *Box) repeatOf(t tag) *letter {
+	if id, same, found := b.findRepeat(t); found && same && id.boot == b.self.boot {
+		if l := b.letters[id]; l != nil && !l.decided {
+			return l
+		}
+	}
+	return nil
+}
+
+// shareDeadline ends a repeat with its first try, which has just been recovered. The first goes ahead of all that was
+// offered after it. If only the repeat were left, the message could arrive behind those.
+func (b *Box) shareDeadline(now time.Duration, first *letter) {
+	twin, due := b.repeatOf(first.tag), first.due
+	if first.failedAt.n != 0 {
+		due = min(due, now)
+	}
+	if twin == nil || twin.failedAt.n != 0 || due >= twin.due {
+		return
+	}
+	if twin.due, twin.lifetime = due, twin.lifetime-(twin.due-due); twin.armed() && due < twin.at {
+		b.deadlines.set(twin, due)
+	}
+}
+
 // A check asks which of some refused letters have twins that arrived. Its answer is the same, less any that is not clear yet.
 type check struct {
 	answer  bool

@@ -65,3 +65,28 @@ func TestADestinationRemembersOnlySoManyTags(t *testing.T) {
 		t.Errorf("it remembers the oldest: %v; a recent one: %v", oldest, recent)
 	}
 }
+
+// A wiped node with no friend in reach takes a new letter, and then the repeat of an older one that has run out of time.
+func TestARepeatEndsWithItsFirstTryOnceThatIsFound(t *testing.T) {
+	for name, untilWipe := range map[string]time.Duration{"it was pending": time.Second, "it had expired": 30 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 4, [][2]int{{0, 1}, {0, 2}, {2, 3}}...)
+			a, to := w.nodes[0], w.nodes[3]
+			pass := false
+			w.filter = func(_, _ *station, d *post.Datagram) bool { return pass || !isMail(d) || d.Payload[0] != kindPiece }
+			offer := Offer{Body: []byte("older"), IdempotencyKey: "key", Deadline: 15 * time.Second}
+			first := a.offer(to, offer)
+			w.run(untilWipe)
+			a.restart(time.Second, func() { a.wipe(); a.reachOnly() })
+			w.run(25 * time.Second)
+			pass = true
+			newer := a.mail(to, "newer", time.Hour)
+			a.offer(to, offer)
+			w.run(time.Second)
+			a.reachOnly(1, 2)
+			w.run(time.Minute)
+			newer.expect("delivered", 1)
+			first.expect("expired", 0)
+		})
+	}
+}

@@ -155,8 +155,8 @@ func (b *Box) rename(now time.Duration, l *letter, c *receipt, lastBlocked func(
 		return false
 	case l.shown == unconfirmed && now < last:
 		l.outwaited = true
-		b.setAside(l, last)
-	case l.stream.peer.awaitsHistory(now, c), !l.abandoned && lastBlocked() < l.number:
+		b.setAside(l, max(last, l.stream.peer.doubtEnds(now, c)))
+	case now < l.stream.peer.doubtEnds(now, c), !l.abandoned && lastBlocked() < l.number:
 		return false
 	default:
 		b.giveUp(now, l, unknown)
@@ -207,15 +207,15 @@ func (b *Box) setAside(l *letter, until time.Duration) {
 	b.awaitShowing(until, func(time.Duration, error) { b.leave(l) })
 }
 
-// awaitsHistory reports whether to give the destination's friends a little longer. When a cut heals, they come back
+// doubtEnds is how long the friends of a destination that is searching get, at the least. When a cut heals, they come back
 // in the same moment as the sender. Later letters wait too, and must still arrive within 30 s of its boot.
-func (p *peer) awaitsHistory(now time.Duration, c *receipt) bool {
-	if c.searching && (p.doubtUntil == 0 || now > p.doubtUntil+time.Minute) {
+func (p *peer) doubtEnds(now time.Duration, c *receipt) time.Duration {
+	if p.doubtUntil == 0 || now > p.doubtUntil+time.Minute {
 		if p.doubtUntil = now + doubtPatience; c.uptime < fetchPatience+doubtPatience {
 			p.doubtUntil = min(p.doubtUntil, now+max(fetchPatience-c.uptime, firstTimeout))
 		}
 	}
-	return c.searching && now < p.doubtUntil
+	return p.doubtUntil
 }
 
 func (b *Box) moveEra(now time.Duration, l *letter, to era) {
