@@ -74,6 +74,9 @@ func (b *Box) clock(now time.Duration, boot bootID) *clock {
 // recoverClock returns the clock of a letter from an earlier boot. If damage took that, the letter says what it read.
 func (b *Box) recoverClock(now time.Duration, l *letter) *clock {
 	if key := l.id.boot.key(bootKeys); b.store.Get(key) == nil {
+		if l.lifetime == 0 { // only its note is left, which must not set the clock for letters that come back later
+			return &clock{boot: l.id.boot, origin: now}
+		}
 		b.store.Put(key, bootFact{reading: l.due - l.lifetime, wall: time.UnixMilli(int64(l.wall))}.encode())
 	}
 	return b.clock(now, l.id.boot)
@@ -88,7 +91,7 @@ func (b *Box) writeClocks(now time.Duration, wall time.Time) {
 
 // release notes that one of a clock's letters is settled.
 func (b *Box) release(c *clock) {
-	if c.letters--; c.letters == 0 && c.boot != b.self.boot {
+	if c.letters--; c.letters == 0 && c.boot != b.self.boot && slices.Contains(b.clocks.list, c) {
 		b.clocks.list = slices.DeleteFunc(b.clocks.list, func(other *clock) bool { return other == c })
 		b.store.Delete(c.boot.key(bootKeys))
 	}

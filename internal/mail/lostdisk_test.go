@@ -224,3 +224,27 @@ func TestFriendsThatAnOldBackupLacksCountAsSilent(t *testing.T) {
 		t.Errorf("two of five friends have answered, and the status is %+v", status)
 	}
 }
+
+// Damage leaves only the note of one letter. Another comes back from the keepers after a blind start.
+func TestALetterOfWhichOnlyTheNoteIsLeftDelaysNoOtherDeadline(t *testing.T) {
+	w := newWorld(t, 1, 3, line(2)...)
+	a, away := w.nodes[0], w.nodes[2]
+	a.mail(away, "unconfirmed", 11*time.Second)
+	m := a.mail(away, "pending", 2*time.Minute)
+	w.run(15 * time.Second)
+	a.restart(30*time.Second, func() {
+		var lost []disk.Change
+		for _, prefix := range []string{letterKeys, bootKeys} {
+			for key := range a.Scan(prefix, "") {
+				lost = append(lost, disk.Change{Key: key})
+			}
+		}
+		a.Memory.Commit(lost)
+		a.Complete()
+		a.damaged = true
+		a.reachOnly()
+	})
+	w.run(30 * time.Second)
+	a.reachOnly(1)
+	m.expectAtDeadline("unconfirmed", 0)
+}
