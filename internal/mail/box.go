@@ -164,11 +164,6 @@ func (b *Box) Receive(now time.Duration, d post.Datagram) {
 		if ok = err == nil; ok {
 			b.onCheck(now, d.From, c)
 		}
-	case len(d.Payload) > 0 && d.Payload[0] == kindKnock:
-		k, err := decodeKnock(d.Payload)
-		if ok = err == nil; ok {
-			b.onKnock(now, d.From, k)
-		}
 	default:
 		q, err := decodeRequest(d.Payload)
 		if ok = err == nil; ok && !b.pause(d) {

@@ -106,9 +106,7 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 		answer(l.id, err)
 	})
 	if b.talksTo(p.name) && !p.armed() && b.takeTurn(now, p) {
-		if b.locate(now, p) { // the look-up or the knock runs while the disks sync
-			b.mayLeave(now, l)
-		}
+		b.locate(now, p) // the look-up runs while the disks sync
 	}
 }
 

@@ -14,7 +14,6 @@ const (
 	kindReceipt = 0x12
 	kindLanding = 0x13
 	kindCheck   = 0x14
-	kindKnock   = 0x15
 )
 
 // A stamp is a sender's time in steps of 4 ms. A receipt echoes it.

@@ -30,8 +30,6 @@ type peer struct {
 	flowedAt          time.Duration // when a piece last left or arrived; 0 once they are taken for lost
 	echoedAt          time.Duration // when the newest request that was answered had left
 	probedAt          time.Duration
-	knockedAt         time.Duration
-	answeredAt        time.Duration // when the newest knock that was answered had left
 	askedAsideAt      time.Duration
 	wokenAt           time.Duration
 	doubtUntil        time.Duration // letters whose era it does not own are left undecided until then

@@ -105,7 +105,8 @@ func (b *Box) sendPieces(now time.Duration, s *stream) {
 		if !l.pursued() {
 			continue
 		}
-		if !b.mayLeave(now, l) {
+		// A silent destination may be off. If it comes back blind, it can take only what never left.
+		if s.peer.tries > 1 && !l.mayHaveLeft && !l.recovered && l != s.peer.head() {
 			break
 		}
 		if blocked = !b.bind(now, l) || blocked; blocked {
