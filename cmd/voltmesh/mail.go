@@ -24,7 +24,7 @@ import (
 const (
 	longPoll = time.Minute
 	// catchUpWait is longer than a node ever takes to catch up.
-	catchUpWait = 35 * time.Second
+	catchUpWait = time.Minute
 	retryPause  = 200 * time.Millisecond
 )
 

@@ -93,7 +93,7 @@ const (
 // Times.
 const (
 	alonePatience   = 12 * time.Second // before a node with no link up serves its client
-	lostPatience    = 20 * time.Second // the same, if it knows that its disk is empty or damaged
+	lostPatience    = 28 * time.Second // the same, if it knows that its disk is empty or damaged
 	historyPatience = 10 * time.Second // from the first link, before it does without a complete history
 	fetchPatience   = 20 * time.Second // the same, while a copy is still coming in
 	doubtPatience   = 8 * time.Second  // for a destination to find its history, before later mail passes a letter
