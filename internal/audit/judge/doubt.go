@@ -59,9 +59,9 @@ func (w *world) witnessed(node string, since record.Time, stop stop) record.Time
 }
 
 // mayBeUnknown reports whether a doubt forced that answer. It must have lasted, and must still have stood when the
-// letter's 30 s for settling began. Its end may go unnoticed for 30 s.
+// letter's 30 s for settling began. Its end may go unnoticed for 30 s. There is no doubt about a letter that was read.
 func (j *judge) mayBeUnknown(f *fate, settled record.Time) bool {
-	return slices.ContainsFunc(j.doubts(f), func(d doubt) bool {
+	return f.arrived > settled && slices.ContainsFunc(j.doubts(f), func(d doubt) bool {
 		asked := j.firstJoined(f.From, f.To, max(d.from, f.taken+f.Deadline))
 		return d.lasting() && d.from <= settled && asked < d.to && settled <= d.to+resumeWithin
 	})
@@ -86,7 +86,7 @@ func (j *judge) beyondDoubt(f *fate, since, end record.Time) record.Time {
 // then keeps the earlier one out for good.
 func (j *judge) passed(f *fate, d doubt) bool {
 	return f.read == nil && slices.ContainsFunc(j.fates, func(later fate) bool {
-		return later.From == f.From && later.To == f.To && later.taken > f.taken && later.read != nil &&
+		return later.From == f.From && later.To == f.To && later.taken > f.taken && later.read != nil && later.arrived >= d.from &&
 			j.firstJoined(f.From, f.To, max(d.from, later.taken)) < d.to && later.arrived <= d.to+resumeWithin
 	})
 }

@@ -109,6 +109,8 @@ func (j *judge) checkReoffered(f *fate, c course, floodOver record.Time) {
 		j.found(noEarlyFailure, false, "%s was offered again at %s, and was %s at %s", f, at(f.taken), c.state, at(c.settled))
 	} else if c.unconfirmed < f.taken { // it need not be said twice
 		c.unconfirmed = f.accepted.Done + f.Deadline
+	} else if c.unconfirmed < f.taken+f.Deadline {
+		j.found(noEarlyFailure, false, "%s was offered again at %s, and was unconfirmed at %s", f, at(f.taken), at(c.unconfirmed))
 	}
 	j.checkTimes(f, c, min(j.End, j.senderErased(f)), floodOver)
 }
@@ -150,7 +152,7 @@ func (j *judge) checkTimes(f *fate, c course, end, floodOver record.Time) {
 	}
 	check, since := arrivesInTime, f.accepted.Done
 	if j.Flooded(f.Letter) && f.taken < floodOver {
-		check, since = floodDrains, max(since, floodOver)
+		check, since = floodDrains, max(since, j.exemptUntil(f, floodOver))
 	}
 	end = min(end, f.arrived, f.taken+f.Deadline)
 	if since = j.steadyBefore(f.From, f.To, since, end); since == never || j.unreadErased(f, c) {
@@ -241,6 +243,21 @@ func (j *judge) floodOver() record.Time {
 		}
 	}
 	return repaired + time.Duration(float64(backlog)/max(1, j.BytesPerSecond(j.Flood.To))*float64(time.Second))
+}
+
+// exemptUntil is when a flooded letter's 30 s begin. A node lengthens floodOver by accepting more, so that excuses only
+// ends between which delivery has resumed.
+func (j *judge) exemptUntil(f *fate, floodOver record.Time) record.Time {
+	since := j.steadyBefore(f.From, f.To, max(f.accepted.Done, j.Flood.Until+resumeWithin), min(j.End, f.arrived))
+	if since < floodOver && !slices.ContainsFunc(j.Reads, func(r record.Read) bool {
+		return since <= r.At && r.At <= since+resumeWithin && r.Node == f.To && r.From == f.From
+	}) {
+		return since
+	}
+	if f.read == nil && floodOver+resumeWithin >= j.End && f.taken+f.Deadline > j.End {
+		j.NotDue++
+	}
+	return floodOver
 }
 
 // checkQueries checks that /v1/sent knows every id, takes back nothing that the outcomes have shown, and shows no

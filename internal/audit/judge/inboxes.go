@@ -55,15 +55,17 @@ func (j *judge) checkOrder() {
 		ends := [2]string{f.From, f.To}
 		if ahead := newest[ends]; ahead == nil || ahead.taken < f.taken {
 			newest[ends] = f
-		} else if c := f.callOfRead(); c != nil && c.Done < ahead.taken && j.erased(f.From, c.Begun, c.Done, c.Copies-1) == never {
+		} else if c := j.callOfRead(f); c != nil && c.Done < ahead.taken {
 			j.found(inOrder, j.forgot(f.To, f.arrived) || j.forgot(f.From, f.arrived), "%s was read at %s, after letter %d", f, at(f.arrived), ahead.index)
 		}
 	}
 }
 
-// callOfRead is the 202 that first gave the id which was read, or nil. A letter may have been given two.
-func (f *fate) callOfRead() *record.Call {
-	i := slices.IndexFunc(f.Calls, func(c record.Call) bool { return c.Status == http.StatusAccepted && c.ID == f.read.ID })
+// callOfRead is the first 202 that gave the id which was read and was not erased, or nil. A letter may have two ids.
+func (j *judge) callOfRead(f *fate) *record.Call {
+	i := slices.IndexFunc(f.Calls, func(c record.Call) bool {
+		return c.Status == http.StatusAccepted && c.ID == f.read.ID && j.erased(f.From, c.Begun, c.Done, c.Copies-1) == never
+	})
 	if i < 0 {
 		return nil
 	}

@@ -78,6 +78,7 @@ type Result struct {
 	Offered, Accepted, Read, Unknown, Repeats int
 	Erased                                    int // accepted, and excused because the faults erased every copy
 	Reoffered                                 int // of those, accepted again, and timed from then
+	NotDue                                    int // unread, and excused by a flood's backlog until past the record's end
 	// Doubted lists the letters that are late, missing or unknown because their destination had to doubt them.
 	Doubted []string
 }

@@ -276,8 +276,30 @@ var plants = []struct {
 		s.parted(199).send(9, 999)
 		s.Letters[0].From = "c"
 	}},
+	{unknownIsTrue, func(s script) { s.parted(60).send(9, 9).read(9.5).state(18, "unconfirmed").state(45, "unknown") }}, // its disk says that it took it
+	{arrivesInTime, func(s script) { s.parted(60).send(1, 999); s.send(2, 99).deliver(3) }},                             // passed before the restart
+	{arrivesInTime, func(s script) { // it was still on its way at the kill
+		s.Links[0].DelayMs, s.Links[1].DelayMs = 60, 60
+		s.parted(60).send(9.9, 999).deliver(61)
+	}},
+
+	// Nodes that hide behind a flood.
+	{floodDrains, func(s script) { s.flood(); s.Letters[1].Size = 4_000_000 }}, // it accepted more, and moves none of it
 
 	// Nodes that hide behind an erased first offer.
+	{noEarlyFailure, func(s script) { s.erasedAlone(20, "id0").state(101, "unconfirmed").deliver(102) }},
+	{inOrder, func(s script) { again := s.erasedAlone(999, "id0"); s.send(101, 99).deliver(102); again.deliver(103) }},
+	{arrivesInTime, func(s script) { // it could have caught up long before its keeper lost its disk
+		s.restart("a", 5, "wipe")
+		s.restart("b", 80, "wipe")
+		s.cut("b", "c", 0, 90)
+		s.send(1, 999).call(100, 202, "id0").deliver(125)
+	}},
+	{oneIDForAKey, func(s script) { // its keeper still had the first id
+		s.restart("a", 5, "wipe")
+		s.restart("b", 20, "wipe")
+		s.send(1, 999).deliver(2).call(10, 202, "other")
+	}},
 	{outcomeInTime, func(s script) { s.erasedAlone(20, "id0") }},
 	{outcomeInTime, func(s script) { s.erasedAlone(20, "other") }},
 	{outcomeInTime, func(s script) { s.erasedAlone(20, "id0").state(122.1, "expired") }},
@@ -377,6 +399,16 @@ func TestWhatADoubtForcesIsSetApartAndShown(t *testing.T) {
 		if r := Judge(s.Network); len(r.Findings) > 0 || len(r.Doubted) != 1 || !strings.Contains(r.Verdict(1), "keepers: 1\n      letter 0 ") {
 			t.Errorf("%s:\n%s", name, r.Verdict(9))
 		}
+	}
+}
+
+func TestAFloodThatIsNotYetDueIsCounted(t *testing.T) {
+	s := newScript()
+	s.flood().deliver(80)
+	s.send(11, 600)
+	s.Letters[2].Size = 4_000_000
+	if r := Judge(s.Network); len(r.Findings) > 0 || !strings.Contains(r.Verdict(1), "not yet due at the end: 1\n") {
+		t.Error(r.Verdict(9))
 	}
 }
 

@@ -17,6 +17,9 @@ func (r Result) Verdict(examples int) string {
 	if r.Reoffered > 0 {
 		fmt.Fprintf(&b, "  Erased, offered again, and timed from then: %d\n", r.Reoffered)
 	}
+	if r.NotDue > 0 {
+		fmt.Fprintf(&b, "  Unread behind the flood, and not yet due at the end: %d\n", r.NotDue)
+	}
 	if len(r.Doubted) > 0 {
 		fmt.Fprintf(&b, "  Set apart, as they may have reached a node that then restarted without its keepers: %d\n", len(r.Doubted))
 		list(&b, r.Doubted, examples)

@@ -24,6 +24,7 @@ type world struct {
 
 	surelyDown map[[2]string]outages // like links, but from each fault's confirmation until its repair was asked for
 	stops      map[string][]stop
+	delays     map[[2]string]time.Duration
 }
 
 // A stop runs from when a node was surely dead until it had started again.
@@ -54,7 +55,7 @@ func newWorld(n *record.Network) *world {
 	w := &world{
 		friends: n.Friends(), nodes: map[string]outages{}, links: map[[2]string]outages{}, starts: map[string][]record.Time{},
 		losses: map[string][]span{}, pieces: map[record.Time]map[string]string{}, hops: map[string]map[string]int{},
-		surelyDown: map[[2]string]outages{}, stops: map[string][]stop{},
+		surelyDown: map[[2]string]outages{}, stops: map[string][]stop{}, delays: map[[2]string]time.Duration{},
 	}
 	down, surely, snapshots := map[[2]string]outages{}, map[[2]string]outages{}, map[string]record.Time{}
 	for _, f := range n.Faults {
@@ -90,6 +91,7 @@ func newWorld(n *record.Network) *world {
 		w.nodes[l.A], w.nodes[l.B] = down[pair(l.A, "")], down[pair(l.B, "")]
 		w.links[pair(l.A, l.B)] = slices.Concat(down[pair(l.A, l.B)], w.nodes[l.A], w.nodes[l.B])
 		w.surelyDown[pair(l.A, l.B)] = slices.Concat(surely[pair(l.A, l.B)], surely[pair(l.A, "")], surely[pair(l.B, "")])
+		w.delays[pair(l.A, l.B)] = time.Duration(l.DelayMs) * time.Millisecond
 	}
 	return w
 }
@@ -144,13 +146,14 @@ func (w *world) firstJoined(a, b string, from record.Time) record.Time {
 	return never
 }
 
-// earliest is the soonest that something sent at a time can have come, if links take no time and relays keep it.
+// earliest is the soonest that something sent at a time can have come, if links cost only their delay and relays keep it.
 func (w *world) earliest(a, b string, sent record.Time) record.Time {
 	came := map[string]record.Time{b: never}
 	came[a] = sent
 	for queue := []string{a}; len(queue) > 0; queue = queue[1:] {
 		for _, friend := range w.friends[queue[0]] {
-			t := w.surelyDown[pair(queue[0], friend)].nextUp(came[queue[0]])
+			link := pair(queue[0], friend)
+			t := min(never, w.surelyDown[link].nextUp(came[queue[0]])+w.delays[link])
 			if best, seen := came[friend]; !seen || t < best {
 				came[friend], queue = t, append(queue, friend)
 			}
@@ -203,18 +206,25 @@ func (w *world) lost(node string, from, to record.Time) record.Time {
 	return never
 }
 
-// erased is like lost, but also needs that many friends, which may have been in reach, to lose it too.
+// erased is like lost, but also needs that many friends, which may have been in reach, to lose it too, and before
+// the node had 30 s to fetch it back from them. It gives the time of the last of those losses.
 func (w *world) erased(node string, from, to record.Time, copies int) record.Time {
+	own := w.lost(node, from, to)
+	if own == never || copies <= 0 {
+		return own
+	}
+	var losses []record.Time
 	for _, friend := range w.friends[node] {
 		away := slices.ContainsFunc(w.links[pair(node, friend)], func(s span) bool { return s.from+time.Second < from && to < s.to-time.Second })
-		if !away && w.lost(friend, from, to) != never {
-			copies--
+		if lost := w.lost(friend, from, to); !away && lost != never && w.steadyBefore(node, friend, own, lost) == never {
+			losses = append(losses, lost)
 		}
 	}
-	if copies > 0 {
+	if len(losses) < copies {
 		return never
 	}
-	return w.lost(node, from, to)
+	slices.Sort(losses)
+	return max(own, losses[copies-1])
 }
 
 // inboxErased reports whether, at some moment between two times, a node could have taken something from a source,
