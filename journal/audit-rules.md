@@ -102,3 +102,96 @@ letters, with no finding. The faults must show the erasure: every friend that wa
 
 Planting faults for this showed a hole. An outcome that was due *before* the sender lost its disk was put off until its friends were
 back. That is closed, and changes neither round.
+
+## Review
+
+A second checker, who wrote none of the node or the audit, reviewed the above. It also had the three issues on promises, speed
+and the last check. **Both rounds still fail:** 262 findings for seed 4127, and 253 for seed 11.
+
+| Findings, from the same saved rounds | 4127 | 11 |
+|---|---|---|
+| An accepted flood drains late | 224 | 237 |
+| `unknown` with no history lost | 15 | 7 |
+| Late or never, after the destination restarted | 21 | 8 |
+| A state taken back; out of order | 1; 1 | 1; 0 |
+| Set apart by a doubt | 8 | 0 |
+| Unread behind a flood, and not yet due at the end | 425 | 579 |
+
+### The new rules were too loose
+
+Both corrections are right in kind. But eight records of a wrong node passed, and each is now a planted fault.
+
+| The wrong node | Now |
+|---|---|
+| Says `unknown` of a letter that was read, and is on its intact disk | There is no doubt about a letter that was read. |
+| Skips a letter *before* it restarts | Only a letter that arrives after the restart can pass another. |
+| Doubts a letter that was still on its way at the kill | The links' delays count. |
+| Forgets a letter in a wipe, 75 s before its keeper is wiped too. The rules of 719caaf caught this. | A friend's loss does not count once the node has had 30 s to catch up from it. |
+| Gives a second id while its keeper still has the first | A letter is erased at the last loss, not the sender's. |
+| Calls a repeat `unconfirmed` before its deadline | That is an early failure. |
+| Lets later mail pass a repeat with the same id | The repeat has a place in the order. |
+| Accepts a huge flood, and moves none of it | See the flood, below. |
+
+The third takes back three of the four letters that had been set apart. Letter 2841 of `coast` needed 25 ms, and letter 41 of
+`restart` 14 and 16 ms. Each had at most 10.
+
+The older plant that was altered is as strict. Its second id now gets an outcome, because the new rule rightly wants one. Without
+that it gives the same finding of order, and one more.
+
+### A letter for a dead or unreachable destination: upheld
+
+Section 9 does read as if such a letter names the boot that its sender knows. Section 8 and the issue on speed both want no round
+trip on first contact. But the issues rank these texts:
+
+> All eight promises [...] must hold on any graph, under any mix of faults, within the limits that they state. DESIGN.md sections 4
+> to 9 say how we expect to get there; [...] expect to change it.
+>
+> No gain may cost a promise.
+
+Promises 3 and 6 state no such limit. The allowance of 1 `unknown` in 10,000 is no excuse either: it comes on top of "no violation", for
+a hurricane that wipes disks. The node's author measured a round trip in a simulated storm of 2,000 nodes: the median went from
+168 to 250 ms, and the p99 from 476 to 708. That is a cost, and it misses the last issue's "p99 has not got worse". It does not show
+that the promise cannot be kept, and RULES.md puts lost mail first.
+
+A round trip alone is not the whole remedy. A sender that restarts or is wiped must also know that a letter never left, so its
+keepers must hear before the letter first does.
+
+### One rule was wrong, and its replacement is not yet checked
+
+Sometimes the sender cannot know that. Take a line a-b-c with both links cut. Node a accepts a letter, a and c restart, and b is
+wiped. All three then see the same as if the links had come back, c had shown the letter, and both ends had been rolled back.
+Delivering it or calling it `expired` is wrong in that world, and anything else failed the audit in this one. No round trip helps,
+and only a clock that is trusted across boots could tell them apart.
+
+`witnessWiped` in `judge/doubt.go` makes that a doubt for good, from the faults alone. It sets apart letters 3208, 3818, 3834, 3840, 3846, 4054
+and 5141 of `hubs` 4127, and none of seed 11. There the wiped friend is a hub with other friends. The rule assumes that those cannot rule
+out having been cut off from it just before its kill. **This loosens the audit, so it needs a check of its own.**
+
+The rule is kept narrow, and may still want too much. It covers neither two ends whose keepers are only away, nor a destination
+that hears one keeper of two, though section 9 calls that no quorum.
+
+### How long a flood is exempt: upheld
+
+This is the closer call. The interface can be read to exempt a flood's letters for good, and the lab's checker exempts them while a
+perfect queue for all that was offered would not be empty. By either reading, the 461 findings are not violations. The issue on
+promises also asks for no use of the links when one shelter is flooded.
+
+But none of those texts says that an exemption outlasts the overload, and that issue wants stranded mail to move "as soon as a way
+opens". The check asks for no rate, since the node chooses how much to accept. Nothing shows it wrong, so it stays.
+
+It has a weakness. The scenario should decide what is exempt, and here a node is excused for longer if it accepts more. On `hubs`
+it accepted 101 and 93 s of the name's links, and on `grid` 11, 37 s. Nothing was due before those records ended, so their pass says
+nothing about draining. **A larger quota would hide the finding, and fix nothing.**
+
+A trial that capped the allowance at 30 s gave 1,150 more findings. It was dropped: it would fail a node that accepts stranded mail as
+section 7 says, and then drains it at the full rate of its links. Instead the verdict counts the letters that were not yet due, and
+each sender must get something through, as promise 6 says. That finds letter 1800 of `grid` 11.
+
+Two holes are left. A flooder's mail to other names shares the exemption, whether or not it crosses a full cut. And a letter's way to
+its destination may lead through a relay that was killed while it held it.
+
+### Commit dafed22: sound
+
+It keeps every earlier assertion, on the same 24 restarts. Over 20 seeds the last third of the restarts cost 0.99 to 1.03 times
+the second, against a limit of 1.06. With 25 bytes more added for each restart it now fails 18 seeds of 20, where it had failed all 20.
+The limit on a lossy join only added a way to fail, and 402b37a has since halved it.
