@@ -23,9 +23,6 @@ const (
 	// Once the lowest ranks have been heard, all the others serve within this time.
 	lateElectionTime = 4 * time.Second
 
-	// In a network of up to about this many nodes no field can be huge, so nobody waits for an election.
-	smallNetwork = 128
-
 	// An anchor stays published, and a node unsettled, for this many hellos that it does not confirm.
 	patientHellos = 3
 )
@@ -86,7 +83,11 @@ func (d *Directory) nearest() []anchor {
 		slices.SortStableFunc(best, func(x, y anchor) int { return cmp.Compare(handicap(x), handicap(y)) })
 		best = best[:min(len(best), relay.MaxAnchors)]
 	}
-	for len(best) > 1 && handicap(best[len(best)-1]) > best[0].distance+anchorSpread[len(best)] {
+	least := 1
+	if d.relay.Landmark != 0 && d.small() { // a landmark that restarts is still found where senders last knew it
+		least = 2
+	}
+	for len(best) > least && handicap(best[len(best)-1]) > best[0].distance+anchorSpread[len(best)] {
 		best = best[:len(best)-1]
 	}
 	slices.SortFunc(best, func(x, y anchor) int { return cmp.Compare(x.id, y.id) })
@@ -141,7 +142,7 @@ func (d *Directory) anchor(now time.Duration) time.Duration {
 func (d *Directory) electionLeft() time.Duration {
 	heard, size := len(d.landmarks), estimateSize(d.landmarks)
 	switch few := heard < homes || float64(heard) < 0.6*size*highestRank(size); {
-	case size <= smallNetwork && (heard >= homes || heard > 0 && rank(d.landmarks[0]) >= 1.0/smallNetwork):
+	case d.small():
 		return 0
 	case !few && !d.newDistrict():
 		return 0

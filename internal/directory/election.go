@@ -17,6 +17,11 @@ const (
 	rankBits         = 24
 	sizeSample       = 24 // ranks that the size is estimated from
 
+	// In a network of up to about this many nodes no field can be huge and no home busy, so nodes spend packets to save time.
+	smallNetwork = 128
+	// There, a node that has no landmark within this distance serves. Each hello and look-up would take seconds.
+	farAway = 100 * field.Neper
+
 	// A node waits this much longer for each doubling of its rank, so that it first hears of those below it.
 	waitPerDoubling = 400 * time.Millisecond
 	leastWait       = time.Second
@@ -61,6 +66,12 @@ func estimateSize(landmarks []wire.ID) float64 {
 		return 1
 	}
 	return max(float64(len(landmarks)), float64(k-1)/rank(landmarks[k-1]))
+}
+
+// small reports whether the landmarks in reach are those of a small network, and not the first of a large one.
+func (d *Directory) small() bool {
+	heard := len(d.landmarks)
+	return estimateSize(d.landmarks) <= smallNetwork && (heard >= homes || heard > 0 && rank(d.landmarks[0]) >= 1.0/smallNetwork)
 }
 
 func highestRank(size float64) float64 { return landmarksPerRoot / math.Sqrt(size) }
@@ -146,8 +157,14 @@ func (d *Directory) linked() bool {
 // cross that link. A landmark looks only at those of lower rank, so that one of the two stays.
 func (d *Directory) remote() bool {
 	usual := d.anchoring.usual
-	return usual != 0 && !slices.ContainsFunc(d.landmarks, func(id wire.ID) bool {
-		return (d.relay.Landmark == 0 || id < d.relay.Landmark) && d.distance(id) <= usual+usual/2+remoteBeyond
+	near := usual + usual/2 + remoteBeyond
+	if d.small() && (usual == 0 || near > farAway) {
+		near = farAway
+	} else if usual == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(d.landmarks, func(id wire.ID) bool {
+		return (d.relay.Landmark == 0 || id < d.relay.Landmark) && d.distance(id) <= near
 	})
 }
 

@@ -114,6 +114,9 @@ func (d *Directory) ask(now time.Duration, q *lookup) {
 	case q.spare && now >= d.lookups.sparesAt && len(spares) > 0 && len(homes) > 0 && d.distance(spares[0]) < d.distance(homes[0]):
 		d.send(now, relay.Address{ID: spares[0]}, question)
 		wait, q.spare = d.roundTrip(spares[0])+hedgeSlack, false
+		if d.small() {
+			wait = min(wait, firstLookWait)
+		}
 	case len(homes) > 0:
 		q.spare = false
 		home := homes[(q.first+q.asked)%len(homes)]
@@ -121,7 +124,11 @@ func (d *Directory) ask(now time.Duration, q *lookup) {
 		if q.asked++; q.asked == 1 {
 			wait = 0
 		}
-		wait = max(wait, d.roundTrip(home)+hedgeSlack)
+		patience := d.roundTrip(home) + hedgeSlack
+		if q.asked < len(homes) && d.small() { // a far home that lacks the record must not hold up the others
+			patience = min(patience, firstLookWait)
+		}
+		wait = max(wait, patience)
 	}
 	if now < d.lookups.patientUntil { // a slow answer is only queued, and asking again would add to the queue
 		wait = max(wait, patientWait)

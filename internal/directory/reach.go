@@ -125,6 +125,9 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 		a.hellos, a.steps, a.settled = 0, 0, true
 		return a.reconfirmAt
 	}
+	if !d.addressable() && d.small() { // one anchor is better than a wait for the rest
+		d.publish()
+	}
 	a.settled = a.hellos > patientHellos && d.addressable()
 	if now < a.helloAt {
 		return a.helloAt

@@ -44,18 +44,19 @@ type registration struct {
 }
 
 type registrar struct {
-	era        uint64
-	record     Record
-	encoded    []byte
-	least      uint64 // the next version must be above this
-	homes      []registration
-	refreshAt  time.Duration
-	nextAt     time.Duration // no record is sent before this
-	sparesAt   time.Duration // and none to a spare home before this
-	wait       time.Duration // for the last one's answer
-	last       wire.ID       // the home that it went to
-	findableAt time.Duration // when a home first had the record, or 0
-	settled    bool
+	era         uint64
+	record      Record
+	encoded     []byte
+	least       uint64 // the next version must be above this
+	homes       []registration
+	refreshAt   time.Duration
+	nextAt      time.Duration // no record is sent before this
+	sparesAt    time.Duration // and none to a spare home before this
+	wait        time.Duration // for the last one's answer
+	last        wire.ID       // the home that it went to
+	lastVersion uint64
+	findableAt  time.Duration // when a home first had the record, or 0
+	settled     bool
 }
 
 // SetEra says what to publish as this node's era. Until then the node has no record.
@@ -140,7 +141,8 @@ func (d *Directory) register(now time.Duration) time.Duration {
 	findable := slices.ContainsFunc(main, func(h registration) bool { return g.serves(&h) })
 	if !findable {
 		// No pause is worth it now, and no wait for an answer from a landmark that is no longer a home.
-		if g.findableAt != 0 || !slices.ContainsFunc(main, func(h registration) bool { return h.home == g.last }) {
+		if g.findableAt != 0 || !slices.ContainsFunc(main, func(h registration) bool { return h.home == g.last }) ||
+			g.lastVersion != g.record.Version && d.small() {
 			g.nextAt, g.wait = min(g.nextAt, now), 0
 		}
 		list, longestWait, g.findableAt = main, lastRegisterWait, 0
@@ -175,14 +177,25 @@ func (d *Directory) register(now time.Duration) time.Duration {
 		return again
 	}
 	if g.nextAt <= now {
-		d.send(now, relay.Address{ID: next.home}, message{verb: verbRegister, record: g.encoded})
-		if next.tries++; next.tries == 1 {
-			next.sentAt = now
+		d.writeHome(now, next)
+		if !findable && d.small() { // a sender may be waiting at any of them
+			for i := range main {
+				if h := &main[i]; h != next {
+					d.writeHome(now, h)
+				}
+			}
 		}
-		g.last, g.wait = next.home, min(max(2*g.wait, firstRegisterWait), longestWait)
+		g.last, g.lastVersion, g.wait = next.home, g.record.Version, min(max(2*g.wait, firstRegisterWait), longestWait)
 		g.nextAt = now + d.roundTrip(next.home) + d.slowness(now) + g.wait + d.jitter(g.wait/2)
 	}
 	return min(again, g.nextAt)
+}
+
+func (d *Directory) writeHome(now time.Duration, h *registration) {
+	d.send(now, relay.Address{ID: h.home}, message{verb: verbRegister, record: d.registrar.encoded})
+	if h.tries++; h.tries == 1 {
+		h.sentAt = now
+	}
 }
 
 func (d *Directory) hearRegistered(now time.Duration, m message) bool {

@@ -97,7 +97,7 @@ func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 	case modest:
 		age := now - first.offeredAt()
 		lasting := age > modestWait && max(p.rtt, now-p.waitingSince)*time.Duration(p.letters/room) > modestWait
-		lasting = lasting || now < p.floodedUntil || p.steady(now) && !p.behindLarge()
+		lasting = now < p.floodedUntil || (lasting || p.steady(now)) && !p.behindLarge()
 		held := now < p.queuedUntil && lasting || stuck && first.leftAt < now-modestPatience
 		allowed := firstRefusalWait
 		if now < p.floodedUntil {
