@@ -54,7 +54,7 @@ type registrar struct {
 	sparesAt    time.Duration // and none to a spare home before this
 	wait        time.Duration // for the last one's answer
 	last        wire.ID       // the home that it went to
-	lastVersion uint64
+	lastVersion uint64        // and its version
 	findableAt  time.Duration // when a home first had the record, or 0
 	settled     bool
 }

@@ -71,15 +71,13 @@ func (b *Box) clock(now time.Duration, boot bootID) *clock {
 	return c
 }
 
-// recoverClock returns the clock of a letter from an earlier boot. If damage took that, the letter says what it read.
-func (b *Box) recoverClock(now time.Duration, l *letter) *clock {
-	if key := l.id.boot.key(bootKeys); b.store.Get(key) == nil {
-		if l.lifetime == 0 { // only its note is left, which must not set the clock for letters that come back later
-			return &clock{boot: l.id.boot, origin: now}
-		}
-		b.store.Put(key, bootFact{reading: l.due - l.lifetime, wall: time.UnixMilli(int64(l.wall))}.encode())
+// recoverClock takes what a letter's clock read at its acceptance, if damage has left no later reading.
+func (b *Box) recoverClock(l *letter) {
+	key := l.id.boot.key(bootKeys)
+	if f, err := decodeBootFact(b.store.Get(key)); err != nil || f.reading < l.offeredAt() {
+		f.reading, f.wall = l.offeredAt(), time.UnixMilli(int64(l.wall))
+		b.store.Put(key, f.encode())
 	}
-	return b.clock(now, l.id.boot)
 }
 
 func (b *Box) writeClocks(now time.Duration, wall time.Time) {

@@ -18,6 +18,7 @@ type inbox struct {
 	unswept              bool // acknowledged entries may still be on disk
 	sweptAt              keeper.Ticket
 	readBlind            map[messageKey]position // entries of earlier boots that were shown before every friend had answered
+	strays               map[position]bool       // entries of a damaged disk that may have to go
 	ackedBefore          []bootID                // whose entries had been acknowledged before this boot
 
 	arrivals   map[identity.Name]*arrival
@@ -122,7 +123,7 @@ func (b *Box) withholds(at position, value []byte) bool {
 	if b.heldAt[at] || b.live(at.boot) {
 		return b.heldAt[at]
 	}
-	if b.store.Get(at.key(inboxKeys)) == nil { // it has been dropped, which a scan does not see yet
+	if b.strays[at] || b.store.Get(at.key(inboxKeys)) == nil { // a scan does not see at once that one was dropped
 		return true
 	}
 	e, err := decodeEntry(value)

@@ -248,3 +248,27 @@ func TestALetterOfWhichOnlyTheNoteIsLeftDelaysNoOtherDeadline(t *testing.T) {
 	a.reachOnly(1)
 	m.expectAtDeadline("unconfirmed", 0)
 }
+
+// The keeper's reading of the clock is from before a step in the time of day, and damage takes the node's own.
+func TestALetterCorrectsAKeepersOldReadingOfTheClock(t *testing.T) {
+	w := newWorld(t, 1, 3, line(2)...)
+	a, away := w.nodes[0], w.nodes[2]
+	a.mail(away, "first", time.Hour)
+	w.run(2 * time.Second)
+	a.reachOnly()
+	a.skew = 40 * time.Second
+	w.run(10 * time.Second)
+	m := a.mail(away, "second", 2*time.Minute)
+	w.run(2 * time.Second)
+	a.restart(time.Second, func() {
+		var lost []disk.Change
+		for key := range a.Scan(bootKeys, "") {
+			lost = append(lost, disk.Change{Key: key})
+		}
+		a.Memory.Commit(lost)
+		a.Complete()
+		a.damaged = true
+		a.reachOnly(1)
+	})
+	m.expectAtDeadline("unconfirmed", 0)
+}

@@ -15,7 +15,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 	if h != b.history {
 		fetched := h.Fetches != b.history.Fetches
 		if b.history = h; b.phase != catchingUp {
-			if !h.Fetching {
+			if !h.Fetching || h.Complete {
 				b.rebuildSources(h)
 			}
 			b.updateLineage(h)
@@ -108,11 +108,14 @@ func (b *Box) startTalking(now time.Duration) {
 
 // adoptLetters takes up the letters of earlier boots that are on disk and not yet in memory.
 func (b *Box) adoptLetters(now time.Duration) {
+	var found []*letter
 	for key, value := range b.records(letterKeys) {
-		l, _, err := decodeLetter(positionOfKey(key, letterKeys), value)
-		if err != nil || b.letters[l.id] != nil {
-			continue
+		if l, _, err := decodeLetter(positionOfKey(key, letterKeys), value); err == nil && b.letters[l.id] == nil {
+			b.recoverClock(l)
+			found = append(found, l)
 		}
+	}
+	for _, l := range found {
 		b.adopt(now, l)
 	}
 	// Damage may have left a letter that was called unconfirmed with only its note. That is enough to ask after it.
@@ -145,7 +148,11 @@ func (b *Box) adopt(now time.Duration, l *letter) {
 	if l.failedAt.n != 0 {
 		l.shown = unconfirmed
 	}
-	l.clock = b.recoverClock(now, l)
+	if b.store.Get(l.id.boot.key(bootKeys)) != nil {
+		l.clock = b.clock(now, l.id.boot)
+	} else { // only its note is left, which must not set the clock for letters that come back later
+		l.clock = &clock{boot: l.id.boot, origin: now}
+	}
 	// The stored reading may be from long before the letter, which was accepted before this boot.
 	l.clock.origin = min(l.clock.origin, b.bootedAt-(l.due-l.lifetime))
 	l.due += l.clock.origin

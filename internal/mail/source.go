@@ -133,15 +133,14 @@ func (b *Box) doubtSources() {
 // Other entries that it lacks may be at no keeper. They are written again, so that no keeper learns that they were
 // taken without getting them too.
 //
-// While a copy is still coming in, it may yet say what came before an entry. Such entries are left for a second call.
+// Until every friend has answered, one may yet say what came before an entry. So those beyond a hole are withheld, and
+// nothing is guessed while a copy is coming in. Such entries are left for a later call.
 func (b *Box) rebuildSources(h keeper.History) {
 	if b.store.Get(damagedKey) == nil {
 		return
 	}
-	complete, early := b.sure(h), h.Fetching && !h.Complete
-	if !early {
-		b.store.Delete(damagedKey)
-	}
+	complete, unfinished := b.sure(h), false
+	b.strays = map[position]bool{}
 	last, room := map[bootID]uint64{}, receiveBacklog
 	for key, value := range b.records(inboxKeys) {
 		at := positionOfKey(key, inboxKeys)
@@ -150,7 +149,8 @@ func (b *Box) rebuildSources(h keeper.History) {
 		in := src.find(e.id.boot)
 		recorded := in == nil && e.id.boot <= src.forgot || in != nil && e.number < in.next && in.verdict(e.number) != refused
 		stray := !recorded && at.n > last[at.boot]+1 && !covers(b.acked[at.boot], at.n-1) && !covers(b.acked[at.boot], at.n)
-		if stray && early && e.from != b.name {
+		if stray && !complete && !h.Final && e.from != b.name {
+			b.strays[at], unfinished = true, true
 			continue
 		}
 		if stray && complete {
@@ -168,16 +168,20 @@ func (b *Box) rebuildSources(h keeper.History) {
 		proved := progress{next: 1}
 		proved.take(e.number)
 		if !complete && e.number > 1 && (in == nil || in.next < e.number) {
-			if early && e.from != b.name {
+			if h.Fetching && !h.Complete && e.from != b.name {
+				unfinished = true
 				continue
 			}
 			proved = progress{floor: e.number, next: e.number + 1} // those before it may have been read and freed
 		}
-		src.merge(&source{current: e.id.boot, writer: at.boot, streams: []inflow{{boot: e.id.boot, progress: proved}}}, 0)
+		src.merge(&source{current: e.id.boot, writer: at.boot, streams: []inflow{{boot: e.id.boot, progress: proved}}}, b.self.boot)
 		b.putSource(e.from, &src)
 		if e.from == b.name { // the entry may be all that is left of its letter
 			b.rememberTag(at, e.from, e.tag, e.place())
 		}
+	}
+	if !unfinished {
+		b.store.Delete(damagedKey)
 	}
 }
 

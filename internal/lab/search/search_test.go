@@ -71,6 +71,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"damage leaves only an entry to oneself":         {223831},
 		"a slow copy is taken for a lost one":            {227289, 228132},
 		"a lossy link is dialled too seldom":             {229431},
+		"a slow friend makes a damaged inbox guess":      {248243},
+		"a long wait behind a large body is refused":     {221555},
+		"a far landmark restarts":                        {203085, 208437, 234952},
+		"a blackout leaves only far landmarks":           {204848},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {
