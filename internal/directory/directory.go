@@ -40,6 +40,7 @@ type Directory struct {
 	shelf     shelf
 	lookups   lookups
 	roll      roll
+	losses    losses
 
 	// BadMessages counts those that were malformed or forged.
 	BadMessages uint64
@@ -168,6 +169,8 @@ func (d *Directory) Passing(now time.Duration, slot int, p *relay.Packet) {
 	case err != nil:
 	case m.verb == verbHello:
 		d.passHello(now, slot, p, m)
+	case m.verb == verbShort:
+		d.passShort(now, p.To, m)
 	case m.verb == verbRoll && d.relay.Cable(d.relay.Links.At(slot)).Price >= hotPrice:
 		p.Congested = true
 	}

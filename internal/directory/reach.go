@@ -174,14 +174,6 @@ func (d *Directory) hearHello(now time.Duration, p *relay.Packet) {
 	}
 }
 
-// fieldLost tells a node that this anchor is now beyond its field, by way of the friend at the rim. Links can grow
-// longer toward the anchor alone, and then the node sees nothing of it.
-func (d *Directory) fieldLost(now time.Duration, id wire.ID, slot int) {
-	if _, anchored := d.roll.anchored[id]; anchored {
-		d.relay.SendBy(now, slot, packetOf(relay.Address{ID: id}, message{verb: verbShort, subject: d.relay.Landmark}))
-	}
-}
-
 // hearAnswer takes word of whether this node's field reaches an anchor.
 func (d *Directory) hearAnswer(now time.Duration, id wire.ID, reaches bool) {
 	for i := range d.anchoring.chosen {
