@@ -61,6 +61,7 @@ type Box struct {
 	phase       phase
 	talking     bool // with other nodes; a box that opened with no friend in reach first hears them out
 	bootedAt    time.Duration
+	bootWall    time.Time
 	firstLinkAt time.Duration
 	safeAt      time.Duration // when what the boot opens with became safe
 	history     keeper.History
@@ -90,7 +91,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 		name: config.Self.Certificate.Name, host: host, office: office, restarted: config.Damaged,
 		random: config.Random.Derive("mail"), cursorKey: config.Self.Keys.Secret("voltmesh cursors"),
 		tagKey:   config.Self.Keys.Secret("voltmesh tags"),
-		bootedAt: now, firstLinkAt: wire.Never, safeAt: wire.Never, past: lineage{owned: []era{allEras}},
+		bootedAt: now, bootWall: host.Wall().Round(0), firstLinkAt: wire.Never, safeAt: wire.Never, past: lineage{owned: []era{allEras}},
 	}
 	for range host.Scan("", "") {
 		b.restarted = true

@@ -61,13 +61,16 @@ func (b *Box) clock(now time.Duration, boot bootID) *clock {
 		c.origin, c.after = b.bootedAt, b.past.blind
 	} else if f, err := decodeBootFact(b.store.Get(boot.key(bootKeys))); err == nil {
 		passed := now - b.bootedAt
+		if plausible(b.bootWall) { // a step since then is no time spent switched off
+			wall = b.bootWall.Add(passed)
+		}
 		if plausible(f.wall) && plausible(wall) {
 			passed = max(passed, wall.Sub(f.wall)-wallMargin)
 		}
 		c.origin, c.after = now-passed-f.reading, f.after
 	}
 	b.clocks.list = append(b.clocks.list, c)
-	b.writeClocks(now, wall)
+	b.writeClocks(now, b.host.Wall().Round(0))
 	return c
 }
 

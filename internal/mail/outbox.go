@@ -171,6 +171,7 @@ func (b *Box) age(now time.Duration, l *letter) {
 	p := l.stream.peer
 	switch {
 	case aside && l.failedAt.n != 0:
+		b.office.Unanswered(now, p.name) // it may have moved meanwhile, and little time is left
 		b.deadlines.set(l, now+lastWord)
 		p.probedAt = 0
 		b.dispatch(p)

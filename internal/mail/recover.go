@@ -33,6 +33,9 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		return wire.Never
 	}
 	talkAt, openAt := wire.Never, b.bootedAt+alonePatience
+	if h.Fetching && b.store.Failing() && b.phase == catchingUp { // it could not open anyway, and the copy needs the disk
+		b.firstLinkAt = now
+	}
 	if h.Behind {
 		openAt = b.bootedAt + lostPatience
 	}

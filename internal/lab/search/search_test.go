@@ -75,6 +75,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a long wait behind a large body is refused":     {221555},
 		"a far landmark restarts":                        {203085, 208437, 234952},
 		"a blackout leaves only far landmarks":           {204848},
+		"a step while catching up passes for time off":   {270312},
+		"a full disk holds up a copy":                    {275993},
+		"a last question goes to an old address":         {274347},
+		"word of a lost field is stranded":               {271365},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {
