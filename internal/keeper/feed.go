@@ -7,7 +7,8 @@ import (
 	"harborline.example/voltmesh/internal/post"
 )
 
-// A feed keeps one keeper's copy up to date. One parcel is on its way at a time, and changes gather behind it.
+// A feed keeps one keeper's copy up to date. Changes gather behind the parcel that is on its way. If they are many,
+// the next parcel follows its last frame, since the ways would stand idle until the keeper had synced and answered.
 //
 // A new keeper is sent the latest changes first, so that it can confirm them at once. Older facts follow in the
 // room that is left, and the former keeper holds on to its copy until they are all there.
@@ -20,7 +21,6 @@ type feed struct {
 	copyKey string // the next old fact to send
 	step    int    // bytes of old facts in a parcel
 
-	to place
 	transfer
 	ways
 }
@@ -45,52 +45,65 @@ func (s *Store) newFeed(f *friend) *feed {
 
 func (s *Store) onFeedReport(now time.Duration, f *friend) {
 	fd, r := f.feed, f.report
-	switch {
-	case fd.parcel != nil && r.place == fd.to:
+	switch i := slices.IndexFunc(fd.shipments, func(sh *shipment) bool { return sh.to == r.place }); {
+	case i >= 0:
 		s.slowness = recentMax(s.slowness, now-fd.movedAt)
-		if fd.step /= 2; now-fd.sentAt < quickParcel {
+		if fd.step /= 2; now-fd.shipments[i].sentAt < quickParcel {
 			fd.step *= 4
 		}
 		fd.step = min(max(fd.step, minCopyStep), maxCopyStep)
-		fd.at, fd.through, fd.whole = fd.to, fd.to.ticket, r.whole
-		fd.end()
+		fd.at, fd.through, fd.whole = r.place, r.place.ticket, r.whole
+		s.noteMove(now, f)
+		fd.end(i + 1)
+		if !fd.whole {
+			fd.end(len(fd.shipments)) // they were packed for a whole copy
+		}
 		if !s.ledger.hadKeeper {
 			s.ledger.hadKeeper, s.ledger.dirty = true, true
 		}
 	case r.place != fd.at, fd.whole && !r.whole:
 		f.feed = s.newFeed(f) // its disk is not the one that we wrote to
 		f.feed.listed = true
-	case fd.parcel != nil && r.parcel == fd.to.serial:
-		s.onProgress(now, f, r.progress)
+		return
+	}
+	for _, sh := range fd.shipments {
+		if p, ok := r.progressOf(sh.to.serial); ok {
+			s.onProgress(now, f, sh, p)
+		}
 	}
 }
 
 func (s *Store) runFeed(now time.Duration, f *friend) {
 	fd := f.feed
-	if fd.parcel == nil {
+	if !fd.busy() {
 		if fd.whole && fd.through >= s.log.head {
 			return
 		}
-		parcel, class := s.pack(fd)
-		fd.transfer = newTransfer(now, parcel, class, s.patience(f))
+		s.noteMove(now, f)
+		s.pack(now, fd, fd.at, fd.through)
 	}
 	s.sendFrames(now, f)
+	last := fd.last()
+	if gathered := s.log.added - last.logged; fd.whole && (gathered >= fullParcel || gathered >= largeBatch && last.reach == len(last.frames)) {
+		s.pack(now, fd, last.to, last.to.ticket)
+		s.sendFrames(now, f)
+	}
 }
 
-// pack makes the next parcel. It never splits a batch.
-func (s *Store) pack(fd *feed) ([]byte, post.Class) {
-	p := parcel{from: fd.at, ticket: s.log.head, begins: !fd.begun}
+// pack adds a parcel for a copy at that place, which has the changes through that ticket. It never splits a batch.
+func (s *Store) pack(now time.Duration, fd *feed, from place, through Ticket) {
+	p := parcel{from: from, ticket: s.log.head, begins: !fd.begun}
 	var changed []string
-	if fd.whole && fd.through >= s.started && s.log.bytes > fullParcel {
-		p.ticket, changed = s.log.firstPart(fd.through)
+	if fd.whole && through >= s.started && s.log.bytes > fullParcel {
+		p.ticket, changed = s.log.firstPart(through)
 	} else {
-		changed = s.log.keysAfter(fd.through)
+		changed = s.log.keysAfter(through)
 	}
 	for _, key := range changed {
 		p.records = append(p.records, s.sealer.seal(key, s.disk.Get(key)))
 	}
 	class := post.Keeping
-	if len(changed) == 0 || fd.through < s.started && s.log.head <= s.started {
+	if len(changed) == 0 || through < s.started && s.log.head <= s.started {
 		class = post.Upkeep
 	}
 	if !fd.whole && (fd.begun || class == post.Upkeep) {
@@ -108,8 +121,11 @@ func (s *Store) pack(fd *feed) ([]byte, post.Class) {
 		}
 	}
 	s.serial++
-	fd.to, fd.begun = place{mark{s.boot, p.ticket}, s.serial}, true
-	return p.encode(), class
+	whole := p.encode()
+	fd.begun, fd.shipments = true, append(fd.shipments, &shipment{
+		to: place{mark{s.boot, p.ticket}, s.serial}, parcel: whole, class: class, frames: make([]flight, frameCount(whole)),
+		logged: s.log.addedThrough(p.ticket), sentAt: now,
+	})
 }
 
 // firstPart returns the keys that changed after a ticket, up to a later one. It stops before a large batch, so

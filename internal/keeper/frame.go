@@ -32,19 +32,9 @@ type assembly struct {
 	count  int // frames in all
 }
 
-// add returns the whole once the last frame is in.
+// add returns the whole once the last frame is in, and then starts afresh.
 func (a *assembly) add(f frame) []byte {
-	if f.id != a.id || f.count != len(a.frames) {
-		*a = assembly{id: f.id, frames: make([][]byte, f.count)}
-	}
-	if a.frames[f.index] == nil {
-		a.count++
-	}
-	a.frames[f.index] = f.data
-	for a.have < f.count && a.frames[a.have] != nil {
-		a.have++
-	}
-	if a.have < f.count {
+	if a.put(f); !a.complete() {
 		return nil
 	}
 	whole := slices.Concat(a.frames...)
@@ -52,8 +42,26 @@ func (a *assembly) add(f frame) []byte {
 	return whole
 }
 
+// put reports whether the frame is new.
+func (a *assembly) put(f frame) (fresh bool) {
+	if f.id != a.id || f.count != len(a.frames) {
+		*a = assembly{id: f.id, frames: make([][]byte, f.count)}
+	}
+	if fresh = a.frames[f.index] == nil; fresh {
+		a.count++
+	}
+	a.frames[f.index] = f.data
+	for a.have < f.count && a.frames[a.have] != nil {
+		a.have++
+	}
+	return fresh
+}
+
+func (a *assembly) complete() bool { return a.have == len(a.frames) }
+
 // progress says which frames of a parcel have arrived.
 type progress struct {
+	parcel uint64
 	have   int    // from the first, with none missing
 	beyond string // a bit for each of the next, lowest first
 }
@@ -66,7 +74,7 @@ func (a *assembly) progress() progress {
 			bits[i/8] |= 1 << (i % 8)
 		}
 	}
-	return progress{a.have, string(bits)}
+	return progress{a.id, a.have, string(bits)}
 }
 
 func (p progress) has(index int) bool {
@@ -75,9 +83,9 @@ func (p progress) has(index int) bool {
 }
 
 func (p progress) append(b []byte) []byte {
-	return wire.AppendBytes(binary.AppendUvarint(b, uint64(p.have)), p.beyond)
+	return wire.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(b, p.parcel), uint64(p.have)), p.beyond)
 }
 
 func readProgress(r *wire.Reader) progress {
-	return progress{r.Int(maxFrames), string(r.Bytes(frameSpan / 8))}
+	return progress{r.Uvarint(), r.Int(maxFrames), string(r.Bytes(frameSpan / 8))}
 }

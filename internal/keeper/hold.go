@@ -14,9 +14,8 @@ import (
 
 // A guest is a friend in its part as an owner, whose facts this node may hold.
 type guest struct {
-	parcel       assembly
+	intake
 	asker        uint64 // the last of its boots that asked; parcels of another would change a copy that it has merged
-	parcelBoot   uint64
 	writtenAt    Ticket // of the last change to its copy
 	owed         bool   // a report, once owedAt is durable
 	owedAt       Ticket
@@ -165,47 +164,6 @@ func (s *Store) onRoster(f *friend, r roster) {
 	f.guest.owe(s.Ticket(), post.Upkeep)
 }
 
-func (s *Store) onParcel(now time.Duration, f *friend, d post.Datagram, fr frame) bool {
-	g, class := &f.guest, d.Class
-	if g.asker != 0 && g.asker != f.boot {
-		g.owe(0, class) // it names the asker, so a boot that is alive asks again
-		return true
-	}
-	sh := s.shelf(f.name)
-	if s.failing {
-		s.spoil(f.name, sh)
-	}
-	if s.failing || g.writtenAt > s.durable || sh.place.boot == f.boot && sh.place.serial == fr.id {
-		g.owe(g.writtenAt, class)
-		return true
-	}
-	if g.parcelBoot != f.boot {
-		g.parcel, g.parcelBoot = assembly{}, f.boot
-	}
-	if fr.id < g.parcel.id || sh.place.boot == f.boot && fr.id < sh.place.serial {
-		return true // a straggler, which must not displace the parcel that is coming in
-	}
-	had := g.parcel.count
-	whole := g.parcel.add(fr)
-	if whole == nil {
-		if g.parcel.count != had && g.parcel.count%framesPerAck == 0 {
-			g.owe(0, class)
-		} else if g.oweAt == 0 && (d.Hops > 1 || g.parcel.count == had) {
-			g.oweAt, g.class = now+ackDelay, class
-		}
-		return true
-	}
-	p, err := decodeParcel(whole)
-	if err != nil {
-		return false
-	}
-	if p.from == sh.place {
-		s.applyParcel(now, f, sh, p, place{mark{f.boot, p.ticket}, fr.id})
-	}
-	g.owe(g.writtenAt, class)
-	return true
-}
-
 func (s *Store) applyParcel(now time.Duration, f *friend, sh shelf, p parcel, to place) {
 	if p.begins {
 		sh.round, sh.whole, sh.refilling = sh.round+1, false, sh.whole || sh.refilling
@@ -251,11 +209,11 @@ func (s *Store) answerGuest(now time.Duration, f *friend) {
 	s.serial++
 	r := report{
 		owner: cmp.Or(g.asker, f.boot), serial: s.serial, holding: decodeShelf(s.disk.Get(holdingKeys + string(f.name))).holding,
-		refusing: s.failing || now < g.refusedUntil, parcel: g.parcel.id, progress: g.parcel.progress(),
+		refusing: s.failing || now < g.refusedUntil, parcels: g.progress(),
 	}
 	staged := s.shelf(f.name)
 	r.whole, r.refilling = r.whole && staged.whole, r.refilling && (staged.refilling || staged.whole)
-	g.owed, g.oweAt = false, 0
+	g.owed, g.oweAt, g.unreported = false, 0, 0
 	s.office.Send(now, f.name, g.class, r.append(s.header(kindReport)))
 }
 

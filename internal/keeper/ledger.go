@@ -132,6 +132,7 @@ func (s *Store) stageLedger() {
 type changeLog struct {
 	entries []logEntry
 	bytes   int
+	added   int    // bytes, with those that have left it
 	head    Ticket // of the last change, even if it has left the log
 }
 
@@ -144,8 +145,16 @@ type logEntry struct {
 
 func (l *changeLog) add(before, ticket Ticket, key string, size int) {
 	l.entries = append(l.entries, logEntry{before, ticket, key, size})
-	l.bytes += size
-	l.head = ticket
+	l.bytes, l.added, l.head = l.bytes+size, l.added+size, ticket
+}
+
+// addedThrough is what added was after that ticket.
+func (l *changeLog) addedThrough(ticket Ticket) int {
+	n := l.added
+	for i := len(l.entries) - 1; i >= 0 && l.entries[i].ticket > ticket; i-- {
+		n -= l.entries[i].size
+	}
+	return n
 }
 
 // keysAfter returns the keys that changed after that ticket, each once.

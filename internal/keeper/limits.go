@@ -24,10 +24,13 @@ const (
 	maxSealed      = 128 << 10
 	maxParcel      = 4 << 20
 	frameSize      = 840
-	frameWindow    = 24  // frames on one way to a friend
+	mostParcels    = 8   // on their way to one keeper
+	frameWindow    = 24  // frames on a friend's own link, until it proves to carry more
+	widestWay      = 192 // frames
 	frameSpan      = 256 // from the first frame that is missing to the last that is sent
 	leastDirect    = 6   // the window of a keeper's own link, while detours carry the rest
 	leastDetour    = 2
+	leastLead      = 8 * frameSize // over the other keeper, from which a keeper leaves it the detours
 	framesPerAck   = 4
 	minCopyStep    = 2 << 10 // of old facts in one parcel; new changes wait behind it
 	maxCopyStep    = 64 << 10

@@ -33,7 +33,10 @@ func decodeMessage(b []byte) (message, error) {
 	switch m.kind {
 	case kindAsk:
 	case kindReport:
-		m.report = report{r.Uint64(), r.Uvarint(), readHolding(r), r.Bool(), r.Uvarint(), readProgress(r)}
+		m.report = report{r.Uint64(), r.Uvarint(), readHolding(r), r.Bool(), nil}
+		for range r.Int(mostParcels) {
+			m.report.parcels = append(m.report.parcels, readProgress(r))
+		}
 	case kindRoster:
 		m.roster = roster{readVersion(r), r.Bool(), int(r.Byte()), readPlace(r)}
 	case kindParcel, kindPage:
@@ -96,15 +99,26 @@ type report struct {
 	owner  uint64 // the boot that it answers
 	serial uint64 // orders the reports of one boot of the holder
 	holding
-	refusing bool   // its disk or the quota is full
-	parcel   uint64 // the parcel that it is receiving
-	progress progress
+	refusing bool       // its disk or the quota is full
+	parcels  []progress // of those that it is receiving
+}
+
+func (r report) progressOf(parcel uint64) (p progress, found bool) {
+	for _, p := range r.parcels {
+		if p.parcel == parcel {
+			return p, true
+		}
+	}
+	return progress{}, false
 }
 
 func (r report) append(b []byte) []byte {
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, r.owner), r.serial)
-	b = wire.AppendBool(r.holding.append(b), r.refusing)
-	return r.progress.append(binary.AppendUvarint(b, r.parcel))
+	b = append(wire.AppendBool(r.holding.append(b), r.refusing), byte(len(r.parcels)))
+	for _, p := range r.parcels {
+		b = p.append(b)
+	}
+	return b
 }
 
 type roster struct {

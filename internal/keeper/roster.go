@@ -101,7 +101,7 @@ func (s *Store) chooseKeepers(now time.Duration) {
 
 // quiet reports whether a keeper has held up a parcel for too long.
 func (s *Store) quiet(now time.Duration, f *friend) bool {
-	if f.feed.parcel == nil {
+	if !f.feed.busy() {
 		return false
 	}
 	limit := s.patience(f)

@@ -173,6 +173,7 @@ func (s *Store) Advance(now time.Duration) {
 	s.judgeTrace(now)
 	for _, f := range s.friends {
 		s.answerGuest(now, f)
+		s.takeParcel(now, f)
 		s.makeRequest(now, f)
 		if f.feed != nil {
 			s.runFeed(now, f)

@@ -14,9 +14,9 @@ func TestProgressNamesExactlyTheFramesThatArrived(t *testing.T) {
 	for _, i := range append(arrived, 3, frameSpan+2) {
 		a.add(frame{id: 1, index: i, count: 2 * frameSpan, data: []byte{1}})
 	}
-	m, err := decodeMessage(report{progress: a.progress()}.append((&Store{boot: 1}).header(kindReport)))
+	m, err := decodeMessage(report{parcels: []progress{a.progress()}}.append((&Store{boot: 1}).header(kindReport)))
 	for i := range 2 * frameSpan {
-		if has := m.report.progress.has(i); err != nil || has != slices.Contains(arrived, i) {
+		if has := m.report.parcels[0].has(i); err != nil || has != slices.Contains(arrived, i) {
 			t.Fatalf("frame %d: %v, %v", i, has, err)
 		}
 	}
@@ -42,13 +42,13 @@ func TestAStragglerDoesNotDisplaceTheNextParcel(t *testing.T) {
 func TestAKeeperCannotFeignProgress(t *testing.T) {
 	r := newRig(t)
 	r.a.Put("fact", make([]byte, 10*frameSize))
-	for r.a.friends[0].feed.parcel == nil {
+	for !r.a.friends[0].feed.busy() {
 		r.run(1)
 	}
 	f := r.a.friends[0]
 	for i := 0; i < 100 && f.feed != nil; i++ {
 		r.now += 100 * time.Millisecond
-		r.a.onProgress(r.now, f, progress{have: i % 2})
+		r.a.onProgress(r.now, f, f.feed.last(), progress{have: i % 2})
 		r.a.Advance(r.now)
 	}
 	if f.feed != nil {
