@@ -19,12 +19,13 @@ type landing struct {
 	next      uint64 // the letters before it have landed
 	partial   uint64
 	have      int
+	share     int // pieces
 }
 
 func (g landing) encode() []byte {
 	b := g.stream.append(appendFlags(append(make([]byte, 0, 24), kindLanding), g.congested))
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, uint16(g.stamp)), g.next)
-	return binary.AppendUvarint(binary.AppendUvarint(b, g.partial), uint64(g.have))
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, g.partial), uint64(g.have)), uint64(g.share))
 }
 
 func decodeLanding(b []byte) (g landing, err error) {
@@ -34,6 +35,7 @@ func decodeLanding(b []byte) (g landing, err error) {
 	}
 	readFlags(r, &g.congested)
 	g.stream, g.stamp, g.next, g.partial, g.have = readBoot(r), stamp(r.Uint16()), readNumber(r), readNumber(r), r.Int(maxPieces)
+	g.share = r.Int(maxHeld)
 	return g, r.Close()
 }
 
@@ -41,10 +43,10 @@ func decodeLanding(b []byte) (g landing, err error) {
 // a letter. If the keepers are far behind, senders have to wait for them.
 func (b *Box) sendLanding(now time.Duration, to identity.Name, c *receipt) {
 	backlog := b.store.Backlog()
-	slow := backlog >= landingBacklog || len(b.kept) > 0 && now-b.kept[0].since >= slowKeeping
+	slow := backlog >= landingBacklog || b.keepingFor(now) >= slowKeeping
 	midway := c.have > 0 && b.store.Kept() < b.store.Ticket()
 	if (slow || midway) && backlog < offerBacklog && to != b.name && c.owned && !c.fenced && !c.full && c.current == c.stream {
-		g := landing{c.stream, c.congested, c.stamp, c.progress.next, c.partial, c.have}
+		g := landing{c.stream, c.congested, c.stamp, c.progress.next, c.partial, c.have, b.share(now)}
 		b.office.Send(now, to, post.Signal, g.encode())
 	}
 }
@@ -53,6 +55,7 @@ func (b *Box) sendLanding(now time.Duration, to identity.Name, c *receipt) {
 type landings struct {
 	landedTo uint64
 	landedAt time.Duration // for the landing that last raised that
+	share    int           // in the newest
 	toldAt   time.Duration // for the newest; 0 if there was none
 }
 
@@ -98,7 +101,7 @@ func (b *Box) onLanding(now time.Duration, from identity.Name, g landing) {
 	}
 	s.landedTo = next
 	pieces += s.notePartial(g.partial, g.have, at == s.toldAt)
-	s.toldAt, p.heard = at, true
+	s.toldAt, s.share, p.heard = at, g.share, true
 	p.measure(age)
 	if p.steer(now, pieces, g.congested); pieces > 0 {
 		p.flowedAt = now
@@ -145,7 +148,7 @@ func (b *Box) awaitVerdicts(now time.Duration, p *peer) bool {
 		return false
 	}
 	letters := head.stream.letters
-	if i := slices.IndexFunc(letters, func(l *letter) bool { return l.pursued() && !l.landed() }); i >= 0 && letters[i].sent > 0 {
+	if i := slices.IndexFunc(letters, func(l *letter) bool { return l.pursued() && !l.landed() }); i >= 0 && letters[i].sent > pieceCount(letters[i].size)-letters[i].missing() {
 		return false
 	}
 	if at := p.waitingSince + landedPatience; now < at {
@@ -156,4 +159,38 @@ func (b *Box) awaitVerdicts(now time.Duration, p *peer) bool {
 	b.sendProbe(now, head)
 	b.expect(now, p)
 	return true
+}
+
+// keepingFor is how long the oldest receipt has waited for the keepers.
+func (b *Box) keepingFor(now time.Duration) time.Duration {
+	if len(b.kept) == 0 {
+		return 0
+	}
+	return now - b.kept[0].since
+}
+
+// share is how many pieces each sender may have waiting for the keepers. Equal shares make equal rates. It shrinks
+// as the backlog grows and ages, which keeps small mail from waiting long behind it.
+func (b *Box) share(now time.Duration) int {
+	free := time.Duration((offerBacklog - b.store.Backlog()) / pieceSize)
+	return int(free * halfShareWait / (halfShareWait + b.keepingFor(now)))
+}
+
+// throttle is the part of the window that the destination's keepers leave open. It closes over the second half of the
+// share. The first letter does not count, or one that is larger than the share would stop the next.
+func (p *peer) throttle() float64 {
+	head := p.head()
+	if head == nil || !head.landed() {
+		return 1
+	}
+	waiting := 0
+	for _, l := range head.stream.letters {
+		if !l.landed() {
+			break
+		}
+		if l != head && l.pursued() {
+			waiting += pieceCount(l.size)
+		}
+	}
+	return min(1, max(0, 2*(1-float64(waiting)/float64(1+head.stream.share))))
 }

@@ -43,3 +43,21 @@ func TestWhatLandedOnALostDiskIsSentAgain(t *testing.T) {
 	first.expect("delivered", 1)
 	second.expect("delivered", 1)
 }
+
+func TestASenderLeavesRoomForOthersWhileTheKeepersAreSlow(t *testing.T) {
+	w, a, b, release := slowKeepers(t)
+	var all []*sending
+	for range 40 {
+		all = append(all, a.mail(b, strings.Repeat("1", 10_000), time.Hour))
+		w.run(50 * time.Millisecond)
+	}
+	w.run(time.Second)
+	if backlog, sent := b.box.store.Backlog(), a.box.Status(); backlog > offerBacklog/2 || sent.PieceCopies != sent.Pieces {
+		t.Errorf("%d bytes wait for the keepers, and %d pieces left %d times", backlog, sent.Pieces, sent.PieceCopies)
+	}
+	release()
+	w.run(20 * time.Second)
+	for _, m := range all {
+		m.expect("delivered", 1)
+	}
+}

@@ -73,21 +73,24 @@ const (
 
 // Pieces, windows and reassembly.
 const (
-	maxLoad       = tagSize + MaxBody
-	pieceSize     = 808
-	maxPieces     = (maxLoad + pieceSize - 1) / pieceSize
-	firstWindow   = 8
-	resendWindow  = 2
-	maxWindow     = 256
-	piecesPerAck  = 4
-	maxPeerHeld   = maxWindow + 2*maxPieces
-	maxHeld       = 4096 // pieces in memory, from all senders
-	maxHeldSmall  = maxHeld + 1024
-	dataResends   = 3   // timeouts that resend pieces; later ones only probe
-	shortQueue    = 8   // letters accepted for a destination however slow the path
-	modestLetters = 128 // for one destination; so few are refused only if they stand still for modestPatience
-	modestBytes   = 4 * MaxBody
-	fullPeerQueue = 64 // letters accepted for a destination whose inbox is full
+	maxLoad         = tagSize + MaxBody
+	pieceSize       = 808
+	maxPieces       = (maxLoad + pieceSize - 1) / pieceSize
+	firstWindow     = 8
+	resendWindow    = 2
+	maxWindow       = 256
+	piecesPerAck    = 4
+	burstsPerWindow = 5
+	markMemory      = 4    // round trips
+	leastCut        = 0.06 // of a window, for a mark
+	maxPeerHeld     = maxWindow + 2*maxPieces
+	maxHeld         = 4096 // pieces in memory, from all senders
+	maxHeldSmall    = maxHeld + 1024
+	dataResends     = 3   // timeouts that resend pieces; later ones only probe
+	shortQueue      = 8   // letters accepted for a destination however slow the path
+	modestLetters   = 128 // for one destination; so few are refused only if they stand still for modestPatience
+	modestBytes     = 4 * MaxBody
+	fullPeerQueue   = 64 // letters accepted for a destination whose inbox is full
 )
 
 // Times.
@@ -114,6 +117,8 @@ const (
 	slowProbe       = 10 * time.Second
 	slowProbeAfter  = 18                     // timeouts, which is about a minute
 	trickle         = 100 * time.Millisecond // between pieces, at the least window of a long path
+	growthStep      = 250 * time.Millisecond // with no mark, for each piece that a window grows by in a round trip
+	halfShareWait   = 300 * time.Millisecond // for the keepers, which halves the senders' shares
 	wakeInterval    = 200 * time.Millisecond
 	congestionSpan  = 10 * time.Second // for which a path counts as congested after a mark
 	congestedQueue  = 3 * time.Second  // that a body may be expected to spend in the queues of a congested path

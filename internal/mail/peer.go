@@ -2,6 +2,7 @@ package mail
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -22,10 +23,14 @@ type peer struct {
 	recordEra era // as last looked up
 	located   bool
 
-	window, threshold float64 // in pieces
+	window, threshold float64       // in pieces
+	unmarked          float64       // the share of pieces, over the last few round trips
+	clearFor          time.Duration // that it has been in use with no mark
+	unspent           int           // pieces that have arrived, and are not replaced yet; each burst costs an answer
 	rtt, deviation    time.Duration
 	leastRTT          time.Duration // a path that is long, and not just queued, regains its window quickly
 	congestedAt       time.Duration // when the window last shrank for a mark; 0 if never
+	throttledAt       time.Duration // when the destination's keepers last held it back; 0 if never
 	waitingSince      time.Duration
 	flowedAt          time.Duration // when a piece last left or arrived; 0 once they are taken for lost
 	echoedAt          time.Duration // when the newest request that was answered had left
@@ -68,7 +73,8 @@ func (b *Box) rest(p *peer) {
 		delete(b.peers, p.name)
 	}
 	p.streams, p.tries, p.stalled, p.full, p.probedAt = nil, 0, false, false, 0
-	p.window, p.queuedUntil, p.floodedUntil, p.stranded = min(p.window, firstWindow), 0, 0, backlog{}
+	p.window, p.unspent, p.unmarked, p.clearFor = min(p.window, firstWindow), 0, 0, 0
+	p.queuedUntil, p.floodedUntil, p.stranded = 0, 0, backlog{}
 }
 
 // dispatch has the next Advance send what the peer's window allows.
@@ -197,6 +203,7 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 	if p.located && p.flowedAt != 0 { // else no piece was lost
 		p.window = min(p.window, max(resendWindow, p.leastWindow()))
 	}
+	p.unspent, p.clearFor = 0, 0
 	p.noteStranded(now)
 	b.endTurn(now, p)
 	p.heard, p.probedAt = false, 0
@@ -226,9 +233,22 @@ func (p *peer) congestedWithin(now, span time.Duration) bool {
 	return p.congestedAt != 0 && now < p.congestedAt+span+p.rtt
 }
 
-// room is how many pieces may be on their way. A long path that answers and is not congested gets a trickle at
-// least, because its window would take minutes to grow.
+// limitedWithin is like congestedWithin, and counts the destination's keepers too.
+func (p *peer) limitedWithin(now, span time.Duration) bool {
+	return p.congestedWithin(now, span) || p.throttledAt != 0 && now < p.throttledAt+span+p.rtt
+}
+
+// room is how many pieces may be on their way now.
 func (p *peer) room(now time.Duration) int {
+	if p.urgent > 0 {
+		return p.capacity(now)
+	}
+	return int(math.Ceil(float64(max(1, p.capacity(now)-p.unspent)) * p.throttle()))
+}
+
+// capacity is how many pieces the path may hold. A long path that answers and is not congested gets a trickle at
+// least, because its window would take minutes to grow.
+func (p *peer) capacity(now time.Duration) int {
 	if p.urgent > 0 && p.markedInARow == 0 && p.tries == 0 { // the window is that of another lane
 		return max(int(p.window), urgentWindow)
 	}
@@ -241,17 +261,35 @@ func (p *peer) room(now time.Duration) int {
 // leastWindow is one piece, unless the path is so long that one piece in a round trip would be next to nothing.
 func (p *peer) leastWindow() float64 { return min(firstWindow, max(1, float64(p.leastRTT/trickle/2))) }
 
-// steer halves the window at most once a round trip on a mark, and otherwise grows it as TCP does.
+// steer takes word of pieces that have arrived. A mark shrinks the window once a round trip: by half if all pieces
+// are marked, and by little if few are, since pieces take many ways and one of them often has a queue. The longer
+// there is none, the faster the window grows, and by as much in a second on a long path as on a short one.
 func (p *peer) steer(now time.Duration, pieces int, congested bool) {
 	p.drain.add(now, pieces)
-	switch {
+	if p.unspent += pieces; float64(p.unspent*burstsPerWindow) >= p.window {
+		p.unspent = 0
+	}
+	rounds := min(1, float64(pieces)/p.window)
+	weight := max(rounds, 1/p.window) / markMemory
+	if p.unmarked -= p.unmarked * weight; !congested {
+		p.unmarked += weight
+	}
+	throttled := p.throttle() < 1
+	if throttled {
+		p.throttledAt = now
+	}
+	if p.clearFor += time.Duration(rounds * float64(p.rtt)); congested || throttled {
+		p.clearFor = 0
+	}
+	switch marked := 1 - p.unmarked; {
 	case congested && (p.congestedAt == 0 || now >= p.congestedAt+p.rtt):
-		p.window = max(p.leastWindow(), p.window/2)
+		p.window = max(p.leastWindow(), p.window*(1-max(leastCut, marked*marked/2)))
 		p.threshold, p.congestedAt = max(p.window, min(2*firstWindow, float64(p.leastRTT/trickle))), now
-	case congested:
+	case congested, throttled:
 	case p.window < p.threshold:
 		p.window = min(p.window+float64(pieces), p.threshold)
 	default:
-		p.window = min(p.window+min(1, float64(pieces)/p.window), maxWindow)
+		step := max(1, min(float64(p.clearFor)/float64(growthStep), p.window/4))
+		p.window = min(p.window+step*rounds, maxWindow)
 	}
 }

@@ -16,6 +16,9 @@ type arrival struct {
 	stream   bootID
 	messages []*partial // by number
 	reserved int        // pieces
+
+	newest   stamp // of its pieces
+	newestAt time.Duration
 }
 
 type partial struct {
@@ -33,19 +36,21 @@ type reply struct {
 	stamp     stamp
 	congested bool
 	noRoom    bool
+	receipt   *receipt // once it is ripe
 }
 
 type replyKey struct {
 	to     identity.Name
 	stream bootID
 	asked  era
+	ripe   bool // what it says is kept. The keepers confirm many at once, and the last says all that the others do.
 }
 
 func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 	if b.store.Failing() || b.unsent+len(b.replies) >= maxReplies {
 		return // no receipt could be sent; the sender will ask again
 	}
-	r := reply{replyKey{d.From, q.stream, q.era}, q.live, q.stamp, d.Congested, false}
+	r := reply{replyKey: replyKey{to: d.From, stream: q.stream, asked: q.era}, live: q.live, stamp: q.stamp, congested: d.Congested}
 	answer := true
 	if src := b.source(d.From); b.ownsFor(d.From, q.era) {
 		if in := src.admit(q, b.self.boot); in != nil {
@@ -56,6 +61,9 @@ func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 			}
 			if q.piece != nil && b.takes(d.From, q.era) && src.current == q.stream && in.verdict(q.piece.number) == undecided {
 				answer, r.noRoom = b.hold(now, d, q, in.next)
+				if a := b.arrivals[d.From]; a != nil {
+					r.stamp = a.echo(now, q.stamp)
+				}
 			}
 			answer = b.drain(now, d.From, &src) || answer
 			b.noteRefusals(in, q)
@@ -190,20 +198,29 @@ func (b *Box) queueReplies(now time.Duration) bool {
 	replies := b.replies
 	b.replies, b.replyIndex = nil, nil
 	for _, r := range replies {
+		if r.ripe {
+			b.sendReceipt(now, r.to, r.receipt)
+			continue
+		}
 		c := b.receipt(r)
 		b.sendLanding(now, r.to, c)
 		b.unsent++
 		b.awaitFor(now, r.to, func(now time.Duration, _ error) {
 			b.leaveOutHeld(r, c)
-			b.durable = append(b.durable, waiter{ticket: b.releasedAt, run: func(now time.Duration, _ error) { b.sendReceipt(now, r.to, c) }})
+			b.durable = append(b.durable, waiter{ticket: b.releasedAt, run: func(time.Duration, error) { b.ripen(r, c) }})
 			b.resume(now, r)
 		})
 	}
 	return len(replies) > 0
 }
 
-func (b *Box) sendReceipt(now time.Duration, to identity.Name, c *receipt) {
+func (b *Box) ripen(r reply, c *receipt) {
 	b.unsent--
+	r.ripe, r.receipt = true, c
+	b.owe(r)
+}
+
+func (b *Box) sendReceipt(now time.Duration, to identity.Name, c *receipt) {
 	if !c.owned {
 		c.uptime = now - b.bootedAt // as it leaves, since the sender counts back from its arrival
 	}
@@ -246,4 +263,13 @@ func (b *Box) receipt(r reply) *receipt {
 		}
 	}
 	return c
+}
+
+// echo returns the stamp to answer a piece with. The piece that fills a hole is an old one, and with its own stamp the
+// answer would pass for one that was overtaken. A sender that restarts has a new clock, so no stamp is held for long.
+func (a *arrival) echo(now time.Duration, s stamp) stamp {
+	if lead := time.Duration(a.newest-s) * stampStep; a.newestAt == 0 || lead > congestedQueue || now > a.newestAt+congestedQueue {
+		a.newest, a.newestAt = s, now
+	}
+	return a.newest
 }

@@ -93,7 +93,7 @@ func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 	// Its pieces wait in this node's queues, and are not just being sent again to a silent peer.
 	stuck := b.office.Queued(p.name) > 0 && (p.tries == 0 || p.heldUp) && first.pursued() && first.leftAt < now-congestedQueue
 	wait := p.drain.wait(now, ahead)
-	switch room := p.room(now); {
+	switch room := p.capacity(now); {
 	case modest:
 		age := now - first.offeredAt()
 		lasting := age > modestWait && max(p.rtt, now-p.waitingSince)*time.Duration(p.letters/room) > modestWait
@@ -107,9 +107,9 @@ func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 			p.floodedUntil = now + congestionSpan // refusals leave gaps, after which the stream would pass for a burst
 			return congestedPath(path, wait-longestWait)
 		}
-	case stuck || p.congestedWithin(now, 3*congestionSpan): // a full path may also be silent for a while
+	case stuck || p.limitedWithin(now, 3*congestionSpan): // a full path may also be silent for a while
 		allowed := longestWait
-		if p.congestedWithin(now, time.Second) {
+		if p.limitedWithin(now, time.Second) {
 			allowed = floodedWait
 		}
 		if wait > allowed {

@@ -1,0 +1,87 @@
+package search
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/lab/sim"
+)
+
+const (
+	backlogFor  = 30 * time.Second
+	drainFor    = 20 * time.Second
+	backlogBody = 16_000
+)
+
+// backlogGrid is cut in two while senders in its second half write to a name in its first, at that rate in all.
+func backlogGrid(width, height, kbitPerS, to int, from []int, offeredKbitPerS int) *scenario.Scenario {
+	s, nodes := &scenario.Scenario{Towns: []string{""}}, width*height
+	var cut []int
+	for a := range nodes {
+		s.Nodes = append(s.Nodes, scenario.Node{Name: fmt.Sprint("n", a)})
+		for _, b := range []int{a + 1, a + width} {
+			if b >= nodes || b == a+1 && b%width == 0 {
+				continue
+			}
+			if a < nodes/2 && b >= nodes/2 {
+				cut = append(cut, len(s.Links))
+			}
+			s.Links = append(s.Links, scenario.Link{A: a, B: b, KbitPerS: kbitPerS, Delay: 5 * ms, Loss: 0.01})
+		}
+	}
+	for _, f := range []scenario.Fault{{Action: scenario.Cut}, {At: backlogFor, Action: scenario.Restore}} {
+		for _, f.Target = range cut {
+			s.Faults = append(s.Faults, f)
+		}
+	}
+	gap := backlogBody * 8 * ms / time.Duration(offeredKbitPerS)
+	for i := range int(backlogFor / gap) {
+		s.Traffic = append(s.Traffic, scenario.Row{At: time.Duration(i) * gap, From: from[i%len(from)], To: to, Bytes: backlogBody, Deadline: time.Hour})
+	}
+	return s
+}
+
+// drainRates returns the kbit/s that came from each sender, in the time after the repair.
+func drainRates(h *history.History) []float64 {
+	rates := map[int]float64{}
+	for _, r := range h.Reads {
+		if r.At <= backlogFor+drainFor {
+			rates[r.From] += float64(r.Bytes) * 8 / 1000 / drainFor.Seconds()
+		}
+	}
+	return slices.Sorted(maps.Values(rates))
+}
+
+// With headers, a body's copies take 2.5 times its size on a name's links, or 1.25 times if it has one friend.
+func TestABacklogDrainsNearlyAsFastAsTheKeepersCanCopyIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		s       *scenario.Scenario
+		senders int
+		ceiling float64
+	}{
+		"one fast path":        {backlogGrid(6, 1, 20_000, 0, []int{5}, 11_000), 1, 16_000},
+		"near and far senders": {backlogGrid(5, 5, 1000, 6, []int{13, 21, 24}, 1600), 3, 1600},
+		"slow links":           {backlogGrid(5, 5, 250, 6, []int{16, 18}, 400), 2, 400},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, err := sim.Run(c.s, sim.Options{Seed: 1, Workers: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			rates, sum := drainRates(h), 0.0
+			for _, rate := range rates {
+				sum += rate
+			}
+			t.Log(rates, sum/c.ceiling)
+			if len(rates) != c.senders || sum < 0.68*c.ceiling || rates[0] < 0.7*rates[len(rates)-1] {
+				t.Errorf("the senders got %.0f kbit/s, of %.0f in all", rates, c.ceiling)
+			}
+		})
+	}
+}
