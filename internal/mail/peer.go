@@ -283,6 +283,9 @@ func (p *peer) steer(now time.Duration, pieces int, congested bool) {
 	}
 	switch marked := 1 - p.unmarked; {
 	case congested && (p.congestedAt == 0 || now >= p.congestedAt+p.rtt):
+		if p.window < p.threshold { // it has doubled since the marked piece left
+			marked = 1
+		}
 		p.window = max(p.leastWindow(), p.window*(1-max(leastCut, marked*marked/2)))
 		p.threshold, p.congestedAt = max(p.window, min(2*firstWindow, float64(p.leastRTT/trickle))), now
 	case congested, throttled:

@@ -78,7 +78,6 @@ func TestABacklogDrainsNearlyAsFastAsTheKeepersCanCopyIt(t *testing.T) {
 			for _, rate := range rates {
 				sum += rate
 			}
-			t.Log(rates, sum/c.ceiling)
 			if len(rates) != c.senders || sum < 0.68*c.ceiling || rates[0] < 0.7*rates[len(rates)-1] {
 				t.Errorf("the senders got %.0f kbit/s, of %.0f in all", rates, c.ceiling)
 			}
