@@ -81,6 +81,7 @@ type Box struct {
 	outbox
 	inbox
 	holdback
+	witnesses
 	tags
 	outcomes
 }
@@ -124,7 +125,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 func (b *Box) Advance(now time.Duration) (next time.Duration) {
 	for busy := true; busy; {
 		b.store.Advance(now)
-		next = min(b.watchRoster(now), b.catchUp(now))
+		next = min(b.watchRoster(now), b.catchUp(now), b.weighTestimony(now))
 		b.unpause(now)
 		busy = b.requests.release(now, b.store.Safe())
 		busy = b.safe.release(now, b.store.Safe()) || busy
@@ -247,9 +248,12 @@ func (b *Box) Status() Status {
 // awaitFor runs something once the changes so far are enough to answer that name. Other nodes are not answered from
 // this node's disk alone: they will wait for a friend to come in reach in any case.
 func (b *Box) awaitFor(now time.Duration, name identity.Name, run func(now time.Duration, err error)) {
+	b.await(now, b.levelFor(name), run)
+}
+
+func (b *Box) levelFor(name identity.Name) *waiters {
 	if name == b.name {
-		b.await(now, &b.safe, run)
-	} else {
-		b.await(now, &b.kept, run)
+		return &b.safe
 	}
+	return &b.kept
 }

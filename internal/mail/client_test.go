@@ -68,6 +68,16 @@ func (s *station) poll() {
 	}
 }
 
+// reconnect is a client's first call after a start, which is refused while the node catches up.
+func (s *station) reconnect() {
+	if s.box.Outcomes(s.outcomeCursor, 0); !s.away {
+		s.box.Inbox(s.inboxCursor, 0)
+	}
+}
+
+// forgetCursor makes the client one that cannot vouch for its node's disk.
+func (s *station) forgetCursor() { s.inboxCursor, s.outcomeCursor = "", "" }
+
 func (s *station) comeBack() {
 	s.away = false
 	s.do(func() {})

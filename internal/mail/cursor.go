@@ -73,6 +73,7 @@ func (b *Box) formatCursor(prefix string, c cursor) string {
 	if c.floor != 0 {
 		body = c.era.append(c.floor.append(body))
 	}
+	body = b.testify(prefix == inboxKeys).append(body)
 	for _, m := range c.marks {
 		body = m.append(body)
 	}
@@ -80,12 +81,16 @@ func (b *Box) formatCursor(prefix string, c cursor) string {
 }
 
 func (b *Box) parseCursor(prefix, text string) (c cursor, err error) {
+	if text != "" {
+		c, err = b.readCursor(prefix, text)
+	}
 	if b.phase != open {
-		return c, ErrCatchingUp
+		return cursor{}, ErrCatchingUp
 	}
-	if text == "" {
-		return c, nil
-	}
+	return c, err
+}
+
+func (b *Box) readCursor(prefix, text string) (c cursor, err error) {
 	raw, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(raw) < cursorTagSize || !hmac.Equal(raw[:cursorTagSize], b.cursorTag(prefix, raw[cursorTagSize:])) {
 		return c, ErrBadCursor
@@ -97,6 +102,7 @@ func (b *Box) parseCursor(prefix, text string) (c cursor, err error) {
 	if r.Bool() {
 		c.floor, c.era = readBoot(r), readEra(r)
 	}
+	b.hearTestimony(readTestimony(r))
 	for r.Len() > 0 {
 		c.mark(readMark(r))
 	}

@@ -84,6 +84,7 @@ func (b *Box) deliver(now time.Duration, e entry) {
 	b.store.Put(position{boot, n}.key(inboxKeys), value)
 	b.countEntry(value, +1)
 	b.status.Received++
+	b.markReadable(now, b.levelFor(e.from))
 	b.awaitFor(now, e.from, func(time.Duration, error) {
 		run.shown = max(run.shown, n)
 		b.host.InboxGrew()
@@ -226,6 +227,7 @@ func (b *Box) mergeEntry(key string, value []byte) {
 		return
 	}
 	b.store.Put(key, value)
+	b.markReadable(0, &b.durable)
 	if b.countEntry(value, +1); err == nil {
 		b.rememberTag(at, e.from, e.tag, e.place())
 	}

@@ -43,6 +43,7 @@ const (
 	maxEras         = 64
 	maxBlindBoots   = 16
 	maxCursorMarks  = 32
+	maxTestimonies  = 64
 	maxStreams      = 8 // remembered for one sender
 	maxRuns         = 8 // remembered for one stream
 	maxRefusals     = 3 // likewise
@@ -99,6 +100,7 @@ const (
 	lostPatience    = 28 * time.Second // the same, if it knows that its disk is empty or damaged
 	historyPatience = 10 * time.Second // from the first link, before it does without a complete history
 	fetchPatience   = 20 * time.Second // the same, while a copy is still coming in
+	clientPatience  = 2 * time.Second  // for every client to bring its cursor, once it is served
 	doubtPatience   = 8 * time.Second  // for a destination to find its history, before later mail passes a letter
 	verdictPatience = 25 * time.Second // the same, for an unconfirmed letter that blocks nothing
 	shortLife       = historyPatience  // a deadline that is over by the time that a boot goes blind

@@ -89,7 +89,7 @@ func (b *Box) updateLineage(h keeper.History) {
 		// The disk or another friend may be from a branch of history that this keeper knows nothing of.
 		inherited = b.vouched.owned
 	}
-	if h.Complete && h.Final {
+	if h.Complete && h.Final || b.witnessed {
 		inherited = slices.Concat(past.claimed, past.owned)
 	}
 	self.owned = joinEras(maxEras, inherited, b.closed.inherit(h), self.owned, b.begun)
@@ -104,6 +104,7 @@ func (b *Box) updateLineage(h keeper.History) {
 	if old := b.store.Get(lineageKey); !bytes.Equal(old, self.encode()) {
 		self.rank++
 		b.store.Put(lineageKey, self.encode())
+		b.readable = b.store.Mark()
 	}
 	b.writeClosed()
 }

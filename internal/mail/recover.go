@@ -36,7 +36,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 	if h.Fetching && b.store.Failing() && b.phase == catchingUp { // it could not open anyway, and the copy needs the disk
 		b.firstLinkAt = now
 	}
-	if h.Behind {
+	if h.Behind || b.clientsObject() {
 		openAt = b.bootedAt + lostPatience
 	}
 	switch {
@@ -78,15 +78,19 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		}
 		b.open(now)
 	}
+	if !h.Complete { // or a sender would be told of doubt that the clients are about to clear
+		talkAt = max(talkAt, b.witnessAt)
+	}
 	if now < talkAt {
 		return talkAt
 	}
+	b.weighTestimony(now)
 	b.startTalking(now)
 	return wire.Never
 }
 
 func (b *Box) open(now time.Duration) {
-	b.phase = open
+	b.phase, b.witnessAt = open, max(b.bootedAt+2*clientPatience, now+clientPatience)
 	b.adoptLetters(now)
 	for key := range b.store.Scan(bootKeys, "") {
 		boot := bootOfKey(key, bootKeys)

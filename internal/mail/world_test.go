@@ -227,7 +227,7 @@ func (s *station) start() {
 	}
 	w.logf("%s starts", s.name)
 	s.box, s.linkUp, s.known = box, map[int]bool{}, map[identity.Name]uint64{}
-	s.do(func() {})
+	s.do(s.reconnect)
 	for _, f := range s.friends {
 		s.notice(f)
 		w.nodes[f].notice(s.index)
