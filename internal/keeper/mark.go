@@ -20,9 +20,17 @@ func (s *Store) Earlier(m Mark) bool { return m.at.boot != s.boot }
 // Covers reports whether the disk has every fact up to a mark, as its own or from a friend's whole copy.
 func (s *Store) Covers(m Mark) bool { return m.at.boot != 0 && s.ledger.covers(m.at) }
 
-// Later returns the later of two marks of one boot.
+// BootMark stands for what the disk held at boot. It is good until the first Advance.
+func (s *Store) BootMark() Mark {
+	if boots := s.ledger.boots; len(boots) > 1 {
+		return Mark{boots[len(boots)-2]}
+	}
+	return Mark{}
+}
+
+// Later returns the later of this mark and one of the present boot.
 func (m Mark) Later(other Mark) Mark {
-	if m.at.ticket > other.at.ticket {
+	if m.at.boot == other.at.boot && m.at.ticket > other.at.ticket {
 		return m
 	}
 	return other

@@ -111,6 +111,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 	}
 	b.closed, _ = decodeClosed(host.Get(closedKey))
 	b.clocks.refreshAt = wire.Never
+	b.readable = b.store.BootMark()
 	b.loadInbox()
 	b.loadTags()
 	b.loadOutcomes()

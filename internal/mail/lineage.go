@@ -104,7 +104,7 @@ func (b *Box) updateLineage(h keeper.History) {
 	if old := b.store.Get(lineageKey); !bytes.Equal(old, self.encode()) {
 		self.rank++
 		b.store.Put(lineageKey, self.encode())
-		b.readable = b.store.Mark()
+		b.markLineage()
 	}
 	b.writeClosed()
 }

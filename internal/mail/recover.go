@@ -62,6 +62,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		})
 		b.phase = opening
 		b.rebuildSources(h)
+		b.witnessed = h.Final && b.clientsAgree() // no friend has more, and the new lineage would give up its claims
 		b.beginLineage(h)
 		b.raiseFence(now)
 		b.adoptHeld(now)

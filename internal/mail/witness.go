@@ -21,7 +21,8 @@ func (t testimony) append(b []byte) []byte { return wire.AppendBool(t.mark.Appen
 func readTestimony(r *wire.Reader) testimony { return testimony{keeper.ReadMark(r), r.Bool()} }
 
 type witnesses struct {
-	readable    keeper.Mark
+	readable    keeper.Mark // never ahead of the disk
+	markIsSure  bool
 	testimonies []testimony   // of earlier boots
 	witnessAt   time.Duration // when every client that is running has had time to bring its own
 	witnessed   bool
@@ -30,7 +31,7 @@ type witnesses struct {
 // testify is what a cursor of this boot says. Only a reader of the inbox can be sure what has been read.
 func (b *Box) testify(inbox bool) testimony {
 	unmerged := b.history.Fetches == 0 && !b.history.Fetching // else its mark may come before what makes it sure
-	return testimony{b.readable, inbox && (!b.self.doubt || b.witnessed || unmerged && b.clientsAgree())}
+	return testimony{b.readable, inbox && (b.markIsSure || unmerged && b.clientsAgree())}
 }
 
 // hearTestimony notes what a client's cursor says, also while the node is catching up.
@@ -58,6 +59,7 @@ func (b *Box) weighTestimony(now time.Duration) (next time.Duration) {
 		return b.witnessAt
 	}
 	if b.witnessed = !b.history.Fetching && b.clientsAgree(); b.witnessed {
+		b.self.rank++ // so that it is written
 		b.updateLineage(b.history)
 	}
 	return wire.Never
@@ -67,4 +69,11 @@ func (b *Box) weighTestimony(now time.Duration) (next time.Duration) {
 func (b *Box) markReadable(now time.Duration, level *waiters) {
 	m := b.store.Mark()
 	b.await(now, level, func(time.Duration, error) { b.readable = b.readable.Later(m) })
+}
+
+// markLineage is markReadable for the lineage, which says whether the boot is sure.
+func (b *Box) markLineage() {
+	sure := !b.self.doubt || b.witnessed
+	b.markReadable(0, &b.durable)
+	b.await(0, &b.durable, func(time.Duration, error) { b.markIsSure = sure })
 }

@@ -106,7 +106,7 @@ func (j *judge) unknowable(r scenario.Row, m *message, at time.Duration) bool {
 	if !j.lives[r.From].off.UpThrough(since, at) || !j.lives[r.To].off.UpThrough(since, at) {
 		since = dawn
 	}
-	return j.startedBlind(r.To, since, at)
+	return len(j.lives[r.To].losses) > 0 && j.lives[r.To].losses[0].To <= at && j.startedBlind(r.To, since, at)
 }
 
 // leftBehind reports whether a message whose destination started blind may have been given up before a time, although
