@@ -2,6 +2,7 @@ package mail
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -38,6 +39,10 @@ func (s *station) poll() {
 	w := s.w
 	for s.inboxGrew && !s.away {
 		list, next, err := s.box.Inbox(s.inboxCursor, 7)
+		if errors.Is(err, ErrCatchingUp) && s.box.awaitsKeeper() {
+			s.inboxGrew = false
+			break
+		}
 		if err != nil {
 			w.t.Fatalf("%s: inbox: %v", s.name, err)
 		}

@@ -104,7 +104,9 @@ func (b *Box) Inbox(after string, limit int) (list []Message, next string, err e
 		prefix: inboxKeys, shown: b.fromOthers.shown, shownTwin: b.fromSelf.shown, freed: b.acked,
 		dense: h.Fetching || !h.Complete && !h.Final, porous: !h.Final, withheld: b.withholds,
 	}
-	if b.awaitsKeeper() {
+	if b.awaitsKeeper() && after == "" {
+		return nil, "", ErrCatchingUp // an empty list would say that there is no unread mail
+	} else if b.awaitsKeeper() {
 		limit = 0
 	}
 	next, err = b.list(series, after, limit, func(at position, value []byte) bool {

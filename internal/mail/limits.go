@@ -16,10 +16,10 @@ const (
 	sourceKeys     = keeper.Facts + "s" // + sender: what has been taken from it
 	inboxKeys      = keeper.Facts + "i" // + position
 	ackedKeys      = keeper.Facts + "a" // + boot: how much of that boot's inbox is acknowledged
+	damagedKey     = keeper.Facts + "d" // the sources have yet to be rebuilt, here or wherever these entries are copied
 	archiveKeys    = "a"                // + position: an older result
 	closedKey      = "c"                // the eras that this disk knows in full
 	heldKeys       = "h"                // + position: the era of an inbox entry that may not be shown yet
-	damagedKey     = "d"                // the sources have yet to be rebuilt
 	eventKeys      = "e"                // + position: a change of state
 	restateKeys    = "t"                // + position: a result that needs a new event
 	shownKeys      = "g"                // + tag + sender: the place in its stream of a letter whose entry was shown

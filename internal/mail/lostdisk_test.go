@@ -123,6 +123,9 @@ func TestABootThatOpenedAloneShowsNothingThatItsKeeperLacks(t *testing.T) {
 		w.filter = func(from, _ *station, d *post.Datagram) bool { return from != a || !isParcel(d) }
 		w.setCut(0, 1, false)
 		w.runUntil(func() bool { return len(a.box.Status().Keepers) == 1 })
+		if list, _, err := a.box.Inbox("", 1); !errors.Is(err, ErrCatchingUp) {
+			t.Errorf("a first listing gives %v and %v, while unread mail is hidden", list, err)
+		}
 		if a.comeBack(); lost {
 			a.restart(time.Second, a.wipe)
 		}

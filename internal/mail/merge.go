@@ -41,6 +41,7 @@ func (b *Box) merge(key string, value []byte, roster uint64) {
 		{sourceKeys, b.mergeSource},
 		{inboxKeys, b.mergeEntry},
 		{ackedKeys, b.mergeAcked},
+		{damagedKey, b.store.Put},
 	} {
 		if strings.HasPrefix(key, kind.prefix) {
 			kind.merge(key, value)
