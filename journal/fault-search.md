@@ -158,33 +158,49 @@ and those in `voltmesh` use real processes.
 The test of the thousand found one more bug: a piece that was resent to a dead node made the next offer get 429.
 Since then, voltmesh `TestIdleNodeIsSilentAndStopsCleanly` watches an idle daemon's log and store for 9 s. The save is cut short by a failed write and not by a real power cut.
 
-## At 252333d
+## Fresh seeds
 
-Seeds 1 to 10,000: two fail, and neither is fixed.
+Passing seeds 1 to 10,000 proves little: every change to the node moves the failures, and fresh seeds keep finding kinds that
+are new. A shrunk failure that is played under 20 or more of the simulator's seeds shows whether a fix works.
+[coming-back.md](coming-back.md) has the earlier fixes for slow returns. Seeds 1 to 10,000 pass at 719caaf and at 97bea65.
 
-| Seed | What | Shrinks to |
+| Code | Seeds, never run before | Failed |
 |---|---|---|
-| 8005 | `expired` is reported for an id that the client was never given. | Offers, then a power cut and a wipe within 40 ms, and a second kill 3 s later. |
-| 9464 | A message arrives 33 s after its path was up. | One restart behind a link of 146 ms that loses half its packets. |
+| eef1cd8 | 210,001 to 220,000 | 7 |
+| 719caaf | 200,001 to 230,000 (some had been) | 15 |
+| 1b66e14 | 230,001 to 260,000 | 15 |
+| 63b23d3 | 260,001 to 285,000 | 10 |
+| 97bea65 | 700,001 to 720,000 | **6**: four too slow, and two with mail at keepers that never return |
 
-Of 475,814 accepted messages, 653 were counted apart as dilemmas and 1,737 as slow copies.
+| Seeds | What the clients saw | Cause, now fixed |
+|---|---|---|
+| 223831 | `expired` after arriving | Damage left only the entry of a letter to oneself, and its repeat was not checked. |
+| 227289, 228132, 248243, 275993 | `unknown` after one damaged disk | The node guessed at its streams, or the sender gave up, while a copy or a friend was only slow. |
+| 205401, 256156, 270312 | Outcomes 9 s late, or 20 s early | Keepers had an old reading of the clock. A step while catching up passed for time off. |
+| 271365 | A node out of reach | Its anchors' word that they had lost its field was stranded at the first hop. |
+| 274347 | Unconfirmed for 36 s | The last question went to a stale address. |
+| 221555 | 429 | The wait behind one large body passed for overload. |
+| 229431 | 25 s to join a link that loses half | A joining link tried once in each timeout. At 250 ms the worst of 1,500 joins fell from 40 s to 10 s, and from 56 s to 15 s if one end dials. |
+| 203085, 204848, 208437, 234952 | Over 30 s on long paths | Each step of finding a node waited for a crossing. See below. |
 
-## At eef1cd8
+Of 800 trials with a path of 2 s or more, 18 failed without the rules for small networks in docs/design.md, and 12 with them.
+Leaving any one out gave 12 to 17, which is too close to rank them. My first fix for the damaged inbox showed an entry that
+it had just dropped, since a scan sees only what is synced. Counting a joining link's lost pings exactly changed no false deaths, and was not kept.
 
-[coming-back.md](coming-back.md) has the fixes for slow returns and refused bursts, 9464 among them.
+At 2,000 nodes, as the mean of three seeds at 719caaf and then 97bea65:
 
-| Seeds | Failed | Too slow | A wrong answer |
+| Weather | p99, ms | Control bytes a link and second | `resume_max_s` |
 |---|---|---|---|
-| 1 to 10,000, at d670c00 | 6 | 3085, 5229, 5943, 9464, 9698 | 8113 never settles |
-| 1 to 10,000 | 3 | | 4382, 7524, 9967 |
-| 210,001 to 220,000, never run before | 7 | 216565, 217089, 219896 | 210151, 212548, 218296, 219555 |
+| Storm | 450, 445 | 140.2, 140.8 | 3.1, 3.2 |
+| Hurricane | 780, 692 | 189.6, 192.6 | 7.6, 8.2 |
 
-| Seeds | What, still open at that commit |
+The hurricane's control bytes differ by 10 between seeds. By count, the added dials, pings and notices are under 0.4% of them.
+
+| Still open | What |
 |---|---|
-| 7524, 212548, 218296; 210151, 219555 | Mail to oneself arrives twice; or arrives and is called `expired`. |
-| 4382 | `expired` after arriving, when both ends are rolled back and the third node is cut off. |
-| 9967 | `unknown` after the destination is wiped twice in 4 s. |
-| 216565, 217089 | Lines of about 40 nodes take 31 to 35 s. They were not traced. |
-| 219896 | 64 KiB takes a minute over one link of 234 ms and 128 kbit/s whose rate is not known, after its sender restarts. |
-
-With the next fixes, to 219896 and to repeats to oneself, seeds 1 to 10,000 leave 4382 and 9967.
+| 216565, 217089, 226775, 700668, 711641 and others | Paths of seconds. The field's front, a look-up, a round trip for the era and one for a check follow each other. At 5 s one way that cannot fit 30 s. |
+| 701053 | A link to the destination's keeper loses 90%. Its hidden era changes before each renamed letter arrives. |
+| 231726, 272799, 276829; 259416, 707097 | Late or refused around links that lose half or more; a late keeper, and one that was not traced. |
+| 12573, 225837 | Damage takes the only reading of the clock, and the time of day is of no use. An outcome is up to 5 s late. |
+| 227765, 244827, 245881, 278477 | Wrong answers after a node and its keeper both lose disks, which docs/promises.md assumes away. The checker does not excuse these. |
+| 235550, 250582, 283806, 708472, 710019; 232721, 256156 | Unread mail whose keepers never return is counted as lost; so is mail whose every copy was erased while a keeper was off or paused. |
