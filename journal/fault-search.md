@@ -162,7 +162,7 @@ Since then, voltmesh `TestIdleNodeIsSilentAndStopsCleanly` watches an idle daemo
 
 Passing seeds 1 to 10,000 proves little: every change to the node moves the failures, and fresh seeds keep finding kinds that
 are new. A shrunk failure that is played under 20 or more of the simulator's seeds shows whether a fix works.
-[coming-back.md](coming-back.md) has the earlier fixes for slow returns. Seeds 1 to 10,000 pass at 719caaf and at 97bea65.
+[coming-back.md](coming-back.md) has the earlier fixes for slow returns. Seeds 1 to 10,000 pass at 719caaf, 97bea65 and c6c6050.
 
 | Code | Seeds, never run before | Failed |
 |---|---|---|
@@ -171,6 +171,7 @@ are new. A shrunk failure that is played under 20 or more of the simulator's see
 | 1b66e14 | 230,001 to 260,000 | 15 |
 | 63b23d3 | 260,001 to 285,000 | 10 |
 | 97bea65 | 700,001 to 720,000 | **6**: four too slow, and two with mail at keepers that never return |
+| c6c6050 | 800,001 to 820,000 | **6**: two too slow (805843, 809890), one with mail at a keeper that never returns (811104), and three wrong after two or more damaged disks (815056, 815535, 818604), which are not fixed |
 
 | Seeds | What the clients saw | Cause, now fixed |
 |---|---|---|
