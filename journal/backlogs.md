@@ -1,0 +1,101 @@
+# Backlogs
+
+Figures are from the simulator, unless they say otherwise.
+
+## The problem
+
+The audit found that mail accepted during a partition drained at 13 to 22% of the rate of the name's links, and unevenly.
+
+The cases here are the audit's two coasts, 18 coasts of 100 nodes with 1 to 12 senders and bodies of 600 bytes to 64 KiB, four lines
+and two grids. Each is cut for about 45 s, and measured for 40 s after the repair. Meanwhile others send small mail to the same name.
+The **ceiling** is 40% of the name's links, or 80% if it has one friend, and at most 80% of the narrowest cut. A copy's frame has 17% of
+headers, so the 45% first assumed can't be reached. Answers and acknowledgements take more: with every link full, a name got 89% of this ceiling.
+
+## What limited it
+
+| Measured | Cause |
+|---|---|
+| Each parcel spent 100 to 250 ms with all its frames sent, and under load parcels grew to 2 s. | One parcel at a time. A sender's record changes with each letter, so a parcel could not end early. |
+| The backlog swung between 0 and 256 KiB every 6 s. | Nothing slowed senders until landings stopped. Then all stalled, and all halved. |
+| Windows of 5 to 20 pieces on paths with room | Any one mark halved a window, and it grew by one piece a round trip. |
+| A sender with 2,500 kbit/s of links stayed on one of 250, at a price of 16. | It was at the rim of the field, and heard it from one friend. |
+| 1.5 Mbit/s over links of 20 Mbit/s and 25 ms | 24 frames a round trip to the keeper |
+| About one receipt and one landing for each piece | Each burst asks for an answer, and bursts were one piece long. |
+
+## Options
+
+Mean share of the ceiling, one run for each case. The cases differ between tables, so compare only within one.
+
+| 16 cases, each row on top of the last | % |
+|---|---|
+| Before | 51.3 |
+| Only the last of the receipts that ripen together | 53.1 |
+| Answers echo the newest stamp | 52.7 |
+| Cuts by the share of marks, faster growth, and bursts | 55.6 |
+| Up to three parcels on their way, wider windows, and detours for the keeper that is behind | 64.6 |
+| The destination marks senders that have too much waiting | 61.6 |
+
+The echo gained no rate. It stayed since the landing for a piece that fills a hole was otherwise thrown away as overtaken.
+
+| 16 other cases | % | Slowest sender over fastest | Small mail, p95 in s |
+|---|---|---|---|
+| Marks from the destination, a way round at the rim, and eight parcels | 64.6 | 0.68 | 1.87 |
+| And parcels packed every 16 KiB | 64.9 | 0.65 | 1.70 |
+| That, and copies go round a relay's full link to the keeper | 67.0 | 0.64 | 1.62 |
+| That, with more time for a detour instead | 67.2 | 0.67 | 1.60 |
+| More time for a detour, and **a share in each landing** in place of marks | 68.1 | 0.70 | 1.24 |
+| **All, with growth by time and cuts by the square of the marked share** | 68.9 | 0.69 | 1.22 |
+
+Marks from the destination came a second late, so the backlog still swung. A share acts on what the sender can count itself. It was no
+worse in any column, so the marks were never committed. The way round took its one case from 14 to 34%, and a second from 53 to 71%.
+
+| Tried and left | Result |
+|---|---|
+| Fixed windows of 16 to 128 pieces | 58 to 63%, against 61%. Small mail's median went from 0.8 s to 2 to 3.6 s. Larger windows alone are no cure. |
+| Two parcels on their way, not three | 57%, against 61% |
+| Marks at 400 ms of queue, not 150 | 63%, against 61%, and small mail's median 1.2 s |
+| A way round anywhere in the field | 65.2%, against 64.8% |
+| A window of 512, with growth twice as fast | The long fast line went from 28 to 31%. |
+| One copy out, which a friend passes to both keepers | Not built. It would nearly double the ceiling, but parcels are sealed and placed for each keeper. |
+
+After a rebase, the new test found two senders at 128 and 192 kbit/s. One had overshot while its window doubled, and gave way by 8% a round trip.
+A mark at that stage now halves the window, which gave 141 and 173.
+
+## The result
+
+97bea65 against the same with these changes, on a simulator seed not used before. Rates are bodies in kbit/s, from the first arrival.
+
+| | Links | Before | After | Each sender, before | After |
+|---|---|---|---|---|---|
+| The audit's coast, 4127 | 4,250 | 993 | 1,412 | 112 to 392 | 302 to 518 |
+| The audit's coast, 11 | 3,750 | 642 | 1,001 | 91 to 370 | 259 to 434 |
+| Four senders, eight radios | 2,000 | 529 | 704 | 64 to 190 | 143 to 197 |
+| Twelve senders behind a cut of 500 | 4,750 | 318 | 302 | 19 to 46 | 17 to 53 |
+| A grid, three senders | 4,000 | 1,113 | 1,384 | 307 to 408 | 444 to 490 |
+| A line of five links of 5 ms | 250 | 133 | 164 | | |
+| The same, fast | 20,000 | 7,934 | 12,418 | | |
+| The same, with links of 25 ms | 20,000 | 1,550 | 4,454 | | |
+| All 26, as a share of the ceiling | | 51% | 69% | | |
+
+In the last 10 s, the audit's coasts drained at 37% of their links' rate. On 25 real processes, a grid drained 4 MB at 1,206, 1,072 and
+1,153 kbit/s before, and 1,435, 1,453 and 1,366 after. The two versions ran side by side.
+
+### Costs
+
+| 1,000 nodes | Before | After |
+|---|---|---|
+| p99 in ms in storms 71 and 72, four seeds each: mean and range | 423; 406 to 447 | 426; 411 to 458 |
+| Their worst 10 s, mean | 845 | 965 |
+| A town's flood: bridges useful; bystanders' p99 | 96%; 336 | 96%; 342 |
+| A shelter's flood: share that arrived; kbit/s until the last | 48%; 8,310 | 46%; 6,736 |
+| Its bystanders' and light sender's p99 | 2,580; 5,751 | 2,260; 2,925 |
+
+The storms' p99 was higher in seven pairs of eight, by 11 ms at most. On an earlier base it was lower in two of two. The shelter's flood lost
+1 to 3 points on every seed. Taking out the way round did not bring that back, and the old window rule did so on one seed of two. The town's
+flood has one early refusal that counts as `late_resume`, both before and after.
+
+## What is left
+
+- The first 5 to 15 s are slower, while prices spread a flow over more links. Until then it has about one path.
+- A single sender over radios gets 39 to 70% of the ceiling. Senders behind a narrow cut still differ by up to 3.6 times.
+- A window of 256 pieces holds a path with a round trip of 250 ms to about 4.5 Mbit/s.
