@@ -18,6 +18,7 @@ type inbox struct {
 	unswept              bool // acknowledged entries may still be on disk
 	sweptAt              keeper.Ticket
 	readBlind            map[messageKey]position // entries of earlier boots that were shown before every friend had answered
+	mergedEntries        bool                    // since the records were last checked
 	strays               map[position]bool       // entries of a damaged disk that may have to go
 	ackedBefore          []bootID                // whose entries had been acknowledged before this boot
 
@@ -229,6 +230,7 @@ func (b *Box) mergeEntry(key string, value []byte) {
 		return
 	}
 	b.store.Put(key, value)
+	b.mergedEntries = true
 	b.markReadable(0, &b.durable)
 	if b.countEntry(value, +1); err == nil {
 		b.rememberTag(at, e.from, e.tag, e.place())

@@ -136,7 +136,10 @@ func (b *Box) doubtSources() {
 // Until every friend has answered, one may yet say what came before an entry. So those beyond a hole are withheld, and
 // nothing is guessed while a copy is coming in. Such entries are left for a later call.
 func (b *Box) rebuildSources(h keeper.History) {
-	if b.store.Get(damagedKey) == nil {
+	if b.mergedEntries && b.lacksRecord() {
+		b.store.Put(damagedKey, []byte{1})
+	}
+	if b.mergedEntries = b.mergedEntries && h.Fetching; b.store.Get(damagedKey) == nil {
 		return
 	}
 	complete, unfinished := b.sure(h), false
@@ -183,6 +186,19 @@ func (b *Box) rebuildSources(h keeper.History) {
 	if !unfinished {
 		b.store.Delete(damagedKey)
 	}
+}
+
+// lacksRecord reports whether some entry could be taken again. A damaged keeper may bring one back without its record.
+func (b *Box) lacksRecord() bool {
+	for _, value := range b.records(inboxKeys) {
+		if e, err := decodeEntry(value); err == nil {
+			src := b.source(e.from)
+			if in := src.find(e.id.boot); in == nil && e.id.boot > src.forgot || in != nil && in.verdict(e.number) == undecided {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (b *Box) mergeSource(key string, value []byte) {

@@ -55,32 +55,42 @@ func TestFaultsThatOnlyTheSimulatorPlays(t *testing.T) {
 // Each case is a violation to Judge. Its name starts with the key that it is counted under instead, if it is one.
 func TestDilemmas(t *testing.T) {
 	friendAway := func(r run, friend int) { r.outage(scenario.Kill, friend, 4, 150) }
+	restartAfterAnEarlierWipe := func(r run) {
+		r.outage(scenario.Kill, 2, 0.1, 0.3)
+		r.fault(0.2, scenario.Wipe, 2)
+		r.outage(scenario.Kill, 2, 1, 5)
+	}
 	for name, script := range map[string]func(run){
 		"dilemma_unknown: a start with a friend away": func(r run) {
 			friendAway(r, 3)
-			r.outage(scenario.Kill, 2, 1, 5)
+			restartAfterAnEarlierWipe(r)
 			r.send(1, 0, 2).state(102, history.Unknown)
 		},
 		": unknown before the deadline": func(r run) {
 			friendAway(r, 3)
-			r.outage(scenario.Kill, 2, 1, 5)
+			restartAfterAnEarlierWipe(r)
 			r.send(1, 0, 2).state(20, history.Unknown)
 		},
 		": late although the friend is back": func(r run) {
 			r.outage(scenario.Kill, 3, 4, 20)
-			r.outage(scenario.Kill, 2, 1, 5)
+			restartAfterAnEarlierWipe(r)
 			r.send(1, 0, 2).deliver(60)
 		},
 		": stuck although the friend is back": func(r run) {
 			r.outage(scenario.Kill, 3, 4, 20)
-			r.outage(scenario.Kill, 2, 1, 5)
+			restartAfterAnEarlierWipe(r)
 			r.send(1, 0, 2).state(102, history.Expired)
 		},
 		"dilemma_unknown: passed while the friend was away": func(r run) {
 			r.outage(scenario.Kill, 3, 4, 20)
-			r.outage(scenario.Kill, 2, 1, 5)
+			restartAfterAnEarlierWipe(r)
 			r.send(1, 0, 2).state(102, history.Expired)
 			r.send(15, 0, 2).deliver(19)
+		},
+		": a start with a friend away, on a disk that was never lost": func(r run) {
+			friendAway(r, 3)
+			r.outage(scenario.Kill, 2, 1, 5)
+			r.send(1, 0, 2).state(102, history.Unknown)
 		},
 		"dilemma_given_up: another boot's mail came first": func(r run) {
 			friendAway(r, 0)

@@ -56,6 +56,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"damage takes a deadline's clock":                {1809},
 		"two waits for a history add up":                 {4462, 6195, 8011},
 		"a field does not return after a cut":            {1623},
+		"a damaged keeper brings an entry back alone":    {2686},
+		"a cursor vouches before a second restart":       {1987, 3710},
 		"damage leaves a note alone":                     {8113},
 		"a verdict waits behind slow mail":               {2315},
 		"a burst to oneself is refused":                  {2106, 6501},
