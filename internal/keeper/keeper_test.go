@@ -60,7 +60,7 @@ func (r *rig) boot(t testing.TB, e *end, friend identity.Name) {
 	var err error
 	e.Store, err = New(r.now, Config{
 		Secret: identity.Seed{e.name[0]}, Random: identity.Seed{r.boots}, Friends: []identity.Name{friend},
-		Merge: func(key string, value []byte, _ uint64) { merge(key, value) }, Retract: func([]string) bool { return false },
+		Merge: func(key string, value []byte, _ Origin) { merge(key, value) }, Retract: func([]string) bool { return false },
 	}, e.disk, e)
 	if err != nil {
 		t.Fatal(err)

@@ -32,6 +32,12 @@ type History struct {
 	Flowing bool
 }
 
+// An Origin describes the copy that a fact came back from.
+type Origin struct {
+	Roster uint64 // that made the friend a keeper, if its copy is whole
+	Spoilt bool   // it may have one fact of a batch and lack another
+}
+
 // History reports what is known as of the last Advance.
 func (s *Store) History() History { return s.recall.History }
 
@@ -115,13 +121,13 @@ func (s *Store) onPage(now time.Duration, f *friend, fr frame) bool {
 	if err != nil || pg.more && bytes.Compare(pg.next[:], ft.pull.from[:]) <= 0 {
 		return false
 	}
-	sound, roster := true, uint64(0)
+	sound, from := true, Origin{Spoilt: f.first.place.serial == 0}
 	if f.first.keeper && f.first.whole {
-		roster = f.first.version
+		from.Roster = f.first.version
 	}
 	for _, rec := range pg.records {
 		if key, value, ok := s.sealer.open(rec); ok {
-			s.merge(key, value, roster)
+			s.merge(key, value, from)
 		} else {
 			f.first.whole, f.first.refilling, sound = false, false, false
 		}

@@ -27,9 +27,8 @@ type Config struct {
 	Friends []identity.Name
 	Damaged bool // the disk lost records since the last boot
 	// Merge is given each fact that a friend held. It writes the union of that fact and the node's own.
-	// Facts may be stale, and come in any order. If the friend is a keeper with a whole copy, roster is the
-	// version that made it one, and otherwise 0.
-	Merge func(key string, value []byte, roster uint64)
+	// Facts may be stale, and come in any order.
+	Merge func(key string, value []byte, from Origin)
 	// Retract is called if the disk turns out to be from before another boot, which may never have seen the disk's
 	// last changes. It is given their keys, and may delete those facts. If it says that it did, every friend's copy
 	// is fetched in full, which brings back any that had been confirmed.
@@ -42,7 +41,7 @@ type Config struct {
 type Store struct {
 	batcher
 	office  post.Office
-	merge   func(key string, value []byte, roster uint64)
+	merge   func(key string, value []byte, from Origin)
 	retract func(keys []string) bool
 	sealer  sealer
 	boot    uint64 // random; ties answers and parcels to this boot

@@ -17,10 +17,11 @@ type inbox struct {
 	acked                map[bootID][]span
 	unswept              bool // acknowledged entries may still be on disk
 	sweptAt              keeper.Ticket
-	readBlind            map[messageKey]position // entries of earlier boots that were shown before every friend had answered
-	mergedEntries        bool                    // since the records were last checked
-	strays               map[position]bool       // entries of a damaged disk that may have to go
-	ackedBefore          []bootID                // whose entries had been acknowledged before this boot
+	readBlind            map[messageKey]position    // entries of earlier boots that were shown before every friend had answered
+	mergedEntries        bool                       // since the records were last checked
+	strays               map[position]bool          // entries of a damaged disk that may have to go
+	hearsay              map[identity.Name][]source // from spoilt copies, and not yet weighed
+	ackedBefore          []bootID                   // whose entries had been acknowledged before this boot
 
 	arrivals   map[identity.Name]*arrival
 	stale      timers[*arrival]

@@ -3,6 +3,9 @@ package mail
 import (
 	"slices"
 	"strings"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/keeper"
 )
 
 // retract drops the last inbox entries of a disk that a later boot did without. If no keeper had them, that boot
@@ -25,9 +28,13 @@ func (b *Box) retract(keys []string) bool {
 }
 
 // merge writes the union of a fact that a friend held and this node's own.
-func (b *Box) merge(key string, value []byte, roster uint64) {
+func (b *Box) merge(key string, value []byte, from keeper.Origin) {
 	if key == lineageKey {
-		b.noteVouched(roster, value)
+		b.noteVouched(from.Roster, value)
+	}
+	if name, isSource := strings.CutPrefix(key, sourceKeys); isSource && from.Spoilt {
+		b.noteHearsay(identity.Name(name), value)
+		return
 	}
 	for _, kind := range [...]struct {
 		prefix string

@@ -150,7 +150,11 @@ func (b *Box) settle(now time.Duration, l *letter, f fate) {
 	b.deadlines.stop(l)
 	b.putResult(l.id, result{at, l.to, l.tag, f})
 	b.markReadable(now, &b.durable)
-	b.awaitShowing(max(now, l.due), func(time.Duration, error) {
+	due := max(now, l.due)
+	if f == expired && l.recovered && l.failedAt.n != 0 && b.history.Behind {
+		due += doubtPatience // no keeper may have the letter yet, and a repeat of its offer would then arrive
+	}
+	b.awaitShowing(due, func(time.Duration, error) {
 		b.shownEvent = at.n
 		b.remove(l)
 	})

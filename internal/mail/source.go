@@ -136,6 +136,9 @@ func (b *Box) doubtSources() {
 // Until every friend has answered, one may yet say what came before an entry. So those beyond a hole are withheld, and
 // nothing is guessed while a copy is coming in. Such entries are left for a later call.
 func (b *Box) rebuildSources(h keeper.History) {
+	if !h.Fetching {
+		b.weighHearsay()
+	}
 	if b.mergedEntries && b.lacksRecord() {
 		b.store.Put(damagedKey, []byte{1})
 	}
