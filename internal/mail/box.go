@@ -116,6 +116,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 	b.loadTags()
 	b.loadOutcomes()
 	if config.Damaged {
+		b.recalled = &recalled{map[position]bool{}, map[bootID][]span{}}
 		b.reindex()
 		b.doubtSources()
 	}

@@ -39,7 +39,7 @@ func (s *station) poll() {
 	w := s.w
 	for s.inboxGrew && !s.away {
 		list, next, err := s.box.Inbox(s.inboxCursor, 7)
-		if errors.Is(err, ErrCatchingUp) && s.box.awaitsKeeper() {
+		if errors.Is(err, ErrCatchingUp) && s.inboxCursor == "" && s.box.awaitsKeeper() {
 			s.inboxGrew = false
 			break
 		}

@@ -19,9 +19,10 @@ const (
 // A cursor says how far a client has read in each boot's series. So it stays right when a disk goes back in time,
 // and when an earlier boot's entries turn up late.
 type cursor struct {
-	marks []mark // by boot
-	floor bootID // earlier boots were read to the end, and their marks were dropped
-	era   era    // in which the floor was set
+	marks     []mark // by boot
+	floor     bootID // earlier boots were read to the end, and their marks were dropped
+	era       era    // in which the floor was set
+	testimony testimony
 }
 
 // A mark is the entries of one boot that a cursor has passed. They are one span, unless it has stepped over some.
@@ -80,9 +81,13 @@ func (b *Box) formatCursor(prefix string, c cursor) string {
 	return base64.RawURLEncoding.EncodeToString(append(b.cursorTag(prefix, body), body...))
 }
 
-func (b *Box) parseCursor(prefix, text string) (c cursor, err error) {
+// parseCursor also hears the cursor's testimony. Only one that is read on from can vouch, as acknowledgements may lag.
+func (b *Box) parseCursor(prefix, text string, reading bool) (c cursor, err error) {
 	if text != "" {
-		c, err = b.readCursor(prefix, text)
+		if c, err = b.readCursor(prefix, text); err == nil {
+			c.testimony.sure = c.testimony.sure && reading
+			b.hearTestimony(prefix, c)
+		}
 	}
 	if b.phase != open {
 		return cursor{}, ErrCatchingUp
@@ -102,7 +107,7 @@ func (b *Box) readCursor(prefix, text string) (c cursor, err error) {
 	if r.Bool() {
 		c.floor, c.era = readBoot(r), readEra(r)
 	}
-	b.hearTestimony(readTestimony(r))
+	c.testimony = readTestimony(r)
 	for r.Len() > 0 {
 		c.mark(readMark(r))
 	}
@@ -132,7 +137,7 @@ type visitor func(at position, value []byte) (listed bool)
 
 // list visits at most limit entries after a cursor, and returns the cursor to go on from.
 func (b *Box) list(s series, after string, limit int, visit visitor) (string, error) {
-	c, err := b.parseCursor(s.prefix, after)
+	c, err := b.parseCursor(s.prefix, after, true)
 	if err != nil {
 		return "", err
 	}

@@ -137,7 +137,7 @@ func (b *Box) withholds(at position, value []byte) bool {
 
 // Ack frees the messages up to a cursor. It calls done exactly once, perhaps before it returns.
 func (b *Box) Ack(now time.Duration, text string, done func(error)) {
-	c, err := b.parseCursor(inboxKeys, text)
+	c, err := b.parseCursor(inboxKeys, text, false)
 	if err == nil && text == "" {
 		err = ErrBadCursor
 	}
@@ -222,6 +222,9 @@ func (b *Box) runInbox(now time.Duration) (next time.Duration) {
 
 func (b *Box) mergeEntry(key string, value []byte) {
 	at := positionOfKey(key, inboxKeys)
+	if b.recalled != nil {
+		b.recalled.entries[at] = true
+	}
 	if covers(b.acked[at.boot], at.n) || b.store.Get(key) != nil {
 		return
 	}
@@ -239,6 +242,10 @@ func (b *Box) mergeEntry(key string, value []byte) {
 }
 
 func (b *Box) mergeAcked(key string, value []byte) {
-	b.acknowledge(decodeAcked(key, value))
+	m := decodeAcked(key, value)
+	if r := b.recalled; r != nil {
+		r.freed[m.boot] = unite(r.freed[m.boot], m.passed)
+	}
+	b.acknowledge(m)
 	b.sweptAt = b.store.Ticket()
 }

@@ -11,7 +11,7 @@ import (
 
 // catchUp follows the search for the node's history, and returns when it next gives up on something.
 func (b *Box) catchUp(now time.Duration) (next time.Duration) {
-	h := b.store.History()
+	h := b.judgeHistory()
 	if h != b.history {
 		fetched := h.Fetches != b.history.Fetches
 		if b.history = h; b.phase != catchingUp {

@@ -106,3 +106,33 @@ func TestANodeThatItsClientShowsToBeOldWaitsLongerForAFriend(t *testing.T) {
 		t.Errorf("the client saw %v", a.outcomes[m.ID])
 	}
 }
+
+func TestAnAcknowledgementThatLagsVouchesForNothing(t *testing.T) {
+	w, to, sender := blindWorld(t)
+	older := to.inboxCursor
+	m := readOnOldDisk(w, to, sender)
+	to.restart(0, to.forgetCursor)
+	to.box.Ack(w.now, older, func(error) {})
+	w.run(100 * time.Second)
+	m.expect("unknown", 1)
+}
+
+func TestACursorShowsThatANodeAndItsKeeperWereBothRolledBack(t *testing.T) {
+	for _, deadline := range []time.Duration{2 * time.Second, 50 * time.Second} { // a false expiry, and a double
+		w := newWorld(t, 1, 3, line(3)...)
+		to, keeper, sender := w.nodes[0], w.nodes[1], w.nodes[2]
+		sender.mail(to, "so that the next leaves at once", time.Hour)
+		w.run(2 * time.Second)
+		to.snapshot, keeper.snapshot = to.Clone(), keeper.Clone()
+		w.filter = func(from, _ *station, d *post.Datagram) bool { return from != to || !isMail(d) }
+		m := sender.mail(to, "read", deadline)
+		w.run(time.Second)
+		sender.kill() // or it would tell the keeper that its disk is old
+		to.restart(3*time.Second, func() { to.rollBack(); keeper.restart(0, keeper.rollBack) })
+		w.filter = nil
+		w.run(5 * time.Second)
+		sender.start()
+		w.run(100 * time.Second)
+		m.expect("unknown", 1)
+	}
+}
