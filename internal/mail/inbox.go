@@ -123,7 +123,8 @@ func (b *Box) Inbox(after string, limit int) (list []Message, next string, err e
 }
 
 // withholds reports whether a cursor must leave an entry for later. An earlier boot's entry may follow one that is
-// held, if a disk was lost. And a copy comes back in no order, so until then an entry may only seem to be overruled.
+// held, if a disk was lost. And a copy comes back in no order, so until then an entry may only seem to be overruled,
+// or may lack the record that keeps an owner of its era from refusing it.
 func (b *Box) withholds(at position, value []byte) bool {
 	if b.heldAt[at] || b.live(at.boot) {
 		return b.heldAt[at]
@@ -132,7 +133,8 @@ func (b *Box) withholds(at position, value []byte) bool {
 		return true
 	}
 	e, err := decodeEntry(value)
-	return err == nil && (b.followsHeld(e) || b.history.Fetching && b.overruled(at, e))
+	owner := b.witnessed || b.history.Complete
+	return err == nil && (b.followsHeld(e) || b.history.Fetching && (b.overruled(at, e) || owner && b.unrecorded(e)))
 }
 
 // Ack frees the messages up to a cursor. It calls done exactly once, perhaps before it returns.

@@ -61,6 +61,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 			}
 		})
 		b.phase = opening
+		b.mergedEntries = b.mergedEntries || !h.Complete // the last boot may have stopped halfway through a copy
 		b.rebuildSources(h)
 		b.witnessed = h.Final && b.clientsAgree() // no friend has more, and the new lineage would give up its claims
 		b.beginLineage(h)

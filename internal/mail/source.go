@@ -194,14 +194,17 @@ func (b *Box) rebuildSources(h keeper.History) {
 // lacksRecord reports whether some entry could be taken again. A damaged keeper may bring one back without its record.
 func (b *Box) lacksRecord() bool {
 	for _, value := range b.records(inboxKeys) {
-		if e, err := decodeEntry(value); err == nil {
-			src := b.source(e.from)
-			if in := src.find(e.id.boot); in == nil && e.id.boot > src.forgot || in != nil && in.verdict(e.number) == undecided {
-				return true
-			}
+		if e, err := decodeEntry(value); err == nil && b.unrecorded(e) {
+			return true
 		}
 	}
 	return false
+}
+
+func (b *Box) unrecorded(e entry) bool {
+	src := b.source(e.from)
+	in := src.find(e.id.boot)
+	return in == nil && e.id.boot > src.forgot || in != nil && in.verdict(e.number) == undecided
 }
 
 func (b *Box) mergeSource(key string, value []byte) {

@@ -136,3 +136,46 @@ func TestACursorShowsThatANodeAndItsKeeperWereBothRolledBack(t *testing.T) {
 		m.expect("unknown", 1)
 	}
 }
+
+// The client has vouched for an old disk. A keeper then brings back unread mail in pages, and stalls after the first.
+func TestHalfACopyShowsNothingThatIsThenCalledExpired(t *testing.T) {
+	for run := range uint64(80) {
+		w := newWorld(t, run/2, 5, [][2]int{{0, 1}, {0, 2}, {0, 3}, {3, 4}}...)
+		to, sender := w.nodes[0], w.nodes[4]
+		sender.mail(to, "so that the next leaves at once", time.Hour)
+		w.run(2 * time.Second)
+		to.snapshot, to.away = to.Clone(), true
+		unanswered, stalled := true, false
+		w.filter = func(from, at *station, d *post.Datagram) bool {
+			if isMail(d) {
+				return !unanswered || at != sender && (from != sender || to.box.Status().Received == 1)
+			}
+			return !stalled || from != to || at == w.nodes[3]
+		}
+		m := sender.mail(to, "unread", 5*time.Second)
+		w.run(time.Second)
+		for range 4 {
+			w.nodes[3].offer(to, Offer{Body: make([]byte, MaxBody)})
+		}
+		w.run(10 * time.Second)
+		to.restart(0, func() { to.rollBack(); to.reachOnly(3); to.away = false })
+		w.run(15 * time.Second)
+		to.reachOnly(1, 3)
+		w.runUntil(func() bool { return to.box.Status().Unread > 0 })
+		stalled = true
+		w.run(200 * ms)
+		if run%2 == 1 {
+			to.restart(0, func() {})
+		} else {
+			to.do(to.InboxGrew)
+		}
+		unanswered = false
+		w.run(30 * time.Second)
+		stalled = false
+		if w.run(time.Minute); m.state() == "expired" {
+			m.expect("expired", 0)
+		} else {
+			m.expect("delivered", 1)
+		}
+	}
+}
