@@ -171,7 +171,7 @@ are new. A shrunk failure that is played under 20 or more of the simulator's see
 | 1b66e14 | 230,001 to 260,000 | 15 |
 | 63b23d3 | 260,001 to 285,000 | 10 |
 | 97bea65 | 700,001 to 720,000 | **6**: four too slow, and two with mail at keepers that never return |
-| c6c6050 | 800,001 to 820,000 | **6**: two too slow (805843, 809890), one with mail at a keeper that never returns (811104), and three wrong after two or more damaged disks (815056, 815535, 818604), which are not fixed |
+| c6c6050 | 800,001 to 820,000 | **6**: two too slow (805843, 809890), one with mail at a keeper that never returns (811104), and three wrong after two or more damaged disks (815056, 815535, 818604); see below |
 
 | Seeds | What the clients saw | Cause, now fixed |
 |---|---|---|
@@ -203,5 +203,32 @@ The hurricane's control bytes differ by 10 between seeds. By count, the added di
 | 701053 | A link to the destination's keeper loses 90%. Its hidden era changes before each renamed letter arrives. |
 | 231726, 272799, 276829; 259416, 707097 | Late or refused around links that lose half or more; a late keeper, and one that was not traced. |
 | 12573, 225837 | Damage takes the only reading of the clock, and the time of day is of no use. An outcome is up to 5 s late. |
-| 227765, 244827, 245881, 278477 | Wrong answers after a node and its keeper both lose disks, which docs/promises.md assumes away. The checker does not excuse these. |
+| 278477 | Both nodes of a pair are rolled back, and the sender's clock goes back too, so an `expired` letter is sent. docs/promises.md assumes that away, and the checker does not excuse it. Only the cursor of outcomes shows it, and that may be ahead after one lost disk as well. |
+| 815056 | Damage takes a letter from its sender and from both keepers within 1.2 s. No copy is left, but the checker counts it as lost. |
+| 818604 with `Seed` 818614 | A letter stays `unconfirmed`. Its sender is damaged three times, and probably no keeper ever had it. The run passed before the wait for keepers below. |
 | 235550, 250582, 283806, 708472, 710019; 232721, 256156 | Unread mail whose keepers never return is counted as lost; so is mail whose every copy was erased while a keeper was off or paused. |
+
+### Two or more lost disks
+
+We suspected cursors' testimony (c6c6050) or pipelined parcels (569cd25), since two shrunk trials had failed 2 of 10 runs after them and none
+before. **Neither was the cause.** Ten runs were too few. These are failures of 100 runs of each shrunk trial:
+
+| Trial | 719caaf | Before 569cd25 | 569cd25 | Before c6c6050 | c6c6050 | Fixed, of 200 |
+|---|---|---|---|---|---|---|
+| 815535 | 2 | 6 | 6 | 6 | 6 | 0 |
+| 245881 | 8 | 9 | 8 | 8 | 8 | 0 |
+| 818604 | 9 | 9 | 9 | 9 | 9 | 0 |
+| 815056 | 3 | 14 | 12 | 8 | 8 | not fixed |
+| 278477 | 100 | 100 | 100 | 100 | 100 | not fixed |
+
+| Seeds | What the clients saw | Cause, now fixed |
+|---|---|---|
+| 245881, 815535 | `delivered`, but never readable | A damaged keeper had the record and not the entry. Such a verdict is now forgotten. |
+| 818604 | `expired`, then `delivered` | A letter that only a damaged disk held was shown as expired before a keeper knew. The next damage took it, and the client's repeat arrived. |
+| 227765, 244827 | A double; `expired` after arriving | A keeper that was rolled back vouched for the history. The reader's cursor now refutes it. The shrunk trials went from 6 and 39 of 200 to none. |
+| A review of the testimony | `expired` after arriving, with one reader and one rollback | The cursor vouched, and a keeper's first page then brought an entry without its record. 2 of 80 scripted runs. |
+| The same review | A double | A repeated acknowledgement with an older cursor vouched for a disk that its reader had passed. |
+
+Dropping a spoilt record would let the letter be sent again, where forgetting ends it as `unknown`. That is safe only if a whole copy vouches, and a
+spoilt copy that went further is just what casts doubt on a whole one, so we took that rule out again. The first test for a refuted history trusted a damaged
+disk's own acknowledgements, and left 22 of 200 failing. A cursor's mark alone cannot refute, as it may name an outcome that no keeper had yet.
