@@ -172,6 +172,7 @@ are new. A shrunk failure that is played under 20 or more of the simulator's see
 | 63b23d3 | 260,001 to 285,000 | 10 |
 | 97bea65 | 700,001 to 720,000 | **6**: four too slow, and two with mail at keepers that never return |
 | c6c6050 | 800,001 to 820,000 | **6**: two too slow (805843, 809890), one with mail at a keeper that never returns (811104), and three wrong after two or more damaged disks (815056, 815535, 818604); see below |
+| 77870cf | 900,001 to 920,000 | **10**: four late and not traced (900490, 910980, 911190, 911894), one with unread mail whose keeper never returns (907056), and five `unknown` for want of a cursor |
 
 | Seeds | What the clients saw | Cause, now fixed |
 |---|---|---|
@@ -204,6 +205,7 @@ The hurricane's control bytes differ by 10 between seeds. By count, the added di
 | 231726, 272799, 276829; 259416, 707097 | Late or refused around links that lose half or more; a late keeper, and one that was not traced. |
 | 12573, 225837 | Damage takes the only reading of the clock, and the time of day is of no use. An outcome is up to 5 s late. |
 | 278477 | Both nodes of a pair are rolled back, and the sender's clock goes back too, so an `expired` letter is sent. docs/promises.md assumes that away, and the checker does not excuse it. Only the cursor of outcomes shows it, and that may be ahead after one lost disk as well. |
+| 906549, 907177, 907702, 915098, 919665 | `unknown` from an intact disk that starts blind while its client is not reading, so that no cursor vouches. docs/promises.md allows that, and the checker has not excused it since 6c1fb1f. The shrunk trials fail as often without the fixes below. |
 | 815056 | Damage takes a letter from its sender and from both keepers within 1.2 s. No copy is left, but the checker counts it as lost. |
 | 818604 with `Seed` 818614 | A letter stays `unconfirmed`. Its sender is damaged three times, and probably no keeper ever had it. The run passed before the wait for keepers below. |
 | 235550, 250582, 283806, 708472, 710019; 232721, 256156 | Unread mail whose keepers never return is counted as lost; so is mail whose every copy was erased while a keeper was off or paused. |
@@ -232,3 +234,6 @@ before. **Neither was the cause.** Ten runs were too few. These are failures of 
 Dropping a spoilt record would let the letter be sent again, where forgetting ends it as `unknown`. That is safe only if a whole copy vouches, and a
 spoilt copy that went further is just what casts doubt on a whole one, so we took that rule out again. The first test for a refuted history trusted a damaged
 disk's own acknowledgements, and left 22 of 200 failing. A cursor's mark alone cannot refute, as it may name an outcome that no keeper had yet.
+
+Refuting has a price. In seeds 1 to 10,000, messages that came again or expired after their arrival was erased (`dilemma_undone`) fell from 19 to 1,
+and those that ended as `unknown` rose from 983 to 1,142, of 476,669.
