@@ -217,6 +217,7 @@ func (b *Box) onTimeout(now time.Duration, p *peer) {
 func (p *peer) measure(rtt time.Duration) {
 	if p.leastRTT == 0 || rtt < p.leastRTT {
 		p.leastRTT = max(rtt, stampStep)
+		p.window = max(p.window, p.leastWindow()) // a notice may have cut it before the path's length was known
 	}
 	step := min(2*p.rtt+2*time.Second, maxTimeout)
 	if rtt = min(max(rtt, stampStep), step); rtt == step || p.rtt == 0 || p.rtt+4*p.deviation > max(8*rtt, 2*time.Second) {
