@@ -29,6 +29,7 @@ type fence struct {
 	trace       keeper.Trace // as last seen
 	backed      bool         // most friends are in reach, and know the roster
 	backedSince time.Duration
+	renamedBy   time.Duration // far senders that were told of the hidden era have had time to use it
 	paused      []post.Datagram
 }
 
@@ -89,6 +90,8 @@ func (b *Box) watchRoster(now time.Duration) (next time.Duration) {
 		return b.backedSince + eraPatience
 	case !b.backed:
 		b.shiftEra(0)
+	case b.current.hidden() && now < b.renamedBy:
+		return b.renamedBy
 	case trace.Known:
 		if !b.current.plain() {
 			b.shiftEra(plainEra)
@@ -96,6 +99,14 @@ func (b *Box) watchRoster(now time.Duration) (next time.Duration) {
 		b.publishEra(now)
 	}
 	return wire.Never
+}
+
+// expectRename keeps a hidden era open for a far sender that is about to be told of it. Each new name takes a round
+// trip, and a second one would cost it the 30 seconds.
+func (b *Box) expectRename(now time.Duration, hops int, named era) {
+	if hops >= farHops && b.current.hidden() && named != b.current && (!b.backed || now < b.backedSince+4*renamePatience) {
+		b.renamedBy = now + renamePatience
+	}
 }
 
 // owns reports whether the node knows all that was shown under that name.

@@ -87,6 +87,7 @@ const (
 	maxPeerHeld     = maxWindow + 2*maxPieces
 	maxHeld         = 4096 // pieces in memory, from all senders
 	maxHeldSmall    = maxHeld + 1024
+	farHops         = 64
 	dataResends     = 3   // timeouts that resend pieces; later ones only probe
 	shortQueue      = 8   // letters accepted for a destination however slow the path
 	modestLetters   = 128 // for one destination; so few are refused only if they stand still for modestPatience
@@ -107,6 +108,7 @@ const (
 	longestFetch    = 2 * time.Minute  // that recovered letters wait for the rest of a copy
 	lobbyPatience   = 2 * time.Second  // before an offer is told that the node is catching up
 	eraPatience     = 2 * time.Second  // for which most friends are gone, or back, before the era changes
+	renamePatience  = 15 * time.Second // for a sender to come back with the era that it was told
 	linger          = time.Second      // before a letter's era is written down
 	outcomePatience = time.Second      // for the keepers, before an outcome is shown without them
 	firstTimeout    = 800 * time.Millisecond

@@ -52,6 +52,7 @@ func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 	}
 	r := reply{replyKey: replyKey{to: d.From, stream: q.stream, asked: q.era}, live: q.live, stamp: q.stamp, congested: d.Congested}
 	answer := true
+	b.expectRename(now, d.Hops, q.era)
 	if src := b.source(d.From); b.ownsFor(d.From, q.era) {
 		if in := src.admit(q, b.self.boot); in != nil {
 			in.prune(q.settled)
