@@ -82,6 +82,7 @@ type Box struct {
 	inbox
 	holdback
 	witnesses
+	refutation
 	tags
 	outcomes
 }

@@ -86,7 +86,9 @@ func (b *Box) parseCursor(prefix, text string, reading bool) (c cursor, err erro
 	if text != "" {
 		if c, err = b.readCursor(prefix, text); err == nil {
 			c.testimony.sure = c.testimony.sure && reading
-			b.hearTestimony(prefix, c)
+			if b.hearTestimony(c.testimony); prefix == inboxKeys {
+				b.hearReader(c)
+			}
 		}
 	}
 	if b.phase != open {

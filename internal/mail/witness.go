@@ -1,7 +1,6 @@
 package mail
 
 import (
-	"reflect"
 	"slices"
 	"time"
 
@@ -27,16 +26,6 @@ type witnesses struct {
 	testimonies []testimony   // of earlier boots
 	witnessAt   time.Duration // when every client that is running has had time to bring its own
 	witnessed   bool
-	readers     []cursor  // of the inbox, as brought before the box opened
-	recalled    *recalled // nil unless the disk was damaged, and some friend has yet to answer
-	refuted     bool      // one has read mail that the history lacks
-}
-
-// recalled is the inbox as friends' copies knew it. A damaged disk's own word that an entry was freed proves nothing,
-// as the record that it was taken is gone.
-type recalled struct {
-	entries map[position]bool
-	freed   map[bootID][]span
 }
 
 // testify is what a cursor of this boot says. Only a reader of the inbox can be sure what has been read.
@@ -46,43 +35,10 @@ func (b *Box) testify(inbox bool) testimony {
 }
 
 // hearTestimony notes what a client's cursor says, also while the node is catching up.
-func (b *Box) hearTestimony(prefix string, c cursor) {
-	t := c.testimony
+func (b *Box) hearTestimony(t testimony) {
 	if b.store.Earlier(t.mark) && len(b.testimonies) < maxTestimonies && !slices.Contains(b.testimonies, t) {
 		b.testimonies = append(b.testimonies, t)
 	}
-	heard := func(r cursor) bool { return reflect.DeepEqual(r, c) }
-	if prefix == inboxKeys && b.phase == catchingUp && len(b.readers) < maxTestimonies && !slices.ContainsFunc(b.readers, heard) {
-		b.readers = append(b.readers, c)
-	}
-}
-
-// judgeHistory is the store's history, which is not complete if a client has read mail that it lacks. Keepers cannot
-// show that if they were rolled back too. A client's acknowledgement would hide it, so only a new copy reopens the question.
-func (b *Box) judgeHistory() keeper.History {
-	h := b.store.History()
-	if h.Complete && !b.history.Complete && !b.history.Final && (b.phase == catchingUp || !b.refuted || h.Fetches != b.history.Fetches) {
-		b.refuted = slices.ContainsFunc(b.readers, b.lacksRead)
-	}
-	if h.Complete = h.Complete && !b.refuted; h.Final {
-		b.readers, b.recalled = nil, nil
-	}
-	return h
-}
-
-// lacksRead reports whether the last entry that a cursor read in some boot is neither here nor freed.
-func (b *Box) lacksRead(c cursor) bool {
-	return !b.store.Covers(c.testimony.mark) && slices.ContainsFunc(c.marks, func(m mark) bool {
-		if len(m.passed) == 0 || m.boot == b.past.boot.twin() { // mail to the node itself needs no keeper
-			return false
-		}
-		last := position{m.boot, m.passed[len(m.passed)-1].to - 1}
-		known := covers(b.acked[m.boot], last.n)
-		if r := b.recalled; r != nil {
-			known = r.entries[last] || covers(r.freed[m.boot], last.n)
-		}
-		return !known && b.store.Get(last.key(inboxKeys)) == nil
-	})
 }
 
 // clientsObject reports whether a client has seen the node further on than its disk is.
