@@ -17,41 +17,21 @@ type doubt span
 // lasting reports whether the node could not find out within the 30 s. Only then may it give the letter up.
 func (d doubt) lasting() bool { return d.from+resumeWithin <= d.to }
 
-// doubts finds them from the faults alone. There are none about a letter that cannot have reached an earlier boot,
-// unless neither end can know that.
+// doubts finds them from the faults alone. There are none about a letter that cannot have reached an earlier boot.
 func (j *judge) doubts(f *fate) (doubts []doubt) {
 	if f.From == f.To || len(j.stops[f.To]) == 0 {
 		return nil
 	}
 	reached := j.earliest(f.From, f.To, f.taken)
+	if reached > f.taken+f.Deadline {
+		return nil
+	}
 	for _, stop := range j.stops[f.To] {
-		if reached < stop.from && reached <= f.taken+f.Deadline {
+		if reached < stop.from {
 			doubts = append(doubts, doubt{stop.to, j.witnessed(f.To, reached, stop)})
 		}
 	}
-	if since := j.witnessWiped(f); since != never {
-		doubts = append(doubts, doubt{since, never})
-	}
 	return doubts
-}
-
-// witnessWiped is when both ends had restarted, cut off from everyone, and a friend of both had started with a wiped
-// disk, or never. Each then sees the same as if the letter had gone by that friend, and both ends were rolled back.
-func (j *judge) witnessWiped(f *fate) record.Time {
-	sender, destination := j.nextStop(f.From, f.taken), j.nextStop(f.To, f.taken)
-	if sender.from < f.accepted.Done || sender.from > f.taken+f.Deadline {
-		return never
-	}
-	for _, friend := range j.friends[f.From] {
-		for _, loss := range j.losses[friend] {
-			back := j.nextStop(friend, loss.to).to
-			if loss.from == -never && back > f.taken && slices.Contains(j.friends[f.To], friend) &&
-				j.alone(f.From, f.taken, max(sender.to, back)) && j.alone(f.To, f.taken, max(destination.to, back)) {
-				return max(sender.to, destination.to, back)
-			}
-		}
-	}
-	return never
 }
 
 // witnessed is when a node that had stopped must have had a keeper in reach again, whichever friends had been its

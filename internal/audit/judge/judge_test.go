@@ -105,15 +105,14 @@ func (s script) parted(until float64) script {
 	return s
 }
 
-// stranded cuts a and c off until 50 s, and restarts some nodes at 10 s. A wiped b is written as "b wipe".
-func (s script) stranded(restarts ...string) script {
+// stranded cuts a and c off until 50 s. Both restart at 10 s, and b is wiped.
+func (s script) stranded() script {
 	s.cut("a", "b", 0, 50)
 	s.cut("b", "c", 0, 50)
 	s.cut("c", "d", 0, 50)
-	for _, restart := range restarts {
-		words := strings.Fields(restart)
-		s.restart(words[0], 10, words[1:]...)
-	}
+	s.restart("a", 10)
+	s.restart("b", 10, "wipe")
+	s.restart("c", 10)
 	return s
 }
 
@@ -295,37 +294,10 @@ var plants = []struct {
 		s.parted(60).send(9.9, 999).deliver(61)
 	}},
 
-	// Nodes that hide behind a wiped friend of both ends.
-	{arrivesInTime, func(s script) { s.stranded("c", "b wipe").send(1, 999) }},                        // a knows that it never left
-	{arrivesInTime, func(s script) { s.stranded("a", "b wipe").send(1, 999) }},                        // c knows that it never came
-	{arrivesInTime, func(s script) { s.stranded("a", "c", "b").send(1, 999) }},                        // b knows
-	{arrivesInTime, func(s script) { s.stranded("a", "c", "b rollback").send(1, 999) }},               // it looks like any restart
-	{arrivesInTime, func(s script) { s.stranded("a", "c", "d wipe").send(1, 999) }},                   // d is no friend of a's
-	{arrivesInTime, func(s script) { s.stranded("a", "c", "b wipe").send(12, 999) }},                  // new mail
-	{arrivesInTime, func(s script) { s.stranded("a", "c").restart("b", 2, "wipe"); s.send(5, 999) }},  // b's new disk would know
-	{arrivesInTime, func(s script) { s.stranded("a", "c").restart("b", 55, "wipe"); s.send(1, 999) }}, // they could have asked b
-	{arrivesInTime, func(s script) { // it was accepted only after the restart
-		s.stranded("a", "c", "b wipe").offer(10, 999, record.Broken).call(12, 202, "id0")
-	}},
-	{arrivesInTime, func(s script) { // a had a keeper
-		s.Links = append(s.Links, record.Link{A: "a", B: "e", KbitS: 80})
-		s.stranded("a", "c", "b wipe").send(1, 999)
-	}},
-	{arrivesInTime, func(s script) { // c had one
-		s.Links = append(s.Links, record.Link{A: "c", B: "e", KbitS: 80})
-		s.stranded("a", "c", "b wipe").send(1, 999)
-	}},
-	{arrivesInTime, func(s script) { // the wiped friend is only a's
-		s.Links = append(s.Links, record.Link{A: "a", B: "e", KbitS: 80})
-		s.cut("a", "e", 0, 50)
-		s.stranded("a", "c", "e wipe").send(1, 999)
-	}},
-	{unknownIsTrue, func(s script) { // its deadline passed while a was running
-		s.stranded("a", "c", "b wipe").send(1, 3).state(4, "unconfirmed").state(55, "unknown")
-	}},
-	{settlesInTime, func(s script) {
-		s.stranded("a", "c", "b wipe").send(1, 20).state(21, "unconfirmed").state(80.1, "unknown")
-	}},
+	// Nodes that hide behind a wiped friend of both ends. The reader's cursor shows that it never had the letter.
+	{arrivesInTime, func(s script) { s.stranded().send(1, 999) }},
+	{arrivesInTime, func(s script) { s.stranded().send(1, 999).deliver(80.1) }},
+	{unknownIsTrue, func(s script) { s.stranded().send(1, 20).state(21, "unconfirmed").state(55, "unknown") }},
 
 	// Nodes that hide behind a flood.
 	{floodDrains, func(s script) { s.flood(); s.Letters[1].Size = 4_000_000 }}, // it accepted more, and moves none of it
@@ -430,10 +402,6 @@ func TestWhatADoubtForcesIsSetApartAndShown(t *testing.T) {
 			s.cut("a", "b", 39, 70)
 			s.parted(60).send(9, 999)
 			s.send(12, 999).deliver(38)
-		},
-		"neither end can know": func(s script) { s.stranded("a", "c", "b wipe").send(1, 999) },
-		"neither end can settle it": func(s script) {
-			s.stranded("a", "c", "b wipe").send(1, 20).state(21, "unconfirmed").state(55, "unknown")
 		},
 		"the only keeper lost its copy": func(s script) {
 			s.Links = s.Links[:2]

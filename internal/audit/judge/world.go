@@ -106,19 +106,6 @@ func (w *world) inReach(node string, from, to record.Time) (friends []string) {
 	return friends
 }
 
-// alone reports whether all of a node's links were surely down for all of a time.
-func (w *world) alone(node string, from, to record.Time) bool {
-	return !slices.ContainsFunc(w.friends[node], func(friend string) bool { return w.surelyDown[pair(node, friend)].nextUp(from) < to })
-}
-
-// nextStop is a node's first stop that ends after a time. If there is none, its times are never.
-func (w *world) nextStop(node string, after record.Time) stop {
-	if i := slices.IndexFunc(w.stops[node], func(s stop) bool { return s.to > after }); i >= 0 {
-		return w.stops[node][i]
-	}
-	return stop{span{never, never}, never}
-}
-
 // walk gives the hops from a node to all that it reaches by links that were up for all of a time.
 func (w *world) walk(node string, from, to record.Time) map[string]int {
 	hops := map[string]int{node: 0}
