@@ -156,7 +156,7 @@ that the promise cannot be kept, and RULES.md puts lost mail first.
 A round trip alone is not the whole remedy. A sender that restarts or is wiped must also know that a letter never left, so its
 keepers must hear before the letter first does.
 
-### One rule was wrong, and its replacement is not yet checked
+### One rule was loosened, and later reverted
 
 Sometimes the sender cannot know that. Take a line a-b-c with both links cut. Node a accepts a letter, a and c restart, and b is
 wiped. All three then see the same as if the links had come back, c had shown the letter, and both ends had been rolled back.
@@ -169,6 +169,20 @@ out having been cut off from it just before its kill. **This loosens the audit, 
 
 The rule is kept narrow, and may still want too much. It covers neither two ends whose keepers are only away, nor a destination
 that hears one keeper of two, though section 9 calls that no quorum.
+
+**A third checker reverted it,** for these reasons:
+
+- No text exempts the letter in so many words. Section 9 speaks of the boot that a letter was sent to, and this one never left.
+- The two worlds differ. In one, the reader's cursor is past the letter, and the audit's readers all bring theirs. The node now delivers or
+  truly expires six of the seven letters. The destination of the seventh, 5141, was rolled back, but that erased nothing that its inbox had shown.
+- The audit never wanted the impossible. In the other world every copy of the entry is erased, and scripted records of it pass with a double, and with `expired`.
+- It also set apart a letter that *was* delivered, 140 s after its path came back.
+
+The argument still holds for a client with no cursor, which the audit does not play. Without the rule, the saved round of 4127 has 269 findings,
+and each later round of 4127 in which it had applied has one more. No other changes.
+
+The older rule for a letter in doubt has two of these weaknesses. It ignores cursors, and a doubt for good excuses any delay of a letter that does come.
+It is unchanged, and excuses nothing in the [last three rounds](promise-check.md#after-cursors-began-to-vouch).
 
 ### How long a flood is exempt: upheld
 

@@ -419,3 +419,43 @@ not), that only an old disk loses history, the order of repeats, and how soon a 
 | `sim.Run` starts without waiting for quiet | Wrong. `settle_s` is the time until every name is in reach, and real runs do not wait for quiet. | **Stricter** on the nodes, since traffic starts sooner. `settle_s` is smaller for it, so figures from before ad8c9e1 do not compare. |
 | `Beside` in mail's pretend network | **Wrong.** It said that a dead friend's field was still there, so each boot waited for that keeper. | **Fair,** and no assertion changed. It knows of a death at once, so only tests of whole nodes meet a field that lingers. |
 | The first letters in `TestMailWaitsForABlindNodesFriendsUnlessItBlocksOtherMail` | Outdated. Without them the doubtful letter is now simply delivered, once. | **As strict.** They bring the case back, and no assertion changed. |
+
+## After cursors began to vouch
+
+A checker who wrote none of the code played seeds 11, 4127 and the new 90533 once each at 13d8165. They were real processes on 13 cores, beside
+three large simulations on other cores. The clients were at most 32 ms late. The authors had played the earlier rounds while they made the fixes.
+**Every round failed.** The kinds are those of today's rules, without the [loosening](audit-rules.md#one-rule-was-loosened-and-later-reverted) of 9e6be11.
+
+| Node | Seed | Findings as played | Today | Flood is late | `unknown` | Other mail is late or never comes | The rest |
+|---|---|---|---|---|---|---|---|
+| 719caaf | 11 | 252 | 253 | 237 | 7 | 8 | 1 state taken back |
+| 719caaf | 4127 | 276 | 269 | 224 | 21 | 22 | 1 state taken back, 1 out of order |
+| The first cursor fix* | 11 | 484 | 484 | 429 | 4 | 50 | 1 late outcome |
+| The first cursor fix* | 4127 | 336 | 336 | 309 | 2 | 18 | 4 states taken back, 2 wrong in `/v1/sent`, 1 late outcome |
+| A later version | 4127 | 350 | 351 | 338 | 2 | 3 | 8 unacknowledged letters not listed after a restart |
+| A still later one | 11 | 546 | 546 | 536 | 5 | 5 | |
+| A still later one | 4127 | 158 | 159 | 154 | 2 | 3 | |
+| **13d8165** | 11 | 512 | **512** | 501 | 5 | 5 | 1 state taken back |
+| **13d8165** | 4127 | 159 | **160** | 155 | 2 | 3 | |
+| **13d8165** | 90533 | 186 | **186** | 180 | 3 | 2 | 1 state taken back |
+
+\* These two ran at once, on 8 cores each and one disk, which was too little.
+
+**No finding is left at a node that kept its disk.** The 22 that are not flood mail concern 19 letters. Three of those were from a flooder to
+another name, and the verdict prints them under the flood's rule.
+
+| Round | The node at fault | Letters |
+|---|---|---|
+| `grid` 11 | n30 was rolled back, and later restarted with no link up. No friend lost a disk. | 927, 998, 1177 and 1286 `unknown`; 1764 and 1800 passed |
+| `hubs` 11 | n10 was wiped, and its only friend rolled back. | 5634 `unknown`; 2216 and 2694 passed |
+| `grid` 4127 | n42 and one friend were wiped, and the other rolled back. | 6794 `unknown`; 6933 and 6981 passed |
+| `hubs` 4127 | n18 was rolled back, and its only friend wiped. | 5141 `unknown` |
+| `hubs` 90533 | n16, the same. | 1317 still pending |
+| `ring` 90533 | n39, the same. | 4712, 4721 and 4770 `unknown`; its own 3799 went from `expired` to `unconfirmed` for 4 s |
+| `coast` 11 | n158 was rolled back, and started with five of nine friends cut off. | Its own 1603 went from `delivered` to `unconfirmed` for 18 s, after a repeat |
+
+The first row is worth a trace. Both of n30's boots listed all that its client had read, so its cursor might have been expected to vouch.
+
+**The flood is not fixed,** and seed 11 has twice the findings. On its `coast`, the drain from 70 to 100 s went from 726 to 764 kbit/s, but the backlog from 8.2 to
+9.4 MB. On its `grid` the rate is the same, and a slightly smaller backlog made 202 letters due just before the record's end. The `coast` of 4127 went from
+1,133 to 1,541 kbit/s. Over the three rounds, `grid` and `coast` drained at 19 to 36% of the name's links, and `hubs` at 68%.
