@@ -441,7 +441,7 @@ three large simulations on other cores. The clients were at most 32 ms late. The
 
 \* These two ran at once, on 8 cores each and one disk, which was too little.
 
-**No finding is left at a node that kept its disk.** The 22 that are not flood mail concern 19 letters. Three of those were from a flooder to
+**Flood mail apart, every finding is at a node that lost its disk.** Those 22 concern 19 letters. Three of those were from a flooder to
 another name, and the verdict prints them under the flood's rule.
 
 | Round | The node at fault | Letters |
