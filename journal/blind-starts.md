@@ -39,15 +39,18 @@ These were ruled out on paper:
 ## What it costs
 
 There is a new way to a wrong answer. It needs a rollback, a blind start, a lost receipt and two readers, of which the one that read the letter
-stays away or has no cursor. docs/promises.md lists it. With one reader there is none. A blind start answers senders 2 s later.
+stays away or has no cursor. docs/promises.md lists it. With one reader there is none, unless its own cursor was put back too. A blind start answers senders 2 s later.
 
 ## What went wrong on the way
 
 - Senders were answered in the moment that the node opened, before a client that waits for that could speak. Hence the 2 s.
 - A node that every friend had answered gave up its claims at once, so a second restart within 4 s lost them (search seed 1987).
 - A cursor named a change that a full disk never wrote, and so accused an intact disk (3710).
+- A reviewer who did not write it found two more, each with one client: an acknowledgement's lagging cursor vouched for an old disk, and an entry from half a
+  copy was shown before its record, and then refused.
 
-The search used to excuse any blind start. It now excuses only a destination that has lost a disk, and seeds 1 to 10,000 pass.
+The search used to excuse any blind start. It now excuses only a destination that has lost a disk, and seeds 1 to 10,000 pass. Of seeds 900,001 to 920,000,
+five fail by this rule, each with an intact disk whose client was not reading. The rule stays, since those do break the promises.
 
 ## Not solved
 

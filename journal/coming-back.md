@@ -65,3 +65,16 @@ None broke a promise. The hurricanes' longest resume is noisy: half way through 
 
 On lines of 16 to 19 hops of over 200 ms, a round trip takes about 11 s. After a restart a message needs the new record, then a
 round trip to learn the new era if it has left before, and then its own crossing. That is 28 to 40 s (203085, 208437).
+
+## A strip with slow links
+
+A new strip of 300 by 6 nodes, with links of 3 to 12 ms and 250 or 1,000 kbit/s, has round trips of up to 11 s. A storm at load 0.2 (seed 830) broke the 30 seconds.
+
+| Version | `late_resume` | Cause of the one that was traced |
+|---|---|---|
+| 879b11d | 3 | A relay's notice cut the window to one piece before the first receipt, so 12 kB took 45 s. |
+| The least window is restored with the first round trip | 1 | The destination's friends came back while the letter was being renamed, so it was renamed twice. |
+| A hidden era stays open for 15 s after it was named without a majority | 5 | That only moved the change, onto senders that had been told later. |
+| **It stays open for 15 s after any far sender was told of it** | 0 | |
+
+Two more seeds, 831 and 832, then passed, with slowest resumes of 25.8 and 24.2 s. So there is little slack. A new keeper still closes a hidden era at once.

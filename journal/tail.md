@@ -97,3 +97,9 @@ A first message takes 17 ms to go onto a 250 kbit/s link, which is twice that li
 In the storm of 10,000 nodes, 300 bytes took p99 from 548 ms to 533, and stretch from 1.217 to 1.257.
 
 Stretch counts delay alone, and is 1.19 at 40,000 nodes for a target of 1.2. So 4% of p99 would cost that target, and it was left out.
+
+## Spare homes after an upheaval
+
+When a tenth of the landmarks go or come back, many spare homes are new and hold no record for minutes, and a look-up that asks one loses a round trip.
+Hurricanes at 40,000 nodes showed it: their p99 had risen from about 800 ms to 1,015 to 1,081. Since e3e6c62 no spare home is asked for 3 minutes after such a change.
+In a hurricane of 2,000 nodes, that took the p99 of the steady spells from about 560 ms to 425.
