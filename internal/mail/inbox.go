@@ -176,12 +176,16 @@ func (b *Box) acknowledge(m mark) {
 	}
 }
 
-// sweepInbox deletes acknowledged entries, as fast as the keepers can follow.
+// sweepInbox deletes acknowledged entries, as fast as the keepers can follow. A flood keeps them behind all the time,
+// and must not stop it, or the inbox would fill with mail that has been read.
 func (b *Box) sweepInbox() {
-	if !b.unswept || b.store.Backlog() >= choreBacklog {
+	if !b.unswept || b.store.Backlog() >= receiveBacklog {
 		return
 	}
-	const step = 2048
+	step := 2048
+	if b.store.Backlog() >= choreBacklog {
+		step = 256
+	}
 	var keys []string
 	boots := slices.Sorted(maps.Keys(b.acked))
 	for _, boot := range boots {

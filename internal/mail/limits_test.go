@@ -242,3 +242,20 @@ func TestAForgottenPeerReusesNoNumber(t *testing.T) {
 		t.Errorf("%d peers are remembered", len(a.box.peers))
 	}
 }
+
+func TestAcknowledgedMailIsFreedWhileTheKeepersAreBehind(t *testing.T) {
+	w := newWorld(t, 1, 2, line(2)...)
+	a := w.nodes[0]
+	a.hoarding = true
+	w.nodes[1].mail(a, "read", time.Hour)
+	w.run(time.Second)
+	w.filter = func(from, _ *station, d *post.Datagram) bool { return from != a || !isParcel(d) }
+	for range 3 {
+		a.mail(w.nodes[1], string(make([]byte, MaxBody)), time.Hour)
+	}
+	w.run(100 * ms)
+	a.do(func() { a.box.Ack(w.now, a.inboxCursor, func(error) {}) })
+	if unread, backlog := a.box.Status().Unread, a.box.store.Backlog(); unread != 0 || backlog < choreBacklog {
+		t.Errorf("%d messages are unread, with a backlog of %d bytes", unread, backlog)
+	}
+}
