@@ -99,3 +99,10 @@ flood has one early refusal that counts as `late_resume`, both before and after.
 - The first 5 to 15 s are slower, while prices spread a flow over more links. Until then it has about one path.
 - A single sender over radios gets 39 to 70% of the ceiling. Senders behind a narrow cut still differ by up to 3.6 times.
 - A window of 256 pieces holds a path with a round trip of 250 ms to about 4.5 Mbit/s.
+
+## A flood that filled an inbox with read mail
+
+When 1,000 real processes flooded a shelter with 81 Mbit/s of links, one of its keepers grew by 39 MiB a minute. The shelter showed 139,647 messages as unread, though its
+client was acknowledging all along. Freeing them waited for the keepers' backlog to fall under 128 KiB, and a flood keeps it above that. It now goes on in steps of 256.
+With the folders in memory, no process then passed 27 MiB. That run still has 2,053 `late_resume`, which were not traced. The simulator
+had 18,405 on it at 719caaf, 3,172 before this fix and 6,710 after.

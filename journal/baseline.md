@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is 37ae2ed14c0d8d42d20a8617df3aadf230bdaa1b: the first commit that was seen to carry the 1,000-process storm on
+The baseline, tagged `baseline` where tags are kept, is 37ae2ed14c0d8d42d20a8617df3aadf230bdaa1b: the first commit that was seen to carry the 1,000-process storm on
 three new seeds. The one tried before it, fa044db, passed seeds 101 and 102 and failed 103
 ([overload-of-processors.md](overload-of-processors.md)).
 
@@ -50,3 +50,19 @@ order shown, with no warm-up. Real processes on an otherwise idle machine of 32 
 
 This is three runs each of one seed, and each version ran under its own build of the lab. Every run warned that the lab's relay was
 over 1 ms late, with 10.6% to 17.1% of the packets (4.6 to 8.9 ms on average, 455 ms at worst), so the latencies include the lab's delay.
+
+## 879b11d against the baseline
+
+The simulator, on `harborline.py --nodes 40000 --seconds 300`, alternately in the order shown, on an idle machine of 32 cores (AMD EPYC).
+
+| Seed | Version | p50 ms | p99 ms | Worst 10 s | Resume s | Routing KiB | Control bytes/s | `settle_s` | Wall s | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 841 | baseline | 210 | 689 | 1,120 | 7.0 | 81.4 | 161 | 22.0 | 340 | 1 `late_resume` |
+| 841 | current | 197 | 642 | 1,108 | 7.5 | 64.0 | 154 | 29.3 | 374 | none |
+| 842 | baseline | 213 | 697 | 1,095 | 7.7 | 84.2 | 189 | 26.0 | 335 | none |
+| 842 | current | 200 | 648 | 1,083 | 4.6 | 66.5 | 179 | 28.8 | 401 | none |
+| 843 | baseline | 212 | 694 | 1,172 | 12.7 | 78.9 | 157 | 24.3 | 312 | 1 `late_resume` |
+| 843 | current | 198 | 650 | 1,140 | 5.6 | 62.3 | 149 | 29.0 | 347 | none |
+
+The p99 is 7% lower, and the ranges do not overlap. The simulator takes 12% longer, and the directory is 15% larger. Each version was judged by its own
+checker, and `settle_s` has changed its meaning, so neither of those columns compares well.
