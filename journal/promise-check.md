@@ -459,3 +459,20 @@ The first row is worth a trace. Both of n30's boots listed all that its client h
 **The flood is not fixed,** and seed 11 has twice the findings. On its `coast`, the drain from 70 to 100 s went from 726 to 764 kbit/s, but the backlog from 8.2 to
 9.4 MB. On its `grid` the rate is the same, and a slightly smaller backlog made 202 letters due just before the record's end. The `coast` of 4127 went from
 1,133 to 1,541 kbit/s. Over the three rounds, `grid` and `coast` drained at 19 to 36% of the name's links, and `hubs` at 68%.
+
+## After the fix that frees mail during a flood
+
+Another checker who wrote none of the code played the same seeds once each at 33fd957, as real processes on 16 cores. The clients were
+at most 27 ms late. **Every round failed,** with no new kind of broken promise.
+
+| Seed | Findings | Flood is late | Of those, unread at the end | `unknown` | Other mail never comes | State taken back |
+|---|---|---|---|---|---|---|
+| 11 | 549 | 539 | 451 | 5 | 5 | 0 |
+| 4127 | 212 | 207 | 75 | 2 | 3 | 0 |
+| 90533, without `grid` | 159 | 153 | 72 | 3 | 2 | 1 |
+
+- The 21 findings that are not flood mail concern the letters in the last section's table, less 1603 on `coast` 11. Each node at fault had lost its disk.
+- Late flood mail rose from 501 and 155 in the two whole rounds. The drain is much the same, at 18 to 37% on `grid` and `coast`, but the backlog on
+  `coast` 11 grew from 9.4 to 10.5 MB. One round a seed, on more cores, cannot show whether the fix is the cause.
+- **The `grid` of 90533 did not start,** so that round exited 2. The API port that `voltmesh-lab up` gave n34 was in use
+  (`bind: address already in use`). What held it was not traced, and the seed was not played again.
