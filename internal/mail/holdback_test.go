@@ -194,10 +194,7 @@ func TestAnUnconfirmedLetterWaitsMostOfTheThirtySecondsForABlindNodesFriends(t *
 }
 
 func TestMailToASilentNodeStaysAtItsSenderAndSoSurvivesABlindStart(t *testing.T) {
-	w := newWorld(t, 1, 5, [][2]int{{0, 1}, {0, 2}, {0, 3}, {3, 4}}...)
-	a, sender := w.nodes[0], w.nodes[4]
-	sender.mail(a, "so that the next leaves at once", time.Hour)
-	w.run(2 * time.Second)
+	w, a, sender := blindWorld(t)
 	a.kill()
 	a.forgetCursor()
 	a.reachOnly(3)
