@@ -251,12 +251,9 @@ func (b *Box) Status() Status {
 // awaitFor runs something once the changes so far are enough to answer that name. Other nodes are not answered from
 // this node's disk alone: they will wait for a friend to come in reach in any case.
 func (b *Box) awaitFor(now time.Duration, name identity.Name, run func(now time.Duration, err error)) {
-	b.await(now, b.levelFor(name), run)
-}
-
-func (b *Box) levelFor(name identity.Name) *waiters {
 	if name == b.name {
-		return &b.safe
+		b.await(now, &b.safe, run)
+	} else {
+		b.await(now, &b.kept, run)
 	}
-	return &b.kept
 }

@@ -86,9 +86,9 @@ func (b *Box) deliver(now time.Duration, e entry) {
 	b.store.Put(position{boot, n}.key(inboxKeys), value)
 	b.countEntry(value, +1)
 	b.status.Received++
-	b.markReadable(now, b.levelFor(e.from))
+	written := b.store.Mark()
 	b.awaitFor(now, e.from, func(time.Duration, error) {
-		run.shown = max(run.shown, n)
+		run.shown, b.readable = max(run.shown, n), b.readable.Later(written)
 		b.host.InboxGrew()
 	})
 	if at := (position{boot, n}); e.from == b.name {
@@ -106,9 +106,10 @@ func (b *Box) Inbox(after string, limit int) (list []Message, next string, err e
 		prefix: inboxKeys, shown: b.fromOthers.shown, shownTwin: b.fromSelf.shown, freed: b.acked,
 		dense: h.Fetching || !h.Complete && !h.Final, porous: !h.Final, withheld: b.withholds,
 	}
-	if b.awaitsKeeper() && after == "" {
-		return nil, "", ErrCatchingUp // an empty list would say that there is no unread mail
-	} else if b.awaitsKeeper() {
+	if b.awaitsKeeper() {
+		if after == "" {
+			return nil, "", ErrCatchingUp // an empty list would say that there is no unread mail
+		}
 		limit = 0
 	}
 	next, err = b.list(series, after, limit, func(at position, value []byte) bool {
@@ -241,7 +242,7 @@ func (b *Box) mergeEntry(key string, value []byte) {
 	}
 	b.store.Put(key, value)
 	b.mergedEntries = true
-	b.markReadable(0, &b.durable)
+	b.markReadable(0)
 	if b.countEntry(value, +1); err == nil {
 		b.rememberTag(at, e.from, e.tag, e.place())
 	}

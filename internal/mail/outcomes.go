@@ -135,7 +135,7 @@ func (b *Box) fail(now time.Duration, l *letter) {
 	l.abandoned, l.failedAt = true, b.nextEvent()
 	b.store.Put(l.id.key(noteKeys), l.note.encode())
 	b.putEvent(l.failedAt, l.event(l.id, unconfirmed))
-	b.markReadable(now, &b.durable)
+	b.markReadable(now)
 	b.awaitShowing(now, func(time.Duration, error) {
 		b.count(l, -1)
 		l.shown, b.shownEvent = unconfirmed, l.failedAt.n
@@ -149,7 +149,7 @@ func (b *Box) settle(now time.Duration, l *letter, f fate) {
 	l.decided = true
 	b.deadlines.stop(l)
 	b.putResult(l.id, result{at, l.to, l.tag, f})
-	b.markReadable(now, &b.durable)
+	b.markReadable(now)
 	due := max(now, l.due)
 	if f == expired && l.recovered && l.failedAt.n != 0 && b.history.Behind {
 		due += doubtPatience // no keeper may have the letter yet, and a repeat of its offer would then arrive

@@ -65,15 +65,15 @@ func (b *Box) weighTestimony(now time.Duration) (next time.Duration) {
 	return wire.Never
 }
 
-// markReadable has cursors testify to the facts that have just been written, once those are at that level.
-func (b *Box) markReadable(now time.Duration, level *waiters) {
+// markReadable has cursors testify to the facts that have just been written, once those are durable.
+func (b *Box) markReadable(now time.Duration) {
 	m := b.store.Mark()
-	b.await(now, level, func(time.Duration, error) { b.readable = b.readable.Later(m) })
+	b.await(now, &b.durable, func(time.Duration, error) { b.readable = b.readable.Later(m) })
 }
 
 // markLineage is markReadable for the lineage, which says whether the boot is sure.
 func (b *Box) markLineage() {
 	sure := !b.self.doubt || b.witnessed
-	b.markReadable(0, &b.durable)
+	b.markReadable(0)
 	b.await(0, &b.durable, func(time.Duration, error) { b.markIsSure = sure })
 }
