@@ -52,6 +52,17 @@ stays away or has no cursor. docs/promises.md lists it. With one reader there is
 The search used to excuse any blind start. It now excuses only a destination that has lost a disk, and seeds 1 to 10,000 pass. Of seeds 900,001 to 920,000,
 five fail by this rule, each with an intact disk whose client was not reading. The rule stays, since those do break the promises.
 
+## Smaller choices
+
+The options that lost were not built.
+
+| Finding | Chosen | Lost |
+|---|---|---|
+| A wiped node with no link took a repeat at 23 s, and its keepers were back at 26 s | It waits 28 s, not 20. So does one whose client's cursor is ahead of its disk. | Refusing keyed offers until a friend comes, since a new node looks the same. Holding their outcomes back, which would make those of new letters late. |
+| A repeat arrived behind newer mail | It takes over its first try's deadline, or its result, once that is found. | Listing recent keys in cursors, which covers only the last few. |
+| Letters kept leaving for a dead node | After two timeouts, only the first and those that have left are sent. | Stopping after one, which would cost a round trip at each loss. |
+| A first listing was empty while unread mail waited for a keeper | 503 | Showing it, which could give a double. |
+
 ## Not solved
 
 A client with no cursor gains nothing. Nor does a node that has really lost what its client read, while its keepers are away or lost too.
