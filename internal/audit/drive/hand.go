@@ -3,7 +3,6 @@ package drive
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -27,6 +26,7 @@ type hand struct {
 	dir       string
 	apis      map[string]*api
 	processes map[string]*process
+	ports     ports
 	tap       *tap // on the link a-b
 }
 
@@ -40,6 +40,7 @@ func ByHand(ctx context.Context, n *record.Network, programs Programs, dir strin
 		if h.tap != nil {
 			h.tap.Close()
 		}
+		h.ports.release()
 	}()
 	if err := h.setUp(); err != nil {
 		return err
@@ -91,7 +92,7 @@ func (h *hand) setUp() (err error) {
 	listens := map[string]netip.AddrPort{}
 	h.probe("network create", 0, h.exit("authority", "network", "create", "audit"))
 	for _, name := range []string{"a", "b", "c"} {
-		listen, address, err := freePorts()
+		listen, address, err := h.ports.reserve()
 		if err != nil {
 			return err
 		}
@@ -123,21 +124,6 @@ func (h *hand) setUp() (err error) {
 		h.awaitServing(name)
 	}
 	return nil
-}
-
-// freePorts finds a UDP and a TCP address on loopback.
-func freePorts() (udp, tcp string, err error) {
-	packets, err := net.ListenPacket("udp", "127.0.0.1:0")
-	if err != nil {
-		return "", "", err
-	}
-	defer packets.Close()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", "", err
-	}
-	defer listener.Close()
-	return packets.LocalAddr().String(), listener.Addr().String(), nil
 }
 
 func (h *hand) run(name string) error {
