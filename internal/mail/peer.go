@@ -50,6 +50,7 @@ type peer struct {
 	stranded          backlog
 	drain             drain // of pieces
 	dispatched        bool
+	quota
 }
 
 func (b *Box) peer(name identity.Name) *peer {
@@ -266,7 +267,9 @@ func (p *peer) leastWindow() float64 { return min(firstWindow, max(1, float64(p.
 // are marked, and by little if few are, since pieces take many ways and one of them often has a queue. The longer
 // there is none, the faster the window grows, and by as much in a second on a long path as on a short one.
 func (p *peer) steer(now time.Duration, pieces int, congested bool) {
-	p.drain.add(now, pieces)
+	if p.drain.add(now, pieces); pieces > 0 {
+		p.pace = p.drain.pace()
+	}
 	if p.unspent += pieces; float64(p.unspent*burstsPerWindow) >= p.window {
 		p.unspent = 0
 	}

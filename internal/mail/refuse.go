@@ -58,6 +58,11 @@ func (d *drain) wait(now time.Duration, n int) time.Duration {
 	return time.Duration(min(float64(n)*span/(d.count*fading(now-d.at)+1e-9), float64(time.Hour)))
 }
 
+// pace is how many moved in a second, up to the last that did.
+func (d *drain) pace() float64 {
+	return d.count / max(1, drainMemory.Seconds()*(1-fading(d.at-d.since)))
+}
+
 // noteStranded is called at a timeout.
 func (p *peer) noteStranded(now time.Duration) {
 	if (!p.located || p.tries > dataResends) && !p.congestedWithin(now, congestionSpan) {
@@ -65,11 +70,15 @@ func (p *peer) noteStranded(now time.Duration) {
 	}
 }
 
-func congestedPath(cause string, wait time.Duration) *Busy {
-	return &Busy{cause + " is congested", min(max(wait.Round(time.Second), time.Second), longestRetry)}
+func retryAfter(wait, longest time.Duration) time.Duration {
+	return min(max(wait.Round(time.Second), time.Second), longest)
 }
 
-// checkPeer refuses what cannot be expected to move. A peer that is merely out of reach gets the whole quota.
+func congestedPath(cause string, wait time.Duration) *Busy {
+	return &Busy{cause + " is congested", retryAfter(wait, longestRetry)}
+}
+
+// checkPeer refuses what cannot be expected to move.
 func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 	if p.letters >= maxPeerLetters || p.bytes+o.weight() > maxPeerBytes {
 		return &Busy{"too much mail is waiting for " + string(p.name), slowProbe}
@@ -77,11 +86,27 @@ func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 	if p.full && p.letters >= fullPeerQueue {
 		return &Busy{"the inbox of " + string(p.name) + " is full", probeInterval}
 	}
+	if o.Urgent {
+		return nil
+	}
+	err := b.checkPath(now, p, o)
+	if p.overloaded = err != nil || p.overloaded && (p.letters >= shortQueue || p.bytes >= modestBytes/2); err == nil {
+		err = b.checkQuota(now, p, o)
+	}
+	if err != nil && p.spares(now, o) {
+		return nil
+	}
+	return err
+}
+
+// checkPath refuses what would wait too long on a path that is in use.
+func (b *Box) checkPath(now time.Duration, p *peer, o *Offer) error {
 	var old backlog
 	if now < p.stranded.until {
 		old = p.stranded
 	}
-	if p.letters-old.letters < shortQueue || o.Urgent {
+	few := p.letters-old.letters < shortQueue
+	if few && (o.small() || p.bytes-old.bytes < modestBytes) {
 		return nil
 	}
 	// One burst, or a few large letters, fill any slow link for a while. That is no sign of overload.
@@ -109,13 +134,15 @@ func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 		}
 	case stuck || p.limitedWithin(now, 3*congestionSpan): // a full path may also be silent for a while
 		allowed := longestWait
-		if p.limitedWithin(now, time.Second) {
+		if few {
+			allowed = firstRefusalWait
+		} else if p.limitedWithin(now, time.Second) {
 			allowed = floodedWait
 		}
 		if wait > allowed {
 			return congestedPath(path, wait-allowed)
 		}
-	case p.tries == 0 && p.rtt != 0:
+	case p.tries == 0 && p.rtt != 0 && !few:
 		if wait = time.Duration(p.pieces-old.pieces-room) * p.rtt / time.Duration(room); wait > clearQueue {
 			return congestedPath(path, wait-clearQueue)
 		}

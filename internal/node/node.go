@@ -84,7 +84,20 @@ func (n *Node) tellMailOfLinks(now time.Duration) {
 	for _, c := range n.changedLinks {
 		n.mail.LinkChanged(now, c.friend, c.up, c.roundTrip+n.holdup)
 	}
+	if len(n.changedLinks) > 0 {
+		n.tellMailOfRates()
+	}
 	n.changedLinks = n.changedLinks[:0]
+}
+
+func (n *Node) tellMailOfRates() {
+	slowest := 0
+	for l := range n.relay.Links.All() {
+		if l.RateKnown() && (slowest == 0 || l.KbitPerS() < slowest) {
+			slowest = l.KbitPerS()
+		}
+	}
+	n.mail.SetSlowestLink(slowest)
 }
 
 // Receive takes one UDP datagram. It may overwrite the packet, and does not keep it.
@@ -142,6 +155,7 @@ func (n *Node) linkFriends(now time.Duration, friends []Friend) {
 		l.SetSpares(now, f.Spares)
 		l.SetCap(now, f.CapKbitPerS)
 	}
+	n.tellMailOfRates()
 }
 
 func names(friends []Friend) []identity.Name {

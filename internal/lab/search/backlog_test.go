@@ -14,11 +14,13 @@ import (
 
 const (
 	backlogFor  = 30 * time.Second
+	backlogGap  = 11 * time.Second // between a sender's offers, which is slow enough for all to be accepted
 	drainFor    = 20 * time.Second
 	backlogBody = 16_000
 )
 
-// backlogGrid is cut in two while senders in its second half write to a name in its first, at that rate in all.
+// backlogGrid is cut in two for backlogFor, while senders in its second half hold that much mail, at that rate in all, for a
+// name in its first. They took it while the name was off. The last fault is the repair.
 func backlogGrid(width, height, kbitPerS, to int, from []int, offeredKbitPerS int) *scenario.Scenario {
 	s, nodes := &scenario.Scenario{Towns: []string{""}}, width*height
 	var cut []int
@@ -34,23 +36,25 @@ func backlogGrid(width, height, kbitPerS, to int, from []int, offeredKbitPerS in
 			s.Links = append(s.Links, scenario.Link{A: a, B: b, KbitPerS: kbitPerS, Delay: 5 * ms, Loss: 0.01})
 		}
 	}
-	for _, f := range []scenario.Fault{{Action: scenario.Cut}, {At: backlogFor, Action: scenario.Restore}} {
+	letters, gap := int(backlogFor/(backlogBody*8*ms/time.Duration(offeredKbitPerS))), backlogGap/time.Duration(len(from))
+	cutAt := time.Duration(letters) * gap
+	s.Faults = []scenario.Fault{{Action: scenario.Kill, Target: to}, {At: cutAt, Action: scenario.Start, Target: to}}
+	for _, f := range []scenario.Fault{{At: cutAt, Action: scenario.Cut}, {At: cutAt + backlogFor, Action: scenario.Restore}} {
 		for _, f.Target = range cut {
 			s.Faults = append(s.Faults, f)
 		}
 	}
-	gap := backlogBody * 8 * ms / time.Duration(offeredKbitPerS)
-	for i := range int(backlogFor / gap) {
-		s.Traffic = append(s.Traffic, scenario.Row{At: time.Duration(i) * gap, From: from[i%len(from)], To: to, Bytes: backlogBody, Deadline: time.Hour})
+	for i := range letters {
+		s.Traffic = append(s.Traffic, scenario.Row{At: time.Duration(i) * gap, From: from[i%len(from)], To: to, Bytes: backlogBody, Deadline: 24 * time.Hour})
 	}
 	return s
 }
 
 // drainRates returns the kbit/s that came from each sender, in the time after the repair.
-func drainRates(h *history.History) []float64 {
+func drainRates(h *history.History, repair time.Duration) []float64 {
 	rates := map[int]float64{}
 	for _, r := range h.Reads {
-		if r.At <= backlogFor+drainFor {
+		if r.At <= repair+drainFor {
 			rates[r.From] += float64(r.Bytes) * 8 / 1000 / drainFor.Seconds()
 		}
 	}
@@ -74,7 +78,7 @@ func TestABacklogDrainsNearlyAsFastAsTheKeepersCanCopyIt(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			rates, sum := drainRates(h), 0.0
+			rates, sum := drainRates(h, c.s.Faults[len(c.s.Faults)-1].At), 0.0
 			for _, rate := range rates {
 				sum += rate
 			}
