@@ -61,6 +61,7 @@ type Box struct {
 	phase       phase
 	talking     bool // with other nodes; a box that opened with no friend in reach first hears them out
 	bootedAt    time.Duration
+	advancedAt  time.Duration
 	bootWall    time.Time
 	firstLinkAt time.Duration
 	safeAt      time.Duration // when what the boot opens with became safe
@@ -71,6 +72,8 @@ type Box struct {
 	openedAlone bool // no link had come up
 	unkept      bool // no keeper has yet confirmed what the boot opened with
 	early       []post.Datagram
+	word        word
+	told        told
 
 	requests waiters // clients' offers and acknowledgements, until safe
 	safe     waiters
@@ -126,6 +129,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 
 // Advance does all that is due, and returns when it must next be called. It is quick when nothing is due.
 func (b *Box) Advance(now time.Duration) (next time.Duration) {
+	b.advancedAt = now
 	for busy := true; busy; {
 		b.store.Advance(now)
 		next = min(b.watchRoster(now), b.catchUp(now), b.weighTestimony(now))
@@ -135,6 +139,7 @@ func (b *Box) Advance(now time.Duration) (next time.Duration) {
 		busy = b.kept.release(now, b.store.Kept()) || busy
 		busy = b.durable.release(now, b.store.Durable()) || busy
 		if next = min(next, b.runLobby(now)); b.phase == open {
+			b.applyTold(now)
 			next = min(next, b.showOutcomes(now), b.runOutbox(now), b.runInbox(now))
 			b.pruneOutcomes()
 			b.pruneTags()

@@ -23,6 +23,8 @@ type cursor struct {
 	floor     bootID // earlier boots were read to the end, and their marks were dropped
 	era       era    // in which the floor was set
 	testimony testimony
+	account   account     // of the inbox
+	told      toldResults // of the outcomes
 }
 
 // A mark is the entries of one boot that a cursor has passed. They are one span, unless it has stepped over some.
@@ -54,6 +56,13 @@ func (c *cursor) find(boot bootID) (int, bool) {
 	return slices.BinarySearchFunc(c.marks, boot, func(m mark, boot bootID) int { return cmp.Compare(m.boot, boot) })
 }
 
+func (c *cursor) passed(boot bootID) []span {
+	if i, marked := c.find(boot); marked {
+		return c.marks[i].passed
+	}
+	return nil
+}
+
 func (c *cursor) mark(m mark) {
 	if i, ok := c.find(m.boot); ok {
 		c.marks[i] = m
@@ -74,7 +83,12 @@ func (b *Box) formatCursor(prefix string, c cursor) string {
 	if c.floor != 0 {
 		body = c.era.append(c.floor.append(body))
 	}
-	body = b.testify(prefix == inboxKeys).append(body)
+	if body = b.testify(prefix == inboxKeys).append(body); prefix == inboxKeys {
+		c.account.skipped = b.freedAhead(&c)
+		body = c.account.append(body)
+	} else {
+		body = c.told.append(body)
+	}
 	for _, m := range c.marks {
 		body = m.append(body)
 	}
@@ -88,6 +102,9 @@ func (b *Box) parseCursor(prefix, text string, reading bool) (c cursor, err erro
 			c.testimony.sure = c.testimony.sure && reading
 			if b.hearTestimony(c.testimony); prefix == inboxKeys {
 				b.hearReader(c)
+				b.hearAccount(&c.account, reading)
+			} else {
+				b.hearTold(&c)
 			}
 		}
 	}
@@ -109,7 +126,11 @@ func (b *Box) readCursor(prefix, text string) (c cursor, err error) {
 	if r.Bool() {
 		c.floor, c.era = readBoot(r), readEra(r)
 	}
-	c.testimony = readTestimony(r)
+	if c.testimony = readTestimony(r); prefix == inboxKeys {
+		c.account = readAccount(r)
+	} else {
+		c.told = readToldResults(r)
+	}
 	for r.Len() > 0 {
 		c.mark(readMark(r))
 	}
@@ -135,13 +156,16 @@ type series struct {
 }
 
 // A visitor is given an entry that a cursor passes, and reports whether it counts toward the limit.
-type visitor func(at position, value []byte) (listed bool)
+type visitor func(c *cursor, at position, value []byte) (listed bool)
 
 // list visits at most limit entries after a cursor, and returns the cursor to go on from.
 func (b *Box) list(s series, after string, limit int, visit visitor) (string, error) {
 	c, err := b.parseCursor(s.prefix, after, true)
 	if err != nil {
 		return "", err
+	}
+	if s.prefix == inboxKeys {
+		b.openAccount(&c)
 	}
 	for boot, ok := b.nextBoot(s.prefix, c.floor); ok && limit > 0; boot, ok = b.nextBoot(s.prefix, boot+1) {
 		if s.prefix == inboxKeys && b.outran(&c, boot) {
@@ -157,10 +181,7 @@ func (b *Box) list(s series, after string, limit int, visit visitor) (string, er
 
 // listBoot moves a cursor on through one boot's entries, and returns what is left of the limit.
 func (b *Box) listBoot(s series, c *cursor, boot bootID, limit int, visit visitor) int {
-	passed, shown := s.freed[boot], uint64(maxNumber)
-	if i, marked := c.find(boot); marked {
-		passed = unite(passed, c.marks[i].passed)
-	}
+	passed, shown := unite(s.freed[boot], c.passed(boot)), uint64(maxNumber)
 	if boot == b.self.boot {
 		shown = s.shown
 	} else if boot == b.self.boot.twin() {
@@ -185,7 +206,7 @@ func (b *Box) listBoot(s series, c *cursor, boot bootID, limit int, visit visito
 				return limit
 			}
 			passed = further
-			if c.mark(mark{boot, passed}); visit(at, value) {
+			if c.mark(mark{boot, passed}); visit(c, at, value) {
 				limit--
 			}
 		}

@@ -1,6 +1,7 @@
 package mail
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -37,11 +38,16 @@ func (b *Box) shows(at position, e entry) bool {
 func (b *Box) overruled(at position, e entry) bool {
 	src := b.source(e.from)
 	in := src.find(e.id.boot)
-	return in != nil && slices.ContainsFunc(in.runs, func(r run) bool {
+	if in == nil {
+		return false
+	}
+	own := run{boot: max(at.boot, at.boot.twin())}
+	own.again = slices.ContainsFunc(in.runs, func(r run) bool { return r.again && r.boot == at.boot && r.has(e.number) })
+	return slices.ContainsFunc(in.runs, func(r run) bool {
 		if r.refusal() {
 			return r.has(e.number) && in.verdict(e.number) == refused
 		}
-		return r.has(e.number) && r.boot > max(at.boot, at.boot.twin())
+		return r.has(e.number) && cmp.Or(cmp.Compare(r.rank(), own.rank()), cmp.Compare(r.boot, own.boot)) > 0
 	})
 }
 

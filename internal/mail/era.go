@@ -33,6 +33,9 @@ func (e era) plain() bool { return e != 0 && !e.hidden() }
 // next is the era of that kind that follows.
 func (e era) next(kind era) era { return e - e%eraStep + eraStep + kind }
 
+// last includes every era that its boot can begin.
+func (e era) last() era { return e | (eraFamily - 1) }
+
 // includes reports whether the other era is this one, or an earlier one of its boot. Whoever owns this owns those.
 func (e era) includes(other era) bool {
 	return other != 0 && e/eraFamily == other/eraFamily && e >= other

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/post"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // session runs a short exchange with a restart, and returns its datagrams and the disk of a node in mid-flight.
@@ -65,10 +66,20 @@ func FuzzStoredValues(f *testing.F) {
 		roundTrip(t, b, decodeEvent, event.encode)
 		roundTrip(t, b, decodeResult, result.encode)
 		roundTrip(t, b, decodeEntry, entry.encode)
+		roundTrip(t, b, whole(readAccount), func(a account) []byte { return a.append(nil) })
+		roundTrip(t, b, whole(readToldResults), func(list toldResults) []byte { return list.append(nil) })
 		if l, body, err := decodeLetter(position{}, b); err == nil && l.size != len(body) {
 			t.Error("a letter's size is wrong")
 		}
 	})
+}
+
+// whole makes a decoder of what reads a part of a cursor. FuzzCursorsAndIDs seldom gets past a cursor's MAC.
+func whole[T any](read func(*wire.Reader) T) func([]byte) (T, error) {
+	return func(b []byte) (T, error) {
+		r := wire.NewReader(b)
+		return read(r), r.Close()
+	}
 }
 
 func FuzzPackets(f *testing.F) {

@@ -112,9 +112,9 @@ func (b *Box) Inbox(after string, limit int) (list []Message, next string, err e
 		}
 		limit = 0
 	}
-	next, err = b.list(series, after, limit, func(at position, value []byte) bool {
+	next, err = b.list(series, after, limit, func(c *cursor, at position, value []byte) bool {
 		e, err := decodeEntry(value)
-		if err != nil || !b.shows(at, e) {
+		if err != nil || !b.shows(at, e) || !b.noteRead(c, at, e) {
 			return false
 		}
 		list = append(list, Message{messageID(e.from, e.id, e.tag), e.from, e.body, e.hops})

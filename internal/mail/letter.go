@@ -45,6 +45,9 @@ type letter struct {
 
 func (l *letter) pursued() bool { return !l.abandoned && !l.decided }
 
+// covered reports whether the letter is among those from that number on. 0 stands for none.
+func (l *letter) covered(from uint64) bool { return from != 0 && from <= l.number }
+
 func (l *letter) serial() uint64 {
 	if l.tag.keyed() {
 		return 0
@@ -88,6 +91,7 @@ type note struct {
 	number   uint64 // in its stream
 	era      era
 	renames  uint64 // how often the era has changed
+	again    bool   // it was renamed on the word of the destination's clients, so a lost boot may have taken it
 	parked   bool
 	dropped  bool     // it was given up before it ever left
 	failedAt position // the event that made it unconfirmed
@@ -95,21 +99,23 @@ type note struct {
 
 func (n note) encode() []byte {
 	b := binary.AppendUvarint(n.era.append(binary.AppendUvarint(n.tag.append(wire.AppendBytes(nil, n.to)), n.number)), n.renames)
-	return n.failedAt.append(wire.AppendBool(wire.AppendBool(b, n.parked), n.dropped))
+	return n.failedAt.append(appendFlags(b, n.again, n.parked, n.dropped))
 }
 
 func (n note) event(id position, f fate) event { return event{id, n.to, n.tag, f} }
 
 // takeEra adopts the era of another disk's note, if that is the later one.
 func (n *note) takeEra(other note) {
-	if n.era == 0 || other.renames > n.renames {
+	if n.again = n.again || other.again; n.era == 0 || other.renames > n.renames {
 		n.era, n.renames = other.era, other.renames
 	}
 }
 
 func decodeNote(b []byte) (note, error) {
 	r := wire.NewReader(b)
-	n := note{identity.ReadName(r), readTag(r), readNumber(r), readEra(r), readNumber(r), r.Bool(), r.Bool(), readPosition(r)}
+	n := note{to: identity.ReadName(r), tag: readTag(r), number: readNumber(r), era: readEra(r), renames: readNumber(r)}
+	readFlags(r, &n.again, &n.parked, &n.dropped)
+	n.failedAt = readPosition(r)
 	if err := r.Close(); err != nil {
 		return note{}, err
 	}

@@ -29,34 +29,38 @@ const (
 
 // Quotas. A message counts as its body and messageOverhead.
 const (
-	messageOverhead = 128
-	maxInboxBytes   = 128 << 20
-	maxOutboxBytes  = 64 << 20
-	maxPeerBytes    = 48 << 20 // of the outbox, for one destination
-	maxPeerLetters  = 100_000
-	maxLetters      = 200_000
-	maxEvents       = 100_000 // outcomes remembered, with their idempotency keys
-	maxShownTags    = 100_000
-	maxChecked      = 26   // letters in one check
-	maxKeptResults  = 2048 // of those, the newest are at the keepers too
-	maxAckedBoots   = 64
-	maxEras         = 64
-	maxBlindBoots   = 16
-	maxCursorMarks  = 32
-	maxTestimonies  = 64
-	maxStreams      = 8 // remembered for one sender
-	maxRuns         = 8 // remembered for one stream
-	maxRefusals     = 3 // likewise
-	maxRefusalEras  = 8
-	maxCursorSpans  = 32 // for one boot
-	maxAckedSpans   = 1024
-	maxReadBlind    = 4096
-	maxIdlePeers    = 4096
-	maxHints        = 1024
-	maxLobby        = 32   // offers put by while catching up
-	maxEarly        = 256  // datagrams put by while catching up
-	maxReplies      = 4096 // receipts that wait for a sync
-	maxNumber       = 1 << 40
+	messageOverhead   = 128
+	maxInboxBytes     = 128 << 20
+	maxOutboxBytes    = 64 << 20
+	maxPeerBytes      = 48 << 20 // of the outbox, for one destination
+	maxPeerLetters    = 100_000
+	maxLetters        = 200_000
+	maxEvents         = 100_000 // outcomes remembered, with their idempotency keys
+	maxShownTags      = 100_000
+	maxChecked        = 26   // letters in one check
+	maxKeptResults    = 2048 // of those, the newest are at the keepers too
+	maxAckedBoots     = 64
+	maxEras           = 64
+	maxBlindBoots     = 16
+	maxCursorMarks    = 32
+	maxTestimonies    = 64
+	maxAccountStreams = 64   // in one cursor
+	maxAccountEras    = 3    // likewise
+	maxWordStreams    = 4096 // from all cursors
+	maxToldResults    = 128  // in one cursor
+	maxStreams        = 8    // remembered for one sender
+	maxRuns           = 8    // remembered for one stream
+	maxRefusals       = 4    // likewise
+	maxRefusalEras    = 8
+	maxCursorSpans    = 32 // for one boot
+	maxAckedSpans     = 1024
+	maxReadBlind      = 4096
+	maxIdlePeers      = 4096
+	maxHints          = 1024
+	maxLobby          = 32   // offers put by while catching up
+	maxEarly          = 256  // datagrams put by while catching up
+	maxReplies        = 4096 // receipts that wait for a sync
+	maxNumber         = 1 << 40
 )
 
 // Work stops when this many bytes wait for the disk and the keepers. Receiving goes on longer than sending, and

@@ -91,7 +91,9 @@ func (b *Box) mergeNote(key string, value []byte) {
 		b.store.Put(key, merged.encode())
 	}
 	if l := b.letters[id]; l != nil && !l.decided {
-		l.takeEra(merged)
+		if l.takeEra(merged); l.stream != nil {
+			l.stream.noteAgain(l)
+		}
 		l.abandoned = l.abandoned || merged.dropped || merged.failedAt.n != 0
 	}
 }

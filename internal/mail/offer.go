@@ -100,6 +100,7 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 		} else {
 			b.status.Accepted++
 			l.ready = true
+			b.expectTold(l)
 			b.deadlines.set(l, min(now+linger, l.due))
 			b.dispatch(p)
 		}

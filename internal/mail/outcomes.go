@@ -200,6 +200,9 @@ func (b *Box) Sent(id string) (Outcome, error) {
 		at = indexed
 	}
 	if l := b.letters[at]; l != nil && l.tag == t {
+		if f, known := b.toldFate(l); known {
+			return b.outcome(l.event(at, f)), nil
+		}
 		if l.failedAt.n != 0 && (b.store.Failing() || l.recovered) {
 			return b.outcome(l.event(at, unconfirmed)), nil // true, though not yet safe, and a lost disk may have said it
 		}
@@ -217,9 +220,9 @@ func (b *Box) Sent(id string) (Outcome, error) {
 // Outcomes returns at most limit changes of state after the cursor ("" for the start), and the cursor to go on from.
 func (b *Box) Outcomes(after string, limit int) (list []Outcome, next string, err error) {
 	series := series{prefix: eventKeys, shown: b.shownEvent, dense: b.store.Failing()} // rebuilt events may wait for the disk
-	next, err = b.list(series, after, limit, func(_ position, value []byte) bool {
+	next, err = b.list(series, after, limit, func(c *cursor, _ position, value []byte) bool {
 		e, err := decodeEvent(value)
-		if err != nil || b.outshone(e.id, e.tag) {
+		if err != nil || b.outshone(e.id, e.tag) || !c.told.tell(e) {
 			return false
 		}
 		list = append(list, b.outcome(e))

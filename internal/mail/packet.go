@@ -36,6 +36,7 @@ type request struct {
 	senderEra era
 	stamp     stamp
 	settled   uint64 // the sender will not ask about lower numbers again
+	again     uint64 // from this number on, what a lost boot took was never read, and yields to this boot's verdict; or 0
 
 	piece *piece
 	voids []span // of a probe: numbers that the sender has given up
@@ -49,6 +50,9 @@ func (q *request) names() span {
 	}
 	return q.named
 }
+
+// retries reports whether that letter's verdict overrules a lost boot's.
+func (q *request) retries(number uint64) bool { return q.again != 0 && q.again <= number }
 
 // A piece is part of a message.
 type piece struct {
@@ -88,12 +92,14 @@ func readFlags(r *wire.Reader, flags ...*bool) {
 
 func (q *request) encode() []byte {
 	b := append(make([]byte, 0, 64), kindProbe)
-	b = q.stream.append(appendFlags(b, q.live, q.waiting, q.replaces != 0, q.aside))
+	b = q.stream.append(appendFlags(b, q.live, q.waiting, q.replaces != 0, q.aside, q.again != 0))
 	if q.replaces != 0 {
 		b = q.replaces.append(b)
 	}
 	b = binary.BigEndian.AppendUint16(q.senderEra.append(q.era.append(b)), uint16(q.stamp))
-	b = binary.AppendUvarint(b, q.settled)
+	if b = binary.AppendUvarint(b, q.settled); q.again != 0 {
+		b = binary.AppendUvarint(b, q.again)
+	}
 	p := q.piece
 	if p == nil {
 		return binary.AppendUvarint(binary.AppendUvarint(appendSpans(b, q.voids), q.named.from), q.named.to)
@@ -108,13 +114,16 @@ func (q *request) encode() []byte {
 func decodeRequest(b []byte) (q request, err error) {
 	r := wire.NewReader(b)
 	kind := r.Byte()
-	var replaces bool
-	readFlags(r, &q.live, &q.waiting, &replaces, &q.aside)
+	var replaces, again bool
+	readFlags(r, &q.live, &q.waiting, &replaces, &q.aside, &again)
 	q.stream = readBoot(r)
 	if replaces {
 		q.replaces = readBoot(r)
 	}
 	q.era, q.senderEra, q.stamp, q.settled = readEra(r), readEra(r), stamp(r.Uint16()), readNumber(r)
+	if again {
+		q.again = readNumber(r)
+	}
 	switch kind {
 	case kindProbe:
 		q.voids, q.named = readSpans(r, easyGaps), span{readNumber(r), readNumber(r)}
@@ -145,6 +154,9 @@ type receipt struct {
 	fetching  bool   // and a copy is coming in from one of them
 	era       era
 	uptime    time.Duration // of the destination, if asked is not owned
+	unread    uint64        // then its clients have read no letter from this number on, or 0 if they have not said
+	lookback  time.Duration // unless the letter had left this long before the boot
+	again     uint64        // as the request said, if asked is owned
 	full      bool
 	congested bool
 	stamp     stamp
@@ -164,7 +176,11 @@ func (c *receipt) encode() []byte {
 	if renamed {
 		b = c.era.append(b)
 	}
-	b = binary.AppendUvarint(b, uint64(c.uptime/time.Millisecond))
+	if c.owned {
+		b = binary.AppendUvarint(b, c.again)
+	} else {
+		b = appendMillis(binary.AppendUvarint(appendMillis(b, c.uptime.Truncate(time.Millisecond)), c.unread), c.lookback)
+	}
 	b = c.progress.append(binary.BigEndian.AppendUint16(b, uint16(c.stamp)))
 	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, c.held), c.partial), uint64(c.have))
 }
@@ -184,7 +200,12 @@ func decodeReceipt(b []byte) (c receipt, err error) {
 	if renamed {
 		c.era = readEra(r)
 	}
-	c.uptime, c.stamp = readMillis(r), stamp(r.Uint16())
+	if c.owned {
+		c.again = readNumber(r)
+	} else {
+		c.uptime, c.unread, c.lookback = readMillis(r), readNumber(r), readMillis(r)
+	}
+	c.stamp = stamp(r.Uint16())
 	c.progress, c.held, c.partial, c.have = readProgress(r, maxGaps), readNumber(r), readNumber(r), r.Int(maxPieces)
 	if c.era == 0 || c.fenced && (!c.owned || c.era == c.asked) {
 		r.Fail()

@@ -26,17 +26,19 @@ type partial struct {
 	pieces [][]byte
 	have   int // from the first, with none missing
 	hops   int
-	era    era // that its last piece named
+	era    era  // that its last piece named
+	again  bool // likewise
 }
 
 // A reply is a receipt that is owed. Requests that come together share one.
 type reply struct {
 	replyKey
-	live      bool
-	stamp     stamp
-	congested bool
-	noRoom    bool
-	receipt   *receipt // once it is ripe
+	live           bool
+	settled, again uint64
+	stamp          stamp
+	congested      bool
+	noRoom         bool
+	receipt        *receipt // once it is ripe
 }
 
 type replyKey struct {
@@ -50,11 +52,14 @@ func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 	if b.store.Failing() || b.unsent+len(b.replies) >= maxReplies {
 		return // no receipt could be sent; the sender will ask again
 	}
-	r := reply{replyKey: replyKey{to: d.From, stream: q.stream, asked: q.era}, live: q.live, stamp: q.stamp, congested: d.Congested}
+	r := reply{replyKey: replyKey{to: d.From, stream: q.stream, asked: q.era}, live: q.live, settled: q.settled, again: q.again, stamp: q.stamp, congested: d.Congested}
 	answer := true
 	b.expectRename(now, d.Hops, q.era)
 	if src := b.source(d.From); b.ownsFor(d.From, q.era) {
 		if in := src.admit(q, b.self.boot); in != nil {
+			if b.outdatedWord(d.From, q, in) {
+				return
+			}
 			in.prune(q.settled)
 			b.hearSender(now, d.From, q, &src)
 			for _, void := range q.voids {
@@ -67,7 +72,6 @@ func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 				}
 			}
 			answer = b.drain(now, d.From, &src) || answer
-			b.noteRefusals(in, q)
 			b.putSource(d.From, &src)
 		}
 	}
@@ -113,7 +117,7 @@ func (b *Box) hold(now time.Duration, d post.Datagram, q *request, next uint64) 
 		return false, false
 	}
 	had := m.have
-	m.era = q.era
+	m.era, m.again = q.era, q.retries(pc.number)
 	m.pieces[pc.index], m.data, m.after, m.hops = pc.data, nil, min(m.after, pc.after), max(m.hops, d.Hops)
 	for m.have < len(m.pieces) && m.pieces[m.have] != nil {
 		m.have++
@@ -151,7 +155,7 @@ func (b *Box) drain(now time.Duration, from identity.Name, src *source) (took bo
 			e.body = e.body[copy(e.tag[:], e.body):]
 		}
 		if twin, held := b.findTwin(from, e.tag, e.place()); !held && in.take(m.number) {
-			in.noteTaken(b.self.boot, m.number, b.eraFor(from))
+			in.noteTaken(b.self.boot, m.number, b.eraFor(from), m.again)
 			if took = true; !twin {
 				b.deliver(now, e)
 			}
@@ -203,7 +207,7 @@ func (b *Box) queueReplies(now time.Duration) bool {
 			b.sendReceipt(now, r.to, r.receipt)
 			continue
 		}
-		c := b.receipt(r)
+		c := b.receipt(now, r)
 		b.sendLanding(now, r.to, c)
 		b.unsent++
 		b.awaitFor(now, r.to, func(now time.Duration, _ error) {
@@ -239,15 +243,19 @@ func (b *Box) resume(now time.Duration, r reply) {
 	}
 }
 
-func (b *Box) receipt(r reply) *receipt {
+// receipt says where a stream stands, and writes down what it promises.
+func (b *Box) receipt(now time.Duration, r reply) *receipt {
 	src := b.source(r.to)
 	c := &receipt{
-		stream: r.stream, current: src.current, asked: r.asked, owned: b.ownsFor(r.to, r.asked), era: b.eraFor(r.to), stamp: r.stamp,
+		stream: r.stream, current: src.current, asked: r.asked, owned: b.ownsFor(r.to, r.asked), era: b.eraFor(r.to), stamp: r.stamp, again: r.again,
 		full: r.noRoom || b.inboxFull(), congested: r.congested || b.store.Backlog() >= offerBacklog,
 	}
 	c.searching = !c.owned && !b.history.Final
 	c.fetching = c.searching && b.history.Flowing
 	c.fenced = c.owned && c.era != c.asked && !b.takes(r.to, r.asked)
+	if !c.owned {
+		b.passOnWord(now, r.to, c)
+	}
 	in := src.find(r.stream)
 	if in == nil {
 		if !r.live && r.stream <= src.forgot {
@@ -255,7 +263,9 @@ func (b *Box) receipt(r reply) *receipt {
 		}
 		return c
 	}
-	c.progress = in.brief()
+	if c.progress = in.brief(); c.owned && b.noteRefusals(in, r) {
+		b.putSource(r.to, &src)
+	}
 	if a := b.arrivals[r.to]; a != nil && a.stream == r.stream {
 		for _, m := range a.messages {
 			if m.after < in.next && b.takes(r.to, m.era) {

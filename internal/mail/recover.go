@@ -169,6 +169,7 @@ func (b *Box) adopt(now time.Duration, l *letter) {
 		l.due = min(l.due, now)
 	}
 	b.shareDeadline(now, l)
+	b.expectTold(l)
 	b.dispatch(b.enqueue(now, l))
 }
 

@@ -17,24 +17,36 @@ type run struct {
 	// The one era that the numbers were taken under. For a refusal, the eras that were owned when it was made: what
 	// another record took under one of those was never shown.
 	eras eras
+	// The clients had given their word that they had not read these numbers, so this overrules any run that is not marked.
+	again bool
 	span
 }
 
 func (r run) refusal() bool { return r.boot == 0 }
 
-func (r run) like(other run) bool { return r.boot == other.boot && slices.Equal(r.eras, other.eras) }
+// rank orders takings of one number before their boots' ids do, which a blind boot cannot choose well.
+func (r run) rank() int {
+	if r.again {
+		return 1
+	}
+	return 0
+}
+
+func (r run) like(other run) bool {
+	return r.boot == other.boot && r.again == other.again && slices.Equal(r.eras, other.eras)
+}
 
 func appendRuns(b []byte, runs []run) []byte {
 	b = binary.AppendUvarint(b, uint64(len(runs)))
 	for _, r := range runs {
-		b = binary.AppendUvarint(binary.AppendUvarint(appendList(r.boot.append(b), r.eras), r.from), r.to)
+		b = binary.AppendUvarint(binary.AppendUvarint(wire.AppendBool(appendList(r.boot.append(b), r.eras), r.again), r.from), r.to)
 	}
 	return b
 }
 
 func readRuns(r *wire.Reader) (runs []run) {
 	for range r.Int(maxRuns + maxRefusals) {
-		next := run{readBoot(r), readList[era](r, maxRefusalEras), span{readNumber(r), readNumber(r)}}
+		next := run{readBoot(r), readList[era](r, maxRefusalEras), r.Bool(), span{readNumber(r), readNumber(r)}}
 		if runs = append(runs, next); len(next.eras) == 0 {
 			r.Fail()
 			return nil
@@ -44,8 +56,8 @@ func readRuns(r *wire.Reader) (runs []run) {
 }
 
 // noteTaken records that a boot has taken that number.
-func (in *inflow) noteTaken(boot bootID, n uint64, under era) {
-	taken := run{boot, []era{under}, only(n)}
+func (in *inflow) noteTaken(boot bootID, n uint64, under era, again bool) {
+	taken := run{boot, []era{under}, again, only(n)}
 	for _, r := range in.runs {
 		skipped := func(g span) bool { return g.from <= r.to && n <= g.to }
 		if r.like(taken) && r.to < n && slices.ContainsFunc(in.gaps, skipped) {
@@ -55,25 +67,33 @@ func (in *inflow) noteTaken(boot bootID, n uint64, under era) {
 	in.addRuns(taken)
 }
 
-// noteRefusals makes a run of the gaps that the answer to a request will show, and that its sender may take for a promise.
-func (b *Box) noteRefusals(in *inflow, q *request) {
+// noteRefusals makes runs of the gaps that a receipt will show, and that its sender may take for a promise.
+// It reports whether any are new.
+func (b *Box) noteRefusals(in *inflow, r reply) bool {
+	fresh := b.noteRefusalsFrom(in, r.settled, r.asked, false)
+	return r.again != 0 && b.noteRefusalsFrom(in, max(r.settled, r.again), r.asked, true) || fresh
+}
+
+func (b *Box) noteRefusalsFrom(in *inflow, from uint64, asked era, again bool) bool {
 	var noted, fresh []span
 	for _, r := range in.runs {
-		if r.refusal() && r.eras.has(q.era) {
+		if r.refusal() && r.eras.has(asked) && r.again == again {
 			noted = unite(noted, []span{r.span})
 		}
 	}
 	for _, g := range in.gaps {
-		fresh = append(fresh, span{max(g.from, q.settled), g.to}.without(noted)...)
+		fresh = append(fresh, span{max(g.from, from), g.to}.without(noted)...)
 	}
 	if len(fresh) > 0 {
-		owned := joinEras(maxRefusalEras, joinEras(maxRefusalEras-1, b.self.owned), eras{q.era})
-		in.addRuns(run{0, owned, span{fresh[0].from, fresh[len(fresh)-1].to}})
+		owned := joinEras(maxRefusalEras, joinEras(maxRefusalEras-1, b.self.owned), eras{asked})
+		in.addRuns(run{0, owned, again, span{fresh[0].from, fresh[len(fresh)-1].to}})
 	}
+	return len(fresh) > 0
 }
 
 // firmGaps returns the numbers that stay refused although one of two records took them: all that took one did so
-// under an era that a refusal owned. A record that was rebuilt from the inbox has no runs, and names no era.
+// under an era that a refusal owned, or before the clients' word on which it rests.
+// A record that was rebuilt from the inbox has no runs, and names no era.
 func firmGaps(a, b *inflow) []span {
 	runs := slices.Concat(a.runs, b.runs)
 	edges := appendEdges(nil, slices.Concat(a.gaps, b.gaps)...)
@@ -82,19 +102,20 @@ func firmGaps(a, b *inflow) []span {
 	}
 	return pick(edges, func(n uint64) bool {
 		var owned eras
+		again := false
 		for _, in := range [...]*inflow{a, b} {
 			for _, r := range in.runs {
 				if r.refusal() && r.has(n) && in.verdict(n) == refused {
-					owned = append(owned, r.eras...)
+					owned, again = append(owned, r.eras...), again || r.again
 				}
 			}
 		}
-		firm := owned.has(allEras)
+		firm := owned.has(allEras) || again
 		for _, r := range runs {
 			if r.refusal() || !r.has(n) {
 				continue
 			}
-			if firm = owned.has(r.eras[0]); !firm {
+			if firm = owned.has(r.eras[0]) || again && !r.again; !firm {
 				return false
 			}
 		}
@@ -112,7 +133,7 @@ func (in *inflow) absorb(other *inflow) {
 func (in *inflow) addRuns(runs ...run) {
 	all := slices.Concat(in.runs, runs)
 	slices.SortFunc(all, func(a, b run) int {
-		return cmp.Or(cmp.Compare(a.boot, b.boot), slices.Compare(a.eras, b.eras), cmp.Compare(a.from, b.from))
+		return cmp.Or(cmp.Compare(a.boot, b.boot), cmp.Compare(a.rank(), b.rank()), slices.Compare(a.eras, b.eras), cmp.Compare(a.from, b.from))
 	})
 	var refusals, takings []run
 	for _, r := range all {

@@ -16,7 +16,7 @@ func (b *Box) takeAtOnce(now time.Duration, l *letter, body []byte) {
 	if in == nil || !in.take(l.number) {
 		return
 	}
-	in.noteTaken(b.self.boot, l.number, b.plain)
+	in.noteTaken(b.self.boot, l.number, b.plain, false)
 	b.putSource(b.name, &src)
 	if l.era, l.mayHaveLeft = b.plain, true; !twin {
 		b.deliver(now, e)

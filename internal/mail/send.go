@@ -161,7 +161,7 @@ func (b *Box) request(now time.Duration, l *letter) request {
 	s := l.stream
 	return request{
 		stream: s.boot, live: s.boot == b.self.boot, replaces: s.replaces, era: l.era, senderEra: b.published,
-		stamp: stampAt(now), settled: s.letters[0].number,
+		stamp: stampAt(now), settled: s.letters[0].number, again: s.again,
 	}
 }
 

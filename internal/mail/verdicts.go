@@ -109,6 +109,10 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 				continue
 			}
 			again = true
+		case v == refused && l.again && !l.covered(c.again): // the promise would not yet hold against an entry that comes back
+			if l.abandoned = true; asking {
+				continue
+			}
 		case v == refused && (l.era == c.era || l.era == c.asked || !l.recovered && !l.mayHaveLeft):
 			if !b.expire(now, l) {
 				continue
@@ -135,7 +139,8 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 }
 
 // rename handles a letter whose era the destination does not own. If no copy left before the destination's present
-// boot began, none can be in the history that it lost, and the letter takes the new era. If not, nobody can tell.
+// boot began, none can be in the history that it lost, and the letter takes the new era. So does one that the clients
+// there have not read. Of any other, nobody can tell.
 // It then waits for the missing friends for as long as it blocks no other mail. It reports whether the letter moved on.
 func (b *Box) rename(now time.Duration, l *letter, c *receipt, lastBlocked func() uint64) bool {
 	b.chooseEra(l)
@@ -146,6 +151,8 @@ func (b *Box) rename(now time.Duration, l *letter, c *receipt, lastBlocked func(
 	}
 	switch {
 	case l.renamable(now, c):
+		l.again = l.again || !l.leftWithin(now, c.uptime)
+		l.stream.noteAgain(l)
 		b.moveEra(now, l, c.era)
 	case !l.abandoned && c.stamp.age(now) > slowProbe: // the destination may have found its history since
 		return false
@@ -164,10 +171,14 @@ func (b *Box) rename(now time.Duration, l *letter, c *receipt, lastBlocked func(
 	return true
 }
 
-// renamable reports whether no copy left before the destination's present boot. The margin covers clocks that run at
-// different rates.
+// renamable reports whether the letter cannot have been read in the history that the destination lacks.
 func (l *letter) renamable(now time.Duration, c *receipt) bool {
-	return c.era != c.asked && (!l.mayHaveLeft || l.leftAt != wire.Never && now-l.leftAt < c.uptime-c.uptime/50)
+	return c.era != c.asked && (l.leftWithin(now, c.uptime) || l.unread(now, c))
+}
+
+// leftWithin reports whether no copy left longer ago than that, by the destination's clock, which may run at another rate.
+func (l *letter) leftWithin(now, span time.Duration) bool {
+	return !l.mayHaveLeft || l.leftAt != wire.Never && now-l.leftAt < span-span/50
 }
 
 // lastBlocked is the number of the stream's last letter that could arrive although a receipt calls some history missing.

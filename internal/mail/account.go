@@ -1,0 +1,229 @@
+package mail
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// An account is the part of an inbox cursor that says how far its client has read in each sender's stream.
+//
+// A node that has lost history cannot tell what it took. But a letter that no client has read can be taken again, or
+// refused, and nobody sees a double. So the node passes the clients' word on to senders, who then rename such letters.
+//
+// Times are whole seconds of one boot's uptime. The time between boots counts as none, so nothing seems older than it is.
+type account struct {
+	boot    bootID
+	at      int64        // when it was last brought up to date
+	since   int64        // what was taken after this second, and has been read, is listed
+	covered eras         // and so is all that was taken under these; none once it has left something out
+	skipped uint64       // entries that were freed before the cursor came to them
+	streams []streamRead // the least recent first
+}
+
+type streamRead struct {
+	key  streamKey
+	span // the last numbers that were read in a row; none above them was
+	at   int64
+}
+
+// A streamKey is a keyed hash, so that no sender can make its stream pass for another's.
+type streamKey [6]byte
+
+func (b *Box) keyOfStream(from identity.Name, stream bootID) streamKey {
+	sum := sha256.Sum256(append(stream.append(append(make([]byte, 0, 128), b.cursorKey[:]...)), from...))
+	return streamKey(sum[:])
+}
+
+func (a *account) append(b []byte) []byte {
+	b = appendList(a.boot.append(b), a.covered)
+	for _, v := range [...]uint64{uint64(a.at), uint64(a.at - a.since), a.skipped, uint64(len(a.streams))} {
+		b = binary.AppendUvarint(b, v)
+	}
+	for _, s := range a.streams {
+		b = binary.AppendUvarint(append(b, s.key[:]...), s.from)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, s.to), uint64(a.at-s.at))
+	}
+	return b
+}
+
+func readAccount(r *wire.Reader) (a account) {
+	a.boot, a.covered, a.at = readBoot(r), readList[era](r, maxAccountEras), int64(readNumber(r))
+	a.since, a.skipped = a.at-int64(readNumber(r)), r.Uvarint()
+	a.streams = make([]streamRead, r.Int(maxAccountStreams))
+	for i := range a.streams {
+		s := &a.streams[i]
+		copy(s.key[:], r.Take(len(s.key)))
+		s.span, s.at = span{readNumber(r), readNumber(r)}, a.at-int64(readNumber(r))
+	}
+	return a
+}
+
+// add notes a letter that is being read. The stream that was read longest ago makes room.
+func (a *account) add(second int64, key streamKey, number uint64) {
+	read := streamRead{key, only(number), second}
+	if i := slices.IndexFunc(a.streams, func(s streamRead) bool { return s.key == key }); i >= 0 {
+		if before := a.streams[i].span; number <= before.to {
+			read.span = span{before.from, max(before.to, read.to)}
+		}
+		a.streams = slices.Delete(a.streams, i, i+1)
+	} else if len(a.streams) == maxAccountStreams {
+		a.leaveOut(a.streams[0].at)
+		a.streams = a.streams[1:]
+	}
+	a.streams, a.at = append(a.streams, read), second
+}
+
+// has reports whether the client has surely read that letter.
+func (a *account) has(key streamKey, number uint64) bool {
+	return slices.ContainsFunc(a.streams, func(s streamRead) bool { return s.key == key && s.has(number) })
+}
+
+// leaveOut owns up to reads, of mail that was taken up to that second, which the account does not list.
+func (a *account) leaveOut(second int64) {
+	a.since, a.at, a.covered = max(a.since, second), max(a.at, second), nil
+}
+
+// second is the uptime at the last Advance, by which all that can be read had been taken.
+func (b *Box) second() int64 { return int64((b.advancedAt - b.bootedAt) / time.Second) }
+
+// openAccount brings a cursor's account to this boot and this moment, before the cursor moves on.
+func (b *Box) openAccount(c *cursor) {
+	a, second := &c.account, b.second()
+	if a.boot == 0 {
+		a.since, a.at, a.covered = second, second, eras{b.first.last()}
+	} else if a.boot != b.self.boot {
+		for i := range a.streams {
+			a.streams[i].at -= a.at
+		}
+		a.since, a.at = a.since-a.at, 0
+	}
+	a.boot = b.self.boot
+	if b.freedAhead(c) > a.skipped { // another client has read them
+		a.leaveOut(second)
+	}
+	if len(a.covered) > 0 {
+		a.covered = b.coverEras(a.covered)
+	}
+	if second-a.at > a.at-a.since { // seldom, so that an idle client has no new cursor to save
+		a.at = second
+	}
+}
+
+// coverEras adds the eras that this boot owns or may yet begin. It keeps the latest few, and allEras.
+func (b *Box) coverEras(covered eras) eras {
+	first := eras{b.first.last()}
+	if covered.has(allEras) || b.owns(allEras) {
+		first = eras{allEras}
+	}
+	return joinEras(maxAccountEras, first, b.self.owned, eras{b.first.last()}, covered)
+}
+
+// freedAhead counts the acknowledged entries that a cursor has not passed.
+func (b *Box) freedAhead(c *cursor) (count uint64) {
+	for boot, freed := range b.acked {
+		if boot < c.floor {
+			continue
+		}
+		for _, s := range freed {
+			for _, ahead := range s.without(c.passed(boot)) {
+				count += ahead.to - ahead.from
+			}
+		}
+	}
+	return count
+}
+
+// A word is what the accounts of earlier boots say together.
+type word struct {
+	given   bool // by a cursor that is read on from, since one that acknowledges may lag
+	crowded bool // there was too much to note
+	scopes  []scope
+	next    map[streamKey]uint64
+}
+
+// A scope is what one account is complete for.
+type scope struct {
+	covered  eras
+	lookback time.Duration // before this boot, for any other era
+}
+
+// always is the lookback for an era that is covered.
+const always = maxNumber * time.Millisecond
+
+// hearAccount takes a cursor's account, also while the node is catching up.
+func (b *Box) hearAccount(a *account, reading bool) {
+	w := &b.word
+	if a.boot == b.self.boot || w.crowded {
+		return
+	}
+	heard := scope{a.covered, time.Duration(max(0, a.at-a.since-1)) * time.Second}
+	if i := slices.IndexFunc(w.scopes, func(s scope) bool { return slices.Equal(s.covered, a.covered) }); i >= 0 {
+		w.scopes[i].lookback = min(w.scopes[i].lookback, heard.lookback)
+	} else {
+		w.scopes = append(w.scopes, heard)
+	}
+	w.given, w.crowded = w.given || reading, len(w.scopes) > maxTestimonies
+	for _, s := range a.streams {
+		w.note(s.key, s.to)
+	}
+}
+
+func (w *word) note(key streamKey, next uint64) {
+	if w.next == nil {
+		w.next = map[streamKey]uint64{}
+	}
+	if w.crowded = w.crowded || len(w.next) > maxWordStreams; !w.crowded {
+		w.next[key] = max(w.next[key], next)
+	}
+}
+
+// lookback is how long before this boot every account lists what was read of that era.
+func (w *word) lookback(e era) time.Duration {
+	least := always
+	for _, s := range w.scopes {
+		if !s.covered.has(e) {
+			least = min(least, s.lookback)
+		}
+	}
+	return least
+}
+
+// noteRead enters an entry in a cursor's account, and reports whether it is new to that client. After several lost
+// disks, only the cursor may still know that an earlier boot's entry is a double.
+func (b *Box) noteRead(c *cursor, at position, e entry) (fresh bool) {
+	key := b.keyOfStream(e.from, e.id.boot)
+	if !b.live(at.boot) && c.account.has(key, e.number) {
+		return false
+	}
+	if c.account.add(b.second(), key, e.number); !b.live(at.boot) && !b.history.Final {
+		b.word.note(key, e.number+1)
+	}
+	return true
+}
+
+// passOnWord adds the clients' word to a receipt for an era that is not owned, once all have had time to speak.
+func (b *Box) passOnWord(now time.Duration, to identity.Name, c *receipt) {
+	switch {
+	case to == b.name:
+	case now < b.witnessAt:
+		c.searching = true
+	case b.word.given && !b.word.crowded && !b.history.Fetching:
+		c.unread, c.lookback = max(1, b.word.next[b.keyOfStream(to, c.stream)]), b.word.lookback(c.asked)
+	}
+}
+
+// outdatedWord reports whether a request rests on a word that no longer holds. A copy that is still coming in has
+// brought an entry without its record, and a client has read it.
+func (b *Box) outdatedWord(from identity.Name, q *request, in *inflow) bool {
+	return q.again != 0 && b.history.Fetching && b.word.next[b.keyOfStream(from, q.stream)] > max(q.again, in.next)
+}
+
+// unread reports whether the destination's clients have given their word that they have not read the letter.
+func (l *letter) unread(now time.Duration, c *receipt) bool {
+	return l.covered(c.unread) && (c.lookback == always || l.leftWithin(now, c.uptime+c.lookback))
+}

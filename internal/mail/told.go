@@ -1,0 +1,120 @@
+package mail
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A cursor of the outcomes carries the last results that its client was told. A node that has lost them with its disk
+// takes them back from there. Otherwise it would call such a letter, or its repeat, pending and then unconfirmed.
+type toldResult struct {
+	print fingerprint
+	fate  fate
+}
+
+// A fingerprint is 54 bits of a message's id.
+type fingerprint uint64
+
+const toldSize = 7 // bytes, with the fate
+
+func fingerprintOf(id position, t tag) fingerprint {
+	if t.keyed() {
+		return fingerprint(binary.BigEndian.Uint64(t[tagSize-8:]) % (1 << 54))
+	}
+	const scatter = 0x9e3779b97f4a7c15 // puts the numbers of different boots far apart
+	return fingerprint((uint64(id.boot)*scatter>>10 + id.n) % (1 << 54))
+}
+
+// toldResults are oldest first.
+type toldResults []toldResult
+
+func (list toldResults) append(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(list)))
+	for _, t := range list {
+		b = binary.LittleEndian.AppendUint64(b, uint64(t.print)<<2|uint64(t.fate-delivered))
+		b = b[:len(b)-8+toldSize]
+	}
+	return b
+}
+
+func readToldResults(r *wire.Reader) toldResults {
+	list := make(toldResults, r.Int(maxToldResults))
+	for i := range list {
+		var raw [8]byte
+		copy(raw[:], r.Take(toldSize))
+		bits := binary.LittleEndian.Uint64(raw[:])
+		list[i] = toldResult{fingerprint(bits >> 2), delivered + fate(bits%4)}
+	}
+	return list
+}
+
+// tell passes an event, and reports whether the client should see it. It should not be told less than it knows.
+func (list *toldResults) tell(e event) bool {
+	print := fingerprintOf(e.id, e.tag)
+	if e.fate < delivered {
+		return !slices.ContainsFunc(*list, func(t toldResult) bool { return t.print == print })
+	}
+	*list = append((*list)[max(0, len(*list)+1-maxToldResults):], toldResult{print, e.fate})
+	return true
+}
+
+// told is the results that cursors of earlier boots have brought.
+type told struct {
+	fates     map[fingerprint]fate
+	unapplied bool // some letter may have one
+}
+
+// hearTold takes a cursor's results, also while the node is catching up.
+func (b *Box) hearTold(c *cursor) {
+	if !b.store.Earlier(c.testimony.mark) || len(b.told.fates) >= maxTestimonies*maxToldResults {
+		return
+	}
+	for _, t := range slices.Backward(c.told) {
+		if b.told.fates == nil {
+			b.told.fates = map[fingerprint]fate{}
+		}
+		if _, known := b.told.fates[t.print]; !known {
+			b.told.fates[t.print], b.told.unapplied = t.fate, true
+		}
+	}
+}
+
+// toldFate is the result that a client has had for a letter, or for its first try. A repeat that has left may arrive
+// although that failed.
+func (b *Box) toldFate(l *letter) (f fate, known bool) {
+	f, known = b.told.fates[fingerprintOf(l.id, l.tag)]
+	repeatLeft := l.tag.keyed() && (l.mayHaveLeft && !l.recovered || l.recovered && l.id.boot.blind())
+	return f, known && (f == delivered || !repeatLeft)
+}
+
+// expectTold is called for a letter that is about to be sent.
+func (b *Box) expectTold(l *letter) {
+	if _, known := b.toldFate(l); known {
+		b.told.unapplied = true
+	}
+}
+
+// applyTold settles the letters whose results the clients know.
+func (b *Box) applyTold(now time.Duration) {
+	if !b.told.unapplied {
+		return
+	}
+	b.told.unapplied = false
+	var found []*letter
+	for _, l := range b.letters {
+		if _, known := b.toldFate(l); known && l.ready && !l.decided {
+			found = append(found, l)
+		}
+	}
+	slices.SortFunc(found, func(a, b *letter) int { return cmp.Or(cmp.Compare(a.id.boot, b.id.boot), cmp.Compare(a.id.n, b.id.n)) })
+	for _, l := range found {
+		f, _ := b.toldFate(l)
+		if b.settle(now, l, f); l.stream != nil {
+			b.dispatch(l.stream.peer)
+		}
+	}
+}
