@@ -29,7 +29,7 @@ type handshake struct {
 	redialAt  time.Duration
 	knocked   netip.AddrPort
 
-	inquiring bool // the dial has only been sent as an inquiry
+	resting   bool // the dial is not being repeated: it has only been sent as an inquiry, or has led nowhere
 	inquireAt time.Duration
 
 	incoming []byte // the last dial that passed its check
@@ -70,12 +70,13 @@ func (l *Link) newIndex() uint16 {
 // dial sends the dial if it is due, and returns when it next is.
 func (l *Link) dial(now time.Duration) time.Duration {
 	h := &l.handshake
-	if h.inquiring = false; now < h.redialAt {
+	if h.resting = false; now < h.redialAt {
 		return h.redialAt
 	}
-	// A knock that leads nowhere while the session works was a replay.
+	// A knock that leads nowhere while the session works was a replay. Keys are kept, as on a long link the friend
+	// may be about to use them.
 	if l.session != nil && h.dials >= 4 {
-		*h = handshake{failures: h.failures}
+		h.resting, h.dials, h.knocked = true, 0, netip.AddrPort{}
 		return wire.Never
 	}
 	targets := append([]netip.AddrPort{h.knocked, l.address, l.configured}, l.spares...)
@@ -108,7 +109,7 @@ func (l *Link) inquire(now time.Duration) time.Duration {
 	h := &l.handshake
 	if now >= h.inquireAt {
 		h.inquireAt = now + firstRedial + l.set.Stall(now)
-		if h.inquiring = l.prepareDial(); h.inquiring {
+		if h.resting = l.prepareDial(); h.resting {
 			l.emit(now, l.address, append([]byte{version | kindInquiry}, h.dial[1:]...))
 		}
 	}

@@ -124,7 +124,7 @@ func (l *Link) advance(now time.Duration) time.Duration {
 		silence = now - s.silentSince - 2*l.set.Stall(now)
 	}
 	switch h := &l.handshake; {
-	case h.outgoing != nil && !h.inquiring || l.state == Out && min(silence, now-l.session.heardAt) > sessionPatience:
+	case h.outgoing != nil && !h.resting || l.state == Out && min(silence, now-l.session.heardAt) > sessionPatience:
 		next = min(next, l.dial(now))
 	case silence > inquireAfter && (l.state.InCircuit() || l.meter.lossy()):
 		next = min(next, l.inquire(now))

@@ -346,3 +346,22 @@ func TestNodeThatIsWokenLateStillFillsItsLink(t *testing.T) {
 		t.Errorf("the link was %.0f%% used", 100*use)
 	}
 }
+
+// Both ends dial during the cut, and their session comes back while those dials are on their way.
+func TestALongLinkSettlesSoonAfterACutThatItsSessionJustOutlives(t *testing.T) {
+	for cut := 3 * time.Second; cut < 9*time.Second; cut += 100 * ms {
+		p := newPair(uint64(cut))
+		p.delay = 200 * ms
+		p.run(10 * time.Second)
+		p.delay, p.loss = 600*ms, 1
+		p.ends[0].send(1)
+		p.ends[1].send(1)
+		p.run(cut)
+		p.loss = 0
+		p.run(8 * time.Second)
+		for range 100 {
+			p.expect(t, true)
+			p.run(100 * ms)
+		}
+	}
+}
