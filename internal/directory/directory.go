@@ -56,7 +56,7 @@ func New(now time.Duration, self identity.Self, seed identity.Seed, restarted bo
 		election: election{restarted: restarted, bootAt: now, wantedSince: wire.Never},
 		lookups:  lookups{dueAt: wire.Never},
 	}
-	r.Fields.Lost = d.fieldLost
+	r.Fields.Receded = d.fieldReceded
 	d.setReach(now, leastReach)
 	return d
 }

@@ -14,7 +14,7 @@ const (
 	mostRetraced = 8 // hops
 )
 
-// A loss is a field that the friend in a slot has withdrawn.
+// A loss is a field that has receded from the friend in a slot.
 type loss struct {
 	id    wire.ID
 	slot  int
@@ -23,28 +23,35 @@ type loss struct {
 
 // losses are the latest, in a ring.
 type losses struct {
-	ring [16]loss
+	ring [32]loss
 	next int
 }
 
-func (d *Directory) fieldLost(now time.Duration, id wire.ID, slot int) {
-	l := &d.losses
-	l.ring[l.next], l.next = loss{id, slot, now + lossMemory}, (l.next+1)%len(l.ring)
-	if _, anchored := d.roll.anchored[id]; anchored {
+// wayBack is the slot of the friend that a field lately receded from first, or -1. Later ones only lost an echo.
+func (d *Directory) wayBack(now time.Duration, id wire.ID) int {
+	for _, l := range d.losses.ring {
+		if friend := d.relay.Links.At(l.slot); l.id == id && now < l.until && friend != nil && friend.State().InCircuit() {
+			return l.slot
+		}
+	}
+	return -1
+}
+
+func (d *Directory) fieldReceded(now time.Duration, id wire.ID, slot int, gone bool) {
+	if l, first := &d.losses, d.wayBack(now, id); first >= 0 {
+		slot = first
+	} else {
+		l.ring[l.next], l.next = loss{id, slot, now + lossMemory}, (l.next+1)%len(l.ring)
+	}
+	if _, anchored := d.roll.anchored[id]; anchored && gone {
 		d.relay.SendBy(now, slot, packetOf(relay.Address{ID: id}, message{verb: verbShort, subject: d.relay.Landmark}))
 	}
 }
 
 // passShort sends such word on, if it has no other way from here. Its version counts those hops.
 func (d *Directory) passShort(now time.Duration, to relay.Address, m message) {
-	if m.version >= mostRetraced || d.relay.Reaches(to) {
-		return
-	}
-	for _, l := range d.losses.ring {
-		if friend := d.relay.Links.At(l.slot); l.id == to.ID && now < l.until && friend != nil && friend.State().InCircuit() {
-			m.version++
-			d.relay.SendBy(now, l.slot, packetOf(to, m))
-			return
-		}
+	if slot := d.wayBack(now, to.ID); slot >= 0 && m.version < mostRetraced && !d.relay.Reaches(to) {
+		m.version++
+		d.relay.SendBy(now, slot, packetOf(to, m))
 	}
 }

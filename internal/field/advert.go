@@ -219,13 +219,17 @@ func (t *Table) hear(now time.Duration, slot int, a advert) {
 	if *c&stale != 0 && a.level < c.level() { // it may be leaning on a level that this node no longer has
 		t.mark(r, slot, stale, now)
 	}
+	above := c.level() > t.rows[r].said
 	*c = *c&^levelMask | cell(pack(a.level, a.sag))
 	t.Changes++
 	if a.level != None && newer(a.epoch, t.rows[r].epoch) {
 		t.enterEpoch(now, r, a.epoch)
 	}
-	held := t.rows[r].said != None
-	if t.solve(now, r); held && a.level == None && t.rows[r].said == None && t.Lost != nil {
-		t.Lost(now, a.id, slot)
+	was := t.rows[r].said
+	if t.solve(now, r); was == None || a.id.Landmark() || t.Receded == nil {
+		return
+	}
+	if gone := a.level == None && t.rows[r].said == None; gone || above && t.priced.highest(t.cellsOf(r)) <= was {
+		t.Receded(now, a.id, slot, gone)
 	}
 }

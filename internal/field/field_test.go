@@ -240,3 +240,20 @@ func FuzzHear(f *testing.F) {
 		m.run(t, time.Second) // fails if the table passes on anything malformed
 	})
 }
+
+// Two nodes on a fast link prop each other up for a moment, so the last withdrawal comes from the wrong side.
+func TestAWithdrawalIsTracedToTheSinksSide(t *testing.T) {
+	m := newMesh(1, 4)
+	m.join(0, 1, 100*time.Millisecond)
+	m.join(1, 2, 10*time.Millisecond)
+	m.join(2, 3, 0)
+	m.tables[0].Hold(m.now, small, Floor+32*Neper)
+	m.run(t, 5*time.Second)
+	var slots []int
+	gone := false
+	m.tables[2].Receded = func(_ time.Duration, _ wire.ID, slot int, last bool) { slots, gone = append(slots, slot), last }
+	m.tables[1].Connect(m.now, 0, NewCable(200*time.Millisecond, 250), true)
+	if m.run(t, 5*time.Second); !gone || slots[0] != 0 || slots[len(slots)-1] != 1 {
+		t.Errorf("it receded from the friends in slots %v, and gone is %t", slots, gone)
+	}
+}

@@ -92,8 +92,9 @@ type Table struct {
 
 	held, landmarkRows int
 
-	// Lost, if set, hears of a field that no longer reaches this node, because the friend in a slot has withdrawn it.
-	Lost func(now time.Duration, id wire.ID, slot int)
+	// Receded, if set, hears that the last friend above this node in a small field has fallen below it. What is left
+	// may be only an echo. The field is gone if that friend has withdrawn it, and it no longer reaches this node.
+	Receded func(now time.Duration, id wire.ID, slot int, gone bool)
 
 	// Changes grows whenever any level changes. LandmarkChanges grows when this node's level for a landmark does.
 	Changes, LandmarkChanges uint64
