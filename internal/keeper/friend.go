@@ -26,7 +26,21 @@ type friend struct {
 	feed     *feed // not nil if it is a keeper
 	request  request
 
+	droppedAt time.Duration // when it last stopped being a keeper, or 0
+	rest      time.Duration // from then, before it joins another keeper
+
 	guest guest
+}
+
+// drop ends a friend's time as a keeper. One that keeps failing over a link that is up rests for longer each time,
+// since every new roster may make senders rename their mail.
+func (f *friend) drop(now time.Duration) {
+	if f.up && !f.report.refusing && f.droppedAt != 0 && now < f.droppedAt+f.rest+2*longestKeeperRest {
+		f.rest = min(max(2*f.rest, firstKeeperRest), longestKeeperRest)
+	} else {
+		f.rest = 0
+	}
+	f.feed, f.unsure, f.droppedAt = nil, true, now
 }
 
 // SetFriends replaces the list of friends. What was held for a former friend is deleted.

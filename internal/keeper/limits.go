@@ -47,23 +47,28 @@ const (
 
 // Times.
 const (
-	basePatience  = 250 * time.Millisecond // for a keeper's answer, on top of what links and disks have needed
-	noSpareGrace  = 700 * time.Millisecond // more, if no friend could take over
-	lastGrace     = 3 * time.Second        // more, for the last keeper
-	maxSlowness   = 2 * time.Second
-	quickParcel   = 50 * time.Millisecond
-	ackDelay      = 40 * time.Millisecond
-	quickFrame    = 100 * time.Millisecond // in queues; a way on which frames wait longer is full
-	fullFor       = 2 * time.Second
-	firstRest     = 250 * time.Millisecond // of a detour that was too slow
-	longestRest   = 30 * time.Second
-	quorumGrace   = 500 * time.Millisecond // for the other friends, once half have answered
-	keeperGrace   = 4 * time.Second        // the same, if one that seems to be running may be the other keeper
-	newLinkGrace  = 3 * time.Second        // for the answer of a friend whose link has just come up
-	lonelyGrace   = 5 * time.Second        // before Kept does without friends that are in reach but no use
-	rosterHold    = time.Minute            // between changes of keeper that only lower the cost
-	meshDelay     = time.Second            // before a friend whose link is down is asked through the mesh
-	maxRetry      = time.Minute
-	refusalPeriod = time.Minute
-	diskRetry     = time.Second
+	basePatience      = 250 * time.Millisecond // for a keeper's answer, on top of what links and disks have needed
+	noSpareGrace      = 700 * time.Millisecond // more, if no friend could take over
+	lastGrace         = 3 * time.Second        // more, for the last keeper
+	maxSlowness       = 2 * time.Second
+	quickParcel       = 50 * time.Millisecond
+	ackDelay          = 40 * time.Millisecond
+	quickFrame        = 100 * time.Millisecond // in queues; a way on which frames wait longer is full
+	fullFor           = 2 * time.Second
+	firstRest         = 250 * time.Millisecond // of a detour that was too slow
+	longestRest       = 30 * time.Second
+	quorumGrace       = 500 * time.Millisecond // for the other friends, once half have answered
+	keeperGrace       = 4 * time.Second        // the same, if one seems to be running, and its answer matters
+	newLinkGrace      = 3 * time.Second        // for the answer of a friend whose link has just come up
+	wakeGrace         = time.Second            // for links to come back after a pause
+	leastPause        = time.Second
+	longestIdle       = 5 * time.Second // between calls of Advance, while a link is up and so is pinged
+	lonelyGrace       = 5 * time.Second // before Kept does without friends that are in reach but no use
+	firstKeeperRest   = 8 * time.Second // after it has gone quiet for the second time
+	longestKeeperRest = 16 * time.Second
+	rosterHold        = time.Minute // between changes of keeper that only lower the cost
+	meshDelay         = time.Second // before a friend whose link is down is asked through the mesh
+	maxRetry          = time.Minute
+	refusalPeriod     = time.Minute
+	diskRetry         = time.Second
 )

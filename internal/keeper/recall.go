@@ -214,7 +214,8 @@ func (s *Store) judgeHistory(now time.Duration) {
 		r.Complete = r.Complete || neverKept || !r.Behind && anyCopy || anyWhole && keepers > 0
 	case !r.Complete && !r.Fetching && vouched && (2*witnesses > friends || tied && !r.Behind):
 		grace := quorumGrace
-		if keepers < wantedKeepers && near { // this keeper's disk may be old too, and the other may be alive
+		// This keeper's disk may be old too, and the other may be alive. A disk that is behind is sure of itself only once all have answered.
+		if near && (keepers < wantedKeepers || r.Behind) {
 			grace = keeperGrace
 		}
 		r.quorumAt = min(r.quorumAt, now)

@@ -45,9 +45,9 @@ func (s *Store) patience(f *friend) time.Duration {
 
 // spare returns the best friend that could become a keeper: one whose copy can be carried on, or else the cheapest.
 // A friend's copy is never written over before it has been merged.
-func (s *Store) spare() (best *friend) {
+func (s *Store) spare(now time.Duration) (best *friend) {
 	for _, f := range s.friends {
-		if f.feed != nil || !f.up || !f.answered || f.unsure || f.report.refusing {
+		if f.feed != nil || !f.up || !f.answered || f.unsure || f.report.refusing || s.keepers > 0 && !s.due(now, f.droppedAt+f.rest) {
 			continue
 		}
 		if best == nil || s.resumable(f) && !s.resumable(best) || s.resumable(f) == s.resumable(best) && f.cost < best.cost {
@@ -62,12 +62,13 @@ func (s *Store) chooseKeepers(now time.Duration) {
 	changed := false
 	for _, f := range s.friends {
 		if f.feed != nil && (!f.up || f.report.refusing || s.quiet(now, f) || !changed && s.outbid(now, f)) {
-			f.feed, f.unsure, changed = nil, true, true
+			f.drop(now)
+			changed = true
 			s.keepers--
 		}
 	}
 	for s.keepers < wantedKeepers {
-		f := s.spare()
+		f := s.spare(now)
 		if f == nil {
 			break
 		}
@@ -105,7 +106,7 @@ func (s *Store) quiet(now time.Duration, f *friend) bool {
 		return false
 	}
 	limit := s.patience(f)
-	if s.spare() == nil {
+	if s.spare(now) == nil {
 		limit += noSpareGrace
 		if s.keepers == 1 {
 			limit += lastGrace
@@ -124,7 +125,7 @@ func (s *Store) outbid(now time.Duration, f *friend) bool {
 	if now < s.rosterSince+rosterHold || s.keepers < wantedKeepers || !s.copiesWhole() {
 		return false
 	}
-	spare := s.spare()
+	spare := s.spare(now)
 	return spare != nil && 2*spare.cost+quickParcel/5 < f.cost
 }
 
@@ -145,7 +146,7 @@ func (s *Store) confirm(now time.Duration) {
 		anyUp = anyUp || f.up
 		if f.feed != nil {
 			through = min(through, f.feed.through)
-		} else if s.keepers == 0 && f.up && (!f.answered || f.unsure) && !s.due(now, f.upSince+newLinkGrace) {
+		} else if s.keepers == 0 && s.awaited(now, f) {
 			expected = true
 		}
 	}
@@ -171,6 +172,26 @@ func (s *Store) confirm(now time.Duration) {
 	if len(s.friends) == 0 || anyUp && s.due(now, s.lonelySince+lonelyGrace) {
 		s.kept = s.durable
 	}
+}
+
+// awaited reports whether a friend may be a keeper in a moment. A long pause of this node's ends all its links, and
+// they are back at once.
+func (s *Store) awaited(now time.Duration, f *friend) bool {
+	return f.up && (!f.answered || f.unsure) && !s.due(now, f.upSince+newLinkGrace) ||
+		s.wokeAt != 0 && f.droppedAt >= s.wokeAt && !s.due(now, s.wokeAt+wakeGrace)
+}
+
+// notePause keeps a pause of this node's from passing for its keepers' silence.
+func (s *Store) notePause(now time.Duration) {
+	if now-leastPause > min(s.next, s.advancedAt+longestIdle) {
+		s.wokeAt, s.stirred = now, true
+		for _, f := range s.friends {
+			if f.feed != nil {
+				s.noteMove(now, f)
+			}
+		}
+	}
+	s.advancedAt = now
 }
 
 // releasable reports whether a friend has a copy that the keepers have made needless.

@@ -63,8 +63,10 @@ type Store struct {
 	trace       Trace
 	untoldSince time.Duration // since when enough friends to know the roster have been in reach, and do not
 
-	stirred bool // something happened that the last plan did not see
-	next    time.Duration
+	stirred    bool // something happened that the last plan did not see
+	next       time.Duration
+	advancedAt time.Duration
+	wokeAt     time.Duration // from the last pause, or 0
 }
 
 // New opens the store on d. It sends nothing before the first Advance.
@@ -73,7 +75,7 @@ func New(now time.Duration, config Config, d disk.Disk, office post.Office) (*St
 	s := &Store{
 		batcher: batcher{disk: d, durable: 1, building: 2},
 		office:  office, merge: config.Merge, retract: config.Retract, sealer: newSealer(config.Secret, random), boot: random.Uint64() | 1,
-		lonelySince: wire.Never, untoldSince: wire.Never, rosterSince: now, stirred: true,
+		lonelySince: wire.Never, untoldSince: wire.Never, rosterSince: now, next: now, advancedAt: now, stirred: true,
 	}
 	switch version := d.Get(versionKey); {
 	case version == nil:
@@ -157,7 +159,7 @@ func (s *Store) Synced(now time.Duration, err error) {
 
 // Advance does what is due, apart from writing.
 func (s *Store) Advance(now time.Duration) {
-	if !s.stirred && now < s.next {
+	if s.notePause(now); !s.stirred && now < s.next {
 		return
 	}
 	s.stirred, s.next = false, wire.Never

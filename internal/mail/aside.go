@@ -8,9 +8,9 @@ import (
 )
 
 // askAside gets verdicts for letters that have long been unconfirmed behind slow mail, which may be that of an
-// earlier stream. It asks only while the destination answers, and leaves its current stream as it is.
+// earlier stream. It stops once the destination has fallen silent, and leaves its current stream as it is.
 func (b *Box) askAside(now time.Duration, p *peer, head *letter) {
-	if head == nil || !p.heard || b.status.Unconfirmed == 0 || now < p.askedAsideAt+probeInterval {
+	if head == nil || !p.heard && p.tries > dataResends || b.status.Unconfirmed == 0 || now < p.askedAsideAt+probeInterval {
 		return
 	}
 	p.askedAsideAt = now

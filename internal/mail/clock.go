@@ -39,6 +39,7 @@ func decodeBootFact(b []byte) (bootFact, error) {
 type clock struct {
 	boot    bootID
 	origin  time.Duration // when it read zero, on this boot's monotonic clock
+	basis   time.Duration // the stored reading that it was started from
 	after   []bootID
 	letters int
 }
@@ -50,28 +51,61 @@ type clocks struct {
 	refreshAt time.Duration
 }
 
-// clock returns a boot's clock, and starts it if need be. Time spent switched off counts only if the time of day
-// is plausible at both ends and has not gone back.
+// clock returns a boot's clock, and starts it if need be.
 func (b *Box) clock(now time.Duration, boot bootID) *clock {
-	if i := slices.IndexFunc(b.clocks.list, func(c *clock) bool { return c.boot == boot }); i >= 0 {
-		return b.clocks.list[i]
+	if c := b.runningClock(boot); c != nil {
+		return c
 	}
 	c, wall := &clock{boot: boot, origin: now}, b.host.Wall().Round(0)
 	if boot == b.self.boot {
 		c.origin, c.after = b.bootedAt, b.past.blind
 	} else if f, err := decodeBootFact(b.store.Get(boot.key(bootKeys))); err == nil {
-		passed := now - b.bootedAt
-		if plausible(b.bootWall) { // a step since then is no time spent switched off
-			wall = b.bootWall.Add(passed)
-		}
-		if plausible(f.wall) && plausible(wall) {
-			passed = max(passed, wall.Sub(f.wall)-wallMargin)
-		}
-		c.origin, c.after = now-passed-f.reading, f.after
+		c.origin, c.basis, c.after = b.originOf(f, now, wall), f.reading, f.after
 	}
 	b.clocks.list = append(b.clocks.list, c)
-	b.writeClocks(now, b.host.Wall().Round(0))
+	b.writeClocks(now, wall)
 	return c
+}
+
+func (b *Box) runningClock(boot bootID) *clock {
+	if i := slices.IndexFunc(b.clocks.list, func(c *clock) bool { return c.boot == boot }); i >= 0 {
+		return b.clocks.list[i]
+	}
+	return nil
+}
+
+// originOf is when an earlier boot's clock read zero. Time spent switched off counts only if the time of day
+// is plausible at both ends and has not gone back.
+func (b *Box) originOf(f bootFact, now time.Duration, wall time.Time) time.Duration {
+	passed := now - b.bootedAt
+	if plausible(b.bootWall) { // a step since then is no time spent switched off
+		wall = b.bootWall.Add(passed)
+	}
+	if plausible(f.wall) && plausible(wall) {
+		passed = max(passed, wall.Sub(f.wall)-wallMargin)
+	}
+	return now - passed - f.reading
+}
+
+// resetClock sets a running clock by a later reading than it was started from, which a late keeper has brought.
+// The time of day may have stepped between the two.
+func (b *Box) resetClock(c *clock, f bootFact) {
+	if f.reading <= c.basis || c.boot == b.self.boot {
+		return
+	}
+	k := &b.clocks
+	shift := b.originOf(f, k.writtenAt, k.wall) - c.origin
+	if c.basis = f.reading; shift.Abs() <= clockTolerance {
+		return
+	}
+	c.origin += shift
+	b.writeClocks(k.writtenAt, k.wall)
+	for _, l := range slices.Clone(b.deadlines) {
+		if l.clock == c && l.failedAt.n == 0 && !l.dropped {
+			l.due += shift
+			b.deadlines.set(l, l.due)
+		}
+	}
 }
 
 // recoverClock takes what a letter's clock read at its acceptance, if damage has left no later reading.
@@ -121,7 +155,12 @@ func (b *Box) watchClocks(now time.Duration) (next time.Duration) {
 func (b *Box) mergeBootFact(key string, value []byte) {
 	theirs, err := decodeBootFact(value)
 	ours, missing := decodeBootFact(b.store.Get(key))
-	if err == nil && (missing != nil || theirs.reading > ours.reading) {
+	if err != nil {
+		return
+	}
+	if c := b.runningClock(bootOfKey(key, bootKeys)); c != nil {
+		b.resetClock(c, theirs)
+	} else if missing != nil || theirs.reading > ours.reading {
 		b.store.Put(key, value)
 	}
 }

@@ -8,12 +8,12 @@ func (b *Box) takeAtOnce(now time.Duration, l *letter, body []byte) {
 	s := l.stream
 	src := b.source(b.name)
 	in := src.admit(&request{stream: s.boot, live: true, replaces: src.current}, b.self.boot)
-	if before := len(s.letters) - 2; len(s.peer.streams) > 1 || before >= 0 && s.letters[before].entry == 0 || b.inboxFull() {
+	if before := len(s.letters) - 2; in == nil || len(s.peer.streams) > 1 || before >= 0 && s.letters[before].number >= in.next || b.inboxFull() {
 		return
 	}
 	e := entry{b.name, position{s.boot, l.serial()}, l.tag, l.number, 0, body}
 	twin, _ := b.findTwin(b.name, l.tag, e.place())
-	if in == nil || !in.take(l.number) {
+	if !in.take(l.number) {
 		return
 	}
 	in.noteTaken(b.self.boot, l.number, b.plain, false)

@@ -173,7 +173,8 @@ func (b *Box) rebuildSources(h keeper.History) {
 		}
 		proved := progress{next: 1}
 		proved.take(e.number)
-		if !complete && e.number > 1 && (in == nil || in.next < e.number) {
+		// No sender could ask again for a letter to this node, whose repeat would pass for a twin of what the disk has lost.
+		if !complete && (e.from != b.name || !h.Complete) && e.number > 1 && (in == nil || in.next < e.number) {
 			if h.Fetching && !h.Complete && e.from != b.name {
 				unfinished = true
 				continue

@@ -2,6 +2,7 @@ package search
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,6 +35,20 @@ func TestMailSoonFindsANodeThatWasLongOff(t *testing.T) {
 		net.Start(last)
 		if !net.RunUntil(20*time.Second, func() bool { return len(net.Inbox(last)) == 1 }) {
 			t.Errorf("seed %d: the message had not arrived after 20 s", seed)
+		}
+	}
+}
+
+func TestAnOfferThatAPauseInterruptsStillGetsItsCopies(t *testing.T) {
+	for _, pause := range []time.Duration{6 * time.Second, 20 * time.Second} {
+		net := network(t, 1, "a", "b", "a", "c")
+		answer := send(net, "a", "b", strings.Repeat("x", 20_000), time.Hour)
+		net.Run(50 * ms)
+		net.Pause("a")
+		net.Run(pause)
+		net.Resume("a")
+		if net.Run(10 * time.Second); answer.Err != nil || answer.Copies != 3 {
+			t.Errorf("after a pause of %s: %+v", pause, *answer)
 		}
 	}
 }
