@@ -115,6 +115,17 @@ func (b *Box) startTalking(now time.Duration) {
 	}
 }
 
+// awaitsEarlierLetters reports whether a friend may be about to bring back letters that this one would pass, and so void.
+// A copy comes back in no order. And the friend that answers last may have been the only keeper in reach before the loss.
+func (b *Box) awaitsEarlierLetters(now time.Duration, l *letter) bool {
+	h := b.history
+	if l.recovered && h.Flowing && !h.Complete && now < b.bootedAt+longestFetch {
+		return true
+	}
+	since := now - b.firstLinkAt
+	return h.Behind && !h.Final && l.to != b.name && since >= 0 && (since < stragglerPatience || h.Flowing && since < fetchPatience)
+}
+
 // adoptLetters takes up the letters of earlier boots that are on disk and not yet in memory.
 func (b *Box) adoptLetters(now time.Duration) {
 	var found []*letter

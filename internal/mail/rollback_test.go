@@ -181,3 +181,20 @@ func TestALateKeepersUnconfirmedEntryShowsNoDouble(t *testing.T) {
 		})
 	}
 }
+
+func TestNewMailDoesNotPassWhatTheLastFriendIsAboutToBringBack(t *testing.T) {
+	w := newWorld(t, 1, 5, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 4}, {2, 4}}...)
+	a, to := w.nodes[0], w.nodes[4]
+	a.reachOnly(3)
+	w.run(5 * time.Second)
+	first := a.mail(to, "kept by the last friend alone", time.Hour)
+	w.run(5 * time.Second)
+	a.restart(time.Second, func() { a.wipe(); a.reachOnly(1, 2) })
+	w.runUntil(func() bool { return a.box.Status().CaughtUp })
+	second := a.mail(to, "offered as soon as the node opens", time.Hour)
+	w.run(4 * time.Second)
+	a.reachOnly(1, 2, 3)
+	w.run(10 * time.Second)
+	first.expect("delivered", 1)
+	second.expect("delivered", 1)
+}

@@ -32,8 +32,7 @@ func (b *Box) pump(now time.Duration, p *peer) {
 	if !b.takeTurn(now, p) {
 		return
 	}
-	// A copy comes back in no order. A letter that left now could pass one that is still on its way, and void it.
-	if head.recovered && b.history.Flowing && !b.history.Complete && now < b.bootedAt+longestFetch {
+	if b.awaitsEarlierLetters(now, head) {
 		if !p.armed() {
 			b.timeouts.set(p, now+linger)
 		}
