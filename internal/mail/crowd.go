@@ -55,6 +55,9 @@ type crowd struct {
 	rtt       time.Duration // of marked receipts
 	pressedAt time.Duration
 	checkedAt time.Duration
+
+	slowestLink int    // kbit/s; 0 if no rate is known
+	throng      throng // of those who write to this node
 }
 
 func (c *crowd) turns() float64 {
@@ -83,7 +86,7 @@ func (b *Box) takeTurn(now time.Duration, p *peer) bool {
 	c := &b.crowd
 	c.pressed = c.pressed && c.markedWithin(now, pressedFor)
 	switch {
-	case p.turn == waitsForTurn:
+	case p.turn == waitsForTurn, b.pausing(now, p):
 		return false
 	case p.turn == hasTurn || p.armed() || p.name == b.name || p.urgent > 0:
 	case c.pressed && !b.far(now, p.name), !c.pressed && p.turn == hadTurn:

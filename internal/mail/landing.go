@@ -19,13 +19,15 @@ type landing struct {
 	next      uint64 // the letters before it have landed
 	partial   uint64
 	have      int
-	share     int // pieces
+	share     int           // pieces
+	pause     time.Duration // between pieces, at the usual round trip
 }
 
 func (g landing) encode() []byte {
 	b := g.stream.append(appendFlags(append(make([]byte, 0, 24), kindLanding), g.congested))
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, uint16(g.stamp)), g.next)
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, g.partial), uint64(g.have)), uint64(g.share))
+	b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, g.partial), uint64(g.have)), uint64(g.share))
+	return appendMillis(b, g.pause)
 }
 
 func decodeLanding(b []byte) (g landing, err error) {
@@ -35,18 +37,21 @@ func decodeLanding(b []byte) (g landing, err error) {
 	}
 	readFlags(r, &g.congested)
 	g.stream, g.stamp, g.next, g.partial, g.have = readBoot(r), stamp(r.Uint16()), readNumber(r), readNumber(r), r.Int(maxPieces)
-	g.share = r.Int(maxHeld)
+	g.share, g.pause = r.Int(maxHeld), readMillis(r)
 	return g, r.Close()
 }
 
 // sendLanding sends one for a receipt that is about to wait, if the wait looks long or would hold up the rest of
 // a letter. If the keepers are far behind, senders have to wait for them.
 func (b *Box) sendLanding(now time.Duration, to identity.Name, c *receipt) {
-	backlog := b.store.Backlog()
+	backlog, pause := b.store.Backlog(), b.askedPause(now)
 	slow := backlog >= landingBacklog || b.keepingFor(now) >= slowKeeping
 	midway := c.have > 0 && b.store.Kept() < b.store.Ticket()
-	if (slow || midway) && backlog < offerBacklog && to != b.name && c.owned && !c.fenced && !c.full && c.current == c.stream {
-		g := landing{c.stream, c.congested, c.stamp, c.progress.next, c.partial, c.have, b.share(now)}
+	if (pause > 0 || (slow || midway) && backlog < offerBacklog) && to != b.name && c.owned && !c.fenced && !c.full && c.current == c.stream {
+		g := landing{c.stream, c.congested, c.stamp, c.progress.next, c.partial, c.have, b.share(now), pause}
+		if backlog >= offerBacklog { // it only asks for the pause
+			g.next, g.partial, g.have = 0, 0, 0
+		}
 		b.office.Send(now, to, post.Signal, g.encode())
 	}
 }
@@ -88,6 +93,9 @@ func (b *Box) onLanding(now time.Duration, from identity.Name, g landing) {
 	}
 	p, age, at := s.peer, g.stamp.age(now), g.stamp.sentAt(now)
 	if head := p.head(); head == nil || head.stream != s || at < max(s.toldAt, p.echoedAt-firstTimeout) {
+		return
+	}
+	if p.asked, p.askedAt = g.pause, now; g.next == 0 {
 		return
 	}
 	pieces, next := 0, s.landedTo
@@ -172,7 +180,7 @@ func (b *Box) keepingFor(now time.Duration) time.Duration {
 // share is how many pieces each sender may have waiting for the keepers. Equal shares make equal rates. It shrinks
 // as the backlog grows and ages, which keeps small mail from waiting long behind it.
 func (b *Box) share(now time.Duration) int {
-	free := time.Duration((offerBacklog - b.store.Backlog()) / pieceSize)
+	free := time.Duration(max(0, offerBacklog-b.store.Backlog()) / pieceSize)
 	return int(free * halfShareWait / (halfShareWait + b.keepingFor(now)))
 }
 

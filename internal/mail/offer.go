@@ -86,7 +86,8 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 	}
 	p.number++
 	l.number = p.number
-	b.enqueue(now, l)
+	p.chargeRecovered()
+	b.enqueue(now, l).charge(l)
 	l.wall = uint64(b.host.Wall().UnixMilli() + 1)
 	b.store.Put(l.id.key(letterKeys), l.encode(offer.Body))
 	b.indexRepeat(l.id, rep)

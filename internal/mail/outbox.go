@@ -22,7 +22,6 @@ type outbox struct {
 	timeouts    timers[*peer]
 	dispatched  []*peer
 	crowd       crowd
-	slowestLink int // kbit/s; 0 if no rate is known
 	urgent      relay.Allowance
 	hints       map[identity.Name]era // of nodes that have written to this one
 }
@@ -56,7 +55,7 @@ func (b *Box) enqueue(now time.Duration, l *letter) *peer {
 		b.deadlines.set(l, l.due)
 	}
 	p := b.join(l)
-	if p.charge(l); p.letters == 1 {
+	if p.letters == 1 {
 		p.drain = newDrain(now)
 	}
 	return p

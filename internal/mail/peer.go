@@ -51,6 +51,7 @@ type peer struct {
 	drain             drain // of pieces
 	dispatched        bool
 	quota
+	pauses
 }
 
 func (b *Box) peer(name identity.Name) *peer {
@@ -278,7 +279,7 @@ func (p *peer) steer(now time.Duration, pieces int, congested bool) {
 	if p.unmarked -= p.unmarked * weight; !congested {
 		p.unmarked += weight
 	}
-	throttled := p.throttle() < 1
+	throttled := p.pauseAfter(now, pieces) || p.throttle() < 1
 	if throttled {
 		p.throttledAt = now
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // All that is accepted for a silent name must cross its path when that is back, perhaps with other senders' mail,
@@ -26,23 +27,36 @@ const (
 // A quota is what a peer has been offered, and what its path has shown.
 type quota struct {
 	paidAt     time.Duration // when the trickle will have covered every letter
+	charged    bool          // for the letters of earlier boots
 	pace       float64       // pieces a second, when some last arrived
 	overloaded bool          // the path has been offered too much, and its queue has not been short since
 	spare      relay.Allowance
 }
 
 // SetSlowestLink reports the lowest rate that any of the node's links is known to have, or 0.
-func (b *Box) SetSlowestLink(kbitPerS int) { b.slowestLink = kbitPerS }
+func (b *Box) SetSlowestLink(kbitPerS int) { b.crowd.slowestLink = kbitPerS }
 
 func trickleTime(bytes int) time.Duration { return time.Duration(bytes) * time.Second / trickleRate }
 
-// charge counts a letter from when it was offered, so that a restart neither frees the quota nor fills it.
 func (p *peer) charge(l *letter) {
-	if p.letters == 1 {
-		p.paidAt = l.offeredAt()
-	}
 	p.paidAt = max(p.paidAt, l.offeredAt()) + trickleTime(max(l.size, messageOverhead))
 	p.paidAt = min(p.paidAt, l.offeredAt()+trickleTime(p.bytes))
+}
+
+// chargeRecovered counts letters of earlier boots from when they were offered, so that a restart neither frees the
+// quota nor fills it.
+func (p *peer) chargeRecovered() {
+	if p.charged {
+		return
+	}
+	p.charged, p.paidAt = true, -wire.Never
+	for _, s := range p.streams {
+		for _, l := range s.letters {
+			if !l.gone {
+				p.charge(l)
+			}
+		}
+	}
 }
 
 // lead is how many bytes the client may be ahead of the trickle.
@@ -51,10 +65,10 @@ func (b *Box) lead(p *peer, small bool) int {
 	switch {
 	case p.overloaded:
 		return proven
-	case b.slowestLink == 0, small && b.slowestLink >= fastLink:
+	case b.crowd.slowestLink == 0, small && b.crowd.slowestLink >= fastLink:
 		return maxPeerBytes
 	}
-	return max(leastLead, proven, b.slowestLink*int(linkLead/time.Millisecond)/8)
+	return max(leastLead, proven, b.crowd.slowestLink*int(linkLead/time.Millisecond)/8)
 }
 
 // checkQuota limits mail for a name that is silent, or whose stranded mail has not had time to drain.
@@ -62,6 +76,7 @@ func (b *Box) checkQuota(now time.Duration, p *peer, o *Offer) error {
 	if p.letters == 0 || !p.silent() && now >= p.stranded.until {
 		return nil
 	}
+	p.chargeRecovered()
 	wait := min(p.paidAt-now, trickleTime(p.bytes)) - trickleTime(b.lead(p, o.small())-len(o.Body))
 	if wait <= 0 {
 		return nil

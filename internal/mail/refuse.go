@@ -123,7 +123,8 @@ func (b *Box) checkPath(now time.Duration, p *peer, o *Offer) error {
 		age := now - first.offeredAt()
 		lasting := age > modestWait && max(p.rtt, now-p.waitingSince)*time.Duration(p.letters/room) > modestWait
 		lasting = now < p.floodedUntil || (lasting || p.steady(now)) && !p.behindLarge()
-		held := now < p.queuedUntil && lasting || stuck && first.leftAt < now-modestPatience
+		slowed := p.markedInARow >= shortQueue || p.resumeAt != 0 && now < p.resumeAt+pauseLife
+		held := (now < p.queuedUntil || slowed && (age > modestWait || now < p.floodedUntil)) && lasting || stuck && first.leftAt < now-modestPatience
 		allowed := firstRefusalWait
 		if now < p.floodedUntil {
 			allowed = longestWait

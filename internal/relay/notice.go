@@ -31,7 +31,7 @@ func (r *Relay) sendNotices(now time.Duration) {
 			continue
 		}
 		r.priceAt = now + PriceStep
-		for _, p := range slices.Concat(port.lanes[urgentLane].packets, port.lanes[bodyLane].packets, port.parked) {
+		for _, p := range slices.Concat(port.lanes[urgentLane].packets, port.lanes[bodyLane].packets, port.lanes[throngLane].packets, port.parked) {
 			if f, waited := r.load.flows[flowOf(p)], now-p.since; p.Kind == Body && waited >= noticeAfter && f.noticeAt <= now {
 				quiet := min(max(waited, shortestQuiet), LongestQuiet)
 				r.load.flows[flowOf(p)] = flow{f.bodies, now + quiet}

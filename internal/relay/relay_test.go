@@ -79,6 +79,20 @@ func TestLightSenderAndSignalsPassAFlood(t *testing.T) {
 	}
 }
 
+func TestOtherMailPassesAThrong(t *testing.T) {
+	r, _ := testRelay()
+	for sender := range wire.ID(101) { // the last writes to another name
+		p := &Packet{From: 2 * sender, To: Address{ID: 1000 + sender/100*2}, Payload: make([]byte, 500)}
+		r.takeCustody(0, p)
+		r.enqueue(0, 0, p)
+	}
+	for ahead := 0; r.dequeue(0, 0, nil).To.ID == 1000; ahead++ {
+		if ahead > 2*throngFlows {
+			t.Fatal("it waits for a packet of each sender")
+		}
+	}
+}
+
 func TestHopLimit(t *testing.T) {
 	r, host := testRelay()
 	for _, to := range []wire.ID{r.id, 2} {

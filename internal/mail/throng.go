@@ -1,0 +1,84 @@
+package mail
+
+import (
+	"math"
+	"time"
+)
+
+// No window or share is below one piece, so neither can hold back hundreds of senders to one name. Its landings then
+// ask for a pause between pieces, which it adjusts until its keepers keep up. The pause grows with the cube of a
+// sender's round trip: a near sender's mail costs the mesh least, and has no full link to blame for a wait.
+const (
+	throngReplies = 128 // receipts that wait for the keepers, before a pause is asked for
+	throngBacklog = offerBacklog / 2
+	firstPause    = 5 * time.Millisecond
+	pauseGrowth   = time.Second // for a factor of e, while the backlog is twice throngBacklog
+	// The pause that is asked for is that of a sender with this round trip.
+	usualTrip     = 100 * time.Millisecond
+	shortestTrip  = usualTrip / 2
+	mostAsked     = 8 * floodersPause
+	longestPause  = 900 * time.Millisecond  // so that any sender can keep up a message a second
+	floodersPause = 1500 * time.Millisecond // for one that has had offers refused
+	pauseLife     = 5 * time.Second
+)
+
+// A throng is a destination's side of this.
+type throng struct {
+	pause, at time.Duration
+}
+
+// askedPause adjusts the pause, and returns it.
+func (b *Box) askedPause(now time.Duration) time.Duration {
+	t := &b.crowd.throng
+	excess := min(1, float64(b.store.Backlog()-throngBacklog)/throngBacklog)
+	if b.unsent < throngReplies {
+		excess = min(excess, 0)
+	}
+	switch since := now - t.at; {
+	case since > pauseLife:
+		t.pause = 0
+	case excess > 0:
+		t.pause = max(t.pause, firstPause)
+		fallthrough
+	default:
+		t.pause = min(mostAsked, time.Duration(float64(t.pause)*math.Exp(excess*float64(since)/float64(pauseGrowth))))
+	}
+	if t.at = now; t.pause < firstPause {
+		t.pause = 0
+	}
+	return time.Duration(float64(t.pause) * math.Exp(excess/2)) // which damps its swings
+}
+
+// pauses are a sender's side.
+type pauses struct {
+	asked, askedAt time.Duration
+	resumeAt       time.Duration
+}
+
+// pauseAfter takes word of pieces that have arrived, and reports whether the destination wants a pause after them.
+func (p *peer) pauseAfter(now time.Duration, pieces int) bool {
+	if p.asked == 0 || now > p.askedAt+pauseLife {
+		return false
+	}
+	far := float64(max(p.leastRTT, shortestTrip)) / float64(usualTrip)
+	longest := longestPause
+	if p.overloaded {
+		longest = floodersPause
+	}
+	pause := time.Duration(min(float64(longest), float64(p.asked)*far*far*far))
+	p.window = min(p.window, max(p.leastWindow(), 1+float64(p.rtt)/float64(pause)))
+	p.resumeAt = min(max(p.resumeAt, now-p.rtt)+time.Duration(pieces)*pause, now+2*longest)
+	return p.resumeAt > now
+}
+
+// pausing reports whether nothing may be sent to the peer yet. If so, it is dispatched later.
+func (b *Box) pausing(now time.Duration, p *peer) bool {
+	if now >= p.resumeAt || p.urgent > 0 {
+		return false
+	}
+	if !p.armed() {
+		p.waitingSince = 0
+		b.timeouts.set(p, p.resumeAt)
+	}
+	return true
+}

@@ -1,0 +1,38 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/sim"
+)
+
+// The clinic's slower keeper takes about 500 messages a second, and it is offered 1,400.
+func TestAThrongIsRefusedInTimeAndSparesNearSenders(t *testing.T) {
+	const senders, near = 350, 10
+	links := []sim.Link{cable("clinic", "hub", 2*ms, 100_000), cable("clinic", "keeper", 2*ms, 5000)}
+	for i := range senders {
+		town := identity.Name("hub")
+		if i >= near {
+			if town = identity.Name(fmt.Sprint("town", (i-near)/50)); (i-near)%50 == 0 {
+				links = append(links, cable(town, "hub", 100*ms, 20000))
+			}
+		}
+		links = append(links, cable(nth(i), town, 5*ms, 20000))
+	}
+	net := settled(t, 1, links...)
+	var all, nearby []*sim.Answer
+	for i := range 45 * 4 * senders {
+		if all = append(all, net.Send(nth(i%senders), lasting(800))); i%senders < near {
+			nearby = append(nearby, all[i])
+		}
+		if i%10 == 9 {
+			net.Run(10 * time.Second / 4 / senders)
+		}
+	}
+	if net.Run(25 * time.Second); len(net.Inbox("clinic")) != taken(all) || taken(all) < 45*400 || taken(nearby) != len(nearby) {
+		t.Errorf("%d of %d have arrived, and %d near offers were refused", len(net.Inbox("clinic")), taken(all), len(nearby)-taken(nearby))
+	}
+}
