@@ -169,3 +169,18 @@ func TestARestartedSenderAsksAsideBeforeItIsAnswered(t *testing.T) {
 		t.Error("it waits a round trip before it asks")
 	}
 }
+
+func TestATagAloneDoesNotPassForAnEntryAtABlindBoot(t *testing.T) {
+	w := newWorld(t, 1, 2, line(2)...)
+	a, b := w.nodes[0], w.nodes[1]
+	w.filter = func(from, _ *station, _ *post.Datagram) bool { return from != a }
+	a.offer(a, keyed("note", time.Hour))
+	w.run(50 * ms)
+	b.kill()
+	a.restart(time.Second, func() { a.loseRecords(func(key string) bool { return !strings.HasPrefix(key, shownKeys) }) })
+	w.filter = nil
+	w.run(lostPatience + time.Second)
+	again := a.offer(a, keyed("note", time.Hour))
+	w.run(5 * time.Second)
+	again.expect("delivered", 1)
+}

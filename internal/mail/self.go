@@ -1,6 +1,10 @@
 package mail
 
-import "time"
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
 
 // takeAtOnce puts a node's letter to itself in the inbox in the batch that accepts it, unless earlier ones still wait.
 // No other node can witness such a letter, so a copy that had it without its entry could deliver it again.
@@ -32,6 +36,27 @@ func (b *Box) takeBack(l *letter) {
 	b.acknowledge(mark{b.self.boot.twin(), []span{only(l.entry)}}) // a hole would hold up a blind boot's cursors
 	b.store.Delete(shownKey(b.name, l.tag))
 	b.status.Received--
+}
+
+// markUnseen marks the tag of a letter to this node until its entry can be read. The tag is needed from the start, in case
+// a late friend brings a twin.
+func (b *Box) markUnseen(key string, place position) {
+	b.store.Put(key, wire.AppendBool(place.append(nil), true))
+	b.await(0, &b.safe, func(time.Duration, error) {
+		if b.store.Get(key) != nil {
+			b.store.Put(key, place.append(nil))
+		}
+	})
+}
+
+// forgetUnseen is for a damaged disk, where such a tag may be all that is left. Entries bring theirs back.
+func (b *Box) forgetUnseen() {
+	for key, value := range b.store.Scan(shownKeys, "") {
+		r := wire.NewReader(value)
+		if readPosition(r); r.Bool() {
+			b.store.Delete(key)
+		}
+	}
 }
 
 // shownToSelf reports whether a letter to this node with that tag has an entry. Damage may have left nothing else of it.

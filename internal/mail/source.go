@@ -122,6 +122,7 @@ func (b *Box) doubtSources() {
 		b.store.Delete(key)
 	}
 	b.forgetClosed()
+	b.forgetUnseen()
 	b.store.Put(damagedKey, []byte{1})
 }
 

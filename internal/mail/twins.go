@@ -36,7 +36,9 @@ func (b *Box) rememberTag(at position, from identity.Name, t tag, place position
 	}
 	if _, known := b.shownPlace(from, t); !known {
 		key := shownKey(from, t)
-		b.store.Put(key, place.append(nil))
+		if b.store.Put(key, place.append(nil)); from == b.name && b.live(at.boot) {
+			b.markUnseen(key, place)
+		}
 		if b.store.Get(at.key(shownOrderKeys)) == nil {
 			b.tagCount++
 		}
@@ -55,9 +57,7 @@ func (b *Box) shownPlace(from identity.Name, t tag) (place position, known bool)
 	if in := src.find(place.boot); in != nil {
 		return place, in.verdict(place.n) == taken || in.verdict(place.n) == forgotten
 	}
-	// A letter to this node is remembered before any keeper has it, so damage may have left the tag and nothing else.
-	unrecorded := from == b.name && place.boot > src.forgot && b.history.Complete && !b.history.Fetching
-	return place, !unrecorded
+	return place, true
 }
 
 // findTwin reports whether another letter with that tag has an entry, and whether that is still held.
