@@ -14,10 +14,8 @@ const (
 	strandedPatience = 1500 * time.Millisecond
 	strandedRetryGap = 10 * time.Millisecond
 
-	// A flow with this many bodies in one node is worth a way round. So are this many for one name, from all senders.
+	// A flow with this many bodies in one node is worth a way round.
 	heavyFlow = 4
-	heavyName = 48
-	deepSag   = 16 * field.Neper
 )
 
 // Reaches reports whether a packet for that address could leave now.
@@ -46,12 +44,6 @@ func (r *Relay) friendSlot(id wire.ID) int {
 // uphill returns the currents that a packet follows from here: those of its destination's own field if that
 // reaches this node, and otherwise those of its strongest anchor. The slice is valid until the next call.
 func (r *Relay) uphill(p *Packet) []field.Current {
-	if r.goingRound(p) {
-		anchor, _ := r.strongestAnchor(&p.To.Anchors)
-		if r.currents = r.Fields.Currents(anchor, r.currents[:0]); len(r.currents) > 0 {
-			return r.currents
-		}
-	}
 	if r.currents = r.Fields.Currents(p.To.ID, r.currents[:0]); len(r.currents) > 0 {
 		p.near = true
 		return r.currents
@@ -73,18 +65,12 @@ func (r *Relay) uphill(p *Packet) []field.Current {
 	return r.currents
 }
 
-// goingRound reports whether a body that has left its destination's field must keep to an anchor's. Where prices have
-// sunk the field so far, it would lead straight back to the full link.
-func (r *Relay) goingRound(p *Packet) bool {
-	return p.Kind == Body && !p.near && p.fallbacks > 0 && r.Fields.Sag(p.To.ID) >= deepSag && r.Fields.Level(p.To.ID) < field.Floor
-}
-
-// waysRound returns idle links toward an anchor, for heavy traffic that is caught at the rim of its destination's field.
+// waysRound returns idle links toward an anchor, for a heavy flow that is caught at the rim of its destination's field.
 // A node there hears the field from few friends, so no price can turn the flow from their links. A packet goes round once.
 func (r *Relay) waysRound(p *Packet, currents []field.Current) []field.Current {
 	idle := func(c field.Current) bool { return r.ports[c.Slot].state == link.Up && r.wait(c.Slot) <= freeWait }
 	if p.Kind != Body || !p.near || p.fallbacks > 0 || slices.ContainsFunc(currents, idle) ||
-		r.load.flows[flowOf(p)].bodies < heavyFlow && r.load.byDestination[p.To.ID].bodies < heavyName || r.Fields.Level(p.To.ID) >= field.Floor {
+		r.load.flows[flowOf(p)].bodies < heavyFlow || r.Fields.Level(p.To.ID) >= field.Floor {
 		return nil
 	}
 	anchor, _ := r.strongestAnchor(&p.To.Anchors)
