@@ -12,9 +12,6 @@ import (
 
 // An account is the part of an inbox cursor that says how far its client has read in each sender's stream.
 //
-// A node that has lost history cannot tell what it took. But a letter that no client has read can be taken again, or
-// refused, and nobody sees a double. So the node passes the clients' word on to senders, who then rename such letters.
-//
 // Times are whole seconds of one boot's uptime. The time between boots counts as none, so nothing seems older than it is.
 type account struct {
 	boot    bootID
@@ -138,92 +135,11 @@ func (b *Box) freedAhead(c *cursor) (count uint64) {
 	return count
 }
 
-// A word is what the accounts of earlier boots say together.
-type word struct {
-	given   bool // by a cursor that is read on from, since one that acknowledges may lag
-	crowded bool // there was too much to note
-	scopes  []scope
-	next    map[streamKey]uint64
-}
-
-// A scope is what one account is complete for.
-type scope struct {
-	covered  eras
-	lookback time.Duration // before this boot, for any other era
-}
-
-// always is the lookback for an era that is covered.
-const always = maxNumber * time.Millisecond
-
-// hearAccount takes a cursor's account, also while the node is catching up.
-func (b *Box) hearAccount(a *account, reading bool) {
-	w := &b.word
-	if a.boot == b.self.boot || w.crowded {
-		return
-	}
-	heard := scope{a.covered, time.Duration(max(0, a.at-a.since-1)) * time.Second}
-	if i := slices.IndexFunc(w.scopes, func(s scope) bool { return slices.Equal(s.covered, a.covered) }); i >= 0 {
-		w.scopes[i].lookback = min(w.scopes[i].lookback, heard.lookback)
-	} else {
-		w.scopes = append(w.scopes, heard)
-	}
-	w.given, w.crowded = w.given || reading, len(w.scopes) > maxTestimonies
-	for _, s := range a.streams {
-		w.note(s.key, s.to)
-	}
-}
-
-func (w *word) note(key streamKey, next uint64) {
-	if w.next == nil {
-		w.next = map[streamKey]uint64{}
-	}
-	if w.crowded = w.crowded || len(w.next) > maxWordStreams; !w.crowded {
-		w.next[key] = max(w.next[key], next)
-	}
-}
-
-// lookback is how long before this boot every account lists what was read of that era.
-func (w *word) lookback(e era) time.Duration {
-	least := always
-	for _, s := range w.scopes {
-		if !s.covered.has(e) {
-			least = min(least, s.lookback)
-		}
-	}
-	return least
-}
-
 // noteRead enters an entry in a cursor's account, and reports whether it is new to that client. After several lost
 // disks, only the cursor may still know that an earlier boot's entry is a double.
 func (b *Box) noteRead(c *cursor, at position, e entry) (fresh bool) {
 	key := b.keyOfStream(e.from, e.id.boot)
-	if !b.live(at.boot) && c.account.has(key, e.number) {
-		return false
-	}
-	if c.account.add(b.second(), key, e.number); !b.live(at.boot) && !b.history.Final {
-		b.word.note(key, e.number+1)
-	}
-	return true
-}
-
-// passOnWord adds the clients' word to a receipt for an era that is not owned, once all have had time to speak.
-func (b *Box) passOnWord(now time.Duration, to identity.Name, c *receipt) {
-	switch {
-	case to == b.name:
-	case now < b.witnessAt:
-		c.searching = true
-	case b.word.given && !b.word.crowded && !b.history.Fetching:
-		c.unread, c.lookback = max(1, b.word.next[b.keyOfStream(to, c.stream)]), b.word.lookback(c.asked)
-	}
-}
-
-// outdatedWord reports whether a request rests on a word that no longer holds. A copy that is still coming in has
-// brought an entry without its record, and a client has read it.
-func (b *Box) outdatedWord(from identity.Name, q *request, in *inflow) bool {
-	return q.again != 0 && b.history.Fetching && b.word.next[b.keyOfStream(from, q.stream)] > max(q.again, in.next)
-}
-
-// unread reports whether the destination's clients have given their word that they have not read the letter.
-func (l *letter) unread(now time.Duration, c *receipt) bool {
-	return l.covered(c.unread) && (c.lookback == always || l.leftWithin(now, c.uptime+c.lookback))
+	fresh = b.live(at.boot) || !c.account.has(key, e.number)
+	c.account.add(b.second(), key, e.number)
+	return fresh
 }

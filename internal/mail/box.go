@@ -73,7 +73,7 @@ type Box struct {
 	unkept      bool // no keeper has yet confirmed what the boot opened with
 	early       []post.Datagram
 	word        word
-	told        told
+	retold      retold
 
 	requests waiters // clients' offers and acknowledgements, until safe
 	safe     waiters

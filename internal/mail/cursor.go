@@ -83,7 +83,9 @@ func (b *Box) formatCursor(prefix string, c cursor) string {
 	if c.floor != 0 {
 		body = c.era.append(c.floor.append(body))
 	}
-	if body = b.testify(prefix == inboxKeys).append(body); prefix == inboxKeys {
+	inbox := prefix == inboxKeys
+	body = b.testify(inbox).append(body)
+	if inbox {
 		c.account.skipped = b.freedAhead(&c)
 		body = c.account.append(body)
 	} else {
@@ -100,7 +102,8 @@ func (b *Box) parseCursor(prefix, text string, reading bool) (c cursor, err erro
 	if text != "" {
 		if c, err = b.readCursor(prefix, text); err == nil {
 			c.testimony.sure = c.testimony.sure && reading
-			if b.hearTestimony(c.testimony); prefix == inboxKeys {
+			b.hearTestimony(c.testimony)
+			if prefix == inboxKeys {
 				b.hearReader(c)
 				b.hearAccount(&c.account, reading)
 			} else {
@@ -126,7 +129,8 @@ func (b *Box) readCursor(prefix, text string) (c cursor, err error) {
 	if r.Bool() {
 		c.floor, c.era = readBoot(r), readEra(r)
 	}
-	if c.testimony = readTestimony(r); prefix == inboxKeys {
+	c.testimony = readTestimony(r)
+	if prefix == inboxKeys {
 		c.account = readAccount(r)
 	} else {
 		c.told = readToldResults(r)

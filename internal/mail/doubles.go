@@ -42,12 +42,13 @@ func (b *Box) overruled(at position, e entry) bool {
 		return false
 	}
 	own := run{boot: max(at.boot, at.boot.twin())}
-	own.again = slices.ContainsFunc(in.runs, func(r run) bool { return r.again && r.boot == at.boot && r.has(e.number) })
+	own.overrules = slices.ContainsFunc(in.runs, func(r run) bool { return r.overrules && r.boot == at.boot && r.has(e.number) })
 	return slices.ContainsFunc(in.runs, func(r run) bool {
 		if r.refusal() {
-			return r.has(e.number) && in.verdict(e.number) == refused
+			v := in.verdict(e.number)
+			return r.has(e.number) && (v == refused || v == forgotten && r.overrules)
 		}
-		return r.has(e.number) && cmp.Or(cmp.Compare(r.rank(), own.rank()), cmp.Compare(r.boot, own.boot)) > 0
+		return r.has(e.number) && cmp.Or(cmp.Compare(r.weight(), own.weight()), cmp.Compare(r.boot, own.boot)) > 0
 	})
 }
 

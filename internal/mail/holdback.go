@@ -83,7 +83,7 @@ func (b *Box) hearSender(now time.Duration, from identity.Name, q *request, src 
 		}
 		h.settled = h.settled || h.place.n < q.settled
 		if h.era != q.era && q.era == b.current && q.names().has(h.place.n) {
-			src.find(q.stream).noteTaken(h.at.boot, h.place.n, q.era, q.retries(h.place.n))
+			src.find(q.stream).noteTaken(h.at.boot, h.place.n, q.era, q.overrules().has(h.place.n))
 			b.holdUnder(now, from, h, q.era)
 		}
 	}

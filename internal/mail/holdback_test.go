@@ -111,8 +111,8 @@ func TestARefusalStandsOnlyAgainstErasThatItOwned(t *testing.T) {
 	const stream, taker bootID = 1 << 40, 2 << 40
 	const owned, other era = eraFamily + hiddenEra, 2*eraFamily + hiddenEra
 	for under, want := range map[era]verdict{owned: refused, other: taken} {
-		refusal := inflow{stream, progress{next: 2, gaps: []span{only(1)}}, []run{{0, []era{allEras, owned}, false, only(1)}}}
-		taking := inflow{stream, progress{next: 2}, []run{{taker, []era{under}, false, only(1)}}}
+		refusal := inflow{stream, progress{next: 2, gaps: []span{only(1)}}, []run{{0, []era{allEras, owned}, false, only(1)}}, 0}
+		taking := inflow{stream, progress{next: 2}, []run{{taker, []era{under}, false, only(1)}}, 0}
 		for _, pair := range [][2]inflow{{refusal, taking}, {taking, refusal}} {
 			if pair[0].absorb(&pair[1]); pair[0].verdict(1) != want {
 				t.Errorf("under era %x the verdict is %d, want %d", under, pair[0].verdict(1), want)

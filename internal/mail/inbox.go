@@ -134,8 +134,7 @@ func (b *Box) withholds(at position, value []byte) bool {
 		return true
 	}
 	e, err := decodeEntry(value)
-	owner := b.witnessed || b.history.Complete
-	return err == nil && (b.followsHeld(e) || b.history.Fetching && (b.overruled(at, e) || owner && b.unrecorded(e)))
+	return err == nil && (b.followsHeld(e) || b.history.Fetching && (b.overruled(at, e) || b.unrecorded(e)))
 }
 
 // Ack frees the messages up to a cursor. It calls done exactly once, perhaps before it returns.

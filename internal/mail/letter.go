@@ -45,9 +45,6 @@ type letter struct {
 
 func (l *letter) pursued() bool { return !l.abandoned && !l.decided }
 
-// covered reports whether the letter is among those from that number on. 0 stands for none.
-func (l *letter) covered(from uint64) bool { return from != 0 && from <= l.number }
-
 func (l *letter) serial() uint64 {
 	if l.tag.keyed() {
 		return 0
@@ -86,27 +83,29 @@ func decodeLetter(id position, b []byte) (*letter, []byte, error) {
 // A letter with no era on disk may have left in the moment before a crash, to an era that nobody wrote down.
 // But a parked letter never leaves before its era is safe.
 type note struct {
-	to       identity.Name
-	tag      tag
-	number   uint64 // in its stream
-	era      era
-	renames  uint64 // how often the era has changed
-	again    bool   // it was renamed on the word of the destination's clients, so a lost boot may have taken it
-	parked   bool
-	dropped  bool     // it was given up before it ever left
-	failedAt position // the event that made it unconfirmed
+	to        identity.Name
+	tag       tag
+	number    uint64 // in its stream
+	era       era
+	renames   uint64 // how often the era has changed
+	overrules bool   // it was renamed on the word of the destination's clients, so a lost boot may have taken it
+	passed    bool   // it has made way for later mail, and must not arrive after that
+	parked    bool
+	dropped   bool     // it was given up before it ever left
+	failedAt  position // the event that made it unconfirmed
 }
 
 func (n note) encode() []byte {
 	b := binary.AppendUvarint(n.era.append(binary.AppendUvarint(n.tag.append(wire.AppendBytes(nil, n.to)), n.number)), n.renames)
-	return n.failedAt.append(appendFlags(b, n.again, n.parked, n.dropped))
+	return n.failedAt.append(appendFlags(b, n.overrules, n.parked, n.dropped, n.passed))
 }
 
 func (n note) event(id position, f fate) event { return event{id, n.to, n.tag, f} }
 
 // takeEra adopts the era of another disk's note, if that is the later one.
 func (n *note) takeEra(other note) {
-	if n.again = n.again || other.again; n.era == 0 || other.renames > n.renames {
+	n.overrules = n.overrules || other.overrules
+	if n.era == 0 || other.renames > n.renames {
 		n.era, n.renames = other.era, other.renames
 	}
 }
@@ -114,7 +113,7 @@ func (n *note) takeEra(other note) {
 func decodeNote(b []byte) (note, error) {
 	r := wire.NewReader(b)
 	n := note{to: identity.ReadName(r), tag: readTag(r), number: readNumber(r), era: readEra(r), renames: readNumber(r)}
-	readFlags(r, &n.again, &n.parked, &n.dropped)
+	readFlags(r, &n.overrules, &n.parked, &n.dropped, &n.passed)
 	n.failedAt = readPosition(r)
 	if err := r.Close(); err != nil {
 		return note{}, err

@@ -80,10 +80,10 @@ func TestARefusalOutranksAnEarlierBootWithAHigherID(t *testing.T) {
 	const stream, self, earlier bootID = 1 << 40, 2 << 40, 3 << 40
 	const then era = eraFamily + plainEra
 	ours := source{current: stream, writer: self, streams: []inflow{
-		{stream, progress{next: 3, gaps: []span{{1, 3}}}, []run{{0, []era{allEras, then}, false, span{1, 3}}}},
+		{stream, progress{next: 3, gaps: []span{{1, 3}}}, []run{{0, []era{allEras, then}, false, span{1, 3}}}, 0},
 	}}
 	late := source{current: stream, writer: earlier, streams: []inflow{
-		{stream, progress{next: 3}, []run{{earlier, []era{then}, false, span{1, 3}}}},
+		{stream, progress{next: 3}, []run{{earlier, []era{then}, false, span{1, 3}}}, 0},
 	}}
 	for _, boot := range []bootID{self, 4 << 40} { // a later boot may be given the same copy
 		ours.merge(&late, boot)

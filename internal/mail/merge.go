@@ -82,6 +82,7 @@ func (b *Box) mergeNote(key string, value []byte) {
 	merged := ours
 	merged.to, merged.tag, merged.number = theirs.to, theirs.tag, theirs.number
 	merged.parked, merged.dropped = ours.parked || theirs.parked, ours.dropped || theirs.dropped
+	merged.passed = ours.passed || theirs.passed
 	merged.takeEra(theirs)
 	if ours.failedAt.n == 0 && theirs.failedAt.n != 0 {
 		merged.failedAt = theirs.failedAt
@@ -91,10 +92,8 @@ func (b *Box) mergeNote(key string, value []byte) {
 		b.store.Put(key, merged.encode())
 	}
 	if l := b.letters[id]; l != nil && !l.decided {
-		if l.takeEra(merged); l.stream != nil {
-			l.stream.noteAgain(l)
-		}
-		l.abandoned = l.abandoned || merged.dropped || merged.failedAt.n != 0
+		l.takeEra(merged)
+		l.abandoned = l.abandoned || merged.passed || merged.dropped || merged.failedAt.n != 0
 	}
 }
 

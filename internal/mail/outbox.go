@@ -33,7 +33,6 @@ type stream struct {
 	letters  []*letter
 	gone     int    // of those, the ones that are only waiting to be removed
 	replaces bootID // the destination's current stream, if it is another
-	again    uint64 // the first letter that a lost boot of the destination may have taken unread; 0 if none
 	checking bool   // some of them wait for word of their twins
 	partial  uint64 // the letter of which the destination holds some pieces
 	have     int
@@ -76,15 +75,8 @@ func (b *Box) join(l *letter) *peer {
 	s := p.streams[i]
 	i, _ = slices.BinarySearchFunc(s.letters, l.number, func(l *letter, n uint64) int { return cmp.Compare(l.number, n) })
 	s.letters, l.stream = slices.Insert(s.letters, i, l), s
-	s.noteAgain(l)
 	p.count(l, +1)
 	return p
-}
-
-func (s *stream) noteAgain(l *letter) {
-	if l.again && !l.covered(s.again) {
-		s.again = l.number
-	}
 }
 
 func (p *peer) count(l *letter, sign int) {

@@ -27,16 +27,16 @@ func (s stamp) age(now time.Duration) time.Duration { return time.Duration(stamp
 
 // A request is a piece of a message or a probe, from a sender to a destination.
 type request struct {
-	stream    bootID // the boot that accepted the stream's messages
-	live      bool   // that boot is the sender's present one
-	waiting   bool   // the sender can do nothing until it has a receipt
-	aside     bool   // the stream only asks for verdicts, and must not become current
-	replaces  bootID // if this is the destination's current stream, the sender is done with it
-	era       era    // of the destination, to which the message was first sent
-	senderEra era
-	stamp     stamp
-	settled   uint64 // the sender will not ask about lower numbers again
-	again     uint64 // from this number on, what a lost boot took was never read, and yields to this boot's verdict; or 0
+	stream       bootID // the boot that accepted the stream's messages
+	live         bool   // that boot is the sender's present one
+	waiting      bool   // the sender can do nothing until it has a receipt
+	aside        bool   // the stream only asks for verdicts, and must not become current
+	replaces     bootID // if this is the destination's current stream, the sender is done with it
+	era          era    // of the destination, to which the message was first sent
+	senderEra    era
+	stamp        stamp
+	settled      uint64 // the sender will not ask about lower numbers again
+	overruleFrom uint64 // from this number to the last that it names, what a lost boot took was never read, and yields to this boot's verdict; or 0
 
 	piece *piece
 	voids []span // of a probe: numbers that the sender has given up
@@ -51,8 +51,13 @@ func (q *request) names() span {
 	return q.named
 }
 
-// retries reports whether that letter's verdict overrules a lost boot's.
-func (q *request) retries(number uint64) bool { return q.again != 0 && q.again <= number }
+// overrules returns the letters whose verdicts count against a lost boot's.
+func (q *request) overrules() span {
+	if q.overruleFrom == 0 {
+		return span{}
+	}
+	return span{q.overruleFrom, q.names().to}
+}
 
 // A piece is part of a message.
 type piece struct {
@@ -92,13 +97,14 @@ func readFlags(r *wire.Reader, flags ...*bool) {
 
 func (q *request) encode() []byte {
 	b := append(make([]byte, 0, 64), kindProbe)
-	b = q.stream.append(appendFlags(b, q.live, q.waiting, q.replaces != 0, q.aside, q.again != 0))
+	b = q.stream.append(appendFlags(b, q.live, q.waiting, q.replaces != 0, q.aside, q.overruleFrom != 0))
 	if q.replaces != 0 {
 		b = q.replaces.append(b)
 	}
 	b = binary.BigEndian.AppendUint16(q.senderEra.append(q.era.append(b)), uint16(q.stamp))
-	if b = binary.AppendUvarint(b, q.settled); q.again != 0 {
-		b = binary.AppendUvarint(b, q.again)
+	b = binary.AppendUvarint(b, q.settled)
+	if q.overruleFrom != 0 {
+		b = binary.AppendUvarint(b, q.overruleFrom)
 	}
 	p := q.piece
 	if p == nil {
@@ -114,15 +120,15 @@ func (q *request) encode() []byte {
 func decodeRequest(b []byte) (q request, err error) {
 	r := wire.NewReader(b)
 	kind := r.Byte()
-	var replaces, again bool
-	readFlags(r, &q.live, &q.waiting, &replaces, &q.aside, &again)
+	var replaces, overrules bool
+	readFlags(r, &q.live, &q.waiting, &replaces, &q.aside, &overrules)
 	q.stream = readBoot(r)
 	if replaces {
 		q.replaces = readBoot(r)
 	}
 	q.era, q.senderEra, q.stamp, q.settled = readEra(r), readEra(r), stamp(r.Uint16()), readNumber(r)
-	if again {
-		q.again = readNumber(r)
+	if overrules {
+		q.overruleFrom = readNumber(r)
 	}
 	switch kind {
 	case kindProbe:
@@ -145,25 +151,25 @@ func decodeRequest(b []byte) (q request, err error) {
 
 // A receipt tells a sender where a stream stands. Its progress is durable, at the destination and its keepers.
 type receipt struct {
-	stream    bootID
-	current   bootID // the only stream of this sender that the destination takes mail from
-	asked     era    // that the request named
-	owned     bool   // the destination has the whole history of that era
-	fenced    bool   // but takes no more mail under that name
-	searching bool   // it does not, but friends that may have it have yet to answer
-	fetching  bool   // and a copy is coming in from one of them
-	era       era
-	uptime    time.Duration // of the destination, if asked is not owned
-	unread    uint64        // then its clients have read no letter from this number on, or 0 if they have not said
-	lookback  time.Duration // unless the letter had left this long before the boot
-	again     uint64        // as the request said, if asked is owned
-	full      bool
-	congested bool
-	stamp     stamp
-	progress  progress
-	held      uint64 // from progress.next up to this number, letters are there, but must name era before they count
-	partial   uint64 // the next message, of which the destination holds the first pieces in memory
-	have      int
+	stream      bootID
+	current     bootID // the only stream of this sender that the destination takes mail from
+	asked       era    // that the request named
+	owned       bool   // the destination has the whole history of that era
+	fenced      bool   // but takes no more mail under that name
+	searching   bool   // it does not, but friends that may have it have yet to answer
+	fetching    bool   // and a copy is coming in from one of them
+	era         era
+	uptime      time.Duration // of the destination, if asked is not owned
+	firstUnread uint64        // then its clients have read no letter from this number on, or 0 if they have not said
+	lookback    time.Duration // unless the letter had left this long before the boot
+	overrules   span          // as the request said, if asked is owned
+	full        bool
+	congested   bool
+	stamp       stamp
+	progress    progress
+	held        uint64 // from progress.next up to this number, letters are there, but must name era before they count
+	partial     uint64 // the next message, of which the destination holds the first pieces in memory
+	have        int
 }
 
 func (c *receipt) encode() []byte {
@@ -177,9 +183,9 @@ func (c *receipt) encode() []byte {
 		b = c.era.append(b)
 	}
 	if c.owned {
-		b = binary.AppendUvarint(b, c.again)
+		b = appendSpans(b, c.overrules.without(nil))
 	} else {
-		b = appendMillis(binary.AppendUvarint(appendMillis(b, c.uptime.Truncate(time.Millisecond)), c.unread), c.lookback)
+		b = appendMillis(binary.AppendUvarint(appendMillis(b, c.uptime.Truncate(time.Millisecond)), c.firstUnread), c.lookback)
 	}
 	b = c.progress.append(binary.BigEndian.AppendUint16(b, uint16(c.stamp)))
 	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, c.held), c.partial), uint64(c.have))
@@ -201,9 +207,11 @@ func decodeReceipt(b []byte) (c receipt, err error) {
 		c.era = readEra(r)
 	}
 	if c.owned {
-		c.again = readNumber(r)
+		if spans := readSpans(r, 1); len(spans) > 0 {
+			c.overrules = spans[0]
+		}
 	} else {
-		c.uptime, c.unread, c.lookback = readMillis(r), readNumber(r), readMillis(r)
+		c.uptime, c.firstUnread, c.lookback = readMillis(r), readNumber(r), readMillis(r)
 	}
 	c.stamp = stamp(r.Uint16())
 	c.progress, c.held, c.partial, c.have = readProgress(r, maxGaps), readNumber(r), readNumber(r), r.Int(maxPieces)

@@ -22,23 +22,24 @@ type arrival struct {
 }
 
 type partial struct {
-	piece  // the first that came, without its data
-	pieces [][]byte
-	have   int // from the first, with none missing
-	hops   int
-	era    era  // that its last piece named
-	again  bool // likewise
+	piece     // the first that came, without its data
+	pieces    [][]byte
+	have      int // from the first, with none missing
+	hops      int
+	era       era  // that its last piece named
+	overrules bool // likewise
 }
 
 // A reply is a receipt that is owed. Requests that come together share one.
 type reply struct {
 	replyKey
-	live           bool
-	settled, again uint64
-	stamp          stamp
-	congested      bool
-	noRoom         bool
-	receipt        *receipt // once it is ripe
+	live      bool
+	settled   uint64
+	overrules span
+	stamp     stamp
+	congested bool
+	noRoom    bool
+	receipt   *receipt // once it is ripe
 }
 
 type replyKey struct {
@@ -52,14 +53,11 @@ func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 	if b.store.Failing() || b.unsent+len(b.replies) >= maxReplies {
 		return // no receipt could be sent; the sender will ask again
 	}
-	r := reply{replyKey: replyKey{to: d.From, stream: q.stream, asked: q.era}, live: q.live, settled: q.settled, again: q.again, stamp: q.stamp, congested: d.Congested}
+	r := reply{replyKey: replyKey{to: d.From, stream: q.stream, asked: q.era}, live: q.live, settled: q.settled, overrules: q.overrules(), stamp: q.stamp, congested: d.Congested}
 	answer := true
 	b.expectRename(now, d.Hops, q.era)
 	if src := b.source(d.From); b.ownsFor(d.From, q.era) {
 		if in := src.admit(q, b.self.boot); in != nil {
-			if b.outdatedWord(d.From, q, in) {
-				return
-			}
 			in.prune(q.settled)
 			b.hearSender(now, d.From, q, &src)
 			for _, void := range q.voids {
@@ -72,6 +70,7 @@ func (b *Box) onRequest(now time.Duration, d post.Datagram, q *request) {
 				}
 			}
 			answer = b.drain(now, d.From, &src) || answer
+			r.settled = in.noteSettled(q)
 			b.putSource(d.From, &src)
 		}
 	}
@@ -117,7 +116,7 @@ func (b *Box) hold(now time.Duration, d post.Datagram, q *request, next uint64) 
 		return false, false
 	}
 	had := m.have
-	m.era, m.again = q.era, q.retries(pc.number)
+	m.era, m.overrules = q.era, q.overrules().has(pc.number)
 	m.pieces[pc.index], m.data, m.after, m.hops = pc.data, nil, min(m.after, pc.after), max(m.hops, d.Hops)
 	for m.have < len(m.pieces) && m.pieces[m.have] != nil {
 		m.have++
@@ -155,7 +154,7 @@ func (b *Box) drain(now time.Duration, from identity.Name, src *source) (took bo
 			e.body = e.body[copy(e.tag[:], e.body):]
 		}
 		if twin, held := b.findTwin(from, e.tag, e.place()); !held && in.take(m.number) {
-			in.noteTaken(b.self.boot, m.number, b.eraFor(from), m.again)
+			in.noteTaken(b.self.boot, m.number, b.eraFor(from), m.overrules)
 			if took = true; !twin {
 				b.deliver(now, e)
 			}
@@ -247,7 +246,7 @@ func (b *Box) resume(now time.Duration, r reply) {
 func (b *Box) receipt(now time.Duration, r reply) *receipt {
 	src := b.source(r.to)
 	c := &receipt{
-		stream: r.stream, current: src.current, asked: r.asked, owned: b.ownsFor(r.to, r.asked), era: b.eraFor(r.to), stamp: r.stamp, again: r.again,
+		stream: r.stream, current: src.current, asked: r.asked, owned: b.ownsFor(r.to, r.asked), era: b.eraFor(r.to), stamp: r.stamp, overrules: r.overrules,
 		full: r.noRoom || b.inboxFull(), congested: r.congested || b.store.Backlog() >= offerBacklog,
 	}
 	c.searching = !c.owned && !b.history.Final

@@ -18,28 +18,28 @@ type run struct {
 	// another record took under one of those was never shown.
 	eras eras
 	// The clients had given their word that they had not read these numbers, so this overrules any run that is not marked.
-	again bool
+	overrules bool
 	span
 }
 
 func (r run) refusal() bool { return r.boot == 0 }
 
-// rank orders takings of one number before their boots' ids do, which a blind boot cannot choose well.
-func (r run) rank() int {
-	if r.again {
+// weight orders takings of one number before their boots' ids do, which a blind boot cannot choose well.
+func (r run) weight() int {
+	if r.overrules {
 		return 1
 	}
 	return 0
 }
 
 func (r run) like(other run) bool {
-	return r.boot == other.boot && r.again == other.again && slices.Equal(r.eras, other.eras)
+	return r.boot == other.boot && r.overrules == other.overrules && slices.Equal(r.eras, other.eras)
 }
 
 func appendRuns(b []byte, runs []run) []byte {
 	b = binary.AppendUvarint(b, uint64(len(runs)))
 	for _, r := range runs {
-		b = binary.AppendUvarint(binary.AppendUvarint(wire.AppendBool(appendList(r.boot.append(b), r.eras), r.again), r.from), r.to)
+		b = binary.AppendUvarint(binary.AppendUvarint(wire.AppendBool(appendList(r.boot.append(b), r.eras), r.overrules), r.from), r.to)
 	}
 	return b
 }
@@ -56,8 +56,8 @@ func readRuns(r *wire.Reader) (runs []run) {
 }
 
 // noteTaken records that a boot has taken that number.
-func (in *inflow) noteTaken(boot bootID, n uint64, under era, again bool) {
-	taken := run{boot, []era{under}, again, only(n)}
+func (in *inflow) noteTaken(boot bootID, n uint64, under era, overrules bool) {
+	taken := run{boot, []era{under}, overrules, only(n)}
 	for _, r := range in.runs {
 		skipped := func(g span) bool { return g.from <= r.to && n <= g.to }
 		if r.like(taken) && r.to < n && slices.ContainsFunc(in.gaps, skipped) {
@@ -67,26 +67,40 @@ func (in *inflow) noteTaken(boot bootID, n uint64, under era, again bool) {
 	in.addRuns(taken)
 }
 
+// noteSettled returns the first number of which a request may want a promise. A late copy of a piece calls letters open
+// that have since been settled. Only a letter that was set aside is truly open again, and that one is asked about.
+func (in *inflow) noteSettled(q *request) (open uint64) {
+	for _, g := range in.gaps {
+		if g.from < q.settled {
+			in.settled = max(in.settled, min(g.to, q.settled))
+		}
+	}
+	if covers(q.voids, q.settled) {
+		return q.settled
+	}
+	return max(q.settled, in.settled)
+}
+
 // noteRefusals makes runs of the gaps that a receipt will show, and that its sender may take for a promise.
 // It reports whether any are new.
 func (b *Box) noteRefusals(in *inflow, r reply) bool {
-	fresh := b.noteRefusalsFrom(in, r.settled, r.asked, false)
-	return r.again != 0 && b.noteRefusalsFrom(in, max(r.settled, r.again), r.asked, true) || fresh
+	fresh := b.noteRefusalsOf(in, span{r.settled, maxNumber}, r.asked, false)
+	return b.noteRefusalsOf(in, r.overrules, r.asked, true) || fresh
 }
 
-func (b *Box) noteRefusalsFrom(in *inflow, from uint64, asked era, again bool) bool {
+func (b *Box) noteRefusalsOf(in *inflow, of span, asked era, overrules bool) bool {
 	var noted, fresh []span
 	for _, r := range in.runs {
-		if r.refusal() && r.eras.has(asked) && r.again == again {
+		if r.refusal() && r.eras.has(asked) && r.overrules == overrules {
 			noted = unite(noted, []span{r.span})
 		}
 	}
 	for _, g := range in.gaps {
-		fresh = append(fresh, span{max(g.from, from), g.to}.without(noted)...)
+		fresh = append(fresh, span{max(g.from, of.from), min(g.to, of.to)}.without(noted)...)
 	}
 	if len(fresh) > 0 {
 		owned := joinEras(maxRefusalEras, joinEras(maxRefusalEras-1, b.self.owned), eras{asked})
-		in.addRuns(run{0, owned, again, span{fresh[0].from, fresh[len(fresh)-1].to}})
+		in.addRuns(run{0, owned, overrules, span{fresh[0].from, fresh[len(fresh)-1].to}})
 	}
 	return len(fresh) > 0
 }
@@ -102,20 +116,20 @@ func firmGaps(a, b *inflow) []span {
 	}
 	return pick(edges, func(n uint64) bool {
 		var owned eras
-		again := false
+		overrules := false
 		for _, in := range [...]*inflow{a, b} {
 			for _, r := range in.runs {
 				if r.refusal() && r.has(n) && in.verdict(n) == refused {
-					owned, again = append(owned, r.eras...), again || r.again
+					owned, overrules = append(owned, r.eras...), overrules || r.overrules
 				}
 			}
 		}
-		firm := owned.has(allEras) || again
+		firm := owned.has(allEras) || overrules
 		for _, r := range runs {
 			if r.refusal() || !r.has(n) {
 				continue
 			}
-			if firm = owned.has(r.eras[0]) || again && !r.again; !firm {
+			if firm = owned.has(r.eras[0]) || overrules && !r.overrules; !firm {
 				return false
 			}
 		}
@@ -126,6 +140,7 @@ func firmGaps(a, b *inflow) []span {
 // absorb joins another record of the stream.
 func (in *inflow) absorb(other *inflow) {
 	in.progress = in.merge(&other.progress, firmGaps(in, other)...)
+	in.settled = max(in.settled, other.settled)
 	in.addRuns(other.runs...)
 }
 
@@ -133,7 +148,7 @@ func (in *inflow) absorb(other *inflow) {
 func (in *inflow) addRuns(runs ...run) {
 	all := slices.Concat(in.runs, runs)
 	slices.SortFunc(all, func(a, b run) int {
-		return cmp.Or(cmp.Compare(a.boot, b.boot), cmp.Compare(a.rank(), b.rank()), slices.Compare(a.eras, b.eras), cmp.Compare(a.from, b.from))
+		return cmp.Or(cmp.Compare(a.boot, b.boot), cmp.Compare(a.weight(), b.weight()), slices.Compare(a.eras, b.eras), cmp.Compare(a.from, b.from))
 	})
 	var refusals, takings []run
 	for _, r := range all {
@@ -141,12 +156,12 @@ func (in *inflow) addRuns(runs ...run) {
 		if r.refusal() {
 			list = &refusals
 		}
-		if last := len(*list) - 1; last >= 0 && (*list)[last].like(r) && (r.refusal() || r.from <= (*list)[last].to) {
+		if last := len(*list) - 1; last >= 0 && (*list)[last].like(r) && (r.refusal() && !r.overrules || r.from <= (*list)[last].to) {
 			(*list)[last].to = max((*list)[last].to, r.to)
 		} else {
 			*list = append(*list, r)
 		}
 	}
-	slices.SortStableFunc(refusals, func(a, b run) int { return cmp.Compare(a.to, b.to) })
+	slices.SortStableFunc(refusals, func(a, b run) int { return cmp.Or(cmp.Compare(a.weight(), b.weight()), cmp.Compare(a.to, b.to)) })
 	in.runs = slices.Concat(refusals[max(0, len(refusals)-maxRefusals):], takings[max(0, len(takings)-maxRuns):])
 }

@@ -160,7 +160,7 @@ func (b *Box) request(now time.Duration, l *letter) request {
 	s := l.stream
 	return request{
 		stream: s.boot, live: s.boot == b.self.boot, replaces: s.replaces, era: l.era, senderEra: b.published,
-		stamp: stampAt(now), settled: s.letters[0].number, again: s.again,
+		stamp: stampAt(now), settled: s.letters[0].number, overruleFrom: s.overruleFrom(l),
 	}
 }
 
@@ -182,7 +182,7 @@ func (b *Box) probe(now time.Duration, head *letter) request {
 	q.named = span{head.number, head.number}
 	from := uint64(1)
 	for _, l := range s.letters {
-		if l.number == q.named.to && l.era == q.era && !l.decided && !l.binding {
+		if l.number == q.named.to && l.era == q.era && l.overrules == head.overrules && !l.decided && !l.binding {
 			q.named.to++
 		}
 		last := len(q.voids) - 1

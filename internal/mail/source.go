@@ -22,13 +22,14 @@ type source struct {
 type inflow struct {
 	boot bootID
 	progress
-	runs []run
+	runs    []run
+	settled uint64 // the gaps below it were settled at the sender, perhaps as delivered by a boot that is lost
 }
 
 func (s *source) encode() []byte {
 	b := binary.AppendUvarint(s.forgot.append(s.writer.append(s.current.append(nil))), uint64(len(s.streams)))
 	for _, in := range s.streams {
-		b = appendRuns(in.progress.append(in.boot.append(b)), in.runs)
+		b = binary.AppendUvarint(appendRuns(in.progress.append(in.boot.append(b)), in.runs), in.settled)
 	}
 	return b
 }
@@ -37,7 +38,7 @@ func decodeSource(b []byte) (source, error) {
 	r := wire.NewReader(b)
 	s := source{current: readBoot(r), writer: readBoot(r), forgot: readBoot(r)}
 	for range r.Int(maxStreams) {
-		s.streams = append(s.streams, inflow{readBoot(r), readProgress(r, storedGaps), readRuns(r)})
+		s.streams = append(s.streams, inflow{readBoot(r), readProgress(r, storedGaps), readRuns(r), readNumber(r)})
 	}
 	if err := r.Close(); err != nil {
 		return source{}, err
@@ -53,6 +54,12 @@ func (b *Box) source(name identity.Name) source {
 func (b *Box) putSource(name identity.Name, s *source) {
 	for len(s.streams) > maxStreams {
 		i := slices.IndexFunc(s.streams, func(in inflow) bool { return in.boot != s.current })
+		spare := func(in inflow) bool {
+			return in.boot != s.current && !slices.ContainsFunc(in.runs, func(r run) bool { return r.overrules })
+		}
+		if !b.history.Final { // a friend may yet bring back what such runs overrule
+			i = max(i, slices.IndexFunc(s.streams[:maxStreams/2], spare))
+		}
 		s.forgot = max(s.forgot, s.streams[i].boot)
 		s.streams = slices.Delete(s.streams, i, i+1)
 	}

@@ -62,23 +62,28 @@ func (list *toldResults) tell(e event) bool {
 	return true
 }
 
-// told is the results that cursors of earlier boots have brought.
-type told struct {
-	fates     map[fingerprint]fate
+// retold is the results that cursors of earlier boots have brought.
+type retold struct {
+	fates     map[fingerprint]retoldFate
 	unapplied bool // some letter may have one
+}
+
+type retoldFate struct {
+	fate
+	by bootID // the last that the cursor has read from
 }
 
 // hearTold takes a cursor's results, also while the node is catching up.
 func (b *Box) hearTold(c *cursor) {
-	if !b.store.Earlier(c.testimony.mark) || len(b.told.fates) >= maxTestimonies*maxToldResults {
+	if len(c.marks) == 0 || !b.store.Earlier(c.testimony.mark) || len(b.retold.fates) >= maxTestimonies*maxToldResults {
 		return
 	}
 	for _, t := range slices.Backward(c.told) {
-		if b.told.fates == nil {
-			b.told.fates = map[fingerprint]fate{}
+		if b.retold.fates == nil {
+			b.retold.fates = map[fingerprint]retoldFate{}
 		}
-		if _, known := b.told.fates[t.print]; !known {
-			b.told.fates[t.print], b.told.unapplied = t.fate, true
+		if _, known := b.retold.fates[t.print]; !known {
+			b.retold.fates[t.print], b.retold.unapplied = retoldFate{t.fate, c.marks[len(c.marks)-1].boot}, true
 		}
 	}
 }
@@ -86,24 +91,27 @@ func (b *Box) hearTold(c *cursor) {
 // toldFate is the result that a client has had for a letter, or for its first try. A repeat that has left may arrive
 // although that failed.
 func (b *Box) toldFate(l *letter) (f fate, known bool) {
-	f, known = b.told.fates[fingerprintOf(l.id, l.tag)]
-	repeatLeft := l.tag.keyed() && (l.mayHaveLeft && !l.recovered || l.recovered && l.id.boot.blind())
-	return f, known && (f == delivered || !repeatLeft)
+	r, known := b.retold.fates[fingerprintOf(l.id, l.tag)]
+	repeatLeft := l.mayHaveLeft
+	if l.recovered {
+		repeatLeft = l.id.boot.blind() || l.id.boot > r.by
+	}
+	return r.fate, known && (r.fate == delivered || !l.tag.keyed() || !repeatLeft)
 }
 
 // expectTold is called for a letter that is about to be sent.
 func (b *Box) expectTold(l *letter) {
 	if _, known := b.toldFate(l); known {
-		b.told.unapplied = true
+		b.retold.unapplied = true
 	}
 }
 
 // applyTold settles the letters whose results the clients know.
 func (b *Box) applyTold(now time.Duration) {
-	if !b.told.unapplied {
+	if !b.retold.unapplied {
 		return
 	}
-	b.told.unapplied = false
+	b.retold.unapplied = false
 	var found []*letter
 	for _, l := range b.letters {
 		if _, known := b.toldFate(l); known && l.ready && !l.decided {

@@ -93,6 +93,8 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 		}
 		asking := l.abandoned
 		switch v := c.progress.verdict(l.number); {
+		case v == taken && l.renames > 0 && l.era != c.asked: // it may be a lost boot's, whose entry the next boot would overrule
+			continue
 		case v == taken:
 			pieces += l.missing()
 			b.settle(now, l, delivered)
@@ -109,7 +111,7 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 				continue
 			}
 			again = true
-		case v == refused && l.again && !l.covered(c.again): // the promise would not yet hold against an entry that comes back
+		case v == refused && l.overrules && !c.overrules.has(l.number): // the promise would not yet hold against an entry that comes back
 			if l.abandoned = true; asking {
 				continue
 			}
@@ -151,8 +153,7 @@ func (b *Box) rename(now time.Duration, l *letter, c *receipt, lastBlocked func(
 	}
 	switch {
 	case l.renamable(now, c):
-		l.again = l.again || !l.leftWithin(now, c.uptime)
-		l.stream.noteAgain(l)
+		l.overrules = l.overrules || !l.leftWithin(now, c.uptime)
 		b.moveEra(now, l, c.era)
 	case !l.abandoned && c.stamp.age(now) > slowProbe: // the destination may have found its history since
 		return false
@@ -210,6 +211,8 @@ func (b *Box) giveUp(now time.Duration, l *letter, f fate) {
 // as it may have found its history.
 func (b *Box) setAside(l *letter, until time.Duration) {
 	b.deadlines.stop(l)
+	l.passed = true
+	b.store.Put(l.id.key(noteKeys), l.note.encode())
 	waiting := *l
 	waiting.stream, waiting.abandoned, waiting.binding, waiting.checkAt = nil, true, false, 0
 	b.letters[l.id] = &waiting
