@@ -133,7 +133,7 @@ func (b *Box) Advance(now time.Duration) (next time.Duration) {
 	for busy := true; busy; {
 		b.store.Advance(now)
 		next = min(b.watchRoster(now), b.catchUp(now), b.weighTestimony(now))
-		b.unpause(now)
+		next = min(next, b.unpause(now))
 		busy = b.requests.release(now, b.store.Safe())
 		busy = b.safe.release(now, b.store.Safe()) || busy
 		busy = b.kept.release(now, b.store.Kept()) || busy
@@ -176,7 +176,7 @@ func (b *Box) Receive(now time.Duration, d post.Datagram) {
 		}
 	default:
 		q, err := decodeRequest(d.Payload)
-		if ok = err == nil; ok && !b.pause(d) {
+		if ok = err == nil; ok && !b.pause(now, d, q.era) {
 			b.onRequest(now, d, &q)
 			b.heardFrom(now, d.From, q.senderEra)
 		}

@@ -46,7 +46,7 @@ func (b *Box) overruled(at position, e entry) bool {
 	return slices.ContainsFunc(in.runs, func(r run) bool {
 		if r.refusal() {
 			v := in.verdict(e.number)
-			return r.has(e.number) && (v == refused || v == forgotten && r.overrules)
+			return r.has(e.number) && (v == refused || v == forgotten && r.overrules && !own.overrules)
 		}
 		return r.has(e.number) && cmp.Or(cmp.Compare(r.weight(), own.weight()), cmp.Compare(r.boot, own.boot)) > 0
 	})

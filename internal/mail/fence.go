@@ -142,16 +142,17 @@ func (b *Box) eraFor(from identity.Name) era {
 
 func (b *Box) latestEra() era { return b.begun[len(b.begun)-1] }
 
-// pause puts a request by while the roster is on its way to the friends, and reports whether it did.
-// Otherwise it sees to it that there is an era to take mail under.
-func (b *Box) pause(d post.Datagram) bool {
-	switch trace := b.store.Trace(); {
-	case d.From == b.name || b.takes(d.From, b.current):
-	case trace.Expected:
+// pause puts a request by, and reports whether it did: while the roster is on its way to the friends, or while clients
+// may yet speak for an era that is not owned. Otherwise it sees to it that there is an era to take mail under.
+func (b *Box) pause(now time.Duration, d post.Datagram, named era) bool {
+	trace, ready := b.store.Trace(), d.From == b.name || b.takes(d.From, b.current)
+	switch {
+	case d.From != b.name && now < b.witnessAt && !b.owns(named), !ready && trace.Expected:
 		if len(b.paused) < maxEarly {
 			b.paused = append(b.paused, d)
 		}
 		return true
+	case ready:
 	case trace.Known && trace.InReach:
 		b.shiftEra(plainEra)
 	default:
@@ -160,14 +161,18 @@ func (b *Box) pause(d post.Datagram) bool {
 	return false
 }
 
-// unpause takes the requests that were put by, once the roster's fate is clear.
-func (b *Box) unpause(now time.Duration) {
+// unpause takes up the requests that were put by, once the roster's fate is clear. It returns when it is next needed.
+func (b *Box) unpause(now time.Duration) (next time.Duration) {
 	if b.store.Trace().Expected {
-		return
+		return wire.Never
 	}
 	paused := b.paused
 	b.paused = nil
 	for _, d := range paused {
 		b.Receive(now, d)
 	}
+	if len(b.paused) > 0 && now < b.witnessAt {
+		return b.witnessAt
+	}
+	return wire.Never
 }

@@ -50,7 +50,8 @@ const (
 	maxToldResults    = 128  // in one cursor
 	maxStreams        = 8    // remembered for one sender
 	maxRuns           = 8    // remembered for one stream
-	maxRefusals       = 4    // likewise
+	maxRefusals       = 16   // likewise
+	easyRefusals      = 3    // once no friend can bring back an entry
 	maxRefusalEras    = 8
 	maxCursorSpans    = 32 // for one boot
 	maxAckedSpans     = 1024

@@ -206,7 +206,7 @@ func (b *Box) queueReplies(now time.Duration) bool {
 			b.sendReceipt(now, r.to, r.receipt)
 			continue
 		}
-		c := b.receipt(now, r)
+		c := b.receipt(r)
 		b.sendLanding(now, r.to, c)
 		b.unsent++
 		b.awaitFor(now, r.to, func(now time.Duration, _ error) {
@@ -243,7 +243,7 @@ func (b *Box) resume(now time.Duration, r reply) {
 }
 
 // receipt says where a stream stands, and writes down what it promises.
-func (b *Box) receipt(now time.Duration, r reply) *receipt {
+func (b *Box) receipt(r reply) *receipt {
 	src := b.source(r.to)
 	c := &receipt{
 		stream: r.stream, current: src.current, asked: r.asked, owned: b.ownsFor(r.to, r.asked), era: b.eraFor(r.to), stamp: r.stamp, overrules: r.overrules,
@@ -253,7 +253,7 @@ func (b *Box) receipt(now time.Duration, r reply) *receipt {
 	c.fetching = c.searching && b.history.Flowing
 	c.fenced = c.owned && c.era != c.asked && !b.takes(r.to, r.asked)
 	if !c.owned {
-		b.passOnWord(now, r.to, c)
+		b.passOnWord(r.to, c)
 	}
 	in := src.find(r.stream)
 	if in == nil {
@@ -263,6 +263,9 @@ func (b *Box) receipt(now time.Duration, r reply) *receipt {
 		return c
 	}
 	if c.progress = in.brief(); c.owned && b.noteRefusals(in, r) {
+		if b.history.Final {
+			in.trimRefusals()
+		}
 		b.putSource(r.to, &src)
 	}
 	if a := b.arrivals[r.to]; a != nil && a.stream == r.stream {

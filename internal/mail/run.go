@@ -55,12 +55,12 @@ func readRuns(r *wire.Reader) (runs []run) {
 	return runs
 }
 
-// noteTaken records that a boot has taken that number.
+// noteTaken records that a boot has taken that number. A run steps over a gap, unless it would overrule an entry there.
 func (in *inflow) noteTaken(boot bootID, n uint64, under era, overrules bool) {
 	taken := run{boot, []era{under}, overrules, only(n)}
 	for _, r := range in.runs {
 		skipped := func(g span) bool { return g.from <= r.to && n <= g.to }
-		if r.like(taken) && r.to < n && slices.ContainsFunc(in.gaps, skipped) {
+		if !overrules && r.like(taken) && r.to < n && slices.ContainsFunc(in.gaps, skipped) {
 			taken.from = r.to
 		}
 	}
@@ -142,6 +142,15 @@ func (in *inflow) absorb(other *inflow) {
 	in.progress = in.merge(&other.progress, firmGaps(in, other)...)
 	in.settled = max(in.settled, other.settled)
 	in.addRuns(other.runs...)
+}
+
+// trimRefusals keeps the few that addRuns values most.
+func (in *inflow) trimRefusals() {
+	refusals := slices.IndexFunc(in.runs, func(r run) bool { return !r.refusal() })
+	if refusals < 0 {
+		refusals = len(in.runs)
+	}
+	in.runs = in.runs[max(0, refusals-easyRefusals):]
 }
 
 // addRuns joins like runs that touch. Past the limits it drops the lowest refusals, and the earliest boots' takings.

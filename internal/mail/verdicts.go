@@ -93,7 +93,7 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 		}
 		asking := l.abandoned
 		switch v := c.progress.verdict(l.number); {
-		case v == taken && l.renames > 0 && l.era != c.asked: // it may be a lost boot's, whose entry the next boot would overrule
+		case v == taken && l.mayBeOverruled(now, c):
 			continue
 		case v == taken:
 			pieces += l.missing()
@@ -138,6 +138,12 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 		}
 	}
 	return pieces, moved, again
+}
+
+// mayBeOverruled reports whether a receipt that calls the letter taken may be that of a boot whose disk is lost. The
+// next boot may have refused the letter since, and would then hide the entry. A blind boot needs longer than this to answer.
+func (l *letter) mayBeOverruled(now time.Duration, c *receipt) bool {
+	return l.renames > 0 && l.era != c.asked || l.abandoned && c.stamp.age(now) > max(historyPatience, 2*min(l.stream.peer.rtt, l.stream.peer.leastRTT))
 }
 
 // rename handles a letter whose era the destination does not own. If no copy left before the destination's present

@@ -60,14 +60,10 @@ func (w *word) lookback(e era) time.Duration {
 	return least
 }
 
-// passOnWord adds the clients' word to a receipt for an era that is not owned, once all have had time to speak.
-func (b *Box) passOnWord(now time.Duration, to identity.Name, c *receipt) {
-	switch {
-	case to == b.name:
-	case now < b.witnessAt:
-		c.searching = true
-	case b.word.given && !b.word.crowded && !b.history.Fetching:
-		c.firstUnread, c.lookback = max(1, b.word.next[b.keyOfStream(to, c.stream)]), b.word.lookback(c.asked)
+// passOnWord adds the clients' word to a receipt for an era that is not owned.
+func (b *Box) passOnWord(to identity.Name, c *receipt) {
+	if w := &b.word; w.given && !w.crowded && !b.history.Fetching && to != b.name {
+		c.firstUnread, c.lookback = max(1, w.next[b.keyOfStream(to, c.stream)]), w.lookback(c.asked)
 	}
 }
 

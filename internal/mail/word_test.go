@@ -355,3 +355,49 @@ func TestAReplayedPieceHidesNoDeliveredLetter(t *testing.T) {
 	w.run(time.Minute)
 	truthful(t, m, later)
 }
+
+// The next boot has refused the letter by the time that the lost one's receipt comes, and its own is lost.
+func TestAVeryLateReceiptDoesNotCallARefusedLetterDelivered(t *testing.T) {
+	w, to, sender := blindWorld(t)
+	to.snapshot, to.away = to.Clone(), true
+	var late []post.Datagram
+	w.filter = func(from, _ *station, d *post.Datagram) bool {
+		if from == to && isMail(d) {
+			late = append(late, *d)
+		}
+		return from != to || !isMail(d)
+	}
+	m := sender.mail(to, "taken, and not read", 2*time.Second)
+	w.run(500 * ms)
+	to.restart(time.Second, func() { to.rollBack(); to.reachOnly(3); to.away = false })
+	w.run(20 * time.Second)
+	sender.receiveAfter(0, late[0])
+	w.run(time.Second)
+	w.filter = nil
+	to.reachOnly(1, 2, 3)
+	w.run(time.Minute)
+	m.expect("expired", 0)
+}
+
+func TestARunThatOverrulesStepsOverNoGap(t *testing.T) {
+	in := inflow{progress: progress{next: 1}}
+	for _, n := range []uint64{2, 4} {
+		in.take(n)
+		in.noteTaken(1<<40, n, eraFamily+plainEra, true)
+	}
+	if slices.ContainsFunc(in.runs, func(r run) bool { return r.has(3) }) {
+		t.Errorf("the runs are %+v", in.runs)
+	}
+}
+
+func TestAClientDoesNotReadTheRepeatOfALetterToItsOwnBlindNode(t *testing.T) {
+	w, a, _ := blindWorld(t)
+	m := a.offer(a, Offer{Body: []byte("to myself"), IdempotencyKey: "k"})
+	w.run(time.Second)
+	wipeWithoutKeepers(a)
+	a.outcomeCursor = ""
+	w.run(20 * time.Second)
+	m.try()
+	w.run(5 * time.Second)
+	m.expect("delivered", 1)
+}
