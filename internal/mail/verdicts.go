@@ -1,6 +1,7 @@
 package mail
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -93,7 +94,7 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 		}
 		asking := l.abandoned
 		switch v := c.progress.verdict(l.number); {
-		case v == taken && l.mayBeOverruled(now, c):
+		case v == taken && l.doubtsTaken(now, c):
 			continue
 		case v == taken:
 			pieces += l.missing()
@@ -140,10 +141,18 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 	return pieces, moved, again
 }
 
-// mayBeOverruled reports whether a receipt that calls the letter taken may be that of a boot whose disk is lost. The
-// next boot may have refused the letter since, and would then hide the entry. A blind boot needs longer than this to answer.
-func (l *letter) mayBeOverruled(now time.Duration, c *receipt) bool {
-	return l.renames > 0 && l.era != c.asked || l.abandoned && c.stamp.age(now) > max(historyPatience, 2*min(l.stream.peer.rtt, l.stream.peer.leastRTT))
+// doubtsTaken reports whether a receipt that calls the letter taken may be that of a boot whose disk is lost. The next
+// boot may have refused the letter since, and would then hide the entry. A blind boot takes a while to answer, so only
+// an old receipt is in doubt. On a path where all are old, the answer to a later request clears it.
+func (l *letter) doubtsTaken(now time.Duration, c *receipt) bool {
+	if l.renames > 0 && l.era != c.asked {
+		return true
+	}
+	if !l.abandoned || c.stamp.age(now) < historyPatience {
+		return false
+	}
+	l.doubtedAt = cmp.Or(l.doubtedAt, now)
+	return c.stamp.sentAt(now) < l.doubtedAt
 }
 
 // rename handles a letter whose era the destination does not own. If no copy left before the destination's present
