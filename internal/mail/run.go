@@ -75,10 +75,13 @@ func (in *inflow) noteSettled(q *request) (open uint64) {
 			in.settled = max(in.settled, min(g.to, q.settled))
 		}
 	}
-	if covers(q.voids, q.settled) {
-		return q.settled
+	if open = q.settled; !q.aside {
+		open = max(open, q.named.from) // those before it are decided, though not yet on the sender's disk
 	}
-	return max(q.settled, in.settled)
+	if covers(q.voids, open) {
+		return open
+	}
+	return max(open, in.settled)
 }
 
 // noteRefusals makes runs of the gaps that a receipt will show, and that its sender may take for a promise.
