@@ -95,7 +95,7 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 		asking := l.abandoned
 		switch v := c.progress.verdict(l.number); {
 		case v == taken && l.doubtsTaken(now, c):
-			continue
+			return pieces, moved, again // or asking about it would make a promise of those after it
 		case v == taken:
 			pieces += l.missing()
 			b.settle(now, l, delivered)
