@@ -81,6 +81,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a full disk holds up a copy":                    {275993},
 		"a last question goes to an old address":         {274347},
 		"word of a lost field is stranded":               {271365},
+		"an intact disk doubts its own letter":           {1210154},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {
