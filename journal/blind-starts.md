@@ -63,8 +63,7 @@ The options that lost were not built.
 | Letters kept leaving for a dead node | After two timeouts, only the first and those that have left are sent. | Stopping after one, which would cost a round trip at each loss. |
 | A first listing was empty while unread mail waited for a keeper | 503 | Showing it, which could give a double. |
 
-## Not solved
+## What this left
 
-A client with no cursor gains nothing. Nor does a node that has really lost what its client read, while its keepers are away or lost too.
-Letters that were first sent to it after its death then still end as `unknown`. Only the round trip would save those, and
-[the audit's checkers](audit-rules.md) hold that it should. It stays out because every message would pay for it.
+A client with no cursor gained nothing. Nor did a node that had really lost what its client read, while its keepers were away or lost too.
+[lost-history.md](lost-history.md) takes that up.

@@ -136,14 +136,14 @@ func (b *Box) freedAhead(c *cursor) (count uint64) {
 }
 
 // noteRead enters an entry in a cursor's account, and reports whether it is new to that client. After several lost
-// disks, only the cursor may still know that an earlier boot's entry is a double.
-func (b *Box) noteRead(c *cursor, at position, e entry) (fresh bool) {
-	place, mayBeDouble := e.place(), !b.live(at.boot)
+// disks, only the cursor may still know that it is a double.
+func (b *Box) noteRead(c *cursor, e entry) (fresh bool) {
+	place := e.place()
 	if e.from == b.name && e.tag.keyed() { // its repeat is taken at once, even while the first try is at a keeper
-		place, mayBeDouble = position{bootID(fingerprintOf(e.id, e.tag)), 1}, true
+		place = position{bootID(fingerprintOf(e.id, e.tag)), 1}
 	}
 	key := b.keyOfStream(e.from, place.boot)
-	fresh = !mayBeDouble || !c.account.has(key, place.n)
+	fresh = !c.account.has(key, place.n)
 	c.account.add(b.second(), key, place.n)
 	return fresh
 }

@@ -114,7 +114,7 @@ func (b *Box) Inbox(after string, limit int) (list []Message, next string, err e
 	}
 	next, err = b.list(series, after, limit, func(c *cursor, at position, value []byte) bool {
 		e, err := decodeEntry(value)
-		if err != nil || !b.shows(at, e) || !b.noteRead(c, at, e) {
+		if err != nil || !b.shows(at, e) || !b.noteRead(c, e) {
 			return false
 		}
 		list = append(list, Message{messageID(e.from, e.id, e.tag), e.from, e.body, e.hops})

@@ -93,7 +93,8 @@ func (b *Box) mergeNote(key string, value []byte) {
 	}
 	if l := b.letters[id]; l != nil && !l.decided {
 		l.takeEra(merged)
-		l.abandoned = l.abandoned || merged.passed || merged.dropped || merged.failedAt.n != 0
+		l.passed = l.passed || merged.passed
+		l.abandoned = l.abandoned || merged.dropped || merged.failedAt.n != 0
 	}
 }
 

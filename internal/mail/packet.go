@@ -156,7 +156,7 @@ type receipt struct {
 	asked       era    // that the request named
 	owned       bool   // the destination has the whole history of that era
 	fenced      bool   // but takes no more mail under that name
-	searching   bool   // it does not, but friends that may have it have yet to answer
+	searching   bool   // it does not, but friends that may have it have yet to answer, or clients to give their word
 	fetching    bool   // and a copy is coming in from one of them
 	era         era
 	uptime      time.Duration // of the destination, if asked is not owned

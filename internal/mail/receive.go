@@ -249,7 +249,7 @@ func (b *Box) receipt(r reply) *receipt {
 		stream: r.stream, current: src.current, asked: r.asked, owned: b.ownsFor(r.to, r.asked), era: b.eraFor(r.to), stamp: r.stamp, overrules: r.overrules,
 		full: r.noRoom || b.inboxFull(), congested: r.congested || b.store.Backlog() >= offerBacklog,
 	}
-	c.searching = !c.owned && !b.history.Final
+	c.searching = !c.owned && (!b.history.Final || !b.word.given && r.to != b.name)
 	c.fetching = c.searching && b.history.Flowing
 	c.fenced = c.owned && c.era != c.asked && !b.takes(r.to, r.asked)
 	if !c.owned {

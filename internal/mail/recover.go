@@ -161,7 +161,7 @@ func (b *Box) adopt(now time.Duration, l *letter) {
 	if n, err := decodeNote(b.store.Get(l.id.key(noteKeys))); err == nil {
 		l.note = n
 	}
-	l.ready, l.recovered, l.abandoned = true, true, l.passed || l.dropped || l.failedAt.n != 0
+	l.ready, l.recovered, l.abandoned = true, true, l.dropped || l.failedAt.n != 0
 	if twin, same, found := b.findRepeat(l.tag); found && same && twin.boot < l.id.boot {
 		l.abandoned = true // or it could arrive after its twin was called expired
 	}

@@ -169,6 +169,7 @@ func (b *Box) rename(now time.Duration, l *letter, c *receipt, lastBlocked func(
 	switch {
 	case l.renamable(now, c):
 		l.overrules = l.overrules || !l.leftWithin(now, c.uptime)
+		l.abandoned = l.abandoned || l.passed // the destination may have lost the record of what passed it
 		b.moveEra(now, l, c.era)
 	case !l.abandoned && c.stamp.age(now) > slowProbe: // the destination may have found its history since
 		return false

@@ -1,0 +1,77 @@
+# Mail for a node that has lost its history
+
+## The problem
+
+The audit found 18 letters that never arrived, or ended as `unknown`, at nodes that had lost a disk and could not get its history back in time.
+Each was first sent while the node was off or cut off. Nothing showed the new boot that the old one had not taken it.
+And a sender that had lost its disk called a letter `unconfirmed` that it had already reported as settled.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| A round trip before a letter first leaves (7783662, removed in af6a6c5) | It cures the letters, and [costs half as much again in p99](blind-starts.md#options). We had thought it the only cure. |
+| Compare the time of the last read with the letter's age | Not built. It needs a clock that is trusted across boots. |
+| Cursors hold a Bloom filter of what was read | Not built. It fills up for good at a node that lives for years. |
+| Use the cursors' word only when the history is lost for good | Not built. Nothing can come back then, so it needs no overruling. But a keeper that has died never lets a node know that. |
+| **Cursors list the last 64 streams, and say how far back that reaches** (6804b63) | Chosen. It adds no packet, and no byte to an ordinary one. |
+
+The node need not know what it *took*, only what a client has *read*, and the client's cursor is the one record that the flood did not reach.
+The first design had used one bit of it: whether the disk was as far on as the client. A list that overflows stays useful, because it can say
+in the node's own uptime how far back it is complete. The sender knows how long ago a letter first left, and compares the two.
+
+Outcomes work the same way. We had rejected listing recent keys in cursors as covering too few. But the results that a blind node can
+get wrong are those of the last minute or so, and 128 cover that at a home. At a node that sends hundreds a second they do not.
+
+## Results
+
+| | Before (765b85d) | After |
+|---|---|---|
+| Fault search, seeds 1 to 10,000, simulator: messages that end as `unknown` | 1,143 | 63 |
+| Its `dilemma_unknown`; `dilemma_outcome` | 601; 28 | 91; 0 |
+| The audit's `ring`, `grid` and `hubs`, seeds 11, 4127 and 90533, real processes: findings at a lost disk | 21 | 0 |
+
+Six new seeds of the audit then found one more case, in 201. A wiped sender opened once most friends had answered. Its new mail left 0.4 s before the
+last friend, who alone had kept six earlier letters, brought those back, and so voided them. Mail now waits up to 8 s for the last friends after a lost disk.
+
+The cost is in the cursors, which grow from about 50 characters to as many as 1,300.
+
+## What went wrong
+
+The first version passed every test, both searches and five of six new audit seeds. A reviewer who did not write it then found nine ways to a wrong answer
+or a stuck stream, each with one client and one lost disk. All came from the keepers' *return* with an entry that nobody had read.
+
+| Finding | Fix |
+|---|---|
+| The lost boot's receipt came just after the rename. The letter was called `delivered`, and its entry overruled. | "Taken" counts only under the new name. |
+| Half a copy showed an entry without its record: a double, or a stream that stuck. | Such an entry is always withheld. |
+| The mark covered the rest of the stream, and outlived its letters. | It covers a row of marked letters, which the receipt echoes. |
+| A second word could not overrule the first. | It is not taken while anything can come back. |
+| A letter that had been passed was renamed after its sender restarted. | The passing is written down. |
+| A refusal was forgotten before the keepers returned. | More are kept until every friend has answered. This only moves the limit. |
+| A result from a cursor settled a repeat that had left. | Failures settle only letters that cannot be such a repeat. |
+| One of two unread letters is taken again, and the other comes back. They can be read out of order. | **Not fixed.** docs/promises.md states it. |
+
+It also showed that the older rule, by which a cursor vouches for a disk, hid delivered mail after one replayed piece. The reviewer's search aims at all this:
+one lost disk, the keepers away, the client not reading, and datagrams replayed up to minutes late. It is not in the repository. Its cases are in `word_test.go`.
+
+| Of its 20,000 seeds | Failed |
+|---|---|
+| Before the accounts | 61 |
+| The first version | 70 |
+| With the reviewer's fixes | 44 |
+| No promise is made of what the sender has settled | 25 |
+| Old receipts need a new round trip, and more refusals are kept | 10 |
+| Nothing is settled from behind a receipt in doubt | 3, and 5 of 20,000 new ones |
+
+My wrong guesses:
+
+- I first let a cursor that began on a new-looking node speak for all time. A node that is wiped with its keeper looks new, and a test gave a double. Accounts now name eras.
+- Stream keys were first bits of the boot id, which another sender can copy. They are a keyed hash.
+- Judging an old receipt against the round trip failed, because replayed receipts are what the round trip is measured from.
+- Giving up every letter that had been set aside took mail's own search from 7 failures in 30,000 seeds to 22. Most had been passed by nothing.
+
+## Not solved
+
+A client with no cursor, or one that is not running, still gains nothing. Its mail waits for the friends, and may end as `unknown`, as section 9 of the design says.
+The few seeds above that still fail were not all traced. Those that were need a receipt that is over 10 s late across a rollback, or the loss of every copy.
