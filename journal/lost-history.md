@@ -27,8 +27,8 @@ get wrong are those of the last minute or so, and 128 cover that at a home. At a
 
 | | Before (765b85d) | After |
 |---|---|---|
-| Fault search, seeds 1 to 10,000, simulator: messages that end as `unknown` | 1,143 | 63 |
-| Its `dilemma_unknown`; `dilemma_outcome` | 601; 28 | 91; 0 |
+| Fault search, seeds 1 to 10,000, simulator: messages that end as `unknown` | 1,143 | 47 |
+| Its `dilemma_unknown`; `dilemma_outcome` | 601; 28 | 77; 0 |
 | The audit's `ring`, `grid` and `hubs`, seeds 11, 4127 and 90533, real processes: findings at a lost disk | 21 | 0 |
 
 Six new seeds of the audit then found one more case, in 201. A wiped sender opened once most friends had answered. Its new mail left 0.4 s before the
@@ -62,7 +62,7 @@ one lost disk, the keepers away, the client not reading, and datagrams replayed 
 | With the reviewer's fixes | 44 |
 | No promise is made of what the sender has settled | 25 |
 | Old receipts need a new round trip, and more refusals are kept | 10 |
-| Nothing is settled from behind a receipt in doubt | 3, and 5 of 20,000 new ones |
+| Nothing is settled from behind a receipt in doubt | 3 or 4, and 5 of 20,000 new ones |
 
 My wrong guesses:
 
