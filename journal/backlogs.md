@@ -104,5 +104,40 @@ flood has one early refusal that counts as `late_resume`, both before and after.
 
 When 1,000 real processes flooded a shelter with 81 Mbit/s of links, one of its keepers grew by 39 MiB a minute. The shelter showed 139,647 messages as unread, though its
 client was acknowledging all along. Freeing them waited for the keepers' backlog to fall under 128 KiB, and a flood keeps it above that. It now goes on in steps of 256.
-With the folders in memory, no process then passed 27 MiB. That run still has 2,053 `late_resume`, which were not traced. The simulator
+With the folders in memory, no process then passed 27 MiB. That run still has 2,053 `late_resume`, which [backpressure.md](backpressure.md#a-throng) traces. The simulator
 had 18,405 on it at 719caaf, 3,172 before this fix and 6,710 after.
+
+## How much to accept for a silent name
+
+Draining faster could not pass the audit. A silent name gave each sender 48 MiB, so four flooders held 2 to 12 MB at the repair. The fix is to accept less.
+
+The cases are 36 nodes, cut in two from 14 to 58 s: a grid, a mesh of radios and hubs, where the name has 1 to 2 Mbit/s of links, and a grid of 20 Mbit/s.
+Either 1, 4 or 12 senders offer three times the name's links, in bodies of 600 bytes, 16 KB or 64 KiB, from 5 or 20 s until 60 s. Nine more are the audit's own
+scenarios. A case is late by the audit's rule. Each is one run.
+
+| Rule | Late, of the 45 begun before the cut | Of the 36 begun in it | The audit's `grid` 11: backlog, last arrival, due |
+|---|---|---|---|
+| 48 MiB | 35 | 31 | 7.1 MB, never, 128 s |
+| A lead of 384 KiB or 1.5 s of the slowest link, over 1,500 bytes a second | 8 | not run | 1.5 MB, 91 s, 98 s |
+| With 3 s of the link, and only 8 s of its measured rate for a path that was refused offers | 4 | 10 | 1.0 MB, 82 s, 96 s |
+| **That with 1.5 s, and 256 KiB of large letters are judged even if under eight** | 2 | 8 | 1.1 MB, 84 s, 96 s |
+
+The quota is a leaky bucket, and not a total that grows with the silence. Else one letter, an hour's wait and then a flood would get 5 MB at once.
+It is rebuilt at a restart from the letters' own times. That a path was overloaded is not, so a restart gives back the lead of 384 KiB.
+
+**Still late** are twelve senders to the radios or the grid, in eight cases, and bodies of 600 bytes on fast links, in two. A flood that begins in the silence looks like the
+burst that must be accepted, and a fast node must take 100,000 small messages. Four senders that begin in the silence have as little as 3 s to spare.
+The name's own link rates, in its record, would cover a fast sender and a slow name. That was not built, and would not cover many senders.
+
+On real processes, `grid`, `coast`, `hubs` and `flood` passed with seeds 11, 4127, 90533 and 60217, which was new. No letter was left that was not yet due. The flood's last
+letter came 5, 16, 11 and 6 s early on `grid`, and 11 s or more on the others. `grid` 11 drains at only 19% of its name's links, which was not traced.
+
+| Before, after; with the changes for [a throng](backpressure.md#a-throng) | Refused | p99 in ms |
+|---|---|---|
+| Storm, 2,000 nodes | 0, 0 | 478, 481 |
+| Storm, 10,000 | 0, 0 | 567, 564 |
+| Hurricane, 2,000 | 0, 0 | 1,576, 1,566 |
+| Hurricane, 1,000 at load 6 | 0, 0 | 650, 658 |
+
+None had a violation. The test of drain rates had built its backlog with a flood during its cut, which is now refused. It gathers the same letters slowly while the name is off,
+and keeps its cut of 30 s and its limits. A first try had one cut of hours instead. It failed on the fast path, where the first letter came after 5 s: a link that is long dead is dialled only every 8 s.

@@ -74,3 +74,48 @@ so under 256 KiB each letter counts as one piece.
 
 A flood to one name also filled the backlog of writes, and so shut out its sender's mail to others. Names with little waiting now
 have half as much room again.
+
+## A throng
+
+When 1,000 nodes flooded one shelter (seed 828), the simulator had 6,710 `late_resume`. All were from the shelter's own town, whose mail crosses no full cut.
+
+- The shelter has four fibres, which meet only at itself. So each keeper's copies have one fibre, and it takes 2,000 messages a second of the 4,700 offered.
+  Wrong guess: detours start too late on a fast link. Starting them at the widest window changed nothing.
+- Every window was down to one piece, and 1,000 pieces are more than the keepers' backlog should be. So every receipt was marked, and each sender got one piece a round trip.
+- Under 128 letters, only a relay's notice could cause a refusal. No relay held anything, so each sender took 128 letters, and the median accepted one waited 36 to 42 s in the two largest towns.
+
+| 120 s | `late_resume` | Accepted, and over 30 s late | Bystanders' p99, ms |
+|---|---|---|---|
+| Before | 6,710 | 171,738 | 374 |
+| Eight marked receipts in a row count as a notice | 4,028, all refusals | 8,449 | 366 |
+| And senders within 0.8 of the mean hops are not marked, and get landings | 12 | 19,398 | 362 |
+| The same with 0.7 | 794 | 13,580 | 367 |
+| In its place, landings ask for a pause, by the square of the round trip | 0 | 9,259 | 356 |
+
+Equal rates can't pass: the town's senders need 4.7 messages a second, and a fair share is 2. Sparing them by hops held the backlog at its hard limit, where far senders' pieces
+waited for a timeout. It was never committed. A pause lowers the backlog instead. It does make rates unequal, as TCP's are, but only among over a hundred waiting receipts.
+
+Other shelters and coasts, for 70 s, showed two more faults. With a town of 252, far senders at a message a second still left too little. And bystanders waited for one packet of each
+flooder at a full link, since senders take turns. So **the pause goes by the cube, a refused sender's may be 1.5 s, and a name with eight senders at a relay has its own lane.**
+
+| `late_resume`; bystanders' p99 in ms | Before | The square | The cube, 1.5 s and the lane |
+|---|---|---|---|
+| Shelter 7, behind two bridges | 0; 2,662 | 0; 3,839 | 0; 362 |
+| Shelter 9 | 0; 620 | 0; 663 | 0; 376 |
+| Shelter 11 | 0; 714 | 60; 733 | 0; 382 |
+| Shelter 1 of two other coasts | 297 and 6,154; 367 and 389 | 0 and 0; 345 and 398 | 0 and 0; 343 and 352 |
+| Shelter 4 | not run | | 121,459; 349 |
+
+On real processes, 350 senders offered 1,400 messages a second to a name whose keeper takes 500. Before, 35,980 accepted messages were over 30 s late, and the ten near senders had 23 refusals
+and a median of 51 s. After, 2,130 were, by at most 10 s, and the near senders had no refusal and a median of 0.3 s. The name took about 460 a second in place of 520. The 1,000 processes were tried on 12 cores only,
+where the lab itself fell up to 27 s behind: 41,193 `late_resume` before, and 31,730 after.
+
+### What is left
+
+- **Shelter 4.** The checker finds no cut that is offered too much, so it counts nearly every refusal. The shelter takes 12 Mbit/s of the 30 offered, as much as the others, whose
+  keepers' links are the limit.
+- **A trap at a field's rim.** Sag has a limit, so a node with one thin link into the shelter's town stays a peak of the field. Up to 600 bodies wait there, and some flooders'
+  mail takes over 100 s. The checker exempts it. Commit 89e28d9 led those bodies round by the anchors. For shelter 9, mail that was over 30 s late fell from 24,025 to 7,898.
+  But more far mail then reached the town of shelter 11, whose own senders had 322 and 435 refusals on two seeds. Commit 6b7ae10 removed it.
+- **A town's flood** passed in five runs on three coasts. A fourth coast has one or two `late_resume` on each of three seeds, and one before these changes. Each is a flooder's first letter
+  to a name in its own town that the roll had not listed, so it was refused as a far one. Two came in the flood's first 4 s, and one after 33 s.
