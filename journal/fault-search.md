@@ -237,3 +237,54 @@ disk's own acknowledgements, and left 22 of 200 failing. A cursor's mark alone c
 
 Refuting has a price. In seeds 1 to 10,000, messages that came again or expired after their arrival was erased (`dilemma_undone`) fell from 19 to 1,
 and those that ended as `unknown` rose from 983 to 1,142, of 476,669.
+
+## Seeds from 1,000,001
+
+| Code | Seeds, never run before | Failed |
+|---|---|---|
+| 765b85d | 1,000,001 to 1,070,000 | 38 |
+| 2ff9814, with an earlier opening and a later tag (see below) | 1,100,001 to 1,150,000 | 11 |
+| 2772f65 | 1,200,001 to 1,230,000 | 11 |
+| 6780d24, with the fix that became 7892bca | 1,300,001 to 1,330,000 | **11** |
+
+Seeds 1 to 10,000 pass on the last two. Cursors learnt to say what was read (6804b63) between the first row and the second, so not all of the fall is due to these fixes.
+Each shrunk trial was played under 20 seeds before its fix, and under 40 after it.
+
+| Seeds | What the clients saw | Cause, now fixed | Failed before | After |
+|---|---|---|---|---|
+| 1005892, 1020457 | Accepted with one copy beside two good friends, and lost | A node woke from a pause, took it for its keepers' silence, and answered 50 ms before its links were back. | 15, 11 | 0, 0 |
+| 1058840 | `unknown`, or `delivered` and never read, after one damaged disk | The node opened 50 ms before its last friends answered, and guessed at a hole in its mail to itself. | 9 | 0 |
+| 1041847 | `expired`, then read | A repeat to oneself waited behind a twin, and expired. A late keeper then brought its first try. | 7 | 1 of 20, of another kind |
+| 1003700 | Failed an hour early | A clock was started from a reading before a step of a day. A later reading from a late keeper was ignored. | 20 | 0 |
+| 1007888 | A node out of reach | Two nodes at its field's rim propped each other up, so its anchors' word of the loss went back and forth between them. | 2 | 0 |
+| 900490 | 15 s for a link to settle after a cut | One end gave up its knock, and threw away the keys that the other was about to use. | 11 | 0 |
+| 911894, 1024930 | Mail renamed again and again | A keeper on a bad link was dropped and hired again every few seconds, and each roster closed a hidden era. | 4, 4 | 1, 0 |
+| 809890 | Unconfirmed for 32 s, at 6 s one way | A restarted sender waited a round trip before it asked after a letter with another era. | 17 | 0 |
+
+Over ten seeds of the storm at 2,000 nodes, p99 went from 454 to 463 ms and control bytes from 162.6 to 165.2. Seeds differ by up to 75 ms and 10 bytes.
+Only the retracing of lost fields changes those runs. In two of them it delivered 3 and 5 more notices of about 185, and widened 5 and 8 more times of 4,480,
+so we take the rest for noise.
+
+### Wrong turns
+
+- Waiting 1 s whenever the last keeper goes also delayed real outages, and a test caught that. Now only the node's own pause does it.
+- Dropping the late first try of an expired repeat made it `delivered` and never read. The repeat now stays `unconfirmed` until the friends answer.
+  That rule at first covered intact disks too (1210154). It still costs about one seed in 30,000 (1205551, 1311363).
+- Remembering the tag of a letter to oneself only once it is shown passed every test, and gave two doubles in 50,000 seeds (1115028, 1148553).
+  The tag is now written at once, and marked until then.
+- Blaming the last friend above that *withdraws* a field missed the case in which it first falls below its echo.
+- A hello before widening, after an anchor's word of a loss, changed nothing in the storm, and was not kept.
+
+### Still open
+
+| Seeds | What |
+|---|---|
+| 805843, 1007720, 1036806, 1048045, 1048745, 1056087 | The commonest kind that can be fixed. A restarted node does not open until its keepers have its backlog, so outcomes are late on a slow link. Opening by 28 s, and still sending nothing until then, took each to 0 of 40. That is not in the code yet. |
+| 1306174, 1307530, 1308798, 1319881, 1321136, 1325050 | Six of the last 11: a blind destination whose client is not reading. |
+| 1304066, 907056, 811104, 1004432, 1028548, 1039461 | Unread mail whose keepers never return. No node can show it, and the checker counts it as lost. |
+| 1015677, 1065388 | Both nodes of a pair are rolled back, with the mail unread. |
+| 910980, 1058349, 1062790, 1124410, 216565, 217089 | Paths of several seconds. A broken ring takes 15 s to get its fields back, since each needs a new epoch from its sink. |
+| 1036697, 1123098, 1216614, 1312461 | A link that loses half or more stays in use. Its length counts resends at its least round trip, and is capped at 40 nepers, so a longer and better way loses. |
+| 1002557, 1019468, 1131579 | 429 with no overload. Not traced. |
+| 1041847 with `Seed` 1041859 | A repeat to oneself is `delivered`, and its first try's entry lies behind a hole until friends return that never do. |
+| 1058000, 1210261, 1310176, 1312145 | A cold start that does not settle, late mail and a late outcome. Not traced. |
