@@ -110,6 +110,9 @@ On real processes, 350 senders offered 1,400 messages a second to a name whose k
 and a median of 51 s. After, 2,130 were, by at most 10 s, and the near senders had no refusal and a median of 0.3 s. The name took about 460 a second in place of 520. The 1,000 processes were tried on 12 cores only,
 where the lab itself fell up to 27 s behind: 41,193 `late_resume` before, and 31,730 after.
 
+Later, search seed 206124 had one refusal again: the last letter of a burst that had tailed off passed for a stream of 6 s. A stream must now still have a quarter of its rate.
+The figures above are from before that.
+
 ### What is left
 
 - **Shelter 4.** The checker finds no cut that is offered too much, so it counts nearly every refusal. The shelter takes 12 Mbit/s of the 30 offered, as much as the others, whose

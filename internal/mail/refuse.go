@@ -151,16 +151,19 @@ func (b *Box) checkPath(now time.Duration, p *peer, o *Offer) error {
 	return nil
 }
 
-// steady reports whether the letters that wait are a stream, and not a burst or two.
+// steady reports whether the letters that wait are a stream, and not a burst or two. One that has fallen to a
+// quarter of its rate is ending.
 func (p *peer) steady(now time.Duration) bool {
-	since := now
+	since, all, lastSecond := now, 0.0, 0.0
 	for _, l := range slices.Backward(p.streams[len(p.streams)-1].letters) {
 		if since-l.offeredAt() > time.Second {
 			break
 		}
-		since = l.offeredAt()
+		if since, all = l.offeredAt(), all+1; now-since <= time.Second {
+			lastSecond++
+		}
 	}
-	return now-since > steadyFor
+	return now-since > steadyFor && 4*lastSecond >= all/(now-since).Seconds()
 }
 
 // behindLarge reports whether letters that are far larger than the rest make up most of what waits. The wait then
