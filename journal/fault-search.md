@@ -263,7 +263,7 @@ Each shrunk trial was played under 20 seeds before its fix, and under 40 after i
 
 Over ten seeds of the storm at 2,000 nodes, p99 went from 454 to 463 ms and control bytes from 162.6 to 165.2. Seeds differ by up to 75 ms and 10 bytes.
 Only the retracing of lost fields changes those runs. In two of them it delivered 3 and 5 more notices of about 185, and widened 5 and 8 more times of 4,480,
-so we take the rest for noise.
+so we take the rest for noise. One run each at 10,000 nodes gave 564 and 567 ms, and 214.7 and 212.7 bytes.
 
 ### Wrong turns
 
