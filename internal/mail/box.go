@@ -65,6 +65,7 @@ type Box struct {
 	bootWall    time.Time
 	firstLinkAt time.Duration
 	safeAt      time.Duration // when what the boot opens with became safe
+	openBy      time.Duration // even if it has not
 	history     keeper.History
 	past, self  lineage
 	vouched     vouched

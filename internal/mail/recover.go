@@ -60,7 +60,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 				b.host.InboxGrew()
 			}
 		})
-		b.phase = opening
+		b.phase, b.openBy = opening, max(b.bootedAt+lostPatience, now+2*lobbyPatience)
 		b.mergedEntries = b.mergedEntries || !h.Complete // the last boot may have stopped halfway through a copy
 		b.rebuildSources(h)
 		b.witnessed = h.Final && b.clientsAgree() // no friend has more, and the new lineage would give up its claims
@@ -74,11 +74,18 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		if openAt = b.safeAt; openAt != wire.Never && b.heldBriefly() {
 			openAt += lobbyPatience
 		}
+		// Deadlines do not wait for a large backlog to cross a slow link.
+		if b.store.Copies() > 1 {
+			openAt = min(openAt, b.openBy)
+		}
 		// With a full disk, friends' copies may be among the writes that it waits for.
 		if now < openAt && (!b.store.Failing() || h.Fetching) {
 			return openAt
 		}
 		b.open(now)
+	}
+	if b.safeAt == wire.Never && !b.store.Failing() { // no letter may leave that the keepers have yet to get
+		return wire.Never
 	}
 	if !h.Complete { // or a sender would be told of doubt that the clients are about to clear
 		talkAt = max(talkAt, b.witnessAt)
