@@ -107,6 +107,39 @@ client was acknowledging all along. Freeing them waited for the keepers' backlog
 With the folders in memory, no process then passed 27 MiB. That run still has 2,053 `late_resume`, which [backpressure.md](backpressure.md#a-throng) traces. The simulator
 had 18,405 on it at 719caaf, 3,172 before this fix and 6,710 after.
 
+## A flood that a shelter cannot take
+
+Everyone floods `shelter-4` of the calm coast of 1,000 with 4,700 messages a second, which is 30 Mbit/s of bodies. It takes 1,990 a second.
+The 121,459 `late_resume` in [backpressure.md](backpressure.md#a-throng) are from a run of 70 s: 113,894 refusals and 7,565 late messages.
+These runs last 120 s, one each. No code was changed.
+
+| | Before senders paused | f9d980c | That, with the shelter's fibres at 100 Mbit/s |
+|---|---|---|---|
+| `late_resume` | 334,679 | 220,794 | 63,423 |
+| Of those, refusals | 143,748 | 212,148 | 54,301 |
+| Messages over 30 s late | 190,931 | 8,646 | 9,122 |
+| Mail to other names | 0 | 0 | 0 |
+| Messages taken a second | 2,000 | 1,990 | 3,500 |
+| Bystanders' p99 in ms; all arrived | 2,394 | 348 | 373 |
+
+**The keepers' copies are the limit.** The shelter's fibres to its two keepers are both 95% busy, and its other two under 10%. No other link was
+90% busy in more than one sample of 20, and no relay had over 30 bodies waiting for a link. So the spread of the flow is not at fault.
+
+Wrong guess: this is the ceiling of 40%. The shelter has 82.75 Mbit/s of links, so that would be 33. The ceiling needs detours that can spread the copies
+over all the links, but the four fibres meet only at the shelter. Without its own fibre, one keeper can be reached at 4.9 Mbit/s at most, and the other at 15.7.
+The two spare friends have 6.1 each. So any pair of keepers has one that can get 26 Mbit/s at most, and a whole copy of the flood needs over 35.
+
+**Without that limit the flood still could not pass.** The shelter and the eight nodes that fibres join to it have 64 radios and uplinks to the rest, with 34.9 Mbit/s
+after losses. By the checker's count of bytes they are offered 37.2, and a perfect queue there grows from 5 s on, to 7.5 s of work. With wider fibres, many of those links are 90% busy.
+Every violation's sender is outside that cut. The checker tries the two ends, their towns and the narrowest cut between one sender and the name, and so misses it.
+It exempts only the town that lies behind two bridges. The overload is slight: with that town held to its bridges, the other three would just fit, at 95% of the cut.
+
+What is left:
+
+- The late messages were all offered in the first 31 s, and 8,029 of them from 10 to 20 s. Their median wait is 42 s, and the longest 107 s.
+  Why their senders took that many was not traced.
+- The checker could try one more cut for each name: the narrowest between it and all of its senders together. The figures above suggest that it would exempt this flood. That was not run.
+
 ## How much to accept for a silent name
 
 Draining faster could not pass the audit. A silent name gave each sender 48 MiB, so four flooders held 2 to 12 MB at the repair. The fix is to accept less.
