@@ -122,3 +122,20 @@ The figures above are from before that.
   But more far mail then reached the town of shelter 11, whose own senders had 322 and 435 refusals on two seeds. Commit 6b7ae10 removed it.
 - **A town's flood** passed in five runs on three coasts. A fourth coast has one or two `late_resume` on each of three seeds, and one before these changes. Each is a flooder's first letter
   to a name in its own town that the roll had not listed, so it was refused as a far one. Two came in the flood's first 4 s, and one after 33 s.
+
+## Notices that came too late
+
+Seed 302 of the audit left 20 nodes behind one radio of 250 kbit/s for 44 s. They were offered about 100 kbit/s, yet the link was full, and a letter of 64 KiB took 40 s.
+In the simulator each body crossed it 1.6 times, and look-ups took 37 kbit/s. A notice left 0.4 to 0.9 s after a body had joined the queue, and senders time out after 0.5 to 0.8 s.
+Each timeout also doubts the address.
+
+| That coast in the simulator, six seeds | `late_resume` | Mean `on_time` |
+|---|---|---|
+| Before | 6, 1, 2, 2, 3, 4 | 0.966 |
+| A least window that would carry the largest letter in 12 s | 6, 3, 2, 6, 6, 7 | 0.964 |
+| A notice as any body joins a queue of 0.4 s | 3, 0, 0, 0, 1, 0 | 0.969 |
+| The same at 0.2 s | none | 0.969 |
+| **That, only for another node's flow of under four bodies** | 0, 0, 0, 0, 0, 2 | 0.971 |
+
+The window was my first guess. It cannot help, since a relay serves senders in turn whatever their windows. Notices for every flow made heavy senders back off from their own queues, and
+failed four tests of drain rates and quotas. The chosen rule also took the p99 of a storm of 2,000 from 484, 476, 450 and 442 ms to 461, 473, 440 and 438. The losers were not committed.

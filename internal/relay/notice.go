@@ -11,6 +11,7 @@ import (
 // delays it. So a relay tells it, again after each doubling of the wait.
 const (
 	noticeAfter   = 400 * time.Millisecond
+	longQueue     = 200 * time.Millisecond
 	shortestQuiet = time.Second
 	// LongestQuiet is the longest time between two notices of one body.
 	LongestQuiet = 8 * time.Second
@@ -32,11 +33,25 @@ func (r *Relay) sendNotices(now time.Duration) {
 		}
 		r.priceAt = now + PriceStep
 		for _, p := range slices.Concat(port.lanes[urgentLane].packets, port.lanes[bodyLane].packets, port.lanes[throngLane].packets, port.parked) {
-			if f, waited := r.load.flows[flowOf(p)], now-p.since; p.Kind == Body && waited >= noticeAfter && f.noticeAt <= now {
-				quiet := min(max(waited, shortestQuiet), LongestQuiet)
-				r.load.flows[flowOf(p)] = flow{f.bodies, now + quiet}
-				r.host.Delayed(now, p, quiet+PriceStep)
+			if p.Kind == Body && now-p.since >= noticeAfter {
+				r.notice(now, p)
 			}
 		}
+	}
+}
+
+// foretell tells a light sender as its body joins a long queue, since the usual notice can come after its timeout.
+// A heavy one has made the queue itself, and hears of it in its receipts.
+func (r *Relay) foretell(now time.Duration, slot int, p *Packet) {
+	if p.Kind == Body && p.Hops > 0 && r.wait(slot) >= longQueue && r.load.flows[flowOf(p)].bodies < heavyFlow {
+		r.notice(now, p)
+	}
+}
+
+func (r *Relay) notice(now time.Duration, p *Packet) {
+	if f := r.load.flows[flowOf(p)]; f.noticeAt <= now {
+		quiet := min(max(now-p.since, shortestQuiet), LongestQuiet)
+		r.load.flows[flowOf(p)] = flow{f.bodies, now + quiet}
+		r.host.Delayed(now, p, quiet+PriceStep)
 	}
 }

@@ -160,6 +160,7 @@ func (r *Relay) enqueue(now time.Duration, slot int, p *Packet) {
 	r.ports[slot].push(p)
 	r.noteQueued(p, 1)
 	r.Links.Wake(slot)
+	r.foretell(now, slot, p)
 }
 
 // reroute routes all that waits for a link afresh.
