@@ -14,13 +14,15 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-type testHost struct{ arrived []*Packet }
+type testHost struct{ arrived, delayed []*Packet }
 
-func (*testHost) Transmit(netip.AddrPort, []byte)               {}
-func (*testHost) Delayed(time.Duration, *Packet, time.Duration) {}
-func (*testHost) Seen(time.Duration, *link.Link, *Packet)       {}
-func (*testHost) LinkChanged(time.Duration, *link.Link, bool)   {}
-func (h *testHost) Arrived(_ time.Duration, p *Packet)          { h.arrived = append(h.arrived, p) }
+func (*testHost) Transmit(netip.AddrPort, []byte) {}
+func (h *testHost) Delayed(_ time.Duration, p *Packet, _ time.Duration) {
+	h.delayed = append(h.delayed, p)
+}
+func (*testHost) Seen(time.Duration, *link.Link, *Packet)     {}
+func (*testHost) LinkChanged(time.Duration, *link.Link, bool) {}
+func (h *testHost) Arrived(_ time.Duration, p *Packet)        { h.arrived = append(h.arrived, p) }
 
 func testRelay() (*Relay, *testHost) {
 	host := &testHost{}
@@ -90,6 +92,23 @@ func TestOtherMailPassesAThrong(t *testing.T) {
 		if ahead > 2*throngFlows {
 			t.Fatal("it waits for a packet of each sender")
 		}
+	}
+}
+
+func TestOnlyALightSenderIsToldAsItsBodyJoinsALongQueue(t *testing.T) {
+	r, host := testRelay()
+	join := func(from wire.ID) {
+		p := &Packet{From: from, To: Address{ID: 1000}, Hops: 1, Payload: make([]byte, 500)}
+		r.takeCustody(0, p)
+		r.enqueue(0, 0, p)
+	}
+	for r.wait(0) < 2*longQueue {
+		join(2)
+	}
+	join(4)
+	join(4)
+	if len(host.delayed) != 1 || host.delayed[0].From != 4 {
+		t.Fatalf("there were notices for %+v", host.delayed)
 	}
 }
 
