@@ -104,11 +104,17 @@ func TestDilemmas(t *testing.T) {
 			r.outage(scenario.Cut, 1, 0, 155)
 			r.send(1, 1, 2).deadline(190).state(191.5, history.Expired)
 		},
-		": unknown with every friend there": func(r run) { r.outage(scenario.Kill, 2, 1, 5); r.send(1, 0, 2).state(102, history.Unknown) },
+		": unknown with every friend there": func(r run) { restartAfterAnEarlierWipe(r); r.send(1, 0, 2).state(102, history.Unknown) },
 		": unknown long after such a start": func(r run) {
 			friendAway(r, 3)
-			r.outage(scenario.Kill, 2, 1, 5)
+			restartAfterAnEarlierWipe(r)
 			r.send(50, 0, 2).state(151, history.Unknown)
+		},
+		": a start with a friend away, on a disk that is lost only later": func(r run) {
+			friendAway(r, 3)
+			r.outage(scenario.Kill, 2, 1, 5)
+			r.loseDisk(scenario.Wipe, 2, 160)
+			r.send(1, 0, 2).state(102, history.Unknown)
 		},
 		"dilemma_outcome: lost with the disk": func(r run) {
 			friendAway(r, 1)
