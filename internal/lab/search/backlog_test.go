@@ -62,28 +62,35 @@ func drainRates(h *history.History, repair time.Duration) []float64 {
 }
 
 // With headers, a body's copies take 2.5 times its size on a name's links, or 1.25 times if it has one friend.
+// Senders can get even shares by luck, so the case that compares near and far ones is played more than once.
 func TestABacklogDrainsNearlyAsFastAsTheKeepersCanCopyIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		s       *scenario.Scenario
 		senders int
 		ceiling float64
+		seeds   uint64
 	}{
-		"one fast path":        {backlogGrid(6, 1, 20_000, 0, []int{5}, 11_000), 1, 16_000},
-		"near and far senders": {backlogGrid(5, 5, 1000, 6, []int{13, 21, 24}, 1600), 3, 1600},
-		"slow links":           {backlogGrid(5, 5, 250, 6, []int{16, 18}, 400), 2, 400},
+		"one fast path":        {backlogGrid(6, 1, 20_000, 0, []int{5}, 11_000), 1, 16_000, 1},
+		"near and far senders": {backlogGrid(5, 5, 1000, 6, []int{13, 21, 24}, 1600), 3, 1600, 3},
+		"slow links":           {backlogGrid(5, 5, 250, 6, []int{16, 18}, 400), 2, 400, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h, err := sim.Run(c.s, sim.Options{Seed: 1, Workers: 1})
-			if err != nil {
-				t.Fatal(err)
-			}
-			rates, sum := drainRates(h, c.s.Faults[len(c.s.Faults)-1].At), 0.0
-			for _, rate := range rates {
-				sum += rate
-			}
-			if len(rates) != c.senders || sum < 0.68*c.ceiling || rates[0] < 0.7*rates[len(rates)-1] {
-				t.Errorf("the senders got %.0f kbit/s, of %.0f in all", rates, c.ceiling)
+			for seed := uint64(1); seed <= c.seeds; seed++ {
+				h, err := sim.Run(c.s, sim.Options{Seed: seed, Workers: 1})
+				if err != nil {
+					t.Fatal(err)
+				}
+				if slices.ContainsFunc(h.Offers, func(o history.Offer) bool { return o.Answer != history.Accepted }) {
+					t.Errorf("seed %d: not all of the backlog was accepted", seed)
+				}
+				rates, sum := drainRates(h, c.s.Faults[len(c.s.Faults)-1].At), 0.0
+				for _, rate := range rates {
+					sum += rate
+				}
+				if len(rates) != c.senders || sum < 0.68*c.ceiling || rates[0] < 0.7*rates[len(rates)-1] {
+					t.Errorf("seed %d: the senders got %.0f kbit/s, of %.0f in all", seed, rates, c.ceiling)
+				}
 			}
 		})
 	}
