@@ -70,3 +70,9 @@ still `pending` when a run ends; the second column counts that too.
   Any failure before a deadline now fails it.
 - The whole-node search counts the same causes apart as before, but no longer needs the state `unknown` or an early `expired` to see them.
 - `TestOneOfTwoFriendsDoesNotVouchForALostDisk` needed the first fault to happen. Its successor wants `delivered`, once.
+
+## Shown only once the mark is gone
+
+An entry used to be shown as soon as its keepers had it, while the removal of its mark was still on the way to the disk. The audit killed a node 14 ms after a read. Its blind boot held the
+entry again, and so did not list mail that was read and not acknowledged. Clients now wait for that sync, as receipts did. In four simulated storms of 2,000 nodes it adds 5 ms to the
+median, and 3 to 22 ms to the p99. Writing the mark only when it is needed would cost nothing, but a crash before that write would show an entry that no keeper has.

@@ -29,12 +29,13 @@ type heldMail struct {
 }
 
 type heldEntry struct {
-	at      position
-	place   position // in its stream
-	tag     tag
-	era     era  // that its sender is known to name
-	kept    bool // the keepers have confirmed it since
-	settled bool // its sender has moved on, which takes a lost disk, so it may never rename the letter
+	at       position
+	place    position // in its stream
+	tag      tag
+	era      era           // that its sender is known to name
+	kept     bool          // the keepers have confirmed it since
+	released keeper.Ticket // it may be shown once this is on disk, or a crash would hold it back again; 0 until then
+	settled  bool          // its sender has moved on, which takes a lost disk, so it may never rename the letter
 }
 
 // holdBack holds an entry until its keepers have it, at least.
@@ -82,7 +83,7 @@ func (b *Box) hearSender(now time.Duration, from identity.Name, q *request, src 
 			continue
 		}
 		h.settled = h.settled || h.place.n < q.settled
-		if h.era != q.era && q.era == b.current && q.names().has(h.place.n) {
+		if h.released == 0 && h.era != q.era && q.era == b.current && q.names().has(h.place.n) {
 			src.find(q.stream).noteTaken(h.at.boot, h.place.n, q.era, q.overrules().has(h.place.n))
 			b.holdUnder(now, from, h, q.era)
 		}
@@ -103,42 +104,53 @@ func (b *Box) findable(from identity.Name, h *heldEntry) bool {
 	return informed && (h.settled || trace.Known && h.era.plain() || trace.Unanimous)
 }
 
-// reviewHeld shows those of a sender's entries that need wait no longer.
+// reviewHeld releases those of a sender's entries that need wait no longer.
 func (b *Box) reviewHeld(from identity.Name) {
 	mail := b.held[from]
 	if mail == nil {
 		return
 	}
 	var blocked []bootID
-	count := len(mail.entries)
-	mail.entries = slices.DeleteFunc(mail.entries, func(h *heldEntry) bool {
-		if slices.Contains(blocked, h.place.boot) {
-			return false
+	released := false
+	for _, h := range mail.entries {
+		switch {
+		case h.released != 0 || slices.Contains(blocked, h.place.boot):
+		case b.findable(from, h):
+			b.store.Delete(h.at.key(heldKeys))
+			b.rememberTag(h.at, from, h.tag, h.place)
+			h.released, released = b.store.Ticket(), true
+		case !h.settled:
+			blocked = append(blocked, h.place.boot)
 		}
-		if !b.findable(from, h) {
-			if !h.settled {
-				blocked = append(blocked, h.place.boot)
-			}
-			return false
-		}
-		delete(b.heldAt, h.at)
-		b.store.Delete(h.at.key(heldKeys))
-		b.rememberTag(h.at, from, h.tag, h.place)
-		return true
-	})
-	if len(mail.entries) == count {
+	}
+	if !released {
 		return
 	}
 	b.releasedAt = b.store.Ticket()
-	if b.phase == open {
-		b.host.InboxGrew()
-	}
+	b.await(0, &b.durable, func(time.Duration, error) { b.showReleased(from) })
 	if mail.owed != nil {
 		b.owe(*mail.owed)
 		mail.owed = nil
 	}
+}
+
+func (b *Box) showReleased(from identity.Name) {
+	mail := b.held[from]
+	if mail == nil {
+		return
+	}
+	mail.entries = slices.DeleteFunc(mail.entries, func(h *heldEntry) bool {
+		shown := h.released != 0 && h.released <= b.store.Durable()
+		if shown {
+			delete(b.heldAt, h.at)
+		}
+		return shown
+	})
 	if len(mail.entries) == 0 {
 		delete(b.held, from)
+	}
+	if b.phase == open {
+		b.host.InboxGrew()
 	}
 }
 
@@ -155,7 +167,7 @@ func (b *Box) leaveOutHeld(r reply, c *receipt) {
 		return
 	}
 	for _, h := range mail.entries {
-		if h.place.boot == r.stream && !h.settled && c.progress.verdict(h.place.n) == taken {
+		if h.place.boot == r.stream && !h.settled && h.released == 0 && c.progress.verdict(h.place.n) == taken {
 			c.held, c.progress.next, c.partial, c.have = cmp.Or(c.held, c.progress.next), h.place.n, 0, 0
 			mail.owed = &r
 		}
@@ -166,7 +178,7 @@ func (b *Box) leaveOutHeld(r reply, c *receipt) {
 func (b *Box) heldBriefly() bool {
 	for _, mail := range b.held {
 		unkept := slices.ContainsFunc(mail.entries, func(h *heldEntry) bool { return !h.kept })
-		if trace := b.store.Trace(); unkept && b.store.Copies() > 1 || trace.Expected || trace.Known && !trace.Unanimous && b.history.Final {
+		if trace := b.store.Trace(); b.releasedAt > b.store.Durable() || unkept && b.store.Copies() > 1 || trace.Expected || trace.Known && !trace.Unanimous && b.history.Final {
 			return true
 		}
 	}

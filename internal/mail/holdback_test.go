@@ -206,3 +206,15 @@ func TestMailToASilentNodeStaysAtItsSenderAndSoSurvivesABlindStart(t *testing.T)
 	w.run(30 * time.Second)
 	second.expect("delivered", 1)
 }
+
+func TestMailThatWasShownIsNotHeldAgainAfterACrash(t *testing.T) {
+	w, a, sender := blindWorld(t)
+	a.hoarding = true
+	m := sender.mail(a, "shown", time.Hour)
+	w.runUntil(func() bool { return m.arrivals() == 1 })
+	a.restart(3*time.Second, func() { a.forgetCursor(); a.reachOnly() })
+	w.run(20 * time.Second)
+	if m.arrivals() != 2 {
+		t.Error("a client with no cursor does not find it")
+	}
+}
