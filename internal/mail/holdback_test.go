@@ -208,13 +208,15 @@ func TestMailToASilentNodeStaysAtItsSenderAndSoSurvivesABlindStart(t *testing.T)
 }
 
 func TestMailThatWasShownIsNotHeldAgainAfterACrash(t *testing.T) {
-	w, a, sender := blindWorld(t)
-	a.hoarding = true
-	m := sender.mail(a, "shown", time.Hour)
-	w.runUntil(func() bool { return m.arrivals() == 1 })
-	a.restart(3*time.Second, func() { a.forgetCursor(); a.reachOnly() })
-	w.run(20 * time.Second)
-	if m.arrivals() != 2 {
-		t.Error("a client with no cursor does not find it")
+	for seed := range uint64(20) { // a batch that is on its way may outlive the crash
+		w := newWorld(t, seed, 5, [][2]int{{0, 1}, {0, 2}, {0, 3}, {3, 4}}...)
+		a := w.nodes[0]
+		a.hoarding = true
+		m := w.nodes[4].mail(a, "shown", time.Hour)
+		w.runUntil(func() bool { return m.arrivals() == 1 })
+		a.restart(3*time.Second, func() { a.forgetCursor(); a.reachOnly() })
+		if w.run(20 * time.Second); m.arrivals() != 2 {
+			t.Fatalf("seed %d: a client with no cursor does not find it", seed)
+		}
 	}
 }
