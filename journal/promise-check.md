@@ -476,3 +476,26 @@ at most 27 ms late. **Every round failed,** with no new kind of broken promise.
   `coast` 11 grew from 9.4 to 10.5 MB. One round a seed, on more cores, cannot show whether the fix is the cause.
 - **The `grid` of 90533 did not start,** so that round exited 2. The API port that `voltmesh-lab up` gave n34 was in use
   (`bind: address already in use`). What held it was not traced, and the seed was not played again.
+
+## After the quota and the cursors' accounts
+
+A checker who wrote none of the code played eight seeds once each at 7081599, as real processes on 16 cores, beside simulations. The clients were at most 339 ms late.
+**Seeds 11, 90533, 302 and 201 passed, and so did the new 68219, 770413 and 2956081. Seed 4127 failed, with one finding.** The counts are in
+[audit.md](../docs/audit.md#the-result). Since 765b85d no judge, plan or checker had changed, and the driver only in how it holds ports.
+
+On that `grid`, n13's client read letter 4626 at 39.99 s, and n13 was killed within 40 ms, with two of its three friends. It opened blind at 53.16 s and listed
+the 21 letters before that one, but not that one. This is finding 7 again. The entry was shown before the removal of its [held mark](held-entries.md#shown-only-once-the-mark-is-gone)
+was synced. Mail's pretend network showed the same with a kill at the read, and not with one 200 ms later.
+
+**One more round, of 4127 at 7eb3cec, failed with 11,845 findings.** By the checker's mistake it ran beside another audit, on the same cores and disk, at a load of over 450.
+So it cannot judge the fix, and it spoilt the other's rounds too. Of the findings, 11,751 are lateness, refusals or an inbox that did not fill in time, and 92 are too few `copies`.
+**Two are wrong answers after a blind start, and were not traced.** On `grid`, n42 listed at 134.61 s a letter to itself that it had freed by 108.60 s. On `hubs`, `/v1/sent` called
+letter 869 `pending` at 63.20 s, against its outcomes. A round of seed 615087 was stopped within 30 s of its start, to free the machine.
+
+| Change to a test | The old test | The new one |
+|---|---|---|
+| The set-up of the backlog test (1bd71d2) | Outdated. The quota refuses 63 to 91% of its letters. | **Looser at its one seed.** Both fail at 97bea65, but only the old one at d07c760, where senders got uneven shares. Over six seeds there, the old fails four and the new five. **Tightened:** near and far senders are played on three seeds, which fails d07c760, and every offer must be accepted. |
+| `TestDilemmas` (879b11d) | Outdated, since the checker's excuse had come to need a lost disk. | **Looser.** Two cases that must not be excused had no lost disk, so they passed for that reason alone. A checker that wanted no blind start, or took any earlier one, went unnoticed. **Tightened:** both have the wipe, and a new case loses the disk too late. All four planted faults are caught, and one was before. |
+| A new field in two of mail's tests; a host that records notices in the relay's | Outdated by the types. | As strict. No assertion changed. The other edits only add cases. |
+
+The backlog test has little slack. On seeds 1 to 6, its fast path drains at 65 to 72% of the ceiling, and seed 2 is under the limit of 68%. The old set-up at 765b85d got 66 to 75%.
