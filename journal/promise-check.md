@@ -480,8 +480,7 @@ at most 27 ms late. **Every round failed,** with no new kind of broken promise.
 ## After the quota and the cursors' accounts
 
 A checker who wrote none of the code played eight seeds once each at 7081599, as real processes on 16 cores, beside simulations. The clients were at most 339 ms late.
-**Seeds 11, 90533, 302 and 201 passed, and so did the new 68219, 770413 and 2956081. Seed 4127 failed, with one finding.** The counts are in
-[audit.md](../docs/audit.md#the-result). Since 765b85d no judge, plan or checker had changed, and the driver only in how it holds ports.
+**Seeds 11, 90533, 302 and 201 passed, and so did the new 68219, 770413 and 2956081. Seed 4127 failed, with one finding.** Since 765b85d no judge, plan or checker had changed, and the driver only in how it holds ports.
 
 On that `grid`, n13's client read letter 4626 at 39.99 s, and n13 was killed within 40 ms, with two of its three friends. It opened blind at 53.16 s and listed
 the 21 letters before that one, but not that one. This is finding 7 again. The entry was shown before the removal of its [held mark](held-entries.md#shown-only-once-the-mark-is-gone)
@@ -499,3 +498,11 @@ letter 869 `pending` at 63.20 s, against its outcomes. A round of seed 615087 wa
 | A new field in two of mail's tests; a host that records notices in the relay's | Outdated by the types. | As strict. No assertion changed. The other edits only add cases. |
 
 The backlog test has little slack. On seeds 1 to 6, its fast path drains at 65 to 72% of the ceiling, and seed 2 is under the limit of 68%. The old set-up at 765b85d got 66 to 75%.
+
+### After the last fix
+
+A further checker who wrote none of the code played 7eb3cec. Seeds 11, 90533 and the new 5830917, 64402 and 1938475 passed. Its 4127 was the other round in the overlap above, which
+also took the first 49 s of its 11. That 4127 failed with 10,590 findings, of which 408 were too few `copies`, two were offers with no answer for 60 s, and one was an outcome
+missing from the feed at the record's end. The node's author then played 4127 once more, alone, and it passed. The failed rounds stand as a finding about starved machines.
+
+In the eight rounds at 7081599, 302 disks were lost, and 396 of 1,350 starts had most friends away. Of 82,889 flood letters 7,296 were accepted, and all were read by 91 s.

@@ -70,7 +70,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		b.store.Start()
 	}
 	if b.phase == opening {
-		// A client may have read a held entry just before the crash, and would miss it in its first listing.
+		// An old disk may hold back an entry that a client has read, and would miss in its first listing.
 		if openAt = b.safeAt; openAt != wire.Never && b.heldBriefly() {
 			openAt += lobbyPatience
 		}
