@@ -139,3 +139,5 @@ Each timeout also doubts the address.
 
 The window was my first guess. It cannot help, since a relay serves senders in turn whatever their windows. Notices for every flow made heavy senders back off from their own queues, and
 failed four tests of drain rates and quotas. The chosen rule also took the p99 of a storm of 2,000 from 484, 476, 450 and 442 ms to 461, 473, 440 and 438. The losers were not committed.
+
+On 32 cores at 7eb3cec, the shelter's flood of 1,000 real processes had 25 `late_resume`, against 2,053 before the pauses. Bodies arrived at 9,178 kbit/s, against 11,388.
