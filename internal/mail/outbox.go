@@ -73,10 +73,15 @@ func (b *Box) join(l *letter) *peer {
 		p.streams = slices.Insert(p.streams, i, &stream{boot: l.id.boot, peer: p})
 	}
 	s := p.streams[i]
-	i, _ = slices.BinarySearchFunc(s.letters, l.number, func(l *letter, n uint64) int { return cmp.Compare(l.number, n) })
-	s.letters, l.stream = slices.Insert(s.letters, i, l), s
+	s.letters, l.stream = slices.Insert(s.letters, s.indexOf(l), l), s
 	p.count(l, +1)
 	return p
+}
+
+// indexOf is where a letter stands in the stream, or would.
+func (s *stream) indexOf(l *letter) int {
+	i, _ := slices.BinarySearchFunc(s.letters, l.number, func(l *letter, n uint64) int { return cmp.Compare(l.number, n) })
+	return i
 }
 
 func (p *peer) count(l *letter, sign int) {

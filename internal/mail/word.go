@@ -1,7 +1,6 @@
 package mail
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -79,9 +78,8 @@ func (s *stream) overruleFrom(l *letter) (from uint64) {
 	if !l.overrules {
 		return 0
 	}
-	i, _ := slices.BinarySearchFunc(s.letters, l.number, func(l *letter, n uint64) int { return cmp.Compare(l.number, n) })
 	from = l.number
-	for _, before := range slices.Backward(s.letters[:i]) {
+	for _, before := range slices.Backward(s.letters[:s.indexOf(l)]) {
 		if !before.overrules || before.decided || before.number != from-1 {
 			break
 		}

@@ -57,6 +57,16 @@ func joinBy(to *station, friends ...int) {
 	to.w.nodes[6].reachOnly(friends...)
 }
 
+// wipeUntilKeepersReturn has a wideWorld's destination run on an empty disk with only its last friend, and then with all.
+func wipeUntilKeepersReturn(w *world, to *station) {
+	wipeWithoutKeepers(to)
+	joinBy(to, 5)
+	w.filter = nil
+	w.run(40 * time.Second)
+	joinBy(to, to.friends...)
+	w.run(time.Minute)
+}
+
 // The lost boot's receipt is overtaken by the clients' word.
 func TestALateReceiptOfALostBootHidesNoMail(t *testing.T) {
 	for _, deadline := range []time.Duration{2 * time.Second, time.Hour} {
@@ -219,12 +229,7 @@ func TestTheWordMarksOnlyTheLettersThatItRenamed(t *testing.T) {
 	noReceipts(w, to)
 	m := sender.mail(to, "meets the second", 3*time.Second)
 	w.run(2 * time.Second)
-	wipeWithoutKeepers(to)
-	joinBy(to, 5)
-	w.filter = nil
-	w.run(40 * time.Second)
-	joinBy(to, to.friends...)
-	w.run(time.Minute)
+	wipeUntilKeepersReturn(w, to)
 	truthful(t, first, m)
 }
 
@@ -244,12 +249,7 @@ func TestASecondWordIsNotTakenWhileTheFirstMayComeBack(t *testing.T) {
 		return !isMail(d) || from != to || err == nil && !c.owned
 	}
 	w.run(40 * time.Second)
-	wipeWithoutKeepers(to)
-	joinBy(to, 5)
-	w.filter = nil
-	w.run(40 * time.Second)
-	joinBy(to, to.friends...)
-	w.run(time.Minute)
+	wipeUntilKeepersReturn(w, to)
 	truthful(t, m)
 }
 
