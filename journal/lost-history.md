@@ -25,20 +25,21 @@ get wrong are those of the last minute or so, and 128 cover that at a home. At a
 
 ## Results
 
-| | Before (765b85d) | After |
+| | Before (765b85d) | After (0aa2998) |
 |---|---|---|
-| Fault search, seeds 1 to 10,000, simulator: messages that end as `unknown` | 1,143 | 47 |
-| Its `dilemma_unknown`; `dilemma_outcome` | 601; 28 | 77; 0 |
+| Fault search, seeds 1 to 10,000, simulator: messages that end as `unknown` | 1,143 | 49 |
+| Its `dilemma_unknown`; `dilemma_outcome` | 601; 28 | 103; 0 |
 | The audit's `ring`, `grid` and `hubs`, seeds 11, 4127 and 90533, real processes: findings at a lost disk | 21 | 0 |
 
 Six new seeds of the audit then found one more case, in 201. A wiped sender opened once most friends had answered. Its new mail left 0.4 s before the
 last friend, who alone had kept six earlier letters, brought those back, and so voided them. Mail now waits up to 8 s for the last friends after a lost disk.
+Keeping the node closed for that long was not built, since it would also hold up reads and offers.
 
-The cost is in the cursors, which grow from about 50 characters to as many as 1,300.
+The cost is in the cursors, which by calculation can grow to about 1,300 characters. That size and its cost in the API were not measured.
 
 ## What went wrong
 
-The first version passed every test, both searches and five of six new audit seeds. A reviewer who did not write it then found nine ways to a wrong answer
+The first version passed the lab's 10,000 search seeds and five of six new audit seeds. Mail's own search failed 6 of 15,000 new seeds, against 2 before. A reviewer who did not write it then found nine ways to a wrong answer
 or a stuck stream, each with one client and one lost disk. All came from the keepers' *return* with an entry that nobody had read.
 
 | Finding | Fix |
@@ -70,6 +71,7 @@ My wrong guesses:
 - Stream keys were first bits of the boot id, which another sender can copy. They are a keyed hash.
 - Judging an old receipt against the round trip failed, because replayed receipts are what the round trip is measured from.
 - Giving up every letter that had been set aside took mail's own search from 7 failures in 30,000 seeds to 22. Most had been passed by nothing.
+  Undoing that left 16. Ten of those still failed once letters waited for a late client, and the whole range was not run again.
 
 ## Not solved
 
