@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -32,8 +33,12 @@ type History struct {
 	Flowing bool
 }
 
+// Concluded reports whether the node need wait for no more friends.
+func (h History) Concluded() bool { return h.Complete || h.Final }
+
 // An Origin describes the copy that a fact came back from.
 type Origin struct {
+	Friend identity.Name
 	Roster uint64 // that made the friend a keeper, if its copy is whole
 	Spoilt bool   // it may have one fact of a batch and lack another
 }
@@ -121,7 +126,7 @@ func (s *Store) onPage(now time.Duration, f *friend, fr frame) bool {
 	if err != nil || pg.more && bytes.Compare(pg.next[:], ft.pull.from[:]) <= 0 {
 		return false
 	}
-	sound, from := true, Origin{Spoilt: f.first.place.serial == 0}
+	sound, from := true, Origin{Friend: f.name, Spoilt: f.first.place.serial == 0}
 	if f.first.keeper && f.first.whole {
 		from.Roster = f.first.version
 	}

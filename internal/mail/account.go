@@ -20,6 +20,7 @@ type account struct {
 	covered eras         // and so is all that was taken under these; none once it has left something out
 	skipped uint64       // entries that were freed before the cursor came to them
 	streams []streamRead // the least recent first
+	ownTags []streamKey  // of the last keyed letters to the node itself, whose repeats have other numbers
 }
 
 type streamRead struct {
@@ -45,6 +46,10 @@ func (a *account) append(b []byte) []byte {
 		b = binary.AppendUvarint(append(b, s.key[:]...), s.from)
 		b = binary.AppendUvarint(binary.AppendUvarint(b, s.to), uint64(a.at-s.at))
 	}
+	b = binary.AppendUvarint(b, uint64(len(a.ownTags)))
+	for _, key := range a.ownTags {
+		b = append(b, key[:]...)
+	}
 	return b
 }
 
@@ -56,6 +61,10 @@ func readAccount(r *wire.Reader) (a account) {
 		s := &a.streams[i]
 		copy(s.key[:], r.Take(len(s.key)))
 		s.span, s.at = span{readNumber(r), readNumber(r)}, a.at-int64(readNumber(r))
+	}
+	a.ownTags = make([]streamKey, r.Int(maxAccountTags))
+	for i := range a.ownTags {
+		copy(a.ownTags[i][:], r.Take(len(streamKey{})))
 	}
 	return a
 }
@@ -135,15 +144,20 @@ func (b *Box) freedAhead(c *cursor) (count uint64) {
 	return count
 }
 
-// noteRead enters an entry in a cursor's account, and reports whether it is new to that client. After several lost
-// disks, only the cursor may still know that it is a double.
+// noteRead enters an entry in a cursor's account, and reports whether it is new: that client has not read it, and
+// nobody has acknowledged it. After several lost disks, only cursors may still know that it is a double.
 func (b *Box) noteRead(c *cursor, e entry) (fresh bool) {
-	place := e.place()
+	a := &c.account
 	if e.from == b.name && e.tag.keyed() { // its repeat is taken at once, even while the first try is at a keeper
-		place = position{bootID(fingerprintOf(e.id, e.tag)), 1}
+		key := b.keyOfStream(e.from, bootID(fingerprintOf(e.id, e.tag)))
+		if slices.Contains(a.ownTags, key) {
+			return false
+		}
+		a.ownTags = append(a.ownTags[max(0, len(a.ownTags)+1-maxAccountTags):], key)
+		return !slices.Contains(b.lastAcked.ownTags, key)
 	}
-	key := b.keyOfStream(e.from, place.boot)
-	fresh = !c.account.has(key, place.n)
-	c.account.add(b.second(), key, place.n)
+	key := b.keyOfStream(e.from, e.id.boot)
+	fresh = !a.has(key, e.number) && !b.lastAcked.has(key, e.number)
+	a.add(b.second(), key, e.number)
 	return fresh
 }

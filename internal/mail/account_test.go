@@ -1,6 +1,7 @@
 package mail
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -149,4 +150,34 @@ func TestACursorPassesOverAnEarlierBootsDoubleOfWhatItHasRead(t *testing.T) {
 	leaf.restart(time.Second, func() {})
 	w.run(10 * time.Second)
 	m.expect("delivered", 1)
+}
+
+func TestKeyedLettersToOneselfTakeNoSendersPlaceInAnAccount(t *testing.T) {
+	w, leaf, sender, _ := leafWorld(t)
+	for i := range maxAccountStreams {
+		leaf.offer(leaf, Offer{Body: []byte("note"), IdempotencyKey: fmt.Sprint(i)})
+		w.run(time.Second)
+	}
+	var m *sending
+	loseHistory(w, leaf, func() {
+		m = sender.mail(leaf, "unread", 5*time.Minute)
+		w.run(3 * time.Second)
+		sender.restart(0, func() {})
+	})
+	w.run(30 * time.Second)
+	m.expect("delivered", 1)
+}
+
+// The sender dies before it has written down the letter's era, and the destination's only reader of mail is away.
+func TestACursorShowsThatANodeOnlyLooksNew(t *testing.T) {
+	w, leaf, sender, _ := leafWorld(t)
+	muteReceipts(w, leaf, sender)
+	m := sender.mail(leaf, "read", 2*time.Second)
+	w.run(500 * ms)
+	sender.kill()
+	leaf.away = true
+	loseHistory(w, leaf, func() {})
+	sender.start()
+	w.run(time.Minute)
+	m.expect("unknown", 1)
 }

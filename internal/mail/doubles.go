@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/keeper"
 )
 
 type messageKey struct {
@@ -52,10 +53,25 @@ func (b *Box) overruled(at position, e entry) bool {
 	})
 }
 
+// freeOverruled frees the entries that no client is to see, once a copy has come in. The runs that say so are not
+// kept for ever.
+func (b *Box) freeOverruled(h keeper.History) {
+	if h.Fetching || h.Fetches == b.siftedAfter {
+		return
+	}
+	b.siftedAfter = h.Fetches
+	for key, value := range b.records(inboxKeys) {
+		at := positionOfKey(key, inboxKeys)
+		if e, err := decodeEntry(value); err == nil && !b.live(at.boot) && b.overruled(at, e) && b.readBlind[messageKey{e.from, e.place()}] != at {
+			b.acknowledge(mark{at.boot, []span{only(at.n)}})
+		}
+	}
+}
+
 // outran reports whether a cursor has read from a later boot, which this one may know nothing of. What is left of
 // the earlier boot's entries may then be doubles of what the client has had, so they wait for the history.
 func (b *Box) outran(c *cursor, boot bootID) bool {
-	if b.history.Complete || b.history.Final || b.live(boot) || boot.blind() && boot.among(b.closed.boots) {
+	if b.history.Concluded() || b.live(boot) || boot.blind() && boot.among(b.closed.boots) {
 		return false // a blind boot's id does not say which came first
 	}
 	return slices.ContainsFunc(c.marks, func(m mark) bool {

@@ -1,6 +1,7 @@
 package mail
 
 import (
+	"encoding/base64"
 	"reflect"
 	"slices"
 	"testing"
@@ -66,6 +67,8 @@ func FuzzStoredValues(f *testing.F) {
 		roundTrip(t, b, decodeEvent, event.encode)
 		roundTrip(t, b, decodeResult, result.encode)
 		roundTrip(t, b, decodeEntry, entry.encode)
+		roundTrip(t, b, func(b []byte) (mark, error) { return decodeAcked(bootID(1).key(ackedKeys), b), nil },
+			func(m mark) []byte { return appendSpans(nil, m.passed) })
 		roundTrip(t, b, whole(readAccount), func(a account) []byte { return a.append(nil) })
 		roundTrip(t, b, whole(readToldResults), func(list toldResults) []byte { return list.append(nil) })
 		if l, body, err := decodeLetter(position{}, b); err == nil && l.size != len(body) {
@@ -74,7 +77,7 @@ func FuzzStoredValues(f *testing.F) {
 	})
 }
 
-// whole makes a decoder of what reads a part of a cursor. FuzzCursorsAndIDs seldom gets past a cursor's MAC.
+// whole makes a decoder of what reads a part of a cursor.
 func whole[T any](read func(*wire.Reader) T) func([]byte) (T, error) {
 	return func(b []byte) (T, error) {
 		r := wire.NewReader(b)
@@ -110,6 +113,25 @@ func FuzzCursorsAndIDs(f *testing.F) {
 	})
 }
 
+// FuzzSignedCursors gets past the MAC.
+func FuzzSignedCursors(f *testing.F) {
+	w, _ := session(f)
+	b := w.nodes[1]
+	for i, text := range []string{b.inboxCursor, b.outcomeCursor} {
+		raw, _ := base64.RawURLEncoding.DecodeString(text)
+		f.Add(i == 0, raw[cursorTagSize:])
+	}
+	f.Fuzz(func(t *testing.T, inbox bool, body []byte) {
+		prefix, read := eventKeys, func(text string) (next string, err error) { _, next, err = b.box.Outcomes(text, 10); return }
+		if inbox {
+			prefix, read = inboxKeys, func(text string) (next string, err error) { _, next, err = b.box.Inbox(text, 10); return }
+		}
+		if next, err := read(base64.RawURLEncoding.EncodeToString(append(b.box.cursorTag(prefix, body), body...))); err == nil && next == "" {
+			t.Error("no cursor to go on from")
+		}
+	})
+}
+
 func roundTrip[T any](t *testing.T, b []byte, decode func([]byte) (T, error), encode func(T) []byte) {
 	if v, err := decode(b); err == nil {
 		if again, err := decode(encode(v)); err != nil || !reflect.DeepEqual(v, again) {
@@ -123,10 +145,10 @@ func TestTheLargestPacketsFit(t *testing.T) {
 	for i := range uint64(maxGaps) {
 		gaps = append(gaps, span{(2*i + 1) << 32, (2*i + 2) << 32})
 	}
-	q := request{stream: 1, replaces: 2, settled: maxNumber, piece: &piece{
+	q := request{stream: 1, replaces: 2, settled: maxNumber, overruleFrom: maxNumber, piece: &piece{
 		maxNumber, maxNumber, maxNumber, MaxBody, maxPieces, make([]byte, pieceSize),
 	}}
-	c := receipt{current: 1, era: 1, uptime: 1 << 62, progress: progress{maxNumber, maxNumber, gaps}, held: maxNumber, partial: maxNumber}
+	c := receipt{current: 1, era: 1, uptime: 1 << 62, firstUnread: maxNumber, lookback: always, progress: progress{maxNumber, maxNumber, gaps}, held: maxNumber, partial: maxNumber}
 	full := check{letters: slices.Repeat([]checked{{id: position{1, maxNumber}, tag: tag{1}}}, maxChecked)}
 	if size := max(len(q.encode()), len(c.encode()), len(full.encode())); size > post.MaxPayload {
 		t.Errorf("%d bytes", size)

@@ -7,22 +7,28 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 )
 
-// noteHearsay puts by a spoilt copy's record of a sender until the entries are in. It may say that a message was
-// taken, although the copy has lost the entry.
-func (b *Box) noteHearsay(from identity.Name, value []byte) {
+// Hearsay is a spoilt copy's record of a sender. It may say that a message was taken, although the copy has lost the entry.
+type hearsay struct {
+	friend identity.Name
+	source
+}
+
+// noteHearsay puts a record by until the entries are in. A copy has one for each sender, however often it is sent.
+func (b *Box) noteHearsay(friend, sender identity.Name, value []byte) {
 	if b.hearsay == nil {
-		b.hearsay = map[identity.Name][]source{}
+		b.hearsay = map[identity.Name][]hearsay{}
 	}
 	if theirs, err := decodeSource(value); err == nil {
-		b.hearsay[from] = append(b.hearsay[from], theirs)
+		others := slices.DeleteFunc(b.hearsay[sender], func(h hearsay) bool { return h.friend == friend })
+		b.hearsay[sender] = append(others, hearsay{friend, theirs})
 	}
 }
 
 // weighHearsay merges those records, so that none calls a message taken that nobody can read. One with no entry may
 // have been read and freed, or lost, so its verdict is forgotten.
 func (b *Box) weighHearsay() {
-	hearsay := b.hearsay
-	if b.hearsay = nil; hearsay == nil {
+	heard := b.hearsay
+	if b.hearsay = nil; heard == nil {
 		return
 	}
 	present := map[messageKey]bool{}
@@ -31,14 +37,14 @@ func (b *Box) weighHearsay() {
 			present[messageKey{e.from, e.place()}] = true
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(hearsay)) {
+	for _, name := range slices.Sorted(maps.Keys(heard)) {
 		ours := b.source(name)
-		for _, theirs := range hearsay[name] {
+		for _, theirs := range heard[name] {
 			for i := range theirs.streams {
 				in := &theirs.streams[i]
 				in.forgetUnproved(ours.find(in.boot), func(n uint64) bool { return present[messageKey{name, position{in.boot, n}}] })
 			}
-			ours.merge(&theirs, b.self.boot)
+			ours.merge(&theirs.source, b.self.boot)
 		}
 		b.putSource(name, &ours)
 	}

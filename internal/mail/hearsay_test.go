@@ -1,10 +1,13 @@
 package mail
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/keeper"
 	"harborline.example/voltmesh/internal/post"
 )
 
@@ -47,5 +50,16 @@ func TestADamagedKeeperGivesNeitherAFalseReceiptNorADouble(t *testing.T) {
 	}
 	if len(states) != 2 {
 		t.Errorf("the letter was only ever %v", states)
+	}
+}
+
+func TestARecordThatAFriendSendsAgainIsPutByOnce(t *testing.T) {
+	_, leaf, sender, _ := leafWorld(t)
+	key := sourceKeys + string(sender.name)
+	for i := range 100 {
+		leaf.box.merge(key, leaf.Get(key), keeper.Origin{Friend: identity.Name(fmt.Sprint("n", i%2)), Spoilt: true})
+	}
+	if n := len(leaf.box.hearsay[sender.name]); n != 2 {
+		t.Errorf("%d are kept for two friends", n)
 	}
 }

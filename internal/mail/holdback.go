@@ -96,11 +96,11 @@ func (b *Box) findable(from identity.Name, h *heldEntry) bool {
 	if !h.kept || b.takes(from, h.era) {
 		return h.kept
 	}
-	if !b.live(h.at.boot) && b.history.Behind && (b.history.Complete || b.history.Final) {
+	if !b.live(h.at.boot) && b.history.Behind && b.history.Concluded() {
 		return true // an old disk may hold back what was shown since, and its sender would never ask again
 	}
 	trace := b.store.Trace()
-	informed := b.history.Complete || b.history.Final || b.begun.has(h.era) // of any boot that refused it
+	informed := b.history.Concluded() || b.begun.has(h.era) // of any boot that refused it
 	return informed && (h.settled || trace.Known && h.era.plain() || trace.Unanimous)
 }
 

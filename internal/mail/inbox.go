@@ -15,13 +15,15 @@ type inbox struct {
 	fromOthers, fromSelf entries
 	inboxBytes           int
 	acked                map[bootID][]span
-	unswept              bool // acknowledged entries may still be on disk
+	lastAcked            account // of the cursor that was last acknowledged
+	unswept              bool    // acknowledged entries may still be on disk
 	sweptAt              keeper.Ticket
-	readBlind            map[messageKey]position    // entries of earlier boots that were shown before every friend had answered
-	mergedEntries        bool                       // since the records were last checked
-	strays               map[position]bool          // entries of a damaged disk that may have to go
-	hearsay              map[identity.Name][]source // from spoilt copies, and not yet weighed
-	ackedBefore          []bootID                   // whose entries had been acknowledged before this boot
+	readBlind            map[messageKey]position     // entries of earlier boots that were shown before every friend had answered
+	mergedEntries        bool                        // since the records were last checked
+	siftedAfter          int                         // that many copies had come in when overruled entries were last freed
+	strays               map[position]bool           // entries of a damaged disk that may have to go
+	hearsay              map[identity.Name][]hearsay // not yet weighed
+	ackedBefore          []bootID                    // whose entries had been acknowledged before this boot
 
 	arrivals   map[identity.Name]*arrival
 	stale      timers[*arrival]
@@ -61,6 +63,13 @@ func decodeEntry(b []byte) (entry, error) {
 func (b *Box) countEntry(value []byte, sign int) {
 	b.status.Unread += sign
 	b.inboxBytes += sign * (len(value) + messageOverhead)
+}
+
+func (b *Box) dropEntry(key string) {
+	if value := b.store.Get(key); value != nil {
+		b.countEntry(value, -1)
+		b.store.Delete(key)
+	}
 }
 
 func (b *Box) loadInbox() {
@@ -104,7 +113,7 @@ func (b *Box) Inbox(after string, limit int) (list []Message, next string, err e
 	h := b.history
 	series := series{
 		prefix: inboxKeys, shown: b.fromOthers.shown, shownTwin: b.fromSelf.shown, freed: b.acked,
-		dense: h.Fetching || !h.Complete && !h.Final, porous: !h.Final, withheld: b.withholds,
+		dense: h.Fetching || !h.Concluded(), porous: !h.Final, withheld: b.withholds,
 	}
 	if b.awaitsKeeper() {
 		if after == "" {
@@ -153,6 +162,7 @@ func (b *Box) Ack(now time.Duration, text string, done func(error)) {
 	for _, p := range c.marks {
 		b.acknowledge(p)
 	}
+	b.lastAcked = c.account
 	b.sweepInbox()
 	b.await(now, &b.requests, func(_ time.Duration, err error) { done(err) })
 }
@@ -199,10 +209,7 @@ func (b *Box) sweepInbox() {
 		}
 	}
 	for _, key := range keys {
-		if value := b.store.Get(key); value != nil {
-			b.countEntry(value, -1)
-			b.store.Delete(key)
-		}
+		b.dropEntry(key)
 	}
 	b.sweptAt = b.store.Ticket()
 	if b.unswept = len(keys) == step; b.unswept {

@@ -37,7 +37,6 @@ type letter struct {
 
 	mayHaveLeft bool
 	checkAt     time.Duration // when to ask after its twin; 0 until the destination has refused it
-	doubtedAt   time.Duration // when an old receipt first called it taken
 	judged      bool          // mayHaveLeft has been worked out for a recovered letter
 	leftAt      time.Duration // when it first left; wire.Never if that is not known
 	sent        int           // pieces since the last timeout

@@ -45,6 +45,7 @@ const (
 	maxCursorMarks    = 32
 	maxTestimonies    = 64
 	maxAccountStreams = 64   // in one cursor
+	maxAccountTags    = 32   // likewise
 	maxAccountEras    = 3    // likewise
 	maxWordStreams    = 4096 // from all cursors
 	maxToldResults    = 128  // in one cursor

@@ -259,3 +259,18 @@ func TestAcknowledgedMailIsFreedWhileTheKeepersAreBehind(t *testing.T) {
 		t.Errorf("%d messages are unread, with a backlog of %d bytes", unread, backlog)
 	}
 }
+
+func TestTheQuotaGrowsWithTheFastestLinks(t *testing.T) {
+	for _, kbitPerS := range []int{2_500_000, 50_000_000, 1_000_000_000} {
+		w := newWorld(t, 1, 3, line(3)...)
+		a, to := w.nodes[0], w.nodes[2]
+		a.box.SetSlowestLink(kbitPerS)
+		to.kill()
+		for i := range 50 {
+			m := a.offer(to, Offer{Body: make([]byte, 20_000)})
+			if w.run(time.Second); m.err != nil {
+				t.Fatalf("offer %d at %d kbit/s: %v", i, kbitPerS, m.err)
+			}
+		}
+	}
+}

@@ -89,10 +89,13 @@ func (b *Box) updateLineage(h keeper.History) {
 		// The disk or another friend may be from a branch of history that this keeper knows nothing of.
 		inherited = b.vouched.owned
 	}
-	if h.Complete && h.Final || b.witnessed {
+	if h.Final && (h.Complete || b.witnessed) {
 		inherited = slices.Concat(past.claimed, past.owned)
 	}
 	self.owned = joinEras(maxEras, inherited, b.closed.inherit(h), self.owned, b.begun)
+	if b.onlyLooksNew() {
+		self.owned = slices.DeleteFunc(self.owned, func(e era) bool { return e == allEras })
+	}
 	self.doubt, self.claimed = !h.Final && !b.sure(h), nil
 	if self.doubt {
 		self.claimed = joinEras(maxEras, past.claimed, past.owned)

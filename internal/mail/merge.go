@@ -17,8 +17,7 @@ func (b *Box) retract(keys []string) bool {
 	}
 	for _, key := range keys {
 		if isEntry(key) {
-			b.countEntry(b.store.Get(key), -1)
-			b.store.Delete(key)
+			b.dropEntry(key)
 		} else if strings.HasPrefix(key, sourceKeys) {
 			b.store.Delete(key)
 		}
@@ -33,7 +32,7 @@ func (b *Box) merge(key string, value []byte, from keeper.Origin) {
 		b.noteVouched(from.Roster, value)
 	}
 	if name, isSource := strings.CutPrefix(key, sourceKeys); isSource && from.Spoilt {
-		b.noteHearsay(identity.Name(name), value)
+		b.noteHearsay(from.Friend, identity.Name(name), value)
 		return
 	}
 	for _, kind := range [...]struct {

@@ -148,9 +148,7 @@ func (b *Box) leave(l *letter) {
 
 // runOutbox handles deadlines and timeouts, and sends what may be sent.
 func (b *Box) runOutbox(now time.Duration) (next time.Duration) {
-	for b.deadlines.next() <= now && b.store.Backlog() < deadlineBacklog {
-		b.age(now, b.deadlines.pop())
-	}
+	b.runDeadlines(now)
 	for b.timeouts.next() <= now {
 		b.onTimeout(now, b.timeouts.pop())
 	}
@@ -165,6 +163,12 @@ func (b *Box) runOutbox(now time.Duration) (next time.Duration) {
 		next = min(next, at)
 	}
 	return next
+}
+
+func (b *Box) runDeadlines(now time.Duration) {
+	for b.deadlines.next() <= now && b.store.Backlog() < deadlineBacklog {
+		b.age(now, b.deadlines.pop())
+	}
 }
 
 // age takes a letter's next step toward its deadline, and past it.

@@ -61,14 +61,14 @@ func (p *peer) chargeRecovered() {
 
 // lead is how many bytes the client may be ahead of the trickle.
 func (b *Box) lead(p *peer, small bool) int {
-	proven := int(p.pace * floodedWait.Seconds() * float64(p.bytes) / float64(p.pieces))
+	proven := int(min(p.pace*floodedWait.Seconds()*float64(p.bytes)/float64(p.pieces), maxPeerBytes))
 	switch {
 	case p.overloaded:
 		return proven
 	case b.crowd.slowestLink == 0, small && b.crowd.slowestLink >= fastLink:
 		return maxPeerBytes
 	}
-	return max(leastLead, proven, b.crowd.slowestLink*int(linkLead/time.Millisecond)/8)
+	return max(leastLead, proven, int(min(int64(b.crowd.slowestLink)*linkLead.Milliseconds()/8, maxPeerBytes)))
 }
 
 // checkQuota limits mail for a name that is silent, or whose stranded mail has not had time to drain.

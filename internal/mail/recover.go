@@ -1,7 +1,6 @@
 package mail
 
 import (
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +17,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 			if !h.Fetching || h.Complete {
 				b.rebuildSources(h)
 			}
+			b.freeOverruled(h)
 			b.updateLineage(h)
 		}
 		if b.phase == open {
@@ -40,7 +40,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		openAt = b.bootedAt + lostPatience
 	}
 	switch {
-	case h.Complete || h.Final:
+	case h.Concluded():
 		talkAt, openAt = now, now
 	case b.firstLinkAt != wire.Never:
 		if talkAt = b.firstLinkAt + historyPatience; h.Fetching {
@@ -63,6 +63,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		b.phase, b.openBy = opening, max(b.bootedAt+lostPatience, now+2*lobbyPatience)
 		b.mergedEntries = b.mergedEntries || !h.Complete // the last boot may have stopped halfway through a copy
 		b.rebuildSources(h)
+		b.freeOverruled(h)
 		b.witnessed = h.Final && b.clientsAgree() // no friend has more, and the new lineage would give up its claims
 		b.beginLineage(h)
 		b.raiseFence(now)
@@ -112,135 +113,14 @@ func (b *Box) open(now time.Duration) {
 }
 
 func (b *Box) startTalking(now time.Duration) {
-	b.talking = true
+	if b.talking = true; b.history.Behind {
+		b.runDeadlines(now) // or a letter that the lost disk called unconfirmed would be pending until its result is safe
+	}
 	for _, d := range b.early {
 		b.Receive(now, d)
 	}
 	b.early = nil
 	for _, name := range slices.Sorted(maps.Keys(b.peers)) {
 		b.dispatch(b.peers[name])
-	}
-}
-
-// awaitsEarlierLetters reports whether a friend may be about to bring back letters that this one would pass, and so void.
-// A copy comes back in no order. And the friend that answers last may have been the only keeper in reach before the loss.
-func (b *Box) awaitsEarlierLetters(now time.Duration, l *letter) bool {
-	h := b.history
-	if l.recovered && h.Flowing && !h.Complete && now < b.bootedAt+longestFetch {
-		return true
-	}
-	since := now - b.firstLinkAt
-	return h.Behind && !h.Final && l.to != b.name && since >= 0 && (since < stragglerPatience || h.Flowing && since < fetchPatience)
-}
-
-// adoptLetters takes up the letters of earlier boots that are on disk and not yet in memory.
-func (b *Box) adoptLetters(now time.Duration) {
-	var found []*letter
-	for key, value := range b.records(letterKeys) {
-		if l, _, err := decodeLetter(positionOfKey(key, letterKeys), value); err == nil && b.letters[l.id] == nil {
-			b.recoverClock(l)
-			found = append(found, l)
-		}
-	}
-	for _, l := range found {
-		b.adopt(now, l)
-	}
-	// Damage may have left a letter that was called unconfirmed with only its note. That is enough to ask after it.
-	for key, value := range b.records(noteKeys) {
-		id := positionOfKey(key, noteKeys)
-		n, err := decodeNote(value)
-		if _, settled := b.result(id); err == nil && n.failedAt.n != 0 && n.number != 0 && !settled && b.letters[id] == nil {
-			b.adopt(now, &letter{id: id})
-		}
-	}
-	for key := range b.records(restateKeys) {
-		b.store.Delete(key)
-		id := positionOfKey(key, restateKeys)
-		if res, settled := b.result(id); settled {
-			at := b.nextEvent()
-			b.putEvent(at, res.event(id))
-			b.awaitShowing(now, func(time.Duration, error) { b.shownEvent = at.n })
-		}
-	}
-}
-
-func (b *Box) adopt(now time.Duration, l *letter) {
-	if n, err := decodeNote(b.store.Get(l.id.key(noteKeys))); err == nil {
-		l.note = n
-	}
-	l.ready, l.recovered, l.abandoned = true, true, l.dropped || l.failedAt.n != 0
-	if twin, same, found := b.findRepeat(l.tag); found && same && twin.boot < l.id.boot {
-		l.abandoned = true // or it could arrive after its twin was called expired
-	}
-	if l.failedAt.n != 0 {
-		l.shown = unconfirmed
-	}
-	if b.store.Get(l.id.boot.key(bootKeys)) != nil {
-		l.clock = b.clock(now, l.id.boot)
-	} else { // only its note is left, which must not set the clock for letters that come back later
-		l.clock = &clock{boot: l.id.boot, origin: now}
-	}
-	// The stored reading may be from long before the letter, which was accepted before this boot.
-	l.clock.origin = min(l.clock.origin, b.bootedAt-(l.due-l.lifetime))
-	l.due += l.clock.origin
-	if l.dropped {
-		l.due = min(l.due, now)
-	}
-	b.shareDeadline(now, l)
-	b.expectTold(l)
-	b.dispatch(b.enqueue(now, l))
-}
-
-// reindex rebuilds the indexes of a damaged disk. Keepers bring back only facts.
-func (b *Box) reindex() {
-	for key := range b.store.Scan(repeatKeys, "") {
-		b.store.Delete(key)
-	}
-	for key, value := range b.records(letterKeys) {
-		if l, _, err := decodeLetter(positionOfKey(key, letterKeys), value); err == nil {
-			b.indexRepeat(l.id, l.tag)
-		}
-	}
-	for key, value := range b.records(noteKeys) {
-		if n, err := decodeNote(value); err == nil && n.failedAt.n != 0 {
-			b.putEvent(n.failedAt, n.event(positionOfKey(key, noteKeys), unconfirmed))
-		}
-	}
-	for _, prefix := range []string{resultKeys, archiveKeys} {
-		for key, value := range b.records(prefix) {
-			if res, err := decodeResult(value); err == nil {
-				b.indexResult(positionOfKey(key, prefix), res)
-			}
-		}
-	}
-	// A client may have seen an event whose result is gone. The letter must not come back from a keeper and fail.
-	for key, value := range b.records(eventKeys) {
-		e, err := decodeEvent(value)
-		if _, settled := b.result(e.id); err != nil || settled {
-			continue
-		}
-		if e.fate < delivered {
-			if b.store.Get(e.id.key(noteKeys)) == nil { // it would never settle, unless a keeper brings both back
-				b.store.Delete(key)
-				b.events--
-			}
-			continue
-		}
-		b.putResult(e.id, result{positionOfKey(key, eventKeys), e.to, e.tag, e.fate})
-	}
-}
-
-// records is a scan during which the disk may be read.
-func (b *Box) records(prefix string) iter.Seq2[string, []byte] {
-	return func(yield func(string, []byte) bool) {
-		var keys []string
-		for key := range b.store.Scan(prefix, "") {
-			keys = append(keys, key)
-		}
-		for _, key := range keys {
-			if value := b.store.Get(key); value != nil && !yield(key, value) {
-				return
-			}
-		}
 	}
 }

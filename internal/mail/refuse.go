@@ -119,6 +119,7 @@ func (b *Box) checkPath(now time.Duration, p *peer, o *Offer) error {
 	stuck := b.office.Queued(p.name) > 0 && (p.tries == 0 || p.heldUp) && first.pursued() && first.leftAt < now-congestedQueue
 	wait := p.drain.wait(now, ahead)
 	switch room := p.capacity(now); {
+	case modest && old.until != 0: // what waits is stranded mail, which may be long to look through
 	case modest:
 		age := now - first.offeredAt()
 		lasting := age > modestWait && max(p.rtt, now-p.waitingSince)*time.Duration(p.letters/room) > modestWait
@@ -129,7 +130,7 @@ func (b *Box) checkPath(now time.Duration, p *peer, o *Offer) error {
 		if now < p.floodedUntil {
 			allowed = longestWait
 		}
-		if held && old.until == 0 && wait > allowed {
+		if held && wait > allowed {
 			p.floodedUntil = now + congestionSpan // refusals leave gaps, after which the stream would pass for a burst
 			return congestedPath(path, wait-longestWait)
 		}

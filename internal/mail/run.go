@@ -102,7 +102,11 @@ func (b *Box) noteRefusalsOf(in *inflow, of span, asked era, overrules bool) boo
 		fresh = append(fresh, span{max(g.from, of.from), min(g.to, of.to)}.without(noted)...)
 	}
 	if len(fresh) > 0 {
-		owned := joinEras(maxRefusalEras, joinEras(maxRefusalEras-1, b.self.owned), eras{asked})
+		owned := b.self.owned
+		if overrules {
+			owned = slices.Concat(b.attested(), owned)
+		}
+		owned = joinEras(maxRefusalEras, joinEras(maxRefusalEras-1, owned), eras{asked})
 		in.addRuns(run{0, owned, overrules, span{fresh[0].from, fresh[len(fresh)-1].to}})
 	}
 	return len(fresh) > 0

@@ -30,9 +30,7 @@ func (b *Box) takeAtOnce(now time.Duration, l *letter, body []byte) {
 
 // takeBack removes the entry of a letter that the disk refused.
 func (b *Box) takeBack(l *letter) {
-	key := position{b.self.boot.twin(), l.entry}.key(inboxKeys)
-	b.countEntry(b.store.Get(key), -1)
-	b.store.Delete(key)
+	b.dropEntry(position{b.self.boot.twin(), l.entry}.key(inboxKeys))
 	b.acknowledge(mark{b.self.boot.twin(), []span{only(l.entry)}}) // a hole would hold up a blind boot's cursors
 	b.store.Delete(shownKey(b.name, l.tag))
 	b.status.Received--

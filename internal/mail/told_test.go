@@ -65,3 +65,30 @@ func TestAClientThatComesLateIsNotToldLessThanItKnows(t *testing.T) {
 		t.Error("a delivered letter was called unconfirmed")
 	}
 }
+
+// The letter became unconfirmed on a disk that is lost, and its receipt is waiting when the node opens.
+func TestALetterThatALostDiskCalledUnconfirmedIsNeverPendingAgain(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a, to := w.nodes[0], w.nodes[2]
+	var receipts []post.Datagram
+	w.filter = func(from, _ *station, d *post.Datagram) bool {
+		if from == to && isMail(d) {
+			receipts = append(receipts, *d)
+		}
+		return from != to || !isMail(d)
+	}
+	m := a.mail(to, "taken", 3*time.Second)
+	w.run(2 * time.Second)
+	w.setCut(0, 1, true)
+	w.run(10 * time.Second)
+	m.expect("unconfirmed", 1)
+	a.restart(time.Second, func() { a.wipe(); w.setCut(0, 1, false) })
+	a.receiveAfter(0, receipts[0])
+	w.afterEvent = func() {
+		if m.state() == "pending" {
+			t.Fatal("it is pending again")
+		}
+	}
+	w.run(10 * time.Second)
+	m.expect("delivered", 1)
+}

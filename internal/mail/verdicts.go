@@ -1,7 +1,6 @@
 package mail
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -94,7 +93,7 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 		}
 		asking := l.abandoned
 		switch v := c.progress.verdict(l.number); {
-		case v == taken && l.doubtsTaken(now, c):
+		case v == taken && l.doubtsTaken(c):
 			return pieces, moved, again // or asking about it would make a promise of those after it
 		case v == taken:
 			pieces += l.missing()
@@ -142,18 +141,8 @@ func (b *Box) applyVerdicts(now time.Duration, s *stream, c *receipt) (pieces in
 }
 
 // doubtsTaken reports whether a receipt that calls the letter taken may be that of a boot whose disk is lost. The next
-// boot may have refused the letter since, and would then hide the entry. A blind boot takes a while to answer, so only
-// an old receipt is in doubt. On a path where all are old, the answer to a later request clears it.
-func (l *letter) doubtsTaken(now time.Duration, c *receipt) bool {
-	if l.renames > 0 && l.era != c.asked {
-		return true
-	}
-	if !l.abandoned || c.stamp.age(now) < historyPatience {
-		return false
-	}
-	l.doubtedAt = cmp.Or(l.doubtedAt, now)
-	return c.stamp.sentAt(now) < l.doubtedAt
-}
+// boot may have refused the letter under its new name, and would then hide the entry.
+func (l *letter) doubtsTaken(c *receipt) bool { return l.renames > 0 && l.era != c.asked }
 
 // rename handles a letter whose era the destination does not own. If no copy left before the destination's present
 // boot began, none can be in the history that it lost, and the letter takes the new era. So does one that the clients

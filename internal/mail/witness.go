@@ -10,7 +10,7 @@ import (
 
 // A boot that cannot hear its keepers does not know whether its disk is old. But only mail that a client has read can
 // arrive twice, and each cursor carries a testimony of how far the node had come. If the disk covers those that
-// clients bring back, they have read nothing that it lacks, and the boot may own the eras that it could only claim.
+// clients bring back, they have read nothing that it lacks. That is their word on every era that the boot claims.
 type testimony struct {
 	mark keeper.Mark // of the last entry, outcome or lineage that could be read
 	sure bool        // that boot lacked nothing that had been read before it
@@ -37,9 +37,14 @@ func (b *Box) testify(inbox bool) testimony {
 // hearTestimony notes what a client's cursor says, also while the node is catching up.
 func (b *Box) hearTestimony(t testimony) {
 	if b.store.Earlier(t.mark) && len(b.testimonies) < maxTestimonies && !slices.Contains(b.testimonies, t) {
-		b.testimonies = append(b.testimonies, t)
+		if b.testimonies = append(b.testimonies, t); b.phase != catchingUp && b.onlyLooksNew() {
+			b.updateLineage(b.history)
+		}
 	}
 }
+
+// onlyLooksNew reports whether a client has known the node before, although no disk has.
+func (b *Box) onlyLooksNew() bool { return b.past.rank == 0 && len(b.testimonies) > 0 }
 
 // clientsObject reports whether a client has seen the node further on than its disk is.
 func (b *Box) clientsObject() bool {
@@ -48,6 +53,15 @@ func (b *Box) clientsObject() bool {
 
 func (b *Box) clientsAgree() bool {
 	return !b.clientsObject() && slices.ContainsFunc(b.testimonies, func(t testimony) bool { return t.sure })
+}
+
+// attested is the eras for which the clients have vouched. They are not owned while a friend may yet bring back an
+// entry, whose receipt may be on its way. So a letter is refused only once its sender has renamed it, and doubts that.
+func (b *Box) attested() eras {
+	if !b.witnessed {
+		return nil
+	}
+	return b.self.claimed
 }
 
 // weighTestimony lets the clients vouch for the disk, and returns when it is next needed.

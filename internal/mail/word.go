@@ -61,7 +61,11 @@ func (w *word) lookback(e era) time.Duration {
 
 // passOnWord adds the clients' word to a receipt for an era that is not owned.
 func (b *Box) passOnWord(to identity.Name, c *receipt) {
-	if w := &b.word; w.given && !w.crowded && !b.history.Fetching && to != b.name {
+	switch w := &b.word; {
+	case b.history.Fetching || to == b.name:
+	case b.attested().has(c.asked): // the receipt's verdicts cover all that they have read
+		c.firstUnread, c.lookback, c.searching = 1, always, false
+	case w.given && !w.crowded:
 		c.firstUnread, c.lookback = max(1, w.next[b.keyOfStream(to, c.stream)]), w.lookback(c.asked)
 	}
 }

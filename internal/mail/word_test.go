@@ -356,26 +356,73 @@ func TestAReplayedPieceHidesNoDeliveredLetter(t *testing.T) {
 	truthful(t, m, later)
 }
 
-// The next boot has refused the letter by the time that the lost one's receipt comes, and its own is lost.
+// The lost boot's receipt comes very late, and the next boot's are lost from some point on.
 func TestAVeryLateReceiptDoesNotCallARefusedLetterDelivered(t *testing.T) {
-	w, to, sender := blindWorld(t)
-	to.snapshot, to.away = to.Clone(), true
-	var late []post.Datagram
-	w.filter = func(from, _ *station, d *post.Datagram) bool {
-		if from == to && isMail(d) {
-			late = append(late, *d)
+	for _, c := range []struct {
+		name          string
+		heard         func(receipt) bool // of the next boot's
+		senderRestart bool
+		state         string
+		arrivals      int
+	}{
+		{"none is heard, so nothing is refused", func(receipt) bool { return false }, false, "delivered", 1},
+		{"the same, at a sender that has restarted", func(receipt) bool { return false }, true, "delivered", 1},
+		{"only the refusal is lost", func(c receipt) bool { return !c.owned }, false, "expired", 0},
+		{"the same, at a sender that has restarted", func(c receipt) bool { return !c.owned }, true, "expired", 0},
+	} {
+		for _, lateBy := range []time.Duration{8 * time.Second, 20 * time.Second} {
+			w, to, sender := blindWorld(t)
+			to.snapshot, to.away = to.Clone(), true
+			var late []post.Datagram
+			lost := to.box
+			w.filter = func(from, _ *station, d *post.Datagram) bool {
+				if from != to || !isMail(d) {
+					return true
+				}
+				late = append(late, *d)
+				r, err := decodeReceipt(d.Payload)
+				return to.box != lost && err == nil && c.heard(r)
+			}
+			m := sender.mail(to, fmt.Sprint(lateBy, ": ", c.name), 2*time.Second)
+			w.run(500 * ms)
+			to.restart(time.Second, func() { to.rollBack(); to.reachOnly(3); to.away = false })
+			if w.run(lateBy - time.Second); c.senderRestart {
+				sender.restart(0, func() {})
+			}
+			w.run(time.Second)
+			sender.receiveAfter(0, late[0])
+			w.run(10 * time.Second)
+			w.filter = nil
+			to.reachOnly(1, 2, 3)
+			if w.run(time.Minute); lateBy < historyPatience { // the next boot had yet to speak
+				m.expect("delivered", 1)
+			} else {
+				m.expect(c.state, c.arrivals)
+			}
 		}
-		return from != to || !isMail(d)
 	}
+}
+
+// The record of a refusal goes with the sender's eighth restart, and the entry must not outlast it.
+func TestAnEntryThatCameBackRefusedStaysHidden(t *testing.T) {
+	w, to, sender := blindWorld(t)
+	to.away, to.hoarding = true, true
+	noReceipts(w, to)
 	m := sender.mail(to, "taken, and not read", 2*time.Second)
 	w.run(500 * ms)
-	to.restart(time.Second, func() { to.rollBack(); to.reachOnly(3); to.away = false })
-	w.run(20 * time.Second)
-	sender.receiveAfter(0, late[0])
-	w.run(time.Second)
+	wipeWithoutKeepers(to)
 	w.filter = nil
+	w.run(25 * time.Second)
+	m.expect("expired", 0)
+	to.away = true
 	to.reachOnly(1, 2, 3)
-	w.run(time.Minute)
+	for range maxStreams + 1 {
+		sender.restart(time.Second, func() {})
+		w.run(5 * time.Second)
+		sender.mail(to, "later", time.Hour)
+		w.run(5 * time.Second)
+	}
+	to.comeBack()
 	m.expect("expired", 0)
 }
 
@@ -400,4 +447,20 @@ func TestAClientDoesNotReadTheRepeatOfALetterToItsOwnBlindNode(t *testing.T) {
 	m.try()
 	w.run(5 * time.Second)
 	m.expect("delivered", 1)
+}
+
+func TestAnAcknowledgedLetterToOneselfIsNotListedAgainAfterItsRepeat(t *testing.T) {
+	w, leaf, _, _ := leafWorld(t)
+	m := leaf.offer(leaf, Offer{Body: []byte("to myself"), IdempotencyKey: "k"})
+	w.run(time.Second)
+	loseHistory(w, leaf, func() {})
+	leaf.outcomeCursor = ""
+	w.run(20 * time.Second)
+	leaf.do(func() { leaf.box.Ack(w.now, leaf.inboxCursor, func(error) {}) })
+	m.try()
+	w.run(5 * time.Second)
+	m.expect("delivered", 1)
+	if list, _, err := leaf.box.Inbox("", 10); len(list) != 0 || err != nil {
+		t.Errorf("the inbox lists %v, %v", list, err)
+	}
 }
