@@ -47,13 +47,12 @@ func (s *Store) onFeedReport(now time.Duration, f *friend) {
 	fd, r := f.feed, f.report
 	switch i := slices.IndexFunc(fd.shipments, func(sh *shipment) bool { return sh.to == r.place }); {
 	case i >= 0:
-		s.slowness = recentMax(s.slowness, now-fd.movedAt)
 		if fd.step /= 2; now-fd.shipments[i].sentAt < quickParcel {
 			fd.step *= 4
 		}
 		fd.step = min(max(fd.step, minCopyStep), maxCopyStep)
 		fd.at, fd.through, fd.whole = r.place, r.place.ticket, r.whole
-		s.noteMove(now, f)
+		s.noteProgress(now, f)
 		fd.end(i + 1)
 		if !fd.whole {
 			fd.end(len(fd.shipments)) // they were packed for a whole copy

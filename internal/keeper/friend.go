@@ -26,6 +26,9 @@ type friend struct {
 	feed     *feed // not nil if it is a keeper
 	request  request
 
+	owesSince time.Duration // when its link came up, or its silence as a keeper began
+	overdue   bool          // it was dropped for that silence, and its link has been up since
+
 	droppedAt time.Duration // when it last stopped being a keeper, or 0
 	rest      time.Duration // from then, before it joins another keeper
 
@@ -39,6 +42,11 @@ func (f *friend) drop(now time.Duration) {
 		f.rest = min(max(2*f.rest, firstKeeperRest), longestKeeperRest)
 	} else {
 		f.rest = 0
+	}
+	if f.overdue = f.up && !f.report.refusing && f.feed.busy(); f.overdue {
+		f.owesSince = f.feed.movedAt
+	} else {
+		f.owesSince = now
 	}
 	f.feed, f.unsure, f.droppedAt = nil, true, now
 }
@@ -74,7 +82,7 @@ func (s *Store) LinkChanged(now time.Duration, name identity.Name, up bool, cost
 		return
 	}
 	if up != f.up {
-		f.upSince, f.request = now, request{}
+		f.upSince, f.owesSince, f.overdue, f.request = now, now, false, request{}
 	}
 	f.up, f.cost, s.stirred = up, min(cost, maxRetry), true
 }

@@ -59,7 +59,8 @@ const (
 	longestRest       = 30 * time.Second
 	quorumGrace       = 500 * time.Millisecond // for the other friends, once half have answered
 	keeperGrace       = 4 * time.Second        // the same, if one seems to be running, and its answer matters
-	newLinkGrace      = 3 * time.Second        // for the answer of a friend whose link has just come up
+	longestSilence    = 20 * time.Second       // of a friend whose link is up, before the node does without any keeper
+	answerHalfLife    = 10 * time.Second       // of the memory of a slow answer
 	wakeGrace         = time.Second            // for links to come back after a pause
 	leastPause        = time.Second
 	longestIdle       = 5 * time.Second // between calls of Advance, while a link is up and so is pinged

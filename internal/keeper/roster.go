@@ -24,6 +24,10 @@ func (s *Store) onReport(now time.Duration, f *friend, r report) {
 		f.unsure = true
 		return
 	}
+	if f.overdue {
+		s.noteAnswer(now, f.owesSince)
+		f.overdue = false
+	}
 	moved := r.place != f.report.place
 	f.report, f.unsure = r, false
 	switch {
@@ -36,11 +40,6 @@ func (s *Store) onReport(now time.Duration, f *friend, r report) {
 	case s.started == 0 && !r.whole && !r.refilling:
 		f.first.whole, f.first.refilling = false, false // it has found that its own disk is old
 	}
-}
-
-// patience is how long a friend may take to answer.
-func (s *Store) patience(f *friend) time.Duration {
-	return basePatience + 3*f.cost + 2*max(s.slowness, s.syncTime)
 }
 
 // spare returns the best friend that could become a keeper: one whose copy can be carried on, or else the cheapest.
@@ -100,26 +99,6 @@ func (s *Store) chooseKeepers(now time.Duration) {
 	}
 }
 
-// quiet reports whether a keeper has held up a parcel for too long.
-func (s *Store) quiet(now time.Duration, f *friend) bool {
-	if !f.feed.busy() {
-		return false
-	}
-	limit := s.patience(f)
-	if s.spare(now) == nil {
-		limit += noSpareGrace
-		if s.keepers == 1 {
-			limit += lastGrace
-		}
-	}
-	if !s.due(now, f.feed.movedAt+limit) {
-		return false
-	}
-	// If links or disks are slow everywhere, the next keeper must be given longer.
-	s.slowness = min(s.slowness+s.slowness/2+quickParcel/2, maxSlowness)
-	return true
-}
-
 // outbid reports whether a keeper should make way for a much cheaper friend.
 func (s *Store) outbid(now time.Duration, f *friend) bool {
 	if now < s.rosterSince+rosterHold || s.keepers < wantedKeepers || !s.copiesWhole() {
@@ -162,36 +141,19 @@ func (s *Store) confirm(now time.Duration) {
 	if s.log.bytes > maxIdleLog && (s.started == 0 || !expected) {
 		s.trimLog(s.durable)
 	}
-	if s.started == 0 || (s.durable < s.started || expected) && !s.failing {
+	if s.started == 0 || s.durable < s.started && !s.failing {
 		return
 	}
-	s.safe = s.durable
 	if s.lonelySince = min(s.lonelySince, now); !anyUp {
 		s.lonelySince = wire.Never
 	}
+	if expected && !s.failing {
+		return
+	}
+	s.safe = s.durable
 	if len(s.friends) == 0 || anyUp && s.due(now, s.lonelySince+lonelyGrace) {
 		s.kept = s.durable
 	}
-}
-
-// awaited reports whether a friend may be a keeper in a moment. A long pause of this node's ends all its links, and
-// they are back at once.
-func (s *Store) awaited(now time.Duration, f *friend) bool {
-	return f.up && (!f.answered || f.unsure) && !s.due(now, f.upSince+newLinkGrace) ||
-		s.wokeAt != 0 && f.droppedAt >= s.wokeAt && !s.due(now, s.wokeAt+wakeGrace)
-}
-
-// notePause keeps a pause of this node's from passing for its keepers' silence.
-func (s *Store) notePause(now time.Duration) {
-	if now-leastPause > min(s.next, s.advancedAt+longestIdle) {
-		s.wokeAt, s.stirred = now, true
-		for _, f := range s.friends {
-			if f.feed != nil {
-				s.noteMove(now, f)
-			}
-		}
-	}
-	s.advancedAt = now
 }
 
 // releasable reports whether a friend has a copy that the keepers have made needless.

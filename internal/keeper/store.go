@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/link"
 	"harborline.example/voltmesh/internal/post"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -59,6 +60,7 @@ type Store struct {
 	rosterSince time.Duration // when it last changed
 	lonelySince time.Duration // since when a link has been up with no keeper
 	slowness    time.Duration // how long keepers have lately taken to answer
+	slowest     link.Fading   // the longest that one has, also if it had been dropped by then
 	heldBytes   int
 	trace       Trace
 	untoldSince time.Duration // since when enough friends to know the roster have been in reach, and do not
@@ -121,6 +123,7 @@ func (s *Store) Receive(now time.Duration, d post.Datagram) bool {
 	if f == nil || err != nil {
 		return false
 	}
+	s.notePause(now)
 	s.stirred = true
 	if m.boot != f.boot {
 		// It has restarted, perhaps on another disk.

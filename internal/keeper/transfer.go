@@ -110,8 +110,7 @@ func (s *Store) onProgress(now time.Duration, f *friend, sh *shipment, p progres
 	}
 	if sh.acked = min(p.have, sh.reach); arrived > sh.most {
 		sh.most = arrived
-		s.slowness = recentMax(s.slowness, now-fd.movedAt)
-		s.noteMove(now, f)
+		s.noteProgress(now, f)
 	}
 }
 

@@ -13,7 +13,7 @@ type pacer struct {
 	window   int
 	cap      rateCap
 	wakeAt   time.Duration // when it last asked to be called again, or 0
-	ahead    fading        // how far it sends ahead, since those calls have come late
+	ahead    Fading        // how far it sends ahead, since those calls have come late
 }
 
 const (
@@ -51,7 +51,7 @@ func (p *pacer) charge(now time.Duration, size int) (wait time.Duration) {
 // or a link would carry one packet a turn whatever its rate.
 func (p *pacer) woken(now time.Duration) {
 	if idle := now - p.wakeAt - pacingLeeway; p.wakeAt != 0 && idle > 0 {
-		p.ahead = fading{min(p.ahead.left(now, burstHalfLife)+idle, longestBurst), now}
+		p.ahead = Fading{min(p.ahead.Left(now, burstHalfLife)+idle, longestBurst), now}
 	}
 	p.wakeAt = 0
 }
@@ -59,7 +59,7 @@ func (p *pacer) woken(now time.Duration) {
 // closed reports whether the next parcel must wait, and until when.
 func (p *pacer) closed(now time.Duration) (until time.Duration, closed bool) {
 	free := max(p.free, p.cap.free)
-	if free-pacingLeeway-p.ahead.left(now, burstHalfLife) <= now {
+	if free-pacingLeeway-p.ahead.Left(now, burstHalfLife) <= now {
 		return 0, false
 	}
 	p.wakeAt = free - pacingLeeway

@@ -44,8 +44,8 @@ type Set struct {
 	links       []*Link
 	due         []time.Duration // by slot; apart from the links, so that finding the next one touches little memory
 	buffer      [MaxPacket]byte
-	stall       fading
-	lag         fading
+	stall       Fading
+	lag         Fading
 	answered    time.Duration // when the latest packet that any link has acknowledged was sent
 	witnessAt   time.Duration // no witness is called before this
 	hushedUntil time.Duration

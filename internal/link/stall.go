@@ -20,21 +20,22 @@ const (
 	witnessGap         = 120 * time.Millisecond
 )
 
-// A fading is a length of time that is forgotten by halves.
-type fading struct{ length, at time.Duration }
+// A Fading is a length of time that is forgotten by halves.
+type Fading struct{ Length, At time.Duration }
 
-func (f fading) left(now, halfLife time.Duration) time.Duration {
-	if f.length == 0 || now-f.at > 10*halfLife {
+// Left is what is remembered of it.
+func (f Fading) Left(now, halfLife time.Duration) time.Duration {
+	if f.Length == 0 || now-f.At > 10*halfLife {
 		return 0
 	}
-	return time.Duration(float64(f.length) * math.Exp2(-float64(now-f.at)/float64(halfLife)))
+	return time.Duration(float64(f.Length) * math.Exp2(-float64(now-f.At)/float64(halfLife)))
 }
 
 // Stall is how long packets have lately been held up at worst, without being lost.
-func (s *Set) Stall(now time.Duration) time.Duration { return s.stall.left(now, stallHalfLife) }
+func (s *Set) Stall(now time.Duration) time.Duration { return s.stall.Left(now, stallHalfLife) }
 
 // Lag is how long most packets are being held up, by something other than a queue of this node's making.
-func (s *Set) Lag(now time.Duration) time.Duration { return s.lag.left(now, lagHalfLife) }
+func (s *Set) Lag(now time.Duration) time.Duration { return s.lag.Left(now, lagHalfLife) }
 
 // Holdup is like Lag, and also allows for a stall that has only just begun.
 func (s *Set) Holdup(now time.Duration) time.Duration {
@@ -47,16 +48,16 @@ func (s *Set) Holdup(now time.Duration) time.Duration {
 // noteStall moves half way, so that one friend's pause counts for less than a stall of all.
 func (s *Set) noteStall(now, late time.Duration) {
 	if length := s.Stall(now); late > length {
-		s.stall = fading{(length + min(late, longestStall)) / 2, now}
+		s.stall = Fading{(length + min(late, longestStall)) / 2, now}
 	}
 }
 
 // noteLag falls faster than it rises, and never rises for the jitter or the wrong rate of one link.
 func (s *Set) noteLag(now, late time.Duration) {
 	if lag := s.Lag(now); late < lag {
-		s.lag = fading{lag - (lag-max(0, late))/4, now}
+		s.lag = Fading{lag - (lag-max(0, late))/4, now}
 	} else if late > leastLag && s.mostLate() {
-		s.lag = fading{lag + (min(late, longestStall)-lag)/8, now}
+		s.lag = Fading{lag + (min(late, longestStall)-lag)/8, now}
 	}
 }
 
