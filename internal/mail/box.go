@@ -121,7 +121,7 @@ func New(now time.Duration, config Config, host Host, office post.Office) (*Box,
 	b.loadTags()
 	b.loadOutcomes()
 	if config.Damaged {
-		b.recalled = &recalled{map[position]bool{}, map[bootID][]span{}}
+		b.recalled = &recalled{map[position]bool{}, map[position]bool{}, map[bootID][]span{}}
 		b.reindex()
 		b.doubtSources()
 	}
@@ -134,7 +134,7 @@ func (b *Box) Advance(now time.Duration) (next time.Duration) {
 	for busy := true; busy; {
 		b.store.Advance(now)
 		next = min(b.watchRoster(now), b.catchUp(now), b.weighTestimony(now))
-		next = min(next, b.unpause(now))
+		next = min(next, b.takeUp(now))
 		busy = b.requests.release(now, b.store.Safe())
 		busy = b.safe.release(now, b.store.Safe()) || busy
 		busy = b.kept.release(now, b.store.Kept()) || busy
@@ -177,7 +177,7 @@ func (b *Box) Receive(now time.Duration, d post.Datagram) {
 		}
 	default:
 		q, err := decodeRequest(d.Payload)
-		if ok = err == nil; ok && !b.pause(now, d, q.era) {
+		if ok = err == nil; ok && !b.putBy(now, d, q.era) {
 			b.onRequest(now, d, &q)
 			b.heardFrom(now, d.From, q.senderEra)
 		}

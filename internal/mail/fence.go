@@ -30,7 +30,7 @@ type fence struct {
 	backed      bool         // most friends are in reach, and know the roster
 	backedSince time.Duration
 	renamedBy   time.Duration // far senders that were told of the hidden era have had time to use it
-	paused      []post.Datagram
+	waiting     []earlyRequest
 }
 
 // shiftEra closes the current era for a new one of that kind, or for none.
@@ -142,17 +142,28 @@ func (b *Box) eraFor(from identity.Name) era {
 
 func (b *Box) latestEra() era { return b.begun[len(b.begun)-1] }
 
-// pause puts a request by, and reports whether it did: while the roster is on its way to the friends, or while clients
-// may yet speak for an era that is not owned. Otherwise it sees to it that there is an era to take mail under.
-func (b *Box) pause(now time.Duration, d post.Datagram, named era) bool {
-	trace, ready := b.store.Trace(), d.From == b.name || b.takes(d.From, b.current)
-	switch {
-	case d.From != b.name && now < b.witnessAt && !b.owns(named), !ready && trace.Expected:
-		if len(b.paused) < maxEarly {
-			b.paused = append(b.paused, d)
+// An earlyRequest has been put by.
+type earlyRequest struct {
+	post.Datagram
+	named era
+}
+
+// tooEarly reports whether a request must wait: while the roster is on its way to the friends, or while clients may yet
+// speak for an era that is not owned.
+func (b *Box) tooEarly(now time.Duration, from identity.Name, named era) bool {
+	return from != b.name && (now < b.witnessAt && !b.owns(named) || !b.takes(from, b.current) && b.store.Trace().Expected)
+}
+
+// putBy keeps a request that is too early, and reports whether it is. Otherwise it sees to it that there is an era to
+// take mail under.
+func (b *Box) putBy(now time.Duration, d post.Datagram, named era) bool {
+	switch trace := b.store.Trace(); {
+	case b.tooEarly(now, d.From, named):
+		if len(b.waiting) < maxEarly {
+			b.waiting = append(b.waiting, earlyRequest{d, named})
 		}
 		return true
-	case ready:
+	case d.From == b.name || b.takes(d.From, b.current):
 	case trace.Known && trace.InReach:
 		b.shiftEra(plainEra)
 	default:
@@ -161,17 +172,21 @@ func (b *Box) pause(now time.Duration, d post.Datagram, named era) bool {
 	return false
 }
 
-// unpause takes up the requests that were put by, once the roster's fate is clear. It returns when it is next needed.
-func (b *Box) unpause(now time.Duration) (next time.Duration) {
+// takeUp handles the requests that were put by, once the roster's fate is clear. It returns when it is next needed.
+func (b *Box) takeUp(now time.Duration) (next time.Duration) {
 	if b.store.Trace().Expected {
 		return wire.Never
 	}
-	paused := b.paused
-	b.paused = nil
-	for _, d := range paused {
-		b.Receive(now, d)
+	waiting := b.waiting
+	b.waiting = nil
+	for _, q := range waiting {
+		if b.tooEarly(now, q.From, q.named) {
+			b.waiting = append(b.waiting, q)
+		} else {
+			b.Receive(now, q.Datagram)
+		}
 	}
-	if len(b.paused) > 0 && now < b.witnessAt {
+	if len(b.waiting) > 0 && now < b.witnessAt {
 		return b.witnessAt
 	}
 	return wire.Never

@@ -57,6 +57,9 @@ func (b *Box) merge(key string, value []byte, from keeper.Origin) {
 
 func (b *Box) mergeLetter(key string, value []byte) {
 	l, _, err := decodeLetter(positionOfKey(key, letterKeys), value)
+	if b.recalled != nil {
+		b.recalled.letters[l.id] = true
+	}
 	if err != nil || b.store.Get(key) != nil {
 		return
 	}

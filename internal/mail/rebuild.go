@@ -99,6 +99,19 @@ func (b *Box) unrecorded(e entry) bool {
 	return in == nil && e.id.boot > src.forgot || in != nil && in.verdict(e.number) == undecided
 }
 
+// resendUnrecalled writes the letters of a damaged disk again that no friend has brought back, so that none leaves
+// before a keeper has it. After one more loss, its repeat could otherwise expire although it had arrived.
+func (b *Box) resendUnrecalled() {
+	if b.recalled == nil {
+		return
+	}
+	for key, value := range b.records(letterKeys) {
+		if !b.recalled.letters[positionOfKey(key, letterKeys)] && b.store.Backlog() < receiveBacklog { // there is more only if no keeper has been heard
+			b.store.Put(key, value)
+		}
+	}
+}
+
 // reindex rebuilds the indexes of a damaged disk. Keepers bring back only facts.
 func (b *Box) reindex() {
 	for key := range b.store.Scan(repeatKeys, "") {

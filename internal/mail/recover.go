@@ -52,6 +52,7 @@ func (b *Box) catchUp(now time.Duration) (next time.Duration) {
 		if now < openAt {
 			return openAt
 		}
+		b.resendUnrecalled()
 		// The box opens without waiting for the new lineage to be written, so that a full disk can still be read.
 		b.await(now, &b.safe, func(now time.Duration, _ error) { b.safeAt = now })
 		b.openedAlone, b.unkept = b.firstLinkAt == wire.Never, true

@@ -10,15 +10,15 @@ import (
 // A refutation lets clients show that a history which the friends call complete is not.
 type refutation struct {
 	readers  []cursor  // of the inbox, as brought before the box opened
-	recalled *recalled // nil unless the disk was damaged, and some friend has yet to answer
+	recalled *recalled // nil unless the disk was damaged; it goes once the box has begun to open, and every friend has answered
 	refuted  bool      // a reader has read mail that the history lacks
 }
 
-// recalled is the inbox as friends' copies knew it. A damaged disk's own word that an entry was freed proves nothing,
+// recalled is the mail as friends' copies knew it. A damaged disk's own word that an entry was freed proves nothing,
 // as the record that it was taken is gone.
 type recalled struct {
-	entries map[position]bool
-	freed   map[bootID][]span
+	letters, entries map[position]bool
+	freed            map[bootID][]span
 }
 
 // hearReader notes an inbox cursor.
@@ -37,7 +37,10 @@ func (b *Box) judgeHistory() keeper.History {
 		b.refuted = slices.ContainsFunc(b.readers, b.lacksRead)
 	}
 	if h.Complete = h.Complete && !b.refuted; h.Final {
-		b.readers, b.recalled = nil, nil
+		b.readers = nil
+	}
+	if h.Final && b.phase != catchingUp {
+		b.recalled = nil
 	}
 	return h
 }

@@ -151,10 +151,11 @@ func TestARepeatToOneselfOutlivesItsFirstTry(t *testing.T) {
 // Each trial loses two or more disks. It is played under its own seed, which is first, and others that once failed.
 func TestSeveralLostDisks(t *testing.T) {
 	for bug, seeds := range map[string][]uint64{
-		"a damaged keeper has a record and not its entry":     {245881, 245897},
-		"a repeat arrives after its first try was expired":    {818604, 818616, 818634},
-		"a wiped node's only keeper is rolled back":           {227765, 227792},
-		"a damaged node's keepers are rolled back or damaged": {244827, 244830, 244831, 244835, 244837},
+		"a damaged keeper has a record and not its entry":       {245881, 245897},
+		"a repeat arrives after its first try was expired":      {818604, 818616, 818634},
+		"a damaged disk's letter leaves before a keeper has it": {2024337},
+		"a wiped node's only keeper is rolled back":             {227765, 227792},
+		"a damaged node's keepers are rolled back or damaged":   {244827, 244830, 244831, 244835, 244837},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {
