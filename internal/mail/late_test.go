@@ -184,3 +184,20 @@ func TestATagAloneDoesNotPassForAnEntryAtABlindBoot(t *testing.T) {
 	w.run(5 * time.Second)
 	again.expect("delivered", 1)
 }
+
+func TestARecoveredLetterFailsInBothListsAtOnce(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a := w.nodes[0]
+	w.nodes[2].kill()
+	m := a.mail(w.nodes[2], "outlives a restart", 20*time.Second)
+	w.run(time.Second)
+	a.restart(time.Second, func() {})
+	w.run(10 * time.Second)
+	w.afterEvent = func() {
+		if m.state() == "unconfirmed" && len(a.outcomes[m.ID]) == 0 {
+			t.Fatal("the letter is unconfirmed, and the outcomes leave that out")
+		}
+	}
+	w.run(10 * time.Second)
+	m.expect("unconfirmed", 0)
+}

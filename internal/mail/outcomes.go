@@ -203,7 +203,7 @@ func (b *Box) Sent(id string) (Outcome, error) {
 		if f, known := b.toldFate(l); known {
 			return b.outcome(l.event(at, f)), nil
 		}
-		if l.failedAt.n != 0 && (b.store.Failing() || l.recovered) {
+		if l.failedAt.n != 0 && (b.store.Failing() || l.recovered && l.due <= b.bootedAt) {
 			return b.outcome(l.event(at, unconfirmed)), nil // true, though not yet safe, and a lost disk may have said it
 		}
 		return b.outcome(l.event(at, l.shown)), nil
