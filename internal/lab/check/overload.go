@@ -27,7 +27,8 @@ func wireBytes(body int) int { return body + max(1, (body+pieceBytes-1)/pieceByt
 const maxCutSearches = 100
 
 // overload decides from the scenario alone whether a cut between two nodes was offered more than it could take.
-// It tries the links of either end, those of either end's town, and the narrowest cut between the two.
+// It tries the links of either end, those of either end's town, the narrowest cut between the two, and the links that
+// lead into the destination's islands.
 type overload struct {
 	s        *scenario.Scenario
 	edges    [][]scenario.Edge
@@ -72,29 +73,67 @@ func (o *overload) exempts(from, to int, first, last, backlog time.Duration) boo
 	if a, b := o.s.Nodes[from].Town, o.s.Nodes[to].Town; a != b {
 		regions = append(regions, region{a, true, true}, region{b, true, false})
 	}
-	if slices.ContainsFunc(regions, func(r region) bool { return meets(o.spellsOf(r)) }) ||
-		slices.ContainsFunc(o.narrow, func(c narrowCut) bool { return c.inside[from] && !c.inside[to] && meets(c.spells) }) {
+	excuses := func(c narrowCut) bool { return c.inside[from] && !c.inside[to] && meets(c.spells) }
+	if slices.ContainsFunc(regions, func(r region) bool { return meets(o.spellsOf(r)) }) || slices.ContainsFunc(o.narrow, excuses) {
 		return true
 	}
 	if o.searched[[2]int{from, to}] || len(o.searched) == maxCutSearches {
 		return false
 	}
 	o.searched[[2]int{from, to}] = true
-	inside := narrowest(o.edges, from, to, func(link int) float64 {
+	capacity := func(link int) float64 {
 		if !o.timeline.Links[link].UpAt(last) {
 			return 0
 		}
 		return goodput(o.s.Links[link])
-	})
-	var members []int
-	for v, in := range inside {
-		if in {
-			members = append(members, v)
+	}
+	for _, inside := range append(o.shores(from, to, capacity), narrowest(o.edges, from, to, capacity)) {
+		if slices.ContainsFunc(o.narrow, func(c narrowCut) bool { return slices.Equal(c.inside, inside) }) {
+			continue
+		}
+		var members []int
+		for v, in := range inside {
+			if in {
+				members = append(members, v)
+			}
+		}
+		o.narrow = append(o.narrow, narrowCut{inside, o.queue(members, func(v int) bool { return inside[v] }, true)})
+	}
+	return slices.ContainsFunc(o.narrow, excuses)
+}
+
+// shores returns the sender's side of the cut round each of the destination's islands. Many senders together can fill
+// such a cut, although it is not the narrowest for any of them. An island is all that the destination reaches over
+// links at least as fast as one of its own. The sender's side is only what it reaches without entering the island, so
+// a flood that comes in from another side excuses nothing.
+func (o *overload) shores(from, to int, capacity func(link int) float64) (sides [][]bool) {
+	tried := map[int]bool{}
+	for _, own := range o.edges[to] {
+		rate := o.s.Links[own.Link].KbitPerS
+		if tried[rate] {
+			continue
+		}
+		tried[rate] = true
+		island := spread(o.edges, to, func(e scenario.Edge) bool { return capacity(e.Link) > 0 && o.s.Links[e.Link].KbitPerS >= rate })
+		if !island[from] {
+			sides = append(sides, spread(o.edges, from, func(e scenario.Edge) bool { return capacity(e.Link) > 0 && !island[e.Friend] }))
 		}
 	}
-	spells := o.queue(members, func(v int) bool { return inside[v] }, true)
-	o.narrow = append(o.narrow, narrowCut{inside, spells})
-	return meets(spells)
+	return sides
+}
+
+// spread marks the nodes that can be reached from one, over the edges that are open.
+func spread(edges [][]scenario.Edge, from int, open func(scenario.Edge) bool) []bool {
+	reached := make([]bool, len(edges))
+	reached[from] = true
+	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
+		for _, e := range edges[queue[0]] {
+			if !reached[e.Friend] && open(e) {
+				reached[e.Friend], queue = true, append(queue, e.Friend)
+			}
+		}
+	}
+	return reached
 }
 
 func (o *overload) spellsOf(r region) []spell {
