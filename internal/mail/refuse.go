@@ -90,6 +90,9 @@ func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 		return nil
 	}
 	err := b.checkPath(now, p, o)
+	if !p.overloaded {
+		p.overloadedAt = now
+	}
 	if p.overloaded = err != nil || p.overloaded && (p.letters >= shortQueue || p.bytes >= modestBytes/2); err == nil {
 		err = b.checkQuota(now, p, o)
 	}
@@ -117,7 +120,8 @@ func (b *Box) checkPath(now time.Duration, p *peer, o *Offer) error {
 	path, first := "the path to "+string(p.name), p.streams[0].letters[0]
 	// Its pieces wait in this node's queues, and are not just being sent again to a silent peer.
 	stuck := b.office.Queued(p.name) > 0 && (p.tries == 0 || p.heldUp) && first.pursued() && first.leftAt < now-congestedQueue
-	wait := p.drain.wait(now, ahead)
+	paused := time.Duration(ahead) * p.pause(now) // which the drain would show only seconds later
+	wait := max(paused, p.drain.wait(now, ahead))
 	switch room := p.capacity(now); {
 	case modest && old.until != 0: // what waits is stranded mail, which may be long to look through
 	case modest:
@@ -125,10 +129,13 @@ func (b *Box) checkPath(now time.Duration, p *peer, o *Offer) error {
 		lasting := age > modestWait && max(p.rtt, now-p.waitingSince)*time.Duration(p.letters/room) > modestWait
 		lasting = now < p.floodedUntil || (lasting || p.steady(now)) && !p.behindLarge()
 		slowed := p.markedInARow >= shortQueue || p.resumeAt != 0 && now < p.resumeAt+pauseLife
-		held := (now < p.queuedUntil || slowed && (age > modestWait || now < p.floodedUntil)) && lasting || stuck && first.leftAt < now-modestPatience
+		slowed = slowed && (age > modestWait || now < p.floodedUntil) || paused > firstRefusalWait
+		held := (now < p.queuedUntil || slowed) && lasting || stuck && first.leftAt < now-modestPatience
 		allowed := firstRefusalWait
 		if now < p.floodedUntil {
 			allowed = longestWait
+		} else if now < p.swampedUntil && age < longestWait {
+			wait = paused
 		}
 		if held && wait > allowed {
 			p.floodedUntil = now + congestionSpan // refusals leave gaps, after which the stream would pass for a burst

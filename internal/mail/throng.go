@@ -3,6 +3,8 @@ package mail
 import (
 	"math"
 	"time"
+
+	"harborline.example/voltmesh/internal/identity"
 )
 
 // No window or share is below one piece, so neither can hold back hundreds of senders to one name. Its landings then
@@ -18,7 +20,7 @@ const (
 	shortestTrip  = usualTrip / 2
 	mostAsked     = 8 * floodersPause
 	longestPause  = 900 * time.Millisecond  // so that any sender can keep up a message a second
-	floodersPause = 1500 * time.Millisecond // for one that has had offers refused
+	floodersPause = 1500 * time.Millisecond // for mail that was accepted after offers were refused
 	pauseLife     = 5 * time.Second
 )
 
@@ -53,19 +55,37 @@ func (b *Box) askedPause(now time.Duration) time.Duration {
 type pauses struct {
 	asked, askedAt time.Duration
 	resumeAt       time.Duration
+	swampedUntil   time.Duration
+}
+
+// Swamped takes a relay's word that a body for that name is queued among a throng from much further off. Close to
+// the name that passes within seconds, as prices spread the throng and pauses slow it. So how a near sender's queue
+// drains meanwhile says little.
+func (b *Box) Swamped(now time.Duration, name identity.Name) {
+	if p := b.peers[name]; p != nil && p.leastRTT != 0 && p.leastRTT < 2*usualTrip {
+		p.swampedUntil = now + congestionSpan
+	}
+}
+
+// pause is the time between pieces that this sender is asked to keep if it goes on flooding, or 0.
+func (p *peer) pause(now time.Duration) time.Duration {
+	if now > p.askedAt+pauseLife {
+		return 0
+	}
+	far := float64(max(p.leastRTT, shortestTrip)) / float64(usualTrip)
+	return time.Duration(min(float64(floodersPause), float64(p.asked)*far*far*far))
 }
 
 // pauseAfter takes word of pieces that have arrived, and reports whether the destination wants a pause after them.
 func (p *peer) pauseAfter(now time.Duration, pieces int) bool {
-	if p.asked == 0 || now > p.askedAt+pauseLife {
+	pause, longest := p.pause(now), longestPause
+	if pause == 0 {
 		return false
 	}
-	far := float64(max(p.leastRTT, shortestTrip)) / float64(usualTrip)
-	longest := longestPause
-	if p.overloaded {
+	if head := p.head(); p.overloaded && head != nil && head.offeredAt() > p.overloadedAt {
 		longest = floodersPause
 	}
-	pause := time.Duration(min(float64(longest), float64(p.asked)*far*far*far))
+	pause = min(pause, longest)
 	p.window = min(p.window, max(p.leastWindow(), 1+float64(p.rtt)/float64(pause)))
 	p.resumeAt = min(max(p.resumeAt, now-p.rtt)+time.Duration(pieces)*pause, now+2*longest)
 	return p.resumeAt > now

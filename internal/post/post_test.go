@@ -30,6 +30,7 @@ func (d *desk) Receive(_ time.Duration, got Datagram)             { d.got = appe
 
 type user struct{ *desk }
 
+func (user) Swamped(time.Duration, identity.Name)                {}
 func (user) Delayed(time.Duration, identity.Name, time.Duration) {}
 
 func newDesk(network byte, name identity.Name) *desk {

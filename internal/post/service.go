@@ -22,6 +22,8 @@ type User interface {
 	Reachable(now time.Duration, name identity.Name)
 	// Delayed says that a body for that name is queued on its way, and that more will be heard within next if it stays so.
 	Delayed(now time.Duration, name identity.Name, next time.Duration)
+	// Swamped adds that it is queued among a throng from much further off.
+	Swamped(now time.Duration, name identity.Name)
 	LookedUp(now time.Duration, congested bool)
 }
 

@@ -32,7 +32,7 @@ func (r *Relay) sendNotices(now time.Duration) {
 			continue
 		}
 		r.priceAt = now + PriceStep
-		for _, p := range slices.Concat(port.lanes[urgentLane].packets, port.lanes[bodyLane].packets, port.lanes[throngLane].packets, port.parked) {
+		for _, p := range slices.Concat(port.lanes[urgentLane].packets, port.lanes[bodyLane].packets, port.lanes[throngLane].packets, port.lanes[localLane].packets, port.parked) {
 			if p.Kind == Body && now-p.since >= noticeAfter {
 				r.notice(now, p)
 			}

@@ -100,8 +100,8 @@ type Packet struct {
 	near      bool  // the last hop followed the destination's own field
 	fallbacks uint8 // times that it has lost that field and gone back to the anchors
 
-	thronged bool // many had bodies here for its destination when it was queued
-	steered  bool // its sender chose the first hop
+	throng  uint8 // its lane, if many had bodies here for its destination when it was queued
+	steered bool  // its sender chose the first hop
 
 	since time.Duration // when it came to this node
 	turn  uint64        // its place in a queue

@@ -7,7 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A link's queue has six lanes. When all are busy they share the link by weight, so none can starve another.
+// A link's queue has seven lanes. When all are busy they share the link by weight, so none can starve another.
 // A lane that was idle goes next.
 const (
 	urgentLane = iota
@@ -15,15 +15,34 @@ const (
 	copyLane // all of a node's mail waits for its keepers' copies, so they must not wait behind a flood that passes through it
 	bodyLane
 	throngLane // bodies for a name that many are writing to; other mail would wait for one packet of each
+	localLane  // those of them that have come a much shorter way, whose senders may be past the cut that holds up the rest
 	bulkLane
 	lanes
 )
 
 // laneCost is the inverse of each lane's weight.
-var laneCost = [lanes]uint64{urgentLane: 1, signalLane: 4, copyLane: 4, bodyLane: 4, throngLane: 4, bulkLane: 16}
+var laneCost = [lanes]uint64{urgentLane: 1, signalLane: 4, copyLane: 4, bodyLane: 4, throngLane: 4, localLane: 4, bulkLane: 16}
 
-// throngFlows senders with bodies for one name in this node make a throng.
-const throngFlows = 8
+const (
+	// throngFlows senders with bodies for one name in this node make a throng.
+	throngFlows = 8
+	// It is from afar if they have come more hops than this on average. A near sender's way round adds two.
+	farThrong = 3
+)
+
+// throngLane is the lane of a packet that joins this backlog, or 0 if it is not part of a throng.
+func (b backlog) throngLane(p *Packet) uint8 {
+	switch {
+	case p.Kind != Body || b.flows < throngFlows:
+		return 0
+	case max(2*p.Hops, farThrong)*b.bodies < b.hops:
+		return localLane
+	}
+	return throngLane
+}
+
+// Local reports whether a queued body is among a throng that has come much further.
+func (p *Packet) Local() bool { return p.throng == localLane }
 
 // smallKeeping is the longest payload that holds a keeper's question or answer, and not a part of a copy.
 const smallKeeping = 200
@@ -33,8 +52,8 @@ func (p *Packet) lane() int {
 	switch {
 	case p.Urgent:
 		return urgentLane
-	case p.thronged:
-		return throngLane
+	case p.throng != 0:
+		return int(p.throng)
 	case p.Kind == Body:
 		return bodyLane
 	case p.Kind == Keeping && len(p.Payload) > smallKeeping:
@@ -156,7 +175,7 @@ func (q *queue) drain() (packets []*Packet) {
 func (r *Relay) enqueue(now time.Duration, slot int, p *Packet) {
 	r.priceAt = min(r.priceAt, now+PriceStep)
 	r.order++
-	p.order, p.thronged = r.order, p.Kind == Body && r.load.byDestination[p.To.ID].flows >= throngFlows
+	p.order, p.throng = r.order, r.load.byDestination[p.To.ID].throngLane(p)
 	r.ports[slot].push(p)
 	r.noteQueued(p, 1)
 	r.Links.Wake(slot)

@@ -95,6 +95,37 @@ func TestOtherMailPassesAThrong(t *testing.T) {
 	}
 }
 
+func TestANearSenderPassesAThrongToTheSameName(t *testing.T) {
+	r, _ := testRelay()
+	var last *Packet
+	for sender := range wire.ID(101) {
+		last = &Packet{From: 2 * sender, To: Address{ID: 1000}, Hops: 8 - int(sender/100)*6, Payload: make([]byte, 500)}
+		r.takeCustody(0, last)
+		if r.enqueue(0, 0, last); last.Local() != (sender == 100) {
+			t.Fatalf("a body that has come %d hops is local: %v", last.Hops, last.Local())
+		}
+	}
+	for ahead := 0; r.dequeue(0, 0, nil) != last; ahead++ {
+		if ahead > 2 {
+			t.Fatal("it waits for a packet of each sender")
+		}
+	}
+}
+
+func TestALinkThatTheFlowHasLeftIsNotFull(t *testing.T) {
+	r, _ := testRelay()
+	price := &r.ports[0].toll.Price
+	for range 4 {
+		price.Step(1, time.Second)
+	}
+	if !r.Full(0) {
+		t.Error("a link with a standing queue is not full")
+	}
+	if price.Step(targetUse, 0); r.Full(0) || price.Nepers < fullPrice {
+		t.Errorf("at a price of %.1f, full is %v", price.Nepers, r.Full(0))
+	}
+}
+
 func TestOnlyALightSenderIsToldAsItsBodyJoinsALongQueue(t *testing.T) {
 	r, host := testRelay()
 	join := func(from wire.ID) {
