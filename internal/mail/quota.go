@@ -26,12 +26,11 @@ const (
 
 // A quota is what a peer has been offered, and what its path has shown.
 type quota struct {
-	paidAt       time.Duration // when the trickle will have covered every letter
-	charged      bool          // for the letters of earlier boots
-	pace         float64       // pieces a second, when some last arrived
-	overloaded   bool          // the path has been offered too much, and its queue has not been short since
-	overloadedAt time.Duration // since when
-	spare        relay.Allowance
+	paidAt     time.Duration // when the trickle will have covered every letter
+	charged    bool          // for the letters of earlier boots
+	pace       float64       // pieces a second, when some last arrived
+	overloaded bool          // the path has been offered too much, and its queue has not been short since
+	spare      relay.Allowance
 }
 
 // SetSlowestLink reports the lowest rate that any of the node's links is known to have, or 0.

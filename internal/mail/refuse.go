@@ -90,9 +90,6 @@ func (b *Box) checkPeer(now time.Duration, p *peer, o *Offer) error {
 		return nil
 	}
 	err := b.checkPath(now, p, o)
-	if !p.overloaded {
-		p.overloadedAt = now
-	}
 	if p.overloaded = err != nil || p.overloaded && (p.letters >= shortQueue || p.bytes >= modestBytes/2); err == nil {
 		err = b.checkQuota(now, p, o)
 	}

@@ -20,8 +20,11 @@ const (
 	shortestTrip  = usualTrip / 2
 	mostAsked     = 8 * floodersPause
 	longestPause  = 900 * time.Millisecond  // so that any sender can keep up a message a second
-	floodersPause = 1500 * time.Millisecond // for mail that was accepted after offers were refused
-	pauseLife     = 5 * time.Second
+	floodersPause = 1500 * time.Millisecond // for one that has had offers refused
+	// Mail that was accepted before the pauses began may shorten them to this, so as to leave within pausedWait.
+	hurriedPause = longestPause / 2
+	pausedWait   = 26 * time.Second
+	pauseLife    = 5 * time.Second
 )
 
 // A throng is a destination's side of this.
@@ -76,16 +79,30 @@ func (p *peer) pause(now time.Duration) time.Duration {
 	return time.Duration(min(float64(floodersPause), float64(p.asked)*far*far*far))
 }
 
+// slack is the longest pause that keeps the first letters within pausedWait.
+func (p *peer) slack(now time.Duration) time.Duration {
+	slack, pieces := floodersPause, 0
+	for _, s := range p.streams {
+		for _, l := range s.letters[:min(len(s.letters), modestLetters)] {
+			if l.pursued() && !l.landed() {
+				pieces += max(1, l.missing())
+				slack = min(slack, (l.offeredAt()+pausedWait-now)/time.Duration(pieces))
+			}
+		}
+	}
+	return slack
+}
+
 // pauseAfter takes word of pieces that have arrived, and reports whether the destination wants a pause after them.
 func (p *peer) pauseAfter(now time.Duration, pieces int) bool {
 	pause, longest := p.pause(now), longestPause
 	if pause == 0 {
 		return false
 	}
-	if head := p.head(); p.overloaded && head != nil && head.offeredAt() > p.overloadedAt {
+	if p.overloaded {
 		longest = floodersPause
 	}
-	pause = min(pause, longest)
+	pause = min(pause, longest, max(hurriedPause, p.slack(now)))
 	p.window = min(p.window, max(p.leastWindow(), 1+float64(p.rtt)/float64(pause)))
 	p.resumeAt = min(max(p.resumeAt, now-p.rtt)+time.Duration(pieces)*pause, now+2*longest)
 	return p.resumeAt > now
