@@ -47,6 +47,7 @@ type Link struct {
 	spares     []netip.AddrPort // dialled too
 	address    netip.AddrPort   // where the friend's last fresh packet came from
 	meter      meter
+	reception  reception
 	pacer      pacer
 	delay      time.Duration // the expected delay as last reported
 
@@ -169,7 +170,7 @@ func (l *Link) judge(now time.Duration) {
 		s.samples, s.measured = firstSamples, true
 	}
 	switch {
-	case s.samples < firstSamples || l.silent(now) || l.meter.failureRate() > worstFailureRate:
+	case s.samples < firstSamples || l.silent(now) || l.tooLossy():
 		state, l.goodSince = Out, now
 	case l.state == Out && (s.misses > 0 || now-l.goodSince < l.holdDown()):
 		state = Out

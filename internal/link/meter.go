@@ -17,9 +17,13 @@ type meter struct {
 	crowded            int  // samples in a row that met a queue of this node's making
 	late               bool // the last sample with no queue of this node's making was well over the base
 
+	// The round trip when this node last had no queue, or less. Unlike the base, it follows a longer delay at once.
+	clear time.Duration
+
 	smooth, vary       time.Duration
 	overdue, overdueAt time.Duration // the limit that a round trip last passed, and when
 	tries, fails       float64       // round trips, fading
+	grade              grade         // the worse of the two directions
 }
 
 const (
@@ -85,7 +89,8 @@ func (m *meter) endPeriod(now, rtt time.Duration, mostLate bool) {
 }
 
 // wantsQuiet asks a link that is never idle to empty itself once, so that a queue is not taken for its delay.
-func (m *meter) wantsQuiet() bool { return m.crowded > 1000 }
+// It does so sooner if its window is pinched, so that a longer delay is not taken for a queue.
+func (m *meter) wantsQuiet(pinched bool) bool { return m.crowded > 1000 || pinched && m.crowded > 32 }
 
 // base is the round trip without queues.
 func (m *meter) base() time.Duration { return min(m.least, m.leastBefore) }
@@ -114,7 +119,12 @@ func (m *meter) failureRate() float64 { return m.fails / (m.tries + 8) }
 func (m *meter) lossy() bool { return m.failureRate() > 0.25 }
 
 // loss is the share of packets lost in one direction, taking both to be alike.
-func (m *meter) loss() float64 { return 1 - math.Sqrt(1-m.failureRate()) }
+func (m *meter) loss() float64 {
+	if m.grade == ruined {
+		return ruinedLoss
+	}
+	return 1 - math.Sqrt(1-m.failureRate())
+}
 
 // expectedDelay is the mean time for a parcel to cross, resends included.
 func (m *meter) expectedDelay() time.Duration {
@@ -126,5 +136,8 @@ func (m *meter) expectedDelay() time.Duration {
 // With little evidence it leans toward a lossy link.
 func (m *meter) unlikelyMisses(chance float64) int {
 	const longest = 80
+	if m.grade != fair { // tries come far more often than answers can
+		return longest
+	}
 	return min(longest, max(2, int(math.Ceil(math.Log(chance)/math.Log((m.fails+1.5)/(m.tries+6))))))
 }

@@ -33,9 +33,10 @@ const (
 	hasAck                // acknowledges packets
 	promptAck             // the newest of them arrived just now, so the round trip is a true sample
 	hasParcel
-	sharedAck  // answers several packets that were read together, so the earlier ones had no answer to lose
-	hasCap     // only without a parcel; such a frame without it says that its sender has no cap
-	knownFlags = hasCap<<1 - 1
+	sharedAck // answers several packets that were read together, so the earlier ones had no answer to lose
+	hasCap    // only without a parcel; such a frame without it says that its sender has no cap
+
+	gradeShift = iota // the top two bits grade the direction toward the frame's sender
 )
 
 // A frame is the plain text of a sealed packet. Numbers travel as their low 16 bits.
@@ -47,6 +48,8 @@ type frame struct {
 	parcel  []byte
 	cap     uint32 // kbit/s
 }
+
+func (f frame) grade() grade { return grade(f.flags >> gradeShift) }
 
 func (f frame) append(b []byte) []byte {
 	b = append(b, f.flags)
@@ -64,7 +67,7 @@ func (f frame) append(b []byte) []byte {
 
 func readFrame(b []byte) (f frame, err error) {
 	r := wire.NewReader(b)
-	if f.flags = r.Byte(); f.flags&^knownFlags != 0 {
+	if f.flags = r.Byte(); f.grade() > ruined {
 		r.Fail()
 	}
 	if f.flags&hasAck != 0 {

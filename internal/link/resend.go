@@ -47,6 +47,8 @@ func (l *Link) flush(now time.Duration) time.Duration {
 		switch {
 		case s.misses > 0 || s.samples < firstSamples:
 			at = s.missedAt + l.probeGap(now)
+		case l.meter.grade != fair: // to notice that it is good again
+			at = min(at, s.heardAt+hurriedPing)
 		case l.state == Out: // to notice the end of a hold-down
 			at = min(at, s.heardAt+500*time.Millisecond)
 		}
@@ -83,7 +85,7 @@ func (l *Link) sendParcels(now time.Duration) (again time.Duration) {
 			l.launch(now, c)
 		}
 	}
-	for (s.inFlight == 0 || s.inFlight < l.pacer.window && !l.meter.wantsQuiet()) && (len(s.unacked) == 0 || s.lastSeq-s.unacked[0].seq < parcelSpan) {
+	for (s.inFlight == 0 || s.inFlight < l.window() && !l.meter.wantsQuiet(l.pacer.window == leastWindow)) && (len(s.unacked) == 0 || s.lastSeq-s.unacked[0].seq < parcelSpan) {
 		if until, closed := l.pacer.closed(now); closed {
 			return until
 		}
@@ -107,7 +109,7 @@ func (l *Link) launch(now time.Duration, c *carried) time.Duration {
 	}
 	sentAt := now + l.transmit(now, f, mail)
 	airtime := l.pacer.airtime(len(f.parcel))
-	timeout := max(l.meter.timeout(), l.meter.base()+3*l.set.Lag(now))
+	timeout := l.retryAfter(now)
 	deadline := sentAt + airtime + timeout + timeout*time.Duration(min(s.misses, 8))/8
 	if s.samples == 0 { // it has no round trip of its own to go by
 		deadline += l.set.Stall(now)
@@ -198,9 +200,11 @@ func (l *Link) measure(now time.Duration, f flight) {
 	}
 	if f.alone {
 		l.set.noteLag(now, late)
+		l.meter.clear = rtt - airtime(f.size, slowKbitPerS) // even if the link is far slower than it should be
 	}
+	l.meter.clear = min(l.meter.clear, rtt)
 	// A smaller window would not shorten a wait for the processor, and the queue behind it would raise prices.
-	l.pacer.acknowledged(f.size, l.session.inFlight, rtt-l.meter.base()-2*l.set.Lag(now), l.meter.base())
+	l.pacer.acknowledged(f.size, l.session.inFlight, rtt-max(l.meter.base()+2*l.set.Lag(now), l.meter.clear), max(l.meter.base(), l.meter.clear))
 }
 
 func (l *Link) release(c *carried) {

@@ -60,6 +60,7 @@ func (l *Link) transmit(now time.Duration, f frame, mail bool) (wait time.Durati
 	if own := l.pacer.cap.own; own > 0 && f.flags&hasParcel == 0 {
 		f.flags, f.cap = f.flags|hasCap, uint32(own)
 	}
+	f.flags |= byte(l.reception.grade) << gradeShift
 	key := s.keys.sealer(now)
 	first := version | key.kind()
 	if mail || s.owedMail && f.flags&wantsAck == 0 {
@@ -87,7 +88,7 @@ func (l *Link) receiveSealed(now time.Duration, from netip.AddrPort, index uint1
 		l.set.Wake(l.Slot)
 		return true
 	}
-	number := binary.BigEndian.Uint32(packet[3:])
+	number, newest := binary.BigEndian.Uint32(packet[3:]), s.received.newest
 	plain, genuine := s.keys.unseal(now, number, l.set.nonceFor(number), packet)
 	if !genuine || !s.received.add(number) {
 		return false
@@ -99,7 +100,8 @@ func (l *Link) receiveSealed(now time.Duration, from netip.AddrPort, index uint1
 	if s != l.session {
 		l.open(now, s)
 	}
-	if number == s.received.newest {
+	if l.reception.arrived(number, newest); number > newest {
+		l.meter.grade = max(l.reception.grade, f.grade())
 		if l.address = from; f.flags&hasParcel == 0 {
 			l.changeCap(now, &l.pacer.cap.friends, int(f.cap))
 		}

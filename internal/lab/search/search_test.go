@@ -82,6 +82,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a last question goes to an old address":         {274347},
 		"word of a lost field is stranded":               {271365},
 		"an intact disk doubts its own letter":           {1210154},
+		"a link that loses most packets holds mail up":   {2008059, 2014947, 2018653, 2037451},
+		"a longer delay is taken for a queue":            {2032597},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {

@@ -1,0 +1,75 @@
+package link
+
+import (
+	"cmp"
+	"time"
+)
+
+// A grade says whether a link loses far more than half of its packets in one direction. The meter is too slow to
+// tell: its memory is long, and one answer to a whole burst passes for a success. But the receiver sees each loss,
+// as a gap in the packet numbers. It grades what it hears, and every frame tells the sender.
+type grade uint8
+
+const (
+	fair grade = iota
+	// A poor link does not wait for each answer. That moves its parcels, and soon shows if it is worse, or good again.
+	poor
+	// A ruined link is taken to lose ruinedLoss. It leaves the circuit, unless the rest still makes a usual radio.
+	ruined
+)
+
+// Grades go by the mean gap, which is 1 at a loss of a half, 2.3 at 0.7, 4 at 0.8 and 9 at 0.9.
+const (
+	poorFrom, poorUntil     = 1.8, 1.2
+	ruinedFrom, ruinedUntil = 4, 2.5
+	gapMemory               = 16 // packets that arrive
+	longestGap              = 16 // an outage counts for no more than this
+
+	ruinedLoss   = 0.9
+	ruinedWindow = 32 * MaxPacket // each parcel waits for many tries
+	retryGap     = 80 * time.Millisecond
+	// slowKbitPerS stands for an unknown rate where too high a guess would overflow the link.
+	slowKbitPerS = 64
+)
+
+// A reception grades the direction from the friend. It outlives sessions.
+type reception struct {
+	gap   float64
+	grade grade
+}
+
+// arrived takes a new packet's number, and the highest before it. A late packet makes up for its gap.
+func (r *reception) arrived(number, newest uint32) {
+	gap := max(-1, min(int64(number)-int64(newest)-1, longestGap))
+	switch r.gap += (float64(gap) - r.gap) / gapMemory; {
+	case r.gap > ruinedFrom || r.grade == ruined && r.gap > ruinedUntil:
+		r.grade = ruined
+	case r.gap > poorFrom || r.grade != fair && r.gap > poorUntil:
+		r.grade = poor
+	default:
+		r.grade = fair
+	}
+}
+
+func (l *Link) tooLossy() bool {
+	return l.meter.failureRate() > worstFailureRate ||
+		l.meter.grade == ruined && float64(l.pacer.usable())*(1-ruinedLoss) < assumedKbitPerS
+}
+
+// window is how many bytes may be unacknowledged.
+func (l *Link) window() int {
+	if l.meter.grade == ruined && l.state.InCircuit() {
+		return max(l.pacer.window, ruinedWindow)
+	}
+	return l.pacer.window
+}
+
+// retryAfter is how long a packet waits for its answer before it is sent again.
+func (l *Link) retryAfter(now time.Duration) time.Duration {
+	timeout := l.meter.timeout()
+	if l.meter.grade != fair && l.state.InCircuit() {
+		timeout = min(timeout, retryGap+2*airtime(l.session.inFlight, cmp.Or(l.pacer.usable(), slowKbitPerS)))
+		return timeout + 3*l.set.Lag(now)
+	}
+	return max(timeout, l.meter.base()+3*l.set.Lag(now))
+}
