@@ -73,7 +73,46 @@ My wrong guesses:
 - Giving up every letter that had been set aside took mail's own search from 7 failures in 30,000 seeds to 22. Most had been passed by nothing.
   Undoing that left 16. Ten of those still failed once letters waited for a late client, and the whole range was not run again.
 
+## Testimony becomes a word
+
+Until then a cursor had two ways to speak. Its *testimony* vouched for the whole disk, and the boot then owned the old eras. Its *word* covered letter by letter,
+and the sender had to rename each. The remaining wrong answers with one lost disk all took the first way. The blind boot refused a letter on a request that had waited
+since before it opened, while the lost boot's "taken" reached the sender. The sender said `delivered`, and the entry was hidden when the keepers brought it back.
+
+| Option | Verdict |
+|---|---|
+| Doubt a receipt that is over 10 s old (what we had) | The refusal can come *after* the receipt, so no age is safe. A receipt 8 s late showed it. |
+| Drop the requests that waited for the boot | Not built. A paused relay releases them just as late. |
+| Ask the sender when an entry and a refusal meet | Not built. It is a new exchange, and the entry would come out of order. |
+| **Testimony is a word on all eras** (2483232) | Chosen. Nothing is refused until the sender has renamed the letter on its disk, and so doubts every older receipt. The rule on age goes. |
+
+It costs one more round trip for a letter that expires at a blind boot. Mail that is still pursued was renamed before too.
+
+The reviewer's search is now `TestLostDiskSearch`, and also runs with the sender's disk lost. That, the lab's search and a second review gave these:
+
+| Finding | Fix |
+|---|---|
+| A refused entry came back, and was only hidden. It was read once its refusal had been forgotten. | It is freed. My first version freed it before the record that undid the refusal had come, and the search caught that. |
+| A node that was wiped with its keeper looked new, and called mail `expired` that had been read. | A cursor of an earlier boot makes it give up era 1. Its keyed letters then need a check. |
+| A damaged disk sent a letter that no keeper had. After a second damage its repeat expired (lab seed 2024337). | Such letters go to the keepers first. |
+| A repeat arrived although the cursor said that its first try had expired. | It is not taken at once, and is sent no more. |
+| 64 keyed letters to oneself pushed every sender out of a cursor's account. | They have a list of their own. |
+| The audit, starved: a receipt that waited for the boot settled a letter before its deadline was handled, so it showed as `pending` after `unconfirmed`. | Deadlines come first. |
+| The audit, starved: a repeat to oneself was listed although its first try had been acknowledged. | The last acknowledgement's account hides it. |
+| A friend could send one record without end, and the node kept each. | One is kept for each friend and sender. |
+
+| Failed seeds | Before (7b95dc7) | After |
+|---|---|---|
+| The destination loses its disk | 6 of 20,000 | 1 of 40,000 |
+| The sender does | 8 of 3,000 | 3 of 40,000 |
+
+In all four, the node's only friend lost its disk too, so no copy of the truth was left.
+
 ## Not solved
 
 A client with no cursor, or one that is not running, still gains nothing. Its mail waits for the friends, and may end as `unknown`, as section 9 of the design says.
-The few seeds above that still fail were not all traced. Those that were need a receipt that is over 10 s late across a rollback, or the loss of every copy.
+
+Mail's own search failed 10 of seeds 3,000,000 to 3,029,999 at 2483232. In eight, a letter was given up and truthfully expired. In most of those a recovered stream could not prove that the
+destination's current stream came before it. Letting an equal generation count as proof would cure some, but a rollback gives later boots that generation too, and mail would pass other mail.
+In one, the feed lacked a last word after three lost disks. In one, an entry that was held at a blind destination was passed by the later mail of a sender that had been rolled back.
+The destination cannot tell that from its own disk being old, when showing the entry would be a double.

@@ -54,15 +54,21 @@ func (b *Box) overruled(at position, e entry) bool {
 }
 
 // freeOverruled frees the entries that no client is to see, once a copy has come in. The runs that say so are not
-// kept for ever.
+// kept for ever. But the record of an entry's taking may yet undo a refusal, so that must have come, or be lost.
 func (b *Box) freeOverruled(h keeper.History) {
-	if h.Fetching || h.Fetches == b.siftedAfter {
+	stage := keeper.History{Fetches: h.Fetches, Final: h.Final}
+	if h.Fetching || h.Fetches == 0 || stage == b.siftedAt {
 		return
 	}
-	b.siftedAfter = h.Fetches
+	b.siftedAt = stage
 	for key, value := range b.records(inboxKeys) {
 		at := positionOfKey(key, inboxKeys)
-		if e, err := decodeEntry(value); err == nil && !b.live(at.boot) && b.overruled(at, e) && b.readBlind[messageKey{e.from, e.place()}] != at {
+		e, err := decodeEntry(value)
+		if err != nil || b.live(at.boot) || !b.overruled(at, e) || b.readBlind[messageKey{e.from, e.place()}] == at {
+			continue
+		}
+		src := b.source(e.from)
+		if h.Final || slices.ContainsFunc(src.find(e.id.boot).runs, func(r run) bool { return !r.refusal() && r.has(e.number) }) {
 			b.acknowledge(mark{at.boot, []span{only(at.n)}})
 		}
 	}

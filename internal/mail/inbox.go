@@ -20,7 +20,7 @@ type inbox struct {
 	sweptAt              keeper.Ticket
 	readBlind            map[messageKey]position     // entries of earlier boots that were shown before every friend had answered
 	mergedEntries        bool                        // since the records were last checked
-	siftedAfter          int                         // that many copies had come in when overruled entries were last freed
+	siftedAt             keeper.History              // when overruled entries were last freed
 	strays               map[position]bool           // entries of a damaged disk that may have to go
 	hearsay              map[identity.Name][]hearsay // not yet weighed
 	ackedBefore          []bootID                    // whose entries had been acknowledged before this boot

@@ -110,14 +110,19 @@ func (s *search) unordered(m *sending) bool {
 // predatesLoss reports whether a message was offered before that node last lost its disk.
 func (s *search) predatesLoss(m *sending, node *station) bool { return m.at <= s.lostAt[node] }
 
+// offerOf is the index of the offer that a message says it is.
+func (s *search) offerOf(got Message) (i int) {
+	if _, err := fmt.Sscanf(string(got.Body[:min(8, len(got.Body))]), "%d:", &i); err != nil {
+		s.t.Fatalf("%s has a body that nobody sent", got.ID)
+	}
+	return i
+}
+
 func (s *search) judgeReads() {
 	for _, node := range s.nodes {
 		last, read := map[*station]int{}, map[int]bool{}
 		for _, got := range node.read {
-			var i int
-			if _, err := fmt.Sscanf(string(got.Body[:min(8, len(got.Body))]), "%d:", &i); err != nil {
-				s.t.Fatalf("%s read a body that nobody sent", node.name)
-			}
+			i := s.offerOf(got)
 			m := s.offers[i]
 			switch {
 			case m.to != node || m.from.name != got.From || string(m.Body) != string(got.Body) || m.ID != "" && m.ID != got.ID:

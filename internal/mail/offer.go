@@ -77,7 +77,7 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 	b.serial++
 	l := &letter{
 		id: position{b.self.boot, b.serial}, note: note{to: offer.To, tag: rep}, size: rep.size() + len(offer.Body),
-		doubtful: rep.keyed() && (!b.sure(b.history) || offer.To == b.name && b.shownToSelf(rep)),
+		doubtful: rep.keyed() && (!b.sure(b.history) || !b.owns(allEras) || offer.To == b.name && b.shownToSelf(rep)),
 		due:      offeredAt + offer.Deadline, lifetime: offer.Deadline, urgent: offer.Urgent, clock: b.clock(now, b.self.boot),
 	}
 	p := b.peer(offer.To)
@@ -91,7 +91,7 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 	l.wall = uint64(b.host.Wall().UnixMilli() + 1)
 	b.store.Put(l.id.key(letterKeys), l.encode(offer.Body))
 	b.indexRepeat(l.id, rep)
-	if l.to == b.name {
+	if told, _ := b.toldFate(l); l.to == b.name && told != expired {
 		b.takeAtOnce(now, l, offer.Body)
 	}
 	l.ticket = b.store.Ticket()

@@ -33,10 +33,14 @@ type search struct {
 
 // TestFaultSearch mixes every fault at random. MAIL_TRACE=1 with -seed N -seeds 1 prints a run.
 func TestFaultSearch(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) { runSearch(t, seed) })
+}
+
+func eachSeed(t *testing.T, run func(*testing.T, uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runSearch(t, seed)
+			run(t, seed)
 		})
 	}
 }
@@ -53,6 +57,15 @@ func TestTheSameSeedGivesTheSameRun(t *testing.T) {
 	}
 }
 
+func newSearch(t *testing.T, seed uint64, n int, links [][2]int) *search {
+	s := &search{world: newWorld(t, seed, n, links...), links: links}
+	s.fragile, s.disowned, s.skewed = map[*station]bool{}, map[[2]*station]time.Duration{}, map[*station]bool{}
+	s.lostAt, s.erased = map[*station]time.Duration{}, map[[2]*station]time.Duration{}
+	s.leaptAt = map[*station]time.Duration{}
+	s.mute, s.heard = map[*station]bool{}, map[*station][]post.Datagram{}
+	return s
+}
+
 func runSearch(t *testing.T, seed uint64) *search {
 	n := 2 + int(seed%5)
 	links := line(n)
@@ -61,11 +74,7 @@ func runSearch(t *testing.T, seed uint64) *search {
 			links = append(links, l)
 		}
 	}
-	s := &search{world: newWorld(t, seed, n, links...), links: links}
-	s.fragile, s.disowned, s.skewed = map[*station]bool{}, map[[2]*station]time.Duration{}, map[*station]bool{}
-	s.lostAt, s.erased = map[*station]time.Duration{}, map[[2]*station]time.Duration{}
-	s.leaptAt = map[*station]time.Duration{}
-	s.mute, s.heard = map[*station]bool{}, map[*station][]post.Datagram{}
+	s := newSearch(t, seed, n, links)
 	s.filter = func(from, to *station, d *post.Datagram) bool {
 		if isMail(d) {
 			s.heard[to] = append(s.heard[to], *d)

@@ -101,12 +101,12 @@ func (b *Box) toldFate(l *letter) (f fate, known bool) {
 
 // expectTold is called for a letter that is about to be sent.
 func (b *Box) expectTold(l *letter) {
-	if _, known := b.toldFate(l); known {
+	if _, heard := b.retold.fates[fingerprintOf(l.id, l.tag)]; heard {
 		b.retold.unapplied = true
 	}
 }
 
-// applyTold settles the letters whose results the clients know.
+// applyTold settles the letters whose results the clients know. A repeat that may have left is only sent no more.
 func (b *Box) applyTold(now time.Duration) {
 	if !b.retold.unapplied {
 		return
@@ -114,8 +114,10 @@ func (b *Box) applyTold(now time.Duration) {
 	b.retold.unapplied = false
 	var found []*letter
 	for _, l := range b.letters {
-		if _, known := b.toldFate(l); known && l.ready && !l.decided {
+		if f, known := b.toldFate(l); known && l.ready && !l.decided {
 			found = append(found, l)
+		} else if f == expired {
+			l.abandoned = true
 		}
 	}
 	slices.SortFunc(found, func(a, b *letter) int { return cmp.Or(cmp.Compare(a.id.boot, b.id.boot), cmp.Compare(a.id.n, b.id.n)) })
