@@ -167,3 +167,39 @@ Two tests of the cause, on a later commit that had 512: one keeper in place of t
 So most of what is left is a sender with one slow link, which has to carry the keeper's copy and then the body.
 
 In seeds 1 to 10,000 at the end, the count was 1,528, and 1,863 with all three parts switched off.
+
+## When every friend is slow
+
+Two rounds of the audit on an [overloaded machine](overload-of-processors.md#two-rounds-of-the-audit-at-once) gave 408 and 92 offers too few
+copies, and left two without an answer for a minute. The first guess was that nodes took their own lateness for their friends' silence. But
+the count of link deaths hardly moved with the load, and a hub's commits took seconds. A test in which only the friends' disks are slow gave both:
+
+| Friends | A sync takes | Before |
+|---|---|---|
+| 1 to 3 | 5 or 8 s | The last keeper was dropped after about 4 s, and the node settled for its own disk. |
+| 3 | 3 s | A change took 33 s. |
+| 12 | 3 to 8 s | A change was not safe after a minute. |
+
+Each keeper was dropped just before it confirmed, and the next started afresh. An answer that came after the drop taught the node nothing,
+and what it did learn was capped at 2 s and soon forgotten.
+
+Now a keeper may be silent for twice the slowest recent answer, late ones included, up to 20 s. That memory halves in 10 s. A node with no
+keeper waits 20 s for a friend whose link is up, where it waited 3 s and only for a new link. If the link has just failed, it waits as long as for an
+answer. In the test every change then reaches a friend, within five times the length of a sync.
+
+Ruled out on paper:
+
+| Design | Why not |
+|---|---|
+| Refuse an offer that has waited too long | A keeper may have it by then, and would bring it back after a wipe. A refused offer must never be sent. |
+| Wait for as long as the link is up | One friend with a hung disk would stop the node for good. |
+| Raise the cap on the old measure | It times resends too, so a lossy link would stall. |
+
+In the simulator, four storms and hurricanes of 1,000 nodes, one storm of 2,000 and Leipzig gave the same figures as before, and Aachen a p99 of
+1,968 ms against 2,014. In search seeds 1 to 10,000, erased messages fell from 3,639 to 3,279. `slow_copies` rose from 1,556 to 1,645, and `unknown` from 49 to 55.
+
+What is left:
+
+- A 202 still says `copies: 1` beside a working link if that friend has been silent for 20 s, or if the node's copy takes longer than that to come back from it.
+- By reading: a repeated offer is told the present number of keepers, even if a new one has yet to get that message.
+- An offer waits for the node's own disk without limit, since a write that has begun cannot be refused.

@@ -106,3 +106,38 @@ were alone then recovered by themselves.
 Links that come up under lag measure twice their length, and shrink to it over half a minute. Each step moves fields, and fields that
 were sized meanwhile are too wide. That is not fixed. Believing a halved delay at once, whatever the lag, gave 592 and 738 violations
 beside the 987, which is within the noise of such runs. It was not kept.
+
+## Two rounds of the audit at once
+
+Two rounds of seed 4127 shared the same cores and disk by mistake, and had 10,590 and 11,845 findings. Their median 202 took 1 to 5 s.
+
+Playing the round on four to six cores, with each commit logged, showed that the disk was as short as the processors. In one sample a third of the nodes'
+threads that wanted to run were waiting in the kernel's write throttle, at about 11,000 writes a second. A small commit took 0.2 to 0.4 s, and a hub's up to 2.6 s.
+A message needs four syncs in turn, and each may wait for one that has begun.
+
+| Finding | Counts | Cause |
+|---|---|---|
+| Too few copies | 408, 92 | [Slow keepers were dropped](keepers.md#when-every-friend-is-slow). Fixed. |
+| No answer to an offer in 60 s | 2, 0 | Keepers were replaced for ever, by the same fault. |
+| 503 for the inbox, up to 33 s after a pause | 0, 26 | One node, whose inbox and offers both waited 24 s for a keeper. Probably the same fault. |
+| Late mail, the flood's included | 8,496, 10,089 | Mostly slow syncs. New keepers' copies added to them. |
+| `unconfirmed` settled late | 866, 1,023 | The same. |
+| An outcome over 2 s after the deadline | 805, 602 | It waits 1 s for the keepers, and then for the node's own disk. The median was 0.5 s late. |
+| 429 for a congested path | 12, 9 | The refusal of mail that did not drain. |
+| `/v1/sent` ahead of `/v1/outcomes` | 1, 0 | A recovered letter was called `unconfirmed` before that was synced. Only one that was due before the boot needs that. |
+| The full inbox was not reached | 0, 2 | The probe has 100 s to send 128 MiB. |
+
+The two other findings were wrong answers after lost disks ([promise-check.md](promise-check.md)).
+
+Links were not at fault: `hubs` lost 167 to 178 and `grid` 150 to 154, whether the mean sync took 25 or 150 ms. Senders' resends were not counted.
+
+Other work shared the disk, so alternate runs mostly measured that. Whole rounds on five cores had 1,397, 1,519 and 384 findings before
+the fix, and 73, 394 and 868 after it. So both versions played `hubs`, `ring` and `grid` at the same time, on the same cores:
+
+| Cores | Mean sync in `hubs`, ms | Too few copies | Keepers dropped as quiet | All findings |
+|---|---|---|---|---|
+| 4 | 115 | 29 → 0 | 190 → 67 | 1,700 → 1,396 |
+| 5 | 78 | 0 → 0 | 104 → 53 | 424 → 331 |
+| 5 | 33 | 0 → 0 | 57 → 48 | 30 → 50 |
+
+**Overload still fails a round, by lateness.** Fewer or smaller commits would be the cure, and were not tried.
