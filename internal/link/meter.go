@@ -89,8 +89,11 @@ func (m *meter) endPeriod(now, rtt time.Duration, mostLate bool) {
 }
 
 // wantsQuiet asks a link that is never idle to empty itself once, so that a queue is not taken for its delay.
-// It does so sooner if its window is pinched, so that a longer delay is not taken for a queue.
-func (m *meter) wantsQuiet(pinched bool) bool { return m.crowded > 1000 || pinched && m.crowded > 32 }
+// It does so sooner if its window is pinched, so that a longer delay is not taken for a queue. A lossy link takes
+// too long to empty for that.
+func (m *meter) wantsQuiet(pinched bool) bool {
+	return m.crowded > 1000 || pinched && m.crowded > 32 && !m.lossy()
+}
 
 // base is the round trip without queues.
 func (m *meter) base() time.Duration { return min(m.least, m.leastBefore) }
