@@ -101,15 +101,15 @@ func (s *Store) chooseKeepers(now time.Duration) {
 
 // outbid reports whether a keeper should make way for a much cheaper friend.
 func (s *Store) outbid(now time.Duration, f *friend) bool {
-	if now < s.rosterSince+rosterHold || s.keepers < wantedKeepers || !s.copiesWhole() {
+	if now < s.rosterSince+rosterHold || s.keepers < wantedKeepers || !s.CopiesWhole() {
 		return false
 	}
 	spare := s.spare(now)
 	return spare != nil && 2*spare.cost+quickParcel/5 < f.cost
 }
 
-// copiesWhole reports whether there are keepers, and each has a whole copy.
-func (s *Store) copiesWhole() bool {
+// CopiesWhole reports whether there are keepers, and each has a whole copy.
+func (s *Store) CopiesWhole() bool {
 	for _, f := range s.friends {
 		if f.feed != nil && !f.feed.whole {
 			return false
@@ -158,7 +158,7 @@ func (s *Store) confirm(now time.Duration) {
 
 // releasable reports whether a friend has a copy that the keepers have made needless.
 func (s *Store) releasable(f *friend) bool {
-	return f.feed == nil && f.report.place.boot != 0 && f.mergedAt <= s.kept && s.keepers == wantedKeepers && s.copiesWhole()
+	return f.feed == nil && f.report.place.boot != 0 && f.mergedAt <= s.kept && s.keepers == wantedKeepers && s.CopiesWhole()
 }
 
 // need is the kind of request that is called for, or 0.

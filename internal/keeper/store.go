@@ -223,7 +223,7 @@ func (s *Store) Backlog() int {
 
 // Covered reports whether there are keepers, and they have every fact.
 func (s *Store) Covered() bool {
-	return s.copiesWhole() && s.staged.factBytes+s.flight.factBytes+s.log.bytes == 0
+	return s.CopiesWhole() && s.staged.factBytes+s.flight.factBytes+s.log.bytes == 0
 }
 
 // Copies is the number of disks that a change goes to.

@@ -257,3 +257,21 @@ func TestAMajorityVouchesForAnIntactDiskWithNoWholeCopy(t *testing.T) {
 		m.expect("delivered", 1)
 	}
 }
+
+func TestARepeatCountsOnlyKeepersThatHaveTheLetter(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a, keeper, to := w.nodes[0], w.nodes[1], w.nodes[2]
+	to.kill()
+	w.setCut(0, 1, true)
+	w.run(30 * time.Second)
+	first := a.offer(to, Offer{Body: []byte("kept alone at first"), IdempotencyKey: "k"})
+	w.run(time.Second)
+	held := len(heldKeysAt(keeper, a))
+	w.setCut(0, 1, false)
+	w.runUntil(func() bool { return a.box.store.Copies() == 2 })
+	again := a.offer(to, first.Offer)
+	w.runUntil(func() bool { return again.answered })
+	if first.Copies != 1 || again.Copies != 2 || len(heldKeysAt(keeper, a)) == held {
+		t.Errorf("copies were %d and then %d, and the keeper has %d records, from %d", first.Copies, again.Copies, len(heldKeysAt(keeper, a)), held)
+	}
+}

@@ -59,8 +59,7 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 	if id, same, found := b.findRepeat(rep); found {
 		if l := b.letters[id]; !same {
 			answer(id, ErrKeyReused)
-		} else if l != nil && l.recovered && !l.decided && !b.store.Covered() {
-			// Its first offer may have died before any keeper had it, and old facts reach a keeper last.
+		} else if l != nil && l.ready && !l.decided && !b.atKeepers(l) { // which the answer counts
 			b.store.Put(id.key(letterKeys), b.store.Get(id.key(letterKeys)))
 			b.await(now, &b.requests, func(_ time.Duration, err error) { answer(id, err) })
 		} else if l == nil || l.ready {
@@ -110,6 +109,12 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 	if b.talksTo(p.name) && !p.armed() && b.takeTurn(now, p) {
 		b.locate(now, p) // the look-up runs while the disks sync
 	}
+}
+
+// atKeepers reports whether the present keepers surely have a letter. Its first offer may have died before any had it,
+// or been accepted with none in reach, and old facts reach a new keeper last.
+func (b *Box) atKeepers(l *letter) bool {
+	return b.store.Covered() || !l.recovered && b.store.CopiesWhole() && l.ticket <= b.store.Kept()
 }
 
 func (b *Box) awaitLetter(l *letter, run func(time.Duration, error)) {
