@@ -117,7 +117,7 @@ func (b *Box) checkPath(now time.Duration, p *peer, o *Offer) error {
 	path, first := "the path to "+string(p.name), p.streams[0].letters[0]
 	// Its pieces wait in this node's queues, and are not just being sent again to a silent peer.
 	stuck := b.office.Queued(p.name) > 0 && (p.tries == 0 || p.heldUp) && first.pursued() && first.leftAt < now-congestedQueue
-	paused := time.Duration(ahead) * p.pause(now) // which the drain would show only seconds later
+	paused := p.pausedFor(now, ahead)
 	wait := max(paused, p.drain.wait(now, ahead))
 	switch room := p.capacity(now); {
 	case modest && old.until != 0: // what waits is stranded mail, which may be long to look through

@@ -24,6 +24,7 @@ const (
 	// Mail that was accepted before the pauses began may shorten them to this, so as to leave within pausedWait.
 	hurriedPause = longestPause / 2
 	pausedWait   = 26 * time.Second
+	lastingPause = 2 * time.Second // a destination that stumbles asks for long pauses too, but not for this long
 	pauseLife    = 5 * time.Second
 )
 
@@ -58,6 +59,7 @@ func (b *Box) askedPause(now time.Duration) time.Duration {
 type pauses struct {
 	asked, askedAt time.Duration
 	resumeAt       time.Duration
+	longSince      time.Duration // the pause has been longestPause or more; 0 if it is less
 	swampedUntil   time.Duration
 }
 
@@ -79,6 +81,14 @@ func (p *peer) pause(now time.Duration) time.Duration {
 	return time.Duration(min(float64(floodersPause), float64(p.asked)*far*far*far))
 }
 
+// pausedFor is how long that many pieces will be held by pauses that have come to stay. The drain shows that only later.
+func (p *peer) pausedFor(now time.Duration, pieces int) time.Duration {
+	if p.longSince == 0 || now-p.longSince < lastingPause {
+		return 0
+	}
+	return time.Duration(pieces) * p.pause(now)
+}
+
 // slack is the longest pause that keeps the first letters within pausedWait.
 func (p *peer) slack(now time.Duration) time.Duration {
 	slack, pieces := floodersPause, 0
@@ -96,13 +106,20 @@ func (p *peer) slack(now time.Duration) time.Duration {
 // pauseAfter takes word of pieces that have arrived, and reports whether the destination wants a pause after them.
 func (p *peer) pauseAfter(now time.Duration, pieces int) bool {
 	pause, longest := p.pause(now), longestPause
+	if pause < longestPause {
+		p.longSince = 0
+	} else if p.longSince == 0 {
+		p.longSince = now
+	}
 	if pause == 0 {
 		return false
 	}
 	if p.overloaded {
 		longest = floodersPause
 	}
-	pause = min(pause, longest, max(hurriedPause, p.slack(now)))
+	// Far senders hurry less as more is asked for, or that would rise until near senders paid for it.
+	hurried := min(max(hurriedPause, p.asked/2), longestPause)
+	pause = min(pause, longest, max(hurried, p.slack(now)))
 	p.window = min(p.window, max(p.leastWindow(), 1+float64(p.rtt)/float64(pause)))
 	p.resumeAt = min(max(p.resumeAt, now-p.rtt)+time.Duration(pieces)*pause, now+2*longest)
 	return p.resumeAt > now

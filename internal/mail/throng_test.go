@@ -36,6 +36,24 @@ func TestWhatAPausedSenderAcceptsArrivesInTime(t *testing.T) {
 	}
 }
 
+func TestAMomentOfLongPausesRefusesNothing(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a, b := w.nodes[0], w.nodes[2]
+	refusedAt := func(asked, d time.Duration) int {
+		_, refused := streamFor(w, a, b, d, func() {
+			p := a.box.peers[b.name]
+			p.asked, p.askedAt, p.leastRTT = asked, w.now, stampStep // so it pauses for an eighth of that
+		})
+		return refused
+	}
+	if refused := refusedAt(mostAsked/4, 14*time.Second) + refusedAt(mostAsked, 1400*ms); refused > 0 {
+		t.Errorf("%d offers were refused", refused)
+	}
+	if refusedAt(mostAsked, 2*time.Second) == 0 {
+		t.Error("lasting pauses refuse nothing either")
+	}
+}
+
 func TestANearSenderRidesOutTheOnsetOfAThrong(t *testing.T) {
 	for name, c := range map[string]struct {
 		swamped bool
