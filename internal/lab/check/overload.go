@@ -54,6 +54,7 @@ type spell struct {
 
 type narrowCut struct {
 	inside []bool
+	names  []bool // only mail for these counts; nil for all
 	spells []spell
 }
 
@@ -87,19 +88,26 @@ func (o *overload) exempts(from, to int, first, last, backlog time.Duration) boo
 		}
 		return goodput(o.s.Links[link])
 	}
-	for _, inside := range append(o.shores(from, to, capacity), narrowest(o.edges, from, to, capacity)) {
-		if slices.ContainsFunc(o.narrow, func(c narrowCut) bool { return slices.Equal(c.inside, inside) }) {
-			continue
-		}
-		var members []int
-		for v, in := range inside {
-			if in {
-				members = append(members, v)
-			}
-		}
-		o.narrow = append(o.narrow, narrowCut{inside, o.queue(members, func(v int) bool { return inside[v] }, true)})
+	// A name that is cut off lies outside every shore, but its mail does not come to the island's links.
+	joined := spread(o.edges, to, func(e scenario.Edge) bool { return capacity(e.Link) > 0 })
+	for _, shore := range o.shores(from, to, capacity) {
+		o.addCut(shore, joined)
 	}
+	o.addCut(narrowest(o.edges, from, to, capacity), nil)
 	return slices.ContainsFunc(o.narrow, excuses)
+}
+
+func (o *overload) addCut(inside, names []bool) {
+	if slices.ContainsFunc(o.narrow, func(c narrowCut) bool { return slices.Equal(c.inside, inside) && slices.Equal(c.names, names) }) {
+		return
+	}
+	var members []int
+	for v, in := range inside {
+		if in {
+			members = append(members, v)
+		}
+	}
+	o.narrow = append(o.narrow, narrowCut{inside, names, playQueue(o.loads(members, func(v int) bool { return inside[v] }, true, names))})
 }
 
 // shores returns the sender's side of the cut round each of the destination's islands. Many senders together can fill
@@ -150,9 +158,9 @@ func (o *overload) spellsOf(r region) []spell {
 	switch {
 	case known:
 	case r.town:
-		spells = o.queue(o.towns[r.index], func(v int) bool { return o.s.Nodes[v].Town == r.index }, r.out)
+		spells = playQueue(o.loads(o.towns[r.index], func(v int) bool { return o.s.Nodes[v].Town == r.index }, r.out, nil))
 	default:
-		spells = o.queue([]int{r.index}, func(v int) bool { return v == r.index }, r.out)
+		spells = playQueue(o.loads([]int{r.index}, func(v int) bool { return v == r.index }, r.out, nil))
 	}
 	o.spells[r] = spells
 	return spells
@@ -174,7 +182,7 @@ type load struct {
 	bytes, capacity float64
 }
 
-func (o *overload) loads(members []int, inside func(int) bool, out bool) (loads []load) {
+func (o *overload) loads(members []int, inside func(int) bool, out bool, names []bool) (loads []load) {
 	for _, v := range members {
 		for _, e := range o.edges[v] {
 			if rate := goodput(o.s.Links[e.Link]); !inside(e.Friend) {
@@ -186,7 +194,7 @@ func (o *overload) loads(members []int, inside func(int) bool, out bool) (loads 
 		}
 		for _, row := range o.rowsOf[v] {
 			r := o.s.Traffic[row]
-			if inside(r.From) == out && inside(r.To) != out && o.timeline.Nodes[r.From].UpAt(r.At) {
+			if inside(r.From) == out && inside(r.To) != out && (names == nil || names[r.To]) && o.timeline.Nodes[r.From].UpAt(r.At) {
 				loads = append(loads, load{at: r.At, bytes: float64(wireBytes(r.Bytes))})
 			}
 		}
@@ -195,9 +203,9 @@ func (o *overload) loads(members []int, inside func(int) bool, out bool) (loads 
 	return append(loads, load{at: forever})
 }
 
-// queue plays the traffic that crosses a cut through a perfect queue. The queue holds resumeWithin of work at most,
+// playQueue plays the traffic that crosses a cut through a perfect queue. The queue holds resumeWithin of work at most,
 // because senders refuse the rest. Mail that a closed cut strands counts only if it needs longer than that to cross.
-func (o *overload) queue(members []int, inside func(int) bool, out bool) (spells []spell) {
+func playQueue(loads []load) (spells []spell) {
 	const closed = 1 // bytes a second, to allow for rounding in the sum
 	var capacity, backlog, stranded float64
 	var current spell
@@ -207,7 +215,6 @@ func (o *overload) queue(members []int, inside func(int) bool, out bool) (spells
 		}
 	}
 	seconds := func(bytes float64) time.Duration { return time.Duration(bytes / capacity * float64(time.Second)) }
-	loads := o.loads(members, inside, out)
 	for i := 0; loads[i].at != forever; {
 		now, offered := loads[i].at, 0.0
 		for ; loads[i].at == now; i++ {

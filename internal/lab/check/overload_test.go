@@ -64,3 +64,17 @@ func TestManySendersFillTheCutRoundAnIsland(t *testing.T) {
 		})
 	}
 }
+
+// Mail for a name that is cut off on the senders' own side never comes to the four radios.
+func TestMailThatIsStrandedElsewhereFillsNoIslandsCut(t *testing.T) {
+	r := islandCoast()
+	const cutOff, itsLink = 9, 12
+	r.outage(scenario.Cut, itsLink, 1, 1000)
+	for tick := range 100 {
+		for from := 6; from < 8; from++ {
+			r.offer(40+float64(tick)/10, from, cutOff, history.Busy).sized(3000)
+		}
+	}
+	r.offer(50, 8, 0, history.Busy)
+	r.expect(t, "late_resume")
+}
