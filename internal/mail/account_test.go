@@ -181,3 +181,23 @@ func TestACursorShowsThatANodeOnlyLooksNew(t *testing.T) {
 	w.run(time.Minute)
 	m.expect("unknown", 1)
 }
+
+func TestANodeThatOnlyLookedNewDoesNotClaimEveryEraAtItsNextBoot(t *testing.T) {
+	w := newWorld(t, 1, 4, [][2]int{{0, 1}, {0, 3}, {1, 2}}...)
+	leaf, sender, away := w.nodes[0], w.nodes[2], w.nodes[3]
+	sender.mail(leaf, "so that the next leaves at once", time.Hour)
+	w.run(2 * time.Second)
+	muteReceipts(w, leaf, sender)
+	m := sender.mail(leaf, "read", 2*time.Second)
+	w.run(500 * ms)
+	sender.kill()
+	away.kill()
+	away.wipe()
+	loseHistory(w, leaf, func() {})
+	w.run(40 * time.Second)
+	leaf.restart(time.Second, away.start)
+	w.run(20 * time.Second)
+	sender.start()
+	w.run(time.Minute)
+	m.expect("unknown", 1)
+}

@@ -113,9 +113,10 @@ func (b *Box) expectRename(now time.Duration, hops int, named era) {
 func (b *Box) owns(e era) bool { return b.self.owned.has(e) }
 
 // ownsFor is owns, for one sender. The node's own letters are not fenced, because a lost disk would take their new
-// names with the rest. So a boot that is in doubt cannot vouch for them.
+// names with the rest. So a boot that is in doubt cannot vouch for them, nor one that lacks what a client has seen,
+// which may have been shown while few friends were in reach.
 func (b *Box) ownsFor(from identity.Name, e era) bool {
-	return b.owns(e) && (from != b.name || b.sure(b.history) || b.begun.has(e))
+	return b.owns(e) && (from != b.name || b.sure(b.history) && (b.history.Final || !b.clientsObject()) || b.begun.has(e))
 }
 
 // takes reports whether a message that names that era may enter the inbox now.

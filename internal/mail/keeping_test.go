@@ -275,3 +275,23 @@ func TestARepeatCountsOnlyKeepersThatHaveTheLetter(t *testing.T) {
 		t.Errorf("copies were %d and then %d, and the keeper has %d records, from %d", first.Copies, again.Copies, len(heldKeysAt(keeper, a)), held)
 	}
 }
+
+func TestARepeatKeepsItsIDOnAFullDisk(t *testing.T) {
+	w := newWorld(t, 1, 3, line(3)...)
+	a, to := w.nodes[0], w.nodes[2]
+	w.setCut(0, 1, true)
+	w.run(30 * time.Second)
+	first := a.offer(to, Offer{Body: []byte("accepted alone"), IdempotencyKey: "k"})
+	w.run(time.Minute)
+	a.restart(0, func() {})
+	w.run(time.Minute)
+	a.full = true
+	again := a.offer(to, first.Offer)
+	w.run(5 * time.Second)
+	a.full = false
+	w.setCut(0, 1, false)
+	w.run(time.Minute)
+	if first.err != nil || again.err != nil || again.ID != first.ID {
+		t.Errorf("first %q %v; repeat %q %v; it arrived %d times", first.ID, first.err, again.ID, again.err, first.arrivals())
+	}
+}

@@ -93,12 +93,12 @@ func (b *Box) updateLineage(h keeper.History) {
 		inherited = slices.Concat(past.claimed, past.owned)
 	}
 	self.owned = joinEras(maxEras, inherited, b.closed.inherit(h), self.owned, b.begun)
-	if b.onlyLooksNew() {
-		self.owned = slices.DeleteFunc(self.owned, func(e era) bool { return e == allEras })
-	}
 	self.doubt, self.claimed = !h.Final && !b.sure(h), nil
 	if self.doubt {
 		self.claimed = joinEras(maxEras, past.claimed, past.owned)
+	}
+	if first := func(e era) bool { return e == allEras }; b.onlyLooksNew() {
+		self.owned, self.claimed = slices.DeleteFunc(self.owned, first), slices.DeleteFunc(self.claimed, first)
 	}
 	if self.blind = past.blind; self.boot.blind() {
 		self.blind = union(maxBlindBoots, past.blind, []bootID{self.boot})

@@ -16,9 +16,10 @@ func TestLostDiskSearch(t *testing.T) {
 }
 
 func TestLostDiskSeedsThatOnceFailed(t *testing.T) {
-	searchLostDisk(t, 5572, false) // an entry was freed before the record of its taking came
-	searchLostDisk(t, 2620, true)  // a repeat to oneself arrived after its first try had expired
-	searchLostDisk(t, 7910, true)  // the same, to another node and after a restart
+	searchLostDisk(t, 5572, false)   // an entry was freed before the record of its taking came
+	searchLostDisk(t, 2620, true)    // a repeat to oneself arrived after its first try had expired
+	searchLostDisk(t, 7910, true)    // the same, to another node and after a restart
+	searchLostDisk(t, 7711615, true) // a majority lacked a letter to oneself that a client had read
 }
 
 func searchLostDisk(t *testing.T, seed uint64, atSender bool) {

@@ -61,7 +61,13 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 			answer(id, ErrKeyReused)
 		} else if l != nil && l.ready && !l.decided && !b.atKeepers(l) { // which the answer counts
 			b.store.Put(id.key(letterKeys), b.store.Get(id.key(letterKeys)))
-			b.await(now, &b.requests, func(_ time.Duration, err error) { answer(id, err) })
+			b.await(now, &b.requests, func(_ time.Duration, err error) {
+				if err != nil { // it was accepted all the same
+					done(Accepted{messageID(b.name, id, rep), 1}, nil)
+				} else {
+					answer(id, nil)
+				}
+			})
 		} else if l == nil || l.ready {
 			answer(id, nil)
 		} else {
@@ -114,7 +120,7 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 // atKeepers reports whether the present keepers surely have a letter. Its first offer may have died before any had it,
 // or been accepted with none in reach, and old facts reach a new keeper last.
 func (b *Box) atKeepers(l *letter) bool {
-	return b.store.Covered() || !l.recovered && b.store.CopiesWhole() && l.ticket <= b.store.Kept()
+	return b.store.Covered() || !l.recovered && (b.store.Copies() == 1 || b.store.CopiesWhole() && l.ticket <= b.store.Kept())
 }
 
 func (b *Box) awaitLetter(l *letter, run func(time.Duration, error)) {

@@ -464,3 +464,29 @@ func TestAnAcknowledgedLetterToOneselfIsNotListedAgainAfterItsRepeat(t *testing.
 		t.Errorf("the inbox lists %v, %v", list, err)
 	}
 }
+
+// The letter is renamed on the clients' word and taken, at a keeper that the next boot cannot hear either.
+func TestASecondTestimonyOverrulesWhatWasTakenOnTheFirst(t *testing.T) {
+	w, to, sender := wideWorld(t)
+	var m *sending
+	to.restart(time.Second, func() {
+		to.reachOnly(3)
+		m = sender.mail(to, "taken, and not read", 30*time.Second)
+		w.run(time.Second)
+	})
+	w.runUntil(func() bool { return sender.box.letters[position{m.boot, 2}].overrules })
+	to.snapshot, to.away = to.Clone(), true
+	noReceipts(w, to)
+	w.run(25 * time.Second)
+	if to.box.Status().Received != 1 {
+		t.Fatal("it was not taken")
+	}
+	w.nodes[3].kill()
+	to.restart(time.Second, func() { to.rollBack(); to.reachOnly(4); to.away, w.filter = false, nil })
+	w.run(25 * time.Second)
+	m.expect("expired", 0)
+	w.nodes[3].start()
+	to.reachOnly(1, 2, 3, 4, 5)
+	w.run(time.Minute)
+	m.expect("expired", 0)
+}
