@@ -140,6 +140,8 @@ What is left:
   Why their senders took that many was not traced.
 - The checker could try one more cut for each name: the narrowest between it and all of its senders together. The figures above suggest that it would exempt this flood. That was not run.
 
+Both were taken up later. [backpressure.md](backpressure.md#near-senders-late-mail-and-the-roll) has the results.
+
 ## How much to accept for a silent name
 
 Draining faster could not pass the audit. A silent name gave each sender 48 MiB, so four flooders held 2 to 12 MB at the repair. The fix is to accept less.

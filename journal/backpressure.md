@@ -141,3 +141,65 @@ The window was my first guess. It cannot help, since a relay serves senders in t
 failed four tests of drain rates and quotas. The chosen rule also took the p99 of a storm of 2,000 from 484, 476, 450 and 442 ms to 461, 473, 440 and 438. The losers were not committed.
 
 On 32 cores at 7eb3cec, the shelter's flood of 1,000 real processes had 25 `late_resume`, against 2,053 before the pauses. Bodies arrived at 9,178 kbit/s, against 11,388.
+
+## Near senders, late mail and the roll
+
+These are the calm coast of 1,000 again. "Near" is the shelter's own town.
+
+### The 25 refusals
+
+They were two near senders, from 12.7 to 18.9 s. Each had a stream that stood still for 8 to 11 s at the flood's onset, and then drained in 3 s. The record does not show where.
+In the simulator, radios at the town's edge hold one packet each of 200 or more senders for as long, until prices turn them. Six seconds of that pass for a slow path.
+
+| The first 35 s, in the simulator | Near senders' longest wait, s | Bystanders' p99, ms |
+|---|---|---|
+| Before, three seeds | 4.8 to 5.5 | 354 to 372 |
+| Bodies with under two thirds of the mean hops stay in the ordinary lane | 2.8 | 401, and one waited 27 s at another shelter |
+| **Those under half have their own lane, and their senders wait 16 s before they refuse**, three seeds | 2.4 to 3.4 | 359 to 382 |
+
+Patience for every such sender raised shelter 9's late mail from 12,946 to 17,074, since far traps have local senders too. So it needs a round trip under 200 ms. And 20 neighbours
+behind one bridge passed for near once some had gone a way round, so the mean must be over 3 hops. The simulator never had the refusals, so only real processes can confirm this.
+
+| Real processes on 16 cores, one run each | Near refusals | Flood over 30 s late | Bystanders' p99, ms | Packets that the lab relayed late |
+|---|---|---|---|---|
+| Before | 964 | 20,064 | 413 | 6.3% |
+| 903fcba | 449 | 9,061 | 345 | 4.3% |
+| And a long pause must last 2 s | 511 | 11,395 | 388 | 4.1% |
+| 87cee80, with the shelter and its fibre friends at nice -15 | 3,301 | 10,108 | 835 | 15.8% |
+| 87cee80 | 11,220 | 36,286 | 1,567 | 13.1% |
+
+**That confirms nothing.** With so few cores the shelter takes 1,000 to 1,400 messages a second, and near senders are paused all along. In the last two runs the lab itself fell over a second behind. It was not run again on 32.
+
+### Accepted, and late
+
+At shelter 4, senders had 30 letters or more before the pauses began. They judged those by the drain of the seconds before, and the first refusal then lengthened the pause to 1.5 s.
+
+| Shelter 4, in the simulator | Over 30 s late, in a flood until 35 s | Until 120 s |
+|---|---|---|
+| Before | 7,000 | 12,096 |
+| Offers are judged by the pause, and 1.5 s is only for later letters | 421 | 1,558 |
+| Only: the pause yields, down to 0.45 s, to let letters leave in 26 s | 0 and 1 | |
+| **Judged by a pause that has lasted 2 s, and it yields less as more is asked for** | 0 | 5, by under 2 s |
+
+Yielding without that bound refused 523 near offers in the test of 350 senders. Judging by the pause of the moment refused near senders with 5 s of mail on real processes.
+
+**The cost** is at shelter 11, whose own town needs 1,184 of its 2,000 messages a second. In 70 s its senders had 108 and 114 refusals before, and 211 after. The versions between had 50 to 270.
+Those that were traced are at the town's edge, with the round trip of a far sender. The fifth power in place of the cube gave 66 and 143, and was not committed.
+The way round of 89e28d9 was tried again. It cut shelter 9's late mail from 17,074 to 3,806, but shelter 11 had 273 refusals in 35 s. So the trap remains.
+
+### The checker
+
+It now tries the links into the destination's islands (f42c4df). That exempts shelter 4, whose 212,890 other `late_resume` are nearly all refusals. **It also exempts the 25 refusals above,**
+so the tables here count near refusals themselves. The two cuts carry 34.9 and 31.4 Mbit/s, and are offered about 37. As at every cut, that counts mail which a narrower cut further back would stop.
+Without that mail, each would just fit. The search can still miss a cut: a flood of shelter 11 that ends at 35 s has about 4,400 late messages on some seeds, which are exempt on others.
+
+### The roll
+
+The guess was right. In the traced case, the name's three anchors had all answered, and each answer was thrown away. An answer was spoilt by a queue on its way *back*, or by a price that the flow
+had long left. The next call came after 2 s, and calls went to the nearest 16 landmarks only. Eight more letters from each flooder to its own town make the fault common.
+
+| Two coasts, 25 s | Refusals within the town, each run | Bodies across, a second |
+|---|---|---|
+| Before | 1, 1, 7, 10, 13 | 292 to 295 |
+| Only a full link spoils an answer; calls come sooner, to eight more landmarks than have answered | 0 in six | 255 to 273 |
+| **Their gap doubles from 250 ms, and they go 4 nepers beyond the furthest answer** | 0 in four | 297 to 299 |
