@@ -47,9 +47,7 @@ func (l *Link) flush(now time.Duration) time.Duration {
 		switch {
 		case s.misses > 0 || s.samples < firstSamples:
 			at = s.missedAt + l.probeGap(now)
-		case l.meter.grade != fair: // to notice that it is good again
-			at = min(at, s.heardAt+hurriedPing)
-		case l.state == Out: // to notice the end of a hold-down
+		case l.state == Out || l.meter.grade == ruined: // to notice the end of a hold-down, or of the loss
 			at = min(at, s.heardAt+500*time.Millisecond)
 		}
 		if at <= now {
