@@ -37,6 +37,8 @@ loses 0.8 or more now carries nothing even if it is the only way. It used to car
 
 Pinging every poor link five times a second, to see it recover, took Leipzig's control bytes from 70 to 88 a link and second. With
 pings for ruined links only, two seeds gave 70 and 73, against 72 and 69 before. One of the two had a false death, and neither had before.
+Outages can earn a link a poor grade too. While that gave it more patience out of the circuit as well, the link that flaps 100 times
+left 32 times and not 5.
 
 | Shrunk trial | Failed of 60, before | After |
 |---|---|---|

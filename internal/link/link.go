@@ -159,7 +159,7 @@ func (l *Link) abandoned(now time.Duration) bool {
 
 func (l *Link) silent(now time.Duration) bool {
 	s := l.session
-	return s.misses > 0 && now-s.silentSince >= leastSilence+2*l.set.Stall(now) && s.misses >= l.meter.unlikelyMisses(deathChance) &&
+	return s.misses > 0 && now-s.silentSince >= leastSilence+2*l.set.Stall(now) && s.misses >= l.unlikelyMisses(deathChance) &&
 		!l.unwitnessed(now)
 }
 
@@ -174,7 +174,7 @@ func (l *Link) judge(now time.Duration) {
 		state, l.goodSince = Out, now
 	case l.state == Out && (s.misses > 0 || now-l.goodSince < l.holdDown()):
 		state = Out
-	case s.misses > 0 && s.misses >= l.meter.unlikelyMisses(detourChance):
+	case s.misses > 0 && s.misses >= l.unlikelyMisses(detourChance):
 		state = Doubtful
 	}
 	moved := false

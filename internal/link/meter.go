@@ -31,6 +31,7 @@ const (
 	jitteryPeriod    = 3 * time.Minute
 	samplesPerPeriod = 2
 	leastOverdue     = time.Second
+	mostMisses       = 80
 )
 
 // sample takes a round trip, less the time that the packet itself spent going onto the wire.
@@ -138,9 +139,5 @@ func (m *meter) expectedDelay() time.Duration {
 // unlikelyMisses is the shortest run of misses that loss alone would cause with less than that chance.
 // With little evidence it leans toward a lossy link.
 func (m *meter) unlikelyMisses(chance float64) int {
-	const longest = 80
-	if m.grade != fair { // tries come far more often than answers can
-		return longest
-	}
-	return min(longest, max(2, int(math.Ceil(math.Log(chance)/math.Log((m.fails+1.5)/(m.tries+6))))))
+	return min(mostMisses, max(2, int(math.Ceil(math.Log(chance)/math.Log((m.fails+1.5)/(m.tries+6))))))
 }

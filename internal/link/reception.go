@@ -64,10 +64,21 @@ func (l *Link) window() int {
 	return l.pacer.window
 }
 
+// hasty reports whether the link resends without waiting for each answer.
+func (l *Link) hasty() bool { return l.meter.grade != fair && l.state.InCircuit() }
+
+// unlikelyMisses is the meter's, unless tries come far more often than answers can.
+func (l *Link) unlikelyMisses(chance float64) int {
+	if l.hasty() {
+		return mostMisses
+	}
+	return l.meter.unlikelyMisses(chance)
+}
+
 // retryAfter is how long a packet waits for its answer before it is sent again.
 func (l *Link) retryAfter(now time.Duration) time.Duration {
 	timeout := l.meter.timeout()
-	if l.meter.grade != fair && l.state.InCircuit() {
+	if l.hasty() {
 		timeout = min(timeout, retryGap+2*airtime(l.session.inFlight, cmp.Or(l.pacer.usable(), slowKbitPerS)))
 		return timeout + 3*l.set.Lag(now)
 	}
