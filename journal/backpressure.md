@@ -168,7 +168,8 @@ behind one bridge passed for near once some had gone a way round, so the mean mu
 | 87cee80, with the shelter and its fibre friends at nice -15 | 3,301 | 10,108 | 835 | 15.8% |
 | 87cee80 | 11,220 | 36,286 | 1,567 | 13.1% |
 
-**That confirms nothing.** With so few cores the shelter takes 1,000 to 1,400 messages a second, and near senders are paused all along. In the last two runs the lab itself fell over a second behind. It was not run again on 32.
+**That confirms nothing.** With so few cores the shelter takes 1,000 to 1,400 messages a second, and near senders are paused all along. In the last two runs the lab itself fell over a second behind.
+The machine had slowed: just after them, the third row's own binary delivered only 4,791 messages in the first 25 s, and 87cee80 2,646, with the lab's relay 25 ms late on average. It was not run again on 32.
 
 ### Accepted, and late
 
