@@ -14,20 +14,21 @@ type lineage struct {
 	rank    uint64 // above that of every lineage that it has absorbed; 0 before a node's first boot
 	boot    bootID
 	doubt   bool // some friend that has not answered may hold history that was never merged
+	lost    bool // some boot heard every friend and found no whole copy, so a keyed letter may repeat one that nobody knows of
 	owned   eras
 	claimed eras     // will be owned if the doubt is cleared
 	blind   []bootID // the latest boots whose ids do not show their order, oldest first
 }
 
 func (l *lineage) encode() []byte {
-	b := wire.AppendBool(l.boot.append(binary.AppendUvarint(nil, l.rank)), l.doubt)
+	b := wire.AppendBool(wire.AppendBool(l.boot.append(binary.AppendUvarint(nil, l.rank)), l.doubt), l.lost)
 	return appendList(appendList(appendList(b, l.owned), l.claimed), l.blind)
 }
 
 func decodeLineage(b []byte) (lineage, error) {
 	r := wire.NewReader(b)
 	l := lineage{
-		readNumber(r), readBoot(r), r.Bool(),
+		readNumber(r), readBoot(r), r.Bool(), r.Bool(),
 		readList[era](r, maxEras), readList[era](r, maxEras), readList[bootID](r, maxBlindBoots),
 	}
 	return l, r.Close()
@@ -48,7 +49,7 @@ func (l *lineage) absorb(other lineage) {
 	if other.rank > l.rank || other.rank == l.rank && other.boot > l.boot {
 		*l, other = other, *l
 	}
-	l.blind = union(maxBlindBoots, other.blind, l.blind)
+	l.blind, l.lost = union(maxBlindBoots, other.blind, l.blind), l.lost || other.lost
 	if l.doubt && other.rank > 0 {
 		l.claimed = joinEras(maxEras, other.owned, other.claimed, l.claimed)
 	}
@@ -100,6 +101,7 @@ func (b *Box) updateLineage(h keeper.History) {
 	if first := func(e era) bool { return e == allEras }; b.onlyLooksNew() {
 		self.owned, self.claimed = slices.DeleteFunc(self.owned, first), slices.DeleteFunc(self.claimed, first)
 	}
+	self.lost = self.lost || past.lost || h.Final && !h.Complete || b.onlyLooksNew()
 	if self.blind = past.blind; self.boot.blind() {
 		self.blind = union(maxBlindBoots, past.blind, []bootID{self.boot})
 	}

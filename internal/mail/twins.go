@@ -150,7 +150,7 @@ func decodeCheck(b []byte) (c check, err error) {
 
 // expire settles a letter that the destination has refused, and reports whether it did. It may first need a check.
 func (b *Box) expire(now time.Duration, l *letter) bool {
-	if l.tag.keyed() && (l.doubtful || l.recovered && (len(b.self.blind) > 0 || !b.owns(allEras))) {
+	if l.tag.keyed() && (l.doubtful || l.recovered && (len(b.self.blind) > 0 || b.self.lost)) {
 		l.abandoned, l.checkAt, l.stream.checking = true, max(l.checkAt, 1), true
 		return false
 	}
