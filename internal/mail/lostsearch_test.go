@@ -21,6 +21,7 @@ func TestLostDiskSeedsThatOnceFailed(t *testing.T) {
 	searchLostDisk(t, 7910, true)    // the same, to another node and after a restart
 	searchLostDisk(t, 7711615, true) // a majority lacked a letter to oneself that a client had read
 	searchLostDisk(t, 9509, true)    // a repeat expired, a boot after its first try was erased
+	searchLostDisk(t, 609223, false) // a keeper's record made an earlier stream current again
 }
 
 func searchLostDisk(t *testing.T, seed uint64, atSender bool) {

@@ -168,7 +168,7 @@ func (p *peer) steady(now time.Duration) bool {
 			lastSecond++
 		}
 	}
-	return now-since > steadyFor && 4*lastSecond >= all/(now-since).Seconds()
+	return all >= 2*shortQueue && now-since > steadyFor && 4*lastSecond >= all/(now-since).Seconds()
 }
 
 // behindLarge reports whether letters that are far larger than the rest make up most of what waits. The wait then

@@ -100,9 +100,11 @@ func (s *source) admit(q *request, self bootID) *inflow {
 // merge joins a record from another disk.
 func (s *source) merge(other *source, self bootID) {
 	if s.current != other.current {
-		// A record that lists the other's current stream has moved on from it. If both or neither do, the later wins.
+		// A record that lists the other's current stream has moved on from it. If both or neither do, the later wins:
+		// the later stream, if the ids prove that, since a blind writer's id may be lower than an earlier one's.
 		weMoved, theyMoved := s.find(other.current) != nil, other.find(s.current) != nil
 		later := other.writer > s.writer || other.writer == s.writer && other.current > s.current
+		later = s.current.precedes(other.current) || later && !other.current.precedes(s.current)
 		if s.current == 0 || s.writer != self && (theyMoved && !weMoved || theyMoved == weMoved && later) {
 			s.current, s.writer = other.current, other.writer
 		}
