@@ -93,12 +93,16 @@ The reviewer's search is now `TestLostDiskSearch`, and also runs with the sender
 | Finding | Fix |
 |---|---|
 | A refused entry came back, and was only hidden. It was read once its refusal had been forgotten. | It is freed. My first version freed it before the record that undid the refusal had come, and the search caught that. |
-| A node that was wiped with its keeper looked new, and called mail `expired` that had been read. | A cursor of an earlier boot makes it give up era 1. Its keyed letters then need a check. |
+| A node that was wiped with its keeper looked new, and called mail `expired` that had been read. | A cursor of an earlier boot makes it give up era 1. My first fix left the claim to it, which a restart made good. |
 | A damaged disk sent a letter that no keeper had. After a second damage its repeat expired (lab seed 2024337). | Such letters go to the keepers first. |
 | A repeat arrived although the cursor said that its first try had expired. | It is not taken at once, and is sent no more. |
 | 64 keyed letters to oneself pushed every sender out of a cursor's account. | They have a list of their own. |
 | The audit, starved: a receipt that waited for the boot settled a letter before its deadline was handled, so it showed as `pending` after `unconfirmed`. | Deadlines come first. |
 | The audit, starved: a repeat to oneself was listed although its first try had been acknowledged. | The last acknowledgement's account hides it. |
+| A sender that was rolled back, and whose keeper was wiped, expired a repeat whose first try had arrived. | The lineage remembers that history was lost, and keyed letters then need a check. |
+| A majority lacked a letter to oneself that a client had read, and the node refused it. | A cursor that is ahead keeps the node from vouching for its own letters. |
+| After a step of the clock, a keeper's record made a sender's earlier stream current again. | The provably later stream wins the merge. |
+| A repeat's 202 counted a keeper that did not have the letter yet. | It waits for that keeper. My first fix answered 507 on a full disk, which a review caught. |
 | A friend could send one record without end, and the node kept each. | One is kept for each friend and sender. |
 
 | Failed seeds | Before (7b95dc7) | After |
