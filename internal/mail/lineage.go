@@ -14,7 +14,7 @@ type lineage struct {
 	rank    uint64 // above that of every lineage that it has absorbed; 0 before a node's first boot
 	boot    bootID
 	doubt   bool // some friend that has not answered may hold history that was never merged
-	lost    bool // some boot heard every friend and found no whole copy, so a keyed letter may repeat one that nobody knows of
+	lost    bool // some boot has found history missing that no friend has
 	owned   eras
 	claimed eras     // will be owned if the doubt is cleared
 	blind   []bootID // the latest boots whose ids do not show their order, oldest first
@@ -101,7 +101,7 @@ func (b *Box) updateLineage(h keeper.History) {
 	if first := func(e era) bool { return e == allEras }; b.onlyLooksNew() {
 		self.owned, self.claimed = slices.DeleteFunc(self.owned, first), slices.DeleteFunc(self.claimed, first)
 	}
-	self.lost = self.lost || past.lost || h.Final && !h.Complete || b.onlyLooksNew()
+	self.lost = self.lost || past.lost || h.Final && (!h.Complete || b.clientsObject()) || b.onlyLooksNew()
 	if self.blind = past.blind; self.boot.blind() {
 		self.blind = union(maxBlindBoots, past.blind, []bootID{self.boot})
 	}

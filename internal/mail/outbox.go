@@ -194,7 +194,7 @@ func (b *Box) age(now time.Duration, l *letter) {
 		b.deadlines.set(l, l.due)
 	case l.failedAt.n != 0:
 		b.settle(now, l, unknown) // nothing has been heard for a month
-	case !l.abandoned && !l.recovered && !l.doubtful && !l.mayHaveLeft && !l.dropped && (l.lifetime <= shortLife || b.store.Friendless()):
+	case !l.abandoned && !l.recovered && !b.mayHaveTwin(l) && !l.mayHaveLeft && !l.dropped && (l.lifetime <= shortLife || b.store.Friendless()):
 		// It never left, but an old disk could still send it. So it expires here only once a keeper that a
 		// majority would find knows of this, and only if a boot that cannot ask the keepers would find its deadline passed.
 		l.dropped, l.abandoned = true, true

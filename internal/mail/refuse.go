@@ -19,7 +19,7 @@ const (
 	// Behind many letters for one name, while the marks keep coming, it is this long.
 	floodedWait = 8 * time.Second
 	// A few letters are judged only while a relay holds them up, and once the oldest has waited for modestWait.
-	// If they have come in every second, steadyFor is enough, unless they wait behind a large body.
+	// If there are twice shortQueue and no second was without one, steadyFor is enough, unless they wait behind a large body.
 	modestWait = 10 * time.Second
 	steadyFor  = 6 * time.Second
 	outsized   = 8 // times the median

@@ -148,9 +148,14 @@ func decodeCheck(b []byte) (c check, err error) {
 	return c, r.Close()
 }
 
+// mayHaveTwin reports whether a letter could be a repeat of one that this node does not know of.
+func (b *Box) mayHaveTwin(l *letter) bool {
+	return l.tag.keyed() && (l.doubtful || b.self.lost || l.recovered && len(b.self.blind) > 0)
+}
+
 // expire settles a letter that the destination has refused, and reports whether it did. It may first need a check.
 func (b *Box) expire(now time.Duration, l *letter) bool {
-	if l.tag.keyed() && (l.doubtful || l.recovered && (len(b.self.blind) > 0 || b.self.lost)) {
+	if b.mayHaveTwin(l) {
 		l.abandoned, l.checkAt, l.stream.checking = true, max(l.checkAt, 1), true
 		return false
 	}

@@ -90,3 +90,38 @@ func TestARepeatEndsWithItsFirstTryOnceThatIsFound(t *testing.T) {
 		})
 	}
 }
+
+// A sender loses its disk with its keeper's. Only a cursor shows that, before the repeat or just after it.
+func TestARepeatIsCheckedOnceACursorHasShownHistoryLost(t *testing.T) {
+	for _, lose := range []func(*station){(*station).wipe, (*station).rollBack} {
+		for _, lateCursor := range []bool{false, true} {
+			for _, deadline := range []time.Duration{shortLife / 2, 2 * shortLife} {
+				w := newWorld(t, 1, 3, line(3)...)
+				a, keeper, to := w.nodes[0], w.nodes[1], w.nodes[2]
+				a.mail(to, "so that the next leaves at once", time.Hour)
+				w.run(5 * time.Second)
+				a.snapshot, keeper.snapshot = a.Clone(), keeper.Clone()
+				muteReceipts(w, to, a)
+				m := a.offer(to, keyed("once", deadline))
+				w.run(deadline + 3*time.Second)
+				inbox, outcomes := a.inboxCursor, a.outcomeCursor
+				if a.kill(); lateCursor {
+					a.forgetCursor()
+				}
+				keeper.restart(time.Second, func() { lose(a); lose(keeper) })
+				a.start()
+				w.run(30 * time.Second)
+				w.filter = func(_, _ *station, d *post.Datagram) bool { return !isMail(d) }
+				m.try()
+				if w.run(time.Second); lateCursor {
+					a.inboxCursor, a.outcomeCursor = inbox, outcomes
+					a.do(a.reconnect)
+				}
+				w.run(deadline + 3*time.Second)
+				w.filter = nil
+				w.run(time.Minute)
+				m.expect("delivered", 1)
+			}
+		}
+	}
+}

@@ -37,7 +37,7 @@ func (b *Box) testify(inbox bool) testimony {
 // hearTestimony notes what a client's cursor says, also while the node is catching up.
 func (b *Box) hearTestimony(t testimony) {
 	if b.store.Earlier(t.mark) && len(b.testimonies) < maxTestimonies && !slices.Contains(b.testimonies, t) {
-		if b.testimonies = append(b.testimonies, t); b.phase != catchingUp && b.onlyLooksNew() {
+		if b.testimonies = append(b.testimonies, t); b.phase != catchingUp && (b.onlyLooksNew() || b.clientsObject()) {
 			b.updateLineage(b.history)
 		}
 	}
