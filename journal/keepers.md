@@ -203,3 +203,20 @@ What is left:
 - A 202 still says `copies: 1` beside a working link if that friend has been silent for 20 s, or if the node's copy takes longer than that to come back from it.
 - By reading: a repeated offer is told the present number of keepers, even if a new one has yet to get that message.
 - An offer waits for the node's own disk without limit, since a write that has begun cannot be refused.
+
+## Slow disks and a backlog
+
+The audit failed seed 4127 at b615878. Three large simulations had the machine's other cores, and a 202 took 0.6 to 1.5 s in place of 25 ms. A flood's backlog of 1.3 MB then drained at
+16 KB/s over a link of 1 Mbit/s, and four letters were up to 0.5 s late. Routers with flash have such disks every day, so we played that record's scenario in the simulator with slow syncs.
+
+| The last flood letter arrives at, in s; four seeds | Syncs of 5 ms | About 250 ms | About 400 ms |
+|---|---|---|---|
+| Before | 85.4 to 85.9 | 92.9 to 94.6 | 101.2 to 102.4 |
+| Senders' shares allow for slow syncs | 85.4 to 86.0 | 91.5 to 92.5 | 100.0 to 103.5 |
+| A keeper applies all the parcels that it has in one sync | 85.3 to 86.7 | 92.4 to 94.4 | 100.7 to 105.7 |
+| Both | 85.3 to 86.7 | 91.2 to 93.8 | 100.5 to 102.8 |
+| The second, and frames are acknowledged ahead of a slow sync | 85.3 to 86.7 | 88.5 to 91.5 | 93.9 to 97.8 |
+| **All three** | 85.3 to 86.7 | 87.9 to 90.7 | 90.5 to 91.7 |
+
+With slow syncs the drain begins at about 76 s. My first two guesses each changed nothing, because the narrowest limit was a third: a keeper sent no report while it synced, so only one window of
+24 frames came in each sync. The other two limits lay just behind it.

@@ -203,7 +203,9 @@ func (s *Store) answerGuest(now time.Duration, f *friend) {
 	if g.oweAt != 0 && s.due(now, g.oweAt) {
 		g.owed = true
 	}
-	if !g.owed || g.owedAt > s.durable && !s.failing {
+	// Behind a slow sync, frames are acknowledged ahead of it. Otherwise only one window of them would come in each.
+	early := g.owedAt > s.durable && !s.failing
+	if !g.owed || early && (s.syncTime < ackDelay || g.unreported < framesPerAck || !g.heeds(g.parcelBoot)) {
 		return
 	}
 	s.serial++
@@ -213,7 +215,7 @@ func (s *Store) answerGuest(now time.Duration, f *friend) {
 	}
 	staged := s.shelf(f.name)
 	r.whole, r.refilling = r.whole && staged.whole, r.refilling && (staged.refilling || staged.whole)
-	g.owed, g.oweAt, g.unreported = false, 0, 0
+	g.owed, g.oweAt, g.unreported = early, 0, 0
 	s.office.Send(now, f.name, g.class, r.append(s.header(kindReport)))
 }
 

@@ -8,8 +8,8 @@ import (
 	"harborline.example/voltmesh/internal/post"
 )
 
-// An intake holds the parcels that are coming in from one owner. One that is whole waits for the one before it to be
-// durable, and is then judged as if its last frame had only just come.
+// An intake holds the parcels that are coming in from one owner. One that is whole waits for the last change to the
+// copy to be durable, and is then judged as if its last frame had only just come.
 type intake struct {
 	parcelBoot uint64
 	parcels    []incoming // by id
@@ -104,7 +104,7 @@ func (s *Store) onParcel(now time.Duration, f *friend, d post.Datagram, fr frame
 			in.whole = &p
 		}
 		g.owe(0, class)
-		s.takeParcel(now, f)
+		s.takeParcels(now, f)
 	case g.unreported >= framesPerAck:
 		g.owe(0, class)
 	case g.oweAt == 0 && (d.Hops > 1 || !fresh):
@@ -113,8 +113,9 @@ func (s *Store) onParcel(now time.Duration, f *friend, d post.Datagram, fr frame
 	return true
 }
 
-// takeParcel applies the parcel that starts from the copy's place, if that one is whole.
-func (s *Store) takeParcel(now time.Duration, f *friend) {
+// takeParcels applies the whole parcels that lead on from the copy's place. They share a sync, or a slow disk would
+// take only one parcel in each.
+func (s *Store) takeParcels(now time.Duration, f *friend) {
 	g := &f.guest
 	if s.failing || !g.heeds(g.parcelBoot) {
 		g.intake = intake{} // an owner that is told no must not have its parcel written later
@@ -122,16 +123,19 @@ func (s *Store) takeParcel(now time.Duration, f *friend) {
 	if g.writtenAt > s.durable {
 		return
 	}
+	taken := 0
 	for i, in := range g.parcels {
-		if in.whole == nil {
+		if in.whole == nil || taken > 0 && in.whole.ends { // its sweep sees only what is durable
 			continue
 		}
 		if sh := s.shelf(f.name); in.whole.from == sh.place {
 			s.applyParcel(now, f, sh, *in.whole, place{mark{g.parcelBoot, in.whole.ticket}, in.id})
-			g.drop(i + 1)
-			g.owe(g.writtenAt, g.class)
-			s.stirred = true
-			return
+			taken = i + 1
 		}
+	}
+	if taken > 0 {
+		g.drop(taken)
+		g.owe(g.writtenAt, g.class)
+		s.stirred = true
 	}
 }

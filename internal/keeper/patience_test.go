@@ -181,3 +181,18 @@ func TestAPauseOfTheOwnerIsNoSilenceOfItsFriend(t *testing.T) {
 		t.Error("the friend did not become a keeper again")
 	}
 }
+
+func TestASlowKeeperTakesManyParcelsInOneSync(t *testing.T) {
+	s := newStar(t, 1)
+	const sync = 400 * time.Millisecond
+	s.friends[0].sync = sync
+	s.write(t)
+	begun := s.now
+	for i := range 2 * mostParcels {
+		s.owner.Put(fmt.Sprint(Facts, "large", i), make([]byte, fullParcel))
+		s.run(2 * tick)
+	}
+	if s.write(t); s.now-begun > mostParcels*sync { // half of what one parcel a sync would take
+		t.Errorf("%d parcels took %v", 2*mostParcels, s.now-begun)
+	}
+}

@@ -177,7 +177,7 @@ func (s *Store) Advance(now time.Duration) {
 	s.judgeTrace(now)
 	for _, f := range s.friends {
 		s.answerGuest(now, f)
-		s.takeParcel(now, f)
+		s.takeParcels(now, f)
 		s.makeRequest(now, f)
 		if f.feed != nil {
 			s.runFeed(now, f)
@@ -228,6 +228,9 @@ func (s *Store) Covered() bool {
 
 // Copies is the number of disks that a change goes to.
 func (s *Store) Copies() int { return 1 + s.keepers }
+
+// SyncTime is how long the node's disk has lately taken for a batch.
+func (s *Store) SyncTime() time.Duration { return s.syncTime }
 
 // HeldBytes is the size of all that is held for friends.
 func (s *Store) HeldBytes() int { return s.heldBytes }

@@ -178,10 +178,12 @@ func (b *Box) keepingFor(now time.Duration) time.Duration {
 }
 
 // share is how many pieces each sender may have waiting for the keepers. Equal shares make equal rates. It shrinks
-// as the backlog grows and ages, which keeps small mail from waiting long behind it.
+// as the backlog grows and ages, which keeps small mail from waiting long behind it. Slow disks age it too,
+// but a smaller share would not shorten that wait, and would only carry less in each sync.
 func (b *Box) share(now time.Duration) int {
 	free := time.Duration(max(0, offerBacklog-b.store.Backlog()) / pieceSize)
-	return int(free * halfShareWait / (halfShareWait + b.keepingFor(now)))
+	half := max(halfShareWait, halfShareSyncs*b.store.SyncTime())
+	return int(free * half / (half + b.keepingFor(now)))
 }
 
 // throttle is the part of the window that the destination's keepers leave open. It closes over the second half of the

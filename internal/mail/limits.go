@@ -88,6 +88,7 @@ const (
 	maxWindow       = 256
 	piecesPerAck    = 4
 	burstsPerWindow = 5
+	halfShareSyncs  = 12   // a wait of this many syncs halves the senders' shares, if that is over halfShareWait
 	markMemory      = 4    // round trips
 	leastCut        = 0.06 // of a window, for a mark
 	maxPeerHeld     = maxWindow + 2*maxPieces
