@@ -506,3 +506,21 @@ also took the first 49 s of its 11. That 4127 failed with 10,590 findings, of wh
 missing from the feed at the record's end. The node's author then played 4127 once more, alone, and it passed. The failed rounds stand as a finding about starved machines.
 
 In the eight rounds at 7081599, 302 disks were lost, and 396 of 1,350 starts had most friends away. Of 82,889 flood letters 7,296 were accepted, and all were read by 91 s.
+
+## After the fix for slow disks
+
+**Seed 4127 failed at b615878, with 6 findings,** while three large simulations had the machine's other cores. Four flood letters on `hubs` were up to 0.5 s late, and `hand` sent too few
+bodies in its 100 s to fill an inbox. A 202 took 0.6 to 1.5 s. [The keepers were then changed](keepers.md#slow-disks-and-a-backlog), and the audit was not.
+
+Another checker who wrote none of the code played 0593c4f, one round at a time and each once. **Seeds 4127, 11 and 90533 passed, and so did the new 7726051, 318664 and 9041277.**
+These rounds had an otherwise idle machine, but for a few seconds of scripts and unit tests on other cores, and the failed one had not. So they do not show that the change cures that failure.
+
+The median 202 was mostly under 100 ms. In the worst 10 s of `hubs` or `coast` it was 139, 74, 2,214, 1,259, 113 and 1,399 ms, in the order above. The cause was not traced. The clients were at most
+284 ms late, on 318664, for which the audit warned of too little processor time.
+
+A script apart from the judge read the records' 264,201 accepted letters and 231,504 reads. It found no double, wrong body or destination, `delivered` that was not read, `expired` that was, or final state that changed.
+190 letters were read out of their first order, and 705 had no final state. For each, the sender had lost its disk, and so had as many friends as its 202 counted. The 190 had been offered again, and were in order from then.
+
+**The review found a false `expired` after one lost disk,** which no round showed. In mail's pretend network, a sender with three friends reaches only one. A keyed letter arrives, and its receipts are lost. The sender
+is rolled back, and starts with only the other two in reach. It counts its history as sure, so `mayHaveTwin` is false. A repeat that misses its deadline is `expired` until the first friend is back, and then `delivered`.
+That happens with deadlines of 5 and 20 s, even if a cursor is ahead of the disk, and not after a wipe. Mail's code of b615878 does the same. It is not fixed at 0593c4f.
