@@ -150,7 +150,7 @@ func decodeCheck(b []byte) (c check, err error) {
 
 // mayHaveTwin reports whether a letter could be a repeat of one that this node does not know of.
 func (b *Box) mayHaveTwin(l *letter) bool {
-	return l.tag.keyed() && (l.doubtful || b.self.lost || l.recovered && len(b.self.blind) > 0)
+	return l.tag.keyed() && (l.doubtful || b.self.lost || !b.history.Final || l.recovered && len(b.self.blind) > 0)
 }
 
 // expire settles a letter that the destination has refused, and reports whether it did. It may first need a check.

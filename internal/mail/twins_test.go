@@ -125,3 +125,42 @@ func TestARepeatIsCheckedOnceACursorHasShownHistoryLost(t *testing.T) {
 		}
 	}
 }
+
+// The first try is kept only by the one friend in reach. After a rollback, the other two answer.
+func TestARepeatIsCheckedUntilEveryFriendHasAnswered(t *testing.T) {
+	for _, cursor := range []bool{true, false} {
+		for _, deadline := range []time.Duration{shortLife / 2, 2 * shortLife} {
+			w := newWorld(t, 1, 5, [][2]int{{0, 1}, {0, 2}, {0, 3}, {3, 4}, {1, 4}}...)
+			a, to := w.nodes[0], w.nodes[4]
+			a.mail(to, "so that the next leaves at once", time.Hour)
+			w.run(5 * time.Second)
+			a.snapshot = a.Clone()
+			a.reachOnly(3)
+			w.setCut(1, 4, true)
+			w.run(30 * time.Second)
+			a.mail(to, "again", time.Hour)
+			w.run(2 * time.Second)
+			muteReceipts(w, to, a)
+			m := a.offer(to, keyed("once", deadline))
+			w.run(deadline + 3*time.Second)
+			a.restart(time.Second, func() {
+				if a.rollBack(); !cursor {
+					a.forgetCursor()
+				}
+				a.reachOnly(1, 2)
+				w.setCut(3, 4, true)
+				w.setCut(1, 4, false)
+			})
+			w.run(30 * time.Second)
+			w.filter = func(_, _ *station, d *post.Datagram) bool { return !isMail(d) }
+			m.try()
+			w.run(deadline + 3*time.Second)
+			w.filter = nil
+			w.run(time.Minute)
+			m.expect("delivered", 1)
+			a.reachOnly(1, 2, 3)
+			w.run(time.Minute)
+			m.expect("delivered", 1)
+		}
+	}
+}
