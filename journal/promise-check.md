@@ -524,3 +524,24 @@ A script apart from the judge read the records' 264,201 accepted letters and 231
 **The review found a false `expired` after one lost disk,** which no round showed. In mail's pretend network, a sender with three friends reaches only one. A keyed letter arrives, and its receipts are lost. The sender
 is rolled back, and starts with only the other two in reach. It counts its history as sure, so `mayHaveTwin` is false. A repeat that misses its deadline is `expired` until the first friend is back, and then `delivered`.
 That happens with deadlines of 5 and 20 s, even if a cursor is ahead of the disk, and not after a wipe. Mail's code of b615878 does the same. It is not fixed at 0593c4f.
+
+## After the fix for a false expiry
+
+A further checker who wrote none of the code played 66ab0c9, one round at a time and each once. **Seed 4127 passed, and so did the new 5820913 and 6647302.**
+The machine was otherwise idle, but for some seconds of scripts and unit tests, a few of them on the audit's cores during 4127. The clients were at most 172 ms late.
+
+The earlier scripts read the records' 131,665 accepted letters and 116,265 reads. They found no double, wrong body or destination, `delivered` that was not read, `expired` that was, or final state that changed.
+88 letters were read out of their first order, and 215 had no final state. For each, the sender had lost its disk, and so had as many friends as its 202 counted. The 88 had been offered again, and were in order from then.
+
+**The fix cures the reported case, but not its neighbour.** The last review's eight cases pass, of which the four rollbacks fail at 0593c4f. `TestARepeatIsCheckedUntilEveryFriendHasAnswered` has those four, with the
+same timing and assertions, and fails without the fix. But in all of them the destination answers while the third friend is still away.
+If that friend is back first, the history is final, `mayHaveTwin` is false again, and the repeat's refusal settles the id as `expired`. It arrived once, and is still `expired` 90 s later.
+
+In mail's pretend network, the friend came back 0 to 29.5 s after the repeat, with both deadlines, and with and without a cursor. No case after a wipe failed. The last two rows were tried only to find the cause, and were not committed.
+
+| Code | False `expired`, of 240 rollbacks | If the sender also restarts after the repeat |
+|---|---|---|
+| 0593c4f | 236 | not tried |
+| 66ab0c9 | 236 | 166 |
+| A keyed offer is `doubtful` if the history is not final | 0 | 166 |
+| Every keyed letter may have a twin | 0 | 0 |
