@@ -27,7 +27,7 @@ type letter struct {
 
 	ready     bool // it is safe, and so may leave
 	recovered bool // from an earlier boot
-	doubtful  bool // it was accepted while some of this node's history was missing
+	doubtful  bool // it was accepted while some of this node's history may have been missing
 	binding   bool // its era is on the way to the disk, and it must not leave before that
 	abandoned bool // it is no longer pursued, and needs the destination's verdict
 	outwaited bool // its destination has had all the time there is to find its history

@@ -82,7 +82,7 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 	b.serial++
 	l := &letter{
 		id: position{b.self.boot, b.serial}, note: note{to: offer.To, tag: rep}, size: rep.size() + len(offer.Body),
-		doubtful: rep.keyed() && (!b.sure(b.history) || offer.To == b.name && b.shownToSelf(rep)),
+		doubtful: rep.keyed() && (!b.history.Final || !b.history.Complete || offer.To == b.name && b.shownToSelf(rep)),
 		due:      offeredAt + offer.Deadline, lifetime: offer.Deadline, urgent: offer.Urgent, clock: b.clock(now, b.self.boot),
 	}
 	p := b.peer(offer.To)

@@ -148,9 +148,10 @@ func decodeCheck(b []byte) (c check, err error) {
 	return c, r.Close()
 }
 
-// mayHaveTwin reports whether a letter could be a repeat of one that this node does not know of.
+// mayHaveTwin reports whether a letter could be a repeat of one that this node did not know of. No disk says whether
+// a recovered one was doubtful.
 func (b *Box) mayHaveTwin(l *letter) bool {
-	return l.tag.keyed() && (l.doubtful || b.self.lost || !b.history.Final || l.recovered && len(b.self.blind) > 0)
+	return l.tag.keyed() && (l.doubtful || l.recovered || b.self.lost)
 }
 
 // expire settles a letter that the destination has refused, and reports whether it did. It may first need a check.

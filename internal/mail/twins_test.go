@@ -127,8 +127,9 @@ func TestARepeatIsCheckedOnceACursorHasShownHistoryLost(t *testing.T) {
 }
 
 // The first try is kept only by the one friend in reach. After a rollback, the other two answer.
-func TestARepeatIsCheckedUntilEveryFriendHasAnswered(t *testing.T) {
-	for _, cursor := range []bool{true, false} {
+func TestARepeatIsCheckedIfAFriendHadYetToAnswer(t *testing.T) {
+	for variant := range 8 {
+		cursor, restart, friendFirst := variant&1 != 0, variant&2 != 0, variant&4 != 0
 		for _, deadline := range []time.Duration{shortLife / 2, 2 * shortLife} {
 			w := newWorld(t, 1, 5, [][2]int{{0, 1}, {0, 2}, {0, 3}, {3, 4}, {1, 4}}...)
 			a, to := w.nodes[0], w.nodes[4]
@@ -154,7 +155,14 @@ func TestARepeatIsCheckedUntilEveryFriendHasAnswered(t *testing.T) {
 			w.run(30 * time.Second)
 			w.filter = func(_, _ *station, d *post.Datagram) bool { return !isMail(d) }
 			m.try()
-			w.run(deadline + 3*time.Second)
+			if w.run(deadline + 3*time.Second); restart {
+				a.restart(time.Second, func() {})
+				w.run(6 * time.Second)
+			}
+			if friendFirst {
+				a.reachOnly(1, 2, 3)
+				w.run(2 * time.Second)
+			}
 			w.filter = nil
 			w.run(time.Minute)
 			m.expect("delivered", 1)
