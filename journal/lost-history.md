@@ -101,6 +101,7 @@ The reviewer's search is now `TestLostDiskSearch`, and also runs with the sender
 | The audit, starved: a repeat to oneself was listed although its first try had been acknowledged. | The last acknowledgement's account hides it. |
 | A sender that was rolled back, and whose keeper was wiped, expired a repeat whose first try had arrived. | The lineage remembers that history was lost, and keyed letters then need a check. My first version missed a rollback of both, and a cursor that came after the repeat. |
 | After a rollback, a majority lacked a first try that had arrived, and its repeat expired. | A keyed letter needs a check unless every friend had answered before its offer. My first fix asked only whether they had by its expiry. |
+| The same for a letter to oneself, with no cursor. | The node answers its own check only once every friend has. On a good disk that can leave such a letter `unconfirmed` for long, which we prefer to a wrong answer. |
 | A majority lacked a letter to oneself that a client had read, and the node refused it. | A cursor that is ahead keeps the node from vouching for its own letters. |
 | After a step of the clock, a keeper's record made a sender's earlier stream current again. | The provably later stream wins the merge. |
 | A repeat's 202 counted a keeper that did not have the letter yet. | It waits for that keeper. My first fix answered 507 on a full disk, which a review caught. |

@@ -114,6 +114,10 @@ func (b *Box) mergeResult(key string, value []byte) {
 	}
 	if twin := b.repeatOf(r.tag); twin != nil && twin.ready && !twin.mayHaveLeft {
 		b.settle(0, twin, r.fate) // a client may have been told that it never arrives
+	} else if at, same, found := b.findRepeat(r.tag); found && same && r.to == b.name && r.fate == delivered {
+		if twin := b.letters[at]; twin != nil && twin.ready && !twin.decided {
+			b.settle(0, twin, delivered) // a check would not find the tag, which was lost with the disk
+		}
 	}
 	n, _ := decodeNote(b.store.Get(id.key(noteKeys)))
 	b.checkLastWord(id, n, r)

@@ -49,3 +49,38 @@ func TestARepeatToOneselfArrivesOnceWhateverDamageLeft(t *testing.T) {
 		}
 	}
 }
+
+// The backup has a letter to the node itself still pending, so the repeat waits behind it while the keepers are slow.
+func TestARepeatToOneselfWaitsForTheFriendThatKeptItsFirstTry(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		w := newWorld(t, 1, 4, [][2]int{{0, 1}, {0, 2}, {0, 3}}...)
+		a := w.nodes[0]
+		mute := func(from, to *station, _ *post.Datagram) bool { return from == to }
+		w.run(5 * time.Second)
+		w.filter = mute
+		a.mail(a, "pending in the backup", time.Hour)
+		w.run(100 * ms)
+		a.snapshot, w.filter = a.Clone(), nil
+		a.reachOnly(3)
+		w.run(30 * time.Second)
+		m := a.offer(a, keyed("once", 5*time.Second))
+		w.run(5 * time.Second)
+		m.expect("delivered", 1)
+		a.restart(time.Second, func() { a.rollBack(); a.forgetCursor(); a.reachOnly(1, 2) })
+		for a.box.phase != open {
+			w.run(ms)
+		}
+		w.filter = mute
+		m.try()
+		w.run(8 * time.Second)
+		w.filter = nil
+		if w.run(time.Minute); restart {
+			a.restart(time.Second, func() {})
+			w.run(30 * time.Second)
+		}
+		m.expect("unconfirmed", 1)
+		a.reachOnly(1, 2, 3)
+		w.run(time.Minute)
+		m.expect("delivered", 1)
+	}
+}

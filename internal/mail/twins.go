@@ -195,7 +195,7 @@ func (b *Box) onCheck(now time.Duration, from identity.Name, c check) {
 	}
 	answer := check{answer: true}
 	// A letter to this node has its entry from the start, so a friend that has yet to answer may bring a twin's.
-	unclear := from == b.name && b.history.Behind && !b.history.Final
+	unclear := from == b.name && !b.history.Final
 	for _, l := range c.letters {
 		if found, held := b.findTwin(from, l.tag, position{}); !held && (found || !unclear) {
 			answer.letters = append(answer.letters, checked{l.id, l.tag, found})
