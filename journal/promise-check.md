@@ -545,3 +545,22 @@ In mail's pretend network, the friend came back 0 to 29.5 s after the repeat, wi
 | 66ab0c9 | 236 | 166 |
 | A keyed offer is `doubtful` if the history is not final | 0 | 166 |
 | Every keyed letter may have a twin | 0 | 0 |
+
+## After the last fixes for a false expiry
+
+A further checker reviewed 7a8bc7d, and played d84bfe6, one round at a time and each once. It wrote none of the code but the five-line change in d84bfe6 and its test, which came from that review.
+**Seed 4127 passed, and so did the new 8351729 and 4460187.** The machine was otherwise idle. The clients were at most 323 ms late, on 8351729, for which the audit warned of too little processor time.
+
+The earlier scripts read the records' 132,764 accepted letters and 116,815 reads. They found no double, wrong body or destination, `delivered` that was not read, `expired` that was, or final state that changed.
+77 letters were read out of their first order, and 236 had no final state. For each, the sender had lost its disk, and so had as many friends as its 202 counted. The 77 had been offered again, and were in order from then.
+
+The last two reviews' tests pass at both commits. A random search in mail's pretend network gave a sender with three friends one lost disk, and then repeats, restarts and cuts. It is not committed.
+
+| The keyed letter goes | Seeds with a false `expired` |
+|---|---|
+| To another node | 78 of 3,000 with the code of 66ab0c9, and 0 of 8,000 at 7a8bc7d |
+| To the node itself, which gets its own datagrams at once | 3 of 20,000 at 7a8bc7d, and 0 with the change in d84bfe6 |
+| To itself in a fifth of the seeds, and the network also drops or delays a node's datagrams to itself | 4 of 12,000 at both commits, all to itself |
+
+In the second row, a rollback went unnoticed, and the node answered its own check before the friend with the first try was back. **The third row is not fixed.** Its first try was read, but not settled when the disk was lost.
+One of the four had been put right at 7a8bc7d once that friend was back, and stays `expired` at d84bfe6. Whether a real node can get there was not shown.
