@@ -288,3 +288,21 @@ so we take the rest for noise. One run each at 10,000 nodes gave 564 and 567 ms,
 | 1002557, 1019468, 1131579 | 429 with no overload. Not traced. |
 | 1041847 with `Seed` 1041859 | A repeat to oneself is `delivered`, and its first try's entry lies behind a hole until friends return that never do. |
 | 1058000, 1210261, 1310176, 1312145 | A cold start that does not settle, late mail and a late outcome. Not traced. |
+
+## Seeds from 2,000,000
+
+At 2483232, 16 of 40,000 failed. The range was not run again after the fixes.
+
+| Seeds | What | Now |
+|---|---|---|
+| 2008059, 2014947, 2018653, 2037451 | A link that loses 70 to 90% stays in use. | They pass. [The receiver grades it](links.md). Two of the shrunk trials still fail 4 and 5 runs of 60. |
+| 2032597 | A longer delay is taken for a queue. | Fixed. |
+| 2029413 | Eight letters pass for a flood. | Fixed. |
+| 2024337 | A damaged disk sends a letter that no keeper has. | [Fixed](lost-history.md#testimony-becomes-a-word). |
+| 2012106, 2035483, 2001905 | Round trips of 6 to 14 s, and large bodies on a broken ring. | Open. |
+| 2000046, 2003127, 2023057 | A leaf's only friend loses its disk, and the leaf's client is not reading. | Open. |
+| 2036610 | A blind node cannot vouch for a letter to itself. | Open. |
+| 2004555, 2020661 | Unread mail whose only keeper never returns. | No node can show it. |
+
+Bugs were put back again, each alone, on seeds 1 to 3,000. At d84bfe6, ignoring cursors failed 18 seeds, refusing a burst as overload 2, and hiding mail to oneself until a keeper has it 2.
+Six others, tried on earlier commits, failed none of those seeds: `recoverClock`, `doubtSources`, doubtful repeats, refreshing a deadline's clock, showing an outcome only once it is kept, and confirming anchors again.

@@ -112,7 +112,8 @@ The reviewer's search is now `TestLostDiskSearch`, and also runs with the sender
 | The destination loses its disk | 6 of 20,000 | 1 of 40,000 |
 | The sender does | 8 of 3,000 | 3 of 40,000 |
 
-In all four, the node's only friend lost its disk too, so no copy of the truth was left.
+In all four, the node's only friend lost its disk too, so no copy of the truth was left. That count is of 2a15035. Reviewers then found most of the table's later rows, each by
+aiming at the last fix. At b615878, seeds 700,000 to 714,999 passed at both ends.
 
 ## Not solved
 
