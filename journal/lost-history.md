@@ -123,3 +123,6 @@ Mail's own search failed 10 of seeds 3,000,000 to 3,029,999 at 2483232. In eight
 destination's current stream came before it. Letting an equal generation count as proof would cure some, but a rollback gives later boots that generation too, and mail would pass other mail.
 In one, the feed lacked a last word after three lost disks. In one, an entry that was held at a blind destination was passed by the later mail of a sender that had been rolled back.
 The destination cannot tell that from its own disk being old, when showing the entry would be a double.
+
+The last two fixes for repeats (7a8bc7d, d84bfe6) each broke a seed that had once failed. A check for every recovered letter cost a long ring its 30 seconds, and a node with a good disk left its own letter
+`unconfirmed` for good. Both doubts are now stored with the letter, so that only the letters that need them pay.

@@ -28,6 +28,7 @@ type letter struct {
 	ready     bool // it is safe, and so may leave
 	recovered bool // from an earlier boot
 	doubtful  bool // it was accepted while some of this node's history may have been missing
+	unvouched bool // and no client had vouched for the disk
 	binding   bool // its era is on the way to the disk, and it must not leave before that
 	abandoned bool // it is no longer pursued, and needs the destination's verdict
 	outwaited bool // its destination has had all the time there is to find its history
@@ -59,7 +60,7 @@ func (l *letter) weight() int { return l.size + messageOverhead }
 // encode stores the deadline on the clock of the letter's boot.
 func (l *letter) encode(body []byte) []byte {
 	b := binary.AppendUvarint(wire.AppendBytes(make([]byte, 0, len(l.to)+len(body)+48), l.to), l.number)
-	b = wire.AppendBool(appendMillis(appendMillis(b, l.due-l.clock.origin), l.lifetime), l.urgent)
+	b = appendFlags(appendMillis(appendMillis(b, l.due-l.clock.origin), l.lifetime), l.urgent, l.doubtful, l.unvouched)
 	b = binary.AppendUvarint(b, l.wall)
 	return append(l.tag.append(b), body...)
 }
@@ -69,7 +70,8 @@ func decodeLetter(id position, b []byte) (*letter, []byte, error) {
 	r := wire.NewReader(b)
 	l := &letter{id: id}
 	to := identity.ReadName(r)
-	l.number, l.due, l.lifetime, l.urgent = readNumber(r), readMillis(r), readMillis(r), r.Bool()
+	l.number, l.due, l.lifetime = readNumber(r), readMillis(r), readMillis(r)
+	readFlags(r, &l.urgent, &l.doubtful, &l.unvouched)
 	l.wall, l.tag = r.Uvarint(), readTag(r)
 	body := r.Rest()
 	if l.to, l.size = to, l.tag.size()+len(body); len(body) > MaxBody || l.number == 0 {

@@ -85,6 +85,7 @@ func (b *Box) accept(now, offeredAt time.Duration, offer Offer, done func(Accept
 		doubtful: rep.keyed() && (!b.history.Final || !b.history.Complete || offer.To == b.name && b.shownToSelf(rep)),
 		due:      offeredAt + offer.Deadline, lifetime: offer.Deadline, urgent: offer.Urgent, clock: b.clock(now, b.self.boot),
 	}
+	l.unvouched = l.doubtful && !b.clientsAgree()
 	p := b.peer(offer.To)
 	if l.urgent {
 		b.hurry(now, p)

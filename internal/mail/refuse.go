@@ -19,7 +19,7 @@ const (
 	// Behind many letters for one name, while the marks keep coming, it is this long.
 	floodedWait = 8 * time.Second
 	// A few letters are judged only while a relay holds them up, and once the oldest has waited for modestWait.
-	// If there are twice shortQueue and no second was without one, steadyFor is enough, unless they wait behind a large body.
+	// If they have come in every second, steadyFor is enough, unless they wait behind a large body.
 	modestWait = 10 * time.Second
 	steadyFor  = 6 * time.Second
 	outsized   = 8 // times the median
@@ -168,7 +168,7 @@ func (p *peer) steady(now time.Duration) bool {
 			lastSecond++
 		}
 	}
-	return all >= 2*shortQueue && now-since > steadyFor && 4*lastSecond >= all/(now-since).Seconds()
+	return now-since > steadyFor && 4*lastSecond >= all/(now-since).Seconds()
 }
 
 // behindLarge reports whether letters that are far larger than the rest make up most of what waits. The wait then

@@ -148,10 +148,9 @@ func decodeCheck(b []byte) (c check, err error) {
 	return c, r.Close()
 }
 
-// mayHaveTwin reports whether a letter could be a repeat of one that this node did not know of. No disk says whether
-// a recovered one was doubtful.
+// mayHaveTwin reports whether a letter could be a repeat of one that this node did not know of.
 func (b *Box) mayHaveTwin(l *letter) bool {
-	return l.tag.keyed() && (l.doubtful || l.recovered || b.self.lost)
+	return l.tag.keyed() && (l.doubtful || b.self.lost || l.recovered && len(b.self.blind) > 0)
 }
 
 // expire settles a letter that the destination has refused, and reports whether it did. It may first need a check.
@@ -195,8 +194,9 @@ func (b *Box) onCheck(now time.Duration, from identity.Name, c check) {
 	}
 	answer := check{answer: true}
 	// A letter to this node has its entry from the start, so a friend that has yet to answer may bring a twin's.
-	unclear := from == b.name && !b.history.Final
 	for _, l := range c.letters {
+		own := b.letters[l.id]
+		unclear := from == b.name && !b.history.Final && (b.history.Behind || own != nil && own.unvouched)
 		if found, held := b.findTwin(from, l.tag, position{}); !held && (found || !unclear) {
 			answer.letters = append(answer.letters, checked{l.id, l.tag, found})
 		}
