@@ -204,3 +204,6 @@ had long left. The next call came after 2 s, and calls went to the nearest 16 la
 | Before | 1, 1, 7, 10, 13 | 292 to 295 |
 | Only a full link spoils an answer; calls come sooner, to eight more landmarks than have answered | 0 in six | 255 to 273 |
 | **Their gap doubles from 250 ms, and they go 4 nepers beyond the furthest answer** | 0 in four | 297 to 299 |
+
+**The roll's change (052dd0c) was undone.** On a later commit, the town's flood in `internal/lab/flood` left 269 of 26,495 accepted messages undelivered at its end, on one simulator seed of six.
+Without that change all six passed, and without the changes to links the same one failed. The cause was not traced, so it may lie elsewhere. The refusals within a flooding town are back.

@@ -297,7 +297,7 @@ At 2483232, 16 of 40,000 failed. The range was not run again after the fixes.
 |---|---|---|
 | 2008059, 2014947, 2018653, 2037451 | A link that loses 70 to 90% stays in use. | They pass. [The receiver grades it](links.md). Two of the shrunk trials still fail 4 and 5 runs of 60. |
 | 2032597 | A longer delay is taken for a queue. | Fixed. |
-| 2029413 | Eight letters pass for a flood. | Open, though the seed passes. Asking for sixteen (b615878) left a town's flood undelivered in its test, and was undone. |
+| 2029413 | Eight letters pass for a flood. | Open, though the seed passes. Asking for sixteen (b615878) was undone, on a wrong guess that it broke the town's flood. |
 | 2024337 | A damaged disk sends a letter that no keeper has. | [Fixed](lost-history.md#testimony-becomes-a-word). |
 | 2012106, 2035483, 2001905 | Round trips of 6 to 14 s, and large bodies on a broken ring. | Open. |
 | 2000046, 2003127, 2023057 | A leaf's only friend loses its disk, and the leaf's client is not reading. | Open. |

@@ -156,7 +156,7 @@ func (d *Directory) Receive(now time.Duration, p *relay.Packet) {
 	case m.verb == verbCallRoll:
 		d.hearCallRoll(now, p, m.anchors)
 	case m.verb == verbRoll:
-		ok = d.hearRoll(m)
+		ok = d.hearRoll(m, p.Congested)
 	}
 	if !ok {
 		d.BadMessages++
@@ -171,8 +171,8 @@ func (d *Directory) Passing(now time.Duration, slot int, p *relay.Packet) {
 		d.passHello(now, slot, p, m)
 	case m.verb == verbShort:
 		d.passShort(now, p.To, m)
-	case m.verb == verbRoll && d.relay.Full(slot):
-		p.Payload = message{verb: verbRoll, subject: m.subject}.encode()
+	case m.verb == verbRoll && d.relay.Cable(d.relay.Links.At(slot)).Price >= hotPrice:
+		p.Congested = true
 	}
 }
 

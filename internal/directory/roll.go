@@ -5,20 +5,20 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/field"
 	"harborline.example/voltmesh/internal/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
 
 // A town whose bridges are flooded must still find its own names, whose homes are mostly on the far side.
 // So a node that needs to can call the roll at its nearest landmarks. Each answers with the nodes that it anchors,
-// unless the call met a long queue. An answer loses its names if it comes back over a link that is full the other way.
+// unless the call met a long queue. An answer that comes back over a link with this price the other way is ignored.
 const (
+	hotPrice      = 3.0
 	rollLandmarks = 16
-	rollSpread    = 4 * field.Neper
 	rollLife      = time.Minute
-	rollRetry     = 250 * time.Millisecond // at first, and it doubles; the first seconds of a flood are hot everywhere
-	mostOnRoll    = 4096                   // at one anchor; a fair share in a network of 400,000 is about 1,300
+	rollRetry     = 2 * time.Second // the first seconds of a flood are hot everywhere
+	rollCalls     = 8
+	mostOnRoll    = 4096 // at one anchor; a fair share in a network of 400,000 is about 1,300
 	rollPage      = relay.MaxPayload/wire.IDSize - 8
 )
 
@@ -50,28 +50,16 @@ func (d *Directory) Near(now time.Duration, id wire.ID) bool {
 		}
 		r.answered, r.calls = map[wire.ID]bool{}, 0
 	}
-	if r.calls == 0 || now-r.calledAt > rollRetry<<(r.calls-1) {
+	if r.calls == 0 || r.calls < rollCalls && now-r.calledAt > rollRetry {
 		r.calls, r.calledAt = r.calls+1, now
-		for _, landmark := range d.toCall() {
-			d.send(now, relay.Address{ID: landmark}, message{verb: verbCallRoll, anchors: d.Anchors()})
+		nearest := slices.SortedStableFunc(slices.Values(d.landmarks), d.byDistance)
+		for _, landmark := range nearest[:min(len(nearest), rollLandmarks)] {
+			if !r.answered[landmark] {
+				d.send(now, relay.Address{ID: landmark}, message{verb: verbCallRoll, anchors: d.Anchors()})
+			}
 		}
 	}
 	return r.near[id] != 0
-}
-
-// toCall lists the landmarks that have yet to answer: the nearest, and in a large town those just beyond any that has.
-// Prices put those beyond a full bridge much further off.
-func (d *Directory) toCall() (landmarks []wire.ID) {
-	lowest := field.Top
-	for i, landmark := range slices.SortedStableFunc(slices.Values(d.landmarks), d.byDistance) {
-		switch level := d.relay.Fields.Level(landmark); {
-		case d.roll.answered[landmark]:
-			lowest = level - rollSpread
-		case i < rollLandmarks || level >= lowest:
-			landmarks = append(landmarks, landmark)
-		}
-	}
-	return landmarks
 }
 
 func (d *Directory) hearCallRoll(now time.Duration, p *relay.Packet, caller relay.Anchors) {
@@ -88,12 +76,12 @@ func (d *Directory) hearCallRoll(now time.Duration, p *relay.Packet, caller rela
 	}
 }
 
-func (d *Directory) hearRoll(m message) bool {
+func (d *Directory) hearRoll(m message, hot bool) bool {
 	r, in := &d.roll, wire.NewReader(m.record)
 	if !m.subject.Landmark() || in.Len()%wire.IDSize != 0 {
 		return false
 	}
-	for r.near != nil && in.Len() > 0 && len(r.near)+len(r.answered) < rollLandmarks*mostOnRoll {
+	for !hot && r.near != nil && in.Len() > 0 && len(r.near)+len(r.answered) < rollLandmarks*mostOnRoll {
 		r.near[in.ID()], r.answered[m.subject] = m.subject, true
 	}
 	return true

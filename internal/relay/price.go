@@ -31,11 +31,6 @@ const (
 	// the field. The packet tells its destination so.
 	crampingPrice = 3.0
 
-	// A link that the flow can avoid keeps its price for minutes, so that alone does not show it to be full.
-	fullUse   = 0.8
-	fullPrice = 3.0
-	surePrice = leastCeiling + ceilingPerUse*(fullUse-targetUse) // whatever its use in the last step
-
 	// Prices take seconds to act. Meanwhile a queue is resistance that only its own node feels: past freeWait,
 	// the link's current falls by a factor of e for each waitPerNeper.
 	freeWait     = 30 * time.Millisecond
@@ -134,12 +129,6 @@ func (r *Relay) reprice(now time.Duration) {
 			r.reroute(now, l.Slot)
 		}
 	}
-}
-
-// Full reports whether a link has a price, and is still asked for much more than its share.
-func (r *Relay) Full(slot int) bool {
-	t := &r.ports[slot].toll
-	return t.Nepers >= fullPrice && t.lastUse >= fullUse || t.Nepers > surePrice
 }
 
 // Cable is a link's place in the circuit.
