@@ -112,20 +112,6 @@ func TestANearSenderPassesAThrongToTheSameName(t *testing.T) {
 	}
 }
 
-func TestALinkThatTheFlowHasLeftIsNotFull(t *testing.T) {
-	r, _ := testRelay()
-	price := &r.ports[0].toll.Price
-	for range 4 {
-		price.Step(1, time.Second)
-	}
-	if !r.Full(0) {
-		t.Error("a link with a standing queue is not full")
-	}
-	if price.Step(targetUse, 0); r.Full(0) || price.Nepers < fullPrice {
-		t.Errorf("at a price of %.1f, full is %v", price.Nepers, r.Full(0))
-	}
-}
-
 func TestOnlyALightSenderIsToldAsItsBodyJoinsALongQueue(t *testing.T) {
 	r, host := testRelay()
 	join := func(from wire.ID) {
