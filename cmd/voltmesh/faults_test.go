@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/store"
+	store "harborline.example/voltmesh/internal/oldstore"
 )
 
 var storeFile = filepath.Join(folder.DataDir, store.FileName)

@@ -25,7 +25,7 @@ import (
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/node"
-	"harborline.example/voltmesh/internal/store"
+	store "harborline.example/voltmesh/internal/oldstore"
 )
 
 const (

@@ -1,24 +1,56 @@
-// Package disk is the core's view of durable storage: an ordered map that changes in atomic, synced batches.
+// Package disk is the core's view of durable storage: named logs of records, which grow at the end and shrink at the front.
 package disk
 
-import "iter"
+// Own names the node's own log. Every other log holds copies for one friend, and has that friend's name.
+const Own = "_own"
 
-// A Change puts a value under a key, or deletes the key if Value is nil.
-type Change struct {
-	Key   string
-	Value []byte
+// MaxRecord is the length of the longest record.
+const MaxRecord = 1 << 20
+
+// A Write changes one log.
+type Write struct {
+	// Append gets the next indexes. After a crash the log has all of these, none, or the first few. None is empty.
+	Append [][]byte
+	// DropBelow frees the records with lower indexes, once Append is synced. At least one record stays. The disk may keep
+	// the last few of the others, and a crash may bring those back.
+	DropBelow uint64
+	// Erase removes the whole log, and comes alone. Its indexes then start again.
+	Erase bool
+}
+
+// Room is the state of the space that the logs can have, in bytes.
+type Room struct {
+	Used int64 // by all logs
+	// Free is what may still be written without touching the reserve. It is negative while the reserve is in use, and
+	// -Reserve or less if nothing can be written.
+	Free int64
+	// Reserve is allocated in advance, so that it is there when others have filled the disk.
+	Reserve int64
 }
 
 // A Disk is provided by the driver.
 //
-// Reads see every batch whose success has been reported, and never one in flight or one that failed.
-// A record that fails its checksum reads as absent. Callers may keep what they read, but not change it.
+// Reads see every write whose success has been reported, and never one in flight or one that failed. What they see
+// outlives a power cut. Callers may keep what they read, but not change it.
 type Disk interface {
-	// Get returns the value under key, or nil.
-	Get(key string) []byte
-	// Scan yields, in order, the keys that begin with prefix and are not below from. Get may be called meanwhile.
-	Scan(prefix, from string) iter.Seq2[string, []byte]
-	// Commit starts to write the changes, in order, all or none. It returns at once, and owns the slice.
-	// The driver reports the result through the node's Synced. At most one batch is in flight.
-	Commit(changes []Change)
+	// Logs lists the logs that have records, in order.
+	Logs() []string
+	// Span returns the indexes of a log's first record and of the next to be appended. For an empty log both are 1.
+	Span(log string) (first, next uint64)
+	// Read returns a record, or nil if there is none. A record that was damaged before this boot reads as absent.
+	Read(log string, index uint64) []byte
+	// Commit starts a write. It returns at once, and owns the slices. The driver reports the result through the node's
+	// Synced. Each log has at most one write in flight. One that is reported as failed has left nothing.
+	Commit(log string, write Write)
+	// Room is quick, and may be a second old.
+	Room() Room
+}
+
+// An Origin is what the driver knows of the disk that a node boots on.
+type Origin struct {
+	// New says that the node has never run, so that no friend holds anything of it.
+	New bool
+	// Suspect says why the disk may lack what was once synced, or is empty. The driver repeats it at each boot, until a
+	// write to the own log has succeeded.
+	Suspect string
 }

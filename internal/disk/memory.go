@@ -1,81 +1,138 @@
 package disk
 
 import (
-	"iter"
-	"strings"
-
-	"github.com/google/btree"
+	"maps"
+	"slices"
 )
 
-// Memory is a Disk for simulations and tests. Its driver decides the fate of the batch in flight, with
-// [Memory.Complete] or [Memory.Drop]. The zero value is an empty disk.
+const (
+	memorySize    = 8 << 30
+	memoryReserve = 4 << 20
+)
+
+// Memory is a Disk for simulations and tests. Its driver decides the fate of each write in flight, with
+// [Memory.Complete] or [Memory.Crash]. The zero value is an empty disk.
 type Memory struct {
-	records  *btree.BTreeG[Change] // nil until the first write
-	batch    []Change
-	inFlight bool
-	bytes    int
+	logs    map[string]*memoryLog
+	used    int64
+	size    int64 // without the reserve
+	limited bool
 }
 
-// Get implements Disk.
-func (m *Memory) Get(key string) []byte {
-	if m.records == nil {
-		return nil
+type memoryLog struct {
+	first    uint64
+	records  [][]byte
+	inFlight *Write
+}
+
+// Logs implements Disk.
+func (m *Memory) Logs() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.logs)), func(name string) bool { return len(m.logs[name].records) == 0 })
+}
+
+// Span implements Disk.
+func (m *Memory) Span(log string) (first, next uint64) {
+	if l := m.logs[log]; l != nil {
+		return l.first, l.first + uint64(len(l.records))
 	}
-	record, _ := m.records.Get(Change{Key: key})
-	return record.Value
+	return 1, 1
 }
 
-// Scan implements Disk.
-func (m *Memory) Scan(prefix, from string) iter.Seq2[string, []byte] {
-	return func(yield func(string, []byte) bool) {
-		if m.records == nil {
-			return
+// Read implements Disk.
+func (m *Memory) Read(log string, index uint64) []byte {
+	if first, next := m.Span(log); first <= index && index < next {
+		return m.logs[log].records[index-first]
+	}
+	return nil
+}
+
+// Commit implements Disk. It panics if the log has a write in flight, which is a bug in the caller.
+func (m *Memory) Commit(log string, write Write) {
+	if m.logs == nil {
+		m.logs = map[string]*memoryLog{}
+	}
+	if m.logs[log] == nil {
+		m.logs[log] = &memoryLog{first: 1}
+	}
+	if m.logs[log].inFlight != nil {
+		panic("disk: a write is already in flight")
+	}
+	m.logs[log].inFlight = &write
+}
+
+// Room implements Disk.
+func (m *Memory) Room() Room {
+	size := int64(memorySize)
+	if m.limited {
+		size = m.size
+	}
+	return Room{Used: m.used, Free: size - m.used, Reserve: memoryReserve}
+}
+
+// SetFree acts as another program that fills the disk, or clears it, until Room has that much free.
+func (m *Memory) SetFree(free int64) { m.size, m.limited = m.used+free, true }
+
+// Complete ends a log's write in flight. It reports false if that failed, for lack of room.
+func (m *Memory) Complete(log string) bool {
+	l := m.logs[log]
+	w := *l.inFlight
+	l.inFlight = nil
+	if need := size(w.Append); need > 0 && need > m.Room().Free+memoryReserve {
+		return false
+	}
+	l.records, m.used = append(l.records, w.Append...), m.used+size(w.Append)
+	drop := int(max(w.DropBelow, l.first) - l.first)
+	if w.Erase {
+		drop = len(l.records)
+		delete(m.logs, log)
+	}
+	m.used -= size(l.records[:drop])
+	clear(l.records[:drop])
+	l.first, l.records = l.first+uint64(drop), l.records[drop:]
+	return true
+}
+
+// Fail ends a log's write in flight, and leaves nothing of it.
+func (m *Memory) Fail(log string) { m.logs[log].inFlight = nil }
+
+// Crash ends all writes in flight. Of each, the disk has as many of the n new records as keep says. It reports whether
+// the own log gained any.
+func (m *Memory) Crash(keep func(n int) int) (ownGrew bool) {
+	for _, name := range slices.Sorted(maps.Keys(m.logs)) {
+		if w := m.logs[name].inFlight; w != nil {
+			kept := keep(len(w.Append))
+			*w = Write{Append: w.Append[:kept]}
+			ownGrew = m.Complete(name) && kept > 0 && name == Own || ownGrew
 		}
-		m.records.AscendGreaterOrEqual(Change{Key: max(prefix, from)}, func(record Change) bool {
-			return strings.HasPrefix(record.Key, prefix) && yield(record.Key, record.Value)
-		})
 	}
+	return ownGrew
 }
 
-// Commit implements Disk. It panics if a batch is in flight, which is a bug in the caller.
-func (m *Memory) Commit(changes []Change) {
-	if m.inFlight {
-		panic("disk: a batch is already in flight")
-	}
-	m.batch, m.inFlight = changes, true
-}
-
-// InFlight reports whether a batch waits for Complete or Drop.
-func (m *Memory) InFlight() bool { return m.inFlight }
-
-// Complete makes the batch in flight durable.
-func (m *Memory) Complete() {
-	if m.records == nil {
-		m.records = btree.NewWithFreeListG(8, func(a, b Change) bool { return a.Key < b.Key }, btree.NewFreeListG[Change](0))
-	}
-	for _, change := range m.batch {
-		var old Change
-		if change.Value == nil {
-			old, _ = m.records.Delete(change)
-		} else {
-			old, _ = m.records.ReplaceOrInsert(change)
-			m.bytes += len(change.Key) + len(change.Value)
+// Damage makes the records that lose picks unreadable.
+func (m *Memory) Damage(lose func(log string, index uint64) bool) {
+	for _, name := range m.Logs() {
+		l := m.logs[name]
+		for i := range l.records {
+			if lose(name, l.first+uint64(i)) {
+				m.used -= int64(len(l.records[i]))
+				l.records[i] = nil
+			}
 		}
-		m.bytes -= len(old.Key) + len(old.Value)
 	}
-	m.Drop()
 }
 
-// Drop forgets the batch in flight, as a failed write or a power cut does.
-func (m *Memory) Drop() { m.batch, m.inFlight = nil, false }
-
-// Clone copies what is durable, in constant time. The two disks then change independently.
+// Clone copies what is durable. The two disks then change independently.
 func (m *Memory) Clone() *Memory {
-	if m.records == nil {
-		return &Memory{}
+	clone := &Memory{logs: map[string]*memoryLog{}, used: m.used}
+	for name, l := range m.logs {
+		clone.logs[name] = &memoryLog{first: l.first, records: slices.Clone(l.records)}
 	}
-	return &Memory{records: m.records.Clone(), bytes: m.bytes}
+	return clone
 }
 
-// Bytes is the size of all durable keys and values.
-func (m *Memory) Bytes() int { return m.bytes }
+func size(records [][]byte) (bytes int64) {
+	for _, record := range records {
+		bytes += int64(len(record))
+	}
+	return bytes
+}

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/keeper"
+	disk "harborline.example/voltmesh/internal/olddisk"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 	"harborline.example/voltmesh/internal/post"
 	"harborline.example/voltmesh/internal/wire"
 )

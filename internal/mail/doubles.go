@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/keeper"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 )
 
 type messageKey struct {

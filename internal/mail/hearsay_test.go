@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/keeper"
+	disk "harborline.example/voltmesh/internal/olddisk"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 	"harborline.example/voltmesh/internal/post"
 )
 

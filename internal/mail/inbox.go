@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/keeper"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 	"harborline.example/voltmesh/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package mail
 import (
 	"time"
 
-	"harborline.example/voltmesh/internal/keeper"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 )
 
 // Keys on disk. Keepers hold the facts, and the indexes are rebuilt from those.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	disk "harborline.example/voltmesh/internal/olddisk"
 	"harborline.example/voltmesh/internal/post"
 )
 

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"harborline.example/voltmesh/internal/keeper"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 	"harborline.example/voltmesh/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/keeper"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 )
 
 // retract drops the last inbox entries of a disk that a later boot did without. If no keeper had them, that boot

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/keeper"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 	"harborline.example/voltmesh/internal/wire"
 )
 

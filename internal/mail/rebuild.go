@@ -3,7 +3,7 @@ package mail
 import (
 	"iter"
 
-	"harborline.example/voltmesh/internal/keeper"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 )
 
 // doubtSources is for a damaged disk, where an entry may have outlived its source record, or the other way round.

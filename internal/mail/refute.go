@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"slices"
 
-	"harborline.example/voltmesh/internal/keeper"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 )
 
 // A refutation lets clients show that a history which the friends call complete is not.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
+	disk "harborline.example/voltmesh/internal/olddisk"
 	"harborline.example/voltmesh/internal/post"
 )
 

@@ -4,7 +4,7 @@ import (
 	"container/heap"
 	"time"
 
-	"harborline.example/voltmesh/internal/keeper"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 	"harborline.example/voltmesh/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/keeper"
+	keeper "harborline.example/voltmesh/internal/oldkeeper"
 	"harborline.example/voltmesh/internal/wire"
 )
 

@@ -10,10 +10,10 @@ import (
 	"net/netip"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/link"
 	"harborline.example/voltmesh/internal/mail"
+	disk "harborline.example/voltmesh/internal/olddisk"
 	"harborline.example/voltmesh/internal/wire"
 )
 

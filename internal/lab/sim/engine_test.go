@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/node"
+	disk "harborline.example/voltmesh/internal/olddisk"
 )
 
 const ms = time.Millisecond

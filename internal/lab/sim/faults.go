@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/radio"
+	disk "harborline.example/voltmesh/internal/olddisk"
 	"harborline.example/voltmesh/internal/wire"
 )
 

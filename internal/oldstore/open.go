@@ -14,8 +14,8 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
+	disk "harborline.example/voltmesh/internal/olddisk"
 )
 
 // FileName is the store's file. It carries the format's version, where no damage can change it.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
+	disk "harborline.example/voltmesh/internal/olddisk"
 )
 
 // A Ticket numbers a batch of this boot. Ticket 1 stands for what the disk held at boot.

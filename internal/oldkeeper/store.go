@@ -14,9 +14,9 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/link"
+	disk "harborline.example/voltmesh/internal/olddisk"
 	"harborline.example/voltmesh/internal/post"
 	"harborline.example/voltmesh/internal/wire"
 )

@@ -6,7 +6,7 @@ import (
 	"os"
 	"testing"
 
-	"harborline.example/voltmesh/internal/disk"
+	disk "harborline.example/voltmesh/internal/olddisk"
 )
 
 // BenchmarkCommit adds 300-byte records to a store that holds 100,000 and has deleted as many. A node's own keys come

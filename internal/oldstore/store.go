@@ -18,7 +18,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
-	"harborline.example/voltmesh/internal/disk"
+	disk "harborline.example/voltmesh/internal/olddisk"
 )
 
 // Events tell the driver what happens in the background.

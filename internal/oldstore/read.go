@@ -7,7 +7,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
-	"harborline.example/voltmesh/internal/disk"
+	disk "harborline.example/voltmesh/internal/olddisk"
 )
 
 // A scan reads ahead in runs that double up to these bounds, so it never reads much more than its user takes.

@@ -17,7 +17,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
-	"harborline.example/voltmesh/internal/disk"
+	disk "harborline.example/voltmesh/internal/olddisk"
 )
 
 type model map[string][]byte
