@@ -40,7 +40,8 @@ type FriendStatus struct {
 	Loss    float64 `json:"loss"`     // one way
 	Length  float64 `json:"length"`   // in nepers
 	Queued  int     `json:"queued"`
-	Deaths  uint64  `json:"deaths"` // times that the link left the circuit
+	Deaths  uint64  `json:"deaths"`  // times that the link left the circuit
+	Trouble string  `json:"trouble"` // what is known to be wrong with the link, or empty
 }
 
 // MailStatus describes the mailbox.

@@ -541,7 +541,7 @@ components:
         bad_packets: { type: integer, format: int64, description: "Malformed, forged, replayed or from strangers." }
     FriendStatus:
       type: object
-      required: [name, address, up, delay_ms, loss, length, queued, deaths]
+      required: [name, address, up, delay_ms, loss, length, queued, deaths, trouble]
       properties:
         name: { type: string }
         address: { type: string, description: Empty until it is known. }
@@ -551,6 +551,7 @@ components:
         length: { type: number, description: In nepers. }
         queued: { type: integer }
         deaths: { type: integer, format: int64, description: Times that the link left the circuit. }
+        trouble: { type: string, description: "What is known to be wrong with the link, such as another protocol version. Otherwise empty." }
     MailStatus:
       type: object
       required: [caught_up, blind, keepers, covered, pending, unconfirmed, unread, inbox_used, kept_bytes, accepted, refused, received,

@@ -52,6 +52,11 @@ func sayStatus(s client.Status) error {
 	if s.Store.Damage != "" {
 		rows = append(rows, "disk\twas found damaged at this start: "+printable(s.Store.Damage, " "))
 	}
+	for _, f := range s.Friends {
+		if f.Trouble != "" {
+			rows = append(rows, fmt.Sprintf("link\tto %s: %s", f.Name, f.Trouble))
+		}
+	}
 	rows = append(rows, "", either(len(s.Friends) > 0, "FRIEND\tLINK\tADDRESS\tDELAY\tLOSS\tQUEUED", `No friends yet: see "voltmesh friend".`))
 	for _, f := range s.Friends {
 		measured := either(f.Up, fmt.Sprintf("%.1f ms\t%.0f%%", f.DelayMs, 100*f.Loss), "-\t-")

@@ -63,6 +63,7 @@ func writeInbox(w io.Writer, page client.InboxPage) {
 func friendJSON(f node.FriendStatus) client.FriendStatus {
 	friend := client.FriendStatus{
 		Name: string(f.Name), Up: f.Up, DelayMs: milliseconds(f.Delay), Loss: f.Loss, Length: f.Length, Queued: f.Queued, Deaths: f.Deaths,
+		Trouble: f.Trouble,
 	}
 	if f.Address.IsValid() {
 		friend.Address = f.Address.String()

@@ -193,9 +193,10 @@ func (d *daemon) boot() (err error) {
 	d.friends.set(d.settings.Friends)
 	m := d.settings.Membership
 	config := node.Config{
-		Self:    identity.Self{Keys: identity.NewKeys(d.settings.Seed), Certificate: m.Certificate, Authority: m.Network.Authority},
-		Friends: d.friends.forCore(),
-		Damaged: d.store.Damage() != "",
+		Self:     identity.Self{Keys: identity.NewKeys(d.settings.Seed), Certificate: m.Certificate, Authority: m.Network.Authority},
+		Friends:  d.friends.forCore(),
+		Damaged:  d.store.Damage() != "",
+		Troubled: func(friend identity.Name, trouble string) { d.log.Printf("the link to %s: %s", friend, trouble) },
 	}
 	rand.Read(config.Random[:])
 	now := d.clock.now()

@@ -51,7 +51,7 @@ func (l *Link) newNoise(initiator bool, entropy io.Reader) (*noise.HandshakeStat
 		Random:        entropy,
 		Pattern:       noise.HandshakeKK,
 		Initiator:     initiator,
-		Prologue:      append([]byte("voltmesh link 1"), self.Authority[:]...),
+		Prologue:      append([]byte("voltmesh link 2"), self.Authority[:]...),
 		StaticKeypair: noise.DHKey{Private: self.Keys.ExchangeSecret(), Public: self.Certificate.Keys.Exchange[:]},
 		PeerStatic:    l.Friend.Keys.Exchange[:],
 	})

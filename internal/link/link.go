@@ -49,6 +49,7 @@ type Link struct {
 	meter      meter
 	reception  reception
 	pacer      pacer
+	mismatch   mismatch
 	delay      time.Duration // the expected delay as last reported
 
 	flaps     float64 // deaths, fading
@@ -109,8 +110,11 @@ func (l *Link) advance(now time.Duration) time.Duration {
 	if s := l.session; s != nil && (l.abandoned(now) || s.sent >= lastPacketNumber) {
 		l.close(now)
 	}
+	if l.session != nil || l.mismatch.until <= now {
+		l.mismatch = mismatch{}
+	}
 	if l.session == nil {
-		return l.dial(now)
+		return min(l.dial(now), cmp.Or(l.mismatch.until, wire.Never))
 	}
 	l.expire(now)
 	l.judge(now)

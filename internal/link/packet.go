@@ -9,10 +9,14 @@ import (
 
 // A packet's first byte is in the clear: the wire version, a bit for traffic that a message caused, and the kind.
 const (
-	version     = 1 << 4
-	versionMask = 0xf0
-	mailBit     = 0x08
-	kindMask    = 0x07
+	// Version is that of all that crosses a link. Nodes of different versions do not link.
+	Version = 2
+
+	versionShift = 4
+	version      = Version << versionShift
+	versionMask  = 0xf0
+	mailBit      = 0x08
+	kindMask     = 0x07
 
 	kindDial      = 1 // sender's ID, then the first Noise message
 	kindAnswer    = 2 // dialler's session index, then the second Noise message

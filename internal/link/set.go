@@ -51,6 +51,8 @@ type Set struct {
 	hushedUntil time.Duration
 	nonce       [12]byte
 
+	// Troubled, if set, hears that a link has a new Trouble.
+	Troubled func(*Link)
 	// BadPackets counts packets that were malformed, forged, replayed or from strangers.
 	BadPackets uint64
 }
@@ -141,6 +143,9 @@ func (s *Set) receive(now time.Duration, from netip.AddrPort, packet []byte) boo
 	r := wire.NewReader(packet)
 	first := r.Byte()
 	if first&versionMask != version {
+		if sender := r.ID(); r.Err() == nil {
+			s.hearOtherVersion(now, from, first, sender)
+		}
 		return false
 	}
 	if kind := first & kindMask; kind == kindDial || kind == kindInquiry {

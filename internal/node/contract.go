@@ -39,6 +39,8 @@ type Config struct {
 	Random  identity.Seed // must be new at every boot
 	Damaged bool          // the store lost records since the last boot
 	Tap     func(Hop)     // optional: sees each piece of a message that arrives from a friend
+	// Troubled is optional too. It hears of each new FriendStatus.Trouble.
+	Troubled func(friend identity.Name, trouble string)
 }
 
 // A Hop is one step of one piece of a message.
@@ -109,4 +111,5 @@ type FriendStatus struct {
 	Length  float64       // in nepers
 	Queued  int
 	Deaths  uint64
+	Trouble string // what is known to be wrong with the link, or empty
 }

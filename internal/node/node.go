@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/voltmesh/internal/directory"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/link"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/post"
 	"harborline.example/voltmesh/internal/relay"
@@ -38,6 +39,9 @@ func New(now time.Duration, config Config, host Host) (*Node, error) {
 		return nil, err
 	}
 	n.relay = relay.New(n.self, config.Random.Derive("links"), (*junction)(n))
+	if config.Troubled != nil {
+		n.relay.Links.Troubled = func(l *link.Link) { config.Troubled(l.Friend.Name, l.Trouble()) }
+	}
 	n.post = post.NewService(n.self, config.Random.Derive("post"), n.relay)
 	box, err := mail.New(now, mail.Config{
 		Self: n.self, Friends: names(config.Friends), Random: config.Random.Derive("mail"), Damaged: config.Damaged,

@@ -33,7 +33,7 @@ func (n *Node) Status() Status {
 		cable := r.Cable(l)
 		s.Friends = append(s.Friends, FriendStatus{
 			Name: l.Friend.Name, Address: l.Address(), Up: l.State().InCircuit(), Delay: l.Delay(), Loss: l.Loss(),
-			Length: cable.Length + cable.Price, Queued: r.Queued(l.Slot), Deaths: l.Deaths,
+			Length: cable.Length + cable.Price, Queued: r.Queued(l.Slot), Deaths: l.Deaths, Trouble: l.Trouble(),
 		})
 	}
 	s.Settled = s.Mail.CaughtUp && n.directory.Settled()

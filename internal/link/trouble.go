@@ -1,0 +1,51 @@
+package link
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// versionMemory is how long another version is believed after its last packet. It outlasts the gap between idle dials.
+const versionMemory = 4 * idleRedial
+
+// A mismatch is another wire version that the friend seems to speak. Nothing proves who sent such a packet, so it
+// only explains a link that is down anyway, and is never answered.
+type mismatch struct {
+	version byte
+	until   time.Duration // 0 if there is none
+}
+
+// hearOtherVersion takes a packet that this version cannot read. In every version a dial starts with its sender's ID.
+func (s *Set) hearOtherVersion(now time.Duration, from netip.AddrPort, first byte, sender wire.ID) {
+	for l := range s.All() {
+		named := first&kindMask == kindDial && sender == l.ID
+		if l.session != nil || !named && from != l.address && from != l.configured && !slices.Contains(l.spares, from) {
+			continue
+		}
+		if l.mismatch.until == 0 { // one report, however many versions a forger tries
+			l.mismatch = mismatch{first >> versionShift, now + versionMemory}
+			s.Wake(l.Slot)
+			s.troubled(l)
+		} else if first>>versionShift == l.mismatch.version {
+			l.mismatch.until = now + versionMemory
+		}
+	}
+}
+
+func (s *Set) troubled(l *Link) {
+	if s.Troubled != nil {
+		s.Troubled(l)
+	}
+}
+
+// Trouble says what the link knows to be wrong with it, or is empty.
+func (l *Link) Trouble() string {
+	if l.mismatch.until != 0 {
+		return fmt.Sprintf("it speaks protocol version %d, and this node version %d", l.mismatch.version, Version)
+	}
+	return ""
+}
