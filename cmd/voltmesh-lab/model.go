@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"regexp"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/internal/lab/mailmodel"
+)
+
+func modelCommand() *cobra.Command {
+	var o mailmodel.Options
+	var pattern string
+	cmd := &cobra.Command{
+		Use:   "model",
+		Short: "Check the rules of mail by visiting every state of small systems",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var err error
+			o.Match, err = regexp.Compile(pattern)
+			if err != nil {
+				return fmt.Errorf("--run: %w", err)
+			}
+			if o.Bits < 12 || o.Bits > 34 {
+				return fmt.Errorf("--bits must be from 12 to 34")
+			}
+			switch checked, surprises := mailmodel.Check(cmd.OutOrStdout(), o); {
+			case checked == 0:
+				return fmt.Errorf("no run's name matches %q", pattern)
+			case surprises > 0:
+				return errFailed
+			}
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&pattern, "run", "^(ok|without|limit)/", "only the runs whose names match")
+	flags.IntVar(&o.Bits, "bits", 28, "room for 2^bits states, at 8 bytes each")
+	flags.IntVar(&o.Limit, "limit", 30e6, "the most states to search for a shortest counterexample")
+	flags.IntVar(&o.Walks, "walks", 0, "so many random runs, in place of the number that a run names")
+	flags.BoolVar(&o.Restore, "restore", false, "put the rule back in the runs that are without one")
+	return cmd
+}

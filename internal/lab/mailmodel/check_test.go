@@ -1,0 +1,41 @@
+package mailmodel
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// The whole model takes minutes and gigabytes. These runs take seconds, and reach every file of rules.
+func TestAQuickSlice(t *testing.T) {
+	const small = `own-disk-first|read-when-safe|receipt-when-safe|name-previous|remember-ids|ask-every-friend|new-era-in-doubt|friend-admits-loss|` +
+		`refusal-everywhere|cursor-is-sign|list-twin-once|keep-last|keep-ack|move-only-late|ignore-own-era|token-for-mark`
+	for _, c := range []struct {
+		name, pattern string
+		restore       bool
+		runs          int
+	}{
+		{"systems hold", `ok/(dst-and-friend-acks|fork-both-ends|fork-dst-src-restarts|move|move-twice|marks|doubt|doubt-fork)`, false, 8},
+		{"random runs hold", `random/built-.*`, false, 5},
+		{"each rule is needed", `without/(` + small + `|no-holes-in-fork|hole-from-floor)`, false, 18},
+		{"the rule alone was the cause", `without/(` + small + `)`, true, 16},
+		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand)`, false, 4},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			var out strings.Builder
+			checked, surprises := Check(&out, Options{Match: regexp.MustCompile("^" + c.pattern + "$"), Bits: 22, Limit: 1e5, Walks: 1000, Restore: c.restore})
+			if checked != c.runs || surprises > 0 {
+				t.Errorf("%d of %d runs, %d surprises:\n%s", checked, c.runs, surprises, &out)
+			}
+		})
+	}
+}
+
+func TestABrokenPromiseIsASurprise(t *testing.T) {
+	r := system("", sound, side{3, 0, 1, 0}, 1, 1, without(askEveryFriend), only(twice))
+	r.fails = false
+	result, trace, expected := r.check(Options{Bits: 16, Limit: 1e5})
+	if expected || !strings.HasPrefix(result, twice) || len(trace) == 0 {
+		t.Fatal(result, trace, expected)
+	}
+}

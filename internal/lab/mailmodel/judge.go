@@ -1,0 +1,230 @@
+package mailmodel
+
+// The promises. Clients are taken to look at every moment.
+const (
+	twice          = "a message has two places in the inbox"
+	outOfOrder     = "a letter can be read after a later one"
+	falseExpired   = "a message is both expired and readable"
+	falseDelivered = "a message is delivered, and was never readable"
+	deliveredGone  = "a delivered letter is neither in the inbox nor acknowledged"
+	readerTwice    = "a reader with a cursor is shown a message twice"
+	readerOrder    = "a reader with a cursor is shown a letter after a later one"
+	readerSkips    = "a reader with a cursor is never shown a delivered letter"
+	lostData       = "a confirmed batch is dropped although a copy survives"
+	silentLoss     = "a confirmed batch is gone, and the era is unchanged"
+	ackUndone      = "acknowledged mail is shown again"
+	resultUndone   = "a settled result goes back"
+	needlessDoubt  = "unknown, although no friend's disk was lost or given up, and no rollback went unnoticed"
+	lateUnknown    = "unknown, although the letter first left after the destination's latest boot"
+	falseClone     = "a friend that this boot has asked has a mark that the log lacks, although there is no clone"
+	stuckWithOne   = "no disk was lost, one friend is up at each end, and a letter is stuck"
+	stuckWithAll   = "every friend is up, and a letter or a node is stuck"
+)
+
+func (m *model) breaks(promise string) {
+	if m.wrong == "" && m.checks(promise) {
+		m.wrong = promise
+	}
+}
+
+func (m *model) judge(s *state) {
+	for i := range s.ends {
+		if e := &s.ends[i]; e.phase == open {
+			e.confirmed |= m.safe(i, e)
+			for f := range m.friendsOf(i, e) {
+				if fr := &e.friends[f]; m.unnoticed && !fr.removed && !fr.unasked && e.ahead(fr) {
+					m.breaks(falseClone)
+				}
+			}
+		}
+	}
+	from, to := &s.ends[src], &s.ends[dst]
+	if to.phase == open {
+		m.judgeInbox(s)
+	}
+	if from.phase == open {
+		safe := m.safe(src, from)
+		if m.without(resultWhenSafe) {
+			safe = from.log
+		}
+		for l := range s.nLetters {
+			if !from.log.has(s.letters[l].batch) {
+				continue
+			}
+			id := m.id(s, l)
+			v := m.result(s, safe, id)
+			if old := s.reported[id]; old != 0 && old != v && !from.forgot && !m.excused(from) && !(from.fooled && old == unknown) {
+				m.breaks(resultUndone)
+			}
+			// An outcome must stay true even if the sender forgets it.
+			if old := s.reported[id]; v != 0 && (old == 0 || old == unknown || old == taken && (v == refused || from.forgot)) {
+				s.reported[id] = v
+			}
+			if v == unknown && m.moves && !s.letters[l].early && !from.restarted && !to.fooled {
+				m.breaks(lateUnknown)
+			}
+			if v == unknown && to.friendLosses == 0 && !to.doubted && !to.fooled && !((from.fooled || from.forgot) && m.trims > 0) {
+				m.breaks(needlessDoubt)
+			}
+			if v == taken && s.shownAt[id] == 0 {
+				m.breaks(falseDelivered)
+			}
+		}
+	}
+	for id := range s.shownAt {
+		if s.reported[id] == refused && s.shownAt[id] != 0 && !m.bothForgot(s, uint8(id)) {
+			m.breaks(falseExpired)
+		}
+	}
+	if to.phase == open && !to.secret && !to.forgot {
+		var there uint8
+		for listed, b := m.listed(s), uint8(0); b < to.nBatches; b++ {
+			if x := &to.batches[b]; listed.has(b) || x.op == opAck {
+				there |= 1 << m.id(s, x.letter)
+			}
+		}
+		for id, v := range s.reported {
+			if v == taken && there&(1<<id) == 0 {
+				m.breaks(deliveredGone)
+			}
+		}
+	}
+	for id, v := range s.reported {
+		if v == taken && s.reader.skipped&(1<<id) != 0 && !m.keyed && !to.forgot {
+			m.breaks(readerSkips)
+		}
+	}
+}
+
+// excused reports whether a client with no cursor may now be answered from an old disk.
+func (m *model) excused(e *end) bool { return e.secret && !m.noExcuse }
+
+// result is the outcome that the sender shows for an id. After a fork it may have two, and a sure one wins.
+func (m *model) result(s *state, in set, id uint8) (v verdict) {
+	e := &s.ends[src]
+	for b := range e.nBatches {
+		if x := &e.batches[b]; in.has(b) && x.op == opResult && e.log.has(s.letters[x.letter].batch) && m.id(s, x.letter) == id && (v == 0 || v == unknown) {
+			v = x.arg
+		}
+	}
+	return v
+}
+
+// bothForgot reports whether a key was offered again after the sender lost its first try, and the destination has
+// lost every copy of something confirmed. No protocol can recognise such a repeat.
+func (m *model) bothForgot(s *state, id uint8) bool {
+	tries := 0
+	for l := range s.nLetters {
+		if m.id(s, l) == id {
+			tries++
+		}
+	}
+	return tries > 1 && s.ends[dst].forgot
+}
+
+const anywhere = 255 // in shownAt
+
+func (m *model) judgeInbox(s *state) {
+	e := &s.ends[dst]
+	readable, safe := m.listed(s), e.records(m.safe(dst, e))
+	if e.fooled && !m.noExcuse {
+		// The inbox as a whole is still right at each moment. What a reader sees over time is judged in read.
+		s.passed = 0
+		for id := range s.shownAt {
+			s.shownAt[id] = min(s.shownAt[id], 1) * anywhere
+		}
+	}
+	var present uint8
+	for rest := readable; rest != 0; {
+		b := e.first(rest)
+		rest &^= 1 << b
+		x := &e.batches[b]
+		id := m.id(s, x.letter)
+		if at := s.shownAt[id]; at != 0 && at != b+1 && at != anywhere && !m.bothForgot(s, id) {
+			m.breaks(twice)
+		}
+		s.shownAt[id] = b + 1
+		if s.passed&(1<<x.letter) != 0 {
+			m.breaks(outOfOrder)
+		}
+		present |= 1 << x.letter
+		for l := range x.letter {
+			if present&(1<<l) == 0 && (e.trims == 0 || !m.acknowledged(s, 1<<e.nBatches-1, l)) {
+				s.passed |= 1 << l
+			}
+		}
+		if !m.acks {
+			continue
+		}
+		if m.acknowledged(s, safe, x.letter) {
+			s.acked |= 1 << id
+		} else if s.acked&(1<<id) != 0 && !e.forgot && !m.excused(e) {
+			m.breaks(ackUndone)
+		}
+	}
+}
+
+// judgeRecovery is called as a node opens in a new term.
+func (m *model) judgeRecovery(e *end, t term) {
+	owed := e.owed
+	e.owed = 0
+	for f := range e.friends {
+		owed |= e.friends[f].owed
+		e.friends[f].owed = 0
+	}
+	if !t.kept.covers(owed &^ e.replaced(e.confirmed)) {
+		m.breaks(lostData)
+	}
+	if gone := e.confirmed&^t.kept | e.orphans(t.kept)&e.confirmed; gone != 0 {
+		if e.eras&(1<<t.era) != 0 {
+			m.breaks(silentLoss)
+		}
+		e.forgot = true
+		e.confirmed &^= gone
+	}
+}
+
+// judgeProgress is given the due steps of a state: whether one needs no friend, and which friends have one.
+// Every step uses something up, so no run is endless. A run that takes due steps therefore ends in a state that has
+// none, and it is enough to ask that every such state is finished.
+func (m *model) judgeProgress(s *state, free bool, friends [2]uint8) string {
+	secret := s.ends[src].secret || s.ends[dst].secret
+	if free || secret && !m.unnoticed {
+		return ""
+	}
+	finished := s.ends[src].phase == open && s.ends[dst].phase == open
+	flowing := finished // a stopped letter may wait for every friend, but no other
+	for l := range s.nLetters {
+		if e := &s.ends[src]; e.log.has(s.letters[l].batch) {
+			_, settled := e.find(m.safe(src, e), opResult, l)
+			finished = finished && settled
+			flowing = flowing && (settled || m.answer(s, l, s.letters[l].cancels).verdict == stopped)
+		}
+	}
+	if finished {
+		return ""
+	}
+	if friends == [2]uint8{} && m.checks(stuckWithAll) {
+		return stuckWithAll
+	}
+	if flowing || secret {
+		return ""
+	}
+	// An end that has lost no disk, or has caught up since, must manage with any one friend.
+	for i := range s.ends {
+		e := &s.ends[i]
+		idle := friends[i] == 0
+		if e.losses == 0 || e.phase == open {
+			for f := range m.friendsOf(i, e) {
+				idle = idle || !e.friends[f].removed && friends[i]&(1<<f) == 0
+			}
+		}
+		if !idle {
+			return ""
+		}
+	}
+	if m.checks(stuckWithOne) {
+		return stuckWithOne
+	}
+	return ""
+}

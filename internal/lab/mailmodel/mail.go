@@ -1,0 +1,413 @@
+package mailmodel
+
+import "slices"
+
+// number orders a sender's letters: by term, by place in the log, and then by boot, of which the later loses.
+func (m *model) number(s *state, l uint8) int {
+	e, b := &s.ends[src], s.letters[l].batch
+	if m.without(termInNumber) {
+		return e.index(b)
+	}
+	return (e.rank(e.batches[b].term)*maxBatches+e.index(b))*maxLetters + maxLetters - 1 - int(l)
+}
+
+func (m *model) atMost(s *state, a, b uint8) bool { return m.number(s, a) <= m.number(s, b) }
+
+// higher returns the letter with the higher number. Either may be none.
+func (m *model) higher(s *state, a, b uint8) uint8 {
+	if a == none || b != none && m.atMost(s, a, b) {
+		return b
+	}
+	return a
+}
+
+func (m *model) id(s *state, l uint8) uint8 {
+	if m.keyed {
+		return s.letters[l].key
+	}
+	return l
+}
+
+// find returns the argument of the first such batch.
+func (e *end) find(in set, o op, l uint8) (uint8, bool) {
+	for b := range e.nBatches {
+		if x := &e.batches[b]; x.op == o && x.letter == l && in.has(b) {
+			return x.arg, true
+		}
+	}
+	return 0, false
+}
+
+func (s *state) unsettled(l uint8) bool {
+	e := &s.ends[src]
+	if !e.log.has(s.letters[l].batch) {
+		return false
+	}
+	_, settled := e.find(e.log, opResult, l)
+	return !settled
+}
+
+// eraOf returns the era that was last written for a letter. One from an earlier term that has none may have left, and so has the first.
+func (m *model) eraOf(s *state, l uint8) (uint8, bool) {
+	e := &s.ends[src]
+	for b := e.nBatches; b > 0; b-- {
+		if x := &e.batches[b-1]; x.op == opBind && x.letter == l && e.log.has(b-1) {
+			return x.arg, true
+		}
+	}
+	made := e.batches[s.letters[l].batch]
+	if made.arg != 0 {
+		return made.arg - 1, true
+	}
+	return 0, made.term != e.term && !m.without(recoveredIsFirstEra)
+}
+
+// sending returns the era that the sender's requests for a letter now name, and the request with its body, if one goes.
+func (m *model) sending(s *state, l uint8) (era uint8, body uint32, ok bool) {
+	e := &s.ends[src]
+	if e.phase != open || !s.unsettled(l) {
+		return 0, 0, false
+	}
+	era, ok = m.eraOf(s, l)
+	if !ok {
+		return 0, 0, false
+	}
+	if m.without(eraNeverChanges) {
+		era = s.ends[dst].terms[s.ends[dst].term].era
+	}
+	if s.stopped(l) || m.cancelled(s, l) {
+		return era, 0, true
+	}
+	return era, request(m.previous(s, l, era), era), true
+}
+
+func (s *state) stopped(l uint8) bool {
+	_, is := s.ends[src].find(s.ends[src].log, opStop, l)
+	return is
+}
+
+// previous is the higher of the last that the sender has heard in that era, and the nearest earlier letter that has no answer.
+func (m *model) previous(s *state, l, era uint8) uint8 {
+	e, prev := &s.ends[src], uint8(none)
+	if s.heard[era] != 0 {
+		prev = s.heard[era] - 1
+	}
+	for b := range e.nBatches {
+		if x := &e.batches[b]; e.log.has(b) && x.last != 0 && !m.without(rememberLast) {
+			if its, _ := m.eraOf(s, x.letter); its == era {
+				prev = m.higher(s, prev, x.last-1)
+			}
+		}
+	}
+	for p := range s.nLetters {
+		if s.unsettled(p) && !m.atMost(s, l, p) && (!s.stopped(p) || m.without(stopFreesLater)) && !m.without(namePrevious) {
+			prev = m.higher(s, prev, p)
+		}
+	}
+	return prev
+}
+
+// last returns the highest letter that those records of the destination have taken, or none.
+func (m *model) last(s *state, in set) uint8 {
+	e, last := &s.ends[dst], uint8(none)
+	for b := range e.nBatches {
+		if x := &e.batches[b]; in.has(b) && x.op == opTake {
+			last = m.higher(s, last, x.letter)
+		} else if in.has(b) && x.last != 0 {
+			last = m.higher(s, last, x.last-1)
+		}
+	}
+	return last
+}
+
+// acknowledged reports whether those records have an acknowledgement that reaches a letter.
+func (m *model) acknowledged(s *state, in set, l uint8) bool {
+	e := &s.ends[dst]
+	for b := range e.nBatches {
+		if x := &e.batches[b]; in.has(b) && x.op == opAck && m.atMost(s, l, x.letter) {
+			return true
+		}
+	}
+	return false
+}
+
+// recorded returns the verdict that those records of the destination hold on a letter, if any.
+func (m *model) recorded(s *state, in set, l uint8) (r reply) {
+	e := &s.ends[dst]
+	for b := range e.nBatches {
+		x := &e.batches[b]
+		if !in.has(b) || x.op != opTake && x.op != opRefuse {
+			continue
+		}
+		if m.number(s, x.letter) != m.number(s, l) && (m.id(s, x.letter) != m.id(s, l) || m.without(rememberIds)) {
+			continue
+		}
+		this := reply{taken, x.letter}
+		if x.op == opRefuse {
+			this = reply{stopped, 0}
+			if e.terms[x.term].era != e.terms[e.term].era && !m.without(refusalInItsEra) {
+				this.verdict = unknown
+			} else if m.everywhere(dst, e, b) || m.without(refusalEverywhere) {
+				this.verdict = refused
+			}
+		}
+		if r.verdict != 0 && (r.verdict == taken) != (this.verdict == taken) && !m.without(twoVerdictsAtDestination) {
+			return reply{unknown, 0}
+		}
+		r = this
+	}
+	return r
+}
+
+// deleted reports whether the destination may have deleted its verdict on a letter.
+func (m *model) deleted(s *state, in set, l uint8) bool {
+	through := m.settledThrough(s, in)
+	return through != none && m.atMost(s, l, through)
+}
+
+// answer returns what the destination now says to any request that names one of those eras.
+func (m *model) answer(s *state, l, eras uint8) reply {
+	e := &s.ends[dst]
+	if e.phase != open || eras == 0 {
+		return reply{}
+	}
+	all := e.records(e.log)
+	if r := m.recorded(s, all, l); r.verdict != 0 {
+		if r.verdict == taken && m.without(receiptWhenSafe) {
+			return r
+		}
+		if r.verdict == stopped && m.without(refusalWhenSafe) {
+			return reply{refused, 0}
+		}
+		return m.recorded(s, e.records(m.safe(dst, e)), l)
+	}
+	other := eras&^(1<<e.terms[e.term].era) != 0
+	if m.deleted(s, all, l) || other && !m.moves {
+		return reply{unknown, 0}
+	}
+	if other {
+		return reply{elsewhere, 0}
+	}
+	return reply{}
+}
+
+// transmit sends all that may be sent. Nothing has to arrive, so that loses no behaviour.
+func (m *model) transmit(s *state) {
+	for i := range s.ends {
+		m.post(i, &s.ends[i])
+	}
+	m.reportSettled(s)
+	done := s.ends[src].retired || m.ends[src].losses == 0 // the sender's log only grows, so old answers can be forgotten
+	for l := range s.nLetters {
+		x := &s.letters[l]
+		if era, body, ok := m.sending(s, l); ok {
+			x.sent |= body
+			x.cancels |= 1 << era
+		}
+		if done && !s.unsettled(l) {
+			x.replies, x.late, x.tooLate = 0, 0, 0
+		} else if r := m.answer(s, l, x.cancels); r.verdict == elsewhere {
+			m.sayElsewhere(s, x)
+		} else if r.verdict != 0 {
+			x.replies |= r.bit()
+			if r.verdict == refused && (m.stops || m.ends[dst].friends > 1) { // it was first at one friend only
+				x.replies |= reply{stopped, 0}.bit()
+			}
+		}
+	}
+	if e := &s.ends[dst]; e.phase == open {
+		if last := m.last(s, e.records(m.safe(dst, e))); last != none {
+			s.lasts |= request(last, e.terms[e.term].era)
+		}
+	}
+	idle := done && (s.nLetters == maxLetters || !m.keyed && s.nLetters == m.messages)
+	for l := range s.nLetters {
+		idle = idle && (!s.unsettled(l) || s.stopped(l))
+	}
+	if idle {
+		s.lasts, s.heard = 0, [maxTerms]uint8{}
+	}
+}
+
+func (m *model) sender() {
+	s := m.from
+	e := &s.ends[src]
+	if e.phase != open {
+		return
+	}
+	var offered, known uint8
+	for l := range s.nLetters {
+		offered |= 1 << s.letters[l].key
+		if e.log.has(s.letters[l].batch) {
+			known |= 1 << s.letters[l].key
+		}
+	}
+	// A client offers its messages in order, and may repeat a keyed one at any time.
+	for key := range m.messages {
+		repeat := offered&(1<<key) != 0
+		if s.nLetters == maxLetters || known&(1<<key) != 0 || repeat && !m.keyed || !repeat && offered != 1<<key-1 {
+			continue
+		}
+		if m.lookUp {
+			m.accept(key, 0)
+		}
+		for era := range uint8(maxTerms) {
+			if s.ends[dst].eras&(1<<era) != 0 { // a cached record may be of any age
+				m.accept(key, era+1)
+			}
+		}
+	}
+	for l := range s.nLetters {
+		if !s.unsettled(l) {
+			continue
+		}
+		if _, bound := m.eraOf(s, l); !bound {
+			for era := range uint8(maxTerms) {
+				if s.ends[dst].eras&(1<<era) != 0 {
+					m.begin().ends[src].write(opBind, l, era)
+					m.finish("writes an era for letter", src, -1, l, true)
+				}
+			}
+			if m.without(onlyDestinationExpires) {
+				m.begin().ends[src].write(opResult, l, refused)
+				m.finish("expires, as it never left, letter", src, -1, l, false)
+			}
+		}
+		m.hearAnswers(l)
+	}
+	m.hearLast()
+}
+
+func (m *model) hearAnswers(l uint8) {
+	s := m.from
+	var now reply
+	if era, _, ok := m.sending(s, l); ok {
+		now = m.answer(s, l, 1<<era)
+	}
+	m.hearElsewhere(l, now.verdict == elsewhere)
+	for _, r := range [...]reply{{taken, 0}, {taken, 1}, {taken, 2}, {refused, 0}, {unknown, 0}, {stopped, 0}} {
+		if s.letters[l].replies&r.bit() == 0 {
+			continue
+		}
+		if r.verdict == stopped {
+			// To save states, it is left out where it can free no later letter and can meet no second verdict.
+			if final := l == maxLetters-1 || (!m.keyed || m.ends[src].losses == 0) && l == m.messages-1; !s.stopped(l) && (m.unnoticed || !final) {
+				m.begin().ends[src].write(opStop, l, 0)
+				m.finish("hears 'stopped' of letter", src, -1, l, now == r)
+			}
+			continue
+		}
+		v := r.verdict
+		if v == taken && s.stopped(l) && !m.without(twoVerdictsAtSender) {
+			v = unknown
+		}
+		x := m.begin().ends[src].write(opResult, l, v)
+		if v == taken {
+			x.last = r.as + 1
+		}
+		what := [...]string{taken: "hears 'taken' of letter", refused: "hears 'refused' of letter", unknown: "hears 'unknown' of letter"}
+		m.finish(what[r.verdict], src, -1, l, now == r)
+	}
+}
+
+// hearLast lets the sender hear any last that the destination has ever told. To save states, it does so only when
+// that is a sign or changes a request. To hear it later only sends more old requests.
+func (m *model) hearLast() {
+	s := m.from
+	e, to := &s.ends[src], &s.ends[dst]
+	for l := range s.nLetters {
+		era, body, _ := m.sending(s, l)
+		if body == 0 {
+			continue
+		}
+		for last := range s.nLetters {
+			if s.lasts&request(last, era) == 0 {
+				continue
+			}
+			due := to.phase == open && to.terms[to.term].era == era && m.last(s, to.records(m.safe(dst, to))) == last
+			if b := s.letters[last].batch; !e.log.has(b) && e.rank(e.batches[b].term) >= e.rank(e.term) {
+				m.begin()
+				m.boot(src, true)
+				m.finish("hears of a last that it lacks, letter", src, -1, last, due)
+			} else if prev := m.previous(s, l, era); last != l && last != prev && m.higher(s, prev, last) == last {
+				m.begin().heard[era] = last + 1
+				m.finish("hears that last is letter", src, -1, last, due)
+			}
+		}
+	}
+}
+
+func (m *model) accept(key, era uint8) {
+	n := m.begin()
+	l := n.nLetters
+	n.nLetters++
+	n.letters[l] = letter{key: key, batch: n.ends[src].nBatches}
+	n.ends[src].write(opAccept, l, era)
+	what := "writes and sends letter"
+	if era == 0 {
+		what = "writes letter"
+	}
+	for p := range l {
+		if n.letters[p].key == key {
+			what = "writes a repeat of an offer as letter"
+		}
+	}
+	m.finish(what, src, -1, l, false)
+}
+
+func (e *end) hasRefused() bool {
+	return slices.ContainsFunc(e.batches[:], func(b batch) bool { return b.op == opRefuse })
+}
+
+func (m *model) destination() {
+	s := m.from
+	e := &s.ends[dst]
+	if e.phase != open {
+		return
+	}
+	all, era := e.records(e.log), e.terms[e.term].era
+	asked := len(m.friendsOf(dst, e)) == 0 || m.without(askBeforeVerdict)
+	for _, fr := range m.friendsOf(dst, e) {
+		asked = asked || !fr.removed && !fr.unasked
+	}
+	last := m.last(s, all)
+	for l := range s.nLetters {
+		if !asked || m.recorded(s, all, l).verdict != 0 || m.deleted(s, all, l) {
+			continue
+		}
+		inTurn := request(last, era)
+		for prev := range uint8(none + 1) {
+			if m.without(previousIsLast) && m.higher(s, prev, last) == last ||
+				m.without(previousIsTaken) && prev != none && m.recorded(s, all, prev).verdict != 0 {
+				inTurn |= request(prev, era)
+			}
+		}
+		named, body, sending := m.sending(s, l)
+		above := last == none || !m.atMost(s, l, last)
+		if s.letters[l].sent&inTurn != 0 && (above || m.without(risingNumbers)) {
+			m.begin().ends[dst].write(opTake, l, 0)
+			m.finish("takes letter", dst, -1, l, inTurn&body != 0)
+		}
+		if s.letters[l].cancels&(1<<era) != 0 {
+			// Only a rollback that went unnoticed, or lost history, excuses a letter that can do nothing but fail.
+			excused := s.ends[src].fooled || s.ends[src].forgot || e.fooled || e.forgot
+			// So does a sender that gave a letter up, lost that record before it was safe, and then moved the letter.
+			excused = excused || m.moves && s.ends[src].losses > 0 && era != 0
+			if due := excused && sending && named == era && (body == 0 || !above); due || !m.patient || m.oneCancel && !e.hasRefused() {
+				m.begin().ends[dst].write(opRefuse, l, 0)
+				m.finish("gets a cancel, and refuses letter", dst, -1, l, due)
+			}
+		}
+	}
+	if m.acks {
+		for rest := m.listed(s); rest != 0; {
+			b := e.first(rest)
+			rest &^= 1 << b
+			if l := e.batches[b].letter; !m.acknowledged(s, all, l) {
+				m.begin().ends[dst].write(opAck, l, 0)
+				m.finish("writes the acknowledgement of letter", dst, -1, l, false)
+				break
+			}
+		}
+	}
+}

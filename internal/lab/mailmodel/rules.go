@@ -1,0 +1,140 @@
+package mailmodel
+
+import "slices"
+
+// A rule of docs/mail.md that a run can do without.
+type rule uint8
+
+const (
+	ownDiskFirst rule = iota + 1
+	safeInOrder
+	readWhenSafe
+	receiptWhenSafe
+	refusalWhenSafe
+	resultWhenSafe
+	namePrevious
+	previousIsTaken
+	risingNumbers
+	termInNumber
+	rememberIds
+	onlyDestinationExpires
+	eraNeverChanges
+	recoveredIsFirstEra
+	closedWhenBehind
+	askEveryFriend
+	freshAnswers
+	useOldDisk
+	voidTheRest
+	stopAtHole
+	keepPastHolesInDoubt
+	newEraInDoubt
+	copyBeforeTerm
+	termAtEveryFriend
+	tokenForTerm
+	friendAdmitsLoss
+	refillFirst
+	tokenForRefill
+	removeLast
+	askFirst
+	askBeforeVerdict
+	tokenForBatch
+	refusalEverywhere
+	refusalInItsEra
+	stopFreesLater
+	twoVerdictsAtSender
+	twoVerdictsAtDestination
+	previousIsLast
+	rememberLast
+	cursorIsSign
+	listTwinOnce
+	dropPassed
+	cursorKeepsBranch
+	cancelLostBranch
+	rewriteLive
+	oneTrimAtATime
+	deadWhenSafe
+	dropWhenSafe
+	tokenForDrop
+	friendKeepsMark
+	holeFromFloor
+	keepLast
+	keepSettled
+	keepAck
+	settledWhenSafe
+	moveOnlyLate
+	restartKeepsEarly
+	ignoreOwnEra
+	noHolesInFork
+)
+
+// A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
+type side struct{ friends, crashes, losses, friendLosses uint8 }
+
+type run struct {
+	name      string
+	ends      [2]side
+	disks     uint8 // the most that are lost in all
+	messages  uint8
+	keyed     bool  // offers have keys, and may be repeated
+	lookUp    bool  // a letter may be written before its era is known
+	acks      bool  // a client acknowledges what it reads
+	secret    bool  // a rollback may leave no sign on the node; it still waits for one, unless unnoticed is set
+	crowded   bool  // other disks may be lost while a rollback is unnoticed
+	stops     bool  // even a destination with one friend or none may answer `stopped`
+	patient   bool  // no deadline passes unless the letter can do nothing else, which saves states
+	oneCancel bool  // patient, but for one refusal
+	cursor    bool  // a reader keeps a cursor
+	trims     uint8 // the most times that the destination trims its log
+	noExcuse  bool  // a client with no cursor may not be answered from an old disk either
+	strict    bool  // the node catches up at every start
+	moves     bool  // a letter that first left after the destination's boot or closing is moved to the destination's era
+	marksOnly bool  // for a refusal, a friend may sync the mark without the batch
+	anyDoubt  bool  // a node that catches up may be in doubt for no reason
+
+	unnoticed  bool // a node may open on an old disk that nobody in reach exposed
+	amnesia    bool // a node and all its friends may lose its last term
+	bindToBoot bool // a design that lost: each boot has its own era
+	removed    rule
+	walks      int      // if not 0, so many random runs stand in for the search
+	only       []string // the promises to check, if not all
+	fails      bool     // a counterexample is expected
+}
+
+func (r *run) without(x rule) bool        { return r.removed == x }
+func (r *run) checks(promise string) bool { return r.only == nil || slices.Contains(r.only, promise) }
+
+func system(name string, sender, destination side, disks, messages uint8, options ...func(*run)) run {
+	r := run{name: name, ends: [2]side{sender, destination}, disks: disks, messages: messages}
+	for _, o := range options {
+		o(&r)
+	}
+	return r
+}
+
+func keyed(r *run)      { r.keyed = true }
+func lookUp(r *run)     { r.lookUp = true }
+func acks(r *run)       { r.acks = true }
+func secret(r *run)     { r.secret = true }
+func strict(r *run)     { r.strict = true }
+func unnoticed(r *run)  { r.secret, r.unnoticed = true, true }
+func bindToBoot(r *run) { r.bindToBoot = true }
+func amnesia(r *run)    { r.amnesia = true }
+func cursor(r *run)     { r.cursor = true }
+func noExcuse(r *run)   { r.noExcuse = true }
+func patient(r *run)    { r.patient = true }
+func crowded(r *run)    { r.crowded = true }
+func stops(r *run)      { r.stops = true }
+func oneCancel(r *run)  { r.patient, r.oneCancel = true, true }
+func moves(r *run)      { r.moves = true }
+func marksOnly(r *run)  { r.marksOnly = true }
+func anyDoubt(r *run)   { r.anyDoubt = true }
+func asBuilt(r *run)    { r.moves, r.marksOnly, r.anyDoubt = true, true, true }
+func fails(r *run)      { r.fails = true }
+
+func trims(n uint8) func(*run)           { return func(r *run) { r.trims = n } }
+func walks(n int) func(*run)             { return func(r *run) { r.walks = n } }
+func without(x rule) func(*run)          { return func(r *run) { r.removed, r.fails = x, true } }
+func only(promises ...string) func(*run) { return func(r *run) { r.only = promises } }
+
+// outward is the promises that a client could see broken.
+var outward = only(twice, outOfOrder, falseExpired, falseDelivered, deliveredGone, readerTwice, readerOrder, readerSkips, lostData, ackUndone, resultUndone, stuckWithOne, stuckWithAll)

@@ -1,0 +1,235 @@
+// Package mailmodel checks the design in docs/mail.md by visiting every state of a small system.
+//
+// state.go has the state, log.go the rules for logs, friends and catching up, mail.go those for letters,
+// era.go those for moving a letter to a new era, fork.go those for two branches and for cursors, trim.go those for trimming,
+// judge.go the promises, rules.go what a run can vary, runs.go the systems that are checked, and search.go the search.
+//
+// The network is not a queue. Whatever was ever sent may arrive at any later time, any number of times, or never.
+// That covers loss, repeats, late packets, pauses, cuts, and every choice and change of keepers.
+package mailmodel
+
+const (
+	maxBatches = 16
+	maxTerms   = 8
+	maxFriends = 3
+	maxLetters = 3
+	none       = maxLetters // no previous letter
+)
+
+// A set of one node's batches, which are numbered in the order in which they were made.
+type set uint16
+
+func (s set) has(i uint8) bool  { return s&(1<<i) != 0 }
+func (s set) covers(o set) bool { return o&^s == 0 }
+
+type op uint8
+
+const (
+	opAccept op = iota + 1 // at the sender
+	opBind
+	opStop
+	opResult
+	opTake // at the destination
+	opRefuse
+	opAck
+	opTrim
+)
+
+type verdict = uint8
+
+const (
+	taken verdict = iota + 1
+	refused
+	unknown
+	stopped   // refused, but not yet at every friend
+	elsewhere // the letter names another era; runs that move no letters say unknown
+)
+
+type batch struct {
+	op             op
+	letter         uint8
+	arg            uint8 // the era of opBind, the verdict of opResult, or the settled letter of opTrim
+	term           uint8
+	before         set   // the log that it was added to
+	last           uint8 // of opResult and opTrim: the highest letter that was taken, plus 1
+	_              uint8
+	floor, carries set // of opTrim: the batches that it replaces, and the records that it writes again
+}
+
+// A term is named by its index, which stands for its random bits. Term 0 is the first, and so is era 0.
+type term struct {
+	count uint8
+	era   uint8
+	kept  set // the earlier batches that it keeps; the others are void
+
+	// After a fork.
+	own, lost set // the branch that was on the node's disk, and the other one
+	hidden    set // entries that are not listed
+}
+
+type friend struct {
+	// On its disk.
+	held  set
+	marks set // all that it has held on this disk; it keeps the highest of their marks
+	term  uint8
+	lost  bool // it has lost a disk, and has not been refilled
+
+	// On the way to it or from it.
+	acked      set   // it has at some time said that it holds these
+	marked     set   // or that it has synced their marks
+	parcels    set   // batches that carry its latest token; only in runs with an unnoticed rollback
+	drop       set   // an order to drop these carries its latest token
+	unasked    bool  // this boot has not yet heard its highest mark
+	refill     set   // a refill ends once it holds these
+	refillTerm uint8 // and this term
+	refilling  bool  //
+	proposed   uint8 // one bit for each term that carries its latest token
+	token      bool  // its latest token is with the node
+
+	// In the memory of the node that is catching up.
+	heard, waived, agreed bool
+	seen                  uint8
+
+	removed bool // from the list of friends
+	witness bool // it has kept its disk since the node last caught up, or has been refilled
+	owed    set  // the judge's: confirmed batches that it held when the node lost its disk
+}
+
+type phase uint8
+
+const (
+	open      phase = iota
+	starting        // it has no sign yet that it is behind
+	behind          // it asks its friends
+	proposing       // it waits for them to store the new term
+)
+
+// An end is the sender or the destination, with its friends.
+type end struct {
+	batches [maxBatches]batch // all that were ever made
+	terms   [maxTerms]term
+	friends [maxFriends]friend
+
+	log  set // on its own disk
+	term uint8
+
+	phase    phase
+	found    set
+	doubt    bool
+	proposal uint8
+
+	retired bool // see retire
+
+	calm                          uint8 // an image with fewer batches is from before some loss; see spaced
+	exposed                       bool  // it was secretly rolled back, and has not caught up
+	trims                         uint8
+	nBatches, nTerms              uint8
+	crashes, losses, friendLosses uint8 // so far
+	eras                          uint8 // one bit for each era that it has published
+
+	// The judge's.
+	confirmed set
+	owed      set  // confirmed batches on the old disk that it came back with
+	recovered bool // it has caught up before
+	witness   bool // it has kept its own disk since
+	secret    bool // its disk is old, and it does not know
+	fooled    bool // it has at some time opened on such a disk
+	restarted bool // of the sender, in runs that move letters
+	doubted   bool // it has been in doubt for no reason
+	forgot    bool // every copy of something confirmed is gone
+}
+
+type letter struct {
+	key     uint8
+	batch   uint8
+	replies uint8  // one bit for each answer that was ever sent; see reply
+	cancels uint8  // one bit for each era that a cancel has named
+	sent    uint32 // one bit for each body that was ever sent; see request
+
+	// Only in runs that move letters.
+	early         bool  // a copy left before the destination's latest boot or closing
+	late, tooLate uint8 // one bit for each era that an elsewhere has named: while the letter was not early, and while it was
+}
+
+// A reply is an answer, and for a receipt the letter under whose number it was taken.
+type reply struct {
+	verdict verdict
+	as      uint8
+}
+
+func (r reply) bit() uint8 {
+	if r.verdict == taken {
+		return 1 << r.as
+	}
+	return 1 << (maxLetters + r.verdict)
+}
+
+// request is the bit of a request with that previous letter and era. A cancel goes out beside every body,
+// so a deadline can pass or a client can cancel at any moment, and a clock can go back.
+func request(prev, era uint8) uint32 { return 1 << (prev*maxTerms + era) }
+
+const (
+	src = 0
+	dst = 1
+)
+
+type state struct {
+	ends     [2]end
+	letters  [maxLetters]letter
+	lasts    uint32          // one bit for each era and last that the destination has told; see request
+	heard    [maxTerms]uint8 // in the sender's memory, by era: the highest of those, plus 1
+	nLetters uint8
+	settled  uint8 // one bit for each letter through which the sender has reported all as settled
+	reader   reader
+
+	// The judge's. An id is the key of a keyed letter, and otherwise the letter.
+	shownAt  [maxLetters]uint8 // by id: the batch, plus 1
+	reported [maxLetters]uint8 // by id: the verdict that a client was told
+	passed   uint8             // letters that were absent while a later one could be read
+	acked    uint8             // ids whose acknowledgement was confirmed
+}
+
+// A step is one transition.
+type step struct {
+	what   string
+	end    int8
+	friend int8 // -1 if it needs none
+	n      int8 // a batch, letter or term; -1 if none
+	due    bool // a live node would keep trying it. Faults, clients, deadlines and stale packets are not due.
+}
+
+// A model makes the steps from one state.
+type model struct {
+	*run
+	from  *state
+	next  state
+	emit  func(step, *state)
+	wrong string // set by the step that is being emitted, if it breaks a promise
+}
+
+func (m *model) begin() *state { m.next, m.wrong = *m.from, ""; return &m.next }
+
+func (m *model) finish(what string, end, friend int, n uint8, due bool) {
+	if !m.amnesia && m.next.ends[end].amnesic() {
+		return
+	}
+	m.retire(&m.next)
+	m.transmit(&m.next)
+	m.judge(&m.next)
+	m.emit(step{what, int8(end), int8(friend), int8(n), due}, &m.next)
+}
+
+const nothing = 255
+
+func (m *model) steps(s *state) {
+	m.from = s
+	for i := range s.ends {
+		m.faults(i)
+		m.keep(i)
+		m.catchUp(i)
+	}
+	m.sender()
+	m.destination()
+	m.trim()
+	m.read()
+}

@@ -1,0 +1,136 @@
+package mailmodel
+
+import "math/bits"
+
+// A log keeps the names of the batches that it has trimmed, as a real one knows them by its floor. Only records gives their contents.
+
+// replaced returns the batches below the floors that those batches name.
+func (e *end) replaced(in set) (s set) {
+	if e.trims == 0 {
+		return 0
+	}
+	for b := range e.nBatches {
+		if in.has(b) {
+			s |= e.batches[b].floor
+		}
+	}
+	return s
+}
+
+// records returns the records that those batches hold, each named by the batch that first had it.
+func (e *end) records(in set) set {
+	if e.trims == 0 {
+		return in
+	}
+	in &^= e.replaced(in)
+	s := in
+	for b := range e.nBatches {
+		if in.has(b) {
+			s |= e.batches[b].carries
+		}
+	}
+	return s
+}
+
+// orphans is the judge's: the records that a log lacks because the batch that wrote them again is gone.
+func (e *end) orphans(log set) (s set) {
+	for b := range e.nBatches {
+		if x := &e.batches[b]; x.op == opTrim && e.confirmed.has(b) && !log.has(b) {
+			s |= x.carries
+		}
+	}
+	return s &^ e.records(log)
+}
+
+// settledThrough returns the highest letter through which those records have deleted verdicts, or none.
+func (m *model) settledThrough(s *state, in set) uint8 {
+	e, through := &s.ends[dst], uint8(none)
+	for b := range e.nBatches {
+		if x := &e.batches[b]; in.has(b) && x.op == opTrim && !m.without(keepSettled) {
+			through = m.higher(s, through, x.arg)
+		}
+	}
+	return through
+}
+
+// reportSettled tells the destination that all letters up to some number have safe results.
+func (m *model) reportSettled(s *state) {
+	e := &s.ends[src]
+	if m.trims == 0 || e.phase != open || s.ends[dst].trims == m.trims {
+		s.settled &= -min(m.trims-s.ends[dst].trims, 1) // it can no longer matter
+		return
+	}
+	safe := m.safe(src, e)
+	if m.without(settledWhenSafe) {
+		safe = e.log
+	}
+	for l := range s.nLetters {
+		all := e.log.has(s.letters[l].batch)
+		for p := range s.nLetters {
+			if _, settled := e.find(safe, opResult, p); !settled && e.log.has(s.letters[p].batch) && m.atMost(s, p, l) {
+				all = false
+			}
+		}
+		if all {
+			s.settled |= 1 << l
+		}
+	}
+}
+
+// trim moves the destination's floor past any safe batch. One new batch has the floor and the records below it that are still live.
+func (m *model) trim() {
+	s := m.from
+	e := &s.ends[dst]
+	if e.phase != open || e.trims == m.trims {
+		return
+	}
+	safe := m.safe(dst, e)
+	all := e.records(safe)
+	if m.without(deadWhenSafe) {
+		all = e.records(e.log)
+	}
+	if e.replaced(e.log) != e.replaced(safe) && !m.without(oneTrimAtATime) {
+		return
+	}
+	for top := range e.nBatches {
+		if !(safe &^ e.replaced(e.log)).has(top) {
+			continue
+		}
+		floor := e.log & (2<<top - 1)
+		var above set
+		for b := top + 1; b < e.nBatches; b++ {
+			if (e.log &^ e.replaced(e.log)).has(b) {
+				above |= 1<<b | e.batches[b].carries
+			}
+		}
+		for report := range uint8(none + 1) {
+			if report != none && s.settled&(1<<report) == 0 {
+				continue
+			}
+			settled := m.higher(s, report, m.settledThrough(s, all))
+			var carries set
+			for rest := all &^ above; rest != 0 && !m.without(rewriteLive); rest &= rest - 1 {
+				b := uint8(bits.TrailingZeros16(uint16(rest)))
+				x := &e.batches[b]
+				needed := x.op != opTrim && (m.keyed || settled == none || !m.atMost(s, x.letter, settled))
+				switch x.op {
+				case opTake:
+					needed = needed || !m.acknowledged(s, all, x.letter)
+				case opAck:
+					needed = !m.without(keepAck) && !m.acknowledged(s, all&^(2<<b-1), x.letter)
+				}
+				if needed {
+					carries |= 1 << b
+				}
+			}
+			n := &m.begin().ends[dst]
+			n.trims++
+			x := n.write(opTrim, none, settled)
+			x.floor, x.carries = floor, carries
+			if last := m.last(s, all); last != none && !m.without(keepLast) {
+				x.last = last + 1
+			}
+			m.finish("writes again what is live, and moves the floor past batch", dst, -1, top, false)
+		}
+	}
+}
