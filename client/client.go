@@ -92,6 +92,13 @@ func (c *Client) Inbox(ctx context.Context, after string, wait time.Duration) (I
 	return call[InboxPage](ctx, c, http.MethodGet, "/v1/inbox", poll(after, wait), nil)
 }
 
+// Next is like Inbox, but returns at most one message, so that its cursor acknowledges no later one.
+func (c *Client) Next(ctx context.Context, after string, wait time.Duration) (InboxPage, error) {
+	query := poll(after, wait)
+	query.Set("limit", "1")
+	return call[InboxPage](ctx, c, http.MethodGet, "/v1/inbox", query, nil)
+}
+
 // Ack frees the messages of the inbox up to a cursor.
 func (c *Client) Ack(ctx context.Context, cursor string) error {
 	body, err := json.Marshal(map[string]string{"cursor": cursor})

@@ -81,9 +81,14 @@ paths:
       parameters:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/wait"
+        - name: limit
+          in: query
+          description: The most messages in the page. With 1, each message has a cursor of its own to acknowledge.
+          schema: { type: integer, minimum: 1, maximum: 64, default: 64 }
+          example: 1
       responses:
         "200":
-          description: Up to 64 messages, oldest first.
+          description: Up to 64 messages, oldest first. A page may be short although more are waiting.
           content: { application/json: { schema: { $ref: "#/components/schemas/InboxPage" } } }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/identity"
@@ -23,11 +25,13 @@ const (
 	// MaxConnections is the most connections that are served at once.
 	MaxConnections = 1024
 
-	maxWait       = 5 * time.Minute
-	maxHeader     = 16 << 10
-	maxAckBody    = 4 << 10
-	inboxPage     = 64 // at most 4 MiB of bodies
-	outcomePage   = 1024
+	maxWait     = 5 * time.Minute
+	maxHeader   = 16 << 10
+	maxAckBody  = 4 << 10
+	inboxPage   = 64 // at most 4 MiB of bodies
+	outcomePage = 1024
+	// entryBytes is the memory that an entry of a page takes besides a body, with its JSON.
+	entryBytes    = 512
 	headerTimeout = 10 * time.Second
 	// transferTimeout bounds the reading of a body and the writing of an answer, each apart from any wait between.
 	transferTimeout = time.Minute
@@ -62,6 +66,7 @@ type call func(*http.Request) (any, error)
 type server struct {
 	backend Backend
 	token   []byte
+	memory  memory
 }
 
 // A route is one operation of docs/openapi.yaml.
@@ -75,29 +80,30 @@ func (s *server) routes() []route {
 	const get, post, ok, accepted = http.MethodGet, http.MethodPost, http.StatusOK, http.StatusAccepted
 	offer, paging := []string{"deadline", "urgent"}, []string{"after", "wait"}
 	return []route{
-		{post, "/v1/send/{name...}", serve(accepted, s.send), offer},
-		{get, "/v1/sent/{id}", serve(ok, s.sent), []string{"wait"}},
-		{get, "/v1/outcomes", serve(ok, s.outcomes), paging},
-		{get, "/v1/inbox", serve(ok, s.inbox), paging},
-		{post, "/v1/inbox/ack", serve(ok, s.ack), nil},
-		{get, "/v1/trace/{name...}", serve(ok, s.trace), nil},
-		{get, "/v1/split/{name...}", serve(ok, s.split), nil},
-		{get, "/v1/status", serve(ok, s.status), nil},
-		{get, "/v1/card", serve(ok, s.card), []string{"address"}},
-		{post, "/v1/friends", serve(ok, s.addFriend), nil},
-		{post, "/v1/reload", serve(ok, s.reload), nil},
-		{get, "/v1/conversations", serve(ok, s.conversations), paging},
-		{http.MethodPut, "/v1/conversations", serve(ok, s.beginConversations), nil},
-		{http.MethodDelete, "/v1/conversations", serve(ok, s.eraseConversations), nil},
-		{post, "/v1/conversations/{name...}", serve(accepted, s.say), offer},
+		{post, "/v1/send/{name...}", s.serve(accepted, s.send), offer},
+		{get, "/v1/sent/{id}", s.serve(ok, s.sent), []string{"wait"}},
+		{get, "/v1/outcomes", s.serve(ok, s.outcomes), paging},
+		{get, "/v1/inbox", s.serve(ok, s.inbox), []string{"after", "wait", "limit"}},
+		{post, "/v1/inbox/ack", s.serve(ok, s.ack), nil},
+		{get, "/v1/trace/{name...}", s.serve(ok, s.trace), nil},
+		{get, "/v1/split/{name...}", s.serve(ok, s.split), nil},
+		{get, "/v1/status", s.serve(ok, s.status), nil},
+		{get, "/v1/card", s.serve(ok, s.card), []string{"address"}},
+		{post, "/v1/friends", s.serve(ok, s.addFriend), nil},
+		{post, "/v1/reload", s.serve(ok, s.reload), nil},
+		{get, "/v1/conversations", s.serve(ok, s.conversations), paging},
+		{http.MethodPut, "/v1/conversations", s.serve(ok, s.beginConversations), nil},
+		{http.MethodDelete, "/v1/conversations", s.serve(ok, s.eraseConversations), nil},
+		{post, "/v1/conversations/{name...}", s.serve(accepted, s.say), offer},
 		{get, "/metrics", s.metrics, nil},
 		{get, "/healthz", func(w http.ResponseWriter, _ *http.Request) { answer(w, ok, done) }, nil},
 	}
 }
 
 // NewServer returns the server of the API and the page. Once ctx ends, calls that are waiting answer at once.
-func NewServer(ctx context.Context, backend Backend, token string, errors *log.Logger) *http.Server {
-	s := &server{backend, []byte(token)}
+func NewServer(ctx context.Context, backend Backend, token string, errors *log.Logger) *Server {
+	s := &server{backend: backend, token: []byte(token)}
+	s.memory.free = semaphore.NewWeighted(maxMemory)
 	byPattern := map[string][]route{}
 	for _, r := range s.routes() {
 		byPattern[r.pattern] = append(byPattern[r.pattern], r)
@@ -109,7 +115,7 @@ func NewServer(ctx context.Context, backend Backend, token string, errors *log.L
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		refuse(w, refusal(http.StatusNotFound, "no_such_call", "there is no call %.80q", r.URL.Path))
 	})
-	return newHTTPServer(ctx, s.authorize(mux), errors)
+	return newServer(ctx, s.authorize(mux), errors)
 }
 
 // dispatch gives a request to the one of its path's routes that takes its method.
@@ -140,9 +146,14 @@ func (s *server) authorize(next http.Handler) http.Handler {
 		}
 		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		known := strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(strings.TrimSpace(token)), s.token) == 1
+		if known && !beginCall(r) {
+			return
+		}
+		if !known {
+			w.Header().Set("Connection", "close")
+		}
 		if !known && r.URL.Path != "/healthz" {
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			w.Header().Set("Connection", "close")
 			refuse(w, refusal(http.StatusUnauthorized, "unauthorized", `send "Authorization: Bearer" with the contents of this node's api.token`))
 			return
 		}
@@ -151,14 +162,16 @@ func (s *server) authorize(next http.Handler) http.Handler {
 }
 
 // serve makes a handler of a call.
-func serve(status int, c call) http.HandlerFunc {
+func (s *server) serve(status int, c call) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		value, err := c(r)
+		held := &claim{from: &s.memory, client: http.NewResponseController(w)}
+		defer held.keep(0)
+		value, err := c(r.WithContext(context.WithValue(r.Context(), claimKey{}, held)))
 		if err != nil {
 			refuse(w, err)
 			return
 		}
-		answer(w, status, value)
+		held.transfer(func() { answer(w, status, value) })
 	}
 }
 

@@ -233,22 +233,6 @@ func TestStoppingEndsALongPoll(t *testing.T) {
 	}
 }
 
-func TestConnectionLimit(t *testing.T) {
-	_, address := start(t, t.Context(), newFake())
-	var last net.Conn
-	for range MaxConnections + 1 {
-		conn, err := net.Dial("tcp", address)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer conn.Close()
-		last = conn
-	}
-	if answer, _ := io.ReadAll(last); !strings.Contains(string(answer), "too_many_connections") {
-		t.Errorf("got %q", answer)
-	}
-}
-
 // fill gives every field a value that is not zero.
 func fill(v reflect.Value) {
 	switch {

@@ -41,7 +41,11 @@ func (s *server) sent(r *http.Request) (any, error) {
 func (s *server) outcomes(r *http.Request) (any, error) {
 	var page client.OutcomePage
 	err := poll(r, s.backend.OutcomeGrowth, func() (bool, error) {
+		if err := claimOf(r).take(r.Context(), outcomePage*entryBytes); err != nil {
+			return false, err
+		}
 		outcomes, cursor, err := s.backend.Outcomes(r.Form.Get("after"), outcomePage)
+		claimOf(r).keep(len(outcomes) * entryBytes)
 		page = client.OutcomePage{Outcomes: convert(outcomes, outcomeJSON), Cursor: cursor}
 		return len(outcomes) > 0, err
 	})
@@ -49,13 +53,35 @@ func (s *server) outcomes(r *http.Request) (any, error) {
 }
 
 func (s *server) inbox(r *http.Request) (any, error) {
+	most, err := limitParameter(r, inboxPage)
+	if err != nil {
+		return nil, err
+	}
 	var page client.InboxPage
-	err := poll(r, s.backend.InboxGrowth, func() (bool, error) {
-		messages, cursor, err := s.backend.Conversations().Inbox(r.Form.Get("after"), inboxPage)
+	err = poll(r, s.backend.InboxGrowth, func() (bool, error) {
+		// While memory is short, a page has one message, so that many readers are served at once.
+		held, limit := claimOf(r), most
+		if !held.try(inboxBytes(limit, limit*mail.MaxBody)) {
+			limit = 1
+			if err := held.take(r.Context(), inboxBytes(1, mail.MaxBody)); err != nil {
+				return false, err
+			}
+		}
+		messages, cursor, err := s.backend.Conversations().Inbox(r.Form.Get("after"), limit)
+		bodies := 0
+		for _, m := range messages {
+			bodies += len(m.Body)
+		}
+		held.keep(inboxBytes(len(messages), bodies))
 		page = client.InboxPage{Messages: convert(messages, messageJSON), Cursor: cursor}
 		return len(messages) > 0, err
 	})
 	return page, err
+}
+
+// inboxBytes is the memory that a page of the inbox takes, with the buffer of writeInbox.
+func inboxBytes(messages, bodies int) int {
+	return messages*entryBytes + bodies + 2*min(bodies, mail.MaxBody)
 }
 
 func (s *server) ack(r *http.Request) (any, error) {

@@ -1,41 +1,176 @@
 package api
 
 import (
+	"container/list"
 	"context"
 	"fmt"
 	"log"
 	"net"
 	"net/http"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
-func newHTTPServer(ctx context.Context, handler http.Handler, errors *log.Logger) *http.Server {
-	var open atomic.Int32
-	return &http.Server{
+// maxUnfinished is the most bytes of unfinished headers, over all connections. A parsed header can take 20 times
+// its size, and anyone may send one.
+const maxUnfinished = 256 << 10
+
+// A Server serves the API and the page.
+type Server struct {
+	*http.Server
+	connections connections
+}
+
+type connKey struct{}
+
+func newServer(ctx context.Context, handler http.Handler, errors *log.Logger) *Server {
+	return &Server{Server: &http.Server{
 		Handler:           handler,
 		ErrorLog:          errors,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		MaxHeaderBytes:    maxHeader,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       transferTimeout, // net/http lifts it once the body is read, so it does not end a long poll
 		IdleTimeout:       idleTimeout,
-		ConnState: func(conn net.Conn, state http.ConnState) {
-			switch state {
-			case http.StateNew:
-				if open.Add(1) > MaxConnections {
-					turnAway(conn)
-				}
-			case http.StateClosed, http.StateHijacked:
-				open.Add(-1)
+		ConnState: func(c net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				c.(*conn).rest()
 			}
 		},
+	}}
+}
+
+// Serve serves the connections of a TCP listener until the server is closed.
+func (s *Server) Serve(tcp net.Listener) error { return s.Server.Serve(listener{tcp, &s.connections}) }
+
+// connections bounds what is open. Only a connection that is in a call with the token is sure of its place. The
+// others give way, the one that has been resting longest first.
+type connections struct {
+	mu         sync.Mutex
+	open       int
+	resting    list.List // of *conn
+	unfinished int
+}
+
+type conn struct {
+	*net.TCPConn
+	all *connections
+
+	// Guarded by all.mu:
+	place      *list.Element // in resting, or nil during a call
+	closed     bool
+	read       int // bytes since it began to rest
+	unfinished int // the part of those that is counted in all.unfinished
+}
+
+type listener struct {
+	net.Listener
+	all *connections
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	for {
+		tcp, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		c := &conn{TCPConn: tcp.(*net.TCPConn), all: l.all}
+		if l.all.admit(c) {
+			return c, nil
+		}
+		turnAway(tcp)
 	}
+}
+
+func (all *connections) admit(c *conn) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.open == MaxConnections {
+		if all.resting.Len() == 0 {
+			return false
+		}
+		all.resting.Front().Value.(*conn).drop()
+	}
+	all.open++
+	c.place = all.resting.PushBack(c)
+	return true
+}
+
+// Read counts a header only once more of it is wanted, so one that comes in one piece never makes another give way.
+func (c *conn) Read(p []byte) (int, error) {
+	all := c.all
+	all.mu.Lock()
+	if c.place != nil {
+		all.unfinished += c.read - c.unfinished
+		c.unfinished = c.read
+	}
+	for place := all.resting.Front(); all.unfinished > maxUnfinished; {
+		other := place.Value.(*conn)
+		place = place.Next()
+		if other.unfinished > 0 {
+			other.drop()
+		}
+	}
+	all.mu.Unlock()
+
+	n, err := c.TCPConn.Read(p)
+	all.mu.Lock()
+	c.read += n
+	all.mu.Unlock()
+	return n, err
+}
+
+// beginCall makes a request's connection sure of its place. It reports false if that has already given way.
+func beginCall(r *http.Request) bool {
+	c, ok := r.Context().Value(connKey{}).(*conn)
+	if !ok {
+		return true
+	}
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	c.leave()
+	return !c.closed
+}
+
+func (c *conn) rest() {
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	c.leave()
+	if !c.closed {
+		c.place, c.read = c.all.resting.PushBack(c), 0
+	}
+}
+
+func (c *conn) Close() error {
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	return c.drop()
+}
+
+// leave and drop need all.mu.
+
+func (c *conn) leave() {
+	if c.place != nil {
+		c.all.resting.Remove(c.place)
+		c.all.unfinished -= c.unfinished
+		c.place, c.unfinished = nil, 0
+	}
+}
+
+func (c *conn) drop() error {
+	if c.closed {
+		return nil
+	}
+	c.leave()
+	c.closed = true
+	c.all.open--
+	return c.TCPConn.Close()
 }
 
 // turnAway answers before the request is read, so that a connection past the limit holds no memory.
 func turnAway(conn net.Conn) {
-	body := fmt.Sprintf(`{"code":"too_many_connections","error":"the API already has %d connections open"}`, MaxConnections)
+	body := fmt.Sprintf(`{"code":"too_many_connections","error":"the API is already serving %d calls"}`, MaxConnections)
 	conn.SetWriteDeadline(time.Now().Add(time.Second))
 	fmt.Fprintf(conn, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
 		"Retry-After: 1\r\nConnection: close\r\n\r\n%s", len(body), body)

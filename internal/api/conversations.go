@@ -6,11 +6,22 @@ import (
 	"harborline.example/voltmesh/client"
 )
 
+// conversationBytes is the memory that the largest page of conversations takes.
+const conversationBytes = 1 << 20
+
 func (s *server) conversations(r *http.Request) (any, error) {
 	var page client.ConversationPage
 	book, after := s.backend.Conversations(), r.Form.Get("after")
 	err := poll(r, book.Growth, func() (_ bool, err error) {
+		if err := claimOf(r).take(r.Context(), conversationBytes); err != nil {
+			return false, err
+		}
 		page, err = book.Read(after)
+		size := 0
+		for _, e := range page.Entries {
+			size += entryBytes + 3*len(e.Body) // the body, and its base64 in a buffer that doubles
+		}
+		claimOf(r).keep(size)
 		return page.Cursor != after, err
 	})
 	return page, err

@@ -70,16 +70,38 @@ func nameParameter(r *http.Request) (identity.Name, error) {
 	return name, nil
 }
 
-func readBody(r *http.Request, limit int, tooLarge error) (body []byte, err error) {
-	switch {
-	case r.ContentLength > int64(limit):
-		return nil, tooLarge
-	case r.ContentLength >= 0: // the node keeps the body, so it gets no spare room
-		body = make([]byte, r.ContentLength)
-		_, err = io.ReadFull(r.Body, body)
-	default:
-		body, err = io.ReadAll(io.LimitReader(r.Body, int64(limit)+1))
+func limitParameter(r *http.Request, most int) (int, error) {
+	if !r.Form.Has("limit") {
+		return most, nil
 	}
+	limit, err := strconv.Atoi(r.Form.Get("limit"))
+	if err != nil || limit < 1 || limit > most {
+		return 0, badRequest("limit is %.80q: it must be a number from 1 to %d", r.Form.Get("limit"), most)
+	}
+	return limit, nil
+}
+
+func readBody(r *http.Request, limit int, tooLarge error) (body []byte, err error) {
+	if r.ContentLength > int64(limit) {
+		return nil, tooLarge
+	}
+	held, size := claimOf(r), int(r.ContentLength)
+	if size < 0 {
+		size = limit
+	}
+	if size > smallBody {
+		if err := held.take(r.Context(), size); err != nil {
+			return nil, err
+		}
+	}
+	held.transfer(func() {
+		if r.ContentLength < 0 {
+			body, err = io.ReadAll(io.LimitReader(r.Body, int64(limit)+1))
+			return
+		}
+		body = make([]byte, size) // the node keeps the body, so it gets no spare room
+		_, err = io.ReadFull(r.Body, body)
+	})
 	if err != nil {
 		return nil, badRequest("the body could not be read: %v", err)
 	}

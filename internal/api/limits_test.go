@@ -1,0 +1,129 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/conversation"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+const withToken = "HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + token + "\r\n"
+
+// crowd opens connections that each say one thing, and read nothing.
+func crowd(t *testing.T, address string, n int, text string) (conns []net.Conn) {
+	for range n {
+		conn, err := net.Dial("tcp", address)
+		Check(t, err)
+		t.Cleanup(func() { conn.Close() })
+		conn.(*net.TCPConn).SetReadBuffer(4096)
+		io.WriteString(conn, text) // it may have had to give way
+		conns = append(conns, conn)
+	}
+	return conns
+}
+
+func liveMiB() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc >> 20)
+}
+
+func TestConnectionsThatDoNothingGiveWay(t *testing.T) {
+	var manyHeaders strings.Builder
+	for i := 0; manyHeaders.Len() < maxHeader-100; i++ {
+		fmt.Fprintf(&manyHeaders, "%x:\n", i)
+	}
+	for name, text := range map[string]string{
+		"silent":         "",
+		"idle":           "GET /v1/status " + withToken + "\r\n",
+		"no token":       "GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n",
+		"body held back": "GET /healthz HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\n",
+		"endless header": "GET /healthz HTTP/1.1\r\n" + manyHeaders.String(),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, before := newFake(), liveMiB()
+			c, address := start(t, t.Context(), f)
+			polled := make(chan error)
+			go func() { _, err := c.Inbox(t.Context(), "", time.Minute); polled <- err }()
+			<-f.looked
+			crowd(t, address, MaxConnections+100, text)
+			_, err := c.Send(t.Context(), "a", nil, client.SendOptions{})
+			Check(t, err)
+			Check(t, <-polled) // a call that is under way keeps its place
+			if grown := liveMiB() - before; grown > 32 {
+				t.Errorf("they hold %d MiB", grown)
+			}
+		})
+	}
+}
+
+// watched is a node that tells of each look at its inbox.
+type watched struct {
+	*fake
+	looks chan struct{}
+	page  int // of the largest messages
+}
+
+func (w watched) Inbox(_ string, limit int) (messages []mail.Message, cursor string, _ error) {
+	for range min(limit, w.page) {
+		messages = append(messages, mail.Message{Body: make([]byte, mail.MaxBody)})
+	}
+	w.looks <- struct{}{}
+	return messages, "c", nil
+}
+
+func startWatched(t *testing.T, page int) (watched, *client.Client, string) {
+	w := watched{newFake(), make(chan struct{}, 2*MaxConnections), page}
+	w.book = conversation.Open(t.TempDir(), w)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	Check(t, err)
+	server := NewServer(t.Context(), w, token, log.Default())
+	go server.Serve(listener)
+	t.Cleanup(func() { server.Close() })
+	return w, client.New(listener.Addr().String(), token), listener.Addr().String()
+}
+
+func TestOneCallTooManyIsTurnedAway(t *testing.T) {
+	w, _, address := startWatched(t, 0)
+	crowd(t, address, MaxConnections, "GET /v1/inbox?wait=1m "+withToken+"\r\n")
+	for range MaxConnections {
+		<-w.looks
+	}
+	if answer, _ := io.ReadAll(crowd(t, address, 1, "")[0]); !strings.Contains(string(answer), "too_many_connections") {
+		t.Errorf("got %q", answer)
+	}
+}
+
+func TestSlowClientsShareOneBoundAndGiveWay(t *testing.T) {
+	for name, text := range map[string]string{
+		"readers": strings.Repeat("GET /v1/inbox "+withToken+"\r\n", 2),
+		"senders": fmt.Sprintf("POST /v1/send/a %sContent-Length: %d\r\n\r\n", withToken, mail.MaxBody),
+	} {
+		t.Run(name, func(t *testing.T) {
+			before := liveMiB()
+			_, c, address := startWatched(t, inboxPage)
+			crowd(t, address, 600, text)
+			time.Sleep(slowTransfer / 4)
+			if grown := liveMiB() - before; grown > 2*maxMemory>>20 {
+				t.Errorf("they hold %d MiB", grown)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), transferTimeout/2)
+			defer cancel()
+			_, err := c.Send(ctx, "a", make([]byte, mail.MaxBody), client.SendOptions{})
+			Check(t, err)
+			if page, err := c.Inbox(ctx, "", 0); err != nil || len(page.Messages) == 0 {
+				t.Errorf("got %d messages, %v", len(page.Messages), err)
+			}
+		})
+	}
+}

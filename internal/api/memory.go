@@ -1,0 +1,97 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// maxMemory is what all calls together may hold in bodies and pages. It has room for three of the largest pages.
+	maxMemory = 16 << 20
+	// smallBody is not counted, so a short message never waits. A connection's own buffers are twice as large.
+	smallBody = 4 << 10
+	// slowTransfer is how long a client that is slow to send or to read may keep memory that others wait for.
+	slowTransfer = 2 * time.Second
+)
+
+// A memory is shared by all calls, first come, first served.
+type memory struct {
+	free    *semaphore.Weighted
+	waiting atomic.Int32
+}
+
+// A claim is the memory that one call holds.
+type claim struct {
+	from   *memory
+	size   int
+	client *http.ResponseController
+}
+
+type claimKey struct{}
+
+func claimOf(r *http.Request) *claim { return r.Context().Value(claimKey{}).(*claim) }
+
+// try adds to the claim if that needs no wait.
+func (c *claim) try(size int) bool {
+	ok := c.from.free.TryAcquire(int64(size))
+	if ok {
+		c.size += size
+	}
+	return ok
+}
+
+// take adds to the claim, which must be empty, or two calls could wait for each other.
+func (c *claim) take(ctx context.Context, size int) error {
+	if c.try(size) {
+		return nil
+	}
+	c.from.waiting.Add(1)
+	defer c.from.waiting.Add(-1)
+	if c.from.free.Acquire(ctx, int64(size)) != nil {
+		return ErrStopping // or the client has gone, and hears nothing
+	}
+	c.size += size
+	return nil
+}
+
+// keep gives back all but that much.
+func (c *claim) keep(size int) {
+	if size < c.size {
+		c.from.free.Release(int64(c.size - size))
+		c.size = size
+	}
+}
+
+// transfer runs something that waits for the client. It breaks the connection if that is slow while others wait.
+func (c *claim) transfer(move func()) {
+	if c.size <= smallBody {
+		move()
+		return
+	}
+	var mu sync.Mutex // guards timer, which is nil once the connection may be in another call
+	var timer *time.Timer
+	mu.Lock()
+	timer = time.AfterFunc(slowTransfer, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
+		case timer == nil:
+		case c.from.waiting.Load() == 0:
+			timer.Reset(slowTransfer)
+		default:
+			c.client.SetReadDeadline(time.Now())
+			c.client.SetWriteDeadline(time.Now())
+		}
+	})
+	mu.Unlock()
+	move()
+	mu.Lock()
+	defer mu.Unlock()
+	timer.Stop()
+	timer = nil
+}
