@@ -3,9 +3,11 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/link"
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -158,6 +160,33 @@ func TestNetworkAnswersFromTheAddressThatWasDialled(t *testing.T) {
 			right.shell("ip address del %s dev wire", c.second)
 			b.reaches(a, "")
 			a.reaches(b, c.then)
+		})
+	}
+}
+
+// The node starts before its cable is there. It cannot bind to an interface that is missing, but it can to an address.
+func TestNetworkThatComesUpLate(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ a, b, listen string }{
+		"IPv4":       {"192.0.2.1/24", "192.0.2.2/24", "192.0.2.2:7117"},
+		"IPv6":       {"2001:db8::1/64", "2001:db8::2/64", "[2001:db8::2]:7117"},
+		"link-local": {"fe80::1/64", "fe80::2/64", "[fe80::2%wire]:7117"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			left, right := newHost(t), newHost(t)
+			a, b := residents(left, right, c.listen)
+			b.node.kill()
+			b.node.edit(folder.SettingsFile, folder.DefaultListen, c.listen)
+			b.node.process = b.command(binary, "run", "--dir", b.node.dir)
+			b.node.process.Stderr = &b.node.log
+			check(t, b.node.process.Start())
+			eventually(t, "the node to say so", func() bool { return strings.Contains(b.node.log.String(), c.listen+" is not up yet") })
+			if name != "link-local" {
+				eventually(t, "it to run meanwhile", func() bool { return strings.Contains(b.node.log.String(), "is running") })
+			}
+			cable("wire", left, c.a, right, c.b)
+			a.reaches(b, "")
 		})
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -105,16 +104,14 @@ func (d *daemon) run(outer context.Context) (err error) {
 		close(d.ended)
 	})
 
-	if d.socket, err = listen(d.settings.Listen); err != nil {
-		return d.explainListen("listen", err)
+	d.socket, err = bind(ctx, d, "listen", d.settings.Listen, listen)
+	if d.socket == nil {
+		return err
 	}
 	defer d.socket.close()
-	// Plain TCP: Multipath TCP gains nothing on loopback.
-	var config net.ListenConfig
-	config.SetMultipathTCP(false)
-	listener, err := config.Listen(ctx, "tcp", d.settings.API)
-	if err != nil {
-		return d.explainListen("api", err)
+	listener, err := bind(ctx, d, "api", d.settings.API, listenTCP)
+	if listener == nil {
+		return err
 	}
 	defer listener.Close()
 	if d.clock, err = newClock(); err != nil {
@@ -151,10 +148,6 @@ func (d *daemon) run(outer context.Context) (err error) {
 		return nil
 	}
 	return context.Cause(ctx)
-}
-
-func (d *daemon) explainListen(setting string, err error) error {
-	return fmt.Errorf("%w; free that address, or change %q in %s", err, setting, filepath.Join(d.options.Dir, folder.SettingsFile))
 }
 
 func (d *daemon) openStore() (err error) {

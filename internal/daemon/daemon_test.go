@@ -15,7 +15,7 @@ import (
 )
 
 func open(t *testing.T, address string) (*socket, uint16) {
-	s, err := listen(address)
+	s, err := listen(t.Context(), net.ListenConfig{}, address)
 	if err != nil && strings.Contains(address, "::") {
 		t.Skip("no IPv6:", err)
 	}

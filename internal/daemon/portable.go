@@ -4,6 +4,7 @@ package daemon
 
 import (
 	"net/netip"
+	"syscall"
 	"time"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -57,3 +58,6 @@ func (c *clock) serve(ring func()) error {
 		}
 	}
 }
+
+// bindInAdvance does nothing here, so the node waits for its address.
+func bindInAdvance(_, _ string, _ syscall.RawConn) error { return nil }

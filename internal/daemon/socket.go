@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"net"
 	"net/netip"
 )
@@ -20,15 +21,12 @@ type socket struct {
 	platformSocket
 }
 
-func listen(address string) (*socket, error) {
-	local, err := net.ResolveUDPAddr("udp", address)
+func listen(ctx context.Context, config net.ListenConfig, address string) (*socket, error) {
+	packets, err := config.ListenPacket(ctx, "udp", address)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := net.ListenUDP("udp", local)
-	if err != nil {
-		return nil, err
-	}
+	conn := packets.(*net.UDPConn)
 	// A system that refuses the size keeps its default, which only costs resends.
 	conn.SetReadBuffer(socketBuffer)
 	conn.SetWriteBuffer(socketBuffer)

@@ -132,3 +132,9 @@ func (a *sockaddr) get() netip.AddrPort {
 	}
 	return unmap(netip.AddrPortFrom(ip, port))
 }
+
+// bindInAdvance lets a socket take an address that no interface has yet. The option holds for IPv6 too.
+func bindInAdvance(_, _ string, raw syscall.RawConn) error {
+	// If it is refused, the bind fails as before, and is tried again.
+	return raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_FREEBIND, 1) })
+}

@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"harborline.example/voltmesh/internal/folder"
+)
+
+const bindPause = time.Second
+
+// bind opens a setting's address. One that the machine does not have yet is bound in advance where the system can,
+// and is waited for otherwise. If ctx ends first, there is neither a result nor an error.
+func bind[T any](ctx context.Context, d *daemon, setting, address string, open func(context.Context, net.ListenConfig, string) (T, error)) (none T, _ error) {
+	settings := filepath.Join(d.options.Dir, folder.SettingsFile)
+	opened, err := open(ctx, net.ListenConfig{}, address)
+	if notUpYet(address, err) {
+		d.log.Printf("%s is not up yet, and is used once it is; if it is wrong, change %q in %s (%v)", address, setting, settings, err)
+	}
+	for pause := time.Duration(0); notUpYet(address, err); pause = bindPause {
+		select {
+		case <-ctx.Done():
+			return none, nil
+		case <-time.After(pause):
+		}
+		opened, err = open(ctx, net.ListenConfig{Control: bindInAdvance}, address)
+	}
+	if err != nil {
+		return none, fmt.Errorf("%w; free that address, or change %q in %s", err, setting, settings)
+	}
+	return opened, nil
+}
+
+func notUpYet(address string, err error) bool {
+	_, unresolved := errors.AsType[*net.DNSError](err)
+	literal, _ := netip.ParseAddrPort(address)
+	// Package net leaves out a zone that names no interface, and the kernel then finds the address invalid.
+	noInterface := literal.Addr().Zone() != "" && (errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENODEV))
+	return unresolved || noInterface || errors.Is(err, syscall.EADDRNOTAVAIL)
+}
+
+func listenTCP(ctx context.Context, config net.ListenConfig, address string) (net.Listener, error) {
+	config.SetMultipathTCP(false) // it gains nothing on loopback
+	return config.Listen(ctx, "tcp", address)
+}
