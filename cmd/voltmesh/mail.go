@@ -1,14 +1,11 @@
 package main
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 
@@ -45,7 +42,7 @@ func online(run func(ctx context.Context, c *client.Client, args []string) error
 // unanswered reports whether a call failed between this program and the node.
 func unanswered(err error) bool {
 	_, ok := errors.AsType[*url.Error](err)
-	return ok
+	return ok && !errors.Is(err, context.Canceled)
 }
 
 // patiently repeats a call while the node says that it is catching up. With outlast, it also repeats it for as long
@@ -143,44 +140,4 @@ func describe(o client.Outcome) string {
 		return fmt.Sprintf("failed (unknown): %s has lost its record of whether it arrived", o.To)
 	}
 	return fmt.Sprintf("%s (to %s)", o.State, o.To)
-}
-
-func inboxCommand() *cobra.Command {
-	var follow, asJSON, ack bool
-	cmd := leaf("inbox", "Print the messages that are not acknowledged, oldest first", 0, 0, online(func(ctx context.Context, c *client.Client, _ []string) error {
-		for cursor, wait := "", time.Duration(0); ; {
-			page, err := patiently(wait > 0, func() (client.InboxPage, error) { return c.Inbox(ctx, cursor, wait) })
-			if err != nil || len(page.Messages) == 0 && !follow {
-				return err
-			}
-			if err := sayMessages(page.Messages, asJSON); err != nil {
-				return err
-			}
-			if cursor = page.Cursor; ack && len(page.Messages) > 0 {
-				if _, err := patiently(follow, func() (any, error) { return nil, c.Ack(ctx, cursor) }); err != nil {
-					return err
-				}
-			}
-			if follow {
-				wait = longPoll
-			}
-		}
-	}))
-	cmd.Flags().BoolVar(&follow, "follow", false, "go on, and print each message as it arrives")
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object a line, with the exact body in base64")
-	cmd.Flags().BoolVar(&ack, "ack", false, "acknowledge the messages once they are printed, which frees them for good")
-	return cmd
-}
-
-// sayMessages indents a body's further lines, so that none can pass for a message from someone else.
-func sayMessages(messages []client.Message, asJSON bool) error {
-	out := bufio.NewWriterSize(os.Stdout, 32<<10) // it keeps its first error for Flush
-	for _, m := range messages {
-		if asJSON {
-			json.NewEncoder(out).Encode(m)
-		} else {
-			fmt.Fprintf(out, "%s: %s\n", m.From, printable(strings.TrimRight(string(m.Body), "\r\n"), "\n  | "))
-		}
-	}
-	return out.Flush()
 }

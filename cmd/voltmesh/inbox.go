@@ -1,0 +1,149 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/client"
+)
+
+// A reader is one run of the inbox command.
+type reader struct {
+	*client.Client
+	follow, asJSON, ack bool
+	command             string
+}
+
+func inboxCommand() *cobra.Command {
+	var r reader
+	var cmd *cobra.Command
+	cmd = leaf("inbox", "Print the messages that are not acknowledged, oldest first", 0, 0, online(func(ctx context.Context, c *client.Client, _ []string) error {
+		r.Client = c
+		out, err := os.Stdout.Stat()
+		switch {
+		case cmd.Flags().Changed("exec"):
+			return r.runCommand(ctx)
+		case r.ack && err == nil && out.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0:
+			return r.feedPipe(ctx, out.Mode()&os.ModeSocket != 0)
+		}
+		return r.each(ctx, r.Inbox, func(page client.InboxPage) error {
+			if err := r.print(os.Stdout, page.Messages); err != nil || !r.ack {
+				return err
+			}
+			return r.free(ctx, page.Cursor)
+		})
+	}))
+	cmd.Flags().BoolVar(&r.follow, "follow", false, "go on, and print each message as it arrives")
+	cmd.Flags().BoolVar(&r.asJSON, "json", false, "print one JSON object a line, with the exact body in base64")
+	cmd.Flags().BoolVar(&r.ack, "ack", false, "acknowledge the messages once they are printed, or read from the pipe, which frees them for good")
+	cmd.Flags().StringVar(&r.command, "exec", "", "run this shell command with each message on its input, and acknowledge it if that succeeds")
+	return cmd
+}
+
+// each hands over every page that has messages.
+func (r reader) each(ctx context.Context, read func(context.Context, string, time.Duration) (client.InboxPage, error), take func(client.InboxPage) error) error {
+	for cursor, wait := "", time.Duration(0); ; {
+		page, err := patiently(wait > 0, func() (client.InboxPage, error) { return read(ctx, cursor, wait) })
+		if err == nil && len(page.Messages) > 0 {
+			err = take(page)
+		}
+		if err != nil || len(page.Messages) == 0 && !r.follow {
+			return err
+		}
+		cursor = page.Cursor
+		if r.follow {
+			wait = longPoll
+		}
+	}
+}
+
+func (r reader) free(ctx context.Context, cursor string) error {
+	_, err := patiently(r.follow, func() (any, error) { return nil, r.Ack(ctx, cursor) })
+	return err
+}
+
+func (r reader) runCommand(ctx context.Context) error {
+	if strings.TrimSpace(r.command) == "" {
+		return errors.New("--exec is empty, and would acknowledge mail that nothing has read")
+	}
+	return r.each(ctx, r.Next, func(page client.InboxPage) error {
+		m := page.Messages[0]
+		input := bytes.NewBuffer(m.Body)
+		if r.asJSON {
+			input = new(bytes.Buffer)
+			r.print(input, page.Messages)
+		}
+		handler := exec.CommandContext(ctx, "/bin/sh", "-c", r.command)
+		handler.Stdin, handler.Stdout, handler.Stderr = input, os.Stdout, os.Stderr
+		handler.Env = append(os.Environ(), "VOLTMESH_ID="+m.ID, "VOLTMESH_FROM="+m.From)
+		if err := handler.Run(); err != nil {
+			return fmt.Errorf("the command failed (%w), so message %s from %s stays in the inbox", err, m.ID, m.From)
+		}
+		return r.free(ctx, page.Cursor)
+	})
+}
+
+// feedPipe writes a message only when the pipe is empty, so that a reader which buffers takes no more than one at a time.
+// Acknowledgements wait for disks, so they run alongside, each for all that has been read by then.
+func (r reader) feedPipe(ctx context.Context, socket bool) error {
+	if err := awaitReader(os.Stdout, socket); err != nil {
+		return err
+	}
+	signal.Ignore(syscall.SIGPIPE) // what the reader did take is still to be acknowledged
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	taken, freed := make(chan string, 1), make(chan error, 1)
+	go func() {
+		defer close(freed)
+		for cursor := range taken {
+			if err := r.free(ctx, cursor); err != nil {
+				freed <- err
+				stop()
+				return
+			}
+		}
+	}()
+	err := r.each(reading, r.Next, func(page client.InboxPage) error {
+		if err := r.print(os.Stdout, page.Messages); err != nil {
+			return err
+		}
+		if err := awaitReader(os.Stdout, socket); err != nil {
+			return err
+		}
+		select {
+		case <-taken:
+		default:
+		}
+		taken <- page.Cursor
+		return nil
+	})
+	close(taken)
+	return cmp.Or(<-freed, err)
+}
+
+// print indents a body's further lines, so that none can pass for a message from someone else.
+func (r reader) print(to io.Writer, messages []client.Message) error {
+	out := bufio.NewWriterSize(to, 32<<10) // it keeps its first error for Flush
+	for _, m := range messages {
+		if r.asJSON {
+			json.NewEncoder(out).Encode(m)
+		} else {
+			fmt.Fprintf(out, "%s: %s\n", m.From, printable(strings.TrimRight(string(m.Body), "\r\n"), "\n  | "))
+		}
+	}
+	return out.Flush()
+}
