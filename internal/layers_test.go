@@ -20,7 +20,7 @@ const module = "harborline.example/voltmesh/"
 var (
 	shell = []string{
 		"cmd", "examples", "internal/audit", "internal/lab",
-		"internal/daemon", "internal/api", "internal/page", "internal/conversation", "internal/oldstore", "client", "internal/folder",
+		"internal/daemon", "internal/api", "internal/page", "internal/conversation", "internal/oldstore", "internal/store", "client", "internal/folder",
 	}
 	core = []string{
 		"internal/node", "internal/mail", "internal/oldkeeper", "internal/post", "internal/directory", "internal/relay",

@@ -201,6 +201,13 @@ func (b Backup) Restore(dir string) error {
 		if _, err := os.Stat(filepath.Join(dir, DataDir)); err == nil && len(lacking) == len(b.Files) {
 			return fmt.Errorf("%s holds mail that may be another node's; nothing was changed: move %s away", dir, DataDir)
 		}
+		// The node may have run elsewhere since this folder was made.
+		if err := os.Remove(filepath.Join(dir, NeverRunFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := SyncDir(dir); err != nil {
+			return err
+		}
 		for _, name := range lacking {
 			if err := Save(filepath.Join(dir, name), b.Files[name]); err != nil {
 				return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -51,6 +52,11 @@ func Init(dir string, name identity.Name, listen, api string) (request identity.
 
 // create writes the settings last, so that an Init that is cut short can be run again.
 func create(dir, settings string) (identity.Seed, error) {
+	if _, err := os.Stat(filepath.Join(dir, KeyFile)); errors.Is(err, fs.ErrNotExist) {
+		if err := Save(filepath.Join(dir, NeverRunFile), ""); err != nil {
+			return identity.Seed{}, err
+		}
+	}
 	seed, err := ensureKey(filepath.Join(dir, KeyFile))
 	if err == nil {
 		err = Save(filepath.Join(dir, TokenFile), NewToken()+"\n")

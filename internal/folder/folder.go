@@ -24,6 +24,9 @@ const (
 	CertificateFile = "node.cert"
 	TokenFile       = "api.token"
 	DataDir         = "data"
+	// NeverRunFile says that no friend can hold anything of this node yet, so that its first start need not wait for
+	// them all. It is made with the key, is in no backup, and is removed by the store before its first write.
+	NeverRunFile = "never-run"
 )
 
 // The addresses of a node whose settings give none.
@@ -64,7 +67,7 @@ func (n Node) Card(address string) (identity.Card, error) {
 // NewToken returns a random API token.
 func NewToken() string { return rand.Text() }
 
-// Write makes a complete folder, for tools that set up many nodes. It checks nothing and syncs nothing.
+// Write makes the complete folder of a node that has never run, for tools that set up many nodes. It checks nothing and syncs nothing.
 // The network's name and the token must be set.
 func Write(dir string, n Node) error {
 	text := formatSettings(n.Membership.Certificate.Name, n.Listen, n.API)
@@ -79,6 +82,7 @@ func Write(dir string, n Node) error {
 		KeyFile:         formatKey(n.Seed),
 		CertificateFile: n.Membership.String() + "\n",
 		TokenFile:       n.Token + "\n",
+		NeverRunFile:    "",
 	} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), fileMode); err != nil {
 			return err

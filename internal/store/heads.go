@@ -1,0 +1,202 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"sync"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// The heads file has a header and a head for each log, each in a slot with a checksum. Slots are overwritten in place,
+// which needs no room. Each lies in one sector, so a power cut does not tear it.
+const (
+	headsFile = "heads"
+	slotSize  = 128
+	// maxLogs is enough for a full list of friends, while another such list is being erased.
+	maxLogs   = 127
+	headsSize = (1 + maxLogs) * slotSize
+)
+
+var errTooManyLogs = errors.New("the store has too many logs")
+
+// The header says whether the store can be trusted.
+type header struct {
+	cause cause
+	file  fileID // of the heads file itself, which no copy shares
+}
+
+// A head is a lower bound on a log. The zero head is a free slot.
+type head struct {
+	name        string
+	generation  uint64 // segments of earlier ones are erased
+	first, next uint64 // these records were synced and have not been dropped
+	lost        uint64 // how many of them are known to be missing
+}
+
+func validName(name string) bool {
+	parsed, err := identity.ParseName(name)
+	return name == disk.Own || err == nil && string(parsed) == name
+}
+
+// A slot is four numbers, a name padded with zeros, and a checksum.
+type slot struct {
+	numbers [4]uint64
+	name    string
+}
+
+func (s slot) encode() []byte {
+	b := make([]byte, slotSize-4, slotSize)
+	n, _ := binary.Encode(b, binary.BigEndian, s.numbers[:])
+	copy(b[n:], s.name)
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
+func decodeSlot(file []byte, i int) (s slot, ok bool) {
+	if len(file) < (i+1)*slotSize {
+		return s, false
+	}
+	b := file[i*slotSize:][:slotSize]
+	n, _ := binary.Decode(b, binary.BigEndian, s.numbers[:])
+	s.name = strings.TrimRight(string(b[n:slotSize-4]), "\x00")
+	return s, binary.BigEndian.Uint32(b[slotSize-4:]) == crc32.ChecksumIEEE(b[:slotSize-4])
+}
+
+const headerName = "Voltmesh store"
+
+func (h header) encode() []byte {
+	return slot{[4]uint64{uint64(h.cause), h.file.inode, h.file.born}, headerName}.encode()
+}
+
+func decodeHeader(file []byte) (header, bool) {
+	s, ok := decodeSlot(file, 0)
+	if !ok || s.name != headerName || s.numbers[0] >= uint64(len(causes)) {
+		return header{}, false
+	}
+	return header{cause(s.numbers[0]), fileID{s.numbers[1], s.numbers[2]}}, true
+}
+
+func (h head) encode() []byte {
+	return slot{[4]uint64{h.generation, h.first, h.next, h.lost}, h.name}.encode()
+}
+
+// decodeHeads returns a head for every slot. Damaged ones are free.
+func decodeHeads(file []byte) (heads []head, intact bool) {
+	heads, intact = make([]head, maxLogs), true
+	for i := range heads {
+		s, ok := decodeSlot(file, 1+i)
+		h := head{s.name, s.numbers[0], s.numbers[1], s.numbers[2], s.numbers[3]}
+		if ok && (h == head{} || validName(h.name) && 0 < h.first && h.first <= h.next) {
+			heads[i] = h
+		} else {
+			intact = false
+		}
+	}
+	return heads, intact
+}
+
+// heads writes the heads file, and its copy outside data/.
+type heads struct {
+	files files
+	mark  string // the copy's path
+
+	mu     sync.Mutex
+	header header
+	slots  []owner
+}
+
+type owner struct {
+	name   string
+	erased bool // so the slot may go to another log
+}
+
+func (h *heads) slotOf(name string) int {
+	return slices.IndexFunc(h.slots, func(o owner) bool { return o.name == name })
+}
+
+// take gives a log a free slot, if there is one.
+func (h *heads) take(name string) bool {
+	i := h.slotOf("")
+	if i < 0 && len(h.slots) < maxLogs {
+		i, h.slots = len(h.slots), append(h.slots, owner{})
+	}
+	if i >= 0 {
+		h.slots[i] = owner{name: name}
+	}
+	return i >= 0
+}
+
+// claim gives a log a slot. When none is free it takes an erased log's, once sweep has removed that log's files for good.
+func (h *heads) claim(name string, sweep func() error) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	i := h.slotOf(name)
+	if i < 0 && h.take(name) {
+		return nil
+	}
+	if i < 0 {
+		i = slices.IndexFunc(h.slots, func(o owner) bool { return o.erased })
+		if i < 0 {
+			return errTooManyLogs
+		}
+		if err := errors.Join(sweep(), h.files.syncDir(h.files.dir)); err != nil {
+			return err
+		}
+		if err := h.write(1+i, head{}.encode(), true, true); err != nil {
+			return err
+		}
+	}
+	h.slots[i] = owner{name: name}
+	return nil
+}
+
+// put writes a log's head. If it fails with anything but errInDoubt, it has changed nothing.
+func (h *heads) put(head head, sync bool) error {
+	h.mu.Lock()
+	i := h.slotOf(head.name)
+	h.mu.Unlock()
+	return h.write(1+i, head.encode(), sync, false)
+}
+
+// release lets another log have an erased log's slot. Its files must be waiting for the next sweep.
+func (h *heads) release(name string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if i := h.slotOf(name); i >= 0 {
+		h.slots[i].erased = true
+	}
+}
+
+// trust ends the suspicion. Only the own log's writer calls it.
+func (h *heads) trust() error {
+	if h.header.cause == trusted {
+		return nil
+	}
+	h.header.cause = trusted
+	return h.write(0, h.header.encode(), true, false)
+}
+
+// write changes slots from the one given on. The mark is only a help, so it may fail.
+func (h *heads) write(slot int, b []byte, sync, syncMark bool) error {
+	if err := h.overwrite(h.files.path(headsFile), slot, b, sync); err != nil {
+		return err
+	}
+	h.overwrite(h.mark, slot, b, syncMark)
+	return nil
+}
+
+func (h *heads) overwrite(path string, slot int, b []byte, sync bool) error {
+	file, err := h.files.open(path, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.WriteAt(b, int64(slot)*slotSize); err != nil || !sync {
+		return err
+	}
+	return inDoubt(file.Sync())
+}

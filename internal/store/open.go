@@ -1,0 +1,217 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"harborline.example/voltmesh/internal/folder"
+)
+
+// DirName is the store's folder in data/. It carries the format's version, where no damage can change it. The programs
+// of every format refuse a store-*.db that they do not know.
+const DirName = "store-2.db"
+
+const format1 = "store-1.db"
+
+// ErrFormat1 says that data/ holds only a store of format 1. [Build] installs its conversion.
+var ErrFormat1 = errors.New("the store is of format 1, and has not been converted")
+
+// Open opens or makes the store in a node's folder. It reads every record. A disk that is full or read-only does not
+// stop it: writes then fail until that has passed.
+func Open(nodeDir string, events Events) (*Store, error) { return open(nodeDir, events, nil) }
+
+func open(nodeDir string, events Events, before func(step, path string) error) (*Store, error) {
+	data := filepath.Join(nodeDir, folder.DataDir)
+	if err := checkFormat(data); err != nil {
+		return nil, explain(err)
+	}
+	v := &survey{node: nodeDir, files: files{filepath.Join(data, DirName), before}}
+	if err := v.run(); err != nil {
+		return nil, explain(err)
+	}
+	cause := v.judge()
+	if cause == neverRun || cause == empty {
+		v.damage = ""
+	}
+	s := newStore(v.files, events)
+	s.origin, s.damage, s.logs, s.cursor.scanner = causes[cause], v.damage, maps.Clone(v.logs), v.scanner
+	s.heads.mark, s.heads.header.cause = filepath.Join(nodeDir, MarkFile), cause
+	for _, l := range s.logs {
+		s.space.used += l.blocks(s.space.block)
+	}
+	s.secure = untilDone(func() error { return v.secure(s.heads) })
+
+	err := s.space.with(headsSize, s.secure)
+	if errors.Is(err, fs.ErrPermission) {
+		s.Close()
+		return nil, explain(err)
+	}
+	s.stats.Err = explain(err)
+	s.space.refused(err)
+	s.space.refresh()
+	return s, nil
+}
+
+func newStore(f files, events Events) *Store {
+	return &Store{
+		files: f, events: events, logs: map[string]log{}, inFlight: map[string]*result{},
+		heads: &heads{files: f}, space: newSpace(f),
+	}
+}
+
+// untilDone returns a function that calls do, one caller at a time, until do has succeeded.
+func untilDone(do func() error) func() error {
+	var mu sync.Mutex
+	return func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		if do == nil {
+			return nil
+		}
+		err := do()
+		if err == nil {
+			do = nil
+		}
+		return err
+	}
+}
+
+func checkFormat(data string) error {
+	entries, err := os.ReadDir(data)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if store, _ := filepath.Match("store-*.db", entry.Name()); store && entry.Name() != DirName && entry.Name() != format1 {
+			return fmt.Errorf("%s is in a format that this program does not read: run the version that wrote it", filepath.Join(data, entry.Name()))
+		}
+	}
+	if exists(filepath.Join(data, format1)) && !exists(filepath.Join(data, DirName)) {
+		return ErrFormat1
+	}
+	return nil
+}
+
+// secure makes all that the survey found and concluded outlive a power cut. It comes before the first write, and can
+// be repeated if it fails.
+func (v *survey) secure(h *heads) error {
+	f := v.files
+	if err := f.makeDir(f.dir); err != nil {
+		return err
+	}
+	for _, seg := range v.unproven {
+		if err := v.rewrite(seg); err != nil {
+			return err
+		}
+	}
+	file, err := f.open(f.path(headsFile), os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := f.syncDir(f.dir); err != nil {
+		return err
+	}
+
+	h.header.file = identify(file.Name())
+	image, suspect := v.image(h), h.header.cause > neverRun
+	if suspect {
+		// The suspicion goes first, since the heads and the mark are about to forget its evidence.
+		if err := writeAndSync(file, image[:slotSize]); err != nil {
+			return err
+		}
+	}
+	if err := writeAndSync(file, image); err != nil {
+		return err
+	}
+	if mark, err := f.open(h.mark, os.O_CREATE); err == nil {
+		mark.WriteAt(image, 0)
+		if suspect {
+			mark.Sync()
+		}
+		mark.Close()
+	}
+	if err := errors.Join(f.syncDir(filepath.Dir(f.dir)), v.syncNode()); err != nil {
+		return err
+	}
+	if v.hasSign() {
+		if err := errors.Join(f.remove(filepath.Join(v.node, folder.NeverRunFile)), v.syncNode()); err != nil {
+			return err
+		}
+	}
+	return v.removeDead()
+}
+
+// syncNode leaves alone a folder that is read-only outside data/.
+func (v *survey) syncNode() error {
+	if !writable(v.node) {
+		return nil
+	}
+	return v.files.syncDir(v.node)
+}
+
+// removeDead syncs, as the next segment may take the name of one that held only a torn write.
+func (v *survey) removeDead() error {
+	if len(v.dead) == 0 {
+		return nil
+	}
+	for _, seg := range v.dead {
+		if err := v.files.remove(v.files.path(seg.name)); err != nil {
+			return err
+		}
+	}
+	return v.files.syncDir(v.files.dir)
+}
+
+// image gives every log a slot, and returns the whole heads file. No head moves, so any mix of old and new sectors is sound.
+func (v *survey) image(h *heads) []byte {
+	h.slots = nil
+	for i, old := range v.heads {
+		if old.name != "" && h.slotOf(old.name) < 0 {
+			h.slots = append(append(h.slots, make([]owner, i-len(h.slots))...), owner{old.name, v.logs[old.name].empty()})
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.logs)) {
+		if h.slotOf(name) < 0 && !v.logs[name].empty() {
+			h.take(name)
+		}
+	}
+	image := append(make([]byte, 0, headsSize), h.header.encode()...)
+	for i := range maxLogs {
+		var head head
+		if i < len(h.slots) && h.slots[i].name != "" {
+			head = v.logs[h.slots[i].name].head()
+		}
+		image = append(image, head.encode()...)
+	}
+	return image
+}
+
+// rewrite makes a segment durable as it reads now. A process that was killed in a sync, or whose sync failed, leaves
+// records that can be read but are not on the disk. Linux does not try a failed page again, so all are written afresh.
+func (v *survey) rewrite(seg segment) error {
+	file, err := v.files.open(v.files.path(seg.name), 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, seg.size))
+	if lost(err) {
+		err = nil // the survey could not read that part either
+	}
+	return errors.Join(err, file.Truncate(seg.size), file.Sync())
+}
+
+func writeAndSync(file file, b []byte) error {
+	if _, err := file.WriteAt(b, 0); err != nil {
+		return err
+	}
+	return file.Sync()
+}

@@ -1,0 +1,213 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/internal/disk"
+)
+
+const (
+	reserveFile = "reserve"
+	// The reserve has this size, or that of an eighth of the disk.
+	fullReserve = 4 << 20
+	// The node trims with the last eighth of the reserve. That must carry it over a segment, or no room would come back.
+	segmentsInReserve = 16
+	// roomAge is how old the answer of Room may be.
+	roomAge = time.Second
+)
+
+// space keeps the reserve, removes dead segments and measures the room. The reserve is a file that holds blocks.
+// It shrinks when a write finds the disk full, and grows back when there is room.
+type space struct {
+	files                   files
+	block, reserve, segment int64
+
+	// The store's caller owns these.
+	used      int64
+	refusedAt time.Time
+
+	changing sync.Mutex // held during a tidy, and while the reserve is lent to a write
+	sweeping sync.Mutex
+	tidying  sync.WaitGroup
+
+	mu       sync.Mutex // never held during a write to the disk
+	dead     []segment
+	free     int64 // on the disk, in the reserve and in dead segments
+	short    bool  // the reserve should and can grow
+	measured time.Time
+	busy     bool // a tidy is about to start
+}
+
+func newSpace(f files) *space {
+	block, total, _ := statDisk(f.dir)
+	s := &space{files: f, block: block, reserve: fullReserve}
+	if total > 0 {
+		s.reserve = min(fullReserve, total/8/block*block)
+	}
+	s.segment = max(s.reserve/segmentsInReserve, 1)
+	return s
+}
+
+// statDisk measures the disk on which dir is, or will be made. One that gives no size counts as large and empty.
+func statDisk(dir string) (block, total, free int64) {
+	var stat unix.Statfs_t
+	err := unix.Statfs(dir, &stat)
+	if errors.Is(err, unix.ENOENT) && dir != filepath.Dir(dir) {
+		return statDisk(filepath.Dir(dir))
+	}
+	block = int64(stat.Bsize)
+	if err != nil || block <= 0 || stat.Blocks == 0 {
+		return 4 << 10, 0, 1 << 40
+	}
+	// Network file systems give the size of a transfer, which is not what a small file takes.
+	return min(block, blockSize), int64(stat.Blocks) * block, int64(stat.Bavail) * block
+}
+
+func (s *space) held() int64 {
+	info, err := os.Stat(s.files.path(reserveFile))
+	if err != nil {
+		return 0
+	}
+	return min(info.Size(), allocated(info))
+}
+
+// measure is called with changing held, so that no block is counted twice.
+func (s *space) measure() {
+	_, _, free := statDisk(s.files.dir)
+	held := s.held()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.free, s.measured = free+held+log{segments: s.dead}.blocks(s.block), time.Now()
+	s.short = held < s.reserve && free >= s.block
+}
+
+func (s *space) room() disk.Room {
+	s.mu.Lock()
+	stale := time.Since(s.measured) > roomAge
+	s.mu.Unlock()
+	if stale {
+		s.refresh()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A write rounds up to a block in each segment, and every record has its framing.
+	free := s.free - s.block
+	free -= free / (s.segment/s.block + 1)
+	if time.Since(s.refusedAt) < roomAge {
+		free = 0
+	}
+	return disk.Room{Used: s.used, Free: max(free, 0) - s.reserve, Reserve: s.reserve}
+}
+
+// refresh measures, and starts a tidy if there is work. It never waits: whoever holds the lock will measure.
+func (s *space) refresh() {
+	if s.changing.TryLock() {
+		s.measure()
+		s.changing.Unlock()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.busy && (s.short || len(s.dead) > 0) {
+		s.busy = true
+		s.tidying.Go(s.tidy)
+	}
+}
+
+// refused notes a failure that the free space does not show, such as a read-only disk. It is soon forgotten, so that
+// the node tries again.
+func (s *space) refused(err error) {
+	if err != nil && !errors.Is(err, unix.ENOSPC) {
+		s.refusedAt = time.Now()
+	}
+}
+
+// settle counts a write that succeeded.
+func (s *space) settle(grown int64, dead []segment) {
+	s.used, s.refusedAt = s.used+grown, time.Time{}
+	s.mu.Lock()
+	s.dead = append(s.dead, dead...)
+	s.free += log{segments: dead}.blocks(s.block)
+	s.mu.Unlock()
+	s.refresh()
+}
+
+func (s *space) tidy() {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	s.mu.Lock()
+	s.busy = false
+	s.mu.Unlock()
+	s.sweep()
+	s.regain()
+	s.measure()
+}
+
+// sweep removes the dead segments.
+func (s *space) sweep() error {
+	s.sweeping.Lock()
+	defer s.sweeping.Unlock()
+	for {
+		s.mu.Lock()
+		dead := s.dead
+		s.mu.Unlock()
+		if len(dead) == 0 {
+			return nil
+		}
+		if err := s.files.remove(s.files.path(dead[0].name)); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		s.dead = s.dead[1:]
+		s.mu.Unlock()
+	}
+}
+
+// regain grows the reserve as far as there is room. It is not synced, since every boot does it again.
+func (s *space) regain() {
+	_, _, free := statDisk(s.files.dir)
+	held := s.held() / s.block * s.block
+	want := min(s.reserve, held+free)
+	if want <= held {
+		return
+	}
+	file, err := os.OpenFile(s.files.path(reserveFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if errors.Is(allocate(file, want), errors.ErrUnsupported) {
+		// File systems for raw flash cannot allocate, and they compress.
+		io.CopyN(io.NewOffsetWriter(file, held), rand.Reader, want-held)
+	}
+}
+
+// with runs a write that needs about so many bytes. If the disk is full, it gives the write the dead segments' blocks
+// and then more and more of the reserve.
+func (s *space) with(need int64, write func() error) error {
+	err := write()
+	if !full(err) {
+		return err
+	}
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	s.sweep()
+	held := s.held()
+	for give := roundUp(need, s.block) + s.block; full(err); give *= 2 {
+		s.files.truncate(s.files.path(reserveFile), max(held-give, 0))
+		err = write()
+		if give >= held {
+			break
+		}
+	}
+	s.regain()
+	s.measure()
+	return err
+}

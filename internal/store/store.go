@@ -1,0 +1,166 @@
+// Package store keeps a node's logs in files, as a [disk.Disk]. docs/store.md describes the layout.
+//
+// A log is a row of segment files in LevelDB's log format, which goleveldb's journal package writes, checks and reads.
+// The heads file says what each log must at least hold, so that a loss can be told from a write that a power cut tore.
+//
+// A write works on a copy of its log's state, which Settle installs. So reads take no lock and see nothing in flight.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"harborline.example/voltmesh/internal/disk"
+)
+
+// Events tell the driver what happens in the background.
+type Events struct {
+	// Finished is called on the write's goroutine when a write has ended. The driver then calls Settle.
+	Finished func(log string)
+	// Broken is called once, on any goroutine and perhaps from within a read, if the store has to be opened again:
+	// damage has shown, or a write is in doubt. No write succeeds from then on, and those in flight may or may not
+	// be in the files.
+	Broken func(error)
+}
+
+// Stats count the writes since the store was opened.
+type Stats struct {
+	Commits, Failures uint64
+	Err               error // why the latest write failed, or nil if it did not
+}
+
+// A Store's methods are for one goroutine at a time. Only writes run beside them.
+type Store struct {
+	files  files
+	events Events
+	origin disk.Origin
+	damage string
+	stats  Stats
+
+	logs     map[string]log
+	inFlight map[string]*result
+	cursor   cursor
+
+	heads  *heads
+	space  *space
+	secure func() error // see [survey.secure]; it does nothing once it has succeeded
+
+	broken  atomic.Bool
+	writing sync.WaitGroup
+}
+
+var _ disk.Disk = (*Store)(nil)
+
+// The result of a write belongs to its goroutine until Finished is called.
+type result struct {
+	log  log
+	dead []segment
+	err  error
+}
+
+// Origin says what Open could tell of the files' past.
+func (s *Store) Origin() disk.Origin { return s.origin }
+
+// Damage describes the first damage that Open found, or is empty.
+func (s *Store) Damage() string { return s.damage }
+
+// Stats counts the settled writes.
+func (s *Store) Stats() Stats { return s.stats }
+
+// Logs implements [disk.Disk].
+func (s *Store) Logs() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.logs)), func(name string) bool { return s.logs[name].empty() })
+}
+
+// Span implements [disk.Disk].
+func (s *Store) Span(name string) (first, next uint64) {
+	l := s.log(name)
+	return l.first, l.next
+}
+
+// Read implements [disk.Disk].
+func (s *Store) Read(name string, index uint64) []byte {
+	l := s.log(name)
+	if !l.has(index) {
+		return nil
+	}
+	record, err := s.cursor.read(s.files, l.segmentOf(index), index)
+	if err != nil {
+		s.fail(fmt.Errorf("record %d of the log %s cannot be read: %w", index, name, err))
+	}
+	return record
+}
+
+// Room implements [disk.Disk].
+func (s *Store) Room() disk.Room { return s.space.room() }
+
+// Commit implements [disk.Disk]. It panics if the log has a write in flight, which is a bug in the caller.
+func (s *Store) Commit(name string, w disk.Write) {
+	if s.inFlight[name] != nil {
+		panic("store: a write is already in flight")
+	}
+	r, before := new(result), s.log(name)
+	s.inFlight[name] = r
+	s.writing.Add(1)
+	go func() {
+		r.log, r.dead, r.err = s.write(before, w)
+		s.writing.Done()
+		s.events.Finished(name)
+	}()
+}
+
+// Settle returns the result of the log's write that has finished. If that is nil, reads see the write from now on.
+func (s *Store) Settle(name string) error {
+	r := s.inFlight[name]
+	delete(s.inFlight, name)
+	s.stats.Err = explain(r.err)
+	if r.err == nil {
+		s.stats.Commits++
+		s.cursor.close()
+		s.space.settle(r.log.blocks(s.space.block)-s.log(name).blocks(s.space.block), r.dead)
+		s.logs[name] = r.log
+	} else {
+		s.stats.Failures++
+		s.space.refused(r.err)
+	}
+	if s.log(name).empty() {
+		s.heads.release(name)
+	}
+	return s.stats.Err
+}
+
+// Close waits for the writes in flight.
+func (s *Store) Close() error {
+	s.writing.Wait()
+	s.space.tidying.Wait()
+	s.cursor.close()
+	return nil
+}
+
+func (s *Store) log(name string) log {
+	if l, ok := s.logs[name]; ok {
+		return l
+	}
+	return emptyLog(name, 0)
+}
+
+// errInDoubt marks a failure after which nobody can say what the files hold. It breaks the store, so the node starts
+// again as it would after a crash.
+var errInDoubt = errors.New("the store must be opened again")
+
+func inDoubt(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %v", errInDoubt, err)
+}
+
+func (s *Store) fail(err error) {
+	if !s.broken.Swap(true) {
+		s.events.Broken(explain(err))
+	}
+}

@@ -1,0 +1,198 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"syscall"
+)
+
+// A survey is what Open finds in the files. Making it changes nothing.
+type survey struct {
+	node  string
+	files files
+
+	header   header
+	heads    []head
+	logs     map[string]log
+	segments int
+	dead     []segment // dropped, erased, or never more than a torn write
+	unproven []segment // these have records that may be in the page cache only
+	damage   string    // the first that was found
+
+	scanner scanner
+}
+
+func (v *survey) found(format string, args ...any) {
+	v.damage = cmp.Or(v.damage, fmt.Sprintf(format, args...))
+}
+
+// lost reports whether an error is the loss of a file's data, and not something that the owner can put right.
+func lost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+func readHeads(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	b := make([]byte, headsSize)
+	n, err := file.ReadAt(b, 0)
+	if err == io.EOF {
+		err = nil
+	}
+	return b[:n], err
+}
+
+func (v *survey) run() error {
+	image, err := readHeads(v.files.path(headsFile))
+	if err != nil && !lost(err) {
+		return err
+	}
+	var headerOK, headsOK bool
+	v.header, headerOK = decodeHeader(image)
+	v.heads, headsOK = decodeHeads(image)
+	if !headerOK || !headsOK {
+		v.found("the file %s is damaged or missing", headsFile)
+	}
+	if err := v.list(); err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.logs)) {
+		l := v.logs[name]
+		i := slices.IndexFunc(v.heads, func(h head) bool { return h.name == name })
+		h := emptyLog(name, l.generation).head()
+		if i >= 0 && v.heads[i].generation == l.generation {
+			h = v.heads[i]
+		} else if !headsOK && len(l.segments) > 0 {
+			h.first, h.next = l.segments[0].first, l.segments[0].first
+		}
+		v.logs[name], err = v.check(l, h)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// list gives each log the segments of its latest generation, in order.
+func (v *survey) list() error {
+	v.logs = map[string]log{}
+	for _, h := range v.heads {
+		if h.name != "" {
+			v.logs[h.name] = emptyLog(h.name, h.generation)
+		}
+	}
+	entries, err := os.ReadDir(v.files.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		name, generation, first, ok := parseSegmentName(entry.Name())
+		if !ok {
+			continue
+		}
+		v.segments++
+		seg := segment{name: entry.Name(), first: first}
+		if info, err := entry.Info(); err == nil {
+			seg.size = info.Size()
+		} else if !lost(err) {
+			return err
+		}
+		l, known := v.logs[name]
+		if !known || l.generation < generation {
+			v.dead, l = append(v.dead, l.segments...), emptyLog(name, generation)
+		}
+		if generation < l.generation {
+			v.dead = append(v.dead, seg)
+		} else {
+			l.segments = append(l.segments, seg)
+		}
+		v.logs[name] = l
+	}
+	for _, l := range v.logs {
+		slices.SortFunc(l.segments, func(a, b segment) int { return cmp.Compare(a.first, b.first) })
+	}
+	return nil
+}
+
+// check reads every record of a log. The head, a segment's name and a record's label each prove that the records
+// before some index were synced. One that is missing below that index is damage. Above it, it ends a torn write.
+func (v *survey) check(l log, h head) (log, error) {
+	l.first, l.next = h.first, h.first
+	synced := h.next
+	var resumes []int64 // for each hole, the block in which the next record begins
+	for i := range l.segments {
+		seg, end := &l.segments[i], uint64(1<<63)
+		synced = max(synced, seg.first)
+		if i+1 < len(l.segments) {
+			end = l.segments[i+1].first
+		}
+		if end <= l.first {
+			continue
+		}
+		err := v.scan(seg, func(r label, block int64) {
+			if r.index < max(l.next, seg.first) || r.index >= end {
+				return
+			}
+			if r.index > l.next {
+				l.holes, resumes = append(l.holes, hole{l.next, r.index}), append(resumes, block)
+			}
+			seg.note(r.index, block)
+			l.next, synced = r.index+1, max(synced, r.index-r.behind)
+		})
+		if err != nil && !lost(err) {
+			return l, err
+		}
+	}
+	if l.next < synced {
+		l.holes, l.next = append(l.holes, hole{l.next, synced}), synced
+	}
+	last, torn := len(l.segments)-1, slices.IndexFunc(l.holes, func(h hole) bool { return h.next > synced })
+	if torn >= 0 {
+		l.segments[last].size = resumes[torn] * blockSize // no later damage must bring the records beyond it to light
+		l.next = max(synced, l.holes[torn].first)
+		l.holes[torn].next = l.next
+		l.holes = l.holes[:torn+1]
+	}
+	if missing := l.head().lost; missing > h.lost {
+		v.found("%d records of the log %s are damaged or missing", missing-h.lost, l.name)
+	}
+
+	if last >= 0 && l.segments[last].first >= l.next {
+		v.dead, l.segments = append(v.dead, l.segments[last]), l.segments[:last]
+	} else if last >= 0 && (l.next > h.next || torn >= 0) {
+		v.unproven = append(v.unproven, l.segments[last])
+	}
+	l, dead := l.dropBelow(l.first)
+	v.dead = append(v.dead, dead...)
+	return l, nil
+}
+
+// scan shows visit each record of a segment that is whole.
+func (v *survey) scan(seg *segment, visit func(r label, block int64)) error {
+	file, err := os.Open(v.files.path(seg.name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	v.scanner.start(file, *seg, 0)
+	for {
+		r, block, err := v.scanner.next()
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if n, err := io.Copy(io.Discard, v.scanner.body); err == nil && uint64(n) == r.size {
+			visit(r, block)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func syncData(file *os.File) error {
+	for {
+		err := unix.Fdatasync(int(file.Fd()))
+		if err == nil {
+			return nil
+		} else if err != unix.EINTR {
+			return &os.PathError{Op: "sync", Path: file.Name(), Err: err}
+		}
+	}
+}
+
+func allocate(file *os.File, size int64) error { return unix.Fallocate(int(file.Fd()), 0, 0, size) }
+
+const ubifsMagic = 0x24051905
+
+// identify trusts only the file systems that are known to keep inode numbers. FAT, overlays and most of FUSE make them
+// up at each mount. A number alone is not enough, as a new file often gets that of one just removed.
+func identify(path string) (id fileID) {
+	var system unix.Statfs_t
+	var stat unix.Stat_t
+	if unix.Statfs(path, &system) != nil || unix.Stat(path, &stat) != nil {
+		return id
+	}
+	switch uint32(system.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC, ubifsMagic:
+	default:
+		return id
+	}
+	id.inode = stat.Ino
+	var more unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &more) == nil && more.Mask&unix.STATX_BTIME != 0 {
+		id.born = uint64(more.Btime.Sec)*1e9 + uint64(more.Btime.Nsec)
+	}
+	return id
+}

@@ -1,0 +1,14 @@
+//go:build !linux
+
+package store
+
+import (
+	"errors"
+	"os"
+)
+
+func syncData(file *os.File) error { return file.Sync() }
+
+func allocate(*os.File, int64) error { return errors.ErrUnsupported }
+
+func identify(string) fileID { return fileID{} }

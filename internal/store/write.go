@@ -1,0 +1,158 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"harborline.example/voltmesh/internal/disk"
+)
+
+// write returns the log after the write, and the segments that may be removed once no read can want them.
+func (s *Store) write(l log, w disk.Write) (after log, dead []segment, err error) {
+	if s.broken.Load() {
+		return l, nil, errInDoubt
+	}
+	need, err := check(l.name, w)
+	if err != nil {
+		return l, nil, err
+	}
+	err = s.space.with(need, func() (err error) {
+		after, dead, err = s.try(l, w)
+		return err
+	})
+	if errors.Is(err, errInDoubt) || errors.Is(err, fs.ErrNotExist) {
+		s.fail(err)
+	}
+	if err == nil && s.broken.Load() {
+		err = errInDoubt
+	}
+	return after, dead, err
+}
+
+// check returns about how many bytes a write needs.
+func check(name string, w disk.Write) (need int64, err error) {
+	if !validName(name) {
+		return 0, fmt.Errorf("%.80q cannot name a log", name)
+	}
+	for _, record := range w.Append {
+		if len(record) == 0 || len(record) > disk.MaxRecord {
+			return 0, fmt.Errorf("a record has 1 to %d bytes, not %d", disk.MaxRecord, len(record))
+		}
+		need += int64(len(record)) + maxFraming
+	}
+	return need, nil
+}
+
+// try leaves nothing if it fails, unless that is with errInDoubt.
+func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) {
+	if err := s.secure(); err != nil {
+		return l, nil, err
+	}
+	if l.empty() && len(w.Append) == 0 {
+		return l, nil, nil
+	}
+	if err := s.heads.claim(l.name, s.space.sweep); err != nil {
+		return l, nil, err
+	}
+	if w.Erase {
+		after = emptyLog(l.name, l.generation+1)
+		return after, l.segments, s.heads.put(after.head(), true)
+	}
+	appended, err := s.append(l, w.Append)
+	if err != nil {
+		return l, nil, err
+	}
+	if l.name == disk.Own && len(w.Append) > 0 {
+		if err := s.heads.trust(); err != nil {
+			return l, nil, inDoubt(err)
+		}
+	}
+	// A head may lag behind its records, so it needs no sync of its own. But it must let go of a segment before the
+	// segment goes, or the next boot would miss it.
+	after, dead = appended.dropBelow(w.DropBelow)
+	err = s.heads.put(after.head(), len(dead) > 0)
+	switch {
+	case err == nil || errors.Is(err, errInDoubt):
+		return after, dead, err
+	case len(w.Append) == 0:
+		return l, nil, err
+	case errors.Is(err, fs.ErrNotExist):
+		return l, nil, inDoubt(err)
+	}
+	appended.first = after.first // the records are synced, and a later write frees the segments
+	return appended, nil, nil
+}
+
+// append fills segments one after the other, and syncs each before it begins the next.
+func (s *Store) append(before log, records [][]byte) (log, error) {
+	l := before
+	l.segments = slices.Clone(l.segments)
+	for len(records) > 0 {
+		if !l.open || l.segments[len(l.segments)-1].size >= s.space.segment {
+			l.segments = append(l.segments, segment{name: segmentName(l.name, l.generation, l.next), first: l.next})
+			l.open = true
+		}
+		last := &l.segments[len(l.segments)-1]
+		n := 0
+		for size := last.size; n < len(records) && size < s.space.segment; n++ {
+			size += int64(len(records[n])) + maxFraming
+		}
+		if err := s.extend(last, l.next, records[:n]); err != nil {
+			if cause := s.undo(before, l); cause != nil {
+				return before, inDoubt(errors.Join(err, cause))
+			}
+			return before, err
+		}
+		l.next, records = l.next+uint64(n), records[n:]
+	}
+	return l, nil
+}
+
+func (s *Store) extend(seg *segment, index uint64, records [][]byte) error {
+	fresh, flags := seg.size == 0, 0
+	if fresh {
+		flags = os.O_CREATE | os.O_TRUNC
+	}
+	file, err := s.files.open(s.files.path(seg.name), flags)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil || info.Size() != seg.size {
+		return inDoubt(fmt.Errorf("%s is not as it was written", file.Name()))
+	}
+	*seg, err = seg.append(file, index, records)
+	if err == nil {
+		err = file.Sync()
+	}
+	if err == nil && fresh {
+		err = s.files.syncDir(s.files.dir)
+	}
+	return err
+}
+
+// undo takes an append back from its end, so that a crash on the way leaves the first few of its records.
+func (s *Store) undo(before, failed log) error {
+	for _, seg := range slices.Backward(failed.segments[len(before.segments):]) {
+		if _, err := os.Lstat(s.files.path(seg.name)); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := errors.Join(s.files.remove(s.files.path(seg.name)), s.files.syncDir(s.files.dir)); err != nil {
+			return err
+		}
+	}
+	if !before.open {
+		return nil
+	}
+	last := before.segments[len(before.segments)-1]
+	path := s.files.path(last.name)
+	if info, err := os.Stat(path); err != nil || info.Size() == last.size {
+		return err
+	} else if info.Size() < last.size {
+		return errDamaged
+	}
+	return s.files.truncate(path, last.size)
+}
