@@ -10,10 +10,10 @@ type log struct {
 	name        string
 	generation  uint64 // how often it has been erased
 	first, next uint64
-	segments    []segment
-	holes       []hole // records that were lost before this boot, in order
-	// open says that this boot made the last segment. No other is appended to, as it may end in a torn write.
-	open bool
+	segments    []segment // those that grow no more
+	holes       []hole    // records that were lost before this boot, in order
+	// tail follows the segments, once this boot has appended. No earlier boot's is continued, as it may end in a torn write.
+	tail segment
 }
 
 type hole struct{ first, next uint64 }
@@ -24,6 +24,15 @@ func emptyLog(name string, generation uint64) log {
 
 func (l log) empty() bool { return l.next == 1 }
 
+func (l log) hasTail() bool { return l.tail.name != "" }
+
+func (l log) allSegments() []segment {
+	if !l.hasTail() {
+		return l.segments
+	}
+	return append(slices.Clip(l.segments), l.tail)
+}
+
 func (l log) has(index uint64) bool {
 	i := sort.Search(len(l.holes), func(i int) bool { return index < l.holes[i].next })
 	return l.first <= index && index < l.next && (i == len(l.holes) || index < l.holes[i].first)
@@ -31,6 +40,9 @@ func (l log) has(index uint64) bool {
 
 // segmentOf is for a record that the log has.
 func (l log) segmentOf(index uint64) segment {
+	if l.hasTail() && index >= l.tail.first {
+		return l.tail
+	}
 	return l.segments[sort.Search(len(l.segments), func(i int) bool { return index < l.segments[i].first })-1]
 }
 
@@ -49,6 +61,9 @@ func (l log) dropBelow(index uint64) (log, []segment) {
 	for n+1 < len(l.segments) && l.segments[n+1].first <= l.first {
 		n++
 	}
+	if l.hasTail() && l.tail.first <= l.first {
+		n = len(l.segments)
+	}
 	dead := l.segments[:n]
 	if n > 0 {
 		l.segments = slices.Clone(l.segments[n:])
@@ -61,7 +76,7 @@ func (l log) blocks(block int64) (bytes int64) {
 	for _, s := range l.segments {
 		bytes += roundUp(s.size, block)
 	}
-	return bytes
+	return bytes + roundUp(l.tail.size, block)
 }
 
 func roundUp(n, block int64) int64 { return (n + block - 1) / block * block }

@@ -106,8 +106,8 @@ func (v *survey) secure(h *heads) error {
 	if err := f.makeDir(f.dir); err != nil {
 		return err
 	}
-	for _, seg := range v.unproven {
-		if err := v.rewrite(seg); err != nil {
+	for _, end := range v.ends {
+		if err := v.secureEnd(end); err != nil {
 			return err
 		}
 	}
@@ -194,14 +194,17 @@ func (v *survey) image(h *heads) []byte {
 	return image
 }
 
-// rewrite makes a segment durable as it reads now. A process that was killed in a sync, or whose sync failed, leaves
+// secureEnd makes a segment durable as it reads now. A process that was killed in a sync, or whose sync failed, leaves
 // records that can be read but are not on the disk. Linux does not try a failed page again, so all are written afresh.
-func (v *survey) rewrite(seg segment) error {
+func (v *survey) secureEnd(seg end) error {
 	file, err := v.files.open(v.files.path(seg.name), 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	if !seg.unproven {
+		return file.Sync() // a failed write may have been cut off
+	}
 	_, err = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, seg.size))
 	if lost(err) {
 		err = nil // the survey could not read that part either

@@ -57,9 +57,10 @@ var _ disk.Disk = (*Store)(nil)
 
 // The result of a write belongs to its goroutine until Finished is called.
 type result struct {
-	log  log
-	dead []segment
-	err  error
+	log   log
+	dead  []segment
+	grown int64
+	err   error
 }
 
 // Origin says what Open could tell of the files' past.
@@ -108,6 +109,7 @@ func (s *Store) Commit(name string, w disk.Write) {
 	s.writing.Add(1)
 	go func() {
 		r.log, r.dead, r.err = s.write(before, w)
+		r.grown = r.log.blocks(s.space.block) - before.blocks(s.space.block)
 		s.writing.Done()
 		s.events.Finished(name)
 	}()
@@ -121,7 +123,7 @@ func (s *Store) Settle(name string) error {
 	if r.err == nil {
 		s.stats.Commits++
 		s.cursor.close()
-		s.space.settle(r.log.blocks(s.space.block)-s.log(name).blocks(s.space.block), r.dead)
+		s.space.settle(r.grown, r.dead)
 		s.logs[name] = r.log
 	} else {
 		s.stats.Failures++

@@ -22,10 +22,16 @@ type survey struct {
 	logs     map[string]log
 	segments int
 	dead     []segment // dropped, erased, or never more than a torn write
-	unproven []segment // these have records that may be in the page cache only
-	damage   string    // the first that was found
+	ends     []end
+	damage   string // the first that was found
 
 	scanner scanner
+}
+
+// An end is the last segment of a log, which the process before may have changed without a sync.
+type end struct {
+	segment
+	unproven bool // it has more than its head vouches for
 }
 
 func (v *survey) found(format string, args ...any) {
@@ -130,16 +136,16 @@ func (v *survey) check(l log, h head) (log, error) {
 	synced := h.next
 	var resumes []int64 // for each hole, the block in which the next record begins
 	for i := range l.segments {
-		seg, end := &l.segments[i], uint64(1<<63)
+		seg, limit := &l.segments[i], uint64(1<<63)
 		synced = max(synced, seg.first)
 		if i+1 < len(l.segments) {
-			end = l.segments[i+1].first
+			limit = l.segments[i+1].first
 		}
-		if end <= l.first {
+		if limit <= l.first {
 			continue
 		}
 		err := v.scan(seg, func(r label, block int64) {
-			if r.index < max(l.next, seg.first) || r.index >= end {
+			if r.index < max(l.next, seg.first) || r.index >= limit {
 				return
 			}
 			if r.index > l.next {
@@ -168,8 +174,8 @@ func (v *survey) check(l log, h head) (log, error) {
 
 	if last >= 0 && l.segments[last].first >= l.next {
 		v.dead, l.segments = append(v.dead, l.segments[last]), l.segments[:last]
-	} else if last >= 0 && (l.next > h.next || torn >= 0) {
-		v.unproven = append(v.unproven, l.segments[last])
+	} else if last >= 0 {
+		v.ends = append(v.ends, end{l.segments[last], l.next > h.next || torn >= 0})
 	}
 	l, dead := l.dropBelow(l.first)
 	v.dead = append(v.dead, dead...)

@@ -59,7 +59,7 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 	}
 	if w.Erase {
 		after = emptyLog(l.name, l.generation+1)
-		return after, l.segments, s.heads.put(after.head(), true)
+		return after, l.allSegments(), s.heads.put(after.head(), true)
 	}
 	appended, err := s.append(l, w.Append)
 	if err != nil {
@@ -89,18 +89,16 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 // append fills segments one after the other, and syncs each before it begins the next.
 func (s *Store) append(before log, records [][]byte) (log, error) {
 	l := before
-	l.segments = slices.Clone(l.segments)
 	for len(records) > 0 {
-		if !l.open || l.segments[len(l.segments)-1].size >= s.space.segment {
-			l.segments = append(l.segments, segment{name: segmentName(l.name, l.generation, l.next), first: l.next})
-			l.open = true
+		n := fitting(records, s.space.segment-l.tail.size)
+		if l.hasTail() && n == 0 {
+			l.segments, l.tail = append(l.segments, l.tail), segment{}
+			continue
 		}
-		last := &l.segments[len(l.segments)-1]
-		n := 0
-		for size := last.size; n < len(records) && size < s.space.segment; n++ {
-			size += int64(len(records[n])) + maxFraming
+		if !l.hasTail() {
+			l.tail, n = segment{name: segmentName(l.name, l.generation, l.next), first: l.next}, max(n, 1)
 		}
-		if err := s.extend(last, l.next, records[:n]); err != nil {
+		if err := s.extend(&l.tail, l.next, records[:n]); err != nil {
 			if cause := s.undo(before, l); cause != nil {
 				return before, inDoubt(errors.Join(err, cause))
 			}
@@ -109,6 +107,17 @@ func (s *Store) append(before log, records [][]byte) (log, error) {
 		l.next, records = l.next+uint64(n), records[n:]
 	}
 	return l, nil
+}
+
+// fitting returns how many of the records fit into room.
+func fitting(records [][]byte, room int64) int {
+	for i, record := range records {
+		room -= int64(len(record)) + maxFraming
+		if room < 0 {
+			return i
+		}
+	}
+	return len(records)
 }
 
 func (s *Store) extend(seg *segment, index uint64, records [][]byte) error {
@@ -136,23 +145,21 @@ func (s *Store) extend(seg *segment, index uint64, records [][]byte) error {
 
 // undo takes an append back from its end, so that a crash on the way leaves the first few of its records.
 func (s *Store) undo(before, failed log) error {
-	for _, seg := range slices.Backward(failed.segments[len(before.segments):]) {
-		if _, err := os.Lstat(s.files.path(seg.name)); errors.Is(err, fs.ErrNotExist) {
+	for _, seg := range slices.Backward(failed.allSegments()[len(before.segments):]) {
+		path := s.files.path(seg.name)
+		info, err := os.Stat(path)
+		switch old := seg.name == before.tail.name; {
+		case !old && errors.Is(err, fs.ErrNotExist):
 			continue
+		case err != nil:
+		case !old:
+			err = errors.Join(s.files.remove(path), s.files.syncDir(s.files.dir))
+		case info.Size() > before.tail.size:
+			err = s.files.truncate(path, before.tail.size)
 		}
-		if err := errors.Join(s.files.remove(s.files.path(seg.name)), s.files.syncDir(s.files.dir)); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	if !before.open {
-		return nil
-	}
-	last := before.segments[len(before.segments)-1]
-	path := s.files.path(last.name)
-	if info, err := os.Stat(path); err != nil || info.Size() == last.size {
-		return err
-	} else if info.Size() < last.size {
-		return errDamaged
-	}
-	return s.files.truncate(path, last.size)
+	return nil
 }

@@ -1,0 +1,183 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/folder"
+)
+
+// withMounts runs a test again in a process with a mount namespace of its own. It reports whether this is that process.
+func withMounts(t *testing.T) bool {
+	const sign = "VOLTMESH_TEST_MOUNTS"
+	if os.Getenv(sign) != "" {
+		return true
+	}
+	t.Parallel()
+	var out strings.Builder
+	again := exec.Command(os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+	again.Env, again.Stdout, again.Stderr = append(os.Environ(), sign+"=1"), &out, &out
+	again.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	if err := again.Start(); err != nil {
+		t.Skipf("a mount namespace needs root: %v", err)
+	}
+	if err := again.Wait(); err != nil {
+		t.Fatal(out.String())
+	}
+	t.Log(out.String())
+	return false
+}
+
+func mount(t *testing.T, dir, size string) string {
+	must(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "size="+size))
+	t.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH) })
+	return dir
+}
+
+// fill acts as another program that takes all the room.
+func fill(t *testing.T, dir string) (path string) {
+	file, err := os.CreateTemp(dir, "filler")
+	must(t, err)
+	defer file.Close()
+	for err == nil {
+		_, err = file.Write(make([]byte, 4096))
+	}
+	return file.Name()
+}
+
+// freshRoom is Room a second later.
+func (r *rig) freshRoom() disk.Room {
+	r.space.refresh()
+	r.space.tidying.Wait()
+	return r.Room()
+}
+
+func TestTheReserveOutlastsAFullDisk(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	for size, reserve := range map[string]int64{"2m": 256 << 10, "48m": 4 << 20} {
+		node := withSign(t, mount(t, t.TempDir(), size))
+		r := start(t, node)
+		filler := fill(t, node)
+		if room := r.freshRoom(); room.Reserve != reserve || room.Free > 0 || room.Free < -reserve/4 {
+			t.Fatal(room)
+		}
+		// Every write that Room allows succeeds, though the other program takes whatever it can.
+		record, written := numbered(1, int(reserve/200)), 0
+		for r.Room().Free+reserve >= int64(len(record[0])) {
+			r.add(disk.Own, record...)
+			written++
+			if written%50 == 0 {
+				fill(t, node)
+				r.reopen().expect(trusted)
+			}
+		}
+		if err := r.do(disk.Own, disk.Write{Append: numbered(40, len(record[0]))}); !errors.Is(err, syscall.ENOSPC) || written < 160 {
+			t.Fatal(written, err)
+		}
+		for _, record := range [][][]byte{record, numbered(1, 1000)} {
+			for r.do(disk.Own, disk.Write{Append: record}) == nil {
+				written++
+			}
+		}
+		r.reopen().expect(trusted)
+		if got := contentOf(r, disk.Own); len(got.records) != written || r.Room().Free > -reserve {
+			t.Fatal(got, written, r.Room())
+		}
+
+		// A drop needs no room, and what it frees goes to the reserve.
+		must(t, r.do(disk.Own, disk.Write{DropBelow: uint64(written)}))
+		fill(t, node)
+		if room := r.freshRoom(); room.Free < -reserve/3 {
+			t.Error(room)
+		}
+		must(t, os.Remove(filler))
+		if room := r.freshRoom(); room.Free < reserve || r.space.held() != reserve {
+			t.Error(room, r.space.held())
+		}
+	}
+}
+
+// A node trims by writing its live records again, with the last eighth of the reserve.
+func TestTrimmingFreesRoomOnATinyDisk(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	r := start(t, withSign(t, mount(t, t.TempDir(), "2m")))
+	reserve := r.Room().Reserve
+	for r.Room().Free > -reserve*7/8 {
+		r.add(disk.Own, numbered(2, 400)...)
+	}
+	first, end := r.Span(disk.Own)
+	for ; first+40 < end; first += 40 {
+		must(t, r.do(disk.Own, disk.Write{Append: numbered(20, 400), DropBelow: first + 40}))
+	}
+	if room := r.Room(); room.Free < 400<<10 || end < 4000 {
+		t.Error(room, end)
+	}
+}
+
+func TestAFirstBootOnAFullDisk(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	node := withSign(t, mount(t, t.TempDir(), "2m"))
+	filler := fill(t, node)
+	r := start(t, node).reopen()
+	r.expect(neverRun)
+	if err := r.do(disk.Own, disk.Write{Append: numbered(1, 1)}); !errors.Is(err, syscall.ENOSPC) || r.Room().Free > -r.Room().Reserve {
+		t.Fatal(err, r.Room())
+	}
+	must(t, os.Remove(filler))
+	r.add(disk.Own, []byte("first"))
+	r.reopen().expect(trusted)
+}
+
+func TestAReadOnlyDisk(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	node := withSign(t, mount(t, t.TempDir(), "8m"))
+	r := start(t, node)
+	r.add(disk.Own, []byte("first"))
+	must(t, unix.Mount("", node, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	for range 2 {
+		if err := r.do(disk.Own, disk.Write{Append: numbered(1, 1)}); !errors.Is(err, syscall.EROFS) || r.broke.Load() != nil {
+			t.Fatal(err)
+		}
+		r.reopen().expect(trusted)
+	}
+	must(t, unix.Mount("", node, "", unix.MS_REMOUNT, ""))
+	r.add(disk.Own, []byte("second"))
+	if got := contentOf(r.reopen(), disk.Own); !got.equal(content{1, [][]byte{[]byte("first"), []byte("second")}}) {
+		t.Error(got)
+	}
+}
+
+func TestAFolderThatIsReadOnlyOutsideData(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	for _, ran := range []bool{false, true} {
+		node := withSign(t, mount(t, t.TempDir(), "8m"))
+		if ran {
+			r := start(t, node)
+			r.add(disk.Own, numbered(50, 1)...) // so the mark stays ahead for good
+			r.Close()
+		}
+		data := filepath.Join(node, folder.DataDir)
+		must(t, os.MkdirAll(data, 0o700))
+		mount(t, data, "8m")
+		must(t, unix.Mount("", node, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+		staysUntilOwnWrite(&rig{t: t, node: node}, empty)
+	}
+}
