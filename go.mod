@@ -7,12 +7,10 @@ require (
 	github.com/VictoriaMetrics/metrics v1.45.0
 	github.com/flynn/noise v1.1.0
 	github.com/getkin/kin-openapi v0.154.0
-	github.com/google/btree v1.1.3
 	github.com/google/renameio/v2 v2.0.2
 	github.com/pelletier/go-toml/v2 v2.4.3
 	github.com/spf13/cobra v1.10.2
 	github.com/syndtr/goleveldb v1.0.0
-	go.etcd.io/bbolt v1.5.0
 	golang.org/x/crypto v0.60.0
 	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.51.0

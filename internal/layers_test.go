@@ -20,11 +20,12 @@ const module = "harborline.example/voltmesh/"
 var (
 	shell = []string{
 		"cmd", "examples", "internal/audit", "internal/lab",
-		"internal/daemon", "internal/api", "internal/page", "internal/conversation", "internal/oldstore", "internal/store", "client", "internal/folder",
+		"internal/daemon", "internal/api", "internal/page", "internal/conversation", "internal/store", "client", "internal/folder",
 	}
 	core = []string{
-		"internal/node", "internal/mail", "internal/oldkeeper", "internal/post", "internal/directory", "internal/relay",
-		"internal/field", "internal/link", "internal/identity", "internal/olddisk", "internal/disk", "internal/wire",
+		"internal/node", "internal/mailbox", "internal/outbox", "internal/inbox", "internal/feed", "internal/letter", "internal/flow",
+		"internal/maillog", "internal/keeper", "internal/stream", "internal/mark", "internal/mail", "internal/post", "internal/directory", "internal/relay",
+		"internal/field", "internal/link", "internal/identity", "internal/disk", "internal/timers", "internal/wire",
 	}
 )
 

@@ -7,21 +7,30 @@ import (
 	"syscall"
 	"testing"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
-	store "harborline.example/voltmesh/internal/oldstore"
+	"harborline.example/voltmesh/internal/store"
 )
 
-var storeFile = filepath.Join(folder.DataDir, store.FileName)
+// ownLog is the file of a node's own log, relative to its folder. These nodes have written too little for a second.
+func (m *member) ownLog() string {
+	dir := filepath.Join(folder.DataDir, store.DirName)
+	files, err := filepath.Glob(filepath.Join(m.dir, dir, disk.Own+".*"))
+	if err != nil || len(files) != 1 {
+		m.t.Fatal(files, err)
+	}
+	return filepath.Join(dir, filepath.Base(files[0]))
+}
 
 func TestDamagedStoreIsRecoveredFromKeepers(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(*member){
-		"flipped bit": func(m *member) { m.edit(storeFile, "need insulin", "need insulio") },
+		"flipped bit": func(m *member) { m.edit(m.ownLog(), "need insulin", "need insulio") },
 		"zeroed end": func(m *member) {
-			path := filepath.Join(m.dir, storeFile)
+			path := filepath.Join(m.dir, m.ownLog())
 			content, err := os.ReadFile(path)
 			check(m.t, err)
-			clear(content[2*4096:]) // all but the two pages that say where the rest is
+			clear(content[strings.Index(string(content), "need insulin"):])
 			check(m.t, os.WriteFile(path, content, 0o600))
 		},
 	} {
@@ -47,7 +56,7 @@ func TestStoreDamagedUnderARunningNode(t *testing.T) {
 	members := line(t, 2)
 	a, b := members[0], members[1]
 	a.do("send", b.name, "need insulin", "--wait")
-	check(t, os.Truncate(filepath.Join(b.dir, storeFile), 2*4096))
+	check(t, os.Truncate(filepath.Join(b.dir, b.ownLog()), 0))
 	eventually(t, "the damage to be noticed", func() bool {
 		if page, err := b.api.Inbox(t.Context(), "", 0); err == nil && len(page.Messages) != 1 {
 			t.Fatalf("the inbox holds %d messages", len(page.Messages))

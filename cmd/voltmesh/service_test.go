@@ -39,10 +39,14 @@ func TestIdleNodeIsSilentAndStopsCleanly(t *testing.T) {
 		commits = b.status().Store.Commits
 		return commits == before
 	})
-	written := func() time.Time {
-		info, err := os.Stat(filepath.Join(b.dir, storeFile))
-		check(t, err)
-		return info.ModTime()
+	written := func() (latest time.Time) {
+		check(t, filepath.Walk(b.dir, func(_ string, info os.FileInfo, err error) error {
+			if err == nil && info.ModTime().After(latest) {
+				latest = info.ModTime()
+			}
+			return err
+		}))
+		return latest
 	}
 	log, at := b.log.String(), written()
 	if time.Sleep(9 * time.Second); b.log.String() != log || written() != at {

@@ -81,7 +81,6 @@ func statusJSON(s Status) client.Status {
 		Store:   s.Store,
 		Mail: client.MailStatus{
 			CaughtUp:     m.CaughtUp,
-			Blind:        m.Blind,
 			Keepers:      convert(m.Keepers, nameJSON),
 			Covered:      m.Covered,
 			Pending:      m.Pending,

@@ -46,7 +46,6 @@ func (s *server) metrics(w http.ResponseWriter, _ *http.Request) {
 	counter("bad_packets_total", n.BadPackets)
 
 	flag("mail_caught_up", m.CaughtUp)
-	flag("mail_blind", m.Blind)
 	size("mail_keepers", len(m.Keepers))
 	flag("mail_covered", m.Covered)
 	size("mail_pending", m.Pending)

@@ -24,7 +24,7 @@ import (
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/node"
-	store "harborline.example/voltmesh/internal/oldstore"
+	"harborline.example/voltmesh/internal/store"
 )
 
 const (
@@ -151,7 +151,7 @@ func (d *daemon) run(outer context.Context) (err error) {
 }
 
 func (d *daemon) openStore() (err error) {
-	d.store, err = store.Open(filepath.Join(d.options.Dir, folder.DataDir), store.Events{
+	d.store, err = store.Open(d.options.Dir, store.Events{
 		Finished: d.committed,
 		Broken: func(err error) {
 			// The core may just have read a damaged record as absent, or be about to refuse mail that is in the file.
@@ -188,7 +188,7 @@ func (d *daemon) boot() (err error) {
 	config := node.Config{
 		Self:     identity.Self{Keys: identity.NewKeys(d.settings.Seed), Certificate: m.Certificate, Authority: m.Network.Authority},
 		Friends:  d.friends.forCore(),
-		Damaged:  d.store.Damage() != "",
+		Origin:   d.store.Origin(),
 		Troubled: func(friend identity.Name, trouble string) { d.log.Printf("the link to %s: %s", friend, trouble) },
 	}
 	rand.Read(config.Random[:])
@@ -223,6 +223,8 @@ func (h host) Transmit(to netip.AddrPort, packet []byte) {
 func (h host) Wall() time.Time { return time.Now() }
 func (h host) InboxGrew()      { h.d.inbox.grew() }
 func (h host) OutcomesGrew()   { h.d.outcomes.grew() }
+
+func (h host) Say(text string) { h.d.log.Print(text) }
 
 func (h host) LinkChanged(name identity.Name, up bool) {
 	h.d.friends.linkChanged(name, up)

@@ -37,7 +37,7 @@ func (d *daemon) locked(f func()) (ran bool) {
 		d.mu.Unlock()
 	}()
 	if ran = !d.halted.Load(); ran {
-		d.store.Together(f)
+		f()
 	}
 	return ran
 }
@@ -86,18 +86,18 @@ func (d *daemon) receive(burst []datagram) {
 	})
 }
 
-func (d *daemon) committed() {
+func (d *daemon) committed(log string) {
 	d.event(func(now time.Duration) {
 		before := d.store.Stats().Err
-		err := d.store.Settle()
-		d.logStore(before, err)
-		d.node.Synced(now, err)
+		err := d.store.Settle(log)
+		d.logStore(before, d.store.Stats().Err)
+		d.node.Synced(now, log, err)
 	})
 }
 
 // read answers from the core's state. An answer during which the store broke is not given.
-func (d *daemon) read(f func() error) (err error) {
-	if !d.locked(func() { err = f() }) || d.halted.Load() {
+func (d *daemon) read(f func(now time.Duration) error) (err error) {
+	if !d.event(func(now time.Duration) { err = f(now) }) || d.halted.Load() {
 		return api.ErrStopping
 	}
 	return err
@@ -147,22 +147,22 @@ func (d *daemon) Trace(ctx context.Context, to identity.Name) (node.Route, error
 }
 
 func (d *daemon) Sent(id string) (outcome mail.Outcome, err error) {
-	err = d.read(func() error { outcome, err = d.node.Sent(id); return err })
+	err = d.read(func(now time.Duration) error { outcome, err = d.node.Sent(now, id); return err })
 	return outcome, err
 }
 
 func (d *daemon) Outcomes(after string, limit int) (outcomes []mail.Outcome, cursor string, err error) {
-	err = d.read(func() error { outcomes, cursor, err = d.node.Outcomes(after, limit); return err })
+	err = d.read(func(now time.Duration) error { outcomes, cursor, err = d.node.Outcomes(now, after, limit); return err })
 	return outcomes, cursor, err
 }
 
 func (d *daemon) Inbox(after string, limit int) (messages []mail.Message, cursor string, err error) {
-	err = d.read(func() error { messages, cursor, err = d.node.Inbox(after, limit); return err })
+	err = d.read(func(now time.Duration) error { messages, cursor, err = d.node.Inbox(now, after, limit); return err })
 	return messages, cursor, err
 }
 
 func (d *daemon) Status() (status api.Status, err error) {
-	err = d.read(func() error {
+	err = d.read(func(now time.Duration) error {
 		stats := d.store.Stats()
 		status = api.Status{
 			Node:    d.node.Status(),

@@ -7,6 +7,9 @@ const Own = "_own"
 // MaxRecord is the length of the longest record.
 const MaxRecord = 1 << 20
 
+// FullReserve is the size of the reserve, unless the disk is small.
+const FullReserve = 4 << 20
+
 // A Write changes one log.
 type Write struct {
 	// Append gets the next indexes. After a crash the log has all of these, none, or the first few. None is empty.

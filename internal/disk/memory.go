@@ -5,10 +5,7 @@ import (
 	"slices"
 )
 
-const (
-	memorySize    = 8 << 30
-	memoryReserve = 4 << 20
-)
+const memorySize = 8 << 30
 
 // Memory is a Disk for simulations and tests. Its driver decides the fate of each write in flight, with
 // [Memory.Complete] or [Memory.Crash]. The zero value is an empty disk.
@@ -66,7 +63,7 @@ func (m *Memory) Room() Room {
 	if m.limited {
 		size = m.size
 	}
-	return Room{Used: m.used, Free: size - m.used, Reserve: memoryReserve}
+	return Room{Used: m.used, Free: size - m.used, Reserve: FullReserve}
 }
 
 // SetFree acts as another program that fills the disk, or clears it, until Room has that much free.
@@ -77,7 +74,7 @@ func (m *Memory) Complete(log string) bool {
 	l := m.logs[log]
 	w := *l.inFlight
 	l.inFlight = nil
-	if need := size(w.Append); need > 0 && need > m.Room().Free+memoryReserve {
+	if need := size(w.Append); need > 0 && need > m.Room().Free+FullReserve {
 		return false
 	}
 	l.records, m.used = append(l.records, w.Append...), m.used+size(w.Append)

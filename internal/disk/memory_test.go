@@ -82,7 +82,7 @@ func TestACrashKeepsTheFirstFewAndDropsNothing(t *testing.T) {
 
 func TestAFullDiskTakesOnlyWhatFitsTheReserve(t *testing.T) {
 	m := new(Memory)
-	m.SetFree(3 - memoryReserve)
+	m.SetFree(3 - FullReserve)
 	if write(m, "a", Write{Append: records("ab cd")}) || !write(m, "a", Write{Append: records("ab c")}) || m.Room().Free != -m.Room().Reserve {
 		t.Fatal(m.Room())
 	}

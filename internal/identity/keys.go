@@ -4,6 +4,8 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
 )
 
 // A Seed is the one secret from which a node's keys, or an authority's, are derived.
@@ -75,4 +77,9 @@ func (k VerifyKey) Verify(purpose string, message []byte, signature Signature) b
 
 func signedBytes(purpose string, message []byte) []byte {
 	return append([]byte(purpose+"\x00"), message...)
+}
+
+// Dice returns a generator of numbers that must not repeat, but need not be secret.
+func Dice(s Seed) *rand.Rand {
+	return rand.New(rand.NewPCG(binary.BigEndian.Uint64(s[:]), binary.BigEndian.Uint64(s[8:])))
 }

@@ -10,10 +10,11 @@ import (
 	"net/netip"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/link"
 	"harborline.example/voltmesh/internal/mail"
-	disk "harborline.example/voltmesh/internal/olddisk"
+	"harborline.example/voltmesh/internal/mailbox"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -37,8 +38,10 @@ type Config struct {
 	Self    identity.Self
 	Friends []Friend
 	Random  identity.Seed // must be new at every boot
-	Damaged bool          // the store lost records since the last boot
-	Tap     func(Hop)     // optional: sees each piece of a message that arrives from a friend
+	Origin  disk.Origin
+	// CopyLimit is the most bytes of all friends' copies, or 0 for the default.
+	CopyLimit int64
+	Tap       func(Hop) // optional: sees each piece of a message that arrives from a friend
 	// Troubled is optional too. It hears of each new FriendStatus.Trouble.
 	Troubled func(friend identity.Name, trouble string)
 }
@@ -53,14 +56,9 @@ type Hop struct {
 
 // A Host is the world around a node.
 type Host interface {
-	disk.Disk
+	mailbox.Host
 	// Transmit sends one UDP datagram. The packet is valid only during the call.
 	Transmit(to netip.AddrPort, packet []byte)
-	// Wall is the time of day. It may be wrong by any amount, and may step.
-	Wall() time.Time
-	// InboxGrew and OutcomesGrew say that a reader who is waiting may now find more.
-	InboxGrew()
-	OutcomesGrew()
 	// LinkChanged says that the link to a friend has joined or left the circuit.
 	LinkChanged(friend identity.Name, up bool)
 }

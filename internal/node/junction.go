@@ -10,14 +10,12 @@ import (
 	"harborline.example/voltmesh/internal/relay"
 )
 
-// typicalCopy is the bytes that a keeper is sent for one message. Counting them makes fast links the cheapest.
-const typicalCopy = 800
-
 // A linkChange waits for Advance, so that mail never sends from inside a link's own bookkeeping.
 type linkChange struct {
 	friend    identity.Name
 	up        bool
 	roundTrip time.Duration
+	kbitPerS  int
 }
 
 // junction is the node as its relay sees it. It hands each event to the part that it concerns.
@@ -59,7 +57,7 @@ func (j *junction) Delayed(now time.Duration, body *relay.Packet, next time.Dura
 
 func (j *junction) LinkChanged(now time.Duration, l *link.Link, flipped bool) {
 	up := l.State().InCircuit()
-	j.changedLinks = append(j.changedLinks, linkChange{l.Friend.Name, up, 2*l.ExpectedDelay() + l.Airtime(typicalCopy)})
+	j.changedLinks = append(j.changedLinks, linkChange{l.Friend.Name, up, 2 * l.ExpectedDelay(), l.KbitPerS()})
 	if flipped {
 		j.host.LinkChanged(l.Friend.Name, up)
 		j.directory.LinksChanged(now)

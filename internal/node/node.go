@@ -9,7 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/directory"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/link"
-	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mailbox"
 	"harborline.example/voltmesh/internal/post"
 	"harborline.example/voltmesh/internal/relay"
 )
@@ -22,11 +22,11 @@ type Node struct {
 	relay     *relay.Relay
 	directory *directory.Directory
 	post      *post.Service
-	mail      *mail.Box
+	mail      *mailbox.Box
 	traces    traces
 
 	changedLinks []linkChange
-	holdup       time.Duration // as mail was last told
+	advancedAt   time.Duration
 }
 
 // New boots a node from its disk.
@@ -43,30 +43,26 @@ func New(now time.Duration, config Config, host Host) (*Node, error) {
 		n.relay.Links.Troubled = func(l *link.Link) { config.Troubled(l.Friend.Name, l.Trouble()) }
 	}
 	n.post = post.NewService(n.self, config.Random.Derive("post"), n.relay)
-	box, err := mail.New(now, mail.Config{
-		Self: n.self, Friends: names(config.Friends), Random: config.Random.Derive("mail"), Damaged: config.Damaged,
+	restarted := !config.Origin.New
+	n.mail = mailbox.New(now, mailbox.Config{
+		Self: n.self, Friends: names(config.Friends), Random: config.Random.Derive("mail"), Origin: config.Origin, CopyLimit: config.CopyLimit,
 	}, host, n.post)
-	if err != nil {
-		return nil, err
-	}
-	n.mail = box
-	n.directory = directory.New(now, n.self, config.Random.Derive("directory"), box.Restarted(), n.relay, n.post.Found)
+	n.directory = directory.New(now, n.self, config.Random.Derive("directory"), restarted, n.relay, n.post.Found)
 	n.directory.CountFrom(host.Wall())
-	n.post.Directory, n.post.User = n.directory, box
+	n.post.Directory, n.post.User = n.directory, n.mail
 	n.linkFriends(now, config.Friends)
 	return n, nil
 }
 
 // Advance does all that is due, and returns when it must next be called.
 func (n *Node) Advance(now time.Duration) (next time.Duration) {
+	n.advancedAt = now
 	for {
 		n.tellMailOfLinks(now)
 		n.relay.Advance(now)
 		n.post.Advance(now)
 		next = min(n.mail.Advance(now), n.chaseTraces(now))
-		if era, known := n.mail.Era(); known {
-			n.directory.SetEra(now, era)
-		}
+		n.directory.SetEra(now, n.mail.Era())
 		n.directory.Advance(now)
 		n.relay.Links.Advance(now)
 		if next = min(next, n.relay.Due(), n.post.Due(), n.directory.Due()); next > now && len(n.changedLinks) == 0 {
@@ -75,18 +71,9 @@ func (n *Node) Advance(now time.Duration) (next time.Duration) {
 	}
 }
 
-// tellMailOfLinks adds to each round trip what the processors add. Keepers that are slow for that reason would
-// otherwise be replaced, and the new copies would slow them more.
 func (n *Node) tellMailOfLinks(now time.Duration) {
-	const notable = 30 * time.Millisecond
-	if holdup := n.relay.Links.Holdup(now).Truncate(notable); holdup > n.holdup+n.holdup/2 || holdup < n.holdup/2 {
-		n.holdup = holdup
-		for l := range n.relay.Links.All() {
-			(*junction)(n).LinkChanged(now, l, false)
-		}
-	}
 	for _, c := range n.changedLinks {
-		n.mail.LinkChanged(now, c.friend, c.up, c.roundTrip+n.holdup)
+		n.mail.LinkChanged(now, c.friend, c.up, c.roundTrip, c.kbitPerS)
 	}
 	if len(n.changedLinks) > 0 {
 		n.tellMailOfRates()
@@ -109,8 +96,8 @@ func (n *Node) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
 	n.relay.Links.Receive(now, from, packet)
 }
 
-// Synced reports the end of the last Commit.
-func (n *Node) Synced(now time.Duration, err error) { n.mail.Synced(now, err) }
+// Synced reports the end of the Commit to a log.
+func (n *Node) Synced(now time.Duration, log string, err error) { n.mail.Synced(now, log, err) }
 
 // SetFriends replaces the list of friends. Links to those who stay are not disturbed.
 func (n *Node) SetFriends(now time.Duration, friends []Friend) error {
@@ -169,24 +156,3 @@ func names(friends []Friend) []identity.Name {
 	}
 	return list
 }
-
-// Send offers a message. It calls done exactly once, perhaps before it returns. It keeps the body.
-func (n *Node) Send(now time.Duration, offer mail.Offer, done func(mail.Accepted, error)) {
-	n.mail.Send(now, offer, done)
-}
-
-// Sent returns the state of a message that this node accepted.
-func (n *Node) Sent(id string) (mail.Outcome, error) { return n.mail.Sent(id) }
-
-// Outcomes returns at most limit changes of state after the cursor ("" for the start), and the cursor to go on from.
-func (n *Node) Outcomes(after string, limit int) ([]mail.Outcome, string, error) {
-	return n.mail.Outcomes(after, limit)
-}
-
-// Inbox returns at most limit messages after the cursor ("" for the start), and the cursor to go on from.
-func (n *Node) Inbox(after string, limit int) ([]mail.Message, string, error) {
-	return n.mail.Inbox(after, limit)
-}
-
-// Ack frees the messages up to a cursor. It calls done exactly once.
-func (n *Node) Ack(now time.Duration, cursor string, done func(error)) { n.mail.Ack(now, cursor, done) }

@@ -10,7 +10,7 @@ func (n *Node) Status() Status {
 	r, anchors := n.relay, n.directory.Anchors()
 	s := Status{
 		Name:           n.self.Certificate.Name,
-		Mail:           n.mail.Status(),
+		Mail:           n.mail.Status(n.advancedAt),
 		Landmark:       r.Landmark != 0,
 		Landmarks:      n.directory.Landmarks(),
 		LandmarkDigest: n.directory.Digest(),

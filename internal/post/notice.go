@@ -23,14 +23,12 @@ func (s *Service) SendNotice(now time.Duration, body *relay.Packet, next time.Du
 func (s *Service) hearNotice(now time.Duration, payload []byte) bool {
 	in := wire.NewReader(payload)
 	to, next := in.ID(), time.Duration(in.Int(int(2*relay.LongestQuiet/time.Millisecond)))*time.Millisecond
-	local := in.Bool()
+	in.Bool()
 	if in.Close() != nil {
 		return false
 	}
 	if p := s.peers.get(to); p != nil {
-		if s.User.Delayed(now, p.name, next); local {
-			s.User.Swamped(now, p.name)
-		}
+		s.User.Delayed(now, p.name, next)
 	}
 	return true
 }

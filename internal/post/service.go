@@ -22,9 +22,6 @@ type User interface {
 	Reachable(now time.Duration, name identity.Name)
 	// Delayed says that a body for that name is queued on its way, and that more will be heard within next if it stays so.
 	Delayed(now time.Duration, name identity.Name, next time.Duration)
-	// Swamped adds that it is queued among a throng from much further off.
-	Swamped(now time.Duration, name identity.Name)
-	LookedUp(now time.Duration, congested bool)
 }
 
 // A Service is the Office of a real node.
@@ -129,7 +126,6 @@ func (s *Service) open(now time.Duration, packet *relay.Packet) bool {
 
 // Found takes a genuine record that a look-up brought.
 func (s *Service) Found(now time.Duration, id wire.ID, record directory.Record, congested bool) {
-	s.User.LookedUp(now, congested)
 	p := s.known(id)
 	if p == nil {
 		if p = s.meet(record.Certificate); p == nil {

@@ -1,6 +1,9 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // A Reader takes fields off the front of a buffer. After its first failure it returns zero values.
 // Slices that it returns share the buffer.
@@ -95,4 +98,15 @@ func (r *Reader) Int(limit int) int {
 		return 0
 	}
 	return int(v)
+}
+
+// Millis reads what AppendMillis wrote, and fails if that is over a century.
+func Millis(r *Reader) time.Duration {
+	const century = 100 * 365 * 24 * time.Hour / time.Millisecond
+	v := r.Uvarint()
+	if v > uint64(century) {
+		r.Fail()
+		return 0
+	}
+	return time.Duration(v) * time.Millisecond
 }

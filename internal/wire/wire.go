@@ -52,3 +52,16 @@ func Mix(x uint64) uint64 {
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
 }
+
+// AppendMillis appends a duration in whole milliseconds, rounded down and at least 0.
+func AppendMillis(b []byte, d time.Duration) []byte {
+	return binary.AppendUvarint(b, uint64(max(0, d.Milliseconds())))
+}
+
+// Bit returns value if set, and otherwise 0.
+func Bit(set bool, value byte) byte {
+	if set {
+		return value
+	}
+	return 0
+}

@@ -33,7 +33,7 @@ func (n *Network) strikeNode(s *station, f scenario.Fault) {
 			n.Kill(s.name)
 		}
 	case scenario.Damage:
-		n.Damage(s.name, func(string) bool { return s.dice.Float64() < f.Share })
+		n.Damage(s.name, func(string, uint64) bool { return s.dice.Float64() < f.Share })
 	case scenario.FillDisk, scenario.FreeDisk:
 		n.SetDiskFull(s.name, f.Action == scenario.FillDisk)
 	case scenario.StepClock:

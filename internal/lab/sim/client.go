@@ -84,9 +84,9 @@ func (c *client) read() bool {
 }
 
 // follow reads a list from its cursor to its end.
-func follow[T any](c *client, cursor *string, page func(string, int) ([]T, string, error), got func(T)) {
+func follow[T any](c *client, cursor *string, page func(time.Duration, string, int) ([]T, string, error), got func(T)) {
 	for {
-		entries, next, err := page(*cursor, pageSize)
+		entries, next, err := page(c.station.clock(), *cursor, pageSize)
 		if err != nil {
 			c.failed(err)
 			return

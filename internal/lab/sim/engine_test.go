@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/node"
-	disk "harborline.example/voltmesh/internal/olddisk"
 )
 
 const ms = time.Millisecond
@@ -119,10 +119,10 @@ func TestFateOfTheBatchInFlight(t *testing.T) {
 	kept := func(fault func(*Network, identity.Name)) (count int) {
 		for seed := range uint64(trials) {
 			n := mustNew(t, line(ms), Options{Seed: seed})
-			n.station("n0").Commit([]disk.Change{{Key: "k", Value: []byte{1}}})
+			n.station("n0").Commit("log", disk.Write{Append: [][]byte{{1}}})
 			fault(n, "n0")
 			n.Run(time.Second)
-			if n.Disk("n0").Get("k") != nil {
+			if n.Disk("n0").Read("log", 1) != nil {
 				count++
 			}
 		}

@@ -28,6 +28,7 @@ type event struct {
 	from   address // packetArrives
 	packet []byte  // packetArrives
 	boot   uint32  // syncEnds: the boot that began the sync
+	log    string  // syncEnds
 	act    func()  // clientActs
 }
 

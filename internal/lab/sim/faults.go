@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/radio"
-	disk "harborline.example/voltmesh/internal/olddisk"
+	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -52,24 +53,28 @@ func (n *Network) ChangeOneWay(from, to identity.Name, change func(*radio.Condit
 	n.narrowWindow(p.link)
 }
 
-// Kill ends a node's process. A batch that it was writing reaches the disk or not, by seeded chance.
+// Kill ends a node's process. Of each write in flight, a seeded share of the records reaches the disk.
 func (n *Network) Kill(name identity.Name) {
 	s := n.station(name)
-	s.kill(s.InFlight() && !s.diskFull && s.dice.IntN(2) == 0)
+	s.kill(!s.diskFailing)
 }
 
-// CutPower is like Kill, but a batch that was not yet synced is always lost.
+// CutPower is like Kill, but what was not yet synced is always lost.
 func (n *Network) CutPower(name identity.Name) { n.station(name).kill(false) }
 
-func (s *station) kill(keepBatch bool) {
+func (s *station) kill(keepSome bool) {
 	if s.state == killed {
 		return
 	}
-	if keepBatch {
-		s.Complete()
-		s.damaged = false
+	ownGrew := s.Crash(func(records int) int {
+		if keepSome {
+			return s.dice.IntN(records + 1)
+		}
+		return 0
+	})
+	if ownGrew {
+		s.origin = disk.Origin{}
 	}
-	s.Drop()
 	s.setState(killed)
 	s.endedBoots, s.uncounted = append(s.endedBoots, s.measure()), history.Node{}
 	s.node, s.held, s.heldBytes = nil, nil, 0
@@ -119,41 +124,66 @@ func (s *station) setState(state runState) {
 // Snapshot copies what a node has synced.
 func (n *Network) Snapshot(name identity.Name) {
 	s := n.station(name)
-	s.snapshot, s.snapshotDamaged = s.Clone(), s.damaged
+	s.snapshot, s.snapshotOrigin = s.Clone(), s.origin
 }
 
-// Rollback puts a killed node's last snapshot back. The node is not told.
+// Rollback puts a copy of a killed node's last snapshot back. Its store notices that these are other files.
 func (n *Network) Rollback(name identity.Name) {
+	n.RollbackImage(name)
+	n.station(name).origin = disk.Origin{Suspect: "its store is a copy"}
+}
+
+// RollbackImage is like Rollback, and leaves no sign on the machine.
+func (n *Network) RollbackImage(name identity.Name) {
 	s := n.killedStation(name)
 	if s.snapshot == nil {
 		panic(fmt.Sprintf("sim: %s has no snapshot", name))
 	}
-	s.Memory, s.damaged = s.snapshot.Clone(), s.snapshotDamaged
+	s.replaceDisk(s.snapshot.Clone(), s.snapshotOrigin)
 }
 
 // Wipe erases a killed node's disk.
 func (n *Network) Wipe(name identity.Name) {
-	s := n.killedStation(name)
-	s.Memory, s.damaged = &disk.Memory{}, false
+	n.killedStation(name).replaceDisk(&disk.Memory{}, disk.Origin{Suspect: "its store is missing"})
 }
 
-// Damage erases the records of a killed node that lose picks, as failed checksums would, and has its store
-// report damage at the next boot.
-func (n *Network) Damage(name identity.Name, lose func(key string) bool) {
-	s := n.killedStation(name)
-	var erasures []disk.Change
-	for key := range s.Scan("", "") {
-		if lose(key) {
-			erasures = append(erasures, disk.Change{Key: key})
-		}
+func (s *station) replaceDisk(m *disk.Memory, origin disk.Origin) {
+	s.Memory, s.origin = m, origin
+	if s.diskFull {
+		s.SetFree(0)
 	}
-	s.Memory.Commit(erasures)
-	s.Complete()
-	s.damaged = true
 }
 
-// SetDiskFull makes every write of a node fail, or work again.
-func (n *Network) SetDiskFull(name identity.Name, full bool) { n.station(name).diskFull = full }
+// Damage makes the records of a killed node that lose picks unreadable, as failed checksums would, and has its store
+// report damage at the next boot.
+func (n *Network) Damage(name identity.Name, lose func(log string, index uint64) bool) {
+	s := n.killedStation(name)
+	s.Memory.Damage(lose)
+	s.origin = disk.Origin{Suspect: "its store is damaged"}
+}
+
+// SetDiskFull has another program take all free space of a node's disk, or give it back. The reserve still works.
+func (n *Network) SetDiskFull(name identity.Name, full bool) {
+	const plenty = 8 << 30
+	s := n.station(name)
+	s.diskFull = full
+	if full {
+		s.SetFree(0)
+	} else {
+		s.SetFree(plenty)
+	}
+}
+
+// SetDiskFailing makes every write of a node fail, or work again.
+func (n *Network) SetDiskFailing(name identity.Name, failing bool) {
+	n.station(name).diskFailing = failing
+}
+
+// GiveUp has a running node do without a friend that it waits for. That friend leaves its list once it has caught up.
+func (n *Network) GiveUp(name, friend identity.Name) (err error) {
+	n.Do(name, func(node *node.Node, now time.Duration) { err = node.GiveUp(now, friend) })
+	return err
+}
 
 // StepClock moves a node's time of day.
 func (n *Network) StepClock(name identity.Name, by time.Duration) { n.station(name).clockError += by }

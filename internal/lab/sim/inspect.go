@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/node"
-	disk "harborline.example/voltmesh/internal/olddisk"
 )
 
 // Names lists the nodes.

@@ -12,11 +12,11 @@ import (
 	"runtime"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/node"
-	disk "harborline.example/voltmesh/internal/olddisk"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -125,7 +125,7 @@ func (n *Network) add(name identity.Name) *station {
 		return s
 	}
 	index := len(n.stations)
-	s := &station{net: n, index: index, name: name, address: firstAddress(index), Memory: &disk.Memory{}}
+	s := &station{net: n, index: index, name: name, address: firstAddress(index), Memory: &disk.Memory{}, origin: disk.Origin{New: true}}
 	s.dice = rand.New(rand.NewPCG(wire.Mix(n.options.Seed), wire.Mix(uint64(index))))
 	s.alarm = event{to: s, kind: alarmRings}
 	s.client.station = s

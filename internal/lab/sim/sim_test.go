@@ -140,7 +140,7 @@ func TestScriptedFaults(t *testing.T) {
 	}
 
 	n.Snapshot("n2")
-	before := n.Disk("n2").Bytes()
+	before := n.Disk("n2").Room().Used
 	n.CutOneWay("n1", "n2")
 	send()
 	expect("cut", 0)
@@ -169,10 +169,10 @@ func TestScriptedFaults(t *testing.T) {
 	}
 
 	n.Kill("n2")
-	if n.Rollback("n2"); n.Disk("n2").Bytes() != before {
-		t.Errorf("rolled back to %d bytes, want %d", n.Disk("n2").Bytes(), before)
+	if n.Rollback("n2"); n.Disk("n2").Room().Used != before {
+		t.Errorf("rolled back to %d bytes, want %d", n.Disk("n2").Room().Used, before)
 	}
-	if n.Wipe("n2"); n.Disk("n2").Bytes() != 0 {
+	if n.Wipe("n2"); n.Disk("n2").Room().Used != 0 {
 		t.Error("the wiped disk is not empty")
 	}
 }

@@ -4,13 +4,14 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
-	disk "harborline.example/voltmesh/internal/olddisk"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -68,11 +69,12 @@ type station struct {
 	boots uint32
 
 	*disk.Memory
-	snapshot *disk.Memory
-	writes   int
-	diskFull bool
-	// As a real store does, it reports damage at each boot until a commit has followed.
-	damaged, snapshotDamaged bool
+	snapshot              *disk.Memory
+	writes                int
+	diskFull, diskFailing bool
+	// As a real store does, it repeats its origin at each boot until a write to the own log has followed.
+	origin, snapshotOrigin disk.Origin
+	dropped                []identity.Name // friends that were given up
 
 	clockError  time.Duration
 	clockFrozen bool
@@ -125,7 +127,7 @@ func (s *station) handle(e *event) {
 // take gives a running node a packet, or the end of a sync.
 func (s *station) take(e *event) {
 	if e.kind == syncEnds {
-		s.endSync()
+		s.endSync(e.log)
 		return
 	}
 	s.spend(receiveCost)
@@ -151,7 +153,7 @@ func (s *station) process() *node.Node {
 	if s.node != nil {
 		return s.node
 	}
-	config := node.Config{Self: s.self, Friends: s.friends(), Damaged: s.damaged, Tap: s.tap}
+	config := node.Config{Self: s.self, Friends: s.friends(), Origin: s.origin, Tap: s.tap}
 	for i := 0; i < len(config.Random); i += 8 {
 		binary.BigEndian.PutUint64(config.Random[i:], s.dice.Uint64())
 	}
@@ -166,6 +168,9 @@ func (s *station) process() *node.Node {
 
 func (s *station) friends() (friends []node.Friend) {
 	for _, p := range s.ports {
+		if slices.Contains(s.dropped, p.peer.name) {
+			continue
+		}
 		friend := node.Friend{Certificate: p.peer.self.Certificate}
 		if !p.link.OnlyADials || p.link.A == s.name {
 			friend.Address = firstAddress(p.peer.index).addrPort()
@@ -225,24 +230,57 @@ func (s *station) ring() {
 }
 
 // Commit implements node.Host.
-func (s *station) Commit(changes []disk.Change) {
+func (s *station) Commit(log string, write disk.Write) {
 	s.writes++
 	s.spend(commitCost)
-	s.Memory.Commit(changes)
-	s.schedule(s.shard.now+syncTime, &event{kind: syncEnds, boot: s.boots})
+	s.Memory.Commit(log, write)
+	s.schedule(s.shard.now+syncTime, &event{kind: syncEnds, boot: s.boots, log: log})
 }
 
-func (s *station) endSync() {
-	var err error
-	if s.diskFull {
-		s.Drop()
-		err = mail.ErrDiskFull
-	} else {
-		s.Complete()
-		s.damaged = false
+// Room implements node.Host.
+func (s *station) Room() disk.Room {
+	room := s.Memory.Room()
+	if s.diskFailing {
+		room.Free = -room.Reserve
 	}
-	s.node.Synced(s.clock(), err)
+	return room
 }
+
+func (s *station) endSync(log string) {
+	var err error
+	switch {
+	case s.diskFailing:
+		s.Fail(log)
+		err = mail.ErrDiskFull
+	case !s.Complete(log):
+		err = mail.ErrDiskFull
+	case log == disk.Own:
+		s.origin = disk.Origin{}
+	}
+	s.node.Synced(s.clock(), log, err)
+}
+
+// Drop implements node.Host. The settings change a moment later, unless the node has stopped by then.
+func (s *station) Drop(friend identity.Name) {
+	boot := s.boots
+	s.schedule(s.shard.now+syncTime, &event{kind: clientActs, act: func() {
+		if s.boots != boot {
+			return
+		}
+		if s.state == paused {
+			s.Drop(friend)
+			return
+		}
+		s.dropped = append(s.dropped, friend)
+		if err := s.node.SetFriends(s.clock(), s.friends()); err != nil {
+			panic(err)
+		}
+		s.advance()
+	}})
+}
+
+// Say implements node.Host.
+func (s *station) Say(string) {}
 
 // Wall implements node.Host.
 func (s *station) Wall() time.Time {

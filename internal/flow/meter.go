@@ -1,0 +1,27 @@
+package flow
+
+import (
+	"math"
+	"time"
+)
+
+const meterMemory = 5 * time.Second
+
+// A meter measures a rate that fades. A window and a round trip can't say it, as both swing widely.
+type meter struct {
+	bytes     float64
+	since, at time.Duration
+}
+
+// newMeter begins with a little credit, so that a path has a rate before its first answer.
+func newMeter(now time.Duration) meter { return meter{firstWindow / 2, now, now} }
+
+func fading(age time.Duration) float64 { return math.Exp(-float64(age) / float64(meterMemory)) }
+
+func (m *meter) add(now time.Duration, bytes int) {
+	m.bytes, m.at = m.bytes*fading(now-m.at)+float64(bytes), now
+}
+
+func (m *meter) rate(now time.Duration) float64 {
+	return m.bytes * fading(now-m.at) / (meterMemory.Seconds() * (1 - fading(max(now-m.since, AckDelay))))
+}

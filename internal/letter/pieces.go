@@ -1,0 +1,38 @@
+package letter
+
+import "harborline.example/voltmesh/internal/mail"
+
+const (
+	// PieceSize leaves room in a datagram for the longest heads.
+	PieceSize = 736
+	// MaxPieces is the count of the largest body.
+	MaxPieces = (mail.MaxBody + PieceSize - 1) / PieceSize
+)
+
+// Count is the number of pieces of a body. An empty one has one.
+func Count(size int) int { return max(1, (size+PieceSize-1)/PieceSize) }
+
+// Bounds returns where a piece lies in a body of that size.
+func Bounds(size, index int) (from, to int) { return index * PieceSize, min(size, (index+1)*PieceSize) }
+
+// Pieces is a set of indexes.
+type Pieces [(MaxPieces + 63) / 64]uint64
+
+// Has reports whether a piece is in the set.
+func (p *Pieces) Has(index int) bool { return p[index/64]>>(index%64)&1 == 1 }
+
+// Add puts a piece in the set.
+func (p *Pieces) Add(index int) { p[index/64] |= 1 << (index % 64) }
+
+// Remove takes a piece out.
+func (p *Pieces) Remove(index int) { p[index/64] &^= 1 << (index % 64) }
+
+// Missing returns the first piece of a body of that size that is not in the set, or -1.
+func (p *Pieces) Missing(size int) int {
+	for index := range Count(size) {
+		if !p.Has(index) {
+			return index
+		}
+	}
+	return -1
+}

@@ -1,0 +1,162 @@
+// Package mail has the words that a node and its clients share: offers, outcomes, messages and errors.
+package mail
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// Limits on what a client may offer.
+const (
+	MaxBody           = 64 << 10
+	MaxIdempotencyKey = 255
+	MinDeadline       = time.Second
+	MaxDeadline       = 7 * 24 * time.Hour
+	DefaultDeadline   = 24 * time.Hour
+)
+
+// An Offer is a client's request to send a message.
+type Offer struct {
+	To             identity.Name
+	Body           []byte
+	Deadline       time.Duration
+	IdempotencyKey string
+	Urgent         bool
+}
+
+// Accepted answers an offer that is now on disk.
+type Accepted struct {
+	ID     string
+	Copies int // disks that hold it, this node's included
+}
+
+// Errors that a client can cause or must handle.
+var (
+	ErrCatchingUp = errors.New("the node is catching up from its friends")
+	ErrDiskFull   = errors.New("there is no room on the node's disk, or on those of its friends")
+	ErrTooLarge   = errors.New("the body is larger than 64 KiB")
+	ErrBadOffer   = errors.New("bad offer")
+	ErrKeyReused  = errors.New("the idempotency key was used for a different message")
+	ErrBadCursor  = errors.New("not a cursor of this node")
+	ErrNoSuchID   = errors.New("no sent message has this id")
+	ErrInDoubt    = errors.New("the node cannot tell whether the call took effect")
+	ErrNotAwaited = errors.New("the node is not catching up, or is not waiting for that friend")
+)
+
+// Busy refuses an offer for backpressure.
+type Busy struct {
+	Cause      string
+	RetryAfter time.Duration
+}
+
+func (b *Busy) Error() string { return fmt.Sprintf("%s; try again in %s", b.Cause, b.RetryAfter) }
+
+// Closed is the error of a node that gives no answer about mail. It is an ErrCatchingUp.
+type Closed struct {
+	Cause      string
+	Cloned     bool // it stays closed until it is restarted
+	WaitingFor []Silent
+}
+
+// Silent is a friend that is waited for, and how long ago it was last heard or the wait began.
+type Silent struct {
+	Name identity.Name
+	For  time.Duration
+}
+
+func (c *Closed) Error() string {
+	if c.Cloned {
+		return "the node is cloned: " + c.Cause
+	}
+	text := fmt.Sprintf("%s, because %s", ErrCatchingUp, c.Cause)
+	var friends []string
+	for _, f := range c.WaitingFor {
+		friends = append(friends, fmt.Sprintf("%s (silent for %s)", f.Name, f.For.Round(time.Second)))
+	}
+	if len(friends) > 0 {
+		text += "; it waits for " + strings.Join(friends, ", ")
+	}
+	return text
+}
+
+// Is makes it match ErrCatchingUp.
+func (c *Closed) Is(target error) bool { return target == ErrCatchingUp }
+
+// State is where a sent message stands.
+type State string
+
+// The states.
+const (
+	Pending   State = "pending"
+	Delivered State = "delivered"
+	Failed    State = "failed"
+)
+
+// Reason says why a message failed.
+type Reason string
+
+// The reasons. Only Unconfirmed can still change.
+const (
+	Expired     Reason = "expired"
+	Unconfirmed Reason = "unconfirmed"
+	Unknown     Reason = "unknown"
+)
+
+// An Outcome is the state of one sent message.
+type Outcome struct {
+	ID     string
+	To     identity.Name
+	State  State
+	Reason Reason
+}
+
+// Waiting is a message that is not settled.
+type Waiting struct {
+	Outcome
+	Age        time.Duration
+	WaitingFor string
+}
+
+// What a message can be waiting for.
+const (
+	ForName    = "name"    // to be found
+	ForAnswer  = "answer"  // of its destination
+	ForRoom    = "room"    // in the destination's inbox, or on its disk
+	ForTurn    = "turn"    // behind earlier mail
+	ForFriends = "friends" // of its destination, which must all know of a refusal
+	ForCopies  = "copies"  // of its outcome, at this node's friends
+)
+
+// A Message is an entry of the inbox. Its ID is the one that its sender was given.
+type Message struct {
+	ID     string
+	From   identity.Name
+	Body   []byte
+	Hops   int
+	Urgent bool
+	Age    time.Duration // since its sender accepted it
+}
+
+// Status describes the mailbox. Counters start from zero at each boot.
+type Status struct {
+	CaughtUp     bool
+	Closed       *Closed         // nil once it has caught up
+	DiskFull     bool            // there is no room for a new body, here or at any friend that is answering
+	Keepers      []identity.Name // the friends that hold the newest batch
+	Covered      bool            // every batch has its copies
+	Pending      int             // accepted, and neither delivered nor failed
+	Unconfirmed  int
+	Unread       int     // in the inbox and not acknowledged
+	InboxUsed    float64 // the share of its room that those take
+	KeptBytes    int     // held for friends
+	Accepted     uint64
+	Refused      uint64
+	Received     uint64
+	Pieces       uint64 // pieces of bodies that were sent at least once
+	PieceCopies  uint64 // times that those were sent
+	BadDatagrams uint64
+}

@@ -1,0 +1,70 @@
+package maillog
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	// A time of day is believed only between 2020 and 2080, in Unix seconds.
+	earliestWall = 1_577_836_800
+	latestWall   = 3_471_292_800
+
+	wallMargin     = 10 * time.Millisecond // the time of day is read a little after the monotonic clock
+	clockTolerance = time.Second
+	longestRefresh = 5 * time.Minute
+)
+
+func plausible(wall time.Time) bool { return wall.Unix() >= earliestWall && wall.Unix() < latestWall }
+
+// The log's clock runs with the monotonic one, and carries on across boots from the reading in the last batch.
+type clock struct {
+	bootAt   time.Duration
+	bootWall time.Time
+	atBoot   time.Duration // its reading
+
+	writtenAt   time.Duration
+	writtenWall time.Time
+	refreshAt   time.Duration
+}
+
+// Clock is what deadlines and ages go by.
+func (c *clock) Clock(now time.Duration) time.Duration { return c.atBoot + now - c.bootAt }
+
+// setClock counts time spent switched off only if the time of day is plausible at both ends, and has not gone back.
+func (l *Log) setClock(last *finding) {
+	if l.Fresh(last.Mark) {
+		return
+	}
+	l.atBoot = last.clock
+	if plausible(last.wall) && plausible(l.bootWall) {
+		l.atBoot += max(0, l.bootWall.Sub(last.wall)-wallMargin)
+	}
+	l.writtenAt, l.writtenWall = l.bootAt, last.wall.Add(l.atBoot-last.clock)
+}
+
+// KeepTime keeps the stored reading true while a deadline, on the log's clock, is ahead. It returns when it is next
+// needed. A step in the time of day is written down at once, or the next boot would take it for time spent switched
+// off. A reading is written now and then, for a next boot whose time of day cannot be believed.
+func (l *Log) KeepTime(now, deadline time.Duration) (next time.Duration) {
+	if deadline == wire.Never {
+		l.refreshAt = wire.Never
+		return wire.Never
+	}
+	stepped := l.host.Wall().Round(0).Sub(l.writtenWall.Add(now-l.writtenAt)).Abs() > clockTolerance
+	if (stepped || now >= l.refreshAt) && l.filling == nil && !l.failing {
+		l.Append(now, []byte{kindTick})
+	}
+	if now >= l.refreshAt {
+		l.refreshAt = wire.Never
+	}
+	l.refreshAt = min(l.refreshAt, now+min(max((deadline-l.Clock(now))/8, clockTolerance), longestRefresh))
+	return l.refreshAt
+}
+
+func (l *Log) newHeader(now time.Duration) header {
+	l.writtenAt, l.writtenWall, l.refreshAt = now, l.host.Wall().Round(0), wire.Never
+	l.noted, l.noteAt = l.reached[Safe], wire.Never
+	return header{safe: l.noted, clock: l.Clock(now), wall: l.writtenWall}
+}

@@ -1,0 +1,186 @@
+package maillog
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/keeper"
+	"harborline.example/voltmesh/internal/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	// A friend that has owed an answer for this long is silent, although its link is up.
+	silentAfter = 20 * time.Second
+	// A friend still counts as answering for this long after it went silent or its link went down. That rides out a
+	// link that flaps, and a pause of this node's own.
+	grace = 2 * time.Second
+	// What a friend's disk and queue added to its last answers is half forgotten after this long.
+	slownessLife = 10 * time.Second
+)
+
+// A friend is what this boot knows of one.
+type friend struct {
+	name      identity.Name
+	bit       uint64
+	up        bool
+	roundTrip time.Duration
+	kbitPerS  int
+	life      uint32 // as its last question or answer had it
+
+	met     bool      // it has answered this boot
+	highest mark.Mark // that it has synced
+	stale   bool      // it may hold batches that are of no more use
+	heardAt time.Duration
+	goneAt  time.Duration // when it stopped answering, or Never
+	late    bool          // what it was sent goes to others too
+
+	waived, agreed bool // in a catch-up: it was given up; it has stored the new term
+
+	slowness time.Duration
+	slowAt   time.Duration
+
+	session
+}
+
+// SetFriends replaces the list of friends, of whom there are 64 at most.
+func (l *Log) SetFriends(now time.Duration, names []identity.Name) {
+	var used, removed uint64
+	unasked := false // the catch-up has not reckoned with this change
+	for _, f := range l.friends {
+		if slices.Contains(names, f.name) {
+			used |= f.bit
+		} else {
+			removed, unasked = removed|f.bit, unasked || !f.waived
+		}
+	}
+	l.friends = slices.DeleteFunc(l.friends, func(f *friend) bool { return f.bit&removed != 0 })
+	l.digest = 0
+	for _, name := range names {
+		l.digest += wire.Mix(uint64(name.ID()))
+		if l.friend(name) == nil {
+			f := &friend{name: name, bit: 1 << bits.TrailingZeros64(^used), kbitPerS: 1, heardAt: now, goneAt: -grace}
+			f.session = l.newSession(now)
+			l.friends, used, unasked = append(l.friends, f), used|f.bit, true
+		}
+	}
+	if removed != 0 {
+		for _, b := range l.batches {
+			b.holders, b.assigned = b.holders&^removed, b.assigned&^removed
+		}
+		l.bereaved, l.repairFrom = true, mark.Mark{}
+	}
+	if c := l.catchUp; c != nil && c.stage != installing && unasked {
+		c.doubts("its friends changed meanwhile")
+		l.askAgain(now)
+	}
+	l.reconsider()
+}
+
+func (l *Log) friend(name identity.Name) *friend {
+	if i := slices.IndexFunc(l.friends, func(f *friend) bool { return f.name == name }); i >= 0 {
+		return l.friends[i]
+	}
+	return nil
+}
+
+// LinkChanged reports the state of the link to a friend, its expected round trip and its rate.
+func (l *Log) LinkChanged(now time.Duration, name identity.Name, up bool, roundTrip time.Duration, kbitPerS int) {
+	f := l.friend(name)
+	if f == nil {
+		return
+	}
+	if up != f.up {
+		f.up, f.heardAt = up, now
+		l.Reachable(now, name)
+		l.reconsider()
+	}
+	f.roundTrip, f.kbitPerS = roundTrip, max(1, kbitPerS)
+}
+
+// Reachable says that a datagram for that name can now leave, or would go a new way.
+func (l *Log) Reachable(now time.Duration, name identity.Name) {
+	if f := l.friend(name); f != nil {
+		f.silences, f.retryAt, f.movedAt, l.stirred = 0, now, now, true
+	}
+}
+
+// Asked says that a friend has put a question to this node's keeper. A new life means that it has forgotten its token.
+func (l *Log) Asked(now time.Duration, name identity.Name, question *keeper.Frame) {
+	f := l.friend(name)
+	if f == nil || f.life == question.Life {
+		return
+	}
+	f.life = question.Life
+	if f.answered {
+		l.renew(now, f)
+	}
+	l.Reachable(now, name)
+}
+
+// wait is how long the friend should need for that many bytes.
+func (f *friend) wait(now time.Duration, bytes int) time.Duration {
+	return f.transit(bytes) + f.slowness>>min((now-f.slowAt)/slownessLife, 32)
+}
+
+func (f *friend) transit(bytes int) time.Duration {
+	const meshRoundTrip, meshKbitPerS = time.Second, 64
+	if !f.up {
+		return meshRoundTrip + airtime(bytes, meshKbitPerS)
+	}
+	return f.roundTrip + airtime(bytes, f.kbitPerS)
+}
+
+// airtime allows a quarter more for headers.
+func airtime(bytes, kbitPerS int) time.Duration {
+	return time.Duration(bytes) * 10 * time.Millisecond / time.Duration(kbitPerS)
+}
+
+// noteAnswer learns from the time that an errand took beyond its transit.
+func (f *friend) noteAnswer(now, extra time.Duration) {
+	before := f.wait(now, 0) - f.transit(0)
+	f.slowness, f.slowAt = max(0, before+(extra-before)/2), now
+}
+
+// wanted reports whether the friend is spoken to. With its link down, that is only when no other will do.
+func (l *Log) wanted(now time.Duration, f *friend) bool {
+	switch {
+	case l.phase == cloned || f.waived:
+		return false
+	case f.up || l.phase == behind:
+		return true
+	}
+	return l.crowdedOut || now < l.spreadUntil && f.highest.Less(l.spread)
+}
+
+// watchFriends works out who is late, and who is answering.
+func (l *Log) watchFriends(now time.Duration) {
+	if !l.stirred && now < l.talkAt {
+		return
+	}
+	l.stirred, l.answering = true, 0
+	someUp, someRoom := false, false
+	for _, f := range l.friends {
+		owes := f.owes()
+		if late := owes && now >= f.lateAt(now); late != f.late {
+			f.late = late
+			l.reconsider()
+		}
+		present := f.up && (!owes || now < f.movedAt+silentAfter) || f.answered && !f.late && f.viaMesh && l.wanted(now, f)
+		if present {
+			f.goneAt = wire.Never
+		} else {
+			f.goneAt = min(f.goneAt, now)
+		}
+		if now-grace < f.goneAt {
+			l.answering |= f.bit
+		}
+		someUp, someRoom = someUp || f.up, someRoom || f.up && present && (!f.answered || f.hasRoom(Ordinary, slack+batchSize))
+	}
+	if crowdedOut := someUp && !someRoom; crowdedOut != l.crowdedOut {
+		l.crowdedOut = crowdedOut
+		l.reconsider()
+	}
+}

@@ -1,0 +1,103 @@
+package maillog
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+)
+
+// A Need says how far into the last of the room a record may go. What is left beyond these is for trimming.
+type Need uint8
+
+// The needs.
+const (
+	Ordinary Need = iota // a new body, which leaves some room for urgent ones
+	Urgent               // a new body, which leaves the reserve alone
+	Small                // no new body
+)
+
+const askRoomGap = time.Second
+
+func enough(need Need, free, reserve int64, size int) bool {
+	return free-int64(size) >= [...]int64{Ordinary: reserve / 2, Urgent: 0, Small: -reserve / 2}[need]
+}
+
+func (s *session) hasRoom(need Need, size int) bool {
+	return enough(need, s.room, s.spare, s.unstored+size)
+}
+
+// Room reports whether a record of that size may be written. The node's disk must have room, and so must some friend
+// if any is answering: a batch that no friend can take would hold up all after it.
+func (l *Log) Room(need Need, size int) bool {
+	size += batchOverhead
+	if r := l.host.Room(); l.failing || !enough(need, r.Free, r.Reserve/2, l.unsynced+size) {
+		return false
+	}
+	for _, f := range l.friends {
+		if l.answering&f.bit != 0 && (!f.answered || enough(need, f.room, f.spare, l.backlog+size)) {
+			return true
+		}
+	}
+	return l.answering == 0
+}
+
+// WantRoom is for a user that found none. Friends are then asked whether they have more.
+func (l *Log) WantRoom(now time.Duration) {
+	if now < l.askedRoomAt+askRoomGap {
+		return
+	}
+	l.askedRoomAt, l.stirred = now, true
+	for _, f := range l.friends {
+		f.probe = f.answered
+	}
+}
+
+// Backlog describes what has yet to be Confirmed: its bytes, and how long it has waited or the links will need for it.
+func (l *Log) Backlog(now time.Duration) (bytes int, wait time.Duration) {
+	i := l.after(Confirmed)
+	if i == len(l.batches) {
+		return 0, 0
+	}
+	if l.reached[Confirmed] > l.reached[Kept] {
+		for _, b := range l.batches[i:] {
+			bytes += b.size
+		}
+	} else {
+		bytes = l.backlog
+	}
+	i = max(i, l.after(Safe))
+	if i < len(l.batches) {
+		wait = now - l.batches[i].at
+	}
+	kbitPerS, friends := 0, 0
+	for _, f := range l.friends {
+		if f.up {
+			kbitPerS, friends = kbitPerS+f.kbitPerS, friends+1
+		}
+	}
+	if friends > 0 {
+		wait = max(wait, airtime(bytes*min(friends, copies), kbitPerS))
+	}
+	return bytes, wait
+}
+
+// Memory is how many records of settled mail a user should keep. On small disks those would otherwise take all the
+// room for good. It goes by the reserves, as those don't shrink when another program fills a disk.
+func (l *Log) Memory() int {
+	const most, bytesEach = 100_000, 128
+	reserve := l.host.Room().Reserve
+	var friends int64
+	for _, f := range l.friends {
+		friends = max(friends, 2*f.spare)
+		if !f.answered {
+			friends = disk.FullReserve
+		}
+	}
+	switch {
+	case 0 < friends && friends < disk.FullReserve:
+		reserve = min(reserve, friends/4) // a share is a small part of a friend's disk
+	case reserve >= disk.FullReserve:
+		return most
+	}
+	return int(max(reserve/bytesEach, 1000))
+}

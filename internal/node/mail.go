@@ -1,0 +1,46 @@
+package node
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// A cursor can show that the node's disk is old. So even the calls that only read are events, and Advance follows them.
+
+// Send offers a message. It calls done exactly once, perhaps before it returns. It keeps the body.
+func (n *Node) Send(now time.Duration, offer mail.Offer, done func(mail.Accepted, error)) {
+	n.mail.Send(now, offer, done)
+}
+
+// Sent returns the state of a message that this node accepted.
+func (n *Node) Sent(now time.Duration, id string) (mail.Outcome, error) { return n.mail.Sent(now, id) }
+
+// Cancel moves a message's deadline to now. It calls done exactly once.
+func (n *Node) Cancel(now time.Duration, id string, done func(mail.Outcome, error)) {
+	n.mail.Cancel(now, id, done)
+}
+
+// Outcomes returns at most limit changes of state after the cursor ("" for the start), and the cursor to go on from.
+func (n *Node) Outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
+	return n.mail.Outcomes(now, after, limit)
+}
+
+// Outbox is like Outcomes, for the messages that are not settled.
+func (n *Node) Outbox(now time.Duration, after string, limit int) ([]mail.Waiting, string, error) {
+	return n.mail.Outbox(now, after, limit)
+}
+
+// Inbox is like Outcomes, for the messages that are not acknowledged.
+func (n *Node) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
+	return n.mail.Inbox(now, after, limit)
+}
+
+// Ack frees the messages up to a cursor. It calls done exactly once.
+func (n *Node) Ack(now time.Duration, cursor string, done func(error)) { n.mail.Ack(now, cursor, done) }
+
+// GiveUp lets a node that is behind do without a friend that it waits for.
+func (n *Node) GiveUp(now time.Duration, friend identity.Name) error {
+	return n.mail.GiveUp(now, friend)
+}
