@@ -24,7 +24,7 @@ func (l *Log) choose(now time.Duration) {
 	// In doubt a hole may hide what was confirmed, so what lies past it is kept. But two branches can be joined only if
 	// both are whole.
 	if c.doubt != "" && h.fork(h.list) == nil {
-		kept = h.list
+		kept = h.pastHoles(kept)
 	}
 	c.proposal = term{id: max(c.above, c.newest.id).Next(l.termCount(), l.random.Uint64()), era: c.newest.era, forks: c.newest.forks}
 	if c.doubt != "" {
@@ -124,6 +124,22 @@ func (h *history) whole() (kept []*finding) {
 		}
 	}
 	return kept
+}
+
+// pastHoles adds the other batches to the whole ones. The last trim is left out if it lies past a hole, and what it
+// replaces does not: the hole may have had the reasons for what it drops.
+func (h *history) pastHoles(whole []*finding) []*finding {
+	for i, trim := range slices.Backward(h.list) {
+		if trim.floor.None() {
+			continue
+		}
+		atFloor := func(f *finding) bool { return h.term.key(f.End()) == trim.floor }
+		if !slices.Contains(whole, trim) && (slices.ContainsFunc(whole, atFloor) || slices.ContainsFunc(h.base, atFloor)) {
+			return slices.Delete(slices.Clone(h.list), i, i+1)
+		}
+		break
+	}
+	return h.list
 }
 
 // missesSafe reports whether something that was Safe is neither kept nor replaced. That takes a fault that friends

@@ -154,6 +154,9 @@ func (l *Log) handOut(now time.Duration, from mark.Mark, first, end, wanted, win
 	}
 	for i := max(first, l.search(from)); i < end; i++ {
 		b := l.batches[i]
+		if l.heldBack(b) {
+			return b.key
+		}
 		if strangers != 0 && l.phase == open && !l.bereaved && !l.Fresh(b.Mark) && l.Reached(Kept, b.Mark) {
 			continue // a friend that has not answered may hold it
 		}
@@ -215,7 +218,7 @@ func (l *Log) refill(now time.Duration, f *friend) {
 		if (b.holders|b.assigned)&f.bit != 0 {
 			continue
 		}
-		if b.index == 0 || f.unstored >= oldWindow || f.room < int64(f.unstored+b.size) {
+		if b.index == 0 || l.heldBack(b) || f.unstored >= oldWindow || f.room < int64(f.unstored+b.size) {
 			return
 		}
 		l.give(now, f, b)

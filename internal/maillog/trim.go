@@ -51,6 +51,12 @@ func (l *Log) trim(now time.Duration) {
 	}
 }
 
+// heldBack reports whether a batch is a trim with something before it that is not Safe. It leaves out what those
+// records have ended, so no friend may have it without them.
+func (l *Log) heldBack(b *batch) bool {
+	return l.phase == open && b.End() == l.trimmedAt && l.reached[Safe]+1 < b.Place
+}
+
 func (l *Log) wasteful() bool {
 	live := RecordOverhead * len(l.boots)
 	for _, u := range l.users {
