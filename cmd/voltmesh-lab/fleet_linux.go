@@ -118,6 +118,7 @@ func runCommand() *cobra.Command {
 	out.addFlags(cmd)
 	addFleetFlags(cmd, &options, workDirUsage)
 	flags := cmd.Flags()
+	addClientsFlag(cmd, &options.Clients)
 	flags.StringVar(&hosts, "hosts", "", "run one machine's share; this `file` has one HOST or HOST:PORT for each machine")
 	flags.IntVar(&spread.Index, "index", 0, "which machine of --hosts this is, counted from 0")
 	flags.StringVar(&start, "start", "", "with --hosts, the `time` when traffic starts: Unix seconds, or like 2030-06-01T12:00:00Z")
@@ -198,7 +199,9 @@ func faultCommand() *cobra.Command {
   kill A, start A        end a node with SIGKILL, or start it on the same folder
   pause A, resume A      SIGSTOP, SIGCONT
   snapshot A             copy a running node's data
-  rollback A, wipe A     put a killed node's last snapshot back, or erase its data`,
+  rollback A, wipe A     put a killed node's last snapshot back, or erase its data
+  rollback-image A       put the snapshot back so that the node has no local sign of it
+  give-up A B            run "voltmesh friend give-up B" at A`,
 		Args: takes(cobra.RangeArgs(2, 3)),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return fleet.Fault(cmd.Context(), dir, args[0], args[1], append(args, "")[2])

@@ -2,21 +2,23 @@ package main
 
 import (
 	"fmt"
-	"maps"
+	"io"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/voltmesh/internal/lab/check"
+	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/search"
 )
 
 func searchCommand() *cobra.Command {
 	var from, seeds uint64
 	var workers int
-	var shrink bool
+	var aim search.Aim
+	var shrink, trace bool
 	cmd := &cobra.Command{
 		Use:   "search",
 		Short: "Put small simulated networks through random faults, and judge each",
@@ -24,58 +26,53 @@ func searchCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// Each network is small and soon garbage, so the collector would otherwise run all the time.
 			defer debug.SetGCPercent(debug.SetGCPercent(1000))
-			out, sum := cmd.OutOrStdout(), searchTotals{kinds: map[string]int{}, dilemmas: map[string]int{}}
-			search.Seeds(from, seeds, workers, func(r search.Result) {
-				if sum.add(r); len(r.Problems) == 0 {
-					return
+			out, sum := cmd.OutOrStdout(), searchTotals{failed: map[report.Harm][]uint64{}}
+			search.Seeds(from, seeds, aim, workers, func(r search.Result) {
+				sum.add(r)
+				if len(r.Problems) > 0 {
+					fmt.Fprintln(out, r)
 				}
-				fmt.Fprintln(out, r)
-				if shrink {
-					small := search.Shrink(r)
-					fmt.Fprintf(out, "It shrinks to this:\n%s%s\n", small.Story(), small)
+				if len(r.Problems) > 0 && shrink {
+					r = search.Shrink(r)
+					fmt.Fprintf(out, "It shrinks to %s\n", r)
+				}
+				if trace {
+					fmt.Fprint(out, r.Trace())
+				} else if len(r.Problems) > 0 && shrink {
+					fmt.Fprint(out, r.Story())
 				}
 			})
-			fmt.Fprintf(out, "%d faults; %d messages accepted, %d delivered, %d unknown, %d erased, %d excused by overload\n",
-				sum.faults, sum.accepted, sum.delivered, sum.unknown, sum.erased, sum.exempt)
-			fmt.Fprint(out, "Counted apart:")
-			for _, key := range check.Dilemmas {
-				fmt.Fprintf(out, " %s %d", key, sum.dilemmas[key])
-			}
-			fmt.Fprintln(out)
-			if len(sum.failed) == 0 {
+			failed := sum.print(out)
+			if len(failed) == 0 {
 				fmt.Fprintf(out, "PASS: %d seeds from %d broke no promise.\n", seeds, from)
 				return nil
 			}
-			for _, kind := range slices.Sorted(maps.Keys(sum.kinds)) {
-				fmt.Fprintf(out, "%s in %d\n", kind, sum.kinds[kind])
-			}
-			fmt.Fprintf(out, "FAIL: %d of %d seeds. To repeat one: voltmesh-lab search --from %d --seeds 1 --shrink\n",
-				len(sum.failed), seeds, slices.Min(sum.failed))
+			fmt.Fprintf(out, "FAIL: %d of %d seeds. To study one: voltmesh-lab search --aim %s --from %d --seeds 1 --shrink --trace\n",
+				len(failed), seeds, aim, failed[0])
 			return errFailed
 		},
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&seeds, "seeds", 1000, "how many seeds to run")
 	flags.Uint64Var(&from, "from", 1, "the first `seed`")
+	flags.TextVar(&aim, "aim", search.AtBoth, "the `part` to be hardest on: network, mail, or both in turn")
 	flags.IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "seeds to run at once, which never affects a result")
 	flags.BoolVar(&shrink, "shrink", false, "cut each failure down to the faults and rows that it needs, and list those")
+	flags.BoolVar(&trace, "trace", false, "list each seed's faults and rows, with all that its clients were told and its nodes logged")
 	return cmd
 }
 
 type searchTotals struct {
-	failed                                               []uint64
-	kinds                                                map[string]int // seeds with each kind of problem
-	dilemmas                                             map[string]int
+	failed                                               map[report.Harm][]uint64 // each seed under its worst
 	faults, accepted, delivered, unknown, erased, exempt int
+	oldImage, outside                                    int // seeds
 }
 
 func (t *searchTotals) add(result search.Result) {
 	t.faults += len(result.Faults)
 	if len(result.Problems) > 0 {
-		t.failed = append(t.failed, result.Seed)
-	}
-	for _, p := range result.Problems {
-		t.kinds[p.Kind]++
+		worst := result.Problems[0].Harm
+		t.failed[worst] = append(t.failed[worst], result.Seed)
 	}
 	if r := result.Report; r != nil {
 		t.accepted += r.Accepted
@@ -83,8 +80,20 @@ func (t *searchTotals) add(result search.Result) {
 		t.unknown += r.Unknown
 		t.erased += r.Erased
 		t.exempt += r.Exempt
-		for _, key := range check.Dilemmas {
-			t.dilemmas[key] += int(r.Counts[key])
-		}
+		t.oldImage += min(r.OldImage, 1)
+		t.outside += min(r.OutsideAssumptions, 1)
 	}
+}
+
+// print returns the seeds that failed, the worst first.
+func (t *searchTotals) print(out io.Writer) (failed []uint64) {
+	fmt.Fprintf(out, "%d faults; %d messages accepted, %d delivered, %d unknown, %d erased, %d excused by overload\n",
+		t.faults, t.accepted, t.delivered, t.unknown, t.erased, t.exempt)
+	fmt.Fprintf(out, "Counted apart: %d seeds with an old image that had no sign, %d with faults outside the assumptions\n", t.oldImage, t.outside)
+	for _, harm := range report.Harms {
+		seeds := slices.Sorted(slices.Values(t.failed[harm]))
+		fmt.Fprintf(out, "%-12s %d%s\n", harm, len(seeds), strings.TrimSuffix(strings.NewReplacer("[", ": ", "]", "").Replace(fmt.Sprint(seeds)), ": "))
+		failed = append(failed, seeds...)
+	}
+	return failed
 }

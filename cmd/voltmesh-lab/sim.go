@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/lab/sim"
 )
 
@@ -44,11 +45,16 @@ func simCommand() *cobra.Command {
 	out.addFlags(cmd)
 	flags := cmd.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "the same seed gives the same report")
+	addClientsFlag(cmd, &options.Clients)
 	flags.IntVar(&options.Workers, "workers", 0, "threads to use, which never affects the result (default: to suit the machine)")
 	flags.IntVar(&options.PerCore, "nodes-per-core", 0, "model processors that this many nodes share (default: work takes no time)")
 	flags.StringVar(&cpuProfile, "cpuprofile", "", "write a profile of processor time to this `file`")
 	flags.StringVar(&memProfile, "memprofile", "", "write a profile of memory to this `file`")
 	return cmd
+}
+
+func addClientsFlag(cmd *cobra.Command, clients *scenario.Clients) {
+	cmd.Flags().TextVar(clients, "clients", scenario.WithCursor, "the `kind` that reads the mail: cursor, no-cursor, two-readers, none or mixed")
 }
 
 func simProgress(w io.Writer) func(sim.Progress) {

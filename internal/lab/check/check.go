@@ -20,6 +20,9 @@ const (
 	eligibleBytes = 1000
 )
 
+// stuckAfter tells never from late: it is ten times what the promises allow.
+const stuckAfter = 10 * resumeWithin
+
 const examplesEach = 5
 
 // A judge holds what is known of one run.
@@ -30,11 +33,13 @@ type judge struct {
 	edges    [][]scenario.Edge
 	timeline *scenario.Timeline
 	joined   *reach
-	steady   func() *reach // joined by a path that stays up for resumeWithin
-	lives    []life        // of each node
+	steady   func() *reach  // joined by a path that stays up for resumeWithin
+	rowsFrom func() [][]int // of each sender
+	lives    []life         // of each node
 	overload *overload
+	airs     map[int][]scenario.Air // of each link that is ever disturbed
 	lateRows []func()
-	dilemmas bool // are counted apart from violations
+	shown    map[[2]string]int // examples, by violation and harm
 
 	messages []message // one for each row
 	rowOf    map[sentID]int
@@ -43,24 +48,22 @@ type judge struct {
 // Judge checks a history against the promises. It returns an error, and no report, if the history is not a whole
 // record of this scenario: every row whose sender was running needs an Offer.
 func Judge(s *scenario.Scenario, h *history.History) (*report.Report, error) {
-	return judgeRun(s, h, false)
-}
-
-func judgeRun(s *scenario.Scenario, h *history.History, dilemmas bool) (*report.Report, error) {
 	if err := validate(s, h); err != nil {
 		return nil, err
 	}
-	j := &judge{s: s, h: h, dilemmas: dilemmas, edges: s.Edges(), timeline: s.Timeline(), r: &report.Report{
+	j := &judge{s: s, h: h, shown: map[[2]string]int{}, airs: disturbancesOf(s), edges: s.Edges(), timeline: s.Timeline(), r: &report.Report{
 		Version: report.Version, Mode: h.Mode, Nodes: len(s.Nodes), Links: len(s.Links), Seconds: h.End.Seconds(),
-		Counts: map[string]float64{}, Windows: []report.Window{}, Examples: []report.Example{}, Slowest: []report.Example{},
+		Harms: map[report.Harm]int{}, Counts: map[string]float64{}, Windows: []report.Window{}, Examples: []report.Example{}, Slowest: []report.Example{},
 	}}
 	if err := j.takeOffers(); err != nil {
 		return nil, err
 	}
 	j.joined = newReach(s, j.edges, j.timeline, 0, scenario.MaxHops)
 	j.steady = sync.OnceValue(func() *reach { return newReach(s, j.edges, j.timeline, resumeWithin, scenario.MaxHops) })
+	j.rowsFrom = sync.OnceValue(func() [][]int { return rowsBySender(s) })
 	j.overload = newOverload(s, j.edges, j.timeline)
 	j.traceLives()
+	j.takeFollowUps()
 	j.takeReads()
 	j.takeOutcomes()
 	for row := range j.messages {
@@ -79,15 +82,40 @@ func judgeRun(s *scenario.Scenario, h *history.History, dilemmas bool) (*report.
 }
 
 // violation counts a broken promise, and keeps it as an example if there are few of its kind so far.
-func (j *judge) violation(count *int, key string, e report.Example, format string, args ...any) {
-	if *count++; *count <= examplesEach {
-		e.Violation, e.What = key, fmt.Sprintf(format, args...)
+func (j *judge) violation(count *int, key string, harm report.Harm, e report.Example, format string, args ...any) {
+	*count++
+	j.r.Harms[harm]++
+	kind := [2]string{key, string(harm)}
+	j.shown[kind]++
+	if j.shown[kind] <= examplesEach {
+		e.Violation, e.Harm, e.What = key, harm, fmt.Sprintf(format, args...)
 		j.r.Examples = append(j.r.Examples, e)
 	}
 }
 
+// broken is violation, for a promise about a row that holds only under the assumptions.
+func (j *judge) broken(count *int, key string, harm report.Harm, row int, format string, args ...any) {
+	if j.outsideAssumptions(row) {
+		j.r.OutsideAssumptions++
+		return
+	}
+	j.violation(count, key, harm, j.aboutRow(row), format, args...)
+}
+
 func (j *judge) falseStatus(e report.Example, format string, args ...any) {
-	j.violation(&j.r.Violations.FalseStatus, "false_status", e, format, args...)
+	j.violation(&j.r.Violations.FalseStatus, "false_status", report.Wrong, e, format, args...)
+}
+
+func (j *judge) falseState(row int, harm report.Harm, format string, args ...any) {
+	j.broken(&j.r.Violations.FalseStatus, "false_status", harm, row, format, args...)
+}
+
+// lateOrStuck names the harm of a wait from since until end, for something that came at a time or never.
+func lateOrStuck(since, end, came time.Duration) report.Harm {
+	if came == forever && end-since >= stuckAfter {
+		return report.Stuck
+	}
+	return report.Late
 }
 
 func (j *judge) aboutRow(row int) report.Example {

@@ -1,97 +1,57 @@
 package check
 
 import (
-	"math"
+	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
-// A body crosses to its sender's keepers, to its destination and to the keepers there, one after another.
-// A node that restarts may have to fetch its copy as well.
-const crossings = 4
+// A node waits this long for a second friend's copy, after the first has said that it has one.
+const secondCopyWithin = 2 * time.Second
 
-// A sender can't know what a path holds, so it starts with about this many bytes in a round trip.
-const firstWindow = 8000
-
-// copiesExplain reports whether a wait from since until end overran resumeWithin by no more than copyTime.
-func (j *judge) copiesExplain(r scenario.Row, since, end time.Duration) bool {
-	extra := j.copyTime(r, since, end)
-	due := since + resumeWithin + extra
-	return extra > 0 && (end <= due || !j.joined.throughout(r.From, r.To, since, due))
+// copyTime is long enough for a node to give a friend its whole log: its mail crosses their link once as mail and once
+// as a copy, in either direction, at the worst that the link ever is while it is part of a path.
+func (j *judge) copyTime(node int, e scenario.Edge) time.Duration {
+	l := j.worstOf(e.Link)
+	bytes := 2 * float64(j.lives[node].bytes+j.lives[e.Friend].bytes)
+	return time.Duration(min(bytes/max(1, goodput(l)*(1-l.Loss)), scenario.MaxTime.Seconds()) * float64(time.Second))
 }
 
-// copyTime is what the mail that was open at either end of a row, between two times or just before, needs for its
-// crossings.
-// It is zero unless one crossing takes a second.
-func (j *judge) copyTime(r scenario.Row, since, end time.Duration) time.Duration {
-	var longest time.Duration
-	for _, node := range []int{r.From, r.To} {
-		slowest, bytes := j.widestPath(r.From, r.To, since, end), 0
-		for _, e := range j.edges[node] {
-			if j.s.Links[e.Link].Usable() {
-				slowest = min(slowest, j.acknowledgedRate(e.Link, since, end))
-			}
-		}
-		for row, other := range j.s.Traffic {
-			m := &j.messages[row]
-			if (other.From == node || other.To == node) && (m.answer == history.Accepted || m.unsure) && m.offered < end && m.settled > since-resumeWithin {
-				bytes += wireBytes(other.Bytes)
-			}
-		}
-		longest = max(longest, time.Duration(float64(bytes)/max(1, slowest)*float64(time.Second)),
-			time.Duration(bytes/firstWindow)*j.roundTrip(r.From, r.To))
-	}
-	if longest < time.Second {
-		return 0
-	}
-	return crossings * longest
-}
-
-// acknowledgedRate is the bytes a second that cross a link and are known to have, at its worst between two times.
-func (j *judge) acknowledgedRate(link int, since, end time.Duration) float64 {
+// worstOf gives a link the highest loss and delay that it ever has.
+func (j *judge) worstOf(link int) scenario.Link {
 	l := j.s.Links[link]
-	calm, worst := l.Loss, l.Loss
-	for _, f := range j.s.Faults {
-		if f.Target != link || f.At > end || f.Action != scenario.Disturb && f.Action != scenario.Calm {
-			continue
+	for _, air := range j.airs[link] {
+		l.Loss, l.Delay = max(l.Loss, min(air.Loss, scenario.MaxPathLoss)), max(l.Delay, air.Delay)
+		if air.Reorder > 0 {
+			l.Delay = max(l.Delay, air.Delay+air.Hold)
 		}
-		if f.At <= since {
-			worst = calm
-		}
-		worst = max(worst, min(f.Air.Loss, scenario.MaxPathLoss))
 	}
-	l.Loss = worst
-	return goodput(l) * (1 - l.Loss)
+	return l
 }
 
-// widestPath is the rate of the slowest link on the best path, with no link down.
-func (j *judge) widestPath(from, to int, since, end time.Duration) float64 {
-	width := make([]float64, len(j.edges))
-	width[from] = math.Inf(1)
-	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
-		for _, e := range j.edges[queue[0]] {
-			if w := min(width[queue[0]], j.acknowledgedRate(e.Link, since, end)); w > width[e.Friend] {
-				width[e.Friend], queue = w, append(queue, e.Friend)
-			}
+func disturbancesOf(s *scenario.Scenario) map[int][]scenario.Air {
+	airs := map[int][]scenario.Air{}
+	for _, f := range s.Faults {
+		if f.Action == scenario.Disturb {
+			airs[f.Target] = append(airs[f.Target], f.Air)
 		}
 	}
-	return width[to]
+	return airs
 }
 
-// roundTrip is the mean time there and back by the quickest path, resends included, with no link down.
-func (j *judge) roundTrip(from, to int) time.Duration {
-	times := map[int]time.Duration{from: 0}
-	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
-		for _, e := range j.edges[queue[0]] {
-			if l := j.s.Links[e.Link]; l.Usable() {
-				t := times[queue[0]] + time.Duration(2*float64(l.Delay)/(1-l.Loss)/(1-l.Loss))
-				if known, ok := times[e.Friend]; !ok || t < known {
-					times[e.Friend], queue = t, append(queue, e.Friend)
-				}
-			}
-		}
+// couldCopy reports whether a node could write to a friend for a length of time without a break, between two times.
+func (j *judge) couldCopy(node int, e scenario.Edge, length, from, until time.Duration) bool {
+	if !j.s.Links[e.Link].Usable() {
+		return false
 	}
-	return times[to]
+	outages := j.timeline.Links[e.Link].Union(slices.Concat(j.lives[e.Friend].full, j.lives[node].failing, j.lives[node].behind))
+	for from <= until-length {
+		next := outages.Next(from)
+		if next.From >= from+length {
+			return true
+		}
+		from = next.To
+	}
+	return false
 }

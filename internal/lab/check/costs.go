@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/report"
 )
 
 // A summary gives the mean and the greatest of some figures, or nil if there are none.
@@ -128,7 +129,7 @@ func (j *judge) measureNodes() {
 	for _, n := range m.Nodes {
 		if n.OverloadDrops > 0 {
 			drops += int(min(n.OverloadDrops, 1<<30))
-			j.violation(&dropping, "overload_drops", j.aboutNode(n.Node, j.h.End), "discarded %d pieces for lack of room", n.OverloadDrops)
+			j.violation(&dropping, "overload_drops", report.Wrong, j.aboutNode(n.Node, j.h.End), "discarded %d pieces for lack of room", n.OverloadDrops)
 		}
 		pieces, copies = pieces+float64(n.Pieces), copies+float64(n.PieceCopies)
 		forwarded, topShare = forwarded+float64(n.Forwarded), topShare+n.TopShareSum

@@ -8,17 +8,20 @@ import (
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
-// keepers is the number of friends whose disks must go too, before mail may be gone.
-const keepers = 2
-
 // A life is what the faults did to one node.
 type life struct {
-	absent scenario.Outages // down, or started and not known to have caught up
-	losses []scenario.Span  // each rollback, wipe or damage, at To, may have erased what was written since From
-	off    scenario.Outages // killed
-	full   scenario.Outages // its disk
-	unread scenario.Outages // its client neglects the inbox
-	steps  []scenario.Fault // of its clock
+	absent  scenario.Outages // down, unable to write, or started and not known to have caught up
+	behind  scenario.Outages // from each loss until its 30 s begin
+	losses  []loss
+	giveUps []giveUp
+	off     scenario.Outages // killed
+	failing scenario.Outages // its disk takes no write
+	full    scenario.Outages // its disk takes no new body, or no write
+	unread  scenario.Outages // its client neglects the inbox
+	steps   []scenario.Fault // of its clock
+	// firstLook is when its client starts to read. What it finds then may have come at any earlier time.
+	firstLook time.Duration
+	bytes     int // on a link, of all the mail that it sends or is sent
 }
 
 // traceLives uses the times at which faults were really applied where that is fairer to the node: a process that
@@ -55,13 +58,21 @@ func (j *judge) traceLives() {
 	spells := func(begin, end scenario.Action) []scenario.Outages {
 		return j.s.Spells(len(j.s.Nodes), func(f scenario.Fault) (bool, bool) { return f.Action == begin || f.Action == end, f.Action == begin })
 	}
-	off, full, unread := spells(scenario.Kill, scenario.Start), spells(scenario.FillDisk, scenario.FreeDisk), spells(scenario.Neglect, scenario.Attend)
+	off, unread := spells(scenario.Kill, scenario.Start), spells(scenario.Neglect, scenario.Attend)
+	full, failing := spells(scenario.FillDisk, scenario.FreeDisk), spells(scenario.FailDisk, scenario.MendDisk)
 	for v := range j.lives {
-		j.lives[v] = life{off: off[v], full: full[v], unread: unread[v]}
+		j.lives[v] = life{off: off[v], failing: failing[v], full: full[v].Union(failing[v]), unread: unread[v], firstLook: dawn}
+		if j.h.Clients.Of(v) == scenario.NoClient {
+			j.lives[v].firstLook = min(j.s.FirstLook(), j.h.End)
+		}
 		slices.Sort(accepts[v])
 	}
+	for _, r := range j.s.Traffic {
+		j.lives[r.From].bytes += wireBytes(r.Bytes)
+		j.lives[r.To].bytes += wireBytes(r.Bytes)
+	}
 	booting := make([]bool, len(j.s.Nodes))
-	snapshot := make([]time.Duration, len(j.s.Nodes))
+	snapshot, killed := make([]time.Duration, len(j.s.Nodes)), make([]time.Duration, len(j.s.Nodes))
 	for i, f := range j.s.Faults {
 		if f.Action.OnLink() {
 			continue
@@ -71,7 +82,8 @@ func (j *judge) traceLives() {
 		switch f.Action {
 		case scenario.Kill, scenario.Pause:
 			stillAbsent := last >= 0 && l.absent[last].To >= f.At
-			if booting[v] = f.Action == scenario.Kill || booting[v] && stillAbsent; stillAbsent {
+			booting[v], killed[v] = f.Action == scenario.Kill || booting[v] && stillAbsent, f.At
+			if stillAbsent {
 				l.absent[last].To = forever
 			} else {
 				l.absent = append(l.absent, scenario.Span{From: f.At, To: forever})
@@ -84,22 +96,35 @@ func (j *judge) traceLives() {
 			}
 		case scenario.Snapshot:
 			snapshot[v] = f.At
-		case scenario.Rollback:
-			l.losses = append(l.losses, scenario.Span{From: snapshot[v], To: applied[i]})
+		case scenario.Rollback, scenario.RollbackImage:
+			l.losses = append(l.losses, loss{Span: scenario.Span{From: snapshot[v], To: applied[i]}, killed: killed[v], image: f.Action == scenario.RollbackImage})
 		case scenario.Wipe, scenario.Damage:
-			l.losses = append(l.losses, scenario.Span{From: dawn, To: applied[i]})
+			l.losses = append(l.losses, loss{Span: scenario.Span{From: dawn, To: applied[i]}, killed: killed[v]})
+		case scenario.GiveUp:
+			l.giveUps = append(l.giveUps, giveUp{link: f.Link, at: applied[i]})
 		case scenario.StepClock:
 			l.steps = append(l.steps, f)
 		}
 	}
-	// A change of state is written down before it is shown, so a node with a full disk may show none.
+	for v := range j.lives {
+		j.traceLosses(v)
+	}
 	for v := range j.lives {
 		l := &j.lives[v]
-		for _, spell := range l.full {
+		// A change of state is written down before it is shown. A full disk has its reserve for that.
+		for _, spell := range l.failing {
 			if spell.To != forever {
 				spell.To = caughtUp(v, spell.To)
 			}
 			l.absent = l.absent.Union(scenario.Outages{spell})
+		}
+		for _, loss := range l.losses {
+			until := loss.caughtUp
+			i, _ := slices.BinarySearch(accepts[v], loss.To)
+			if i < len(accepts[v]) && !loss.image { // on an image, it may accept mail before it has had a sign
+				until = min(until, accepts[v][i])
+			}
+			l.absent = l.absent.Union(scenario.Outages{{From: loss.killed, To: until}})
 		}
 	}
 }
@@ -126,53 +151,5 @@ func (l *life) lost(first, last time.Duration) time.Duration {
 	return forever
 }
 
-// erasedAt reports whether the scenario erased every copy of what a node wrote between two times: its disk went,
-// and so did those of its keepers, if it had friends in reach. A node that may have been alone is given
-// resumeWithin to notice that a friend is back.
-func (j *judge) erasedAt(node int, first, last time.Duration, maybeAlone bool) bool {
-	down := j.timeline.Nodes[node].Next(first)
-	if down.From <= first && down.To <= last { // it wrote nothing until it was back
-		first = down.To
-		down = j.timeline.Nodes[node].Next(first)
-	}
-	lost := j.lives[node].lost(first, last)
-	if lost == forever {
-		return false
-	}
-	if down.From > first {
-		last = min(last, down.From-1)
-	}
-	notice := first
-	if maybeAlone {
-		notice -= resumeWithin
-	}
-	inReach, gone := 0, 0
-	for _, e := range j.edges[node] {
-		outages, copied := j.timeline.Links[e.Link].Union(j.lives[e.Friend].full), last
-		switch {
-		case !j.s.Links[e.Link].Usable():
-			continue
-		case outages.UpThrough(notice, last):
-		case upFor(outages, resumeWithin, first, lost):
-			copied = lost
-		default:
-			continue
-		}
-		if inReach++; j.lives[e.Friend].lost(first, copied) != forever {
-			gone++
-		}
-	}
-	return gone >= min(inReach, keepers)
-}
-
-// upFor reports whether there is an unbroken stretch of the given length between two times.
-func upFor(outages scenario.Outages, length, from, until time.Duration) bool {
-	for from <= until-length {
-		next := outages.Next(from)
-		if next.From > from+length {
-			return true
-		}
-		from = next.To
-	}
-	return false
-}
+// unseen reports whether what the node's client saw at a time may have been waiting for it since long before.
+func (l *life) unseen(at time.Duration) bool { return at <= l.firstLook+failWithin }

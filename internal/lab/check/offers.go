@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
 // A message is all that clients saw of one row.
@@ -17,19 +19,19 @@ type message struct {
 	settled  time.Duration // when it reached a final state, or forever
 	told     time.Duration // when its sender last gave a state for it
 	erased   time.Duration // when its sender lost the last copy, or forever
+	repeated time.Duration // the last try that may have been accepted, after the first 202 too
+	cancel   scenario.Span // from the first cancel that may have worked until the first that did, or forever
 	id       history.ID
 	copies   int32
 	hops     int32
-	readIn   int32 // the rewind of the destination's cursor in which it was last read
+	readBy   uint8 // a bit for each reader
 	answer   history.Answer
 	state    history.State
-	seen     uint8 // a bit for each state that it has had
+	wavered  bool // it has been unconfirmed
 	recorded bool
 	unsure   bool // an attempt got no answer, so the node may have taken it at any time since
 	damaged  bool // it was read, but not intact at its destination
 	excused  bool // from arriving, because the scenario erased what its destination knew
-
-	unknowable bool // it has been counted as DilemmaUnknown
 }
 
 // An id need only be unique for its sender.
@@ -42,7 +44,8 @@ func (j *judge) takeOffers() error {
 	j.messages = make([]message, len(j.s.Traffic))
 	j.rowOf = make(map[sentID]int, len(j.h.Offers))
 	for row := range j.messages {
-		j.messages[row] = message{arrived: forever, left: forever, settled: forever, erased: forever, answer: history.Skipped}
+		j.messages[row] = message{arrived: forever, left: forever, settled: forever, erased: forever,
+			cancel: scenario.Span{From: forever, To: forever}, answer: history.Skipped}
 	}
 	var lag summary
 	for _, o := range j.h.Offers {
@@ -61,7 +64,7 @@ func (j *judge) takeOffers() error {
 			continue // says nothing of the first attempt
 		}
 		m.recorded, m.answer, m.answered, m.id, m.copies = true, o.Answer, o.Answered, o.ID, int32(o.Copies)
-		m.tried = o.At
+		m.tried, m.repeated = o.At, o.Answered
 		m.unsure = m.unsure || o.Answer == history.NoAnswer
 	}
 	j.r.OfferLagMaxMs = lag.max()
@@ -93,4 +96,23 @@ func (j *judge) takeOffers() error {
 	}
 	j.r.Offered = j.r.Accepted + j.r.Refused + j.r.Unanswered
 	return nil
+}
+
+// takeFollowUps notes each cancel, and checks that each repeat with a key got the id that was first given.
+func (j *judge) takeFollowUps() {
+	for _, f := range j.h.FollowUps {
+		m := &j.messages[f.Row]
+		switch {
+		case f.Answer.Refused() || f.Answer == history.Skipped:
+		case f.Call == history.Cancel:
+			m.cancel.From = min(m.cancel.From, f.At)
+			if f.Answer == history.Accepted {
+				m.cancel.To = min(m.cancel.To, f.Answered)
+			}
+		case f.Answer == history.Accepted && f.ID != m.id:
+			j.falseState(f.Row, report.Wrong, "a repeat with its key got another id %s", moment(f.Answered))
+		default:
+			m.repeated = max(m.repeated, f.Answered)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -17,12 +18,6 @@ func (j *judge) takeOutcomes() {
 			spare[j.s.Traffic[row].From]++
 		}
 	}
-	twins := map[int]int{}
-	for row := range j.messages {
-		if j.dilemmas && j.twinned(row) {
-			twins[j.s.Traffic[row].From]++
-		}
-	}
 	nameless := map[sentID]bool{}
 	for _, o := range j.h.Outcomes {
 		key := sentID{o.Node, o.ID}
@@ -30,7 +25,8 @@ func (j *judge) takeOutcomes() {
 			j.change(row, o)
 		} else if !nameless[key] {
 			nameless[key] = true
-			if spare[o.Node]--; spare[o.Node] < 0 && !j.dilemma(DilemmaRepeat, func() bool { return -spare[o.Node] <= twins[o.Node] }) {
+			spare[o.Node]--
+			if spare[o.Node] < 0 {
 				j.falseStatus(j.aboutNode(o.Node, o.At), "reported %s %s for a message that it never accepted", o.State, moment(o.At))
 			}
 		}
@@ -39,126 +35,191 @@ func (j *judge) takeOutcomes() {
 
 func (j *judge) change(row int, o history.Outcome) {
 	m, r, at := &j.messages[row], j.s.Traffic[row], moment(o.At)
-	bit := uint8(1) << o.State
-	early, _ := j.lives[r.From].deadlineSlack(m.offered, o.At, r.Deadline)
-	m.told = o.At
+	if o.State != history.Forgotten {
+		m.told = o.At
+	}
+	onward := m.state.Open() && o.State != m.state && o.State != history.Pending && o.State != history.Forgotten
 	switch {
 	case o.State == history.Pending && m.state == history.Pending:
-		return
-	case m.seen&bit != 0 && j.lives[r.From].lost(m.offered, forever) <= o.At:
-		// A node that lost its disk can't know how far its client had read, so it may say the same things again.
-		j.r.Counts["outcomes_repeated"]++
-		return
-	case j.dilemma(DilemmaOutcome, func() bool { return j.outcomeLost(r, m, o) }):
-		return
-	case o.State == history.Expired && m.state == history.Delivered && j.dilemma(DilemmaUndone, func() bool { return j.undone(r, m, o.At) }):
 		return
 	case o.State == history.Garbled:
 		j.falseStatus(j.aboutRow(row), "a state or reason that is not defined was reported %s", at)
 		return
-	case o.State == m.state:
-		j.falseStatus(j.aboutRow(row), "reported %s a second time %s", o.State, at)
+	case !onward:
+		j.checkRetreat(row, o)
 		return
-	case !m.state.Open() || o.State == history.Pending:
-		j.falseStatus(j.aboutRow(row), "changed from %s to %s %s", m.state, o.State, at)
-		return
-	case o.State != history.Delivered && o.At < m.offered+r.Deadline-early:
-		j.falseStatus(j.aboutRow(row), "failed as %s %s, before its deadline %s", o.State, at, moment(m.offered+r.Deadline))
 	case o.State == history.Unknown:
 		j.checkUnknown(row, o.At)
+	case o.State != history.Delivered:
+		soonest, _ := j.deadline(row, o.At)
+		if o.At < soonest && j.forked(row, o.At) {
+			j.r.OldImage++
+		} else if o.At < soonest {
+			j.falseState(row, report.Wrong, "failed as %s %s, before its deadline %s", o.State, at, moment(m.offered+r.Deadline))
+		}
 	}
-	m.state, m.seen, m.left = o.State, m.seen|bit, min(m.left, o.At)
+	m.state, m.left, m.wavered = o.State, min(m.left, o.At), m.wavered || o.State == history.Unconfirmed
 	if !o.State.Open() {
 		m.settled = o.At
 	}
 }
 
-// checkUnknown checks that a message became unknown only for lost history: the
-// destination's disk went after the offer, and its friends' copies were erased too or were out of its reach.
+// checkRetreat judges an outcome that repeats a message's state or takes it back. Only a lost disk allows that.
+func (j *judge) checkRetreat(row int, o history.Outcome) {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	sender := &j.lives[r.From]
+	contradicts := min(o.State, m.state) == history.Delivered && max(o.State, m.state) == history.Expired
+	switch {
+	case contradicts && j.forgottenAtBothEnds(row, o.At):
+		j.r.OutsideAssumptions++
+	case contradicts:
+		j.falseState(row, report.Wrong, "changed from %s to %s %s", m.state, o.State, moment(o.At))
+	case m.state == history.Unconfirmed && sender.lost(m.offered, m.left) <= o.At &&
+		(o.State == history.Unconfirmed || o.State == history.Pending && (m.cancel.From <= o.At || len(sender.steps) > 0)):
+		// Unconfirmed is shown from the sender's own disk, so that it is on time. It promises nothing.
+		j.r.Counts["outcomes_repeated"]++
+	case j.senderErasure(row, m.tried) <= o.At,
+		!m.state.Open() && o.State != history.Forgotten && j.erasure(r.From, m.offered, m.settled, 0, m.offered) <= o.At:
+		j.r.Counts["outcomes_erased"]++
+	case j.onOldImage(r.From, m.offered, o.At):
+		j.r.OldImage++
+	case o.State == m.state:
+		j.falseState(row, report.Wrong, "reported %s a second time %s", o.State, moment(o.At))
+	default:
+		j.falseState(row, report.Wrong, "changed from %s to %s %s", m.state, o.State, moment(o.At))
+	}
+}
+
+// checkUnknown checks that a message became unknown only where the scenario shows lost history.
 func (j *judge) checkUnknown(row int, at time.Duration) {
 	m, r := &j.messages[row], j.s.Traffic[row]
-	lost := j.lives[r.To].lost(m.offered, at) <= at && (j.erasedAt(r.To, m.offered, at, true) || j.forgot(r.To, m.offered, at))
 	switch {
-	case lost:
-	case j.dilemma(DilemmaUnknown, func() bool { return m.arrived == forever && j.unknowable(r, m, at) }):
-		m.unknowable = true
+	case j.historyLost(row, at):
+	case j.onOldImage(r.From, m.offered, at) || j.onOldImage(r.To, m.offered, at):
+		j.r.OldImage++
 	default:
-		j.falseStatus(j.aboutRow(row), "unknown %s, but the destination had lost no history since the offer", moment(at))
+		j.falseState(row, report.Wrong, "unknown %s, but no history of it was lost", moment(at))
 	}
+}
+
+// deadline gives the soonest and the latest time at which a sender may take a message's deadline to fall, if it has
+// held the message until a time.
+func (j *judge) deadline(row int, held time.Duration) (soonest, latest time.Duration) {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	sender := &j.lives[r.From]
+	early, late := sender.deadlineSlack(m.offered, held, r.Deadline)
+	soonest, latest = m.offered+r.Deadline-early, m.answered+r.Deadline+late
+	if j.reborn(row, held) {
+		latest = m.repeated + r.Deadline + late
+	}
+	if m.cancel.To != forever && sender.lost(m.cancel.From, m.cancel.To) > held {
+		latest = min(latest, m.cancel.To)
+	}
+	return min(soonest, m.cancel.From), latest
 }
 
 // checkFate checks that a message's last state is true, and came in time.
 func (j *judge) checkFate(row int) {
 	m, r := &j.messages[row], j.s.Traffic[row]
-	if m.state == history.Expired && m.arrived != forever && !j.dilemma(DilemmaUndone, func() bool { return j.undone(r, m, m.settled) }) {
-		j.falseStatus(j.aboutRow(row), "expired %s, but it arrived %s", moment(m.settled), moment(m.arrived))
+	if m.state == history.Expired && m.arrived != forever {
+		if j.forgottenAtBothEnds(row, j.h.End) {
+			j.r.OutsideAssumptions++
+		} else {
+			j.falseState(row, report.Wrong, "expired %s, but it arrived %s", moment(m.settled), moment(m.arrived))
+		}
 	}
 	if m.answer != history.Accepted {
 		return
 	}
 	j.count(m.state)
-	missing := m.arrived == forever && !m.damaged
-	// A destination whose history was erased can't tell whether it took a message, so it must not take it again.
-	m.excused = missing && m.state != history.Expired && j.erasedAt(r.To, m.offered, min(m.settled, j.h.End), true)
-	if m.state.Open() && j.senderErased(r, m) {
-		m.erased = j.lives[r.From].lost(max(m.tried, m.told), m.answered) // a sender that speaks of it still has a copy
+	if m.state.Open() {
+		m.erased = j.senderErasure(row, max(m.tried, m.told)) // a sender that speaks of it still has a copy
 	}
-	if m.excused && m.state == history.Delivered || m.erased != forever {
+	j.checkRead(row)
+	if m.excused && m.state == history.Delivered && j.inboxErasure(row) != forever || m.erased != forever {
 		j.r.Erased++
 	}
 	end := min(j.h.End, m.erased) // what fell due before the erasure is still owed
-	lost := &j.r.Violations.Lost
-	if m.state == history.Delivered && missing && !m.excused && !j.unreadable(r.To, m) {
-		j.violation(lost, "lost", j.aboutRow(row), "it never arrived, and never failed")
-		j.falseStatus(j.aboutRow(row), "delivered %s, but it never arrived", moment(m.settled))
-	}
-	_, late := j.lives[r.From].deadlineSlack(m.offered, min(m.left, j.h.End), r.Deadline)
-	deadline := m.answered + r.Deadline + late
-	switch due := j.lives[r.From].due(deadline); {
+	sender := &j.lives[r.From]
+	_, deadline := j.deadline(row, min(m.left, j.h.End))
+	switch due := sender.due(max(deadline, sender.firstLook)); {
 	case m.left <= due || due > end:
-	case j.dilemma(DilemmaHeld, func() bool { return j.heldAway(r.From, m.offered, due-resumeWithin, due) }):
-	case j.dilemma(SlowCopies, func() bool { // it was still catching up
-		return !j.lives[r.From].off.UpThrough(due-failWithin-resumeWithin-1, due) && m.left <= due+j.copyTime(r, due-resumeWithin, due)
-	}):
-	case m.left == forever && missing:
-		j.violation(lost, "lost", j.aboutRow(row), "it never arrived, and was still pending after its deadline %s", moment(deadline))
+	case j.onOldImage(r.From, m.offered, due):
+		j.r.OldImage++
+	case m.left == forever && m.arrived == forever && !m.damaged:
+		j.broken(&j.r.Violations.Lost, "lost", report.Loss, row, "it never arrived, and was still pending after its deadline %s", moment(deadline))
 	default:
-		j.falseStatus(j.aboutRow(row), "its deadline was %s and an outcome was due %s; the first came %s", moment(deadline), moment(due), moment(m.left))
+		j.falseState(row, lateOrStuck(due, end, m.left), "its deadline was %s and an outcome was due %s; the first came %s",
+			moment(deadline), moment(due), moment(m.left))
 	}
-	if last := min(m.settled-1, end) - resumeWithin; m.seen&(1<<history.Unconfirmed) != 0 && m.left <= last {
-		if since := j.steadySince(r, m.left, last, nil); since != forever &&
-			!j.dilemma(DilemmaHeld, func() bool { return j.heldAway(r.From, m.offered, since, since+resumeWithin) }) &&
-			!j.dilemma(SlowCopies, func() bool { return j.copiesExplain(r, since, min(m.settled, j.h.End)) }) {
-			j.falseStatus(j.aboutRow(row), "still unconfirmed 30 s after its ends were joined %s; it settled %s", moment(since), moment(m.settled))
-		}
+	if m.wavered {
+		j.checkSettled(row, min(m.settled-1, end))
 	}
 }
 
-// senderErased reports whether the scenario erased every copy that a message's sender made. One that says it made
-// fewer than it would like is given time to notice that a friend is back, but those that it claims must be gone.
-func (j *judge) senderErased(r scenario.Row, m *message) bool {
-	lostACopy := func(e scenario.Edge) bool {
-		outage := j.timeline.Links[e.Link].Next(m.offered)
-		inReach := j.s.Links[e.Link].Usable() && (outage.From > m.offered || outage.To <= m.answered)
-		return inReach && j.lives[e.Friend].lost(m.tried, m.answered) != forever
+// checkRead checks that what was delivered, or was shown to the first of two readers, came to the one that acknowledges.
+func (j *judge) checkRead(row int) {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	kind, lost := j.h.Clients.Of(r.To), &j.r.Violations.Lost
+	missing, missed := m.readBy == 0, kind == scenario.TwoReaders && m.readBy == 1
+	if m.damaged || !missing && !missed {
+		return
 	}
-	maybeAlone := m.copies <= 1 || m.copies == keepers && slices.ContainsFunc(j.edges[r.From], lostACopy)
-	return j.erasedAt(r.From, m.tried, m.answered, maybeAlone) || maybeAlone && j.erasedAt(r.From, m.tried, m.answered, false)
+	erased := j.inboxErasure(row) != forever
+	// A client that was not reading may have missed the whole life of the message, and so may its sender's.
+	m.excused = missing && erased && (m.state == history.Delivered || m.state.Open() && j.lives[r.From].firstLook != dawn)
+	switch {
+	case erased || missing && m.state != history.Delivered:
+	case j.unreadable(r.To, m):
+		m.excused = missing && j.lives[r.To].firstLook != dawn
+	case kind != scenario.WithCursor && kind != scenario.TwoReaders && j.onOldImage(r.To, m.offered, j.h.End):
+		j.r.OldImage++
+		m.excused = true
+	case missed:
+		j.broken(lost, "lost", report.Loss, row, "one reader got it %s, and the other never did", moment(m.arrived))
+	default:
+		j.broken(lost, "lost", report.Loss, row, "it never arrived, and never failed")
+		j.falseState(row, report.Loss, "delivered %s, but it never arrived", moment(m.settled))
+	}
 }
 
-// unreadable reports whether a delivered message may still lie in an inbox that its client had no chance to read.
+// checkSettled checks that a message that was unconfirmed until end was not so for too long.
+func (j *judge) checkSettled(row int, end time.Duration) {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	if m.left > end-resumeWithin {
+		return
+	}
+	needs := j.toSettle(r, m.arrived != forever && m.state != history.Unknown && !j.historyLost(row, end) && !j.onOldImage(r.To, m.offered, end))
+	since := earliest(m.left, end-resumeWithin, needs...)
+	if since == forever {
+		return
+	}
+	if m.cancel.From != forever && j.lives[r.From].lost(m.cancel.From, m.left) <= end {
+		return // the cancel may have gone with the disk, and then the message is pending again
+	}
+	j.falseState(row, lateOrStuck(since, end, m.settled),
+		"still unconfirmed 30 s after all that it needs was in reach %s; it settled %s", moment(since), moment(m.settled))
+}
+
+// unreadable reports whether a message may still lie in an inbox that its client had no chance to read: at the end the
+// node is down or behind, or has started again and has had no friend to say what is safe.
 func (j *judge) unreadable(node int, m *message) bool {
 	l, down := &j.lives[node], j.timeline.Nodes[node].Next(m.offered)
-	couldTakeIt := down.From > m.offered || down.To <= m.settled
-	return couldTakeIt && !l.absent.UpAt(j.h.End) && l.due(j.attendedFrom(node, m.settled)) > j.h.End
-}
-
-// attendedFrom is the end of the last neglect of a node's inbox, or that time if it is later.
-func (j *judge) attendedFrom(node int, at time.Duration) time.Duration {
-	if unread := j.lives[node].unread; len(unread) > 0 {
-		return max(at, unread[len(unread)-1].To)
+	taken := min(m.settled, m.arrived)
+	if down.From <= m.offered && down.To > taken {
+		return false // it can't have taken the message
 	}
-	return at
+	since := max(taken, l.firstLook)
+	if len(l.unread) > 0 {
+		since = max(since, l.unread[len(l.unread)-1].To)
+	}
+	if m.readBy != 0 {
+		since += scenario.SecondReaderEvery
+	}
+	alone := !l.off.UpThrough(m.offered, j.h.End) && !slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+		return j.s.Links[e.Link].Usable() && j.timeline.Links[e.Link].UpThrough(j.h.End-resumeWithin, j.h.End)
+	})
+	return alone || !l.absent.UpAt(j.h.End) && l.due(since) > j.h.End
 }
 
 func (j *judge) count(state history.State) {

@@ -21,22 +21,10 @@ func runCases(t *testing.T, cases map[string]func(r run)) {
 }
 
 func TestInboxes(t *testing.T) {
-	rewound := func(r *history.Read) { r.Rewound = true }
 	runCases(t, map[string]func(run){
 		"ok: empty bodies": func(r run) { r.send(1, 0, 2).sized(0).deliver(2); r.send(1, 0, 2).sized(0).deliver(2) },
 		"ok: 512 hops":     func(r run) { r.send(1, 0, 2).deliver(2, func(r *history.Read) { r.Hops = 512 }) },
 		"ok: a gap":        func(r run) { r.send(1, 0, 2).deadline(1).state(2, history.Expired); r.send(1, 0, 2).deliver(3) },
-		"ok: read again after a rewind": func(r run) {
-			a, b := r.send(1, 0, 2).deliver(2), r.send(1, 0, 2).deliver(2)
-			a.read(5, rewound)
-			b.read(5)
-		},
-		"duplicated: twice after one rewind": func(r run) { r.send(1, 0, 2).deliver(2).read(5, rewound).read(5) },
-		"duplicated: behind new mail after a rewind": func(r run) {
-			old := r.send(1, 0, 2).deliver(2)
-			r.send(3, 0, 2).deliver(5, rewound)
-			old.read(6)
-		},
 		"duplicated: after the destination's wipe": func(r run) { r.loseDisk(scenario.Wipe, 2, 5); r.send(1, 0, 2).deliver(2).read(9) },
 		"duplicated: under another id":             func(r run) { r.send(1, 0, 2).deliver(2).read(3, func(r *history.Read) { r.ID = 77 }) },
 		"misdelivered: wrong sender":               func(r run) { r.send(1, 0, 2).deliver(2, func(r *history.Read) { r.From = history.Stranger }) },
@@ -98,7 +86,7 @@ func TestStates(t *testing.T) {
 			r.fault(0, scenario.Kill, 2)
 			r.send(1, 0, 2).state(2, history.Delivered)
 		},
-		"ok: said again after a rollback": func(r run) {
+		"false_status: said again after a rollback": func(r run) {
 			r.fault(0, scenario.Snapshot, 0)
 			r.loseDisk(scenario.Rollback, 0, 5)
 			r.send(1, 0, 2).deliver(2).state(9, history.Delivered)
@@ -122,26 +110,6 @@ func TestStates(t *testing.T) {
 	})
 }
 
-func TestUnknown(t *testing.T) {
-	short := func(r run) letter { return r.send(100, 0, 2).deadline(10) }
-	erase := func(r run, at float64) { r.loseDisk(scenario.Wipe, 2, at); r.loseDisk(scenario.Wipe, 1, at) }
-	runCases(t, map[string]func(run){
-		"ok: every copy of that history is erased": func(r run) { erase(r, 101); short(r).state(110, history.Unconfirmed).state(115, history.Unknown) },
-		"ok: the disk is gone, and its keeper away": func(r run) {
-			r.link(0, 2, 250)
-			r.outage(scenario.Kill, 1, 102, 190)
-			r.loseDisk(scenario.Wipe, 2, 101)
-			short(r).state(110, history.Unconfirmed).state(125, history.Unknown)
-		},
-		"false_status: before the deadline":         func(r run) { erase(r, 101); short(r).state(109, history.Unknown) },
-		"false_status: erased before the offer":     func(r run) { erase(r, 1); short(r).state(110, history.Unknown) },
-		"false_status: erased only afterwards":      func(r run) { erase(r, 120); short(r).state(110, history.Unknown) },
-		"false_status: the keeper has it":           func(r run) { r.loseDisk(scenario.Wipe, 2, 101); short(r).state(110, history.Unknown) },
-		"false_status: early, after a kill":         func(r run) { r.outage(scenario.Kill, 2, 1, 2); short(r).read(101).state(102, history.Unknown) },
-		"false_status: a kill that lost no history": func(r run) { r.outage(scenario.Kill, 2, 101, 105); short(r).state(110, history.Unknown) },
-	})
-}
-
 // Node 0 confirms a message alone at 5 s, and loses its disk at 100 s.
 func TestWhatIsOwedForErasedMail(t *testing.T) {
 	alone := func(r run) letter {
@@ -154,7 +122,7 @@ func TestWhatIsOwedForErasedMail(t *testing.T) {
 	runCases(t, map[string]func(run){
 		"ok: erased before its deadline":             func(r run) { alone(r) },
 		"lost: its outcome was due before":           func(r run) { alone(r).deadline(50) },
-		"false_status: an outcome comes, but late":   func(r run) { alone(r).state(150, history.Expired) },
+		"false_status: an outcome comes, but late":   func(r run) { alone(r).state(150, history.Expired); r.fault(102, scenario.Restore, 0) },
 		"false_status: it speaks, so it must settle": func(r run) { alone(r).state(105, history.Unconfirmed); r.fault(110, scenario.Restore, 0) },
 		"late_resume: it had 30 s of a path before": func(r run) {
 			alone(r)
@@ -229,11 +197,15 @@ func TestErased(t *testing.T) {
 		erased bool
 		faults func(r run)
 	}{
-		"its friends kept theirs":   {false, func(run) {}},
-		"one friend lost its too":   {false, func(r run) { r.loseDisk(scenario.Wipe, 0, 10) }},
-		"both friends lost theirs":  {true, func(r run) { r.loseDisk(scenario.Wipe, 0, 10); r.loseDisk(scenario.Wipe, 2, 10) }},
-		"they lost theirs before":   {false, func(r run) { r.loseDisk(scenario.Wipe, 0, 1); r.loseDisk(scenario.Wipe, 2, 1) }},
-		"no friend was in reach":    {true, func(r run) { r.outage(scenario.Cut, 0, 0, 11); r.outage(scenario.Kill, 2, 0, 11) }},
+		"its friends kept theirs":  {false, func(run) {}},
+		"one friend lost its too":  {false, func(r run) { r.loseDisk(scenario.Wipe, 0, 10) }},
+		"both friends lost theirs": {true, func(r run) { r.loseDisk(scenario.Wipe, 0, 10); r.loseDisk(scenario.Wipe, 2, 10) }},
+		"they lost theirs before":  {false, func(r run) { r.loseDisk(scenario.Wipe, 0, 1); r.loseDisk(scenario.Wipe, 2, 1) }},
+		"no friend was in reach": {true, func(r run) {
+			r.outage(scenario.Cut, 0, 0, 11)
+			r.outage(scenario.Kill, 2, 0, 11)
+			r.h.Offers[0].Copies = 1
+		}},
 		"one was, and lost its too": {true, func(r run) { r.outage(scenario.Cut, 0, 0, 11); r.loseDisk(scenario.Wipe, 2, 10) }},
 		"a friend's snapshot has it": {false, func(r run) {
 			r.outage(scenario.Cut, 0, 0, 11)
@@ -255,7 +227,7 @@ func TestErased(t *testing.T) {
 	t.Run("a friend who was never in reach lost its disk", func(t *testing.T) {
 		r := line(4)
 		r.outage(scenario.Cut, 0, 0, 21) // the one keeper is back for 19 s
-		r.fault(0, scenario.Cut, 1)
+		r.outage(scenario.Cut, 1, 0, 167)
 		r.send(40, 1, 3)
 		r.loseDisk(scenario.Wipe, 1, 41)
 		r.loseDisk(scenario.Wipe, 2, 165)
@@ -269,9 +241,9 @@ func TestErased(t *testing.T) {
 	})
 	t.Run("the destination can't know", func(t *testing.T) {
 		r := line(3)
-		r.send(5, 0, 2).state(105, history.Unknown)
+		r.send(5, 0, 2).state(30, history.Unknown)
 		r.loseDisk(scenario.Wipe, 2, 6)
-		r.expect(t, "late_resume", "false_status")
+		r.expect(t, "false_status")
 		r.loseDisk(scenario.Wipe, 1, 6)
 		if j := r.expect(t); j.Erased != 0 || j.Unknown != 1 {
 			t.Errorf("%d erased, %d unknown", j.Erased, j.Unknown)

@@ -1,9 +1,11 @@
 package check
 
 import (
+	"slices"
 	"sync"
 
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -13,56 +15,85 @@ type body struct {
 	digest          uint32
 }
 
-// An inbox follows one client's cursor.
-type inbox struct {
-	rewinds   int32
-	rereading bool // nothing new has been read since the last rewind
+// A stream is the mail from one sender to one destination, as one of its readers sees it.
+type stream struct{ from, to, reader int }
+
+// An entry is a message in one node's inbox.
+type entry struct {
+	node int
+	id   history.ID
 }
 
-// takeReads checks that each read is a message that was sent to that node, intact, once and in order.
+// takeReads checks that each read is a message that was sent to that node, intact, and for each reader once and in order.
 func (j *judge) takeReads() {
 	v := &j.r.Violations
-	inboxes := make([]inbox, len(j.s.Nodes))
-	latest := map[[2]int]int{} // the highest row that has arrived, for each sender and destination
+	latest := map[stream]int{} // the highest row that has been read
+	acks := map[entry][]history.Ack{}
+	for _, a := range j.h.Acks {
+		acks[entry{a.Node, a.ID}] = append(acks[entry{a.Node, a.ID}], a)
+	}
 	identify := j.identifier()
 	var scratch []byte
 	for _, read := range j.h.Reads {
-		box := &inboxes[read.Node]
-		if read.Rewound {
-			*box = inbox{box.rewinds + 1, true}
-		}
 		row, ok := identify(read)
 		if !ok {
 			continue
 		}
 		m, r, about, at := &j.messages[row], j.s.Traffic[row], j.aboutRow(row), moment(read.At)
 		if read.Hops > scenario.MaxHops {
-			j.violation(&v.OverHopLimit, "over_hop_limit", about, "arrived %s after %d hops", at, read.Hops)
+			j.violation(&v.OverHopLimit, "over_hop_limit", report.Wrong, about, "arrived %s after %d hops", at, read.Hops)
 		}
 		scratch = j.s.AppendBody(scratch[:0], row)
 		switch {
 		case read.Node != r.To || read.From != r.From:
-			j.violation(&v.Misdelivered, "misdelivered", about, "read %s by %s, as mail from %s", at, j.name(read.Node), j.name(read.From))
+			j.violation(&v.Misdelivered, "misdelivered", report.Wrong, about, "read %s by %s, as mail from %s", at, j.name(read.Node), j.name(read.From))
 			m.damaged = true
 		case read.Bytes != r.Bytes || read.Digest != history.Digest(scratch):
-			j.violation(&v.Corrupted, "corrupted", about, "read %s as %d bytes that differ from the %d sent", at, read.Bytes, r.Bytes)
+			j.violation(&v.Corrupted, "corrupted", report.Wrong, about, "read %s as %d bytes that differ from the %d sent", at, read.Bytes, r.Bytes)
 			m.damaged = true
-		case m.arrived == forever:
-			m.arrived, m.hops, m.readIn, box.rereading = read.At, int32(read.Hops), box.rewinds, false
-			j.r.Arrived++
-			if later := latest[[2]int{r.From, r.To}]; later <= row {
-				latest[[2]int{r.From, r.To}] = row
-			} else if !m.unsure && !j.dilemma(DilemmaHeld, func() bool { return j.heldAway(r.To, m.offered, dawn, read.At) }) {
-				j.violation(&v.Reordered, "reordered", about, "arrived %s, after row %d", at, later)
-			}
-		case box.rereading && m.readIn < box.rewinds && read.ID == m.id:
-			// An inbox is read oldest first, so all that comes again after a rewind comes once, before anything new.
-			m.readIn = box.rewinds
-			j.r.Counts["reread"]++
-		case j.dilemma(DilemmaUndone, func() bool { return j.undone(r, m, read.At) }):
+		case m.readBy&(1<<read.Reader) == 0:
+			j.firstRead(row, read, latest)
 		default:
-			j.violation(&v.Duplicated, "duplicated", about, "arrived %s and again %s", moment(m.arrived), at)
+			j.readAgain(row, read, acks[entry{read.Node, read.ID}])
 		}
+	}
+}
+
+func (j *judge) firstRead(row int, read history.Read, latest map[stream]int) {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	if m.readBy == 0 {
+		m.hops = int32(read.Hops)
+		j.r.Arrived++
+	}
+	m.arrived, m.readBy = min(m.arrived, read.At), m.readBy|1<<read.Reader
+	key := stream{r.From, r.To, read.Reader}
+	switch later := latest[key]; {
+	case later <= row:
+		latest[key] = row
+	case m.unsure || j.reborn(row, read.At):
+	case r.From == r.To && j.onOldImage(r.To, m.offered, read.At):
+		j.r.OldImage++
+	default:
+		j.broken(&j.r.Violations.Reordered, "reordered", report.Wrong, row, "arrived %s, after row %d", moment(read.At), later)
+	}
+}
+
+// readAgain allows a client with no cursor to see a message again until it has been told that it is acknowledged.
+func (j *judge) readAgain(row int, read history.Read, acks []history.Ack) {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	holds := func(a history.Ack) bool {
+		return a.At < read.At && a.Answered <= read.At && j.erasure(read.Node, a.At, a.Answered, 0, a.At) > read.At
+	}
+	cursorless := j.h.Clients.Of(read.Node) == scenario.NoCursor && read.ID == m.id
+	switch {
+	case cursorless && !slices.ContainsFunc(acks, holds):
+		j.r.Counts["reread"]++
+	case cursorless && j.onOldImage(r.To, m.offered, read.At):
+		j.r.OldImage++
+	case j.forgottenAtBothEnds(row, read.At):
+		j.r.OutsideAssumptions++
+	default:
+		j.broken(&j.r.Violations.Duplicated, "duplicated", report.Wrong, row, "arrived %s and again %s", moment(m.arrived), moment(read.At))
 	}
 }
 
@@ -95,15 +126,14 @@ func (j *judge) identifier() func(history.Read) (row int, ok bool) {
 		v, at := &j.r.Violations, moment(read.At)
 		switch rows := others()[b]; {
 		case len(rows) == 0:
-			j.violation(&v.Misdelivered, "misdelivered", j.aboutNode(read.Node, read.At),
+			j.violation(&v.Misdelivered, "misdelivered", report.Wrong, j.aboutNode(read.Node, read.At),
 				"read %d bytes %s that %s never sent to it", read.Bytes, at, j.name(read.From))
 		case j.messages[rows[0]].answer.Refused():
 			j.falseStatus(j.aboutRow(rows[0]), "refused, but it arrived %s", at)
-		case j.dilemma(DilemmaRepeat, func() bool { return j.twinned(rows[0]) }):
 		case j.messages[rows[0]].arrived != forever:
 			return rows[0], true
 		default:
-			j.violation(&v.Corrupted, "corrupted", j.aboutRow(rows[0]), "read %s with an id that its sender was not given", at)
+			j.violation(&v.Corrupted, "corrupted", report.Wrong, j.aboutRow(rows[0]), "read %s with an id that its sender was not given", at)
 			j.messages[rows[0]].damaged = true
 		}
 		return 0, false

@@ -5,28 +5,33 @@ import (
 
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/report"
-	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
-// checkResumed checks that a row was not refused or kept waiting once a path had been up for resumeWithin.
+// checkResumed checks that a row was not refused or kept waiting once all that it needs had held for resumeWithin.
 func (j *judge) checkResumed(row int) {
 	m, r := &j.messages[row], j.s.Traffic[row]
-	if m.answer == history.Skipped || m.excused || m.damaged {
+	if m.answer == history.Skipped || m.excused || m.damaged || j.lives[r.To].unseen(m.arrived) {
 		return
 	}
-	// The 30 s of an unbroken path must start between first and last.
-	early, _ := j.lives[r.From].deadlineSlack(m.offered, min(m.left, j.h.End), r.Deadline)
-	first, last := m.offered, min(m.arrived-1, m.offered+r.Deadline-early, m.erased, j.h.End)-resumeWithin
+	// The 30 s must start between first and last.
+	soonest, _ := j.deadline(row, min(m.left, j.h.End))
+	end := min(m.arrived-1, soonest, m.erased, j.h.End)
+	if m.state == history.Unknown { // which is judged as a state
+		end = min(end, m.settled-1)
+	}
+	first, last := m.offered, end-resumeWithin
 	switch {
 	case m.answer.Refused():
 		first, last = m.answered-resumeWithin, m.answered-resumeWithin
 	case m.answer == history.NoAnswer && m.arrived == forever:
 		last = min(last, first) // the offer may have died with its node
+	case m.state == history.Unknown && j.lives[r.From].unseen(m.settled):
+		return
 	}
 	if first > last {
 		return
 	}
-	since := j.steadySince(r, first, last, j.lives[r.To].unread)
+	since := earliest(first, last, j.toDeliver(r, m.answer != history.Accepted)...)
 	if since == forever {
 		return
 	}
@@ -34,7 +39,12 @@ func (j *judge) checkResumed(row int) {
 	if m.answer.Refused() {
 		backlog = backlogForRefusal
 	}
-	exempt := func() bool { return j.overload.exempts(r.From, r.To, m.offered, since+resumeWithin, backlog) }
+	// Overload excuses a wait, but not one that outlasts it for good.
+	harm, from, until := report.Late, m.offered, since+resumeWithin
+	if m.answer == history.Accepted && m.arrived == forever && end-since >= stuckAfter && throughout(j.toDeliver(r, false), end-stuckAfter, end) {
+		harm, from, until = report.Stuck, end-stuckAfter, end
+	}
+	exempt := func() bool { return j.overload.exempts(r.From, r.To, from, until, backlog) }
 	if exempt() {
 		j.r.Exempt++
 		return
@@ -44,27 +54,16 @@ func (j *judge) checkResumed(row int) {
 		switch late := &j.r.Violations.LateResume; {
 		case exempt():
 			j.r.Exempt++
-		case j.dilemmas && j.lateForAReason(row, since, last+resumeWithin):
+		case m.answer == history.CatchingUp && j.onOldImage(r.From, m.offered, m.answered),
+			m.arrived == forever && !m.state.Open() && j.forked(row, m.settled):
+			j.r.OldImage++
 		case m.answer.Refused():
-			j.violation(late, "late_resume", j.aboutRow(row), "refused (%s) %s, when a path had been up for 30 s", m.answer, moment(m.answered))
+			j.broken(late, "late_resume", harm, row, "refused (%s) %s, when a path had been up for 30 s", m.answer, moment(m.answered))
 		default:
-			j.violation(late, "late_resume", j.aboutRow(row), "a path was up for 30 s, starting %s; it arrived %s, and ended as %s",
+			j.broken(late, "late_resume", harm, row, "a path was up for 30 s, starting %s; it arrived %s, and ended as %s",
 				moment(since), moment(m.arrived), m.state)
 		}
 	})
-}
-
-// steadySince finds the earliest time from first to last at which resumeWithin begins in which one path joins a
-// row's ends, both can write to their disks, and none of the other outages falls. A full disk stops no relay.
-func (j *judge) steadySince(r scenario.Row, first, last time.Duration, other scenario.Outages) time.Duration {
-	unable := other.Union(j.lives[r.From].full).Union(j.lives[r.To].full)
-	for {
-		since := j.steady().first(true, r.From, r.To, first, last)
-		if since == forever || unable.UpThrough(since, since+resumeWithin) {
-			return since
-		}
-		first = unable.Next(since).To
-	}
 }
 
 // measureResume finds the longest wait from two ends being joined again to the first of their waiting messages

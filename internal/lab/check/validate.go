@@ -28,14 +28,28 @@ func validate(s *scenario.Scenario, h *history.History) (err error) {
 		}
 	}
 	when(h.End)
-	for _, o := range h.Offers {
+	index("kind of client", int(h.Clients), int(scenario.Mixed)+1)
+	offer := func(o history.Offer) {
 		index("row", o.Row, len(s.Traffic))
 		index("answer", int(o.Answer), int(history.Rejected)+1)
 		when(o.At)
 		when(o.Answered)
 	}
+	for _, o := range h.Offers {
+		offer(o)
+	}
+	for _, f := range h.FollowUps {
+		offer(f.Offer)
+		index("call", int(f.Call), int(history.Repeat)+1)
+	}
+	for _, a := range h.Acks {
+		index("node", a.Node, len(s.Nodes))
+		when(a.At)
+		when(a.Answered)
+	}
 	for _, r := range h.Reads {
 		index("node", r.Node, len(s.Nodes))
+		index("reader", r.Reader, 2)
 		if r.From != history.Stranger {
 			index("node", r.From, len(s.Nodes))
 		}
@@ -43,7 +57,7 @@ func validate(s *scenario.Scenario, h *history.History) (err error) {
 	}
 	for _, o := range h.Outcomes {
 		index("node", o.Node, len(s.Nodes))
-		index("state", int(o.State), int(history.Garbled)+1)
+		index("state", int(o.State), int(history.Forgotten)+1)
 		when(o.At)
 	}
 	for _, a := range h.Applied {

@@ -42,11 +42,11 @@ func (r *run) dispatch(ctx context.Context, work *sync.WaitGroup) {
 			}
 			switch {
 			case f.Action.OnLink() && f.At < r.joined:
-				stopOn(r.stop, r.apply(f)) // a new relay starts with every link whole
+				stopOn(r.stop, r.apply(ctx, f)) // a new relay starts with every link whole
 			case f.Action.OnLink():
-				r.strike(index)
+				r.strike(ctx, index)
 			case index >= r.past.lit && !r.past.applied[index]:
-				work.Go(faultLanes.join(f.Target, func() { r.strike(index) }))
+				work.Go(faultLanes.join(f.Target, func() { r.strike(ctx, index) }))
 				if f.Action == scenario.Kill && alive == 0 && r.journal != nil {
 					afterFaults := faultLanes.endAll()
 					work.Go(faultLanes.join(darkLane, func() { afterFaults(); r.goDark(ctx, index) }))
@@ -83,13 +83,15 @@ func (r *run) concerns(f scenario.Fault) bool {
 }
 
 // strike carries out one of the scenario's faults.
-func (r *run) strike(index int) {
-	switch err := r.apply(r.scenario.Faults[index]); {
+func (r *run) strike(ctx context.Context, index int) {
+	switch err := r.apply(ctx, r.scenario.Faults[index]); {
 	case err == nil:
 		now := r.now()
 		r.note(journal.Entry{At: now, Applied: &history.Applied{Fault: index, At: now}})
 	case errors.Is(err, errNotRunning):
 		// It has crashed, which fails the run already. The rest of the record is still worth having.
+	case errors.Is(err, errRefused):
+		r.log.Print(err) // like any fault that changes nothing, it is dropped
 	default:
 		r.stop(err)
 	}

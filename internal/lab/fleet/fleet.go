@@ -32,12 +32,13 @@ const (
 
 // Options are what Run and Up share.
 type Options struct {
-	Binary        string        // the voltmesh program, or "" to find or build it
-	Dir           string        // where to make the folder for the nodes, or "" for a temporary place on a real disk
-	Keep          bool          // leaves the nodes' folders and logs behind
-	Seed          uint64        // decides the keys and the links' losses
-	SettleTimeout time.Duration // how long to wait for the network to settle before going on without that
-	Progress      io.Writer     // gets lines for a person
+	Binary        string           // the voltmesh program, or "" to find or build it
+	Dir           string           // where to make the folder for the nodes, or "" for a temporary place on a real disk
+	Keep          bool             // leaves the nodes' folders and logs behind
+	Seed          uint64           // decides the keys and the links' losses
+	Clients       scenario.Clients // their kind, for Run
+	SettleTimeout time.Duration    // how long to wait for the network to settle before going on without that
+	Progress      io.Writer        // gets lines for a person
 }
 
 // A fleet is the processes on this machine and the relay between them.
@@ -166,10 +167,14 @@ func (f *fleet) sweep() (stop func() error) {
 }
 
 // apply carries out one fault, as far as it concerns this machine.
-func (f *fleet) apply(fault scenario.Fault) error {
+func (f *fleet) apply(ctx context.Context, fault scenario.Fault) error {
 	if fault.Action.OnLink() {
 		f.relay.SetCut(fault.Target, fault.Action == scenario.Cut)
 		return nil
+	}
+	if fault.Action == scenario.GiveUp {
+		_, friend := f.scenario.Names(fault)
+		return f.byNode[fault.Target].giveUp(ctx, friend)
 	}
 	return f.byNode[fault.Target].apply(fault.Action)
 }

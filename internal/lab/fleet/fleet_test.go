@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -73,6 +74,41 @@ func passes(t *testing.T, s *scenario.Scenario, h *history.History) *report.Repo
 		t.Fatalf("%v\n%s", err, r.Verdict())
 	}
 	return r
+}
+
+// n1 is wiped while n0 is dead, and opens only because its owner gives n0 up. The rest have the four kinds of client.
+func TestRunPlaysAGiveUpAnImageAndEveryKindOfClient(t *testing.T) {
+	t.Parallel()
+	s, o := ring(), options(t)
+	o.Clients = scenario.Mixed
+	s.Links = append(s.Links, scenario.Link{A: 0, B: 2, Delay: 5 * ms, KbitPerS: 1000})
+	s.Traffic = nil
+	for _, at := range []time.Duration{100 * ms, 6 * time.Second, 16 * time.Second} {
+		for _, ends := range [][2]int{{1, 2}, {2, 1}, {2, 3}, {3, 1}} {
+			s.Traffic = append(s.Traffic, scenario.Row{At: at, From: ends[0], To: ends[1], Bytes: 100, Deadline: time.Hour})
+		}
+	}
+	s.Faults = []scenario.Fault{
+		{Action: scenario.Snapshot, Target: 2},
+		{At: 1000 * ms, Action: scenario.Kill, Target: 2},
+		{At: 1000 * ms, Action: scenario.RollbackImage, Target: 2},
+		{At: 1000 * ms, Action: scenario.Start, Target: 2},
+		{At: 8000 * ms, Action: scenario.Kill, Target: 0},
+		{At: 8000 * ms, Action: scenario.Kill, Target: 1},
+		{At: 8000 * ms, Action: scenario.Wipe, Target: 1},
+		{At: 8000 * ms, Action: scenario.Start, Target: 1},
+		{At: 9000 * ms, Action: scenario.GiveUp, Target: 1, Link: 0},
+	}
+	h, err := Run(t.Context(), s, o, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := passes(t, s, h)
+	second := slices.ContainsFunc(h.Reads, func(read history.Read) bool { return read.Reader == 1 })
+	early := slices.ContainsFunc(h.Reads, func(read history.Read) bool { return read.Node == 3 && read.At < s.FirstLook() })
+	if r.Arrived != len(s.Traffic) || len(h.Applied) != len(s.Faults) || len(h.Acks) == 0 || !second || early || r.OutsideAssumptions > 0 {
+		t.Errorf("%d faults, %d acknowledgements, a second reader: %t, an early read: %t\n%s", len(h.Applied), len(h.Acks), second, early, r.Verdict())
+	}
 }
 
 // leftNothing looks for files in dir, and for processes that run on it.

@@ -3,11 +3,13 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -17,6 +19,7 @@ import (
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/lab/fleet/child"
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/store"
 )
 
 // The lab's own entries in a node's folder.
@@ -30,7 +33,10 @@ const (
 	crashLogTail = 4000 // bytes
 )
 
-var errNotRunning = errors.New("it is not running")
+var (
+	errNotRunning = errors.New("it is not running")
+	errRefused    = errors.New("the command failed")
+)
 
 // A member is a node on this machine, through all its boots.
 type member struct {
@@ -64,7 +70,7 @@ func (m *member) apply(action scenario.Action) (err error) {
 	m.noticeCrash()
 	b, paused := m.state()
 	data, snapshot := filepath.Join(m.dir, folder.DataDir), filepath.Join(m.dir, snapshotDir)
-	switch needsKilled := action == scenario.Start || action == scenario.Rollback || action == scenario.Wipe; {
+	switch needsKilled := action == scenario.Start || action.LosesDisk(); {
 	case needsKilled && b != nil:
 		err = errors.New("it has not been killed")
 	case !needsKilled && b == nil:
@@ -87,10 +93,11 @@ func (m *member) apply(action scenario.Action) (err error) {
 		}
 		err = errors.Join(err, syncTree(snapshot))
 	case action == scenario.Rollback:
-		if _, err = os.Stat(snapshot); err != nil {
-			err = errors.New("it has no snapshot")
-		} else {
-			err = errors.Join(replaceDir(data, snapshot), syncTree(data))
+		err = restore(data, snapshot)
+	case action == scenario.RollbackImage:
+		err = restore(data, snapshot)
+		if err == nil {
+			err = store.Adopt(m.dir)
 		}
 	case action == scenario.Wipe:
 		err = errors.Join(os.RemoveAll(data), folder.SyncDir(m.dir))
@@ -99,6 +106,30 @@ func (m *member) apply(action scenario.Action) (err error) {
 		return fmt.Errorf("cannot %s %s: %w", action, m.name, err)
 	}
 	return nil
+}
+
+// giveUp runs the command that an owner would, once the node's API is up.
+func (m *member) giveUp(ctx context.Context, friend string) error {
+	m.faults.Lock()
+	defer m.faults.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	b := m.running()
+	if b == nil || !closes(ctx, b.ready) {
+		return fmt.Errorf("%s cannot give up %s: %w", m.name, friend, errNotRunning)
+	}
+	output, err := exec.CommandContext(ctx, m.fleet.Binary, "friend", "give-up", friend, "--dir", m.dir).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%s cannot give up %s: %w (%w): %s", m.name, friend, errRefused, err, bytes.TrimSpace(output))
+	}
+	return nil
+}
+
+func restore(data, snapshot string) error {
+	if _, err := os.Stat(snapshot); err != nil {
+		return errors.New("it has no snapshot")
+	}
+	return errors.Join(replaceDir(data, snapshot), syncTree(data))
 }
 
 // replaceDir makes to a copy of from. A node that has only just started may have no data yet.

@@ -72,9 +72,10 @@ func withOutage(node int, own []scenario.Fault, span scenario.Span) (faults []sc
 	setKilled(span.From, true)
 	for _, f := range own {
 		follow(f)
-		if f.Action == scenario.Snapshot || f.Action == scenario.Rollback || f.Action == scenario.Wipe {
-			setKilled(span.To, f.Action != scenario.Snapshot)
-			add(span.To, f.Action)
+		if f.Action == scenario.Snapshot || f.Action == scenario.GiveUp || f.Action.LosesDisk() {
+			setKilled(span.To, f.Action.LosesDisk())
+			f.At = span.To
+			faults = append(faults, f)
 		}
 	}
 	if setKilled(span.To, wantKilled); wantPaused {

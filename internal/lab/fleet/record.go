@@ -19,10 +19,11 @@ var ErrAway = errors.New("the machine cannot rejoin")
 type past struct {
 	relayPort uint16
 	lastHeard time.Duration
-	offering  map[int]time.Duration // by row
-	answered  map[int]bool          // by row
-	applied   map[int]bool          // by fault
-	inbox     map[int]string        // cursors, by node
+	offering  map[int]time.Duration        // by row
+	answered  map[int]bool                 // by row
+	applied   map[int]bool                 // by fault
+	inbox     map[[2]int]string            // cursors, by node and reader
+	states    map[history.ID]history.State // the last that was recorded
 	outcomes  map[int]string
 	lit       int                // the first fault after the last time that every node was killed, or 0
 	measures  []history.Measures // of each lab
@@ -59,6 +60,9 @@ func (r *run) enter(e journal.Entry) {
 	for _, outcome := range e.Outcomes {
 		r.recorder.Outcome(outcome)
 	}
+	for _, ack := range e.Acks {
+		r.recorder.Ack(ack)
+	}
 	if e.Applied != nil {
 		r.recorder.Applied(*e.Applied)
 	}
@@ -68,7 +72,7 @@ func (r *run) enter(e journal.Entry) {
 func (r *run) openJournal(share string) (err error) {
 	r.past = past{
 		offering: map[int]time.Duration{}, answered: map[int]bool{}, applied: map[int]bool{},
-		inbox: map[int]string{}, outcomes: map[int]string{},
+		inbox: map[[2]int]string{}, states: map[history.ID]history.State{}, outcomes: map[int]string{},
 	}
 	r.journal, err = journal.Open(r.spread.Journal, share, func(e journal.Entry) error {
 		r.enter(e)
@@ -89,9 +93,13 @@ func (p *past) replay(e journal.Entry, faults int) error {
 	case e.Offer != nil:
 		p.answered[e.Offer.Row] = true
 	case len(e.Reads) > 0:
-		p.inbox[e.Reads[0].Node] = e.Cursor
+		p.inbox[[2]int{e.Reads[0].Node, e.Reads[0].Reader}] = e.Cursor
+	case len(e.Acks) > 0:
 	case len(e.Outcomes) > 0:
 		p.outcomes[e.Outcomes[0].Node] = e.Cursor
+		for _, o := range e.Outcomes {
+			p.states[o.ID] = o.State
+		}
 	case e.Applied != nil:
 		p.applied[e.Applied.Fault] = true
 	case e.Measures != nil && e.Finished:
@@ -140,7 +148,7 @@ func (r *run) history(end time.Duration, m history.Measures) (*history.History, 
 	}
 	parts := []*history.History{h}
 	for _, earlier := range r.past.measures {
-		parts = append(parts, &history.History{Mode: h.Mode, Scenario: h.Scenario, Measures: earlier})
+		parts = append(parts, &history.History{Mode: h.Mode, Scenario: h.Scenario, Clients: h.Clients, Measures: earlier})
 	}
 	return history.Merge(parts...)
 }

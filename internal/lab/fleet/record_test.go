@@ -20,7 +20,7 @@ func TestRejoinClosesOpenRows(t *testing.T) {
 	labAt := func(now time.Duration) *run {
 		r := &run{
 			fleet: newFleet(s, options(t), &udprelay.TrunkConfig{MachineOf: []int{0, 1, 1, 1}}), spread: spread,
-			timeline: s.Timeline(), recorder: history.NewRecorder(s, history.ModeRun),
+			timeline: s.Timeline(), recorder: history.NewRecorder(s, history.ModeRun, scenario.WithCursor),
 		}
 		r.zero.Store(new(time.Now().Add(-now)))
 		if err := r.openJournal("share"); err != nil {

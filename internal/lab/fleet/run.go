@@ -30,6 +30,7 @@ type run struct {
 	timeline *scenario.Timeline
 	recorder *history.Recorder
 	zero     atomic.Pointer[time.Time]
+	begun    chan struct{} // closed once zero is final
 	stop     context.CancelCauseFunc
 
 	journal *journal.Journal // nil unless the machine may rejoin
@@ -55,8 +56,8 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options, spread *Spread) (
 		return nil, err
 	}
 	r := &run{
-		fleet: newFleet(s, o, trunk), spread: spread, index: s.Index(), timeline: s.Timeline(),
-		recorder: history.NewRecorder(s, history.ModeRun),
+		fleet: newFleet(s, o, trunk), spread: spread, index: s.Index(), timeline: s.Timeline(), begun: make(chan struct{}),
+		recorder: history.NewRecorder(s, history.ModeRun, o.Clients),
 	}
 	defer func() { err = errors.Join(err, r.close()) }()
 	ctx, r.stop = context.WithCancelCause(ctx)
@@ -73,7 +74,8 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options, spread *Spread) (
 		return r.history(*r.past.end, history.Measures{})
 	}
 	finishOutcomes := r.follow(ctx, r.outcomeReader)
-	finishInboxes := r.follow(ctx, func(m *member) *reader { return r.inboxReader(ctx, m) })
+	finishInboxes := r.follow(ctx, func(m *member) *reader { return r.inboxReader(ctx, m, 0) })
+	finishSecondReaders := r.follow(ctx, func(m *member) *reader { return r.inboxReader(ctx, m, 1) })
 	r.begin(ctx)
 	r.play(ctx)
 
@@ -83,6 +85,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options, spread *Spread) (
 		sleep(ctx, clockSlack)
 	}
 	finishInboxes()
+	finishSecondReaders()
 	end := r.stamp()
 	measures := r.measure(ctx)
 	r.traceSample(ctx, end, &measures)
@@ -135,6 +138,7 @@ func (r *run) begin(ctx context.Context) {
 	if r.spread == nil {
 		r.zero.Store(new(time.Now()))
 	}
+	close(r.begun)
 }
 
 // play returns when the run is over, or has been stopped by a fault that could not be carried out.

@@ -126,7 +126,7 @@ func (r *run) shareName() string {
 	hash := fnv.New64a()
 	fmt.Fprintln(hash, r.trunk.Run)
 	for _, f := range r.scenario.Faults {
-		fmt.Fprintln(hash, int64(f.At), uint8(f.Action), f.Target)
+		fmt.Fprintln(hash, int64(f.At), uint8(f.Action), f.Target, f.Link)
 	}
 	return fmt.Sprintf("%016x-%d", hash.Sum64(), r.spread.Index)
 }

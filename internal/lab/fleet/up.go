@@ -114,7 +114,7 @@ func (f *fleet) serve(ctx context.Context, conn net.Conn) {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	fault, err := readFault(conn, f.scenario)
 	if err == nil {
-		err = f.apply(fault)
+		err = f.apply(ctx, fault)
 	}
 	if err == nil && fault.Action == scenario.Start {
 		err = f.byNode[fault.Target].awaitAPI(ctx)

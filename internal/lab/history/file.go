@@ -18,20 +18,21 @@ import (
 
 const (
 	formatName    = "voltmesh-history"
-	formatVersion = 1
+	formatVersion = 2
 	maxHeader     = 1 << 30
 	maxRecords    = 4 * scenario.MaxRows // of each kind
 )
 
 // header is the line of JSON that starts a file.
 type header struct {
-	Format   string        `json:"format"`
-	Version  int           `json:"version"`
-	Mode     string        `json:"mode"`
-	Scenario uint64        `json:"scenario,string"`
-	Faults   int           `json:"faults"`
-	End      time.Duration `json:"end_ns"`
-	Measures Measures      `json:"measures"`
+	Format   string           `json:"format"`
+	Version  int              `json:"version"`
+	Mode     string           `json:"mode"`
+	Scenario uint64           `json:"scenario,string"`
+	Faults   int              `json:"faults"`
+	End      time.Duration    `json:"end_ns"`
+	Clients  scenario.Clients `json:"clients"`
+	Measures Measures         `json:"measures"`
 }
 
 // Save replaces a file with the history, in one step, so that a crash leaves the old file or the new one.
@@ -69,7 +70,7 @@ func Load(paths ...string) (*History, error) {
 func (h *History) Write(w io.Writer) error {
 	zipped := gzip.NewWriter(w)
 	e := &encoder{out: bufio.NewWriter(zipped), seen: map[ID]int{}}
-	if err := json.NewEncoder(e.out).Encode(header{formatName, formatVersion, h.Mode, h.Scenario, h.Faults, h.End, h.Measures}); err != nil {
+	if err := json.NewEncoder(e.out).Encode(header{formatName, formatVersion, h.Mode, h.Scenario, h.Faults, h.End, h.Clients, h.Measures}); err != nil {
 		return err
 	}
 	h.records(e)
@@ -97,7 +98,7 @@ func decode(r io.Reader) (*History, error) {
 	case head.Format != formatName:
 		return nil, errors.New("not a history file")
 	}
-	h := &History{Mode: head.Mode, Scenario: head.Scenario, Faults: head.Faults, End: head.End, Measures: head.Measures}
+	h := &History{Mode: head.Mode, Scenario: head.Scenario, Faults: head.Faults, End: head.End, Clients: head.Clients, Measures: head.Measures}
 	d := &decoder{in: bufio.NewReader(io.MultiReader(text.Buffered(), r))}
 	if b, _ := d.in.ReadByte(); b != '\n' {
 		d.fail(errors.New("no newline after the header"))
@@ -125,14 +126,15 @@ type codec interface {
 }
 
 func (h *History) records(c codec) {
-	list(c, &h.Offers, func(o, previous *Offer) {
+	offer := func(o, previous *Offer) {
 		field(c, &o.Row, previous.Row)
 		field(c, &o.At, previous.At)
 		field(c, &o.Answered, o.At)
 		field(c, &o.Answer, 0)
 		c.id(&o.ID)
 		field(c, &o.Copies, 0)
-	})
+	}
+	list(c, &h.Offers, offer)
 	list(c, &h.Reads, func(r, previous *Read) {
 		field(c, &r.Node, 0)
 		field(c, &r.At, previous.At)
@@ -141,13 +143,7 @@ func (h *History) records(c codec) {
 		field(c, &r.Hops, 0)
 		field(c, &r.Bytes, 0)
 		field(c, &r.Digest, 0)
-		rewound := 0
-		if r.Rewound {
-			rewound = 1
-		}
-		if field(c, &rewound, 0); r.Rewound != (rewound != 0) {
-			r.Rewound = true
-		}
+		field(c, &r.Reader, 0)
 	})
 	list(c, &h.Outcomes, func(o, previous *Outcome) {
 		field(c, &o.Node, 0)
@@ -158,6 +154,16 @@ func (h *History) records(c codec) {
 	list(c, &h.Applied, func(a, previous *Applied) {
 		field(c, &a.Fault, previous.Fault)
 		field(c, &a.At, previous.At)
+	})
+	list(c, &h.Acks, func(a, previous *Ack) {
+		field(c, &a.Node, 0)
+		field(c, &a.At, previous.At)
+		field(c, &a.Answered, a.At)
+		c.id(&a.ID)
+	})
+	list(c, &h.FollowUps, func(f, previous *FollowUp) {
+		offer(&f.Offer, &previous.Offer)
+		field(c, &f.Call, 0)
 	})
 }
 

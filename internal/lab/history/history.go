@@ -9,19 +9,24 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"time"
+
+	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
 // A History is the record of a run, or of one machine's share of it.
 type History struct {
-	Mode     string        // ModeRun or ModeSim
-	Scenario uint64        // the scenario's Fingerprint
-	Faults   int           // how many it had; Applied holds only while that is still so
-	End      time.Duration // when the clients stopped, after a last look at every running node's inbox and outcomes
-	Offers   []Offer
-	Reads    []Read    // each node's are in the order in which its client got them
-	Outcomes []Outcome // likewise
-	Applied  []Applied // optional
-	Measures Measures
+	Mode      string        // ModeRun or ModeSim
+	Scenario  uint64        // the scenario's Fingerprint
+	Faults    int           // how many it had; Applied holds only while that is still so
+	End       time.Duration // when the clients stopped, after a last look at every running node's inbox and outcomes
+	Clients   scenario.Clients
+	Offers    []Offer
+	FollowUps []FollowUp
+	Acks      []Ack
+	Reads     []Read    // each node's are in the order in which its client got them
+	Outcomes  []Outcome // likewise
+	Applied   []Applied // optional
+	Measures  Measures
 }
 
 // The modes.
@@ -78,20 +83,42 @@ type Offer struct {
 	Copies   int // if accepted
 }
 
+// A FollowUp is a client's later call about a row that was accepted.
+type FollowUp struct {
+	Offer // only a Repeat gives an id
+	Call  Call
+}
+
+// A Call is a kind of FollowUp.
+type Call uint8
+
+// The calls.
+const (
+	Cancel Call = iota
+	Repeat      // the same offer with the same key
+)
+
+// An Ack is a message whose acknowledgement was confirmed to a client that keeps no cursor.
+type Ack struct {
+	Node     int
+	At       time.Duration // just before the call
+	Answered time.Duration
+	ID       ID
+}
+
 // Stranger stands for a sender's name that is not in the scenario.
 const Stranger = -1
 
-// A Read is one message that a client got from its node's inbox. Clients keep their cursors while their nodes
-// restart or lose their disks.
+// A Read is one message that a client got from its node's inbox.
 type Read struct {
-	Node    int
-	At      time.Duration
-	ID      ID
-	From    int // or Stranger
-	Hops    int
-	Bytes   int
-	Digest  uint32
-	Rewound bool // the first read after the client itself lost its cursor, so unacknowledged mail comes again
+	Node   int
+	At     time.Duration
+	ID     ID
+	From   int // or Stranger
+	Hops   int
+	Bytes  int
+	Digest uint32
+	Reader int // 1 for the second of two, and otherwise 0
 }
 
 // A State is where a sent message stands, with the reason if it failed.
@@ -104,15 +131,16 @@ const (
 	Expired
 	Unconfirmed
 	Unknown
-	Garbled // anything that the API doesn't define, such as a failure with no reason
+	Garbled   // anything that the API doesn't define, such as a failure with no reason
+	Forgotten // the node was asked for an id that it had given, and did not know it
 )
 
-var stateNames = []string{"pending", "delivered", "expired", "unconfirmed", "unknown", "garbled"}
+var stateNames = []string{"pending", "delivered", "expired", "unconfirmed", "unknown", "garbled", "forgotten"}
 
 func (s State) String() string { return stateNames[s] }
 
 // Open reports whether the state must still change.
-func (s State) Open() bool { return s == Pending || s == Unconfirmed }
+func (s State) Open() bool { return s == Pending || s == Unconfirmed || s == Forgotten }
 
 // StateOf reads the state and reason that the API gives.
 func StateOf(state, reason string) State {

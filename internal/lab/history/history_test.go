@@ -19,13 +19,14 @@ import (
 func busy(messages int) *History {
 	random := rand.New(rand.NewPCG(1, 2))
 	h := &History{Mode: ModeRun, Scenario: 1<<64 - 1, Faults: 4, End: time.Minute, Applied: []Applied{{3, 5}, {1, -2}},
+		Clients: scenario.Mixed, Acks: []Ack{{2, 7, 9, 11}}, FollowUps: []FollowUp{{Offer{Row: 1, At: 4, ID: 11}, Repeat}},
 		Measures: Measures{Flows: []Flow{{Link: 1, Back: true, Control: 9}}, Settle: new(time.Second), FalseLinkDeaths: new(2), Counts: map[string]float64{"x": 1}}}
 	soon := func(at time.Duration) time.Duration { return at + time.Duration(random.IntN(1e7)) }
 	for row := range messages {
 		at := time.Duration(row) * 300 * time.Microsecond
 		h.Offers = append(h.Offers, Offer{row, soon(at), soon(at + 1e7), Accepted, IDOf(fmt.Sprint(row)), 2})
 		near := func() ID { return h.Offers[max(0, row-random.IntN(1000))].ID }
-		h.Reads = append(h.Reads, Read{random.IntN(40_000), soon(at), near(), random.IntN(40_000) - 1, random.IntN(20), random.IntN(1000), random.Uint32(), row == 3})
+		h.Reads = append(h.Reads, Read{random.IntN(40_000), soon(at), near(), random.IntN(40_000) - 1, random.IntN(20), random.IntN(1000), random.Uint32(), row % 2})
 		h.Outcomes = append(h.Outcomes, Outcome{random.IntN(40_000), soon(at), near(), Delivered})
 	}
 	return h
@@ -74,7 +75,7 @@ func TestDamageIsRefused(t *testing.T) {
 		}
 		b[i] ^= 0x10
 	}
-	if _, err := decode(strings.NewReader(`{"format":"voltmesh-history","version":2,"mode":7}`)); err == nil || !strings.Contains(err.Error(), "version 2") {
+	if _, err := decode(strings.NewReader(`{"format":"voltmesh-history","version":3,"mode":7}`)); err == nil || !strings.Contains(err.Error(), "version 3") {
 		t.Error(err)
 	}
 }
@@ -105,7 +106,7 @@ func TestLoadMerges(t *testing.T) {
 
 func TestRecorderKnowsWhenToStop(t *testing.T) {
 	const last = 10 * time.Second
-	r := NewRecorder(&scenario.Scenario{Traffic: []scenario.Row{{At: last}}}, ModeSim)
+	r := NewRecorder(&scenario.Scenario{Traffic: []scenario.Row{{At: last}}}, ModeSim, scenario.WithCursor)
 	expect := func(when string, now time.Duration, unanswered int, want bool) {
 		t.Helper()
 		if r.Done(now, unanswered) != want {

@@ -11,13 +11,15 @@ func Merge(parts ...*History) (*History, error) {
 	if len(parts) == 0 {
 		return nil, errors.New("there is no history")
 	}
-	all := &History{Mode: parts[0].Mode, Scenario: parts[0].Scenario, Faults: parts[0].Faults}
+	all := &History{Mode: parts[0].Mode, Scenario: parts[0].Scenario, Faults: parts[0].Faults, Clients: parts[0].Clients}
 	for i, h := range parts {
-		if h.Mode != all.Mode || h.Scenario != all.Scenario {
-			return nil, fmt.Errorf("history %d is of another scenario or mode than the first", i+1)
+		if h.Mode != all.Mode || h.Scenario != all.Scenario || h.Clients != all.Clients {
+			return nil, fmt.Errorf("history %d is of another scenario or mode, or has other clients, than the first", i+1)
 		}
 		all.End = max(all.End, h.End)
 		all.Offers = append(all.Offers, h.Offers...)
+		all.FollowUps = append(all.FollowUps, h.FollowUps...)
+		all.Acks = append(all.Acks, h.Acks...)
 		all.Reads = append(all.Reads, h.Reads...)
 		all.Outcomes = append(all.Outcomes, h.Outcomes...)
 		if h.Faults == all.Faults {

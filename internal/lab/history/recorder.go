@@ -13,6 +13,7 @@ type Recorder struct {
 	mu       sync.Mutex
 	history  History
 	lastRow  time.Duration
+	leastEnd time.Duration
 	messages map[ID]standing
 	progress Progress
 }
@@ -32,12 +33,31 @@ type standing struct {
 }
 
 // NewRecorder starts the history of a run in the given mode.
-func NewRecorder(s *scenario.Scenario, mode string) *Recorder {
-	return &Recorder{
-		history:  History{Mode: mode, Scenario: s.Fingerprint(), Faults: len(s.Faults)},
+func NewRecorder(s *scenario.Scenario, mode string, clients scenario.Clients) *Recorder {
+	r := &Recorder{
+		history:  History{Mode: mode, Scenario: s.Fingerprint(), Faults: len(s.Faults), Clients: clients},
 		lastRow:  s.LastRow(),
+		leastEnd: s.LastRow(),
 		messages: map[ID]standing{},
 	}
+	if clients == scenario.NoClient || clients == scenario.Mixed {
+		r.leastEnd = s.FirstLook()
+	}
+	return r
+}
+
+// FollowUp records a later call about a row.
+func (r *Recorder) FollowUp(f FollowUp) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.history.FollowUps = append(r.history.FollowUps, f)
+}
+
+// Ack records a confirmed acknowledgement.
+func (r *Recorder) Ack(a Ack) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.history.Acks = append(r.history.Acks, a)
 }
 
 // Offer records a row's answer.
@@ -95,11 +115,15 @@ func (r *Recorder) Progress() Progress {
 	return r.progress
 }
 
-// Done reports whether the run may stop: the last row has passed, and either no message of this recorder's senders
-// is pending or unconfirmed, or the overtime is used up. unanswered is the number of rows that the driver has yet
-// to record.
+// Idle reports whether nothing is left to wait for: the last row has passed, every client has started, and no message
+// of this recorder's senders is open. unanswered is the number of calls that the driver has yet to record.
+func (r *Recorder) Idle(now time.Duration, unanswered int) bool {
+	return now >= r.leastEnd && unanswered == 0 && r.Progress().Open == 0
+}
+
+// Done reports whether the run may stop, because it is idle or the overtime is used up.
 func (r *Recorder) Done(now time.Duration, unanswered int) bool {
-	return now >= r.lastRow+scenario.Overtime || now >= r.lastRow && unanswered == 0 && r.Progress().Open == 0
+	return now >= r.lastRow+scenario.Overtime || r.Idle(now, unanswered)
 }
 
 // Finish returns the history so far. It may be called more than once, to save a run that is still going.

@@ -36,7 +36,11 @@ type Report struct {
 	Erased      int `json:"erased"`
 	Exempt      int `json:"overload_exempt"`
 
-	Violations Violations `json:"violations"`
+	Violations Violations   `json:"violations"`
+	Harms      map[Harm]int `json:"harms"` // the same violations, by what they did to a user
+	// What would be violations, but for faults in the scenario that docs/promises.md excepts.
+	OldImage           int `json:"old_image"`
+	OutsideAssumptions int `json:"outside_assumptions"`
 
 	Eligible        int      `json:"eligible"`
 	P50Ms           *float64 `json:"p50_ms"`
@@ -99,6 +103,20 @@ type Violations struct {
 	OverloadDrops *int `json:"overload_drops"` // nil without the nodes' counters
 }
 
+// A Harm is what a violation did to a user.
+type Harm string
+
+// The harms.
+const (
+	Loss  Harm = "loss"         // mail or its outcome is gone
+	Wrong Harm = "wrong answer" // a client was told something false
+	Stuck Harm = "never"        // something was still owed after minutes with all that it needed
+	Late  Harm = "late"         // all else that took too long, or was refused for no reason
+)
+
+// Harms lists them, the worst first.
+var Harms = []Harm{Loss, Wrong, Stuck, Late}
+
 // Total is the number of violations of all kinds.
 func (v Violations) Total() (total int) {
 	for _, count := range v.ByKey() {
@@ -141,6 +159,7 @@ type Memory struct {
 // An Example is one message to look at.
 type Example struct {
 	Violation string `json:"violation,omitempty"`
+	Harm      Harm   `json:"harm,omitempty"`
 	Row       int    `json:"row"` // the index in the traffic, or -1 if no row matches
 	From      string `json:"from"`
 	To        string `json:"to"`

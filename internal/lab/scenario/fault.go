@@ -5,7 +5,7 @@ import "time"
 // An Action is a kind of fault.
 type Action uint8
 
-// The actions. Those after Wipe have no form in a file, and only the simulator can play them.
+// The actions. Those after GiveUp have no form in a file, and only the simulator can play them.
 const (
 	Cut Action = iota
 	Restore
@@ -14,12 +14,16 @@ const (
 	Pause
 	Resume
 	Snapshot
-	Rollback
+	Rollback // the snapshot's files are copied back, which a node can notice
 	Wipe
+	RollbackImage // the whole machine goes back to the snapshot, with no local sign
+	GiveUp        // the node's owner gives up the friend at the other end of Link
 
 	Damage    // a killed node's store loses some of its records, and says so
-	FillDisk  // every write fails
+	FillDisk  // no space is free, but what the node has reserved can be written
 	FreeDisk  // ends FillDisk
+	FailDisk  // every write fails
+	MendDisk  // ends FailDisk
 	StepClock // the time of day jumps
 	Move      // the node gets a new address
 	Neglect   // the client stops reading its inbox
@@ -29,23 +33,40 @@ const (
 )
 
 var actionNames = []string{
-	"cut", "restore", "kill", "start", "pause", "resume", "snapshot", "rollback", "wipe",
-	"damage", "fill-disk", "free-disk", "step-clock", "move", "neglect", "attend", "disturb", "calm",
+	"cut", "restore", "kill", "start", "pause", "resume", "snapshot", "rollback", "wipe", "rollback-image", "give-up",
+	"damage", "fill-disk", "free-disk", "fail-disk", "mend-disk", "step-clock", "move", "neglect", "attend", "disturb", "calm",
 }
 
-var fileActions = actionNames[:Wipe+1]
+var fileActions = actionNames[:GiveUp+1]
 
 func (a Action) String() string { return actionNames[a] }
 
 // OnLink reports whether the action's target is a link.
 func (a Action) OnLink() bool { return a == Cut || a == Restore || a == Disturb || a == Calm }
 
+// LosesDisk reports whether the action takes something from a killed node's disk.
+func (a Action) LosesDisk() bool {
+	return a == Rollback || a == Wipe || a == RollbackImage || a == Damage
+}
+
 // A Fault is one change to the network.
 type Fault struct {
 	At     time.Duration
 	Action Action
 	Target int // a link if Action.OnLink, and otherwise a node
+	Link   int // for GiveUp
 	Detail
+}
+
+// Names gives a fault's columns a and b. The second is empty for most actions on a node.
+func (s *Scenario) Names(f Fault) (a, b string) {
+	switch {
+	case f.Action.OnLink():
+		return s.Nodes[s.Links[f.Target].A].Name, s.Nodes[s.Links[f.Target].B].Name
+	case f.Action == GiveUp:
+		return s.Nodes[f.Target].Name, s.Nodes[s.Links[f.Link].Other(f.Target)].Name
+	}
+	return s.Nodes[f.Target].Name, ""
 }
 
 // A Detail refines an action. A fault from a file has none.

@@ -185,8 +185,10 @@ func (l *loader) traffic(t *table) {
 		return v
 	}
 	for t.next() {
-		l.Traffic = append(l.Traffic, Row{t.duration(0, time.Millisecond, 0, MaxTime), end(1), end(2),
-			t.whole(3, 0, MaxBody), t.duration(4, time.Second, MinDeadline, MaxDeadline), t.text(5) != "" && t.whole(5, 0, 1) == 1})
+		l.Traffic = append(l.Traffic, Row{
+			At: t.duration(0, time.Millisecond, 0, MaxTime), From: end(1), To: end(2), Bytes: t.whole(3, 0, MaxBody),
+			Deadline: t.duration(4, time.Second, MinDeadline, MaxDeadline), Urgent: t.text(5) != "" && t.whole(5, 0, 1) == 1,
+		})
 	}
 	slices.SortStableFunc(l.Traffic, func(a, b Row) int { return cmp.Compare(a.At, b.At) })
 }
@@ -197,11 +199,12 @@ func (l *loader) fault(action, a, b string) (Fault, error) {
 		return Fault{}, fmt.Errorf("the action %.40q is not one of %s", action, strings.Join(fileActions, ", "))
 	}
 	f := Fault{Action: Action(i)}
-	if f.Action.OnLink() != filled(b) {
-		return f, errors.New("cut and restore take two names, and the other actions take one")
+	takesTwo := f.Action.OnLink() || f.Action == GiveUp
+	if takesTwo != filled(b) {
+		return f, errors.New("cut, restore and give-up take two names, and the other actions take one")
 	}
 	var err error
-	if f.Target, err = l.node(a); err != nil || !f.Action.OnLink() {
+	if f.Target, err = l.node(a); err != nil || !takesTwo {
 		return f, err
 	}
 	other, err := l.node(b)
@@ -212,7 +215,11 @@ func (l *loader) fault(action, a, b string) (Fault, error) {
 	if !ok {
 		return f, fmt.Errorf("there is no link between %s and %s", fold(a), fold(b))
 	}
-	f.Target = link
+	if f.Action == GiveUp {
+		f.Link = link
+	} else {
+		f.Target = link
+	}
 	return f, nil
 }
 

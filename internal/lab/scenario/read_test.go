@@ -23,11 +23,14 @@ var cleanFiles = map[string]string{
 const ms = time.Millisecond
 
 var cleanScenario = &Scenario{
-	Nodes:   []Node{{"clinic-1", 0, 1.5, -2}, {"home-1", 0, 0, 0}, {"home-2", 1, 0, 0}},
-	Towns:   []string{"bay", ""},
-	Links:   []Link{{A: 0, B: 1, Delay: 7500 * time.Microsecond, KbitPerS: 250, Loss: 0.02}, {A: 2, B: 1, Kind: Fiber, Delay: ms, KbitPerS: 20000}},
-	Traffic: []Row{{5 * ms, 2, 0, 65536, 2 * time.Minute, false}, {90 * ms, 1, 2, 0, time.Second, false}, {90 * ms, 1, 2, 1, time.Second, false}},
-	Faults:  []Fault{{At: 10 * ms, Action: Cut, Target: 0}, {At: 20 * ms, Action: Kill, Target: 2}, {At: 30 * ms, Action: Wipe, Target: 2}},
+	Nodes: []Node{{"clinic-1", 0, 1.5, -2}, {"home-1", 0, 0, 0}, {"home-2", 1, 0, 0}},
+	Towns: []string{"bay", ""},
+	Links: []Link{{A: 0, B: 1, Delay: 7500 * time.Microsecond, KbitPerS: 250, Loss: 0.02}, {A: 2, B: 1, Kind: Fiber, Delay: ms, KbitPerS: 20000}},
+	Traffic: []Row{
+		{At: 5 * ms, From: 2, Bytes: 65536, Deadline: 2 * time.Minute}, {At: 90 * ms, From: 1, To: 2, Deadline: time.Second},
+		{At: 90 * ms, From: 1, To: 2, Bytes: 1, Deadline: time.Second},
+	},
+	Faults: []Fault{{At: 10 * ms, Action: Cut, Target: 0}, {At: 20 * ms, Action: Kill, Target: 2}, {At: 30 * ms, Action: Wipe, Target: 2}},
 }
 
 func readFiles(t *testing.T, files map[string]string) (*Scenario, error) {
@@ -41,9 +44,21 @@ func readFiles(t *testing.T, files map[string]string) (*Scenario, error) {
 	return Read(dir)
 }
 
+func TestAGiveUpIsWrittenAndReadBackAndEndsItsLink(t *testing.T) {
+	s, dir := *cleanScenario, t.TempDir()
+	s.Faults = []Fault{{At: ms, Action: GiveUp, Target: 1, Link: 1}, {At: 2 * ms, Action: Cut, Target: 1}, {At: 3 * ms, Action: Restore, Target: 1}}
+	if err := s.Write(dir); err != nil {
+		t.Fatal(err)
+	}
+	got, err := Read(dir)
+	if err != nil || !reflect.DeepEqual(got.Faults, s.Faults) || !reflect.DeepEqual(got.Timeline().Links[1], Outages{{ms, Forever}}) {
+		t.Fatalf("%v: %+v", err, got)
+	}
+}
+
 func TestUrgentRowsAreWrittenAndReadBack(t *testing.T) {
 	s, dir := *cleanScenario, t.TempDir()
-	s.Traffic = []Row{{ms, 1, 2, 1, time.Second, true}, {ms, 1, 2, 1, time.Second, false}}
+	s.Traffic = []Row{{At: ms, From: 1, To: 2, Bytes: 1, Deadline: time.Second, Urgent: true}, {At: ms, From: 1, To: 2, Bytes: 1, Deadline: time.Second, Urgent: false}}
 	if err := s.Write(dir); err != nil {
 		t.Fatal(err)
 	}
@@ -105,7 +120,11 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		"\"1,500\",home-1,home-2,1,1":    `traffic.csv:5: at_ms is "1,500", which is ambiguous`,
 		"1,home-1,home-2,1,0.5":          `traffic.csv:5: deadline_s is "0.5"`,
 		"1,flood,home-1,":                `faults.csv:6: the action "flood"`,
-		"1,cut,home-1,":                  "faults.csv:6: cut and restore take two names",
+		"1,cut,home-1,":                  "faults.csv:6: cut, restore and give-up take two names",
+		"1,give-up,home-1,":              "faults.csv:6: cut, restore and give-up take two names",
+		"1,give-up,home-2,clinic-1":      "faults.csv:6: there is no link between home-2 and clinic-1",
+		"25,give-up,home-2,home-1":       "faults.csv:6: give-up needs a running node",
+		"25,rollback-image,home-2,":      "faults.csv:6: rollback-image needs an earlier snapshot",
 		"1,cut,home-2,clinic-1":          "faults.csv:6: there is no link",
 		"1,wipe,home-2,":                 "faults.csv:6: wipe needs a killed node",
 		"40,rollback,home-2,":            "faults.csv:6: rollback needs an earlier snapshot",

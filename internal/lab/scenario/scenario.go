@@ -91,6 +91,10 @@ type Row struct {
 	Bytes    int
 	Deadline time.Duration // counted from the offer
 	Urgent   bool
+
+	// These two have no form in a file, and only the simulator heeds them. They count from the 202, and 0 is never.
+	CancelAfter time.Duration
+	RepeatAfter time.Duration // the client offers the row again, with the same key
 }
 
 // LastRow is the time of the last row of traffic or of faults. A run lasts until then, and at most Overtime more.

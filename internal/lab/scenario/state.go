@@ -37,12 +37,16 @@ func (s *State) Apply(f Fault) (changed bool, err error) {
 			return false, fmt.Errorf("snapshot needs a running node, but %s is killed", s.nodes[v].Name)
 		}
 		s.snapshotted[v] = true
-	case Rollback, Wipe, Damage:
+	case GiveUp:
+		if s.killed[v] || s.paused[v] {
+			return false, fmt.Errorf("give-up needs a running node, but %s is killed or paused", s.nodes[v].Name)
+		}
+	case Rollback, RollbackImage, Wipe, Damage:
 		if !s.killed[v] {
 			return false, fmt.Errorf("%s needs a killed node, but %s is not killed", f.Action, s.nodes[v].Name)
 		}
-		if f.Action == Rollback && !s.snapshotted[v] {
-			return false, fmt.Errorf("rollback needs an earlier snapshot of %s", s.nodes[v].Name)
+		if (f.Action == Rollback || f.Action == RollbackImage) && !s.snapshotted[v] {
+			return false, fmt.Errorf("%s needs an earlier snapshot of %s", f.Action, s.nodes[v].Name)
 		}
 	}
 	return true, nil

@@ -31,10 +31,8 @@ func (s *Scenario) Write(dir string) error {
 			return []string{in(time.Millisecond, r.At), name(r.From), name(r.To), strconv.Itoa(r.Bytes), in(time.Second, r.Deadline), urgent}
 		}),
 		writeFile(dir, faultsFile, s.Faults, func(f Fault) []string {
-			if f.Action.OnLink() {
-				return []string{in(time.Millisecond, f.At), f.Action.String(), name(s.Links[f.Target].A), name(s.Links[f.Target].B)}
-			}
-			return []string{in(time.Millisecond, f.At), f.Action.String(), name(f.Target), ""}
+			a, b := s.Names(f)
+			return []string{in(time.Millisecond, f.At), f.Action.String(), a, b}
 		}),
 	)
 }

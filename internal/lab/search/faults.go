@@ -22,7 +22,7 @@ type planner struct {
 // An episode strikes at or near one node, from a time on.
 type episode func(p *planner, node int, at time.Duration)
 
-var episodes = []episode{
+var networkEpisodes = []episode{
 	(*planner).cut, (*planner).cutOneWay, (*planner).split, (*planner).flap, (*planner).disturb, (*planner).move,
 	(*planner).kill, (*planner).killAgain, (*planner).blackout, (*planner).pause, (*planner).stepClock, (*planner).bootIn1970,
 	(*planner).wipe, (*planner).rollBack, (*planner).damage, (*planner).fillDisk, (*planner).neglect,
@@ -30,7 +30,7 @@ var episodes = []episode{
 
 // faults draws on only some kinds of episode in each trial. Rare meetings of two or three kinds then come often,
 // where an even mix of all would mostly leave the network dead.
-func (d dice) faults(s *scenario.Scenario, storm time.Duration) {
+func (d dice) faults(s *scenario.Scenario, storm time.Duration, episodes []episode) {
 	p := &planner{d, s, s.Edges(), make([]bool, len(s.Nodes)), make([]bool, len(s.Nodes))}
 	kinds := make([]episode, d.count(2, len(episodes)))
 	for i := range kinds {

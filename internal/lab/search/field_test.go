@@ -15,8 +15,6 @@ import (
 
 // These are faults that users of other meshes have met, put to whole nodes.
 
-const ms = time.Millisecond
-
 // network settles the links that pairs of names give, each of 250 kbit/s.
 func network(t *testing.T, seed uint64, ends ...identity.Name) *sim.Network {
 	t.Helper()
@@ -244,8 +242,9 @@ func TestRestartsWithOldPacketsInFlight(t *testing.T) {
 	}
 }
 
+// The ends have another friend each, since they need one with room. The only path between them is through b.
 func TestARelayWithAFullDisk(t *testing.T) {
-	net := abc(t, 1)
+	net := network(t, 1, "a", "b", "b", "c", "a", "a2", "c", "c2")
 	net.IgnoreInbox("b", true)
 	send(net, "a", "b", "before", time.Hour)
 	net.Run(time.Second)

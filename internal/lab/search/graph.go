@@ -79,10 +79,10 @@ func clique(first, end int, join func(a, b int)) {
 }
 
 // graph gives a scenario its nodes and links, and returns the name of their shape.
-func (d dice) graph(s *scenario.Scenario) string {
-	shape, n := oneOf(d, shapes...), d.count(2, mostNodes)
+func (d dice) graph(s *scenario.Scenario, most int) string {
+	shape, n := oneOf(d, shapes...), d.count(2, most)
 	if shape.name == "clique" {
-		n = d.count(3, largestClique)
+		n = d.count(3, min(most, largestClique))
 	}
 	// Who leads a handshake and who becomes a landmark follow from the names, so they differ from seed to seed.
 	family := d.IntN(1 << 16)

@@ -4,110 +4,122 @@ package search
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/check"
+	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/lab/sim"
 )
 
-// A Trial is all that a seed stands for.
-type Trial struct {
-	Seed  uint64
-	Shape string
-	*scenario.Scenario
-}
-
-// NewTrial makes a seed's trial.
-func NewTrial(seed uint64) Trial {
-	d := newDice(seed)
-	t := Trial{Seed: seed, Scenario: &scenario.Scenario{Towns: []string{""}}}
-	t.Shape = d.graph(t.Scenario)
-	storm := d.duration(shortestStorm, longestStorm)
-	d.traffic(t.Scenario, storm)
-	d.faults(t.Scenario, storm)
-	d.aftermath(t.Scenario)
-	return t
-}
-
-// A Problem is one thing that went wrong.
+// A Problem is one kind of thing that went wrong.
 type Problem struct {
+	Harm report.Harm
 	Kind string // a violation's key in the report, or one of the kinds that Run adds
-	What string
+	What string // the first case
 }
 
 // A Result is the judgement of a trial. It passed if it has no problems.
 type Result struct {
 	Trial
-	Report   *report.Report // nil if the run broke off
-	Problems []Problem
+	Played   *scenario.Scenario // the trial's, with its faults healed and perhaps with probes
+	Report   *report.Report     // nil if the run broke off
+	Problems []Problem          // the worst first
 }
 
-// Run plays a trial and judges it. Besides the checker's violations, it finds a node that panics, a cold start that
-// never settles, an error that no client should get, and a packet that is too long for a link.
-func (t Trial) Run() (result Result) {
-	result.Trial = t
-	found := func(kind string, what any) {
-		result.Problems = append(result.Problems, Problem{kind, fmt.Sprint(what)})
-	}
-	defer func() {
-		if cause := recover(); cause != nil {
-			found("panic", cause)
-		}
-	}()
-	h, err := sim.Run(t.Scenario, t.options())
-	if err == nil {
-		result.Report, err = check.JudgeApartFromDilemmas(t.Scenario, h)
-	}
-	if err != nil {
-		found("error", err)
+// Run plays a trial to the end of its faults and beyond, and judges it. If the worst that happened is lateness, it plays
+// it again with probes, to see whether that ever ends.
+func (t Trial) Run() Result {
+	s := healed(t.Scenario)
+	result, _ := t.play(s, nil)
+	if len(result.Problems) == 0 || result.Problems[0].Harm != report.Late {
 		return result
 	}
-	r := result.Report
-	counts := r.Violations.ByKey()
-	for _, key := range slices.Sorted(maps.Keys(counts)) {
-		what := fmt.Sprintf("%d in all", counts[key])
-		if i := slices.IndexFunc(r.Examples, func(e report.Example) bool { return e.Violation == key }); i >= 0 {
-			what += fmt.Sprintf(", such as %s", r.Examples[i])
+	again, h := t.play(probed(s), nil)
+	if h != nil {
+		for _, e := range again.Report.Examples {
+			if e.Row >= len(s.Traffic) && e.Violation == "late_resume" && refused(h, e.Row) {
+				again.found(report.Stuck, "refusal", e)
+			}
 		}
-		found(key, what)
 	}
-	if *r.SettleS >= report.Never {
-		found("unsettled", fmt.Sprintf("the cold start had not settled after %s", sim.SettleLimit))
+	if len(again.Problems) == 0 || again.Problems[0].Harm == report.Late {
+		return result
+	}
+	return again
+}
+
+func refused(h *history.History, row int) bool {
+	return slices.ContainsFunc(h.Offers, func(o history.Offer) bool { return o.Row == row && o.Answer.Refused() })
+}
+
+// play runs and judges a scenario. Besides the checker's violations, it finds a node that panics, a cold start that
+// never settles, an error that no client should get, and a packet that is too long for a link.
+func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name, string)) (result Result, h *history.History) {
+	result = Result{Trial: t, Played: s}
+	defer func() {
+		if cause := recover(); cause != nil {
+			result.found(report.Wrong, "panic", cause)
+			h = nil
+		}
+	}()
+	h, err := sim.Run(s, sim.Options{Seed: t.Seed, Workers: 1, Repeats: true, Clients: t.Clients, Patience: patience, Log: log})
+	if err == nil {
+		result.Report, err = check.Judge(s, h)
+	}
+	if err != nil {
+		result.found(report.Wrong, "error", err)
+		return result, nil
+	}
+	for _, e := range result.Report.Examples {
+		result.found(e.Harm, e.Violation, e)
+	}
+	if *result.Report.SettleS >= report.Never {
+		result.found(report.Late, "unsettled", fmt.Sprintf("the cold start had not settled after %s", sim.SettleLimit))
 	}
 	for _, key := range []string{"client_errors", "oversize_packets"} {
 		if count := h.Measures.Counts[key]; count > 0 {
-			found(key, fmt.Sprintf("%.0f in all", count))
+			result.found(report.Wrong, key, fmt.Sprintf("%.0f in all", count))
 		}
 	}
-	return result
+	return result, h
 }
 
-func (t Trial) options() sim.Options { return sim.Options{Seed: t.Seed, Workers: 1, Repeats: true} }
+func (r *Result) found(harm report.Harm, kind string, what any) {
+	if slices.ContainsFunc(r.Problems, func(p Problem) bool { return p.Harm == harm && p.Kind == kind }) {
+		return
+	}
+	r.Problems = append(r.Problems, Problem{harm, kind, fmt.Sprint(what)})
+	slices.SortStableFunc(r.Problems, func(a, b Problem) int {
+		return slices.Index(report.Harms, a.Harm) - slices.Index(report.Harms, b.Harm)
+	})
+}
 
 func (r Result) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "seed %d (%s of %d nodes, %d rows, %d faults)", r.Seed, r.Shape, len(r.Nodes), len(r.Traffic), len(r.Faults))
+	fmt.Fprintf(&b, "seed %d (%s; %s of %d nodes, %d rows, %d faults, clients %s)",
+		r.Seed, r.Aim, r.Shape, len(r.Nodes), len(r.Traffic), len(r.Faults), r.Clients)
 	for _, p := range r.Problems {
-		fmt.Fprintf(&b, "\n  %s: %s", p.Kind, p.What)
+		fmt.Fprintf(&b, "\n  %s, %s: %s", p.Harm, p.Kind, p.What)
 	}
 	return b.String()
 }
 
 // Seeds runs count seeds on that many threads. It hands over each result as it comes, one at a time.
-func Seeds(from, count uint64, workers int, got func(Result)) {
+func Seeds(from, count uint64, aim Aim, workers int, got func(Result)) {
 	var taken atomic.Uint64
 	var handing sync.Mutex
 	var all sync.WaitGroup
 	for range max(1, workers) {
 		all.Go(func() {
 			for i := taken.Add(1) - 1; i < count; i = taken.Add(1) - 1 {
-				result := NewTrial(from + i).Run()
+				result := NewTrial(from+i, aim).Run()
 				handing.Lock()
 				got(result)
 				handing.Unlock()

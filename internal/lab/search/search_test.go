@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -17,7 +18,7 @@ const quickSeeds = 150
 
 func TestQuickSlice(t *testing.T) {
 	ran, delivered := 0, 0
-	Seeds(1, quickSeeds, runtime.GOMAXPROCS(0), func(r Result) {
+	Seeds(1, quickSeeds, AtBoth, runtime.GOMAXPROCS(0), func(r Result) {
 		if ran++; len(r.Problems) > 0 {
 			t.Error(r)
 		} else {
@@ -88,7 +89,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {
 				t.Parallel()
-				if r := NewTrial(seed).Run(); len(r.Problems) > 0 {
+				if r := networkTrial(seed).Run(); len(r.Problems) > 0 {
 					t.Error(r)
 				}
 			})
@@ -98,22 +99,23 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func TestASeedRepeatsItsRun(t *testing.T) {
 	for seed := range uint64(5) {
-		if a, b := NewTrial(seed).Run(), NewTrial(seed).Run(); !reflect.DeepEqual(a, b) {
+		if a, b := NewTrial(seed, AtBoth).Run(), NewTrial(seed, AtBoth).Run(); !reflect.DeepEqual(a, b) {
 			t.Errorf("seed %d gave\n%s\nand\n%s", seed, a.Report.Verdict(), b.Report.Verdict())
 		}
 	}
 }
 
-func TestTheQuickSliceHasEveryShapeAndFault(t *testing.T) {
+func TestTheQuickSliceHasEveryShapeFaultAndClient(t *testing.T) {
+	clients := map[scenario.Clients]bool{}
 	drawn, actions := map[string]bool{}, map[scenario.Action]bool{}
 	for seed := range uint64(quickSeeds) {
-		trial := NewTrial(1 + seed)
-		drawn[trial.Shape] = true
+		trial := NewTrial(1+seed, AtBoth)
+		drawn[trial.Shape], clients[trial.Clients] = true, true
 		for _, f := range trial.Faults {
 			actions[f.Action] = true
 		}
 	}
-	if len(drawn) != len(shapes) || len(actions) != int(scenario.Calm)+1 {
+	if len(drawn) != len(shapes) || len(actions) != int(scenario.Calm)+1 || len(clients) != int(scenario.Mixed)+1 {
 		t.Errorf("only %q and %v", slices.Sorted(maps.Keys(drawn)), slices.Sorted(maps.Keys(actions)))
 	}
 }
@@ -131,18 +133,28 @@ func TestAFailureIsFoundAndShrunk(t *testing.T) {
 		s.Traffic = append(s.Traffic, scenario.Row{At: time.Duration(i) * time.Second, To: 1, Bytes: 10, Deadline: time.Hour})
 	}
 	failed := Trial{Seed: 7, Scenario: s}.Run()
-	if text := failed.String(); !strings.HasPrefix(text, "seed 7 ") || !strings.Contains(text, "late_resume") {
+	if text := failed.String(); !strings.HasPrefix(text, "seed 7 ") || !strings.Contains(text, "never, late_resume") {
 		t.Fatal(text)
 	}
 	if small := Shrink(failed); len(small.Traffic) != 1 || len(small.Faults) != 2 || strings.Count(small.Story(), "move") != 2 {
 		t.Error(small.Story())
+	}
+	if trace := failed.Trace(); !strings.Contains(trace, "row 0 read at b") || !strings.Contains(trace, "row 0 is delivered at a") {
+		t.Error(trace)
+	}
+	// Short deadlines end each wait early. The probe shows that it would never have ended.
+	for i := range s.Traffic {
+		s.Traffic[i].Deadline = time.Minute
+	}
+	if r := (Trial{Seed: 7, Scenario: s}).Run(); r.Problems[0].Harm != report.Stuck {
+		t.Error(r)
 	}
 }
 
 // A hub is rolled back before it has answered an offer to itself. A late friend brings back the first try's entry.
 func TestARepeatToOneselfOutlivesItsFirstTry(t *testing.T) {
 	for _, seed := range []uint64{327, 333, 345} {
-		trial := NewTrial(326)
+		trial := networkTrial(326)
 		trial.Seed = seed
 		if r := trial.Run(); len(r.Problems) > 0 {
 			t.Error(r)
@@ -162,7 +174,7 @@ func TestSeveralLostDisks(t *testing.T) {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {
 				t.Parallel()
-				trial := NewTrial(seeds[0])
+				trial := networkTrial(seeds[0])
 				trial.Seed = seed
 				if r := trial.Run(); len(r.Problems) > 0 {
 					t.Error(r)

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	ms            = time.Millisecond
+	aftermathRows = 8
 	// Faults begin, and most traffic is offered, during a trial's storm.
 	shortestStorm = 5 * time.Second
 	longestStorm  = 100 * time.Second
@@ -43,7 +45,7 @@ func (d dice) traffic(s *scenario.Scenario, storm time.Duration) {
 // aftermath shows that the storm left nothing stuck, between old correspondents or between strangers.
 func (d dice) aftermath(s *scenario.Scenario) {
 	at, old := s.LastRow()+resumeWithin+time.Millisecond, s.Traffic
-	for range 8 {
+	for range aftermathRows {
 		row := oneOf(d, d.ends(s), oneOf(d, old...))
 		row.At, row.Bytes, row.Deadline = at, d.count(1, 1000), 45*time.Second
 		s.Traffic = append(s.Traffic, row)

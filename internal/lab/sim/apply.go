@@ -10,7 +10,7 @@ import (
 var plainFaults = map[scenario.Action]func(*Network, identity.Name){
 	scenario.Start: (*Network).Start, scenario.Pause: (*Network).Pause, scenario.Resume: (*Network).Resume,
 	scenario.Snapshot: (*Network).Snapshot, scenario.Rollback: (*Network).Rollback, scenario.Wipe: (*Network).Wipe,
-	scenario.Move: (*Network).Move,
+	scenario.RollbackImage: (*Network).RollbackImage, scenario.Move: (*Network).Move,
 }
 
 // applyFault plays the scenario's next fault.
@@ -36,6 +36,12 @@ func (n *Network) strikeNode(s *station, f scenario.Fault) {
 		n.Damage(s.name, func(string, uint64) bool { return s.dice.Float64() < f.Share })
 	case scenario.FillDisk, scenario.FreeDisk:
 		n.SetDiskFull(s.name, f.Action == scenario.FillDisk)
+	case scenario.FailDisk, scenario.MendDisk:
+		n.SetDiskFailing(s.name, f.Action == scenario.FailDisk)
+	case scenario.GiveUp:
+		if err := n.GiveUp(s.name, n.stations[n.scenario.Links[f.Link].Other(s.index)].name); err != nil {
+			s.Say("it refuses the give-up: " + err.Error())
+		}
 	case scenario.StepClock:
 		n.StepClock(s.name, f.Step)
 	case scenario.Neglect, scenario.Attend:

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -17,70 +19,194 @@ const (
 // ErrNoAnswer answers an offer whose node was killed first. The node may have accepted it.
 var ErrNoAnswer = errors.New("the node was killed before it answered")
 
-// A client is the program that uses a node. It waits on the inbox and the outcomes, reads each entry at once and
-// acknowledges it. It outlives the node's process and disk, and so do its cursors.
+// A client is the program that uses a node. It outlives the node's process and disk, and so do its cursors. Until a
+// scenario gives it another kind, it waits on the inbox and the outcomes, reads each entry at once and acknowledges it.
 type client struct {
 	inboxGrew, outcomesGrew bool
-	ackDue                  bool // the inbox cursor has moved since the last acknowledgement
+	ackDue                  bool // there is something to acknowledge
 	ackWaits                bool // for an answer, or to try again
 	ignoresInbox            bool
+	away                    bool // it has not started yet
+	secondLooks             bool // the second reader's time has come
+	secondWaits             bool // for that time
 
-	station                    *station
-	inboxCursor, outcomeCursor string
-	calls                      []*call // offers that await an answer
-	retrying                   bool
-	errors                     int // answers that no client should get
+	station       *station
+	kind          scenario.Clients
+	cursors       [2]string // of the inbox, for each reader
+	outcomeCursor string
+	page          []string // the ids that a client with no cursor is to acknowledge
+	watched       []watched
+	calls         []*call // that await an answer
+	retrying      bool
+	errors        int // answers that no client should get
 
 	received []Received // these two are kept only when no scenario is playing
 	outcomes []Outcome
 }
 
-type call struct{ done func(mail.Accepted, error) }
+// A call is one that may take effect although a kill breaks it.
+type call struct{ broken func() }
 
-// connect starts each call afresh. An acknowledgement that got no good answer is made again.
+// A watched message is one whose state a client with no cursor asks for by its id.
+type watched struct {
+	id    string
+	state history.State
+	due   bool // to be asked for even though it is final
+}
+
+// become gives the client its kind.
+func (c *client) become(kind scenario.Clients, firstLook time.Duration) {
+	c.kind, c.away = kind, kind == scenario.NoClient
+	if c.away {
+		c.at(firstLook, func() {
+			c.away = false
+			c.lookAgain()
+		})
+	}
+}
+
+// at has the client do something at a time, and then go on reading.
+func (c *client) at(when time.Duration, act func()) {
+	s := c.station
+	s.schedule(when, &event{kind: clientActs, act: func() {
+		act()
+		if s.state == running {
+			s.advance()
+		}
+	}})
+}
+
+// connect starts each call afresh. An acknowledgement that got no good answer is made again, if there is a cursor for it.
 func (c *client) connect() {
-	c.inboxGrew, c.outcomesGrew = true, true
-	c.ackDue, c.ackWaits = c.ackDue || c.ackWaits, false
+	c.lookAgain()
+	c.ackDue, c.ackWaits = (c.ackDue || c.ackWaits) && c.kind != scenario.NoCursor, false
+}
+
+func (c *client) lookAgain() {
+	c.inboxGrew, c.outcomesGrew, c.secondLooks = true, true, true
+	for i := range c.watched {
+		c.watched[i].due = true
+	}
 }
 
 func (c *client) disconnect() {
-	for _, broken := range c.calls {
-		broken.done(mail.Accepted{}, ErrNoAnswer)
-	}
+	calls := c.calls
 	c.calls = nil
+	for _, call := range calls {
+		call.broken()
+	}
 }
 
-// offer needs a running node. It calls done once, unless the node never answers.
-func (c *client) offer(offer mail.Offer, done func(mail.Accepted, error)) {
-	s, this := c.station, &call{done}
+// request makes a call on a running node. It calls done once, unless the node never answers.
+func request[T any](c *client, ask func(done func(T, error)), done func(T, error)) {
+	var nothing T
+	this := &call{broken: func() { done(nothing, ErrNoAnswer) }}
 	c.calls = append(c.calls, this)
-	s.process().Send(s.clock(), offer, func(accepted mail.Accepted, err error) {
+	ask(func(answer T, err error) {
 		i := slices.Index(c.calls, this)
 		if i < 0 {
-			panic("an offer was answered twice")
+			panic("a call was answered twice")
 		}
 		c.calls = slices.Delete(c.calls, i, i+1)
-		done(accepted, err)
+		done(answer, err)
 	})
-	s.advance()
+	c.station.advance()
 }
 
-// read takes whatever the node has announced. It reports whether it gave the node an event.
+func (c *client) offer(offer mail.Offer, done func(mail.Accepted, error)) {
+	s := c.station
+	request(c, func(done func(mail.Accepted, error)) { s.process().Send(s.clock(), offer, done) }, done)
+}
+
+func (c *client) cancel(id string, done func(mail.Outcome, error)) {
+	s := c.station
+	request(c, func(done func(mail.Outcome, error)) { s.process().Cancel(s.clock(), id, done) }, done)
+}
+
+// watch notes a message that the node has accepted.
+func (c *client) watch(id string) {
+	if c.kind == scenario.NoCursor {
+		c.watched, c.outcomesGrew = append(c.watched, watched{id: id}), true
+	}
+}
+
+// read takes whatever the node has announced. It reports whether it called the node, which a cursor may have closed.
 func (c *client) read() bool {
-	if c.outcomesGrew {
-		c.outcomesGrew = false
-		follow(c, &c.outcomeCursor, c.station.node.Outcomes, c.gotOutcome)
-	}
-	if c.inboxGrew && !c.ignoresInbox {
-		c.inboxGrew = false
-		follow(c, &c.inboxCursor, c.station.node.Inbox, c.gotMessage)
-	}
-	if !c.ackDue || c.ackWaits {
+	if c.away {
 		return false
+	}
+	outcomes, inbox := c.readOutcomes(), !c.ignoresInbox && c.readInbox()
+	if !c.ackDue || c.ackWaits {
+		return outcomes || inbox
 	}
 	c.ackDue, c.ackWaits = false, true
 	c.acknowledge()
 	return true
+}
+
+func (c *client) readOutcomes() bool {
+	if !c.outcomesGrew {
+		return false
+	}
+	c.outcomesGrew = false
+	if c.kind == scenario.NoCursor {
+		c.askForEach()
+	} else {
+		follow(c, &c.outcomeCursor, c.station.node.Outcomes, c.gotOutcome)
+	}
+	return true
+}
+
+// askForEach asks for each state that may still change, and for every state after a restart or an error.
+func (c *client) askForEach() {
+	s := c.station
+	for i := range c.watched {
+		w := &c.watched[i]
+		if !w.state.Open() && !w.due {
+			continue
+		}
+		o, err := s.node.Sent(s.clock(), w.id)
+		state := history.StateOf(string(o.State), string(o.Reason))
+		if errors.Is(err, mail.ErrNoSuchID) {
+			state = history.Forgotten
+		} else if err != nil {
+			c.failed(err)
+			return
+		}
+		if state != w.state {
+			s.net.play.recordOutcome(s, w.id, state)
+		}
+		w.state, w.due = state, false
+	}
+}
+
+func (c *client) readInbox() bool {
+	first := c.inboxGrew && (c.kind != scenario.NoCursor || !c.ackDue && !c.ackWaits)
+	second := c.secondLooks && c.kind == scenario.TwoReaders
+	c.inboxGrew, c.secondLooks = c.inboxGrew && !first, false
+	if first && c.kind == scenario.NoCursor {
+		c.readOldest()
+	} else if first {
+		follow(c, &c.cursors[0], c.station.node.Inbox, func(m mail.Message) { c.gotMessage(m, 0) })
+	}
+	if second {
+		follow(c, &c.cursors[1], c.station.node.Inbox, func(m mail.Message) { c.gotMessage(m, 1) })
+	}
+	return first || second
+}
+
+// readOldest keeps the page's cursor only until it has acknowledged it.
+func (c *client) readOldest() {
+	messages, cursor, err := c.station.node.Inbox(c.station.clock(), "", pageSize)
+	if err != nil {
+		c.failed(err)
+		return
+	}
+	c.cursors[0], c.page = cursor, nil
+	for _, m := range messages {
+		c.page = append(c.page, m.ID)
+		c.gotMessage(m, 0)
+	}
 }
 
 // follow reads a list from its cursor to its end.
@@ -101,47 +227,76 @@ func follow[T any](c *client, cursor *string, page func(time.Duration, string, i
 	}
 }
 
+// acknowledger is the reader whose cursor frees the inbox.
+func (c *client) acknowledger() int {
+	if c.kind == scenario.TwoReaders {
+		return 1
+	}
+	return 0
+}
+
 func (c *client) acknowledge() {
-	c.station.node.Ack(c.station.clock(), c.inboxCursor, func(err error) {
-		if err != nil {
-			c.failed(err)
-			return
+	s, page, asked, boot := c.station, c.page, c.station.shard.now, c.station.boots
+	s.node.Ack(s.clock(), c.cursors[c.acknowledger()], func(err error) {
+		switch {
+		case err != nil:
+			c.retry(err, func() {
+				if s.boots == boot {
+					c.connect()
+				}
+			})
+		case c.kind == scenario.NoCursor:
+			s.net.play.recordAcks(s, page, asked)
+			// Time passes before the next read, so that a node which shows the same page for ever does not hang the run.
+			c.at(s.shard.now+leastSleep, func() { c.inboxGrew, c.ackWaits = true, c.ackWaits && s.boots != boot })
+		default:
+			c.ackWaits = false
 		}
-		c.ackWaits = false
 	})
 }
 
-// failed has the client try all of its calls again soon.
+// failed has the client read everything again soon.
 func (c *client) failed(err error) {
-	if !errors.Is(err, mail.ErrCatchingUp) && !errors.Is(err, mail.ErrDiskFull) {
-		c.errors++
+	if !c.retrying {
+		c.retrying = true
+		c.retry(err, func() {
+			c.retrying = false
+			c.lookAgain()
+		})
 	}
-	if c.retrying {
-		return
-	}
-	c.retrying = true
-	s := c.station
-	s.schedule(s.shard.now+retryAfter, &event{kind: clientActs, act: func() {
-		c.retrying = false
-		c.connect()
-		if s.state == running {
-			s.advance()
-		}
-	}})
 }
 
-func (c *client) gotMessage(m mail.Message) {
-	c.ackDue = true
-	if p := c.station.net.play; p != nil {
-		p.recordRead(c.station, m)
+func (c *client) retry(err error, again func()) {
+	if answer := answerOf(err); answer == history.Rejected || answer == history.Busy {
+		c.errors++
+		c.station.Say("its client got an error that no client should: " + err.Error())
+	}
+	c.at(c.station.shard.now+retryAfter, again)
+}
+
+// content reports whether the client has nothing more to read or to try again.
+func (c *client) content() bool {
+	return c.station.state != running || !c.retrying && !c.secondWaits && !c.ackWaits
+}
+
+func (c *client) gotMessage(m mail.Message, reader int) {
+	s := c.station
+	if reader == c.acknowledger() {
+		c.ackDue = true
+	} else if !c.secondWaits {
+		c.secondWaits = true
+		c.at(s.shard.now+scenario.SecondReaderEvery, func() { c.secondWaits, c.secondLooks = false, true })
+	}
+	if p := s.net.play; p != nil {
+		p.recordRead(s, m, reader)
 	} else {
-		c.received = append(c.received, Received{m, c.station.shard.now})
+		c.received = append(c.received, Received{m, s.shard.now})
 	}
 }
 
 func (c *client) gotOutcome(o mail.Outcome) {
 	if p := c.station.net.play; p != nil {
-		p.recordOutcome(c.station, o)
+		p.recordOutcome(c.station, o.ID, history.StateOf(string(o.State), string(o.Reason)))
 	} else {
 		c.outcomes = append(c.outcomes, Outcome{o, c.station.shard.now})
 	}

@@ -29,11 +29,15 @@ const (
 
 // Options are the settings of a simulation.
 type Options struct {
-	Seed     uint64
-	Workers  int            // threads, or 0 to suit the machine and the network; it never affects a result
-	PerCore  int            // nodes that share each modelled processor core, or 0 for work that takes no time
-	Repeats  bool           // clients use idempotency keys, and repeat a row whose answer was lost until it is accepted
-	Progress func(Progress) // optional; called between steps, on the caller's goroutine
+	Seed    uint64
+	Workers int              // threads, or 0 to suit the machine and the network; it never affects a result
+	PerCore int              // nodes that share each modelled processor core, or 0 for work that takes no time
+	Repeats bool             // clients use idempotency keys, and repeat a row whose answer was lost until it is accepted
+	Clients scenario.Clients // their kind, while a scenario plays
+	// Patience, if set, replaces the scenario's overtime, and the run also waits for every node to answer its client.
+	Patience time.Duration
+	Log      func(at time.Duration, node identity.Name, text string) // optional, with one worker; gets what the nodes say during a scenario
+	Progress func(Progress)                                          // optional; called between steps, on the caller's goroutine
 }
 
 // A Link makes two nodes friends. Its conditions apply to each direction.

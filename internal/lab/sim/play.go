@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -68,7 +69,7 @@ type play struct {
 	row, fault int           // the next of each
 	tagMask    uint64
 	recorder   *history.Recorder
-	unanswered atomic.Int64 // rows
+	unanswered atomic.Int64 // rows, and the later calls about them
 }
 
 // Play makes this moment time 0 of the scenario. Its traffic and faults then happen as time passes.
@@ -79,20 +80,25 @@ func (n *Network) Play() {
 	n.zeroCounters()
 	n.play = &play{
 		Scenario: n.scenario, net: n, origin: n.now,
-		tagMask: tagMask(len(n.scenario.Traffic)), recorder: history.NewRecorder(n.scenario, history.ModeSim),
+		tagMask: tagMask(len(n.scenario.Traffic)), recorder: history.NewRecorder(n.scenario, history.ModeSim, n.options.Clients),
 	}
 	n.play.unanswered.Store(int64(len(n.scenario.Traffic)))
+	for _, s := range n.stations {
+		s.client.become(n.options.Clients.Of(s.index), n.now+n.scenario.FirstLook())
+	}
 	n.Run(0)
 }
 
 // Finish runs a scenario that is playing to its end, and returns its history.
 func (n *Network) Finish() *history.History {
 	p := n.play
-	n.poll(finishStep, p.LastRow()+scenario.Overtime, func() bool {
+	overtime := cmp.Or(n.options.Patience, scenario.Overtime)
+	n.poll(finishStep, p.origin+p.LastRow()+overtime-n.now, func() bool {
 		now := n.now - p.origin
 		n.report(Progress{Phase: Playing, Now: now, LastRow: p.LastRow(), Progress: p.recorder.Progress()})
-		return p.recorder.Done(now, int(p.unanswered.Load()))
+		return p.recorder.Idle(now, int(p.unanswered.Load())) && !slices.ContainsFunc(n.stations, p.awaits)
 	})
+	n.lastLook()
 	for _, s := range n.stations {
 		s.client.disconnect()
 	}
@@ -101,7 +107,24 @@ func (n *Network) Finish() *history.History {
 	slices.SortStableFunc(h.Offers, func(a, b history.Offer) int { return a.Row - b.Row })
 	slices.SortStableFunc(h.Reads, func(a, b history.Read) int { return a.Node - b.Node })
 	slices.SortStableFunc(h.Outcomes, func(a, b history.Outcome) int { return a.Node - b.Node })
+	slices.SortStableFunc(h.Acks, func(a, b history.Ack) int { return a.Node - b.Node })
+	slices.SortStableFunc(h.FollowUps, func(a, b history.FollowUp) int { return a.Row - b.Row })
 	return h
+}
+
+// awaits reports whether the run should go on for a node's client, although no message is open.
+func (p *play) awaits(s *station) bool {
+	return (p.net.options.Patience > 0 || s.client.kind != scenario.WithCursor) && !s.client.content()
+}
+
+// lastLook lets the second of two readers catch up with the first.
+func (n *Network) lastLook() {
+	for _, s := range n.stations {
+		if s.client.kind == scenario.TwoReaders && s.state == running {
+			s.client.secondLooks = true
+			s.advance()
+		}
+	}
 }
 
 func (p *play) nextFault() time.Duration {
@@ -137,34 +160,70 @@ func (p *play) offer(s *station, index int) {
 
 // attempt offers a row to a running node, for the first time or again.
 func (p *play) attempt(s *station, index int, again bool) {
-	row, at := p.Traffic[index], s.shard.now-p.origin
+	p.send(s, index, func(o history.Offer, id string) {
+		p.recorder.Offer(o)
+		if p.net.options.Repeats && (o.Answer == history.NoAnswer || again && o.Answer.Refused() && o.Answer != history.Rejected) {
+			p.whenRunning(s, repeatAfter, func() { p.attempt(s, index, true) })
+			return
+		}
+		if o.Answer == history.Accepted {
+			s.client.watch(id)
+			p.followUp(s, index, id)
+		}
+		p.unanswered.Add(-1)
+	})
+}
+
+func (p *play) send(s *station, index int, done func(o history.Offer, id string)) {
+	row, at := p.Traffic[index], p.now(s)
 	offer := mail.Offer{To: p.net.stations[row.To].name, Body: p.Body(index), Deadline: row.Deadline, Urgent: row.Urgent}
 	if p.net.options.Repeats {
 		offer.IdempotencyKey = strconv.Itoa(index)
 	}
 	s.client.offer(offer, func(accepted mail.Accepted, err error) {
-		answer := answerOf(err)
-		p.recorder.Offer(history.Offer{
-			Row: index, At: at, Answered: s.shard.now - p.origin,
-			Answer: answer, ID: history.IDOf(accepted.ID), Copies: accepted.Copies,
-		})
-		if p.net.options.Repeats && (answer == history.NoAnswer || again && answer.Refused() && answer != history.Rejected) {
-			p.repeat(s, index)
-		} else {
-			p.unanswered.Add(-1)
-		}
+		done(history.Offer{
+			Row: index, At: at, Answered: p.now(s), Answer: answerOf(err), ID: history.IDOf(accepted.ID), Copies: accepted.Copies,
+		}, accepted.ID)
 	})
 }
 
-func (p *play) repeat(s *station, index int) {
-	s.schedule(s.shard.now+repeatAfter, &event{kind: clientActs, act: func() {
+// followUp makes the later calls about an accepted row, each once.
+func (p *play) followUp(s *station, index int, id string) {
+	row := p.Traffic[index]
+	record := func(o history.Offer, call history.Call) {
+		p.recorder.FollowUp(history.FollowUp{Offer: o, Call: call})
+		p.unanswered.Add(-1)
+	}
+	if row.CancelAfter > 0 {
+		p.unanswered.Add(1)
+		p.whenRunning(s, row.CancelAfter, func() {
+			at := p.now(s)
+			s.client.cancel(id, func(_ mail.Outcome, err error) {
+				record(history.Offer{Row: index, At: at, Answered: p.now(s), Answer: answerOf(err)}, history.Cancel)
+			})
+		})
+	}
+	if row.RepeatAfter > 0 && p.net.options.Repeats {
+		p.unanswered.Add(1)
+		p.whenRunning(s, row.RepeatAfter, func() {
+			p.send(s, index, func(o history.Offer, _ string) { record(o, history.Repeat) })
+		})
+	}
+}
+
+// whenRunning acts after a delay, or as soon after that as the node runs.
+func (p *play) whenRunning(s *station, delay time.Duration, act func()) {
+	s.schedule(s.shard.now+delay, &event{kind: clientActs, act: func() {
 		if s.state == running {
-			p.attempt(s, index, true)
+			act()
 		} else {
-			p.repeat(s, index)
+			p.whenRunning(s, repeatAfter, act)
 		}
 	}})
 }
+
+// now is the time on the scenario's clock, for a station that is handling an event.
+func (p *play) now(s *station) time.Duration { return s.shard.now - p.origin }
 
 func answerOf(err error) history.Answer {
 	_, busy := errors.AsType[*mail.Busy](err)
@@ -173,7 +232,7 @@ func answerOf(err error) history.Answer {
 		return history.Accepted
 	case busy:
 		return history.Busy
-	case errors.Is(err, ErrNoAnswer):
+	case errors.Is(err, ErrNoAnswer), errors.Is(err, mail.ErrInDoubt):
 		return history.NoAnswer
 	case errors.Is(err, mail.ErrCatchingUp):
 		return history.CatchingUp
@@ -183,20 +242,23 @@ func answerOf(err error) history.Answer {
 	return history.Rejected
 }
 
-func (p *play) recordRead(s *station, m mail.Message) {
+func (p *play) recordRead(s *station, m mail.Message, reader int) {
 	from := history.Stranger
 	if sender := p.net.byName[m.From]; sender != nil {
 		from = sender.index
 	}
 	p.recorder.Read(history.Read{
-		Node: s.index, At: s.shard.now - p.origin, ID: history.IDOf(m.ID), From: from,
+		Node: s.index, At: p.now(s), ID: history.IDOf(m.ID), From: from, Reader: reader,
 		Hops: m.Hops, Bytes: len(m.Body), Digest: history.Digest(m.Body),
 	})
 }
 
-func (p *play) recordOutcome(s *station, o mail.Outcome) {
-	p.recorder.Outcome(history.Outcome{
-		Node: s.index, At: s.shard.now - p.origin, ID: history.IDOf(o.ID),
-		State: history.StateOf(string(o.State), string(o.Reason)),
-	})
+func (p *play) recordOutcome(s *station, id string, state history.State) {
+	p.recorder.Outcome(history.Outcome{Node: s.index, At: p.now(s), ID: history.IDOf(id), State: state})
+}
+
+func (p *play) recordAcks(s *station, ids []string, asked time.Duration) {
+	for _, id := range ids {
+		p.recorder.Ack(history.Ack{Node: s.index, At: asked - p.origin, Answered: p.now(s), ID: history.IDOf(id)})
+	}
 }

@@ -280,7 +280,11 @@ func (s *station) Drop(friend identity.Name) {
 }
 
 // Say implements node.Host.
-func (s *station) Say(string) {}
+func (s *station) Say(text string) {
+	if log, p := s.net.options.Log, s.net.play; log != nil && p != nil {
+		log(p.now(s), s.name, text)
+	}
+}
 
 // Wall implements node.Host.
 func (s *station) Wall() time.Time {

@@ -44,6 +44,7 @@ type Entry struct {
 	Reads     []history.Read    `json:"reads,omitempty"`    // a page of one node's inbox
 	Outcomes  []history.Outcome `json:"outcomes,omitempty"` // a page of one node's outcomes
 	Cursor    string            `json:"cursor,omitempty"`   // after that page
+	Acks      []history.Ack     `json:"acks,omitempty"`
 	Applied   *history.Applied  `json:"applied,omitempty"`
 
 	Dark     *int              `json:"dark,omitempty"`     // the faults up to this one are done, and leave every node killed

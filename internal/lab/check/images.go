@@ -1,0 +1,132 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// This file holds all that is counted apart from violations: the limit of docs/promises.md, which is a node that opens
+// on an old image with no sign of it, and the faults that the promises assume away.
+
+const (
+	// With no sign, a node opens this long after its start at the latest, or 2 s after its first friend has answered.
+	opensWithin = 10 * time.Second
+	// A friend is sure to answer within those 2 s only over a link that is no worse than this.
+	promptLoss  = 0.05
+	promptDelay = 100 * time.Millisecond
+)
+
+// signless returns until when a node may have worked on an image with no sign, and whether it may have at all.
+func (j *judge) signless(node int, own loss) (until time.Duration, may bool) {
+	if !own.image {
+		return 0, false
+	}
+	// A letter may leave before any friend has it. Then only its destination has the sign, and gives it at any later time.
+	for _, row := range j.rowsFrom()[node] {
+		m := &j.messages[row]
+		if m.answered >= own.From && m.offered <= own.To && (m.unsure || m.answer == history.Accepted && m.copies <= 1) {
+			return forever, true
+		}
+	}
+	start := j.lives[node].off.Next(own.killed - 1).To
+	return own.caughtUp, start != forever && slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+		l := j.worstOf(e.Link)
+		return l.Loss > promptLoss || l.Delay > promptDelay || !j.timeline.Links[e.Link].UpThrough(start, start+opensWithin) ||
+			j.copyGone(node, e, own, own.From, forever)
+	})
+}
+
+// onOldImage reports whether, by a time, a node may have worked on an image with no sign, during the life of a message
+// that was offered at another.
+func (j *judge) onOldImage(node int, offered, by time.Duration) bool {
+	return slices.ContainsFunc(j.lives[node].losses, func(own loss) bool {
+		until, may := j.signless(node, own)
+		return may && own.To <= by && offered <= until
+	})
+}
+
+// forked reports whether, by a time, a sender may have accepted mail for a row's destination both in what an image took
+// from it and while it worked on that image. The two can't be put in order, so either may fail before its deadline.
+func (j *judge) forked(row int, by time.Duration) bool {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	return slices.ContainsFunc(j.lives[r.From].losses, func(own loss) bool {
+		until, may := j.signless(r.From, own)
+		sentIn := func(first, last time.Duration) bool {
+			return slices.ContainsFunc(j.rowsFrom()[r.From], func(other int) bool {
+				o := &j.messages[other]
+				return j.s.Traffic[other].To == r.To && (o.answer == history.Accepted || o.unsure) && o.repeated >= first && o.offered <= last
+			})
+		}
+		return may && own.To <= by && m.repeated >= own.From && m.offered <= until && sentIn(own.From, own.To) && sentIn(own.To, min(until, by))
+	})
+}
+
+// outsideAssumptions reports whether a row met faults under which nothing is promised.
+func (j *judge) outsideAssumptions(row int) bool {
+	r, offered := j.s.Traffic[row], j.messages[row].offered
+	return j.lostItsTerm(r.From) || j.lostItsTerm(r.To) || j.imageNotAlone(r.From, r.To, offered) || j.imageNotAlone(r.To, r.From, offered)
+}
+
+// lostItsTerm reports whether a node that had caught up before lost its disk together with all of its friends.
+func (j *judge) lostItsTerm(node int) bool {
+	losses := j.lives[node].losses
+	for i := 1; i < len(losses); i++ {
+		kept := func(e scenario.Edge) bool { return !j.copyGone(node, e, losses[i], dawn, forever) }
+		if losses[0].killed < losses[i].killed && !slices.ContainsFunc(j.edges[node], kept) {
+			return true
+		}
+	}
+	return false
+}
+
+// imageNotAlone reports whether an image with no sign, at one end of a message or at a friend of that end, met a
+// second fault between its snapshot and its catching up.
+func (j *judge) imageNotAlone(end, other int, offered time.Duration) bool {
+	for i, own := range j.lives[end].losses {
+		until, may := j.signless(end, own)
+		if may && offered <= until && j.secondFault(end, i, other, until) {
+			return true
+		}
+		// A friend on an image vouches for copies that it no longer has.
+		for _, e := range j.edges[end] {
+			if slices.ContainsFunc(j.lives[e.Friend].losses, func(theirs loss) bool {
+				return theirs.image && offered <= own.caughtUp && theirs.From <= own.caughtUp && own.To <= theirs.caughtUp && theirs.To <= own.caughtUp
+			}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// secondFault reports whether, from the snapshot of a node's image until a time, it gave up a friend, or any other disk
+// at either end or at their friends was lost or still being made good.
+func (j *judge) secondFault(node, image, other int, until time.Duration) bool {
+	from := j.lives[node].losses[image].From
+	if slices.ContainsFunc(j.lives[node].giveUps, func(g giveUp) bool { return from <= g.at && g.at <= until }) {
+		return true
+	}
+	near := []int{node, other}
+	for _, e := range slices.Concat(j.edges[node], j.edges[other]) {
+		near = append(near, e.Friend)
+	}
+	for _, v := range near {
+		for i, theirs := range j.lives[v].losses {
+			if (v != node || i != image) && theirs.To <= until && theirs.caughtUp >= from {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func rowsBySender(s *scenario.Scenario) [][]int {
+	rows := make([][]int, len(s.Nodes))
+	for row, r := range s.Traffic {
+		rows[r.From] = append(rows[r.From], row)
+	}
+	return rows
+}

@@ -1,0 +1,158 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// keepers is the number of friends that a node gives each copy, if it has so many in reach.
+const keepers = 2
+
+// ageMargin is how long after a start a destination may still take a letter to have left before it: the two ends
+// compare ages on their own clocks, across a path whose delay they don't know.
+const ageMargin = 5 * time.Second
+
+// A loss is a rollback, a wipe or damage. At To, it may have erased what was written since From.
+type loss struct {
+	scenario.Span
+	image    bool          // it leaves no local sign
+	killed   time.Duration // when the node stopped writing
+	caughtUp time.Duration // when its 30 s to catch up were over, or forever
+}
+
+// A giveUp is an owner's word that a node need not wait for the friend on a link.
+type giveUp struct {
+	link int
+	at   time.Duration
+	// until is when it stops being sure to hold: at once if the node may not have been waiting for that friend, at the
+	// next kill if it may not have caught up by then, and otherwise never.
+	until time.Duration
+}
+
+// traceLosses decides how long a node owes nothing after each loss: until it runs, has room, and has all its friends.
+func (j *judge) traceLosses(node int) {
+	l := &j.lives[node]
+	for i := range l.losses {
+		loss := &l.losses[i]
+		for k, g := range l.giveUps {
+			friend := j.s.Links[g.link].Other(node)
+			if !loss.image && g.until == 0 && g.at >= loss.To && j.joined.first(true, node, friend, loss.To, g.at) == forever {
+				l.giveUps[k].until = l.off.Next(g.at).From
+			}
+		}
+		since := earliest(loss.To, forever, append(j.allFriends(node), j.path(node, node), clearOf(l.full))...)
+		l.behind = l.behind.Union(scenario.Outages{{From: loss.killed, To: since}})
+		loss.caughtUp = min(since, forever-resumeWithin) + resumeWithin
+		for k, g := range l.giveUps {
+			if g.at <= since && since < g.until {
+				l.giveUps[k].until = forever
+			}
+		}
+	}
+}
+
+// copyGone reports whether a friend may have lacked what a node wrote up to a time, when the node asked for it after
+// a loss: one of them gave the other up, or the friend lost its disk since first and was not refilled in time.
+func (j *judge) copyGone(node int, e scenario.Edge, own loss, first, last time.Duration) bool {
+	parted := func(g giveUp) bool { return g.link == e.Link && g.at <= own.caughtUp }
+	friend := &j.lives[e.Friend]
+	return slices.ContainsFunc(j.lives[node].giveUps, parted) || slices.ContainsFunc(friend.giveUps, parted) ||
+		slices.ContainsFunc(friend.losses, func(theirs loss) bool {
+			return theirs.From <= last && theirs.To >= first && theirs.To <= own.caughtUp &&
+				!j.couldCopy(node, e, resumeWithin+j.copyTime(node, e), theirs.To, own.killed)
+		})
+}
+
+// inDoubt reports whether a node could not be sure of its whole history after a loss.
+func (j *judge) inDoubt(node int, own loss) bool {
+	return len(j.edges[node]) == 0 || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+		return !j.s.Links[e.Link].Usable() || j.copyGone(node, e, own, dawn, forever)
+	})
+}
+
+// erasure finds the first loss, from a time on, that may have taken the last copy of something that a node wrote
+// between first and last, or forever. At least so many friends are known to have held it. If the scenario shows that
+// more must have, their copies must be gone too.
+func (j *judge) erasure(node int, first, last time.Duration, held int, from time.Duration) time.Duration {
+	for _, own := range j.lives[node].losses {
+		if own.From > last || own.To < from {
+			continue
+		}
+		written, atOnce, inTime, gone := min(last, own.killed), 0, 0, 0
+		for _, e := range j.edges[node] {
+			// A node is given resumeWithin to notice that a friend is back.
+			if first <= written && j.couldCopy(node, e, resumeWithin+written-first, first-resumeWithin, written) && last <= own.killed {
+				atOnce = 1
+			}
+			if j.couldCopy(node, e, resumeWithin+secondCopyWithin+j.copyTime(node, e), written-resumeWithin, own.killed) {
+				inTime++
+			}
+			if j.mayHaveLinked(e.Link, first, own.killed) && j.copyGone(node, e, own, first, last) {
+				gone++
+			}
+		}
+		if gone >= max(held, atOnce, min(inTime, keepers)) {
+			return own.To
+		}
+	}
+	return forever
+}
+
+// mayHaveLinked reports whether a link may have carried anything between two times. One that loses most packets may,
+// and so may one that was given up by a node which was not waiting for it.
+func (j *judge) mayHaveLinked(link int, first, last time.Duration) bool {
+	outage := j.timeline.Links[link].Next(first)
+	l := j.s.Links[link]
+	givenUp := func(g giveUp) bool { return g.link == link }
+	return outage.From >= first || outage.To <= last || len(j.airs[link]) > 0 ||
+		slices.ContainsFunc(slices.Concat(j.lives[l.A].giveUps, j.lives[l.B].giveUps), givenUp)
+}
+
+// senderErasure is erasure, for the letter at its sender.
+func (j *judge) senderErasure(row int, from time.Duration) time.Duration {
+	m := &j.messages[row]
+	return j.erasure(j.s.Traffic[row].From, m.offered, m.answered, min(int(m.copies)-1, keepers), from)
+}
+
+// inboxErasure is erasure, for the entry at its destination. Only mail to oneself can be read with no friend's copy.
+func (j *judge) inboxErasure(row int) time.Duration {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	if r.From == r.To {
+		return j.senderErasure(row, m.offered)
+	}
+	return j.erasure(r.To, m.offered, min(m.settled, m.arrived, j.h.End), 1, m.offered)
+}
+
+// historyLost reports whether, by a time, an end of a message had caught up in doubt of what became of it. A
+// destination's doubt covers letters that left before it started. After any restart of either end, they can no longer
+// tell which those are.
+func (j *judge) historyLost(row int, by time.Duration) bool {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	from, to := &j.lives[r.From], &j.lives[r.To]
+	restarted := !to.off.UpThrough(m.offered-ageMargin, by) || !from.off.UpThrough(m.offered, by)
+	return slices.ContainsFunc(to.losses, func(own loss) bool {
+		return own.To <= by && (restarted || own.image && m.offered <= own.caughtUp) && j.inDoubt(r.To, own)
+	}) || slices.ContainsFunc(from.losses, func(own loss) bool {
+		return m.offered <= own.To && own.To <= by && j.inDoubt(r.From, own)
+	})
+}
+
+// reborn reports whether, by a time, a repeat with its key may have made a message anew at a sender that had lost it.
+func (j *judge) reborn(row int, by time.Duration) bool {
+	m, from := &j.messages[row], j.s.Traffic[row].From
+	if m.unsure && j.lives[from].lost(m.offered, m.tried) <= min(by, m.repeated) {
+		return true
+	}
+	by = min(by, m.repeated)
+	return m.repeated > m.answered && m.answer == history.Accepted && (j.senderErasure(row, m.offered) <= by || j.onOldImage(from, m.offered, by))
+}
+
+// forgottenAtBothEnds reports whether a repeat may have become a second letter: it is the same one only while either
+// end has a record of it.
+func (j *judge) forgottenAtBothEnds(row int, by time.Duration) bool {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	return j.reborn(row, by) && (j.inboxErasure(row) <= by || r.From == r.To && j.onOldImage(r.To, m.offered, by))
+}

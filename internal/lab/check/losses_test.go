@@ -1,0 +1,284 @@
+package check
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+func (r run) step(at float64, node int, by time.Duration) {
+	r.s.Faults = append(r.s.Faults, scenario.Fault{At: sec(at), Action: scenario.StepClock, Target: node, Detail: scenario.Detail{Step: by}})
+}
+
+func (r run) disturb(from, to float64, link int, loss float64) {
+	r.outage(scenario.Disturb, link, from, to)
+	r.s.Faults[len(r.s.Faults)-2].Air.Loss = loss
+}
+
+func TestFaultsThatOnlyTheSimulatorPlays(t *testing.T) {
+	parted := func(r run) letter { r.fault(0, scenario.Cut, 1); return r.send(1, 0, 2) }
+	runCases(t, map[string]func(run){
+		"false_status: a step while running excuses nothing": func(r run) { r.step(10, 0, time.Hour); parted(r).state(11, history.Unconfirmed) },
+		"false_status: nor does one long before a kill": func(r run) {
+			r.step(10, 0, time.Hour)
+			r.outage(scenario.Kill, 0, 20, 21)
+			parted(r).state(22, history.Unconfirmed)
+		},
+		"ok: a step while off looks like time": func(r run) {
+			r.outage(scenario.Kill, 0, 20, 22)
+			r.step(21, 0, time.Hour)
+			parted(r).state(23, history.Unconfirmed)
+		},
+		"ok: time off does not count if the clock went back": func(r run) {
+			r.outage(scenario.Kill, 0, 20, 40)
+			r.step(21, 0, -time.Hour)
+			parted(r).state(125, history.Unconfirmed)
+		},
+		"false_status: but running time does": func(r run) {
+			r.outage(scenario.Kill, 0, 20, 40)
+			r.step(21, 0, -time.Hour)
+			parted(r).state(140, history.Unconfirmed)
+		},
+		"ok: refused for a full disk":        func(r run) { r.outage(scenario.FillDisk, 0, 5, 50); r.offer(40, 0, 2, history.DiskFull) },
+		"late_resume: refused long after it": func(r run) { r.outage(scenario.FillDisk, 0, 5, 50); r.offer(81, 0, 2, history.DiskFull) },
+		"late_resume: a full relay must relay": func(r run) {
+			r.s.Nodes = append(r.s.Nodes, scenario.Node{Name: "n3"})
+			r.link(2, 3, 250)
+			r.outage(scenario.FillDisk, 1, 0, 50)
+			r.send(1, 0, 2).deliver(51)
+		},
+		"ok: the destination's only friend is full": func(r run) { r.outage(scenario.FillDisk, 1, 0, 50); r.send(1, 0, 2).deliver(51) },
+		"late_resume: a full sender must send":      func(r run) { r.outage(scenario.FillDisk, 0, 2, 50); r.send(1, 0, 2).deliver(51) },
+		"false_status: and must fail in time":       func(r run) { r.outage(scenario.FillDisk, 0, 2, 150); parted(r).state(151, history.Unconfirmed) },
+		"ok: but not with a failing disk":           func(r run) { r.outage(scenario.FailDisk, 0, 2, 150); parted(r).state(151, history.Unconfirmed) },
+		"ok: a client that does not read":           func(r run) { r.outage(scenario.Neglect, 2, 0, 50); r.send(1, 0, 2).deliver(50) },
+		"ok: too lossy for a path":                  func(r run) { r.disturb(0, 50, 1, 0.51); r.send(1, 0, 2).deliver(51) },
+		"late_resume: half is not too lossy":        func(r run) { r.disturb(0, 50, 1, 0.5); r.send(1, 0, 2).deliver(51) },
+		"ok: a new address is a new path":           func(r run) { r.fault(20, scenario.Move, 1); r.send(1, 0, 2).deliver(45) },
+	})
+}
+
+func (r run) giveUp(at float64, node, link int) {
+	r.s.Faults = append(r.s.Faults, scenario.Fault{At: sec(at), Action: scenario.GiveUp, Target: node, Link: link})
+}
+
+func (l letter) ack(at float64) letter {
+	l.h.Acks = append(l.h.Acks, history.Ack{Node: l.s.Traffic[l.row].To, At: sec(at), Answered: sec(at + 0.1), ID: l.id()})
+	return l
+}
+
+func (l letter) call(at float64, call history.Call, answer history.Answer, id history.ID) letter {
+	l.h.FollowUps = append(l.h.FollowUps, history.FollowUp{Offer: history.Offer{Row: l.row, At: sec(at), Answered: sec(at), Answer: answer, ID: id}, Call: call})
+	return l
+}
+
+// withLeaf gives node 2 of the line a second friend, node 3, over link 2.
+func withLeaf(cases map[string]func(run)) map[string]func(run) {
+	for name, script := range cases {
+		cases[name] = func(r run) {
+			r.s.Nodes = append(r.s.Nodes, scenario.Node{Name: "n3"})
+			r.link(2, 3, 250)
+			script(r)
+		}
+	}
+	return cases
+}
+
+func TestANodeThatLostItsDiskWaitsForAllItsFriends(t *testing.T) {
+	dark := func(r run) { r.outage(scenario.Kill, 3, 0, 60); r.loseDisk(scenario.Wipe, 2, 1) }
+	runCases(t, withLeaf(map[string]func(run){
+		"ok: arrives 30 s after the friend is back": func(r run) { dark(r); r.send(5, 0, 2).deliver(90) },
+		"late_resume: just after":                   func(r run) { dark(r); r.send(5, 0, 2).deliver(90.001) },
+		"ok: refuses until then":                    func(r run) { dark(r); r.offer(89, 2, 0, history.CatchingUp) },
+		"late_resume: refuses after":                func(r run) { dark(r); r.offer(90, 2, 0, history.CatchingUp) },
+		"ok: shows no outcome until then": func(r run) {
+			dark(r)
+			r.fault(0, scenario.Cut, 0)
+			r.send(0.5, 2, 0).deadline(9).state(92, history.Unconfirmed)
+		},
+		"false_status: shows none after": func(r run) {
+			dark(r)
+			r.fault(0, scenario.Cut, 0)
+			r.send(0.5, 2, 0).deadline(9).state(93, history.Unconfirmed)
+		},
+		"late_resume: a plain restart does not wait": func(r run) {
+			r.outage(scenario.Kill, 3, 0, 60)
+			r.outage(scenario.Kill, 2, 1, 3)
+			r.send(5, 0, 2).deliver(61)
+		},
+		"late_resume: the friend is in reach by another path": func(r run) {
+			r.link(1, 3, 250)
+			r.outage(scenario.Cut, 2, 0, 60)
+			r.loseDisk(scenario.Wipe, 2, 1)
+			r.send(5, 0, 2).deliver(61)
+		},
+		"late_resume: the friend went only later": func(r run) {
+			r.loseDisk(scenario.Wipe, 2, 1)
+			r.fault(33.001, scenario.Kill, 3)
+			r.send(40, 0, 2).deliver(71)
+		},
+		"ok: arrives 30 s after a give-up":   func(r run) { dark(r); r.giveUp(20, 2, 2); r.send(15, 0, 2).deliver(50) },
+		"late_resume: later after a give-up": func(r run) { dark(r); r.giveUp(20, 2, 2); r.send(15, 0, 2).deliver(50.001) },
+		"ok: a kill may have undone a give-up": func(r run) {
+			dark(r)
+			r.giveUp(20, 2, 2)
+			r.outage(scenario.Kill, 2, 21, 22)
+			r.send(50, 0, 2).deliver(99)
+		},
+		"late_resume: a friend stays given up": func(r run) {
+			dark(r)
+			r.giveUp(20, 2, 2)
+			r.loseDisk(scenario.Wipe, 2, 100)
+			r.send(110, 0, 2).deliver(141)
+		},
+	}))
+}
+
+func TestExpiredWaitsForTheDestinationsFriends(t *testing.T) {
+	overdue := func(r run) letter {
+		r.outage(scenario.Cut, 0, 0, 20)
+		r.outage(scenario.Kill, 3, 0, 60)
+		return r.send(1, 0, 2).deadline(5).state(6, history.Unconfirmed)
+	}
+	runCases(t, withLeaf(map[string]func(run){
+		"ok: 30 s after the last is back":       func(r run) { overdue(r).state(90, history.Expired) },
+		"false_status: just after":              func(r run) { overdue(r).state(90.001, history.Expired) },
+		"false_status: delivered does not wait": func(r run) { overdue(r).read(21).state(51, history.Delivered) },
+	}))
+}
+
+func TestUnknown(t *testing.T) {
+	short := func(r run) letter { return r.send(100, 0, 2).deadline(10) }
+	doubt := func(r run, at float64) { r.loseDisk(scenario.Wipe, 2, at); r.loseDisk(scenario.Wipe, 3, at) }
+	runCases(t, withLeaf(map[string]func(run){
+		"ok: a friend lost its disk too": func(r run) { doubt(r, 101); short(r).state(110, history.Unconfirmed).state(115, history.Unknown) },
+		"ok: before the deadline":        func(r run) { doubt(r, 101); short(r).state(109, history.Unknown) },
+		"ok: a friend was given up": func(r run) {
+			r.fault(0, scenario.Kill, 3)
+			r.loseDisk(scenario.Wipe, 2, 101)
+			r.giveUp(104, 2, 2)
+			short(r).state(110, history.Unknown)
+		},
+		"ok: a restart hides which came first": func(r run) { doubt(r, 1); r.outage(scenario.Kill, 0, 101, 102); short(r).state(110, history.Unknown) },
+		"false_status: lost before the offer":  func(r run) { doubt(r, 1); short(r).state(110, history.Unknown) },
+		"false_status: lost only afterwards":   func(r run) { doubt(r, 120); short(r).state(110, history.Unknown) },
+		"false_status: the friends have it":    func(r run) { r.loseDisk(scenario.Wipe, 2, 101); short(r).state(110, history.Unknown) },
+		"false_status: the friend was refilled": func(r run) {
+			r.loseDisk(scenario.Wipe, 3, 1)
+			r.loseDisk(scenario.Wipe, 2, 101)
+			short(r).state(110, history.Unknown)
+		},
+		"false_status: a friend is only away": func(r run) {
+			r.fault(0, scenario.Kill, 3)
+			r.loseDisk(scenario.Wipe, 2, 101)
+			short(r).state(110, history.Unknown)
+		},
+		"false_status: early, after a kill":         func(r run) { r.outage(scenario.Kill, 2, 1, 2); short(r).read(101).state(102, history.Unknown) },
+		"false_status: a kill that lost no history": func(r run) { r.outage(scenario.Kill, 2, 101, 105); short(r).state(110, history.Unknown) },
+		"late_resume: neither arrives nor ends":     func(r run) { doubt(r, 101); r.send(100, 0, 2).deadline(500) },
+	}))
+}
+
+func TestKindsOfClient(t *testing.T) {
+	with := func(r run, kind scenario.Clients) letter { r.h.Clients = kind; return r.send(1, 0, 2) }
+	second := func(r *history.Read) { r.Reader = 1 }
+	runCases(t, map[string]func(run){
+		"ok: no cursor, and not acknowledged":     func(r run) { with(r, scenario.NoCursor).deliver(2).read(5).ack(5) },
+		"duplicated: no cursor, and acknowledged": func(r run) { with(r, scenario.NoCursor).deliver(2).ack(2).read(5) },
+		"duplicated: acknowledged before a wipe":  func(r run) { r.loseDisk(scenario.Wipe, 2, 3); with(r, scenario.NoCursor).deliver(2).ack(2).read(9) },
+		"ok: acknowledged alone before a wipe": func(r run) {
+			r.outage(scenario.Cut, 1, 3, 40)
+			r.loseDisk(scenario.Wipe, 2, 20)
+			with(r, scenario.NoCursor).deliver(2).ack(15).read(45)
+		},
+		"false_status: an id is forgotten": func(r run) {
+			r.loseDisk(scenario.Wipe, 0, 3)
+			with(r, scenario.NoCursor).deliver(2).state(9, history.Forgotten)
+		},
+		"false_status: delivered, then pending": func(r run) {
+			r.loseDisk(scenario.Wipe, 0, 3)
+			with(r, scenario.NoCursor).deliver(2).state(9, history.Pending)
+		},
+		"ok: each of two readers gets it":   func(r run) { with(r, scenario.TwoReaders).deliver(2).read(4, second) },
+		"lost: the second reader misses it": func(r run) { with(r, scenario.TwoReaders).deliver(2) },
+		"duplicated: to the second reader":  func(r run) { with(r, scenario.TwoReaders).deliver(2).read(4, second).read(6, second) },
+		"reordered: for the second reader": func(r run) {
+			a, b := with(r, scenario.TwoReaders).deliver(2), r.send(1, 0, 2).deliver(2)
+			b.read(4, second)
+			a.read(4, second)
+		},
+		"ok: it is there at the first look":   func(r run) { with(r, scenario.NoClient).deadline(10).deliver(36) },
+		"late_resume: it waited for a client": func(r run) { with(r, scenario.NoClient).deliver(39) },
+	})
+}
+
+func TestCancelsAndRepeats(t *testing.T) {
+	parted := func(r run) letter { r.fault(0, scenario.Cut, 1); return r.send(1, 0, 2) }
+	cancel := func(r run, answer history.Answer) letter { return parted(r).call(10, history.Cancel, answer, 0) }
+	runCases(t, map[string]func(run){
+		"ok: a cancel moves the deadline":     func(r run) { cancel(r, history.Accepted).state(10, history.Unconfirmed) },
+		"false_status: it has no effect":      func(r run) { cancel(r, history.Accepted).state(101, history.Unconfirmed) },
+		"false_status: it was refused":        func(r run) { cancel(r, history.CatchingUp).state(10, history.Unconfirmed) },
+		"ok: it got no answer, and worked":    func(r run) { cancel(r, history.NoAnswer).state(12, history.Unconfirmed) },
+		"ok: it got no answer, and did not":   func(r run) { cancel(r, history.NoAnswer).state(101, history.Unconfirmed) },
+		"ok: a repeat gets the same id":       func(r run) { r.send(1, 0, 2).deliver(2).call(5, history.Repeat, history.Accepted, 1) },
+		"false_status: a repeat gets another": func(r run) { r.send(1, 0, 2).deliver(2).call(5, history.Repeat, history.Accepted, 7) },
+		"duplicated: a repeat arrives as well": func(r run) {
+			r.loseDisk(scenario.Wipe, 0, 3)
+			r.send(1, 0, 2).deliver(2).call(9, history.Repeat, history.Accepted, 1).read(10)
+		},
+	})
+}
+
+// Node 2 is put back to before a message that its client has read. The name of each case starts with what that counts as.
+func TestWhatIsCountedApart(t *testing.T) {
+	back := func(r run, how scenario.Action, kind scenario.Clients) {
+		r.h.Clients = kind
+		r.fault(0, scenario.Snapshot, 2)
+		r.loseDisk(how, 2, 50)
+		r.send(40, 0, 2).deliver(41).ack(41).read(55)
+	}
+	away := func(r run) { r.outage(scenario.Cut, 1, 50, 70) }
+	for name, script := range withLeaf(map[string]func(run){
+		"old_image: no cursor, and a friend away": func(r run) { away(r); back(r, scenario.RollbackImage, scenario.NoCursor) },
+		"duplicated: every friend is there":       func(r run) { back(r, scenario.RollbackImage, scenario.NoCursor) },
+		"duplicated: a copied file":               func(r run) { away(r); back(r, scenario.Rollback, scenario.NoCursor) },
+		"duplicated: a cursor":                    func(r run) { away(r); back(r, scenario.RollbackImage, scenario.WithCursor) },
+		"outside: an image, and a friend's wipe": func(r run) {
+			away(r)
+			r.loseDisk(scenario.Wipe, 1, 60)
+			back(r, scenario.RollbackImage, scenario.WithCursor)
+		},
+		"duplicated: the wipe comes after it has caught up": func(r run) {
+			away(r)
+			r.loseDisk(scenario.Wipe, 1, 120)
+			back(r, scenario.RollbackImage, scenario.WithCursor)
+		},
+	}) {
+		t.Run(name, func(t *testing.T) {
+			r := line(3)
+			script(r)
+			want, _, _ := strings.Cut(name, ":")
+			j := r.judge(t)
+			got := map[string]int{"old_image": j.OldImage, "outside": j.OutsideAssumptions, "duplicated": j.Violations.Duplicated}
+			if got[want] != 1 || j.OldImage+j.OutsideAssumptions+j.Violations.Total() != 1 {
+				t.Error(j.Verdict())
+			}
+		})
+	}
+}
+
+func TestNeverIsToldFromLate(t *testing.T) {
+	for end, want := range map[float64]report.Harm{300: report.Late, 302: report.Stuck} {
+		r := line(3)
+		r.h.End = sec(end)
+		r.send(1, 0, 2).deadline(1000)
+		if j := r.expect(t, "late_resume"); j.Harms[want] != 1 || j.Examples[0].Harm != want {
+			t.Errorf("a run of %.0f s gave %v", end, j.Harms)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// A need is something that must hold for resumeWithin before a node owes anything. It returns the earliest time, from
+// the one given, at which such a stretch begins, or forever. Needs come from the scenario alone.
+type need func(from time.Duration) time.Duration
+
+// earliest finds the first time from first to last at which a stretch begins that meets every need, or forever.
+func earliest(first, last time.Duration, needs ...need) time.Duration {
+	for met, i := 0, 0; met < len(needs); i++ {
+		next := needs[i%len(needs)](first)
+		if next > last || next == forever {
+			return forever
+		}
+		if next > first {
+			first, met = next, 0
+		}
+		met++
+	}
+	return first
+}
+
+// throughout reports whether the needs are met in each stretch of a row of them, from first to last.
+func throughout(needs []need, first, last time.Duration) bool {
+	for at := first; at+resumeWithin <= last; at += resumeWithin {
+		if earliest(at, at, needs...) == forever {
+			return false
+		}
+	}
+	return true
+}
+
+// anyOf is met when one of the needs is.
+func anyOf(needs ...need) need {
+	return func(from time.Duration) time.Duration {
+		first := forever
+		for _, n := range needs {
+			first = min(first, n(from))
+		}
+		return first
+	}
+}
+
+// clearOf is met outside all of the outages.
+func clearOf(lists ...scenario.Outages) need {
+	outages := scenario.Outages(slices.Concat(lists...)).Union(nil)
+	return func(from time.Duration) time.Duration {
+		for from != forever && !outages.UpThrough(from, from+resumeWithin) {
+			from = outages.Next(from).To
+		}
+		return from
+	}
+}
+
+// path is met while one path joins two running nodes.
+func (j *judge) path(a, b int) need {
+	return func(from time.Duration) time.Duration { return j.steady().first(true, a, b, from, j.h.End) }
+}
+
+// keeper is met unless every friend that a node could write to has a disk in trouble.
+func (j *judge) keeper(node int, trouble func(*life) scenario.Outages) need {
+	var all []scenario.Outages
+	var each []need
+	for _, e := range j.edges[node] {
+		all = append(all, trouble(&j.lives[e.Friend]))
+		if j.s.Links[e.Link].Usable() {
+			each = append(each, clearOf(j.timeline.Links[e.Link], trouble(&j.lives[e.Friend])))
+		}
+	}
+	return anyOf(append(each, clearOf(all...))...)
+}
+
+func fullDisk(l *life) scenario.Outages    { return l.full }
+func failingDisk(l *life) scenario.Outages { return l.failing }
+
+// allFriends is met while each of a node's friends is given up, or is in reach by some path and can write.
+func (j *judge) allFriends(node int) (needs []need) {
+	for _, e := range j.edges[node] {
+		needs = append(needs, anyOf(j.inReach(node, e), j.givenUp(node, e.Link)))
+	}
+	return needs
+}
+
+// inReach is never met once the friend has given the node up, since it then keeps nothing of the node's.
+func (j *judge) inReach(node int, e scenario.Edge) need {
+	friend := &j.lives[e.Friend]
+	var estranged scenario.Outages
+	for _, g := range friend.giveUps {
+		if g.link == e.Link {
+			estranged = append(estranged, scenario.Span{From: g.at, To: forever})
+		}
+	}
+	path, able := j.path(node, e.Friend), clearOf(friend.failing, estranged)
+	return func(from time.Duration) time.Duration { return earliest(from, forever, path, able) }
+}
+
+// givenUp is met for as long as a give-up is sure to hold.
+func (j *judge) givenUp(node, link int) need {
+	return func(from time.Duration) time.Duration {
+		for _, g := range j.lives[node].giveUps {
+			if g.link == link && max(from, g.at) < g.until {
+				return max(from, g.at)
+			}
+		}
+		return forever
+	}
+}
+
+// toDeliver lists what a message needs in order to arrive, and perhaps to be accepted first. A full disk stops no relay,
+// and no mail that is already in its outbox.
+func (j *judge) toDeliver(r scenario.Row, toAccept bool) []need {
+	from, to := &j.lives[r.From], &j.lives[r.To]
+	needs := []need{j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.full, to.unread), j.keeper(r.To, fullDisk)}
+	if toAccept {
+		needs = append(needs, clearOf(from.full), j.keeper(r.From, fullDisk))
+	}
+	return needs
+}
+
+// toSettle lists what an unconfirmed message needs. Unless its destination knows that it arrived, any of the friends
+// there might know better.
+func (j *judge) toSettle(r scenario.Row, arrived bool) []need {
+	from, to := &j.lives[r.From], &j.lives[r.To]
+	needs := []need{
+		j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.failing),
+		j.keeper(r.From, failingDisk), j.keeper(r.To, failingDisk),
+	}
+	if !arrived {
+		needs = append(needs, j.allFriends(r.To)...)
+	}
+	return needs
+}

@@ -1,0 +1,102 @@
+package search
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// An Aim is the part of the node that a trial is hardest on.
+type Aim uint8
+
+// The aims.
+const (
+	AtBoth    Aim = iota // each seed picks one of the others
+	AtNetwork            // any graph and any fault
+	AtMail               // few nodes, much mail, and lost disks around it
+)
+
+var aimNames = []string{"both", "network", "mail"}
+
+func (a Aim) String() string { return aimNames[a] }
+
+// MarshalText gives the aim's name.
+func (a Aim) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+
+// UnmarshalText reads an aim's name.
+func (a *Aim) UnmarshalText(text []byte) error {
+	i := slices.Index(aimNames, string(text))
+	if i < 0 {
+		return fmt.Errorf("%.40q is not one of %s", text, strings.Join(aimNames, ", "))
+	}
+	*a = Aim(i)
+	return nil
+}
+
+// A Trial is all that a seed stands for.
+type Trial struct {
+	Seed    uint64
+	Aim     Aim
+	Shape   string
+	Clients scenario.Clients
+	*scenario.Scenario
+}
+
+// NewTrial makes a seed's trial.
+func NewTrial(seed uint64, aim Aim) Trial {
+	if aim == AtBoth {
+		aim = AtNetwork + Aim(seed%2)
+	}
+	t := networkTrial(seed)
+	if aim == AtMail {
+		t = mailTrial(seed)
+	}
+	t.vary(newDice(wire.Mix(seed)))
+	return t
+}
+
+// networkTrial has clients that keep a cursor, and only noticed rollbacks.
+func networkTrial(seed uint64) Trial {
+	d := newDice(seed)
+	t := Trial{Seed: seed, Aim: AtNetwork, Scenario: &scenario.Scenario{Towns: []string{""}}}
+	t.Shape = d.graph(t.Scenario, mostNodes)
+	storm := d.duration(shortestStorm, longestStorm)
+	d.traffic(t.Scenario, storm)
+	d.faults(t.Scenario, storm, networkEpisodes)
+	d.aftermath(t.Scenario)
+	return t
+}
+
+// vary draws the kind of client and its later calls, and which rollbacks are images and which full disks fail outright.
+// It has dice of its own, so that a seed keeps its graph and its times when this changes.
+func (t *Trial) vary(d dice) {
+	t.Clients = oneOf(d, scenario.WithCursor, scenario.WithCursor, scenario.NoCursor, scenario.NoCursor,
+		scenario.TwoReaders, scenario.NoClient, scenario.Mixed, scenario.Mixed)
+	cancels, repeats := oneOf(d, 0, 0, 0.05, 0.3), oneOf(d, 0, 0, 0.05, 0.3)
+	for i := range t.Traffic[:len(t.Traffic)-aftermathRows] {
+		if d.chance(cancels) {
+			t.Traffic[i].CancelAfter = d.duration(ms, resumeWithin)
+		}
+		if d.chance(repeats) {
+			t.Traffic[i].RepeatAfter = d.duration(ms, resumeWithin)
+		}
+	}
+	images, failing := oneOf(d, 0, 0.5, 1), oneOf(d, 0, 0, 0.5)
+	fails := make([]bool, len(t.Nodes))
+	for v := range fails {
+		fails[v] = d.chance(failing)
+	}
+	for i := range t.Faults {
+		switch f := &t.Faults[i]; {
+		case f.Action == scenario.Rollback && d.chance(images):
+			f.Action = scenario.RollbackImage
+		case f.Action == scenario.FillDisk && fails[f.Target]:
+			f.Action = scenario.FailDisk
+		case f.Action == scenario.FreeDisk && fails[f.Target]:
+			f.Action = scenario.MendDisk
+		}
+	}
+}

@@ -1,0 +1,62 @@
+# The lab's judge, after mail was rebuilt
+
+## The problem
+
+Two of the checker's rules demanded an answer that a node cannot know. A node with a lost disk had to deliver within 30 s though a
+friend was dark, and `expired` was due though a dark friend might hold a verdict. The old node obeyed by opening on a timer. The search
+then counted the wrong answers that followed as six "dilemmas", so its PASS meant little. Its one kind of client kept a cursor, which
+told the node that its disk was old, and hid every fault that a plain `voltmesh inbox` meets. It stopped 60 s after the last row,
+so it could not tell slow from stuck. All figures here are from the simulator.
+
+[lab.md](../docs/lab.md#how-a-run-is-judged) has the rules. This page lists each change with its reason, so that it can be checked.
+
+## Rules that ask less
+
+| Rule | Reason |
+|---|---|
+| After a lost disk nothing is owed until every friend has been steadily joined, or given up, for 30 s. | Promise 8. The scenario decides. A 202 still proves that a node has caught up, which only makes its outcomes due sooner. |
+| `expired` and `unknown` wait for all of the destination's friends. `delivered` does not. | Promise 3. |
+| An arrival needs room at some linked friend of the destination, and a 202 at one of the sender's. | A verdict is never confirmed alone, and a full friend means 507. The old rule let a node's only friend be full. |
+| `unknown` may come before the deadline. | A letter of an old era gets that answer at once. No promise says that it must be held back. |
+| `unknown` needs doubt, and no longer that the very copy was erased. | A node cannot know which batches a wiped friend held. One friend that was not refilled is enough. |
+| A second copy is expected only once the link has had time for it. | The node waits at most 2 s for the second friend, and says so in `copies`. |
+| A sender whose every copy of an outcome was erased may say it again, or say less. | What was confirmed stays so only while a disk holds it. This was `dilemma_outcome`, which also took a dark friend as its cause. |
+| With `unconfirmed`, a lost disk may bring back `pending` after a cancel or a clock step. | That state is shown from the node's own disk, to be on time. |
+| `old_image` and `outside_assumptions` are counted apart, in every mode. | They are the stated limit and assumptions. A plain `rollback` never counts. |
+
+## Rules that ask more
+
+| Rule | Before |
+|---|---|
+| No dilemmas. A dark friend excuses waiting, and never a wrong answer. | Six kinds were counted apart. |
+| Large bodies on slow links are late like any other. | `slow_copies` excused them. |
+| A final outcome comes once, even after a lost disk. | Any outcome could be repeated then. |
+| A message whose destination is in doubt must arrive or be `unknown` within 30 s. | It was excused until its deadline. |
+| A friend's loss that was refilled erases nothing. Nor does one after the node has caught up. The copies that a 202 claims must all be gone. | Any loss after the write counted. |
+| A node with a full disk must send its outbox and show outcomes. | It only had to relay. That now goes for a disk that fails every write. |
+| Overload excuses a wait, but not one that outlasts it by five minutes. | It excused the message for good. |
+| Four kinds of client, cancels, and repeats after the 202. | One kind. A flag for a lost cursor existed, and no driver set it. |
+
+## Tests that were replaced
+
+| Test | Now |
+|---|---|
+| `TestDilemmas` | Gone with its subject. `losses_test.go` has a pair of cases at the edge of each new rule. |
+| `TestUnknown` | Rewritten on a graph whose destination has two friends. "Before the deadline" turned to a pass, and "its keeper away" to a violation. |
+| Three cases of a rewound cursor | Cases with no cursor, before and after a confirmed acknowledgement. |
+| "Said again after a rollback" | Turned from a pass to a violation. |
+| "A full relay must relay", and `TestARelayWithAFullDisk` | The ends have a second friend. The only path is still through the full node. |
+| "An outcome comes, but late", and "a friend who was never in reach" | The dark friend comes back, so that something is owed. They expect the same violations. |
+| "No friend was in reach" | Its 202 says `copies: 1`. It said 2, which is now held against the node. |
+| "The destination can't know" | `unknown` comes at 30 s and not at 105 s, which would now be late. |
+
+## The search
+
+Even seeds keep the graph, rows and faults that they had, and odd ones aim at mail. The kinds of client, the images and the later
+calls come from second dice, so the seeds that once failed still stand for the same story.
+
+A run that stopped at 60 s called a stuck stream late whenever its deadlines were short. Probes in every run would cost five idle
+minutes a seed. So only a seed that is late is played again with them.
+
+As a control, the old node played seeds 1 to 1,000, with no cancels, images or give-ups, since it has none. It had 1 loss, 9 wrong
+answers, 7 that never came and 27 that were only late.
