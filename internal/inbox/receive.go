@@ -187,7 +187,6 @@ func (in *Inbox) offerTurn(v *visit) {
 func (in *Inbox) takeInTurn(now time.Duration) (next time.Duration) {
 	if len(in.crowded) > 0 && (now >= in.roomAt || in.hasRoom(in.crowded[0])) {
 		in.inTurn, in.crowded, in.roomAt = append(in.inTurn, in.crowded...), nil, now+retryRoom
-		in.log.WantRoom(now)
 	}
 	for len(in.inTurn) > 0 {
 		v := in.inTurn[0]

@@ -38,7 +38,6 @@ type copier struct {
 
 	spread      mark.Mark
 	spreadUntil time.Duration
-	askedRoomAt time.Duration
 
 	stirred bool // something has happened that friends may have to hear of
 	talkAt  time.Duration

@@ -177,7 +177,7 @@ func (l *Log) watchFriends(now time.Duration) {
 		if now-grace < f.goneAt {
 			l.answering |= f.bit
 		}
-		someUp, someRoom = someUp || f.up, someRoom || f.up && present && (!f.answered || f.hasRoom(Ordinary, slack+batchSize))
+		someUp, someRoom = someUp || f.up, someRoom || f.up && present && (!f.answered || f.hasRoom(Ordinary, largestBatch))
 	}
 	if crowdedOut := someUp && !someRoom; crowdedOut != l.crowdedOut {
 		l.crowdedOut = crowdedOut

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A Need says how far into the last of the room a record may go. What is left beyond these is for trimming.
@@ -16,7 +18,10 @@ const (
 	Small                // no new body
 )
 
-const askRoomGap = time.Second
+const (
+	askRoomGap   = 4 * time.Second
+	largestBatch = batchSize + mail.MaxBody
+)
 
 func enough(need Need, free, reserve int64, size int) bool {
 	return free-int64(size) >= [...]int64{Ordinary: reserve / 2, Urgent: 0, Small: -reserve / 2}[need]
@@ -41,15 +46,15 @@ func (l *Log) Room(need Need, size int) bool {
 	return l.answering == 0
 }
 
-// WantRoom is for a user that found none. Friends are then asked whether they have more.
-func (l *Log) WantRoom(now time.Duration) {
-	if now < l.askedRoomAt+askRoomGap {
-		return
+// askRoom keeps asking a friend that is full, since another program may free its disk.
+func (f *friend) askRoom(now time.Duration) (next time.Duration) {
+	if f.hasRoom(Ordinary, largestBatch) {
+		return wire.Never
 	}
-	l.askedRoomAt, l.stirred = now, true
-	for _, f := range l.friends {
-		f.probe = f.answered
+	if now >= f.roomAt {
+		f.probe, f.roomAt = true, now+askRoomGap
 	}
+	return f.roomAt
 }
 
 // Backlog describes what has yet to be Confirmed: its bytes, and how long it has waited or the links will need for it.

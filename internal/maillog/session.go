@@ -31,6 +31,7 @@ type session struct {
 	refillFrom   mark.Mark // a key
 	refillTo     mark.Mark
 	room, spare  int64
+	roomAt       time.Duration // when to ask about those again
 	stored       uint64
 	errands      []errand
 	unstored     int // bytes
@@ -128,7 +129,7 @@ func (l *Log) noteStored(now time.Duration, f *friend, frame *keeper.Frame) {
 	if frame.Room > f.room {
 		l.reconsider()
 	}
-	f.stored, f.room, f.spare = frame.Stored, frame.Room, frame.Spare
+	f.stored, f.room, f.spare, f.roomAt = frame.Stored, frame.Room, frame.Spare, now+askRoomGap
 	done := 0
 	for ; done < len(f.errands) && f.errands[done].end <= f.stored; done++ {
 		e := f.errands[done]
@@ -228,7 +229,7 @@ func (l *Log) talk(now time.Duration) (next time.Duration) {
 // chase repeats what a friend has not answered.
 func (l *Log) chase(now time.Duration, f *friend) (next time.Duration) {
 	if !f.owes() {
-		return wire.Never
+		return f.askRoom(now)
 	}
 	if now >= f.retryAt {
 		f.retryAt = now + f.transit(0) + firstRetry<<min(f.silences, 3)

@@ -62,7 +62,7 @@ func (l *Log) wasteful() bool {
 	for _, u := range l.users {
 		live += u.Live()
 	}
-	return l.bytes > 2*live+slack || l.bytes > live+live/8+slack/4 && !l.Room(Ordinary, slack+batchSize)
+	return l.bytes > 2*live+slack || l.bytes > live+live/8+slack/4 && !l.Room(Ordinary, largestBatch)
 }
 
 func (l *Log) carry(now time.Duration) {

@@ -116,7 +116,6 @@ func (o *Outbox) admit(now time.Duration, offer *mail.Offer) error {
 	case backlog >= maxBacklog || backlog >= busyBacklog && o.calls.Len() >= fewCalls && !offer.Urgent:
 		return &mail.Busy{Cause: "the disk and the friends' copies are behind", RetryAfter: time.Second}
 	case !o.log.Room(need, size):
-		o.log.WantRoom(now)
 		return mail.ErrDiskFull
 	case offer.To == o.name && !o.Inbox.Room():
 		return &mail.Busy{Cause: "this node's inbox is full", RetryAfter: retryWhenFull}
