@@ -3,6 +3,7 @@ package inbox
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/letter"
 	"harborline.example/voltmesh/internal/maillog"
 	"harborline.example/voltmesh/internal/mark"
@@ -62,7 +63,7 @@ func (in *Inbox) answer(now time.Duration, v *visit) (next time.Duration) {
 	_, wait := in.log.Backlog(now)
 	a := letter.Answer{Congested: v.congested || wait >= slowCopies, Full: v.full && v.queued, Era: in.log.Era(), EraAge: in.log.Age(now)}
 	if s.kept != nil {
-		a.Last, a.Witness = s.kept.number, in.log.Ticket(maillog.MarkOf(s.kept.Key))
+		a.Last, a.Proof = s.kept.number, in.proof(s.name, s.kept.number.Mark)
 	}
 	for owed := v.congested; owed || len(v.acks) > 0 || len(v.asked) > 0; owed = false {
 		n := min(len(v.acks), letter.MaxAcks)
@@ -71,6 +72,20 @@ func (in *Inbox) answer(now time.Duration, v *visit) (next time.Duration) {
 	}
 	v.acks, v.asked, v.congested = nil, nil, false
 	return max(v.heardAt+visitLife, now+1)
+}
+
+func (in *Inbox) proof(sender identity.Name, last mark.Mark) uint32 {
+	return uint32(in.log.MAC('l', last.Append(in.log.Era().Append(wire.AppendBytes(nil, sender)), none)))
+}
+
+// contradicted closes the log if a sender proves that it was told of a higher last.
+func (in *Inbox) contradicted(now time.Duration, sender identity.Name, q *letter.Request) bool {
+	s := in.sources[sender]
+	if q.Heard.None() || s != nil && !s.lastNumber().Less(q.Heard.Mark) || q.Heard.MAC != in.proof(sender, q.Heard.Mark) {
+		return false
+	}
+	in.log.Contradict(now, string(sender))
+	return true
 }
 
 // appendReports answers as many questions as fit.

@@ -62,7 +62,7 @@ func (in *Inbox) visit(now time.Duration, s *source) *visit {
 
 // Receive takes a request. If that shows the log to be old, the log closes.
 func (in *Inbox) Receive(now time.Duration, d *post.Datagram, q *letter.Request) {
-	if d.From == in.Name || !in.log.VouchTicket(now, q.Witness, true, string(d.From)) || !in.log.Heard() {
+	if d.From == in.Name || in.contradicted(now, d.From, q) || !in.log.Heard() {
 		return
 	}
 	v := in.visit(now, in.source(d.From))

@@ -32,7 +32,7 @@ type Answer struct {
 	Era       mark.Term
 	EraAge    time.Duration // the destination has taken nothing in another era for this long
 	Last      mark.Ticket   // the highest number that it has safely taken from this sender
-	Witness   mark.Ticket   // a safe mark of its own
+	Proof     uint32        // its MAC of that, for the sender to show back
 	Acks      []uint32      // the serials of requests that it has dealt with
 	Reports   []Report
 }
@@ -47,7 +47,7 @@ type Report struct {
 // AppendHead encodes all but the reports.
 func (a *Answer) AppendHead(b []byte) []byte {
 	b = a.Era.Append(append(b, kindAnswer|wire.Bit(a.Congested, 1)|wire.Bit(a.Full, 2)))
-	b = a.Witness.Append(a.Last.Append(wire.AppendMillis(b, a.EraAge), mark.Mark{}), mark.Mark{})
+	b = binary.BigEndian.AppendUint32(a.Last.Append(wire.AppendMillis(b, a.EraAge), mark.Mark{}), a.Proof)
 	b = binary.AppendUvarint(b, uint64(len(a.Acks)))
 	var before uint32
 	for _, serial := range a.Acks {
@@ -71,7 +71,7 @@ func ParseAnswer(datagram []byte) (Answer, error) {
 	kind := r.Byte()
 	a := Answer{
 		Congested: kind&1 != 0, Full: kind&2 != 0, Era: mark.ReadTerm(r), EraAge: wire.Millis(r),
-		Last: mark.ReadTicket(r, mark.Mark{}), Witness: mark.ReadTicket(r, mark.Mark{}),
+		Last: mark.ReadTicket(r, mark.Mark{}), Proof: r.Uint32(),
 	}
 	var serial uint32
 	for range r.Int(MaxAcks) {

@@ -20,12 +20,12 @@ func IsAnswer(datagram []byte) bool { return len(datagram) > 0 && datagram[0]&^3
 
 // A Request is one datagram from a sender. Its items follow it to the end.
 type Request struct {
-	Serial  uint32      // for the acknowledgement
-	More    bool        // the sender has more, and waits for that
-	Era     mark.Term   // of the destination, which these letters are for
-	Oldest  mark.Mark   // every letter below this has a safe outcome
-	Witness mark.Ticket // from the destination's latest answer
-	Items   []Item
+	Serial uint32      // for the acknowledgement
+	More   bool        // the sender has more, and waits for that
+	Era    mark.Term   // of the destination, which these letters are for
+	Oldest mark.Mark   // every letter below this has a safe outcome
+	Heard  mark.Ticket // the highest Last of its answers in that era, with its Proof
+	Items  []Item
 }
 
 // An Ask is what an item wants.
@@ -56,7 +56,7 @@ type Item struct {
 // AppendHead encodes all but the items.
 func (q *Request) AppendHead(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, kindRequest|wire.Bit(q.More, 1)), uint64(q.Serial))
-	return q.Witness.Append(q.Oldest.Append(q.Era.Append(b), mark.Mark{}), mark.Mark{})
+	return q.Heard.Append(q.Oldest.Append(q.Era.Append(b), mark.Mark{}), q.Oldest)
 }
 
 // SetMore changes an encoded request.
@@ -85,7 +85,8 @@ func (q *Request) AppendItem(b []byte, item *Item) []byte {
 func ParseRequest(datagram []byte) (Request, error) {
 	r := wire.NewReader(datagram)
 	kind := r.Byte()
-	q := Request{More: kind&1 == 1, Serial: readSerial(r), Era: mark.ReadTerm(r), Oldest: mark.Read(r, mark.Mark{}), Witness: mark.ReadTicket(r, mark.Mark{})}
+	q := Request{More: kind&1 == 1, Serial: readSerial(r), Era: mark.ReadTerm(r), Oldest: mark.Read(r, mark.Mark{})}
+	q.Heard = mark.ReadTicket(r, q.Oldest)
 	for r.Len() > 0 {
 		item := readItem(r, q.Oldest)
 		if item.Number.Place == 0 || item.Number.Less(q.Oldest) {

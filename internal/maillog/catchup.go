@@ -233,7 +233,8 @@ func (l *Log) reopen(now time.Duration) {
 	} else {
 		l.host.Say("caught up, with nothing lost")
 	}
-	l.phase, l.openings, l.catchUp, l.sign, l.heard = open, l.openings+1, nil, sign{}, true
+	l.phase, l.openings, l.catchUp, l.sign = open, l.openings+1, nil, sign{}
+	l.heard, l.caughtUp = true, true
 	l.adopt(l.scan())
 	for _, f := range l.friends {
 		l.renew(now, f)

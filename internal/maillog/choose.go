@@ -18,7 +18,7 @@ func (l *Log) choose(now time.Duration) {
 	}
 	h := newHistory(c.found, &c.newest)
 	kept := h.whole()
-	if h.missesSafe(kept, l.sign) {
+	if l.sign.again || h.missesSafe(kept, l.sign) {
 		c.doubts("no copy is left of some mail that was saved")
 	}
 	// In doubt a hole may hide what was confirmed, so what lies past it is kept. But two branches can be joined only if

@@ -81,6 +81,7 @@ type Log struct {
 	state    state
 	catchUp  *catchUp // while behind, once the disk has been read
 	sign     sign
+	caughtUp bool // in this boot
 
 	batches []*batch // by key
 	bytes   int      // of those

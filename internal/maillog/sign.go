@@ -11,7 +11,8 @@ import (
 // A sign is a mark that the node once made, and that its log lacks.
 type sign struct {
 	mark.Mark
-	safe bool // it was Safe before anyone was shown it
+	safe  bool // it was Safe before anyone was shown it
+	again bool // it came after a catch-up, which has therefore missed something
 }
 
 // lacks is false for earlier terms, since a catch-up has ruled on all of their marks.
@@ -25,14 +26,20 @@ func (l *Log) Vouch(now time.Duration, m mark.Mark, safe bool, witness string) (
 	if !l.lacks(m) {
 		return true
 	}
-	l.close(now, witness+" knows of mail that this node's disk lacks")
-	l.sign = sign{m, safe}
+	l.Contradict(now, witness)
+	l.sign.Mark, l.sign.safe = m, safe
 	return false
 }
 
 // VouchTicket is like Vouch, for a mark from another node. It ignores a forged one.
-func (l *Log) VouchTicket(now time.Duration, t mark.Ticket, safe bool, witness string) (has bool) {
-	return !l.lacks(t.Mark) || l.Ticket(t.Mark) == t && l.Vouch(now, t.Mark, safe, witness)
+func (l *Log) VouchTicket(now time.Duration, t mark.Ticket, witness string) (has bool) {
+	return !l.lacks(t.Mark) || l.Ticket(t.Mark) == t && l.Vouch(now, t.Mark, false, witness)
+}
+
+// Contradict is for a proof that the log has lost something. The node is behind from now on.
+func (l *Log) Contradict(now time.Duration, witness string) {
+	l.close(now, witness+" knows of mail that this node's disk lacks")
+	l.sign = sign{again: l.caughtUp}
 }
 
 func (l *Log) contradicts(answer *keeper.Message) bool {

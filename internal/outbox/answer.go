@@ -6,12 +6,13 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/letter"
 	"harborline.example/voltmesh/internal/maillog"
+	"harborline.example/voltmesh/internal/mark"
 )
 
 // Receive takes an answer. If that shows the log to be old, the log closes.
 func (o *Outbox) Receive(now time.Duration, from identity.Name, a *letter.Answer) {
 	d := o.names[from]
-	if !o.log.VouchTicket(now, a.Last, false, string(from)) || d == nil || d.queue == nil {
+	if !o.log.VouchTicket(now, a.Last, string(from)) || d == nil || d.queue == nil {
 		return
 	}
 	q := d.queue
@@ -21,7 +22,7 @@ func (o *Outbox) Receive(now time.Duration, from identity.Name, a *letter.Answer
 		q.enter(a.Era)
 	}
 	if a.Era == d.era && d.last.Less(a.Last.Mark) {
-		d.last, d.witness = a.Last.Mark, a.Witness
+		d.last = mark.Ticket{Mark: a.Last.Mark, MAC: a.Proof}
 	}
 	// Without room the answers are not written down. The letters are asked about again.
 	room := len(a.Reports) > 0 && o.log.Room(maillog.Small, 0)

@@ -121,10 +121,9 @@ type destination struct {
 	name      identity.Name
 	era       mark.Term
 	recordEra uint64
-	last      mark.Mark // the highest that it has been heard to have taken, in that era
-	witness   mark.Ticket
-	keeps     *event     // the outcome whose record holds those
-	letters   []*message // by number, from the oldest whose outcome is not Safe
+	last      mark.Ticket // the highest that it has been heard to have taken, in that era
+	keeps     *event      // the outcome whose record holds those
+	letters   []*message  // by number, from the oldest whose outcome is not Safe
 	messages  int
 	queue     *queue // while it is being written to
 }

@@ -167,7 +167,7 @@ func (o *Outbox) rename(now time.Duration, m *message) {
 // previous is the higher of the last that was heard, and the nearest earlier letter with no answer yet.
 func (m *message) previous() (previous mark.Mark) {
 	if m.era == m.to.era {
-		previous = m.to.last
+		previous = m.to.last.Mark
 	}
 	if m.before != nil {
 		previous = mark.Max(previous, m.before.number)

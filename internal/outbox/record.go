@@ -79,7 +79,7 @@ func readNote(r *wire.Reader, own mark.Mark) (alias, number mark.Mark) {
 func (m *message) encodeFinal() []byte {
 	d := m.to
 	b := binary.AppendUvarint(m.tag.Append(wire.AppendBytes(encodeNote(kindFinal, m.number), d.name)), uint64(m.verdict))
-	return d.witness.Append(d.last.Append(d.era.Append(b), m.number), none)
+	return d.last.Append(d.era.Append(b), m.number)
 }
 
 // Live implements [maillog.User].

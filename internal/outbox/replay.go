@@ -48,7 +48,7 @@ func (o *Outbox) Replay(record maillog.Record) {
 	case kindFinal:
 		m.to, m.tag, m.home = o.destination(identity.ReadName(r)), letter.ReadTag(r), record.Home
 		m.learn(e, letter.Verdict(r.Byte()))
-		m.to.recall(e, mark.ReadTerm(r), mark.Read(r, number), mark.ReadTicket(r, none))
+		m.to.recall(e, mark.ReadTerm(r), mark.ReadTicket(r, number))
 	}
 }
 
@@ -95,9 +95,9 @@ func (m *message) learn(e *event, verdict letter.Verdict) {
 	}
 }
 
-func (d *destination) recall(e *event, era mark.Term, last mark.Mark, witness mark.Ticket) {
-	if (era != 0 || !last.None()) && cmp.Or(cmp.Compare(era, d.era), last.Compare(d.last)) >= 0 {
-		d.era, d.last, d.witness, d.keeps = era, last, witness, e
+func (d *destination) recall(e *event, era mark.Term, last mark.Ticket) {
+	if (era != 0 || !last.None()) && cmp.Or(cmp.Compare(era, d.era), last.Compare(d.last.Mark)) >= 0 {
+		d.era, d.last, d.keeps = era, last, e
 	}
 }
 

@@ -88,7 +88,7 @@ func (o *Outbox) locate(now time.Duration, q *queue) bool {
 // enter is for a destination that is in another era than was thought.
 func (q *queue) enter(era mark.Term) {
 	d := q.to
-	d.era, d.last, d.witness, q.unbound = era, mark.Mark{}, mark.Ticket{}, true
+	d.era, d.last, q.unbound = era, mark.Ticket{}, true
 }
 
 // bind gives the destination's era to each letter that has never left.
@@ -189,7 +189,10 @@ func (o *Outbox) nextPart(now time.Duration, q *queue) part {
 // pack fills one datagram with parts for one era.
 func (o *Outbox) pack(now time.Duration, q *queue) (datagram []byte, parts cargo) {
 	p := o.nextPart(now, q)
-	request := letter.Request{Serial: o.Serial, Era: p.of.era, Oldest: o.oldest(q.to), Witness: q.to.witness}
+	request := letter.Request{Serial: o.Serial, Era: p.of.era, Oldest: o.oldest(q.to)}
+	if request.Era == q.to.era {
+		request.Heard = q.to.last
+	}
 	datagram = request.AppendHead(make([]byte, 0, post.MaxPayload))
 	for ; p.of != nil && p.of.era == request.Era; p = o.nextPart(now, q) {
 		m, item := p.of, o.item(now, p)
