@@ -54,10 +54,10 @@ func (c *Client) Close() { c.HTTP.CloseIdleConnections() }
 
 // Send offers a message of up to 64 KiB, and returns once it is on disk.
 func (c *Client) Send(ctx context.Context, to string, body []byte, options SendOptions) (Accepted, error) {
-	return c.offer(ctx, "/v1/send/", to, body, options)
+	return offer[Accepted](ctx, c, "/v1/send/"+url.PathEscape(to), body, options)
 }
 
-func (c *Client) offer(ctx context.Context, path, to string, body []byte, options SendOptions) (accepted Accepted, err error) {
+func offer[T any](ctx context.Context, c *Client, path string, body []byte, options SendOptions) (answer T, err error) {
 	query := url.Values{}
 	if options.Deadline != 0 {
 		query.Set("deadline", options.Deadline.String())
@@ -65,15 +65,15 @@ func (c *Client) offer(ctx context.Context, path, to string, body []byte, option
 	if options.Urgent {
 		query.Set("urgent", "true")
 	}
-	request, err := c.request(ctx, http.MethodPost, path+url.PathEscape(to), query, body)
+	request, err := c.request(ctx, http.MethodPost, path, query, body)
 	if err != nil {
-		return accepted, err
+		return answer, err
 	}
 	if options.IdempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", options.IdempotencyKey)
 	}
-	err = c.do(request, &accepted)
-	return accepted, err
+	err = c.do(request, &answer)
+	return answer, err
 }
 
 // Sent returns the state of a sent message. While that is pending, it waits for up to wait.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"time"
 )
 
@@ -14,6 +15,7 @@ const (
 	EntryReceived EntryKind = "received"
 	EntrySent     EntryKind = "sent"
 	EntryOutcome  EntryKind = "outcome" // the new state of an earlier sent entry
+	EntryCancel   EntryKind = "cancel"  // an earlier sent entry was cancelled; its outcome says whether in time
 	EntryGap      EntryKind = "gap"     // entries may be missing here
 )
 
@@ -24,7 +26,7 @@ type Entry struct {
 	ID     string    `json:"id,omitempty"`
 	With   string    `json:"with,omitempty"` // the other node
 	Body   []byte    `json:"body,omitempty"`
-	At     time.Time `json:"at,omitzero"`      // by this node's clock; zero for mail from before it kept conversations
+	At     time.Time `json:"at,omitzero"`      // by this node's clock; for a message, when its sender's node accepted it
 	Key    string    `json:"key,omitempty"`    // a sent message's idempotency key
 	Urgent bool      `json:"urgent,omitempty"` // it was sent as urgent
 	State  State     `json:"state,omitempty"`
@@ -59,5 +61,11 @@ func (c *Client) KeepConversations(ctx context.Context, keep bool) error {
 
 // Say is like Send, and also enters the message in the conversations.
 func (c *Client) Say(ctx context.Context, to string, body []byte, options SendOptions) (Accepted, error) {
-	return c.offer(ctx, "/v1/conversations/", to, body, options)
+	return offer[Accepted](ctx, c, "/v1/conversations/"+url.PathEscape(to), body, options)
+}
+
+// Unsay cancels a Say whose answer was lost, and never sends it. The code "no_such_id" says that the node did not take it.
+func (c *Client) Unsay(ctx context.Context, to string, body []byte, options SendOptions) (Outcome, error) {
+	options.Deadline = 0
+	return offer[Outcome](ctx, c, "/v1/conversations/"+url.PathEscape(to)+"/cancel", body, options)
 }

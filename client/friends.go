@@ -39,6 +39,12 @@ func (c *Client) AddFriend(ctx context.Context, card string) (Friend, error) {
 	return call[Friend](ctx, c, http.MethodPost, "/v1/friends", nil, []byte(card))
 }
 
+// GiveUp tells a node that is catching up to stop waiting for a friend, and to remove it. What it alone holds is lost.
+func (c *Client) GiveUp(ctx context.Context, friend string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/friends/"+url.PathEscape(friend)+"/give-up", nil, nil)
+	return err
+}
+
 // Split returns how mail for a name would be shared between the node's friends now.
 func (c *Client) Split(ctx context.Context, to string) (Split, error) {
 	return call[Split](ctx, c, http.MethodGet, "/v1/split/"+url.PathEscape(to), nil, nil)

@@ -2,12 +2,13 @@ package client
 
 // Status describes a node. Counters start from zero each time the node starts.
 type Status struct {
-	Name    string         `json:"name"`
-	Network string         `json:"network"`
-	UptimeS float64        `json:"uptime_s"`
-	Friends []FriendStatus `json:"friends"`
-	Mail    MailStatus     `json:"mail"`
-	Store   StoreStatus    `json:"store"`
+	Name     string         `json:"name"`
+	Network  string         `json:"network"`
+	UptimeS  float64        `json:"uptime_s"`
+	Warnings []Warning      `json:"warnings"` // the gravest first
+	Friends  []FriendStatus `json:"friends"`
+	Mail     MailStatus     `json:"mail"`
+	Store    StoreStatus    `json:"store"`
 
 	// Settled says that the node has nothing left to do to be reachable. A connected network has settled when
 	// all of its nodes have, with the same LandmarkDigest.
@@ -44,12 +45,14 @@ type FriendStatus struct {
 	Trouble string  `json:"trouble"` // what is known to be wrong with the link, or empty
 }
 
-// MailStatus describes the mailbox.
+// MailStatus describes the mailbox. Its counts of messages are 0 until it has caught up.
 type MailStatus struct {
 	CaughtUp     bool     `json:"caught_up"`
-	Blind        bool     `json:"blind"` // caught up, but without proof that its history is complete
-	Keepers      []string `json:"keepers"`
-	Covered      bool     `json:"covered"` // the keepers have a copy of everything
+	Blind        bool     `json:"blind"`            // always false
+	Closed       *Closed  `json:"closed,omitempty"` // nil once it has caught up
+	DiskFull     bool     `json:"disk_full"`
+	Keepers      []string `json:"keepers"` // the friends that hold the newest batch
+	Covered      bool     `json:"covered"` // every batch has its copies at friends
 	Pending      int      `json:"pending"` // accepted, and neither delivered nor failed
 	Unconfirmed  int      `json:"unconfirmed"`
 	Unread       int      `json:"unread"`     // in the inbox and not acknowledged
@@ -61,6 +64,26 @@ type MailStatus struct {
 	Pieces       uint64   `json:"pieces"`       // pieces of bodies that were sent at least once
 	PieceCopies  uint64   `json:"piece_copies"` // times that those were sent
 	BadDatagrams uint64   `json:"bad_datagrams"`
+}
+
+// Closed says why a node gives no answer about its mail.
+type Closed struct {
+	Cause      string   `json:"cause"`
+	Behind     bool     `json:"behind"` // its disk is empty, damaged or old, so it needs every friend that is not given up
+	Cloned     bool     `json:"cloned"` // another copy runs with the same key
+	WaitingFor []Silent `json:"waiting_for"`
+}
+
+// Silent is a friend that a node waits for.
+type Silent struct {
+	Name    string  `json:"name"`
+	SilentS float64 `json:"silent_s"`
+}
+
+// A Warning is something that the node's owner should know or do.
+type Warning struct {
+	Code string `json:"code"` // a fixed word for programs, such as "catching_up" or "inbox_full"
+	Text string `json:"text"`
 }
 
 // StoreStatus describes the node's disk.

@@ -38,7 +38,7 @@ type Reason string
 const (
 	Expired     Reason = "expired"     // it never arrived, and never will
 	Unconfirmed Reason = "unconfirmed" // no word by the deadline; the outcome will change once more
-	Unknown     Reason = "unknown"     // the destination has lost that part of its history
+	Unknown     Reason = "unknown"     // that part of the history is lost
 )
 
 // An Outcome is the state of one sent message.
@@ -57,10 +57,12 @@ type OutcomePage struct {
 
 // A Message is an entry of the inbox. Its ID is the one that its sender was given.
 type Message struct {
-	ID   string `json:"id"`
-	From string `json:"from"`
-	Body []byte `json:"body"`
-	Hops int    `json:"hops"`
+	ID     string  `json:"id"`
+	From   string  `json:"from"`
+	Body   []byte  `json:"body"`
+	Hops   int     `json:"hops"`
+	Urgent bool    `json:"urgent"`
+	AgeS   float64 `json:"age_s"` // since its sender's node accepted it, counted as deadlines are
 }
 
 // An InboxPage holds messages, oldest first, and the cursor to go on from or to acknowledge.

@@ -43,7 +43,7 @@ paths:
       summary: Get the state of a sent message
       description: With `wait`, it waits while the state is `pending`.
       parameters:
-        - { name: id, in: path, required: true, schema: { type: string }, example: shelter-4.00000012a5c0de10.1 }
+        - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/wait"
       responses:
         "200":
@@ -51,9 +51,43 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
-        "404":
-          description: "`no_such_id`: the node never had this message, or has forgotten it."
-          content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+        "404": { $ref: "#/components/responses/NoSuchID" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/sent/{id}/cancel:
+    post:
+      operationId: cancel
+      summary: Move a message's deadline to now
+      description: >
+        Then `expired` means that it worked, `delivered` that it came too late, and `unconfirmed` that nobody knows yet.
+        With `wait`, it waits while that is so. A repeat changes nothing.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The state.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NoSuchID" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+
+  /v1/outbox:
+    get:
+      operationId: outbox
+      summary: List the sent messages that are not settled, and what each waits for
+      parameters:
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200":
+          description: Up to 1,024 messages, oldest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/OutboxPage" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
         "500": { $ref: "#/components/responses/Internal" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
@@ -205,6 +239,25 @@ paths:
         "500": { $ref: "#/components/responses/Internal" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /v1/friends/{name}/give-up:
+    post:
+      operationId: giveUp
+      summary: Stop waiting for a friend's copies
+      description: >
+        Once its other friends have answered, a node that is catching up removes this one from `voltmesh.toml`, and opens.
+        What that friend alone holds is lost.
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409":
+          description: "`not_awaited`: the node is not waiting for a friend of that name."
+          content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /v1/reload:
     post:
       operationId: reload
@@ -276,6 +329,28 @@ paths:
         "503": { $ref: "#/components/responses/Unavailable" }
         "507": { $ref: "#/components/responses/DiskFull" }
 
+  /v1/conversations/{name}/cancel:
+    post:
+      operationId: unsay
+      summary: Cancel a message whose offer got no answer
+      description: It takes the key and the body of that offer, and never sends it. 404 means that the node did not take it.
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/urgent"
+        - $ref: "#/components/parameters/key"
+      requestBody: { $ref: "#/components/requestBodies/Message" }
+      responses:
+        "200":
+          description: The state.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NoSuchID" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+
   /metrics:
     get:
       operationId: metrics
@@ -313,6 +388,13 @@ components:
       description: Up to 63 letters, digits and hyphens. Letter case and spaces around it do not matter.
       schema: { type: string }
       example: clinic-17
+    id:
+      name: id
+      in: path
+      required: true
+      description: The id that the offer was answered with. It is opaque.
+      schema: { type: string }
+      example: 3q2-7wAAAQA
     deadline:
       name: deadline
       in: query
@@ -377,6 +459,9 @@ components:
     Unauthorized:
       description: "`unauthorized`: the token is missing or wrong."
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    NoSuchID:
+      description: "`no_such_id`: the node never had this message, or has forgotten it."
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     TooLarge:
       description: "`too_large`: the body is over the limit."
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
@@ -390,11 +475,13 @@ components:
         connection. `internal`: anything else.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Unavailable:
-      description: "`catching_up`, `stopping` or `too_many_connections`: the call was not begun."
+      description: >
+        `catching_up`, `cloned`, `stopping` or `too_many_connections`: the call was not begun. For the first two, the text says
+        whom the node waits for, and what its owner can do.
       headers: { Retry-After: { $ref: "#/components/headers/RetryAfter" } }
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     DiskFull:
-      description: "`disk_full`: the disk is full, failing or read-only. A message was not taken, and will not arrive."
+      description: "`disk_full`: the disk is full, failing or read-only, or no friend has room for a copy. A message was not taken, and will not arrive."
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
 
   schemas:
@@ -406,7 +493,7 @@ components:
           type: string
           enum: [bad_request, bad_cursor, key_reused, unauthorized, no_such_id, no_such_call, wrong_method, bad_settings,
             not_added, not_kept, too_large, busy, result_unknown, internal, catching_up, stopping, too_many_connections,
-            no_answer, disk_full]
+            no_answer, disk_full, not_awaited, cloned]
         error: { type: string, description: "The cause, for people." }
     Done:
       type: object
@@ -442,14 +529,35 @@ components:
       properties:
         outcomes: { type: array, items: { $ref: "#/components/schemas/Outcome" } }
         cursor: { type: string }
+    Waiting:
+      type: object
+      required: [id, to, state, reason, age_s, waiting_for]
+      properties:
+        id: { type: string }
+        to: { type: string }
+        state: { $ref: "#/components/schemas/State" }
+        reason: { $ref: "#/components/schemas/Reason" }
+        age_s: { type: number, description: Since it was accepted. }
+        waiting_for:
+          type: string
+          enum: [name, answer, room, turn, friends, copies]
+          description: docs/api.md says what each means.
+    OutboxPage:
+      type: object
+      required: [messages, cursor]
+      properties:
+        messages: { type: array, items: { $ref: "#/components/schemas/Waiting" } }
+        cursor: { type: string }
     Message:
       type: object
-      required: [id, from, body, hops]
+      required: [id, from, body, hops, urgent, age_s]
       properties:
         id: { type: string, description: The one that its sender was given. }
         from: { type: string }
         body: { type: string, format: byte }
         hops: { type: integer }
+        urgent: { type: boolean }
+        age_s: { type: number, description: "Since its sender's node accepted it, counted as deadlines are." }
     InboxPage:
       type: object
       required: [messages, cursor]
@@ -493,12 +601,12 @@ components:
       properties:
         kind:
           type: string
-          enum: [received, sent, outcome, gap]
-          description: An `outcome` is the new state of a `sent` entry. At a `gap`, entries may be missing.
+          enum: [received, sent, outcome, cancel, gap]
+          description: An `outcome` is the new state of a `sent` entry, and a `cancel` says that one was cancelled. At a `gap`, entries may be missing.
         id: { type: string }
         with: { type: string, description: The other node. }
         body: { type: string, format: byte }
-        at: { type: string, format: date-time, description: By this node's clock. }
+        at: { type: string, format: date-time, description: "By this node's clock. For a message, when its sender's node accepted it." }
         key: { type: string, description: A sent message's idempotency key. }
         urgent: { type: boolean, description: It was sent as urgent. }
         state: { $ref: "#/components/schemas/State" }
@@ -517,13 +625,14 @@ components:
     Status:
       type: object
       description: Counters start from zero each time the node starts.
-      required: [name, network, uptime_s, friends, mail, store, settled, landmark, landmarks, landmark_digest, anchors, fields,
+      required: [name, network, uptime_s, warnings, friends, mail, store, settled, landmark, landmarks, landmark_digest, anchors, fields,
         routing_bytes, directory_bytes, queued_packets, forwarded, top_share_sum, adverts_sent, detours, stranded,
         hop_limit_drops, overload_drops, bad_packets]
       properties:
         name: { type: string }
         network: { type: string }
         uptime_s: { type: number }
+        warnings: { type: array, items: { $ref: "#/components/schemas/Warning" }, description: The gravest first. }
         friends: { type: array, items: { $ref: "#/components/schemas/FriendStatus" } }
         mail: { $ref: "#/components/schemas/MailStatus" }
         store: { $ref: "#/components/schemas/StoreStatus" }
@@ -559,13 +668,15 @@ components:
         trouble: { type: string, description: "What is known to be wrong with the link, such as another protocol version. Otherwise empty." }
     MailStatus:
       type: object
-      required: [caught_up, blind, keepers, covered, pending, unconfirmed, unread, inbox_used, kept_bytes, accepted, refused, received,
+      required: [caught_up, blind, disk_full, keepers, covered, pending, unconfirmed, unread, inbox_used, kept_bytes, accepted, refused, received,
         pieces, piece_copies, bad_datagrams]
       properties:
         caught_up: { type: boolean }
-        blind: { type: boolean, description: "Caught up, but without proof that its history is complete." }
-        keepers: { type: array, items: { type: string } }
-        covered: { type: boolean, description: The keepers have a copy of everything. }
+        blind: { type: boolean, deprecated: true, description: Always false. }
+        closed: { $ref: "#/components/schemas/Closed" }
+        disk_full: { type: boolean }
+        keepers: { type: array, items: { type: string }, description: The friends that hold the newest batch. }
+        covered: { type: boolean, description: Every batch has its copies at friends. }
         pending: { type: integer, description: "Accepted, and neither delivered nor failed." }
         unconfirmed: { type: integer }
         unread: { type: integer, description: In the inbox and not acknowledged. }
@@ -577,6 +688,27 @@ components:
         pieces: { type: integer, format: int64, description: Pieces of bodies that were sent at least once. }
         piece_copies: { type: integer, format: int64, description: Times that those were sent. }
         bad_datagrams: { type: integer, format: int64 }
+    Closed:
+      type: object
+      description: Why the node gives no answer about its mail. It is absent once the node has caught up.
+      required: [cause, behind, cloned, waiting_for]
+      properties:
+        cause: { type: string }
+        behind: { type: boolean, description: "Its disk is empty, damaged or old, so it needs every friend that is not given up." }
+        cloned: { type: boolean, description: Another copy runs with the same key. }
+        waiting_for: { type: array, items: { $ref: "#/components/schemas/Silent" } }
+    Silent:
+      type: object
+      required: [name, silent_s]
+      properties:
+        name: { type: string }
+        silent_s: { type: number }
+    Warning:
+      type: object
+      required: [code, text]
+      properties:
+        code: { type: string, enum: [cloned, catching_up, disk_failing, disk_full, inbox_full, inbox_nearly_full, one_copy] }
+        text: { type: string, description: "The cause, and what the owner can do." }
     StoreStatus:
       type: object
       required: [commits, failed_commits, error, damage]

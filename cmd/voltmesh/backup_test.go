@@ -49,7 +49,7 @@ func TestRuinedNodeIsReplaced(t *testing.T) {
 	clinic.do("sent", unsent, "--wait")
 	clinic.do("send", "away", "back again", "--wait")
 	away.expectInbox("clinic: unsent", "clinic: back again")
-	if status := clinic.status(); status.Name != "clinic" || status.Mail.Blind {
+	if status := clinic.status(); status.Name != "clinic" || len(status.Warnings) > 0 {
 		t.Errorf("the new machine says %+v", status)
 	}
 }

@@ -60,7 +60,7 @@ func TestDailyUse(t *testing.T) {
 	if again := a.do("send", "b", "hi\x1b[2J\nc: forged", "--key", "k", "--deadline", "7d"); again != id {
 		t.Errorf("one key gave the ids %s and %s", id, again)
 	}
-	shown := "a: hi\\x1b[2J\n  | c: forged"
+	shown := "[urgent] a: hi\\x1b[2J\n  | c: forged"
 	eventually(t, "the follower", func() bool { return followed.String() == shown+"\n" })
 	if got := b.do("inbox", "--ack"); got != shown {
 		t.Errorf("got %q", got)
@@ -86,6 +86,14 @@ func TestDailyUse(t *testing.T) {
 		t.Errorf("after the removal: %+v, %v", status, err)
 	}
 	a.refuses("failed", "send", "b", "too late", "--deadline", "1s", "--wait")
+}
+
+func TestRemarks(t *testing.T) {
+	for want, m := range map[string]client.Message{"": {AgeS: 299}, "[5 min ago] ": {AgeS: 300}, "[urgent, 3 h ago] ": {AgeS: 11000, Urgent: true}} {
+		if got := remarks(m); got != want {
+			t.Errorf("%+v gave %q", m, got)
+		}
+	}
 }
 
 func TestPrintable(t *testing.T) {

@@ -20,7 +20,8 @@ const staleBackup = `A backup holds the friends too, so make a new one with "vol
 func friendCommands() *cobra.Command {
 	return group("friend", "Swap cards with the nodes that this one links to", cardCommand(), addCommand(),
 		leaf("list", "List the friends in the settings", 0, 0, listFriends),
-		leaf("remove NAME", "Remove a friend", 1, 1, removeFriend))
+		leaf("remove NAME", "Remove a friend", 1, 1, removeFriend),
+		leaf("give-up NAME", "Stop waiting for a friend's copies, and remove it; what it alone holds is lost", 1, 1, online(giveUp)))
 }
 
 func cardCommand() *cobra.Command {
@@ -97,6 +98,19 @@ func removeFriend(cmd *cobra.Command, dir string, args []string) error {
 	note("%s is no longer a friend.", name)
 	note(staleBackup)
 	return tellNode(cmd.Context(), dir)
+}
+
+func giveUp(ctx context.Context, c *client.Client, args []string) error {
+	name, err := identity.ParseName(args[0])
+	if err != nil {
+		return err
+	}
+	if err := c.GiveUp(ctx, string(name)); err != nil {
+		return err
+	}
+	note("%s is given up. Once the other friends have answered, the node removes it and opens.", name)
+	note(staleBackup)
+	return nil
 }
 
 // tellNode has the folder's node, if it is running, take the new friend list. It waits for one that is just starting.

@@ -21,6 +21,9 @@ import (
 	"harborline.example/voltmesh/client"
 )
 
+// oldMail is the age from which a message is printed with it.
+const oldMail = 5 * time.Minute
+
 // A reader is one run of the inbox command.
 type reader struct {
 	*client.Client
@@ -89,7 +92,8 @@ func (r reader) runCommand(ctx context.Context) error {
 		}
 		handler := exec.CommandContext(ctx, "/bin/sh", "-c", r.command)
 		handler.Stdin, handler.Stdout, handler.Stderr = input, os.Stdout, os.Stderr
-		handler.Env = append(os.Environ(), "VOLTMESH_ID="+m.ID, "VOLTMESH_FROM="+m.From)
+		handler.Env = append(os.Environ(), "VOLTMESH_ID="+m.ID, "VOLTMESH_FROM="+m.From,
+			fmt.Sprint("VOLTMESH_URGENT=", m.Urgent), fmt.Sprint("VOLTMESH_AGE_S=", int(m.AgeS)))
 		if err := handler.Run(); err != nil {
 			return fmt.Errorf("the command failed (%w), so message %s from %s stays in the inbox", err, m.ID, m.From)
 		}
@@ -142,8 +146,23 @@ func (r reader) print(to io.Writer, messages []client.Message) error {
 		if r.asJSON {
 			json.NewEncoder(out).Encode(m)
 		} else {
-			fmt.Fprintf(out, "%s: %s\n", m.From, printable(strings.TrimRight(string(m.Body), "\r\n"), "\n  | "))
+			fmt.Fprintf(out, "%s%s: %s\n", remarks(m), m.From, printable(strings.TrimRight(string(m.Body), "\r\n"), "\n  | "))
 		}
 	}
 	return out.Flush()
+}
+
+// remarks come before the sender's name, where no body can put them.
+func remarks(m client.Message) string {
+	var words []string
+	if m.Urgent {
+		words = append(words, "urgent")
+	}
+	if m.AgeS >= oldMail.Seconds() {
+		words = append(words, age(m.AgeS)+" ago")
+	}
+	if len(words) == 0 {
+		return ""
+	}
+	return "[" + strings.Join(words, ", ") + "] "
 }

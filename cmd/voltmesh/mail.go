@@ -20,7 +20,7 @@ import (
 
 const (
 	longPoll = time.Minute
-	// catchUpWait is longer than a node ever takes to catch up.
+	// catchUpWait is longer than a node takes to catch up, unless it waits for a friend.
 	catchUpWait = time.Minute
 	retryPause  = 200 * time.Millisecond
 )
@@ -52,7 +52,7 @@ func patiently[T any](outlast bool, call func() (T, error)) (T, error) {
 		answer, err := call()
 		refusal, refused := errors.AsType[*client.Error](err)
 		unavailable := refused && refusal.StatusCode == http.StatusServiceUnavailable
-		if again := unavailable && time.Since(start) < catchUpWait || outlast && (unavailable || unanswered(err)); !again {
+		if again := unavailable && refusal.Code != "cloned" && time.Since(start) < catchUpWait || outlast && (unavailable || unanswered(err)); !again {
 			return answer, err
 		}
 		if !told && time.Since(start) > time.Second {
@@ -137,7 +137,7 @@ func describe(o client.Outcome) string {
 	case client.Unconfirmed:
 		return fmt.Sprintf(`failed (unconfirmed): no word from %s by the deadline; ask again later with "voltmesh sent %s"`, o.To, o.ID)
 	case client.Unknown:
-		return fmt.Sprintf("failed (unknown): %s has lost its record of whether it arrived", o.To)
+		return fmt.Sprintf("failed (unknown): the record of whether it reached %s is lost", o.To)
 	}
 	return fmt.Sprintf("%s (to %s)", o.State, o.To)
 }

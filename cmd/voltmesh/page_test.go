@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/folder"
 )
 
 // need returns the path of a program or file that a machine with only Go lacks. Without it the test is skipped,
@@ -29,14 +30,14 @@ func need(t *testing.T, names ...string) string {
 	return ""
 }
 
-// TestPageInABrowser gives internal/page/browser a diamond of nodes, and one more that has no friend yet.
+// TestPageInABrowser gives internal/page/browser a diamond of nodes, one that has no friend yet, and one that waits for its only friend.
 func TestPageInABrowser(t *testing.T) {
 	t.Parallel()
 	const pageDir = "../../internal/page"
 	node, chromium := need(t, "node"), need(t, "chromium", "chromium-browser", "google-chrome")
 	need(t, filepath.Join(pageDir, "node_modules/.bin/playwright-core"))
 	authority, members, dirs := newAuthority(t), map[string]*member{}, map[string]string{}
-	for _, name := range []string{"home-12", "harbor", "school", "clinic-17", "shelter-4"} {
+	for _, name := range []string{"home-12", "harbor", "school", "clinic-17", "shelter-4", "wiped"} {
 		members[name] = enroll(authority, name)
 		dirs[name] = members[name].dir
 	}
@@ -44,6 +45,8 @@ func TestPageInABrowser(t *testing.T) {
 		befriend(members["home-12"], members[relay])
 		befriend(members["clinic-17"], members[relay])
 	}
+	befriend(members["wiped"], enroll(authority, "ruined"))
+	check(t, os.Remove(filepath.Join(members["wiped"].dir, folder.NeverRunFile)))
 	pids := map[string]int{}
 	for name, m := range members {
 		m.start()

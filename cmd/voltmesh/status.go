@@ -39,15 +39,13 @@ func sayStatus(s client.Status) error {
 		fmt.Sprintf("node\t%s of %s, up %s", s.Name, s.Network, time.Duration(s.UptimeS)*time.Second),
 		fmt.Sprintf("routes\t%s; fields %d, landmarks %d%s, anchors %d, packets queued %d", either(s.Settled, "settled", "settling"),
 			s.Fields, s.Landmarks, either(s.Landmark, " (this node is one)", ""), len(s.Anchors), s.QueuedPackets),
-		fmt.Sprintf("mail\t%s%d unread, %d pending, %d unconfirmed", either(s.Mail.CaughtUp, "", "catching up; "),
-			s.Mail.Unread, s.Mail.Pending, s.Mail.Unconfirmed),
-		"keepers\t" + cmp.Or(strings.Join(s.Mail.Keepers, ", "), "none"),
 	}
-	if s.Mail.Blind {
-		rows = append(rows, "history\tmay be incomplete: not enough friends have answered since this start")
+	if s.Mail.CaughtUp {
+		rows = append(rows, fmt.Sprintf("mail\t%d unread, %d pending, %d unconfirmed", s.Mail.Unread, s.Mail.Pending, s.Mail.Unconfirmed),
+			"keepers\t"+cmp.Or(strings.Join(s.Mail.Keepers, ", "), "none"))
 	}
-	if s.Store.Error != "" {
-		rows = append(rows, "disk\tcannot be written: "+printable(s.Store.Error, " "))
+	for _, w := range s.Warnings {
+		rows = append(rows, "warning\t"+printable(w.Text, " "))
 	}
 	if s.Store.Damage != "" {
 		rows = append(rows, "disk\twas found damaged at this start: "+printable(s.Store.Damage, " "))

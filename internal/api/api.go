@@ -43,6 +43,8 @@ const (
 type Backend interface {
 	conversation.Mailbox
 	Outcomes(after string, limit int) ([]mail.Outcome, string, error)
+	Outbox(after string, limit int) ([]mail.Waiting, string, error)
+	GiveUp(friend identity.Name) error
 	Trace(context.Context, identity.Name) (node.Route, error)
 	Split(context.Context, identity.Name) ([]node.Share, error)
 	Status() (Status, error)
@@ -82,6 +84,8 @@ func (s *server) routes() []route {
 	return []route{
 		{post, "/v1/send/{name...}", s.serve(accepted, s.send), offer},
 		{get, "/v1/sent/{id}", s.serve(ok, s.sent), []string{"wait"}},
+		{post, "/v1/sent/{id}/cancel", s.serve(ok, s.cancel), []string{"wait"}},
+		{get, "/v1/outbox", s.serve(ok, s.outbox), []string{"after"}},
 		{get, "/v1/outcomes", s.serve(ok, s.outcomes), paging},
 		{get, "/v1/inbox", s.serve(ok, s.inbox), []string{"after", "wait", "limit"}},
 		{post, "/v1/inbox/ack", s.serve(ok, s.ack), nil},
@@ -90,11 +94,13 @@ func (s *server) routes() []route {
 		{get, "/v1/status", s.serve(ok, s.status), nil},
 		{get, "/v1/card", s.serve(ok, s.card), []string{"address"}},
 		{post, "/v1/friends", s.serve(ok, s.addFriend), nil},
+		{post, "/v1/friends/{name}/give-up", s.serve(ok, s.giveUp), nil},
 		{post, "/v1/reload", s.serve(ok, s.reload), nil},
 		{get, "/v1/conversations", s.serve(ok, s.conversations), paging},
 		{http.MethodPut, "/v1/conversations", s.serve(ok, s.beginConversations), nil},
 		{http.MethodDelete, "/v1/conversations", s.serve(ok, s.eraseConversations), nil},
 		{post, "/v1/conversations/{name...}", s.serve(accepted, s.say), offer},
+		{post, "/v1/conversations/{name}/cancel", s.serve(ok, s.unsay), []string{"urgent"}},
 		{get, "/metrics", s.metrics, nil},
 		{get, "/healthz", func(w http.ResponseWriter, _ *http.Request) { answer(w, ok, done) }, nil},
 	}

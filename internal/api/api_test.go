@@ -100,6 +100,17 @@ func (f *fake) AddFriend(card identity.Card) (client.Friend, error) {
 	return client.Friend{Name: string(card.Membership.Certificate.Name), Address: card.Address}, f.err
 }
 
+func (f *fake) Outbox(string, int) ([]mail.Waiting, string, error) {
+	return []mail.Waiting{{Outcome: mail.Outcome{State: mail.Pending}, WaitingFor: "name"}}, "c", f.err
+}
+
+func (f *fake) Cancel(id string) (mail.Outcome, error) {
+	return mail.Outcome{ID: id, State: mail.Failed, Reason: mail.Unconfirmed}, f.err
+}
+
+func (f *fake) IDOf(mail.Offer) (string, error) { return "id", nil }
+func (f *fake) GiveUp(identity.Name) error      { return f.err }
+
 func (f *fake) Conversations() *conversation.Book { return f.book }
 
 // newFake returns one that keeps no conversations.
@@ -151,6 +162,7 @@ func TestRefusalsReachTheClient(t *testing.T) {
 		fmt.Errorf("%w: EIO", mail.ErrDiskFull): {StatusCode: 507, Code: "disk_full"},
 		mail.ErrKeyReused:                       {StatusCode: 400, Code: "key_reused"},
 		errors.New("surprise"):                  {StatusCode: 500, Code: "internal"},
+		mail.ErrInDoubt:                         {},
 		context.Canceled:                        {}, // the node does not know, so it must not refuse
 	} {
 		f := newFake()
@@ -177,6 +189,9 @@ func TestRequests(t *testing.T) {
 		{"GET /v1/inbox?wait=1ms", "right", nil, 200, `"messages":[]`},
 		{"GET /v1/inbox?wait=30", "right", nil, 400, "wait is"},
 		{"GET /v1/inbox?wait=1s&wait=2s", "right", nil, 400, "twice"},
+		{"GET /v1/inbox?limit=65", "right", nil, 400, "from 1 to 64"},
+		{"POST /v1/sent/id/cancel?wait=30", "right", nil, 400, "wait is"},
+		{"POST /v1/conversations/a/cancel", "right", nil, 400, "idempotency key"},
 		{"GET /v2/inbox", "right", nil, 404, "no call"},
 		{"GET /v1/send/a", "right", nil, 405, "POST"},
 		{"GET /v1/trace/a", "right", nil, 504, "nobody there"},
@@ -207,6 +222,7 @@ func TestLongPolls(t *testing.T) {
 		want any
 	}{
 		{func(c *client.Client) (any, error) { return c.Sent(t.Context(), "id", time.Minute) }, outcome},
+		{func(c *client.Client) (any, error) { return c.Cancel(t.Context(), "id", time.Minute) }, outcome},
 		{func(c *client.Client) (any, error) { return c.Outcomes(t.Context(), "x", time.Minute) },
 			client.OutcomePage{Outcomes: []client.Outcome{outcome}, Cursor: "x+"}},
 		{func(c *client.Client) (any, error) { return c.Inbox(t.Context(), "x", time.Minute) },
@@ -242,6 +258,9 @@ func fill(v reflect.Value) {
 		for _, field := range v.Fields() {
 			fill(field)
 		}
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem())
 	case v.Kind() == reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
 		fill(v.Index(0))
@@ -260,6 +279,8 @@ func countSet(v reflect.Value) (n int) {
 		for _, field := range v.Fields() {
 			n += countSet(field)
 		}
+	case v.Kind() == reflect.Pointer && !v.IsNil():
+		n = countSet(v.Elem())
 	case v.Kind() == reflect.Slice && v.Len() > 0:
 		n = countSet(v.Index(0))
 	case v.Kind() != reflect.Slice && !v.IsZero():
@@ -273,6 +294,7 @@ func TestStatusCarriesEveryField(t *testing.T) {
 	fill(reflect.ValueOf(&f.status).Elem())
 	c, _ := start(t, t.Context(), f)
 	status, err := c.Status(t.Context())
+	status.Warnings = nil // they follow from the rest
 	if got, want := countSet(reflect.ValueOf(status)), countSet(reflect.ValueOf(f.status)); err != nil || got != want {
 		t.Errorf("%d of %d fields arrived, %v: %+v", got, want, err, status)
 	}
@@ -311,7 +333,7 @@ func FuzzQueries(f *testing.F) {
 				continue
 			}
 			w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ended, route.method, "/", strings.NewReader(body))
-			r.URL.Path, r.URL.RawQuery = strings.NewReplacer("{name...}", name, "{id}", name).Replace(route.pattern), query
+			r.URL.Path, r.URL.RawQuery = strings.NewReplacer("{name...}", name, "{name}", name, "{id}", name).Replace(route.pattern), query
 			r.Header.Set("Authorization", "Bearer "+token)
 			if NewServer(ended, newFake(), token, nil).Handler.ServeHTTP(w, r); w.Code == http.StatusInternalServerError {
 				t.Errorf("%s: %s", r.URL, w.Body)

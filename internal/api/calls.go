@@ -11,22 +11,28 @@ import (
 func (s *server) send(r *http.Request) (any, error) { return submit(r, s.backend.Send) }
 
 // submit gives the offer in a request to send.
-func submit(r *http.Request, send func(mail.Offer) (mail.Accepted, error)) (_ any, err error) {
-	offer := mail.Offer{IdempotencyKey: r.Header.Get("Idempotency-Key")}
-	if offer.To, err = nameParameter(r); err != nil {
-		return nil, err
-	}
-	if offer.Deadline, err = durationParameter(r, "deadline", mail.DefaultDeadline, mail.MinDeadline, mail.MaxDeadline); err != nil {
-		return nil, err
-	}
-	if offer.Urgent, err = boolParameter(r, "urgent"); err != nil {
-		return nil, err
-	}
-	if offer.Body, err = readBody(r, mail.MaxBody, mail.ErrTooLarge); err != nil {
+func submit(r *http.Request, send func(mail.Offer) (mail.Accepted, error)) (any, error) {
+	offer, err := readOffer(r)
+	if err != nil {
 		return nil, err
 	}
 	accepted, err := send(offer)
 	return client.Accepted(accepted), err
+}
+
+func readOffer(r *http.Request) (offer mail.Offer, err error) {
+	offer.IdempotencyKey = r.Header.Get("Idempotency-Key")
+	if offer.To, err = nameParameter(r); err != nil {
+		return offer, err
+	}
+	if offer.Deadline, err = durationParameter(r, "deadline", mail.DefaultDeadline, mail.MinDeadline, mail.MaxDeadline); err != nil {
+		return offer, err
+	}
+	if offer.Urgent, err = boolParameter(r, "urgent"); err != nil {
+		return offer, err
+	}
+	offer.Body, err = readBody(r, mail.MaxBody, mail.ErrTooLarge)
+	return offer, err
 }
 
 func (s *server) sent(r *http.Request) (any, error) {
@@ -67,7 +73,7 @@ func (s *server) inbox(r *http.Request) (any, error) {
 				return false, err
 			}
 		}
-		messages, cursor, err := s.backend.Conversations().Inbox(r.Form.Get("after"), limit)
+		messages, cursor, err := s.backend.Inbox(r.Form.Get("after"), limit)
 		bodies := 0
 		for _, m := range messages {
 			bodies += len(m.Body)

@@ -29,6 +29,15 @@ func (s *server) conversations(r *http.Request) (any, error) {
 
 func (s *server) say(r *http.Request) (any, error) { return submit(r, s.backend.Conversations().Say) }
 
+func (s *server) unsay(r *http.Request) (any, error) {
+	offer, err := readOffer(r)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := s.backend.Conversations().Unsay(offer)
+	return outcomeJSON(outcome), err
+}
+
 func (s *server) beginConversations(*http.Request) (any, error) {
 	return done, s.backend.Conversations().Begin()
 }

@@ -30,6 +30,8 @@ var causes = []struct {
 	{mail.ErrKeyReused, http.StatusBadRequest, "key_reused", 0},
 	{mail.ErrBadCursor, http.StatusBadRequest, "bad_cursor", 0},
 	{mail.ErrNoSuchID, http.StatusNotFound, "no_such_id", 0},
+	{mail.ErrNotAwaited, http.StatusConflict, "not_awaited", 0},
+	{mail.ErrInDoubt, http.StatusInternalServerError, "result_unknown", 0},
 	{conversation.ErrNotKept, http.StatusConflict, "not_kept", 0},
 }
 
@@ -52,6 +54,10 @@ func explain(err error) *client.Error {
 	}
 	if busy, ok := errors.AsType[*mail.Busy](err); ok {
 		return &client.Error{StatusCode: http.StatusTooManyRequests, Code: "busy", Message: err.Error(), RetryAfter: max(busy.RetryAfter, time.Second)}
+	}
+	if closed, ok := errors.AsType[*mail.Closed](err); ok {
+		code, text := explainClosed(closed)
+		return &client.Error{StatusCode: http.StatusServiceUnavailable, Code: code, Message: text, RetryAfter: time.Second}
 	}
 	for _, c := range causes {
 		if errors.Is(err, c.err) {

@@ -32,6 +32,14 @@ func (s *server) addFriend(r *http.Request) (any, error) {
 	return friend, nil
 }
 
+func (s *server) giveUp(r *http.Request) (any, error) {
+	friend, err := nameParameter(r)
+	if err != nil {
+		return nil, err
+	}
+	return done, s.backend.GiveUp(friend)
+}
+
 func (s *server) split(r *http.Request) (any, error) {
 	to, err := nameParameter(r)
 	if err != nil {

@@ -25,6 +25,8 @@ func convert[From, To any](from []From, each func(From) To) []To {
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
+func seconds(d time.Duration) float64 { return d.Round(time.Millisecond).Seconds() }
+
 func nameJSON(name identity.Name) string { return string(name) }
 
 func outcomeJSON(o mail.Outcome) client.Outcome {
@@ -35,7 +37,7 @@ func messageJSON(m mail.Message) client.Message {
 	if m.Body == nil {
 		m.Body = []byte{}
 	}
-	return client.Message{ID: m.ID, From: string(m.From), Body: m.Body, Hops: m.Hops}
+	return client.Message{ID: m.ID, From: string(m.From), Body: m.Body, Hops: m.Hops, Urgent: m.Urgent, AgeS: seconds(m.Age)}
 }
 
 // writeInbox writes what json.Encoder would, but in parts. A whole page can be over 5 MiB, and the encoder would keep
@@ -71,16 +73,28 @@ func friendJSON(f node.FriendStatus) client.FriendStatus {
 	return friend
 }
 
+func closedJSON(c *mail.Closed) *client.Closed {
+	if c == nil {
+		return nil
+	}
+	return &client.Closed{Cause: c.Cause, Behind: c.Behind, Cloned: c.Cloned, WaitingFor: convert(c.WaitingFor, func(s mail.Silent) client.Silent {
+		return client.Silent{Name: string(s.Name), SilentS: seconds(s.For)}
+	})}
+}
+
 func statusJSON(s Status) client.Status {
 	n, m := s.Node, s.Node.Mail
 	return client.Status{
-		Name:    string(n.Name),
-		Network: string(s.Network),
-		UptimeS: s.Uptime.Round(time.Millisecond).Seconds(),
-		Friends: convert(n.Friends, friendJSON),
-		Store:   s.Store,
+		Name:     string(n.Name),
+		Network:  string(s.Network),
+		UptimeS:  seconds(s.Uptime),
+		Warnings: s.Warnings(),
+		Friends:  convert(n.Friends, friendJSON),
+		Store:    s.Store,
 		Mail: client.MailStatus{
 			CaughtUp:     m.CaughtUp,
+			Closed:       closedJSON(m.Closed),
+			DiskFull:     m.DiskFull,
 			Keepers:      convert(m.Keepers, nameJSON),
 			Covered:      m.Covered,
 			Pending:      m.Pending,

@@ -3,8 +3,11 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/VictoriaMetrics/metrics"
+
+	"harborline.example/voltmesh/client"
 )
 
 // metrics writes the status as Prometheus text. Nothing is kept between scrapes.
@@ -28,6 +31,10 @@ func (s *server) metrics(w http.ResponseWriter, _ *http.Request) {
 	n, m := status.Node, status.Node.Mail
 
 	gauge("uptime_seconds", status.Uptime.Seconds())
+	warnings := status.Warnings()
+	for _, code := range warningCodes {
+		flag(fmt.Sprintf("warning{code=%q}", code), slices.ContainsFunc(warnings, func(w client.Warning) bool { return w.Code == code }))
+	}
 	flag("settled", n.Settled)
 	flag("landmark", n.Landmark)
 	size("landmarks", n.Landmarks)
@@ -46,6 +53,12 @@ func (s *server) metrics(w http.ResponseWriter, _ *http.Request) {
 	counter("bad_packets_total", n.BadPackets)
 
 	flag("mail_caught_up", m.CaughtUp)
+	if m.Closed != nil {
+		for _, silent := range m.Closed.WaitingFor {
+			gauge(fmt.Sprintf("mail_awaited_silent_seconds{friend=%q}", silent.Name), silent.For.Seconds())
+		}
+	}
+	gauge("mail_inbox_used", m.InboxUsed)
 	size("mail_keepers", len(m.Keepers))
 	flag("mail_covered", m.Covered)
 	size("mail_pending", m.Pending)

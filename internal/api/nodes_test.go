@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -32,7 +34,7 @@ func (h held) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, err
 }
 
-func startNode(t *testing.T, contract *api.Contract, authority string, name identity.Name) (*client.Client, string) {
+func startNode(t *testing.T, contract *api.Contract, authority string, name identity.Name, changes ...func(dir string)) (*client.Client, string) {
 	udp, err := net.ListenPacket("udp", "127.0.0.1:0")
 	api.Check(t, err)
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
@@ -40,6 +42,9 @@ func startNode(t *testing.T, contract *api.Contract, authority string, name iden
 	dir, stopped := t.TempDir(), make(chan error, 1)
 	api.Enroll(t, authority, dir, name, udp.LocalAddr().String(), tcp.Addr().String())
 	api.Check(t, errors.Join(udp.Close(), tcp.Close()))
+	for _, change := range changes {
+		change(dir)
+	}
 	go func() { stopped <- daemon.Run(t.Context(), daemon.Options{Dir: dir, Log: io.Discard}) }()
 	t.Cleanup(func() { api.Check(t, <-stopped) })
 	c, err := client.Open(dir)
@@ -105,7 +110,25 @@ func TestRealNodesKeepToOpenAPI(t *testing.T) {
 	expect(len(status.Friends) == 1, status, err)
 	page, err := home.Conversations(ctx, "", 0)
 	expect(len(page.Entries) > 0 && page.Entries[0].ID == id, page, err)
+	outcome, err = home.Unsay(ctx, "clinic", []byte("need insulin"), client.SendOptions{IdempotencyKey: "order-41"})
+	expect(outcome.ID == id && outcome.State == client.Delivered, outcome, err)
 	api.Check(t, home.KeepConversations(ctx, false))
+	typo, err := home.Send(ctx, "clinc", nil, client.SendOptions{})
+	api.Check(t, err)
+	outcome, err = home.Cancel(ctx, typo.ID, 0)
+	expect(outcome.Reason == client.Unconfirmed, outcome, err)
+	outbox, err := home.Outbox(ctx, "")
+	expect(len(outbox.Messages) == 1 && outbox.Messages[0].Outcome == outcome && outbox.Messages[0].WaitingFor == client.ForName, outbox, err)
+
+	// A node that has lost its disk waits for a friend that never runs.
+	absent := api.Enroll(t, authority, t.TempDir(), "absent", "", "")
+	farm, _ := startNode(t, contract, authority, "farm", func(dir string) {
+		_, err := folder.AddFriend(dir, absent, folder.Rates{})
+		api.Check(t, errors.Join(err, os.Remove(filepath.Join(dir, folder.NeverRunFile))))
+	})
+	status, err = farm.Status(ctx)
+	expect(status.Mail.Closed != nil, status, err)
+	api.Check(t, farm.GiveUp(ctx, "absent"))
 
 	address, token, err := folder.Access(dir)
 	api.Check(t, err)

@@ -52,7 +52,7 @@ func TestOpenAPIHasEveryRouteAndParameter(t *testing.T) {
 // TestOpenAPIHasEveryField covers the fields that an answer may leave out, which a validator cannot miss.
 func TestOpenAPIHasEveryField(t *testing.T) {
 	schemas := NewContract(t).Components.Schemas
-	for _, value := range []any{client.Entry{}, client.Outcome{}, client.Message{}, client.Error{}} {
+	for _, value := range []any{client.Entry{}, client.Outcome{}, client.Message{}, client.Error{}, client.MailStatus{}} {
 		var fields []string
 		kind := reflect.TypeOf(value)
 		for field := range kind.Fields() {
@@ -89,14 +89,19 @@ func (f failing) Reload() error           { return f.err }
 var (
 	errSurprise = errors.New("surprise")
 	ofAnyCall   = []error{ErrStopping, context.Canceled, errSurprise}
-	ofMail      = append([]error{mail.ErrCatchingUp}, ofAnyCall...)
+	ofMail      = append([]error{&mail.Closed{}, &mail.Closed{Cloned: true}}, ofAnyCall...)
 	ofAnOffer   = append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrBadOffer, mail.ErrKeyReused}, ofMail...)
+	ofACancel   = append([]error{mail.ErrNoSuchID, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...)
 
 	// causesOf lists what a node can answer besides ofAnyCall.
 	causesOf = map[string][]error{
 		"send":     ofAnOffer,
 		"say":      ofAnOffer,
 		"sent":     append([]error{mail.ErrNoSuchID}, ofMail...),
+		"cancel":   ofACancel,
+		"unsay":    ofACancel,
+		"giveUp":   {mail.ErrNotAwaited},
+		"outbox":   append([]error{mail.ErrBadCursor}, ofMail...),
 		"outcomes": append([]error{mail.ErrBadCursor}, ofMail...),
 		"inbox":    append([]error{mail.ErrBadCursor}, ofMail...),
 		"ack":      append([]error{mail.ErrBadCursor, mail.ErrDiskFull}, ofMail...),

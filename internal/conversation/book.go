@@ -2,7 +2,7 @@
 // page. The mailbox forgets both, and a browser would keep them for only one device.
 //
 // A Book never acknowledges mail of its own accord, so a program that reads the inbox misses nothing. And it copies
-// mail before a program can read or acknowledge it, so the page misses nothing either.
+// mail before a program can acknowledge it, so the page misses nothing either.
 package conversation
 
 import (
@@ -36,6 +36,9 @@ var ErrNotKept = errors.New("this node does not keep conversations")
 type Mailbox interface {
 	Send(mail.Offer) (mail.Accepted, error)
 	Sent(id string) (mail.Outcome, error)
+	Cancel(id string) (mail.Outcome, error)
+	// IDOf is the id that an offer with an idempotency key has, if it is ever accepted.
+	IDOf(mail.Offer) (string, error)
 	Inbox(after string, limit int) ([]mail.Message, string, error)
 	Ack(cursor string) error
 
@@ -55,7 +58,6 @@ type Book struct {
 	grown   chan struct{}
 	inbox   string                   // how far the inbox has been copied
 	open    map[string]client.Reason // sent messages whose state can still change
-	undated bool                     // the inbox still holds mail from before the book began
 	missed  bool                     // mail was acknowledged that could not be copied
 	trouble error                    // why the latest write failed
 }
@@ -71,7 +73,7 @@ func Open(dir string, mailbox Mailbox) *Book {
 
 func (b *Book) reset(kept bool) {
 	b.kept, b.edition, b.open = kept, rand.Text(), map[string]client.Reason{}
-	b.inbox, b.undated, b.missed, b.trouble = "", false, false, nil
+	b.inbox, b.missed, b.trouble = "", false, nil
 	b.grew()
 }
 
@@ -130,7 +132,6 @@ func (b *Book) Begin() error {
 		return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
 	}
 	b.reset(true)
-	b.undated = true
 	return nil
 }
 
@@ -157,19 +158,27 @@ func (b *Book) Say(offer mail.Offer) (accepted mail.Accepted, err error) {
 	if open >= maxOpen {
 		return accepted, &mail.Busy{Cause: fmt.Sprintf("%d messages from the page are still waiting", open), RetryAfter: 10 * time.Second}
 	}
-	entry := client.Entry{
-		Kind: client.EntrySent, With: string(offer.To), Body: offer.Body, At: now(), Key: offer.IdempotencyKey, Urgent: offer.Urgent,
+	accepted, err = b.mailbox.Send(offer)
+	if err == nil && b.enter(sent(accepted.ID, offer)) != nil {
+		err = context.Canceled
 	}
-	if accepted, err = b.mailbox.Send(offer); err != nil {
-		return accepted, err
-	}
-	entry.ID = accepted.ID
+	return accepted, err
+}
+
+func sent(id string, offer mail.Offer) line {
+	return line{Entry: client.Entry{
+		Kind: client.EntrySent, ID: id, With: string(offer.To), Body: offer.Body, At: now(), Key: offer.IdempotencyKey, Urgent: offer.Urgent,
+	}}
+}
+
+// enter writes lines, unless the conversations have been erased meanwhile.
+func (b *Book) enter(lines ...line) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.kept && b.write(line{Entry: entry}) != nil {
-		return accepted, context.Canceled
+	if !b.kept {
+		return nil
 	}
-	return accepted, nil
+	return b.write(lines...)
 }
 
 // Read returns entries after a cursor. With any cursor that is not of this edition, it begins at the oldest.

@@ -39,6 +39,15 @@ func (f *fake) Sent(id string) (mail.Outcome, error) {
 	return mail.Outcome{}, mail.ErrNoSuchID
 }
 
+func (f *fake) Cancel(id string) (mail.Outcome, error) {
+	if _, ok := f.outcomes[id]; ok {
+		f.outcomes[id] = mail.Outcome{State: mail.Failed, Reason: mail.Expired}
+	}
+	return f.Sent(id)
+}
+
+func (f *fake) IDOf(o mail.Offer) (string, error) { return o.IdempotencyKey, nil }
+
 func (f *fake) Inbox(after string, limit int) ([]mail.Message, string, error) {
 	f.looks++
 	from, err := strconv.ParseUint("0"+after, 10, 31)
@@ -117,7 +126,7 @@ func TestFollow(t *testing.T) {
 		b, f := newBook(t)
 		ctx, stop := context.WithCancel(t.Context())
 		go b.Follow(ctx)
-		f.do(func() { f.arrive("old") })
+		f.do(func() { f.inbox = []mail.Message{{Body: []byte("old"), Age: time.Hour, Urgent: true}} })
 		if err := say(b, "early"); f.looks != 0 || !errors.Is(err, ErrNotKept) || len(f.outcomes) != 0 {
 			t.Errorf("a book that is not kept looked %d times, and said %v", f.looks, err)
 		}
@@ -137,7 +146,7 @@ func TestFollow(t *testing.T) {
 		f.do(func() { f.outcomes["x"] = mail.Outcome{State: mail.Delivered} })
 		f.do(stop)
 		expect(t, b, "received old", "received new", "sent x", "outcome failed unconfirmed", "sent y", "outcome failed unknown", "outcome delivered")
-		if entries := readAll(t, b); !entries[0].At.IsZero() || entries[1].At.IsZero() || f.acked != 0 || len(b.open) != 0 {
+		if entries := readAll(t, b); entries[1].At.Sub(entries[0].At) < time.Hour || !entries[0].Urgent || f.acked != 0 || len(b.open) != 0 {
 			t.Errorf("%d acknowledged, %d open: %+v", f.acked, len(b.open), entries)
 		}
 	})
@@ -158,14 +167,25 @@ func TestAnAcknowledgementWaitsForTheCopy(t *testing.T) {
 	}
 }
 
-func TestMailIsCopiedBeforeAProgramSeesIt(t *testing.T) {
+func TestCancel(t *testing.T) {
 	b, f := newBook(t)
 	check(t, b.Begin())
-	f.arrive("a")
-	if messages, _, err := b.Inbox("", 1); len(messages) != 1 || err != nil {
-		t.Errorf("got %v, %v", messages, err)
+	check(t, say(b, "x"))
+	for _, id := range []string{"of a program", "cut off"} {
+		f.Send(mail.Offer{IdempotencyKey: id})
 	}
-	expect(t, b.reopen(), "received a")
+	for _, id := range []string{"x", "of a program"} {
+		_, err := b.Cancel(id)
+		check(t, err)
+	}
+	_, err := b.Unsay(mail.Offer{IdempotencyKey: "cut off", Body: []byte("y")})
+	check(t, err)
+	if _, err := b.Unsay(mail.Offer{IdempotencyKey: "never taken"}); !errors.Is(err, mail.ErrNoSuchID) || len(f.outcomes) != 3 {
+		t.Errorf("got %v, and the node has %v", err, f.outcomes)
+	}
+	b = b.reopen()
+	check(t, b.copyOutcomes())
+	expect(t, b, "sent x", "cancel", "sent y", "cancel", "outcome failed expired", "outcome failed expired")
 }
 
 func TestAFailedWriteIsOwnedUpTo(t *testing.T) {

@@ -42,16 +42,6 @@ func (b *Book) Follow(ctx context.Context) {
 	}
 }
 
-// Inbox passes on a read, and first copies what that shows. To copy it at its acknowledgement could be too late: after a
-// crash, the mailbox may hide its mail for a while and still take acknowledgements.
-func (b *Book) Inbox(after string, limit int) ([]mail.Message, string, error) {
-	messages, cursor, err := b.mailbox.Inbox(after, limit)
-	if len(messages) > 0 {
-		b.copyInbox() // Ack tries again, and answers for a failure
-	}
-	return messages, cursor, err
-}
-
 // Ack passes on an acknowledgement once the mail that it frees is copied. A book that cannot be written does not
 // hold up the inbox's reader, and owns up to a gap.
 func (b *Book) Ack(cursor string) error {
@@ -91,8 +81,8 @@ func (b *Book) copySome() (more bool, _ error) {
 	}
 	lines := make([]line, len(messages))
 	for i, m := range messages {
-		if lines[i].Entry = (client.Entry{Kind: client.EntryReceived, ID: m.ID, With: string(m.From), Body: m.Body}); !b.undated {
-			lines[i].At = now()
+		lines[i].Entry = client.Entry{
+			Kind: client.EntryReceived, ID: m.ID, With: string(m.From), Body: m.Body, At: now().Add(-m.Age.Truncate(time.Second)), Urgent: m.Urgent,
 		}
 	}
 	if len(lines) > 0 {
@@ -101,9 +91,7 @@ func (b *Book) copySome() (more bool, _ error) {
 	if len(lines) > 0 || b.missed {
 		err = b.write(lines...)
 	}
-	more = len(messages) == copyBatch
-	b.undated = b.undated && (more || err != nil)
-	return more, err
+	return len(messages) == copyBatch, err
 }
 
 func (b *Book) copyOutcomes() (err error) {

@@ -132,6 +132,7 @@ func (d *daemon) run(outer context.Context) (err error) {
 
 	d.book = conversation.Open(filepath.Join(d.options.Dir, folder.DataDir), d)
 	go d.book.Follow(ctx)
+	go d.logWarnings(ctx)
 	server := api.NewServer(ctx, d, d.settings.Token, d.log)
 	go func() { stop(server.Serve(listener)) }()
 	go func() { stop(d.socket.serve(d.receive)) }()
@@ -186,10 +187,11 @@ func (d *daemon) boot() (err error) {
 	d.friends.set(d.settings.Friends)
 	m := d.settings.Membership
 	config := node.Config{
-		Self:     identity.Self{Keys: identity.NewKeys(d.settings.Seed), Certificate: m.Certificate, Authority: m.Network.Authority},
-		Friends:  d.friends.forCore(),
-		Origin:   d.store.Origin(),
-		Troubled: func(friend identity.Name, trouble string) { d.log.Printf("the link to %s: %s", friend, trouble) },
+		Self:      identity.Self{Keys: identity.NewKeys(d.settings.Seed), Certificate: m.Certificate, Authority: m.Network.Authority},
+		Friends:   d.friends.forCore(),
+		CopyLimit: d.settings.CopyLimit,
+		Origin:    d.store.Origin(),
+		Troubled:  func(friend identity.Name, trouble string) { d.log.Printf("the link to %s: %s", friend, trouble) },
 	}
 	rand.Read(config.Random[:])
 	now := d.clock.now()

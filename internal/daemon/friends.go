@@ -93,8 +93,8 @@ func (d *daemon) Reload() error {
 	}) {
 		return api.ErrStopping
 	}
-	if settings.Listen != d.settings.Listen || settings.API != d.settings.API || settings.Token != d.settings.Token {
-		d.log.Print("the new listen, api or token takes effect at the next start")
+	if settings.Listen != d.settings.Listen || settings.API != d.settings.API || settings.Token != d.settings.Token || settings.CopyLimit != d.settings.CopyLimit {
+		d.log.Print("the new listen, api, copies_mib or token takes effect at the next start")
 	}
 	return err
 }

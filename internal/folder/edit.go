@@ -122,6 +122,9 @@ func AddFriend(dir string, card identity.Card, rates Rates) (friend Friend, err 
 	return friend, err
 }
 
+// ErrNoFriend refuses to remove a name that is not on the list.
+var ErrNoFriend = errors.New("not a friend")
+
 // RemoveFriend takes a name off the friend list.
 func RemoveFriend(dir string, name identity.Name) error {
 	return editing(dir, func() error {
@@ -131,7 +134,7 @@ func RemoveFriend(dir string, name identity.Name) error {
 		}
 		old := s.friend(name)
 		if old == nil {
-			return fmt.Errorf("%s is not a friend of %s", name, s.name)
+			return fmt.Errorf("%s is %w of %s", name, ErrNoFriend, s.name)
 		}
 		return s.replace(s.without(old))
 	})

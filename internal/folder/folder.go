@@ -46,6 +46,7 @@ type Node struct {
 	API        string // HOST:PORT for HTTP
 	Token      string
 	Friends    []Friend
+	CopyLimit  int64 // the bytes that all friends' copies may take, or 0 for the default
 }
 
 // A Friend is an entry of the friend list.
@@ -71,6 +72,9 @@ func NewToken() string { return rand.Text() }
 // The network's name and the token must be set.
 func Write(dir string, n Node) error {
 	text := formatSettings(n.Membership.Certificate.Name, n.Listen, n.API)
+	if n.CopyLimit != 0 {
+		text += fmt.Sprintf("copies_mib = %d\n", n.CopyLimit>>20)
+	}
 	for _, friend := range n.Friends {
 		text += formatFriend(n.Membership.Network, friend)
 	}
@@ -101,7 +105,7 @@ func load(dir string) (n Node, s *settings, err error) {
 	if s, err = readSettings(dir); err != nil {
 		return n, nil, err
 	}
-	n.Listen, n.API = s.listen, s.api
+	n.Listen, n.API, n.CopyLimit = s.listen, s.api, int64(s.copiesMiB)<<20
 	if n.Seed, err = readKey(filepath.Join(dir, KeyFile)); err != nil {
 		return n, nil, err
 	}

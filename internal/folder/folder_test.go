@@ -47,12 +47,12 @@ func wantError(t *testing.T, err error, words string) {
 	}
 }
 
-// sample writes a folder that uses every setting, and returns the text of its settings.
+// sample writes a folder that uses every setting of a friend, and returns the text of its settings.
 func sample(t testing.TB) (dir string, n Node, text string) {
 	dir = t.TempDir()
 	n = Node{seedOf("a"), member("a"), "127.0.0.1:7000", "[::1]:7001", NewToken(), []Friend{
 		{member("b").Certificate, "b.example:7117", 250, 0}, {member("c").Certificate, "", 0, 64},
-	}}
+	}, 0}
 	check(t, Write(dir, n))
 	return dir, n, must(ReadText(filepath.Join(dir, SettingsFile)))
 }
@@ -60,6 +60,17 @@ func sample(t testing.TB) (dir string, n Node, text string) {
 func loadWith(t *testing.T, dir, settings string) (Node, error) {
 	check(t, os.WriteFile(filepath.Join(dir, SettingsFile), []byte(settings), fileMode))
 	return Load(dir)
+}
+
+func TestCopyLimit(t *testing.T) {
+	dir, want, text := sample(t)
+	_, err := loadWith(t, dir, "copies_mib = 0\n"+text)
+	wantError(t, err, ":1: copies_mib: friends' copies need at least 1 MiB")
+	want.CopyLimit = 5000 << 20
+	check(t, Write(dir, want))
+	if got := must(Load(dir)).CopyLimit; got != want.CopyLimit {
+		t.Errorf("the limit is %d", got)
+	}
 }
 
 func TestSettingsAsPeopleSaveThem(t *testing.T) {

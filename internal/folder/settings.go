@@ -24,6 +24,7 @@ type settings struct {
 	path, text  string
 	name        identity.Name
 	listen, api string
+	copiesMiB   int
 	friends     []friendEntry
 }
 
@@ -67,6 +68,7 @@ func parseSettings(path, text string) (*settings, error) {
 		setting{"name", required, quoted(identity.ParseName, &s.name)},
 		setting{"listen", optional, quoted(parseListen, &s.listen)},
 		setting{"api", optional, quoted(parseAPI, &s.api)},
+		setting{"copies_mib", optional, number(checkCopies, &s.copiesMiB)},
 	)
 	if err != nil {
 		return nil, err
@@ -151,6 +153,13 @@ func formatFriend(network identity.Network, f Friend) string {
 func checkVersion(version int) error {
 	if version != settingsVersion {
 		return fmt.Errorf("this program reads version %d, not %d", settingsVersion, version)
+	}
+	return nil
+}
+
+func checkCopies(mib int) error {
+	if mib < 1 {
+		return fmt.Errorf("friends' copies need at least 1 MiB, not %d: without them, friends can take no mail", mib)
 	}
 	return nil
 }

@@ -58,6 +58,7 @@ func (b *Busy) Error() string { return fmt.Sprintf("%s; try again in %s", b.Caus
 // Closed is the error of a node that gives no answer about mail. It is an ErrCatchingUp.
 type Closed struct {
 	Cause      string
+	Behind     bool // it needs every friend, and one can be given up
 	Cloned     bool // it stays closed until it is restarted
 	WaitingFor []Silent
 }

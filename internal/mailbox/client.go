@@ -74,6 +74,14 @@ func (b *Box) Cancel(now time.Duration, id string, done func(mail.Outcome, error
 	}
 }
 
+// IDOf returns the id that an offer with an idempotency key has, if it is ever accepted.
+func (b *Box) IDOf(now time.Duration, offer mail.Offer) (string, error) {
+	if b.outbox == nil {
+		return "", b.log.Closed(now)
+	}
+	return b.outbox.IDOf(&offer), nil
+}
+
 // cursor fails if the log is closed, or if the cursor closes it.
 func (b *Box) cursor(now time.Duration, list feed.List, text string) (feed.Cursor, error) {
 	if b.inbox == nil {

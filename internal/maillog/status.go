@@ -14,7 +14,7 @@ var ErrUnsure = &mail.Closed{Cause: "no friend has yet confirmed its latest mail
 
 // Closed says why the log is not open, and whom it waits for.
 func (l *Log) Closed(now time.Duration) *mail.Closed {
-	closed := &mail.Closed{Cause: l.state.cause}
+	closed := &mail.Closed{Cause: l.state.cause, Behind: l.phase == behind}
 	switch {
 	case l.phase == open:
 		return nil

@@ -22,6 +22,11 @@ func (n *Node) Cancel(now time.Duration, id string, done func(mail.Outcome, erro
 	n.mail.Cancel(now, id, done)
 }
 
+// IDOf returns the id that an offer with an idempotency key has, if it is ever accepted.
+func (n *Node) IDOf(now time.Duration, offer mail.Offer) (string, error) {
+	return n.mail.IDOf(now, offer)
+}
+
 // Outcomes returns at most limit changes of state after the cursor ("" for the start), and the cursor to go on from.
 func (n *Node) Outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
 	return n.mail.Outcomes(now, after, limit)

@@ -85,6 +85,9 @@ func (o *Outbox) Cancel(now time.Duration, id string, done func(mail.Outcome, er
 	})
 }
 
+// IDOf returns the id of an offer with an idempotency key.
+func (o *Outbox) IDOf(offer *mail.Offer) string { return o.id(&message{tag: o.tagger.Tag(offer)}) }
+
 // Outcomes returns at most limit changes of state, and moves the cursor past them.
 func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err error) {
 	unsure := o.events.Read(o.log, c, func(series int, e *event) bool {

@@ -1,13 +1,14 @@
 // The parts of the API's answers that the page uses. docs/openapi.yaml describes them.
 
 export interface Entry {
-  kind: "received" | "sent" | "outcome" | "gap";
+  kind: "received" | "sent" | "outcome" | "cancel" | "gap";
   id: string;
   with: string;
   body?: string;
   at?: string;
   key?: string;
   urgent?: boolean;
+  cancelled?: boolean; // set by the page, from a later entry
   state?: "delivered" | "failed";
   reason?: "expired" | "unconfirmed" | "unknown";
 }
@@ -36,8 +37,17 @@ export interface Status {
   network: string;
   uptime_s: number;
   friends: Link[];
-  mail: { caught_up: boolean; keepers: string[]; pending: number; unread: number; inbox_used: number };
-  store: { error: string };
+  warnings: { code: string; text: string }[];
+  mail: {
+    closed?: { behind: boolean; waiting_for: { name: string; silent_s: number }[] };
+    keepers: string[];
+    pending: number;
+    unread: number;
+  };
+}
+
+export interface OutboxPage {
+  messages: { to: string; waiting_for: string }[];
 }
 
 export interface Split {

@@ -71,7 +71,7 @@ test("a message is delivered, and answered", async () => {
   await laptop.getByLabel("Urgent").check();
   await say(laptop, "We need insulin for two people by tonight.");
   await see(laptop, ".bubble", "insulin", "Urgent", "Delivered");
-  assert.equal(await voltmesh(clinic, ["inbox", "--ack"]), `${home}: We need insulin for two people by tonight.`);
+  assert.equal(await voltmesh(clinic, ["inbox", "--ack"]), `[urgent] ${home}: We need insulin for two people by tonight.`);
   await voltmesh(clinic, ["send", home, "A boat leaves at four. Can someone meet it at the school?"]);
   await see(laptop, ".bubble", "A boat leaves");
   await laptop.getByLabel("Message", { exact: true }).fill("Yes, we will be there.");
@@ -84,9 +84,9 @@ test("a message waits, and says why it failed", async () => {
   await voltmesh("school", ["send", home, "The hall is open and dry. Bring blankets."]);
   await writeTo(laptop, "farm-3");
   await say(laptop, "Is the road still open?");
-  await see(laptop, ".bubble", "road", "Waiting");
+  await see(laptop, ".bubble", "road", "Waiting", "Nobody called farm-3 has been found");
   await sayBriefly(laptop, "Call us");
-  await see(laptop, ".bubble", "Call us", "Not delivered", "It never reached farm-3");
+  await see(laptop, ".bubble", "Call us", "Not confirmed", "Time ran out", "Nobody called farm-3");
   await inspect(laptop, "failed");
   await laptop.getByRole("link", { name: clinic }).click();
   await see(laptop, "#peers a", "school", "1 new");
@@ -132,6 +132,33 @@ test("a broken connection and a reload neither lose nor double a message", async
   await see(mobile, ".bubble", "pears", "Delivered");
   assert.deepEqual((await bodies(mobile)).slice(-3), ["From the phone", "apples", "pears"]);
   assert.equal(await voltmesh(clinic, ["inbox", "--ack"]), `${home}: apples\n${home}: pears`);
+  await mobile.context().close();
+});
+
+test("cancelling a message whose answer was lost gives its true result", async () => {
+  const mobile = await open(home, phone);
+  await writeTo(mobile, clinic);
+  await see(mobile, ".bubble", "pears");
+  await mobile.route("**/v1/conversations?*", (route) => route.abort());
+  await mobile.reload();
+  await mobile.route("**/v1/conversations/**", async (route) => {
+    if (route.request().postData() === "plums" && !route.request().url().includes("cancel")) await route.fetch();
+    await route.abort();
+  });
+  for (const text of ["figs", "plums"]) {
+    await say(mobile, text);
+    const bubble = mobile.locator(".bubble", { hasText: text });
+    if (text === "plums") await see(laptop, "#peers a", "plums", "Delivered");
+    await bubble.getByRole("button", { name: "Cancel" }).click();
+    await see(mobile, ".bubble", text, "Cancelling");
+    if (text === "plums") break;
+    await mobile.route("**/cancel?*", (route) => route.continue(), { times: 1 });
+    await see(mobile, ".bubble", "figs", "Not sent", "never took it");
+  }
+  await mobile.unrouteAll({ behavior: "wait" });
+  await see(mobile, ".bubble", "plums", "Delivered", "too late to cancel");
+  await inspect(mobile, "phone-cancel");
+  assert.equal(await voltmesh(clinic, ["inbox", "--ack"]), `${home}: plums`);
   await mobile.context().close();
 });
 
@@ -255,19 +282,32 @@ test("a message that is not confirmed in time is settled later", async (t) => {
   await see(laptop, ".bubble", "Are you there?", arrived ? /Delivered/ : /Not delivered/);
 });
 
-test("the page warns before the inbox is full", async () => {
-  const page = await open(home, phone);
-  let used = 0.8;
-  await page.route("**/v1/status", async (route) => {
-    const json = await (await route.fetch()).json();
-    assert.ok(json.mail.inbox_used > 0 && json.mail.inbox_used < 0.01);
-    json.mail.inbox_used = used;
-    await route.fulfill({ json });
-  });
-  await see(page, "#warnings", "The inbox is nearly full");
-  used = 1;
-  await see(page, "#warnings", "The inbox is full");
-  await page.unrouteAll({ behavior: "wait" });
+test("a waiting message can be cancelled", async (t) => {
+  t.after(() => signal(clinic, "SIGCONT"));
+  signal(clinic, "SIGSTOP");
+  await say(laptop, "Send the boat");
+  await laptop.locator(".bubble", { hasText: "Send the boat" }).getByRole("button", { name: "Cancel" }).click();
+  await see(laptop, ".bubble", "Send the boat", "Not confirmed", "no longer sent");
+  signal(clinic, "SIGCONT");
+  await see(laptop, ".bubble", "Send the boat", /Delivered|Cancelled/);
+  const arrived = (await voltmesh(clinic, ["inbox"])).includes("Send the boat");
+  await see(laptop, ".bubble", "Send the boat", arrived ? /Delivered.*too late/ : /Cancelled.*never will/);
+});
+
+test("urgent mail is marked for its reader", async () => {
+  await voltmesh(clinic, ["send", home, "Come now", "--urgent"]);
+  await see(laptop, ".bubble", "Come now", "Urgent");
+});
+
+test("a node that is behind says whom it waits for, and can give that friend up", async () => {
+  const page = await open("wiped", phone);
+  await see(page, "#warnings", "catching up", "waits for ruined (silent for");
+  await goTo(page, "This node");
+  await see(page, "#silent", "ruined has been silent");
+  await inspect(page, "phone-behind");
+  page.on("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Give up ruined" }).click();
+  await see(page, "#warnings", "no friends yet");
   await page.context().close();
 });
 

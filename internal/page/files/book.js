@@ -3,7 +3,7 @@
 /** @import { ConversationPage, Entry } from "../types.js" */
 import { call, sleep } from "./api.js";
 import { explain, warn } from "./dom.js";
-import { forget } from "./drafts.js";
+import { taken } from "./drafts.js";
 
 const waitSeconds = 25;
 const hiddenPauseSeconds = 10;
@@ -23,9 +23,11 @@ const messages = new Map();
 
 /** @param {Entry} entry */
 function enter(entry) {
-  if (entry.key) forget(entry.key);
+  if (entry.key) taken(entry.key);
   if (entry.kind === "gap") {
     book.gap = true;
+  } else if (entry.kind === "cancel") {
+    Object.assign(messages.get(`sent ${entry.id}`) ?? {}, { cancelled: true });
   } else if (entry.kind === "outcome") {
     Object.assign(messages.get(`sent ${entry.id}`) ?? {}, { state: entry.state, reason: entry.reason });
   } else if (!messages.has(`${entry.kind} ${entry.id}`)) {

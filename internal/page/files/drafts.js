@@ -15,7 +15,8 @@ const retrySeconds = 2;
  * @property {boolean} urgent
  * @property {number} until its deadline, in milliseconds by this device's clock
  * @property {string} [trouble] why the latest offer failed
- * @property {boolean} [stopped] it is offered no more
+ * @property {boolean} [cancelling] it is offered no more, and the node is asked to cancel it in case it has it
+ * @property {boolean} [stopped] the node does not have it, and never will
  */
 
 /** Fires "change" when a draft comes, changes or goes. */
@@ -35,6 +36,26 @@ function save(draft) {
 
 /** @param {string} key */
 export const forget = (key) => localStorage.removeItem(`draft ${key}`);
+
+/** @param {string} key */
+const draftOf = (key) => drafts().find((draft) => draft.key === key);
+
+/**
+ * Drops a draft that the node has, unless it is still to be cancelled.
+ * @param {string} key
+ */
+export function taken(key) {
+  if (!draftOf(key)?.cancelling) forget(key);
+}
+
+/**
+ * An offer whose answer was lost may have been taken, so only the node can say whether this comes in time.
+ * @param {string} key
+ */
+export function cancelDraft(key) {
+  const draft = draftOf(key);
+  if (draft) save({ ...draft, cancelling: true });
+}
 
 /**
  * @param {string} to
@@ -61,7 +82,10 @@ export function offerDrafts() {
 async function offerAll(to) {
   offering.add(to);
   try {
-    const next = () => drafts().find((draft) => draft.to === to && !draft.stopped);
+    const next = () => {
+      const waiting = drafts().filter((draft) => draft.to === to && !draft.stopped);
+      return waiting.find((draft) => draft.cancelling) ?? waiting[0];
+    };
     for (let draft = next(); draft; draft = next()) await offer(draft);
   } finally {
     offering.delete(to);
@@ -69,18 +93,22 @@ async function offerAll(to) {
 }
 
 /** @param {Draft} draft */
-async function offer(draft) {
-  const seconds = Math.floor((draft.until - Date.now()) / 1000);
-  if (seconds < 1) return save({ ...draft, stopped: true, trouble: "The node did not confirm it in time." });
+async function offer({ key, to, text, urgent, until, cancelling }) {
+  const seconds = Math.min(Math.floor((until - Date.now()) / 1000), 7 * 86400);
+  if (seconds < 1 && !cancelling) return cancelDraft(key);
   try {
-    const path = `conversations/${draft.to}?deadline=${Math.min(seconds, 7 * 86400)}s&urgent=${draft.urgent}`;
-    await call("POST", path, { body: draft.text, headers: { "Idempotency-Key": draft.key } });
-    forget(draft.key);
+    const path = cancelling ? `conversations/${to}/cancel?` : `conversations/${to}?deadline=${seconds}s&`;
+    await call("POST", `${path}urgent=${urgent}`, { body: text, headers: { "Idempotency-Key": key } });
+    if (cancelling) forget(key);
+    else taken(key);
     draftEvents.dispatchEvent(new Event("change"));
   } catch (error) {
     const refusal = error instanceof Refusal ? error : undefined;
-    const stopped = refusal && [400, 409, 413].includes(refusal.status);
-    if (drafts().some(({ key }) => key === draft.key)) save({ ...draft, stopped, trouble: explain(error) });
-    await sleep(refusal?.retryAfter || retrySeconds);
+    const stopped = refusal && [400, 404, 409, 413].includes(refusal.status);
+    const trouble = refusal?.status === 404 ? "The node never took it, so it will not arrive." : explain(error);
+    const draft = draftOf(key); // it may have been cancelled meanwhile
+    if (draft) save({ ...draft, stopped, trouble });
+    // A long pause would hold up a cancel.
+    if (!stopped) await sleep(Math.min(refusal?.retryAfter || retrySeconds, 2 * retrySeconds));
   }
 }

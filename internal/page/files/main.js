@@ -6,7 +6,7 @@ import { book, followBook } from "./book.js";
 import { attempt, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
 import { offerDrafts } from "./drafts.js";
 import { openFriends, refreshRoute, showLinks } from "./friends.js";
-import { showMessages } from "./messages.js";
+import { refreshObstacles, showMessages } from "./messages.js";
 import { showNode } from "./node.js";
 
 const refreshSeconds = 2;
@@ -41,6 +41,7 @@ async function followStatus() {
       const names = new Set([...status.friends.map(({ name }) => name), ...book.threads.keys()]);
       update(part("names"), ...[...names].map((value) => make("option", { value })));
       if (place().tab === "friends") await refreshRoute();
+      else if (!status.mail.closed) await refreshObstacles();
     } catch (error) {
       update(part("summary"), "No word from the node");
       warn("status", `${explain(error)} Trying again…`);

@@ -1,11 +1,11 @@
 // The list of conversations, and the one that is open.
 
-/** @import { Entry } from "../types.js" */
+/** @import { Entry, OutboxPage } from "../types.js" */
 /** @import { Draft } from "./drafts.js" */
 import { call, parseName } from "./api.js";
 import { book, markSeen, unread } from "./book.js";
-import { count, find, make, onSubmit, part, update } from "./dom.js";
-import { draftEvents, drafts, forget, send } from "./drafts.js";
+import { attempt, count, find, make, onSubmit, part, update } from "./dom.js";
+import { cancelDraft, draftEvents, drafts, forget, send } from "./drafts.js";
 
 const shownAtOnce = 100;
 const clock = new Intl.DateTimeFormat([], { timeStyle: "short" });
@@ -17,18 +17,40 @@ const typed = new Map();
 let peer = "";
 /** @type {number | undefined} the first message of the open conversation that is shown */
 let first;
+/** @type {Map<string, string>} what the oldest unsettled message to each name waits for */
+let obstacles = new Map();
+
+/** Learns what the open conversation's messages wait for. */
+export async function refreshObstacles() {
+  if (!book.threads.get(peer)?.some(({ kind, state, reason }) => kind === "sent" && (!state || reason === "unconfirmed"))) return;
+  /** @type {OutboxPage} */
+  const { messages } = await call("GET", "outbox");
+  obstacles = new Map(messages.reverse().map(({ to, waiting_for }) => [to, waiting_for]));
+  showMessages(peer);
+}
+
+/** @param {string} to */
+function obstacle(to) {
+  if (obstacles.get(to) === "name") return `Nobody called ${to} has been found: that node is off or cut off, or the name is mistyped.`;
+  return obstacles.get(to) === "room" ? `The inbox or disk of ${to} is full.` : "";
+}
 
 /**
  * Returns a sent message's tone, its state in a word or two, and what that means.
  * @param {Entry} message
  * @returns {[string, string, string]}
  */
-function describe({ state, reason, with: to }) {
-  if (state === "delivered") return ["good", "Delivered", ""];
-  if (state !== "failed") return ["wait", "Waiting", "The node has it, and keeps trying."];
-  if (reason === "expired") return ["bad", "Not delivered", `Time ran out. It never reached ${to}, and never will.`];
+function describe({ state, reason, cancelled, with: to }) {
+  if (state === "delivered") return ["good", "Delivered", cancelled ? "It was too late to cancel it." : ""];
+  if (state !== "failed" && cancelled) return ["wait", "Cancelling", ""];
+  if (state !== "failed") return ["wait", "Waiting", `The node has it, and keeps trying. ${obstacle(to)}`];
+  if (reason === "expired") {
+    const never = `It never reached ${to}, and never will.`;
+    return cancelled ? ["bad", "Cancelled", never] : ["bad", "Not delivered", `Time ran out. ${never}`];
+  }
   if (reason === "unconfirmed") {
-    return ["bad", "Not confirmed", `Time ran out with no word from ${to}. It may have arrived: you will see here once that is known.`];
+    const why = cancelled ? `It is no longer sent, but there is no word from ${to}.` : `Time ran out with no word from ${to}.`;
+    return ["bad", "Not confirmed", `${why} It may have arrived: you will see here once that is known. ${obstacle(to)}`];
   }
   return ["bad", "Unknown", "It may have arrived, but the record of that is lost."];
 }
@@ -65,25 +87,47 @@ function bubble(mine, body, time, state) {
   return make("li", { class: mine ? "bubble mine" : "bubble" }, speaker, make("p", { class: "body", dir: "auto" }, body), notes);
 }
 
+/**
+ * @param {string} label
+ * @param {string} value all that the action depends on, since a button that looks the same is kept
+ * @param {() => unknown} action
+ */
+function button(label, value, action) {
+  const made = make("button", { type: "button", class: "plain", value }, label);
+  made.addEventListener("click", async () => {
+    text.focus();
+    await attempt("compose", action);
+    showMessages(peer);
+  });
+  return made;
+}
+
 /** @param {Entry} message */
 function messageBubble(message) {
-  const mine = message.kind === "sent";
-  return bubble(mine, bodyOf(message), `${timeOf(message)}${message.urgent ? " · Urgent" : ""}`, mine ? describe(message) : undefined);
+  const { kind, id, urgent, state, cancelled } = message;
+  const mine = kind === "sent";
+  const item = bubble(mine, bodyOf(message), timeOf(message), mine ? describe(message) : undefined);
+  if (urgent) item.querySelector(".body")?.before(make("b", { class: "quiet bad" }, "Urgent"));
+  if (mine && !state && !cancelled) item.append(button("Cancel", id, () => call("POST", `sent/${encodeURIComponent(id)}/cancel`)));
+  return item;
+}
+
+/**
+ * @param {Draft} draft
+ * @returns {[string, string, string]}
+ */
+function describeDraft({ trouble = "", cancelling, stopped }) {
+  if (stopped) return ["bad", "Not sent", trouble];
+  if (cancelling) return ["wait", "Cancelling", `${trouble} The node may have it already. Keep this page open, and you will see here.`];
+  return trouble ? ["wait", "Still sending", `${trouble} Keep this page open, and it tries again.`] : ["wait", "Sending", ""];
 }
 
 /** @param {Draft} draft */
-function draftBubble({ key, text, trouble, stopped }) {
-  if (!trouble) return bubble(true, text, "", ["wait", "Sending", ""]);
-  /** @type {[string, string, string]} */
-  const state = stopped ? ["bad", "Given up", trouble] : ["wait", "Still sending", `${trouble} Keep this page open, and it tries again.`];
-  const item = bubble(true, text, "", state);
-  const discard = make("button", { type: "button", class: "plain", value: key }, stopped ? "Remove" : "Stop trying");
-  discard.addEventListener("click", () => {
-    forget(key);
-    showMessages(peer);
-    part("text").focus();
-  });
-  item.append(discard);
+function draftBubble(draft) {
+  const { key, trouble, cancelling, stopped } = draft;
+  const item = bubble(true, draft.text, "", describeDraft(draft));
+  if (stopped) item.append(button("Remove", key, () => forget(key)));
+  else if (trouble && !cancelling) item.append(button("Cancel", key, () => cancelDraft(key)));
   return item;
 }
 
@@ -110,7 +154,7 @@ function showThread() {
 function peerRow(name, draft) {
   const last = book.threads.get(name)?.at(-1);
   const body = draft?.text ?? (last ? bodyOf(last) : "");
-  const [tone, state] = draft ? ["wait", draft.stopped ? "Given up" : "Sending"] : last?.kind === "sent" ? describe(last) : [];
+  const [tone, state] = draft ? describeDraft(draft) : last?.kind === "sent" ? describe(last) : [];
   const fresh = unread(name);
   const link = make(
     "a",

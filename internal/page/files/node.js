@@ -3,7 +3,7 @@
 /** @import { Status } from "../types.js" */
 import { call } from "./api.js";
 import { book } from "./book.js";
-import { count, make, onSubmit, part, update, warn } from "./dom.js";
+import { attempt, count, explain, make, onSubmit, part, update, warn } from "./dom.js";
 import { drafts } from "./drafts.js";
 
 /** @param {number} seconds */
@@ -13,14 +13,30 @@ function span(seconds) {
   return seconds >= 60 ? count(Math.floor(seconds / 60), "minute") : "under a minute";
 }
 
+/** @type {Record<string, string>} what the page offers for a warning */
+const remedies = {
+  inbox_full: "Empty it under This node.",
+  inbox_nearly_full: "Empty it under This node.",
+};
+
 /** @param {Status} status */
-function worry({ store, mail, friends }) {
-  if (store.error) return `The node cannot write to its disk, so it takes no new messages: ${store.error}`;
-  if (!mail.caught_up) return "The node has just started, and is catching up from its friends.";
-  if (mail.inbox_used >= 1) return "The inbox is full, so no new messages arrive. Empty it under This node.";
-  if (mail.inbox_used >= 0.8) return "The inbox is nearly full. Empty it under This node, or new messages will stop arriving.";
+function worry({ warnings, friends }) {
+  if (warnings.length > 0) return warnings.map(({ code, text }) => `${explain(text)} ${remedies[code] ?? ""}`).join(" ");
   if (friends.length === 0) return "This node has no friends yet. Add one under Friends.";
   return friends.some(({ up }) => up) ? "" : "No friend is connected. Messages wait here until one is.";
+}
+
+/** @param {string} name */
+async function giveUp(name) {
+  if (!confirm(`Give up ${name}? Mail that it alone holds is lost for good, and it is no longer a friend.`)) return;
+  await call("POST", `friends/${name}/give-up`);
+}
+
+/** @param {{ name: string, silent_s: number }} friend */
+function awaitedRow({ name, silent_s }) {
+  const button = make("button", { type: "button", class: "plain danger" }, `Give up ${name}`);
+  button.addEventListener("click", () => attempt("awaited", () => giveUp(name)));
+  return make("li", {}, make("span", {}, `${name} has been silent for ${span(silent_s)}.`), button);
 }
 
 /** @param {Status} status */
@@ -29,14 +45,20 @@ export function showNode(status) {
   update(part("name"), name);
   update(part("summary"), `${friends.filter(({ up }) => up).length} of ${count(friends.length, "friend")} connected`);
   warn("status", worry(status));
+  const awaited = mail.closed?.behind ? mail.closed.waiting_for : [];
+  part("awaited").hidden = awaited.length === 0;
+  update(part("silent"), ...awaited.map(awaitedRow));
+  const keepers = mail.keepers.join(", ");
+  const ofMail = {
+    "Waiting to go": count(mail.pending, "message"),
+    "In the inbox": count(mail.unread, "message"),
+    Keepers: keepers ? `${keepers} (they hold a sealed copy of the newest mail)` : "None: the newest mail is only on this disk",
+  };
   const facts = Object.entries({
     Name: name,
     Network: network,
     "Running for": span(status.uptime_s),
-    "Waiting to go": count(mail.pending, "message"),
-    "In the inbox": count(mail.unread, "message"),
-    Keepers:
-      mail.keepers.length > 0 ? `${mail.keepers.join(", ")} (they hold a sealed copy of the mail)` : "None: the mail is only on this disk",
+    ...(mail.closed ? { Mail: "Not known yet" } : ofMail),
   });
   update(part("facts"), ...facts.flatMap(([term, fact]) => [make("dt", {}, term), make("dd", {}, fact)]));
 }

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// An Obstacle is what a sent message waits for.
+type Obstacle string
+
+// The obstacles.
+const (
+	ForName    Obstacle = "name"    // no node of that name has been found
+	ForAnswer  Obstacle = "answer"  // it has been sent, and the destination has not answered
+	ForRoom    Obstacle = "room"    // the destination's inbox or disk is full
+	ForTurn    Obstacle = "turn"    // earlier mail goes first
+	ForFriends Obstacle = "friends" // the destination has stopped it, and must hear all its friends before it can be sure
+	ForCopies  Obstacle = "copies"  // this node's friends have yet to store it, or its outcome
+)
+
+// Waiting is a sent message that is not settled: it is pending or unconfirmed.
+type Waiting struct {
+	Outcome
+	AgeS       float64  `json:"age_s"` // since it was accepted
+	WaitingFor Obstacle `json:"waiting_for"`
+}
+
+// An OutboxPage holds messages, oldest first, and the cursor to go on from.
+type OutboxPage struct {
+	Messages []Waiting `json:"messages"`
+	Cursor   string    `json:"cursor"`
+}
+
+// Outbox returns messages that are not settled, after a cursor ("" for the oldest).
+func (c *Client) Outbox(ctx context.Context, after string) (OutboxPage, error) {
+	return call[OutboxPage](ctx, c, http.MethodGet, "/v1/outbox", poll(after, 0), nil)
+}
+
+// Cancel moves a message's deadline to now. Then Expired means that this worked, and Delivered that it came too late.
+// While the outcome is Unconfirmed, it waits for up to wait.
+func (c *Client) Cancel(ctx context.Context, id string, wait time.Duration) (Outcome, error) {
+	return call[Outcome](ctx, c, http.MethodPost, "/v1/sent/"+url.PathEscape(id)+"/cancel", poll("", wait), nil)
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/client"
+)
+
+// cancelWait is long enough for a destination that is in reach to answer.
+const cancelWait = 3 * time.Second
+
+var obstacles = map[client.Obstacle]string{
+	client.ForName:    "its name, which has not been found: that node is off or cut off, or the name is mistyped",
+	client.ForAnswer:  "an answer",
+	client.ForRoom:    "room in its inbox or on its disk",
+	client.ForTurn:    "its turn",
+	client.ForFriends: "all of that node's friends, before it is sure that it never arrived",
+	client.ForCopies:  "a friend to store it",
+}
+
+func outboxCommand() *cobra.Command {
+	var asJSON bool
+	cmd := leaf("outbox", "List the sent messages that are not settled, and what each waits for", 0, 0, online(func(ctx context.Context, c *client.Client, _ []string) error {
+		rows := []string{"ID\tTO\tSTATE\tAGE\tWAITING FOR"}
+		for cursor := ""; ; {
+			page, err := patiently(false, func() (client.OutboxPage, error) { return c.Outbox(ctx, cursor) })
+			if err != nil {
+				return err
+			}
+			if len(page.Messages) == 0 {
+				break
+			}
+			for _, w := range page.Messages {
+				if !asJSON {
+					rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", w.ID, w.To, cmp.Or(string(w.Reason), string(w.State)), age(w.AgeS), obstacles[w.WaitingFor]))
+				} else if err := sayJSON(w); err != nil {
+					return err
+				}
+			}
+			cursor = page.Cursor
+		}
+		if len(rows) > 1 {
+			return sayTable(rows)
+		}
+		if !asJSON {
+			note("Nothing is waiting.")
+		}
+		return nil
+	}))
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object a line")
+	return cmd
+}
+
+// age writes seconds in the largest unit of which there are two.
+func age(seconds float64) string {
+	switch s := int(seconds); {
+	case s >= 2*86400:
+		return fmt.Sprint(s/86400, " days")
+	case s >= 2*3600:
+		return fmt.Sprint(s/3600, " h")
+	case s >= 2*60:
+		return fmt.Sprint(s/60, " min")
+	default:
+		return fmt.Sprint(s, " s")
+	}
+}
+
+func cancelCommand() *cobra.Command {
+	var wait bool
+	cmd := leaf("cancel ID", "Stop trying to deliver a message, and say whether that came in time", 1, 1, online(func(ctx context.Context, c *client.Client, args []string) error {
+		id := strings.TrimSpace(args[0])
+		o, err := patiently(false, func() (client.Outcome, error) { return c.Cancel(ctx, id, cancelWait) })
+		for wait && err == nil && o.Reason == client.Unconfirmed { // a repeat changes nothing, so it may outlast a restart
+			o, err = patiently(true, func() (client.Outcome, error) { return c.Cancel(ctx, id, longPoll) })
+		}
+		switch {
+		case err != nil:
+			return err
+		case o.State == client.Delivered:
+			return fmt.Errorf("too late: it was delivered to %s", o.To)
+		case o.Reason == client.Unknown:
+			return errors.New(describe(o))
+		case o.Reason == client.Expired:
+			return say("cancelled (expired): it never reached %s, and never will", o.To)
+		}
+		return say(`no longer sent (unconfirmed), but a copy may have reached %s; ask again later with "voltmesh sent %s"`, o.To, o.ID)
+	}))
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until it is settled, and exit 0 only if it never arrives")
+	return cmd
+}

@@ -1,0 +1,39 @@
+package api
+
+import (
+	"net/http"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+func (s *server) outbox(r *http.Request) (any, error) {
+	if err := claimOf(r).take(r.Context(), outcomePage*entryBytes); err != nil {
+		return nil, err
+	}
+	waiting, cursor, err := s.backend.Outbox(r.Form.Get("after"), outcomePage)
+	claimOf(r).keep(len(waiting) * entryBytes)
+	return client.OutboxPage{Cursor: cursor, Messages: convert(waiting, func(w mail.Waiting) client.Waiting {
+		return client.Waiting{Outcome: outcomeJSON(w.Outcome), AgeS: seconds(w.Age), WaitingFor: client.Obstacle(w.WaitingFor)}
+	})}, err
+}
+
+// cancel waits while the outcome can still change, since only then does it say whether the cancel came in time.
+func (s *server) cancel(r *http.Request) (any, error) {
+	if _, err := durationParameter(r, "wait", 0, 0, maxWait); err != nil {
+		return nil, err
+	}
+	outcome, err := s.backend.Conversations().Cancel(r.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	// The cancel is written, so a later error must not pass for a refusal. The answer is then the latest that is known.
+	poll(r, s.backend.OutcomeGrowth, func() (bool, error) {
+		latest, err := s.backend.Sent(r.PathValue("id"))
+		if err == nil {
+			outcome = latest
+		}
+		return outcome.State != mail.Pending && outcome.Reason != mail.Unconfirmed, err
+	})
+	return outcomeJSON(outcome), nil
+}

@@ -1,0 +1,57 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// nearlyFull is the share of the inbox from which its owner is warned.
+const nearlyFull = 0.8
+
+// warningCodes are all that Warnings can give.
+var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "inbox_full", "inbox_nearly_full", "one_copy"}
+
+// Warnings says what the node's owner should know or do, the gravest first. The status, the page, the metrics and
+// the log all take them from here.
+func (s Status) Warnings() []client.Warning {
+	warnings, m := []client.Warning{}, s.Node.Mail
+	warn := func(code, text string) { warnings = append(warnings, client.Warning{Code: code, Text: text}) }
+	if m.Closed != nil {
+		warn(explainClosed(m.Closed))
+	}
+	switch {
+	case s.Store.Error != "":
+		warn("disk_failing", fmt.Sprintf("the disk cannot be written (%s), so new mail is refused: free some space, or mend the disk", s.Store.Error))
+	case m.DiskFull:
+		warn("disk_full", "the disk is full, or those of its friends are, so new mail is refused and senders wait: "+
+			"read and acknowledge mail, or free some space")
+	}
+	switch {
+	case m.InboxUsed >= 1:
+		warn("inbox_full", "the inbox is full, so no new messages arrive: read and acknowledge them")
+	case m.InboxUsed >= nearlyFull:
+		warn("inbox_nearly_full", "the inbox is nearly full: read and acknowledge messages, or new ones will stop arriving")
+	}
+	// With a friend up, the newest batch lacks its copies only for a moment.
+	linked := slices.ContainsFunc(s.Node.Friends, func(f node.FriendStatus) bool { return f.Up })
+	if m.Closed == nil && !linked && len(m.Keepers) == 0 && m.Pending+m.Unread > 0 {
+		warn("one_copy", "no friend is connected, so the newest mail is only on this disk")
+	}
+	return warnings
+}
+
+// explainClosed says why a node gives no answer about mail, whom it waits for, and what its owner can do.
+func explainClosed(c *mail.Closed) (code, text string) {
+	switch {
+	case c.Cloned:
+		return "cloned", c.Error() + "; stop one of the two for good, and restart the other"
+	case !c.Behind || len(c.WaitingFor) == 0:
+		return "catching_up", c.Error()
+	}
+	return "catching_up", c.Error() + `; get each of those any path to the mesh, or for one that is gone for good run ` +
+		`"voltmesh friend give-up NAME", which loses what it alone holds`
+}

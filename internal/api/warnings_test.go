@@ -1,0 +1,46 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
+	behind := &mail.Closed{Cause: "its disk is empty", Behind: true, WaitingFor: []mail.Silent{{Name: "farm-3", For: 90 * time.Second}}}
+	states := map[string]Status{
+		"":                  {Node: node.Status{Mail: mail.Status{Pending: 1, InboxUsed: 0.7}, Friends: []node.FriendStatus{{Up: true}}}},
+		"cloned":            {Node: node.Status{Mail: mail.Status{Closed: &mail.Closed{Cloned: true}}}},
+		"catching_up":       {Node: node.Status{Mail: mail.Status{Closed: behind}}},
+		"disk_failing":      {Store: client.StoreStatus{Error: "read-only"}},
+		"disk_full":         {Node: node.Status{Mail: mail.Status{DiskFull: true}}},
+		"inbox_full":        {Node: node.Status{Mail: mail.Status{InboxUsed: 1}}},
+		"inbox_nearly_full": {Node: node.Status{Mail: mail.Status{InboxUsed: 0.8}}},
+		"one_copy":          {Node: node.Status{Mail: mail.Status{Pending: 1}}},
+	}
+	for _, code := range append(slices.Clone(warningCodes), "") {
+		f := newFake()
+		f.status = states[code]
+		codes := convert(statusJSON(f.status).Warnings, func(w client.Warning) string { return w.Code })
+		metrics := record(f, http.MethodGet, "/metrics", "right", nil).Body.String()
+		if strings.Join(codes, " ") != code || code != "" && !strings.Contains(metrics, fmt.Sprintf("voltmesh_warning{code=%q} 1\n", code)) {
+			t.Errorf("for %q the status has %q, and the metrics are:\n%s", code, codes, metrics)
+		}
+		if code == "catching_up" && !strings.Contains(metrics, `voltmesh_mail_awaited_silent_seconds{friend="farm-3"} 90`) {
+			t.Errorf("the metrics name no friend:\n%s", metrics)
+		}
+	}
+	refusal := explain(behind)
+	for _, words := range []string{"its disk is empty", "farm-3 (silent for 1m30s)", "voltmesh friend give-up NAME"} {
+		if !strings.Contains(refusal.Message, words) {
+			t.Errorf("%q lacks %q", refusal.Message, words)
+		}
+	}
+}
