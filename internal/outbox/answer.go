@@ -56,7 +56,9 @@ func (o *Outbox) hear(now time.Duration, m *message, report letter.Report, a *le
 			o.changeEra(now, m, a)
 		}
 	case letter.Missing:
-		if m.acked.Missing(m.size) < 0 && !m.cancelled() && !m.passed() { // it has restarted, so the rest are gone too
+		if m.lapse == nil && !a.Last.Less(m.number) { // a letter of a lost branch has gone ahead of it
+			o.lapse(now, m)
+		} else if m.acked.Missing(m.size) < 0 && !m.cancelled() && !m.passed() { // it has restarted, so the rest are gone too
 			for ; m != nil && m.acked != (letter.Pieces{}); m = m.after {
 				q.resend(m)
 			}

@@ -222,6 +222,7 @@ func (q *queue) acked(now time.Duration, c cargo) {
 		if p.index >= 0 {
 			m.acked.Add(p.index)
 			m.out.Add(p.index)
+			q.sweeps, q.sweepAt = 0, min(q.sweepAt, now+leastSweep)
 		} else if m.asking == askSent {
 			m.asking = askAcked
 		}

@@ -17,8 +17,9 @@ const (
 	// A sweep asks about this many letters of each chain, which is about a datagram.
 	sweepSize  = 32
 	leastSweep = time.Second
-	// A name that has never been found is looked for ever more rarely once its letters are this long overdue.
-	mistypedAfter = time.Hour
+	// A name that was not found in this many tries, which take about an hour, may be mistyped.
+	mistypedAfter = 360
+	fewNames      = 16
 )
 
 // run sends what a queue may, and returns when to look at it again.
@@ -32,7 +33,7 @@ func (o *Outbox) run(now time.Duration, q *queue) (next time.Duration) {
 	}
 	if !o.locate(now, q) {
 		q.misses++
-		q.lookAt = now + max(q.path.Backoff(q.misses), o.mistypedGap(now, q))
+		q.lookAt = now + max(q.path.Backoff(q.misses), o.mistypedGap(q))
 		return q.lookAt
 	}
 	q.misses = 0
@@ -61,15 +62,12 @@ func (o *Outbox) rest(now time.Duration, q *queue) (next time.Duration) {
 	return wire.Never
 }
 
-func (o *Outbox) mistypedGap(now time.Duration, q *queue) time.Duration {
-	first, last := q.open.first, q.open.last
-	if first == nil || first.bound || q.to.keeps != nil || q.waiting.Letters > 0 {
+// mistypedGap bounds what names that may not exist cost in all. Up to fewNames still keep the 30 seconds.
+func (o *Outbox) mistypedGap(q *queue) time.Duration {
+	if first := q.open.first; first == nil || first.bound || q.waiting.Letters > 0 || q.misses < mistypedAfter {
 		return 0
 	}
-	if overdue := o.log.Clock(now) - last.due; overdue > mistypedAfter {
-		return min(overdue/60, mistypedAfter)
-	}
-	return 0
+	return q.path.Backoff(q.misses) * time.Duration(o.queues.Len()/fewNames)
 }
 
 // locate also learns the era from the name's record, in which it stands one higher, as 0 means that none is known.
