@@ -90,9 +90,12 @@ func (in *Inbox) consider(now time.Duration, v *visit, q *letter.Request, item *
 	s, number := v.from, item.Number.Mark
 	say, undecided := in.judge(now, s, number, item.Tag, q.Era)
 	h := v.held[number]
+	if !undecided || !s.lastNumber().Less(number) {
+		in.drop(v, h)
+		h = nil
+	}
 	switch {
 	case !undecided:
-		in.drop(v, h)
 		if say != 0 {
 			v.ask(question{number, item.Tag, q.Era})
 		}

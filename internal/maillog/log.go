@@ -36,6 +36,12 @@ type Host interface {
 	Say(text string)
 }
 
+// An Office sends datagrams. It is part of [post.Office].
+type Office interface {
+	keeper.Office
+	Unanswered(now time.Duration, to identity.Name)
+}
+
 // Config is all that a Log starts with, besides its disk.
 type Config struct {
 	Keys    identity.Keys
@@ -68,7 +74,7 @@ const (
 // A Log is one node's. After any call that takes the time, its driver calls [Log.Advance] and then [Log.Flush].
 type Log struct {
 	host   Host
-	office keeper.Office
+	office Office
 	secrets
 	random *rand.Rand
 	boot   uint32
@@ -96,7 +102,7 @@ type Log struct {
 }
 
 // New reads the node's own log. It does not call the office.
-func New(now time.Duration, config Config, host Host, office keeper.Office) *Log {
+func New(now time.Duration, config Config, host Host, office Office) *Log {
 	l := &Log{host: host, office: office, secrets: newSecrets(config.Keys), random: identity.Dice(config.Random), began: now, openAt: now + openAfterBoot}
 	l.boot, l.life = l.random.Uint32()|1, l.random.Uint32()|1
 	l.clock = clock{bootAt: now, bootWall: host.Wall().Round(0), refreshAt: wire.Never}

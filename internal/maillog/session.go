@@ -247,6 +247,9 @@ func (l *Log) chase(now time.Duration, f *friend) (next time.Duration) {
 }
 
 func (l *Log) repeat(now time.Duration, f *friend) {
+	if f.silences > 0 && !f.up {
+		l.office.Unanswered(now, f.name)
+	}
 	f.silences++
 	if f.greeted {
 		f.stream.Rewind()
