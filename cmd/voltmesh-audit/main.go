@@ -72,21 +72,23 @@ func command() *cobra.Command {
 
 // judgeAll prints a verdict on the records, even if some networks could not be played.
 func judgeAll(cmd *cobra.Command, records []*record.Network, examples int, unplayed error) error {
-	out, broken := cmd.OutOrStdout(), 0
+	out, broken, apart := cmd.OutOrStdout(), judge.Tally{}, 0
 	for _, n := range records {
 		result := judge.Judge(n)
-		broken += len(result.Findings)
+		broken.Add(result)
+		apart += len(result.Apart)
 		fmt.Fprintf(out, "%.20q: %d links, %d faults, %d probes; the clients were at most %d ms late\n%s",
 			n.Name, len(n.Links), len(n.Faults), len(n.Probes), n.Lag.Milliseconds(), result.Verdict(examples))
 		if n.Lag > starved {
 			fmt.Fprintln(out, "  The machine was short of processor time, which makes nodes late too. Play fewer --networks at once.")
 		}
 	}
+	fmt.Fprintf(out, "In all, %s; counted apart: %d\n", broken, apart)
 	switch {
 	case unplayed != nil:
 		return unplayed
-	case broken > 0:
-		fmt.Fprintf(out, "FAIL: %d findings.\n", broken)
+	case broken != judge.Tally{}:
+		fmt.Fprintln(out, "FAIL")
 		return errBroken
 	}
 	fmt.Fprintf(out, "PASS: all %d checks held.\n", len(judge.Checks))

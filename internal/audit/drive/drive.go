@@ -5,6 +5,7 @@ package drive
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -23,6 +24,8 @@ const (
 	faultsAtOnce = 8
 	floodClients = 8 // at each flooding node
 	retryAfter   = 100 * time.Millisecond
+	quietFor     = 30 * time.Second // after the last arrival, so that late mail is not taken for mail that never comes
+	longestPlay  = 10 * time.Minute
 )
 
 // Programs are the paths of `voltmesh` and `voltmesh-lab`.
@@ -35,8 +38,9 @@ type driver struct {
 	nodes    map[string]*node
 	faulting chan struct{} // has one entry for each fault under way
 	acking   sync.WaitGroup
+	arrival  atomic.Int64 // the time of the latest read by a client that has run throughout
 
-	mu sync.Mutex // guards the record's lists, and each node's ids
+	mu sync.Mutex // guards the record's lists, and each node's ids and its readers' sets
 	*record.Network
 }
 
@@ -44,6 +48,7 @@ type node struct {
 	*api
 	name, dir string
 	boots     atomic.Int32  // since time 0
+	started   atomic.Int64  // the time of the latest
 	flooding  chan struct{} // has one entry for each of the flood's open calls
 	ids       []string      // that it has given out
 }
@@ -55,7 +60,7 @@ func Play(ctx context.Context, n *record.Network, programs Programs, dir string)
 	if lab != nil {
 		defer func() {
 			if crash := lab.stop(os.Interrupt); crash != nil {
-				d.Probes = append(d.Probes, record.Probe{What: "no node ends by itself", Got: crash.Error()})
+				d.probe("no node ends by itself", crash.Error())
 			}
 		}()
 	}
@@ -69,38 +74,56 @@ func Play(ctx context.Context, n *record.Network, programs Programs, dir string)
 	var inboxes []*inbox
 	var feeds []*feed
 	for _, n := range d.nodes {
-		box, outcomes := &inbox{driver: d, node: n}, &feed{driver: d, node: n}
-		inboxes, feeds = append(inboxes, box), append(feeds, outcomes)
+		box := &inbox{driver: d, node: n}
+		inboxes, feeds = append(inboxes, box), append(feeds, &feed{driver: d, node: n})
+		if d.Clients[n.name] == record.Two {
+			box.other = &inbox{driver: d, node: n, reader: 1, seen: map[string]bool{}}
+			inboxes = append(inboxes, box.other)
+		}
+	}
+	for _, box := range inboxes {
 		readers.Go(func() { box.follow(following) })
-		readers.Go(func() { outcomes.follow(following) })
+	}
+	for _, f := range feeds {
+		readers.Go(func() { f.follow(following) })
+		readers.Go(func() { d.followOutbox(following, f.node) })
 	}
 	err = d.play(ctx)
 	stop()
 	readers.Wait()
-	if d.acking.Wait(); err != nil {
+	d.acking.Wait()
+	if err != nil {
 		return err
 	}
 	// In this order, whatever one list shows at the end is in the next one too.
 	for _, f := range feeds {
 		f.query(ctx, lastQueries)
+		d.listOutbox(ctx, f.node)
 		for f.read(ctx, 0) > 0 {
 		}
 	}
 	for _, box := range inboxes {
-		for box.read(ctx, 0) > 0 {
+		for d.now() < 2*longestPlay && box.read(ctx, 0) > 0 {
 		}
-		box.list(ctx)
-		err = errors.Join(err, d.inspect(ctx, box.node))
+		if box.reader == 0 {
+			box.list(ctx)
+			err = errors.Join(err, d.inspect(ctx, box.node))
+		}
 	}
 	return errors.Join(err, ctx.Err())
 }
 
-// play does the faults and offers the letters, and returns at the plan's end.
+// play does the faults and offers the letters, and returns at the plan's end or once mail has stopped arriving.
 func (d *driver) play(ctx context.Context) error {
+	outer := ctx
 	work, ctx := errgroup.WithContext(ctx)
 	targets := map[[2]string][]*record.Fault{}
 	for i, f := range d.Faults {
-		targets[[2]string{f.A, f.B}] = append(targets[[2]string{f.A, f.B}], &d.Faults[i])
+		target := [2]string{f.A, f.B}
+		if f.Action == "give-up" {
+			target[1] = ""
+		}
+		targets[target] = append(targets[target], &d.Faults[i])
 	}
 	for _, faults := range targets {
 		work.Go(func() error { return d.playFaults(ctx, faults) })
@@ -113,7 +136,11 @@ func (d *driver) play(ctx context.Context) error {
 		work.Go(func() error { d.send(ctx, i); return nil })
 	}
 	d.sleepUntil(ctx, d.End)
-	return work.Wait()
+	err := work.Wait()
+	for err == nil && d.now() < min(longestPlay, record.Time(d.arrival.Load())+quietFor) && sleep(outer, time.Second) {
+		d.End = d.now()
+	}
+	return err
 }
 
 // send offers a letter, and again at each of its repeats. With a key, it goes on while the offer is in doubt.
@@ -143,15 +170,43 @@ func (d *driver) send(ctx context.Context, i int) {
 				Begun: begun, Done: d.now(), Status: got.status, ID: got.ID, Copies: got.Copies,
 				RetryAfter: got.header.Get("Retry-After"), Error: got.Error,
 			}
-			if l.Calls = append(l.Calls, c); c.Status == http.StatusAccepted {
+			l.Calls = append(l.Calls, c)
+			if c.Status == http.StatusAccepted {
 				add(d, &n.ids, c.ID)
+				if l.CancelAfter > 0 && sleep(ctx, l.CancelAfter) {
+					d.cancel(ctx, l, c.ID)
+				}
 				break
 			}
-			if inDoubt = inDoubt || c.Doubtful(); !inDoubt || !l.Keyed || d.now() > d.End-5*time.Second {
+			inDoubt = inDoubt || c.Doubtful()
+			if !inDoubt || !l.Keyed || d.now() > d.End-5*time.Second {
 				break
 			}
 		}
 	}
+}
+
+// cancel cancels a letter once. The answer is also one of /v1/sent.
+func (d *driver) cancel(ctx context.Context, l *record.Letter, id string) {
+	begun := d.now()
+	got := d.nodes[l.From].call(ctx, http.MethodPost, "/v1/sent/"+id+"/cancel", "", nil)
+	l.Cancel = &record.Call{Begun: begun, Done: d.now(), Status: got.status, Error: got.Error}
+	said := record.State{At: l.Cancel.Done, Node: l.From, ID: id, To: got.To, State: got.word()}
+	add(d, &d.Queries, record.Query{Said: said, Begun: begun, Status: got.status})
+}
+
+// probe notes something that should not have happened.
+func (d *driver) probe(what, got string) { add(d, &d.Probes, record.Probe{What: what, Got: got}) }
+
+// files lists those in a node's data folder, at any depth.
+func files(dir string) (paths []string, err error) {
+	err = filepath.WalkDir(filepath.Join(dir, "data"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	return paths, err
 }
 
 var plainText = regexp.MustCompile(record.Marker + `(\d{1,9}):`)
@@ -161,10 +216,12 @@ func (d *driver) inspect(ctx context.Context, n *node) error {
 	if got, ok := d.ask(n, "status", func() answer { return n.get(ctx, "/v1/status") }); ok {
 		d.Drops[n.name] = got.OverloadDrops
 	}
-	files, err := filepath.Glob(filepath.Join(n.dir, "data", "*"))
-	for _, file := range files {
+	paths, err := files(n.dir)
+	for _, file := range paths {
 		data, readErr := os.ReadFile(file)
-		err = errors.Join(err, readErr)
+		if !errors.Is(readErr, fs.ErrNotExist) { // the node still runs, and may have trimmed it
+			err = errors.Join(err, readErr)
+		}
 		seen := map[int]bool{}
 		for _, match := range plainText.FindAllSubmatch(data, -1) {
 			if i, _ := strconv.Atoi(string(match[1])); !seen[i] {

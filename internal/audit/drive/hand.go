@@ -56,9 +56,13 @@ func ByHand(ctx context.Context, n *record.Network, programs Programs, dir strin
 	if err := h.tryRestore(); err != nil {
 		return err
 	}
+	h.tryCancel()
 	h.tryFullInbox()
 	h.probe("friend remove", 0, h.exit("b", "friend", "remove", "c"))
 	h.probe("a removed friend is cut off", 1, h.exit("a", "send", "c", "hello", "--wait", "--deadline", "2s"))
+	if err := h.tryGiveUp(); err != nil {
+		return err
+	}
 	return ctx.Err()
 }
 

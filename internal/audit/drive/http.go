@@ -46,9 +46,13 @@ type answer struct {
 	Cursor      string
 	Outcomes    []outcome
 	Messages    []struct {
-		ID, From string
-		Body     []byte
-		Hops     int
+		outcome
+		From       string
+		Body       []byte
+		Hops       int
+		Urgent     bool
+		AgeS       float64 `json:"age_s"`
+		WaitingFor string  `json:"waiting_for"`
 	}
 	OverloadDrops int `json:"overload_drops"`
 }
@@ -103,9 +107,12 @@ func (a *api) ack(ctx context.Context, cursor string) answer {
 	return a.call(ctx, http.MethodPost, "/v1/inbox/ack", "", body)
 }
 
-// page reads the inbox or the outcomes after a cursor, which may be empty.
+// page reads the inbox, the outbox or the outcomes after a cursor, which may be empty.
 func (a *api) page(ctx context.Context, list, cursor string, wait time.Duration) answer {
-	query := url.Values{"wait": {wait.String()}}
+	query := url.Values{}
+	if list != "outbox" {
+		query.Set("wait", wait.String())
+	}
 	if cursor != "" {
 		query.Set("after", cursor)
 	}

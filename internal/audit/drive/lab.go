@@ -97,13 +97,17 @@ func (d *driver) playFaults(ctx context.Context, faults []*record.Fault) error {
 			args = append(args, f.B)
 		}
 		if f.Action == "start" {
+			d.nodes[f.A].started.Store(int64(d.now()))
 			d.nodes[f.A].boots.Add(1)
 		}
 		d.faulting <- struct{}{}
 		f.Begun = d.now()
 		output, err := exec.CommandContext(ctx, d.programs.Lab, args...).CombinedOutput()
 		f.Done = d.now()
-		if <-d.faulting; err != nil {
+		<-d.faulting
+		if err != nil && f.Action == "give-up" { // the node should have been waiting, and the rest of the record may show why not
+			d.probe(fmt.Sprint(f.A, " gives up ", f.B), string(output))
+		} else if err != nil {
 			return fmt.Errorf("voltmesh-lab %v: %w: %s", args, err, output)
 		}
 	}

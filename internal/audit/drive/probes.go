@@ -53,10 +53,10 @@ func (h *hand) tryRefusals() {
 		h.probe(fmt.Sprint(method, " ", path, " is refused, and names a cause"), fmt.Sprint(want, true), fmt.Sprint(got.status, got.Error != ""))
 	}
 	stranger := &api{a.address, "not-the-token-of-this-node", a.client}
-	for _, path := range []string{"/v1/inbox", "/v1/outcomes", "/v1/status", "/v1/sent/x", "/v1/conversations", "/v1/card", "/v1/split/c"} {
+	for _, path := range []string{"/v1/inbox", "/v1/outcomes", "/v1/outbox", "/v1/status", "/v1/sent/x", "/v1/conversations", "/v1/card", "/v1/split/c"} {
 		refused(stranger, 401, "GET", path, "", 0)
 	}
-	for _, path := range []string{"/v1/send/c", "/v1/conversations/c", "/v1/friends"} {
+	for _, path := range []string{"/v1/send/c", "/v1/sent/x/cancel", "/v1/conversations/c", "/v1/friends"} {
 		refused(stranger, 401, "POST", path, "", 1)
 	}
 	refused(a, 409, "POST", "/v1/conversations/c", "", 1)
@@ -109,8 +109,11 @@ func (h *hand) tryDamage() error {
 	before, cursor := h.unread("")
 	_ = h.processes["c"].stop(os.Kill) // says that it was killed
 	delete(h.processes, "c")
-	files, _ := filepath.Glob(filepath.Join(h.dir, "c", "data", "*")) // the pattern is sound
-	for _, file := range files {
+	paths, err := files(filepath.Join(h.dir, "c"))
+	if err != nil {
+		return err
+	}
+	for _, file := range paths {
 		data, err := os.ReadFile(file)
 		if err != nil {
 			return err

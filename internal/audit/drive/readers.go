@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	longPoll    = 5 * time.Second
-	ackAfter    = 10 * time.Second // so that every lost disk holds mail that is read but not freed
-	bootQueries = 10
-	lastQueries = 40
+	longPoll = 5 * time.Second
+	ackAfter = 10 * time.Second // so that every lost disk holds mail that is read but not freed
+	awayFor  = 25 * time.Second // the first of two readers, after each start
+	lagBy    = 8 * time.Second  // the second, while the first is there
 )
 
 // ask makes a call that should answer 200, and notes it if it does not.
@@ -27,13 +27,21 @@ func (d *driver) ask(n *node, what string, call func() answer) (answer, bool) {
 	return got, got.status == http.StatusOK
 }
 
-// An inbox is a client that keeps one cursor through every fault, and acknowledges late.
+// awake waits until a node's clients run, and reports whether they still should.
+func (d *driver) awake(ctx context.Context, n *node) bool {
+	return ctx.Err() == nil && (d.Clients[n.name] != record.Absent || d.sleepUntil(ctx, d.Wake))
+}
+
+// An inbox is one reader of a node's inbox. The first one also acknowledges, and lists the inbox after each start.
 type inbox struct {
 	*driver
 	node    *node
+	reader  int
 	cursor  string
 	reads   int
 	unacked []mark
+	other   *inbox          // the second reader, if there is one
+	seen    map[string]bool // by a second reader
 }
 
 // A mark is the cursor after a page.
@@ -41,15 +49,22 @@ type mark struct {
 	at     record.Time
 	cursor string
 	reads  int
+	ids    []string
 }
 
 func (b *inbox) follow(ctx context.Context) {
-	for listed := int32(0); ctx.Err() == nil; {
-		if boots := b.node.boots.Load(); boots != listed && b.list(ctx) {
+	for listed := int32(0); b.awake(ctx, b.node); {
+		boots := b.node.boots.Load()
+		away := boots > 0 && b.now() < record.Time(b.node.started.Load())+awayFor
+		switch {
+		case b.reader == 0 && boots != listed && b.list(ctx):
 			listed = boots
-		} else if boots != listed || b.read(ctx, longPoll) < 0 {
+		case b.reader == 0 && boots != listed, b.other != nil && away, b.read(ctx, longPoll) < 0:
 			sleep(ctx, retryAfter)
-		} else if !slices.Contains(b.Hoarders, b.node.name) {
+		case b.reader > 0:
+			for until := b.now() + lagBy; !away && boots == b.node.boots.Load() && b.now() < until && sleep(ctx, retryAfter); {
+			}
+		case b.Clients[b.node.name] != record.Bare && !slices.Contains(b.Hoarders, b.node.name):
 			b.acknowledge(ctx)
 		}
 	}
@@ -57,34 +72,67 @@ func (b *inbox) follow(ctx context.Context) {
 
 // read takes a page, and returns its length or -1.
 func (b *inbox) read(ctx context.Context, wait time.Duration) int {
+	begun, client := b.now(), b.Clients[b.node.name]
 	got, ok := b.ask(b.node, "inbox", func() answer { return b.node.page(ctx, "inbox", b.cursor, wait) })
 	if !ok {
 		return -1
 	}
+	b.reads += len(got.Messages)
+	page := mark{at: b.now(), cursor: got.Cursor, reads: b.reads}
+	b.mu.Lock()
 	for _, m := range got.Messages {
-		add(b.driver, &b.Reads, record.Read{At: b.now(), Node: b.node.name, From: m.From, ID: m.ID, Digest: record.Digest(m.Body), Hops: m.Hops})
+		page.ids = append(page.ids, m.ID)
+		b.Reads = append(b.Reads, record.Read{
+			Begun: begun, At: page.at, Node: b.node.name, Reader: b.reader, From: m.From, ID: m.ID,
+			Digest: record.Digest(m.Body), Hops: m.Hops, Urgent: m.Urgent, Age: time.Duration(m.AgeS * float64(time.Second)),
+		})
+		if b.reader > 0 {
+			b.seen[m.ID] = true
+		} else if client != record.Absent {
+			b.arrival.Store(int64(page.at))
+		}
 	}
-	if b.cursor, b.reads = got.Cursor, b.reads+len(got.Messages); len(got.Messages) > 0 {
-		b.unacked = append(b.unacked, mark{b.now(), b.cursor, b.reads})
+	b.mu.Unlock()
+	switch {
+	case client != record.Bare:
+		b.cursor = got.Cursor
+		if len(page.ids) > 0 {
+			b.unacked = append(b.unacked, page)
+		}
+	case len(page.ids) > 0 && !b.ack(ctx, page):
+		return -1
 	}
-	return len(got.Messages)
+	return len(page.ids)
 }
 
-// acknowledge frees old pages about once in two seconds. It does not wait, because that would hold up the reading.
+// acknowledge frees old pages that every reader has had, about once in two seconds. It does not wait, because that
+// would hold up the reading.
 func (b *inbox) acknowledge(ctx context.Context) {
 	if len(b.unacked) == 0 || b.now() < b.unacked[0].at+ackAfter+2*time.Second {
 		return
 	}
 	var upTo mark
-	for len(b.unacked) > 0 && b.now() >= b.unacked[0].at+ackAfter {
+	for len(b.unacked) > 0 && b.now() >= b.unacked[0].at+ackAfter && (b.other == nil || b.other.has(b.unacked[0].ids)) {
 		upTo, b.unacked = b.unacked[0], b.unacked[1:]
 	}
+	if upTo.reads > 0 {
+		b.acking.Go(func() { b.ack(ctx, upTo) })
+	}
+}
+
+func (b *inbox) has(ids []string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !slices.ContainsFunc(ids, func(id string) bool { return !b.seen[id] })
+}
+
+func (b *inbox) ack(ctx context.Context, upTo mark) bool {
 	add(b.driver, &b.Acks, record.Ack{At: b.now(), Node: b.node.name, Reads: upTo.reads})
-	b.acking.Go(func() {
-		if _, ok := b.ask(b.node, "ack", func() answer { return b.node.ack(ctx, upTo.cursor) }); ok {
-			add(b.driver, &b.Acks, record.Ack{At: b.now(), Node: b.node.name, Reads: upTo.reads, OK: true})
-		}
-	})
+	_, ok := b.ask(b.node, "ack", func() answer { return b.node.ack(ctx, upTo.cursor) })
+	if ok {
+		add(b.driver, &b.Acks, record.Ack{At: b.now(), Node: b.node.name, Reads: upTo.reads, OK: true})
+	}
+	return ok
 }
 
 // list reads the whole inbox from its start, and reports whether it could.
@@ -106,53 +154,5 @@ func (b *inbox) list(ctx context.Context) bool {
 		for _, m := range got.Messages {
 			listing.IDs = append(listing.IDs, m.ID)
 		}
-	}
-}
-
-// A feed is a client that follows a node's outcomes with one cursor, and asks each boot about earlier ids.
-type feed struct {
-	*driver
-	node   *node
-	cursor string
-}
-
-func (f *feed) follow(ctx context.Context) {
-	for queried := int32(0); ctx.Err() == nil; {
-		boots, wait := f.node.boots.Load(), longPoll
-		if boots != queried {
-			wait = 0
-		}
-		if f.read(ctx, wait) < 0 {
-			sleep(ctx, retryAfter)
-		} else if boots != queried {
-			queried = boots
-			f.query(ctx, bootQueries)
-		}
-	}
-}
-
-// read takes a page, and returns its length or -1.
-func (f *feed) read(ctx context.Context, wait time.Duration) int {
-	got, ok := f.ask(f.node, "outcomes", func() answer { return f.node.page(ctx, "outcomes", f.cursor, wait) })
-	if !ok {
-		return -1
-	}
-	for _, o := range got.Outcomes {
-		add(f.driver, &f.States, record.State{At: f.now(), Node: f.node.name, ID: o.ID, To: o.To, State: o.word()})
-	}
-	f.cursor = got.Cursor
-	return len(got.Outcomes)
-}
-
-// query asks for the state of about that many ids, spread over all that the node has given out.
-func (f *feed) query(ctx context.Context, count int) {
-	f.mu.Lock()
-	ids := f.node.ids
-	f.mu.Unlock()
-	for i := len(ids) - 1; i >= 0 && ctx.Err() == nil; i -= 1 + len(ids)/count {
-		begun := f.now()
-		got := f.node.get(ctx, "/v1/sent/"+ids[i])
-		state := record.State{At: f.now(), Node: f.node.name, ID: ids[i], To: got.To, State: got.word()}
-		add(f.driver, &f.Queries, record.Query{Said: state, Begun: begun, Status: got.status})
 	}
 }

@@ -3,101 +3,130 @@ package judge
 import (
 	"net/http"
 	"slices"
-	"time"
 
 	"harborline.example/voltmesh/internal/audit/record"
 )
 
-// A waiting client reads a message within this long of its being written.
-const readWithin = 2 * time.Second
-
 // checkReads knows each read by its body, and checks it against that letter.
 func (j *judge) checkReads() {
-	byDigest := map[string]*fate{}
-	for i := range j.fates {
-		byDigest[record.Digest(j.Body(i))] = &j.fates[i]
-	}
 	for i, r := range j.Reads {
-		f := byDigest[r.Digest]
+		f := j.byDigest[r.Digest]
 		switch {
 		case f == nil:
-			j.found(readIntact, false, "%s read %s from %s at %s, with a body that nobody sent", r.Node, r.ID, r.From, at(r.At))
+			j.found(readIntact, "%s read %s from %s at %s, with a body that nobody sent", r.Node, r.ID, r.From, at(r.At))
 			continue
-		case r.Node != f.To || r.From != f.From || !f.doubtful && f.accepted != nil && !slices.Contains(f.ids, r.ID):
-			j.found(rightPeer, false, "%s was read by %s, from %s and with the id %s", f, r.Node, r.From, r.ID)
+		case r.Node != f.To || r.From != f.From || f.accepted != nil && f.accepted.ID != r.ID:
+			j.found(rightPeer, "%s was read by %s, from %s and with the id %s", f, r.Node, r.From, r.ID)
 		case f.taken > r.At:
-			j.found(refusedStaysOut, false, "%s arrived at %s, when no offer can have been taken", f, at(r.At))
+			j.found(refusedStaysOut, "%s arrived at %s, when no offer can have been taken", f, at(r.At))
 		case r.Hops > maxHops || r.Hops < j.distance(f.From, f.To):
-			j.found(hopsFit, false, "%s took %d hops, for a distance of %d", f, r.Hops, j.distance(f.From, f.To))
+			j.found(hopsFit, "%s took %d hops, for a distance of %d", f, r.Hops, j.distance(f.From, f.To))
+		case r.Urgent != f.Urgent || r.Age < 0 || r.Age > r.At-f.taken+failWithin:
+			j.found(labelsFit, "%s was read at %s with the age %s, and urgent is %v", f, at(r.At), r.Age, r.Urgent)
 		}
 		if f.read == nil {
 			j.Read, f.read, f.arrived = j.Read+1, &j.Reads[i], r.At
-		} else if r.ID == f.read.ID && !j.inboxErased(f.To, f.From, f.arrived-readWithin, f.arrived) {
-			j.found(readOnce, j.forgot(f.To, r.At), "%s was read at %s and at %s", f, at(f.arrived), at(r.At))
-		} else if r.ID != f.read.ID && j.senderErased(f) > r.At {
-			j.found(readOnce, j.forgot(f.From, r.At), "%s was read at %s, and under another id at %s", f, at(f.arrived), at(r.At))
 		}
+		// A reader with no cursor is shown a message until it is acknowledged, and checkFreed sees to that.
+		if first := f.reads[r.Reader]; first == nil {
+			f.reads[r.Reader] = &j.Reads[i]
+		} else if j.Clients[r.Node] != record.Bare && !j.forgottenAtBothEnds(f, r.At) {
+			j.foundIn(f, none, readOnce, "%s was read at %s and at %s", f, at(first.At), at(r.At))
+		}
+	}
+	for i := range j.fates {
+		j.fates[i].arrived = min(j.fates[i].arrived, j.said(&j.fates[i], "delivered"))
 	}
 }
 
-// checkOrder wants no letter read after one that was first offered when it had already been accepted.
-func (j *judge) checkOrder() {
-	first := map[*record.Read]*fate{}
-	for i, f := range j.fates {
-		first[f.read] = &j.fates[i]
+// forgottenAtBothEnds reports whether a letter was offered again, by a time, when neither end can have had a record of it.
+func (j *judge) forgottenAtBothEnds(f *fate, by record.Time) bool {
+	erased := j.senderErased(f)
+	if f.doubtful { // it may have left with no copy at a friend
+		if l, lost := j.lost(f.From, f.taken, f.taken); lost {
+			erased = min(erased, l.to)
+		}
 	}
-	newest := map[[2]string]*fate{}
-	for i := range j.Reads {
-		f := first[&j.Reads[i]]
-		if f == nil || f.taken == never {
+	return slices.ContainsFunc(f.Calls, func(c record.Call) bool {
+		return erased < c.Begun && c.Begun < by && (c.Doubtful() || c.Status == http.StatusAccepted)
+	}) && j.entryErased(f, by)
+}
+
+// checkOrder wants no reader shown a letter after one that was first offered when it had already been accepted.
+func (j *judge) checkOrder() {
+	type stream struct {
+		from, to string
+		reader   int
+	}
+	newest := map[stream]*fate{}
+	for i, r := range j.Reads {
+		f := j.byDigest[r.Digest]
+		if f == nil || f.taken == never || f.reads[r.Reader] != &j.Reads[i] {
 			continue
 		}
-		ends := [2]string{f.From, f.To}
-		if ahead := newest[ends]; ahead == nil || ahead.taken < f.taken {
-			newest[ends] = f
-		} else if c := j.callOfRead(f); c != nil && c.Done < ahead.taken {
-			j.found(inOrder, j.forgot(f.To, f.arrived) || j.forgot(f.From, f.arrived), "%s was read at %s, after letter %d", f, at(f.arrived), ahead.index)
+		s := stream{f.From, f.To, r.Reader}
+		if ahead := newest[s]; ahead == nil || ahead.taken < f.taken {
+			newest[s] = f
+		} else if j.placed(f) < ahead.taken {
+			own := f.From == f.To && j.onImage(f.To, f.taken, r.At)
+			j.foundIn(f, limitIf(own), inOrder, "%s was read at %s, after letter %d", f, at(r.At), ahead.index)
 		}
 	}
 }
 
-// callOfRead is the first 202 that gave the id which was read and was not erased, or nil. A letter may have two ids.
-func (j *judge) callOfRead(f *fate) *record.Call {
-	i := slices.IndexFunc(f.Calls, func(c record.Call) bool {
-		return c.Status == http.StatusAccepted && c.ID == f.read.ID && j.erased(f.From, c.Begun, c.Done, c.Copies-1) == never
-	})
-	if i < 0 {
-		return nil
+// placed is by when a letter had its place in the order, or never. A repeat of an erased letter takes a new place.
+func (j *judge) placed(f *fate) record.Time {
+	placed, erased := never, record.Time(0)
+	for _, c := range f.Calls {
+		if c.Status == http.StatusAccepted && c.Done > erased {
+			placed, erased = c.Done, j.erased(f.From, c.Begun, c.Done, c.Copies-1)
+		} else if c.Doubtful() && c.Done > erased {
+			placed = never
+		}
 	}
-	return &f.Calls[i]
+	return placed
 }
 
-// checkListings compares each boot's inbox with what its client had read and acknowledged.
-func (j *judge) checkListings() {
-	reads := map[string][]record.Read{}
+// checkFreed compares what was shown with no cursor, in listings and to bare readers, with what had been read and acknowledged.
+func (j *judge) checkFreed() {
+	reads, acks := map[string][]record.Read{}, map[string][]record.Ack{}
 	for _, r := range j.Reads {
-		reads[r.Node] = append(reads[r.Node], r)
+		if r.Reader == 0 {
+			reads[r.Node] = append(reads[r.Node], r)
+		}
+	}
+	for _, a := range j.Acks {
+		acks[a.Node] = append(acks[a.Node], a)
 	}
 	for _, l := range j.Listings {
-		freed, asked, freedAt := 0, 0, record.Time(0)
-		for _, a := range j.Acks {
-			if a.Node == l.Node && a.OK && a.At < l.Begun && a.Reads > freed && !j.inboxErased(a.Node, a.Node, a.At-readWithin, a.At) {
-				freed, freedAt = a.Reads, a.At
-			}
-			if a.Node == l.Node && a.At < l.At {
-				asked = max(asked, a.Reads)
-			}
+		j.checkShown(l, true, reads[l.Node], acks[l.Node])
+	}
+	for _, r := range j.Reads {
+		if f := j.byDigest[r.Digest]; j.Clients[r.Node] == record.Bare && f != nil && f.reads[0] != nil && f.reads[0].At < r.At {
+			j.checkShown(record.Listing{Begun: r.Begun, At: r.At, Node: r.Node, IDs: []string{r.ID}}, false, reads[r.Node], acks[r.Node])
 		}
-		// Mail that only an absent friend holds may be missing for now. It must not be wrong.
-		blind := j.forgot(l.Node, l.At)
-		waiting := blind && len(j.inReach(l.Node, l.Begun-resumeWithin, l.At)) < len(j.friends[l.Node])
-		for i, r := range reads[l.Node] {
-			switch listed := slices.Contains(l.IDs, r.ID); {
-			case i < freed && listed:
-				j.found(acksSurvive, blind, "%s listed %s at %s, which it had freed by %s", l.Node, r.ID, at(l.At), at(freedAt))
-			case i >= asked && r.At < l.Begun && !listed && !waiting && !j.inboxErased(l.Node, r.From, r.At-readWithin, r.At):
-				j.found(unreadSurvives, blind, "%s did not list %s at %s, which was read at %s", l.Node, r.ID, at(l.At), at(r.At))
-			}
+	}
+}
+
+// checkShown wants nothing in a listing that had been freed. If it is whole, it must have all else that was read.
+func (j *judge) checkShown(l record.Listing, whole bool, reads []record.Read, acks []record.Ack) {
+	freed, asked, freedAt := 0, 0, record.Time(0)
+	for _, a := range slices.Backward(acks) {
+		if a.OK && a.At < l.Begun && a.Reads > freed && !j.confirmedErased(a.Node, a.At-readWithin, a.At, l.At, 0, keepers) {
+			freed, freedAt = a.Reads, a.At
+		}
+		if a.At < l.At {
+			asked = max(asked, a.Reads)
+		}
+	}
+	excuse := limitIf(j.onImage(l.Node, l.Begun, l.At))
+	for i, r := range reads {
+		switch f, listed := j.byDigest[r.Digest], slices.Contains(l.IDs, r.ID); {
+		case f == nil || f.reads[0] == nil || f.reads[0].At != r.At:
+		case i < freed && listed && !j.forgottenAtBothEnds(f, l.At):
+			j.foundIn(f, excuse, acksSurvive, "%s was shown at %s, and had been freed by %s", f, at(l.At), at(freedAt))
+		case whole && i >= asked && r.At < l.Begun && !listed && !j.entryErased(f, r.At):
+			j.foundIn(f, excuse, unreadSurvives, "%s was not listed at %s, and had been read at %s", f, at(l.At), at(r.At))
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"path/filepath"
+	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +23,7 @@ var plants = []struct {
 	{readOnce, func(s script) { s.restart("c", 5, "wipe"); s.send(1, 9).deliver(2).read(9) }},
 	{readOnce, func(s script) {
 		s.restart("a", 1)
-		s.offer(1, 9, record.Broken).call(3, 202, "id0").deliver(4).read(5).Reads[1].ID = "other"
+		s.offer(1, 9, record.Broken).call(3, 202, "id0").deliver(4).read(5)
 	}},
 	{readIntact, func(s script) { s.send(1, 9).deliver(2).read(3).Reads[1].Digest = "other" }},
 	{deliveredIsRead, func(s script) { s.send(1, 9).state(2, "delivered") }},
@@ -31,9 +33,9 @@ var plants = []struct {
 		s.send(1, 9).state(2, "delivered")
 	}},
 	{outcomeInTime, func(s script) { s.send(1, 9).state(12.1, "expired") }},
-	{outcomeInTime, func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9) }},
+	{outcomeComes, func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9) }},
 	{outcomeInTime, func(s script) { s.restart("a", 9); s.list("a", 15); s.send(1, 9).state(17.1, "expired") }},
-	{outcomeInTime, func(s script) { s.cut("a", "b", 4, 50); s.restart("a", 5, "wipe"); s.send(1, 9).state(80.1, "expired") }},
+	{outcomeInTime, func(s script) { s.cut("a", "b", 4, 50); s.restart("a", 5, "wipe"); s.send(1, 9).state(82.1, "expired") }},
 	{noEarlyFailure, func(s script) { s.send(1, 9).state(9.9, "expired") }},
 	{expiredIsTrue, func(s script) { s.send(1, 9).state(10, "expired").read(11) }},
 	{statesGoForward, func(s script) { s.send(1, 9).deliver(2).state(10, "unconfirmed") }},
@@ -50,7 +52,7 @@ var plants = []struct {
 	{sealed, func(s script) { s.send(1, 9).deliver(2).Sightings = []record.Sighting{{Node: "b"}} }},
 	{inOrder, func(s script) { first := s.send(1, 9); s.send(2, 9).deliver(3); first.deliver(4) }},
 	{arrivesInTime, func(s script) { s.cut("b", "c", 0, 50); s.send(1, 99).deliver(80.1) }},
-	{arrivesInTime, func(s script) { s.send(1, 45).state(46, "expired") }},
+	{arrives, func(s script) { s.send(1, 45).state(46, "expired") }},
 	{offersAreTaken, func(s script) { s.cut("b", "c", 0, 50); s.offer(80, 9, 429) }},
 	{offersAreTaken, func(s script) { s.flood().deliver(30); s.offer(56, 9, 429) }},
 	{offersAreTaken, func(s script) { s.flood().deliver(30); s.offer(40, 9, 429); s.Letters[2].Urgent = true }},
@@ -63,7 +65,6 @@ var plants = []struct {
 		s.send(1, 9).deliver(2)
 		s.cut("c", "d", 4, 50)
 		s.restart("c", 5, "wipe")
-		s.list("c", 7)
 		s.list("c", 81)
 	}},
 	{acksSurvive, func(s script) {
@@ -75,118 +76,123 @@ var plants = []struct {
 	{oneIDForAKey, func(s script) { s.cut("b", "c", 0, 199); s.send(1, 999); s.send(2, 999).first().ID = "id0" }},
 	{sentAgrees, func(s script) { s.send(1, 9).deliver(2).query(3, 200, "pending") }},
 	{sentAgrees, func(s script) { s.send(1, 9).deliver(2).query(1.5, 200, "expired") }},
-	{sentAgrees, func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9).deliver(2).query(7, 404, "") }},
-	{sentAgrees, func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9).deliver(2).query(37, 503, "") }},
+	{idsSurvive, func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9).deliver(2).query(7, 404, "") }},
+	{servesInTime, func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9).deliver(2).query(37, 503, "") }},
 	{noStrayOutcome, func(s script) { s.send(1, 9).deliver(2).state(3, "expired").States[1].ID = "other" }},
 	{answersProperly, func(s script) { s.offer(1, 9, record.Broken) }},
 	{answersProperly, func(s script) { s.Oddities = []record.Oddity{{Node: "c", Status: 400}} }},
-	{answersProperly, func(s script) {
+	{servesInTime, func(s script) {
 		s.restart("c", 1)
 		s.Oddities = []record.Oddity{{Begun: sec(33), Done: sec(33), Node: "c", Status: 503}}
 	}},
-	{answersProperly, func(s script) { // cut off, but it never restarted
+	{servesInTime, func(s script) { // cut off, but it never restarted
 		s.cut("a", "b", 1, 99)
 		s.Oddities = []record.Oddity{{Begun: sec(9), Done: sec(9), Node: "a", Status: 503}}
 	}},
-	{answersProperly, func(s script) { // cut off after it had caught up
+	{servesInTime, func(s script) { // cut off after it had caught up
 		s.restart("a", 1)
 		s.cut("a", "b", 33, 99)
 		s.Oddities = []record.Oddity{{Begun: sec(40), Done: sec(40), Node: "a", Status: 503}}
 	}},
-	{sentAgrees, func(s script) { s.cut("a", "b", 5, 99); s.send(1, 9).deliver(2).query(7, 503, "") }},
+	{servesInTime, func(s script) { s.cut("a", "b", 5, 99); s.send(1, 9).deliver(2).query(7, 503, "") }},
 	{outcomeInTime, func(s script) { // one of its two keepers is in reach
 		s.Links = append(s.Links, record.Link{A: "a", B: "d", KbitS: 80})
 		s.cut("a", "b", 4, 50)
 		s.restart("a", 5, "wipe")
 		s.send(1, 9).state(60, "expired").first().Copies = 3
 	}},
-	{inOrder, func(s script) { // its first id was erased, and its second is passed
+	{inOrder, func(s script) { // its first offer was erased, and its second is passed
 		s.restart("a", 2, "wipe")
 		s.restart("b", 2, "wipe")
-		twin := s.send(1, 9).call(5, 202, "other")
+		twin := s.send(1, 9).call(5, 202, "id0")
 		s.send(6, 9).deliver(7)
 		twin.deliver(8)
-		s.Reads[1].ID, s.States[1].ID = "other", "other"
 	}},
 
-	// Nodes that hide behind a doubt.
-	{unknownIsTrue, func(s script) { s.parted(60).send(10.5, 9).state(20, "unconfirmed").state(45, "unknown") }}, // c was dead
-	{arrivesInTime, func(s script) { s.parted(60).send(10.5, 999).deliver(61) }},
-	{arrivesInTime, func(s script) { s.parted(60).send(12, 999).deliver(61) }},                        // new mail
-	{arrivesInTime, func(s script) { s.cut("a", "b", 5, 12); s.parted(60).send(9, 999).deliver(61) }}, // it had no way
-	{unknownIsTrue, func(s script) { // it had no way before its deadline
-		s.cut("a", "b", 0, 9)
-		s.parted(60).send(1, 3).state(4, "unconfirmed").state(38, "unknown")
-	}},
-	{unknownIsTrue, func(s script) { s.parted(40).send(9, 9).state(18, "unconfirmed").state(36, "unknown") }}, // back within 30 s
-	{arrivesInTime, func(s script) { s.parted(40).send(9, 999); s.send(12, 99).deliver(20) }},
-	{arrivesInTime, func(s script) { s.parted(60).send(9, 999).deliver(90.1) }},
-	{arrivesInTime, func(s script) { s.parted(60).send(9, 999) }},                             // nothing passed it
-	{arrivesInTime, func(s script) { s.parted(60).send(9, 999); s.send(61, 99).deliver(62) }}, // nothing had to
-	{unknownIsTrue, func(s script) { s.parted(60).send(9, 52).state(61, "unknown") }},         // back by its deadline
-	{unknownIsTrue, func(s script) { // the sender came back with the keepers
-		s.cut("a", "b", 10, 60)
-		s.parted(60).send(9, 9).state(18, "unconfirmed").state(61, "unknown")
-	}},
-	{unknownIsTrue, func(s script) { // the keepers had been back for 30 s
-		s.cut("a", "b", 19, 95)
-		s.parted(60).send(9, 9).state(18, "unconfirmed").state(96, "unknown")
-	}},
-	{settlesInTime, func(s script) { s.parted(60).send(9, 9).state(18, "unconfirmed").state(48.1, "unknown") }},
-	{outcomeInTime, func(s script) { s.parted(60).send(9, 9).state(45, "unknown") }},
-	{arrivesInTime, func(s script) { s.cut("c", "d", 10, 60); s.restart("c", 10); s.send(9, 999).deliver(61) }}, // one of two keepers is there
-	{arrivesInTime, func(s script) { // a keeper is in reach through the mesh
-		s.Links = append(s.Links, record.Link{A: "b", B: "d", KbitS: 80})
-		s.parted(60).send(9, 999).deliver(61)
-	}},
-	{arrivesInTime, func(s script) { // the absent friends had gone before it was sent
-		s.parted(60).send(9, 999).deliver(61)
-		s.Faults[0].Begun, s.Faults[0].Done = sec(5), sec(5)
-	}},
-	{arrivesInTime, func(s script) { // the only friend lost its disk, and could have had a new copy
+	// Nodes that doubt their disk after a plain restart, with most friends dark.
+	{unknownIsTrue, func(s script) { s.parted(41).send(9, 9).state(18, "unconfirmed").state(45, "unknown") }},
+	{unknownIsTrue, func(s script) { s.parted(60).send(9, 9).read(9.5).state(18, "unconfirmed").state(40, "unknown") }},
+	{arrivesInTime, func(s script) { s.parted(60).send(9, 999).deliver(41.1) }},
+	{arrives, func(s script) { s.parted(60).send(9, 999); s.send(12, 99).deliver(40) }},
+	{arrives, func(s script) { // the only friend lost its disk
 		s.Links = s.Links[:2]
-		s.restart("b", 5, "wipe")
 		s.restart("c", 10)
-		s.send(1, 999)
+		s.restart("b", 10, "wipe")
+		s.send(9, 999)
 	}},
-	{arrivesInTime, func(s script) { // b had 30 s to take over
-		s.Links = append(s.Links, record.Link{A: "c", B: "e", KbitS: 80})
-		s.cut("c", "d", 2, 99)
-		s.cut("c", "e", 2, 99)
-		s.cut("a", "b", 2, 41)
-		s.restart("c", 40)
-		s.send(1, 999).deliver(99)
-	}},
-	{unknownIsTrue, func(s script) { s.parted(60).send(1, 3).state(4, "unknown") }}, // before the restart
-	{arrivesInTime, func(s script) { // it was overdue before the restart
-		s.Links = s.Links[:2]
-		s.restart("c", 40)
-		s.restart("b", 40, "wipe")
-		s.send(1, 999)
-	}},
-	{arrivesInTime, func(s script) { // it was passed long after the doubt
-		s.cut("a", "b", 13, 120)
-		s.parted(60).send(9, 999)
-		s.send(12, 999).deliver(121)
-	}},
-	{arrivesInTime, func(s script) { // a letter to the node itself
+	{arrives, func(s script) { // a letter to the node itself
 		s.parted(199).send(9, 999)
 		s.Letters[0].From = "c"
 	}},
-	{unknownIsTrue, func(s script) { s.parted(60).send(9, 9).read(9.5).state(18, "unconfirmed").state(45, "unknown") }}, // its disk says that it took it
-	{arrivesInTime, func(s script) { s.parted(60).send(1, 999); s.send(2, 99).deliver(3) }},                             // passed before the restart
-	{arrivesInTime, func(s script) { // it was still on its way at the kill
-		s.Links[0].DelayMs, s.Links[1].DelayMs = 60, 60
-		s.parted(60).send(9.9, 999).deliver(61)
+
+	// Promise 3: only expired waits for the destination's friends.
+	{settlesInTime, func(s script) { s.parted(60).send(9, 9).state(18, "unconfirmed").state(90.1, "expired") }},
+	{settles, func(s script) { s.parted(60).send(9, 9).state(18, "unconfirmed") }},
+	{settlesInTime, func(s script) { s.parted(60).send(9, 9).read(9.5).state(18, "unconfirmed").state(42, "delivered") }},
+	{settles, func(s script) { s.send(1, 999).read(2) }},
+	{settlesInTime, func(s script) { // the friend is in reach through the mesh
+		s.Links = append(s.Links, record.Link{A: "b", B: "d", KbitS: 80})
+		s.cut("c", "d", 0, 199)
+		s.send(1, 9).state(10, "unconfirmed").state(40.1, "expired")
 	}},
 
+	// Promise 8: the wait for friends begins with a lost disk, and ends when they are back or given up.
+	{arrivesInTime, func(s script) { s.wiped(60).send(12, 999).deliver(90.1) }},
+	{arrivesInTime, func(s script) { s.wiped(199).fault(50, "give-up", "c", "d"); s.send(12, 999).deliver(80.1) }},
+	{arrivesInTime, func(s script) { s.wiped(60).list("c", 61); s.cut("c", "d", 62, 199); s.send(12, 999).deliver(91.1) }},
+	{servesInTime, func(s script) { s.wiped(60).busy("c", 90.1) }},
+	{staysClosed, func(s script) { s.wiped(60).list("c", 59) }},
+	{staysClosed, func(s script) { s.cut("a", "b", 0, 50); s.restart("a", 5, "rollback"); s.send(40, 999).deliver(51) }},
+	{unknownIsTrue, func(s script) { s.wiped(60).send(9, 9).state(18, "unconfirmed").state(61, "unknown") }},
+	{unknownIsTrue, func(s script) { // the friend had been refilled
+		s.restart("d", 1, "wipe")
+		s.restart("c", 40, "wipe")
+		s.send(39, 9).state(48, "unknown")
+	}},
+	{unknownIsTrue, func(s script) { s.gaveUp().send(60, 9).state(69, "unknown") }}, // offered after it had opened
+	{readOnce, func(s script) { s.gaveUp().send(1, 999).deliver(2).read(60) }},
+	{expiredIsTrue, func(s script) { s.gaveUp().send(9, 9).read(9.5).state(18, "unconfirmed").state(60, "expired") }},
+
+	// An image is no excuse with a cursor, with friends in reach, or once they are back.
+	{readOnce, func(s script) { s.imaged(60).send(6, 999).deliver(7).read(30) }},
+	{acksSurvive, func(s script) { s.imaged(0).send(1, 9).deliver(2).ack(7, 1).list("c", 25, "id0") }},
+	{acksSurvive, func(s script) { s.imaged(60).send(1, 9).deliver(2).ack(7, 1).list("c", 91, "id0") }},
+	{deliveredIsRead, func(s script) { s.imaged(60).send(6, 9).state(7, "delivered") }},
+
+	// The kinds of client.
+	{acksSurvive, func(s script) { s.Clients["c"] = record.Bare; s.send(1, 9).deliver(2).read(4).ack(3, 1) }},
+	{deliveredIsRead, func(s script) { s.Clients["c"] = record.Two; s.send(1, 9).deliver(2) }},
+	{readOnce, func(s script) { s.Clients["c"] = record.Two; s.send(1, 9).deliver(2).second(3).second(4) }},
+	{inOrder, func(s script) {
+		s.Clients["c"] = record.Two
+		first := s.send(1, 9).deliver(2)
+		s.send(3, 9).deliver(4).second(5)
+		first.second(5)
+	}},
+	{arrivesInTime, func(s script) { s.Clients["c"] = record.Absent; s.send(1, 999).state(32, "delivered").read(150) }},
+	{arrivesInTime, func(s script) {
+		s.Clients["a"], s.Clients["c"] = record.Absent, record.Absent
+		s.send(1, 999).deliver(153)
+	}},
+	{outcomeInTime, func(s script) { s.Clients["a"] = record.Absent; s.send(1, 9).state(153, "expired") }},
+
+	// Cancels and the outbox.
+	{outcomeInTime, func(s script) { s.send(1, 999).cancel(5).state(7.1, "expired") }},
+	{noEarlyFailure, func(s script) { s.send(1, 999).cancel(5).state(4, "expired") }},
+	{expiredIsTrue, func(s script) { s.send(1, 999).cancel(5).state(6, "expired").read(7) }},
+	{outboxIsWhole, func(s script) { s.send(1, 99).deliver(9).outbox(5) }},
+	{sentAgrees, func(s script) { s.send(1, 99).deliver(2).outbox(5, "pending") }},
+	{sentAgrees, func(s script) { s.send(1, 99).deliver(2).outbox(5, "delivered") }},
+	{labelsFit, func(s script) { s.send(1, 9).deliver(2).Reads[0].Urgent = true }},
+	{labelsFit, func(s script) { s.send(1, 9).deliver(2).Reads[0].Age = sec(4) }},
+
 	// Nodes that hide behind a wiped friend of both ends. The reader's cursor shows that it never had the letter.
-	{arrivesInTime, func(s script) { s.stranded().send(1, 999) }},
+	{arrives, func(s script) { s.stranded().send(1, 999) }},
 	{arrivesInTime, func(s script) { s.stranded().send(1, 999).deliver(80.1) }},
 	{unknownIsTrue, func(s script) { s.stranded().send(1, 20).state(21, "unconfirmed").state(55, "unknown") }},
 
 	// Nodes that hide behind a flood.
-	{floodDrains, func(s script) { s.flood(); s.Letters[1].Size = 4_000_000 }}, // it accepted more, and moves none of it
+	{arrives, func(s script) { s.flood(); s.Letters[1].Size = 4_000_000 }}, // it accepted more, and moves none of it
 
 	// Nodes that hide behind an erased first offer.
 	{noEarlyFailure, func(s script) { s.erasedAlone(20, "id0").state(101, "unconfirmed").deliver(102) }},
@@ -202,8 +208,7 @@ var plants = []struct {
 		s.restart("b", 20, "wipe")
 		s.send(1, 999).deliver(2).call(10, 202, "other")
 	}},
-	{outcomeInTime, func(s script) { s.erasedAlone(20, "id0") }},
-	{outcomeInTime, func(s script) { s.erasedAlone(20, "other") }},
+	{outcomeComes, func(s script) { s.erasedAlone(20, "id0") }},
 	{outcomeInTime, func(s script) { s.erasedAlone(20, "id0").state(122.1, "expired") }},
 	{outcomeInTime, func(s script) { s.erasedAlone(9, "id0").deliver(101) }}, // it was due before the loss
 	{noEarlyFailure, func(s script) { s.erasedAlone(20, "id0").state(101, "expired") }},
@@ -224,7 +229,8 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		p.plant(s)
 		r := Judge(s.Network)
 		if len(r.Findings) != 1 || r.Findings[0].Check != p.Check || !strings.Contains(r.Verdict(1), p.Rule) {
-			t.Errorf("plant %d, against %q:\n%s", i, p.Rule, r.Verdict(9))
+			_, line := runtime.FuncForPC(reflect.ValueOf(p.plant).Pointer()).FileLine(reflect.ValueOf(p.plant).Pointer())
+			t.Errorf("plant %d on line %d, against %q:\n%s", i, line, p.Rule, r.Verdict(9))
 		}
 		caught[p.Check] = true
 	}
@@ -261,8 +267,25 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.restart("b", 5, "wipe")
 			s.send(1, 9)
 		},
-		"erased, and offered again":     func(s script) { s.erasedAlone(999, "id0").deliver(130) },
-		"erased, and unconfirmed again": func(s script) { s.erasedAlone(9, "id0").state(10, "unconfirmed").state(139, "expired") },
+		"erased, and offered again":       func(s script) { s.erasedAlone(999, "id0").deliver(130) },
+		"erased, and unconfirmed again":   func(s script) { s.erasedAlone(9, "id0").state(10, "unconfirmed").state(139, "expired") },
+		"expired waits for a friend":      func(s script) { s.parted(60).send(9, 9).state(18, "unconfirmed").state(90, "expired") },
+		"a wiped node waits for a friend": func(s script) { s.wiped(60).busy("c", 90); s.send(12, 999).deliver(90); s.offer(89, 9, 429) },
+		"a friend is given up":            func(s script) { s.gaveUp().send(12, 999).state(51, "unknown") },
+		"a friend that gave it up": func(s script) {
+			s.Links = append(s.Links, record.Link{A: "b", B: "d", KbitS: 80})
+			s.fault(1, "give-up", "d", "c")
+			s.send(1, 9).state(10, "unconfirmed")
+		},
+		"not yet acknowledged": func(s script) { s.Clients["c"] = record.Bare; s.send(1, 9).deliver(2).read(3).ack(4, 2) },
+		"two readers":          func(s script) { s.Clients["c"] = record.Two; s.send(1, 9).deliver(2).second(9) },
+		"no client": func(s script) {
+			s.Clients["a"], s.Clients["c"] = record.Absent, record.Absent
+			s.send(1, 99).deliver(151)
+		},
+		"a cancel": func(s script) {
+			s.send(1, 999).cancel(5).state(6, "unconfirmed").state(9, "expired").outbox(7, "unconfirmed")
+		},
 		"history is lost": func(s script) {
 			for _, node := range []string{"b", "c", "d"} {
 				s.restart(node, 5, "wipe")
@@ -272,35 +295,44 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 	} {
 		s := newScript()
 		write(s)
-		if r := Judge(s.Network); len(r.Findings)+len(r.Doubted) > 0 {
+		if r := Judge(s.Network); len(r.Findings)+len(r.Apart) > 0 {
 			t.Errorf("%s:\n%s", name, r.Verdict(9))
 		}
 	}
 }
 
-func TestWhatADoubtForcesIsSetApartAndShown(t *testing.T) {
-	for name, write := range map[string]func(s script){
-		"unknown":            func(s script) { s.parted(41).send(9, 9).state(18, "unconfirmed").state(45, "unknown") },
-		"late":               func(s script) { s.parted(60).send(9, 999).deliver(90) },
-		"passed":             func(s script) { s.parted(60).send(9, 999); s.send(12, 99).deliver(40) },
-		"late, then unknown": func(s script) { s.parted(60).send(9, 45).state(54, "unknown") },
-		"passed before a cut": func(s script) {
-			s.cut("a", "b", 39, 70)
-			s.parted(60).send(9, 999)
-			s.send(12, 999).deliver(38)
-		},
-		"the only keeper lost its copy": func(s script) {
-			s.Links = s.Links[:2]
-			s.restart("c", 10)
-			s.restart("b", 10, "wipe")
-			s.send(9, 999)
-		},
+func TestTheLimitAndWhatIsOutsideTheAssumptionsAreCountedApart(t *testing.T) {
+	for name, c := range map[string]struct {
+		Excuse
+		write func(s script)
+	}{
+		"freed mail is shown":  {theLimit, func(s script) { s.imaged(60).send(1, 9).deliver(2).ack(7, 1).list("c", 25, "id0") }},
+		"mail is missed":       {theLimit, func(s script) { s.imaged(60).send(6, 9).deliver(7).list("c", 25) }},
+		"an outcome is missed": {theLimit, func(s script) { s.imagedAt("a", 60).send(6, 9).deliver(7).query(25, 404, "") }},
+		"the lost branch's letter fails": {theLimit, func(s script) {
+			s.cut("b", "c", 0, 60)
+			s.imagedAt("a", 60).send(6, 999).state(62, "expired")
+			s.send(25, 999).deliver(61)
+		}},
+		"another disk goes too": {outside, func(s script) { s.restart("a", 20, "wipe"); s.imaged(60).send(6, 999).deliver(7).read(70) }},
 	} {
 		s := newScript()
-		write(s)
-		if r := Judge(s.Network); len(r.Findings) > 0 || len(r.Doubted) != 1 || !strings.Contains(r.Verdict(1), "keepers: 1\n      letter 0 ") {
+		c.write(s)
+		if r := Judge(s.Network); len(r.Findings) > 0 || len(r.Apart) == 0 || !strings.Contains(r.Verdict(1), string(c.Excuse)) {
 			t.Errorf("%s:\n%s", name, r.Verdict(9))
 		}
+	}
+}
+
+func TestTheTallyKeepsTheKindsApart(t *testing.T) {
+	s, tally := newScript(), Tally{}
+	s.send(1, 999).deliver(40)
+	s.send(2, 999).deliver(41)
+	s.send(3, 999)
+	s.send(4, 9).state(5, "delivered")
+	tally.Add(Judge(s.Network))
+	if got := tally.String(); got != "loss: 1; wrong answers: 0; never arrived: 1; only late: 2" {
+		t.Error(got)
 	}
 }
 
@@ -311,20 +343,6 @@ func TestAFloodThatIsNotYetDueIsCounted(t *testing.T) {
 	s.Letters[2].Size = 4_000_000
 	if r := Judge(s.Network); len(r.Findings) > 0 || !strings.Contains(r.Verdict(1), "not yet due at the end: 1\n") {
 		t.Error(r.Verdict(9))
-	}
-}
-
-func TestABlindStartIsSetApartAndNotExcused(t *testing.T) {
-	for _, blind := range []bool{false, true} {
-		s := newScript()
-		if blind {
-			s.cut("a", "b", 4, 50)
-		}
-		s.restart("a", 5, "wipe")
-		s.send(1, 9).deliver(2).call(30, 202, "other")
-		if r := Judge(s.Network); len(r.Findings) != 1 || r.Findings[0].Blind != blind || strings.Contains(r.Verdict(1), "blind") != blind {
-			t.Errorf("blind is %v:\n%s", blind, r.Verdict(9))
-		}
 	}
 }
 

@@ -14,7 +14,7 @@ func sec(s float64) time.Duration { return time.Duration(s * float64(time.Second
 
 func newScript() script {
 	links := []record.Link{{A: "a", B: "b", KbitS: 80}, {A: "b", B: "c", KbitS: 80}, {A: "c", B: "d", KbitS: 80}}
-	return script{&record.Network{Links: links, End: sec(200), Drops: map[string]int{}}}
+	return script{&record.Network{Links: links, Wake: sec(150), End: sec(200), Clients: map[string]record.Client{}, Drops: map[string]int{}}}
 }
 
 func (s script) fault(at float64, action, a, b string) {
@@ -63,7 +63,7 @@ func (l letter) call(at float64, status int, id string) letter {
 func (l letter) first() *record.Call { return &l.Letters[l.i].Calls[0] }
 
 func (l letter) read(at float64) letter {
-	l.Reads = append(l.Reads, record.Read{At: sec(at), Node: "c", From: "a", ID: l.id(), Digest: record.Digest(l.Body(l.i)), Hops: 2})
+	l.Reads = append(l.Reads, record.Read{Begun: sec(at), At: sec(at), Node: "c", From: "a", ID: l.id(), Digest: record.Digest(l.Body(l.i)), Hops: 2})
 	return l
 }
 
@@ -75,9 +75,66 @@ func (l letter) state(at float64, state string) letter {
 func (l letter) deliver(at float64) letter { return l.read(at).state(at, "delivered") }
 
 func (l letter) query(at float64, status int, state string) {
-	said := record.State{At: sec(at), Node: "a", ID: l.id(), State: state}
+	said := record.State{At: sec(at), Node: "a", ID: l.id(), To: "c", State: state}
 	l.Queries = append(l.Queries, record.Query{Said: said, Begun: sec(at), Status: status})
 }
+
+// second has the second reader read it.
+func (l letter) second(at float64) letter {
+	l.read(at).Reads[len(l.Reads)-1].Reader = 1
+	return l
+}
+
+func (l letter) cancel(at float64) letter {
+	l.Letters[l.i].Cancel = &record.Call{Begun: sec(at), Done: sec(at), Status: 200}
+	return l
+}
+
+// outbox lists a's outbox, with the letter in each of the states.
+func (l letter) outbox(at float64, states ...string) {
+	o := record.Outbox{Begun: sec(at), At: sec(at), Node: "a"}
+	for _, state := range states {
+		o.Waiting = append(o.Waiting, record.State{At: sec(at), Node: "a", ID: l.id(), To: "c", State: state})
+	}
+	l.Outboxes = append(l.Outboxes, o)
+}
+
+func (s script) ack(at float64, reads int) script {
+	s.Acks = append(s.Acks, record.Ack{At: sec(at), Node: "c", Reads: reads, OK: true})
+	return s
+}
+
+func (s script) busy(node string, at float64) {
+	s.Oddities = append(s.Oddities, record.Oddity{Begun: sec(at), Done: sec(at), Node: node, Status: 503})
+}
+
+// wiped wipes c at 10 s. Its friend d is cut off from then until a time.
+func (s script) wiped(until float64) script {
+	s.cut("c", "d", 10, until)
+	s.restart("c", 10, "wipe")
+	return s
+}
+
+// gaveUp has that node give d up at 50 s, and open.
+func (s script) gaveUp() script {
+	s.wiped(199).fault(50, "give-up", "c", "d")
+	s.list("c", 51, "id0")
+	return s
+}
+
+// imagedAt puts a node's image of 5 s back at 10 s. Its links are cut from then until a time, if that is not 0.
+func (s script) imagedAt(node string, until float64) script {
+	s.fault(5, "snapshot", node, "")
+	for _, friend := range s.Friends()[node] {
+		if until > 0 {
+			s.cut(node, friend, 10, until)
+		}
+	}
+	s.restart(node, 10, record.Image)
+	return s
+}
+
+func (s script) imaged(until float64) script { return s.imagedAt("c", until) }
 
 // flood has c flooded until 20 s, with 5 s of its links' time accepted.
 func (s script) flood() (accepted letter) {

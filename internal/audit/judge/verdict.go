@@ -6,13 +6,31 @@ import (
 	"unicode"
 )
 
-// Verdict gives the counts and what was set apart, and then each broken check with up to that many examples. Findings at a blind node come
-// under their own heading.
+// A Tally counts findings by their kind.
+type Tally [kinds]int
+
+// Add counts a result's findings.
+func (t *Tally) Add(r Result) {
+	for _, f := range r.Findings {
+		t[f.Kind]++
+	}
+}
+
+func (t Tally) String() string {
+	var parts []string
+	for kind, count := range t {
+		parts = append(parts, fmt.Sprintf("%s: %d", Kind(kind), count))
+	}
+	return strings.Join(parts, "; ")
+}
+
+// Verdict gives the counts, and then each broken check with up to that many examples: the worst kind first, and last
+// what is counted apart.
 func (r Result) Verdict(examples int) string {
 	var b strings.Builder
 	if r.Offered > 0 {
-		fmt.Fprintf(&b, "  %d offered, %d accepted, %d read, %d repeats accepted, %d unknown, %d erased\n",
-			r.Offered, r.Accepted, r.Read, r.Repeats, r.Unknown, r.Erased)
+		fmt.Fprintf(&b, "  %d offered, %d accepted, %d read, %d repeats accepted, %d cancels, %d unknown, %d erased\n",
+			r.Offered, r.Accepted, r.Read, r.Repeats, r.Cancels, r.Unknown, r.Erased)
 	}
 	if r.Reoffered > 0 {
 		fmt.Fprintf(&b, "  Erased, offered again, and timed from then: %d\n", r.Reoffered)
@@ -20,36 +38,33 @@ func (r Result) Verdict(examples int) string {
 	if r.NotDue > 0 {
 		fmt.Fprintf(&b, "  Unread behind the flood, and not yet due at the end: %d\n", r.NotDue)
 	}
-	if len(r.Doubted) > 0 {
-		fmt.Fprintf(&b, "  Set apart, as they may have reached a node that then restarted without its keepers: %d\n", len(r.Doubted))
-		list(&b, r.Doubted, examples)
+	for kind := range kinds {
+		list(&b, "Broken, "+kind.String(), r.Findings, examples, func(f Finding) bool { return f.Kind == kind })
 	}
-	for _, blind := range []bool{false, true} {
-		heading := "  Broken:\n"
-		if blind {
-			heading = "  Broken after a blind start, for which docs/promises.md has exceptions and the interface has none:\n"
-		}
-		for _, check := range Checks {
-			var cases []string
-			for _, f := range r.Findings {
-				if f.Check == check && f.Blind == blind {
-					cases = append(cases, f.What)
-				}
-			}
-			if len(cases) == 0 {
-				continue
-			}
-			fmt.Fprintf(&b, "%s    [%s] %s: %d\n", heading, check.Promise, check.Rule, len(cases))
-			list(&b, cases, examples)
-			heading = ""
-		}
+	for _, excuse := range []Excuse{theLimit, outside} {
+		list(&b, "Counted apart, "+string(excuse), r.Apart, examples, func(f Finding) bool { return f.Excuse == excuse })
 	}
 	return b.String()
 }
 
-func list(b *strings.Builder, cases []string, examples int) {
-	for _, what := range cases[:min(len(cases), examples)] {
-		fmt.Fprintf(b, "      %s\n", printable(what))
+// list writes the wanted findings under a heading, check by check.
+func list(b *strings.Builder, heading string, findings []Finding, examples int, wanted func(Finding) bool) {
+	heading = "  " + heading + ":\n"
+	for _, check := range Checks {
+		var cases []string
+		for _, f := range findings {
+			if f.Check == check && wanted(f) {
+				cases = append(cases, f.What)
+			}
+		}
+		if len(cases) == 0 {
+			continue
+		}
+		fmt.Fprintf(b, "%s    [%s] %s: %d\n", heading, check.Promise, check.Rule, len(cases))
+		heading = ""
+		for _, what := range cases[:min(len(cases), examples)] {
+			fmt.Fprintf(b, "      %s\n", printable(what))
+		}
 	}
 }
 

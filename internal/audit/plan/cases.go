@@ -1,5 +1,7 @@
 package plan
 
+import "fmt"
+
 // The cases are tiny networks with one trouble each, so that a failure there needs no further cutting down.
 
 func (p *planner) line(nodes ...string) {
@@ -16,14 +18,25 @@ func (p *planner) steady(from, to string) {
 	}
 }
 
+// eachClient plays a case once for each kind of client, on a line a-b-c-d. The lines are joined at their first nodes.
+func (p *planner) eachClient(draw func(a, b, c, d string)) {
+	for i, client := range clients {
+		a, b, c, d := fmt.Sprint("a", i), fmt.Sprint("b", i), fmt.Sprint("c", i), fmt.Sprint("d", i)
+		p.line("a0", a, b, c, d)
+		p.Clients[c] = client
+		draw(a, b, c, d)
+	}
+}
+
 // restartCase restarts a node while all its friends but one are dead. No disk is lost.
-func (p *planner) restartCase() {
-	p.line("a", "b", "c", "d")
-	p.link("c", "e", 1000)
-	p.kill("c", span{10, 13}, "")
-	p.kill("d", span{10, 60}, "")
-	p.kill("e", span{10, 60}, "")
-	p.steady("a", "c")
+func (p *planner) restartCase(a, _, c, d string) {
+	e := "e" + d[1:]
+	p.link(c, e, 1000)
+	p.kill(c, span{10, 13}, "")
+	p.kill(d, span{10, 60}, "")
+	p.kill(e, span{10, 60}, "")
+	p.steady(a, c)
+	p.steady(c, a)
 }
 
 // hubCase restarts a hub with 14 of its 15 links cut. No disk is lost.
@@ -37,24 +50,36 @@ func (p *planner) hubCase() {
 	p.steady(name(1), "hub")
 }
 
-// wipedCase wipes a node whose two friends keep their disks, but are out of its reach for 30 s.
-func (p *planner) wipedCase() {
-	p.line("a", "b", "c", "d")
-	p.cutLinks("c", p.friends["c"], span{12, 45})
-	p.kill("c", span{13, 15}, "wipe")
-	p.steady("a", "c")
-	l := p.letter(5, "c", "a")
-	l.Keyed, l.Size, l.Deadline, l.Repeats = true, 100, seconds(week), append(l.Repeats, seconds(38), seconds(80))
+// wipedCase wipes a node whose two friends keep their disks. One is out of its reach for 30 s, and the other for 40.
+func (p *planner) wipedCase(a, b, c, d string) {
+	p.cutLinks(c, []string{b}, span{12, 45})
+	p.cutLinks(c, []string{d}, span{12, 55})
+	p.kill(c, span{13, 15}, "wipe")
+	p.steady(a, c)
+	l := p.letter(5, c, a)
+	l.Keyed, l.Size, l.Deadline, l.Repeats = true, 100, seconds(week), append(l.Repeats, seconds(38), seconds(50), seconds(80))
 }
 
-// rolledCase is the same with a rollback, to before the node's last acknowledgements.
-func (p *planner) rolledCase() {
-	p.line("a", "b", "c", "d")
-	p.cutLinks("c", p.friends["c"], span{29, 62})
-	p.kill("c", span{30, 32}, "rollback")
-	for at := range 60 {
-		p.letter(float64(at)/2, "a", "c").Size = 100
+// rolledCase rolls a node back to before its last acknowledgements, out of its friends' reach. It sends on regardless.
+func (p *planner) rolledCase(loss string) func(a, b, c, d string) {
+	return func(a, _, c, _ string) {
+		p.cutLinks(c, p.friends[c], span{29, 62})
+		p.kill(c, span{30, 32}, loss)
+		for at := range 60 {
+			p.letter(float64(at)/2, a, c).Size = 100
+		}
+		p.steady(c, a)
+		p.steady(c, c)
 	}
+}
+
+// givenUpCase wipes a node, which gives up the dead one of its two friends. That one may alone hold its latest mail.
+func (p *planner) givenUpCase(a, b, c, d string) {
+	p.cutLinks(c, []string{b}, span{pick(p, 12.0, 20), 24})
+	p.kill(c, span{20, 22}, "wipe")
+	p.giveUp(c, d, span{20, 22})
+	p.steady(a, c)
+	p.steady(c, a)
 }
 
 // floodCase floods one of nine nodes in a grid, with no fault. The flooded name sends small letters too.

@@ -39,34 +39,57 @@ func (p *planner) storm(rate float64, flood bool) {
 	}
 	p.cutOffAThird(span{14, 58})
 	p.load(rate)
+	for _, node := range p.nodes {
+		if node != p.Busy && node != p.Flood.To && !slices.Contains(p.Flood.From, node) {
+			p.Clients[node] = pick(p, clients...)
+		}
+	}
 }
 
-// loseDisks wipes or rolls back eight nodes that are no friends of each other. The first does not hear any friend
-// for 26 s after it, and the second loses its disk together with a friend. Half of them acknowledge nothing.
+// loseDisks takes the disks of up to 11 nodes that are no friends of each other. Half of them acknowledge nothing.
 func (p *planner) loseDisks() {
 	var near []string
-	for i := range 8 {
-		free := slices.DeleteFunc(p.free(), func(node string) bool { return slices.Contains(near, node) })
+	apart := func(node string) bool { return len(p.outages[node]) == 0 && !slices.Contains(near, node) }
+	for i, loss := range []string{"wipe", "rollback", "wipe", record.Image, "wipe", "rollback", record.Image, "wipe", "rollback", "wipe", "rollback"} {
+		free := slices.DeleteFunc(p.free(), func(node string) bool { return !apart(node) })
 		if len(free) == 0 {
 			return
 		}
 		node, from := pick(p, free...), p.between(10, calm-8)
-		near = append(near, p.friends[node]...)
-		off := span{from, from + p.between(0.5, 6)}
+		off, friend := span{from, from + p.between(0.5, 6)}, pick(p, p.friends[node]...)
 		switch i {
-		case 0:
+		case 0, 3: // it hears no friend for 26 s
 			off = span{33, 35}
 			p.cutLinks(node, p.friends[node], span{32, 61})
-		case 1:
-			friend := pick(p, p.friends[node]...)
+		case 1: // a friend's disk goes too
 			p.kill(friend, off, "wipe")
 			near = append(near, p.friends[friend]...)
+		case 2: // a dead friend is given up, and comes back after that
+			if k := slices.IndexFunc(p.friends[node], apart); k >= 0 {
+				off = span{from / 2, from/2 + 2}
+				p.giveUp(node, p.friends[node][k], off)
+			}
+		case 4: // it is killed as it catches up, and later loses its disk again
+			off = span{from / 2, from/2 + 1}
+			p.fault(off.to+0.3, "kill", node)
+			p.fault(off.to+0.6, "start", node)
+			p.kill(node, span{off.to + 30, off.to + 31}, "wipe")
 		}
+		near = append(near, p.friends[node]...)
 		if i%4 < 2 {
 			p.Hoarders = append(p.Hoarders, node)
 		}
-		p.kill(node, off, []string{"wipe", "rollback"}[i%2])
+		p.kill(node, off, loss)
+		if i == 2 || i == 4 {
+			p.outages[node] = []span{{0, end}}
+		}
 	}
+}
+
+// giveUp kills a friend with a node that loses its disk, and has the node give it up 15 s after its start.
+func (p *planner) giveUp(node, friend string, off span) {
+	p.kill(friend, span{off.from, calm}, "")
+	p.Faults = append(p.Faults, record.Fault{At: seconds(off.to + 15), Action: "give-up", A: node, B: friend})
 }
 
 // free lists the nodes for which nothing is planned yet.
@@ -92,19 +115,20 @@ func (p *planner) fault(at float64, action, node string) {
 	p.Faults = append(p.Faults, record.Fault{At: seconds(at), Action: action, A: node})
 }
 
-// kill stops a node, unless that would meet another of its outages. The loss is "wipe", "rollback" or none.
+// kill stops a node, unless that would meet another of its outages. The loss is a fault of its disk, or none.
 func (p *planner) kill(node string, off span, loss string) {
-	held := off
-	if loss == "rollback" {
+	held, old := off, loss == "rollback" || loss == record.Image
+	if old {
 		held.from -= p.between(2, 9)
 	}
 	if !p.reserve(node, held) {
 		return
 	}
-	if loss == "rollback" {
+	if old {
 		p.fault(held.from, "snapshot", node)
 	}
-	if p.fault(off.from, "kill", node); loss != "" {
+	p.fault(off.from, "kill", node)
+	if loss != "" {
 		p.fault(off.from, loss, node)
 	}
 	p.fault(off.to, "start", node)

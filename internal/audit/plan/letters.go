@@ -38,6 +38,15 @@ func (p *planner) markUrgent() {
 	}
 }
 
+// markCancels cancels one letter in 20 of those that are not repeated or of the flood, from at once to much later.
+func (p *planner) markCancels() {
+	for i, l := range p.Letters {
+		if len(l.Repeats) == 0 && !l.Flood && p.IntN(20) == 0 {
+			p.Letters[i].CancelAfter = seconds(pick(p, 0.001, 0.03, 2, 15))
+		}
+	}
+}
+
 // load is letters to the busy name, to each sender's two contacts, and to strangers. One in ten is repeated later.
 func (p *planner) load(rate float64) {
 	contacts := map[string][]string{}

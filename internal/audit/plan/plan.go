@@ -17,23 +17,28 @@ import (
 const (
 	calm       = 66
 	lastLetter = 100
-	end        = 132
+	wake       = 131
+	end        = 140
 )
 
 // Names lists the networks of a round.
-var Names = []string{"ring", "grid", "hubs", "coast", "restart", "hub", "wiped", "rolled", "flood"}
+var Names = []string{"ring", "grid", "hubs", "coast", "restart", "hub", "wiped", "rolled", "image", "given-up", "flood"}
 
 var networks = map[string]func(*planner){
-	"ring":    func(p *planner) { p.ring(); p.storm(70, false) },
-	"grid":    func(p *planner) { p.grid(7); p.storm(70, true) },
-	"hubs":    func(p *planner) { p.hubs(); p.storm(70, true) },
-	"coast":   func(p *planner) { p.coast(); p.storm(200, true) },
-	"restart": (*planner).restartCase,
-	"hub":     (*planner).hubCase,
-	"wiped":   (*planner).wipedCase,
-	"rolled":  (*planner).rolledCase,
-	"flood":   (*planner).floodCase,
+	"ring":     func(p *planner) { p.ring(); p.storm(70, false) },
+	"grid":     func(p *planner) { p.grid(7); p.storm(70, true) },
+	"hubs":     func(p *planner) { p.hubs(); p.storm(70, true) },
+	"coast":    func(p *planner) { p.coast(); p.storm(200, true) },
+	"restart":  func(p *planner) { p.eachClient(p.restartCase) },
+	"hub":      (*planner).hubCase,
+	"wiped":    func(p *planner) { p.eachClient(p.wipedCase) },
+	"rolled":   func(p *planner) { p.eachClient(p.rolledCase("rollback")) },
+	"image":    func(p *planner) { p.eachClient(p.rolledCase(record.Image)) },
+	"given-up": func(p *planner) { p.eachClient(p.givenUpCase) },
+	"flood":    (*planner).floodCase,
 }
+
+var clients = []record.Client{record.Cursor, record.Bare, record.Two, record.Absent}
 
 type planner struct {
 	*record.Network
@@ -54,7 +59,7 @@ func New(name string, seed uint64) (*record.Network, error) {
 		return nil, fmt.Errorf("no network is called %q; there are %v", name, Names)
 	}
 	p := &planner{
-		Network: &record.Network{Name: name, End: seconds(end)},
+		Network: &record.Network{Name: name, Clients: map[string]record.Client{}, Wake: seconds(wake), End: seconds(end)},
 		Rand:    rand.New(rand.NewPCG(seed, crc64.Checksum([]byte(name), crc64.MakeTable(crc64.ISO)))),
 		friends: map[string][]string{}, cuts: map[int][]span{}, outages: map[string][]span{},
 	}
@@ -63,6 +68,7 @@ func New(name string, seed uint64) (*record.Network, error) {
 	slices.SortStableFunc(p.Faults, func(a, b record.Fault) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(p.Letters, func(a, b record.Letter) int { return cmp.Compare(a.At, b.At) })
 	p.markUrgent()
+	p.markCancels()
 	return p.Network, nil
 }
 

@@ -33,13 +33,19 @@ func TestASeedDecidesItsPlan(t *testing.T) {
 func TestFaultsArePossibleAndAllRepaired(t *testing.T) {
 	needs := map[string][]string{
 		"kill": {"", "start", "resume", "snapshot"}, "pause": {"", "start", "resume"}, "snapshot": {"", "start", "resume"},
-		"wipe": {"kill"}, "rollback": {"kill"}, "start": {"kill", "wipe", "rollback"}, "resume": {"pause"},
+		"wipe": {"kill"}, "rollback": {"kill"}, record.Image: {"kill"}, "start": {"kill", "wipe", "rollback", record.Image}, "resume": {"pause"},
 		"cut": {"", "restore"}, "restore": {"cut"},
 	}
 	eachPlan(t, func(n *record.Network, seed uint64) {
 		last, used := map[[2]string]string{}, map[string]bool{}
 		for _, f := range n.Faults {
 			target := [2]string{f.A, f.B}
+			if f.Action == "give-up" {
+				if last[[2]string{f.A, ""}] != "start" || last[[2]string{f.B, ""}] != "kill" {
+					t.Errorf("%s with seed %d: %+v is not of a dead friend at a running node", n.Name, seed, f)
+				}
+				continue
+			}
 			if !slices.Contains(needs[f.Action], last[target]) || f.At < 0 || f.At > seconds(calm) {
 				t.Errorf("%s with seed %d: %+v follows %q", n.Name, seed, f, last[target])
 			}

@@ -58,8 +58,12 @@ func Decode(r io.Reader) (*Network, error) {
 		return nil, fmt.Errorf("a record has at most %d letters", maxLetters)
 	}
 	if n.End < 0 || n.End > maxTime || slices.ContainsFunc(n.Faults, func(f Fault) bool { return f.Begun < 0 || f.Done < f.Begun || f.Done > maxTime }) ||
-		slices.ContainsFunc(n.Reads, func(r Read) bool { return r.At < 0 || r.At > maxTime }) {
+		slices.ContainsFunc(n.Reads, func(r Read) bool { return r.At < 0 || r.At > maxTime }) ||
+		slices.ContainsFunc(n.Acks, func(a Ack) bool { return a.At < 0 || a.At > maxTime }) {
 		return nil, fmt.Errorf("a record's times are from 0 to %s", maxTime)
+	}
+	if slices.ContainsFunc(n.Reads, func(r Read) bool { return r.Reader < 0 || r.Reader > 1 }) {
+		return nil, errors.New("an inbox has at most two readers")
 	}
 	for i, l := range n.Letters {
 		if slices.ContainsFunc(l.Calls, func(c Call) bool { return c.Begun < 0 }) {
@@ -73,7 +77,7 @@ func Decode(r io.Reader) (*Network, error) {
 }
 
 // WriteScenario writes the plan as a scenario of the lab, so that `voltmesh-lab sim` can play it too. That leaves
-// out the repeats.
+// out the repeats, the cancels and the kinds of client.
 func (n *Network) WriteScenario(dir string) error {
 	links := bytes.NewBufferString("a,b,kind,delay_ms,kbit_s,loss\n")
 	for _, l := range n.Links {

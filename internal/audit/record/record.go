@@ -23,19 +23,39 @@ type Network struct {
 	Flood    Flood
 	Busy     string   // a name that is sent much, though far less than its links carry
 	Hoarders []string // nodes whose clients acknowledge nothing
-	End      Time     // until when clients follow the mail
+	Clients  map[string]Client
+	Wake     Time // when the absent clients start
+	End      Time // until when clients follow the mail; the driver puts it off while mail still arrives
 
-	Reads     []Read  // by each inbox's one cursor, in its order
+	Reads     []Read  // in each reader's order
 	States    []State // from /v1/outcomes, in each node's order
-	Queries   []Query // of /v1/sent
+	Queries   []Query // of /v1/sent, and the answers to cancels
 	Acks      []Ack
 	Listings  []Listing
+	Outboxes  []Outbox
 	Oddities  []Oddity
 	Sightings []Sighting
 	Probes    []Probe
 	Drops     map[string]int // each node's count of pieces discarded for lack of room
 	Lag       Time           // the most that the clients fell behind their plan
 }
+
+// A Client is the way in which a node's inbox and outcomes are read.
+type Client string
+
+const (
+	// Cursor keeps its cursors through every fault, and acknowledges late.
+	Cursor Client = ""
+	// Bare reads the inbox with no cursor and acknowledges each page. It forgets its place in the outcomes at each start.
+	Bare Client = "bare"
+	// Two is two readers with a cursor each. The first reads further, and stays away after each start. Outcomes are read as by Bare.
+	Two Client = "two"
+	// Absent is not running until Wake, and is then like Cursor.
+	Absent Client = "absent"
+)
+
+// Image is the action that puts a killed node's last snapshot back, and leaves no sign of that on its machine.
+const Image = "rollback-image"
 
 // A Link joins two friends.
 type Link struct {
@@ -62,15 +82,17 @@ type Flood struct {
 
 // A Letter is one message, with every call that offered it.
 type Letter struct {
-	At       Time
-	From, To string
-	Size     int
-	Deadline time.Duration
-	Keyed    bool   // it has an Idempotency-Key, so a doubtful call is repeated
-	Repeats  []Time // at which it is offered again under its key
-	Flood    bool
-	Urgent   bool
-	Calls    []Call
+	At          Time
+	From, To    string
+	Size        int
+	Deadline    time.Duration
+	Keyed       bool   // it has an Idempotency-Key, so a doubtful call is repeated
+	Repeats     []Time // at which it is offered again under its key
+	Flood       bool
+	Urgent      bool
+	CancelAfter time.Duration `json:",omitempty"` // its first 202, or 0 for never
+	Calls       []Call
+	Cancel      *Call `json:",omitempty"`
 }
 
 // The statuses of a call that got no HTTP answer.
@@ -79,7 +101,7 @@ const (
 	Broken  = -1 // the node may or may not have acted
 )
 
-// A Call is one offer and its answer.
+// A Call is one offer or cancel, and its answer.
 type Call struct {
 	Begun, Done Time
 	Status      int
@@ -89,15 +111,18 @@ type Call struct {
 	Error       string `json:",omitempty"`
 }
 
-// Doubtful reports whether the call leaves open that the node took the message.
+// Doubtful reports whether the call leaves open that the node acted.
 func (c Call) Doubtful() bool { return c.Status == Broken || c.Status == 500 }
 
 // A Read is one message of an inbox.
 type Read struct {
-	At             Time
+	Begun, At      Time
 	Node, From, ID string
+	Reader         int `json:",omitempty"`
 	Digest         string
 	Hops           int
+	Urgent         bool `json:",omitempty"`
+	Age            time.Duration
 }
 
 // A State is what a sender said of a message: pending, delivered, or the reason of its failure.
@@ -113,7 +138,7 @@ type Query struct {
 	Status int
 }
 
-// An Ack frees a node's first Reads reads. It is recorded before the call, and again as OK if that succeeds.
+// An Ack frees the first Reads reads of a node's first reader. It is recorded before the call, and again as OK if that succeeds.
 type Ack struct {
 	At    Time
 	Node  string
@@ -126,6 +151,13 @@ type Listing struct {
 	Begun, At Time // of its first page
 	Node      string
 	IDs       []string
+}
+
+// An Outbox is all that /v1/outbox listed, from the start of its first page to the end of its last.
+type Outbox struct {
+	Begun, At Time
+	Node      string
+	Waiting   []State
 }
 
 // An Oddity is an answer, or a lack of one, that a reader had no use for.
