@@ -51,7 +51,7 @@ forbids it and prescribes `unknown`. The old rules failed exactly that.
 
 The design does not lift promises 3 and 6 where a node can keep them, though: `late_resume` names its only exemption. It says how to
 answer a letter that names a doubtful boot. It does not make a sender name a boot that is dead or out of reach. So the new rule, in
-`judge/doubt.go`, covers only what no sender can avoid. [docs/audit.md](../docs/audit.md#what-is-excused) states it.
+`judge/doubt.go`, covers only what no sender can avoid. docs/audit.md stated it.
 
 It sets apart letters 2832 and 2841 of `coast` 4127, and letter 41 of `restart` in both rounds: 4 letters. The other 50 remain.
 
@@ -209,3 +209,38 @@ its destination may lead through a relay that was killed while it held it.
 It keeps every earlier assertion, on the same 24 restarts. Over 20 seeds the last third of the restarts cost 0.99 to 1.03 times
 the second, against a limit of 1.06. With 25 bytes more added for each restart it now fails 18 seeds of 20, where it had failed all 20.
 The limit on a lossy join only added a way to fail, and 402b37a has since halved it.
+
+## The rules for the rebuilt mail
+
+The interface changed promises 3 and 8, and the design of mail was replaced. A checker who wrote none of the node, and did not read it, rewrote the rules from the
+interface and the design alone. Everything above describes the old rules, whose last commit is e73af8b.
+
+**Two rules were wrong,** as they wanted an answer that a node cannot know.
+
+| Old rule | New rule |
+|---|---|
+| A node that lost its disk serves 30 s after one friend is in reach, and letters to and from it are due 30 s after a path. | Its 30 s begin when all its friends are in reach by some path, or given up. Serving before it can have heard them all is now a finding. |
+| `unconfirmed` settles 30 s after a path. | So it does if the letter arrived. Otherwise the destination's friends must be in reach too. |
+
+**Three more follow from the design.** Each is as narrow as the faults can show.
+
+| Old rule | New rule | Why |
+|---|---|---|
+| Nothing fails before its deadline. | `unknown` may, if history is lost. | The interface sets only a latest time, and the destination's `unknown` settles a letter at once. |
+| `unknown` needs a letter that was offered before the loss. | It needs one that was offered before the node had caught up, and a friend's copy gone too. | The node cannot know when its history ended. But a dark friend is no longer lost history. |
+| An entry that was read is at two friends. | It is at one, and at two once it is `delivered`. | The design shows an entry once it is safe. |
+
+An outcome that was said with no friend in reach may also go with the disk, as an offer or an acknowledgement may. The design says so, and the old audit had no case of it.
+
+**Stricter:**
+- `doubt.go` is gone. Its six excused records are now planted faults or are covered by them. A plain restart excuses nothing.
+- Erasure no longer excuses a double, a false `expired` or a second id for a key.
+- A snapshot counted as an outage of every link, so each acknowledgement of the next 30 s counted as confirmed alone, and **none that a rollback undid could fail "acknowledged mail stays freed"**. A new planted fault showed it.
+- A letter that was read must become `delivered` within 30 s of a path, whatever its deadline.
+- What a node wrote alone counts as copied once a link has been up for 30 s.
+- New checks cover cancels, the outbox, `urgent`, `age_s` and each of two readers.
+
+**Late or never.** The old record ended at 132 s, so a slow letter and a lost one looked alike. The driver now goes on until nothing has arrived for 30 s.
+
+**A choice.** The design's paragraph on the limit names only clients with no cursor. Its rules for two branches also fail letters early, and can give `unknown`. Both follow from the same
+proof: a sender on an old image accepts a letter that is delivered, and the lost branch's earlier letter can then only break the order or fail. They are counted with the limit, and only where the record has letters to that name on both branches.

@@ -564,3 +564,31 @@ The last two reviews' tests pass at both commits. A random search in mail's pret
 
 In the second row, a rollback went unnoticed, and the node answered its own check before the friend with the first try was back. **The third row is not fixed.** Its first try was read, but not settled when the disk was lost.
 One of the four had been put right at 7a8bc7d once that friend was back, and stays `expired` at d84bfe6. Whether a real node can get there was not shown.
+
+## The promises of the rebuilt mail
+
+A new checker listed these from the interface (I), the design of mail (M) and the API's page (A). The sections above are of the old mail.
+
+| Source | Promise | Played |
+|---|---|---|
+| I 1, M 3 | What got 202 outlives kills, and lost disks while one copy is left. A refused offer never arrives. | yes, but no loss of power |
+| I 2, M 1 | A reader that keeps its cursor gets each letter once, intact and in order, and misses none that is `delivered`. So does one with no cursor, but for the limit. | four kinds of client |
+| I 2, M | A failure comes within 2 s of the deadline, the cancel or the catching up. | yes |
+| I 3, M 2 | `delivered` and `expired` are true, and final. `unknown` needs lost history. | yes |
+| I 3 | `delivered` comes 30 s after a path, and `expired` 30 s after the destination's friends too. | yes |
+| I 4 | The right peer, at most 512 hops, and no plain text at a relay or friend. | yes, on short paths |
+| I 6, M 4 | With no disk lost, one friend at each end is enough, with no client, and nothing is `unknown`. | `restart`, `hub`, storms |
+| I 7 | Overload is refused at the sender, and relays drop nothing. | floods, a full inbox |
+| I 8, M 5 | A node that is behind gives no answer, and no timer opens it. It names the friend, and opens once that is back or given up. | `wiped`, `rolled`, `given-up`, `hand`, storms |
+| M | An image with no sign harms only calls with no cursor, and only until a sign comes. The two branches are then joined. | `image`, storms |
+| M 3, A | A key has one id, and is one letter while either end has a record of it. | yes |
+| M | After a wipe, an id is known as long as without one. | yes, for hundreds of ids |
+| I | A cancel moves the deadline to now. The outbox lists what is not settled, and why. | yes |
+| M | Room comes back on a full disk, a clone stops, and format 1 is converted. | no |
+
+## Rounds of the rebuilt mail
+
+All are of real processes, on a machine of 32 cores that other work shared. A round was held to 8 of them. The load is the machine's average over a minute.
+
+**A control: the old node fails.** Seed 5 on `restart`, `wiped` and `rolled`, with the programs of e73af8b and a load of 17. Besides the calls and fields that it lacks, the audit found
+8 nodes that opened on a timer, 38 unread letters not listed, 12 freed ones shown, 3 out of order, 5 `unknown` with no disk lost, and 2 that never arrived.
