@@ -28,7 +28,7 @@ func (h *hand) tryFullInbox() {
 			break
 		}
 	}
-	h.probe("the inbox is filled", true, len(sent) >= inboxHolds)
+	h.probe("the inbox is filled", inboxHolds, min(len(sent), inboxHolds))
 	h.probe("a full inbox pushes back on its sender", http.StatusTooManyRequests, status)
 	for len(read) < len(sent) {
 		got := c.page(h.ctx, "inbox", cursor, serveWithin)

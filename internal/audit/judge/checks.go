@@ -76,12 +76,20 @@ type Excuse string
 const (
 	none     Excuse = ""
 	theLimit Excuse = "the limit: a node may have opened on an old image with no sign"
+	branches Excuse = "the limit: such a node's two branches could not both be kept"
 	outside  Excuse = "outside the assumptions: such an image together with another lost disk"
 )
 
 func limitIf(shown bool) Excuse {
 	if shown {
 		return theLimit
+	}
+	return none
+}
+
+func branchesIf(shown bool) Excuse {
+	if shown {
+		return branches
 	}
 	return none
 }

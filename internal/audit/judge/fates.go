@@ -112,7 +112,7 @@ func (j *judge) follow(f *fate) course {
 			continue
 		}
 		if s.State != "delivered" && s.At < j.deadline(f).from && (s.State != "unknown" || j.historyLost(f, s.At) == never) {
-			j.foundIn(f, limitIf(j.forked(f)), noEarlyFailure, "%s was %s at %s", f, s.State, at(s.At))
+			j.foundIn(f, branchesIf(j.forked(f)), noEarlyFailure, "%s was %s at %s", f, s.State, at(s.At))
 		}
 		c.state, c.left, last = s.State, min(c.left, s.At), s.At
 		if final(s.State) {
@@ -152,8 +152,9 @@ func (j *judge) reoffered(f *fate, c course) *fate {
 	if erased == never {
 		return nil
 	}
+	own, _ := j.lost(f.From, f.accepted.Begun, f.accepted.Done)
 	for _, friend := range j.friends[f.From] {
-		if j.links[pair(f.From, friend)].nextUp(f.accepted.Begun) < erased {
+		if j.links[pair(f.From, friend)].nextUp(f.accepted.Begun) < own.to {
 			copies++
 		}
 	}
@@ -200,7 +201,7 @@ func (j *judge) checkTruth(f *fate, c course) {
 		if j.historyLost(f, c.settled) == never {
 			// A destination on an old image may have refused what its lost branch took.
 			both := j.forked(f) || j.onImage(f.To, j.deadline(f).from, c.settled) && slices.ContainsFunc(j.losses[f.To], func(l loss) bool { return f.taken <= l.to })
-			j.foundIn(f, limitIf(both), unknownIsTrue, "%s was unknown at %s", f, at(c.settled))
+			j.foundIn(f, branchesIf(both), unknownIsTrue, "%s was unknown at %s", f, at(c.settled))
 		}
 	}
 }
@@ -244,7 +245,7 @@ func (j *judge) checkTimes(f *fate, c course, end, floodOver record.Time) {
 	if f.arrived == never && (late != floodDrains || c.state == "pending") { // one that a flood kept past its deadline was only late
 		late = arrives
 	}
-	j.foundIn(f, limitIf(c.state != "pending" && f.arrived == never && j.forked(f)), late,
+	j.foundIn(f, branchesIf(c.state != "pending" && f.arrived == never && j.forked(f)), late,
 		"%s had a free path from %s, arrived at %s, and is %s", f, at(since), at(f.arrived), c.state)
 }
 

@@ -159,6 +159,8 @@ var plants = []struct {
 	{acksSurvive, func(s script) { s.imaged(60).send(1, 9).deliver(2).ack(7, 1).list("c", 91, "id0") }},
 	{deliveredIsRead, func(s script) { s.imaged(60).send(6, 9).state(7, "delivered") }},
 
+	{idsSurvive, func(s script) { s.imagedAt("a", 60).send(6, 9).deliver(8).query(25, 404, "") }},
+
 	// The kinds of client.
 	{acksSurvive, func(s script) { s.Clients["c"] = record.Bare; s.send(1, 9).deliver(2).read(4).ack(3, 1) }},
 	{deliveredIsRead, func(s script) { s.Clients["c"] = record.Two; s.send(1, 9).deliver(2) }},
@@ -271,7 +273,16 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"erased, and unconfirmed again":   func(s script) { s.erasedAlone(9, "id0").state(10, "unconfirmed").state(139, "expired") },
 		"expired waits for a friend":      func(s script) { s.parted(60).send(9, 9).state(18, "unconfirmed").state(90, "expired") },
 		"a wiped node waits for a friend": func(s script) { s.wiped(60).busy("c", 90); s.send(12, 999).deliver(90); s.offer(89, 9, 429) },
-		"a friend is given up":            func(s script) { s.gaveUp().send(12, 999).state(51, "unknown") },
+		"the only copy is given up": func(s script) {
+			s.Links = append(s.Links, record.Link{A: "a", B: "e", KbitS: 80})
+			s.cut("a", "b", 0, 9)
+			s.cut("a", "e", 5, 199)
+			s.restart("a", 5, "wipe")
+			s.fault(20, "give-up", "a", "e")
+			s.list("a", 21)
+			s.send(4, 2).call(30, 202, "id0").deliver(31)
+		},
+		"a friend is given up": func(s script) { s.gaveUp().send(12, 999).state(51, "unknown") },
 		"a friend that gave it up": func(s script) {
 			s.Links = append(s.Links, record.Link{A: "b", B: "d", KbitS: 80})
 			s.fault(1, "give-up", "d", "c")
@@ -306,10 +317,13 @@ func TestTheLimitAndWhatIsOutsideTheAssumptionsAreCountedApart(t *testing.T) {
 		Excuse
 		write func(s script)
 	}{
-		"freed mail is shown":  {theLimit, func(s script) { s.imaged(60).send(1, 9).deliver(2).ack(7, 1).list("c", 25, "id0") }},
-		"mail is missed":       {theLimit, func(s script) { s.imaged(60).send(6, 9).deliver(7).list("c", 25) }},
-		"an outcome is missed": {theLimit, func(s script) { s.imagedAt("a", 60).send(6, 9).deliver(7).query(25, 404, "") }},
-		"the lost branch's letter fails": {theLimit, func(s script) {
+		"freed mail is shown": {theLimit, func(s script) { s.imaged(60).send(1, 9).deliver(2).ack(7, 1).list("c", 25, "id0") }},
+		"mail is missed":      {theLimit, func(s script) { s.imaged(60).send(6, 9).deliver(7).list("c", 25) }},
+		"an outcome is missed": {theLimit, func(s script) {
+			s.Clients["a"] = record.Bare
+			s.imagedAt("a", 60).send(6, 9).deliver(8).query(25, 404, "")
+		}},
+		"the lost branch's letter fails": {branches, func(s script) {
 			s.cut("b", "c", 0, 60)
 			s.imagedAt("a", 60).send(6, 999).state(62, "expired")
 			s.send(25, 999).deliver(61)

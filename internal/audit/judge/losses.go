@@ -25,7 +25,7 @@ type loss struct {
 
 // followLosses works out when each loss was over. The faults decide that. A node that lists its inbox sooner, and so
 // says that it has caught up, only brings it forward.
-func (w *world) followLosses(listings []record.Listing) {
+func (w *world) followLosses(n *record.Network) {
 	var opened []record.Time
 	for node, losses := range w.losses {
 		for i := range losses {
@@ -37,9 +37,14 @@ func (w *world) followLosses(listings []record.Listing) {
 			dark := len(w.friends[node]) - len(w.inReach(node, l.start, l.start+opensWithin))
 			dark += len(w.missing(node, *l, -never, never, l.start+opensWithin))
 			l.unseen = l.image && dark >= min(keepers, len(w.inReach(node, l.from-resumeWithin, w.killed(node, *l)-1)))
+			if n.Clients[node] == record.Cursor && slices.ContainsFunc(n.States, func(s record.State) bool {
+				return s.Node == node && l.from+readWithin < s.At && s.At < l.to
+			}) {
+				l.unseen = false // its client brings a cursor that is ahead, from the moment of the start
+			}
 			l.owes = w.first(l.start, never, func(from record.Time) bool { return w.hearsAll(node, from) })
 			l.opens = min(never, l.owes+resumeWithin)
-			for _, listing := range listings {
+			for _, listing := range n.Listings {
 				if listing.Node == node && listing.At > l.to && listing.At < l.opens && !l.unseen {
 					l.owes, l.opens = min(l.owes, listing.At), listing.At
 				}

@@ -94,7 +94,7 @@ func newWorld(n *record.Network) *world {
 		w.surelyDown[pair(l.A, l.B)] = slices.Concat(surely[pair(l.A, l.B)], surely[pair(l.A, "")], surely[pair(l.B, "")])
 	}
 	slices.Sort(w.repairs)
-	w.followLosses(n.Listings)
+	w.followLosses(n)
 	return w
 }
 
