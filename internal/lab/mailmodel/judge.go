@@ -172,6 +172,12 @@ func (m *model) judgeRecovery(e *end, t term) {
 		owed |= e.friends[f].owed
 		e.friends[f].owed = 0
 	}
+	for b := range e.nBatches {
+		if m.earlyDeath && !t.kept.has(b) && e.needless(b, t.kept) { // it says nothing that the kept batches do not
+			owed &^= 1 << b
+			e.confirmed &^= 1 << b
+		}
+	}
 	if !t.kept.covers(owed &^ e.replaced(e.confirmed)) {
 		m.breaks(lostData)
 	}

@@ -181,7 +181,7 @@ func (m *model) faults(i int) {
 			if m.mayHide(i, image, b+1) && image != e.log {
 				m.lose(i, "is secretly rolled back to batch", b, image, t, false, true)
 			}
-			if disk := e.log &^ e.replaced(e.log); disk.has(b) && others {
+			if disk := m.onDisk(e, e.log); disk.has(b) && others {
 				m.lose(i, "comes back with damage at batch", b, disk&^(1<<b), e.term, true, false)
 			}
 		}
@@ -303,6 +303,9 @@ func (m *model) keep(i int) {
 			continue
 		}
 		for b := range e.nBatches {
+			if m.withheld(e, b) && !(e.phase == behind && wanted.has(b)) {
+				continue
+			}
 			awaited := refusals.has(b) && (fr.acked|fr.marked)&refusals == 0
 			if !fr.has().has(b) && (!m.unnoticed || fr.parcels.has(b)) {
 				n := &m.begin().ends[i]
@@ -397,7 +400,7 @@ func (m *model) heardEnough(i int, e *end) bool {
 func (m *model) choose(i int, e *end) (kept set, newest uint8) {
 	found := e.found
 	if !m.without(useOldDisk) {
-		found, newest = found|e.log&^e.replaced(e.log), e.term
+		found, newest = found|m.onDisk(e, e.log), e.term
 	}
 	for f := range m.friendsOf(i, e) {
 		newest = e.newer(newest, e.friends[f].seen)
@@ -426,7 +429,8 @@ func (m *model) choose(i int, e *end) (kept set, newest uint8) {
 			}
 			if (found | base | kept | floor).covers(x.before) {
 				kept |= 1<<b | x.before&(found|floor)
-			} else if pastHoles {
+			} else if pastHoles && !(m.earlyDeath && e.needless(b, found) && !m.without(voidTrimPastHole)) {
+				// A trim may have left out a record for the sake of one that is in the hole.
 				kept |= 1 << b
 			}
 		}

@@ -385,8 +385,7 @@ func (m *model) destination() {
 		named, body, sending := m.sending(s, l)
 		above := last == none || !m.atMost(s, l, last)
 		if s.letters[l].sent&inTurn != 0 && (above || m.without(risingNumbers)) {
-			m.begin().ends[dst].write(opTake, l, 0)
-			m.finish("takes letter", dst, -1, l, inTurn&body != 0)
+			m.writeVerdict(opTake, "takes letter", l, inTurn&body != 0)
 		}
 		if s.letters[l].cancels&(1<<era) != 0 {
 			// Only a rollback that went unnoticed, or lost history, excuses a letter that can do nothing but fail.
@@ -394,8 +393,7 @@ func (m *model) destination() {
 			// So does a sender that gave a letter up, lost that record before it was safe, and then moved the letter.
 			excused = excused || m.moves && s.ends[src].losses > 0 && era != 0
 			if due := excused && sending && named == era && (body == 0 || !above); due || !m.patient || m.oneCancel && !e.hasRefused() {
-				m.begin().ends[dst].write(opRefuse, l, 0)
-				m.finish("gets a cancel, and refuses letter", dst, -1, l, due)
+				m.writeVerdict(opRefuse, "gets a cancel, and refuses letter", l, due)
 			}
 		}
 	}

@@ -65,31 +65,35 @@ const (
 	restartKeepsEarly
 	ignoreOwnEra
 	noHolesInFork
+	voidTrimPastHole
+	deleteWhenSafe
+trimLeavesLast
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
 type side struct{ friends, crashes, losses, friendLosses uint8 }
 
 type run struct {
-	name      string
-	ends      [2]side
-	disks     uint8 // the most that are lost in all
-	messages  uint8
-	keyed     bool  // offers have keys, and may be repeated
-	lookUp    bool  // a letter may be written before its era is known
-	acks      bool  // a client acknowledges what it reads
-	secret    bool  // a rollback may leave no sign on the node; it still waits for one, unless unnoticed is set
-	crowded   bool  // other disks may be lost while a rollback is unnoticed
-	stops     bool  // even a destination with one friend or none may answer `stopped`
-	patient   bool  // no deadline passes unless the letter can do nothing else, which saves states
-	oneCancel bool  // patient, but for one refusal
-	cursor    bool  // a reader keeps a cursor
-	trims     uint8 // the most times that the destination trims its log
-	noExcuse  bool  // a client with no cursor may not be answered from an old disk either
-	strict    bool  // the node catches up at every start
-	moves     bool  // a letter that first left after the destination's boot or closing is moved to the destination's era
-	marksOnly bool  // for a refusal, a friend may sync the mark without the batch
-	anyDoubt  bool  // a node that catches up may be in doubt for no reason
+	name       string
+	ends       [2]side
+	disks      uint8 // the most that are lost in all
+	messages   uint8
+	keyed      bool  // offers have keys, and may be repeated
+	lookUp     bool  // a letter may be written before its era is known
+	acks       bool  // a client acknowledges what it reads
+	secret     bool  // a rollback may leave no sign on the node; it still waits for one, unless unnoticed is set
+	crowded    bool  // other disks may be lost while a rollback is unnoticed
+	stops      bool  // even a destination with one friend or none may answer `stopped`
+	patient    bool  // no deadline passes unless the letter can do nothing else, which saves states
+	oneCancel  bool  // patient, but for one refusal
+	cursor     bool  // a reader keeps a cursor
+	trims      uint8 // the most times that the destination trims its log
+	noExcuse   bool  // a client with no cursor may not be answered from an old disk either
+	strict     bool  // the node catches up at every start
+	moves      bool  // a letter that first left after the destination's boot or closing is moved to the destination's era
+	marksOnly  bool  // for a refusal, a friend may sync the mark without the batch
+	anyDoubt   bool  // a node that catches up may be in doubt for no reason
+	earlyDeath bool  // a record is dead once what kills it is written, and only verdicts hold the settled number
 
 	unnoticed  bool // a node may open on an old disk that nobody in reach exposed
 	amnesia    bool // a node and all its friends may lose its last term
@@ -128,7 +132,8 @@ func oneCancel(r *run)  { r.patient, r.oneCancel = true, true }
 func moves(r *run)      { r.moves = true }
 func marksOnly(r *run)  { r.marksOnly = true }
 func anyDoubt(r *run)   { r.anyDoubt = true }
-func asBuilt(r *run)    { r.moves, r.marksOnly, r.anyDoubt = true, true, true }
+func asBuilt(r *run)    { r.moves, r.marksOnly, r.anyDoubt, r.earlyDeath = true, true, true, true }
+func earlyDeath(r *run) { r.earlyDeath = true }
 func fails(r *run)      { r.fails = true }
 
 func trims(n uint8) func(*run)           { return func(r *run) { r.trims = n } }

@@ -66,6 +66,10 @@ var runs = []run{
 	system("ok/doubt-fork", sound, side{2, 0, 1, 0}, 1, 1, anyDoubt, unnoticed, cursor, acks),
 	system("ok/doubt-fork-2-letters", sound, side{2, 0, 1, 0}, 1, 2, anyDoubt, unnoticed, cursor, asBuilt, oneCancel),
 	system("ok/doubt-fork-src", side{2, 0, 1, 0}, sound, 1, 2, anyDoubt, unnoticed, patient),
+	system("ok/early-death", sound, side{1, 0, 1, 1}, 2, 2, earlyDeath, patient, acks, trims(1)),
+	system("ok/early-death-2-friends", sound, side{2, 0, 1, 1}, 2, 1, earlyDeath, acks, trims(1)),
+	system("ok/early-death-and-src", side{1, 0, 1, 0}, sound, 1, 2, earlyDeath, acks, trims(1)),
+	system("ok/early-death-and-fork", sound, side{2, 0, 1, 0}, 1, 1, earlyDeath, unnoticed, cursor, acks, trims(1)),
 
 	// These need --bits 31.
 	system("deep/fork-dst-3-letters", sound, side{2, 0, 1, 0}, 1, 3, unnoticed, cursor, oneCancel),
@@ -158,6 +162,9 @@ var runs = []run{
 	system("without/restart-keeps-early", side{1, 1, 0, 0}, side{1, 0, 1, 1}, 2, 1, moves, without(restartKeepsEarly), outward),
 	system("without/ignore-own-era", sound, side{1, 0, 1, 1}, 2, 1, moves, without(ignoreOwnEra)),
 	system("without/no-holes-in-fork", sound, side{2, 0, 1, 0}, 1, 2, anyDoubt, unnoticed, patient, without(noHolesInFork), outward),
+	system("without/void-trim-past-hole", sound, side{1, 0, 1, 1}, 2, 2, earlyDeath, patient, acks, trims(1), without(voidTrimPastHole), outward),
+	system("without/trim-leaves-last", sound, side{1, 0, 1, 1}, 2, 2, earlyDeath, patient, acks, trims(1), without(trimLeavesLast), outward),
+	system("without/delete-when-safe", sound, side{1, 0, 1, 1}, 2, 2, earlyDeath, patient, acks, trims(1), without(deleteWhenSafe), outward),
 	system("without/mark-everywhere", sound, side{2, 0, 1, 0}, 1, 1, marksOnly, unnoticed, without(refusalEverywhere), outward),
 	system("without/token-for-mark", sound, side{2, 0, 1, 0}, 1, 1, marksOnly, unnoticed, without(tokenForBatch), outward),
 

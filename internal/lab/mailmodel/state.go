@@ -48,7 +48,7 @@ const (
 type batch struct {
 	op             op
 	letter         uint8
-	arg            uint8 // the era of opBind, the verdict of opResult, or the settled letter of opTrim
+	arg            uint8 // the era of opBind, the verdict of opResult, the settled letter of opTrim, or that plus 1 of a verdict
 	term           uint8
 	before         set   // the log that it was added to
 	last           uint8 // of opResult and opTrim: the highest letter that was taken, plus 1

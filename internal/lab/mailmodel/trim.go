@@ -48,9 +48,41 @@ func (m *model) settledThrough(s *state, in set) uint8 {
 	for b := range e.nBatches {
 		if x := &e.batches[b]; in.has(b) && x.op == opTrim && !m.without(keepSettled) {
 			through = m.higher(s, through, x.arg)
+		} else if in.has(b) && (x.op == opTake || x.op == opRefuse) && x.arg != 0 {
+			through = m.higher(s, through, x.arg-1)
 		}
 	}
 	return through
+}
+
+// writeVerdict takes or refuses a letter. In some runs the record holds any lower settled number that was ever sent.
+func (m *model) writeVerdict(o op, what string, l uint8, due bool) {
+	for settled := range uint8(none + 1) {
+		if settled == 0 || m.earlyDeath && m.from.settled&(1<<(settled-1)) != 0 && !m.atMost(m.from, l, settled-1) {
+			m.begin().ends[dst].write(o, l, settled)
+			m.finish(what, dst, -1, l, due)
+		}
+	}
+}
+
+// onDisk returns the batches of a log that the node has not deleted.
+func (m *model) onDisk(e *end, log set) set {
+	if m.earlyDeath && !m.without(deleteWhenSafe) {
+		return log &^ e.replaced(log&e.confirmed)
+	}
+	return log &^ e.replaced(log)
+}
+
+// withheld reports whether a batch is a trim that may not leave yet, as what killed its dead records is not safe.
+func (m *model) withheld(e *end, b uint8) bool {
+	x := &e.batches[b]
+	return m.earlyDeath && x.op == opTrim && x.term == e.term && !e.confirmed.covers(x.before) && !m.without(trimLeavesLast)
+}
+
+// needless reports whether a batch is a trim, and all that it replaces was found.
+func (e *end) needless(b uint8, found set) bool {
+	x := &e.batches[b]
+	return x.op == opTrim && found.covers(x.floor&^e.replaced(x.before))
 }
 
 // reportSettled tells the destination that all letters up to some number have safe results.
@@ -86,7 +118,7 @@ func (m *model) trim() {
 	}
 	safe := m.safe(dst, e)
 	all := e.records(safe)
-	if m.without(deadWhenSafe) {
+	if m.without(deadWhenSafe) || m.earlyDeath {
 		all = e.records(e.log)
 	}
 	if e.replaced(e.log) != e.replaced(safe) && !m.without(oneTrimAtATime) {
@@ -104,7 +136,7 @@ func (m *model) trim() {
 			}
 		}
 		for report := range uint8(none + 1) {
-			if report != none && s.settled&(1<<report) == 0 {
+			if report != none && (s.settled&(1<<report) == 0 || m.earlyDeath) {
 				continue
 			}
 			settled := m.higher(s, report, m.settledThrough(s, all))
@@ -125,6 +157,9 @@ func (m *model) trim() {
 			}
 			n := &m.begin().ends[dst]
 			n.trims++
+			if m.earlyDeath {
+				settled = none
+			}
 			x := n.write(opTrim, none, settled)
 			x.floor, x.carries = floor, carries
 			if last := m.last(s, all); last != none && !m.without(keepLast) {
