@@ -25,7 +25,7 @@ var (
 	core = []string{
 		"internal/node", "internal/mailbox", "internal/outbox", "internal/inbox", "internal/feed", "internal/letter", "internal/flow",
 		"internal/maillog", "internal/keeper", "internal/stream", "internal/mark", "internal/mail", "internal/post", "internal/directory", "internal/relay",
-		"internal/field", "internal/link", "internal/identity", "internal/disk", "internal/timers", "internal/wire",
+		"internal/field", "internal/link", "internal/format1", "internal/identity", "internal/disk", "internal/timers", "internal/wire",
 	}
 )
 
