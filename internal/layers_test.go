@@ -23,7 +23,7 @@ var (
 		"internal/daemon", "internal/api", "internal/page", "internal/conversation", "internal/store", "client", "internal/folder",
 	}
 	core = []string{
-		"internal/node", "internal/mailbox", "internal/outbox", "internal/inbox", "internal/feed", "internal/letter", "internal/flow",
+		"internal/node", "internal/mailbox", "internal/upgrade", "internal/outbox", "internal/inbox", "internal/feed", "internal/letter", "internal/flow",
 		"internal/maillog", "internal/keeper", "internal/stream", "internal/mark", "internal/mail", "internal/post", "internal/directory", "internal/relay",
 		"internal/field", "internal/link", "internal/format1", "internal/identity", "internal/disk", "internal/timers", "internal/wire",
 	}

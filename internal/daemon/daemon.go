@@ -25,6 +25,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/store"
+	"harborline.example/voltmesh/internal/upgrade"
 )
 
 const (
@@ -78,6 +79,7 @@ type daemon struct {
 	log      *log.Logger
 	socket   *socket
 	clock    *clock
+	old      *upgrade.Old
 	book     *conversation.Book
 
 	stop      context.CancelCauseFunc // begins the end of this boot
@@ -118,6 +120,11 @@ func (d *daemon) run(outer context.Context) (err error) {
 		return err
 	}
 	defer d.clock.close()
+	release, err := d.openFormat1()
+	if err != nil {
+		return err
+	}
+	defer release()
 	if err := d.openStore(); err != nil {
 		return err
 	}
@@ -191,6 +198,7 @@ func (d *daemon) boot() (err error) {
 		Friends:   d.friends.forCore(),
 		CopyLimit: d.settings.CopyLimit,
 		Origin:    d.store.Origin(),
+		Old:       d.old,
 		Troubled:  func(friend identity.Name, trouble string) { d.log.Printf("the link to %s: %s", friend, trouble) },
 	}
 	rand.Read(config.Random[:])

@@ -41,7 +41,8 @@ type Config struct {
 // An Inbox's driver calls [Inbox.Advance] after each [maillog.Log.Advance].
 type Inbox struct {
 	Config
-	log *maillog.Log
+	Past Past
+	log  *maillog.Log
 
 	sources map[identity.Name]*source
 	byKey   map[mark.Mark]*verdict // all that are live

@@ -88,6 +88,9 @@ func (in *Inbox) Receive(now time.Duration, d *post.Datagram, q *letter.Request)
 // consider reports false if there was no room for the item.
 func (in *Inbox) consider(now time.Duration, v *visit, q *letter.Request, item *letter.Item, hops int) bool {
 	s, number := v.from, item.Number.Mark
+	if !in.recall(now, s, q, item) {
+		return false
+	}
 	say, undecided := in.judge(now, s, number, item.Tag, q.Era)
 	h := v.held[number]
 	if !undecided || !s.lastNumber().Less(number) {

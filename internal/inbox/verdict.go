@@ -87,6 +87,9 @@ func (in *Inbox) lookUp(s *source, number mark.Mark, tag letter.Tag) (taken, ref
 
 // judge returns what to say of a letter, or 0 if that is nothing yet. It is undecided if it may still be taken or refused.
 func (in *Inbox) judge(now time.Duration, s *source, number mark.Mark, tag letter.Tag, era mark.Term) (say letter.Verdict, undecided bool) {
+	if say, shown := in.shownBefore(s, tag); shown {
+		return say, false
+	}
 	taken, refused := in.lookUp(s, number, tag)
 	unkept := func(v *verdict) bool { return v != nil && !in.log.Reached(maillog.Kept, v.Key) }
 	switch {

@@ -102,7 +102,7 @@ func (k *Keeper) room(s *shelf) (room, spare int64) {
 	const leastBatch = 64
 	r := k.disk.Room()
 	share := min(k.limit, (r.Used+r.Free)/2) / int64(max(1, k.friends))
-	return min(share-s.bytes, r.Free, int64(maxBatches-len(s.batches))*leastBatch-r.Reserve/2), r.Reserve / 2
+	return min(share-s.bytes+s.parcelBytes(), r.Free, int64(maxBatches-len(s.batches))*leastBatch-r.Reserve/2), r.Reserve / 2
 }
 
 // Synced reports the end of a write to a friend's log.

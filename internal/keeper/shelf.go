@@ -25,6 +25,7 @@ type shelf struct {
 	label   label
 	batches []held // by mark.ByBoot
 	bytes   int64
+	parcels int64 // of those bytes, at boot; see format1.go
 
 	session *session
 	writing *write
@@ -79,7 +80,9 @@ func loadShelf(d disk.Disk, owner identity.Name) *shelf {
 		record := d.Read(string(owner), index)
 		if l, err := parseLabel(record); err == nil {
 			w.label = l
-		} else if m, err := ParseMessage(record); err == nil && m.Verb == Batch {
+		} else if m, err := ParseMessage(record); err == nil && m.Verb == Batch && IsParcel(m.Run.Mark) {
+			w.added, s.parcels = append(w.added, held{m.Run, index, len(record)}), s.parcels+int64(len(record))
+		} else if err == nil && m.Verb == Batch {
 			w.added, highest = append(w.added, held{m.Run, index, len(record)}), mark.Max(highest, m.Run.End())
 		}
 	}
@@ -92,7 +95,12 @@ func (s *shelf) search(m mark.Mark) (int, bool) {
 	return slices.BinarySearchFunc(s.batches, m, func(h held, m mark.Mark) int { return mark.ByBoot(h.Mark, m) })
 }
 
-func (l *label) dropped(h held) bool { return h.End().Less(l.floor) }
+func (l *label) dropped(h held) bool {
+	if IsParcel(h.Mark) {
+		return l.refilled
+	}
+	return h.End().Less(l.floor)
+}
 
 func (s *shelf) apply(w *write) {
 	for _, h := range w.added {
@@ -100,7 +108,7 @@ func (s *shelf) apply(w *write) {
 			s.batches, s.bytes = slices.Insert(s.batches, i, h), s.bytes+int64(h.size)
 		}
 	}
-	if w.label.floor != s.label.floor {
+	if w.label.floor != s.label.floor || w.label.refilled != s.label.refilled {
 		s.batches, s.bytes = slices.DeleteFunc(s.batches, w.label.dropped), 0
 		for _, h := range s.batches {
 			s.bytes += int64(h.size)

@@ -66,6 +66,9 @@ func ReadTag(r *wire.Reader) (t Tag) {
 
 // ID is what clients call a message. It is unique in the network, because it holds the sender's name.
 func ID(sender identity.Name, number mark.Mark, t Tag) string {
+	if id, ok := t.inherited(); ok {
+		return id.Text(sender)
+	}
 	if t.Keyed() {
 		return fmt.Sprintf("%s.%x", sender, t[:])
 	}
@@ -78,6 +81,8 @@ func ParseID(sender identity.Name, id string) (number mark.Mark, t Tag, ok bool)
 	_, rest, _ := strings.Cut(id, ".")
 	if raw, err := hex.DecodeString(rest); err == nil {
 		copy(t[:], raw)
+	} else if strings.Count(rest, ".") == 1 {
+		t = parseInherited(rest)
 	} else {
 		fmt.Sscanf(rest, "%x.%x.%d", &number.Term, &number.Boot, &number.Place)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mark"
 	"harborline.example/voltmesh/internal/wire"
@@ -44,7 +45,8 @@ type Item struct {
 	Ask      Ask
 	Number   mark.Ticket
 	Tag      Tag
-	Previous mark.Mark // the letter may be taken only if this is the last that was
+	Previous mark.Mark        // the letter may be taken only if this is the last that was
+	Place    format1.Position // in its stream, if it was accepted under format 1
 
 	Urgent bool
 	Age    time.Duration
@@ -64,7 +66,7 @@ func SetMore(datagram []byte) { datagram[0] |= 1 }
 
 // AppendItem encodes one item of the request.
 func (q *Request) AppendItem(b []byte, item *Item) []byte {
-	b = append(b, byte(item.Ask)<<1|wire.Bit(item.Urgent, 1))
+	b = item.appendPlace(append(b, wire.Bit(item.inherited(), inheritedFlag)|byte(item.Ask)<<1|wire.Bit(item.Urgent, 1)))
 	if item.Ask == Take {
 		b = item.Number.Append(b, q.Oldest)
 	} else {
@@ -101,8 +103,11 @@ func ParseRequest(datagram []byte) (Request, error) {
 }
 
 func readItem(r *wire.Reader, near mark.Mark) Item {
-	flags := r.Int(int(asks)<<1 - 1)
-	item := Item{Ask: Ask(flags >> 1), Urgent: flags&1 == 1}
+	flags := r.Int(2*inheritedFlag - 1)
+	item := Item{Ask: Ask(flags &^ inheritedFlag >> 1), Urgent: flags&1 == 1, Place: readPlace(r, flags)}
+	if item.Ask >= asks {
+		r.Fail()
+	}
 	if item.Ask == Take {
 		item.Number = mark.ReadTicket(r, near)
 	} else {

@@ -29,7 +29,7 @@ func (b *Box) Send(now time.Duration, offer mail.Offer, done func(mail.Accepted,
 	case err != nil:
 		b.refuse(done, err)
 	case b.outbox != nil && len(b.lobby) == 0:
-		b.outbox.Send(now, now, &offer, done)
+		b.send(now, now, &offer, done)
 	case b.outbox != nil || len(b.lobby) < maxLobby:
 		b.lobby = append(b.lobby, earlyOffer{offer, now, done})
 	default:
@@ -46,7 +46,7 @@ func (b *Box) runLobby(now time.Duration) (next time.Duration) {
 	for ; len(b.lobby) > 0; b.lobby = b.lobby[1:] {
 		switch o := &b.lobby[0]; {
 		case b.outbox != nil:
-			b.outbox.Send(now, o.at, &o.offer, o.done)
+			b.send(now, o.at, &o.offer, o.done)
 		case now < o.at+lobbyPatience:
 			return o.at + lobbyPatience
 		default:
@@ -62,7 +62,8 @@ func (b *Box) Sent(now time.Duration, id string) (mail.Outcome, error) {
 	if b.outbox == nil {
 		return mail.Outcome{}, b.log.Closed(now)
 	}
-	return b.outbox.Sent(now, id)
+	outcome, err := b.outbox.Sent(now, id)
+	return b.orPast(id, outcome, err)
 }
 
 // Cancel moves a message's deadline to now. It calls done exactly once, perhaps before it returns.
@@ -70,7 +71,7 @@ func (b *Box) Cancel(now time.Duration, id string, done func(mail.Outcome, error
 	if b.outbox == nil {
 		done(mail.Outcome{}, b.log.Closed(now))
 	} else {
-		b.outbox.Cancel(now, id, done)
+		b.outbox.Cancel(now, id, func(outcome mail.Outcome, err error) { done(b.orPast(id, outcome, err)) })
 	}
 }
 
@@ -104,13 +105,11 @@ func page[T any](b *Box, now time.Duration, list feed.List, after string, read f
 	return items, c.Format(b.log, list), nil
 }
 
-// Outcomes returns at most limit changes of state after the cursor ("" for the start), and the cursor to go on from.
-func (b *Box) Outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
+func (b *Box) outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
 	return page(b, now, feed.Outcomes, after, func(c *feed.Cursor) ([]mail.Outcome, error) { return b.outbox.Outcomes(c, limit) })
 }
 
-// Inbox is like Outcomes, for the messages that are not acknowledged.
-func (b *Box) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
+func (b *Box) entries(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
 	return page(b, now, feed.Inbox, after, func(c *feed.Cursor) ([]mail.Message, error) { return b.inbox.Read(now, c, limit) })
 }
 
@@ -120,15 +119,6 @@ func (b *Box) Outbox(now time.Duration, after string, limit int) ([]mail.Waiting
 		list, c[0].At, err = b.outbox.Waiting(now, c[0].At, limit)
 		return list, err
 	})
-}
-
-// Ack frees the messages up to a cursor. It calls done exactly once, perhaps before it returns.
-func (b *Box) Ack(now time.Duration, cursor string, done func(error)) {
-	if c, err := b.cursor(now, feed.Inbox, cursor); err != nil {
-		done(err)
-	} else {
-		b.inbox.Ack(now, c, done)
-	}
 }
 
 // GiveUp lets a node that is behind do without a friend that it waits for.
@@ -143,6 +133,7 @@ func (b *Box) Status(now time.Duration) mail.Status {
 	if s.CaughtUp {
 		b.inbox.Describe(&s)
 		b.outbox.Describe(&s)
+		s.Unread += b.past.Unread()
 	}
 	return s
 }

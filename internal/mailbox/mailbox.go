@@ -17,6 +17,7 @@ import (
 	"harborline.example/voltmesh/internal/maillog"
 	"harborline.example/voltmesh/internal/outbox"
 	"harborline.example/voltmesh/internal/post"
+	"harborline.example/voltmesh/internal/upgrade"
 )
 
 // maxEarly is how many datagrams are put by while the log is closed.
@@ -28,7 +29,8 @@ type Config struct {
 	Friends   []identity.Name
 	Random    identity.Seed // must be new at every boot
 	Origin    disk.Origin
-	CopyLimit int64 // bytes of all friends' copies, or 0 for keeper.DefaultLimit
+	CopyLimit int64        // bytes of all friends' copies, or 0 for keeper.DefaultLimit
+	Old       *upgrade.Old // the store of format 1, or nil
 }
 
 // A Host is the world around a Box.
@@ -54,11 +56,13 @@ type Box struct {
 	serial uint32
 	counts mail.Status
 
-	log      *maillog.Log
-	keeper   *keeper.Keeper
-	outbox   *outbox.Outbox // nil while the log is closed
-	inbox    *inbox.Inbox   // likewise
-	openings int
+	log       *maillog.Log
+	keeper    *keeper.Keeper
+	outbox    *outbox.Outbox // nil while the log is closed
+	inbox     *inbox.Inbox   // likewise
+	past      *upgrade.Past  // of the latest opening
+	openings  int
+	converter upgrade.Converter
 
 	slowestLink int
 	early       []post.Datagram
@@ -71,12 +75,14 @@ func New(now time.Duration, config Config, host Host, office Office) *Box {
 	b.log = maillog.New(now, maillog.Config{Keys: config.Self.Keys, Friends: config.Friends, Random: config.Random.Derive("log"), Origin: config.Origin}, host, office)
 	b.keeper = keeper.New(keeper.Config{Friends: config.Friends, Random: config.Random.Derive("keeper"), Limit: cmp.Or(config.CopyLimit, keeper.DefaultLimit)}, host, office)
 	b.keeper.SetEpoch(b.log.Epoch())
+	b.converter = upgrade.Converter{Self: config.Self, Log: b.log, Old: config.Old, Wall: host.Wall}
 	return b
 }
 
 // Advance does all that is due, and returns when it must next be called. It is quick when nothing is due.
 func (b *Box) Advance(now time.Duration) (next time.Duration) {
 	b.log.Advance(now)
+	next = b.converter.Advance(now)
 	if b.follow(now) {
 		early := b.early
 		b.early = nil
@@ -84,9 +90,12 @@ func (b *Box) Advance(now time.Duration) (next time.Duration) {
 			b.Receive(now, d)
 		}
 	}
-	next = b.runLobby(now)
+	next = min(next, b.runLobby(now))
 	if b.inbox != nil {
 		next = min(next, b.inbox.Advance(now), b.outbox.Advance(now))
+		if b.past.Advance(now) {
+			b.converter.Discard()
+		}
 		if b.inbox.Grew(now) {
 			b.host.InboxGrew()
 		}
@@ -107,6 +116,7 @@ func (b *Box) follow(now time.Duration) (open bool) {
 	if b.inbox != nil {
 		b.outbox.Close()
 		b.inbox.Close()
+		b.past.Close()
 		b.serial, b.outbox, b.inbox = b.outbox.Serial, nil, nil
 	}
 	b.openings = b.log.Openings()
@@ -123,10 +133,14 @@ func (b *Box) open(now time.Duration) {
 	b.inbox = inbox.New(inbox.Config{Name: b.self.Certificate.Name, Office: b.office, Counts: &b.counts}, b.log)
 	b.outbox = outbox.New(outbox.Config{Self: b.self, Office: b.office, Serial: b.serial, Inbox: b.inbox, Counts: &b.counts}, b.log)
 	b.outbox.SlowestLink = b.slowestLink
+	b.past = upgrade.NewPast(b.self, b.log)
 	for record := range b.log.Replay() {
+		b.past.Replay(record)
 		b.inbox.Replay(record)
 		b.outbox.Replay(record)
 	}
+	b.past.Open()
+	b.inbox.Past, b.outbox.Places = b.past.Verdicts, b.past.Places
 	b.inbox.Open(now)
 	b.outbox.Open(now)
 }

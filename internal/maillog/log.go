@@ -99,6 +99,7 @@ type Log struct {
 	writer
 	copier
 	trimmer
+	converter
 }
 
 // New reads the node's own log. It does not call the office.
@@ -122,7 +123,7 @@ func New(now time.Duration, config Config, host Host, office Office) *Log {
 }
 
 // Open reports whether the log may be read and written.
-func (l *Log) Open() bool { return l.phase == open }
+func (l *Log) Open() bool { return l.phase == open && l.converting == "" }
 
 // Openings counts the times that the log has opened in this boot. After each, its records must be replayed.
 func (l *Log) Openings() int { return l.openings }
@@ -180,7 +181,7 @@ func (l *Log) Advance(now time.Duration) {
 
 // Flush writes and sends what is due, and returns when Advance must next be called.
 func (l *Log) Flush(now time.Duration) (next time.Duration) {
-	if l.phase == open {
+	if l.Open() {
 		l.trim(now)
 		l.copy(now)
 	}

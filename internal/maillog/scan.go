@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/keeper"
 	"harborline.example/voltmesh/internal/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -19,11 +20,12 @@ type finding struct {
 
 // findings are all that the node's disk has.
 type findings struct {
-	state  state
-	stated bool
-	list   []*finding
-	marks  mark.Set
-	boots  lineage
+	state   state
+	stated  bool
+	list    []*finding
+	parcels []*batch
+	marks   mark.Set
+	boots   lineage
 }
 
 func (l *Log) scan() *findings {
@@ -47,6 +49,10 @@ func (s *findings) add(b *batch, body []byte, fetched bool) bool {
 	}
 	b.size = len(body) + batchOverhead
 	s.marks.Add(b.Run)
+	if keeper.IsParcel(b.Mark) {
+		s.parcels = append(s.parcels, b)
+		return true
+	}
 	s.list = append(s.list, &finding{b, readHeader(wire.NewReader(body), b.Mark), fetched})
 	for record := range b.records(body) {
 		s.boots.note(record)
@@ -65,6 +71,7 @@ func order(t *term, list []*finding) {
 // adopt makes the log from what the disk's term keeps.
 func (l *Log) adopt(found *findings) {
 	t := &l.state.term
+	l.parcels = found.parcels
 	list := slices.DeleteFunc(found.list, func(f *finding) bool { return f.Term != t.id && !t.kept.Has(f.Mark) })
 	order(t, list)
 	l.head, l.reached, l.trimmer = mark.Mark{Term: t.id}, [levels]uint64{}, trimmer{}

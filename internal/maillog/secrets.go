@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -56,6 +57,9 @@ func (s *secrets) sealBatch(run mark.Run, body []byte) *keeper.Message {
 }
 
 func (s *secrets) openBatch(m *keeper.Message) ([]byte, error) {
+	if keeper.IsParcel(m.Run.Mark) {
+		return slices.Clone(m.Sealed), nil // each of its facts has its own seal
+	}
 	return s.cipher.Open(nil, nonce(m.Run), m.Sealed, m.Run.Append(nil, mark.Mark{}))
 }
 

@@ -16,8 +16,10 @@ var ErrUnsure = &mail.Closed{Cause: "no friend has yet confirmed its latest mail
 func (l *Log) Closed(now time.Duration) *mail.Closed {
 	closed := &mail.Closed{Cause: l.state.cause, Behind: l.phase == behind}
 	switch {
-	case l.phase == open:
+	case l.Open():
 		return nil
+	case l.phase == open:
+		return &mail.Closed{Cause: l.converting}
 	case l.phase == cloned:
 		return &mail.Closed{Cause: "another copy of this node is running with the same key", Cloned: true}
 	case closed.Cause == "":

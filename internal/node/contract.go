@@ -15,6 +15,7 @@ import (
 	"harborline.example/voltmesh/internal/link"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mailbox"
+	"harborline.example/voltmesh/internal/upgrade"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -41,7 +42,8 @@ type Config struct {
 	Origin  disk.Origin
 	// CopyLimit is the most bytes of all friends' copies, or 0 for the default.
 	CopyLimit int64
-	Tap       func(Hop) // optional: sees each piece of a message that arrives from a friend
+	Old       *upgrade.Old // the store of format 1, or nil
+	Tap       func(Hop)    // optional: sees each piece of a message that arrives from a friend
 	// Troubled is optional too. It hears of each new FriendStatus.Trouble.
 	Troubled func(friend identity.Name, trouble string)
 }

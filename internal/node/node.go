@@ -45,7 +45,7 @@ func New(now time.Duration, config Config, host Host) (*Node, error) {
 	n.post = post.NewService(n.self, config.Random.Derive("post"), n.relay)
 	restarted := !config.Origin.New
 	n.mail = mailbox.New(now, mailbox.Config{
-		Self: n.self, Friends: names(config.Friends), Random: config.Random.Derive("mail"), Origin: config.Origin, CopyLimit: config.CopyLimit,
+		Self: n.self, Friends: names(config.Friends), Random: config.Random.Derive("mail"), Origin: config.Origin, CopyLimit: config.CopyLimit, Old: config.Old,
 	}, host, n.post)
 	n.directory = directory.New(now, n.self, config.Random.Derive("directory"), restarted, n.relay, n.post.Found)
 	n.directory.CountFrom(host.Wall())

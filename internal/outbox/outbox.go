@@ -51,6 +51,7 @@ type Outbox struct {
 	Config
 	// SlowestLink is the lowest rate that any of the node's links is known to have, in kbit/s, or 0.
 	SlowestLink int
+	Places      Places
 
 	log    *maillog.Log
 	name   identity.Name

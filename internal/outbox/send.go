@@ -215,7 +215,7 @@ func (o *Outbox) pack(now time.Duration, q *queue) (datagram []byte, parts cargo
 
 func (o *Outbox) item(now time.Duration, p part) letter.Item {
 	m := p.of
-	item := letter.Item{Ask: letter.Query, Number: mark.Ticket{Mark: m.number}, Tag: m.tag, Previous: m.previous()}
+	item := letter.Item{Ask: letter.Query, Number: mark.Ticket{Mark: m.number}, Tag: m.tag, Place: o.Places[m.tag], Previous: m.previous()}
 	if m.cancelled() {
 		item.Ask = letter.Cancel
 	}

@@ -67,7 +67,7 @@ const (
 	noHolesInFork
 	voidTrimPastHole
 	deleteWhenSafe
-trimLeavesLast
+	trimLeavesLast
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.

@@ -1,0 +1,167 @@
+package upgrade
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/format1"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/inbox"
+	"harborline.example/voltmesh/internal/letter"
+	"harborline.example/voltmesh/internal/maillog"
+	"harborline.example/voltmesh/internal/mark"
+	"harborline.example/voltmesh/internal/outbox"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+var none mark.Mark
+
+// A Past is the index of what an open log has from format 1. It is empty at a node that never ran that.
+type Past struct {
+	Verdicts inbox.Past
+	Places   outbox.Places
+
+	self identity.Self
+	log  *maillog.Log
+	live int
+
+	entries []*entry // by position
+	byMark  map[mark.Mark]*entry
+	acked   format1.Cursor
+	ackKey  mark.Mark // of the latest acknowledgement
+	calls   maillog.Calls
+
+	outcomes    []*outcome // by position
+	finals      map[letter.Key]*outcome
+	unconfirmed map[string]bool // by id
+
+	done        mark.Mark     // the latest conversion's last record
+	convertedAt time.Duration // on the log's clock
+	kept        bool
+}
+
+type entry struct {
+	at   format1.Position
+	mark mark.Mark
+	home maillog.Home
+	cost int
+}
+
+type outcome struct {
+	at   format1.Position
+	to   identity.Name
+	tag  letter.Tag
+	fate format1.Fate
+}
+
+// NewPast returns an empty index. Its driver gives it the log's records with Replay, and then calls Open.
+func NewPast(self identity.Self, log *maillog.Log) *Past { return &Past{self: self, log: log} }
+
+func put[M ~map[K]V, K comparable, V any](m *M, key K, value V) {
+	if *m == nil {
+		*m = M{}
+	}
+	(*m)[key] = value
+}
+
+// Replay takes one record, and ignores those of other users.
+func (p *Past) Replay(record maillog.Record) {
+	kind, r, cost := record.Data[0], wire.NewReader(record.Data[1:]), len(record.Data)+maillog.RecordOverhead
+	switch kind {
+	case kindPlace:
+		put(&p.Places, letter.ReadTag(r), format1.ReadPosition(r))
+	case kindStreams:
+		from, streams := identity.ReadName(r), format1.ReadStreams(r)
+		if known := p.Verdicts.Streams[from]; known != nil {
+			streams.Merge(known)
+		}
+		put(&p.Verdicts.Streams, from, streams)
+	case kindShown:
+		put(&p.Verdicts.Shown, format1.Shown{From: identity.ReadName(r), Tag: format1.Tag(letter.ReadTag(r))}, record.Mark)
+	case kindAcked:
+		p.acked, p.ackKey = p.acked.With(format1.ReadCursor(r)), mark.Max(p.ackKey, p.log.Key(record.Mark))
+		return
+	case kindEntry:
+		p.entries = append(p.entries, &entry{format1.ReadPosition(r), record.Mark, record.Home, cost})
+	case kindOutcome:
+		p.outcomes = append(p.outcomes, readOutcome(r))
+	case kindDone:
+		p.done, p.convertedAt = mark.Max(p.done, record.Mark), max(p.convertedAt, wire.Millis(r))
+	case kindKept:
+		p.kept = true
+	default:
+		return
+	}
+	p.live += cost
+}
+
+// Open builds the lists from what was replayed.
+func (p *Past) Open() {
+	if p.live == 0 && p.ackKey.None() {
+		return
+	}
+	p.log.Use(p)
+	slices.SortStableFunc(p.entries, func(a, b *entry) int { return a.at.Compare(b.at) })
+	for i, e := range p.entries {
+		if i == 0 || e.at != p.entries[i-1].at {
+			put(&p.byMark, e.mark, e)
+		}
+	}
+	p.free()
+	slices.SortStableFunc(p.outcomes, func(a, b *outcome) int { return a.at.Compare(b.at) })
+	p.outcomes = slices.CompactFunc(p.outcomes, func(a, b *outcome) bool { return a.at == b.at })
+	for _, o := range p.outcomes {
+		if o.fate == format1.Unconfirmed {
+			put(&p.unconfirmed, p.show(o).ID, true)
+		} else {
+			put(&p.finals, o.tag.Key(), o)
+		}
+	}
+}
+
+// free drops the entries that are acknowledged, or are in the log twice.
+func (p *Past) free() {
+	p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool {
+		indexed := p.byMark[e.mark] == e
+		if indexed && !p.acked.Passed(e.at) {
+			return false
+		}
+		if indexed {
+			delete(p.byMark, e.mark)
+		}
+		p.live -= e.cost
+		return true
+	})
+}
+
+// Live implements [maillog.User].
+func (p *Past) Live() int { return p.live + 1<<10 } // and the acknowledgement
+
+// Carry implements [maillog.User].
+func (p *Past) Carry(record maillog.Record) []byte {
+	switch kind := record.Data[0]; {
+	case kind == kindAcked && p.log.Key(record.Mark) == p.ackKey:
+		return p.acked.Append([]byte{kindAcked})
+	case kind == kindEntry && p.byMark[record.Mark] != nil:
+		p.byMark[record.Mark].home = record.Home
+	case kind < kindPlace || kind > kindKept || kind == kindAcked || kind == kindEntry:
+		return nil
+	}
+	return record.Data
+}
+
+// Advance does what is due. It reports whether friends have the conversion, so that the old store may go.
+func (p *Past) Advance(now time.Duration) (kept bool) {
+	p.calls.Answer(p.log)
+	if !p.kept && !p.done.None() && p.log.Reached(maillog.Kept, p.done) {
+		p.kept = true
+		p.log.Append(now, []byte{kindKept})
+	}
+	return p.kept
+}
+
+// Close answers the calls that still wait.
+func (p *Past) Close() { p.calls.Abandon() }
+
+// Unread counts the entries that are not acknowledged.
+func (p *Past) Unread() int { return len(p.entries) }
