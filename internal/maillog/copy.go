@@ -1,6 +1,7 @@
 package maillog
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -35,6 +36,7 @@ type copier struct {
 	backlog    int               // bytes that are not Kept
 	copyFrom   [copies]mark.Mark // keys: the batches before these have that many copies, or have them on their way
 	repairFrom mark.Mark         // the same for those that are Kept
+	short      mark.Mark         // the first that was passed over, as no friend could take it
 
 	spread      mark.Mark
 	spreadUntil time.Duration
@@ -44,7 +46,12 @@ type copier struct {
 }
 
 // reconsider is for a change in who can take copies.
-func (l *Log) reconsider() { l.copyFrom, l.stirred = [copies]mark.Mark{}, true }
+func (l *Log) reconsider() {
+	l.copyFrom, l.stirred = [copies]mark.Mark{}, true
+	if len(l.friends) > 1 && !l.short.None() {
+		l.repairFrom, l.short = minMark(l.repairFrom, l.short), mark.Mark{}
+	}
+}
 
 func (l *Log) raiseLevels(now time.Duration) {
 	if !l.stirred && now < l.secondDue() {
@@ -162,6 +169,7 @@ func (l *Log) handOut(now time.Duration, from mark.Mark, first, end, wanted, win
 		for bits.OnesCount64(b.holders|b.assigned&^late) < wanted {
 			f := l.soonest(now, b, late|b.holders|b.assigned)
 			if f == nil {
+				l.short = minMark(cmp.Or(l.short, b.key), b.key)
 				break
 			}
 			if f.unstored >= window {
