@@ -128,7 +128,7 @@ func TestRealNodesKeepToOpenAPI(t *testing.T) {
 	})
 	status, err = farm.Status(ctx)
 	expect(status.Mail.Closed != nil, status, err)
-	api.Check(t, farm.GiveUp(ctx, "absent"))
+	until(t, func(ctx context.Context) error { return farm.GiveUp(ctx, "absent") }) // once it has begun to ask
 
 	address, token, err := folder.Access(dir)
 	api.Check(t, err)
