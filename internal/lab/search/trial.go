@@ -99,4 +99,19 @@ func (t *Trial) vary(d dice) {
 			f.Action = scenario.MendDisk
 		}
 	}
+	if t.Seed%4 == 3 {
+		t.leaveAnImageAlone()
+	}
+}
+
+// leaveAnImageAlone takes out every other loss of a disk, if there is an image. Among other losses an image is mostly
+// outside the assumptions, and the checker could then hold little against the node.
+func (t *Trial) leaveAnImageAlone() {
+	i := slices.IndexFunc(t.Faults, func(f scenario.Fault) bool { return f.Action == scenario.RollbackImage })
+	if i >= 0 {
+		image := t.Faults[i]
+		t.Faults = slices.DeleteFunc(t.Faults, func(f scenario.Fault) bool {
+			return f != image && (f.Action.LosesDisk() || f.Action == scenario.GiveUp)
+		})
+	}
 }
