@@ -20,6 +20,8 @@ so it could not tell slow from stuck. All figures here are from the simulator.
 | `unknown` may come before the deadline. | A letter of an old era gets that answer at once. No promise says that it must be held back. |
 | `unknown` needs doubt, and no longer that the very copy was erased. | A node cannot know which batches a wiped friend held. One friend that was not refilled is enough. |
 | A second copy is expected only once the link has had time for it. | The node waits at most 2 s for the second friend, and says so in `copies`. |
+| One friend may be the only holder, if it alone could take a trim. | Promise 3 of the design speaks of the latest copy. Seed 41497 (mail) showed it, with full friends. |
+| An image may go unnoticed for good if its keepers lost their copies too. | Then only a sender has the sign. Seed 37154 (mail), which is outside the assumptions. |
 | A sender whose every copy of an outcome was erased may say it again, or say less. | What was confirmed stays so only while a disk holds it. This was `dilemma_outcome`, which also took a dark friend as its cause. |
 | With `unconfirmed`, a lost disk may bring back `pending` after a cancel or a clock step. | That state is shown from the node's own disk, to be on time. |
 | `old_image` and `outside_assumptions` are counted apart, in every mode. | They are the stated limit and assumptions. A plain `rollback` never counts. |

@@ -31,11 +31,20 @@ func (j *judge) signless(node int, own loss) (until time.Duration, may bool) {
 			return forever, true
 		}
 	}
+	// So it is if the friends that had the sign have lost it.
+	gone := 0
+	for _, e := range j.edges[node] {
+		if j.copyGone(node, e, own, own.From, forever) {
+			gone++
+		}
+	}
+	if gone >= min(len(j.edges[node]), keepers) {
+		return forever, true
+	}
 	start := j.lives[node].off.Next(own.killed - 1).To
-	return own.caughtUp, start != forever && slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+	return own.caughtUp, gone > 0 || start != forever && slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
 		l := j.worstOf(e.Link)
-		return l.Loss > promptLoss || l.Delay > promptDelay || !j.timeline.Links[e.Link].UpThrough(start, start+opensWithin) ||
-			j.copyGone(node, e, own, own.From, forever)
+		return l.Loss > promptLoss || l.Delay > promptDelay || !j.timeline.Links[e.Link].UpThrough(start, start+opensWithin)
 	})
 }
 

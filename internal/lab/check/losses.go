@@ -11,6 +11,9 @@ import (
 // keepers is the number of friends that a node gives each copy, if it has so many in reach.
 const keepers = 2
 
+// leastTrimmed is the least mail, in bytes, for which a node trims its log.
+const leastTrimmed = 16 << 10
+
 // ageMargin is how long after a start a destination may still take a letter to have left before it: the two ends
 // compare ages on their own clocks, across a path whose delay they don't know.
 const ageMargin = 5 * time.Second
@@ -94,11 +97,28 @@ func (j *judge) erasure(node int, first, last time.Duration, held int, from time
 				gone++
 			}
 		}
-		if gone >= max(held, atOnce, min(inTime, keepers)) {
+		holders := max(held, atOnce, min(inTime, keepers))
+		if holders > 1 && j.mayHaveTrimmedToOne(node, written, own.killed) {
+			holders = 1
+		}
+		if gone >= holders {
 			return own.To
 		}
 	}
 	return forever
+}
+
+// mayHaveTrimmedToOne reports whether a node may have written an old record again, between two times, with one friend
+// to take it and no second since. The other friends then drop their earlier copies.
+func (j *judge) mayHaveTrimmedToOne(node int, first, last time.Duration) bool {
+	able := 0
+	for _, e := range j.edges[node] {
+		since := max(first, last-resumeWithin-j.copyTime(node, e))
+		if j.couldCopy(node, e, last-since, since, last) {
+			able++
+		}
+	}
+	return j.lives[node].bytes >= leastTrimmed && able < keepers
 }
 
 // mayHaveLinked reports whether a link may have carried anything between two times. One that loses most packets may,

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -222,6 +223,18 @@ func TestErased(t *testing.T) {
 			if j := r.expect(t, map[bool][]string{false: {"lost"}}[c.erased]...); (j.Erased == 1) != c.erased {
 				t.Errorf("erased is %d", j.Erased)
 			}
+		})
+	}
+	for bytes, want := range map[int][]string{100: {"lost"}, 20_000: nil} {
+		t.Run(fmt.Sprint("one friend is left to take a trim of ", bytes), func(t *testing.T) {
+			r := line(4)
+			r.fault(0, scenario.Cut, 2)
+			r.send(5, 1, 3).sized(bytes)
+			r.outage(scenario.FillDisk, 0, 8, 11)
+			r.loseDisk(scenario.Wipe, 1, 10)
+			r.loseDisk(scenario.Wipe, 2, 10)
+			r.h.Offers[0].Copies = 3
+			r.expect(t, want...)
 		})
 	}
 	t.Run("a friend who was never in reach lost its disk", func(t *testing.T) {
