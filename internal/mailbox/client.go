@@ -86,10 +86,19 @@ func (b *Box) IDOf(now time.Duration, offer mail.Offer) (string, error) {
 // cursor fails if the log is closed, or if the cursor closes it.
 func (b *Box) cursor(now time.Duration, list feed.List, text string) (feed.Cursor, error) {
 	if b.inbox == nil {
-		return feed.Cursor{}, b.log.Closed(now)
+		return feed.Cursor{}, b.closedTo(now, list, text)
 	}
 	defer b.follow(now)
 	return feed.Parse(now, b.log, list, text)
+}
+
+// closedTo answers a call while the log is closed. Its cursor may be the only sign that comes before the log opens.
+func (b *Box) closedTo(now time.Duration, list feed.List, cursor string) error {
+	if b.log.Starting() {
+		feed.Parse(now, b.log, list, cursor)
+		b.follow(now)
+	}
+	return b.log.Closed(now)
 }
 
 // page reads from a cursor, and returns the one to go on from.

@@ -15,7 +15,7 @@ import (
 // Outcomes returns at most limit changes of state after the cursor ("" for the start), and the cursor to go on from.
 func (b *Box) Outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
 	if b.outbox == nil {
-		return nil, "", b.log.Closed(now)
+		return nil, "", b.closedTo(now, feed.Outcomes, after)
 	}
 	return b.past.Outcomes(after, limit, func(after string, limit int) ([]mail.Outcome, string, error) { return b.outcomes(now, after, limit) })
 }
@@ -23,7 +23,7 @@ func (b *Box) Outcomes(now time.Duration, after string, limit int) ([]mail.Outco
 // Inbox is like Outcomes, for the messages that are not acknowledged.
 func (b *Box) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
 	if b.inbox == nil {
-		return nil, "", b.log.Closed(now)
+		return nil, "", b.closedTo(now, feed.Inbox, after)
 	}
 	return b.past.Inbox(now, after, limit, func(after string, limit int) ([]mail.Message, string, error) { return b.entries(now, after, limit) })
 }

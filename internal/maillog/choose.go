@@ -50,10 +50,10 @@ func (l *Log) choose(now time.Duration) {
 	}
 }
 
-// termCount is the minute, if the time of day is plausible. Terms then rise even if the last is lost at every friend.
+// termCount is the second, if the time of day is plausible. Terms then rise even if the last is lost at every friend.
 func (l *Log) termCount() uint64 {
 	if wall := l.host.Wall(); plausible(wall) {
-		return uint64(wall.Unix()-earliestWall) / 60
+		return uint64(wall.Unix() - earliestWall)
 	}
 	return 0
 }

@@ -3,6 +3,7 @@ package maillog
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -67,4 +68,20 @@ func (l *Log) newHeader(now time.Duration) header {
 	l.writtenAt, l.writtenWall, l.refreshAt = now, l.host.Wall().Round(0), wire.Never
 	l.noted, l.noteAt = l.reached[Safe], wire.Never
 	return header{safe: l.noted, clock: l.Clock(now), wall: l.writtenWall}
+}
+
+// Age is a time for which the log has surely been in its era, or closed. Only time spent running counts.
+func (l *Log) Age(now time.Duration) time.Duration { return now - l.began }
+
+// noteAge stores the age of a new era each time that it has grown by a quarter, until no letter can be older.
+func (l *Log) noteAge(now time.Duration) (next time.Duration) {
+	if l.phase != open || l.Era() == 0 || l.state.age > mail.MaxDeadline {
+		return wire.Never
+	}
+	next = l.began + l.state.age + l.state.age/4 + time.Second
+	if now < next {
+		return next
+	}
+	l.restate = true
+	return wire.Never // the write ends in another call
 }

@@ -82,7 +82,7 @@ type Log struct {
 	phase    phase
 	life     uint32        // changes at each boot, and each time that the log closes
 	openings int           // in this boot
-	began    time.Duration // the boot, or the last closing
+	began    time.Duration // see Age
 	openAt   time.Duration
 	state    state
 	catchUp  *catchUp // while behind, once the disk has been read
@@ -104,12 +104,13 @@ type Log struct {
 
 // New reads the node's own log. It does not call the office.
 func New(now time.Duration, config Config, host Host, office Office) *Log {
-	l := &Log{host: host, office: office, secrets: newSecrets(config.Keys), random: identity.Dice(config.Random), began: now, openAt: now + openAfterBoot}
+	l := &Log{host: host, office: office, secrets: newSecrets(config.Keys), random: identity.Dice(config.Random), openAt: now + openAfterBoot}
 	l.boot, l.life = l.random.Uint32()|1, l.random.Uint32()|1
 	l.clock = clock{bootAt: now, bootWall: host.Wall().Round(0), refreshAt: wire.Never}
 	l.noteAt = wire.Never
 	found := l.scan()
 	l.state, l.restate = found.state, !found.stated
+	l.began = now - l.state.age
 	l.adopt(found)
 	l.SetFriends(now, config.Friends)
 	switch {
@@ -125,6 +126,9 @@ func New(now time.Duration, config Config, host Host, office Office) *Log {
 // Open reports whether the log may be read and written.
 func (l *Log) Open() bool { return l.phase == open && l.converting == "" }
 
+// Starting reports whether the log has yet to open, with no sign so far that it is behind.
+func (l *Log) Starting() bool { return l.phase == starting }
+
 // Openings counts the times that the log has opened in this boot. After each, its records must be replayed.
 func (l *Log) Openings() int { return l.openings }
 
@@ -136,9 +140,6 @@ func (l *Log) Term() mark.Term { return l.head.Term }
 
 // Era names the stretch over which the log has lost nothing. It is the term in which that began.
 func (l *Log) Era() mark.Term { return l.state.term.era }
-
-// Age is a time for which the log has surely been in its era, or closed.
-func (l *Log) Age(now time.Duration) time.Duration { return now - l.began }
 
 // Epoch is for [keeper.Keeper.SetEpoch].
 func (l *Log) Epoch() (epoch uint64, life uint32) { return l.state.epoch, l.life }
@@ -185,7 +186,7 @@ func (l *Log) Flush(now time.Duration) (next time.Duration) {
 		l.trim(now)
 		l.copy(now)
 	}
-	next = min(l.commit(now), l.talk(now))
+	next = min(l.noteAge(now), l.commit(now), l.talk(now))
 	switch l.phase {
 	case starting:
 		next = min(next, l.openAt)

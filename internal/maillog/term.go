@@ -3,6 +3,7 @@ package maillog
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"harborline.example/voltmesh/internal/mark"
 	"harborline.example/voltmesh/internal/wire"
@@ -85,16 +86,17 @@ func readTerm(r *wire.Reader) term {
 // state is what the node's own disk has besides batches. The last one there counts.
 type state struct {
 	term  term
-	epoch uint64 // random after each sign of a loss
-	cause string // why the node is behind, or empty
-	safe  uint64 // a place in the term that was Safe
+	epoch uint64        // random after each sign of a loss
+	cause string        // why the node is behind, or empty
+	safe  uint64        // a place in the term that was Safe
+	age   time.Duration // see Log.Age
 }
 
 const maxCause = 1024
 
 func (s *state) encode() []byte {
 	b := binary.BigEndian.AppendUint64(s.term.append([]byte{stateOnDisk}), s.epoch)
-	return binary.AppendUvarint(wire.AppendBytes(b, s.cause[:min(len(s.cause), maxCause)]), s.safe)
+	return wire.AppendMillis(binary.AppendUvarint(wire.AppendBytes(b, s.cause[:min(len(s.cause), maxCause)]), s.safe), s.age)
 }
 
 func parseState(b []byte) (state, error) {
@@ -102,7 +104,7 @@ func parseState(b []byte) (state, error) {
 	if r.Byte() != stateOnDisk {
 		r.Fail()
 	}
-	return state{readTerm(r), r.Uint64(), string(r.Bytes(maxCause)), r.Uvarint()}, r.Close()
+	return state{readTerm(r), r.Uint64(), string(r.Bytes(maxCause)), r.Uvarint(), wire.Millis(r)}, r.Close()
 }
 
 // A lineage says where each boot began in each term, and which boot came before it.

@@ -106,7 +106,7 @@ func (l *Log) commit(now time.Duration) (next time.Duration) {
 	_, index := l.host.Span(ownLog)
 	c, change := &commit{drops: l.dropBelow != 0}, disk.Write{DropBelow: min(l.dropBelow, index)}
 	if l.restate {
-		l.state.safe, l.restate = l.reached[Safe], false
+		l.state.safe, l.state.age, l.restate = l.reached[Safe], l.Age(now), false
 		c.restates, change.Append = true, [][]byte{l.state.encode()}
 	}
 	c.firstIndex = index + uint64(len(change.Append))

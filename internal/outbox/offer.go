@@ -88,9 +88,8 @@ func (o *Outbox) accept(now, offeredAt time.Duration, offer *mail.Offer) (*messa
 	accepted := o.log.Clock(offeredAt)
 	m.unsettled = &unsettled{accepted: accepted, due: accepted + offer.Deadline, size: len(offer.Body), urgent: offer.Urgent, progress: unsent}
 	q := o.queue(m.to)
-	if o.locate(now, q) {
-		m.bound, m.era = true, m.to.era
-	}
+	m.bound = o.locate(now, q)
+	m.era = m.to.era
 	record := o.log.Append(now, m.encodeLetter(offer.Body))
 	m.number, m.ready, m.home, m.cost = record.Mark, record.Mark, record.Home, cost(record.Data)
 	o.index(m)

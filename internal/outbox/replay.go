@@ -63,7 +63,7 @@ func (o *Outbox) replayed(number mark.Mark) *message {
 
 func (o *Outbox) replayLetter(record maillog.Record, l letterRecord) {
 	m := o.replayed(record.Mark)
-	if !l.bound {
+	if m.bound && !l.bound {
 		l.bound, l.era = m.bound, m.era
 	}
 	l.stopped, l.cost = l.stopped || m.stopped, cost(record.Data)
@@ -139,7 +139,7 @@ func (o *Outbox) restore(now time.Duration, m *message) {
 		m.unsettled, m.to.letters = nil, append(m.to.letters, m)
 		return
 	}
-	// The note of its era may have been lost with a disk after it had left.
+	// The note of its era may have been lost with a disk after it had left. It is then in the earliest that it can have had.
 	m.bound = m.bound || m.number.Term < o.log.Term()
 	m.progress = unsent
 	if m.bound {
