@@ -13,8 +13,8 @@ type meter struct {
 	since, at time.Duration
 }
 
-// newMeter begins with a little credit, so that a path has a rate before its first answer.
-func newMeter(now time.Duration) meter { return meter{firstWindow / 2, now, now} }
+// newMeter begins with a little credit, so that there is a rate before the first answer.
+func newMeter(now time.Duration, credit float64) meter { return meter{credit, now, now} }
 
 func fading(age time.Duration) float64 { return math.Exp(-float64(age) / float64(meterMemory)) }
 

@@ -46,13 +46,19 @@ type Path[T any] struct {
 	pacedTo  time.Duration
 
 	roundTrip, deviation time.Duration
+	leastRoundTrip       time.Duration
 	ackedSentAt          time.Duration // when the newest datagram that was acknowledged had left
 	waitingSince         time.Duration // for an acknowledgement
 	patientUntil         time.Duration
 	timeouts             int
 	probe                bool // one datagram may go, whatever the window
 
+	answering bool // since its last silence
+	missing   bool // the last look-up found no way
+
 	meter meter
+	share Share
+	backlog
 }
 
 type flight[T any] struct {
@@ -90,9 +96,6 @@ func (p *Path[T]) Sent(now time.Duration, serial uint32, size int, cargo T) {
 	if len(p.flights) == 0 || p.probe {
 		p.waitingSince = now
 	}
-	if len(p.flights) == 0 && now-p.meter.at > p.Timeout()+slowProbeGap/2 {
-		p.meter = newMeter(now)
-	}
 	size += overhead
 	p.flights, p.flying, p.probe = append(p.flights, flight[T]{serial, now, size, cargo}), p.flying+size, false
 	if window := p.limit(false); window < float64(size) {
@@ -101,7 +104,8 @@ func (p *Path[T]) Sent(now time.Duration, serial uint32, size int, cargo T) {
 }
 
 // Acked takes the serials that an answer lists, and shows got the cargo of each.
-func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, got func(T)) {
+func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, share Share, got func(T)) (progress bool) {
+	p.share = share
 	full, bytes, newest := 2*float64(p.flying) >= p.limit(false), 0, time.Duration(-1)
 	p.flights = slices.DeleteFunc(p.flights, func(f flight[T]) bool {
 		acked := slices.Contains(serials, f.serial)
@@ -112,10 +116,12 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, got
 		return acked
 	})
 	if bytes == 0 {
-		return
+		return false
 	}
+	p.pay(now)
+	p.answering = true
 	if p.timeouts > 1 { // the path may be another one now, and what was measured in the silence is no rate
-		p.window, p.meter = min(p.limit(false), firstWindow), newMeter(newest)
+		p.window, p.meter = min(p.limit(false), firstWindow), newMeter(newest, firstWindow/2)
 	}
 	p.flying, p.ackedSentAt, p.waitingSince, p.timeouts, p.patientUntil = p.flying-bytes, max(p.ackedSentAt, newest), now, 0, 0
 	p.meter.add(now, bytes)
@@ -129,6 +135,7 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, got
 	default:
 		p.window = min(window+float64(bytes), mostWindow)
 	}
+	return true
 }
 
 func (p *Path[T]) mark(now, sentAt time.Duration) {
@@ -146,9 +153,10 @@ func (p *Path[T]) mark(now, sentAt time.Duration) {
 // measure follows RFC 6298. Serials are never reused, so even a late acknowledgement measures a round trip.
 func (p *Path[T]) measure(sample time.Duration) {
 	if p.roundTrip == 0 {
-		p.roundTrip, p.deviation = sample, sample/2
+		p.roundTrip, p.deviation, p.leastRoundTrip = sample, sample/2, sample
 		return
 	}
+	p.leastRoundTrip = min(p.leastRoundTrip, sample)
 	p.deviation += ((sample - p.roundTrip).Abs() - p.deviation) / 4
 	p.roundTrip += (sample - p.roundTrip) / 8
 }
@@ -192,6 +200,7 @@ func (p *Path[T]) Expire(now time.Duration, lost func(T)) (timedOut bool) {
 	for p.Due() <= now {
 		if p.flights[0].sentAt >= p.ackedSentAt {
 			p.timeouts++
+			p.fallSilent(now)
 			p.Retry(lost)
 			return true
 		}
@@ -234,13 +243,32 @@ func (p *Path[T]) Probing() bool { return p.probe }
 // Idle reports whether nothing is in flight.
 func (p *Path[T]) Idle() bool { return len(p.flights) == 0 }
 
-// Silent reports whether the last datagram went unanswered.
-func (p *Path[T]) Silent() bool { return p.timeouts > 0 }
-
-// Congested reports whether the path has lately met a long queue.
-func (p *Path[T]) Congested(now time.Duration) bool {
-	return p.markedAt != 0 && now-p.markedAt < 3*slowProbeGap
+// Located says whether there is a way to the name.
+func (p *Path[T]) Located(now time.Duration, found bool) {
+	p.missing = !found
+	if !found {
+		p.fallSilent(now)
+	}
 }
 
-// Rate is the bytes a second that the path has lately carried, with the overhead of each datagram.
-func (p *Path[T]) Rate(now time.Duration) float64 { return p.meter.rate(now) }
+func (p *Path[T]) fallSilent(now time.Duration) {
+	p.pay(now)
+	p.answering = false
+}
+
+// Silent reports whether the last datagram went unanswered, or could not be addressed.
+func (p *Path[T]) Silent() bool { return p.timeouts > 0 || p.missing }
+
+// TimedOut reports whether the last datagram went unanswered.
+func (p *Path[T]) TimedOut() bool { return p.timeouts > 0 }
+
+// Congested reports whether the path has lately met a long queue.
+func (p *Path[T]) Congested(now time.Duration) bool { return recent(now, p.markedAt) }
+
+// rate is the bytes a second that the path has lately carried, with the overhead of each datagram. A silence is no rate.
+func (p *Path[T]) rate(now time.Duration) float64 {
+	if p.Silent() {
+		now = p.meter.at
+	}
+	return p.meter.rate(now)
+}

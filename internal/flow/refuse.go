@@ -1,75 +1,147 @@
 package flow
 
 import (
+	"math"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
 )
 
 const (
-	// An offer is refused if what waits before it would take this long. That leaves slack in the 30 seconds.
-	patience = 16 * time.Second
+	// An offer is refused if it would wait this long, which leaves slack in the 30 seconds. Once one has been, the
+	// wait is halved: a flood always fills it, and the path may yet be cut or get more senders.
+	patience        = 20 * time.Second
+	floodedPatience = patience / 2
+	// A mark or a refusal counts for this long.
+	memory = 30 * time.Second
+
 	// A name that is silent is taken to carry this many bytes a second, and to have room for the lead at once when it
 	// is back. The trickle has no end, since an outage may last for days.
-	trickle   = 1500
-	leastLead = 6 * mail.MaxBody
-	linkLead  = 1500 * time.Millisecond // of the node's slowest link, if that is more
-	fastLink  = 10_000                  // kbit/s; with no slower link, small letters have no such limit
-	// This many letters may always wait, if they are small.
+	trickle      = 1500
+	leastTrickle = trickle / 4
+	leastLead    = 6 * mail.MaxBody
+	linkLead     = 1500 * time.Millisecond // of the node's slowest link, if that is more
+	fastLink     = 10_000                  // kbit/s; with no slower link, small letters have no such limit
+
+	// This many small letters may always wait.
 	few = 8
 )
 
-// A Queue is what waits for one name. The zero value is empty.
-type Queue struct {
-	Letters, Bytes int
-	// debt is the bytes that the trickle has not covered. So mail that an outage stranded is no sign of overload.
-	debt   float64
-	paidAt time.Duration
+// A load is a number of letters, and their bytes. Each counts as leastBody or more.
+type load struct{ letters, bytes int }
+
+const leastBody = 128
+
+func (l *load) add(n, size int) { l.letters, l.bytes = l.letters+n, l.bytes+n*max(size, leastBody) }
+
+// cost is about what the letters take on a link.
+func (l load) cost() float64 {
+	return float64(l.bytes)*(datagram+overhead)/(datagram-80) + 48*float64(l.letters)
 }
 
-// Cost is about what a body of that size takes on a path.
-func Cost(size int) int { return size + size/5 + 32 }
-
-func (q *Queue) owed(now time.Duration) float64 {
-	return max(0, min(q.debt-trickle*(now-q.paidAt).Seconds(), float64(q.Bytes)))
+// A backlog is the letters that wait for one name.
+type backlog struct {
+	waiting, begun load // the second have begun to leave
+	small          int
+	// debt is the bytes that the trickle has not covered. So mail that an outage stranded is no sign of overload.
+	debt      float64
+	paidAt    time.Duration
+	refusedAt time.Duration // for the sake of a rate, or 0
 }
 
 // Add counts a letter that was accepted at that time.
-func (q *Queue) Add(at time.Duration, size int) {
-	q.debt, q.paidAt = q.owed(at)+float64(Cost(size)), at
-	q.Letters, q.Bytes = q.Letters+1, q.Bytes+Cost(size)
+func (p *Path[T]) Add(at time.Duration, size int) {
+	if p.waiting.letters == 0 && p.share.Lasting != 0 { // who else is sending is not known until the next answer
+		p.share.Now = p.share.Lasting
+	}
+	if p.waiting.letters == 0 && (p.meter.at == 0 || at-p.meter.at > meterMemory) {
+		p.meter = newMeter(at, firstWindow/2)
+	}
+	p.pay(at)
+	p.waiting.add(1, size)
+	p.debt += float64(max(size, leastBody))
+	if size <= datagram {
+		p.small++
+	}
 }
+
+// Begin says that a letter has begun to leave.
+func (p *Path[T]) Begin(size int) { p.begun.add(1, size) }
 
 // Remove is for a letter that no longer needs the path.
-func (q *Queue) Remove(size int) { q.Letters, q.Bytes = q.Letters-1, q.Bytes-Cost(size) }
-
-// Conditions are what is known of the way to a name.
-type Conditions struct {
-	Rate        float64 // from [Path.Rate]
-	Congested   bool
-	SlowestLink int // of this node, in kbit/s, or 0 if none is known
+func (p *Path[T]) Remove(size int, begun bool) {
+	p.waiting.add(-1, size)
+	if begun {
+		p.begun.add(-1, size)
+	}
+	if size <= datagram {
+		p.small--
+	}
+	p.debt = min(p.debt, float64(p.waiting.bytes))
 }
 
+// Waiting returns the number of letters, and their bytes.
+func (p *Path[T]) Waiting() (letters, bytes int) { return p.waiting.letters, p.waiting.bytes }
+
+func (p *Path[T]) trickle() float64 {
+	if p.share.Lasting == 0 {
+		return trickle
+	}
+	return min(max(leastTrickle, float64(p.share.Lasting)/3), trickle)
+}
+
+// pay lets the trickle run, unless the path is answering.
+func (p *Path[T]) pay(now time.Duration) {
+	if !p.answering {
+		p.debt = max(0, p.debt-p.trickle()*(now-p.paidAt).Seconds())
+	}
+	p.paidAt = now
+}
+
+func recent(now, at time.Duration) bool { return at != 0 && now-at < memory }
+
 // Refuse returns how long to wait before a body of that size is offered again, or 0 if it can be accepted.
-func (q *Queue) Refuse(now time.Duration, size int, c Conditions) (retryAfter time.Duration) {
-	small := size <= datagram
-	if q.Letters == 0 || q.Letters < few && small {
+// slowestLink is the node's own, in kbit/s, or 0 if none is known.
+func (p *Path[T]) Refuse(now time.Duration, size, slowestLink int) (retryAfter time.Duration) {
+	if p.waiting.letters == 0 || p.waiting.letters < few && size <= 2*datagram || p.small < few && size <= datagram {
 		return 0
 	}
-	room, rate := c.Rate*patience.Seconds(), max(c.Rate, trickle)
-	switch {
-	case c.Congested:
-	case c.SlowestLink == 0, small && c.SlowestLink >= fastLink:
-		return 0
-	default:
-		room = max(room, float64(Cost(max(leastLead, c.SlowestLink*int(linkLead/time.Millisecond)/8))))
+	p.pay(now)
+	wait, flooded := patience, recent(now, p.refusedAt)
+	if flooded || p.Silent() {
+		wait = floodedPatience
 	}
-	if small && !c.Congested {
-		room += few * datagram
+	// Rates are in bytes on a link, and rooms in bytes of bodies.
+	carried := func(rate float64) float64 { return rate * wait.Seconds() * float64(p.waiting.bytes) / p.waiting.cost() }
+	share, own := p.share.Now, float64(max(size, leastBody))
+	if p.Silent() {
+		share = p.share.Lasting
 	}
-	excess := q.owed(now) + float64(Cost(size)) - room
+	room, pressed := carried(p.rate(now))+float64(p.begun.bytes)+own, flooded || p.Congested(now) && !p.Silent()
+	if !pressed {
+		room = max(room, lead(size, slowestLink))
+	}
+	if share != 0 && (pressed || p.Silent() || !p.Granted()) {
+		room = min(room, carried(float64(share)))
+	}
+	excess := p.debt + own - room
 	if excess <= 0 {
 		return 0
 	}
+	rate := p.trickle()
+	if pressed {
+		p.refusedAt = now
+	}
+	if !p.Silent() {
+		rate = max(rate, room/wait.Seconds())
+	}
 	return min(time.Duration(excess/rate+1)*time.Second, time.Minute)
+}
+
+// lead is the room on a path that has shown no limit.
+func lead(size, slowestLink int) float64 {
+	if slowestLink == 0 || size <= datagram && slowestLink >= fastLink {
+		return math.Inf(1)
+	}
+	return max(leastLead, float64(slowestLink)*1000/8*linkLead.Seconds())
 }

@@ -53,24 +53,23 @@ func (in *Inbox) tell(now time.Duration, about *verdict) {
 // answer sends what a sender is owed, and returns when its visit ends.
 func (in *Inbox) answer(now time.Duration, v *visit) (next time.Duration) {
 	s := v.from
-	if len(v.acks) == 0 && len(v.asked) == 0 && !v.congested && now >= v.heardAt+visitLife {
+	if len(v.acks) == 0 && len(v.asked) == 0 && !v.congested && !v.untold && now >= v.heardAt+visitLife {
 		in.endVisit(v)
 		return wire.Never
 	}
 	if s.last != nil && in.log.Reached(maillog.Kept, s.last.Key) {
 		s.kept = s.last
 	}
-	_, wait := in.log.Backlog(now)
-	a := letter.Answer{Congested: v.congested || wait >= slowCopies, Full: v.full && v.queued, Era: in.log.Era(), EraAge: in.log.Age(now)}
+	a := letter.Answer{Congested: v.congested, Share: in.share(v), Full: v.full && v.queued, Era: in.log.Era(), EraAge: in.log.Age(now)}
 	if s.kept != nil {
 		a.Last, a.Proof = s.kept.number, in.proof(s.name, s.kept.number.Mark)
 	}
-	for owed := v.congested; owed || len(v.acks) > 0 || len(v.asked) > 0; owed = false {
+	for owed := v.congested || v.untold; owed || len(v.acks) > 0 || len(v.asked) > 0; owed = false {
 		n := min(len(v.acks), letter.MaxAcks)
 		a.Acks, v.acks = v.acks[:n], v.acks[n:]
 		in.Office.Send(now, s.name, post.Signal, in.appendReports(now, v, a.AppendHead(nil), a.Last.Mark))
 	}
-	v.acks, v.asked, v.congested = nil, nil, false
+	v.acks, v.asked, v.congested, v.untold = nil, nil, false, false
 	return max(v.heardAt+visitLife, now+1)
 }
 
@@ -106,8 +105,9 @@ func (in *Inbox) appendReports(now time.Duration, v *visit, b []byte, near mark.
 
 func (in *Inbox) endVisit(v *visit) {
 	s := v.from
-	in.heldBytes -= v.bytes
-	v.held, v.byPrevious, v.bytes, s.visit = nil, nil, 0, nil
+	in.charge(v, -v.bytes)
+	in.leave(v)
+	v.held, v.byPrevious, s.visit = nil, nil, nil
 	if len(s.verdicts) == 0 && s.last == nil {
 		delete(in.sources, s.name)
 	}

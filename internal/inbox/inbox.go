@@ -59,8 +59,9 @@ type Inbox struct {
 
 	visits    timers.Heap[*visit]
 	heldBytes int
-	inTurn    []*visit // they hold a whole letter that can be taken
-	crowded   []*visit // the same, but there is no room
+	division
+	inTurn    timers.Heap[*turn] // they hold a whole letter that can be taken
+	crowded   []*visit           // the same, but there is no room
 	roomAt    time.Duration
 	unkept    []*verdict
 	spreading []*verdict // refusals that not every friend has

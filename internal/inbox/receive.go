@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/voltmesh/internal/flow"
 	"harborline.example/voltmesh/internal/letter"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/maillog"
 	"harborline.example/voltmesh/internal/mark"
 	"harborline.example/voltmesh/internal/post"
@@ -16,14 +17,13 @@ const (
 	// Letters are held in memory until they are whole and in turn. The one that is in turn may go past these limits,
 	// up to twice the first, since the others may be waiting for it.
 	maxHeld       = 4 << 20
-	maxHeldForOne = 512 << 10
+	maxHeldForOne = flow.MostGranted + 2*mail.MaxBody
 	heldOverhead  = 256
 	// A sender is forgotten once it has been quiet for this long. While it waits it asks more often.
 	visitLife = 30 * time.Second
 
-	// Senders are slowed once the friends' copies take this long. No letter is taken while they take much longer.
-	slowCopies    = 500 * time.Millisecond
-	stalledCopies = 2 * time.Second
+	// No letter is taken while the friends' copies take this long. It waits here, where senders take turns.
+	stalledCopies = time.Second
 	maxBacklog    = 1 << 20
 	retryRoom     = time.Second
 )
@@ -39,6 +39,10 @@ type visit struct {
 	bytes      int
 	queued     bool // in inTurn or crowded
 	full       bool
+	turn       turn
+	place      int // in division.visitors
+	far        int
+	untold     bool // of its lasting share
 
 	acks      []uint32
 	asked     []question
@@ -55,7 +59,9 @@ type held struct {
 
 func (in *Inbox) visit(now time.Duration, s *source) *visit {
 	if s.visit == nil {
-		s.visit = &visit{from: s, heardAt: now}
+		s.visit = &visit{from: s, heardAt: now, far: 1}
+		s.visit.turn.visit = s.visit
+		in.welcome(now, s.visit)
 	}
 	return s.visit
 }
@@ -67,6 +73,9 @@ func (in *Inbox) Receive(now time.Duration, d *post.Datagram, q *letter.Request)
 	}
 	v := in.visit(now, in.source(d.From))
 	v.heardAt, v.congested = now, v.congested || d.Congested
+	in.weigh(v, -1)
+	v.far = max(1, q.Far)
+	in.weigh(v, 1)
 	dealtWith, reports := true, len(v.asked)
 	for i := range q.Items {
 		dealtWith = in.consider(now, v, q, &q.Items[i], d.Hops) && dealtWith
@@ -137,7 +146,8 @@ func (in *Inbox) hold(now time.Duration, v *visit, item *letter.Item) *held {
 		v.held, v.byPrevious = map[mark.Mark]*held{}, map[mark.Mark]*held{}
 	}
 	h := &held{record: record{number: item.Number, tag: item.Tag, entry: &entry{age: item.Age, urgent: item.Urgent, body: make([]byte, item.Size)}}, cameAt: now}
-	v.held[item.Number.Mark], v.bytes, in.heldBytes = h, v.bytes+size, in.heldBytes+size
+	v.held[item.Number.Mark] = h
+	in.charge(v, size)
 	return h
 }
 
@@ -166,7 +176,7 @@ func (in *Inbox) drop(v *visit, h *held) {
 		size := len(h.entry.body) + heldOverhead
 		v.unname(h)
 		delete(v.held, h.number.Mark)
-		v.bytes, in.heldBytes = v.bytes-size, in.heldBytes-size
+		in.charge(v, -size)
 	}
 }
 
@@ -179,28 +189,29 @@ func (v *visit) next() *held {
 }
 
 func (in *Inbox) offerTurn(v *visit) {
-	if h := v.next(); h == nil || v.queued {
-		return
-	} else if h.entry.urgent {
-		in.inTurn = append([]*visit{v}, in.inTurn...)
-	} else {
-		in.inTurn = append(in.inTurn, v)
+	if h := v.next(); h != nil && !v.queued {
+		v.queued = true
+		in.inTurn.Set(&v.turn, in.placeOf(v, h))
 	}
-	v.queued = true
 }
 
-// takeInTurn takes one letter from each sender in turn, as fast as the friends can copy them.
+// takeInTurn takes letters from the senders in turn, as fast as the friends can copy them.
 func (in *Inbox) takeInTurn(now time.Duration) (next time.Duration) {
 	if len(in.crowded) > 0 && (now >= in.roomAt || in.hasRoom(in.crowded[0])) {
-		in.inTurn, in.crowded, in.roomAt = append(in.inTurn, in.crowded...), nil, now+retryRoom
+		for _, v := range in.crowded {
+			in.inTurn.Set(&v.turn, in.served)
+		}
+		in.crowded, in.roomAt = nil, now+retryRoom
 	}
-	for len(in.inTurn) > 0 {
-		v := in.inTurn[0]
+	for in.inTurn.Len() > 0 {
+		place := in.inTurn.Next()
+		v := in.inTurn.Pop().visit
 		h := v.next()
 		if bytes, wait := in.log.Backlog(now); h != nil && (bytes >= maxBacklog || wait >= stalledCopies && !h.entry.urgent) {
+			in.inTurn.Set(&v.turn, place)
 			break
 		}
-		in.inTurn[0], in.inTurn = nil, in.inTurn[1:]
+		in.served = max(in.served, place)
 		v.full = !in.hasRoom(v)
 		if v.full {
 			in.crowded = append(in.crowded, v)

@@ -2,8 +2,10 @@ package letter
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"time"
 
+	"harborline.example/voltmesh/internal/flow"
 	"harborline.example/voltmesh/internal/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -33,7 +35,8 @@ type Answer struct {
 	EraAge    time.Duration // the destination has taken nothing in another era for this long
 	Last      mark.Ticket   // the highest number that it has safely taken from this sender
 	Proof     uint32        // its MAC of that, for the sender to show back
-	Acks      []uint32      // the serials of requests that it has dealt with
+	Share     flow.Share
+	Acks      []uint32 // the serials of requests that it has dealt with
 	Reports   []Report
 }
 
@@ -48,12 +51,30 @@ type Report struct {
 func (a *Answer) AppendHead(b []byte) []byte {
 	b = a.Era.Append(append(b, kindAnswer|wire.Bit(a.Congested, 1)|wire.Bit(a.Full, 2)))
 	b = binary.BigEndian.AppendUint32(a.Last.Append(wire.AppendMillis(b, a.EraAge), mark.Mark{}), a.Proof)
+	b = appendRate(appendRate(b, a.Share.Now), a.Share.Lasting)
 	b = binary.AppendUvarint(b, uint64(len(a.Acks)))
 	var before uint32
 	for _, serial := range a.Acks {
 		b, before = binary.AppendUvarint(b, uint64((serial-before)%Serials)), serial
 	}
 	return b
+}
+
+// appendRate rounds down to a byte, with three bits after the leading one.
+func appendRate(b []byte, rate int) []byte {
+	rate = min(rate, mostRate)
+	shift := max(0, bits.Len(uint(rate))-4)
+	return append(b, byte(shift<<3+rate>>shift))
+}
+
+const mostRate = 15 << 27
+
+func readRate(r *wire.Reader) int {
+	code := int(r.Byte())
+	if code < 16 {
+		return code
+	}
+	return (8 + code&7) << (min(code>>3, 28) - 1)
 }
 
 // AppendReport encodes a report, which follows that on the number near. The first follows Last.
@@ -73,6 +94,7 @@ func ParseAnswer(datagram []byte) (Answer, error) {
 		Congested: kind&1 != 0, Full: kind&2 != 0, Era: mark.ReadTerm(r), EraAge: wire.Millis(r),
 		Last: mark.ReadTicket(r, mark.Mark{}), Proof: r.Uint32(),
 	}
+	a.Share = flow.Share{Now: readRate(r), Lasting: readRate(r)}
 	var serial uint32
 	for range r.Int(MaxAcks) {
 		serial = (serial + readSerial(r)) % Serials

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"harborline.example/voltmesh/internal/flow"
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mark"
@@ -23,6 +24,7 @@ func IsAnswer(datagram []byte) bool { return len(datagram) > 0 && datagram[0]&^3
 type Request struct {
 	Serial uint32      // for the acknowledgement
 	More   bool        // the sender has more, and waits for that
+	Far    int         // see [flow.Path.Far]
 	Era    mark.Term   // of the destination, which these letters are for
 	Oldest mark.Mark   // every letter below this has a safe outcome
 	Heard  mark.Ticket // the highest Last of its answers in that era, with its Proof
@@ -58,6 +60,7 @@ type Item struct {
 // AppendHead encodes all but the items.
 func (q *Request) AppendHead(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, kindRequest|wire.Bit(q.More, 1)), uint64(q.Serial))
+	b = append(b, byte(q.Far))
 	return q.Heard.Append(q.Oldest.Append(q.Era.Append(b), mark.Mark{}), q.Oldest)
 }
 
@@ -87,7 +90,7 @@ func (q *Request) AppendItem(b []byte, item *Item) []byte {
 func ParseRequest(datagram []byte) (Request, error) {
 	r := wire.NewReader(datagram)
 	kind := r.Byte()
-	q := Request{More: kind&1 == 1, Serial: readSerial(r), Era: mark.ReadTerm(r), Oldest: mark.Read(r, mark.Mark{})}
+	q := Request{More: kind&1 == 1, Serial: readSerial(r), Far: r.Int(flow.MostFar), Era: mark.ReadTerm(r), Oldest: mark.Read(r, mark.Mark{})}
 	q.Heard = mark.ReadTicket(r, q.Oldest)
 	for r.Len() > 0 {
 		item := readItem(r, q.Oldest)

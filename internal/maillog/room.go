@@ -1,6 +1,7 @@
 package maillog
 
 import (
+	"math"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
@@ -74,16 +75,27 @@ func (l *Log) Backlog(now time.Duration) (bytes int, wait time.Duration) {
 	if i < len(l.batches) {
 		wait = now - l.batches[i].at
 	}
-	kbitPerS, friends := 0, 0
-	for _, f := range l.friends {
-		if f.up {
-			kbitPerS, friends = kbitPerS+f.kbitPerS, friends+1
-		}
-	}
-	if friends > 0 {
-		wait = max(wait, airtime(bytes*min(friends, copies), kbitPerS))
+	if kbitPerS := l.copyKbitPerS(); kbitPerS > 0 {
+		wait = max(wait, airtime(bytes, kbitPerS))
 	}
 	return bytes, wait
+}
+
+// Capacity is the bytes a second that the links can carry of each copy, or 0 if none is up.
+func (l *Log) Capacity() int { return min(l.copyKbitPerS(), math.MaxInt32/125) * 125 }
+
+// copyKbitPerS allows for the two copies of a batch taking different links.
+func (l *Log) copyKbitPerS() int {
+	sum, fastest := 0, 0
+	for _, f := range l.friends {
+		if f.up {
+			sum, fastest = sum+f.kbitPerS, max(fastest, f.kbitPerS)
+		}
+	}
+	if sum == fastest {
+		return sum
+	}
+	return min(sum/copies, sum-fastest)
 }
 
 // Memory is how many records of settled mail a user should keep. On small disks those would otherwise take all the

@@ -16,7 +16,9 @@ func (o *Outbox) Receive(now time.Duration, from identity.Name, a *letter.Answer
 		return
 	}
 	q := d.queue
-	q.path.Acked(now, a.Acks, a.Congested, func(c cargo) { q.acked(now, c) })
+	if q.path.Acked(now, a.Acks, a.Congested, a.Share, func(c cargo) { q.acked(now, c) }) {
+		o.turns.End(now, q, a.Congested)
+	}
 	q.full, q.lookAt = a.Full, now
 	if a.Era > d.era {
 		q.enter(a.Era)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"harborline.example/voltmesh/internal/flow"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/letter"
 	"harborline.example/voltmesh/internal/mail"
@@ -88,7 +87,7 @@ func (o *Outbox) accept(now, offeredAt time.Duration, offer *mail.Offer) (*messa
 	accepted := o.log.Clock(offeredAt)
 	m.unsettled = &unsettled{accepted: accepted, due: accepted + offer.Deadline, size: len(offer.Body), urgent: offer.Urgent, progress: unsent}
 	q := o.queue(m.to)
-	m.bound = o.locate(now, q)
+	m.bound = o.turns.Short() && o.locate(now, q)
 	m.era = m.to.era
 	record := o.log.Append(now, m.encodeLetter(offer.Body))
 	m.number, m.ready, m.home, m.cost = record.Mark, record.Mark, record.Home, cost(record.Data)
@@ -127,7 +126,7 @@ func (o *Outbox) admit(now time.Duration, offer *mail.Offer) error {
 		}
 	}
 	if !offer.Urgent {
-		return nil
+		return o.admitToLine(now, offer.To)
 	}
 	if wait := o.urgent.Take(now, letter.Count(size), urgentBurst, urgentGap); wait > 0 {
 		return &mail.Busy{Cause: "this node has used up its allowance of urgent mail", RetryAfter: (wait + time.Second - 1).Truncate(time.Second)}
@@ -137,16 +136,16 @@ func (o *Outbox) admit(now time.Duration, offer *mail.Offer) error {
 
 func (o *Outbox) admitTo(now time.Duration, q *queue, offer *mail.Offer) error {
 	to := string(offer.To)
+	letters, bytes := q.path.Waiting()
 	switch {
-	case q.waiting.Letters >= maxLettersToOne || q.waiting.Bytes+len(offer.Body) > maxBytesToOne:
+	case letters >= maxLettersToOne || bytes+len(offer.Body) > maxBytesToOne:
 		return &mail.Busy{Cause: "too much mail is waiting for " + to, RetryAfter: retryWhenFull}
-	case q.full && q.waiting.Letters >= maxLettersToFull:
+	case q.full && letters >= maxLettersToFull:
 		return &mail.Busy{Cause: "the inbox of " + to + " is full", RetryAfter: retryWhenFull / 2}
 	case offer.Urgent:
 		return nil
 	}
-	conditions := flow.Conditions{Rate: q.path.Rate(now), Congested: q.path.Congested(now), SlowestLink: o.SlowestLink}
-	if wait := q.waiting.Refuse(now, len(offer.Body), conditions); wait > 0 {
+	if wait := q.path.Refuse(now, len(offer.Body), o.SlowestLink); wait > 0 {
 		return &mail.Busy{Cause: "as much mail is waiting for " + to + " as its path can soon carry", RetryAfter: wait}
 	}
 	return nil

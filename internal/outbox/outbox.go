@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/feed"
+	"harborline.example/voltmesh/internal/flow"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/letter"
 	"harborline.example/voltmesh/internal/mail"
@@ -27,6 +28,7 @@ type Office interface {
 	Send(now time.Duration, to identity.Name, class post.Class, payload []byte)
 	Unanswered(now time.Duration, to identity.Name)
 	Queued(to identity.Name) int
+	Near(now time.Duration, to identity.Name) bool
 }
 
 // An Inbox takes the letters to the node itself.
@@ -74,6 +76,7 @@ type Outbox struct {
 	calls    maillog.Calls
 
 	queues  timers.Heap[*queue]
+	turns   flow.Turns[*queue]
 	blocked []*queue // until a record is Durable
 }
 
@@ -154,9 +157,11 @@ func (o *Outbox) Advance(now time.Duration) (next time.Duration) {
 		q.blockedOn, o.blocked = mark.Mark{}, o.blocked[1:]
 		o.queues.Hasten(q, now)
 	}
+	o.giveTurns(now)
 	for o.queues.Next() <= now {
 		q := o.queues.Pop()
 		o.queues.Set(q, o.run(now, q))
+		o.giveTurns(now)
 	}
 	return min(next, o.queues.Next())
 }

@@ -64,7 +64,7 @@ func (o *Outbox) lapse(now time.Duration, m *message) {
 func (o *Outbox) dropBody(m *message) {
 	if m.counted {
 		m.counted, o.pending, o.pendingBytes = false, o.pending-1, o.pendingBytes-m.size
-		m.to.queue.waiting.Remove(m.size)
+		m.to.queue.path.Remove(m.size, m.begun)
 	}
 }
 

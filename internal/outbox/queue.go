@@ -13,9 +13,9 @@ import (
 // A queue is the unsettled letters to one name.
 type queue struct {
 	timers.Timer
-	to      *destination
-	path    flow.Path[cargo]
-	waiting flow.Queue
+	flow.Turn
+	to   *destination
+	path flow.Path[cargo]
 
 	open    chain      // those with no answer yet, by number
 	stopped chain      // those that the destination has refused, though not yet for good
@@ -41,6 +41,7 @@ type progress struct {
 	ready         mark.Mark     // it may leave once this record is Durable
 	leftAt        time.Duration // for the first time
 	out, acked    letter.Pieces // out has those that are in flight or acknowledged
+	begun         bool          // as its path counts it
 	sentOnce      int           // pieces
 	named         mark.Mark     // as previous, in its last request
 	asking        asking
@@ -122,7 +123,7 @@ func (o *Outbox) enqueue(now time.Duration, m *message) {
 		o.ask(now, m)
 	} else {
 		m.counted, o.pending, o.pendingBytes = true, o.pending+1, o.pendingBytes+m.size
-		q.waiting.Add(now-(o.log.Clock(now)-m.accepted), m.size)
+		q.path.Add(now-(o.log.Clock(now)-m.accepted), m.size)
 	}
 	if m.urgent {
 		o.hurry(now, q, m)

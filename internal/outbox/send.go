@@ -31,7 +31,15 @@ func (o *Outbox) run(now time.Duration, q *queue) (next time.Duration) {
 	if now < q.lookAt {
 		return q.lookAt
 	}
-	if !o.locate(now, q) {
+	if q.path.Idle() && q.misses == 0 && !o.takeTurn(now, q) { // a look-up needs one too
+		return now + lineReview
+	}
+	found := o.locate(now, q)
+	q.path.Located(now, found || q.misses == 0)
+	if !found {
+		if q.misses > 0 {
+			o.turns.End(now, q, false)
+		}
 		q.misses++
 		q.lookAt = now + max(q.path.Backoff(q.misses), o.mistypedGap(q))
 		return q.lookAt
@@ -43,16 +51,21 @@ func (o *Outbox) run(now time.Duration, q *queue) (next time.Duration) {
 	}
 	if q.path.Expire(now, q.lost) {
 		o.Office.Unanswered(now, q.to.name)
+		o.turns.End(now, q, false)
 	}
 	if now >= q.sweepAt {
 		o.sweep(now, q)
 	}
 	next = o.transmit(now, q)
+	if q.path.Idle() && !q.InLine() {
+		o.turns.Leave(q)
+	}
 	return min(next, q.path.Due(), q.sweepAt)
 }
 
 func (o *Outbox) rest(now time.Duration, q *queue) (next time.Duration) {
 	q.path.Restart(q.lost)
+	o.turns.Leave(q)
 	q.asks, q.full, q.sweeps = nil, false, 0
 	if now < q.usedAt+linger {
 		return q.usedAt + linger
@@ -64,7 +77,8 @@ func (o *Outbox) rest(now time.Duration, q *queue) (next time.Duration) {
 
 // mistypedGap bounds what names that may not exist cost in all. Up to fewNames still keep the 30 seconds.
 func (o *Outbox) mistypedGap(q *queue) time.Duration {
-	if first := q.open.first; first == nil || first.bound || q.waiting.Letters > 0 || q.misses < mistypedAfter {
+	letters, _ := q.path.Waiting()
+	if first := q.open.first; first == nil || first.bound || letters > 0 || q.misses < mistypedAfter {
 		return 0
 	}
 	return q.path.Backoff(q.misses) * time.Duration(o.queues.Len()/fewNames)
@@ -135,6 +149,9 @@ func (o *Outbox) transmit(now time.Duration, q *queue) (next time.Duration) {
 		if at := q.path.SendAt(urgent); at > now {
 			return at
 		}
+		if !o.takeTurn(now, q) {
+			return now + lineReview
+		}
 		o.Serial = (o.Serial + 1) % letter.Serials
 		datagram, parts := o.pack(now, q)
 		q.path.Sent(now, o.Serial, len(datagram), parts)
@@ -170,7 +187,7 @@ func (o *Outbox) nextPart(now time.Duration, q *queue) part {
 	switch {
 	case len(q.asks) > 0:
 		p = part{q.asks[0], -1}
-	case q.next != nil && (!q.full || q.next == q.open.first):
+	case q.next != nil && (q.next == q.open.first || !q.full && (q.next.begun || q.urgent() || q.path.Granted())):
 		p = part{q.next, q.next.out.Missing(q.next.size)}
 	default:
 		return part{}
@@ -187,7 +204,7 @@ func (o *Outbox) nextPart(now time.Duration, q *queue) part {
 // pack fills one datagram with parts for one era.
 func (o *Outbox) pack(now time.Duration, q *queue) (datagram []byte, parts cargo) {
 	p := o.nextPart(now, q)
-	request := letter.Request{Serial: o.Serial, Era: p.of.era, Oldest: o.oldest(q.to)}
+	request := letter.Request{Serial: o.Serial, Far: q.path.Far(), Era: p.of.era, Oldest: o.oldest(q.to)}
 	if request.Era == q.to.era {
 		request.Heard = q.to.last
 	}
@@ -203,6 +220,10 @@ func (o *Outbox) pack(now time.Duration, q *queue) (datagram []byte, parts cargo
 		if p.index < 0 {
 			m.asking, q.asks = askSent, q.asks[1:]
 			continue
+		}
+		if !m.begun {
+			m.begun = true
+			q.path.Begin(m.size)
 		}
 		m.out.Add(p.index)
 		o.Counts.PieceCopies++
@@ -238,7 +259,7 @@ func (o *Outbox) Reachable(now time.Duration, name identity.Name, moved bool) {
 		return
 	}
 	q := d.queue
-	if moved || q.path.Silent() && now >= q.wokenAt+leastSweep {
+	if moved || q.path.TimedOut() && now >= q.wokenAt+leastSweep {
 		q.wokenAt = now
 		q.path.Retry(q.lost)
 	}
@@ -250,5 +271,6 @@ func (o *Outbox) Reachable(now time.Duration, name identity.Name, moved bool) {
 func (o *Outbox) Delayed(now time.Duration, name identity.Name, next time.Duration) {
 	if d := o.names[name]; d != nil && d.queue != nil {
 		d.queue.path.Delayed(now, now+next+d.queue.path.Timeout())
+		o.turns.Mark(now, d.queue)
 	}
 }

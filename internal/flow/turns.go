@@ -1,0 +1,130 @@
+package flow
+
+import "time"
+
+const (
+	firstTurns = 8
+	leastTurns = 2
+	// Nothing is refused for this long after the first mark, while the node learns which names are near.
+	learnNear = time.Second
+)
+
+// Turns is a window over all of a node's paths. Their own windows can't hold back a node that writes to hundreds of
+// names behind one full link. So only some paths at once may wait for an answer, and the rest stand in line.
+// The zero value is ready.
+type Turns[T interface{ turn() *Turn }] struct {
+	extra   float64 // turns beyond firstTurns; negative if there are fewer
+	held    int
+	line    []T // some may have left it
+	waiting int
+	meter   meter // of the turns that the line was given
+
+	pressedAt, markedAt time.Duration // the first and the last mark that came while there was a line
+}
+
+// A Turn is embedded in each user of a path.
+type Turn struct{ held, waiting, listed bool }
+
+func (t *Turn) turn() *Turn { return t }
+
+// InLine reports whether it waits for a turn.
+func (t *Turn) InLine() bool { return t.waiting }
+
+func (t *Turns[T]) free() bool { return float64(t.held) < firstTurns+t.extra }
+
+// Short reports whether nobody is in line.
+func (t *Turns[T]) Short() bool { return t.waiting == 0 }
+
+// Pressed reports whether there has lately been a line because of a long queue.
+func (t *Turns[T]) Pressed(now time.Duration) bool { return recent(now, t.markedAt) }
+
+// Take reports whether the user has a turn. If not, it is in line until Next returns it.
+func (t *Turns[T]) Take(now time.Duration, user T) bool {
+	switch u := user.turn(); {
+	case u.held:
+	case u.waiting:
+		return false
+	case t.waiting == 0 && t.free():
+		u.held, t.held = true, t.held+1
+	default:
+		if t.waiting == 0 && !t.Pressed(now) {
+			t.meter = newMeter(now, leastTurns)
+		}
+		u.waiting, t.waiting = true, t.waiting+1
+		if !u.listed {
+			u.listed, t.line = true, append(t.line, user)
+		}
+		return false
+	}
+	return true
+}
+
+// Next gives a turn to the first in line, if one is free.
+func (t *Turns[T]) Next(now time.Duration) (user T, ok bool) {
+	for len(t.line) > 0 && (t.free() || t.waiting == 0) {
+		user, t.line = t.line[0], t.line[1:]
+		u := user.turn()
+		u.listed = false
+		if u.waiting {
+			u.waiting, u.held, t.waiting, t.held = false, true, t.waiting-1, t.held+1
+			t.meter.add(now, 1)
+			return user, true
+		}
+	}
+	return user, false
+}
+
+// Leave gives up a turn, or a place in line.
+func (t *Turns[T]) Leave(user T) {
+	u := user.turn()
+	if u.held {
+		t.held--
+	}
+	if u.waiting {
+		t.waiting--
+	}
+	u.held, u.waiting = false, false
+}
+
+// End is for a path that has been answered, or has been silent for too long.
+func (t *Turns[T]) End(now time.Duration, user T, congested bool) {
+	if !user.turn().held {
+		return
+	}
+	if congested {
+		t.Mark(now, user)
+	}
+	t.Leave(user)
+	switch {
+	case congested:
+	case t.waiting > 0 && t.Pressed(now):
+		t.extra += 0.5 / (firstTurns + t.extra)
+	case t.waiting > 0:
+		t.extra++
+	case t.held == 0 && !t.Pressed(now):
+		t.extra = max(0, t.extra-1)
+	}
+}
+
+// Mark says that a path has met a long queue.
+func (t *Turns[T]) Mark(now time.Duration, user T) {
+	if !user.turn().held || t.waiting == 0 {
+		return
+	}
+	if !t.Pressed(now) {
+		t.pressedAt, t.extra = now, (t.extra-firstTurns)/2
+	}
+	t.markedAt, t.extra = now, max(t.extra-(1-decrease), leastTurns-firstTurns)
+}
+
+// Refuse returns how long to wait before another letter for a far name is offered, or 0 if it can be accepted.
+func (t *Turns[T]) Refuse(now time.Duration) (retryAfter time.Duration) {
+	if !t.Pressed(now) || now < t.pressedAt+learnNear || t.waiting < 2*few {
+		return 0
+	}
+	excess := float64(t.waiting)/t.meter.rate(now) - floodedPatience.Seconds()
+	if excess <= 0 {
+		return 0
+	}
+	return time.Duration(min(excess+1, 5)) * time.Second
+}

@@ -1,0 +1,34 @@
+package outbox
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// A name in line is looked at this often, since it may have turned out to be near.
+const lineReview = time.Second
+
+// takeTurn reports whether the queue may send. Silent names need no turn, as they get one datagram at a time. Nor do
+// near names wait for the sake of a full link that they do not cross.
+func (o *Outbox) takeTurn(now time.Duration, q *queue) bool {
+	if q.path.TimedOut() || q.urgent() || o.turns.Pressed(now) && o.Office.Near(now, q.to.name) {
+		o.turns.Leave(q)
+		return true
+	}
+	return o.turns.Take(now, q)
+}
+
+func (o *Outbox) giveTurns(now time.Duration) {
+	for q, ok := o.turns.Next(now); ok; q, ok = o.turns.Next(now) {
+		o.queues.Hasten(q, now)
+	}
+}
+
+func (o *Outbox) admitToLine(now time.Duration, to identity.Name) error {
+	if wait := o.turns.Refuse(now); wait > 0 && to != o.name && !o.Office.Near(now, to) {
+		return &mail.Busy{Cause: "the way out of this part of the network is congested", RetryAfter: wait}
+	}
+	return nil
+}
