@@ -20,9 +20,10 @@ const (
 
 // From a keeper to an owner.
 const (
-	Greet FrameKind = 0x28 + iota // a Reply that echoes the question, until the owner has used the token
-	Reply                         // has a segment, and says how far the keeper has synced
-	Stale                         // that token is not the latest
+	Greet    FrameKind = 0x28 + iota // a Reply that echoes the question, until the owner has used the token
+	Reply                            // has a segment, and says how far the keeper has synced
+	Stale                            // that token is not the latest
+	Stranger                         // answers the question of a node that is no friend of the keeper's
 )
 
 // A Frame is one datagram between an owner and a keeper. Each kind uses some of the fields.
@@ -48,11 +49,14 @@ func (f *Frame) ToKeeper() bool { return f.Kind < Greet }
 // Encode rounds Room and Spare down.
 func (f *Frame) Encode() []byte {
 	b := append(make([]byte, 0, 48+len(f.Data)), byte(f.Kind))
-	if f.Kind == Ask || f.Kind == Greet {
+	if f.Kind == Ask || f.Kind == Greet || f.Kind == Stranger {
 		b = binary.BigEndian.AppendUint64(b, f.Question)
 	}
-	if f.Kind == Ask {
+	switch f.Kind {
+	case Ask:
 		return binary.BigEndian.AppendUint32(b, f.Life)
+	case Stranger:
+		return b
 	}
 	b = binary.BigEndian.AppendUint32(b, f.Token)
 	switch f.Kind {
@@ -70,12 +74,13 @@ func (f *Frame) Encode() []byte {
 func ParseFrame(b []byte) (Frame, error) {
 	r := wire.NewReader(b)
 	f := Frame{Kind: FrameKind(r.Byte())}
-	if f.Kind == Ask || f.Kind == Greet {
+	if f.Kind == Ask || f.Kind == Greet || f.Kind == Stranger {
 		f.Question = r.Uint64()
 	}
 	switch f.Kind {
 	case Ask:
 		f.Life = r.Uint32()
+	case Stranger:
 	case Stale:
 		f.Token = r.Uint32()
 	case Put, Probe:

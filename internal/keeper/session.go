@@ -38,6 +38,11 @@ type session struct {
 func (k *Keeper) Receive(now time.Duration, from identity.Name, class post.Class, f *Frame) (ok bool) {
 	s := k.shelf(from)
 	if s == nil || s.removed {
+		reply := Frame{Kind: Stale, Token: f.Token}
+		if f.Kind == Ask {
+			reply = Frame{Kind: Stranger, Question: f.Question}
+		}
+		k.office.Send(now, from, class, reply.Encode())
 		return true
 	}
 	k.due = 0

@@ -115,12 +115,14 @@ func (l *Log) GiveUp(now time.Duration, name identity.Name) error {
 	return nil
 }
 
+func (f *friend) excused() bool { return f.waived || f.estranged }
+
 func (l *Log) awaited(f *friend) bool {
 	c := l.catchUp
 	if c == nil || c.stage == asking {
-		return c == nil || !f.waived && (f.owes() || f.lacking < len(f.held))
+		return c == nil || !f.excused() && (f.owes() || f.lacking < len(f.held))
 	}
-	return c.stage != installing && !f.waived && !f.agreed && f.owes()
+	return c.stage != installing && !f.excused() && !f.agreed && f.owes()
 }
 
 func (l *Log) advanceCatchUp(now time.Duration) {
@@ -211,7 +213,7 @@ func (l *Log) conclude() {
 	all, waived := true, false
 	for _, f := range l.friends {
 		f.agreed = f.agreed || f.answered && f.Term == c.proposal.id && len(f.errands) == 0
-		all, waived = all && (f.agreed || f.waived), waived || f.waived
+		all, waived = all && (f.agreed || f.excused()), waived || f.waived
 	}
 	switch {
 	case !all:

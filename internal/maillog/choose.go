@@ -13,6 +13,11 @@ func (l *Log) choose(now time.Duration) {
 	if len(l.friends) == 0 {
 		c.doubts("this node has no friends")
 	}
+	for _, f := range l.friends {
+		if f.estranged {
+			c.doubts("%s no longer has this node as a friend", f.name)
+		}
+	}
 	if c.above > c.newest.id {
 		c.doubts("a later catch-up is lost")
 	}

@@ -240,7 +240,7 @@ func (l *Log) endRefill(now time.Duration, f *friend) {
 
 // Everywhere reports whether every friend has synced that mark or a later one, or a later term.
 func (l *Log) Everywhere(m mark.Mark) bool {
-	return m.Term < l.head.Term || !slices.ContainsFunc(l.friends, func(f *friend) bool { return f.highest.Less(m) })
+	return m.Term < l.head.Term || !slices.ContainsFunc(l.friends, func(f *friend) bool { return !f.estranged && f.highest.Less(m) })
 }
 
 // Spread has a mark go to every friend.

@@ -37,6 +37,7 @@ type friend struct {
 	goneAt  time.Duration // when it stopped answering, or Never
 	late    bool          // what it was sent goes to others too
 
+	estranged      bool // it has said that this node is not on its list
 	waived, agreed bool // in a catch-up: it was given up; it has stored the new term
 
 	slowness time.Duration
@@ -152,7 +153,7 @@ func (l *Log) wanted(now time.Duration, f *friend) bool {
 	case f.up || l.phase == behind:
 		return true
 	}
-	return l.crowdedOut || now < l.spreadUntil && f.highest.Less(l.spread)
+	return !f.estranged && (l.crowdedOut || now < l.spreadUntil && f.highest.Less(l.spread))
 }
 
 // watchFriends works out who is late, and who is answering.

@@ -103,6 +103,12 @@ func (l *Log) Receive(now time.Duration, from identity.Name, frame *keeper.Frame
 	if f == nil || l.phase == cloned {
 		return true
 	}
+	if frame.Kind == keeper.Stranger {
+		if frame.Question == f.question && !f.greeted {
+			l.estrange(f)
+		}
+		return true
+	}
 	if frame.Kind == keeper.Greet && frame.Question == f.question && !f.greeted {
 		f.token, f.greeted = frame.Token, true
 	}
@@ -172,10 +178,16 @@ func (l *Log) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 		l.hearContradiction(now, f)
 		return
 	}
+	if f.estranged && l.catchUp != nil && l.catchUp.stage != installing {
+		f.estranged = false
+		l.askAgain(now)
+		l.renew(now, f)
+		return
+	}
 	if !l.heard {
 		l.openAt = min(l.openAt, now+openAfterAnswer)
 	}
-	l.heard, f.met, f.answered, f.life = true, true, true, m.Life
+	l.heard, f.met, f.answered, f.life, f.estranged = true, true, true, m.Life, false
 	f.State, f.highest, f.whole = m.State, m.Highest, m.Whole
 	if l.phase == behind {
 		l.catchUp.hear(l, f, m)
@@ -185,6 +197,16 @@ func (l *Log) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	l.bereaved = l.bereaved || m.Whole && m.Friends != l.digest
 	l.repairFrom = mark.Mark{}
 	l.reconsider()
+}
+
+// estrange is for a friend that has taken this node off its list. It holds nothing, and will take nothing.
+func (l *Log) estrange(f *friend) {
+	if !f.estranged {
+		l.host.Say(string(f.name) + " no longer has this node as a friend, and holds no copies for it")
+		l.noteHoldings(f, nil)
+		f.estranged, l.bereaved, l.repairFrom = true, true, mark.Mark{}
+		l.reconsider()
+	}
 }
 
 // noteHoldings reports whether the friend has batches from before the log's first.

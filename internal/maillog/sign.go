@@ -64,6 +64,7 @@ func (l *Log) close(now time.Duration, cause string) {
 	l.phase, l.life, l.began, l.catchUp, l.users = behind, l.random.Uint32()|1, now, nil, nil
 	l.abandon()
 	for _, f := range l.friends {
+		f.estranged = false
 		l.renew(now, f)
 	}
 	l.host.Say("catching up from all friends, because " + cause)

@@ -377,3 +377,22 @@ func TestAFullInboxPushesBackUntilItIsRead(t *testing.T) {
 	}
 	w.reads(resumption, sent...)
 }
+
+func TestAFriendThatHasDroppedTheNodeHoldsUpNothing(t *testing.T) {
+	w := twoTowns(t, 1, 3, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Do("c3", func(n *node.Node, now time.Duration) {
+		if err := n.SetFriends(now, w.Friends("c3")[1:]); err != nil {
+			t.Fatal(err)
+		}
+	})
+	w.Kill("clinic")
+	short := labelled("clinic", "short", 0)
+	short.Deadline = time.Second
+	id := w.accept(short).ID
+	w.Run(5 * time.Second)
+	w.Start("clinic")
+	w.become(resumption, "expired", id)
+	w.restart("clinic", w.Wipe)
+	w.reads(resumption, "m1")
+}
