@@ -148,7 +148,7 @@ func (n *Network) Wipe(name identity.Name) {
 }
 
 func (s *station) replaceDisk(m *disk.Memory, origin disk.Origin) {
-	s.Memory, s.origin = m, origin
+	s.Memory, s.origin, s.old = m, origin, nil
 	if s.diskFull {
 		s.SetFree(0)
 	}

@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/upgrade"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -69,6 +70,7 @@ type station struct {
 	boots uint32
 
 	*disk.Memory
+	old                   *upgrade.Old // its store of format 1, if it has one
 	snapshot              *disk.Memory
 	writes                int
 	diskFull, diskFailing bool
@@ -153,7 +155,7 @@ func (s *station) process() *node.Node {
 	if s.node != nil {
 		return s.node
 	}
-	config := node.Config{Self: s.self, Friends: s.friends(), Origin: s.origin, Tap: s.tap}
+	config := node.Config{Self: s.self, Friends: s.friends(), Origin: s.origin, Old: s.old, Tap: s.tap}
 	for i := 0; i < len(config.Random); i += 8 {
 		binary.BigEndian.PutUint64(config.Random[i:], s.dice.Uint64())
 	}

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/format1"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/upgrade"
+)
+
+// SetIdentity gives a killed node the keys of a real one with its name. All nodes need the same authority.
+func (n *Network) SetIdentity(self identity.Self) { n.killedStation(self.Certificate.Name).self = self }
+
+// PutFormat1 gives a killed node a store of format 1, and beside it the new store that the daemon would begin.
+func (n *Network) PutFormat1(name identity.Name, read func() *format1.Store) {
+	s, m := n.killedStation(name), &disk.Memory{}
+	old := read()
+	err := upgrade.Begin(name, old, func(log string, records ...[]byte) error {
+		m.Commit(log, disk.Write{Append: records})
+		m.Complete(log)
+		return nil
+	})
+	if err != nil {
+		panic(err)
+	}
+	s.replaceDisk(m, disk.Origin{Suspect: old.Damage})
+	s.old = &upgrade.Old{Read: read, Discard: func() { s.old = nil }}
+}
+
+// HasFormat1 reports whether a node still has its store of format 1.
+func (n *Network) HasFormat1(name identity.Name) bool { return n.station(name).old != nil }
