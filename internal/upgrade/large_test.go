@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -88,4 +89,21 @@ func TestEachOfAStreamsVerdictsHolds(t *testing.T) {
 	// The letters of earlier streams would now arrive out of order.
 	w.expectFate(append(ids(story.Unsent), list[2].ID), mail.Failed, mail.Expired)
 	w.expect("the inbox", w.inbox(clinic), messageLines(story.Nodes[fixture.Clinic].Inbox[""], list[4:]))
+}
+
+// Letters that damage has taken from the new log are still in the old store. They must not follow later ones.
+func TestLettersThatAreConvertedAgainKeepTheirOrder(t *testing.T) {
+	unsent, outbox := letters(6, 20_000)
+	w := newTown(t, 1)
+	w.put(shelter, storeOf(shelter), outbox...)
+	w.start(shelter)
+	w.Run(patience)
+	w.Kill(shelter)
+	w.Damage(shelter, func(log string, index uint64) bool {
+		return bytes.Contains(w.Disk(shelter).Read(log, index), unsent[2].Body)
+	})
+	w.start(all...)
+	w.Run(patience)
+	w.expectFate(ids(unsent[2:3]), mail.Failed, mail.Expired)
+	w.expect("the inbox", w.inbox(clinic), messageLines(story.Nodes[fixture.Clinic].Inbox[""], story.Unsent, unsent[:2], unsent[3:]))
 }
