@@ -30,7 +30,7 @@ func (j *judge) checkReads() {
 		// A reader with no cursor is shown a message until it is acknowledged, and checkFreed sees to that.
 		if first := f.reads[r.Reader]; first == nil {
 			f.reads[r.Reader] = &j.Reads[i]
-		} else if j.Clients[r.Node] != record.Bare && !j.forgottenAtBothEnds(f, r.At) {
+		} else if j.Clients[r.Node] != record.Bare && !j.forgottenAtAllEnds(f, r.At) {
 			j.foundIn(f, none, readOnce, "%s was read at %s and at %s", f, at(first.At), at(r.At))
 		}
 	}
@@ -39,8 +39,8 @@ func (j *judge) checkReads() {
 	}
 }
 
-// forgottenAtBothEnds reports whether a letter was offered again, by a time, when neither end can have had a record of it.
-func (j *judge) forgottenAtBothEnds(f *fate, by record.Time) bool {
+// forgottenAtAllEnds reports whether a letter was offered again, by a time, when neither end can have had a record of it.
+func (j *judge) forgottenAtAllEnds(f *fate, by record.Time) bool {
 	erased := j.senderErased(f)
 	if f.doubtful { // it may have left with no copy at a friend
 		if l, lost := j.lost(f.From, f.taken, f.taken); lost {
@@ -123,7 +123,7 @@ func (j *judge) checkShown(l record.Listing, whole bool, reads []record.Read, ac
 	for i, r := range reads {
 		switch f, listed := j.byDigest[r.Digest], slices.Contains(l.IDs, r.ID); {
 		case f == nil || f.reads[0] == nil || f.reads[0].At != r.At:
-		case i < freed && listed && !j.forgottenAtBothEnds(f, l.At):
+		case i < freed && listed && !j.forgottenAtAllEnds(f, l.At):
 			j.foundIn(f, excuse, acksSurvive, "%s was shown at %s, and had been freed by %s", f, at(l.At), at(freedAt))
 		case whole && i >= asked && r.At < l.Begun && !listed && !j.entryErased(f, r.At):
 			j.foundIn(f, excuse, unreadSurvives, "%s was not listed at %s, and had been read at %s", f, at(l.At), at(r.At))

@@ -170,9 +170,9 @@ func (j *judge) reborn(row int, by time.Duration) bool {
 	return m.repeated > m.answered && m.answer == history.Accepted && (j.senderErasure(row, m.offered) <= by || j.onOldImage(from, m.offered, by))
 }
 
-// forgottenAtBothEnds reports whether a repeat may have become a second letter: it is the same one only while either
+// forgottenAtAllEnds reports whether a repeat may have become a second letter: it is the same one only while either
 // end has a record of it.
-func (j *judge) forgottenAtBothEnds(row int, by time.Duration) bool {
+func (j *judge) forgottenAtAllEnds(row int, by time.Duration) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	return j.reborn(row, by) && (j.inboxErasure(row) <= by || r.From == r.To && j.onOldImage(r.To, m.offered, by))
 }

@@ -70,7 +70,7 @@ func (j *judge) checkRetreat(row int, o history.Outcome) {
 	sender := &j.lives[r.From]
 	contradicts := min(o.State, m.state) == history.Delivered && max(o.State, m.state) == history.Expired
 	switch {
-	case contradicts && j.forgottenAtBothEnds(row, o.At):
+	case contradicts && j.forgottenAtAllEnds(row, o.At):
 		j.r.OutsideAssumptions++
 	case contradicts:
 		j.falseState(row, report.Wrong, "changed from %s to %s %s", m.state, o.State, moment(o.At))
@@ -122,7 +122,7 @@ func (j *judge) deadline(row int, held time.Duration) (soonest, latest time.Dura
 func (j *judge) checkFate(row int) {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	if m.state == history.Expired && m.arrived != forever {
-		if j.forgottenAtBothEnds(row, j.h.End) {
+		if j.forgottenAtAllEnds(row, j.h.End) {
 			j.r.OutsideAssumptions++
 		} else {
 			j.falseState(row, report.Wrong, "expired %s, but it arrived %s", moment(m.settled), moment(m.arrived))

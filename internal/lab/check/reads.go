@@ -90,7 +90,7 @@ func (j *judge) readAgain(row int, read history.Read, acks []history.Ack) {
 		j.r.Counts["reread"]++
 	case cursorless && j.onOldImage(r.To, m.offered, read.At):
 		j.r.OldImage++
-	case j.forgottenAtBothEnds(row, read.At):
+	case j.forgottenAtAllEnds(row, read.At):
 		j.r.OutsideAssumptions++
 	default:
 		j.broken(&j.r.Violations.Duplicated, "duplicated", report.Wrong, row, "arrived %s and again %s", moment(m.arrived), moment(read.At))

@@ -19,6 +19,10 @@ type planner struct {
 	in1970 []bool
 }
 
+func newPlanner(d dice, s *scenario.Scenario) *planner {
+	return &planner{d, s, s.Edges(), make([]bool, len(s.Nodes)), make([]bool, len(s.Nodes))}
+}
+
 // An episode strikes at or near one node, from a time on.
 type episode func(p *planner, node int, at time.Duration)
 
@@ -31,7 +35,7 @@ var networkEpisodes = []episode{
 // faults draws on only some kinds of episode in each trial. Rare meetings of two or three kinds then come often,
 // where an even mix of all would mostly leave the network dead.
 func (d dice) faults(s *scenario.Scenario, storm time.Duration, episodes []episode) {
-	p := &planner{d, s, s.Edges(), make([]bool, len(s.Nodes)), make([]bool, len(s.Nodes))}
+	p := newPlanner(d, s)
 	kinds := make([]episode, d.count(2, len(episodes)))
 	for i := range kinds {
 		kinds[i] = oneOf(d, episodes...)
@@ -47,8 +51,12 @@ func (d dice) faults(s *scenario.Scenario, storm time.Duration, episodes []episo
 		}
 		oneOf(d, kinds...)(p, node, at)
 	}
-	slices.SortStableFunc(s.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
-	s.Faults = possible(s, s.Faults)
+	p.finish()
+}
+
+func (p *planner) finish() {
+	slices.SortStableFunc(p.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	p.Faults = possible(p.Scenario, p.Faults)
 }
 
 // possible drops the faults that an overlapping episode has made pointless, such as a wipe of a running node.

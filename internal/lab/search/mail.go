@@ -18,16 +18,20 @@ func mailTrial(seed uint64) Trial {
 	t.Shape = d.graph(t.Scenario, mostMailNodes)
 	quick := d.chance(0.8)
 	if quick {
-		for i := range t.Links {
-			l := &t.Links[i]
-			l.KbitPerS, l.Loss, l.Delay = max(l.KbitPerS, 10_000), min(l.Loss, 0.04), min(l.Delay, 40*ms)
-		}
+		quicken(t.Scenario)
 	}
 	storm := d.duration(shortestStorm, longestStorm)
 	d.correspondence(t.Scenario, storm, quick && d.chance(0.3))
 	d.faults(t.Scenario, storm, mailEpisodes)
 	d.aftermath(t.Scenario)
 	return t
+}
+
+func quicken(s *scenario.Scenario) {
+	for i := range s.Links {
+		l := &s.Links[i]
+		l.KbitPerS, l.Loss, l.Delay = max(l.KbitPerS, 10_000), min(l.Loss, 0.04), min(l.Delay, 40*ms)
+	}
 }
 
 // correspondence is a steady trickle and a few bursts, between few ends. If it is heavy, it comes to several MiB.

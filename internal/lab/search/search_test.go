@@ -18,7 +18,7 @@ const quickSeeds = 150
 
 func TestQuickSlice(t *testing.T) {
 	ran, delivered := 0, 0
-	Seeds(1, quickSeeds, AtBoth, runtime.GOMAXPROCS(0), func(r Result) {
+	Seeds(1, quickSeeds, AtAll, runtime.GOMAXPROCS(0), func(r Result) {
 		if ran++; len(r.Problems) > 0 {
 			t.Error(r)
 		} else {
@@ -99,7 +99,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func TestASeedRepeatsItsRun(t *testing.T) {
 	for seed := range uint64(5) {
-		if a, b := NewTrial(seed, AtBoth).Run(), NewTrial(seed, AtBoth).Run(); !reflect.DeepEqual(a, b) {
+		if a, b := NewTrial(seed, AtAll).Run(), NewTrial(seed, AtAll).Run(); !reflect.DeepEqual(a, b) {
 			t.Errorf("seed %d gave\n%s\nand\n%s", seed, a.Report.Verdict(), b.Report.Verdict())
 		}
 	}
@@ -109,7 +109,7 @@ func TestTheQuickSliceHasEveryShapeFaultAndClient(t *testing.T) {
 	clients := map[scenario.Clients]bool{}
 	drawn, actions := map[string]bool{}, map[scenario.Action]bool{}
 	for seed := range uint64(quickSeeds) {
-		trial := NewTrial(1+seed, AtBoth)
+		trial := NewTrial(1+seed, AtAll)
 		drawn[trial.Shape], clients[trial.Clients] = true, true
 		for _, f := range trial.Faults {
 			actions[f.Action] = true

@@ -14,12 +14,13 @@ type Aim uint8
 
 // The aims.
 const (
-	AtBoth    Aim = iota // each seed picks one of the others
+	AtAll     Aim = iota // each seed picks one of the others
 	AtNetwork            // any graph and any fault
 	AtMail               // few nodes, much mail, and lost disks around it
+	AtHistory            // a fork after an image, or a row of lost disks that are each made good
 )
 
-var aimNames = []string{"both", "network", "mail"}
+var aimNames = []string{"all", "network", "mail", "history"}
 
 func (a Aim) String() string { return aimNames[a] }
 
@@ -47,8 +48,11 @@ type Trial struct {
 
 // NewTrial makes a seed's trial.
 func NewTrial(seed uint64, aim Aim) Trial {
-	if aim == AtBoth {
-		aim = AtNetwork + Aim(seed%2)
+	if aim == AtAll {
+		aim = [...]Aim{AtNetwork, AtMail, AtNetwork, AtMail, AtNetwork, AtHistory, AtMail, AtHistory}[seed%8]
+	}
+	if aim == AtHistory {
+		return historyTrial(seed)
 	}
 	t := networkTrial(seed)
 	if aim == AtMail {
@@ -75,15 +79,7 @@ func networkTrial(seed uint64) Trial {
 func (t *Trial) vary(d dice) {
 	t.Clients = oneOf(d, scenario.WithCursor, scenario.WithCursor, scenario.NoCursor, scenario.NoCursor,
 		scenario.TwoReaders, scenario.NoClient, scenario.Mixed, scenario.Mixed)
-	cancels, repeats := oneOf(d, 0, 0, 0.05, 0.3), oneOf(d, 0, 0, 0.05, 0.3)
-	for i := range t.Traffic[:len(t.Traffic)-aftermathRows] {
-		if d.chance(cancels) {
-			t.Traffic[i].CancelAfter = d.duration(ms, resumeWithin)
-		}
-		if d.chance(repeats) {
-			t.Traffic[i].RepeatAfter = d.duration(ms, resumeWithin)
-		}
-	}
+	t.addCalls(d)
 	images, failing := oneOf(d, 0, 0.5, 1), oneOf(d, 0, 0, 0.5)
 	fails := make([]bool, len(t.Nodes))
 	for v := range fails {
@@ -113,5 +109,18 @@ func (t *Trial) leaveAnImageAlone() {
 		t.Faults = slices.DeleteFunc(t.Faults, func(f scenario.Fault) bool {
 			return f != image && (f.Action.LosesDisk() || f.Action == scenario.GiveUp)
 		})
+	}
+}
+
+// addCalls has some rows cancelled, and some offered again after their 202.
+func (t *Trial) addCalls(d dice) {
+	cancels, repeats := oneOf(d, 0, 0, 0.05, 0.3), oneOf(d, 0, 0, 0.05, 0.3)
+	for i := range t.Traffic[:len(t.Traffic)-aftermathRows] {
+		if d.chance(cancels) {
+			t.Traffic[i].CancelAfter = d.duration(ms, resumeWithin)
+		}
+		if d.chance(repeats) {
+			t.Traffic[i].RepeatAfter = d.duration(ms, resumeWithin)
+		}
 	}
 }
