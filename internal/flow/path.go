@@ -6,6 +6,7 @@
 package flow
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -152,11 +153,11 @@ func (p *Path[T]) mark(now, sentAt time.Duration) {
 
 // measure follows RFC 6298. Serials are never reused, so even a late acknowledgement measures a round trip.
 func (p *Path[T]) measure(sample time.Duration) {
-	if p.roundTrip == 0 {
-		p.roundTrip, p.deviation, p.leastRoundTrip = sample, sample/2, sample
+	p.leastRoundTrip = min(cmp.Or(p.leastRoundTrip, sample), sample)
+	if p.roundTrip == 0 || p.roundTrip > 4*sample+time.Second { // what it had measured was a pause
+		p.roundTrip, p.deviation = sample, sample/2
 		return
 	}
-	p.leastRoundTrip = min(p.leastRoundTrip, sample)
 	p.deviation += ((sample - p.roundTrip).Abs() - p.deviation) / 4
 	p.roundTrip += (sample - p.roundTrip) / 8
 }
@@ -166,7 +167,7 @@ func (p *Path[T]) Timeout() time.Duration {
 	if p.roundTrip == 0 {
 		return firstTimeout
 	}
-	return max(p.roundTrip+4*p.deviation+AckDelay, leastTimeout)
+	return min(max(p.roundTrip+4*p.deviation+AckDelay, leastTimeout), slowProbeGap)
 }
 
 // Backoff is the wait after that many tries in vain.
@@ -174,7 +175,7 @@ func (p *Path[T]) Backoff(tries int) time.Duration {
 	if tries >= slowAfter {
 		return slowProbeGap
 	}
-	return min(max(p.Timeout(), min(p.Timeout()<<max(0, tries-1), probeGap)), 2*slowProbeGap)
+	return max(p.Timeout(), min(p.Timeout()<<max(0, tries-1), probeGap))
 }
 
 // Delayed says that a datagram is queued on its way, and that more will be heard by then if it stays so.

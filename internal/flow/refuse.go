@@ -10,8 +10,8 @@ import (
 const (
 	// An offer is refused if it would wait this long, which leaves slack in the 30 seconds. Once one has been, the
 	// wait is halved: a flood always fills it, and the path may yet be cut or get more senders.
-	patience        = 20 * time.Second
-	floodedPatience = patience / 2
+	Patience        = 20 * time.Second
+	floodedPatience = Patience / 2
 	// A mark or a refusal counts for this long.
 	memory = 30 * time.Second
 
@@ -83,6 +83,9 @@ func (p *Path[T]) Remove(size int, begun bool) {
 // Waiting returns the number of letters, and their bytes.
 func (p *Path[T]) Waiting() (letters, bytes int) { return p.waiting.letters, p.waiting.bytes }
 
+// Unsent is about what the letters that have not begun to leave will take on a link.
+func (p *Path[T]) Unsent() int { return int(p.waiting.cost() - p.begun.cost()) }
+
 func (p *Path[T]) trickle() float64 {
 	if p.share.Lasting == 0 {
 		return trickle
@@ -107,7 +110,7 @@ func (p *Path[T]) Refuse(now time.Duration, size, slowestLink int) (retryAfter t
 		return 0
 	}
 	p.pay(now)
-	wait, flooded := patience, recent(now, p.refusedAt)
+	wait, flooded := Patience, recent(now, p.refusedAt)
 	if flooded || p.Silent() {
 		wait = floodedPatience
 	}

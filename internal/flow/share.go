@@ -40,8 +40,8 @@ func (p *Path[T]) Far() int {
 	return int(min(max(1, times*times+0.5), MostFar))
 }
 
-// Granted reports whether another letter may begin to leave.
+// Granted reports whether another letter may begin to leave. One may always cross while another is being copied.
 func (p *Path[T]) Granted() bool {
 	grant := min(float64(p.share.Now)*(grantFor+p.leastRoundTrip).Seconds(), MostGranted)
-	return p.share.Now == 0 || p.begun.cost() < grant
+	return p.share.Now == 0 || p.begun.letters < 2 || p.begun.cost() < grant
 }

@@ -6,7 +6,7 @@ const (
 	firstTurns = 8
 	leastTurns = 2
 	// Nothing is refused for this long after the first mark, while the node learns which names are near.
-	learnNear = time.Second
+	learnNear = 500 * time.Millisecond
 )
 
 // Turns is a window over all of a node's paths. Their own windows can't hold back a node that writes to hundreds of
@@ -17,13 +17,17 @@ type Turns[T interface{ turn() *Turn }] struct {
 	held    int
 	line    []T // some may have left it
 	waiting int
-	meter   meter // of the turns that the line was given
+	bytes   int   // that those have to send
+	meter   meter // of what is sent in turns
 
 	pressedAt, markedAt time.Duration // the first and the last mark that came while there was a line
 }
 
 // A Turn is embedded in each user of a path.
-type Turn struct{ held, waiting, listed bool }
+type Turn struct {
+	held, waiting, listed bool
+	bytes                 int
+}
 
 func (t *Turn) turn() *Turn { return t }
 
@@ -39,35 +43,43 @@ func (t *Turns[T]) Short() bool { return t.waiting == 0 }
 func (t *Turns[T]) Pressed(now time.Duration) bool { return recent(now, t.markedAt) }
 
 // Take reports whether the user has a turn. If not, it is in line until Next returns it.
-func (t *Turns[T]) Take(now time.Duration, user T) bool {
-	switch u := user.turn(); {
-	case u.held:
-	case u.waiting:
-		return false
-	case t.waiting == 0 && t.free():
+// It has that many bytes to send, of which only as many count as one turn takes.
+func (t *Turns[T]) Take(now time.Duration, user T, bytes int) bool {
+	u := user.turn()
+	if !u.held && t.waiting == 0 && t.free() {
 		u.held, t.held = true, t.held+1
-	default:
-		if t.waiting == 0 && !t.Pressed(now) {
-			t.meter = newMeter(now, leastTurns)
-		}
-		u.waiting, t.waiting = true, t.waiting+1
-		if !u.listed {
-			u.listed, t.line = true, append(t.line, user)
-		}
-		return false
 	}
-	return true
+	if u.held {
+		return true
+	}
+	if t.waiting == 0 && !t.Pressed(now) {
+		t.meter = newMeter(now, datagram)
+	}
+	if !u.listed {
+		u.listed, t.line = true, append(t.line, user)
+	}
+	t.Leave(user)
+	u.waiting, u.bytes = true, min(bytes, firstWindow)
+	t.waiting, t.bytes = t.waiting+1, t.bytes+u.bytes
+	return false
+}
+
+// Carried counts a datagram's payload that has left in a turn.
+func (t *Turns[T]) Carried(now time.Duration, user T, size int) {
+	if user.turn().held {
+		t.meter.add(now, size+overhead)
+	}
 }
 
 // Next gives a turn to the first in line, if one is free.
-func (t *Turns[T]) Next(now time.Duration) (user T, ok bool) {
+func (t *Turns[T]) Next() (user T, ok bool) {
 	for len(t.line) > 0 && (t.free() || t.waiting == 0) {
 		user, t.line = t.line[0], t.line[1:]
 		u := user.turn()
 		u.listed = false
 		if u.waiting {
-			u.waiting, u.held, t.waiting, t.held = false, true, t.waiting-1, t.held+1
-			t.meter.add(now, 1)
+			t.Leave(user)
+			u.held, t.held = true, t.held+1
 			return user, true
 		}
 	}
@@ -81,7 +93,7 @@ func (t *Turns[T]) Leave(user T) {
 		t.held--
 	}
 	if u.waiting {
-		t.waiting--
+		t.waiting, t.bytes = t.waiting-1, t.bytes-u.bytes
 	}
 	u.held, u.waiting = false, false
 }
@@ -122,7 +134,7 @@ func (t *Turns[T]) Refuse(now time.Duration) (retryAfter time.Duration) {
 	if !t.Pressed(now) || now < t.pressedAt+learnNear || t.waiting < 2*few {
 		return 0
 	}
-	excess := float64(t.waiting)/t.meter.rate(now) - floodedPatience.Seconds()
+	excess := float64(t.bytes)/t.meter.rate(now) - floodedPatience.Seconds()
 	if excess <= 0 {
 		return 0
 	}

@@ -73,9 +73,7 @@ func (in *Inbox) Receive(now time.Duration, d *post.Datagram, q *letter.Request)
 	}
 	v := in.visit(now, in.source(d.From))
 	v.heardAt, v.congested = now, v.congested || d.Congested
-	in.weigh(v, -1)
-	v.far = max(1, q.Far)
-	in.weigh(v, 1)
+	in.setFar(v, q.Far)
 	dealtWith, reports := true, len(v.asked)
 	for i := range q.Items {
 		dealtWith = in.consider(now, v, q, &q.Items[i], d.Hops) && dealtWith

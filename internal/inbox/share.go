@@ -22,7 +22,20 @@ type turn struct {
 	end   time.Duration // of its last letter
 }
 
-const nearWeight = 64 * flow.MostFar
+const (
+	nearWeight = 64 * flow.MostFar
+	// Up to this many senders get equal shares. Among more, an equal share is too little for ordinary mail.
+	throng = 100
+)
+
+func (d *division) setFar(v *visit, far int) {
+	d.weigh(v, -1)
+	v.far = 1
+	if len(d.visitors) > throng {
+		v.far = max(1, far)
+	}
+	d.weigh(v, 1)
+}
 
 func (d *division) placeOf(v *visit, h *held) time.Duration {
 	if h.entry.urgent {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"harborline.example/voltmesh/internal/flow"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/letter"
 	"harborline.example/voltmesh/internal/mail"
@@ -110,8 +111,8 @@ func (o *Outbox) admit(now time.Duration, offer *mail.Offer) error {
 		need = maillog.Urgent
 	}
 	size := len(offer.Body)
-	switch backlog, _ := o.log.Backlog(now); {
-	case backlog >= maxBacklog || backlog >= busyBacklog && o.calls.Len() >= fewCalls && !offer.Urgent:
+	switch backlog, wait := o.log.Backlog(now); {
+	case backlog >= maxBacklog || backlog >= busyBacklog && wait >= flow.Patience && o.calls.Len() >= fewCalls && !offer.Urgent:
 		return &mail.Busy{Cause: "the disk and the friends' copies are behind", RetryAfter: time.Second}
 	case !o.log.Room(need, size):
 		return mail.ErrDiskFull

@@ -155,6 +155,7 @@ func (o *Outbox) transmit(now time.Duration, q *queue) (next time.Duration) {
 		o.Serial = (o.Serial + 1) % letter.Serials
 		datagram, parts := o.pack(now, q)
 		q.path.Sent(now, o.Serial, len(datagram), parts)
+		o.turns.Carried(now, q, len(datagram))
 		if q.path.SendAt(urgent) == wire.Never && o.nextPart(now, q).of != nil {
 			letter.SetMore(datagram)
 		}

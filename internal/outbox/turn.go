@@ -17,11 +17,11 @@ func (o *Outbox) takeTurn(now time.Duration, q *queue) bool {
 		o.turns.Leave(q)
 		return true
 	}
-	return o.turns.Take(now, q)
+	return o.turns.Take(now, q, q.path.Unsent())
 }
 
 func (o *Outbox) giveTurns(now time.Duration) {
-	for q, ok := o.turns.Next(now); ok; q, ok = o.turns.Next(now) {
+	for q, ok := o.turns.Next(); ok; q, ok = o.turns.Next() {
 		o.queues.Hasten(q, now)
 	}
 }
