@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -68,9 +69,12 @@ func TestKeeperThatTheBackupLacksStillHandsBackTheMail(t *testing.T) {
 	check(t, os.RemoveAll(a.dir))
 	a.do("restore", file, passphrase)
 	a.start()
-	a.expectInbox()
+	eventually(t, "the node to say what it lacks", func() bool {
+		status := a.status()
+		return !status.Mail.CaughtUp && strings.Contains(fmt.Sprint(status.Warnings), "no friend to ask")
+	})
 	befriend(a, b)
-	eventually(t, "the mail", func() bool { return a.do("inbox") == "b: unread" })
+	a.expectInbox("b: unread")
 }
 
 func TestBackupOverwritesNoIdentity(t *testing.T) {

@@ -17,8 +17,9 @@ var onFullDisk = []string{"sh", "-c", `ulimit -S -f 0 && exec "$0" "$@"`}
 
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
-	members := line(t, 3)
-	a, relay, c := members[0], members[1], members[2]
+	// The only path is through the full node. The ends have another friend each, to hold their copies.
+	members := mesh(t, "spare-0:node-0 node-0:node-1 node-1:node-2 node-2:spare-2", nil)
+	a, relay, c := members["node-0"], members["node-1"], members["node-2"]
 	a.do("send", relay.name, "before", "--wait")
 	relay.kill()
 	relay.start(onFullDisk...)

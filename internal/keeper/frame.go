@@ -29,7 +29,7 @@ const (
 // A Frame is one datagram between an owner and a keeper. Each kind uses some of the fields.
 type Frame struct {
 	Kind     FrameKind
-	Question uint64 // random, and new for each session
+	Question uint64 // the asker's boot, above random bits that are new for each session
 	Life     uint32 // the asker's; it changes when the asker, as a keeper, has forgotten its tokens
 	Token    uint32
 	Stored   uint64 // the offset up to which the owner's messages are synced

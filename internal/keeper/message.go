@@ -13,23 +13,26 @@ type Verb byte
 
 // Messages travel in a session's stream. All but the first are the owner's, and Batch goes both ways.
 const (
-	Answer Verb = 1 + iota // State, Life, Whole and Held; it begins the keeper's stream
-	Batch                  // Run and Sealed
-	Term                   // State.Term and Sealed: store it, if it is later
-	Mark                   // State.Highest: remember it, if it is higher
-	Drop                   // Floor: the batches that end before it are of no more use
-	Refill                 // State.Friends: the keeper has all that it needs, and may stop admitting a loss
-	Fetch                  // Run: send its batches
+	Answer  Verb = 1 + iota // State, Life, Before, Whole and Held; it begins the keeper's stream
+	Batch                   // Run and Sealed
+	Term                    // State.Term and Sealed: store it, if it is later
+	Mark                    // State.Highest: remember it, if it is higher
+	Drop                    // Floor: the batches that end before it are of no more use
+	Refill                  // the keeper has all that it needs, and may stop admitting a loss
+	Friends                 // State.Friends: store it
+	Fetch                   // Run: send its batches
 )
 
 // MaxSealed is the length of the longest sealed batch or term.
-const MaxSealed = disk.MaxRecord - 1024
+const MaxSealed = disk.MaxRecord - 2*maxFriends
+
+const maxFriends = 8 << 10 // bytes
 
 // State is what a keeper stores for an owner besides its batches.
 type State struct {
 	Term    mark.Term
 	Highest mark.Mark
-	Friends uint64 // a digest of the owner's list of friends
+	Friends string // the owner's list of them, sealed
 }
 
 // A Holding is batches in a row that a keeper has.
@@ -46,16 +49,17 @@ type Message struct {
 	Run    mark.Run
 	Floor  mark.Mark
 	Life   uint32
-	Whole  bool // the keeper has lost nothing since it was refilled
+	Before uint32 // the top of the last question whose token was used, or 0
+	Whole  bool   // the keeper has lost nothing since it was refilled
 	Held   []Holding
 }
 
 func (s State) append(b []byte) []byte {
-	return binary.BigEndian.AppendUint64(s.Highest.Append(s.Term.Append(b), mark.Mark{}), s.Friends)
+	return wire.AppendBytes(s.Highest.Append(s.Term.Append(b), mark.Mark{}), s.Friends)
 }
 
 func readState(r *wire.Reader) State {
-	return State{mark.ReadTerm(r), mark.Read(r, mark.Mark{}), r.Uint64()}
+	return State{mark.ReadTerm(r), mark.Read(r, mark.Mark{}), string(r.Bytes(maxFriends))}
 }
 
 // Encode returns the message as it is sent. A keeper stores a Batch in the same form.
@@ -66,10 +70,11 @@ func (m *Message) Encode() []byte {
 		b = m.Run.Append(b, mark.Mark{})
 	case Drop:
 		b = m.Floor.Append(b, mark.Mark{})
-	case Term, Mark, Refill:
+	case Refill:
+	case Term, Mark, Friends:
 		b = m.State.append(b)
 	case Answer:
-		b = wire.AppendBool(binary.BigEndian.AppendUint32(m.State.append(b), m.Life), m.Whole)
+		b = wire.AppendBool(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(m.State.append(b), m.Life), m.Before), m.Whole)
 		b = binary.AppendUvarint(b, uint64(len(m.Held)))
 		var near mark.Mark
 		for _, h := range m.Held {
@@ -88,10 +93,11 @@ func ParseMessage(b []byte) (Message, error) {
 		m.Run = mark.ReadRun(r, mark.Mark{})
 	case Drop:
 		m.Floor = mark.Read(r, mark.Mark{})
-	case Term, Mark, Refill:
+	case Refill:
+	case Term, Mark, Friends:
 		m.State = readState(r)
 	case Answer:
-		m.State, m.Life, m.Whole = readState(r), r.Uint32(), r.Bool()
+		m.State, m.Life, m.Before, m.Whole = readState(r), r.Uint32(), r.Uint32(), r.Bool()
 		var near mark.Mark
 		for n := r.Int(maxBatches); n > 0 && r.Err() == nil; n-- {
 			h := Holding{mark.ReadRun(r, near), r.Int(holdingSize + disk.MaxRecord)}

@@ -55,6 +55,7 @@ func (k *Keeper) Receive(now time.Duration, from identity.Name, class post.Class
 		k.office.Send(now, from, class, (&Frame{Kind: Stale, Token: f.Token}).Encode())
 	default:
 		c.class, c.used, c.replyDue, c.silences = class, true, c.replyDue || f.Kind == Probe, 0
+		s.before = uint32(c.question >> 32)
 		if c.stream.Receive(now, f.Segment) {
 			c.resendAt = now + resendAfter
 		}
@@ -105,7 +106,7 @@ func (k *Keeper) serve(now time.Duration, s *shelf) (next time.Duration) {
 	if s.writing == nil && !c.answered {
 		l := &s.label
 		c.stream.Write((&Message{
-			Verb: Answer, State: l.State, Sealed: l.sealedTerm, Life: k.life, Whole: l.refilled && l.epoch == k.epoch, Held: s.holdings(),
+			Verb: Answer, State: l.State, Sealed: l.sealedTerm, Life: k.life, Before: s.before, Whole: l.refilled && l.epoch == k.epoch, Held: s.holdings(),
 		}).Encode())
 		c.answered, c.resendAt = true, now+resendAfter
 	}

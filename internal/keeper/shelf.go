@@ -28,6 +28,7 @@ type shelf struct {
 	parcels int64 // of those bytes, at boot; see format1.go
 
 	session *session
+	before  uint32 // see Message.Before
 	writing *write
 	failed  bool // the last write did
 	removed bool // the owner is no friend now
@@ -146,7 +147,9 @@ func (s *shelf) plan(messages []Message, next, epoch uint64, room int64) (w *wri
 		case Drop:
 			l.floor = m.Floor
 		case Refill:
-			l.Friends, l.refilled, l.epoch = m.Friends, true, epoch
+			l.refilled, l.epoch = true, epoch
+		case Friends:
+			l.Friends = m.Friends
 		}
 	}
 	if relabel {

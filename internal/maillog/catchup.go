@@ -65,7 +65,7 @@ func (l *Log) askAgain(now time.Duration) {
 	}
 }
 
-func (c *catchUp) hear(l *Log, f *friend, m *keeper.Message) {
+func (c *catchUp) hear(now time.Duration, l *Log, f *friend, m *keeper.Message) {
 	if c.stage != asking {
 		return
 	}
@@ -76,8 +76,12 @@ func (c *catchUp) hear(l *Log, f *friend, m *keeper.Message) {
 		c.doubts("the copy at %s is damaged", f.name)
 	case !m.Whole:
 		c.doubts("%s has lost a disk too, or never had a whole copy", f.name)
-	case m.Friends != l.digest:
-		c.doubts("%s knew this node with other friends", f.name)
+	}
+	for _, name := range l.openNames(m.Friends) {
+		l.befriend(now, name, true)
+		if l.friend(name) == nil {
+			c.doubts("there is no room to ask %s", name)
+		}
 	}
 	if t.id > c.newest.id {
 		c.newest = t
@@ -101,14 +105,15 @@ func (l *Log) hearBatch(f *friend, m *keeper.Message) {
 
 // GiveUp lets a node that is behind do without a friend that it waits for.
 func (l *Log) GiveUp(now time.Duration, name identity.Name) error {
-	f, c := l.friend(name), l.catchUp
-	if f == nil || c == nil || !l.awaited(f) && !f.waived {
+	f := l.friend(name)
+	if f == nil || l.phase != behind || !l.awaited(f) && !f.waived {
 		return fmt.Errorf("%w: %s", mail.ErrNotAwaited, name)
 	}
 	if !f.waived {
-		c.doubts("%s was given up", name)
 		f.waived = true
-		l.askAgain(now)
+		if l.catchUp != nil {
+			l.askAgain(now)
+		}
 		l.renew(now, f)
 		l.host.Say(fmt.Sprintf("%s is given up: what it alone held is lost", name))
 	}
@@ -120,7 +125,7 @@ func (f *friend) excused() bool { return f.waived || f.estranged }
 func (l *Log) awaited(f *friend) bool {
 	c := l.catchUp
 	if c == nil || c.stage == asking {
-		return c == nil || !f.excused() && (f.owes() || f.lacking < len(f.held))
+		return !f.excused() && (f.owes() || f.lacking < len(f.held))
 	}
 	return c.stage != installing && !f.excused() && !f.agreed && f.owes()
 }
@@ -137,7 +142,7 @@ func (l *Log) advanceCatchUp(now time.Duration) {
 	if c.stage == asking {
 		l.fetch(now)
 	}
-	if c.stage == asking && l.idle() && !slices.ContainsFunc(l.friends, l.awaited) {
+	if c.stage == asking && l.idle() && !l.friendless() && !slices.ContainsFunc(l.friends, l.awaited) {
 		l.choose(now)
 	}
 	if c.stage == copying {
@@ -149,6 +154,12 @@ func (l *Log) advanceCatchUp(now time.Duration) {
 	if c.stage == installing && l.idle() {
 		l.reopen(now)
 	}
+}
+
+// friendless is true of a node that was restored from a backup with no friend in it. It has nothing to open with, and
+// a new term would make void all that its friends hold.
+func (l *Log) friendless() bool {
+	return len(l.friends) == 0 && l.catchUp != nil && len(l.catchUp.found.list) == 0
 }
 
 // fetch shares out the batches that friends have and the node lacks.
@@ -198,10 +209,12 @@ func (l *Log) copyBack(now time.Duration) {
 		return
 	}
 	c.stage = proposing
+	staying := l.sealNames(slices.DeleteFunc(slices.Clone(l.names), func(name identity.Name) bool { f := l.friend(name); return f != nil && f.waived }))
 	for _, f := range l.friends {
 		f.agreed = false
 		if f.answered {
 			l.tell(now, f, l.sealTerm(&c.proposal), nil)
+			l.tellFriends(now, f, staying)
 		}
 	}
 }
@@ -213,7 +226,7 @@ func (l *Log) conclude() {
 	all, waived := true, false
 	for _, f := range l.friends {
 		f.agreed = f.agreed || f.answered && f.Term == c.proposal.id && len(f.errands) == 0
-		all, waived = all && (f.agreed || f.excused()), waived || f.waived
+		all, waived = all && (f.agreed || f.excused()), waived || f.waived && !f.unlisted
 	}
 	switch {
 	case !all:
@@ -222,7 +235,7 @@ func (l *Log) conclude() {
 	case !c.dropping:
 		c.dropping = true
 		for _, f := range l.friends {
-			if f.waived {
+			if f.waived && !f.unlisted {
 				l.host.Drop(f.name)
 			}
 		}
@@ -238,6 +251,7 @@ func (l *Log) reopen(now time.Duration) {
 	l.phase, l.openings, l.catchUp, l.sign = open, l.openings+1, nil, sign{}
 	l.heard, l.caughtUp = true, true
 	l.adopt(l.scan())
+	l.SetFriends(now, l.names)
 	for _, f := range l.friends {
 		l.renew(now, f)
 	}

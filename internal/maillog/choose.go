@@ -16,6 +16,8 @@ func (l *Log) choose(now time.Duration) {
 	for _, f := range l.friends {
 		if f.estranged {
 			c.doubts("%s no longer has this node as a friend", f.name)
+		} else if f.waived {
+			c.doubts("%s was given up", f.name)
 		}
 	}
 	if c.above > c.newest.id {

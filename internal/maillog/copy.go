@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/keeper"
 	"harborline.example/voltmesh/internal/mark"
 	"harborline.example/voltmesh/internal/wire"
@@ -25,11 +26,12 @@ const (
 
 // A copier gives each batch to the friends that should answer soonest.
 type copier struct {
-	friends   []*friend
-	digest    uint64 // of their names
-	heard     bool
-	answering uint64
-	bereaved  bool // a friend has left the list
+	friends       []*friend
+	names         []identity.Name // as the settings have them
+	sealedFriends string          // those, as every friend is to hold them
+	heard         bool
+	answering     uint64
+	bereaved      bool // a friend has left the list
 	// No friend whose link is up has room, so the others are asked through the mesh.
 	crowdedOut bool
 
@@ -139,9 +141,7 @@ func (l *Log) inform(now time.Duration, f *friend) {
 		f.stale = false
 		l.tell(now, f, &keeper.Message{Verb: keeper.Drop, Floor: l.unneeded}, nil)
 	}
-	if f.whole && f.Friends != l.digest {
-		l.endRefill(now, f)
-	}
+	l.tellFriends(now, f, l.sealedFriends)
 	if f.Highest.Less(l.spread) && l.Reached(Durable, l.spread) {
 		l.tell(now, f, &keeper.Message{Verb: keeper.Mark, State: keeper.State{Highest: l.spread}}, nil)
 	}
@@ -234,8 +234,16 @@ func (l *Log) refill(now time.Duration, f *friend) {
 }
 
 func (l *Log) endRefill(now time.Duration, f *friend) {
-	f.whole, f.Friends = true, l.digest
-	l.tell(now, f, &keeper.Message{Verb: keeper.Refill, State: keeper.State{Friends: l.digest}}, nil)
+	f.whole = true
+	l.tell(now, f, &keeper.Message{Verb: keeper.Refill}, nil)
+}
+
+// tellFriends has a friend keep the list of all, since a node that is restored from a backup may have an old one.
+func (l *Log) tellFriends(now time.Duration, f *friend, sealed string) {
+	if f.Friends != sealed {
+		f.Friends = sealed
+		l.tell(now, f, &keeper.Message{Verb: keeper.Friends, State: keeper.State{Friends: sealed}}, nil)
+	}
 }
 
 // Everywhere reports whether every friend has synced that mark or a later one, or a later term.

@@ -31,12 +31,14 @@ type friend struct {
 	life      uint32 // as its last question or answer had it
 
 	met     bool      // it has answered this boot
+	served  bool      // it has seen this boot use a token
 	highest mark.Mark // that it has synced
 	stale   bool      // it may hold batches that are of no more use
 	heardAt time.Duration
 	goneAt  time.Duration // when it stopped answering, or Never
 	late    bool          // what it was sent goes to others too
 
+	unlisted       bool // it was a friend before the node lost its disk, and may hold batches
 	estranged      bool // it has said that this node is not on its list
 	waived, agreed bool // in a catch-up: it was given up; it has stored the new term
 
@@ -46,38 +48,55 @@ type friend struct {
 	session
 }
 
-// SetFriends replaces the list of friends, of whom there are 64 at most.
+// SetFriends replaces the list of friends, of whom there are 64 at most. A node that is behind still waits for those
+// that leave it.
 func (l *Log) SetFriends(now time.Duration, names []identity.Name) {
-	var used, removed uint64
-	unasked := false // the catch-up has not reckoned with this change
 	for _, f := range l.friends {
-		if slices.Contains(names, f.name) {
-			used |= f.bit
-		} else {
-			removed, unasked = removed|f.bit, unasked || !f.waived
-		}
+		f.unlisted = !slices.Contains(names, f.name)
 	}
-	l.friends = slices.DeleteFunc(l.friends, func(f *friend) bool { return f.bit&removed != 0 })
-	l.digest = 0
+	if l.phase != behind {
+		l.dropUnlisted()
+	}
 	for _, name := range names {
-		l.digest += wire.Mix(uint64(name.ID()))
-		if l.friend(name) == nil {
-			f := &friend{name: name, bit: 1 << bits.TrailingZeros64(^used), kbitPerS: 1, heardAt: now, goneAt: -grace}
-			f.session = l.newSession(now)
-			l.friends, used, unasked = append(l.friends, f), used|f.bit, true
-		}
+		l.befriend(now, name, false)
 	}
-	if removed != 0 {
-		for _, b := range l.batches {
-			b.holders, b.assigned = b.holders&^removed, b.assigned&^removed
+	l.names, l.sealedFriends = names, l.sealNames(names)
+	l.reconsider()
+}
+
+func (l *Log) befriend(now time.Duration, name identity.Name, unlisted bool) {
+	var used uint64
+	for _, f := range l.friends {
+		if f.name == name {
+			return
 		}
-		l.bereaved, l.repairFrom = true, mark.Mark{}
+		used |= f.bit
 	}
-	if c := l.catchUp; c != nil && c.stage != installing && unasked {
-		c.doubts("its friends changed meanwhile")
+	f := &friend{name: name, unlisted: unlisted, bit: 1 << bits.TrailingZeros64(^used), kbitPerS: 1, heardAt: now, goneAt: -grace, session: l.newSession(now)}
+	if f.bit == 0 {
+		return
+	}
+	l.friends = append(l.friends, f)
+	if l.catchUp != nil && l.catchUp.stage != installing {
 		l.askAgain(now)
 	}
-	l.reconsider()
+}
+
+func (l *Log) dropUnlisted() {
+	var gone uint64
+	for _, f := range l.friends {
+		if f.unlisted {
+			gone |= f.bit
+		}
+	}
+	if gone == 0 {
+		return
+	}
+	l.friends = slices.DeleteFunc(l.friends, func(f *friend) bool { return f.unlisted })
+	for _, b := range l.batches {
+		b.holders, b.assigned = b.holders&^gone, b.assigned&^gone
+	}
+	l.bereaved, l.repairFrom = true, mark.Mark{}
 }
 
 func (l *Log) friend(name identity.Name) *friend {

@@ -109,7 +109,8 @@ func New(now time.Duration, config Config, host Host, office Office) *Log {
 	l.clock = clock{bootAt: now, bootWall: host.Wall().Round(0), refreshAt: wire.Never}
 	l.noteAt = wire.Never
 	found := l.scan()
-	l.state, l.restate = found.state, !found.stated
+	room := host.Room()
+	l.state, l.restate = found.state, !found.stated || room.Free <= -room.Reserve // to find out whether writes fail
 	l.began = now - l.state.age
 	l.adopt(found)
 	l.SetFriends(now, config.Friends)

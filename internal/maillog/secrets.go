@@ -63,27 +63,54 @@ func (s *secrets) openBatch(m *keeper.Message) ([]byte, error) {
 	return s.cipher.Open(nil, nonce(m.Run), m.Sealed, m.Run.Append(nil, mark.Mark{}))
 }
 
-// A term's nonce comes from its contents, as two tries at one catch-up may draw the same id.
-func (s *secrets) sealTerm(t *term) *keeper.Message {
-	plain := t.append(nil)
-	salt := s.MAC('n', plain)
-	sealed := s.cipher.Seal(binary.BigEndian.AppendUint64(nil, salt), termNonce(t.id, salt), plain, nil)
-	return &keeper.Message{Verb: keeper.Term, State: keeper.State{Term: t.id}, Sealed: sealed}
+// seal is for what has no mark. The nonce comes from the contents, so equal contents seal alike.
+func (s *secrets) seal(purpose byte, plain []byte) []byte {
+	salt := s.MAC(purpose, plain)
+	return s.cipher.Seal(binary.BigEndian.AppendUint64(nil, salt), saltNonce(purpose, salt), plain, nil)
 }
 
-func termNonce(id mark.Term, salt uint64) []byte {
-	return nonce(mark.Run{Mark: mark.Mark{Term: id, Place: salt}}) // no batch has boot 0
+func saltNonce(purpose byte, salt uint64) []byte {
+	return nonce(mark.Run{Mark: mark.Mark{Term: mark.Term(purpose), Place: salt}}) // no batch has boot 0
+}
+
+// open returns a reader that has failed if the seal is not genuine.
+func (s *secrets) open(purpose byte, sealed []byte) *wire.Reader {
+	r := wire.NewReader(sealed)
+	plain, err := s.cipher.Open(nil, saltNonce(purpose, r.Uint64()), r.Rest(), nil)
+	r = wire.NewReader(plain)
+	if err != nil {
+		r.Fail()
+	}
+	return r
+}
+
+func (s *secrets) sealTerm(t *term) *keeper.Message {
+	return &keeper.Message{Verb: keeper.Term, State: keeper.State{Term: t.id}, Sealed: s.seal('n', t.append(nil))}
 }
 
 func (s *secrets) openTerm(id mark.Term, sealed []byte) (term, error) {
 	if id == 0 {
 		return term{}, nil
 	}
-	r := wire.NewReader(sealed)
-	plain, err := s.cipher.Open(nil, termNonce(id, r.Uint64()), r.Rest(), nil)
-	if err != nil {
-		return term{}, err
+	r := s.open('n', sealed)
+	t := readTerm(r)
+	if r.Close() != nil || t.id != id {
+		return term{}, wire.ErrMalformed
 	}
-	r = wire.NewReader(plain)
-	return readTerm(r), r.Close()
+	return t, nil
+}
+
+func (s *secrets) sealNames(names []identity.Name) string {
+	var plain []byte
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		plain = wire.AppendBytes(plain, name)
+	}
+	return string(s.seal('f', plain))
+}
+
+func (s *secrets) openNames(sealed string) (names []identity.Name) {
+	for r := s.open('f', []byte(sealed)); r.Len() > 0; {
+		names = append(names, identity.ReadName(r))
+	}
+	return names
 }

@@ -58,7 +58,7 @@ type errand struct {
 }
 
 func (l *Log) newSession(now time.Duration) session {
-	return session{question: l.random.Uint64(), movedAt: now, retryAt: now}
+	return session{question: uint64(l.boot)<<32 | uint64(l.random.Uint32()), movedAt: now, retryAt: now}
 }
 
 // renew begins a new session. What the friend was known to hold stands until it answers.
@@ -121,7 +121,7 @@ func (l *Log) Receive(now time.Duration, from identity.Name, frame *keeper.Frame
 		f.retryAt += firstRetry // a friend whose disk fails must not be asked in a loop
 		return true
 	}
-	f.viaMesh = !f.up
+	f.viaMesh, f.served = !f.up, f.served || frame.Kind == keeper.Reply
 	if f.stream.Receive(now, frame.Segment) {
 		f.moved(now)
 	}
@@ -174,8 +174,13 @@ func (l *Log) readMessages(now time.Duration, f *friend) (ok bool) {
 
 // hearAnswer goes by the answer, and not by what the friend said before.
 func (l *Log) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
-	if l.phase != behind && l.contradicts(m) {
-		l.hearContradiction(now, f)
+	contradicts := l.phase != behind && l.contradicts(m)
+	switch {
+	case contradicts && f.met, f.served && m.Before != 0 && m.Before != l.boot:
+		l.stopAsClone(now, f)
+		return
+	case contradicts:
+		l.close(now, string(f.name)+" holds mail that this node's disk lacks")
 		return
 	}
 	if f.estranged && l.catchUp != nil && l.catchUp.stage != installing {
@@ -188,13 +193,13 @@ func (l *Log) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 		l.openAt = min(l.openAt, now+openAfterAnswer)
 	}
 	l.heard, f.met, f.answered, f.life, f.estranged = true, true, true, m.Life, false
-	f.State, f.highest, f.whole = m.State, m.Highest, m.Whole
+	f.State, f.highest, f.whole, f.probe = m.State, m.Highest, m.Whole, true
 	if l.phase == behind {
-		l.catchUp.hear(l, f, m)
+		l.catchUp.hear(now, l, f, m)
 		return
 	}
 	f.stale = l.noteHoldings(f, m.Held)
-	l.bereaved = l.bereaved || m.Whole && m.Friends != l.digest
+	l.bereaved = l.bereaved || m.Whole && m.Friends != l.sealedFriends
 	l.repairFrom = mark.Mark{}
 	l.reconsider()
 }

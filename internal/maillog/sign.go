@@ -46,13 +46,10 @@ func (l *Log) contradicts(answer *keeper.Message) bool {
 	return answer.Term > l.head.Term || l.lacks(answer.Highest)
 }
 
-// Once a friend has answered a boot, only another process with the same key can give it a mark that the boot lacks.
-func (l *Log) hearContradiction(now time.Duration, f *friend) {
-	if !f.met {
-		l.close(now, fmt.Sprintf("%s holds mail that this node's disk lacks", f.name))
-		return
-	}
-	l.phase, l.users = cloned, nil
+// Once a friend has answered a boot, only another process with the same key can give it a mark that the boot lacks,
+// or use a later token.
+func (l *Log) stopAsClone(now time.Duration, f *friend) {
+	l.phase, l.users, l.catchUp = cloned, nil, nil
 	l.abandon()
 	l.renew(now, f)
 	l.host.Say(fmt.Sprintf("this node is cloned: %s has heard from another copy with the same key; mail stops until one is switched off and this one restarts", f.name))

@@ -22,6 +22,8 @@ func (l *Log) Closed(now time.Duration) *mail.Closed {
 		return &mail.Closed{Cause: l.converting}
 	case l.phase == cloned:
 		return &mail.Closed{Cause: "another copy of this node is running with the same key", Cloned: true}
+	case l.friendless():
+		closed.Cause += ", and it has no friend to ask: add one that it had"
 	case closed.Cause == "":
 		closed.Cause = "it has just started"
 	}

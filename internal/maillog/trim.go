@@ -25,7 +25,7 @@ type User interface {
 }
 
 // A trimmer writes the live records of the oldest batches again. Those batches leave the log at once, and leave the
-// disks when the new batch is Safe.
+// disks when the new batch is Kept.
 type trimmer struct {
 	users     []User
 	floor     mark.Mark // a key
@@ -40,7 +40,7 @@ type trimmer struct {
 func (l *Log) Use(u User) { l.users = append(l.users, u) }
 
 func (l *Log) trim(now time.Duration) {
-	if !l.Reached(Safe, l.trimmedAt) {
+	if !l.Reached(Kept, l.trimmedAt) {
 		return
 	}
 	if !l.freed {

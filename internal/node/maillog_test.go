@@ -396,3 +396,14 @@ func TestAFriendThatHasDroppedTheNodeHoldsUpNothing(t *testing.T) {
 	w.restart("clinic", w.Wipe)
 	w.reads(resumption, "m1")
 }
+
+func TestANodeWhoseListOfFriendsIsOldAsksTheOthersToo(t *testing.T) {
+	w := twoTowns(t, 1, 3, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Kill("c1")
+	w.restart("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c1", "c2") })
+	w.Run(time.Minute)
+	w.waitsFor("clinic", "c1")
+	w.Start("c1")
+	w.reads(resumption, "m1")
+}

@@ -103,6 +103,7 @@ type unsettled struct {
 	bound         bool // to an era
 	era           mark.Term
 	stopped       bool
+	bodiless      bool // by its record; in doubt, that may have outlived the note of its lapse
 
 	progress
 }

@@ -25,6 +25,7 @@ const (
 	urgentFlag = 1 << iota
 	boundFlag
 	stoppedFlag
+	lapsedFlag // it was carried forward without its body
 )
 
 var none mark.Mark
@@ -33,7 +34,7 @@ func cost(data []byte) int { return len(data) + maillog.RecordOverhead }
 
 func (m *message) encodeLetter(body []byte) []byte {
 	b := append(make([]byte, 0, 64+len(m.to.name)+len(body)), kindLetter)
-	b = append(b, wire.Bit(m.urgent, urgentFlag)|wire.Bit(m.bound, boundFlag)|wire.Bit(m.stopped, stoppedFlag))
+	b = append(b, wire.Bit(m.urgent, urgentFlag)|wire.Bit(m.bound, boundFlag)|wire.Bit(m.stopped, stoppedFlag)|wire.Bit(m.lapse != nil, lapsedFlag))
 	b = m.era.Append(m.tag.Append(wire.AppendBytes(b, m.to.name)))
 	// The deadline is rounded up, as nothing may fail before it.
 	b = wire.AppendMillis(wire.AppendMillis(b, m.accepted), m.due-m.accepted.Truncate(1e6)+1e6-1)
@@ -50,6 +51,7 @@ type letterRecord struct {
 func readLetter(r *wire.Reader) (l letterRecord) {
 	flags := r.Byte()
 	l.urgent, l.bound, l.stopped = flags&urgentFlag != 0, flags&boundFlag != 0, flags&stoppedFlag != 0
+	l.bodiless = flags&lapsedFlag != 0
 	l.to, l.tag, l.era, l.accepted = identity.ReadName(r), letter.ReadTag(r), mark.ReadTerm(r), wire.Millis(r)
 	l.due, l.body = l.accepted+wire.Millis(r), r.Take(min(r.Len(), mail.MaxBody))
 	l.size = len(l.body)

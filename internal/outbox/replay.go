@@ -127,6 +127,11 @@ func (o *Outbox) Open(now time.Duration) {
 	}
 	o.forgetOldest()
 	o.cancelLostBranches(now, all)
+	for _, m := range all {
+		if m.final == nil && m.lapse == nil && m.bodiless {
+			o.lapse(now, m)
+		}
+	}
 }
 
 func (o *Outbox) restore(now time.Duration, m *message) {

@@ -230,3 +230,9 @@ func (n *Network) port(from, to identity.Name) *port {
 	}
 	return p
 }
+
+// Forget takes friends off the list that a node is next started with, as restoring an old backup would.
+func (n *Network) Forget(name identity.Name, friends ...identity.Name) {
+	s := n.killedStation(name)
+	s.dropped = append(s.dropped, friends...)
+}
