@@ -45,9 +45,6 @@ func staysUntilOwnWrite(r *rig, origin cause) {
 
 func TestDamageIsNoticedInEveryLog(t *testing.T) {
 	t.Parallel()
-	flip := func(at int) func([]byte) []byte {
-		return func(b []byte) []byte { b[(at+len(b))%len(b)] ^= 4; return b }
-	}
 	for name, c := range map[string]struct {
 		most  int // records that it may cost
 		spoil func(paths []string)
@@ -55,8 +52,8 @@ func TestDamageIsNoticedInEveryLog(t *testing.T) {
 		"a bit in the last record": {1, func(p []string) { edit(t, p[2], flip(-1)) }},
 		"a bit in the middle":      {12, func(p []string) { edit(t, p[1], flip(40_000)) }},
 		"a bit in a length":        {12, func(p []string) { edit(t, p[1], flip(5)) }},
-		"a zeroed end":             {2, func(p []string) { edit(t, p[2], func(b []byte) []byte { clear(b[len(b)-4096:]); return b }) }},
-		"a cut end":                {1, func(p []string) { edit(t, p[2], func(b []byte) []byte { return b[:len(b)-1] }) }},
+		"a zeroed end":             {2, func(p []string) { edit(t, p[2], unpadded(func(b []byte) []byte { clear(b[len(b)-4096:]); return b })) }},
+		"a cut end":                {1, func(p []string) { edit(t, p[2], unpadded(func(b []byte) []byte { return b[:len(b)-1] })) }},
 		"no first file":            {28, func(p []string) { os.Remove(p[0]) }},
 		"no middle file":           {28, func(p []string) { os.Remove(p[1]) }},
 		"no last file":             {28, func(p []string) { os.Remove(p[2]) }},
@@ -153,7 +150,7 @@ func TestDamageAtRunTimeBreaksTheStore(t *testing.T) {
 	write := func(r *rig) { r.do(disk.Own, disk.Write{Append: numbered(1, 1)}) }
 	for name, spoil := range map[string]func(r *rig, path string){
 		"a flipped bit": func(r *rig, path string) {
-			edit(t, path, func(b []byte) []byte { b[len(b)-1] ^= 1; return b })
+			edit(t, path, flip(-1))
 			if r.Read(disk.Own, 2) != nil {
 				t.Error("a damaged record was read")
 			}

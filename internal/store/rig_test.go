@@ -157,6 +157,15 @@ func same(t testing.TB, got, want disk.Disk) {
 	}
 }
 
+// unpadded lets a change see a segment without the zeros at its end.
+func unpadded(change func([]byte) []byte) func([]byte) []byte {
+	return func(b []byte) []byte { return change(bytes.TrimRight(b, "\x00")) }
+}
+
+func flip(at int) func([]byte) []byte {
+	return unpadded(func(b []byte) []byte { b[(at+len(b))%len(b)] ^= 4; return b })
+}
+
 func edit(t testing.TB, path string, change func(b []byte) []byte) {
 	t.Helper()
 	b, err := os.ReadFile(path)

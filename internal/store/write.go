@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -130,10 +131,16 @@ func (s *Store) extend(seg *segment, index uint64, records [][]byte) error {
 		return err
 	}
 	defer file.Close()
-	if info, err := file.Stat(); err != nil || info.Size() != seg.size {
+	info, err := file.Stat()
+	if err != nil || info.Size() < seg.size {
 		return inDoubt(fmt.Errorf("%s is not as it was written", file.Name()))
 	}
 	*seg, err = seg.append(file, index, records)
+	// The file grows a whole block at a time. A sync that finds the length unchanged need not write the file system's
+	// journal, which costs three times as much as the record's own block.
+	if end := roundUp(seg.size, s.space.block); err == nil && end > info.Size() {
+		_, err = file.WriteAt(padding[:end-seg.size], seg.size)
+	}
 	if err == nil {
 		err = file.Sync()
 	}
@@ -147,14 +154,14 @@ func (s *Store) extend(seg *segment, index uint64, records [][]byte) error {
 func (s *Store) undo(before, failed log) error {
 	for _, seg := range slices.Backward(failed.allSegments()[len(before.segments):]) {
 		path := s.files.path(seg.name)
-		info, err := os.Stat(path)
+		b, err := os.ReadFile(path)
 		switch old := seg.name == before.tail.name; {
 		case !old && errors.Is(err, fs.ErrNotExist):
 			continue
 		case err != nil:
 		case !old:
 			err = errors.Join(s.files.remove(path), s.files.syncDir(s.files.dir))
-		case info.Size() > before.tail.size:
+		case int64(len(bytes.TrimRight(b, "\x00"))) > before.tail.size:
 			err = s.files.truncate(path, before.tail.size)
 		}
 		if err != nil {
