@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -197,7 +198,8 @@ func play(t *testing.T, seed uint64, writes int, fault func(random *rand.Rand, s
 					if c.step != "open" {
 						p.boot(t, node, func(after *rig) { h.check(t, after) })
 					}
-					if err = fault(random, c.step); err == nil {
+					err = fault(random, c.step)
+					if err == nil {
 						p.note(c.step, c.path)
 					}
 				}()
@@ -252,7 +254,8 @@ func TestAKillAndThenAPowerCut(t *testing.T) {
 	for seed := range seeds {
 		dead := false
 		play(t, seed, 20, func(random *rand.Rand, step string) error {
-			if dead = dead || strings.HasPrefix(step, "sync") && random.IntN(9) == 0; dead {
+			dead = dead || strings.HasPrefix(step, "sync") && random.IntN(9) == 0
+			if dead {
 				return errKilled
 			}
 			return nil
@@ -297,6 +300,109 @@ func TestAPowerCutHidesNoDamage(t *testing.T) {
 		damagedYet = true
 		r.reopen().expect(damaged)
 	}
+}
+
+// watched returns a store, and a way to cut its power in several ways.
+func watched(t *testing.T) (r *rig, p *platter, cut func(check func(*rig))) {
+	r = &rig{t: t, node: newNode(t)}
+	p = newPlatter(1, r.node)
+	r.before = func(step, path string) error { p.note(step, path); return nil }
+	return r.reopen(), p, func(check func(*rig)) {
+		for range 16 {
+			p.boot(t, r.node, check)
+		}
+	}
+}
+
+func TestNoPowerCutBringsBackASignOrASuspicion(t *testing.T) {
+	t.Parallel()
+	r, p, cut := watched(t)
+	if _, there := p.names[r.node][folder.NeverRunFile]; there {
+		t.Error("the sign may come back")
+	}
+	r.add(disk.Own, numbered(9, 1)...)
+	p.note("sync", filepath.Join(r.node, MarkFile)) // as the kernel does in time
+	must(t, os.RemoveAll(r.files.dir))
+	r.reopen().expect(empty)
+	r.add(disk.Own, numbered(1, 1)...)
+	cut(func(after *rig) { after.expect(trusted) })
+}
+
+// An old head that says "erased" would condemn the files of a log that has begun again in another slot.
+func TestASlotChangesHandsForGood(t *testing.T) {
+	t.Parallel()
+	r, p, cut := watched(t)
+	r.add(disk.Own, []byte("own"))
+	r.add("clinic", []byte("old"))
+	for i := range maxLogs - 2 {
+		r.add(fmt.Sprint("log-", i), []byte("old"))
+	}
+	must(t, r.do("clinic", disk.Write{Erase: true}))
+	p.note("sync", filepath.Join(r.node, MarkFile))
+	r.add("ferry-2", []byte("new"))
+	for _, path := range []string{r.files.path(headsFile), filepath.Join(r.node, MarkFile)} {
+		if bytes.Contains(p.bytes[path], []byte("clinic")) {
+			t.Error("the old head may come back in", path)
+		}
+	}
+	must(t, r.do("log-100", disk.Write{Erase: true}))
+	r.reopen().add("clinic", []byte("new"))
+	cut(func(after *rig) {
+		if after.expect(trusted); string(after.Read("clinic", 1)) != "new" {
+			t.Fatal(contentOf(after, "clinic"))
+		}
+	})
+}
+
+// After a failed sync Linux counts the pages as clean, so another sync does nothing until they are written again.
+func TestARecordWhoseSyncFailedIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	r, p, cut := watched(t)
+	r.add(disk.Own, []byte("first"))
+	failing, clean := false, false
+	r.before = func(step, path string) error {
+		if strings.Contains(path, disk.Own) {
+			switch {
+			case failing && (step == "sync" || step == "remove"):
+				clean = true
+				return syscall.EIO
+			case step == "write":
+				clean = false
+			case clean:
+				return nil
+			}
+		}
+		p.note(step, path)
+		return nil
+	}
+	r.reopen()
+	failing = true
+	if r.do(disk.Own, disk.Write{Append: [][]byte{[]byte("in doubt")}}) == nil || r.broke.Load() == nil {
+		t.Fatal("the store did not break")
+	}
+	failing = false
+	want := content{1, [][]byte{[]byte("first"), r.reopen().Read(disk.Own, 2)}}
+	cut(func(after *rig) {
+		if after.expect(trusted); want.records[1] == nil || !contentOf(after, disk.Own).equal(want) {
+			t.Fatal(contentOf(after, disk.Own))
+		}
+	})
+}
+
+func TestASegmentsNameProvesTheRecordsBeforeIt(t *testing.T) {
+	t.Parallel()
+	r := start(t, newNode(t))
+	r.add(disk.Own, []byte("first"))
+	oldHeads, err := readHeads(r.files.path(headsFile))
+	must(t, err)
+	r.add(disk.Own, []byte("second"))
+	r.reopen().add(disk.Own, []byte("torn"))
+	edit(t, r.files.path(headsFile), func([]byte) []byte { return oldHeads })
+	must(t, os.Remove(filepath.Join(r.node, MarkFile)))
+	for _, path := range r.segments(disk.Own) {
+		edit(t, path, flip(-1))
+	}
+	r.reopen().expect(damaged)
 }
 
 // seeds is how many histories each test plays. Set it with -seeds for a longer search.

@@ -146,7 +146,12 @@ func (v *survey) secure(h *heads) error {
 			return err
 		}
 	}
-	return v.removeDead()
+	for _, seg := range v.dead {
+		if err := f.remove(f.path(seg.name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // syncNode leaves alone a folder that is read-only outside data/.
@@ -155,19 +160,6 @@ func (v *survey) syncNode() error {
 		return nil
 	}
 	return v.files.syncDir(v.node)
-}
-
-// removeDead syncs, as the next segment may take the name of one that held only a torn write.
-func (v *survey) removeDead() error {
-	if len(v.dead) == 0 {
-		return nil
-	}
-	for _, seg := range v.dead {
-		if err := v.files.remove(v.files.path(seg.name)); err != nil {
-			return err
-		}
-	}
-	return v.files.syncDir(v.files.dir)
 }
 
 // image gives every log a slot, and returns the whole heads file. No head moves, so any mix of old and new sectors is sound.

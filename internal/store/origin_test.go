@@ -296,6 +296,7 @@ func FuzzDamage(f *testing.F) {
 func FuzzSegment(f *testing.F) {
 	f.Add([]byte{1, 0, 1, 'a', 0xff, 2, 1, 1, 'b', 0xff, 9, 3, 1, 'c'})
 	f.Add([]byte{3, 2, 1, 'a', 0xff, 2, 0, 2, 'b', 0xff, 0x80, 0x80, 0x80, 0x80, 0x80, 1, 0, 1, 'c'})
+	f.Add([]byte{3, 2, 1, 'a', 'a', 0xff, 2, 0, 1, 'b', 0xff, 9, 0, 1, 'c'})
 	f.Fuzz(func(t *testing.T, labels []byte) {
 		r := start(t, newNode(t))
 		seg := segment{name: segmentName("clinic", 0, 1)}

@@ -31,8 +31,7 @@ func (s *scanner) start(file io.ReaderAt, seg segment, block int64) {
 	s.chunks.Reset(s.source, nil, strict, checksums)
 }
 
-// next returns the label of the next record and the block in which it begins, or io.EOF. The record's bytes are in
-// body, which fails if a later chunk is damaged.
+// next returns the label of the next record and the block in which it begins, or io.EOF.
 func (s *scanner) next() (l label, block int64, err error) {
 	for {
 		s.body, err = s.chunks.Next()
@@ -55,6 +54,13 @@ func (s *scanner) label() (l label, ok bool) {
 		}
 	}
 	return l, err == nil && l.tag == s.tag && l.behind < l.index && l.index < 1<<63 && 0 < l.size && l.size <= disk.MaxRecord
+}
+
+// whole reads the record into b, or as much of it as fits, and reports whether all of it is as its label says.
+func (s *scanner) whole(l label, b []byte) bool {
+	n, _ := io.ReadFull(s.body, b)
+	rest, err := io.Copy(io.Discard, s.body)
+	return err == nil && uint64(n)+uint64(rest) == l.size
 }
 
 // A cursor stays where the last read ended, so that reading a log in order reads each block once.
@@ -90,14 +96,14 @@ func (c *cursor) read(f files, seg segment, index uint64) (record []byte, err er
 	for {
 		l, _, err := c.next()
 		switch {
-		case err == io.EOF || err == nil && l.index > index:
+		case err == io.EOF:
 			return nil, errDamaged
 		case err != nil:
 			return nil, err
 		case l.index == index:
-			record = make([]byte, l.size)
-			_, err = io.ReadFull(c.body, record)
-			return record, err
+			if record := make([]byte, l.size); c.whole(l, record) {
+				return record, nil
+			}
 		}
 	}
 }

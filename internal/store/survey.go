@@ -197,7 +197,7 @@ func (v *survey) scan(seg *segment, visit func(r label, block int64)) error {
 		} else if err != nil {
 			return err
 		}
-		if n, err := io.Copy(io.Discard, v.scanner.body); err == nil && uint64(n) == r.size {
+		if v.scanner.whole(r, nil) {
 			visit(r, block)
 		}
 	}
