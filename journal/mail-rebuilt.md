@@ -1,0 +1,62 @@
+# Mail on one log
+
+## The problem
+
+The first mail design, whose last commit is e73af8b, lost mail and gave wrong answers on real processes with default settings. After a plain power cut, a
+clinic that was back before its friends never got what had been sent meanwhile. After one wipe, 300 of 301 messages were read out of order. Acknowledged
+mail was shown again, `delivered` went back to `pending`, and a full disk never emptied.
+
+Nearly all of it had one root. A node that could not know its history opened on a timer, to keep the 30 seconds. Fences, hidden eras, held entries, testimony,
+the clients' word, accounts, runs, twins and checks then tried to make its guesses safe: 9,800 lines, and each fix added a case. [blind-starts.md](blind-starts.md),
+[held-entries.md](held-entries.md), [lost-history.md](lost-history.md), [keepers.md](keepers.md) and [exactly-once.md](exactly-once.md) tell that story.
+It lost because no rule can be right both for a good disk and for an old one, when the node cannot tell which it has.
+
+## The design
+
+A node now trusts a disk that nothing contradicts, and after a sign it waits for all its friends. The price is that one dark friend keeps a wiped node closed
+until its owner gives that friend up, and delays `expired`. These lost in the model, where each has a counterexample:
+
+| Design | Why it lost |
+|---|---|
+| Catch up at every start | One dark friend stops the mail after any restart. |
+| Catch up from most friends, or on a timer | The silent friend may alone hold a verdict, and the letter is taken twice. |
+| An era for each boot | A plain restart makes waiting letters `unknown`. |
+| Say `refused` as soon as it is safe | A lost branch may have shown the letter. |
+| Let the sender expire a letter that never left | A first try may have left. |
+| Sync the node's disk and its friends together | After a plain crash a friend is ahead, and the node closes. |
+
+## Where the build left the first plan
+
+| Choice | Reason |
+|---|---|
+| An entry is read after one friend's sync, and only the answer waits for two. | The wait for a reader is then the quicker of two links, and a keeper's link that has just been cut costs nothing. |
+| Each batch goes to the two friends that should answer soonest. | A busy node then uses all its links. It replaced fixed keepers, their rosters and their detours. |
+| A catch-up appends to the node's own log, and the term's record ends it. | The plan was a second store and a rename. This needs room only for what is missing, and no second way to open a store. |
+| A letter moves to a new era if it first left after that began. | With the plan's rule, every sender with a cached record would lose its next letter as `unknown`, days after the loss. This is the only rule that rests on clocks, and they are monotonic. |
+| `unconfirmed` is shown from the node's own disk. | Behind 200 KB of copies on a 64 kbit/s link it would be 30 s late. So the feed has two series. |
+| A record is dead once what kills it is written. | Otherwise each index needs a second, safe view. |
+| A new friend is refilled like a wiped one. | One rule in place of two. It costs a copy of the log for each new friend. |
+| Other friends are not told the newest mark in passing. | It needs a hook in every link's pings, and only makes a sign more likely. Not built, and not measured. |
+
+## Wrong guesses
+
+Each was found by the model, the search, the audit or a fault script, after the first version was written.
+
+| Guess | What happened | Now |
+|---|---|---|
+| More doubt is always safe. | Model: with a fork, what is kept past a hole made the join drop a delivered letter. | Nothing past a hole is kept if there are two branches. |
+| Deleting late makes early death safe. | Model: a trim reached a friend without the acknowledgement before it. | A trim is held back until all before it is safe. |
+| A note outlives the record that it is about. | Search: in doubt a lapse lay in a hole, and its letter was delivered with an empty body. | The letter's record says that it has no body. |
+| A mark of the destination will do as the sender's sign. | Search: one from an earlier term was no sign, and that sender's mail waited for ever. | The sender shows last itself, under the destination's MAC. A second sign after a catch-up is a doubt. |
+| A digest of the friends is enough to notice an old backup. | A backup made at `init` has no friends. The node caught up from nobody, and its refill erased the only copy. | Friends hold the names, and the node asks those too. |
+| A clone always writes a mark. | One that is behind writes none. | A keeper says which boot it last served. |
+| Asking for room after a refusal is soon enough. | Search: 12 seeds of 600 had a 507 long after the friend had room. | A full friend is asked every 4 s. |
+| A friend that was given up does no harm. | Search: it still listed the node, so its own refusals never reached every friend. | A keeper tells a stranger so. |
+| An overdue letter to a name not yet found is mistyped. | Search: a sender that had been cut off asked again only after 23 minutes. | The pace falls only after an hour of misses, and only with many names. |
+
+## Left as it is
+
+- After a rollback with no sign, a letter that the old disk accepted can have a number below the destination's last. It fails at once. Numbers that
+  start at the time of day would save most, at about 6 bytes for each mark in each packet. Not built.
+- After a catch-up in doubt, a letter that names the old era is `unknown` if its sender restarted after it may have left. Only the time of day could tell more.
+- With a disk that fails every write, `unconfirmed` is shown although it is not stored. A restart in 1970 then makes the letter `pending` again.
