@@ -407,3 +407,20 @@ func TestANodeWhoseListOfFriendsIsOldAsksTheOthersToo(t *testing.T) {
 	w.Start("c1")
 	w.reads(resumption, "m1")
 }
+
+func TestARepeatOnAnOldImageDoesNotArriveAfterLaterMail(t *testing.T) {
+	w := twoTowns(t, 1, 3, 10_000)
+	w.Snapshot("home")
+	w.Kill("clinic")
+	keyed := labelled("clinic", "first", 0)
+	keyed.IdempotencyKey = "k"
+	id := w.accept(keyed).ID
+	friends := labels("h", 1, 3)
+	w.each(w.Kill, friends...)
+	w.restart("home", w.RollbackImage)
+	w.write(0, "second")
+	w.accept(keyed)
+	w.each(w.Start, append(friends, "clinic")...)
+	w.reads(resumption, "second")
+	w.become(0, "expired", id)
+}

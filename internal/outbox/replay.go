@@ -174,15 +174,17 @@ func (o *Outbox) dropTwins(all []*message) []*message {
 	return slices.DeleteFunc(all, func(m *message) bool { return m.forgotten })
 }
 
+// chooseTwin keeps the earlier letter, which has the message's place in the order, unless the later has a better outcome.
+// Without a fork, the later was accepted because the earlier had been forgotten.
 func (o *Outbox) chooseTwin(a, b *message) (kept, dropped *message) {
 	if o.log.Key(b.number).Less(o.log.Key(a.number)) {
 		a, b = b, a
 	}
 	forked := maillog.OnOwnBranch(o.log.Key(b.number))
-	if a.verdict != letter.Taken && (!forked || a.verdict != letter.Refused || b.verdict == letter.Taken) {
+	if !forked && a.verdict != letter.Taken || b.final != nil && (a.final == nil || b.verdict < a.verdict) {
 		return b, a
 	}
-	if b.verdict == a.verdict {
+	if b.final != nil && b.verdict == a.verdict {
 		a.final.Alias = b.final.Key
 	}
 	return a, b
