@@ -2,6 +2,7 @@ package drive
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -28,7 +29,8 @@ func (h *hand) tryFullInbox() {
 			break
 		}
 	}
-	h.probe("the inbox is filled", inboxHolds, min(len(sent), inboxHolds))
+	h.probe(fmt.Sprint("the inbox is filled within ", fillWithin), inboxHolds, min(len(sent), inboxHolds))
+	h.Probes[len(h.Probes)-1].Timed = true
 	h.probe("a full inbox pushes back on its sender", http.StatusTooManyRequests, status)
 	for len(read) < len(sent) {
 		got := c.page(h.ctx, "inbox", cursor, serveWithin)

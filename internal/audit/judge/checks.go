@@ -67,6 +67,7 @@ var (
 	arrivesInTime  = check(Late, "6", "a message arrives within 30 s of a path")
 	offersAreTaken = check(Late, "6", "an offer is taken once a path has been up for 30 s")
 	floodDrains    = check(Late, "7", "what a flood got accepted drains in time")
+	probesInTime   = check(Late, "Docs", "the work by hand is done in time")
 	servesInTime   = check(Late, "8", "a node has caught up 30 s after its friends are in reach")
 )
 

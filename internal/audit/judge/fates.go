@@ -87,7 +87,17 @@ func (j *judge) historyLost(f *fate, by record.Time) record.Time {
 	if l, ok := j.forgot(f.From, f.taken, by); ok && f.taken <= l.to {
 		return l.to
 	}
-	return never
+	return j.undated(f, by)
+}
+
+// undated finds when a letter's sender restarted with it, if that was by a time and its destination had lost history
+// before the offer. The letter may name the lost era, and without a clock nobody can then show that it left later.
+func (j *judge) undated(f *fate, by record.Time) record.Time {
+	i, _ := slices.BinarySearch(j.starts[f.From], f.taken)
+	if _, forgot := j.forgot(f.To, -never, f.taken); !forgot || f.From == f.To || i == len(j.starts[f.From]) || j.starts[f.From][i] > by {
+		return never
+	}
+	return j.starts[f.From][i]
 }
 
 // A course is how a letter's state went.
@@ -198,6 +208,9 @@ func (j *judge) checkTruth(f *fate, c course) {
 		j.foundIn(f, none, expiredIsTrue, "%s expired at %s, and was read at %s", f, at(c.settled), at(f.read.At))
 	case c.state == "unknown":
 		j.Unknown++
+		if lost := j.historyLost(f, c.settled); lost != never && lost == j.undated(f, c.settled) {
+			j.Undated++
+		}
 		if j.historyLost(f, c.settled) == never {
 			// A destination on an old image may have refused what its lost branch took.
 			both := j.forked(f) || j.onImage(f.To, j.deadline(f).from, c.settled) && slices.ContainsFunc(j.losses[f.To], func(l loss) bool { return f.taken <= l.to })

@@ -39,6 +39,7 @@ type Result struct {
 	Erased                                    int // accepted, and excused because the faults erased every copy
 	Reoffered                                 int // of those, accepted again, and timed from then
 	NotDue                                    int // unread, and excused by a flood's backlog until past the record's end
+	Undated                                   int // of the unknown, offered after their destination had caught up, and then their sender restarted
 	Cancels                                   int // that were answered
 }
 
@@ -213,7 +214,11 @@ func (j *judge) checkNodes() {
 	}
 	for _, p := range j.Probes {
 		if p.Got != p.Want {
-			j.found(probesHold, "%s: got %q, want %q", p.What, p.Got, p.Want)
+			c := probesHold
+			if p.Timed {
+				c = probesInTime
+			}
+			j.found(c, "%s: got %q, want %q", p.What, p.Got, p.Want)
 		}
 	}
 }

@@ -150,6 +150,8 @@ var plants = []struct {
 		s.send(39, 9).state(48, "unknown")
 	}},
 	{unknownIsTrue, func(s script) { s.gaveUp().send(60, 9).state(69, "unknown") }}, // offered after it had opened
+	{unknownIsTrue, func(s script) { s.gaveUp().restart("c", 61); s.send(60, 9).state(69, "unknown") }},
+	{arrives, func(s script) { s.gaveUp().restart("a", 99); s.send(60, 999).state(101, "unknown") }}, // it was due before that
 	{readOnce, func(s script) { s.gaveUp().send(1, 999).deliver(2).read(60) }},
 	{expiredIsTrue, func(s script) { s.gaveUp().send(9, 9).read(9.5).state(18, "unconfirmed").state(60, "expired") }},
 
@@ -221,6 +223,7 @@ var plants = []struct {
 		s.Faults[1].Begun, s.Faults[1].Done = sec(5), sec(5)
 	}},
 
+	{probesInTime, func(s script) { s.Probes = []record.Probe{{Want: "9", Got: "8", Timed: true}} }},
 	{probesHold, func(s script) { s.Probes = []record.Probe{{Want: "401", Got: "200"}} }},
 }
 
@@ -282,7 +285,8 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.list("a", 21)
 			s.send(4, 2).call(30, 202, "id0").deliver(31)
 		},
-		"a friend is given up": func(s script) { s.gaveUp().send(12, 999).state(51, "unknown") },
+		"its sender restarts after that": func(s script) { s.gaveUp().restart("a", 61); s.send(60, 999).state(69, "unknown") },
+		"a friend is given up":           func(s script) { s.gaveUp().send(12, 999).state(51, "unknown") },
 		"a friend that gave it up": func(s script) {
 			s.Links = append(s.Links, record.Link{A: "b", B: "d", KbitS: 80})
 			s.fault(1, "give-up", "d", "c")

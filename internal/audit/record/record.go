@@ -176,6 +176,7 @@ type Sighting struct {
 // A Probe is one statement of the documents, tried on nodes that were set up by hand.
 type Probe struct {
 	What, Want, Got string
+	Timed           bool `json:",omitempty"` // it fails if the nodes are only slow
 }
 
 // Marker starts every body, and is followed by the letter's index and a colon.
