@@ -11,6 +11,7 @@ import (
 const (
 	inboxHolds = 128 << 20 / (largest + 128) // of the largest bodies
 	fillWithin = 100 * time.Second
+	fillAtMost = 3 * fillWithin // so that a slow node still shows what a full inbox does
 	stuckAfter = 4 * time.Second
 )
 
@@ -20,16 +21,19 @@ func (h *hand) tryFullInbox() {
 	_, cursor := h.unread("")
 	c.ack(h.ctx, cursor)
 	var sent, read []uint64
-	body, status := make([]byte, largest), 0
-	for begun, moved := time.Now(), time.Now(); h.ctx.Err() == nil && time.Since(begun) < fillWithin; {
+	body, status, inTime := make([]byte, largest), 0, 0
+	for begun, moved := time.Now(), time.Now(); h.ctx.Err() == nil && time.Since(begun) < fillAtMost; {
 		binary.BigEndian.PutUint64(body, uint64(len(sent)))
 		if status = b.call(h.ctx, http.MethodPost, "/v1/send/c", "", body).status; status == http.StatusAccepted {
 			sent, moved = append(sent, uint64(len(sent))), time.Now()
-		} else if sleep(h.ctx, retryAfter); len(sent) >= inboxHolds && time.Since(moved) > stuckAfter {
+			if time.Since(begun) < fillWithin {
+				inTime = len(sent)
+			}
+		} else if !sleep(h.ctx, retryAfter) || len(sent) >= inboxHolds && time.Since(moved) > stuckAfter {
 			break
 		}
 	}
-	h.probe(fmt.Sprint("the inbox is filled within ", fillWithin), inboxHolds, min(len(sent), inboxHolds))
+	h.probe(fmt.Sprint("the inbox is filled within ", fillWithin), inboxHolds, min(inTime, inboxHolds))
 	h.Probes[len(h.Probes)-1].Timed = true
 	h.probe("a full inbox pushes back on its sender", http.StatusTooManyRequests, status)
 	for len(read) < len(sent) {

@@ -258,8 +258,11 @@ func (j *judge) checkTimes(f *fate, c course, end, floodOver record.Time) {
 	if f.arrived == never && (late != floodDrains || c.state == "pending") { // one that a flood kept past its deadline was only late
 		late = arrives
 	}
-	j.foundIn(f, branchesIf(c.state != "pending" && f.arrived == never && j.forked(f)), late,
-		"%s had a free path from %s, arrived at %s, and is %s", f, at(since), at(f.arrived), c.state)
+	excuse := branchesIf(c.state != "pending" && f.arrived == never && j.forked(f))
+	if excuse == none && c.state == "unknown" && j.notAlone(f.From, f.To, f.taken) {
+		excuse = outside // as its unknown is
+	}
+	j.foundIn(f, excuse, late, "%s had a free path from %s, arrived at %s, and is %s", f, at(since), at(f.arrived), c.state)
 }
 
 // due is when a node has had 2 s to act since a time, leaving out its outages and its catching up.

@@ -153,7 +153,9 @@ func (j *judge) checkOffers() {
 			case http.StatusServiceUnavailable: // checkRefusals says when it may come
 			default:
 				if c.Status > 0 && !c.Doubtful() || j.nodes[f.From].upThrough(c.Begun, c.Done) {
-					j.found(answersProperly, "%s got %d at %s: %s", f, c.Status, at(c.Done), c.Error)
+					// An offer that is under way when the node finds its image to be old may or may not count.
+					old := c.Status == http.StatusInternalServerError && j.onImage(f.From, c.Begun, c.Done)
+					j.foundIn(nil, limitIf(old), answersProperly, "%s got %d at %s: %s", f, c.Status, at(c.Done), c.Error)
 				}
 			}
 		}
