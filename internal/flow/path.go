@@ -24,6 +24,7 @@ const (
 	leastWindow  = datagram / 16
 	mostWindow   = 256 * datagram
 	decrease     = 0.7 // as in CUBIC
+	calmAfter    = 4   // timeouts
 
 	// AckDelay is the longest that a destination keeps an acknowledgement back, to send it with the verdict.
 	AckDelay     = 200 * time.Millisecond
@@ -41,7 +42,7 @@ type Path[T any] struct {
 	flying  int         // bytes
 
 	window   float64 // bytes; 0 stands for firstWindow
-	pressed  bool    // it has met a mark, and no longer doubles
+	pressed  bool    // it has met a mark
 	markedAt time.Duration
 	cutAt    time.Duration // marks on what left before this are already answered
 	pacedTo  time.Duration
@@ -131,12 +132,20 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 	case congested:
 		p.mark(now, newest)
 	case !full:
-	case p.pressed:
-		p.window = min(window+float64(bytes)*min(datagram/window, 0.25), mostWindow)
 	default:
-		p.window = min(window+float64(bytes), mostWindow)
+		p.window = min(window+float64(bytes)*p.growth(now), mostWindow)
 	}
 	return true
+}
+
+// growth is the share by which the window grows in a round trip. After a cut that is one datagram. As in CUBIC, it
+// then rises with the time for which no mark has come, until the window doubles again.
+func (p *Path[T]) growth(now time.Duration) float64 {
+	if !p.pressed {
+		return 1
+	}
+	calm := float64(now-p.markedAt) / float64(calmAfter*p.Timeout())
+	return min(max(min(datagram/p.window, 0.25), calm*calm), 1)
 }
 
 func (p *Path[T]) mark(now, sentAt time.Duration) {

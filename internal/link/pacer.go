@@ -17,7 +17,8 @@ type pacer struct {
 }
 
 const (
-	leastWindow   = 2 * MaxPacket
+	// The last parcel may overshoot, so this allows two. A third would leave a radio's buffer no room for acknowledgements.
+	leastWindow   = MaxPacket
 	firstWindow   = 3 * MaxPacket
 	targetQueue   = 45 * time.Millisecond // one full packet on the slowest usual radio
 	pacingLeeway  = 2 * time.Millisecond  // timers are no finer
