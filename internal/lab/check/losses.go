@@ -46,7 +46,7 @@ func (j *judge) traceLosses(node int) {
 				l.giveUps[k].until = l.off.Next(g.at).From
 			}
 		}
-		since := earliest(loss.To, forever, append(j.allFriends(node), j.path(node, node), clearOf(l.full))...)
+		since := earliest(j.signedBy(node, *loss), forever, append(j.allFriends(node), j.path(node, node), clearOf(l.full))...)
 		l.behind = l.behind.Union(scenario.Outages{{From: loss.killed, To: since}})
 		loss.caughtUp = min(since, forever-resumeWithin) + resumeWithin
 		for k, g := range l.giveUps {
@@ -55,6 +55,18 @@ func (j *judge) traceLosses(node int) {
 			}
 		}
 	}
+}
+
+// signedBy is when the 30 s begin in which a node must learn of a loss. An image gives no sign, and a node with no sign
+// has no reason to look for a friend whose link is down.
+func (j *judge) signedBy(node int, own loss) time.Duration {
+	at := own.To
+	for _, e := range j.edges[node] {
+		if own.image {
+			at = max(at, anyOf(clearOf(j.timeline.Links[e.Link]), j.givenUp(node, e.Link))(own.To))
+		}
+	}
+	return at
 }
 
 // copyGone reports whether a friend may have lacked what a node wrote up to a time, when the node asked for it after

@@ -116,6 +116,13 @@ func TestANodeThatLostItsDiskWaitsForAllItsFriends(t *testing.T) {
 			r.loseDisk(scenario.Wipe, 2, 1)
 			r.send(5, 0, 2).deliver(61)
 		},
+		"ok: an image meets its sign only over a link": func(r run) {
+			r.link(1, 3, 250)
+			r.fault(0, scenario.Snapshot, 2)
+			r.outage(scenario.Cut, 2, 0, 60)
+			r.loseDisk(scenario.RollbackImage, 2, 1)
+			r.offer(61, 2, 0, history.CatchingUp)
+		},
 		"late_resume: the friend went only later": func(r run) {
 			r.loseDisk(scenario.Wipe, 2, 1)
 			r.fault(33.001, scenario.Kill, 3)

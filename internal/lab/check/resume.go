@@ -31,7 +31,7 @@ func (j *judge) checkResumed(row int) {
 	if first > last {
 		return
 	}
-	since := earliest(first, last, j.toDeliver(r, m.answer != history.Accepted)...)
+	since := earliest(first, last, j.toDeliver(r, m.answer != history.Accepted || m.unsure)...)
 	if since == forever {
 		return
 	}
