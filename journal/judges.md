@@ -23,6 +23,7 @@ so it could not tell slow from stuck. All figures here are from the simulator.
 | One friend may be the only holder, if it alone could take a trim. | Promise 3 of the design speaks of the latest copy. Seed 41497 (mail) showed it, with full friends. |
 | An image may go unnoticed for good if its keepers lost their copies too. | Then only a sender has the sign. Seed 37154 (mail), which is outside the assumptions. |
 | After an image, the 30 s also wait for each link to have been up. | With no sign a node has no reason to ask through the mesh, so the limit lasts until then. Seed 559 (history). |
+| Mail offered just after a start in doubt may be `unknown`: within 5 s, and a sixteenth of its age. | The ends compare two monotonic clocks. The first guess had no share of the age, and failed seed 53346 (history). |
 | A sender whose every copy of an outcome was erased may say it again, or say less. | What was confirmed stays so only while a disk holds it. This was `dilemma_outcome`, which also took a dark friend as its cause. |
 | With `unconfirmed`, a lost disk may bring back `pending` after a cancel or a clock step. | That state is shown from the node's own disk, to be on time. |
 | `old_image` and `outside_assumptions` are counted apart, in every mode. | They are the stated limit and assumptions. A plain `rollback` never counts. |

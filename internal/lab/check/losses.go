@@ -14,9 +14,9 @@ const keepers = 2
 // leastTrimmed is the least mail, in bytes, for which a node trims its log.
 const leastTrimmed = 16 << 10
 
-// ageMargin is how long after a start a destination may still take a letter to have left before it: the two ends
-// compare ages on their own clocks, across a path whose delay they don't know.
-const ageMargin = 5 * time.Second
+// ageMargin is how long after its start a destination may still take a letter of some age to have left before it. The
+// two ends compare ages across a path whose delay they don't know, on clocks whose rates may differ by a sixteenth.
+func ageMargin(age time.Duration) time.Duration { return 5*time.Second + age/16 }
 
 // A loss is a rollback, a wipe or damage. At To, it may have erased what was written since From.
 type loss struct {
@@ -164,7 +164,7 @@ func (j *judge) inboxErasure(row int) time.Duration {
 func (j *judge) historyLost(row int, by time.Duration) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	from, to := &j.lives[r.From], &j.lives[r.To]
-	restarted := !to.off.UpThrough(m.offered-ageMargin, by) || !from.off.UpThrough(m.offered, by)
+	restarted := !to.off.UpThrough(m.offered-ageMargin(by-m.offered), by) || !from.off.UpThrough(m.offered, by)
 	return slices.ContainsFunc(to.losses, func(own loss) bool {
 		return own.To <= by && (restarted || own.image && m.offered <= own.caughtUp) && j.inDoubt(r.To, own)
 	}) || slices.ContainsFunc(from.losses, func(own loss) bool {
