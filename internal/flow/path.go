@@ -60,6 +60,7 @@ type Path[T any] struct {
 
 	meter meter
 	share Share
+	search
 	backlog
 }
 
@@ -67,6 +68,7 @@ type flight[T any] struct {
 	serial uint32
 	sentAt time.Duration
 	bytes  int
+	aside  uint8
 	cargo  T
 }
 
@@ -93,16 +95,18 @@ func (p *Path[T]) SendAt(urgent bool) time.Duration {
 	return p.pacedTo
 }
 
-// Sent records a datagram with a payload of that size.
-func (p *Path[T]) Sent(now time.Duration, serial uint32, size int, cargo T) {
+// Sent records a datagram with a payload of that size. It returns the hop at which that must go aside, or 0.
+func (p *Path[T]) Sent(now time.Duration, serial uint32, size int, cargo T) (aside uint8) {
+	aside = p.nextAside()
 	if len(p.flights) == 0 || p.probe {
 		p.waitingSince = now
 	}
 	size += overhead
-	p.flights, p.flying, p.probe = append(p.flights, flight[T]{serial, now, size, cargo}), p.flying+size, false
+	p.flights, p.flying, p.probe = append(p.flights, flight[T]{serial, now, size, aside, cargo}), p.flying+size, false
 	if window := p.limit(false); window < float64(size) {
 		p.pacedTo = now + min(time.Duration(float64(p.roundTrip)*float64(size)/window), slowProbeGap)
 	}
+	return aside
 }
 
 // Acked takes the serials that an answer lists, and shows got the cargo of each.
@@ -113,11 +117,13 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 		acked := slices.Contains(serials, f.serial)
 		if acked {
 			bytes, newest = bytes+f.bytes, f.sentAt
+			p.arrived(f.aside)
 			got(f.cargo)
 		}
 		return acked
 	})
 	if bytes == 0 {
+		p.suspect = p.suspect || p.timeouts > 0 && slices.Contains(serials, p.check-1)
 		return false
 	}
 	p.pay(now)
@@ -202,7 +208,7 @@ func (p *Path[T]) Due() time.Duration {
 	case p.flights[0].sentAt < p.ackedSentAt:
 		return max(p.flights[0].sentAt+p.Timeout(), p.patientUntil)
 	}
-	return max(p.waitingSince+p.Backoff(p.timeouts), p.patientUntil)
+	return max(p.waitingSince+p.Backoff(p.tries()), p.patientUntil)
 }
 
 // Expire shows lost the cargo of each datagram that must go again. It reports whether the path has timed out.

@@ -27,8 +27,6 @@ func (j *junction) Seen(now time.Duration, from *link.Link, p *relay.Packet) {
 	switch {
 	case p.Kind == relay.Directory:
 		j.directory.Passing(now, from.Slot, p)
-	case p.Kind == relay.Keeping && p.From == j.relay.ID():
-		j.post.CameBack(now, from.ID, p.To.ID)
 	case p.Kind == relay.Trace:
 		(*Node)(j).signTrace(p)
 	case p.Kind == relay.Body && j.tap != nil && len(p.Payload) >= 8:

@@ -25,7 +25,7 @@ import (
 // An Office sends datagrams. It is part of [post.Office].
 type Office interface {
 	Locate(now time.Duration, to identity.Name) (era uint64, ok bool)
-	Send(now time.Duration, to identity.Name, class post.Class, payload []byte)
+	SendAside(now time.Duration, to identity.Name, class post.Class, payload []byte, hop uint8)
 	Unanswered(now time.Duration, to identity.Name)
 	Queued(to identity.Name) int
 	Near(now time.Duration, to identity.Name) bool

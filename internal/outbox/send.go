@@ -154,7 +154,8 @@ func (o *Outbox) transmit(now time.Duration, q *queue) (next time.Duration) {
 		}
 		o.Serial = (o.Serial + 1) % letter.Serials
 		datagram, parts := o.pack(now, q)
-		q.path.Sent(now, o.Serial, len(datagram), parts)
+		check := q.path.NeedsCheck()
+		aside := q.path.Sent(now, o.Serial, len(datagram), parts)
 		o.turns.Carried(now, q, len(datagram))
 		if q.path.SendAt(urgent) == wire.Never && o.nextPart(now, q).of != nil {
 			letter.SetMore(datagram)
@@ -163,8 +164,19 @@ func (o *Outbox) transmit(now time.Duration, q *queue) (next time.Duration) {
 		if urgent {
 			class = post.Urgent
 		}
-		o.Office.Send(now, q.to.name, class, datagram)
+		o.Office.SendAside(now, q.to.name, class, datagram, aside)
+		if check {
+			o.check(now, q, parts[0].of)
+		}
 	}
+}
+
+// check asks about a letter that has just been repeated, by way of the signals' lane.
+func (o *Outbox) check(now time.Duration, q *queue, m *message) {
+	o.Serial = (o.Serial + 1) % letter.Serials
+	q.path.Checked(o.Serial)
+	request, item := o.request(q, m), o.item(now, part{m, -1})
+	o.Office.SendAside(now, q.to.name, post.Signal, request.AppendItem(request.AppendHead(nil), &item), 0)
 }
 
 // nextPart returns what should go next, if that may leave now. Asks go first, as later letters may wait for their answers.
@@ -205,10 +217,7 @@ func (o *Outbox) nextPart(now time.Duration, q *queue) part {
 // pack fills one datagram with parts for one era.
 func (o *Outbox) pack(now time.Duration, q *queue) (datagram []byte, parts cargo) {
 	p := o.nextPart(now, q)
-	request := letter.Request{Serial: o.Serial, Far: q.path.Far(), Era: p.of.era, Oldest: o.oldest(q.to)}
-	if request.Era == q.to.era {
-		request.Heard = q.to.last
-	}
+	request := o.request(q, p.of)
 	datagram = request.AppendHead(make([]byte, 0, post.MaxPayload))
 	for ; p.of != nil && p.of.era == request.Era; p = o.nextPart(now, q) {
 		m, item := p.of, o.item(now, p)
@@ -233,6 +242,15 @@ func (o *Outbox) pack(now time.Duration, q *queue) (datagram []byte, parts cargo
 		}
 	}
 	return datagram, parts
+}
+
+// request is the head of one about that letter.
+func (o *Outbox) request(q *queue, m *message) letter.Request {
+	request := letter.Request{Serial: o.Serial, Far: q.path.Far(), Era: m.era, Oldest: o.oldest(q.to)}
+	if request.Era == q.to.era {
+		request.Heard = q.to.last
+	}
+	return request
 }
 
 func (o *Outbox) item(now time.Duration, p part) letter.Item {

@@ -46,14 +46,11 @@ type Office interface {
 	// Send copies the payload and sends it, or drops it if there is no way to address it yet.
 	// A reply to a datagram that has just arrived needs no Locate. A node can send to itself.
 	Send(now time.Duration, to identity.Name, class Class, payload []byte)
-	// SendVia sends a Keeping datagram to a friend by way of another. It refuses if the link to that one has a queue,
-	// or if that way has lately led back here.
-	SendVia(now time.Duration, via, to identity.Name, payload []byte) (sent bool)
+	// SendAside is like Send. Unless hop is 0, a body shuns the relay that it would reach with that hop.
+	SendAside(now time.Duration, to identity.Name, class Class, payload []byte, hop uint8)
 	// Unanswered says that the name has gone quiet, so that its address is looked up again.
 	// The user hears Reachable if the address changed, or if a route that was gone returns.
 	Unanswered(now time.Duration, to identity.Name)
-	// Beside reports whether the name's own field reaches this node, so that a friend needs no look-up.
-	Beside(to identity.Name) bool
 	// Near reports whether the name is known to be close by, with no hot link between. It learns more once asked.
 	Near(now time.Duration, to identity.Name) bool
 	// Queued is the number of this node's own bodies for that name that wait in its queues.

@@ -96,12 +96,12 @@ func (s *Service) locate(now time.Duration, to identity.Name) (*peer, bool) {
 	return nil, false
 }
 
-// Beside implements Office.
-func (s *Service) Beside(to identity.Name) bool { return s.relay.Reaches(relay.Address{ID: to.ID()}) }
+// beside reports whether the name's own field reaches this node.
+func (s *Service) beside(to identity.Name) bool { return s.relay.Reaches(relay.Address{ID: to.ID()}) }
 
 // Near implements Office.
 func (s *Service) Near(now time.Duration, to identity.Name) bool {
-	return s.Directory.Near(now, to.ID()) || s.Beside(to) && s.relay.Fields.Sag(to.ID()) < hotSag
+	return s.Directory.Near(now, to.ID()) || s.beside(to) && s.relay.Fields.Sag(to.ID()) < hotSag
 }
 
 // Unanswered implements Office.

@@ -39,7 +39,6 @@ type Service struct {
 	peers       peers
 	unopened    []*relay.Packet
 	watch       watch
-	deadEnds    map[detour]time.Duration // until when
 }
 
 // NewService makes an office. The seed must never be used twice.
@@ -51,8 +50,15 @@ var kinds = [...]relay.Kind{Body: relay.Body, Signal: relay.Signal, Keeping: rel
 
 // Send implements Office.
 func (s *Service) Send(now time.Duration, to identity.Name, class Class, payload []byte) {
+	s.SendAside(now, to, class, payload, 0)
+}
+
+// SendAside implements Office.
+func (s *Service) SendAside(now time.Duration, to identity.Name, class Class, payload []byte, hop uint8) {
 	if p, ok := s.locate(now, to); ok {
-		s.relay.Send(now, s.seal(p, class, payload))
+		packet := s.seal(p, class, payload)
+		packet.GoAside(hop)
+		s.relay.Send(now, packet)
 	}
 }
 

@@ -77,6 +77,7 @@ func (r *Relay) unpack(now time.Duration, slot int, seq uint32, in *wire.Reader)
 		if err != nil {
 			return err
 		}
+		p.cameBy = slot + 1
 		r.host.Seen(now, r.Links.At(slot), p)
 		r.admit(now, p)
 		if r.pushBack(now, slot, p); in.Len() == 0 {

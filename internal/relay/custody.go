@@ -42,7 +42,6 @@ type load struct {
 
 type backlog struct {
 	bodies  int
-	hops    int // behind those, in all
 	flows   int
 	unsent  int           // this node's own that wait for a link
 	stopped uint64        // by slot
@@ -100,7 +99,6 @@ func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
 	if b.bodies, f.bodies = b.bodies+1, f.bodies+1; f.bodies == 1 {
 		b.flows++
 	}
-	b.hops += p.Hops
 	l.byDestination[p.To.ID], l.flows[flowOf(p)] = b, f
 	l.bodies++
 	if l.byHops[p.Hops]++; l.bodies >= closeAt && (max(1, p.Hops) > l.gate.hops || l.bodies == closeToAllAt) {
@@ -131,7 +129,8 @@ func (r *Relay) endCustody(p *Packet) {
 		delete(l.flows, flowOf(p))
 		b.flows--
 	}
-	if b.bodies, b.hops = b.bodies-1, b.hops-p.Hops; b.excess() <= goAt && b.stopped != 0 {
+	b.bodies--
+	if b.excess() <= goAt && b.stopped != 0 {
 		for slot := range r.ports {
 			if b.stopped>>slot&1 == 1 {
 				r.tellStop(slot, p.To.ID, false)

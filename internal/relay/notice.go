@@ -32,7 +32,12 @@ func (r *Relay) sendNotices(now time.Duration) {
 			continue
 		}
 		r.priceAt = now + PriceStep
-		for _, p := range slices.Concat(port.lanes[urgentLane].packets, port.lanes[bodyLane].packets, port.lanes[throngLane].packets, port.lanes[localLane].packets, port.parked) {
+		parked := port.parked
+		if port.blocked(now) { // that is no queue, so senders should time out and try again
+			r.passBlockage(now, slot)
+			parked = nil
+		}
+		for _, p := range slices.Concat(port.lanes[urgentLane].packets, port.lanes[bodyLane].packets, parked) {
 			if p.Kind == Body && now-p.since >= noticeAfter {
 				r.notice(now, p)
 			}

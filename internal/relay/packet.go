@@ -19,7 +19,7 @@ const (
 	// MaxPayload is the longest payload.
 	MaxPayload = link.MaxParcel - 2 - maxEnvelope
 
-	maxEnvelope = 1 + 2 + 2*wire.IDSize + MaxAnchorsSize + 2
+	maxEnvelope = 1 + 2 + 3 + 2*wire.IDSize + MaxAnchorsSize + 2
 	// overhead is about what the envelope, the link, and UDP and IP add to a payload.
 	overhead    = 90
 	maxWireSize = MaxPayload + overhead
@@ -100,8 +100,8 @@ type Packet struct {
 	near      bool  // the last hop followed the destination's own field
 	fallbacks uint8 // times that it has lost that field and gone back to the anchors
 
-	throng  uint8 // its lane, if many had bodies here for its destination when it was queued
-	steered bool  // its sender chose the first hop
+	aside
+	cameBy int // the slot, plus 1
 
 	since time.Duration // when it came to this node
 	turn  uint64        // its place in a queue
@@ -119,7 +119,8 @@ const (
 	// Further flags lie below the hop count.
 	crampedBit = 1 << 0
 	urgentBit  = 1 << 1
-	hopsShift  = 2
+	asideBit   = 1 << 2 // an aside follows the hop count
+	hopsShift  = 3
 )
 
 func bit(set bool, value byte) byte {
@@ -137,7 +138,10 @@ func (p *Packet) wireSize() int { return len(p.Payload) + overhead }
 // append encodes the packet as it will be after one more hop.
 func (p *Packet) append(b []byte) []byte {
 	b = append(b, byte(p.Kind)|bit(p.Upkeep, upkeepBit)|bit(p.Congested, congestedBit)|bit(p.near, nearBit)|p.fallbacks<<fallbacksShift)
-	b = binary.AppendUvarint(b, uint64(p.Hops+1)<<hopsShift|uint64(bit(p.Cramped, crampedBit)|bit(p.Urgent, urgentBit)))
+	b = binary.AppendUvarint(b, uint64(p.Hops+1)<<hopsShift|uint64(bit(p.Cramped, crampedBit)|bit(p.Urgent, urgentBit)|bit(p.aside != aside{}, asideBit)))
+	if p.aside != (aside{}) {
+		b = append(b, byte(p.shunned>>8), byte(p.shunned), p.steps)
+	}
 	b = wire.AppendID(wire.AppendID(b, p.From), p.To.ID)
 	return wire.AppendBytes(p.To.Anchors.Append(b), p.Payload)
 }
@@ -149,8 +153,11 @@ func readPacket(r *wire.Reader) (*Packet, error) {
 		near: flags&nearBit != 0, fallbacks: flags >> fallbacksShift,
 
 		Urgent: hops&urgentBit != 0, Cramped: hops&crampedBit != 0, Hops: hops >> hopsShift,
-		From: r.ID(), To: Address{r.ID(), ReadAnchors(r)},
 	}
+	if hops&asideBit != 0 {
+		p.aside = aside{uint16(r.Byte())<<8 | uint16(r.Byte()), r.Byte()}
+	}
+	p.From, p.To = r.ID(), Address{r.ID(), ReadAnchors(r)}
 	p.Payload = slices.Clone(r.Bytes(MaxPayload))
 	return p, r.Err()
 }

@@ -1,48 +1,26 @@
 package relay
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A link's queue has seven lanes. When all are busy they share the link by weight, so none can starve another.
+// A link's queue has five lanes. When all are busy they share the link by weight, so none can starve another.
 // A lane that was idle goes next.
 const (
 	urgentLane = iota
 	signalLane
 	copyLane // all of a node's mail waits for its keepers' copies, so they must not wait behind a flood that passes through it
 	bodyLane
-	throngLane // bodies for a name that many are writing to; other mail would wait for one packet of each
-	localLane  // those of them that have come a much shorter way, whose senders may be past the cut that holds up the rest
 	bulkLane
 	lanes
 )
 
 // laneCost is the inverse of each lane's weight.
-var laneCost = [lanes]uint64{urgentLane: 1, signalLane: 4, copyLane: 4, bodyLane: 4, throngLane: 4, localLane: 4, bulkLane: 16}
-
-const (
-	// throngFlows senders with bodies for one name in this node make a throng.
-	throngFlows = 8
-	// It is from afar if they have come more hops than this on average. A near sender's way round adds two.
-	farThrong = 3
-)
-
-// throngLane is the lane of a packet that joins this backlog, or 0 if it is not part of a throng.
-func (b backlog) throngLane(p *Packet) uint8 {
-	switch {
-	case p.Kind != Body || b.flows < throngFlows:
-		return 0
-	case max(2*p.Hops, farThrong)*b.bodies < b.hops:
-		return localLane
-	}
-	return throngLane
-}
-
-// Local reports whether a queued body is among a throng that has come much further.
-func (p *Packet) Local() bool { return p.throng == localLane }
+var laneCost = [lanes]uint64{urgentLane: 1, signalLane: 4, copyLane: 4, bodyLane: 4, bulkLane: 16}
 
 // smallKeeping is the longest payload that holds a keeper's question or answer, and not a part of a copy.
 const smallKeeping = 200
@@ -52,8 +30,6 @@ func (p *Packet) lane() int {
 	switch {
 	case p.Urgent:
 		return urgentLane
-	case p.throng != 0:
-		return int(p.throng)
 	case p.Kind == Body:
 		return bodyLane
 	case p.Kind == Keeping && len(p.Payload) > smallKeeping:
@@ -66,12 +42,13 @@ func (p *Packet) lane() int {
 
 // A queue holds the packets that wait for one link.
 type queue struct {
-	lanes  [lanes]lane
-	used   [lanes]uint64 // weighted bytes
-	clock  uint64        // used, of the lane last served
-	ready  int           // packets in the lanes
-	bytes  int           // and their size on the wire
-	parked []*Packet     // bodies that the friend has no room for yet
+	lanes    [lanes]lane
+	used     [lanes]uint64 // weighted bytes
+	clock    uint64        // used, of the lane last served
+	ready    int           // packets in the lanes
+	bytes    int           // and their size on the wire
+	parked   []*Packet     // bodies that the friend has no room for yet
+	parkedAt time.Duration // since when it has taken none, or 0
 }
 
 // In a lane, senders take turns by bytes (start-time fair queueing). So a light sender waits for one packet of
@@ -175,7 +152,7 @@ func (q *queue) drain() (packets []*Packet) {
 func (r *Relay) enqueue(now time.Duration, slot int, p *Packet) {
 	r.priceAt = min(r.priceAt, now+PriceStep)
 	r.order++
-	p.order, p.throng = r.order, r.load.byDestination[p.To.ID].throngLane(p)
+	p.order = r.order
 	r.ports[slot].push(p)
 	r.noteQueued(p, 1)
 	r.Links.Wake(slot)
@@ -194,15 +171,20 @@ func (r *Relay) dequeue(now time.Duration, slot int, fits func(*Packet) bool) *P
 	port := &r.ports[slot]
 	if port.pressure.release(now) {
 		port.unpark()
+		port.parkedAt = 0
 	}
 	for port.ready > 0 {
 		p := port.pop(fits)
 		if p == nil {
 			break
 		}
-		if p.Kind == Body && p.To.ID != r.Links.At(slot).ID && port.pressure.blocks(p) {
-			port.parked = append(port.parked, p)
+		onward := p.Kind == Body && p.To.ID != r.Links.At(slot).ID
+		if onward && port.pressure.blocks(p) {
+			port.parked, port.parkedAt = append(port.parked, p), cmp.Or(port.parkedAt, now)
 			continue
+		}
+		if onward && !p.Urgent {
+			port.parkedAt = 0
 		}
 		port.served(p)
 		r.noteQueued(p, -1)

@@ -106,7 +106,8 @@ func (r *Relay) Send(now time.Duration, p *Packet) {
 
 // SendBy is like Send, and chooses the first hop.
 func (r *Relay) SendBy(now time.Duration, slot int, p *Packet) {
-	if p.From, p.since, p.steered = r.id, now, true; r.takeCustody(now, p) {
+	p.From, p.since = r.id, now
+	if r.takeCustody(now, p) {
 		r.enqueue(now, slot, p)
 	}
 }

@@ -81,37 +81,6 @@ func TestLightSenderAndSignalsPassAFlood(t *testing.T) {
 	}
 }
 
-func TestOtherMailPassesAThrong(t *testing.T) {
-	r, _ := testRelay()
-	for sender := range wire.ID(101) { // the last writes to another name
-		p := &Packet{From: 2 * sender, To: Address{ID: 1000 + sender/100*2}, Payload: make([]byte, 500)}
-		r.takeCustody(0, p)
-		r.enqueue(0, 0, p)
-	}
-	for ahead := 0; r.dequeue(0, 0, nil).To.ID == 1000; ahead++ {
-		if ahead > 2*throngFlows {
-			t.Fatal("it waits for a packet of each sender")
-		}
-	}
-}
-
-func TestANearSenderPassesAThrongToTheSameName(t *testing.T) {
-	r, _ := testRelay()
-	var last *Packet
-	for sender := range wire.ID(101) {
-		last = &Packet{From: 2 * sender, To: Address{ID: 1000}, Hops: 8 - int(sender/100)*6, Payload: make([]byte, 500)}
-		r.takeCustody(0, last)
-		if r.enqueue(0, 0, last); last.Local() != (sender == 100) {
-			t.Fatalf("a body that has come %d hops is local: %v", last.Hops, last.Local())
-		}
-	}
-	for ahead := 0; r.dequeue(0, 0, nil) != last; ahead++ {
-		if ahead > 2 {
-			t.Fatal("it waits for a packet of each sender")
-		}
-	}
-}
-
 func TestOnlyALightSenderIsToldAsItsBodyJoinsALongQueue(t *testing.T) {
 	r, host := testRelay()
 	join := func(from wire.ID) {
@@ -162,7 +131,7 @@ func TestFullRelayAdmitsOnlyBodiesThatCameFurther(t *testing.T) {
 }
 
 func FuzzParcel(f *testing.F) {
-	f.Add(parcelOf(&Packet{Kind: Signal, Congested: true, Urgent: true, Cramped: true, From: 4, To: Address{2, Anchors{3, 5}}, Payload: []byte("x")}))
+	f.Add(parcelOf(&Packet{Kind: Signal, Congested: true, Urgent: true, Cramped: true, aside: aside{7, 3}, From: 4, To: Address{2, Anchors{3, 5}}, Payload: []byte("x")}))
 	f.Add([]byte{parcelPressure, 3, 1, 0, 0, 0, 0, 0, 2, 1})
 	f.Add([]byte{parcelAdverts, 0, 0, 0, 0, 0, 3, 9, 0})
 	f.Fuzz(func(t *testing.T, parcel []byte) {

@@ -79,9 +79,14 @@ func (r *Relay) waysRound(p *Packet, currents []field.Current) []field.Current {
 
 // nextHop picks a link for a packet, or returns -1. It picks a doubtful link only if there is no other.
 func (r *Relay) nextHop(p *Packet) int {
+	if p.steps > 0 {
+		if slot := r.hopAside(p); slot >= 0 {
+			return slot
+		}
+	}
 	direct := -1
 	if p.Kind == Keeping {
-		if direct = r.friendSlot(p.To.ID); direct >= 0 && r.ports[direct].state == link.Up && (p.Hops == 0 || r.wait(direct) <= freeWait) {
+		if direct = r.friendSlot(p.To.ID); direct >= 0 && r.ports[direct].state == link.Up {
 			return direct
 		}
 	}
@@ -96,9 +101,6 @@ func (r *Relay) nextHop(p *Packet) int {
 	}
 	if len(currents) == 0 {
 		return -1
-	}
-	if p.Kind == Keeping && len(currents) > 1 { // a detour round its sender's own link
-		currents = slices.DeleteFunc(currents, func(c field.Current) bool { return r.Links.At(c.Slot).ID == p.From })
 	}
 	strongest := field.Strongest(currents)
 	currents = slices.DeleteFunc(currents, func(c field.Current) bool { return r.ports[c.Slot].state != link.Up })

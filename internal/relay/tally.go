@@ -13,7 +13,7 @@ type Tally struct {
 func (r *Relay) Tally(friend wire.ID) Tally { return r.tallies[friend] }
 
 func (r *Relay) tally(p *Packet, given, gone uint64) {
-	if p.Kind == Keeping && p.From == r.id && p.Hops == 0 && !p.steered {
+	if p.Kind == Keeping && p.From == r.id && p.Hops == 0 {
 		t := r.tallies[p.To.ID]
 		r.tallies[p.To.ID] = Tally{t.Given + given, t.Gone + gone}
 	}

@@ -1,0 +1,54 @@
+package flow
+
+// A name that does not answer is mostly off, but a faulty relay may be swallowing its bodies. So now and then a small
+// check goes with a repeat, as a signal. If only that is answered, repeats shun each relay of the way in turn.
+const (
+	checkEvery = 4 // timeouts
+	mostAside  = 32
+)
+
+type search struct {
+	check   uint32 // its serial, plus 1
+	suspect bool   // a check was answered, and no body since
+	tried   int    // repeats, while it is
+	aside   uint8  // the hop that the last datagram to be acknowledged went aside at, or 0
+	asided  int    // datagrams, so that some try the usual way again
+}
+
+// NeedsCheck reports whether a check should go with the repeat that is due.
+func (p *Path[T]) NeedsCheck() bool {
+	return p.probe && !p.suspect && p.timeouts%checkEvery == checkEvery-1
+}
+
+// Checked records the serial of a check.
+func (p *Path[T]) Checked(serial uint32) { p.check = serial + 1 }
+
+// nextAside returns the hop at which the next datagram goes aside, or 0.
+func (p *Path[T]) nextAside() uint8 {
+	const straightEvery = 16 // datagrams
+	if p.suspect {
+		p.tried++
+		return uint8(p.tried % mostAside)
+	}
+	p.asided++
+	if p.asided%straightEvery == 0 {
+		return 0
+	}
+	return p.aside
+}
+
+// arrived takes word of a datagram that went aside at that hop. Once one has gone straight, all do again.
+func (s *search) arrived(aside uint8) {
+	if s.suspect || aside == 0 {
+		s.aside = aside
+	}
+	s.suspect, s.tried = false, 0
+}
+
+// tries is what the wait before the next repeat goes by. The first round of a search does not back off.
+func (p *Path[T]) tries() int {
+	if p.suspect && p.tried < mostAside {
+		return 0
+	}
+	return p.timeouts
+}
