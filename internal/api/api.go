@@ -28,7 +28,7 @@ const (
 	maxWait     = 5 * time.Minute
 	maxHeader   = 16 << 10
 	maxAckBody  = 4 << 10
-	inboxPage   = 64 // at most 4 MiB of bodies
+	inboxPage   = 1024 // a reader that acknowledges each page waits for the friends, which takes a second in a flood
 	outcomePage = 1024
 	// entryBytes is the memory that an entry of a page takes besides a body, with its JSON.
 	entryBytes    = 512

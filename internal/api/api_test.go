@@ -189,7 +189,7 @@ func TestRequests(t *testing.T) {
 		{"GET /v1/inbox?wait=1ms", "right", nil, 200, `"messages":[]`},
 		{"GET /v1/inbox?wait=30", "right", nil, 400, "wait is"},
 		{"GET /v1/inbox?wait=1s&wait=2s", "right", nil, 400, "twice"},
-		{"GET /v1/inbox?limit=65", "right", nil, 400, "from 1 to 64"},
+		{"GET /v1/inbox?limit=1025", "right", nil, 400, "from 1 to 1024"},
 		{"POST /v1/sent/id/cancel?wait=30", "right", nil, 400, "wait is"},
 		{"POST /v1/conversations/a/cancel", "right", nil, 400, "idempotency key"},
 		{"GET /v2/inbox", "right", nil, 404, "no call"},

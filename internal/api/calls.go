@@ -67,7 +67,7 @@ func (s *server) inbox(r *http.Request) (any, error) {
 	err = poll(r, s.backend.InboxGrowth, func() (bool, error) {
 		// While memory is short, a page has one message, so that many readers are served at once.
 		held, limit := claimOf(r), most
-		if !held.try(inboxBytes(limit, limit*mail.MaxBody)) {
+		if !held.try(inboxBytes(limit, min(limit*mail.MaxBody, mail.PageBytes))) {
 			limit = 1
 			if err := held.take(r.Context(), inboxBytes(1, mail.MaxBody)); err != nil {
 				return false, err

@@ -111,7 +111,7 @@ func TestSlowClientsShareOneBoundAndGiveWay(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			before := liveMiB()
-			_, c, address := startWatched(t, inboxPage)
+			_, c, address := startWatched(t, mail.PageBytes/mail.MaxBody)
 			crowd(t, address, 600, text)
 			time.Sleep(slowTransfer / 4)
 			if grown := liveMiB() - before; grown > 2*maxMemory>>20 {

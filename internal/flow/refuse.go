@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	// wait is halved: a flood always fills it, and the path may yet be cut or get more senders.
 	Patience        = 20 * time.Second
 	floodedPatience = Patience / 2
+	// When many begin to send at once, their destination takes this long to hear from them all.
+	gathering = time.Second
 	// A mark or a refusal counts for this long.
 	memory = 30 * time.Second
 
@@ -46,16 +49,17 @@ type backlog struct {
 	// debt is the bytes that the trickle has not covered. So mail that an outage stranded is no sign of overload.
 	debt      float64
 	paidAt    time.Duration
+	busyAt    time.Duration // since when some letter has waited
 	refusedAt time.Duration // for the sake of a rate, or 0
 }
 
 // Add counts a letter that was accepted at that time.
 func (p *Path[T]) Add(at time.Duration, size int) {
-	if p.waiting.letters == 0 && p.share.Lasting != 0 { // who else is sending is not known until the next answer
-		p.share.Now = p.share.Lasting
-	}
 	if p.waiting.letters == 0 && (p.meter.at == 0 || at-p.meter.at > meterMemory) {
 		p.meter = newMeter(at, firstWindow/2)
+	}
+	if p.waiting.letters == 0 {
+		p.busyAt = at
 	}
 	p.pay(at)
 	p.waiting.add(1, size)
@@ -110,35 +114,45 @@ func (p *Path[T]) Refuse(now time.Duration, size, slowestLink int) (retryAfter t
 		return 0
 	}
 	p.pay(now)
+	own := float64(max(size, leastBody))
+	room, limited := p.room(now, size, slowestLink)
+	if p.debt+own <= room {
+		return 0
+	}
+	if limited {
+		p.refusedAt = now
+	}
+	rate := p.trickle()
+	if !p.Silent() {
+		rate = max(rate, room/Patience.Seconds())
+	}
+	return min(time.Duration((p.debt+own-room)/rate+1)*time.Second, time.Minute)
+}
+
+// room is how many bytes of bodies may wait. It is limited if it comes from a rate, and not from the lead.
+func (p *Path[T]) room(now time.Duration, size, slowestLink int) (room float64, limited bool) {
 	wait, flooded := Patience, recent(now, p.refusedAt)
 	if flooded || p.Silent() {
 		wait = floodedPatience
 	}
-	// Rates are in bytes on a link, and rooms in bytes of bodies.
 	carried := func(rate float64) float64 { return rate * wait.Seconds() * float64(p.waiting.bytes) / p.waiting.cost() }
-	share, own := p.share.Now, float64(max(size, leastBody))
-	if p.Silent() {
-		share = p.share.Lasting
-	}
-	room, pressed := carried(p.rate(now))+float64(p.begun.bytes)+own, flooded || p.Congested(now) && !p.Silent()
-	if !pressed {
+
+	// The path's rate was measured on bytes that have arrived, so it judges only the letters that have yet to begin.
+	room, limited = carried(p.rate(now))+float64(p.begun.bytes+max(size, leastBody)), flooded || p.Congested(now) && !p.Silent()
+	if !limited {
 		room = max(room, lead(size, slowestLink))
 	}
-	if share != 0 && (pressed || p.Silent() || !p.Granted()) {
-		room = min(room, carried(float64(share)))
+
+	// The destination's share judges all of them, once there is any sign that it matters.
+	share := p.share.Now
+	if p.Silent() || p.meter.at < p.busyAt+gathering {
+		share = cmp.Or(p.share.Lasting, share)
 	}
-	excess := p.debt + own - room
-	if excess <= 0 {
-		return 0
+	overdue := len(p.flights) > 0 && now > p.waitingSince+p.roundTrip+AckDelay
+	if share != 0 && (limited || overdue || p.Silent() || !p.Granted()) && carried(float64(share)) < room {
+		return carried(float64(share)), true
 	}
-	rate := p.trickle()
-	if pressed {
-		p.refusedAt = now
-	}
-	if !p.Silent() {
-		rate = max(rate, room/wait.Seconds())
-	}
-	return min(time.Duration(excess/rate+1)*time.Second, time.Minute)
+	return room, limited
 }
 
 // lead is the room on a path that has shown no limit.

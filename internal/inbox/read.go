@@ -10,8 +10,9 @@ import (
 	"harborline.example/voltmesh/internal/maillog"
 )
 
-// Read returns at most limit entries, and moves the cursor past them.
+// Read returns at most limit entries and [mail.PageBytes] of bodies, and moves the cursor past them.
 func (in *Inbox) Read(now time.Duration, c *feed.Cursor, limit int) (list []mail.Message, err error) {
+	bytes := 0
 	unsure := in.entries.Read(in.log, c, func(_ int, v *verdict) bool {
 		var r record
 		r, err = parseRecord(in.log.Read(v.home, maillog.MarkOf(v.Key)))
@@ -24,7 +25,8 @@ func (in *Inbox) Read(now time.Duration, c *feed.Cursor, limit int) (list []mail
 			ID: letter.ID(r.from, r.number.Mark, r.tag), From: r.from, Body: slices.Clone(e.body), Hops: e.hops,
 			Urgent: e.urgent, Age: e.age + max(0, in.log.Clock(now)-e.takenAt),
 		})
-		return len(list) < limit
+		bytes += len(e.body)
+		return len(list) < limit && bytes+mail.MaxBody <= mail.PageBytes
 	})
 	if err != nil || unsure && len(list) == 0 {
 		return nil, maillog.ErrUnsure

@@ -12,7 +12,9 @@ import (
 
 // Limits on what a client may offer.
 const (
-	MaxBody           = 64 << 10
+	MaxBody = 64 << 10
+	// PageBytes bounds the bodies in one page of the inbox.
+	PageBytes         = 64 * MaxBody
 	MaxIdempotencyKey = 255
 	MinDeadline       = time.Second
 	MaxDeadline       = 7 * 24 * time.Hour

@@ -81,8 +81,9 @@ func (l *Log) Backlog(now time.Duration) (bytes int, wait time.Duration) {
 	return bytes, wait
 }
 
-// Capacity is the bytes a second that the links can carry of each copy, or 0 if none is up.
-func (l *Log) Capacity() int { return min(l.copyKbitPerS(), math.MaxInt32/125) * 125 }
+// Capacity is the bytes a second that the links can carry of each copy, or 0 if none is up. Answers to senders,
+// acknowledgements and trims take a fifth of the links.
+func (l *Log) Capacity() int { return min(l.copyKbitPerS(), math.MaxInt32/100) * 100 }
 
 // copyKbitPerS allows for the two copies of a batch taking different links.
 func (l *Log) copyKbitPerS() int {
