@@ -118,7 +118,7 @@ paths:
         - name: limit
           in: query
           description: The most messages in the page. With 1, each message has a cursor of its own to acknowledge.
-          schema: { type: integer, minimum: 1, maximum: 64, default: 64 }
+          schema: { type: integer, minimum: 1, maximum: 1024, default: 1024 }
           example: 1
       responses:
         "200":

@@ -129,7 +129,7 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 	p.pay(now)
 	p.answering = true
 	if p.timeouts > 1 { // the path may be another one now, and what was measured in the silence is no rate
-		p.window, p.meter = min(p.limit(false), firstWindow), newMeter(newest, firstWindow/2)
+		p.window, p.meter, p.busyAt = min(p.limit(false), firstWindow), newMeter(newest, firstWindow/2), now
 	}
 	p.flying, p.ackedSentAt, p.waitingSince, p.timeouts, p.patientUntil = p.flying-bytes, max(p.ackedSentAt, newest), now, 0, 0
 	p.meter.add(now, bytes)

@@ -49,7 +49,7 @@ type backlog struct {
 	// debt is the bytes that the trickle has not covered. So mail that an outage stranded is no sign of overload.
 	debt      float64
 	paidAt    time.Duration
-	busyAt    time.Duration // since when some letter has waited
+	busyAt    time.Duration // since when some letter has waited, and the name has not been silent
 	refusedAt time.Duration // for the sake of a rate, or 0
 }
 
@@ -149,7 +149,7 @@ func (p *Path[T]) room(now time.Duration, size, slowestLink int) (room float64, 
 		share = cmp.Or(p.share.Lasting, share)
 	}
 	overdue := len(p.flights) > 0 && now > p.waitingSince+p.roundTrip+AckDelay
-	if share != 0 && (limited || overdue || p.Silent() || !p.Granted()) && carried(float64(share)) < room {
+	if share != 0 && (limited || overdue || p.Silent() || p.pastGrant()) && carried(float64(share)) < room {
 		return carried(float64(share)), true
 	}
 	return room, limited

@@ -41,7 +41,9 @@ func (p *Path[T]) Far() int {
 }
 
 // Granted reports whether another letter may begin to leave. One may always cross while another is being copied.
-func (p *Path[T]) Granted() bool {
+func (p *Path[T]) Granted() bool { return p.begun.letters < 2 || !p.pastGrant() }
+
+func (p *Path[T]) pastGrant() bool {
 	grant := min(float64(p.share.Now)*(grantFor+p.leastRoundTrip).Seconds(), MostGranted)
-	return p.share.Now == 0 || p.begun.letters < 2 || p.begun.cost() < grant
+	return p.share.Now != 0 && p.begun.cost() >= grant
 }
