@@ -16,7 +16,7 @@ const (
 	MostFar       = 16
 
 	// The lead that a silent name gives to each sender is safe for this many.
-	fewSenders = 4
+	fewSenders = 3
 )
 
 // A Share is a destination's word of how many bytes a second it can take from one sender. Zero means that it sets no limit.
