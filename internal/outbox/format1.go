@@ -22,7 +22,7 @@ func Inherit(now time.Duration, log *maillog.Log, l *format1.Letter, body []byte
 	m.unsettled = &unsettled{accepted: max(0, clock-l.Age), urgent: l.Urgent, bound: !l.NeverLeft}
 	m.due = max(m.accepted, clock+l.Lifetime-l.Age)
 	if l.GivenUp {
-		m.due, body = min(m.due, clock), nil
+		m.due, m.lapse, body = min(m.due, clock), &event{}, nil
 	}
 	log.Join()
 	number := log.Append(now, m.encodeLetter(body)).Mark

@@ -107,6 +107,9 @@ func (w town) wipe(name identity.Name) {
 
 // runToWrite runs until a node has begun that many more writes. It reports false if that does not happen.
 func (w town) runToWrite(name identity.Name, n int) bool {
+	if n > 200 {
+		w.Fatal("the node never stops writing")
+	}
 	for until, end := w.Writes(name)+n, w.Now()+15*time.Second; w.Writes(name) < until; w.Run(200 * time.Microsecond) {
 		if w.Now() > end {
 			return false

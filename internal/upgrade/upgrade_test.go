@@ -113,16 +113,29 @@ func TestASenderThatLostItsDiskSendsWhatItsFriendsHeld(t *testing.T) {
 	w.expectFate(ids(story.Unsent), mail.Delivered, "")
 }
 
-func TestAPowerCutAtEachWriteOfACatchUpFromOldCopies(t *testing.T) {
+func TestAPowerCutOrALostDiskAtEachWriteOfACatchUpFromOldCopies(t *testing.T) {
 	for write, more := 1, true; more; write++ {
-		w := newTown(t, write)
-		w.Wipe(clinic)
-		w.start(all...)
-		more = w.runToWrite(clinic, write)
-		w.Kill(clinic)
-		w.Start(clinic)
-		w.expectTrueOutcomes(&reader{})
+		for _, lost := range []bool{false, true} {
+			w := newTown(t, write)
+			w.Wipe(clinic)
+			w.start(all...)
+			more = w.runToWrite(clinic, write)
+			w.Kill(clinic)
+			if lost {
+				w.Wipe(clinic)
+			}
+			w.Start(clinic)
+			w.expectTrueOutcomes(&reader{})
+		}
 	}
+}
+
+func TestDamageThatComesAfterTheNewStoreIsBegunIsNoticed(t *testing.T) {
+	w, file := newTown(t, 1), storeOf(clinic)
+	w.put(clinic, file)
+	copy(file, bytes.ReplaceAll(file, []byte("from the farm"), []byte("FROM THE FARM")))
+	w.start(all...)
+	w.expectTrueOutcomes(&reader{})
 }
 
 func TestADamagedStoreIsMadeWholeFromFriends(t *testing.T) {
