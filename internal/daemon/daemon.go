@@ -92,6 +92,7 @@ type daemon struct {
 	node     *node.Node
 	store    *store.Store
 	friends  friends
+	eventAt  time.Duration
 	alarmAt  time.Duration
 	inbox    growth
 	outcomes growth
@@ -202,7 +203,7 @@ func (d *daemon) boot() (err error) {
 		Troubled:  func(friend identity.Name, trouble string) { d.log.Printf("the link to %s: %s", friend, trouble) },
 	}
 	rand.Read(config.Random[:])
-	now := d.clock.now()
+	now := d.begin()
 	if d.node, err = node.New(now, config, host{d.store, d}); err != nil {
 		return err
 	}
@@ -230,9 +231,12 @@ func (h host) Transmit(to netip.AddrPort, packet []byte) {
 	}
 }
 
-func (h host) Wall() time.Time { return time.Now() }
-func (h host) InboxGrew()      { h.d.inbox.grew() }
-func (h host) OutcomesGrew()   { h.d.outcomes.grew() }
+// Wall is that of the event's time. A process that is kept waiting within an event would otherwise count the wait as
+// time spent switched off, and fail mail early.
+func (h host) Wall() time.Time { return time.Now().Add(h.d.eventAt - h.d.clock.now()) }
+
+func (h host) InboxGrew()    { h.d.inbox.grew() }
+func (h host) OutcomesGrew() { h.d.outcomes.grew() }
 
 func (h host) Say(text string) { h.d.log.Print(text) }
 

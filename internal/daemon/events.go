@@ -42,10 +42,16 @@ func (d *daemon) locked(f func()) (ran bool) {
 	return ran
 }
 
+// begin returns the time of a new event.
+func (d *daemon) begin() time.Duration {
+	d.eventAt = d.clock.now()
+	return d.eventAt
+}
+
 // event lets f tell the core of something, and then advances the core.
 func (d *daemon) event(f func(now time.Duration)) (ran bool) {
 	return d.locked(func() {
-		now := d.clock.now()
+		now := d.begin()
 		f(now)
 		d.advance(now)
 	})
@@ -56,7 +62,7 @@ func (d *daemon) event(f func(now time.Duration)) (ran bool) {
 // commit runs before the next call does.
 func (d *daemon) gather(f func(now time.Duration)) (ran bool) {
 	return d.locked(func() {
-		f(d.clock.now())
+		f(d.begin())
 		d.setAlarm(0)
 	})
 }

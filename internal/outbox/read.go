@@ -45,7 +45,9 @@ func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 		return o.outcome(m, finals), nil
 	case m.final != nil && !o.log.Fresh(m.final.Key):
 		return mail.Outcome{}, maillog.ErrUnsure
-	case m.unsettled != nil && o.log.Clock(now) >= m.due, m.lapse != nil && o.log.Reached(maillog.Durable, m.lapse.Key):
+	case m.lapse == nil:
+	// An earlier boot may have shown a lapse that was lost with a disk, and a failing disk must not keep one back.
+	case o.log.Reached(maillog.Durable, m.lapse.Key), o.log.Clock(now) >= m.due && (!o.log.Fresh(m.number) || o.log.Failing()):
 		return o.outcome(m, lapses), nil
 	}
 	return mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Pending}, nil
@@ -92,6 +94,9 @@ func (o *Outbox) IDOf(offer *mail.Offer) string { return o.id(&message{tag: o.ta
 func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err error) {
 	unsure := o.events.Read(o.log, c, func(series int, e *event) bool {
 		m := e.of
+		if late := m.lapse; series == finals && late != nil && o.log.Reached(maillog.Durable, late.Key) && !c[lapses].Passed(&late.Item) {
+			list = append(list, o.outcome(m, lapses)) // it was written after the outcome, and shown before it
+		}
 		if !m.forgotten && (series == finals || m.final == nil || !c[finals].Passed(&m.final.Item)) {
 			list = append(list, o.outcome(m, series))
 		}
