@@ -33,7 +33,7 @@ so it could not tell slow from stuck. All figures here are from the simulator.
 | Rule | Before |
 |---|---|
 | No dilemmas. A dark friend excuses waiting, and never a wrong answer. | Six kinds were counted apart. |
-| Large bodies on slow links are late like any other. | `slow_copies` excused them. |
+| Large bodies on slow links are late, and fail the search. They are listed as `slow copies`, by the old formula. `go test` still lets only that pass. | The search counted them apart. |
 | A final outcome comes once, even after a lost disk. | Any outcome could be repeated then. |
 | A message whose destination is in doubt must arrive or be `unknown` within 30 s. | It was excused until its deadline. |
 | A friend's loss that was refilled erases nothing. Nor does one after the node has caught up. The copies that a 202 claims must all be gone. | Any loss after the write counted. |
@@ -56,11 +56,37 @@ so it could not tell slow from stuck. All figures here are from the simulator.
 
 ## The search
 
-Even seeds keep the graph, rows and faults that they had, and odd ones aim at mail. The kinds of client, the images and the later
+A seed that aims at the network keeps the graph, rows and faults that it had. The kinds of client, the images and the later
 calls come from second dice, so the seeds that once failed still stand for the same story.
 
 A run that stopped at 60 s called a stuck stream late whenever its deadlines were short. Probes in every run would cost five idle
 minutes a seed. So only a seed that is late is played again with them.
 
-As a control, the old node played seeds 1 to 1,000, with no cancels, images or give-ups, since it has none. It had 1 loss, 9 wrong
+As a control, the old node played seeds 1 to 1,000, aimed at network and mail in turn, with no cancels, images or give-ups, since it has none. It had 1 loss, 9 wrong
 answers, 7 that never came and 27 that were only late.
+
+## Does it see faults?
+
+The first 12,000 seeds that aimed at mail found no wrong answer in the new node, which might only have meant a blind search. So rules
+were taken out of the node on purpose. The table gives the seeds, of 1,000, with a loss, a wrong answer or something that never came.
+
+| Taken out | Aimed at mail | Aimed at history |
+|---|---|---|
+| Nothing | 0 | 1, a fault that has been fixed |
+| A catch-up waits for every friend | 136 | not run |
+| A catch-up in doubt makes a new era | 12 | not run |
+| A catch-up with no doubt keeps its era | 102 | not run |
+| An entry is read only once a friend has it | 5 | not run |
+| `refused` waits for every friend | 0 | 8 |
+| A cursor is a sign | 0 | 17 |
+| The lost branch's letters are cancelled | 0 | 13 |
+| Two branches are joined | not run | 28 |
+| A destination's last is a sign | 0 | 1, as with nothing taken out |
+| A friend is refilled with the whole log | 0 | 1, likewise |
+| A trim is held back until what precedes it is safe | 0 | not run |
+
+The guess that random faults would give forks was wrong: under one seed in a hundred had an image that did any harm. The plots of the
+third aim came from that. The search is still blind to the last three rules, which rest on the model and on the tests of the log.
+
+`outside_assumptions` hid a real fault at first. With that count switched off, 33 of 6,000 seeds failed, and five of them shrank to cases
+that it did not cover. Four of those had a lone image, after which a letter stayed pending. So in a quarter of the seeds an image now comes alone.

@@ -27,19 +27,20 @@ const examplesEach = 5
 
 // A judge holds what is known of one run.
 type judge struct {
-	s        *scenario.Scenario
-	h        *history.History
-	r        *report.Report
-	edges    [][]scenario.Edge
-	timeline *scenario.Timeline
-	joined   *reach
-	steady   func() *reach  // joined by a path that stays up for resumeWithin
-	rowsFrom func() [][]int // of each sender
-	lives    []life         // of each node
-	overload *overload
-	airs     map[int][]scenario.Air // of each link that is ever disturbed
-	lateRows []func()
-	shown    map[[2]string]int // examples, by violation and harm
+	s         *scenario.Scenario
+	h         *history.History
+	r         *report.Report
+	edges     [][]scenario.Edge
+	timeline  *scenario.Timeline
+	joined    *reach
+	steady    func() *reach  // joined by a path that stays up for resumeWithin
+	rowsFrom  func() [][]int // of each sender
+	lives     []life         // of each node
+	overload  *overload
+	airs      map[int][]scenario.Air // of each link that is ever disturbed
+	lateRows  []func()
+	sortedOut int
+	shown     map[[2]string]int // examples, by violation and harm
 
 	messages []message // one for each row
 	rowOf    map[sentID]int
@@ -110,10 +111,13 @@ func (j *judge) falseState(row int, harm report.Harm, format string, args ...any
 	j.broken(&j.r.Violations.FalseStatus, "false_status", harm, row, format, args...)
 }
 
-// lateOrStuck names the harm of a wait from since until end, for something that came at a time or never.
-func lateOrStuck(since, end, came time.Duration) report.Harm {
-	if came == forever && end-since >= stuckAfter {
+// lateness names the harm of a wait from since until end, for something that came at a time or never.
+func lateness(since, end, came time.Duration, slow bool) report.Harm {
+	switch {
+	case came == forever && end-since >= stuckAfter:
 		return report.Stuck
+	case slow:
+		return report.Slow
 	}
 	return report.Late
 }

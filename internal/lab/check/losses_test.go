@@ -279,6 +279,20 @@ func TestWhatIsCountedApart(t *testing.T) {
 	}
 }
 
+func TestSlowCopiesAreNamedAndStillFail(t *testing.T) {
+	for _, c := range []struct {
+		bytes int
+		at    float64
+		want  report.Harm
+	}{{60_000, 38, report.Slow}, {60_000, 45, report.Late}, {100, 31.1, report.Late}} {
+		r := line(4)
+		r.send(1, 0, 2).sized(c.bytes).deliver(c.at)
+		if j := r.expect(t, "late_resume"); j.Harms[c.want] != 1 {
+			t.Errorf("%+v gave %v", c, j.Harms)
+		}
+	}
+}
+
 func TestNeverIsToldFromLate(t *testing.T) {
 	for end, want := range map[float64]report.Harm{300: report.Late, 302: report.Stuck} {
 		r := line(3)

@@ -149,7 +149,9 @@ func (j *judge) checkFate(row int) {
 	case m.left == forever && m.arrived == forever && !m.damaged:
 		j.broken(&j.r.Violations.Lost, "lost", report.Loss, row, "it never arrived, and was still pending after its deadline %s", moment(deadline))
 	default:
-		j.falseState(row, lateOrStuck(due, end, m.left), "its deadline was %s and an outcome was due %s; the first came %s",
+		restarted := !sender.off.UpThrough(due-failWithin-resumeWithin-1, due)
+		slow := restarted && j.sortsOut() && m.left <= due+j.crossingTime(r, due-resumeWithin, due)
+		j.falseState(row, lateness(due, end, m.left, slow), "its deadline was %s and an outcome was due %s; the first came %s",
 			moment(deadline), moment(due), moment(m.left))
 	}
 	if m.wavered {
@@ -197,7 +199,7 @@ func (j *judge) checkSettled(row int, end time.Duration) {
 	if m.cancel.From != forever && j.lives[r.From].lost(m.cancel.From, m.left) <= end {
 		return // the cancel may have gone with the disk, and then the message is pending again
 	}
-	j.falseState(row, lateOrStuck(since, end, m.settled),
+	j.falseState(row, lateness(since, end, m.settled, j.sortsOut() && j.crossingsExplain(r, since, min(m.settled, j.h.End))),
 		"still unconfirmed 30 s after all that it needs was in reach %s; it settled %s", moment(since), moment(m.settled))
 }
 

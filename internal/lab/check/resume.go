@@ -51,6 +51,9 @@ func (j *judge) checkResumed(row int) {
 	}
 	// A later row may lead to an overloaded cut that this one crosses too, so its verdict waits for all of them.
 	j.lateRows = append(j.lateRows, func() {
+		if harm == report.Late && j.sortsOut() && j.slowRow(row, since, last+resumeWithin) {
+			harm = report.Slow
+		}
 		switch late := &j.r.Violations.LateResume; {
 		case exempt():
 			j.r.Exempt++

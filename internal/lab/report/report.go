@@ -111,11 +111,15 @@ const (
 	Loss  Harm = "loss"         // mail or its outcome is gone
 	Wrong Harm = "wrong answer" // a client was told something false
 	Stuck Harm = "never"        // something was still owed after minutes with all that it needed
-	Late  Harm = "late"         // all else that took too long, or was refused for no reason
+	Late  Harm = "late"         // something took too long, or was refused for no reason
+	Slow  Harm = "slow copies"  // late by no more than large bodies need to be copied over a slow or long way
 )
 
+// OnlyLate reports whether all that was owed came in the end.
+func (h Harm) OnlyLate() bool { return h == Late || h == Slow }
+
 // Harms lists them, the worst first.
-var Harms = []Harm{Loss, Wrong, Stuck, Late}
+var Harms = []Harm{Loss, Wrong, Stuck, Late, Slow}
 
 // Total is the number of violations of all kinds.
 func (v Violations) Total() (total int) {

@@ -38,7 +38,7 @@ type Result struct {
 func (t Trial) Run() Result {
 	s := healed(t.Scenario)
 	result, _ := t.play(s, nil)
-	if len(result.Problems) == 0 || result.Problems[0].Harm != report.Late {
+	if len(result.Problems) == 0 || !result.Problems[0].Harm.OnlyLate() {
 		return result
 	}
 	again, h := t.play(probed(s), nil)
@@ -49,7 +49,7 @@ func (t Trial) Run() Result {
 			}
 		}
 	}
-	if len(again.Problems) == 0 || again.Problems[0].Harm == report.Late {
+	if len(again.Problems) == 0 || again.Problems[0].Harm.OnlyLate() {
 		return result
 	}
 	return again

@@ -171,7 +171,7 @@ func (c *client) askForEach() {
 			state = history.Forgotten
 		} else if err != nil {
 			c.failed(err)
-			return
+			continue
 		}
 		if state != w.state {
 			s.net.play.recordOutcome(s, w.id, state)
@@ -276,7 +276,7 @@ func (c *client) retry(err error, again func()) {
 
 // content reports whether the client has nothing more to read or to try again.
 func (c *client) content() bool {
-	return c.station.state != running || !c.retrying && !c.secondWaits && !c.ackWaits
+	return c.station.state != running || !c.away && !c.retrying && !c.secondWaits && !c.ackWaits
 }
 
 func (c *client) gotMessage(m mail.Message, reader int) {
