@@ -43,8 +43,12 @@ func (m *Memory) Read(log string, index uint64) []byte {
 	return nil
 }
 
-// Commit implements Disk. It panics if the log has a write in flight, which is a bug in the caller.
+// Commit implements Disk. It panics if the log has a write in flight, or at a record that no store would take.
+// Those are bugs in the caller.
 func (m *Memory) Commit(log string, write Write) {
+	if slices.ContainsFunc(write.Append, func(record []byte) bool { return len(record) == 0 || len(record) > MaxRecord }) {
+		panic("disk: a record is empty or too long")
+	}
 	if m.logs == nil {
 		m.logs = map[string]*memoryLog{}
 	}

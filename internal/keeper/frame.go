@@ -39,7 +39,8 @@ type Frame struct {
 }
 
 const (
-	roomUnit = 1 << 10
+	// RoomUnit is what Room and Spare are rounded down to.
+	RoomUnit = 1 << 10
 	maxRoom  = math.MaxInt32 // units
 )
 
@@ -64,8 +65,8 @@ func (f *Frame) Encode() []byte {
 		return b
 	case Greet, Reply:
 		b = binary.AppendUvarint(b, f.Stored)
-		b = binary.AppendUvarint(b, uint64(min(max(0, f.Room+f.Spare)/roomUnit, maxRoom)))
-		b = binary.AppendUvarint(b, uint64(f.Spare/roomUnit))
+		b = binary.AppendUvarint(b, uint64(min(max(0, f.Room+f.Spare)/RoomUnit, maxRoom)))
+		b = binary.AppendUvarint(b, uint64(f.Spare/RoomUnit))
 	}
 	return f.Segment.Append(b)
 }
@@ -87,7 +88,7 @@ func ParseFrame(b []byte) (Frame, error) {
 		f.Token, f.Segment = r.Uint32(), stream.ReadSegment(r)
 	case Greet, Reply:
 		f.Token, f.Stored = r.Uint32(), r.Uvarint()
-		all, spare := int64(r.Int(maxRoom))*roomUnit, int64(r.Int(maxRoom))*roomUnit
+		all, spare := int64(r.Int(maxRoom))*RoomUnit, int64(r.Int(maxRoom))*RoomUnit
 		f.Room, f.Spare, f.Segment = all-spare, spare, stream.ReadSegment(r)
 	default:
 		r.Fail()

@@ -71,7 +71,7 @@ func (k *Keeper) SetEpoch(epoch uint64, life uint32) {
 // SetFriends replaces the list of friends. The copies of former friends are erased.
 func (k *Keeper) SetFriends(friends []identity.Name) {
 	for _, s := range k.shelves {
-		s.removed = !slices.Contains(friends, s.owner)
+		s.removed, s.failed = !slices.Contains(friends, s.owner), false
 	}
 	for _, name := range friends {
 		if k.shelf(name) == nil {
@@ -98,11 +98,14 @@ func (k *Keeper) Bytes() (bytes int64) {
 
 // room is what an owner may still store. Friends get equal shares of half of the space, so they can't block this
 // node's own mail or each other's. Beyond that each may use half of the reserve, for trimming and the like.
+// A share shrinks no faster than its shelf, or its owner would have no room to trim.
 func (k *Keeper) room(s *shelf) (room, spare int64) {
 	const leastBatch = 64
 	r := k.disk.Room()
 	share := min(k.limit, (r.Used+r.Free)/2) / int64(max(1, k.friends))
-	return min(share-s.bytes+s.parcelBytes(), r.Free, int64(maxBatches-len(s.batches))*leastBatch-r.Reserve/2), r.Reserve / 2
+	used := s.bytes - s.parcelBytes()
+	s.share = max(share, min(s.share, used))
+	return min(s.share-used, r.Free, int64(maxBatches-len(s.batches))*leastBatch-r.Reserve/2), r.Reserve / 2
 }
 
 // Synced reports the end of a write to a friend's log.
@@ -136,7 +139,7 @@ func (k *Keeper) Advance(now time.Duration) (next time.Duration) {
 	return k.due
 }
 
-// erase reports whether nothing is left. After a failure it waits for the next boot.
+// erase reports whether nothing is left. After a failure it waits for the next list of friends.
 func (k *Keeper) erase(s *shelf) (gone bool) {
 	s.session = nil
 	if s.writing != nil || s.failed {

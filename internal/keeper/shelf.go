@@ -26,6 +26,7 @@ type shelf struct {
 	batches []held // by mark.ByBoot
 	bytes   int64
 	parcels int64 // of those bytes, at boot; see format1.go
+	share   int64 // see Keeper.room
 
 	session *session
 	before  uint32 // see Message.Before
@@ -89,6 +90,7 @@ func loadShelf(d disk.Disk, owner identity.Name) *shelf {
 	}
 	w.label.Highest = mark.Max(w.label.Highest, highest)
 	s.apply(&w)
+	s.share = s.bytes
 	return s
 }
 

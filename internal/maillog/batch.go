@@ -33,6 +33,7 @@ type batch struct {
 	key   mark.Mark // of its first place
 	index uint64    // on this node's disk, or 0 until it is synced
 	size  int
+	trims bool
 	body  []byte        // until it is Kept
 	at    time.Duration // when it was written, and then when it became Safe
 

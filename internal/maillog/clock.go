@@ -15,6 +15,9 @@ const (
 	wallMargin     = 10 * time.Millisecond // the time of day is read a little after the monotonic clock
 	clockTolerance = time.Second
 	longestRefresh = 5 * time.Minute
+	// Every deadline, and the wait for a last word, is over by then. Without a limit, a time of day that keeps jumping
+	// by years would take the clock past what a batch can record.
+	longestOff = 40 * 24 * time.Hour
 )
 
 func plausible(wall time.Time) bool { return wall.Unix() >= earliestWall && wall.Unix() < latestWall }
@@ -40,7 +43,7 @@ func (l *Log) setClock(last *finding) {
 	}
 	l.atBoot = last.clock
 	if plausible(last.wall) && plausible(l.bootWall) {
-		l.atBoot += max(0, l.bootWall.Sub(last.wall)-wallMargin)
+		l.atBoot += min(max(0, l.bootWall.Sub(last.wall)-wallMargin), longestOff)
 	}
 	l.writtenAt, l.writtenWall = l.bootAt, last.wall.Add(l.atBoot-last.clock)
 }

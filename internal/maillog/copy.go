@@ -102,7 +102,10 @@ func (l *Log) takers(b *batch) (who uint64) {
 
 func (f *friend) writable() bool { return f.room+f.spare > 0 }
 
-func (f *friend) fits(b *batch) bool { return f.room+f.spare >= int64(f.unstored+b.size) }
+// fits leaves the friend writable, as it must still hear of marks and of what it may drop.
+func (f *friend) fits(b *batch) bool {
+	return f.room+f.spare >= int64(f.unstored+b.size)+keeper.RoomUnit
+}
 
 func (l *Log) secondDue() time.Duration {
 	if l.reached[Kept] == l.reached[Safe] {
@@ -137,7 +140,7 @@ func (l *Log) inform(now time.Duration, f *friend) {
 	if f.Term < l.head.Term {
 		l.tell(now, f, l.sealTerm(&l.state.term), nil)
 	}
-	if f.stale && l.freed {
+	if f.stale && !l.unneeded.None() {
 		f.stale = false
 		l.tell(now, f, &keeper.Message{Verb: keeper.Drop, Floor: l.unneeded}, nil)
 	}

@@ -33,18 +33,22 @@ func (s *session) hasRoom(need Need, size int) bool {
 }
 
 // Room reports whether a record of that size may be written. The node's disk must have room, and so must some friend
-// if any is answering: a batch that no friend can take would hold up all after it.
+// that is answering: a batch that no friend can take would hold up all after it, and trimming too. With none
+// answering, it goes by what they last said, once there is more than their spare room can take.
 func (l *Log) Room(need Need, size int) bool {
 	size += batchOverhead
 	if r := l.host.Room(); l.failing || !enough(need, r.Free, r.Reserve/2, l.unsynced+size) {
 		return false
 	}
+	alone, known := l.answering == 0, false
 	for _, f := range l.friends {
-		if l.answering&f.bit != 0 && (!f.answered || enough(need, f.room, f.spare, l.backlog+size)) {
+		has := f.answered && enough(need, f.room, f.spare, l.backlog+size)
+		if l.answering&f.bit != 0 && (has || !f.answered) || alone && has {
 			return true
 		}
+		known = known || f.answered
 	}
-	return l.answering == 0
+	return alone && (!known || l.backlog < largestBatch)
 }
 
 // askRoom keeps asking a friend that is full, since another program may free its disk.

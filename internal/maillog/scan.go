@@ -53,7 +53,8 @@ func (s *findings) add(b *batch, body []byte, fetched bool) bool {
 		s.parcels = append(s.parcels, b)
 		return true
 	}
-	s.list = append(s.list, &finding{b, readHeader(wire.NewReader(body), b.Mark), fetched})
+	h := readHeader(wire.NewReader(body), b.Mark)
+	b.trims, s.list = !h.floor.None(), append(s.list, &finding{b, h, fetched})
 	for record := range b.records(body) {
 		s.boots.note(record)
 	}

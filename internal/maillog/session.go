@@ -199,6 +199,9 @@ func (l *Log) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 		return
 	}
 	f.stale = l.noteHoldings(f, m.Held)
+	if f.stale && !l.freed { // it may hold what the trim that is under way replaces
+		l.stale |= f.bit
+	}
 	l.bereaved = l.bereaved || m.Whole && m.Friends != l.sealedFriends
 	l.repairFrom = mark.Mark{}
 	l.reconsider()

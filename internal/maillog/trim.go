@@ -31,7 +31,7 @@ type trimmer struct {
 	floor     mark.Mark // a key
 	trimmedAt mark.Mark // the end of the batch that named it
 	freed     bool
-	unneeded  mark.Mark         // friends may drop the batches before it
+	unneeded  mark.Mark         // friends may drop the batches before it, also while a later trim is under way
 	stale     uint64            // the friends that hold batches below the floor
 	doubles   map[mark.Mark]int // further copies of records that both branches of a fork have
 }
@@ -71,10 +71,13 @@ func (l *Log) carry(now time.Duration) {
 	if len(old) == 0 {
 		return
 	}
-	into := &batch{}
+	into := &batch{trims: true}
 	var carried []Record
 	n, read, size := 0, 0, 0
 	for ; n < len(old) && read < trimSize && size < batchSize; n++ {
+		if size > 0 && old[n].trims && old[n].size >= batchSize {
+			break // or it would gather more each time that it is carried, without end
+		}
 		for record := range old[n].records(l.body(old[n])) {
 			record.Home = Home{into}
 			record.Data = l.stillLive(record)

@@ -348,11 +348,16 @@ func TestTheOldestOutcomesAreForgottenAndOrderIsNot(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 1_000_000)
 	first := w.write(0, "m1")
-	w.become(resumption, "delivered", first...)
+	keyed := labelled("h2", "again", 0)
+	keyed.IdempotencyKey = "k"
+	w.become(resumption, "delivered", append(first, w.accept(keyed).ID)...)
 	w.flood(100_000, func(i int) mail.Offer { return labelled("h1", "", 0) })
+	w.Run(5 * time.Second)
+	again := w.accept(keyed).ID // a new letter, as the first is forgotten, although the log still has it
 	w.Run(5 * time.Second)
 	w.restart("home", w.Wipe)
 	w.opens("home")
+	w.become(resumption, "delivered", again)
 	w.become(resumption, mail.ErrNoSuchID.Error(), first...)
 	w.write(0, "m2")
 	w.reads(resumption, "m1", "m2")
@@ -423,4 +428,37 @@ func TestARepeatOnAnOldImageDoesNotArriveAfterLaterMail(t *testing.T) {
 	w.each(w.Start, append(friends, "clinic")...)
 	w.reads(resumption, "second")
 	w.become(0, "expired", id)
+}
+
+func TestNoCursorNamesALetterThatAPowerCutCanTakeBack(t *testing.T) {
+	w := twoTowns(t, 1, 3, 10_000)
+	w.Kill("h3")
+	var cursor string
+	list := func(n *node.Node, now time.Duration) {
+		if _, next, err := n.Outbox(now, cursor, 10); err == nil {
+			cursor = next
+		}
+	}
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		n.Send(now, labelled("clinic", "not yet synced", 0), func(mail.Accepted, error) {})
+		list(n, now)
+	})
+	w.CutPower("home")
+	w.Start("home")
+	w.opens("home")
+	w.Do("home", list)
+	w.write(0, "m1")
+}
+
+func TestAClockThatKeepsJumpingLosesNoMail(t *testing.T) {
+	w := twoTowns(t, 1, 2, 10_000)
+	sent := labels("m", 1, 8)
+	for i, label := range sent {
+		w.restart("clinic", func(name identity.Name) {
+			w.SetClock(name, time.Date(2021+i%2*40, time.May, 1, 0, 0, 0, 0, time.UTC), false)
+		})
+		w.become(resumption, "delivered", w.write(0, label)...)
+	}
+	w.restart("clinic")
+	w.reads(resumption, sent...)
 }

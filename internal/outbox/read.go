@@ -116,6 +116,9 @@ func (o *Outbox) Waiting(now time.Duration, after mark.Mark, limit int) (list []
 		if m.unsettled == nil || m.number == after {
 			continue
 		}
+		if !o.log.Reached(maillog.Durable, m.number) { // after a power cut, its cursor would be a sign of an old disk
+			break
+		}
 		outcome, err := o.state(now, m)
 		if err != nil {
 			return nil, after, err

@@ -181,7 +181,7 @@ func (o *Outbox) chooseTwin(a, b *message) (kept, dropped *message) {
 		a, b = b, a
 	}
 	forked := maillog.OnOwnBranch(o.log.Key(b.number))
-	if !forked && a.verdict != letter.Taken || b.final != nil && (a.final == nil || b.verdict < a.verdict) {
+	if !forked || b.final != nil && (a.final == nil || b.verdict < a.verdict) {
 		return b, a
 	}
 	if b.final != nil && b.verdict == a.verdict {
