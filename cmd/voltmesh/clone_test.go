@@ -23,7 +23,12 @@ func TestAClonedNodeSaysSo(t *testing.T) {
 	twin.edit(folder.SettingsFile, api, freeAddress())
 	twin.api, err = client.Open(twin.dir)
 	check(t, err)
-	t.Cleanup(twin.kill)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the twin:\n%s", twin.log.String())
+		}
+		twin.kill()
+	})
 	clinic.start()
 	clinic.do("send", "home", "first", "--wait")
 	twin.start()
