@@ -45,7 +45,11 @@ const draftOf = (key) => drafts().find((draft) => draft.key === key);
  * @param {string} key
  */
 export function taken(key) {
-  if (!draftOf(key)?.cancelling) forget(key);
+  const draft = draftOf(key);
+  if (!draft?.cancelling) return forget(key);
+  if (!draft.stopped) return;
+  save({ ...draft, stopped: false }); // another tab's offer came after the cancel
+  offerDrafts();
 }
 
 /**
@@ -104,7 +108,8 @@ async function offer({ key, to, text, urgent, until, cancelling }) {
     draftEvents.dispatchEvent(new Event("change"));
   } catch (error) {
     const refusal = error instanceof Refusal ? error : undefined;
-    const stopped = refusal && [400, 404, 409, 413].includes(refusal.status);
+    if (refusal?.status === 409) return cancelDraft(key); // the conversations are erased, but an earlier try may have been taken
+    const stopped = refusal && [400, 404, 413].includes(refusal.status);
     const trouble = refusal?.status === 404 ? "The node never took it, so it will not arrive." : explain(error);
     const draft = draftOf(key); // it may have been cancelled meanwhile
     if (draft) save({ ...draft, stopped, trouble });
