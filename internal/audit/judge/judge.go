@@ -152,11 +152,7 @@ func (j *judge) checkOffers() {
 				}
 			case http.StatusServiceUnavailable: // checkRefusals says when it may come
 			default:
-				if c.Status > 0 && !c.Doubtful() || j.nodes[f.From].upThrough(c.Begun, c.Done) {
-					// An offer that is under way when the node finds its image to be old may or may not count.
-					old := c.Status == http.StatusInternalServerError && j.onImage(f.From, c.Begun, c.Done)
-					j.foundIn(nil, limitIf(old), answersProperly, "%s got %d at %s: %s", f, c.Status, at(c.Done), c.Error)
-				}
+				j.checkOddity(record.Oddity{Begun: c.Begun, Done: c.Done, Node: f.From, What: f.String() + ": " + c.Error, Status: c.Status})
 			}
 		}
 	}
@@ -233,7 +229,9 @@ func (j *judge) checkOddity(o record.Oddity) {
 			j.found(servesInTime, format, o.Node, o.Status, at(o.Done), o.What)
 		}
 	} else if o.Status > 0 && o.Status != http.StatusInternalServerError || j.nodes[o.Node].upThrough(o.Begun, o.Done) {
-		j.found(answersProperly, format, o.Node, o.Status, at(o.Done), o.What)
+		// A write that is under way when the node finds its image to be old may or may not count.
+		old := o.Status == http.StatusInternalServerError && j.onImage(o.Node, o.Begun, o.Done)
+		j.foundIn(nil, limitIf(old), answersProperly, format, o.Node, o.Status, at(o.Done), o.What)
 	}
 }
 

@@ -224,6 +224,7 @@ var plants = []struct {
 	}},
 
 	{probesInTime, func(s script) { s.Probes = []record.Probe{{Want: "9", Got: "8", Timed: true}} }},
+	{answersProperly, func(s script) { s.imagedAt("a", 0).offer(20, 9, 500) }},
 	{probesHold, func(s script) { s.Probes = []record.Probe{{Want: "401", Got: "200"}} }},
 }
 
@@ -322,6 +323,7 @@ func TestTheLimitAndWhatIsOutsideTheAssumptionsAreCountedApart(t *testing.T) {
 		write func(s script)
 	}{
 		"freed mail is shown": {theLimit, func(s script) { s.imaged(60).send(1, 9).deliver(2).ack(7, 1).list("c", 25, "id0") }},
+		"a write is in doubt": {theLimit, func(s script) { s.imagedAt("a", 60).offer(61, 9, 500) }},
 		"mail is missed":      {theLimit, func(s script) { s.imaged(60).send(6, 9).deliver(7).list("c", 25) }},
 		"an outcome is missed": {theLimit, func(s script) {
 			s.Clients["a"] = record.Bare
