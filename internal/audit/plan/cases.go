@@ -1,6 +1,10 @@
 package plan
 
-import "fmt"
+import (
+	"fmt"
+
+	"harborline.example/voltmesh/internal/audit/record"
+)
 
 // The cases are tiny networks with one trouble each, so that a failure there needs no further cutting down.
 
@@ -71,6 +75,21 @@ func (p *planner) rolledCase(loss string) func(a, b, c, d string) {
 		p.steady(c, a)
 		p.steady(c, c)
 	}
+}
+
+// forkedCase has a node take and send mail on both sides of an image. Before it, only d and e are in reach. After it
+// only b is, which knows nothing newer than the image.
+func (p *planner) forkedCase(a, b, c, d string) {
+	e := "e" + d[1:]
+	p.link(c, e, 1000)
+	p.cutLinks(c, []string{b}, span{18, 31})
+	p.cutLinks(c, []string{d, e}, span{30, p.between(50, calm)})
+	p.kill(c, span{30, 32}, record.Image)
+	for _, other := range []string{a, d, e} {
+		p.steady(other, c)
+	}
+	p.steady(c, a)
+	p.steady(c, d)
 }
 
 // givenUpCase wipes a node, which gives up the dead one of its two friends. That one may alone hold its latest mail.

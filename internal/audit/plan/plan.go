@@ -22,7 +22,7 @@ const (
 )
 
 // Names lists the networks of a round.
-var Names = []string{"ring", "grid", "hubs", "coast", "restart", "hub", "wiped", "rolled", "image", "given-up", "flood"}
+var Names = []string{"ring", "grid", "hubs", "coast", "restart", "hub", "wiped", "rolled", "image", "forked", "given-up", "flood"}
 
 var networks = map[string]func(*planner){
 	"ring":     func(p *planner) { p.ring(); p.storm(70, false) },
@@ -34,6 +34,7 @@ var networks = map[string]func(*planner){
 	"wiped":    func(p *planner) { p.eachClient(p.wipedCase) },
 	"rolled":   func(p *planner) { p.eachClient(p.rolledCase("rollback")) },
 	"image":    func(p *planner) { p.eachClient(p.rolledCase(record.Image)) },
+	"forked":   func(p *planner) { p.eachClient(p.forkedCase) },
 	"given-up": func(p *planner) { p.eachClient(p.givenUpCase) },
 	"flood":    (*planner).floodCase,
 }
