@@ -41,15 +41,17 @@ type Path[T any] struct {
 	flights []flight[T] // in the order of their sending
 	flying  int         // bytes
 
-	window   float64 // bytes; 0 stands for firstWindow
-	pressed  bool    // it has met a mark
-	markedAt time.Duration
-	cutAt    time.Duration // marks on what left before this are already answered
-	pacedTo  time.Duration
+	window      float64 // bytes; 0 stands for firstWindow
+	pressed     bool    // it has met a mark
+	markedAt    time.Duration
+	congestedAt time.Duration // the first of the recent marks
+	cutAt       time.Duration // marks on what left before this are already answered
+	pacedTo     time.Duration
 
 	roundTrip, deviation time.Duration
 	leastRoundTrip       time.Duration
 	ackedSentAt          time.Duration // when the newest datagram that was acknowledged had left
+	ackedAt              time.Duration
 	waitingSince         time.Duration // for an acknowledgement
 	patientUntil         time.Duration
 	timeouts             int
@@ -127,7 +129,7 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 		return false
 	}
 	p.pay(now)
-	p.answering = true
+	p.answering, p.ackedAt = true, now
 	if p.timeouts > 1 { // the path may be another one now, and what was measured in the silence is no rate
 		p.window, p.meter, p.busyAt = min(p.limit(false), firstWindow), newMeter(newest, firstWindow/2), now
 	}
@@ -155,7 +157,7 @@ func (p *Path[T]) growth(now time.Duration) float64 {
 }
 
 func (p *Path[T]) mark(now, sentAt time.Duration) {
-	p.markedAt = now
+	p.noteQueue(now)
 	if sentAt < p.cutAt {
 		return
 	}
@@ -164,6 +166,13 @@ func (p *Path[T]) mark(now, sentAt time.Duration) {
 		factor = 0.5
 	}
 	p.window, p.pressed, p.cutAt = max(p.limit(false)*factor, leastWindow), true, now
+}
+
+func (p *Path[T]) noteQueue(now time.Duration) {
+	if !p.Congested(now) {
+		p.congestedAt = now
+	}
+	p.markedAt = now
 }
 
 // measure follows RFC 6298. Serials are never reused, so even a late acknowledgement measures a round trip.
@@ -196,7 +205,8 @@ func (p *Path[T]) Backoff(tries int) time.Duration {
 // Delayed says that a datagram is queued on its way, and that more will be heard by then if it stays so.
 func (p *Path[T]) Delayed(now, until time.Duration) {
 	if len(p.flights) > 0 {
-		p.patientUntil, p.markedAt = max(p.patientUntil, until), now
+		p.patientUntil = max(p.patientUntil, until)
+		p.noteQueue(now)
 	}
 }
 

@@ -13,7 +13,7 @@ const (
 	// wait is halved: a flood always fills it, and the path may yet be cut or get more senders.
 	Patience        = 20 * time.Second
 	floodedPatience = Patience / 2
-	// When many begin to send at once, their destination takes this long to hear from them all.
+	// Neither a share nor a rate is trusted in its first second: more senders may be coming, or the queue may pass.
 	gathering = time.Second
 	// A mark or a refusal counts for this long.
 	memory = 30 * time.Second
@@ -55,7 +55,7 @@ type backlog struct {
 
 // Add counts a letter that was accepted at that time.
 func (p *Path[T]) Add(at time.Duration, size int) {
-	if p.waiting.letters == 0 && (p.meter.at == 0 || at-p.meter.at > meterMemory) {
+	if p.waiting == p.begun && p.SendAt(false) <= at { // the client set the pace until now, and not the path
 		p.meter = newMeter(at, firstWindow/2)
 	}
 	if p.waiting.letters == 0 {
@@ -138,14 +138,14 @@ func (p *Path[T]) room(now time.Duration, size, slowestLink int) (room float64, 
 	carried := func(rate float64) float64 { return rate * wait.Seconds() * float64(p.waiting.bytes) / p.waiting.cost() }
 
 	// The path's rate was measured on bytes that have arrived, so it judges only the letters that have yet to begin.
-	room, limited = carried(p.rate(now))+float64(p.begun.bytes+max(size, leastBody)), flooded || p.Congested(now) && !p.Silent()
+	room, limited = carried(p.rate(now))+float64(p.begun.bytes+max(size, leastBody)), flooded || p.Congested(now) && now >= p.congestedAt+gathering && !p.Silent()
 	if !limited {
 		room = max(room, lead(size, slowestLink))
 	}
 
 	// The destination's share judges all of them, once there is any sign that it matters.
 	share := p.share.Now
-	if p.Silent() || p.meter.at < p.busyAt+gathering {
+	if p.Silent() || p.ackedAt < p.busyAt+gathering {
 		share = cmp.Or(p.share.Lasting, share)
 	}
 	overdue := len(p.flights) > 0 && now > p.waitingSince+p.roundTrip+AckDelay

@@ -16,8 +16,10 @@ const (
 )
 
 const (
-	// A body that waited this long in one node tells its sender to slow down.
+	// A body that waited this long in one node tells its sender to slow down, if this many more are waiting. Fewer
+	// could not keep their share of a slow link.
 	congestedAfter = 150 * time.Millisecond
+	markedQueue    = 3
 )
 
 // carrier is the relay as its links see it.

@@ -76,6 +76,10 @@ func (q *byTurn) Pop() any {
 
 func (q *queue) len() int { return q.ready + len(q.parked) }
 
+func (q *queue) bodies() int {
+	return len(q.lanes[bodyLane].packets) + len(q.lanes[urgentLane].packets) + len(q.parked)
+}
+
 func (q *queue) push(p *Packet) {
 	l := &q.lanes[p.lane()]
 	sender := p.From | wire.ID(bit(p.Kind == Keeping || p.Upkeep, 1)) // a node's upkeep and its keepers' answers don't wait for its receipts
