@@ -55,7 +55,8 @@ type backlog struct {
 
 // Add counts a letter that was accepted at that time.
 func (p *Path[T]) Add(at time.Duration, size int) {
-	if p.waiting == p.begun && p.SendAt(false) <= at { // the client set the pace until now, and not the path
+	queued := p.markedAt != 0 && at < p.markedAt+2*p.Timeout()
+	if p.waiting.letters == 0 || p.waiting == p.begun && !queued { // the client set the pace until now, and not the path
 		p.meter = newMeter(at, firstWindow/2)
 	}
 	if p.waiting.letters == 0 {

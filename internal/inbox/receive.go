@@ -207,6 +207,7 @@ func (in *Inbox) takeInTurn(now time.Duration) (next time.Duration) {
 		h := v.next()
 		if bytes, wait := in.log.Backlog(now); h != nil && (bytes >= maxBacklog || wait >= stalledCopies && !h.entry.urgent) {
 			in.inTurn.Set(&v.turn, place)
+			in.noteStall(bytes, wait)
 			break
 		}
 		in.served = max(in.served, place)

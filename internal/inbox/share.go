@@ -1,9 +1,11 @@
 package inbox
 
 import (
+	"cmp"
 	"time"
 
 	"harborline.example/voltmesh/internal/flow"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/timers"
 )
 
@@ -12,6 +14,7 @@ type division struct {
 	visitors []*visit
 	crowd    int           // that the lasting shares were divided among
 	weights  int           // of the visits that have letters held
+	measured int           // bytes a second that the copies got at the last stall, or 0
 	served   time.Duration // the place of the turn last served
 }
 
@@ -79,10 +82,21 @@ func (d *division) leave(v *visit) {
 	d.visitors[v.place], d.visitors[last].place = d.visitors[last], v.place
 	d.visitors[last], d.visitors = nil, d.visitors[:last]
 	d.crowd = min(d.crowd, flow.Crowd(2*len(d.visitors)))
+	if last == 0 {
+		d.measured = 0
+	}
+}
+
+// noteStall measures links whose rates are not known, by Little's law. A small backlog shows only that a friend is slow
+// to answer.
+func (d *division) noteStall(bytes int, wait time.Duration) {
+	if bytes >= mail.MaxBody && wait >= stalledCopies {
+		d.measured = int(float64(bytes) / wait.Seconds())
+	}
 }
 
 func (in *Inbox) share(v *visit) (s flow.Share) {
-	capacity, weight, weights := in.log.Capacity(), nearWeight/v.far, in.weights
+	capacity, weight, weights := cmp.Or(in.log.Capacity(), in.measured), nearWeight/v.far, in.weights
 	if capacity == 0 {
 		return s
 	}

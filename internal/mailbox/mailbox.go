@@ -221,9 +221,9 @@ func (b *Box) SetFriends(now time.Duration, friends []identity.Name) {
 	b.keeper.SetFriends(friends)
 }
 
-// LinkChanged reports the state of the link to a friend, its expected round trip and its rate.
-func (b *Box) LinkChanged(now time.Duration, friend identity.Name, up bool, roundTrip time.Duration, kbitPerS int) {
-	b.log.LinkChanged(now, friend, up, roundTrip, kbitPerS)
+// LinkChanged reports the state of the link to a friend, its expected round trip and its rate, known or guessed.
+func (b *Box) LinkChanged(now time.Duration, friend identity.Name, up bool, roundTrip time.Duration, kbitPerS int, rated bool) {
+	b.log.LinkChanged(now, friend, up, roundTrip, kbitPerS, rated)
 }
 
 // SetSlowestLink reports the lowest rate that any of the node's links is known to have, or 0.

@@ -28,6 +28,7 @@ type friend struct {
 	up        bool
 	roundTrip time.Duration
 	kbitPerS  int
+	rated     bool   // else that is a guess
 	life      uint32 // as its last question or answer had it
 
 	met     bool      // it has answered this boot
@@ -106,8 +107,8 @@ func (l *Log) friend(name identity.Name) *friend {
 	return nil
 }
 
-// LinkChanged reports the state of the link to a friend, its expected round trip and its rate.
-func (l *Log) LinkChanged(now time.Duration, name identity.Name, up bool, roundTrip time.Duration, kbitPerS int) {
+// LinkChanged reports the state of the link to a friend, its expected round trip and its rate, known or guessed.
+func (l *Log) LinkChanged(now time.Duration, name identity.Name, up bool, roundTrip time.Duration, kbitPerS int, rated bool) {
 	f := l.friend(name)
 	if f == nil {
 		return
@@ -117,7 +118,7 @@ func (l *Log) LinkChanged(now time.Duration, name identity.Name, up bool, roundT
 		l.Reachable(now, name)
 		l.reconsider()
 	}
-	f.roundTrip, f.kbitPerS = roundTrip, max(1, kbitPerS)
+	f.roundTrip, f.kbitPerS, f.rated = roundTrip, max(1, kbitPerS), rated
 }
 
 // Reachable says that a datagram for that name can now leave, or would go a new way.

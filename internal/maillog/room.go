@@ -85,14 +85,17 @@ func (l *Log) Backlog(now time.Duration) (bytes int, wait time.Duration) {
 	return bytes, wait
 }
 
-// Capacity is the bytes a second that the links can carry of each copy, or 0 if none is up. Answers to senders,
+// Capacity is the bytes a second that the links can carry of each copy, or 0 if that is not known. Answers to senders,
 // acknowledgements and trims take a fifth of the links.
 func (l *Log) Capacity() int { return min(l.copyKbitPerS(), math.MaxInt32/100) * 100 }
 
-// copyKbitPerS allows for the two copies of a batch taking different links.
+// copyKbitPerS allows for the two copies of a batch taking different links. It is 0 if a rate is not known.
 func (l *Log) copyKbitPerS() int {
 	sum, fastest := 0, 0
 	for _, f := range l.friends {
+		if f.up && !f.rated {
+			return 0
+		}
 		if f.up {
 			sum, fastest = sum+f.kbitPerS, max(fastest, f.kbitPerS)
 		}

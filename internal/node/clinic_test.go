@@ -11,13 +11,15 @@ import (
 )
 
 // clinic has six links of 250 kbit/s to a ring. Each sender, and then "light", has two faster links to that ring.
-func clinic(t *testing.T, seed uint64, senders int) (net *sim.Network, ring []identity.Name) {
+func clinic(t *testing.T, seed uint64, senders int, unknownRate bool) (net *sim.Network, ring []identity.Name) {
 	var links []sim.Link
 	for i := range 6 {
 		ring = append(ring, identity.Name(fmt.Sprint("c", i)))
 	}
 	for i, c := range ring {
-		links = append(links, cable("clinic", c, 10*ms, 250), cable(c, ring[(i+1)%6], 5*ms, 2000))
+		radio := cable("clinic", c, 10*ms, 250)
+		radio.UnknownRate = unknownRate
+		links = append(links, radio, cable(c, ring[(i+1)%6], 5*ms, 2000))
 	}
 	for i := range senders + 1 {
 		name := nth(i)
@@ -36,15 +38,20 @@ func TestWhatManySendersGetAcceptedArrivesInTime(t *testing.T) {
 			for _, cutFor := range []time.Duration{0, 20 * time.Second} {
 				t.Run(fmt.Sprint(senders, " senders, ", size, " bytes, cut for ", cutFor), func(t *testing.T) {
 					t.Parallel()
-					floodClinic(t, uint64(senders+size), senders, size, cutFor)
+					net, ring := clinic(t, uint64(senders+size), senders, false)
+					floodClinic(t, net, ring, senders, size, cutFor)
 				})
 			}
 		}
 	}
 }
 
-func floodClinic(t *testing.T, seed uint64, senders, size int, cutFor time.Duration) {
-	net, ring := clinic(t, seed, senders)
+func TestANameThatDoesNotKnowItsRatesMeasuresThem(t *testing.T) {
+	net, ring := clinic(t, 1, 12, true)
+	floodClinic(t, net, ring, 12, 500, 0)
+}
+
+func floodClinic(t *testing.T, net *sim.Network, ring []identity.Name, senders, size int, cutFor time.Duration) {
 	for i := range senders {
 		deliver(t, net, nth(i), "clinic", 5*time.Second)
 	}

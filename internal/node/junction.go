@@ -16,6 +16,7 @@ type linkChange struct {
 	up        bool
 	roundTrip time.Duration
 	kbitPerS  int
+	rated     bool
 }
 
 // junction is the node as its relay sees it. It hands each event to the part that it concerns.
@@ -55,7 +56,7 @@ func (j *junction) Delayed(now time.Duration, body *relay.Packet, next time.Dura
 
 func (j *junction) LinkChanged(now time.Duration, l *link.Link, flipped bool) {
 	up := l.State().InCircuit()
-	j.changedLinks = append(j.changedLinks, linkChange{l.Friend.Name, up, 2 * l.ExpectedDelay(), l.KbitPerS()})
+	j.changedLinks = append(j.changedLinks, linkChange{l.Friend.Name, up, 2 * l.ExpectedDelay(), l.KbitPerS(), l.RateKnown()})
 	if flipped {
 		j.host.LinkChanged(l.Friend.Name, up)
 		j.directory.LinksChanged(now)

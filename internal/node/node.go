@@ -73,7 +73,7 @@ func (n *Node) Advance(now time.Duration) (next time.Duration) {
 
 func (n *Node) tellMailOfLinks(now time.Duration) {
 	for _, c := range n.changedLinks {
-		n.mail.LinkChanged(now, c.friend, c.up, c.roundTrip, c.kbitPerS)
+		n.mail.LinkChanged(now, c.friend, c.up, c.roundTrip, c.kbitPerS, c.rated)
 	}
 	if len(n.changedLinks) > 0 {
 		n.tellMailOfRates()
