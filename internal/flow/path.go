@@ -235,7 +235,7 @@ func (p *Path[T]) Expire(now time.Duration, lost func(T)) (timedOut bool) {
 	return false
 }
 
-// Retry lets one datagram go at once. It has the cargo of the oldest, which may still be acknowledged.
+// Retry lets one datagram go at once. It has the oldest cargo, which may still be acknowledged.
 func (p *Path[T]) Retry(lost func(T)) {
 	if len(p.flights) == 0 || p.probe {
 		return
@@ -244,8 +244,11 @@ func (p *Path[T]) Retry(lost func(T)) {
 	p.probe = true
 	if p.timeouts > remembered {
 		p.lose(0, lost)
-	} else {
-		lost(p.flights[0].cargo)
+	}
+	for i, f := range p.flights {
+		if i == 0 || p.timeouts > 1 { // one timeout may be a delay, after which the others need not go again
+			lost(f.cargo)
+		}
 	}
 }
 
