@@ -40,7 +40,7 @@ func (in *Inbox) recall(now time.Duration, s *source, q *letter.Request, item *l
 	case format1.Forgotten:
 		c.refused, c.era = true, noEra
 	}
-	if len(s.verdicts) >= maxVerdicts || !in.log.Room(maillog.Small, 0) {
+	if s.full(q.Oldest) || !in.log.Room(maillog.Small, 0) {
 		return false
 	}
 	in.unkept = append(in.unkept, in.write(now, s, c))

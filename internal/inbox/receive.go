@@ -111,7 +111,7 @@ func (in *Inbox) consider(now time.Duration, v *visit, q *letter.Request, item *
 		}
 		return true
 	case item.Ask == letter.Cancel:
-		if len(s.verdicts) >= maxVerdicts || !in.log.Room(maillog.Small, 0) {
+		if s.full(q.Oldest) || !in.log.Room(maillog.Small, 0) {
 			return false
 		}
 		in.drop(v, h)
@@ -237,7 +237,7 @@ func (in *Inbox) hasRoom(v *visit) bool {
 	if h.entry.urgent {
 		need = maillog.Urgent
 	}
-	return in.Room() && len(v.from.verdicts) < maxVerdicts && in.log.Room(need, len(h.entry.body))
+	return in.Room() && !v.from.full(h.oldest) && in.log.Room(need, len(h.entry.body))
 }
 
 // take judges the letter again, as a twin may have had a verdict since it came.

@@ -11,7 +11,8 @@ import (
 	"harborline.example/voltmesh/internal/mark"
 )
 
-// maxVerdicts bounds those on one sender's letters that it has not reported as settled. Its outbox holds fewer.
+// maxVerdicts bounds those on one sender's letters that it has not reported as settled.
+// One letter that is stopped for weeks keeps the verdicts on all after it.
 const maxVerdicts = 400_000
 
 // A source is what has come from one sender.
@@ -66,6 +67,9 @@ func (s *source) search(number mark.Mark) int {
 	i, _ := slices.BinarySearchFunc(s.verdicts, number, func(v *verdict, n mark.Mark) int { return v.number.Compare(n) })
 	return i
 }
+
+// full goes by the oldest of the record that is to be written, since only a record lets verdicts be forgotten.
+func (s *source) full(oldest mark.Mark) bool { return len(s.verdicts)-s.search(oldest) >= maxVerdicts }
 
 // lookUp finds the verdicts on a letter, by number and by id. Only a fork can leave both kinds.
 func (in *Inbox) lookUp(s *source, number mark.Mark, tag letter.Tag) (taken, refused *verdict) {

@@ -105,7 +105,11 @@ func (k *Keeper) room(s *shelf) (room, spare int64) {
 	share := min(k.limit, (r.Used+r.Free)/2) / int64(max(1, k.friends))
 	used := s.bytes - s.parcelBytes()
 	s.share = max(share, min(s.share, used))
-	return min(s.share-used, r.Free, int64(maxBatches-len(s.batches))*leastBatch-r.Reserve/2), r.Reserve / 2
+	room, spare = min(s.share-used, r.Free), r.Reserve/2
+	if left := maxBatches - len(s.batches); left < maxBatches/2 { // the owner knows only of bytes
+		room = min(room, int64(left)*leastBatch-spare)
+	}
+	return room, spare
 }
 
 // Synced reports the end of a write to a friend's log.
@@ -116,11 +120,11 @@ func (k *Keeper) Synced(log string, err error) {
 	switch {
 	case err != nil:
 		s.session = nil // its owner asks again, and hears what the shelf has
-	case w.erase:
+	case w.Erase:
 		*s = shelf{owner: s.owner, removed: s.removed}
 	default:
 		s.apply(w)
-		w.session.stored, w.session.replyDue = w.end, true
+		w.session.stored, w.session.replyDue = w.stored, true
 	}
 }
 
@@ -148,7 +152,7 @@ func (k *Keeper) erase(s *shelf) (gone bool) {
 	if first, next := k.disk.Span(string(s.owner)); first == next {
 		return true
 	}
-	s.writing = &write{erase: true}
-	k.disk.Commit(string(s.owner), disk.Write{Erase: true})
+	s.writing = &write{Write: disk.Write{Erase: true}}
+	k.disk.Commit(string(s.owner), s.writing.Write)
 	return false
 }

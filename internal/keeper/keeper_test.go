@@ -70,7 +70,11 @@ func (d *desk) ask() *visit {
 	d.sync()
 	f := d.frames[len(d.frames)-1]
 	v := &visit{desk: d, token: f.Token}
-	v.stream.Receive(0, f.Segment)
+	for _, f := range d.frames[question:] {
+		if f.Token == v.token {
+			v.stream.Receive(0, f.Segment)
+		}
+	}
 	encoded, _, _ := v.stream.Read()
 	v.answer, _ = ParseMessage(encoded)
 	if f.Question != question || v.answer.Verb != Answer {
@@ -83,7 +87,11 @@ func (v *visit) tell(messages ...Message) *visit {
 	for _, m := range messages {
 		v.stream.Write(m.Encode())
 	}
-	v.give(Frame{Kind: Put, Token: v.token, Segment: v.stream.Next()})
+	for v.stream.Due() == 0 {
+		segment := v.stream.Next()
+		v.give(Frame{Kind: Put, Token: v.token, Segment: segment})
+		v.stream.Receive(0, stream.Segment{Ack: segment.Offset + uint64(len(segment.Data))})
+	}
 	return v
 }
 
@@ -148,6 +156,71 @@ func TestABatchNeedsItsTermAndRoom(t *testing.T) {
 	d.SetFree(1 << 30)
 	d.ask().tell(Message{Verb: Term, State: State{Term: 5}}, later).sync()
 	d.ask().want(1, later.Run)
+}
+
+func TestNoOwnerTakesMuchMoreOfTheDiskThanItHolds(t *testing.T) {
+	large := func(place uint64) Message {
+		return Message{Verb: Batch, Run: run(place, place), Sealed: make([]byte, 5000)}
+	}
+	for name, waste := range map[string]func(i uint64) []Message{
+		"labels": func(uint64) []Message {
+			return []Message{{Verb: Friends, State: State{Friends: string(make([]byte, 5000))}}}
+		},
+		"repeats": func(uint64) []Message { return []Message{large(9000)} },
+		"drops":   func(i uint64) []Message { return []Message{large(i), {Verb: Drop, Floor: run(i+1, i+1).Mark}} },
+	} {
+		d := (&desk{T: t}).boot(0)
+		v := d.ask().tell(Message{Verb: Refill}, batch(8999, 8999), large(9000)) // these stay at the front of the log
+		for i := range uint64(1000) {
+			v.tell(waste(1 + i)...).sync()
+		}
+		if used := d.Room().Used; used > 200_000 {
+			t.Errorf("%s have taken %d bytes", name, used)
+		}
+		v = d.boot(0).ask()
+		v.want(9000, run(8999, 9000))
+		if !v.answer.Whole {
+			t.Errorf("%s have cost the label", name)
+		}
+	}
+}
+
+func TestBatchesThatComeInAnyOrderAreListedAndFetched(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	v, other := d.ask(), batch(3, 4)
+	other.Run.Boot = 2 // of another branch
+	v.tell(batch(7, 8), batch(3, 4), other).sync()
+	v.tell(batch(9, 9), batch(1, 2), batch(3, 4), batch(5, 6), batch(1, 2)).sync()
+	for range 2 {
+		v = d.ask()
+		v.want(9, run(1, 9), other.Run)
+		before := len(d.frames)
+		v.tell(Message{Verb: Fetch, Run: run(3, 8)})
+		for _, f := range d.frames[before:] {
+			v.stream.Receive(0, f.Segment)
+		}
+		for _, want := range [][]byte{new(batch(3, 4)).Encode(), new(batch(5, 6)).Encode(), new(batch(7, 8)).Encode(), nil} {
+			if got, _, _ := v.stream.Read(); !slices.Equal(got, want) {
+				t.Errorf("%x came in place of %x", got, want)
+			}
+		}
+		d.boot(0)
+	}
+}
+
+func TestAShelfWithFewBatchesHasAllOfItsShare(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	d.keeper.limit = DefaultLimit
+	d.ask()
+	if room := d.frames[len(d.frames)-1].Room; room != DefaultLimit {
+		t.Error(room)
+	}
+}
+
+func TestAnAnswerListsItsBatchesInOrder(t *testing.T) {
+	if _, err := ParseMessage((&Message{Verb: Answer, Held: []Holding{{run(3, 3), 1}, {run(1, 1), 1}}}).Encode()); err == nil {
+		t.Error("an owner would take quadratic time to sort them")
+	}
 }
 
 func TestTheLargestFrameFits(t *testing.T) {

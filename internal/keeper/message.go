@@ -49,9 +49,9 @@ type Message struct {
 	Run    mark.Run
 	Floor  mark.Mark
 	Life   uint32
-	Before uint32 // the top of the last question whose token was used, or 0
-	Whole  bool   // the keeper has lost nothing since it was refilled
-	Held   []Holding
+	Before uint32    // the top of the last question whose token was used, or 0
+	Whole  bool      // the keeper has lost nothing since it was refilled
+	Held   []Holding // by mark.ByBoot
 }
 
 func (s State) append(b []byte) []byte {
@@ -101,6 +101,9 @@ func ParseMessage(b []byte) (Message, error) {
 		var near mark.Mark
 		for n := r.Int(maxBatches); n > 0 && r.Err() == nil; n-- {
 			h := Holding{mark.ReadRun(r, near), r.Int(holdingSize + disk.MaxRecord)}
+			if mark.ByBoot(h.Mark, near) <= 0 {
+				r.Fail()
+			}
 			m.Held, near = append(m.Held, h), h.End()
 		}
 	default:

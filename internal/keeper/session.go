@@ -87,9 +87,15 @@ func (k *Keeper) read(now time.Duration, s *shelf) (ok bool) {
 	}
 }
 
+// fetch sends batches that follow each other, as those of a Holding do.
 func (k *Keeper) fetch(now time.Duration, s *shelf, run mark.Run) (ok bool) {
 	c := s.session
-	for i, _ := s.search(run.Mark); i < len(s.batches) && run.Has(s.batches[i].Mark); i++ {
+	for run.Place <= run.Last {
+		i, found := s.search(run.Mark)
+		if !found {
+			break
+		}
+		run.Place = s.batches[i].Last + 1
 		record := k.disk.Read(string(s.owner), s.batches[i].index)
 		if record == nil || c.stream.Unacked() > maxBuffered {
 			return false
@@ -128,17 +134,23 @@ func (k *Keeper) serve(now time.Duration, s *shelf) (next time.Duration) {
 	return min(next, c.stream.Due())
 }
 
+// store begins the write of a session's queue, or of one that must come before it.
 func (k *Keeper) store(s *shelf) (ok bool) {
 	c := s.session
 	room, spare := k.room(s)
-	_, next := k.disk.Span(string(s.owner))
-	w, change, ok := s.plan(c.queue, next, k.epoch, room+spare)
-	if ok {
-		w.session, w.end, c.queue, c.queued = c, c.end, nil, 0
-		s.writing = w
-		k.disk.Commit(string(s.owner), change)
+	w := &write{layout: s.layout, session: c, stored: c.stored}
+	_, w.first = k.disk.Span(string(s.owner))
+	switch free := k.disk.Room().Free + spare; {
+	case s.wasteful() && free > spare/2:
+		s.move(w, k.disk, min(moveSize, free/2))
+	case s.plan(w, c.queue, k.epoch, room+spare):
+		w.stored, c.queue, c.queued = c.end, nil, 0
+	default:
+		return false
 	}
-	return ok
+	s.writing = w
+	k.disk.Commit(string(s.owner), w.Write)
+	return true
 }
 
 func (k *Keeper) resend(now time.Duration, s *shelf) (next time.Duration) {

@@ -1,8 +1,10 @@
 package keeper
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
@@ -21,9 +23,9 @@ const (
 
 // A shelf is what this node holds for one friend. Its log has batches and labels, and the last label counts.
 type shelf struct {
-	owner   identity.Name
-	label   label
-	batches []held // by mark.ByBoot
+	owner identity.Name
+	layout
+	batches []held // by mark, so that new ones go at the end
 	bytes   int64
 	parcels int64 // of those bytes, at boot; see format1.go
 	share   int64 // see Keeper.room
@@ -44,19 +46,19 @@ type label struct {
 	epoch      uint64 // this node's, when it was refilled
 }
 
+// A held is a record of a shelf's log.
 type held struct {
-	mark.Run
-	index uint64
-	size  int
+	mark.Run // of a batch
+	index    uint64
+	at       int64 // the bytes before it
+	size     int
 }
 
-// A write is what a shelf becomes once its disk has synced.
-type write struct {
-	label   label
-	added   []held
-	session *session
-	end     uint64 // in that session's stream
-	erase   bool
+// A layout is what a write replaces.
+type layout struct {
+	label      label
+	labelled   held  // its record, if it has one
+	front, end int64 // the bytes before the first record that is kept, and of all
 }
 
 func (l *label) encode() []byte {
@@ -80,22 +82,31 @@ func loadShelf(d disk.Disk, owner identity.Name) *shelf {
 	first, next := d.Span(string(owner))
 	for index := first; index < next; index++ {
 		record := d.Read(string(owner), index)
+		h := held{index: index, at: w.end, size: len(record)}
+		w.end += int64(h.size)
 		if l, err := parseLabel(record); err == nil {
-			w.label = l
-		} else if m, err := ParseMessage(record); err == nil && m.Verb == Batch && IsParcel(m.Run.Mark) {
-			w.added, s.parcels = append(w.added, held{m.Run, index, len(record)}), s.parcels+int64(len(record))
-		} else if err == nil && m.Verb == Batch {
-			w.added, highest = append(w.added, held{m.Run, index, len(record)}), mark.Max(highest, m.Run.End())
+			w.label, w.labelled = l, h
+		} else if m, err := ParseMessage(record); err == nil && m.Verb == Batch {
+			h.Run = m.Run
+			w.added = append(w.added, h)
+			if !IsParcel(h.Mark) {
+				highest = mark.Max(highest, h.End())
+			}
 		}
 	}
 	w.label.Highest = mark.Max(w.label.Highest, highest)
 	s.apply(&w)
+	for _, h := range s.batches {
+		if IsParcel(h.Mark) {
+			s.parcels += int64(h.size)
+		}
+	}
 	s.share = s.bytes
 	return s
 }
 
 func (s *shelf) search(m mark.Mark) (int, bool) {
-	return slices.BinarySearchFunc(s.batches, m, func(h held, m mark.Mark) int { return mark.ByBoot(h.Mark, m) })
+	return slices.BinarySearchFunc(s.batches, m, func(h held, m mark.Mark) int { return h.Compare(m) })
 }
 
 func (l *label) dropped(h held) bool {
@@ -106,68 +117,39 @@ func (l *label) dropped(h held) bool {
 }
 
 func (s *shelf) apply(w *write) {
-	for _, h := range w.added {
-		if i, had := s.search(h.Mark); !had {
-			s.batches, s.bytes = slices.Insert(s.batches, i, h), s.bytes+int64(h.size)
-		}
-	}
+	s.merge(w.added)
 	if w.label.floor != s.label.floor || w.label.refilled != s.label.refilled {
 		s.batches, s.bytes = slices.DeleteFunc(s.batches, w.label.dropped), 0
 		for _, h := range s.batches {
 			s.bytes += int64(h.size)
 		}
 	}
-	s.label = w.label
+	s.layout = w.layout
 }
 
-// plan turns an owner's messages into one write. The records may take that many bytes.
-func (s *shelf) plan(messages []Message, next, epoch uint64, room int64) (w *write, change disk.Write, ok bool) {
-	w = &write{label: s.label}
-	l, relabel := &w.label, false
-	for _, m := range messages {
-		relabel = relabel || m.Verb != Batch
-		switch m.Verb {
-		case Batch:
-			record := m.Encode()
-			room -= int64(len(record))
-			if room < 0 || m.Run.Term > l.Term || len(s.batches)+len(w.added) >= maxBatches {
-				return nil, change, false
-			}
-			w.added = append(w.added, held{m.Run, next + uint64(len(change.Append)), len(record)})
-			change.Append, l.Highest = append(change.Append, record), mark.Max(l.Highest, m.Run.End())
-			if l.dropped(w.added[len(w.added)-1]) { // an owner that has caught up may want it kept again
-				l.floor, relabel = m.Run.Mark, true
-			}
-		case Term:
-			if m.Term > l.Term {
-				// The label goes first, since a crash may keep only some records, and a batch must bring its term.
-				l.Term, l.sealedTerm = m.Term, slices.Clone(m.Sealed)
-				change.Append = append(change.Append, l.encode())
-			}
-		case Mark:
-			l.Highest = mark.Max(l.Highest, m.Highest)
-		case Drop:
-			l.floor = m.Floor
-		case Refill:
-			l.refilled, l.epoch = true, epoch
-		case Friends:
-			l.Friends = m.Friends
+// merge adds batches to the index. Of two records of one batch, the later counts.
+func (s *shelf) merge(added []held) {
+	slices.SortFunc(added, func(a, b held) int { return cmp.Or(a.Compare(b.Mark), cmp.Compare(b.index, a.index)) })
+	var fresh []held
+	for _, h := range slices.CompactFunc(added, func(a, b held) bool { return a.Mark == b.Mark }) {
+		s.bytes += int64(h.size)
+		if i, had := s.search(h.Mark); had {
+			s.bytes, s.batches[i] = s.bytes-int64(s.batches[i].size), h
+		} else {
+			fresh = append(fresh, h)
 		}
 	}
-	if relabel {
-		change.DropBelow = next + uint64(len(change.Append))
-		change.Append = append(change.Append, l.encode())
-		for _, h := range slices.Concat(s.batches, w.added) {
-			if !l.dropped(h) {
-				change.DropBelow = min(change.DropBelow, h.index)
-			}
-		}
+	old := len(s.batches)
+	s.batches = append(s.batches, fresh...)
+	for n, h := range slices.Backward(fresh) { // so each of the old ones moves once
+		i := sort.Search(old, func(i int) bool { return h.Less(s.batches[i].Mark) })
+		copy(s.batches[i+n+1:], s.batches[i:old])
+		s.batches[i+n], old = h, i
 	}
-	return w, change, true
 }
 
 func (s *shelf) holdings() (list []Holding) {
-	for _, h := range s.batches {
+	for _, h := range slices.SortedFunc(slices.Values(s.batches), func(a, b held) int { return mark.ByBoot(a.Mark, b.Mark) }) {
 		if n := len(list) - 1; n >= 0 && list[n].Beside(h.Mark) && list[n].Last+1 == h.Place && list[n].Bytes < holdingSize {
 			list[n].Last, list[n].Bytes = h.Last, list[n].Bytes+h.size
 		} else {
