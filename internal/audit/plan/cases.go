@@ -90,6 +90,8 @@ func (p *planner) forkedCase(a, b, c, d string) {
 	}
 	p.steady(c, a)
 	p.steady(c, d)
+	l := p.letter(29, c, a)
+	l.Keyed, l.Size, l.Deadline, l.Repeats = true, 100, seconds(week), append(l.Repeats, seconds(45))
 }
 
 // givenUpCase wipes a node, which gives up the dead one of its two friends. That one may alone hold its latest mail.
