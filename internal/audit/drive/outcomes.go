@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -58,6 +59,7 @@ func (f *feed) read(ctx context.Context, wait time.Duration) int {
 	}
 	for _, o := range got.Outcomes {
 		if s := (record.State{Node: f.node.name, ID: o.ID, To: o.To, State: o.word()}); !f.told[s] {
+			maps.DeleteFunc(f.told, func(old record.State, _ bool) bool { return old.ID == s.ID }) // what follows it is news too
 			s.At = f.now()
 			add(f.driver, &f.States, s)
 		}

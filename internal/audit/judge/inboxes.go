@@ -69,9 +69,19 @@ func (j *judge) checkOrder() {
 			newest[s] = f
 		} else if j.placed(f) < ahead.taken {
 			own := f.From == f.To && j.onImage(f.To, f.taken, r.At)
-			j.foundIn(f, limitIf(own), inOrder, "%s was read at %s, after letter %d", f, at(r.At), ahead.index)
+			j.foundIn(f, limitIf(own || j.repeatedOnImage(f)), inOrder, "%s was read at %s, after letter %d", f, at(r.At), ahead.index)
 		}
 	}
+}
+
+// repeatedOnImage reports whether a letter of a lost branch was offered again on the old image, which took it as new,
+// and could arrive well before the sender's friends were all back.
+func (j *judge) repeatedOnImage(f *fate) bool {
+	return slices.ContainsFunc(j.losses[f.From], func(l loss) bool {
+		return l.unseen && f.accepted != nil && l.from <= f.accepted.Done && f.taken <= l.to && slices.ContainsFunc(f.Calls, func(c record.Call) bool {
+			return c.Status == http.StatusAccepted && c.Begun > l.to && j.earliest(f.From, c.Done)[f.To]+readWithin < l.owes
+		})
+	})
 }
 
 // placed is by when a letter had its place in the order, or never. A repeat of an erased letter takes a new place.

@@ -163,6 +163,8 @@ var plants = []struct {
 
 	{idsSurvive, func(s script) { s.imagedAt("a", 60).send(6, 9).deliver(8).query(25, 404, "") }},
 
+	{inOrder, func(s script) { s.repeatedOnImage(60) }}, // it had caught up before either left
+
 	// The kinds of client.
 	{acksSurvive, func(s script) { s.Clients["c"] = record.Bare; s.send(1, 9).deliver(2).read(4).ack(3, 1) }},
 	{deliveredIsRead, func(s script) { s.Clients["c"] = record.Two; s.send(1, 9).deliver(2) }},
@@ -322,9 +324,10 @@ func TestTheLimitAndWhatIsOutsideTheAssumptionsAreCountedApart(t *testing.T) {
 		Excuse
 		write func(s script)
 	}{
-		"freed mail is shown": {theLimit, func(s script) { s.imaged(60).send(1, 9).deliver(2).ack(7, 1).list("c", 25, "id0") }},
-		"a write is in doubt": {theLimit, func(s script) { s.imagedAt("a", 60).offer(61, 9, 500) }},
-		"mail is missed":      {theLimit, func(s script) { s.imaged(60).send(6, 9).deliver(7).list("c", 25) }},
+		"freed mail is shown":        {theLimit, func(s script) { s.imaged(60).send(1, 9).deliver(2).ack(7, 1).list("c", 25, "id0") }},
+		"a write is in doubt":        {theLimit, func(s script) { s.imagedAt("a", 60).offer(61, 9, 500) }},
+		"a repeat takes a new place": {theLimit, func(s script) { s.repeatedOnImage(11) }},
+		"mail is missed":             {theLimit, func(s script) { s.imaged(60).send(6, 9).deliver(7).list("c", 25) }},
 		"an outcome is missed": {theLimit, func(s script) {
 			s.Clients["a"] = record.Bare
 			s.imagedAt("a", 60).send(6, 9).deliver(8).query(25, 404, "")

@@ -136,6 +136,18 @@ func (s script) imagedAt(node string, until float64) script {
 
 func (s script) imaged(until float64) script { return s.imagedAt("c", until) }
 
+// repeatedOnImage has a repeat a letter of its lost branch after a new one. Its friend e is dark until 60 s, and b until a time.
+func (s script) repeatedOnImage(until float64) {
+	s.Links = append(s.Links, record.Link{A: "a", B: "e", KbitS: 80})
+	s.cut("a", "b", 0, until)
+	s.cut("a", "e", 10, 60)
+	s.fault(5, "snapshot", "a", "")
+	s.restart("a", 10, record.Image)
+	lost := s.send(6, 999).call(26, 202, "id0")
+	s.send(25, 999).deliver(max(27, until+1))
+	lost.deliver(max(27, until+1))
+}
+
 // flood has c flooded until 20 s, with 5 s of its links' time accepted.
 func (s script) flood() (accepted letter) {
 	s.Flood = record.Flood{From: []string{"a"}, To: "c", Until: sec(20)}
