@@ -23,6 +23,7 @@ type session struct {
 	token    uint32
 	greeted  bool // the token has come
 	answered bool // and the whole answer
+	follows  bool // it was asked after the friend had seen this boot use a token
 	viaMesh  bool // it has been heard while its link was down
 	stream   stream.Stream
 
@@ -69,6 +70,7 @@ func (l *Log) renew(now time.Duration, f *friend) {
 		}
 	}
 	f.session = l.newSession(now)
+	f.follows = f.served
 	l.reconsider()
 	if l.catchUp != nil {
 		l.lose(now, f)
@@ -176,7 +178,7 @@ func (l *Log) readMessages(now time.Duration, f *friend) (ok bool) {
 func (l *Log) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	contradicts := l.phase != behind && l.contradicts(m)
 	switch {
-	case contradicts && f.met, f.served && m.Before != 0 && m.Before != l.boot:
+	case contradicts && f.met, f.follows && m.Before != 0 && m.Before != l.boot:
 		l.stopAsClone(now, f)
 		return
 	case contradicts:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -408,5 +409,23 @@ func TestDeadlinesThatFallTogetherAreReportedInTime(t *testing.T) {
 	w.Run(3 * time.Second)
 	if reported := len(w.Outcomes("home")); early != 0 || reported != count {
 		t.Errorf("%d were reported early, and %d within 2 s", early, reported)
+	}
+}
+
+// The friends' answers to the new boot list so much that each takes several datagrams, and loss makes some of those late.
+func TestANodeWithMuchMailRestartsPlainly(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 1_000_000)
+	w.become(resumption, "delivered", w.write(mail.MaxBody, labels("m", 1, 200)...)...)
+	for _, friend := range []identity.Name{"c1", "c2"} {
+		w.Change("clinic", friend, func(c *radio.Conditions) { c.Loss = 0.2 })
+	}
+	for range 20 {
+		w.Kill("clinic")
+		w.Start("clinic")
+		w.Run(15 * time.Second)
+		if closed := w.Node("clinic").Status().Mail.Closed; closed != nil {
+			t.Fatal(closed)
+		}
 	}
 }

@@ -462,3 +462,27 @@ func TestAClockThatKeepsJumpingLosesNoMail(t *testing.T) {
 	w.restart("clinic")
 	w.reads(resumption, sent...)
 }
+
+func TestALostLetterDoesNotArriveAfterALaterOneThatWasRepeatedOnAnOldImage(t *testing.T) {
+	w := twoTowns(t, 1, 3, 10_000)
+	w.Cut("home", "h3") // so it hears nothing of the lost branch
+	w.Snapshot("home")
+	w.Kill("clinic")
+	for range 5 { // the lost letters get higher numbers than the repeat
+		w.accept(labelled("nobody", "", 0))
+	}
+	keyed := labelled("clinic", "second", 0)
+	keyed.IdempotencyKey = "k"
+	first, second := w.write(0, "first")[0], w.accept(keyed).ID
+	w.each(w.Kill, "h1", "h2")
+	w.restart("home", w.RollbackImage)
+	w.Restore("home", "h3")
+	w.Start("clinic")
+	w.accept(keyed)
+	w.within(resumption, "the repeat to arrive", func() bool { return w.Node("clinic").Status().Mail.Unread == 1 })
+	w.CutPower("home") // before it has written the outcome
+	w.each(w.Start, "h1", "h2", "home")
+	w.reads(resumption, "second")
+	w.become(resumption, "expired", first)
+	w.become(0, "delivered", second)
+}

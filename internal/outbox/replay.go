@@ -106,10 +106,12 @@ func (o *Outbox) Open(now time.Duration) {
 	// In doubt, the notes on a letter may have outlived its record.
 	maps.DeleteFunc(o.byNumber, func(_ mark.Mark, m *message) bool { return m.to == nil })
 	all := slices.SortedFunc(maps.Values(o.byNumber), func(a, b *message) int { return a.number.Compare(b.number) })
-	all = o.dropTwins(all)
+	o.dropTwins(all)
 	for _, m := range all {
-		o.index(m)
-		o.restore(now, m)
+		if !m.forgotten {
+			o.index(m)
+			o.restore(now, m)
+		}
 	}
 	o.events[finals].Sort()
 	o.events[lapses].Sort()
@@ -128,7 +130,7 @@ func (o *Outbox) Open(now time.Duration) {
 	o.forgetOldest()
 	o.cancelLostBranches(now, all)
 	for _, m := range all {
-		if m.final == nil && m.lapse == nil && m.bodiless {
+		if m.pending() && m.bodiless {
 			o.lapse(now, m)
 		}
 	}
@@ -158,7 +160,7 @@ func (o *Outbox) restore(now time.Duration, m *message) {
 
 // dropTwins leaves one letter for each id. Two branches of a fork may each have accepted a keyed offer. The destination
 // goes by the id, so the outcome of either is that of both.
-func (o *Outbox) dropTwins(all []*message) []*message {
+func (o *Outbox) dropTwins(all []*message) {
 	byTag := map[letter.Tag]*message{}
 	for _, m := range all {
 		if first := byTag[m.tag]; first != nil {
@@ -171,7 +173,6 @@ func (o *Outbox) dropTwins(all []*message) []*message {
 			byTag[m.tag] = m
 		}
 	}
-	return slices.DeleteFunc(all, func(m *message) bool { return m.forgotten })
 }
 
 // chooseTwin keeps the earlier letter, which has the message's place in the order, unless the later has a better outcome.
@@ -191,17 +192,26 @@ func (o *Outbox) chooseTwin(a, b *message) (kept, dropped *message) {
 }
 
 // cancelLostBranches keeps the order. The letters of a lost branch were offered before those of the node's own, and
-// their numbers do not show that.
+// their numbers do not show that. One of its own that was dropped as a twin may have arrived, so it passes those before its twin.
 func (o *Outbox) cancelLostBranches(now time.Duration, all []*message) {
 	for _, fork := range o.log.Forks() {
-		written := map[*destination]bool{}
+		passed := map[*destination]mark.Mark{} // the lost letters below this
 		for _, m := range all {
-			written[m.to] = written[m.to] || fork.Own(m.number)
+			if !fork.Own(m.number) {
+				continue
+			}
+			limit := mark.Mark{Term: m.number.Term + 1}
+			if twin := o.byKey[m.tag.Key()]; twin != nil && twin.tag == m.tag && fork.Lost(twin.number) {
+				limit = twin.number
+			}
+			passed[m.to] = mark.Max(passed[m.to], limit)
 		}
 		for _, m := range all {
-			if written[m.to] && fork.Lost(m.number) && m.final == nil && m.lapse == nil {
+			if fork.Lost(m.number) && m.number.Less(passed[m.to]) && m.pending() {
 				o.lapse(now, m)
 			}
 		}
 	}
 }
+
+func (m *message) pending() bool { return !m.forgotten && m.final == nil && m.lapse == nil }
