@@ -94,8 +94,8 @@ func (o *Outbox) IDOf(offer *mail.Offer) string { return o.id(&message{tag: o.ta
 func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err error) {
 	unsure := o.events.Read(o.log, c, func(series int, e *event) bool {
 		m := e.of
-		if late := m.lapse; series == finals && late != nil && o.log.Reached(maillog.Durable, late.Key) && !c[lapses].Passed(&late.Item) {
-			list = append(list, o.outcome(m, lapses)) // it was written after the outcome, and shown before it
+		if late := m.lapse; series == finals && late != nil && !c[lapses].Passed(&late.Item) {
+			list = append(list, o.outcome(m, lapses)) // it was written after the outcome, and comes before it
 		}
 		if !m.forgotten && (series == finals || m.final == nil || !c[finals].Passed(&m.final.Item)) {
 			list = append(list, o.outcome(m, series))
