@@ -34,6 +34,7 @@ type anchor struct {
 	id          wire.ID
 	distance    field.Level // as last seen
 	confirmed   bool
+	informed    bool        // it has this node's record
 	short       bool        // the last hello found that the field ends before it
 	confirmedAt field.Level // the distance when it confirmed
 }
@@ -141,7 +142,7 @@ func (d *Directory) anchor(now time.Duration) time.Duration {
 // electionLeft is how long after hearing its first landmark a node should expect nearer ones.
 func (d *Directory) electionLeft() time.Duration {
 	heard, size := len(d.landmarks), estimateSize(d.landmarks)
-	switch few := heard < homes || float64(heard) < 0.6*size*highestRank(size); {
+	switch few := heard < fewLandmarks || float64(heard) < 0.6*size*highestRank(size); {
 	case d.small():
 		return 0
 	case !few && !d.newDistrict():
@@ -166,7 +167,7 @@ func (d *Directory) adopt(now time.Duration) {
 	for i := range chosen {
 		c := &chosen[i]
 		if j := slices.IndexFunc(a.chosen, func(old anchor) bool { return old.id == c.id }); j >= 0 {
-			c.confirmedAt, c.short = a.chosen[j].confirmedAt, a.chosen[j].short
+			c.confirmedAt, c.short, c.informed = a.chosen[j].confirmedAt, a.chosen[j].short, a.chosen[j].informed
 			c.confirmed = a.chosen[j].confirmed && c.distance <= c.confirmedAt+field.DeadBand/2
 			if a.chosen[j].confirmed && c.distance > max(c.confirmedAt, a.reach-firstMargin)+spareReach {
 				a.suspect, a.reconfirmAt = true, 0

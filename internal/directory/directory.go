@@ -1,11 +1,13 @@
-// Package directory turns names into addresses, with no node knowing all of either.
+// Package directory turns names into addresses and keys.
 //
 // Some nodes elect themselves landmarks, whose fields reach everyone. Every node widens its own small field until
-// it reaches its nearest landmarks, its anchors. It signs a record of them, and registers that with its homes:
-// three landmarks that anyone can work out from the name.
+// it reaches its nearest landmarks, its anchors, and gives them its record. Each landmark lists the nodes that it
+// anchors on a page, and copies the other pages and records from landmarks near it. So a look-up goes no further
+// than the nearest landmark.
 package directory
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,13 +21,18 @@ import (
 // While landmarks' voltages move, the directory looks at them this often. It sets no timer while they are still.
 const reviewGap = 250 * time.Millisecond
 
+// For this long after its boot, a landmark does not call itself settled while it is still copying records.
+const fillingTime = 70 * time.Second
+
 // A Directory is one node's part in finding names.
 type Directory struct {
 	self   identity.Self
 	id     wire.ID
 	relay  *relay.Relay
 	random *rand.Rand
-	found  func(now time.Duration, id wire.ID, record Record, congested bool)
+	found  func(now time.Duration, address relay.Address, record Record)
+	era    uint64
+	record string // encoded
 
 	landmarks   []wire.ID // whose fields reach this node, by rank
 	digest      uint64    // of those
@@ -36,26 +43,25 @@ type Directory struct {
 	election  election
 	anchoring anchoring
 	boost     boost
-	registrar registrar
-	shelf     shelf
 	lookups   lookups
-	roll      roll
 	losses    losses
+	vicinity  vicinity
+	book      *book // nil unless this node is a landmark
 
 	// BadMessages counts those that were malformed or forged.
 	BadMessages uint64
 }
 
-// New makes a directory. It calls found with each genuine record that a look-up brings, and says
-// whether that met congestion either way.
+// New makes a directory. It calls found with each genuine record that a look-up brings.
 func New(now time.Duration, self identity.Self, seed identity.Seed, restarted bool, r *relay.Relay,
-	found func(now time.Duration, id wire.ID, record Record, congested bool)) *Directory {
+	found func(now time.Duration, address relay.Address, record Record)) *Directory {
 	d := &Directory{
 		self: self, id: self.Certificate.Name.ID(), relay: r, random: rand.New(rand.NewChaCha8(seed)), found: found,
 		reviewAt: wire.Never, reviewedAt: now - reviewGap,
 		election: election{restarted: restarted, bootAt: now, wantedSince: wire.Never},
 		lookups:  lookups{dueAt: wire.Never},
 	}
+	d.SetEra(firstEra)
 	r.Fields.Receded = d.fieldReceded
 	d.setReach(now, leastReach)
 	return d
@@ -69,10 +75,20 @@ func (d *Directory) Advance(now time.Duration) {
 	if d.lookups.dueAt <= now {
 		d.chaseLookups(now)
 	}
+	if d.book != nil && d.book.dueAt <= now {
+		d.book.overdue = now >= d.election.bootAt+fillingTime
+		d.book.dueAt = min(d.callRoll(now), d.spread(now))
+	}
 }
 
 // Due is when Advance next has work.
-func (d *Directory) Due() time.Duration { return min(d.reviewDue(), d.lookups.dueAt) }
+func (d *Directory) Due() time.Duration {
+	due := min(d.reviewDue(), d.lookups.dueAt)
+	if d.book != nil {
+		return min(due, d.book.dueAt)
+	}
+	return due
+}
 
 func (d *Directory) reviewDue() time.Duration {
 	if d.relay.Fields.LandmarkChanges != d.seenChanges {
@@ -94,7 +110,11 @@ func (d *Directory) review(now time.Duration) {
 		d.listLandmarks(now)
 	}
 	d.reviewedAt = now
-	d.reviewAt = min(d.elect(now), d.anchor(now), d.register(now), d.easeBoost(now))
+	d.reviewAt = min(d.elect(now), d.anchor(now), d.easeBoost(now))
+	if d.book != nil {
+		d.reviewAt, d.book.dueAt = min(d.reviewAt, d.turnPages(now)), now
+		d.chooseNeighbours()
+	}
 	d.lookAgain(now)
 }
 
@@ -112,7 +132,6 @@ func (d *Directory) listLandmarks(now time.Duration) {
 		d.landmarks = append(d.landmarks, id)
 	}
 	slices.Sort(d.landmarks)
-	d.lookups.noteLandmarks(now, len(d.landmarks))
 }
 
 // Landmarks is the number of landmarks in reach.
@@ -123,7 +142,23 @@ func (d *Directory) Digest() uint64 { return d.digest }
 
 // Settled reports whether this node can be found by name, and is not about to become a landmark.
 func (d *Directory) Settled() bool {
-	return (d.election.wantedSince == wire.Never || d.relay.Landmark != 0) && d.anchoring.tested && d.addressable() && d.registrar.settled
+	return (d.election.wantedSince == wire.Never || d.relay.Landmark != 0) && d.anchoring.tested && d.addressable() && d.bookFilled()
+}
+
+// bookFilled reports whether a landmark has all that its neighbours have. Past its filling time it needs only nearly
+// all lines: a large network is seldom without a new one, and names can be found without the records.
+func (d *Directory) bookFilled() bool {
+	b := d.book
+	if b == nil {
+		return true
+	}
+	lines, records := d.behind()
+	if b.overdue {
+		return 100*lines <= b.lines
+	}
+	return lines+min(records, mostRecords) == 0 && !slices.ContainsFunc(b.neighbours, func(n *neighbour) bool {
+		return d.inReach(n.id) && max(n.tie, n.tieBack) == closeTie && !b.allTold(n)
+	})
 }
 
 // Still reports whether this node's anchors are all that they should be, with no change of role ahead.
@@ -131,8 +166,12 @@ func (d *Directory) Still() bool { return d.anchoring.settled && d.election.want
 
 // Bytes is about the memory that records and landmark lists take.
 func (d *Directory) Bytes() int {
-	const rollEntry = 25
-	return d.shelf.bytes + askerBytes*len(d.shelf.askers) + 8*cap(d.landmarks) + len(d.registrar.encoded) + rollEntry*(len(d.roll.anchored)+len(d.roll.near))
+	const nearBytes = 20
+	size := 8*cap(d.landmarks) + len(d.record) + nearBytes*len(d.vicinity.near)
+	if d.book != nil {
+		size += d.book.bytes()
+	}
+	return size
 }
 
 // Receive takes a directory packet that has arrived.
@@ -141,22 +180,25 @@ func (d *Directory) Receive(now time.Duration, p *relay.Packet) {
 	ok := err == nil
 	switch {
 	case !ok:
-	case m.verb == verbHello:
-		d.hearHello(now, p)
 	case m.verb == verbHeard || m.verb == verbShort:
-		d.hearAnswer(now, m.subject, m.verb == verbHeard)
-	case m.verb == verbRegister:
-		ok = d.hearRegister(now, m.record)
-	case m.verb == verbRegistered:
-		ok = d.hearRegistered(now, m)
+		d.hearAnswer(now, m)
 	case m.verb == verbLookUp:
-		d.hearLookUp(now, relay.Address{ID: p.From, Anchors: m.anchors}, m, p.Congested)
+		ok = d.hearLookUp(now, m)
 	case m.verb == verbFound:
-		ok = d.hearFound(now, m, p.Congested)
-	case m.verb == verbCallRoll:
-		d.hearCallRoll(now, p, m.anchors)
+		ok = d.hearFound(now, m)
 	case m.verb == verbRoll:
 		ok = d.hearRoll(m, p.Congested)
+	case d.book == nil || p.To.ID != d.relay.Landmark: // the rest is for landmarks
+	case m.verb == verbHello:
+		ok = d.hearHello(now, p.From, m)
+	case m.verb == verbCallRoll:
+		d.hearCallRoll(now, p, m.anchors)
+	case m.verb == verbNews:
+		ok = d.hearNews(now, m)
+	case m.verb == verbFetched:
+		ok = d.hearFetched(now, m)
+	default:
+		ok = d.hearFetch(now, m)
 	}
 	if !ok {
 		d.BadMessages++
@@ -182,16 +224,21 @@ func (d *Directory) send(now time.Duration, to relay.Address, m message) {
 
 func packetOf(to relay.Address, m message) *relay.Packet {
 	kind := relay.Directory
-	if m.verb == verbRegister || m.verb == verbRegistered {
+	if m.verb >= verbNews && m.verb <= verbFetched {
 		kind = relay.Bulk
 	}
-	return &relay.Packet{Kind: kind, Upkeep: m.verb < verbLookUp, Congested: m.congested, To: to, Payload: m.encode()}
+	return &relay.Packet{Kind: kind, Upkeep: m.verb < verbLookUp, To: to, Payload: m.encode()}
 }
 
 // distance is how far the voltage of a landmark has fallen on its way here. It is huge for one out of reach.
 func (d *Directory) distance(landmark wire.ID) field.Level {
 	return field.Top - d.relay.Fields.Level(landmark)
 }
+
+func (d *Directory) byDistance(a, b wire.ID) int { return cmp.Compare(d.distance(a), d.distance(b)) }
+
+// inReach reports whether a field reaches this node.
+func (d *Directory) inReach(id wire.ID) bool { return d.relay.Fields.Level(id) != field.None }
 
 // roundTrip is a generous time for an answer from a landmark.
 func (d *Directory) roundTrip(landmark wire.ID) time.Duration {

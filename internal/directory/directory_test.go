@@ -1,12 +1,12 @@
 package directory
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/field"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/relay"
 	"harborline.example/voltmesh/internal/wire"
@@ -17,35 +17,93 @@ func testSelf(network byte, name identity.Name) identity.Self {
 	return identity.Self{Keys: keys, Certificate: identity.Issue(authority, name, keys.Public()), Authority: authority.Public().Verify}
 }
 
-// testHome is a landmark with no links. It has a look-up open for "clinic".
-func testHome(found *[]Record) *Directory {
-	self := testSelf(1, "home")
-	d := New(0, self, identity.Seed{}, false, relay.New(self, identity.Seed{}, nil), func(_ time.Duration, _ wire.ID, r Record, _ bool) {
-		*found = append(*found, r)
+// A desk is a landmark with no links. It holds the fields of "clinic" and of a neighbour, so that they seem in reach,
+// and has a look-up open for "clinic".
+type desk struct {
+	*Directory
+	found []Record
+}
+
+const neighbourID wire.ID = 9
+
+var clinic = testSelf(1, "clinic")
+var clinicID = clinic.Certificate.Name.ID()
+
+func newDesk() *desk {
+	self, d := testSelf(1, "landmark"), &desk{}
+	d.Directory = New(0, self, identity.Seed{}, false, relay.New(self, identity.Seed{}, nil), func(_ time.Duration, _ relay.Address, r Record) {
+		d.found = append(d.found, r)
 	})
-	d.relay.Landmark = 7
-	d.LookUp(0, relay.Address{ID: identity.Name("clinic").ID()})
+	d.relay.Landmark, d.book = 7, newBook(0, 7)
+	for _, id := range []wire.ID{7, neighbourID, clinicID} {
+		d.relay.Fields.Hold(0, id, field.Top)
+	}
+	d.Advance(0)
+	d.LookUp(0, relay.Address{ID: clinicID})
 	return d
 }
 
-func recordOf(self identity.Self, signer identity.Keys, version uint64) []byte {
-	return (&Record{Certificate: self.Certificate, Anchors: relay.Anchors{3}, Era: 1, Version: version}).signed(signer)
+func (d *desk) hear(from wire.ID, m message) {
+	d.Receive(0, &relay.Packet{From: from, To: relay.Address{ID: 7}, Payload: m.encode()})
 }
 
-func TestOnlyTheOwnersNewestRecordIsKeptOrBelieved(t *testing.T) {
-	clinic, foreign, other := testSelf(1, "clinic"), testSelf(2, "clinic"), testSelf(1, "other")
-	id, genuine := clinic.Certificate.Name.ID(), recordOf(clinic, clinic.Keys, 5)
-	var found []Record
-	d := testHome(&found)
+func recordOf(self identity.Self, signer identity.Keys, era uint64) []byte {
+	return []byte((&Record{Certificate: self.Certificate, Era: era}).signed(signer))
+}
+
+func TestOnlyGenuineRecordsAreListedOrBelieved(t *testing.T) {
+	foreign, other, genuine := testSelf(2, "clinic"), testSelf(1, "other"), recordOf(clinic, clinic.Keys, 5)
+	d := newDesk()
 	for _, record := range [][]byte{
-		recordOf(clinic, other.Keys, 9), recordOf(foreign, foreign.Keys, 9), recordOf(other, other.Keys, 9), genuine[:len(genuine)-1], genuine,
+		recordOf(clinic, other.Keys, 9), recordOf(foreign, foreign.Keys, firstEra), recordOf(other, other.Keys, firstEra),
+		recordOf(clinic, clinic.Keys, 0), genuine[:len(genuine)-1], genuine,
 	} {
-		d.Receive(0, &relay.Packet{Payload: message{verb: verbRegister, record: record}.encode()})
-		d.Receive(0, &relay.Packet{Payload: message{verb: verbFound, subject: id, record: record}.encode()})
+		d.hear(clinicID, message{verb: verbHello, body: record})
+		d.hear(neighbourID, message{verb: verbFound, subject: clinicID, body: record})
 	}
-	d.Receive(0, &relay.Packet{Payload: message{verb: verbRegister, record: recordOf(clinic, clinic.Keys, 4)}.encode()})
-	if !bytes.Equal(d.shelf.records[id], genuine) || len(found) != 1 || found[0].Version != 5 || d.BadMessages != 7 {
-		t.Fatalf("%d records were believed and %d messages counted as bad", len(found), d.BadMessages)
+	if d.book.records[clinicID] != string(genuine) || d.book.lines != 1 || len(d.found) != 1 || d.found[0].Era != 5 || d.BadMessages != 10 {
+		t.Fatalf("%d lines were written, %d records believed and %d messages counted as bad", d.book.lines, len(d.found), d.BadMessages)
+	}
+}
+
+// A copy that falls behind by any amount, while the page is written afresh, still ends with the same last word on each node.
+func TestACopyOfAPageCatchesUpAndStaysShort(t *testing.T) {
+	const nodes = 50
+	dice, d := rand.New(rand.NewPCG(1, 1)), newDesk()
+	own, reader := d.book.page(7), newBook(0, 7)
+	copied, listed := reader.pages[0], map[wire.ID]byte{}
+	for range 200 {
+		for range dice.IntN(400) {
+			id, stamp := wire.ID(2*dice.IntN(nodes)), byte(dice.IntN(3))
+			d.list(0, d.book.roll.members[id], lineOf(id, stamp))
+			listed[id] = stamp
+		}
+		for copied.end() < own.end() {
+			reader.copyIn(copied, readPassage(wire.NewReader(own.passage(copied.end(), 1+dice.IntN(100)).append(nil))))
+		}
+		for id, stamp := range listed {
+			if l, _, _ := copied.latest(id); l.stamp() != stamp {
+				t.Fatalf("node %d has stamp %d in the copy, and %d in truth", id, l.stamp(), stamp)
+			}
+		}
+		if reader.lines != len(copied.lines) || reader.lines > 2*nodes+mostBody/lineSize {
+			t.Fatalf("%d lines are counted, and %d kept", reader.lines, len(copied.lines))
+		}
+	}
+}
+
+func TestLatenessSlowsTheCopying(t *testing.T) {
+	p := newPace(100 * time.Millisecond)
+	for range 100 {
+		p.measure(100*time.Millisecond, true)
+	}
+	quick := p.rate()
+	for range 100 {
+		p.measure(400*time.Millisecond, true)
+	}
+	queued := p.rate()
+	if p.timedOut(); quick < 100 || queued > 0.2 || p.rate() >= queued {
+		t.Errorf("%.2f fetches a second with no queue, %.2f with one, and %.2f after a silence", quick, queued, p.rate())
 	}
 }
 
@@ -66,54 +124,48 @@ func TestSizeIsEstimatedFromTheLowestRanks(t *testing.T) {
 	}
 }
 
-func TestLosingALandmarkMovesOnlyItsOwnRecords(t *testing.T) {
-	all := &Directory{landmarks: randomLandmarks(rand.New(rand.NewPCG(1, 1)), 50)}
-	fewer, moved := &Directory{landmarks: all.landmarks[1:]}, 0
-	for id := range wire.ID(5000) {
-		kept := slices.DeleteFunc(all.homesOf(id), func(home wire.ID) bool { return home == all.landmarks[0] })
-		if moved += allHomes - len(kept); !slices.Equal(kept, fewer.homesOf(id)[:len(kept)]) {
-			t.Fatalf("the homes of %d changed for no reason", id)
-		}
-	}
-	if moved < 5000*allHomes/50*23/30 || moved > 5000*allHomes/50*37/30 {
-		t.Errorf("one landmark in 50 held %d of %d records", moved, 5000*allHomes)
-	}
-}
-
 func FuzzReceive(f *testing.F) {
-	clinic := testSelf(1, "clinic")
-	genuine := recordOf(clinic, clinic.Keys, 1)
+	genuine := recordOf(clinic, clinic.Keys, 2)
+	news := func(lines, unrecorded int) []byte {
+		return appendInts(wire.AppendID([]byte{newsWantsAnswer | byte(closeTie), 0, 1}, neighbourID), lines, unrecorded)
+	}
+	lines := passage{landmark: neighbourID, lines: []line{lineOf(clinicID, stampOf(string(genuine)))}}.append(nil)
 	for v := range verbs {
-		f.Add(message{verb: v, subject: clinic.Certificate.Name.ID(), version: 1, anchors: relay.Anchors{5}, record: genuine}.encode())
+		for _, body := range [][]byte{genuine, news(2, 1), lines, wire.AppendBytes(nil, genuine), wire.AppendID(nil, clinicID)} {
+			f.Add(message{verb: v, subject: clinicID, number: 1, anchors: relay.Anchors{5}, body: body}.encode())
+			f.Add(message{verb: v, subject: neighbourID, number: 1, body: body}.encode())
+			f.Add(message{verb: v, subject: neighbourID, number: 2, body: body}.encode())
+		}
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		var found []Record
-		d := testHome(&found)
-		d.Receive(0, &relay.Packet{From: 2, To: relay.Address{ID: 7}, Payload: payload})
-		for _, kept := range d.shelf.records {
-			record, _ := parseRecord(kept)
-			found = append(found, record)
+		// The payload arrives while a fetch of lines is open, and again while one of records may be.
+		d := newDesk()
+		for i, m := range []message{{verb: verbNews, body: news(1, 0)}, {verb: verbFetched, number: 1, body: lines}} {
+			m.subject = neighbourID
+			d.hear(neighbourID, m)
+			d.Advance(time.Duration(i+1) * 100 * time.Millisecond)
+			d.Receive(0, &relay.Packet{From: clinicID, To: relay.Address{ID: 7}, Payload: payload})
 		}
-		for _, record := range found {
-			if want, _ := parseRecord(genuine); record != want {
+		d.hear(2, questionOf(clinicID, relay.Address{ID: 2}, 0))
+		d.Advance(time.Minute)
+		for _, record := range d.found {
+			if record.Certificate != clinic.Certificate || record.Era > 2 {
 				t.Fatalf("a made-up record passed: %+v", record)
 			}
 		}
 	})
 }
 
-func TestAHomeTellsThoseWhoAskedInVainOnce(t *testing.T) {
-	clinic := testSelf(1, "clinic")
-	id := clinic.Certificate.Name.ID()
-	d := testHome(new([]Record))
+func TestThoseWhoAskedInVainAreToldOnce(t *testing.T) {
+	d := newDesk()
 	for from := range wire.ID(mostAskers + 10) {
-		d.Receive(0, &relay.Packet{From: 2 * from, Payload: message{verb: verbLookUp, subject: id, version: wantsNews}.encode()})
+		d.hear(2*from, questionOf(clinicID, relay.Address{ID: 2 * from}, 0))
 	}
-	if len(d.shelf.askers) != mostAskers {
-		t.Fatalf("%d askers are remembered", len(d.shelf.askers))
+	if len(d.book.askers) != mostAskers {
+		t.Fatalf("%d askers are remembered", len(d.book.askers))
 	}
-	d.Receive(0, &relay.Packet{Payload: message{verb: verbRegister, record: recordOf(clinic, clinic.Keys, 1)}.encode()})
-	if len(d.shelf.askers) != 0 {
-		t.Fatalf("%d askers would be told again", len(d.shelf.askers))
+	d.hear(clinicID, message{verb: verbHello, body: recordOf(clinic, clinic.Keys, firstEra)})
+	if len(d.book.askers) != 0 {
+		t.Fatalf("%d askers would be told again", len(d.book.askers))
 	}
 }

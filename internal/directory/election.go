@@ -15,9 +15,10 @@ import (
 const (
 	landmarksPerRoot = 1.5 // times the square root of the network's size
 	rankBits         = 24
+	fewLandmarks     = 3  // below this, any node serves
 	sizeSample       = 24 // ranks that the size is estimated from
 
-	// In a network of up to about this many nodes no field can be huge and no home busy, so nodes spend packets to save time.
+	// In a network of up to about this many nodes no field can be huge and no book long, so nodes spend packets to save time.
 	smallNetwork = 128
 	// There, a node that has no landmark within this distance serves. Each hello and look-up would take seconds.
 	farAway = 100 * field.Neper
@@ -71,7 +72,7 @@ func estimateSize(landmarks []wire.ID) float64 {
 // small reports whether the landmarks in reach are those of a small network, and not the first of a large one.
 func (d *Directory) small() bool {
 	heard := len(d.landmarks)
-	return estimateSize(d.landmarks) <= smallNetwork && (heard >= homes || heard > 0 && rank(d.landmarks[0]) >= 1.0/smallNetwork)
+	return estimateSize(d.landmarks) <= smallNetwork && (heard >= fewLandmarks || heard > 0 && rank(d.landmarks[0]) >= 1.0/smallNetwork)
 }
 
 func highestRank(size float64) float64 { return landmarksPerRoot / math.Sqrt(size) }
@@ -103,7 +104,7 @@ func (d *Directory) elect(now time.Duration) time.Duration {
 	again := wire.Never
 	switch {
 	case d.relay.Landmark != 0:
-		wanted, wait = len(d.landmarks) > 2*homes && mine > retireAbove*highestRank(size) && !d.remote(), retireWait
+		wanted, wait = len(d.landmarks) > 2*fewLandmarks && mine > retireAbove*highestRank(size) && !d.remote(), retireWait
 	case d.linked() && d.remote():
 		wanted, wait = true, rankWait(mine, remoteDoublings)
 	default:
@@ -129,13 +130,14 @@ func (d *Directory) elect(now time.Duration) time.Duration {
 	e.wantedSince, e.lapsedAt = wire.Never, 0
 	if d.relay.Landmark != 0 {
 		d.relay.Fields.Hold(now, d.relay.Landmark, field.None)
-		d.relay.Landmark, d.shelf, d.roll.anchored = 0, shelf{}, nil
+		d.relay.Landmark, d.book = 0, nil
 		return wire.Never
 	}
-	// The rest of the ID is new for each term. An ID that is still heard thus still has the records that it was given.
+	// The rest of the ID is new for each term. An ID that is still heard thus still has the page that it began.
 	const termMask = 1<<(8*wire.IDSize-rankBits) - 1
 	d.relay.Landmark = d.id&^termMask | wire.ID(d.random.Uint64())&termMask | 1
 	d.relay.Fields.Hold(now, d.relay.Landmark, field.Top)
+	d.book = newBook(now, d.relay.Landmark)
 	return wire.Never
 }
 
@@ -195,7 +197,7 @@ func (d *Directory) shouldServe(now time.Duration, size float64) (yes bool, agai
 	switch {
 	case !d.linked():
 		return false, wire.Never
-	case heard < homes:
+	case heard < fewLandmarks:
 		return true, wire.Never
 	case mine >= highestRank(size):
 		return false, wire.Never

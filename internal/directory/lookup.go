@@ -9,18 +9,17 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A look-up asks the nearest source first: the node itself if its field reaches here, or else its nearest home,
-// spare or not. If that is late it asks the three homes in turn, ever more slowly. An answer is three times the size of its question.
+// A look-up asks the node itself if its field reaches here, and otherwise the nearest landmark. If no answer comes it
+// asks the nearest few in turn, ever more slowly. No question goes further than those unless a landmark passes it on.
 const (
 	// LookUpLife is how long a look-up goes on after it was last asked for.
 	LookUpLife = 20 * time.Second
 
-	hedgeSlack    = 30 * time.Millisecond
-	firstLookWait = 200 * time.Millisecond
-	patientWait   = 3 * time.Second // the least, while answers tell of congestion
+	// The first wait allows for a question that is passed on across the coast.
+	firstLookWait = 500 * time.Millisecond
 	lastLookWait  = 8 * time.Second
-	// When landmarks come or go, or this node gets an address, slow look-ups start again within this time.
-	lookAgainWithin = 2 * time.Second
+	// When this node's nearest landmarks or its address change, slow look-ups ask again within this time.
+	lookAgainWithin = time.Second
 	mostLookups     = 4096
 )
 
@@ -28,34 +27,17 @@ type lookup struct {
 	id      wire.ID
 	hint    relay.Anchors
 	round   int
-	asked   int  // homes
-	spare   bool // a spare home may still be asked
-	first   int  // the place of the home to ask first
+	asked   int  // landmarks
 	doubt   bool // a known address has failed
 	resting bool // it has been answered, and only listens for news
-	hurried int  // rounds that come sooner, since a new home gets its records over some seconds
 	nextAt  time.Duration
 	expires time.Duration
 }
 
 type lookups struct {
-	open         []lookup // by ID
-	dueAt        time.Duration
-	view         uint64
-	patientUntil time.Duration
-
-	mostLandmarks int           // since the last upheaval
-	atUpheaval    int           // 0 before the first
-	sparesAt      time.Duration // spare homes are not asked before this
-}
-
-// noteLandmarks notices an upheaval: the loss of a tenth of the landmarks, and their return. Many spare homes are then
-// new and empty for some minutes, and asking one would cost a round trip.
-func (l *lookups) noteLandmarks(now time.Duration, count int) {
-	lost, back := 10*count < 9*l.mostLandmarks, l.atUpheaval > 0 && 9*count > 10*l.atUpheaval
-	if l.mostLandmarks = max(l.mostLandmarks, count); lost || back {
-		l.mostLandmarks, l.atUpheaval, l.sparesAt = count, count, now+spareLeisure
-	}
+	open  []lookup // by ID
+	dueAt time.Duration
+	view  uint64
 }
 
 func (l *lookups) search(id wire.ID) (int, bool) {
@@ -63,12 +45,12 @@ func (l *lookups) search(id wire.ID) (int, bool) {
 }
 
 // LookUp starts to fetch a node's record, unless that is under way. Anchors, if given, let the node itself be asked.
-func (d *Directory) LookUp(now time.Duration, node relay.Address) { d.lookUp(now, node, true) }
+func (d *Directory) LookUp(now time.Duration, node relay.Address) { d.lookUp(now, node, false) }
 
-// Doubt is like LookUp, for a node whose known address has failed.
-func (d *Directory) Doubt(now time.Duration, id wire.ID) { d.lookUp(now, relay.Address{ID: id}, false) }
+// Doubt is like LookUp, for a node whose known address has failed. It also listens for the node's next address.
+func (d *Directory) Doubt(now time.Duration, id wire.ID) { d.lookUp(now, relay.Address{ID: id}, true) }
 
-func (d *Directory) lookUp(now time.Duration, node relay.Address, spare bool) {
+func (d *Directory) lookUp(now time.Duration, node relay.Address, doubt bool) {
 	l := &d.lookups
 	i, ok := l.search(node.ID)
 	if ok && l.open[i].resting {
@@ -78,13 +60,7 @@ func (d *Directory) lookUp(now time.Duration, node relay.Address, spare bool) {
 		if len(l.open) >= mostLookups {
 			return
 		}
-		if node.Anchors == (relay.Anchors{}) {
-			node.Anchors[0] = d.roll.near[node.ID]
-		}
-		l.open = slices.Insert(l.open, i, lookup{id: node.ID, hint: node.Anchors, spare: spare, doubt: !spare})
-		if !spare { // the nearest home may be the one that is behind
-			l.open[i].first = d.random.IntN(homes)
-		}
+		l.open = slices.Insert(l.open, i, lookup{id: node.ID, hint: node.Anchors, doubt: doubt})
 		d.ask(now, &l.open[i])
 	}
 	l.open[i].expires = now + LookUpLife
@@ -92,63 +68,53 @@ func (d *Directory) lookUp(now time.Duration, node relay.Address, spare bool) {
 }
 
 func (d *Directory) ask(now time.Duration, q *lookup) {
-	question := message{verb: verbLookUp, subject: q.id, anchors: d.Anchors()}
-	if q.doubt || q.round > 0 {
-		question.version = wantsNews
+	question := questionOf(q.id, relay.Address{ID: d.id, Anchors: d.Anchors()}, 0)
+	if q.doubt {
+		question.number = wantsNews
 	}
-	wait := min(firstLookWait<<min(q.round, 6), lastLookWait)
-	if q.hurried > 0 {
-		wait, q.hurried = min(wait, patientWait), q.hurried-1
-	}
-	itself := relay.Address{ID: q.id, Anchors: q.hint}
+	wait := min(firstLookWait<<min(q.asked, 4), lastLookWait)
+	itself, near := relay.Address{ID: q.id, Anchors: q.hint}, d.nearLandmarks()
 	direct := d.relay.Reaches(itself)
 	if direct {
 		d.send(now, itself, question)
 	}
-	// With no address, an answer can come only from where this node's own field reaches.
-	homes, spares := d.nearestHomes(q.id)
-	homes = slices.DeleteFunc(homes, func(home wire.ID) bool { return !d.addressable() && d.distance(home) >= d.anchoring.reach })
 	switch {
 	case direct && q.round == 0: // it is about as near as this node's anchors
-		wait = 2*d.anchoring.reach.Travel() + hedgeSlack
-	case q.spare && now >= d.lookups.sparesAt && len(spares) > 0 && len(homes) > 0 && d.distance(spares[0]) < d.distance(homes[0]):
-		d.send(now, relay.Address{ID: spares[0]}, question)
-		wait, q.spare = d.roundTrip(spares[0])+hedgeSlack, false
-		if d.small() {
-			wait = min(wait, firstLookWait)
-		}
-	case len(homes) > 0:
-		q.spare = false
-		home := homes[(q.first+q.asked)%len(homes)]
-		d.send(now, relay.Address{ID: home}, question)
-		if q.asked++; q.asked == 1 {
-			wait = 0
-		}
-		patience := d.roundTrip(home) + hedgeSlack
-		if q.asked < len(homes) && d.small() { // a far home that lacks the record must not hold up the others
-			patience = min(patience, firstLookWait)
-		}
-		wait = max(wait, patience)
-	}
-	if now < d.lookups.patientUntil { // a slow answer is only queued, and asking again would add to the queue
-		wait = max(wait, patientWait)
+		wait = 3 * d.anchoring.reach.Travel()
+	case len(near) > 0:
+		landmark := near[q.asked%len(near)]
+		d.send(now, relay.Address{ID: landmark}, question)
+		wait += d.roundTrip(landmark)
+		q.asked++
+	default:
+		q.asked++
 	}
 	q.round, q.nextAt = q.round+1, now+wait+d.slowness(now)
+}
+
+// nearLandmarks are those that this node has, or would have, as anchors. The nearest is first.
+func (d *Directory) nearLandmarks() (near []wire.ID) {
+	for _, c := range d.anchoring.candidates {
+		if d.inReach(c.id) {
+			near = append(near, c.id)
+		}
+	}
+	slices.SortStableFunc(near, d.byDistance)
+	return near
 }
 
 // lookAgain hurries the look-ups if what they depend on has changed, so that they need not poll.
 func (d *Directory) lookAgain(now time.Duration) {
 	l, view := &d.lookups, d.Digest()
-	if d.addressable() {
-		view++
+	for _, id := range d.anchoring.published.List() {
+		view += uint64(id)
 	}
 	if view == l.view {
 		return
 	}
 	l.view = view
 	for i := range l.open {
-		q := &l.open[i]
-		if q.hurried = homes; !q.resting && q.nextAt > now+lookAgainWithin {
+		if q := &l.open[i]; !q.resting && q.nextAt > now+lookAgainWithin {
 			q.nextAt = now + d.jitter(lookAgainWithin)
 			l.dueAt = min(l.dueAt, q.nextAt)
 		}
@@ -166,26 +132,23 @@ func (d *Directory) chaseLookups(now time.Duration) {
 	}
 }
 
-func (d *Directory) hearFound(now time.Duration, m message, congested bool) bool {
+func (d *Directory) hearFound(now time.Duration, m message) bool {
 	i, ok := d.lookups.search(m.subject)
-	if !ok || d.lookups.open[i].resting && m.version != isNews {
-		return true // the slower answer to a hedged look-up
+	if !ok || d.lookups.open[i].resting && m.number != wantsNews {
+		return true // the slower answer to a repeated question
 	}
-	record, err := parseRecord(m.record)
-	if err != nil || record.Certificate.Name.ID() != m.subject || !record.genuine(d.self.Authority) {
+	record, ok := d.checkRecord(m.subject, m.body)
+	if !ok {
 		return false
 	}
-	// A home that has been cut off from the node may hold anchors that are long dead. Another may know better.
+	address := relay.Address{ID: m.subject, Anchors: m.anchors}
 	switch q := &d.lookups.open[i]; {
-	case !d.relay.Reaches(relay.Address{ID: m.subject, Anchors: record.Anchors}):
-	case q.doubt && m.version != isNews:
+	case !d.relay.Reaches(address):
+	case q.doubt && m.number != wantsNews:
 		q.resting, q.nextAt = true, q.expires
 	default:
 		d.lookups.open = slices.Delete(d.lookups.open, i, i+1)
 	}
-	if congested {
-		d.lookups.patientUntil = now + patientWait
-	}
-	d.found(now, m.subject, record, congested)
+	d.found(now, address, record)
 	return true
 }

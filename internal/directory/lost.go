@@ -43,15 +43,15 @@ func (d *Directory) fieldReceded(now time.Duration, id wire.ID, slot int, gone b
 	} else {
 		l.ring[l.next], l.next = loss{id, slot, now + lossMemory}, (l.next+1)%len(l.ring)
 	}
-	if _, anchored := d.roll.anchored[id]; anchored && gone {
+	if gone && d.book != nil && d.book.roll.members[id].stamp != 0 {
 		d.relay.SendBy(now, slot, packetOf(relay.Address{ID: id}, message{verb: verbShort, subject: d.relay.Landmark}))
 	}
 }
 
-// passShort sends such word on, if it has no other way from here. Its version counts those hops.
+// passShort sends such word on, if it has no other way from here. Its number counts those hops.
 func (d *Directory) passShort(now time.Duration, to relay.Address, m message) {
-	if slot := d.wayBack(now, to.ID); slot >= 0 && m.version < mostRetraced && !d.relay.Reaches(to) {
-		m.version++
+	if slot := d.wayBack(now, to.ID); slot >= 0 && m.number < mostRetraced && !d.relay.Reaches(to) {
+		m.number++
 		d.relay.SendBy(now, slot, packetOf(to, m))
 	}
 }

@@ -10,37 +10,40 @@ import (
 type verb uint8
 
 const (
-	verbHello      verb = iota // to an anchor: does my field reach you?
-	verbHeard                  // subject, an anchor, says yes
-	verbShort                  // a node on the way to subject says no
-	verbRegister               // to a home: keep this record
-	verbRegistered             // subject, a home, holds that version; with its record if that is not the one offered
-	verbLookUp                 // to a home or to the node itself: send subject's record, by these anchors
-	verbFound                  // the record
-	verbCallRoll               // to a landmark: say whom you anchor, by these anchors
-	verbRoll                   // subject anchors the IDs that stand in place of a record
+	verbHello        verb = iota // to an anchor: does my field reach you? The body is my record
+	verbHeard                    // subject, an anchor, says yes
+	verbShort                    // a node on the way to subject says no
+	verbNews                     // subject, a landmark, tells a neighbour how much of each page it has
+	verbFetchLines               // subject wants these pages, each from some line on
+	verbFetchRecords             // subject wants these nodes' records
+	verbFetched                  // subject answers the fetch of that number
+	verbLookUp                   // to a landmark or to subject itself: send subject's record to this address
+	verbFound                    // subject's anchors and record
+	verbCallRoll                 // to a landmark: say whom you anchor, by these anchors
+	verbRoll                     // subject anchors the IDs in the body
 	verbs
 )
+
+// mostBody is the longest body that always fits a packet.
+const mostBody = relay.MaxPayload - 1 - wire.IDSize - binary.MaxVarintLen64 - 1
 
 // A message is the payload of a directory packet. Every verb has the same layout, and leaves unused parts empty.
 type message struct {
 	verb    verb
 	subject wire.ID
-	version uint64
+	number  uint64
 	anchors relay.Anchors
-	record  []byte
-
-	congested bool // for the envelope
+	body    []byte
 }
 
 func (m message) encode() []byte {
-	b := make([]byte, 0, 1+wire.IDSize+binary.MaxVarintLen64+relay.MaxAnchorsSize+len(m.record))
-	b = binary.AppendUvarint(wire.AppendID(append(b, byte(m.verb)), m.subject), m.version)
-	return append(m.anchors.Append(b), m.record...)
+	b := make([]byte, 0, 1+wire.IDSize+binary.MaxVarintLen64+relay.MaxAnchorsSize+len(m.body))
+	b = binary.AppendUvarint(wire.AppendID(append(b, byte(m.verb)), m.subject), m.number)
+	return append(m.anchors.Append(b), m.body...)
 }
 
 func parseMessage(payload []byte) (message, error) {
 	in := wire.NewReader(payload)
-	m := message{verb: verb(in.Int(int(verbs - 1))), subject: in.ID(), version: in.Uvarint(), anchors: relay.ReadAnchors(in), record: in.Rest()}
+	m := message{verb: verb(in.Int(int(verbs - 1))), subject: in.ID(), number: in.Uvarint(), anchors: relay.ReadAnchors(in), body: in.Rest()}
 	return m, in.Err()
 }

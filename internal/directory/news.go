@@ -1,48 +1,115 @@
 package directory
 
 import (
+	"cmp"
+	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/field"
 	"harborline.example/voltmesh/internal/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A home remembers who has asked in vain for a name, and sends them its next record. So a sender learns at once
-// that a node is back, however slowly it has come to ask. One question earns one such answer at most.
+// News for a neighbour waits for the answer to the last, and then for a gap, so that changes share packets.
 const (
-	wantsNews = 1 // the version of a question that wants that
-	isNews    = 1 // and of the answer
-
-	// It outlasts a slow look-up's round of the homes.
-	askerMemory = (homes + 1) * lastLookWait
-	mostAskers  = 1024
-	askerBytes  = 48
+	newsGap      = 400 * time.Millisecond // for pressing news over a close tie
+	slowNewsGap  = 5 * time.Second        // more, for other news over a close tie
+	looseNewsGap = 15 * time.Second       // more, over a loose tie
 )
 
-type asker struct {
-	relay.Address
-	about wire.ID
-	until time.Duration
-}
+// News has a byte for the tie and a flag, and two counts of its sender's changes. Then it has an extent for each page
+// that changed between those counts. Its number is how many of the receiver's changes its sender has heard.
+const (
+	newsWantsAnswer = 4
 
-// askers are in the order that they last asked. The first make way when there are too many.
-type askers []asker
+	mostNews = (mostBody - 1 - 2*binary.MaxVarintLen64) / (wire.IDSize + 2*binary.MaxVarintLen32)
+)
 
-func (a *askers) note(now time.Duration, about wire.ID, from relay.Address) {
-	list := slices.DeleteFunc(*a, func(old asker) bool { return old.until <= now || old.about == about && old.ID == from.ID })
-	*a = append(slices.Delete(list, 0, max(0, len(list)+1-mostAskers)), asker{from, about, now + askerMemory})
-}
-
-func (d *Directory) tellAskers(now time.Duration, id wire.ID, record []byte) {
-	var waiting []relay.Address
-	d.shelf.askers = slices.DeleteFunc(d.shelf.askers, func(a asker) bool {
-		if a.about == id && now < a.until {
-			waiting = append(waiting, a.Address)
-		}
-		return a.about == id || a.until <= now
-	})
-	for _, to := range waiting {
-		d.send(now, to, message{verb: verbFound, subject: id, version: isNews, record: record})
+func (d *Directory) sendNews(now time.Duration, n *neighbour, flags byte, from, upTo uint64, pages []*page) {
+	body := binary.AppendUvarint(binary.AppendUvarint([]byte{flags | byte(n.tie)}, from), upTo)
+	for _, p := range pages {
+		body = appendInts(wire.AppendID(body, p.landmark), p.end(), p.end()-p.recorded)
 	}
+	d.send(now, relay.Address{ID: n.id}, message{verb: verbNews, subject: d.relay.Landmark, number: n.heard, body: body})
+}
+
+func (b *book) allTold(n *neighbour) bool {
+	return !n.owed && n.unanswered == 0 && n.telling == b.changes
+}
+
+// tell sends a neighbour what is new to it, and returns when to look again. One packet of news is under way at a time.
+func (d *Directory) tell(now time.Duration, n *neighbour) time.Duration {
+	b := d.book
+	if b.allTold(n) {
+		return wire.Never
+	}
+	at := n.newsAt
+	switch {
+	case n.unanswered > 0 || n.owed:
+	case max(n.tie, n.tieBack) != closeTie:
+		at += looseNewsGap
+	case b.pressed <= n.telling:
+		at += slowNewsGap
+	}
+	if now < at {
+		return at
+	}
+	var pages []*page
+	for _, p := range b.pages {
+		if p.change > n.told && p.landmark != n.id && p.extent().exceeds(n.has[p.landmark]) {
+			pages = append(pages, p)
+		}
+	}
+	n.telling = b.changes
+	if len(pages) == 0 && !n.owed && n.unanswered == 0 {
+		return wire.Never
+	}
+	more := len(pages) > mostNews
+	if more {
+		slices.SortFunc(pages, func(x, y *page) int { return cmp.Compare(x.change, y.change) })
+		pages, n.telling = pages[:mostNews], pages[mostNews-1].change
+	}
+	d.sendNews(now, n, newsWantsAnswer, n.told, n.telling, pages)
+	n.owed, n.newsAt = more, now+d.patience(now, n)
+	n.unanswered++
+	return n.newsAt
+}
+
+func (d *Directory) hearNews(now time.Duration, m message) bool {
+	b, in := d.book, wire.NewReader(m.body)
+	flags, from, upTo := in.Int(newsWantsAnswer|int(closeTie)), in.Uvarint(), in.Uvarint()
+	extents := map[wire.ID]extent{}
+	for in.Len() > 0 {
+		landmark, lines := in.ID(), in.Int(lastLine)
+		extents[landmark] = extent{int32(lines), int32(lines - in.Int(lines))}
+	}
+	if in.Err() != nil {
+		return false
+	}
+	n := d.neighbour(m.subject)
+	if n == nil { // it will try again
+		return true
+	}
+	n.tieBack, b.dueAt = tie(flags&^newsWantsAnswer), now
+	if flags&newsWantsAnswer != 0 {
+		if from == 0 {
+			clear(n.has)
+		}
+		if from <= n.heard && len(n.has) <= field.MaxLandmarks {
+			maps.Copy(n.has, extents)
+			n.heard, n.offerAt = upTo, now
+		}
+		d.sendNews(now, n, 0, 0, upTo, nil)
+	} else if n.unanswered > 0 && upTo == n.telling {
+		n.told, n.unanswered, n.newsAt = n.telling, 0, now+newsGap
+	}
+	if m.number < n.told { // it has forgotten some
+		n.told, n.owed = m.number, true
+	}
+	if max(n.tie, n.tieBack) == noTie && (!n.owed && n.unanswered == 0 || flags&newsWantsAnswer != 0) {
+		b.part(func(other *neighbour) bool { return other == n })
+	}
+	return true
 }

@@ -69,7 +69,7 @@ func (d *Directory) widen(now time.Duration) {
 
 // addressable reports whether a published anchor is still in reach.
 func (d *Directory) addressable() bool {
-	return slices.ContainsFunc(d.anchoring.published.List(), func(id wire.ID) bool { return d.relay.Fields.Level(id) != field.None })
+	return slices.ContainsFunc(d.anchoring.published.List(), d.inReach)
 }
 
 // widestReach is where widening stops. A node that nobody can reach goes further, because the fall is not quite the
@@ -133,7 +133,7 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 		return a.helloAt
 	}
 	// An anchor whose own field has gone can't answer, and is about to be replaced.
-	if !slices.ContainsFunc(a.chosen, func(c anchor) bool { return !c.confirmed && d.relay.Fields.Level(c.id) != field.None }) {
+	if !slices.ContainsFunc(a.chosen, func(c anchor) bool { return !c.confirmed && d.inReach(c.id) }) {
 		return wire.Never
 	}
 	if a.hellos > 0 {
@@ -149,36 +149,60 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 	for i := range a.chosen {
 		if c := &a.chosen[i]; !c.confirmed {
 			c.short = false
-			d.send(now, relay.Address{ID: c.id}, message{verb: verbHello})
+			d.sendHello(now, c)
 		}
 	}
 	a.hellos, a.helloAt = a.hellos+1, now+wait+d.slowness(now)
 	return a.helloAt
 }
 
+// The flags in a hello's number.
+const (
+	helloPressing = 1 << iota // its sender is listed by no anchor that still serves it
+	helloReported             // its sender has been told that its field falls short
+)
+
+// sendHello sends this node's record only to an anchor that may lack it.
+func (d *Directory) sendHello(now time.Duration, c *anchor) {
+	hello := message{verb: verbHello}
+	if !slices.ContainsFunc(d.anchoring.chosen, func(c anchor) bool { return c.informed && !c.short }) {
+		hello.number = helloPressing
+	}
+	if !c.informed {
+		hello.body = []byte(d.record)
+	}
+	d.send(now, relay.Address{ID: c.id}, hello)
+}
+
 // passHello tells a hello's sender if its field ends at the friend in that slot, by way of that friend.
 // The hello goes on, since the field may reach the anchor by another way.
 func (d *Directory) passHello(now time.Duration, slot int, p *relay.Packet, m message) {
-	const reported = 1
-	if m.version != reported && d.relay.Fields.Level(p.From) == field.None {
-		p.Payload = message{verb: verbHello, version: reported}.encode()
+	if m.number&helloReported == 0 && !d.inReach(p.From) {
+		m.number |= helloReported
+		p.Payload = m.encode()
 		d.relay.SendBy(now, slot, packetOf(relay.Address{ID: p.From}, message{verb: verbShort, subject: p.To.ID}))
 	}
 }
 
 // hearHello answers by the asker's own field and no other, so an answer proves the whole way from here.
-func (d *Directory) hearHello(now time.Duration, p *relay.Packet) {
-	if p.To.ID.Landmark() {
-		d.roll.enter(now, p.From)
-		d.send(now, relay.Address{ID: p.From}, message{verb: verbHeard, subject: p.To.ID})
+func (d *Directory) hearHello(now time.Duration, from wire.ID, m message) bool {
+	if !d.enrol(now, from, m) {
+		return false
 	}
+	d.send(now, relay.Address{ID: from}, message{verb: verbHeard, subject: d.relay.Landmark, number: uint64(d.book.roll.members[from].listed)})
+	return true
 }
 
 // hearAnswer takes word of whether this node's field reaches an anchor.
-func (d *Directory) hearAnswer(now time.Duration, id wire.ID, reaches bool) {
+// A yes counts only with the stamp of this node's present record.
+func (d *Directory) hearAnswer(now time.Duration, m message) {
+	reaches := m.verb == verbHeard
 	for i := range d.anchoring.chosen {
-		if c := &d.anchoring.chosen[i]; c.id == id && (!c.confirmed || !reaches) {
-			c.confirmed, c.short, c.confirmedAt = reaches, !reaches, c.distance
+		if c := &d.anchoring.chosen[i]; c.id == m.subject && (!c.confirmed || !reaches) {
+			if reaches {
+				c.informed = m.number == uint64(stampOf(d.record))
+			}
+			c.confirmed, c.short, c.confirmedAt = reaches && c.informed, !reaches, c.distance
 			d.reviewSoon(now)
 		}
 	}

@@ -9,80 +9,106 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A town whose bridges are flooded must still find its own names, whose homes are mostly on the far side.
-// So a node that needs to can call the roll at its nearest landmarks. Each answers with the nodes that it anchors,
-// unless the call met a long queue. An answer that comes back over a link with this price the other way is ignored.
+// A landmark's own page lists the nodes that have said hello to it, for as long as their fields reach it.
+// So the page says only what its writer can see for itself, and a node that moves away need not tell it.
 const (
-	hotPrice      = 3.0
-	rollLandmarks = 16
-	rollLife      = time.Minute
-	rollRetry     = 2 * time.Second // the first seconds of a flood are hot everywhere
-	rollCalls     = 8
-	mostOnRoll    = 4096 // at one anchor; a fair share in a network of 400,000 is about 1,300
-	rollPage      = relay.MaxPayload/wire.IDSize - 8
+	// Every landmark hears of each line. So a node is struck off only if its field is missing at two calls of the roll.
+	rollGap    = 10 * time.Second
+	mostOnRoll = 4096 // a fair share in a network of 400,000 is about 1,300
+	// A member that has chosen other anchors says hello no more, and is forgotten.
+	memberLife = 3 * reconfirmEvery
 )
 
+type member struct {
+	stamp   byte // of the record in its last hello
+	listed  byte // the stamp on the page
+	missing bool // its field was, at the last call
+	helloAt time.Duration
+}
+
 type roll struct {
-	anchored map[wire.ID]time.Duration // as a landmark: when each last said hello
-
-	near     map[wire.ID]wire.ID // as a caller: an anchor of each node
-	answered map[wire.ID]bool
-	calls    int
-	calledAt time.Duration
+	members map[wire.ID]member
+	callAt  time.Duration
 }
 
-func (r *roll) enter(now time.Duration, id wire.ID) {
-	if r.anchored == nil {
-		r.anchored = map[wire.ID]time.Duration{}
-	}
-	if len(r.anchored) >= mostOnRoll {
-		r.anchored = map[wire.ID]time.Duration{} // the roll is only a hint, and fills again as anchors confirm
-	}
-	r.anchored[id] = now
+func (r *roll) listed() []wire.ID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.members)), func(id wire.ID) bool { return r.members[id].listed == 0 })
 }
 
-// Near reports whether a node is known to be anchored on this side of any hot link. The first calls say no.
-func (d *Directory) Near(now time.Duration, id wire.ID) bool {
-	r := &d.roll
-	if r.near == nil || now-r.calledAt > rollLife {
-		if r.near == nil || now-r.calledAt > 2*rollLife { // else it is in use, and is only added to
-			r.near = map[wire.ID]wire.ID{}
+// serves reports whether this landmark could pass a packet on to that node.
+func (d *Directory) serves(id wire.ID) bool { return d.relay.Reaches(relay.Address{ID: id}) }
+
+// enrol takes a hello, and reports whether its record, if it has one, is genuine.
+func (d *Directory) enrol(now time.Duration, id wire.ID, hello message) bool {
+	b, record := d.book, hello.body
+	m, known := b.roll.members[id]
+	if len(record) > 0 && (!known || b.records[id] != string(record)) {
+		if !d.genuine(id, record) {
+			return false
 		}
-		r.answered, r.calls = map[wire.ID]bool{}, 0
-	}
-	if r.calls == 0 || r.calls < rollCalls && now-r.calledAt > rollRetry {
-		r.calls, r.calledAt = r.calls+1, now
-		nearest := slices.SortedStableFunc(slices.Values(d.landmarks), d.byDistance)
-		for _, landmark := range nearest[:min(len(nearest), rollLandmarks)] {
-			if !r.answered[landmark] {
-				d.send(now, relay.Address{ID: landmark}, message{verb: verbCallRoll, anchors: d.Anchors()})
-			}
+		if !known && len(b.roll.members) >= mostOnRoll {
+			return true
 		}
+		b.put(id, string(record))
+	} else if !known {
+		return true
 	}
-	return r.near[id] != 0
+	m.stamp, m.helloAt = stampOf(b.records[id]), now
+	stamp := m.listed
+	if d.serves(id) {
+		m.missing, stamp = false, m.stamp
+	}
+	d.list(now, m, lineOf(id, stamp)|line(hello.number&helloPressing)*pressing)
+	return true
 }
 
-func (d *Directory) hearCallRoll(now time.Duration, p *relay.Packet, caller relay.Anchors) {
-	if p.Congested || !p.To.ID.Landmark() {
+// list stores a member, and writes a line about it if the page says something else.
+func (d *Directory) list(now time.Duration, m member, l line) {
+	b, changed := d.book, m.listed != l.stamp()
+	m.listed = l.stamp()
+	b.roll.members[l.id()] = m
+	if !changed {
 		return
 	}
-	maps.DeleteFunc(d.roll.anchored, func(_ wire.ID, at time.Duration) bool { return now-at > 3*reconfirmEvery })
-	for page := range slices.Chunk(slices.Sorted(maps.Keys(d.roll.anchored)), rollPage) {
-		m := message{verb: verbRoll, subject: p.To.ID}
-		for _, id := range page {
-			m.record = wire.AppendID(m.record, id)
+	p := b.page(d.relay.Landmark)
+	b.lines -= len(p.lines)
+	p.lines = append(p.lines, l)
+	if len(p.lines) > 2*len(b.roll.members)+mostBody/lineSize { // most lines are outdated
+		p.startAt(p.end())
+		for _, id := range b.roll.listed() {
+			p.lines = append(p.lines, lineOf(id, b.roll.members[id].listed))
 		}
-		d.send(now, relay.Address{ID: p.From, Anchors: caller}, m)
 	}
+	b.lines += len(p.lines)
+	p.recorded, b.dueAt = p.end(), now
+	b.grew(p)
+	if l&pressing != 0 {
+		b.pressed = b.changes
+	}
+	d.tellAskers(now, []line{l})
 }
 
-func (d *Directory) hearRoll(m message, hot bool) bool {
-	r, in := &d.roll, wire.NewReader(m.record)
-	if !m.subject.Landmark() || in.Len()%wire.IDSize != 0 {
-		return false
+// callRoll brings the page in step with the fields that reach this landmark, and returns when to do so again.
+func (d *Directory) callRoll(now time.Duration) time.Duration {
+	r := &d.book.roll
+	if now < r.callAt {
+		return r.callAt
 	}
-	for !hot && r.near != nil && in.Len() > 0 && len(r.near)+len(r.answered) < rollLandmarks*mostOnRoll {
-		r.near[in.ID()], r.answered[m.subject] = m.subject, true
+	r.callAt = now + rollGap + d.slowness(now)
+	for _, id := range slices.Sorted(maps.Keys(r.members)) {
+		m, missing := r.members[id], !d.serves(id)
+		stamp, expired := m.listed, now-m.helloAt > memberLife
+		switch {
+		case expired, missing && m.missing:
+			stamp = 0
+		case !missing && !m.missing:
+			stamp = m.stamp
+		}
+		m.missing = missing
+		d.list(now, m, lineOf(id, stamp))
+		if expired {
+			delete(r.members, id)
+		}
 	}
-	return true
+	return r.callAt
 }

@@ -79,7 +79,7 @@ type Status struct {
 	Mail    mail.Status
 
 	// Settled says that this node has nothing left to do to be reachable: mail has caught up, an anchor has
-	// confirmed and a home has its record. When all nodes of a connected network have settled, with the same
+	// listed it, and a landmark has filled its book. When all nodes of a connected network have settled, with the same
 	// LandmarkDigest, each can reach every name.
 	Settled        bool
 	Landmark       bool

@@ -48,7 +48,6 @@ func New(now time.Duration, config Config, host Host) (*Node, error) {
 		Self: n.self, Friends: names(config.Friends), Random: config.Random.Derive("mail"), Origin: config.Origin, CopyLimit: config.CopyLimit, Old: config.Old,
 	}, host, n.post)
 	n.directory = directory.New(now, n.self, config.Random.Derive("directory"), restarted, n.relay, n.post.Found)
-	n.directory.CountFrom(host.Wall())
 	n.post.Directory, n.post.User = n.directory, n.mail
 	n.linkFriends(now, config.Friends)
 	return n, nil
@@ -62,7 +61,7 @@ func (n *Node) Advance(now time.Duration) (next time.Duration) {
 		n.relay.Advance(now)
 		n.post.Advance(now)
 		next = min(n.mail.Advance(now), n.chaseTraces(now))
-		n.directory.SetEra(now, n.mail.Era())
+		n.directory.SetEra(n.mail.Era())
 		n.directory.Advance(now)
 		n.relay.Links.Advance(now)
 		if next = min(next, n.relay.Due(), n.post.Due(), n.directory.Due()); next > now && len(n.changedLinks) == 0 {

@@ -131,7 +131,8 @@ func (s *Service) open(now time.Duration, packet *relay.Packet) bool {
 }
 
 // Found takes a genuine record that a look-up brought.
-func (s *Service) Found(now time.Duration, id wire.ID, record directory.Record, congested bool) {
+func (s *Service) Found(now time.Duration, address relay.Address, record directory.Record) {
+	id := address.ID
 	p := s.known(id)
 	if p == nil {
 		if p = s.meet(record.Certificate); p == nil {
@@ -140,9 +141,12 @@ func (s *Service) Found(now time.Duration, id wire.ID, record directory.Record, 
 		s.peers.put(p)
 	}
 	restarted := p.era != 0 && p.era != record.Era
-	moved := restarted || p.address.Anchors != record.Anchors
+	// One good anchor is enough, so a resend would gain nothing unless all are new.
+	moved := restarted || !slices.ContainsFunc(address.Anchors.List(), func(anchor wire.ID) bool {
+		return slices.Contains(p.address.Anchors.List(), anchor)
+	}) && address.Anchors != p.address.Anchors
 	p.knowsUs = p.knowsUs && !restarted
-	p.address.Anchors, p.era = record.Anchors, record.Era
+	p.address.Anchors, p.era = address.Anchors, record.Era
 	s.recheck(now, id, moved)
 
 	waiting := s.unopened

@@ -1,0 +1,73 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A node that refuses a flood must still take letters that would not cross the flooded link. So it can ask its nearest
+// landmarks for their own pages. Each answers unless the question met a long queue. An answer that comes back over
+// a link with this price the other way is ignored.
+const (
+	hotPrice      = 3.0
+	rollLandmarks = 16
+	rollLife      = time.Minute
+	rollRetry     = 2 * time.Second // the first seconds of a flood are hot everywhere
+	rollCalls     = 8
+	rollPage      = mostBody / wire.IDSize
+)
+
+type vicinity struct {
+	near     map[wire.ID]bool
+	answered map[wire.ID]bool // landmarks
+	calls    int
+	calledAt time.Duration
+}
+
+// Near reports whether a node is known to be anchored on this side of any hot link. The first calls say no.
+func (d *Directory) Near(now time.Duration, id wire.ID) bool {
+	r := &d.vicinity
+	if r.near == nil || now-r.calledAt > rollLife {
+		if r.near == nil || now-r.calledAt > 2*rollLife { // else it is in use, and is only added to
+			r.near = map[wire.ID]bool{}
+		}
+		r.answered, r.calls = map[wire.ID]bool{}, 0
+	}
+	if r.calls == 0 || r.calls < rollCalls && now-r.calledAt > rollRetry {
+		r.calls, r.calledAt = r.calls+1, now
+		nearest := slices.SortedStableFunc(slices.Values(d.landmarks), d.byDistance)
+		for _, landmark := range nearest[:min(len(nearest), rollLandmarks)] {
+			if !r.answered[landmark] {
+				d.send(now, relay.Address{ID: landmark}, message{verb: verbCallRoll, anchors: d.Anchors()})
+			}
+		}
+	}
+	return r.near[id]
+}
+
+func (d *Directory) hearCallRoll(now time.Duration, p *relay.Packet, caller relay.Anchors) {
+	if p.Congested {
+		return
+	}
+	for page := range slices.Chunk(d.book.roll.listed(), rollPage) {
+		m := message{verb: verbRoll, subject: p.To.ID}
+		for _, id := range page {
+			m.body = wire.AppendID(m.body, id)
+		}
+		d.send(now, relay.Address{ID: p.From, Anchors: caller}, m)
+	}
+}
+
+func (d *Directory) hearRoll(m message, hot bool) bool {
+	r, in := &d.vicinity, wire.NewReader(m.body)
+	if !m.subject.Landmark() || in.Len()%wire.IDSize != 0 {
+		return false
+	}
+	for !hot && r.near != nil && in.Len() > 0 && len(r.near)+len(r.answered) < rollLandmarks*mostOnRoll {
+		r.near[in.ID()], r.answered[m.subject] = true, true
+	}
+	return true
+}
