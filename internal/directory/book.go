@@ -17,7 +17,7 @@ const (
 	mostLines     = 4 * mostOnRoll
 	mostBookLines = 1 << 21
 	// mostRecords bounds the records that are fetched ahead. Look-ups for the rest are passed on.
-	mostRecords = 0
+	mostRecords = 1 << 16
 	// recordOverhead is a record's cost in memory beyond its own bytes.
 	recordOverhead = 48
 	// The page of a landmark that is out of reach is kept this long, so that a heal costs only what has changed.

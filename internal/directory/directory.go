@@ -156,7 +156,7 @@ func (d *Directory) bookFilled() bool {
 	if b.overdue {
 		return 100*lines <= b.lines
 	}
-	return lines+min(records, mostRecords) == 0 && !slices.ContainsFunc(b.neighbours, func(n *neighbour) bool {
+	return lines+records == 0 && !slices.ContainsFunc(b.neighbours, func(n *neighbour) bool {
 		return d.inReach(n.id) && max(n.tie, n.tieBack) == closeTie && !b.allTold(n)
 	})
 }
