@@ -52,7 +52,7 @@ func (d *Directory) spread(now time.Duration) time.Duration {
 	for _, n := range d.book.neighbours {
 		if !d.inReach(n.id) { // a cut says nothing of the way that will replace it
 			n.abandon(func(fetch) bool { return true })
-			n.pace = newPace(firstPatience)
+			n.pace, n.newsAt, n.unanswered = newPace(d.anchoring.reach.Travel()), 0, min(n.unanswered, 1)
 			continue
 		}
 		if n.abandon(func(f fetch) bool { return f.expires <= now }) {
@@ -193,12 +193,14 @@ func (d *Directory) hearFetched(now time.Duration, m message) bool {
 
 func (d *Directory) takeLines(now time.Duration, n *neighbour, f fetch, in *wire.Reader) {
 	before := f.pages[0].end()
+	var added []line
 	for in.Len() > 0 {
 		s := readPassage(in)
 		if i := slices.IndexFunc(f.pages, func(p *page) bool { return p.landmark == s.landmark }); i >= 0 && in.Err() == nil {
-			d.tellAskers(now, d.book.copyIn(f.pages[i], s))
+			added = append(added, d.book.copyIn(f.pages[i], s)...)
 		}
 	}
+	d.tellAskers(now, added)
 	if f.pages[0].end() == before { // asking again would bring no more
 		delete(n.has, f.pages[0].landmark)
 	}

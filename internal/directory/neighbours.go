@@ -57,12 +57,16 @@ func (d *Directory) patience(now time.Duration, n *neighbour) time.Duration {
 }
 
 // neighbour finds a neighbour, or makes one. It returns nil if there can be no such neighbour.
+// At a heal, a landmark's news may come before its field.
 func (d *Directory) neighbour(id wire.ID) *neighbour {
 	b := d.book
 	if i := slices.IndexFunc(b.neighbours, func(n *neighbour) bool { return n.id == id }); i >= 0 {
 		return b.neighbours[i]
 	}
-	if id == d.relay.Landmark || !id.Landmark() || !d.inReach(id) || len(b.neighbours) >= mostNeighbours {
+	if len(b.neighbours) >= mostNeighbours {
+		b.part(func(n *neighbour) bool { return !d.inReach(n.id) })
+	}
+	if id == d.relay.Landmark || !id.Landmark() || len(b.neighbours) >= mostNeighbours {
 		return nil
 	}
 	n := &neighbour{id: id, has: map[wire.ID]extent{}, pace: newPace(d.roundTrip(id))}

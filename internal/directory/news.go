@@ -89,7 +89,7 @@ func (d *Directory) hearNews(now time.Duration, m message) bool {
 		return false
 	}
 	n := d.neighbour(m.subject)
-	if n == nil { // it will try again
+	if n == nil {
 		return true
 	}
 	n.tieBack, b.dueAt = tie(flags&^newsWantsAnswer), now
