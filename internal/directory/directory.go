@@ -166,7 +166,7 @@ func (d *Directory) Still() bool { return d.anchoring.settled && d.election.want
 
 // Bytes is about the memory that records and landmark lists take.
 func (d *Directory) Bytes() int {
-	const nearBytes = 20
+	const nearBytes = 40
 	size := 8*cap(d.landmarks) + len(d.record) + nearBytes*len(d.vicinity.near)
 	if d.book != nil {
 		size += d.book.bytes()

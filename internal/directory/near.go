@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/field"
 	"harborline.example/voltmesh/internal/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -12,7 +13,9 @@ import (
 // landmarks for their own pages. Each answers unless the question met a long queue. An answer that comes back over
 // a link with this price the other way is ignored.
 const (
-	hotPrice      = 3.0
+	hotPrice = 3.0
+	// An answer can cross a link that is not hot yet. Its landmark then moves this much further off, or more.
+	hotGrowth     = 8 * field.Neper
 	rollLandmarks = 16
 	rollLife      = time.Minute
 	rollRetry     = 2 * time.Second // the first seconds of a flood are hot everywhere
@@ -20,8 +23,14 @@ const (
 	rollPage      = mostBody / wire.IDSize
 )
 
+// A sighting is the nearest anchor that has listed a node, and how far off it was then.
+type sighting struct {
+	anchor   wire.ID
+	distance field.Level
+}
+
 type vicinity struct {
-	near     map[wire.ID]bool
+	near     map[wire.ID]sighting
 	answered map[wire.ID]bool // landmarks
 	calls    int
 	calledAt time.Duration
@@ -32,7 +41,7 @@ func (d *Directory) Near(now time.Duration, id wire.ID) bool {
 	r := &d.vicinity
 	if r.near == nil || now-r.calledAt > rollLife {
 		if r.near == nil || now-r.calledAt > 2*rollLife { // else it is in use, and is only added to
-			r.near = map[wire.ID]bool{}
+			r.near = map[wire.ID]sighting{}
 		}
 		r.answered, r.calls = map[wire.ID]bool{}, 0
 	}
@@ -45,7 +54,8 @@ func (d *Directory) Near(now time.Duration, id wire.ID) bool {
 			}
 		}
 	}
-	return r.near[id]
+	s, ok := r.near[id]
+	return ok && d.distance(s.anchor) < s.distance+hotGrowth
 }
 
 func (d *Directory) hearCallRoll(now time.Duration, p *relay.Packet, caller relay.Anchors) {
@@ -67,7 +77,11 @@ func (d *Directory) hearRoll(m message, hot bool) bool {
 		return false
 	}
 	for !hot && r.near != nil && in.Len() > 0 && len(r.near)+len(r.answered) < rollLandmarks*mostOnRoll {
-		r.near[in.ID()], r.answered[m.subject] = true, true
+		id := in.ID()
+		if old, ok := r.near[id]; !ok || old.anchor == m.subject || d.distance(m.subject) < d.distance(old.anchor) {
+			r.near[id] = sighting{m.subject, d.distance(m.subject)}
+		}
+		r.answered[m.subject] = true
 	}
 	return true
 }
