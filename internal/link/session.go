@@ -61,6 +61,7 @@ func (l *Link) transmit(now time.Duration, f frame, mail bool) (wait time.Durati
 		f.flags, f.cap = f.flags|hasCap, uint32(own)
 	}
 	f.flags |= byte(l.reception.grade) << gradeShift
+	l.set.cargo = s.ownerOf(f)
 	key := s.keys.sealer(now)
 	first := version | key.kind()
 	if mail || s.owedMail && f.flags&wantsAck == 0 {

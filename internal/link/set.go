@@ -51,6 +51,8 @@ type Set struct {
 	hushedUntil time.Duration
 	nonce       [12]byte
 
+	cargo any // see Cargo
+
 	// Troubled, if set, hears that a link has a new Trouble.
 	Troubled func(*Link)
 	// BadPackets counts packets that were malformed, forged, replayed or from strangers.

@@ -30,6 +30,7 @@ type judge struct {
 	s         *scenario.Scenario
 	h         *history.History
 	r         *report.Report
+	timed     func(scenario.Row) bool
 	edges     [][]scenario.Edge
 	timeline  *scenario.Timeline
 	joined    *reach
@@ -49,10 +50,15 @@ type judge struct {
 // Judge checks a history against the promises. It returns an error, and no report, if the history is not a whole
 // record of this scenario: every row whose sender was running needs an Offer.
 func Judge(s *scenario.Scenario, h *history.History) (*report.Report, error) {
+	return JudgeTiming(s, h, func(scenario.Row) bool { return true })
+}
+
+// JudgeTiming is like Judge, but only the rows that it is to time are eligible. The promises hold for all.
+func JudgeTiming(s *scenario.Scenario, h *history.History, timed func(scenario.Row) bool) (*report.Report, error) {
 	if err := validate(s, h); err != nil {
 		return nil, err
 	}
-	j := &judge{s: s, h: h, shown: map[[2]string]int{}, airs: disturbancesOf(s), edges: s.Edges(), timeline: s.Timeline(), r: &report.Report{
+	j := &judge{s: s, h: h, timed: timed, shown: map[[2]string]int{}, airs: disturbancesOf(s), edges: s.Edges(), timeline: s.Timeline(), r: &report.Report{
 		Version: report.Version, Mode: h.Mode, Nodes: len(s.Nodes), Links: len(s.Links), Seconds: h.End.Seconds(),
 		Harms: map[report.Harm]int{}, Counts: map[string]float64{}, Windows: []report.Window{}, Examples: []report.Example{}, Slowest: []report.Example{},
 	}}
@@ -77,6 +83,7 @@ func Judge(s *scenario.Scenario, h *history.History) (*report.Report, error) {
 	j.measureLatency()
 	j.measureResume()
 	j.measureLinks()
+	j.measureKinds()
 	j.measureNodes()
 	j.measureMemory()
 	return j.r, nil

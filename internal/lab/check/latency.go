@@ -52,7 +52,7 @@ func (j *judge) eligible() samples {
 			for row := w * rows / workers; row < (w+1)*rows/workers; row++ {
 				r := j.s.Traffic[row]
 				last, nodes := r.At+onTimeWithin, j.timeline.Nodes
-				if r.Bytes > eligibleBytes || !nodes[r.From].UpThrough(r.At, last) || !nodes[r.To].UpThrough(r.At, last) ||
+				if r.Bytes > eligibleBytes || !j.timed(r) || !nodes[r.From].UpThrough(r.At, last) || !nodes[r.To].UpThrough(r.At, last) ||
 					!j.joined.throughout(r.From, r.To, r.At, last) {
 					continue
 				}

@@ -3,6 +3,7 @@ package history
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -28,6 +29,8 @@ type Flow struct {
 	Control uint64 `json:"control"`         // bytes that no message caused
 	Other   uint64 `json:"other,omitempty"` // all other bytes
 	Drops   uint64 `json:"drops,omitempty"` // packets that overflowed the link's buffer
+
+	Kinds report.Bytes `json:"kinds,omitzero"` // the same bytes; only the simulator can see into packets
 }
 
 // Use is the share of its rate that each link needed, from A and from B, to carry its flows in that time.

@@ -81,6 +81,8 @@ type Report struct {
 	OfferLagMaxMs           *float64 `json:"offer_lag_max_ms"`
 	FaultLagMaxMs           *float64 `json:"fault_lag_max_ms"`
 
+	LinkBytes *LinkBytes `json:"link_bytes"`
+
 	Counts   map[string]float64 `json:"counts"`
 	Windows  []Window           `json:"windows"`
 	Memory   []Memory           `json:"memory"`

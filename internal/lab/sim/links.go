@@ -8,7 +8,9 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -27,6 +29,7 @@ type port struct {
 	peerShard *shard
 	back      uint8 // the index of the peer's port
 	link      *duplex
+	spent     node.Spending // adds up to the bytes of out
 }
 
 func (l *duplex) leastLatency() time.Duration {
@@ -100,4 +103,6 @@ func (s *station) Transmit(to netip.AddrPort, packet []byte) {
 		e.due, e.to, e.port, e.from = s.dueAt(at), p.peer, p.back, s.address
 		s.shard.post(e, p.peerShard)
 	}
+	// A packet that found no room was never sent, and adds nothing.
+	s.process().Apportion(packet, int(p.out.Counters.ControlBytes+p.out.Counters.OtherBytes-report.Bytes(p.spent).Total()), &p.spent)
 }

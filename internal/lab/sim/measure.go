@@ -6,6 +6,8 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/node"
 )
 
 // deathGrace is how long after a real outage a node may still give the link up without that being false.
@@ -53,7 +55,7 @@ func (n *Network) zeroCounters() {
 		s.uncounted, s.endedBoots, s.falseDeaths = history.Node{}, nil, 0
 		s.uncounted = s.measure()
 		for _, p := range s.ports {
-			p.out.Counters = radio.Counters{}
+			p.out.Counters, p.spent = radio.Counters{}, node.Spending{}
 		}
 	})
 }
@@ -71,11 +73,19 @@ func (n *Network) measures() history.Measures {
 		m.Nodes = append(m.Nodes, s.endedBoots...)
 		m.Counts["client_errors"] += float64(s.client.errors)
 	}
+	m.Flows = n.Flows()
+	return m
+}
+
+// Flows says what each direction of each link has carried, since Play if that was called.
+func (n *Network) Flows() (flows []history.Flow) {
 	for i, l := range n.links {
 		for side, p := range l.ports {
 			c := p.out.Counters
-			m.Flows = append(m.Flows, history.Flow{Link: i, Back: side == 1, Control: c.ControlBytes, Other: c.OtherBytes, Drops: c.Overflow})
+			flows = append(flows, history.Flow{
+				Link: i, Back: side == 1, Control: c.ControlBytes, Other: c.OtherBytes, Drops: c.Overflow, Kinds: report.Bytes(p.spent),
+			})
 		}
 	}
-	return m
+	return flows
 }

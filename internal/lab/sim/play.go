@@ -31,14 +31,20 @@ func Run(s *scenario.Scenario, options Options) (*history.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	took, settled := n.settle(SettleLimit, false)
-	if !settled {
-		took = report.Never * time.Second
-	}
+	took := n.ColdStart()
 	n.Play()
 	h := n.Finish()
 	h.Measures.Settle = &took
 	return h, nil
+}
+
+// ColdStart runs a new network until what Run takes for time 0, and returns the settling time as Run records it.
+func (n *Network) ColdStart() time.Duration {
+	took, settled := n.settle(SettleLimit, false)
+	if !settled {
+		return report.Never * time.Second
+	}
+	return took
 }
 
 // FromScenario makes a scenario's network, for a test that wants to take the steps of Run itself and to add

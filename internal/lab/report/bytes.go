@@ -1,0 +1,70 @@
+package report
+
+// Bytes is what was sent on links, with all headers, by what it was for.
+type Bytes struct {
+	Bodies        uint64 `json:"bodies"`
+	Receipts      uint64 `json:"receipts_and_probes"`
+	Copies        uint64 `json:"copies"`
+	LookUps       uint64 `json:"look_ups"`
+	Registrations uint64 `json:"registrations"`
+	Notices       uint64 `json:"notices"`
+	Adverts       uint64 `json:"adverts"`
+	Upkeep        uint64 `json:"link_upkeep"`
+}
+
+// ByteKinds names the figures of [Bytes.List].
+var ByteKinds = []string{"bodies", "receipts", "copies", "look-ups", "registrations", "notices", "adverts", "upkeep"}
+
+func (b *Bytes) accounts() []*uint64 {
+	return []*uint64{&b.Bodies, &b.Receipts, &b.Copies, &b.LookUps, &b.Registrations, &b.Notices, &b.Adverts, &b.Upkeep}
+}
+
+// List gives the figures in the order of ByteKinds.
+func (b Bytes) List() (list []uint64) {
+	for _, count := range b.accounts() {
+		list = append(list, *count)
+	}
+	return list
+}
+
+// Total adds up the kinds.
+func (b Bytes) Total() uint64 {
+	return b.Bodies + b.Receipts + b.Copies + b.LookUps + b.Registrations + b.Notices + b.Adverts + b.Upkeep
+}
+
+// Plus adds two counts, kind by kind.
+func (b Bytes) Plus(other Bytes) Bytes {
+	more := other.accounts()
+	for i, count := range b.accounts() {
+		*count += *more[i]
+	}
+	return b
+}
+
+// Minus takes away an earlier count of the same links.
+func (b Bytes) Minus(earlier Bytes) Bytes {
+	less := earlier.accounts()
+	for i, count := range b.accounts() {
+		*count -= *less[i]
+	}
+	return b
+}
+
+// LinkBytes says what the links carried after time 0. A bridge is a link between two towns.
+type LinkBytes struct {
+	All     Bytes `json:"all"`
+	Bridges Bytes `json:"bridges"`
+	// BridgeRoutingShare is what adverts, look-ups and registrations took of the bridges' bytes.
+	BridgeRoutingShare *float64   `json:"bridge_routing_share"`
+	Busiest            []LinkFlow `json:"busiest"`
+	Thinnest           []LinkFlow `json:"thinnest"`
+}
+
+// A LinkFlow is one direction of a link.
+type LinkFlow struct {
+	From     string  `json:"from"`
+	To       string  `json:"to"`
+	KbitPerS int     `json:"kbit_s"`
+	Use      float64 `json:"use"`
+	Bytes
+}

@@ -1,0 +1,103 @@
+// Package survey draws whole networks from seeds, with their traffic, weather and floods. It plays each in the simulator
+// and on the priced rival, and judges both. docs/survey.md says what a seed may draw.
+package survey
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// Every seed has the same timetable. Ordinary letters go on for longer after the weather than the 30 s that the promises allow.
+const (
+	weatherFrom  = 20 * time.Second
+	weatherUntil = 80 * time.Second
+	lastOffer    = 120 * time.Second
+)
+
+// The sizes that a plan may be given.
+const (
+	MinNodes = 40
+	MaxNodes = 40_000
+)
+
+// A Plan is what a seed has decided, before any node or link is drawn.
+type Plan struct {
+	Seed  uint64
+	Nodes int
+
+	Layout    string // how the towns hang together: a key of layouts
+	Towns     int
+	Geography bool          // a node's friends are its neighbours, and not anyone in its town
+	Friends   int           // the fewest that a node looks for
+	RadioRate int           // of a town's usual link, in kbit/s
+	Loss      float64       // the most that a link has
+	Longest   time.Duration // the most delay that a link has
+	Odd       float64       // the share of a town's links that are thin, and the share that are long
+	Leaves    float64       // the share of nodes that hang on one or two thin links
+
+	Load  float64 // a multiple of 5 messages a minute for each node
+	Local float64 // the share of contacts in the sender's town
+	Use   float64 // how full a cut's narrowest link is, alone and at its busiest
+
+	Weathers []string
+	Flood    string // a key of floods, or empty
+}
+
+// NewPlan draws a seed's plan. With nodes at 0, the seed draws the size too.
+func NewPlan(seed uint64, nodes int) Plan {
+	d := newDice(seed, planStream)
+	p := Plan{
+		Seed: seed, Nodes: int(d.scaled(300, 3001)),
+		Layout: oneOf(d, "chain", "tree", "tree", "star", "ring", "web", "scattered"), Towns: int(d.scaled(3, 25)),
+		Geography: d.chance(0.6), Friends: oneOf(d, 3, 4, 6, 8), RadioRate: oneOf(d, 250, 250, 1000, 10_000),
+		Loss: oneOf(d, 0.01, 0.04, 0.1), Longest: oneOf[time.Duration](d, 20, 80, 300) * time.Millisecond,
+		Odd: oneOf(d, 0, 0.02, 0.1), Leaves: oneOf(d, 0, 0.01, 0.05),
+		Load: d.scaled(0.3, 2), Local: d.between(0.2, 0.9), Use: oneOf(d, 0.1, 0.4, fullestCut, fullestCut),
+	}
+	for _, w := range weathers {
+		if d.chance(0.3) {
+			p.Weathers = append(p.Weathers, w.name)
+		}
+	}
+	if d.chance(0.4) {
+		p.Flood = oneOf(d, "exodus", "influx", "crowd", "stream")
+	}
+	if nodes > 0 {
+		p.Nodes = nodes
+	}
+	p.Towns = min(p.Towns, p.Nodes/smallestTown)
+	p.Geography = p.Geography && p.Layout != "scattered"
+	return p
+}
+
+// Draw makes the scenario. The same plan always gives the same one, and its weather and flood change nothing else in it.
+func (p Plan) Draw() *scenario.Scenario {
+	l := newLand(p)
+	l.Traffic = l.traffic(newDice(p.Seed, trafficStream))
+	l.fit()
+	l.Faults = l.faults(newDice(p.Seed, weatherStream))
+	l.addFlood(newDice(p.Seed, floodStream))
+	return l.Scenario
+}
+
+// Name says in a few words what kind of seed this is.
+func (p Plan) Name() string {
+	name := fmt.Sprintf("%s of %d", p.Layout, p.Towns)
+	if len(p.Weathers) > 0 {
+		name += "; " + strings.Join(p.Weathers, ", ")
+	}
+	if p.Flood != "" {
+		name += "; flood: " + p.Flood
+	}
+	return name
+}
+
+func (p Plan) String() string {
+	return fmt.Sprintf("seed %d: %d nodes, %s\n"+
+		"  geography %t, %d friends or more, radios of %d kbit/s, loss up to %.0f%%, delay up to %s, %.0f%% odd links, %.0f%% leaves\n"+
+		"  load %.2f, %.0f%% of contacts in town, cuts %.0f%% full",
+		p.Seed, p.Nodes, p.Name(), p.Geography, p.Friends, p.RadioRate, 100*p.Loss, p.Longest, 100*p.Odd, 100*p.Leaves, p.Load, 100*p.Local, 100*p.Use)
+}

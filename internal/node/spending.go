@@ -1,0 +1,11 @@
+package node
+
+import "harborline.example/voltmesh/internal/relay"
+
+// Spending is bytes on a link, by what they were for.
+type Spending = relay.Spending
+
+// Apportion adds the size of a datagram to what it is for. It is the one call that a Host may make from within Transmit.
+func (n *Node) Apportion(datagram []byte, size int, to *Spending) {
+	n.relay.Apportion(datagram, size, to)
+}
