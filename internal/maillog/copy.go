@@ -50,7 +50,7 @@ type copier struct {
 // reconsider is for a change in who can take copies.
 func (l *Log) reconsider() {
 	l.copyFrom, l.stirred = [copies]mark.Mark{}, true
-	if len(l.friends) > 1 && !l.short.None() {
+	if !l.short.None() {
 		l.repairFrom, l.short = minMark(l.repairFrom, l.short), mark.Mark{}
 	}
 }
@@ -124,10 +124,10 @@ func (l *Log) copy(now time.Duration) {
 			l.inform(now, f)
 		}
 	}
-	durable := l.after(Durable)
+	durable, all := l.after(Durable), min(copies, len(l.friends))
 	l.copyFrom[0] = l.handOut(now, l.copyFrom[0], l.after(Safe), durable, 1, newWindow)
-	l.copyFrom[1] = l.handOut(now, l.copyFrom[1], l.after(Kept), durable, copies, newWindow)
-	l.repairFrom = l.handOut(now, l.repairFrom, 0, l.after(Kept), copies, oldWindow)
+	l.copyFrom[1] = l.handOut(now, l.copyFrom[1], l.after(Kept), durable, all, newWindow)
+	l.repairFrom = l.handOut(now, l.repairFrom, 0, l.after(Kept), all, oldWindow)
 	for _, f := range l.friends {
 		if f.answered && f.up && !f.whole && f.writable() {
 			l.refill(now, f)
@@ -144,7 +144,9 @@ func (l *Log) inform(now time.Duration, f *friend) {
 		f.stale = false
 		l.tell(now, f, &keeper.Message{Verb: keeper.Drop, Floor: l.unneeded}, nil)
 	}
-	l.tellFriends(now, f, l.sealedFriends)
+	if f.Friends != l.sealedFriends && (!f.whole || !l.orphaned()) {
+		l.tellFriends(now, f, l.sealedFriends)
+	}
 	if f.Highest.Less(l.spread) && l.Reached(Durable, l.spread) {
 		l.tell(now, f, &keeper.Message{Verb: keeper.Mark, State: keeper.State{Highest: l.spread}}, nil)
 	}
@@ -239,6 +241,12 @@ func (l *Log) refill(now time.Duration, f *friend) {
 func (l *Log) endRefill(now time.Duration, f *friend) {
 	f.whole = true
 	l.tell(now, f, &keeper.Message{Verb: keeper.Refill}, nil)
+}
+
+// orphaned reports whether some Safe batch is at no friend on the list. Until it is, the others keep the old list, so
+// that a catch-up would ask the friend that has left.
+func (l *Log) orphaned() bool {
+	return slices.ContainsFunc(l.batches[:l.after(Safe)], func(b *batch) bool { return b.holders == 0 })
 }
 
 // tellFriends has a friend keep the list of all, since a node that is restored from a backup may have an old one.

@@ -28,8 +28,9 @@ type friend struct {
 	up        bool
 	roundTrip time.Duration
 	kbitPerS  int
-	rated     bool   // else that is a guess
-	life      uint32 // as its last question or answer had it
+	rated     bool          // else that is a guess
+	life      uint32        // as its last question or answer had it
+	askUntil  time.Duration // it may have lost its disk, so it is asked even with its link down
 
 	met     bool      // it has answered this boot
 	served  bool      // it has seen this boot use a token
@@ -134,7 +135,7 @@ func (l *Log) Asked(now time.Duration, name identity.Name, question *keeper.Fram
 	if f == nil || f.life == question.Life {
 		return
 	}
-	f.life = question.Life
+	f.life, f.askUntil = question.Life, now+spreadFor
 	if f.answered {
 		l.renew(now, f)
 	}
@@ -165,7 +166,7 @@ func (f *friend) noteAnswer(now, extra time.Duration) {
 	f.slowness, f.slowAt = max(0, before+(extra-before)/2), now
 }
 
-// wanted reports whether the friend is spoken to. With its link down, that is only when no other will do.
+// wanted reports whether the friend is spoken to. With its link down, that is only for what no other can do.
 func (l *Log) wanted(now time.Duration, f *friend) bool {
 	switch {
 	case l.phase == cloned || f.waived:
@@ -173,7 +174,7 @@ func (l *Log) wanted(now time.Duration, f *friend) bool {
 	case f.up || l.phase == behind:
 		return true
 	}
-	return !f.estranged && (l.crowdedOut || now < l.spreadUntil && f.highest.Less(l.spread))
+	return !f.estranged && (l.crowdedOut || !f.answered && now < f.askUntil || now < l.spreadUntil && f.highest.Less(l.spread))
 }
 
 // watchFriends works out who is late, and who is answering.

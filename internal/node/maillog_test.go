@@ -486,3 +486,33 @@ func TestALostLetterDoesNotArriveAfterALaterOneThatWasRepeatedOnAnOldImage(t *te
 	w.become(resumption, "expired", first)
 	w.become(0, "delivered", second)
 }
+
+func TestWhatAFriendLostIsCopiedAgainAlthoughItsLinkIsDown(t *testing.T) {
+	w := twoTowns(t, 1, 3, 10_000)
+	w.become(resumption, "delivered", w.write(5000, "m1")...)
+	w.Cut("clinic", "c1")
+	w.Run(resumption)
+	before, _ := w.held("c3", "clinic", "")
+	w.restart("c1", w.Wipe)
+	w.Run(resumption)
+	if after, _ := w.held("c3", "clinic", ""); before > 5000 || after < 5000 {
+		t.Errorf("the third friend held %d bytes, and now holds %d", before, after)
+	}
+}
+
+func TestAFormerFriendIsStillAskedUntilOthersHaveWhatItHeld(t *testing.T) {
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Cut("clinic", "c2")
+	w.Run(resumption)
+	sent := labels("m", 1, 40)
+	w.become(resumption, "delivered", w.write(30_000, sent...)...)
+	w.Do("clinic", func(n *node.Node, now time.Duration) {
+		if err := n.SetFriends(now, w.Friends("clinic")[1:]); err != nil {
+			t.Fatal(err)
+		}
+	})
+	w.Restore("clinic", "c2")
+	w.within(resumption, "the first copies", func() bool { size, _ := w.held("c2", "clinic", ""); return size > 100_000 })
+	w.restart("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c1") })
+	w.reads(resumption, sent...)
+}
