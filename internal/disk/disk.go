@@ -23,6 +23,7 @@ type Write struct {
 
 // Room is the state of the space that the logs can have, in bytes.
 type Room struct {
+	Size int64 // of the whole disk, which other programs do not change
 	Used int64 // by all logs
 	// Free is what may still be written without touching the reserve. It is negative while the reserve is in use, and
 	// -Reserve or less if nothing can be written.

@@ -67,7 +67,7 @@ func (m *Memory) Room() Room {
 	if m.limited {
 		size = m.size
 	}
-	return Room{Used: m.used, Free: size - m.used, Reserve: FullReserve}
+	return Room{Size: memorySize, Used: m.used, Free: size - m.used, Reserve: FullReserve}
 }
 
 // SetFree acts as another program that fills the disk, or clears it, until Room has that much free.

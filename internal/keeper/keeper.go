@@ -102,15 +102,16 @@ func (k *Keeper) Bytes() (bytes int64) {
 func (k *Keeper) room(s *shelf) (room, spare int64) {
 	const leastBatch = 64
 	r := k.disk.Room()
-	share := min(k.limit, (r.Used+r.Free)/2) / int64(max(1, k.friends))
 	used := s.bytes - s.parcelBytes()
-	s.share = max(share, min(s.share, used))
+	s.share = max(k.share(r.Used+r.Free), min(s.share, used))
 	room, spare = min(s.share-used, r.Free), r.Reserve/2
 	if left := maxBatches - len(s.batches); left < maxBatches/2 { // the owner knows only of bytes
 		room = min(room, int64(left)*leastBatch-spare)
 	}
 	return room, spare
 }
+
+func (k *Keeper) share(space int64) int64 { return min(k.limit, space/2) / int64(max(1, k.friends)) }
 
 // Synced reports the end of a write to a friend's log.
 func (k *Keeper) Synced(log string, err error) {

@@ -13,7 +13,7 @@ type Verb byte
 
 // Messages travel in a session's stream. All but the first are the owner's, and Batch goes both ways.
 const (
-	Answer  Verb = 1 + iota // State, Life, Before, Whole and Held; it begins the keeper's stream
+	Answer  Verb = 1 + iota // State, Life, Before, Whole, Share and Held; it begins the keeper's stream
 	Batch                   // Run and Sealed
 	Term                    // State.Term and Sealed: store it, if it is later
 	Mark                    // State.Highest: remember it, if it is higher
@@ -51,6 +51,7 @@ type Message struct {
 	Life   uint32
 	Before uint32    // the top of the last question whose token was used, or 0
 	Whole  bool      // the keeper has lost nothing since it was refilled
+	Share  int64     // what the owner could store if no other program used the disk
 	Held   []Holding // by mark.ByBoot
 }
 
@@ -75,7 +76,7 @@ func (m *Message) Encode() []byte {
 		b = m.State.append(b)
 	case Answer:
 		b = wire.AppendBool(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(m.State.append(b), m.Life), m.Before), m.Whole)
-		b = binary.AppendUvarint(b, uint64(len(m.Held)))
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(min(m.Share/RoomUnit, maxRoom))), uint64(len(m.Held)))
 		var near mark.Mark
 		for _, h := range m.Held {
 			b, near = binary.AppendUvarint(h.Run.Append(b, near), uint64(h.Bytes)), h.End()
@@ -98,6 +99,7 @@ func ParseMessage(b []byte) (Message, error) {
 		m.State = readState(r)
 	case Answer:
 		m.State, m.Life, m.Before, m.Whole = readState(r), r.Uint32(), r.Uint32(), r.Bool()
+		m.Share = int64(r.Int(maxRoom)) * RoomUnit
 		var near mark.Mark
 		for n := r.Int(maxBatches); n > 0 && r.Err() == nil; n-- {
 			h := Holding{mark.ReadRun(r, near), r.Int(holdingSize + disk.MaxRecord)}

@@ -112,7 +112,8 @@ func (k *Keeper) serve(now time.Duration, s *shelf) (next time.Duration) {
 	if s.writing == nil && !c.answered {
 		l := &s.label
 		c.stream.Write((&Message{
-			Verb: Answer, State: l.State, Sealed: l.sealedTerm, Life: k.life, Before: s.before, Whole: l.refilled && l.epoch == k.epoch, Held: s.holdings(),
+			Verb: Answer, State: l.State, Sealed: l.sealedTerm, Life: k.life, Before: s.before, Whole: l.refilled && l.epoch == k.epoch,
+			Share: k.share(k.disk.Room().Size), Held: s.holdings(),
 		}).Encode())
 		c.answered, c.resendAt = true, now+resendAfter
 	}

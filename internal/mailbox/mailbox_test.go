@@ -2,12 +2,14 @@ package mailbox
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/letter"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mark"
 	"harborline.example/voltmesh/internal/post"
 	"harborline.example/voltmesh/internal/wire"
@@ -38,6 +40,25 @@ func TestASenderThatReachedTheLimitOfVerdictsGoesOnOnceItHasSettled(t *testing.T
 	r.run(2 * time.Second)
 	if before != 0 || r.unread() != 1 {
 		t.Errorf("%d letters were taken at the limit, and %d once all before were settled", before, r.unread())
+	}
+}
+
+func TestWhatIsRememberedOfSettledMailLeavesRoomInASmallShare(t *testing.T) {
+	r := newRig(t)
+	r.limit = 4 << 20
+	r.pal.boot(r.pal.Memory, disk.Origin{})
+	r.run(time.Second)
+	for i := range 60_000 {
+		r.own.box.Send(r.now, mail.Offer{To: "own", IdempotencyKey: strconv.Itoa(i)}, func(_ mail.Accepted, err error) {
+			if err != nil {
+				t.Fatalf("offer %d: %v", i, err)
+			}
+		})
+		if i%100 == 0 {
+			_, cursor, _ := r.own.box.Inbox(r.now, "", 1000)
+			r.own.box.Ack(r.now, cursor, func(error) {})
+			r.run(time.Millisecond)
+		}
 	}
 }
 

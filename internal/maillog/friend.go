@@ -36,6 +36,7 @@ type friend struct {
 	served  bool      // it has seen this boot use a token
 	highest mark.Mark // that it has synced
 	stale   bool      // it may hold batches that are of no more use
+	share   int64     // of its disk, as its last answer had it
 	heardAt time.Duration
 	goneAt  time.Duration // when it stopped answering, or Never
 	late    bool          // what it was sent goes to others too

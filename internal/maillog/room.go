@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -106,23 +105,20 @@ func (l *Log) copyKbitPerS() int {
 	return min(sum/copies, sum-fastest)
 }
 
-// Memory is how many records of settled mail a user should keep. On small disks those would otherwise take all the
-// room for good. It goes by the reserves, as those don't shrink when another program fills a disk.
+// Memory is how many records of settled mail a user should keep. On a small disk, or in a small share of a friend's,
+// those would otherwise take all the room for good. Another program that fills a disk does not change it.
 func (l *Log) Memory() int {
-	const most, bytesEach = 100_000, 128
-	reserve := l.host.Room().Reserve
-	var friends int64
+	const least, most = 1000, 100_000
+	const roomEach = 320 // bytes: twice an outcome and a keyed verdict
+	room, best := l.host.Room().Size/2, int64(0)
 	for _, f := range l.friends {
-		friends = max(friends, 2*f.spare)
-		if !f.answered {
-			friends = disk.FullReserve
+		if !f.met {
+			best = room
 		}
+		best = max(best, f.share)
 	}
-	switch {
-	case 0 < friends && friends < disk.FullReserve:
-		reserve = min(reserve, friends/4) // a share is a small part of a friend's disk
-	case reserve >= disk.FullReserve:
-		return most
+	if len(l.friends) > 0 {
+		room = min(room, best)
 	}
-	return int(max(reserve/bytesEach, 1000))
+	return int(min(max(room/roomEach, least), most))
 }

@@ -195,7 +195,7 @@ func (l *Log) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 		l.openAt = min(l.openAt, now+openAfterAnswer)
 	}
 	l.heard, f.met, f.answered, f.life, f.estranged = true, true, true, m.Life, false
-	f.State, f.highest, f.whole, f.probe = m.State, m.Highest, m.Whole, true
+	f.State, f.highest, f.whole, f.share, f.probe = m.State, m.Highest, m.Whole, m.Share, true
 	if l.phase == behind {
 		l.catchUp.hear(now, l, f, m)
 		return

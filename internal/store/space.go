@@ -27,8 +27,8 @@ const (
 // space keeps the reserve, removes dead segments and measures the room. The reserve is a file that holds blocks.
 // It shrinks when a write finds the disk full, and grows back when there is room.
 type space struct {
-	files                   files
-	block, reserve, segment int64
+	files                         files
+	size, block, reserve, segment int64
 
 	// The store's caller owns these.
 	used      int64
@@ -48,10 +48,7 @@ type space struct {
 
 func newSpace(f files) *space {
 	block, total, _ := statDisk(f.dir)
-	s := &space{files: f, block: block, reserve: fullReserve}
-	if total > 0 {
-		s.reserve = min(fullReserve, total/8/block*block)
-	}
+	s := &space{files: f, size: total, block: block, reserve: min(fullReserve, total/8/block*block)}
 	s.segment = max(s.reserve/segmentsInReserve, 1)
 	return s
 }
@@ -65,7 +62,7 @@ func statDisk(dir string) (block, total, free int64) {
 	}
 	block = int64(stat.Bsize)
 	if err != nil || block <= 0 || stat.Blocks == 0 {
-		return 4 << 10, 0, 1 << 40
+		return 4 << 10, 1 << 40, 1 << 40
 	}
 	// Network file systems give the size of a transfer, which is not what a small file takes.
 	return min(block, blockSize), int64(stat.Blocks) * block, int64(stat.Bavail) * block
@@ -104,7 +101,7 @@ func (s *space) room() disk.Room {
 	if time.Since(s.refusedAt) < roomAge {
 		free = 0
 	}
-	return disk.Room{Used: s.used, Free: max(free, 0) - s.reserve, Reserve: s.reserve}
+	return disk.Room{Size: s.size, Used: s.used, Free: max(free, 0) - s.reserve, Reserve: s.reserve}
 }
 
 // refresh measures, and starts a tidy if there is work. It never waits: whoever holds the lock will measure.
