@@ -92,6 +92,27 @@ func TestACopyOfAPageCatchesUpAndStaysShort(t *testing.T) {
 	}
 }
 
+func TestARecordIsFetchedAgainWhenItsStampChanges(t *testing.T) {
+	d, now := newDesk(), time.Duration(0)
+	reply := func(m message) {
+		m.subject, now = neighbourID, now+10*time.Millisecond
+		d.Receive(now, &relay.Packet{To: relay.Address{ID: 7}, Payload: m.encode()})
+		now += 500 * time.Millisecond
+		d.Advance(now)
+	}
+	for i, era := range []uint64{firstEra, 5} {
+		record := recordOf(clinic, clinic.Keys, era)
+		news := []byte{newsWantsAnswer | byte(closeTie), byte(i), byte(i + 1)}
+		reply(message{verb: verbNews, body: appendInts(wire.AppendID(news, neighbourID), i+1, 0)})
+		lines := passage{landmark: neighbourID, from: i, lines: []line{lineOf(clinicID, stampOf(string(record)))}}
+		reply(message{verb: verbFetched, number: d.book.fetches, body: lines.append(nil)})
+		reply(message{verb: verbFetched, number: d.book.fetches, body: wire.AppendBytes(nil, record)})
+		if d.book.records[clinicID] != string(record) || d.book.fetches != uint64(2*i+2) {
+			t.Fatalf("after %d fetches, the book lacks the record of era %d", d.book.fetches, era)
+		}
+	}
+}
+
 func TestLatenessSlowsTheCopying(t *testing.T) {
 	p := newPace(100 * time.Millisecond)
 	for range 100 {

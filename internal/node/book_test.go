@@ -87,3 +87,24 @@ func TestFriendsThatAreBothCatchingUpFindEachOtherWithTheirLinkDown(t *testing.T
 	}
 	deliver(t, net, nth(nodes/2), nth(0), 10*time.Second)
 }
+
+// A cut of 15 minutes outlasts the memory of the other side's pages, and those change meanwhile.
+func TestNamesAreFoundAcrossABridgeThatWasDownForLong(t *testing.T) {
+	for _, down := range []time.Duration{time.Minute, 15 * time.Minute} {
+		net := settled(t, 1, bridgedGrids(1000)...)
+		net.Cut(nth(0), eastern(nth(0)))
+		for i, name := range landmarks(net) {
+			if i%3 == 0 {
+				net.Kill(name)
+				net.Start(name)
+			}
+		}
+		net.Run(down)
+		net.Restore(nth(0), eastern(nth(0)))
+		deliver(t, net, nth(1), eastern(nth(1)), 30*time.Second)
+		net.Run(10 * time.Second)
+		for i := 2; i < townSize; i += 7 {
+			deliver(t, net, eastern(nth(i)), nth(townSize-i), 2*time.Second)
+		}
+	}
+}
