@@ -62,6 +62,7 @@ func Play(ctx context.Context, n *record.Network, programs Programs, dir string)
 			if crash := lab.stop(os.Interrupt); crash != nil {
 				d.probe("no node ends by itself", crash.Error())
 			}
+			err = errors.Join(err, d.keepOnlyLogs())
 		}()
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/csv"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,7 +56,7 @@ func (d *driver) up(ctx context.Context) (*process, error) {
 	if err := d.WriteScenario(scenario); err != nil {
 		return nil, err
 	}
-	lab, err := start(filepath.Join(d.dir, "lab.log"), d.programs.Lab, "up", scenario, "--dir", d.netDir(), "--voltmesh", d.programs.Node)
+	lab, err := start(filepath.Join(d.dir, "lab.log"), d.programs.Lab, "up", scenario, "--dir", d.netDir(), "--voltmesh", d.programs.Node, "--keep")
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +74,16 @@ func (d *driver) up(ctx context.Context) (*process, error) {
 }
 
 func (d *driver) netDir() string { return filepath.Join(d.dir, "net") }
+
+// keepOnlyLogs removes the nodes' stores and keys, which take gigabytes, once the lab has stopped.
+func (d *driver) keepOnlyLogs() error {
+	return filepath.WalkDir(d.netDir(), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && filepath.Ext(path) != ".log" {
+			err = os.Remove(path)
+		}
+		return err
+	})
+}
 
 func (d *driver) openNodes(list string) error {
 	reader := csv.NewReader(strings.NewReader(list))
