@@ -136,6 +136,9 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 	p.flying, p.ackedSentAt, p.waitingSince, p.timeouts, p.patientUntil = p.flying-bytes, max(p.ackedSentAt, newest), now, 0, 0
 	p.meter.add(now, bytes)
 	p.measure(now - newest)
+	if !p.Granted() {
+		p.noteQueue(now)
+	}
 	switch window := p.limit(false); {
 	case congested:
 		p.mark(now, newest)

@@ -145,7 +145,7 @@ func (p *Path[T]) room(now time.Duration, size, slowestLink int) (room float64, 
 	}
 
 	// The destination's share judges all of them, once there is any sign that it matters.
-	share := p.share.Now
+	share := max(p.share.Now, p.share.Lasting)
 	if p.Silent() || p.ackedAt < p.busyAt+gathering {
 		share = cmp.Or(p.share.Lasting, share)
 	}

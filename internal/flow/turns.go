@@ -31,6 +31,9 @@ type Turn struct {
 
 func (t *Turn) turn() *Turn { return t }
 
+// Owed reports whether it has a turn, and has not yet sent all that it stood in line with.
+func (t *Turn) Owed() bool { return t.held && t.bytes > overhead }
+
 // InLine reports whether it waits for a turn.
 func (t *Turn) InLine() bool { return t.waiting }
 
@@ -66,7 +69,8 @@ func (t *Turns[T]) Take(now time.Duration, user T, bytes int) bool {
 
 // Carried counts a datagram's payload that has left in a turn.
 func (t *Turns[T]) Carried(now time.Duration, user T, size int) {
-	if user.turn().held {
+	if u := user.turn(); u.held {
+		u.bytes -= size + overhead
 		t.meter.add(now, size+overhead)
 	}
 }
@@ -78,8 +82,9 @@ func (t *Turns[T]) Next() (user T, ok bool) {
 		u := user.turn()
 		u.listed = false
 		if u.waiting {
+			bytes := u.bytes
 			t.Leave(user)
-			u.held, t.held = true, t.held+1
+			u.held, u.bytes, t.held = true, bytes, t.held+1
 			return user, true
 		}
 	}
@@ -95,10 +100,10 @@ func (t *Turns[T]) Leave(user T) {
 	if u.waiting {
 		t.waiting, t.bytes = t.waiting-1, t.bytes-u.bytes
 	}
-	u.held, u.waiting = false, false
+	u.held, u.waiting, u.bytes = false, false, 0
 }
 
-// End is for a path that has been answered, or has been silent for too long.
+// End is for a path that has been answered, or has been silent for too long. Its turn ends unless it is owed more.
 func (t *Turns[T]) End(now time.Duration, user T, congested bool) {
 	if !user.turn().held {
 		return
@@ -106,7 +111,9 @@ func (t *Turns[T]) End(now time.Duration, user T, congested bool) {
 	if congested {
 		t.Mark(now, user)
 	}
-	t.Leave(user)
+	if !user.turn().Owed() {
+		t.Leave(user)
+	}
 	switch {
 	case congested:
 	case t.waiting > 0 && t.Pressed(now):

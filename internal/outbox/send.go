@@ -39,6 +39,7 @@ func (o *Outbox) run(now time.Duration, q *queue) (next time.Duration) {
 	if !found {
 		if q.misses > 0 {
 			o.turns.End(now, q, false)
+			o.turns.Leave(q)
 		}
 		q.misses++
 		q.lookAt = now + max(q.path.Backoff(q.misses), o.mistypedGap(q))
@@ -57,7 +58,7 @@ func (o *Outbox) run(now time.Duration, q *queue) (next time.Duration) {
 		o.sweep(now, q)
 	}
 	next = o.transmit(now, q)
-	if q.path.Idle() && !q.InLine() {
+	if q.path.Idle() && !q.InLine() && (next == wire.Never || !q.Owed()) {
 		o.turns.Leave(q)
 	}
 	return min(next, q.path.Due(), q.sweepAt)

@@ -13,11 +13,19 @@ const lineReview = time.Second
 // takeTurn reports whether the queue may send. Silent names need no turn, as they get one datagram at a time. Nor do
 // near names wait for the sake of a full link that they do not cross.
 func (o *Outbox) takeTurn(now time.Duration, q *queue) bool {
-	if q.path.TimedOut() || q.urgent() || o.turns.Pressed(now) && o.Office.Near(now, q.to.name) {
+	if q.path.TimedOut() || q.urgent() || o.turns.Pressed(now) && o.near(now, q.to.name) {
 		o.turns.Leave(q)
 		return true
 	}
 	return o.turns.Take(now, q, q.path.Unsent())
+}
+
+// near trusts a name's own marks over the directory, which may have heard from beyond a link that was not yet full.
+func (o *Outbox) near(now time.Duration, name identity.Name) bool {
+	if d := o.names[name]; d != nil && d.queue != nil && d.queue.path.Congested(now) {
+		return false
+	}
+	return o.Office.Near(now, name)
 }
 
 func (o *Outbox) giveTurns(now time.Duration) {
@@ -27,7 +35,7 @@ func (o *Outbox) giveTurns(now time.Duration) {
 }
 
 func (o *Outbox) admitToLine(now time.Duration, to identity.Name) error {
-	if wait := o.turns.Refuse(now); wait > 0 && to != o.name && !o.Office.Near(now, to) {
+	if wait := o.turns.Refuse(now); wait > 0 && to != o.name && !o.near(now, to) {
 		return &mail.Busy{Cause: "the way out of this part of the network is congested", RetryAfter: wait}
 	}
 	return nil
