@@ -10,11 +10,13 @@ import (
 
 const (
 	// An offer is refused if it would wait this long, which leaves slack in the 30 seconds. Once one has been, the
-	// wait is halved: a flood always fills it, and the path may yet be cut or get more senders.
+	// wait is shorter: a flood always fills it, and the path may yet be cut or get more senders.
 	Patience        = 20 * time.Second
-	floodedPatience = Patience / 2
+	floodedPatience = 10 * time.Second
 	// Neither a share nor a rate is trusted in its first second: more senders may be coming, or the queue may pass.
 	gathering = time.Second
+	// Prices take this long to spread a new flow. Until then a rate does not refuse a backlog of less than one large body.
+	spreading = 6 * time.Second
 	// A mark or a refusal counts for this long.
 	memory = 30 * time.Second
 
@@ -142,6 +144,8 @@ func (p *Path[T]) room(now time.Duration, size, slowestLink int) (room float64, 
 	room, limited = carried(p.rate(now))+float64(p.begun.bytes+max(size, leastBody)), flooded || p.Congested(now) && now >= p.congestedAt+gathering && !p.Silent()
 	if !limited {
 		room = max(room, lead(size, slowestLink))
+	} else if !flooded && now < p.congestedAt+spreading {
+		room = max(room, mail.MaxBody)
 	}
 
 	// The destination's share judges all of them, once there is any sign that it matters.

@@ -59,7 +59,7 @@ func (r *Relay) wrap(now time.Duration, slot int, b []byte, p *Packet) []byte {
 		previews = nil
 	}
 	if port := &r.ports[slot]; p.Kind == Body {
-		p.Congested = p.Congested || port.bodies() >= markedQueue && now-p.since > congestedAfter
+		p.Congested = p.Congested || port.bodies() >= markedQueue && now-p.since > markedAfter
 	} else if p.Kind == Directory { // its own lane is quick, but it can tell what a body would meet
 		p.Congested = p.Congested || r.wait(slot) > congestedAfter
 	}

@@ -16,10 +16,12 @@ const (
 )
 
 const (
-	// A body that waited this long in one node tells its sender to slow down, if this many more are waiting. Fewer
-	// could not keep their share of a slow link.
+	// A queue this long raises its link's price.
 	congestedAfter = 150 * time.Millisecond
-	markedQueue    = 3
+	// A body that waited this long in one node tells its sender to slow down, if this many more are waiting. Fewer
+	// could not keep their share of a slow link. Prices act first, since another way may have room.
+	markedAfter = 400 * time.Millisecond
+	markedQueue = 3
 )
 
 // carrier is the relay as its links see it.
