@@ -51,7 +51,8 @@ type Office interface {
 	// Unanswered says that the name has gone quiet, so that its address is looked up again.
 	// The user hears Reachable if the address changed, or if a route that was gone returns.
 	Unanswered(now time.Duration, to identity.Name)
-	// Near reports whether the name is known to be close by, with no hot link between. It learns more once asked.
+	// Near reports whether the name is close by: its own field reaches here, or it is anchored on this side of any hot
+	// link. It learns more once asked.
 	Near(now time.Duration, to identity.Name) bool
 	// Queued is the number of this node's own bodies for that name that wait in its queues.
 	Queued(to identity.Name) int

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/directory"
-	"harborline.example/voltmesh/internal/field"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/relay"
 	"harborline.example/voltmesh/internal/wire"
@@ -18,8 +17,6 @@ const (
 	// While fields change, watched names are checked for a route this often.
 	watchGap    = 100 * time.Millisecond
 	mostWatched = 4096
-	// A field that has sagged this far comes over a hot link.
-	hotSag = 6 * field.Neper
 )
 
 // A watched name is one whose user waits to hear Reachable.
@@ -96,12 +93,9 @@ func (s *Service) locate(now time.Duration, to identity.Name) (*peer, bool) {
 	return nil, false
 }
 
-// beside reports whether the name's own field reaches this node.
-func (s *Service) beside(to identity.Name) bool { return s.relay.Reaches(relay.Address{ID: to.ID()}) }
-
 // Near implements Office.
 func (s *Service) Near(now time.Duration, to identity.Name) bool {
-	return s.Directory.Near(now, to.ID()) || s.beside(to) && s.relay.Fields.Sag(to.ID()) < hotSag
+	return s.Directory.Near(now, to.ID()) || s.relay.Reaches(relay.Address{ID: to.ID()})
 }
 
 // Unanswered implements Office.
