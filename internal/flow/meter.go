@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-const meterMemory = 5 * time.Second
+const meterMemory = 3 * time.Second
 
 // A meter measures a rate that fades. A window and a round trip can't say it, as both swing widely.
 type meter struct {

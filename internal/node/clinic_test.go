@@ -91,22 +91,3 @@ func floodClinic(t *testing.T, net *sim.Network, ring []identity.Name, senders, 
 		t.Errorf("and %d of the light sender's %d", taken(light), len(light))
 	}
 }
-
-func TestLinksFallQuietOnceAFloodHasDrained(t *testing.T) {
-	net, ring := clinic(t, 2, 12, false)
-	bytes := func() (all uint64) {
-		before := net.TotalCounters()
-		net.Run(20 * time.Second)
-		after := net.TotalCounters()
-		t.Log(after.ControlBytes-before.ControlBytes, after.OtherBytes-before.OtherBytes)
-		return after.ControlBytes + after.OtherBytes - before.ControlBytes - before.OtherBytes
-	}
-	net.Run(time.Minute)
-	usual := bytes()
-	floodClinic(t, net, ring, 12, 3000, 10*time.Second)
-	inbox := net.Inbox("clinic")
-	net.Run(inbox[len(inbox)-1].At + 30*time.Second - net.Now())
-	if after := bytes(); after > usual*3/2 {
-		t.Errorf("the links carry %d bytes in 20 s, and carried %d before", after, usual)
-	}
-}

@@ -2,8 +2,10 @@ package relay
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/field"
 	"harborline.example/voltmesh/internal/link"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -75,6 +77,20 @@ func (p *pressure) blocks(packet *Packet) bool {
 	}
 	_, stopped := p.stops[packet.To.ID]
 	return gated || stopped
+}
+
+// holdsBack reports whether the friend in a slot has asked not to be sent that packet.
+func (r *Relay) holdsBack(slot int, p *Packet) bool {
+	return p.Kind == Body && p.To.ID != r.Links.At(slot).ID && r.ports[slot].blocks(p)
+}
+
+// unstopped leaves out the links that would park a body, unless all would. Such a link has no queue, and looks idle.
+func (r *Relay) unstopped(p *Packet, currents []field.Current) []field.Current {
+	stopped := func(c field.Current) bool { return r.holdsBack(c.Slot, p) }
+	if !slices.ContainsFunc(currents, func(c field.Current) bool { return !stopped(c) }) {
+		return currents
+	}
+	return slices.DeleteFunc(currents, stopped)
 }
 
 func (p *pressure) nextRelease() time.Duration {

@@ -182,12 +182,11 @@ func (r *Relay) dequeue(now time.Duration, slot int, fits func(*Packet) bool) *P
 		if p == nil {
 			break
 		}
-		onward := p.Kind == Body && p.To.ID != r.Links.At(slot).ID
-		if onward && port.pressure.blocks(p) {
+		if r.holdsBack(slot, p) {
 			port.parked, port.parkedAt = append(port.parked, p), cmp.Or(port.parkedAt, now)
 			continue
 		}
-		if onward && !p.Urgent {
+		if p.Kind == Body && !p.Urgent && p.To.ID != r.Links.At(slot).ID {
 			port.parkedAt = 0
 		}
 		port.served(p)

@@ -104,6 +104,7 @@ func (r *Relay) nextHop(p *Packet) int {
 	}
 	strongest := field.Strongest(currents)
 	currents = slices.DeleteFunc(currents, func(c field.Current) bool { return r.ports[c.Slot].state != link.Up })
+	currents = r.unstopped(p, currents)
 	if len(currents) > 1 {
 		r.resistQueues(currents)
 	}
