@@ -90,3 +90,21 @@ third aim came from that. The search is still blind to the last three rules, whi
 
 `outside_assumptions` hid a real fault at first. With that count switched off, 33 of 6,000 seeds failed, and five of them shrank to cases
 that it did not cover. Four of those had a lone image, after which a letter stayed pending. So in a quarter of the seeds an image now comes alone.
+
+## What it found in the new node
+
+| Seed | Harm | Cause |
+|---|---|---|
+| 1669, 65 (mail) | never | A friend whose disk had been full or failing was not asked for room again. |
+| 19649 (mail) | never | After a wipe beside a friend's image, a sender named a last that its destination would never have. |
+| 15678 (network) | never | After a fork, a letter below its destination's last stayed pending until its deadline. |
+| 18176 (network) | never | A real name was taken for a mistyped one, because its letter was long overdue. |
+| 38526 (mail) | wrong answer | A trim dropped a cancelled letter's body, and a lost disk took the cancel. The letter arrived empty. |
+| 10971 (network) | wrong answer | With a failing disk, `unconfirmed` was shown and not written. It was `pending` after a restart in 1970. |
+
+| Commit | Seeds | Loss, wrong answer, never | Late | Slow copies | Seeds with `old_image` | With `outside_assumptions` |
+|---|---|---|---|---|---|---|
+| 3bb63b3 | 50,000 from 1,000,000 | 0 | 79 | 146 | 1,686 | 217 |
+| 9ec5d8e | 40,000 from 2,000,000 | 0 | 11 | 125 | 1,386 | 161 |
+
+The late ones of the second run are 2003215, 2010928, 2016644, 2017029, 2020316, 2020467, 2021331, 2026375, 2035996, 2035998 and 2037801.
