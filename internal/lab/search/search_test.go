@@ -100,6 +100,26 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
+func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
+	for bug, trial := range map[string]Trial{
+		"a friend's mended disk is never used again":   NewTrial(1669, AtMail),
+		"a friend is taken to be full for good":        NewTrial(65, AtMail),
+		"a sender names a last that is lost":           NewTrial(19649, AtMail),
+		"a letter below last stays pending":            NewTrial(15678, AtNetwork),
+		"a real name is taken for a mistyped one":      NewTrial(18176, AtNetwork),
+		"a cancelled letter comes back without a body": NewTrial(38526, AtMail),
+		"a round trip spans a pause":                   NewTrial(16224, AtMail),
+		"the run ends before a late client looks":      NewTrial(107222, AtMail),
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			if r := trial.Run(); fails(r) {
+				t.Error(r)
+			}
+		})
+	}
+}
+
 func TestASeedRepeatsItsRun(t *testing.T) {
 	for seed := range uint64(5) {
 		if a, b := NewTrial(seed, AtAll).Run(), NewTrial(seed, AtAll).Run(); !reflect.DeepEqual(a, b) {
