@@ -22,7 +22,7 @@ const (
 	firstWindow  = 8 * (datagram + overhead)
 	urgentWindow = 2 * firstWindow
 	leastWindow  = datagram / 16
-	mostWindow   = 512 * datagram
+	mostWindow   = 256 * datagram
 	decrease     = 0.7 // as in CUBIC
 	calmAfter    = 4   // timeouts
 

@@ -9,7 +9,7 @@ const (
 	// A sender may have this much of its share on its way or waiting at the destination, which covers the friends' copies.
 	grantFor = 3 * time.Second
 	// MostGranted is what a destination holds in memory for one sender.
-	MostGranted = 1 << 20
+	MostGranted = 512 << 10
 
 	// Senders within this round trip are all equally near. Beyond it a share falls with the square, down to 1/MostFar.
 	nearRoundTrip = 100 * time.Millisecond
