@@ -15,7 +15,7 @@ const (
 	floodedPatience = 10 * time.Second
 	// Neither a share nor a rate is trusted in its first second: more senders may be coming, or the queue may pass.
 	gathering = time.Second
-	// Prices take this long to spread a new flow. Until then a rate does not refuse a backlog of up to two large bodies.
+	// Prices take this long to spread a new flow. Until then a rate refuses only what would miss the 30 seconds.
 	spreading = 6 * time.Second
 	// A mark or a refusal counts for this long.
 	memory = 30 * time.Second
@@ -145,7 +145,7 @@ func (p *Path[T]) room(now time.Duration, size, slowestLink int) (room float64, 
 	if !limited {
 		room = max(room, lead(size, slowestLink))
 	} else if !flooded && now < p.congestedAt+spreading {
-		room = max(room, 2*mail.MaxBody)
+		room *= 1.5
 	}
 
 	// The destination's share judges all of them, once there is any sign that it matters.

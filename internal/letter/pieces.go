@@ -4,7 +4,7 @@ import "harborline.example/voltmesh/internal/mail"
 
 const (
 	// PieceSize leaves room in a datagram for the longest heads.
-	PieceSize = 736
+	PieceSize = 760
 	// MaxPieces is the count of the largest body.
 	MaxPieces = (mail.MaxBody + PieceSize - 1) / PieceSize
 )

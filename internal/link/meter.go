@@ -14,8 +14,9 @@ type meter struct {
 	periodSamples      int
 	agreeing           int // of those, the ones close to the least
 	believedAt         time.Duration
-	crowded            int  // samples in a row that met a queue of this node's making
-	late               bool // the last sample with no queue of this node's making was well over the base
+	crowded            int           // samples in a row that met a queue of this node's making
+	aloneAt, sampledAt time.Duration // the last sample that met none, and the last of all
+	late               bool          // the last sample with no queue of this node's making was well over the base
 
 	// The round trip when this node last had no queue, or less. Unlike the base, it follows a longer delay at once.
 	clear time.Duration
@@ -41,7 +42,9 @@ func (m *meter) sample(now, rtt time.Duration, alone bool, mostLate func() bool)
 		m.smooth, m.vary, m.least, m.leastBefore, m.periodAt = rtt, rtt/4, rtt, rtt, now
 	}
 	m.average(now, rtt)
-	if m.crowded++; alone {
+	m.crowded, m.sampledAt = m.crowded+1, now
+	if alone {
+		m.aloneAt = now
 		if m.periodSamples >= samplesPerPeriod && now-m.periodAt >= basePeriod {
 			m.endPeriod(now, rtt, mostLate())
 		}
@@ -93,7 +96,7 @@ func (m *meter) endPeriod(now, rtt time.Duration, mostLate bool) {
 // It does so sooner if its window is pinched, so that a longer delay is not taken for a queue. A lossy link takes
 // too long to empty for that.
 func (m *meter) wantsQuiet(pinched bool) bool {
-	return m.crowded > 1000 || pinched && m.crowded > 32 && !m.lossy()
+	return m.crowded > 1000 && m.sampledAt-m.aloneAt > basePeriod/4 || pinched && m.crowded > 32 && !m.lossy()
 }
 
 // base is the round trip without queues.

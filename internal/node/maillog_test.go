@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/letter"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -334,7 +335,7 @@ func TestBadOffersCursorsAndIDsAreRefused(t *testing.T) {
 
 func TestBodiesOfEverySizeArriveIntact(t *testing.T) {
 	net := settled(t, 1, line(3)...)
-	for _, size := range []int{0, 1, 735, 736, 737, 1472, 16 << 10, mail.MaxBody - 1, mail.MaxBody} {
+	for _, size := range []int{0, 1, letter.PieceSize - 1, letter.PieceSize, letter.PieceSize + 1, 2 * letter.PieceSize, 16 << 10, mail.MaxBody - 1, mail.MaxBody} {
 		body := bytes.Repeat([]byte("0123456"), size/7+1)[:size]
 		before := len(net.Inbox("n2"))
 		net.Send("n0", mail.Offer{To: "n2", Body: body})

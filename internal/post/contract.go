@@ -9,7 +9,7 @@ import (
 )
 
 // MaxPayload is the longest datagram. It fits the MTU even with the sender's certificate attached.
-const MaxPayload = 880
+const MaxPayload = 904
 
 // A Class says how a datagram travels.
 type Class uint8

@@ -28,8 +28,8 @@ func (r *Relay) pack(now time.Duration, slot int) (link.Parcel, time.Duration) {
 	if r.wait(slot) <= freeWait {
 		limit = min(limit, l.KbitPerS()*int(bundleAirtime/time.Millisecond)/8)
 	}
-	// A hot link waits for company, for as long as a bundle would take to cross.
-	if at := port.packedAt + l.Airtime(limit); now < at && port.toll.Nepers > 0 && port.ready > 0 && port.bytes < limit {
+	// A hot link waits for company, for as long as a bundle would take to cross, if there is room for as much again.
+	if at := port.packedAt + l.Airtime(limit); now < at && port.toll.Nepers > 0 && port.ready > 0 && port.bytes < limit/2 {
 		return link.Parcel{}, at
 	}
 	first := r.dequeue(now, slot, nil)

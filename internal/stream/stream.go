@@ -21,7 +21,7 @@ const (
 	// AckDelay is how long an acknowledgement waits for a datagram that goes its way anyway.
 	AckDelay = 100 * time.Millisecond
 
-	maxWindow = 64 * Fragment
+	maxWindow = 128 * Fragment
 	ackEvery  = maxWindow / 4
 	maxEarly  = 1024 // segments
 )
