@@ -120,7 +120,7 @@ func TestAnIdleSpellIsNotTakenForASlowPath(t *testing.T) {
 }
 
 func TestARateIsNotTrustedAtFirst(t *testing.T) {
-	for after, want := range map[time.Duration][2]int{gathering / 2: {380, 400}, spreading / 2: {20, 35}, spreading: {few - 1, 10}} {
+	for after, want := range map[time.Duration][2]int{gathering / 2: {380, 400}, spreading / 2: {17, 21}, spreading: {few - 1, 10}} {
 		r := newRig()
 		r.Add(r.now, 1000)
 		r.fill()
