@@ -19,6 +19,7 @@ func number(place uint64) mark.Ticket { return mark.Ticket{Mark: mark.Mark{Place
 
 // One letter that stays unsettled keeps the verdicts on all later ones, however many their sender has forgotten.
 func TestASenderThatReachedTheLimitOfVerdictsGoesOnOnceItHasSettled(t *testing.T) {
+	t.Parallel()
 	const limit = 400_000
 	r := newRig(t)
 	ask := func(q letter.Request) {
@@ -43,11 +44,62 @@ func TestASenderThatReachedTheLimitOfVerdictsGoesOnOnceItHasSettled(t *testing.T
 	}
 }
 
-func TestWhatIsRememberedOfSettledMailLeavesRoomInASmallShare(t *testing.T) {
+func withShare(t *testing.T, bytes int64) *rig {
 	r := newRig(t)
-	r.limit = 4 << 20
+	r.limit = bytes
 	r.pal.boot(r.pal.Memory, disk.Origin{})
 	r.run(time.Second)
+	return r
+}
+
+// fill makes small offers until one is refused.
+func (r *rig) fill(to identity.Name) {
+	var refusal error
+	for i := 0; refusal == nil; i++ {
+		r.own.box.Send(r.now, mail.Offer{To: to, IdempotencyKey: strconv.Itoa(i), Deadline: time.Hour}, func(_ mail.Accepted, err error) { refusal = err })
+		if i%100 == 0 {
+			r.run(0)
+		}
+	}
+}
+
+func (r *rig) wantRoom() {
+	r.t.Helper()
+	if s := r.own.box.Status(r.now); s.DiskFull || !s.Covered {
+		r.t.Errorf("%+v", s)
+	}
+}
+
+func TestMailToAMistypedNameGivesASmallShareBack(t *testing.T) {
+	t.Parallel()
+	r := withShare(t, 5<<20)
+	r.fill("nobody")
+	r.now += time.Hour // a pause, so that all fail together
+	r.run(time.Minute)
+	r.wantRoom()
+}
+
+func TestAcknowledgingOneByOneEmptiesAFullShare(t *testing.T) {
+	t.Parallel()
+	r := withShare(t, 32<<20)
+	r.fill("own")
+	for range 100_000 {
+		_, cursor, _ := r.own.box.Inbox(r.now, "", 1)
+		r.own.box.Ack(r.now, cursor, func(error) {})
+		r.run(0)
+	}
+	for r.unread() > 0 {
+		_, cursor, _ := r.own.box.Inbox(r.now, "", 1000)
+		r.own.box.Ack(r.now, cursor, func(error) {})
+		r.run(0)
+	}
+	r.run(time.Minute)
+	r.wantRoom()
+}
+
+func TestWhatIsRememberedOfSettledMailLeavesRoomInASmallShare(t *testing.T) {
+	t.Parallel()
+	r := withShare(t, 4<<20)
 	for i := range 60_000 {
 		r.own.box.Send(r.now, mail.Offer{To: "own", IdempotencyKey: strconv.Itoa(i)}, func(_ mail.Accepted, err error) {
 			if err != nil {

@@ -14,6 +14,10 @@ import (
 // fetchWindow bounds the bytes that are asked of one friend, and those that wait for this node's disk.
 const fetchWindow = 128 << 10
 
+// highestClaim is above every term that a clock can give. Past it only a sealed term is believed, or one friend could
+// leave the node no later one.
+const highestClaim = mark.Term(1) << 56
+
 // The stages of a catch-up. If a friend's session ends before it has stored the term, they begin again.
 type stage uint8
 
@@ -86,7 +90,7 @@ func (c *catchUp) hear(now time.Duration, l *Log, f *friend, m *keeper.Message) 
 	if t.id > c.newest.id {
 		c.newest = t
 	}
-	c.above = max(c.above, m.Term, m.Highest.Term)
+	c.above = max(c.above, t.id, min(max(m.Term, m.Highest.Term), highestClaim))
 }
 
 func (l *Log) hearBatch(f *friend, m *keeper.Message) {

@@ -81,6 +81,17 @@ func TestWhatACatchUpKeeps(t *testing.T) {
 	}
 }
 
+func TestNoFriendCanUseUpTheTerms(t *testing.T) {
+	l := &Log{host: clockless{}, secrets: newSecrets(identity.NewKeys(identity.Seed{})), random: identity.Dice(identity.Seed{})}
+	l.catchUp = &catchUp{found: &findings{}}
+	l.catchUp.hear(0, l, &friend{}, &keeper.Message{State: keeper.State{Term: 1<<62 - 1}})
+	l.choose(0)
+	later := l.catchUp.proposal.id.Next(0, 0)
+	if got := mark.ReadTerm(wire.NewReader(later.Append(nil))); got != later {
+		t.Errorf("the term %x cannot be read", later)
+	}
+}
+
 type clockless struct{ Host }
 
 func (clockless) Wall() time.Time { return time.Time{} }

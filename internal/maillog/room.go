@@ -105,11 +105,11 @@ func (l *Log) copyKbitPerS() int {
 	return min(sum/copies, sum-fastest)
 }
 
-// Memory is how many records of settled mail a user should keep. On a small disk, or in a small share of a friend's,
+// Memory is how many records of each kind with no body a user should keep. On a small disk, or in a small share of a friend's,
 // those would otherwise take all the room for good. Another program that fills a disk does not change it.
 func (l *Log) Memory() int {
 	const least, most = 1000, 100_000
-	const roomEach = 320 // bytes: twice an outcome and a keyed verdict
+	const roomEach = 320 // bytes: an outcome, a keyed verdict, an unconfirmed letter, and half as much again
 	room, best := l.host.Room().Size/2, int64(0)
 	for _, f := range l.friends {
 		if !f.met {

@@ -34,6 +34,9 @@ type trimmer struct {
 	unneeded  mark.Mark         // friends may drop the batches before it, also while a later trim is under way
 	stale     uint64            // the friends that hold batches below the floor
 	doubles   map[mark.Mark]int // further copies of records that both branches of a fork have
+
+	roundTo  mark.Mark // see desperate
+	mostLive int       // since that was set
 }
 
 // Use adds a user. Its records are dead without that. It lasts until the log closes.
@@ -62,7 +65,20 @@ func (l *Log) wasteful() bool {
 	for _, u := range l.users {
 		live += u.Live()
 	}
-	return l.bytes > 2*live+slack || l.bytes > live+live/8+slack/4 && !l.Room(Ordinary, largestBatch)
+	return l.desperate(live) || l.bytes > 2*live+slack || l.bytes > live+live/8+slack/4 && !l.Room(Ordinary, largestBatch)
+}
+
+// desperate is for a log that is running out of room even for small records. Live is well above the truth if those are
+// many, so waste may not show. The log then goes round once, for each time that some of it has died.
+func (l *Log) desperate(live int) bool {
+	l.mostLive = max(l.mostLive, live)
+	if l.Room(Small, largestBatch) {
+		return false
+	}
+	if l.roundTo.None() || live < l.mostLive-slack {
+		l.roundTo, l.mostLive = l.head.Next(), live
+	}
+	return l.batches[0].key.Less(l.roundTo)
 }
 
 func (l *Log) carry(now time.Duration) {

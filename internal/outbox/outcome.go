@@ -11,11 +11,8 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// An unconfirmed letter becomes unknown after this long, or when there are this many others.
-const (
-	lastWord       = 30 * 24 * time.Hour
-	maxUnconfirmed = 100_000
-)
+// An unconfirmed letter becomes unknown after this long, or when there are more than the log remembers.
+const lastWord = 30 * 24 * time.Hour
 
 func (o *Outbox) index(m *message) {
 	o.byNumber[m.number] = m
@@ -30,13 +27,20 @@ func (o *Outbox) passDeadlines(now time.Duration) (next time.Duration) {
 	for o.deadlines.Next() <= clock {
 		o.lapse(now, o.deadlines.Pop())
 	}
-	for o.overdue.Next() <= clock || o.overdue.Len() > maxUnconfirmed {
+	giveUp := func() bool {
+		return o.overdue.Next() <= clock || o.overdue.Len() > 0 && o.overdue.Len() > o.log.Memory()
+	}
+	for giveUp() && o.log.Room(maillog.Small, 0) {
 		if m := o.overdue.Pop(); m.final == nil {
 			o.settle(now, m, letter.Unknown)
 		}
 	}
 	next = o.log.KeepTime(now, o.deadlines.Next())
-	if due := min(o.deadlines.Next(), o.overdue.Next()); due != wire.Never {
+	due := o.overdue.Next()
+	if giveUp() {
+		due = clock + retryWhenFull
+	}
+	if due := min(o.deadlines.Next(), due); due != wire.Never {
 		next = min(next, now+due-clock)
 	}
 	return next
