@@ -71,7 +71,7 @@ and their disks are either large or quite full, so 30,000 seeds had shown none o
 | A trim stops once it carries a batch's worth. | It took a few small records and then the whole of an earlier trim, which so grew at each round: 80 KB after 3,000 letters of 5 KB. Past 1 MiB the store would refuse it for ever. | A full trim is carried alone. The simulator's disk has the store's limit. |
 | Friends can be told to drop between trims. | In a row of trims there is no between. The friend filled up, the next trim did not fit, and the node gave 507 for good. | The last floor that was Kept is always told. |
 | A friend with no room need not be told anything. | Second copies took its last bytes, or its share shrank, and it never heard what to drop. | Batches leave 1 KiB. A share shrinks no faster than its shelf. |
-| With no friend answering, only the node's disk counts. | It accepted more than its friend could ever hold, and what is not safe cannot be trimmed. | It goes by what its friends last said. |
+| With no friend answering, only the node's disk counts. | It accepted more than its friend could ever hold, and what is not safe cannot be trimmed. | It goes by what its friends last said, and stores its share for the next boot. |
 | Live is close enough to the truth. | With small records it is well above it, so no waste showed. Acknowledging a full share of 32 MiB one by one used up the spare room first. | A log that is out of room for small records goes round whenever some of it has died. |
 | A full reserve means a large disk. | 43,000 outcomes and ids filled a share of 4 MiB for good. | The friend says what the share is. |
 | A sender's outbox bounds its verdicts. | One stopped letter keeps all later ones. At 400,000 the sender waited for ever, as only a new verdict lets old ones go. | The limit counts from what the new record would keep. |
@@ -80,5 +80,5 @@ and their disks are either large or quite full, so 30,000 seeds had shown none o
 | A friend's batches are soon copied again once it has left. | With one friend left, whose link was down, they never were. A wipe during the copying lost 36 of 40 delivered letters. | They are, and the others keep the old list until then. |
 
 One hole is left. The cure for all of a full friend is to trim, and a trim must be safe. So a node whose unsafe batches don't fit at any friend stays full until a friend gets
-more room or it gets another friend. That can still happen if it restarts while it is cut off, and then accepts more than a share. A trim that could replace unsafe batches would close it,
+more room or it gets another friend. That can still happen if its friends lose room while it is cut off. A trim that could replace unsafe batches would close it,
 and is not in the model.

@@ -97,6 +97,28 @@ func TestAcknowledgingOneByOneEmptiesAFullShare(t *testing.T) {
 	r.wantRoom()
 }
 
+func TestANodeThatStartsCutOffAcceptsNoMoreThanItsShare(t *testing.T) {
+	t.Parallel()
+	r := withShare(t, 4<<20)
+	r.cut = true
+	r.own.boot(r.own.Memory, disk.Origin{})
+	r.run(time.Minute)
+	for range 200 {
+		r.own.offer("own", mail.MaxBody, time.Hour)
+		r.run(time.Second)
+	}
+	if r.unread() < 40 {
+		t.Errorf("it accepted %d", r.unread())
+	}
+	r.cut = false
+	r.own.boot(r.own.Memory, disk.Origin{})
+	r.run(time.Minute)
+	_, cursor, _ := r.own.box.Inbox(r.now, "", 20)
+	r.own.box.Ack(r.now, cursor, func(error) {})
+	r.run(time.Minute)
+	r.wantRoom()
+}
+
 func TestWhatIsRememberedOfSettledMailLeavesRoomInASmallShare(t *testing.T) {
 	t.Parallel()
 	r := withShare(t, 4<<20)

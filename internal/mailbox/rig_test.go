@@ -19,6 +19,7 @@ type rig struct {
 	own, pal *desk
 	sent     []parcel // all, in order
 	carried  int
+	cut      bool
 	limit    int64 // of copies
 }
 
@@ -51,7 +52,7 @@ func (d *desk) boot(m *disk.Memory, origin disk.Origin) {
 	d.Memory, d.writing, d.boots = m, nil, d.boots+1
 	self := identity.Self{Keys: identity.NewKeys(identity.Seed{d.name[0]}), Certificate: identity.Certificate{Name: d.name}}
 	d.box = New(d.now, Config{Self: self, Friends: []identity.Name{d.friend}, Random: identity.Seed{d.name[0], d.boots}, Origin: origin, CopyLimit: d.limit}, d, d)
-	d.box.LinkChanged(d.now, d.friend, true, time.Millisecond, 1_000_000, false)
+	d.box.LinkChanged(d.now, d.friend, !d.cut, time.Millisecond, 1_000_000, false)
 }
 
 func (d *desk) Commit(log string, w disk.Write) {
@@ -113,7 +114,7 @@ func (r *rig) run(d time.Duration) {
 				r.t.Fatal("the boxes never stop talking")
 			}
 			for _, d := range [...]*desk{r.own, r.pal} {
-				if p := r.sent[r.carried]; p.to == d.name {
+				if p := r.sent[r.carried]; p.to == d.name && !r.cut {
 					d.give(p.Datagram)
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -39,6 +40,9 @@ func (l *Log) Room(need Need, size int) bool {
 	if r := l.host.Room(); l.failing || !enough(need, r.Free, r.Reserve/2, l.unsynced+size) {
 		return false
 	}
+	if len(l.friends) == 0 {
+		return true
+	}
 	alone, known := l.answering == 0, false
 	for _, f := range l.friends {
 		has := f.answered && enough(need, f.room, f.spare, l.backlog+size)
@@ -47,7 +51,20 @@ func (l *Log) Room(need Need, size int) bool {
 		}
 		known = known || f.answered
 	}
-	return alone && (!known || l.backlog < largestBatch)
+	share := l.state.share
+	return alone && (l.backlog < largestBatch || !known && (share == 0 || enough(need, share-int64(l.bytes), min(share, disk.FullReserve/2), size)))
+}
+
+// noteShare stores the largest share, for a boot in which no friend answers.
+func (l *Log) noteShare() {
+	var share int64
+	for _, f := range l.friends {
+		share = max(share, f.share)
+		if !f.met {
+			share = max(share, l.state.share)
+		}
+	}
+	l.state.share, l.restate = share, l.restate || share != l.state.share
 }
 
 // askRoom keeps asking a friend that is full, since another program may free its disk.

@@ -200,6 +200,7 @@ func (l *Log) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 		l.catchUp.hear(now, l, f, m)
 		return
 	}
+	l.noteShare()
 	f.stale = l.noteHoldings(f, m.Held)
 	if f.stale && !l.freed { // it may hold what the trim that is under way replaces
 		l.stale |= f.bit

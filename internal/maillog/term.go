@@ -90,13 +90,15 @@ type state struct {
 	cause string        // why the node is behind, or empty
 	safe  uint64        // a place in the term that was Safe
 	age   time.Duration // see Log.Age
+	share int64         // the largest at any friend, or 0 if none has said
 }
 
 const maxCause = 1024
 
 func (s *state) encode() []byte {
 	b := binary.BigEndian.AppendUint64(s.term.append([]byte{stateOnDisk}), s.epoch)
-	return wire.AppendMillis(binary.AppendUvarint(wire.AppendBytes(b, s.cause[:min(len(s.cause), maxCause)]), s.safe), s.age)
+	b = wire.AppendMillis(binary.AppendUvarint(wire.AppendBytes(b, s.cause[:min(len(s.cause), maxCause)]), s.safe), s.age)
+	return binary.AppendUvarint(b, uint64(s.share))
 }
 
 func parseState(b []byte) (state, error) {
@@ -104,7 +106,7 @@ func parseState(b []byte) (state, error) {
 	if r.Byte() != stateOnDisk {
 		r.Fail()
 	}
-	return state{readTerm(r), r.Uint64(), string(r.Bytes(maxCause)), r.Uvarint(), wire.Millis(r)}, r.Close()
+	return state{readTerm(r), r.Uint64(), string(r.Bytes(maxCause)), r.Uvarint(), wire.Millis(r), int64(r.Uvarint())}, r.Close()
 }
 
 // A lineage says where each boot began in each term, and which boot came before it.
