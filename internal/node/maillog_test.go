@@ -517,3 +517,19 @@ func TestAFormerFriendIsStillAskedUntilOthersHaveWhatItHeld(t *testing.T) {
 	w.restart("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c1") })
 	w.reads(resumption, sent...)
 }
+
+func TestACatchUpDoesNotForgetHowOldThisBootsLettersAre(t *testing.T) {
+	w := twoTowns(t, 1, 3, 10_000)
+	w.Snapshot("home")
+	w.become(resumption, "delivered", w.accept(labelled("h1", "lost branch", 0)).ID)
+	w.each(w.Kill, "clinic", "c3")
+	w.each(w.Wipe, "clinic", "c3")
+	w.each(w.Start, "clinic", "c3")
+	w.Run(2 * time.Minute)
+	friends := labels("h", 1, 3)
+	w.each(w.Kill, friends...)
+	w.restart("home", w.RollbackImage)
+	w.write(0, "m1")
+	w.each(w.Start, friends...)
+	w.reads(resumption, "m1")
+}

@@ -149,7 +149,10 @@ func (o *Outbox) restore(now time.Duration, m *message) {
 	// The note of its era may have been lost with a disk after it had left. It is then in the earliest that it can have had.
 	m.bound = m.bound || m.number.Term < o.log.Term()
 	m.progress = unsent
-	if m.bound {
+	switch {
+	case m.bound && o.log.Fresh(m.number): // this boot accepted it, before it caught up
+		m.leftAt = now - (o.log.Clock(now) - m.accepted)
+	case m.bound:
 		m.leftAt = longAgo
 	}
 	if m.lapse != nil {
