@@ -157,7 +157,7 @@ func (d *Directory) bookFilled() bool {
 		return 100*lines <= b.lines
 	}
 	return lines+records == 0 && !slices.ContainsFunc(b.neighbours, func(n *neighbour) bool {
-		return d.inReach(n.id) && max(n.tie, n.tieBack) == closeTie && !b.allTold(n)
+		return d.inReach(n.id) && n.isClose() && !b.allTold(n)
 	})
 }
 

@@ -113,6 +113,19 @@ func TestARecordIsFetchedAgainWhenItsStampChanges(t *testing.T) {
 	}
 }
 
+func TestALateAnswerIsUsed(t *testing.T) {
+	d := newDesk()
+	d.hear(neighbourID, message{verb: verbNews, subject: neighbourID, body: appendInts(wire.AppendID([]byte{newsWantsAnswer | byte(closeTie), 0, 1}, neighbourID), 1, 1)})
+	for now := time.Second; now < time.Minute; now += time.Second {
+		d.Advance(now)
+	}
+	lines := passage{landmark: neighbourID, lines: []line{lineOf(clinicID, 1)}}.append(nil)
+	d.Receive(time.Minute, &relay.Packet{To: relay.Address{ID: 7}, Payload: message{verb: verbFetched, subject: neighbourID, number: 1, body: lines}.encode()})
+	if asked := d.book.fetches; d.book.page(neighbourID).end() != 1 || asked < 2 || asked > 6 {
+		t.Errorf("the page has %d lines after %d fetches", d.book.page(neighbourID).end(), asked)
+	}
+}
+
 func TestLatenessSlowsTheCopying(t *testing.T) {
 	p := newPace(100 * time.Millisecond)
 	for range 100 {

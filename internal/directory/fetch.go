@@ -52,8 +52,14 @@ func (d *Directory) spread(now time.Duration) time.Duration {
 	for _, n := range d.book.neighbours {
 		if !d.inReach(n.id) { // a cut says nothing of the way that will replace it
 			n.abandon(func(fetch) bool { return true })
-			n.pace, n.newsAt, n.unanswered = newPace(d.anchoring.reach.Travel()), 0, min(n.unanswered, 1)
+			n.pace, n.owed = newPace(d.anchoring.reach.Travel()), n.owed || n.unanswered > 0
+			n.newsAt, n.unanswered = 0, 0
 			continue
+		}
+		for _, f := range n.fetches {
+			if f.expires <= now {
+				n.lapsed = append(n.lapsed[max(0, len(n.lapsed)+1-mostWindow):], f)
+			}
 		}
 		if n.abandon(func(f fetch) bool { return f.expires <= now }) {
 			n.timedOut()
@@ -68,7 +74,7 @@ func (d *Directory) spread(now time.Duration) time.Duration {
 
 // fetchFrom asks a neighbour for more if its pace allows, and returns when to look again.
 func (d *Directory) fetchFrom(now time.Duration, n *neighbour) time.Duration {
-	if float64(len(n.fetches)) >= n.window {
+	if float64(len(n.fetches)) >= n.window || !d.supplies(n) {
 		return wire.Never
 	}
 	if at := max(n.linesAt(), n.offerAt); now < at {
@@ -105,7 +111,7 @@ func (d *Directory) offered(n *neighbour, measure func(extent) int32) iter.Seq[*
 			p := b.pages[(start+i)%len(b.pages)]
 			more := func(n *neighbour) bool { return measure(n.has[p.landmark]) > measure(p.extent()) }
 			better := func(other *neighbour) bool {
-				return other.rate() > 2*n.rate() && more(other) && d.inReach(other.id)
+				return other.rate() > 2*n.rate() && more(other) && d.supplies(other)
 			}
 			if !p.fetching && p.goneAt == 0 && p.landmark != d.relay.Landmark && more(n) && !slices.ContainsFunc(b.neighbours, better) && !yield(p) {
 				return
@@ -173,12 +179,17 @@ func (d *Directory) hearFetch(now time.Duration, m message) bool {
 
 func (d *Directory) hearFetched(now time.Duration, m message) bool {
 	for _, n := range d.book.neighbours {
-		i := slices.IndexFunc(n.fetches, func(f fetch) bool { return f.number == m.number })
-		if n.id != m.subject || i < 0 {
+		if n.id != m.subject {
 			continue
 		}
-		f, in := n.fetches[i], wire.NewReader(m.body)
-		n.abandon(func(other fetch) bool { return other.number == f.number })
+		answered, all := func(f fetch) bool { return f.number == m.number }, slices.Concat(n.fetches, n.lapsed)
+		i := slices.IndexFunc(all, answered)
+		if i < 0 {
+			break
+		}
+		f, in := all[i], wire.NewReader(m.body)
+		n.abandon(answered)
+		n.lapsed = slices.DeleteFunc(n.lapsed, answered)
 		n.offerAt, d.book.dueAt = now, now
 		n.measure(now-f.sentAt, len(m.body) > mostBody*3/4)
 		if len(f.wanted) > 0 {
@@ -196,12 +207,12 @@ func (d *Directory) takeLines(now time.Duration, n *neighbour, f fetch, in *wire
 	var added []line
 	for in.Len() > 0 {
 		s := readPassage(in)
-		if i := slices.IndexFunc(f.pages, func(p *page) bool { return p.landmark == s.landmark }); i >= 0 && in.Err() == nil {
+		if i := slices.IndexFunc(f.pages, func(p *page) bool { return p.landmark == s.landmark }); i >= 0 && in.Err() == nil && d.book.page(s.landmark) == f.pages[i] {
 			added = append(added, d.book.copyIn(f.pages[i], s)...)
 		}
 	}
 	d.tellAskers(now, added)
-	if f.pages[0].end() == before { // asking again would bring no more
+	if f.pages[0].end() == before && now < f.expires && int(n.has[f.pages[0].landmark].lines) > before { // asking again would bring no more
 		delete(n.has, f.pages[0].landmark)
 	}
 }
@@ -233,7 +244,7 @@ func (d *Directory) behind() (lines, records int) {
 		}
 		most := p.end()
 		for _, n := range d.book.neighbours {
-			if d.inReach(n.id) {
+			if d.supplies(n) {
 				most = max(most, int(n.has[p.landmark].lines))
 			}
 		}

@@ -18,8 +18,8 @@ const (
 	hotGrowth     = 8 * field.Neper
 	rollLandmarks = 16
 	rollLife      = time.Minute
-	rollRetry     = 2 * time.Second // the first seconds of a flood are hot everywhere
-	rollCalls     = 8
+	rollRetry     = 2 * time.Second // and doubling; the first seconds of a flood are hot everywhere
+	rollCalls     = 5
 	rollPage      = mostBody / wire.IDSize
 )
 
@@ -45,7 +45,7 @@ func (d *Directory) Near(now time.Duration, id wire.ID) bool {
 		}
 		r.answered, r.calls = map[wire.ID]bool{}, 0
 	}
-	if r.calls == 0 || r.calls < rollCalls && now-r.calledAt > rollRetry {
+	if r.calls == 0 || r.calls < rollCalls && now-r.calledAt > rollRetry<<(r.calls-1) {
 		r.calls, r.calledAt = r.calls+1, now
 		nearest := slices.SortedStableFunc(slices.Values(d.landmarks), d.byDistance)
 		for _, landmark := range nearest[:min(len(nearest), rollLandmarks)] {

@@ -13,10 +13,13 @@ import (
 // lacks. Its neighbours are the nearest landmarks, the nearest of lower rank, and those that have chosen it. The
 // second rule joins all landmarks in reach, whatever the network's shape, in a tree of logarithmic depth.
 const (
-	// With four, towns were joined by too few ties, and books took twice as long to fill.
-	nearNeighbours = 8
+	// A large book needs many sources: with four, those of 5,000 nodes took twice as long to fill. A small one does not,
+	// so a landmark chooses one for each dozen in reach.
+	nearNeighbours        = 8
+	landmarksPerNeighbour = 12
 	// Only the nearest few, and the one of lower rank, keep closely in step. Each tie costs two packets for each change.
 	closeNeighbours = 2
+	slowTie         = time.Second // a round trip
 	mostNeighbours  = 256
 
 	// A neighbour that does not answer is tried again after this, and then ever more slowly.
@@ -44,11 +47,20 @@ type neighbour struct {
 	telling    uint64 // of those that have been sent, or needed no telling
 	owed       bool   // it needs news, even if no page has grown
 	newsAt     time.Duration
-	unanswered int // packets of news
+	toldAt     time.Duration // when the first unanswered news left
+	unanswered int           // packets of news
 
 	fetches []fetch
+	lapsed  []fetch       // the last few that were given up, whose answers may still come
 	offerAt time.Duration // when to look for what it has and this book lacks
 	pace
+}
+
+func (n *neighbour) isClose() bool { return max(n.tie, n.tieBack) == closeTie }
+
+// supplies reports whether to fetch from a neighbour. Many loose ties may cross one full link, and none is needed.
+func (d *Directory) supplies(n *neighbour) bool {
+	return d.inReach(n.id) && (n.isClose() || n.roundTrip < slowTie)
 }
 
 // patience is how long to wait for an answer from a neighbour.
@@ -114,10 +126,10 @@ func (d *Directory) chooseNeighbours() {
 	}
 	slices.SortStableFunc(all, func(x, y candidate) int { return cmp.Compare(x.distance, y.distance) })
 	lower := slices.IndexFunc(all, func(c candidate) bool { return c.id < d.relay.Landmark })
-	ties := map[wire.ID]tie{}
+	ties, near := map[wire.ID]tie{}, min(max(len(all)/landmarksPerNeighbour, closeNeighbours), nearNeighbours)
 	for i, c := range all {
 		switch {
-		case i >= nearNeighbours && i != lower, d.neighbour(c.id) == nil:
+		case i >= near && i != lower, d.neighbour(c.id) == nil:
 		case i < closeNeighbours || i == lower:
 			ties[c.id] = closeTie
 		default:

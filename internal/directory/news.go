@@ -13,6 +13,7 @@ import (
 )
 
 // News for a neighbour waits for the answer to the last, and then for a gap, so that changes share packets.
+// Each gap also grows with the round trip, so news takes less of a link that is slow or full.
 const (
 	newsGap      = 400 * time.Millisecond // for pressing news over a close tie
 	slowNewsGap  = 5 * time.Second        // more, for other news over a close tie
@@ -48,10 +49,10 @@ func (d *Directory) tell(now time.Duration, n *neighbour) time.Duration {
 	at := n.newsAt
 	switch {
 	case n.unanswered > 0 || n.owed:
-	case max(n.tie, n.tieBack) != closeTie:
-		at += looseNewsGap
+	case !n.isClose():
+		at += looseNewsGap + 30*n.roundTrip
 	case b.pressed <= n.telling:
-		at += slowNewsGap
+		at += slowNewsGap + 4*n.roundTrip
 	}
 	if now < at {
 		return at
@@ -73,6 +74,9 @@ func (d *Directory) tell(now time.Duration, n *neighbour) time.Duration {
 	}
 	d.sendNews(now, n, newsWantsAnswer, n.told, n.telling, pages)
 	n.owed, n.newsAt = more, now+d.patience(now, n)
+	if n.unanswered == 0 {
+		n.toldAt = now
+	}
 	n.unanswered++
 	return n.newsAt
 }
@@ -102,8 +106,10 @@ func (d *Directory) hearNews(now time.Duration, m message) bool {
 			n.heard, n.offerAt = upTo, now
 		}
 		d.sendNews(now, n, 0, 0, upTo, nil)
-	} else if n.unanswered > 0 && upTo == n.telling {
-		n.told, n.unanswered, n.newsAt = n.telling, 0, now+newsGap
+	} else if n.unanswered > 0 { // even the answer to an earlier try ends the repeats
+		n.measure(min(now-n.toldAt, longestRoundTrip), false)
+		n.told, n.owed = min(m.number, n.telling), n.owed || m.number < n.telling
+		n.unanswered, n.newsAt, n.offerAt = 0, now+newsGap+n.roundTrip/2, now
 	}
 	if m.number < n.told { // it has forgotten some
 		n.told, n.owed = m.number, true

@@ -7,8 +7,8 @@ const (
 	// link's price.
 	queueTarget = 120 * time.Millisecond
 	leastWindow = 1.0 / 16
-	mostWindow  = 16.0
-	// Names can't be found without lines, so their fetches are never further apart than this, or than a round trip.
+	mostWindow  = 16
+	// Names can't be found without lines, so their fetches are never further apart than this and two round trips.
 	longestLineGap   = 2 * time.Second
 	longestRoundTrip = time.Minute
 )
@@ -32,7 +32,9 @@ func (p *pace) recordsAt() time.Duration {
 	return p.askedAt + time.Duration(float64(p.roundTrip)/p.window)
 }
 
-func (p *pace) linesAt() time.Duration { return min(p.recordsAt(), p.askedAt+longestLineGap) }
+func (p *pace) linesAt() time.Duration {
+	return min(p.recordsAt(), p.askedAt+longestLineGap+2*p.roundTrip)
+}
 
 func (p *pace) measure(took time.Duration, full bool) {
 	p.roundTrip = max(min(p.roundTrip+(took-p.roundTrip)/4, 2*took), time.Millisecond)
