@@ -71,6 +71,27 @@ func (t *Table) audible(r uint16, slot int) bool {
 	return drop > 0 && t.rows[r].plain()-drop >= floor
 }
 
+// How long news may wait for more to share its packet. Most of a packet with one advert is overhead.
+const (
+	// A friend must hear at once of a fall in a way that it uses, or of a way if it has none.
+	atOnce time.Duration = 0
+	// A better way can wait a little.
+	shortly = 200 * time.Millisecond
+	// A friend who is higher needs this node only once it has fallen itself, and then it says so.
+	eventually = 800 * time.Millisecond
+)
+
+// haste says how soon a friend needs to know that this node has moved from one level to another.
+func haste(from, to, friend Level) time.Duration {
+	switch {
+	case friend > max(from, to):
+		return eventually
+	case friend == None || to < from:
+		return atOnce
+	}
+	return shortly
+}
+
 // mark queues something to tell by that time. A row is queued once however often it changes, and its newest
 // level is told.
 func (t *Table) mark(r uint16, slot int, what cell, by time.Duration) {
@@ -132,7 +153,6 @@ func (t *Table) Tell(slot int, b []byte, limit int) []byte {
 		if a := t.advertFor(r, slot); *c&stale != 0 && (a.level != None || *c&told != 0) {
 			b = a.append(b)
 			t.AdvertsSent++
-			t.lagsOf(r)[slot] = 0
 			if *c |= told; a.level == None {
 				*c &^= told
 			}
@@ -196,7 +216,9 @@ func (t *Table) hear(now time.Duration, slot int, a advert) {
 		return
 	}
 	c := &t.cellsOf(r)[slot]
-	fell := a.level < c.level()
+	if *c&stale != 0 && a.level < c.level() { // it may be leaning on a level that this node no longer has
+		t.mark(r, slot, stale, now)
+	}
 	above := c.level() > t.rows[r].said
 	*c = *c&^levelMask | cell(pack(a.level, a.sag))
 	t.Changes++
@@ -204,11 +226,7 @@ func (t *Table) hear(now time.Duration, slot int, a advert) {
 		t.enterEpoch(now, r, a.epoch)
 	}
 	was := t.rows[r].said
-	t.solve(now, r)
-	if fell && *c&stale != 0 {
-		t.review(now, r, slot)
-	}
-	if was == None || a.id.Landmark() || t.Receded == nil {
+	if t.solve(now, r); was == None || a.id.Landmark() || t.Receded == nil {
 		return
 	}
 	if gone := a.level == None && t.rows[r].said == None; gone || above && t.priced.highest(t.cellsOf(r)) <= was {

@@ -31,6 +31,7 @@ const (
 	rimSlack = 3 * Neper / 2
 	// allowance is how far a voltage may fall within one epoch. Without a limit, the nodes around a dead sink
 	// would prop each other up all the way down to the floor.
+	allowance = 16 * Neper
 
 	longestCable = 40.0 // nepers
 )
@@ -70,7 +71,7 @@ type Cable struct {
 func NewCable(expectedDelay time.Duration, kbitPerS int) Cable {
 	return Cable{
 		Length:     min(longestCable, 1+float64(expectedDelay)/float64(delayPerNeper)),
-		Admittance: math.Pow(float64(kbitPerS), yExp),
+		Admittance: math.Sqrt(float64(kbitPerS)),
 	}
 }
 

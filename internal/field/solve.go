@@ -55,18 +55,7 @@ func (t *Table) solve(now time.Duration, r uint16) {
 	}
 	w.best = max(w.best, level+sag.level())
 	falsePeak := highest <= w.said
-	band, far := DeadBand, w.id.Landmark() && Top-level > farFrom
-	if far {
-		band = farBand
-	}
-	if moved := w.moved(level, sag); moved != 0 && (falsePeak || level == None || w.said == None || moved > band) {
-		if far && level != None && w.said != None && w.beats == 0 {
-			if level > w.said {
-				level -= min(keep, moved/2)
-			} else if level > w.best-allowance/2 {
-				level += min(keep, moved/2, (highest-level)/2)
-			}
-		}
+	if moved := w.moved(level, sag); moved != 0 && (falsePeak || level == None || w.said == None || moved > DeadBand) {
 		t.say(now, r, level, sag)
 	}
 	if w.said == None && t.sweepAt == wire.Never {
@@ -91,14 +80,11 @@ func (t *Table) say(now time.Duration, r uint16, level Level, s sag) {
 		t.LandmarkChanges++
 	}
 	front := w.id.Landmark() && was == None && level > max(None, w.best-allowance/4) // and not the echo of a dead field
-	cells, lags := t.cellsOf(r), t.lagsOf(r)
-	for slot, c := range cells {
-		lags[slot] = lags[slot].after(was, level)
+	for slot, c := range t.cellsOf(r) {
 		if front && c.level() == None {
 			t.urge(now, r, slot, stale)
 		} else if c&told != 0 || t.audible(r, slot) {
-			cells[slot] |= stale
-			t.review(now, r, slot)
+			t.mark(r, slot, stale, now+haste(was, level, c.level()))
 		}
 	}
 }

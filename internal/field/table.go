@@ -79,7 +79,6 @@ type Table struct {
 	index  index
 	rows   []row
 	cells  []cell // len(ports) for each row
-	lags   []lag  // one for each cell
 	free   []uint16
 	ports  []port
 	priced circuit
@@ -114,25 +113,19 @@ func (t *Table) cellsOf(r uint16) []cell {
 	return t.cells[int(r)*n:][:n]
 }
 
-func (t *Table) lagsOf(r uint16) []lag {
-	n := len(t.ports)
-	return t.lags[int(r)*n:][:n]
-}
-
 // Grow makes room for that many slots.
 func (t *Table) Grow(slots int) {
 	if slots <= len(t.ports) {
 		return
 	}
-	cells, lags := make([]cell, len(t.rows)*slots), make([]lag, len(t.rows)*slots)
+	cells := make([]cell, len(t.rows)*slots)
 	for r := range t.rows {
 		copy(cells[r*slots:], t.cellsOf(uint16(r)))
-		copy(lags[r*slots:], t.lagsOf(uint16(r)))
 	}
 	for _, c := range []*circuit{&t.priced, &t.plain} {
 		c.links = append(c.links, make([]conductance, slots-len(t.ports))...)
 	}
-	t.cells, t.lags, t.ports = cells, lags, append(t.ports, make([]port, slots-len(t.ports))...)
+	t.cells, t.ports = cells, append(t.ports, make([]port, slots-len(t.ports))...)
 }
 
 // insert adds a row. This node's own fields are exempt from the limits.
@@ -147,7 +140,7 @@ func (t *Table) insert(id wire.ID, own bool) (r uint16, ok bool) {
 		r, t.free = t.free[n-1], t.free[:n-1]
 	} else {
 		r = uint16(len(t.rows))
-		t.rows, t.cells, t.lags = extend(t.rows, 1), extend(t.cells, len(t.ports)), extend(t.lags, len(t.ports))
+		t.rows, t.cells = extend(t.rows, 1), extend(t.cells, len(t.ports))
 	}
 	t.rows[r] = row{id: id, use: inUse}
 	*t.slotOf(id) = r + 1
@@ -232,7 +225,7 @@ func (t *Table) Len() int { return t.held }
 
 // Bytes is the memory that the table takes.
 func (t *Table) Bytes() int {
-	size := cap(t.rows)*int(unsafe.Sizeof(row{})) + cap(t.cells)*int(unsafe.Sizeof(cell(0))) + cap(t.lags) + 2*len(t.index.slots)
+	size := cap(t.rows)*int(unsafe.Sizeof(row{})) + cap(t.cells)*int(unsafe.Sizeof(cell(0))) + 2*len(t.index.slots)
 	for _, p := range t.ports {
 		size += 2 * cap(p.queue)
 	}
