@@ -9,6 +9,8 @@ const (
 	MaxPacket = mtu - ipv6Headers
 	// MaxParcel is the longest parcel.
 	MaxParcel = MaxPacket - sealedHeader - tagSize - frameHeader
+	// Overhead is what UDP, IPv4 and the link add to a parcel.
+	Overhead = ipHeaders + sealedHeader + tagSize + frameHeader
 
 	mtu         = 1280
 	ipHeaders   = 28
@@ -46,9 +48,6 @@ const (
 	assumedFailureRate = 0.4
 	// After this much silence, a link that is lossy or still in the circuit asks whether the friend has restarted.
 	inquireAfter = 1500 * time.Millisecond
-	// Each check of a handshake message costs public-key steps. After a burst, one may fail in each gap.
-	handshakeGap   = 20 * time.Millisecond
-	handshakeBurst = 8
 
 	// A link that keeps dying must stay good for a doubling time, up to this, before it joins again.
 	longestHoldDown = 10 * time.Second

@@ -3,7 +3,6 @@ package link
 import (
 	"bytes"
 	"encoding/binary"
-	"io"
 	"net/netip"
 	"slices"
 	"time"
@@ -17,38 +16,35 @@ var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.Ha
 
 // A handshake is Noise KK, since friends know each other's keys. Each message's payload is its sender's session index.
 //
-// Both ends may dial at once, so only the dial of the lower ID is ever answered. The other's is a knock, which
-// asks to be dialled at its source address. A dial can be replayed, so it never disturbs a working session:
-// the answering end changes keys only when the first packet sealed with them arrives.
+// Both ends may dial at once, so only the lower ID's dial has a Noise message. The other's is a knock, which asks to
+// be dialled at its source address. A dial may be old, so it never disturbs a working session: the answering end
+// changes keys only when the first packet sealed with them arrives.
 type handshake struct {
-	outgoing  *noise.HandshakeState
-	dial      []byte // sent again unchanged, which saves the public-key steps
-	index     uint16
-	ephemeral [32]byte
-	dials     int
-	redialAt  time.Duration
-	knocked   netip.AddrPort
+	outgoing *noise.HandshakeState
+	message  []byte // sent again unchanged, which saves the public-key steps
+	index    uint16
+	dials    int
+	dialling bool // until a session opens, or the dials have led nowhere while one works
+	redialAt time.Duration
+	knocked  netip.AddrPort
 
-	resting   bool // the dial is not being repeated: it has only been sent as an inquiry, or has led nowhere
 	inquireAt time.Duration
-
-	incoming []byte // the last dial that passed its check
-	spent    []byte // the same, from before this session opened
-	answer   []byte
-	offered  *session
-	insistAt time.Duration // no answer is sent more than once before this
-
-	openedAt time.Duration
-	failures struct{ known, others time.Duration } // when the failed checks from such addresses are paid off
+	openedAt  time.Duration
 }
+
+const (
+	handshakeMessage = 32 + 2 + tagSize
+	knockSize        = 1 + wire.IDSize + 4 + 4 + stampSize
+	answerSize       = 1 + 2 + handshakeMessage + stampSize
+)
 
 func (l *Link) leads() bool { return l.set.id < l.ID }
 
-func (l *Link) newNoise(initiator bool, entropy io.Reader) (*noise.HandshakeState, error) {
+func (l *Link) newNoise(initiator bool) (*noise.HandshakeState, error) {
 	self := &l.set.self
 	return noise.NewHandshakeState(noise.Config{
 		CipherSuite:   suite,
-		Random:        entropy,
+		Random:        l.set.entropy,
 		Pattern:       noise.HandshakeKK,
 		Initiator:     initiator,
 		Prologue:      append([]byte("voltmesh link 2"), self.Authority[:]...),
@@ -61,7 +57,7 @@ func (l *Link) newNoise(initiator bool, entropy io.Reader) (*noise.HandshakeStat
 func (l *Link) newIndex() uint16 {
 	for {
 		index := uint16(l.set.random.UintN(1<<16/MaxLinks)*MaxLinks) + uint16(l.Slot)
-		if l.session == nil || index != l.session.index {
+		if (l.session == nil || index != l.session.index) && l.callers.offered(index) == nil {
 			return index
 		}
 	}
@@ -70,22 +66,22 @@ func (l *Link) newIndex() uint16 {
 // dial sends the dial if it is due, and returns when it next is.
 func (l *Link) dial(now time.Duration) time.Duration {
 	h := &l.handshake
-	if h.resting = false; now < h.redialAt {
+	if now < h.redialAt {
 		return h.redialAt
 	}
-	// A knock that leads nowhere while the session works was a replay. Keys are kept, as on a long link the friend
-	// may be about to use them.
+	// A knock that leads nowhere while the session lasts was an old one.
 	if l.session != nil && h.dials >= 4 {
-		h.resting, h.dials, h.knocked = true, 0, netip.AddrPort{}
+		h.dialling, h.dials, h.knocked = false, 0, netip.AddrPort{}
 		return wire.Never
 	}
 	targets := append([]netip.AddrPort{h.knocked, l.address, l.configured}, l.spares...)
+	h.dialling = false
 	for i, to := range targets {
-		if to.IsValid() && !slices.Contains(targets[:i], to) && l.prepareDial() {
-			l.emit(now, to, h.dial)
+		if to.IsValid() && !slices.Contains(targets[:i], to) {
+			h.dialling = l.sendDial(now, to, kindDial)
 		}
 	}
-	if h.outgoing == nil {
+	if !h.dialling {
 		return wire.Never
 	}
 	h.dials++
@@ -108,31 +104,34 @@ func (l *Link) dial(now time.Duration) time.Duration {
 func (l *Link) inquire(now time.Duration) time.Duration {
 	h := &l.handshake
 	if now >= h.inquireAt {
-		h.inquireAt = now + firstRedial + l.set.Stall(now)
-		if h.resting = l.prepareDial(); h.resting {
-			l.emit(now, l.address, append([]byte{version | kindInquiry}, h.dial[1:]...))
-		}
+		h.inquireAt = now + max(firstRedial, l.likely(mtu)) + l.set.Stall(now)
+		l.sendDial(now, l.address, kindInquiry)
 	}
 	return h.inquireAt
 }
 
-// prepareDial fails only if the friend's key is no usable point.
-func (l *Link) prepareDial() bool {
+// sendDial fails only if the friend's key is no usable point.
+func (l *Link) sendDial(now time.Duration, to netip.AddrPort, kind byte) bool {
 	h := &l.handshake
-	if h.outgoing != nil {
-		return true
+	if l.leads() && h.outgoing == nil && !l.prepareDial() {
+		return false
 	}
-	h.index = l.newIndex()
-	l.set.entropy.Read(h.ephemeral[:])
-	return l.writeDial()
+	l.dialled++
+	packet := wire.AppendID([]byte{version | kind}, l.set.id)
+	packet = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(packet, l.run), l.dialled), h.message...)
+	stamp := l.stamp(packet)
+	if stamp != nil {
+		l.emit(now, to, append(packet, stamp...))
+	}
+	return stamp != nil
 }
 
-// writeDial gives the same dial and Noise state each time, until the next prepareDial.
-func (l *Link) writeDial() bool {
+func (l *Link) prepareDial() bool {
 	h := &l.handshake
-	state, err := l.newNoise(true, bytes.NewReader(h.ephemeral[:]))
+	h.index = l.newIndex()
+	state, err := l.newNoise(true)
 	if err == nil {
-		h.dial, _, _, err = state.WriteMessage(wire.AppendID([]byte{version | kindDial}, l.set.id), binary.BigEndian.AppendUint16(nil, h.index))
+		h.message, _, _, err = state.WriteMessage(nil, binary.BigEndian.AppendUint16(nil, h.index))
 	}
 	if err == nil {
 		h.outgoing = state
@@ -140,63 +139,71 @@ func (l *Link) writeDial() bool {
 	return err == nil
 }
 
-const handshakeMessage = 32 + 2 + tagSize
-
-// mayCheck limits the work that forged handshake messages can cause.
-func (l *Link) mayCheck(now time.Duration, from netip.AddrPort, message []byte) bool {
-	return len(message) == handshakeMessage && *l.failuresOf(from)-now < handshakeBurst*handshakeGap
-}
-
-func (l *Link) checkFailed(now time.Duration, from netip.AddrPort) {
-	paidOff := l.failuresOf(from)
-	*paidOff = max(*paidOff, now) + handshakeGap
-}
-
-// failuresOf keeps the friend's own hosts apart, so that a flood from elsewhere cannot shut them out.
-func (l *Link) failuresOf(from netip.AddrPort) *time.Duration {
-	sameHost := func(a netip.AddrPort) bool { return a.Addr() == from.Addr() }
-	if sameHost(l.address) || sameHost(l.configured) || slices.ContainsFunc(l.spares, sameHost) {
-		return &l.handshake.failures.known
+func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, packet []byte) bool {
+	size := knockSize
+	if !l.leads() {
+		size += handshakeMessage
 	}
-	return &l.handshake.failures.others
-}
-
-func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, message []byte) bool {
-	h := &l.handshake
-	if l.session != nil && h.spent != nil && bytes.Equal(message, h.spent) { // a repeat that was held up
-		return true
+	if len(packet) != size || !l.stamped(packet, nil) {
+		return false
 	}
-	repeated := h.incoming != nil && bytes.Equal(message, h.incoming)
-	if !repeated {
-		if !l.mayCheck(now, from, message) {
-			return false
-		}
-		if !l.checkDial(message) {
-			l.checkFailed(now, from)
-			return false
-		}
-	}
+	r := wire.NewReader(packet[1+wire.IDSize : size-stampSize])
+	c, count, message := l.caller(r.Uint32()), r.Uint32(), r.Rest()
+	c.skipped = c.skipped || c.counts.newest > 0 && count > c.counts.newest+1
 	switch {
-	case !l.leads():
-		l.emit(now, from, h.answer)
-		// The last was lost, so this one may be too. The pause keeps a replay from being amplified.
-		if repeated && now >= h.insistAt && (from == l.Address() || !l.Address().IsValid()) {
-			h.insistAt = now + firstRedial
-			l.emit(now, from, h.answer)
-			l.emit(now, from, h.answer)
+	case !c.counts.add(count):
+		return false
+	case packet[0]&kindMask == kindInquiry && l.session != nil:
+	case l.leads():
+		l.hearKnock(now, from)
+	case bytes.Equal(message, c.message) && (c.skipped || l.meter.lossy()):
+		l.answer(now, from, c, lossyAnswers)
+	case bytes.Equal(message, c.message):
+		l.answer(now, from, c, 1)
+	case count == c.counts.newest: // else it was held up, and its sender has moved on
+		if !l.checkDial(c, message) {
+			return false
 		}
-	case l.session == nil || now-h.openedAt > time.Second+l.set.Stall(now): // else it crossed the dial that opened this session
-		h.knocked, h.dials, h.redialAt = from, 0, now
-		l.dial(now)
-		l.set.Wake(l.Slot)
+		l.answer(now, from, c, 1)
 	}
 	return true
 }
 
-// checkDial authenticates a dial and, unless it is a knock, prepares the answer.
-func (l *Link) checkDial(message []byte) bool {
+func (l *Link) hearKnock(now time.Duration, from netip.AddrPort) {
 	h := &l.handshake
-	state, err := l.newNoise(false, l.set.entropy)
+	if l.session != nil && now-h.openedAt <= time.Second+l.set.Stall(now) { // it crossed the dial that opened this session
+		return
+	}
+	h.knocked, h.dials = from, 0
+	switch {
+	case !l.state.InCircuit():
+		h.redialAt = now
+	case !h.dialling: // the knock may be old, and then an answer to this ping calls the dial off
+		h.dialling, h.redialAt = true, l.ping(now)
+	}
+	l.dial(now)
+	l.set.Wake(l.Slot)
+}
+
+// lossyAnswers are sent to a repeated dial on a link that loses packets. On a slow one, the first may be on its way.
+const lossyAnswers = 3
+
+// answer is silent if the dial has already opened a session. Copies go only where the friend is known to be.
+func (l *Link) answer(now time.Duration, to netip.AddrPort, c *caller, copies int) {
+	if c.answer == nil {
+		return
+	}
+	if to != l.Address() && l.Address().IsValid() {
+		copies = 1
+	}
+	for range copies {
+		l.emit(now, to, c.answer)
+	}
+}
+
+// checkDial authenticates a dial's message, and prepares the answer.
+func (l *Link) checkDial(c *caller, message []byte) bool {
+	state, err := l.newNoise(false)
 	if err != nil {
 		return false
 	}
@@ -204,30 +211,26 @@ func (l *Link) checkDial(message []byte) bool {
 	if err != nil {
 		return false
 	}
-	if !l.leads() {
-		index := l.newIndex()
-		answer, receive, send, err := state.WriteMessage(append([]byte{version | kindAnswer}, theirs...), binary.BigEndian.AppendUint16(nil, index))
-		if err != nil {
-			return false
-		}
-		h.answer, h.offered = answer, newSession(index, theirs, send, receive)
+	index := l.newIndex()
+	answer, receive, send, err := state.WriteMessage(append([]byte{version | kindAnswer}, theirs...), binary.BigEndian.AppendUint16(nil, index))
+	if err != nil {
+		return false
 	}
-	h.incoming = bytes.Clone(message)
+	c.message, c.answer, c.offered = bytes.Clone(message), append(answer, l.stamp(answer, message)...), newSession(index, theirs, send, receive)
 	return true
 }
 
-func (l *Link) receiveAnswer(now time.Duration, from netip.AddrPort, index uint16, message []byte) bool {
+func (l *Link) receiveAnswer(now time.Duration, from netip.AddrPort, index uint16, packet []byte) bool {
 	h := &l.handshake
 	if h.outgoing == nil {
 		return l.session != nil && index == l.session.index // the answer to a repeated dial
 	}
-	if index != h.index || !l.leads() || !l.mayCheck(now, from, message) {
+	if index != h.index || len(packet) != answerSize || !l.stamped(packet, h.message) {
 		return false
 	}
-	theirs, send, receive, err := h.outgoing.ReadMessage(nil, message)
+	theirs, send, receive, err := h.outgoing.ReadMessage(nil, packet[3:answerSize-stampSize])
 	if err != nil {
-		l.checkFailed(now, from)
-		l.writeDial() // not every failure leaves the Noise state as it was, and the true answer may be next
+		h.outgoing = nil // a failure can spoil the Noise state
 		return false
 	}
 	l.address = from

@@ -39,18 +39,22 @@ type Link struct {
 	// MailBytes counts what messages have made this end send, with headers, acknowledgements and resends.
 	MailBytes uint64
 
-	set        *Set
-	state      State
-	session    *session
-	handshake  handshake
-	configured netip.AddrPort
-	spares     []netip.AddrPort // dialled too
-	address    netip.AddrPort   // where the friend's last fresh packet came from
-	meter      meter
-	reception  reception
-	pacer      pacer
-	mismatch   mismatch
-	delay      time.Duration // the expected delay as last reported
+	set          *Set
+	state        State
+	session      *session
+	handshake    handshake
+	run, dialled uint32 // name each dial
+	callers      callers
+	configured   netip.AddrPort
+	spares       []netip.AddrPort // dialled too
+	address      netip.AddrPort   // where the friend's last fresh packet came from
+	meter        meter
+	reception    reception
+	pacer        pacer
+	slowness     slowness
+	narrows      narrows
+	mismatch     mismatch
+	delay        time.Duration // the expected delay as last reported
 
 	flaps     float64 // deaths, fading
 	diedAt    time.Duration
@@ -129,9 +133,9 @@ func (l *Link) advance(now time.Duration) time.Duration {
 		silence = now - s.silentSince - 2*l.set.Stall(now)
 	}
 	switch h := &l.handshake; {
-	case h.outgoing != nil && !h.resting || l.state == Out && min(silence, now-l.session.heardAt) > sessionPatience:
+	case h.dialling || l.state == Out && min(silence, now-l.session.heardAt) > sessionPatience:
 		next = min(next, l.dial(now))
-	case silence > inquireAfter && (l.state.InCircuit() || l.meter.lossy()):
+	case silence > inquireAfter+l.measured(2*mtu) && (l.state.InCircuit() || l.meter.lossy()):
 		next = min(next, l.inquire(now))
 	}
 	return next
@@ -145,25 +149,41 @@ func (l *Link) hurry(now time.Duration) time.Duration {
 	if l.state != Out || !wanted || len(s.flights) == 0 {
 		return wire.Never
 	}
-	gap := hurriedPing + 2*l.set.Stall(now)
+	gap := l.hurriedGap(now) + 2*l.set.Stall(now)
 	if at := s.flights[len(s.flights)-1].sentAt + gap; now < at {
 		return at
 	}
-	l.launch(now, nil)
+	l.ping(now)
 	return now + gap
+}
+
+// hurriedGap grows on a link that has never been measured. Its wire may be so slow that the pings are all that is ahead of them.
+func (l *Link) hurriedGap(now time.Duration) time.Duration {
+	if l.delay > 0 {
+		return hurriedPing
+	}
+	return max(hurriedPing, (now-l.handshake.openedAt)/8)
 }
 
 // abandoned is also true when this node wakes from a long pause, so that it spreads no stale voltages.
 func (l *Link) abandoned(now time.Duration) bool {
 	s := l.session
 	patience := min(max(sessionPatience, patientTries*l.meter.timeout()), longestPatience) + 4*l.set.Stall(now)
+	if l.delay == 0 {
+		patience = longestPatience
+	}
 	return now-s.heardAt > heartbeat+patience ||
 		l.state == Out && s.misses > 0 && now-s.silentSince > patience
 }
 
+// leastSilence allows for a packet on the wire, and for one of the friend's that is ahead of the answer.
+func (l *Link) leastSilence() time.Duration {
+	return max(leastSilence, l.possibly(mtu+min(l.session.inFlight, mtu)))
+}
+
 func (l *Link) silent(now time.Duration) bool {
 	s := l.session
-	return s.misses > 0 && now-s.silentSince >= leastSilence+2*l.set.Stall(now) && s.misses >= l.unlikelyMisses(deathChance) &&
+	return s.misses > 0 && now-s.silentSince >= l.leastSilence()+2*l.set.Stall(now) && s.misses >= l.unlikelyMisses(deathChance) &&
 		!l.unwitnessed(now)
 }
 
@@ -227,8 +247,9 @@ func (l *Link) open(now time.Duration, s *session) {
 	if l.delay > 0 && l.meter.lossy() { // its delay is known, and each sample takes many tries
 		s.samples = firstSamples - 1
 	}
-	l.session, l.pacer.window = s, firstWindow
-	l.handshake = handshake{failures: l.handshake.failures, openedAt: now, spent: l.handshake.incoming}
+	l.session, l.pacer.window, l.narrows.countAfter = s, firstWindow, 0
+	l.handshake = handshake{openedAt: now}
+	l.callers.opened()
 	l.enter(now, Out)
 	l.set.Wake(l.Slot)
 }

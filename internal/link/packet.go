@@ -18,8 +18,8 @@ const (
 	mailBit      = 0x08
 	kindMask     = 0x07
 
-	kindDial      = 1 // sender's ID, then the first Noise message
-	kindAnswer    = 2 // dialler's session index, then the second Noise message
+	kindDial      = 1 // sender's ID, run and count, the first Noise message unless it is a knock, and a stamp
+	kindAnswer    = 2 // dialler's session index, the second Noise message, and a stamp
 	kindSealed    = 3 // receiver's session index, packet number, then a sealed frame
 	kindSealedOdd = 4 // the same under every second key
 	kindInquiry   = 5 // a dial that only a friend with no session heeds
@@ -41,16 +41,19 @@ const (
 	hasCap    // only without a parcel; such a frame without it says that its sender has no cap
 
 	gradeShift = iota // the top two bits grade the direction toward the frame's sender
+
+	isPart = hasCap | hasParcel // together they mean that the frame has one part of a parcel, and no cap
 )
 
 // A frame is the plain text of a sealed packet. Numbers travel as their low 16 bits.
 type frame struct {
-	flags   byte
-	newest  uint16 // the highest packet number received
-	earlier uint32 // bit i: packet newest-1-i was received too
-	seq     uint16 // the parcel's number, the same in every resend
-	parcel  []byte
-	cap     uint32 // kbit/s
+	flags       byte
+	newest      uint16 // the highest packet number received
+	earlier     uint32 // bit i: packet newest-1-i was received too
+	seq         uint16 // the parcel's number, the same in every resend
+	part, parts byte   // which part this is, from 0, and of how many
+	parcel      []byte
+	cap         uint32 // kbit/s
 }
 
 func (f frame) grade() grade { return grade(f.flags >> gradeShift) }
@@ -60,11 +63,13 @@ func (f frame) append(b []byte) []byte {
 	if f.flags&hasAck != 0 {
 		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, f.newest), f.earlier)
 	}
-	if f.flags&hasCap != 0 {
+	switch f.flags & isPart {
+	case hasCap:
 		b = binary.BigEndian.AppendUint32(b, f.cap)
-	}
-	if f.flags&hasParcel != 0 {
+	case hasParcel:
 		b = append(binary.BigEndian.AppendUint16(b, f.seq), f.parcel...)
+	case isPart:
+		b = append(append(binary.BigEndian.AppendUint16(b, f.seq), f.part<<4|f.parts), f.parcel...)
 	}
 	return b
 }
@@ -77,13 +82,21 @@ func readFrame(b []byte) (f frame, err error) {
 	if f.flags&hasAck != 0 {
 		f.newest, f.earlier = r.Uint16(), r.Uint32()
 	}
-	if f.flags&hasCap != 0 {
-		if f.cap = r.Uint32(); f.cap < LeastCap || f.cap > math.MaxInt32 || f.flags&hasParcel != 0 {
+	switch f.flags & isPart {
+	case hasCap:
+		f.cap = r.Uint32()
+		if f.cap < LeastCap || f.cap > math.MaxInt32 {
 			r.Fail()
 		}
-	}
-	if f.flags&hasParcel != 0 {
+	case hasParcel:
 		f.seq, f.parcel = r.Uint16(), r.Rest()
+	case isPart:
+		f.seq = r.Uint16()
+		place := r.Byte()
+		f.part, f.parts, f.parcel = place>>4, place&0xf, r.Rest()
+		if f.part >= f.parts || f.parts > mostParts || len(f.parcel) == 0 || len(f.parcel) > partSize {
+			r.Fail()
+		}
 	}
 	return f, r.Close()
 }

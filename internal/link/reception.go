@@ -65,7 +65,9 @@ func (l *Link) window() int {
 }
 
 // hasty reports whether the link resends without waiting for each answer.
-func (l *Link) hasty() bool { return l.meter.grade != fair && l.state.InCircuit() }
+func (l *Link) hasty() bool {
+	return l.meter.grade != fair && l.state.InCircuit() && l.measured(mtu) <= longestWindow
+}
 
 // unlikelyMisses is the meter's, unless tries come far more often than answers can.
 func (l *Link) unlikelyMisses(chance float64) int {

@@ -10,21 +10,29 @@ import (
 // carried is a parcel that has been sent and not yet acknowledged.
 type carried struct {
 	Parcel
-	seq    uint32
-	resend bool
-	done   bool // acknowledged or recalled
+	seq       uint32
+	sentAfter uint32 // the last packet before its latest sending
+	resend    bool
+	done      bool // acknowledged or recalled
+	probed    bool // it went whole, as well as in parts
+	arrived   byte // a bit for each part that has been acknowledged
 }
 
 // A flight is one packet that wants an acknowledgement. Packet numbers are never reused, so even a late
 // acknowledgement measures a round trip. That is how a link whose delay has grown learns of it.
 type flight struct {
-	number   uint32
-	missed   bool
-	alone    bool     // no parcel was ahead of it
-	parcel   *carried // nil for a ping
-	size     int
-	sentAt   time.Duration // when it had gone onto the wire, by the nominal rate
-	deadline time.Duration
+	number         uint32
+	missed         bool
+	unproven       bool     // it is missed, and its parcel is sent again only once a later packet is answered
+	first, filling bool     // it had nothing ahead of it in the uplink; it took the uplink to a quarter of its window
+	offset         int      // the uplink's count, with this packet
+	alone          bool     // no parcel was ahead of it
+	parcel         *carried // nil for a ping
+	part           byte     // its bit in carried.arrived, or 0 for the whole
+	answered       int      // the session's count when it was sent
+	size           int
+	sentAt         time.Duration // when it had gone onto the wire, by the nominal rate
+	deadline       time.Duration
 }
 
 const (
@@ -36,22 +44,24 @@ const (
 func (l *Link) flush(now time.Duration) time.Duration {
 	s := l.session
 	next := l.sendParcels(now)
-	waiting := false
+	waiting, unproven := false, false
 	for i := range s.flights {
-		if f := &s.flights[i]; !f.missed {
+		f := &s.flights[i]
+		unproven = unproven || f.unproven
+		if !f.missed {
 			next, waiting = min(next, f.deadline), true
 		}
 	}
 	if !waiting {
 		at := s.pingAt
 		switch {
-		case s.misses > 0 || s.samples < firstSamples:
+		case s.misses > 0 || unproven || s.samples < firstSamples:
 			at = s.missedAt + l.probeGap(now)
 		case l.state == Out || l.meter.grade == ruined: // to notice the end of a hold-down, or of the loss
 			at = min(at, s.heardAt+500*time.Millisecond)
 		}
 		if at <= now {
-			at = l.launch(now, nil)
+			at = l.ping(now)
 		}
 		next = min(next, at)
 	}
@@ -63,6 +73,9 @@ func (l *Link) flush(now time.Duration) time.Duration {
 
 // probeGap slows the pings once a link has been given up, and more as the silence lasts.
 func (l *Link) probeGap(now time.Duration) time.Duration {
+	if l.delay == 0 && l.session.misses > 0 {
+		return l.hurriedGap(now)
+	}
 	if l.state == Out && l.silent(now) {
 		return min(max(200*time.Millisecond, (now-l.session.silentSince)/4), heartbeat)
 	}
@@ -80,12 +93,18 @@ func (l *Link) sendParcels(now time.Duration) (again time.Duration) {
 			if until, closed := l.pacer.closed(now); closed {
 				return until
 			}
-			l.launch(now, c)
+			if l.brimful() || !l.set.uplink.admits(l.Slot) {
+				return wire.Never
+			}
+			l.send(now, c)
 		}
 	}
 	for (s.inFlight == 0 || s.inFlight < l.window() && !l.meter.wantsQuiet(l.pacer.window == leastWindow)) && (len(s.unacked) == 0 || s.lastSeq-s.unacked[0].seq < parcelSpan) {
 		if until, closed := l.pacer.closed(now); closed {
 			return until
+		}
+		if l.brimful() || !l.set.uplink.admits(l.Slot) {
+			return wire.Never
 		}
 		parcel, again := l.set.handler.Next(now, l.Slot)
 		if parcel.Bytes == nil {
@@ -94,21 +113,40 @@ func (l *Link) sendParcels(now time.Duration) (again time.Duration) {
 		s.lastSeq++
 		c := &carried{Parcel: parcel, seq: s.lastSeq}
 		s.unacked, s.inFlight = append(s.unacked, c), s.inFlight+len(c.Bytes)
-		l.launch(now, c)
+		l.send(now, c)
 	}
 	return wire.Never
 }
 
-// launch sends a parcel, or a ping if it is nil, and returns its deadline.
-func (l *Link) launch(now time.Duration, c *carried) time.Duration {
-	s, f, mail := l.session, frame{flags: wantsAck}, false
-	if c != nil {
-		f, mail, c.resend = frame{flags: wantsAck | hasParcel, seq: uint16(c.seq), parcel: c.Bytes}, c.Mail, false
+// ping returns its deadline.
+func (l *Link) ping(now time.Duration) time.Duration {
+	return l.launch(now, frame{flags: wantsAck}, nil).deadline
+}
+
+// send sends a parcel, for the first time or again.
+func (l *Link) send(now time.Duration, c *carried) {
+	c.resend, c.sentAfter = false, l.session.sent
+	if l.tooLong(len(c.Bytes)) {
+		l.sendParts(now, c)
+	} else {
+		l.launch(now, c.whole(), c)
 	}
+}
+
+func (c *carried) whole() frame {
+	return frame{flags: wantsAck | hasParcel, seq: uint16(c.seq), parcel: c.Bytes}
+}
+
+// launch sends a frame of that parcel, or of none. The flight is valid until the next.
+func (l *Link) launch(now time.Duration, f frame, c *carried) *flight {
+	s, mail := l.session, c != nil && c.Mail
 	sentAt := now + l.transmit(now, f, mail)
 	airtime := l.pacer.airtime(len(f.parcel))
 	timeout := l.retryAfter(now)
-	deadline := sentAt + airtime + timeout + timeout*time.Duration(min(s.misses, 8))/8
+	if c != nil && l.slow() { // the meter's timeout has the parcels' own time in it, and a miss here costs only a ping
+		timeout = min(timeout, 2*l.meter.base())
+	}
+	deadline := sentAt + l.likely(len(f.parcel)) + timeout + timeout*time.Duration(min(s.misses, 8))/8
 	if s.samples == 0 { // it has no round trip of its own to go by
 		deadline += l.set.Stall(now)
 	}
@@ -118,8 +156,10 @@ func (l *Link) launch(now time.Duration, c *carried) time.Duration {
 	if l.pacer.kbitPerS > 0 {
 		sentAt += airtime
 	}
-	s.flights = append(s.flights, flight{number: s.sent, alone: s.inFlight == len(f.parcel), parcel: c, size: len(f.parcel), sentAt: sentAt, deadline: deadline})
-	return deadline
+	s.flights = append(s.flights, flight{number: s.sent, answered: s.answered, alone: s.inFlight == len(f.parcel), parcel: c, size: len(f.parcel), sentAt: sentAt, deadline: deadline})
+	launched := &s.flights[len(s.flights)-1]
+	l.set.uplink.launched(launched)
+	return launched
 }
 
 // expire marks the flights that are overdue.
@@ -130,9 +170,6 @@ func (l *Link) expire(now time.Duration) {
 		if f.missed || f.deadline > now {
 			continue
 		}
-		if f.missed = true; f.parcel != nil {
-			f.parcel.resend = true
-		}
 		// Packets of one burst fail together, so only those sent since the last word either way are evidence.
 		if f.number > s.evidenceAfter {
 			if s.misses == 0 {
@@ -140,11 +177,22 @@ func (l *Link) expire(now time.Duration) {
 			}
 			s.misses, s.missedAt, s.evidenceAfter = s.misses+1, now, s.sent
 		}
+		f.missed, f.unproven = true, f.parcel != nil && l.dear(f)
+		l.set.uplink.gone(f)
+		if f.parcel != nil && !f.unproven {
+			l.lost(f)
+		}
 	}
-	for len(s.flights) > 0 && s.flights[0].missed &&
+	for len(s.flights) > 0 && s.flights[0].missed && !s.flights[0].unproven &&
 		(now-s.flights[0].deadline > missedFlightMemory || len(s.flights) > mostMissedFlights) {
 		s.flights = slices.Delete(s.flights, 0, 1)
 	}
+}
+
+// lost has a flight's parcel sent again, unless that has been done since.
+func (l *Link) lost(f *flight) {
+	f.missed, f.unproven, f.parcel.resend = true, false, f.parcel.resend || f.number > f.parcel.sentAfter
+	l.narrows.missed(f, l.session.sent)
 }
 
 func (l *Link) acknowledge(now time.Duration, ack frame) {
@@ -156,6 +204,8 @@ func (l *Link) acknowledge(now time.Duration, ack frame) {
 		if f.number > newest || age > 32 || age > 0 && ack.earlier>>(age-1)&1 == 0 {
 			return false
 		}
+		s.answered += f.size + Overhead
+		l.set.uplink.gone(&f)
 		l.set.answered = max(l.set.answered, f.sentAt)
 		// A missed packet that only a later acknowledgement names was not late: its own was lost.
 		if answered = true; age == 0 && ack.flags&promptAck != 0 {
@@ -164,18 +214,42 @@ func (l *Link) acknowledge(now time.Duration, ack frame) {
 			}
 			l.measure(now, f)
 		}
-		if c := f.parcel; c != nil && !c.done {
-			l.release(c)
-			l.set.handler.Acknowledged(now, l.Slot, c.Owner)
+		if f.unproven && (age > 0 || ack.flags&promptAck == 0) { // it arrived, at an unknown time: the doubt stands
+			l.slowness.sample(now, mtu, l.likely(mtu))
+		}
+		if f.parcel != nil {
+			l.crossed(now, f)
 		}
 		return true
 	})
+	for i := range s.flights {
+		if f := &s.flights[i]; f.number < newest && (f.unproven || !f.missed && f.parcel != nil && l.slow()) {
+			l.lost(f)
+		}
+	}
 	if answered {
 		if !wasSilent { // an outage says nothing of the loss
 			l.meter.succeeded(misses)
 		}
 		s.misses, s.evidenceAfter, s.measured = 0, max(s.evidenceAfter, newest), true
 	}
+}
+
+// crossed takes the acknowledgement of a parcel, or of a part of one.
+func (l *Link) crossed(now time.Duration, f flight) {
+	c := f.parcel
+	c.arrived |= f.part
+	if f.part == 0 {
+		l.narrows.passed(f.size)
+	}
+	if c.done || f.part != 0 && c.arrived != 1<<c.parts()-1 {
+		return
+	}
+	if f.part != 0 && c.probed {
+		l.probeFailed(len(c.Bytes))
+	}
+	l.release(c)
+	l.set.handler.Acknowledged(now, l.Slot, c.Owner)
 }
 
 func (l *Link) measure(now time.Duration, f flight) {
@@ -190,8 +264,10 @@ func (l *Link) measure(now time.Duration, f flight) {
 	l.meter.sample(now, rtt, f.alone, l.set.mostLate)
 	l.session.samples++
 	late := rtt - l.meter.base()
+	l.set.uplink.answered(now, l.Slot, f, late)
 	if l.pacer.kbitPerS == 0 {
-		late -= l.pacer.airtime(f.size)
+		l.slowness.sample(now, l.session.answered-f.answered-Overhead, late)
+		late -= l.measured(f.size)
 	}
 	if f.missed {
 		l.set.noteStall(now, late)

@@ -15,8 +15,9 @@ type session struct {
 
 	received window // packets
 	parcels  window
-	owed     int  // packets that wait for an acknowledgement
-	owedMail bool // a message caused one of them
+	partial  map[uint32]*[mostParts][]byte // parcels of which only some parts have come
+	owed     int                           // packets that wait for an acknowledgement
+	owedMail bool                          // a message caused one of them
 	heardAt  time.Duration
 	pingAt   time.Duration
 
@@ -24,6 +25,7 @@ type session struct {
 	lastSeq       uint32
 	unacked       []*carried
 	inFlight      int // bytes of unacked
+	answered      int // bytes of flights so far
 	flights       []flight
 	misses        int           // timeouts in a row, each of a packet sent after the one before
 	missedAt      time.Duration // the last of them
@@ -80,7 +82,7 @@ func (l *Link) transmit(now time.Duration, f frame, mail bool) (wait time.Durati
 func (l *Link) receiveSealed(now time.Duration, from netip.AddrPort, index uint16, packet []byte) bool {
 	s := l.session
 	if s == nil || s.index != index {
-		s = l.handshake.offered
+		s = l.callers.offered(index)
 	}
 	if s == nil || s.index != index || len(packet) < sealedHeader {
 		return false
@@ -107,6 +109,9 @@ func (l *Link) receiveSealed(now time.Duration, from netip.AddrPort, index uint1
 			l.changeCap(now, &l.pacer.cap.friends, int(f.cap))
 		}
 	}
+	if number > newest && l.handshake.dialling { // the friend has this session after all
+		l.handshake = handshake{openedAt: l.handshake.openedAt}
+	}
 	s.heardAt, s.pingAt = now, now+heartbeat
 	l.set.Wake(l.Slot)
 	if f.flags&hasAck != 0 {
@@ -118,12 +123,27 @@ func (l *Link) receiveSealed(now time.Duration, from netip.AddrPort, index uint1
 	}
 	s.owed, s.owedMail = s.owed+1, s.owedMail || !IsControl(packet)
 	if f.flags&hasParcel != 0 {
-		if seq := widen(f.seq, s.parcels.newest); s.parcels.add(seq) {
-			l.set.handler.Deliver(now, l.Slot, seq, f.parcel)
-		}
+		l.receiveParcel(now, f)
 	}
 	if s.owed >= 16 { // a longer burst would outrun the acknowledgement's bitmap
 		l.transmit(now, frame{}, false)
 	}
 	return true
+}
+
+func (l *Link) receiveParcel(now time.Duration, f frame) {
+	s := l.session
+	seq, parcel := widen(f.seq, s.parcels.newest), f.parcel
+	if s.parcels.has(seq) {
+		return
+	}
+	if f.parts > 0 {
+		parcel = s.assemble(seq, f)
+		if parcel == nil {
+			return
+		}
+	}
+	s.parcels.add(seq)
+	delete(s.partial, seq)
+	l.set.handler.Deliver(now, l.Slot, seq, parcel)
 }

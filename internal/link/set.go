@@ -44,6 +44,7 @@ type Set struct {
 	links       []*Link
 	due         []time.Duration // by slot; apart from the links, so that finding the next one touches little memory
 	buffer      [MaxPacket]byte
+	uplink      uplink
 	stall       Fading
 	lag         Fading
 	answered    time.Duration // when the latest packet that any link has acknowledged was sent
@@ -62,7 +63,8 @@ type Set struct {
 // NewSet makes an empty set. The seed must never be used twice.
 func NewSet(self identity.Self, seed identity.Seed, handler Handler) *Set {
 	entropy := rand.NewChaCha8(seed)
-	return &Set{self: self, id: self.Certificate.Name.ID(), handler: handler, entropy: entropy, random: rand.New(entropy)}
+	return &Set{self: self, id: self.Certificate.Name.ID(), handler: handler, entropy: entropy, random: rand.New(entropy),
+		uplink: uplink{window: firstUplinkWindow, turn: -1}}
 }
 
 // Add makes a link in the lowest free slot. There must be fewer than MaxLinks.
@@ -74,7 +76,7 @@ func (s *Set) Add(friend identity.Certificate) *Link {
 	if slot == len(s.links) {
 		s.links, s.due = append(s.links, nil), append(s.due, 0)
 	}
-	s.links[slot] = &Link{set: s, Slot: slot, Friend: friend, ID: friend.Name.ID()}
+	s.links[slot] = &Link{set: s, Slot: slot, Friend: friend, ID: friend.Name.ID(), run: s.random.Uint32()}
 	s.Wake(slot)
 	return s.links[slot]
 }
@@ -116,12 +118,17 @@ func (s *Set) Wake(slot int) { s.due[slot] = -wire.Never }
 func (s *Set) Advance(now time.Duration) {
 	for slot, due := range s.due {
 		if due <= now {
-			s.due[slot] = wire.Never
-			if l := s.links[slot]; l != nil {
-				next := l.advance(now) // the handler may Wake this slot meanwhile
-				s.due[slot] = min(s.due[slot], next)
-			}
+			s.advance(now, slot)
 		}
+	}
+	s.takeTurns(now)
+}
+
+func (s *Set) advance(now time.Duration, slot int) {
+	s.due[slot] = wire.Never
+	if l := s.links[slot]; l != nil {
+		next := l.advance(now) // the handler may Wake this slot meanwhile
+		s.due[slot] = min(s.due[slot], next)
 	}
 }
 
@@ -152,7 +159,7 @@ func (s *Set) receive(now time.Duration, from netip.AddrPort, packet []byte) boo
 	}
 	if kind := first & kindMask; kind == kindDial || kind == kindInquiry {
 		l := s.Find(r.ID())
-		return l != nil && (kind == kindInquiry && l.session != nil || l.receiveDial(now, from, r.Rest()))
+		return l != nil && l.receiveDial(now, from, packet)
 	}
 	index := r.Uint16()
 	slot := int(index % MaxLinks)
@@ -161,7 +168,7 @@ func (s *Set) receive(now time.Duration, from netip.AddrPort, packet []byte) boo
 	}
 	switch first & kindMask {
 	case kindAnswer:
-		return s.links[slot].receiveAnswer(now, from, index, r.Rest())
+		return s.links[slot].receiveAnswer(now, from, index, packet)
 	case kindSealed, kindSealedOdd:
 		return s.links[slot].receiveSealed(now, from, index, packet)
 	}

@@ -47,5 +47,8 @@ func (l *Link) Trouble() string {
 	if l.mismatch.until != 0 {
 		return fmt.Sprintf("it speaks protocol version %d, and this node version %d", l.mismatch.version, Version)
 	}
+	if l.narrows.reported {
+		return fmt.Sprintf("packets of %d bytes do not arrive, so they are sent in parts", l.narrows.longest+Overhead)
+	}
 	return ""
 }

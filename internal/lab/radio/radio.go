@@ -5,6 +5,7 @@
 package radio
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -28,6 +29,9 @@ type Conditions struct {
 	Delay    time.Duration // from the end of sending to arrival
 	KbitPerS float64       // must be above 0
 	Loss     float64
+
+	Narrow int           // an MTU below the usual, or 0; longer packets are dropped without a word
+	Buffer time.Duration // how long a queue may grow, or 0 for bufferTime
 
 	Duplicate float64       // the chance that a packet arrives twice
 	Reorder   float64       // the chance that a copy is held back, so that later packets overtake it
@@ -108,12 +112,12 @@ func (c *Channel) Send(now time.Duration, packet []byte) (arrivals [2]time.Durat
 // enqueue puts a packet in the buffer if it fits, and returns the time at which its last bit is sent.
 func (c *Channel) enqueue(now time.Duration, packet []byte) (sent time.Duration, ok bool) {
 	size := uint64(len(packet) + Headers)
-	if size > MTU {
+	if size > uint64(cmp.Or(c.Narrow, MTU)) {
 		c.Counters.Oversize++
 		return 0, false
 	}
 	sent = max(now, c.finished[bufferPackets-1]) + c.Airtime(len(packet))
-	if sent-now > bufferTime && c.finished[0] > now {
+	if sent-now > cmp.Or(c.Buffer, bufferTime) && c.finished[0] > now {
 		c.Counters.Overflow++
 		return 0, false
 	}

@@ -25,6 +25,7 @@ type duplex struct {
 // A port is one station's end of a link. Only that station's shard touches it during a window.
 type port struct {
 	out       radio.Channel
+	uplink    *radio.Channel // comes before out, and is shared with the station's other ports; or nil
 	peer      *station
 	peerShard *shard
 	back      uint8 // the index of the peer's port
@@ -89,6 +90,16 @@ func (s *station) portTo(friend identity.Name) *port {
 	return nil
 }
 
+// ShareUplink puts one queue of that rate and depth in front of all of a node's links, as a home's modem is.
+// The node is not told. The queue's counters are returned.
+func (n *Network) ShareUplink(name identity.Name, kbitPerS float64, buffer time.Duration) *radio.Counters {
+	uplink := radio.New(radio.Conditions{KbitPerS: kbitPerS, Buffer: buffer}, 0)
+	for _, p := range n.station(name).ports {
+		p.uplink = &uplink
+	}
+	return &uplink.Counters
+}
+
 // Transmit implements node.Host. A packet for an address that no friend has now goes nowhere.
 func (s *station) Transmit(to netip.AddrPort, packet []byte) {
 	i := slices.Index(s.friendsAt, addressOf(to))
@@ -96,8 +107,15 @@ func (s *station) Transmit(to netip.AddrPort, packet []byte) {
 		return
 	}
 	s.spend(sendCost)
-	p := s.ports[i]
-	arrivals, copies := p.out.Send(s.shard.now, packet)
+	p, leaves := s.ports[i], s.shard.now
+	if p.uplink != nil {
+		through, copies := p.uplink.Send(leaves, packet)
+		if copies == 0 {
+			return
+		}
+		leaves = through[0]
+	}
+	arrivals, copies := p.out.Send(leaves, packet)
 	for _, at := range arrivals[:copies] {
 		e := newPacketEvent(packet)
 		e.due, e.to, e.port, e.from = s.dueAt(at), p.peer, p.back, s.address

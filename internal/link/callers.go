@@ -1,0 +1,93 @@
+package link
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"slices"
+)
+
+// Anyone can record a dial and send it again, and a router with no clock cannot date it. So each dial names its
+// sender's run (a random number, new at each boot) and counts itself within that run, and is heeded once. Each run has its
+// own handshake, so the dials of an earlier one displace nothing, even at an end that has forgotten them.
+//
+// A stamp under a key that only the two friends have covers each dial and answer. So a forgery or a replay costs one
+// hash and gets no reply, and only the friend can cause a public-key step.
+const (
+	stampSize = 8
+	mostRuns  = 1024 // years of daily power cuts
+)
+
+// A caller is one run of the friend, as far as it has dialled.
+type caller struct {
+	run     uint32
+	counts  window
+	skipped bool     // one of its dials has been lost since a session last opened
+	message []byte   // the latest Noise message that passed its check
+	answer  []byte   // to that message, until a session opens
+	offered *session // likewise
+}
+
+// callers outlive sessions.
+type callers struct {
+	stampKey []byte
+	runs     []*caller
+}
+
+// stamp returns the stamp of those bytes, or nil if the friend's key is no usable point.
+func (l *Link) stamp(parts ...[]byte) []byte {
+	c := &l.callers
+	if c.stampKey == nil {
+		shared, err := l.set.self.Keys.Shared(l.Friend.Keys.Exchange)
+		if err != nil {
+			return nil
+		}
+		c.stampKey = mac(shared, []byte("voltmesh link stamps"))
+	}
+	return mac(c.stampKey, parts...)[:stampSize]
+}
+
+func mac(key []byte, parts ...[]byte) []byte {
+	h := hmac.New(sha256.New, key)
+	for _, part := range parts {
+		h.Write(part)
+	}
+	return h.Sum(nil)
+}
+
+// stamped reports whether a packet ends in the stamp of all before that, and of the context.
+func (l *Link) stamped(packet, context []byte) bool {
+	end := len(packet) - stampSize
+	return hmac.Equal(packet[end:], l.stamp(packet[:end], context))
+}
+
+// caller finds a run, or makes room for it. No order of replays can aim at the one that is forgotten.
+func (l *Link) caller(run uint32) *caller {
+	c := &l.callers
+	if i := slices.IndexFunc(c.runs, func(known *caller) bool { return known.run == run }); i >= 0 {
+		return c.runs[i]
+	}
+	fresh := &caller{run: run}
+	if len(c.runs) < mostRuns {
+		c.runs = append(c.runs, fresh)
+	} else {
+		c.runs[l.set.random.IntN(mostRuns)] = fresh
+	}
+	return fresh
+}
+
+// offered is the session with that index that an answer has offered, or nil.
+func (c *callers) offered(index uint16) *session {
+	for _, known := range c.runs {
+		if known.offered != nil && known.offered.index == index {
+			return known.offered
+		}
+	}
+	return nil
+}
+
+// opened ends all offers.
+func (c *callers) opened() {
+	for _, known := range c.runs {
+		known.answer, known.offered, known.skipped = nil, nil, false
+	}
+}

@@ -1,0 +1,85 @@
+package link
+
+import "time"
+
+// On a wire of a few kbit/s one packet takes seconds, and so does an answer that waits behind one. A ping's round trip
+// tells nothing of that, and often nobody has given the rate. So a link measures the time that a byte takes.
+const (
+	// A ping and its answer have over this many bytes, so no wire is slower than their round trip allows.
+	pingBytes = 100
+	// slowestByte is the time that a byte takes on the slowest wire that is allowed for, of 1.6 kbit/s.
+	slowestByte = 5 * time.Millisecond
+	// A parcel that takes this long to send again waits for proof that it was lost.
+	dearResend = 200 * time.Millisecond
+	// A wire is slow if one packet can take longer than this. Its window is then what crosses in this time and a round trip.
+	longestWindow = time.Second
+)
+
+// slowness is what has been measured of a link that has no nominal rate. It outlives sessions.
+type slowness struct {
+	perByte time.Duration // 0 until a parcel has crossed
+	at      time.Duration
+}
+
+// sample takes the time that a flight needed beyond a ping's, and the bytes that were answered meanwhile, with its own.
+// Answers that were held up together make a wire seem fast, so the time falls only by steps.
+func (s *slowness) sample(now time.Duration, bytes int, took time.Duration) {
+	if bytes >= pingBytes {
+		s.perByte, s.at = max(1, took/time.Duration(bytes), s.perByte-s.perByte/8), now
+	}
+}
+
+// atWorst is the longest that those bytes could take, going by pings alone.
+func (l *Link) atWorst(bytes int) time.Duration {
+	return time.Duration(bytes) * min(l.meter.base()/pingBytes, slowestByte)
+}
+
+// measured is how long those bytes have lately taken on the wire.
+func (l *Link) measured(bytes int) time.Duration {
+	if l.pacer.kbitPerS > 0 {
+		return l.pacer.airtime(bytes)
+	}
+	return max(l.pacer.airtime(bytes), min(time.Duration(bytes)*l.slowness.perByte, l.atWorst(bytes)))
+}
+
+// possibly is how long they may take. A wire can slow down unseen while only pings cross it.
+func (l *Link) possibly(bytes int) time.Duration {
+	switch s := l.slowness; {
+	case l.pacer.kbitPerS > 0:
+		return l.pacer.airtime(bytes)
+	case s.perByte > 0 && l.session.silentSince-s.at < heartbeat:
+		return min(l.atWorst(bytes), 4*s.perByte*time.Duration(bytes))
+	}
+	return l.atWorst(bytes)
+}
+
+// likely is how long they should take now. Silence on a link that seldom loses packets may mean that it has slowed.
+func (l *Link) likely(bytes int) time.Duration {
+	if l.session.misses > 0 && !l.meter.lossy() {
+		return l.possibly(bytes)
+	}
+	return l.measured(bytes)
+}
+
+// dear reports whether a parcel that is overdue should wait until a later packet, if only a ping, is answered without it.
+// It may well be on the wire still, and a second copy would hold up all else for as long again.
+func (l *Link) dear(f *flight) bool {
+	return l.slow() || l.likely(f.size) > max(dearResend, l.meter.timeout()/2) && !l.hasty()
+}
+
+func (l *Link) slow() bool { return l.likely(mtu) > longestWindow && !l.hasty() }
+
+// brimful reports whether a slow wire has enough on it. Its buffer may hold only a few packets, so resends,
+// headers and answers all count.
+func (l *Link) brimful() bool {
+	if !l.slow() {
+		return false
+	}
+	bytes := 0
+	for _, f := range l.session.flights {
+		if f.parcel != nil && (!f.missed || f.unproven) {
+			bytes += f.size + 3*Overhead
+		}
+	}
+	return l.likely(bytes) > longestWindow+l.meter.base()
+}

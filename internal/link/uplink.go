@@ -1,0 +1,97 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+// All of a node's links may leave by one slow modem with a deep queue. Each link's least window would then be too much,
+// and the node's acknowledgements would wait for seconds behind its own parcels. So the links share one more window,
+// on the bytes that may still be in such a queue: those sent after the last packet that any link has had answered.
+//
+// It shrinks while the last three links to answer were all late. A busy processor makes them late too, but does so
+// even for a packet that had nothing ahead of it, and that much is allowed for.
+const (
+	firstUplinkWindow = 4 * MaxPacket
+	uplinkQueue       = 100 * time.Millisecond
+	lateLinks         = 3
+)
+
+type uplink struct {
+	sent, left int // bytes of flights so far, and how many of them are known to have left
+	window     int
+	fullUntil  time.Duration
+	latest     [lateLinks]lateness // of different links, newest first
+	unqueued   Fading              // the lateness of packets that had nothing ahead of them
+
+	waiting []int // slots, which take turns of one parcel
+	turn    int   // the slot whose turn it is, or -1
+}
+
+type lateness struct {
+	slot int
+	by   time.Duration
+}
+
+func (u *uplink) room() bool { return u.sent-u.left < u.window }
+
+// admits reports whether a link may send a parcel. If not, it is given a turn later.
+func (u *uplink) admits(slot int) bool {
+	if u.room() && (len(u.waiting) == 0 || u.turn == slot) {
+		u.turn = -1
+		return true
+	}
+	if !slices.Contains(u.waiting, slot) {
+		u.waiting = append(u.waiting, slot)
+	}
+	return false
+}
+
+// launched counts a flight.
+func (u *uplink) launched(f *flight) {
+	f.first = u.sent-u.left < pingBytes*lateLinks
+	u.sent += f.size + Overhead
+	f.offset, f.filling = u.sent, 4*(u.sent-u.left) >= u.window
+}
+
+// gone takes a flight that was answered, or is overdue.
+func (u *uplink) gone(f *flight) { u.left = max(u.left, f.offset) }
+
+// answered adapts the window to how late a flight was.
+func (u *uplink) answered(now time.Duration, slot int, f flight, late time.Duration) {
+	i := slices.IndexFunc(u.latest[:lateLinks-1], func(l lateness) bool { return l.slot == slot })
+	if i < 0 {
+		i = lateLinks - 1
+	}
+	copy(u.latest[1:i+1], u.latest[:i])
+	u.latest[0] = lateness{slot, late}
+	least := late
+	for _, l := range u.latest {
+		least = min(least, l.by)
+	}
+	unqueued := u.unqueued.Left(now, lagHalfLife)
+	if f.first && late > unqueued {
+		unqueued, u.unqueued = late, Fading{late, now}
+	}
+	switch {
+	case least > uplinkQueue+unqueued:
+		u.fullUntil = now + 2*lagHalfLife
+		u.window = max(1, u.window-max(f.size+Overhead, u.window/8))
+	case f.filling:
+		u.window += f.size + Overhead
+	}
+}
+
+// UplinkFull reports whether the links have lately had to slow down together.
+func (s *Set) UplinkFull(now time.Duration) bool { return now < s.uplink.fullUntil }
+
+// takeTurns lets the links that wait send, while there is room.
+func (s *Set) takeTurns(now time.Duration) {
+	u := &s.uplink
+	for len(u.waiting) > 0 && u.room() {
+		u.turn = u.waiting[0]
+		u.waiting = slices.Delete(u.waiting, 0, 1)
+		s.advance(now, u.turn)
+		u.turn = -1
+	}
+}
