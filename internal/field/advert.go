@@ -8,14 +8,14 @@ import (
 )
 
 // An advert is a field's ID and a code. After any code but withdrawn comes an epoch.
-// A small field's code grows with its level and sag, and a landmark's with its distance from Top, so both are short.
+// A small field's level is counted up from None, and a landmark's down from Top, so both are short.
 const (
 	codeWithdrawn = iota
 	codeRequest
-	codeLevel
+	codeLevel // plus twice the level, plus 1 if a byte of sag follows
 
 	// MaxAdvert is the length of the longest advert.
-	MaxAdvert = wire.IDSize + 4 + binary.MaxVarintLen32
+	MaxAdvert = wire.IDSize + 4 + 1 + binary.MaxVarintLen32
 )
 
 type advert struct {
@@ -28,32 +28,43 @@ type advert struct {
 
 func (a advert) append(b []byte) []byte {
 	b = wire.AppendID(b, a.id)
-	code := codeLevel + Level(pack(a.level, a.sag)) - 1
+	code := codeLevel + 2*uint64(counted(a.id, a.level))
 	switch {
 	case a.request:
-		code = codeRequest
+		b = append(b, codeRequest)
 	case a.level == None:
 		return append(b, codeWithdrawn)
-	case a.id.Landmark():
-		code = codeLevel + Top - a.level
+	case a.sag == 0:
+		b = binary.AppendUvarint(b, code)
+	default:
+		b = append(binary.AppendUvarint(b, code+1), byte(a.sag))
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(code)), uint64(a.epoch))
+	return binary.AppendUvarint(b, uint64(a.epoch))
+}
+
+// counted turns a level into the number that stands for it in an advert, and back.
+func counted(id wire.ID, l Level) Level {
+	if id.Landmark() {
+		return Top - l
+	}
+	return l
 }
 
 func readAdvert(r *wire.Reader) (a advert) {
 	a.id = r.ID()
-	switch code := Level(r.Int(int(codeLevel + pack(Top, mostSag) - 1))); {
-	case code == codeWithdrawn:
+	switch code := Level(r.Int(int(codeLevel + 2*Top + 1))); code {
+	case codeWithdrawn:
 		return a
-	case code == codeRequest:
+	case codeRequest:
 		a.request = true
-	case a.id.Landmark():
-		a.level = Top - (code - codeLevel)
 	default:
-		a.level, a.sag = unpack(uint32(code - codeLevel + 1))
-	}
-	if !a.request && (a.level <= None || a.level > Top) {
-		r.Fail()
+		a.level = counted(a.id, (code-codeLevel)/2)
+		if (code-codeLevel)%2 == 1 {
+			a.sag = sag(r.Int(mostSag))
+		}
+		if a.level == None {
+			r.Fail()
+		}
 	}
 	epoch := r.Uvarint()
 	if a.epoch = uint32(epoch); uint64(a.epoch) != epoch {
@@ -186,6 +197,23 @@ func (t *Table) Preview(slot int, b []byte, id wire.ID) []byte {
 		return a.append(b)
 	}
 	return b
+}
+
+// Misled reports whether the friend in a slot is not below this node in a field, although it has sent a packet this
+// way. If so it is told at once.
+func (t *Table) Misled(now time.Duration, slot int, id wire.ID) bool {
+	r, ok := t.find(id)
+	if !ok {
+		return false
+	}
+	c := t.cellsOf(r)[slot]
+	if c.level() < t.rows[r].said {
+		return false
+	}
+	if c&stale != 0 {
+		t.urge(now, r, slot, stale)
+	}
+	return true
 }
 
 // Hear takes adverts from the friend in a slot.

@@ -257,3 +257,47 @@ func TestAWithdrawalIsTracedToTheSinksSide(t *testing.T) {
 		t.Errorf("it receded from the friends in slots %v, and gone is %t", slots, gone)
 	}
 }
+
+// Two towns of 30 are joined by two bridges, and a long coast hangs on the second town.
+func TestAPriceTurnsItsTownAndIsNotHeardFarOff(t *testing.T) {
+	const town, coast = 30, 100
+	for seed := range uint64(20) {
+		m := newMesh(seed, 2*town+coast)
+		lay := func(from, to int) {
+			for v := from + 1; v < to; v++ {
+				for back := 1; back <= min(3, v-from); back++ {
+					m.join(v-back, v, time.Duration(4+m.dice.IntN(8))*time.Millisecond)
+				}
+			}
+		}
+		lay(0, town)
+		lay(town, 2*town+coast)
+		m.join(town-1, town, 2*time.Millisecond)
+		foot, slot := m.tables[town], len(m.peers[town])-1
+		m.join(town-3, town+3, 8*time.Millisecond)
+		m.tables[0].Hold(0, landmark, Top)
+		m.run(t, 10*time.Second)
+		far := func() (adverts uint64) {
+			for _, table := range m.tables[2*town+coast/2:] {
+				adverts += table.AdvertsSent
+			}
+			return adverts
+		}
+		before, distance := far(), foot.Level(landmark)
+		for cable := m.cables[town][slot]; cable.Price < 24; m.run(t, 500*time.Millisecond) {
+			cable.Price += 1.5
+			other := m.cables[town+3][len(m.peers[town+3])-1]
+			other.Price = cable.Price / 2
+			foot.Connect(m.now, slot, cable, true)
+			m.tables[town+3].Connect(m.now, len(m.peers[town+3])-1, other, true)
+		}
+		m.run(t, 3*time.Second)
+		m.checkClimb(t, landmark, 0)
+		if Strongest(foot.Currents(landmark, nil)).Slot == slot || foot.Level(landmark) > distance-3*Neper {
+			t.Errorf("seed %d: the current did not leave the priced bridge", seed)
+		}
+		if adverts := far() - before; adverts > 0 {
+			t.Errorf("seed %d: the far coast sent %d adverts", seed, adverts)
+		}
+	}
+}

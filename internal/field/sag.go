@@ -2,10 +2,13 @@ package field
 
 import "harborline.example/voltmesh/internal/wire"
 
-// Prices lower a small field, so that its traffic turns aside before a hot link. But the field must still reach its
-// anchors. So each voltage is told with its sag: how much higher it would be without prices. Current follows the
-// voltage as it is, and the voltage without its sag decides how far the field is told. Landmarks' fields have no rim,
-// and so no sag.
+// A price lowers the voltages behind a hot link, so that traffic turns aside before it. Each voltage is told with its
+// sag: how much higher it would be without prices. Current follows the voltage as it is. The voltage without its sag
+// decides all else: how far a small field reaches, which landmarks are near, and when a field needs a new epoch.
+//
+// Each cable that leads away from the sink makes up some sag: half of its length beyond the first neper. So a price is
+// felt only so far, and the nodes beyond hear nothing. They could only have shifted all their voltages together, and
+// chosen as before. Making up more leaves a price too weak to move a town's traffic to its other bridge.
 type sag uint8
 
 const (
@@ -35,23 +38,39 @@ func (t *Table) Sag(id wire.ID) Level {
 	return 0
 }
 
-// voltage solves a field with prices and, if it is small and they matter, without them.
+// voltage solves a field without prices and, if any are felt here, with them. The highest friend is taken
+// less its link's price, so that a node which is below only that friend speaks, and can use another.
 func (t *Table) voltage(r uint16) (level Level, s sag, highest Level) {
 	var space [16]Level
-	levels, sags := space[:0], false
-	for _, c := range t.cellsOf(r) {
-		levels, sags = append(levels, c.level()), sags || c.sag() != 0
+	cells, levels, sags := t.cellsOf(r), space[:0], false
+	for _, c := range cells {
+		levels, sags = append(levels, c.level()+c.sag().level()), sags || c.sag() != 0
 	}
-	level, highest = t.priced.kirchhoff(levels)
-	if level == None || t.rows[r].id.Landmark() || !sags && t.priced.total == t.plain.total {
-		return level, 0, highest
+	plain, highest := t.plain.kirchhoff(levels)
+	if plain == None || !sags && t.priced.total == t.plain.total {
+		return plain, 0, highest
 	}
-	for i, c := range t.cellsOf(r) {
-		levels[i] += c.sag().level()
+	highest = None + 2
+	for i, c := range cells {
+		madeUp := None
+		if levels[i] > plain {
+			madeUp = min(c.sag().level(), (t.ports[i].drop-Neper)/2)
+		}
+		levels[i] = c.level() + madeUp
+		if t.priced.links[i].series > 0 {
+			highest = max(highest, c.level()-t.ports[i].price)
+		}
 	}
-	plain, _ := t.plain.kirchhoff(levels)
-	level = max(level, min(plain-mostSag*sagStep, highest-1))
-	return level, sag(min(max(0, plain-level+sagStep/2)/sagStep, mostSag)), highest
+	level, _ = t.priced.kirchhoff(levels)
+	if held := t.rows[r].plain(); held < plain && plain <= held+DeadBand { // what the dead band hides stays hidden
+		level, plain = level-(plain-held), held
+	}
+	// The sag is rounded and the level follows it, so that no rounding travels on in the voltage without prices.
+	steps := min(max(0, plain-level+sagStep/2)/sagStep, mostSag)
+	if plain-steps*sagStep >= highest {
+		steps = min((plain-highest)/sagStep+1, mostSag)
+	}
+	return max(None+1, min(plain-steps*sagStep, highest-1)), sag(steps), highest
 }
 
 // moved is how far a new solution is from what was said, with its sag or without.

@@ -108,7 +108,7 @@ func (t *Table) Hold(now time.Duration, id wire.ID, level Level) {
 func (t *Table) Connect(now time.Duration, slot int, cable Cable, conducts bool) {
 	p, drop := &t.ports[slot], Level(math.Round(cable.Length*float64(Neper)))
 	moved := drop != p.drop
-	p.drop = drop
+	p.drop, p.price = drop, Level(min(cable.Price, longestCable-cable.Length)*float64(Neper))
 	if conducts {
 		t.rewire(now, slot, cable.conductance(cable.Length+cable.Price), cable.conductance(cable.Length))
 	} else {

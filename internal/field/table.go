@@ -63,7 +63,8 @@ func (c cell) sag() sag {
 // A port is this node's end of a link.
 type port struct {
 	drop   Level // the cable's length; 0 until the friend can be told things
-	urgent bool  // the queue holds news that has far to go
+	price  Level
+	urgent bool // the queue holds news that has far to go
 	tellBy time.Duration
 	queue  []uint16
 }
@@ -209,11 +210,11 @@ func (t *Table) FriendLevel(id wire.ID, slot int) Level {
 	return None
 }
 
-// Landmarks yields the landmarks whose fields reach this node, with its level in each.
+// Landmarks yields the landmarks whose fields reach this node, with its level in each as it would be without prices.
 func (t *Table) Landmarks() iter.Seq2[wire.ID, Level] {
 	return func(yield func(wire.ID, Level) bool) {
 		for i := range t.rows {
-			if w := &t.rows[i]; w.id.Landmark() && w.said != None && !yield(w.id, w.said) {
+			if w := &t.rows[i]; w.id.Landmark() && w.said != None && !yield(w.id, w.plain()) {
 				return
 			}
 		}

@@ -27,6 +27,9 @@ const (
 	advertAirtimeMS = 20
 	leastBatch      = 300
 
+	// While mail waits for a link, it sends this many bytes for each byte of adverts.
+	mailPerAdvert = 3
+
 	healingTime = 5 * time.Second
 	shortOfTime = 50 * time.Millisecond // of lag
 )
@@ -35,6 +38,7 @@ const (
 type teller struct {
 	telling  bool          // a batch is on its way
 	tellAt   time.Duration // the earliest time for the next
+	owed     int           // bytes of mail that go before the next, if any waits
 	restedAt time.Duration // each batch puts this off
 }
 
@@ -44,7 +48,10 @@ type batch struct{}
 // nextAdverts returns a batch for the friend in a slot, or else when there may be one.
 func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel []byte, again time.Duration) {
 	t, l := &r.ports[slot].teller, r.Links.At(slot)
-	if t.telling || r.Fields.Untold(slot) == 0 {
+	if r.ports[slot].ready == 0 {
+		t.owed = 0
+	}
+	if t.telling || t.owed > 0 || r.Fields.Untold(slot) == 0 {
 		return nil, wire.Never
 	}
 	if again = max(t.tellAt, r.Fields.TellBy(slot)); !r.Fields.Urgent(slot) {
@@ -60,6 +67,7 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel []byte, again t
 		return nil, wire.Never
 	}
 	t.telling, t.tellAt = true, now+min(leastGap+leastGapPerLag*lag, longestLeastGap)
+	t.owed = mailPerAdvert * (len(parcel) + link.Overhead)
 	if r.Fields.Untold(slot) == 0 { // waiting would make a full batch no fuller
 		tired := min(tiredGap+tiredGapPerLag*lag, longestTiredGap)
 		t.restedAt = min(max(t.restedAt, now), now+burst) + tired
@@ -70,5 +78,5 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel []byte, again t
 // passingRush reports whether a link is busy for a reason that a price would not cure, and whose adverts would only
 // add to it. The first link to heal takes all that waited, until the others are back a few seconds later.
 func (r *Relay) passingRush(now time.Duration, l *link.Link) bool {
-	return now-l.JoinedAt < healingTime || r.Links.Lag(now) > shortOfTime
+	return now-l.JoinedAt < healingTime || r.Links.Lag(now) > shortOfTime || r.Links.UplinkFull(now)
 }

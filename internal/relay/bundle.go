@@ -28,8 +28,8 @@ func (r *Relay) pack(now time.Duration, slot int) (link.Parcel, time.Duration) {
 	if r.wait(slot) <= freeWait {
 		limit = min(limit, l.KbitPerS()*int(bundleAirtime/time.Millisecond)/8)
 	}
-	// A hot link waits for company, for as long as a bundle would take to cross, if there is room for as much again.
-	if at := port.packedAt + l.Airtime(limit); now < at && port.toll.Nepers > 0 && port.ready > 0 && port.bytes < limit/2 {
+	// A hot link waits a little for company, if there is room for as much again.
+	if at := port.packedAt + bundleAirtime; now < at && port.toll.Nepers > 0 && port.ready > 0 && port.bytes < limit/2 {
 		return link.Parcel{}, at
 	}
 	first := r.dequeue(now, slot, nil)
@@ -79,7 +79,11 @@ func (r *Relay) unpack(now time.Duration, slot int, seq uint32, in *wire.Reader)
 		}
 		p.cameBy = slot + 1
 		r.host.Seen(now, r.Links.At(slot), p)
-		r.admit(now, p)
+		if r.circles(now, slot, p) {
+			r.Stranded++
+		} else {
+			r.admit(now, p)
+		}
 		if r.pushBack(now, slot, p); in.Len() == 0 {
 			return nil
 		}

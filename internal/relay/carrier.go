@@ -39,6 +39,10 @@ func (c *carrier) Next(now time.Duration, slot int) (link.Parcel, time.Duration)
 		return link.Parcel{Bytes: adverts, Owner: batch{}}, 0
 	}
 	parcel, retry := r.pack(now, slot)
+	port.owed -= len(parcel.Bytes)
+	if parcel.Bytes == nil && port.owed > 0 && port.ready == 0 { // the friend has no room for any of it
+		return c.Next(now, slot)
+	}
 	return parcel, min(again, retry)
 }
 

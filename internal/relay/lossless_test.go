@@ -50,6 +50,8 @@ type network struct {
 	dice     *rand.Rand
 	sent     uint32
 	arrived  map[uint32]time.Duration
+
+	beforeEach func() // if set, is called before each datagram arrives
 }
 
 func (s *station) Transmit(to netip.AddrPort, packet []byte) {
@@ -98,6 +100,9 @@ func (n *network) run(d time.Duration) {
 	for until := n.now + d; n.now < until; n.now += time.Millisecond {
 		for len(n.air) > 0 && n.air[0].at <= n.now {
 			d := heap.Pop(&n.air).(datagram)
+			if n.beforeEach != nil {
+				n.beforeEach()
+			}
 			n.stations[d.to.Port()-1].Links.Receive(n.now, d.from, d.bytes)
 		}
 		for _, s := range n.stations {

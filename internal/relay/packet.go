@@ -19,7 +19,7 @@ const (
 	// MaxPayload is the longest payload.
 	MaxPayload = link.MaxParcel - 2 - maxEnvelope
 
-	maxEnvelope = 1 + 2 + 3 + 2*wire.IDSize + MaxAnchorsSize + 2
+	maxEnvelope = 1 + 2 + 3 + 1 + 2*wire.IDSize + MaxAnchorsSize + 2
 	// overhead is about what the envelope, the link, and UDP and IP add to a payload.
 	overhead    = 90
 	maxWireSize = MaxPayload + overhead
@@ -99,6 +99,7 @@ type Packet struct {
 
 	near      bool  // the last hop followed the destination's own field
 	fallbacks uint8 // times that it has lost that field and gone back to the anchors
+	slips     uint8 // hops that did not climb
 
 	aside
 	cameBy int // the slot, plus 1
@@ -120,7 +121,8 @@ const (
 	crampedBit = 1 << 0
 	urgentBit  = 1 << 1
 	asideBit   = 1 << 2 // an aside follows the hop count
-	hopsShift  = 3
+	slippedBit = 1 << 3 // then a byte with the number of slips
+	hopsShift  = 4
 )
 
 func bit(set bool, value byte) byte {
@@ -138,9 +140,13 @@ func (p *Packet) wireSize() int { return len(p.Payload) + overhead }
 // append encodes the packet as it will be after one more hop.
 func (p *Packet) append(b []byte) []byte {
 	b = append(b, byte(p.Kind)|bit(p.Upkeep, upkeepBit)|bit(p.Congested, congestedBit)|bit(p.near, nearBit)|p.fallbacks<<fallbacksShift)
-	b = binary.AppendUvarint(b, uint64(p.Hops+1)<<hopsShift|uint64(bit(p.Cramped, crampedBit)|bit(p.Urgent, urgentBit)|bit(p.aside != aside{}, asideBit)))
+	more := bit(p.Cramped, crampedBit) | bit(p.Urgent, urgentBit) | bit(p.aside != aside{}, asideBit) | bit(p.slips > 0, slippedBit)
+	b = binary.AppendUvarint(b, uint64(p.Hops+1)<<hopsShift|uint64(more))
 	if p.aside != (aside{}) {
 		b = append(b, byte(p.shunned>>8), byte(p.shunned), p.steps)
+	}
+	if p.slips > 0 {
+		b = append(b, p.slips)
 	}
 	b = wire.AppendID(wire.AppendID(b, p.From), p.To.ID)
 	return wire.AppendBytes(p.To.Anchors.Append(b), p.Payload)
@@ -156,6 +162,9 @@ func readPacket(r *wire.Reader) (*Packet, error) {
 	}
 	if hops&asideBit != 0 {
 		p.aside = aside{uint16(r.Byte())<<8 | uint16(r.Byte()), r.Byte()}
+	}
+	if hops&slippedBit != 0 {
+		p.slips = uint8(r.Int(mostSlips))
 	}
 	p.From, p.To = r.ID(), Address{r.ID(), ReadAnchors(r)}
 	p.Payload = slices.Clone(r.Bytes(MaxPayload))

@@ -14,6 +14,10 @@ const (
 	strandedPatience = 1500 * time.Millisecond
 	strandedRetryGap = 10 * time.Millisecond
 
+	// Every circle has a hop that does not climb, whose sender went by a stale voltage. A repair causes a few. A packet
+	// that has met this many is as good as stranded, and far short of the hop limit.
+	mostSlips = 24
+
 	// A flow with this many bodies in one node is worth a way round.
 	heavyFlow = 4
 )
@@ -75,6 +79,19 @@ func (r *Relay) waysRound(p *Packet, currents []field.Current) []field.Current {
 	}
 	anchor, _ := r.strongestAnchor(&p.To.Anchors)
 	return slices.DeleteFunc(r.Fields.Currents(anchor, nil), func(c field.Current) bool { return !idle(c) })
+}
+
+// circles notes whether the hop that brought a packet has failed to climb, and reports whether it must be given up.
+func (r *Relay) circles(now time.Duration, slot int, p *Packet) bool {
+	followed := p.To.ID
+	if !p.near {
+		followed, _ = r.strongestAnchor(&p.To.Anchors)
+	}
+	if p.To.ID == r.id || !r.Fields.Misled(now, slot, followed) {
+		return false
+	}
+	p.slips++
+	return p.slips > mostSlips
 }
 
 // nextHop picks a link for a packet, or returns -1. It picks a doubtful link only if there is no other.
