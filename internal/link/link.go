@@ -157,12 +157,13 @@ func (l *Link) hurry(now time.Duration) time.Duration {
 	return now + gap
 }
 
-// hurriedGap grows on a link that has never been measured. Its wire may be so slow that the pings are all that is ahead of them.
+// hurriedGap grows on a link that has never been measured, and has shown no loss.
+// Its wire may be so slow that the pings are all that is ahead of them.
 func (l *Link) hurriedGap(now time.Duration) time.Duration {
-	if l.delay > 0 {
+	if l.delay > 0 || l.reception.gap > 0 {
 		return hurriedPing
 	}
-	return max(hurriedPing, (now-l.handshake.openedAt)/8)
+	return min(max(hurriedPing, (now-l.handshake.openedAt)/8), pingBytes*slowestByte)
 }
 
 // abandoned is also true when this node wakes from a long pause, so that it spreads no stale voltages.

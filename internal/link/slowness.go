@@ -9,6 +9,8 @@ const (
 	pingBytes = 100
 	// slowestByte is the time that a byte takes on the slowest wire that is allowed for, of 1.6 kbit/s.
 	slowestByte = 5 * time.Millisecond
+	// A link that fails less than this share of its round trips seldom loses packets.
+	seldom = 0.05
 	// A parcel that takes this long to send again waits for proof that it was lost.
 	dearResend = 200 * time.Millisecond
 	// A wire is slow if one packet can take longer than this. Its window is then what crosses in this time and a round trip.
@@ -55,7 +57,7 @@ func (l *Link) possibly(bytes int) time.Duration {
 
 // likely is how long they should take now. Silence on a link that seldom loses packets may mean that it has slowed.
 func (l *Link) likely(bytes int) time.Duration {
-	if l.session.misses > 0 && !l.meter.lossy() {
+	if l.session.misses > 0 && l.meter.failureRate() < seldom {
 		return l.possibly(bytes)
 	}
 	return l.measured(bytes)
