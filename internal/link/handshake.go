@@ -178,6 +178,9 @@ func (l *Link) hearKnock(now time.Duration, from netip.AddrPort) {
 	switch {
 	case !l.state.InCircuit():
 		h.redialAt = now
+	case from != l.address: // only a live friend can answer there: it has moved, or it runs twice and must find that out
+		l.sendDial(now, from, kindDial)
+		return
 	case !h.dialling: // the knock may be old, and then an answer to this ping calls the dial off
 		h.dialling, h.redialAt = true, l.ping(now)
 	}
