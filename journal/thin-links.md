@@ -37,8 +37,11 @@ also sent all missing parts again, so resends multiplied. Only a flight of the l
 Each link's least window, times 40, is seconds of a modem's queue, and the friends' packets are then answered too late. One window for the node counts
 only what was sent after the last packet that any link has had answered, so a long or dead link takes none of it.
 
+It holds a link that has a rate only once the links have been late together. Holding all from the start made nobody wait for long, but in a flood
+of 50 senders after a cut, 5 seeds of 48 had a wait over 30 s, against none. Why was not found. Holding none at first let one burst bury the slowest uplinks.
+
 Links alone carry a two-way load in 1.0 to 1.3 times the uplink's airtime, with no death. With whole nodes, 40 friends at 128 kbit/s that each send 4,000
-bytes took 2 to 9 minutes: queues raised prices, and adverts were 70% of the hub's parcels. With no price while the uplink is full, that is 45 to 65 s, against 10 s
+bytes took 2 to 9 minutes: queues raised prices, and adverts were 70% of the hub's parcels. With no price while the uplink is full, that is about 50 s, against 10 s
 for the bodies alone. The rest is headers, acknowledgements, keepers' answers and repeats.
 
 ## Replayed dials

@@ -237,7 +237,7 @@ func (l *Link) holdDown() time.Duration {
 func (l *Link) close(now time.Duration) {
 	if l.session != nil {
 		l.enter(now, Closed)
-		l.session = nil
+		l.session, l.set.uplink.left = nil, l.set.uplink.sent // its flights will never be answered
 	}
 }
 

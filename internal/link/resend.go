@@ -93,7 +93,7 @@ func (l *Link) sendParcels(now time.Duration) (again time.Duration) {
 			if until, closed := l.pacer.closed(now); closed {
 				return until
 			}
-			if l.brimful() || !l.set.uplink.admits(l.Slot) {
+			if l.mustWait() {
 				return wire.Never
 			}
 			l.send(now, c)
@@ -103,7 +103,7 @@ func (l *Link) sendParcels(now time.Duration) (again time.Duration) {
 		if until, closed := l.pacer.closed(now); closed {
 			return until
 		}
-		if l.brimful() || !l.set.uplink.admits(l.Slot) {
+		if l.mustWait() {
 			return wire.Never
 		}
 		parcel, again := l.set.handler.Next(now, l.Slot)

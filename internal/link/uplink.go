@@ -20,6 +20,7 @@ const (
 type uplink struct {
 	sent, left int // bytes of flights so far, and how many of them are known to have left
 	window     int
+	seen       bool // the links have been late together
 	fullUntil  time.Duration
 	latest     [lateLinks]lateness // of different links, newest first
 	unqueued   Fading              // the lateness of packets that had nothing ahead of them
@@ -47,6 +48,12 @@ func (u *uplink) admits(slot int) bool {
 	return false
 }
 
+// mustWait reports whether a link may not send a parcel yet. One that has a rate is paced, and is trusted
+// until the links have been late together.
+func (l *Link) mustWait() bool {
+	return l.brimful() || (l.pacer.kbitPerS == 0 || l.set.uplink.seen) && !l.set.uplink.admits(l.Slot)
+}
+
 // launched counts a flight.
 func (u *uplink) launched(f *flight) {
 	f.first = u.sent-u.left < pingBytes*lateLinks
@@ -69,6 +76,7 @@ func (u *uplink) answered(now time.Duration, slot int, f flight, late time.Durat
 	for _, l := range u.latest {
 		least = min(least, l.by)
 	}
+	u.seen = u.seen || least > uplinkQueue/4
 	unqueued := u.unqueued.Left(now, lagHalfLife)
 	if f.first && late > unqueued {
 		unqueued, u.unqueued = late, Fading{late, now}
