@@ -76,7 +76,7 @@ func (u *uplink) answered(now time.Duration, slot int, f flight, late time.Durat
 	for _, l := range u.latest {
 		least = min(least, l.by)
 	}
-	u.seen = u.seen || least > uplinkQueue/4
+	u.seen = u.seen || least > uplinkQueue/10
 	unqueued := u.unqueued.Left(now, lagHalfLife)
 	if f.first && late > unqueued {
 		unqueued, u.unqueued = late, Fading{late, now}
