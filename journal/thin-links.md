@@ -11,9 +11,10 @@ and again, and the link was given up. With a queue of a minute, the handshake al
 |---|---|---|---|
 | How is the rate found? | Bytes answered during a flight, over its lateness | Only from parcels with nothing ahead of them, as at first | A wire that had slowed while idle never got such a sample, and delivered nothing in 30 s. |
 | How fast may it rise? | By an eighth a sample | At once; by half | Answers wait behind the friend's own parcels and come together. The wire then seemed 14 times as fast, and was given up. |
+| After a pause | One parcel's own lateness bounds the time at once | The same steps | A lossy link that had been paused passed for slow, and a trial of the search failed 6 times of 120, against none. |
 | What is it used for? | Timeouts, and a limit of about a second on the wire | Pacing (on paper) | A paced link never learns that it is faster, and jitter would slow a fast one. |
 | An overdue parcel | A ping, and a resend once that is answered without it | A resend | A needless copy costs 5 s. |
-| Answers to a repeated dial | Three only if a dial has been lost | Always three | They were most of the queue that kept the link from joining. It now joins in 11 to 15 s. |
+| Answers to a dial | Three only if a dial has been lost, or the link is known to be lossy | Always three | They were most of the queue that kept the link from joining. It now joins in 11 to 15 s. |
 
 Three wrong guesses cost the most time. Overflow was graded as loss, and a poor link resends early, so the link fed its own collapse.
 The question whether the friend has restarted was asked every 250 ms, which is more than the wire carries. And a link with a price waited "up to 12 ms"
@@ -21,7 +22,7 @@ for company, but in fact for a full packet's airtime: 4.8 s here, and 150 ms on 
 
 Letting the gap between a new link's pings grow made 4 of 4,500 joins of a long lossy link take over 15 s. It now grows only until a loss is seen.
 
-15 parcels each way, which need 46 s of the wire, cross in 45 to 53 s. The first letter each way takes 13 to 28 s, mostly for look-ups and their repeats,
+15 parcels each way, which need 46 s of the wire, cross in 45 to 53 s. The first letter each way takes 11 to 20 s, mostly for look-ups and their repeats,
 and later ones 4 to 10 s. **The cost:** a link with no rate is given up later, after up to 25 round trips in place of about three.
 
 ## A link that drops long packets
@@ -56,6 +57,8 @@ for the bodies alone. The rest is headers, acknowledgements, keepers' answers an
 An old knock that a restarted node had not seen made it replace a working session. So a ping goes first, and its answer calls the dial off.
 
 ## Not fixed
+
+If those 40 friends each send 1,000 bytes at once, the last arrives after about 30 s, and on some builds later. The test has that case at 256 kbit/s.
 
 The meter takes one answer to a burst for a success. Under a bulk load it put a link's failed round trips at 8% where the truth was 36%, and
 the link was given up for a moment after five misses. That showed in the tests of narrow links at a loss of 0.1 and 0.2, and is not caused by narrowness. Those

@@ -149,22 +149,20 @@ func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, packet []byte
 	}
 	r := wire.NewReader(packet[1+wire.IDSize : size-stampSize])
 	c, count, message := l.caller(r.Uint32()), r.Uint32(), r.Rest()
-	c.skipped = c.skipped || c.counts.newest > 0 && count > c.counts.newest+1
+	c.skipped = c.skipped || count > c.counts.newest+1
 	switch {
 	case !c.counts.add(count):
 		return false
 	case packet[0]&kindMask == kindInquiry && l.session != nil:
 	case l.leads():
 		l.hearKnock(now, from)
-	case bytes.Equal(message, c.message) && (c.skipped || l.meter.lossy()):
-		l.answer(now, from, c, lossyAnswers)
 	case bytes.Equal(message, c.message):
-		l.answer(now, from, c, 1)
+		l.answer(now, from, c)
 	case count == c.counts.newest: // else it was held up, and its sender has moved on
 		if !l.checkDial(c, message) {
 			return false
 		}
-		l.answer(now, from, c, 1)
+		l.answer(now, from, c)
 	}
 	return true
 }
@@ -188,16 +186,17 @@ func (l *Link) hearKnock(now time.Duration, from netip.AddrPort) {
 	l.set.Wake(l.Slot)
 }
 
-// lossyAnswers are sent to a repeated dial on a link that loses packets. On a slow one, the first may be on its way.
+// lossyAnswers are sent to each dial on a link that loses packets. On a slow link that does not, they would fill it.
 const lossyAnswers = 3
 
 // answer is silent if the dial has already opened a session. Copies go only where the friend is known to be.
-func (l *Link) answer(now time.Duration, to netip.AddrPort, c *caller, copies int) {
+func (l *Link) answer(now time.Duration, to netip.AddrPort, c *caller) {
 	if c.answer == nil {
 		return
 	}
-	if to != l.Address() && l.Address().IsValid() {
-		copies = 1
+	copies := 1
+	if (c.skipped || l.meter.lossy()) && (to == l.Address() || !l.Address().IsValid()) {
+		copies = lossyAnswers
 	}
 	for range copies {
 		l.emit(now, to, c.answer)

@@ -267,6 +267,7 @@ func (l *Link) measure(now time.Duration, f flight) {
 	l.set.uplink.answered(now, l.Slot, f, late)
 	if l.pacer.kbitPerS == 0 {
 		l.slowness.sample(now, l.session.answered-f.answered-Overhead, late)
+		l.slowness.bound(f.size, late)
 		late -= l.measured(f.size)
 	}
 	if f.missed {

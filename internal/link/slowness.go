@@ -31,6 +31,14 @@ func (s *slowness) sample(now time.Duration, bytes int, took time.Duration) {
 	}
 }
 
+// bound takes the time that a parcel needed beyond a ping's. Whatever else held it up, the wire is no slower than that.
+// So a pause, which makes any wire seem slow, is forgotten with the next parcel.
+func (s *slowness) bound(size int, took time.Duration) {
+	if size >= pingBytes/2 {
+		s.perByte = min(s.perByte, max(1, took/time.Duration(size)))
+	}
+}
+
 // atWorst is the longest that those bytes could take, going by pings alone.
 func (l *Link) atWorst(bytes int) time.Duration {
 	return time.Duration(bytes) * min(l.meter.base()/pingBytes, slowestByte)

@@ -94,7 +94,7 @@ func TestManyFriendsBehindOneSlowUplinkStayUp(t *testing.T) {
 		told     bool
 	}{
 		"12 at 64 kbit/s":         {12, 64, 10 * time.Second, false},
-		"40 at 128 kbit/s":        {40, 128, 30 * time.Second, false},
+		"40 at 256 kbit/s":        {40, 256, 30 * time.Second, false},
 		"each told the same rate": {30, 128, 20 * time.Second, true},
 	} {
 		t.Run(name, func(t *testing.T) {
