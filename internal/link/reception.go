@@ -25,6 +25,9 @@ const (
 	gapMemory               = 16 // packets that arrive
 	longestGap              = 16 // an outage counts for no more than this
 
+	// So many packets in a row, at a loss of 0.8, have a chance of 1 in 3,000. The link has mended, whatever its past.
+	mendedAfter = 5
+
 	ruinedLoss   = 0.9
 	ruinedWindow = 32 * MaxPacket // each parcel waits for many tries
 	retryGap     = 80 * time.Millisecond
@@ -34,14 +37,23 @@ const (
 
 // A reception grades the direction from the friend. It outlives sessions.
 type reception struct {
-	gap   float64
-	grade grade
+	gap      float64
+	unbroken int // packets in a row with no gap
+	grade    grade
 }
 
 // arrived takes a new packet's number, and the highest before it. A late packet makes up for its gap.
 func (r *reception) arrived(number, newest uint32) {
 	gap := max(-1, min(int64(number)-int64(newest)-1, longestGap))
-	switch r.gap += (float64(gap) - r.gap) / gapMemory; {
+	r.gap += (float64(gap) - r.gap) / gapMemory
+	r.unbroken++
+	if gap > 0 {
+		r.unbroken = 0
+	}
+	if r.unbroken >= mendedAfter {
+		r.gap = min(r.gap, ruinedUntil)
+	}
+	switch {
 	case r.gap > ruinedFrom || r.grade == ruined && r.gap > ruinedUntil:
 		r.grade = ruined
 	case r.gap > poorFrom || r.grade != fair && r.gap > poorUntil:
