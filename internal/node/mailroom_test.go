@@ -91,3 +91,24 @@ func TestANodeThatIsCutOffAcceptsNoMoreThanItsFriendCanTake(t *testing.T) {
 	w.become(resumption, "delivered", ids...)
 	w.become(resumption, "delivered", w.write(mail.MaxBody, "after")...)
 }
+
+func TestANodeWithAFullListOfFriendsTrimsExpiresAndCatchesUp(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 64, 10_000)
+	sent := labels("m", 1, 60)
+	for i, label := range sent {
+		w.become(resumption, "delivered", w.write(20_000, label)...)
+		if i < 40 {
+			w.look()
+		}
+	}
+	w.Kill("clinic")
+	short := labelled("clinic", "short", 0)
+	short.Deadline = time.Second
+	id := w.accept(short).ID
+	w.Run(5 * time.Second)
+	w.Wipe("clinic")
+	w.Start("clinic")
+	w.become(resumption, "expired", id)
+	w.reads(resumption, sent...)
+}
