@@ -521,7 +521,7 @@ func TestAFormerFriendIsStillAskedUntilOthersHaveWhatItHeld(t *testing.T) {
 func TestACatchUpDoesNotForgetHowOldThisBootsLettersAre(t *testing.T) {
 	w := twoTowns(t, 1, 3, 10_000)
 	w.Snapshot("home")
-	w.become(resumption, "delivered", w.accept(labelled("h1", "lost branch", 0)).ID)
+	w.accept(labelled("nobody", "lost branch", 0))
 	w.each(w.Kill, "clinic", "c3")
 	w.each(w.Wipe, "clinic", "c3")
 	w.each(w.Start, "clinic", "c3")
