@@ -161,10 +161,11 @@ func airtime(bytes, kbitPerS int) time.Duration {
 	return time.Duration(bytes) * 10 * time.Millisecond / time.Duration(kbitPerS)
 }
 
-// noteAnswer learns from the time that an errand took beyond its transit.
+// noteAnswer learns from the time that an errand took beyond its transit. That may have been a pause, so it counts
+// only for so much that a silence is still noticed within lastRetry.
 func (f *friend) noteAnswer(now, extra time.Duration) {
 	before := f.wait(now, 0) - f.transit(0)
-	f.slowness, f.slowAt = max(0, before+(extra-before)/2), now
+	f.slowness, f.slowAt = min(max(0, before+(extra-before)/2), lastRetry/2), now
 }
 
 // wanted reports whether the friend is spoken to. With its link down, that is only for what no other can do.

@@ -110,6 +110,7 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a cancelled letter comes back without a body": NewTrial(38526, AtMail),
 		"a round trip spans a pause":                   NewTrial(16224, AtMail),
 		"the run ends before a late client looks":      NewTrial(107222, AtMail),
+		"a pause passes for a slow friend":             NewTrial(12496, AtAll),
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
