@@ -147,13 +147,10 @@ func (f *surveyFlags) play(out io.Writer, plans []survey.Plan) (saving error) {
 	return errFailed
 }
 
-func smallest(plans []survey.Plan, seeds []uint64) (seed uint64) {
-	for _, p := range plans {
-		if slices.Contains(seeds, p.Seed) {
-			seed = p.Seed
-		}
-	}
-	return seed
+// smallest is the lowest of the seeds with the fewest nodes.
+func smallest(plans []survey.Plan, seeds []uint64) uint64 {
+	plans = slices.DeleteFunc(slices.Clone(plans), func(p survey.Plan) bool { return !slices.Contains(seeds, p.Seed) })
+	return slices.MinFunc(plans, func(a, b survey.Plan) int { return a.Nodes - b.Nodes }).Seed
 }
 
 func (f *surveyFlags) save(r *survey.Result) error {

@@ -36,7 +36,7 @@ func (l *land) aName(d dice, writers int) (inside, outside []int, inward bool) {
 	return order[:1], order[1:min(len(order), 1+writers)], true
 }
 
-// addFlood offers a cut two to ten times what its links can carry, for 10 to 40 s of the weather.
+// addFlood offers a cut two to ten times what its links can carry, within those bounds, for 10 to 40 s of the weather.
 func (l *land) addFlood(d dice) {
 	if l.plan.Flood == "" {
 		return
