@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,12 +11,21 @@ import (
 	"harborline.example/voltmesh/internal/folder"
 )
 
-func TestAClonedNodeSaysSo(t *testing.T) {
+// A copy that cannot take a link from the original is noticed by that friend, and otherwise by one of the two. Which
+// it is depends on who leads each link, and so on the name.
+func TestACloneIsReported(t *testing.T) {
 	t.Parallel()
-	net := mesh(t, "home:left home:right left:right clinic:left clinic:right", nil)
-	clinic := net["clinic"]
+	for _, name := range []string{"right", "left", "clinic"} { // it leads both links, one, and none
+		t.Run(name, func(t *testing.T) { testClone(t, name) })
+	}
+}
+
+func testClone(t *testing.T, name string) {
+	t.Parallel()
+	net := mesh(t, "home:quay home:mill quay:mill quay:"+name+" mill:"+name, nil)
+	clinic := net[name]
 	clinic.kill()
-	twin := &member{place: place{t, t.TempDir()}, name: "clinic", listen: freeAddress()}
+	twin := &member{place: place{t, t.TempDir()}, name: name, listen: freeAddress()}
 	check(t, os.CopyFS(twin.dir, os.DirFS(clinic.dir)))
 	api, _, err := folder.Access(clinic.dir)
 	check(t, err)
@@ -34,7 +44,10 @@ func TestAClonedNodeSaysSo(t *testing.T) {
 	twin.start()
 
 	var stopped *member
-	eventually(t, "one of the two to notice", func() bool {
+	reports := func(m *member) bool {
+		return strings.Contains(m.log.String(), "same key") && strings.Contains(m.do("status"), "same key")
+	}
+	eventually(t, "someone to notice", func() bool {
 		for _, m := range []*member{clinic, twin} {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			m.api.Send(ctx, "home", []byte("again"), client.SendOptions{})
@@ -43,9 +56,11 @@ func TestAClonedNodeSaysSo(t *testing.T) {
 				stopped = m
 			}
 		}
-		return stopped != nil
+		return stopped != nil || reports(net["quay"]) || reports(net["mill"])
 	})
-	stopped.says("cloned", "is running with the same key", "restart the other")
+	if stopped != nil {
+		stopped.says("cloned", "is running with the same key", "restart the other")
+	}
 
 	// The remedy that it gives works.
 	clinic.kill()

@@ -19,6 +19,7 @@ const (
 
 // A caller is one run of the friend, as far as it has dialled.
 type caller struct {
+	overlap overlap
 	run     uint32
 	counts  window
 	skipped bool     // one of its dials has been lost since a session last opened

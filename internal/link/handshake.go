@@ -155,6 +155,7 @@ func (l *Link) receiveDial(now time.Duration, from netip.AddrPort, packet []byte
 		return false
 	case packet[0]&kindMask == kindInquiry && l.session != nil:
 	case l.leads():
+		l.noteTwin(now, from, c)
 		l.hearKnock(now, from)
 	case bytes.Equal(message, c.message):
 		l.answer(now, from, c)

@@ -54,6 +54,7 @@ type Link struct {
 	slowness     slowness
 	narrows      narrows
 	mismatch     mismatch
+	twin         twin
 	delay        time.Duration // the expected delay as last reported
 
 	flaps     float64 // deaths, fading
@@ -116,6 +117,9 @@ func (l *Link) advance(now time.Duration) time.Duration {
 	}
 	if l.session != nil || l.mismatch.until <= now {
 		l.mismatch = mismatch{}
+	}
+	if l.twin.until <= now {
+		l.twin = twin{}
 	}
 	if l.session == nil {
 		return min(l.dial(now), cmp.Or(l.mismatch.until, wire.Never))

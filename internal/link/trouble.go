@@ -47,6 +47,9 @@ func (l *Link) Trouble() string {
 	if l.mismatch.until != 0 {
 		return fmt.Sprintf("it speaks protocol version %d, and this node version %d", l.mismatch.version, Version)
 	}
+	if l.twin.until != 0 {
+		return fmt.Sprintf("it seems to be cloned: another copy with the same key keeps dialling from %s; stop one of the two", l.twin.from)
+	}
 	if l.narrows.reported {
 		return fmt.Sprintf("packets of %d bytes do not arrive, so they are sent in parts", l.narrows.longest+Overhead)
 	}
