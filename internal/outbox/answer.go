@@ -77,9 +77,9 @@ func (o *Outbox) stop(now time.Duration, m *message) {
 }
 
 // changeEra is for a letter that names an era of which the destination may have lost a part. If no copy left before that
-// era ended, none was taken in it. This rests on two monotonic clocks, which may differ by a sixteenth.
+// era ended, none was taken in it. This rests on two monotonic clocks, which may differ by 2%.
 func (o *Outbox) changeEra(now time.Duration, m *message, a *letter.Answer) {
-	if age := now - m.leftAt; m.stopped || age+age/16 >= a.EraAge {
+	if age := now - m.leftAt; m.stopped || age+age/50 >= a.EraAge {
 		o.settle(now, m, letter.Unknown)
 		return
 	}
