@@ -37,8 +37,8 @@ func (p *Path[T]) nextAside() uint8 {
 	return p.aside
 }
 
-// arrived takes word of a datagram that went aside at that hop. Once one has gone straight, all do again.
-func (s *search) arrived(aside uint8) {
+// reached takes word of a datagram that went aside at that hop. Once one has gone straight, all do again.
+func (s *search) reached(aside uint8) {
 	if s.suspect || aside == 0 {
 		s.aside = aside
 	}

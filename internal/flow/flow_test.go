@@ -154,13 +154,13 @@ func TestTurnsGrowWhileClearAndShrinkWithMarks(t *testing.T) {
 	var held []*user
 	round := func(marked bool) int {
 		for range 1000 - turns.waiting {
-			if u := new(user); turns.Take(now, u, datagram) {
+			if u := new(user); turns.Take(u, datagram) {
 				held = append(held, u)
 			}
 		}
 		now += 200 * ms
 		for _, u := range held {
-			turns.Carried(now, u, datagram)
+			u.Carried(datagram)
 			turns.End(now, u, marked)
 		}
 		held = nil
@@ -169,13 +169,13 @@ func TestTurnsGrowWhileClearAndShrinkWithMarks(t *testing.T) {
 		}
 		return len(held)
 	}
-	if a, b := round(false), round(false); a != 2*firstTurns || b != 4*firstTurns || turns.Refuse(now) != 0 {
+	if a, b := round(false), round(false); a != 2*firstTurns || b != 4*firstTurns {
 		t.Errorf("%d turns, and then %d", a, b)
 	}
 	for range 50 {
 		round(true)
 	}
-	if n := round(true); n != leastTurns || turns.Refuse(now) == 0 {
-		t.Errorf("%d turns, and offers wait %v", n, turns.Refuse(now))
+	if n := round(true); n != leastTurns {
+		t.Errorf("%d turns", n)
 	}
 }

@@ -60,8 +60,9 @@ type Path[T any] struct {
 	answering bool // since its last silence
 	missing   bool // the last look-up found no way
 
-	meter meter
-	share Share
+	arrived int // bytes, in all
+	meter   meter
+	share   Share
 	search
 	backlog
 }
@@ -119,7 +120,7 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 		acked := slices.Contains(serials, f.serial)
 		if acked {
 			bytes, newest = bytes+f.bytes, f.sentAt
-			p.arrived(f.aside)
+			p.reached(f.aside)
 			got(f.cargo)
 		}
 		return acked
@@ -135,6 +136,7 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 	}
 	p.flying, p.ackedSentAt, p.waitingSince, p.timeouts, p.patientUntil = p.flying-bytes, max(p.ackedSentAt, newest), now, 0, 0
 	p.meter.add(now, bytes)
+	p.arrived += bytes
 	p.measure(now - newest)
 	if !p.Granted() {
 		p.noteQueue(now)

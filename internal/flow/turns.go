@@ -5,28 +5,30 @@ import "time"
 const (
 	firstTurns = 8
 	leastTurns = 2
-	// Nothing is refused for this long after the first mark, while the node learns which names are near.
-	learnNear = 500 * time.Millisecond
 )
 
 // Turns is a window over all of a node's paths. Their own windows can't hold back a node that writes to hundreds of
 // names behind one full link. So only some paths at once may wait for an answer, and the rest stand in line.
 // The zero value is ready.
-type Turns[T interface{ turn() *Turn }] struct {
+type Turns[T User] struct {
 	extra   float64 // turns beyond firstTurns; negative if there are fewer
 	held    int
 	line    []T // some may have left it
 	waiting int
-	bytes   int   // that those have to send
-	meter   meter // of what is sent in turns
+	jam     jam
 
 	pressedAt, markedAt time.Duration // the first and the last mark that came while there was a line
 }
 
+// A User has a path, and embeds a Turn.
+type User interface{ turn() *Turn }
+
 // A Turn is embedded in each user of a path.
 type Turn struct {
 	held, waiting, listed bool
-	bytes                 int
+	bytes                 int // that it stood in line with, less those sent since
+	jammed                load
+	arrived               int // of its path, when it was last weighed
 }
 
 func (t *Turn) turn() *Turn { return t }
@@ -47,7 +49,7 @@ func (t *Turns[T]) Pressed(now time.Duration) bool { return recent(now, t.marked
 
 // Take reports whether the user has a turn. If not, it is in line until Next returns it.
 // It has that many bytes to send, of which only as many count as one turn takes.
-func (t *Turns[T]) Take(now time.Duration, user T, bytes int) bool {
+func (t *Turns[T]) Take(user T, bytes int) bool {
 	u := user.turn()
 	if !u.held && t.waiting == 0 && t.free() {
 		u.held, t.held = true, t.held+1
@@ -55,23 +57,19 @@ func (t *Turns[T]) Take(now time.Duration, user T, bytes int) bool {
 	if u.held {
 		return true
 	}
-	if t.waiting == 0 && !t.Pressed(now) {
-		t.meter = newMeter(now, datagram)
-	}
 	if !u.listed {
 		u.listed, t.line = true, append(t.line, user)
 	}
 	t.Leave(user)
 	u.waiting, u.bytes = true, min(bytes, firstWindow)
-	t.waiting, t.bytes = t.waiting+1, t.bytes+u.bytes
+	t.waiting++
 	return false
 }
 
-// Carried counts a datagram's payload that has left in a turn.
-func (t *Turns[T]) Carried(now time.Duration, user T, size int) {
-	if u := user.turn(); u.held {
-		u.bytes -= size + overhead
-		t.meter.add(now, size+overhead)
+// Carried counts a datagram with a payload of that size.
+func (t *Turn) Carried(size int) {
+	if t.held {
+		t.bytes -= size + overhead
 	}
 }
 
@@ -98,7 +96,7 @@ func (t *Turns[T]) Leave(user T) {
 		t.held--
 	}
 	if u.waiting {
-		t.waiting, t.bytes = t.waiting-1, t.bytes-u.bytes
+		t.waiting--
 	}
 	u.held, u.waiting, u.bytes = false, false, 0
 }
@@ -134,16 +132,4 @@ func (t *Turns[T]) Mark(now time.Duration, user T) {
 		t.pressedAt, t.extra = now, (t.extra-firstTurns)/2
 	}
 	t.markedAt, t.extra = now, max(t.extra-(1-decrease), leastTurns-firstTurns)
-}
-
-// Refuse returns how long to wait before another letter for a far name is offered, or 0 if it can be accepted.
-func (t *Turns[T]) Refuse(now time.Duration) (retryAfter time.Duration) {
-	if !t.Pressed(now) || now < t.pressedAt+learnNear || t.waiting < 2*few {
-		return 0
-	}
-	excess := float64(t.bytes)/t.meter.rate(now) - floodedPatience.Seconds()
-	if excess <= 0 {
-		return 0
-	}
-	return time.Duration(min(excess+1, 5)) * time.Second
 }

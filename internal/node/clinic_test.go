@@ -91,3 +91,26 @@ func floodClinic(t *testing.T, net *sim.Network, ring []identity.Name, senders, 
 		t.Errorf("and %d of the light sender's %d", taken(light), len(light))
 	}
 }
+
+// No path alone has many letters, and no line is long.
+func TestManySendersToAFewNamesEachAreRefused(t *testing.T) {
+	const senders, names = 20, 6
+	links := []sim.Link{cable("near", "far", 20*ms, 250)}
+	for i := range senders + names {
+		links = append(links, cable(nth(i), []identity.Name{"near", "far"}[i/senders], 5*ms, 2000))
+	}
+	net := settled(t, 1, links...)
+	var answers []*sim.Answer
+	for i := range 30 * 4 * senders {
+		answers = append(answers, net.Send(nth(i%senders), offer(nth(senders+i/senders%names), 1000)))
+		net.Run(time.Second / 4 / senders)
+	}
+	net.Run(30 * time.Second)
+	arrived := 0
+	for i := range names {
+		arrived += len(net.Inbox(nth(senders + i)))
+	}
+	if arrived != taken(answers) || arrived < 500 {
+		t.Errorf("%d of %d have arrived", arrived, taken(answers))
+	}
+}

@@ -127,7 +127,7 @@ func (o *Outbox) admit(now time.Duration, offer *mail.Offer) error {
 		}
 	}
 	if !offer.Urgent {
-		return o.admitToLine(now, offer.To)
+		return o.admitToJam(now, offer)
 	}
 	if wait := o.urgent.Take(now, letter.Count(size), urgentBurst, urgentGap); wait > 0 {
 		return &mail.Busy{Cause: "this node has used up its allowance of urgent mail", RetryAfter: (wait + time.Second - 1).Truncate(time.Second)}

@@ -162,6 +162,7 @@ func (o *Outbox) Advance(now time.Duration) (next time.Duration) {
 	for o.queues.Next() <= now {
 		q := o.queues.Pop()
 		o.queues.Set(q, o.run(now, q))
+		flow.Weigh(&o.turns, now, q, &q.path)
 		o.giveTurns(now)
 	}
 	return min(next, o.queues.Next())

@@ -157,7 +157,7 @@ func (o *Outbox) transmit(now time.Duration, q *queue) (next time.Duration) {
 		datagram, parts := o.pack(now, q)
 		check := q.path.NeedsCheck()
 		aside := q.path.Sent(now, o.Serial, len(datagram), parts)
-		o.turns.Carried(now, q, len(datagram))
+		q.Carried(len(datagram))
 		if q.path.SendAt(urgent) == wire.Never && o.nextPart(now, q).of != nil {
 			letter.SetMore(datagram)
 		}

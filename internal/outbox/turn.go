@@ -17,15 +17,12 @@ func (o *Outbox) takeTurn(now time.Duration, q *queue) bool {
 		o.turns.Leave(q)
 		return true
 	}
-	return o.turns.Take(now, q, q.path.Unsent())
+	return o.turns.Take(q, q.path.Unsent())
 }
 
 // near trusts a name's own marks over the directory, which may have heard from beyond a link that was not yet full.
 func (o *Outbox) near(now time.Duration, name identity.Name) bool {
-	if d := o.names[name]; d != nil && d.queue != nil && d.queue.path.Congested(now) {
-		return false
-	}
-	return o.Office.Near(now, name)
+	return !o.congested(now, name) && o.Office.Near(now, name)
 }
 
 func (o *Outbox) giveTurns(now time.Duration) {
@@ -34,9 +31,15 @@ func (o *Outbox) giveTurns(now time.Duration) {
 	}
 }
 
-func (o *Outbox) admitToLine(now time.Duration, to identity.Name) error {
-	if wait := o.turns.Refuse(now); wait > 0 && to != o.name && !o.near(now, to) {
+func (o *Outbox) admitToJam(now time.Duration, offer *mail.Offer) error {
+	wait := o.turns.Refuse(now, len(offer.Body), o.congested(now, offer.To))
+	if wait > 0 && offer.To != o.name && !o.near(now, offer.To) {
 		return &mail.Busy{Cause: "the way out of this part of the network is congested", RetryAfter: wait}
 	}
 	return nil
+}
+
+func (o *Outbox) congested(now time.Duration, name identity.Name) bool {
+	d := o.names[name]
+	return d != nil && d.queue != nil && d.queue.path.Congested(now)
 }
