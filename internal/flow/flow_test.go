@@ -144,6 +144,11 @@ func TestAGrantHoldsLettersBackButNeverTheSecond(t *testing.T) {
 		if begun != want {
 			t.Errorf("%d letters of %d bytes began", begun, size)
 		}
+		serials := r.fill()
+		r.Acked(r.now, serials, false, Share{Now: 10_000}, func(uint32) {})
+		if !r.Congested(r.now) {
+			t.Error("a path that waits for its grant is not congested")
+		}
 	}
 }
 

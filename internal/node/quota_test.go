@@ -129,3 +129,17 @@ func TestFastLinksLeaveSmallMailUnlimited(t *testing.T) {
 		t.Errorf("%d of %d were accepted", taken(answers), len(answers))
 	}
 }
+
+func TestOffersDoNotWaitLongForSlowCopies(t *testing.T) {
+	net := star(t, 1, 100, 100)
+	var answers []*sim.Answer
+	for range 200 {
+		answers = append(answers, net.Send("n0", offer("n0", 8000)))
+	}
+	net.Run(30 * time.Second)
+	for i, a := range answers {
+		if !a.Done {
+			t.Fatalf("offer %d has no answer", i)
+		}
+	}
+}

@@ -177,3 +177,28 @@ func TestKeepersCopiesGetHalfOfAFloodedLink(t *testing.T) {
 		t.Fatalf("%d of 100 packets were copies", copies)
 	}
 }
+
+func TestABodyAvoidsAFriendThatHasStoppedItUnlessAllHave(t *testing.T) {
+	r, _ := testRelay()
+	p := &Packet{To: Address{ID: 1000}}
+	ways := func(stopped int) []field.Current {
+		r.ports[stopped].stops = map[wire.ID]time.Duration{p.To.ID: wire.Never}
+		return r.unstopped(p, []field.Current{{Slot: 0, Amps: 9}, {Slot: 1, Amps: 1}})
+	}
+	if one, both := ways(0), ways(1); len(one) != 1 || one[0].Slot != 1 || len(both) != 2 {
+		t.Errorf("the ways are %v, and then %v", one, both)
+	}
+}
+
+func TestOnlyABodyThatWaitedAmongSeveralIsMarked(t *testing.T) {
+	r, _ := testRelay()
+	for range 5 {
+		r.enqueue(0, 0, &Packet{From: 2})
+	}
+	for i, now := range []time.Duration{markedAfter / 2, 2 * markedAfter, 2 * markedAfter} {
+		p := r.dequeue(now, 0, nil)
+		if r.wrap(now, 0, nil, p); p.Congested != (i == 1) {
+			t.Errorf("body %d is marked: %v", i, p.Congested)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+# One design for overload
+
+Figures are from the simulator, one run each, unless they say otherwise. The rules are in [docs/design.md](../docs/design.md#overload).
+
+## The problem
+
+The first version had 18 mechanisms ([backpressure.md](backpressure.md), [backlogs.md](backlogs.md)), and its flood test failed on three seeds of six.
+The new mail began with only a window for each name and one rule for 429. Here is what that lacked.
+
+| Case | With only that | Cause | Added |
+|---|---|---|---|
+| A town floods all other names | 18,556 of 64,541 accepted arrived | Hundreds of windows behind one bridge | Turns |
+| 350 senders to one name | 1,587 late, and 282 near offers refused | Marks from the destination come late, and hit all alike | Shares, and a fair queue at the destination |
+| Six senders, and then a cut | 29 of 296 arrived in time | The marks were forgotten during the silence, which gave each sender a new lead | A refusal is remembered |
+
+Two more came from other tests: senders that begin during a cut, and many senders with a few names each.
+
+## Designs that lost
+
+Those with a subject were committed. The others were tried and never committed.
+
+| Design | Result | In its place |
+|---|---|---|
+| The destination marks everyone while its copies take 0.5 s ("Rebuild mail on one log, with copies at any friends") | Slow links drained 185 of 400 kbit/s | Shares: 308 |
+| Shares by round trip among any number ("Share a destination among its senders, and make names take turns") | 77 and 224 kbit/s for two senders, since a slow link looks far | Only among over 100 |
+| The line is judged by its number of names (the same commit) | 25,682 accepted, and 1,604 never arrived | By its bytes: about 12,000 |
+| A turn ends at the first answer (the same) | Up to 3,391 of 14,781 took over 30 s, as a name needed several turns | It sends what it stood in line with: 0 to 119 of 9,000 |
+| The directory alone says who is near (the same) | Four senders heard from beyond the bridge: 32,418 accepted, 13,995 never arrived | A name's own marks overrule it |
+| The rate is measured over idle time too (the same) | A burst was refused at 2 kB, at a "rate" of 152 bytes a second | Only while the path sets the pace |
+| A guessed link rate sets the share (the same) | Bursts on fast links were refused | It is measured at a stall |
+| No refusal under 128 KiB in the first 6 s ("Route bodies round a friend that has stopped them, and widen a fast path's window") | Up to 16% of a shelter's flood took over 30 s, and the refusals that it was meant to stop remained | 30 s of sending |
+| A window of 512 datagrams (the same) | No gain. The link was emptying itself every 1,000 packets. | 256 |
+| The destination stops taking at 0.4 s of copies, so that readers' acknowledgements are quick | It took about half as much | 1 s, and larger pages |
+| Patience of 22 s | A sender at a bridge was not refused with 22 s of mail waiting | 20 s |
+
+The relay's lanes for a throng and for its near senders were deleted, with the detours of keepers' copies. Bystanders' p99 in a shelter's flood was
+264 to 356 ms with the lanes, and is up to about 800 without. That was at 200 nodes. At 1,000, where the lanes had gained most, it was not measured again.
+
+## Wrong guesses
+
+- **On real processes, the light sender waited 44 s, and nothing was refused.** It was the reader. It took 64 messages for each acknowledgement, and that waited
+  a second for the friends. A page now has 1,024.
+- **One letter of 50 took 41 s, which looked like a collapsed window.** Its last pieces were parked behind a stop. A stopped link has no queue, so it looked idle and drew more.
+- **A share given with each answer is not enough for a cut.** The first sender to say hello is told that it is alone. So all are told again when their number doubles.
+
+## Results
+
+`flood_is_late.py`, on real processes on a machine that was short of processor time. The clinic has six links of 250 kbit/s. Nothing took over 30 s.
+
+| Longest wait, s; the light sender's | 12 senders | With the cut | 50 senders | With the cut |
+|---|---|---|---|---|
+| 200 bytes | 17; 2 | 19; 2 | 19; 2 | 17; 4 |
+| 16,000 bytes | 17; 3 | 18; 3 | 24; 14 | 28; 16 |
+
+RESULTS
+
+## What is left
+
+- **A shelter that the checker thinks can take its flood.** It is offered 30 Mbit/s, and takes 13 to 21. The refusals are true, and the checker does not excuse them.
+- **The first seconds.** Nothing is refused before a rate is known. A cut of 30 kbit/s that is offered a hundred times that has by then accepted minutes of mail.
+  Of 13 floods of `survey --nodes 40`, seven never drained before the rule for all congested names together, and one since. Most still have late messages.
+- **Senders that first write during a silence** have no share, and each gets the whole lead.
+- **Unknown rates.** Twelve senders of 3,000 bytes, at 20 times what the name's links carry, waited up to 46 s, since its first measurement is too high.
+- **A body that goes aside** chooses its downhill hops at random, and has 16. A way round that is longer than that is not found.
