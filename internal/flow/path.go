@@ -210,7 +210,8 @@ func (p *Path[T]) Backoff(tries int) time.Duration {
 // Delayed says that a datagram is queued on its way, and that more will be heard by then if it stays so.
 func (p *Path[T]) Delayed(now, until time.Duration) {
 	if len(p.flights) > 0 {
-		p.patientUntil = max(p.patientUntil, until)
+		p.pay(now)
+		p.patientUntil, p.answering = max(p.patientUntil, until), true
 		p.noteQueue(now)
 	}
 }

@@ -100,9 +100,9 @@ func (p *Path[T]) trickle() float64 {
 	return min(max(leastTrickle, float64(p.share.Lasting)/3), trickle)
 }
 
-// pay lets the trickle run, unless the path is answering or has lately been in a queue.
+// pay lets the trickle run, unless the name or a relay on the way is answering.
 func (p *Path[T]) pay(now time.Duration) {
-	if !p.answering && !p.Congested(now) {
+	if !p.answering {
 		p.debt = max(0, p.debt-p.trickle()*(now-p.paidAt).Seconds())
 	}
 	p.paidAt = now
