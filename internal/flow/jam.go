@@ -19,7 +19,7 @@ type jam struct {
 func Weigh[T User, C any](t *Turns[T], now time.Duration, user T, p *Path[C]) {
 	u, j := user.turn(), &t.jam
 	var waiting load
-	if u.waiting || p.Congested(now) {
+	if u.waiting || p.Congested(now) && p.answering { // what a cut strands takes nothing from the others
 		waiting = load{p.waiting.letters, min(p.waiting.bytes, int(p.debt))}
 	}
 	if j.names == 0 && !recent(now, j.refusedAt) {

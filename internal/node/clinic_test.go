@@ -114,3 +114,15 @@ func TestManySendersToAFewNamesEachAreRefused(t *testing.T) {
 		t.Errorf("%d of %d have arrived", arrived, taken(answers))
 	}
 }
+
+func TestMailFallsSilentOnceAFloodHasDrained(t *testing.T) {
+	net, ring := clinic(t, 2, 12, false)
+	floodClinic(t, net, ring, 12, 3000, 10*time.Second)
+	inbox := net.Inbox("clinic")
+	net.Run(inbox[len(inbox)-1].At + 30*time.Second - net.Now())
+	before := net.TotalCounters().OtherBytes
+	net.Run(2 * time.Minute)
+	if more := net.TotalCounters().OtherBytes - before; more > 0 {
+		t.Errorf("mail took %d more bytes", more)
+	}
+}

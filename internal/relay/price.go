@@ -55,6 +55,9 @@ func (p *Price) Step(use float64, wait time.Duration) (again bool) {
 	if p.lastUse < targetUse/2 { // one burst moves no voltage
 		change = min(change, 0)
 	}
+	if max(use, p.lastUse) < targetUse/4 { // nearly idle, so the flood is over
+		change = -max(fallToCeiling, p.Nepers/5)
+	}
 	p.Nepers, p.lastUse = min(max(0, p.Nepers+change), max(ceiling, p.Nepers-fallToCeiling)), use
 	return p.Nepers > 0 || use >= targetUse/2
 }
