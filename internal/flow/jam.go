@@ -15,12 +15,13 @@ type jam struct {
 	refusedAt time.Duration
 }
 
-// Weigh counts what waits on a user's path, if that is congested or the user is in line.
+// Weigh counts what waits on a user's path, if that is congested or the user is in line because of one that is.
+// It counts no more than one turn takes, since a path's own rule judges a deep queue.
 func Weigh[T User, C any](t *Turns[T], now time.Duration, user T, p *Path[C]) {
 	u, j := user.turn(), &t.jam
 	var waiting load
-	if u.waiting || p.Congested(now) && p.answering { // what a cut strands takes nothing from the others
-		waiting = load{p.waiting.letters, min(p.waiting.bytes, int(p.debt))}
+	if u.waiting && t.Pressed(now) || p.Congested(now) && p.answering { // what a cut strands takes nothing from the others
+		waiting = load{min(p.waiting.letters, 4*few), min(int(p.debt), firstWindow)}
 	}
 	if j.names == 0 && !recent(now, j.refusedAt) {
 		j.meter, j.since = newMeter(now, firstWindow/2), now
