@@ -1,6 +1,6 @@
 # Landmarks and names
 
-All figures are from the simulator, one run each.
+All figures are from the simulator, one run each. Homes and registration have since been [replaced](local-names.md).
 
 ## How many landmarks, with nobody told the size
 
