@@ -101,9 +101,11 @@ func (j *judge) violation(count *int, key string, harm report.Harm, e report.Exa
 	}
 }
 
-// broken is violation, for a promise about a row that holds only under the assumptions.
-func (j *judge) broken(count *int, key string, harm report.Harm, row int, format string, args ...any) {
-	if j.outsideAssumptions(row) {
+// broken is violation, for a promise about a row that was broken at a time. Faults outside the assumptions excuse a
+// loss or a wrong answer that follows them. They excuse a wait only if the sender may have lost the letter.
+func (j *judge) broken(count *int, key string, harm report.Harm, row int, at time.Duration, format string, args ...any) {
+	lost := j.lives[j.s.Traffic[row].From].lost(j.messages[row].offered, forever) <= at
+	if (harm == report.Loss || harm == report.Wrong || lost) && j.outsideAssumptions(row, at) {
 		j.r.OutsideAssumptions++
 		return
 	}
@@ -114,8 +116,8 @@ func (j *judge) falseStatus(e report.Example, format string, args ...any) {
 	j.violation(&j.r.Violations.FalseStatus, "false_status", report.Wrong, e, format, args...)
 }
 
-func (j *judge) falseState(row int, harm report.Harm, format string, args ...any) {
-	j.broken(&j.r.Violations.FalseStatus, "false_status", harm, row, format, args...)
+func (j *judge) falseState(row int, harm report.Harm, at time.Duration, format string, args ...any) {
+	j.broken(&j.r.Violations.FalseStatus, "false_status", harm, row, at, format, args...)
 }
 
 // lateness names the harm of a wait from since until end, for something that came at a time or never.

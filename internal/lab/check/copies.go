@@ -45,7 +45,7 @@ func (j *judge) couldCopy(node int, e scenario.Edge, length, from, until time.Du
 	if !j.s.Links[e.Link].Usable() {
 		return false
 	}
-	outages := j.timeline.Links[e.Link].Union(slices.Concat(j.lives[e.Friend].full, j.lives[node].failing, j.lives[node].behind))
+	outages := j.timeline.Links[e.Link].Union(slices.Concat(j.lives[e.Friend].full, j.lives[node].failing, j.lives[node].unsigned))
 	for from <= until-length {
 		next := outages.Next(from)
 		if next.From >= from+length {

@@ -24,27 +24,41 @@ func (j *judge) signless(node int, own loss) (until time.Duration, may bool) {
 	if !own.image {
 		return 0, false
 	}
-	// A letter may leave before any friend has it. Then only its destination has the sign, and gives it at any later time.
+	// Friends that were given an offer since the snapshot have a sign. A letter may also leave before any friend has it.
+	holders, alone := 0, false
 	for _, row := range j.rowsFrom()[node] {
-		m := &j.messages[row]
-		if m.answered >= own.From && m.offered <= own.To && (m.unsure || m.answer == history.Accepted && m.copies <= 1) {
-			return forever, true
+		switch m := &j.messages[row]; {
+		case m.answered < own.From || m.offered > own.To:
+		case m.unsure:
+			alone = true
+		case m.answer == history.Accepted && m.copies <= 1:
+			alone = alone || j.erasure(node, m.offered, m.answered, 0, own.To) == own.To
+		case m.answer == history.Accepted && m.offered > own.From && m.answered < own.killed:
+			holders = max(holders, min(int(m.copies)-1, keepers))
 		}
 	}
-	// So it is if the friends that had the sign have lost it.
-	gone := 0
+	start, gone, silent := j.lives[node].off.Next(own.killed-1).To, 0, 0
 	for _, e := range j.edges[node] {
-		if j.copyGone(node, e, own, own.From, forever) {
+		switch l := j.worstOf(e.Link); {
+		case j.copyGone(node, e, own, own.From, forever):
 			gone++
+		case start != forever && (l.Loss > promptLoss || l.Delay > promptDelay || !j.timeline.Links[e.Link].UpThrough(start, start+opensWithin)):
+			silent++
 		}
 	}
-	if gone >= min(len(j.edges[node]), keepers) {
+	// If no friend has a sign, only a destination or a sender does, and gives it at any later time.
+	if alone && gone >= holders || gone >= min(len(j.edges[node]), keepers) {
 		return forever, true
 	}
-	start := j.lives[node].off.Next(own.killed - 1).To
-	return own.caughtUp, gone > 0 || start != forever && slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
-		l := j.worstOf(e.Link)
-		return l.Loss > promptLoss || l.Delay > promptDelay || !j.timeline.Links[e.Link].UpThrough(start, start+opensWithin)
+	return own.caughtUp, gone+silent >= max(1, holders)
+}
+
+// spansImage reports whether, by a time, a node may have worked on an image with no sign, that was put back after a
+// message was offered.
+func (j *judge) spansImage(node int, offered, by time.Duration) bool {
+	return slices.ContainsFunc(j.lives[node].losses, func(own loss) bool {
+		_, may := j.signless(node, own)
+		return may && offered <= own.To && own.To <= by
 	})
 }
 
@@ -73,18 +87,18 @@ func (j *judge) forked(row int, by time.Duration) bool {
 	})
 }
 
-// outsideAssumptions reports whether a row met faults under which nothing is promised.
-func (j *judge) outsideAssumptions(row int) bool {
+// outsideAssumptions reports whether a row had, by a time, met faults under which no answer is promised to be right.
+func (j *judge) outsideAssumptions(row int, by time.Duration) bool {
 	r, offered := j.s.Traffic[row], j.messages[row].offered
-	return j.lostItsTerm(r.From) || j.lostItsTerm(r.To) || j.imageNotAlone(r.From, r.To, offered) || j.imageNotAlone(r.To, r.From, offered)
+	return j.lostItsTerm(r.From, by) || j.lostItsTerm(r.To, by) || j.imageNotAlone(r.From, r.To, offered, by) || j.imageNotAlone(r.To, r.From, offered, by)
 }
 
 // lostItsTerm reports whether a node that had caught up before lost its disk together with all of its friends.
-func (j *judge) lostItsTerm(node int) bool {
+func (j *judge) lostItsTerm(node int, by time.Duration) bool {
 	losses := j.lives[node].losses
 	for i := 1; i < len(losses); i++ {
 		kept := func(e scenario.Edge) bool { return !j.copyGone(node, e, losses[i], dawn, forever) }
-		if losses[0].killed < losses[i].killed && !slices.ContainsFunc(j.edges[node], kept) {
+		if losses[i].To <= by && losses[0].killed < losses[i].killed && !slices.ContainsFunc(j.edges[node], kept) {
 			return true
 		}
 	}
@@ -93,10 +107,13 @@ func (j *judge) lostItsTerm(node int) bool {
 
 // imageNotAlone reports whether an image with no sign, at one end of a message or at a friend of that end, met a
 // second fault between its snapshot and its catching up.
-func (j *judge) imageNotAlone(end, other int, offered time.Duration) bool {
+func (j *judge) imageNotAlone(end, other int, offered, by time.Duration) bool {
 	for i, own := range j.lives[end].losses {
+		if own.To > by {
+			break
+		}
 		until, may := j.signless(end, own)
-		if may && offered <= until && j.secondFault(end, i, other, until) {
+		if may && offered <= until && j.secondFault(end, i, other, min(until, by)) {
 			return true
 		}
 		// A friend on an image vouches for copies that it no longer has.

@@ -10,15 +10,16 @@ import (
 
 // A life is what the faults did to one node.
 type life struct {
-	absent  scenario.Outages // down, unable to write, or started and not known to have caught up
-	behind  scenario.Outages // from each loss until its 30 s begin
-	losses  []loss
-	giveUps []giveUp
-	off     scenario.Outages // killed
-	failing scenario.Outages // its disk takes no write
-	full    scenario.Outages // its disk takes no new body, or no write
-	unread  scenario.Outages // its client neglects the inbox
-	steps   []scenario.Fault // of its clock
+	absent   scenario.Outages // down, unable to write, or started and not known to have caught up
+	behind   scenario.Outages // from each loss until its 30 s begin
+	unsigned scenario.Outages // likewise, but after an image until it must have had a sign
+	losses   []loss
+	giveUps  []giveUp
+	off      scenario.Outages // killed
+	failing  scenario.Outages // its disk takes no write
+	full     scenario.Outages // its disk takes no new body, or no write
+	unread   scenario.Outages // its client neglects the inbox
+	steps    []scenario.Fault // of its clock
 	// firstLook is when its client starts to read. What it finds then may have come at any earlier time.
 	firstLook time.Duration
 	bytes     int // on a link, of all the mail that it sends or is sent

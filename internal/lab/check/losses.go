@@ -16,7 +16,9 @@ const leastTrimmed = 16 << 10
 
 // ageMargin is how long after its start a destination may still take a letter of some age to have left before it. The
 // two ends compare ages across a path whose delay they don't know, on clocks whose rates may differ by a sixteenth.
-func ageMargin(age time.Duration) time.Duration { return 5*time.Second + age/16 }
+func ageMargin(age time.Duration) time.Duration {
+	return 5*time.Second + age/16
+}
 
 // A loss is a rollback, a wipe or damage. At To, it may have erased what was written since From.
 type loss struct {
@@ -47,7 +49,12 @@ func (j *judge) traceLosses(node int) {
 			}
 		}
 		since := earliest(j.signedBy(node, *loss), forever, append(j.allFriends(node), j.path(node, node), clearOf(l.full))...)
-		l.behind = l.behind.Union(scenario.Outages{{From: loss.killed, To: since}})
+		able := since
+		if loss.image {
+			able = earliest(loss.To, forever, append(j.allFriends(node), j.path(node, node), clearOf(l.full))...)
+		}
+		l.behind = l.behind.Union(scenario.Outages{{From: loss.killed, To: able}})
+		l.unsigned = l.unsigned.Union(scenario.Outages{{From: loss.killed, To: since}})
 		loss.caughtUp = min(since, forever-resumeWithin) + resumeWithin
 		for k, g := range l.giveUps {
 			if g.at <= since && since < g.until {

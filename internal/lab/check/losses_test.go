@@ -257,6 +257,17 @@ func TestWhatIsCountedApart(t *testing.T) {
 		"duplicated: a cursor":                    func(r run) { away(r); back(r, scenario.RollbackImage, scenario.WithCursor) },
 		"outside: an image, and a friend's wipe": func(r run) {
 			away(r)
+			r.loseDisk(scenario.Wipe, 1, 52)
+			back(r, scenario.RollbackImage, scenario.WithCursor)
+		},
+		"duplicated: one of two friends with a sign is there": func(r run) {
+			away(r)
+			r.send(30, 2, 3).deliver(31)
+			r.h.Offers[0].Copies = 3
+			back(r, scenario.RollbackImage, scenario.NoCursor)
+		},
+		"duplicated: the wipe comes after the double": func(r run) {
+			away(r)
 			r.loseDisk(scenario.Wipe, 1, 60)
 			back(r, scenario.RollbackImage, scenario.WithCursor)
 		},
@@ -277,6 +288,57 @@ func TestWhatIsCountedApart(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Node 2 is on an image from 51 s, and can have no sign from node 1 until 70 s.
+func TestWhatAnImageDoesNotExcuse(t *testing.T) {
+	image := func(r run) {
+		r.fault(0, scenario.Snapshot, 2)
+		r.loseDisk(scenario.RollbackImage, 2, 50)
+		r.outage(scenario.Cut, 1, 50, 70)
+	}
+	byMesh := func(r run) { image(r); r.link(1, 3, 250) }
+	repeated := func(r run, at float64) {
+		image(r)
+		first := r.send(40, 2, 0).call(at, history.Repeat, history.Accepted, 1)
+		r.send(60, 2, 0).deliver(71)
+		first.deliver(72)
+		r.outage(scenario.Cut, 0, 35, 70)
+	}
+	runCases(t, withLeaf(map[string]func(run){
+		"ok: a letter that it lacks waits for the sign": func(r run) { byMesh(r); r.send(45, 2, 0).deliver(99) },
+		"late_resume: a later letter does not":          func(r run) { byMesh(r); r.send(55, 2, 0).deliver(99) },
+		"late_resume: nor does mail to the node":        func(r run) { byMesh(r); r.send(45, 0, 2).deliver(99) },
+		"ok: a repeat takes a new place":                func(r run) { repeated(r, 61) },
+		"reordered: and keeps it":                       func(r run) { repeated(r, 59) },
+		"ok: unknown for a letter from before it":       func(r run) { image(r); r.send(45, 0, 2).state(75, history.Unknown) },
+		"false_status: unknown for a later one":         func(r run) { image(r); r.send(55, 0, 2).state(75, history.Unknown) },
+		"false_status: an outcome twice, with a cursor": func(r run) { image(r); r.send(40, 2, 0).deliver(41).state(60, history.Delivered) },
+		"late_resume: a wait, with a second lost disk": func(r run) {
+			image(r)
+			r.loseDisk(scenario.Wipe, 1, 52)
+			r.send(60, 0, 2).deliver(120)
+		},
+		"false_status: an outcome that is late": func(r run) {
+			image(r)
+			r.fault(0, scenario.Cut, 0)
+			r.send(60, 2, 0).deadline(50).state(120, history.Unconfirmed)
+		},
+	}))
+}
+
+func TestALostAnswerExcusesNothingAfterTheRepeat(t *testing.T) {
+	unsure := func(r run) letter {
+		l := r.offer(1, 0, 2, history.NoAnswer)
+		r.h.Offers = append(r.h.Offers, history.Offer{Row: l.row, At: sec(5), Answered: sec(5), ID: l.id(), Copies: 2})
+		return l
+	}
+	runCases(t, map[string]func(run){
+		"ok: overtaken before it":        func(r run) { l := unsure(r); r.send(4, 0, 2).deliver(6); l.deliver(7) },
+		"reordered: overtaken after it":  func(r run) { l := unsure(r); r.send(5.5, 0, 2).deliver(6); l.deliver(7) },
+		"ok: a full disk before it":      func(r run) { r.outage(scenario.FillDisk, 0, 2, 4); unsure(r).deliver(33) },
+		"late_resume: a full disk after": func(r run) { r.outage(scenario.FillDisk, 0, 6, 50); unsure(r).deliver(51) },
+	})
 }
 
 func TestSlowCopiesAreNamedAndStillFail(t *testing.T) {

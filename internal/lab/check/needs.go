@@ -112,11 +112,28 @@ func (j *judge) givenUp(node, link int) need {
 	}
 }
 
+// afterSign is for ends that were put on an image. Until its sign is due, such a node either works or catches up, which
+// takes all its friends. Only a letter that the image may lack has to wait for the sign itself.
+func (j *judge) afterSign(r scenario.Row) (needs []need) {
+	for _, node := range []int{r.From, r.To} {
+		switch l := &j.lives[node]; {
+		case len(l.unsigned) == 0:
+		case node == r.From && l.lost(r.At, forever) != forever:
+			needs = append(needs, clearOf(l.unsigned))
+		default:
+			able := append(j.allFriends(node), clearOf(l.full))
+			needs = append(needs, anyOf(clearOf(l.unsigned), func(from time.Duration) time.Duration { return earliest(from, forever, able...) }))
+		}
+	}
+	return needs
+}
+
 // toDeliver lists what a message needs in order to arrive, and perhaps to be accepted first. A full disk stops no relay,
 // and no mail that is already in its outbox.
 func (j *judge) toDeliver(r scenario.Row, toAccept bool) []need {
 	from, to := &j.lives[r.From], &j.lives[r.To]
 	needs := []need{j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.full, to.unread), j.keeper(r.To, fullDisk)}
+	needs = append(needs, j.afterSign(r)...)
 	if toAccept {
 		needs = append(needs, clearOf(from.full), j.keeper(r.From, fullDisk))
 	}
@@ -131,6 +148,7 @@ func (j *judge) toSettle(r scenario.Row, arrived bool) []need {
 		j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.failing),
 		j.keeper(r.From, failingDisk), j.keeper(r.To, failingDisk),
 	}
+	needs = append(needs, j.afterSign(r)...)
 	if !arrived {
 		needs = append(needs, j.allFriends(r.To)...)
 	}

@@ -110,7 +110,7 @@ func (j *judge) takeFollowUps() {
 				m.cancel.To = min(m.cancel.To, f.Answered)
 			}
 		case f.Answer == history.Accepted && f.ID != m.id:
-			j.falseState(f.Row, report.Wrong, "a repeat with its key got another id %s", moment(f.Answered))
+			j.falseState(f.Row, report.Wrong, f.Answered, "a repeat with its key got another id %s", moment(f.Answered))
 		default:
 			m.repeated = max(m.repeated, f.Answered)
 		}

@@ -55,7 +55,7 @@ func (j *judge) change(row int, o history.Outcome) {
 		if o.At < soonest && j.forked(row, o.At) {
 			j.r.OldImage++
 		} else if o.At < soonest {
-			j.falseState(row, report.Wrong, "failed as %s %s, before its deadline %s", o.State, at, moment(m.offered+r.Deadline))
+			j.falseState(row, report.Wrong, o.At, "failed as %s %s, before its deadline %s", o.State, at, moment(m.offered+r.Deadline))
 		}
 	}
 	m.state, m.left, m.wavered = o.State, min(m.left, o.At), m.wavered || o.State == history.Unconfirmed
@@ -73,7 +73,7 @@ func (j *judge) checkRetreat(row int, o history.Outcome) {
 	case contradicts && j.forgottenAtAllEnds(row, o.At):
 		j.r.OutsideAssumptions++
 	case contradicts:
-		j.falseState(row, report.Wrong, "changed from %s to %s %s", m.state, o.State, moment(o.At))
+		j.falseState(row, report.Wrong, o.At, "changed from %s to %s %s", m.state, o.State, moment(o.At))
 	case m.state == history.Unconfirmed && sender.lost(m.offered, m.left) <= o.At &&
 		(o.State == history.Unconfirmed || o.State == history.Pending && (m.cancel.From <= o.At || len(sender.steps) > 0)):
 		// Unconfirmed is shown from the sender's own disk, so that it is on time. It promises nothing.
@@ -81,12 +81,12 @@ func (j *judge) checkRetreat(row int, o history.Outcome) {
 	case j.senderErasure(row, m.tried) <= o.At,
 		!m.state.Open() && o.State != history.Forgotten && j.erasure(r.From, m.offered, m.settled, 0, m.offered) <= o.At:
 		j.r.Counts["outcomes_erased"]++
-	case j.onOldImage(r.From, m.offered, o.At):
+	case j.h.Clients.Of(r.From) == scenario.NoCursor && j.onOldImage(r.From, m.offered, o.At):
 		j.r.OldImage++
 	case o.State == m.state:
-		j.falseState(row, report.Wrong, "reported %s a second time %s", o.State, moment(o.At))
+		j.falseState(row, report.Wrong, o.At, "reported %s a second time %s", o.State, moment(o.At))
 	default:
-		j.falseState(row, report.Wrong, "changed from %s to %s %s", m.state, o.State, moment(o.At))
+		j.falseState(row, report.Wrong, o.At, "changed from %s to %s %s", m.state, o.State, moment(o.At))
 	}
 }
 
@@ -95,10 +95,10 @@ func (j *judge) checkUnknown(row int, at time.Duration) {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	switch {
 	case j.historyLost(row, at):
-	case j.onOldImage(r.From, m.offered, at) || j.onOldImage(r.To, m.offered, at):
+	case j.forked(row, at) || j.spansImage(r.From, m.offered, at) || j.spansImage(r.To, m.offered, at):
 		j.r.OldImage++
 	default:
-		j.falseState(row, report.Wrong, "unknown %s, but no history of it was lost", moment(at))
+		j.falseState(row, report.Wrong, at, "unknown %s, but no history of it was lost", moment(at))
 	}
 }
 
@@ -125,7 +125,7 @@ func (j *judge) checkFate(row int) {
 		if j.forgottenAtAllEnds(row, j.h.End) {
 			j.r.OutsideAssumptions++
 		} else {
-			j.falseState(row, report.Wrong, "expired %s, but it arrived %s", moment(m.settled), moment(m.arrived))
+			j.falseState(row, report.Wrong, max(m.settled, m.arrived), "expired %s, but it arrived %s", moment(m.settled), moment(m.arrived))
 		}
 	}
 	if m.answer != history.Accepted {
@@ -144,14 +144,12 @@ func (j *judge) checkFate(row int) {
 	_, deadline := j.deadline(row, min(m.left, j.h.End))
 	switch due := sender.due(max(deadline, sender.firstLook)); {
 	case m.left <= due || due > end:
-	case j.onOldImage(r.From, m.offered, due):
-		j.r.OldImage++
 	case m.left == forever && m.arrived == forever && !m.damaged:
-		j.broken(&j.r.Violations.Lost, "lost", report.Loss, row, "it never arrived, and was still pending after its deadline %s", moment(deadline))
+		j.broken(&j.r.Violations.Lost, "lost", report.Loss, row, due, "it never arrived, and was still pending after its deadline %s", moment(deadline))
 	default:
 		restarted := !sender.off.UpThrough(due-failWithin-resumeWithin-1, due)
 		slow := restarted && j.sortsOut() && m.left <= due+j.crossingTime(r, due-resumeWithin, due)
-		j.falseState(row, lateness(due, end, m.left, slow), "its deadline was %s and an outcome was due %s; the first came %s",
+		j.falseState(row, lateness(due, end, m.left, slow), due, "its deadline was %s and an outcome was due %s; the first came %s",
 			moment(deadline), moment(due), moment(m.left))
 	}
 	if m.wavered {
@@ -178,10 +176,10 @@ func (j *judge) checkRead(row int) {
 		j.r.OldImage++
 		m.excused = true
 	case missed:
-		j.broken(lost, "lost", report.Loss, row, "one reader got it %s, and the other never did", moment(m.arrived))
+		j.broken(lost, "lost", report.Loss, row, j.h.End, "one reader got it %s, and the other never did", moment(m.arrived))
 	default:
-		j.broken(lost, "lost", report.Loss, row, "it never arrived, and never failed")
-		j.falseState(row, report.Loss, "delivered %s, but it never arrived", moment(m.settled))
+		j.broken(lost, "lost", report.Loss, row, j.h.End, "it never arrived, and never failed")
+		j.falseState(row, report.Loss, j.h.End, "delivered %s, but it never arrived", moment(m.settled))
 	}
 }
 
@@ -199,7 +197,7 @@ func (j *judge) checkSettled(row int, end time.Duration) {
 	if m.cancel.From != forever && j.lives[r.From].lost(m.cancel.From, m.left) <= end {
 		return // the cancel may have gone with the disk, and then the message is pending again
 	}
-	j.falseState(row, lateness(since, end, m.settled, j.sortsOut() && j.crossingsExplain(r, since, min(m.settled, j.h.End))),
+	j.falseState(row, lateness(since, end, m.settled, j.sortsOut() && j.crossingsExplain(r, since, min(m.settled, j.h.End))), end,
 		"still unconfirmed 30 s after all that it needs was in reach %s; it settled %s", moment(since), moment(m.settled))
 }
 

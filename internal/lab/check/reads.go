@@ -70,11 +70,12 @@ func (j *judge) firstRead(row int, read history.Read, latest map[stream]int) {
 	switch later := latest[key]; {
 	case later <= row:
 		latest[key] = row
-	case m.unsure || j.reborn(row, read.At):
+	case (m.unsure || j.reborn(row, read.At)) && (m.answer != history.Accepted || j.messages[later].offered <= m.repeated):
+		// It may have taken its place as late as its last try, and no later.
 	case r.From == r.To && j.onOldImage(r.To, m.offered, read.At):
 		j.r.OldImage++
 	default:
-		j.broken(&j.r.Violations.Reordered, "reordered", report.Wrong, row, "arrived %s, after row %d", moment(read.At), later)
+		j.broken(&j.r.Violations.Reordered, "reordered", report.Wrong, row, read.At, "arrived %s, after row %d", moment(read.At), later)
 	}
 }
 
@@ -93,7 +94,7 @@ func (j *judge) readAgain(row int, read history.Read, acks []history.Ack) {
 	case j.forgottenAtAllEnds(row, read.At):
 		j.r.OutsideAssumptions++
 	default:
-		j.broken(&j.r.Violations.Duplicated, "duplicated", report.Wrong, row, "arrived %s and again %s", moment(m.arrived), moment(read.At))
+		j.broken(&j.r.Violations.Duplicated, "duplicated", report.Wrong, row, read.At, "arrived %s and again %s", moment(m.arrived), moment(read.At))
 	}
 }
 

@@ -32,6 +32,9 @@ func (j *judge) checkResumed(row int) {
 		return
 	}
 	since := earliest(first, last, j.toDeliver(r, m.answer != history.Accepted || m.unsure)...)
+	if m.answer == history.Accepted && m.unsure { // it needs no more room once a repeat has its 202
+		since = min(since, earliest(m.answered, last, j.toDeliver(r, false)...))
+	}
 	if since == forever {
 		return
 	}
@@ -61,9 +64,9 @@ func (j *judge) checkResumed(row int) {
 			m.arrived == forever && !m.state.Open() && j.forked(row, m.settled):
 			j.r.OldImage++
 		case m.answer.Refused():
-			j.broken(late, "late_resume", harm, row, "refused (%s) %s, when a path had been up for 30 s", m.answer, moment(m.answered))
+			j.broken(late, "late_resume", harm, row, until, "refused (%s) %s, when a path had been up for 30 s", m.answer, moment(m.answered))
 		default:
-			j.broken(late, "late_resume", harm, row, "a path was up for 30 s, starting %s; it arrived %s, and ended as %s",
+			j.broken(late, "late_resume", harm, row, until, "a path was up for 30 s, starting %s; it arrived %s, and ended as %s",
 				moment(since), moment(m.arrived), m.state)
 		}
 	})
