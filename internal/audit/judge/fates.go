@@ -110,19 +110,19 @@ type course struct {
 func (j *judge) follow(f *fate) course {
 	c, last := course{"pending", never, never, never}, never
 	for _, s := range j.states[sentID{f.From, f.accepted.ID}] {
-		if l, lost := j.lost(f.From, f.taken, s.At); s.State == c.state && (s.State == "pending" || lost && l.to <= s.At) {
-			continue // a node that lost its disk can't know how far its client had read
+		if l, lost := j.lost(f.From, f.taken, s.At); s.State == c.state && (s.State == "pending" || s.State == "unconfirmed" && lost && l.to <= s.At) {
+			continue // unconfirmed is said from the node's own disk, to be on time
 		}
 		if final(c.state) || s.State == c.state || s.State != "unconfirmed" && !final(s.State) {
 			if !j.stateErased(f, last, s.At) {
 				// The sure outcome of the lost branch replaces what the old image could say.
 				old := j.onImage(f.From, s.At, s.At) && j.forgetsOutcomes(f.From) || c.state == "unknown" && j.onImage(f.From, last, last)
-				j.foundIn(f, limitIf(old), statesGoForward, "%s went from %s to %s at %s", f, c.state, s.State, at(s.At))
+				j.foundIn(f, s.At, limitIf(old), statesGoForward, "%s went from %s to %s at %s", f, c.state, s.State, at(s.At))
 			}
 			continue
 		}
 		if s.State != "delivered" && s.At < j.deadline(f).from && (s.State != "unknown" || j.historyLost(f, s.At) == never) {
-			j.foundIn(f, branchesIf(j.forked(f)), noEarlyFailure, "%s was %s at %s", f, s.State, at(s.At))
+			j.foundIn(f, s.At, branchesIf(j.forked(f)), noEarlyFailure, "%s was %s at %s", f, s.State, at(s.At))
 		}
 		c.state, c.left, last = s.State, min(c.left, s.At), s.At
 		if final(s.State) {
@@ -203,9 +203,9 @@ func (j *judge) checkTruth(f *fate, c course) {
 	unread := f.reads[0] == nil || j.Clients[f.To] == record.Two && f.reads[1] == nil
 	switch {
 	case (c.state == "delivered" || f.read != nil) && unread && !j.entryErased(f, j.End):
-		j.foundIn(f, none, deliveredIsRead, "%s arrived by %s, and a reader never got it", f, at(f.arrived))
+		j.foundIn(f, j.End, none, deliveredIsRead, "%s arrived by %s, and a reader never got it", f, at(f.arrived))
 	case c.state == "expired" && f.read != nil && f.read.ID == f.accepted.ID:
-		j.foundIn(f, none, expiredIsTrue, "%s expired at %s, and was read at %s", f, at(c.settled), at(f.read.At))
+		j.foundIn(f, max(c.settled, f.read.At), none, expiredIsTrue, "%s expired at %s, and was read at %s", f, at(c.settled), at(f.read.At))
 	case c.state == "unknown":
 		j.Unknown++
 		if lost := j.historyLost(f, c.settled); lost != never && lost == j.undated(f, c.settled) {
@@ -214,7 +214,7 @@ func (j *judge) checkTruth(f *fate, c course) {
 		if j.historyLost(f, c.settled) == never {
 			// A destination on an old image may have refused what its lost branch took.
 			both := j.forked(f) || j.onImage(f.To, j.deadline(f).from, c.settled) && slices.ContainsFunc(j.losses[f.To], func(l loss) bool { return f.taken <= l.to })
-			j.foundIn(f, branchesIf(both), unknownIsTrue, "%s was unknown at %s", f, at(c.settled))
+			j.foundIn(f, c.settled, branchesIf(both), unknownIsTrue, "%s was unknown at %s", f, at(c.settled))
 		}
 	}
 }
@@ -259,10 +259,10 @@ func (j *judge) checkTimes(f *fate, c course, end, floodOver record.Time) {
 		late = arrives
 	}
 	excuse := branchesIf(c.state != "pending" && f.arrived == never && j.forked(f))
-	if excuse == none && c.state == "unknown" && j.notAlone(f.From, f.To, f.taken) {
+	if excuse == none && c.state == "unknown" && j.notAlone(f.From, f.To, f.taken, c.settled) {
 		excuse = outside // as its unknown is
 	}
-	j.foundIn(f, excuse, late, "%s had a free path from %s, arrived at %s, and is %s", f, at(since), at(f.arrived), c.state)
+	j.foundIn(f, since, excuse, late, "%s had a free path from %s, arrived at %s, and is %s", f, at(since), at(f.arrived), c.state)
 }
 
 // due is when a node has had 2 s to act since a time, leaving out its outages and its catching up.
@@ -279,7 +279,7 @@ func (j *judge) due(node string, since record.Time) record.Time {
 		}
 		for _, l := range j.losses[node] {
 			if l.start == off.to {
-				back = max(off.to, l.opens)
+				back = max(off.to, min(l.opens, l.owes+resumeWithin-failWithin))
 			}
 		}
 		if off.from <= since+failWithin {

@@ -31,7 +31,7 @@ func (j *judge) checkReads() {
 		if first := f.reads[r.Reader]; first == nil {
 			f.reads[r.Reader] = &j.Reads[i]
 		} else if j.Clients[r.Node] != record.Bare && !j.forgottenAtAllEnds(f, r.At) {
-			j.foundIn(f, none, readOnce, "%s was read at %s and at %s", f, at(first.At), at(r.At))
+			j.foundIn(f, r.At, none, readOnce, "%s was read at %s and at %s", f, at(first.At), at(r.At))
 		}
 	}
 	for i := range j.fates {
@@ -69,7 +69,7 @@ func (j *judge) checkOrder() {
 			newest[s] = f
 		} else if j.placed(f) < ahead.taken {
 			own := f.From == f.To && j.onImage(f.To, f.taken, r.At)
-			j.foundIn(f, limitIf(own || j.repeatedOnImage(f)), inOrder, "%s was read at %s, after letter %d", f, at(r.At), ahead.index)
+			j.foundIn(f, r.At, limitIf(own || j.repeatedOnImage(f)), inOrder, "%s was read at %s, after letter %d", f, at(r.At), ahead.index)
 		}
 	}
 }
@@ -134,9 +134,9 @@ func (j *judge) checkShown(l record.Listing, whole bool, reads []record.Read, ac
 		switch f, listed := j.byDigest[r.Digest], slices.Contains(l.IDs, r.ID); {
 		case f == nil || f.reads[0] == nil || f.reads[0].At != r.At:
 		case i < freed && listed && !j.forgottenAtAllEnds(f, l.At):
-			j.foundIn(f, excuse, acksSurvive, "%s was shown at %s, and had been freed by %s", f, at(l.At), at(freedAt))
+			j.foundIn(f, l.At, excuse, acksSurvive, "%s was shown at %s, and had been freed by %s", f, at(l.At), at(freedAt))
 		case whole && i >= asked && r.At < l.Begun && !listed && !j.entryErased(f, r.At):
-			j.foundIn(f, excuse, unreadSurvives, "%s was not listed at %s, and had been read at %s", f, at(l.At), at(r.At))
+			j.foundIn(f, l.At, excuse, unreadSurvives, "%s was not listed at %s, and had been read at %s", f, at(l.At), at(r.At))
 		}
 	}
 }

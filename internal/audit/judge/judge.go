@@ -93,11 +93,14 @@ func Judge(n *record.Network) Result {
 	return j.Result
 }
 
-func (j *judge) found(c Check, format string, args ...any) { j.foundIn(nil, none, c, format, args...) }
+func (j *judge) found(c Check, format string, args ...any) {
+	j.foundIn(nil, never, none, c, format, args...)
+}
 
-// foundIn notes a finding that may have an excuse. If it is a loss or a wrong answer about a letter, so may that letter's faults.
-func (j *judge) foundIn(f *fate, excuse Excuse, c Check, format string, args ...any) {
-	if excuse == none && f != nil && c.Kind <= Wrong && j.notAlone(f.From, f.To, f.taken) {
+// foundIn notes a finding that may have an excuse. If it is a loss or a wrong answer about a letter, so may that letter's
+// faults by the time that it happened.
+func (j *judge) foundIn(f *fate, by record.Time, excuse Excuse, c Check, format string, args ...any) {
+	if excuse == none && f != nil && c.Kind <= Wrong && j.notAlone(f.From, f.To, f.taken, by) {
 		excuse = outside
 	}
 	finding := Finding{c, fmt.Sprintf(format, args...), excuse}
@@ -231,7 +234,7 @@ func (j *judge) checkOddity(o record.Oddity) {
 	} else if o.Status > 0 && o.Status != http.StatusInternalServerError || j.nodes[o.Node].upThrough(o.Begun, o.Done) {
 		// A write that is under way when the node finds its image to be old may or may not count.
 		old := o.Status == http.StatusInternalServerError && j.onImage(o.Node, o.Begun, o.Done)
-		j.foundIn(nil, limitIf(old), answersProperly, format, o.Node, o.Status, at(o.Done), o.What)
+		j.foundIn(nil, o.Done, limitIf(old), answersProperly, format, o.Node, o.Status, at(o.Done), o.What)
 	}
 }
 

@@ -35,7 +35,7 @@ var plants = []struct {
 	{outcomeInTime, func(s script) { s.send(1, 9).state(12.1, "expired") }},
 	{outcomeComes, func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9) }},
 	{outcomeInTime, func(s script) { s.restart("a", 9); s.list("a", 15); s.send(1, 9).state(17.1, "expired") }},
-	{outcomeInTime, func(s script) { s.cut("a", "b", 4, 50); s.restart("a", 5, "wipe"); s.send(1, 9).state(82.1, "expired") }},
+	{outcomeInTime, func(s script) { s.cut("a", "b", 4, 50); s.restart("a", 5, "wipe"); s.send(1, 9).state(80.1, "expired") }},
 	{noEarlyFailure, func(s script) { s.send(1, 9).state(9.9, "expired") }},
 	{expiredIsTrue, func(s script) { s.send(1, 9).state(10, "expired").read(11) }},
 	{statesGoForward, func(s script) { s.send(1, 9).deliver(2).state(10, "unconfirmed") }},
@@ -163,6 +163,9 @@ var plants = []struct {
 
 	{idsSurvive, func(s script) { s.imagedAt("a", 60).send(6, 9).deliver(8).query(25, 404, "") }},
 
+	{readOnce, func(s script) { s.restart("a", 40, "wipe"); s.imaged(60).send(6, 999).deliver(7).read(30) }}, // the second loss came later
+	{statesGoForward, func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9).deliver(2).state(9, "delivered") }},
+
 	{inOrder, func(s script) { s.repeatedOnImage(60) }}, // it had caught up before either left
 
 	// The kinds of client.
@@ -262,7 +265,6 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a flood":          func(s script) { s.flood().deliver(55) },
 		"offers at once":   func(s script) { first := s.send(1, 9); s.send(1.005, 9).deliver(3); first.deliver(4) },
 		"a doubtful offer": func(s script) { s.restart("a", 1); s.offer(1, 9, record.Broken).deliver(4) },
-		"said again":       func(s script) { s.restart("a", 5, "wipe"); s.send(1, 9).deliver(2).state(9, "delivered") },
 		"acknowledged alone": func(s script) {
 			s.send(1, 9).deliver(2).Acks = []record.Ack{{At: sec(9), Node: "c", Reads: 1, OK: true}}
 			s.cut("b", "c", 3, 20)

@@ -152,11 +152,12 @@ func (w *world) onImage(node string, from, to record.Time) bool {
 
 // notAlone reports whether one end may have opened on an old image that it had not caught up from at a time, and that
 // fault did not come alone: another disk was lost or being refilled meanwhile, at either end or at their friends.
-func (w *world) notAlone(a, b string, offered record.Time) bool {
+// Both must have happened by a second time.
+func (w *world) notAlone(a, b string, offered, by record.Time) bool {
 	near := slices.Concat([]string{a, b}, w.friends[a], w.friends[b])
 	return slices.ContainsFunc(slices.Concat(w.losses[a], w.losses[b]), func(image loss) bool {
-		return image.unseen && offered <= image.opens && slices.ContainsFunc(near, func(node string) bool {
-			return slices.ContainsFunc(w.losses[node], func(l loss) bool { return l != image && l.to <= image.opens && image.from <= l.opens })
+		return image.unseen && image.to <= by && offered <= image.opens && slices.ContainsFunc(near, func(node string) bool {
+			return slices.ContainsFunc(w.losses[node], func(l loss) bool { return l != image && l.to <= min(by, image.opens) && image.from <= l.opens })
 		})
 	})
 }

@@ -16,7 +16,7 @@ func (j *judge) checkQueries() {
 		case q.Status == http.StatusOK:
 			j.checkSaid(f, q.Begun, q.Said)
 		case q.Status == http.StatusNotFound:
-			j.foundIn(f, limitIf(j.onImage(node, q.Begun, q.Said.At)), idsSurvive, "%s got 404 at %s", f, at(q.Said.At))
+			j.foundIn(f, q.Said.At, limitIf(j.onImage(node, q.Begun, q.Said.At)), idsSurvive, "%s got 404 at %s", f, at(q.Said.At))
 		default:
 			j.checkOddity(record.Oddity{Begun: q.Begun, Done: q.Said.At, Node: node, What: "a call about " + f.String(), Status: q.Status})
 		}
@@ -34,7 +34,7 @@ func (j *judge) checkSaid(f *fate, begun record.Time, said record.State) {
 	_, lost := j.lost(f.From, f.taken, said.At)
 	shown := said.State == "pending" || j.said(f, said.State) != never || said.State == "unconfirmed" && lost || j.stateErased(f, said.At, j.End)
 	if takenBack || !shown || said.To != f.To {
-		j.foundIn(f, limitIf(j.onImage(f.From, begun, said.At)), sentAgrees, "%s was %s at %s, which its outcomes contradict or leave out", f, said.State, at(said.At))
+		j.foundIn(f, j.End, limitIf(j.onImage(f.From, begun, said.At)), sentAgrees, "%s was %s at %s, which its outcomes contradict or leave out", f, said.State, at(said.At))
 	}
 }
 
@@ -60,7 +60,7 @@ func (j *judge) checkOutboxes() {
 		for _, f := range sent[o.Node] {
 			if f.accepted.Done < o.Begun && !listed[f.accepted.ID] &&
 				min(j.said(f, "delivered"), j.said(f, "expired"), j.said(f, "unknown"), j.senderErased(f)) > due {
-				j.foundIn(f, limitIf(j.onImage(o.Node, o.Begun, o.At)), outboxIsWhole, "%s was not listed at %s", f, at(o.At))
+				j.foundIn(f, due, limitIf(j.onImage(o.Node, o.Begun, o.At)), outboxIsWhole, "%s was not listed at %s", f, at(o.At))
 			}
 		}
 	}
