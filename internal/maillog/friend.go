@@ -33,6 +33,7 @@ type friend struct {
 	askUntil  time.Duration // it may have lost its disk, so it is asked even with its link down
 
 	met     bool      // it has answered this boot
+	metIn   uint32    // the life in which it last did; in another it may be on another disk
 	served  bool      // it has seen this boot use a token
 	highest mark.Mark // that it has synced
 	stale   bool      // it may hold batches that are of no more use

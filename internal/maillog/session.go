@@ -178,7 +178,7 @@ func (l *Log) readMessages(now time.Duration, f *friend) (ok bool) {
 func (l *Log) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	contradicts := l.phase != behind && l.contradicts(m)
 	switch {
-	case contradicts && f.met, f.follows && m.Before != 0 && m.Before != l.boot:
+	case contradicts && f.met && f.metIn == m.Life, f.follows && m.Before != 0 && m.Before != l.boot:
 		l.stopAsClone(now, f)
 		return
 	case contradicts:
@@ -195,6 +195,7 @@ func (l *Log) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 		l.openAt = min(l.openAt, now+openAfterAnswer)
 	}
 	l.heard, f.met, f.answered, f.life, f.estranged = true, true, true, m.Life, false
+	f.metIn = m.Life
 	f.State, f.highest, f.whole, f.share, f.probe = m.State, m.Highest, m.Whole, m.Share, true
 	if l.phase == behind {
 		l.catchUp.hear(now, l, f, m)

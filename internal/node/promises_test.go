@@ -241,3 +241,20 @@ func TestPowerCutAtEveryStepOfALetter(t *testing.T) {
 		}
 	}
 }
+
+func TestASignFromAFriendsImageIsNotTakenForAClone(t *testing.T) {
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("clinic")
+	w.Snapshot("home")
+	w.write(0, "m1")
+	w.Snapshot("h1")
+	w.Kill("h2")
+	w.restart("h1", w.Wipe, func(identity.Name) { w.restart("home", w.RollbackImage) })
+	w.opens("home")
+	w.restart("h1", w.RollbackImage)
+	w.Run(resumption)
+	w.each(w.Start, "h2", "clinic")
+	w.Run(resumption)
+	w.write(0, "m2")
+	w.reads(resumption, "m1", "m2")
+}
