@@ -23,7 +23,7 @@ func allowedExcess(kbitPerS int) float64 {
 	return CapBurst + longestBurst.Seconds()*125*float64(kbitPerS)
 }
 
-func TestCapHoldsAtAllEnds(t *testing.T) {
+func TestCapHoldsAtBothEnds(t *testing.T) {
 	for _, kbitPerS := range []int{LeastCap, 100, 500} {
 		for _, padding := range []int{0, MaxParcel - 12} {
 			for _, loss := range []float64{0, 0.1} {

@@ -104,8 +104,7 @@ func (j *judge) violation(count *int, key string, harm report.Harm, e report.Exa
 // broken is violation, for a promise about a row that was broken at a time. Faults outside the assumptions excuse a
 // loss or a wrong answer that follows them. They excuse a wait only if the sender may have lost the letter.
 func (j *judge) broken(count *int, key string, harm report.Harm, row int, at time.Duration, format string, args ...any) {
-	lost := j.lives[j.s.Traffic[row].From].lost(j.messages[row].offered, forever) <= at
-	if (harm == report.Loss || harm == report.Wrong || lost) && j.outsideAssumptions(row, at) {
+	if (harm == report.Loss || harm == report.Wrong || j.mayBeGone(row, at)) && j.outsideAssumptions(row, at) {
 		j.r.OutsideAssumptions++
 		return
 	}
