@@ -34,3 +34,16 @@ All in the simulator, on the day that it was written, while names, links and ove
 | 26 | Late after a split. | The split elected 13 more landmarks. Their news and pages took more of the bridges than bodies did. |
 | 46 and 3 at 40 nodes | Bodies take up to 84 hops among 40 nodes. | A hot bridge routed its whole queue again twice a second. Without that, the p99 of hops fell from 77 to 8. |
 | 48 at 40 nodes | Adverts go on for over a minute after the drain. | A price fell by 0.05 nepers a second, even on an idle link. A fixed 0.5 a second was not enough; a fifth of the price at each step was. |
+
+After the first repairs (late answers are used, a node refuses by all that waits for congested names, and an idle link's price falls fast), the 39 seeds
+with no flood all passed at 40 nodes. Of the 21 floods, 15 still failed, and three did not drain. In those that we looked at, minutes of mail are accepted before
+any sender has a sign of the jam. In seed 33, 43 of 45 letters of 16 KB were accepted for a cut of 30 kbit/s, about one or two from each sender.
+
+Routing a hot bridge's queue again was then tried with and without, once each. Neither wins, so it stayed.
+
+| | With | Without |
+|---|---|---|
+| Seeds of 60 that fail at 40 nodes | 15 | 13 |
+| Violations in the flood seeds, but for seed 29's 1,735 refusals | 258 | 411 |
+| Their mean `tail` | 7.0 | 3.9 |
+| Harborline's `thin` at 2,000 nodes: p99 in ms, and control in B/s | 747, 200 | 667, 191 |
