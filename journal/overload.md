@@ -17,24 +17,24 @@ Two more came from other tests: senders that begin during a cut, and many sender
 
 ## Designs that lost
 
-Those with a subject were committed. The others were tried and never committed.
+Those with a commit were committed. The others were tried and never committed.
 
 | Design | Result | In its place |
 |---|---|---|
-| The destination marks everyone while its copies take 0.5 s ("Rebuild mail on one log, with copies at any friends") | Slow links drained 185 of 400 kbit/s | Shares: 308 |
-| Shares by round trip among any number ("Share a destination among its senders, and make names take turns") | 77 and 224 kbit/s for two senders, since a slow link looks far | Only among over 100 |
+| The destination marks everyone while its copies take 0.5 s (dc6a3be) | Slow links drained 185 of 400 kbit/s | Shares: 308 |
+| Shares by round trip among any number (d9c5ccc) | 77 and 224 kbit/s for two senders, since a slow link looks far | Only among over 100 |
 | The line is judged by its number of names (the same commit) | 25,682 accepted, and 1,604 never arrived | By its bytes: about 12,000 |
 | A turn ends at the first answer (the same) | Up to 3,391 of 14,781 took over 30 s, as a name needed several turns | It sends what it stood in line with: 0 to 119 of 9,000 |
 | The directory alone says who is near (the same) | Four senders heard from beyond the bridge: 32,418 accepted, 13,995 never arrived | A name's own marks overrule it |
 | The rate is measured over idle time too (the same) | A burst was refused at 2 kB, at a "rate" of 152 bytes a second | Only while the path sets the pace |
 | A guessed link rate sets the share (the same) | Bursts on fast links were refused | It is measured at a stall |
-| No refusal under 128 KiB in the first 6 s ("Route bodies round a friend that has stopped them, and widen a fast path's window") | Up to 16% of a shelter's flood took over 30 s, and the refusals that it was meant to stop remained | 30 s of sending |
+| No refusal under 128 KiB in the first 6 s (b5dea5a) | Up to 16% of a shelter's flood took over 30 s, and the refusals that it was meant to stop remained | 30 s of sending |
 | A window of 512 datagrams (the same) | No gain. The link was emptying itself every 1,000 packets. | 256 |
 | The destination stops taking at 0.4 s of copies, so that readers' acknowledgements are quick | It took about half as much | 1 s, and larger pages |
 | Patience of 22 s | A sender at a bridge was not refused with 22 s of mail waiting | 20 s |
 
 The relay's lanes for a throng and for its near senders were deleted, with the detours of keepers' copies. Bystanders' p99 in a shelter's flood was
-264 to 356 ms with the lanes, and is up to about 800 without. That was at 200 nodes. At 1,000, where the lanes had gained most, it was not measured again.
+264 to 356 ms with the lanes, and is up to 856 without. That was at 200 nodes. At 1,000, where the lanes had gained most, it was not measured again.
 
 ## Wrong guesses
 
@@ -49,16 +49,30 @@ The relay's lanes for a throng and for its near senders were deleted, with the d
 
 | Longest wait, s; the light sender's | 12 senders | With the cut | 50 senders | With the cut |
 |---|---|---|---|---|
-| 200 bytes | 17; 2 | 19; 2 | 19; 2 | 17; 4 |
-| 16,000 bytes | 17; 3 | 18; 3 | 24; 14 | 28; 16 |
+| 200 bytes | 17; 2 | 16; 2 | 19; 3 | 17; 5 |
+| 16,000 bytes | 14; 4 | 18; 3 | 23; 12 | 28; 13 |
 
-RESULTS
+The two floods of `internal/lab/flood`, on 20 coasts of 200 nodes. These seeds were also used while tuning.
+
+| | Seeds with no violation | Accepted, and over 30 s late | Longest wait, s | Bystanders' p99, ms |
+|---|---|---|---|---|
+| A town floods its bridges | 20 | none | 27 | 188 to 273 |
+| Everyone floods one shelter | 16 | up to 4.5% | 45 | 345 to 856 |
+
+Everything that was accepted arrived, and no light sender or bystander was refused.
+
+In the reference storm of 4,000, p99 on two seeds was 432 and 436 ms before shares and turns, and 432 and 437 with them. With the later rules and
+the new directory it was 326 and 325. No run had a refusal or a violation.
 
 ## What is left
 
-- **A shelter that the checker thinks can take its flood.** It is offered 30 Mbit/s, and takes 13 to 21. The refusals are true, and the checker does not excuse them.
+- **A shelter that the checker thinks can take its flood** (seeds 5, 7, 10 and 16). It is offered 30 Mbit/s and takes 16 to 21, so 434 to 4,304 offers are refused with no excuse.
+  The longest wait is 14 to 23 s, so some of those could have been taken.
+- **A busy sender as a cut begins.** One of five seeds of the busy name's test had one refusal by the rule for all congested names.
 - **The first seconds.** Nothing is refused before a rate is known. A cut of 30 kbit/s that is offered a hundred times that has by then accepted minutes of mail.
-  Of 13 floods of `survey --nodes 40`, seven never drained before the rule for all congested names together, and one since. Most still have late messages.
+  Of 13 floods of `survey --nodes 40`, at least seven never drained before the rule for all congested names together, with up to 6,828 messages open. Three still
+  don't, with up to 76 (seeds 3, 10 and 33), and 11 have violations.
+- **A flooded name's field** gives its width back over two minutes. Until then control traffic was up to twice its usual level in the clinic's network. Mail's own stops within 30 s.
 - **Senders that first write during a silence** have no share, and each gets the whole lead.
 - **Unknown rates.** Twelve senders of 3,000 bytes, at 20 times what the name's links carry, waited up to 46 s, since its first measurement is too high.
 - **A body that goes aside** chooses its downhill hops at random, and has 16. A way round that is longer than that is not found.

@@ -1,7 +1,5 @@
 package field
 
-import "harborline.example/voltmesh/internal/wire"
-
 // A price lowers the voltages behind a hot link, so that traffic turns aside before it. Each voltage is told with its
 // sag: how much higher it would be without prices. Current follows the voltage as it is. The voltage without its sag
 // decides all else: how far a small field reaches, which landmarks are near, and when a field needs a new epoch.
@@ -29,14 +27,6 @@ func unpack(packed uint32) (Level, sag) {
 
 // plain is the level that was said, without its sag.
 func (w *row) plain() Level { return w.said + w.sag.level() }
-
-// Sag is how far prices have lowered a small field at this node.
-func (t *Table) Sag(id wire.ID) Level {
-	if r, ok := t.find(id); ok {
-		return t.rows[r].sag.level()
-	}
-	return 0
-}
 
 // voltage solves a field without prices and, if any are felt here, with them. The highest friend is taken
 // less its link's price, so that a node which is below only that friend speaks, and can use another.
