@@ -15,7 +15,7 @@ const keepers = 2
 const leastTrimmed = 16 << 10
 
 // ageMargin is how long after its start a destination may still take a letter of some age to have left before it. The
-// two ends compare ages across a path whose delay they don't know, on clocks whose rates may differ by a sixteenth.
+// two ends compare ages across a path whose delay they don't know, on clocks whose rates may differ by 2%.
 func ageMargin(age time.Duration) time.Duration {
 	return 5*time.Second + age/16
 }
