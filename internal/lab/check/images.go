@@ -37,20 +37,22 @@ func (j *judge) signless(node int, own loss) (until time.Duration, may bool) {
 			holders = max(holders, min(int(m.copies)-1, keepers))
 		}
 	}
-	start, gone, silent := j.lives[node].off.Next(own.killed-1).To, 0, 0
+	start, gone, silent, undialled := j.lives[node].off.Next(own.killed-1).To, 0, 0, 0
 	for _, e := range j.edges[node] {
 		switch l := j.worstOf(e.Link); {
 		case j.copyGone(node, e, own, own.From, forever):
 			gone++
 		case start != forever && (l.Loss > promptLoss || l.Delay > promptDelay || !j.timeline.Links[e.Link].UpThrough(start, start+opensWithin)):
 			silent++
+		case l.OnlyADials && l.A != node: // the friend must first notice the restart
+			undialled++
 		}
 	}
 	// If no friend has a sign, only a destination or a sender does, and gives it at any later time.
 	if alone && gone >= holders || gone >= min(len(j.edges[node]), keepers) {
 		return forever, true
 	}
-	return own.caughtUp, gone+silent >= max(1, holders)
+	return own.caughtUp, gone+silent > 0 && gone+silent+undialled >= holders
 }
 
 // spansImage reports whether, by a time, a node may have worked on an image with no sign, that was put back after a
@@ -129,16 +131,44 @@ func (j *judge) imageNotAlone(end, other int, offered, by time.Duration) bool {
 		if may && offered <= until && j.secondFault(end, i, other, min(until, by)) {
 			return true
 		}
-		// A friend on an image vouches for copies that it no longer has.
-		for _, e := range j.edges[end] {
-			if slices.ContainsFunc(j.lives[e.Friend].losses, func(theirs loss) bool {
-				return theirs.image && offered <= own.caughtUp && theirs.From <= own.caughtUp && own.To <= theirs.caughtUp && theirs.To <= own.caughtUp
-			}) {
-				return true
-			}
+		if offered <= own.caughtUp && j.misled(end, own) {
+			return true
 		}
 	}
 	return false
+}
+
+// misled reports whether a node caught up beside a friend on an image, which vouches for copies that it no longer has.
+func (j *judge) misled(node int, own loss) bool {
+	return slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+		return slices.ContainsFunc(j.lives[e.Friend].losses, func(theirs loss) bool {
+			return theirs.image && theirs.From <= own.caughtUp && own.To <= theirs.caughtUp && theirs.To <= own.caughtUp
+		})
+	})
+}
+
+// findsItOut reports whether a row was on its way, by a time, when its destination may have learnt that it had been
+// misled. That is from the first later letter of a sender that had written to it before.
+func (j *judge) findsItOut(row int, by time.Duration) bool {
+	to, offered := j.s.Traffic[row].To, j.messages[row].offered
+	return slices.ContainsFunc(j.lives[to].losses, func(own loss) bool {
+		if own.To > by || !j.misled(to, own) {
+			return false
+		}
+		wrote := map[int]bool{}
+		for other, r := range j.s.Traffic {
+			switch o := &j.messages[other]; {
+			case r.To != to || r.From == to || o.answer != history.Accepted && !o.unsure:
+			case o.offered <= own.To:
+				wrote[r.From] = true
+			case wrote[r.From] && o.offered <= by && o.settled >= offered:
+				return true
+			default:
+				wrote[r.From] = false
+			}
+		}
+		return false
+	})
 }
 
 // secondFault reports whether, from the snapshot of a node's image until a time, it gave up a friend, or any other disk

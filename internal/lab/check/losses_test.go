@@ -332,6 +332,25 @@ func TestWhatAnImageDoesNotExcuse(t *testing.T) {
 	}))
 }
 
+// Node 2 is wiped at 11 s, while its friend goes back on an image.
+func TestTheLetterThatShowsAMisledNodeItsLoss(t *testing.T) {
+	misled := func(r run) {
+		r.fault(0, scenario.Snapshot, 1)
+		r.loseDisk(scenario.RollbackImage, 1, 10)
+		r.loseDisk(scenario.Wipe, 2, 10)
+	}
+	runCases(t, map[string]func(run){
+		"ok: it is unknown":                     func(r run) { misled(r); r.send(5, 0, 2).deliver(6); r.send(100, 0, 2).state(101, history.Unknown) },
+		"false_status: its sender knew nothing": func(r run) { misled(r); r.send(100, 0, 2).state(101, history.Unknown) },
+		"false_status: the next is too": func(r run) {
+			misled(r)
+			r.send(5, 0, 2).deliver(6)
+			r.send(100, 0, 2).state(101, history.Unknown)
+			r.send(110, 0, 2).state(111, history.Unknown)
+		},
+	})
+}
+
 func TestALostAnswerExcusesNothingAfterTheRepeat(t *testing.T) {
 	unsure := func(r run) letter {
 		l := r.offer(1, 0, 2, history.NoAnswer)

@@ -97,6 +97,8 @@ func (j *judge) checkUnknown(row int, at time.Duration) {
 	case j.historyLost(row, at):
 	case j.forked(row, at) || j.spansImage(r.From, m.offered, at) || j.spansImage(r.To, m.offered, at):
 		j.r.OldImage++
+	case j.findsItOut(row, at):
+		j.r.OutsideAssumptions++
 	default:
 		j.falseState(row, report.Wrong, at, "unknown %s, but no history of it was lost", moment(at))
 	}
