@@ -36,6 +36,10 @@ Those with a commit were committed. The others were tried and never committed.
 The relay's lanes for a throng and for its near senders were deleted, with the detours of keepers' copies. Bystanders' p99 in a shelter's flood was
 264 to 356 ms with the lanes, and is up to 856 without. That was at 200 nodes. At 1,000, where the lanes had gained most, it was not measured again.
 
+The throng's lane then came back, in eight lines. Its test had been deleted with it, and a new one on whole nodes showed what that cost: with 200 senders flooding one
+name over 500 kbit/s, a letter a second to another name took up to 17.7 s, and 17 of 30 had not come by the end. The first release took 189 ms, and with the lane it takes 206.
+On 180 seeds of the survey at 40 nodes, 45 fail without the lane and 44 with it. One is loud without it, and four with it. All of this is from the simulator.
+
 ## Wrong guesses
 
 - **On real processes, the light sender waited 44 s, and nothing was refused.** It was the reader. It took 64 messages for each acknowledgement, and that waited

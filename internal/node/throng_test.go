@@ -36,3 +36,38 @@ func TestAThrongIsRefusedInTimeAndSparesNearSenders(t *testing.T) {
 		t.Errorf("%d of %d have arrived, and %d near offers were refused", len(net.Inbox("clinic")), taken(all), len(nearby)-taken(nearby))
 	}
 }
+
+// A packet of each sender takes the bridge 3 s, so mail that waited its turn among them would not be on time.
+func TestOtherMailPassesAThrong(t *testing.T) {
+	const senders, town = 200, 50
+	links := []sim.Link{
+		cable("quay", "hub", 10*ms, 500), cable("quay", "home", 2*ms, 20000),
+		cable("hub", "clinic", 2*ms, 20000), cable("hub", "school", 2*ms, 20000),
+	}
+	for i := range senders {
+		relay := identity.Name(fmt.Sprint("town", i/town))
+		if i%town == 0 {
+			links = append(links, cable(relay, "quay", 2*ms, 20000))
+		}
+		links = append(links, cable(nth(i), relay, 2*ms, 20000))
+	}
+	net := settled(t, 1, links...)
+	var offered []time.Duration
+	for range 30 {
+		for i := range senders {
+			net.Send(nth(i), lasting(800))
+		}
+		net.Run(500 * ms)
+		offered = append(offered, net.Now())
+		net.Send("home", offer("school", 200))
+		net.Run(500 * ms)
+	}
+	net.Run(2 * time.Second)
+	read, slowest := net.Inbox("school"), time.Duration(0)
+	for i, m := range read {
+		slowest = max(slowest, m.At-offered[i])
+	}
+	if len(read) != len(offered) || slowest > 2*time.Second {
+		t.Errorf("%d of %d have arrived, the slowest after %s", len(read), len(offered), slowest)
+	}
+}

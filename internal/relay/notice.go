@@ -37,7 +37,7 @@ func (r *Relay) sendNotices(now time.Duration) {
 			r.passBlockage(now, slot)
 			parked = nil
 		}
-		for _, p := range slices.Concat(port.lanes[urgentLane].packets, port.lanes[bodyLane].packets, parked) {
+		for _, p := range slices.Concat(port.lanes[urgentLane].packets, port.lanes[bodyLane].packets, port.lanes[throngLane].packets, parked) {
 			if p.Kind == Body && now-p.since >= noticeAfter {
 				r.notice(now, p)
 			}

@@ -102,7 +102,8 @@ type Packet struct {
 	slips     uint8 // hops that did not climb
 
 	aside
-	cameBy int // the slot, plus 1
+	throng bool // many had bodies here for its destination when it was queued
+	cameBy int  // the slot, plus 1
 
 	since time.Duration // when it came to this node
 	turn  uint64        // its place in a queue

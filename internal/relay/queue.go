@@ -8,19 +8,23 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A link's queue has five lanes. When all are busy they share the link by weight, so none can starve another.
+// A link's queue has six lanes. When all are busy they share the link by weight, so none can starve another.
 // A lane that was idle goes next.
 const (
 	urgentLane = iota
 	signalLane
 	copyLane // all of a node's mail waits for its keepers' copies, so they must not wait behind a flood that passes through it
 	bodyLane
+	throngLane // bodies for a name that many are writing to; other mail would wait for one packet of each
 	bulkLane
 	lanes
 )
 
 // laneCost is the inverse of each lane's weight.
-var laneCost = [lanes]uint64{urgentLane: 1, signalLane: 4, copyLane: 4, bodyLane: 4, bulkLane: 16}
+var laneCost = [lanes]uint64{urgentLane: 1, signalLane: 4, copyLane: 4, bodyLane: 4, throngLane: 4, bulkLane: 16}
+
+// throngFlows senders with bodies for one name in this node make a throng.
+const throngFlows = 8
 
 // smallKeeping is the longest payload that holds a keeper's question or answer, and not a part of a copy.
 const smallKeeping = 200
@@ -30,6 +34,8 @@ func (p *Packet) lane() int {
 	switch {
 	case p.Urgent:
 		return urgentLane
+	case p.throng:
+		return throngLane
 	case p.Kind == Body:
 		return bodyLane
 	case p.Kind == Keeping && len(p.Payload) > smallKeeping:
@@ -77,7 +83,7 @@ func (q *byTurn) Pop() any {
 func (q *queue) len() int { return q.ready + len(q.parked) }
 
 func (q *queue) bodies() int {
-	return len(q.lanes[bodyLane].packets) + len(q.lanes[urgentLane].packets) + len(q.parked)
+	return len(q.lanes[bodyLane].packets) + len(q.lanes[throngLane].packets) + len(q.lanes[urgentLane].packets) + len(q.parked)
 }
 
 func (q *queue) push(p *Packet) {
@@ -156,7 +162,7 @@ func (q *queue) drain() (packets []*Packet) {
 func (r *Relay) enqueue(now time.Duration, slot int, p *Packet) {
 	r.priceAt = min(r.priceAt, now+PriceStep)
 	r.order++
-	p.order = r.order
+	p.order, p.throng = r.order, p.Kind == Body && r.load.byDestination[p.To.ID].flows >= throngFlows
 	r.ports[slot].push(p)
 	r.noteQueued(p, 1)
 	r.Links.Wake(slot)
