@@ -108,3 +108,40 @@ that it did not cover. Four of those had a lone image, after which a letter stay
 | 9ec5d8e | 40,000 from 2,000,000 | 0 | 11 | 125 | 1,386 | 161 |
 
 The late ones of the second run are 2003215, 2010928, 2016644, 2017029, 2020316, 2020467, 2021331, 2026375, 2035996, 2035998 and 2037801.
+
+## A second look
+
+A checker who wrote none of the node or the judges read every test and rule that changed since e73af8b. To try a narrower rule, it saved the
+histories of 15,000 seeds with lost disks, and judged them again. That takes seconds. The audit's saved rounds served in the same way.
+
+The replaced tests above are as strict as before, or follow the interface. **Two faults had been hidden,** and both are fixed.
+
+| Fault | Hidden by |
+|---|---|
+| A node on an image took a mark from a friend's image for a clone, and stopped its mail until a restart. | `outside_assumptions` excused waits, though the design gives up only its promises 1 to 3. |
+| Mail to other names [waited behind a throng](overload.md). | The test was deleted with the mechanism. |
+
+| Excuse | Narrowed to |
+|---|---|
+| `outside_assumptions`, in both judges, covered harm that came before its faults. | What follows them. A wait, only if the sender may have lost the letter. |
+| `old_image` covered any `unknown`, a late outcome, and an outcome taken back from a client with a cursor. | `unknown` for a letter from before the rollback, or of a fork. The other two are violations. |
+| One silent friend made any image signless. An offer that said `copies: 1` made it so for good. | As many friends as had the sign. The scenario must allow the single copy. |
+| After an image, nothing was owed until each link had been up (559). | Only for a letter that the image may lack. |
+| A repeat could be overtaken at any time, and needed room until it arrived (359). | Until its 202. |
+| The era's margin was a sixteenth of the age (53346). | 2%, as in the node. Some share is needed. |
+| The audit let any outcome come twice after a lost disk, and gave a wiped sender 32 s where it had given 30. | Only `unconfirmed`; 30 s. |
+
+That hardly changed the counts: 598 of 8,481 such seeds have an `old_image`, against 600, and 55 are outside the assumptions, against 54. The excuses were wider than their use.
+
+**Upheld.** Seed 41497 now passes without the rule that a trim may leave one holder, but another seed needed it: with one friend answering, the node waits for no second.
+A sign can be lost with the friends' disks (37154). `slow copies` passed in `go test` before, by the same formula.
+
+**One rule was loosened, by this checker, so it needs a check of its own.** A node that caught up beside a friend's image learns of its loss from a later letter, which is then `unknown`
+(7021321). That history is truly lost, and the faults are outside the assumptions. Only what is on its way at that time is counted apart.
+
+**Left as it is.** A friend that the node cannot dial can take 4 s to notice its restart, so an image can open with all links up. The judge calls the result a wrong answer, though it is
+the stated limit; 7000603 (history) shrinks to such a case. On an image from before an earlier catch-up, accepted mail is void, and the node logs "nothing lost". That is outside the assumptions.
+
+**Tests that were missing.** The refill, the held-back trim and the destination's last each have one now, which fails with the rule taken out. So does a clone's stopping, since the test on real processes
+also passes if only a friend notices. These went with the old mail, and are back: clocks and deadlines, a frozen clock, deadlines across restarts, a round trip of 15 s, unfinished letters' memory,
+repeats during a sync and on a full disk, a refused offer, and a power cut every 3 ms of a letter's life. The node passed them all.
