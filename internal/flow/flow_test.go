@@ -90,6 +90,21 @@ func TestWhatIsQueuedIsNotRepeatedAndWhatIsOvertakenIs(t *testing.T) {
 	}
 }
 
+// The body waits 8 s at a relay, whose last notice comes after 4 s. The answer needs as long to come back.
+func TestAnAnswerMayTakeAsLongAsNoticesSayThatTheBodyDid(t *testing.T) {
+	r := newRig()
+	r.fill()
+	r.now += 4 * time.Second
+	r.Delayed(r.now, r.now+4*time.Second)
+	r.now += 12 * time.Second
+	if r.expire() {
+		t.Fatal("it was repeated while its answer was on the way")
+	}
+	if wait := r.Due() - r.now; wait > 2*time.Second {
+		t.Errorf("if it is lost, it goes again only after a further %v", wait)
+	}
+}
+
 func TestAPauseIsNotTakenForTheRoundTrip(t *testing.T) {
 	r := newRig()
 	r.rounds(1, 40*time.Second, false)
@@ -124,9 +139,9 @@ func TestARateIsNotTrustedAtFirst(t *testing.T) {
 		r := newRig()
 		r.Add(r.now, 1000)
 		r.fill()
-		r.Delayed(r.now, wire.Never)
+		r.Delayed(r.now, r.now+time.Minute)
 		r.now += after
-		r.Delayed(r.now, wire.Never)
+		r.Delayed(r.now, r.now+time.Minute)
 		if accepted := r.offer(1000); accepted < want[0] || accepted > want[1] {
 			t.Errorf("%d were accepted after %v in a queue", accepted, after)
 		}

@@ -208,10 +208,12 @@ func (p *Path[T]) Backoff(tries int) time.Duration {
 }
 
 // Delayed says that a datagram is queued on its way, and that more will be heard by then if it stays so.
+// The next notice, or the answer, may have to come back through as long a queue, so the path waits that much longer.
 func (p *Path[T]) Delayed(now, until time.Duration) {
 	if len(p.flights) > 0 {
 		p.pay(now)
-		p.patientUntil, p.answering = max(p.patientUntil, until), true
+		way := max(p.Timeout(), 2*min(until-p.waitingSince, slowProbeGap/2))
+		p.patientUntil, p.answering = max(p.patientUntil, until+way), true
 		p.noteQueue(now)
 	}
 }

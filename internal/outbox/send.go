@@ -48,7 +48,7 @@ func (o *Outbox) run(now time.Duration, q *queue) (next time.Duration) {
 	q.misses = 0
 	o.bind(now, q)
 	if q.path.Due() <= now && o.Office.Queued(q.to.name) > 0 {
-		q.path.Delayed(now, now+q.path.Timeout())
+		q.path.Delayed(now, now)
 	}
 	if q.path.Expire(now, q.lost) {
 		o.Office.Unanswered(now, q.to.name)
@@ -290,7 +290,7 @@ func (o *Outbox) Reachable(now time.Duration, name identity.Name, moved bool) {
 // Delayed says that a body for that name is queued on its way, and that more will be heard within next if it stays so.
 func (o *Outbox) Delayed(now time.Duration, name identity.Name, next time.Duration) {
 	if d := o.names[name]; d != nil && d.queue != nil {
-		d.queue.path.Delayed(now, now+next+d.queue.path.Timeout())
+		d.queue.path.Delayed(now, now+next)
 		o.turns.Mark(now, d.queue)
 	}
 }

@@ -32,7 +32,7 @@ const (
 // load is what a node has in its custody.
 type load struct {
 	bodies, others int
-	directory      map[[3]uint64]bool // by repeatKey
+	once           map[[3]uint64]bool // by repeatKey
 	byDestination  map[wire.ID]backlog
 	flows          map[[2]wire.ID]flow
 	gate           gate
@@ -53,7 +53,7 @@ type backlog struct {
 func (b backlog) excess() int { return b.bodies - 2*b.flows }
 
 func newLoad() load {
-	return load{flows: map[[2]wire.ID]flow{}, directory: map[[3]uint64]bool{}, byDestination: map[wire.ID]backlog{}, byHops: map[int]int{}, reviewAt: wire.Never}
+	return load{flows: map[[2]wire.ID]flow{}, once: map[[3]uint64]bool{}, byDestination: map[wire.ID]backlog{}, byHops: map[int]int{}, reviewAt: wire.Never}
 }
 
 // noteQueued counts a packet into a queue, or out of one.
@@ -68,19 +68,25 @@ func (r *Relay) noteQueued(p *Packet, n int) {
 // Unsent is the number of this node's own bodies for that destination that wait for a link.
 func (r *Relay) Unsent(to wire.ID) int { return r.load.byDestination[to].unsent }
 
-// repeatKey is the same for a directory packet and its repeats, which must not pile up in front of a thin link.
+// heldOnce reports whether a relay drops the packet while it holds one like it. Such repeats must not pile up in front of a thin link.
+func heldOnce(p *Packet) bool { return p.Kind == Bulk || p.Kind == Directory || p.Kind == Notice }
+
+// repeatKey is the same for a packet and its repeats. Notices of one flow repeat each other, whichever relay gave them.
 func repeatKey(p *Packet) [3]uint64 {
+	if p.Kind == Notice {
+		return [3]uint64{0, uint64(p.To.ID), uint64(wire.NewReader(p.Payload).ID())}
+	}
 	return [3]uint64{uint64(p.From), uint64(p.To.ID), uint64(crc32.ChecksumIEEE(p.Payload))}
 }
 
 func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
 	l := &r.load
-	if p.Kind == Bulk || p.Kind == Directory {
+	if heldOnce(p) {
 		key := repeatKey(p)
-		if l.directory[key] || len(l.directory) >= mostOthers {
+		if l.once[key] || len(l.once) >= mostOthers {
 			return false
 		}
-		l.directory[key] = true
+		l.once[key] = true
 		return true
 	}
 	if p.Kind != Body {
@@ -110,8 +116,8 @@ func (r *Relay) takeCustody(now time.Duration, p *Packet) bool {
 func (r *Relay) endCustody(p *Packet) {
 	r.tally(p, 0, 1)
 	l := &r.load
-	if p.Kind == Bulk || p.Kind == Directory {
-		delete(l.directory, repeatKey(p))
+	if heldOnce(p) {
+		delete(l.once, repeatKey(p))
 		return
 	}
 	if p.Kind != Body {

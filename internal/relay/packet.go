@@ -80,7 +80,7 @@ const (
 	Trace
 	// TraceAnswer brings those names back.
 	TraceAnswer
-	// Notice tells a sender that its body is queued.
+	// Notice tells a sender that its body is queued. The payload begins with the ID of the body's destination.
 	Notice
 	kinds
 )

@@ -156,7 +156,7 @@ func (r *Relay) Due() time.Duration {
 func (r *Relay) Queued(slot int) int { return r.ports[slot].len() }
 
 // Held is the number of packets in this node's custody.
-func (r *Relay) Held() int { return r.load.bodies + r.load.others + len(r.load.directory) }
+func (r *Relay) Held() int { return r.load.bodies + r.load.others + len(r.load.once) }
 
 // Quiet reports whether every friend in the circuit has been told everything.
 func (r *Relay) Quiet() bool {

@@ -98,6 +98,20 @@ func TestOnlyALightSenderIsToldAsItsBodyJoinsALongQueue(t *testing.T) {
 	}
 }
 
+func TestARelayHoldsOneNoticeOfEachFlow(t *testing.T) {
+	r, _ := testRelay()
+	for i := range 100 {
+		sender, destination := wire.ID(2+i%2*2), wire.ID(10+i%3*2)
+		r.admit(0, &Packet{Kind: Notice, From: wire.ID(100 + 2*i), To: Address{ID: sender}, Payload: append(wire.AppendID(nil, destination), byte(i))})
+	}
+	if r.Held() != 6 {
+		t.Fatalf("%d notices of 6 flows are held", r.Held())
+	}
+	if r.Advance(strandedPatience); r.Held() != 0 {
+		t.Fatalf("%d are held after all have gone", r.Held())
+	}
+}
+
 func TestHopLimit(t *testing.T) {
 	r, host := testRelay()
 	for _, to := range []wire.ID{r.id, 2} {
