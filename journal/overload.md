@@ -68,8 +68,39 @@ Everything that was accepted arrived, and no light sender or bystander was refus
 In the reference storm of 4,000, p99 on two seeds was 432 and 436 ms before shares and turns, and 432 and 437 with them. With the later rules and
 the new directory it was 326 and 325. No run had a refusal or a violation.
 
+## Repeats on a chain of thin bridges
+
+`survey --from 44 --seeds 1 --no-flood --no-weather` has 416 nodes, and bridges from 10 kbit/s. It never drained. We blamed the cap of 10 s on the timeout.
+Counting each repeat by its cause showed two other things:
+
+- **Nearly all timeouts were on paths that had never measured a round trip**, though a notice had said that their body was queued: 123 of 128 had none, and 119 had a notice, in one 20 s.
+  They allowed 0.8 s for the next notice or the answer, which had to come back through queues of many seconds. Each timeout sent a body and began a look-up.
+- **Notices piled up.** By the last offer 4,302 were queued, beside 377 bodies. All of a relay's notices share one turn in a lane, so the fresh ones waited behind the stale.
+
+Now a sender allows twice the foretold wait for the way back, up to 10 s, and a relay holds one notice of each flow. No wait is longer than the longest was before.
+
+| Before, and after | Violations | Drain, s | Bodies on the bridges, MB | Notices there, MB |
+|---|---|---|---|---|
+| Seed 44 | 501, 114 | never, 91 | 15.4, 5.4 | 7.3, 1.8 |
+| Seed 74 | 180, 108 | 113, 51 | 6.8, 5.8 | 1.3, 0.8 |
+
+Of 60 seeds at 40 nodes, 14 failed before and 13 after. 1,500 seeds of the fault search had the same two late ones.
+
+These were tried on seed 44, a commit or two earlier, when it had 486 violations. None was committed.
+
+| Design | Violations; drain, s | Why not |
+|---|---|---|
+| Only one notice of each flow | 459; 301 | Not enough. |
+| Only a longer timeout, kept until an acknowledgement | 133; 138 | 2,535 notices were still queued 40 s after the last offer. |
+| Both | 117; 80 | With the next row added, a letter of search seed 8000250 took 30.3 s after a heal. It did not once the longer wait ended with the timeout. |
+| And a notice foretells the whole queue's wait | 145; 93 | No gain, and a silent name's trickle was refused. |
+| And that, with a cap of 20 s | 97; 54 | With 8.5 s until the next notice, it leaves no slack in the 30 s. |
+| And that, with no look-up for a congested name that times out | 108; 68 | A name that had moved would not be looked up for 30 s. |
+
 ## What is left
 
+- **Seeds 44 and 74 still fail**, with a p99 of 74 and 62 s against the rival's 8 and 5. Their fullest bridges are over 90% used, and look-ups take about a fifth to a quarter of them.
+  A look-up has no notices, so it still repeats at a gap that ignores the queue.
 - **A shelter that the checker thinks can take its flood** (seeds 5, 7, 10 and 16). It is offered 30 Mbit/s and takes 16 to 21, so 434 to 4,304 offers are refused with no excuse.
   The longest wait is 14 to 23 s, so some of those could have been taken.
 - **A busy sender as a cut begins.** One of five seeds of the busy name's test had one refusal by the rule for all congested names.
