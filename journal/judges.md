@@ -136,11 +136,12 @@ That hardly changed the counts: 598 of 8,481 such seeds have an `old_image`, aga
 **Upheld.** Seed 41497 now passes without the rule that a trim may leave one holder, but another seed needed it: with one friend answering, the node waits for no second.
 A sign can be lost with the friends' disks (37154). `slow copies` passed in `go test` before, by the same formula.
 
-**One rule was loosened, by this checker, so it needs a check of its own.** A node that caught up beside a friend's image learns of its loss from a later letter, which is then `unknown`
-(7021321). That history is truly lost, and the faults are outside the assumptions. Only what is on its way at that time is counted apart.
+**Two rules were loosened by this checker, so they need a check of their own.**
+- A node that caught up beside a friend's image learns of its loss from a later letter, which is then `unknown`
+  (7021321). That history is truly lost, and the faults are outside the assumptions. Only what is on its way at that time is counted apart.
+- A friend that the node cannot dial took 4 and 8 s to notice its restart (7000603 and 8009063, history). So an image can open with all links up, which is the stated limit. Such a friend now counts as silent.
 
-**Left as it is.** A friend that the node cannot dial can take 4 s to notice its restart, so an image can open with all links up. The judge calls the result a wrong answer, though it is
-the stated limit; 7000603 (history) shrinks to such a case. On an image from before an earlier catch-up, accepted mail is void, and the node logs "nothing lost". That is outside the assumptions.
+**Left as it is.** On an image from before an earlier catch-up, accepted mail is void, and the node logs "nothing lost". That is outside the assumptions.
 
 **Tests that were missing.** The refill, the held-back trim and the destination's last each have one now, which fails with the rule taken out. So does a clone's stopping, since the test on real processes
 also passes if only a friend notices. These went with the old mail, and are back: clocks and deadlines, a frozen clock, deadlines across restarts, a round trip of 15 s, unfinished letters' memory,

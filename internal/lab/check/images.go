@@ -37,7 +37,7 @@ func (j *judge) signless(node int, own loss) (until time.Duration, may bool) {
 			holders = max(holders, min(int(m.copies)-1, keepers))
 		}
 	}
-	start, gone, silent, undialled := j.lives[node].off.Next(own.killed-1).To, 0, 0, 0
+	start, gone, silent := j.lives[node].off.Next(own.killed-1).To, 0, 0
 	for _, e := range j.edges[node] {
 		switch l := j.worstOf(e.Link); {
 		case j.copyGone(node, e, own, own.From, forever):
@@ -45,14 +45,14 @@ func (j *judge) signless(node int, own loss) (until time.Duration, may bool) {
 		case start != forever && (l.Loss > promptLoss || l.Delay > promptDelay || !j.timeline.Links[e.Link].UpThrough(start, start+opensWithin)):
 			silent++
 		case l.OnlyADials && l.A != node: // the friend must first notice the restart
-			undialled++
+			silent++
 		}
 	}
 	// If no friend has a sign, only a destination or a sender does, and gives it at any later time.
 	if alone && gone >= holders || gone >= min(len(j.edges[node]), keepers) {
 		return forever, true
 	}
-	return own.caughtUp, gone+silent > 0 && gone+silent+undialled >= holders
+	return own.caughtUp, gone+silent >= max(1, holders)
 }
 
 // spansImage reports whether, by a time, a node may have worked on an image with no sign, that was put back after a

@@ -251,10 +251,12 @@ func TestWhatIsCountedApart(t *testing.T) {
 	}
 	away := func(r run) { r.outage(scenario.Cut, 1, 50, 70) }
 	for name, script := range withLeaf(map[string]func(run){
-		"old_image: no cursor, and a friend away": func(r run) { away(r); back(r, scenario.RollbackImage, scenario.NoCursor) },
-		"duplicated: every friend is there":       func(r run) { back(r, scenario.RollbackImage, scenario.NoCursor) },
-		"duplicated: a copied file":               func(r run) { away(r); back(r, scenario.Rollback, scenario.NoCursor) },
-		"duplicated: a cursor":                    func(r run) { away(r); back(r, scenario.RollbackImage, scenario.WithCursor) },
+		"old_image: no cursor, and a friend away":  func(r run) { away(r); back(r, scenario.RollbackImage, scenario.NoCursor) },
+		"old_image: a friend that it cannot dial":  func(r run) { r.s.Links[1].OnlyADials = true; back(r, scenario.RollbackImage, scenario.NoCursor) },
+		"duplicated: a friend that cannot dial it": func(r run) { r.s.Links[2].OnlyADials = true; back(r, scenario.RollbackImage, scenario.NoCursor) },
+		"duplicated: every friend is there":        func(r run) { back(r, scenario.RollbackImage, scenario.NoCursor) },
+		"duplicated: a copied file":                func(r run) { away(r); back(r, scenario.Rollback, scenario.NoCursor) },
+		"duplicated: a cursor":                     func(r run) { away(r); back(r, scenario.RollbackImage, scenario.WithCursor) },
 		"outside: an image, and a friend's wipe": func(r run) {
 			away(r)
 			r.loseDisk(scenario.Wipe, 1, 52)
