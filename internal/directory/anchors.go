@@ -35,6 +35,7 @@ type anchor struct {
 	distance    field.Level // as last seen
 	confirmed   bool
 	informed    bool        // it has this node's record
+	lacking     bool        // it has answered that it does not
 	short       bool        // the last hello found that the field ends before it
 	confirmedAt field.Level // the distance when it confirmed
 }
@@ -48,6 +49,7 @@ type anchoring struct {
 	settled   bool
 	suspect   bool // an anchor has moved far off, so its yes may come of a field that is still falling
 	tested    bool // hellos have run their course once
+	recorded  bool // an anchor has had this node's record, so the other books have it or soon will
 
 	candidates  []anchor // the last choice, which waits for stillness
 	movedAt     time.Duration
@@ -167,7 +169,8 @@ func (d *Directory) adopt(now time.Duration) {
 	for i := range chosen {
 		c := &chosen[i]
 		if j := slices.IndexFunc(a.chosen, func(old anchor) bool { return old.id == c.id }); j >= 0 {
-			c.confirmedAt, c.short, c.informed = a.chosen[j].confirmedAt, a.chosen[j].short, a.chosen[j].informed
+			c.confirmedAt, c.short = a.chosen[j].confirmedAt, a.chosen[j].short
+			c.informed, c.lacking = a.chosen[j].informed, a.chosen[j].lacking
 			c.confirmed = a.chosen[j].confirmed && c.distance <= c.confirmedAt+field.DeadBand/2
 			if a.chosen[j].confirmed && c.distance > max(c.confirmedAt, a.reach-firstMargin)+spareReach {
 				a.suspect, a.reconfirmAt = true, 0

@@ -203,3 +203,35 @@ func TestThoseWhoAskedInVainAreToldOnce(t *testing.T) {
 		t.Fatalf("%d askers would be told again", len(d.book.askers))
 	}
 }
+
+func TestAStampEnrolsANodeOnlyIfTheBookHasThatGenuineRecord(t *testing.T) {
+	genuine, forged := string(recordOf(clinic, clinic.Keys, 5)), string(recordOf(clinic, testSelf(1, "other").Keys, 5))
+	for _, c := range []struct {
+		copied, stamped string
+		listed          byte
+	}{
+		{genuine, genuine, stampOf(genuine)},
+		{string(recordOf(clinic, clinic.Keys, firstEra)), genuine, 0},
+		{forged, forged, 0},
+		{"", genuine, 0},
+	} {
+		d := newDesk()
+		d.book.put(clinicID, c.copied)
+		held := d.relay.Held()
+		d.hear(clinicID, message{verb: verbHello, number: helloPressing | helloStamp*uint64(stampOf(c.stamped))})
+		if listed := d.book.roll.members[clinicID].listed; listed != c.listed || d.relay.Held() != held+1 {
+			t.Errorf("listed with stamp %d, want %d, and %d answers", listed, c.listed, d.relay.Held()-held)
+		}
+	}
+}
+
+func TestAnAnchorThatLacksTheRecordGetsItAtOnce(t *testing.T) {
+	d := newDesk()
+	d.anchoring.chosen, d.anchoring.recorded = []anchor{{id: neighbourID}}, true
+	held := d.relay.Held()
+	d.sendHello(0, &d.anchoring.chosen[0])
+	d.hear(neighbourID, message{verb: verbHeard, subject: neighbourID})
+	if sent := d.relay.Held() - held; sent != 2 { // the relay keeps two only if they differ
+		t.Fatalf("%d different hellos were sent, want one without the record and one with it", sent)
+	}
+}

@@ -156,19 +156,21 @@ func (d *Directory) confirm(now time.Duration) time.Duration {
 	return a.helloAt
 }
 
-// The flags in a hello's number.
+// A hello's number has these flags, and above them the stamp of its sender's record.
 const (
 	helloPressing = 1 << iota // its sender is listed by no anchor that still serves it
 	helloReported             // its sender has been told that its field falls short
+	helloStamp
 )
 
-// sendHello sends this node's record only to an anchor that may lack it.
+// sendHello leaves out the record if the anchor's book should have it. A whole town may need new anchors at once,
+// across one thin link, and says hello again for each step by which its fields widen.
 func (d *Directory) sendHello(now time.Duration, c *anchor) {
-	hello := message{verb: verbHello}
+	hello := message{verb: verbHello, number: helloStamp * uint64(stampOf(d.record))}
 	if !slices.ContainsFunc(d.anchoring.chosen, func(c anchor) bool { return c.informed && !c.short }) {
-		hello.number = helloPressing
+		hello.number |= helloPressing
 	}
-	if !c.informed {
+	if c.lacking || !d.anchoring.recorded {
 		hello.body = []byte(d.record)
 	}
 	d.send(now, relay.Address{ID: c.id}, hello)
@@ -200,10 +202,21 @@ func (d *Directory) hearAnswer(now time.Duration, m message) {
 	for i := range d.anchoring.chosen {
 		if c := &d.anchoring.chosen[i]; c.id == m.subject && (!c.confirmed || !reaches) {
 			if reaches {
-				c.informed = m.number == uint64(stampOf(d.record))
+				d.noteStamp(now, c, m.number)
 			}
 			c.confirmed, c.short, c.confirmedAt = reaches && c.informed, !reaches, c.distance
 			d.reviewSoon(now)
 		}
+	}
+}
+
+// noteStamp takes an anchor's word on which record it lists. One that turns out to lack this one gets it at once.
+func (d *Directory) noteStamp(now time.Duration, c *anchor, stamp uint64) {
+	a := &d.anchoring
+	withheld := a.recorded && !c.lacking
+	c.informed = stamp == uint64(stampOf(d.record))
+	c.lacking, a.recorded = !c.informed, a.recorded || c.informed
+	if c.lacking && withheld {
+		d.sendHello(now, c)
 	}
 }

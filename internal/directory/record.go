@@ -80,7 +80,8 @@ func (d *Directory) SetEra(era uint64) {
 		return
 	}
 	d.era, d.record = era, (&Record{Certificate: d.self.Certificate, Era: era}).signed(d.self.Keys)
-	for i := range d.anchoring.chosen { // the next hellos carry it
+	d.anchoring.recorded = false // the next hellos carry it
+	for i := range d.anchoring.chosen {
 		d.anchoring.chosen[i].confirmed, d.anchoring.chosen[i].informed = false, false
 	}
 	d.reviewAt = min(d.reviewAt, d.reviewedAt)

@@ -38,13 +38,18 @@ func (r *roll) listed() []wire.ID {
 // serves reports whether this landmark could pass a packet on to that node.
 func (d *Directory) serves(id wire.ID) bool { return d.relay.Reaches(relay.Address{ID: id}) }
 
-// enrol takes a hello, and reports whether its record, if it has one, is genuine.
+// enrol takes a hello, and reports whether its record, if it has one, is genuine. The book's copy serves
+// for one that has only the stamp.
 func (d *Directory) enrol(now time.Duration, id wire.ID, hello message) bool {
 	b, record := d.book, hello.body
 	m, known := b.roll.members[id]
+	copied := len(record) == 0 && !known && uint64(stampOf(b.records[id])) == hello.number/helloStamp
+	if copied {
+		record = []byte(b.records[id])
+	}
 	if len(record) > 0 && (!known || b.records[id] != string(record)) {
 		if !d.genuine(id, record) {
-			return false
+			return copied // the answer then asks for the node's own
 		}
 		if !known && len(b.roll.members) >= mostOnRoll {
 			return true
