@@ -235,3 +235,14 @@ func TestAnAnchorThatLacksTheRecordGetsItAtOnce(t *testing.T) {
 		t.Fatalf("%d different hellos were sent, want one without the record and one with it", sent)
 	}
 }
+
+func TestALongWaysJitterDoesNotStopTheCopying(t *testing.T) {
+	p := newPace(time.Second)
+	p.measure(600*time.Millisecond, true)
+	for range 50 {
+		p.measure(800*time.Millisecond, true)
+	}
+	if p.window < 1 {
+		t.Fatalf("the window is %.2f", p.window)
+	}
+}

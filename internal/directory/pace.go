@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A full answer that takes this much longer than the quickest has met a queue. It is below the wait that raises a
-	// link's price.
+	// link's price. A long way is allowed half of its quickest time, since its splits and resends vary by more than this.
 	queueTarget = 120 * time.Millisecond
 	leastWindow = 1.0 / 16
 	mostWindow  = 16
@@ -43,7 +43,7 @@ func (p *pace) measure(took time.Duration, full bool) {
 	}
 	step := min(p.window, 1) / 3
 	switch {
-	case p.idlest != 0 && took > p.idlest+queueTarget:
+	case p.idlest != 0 && took > p.idlest+max(queueTarget, p.idlest/2):
 		p.window = max(leastWindow, p.window-step)
 	case full || p.window < 1:
 		p.window = min(mostWindow, p.window+step)
