@@ -141,6 +141,9 @@ A sign can be lost with the friends' disks (37154). `slow copies` passed in `go 
   (7021321). That history is truly lost, and the faults are outside the assumptions. Only what is on its way at that time is counted apart.
 - A friend that the node cannot dial took 4 and 8 s to notice its restart (7000603 and 8009063, history). So an image can open with all links up, which is the stated limit. Such a friend now counts as silent.
 
+**A second reader is not owed a letter that ends as `unknown` after a fork.** In seed 9026277, one of 100,000, the lost branch took a letter, and the other refused it and took the next, so the join dropped it as the design says.
+The first excuse covered any such `unknown` across an image; its checker narrowed it to a letter that the image lacks, whose deadline or cancel and a later letter to that name both came before the catch-up.
+
 **Left as it is.** On an image from before an earlier catch-up, accepted mail is void, and the node logs "nothing lost". That is outside the assumptions.
 
 **Tests that were missing.** The refill, the held-back trim and the destination's last each have one now, which fails with the rule taken out. So does a clone's stopping, since the test on real processes

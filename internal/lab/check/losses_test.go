@@ -335,6 +335,38 @@ func TestWhatAnImageDoesNotExcuse(t *testing.T) {
 }
 
 // Node 2 is wiped at 11 s, while its friend goes back on an image.
+func TestALetterThatOneBranchTookAndTheOtherRefused(t *testing.T) {
+	// Only the first reader gets the letter. The sign is in reach at 70 s, so the node has caught up by 100 s.
+	type story struct {
+		disk                      scenario.Action
+		snapshot, deadline, later float64
+		laterTo                   int
+		outcome                   history.State
+	}
+	with := func(change func(*story)) func(run) {
+		return func(r run) {
+			s := story{scenario.RollbackImage, 40, 10, 60, 2, history.Unknown}
+			change(&s)
+			r.h.Clients = scenario.TwoReaders
+			r.fault(s.snapshot, scenario.Snapshot, 2)
+			r.loseDisk(s.disk, 2, 50)
+			r.outage(scenario.Cut, 1, 50, 70)
+			r.send(49, 0, 2).deadline(s.deadline).read(49.5).state(49+s.deadline, history.Unconfirmed).state(max(75, 50+s.deadline), s.outcome)
+			at := max(s.later, 70) + 1
+			r.send(s.later, 0, s.laterTo).deliver(at).read(at+1, func(read *history.Read) { read.Reader = 1 })
+		}
+	}
+	runCases(t, withLeaf(map[string]func(run){
+		"ok: it ends as unknown":                            with(func(*story) {}),
+		"lost: it is delivered":                             with(func(s *story) { s.outcome = history.Delivered }),
+		"lost: the image has it":                            with(func(s *story) { s.snapshot = 49.8 }),
+		"lost: no later letter goes to that name":           with(func(s *story) { s.laterTo = 1 }),
+		"lost: the later letter follows the catch-up":       with(func(s *story) { s.later = 110 }),
+		"lost: its deadline follows the catch-up":           with(func(s *story) { s.deadline = 60 }),
+		"lost false_status: a plain rollback, and no image": with(func(s *story) { s.disk = scenario.Rollback }),
+	}))
+}
+
 func TestTheLetterThatShowsAMisledNodeItsLoss(t *testing.T) {
 	misled := func(r run) {
 		r.fault(0, scenario.Snapshot, 1)

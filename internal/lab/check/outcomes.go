@@ -177,8 +177,7 @@ func (j *judge) checkRead(row int) {
 	case kind != scenario.WithCursor && kind != scenario.TwoReaders && j.onOldImage(r.To, m.offered, j.h.End):
 		j.r.OldImage++
 		m.excused = true
-	// The lost branch took it, and the own branch refused it and went on. To list it now would break the order.
-	case missed && m.wavered && m.state == history.Unknown && j.spansImage(r.To, m.offered, m.settled):
+	case missed && m.wavered && m.state == history.Unknown && j.passedOver(row):
 		j.r.OldImage++
 	case missed:
 		j.broken(lost, "lost", report.Loss, row, j.h.End, "one reader got it %s, and the other never did", moment(m.arrived))
