@@ -628,11 +628,11 @@ No round had a double, a false `expired`, or a delivered letter that a reader ne
 | 5 | The outbox showed an `unconfirmed` that the outcomes never did. | fixed |
 | 6 | After a plain restart, the outcomes read from the start had an `unconfirmed` that a reader at the time had not been shown. It had been shown `delivered`. | fixed |
 | 7 | A sender on an image delivers a new letter, and then takes a repeat from its lost branch as new. | It cannot know. Now stated with the limit. |
-| 8 | As 1, but the sender caught up from an image with no restart, so its own clock could have dated the letter. | Fixed in cbe1b41. Only 7318 has run since. |
+| 8 | As 1, but the sender caught up from an image with no restart, so its own clock could have dated the letter. | Fixed in cbe1b41. |
 | 9 | On `coast`, a few offers get 429 with no overload. Most are single large letters. | **open** |
 | 10 | On `coast`, 250 refusals waited 38 s for a friend that had restarted. Letters of 64 KiB took over 40 s in the piece that was cut off, and two letters expired. | **open**, seen once and not traced |
 | 11 | A letter with `copies: 1` went with its disk, 5 s after its only friend had been up for 0.5 s. | The audit counts any friend that was ever in reach as a copy. That may be too strict, and is unchanged. |
-| 12 | A letter offered 0.8 or 1.5 s after its destination's start, which caught up in doubt at once, ended as `unknown` when a path came 19 or 24 s later. Neither end restarted. | **Open.** Probably the margin of 6% for two clocks' rates, which the audit does not allow. Not traced. |
+| 12 | A letter offered 0.8 or 1.5 s after its destination's start, which caught up in doubt at once, ended as `unknown` when a path came 19 or 24 s later. Neither end restarted. | **Open.** Probably the margin of 6% for two clocks' rates, which the audit does not allow. Not traced. The margin is 2% since b6d8159. |
 
 **Rules that changed after a round had failed them.** Each needs a check by someone else.
 
@@ -647,3 +647,42 @@ No round had a double, a false `expired`, or a delivered letter that a reader ne
 
 `forked` was added for 7309. Its three findings of order were counted as outside the assumptions, since both ends had images. Reading them showed that the destination's image played no part, and a letter added for 7310 gave finding 7.
 **So read what is counted apart.**
+
+## The rounds after the last fixes
+
+A further checker, who wrote none of the code or the audit, played three new seeds at fa019c6, one after the other and each once. No rule, limit or workload changed. **All three passed.**
+
+| Seed | Load | Accepted | Read | Loss, wrong, never, late | Apart: the limit | Apart: two branches | Erased | `unknown` |
+|---|---|---|---|---|---|---|---|---|
+| 48611 | 9–70 | 46,785 | 40,566 | 0 | 36 | 87 | 277 | 220 |
+| 90227 | 39–70 | 46,946 | 40,735 | 0 | 42 | 75 | 214 | 132 |
+| 15773 | 35–90 | 46,509 | 39,521 | 0 | 34 | 65 | 123 | 162 |
+
+The clients were at most 304 ms late, on 48611, for which the audit warned of too little processor time. Findings 9, 10 and 12 did not recur. The load was lower than when they were seen, so that does not show them fixed.
+A margin of 2% leaves finding 12 possible in a narrower window, and the audit still allows none.
+
+**What was counted apart** is all within the limit as `docs/promises.md` states it. Nothing was outside the assumptions. The last two rows are more than the paragraph on the limit in the design of mail names.
+
+| Findings | What a client saw at or from a node on an image |
+|---|---|
+| 82 | With no cursor: 404, `pending` or `unconfirmed` for a delivered letter, an outbox or inbox that lacks a letter, or acknowledged mail again. |
+| 30 | Letters out of order: mail to oneself, or a key repeated on the old disk. The latter reaches other nodes' readers, with cursors too. |
+| 227 | Early failures and `unknown`. 55 letters never arrived although a path came, among them some with a deadline of 7 days, and some with `copies: 3`. |
+
+**What the judge excused.** A separate script read the records with no excuses. It found no second id for a key, no wrong destination, no `expired` that was read, and no `unknown` unless an end had lost its disk. It found these:
+
+| Letters | Cause |
+|---|---|
+| 90227, `given-up`, 57, 89, 113 and 129: read twice under a cursor, and `delivered` twice | The node wrote to itself with one friend in reach, was wiped, and gave that friend up. The client then repeated the keys. No record was left, so this is erased mail. The verdict has no line for it. |
+| 15773, `ring`, 856: `delivered`, and never read | Its destination was wiped as its only friend was rolled back, before any client ran there. Every copy was erased. |
+| 15773, `ring`: 1,912 never settled | A wiped node gave up the next one on the tail, which cut seven nodes off for good from 42 s. So that ring tested less than the others. |
+| 109 in `given-up` never settled | One end was a leaf that its only friend had given up. |
+
+The other letters with no final state were all from senders that had lost their disks. 513 of the 514 `unknown` letters were never read. Two were offered after their destination had caught up, by a sender that then restarted.
+
+**Does the list cover the promises?** Each of the interface's eight has checks, and each row of `docs/promises.md`. The largest gaps are loss of power, on which promise 1 rests, a full disk, clocks, paths near 512 links,
+very lossy links, and that a change re-solves only what it affects. These were missing from the list of what is not exercised:
+
+- The interface's `network revoke`, `network enroll --replace` and `announce`. The program has none of them at this commit.
+- A friend that has dropped a node now tells it so. The judge still excuses that node's waits for good.
+- Clocks that differ in rate, a forged sender, `network list`, and which cause `waiting_for` gives.
