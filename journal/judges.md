@@ -100,7 +100,7 @@ that it did not cover. Four of those had a lone image, after which a letter stay
 | 15678 (network) | never | After a fork, a letter below its destination's last stayed pending until its deadline. |
 | 18176 (network) | never | A real name was taken for a mistyped one, because its letter was long overdue. |
 | 38526 (mail) | wrong answer | A trim dropped a cancelled letter's body, and a lost disk took the cancel. The letter arrived empty. |
-| 10971 (network) | wrong answer | With a failing disk, `unconfirmed` was shown and not written. It was `pending` after a restart in 1970. This one is not fixed. |
+| 10971 (network) | wrong answer | With a failing disk, `unconfirmed` was shown and not written. It was `pending` after a restart in 1970. The node now answers 503 until it is written. |
 
 | Commit | Seeds | Loss, wrong answer, never | Late | Slow copies | Seeds with `old_image` | With `outside_assumptions` |
 |---|---|---|---|---|---|---|

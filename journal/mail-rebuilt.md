@@ -53,13 +53,13 @@ Each was found by the model, the search, the audit or a fault script, after the 
 | Asking for room after a refusal is soon enough. | Search: 12 seeds of 600 had a 507 long after the friend had room. | A full friend is asked every 4 s. |
 | A friend that was given up does no harm. | Search: it still listed the node, so its own refusals never reached every friend. | A keeper tells a stranger so. |
 | An overdue letter to a name not yet found is mistyped. | Search: a sender that had been cut off asked again only after 23 minutes. | The pace falls only after an hour of misses, and only with many names. |
+| A failing disk must not keep `unconfirmed` back. | Search: it was shown and not stored, and a restart in 1970 made the letter `pending` again. | That letter's state is a 503 until the lapse is stored. |
 
 ## Left as it is
 
 - After a rollback with no sign, a letter that the old disk accepted can have a number below the destination's last. It fails at once. Numbers that
   start at the time of day would save most, at about 6 bytes for each mark in each packet. Not built.
 - After a catch-up in doubt, a letter that names the old era is `unknown` if its sender restarted after it may have left. Only the time of day could tell more.
-- With a disk that fails every write, `unconfirmed` is shown although it is not stored. A restart in 1970 then makes the letter `pending` again.
 
 ## What a review found
 

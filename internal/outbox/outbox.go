@@ -68,6 +68,7 @@ type Outbox struct {
 	pending, pendingBytes int
 	deadlines             timers.Heap[*message] // on the log's clock
 	overdue               timers.Heap[*message] // the unconfirmed, by when they are given up
+	opened                time.Duration         // the log's clock at Open
 	urgent                relay.Allowance
 
 	events   feed.Feed[*event]

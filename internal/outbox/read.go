@@ -38,6 +38,8 @@ func (o *Outbox) outcome(m *message, series int) mail.Outcome {
 	return outcome
 }
 
+var errLapseUnstored = &mail.Closed{Cause: "it has not yet stored that the deadline has passed"}
+
 // state fails if an earlier boot may have shown an outcome that this one does not know to be Confirmed.
 func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 	switch {
@@ -46,9 +48,11 @@ func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 	case m.final != nil && !o.log.Fresh(m.final.Key):
 		return mail.Outcome{}, maillog.ErrUnsure
 	case m.lapse == nil:
-	// An earlier boot may have shown a lapse that was lost with a disk, and a failing disk must not keep one back.
-	case o.log.Reached(maillog.Durable, m.lapse.Key), o.log.Clock(now) >= m.due && (!o.log.Fresh(m.number) || o.log.Failing()):
+	case o.log.Reached(maillog.Durable, m.lapse.Key):
 		return o.outcome(m, lapses), nil
+	case m.due <= o.opened, o.log.Clock(now) >= m.due && o.log.Failing():
+		// Pending would be late, or follow a lapse that was lost with a disk. Unconfirmed might not outlast a restart in 1970.
+		return mail.Outcome{}, errLapseUnstored
 	}
 	return mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Pending}, nil
 }

@@ -103,6 +103,7 @@ func (d *destination) recall(e *event, era mark.Term, last mark.Ticket) {
 
 // Open builds the queues and the feed from what was replayed.
 func (o *Outbox) Open(now time.Duration) {
+	o.opened = o.log.Clock(now)
 	// In doubt, the notes on a letter may have outlived its record.
 	maps.DeleteFunc(o.byNumber, func(_ mark.Mark, m *message) bool { return m.to == nil })
 	all := slices.SortedFunc(maps.Values(o.byNumber), func(a, b *message) int { return a.number.Compare(b.number) })

@@ -113,6 +113,7 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a round trip spans a pause":                   NewTrial(16224, AtMail),
 		"the run ends before a late client looks":      NewTrial(107222, AtMail),
 		"a pause passes for a slow friend":             NewTrial(12496, AtAll),
+		"a lapse is shown before it is stored":         NewTrial(10971, AtNetwork),
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
