@@ -686,3 +686,37 @@ very lossy links, and that a change re-solves only what it affects. These were m
 - The interface's `network revoke`, `network enroll --replace` and `announce`. The program has none of them at this commit.
 - A friend that has dropped a node now tells it so. The judge still excuses that node's waits for good.
 - Clocks that differ in rate, a forged sender, `network list`, and which cause `waiting_for` gives.
+
+## The rounds after the fix for an unstored lapse
+
+A further checker, who wrote none of the code or the audit, read 4bed4e2 and played three new seeds there, one after the other and each once. No rule, limit or workload changed. **All three failed, on finding 9.**
+
+| Seed | Load | Clients late, at most | Accepted | Read | Loss, wrong, never | Late | Apart: the limit | Apart: two branches | Erased | `unknown` |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 62819 | 18–196 | 281 ms | 45,824 | 39,746 | 0 | 6 | 22 | 53 | 165 | 109 |
+| 27457 | 41–128 | 529 ms | 46,178 | 39,725 | 0 | 2 | 36 | 61 | 29 | 98 |
+| 83003 | 46–120 | 155 ms | 46,025 | 40,514 | 0 | 4 | 33 | 68 | 140 | 158 |
+
+All 12 findings are 429s on `coast`, between 23 and 68 s. Its flood runs from 10 to 60 s, and its large cut from 14 to 58 s.
+
+| Letters | Refused by | What the record shows |
+|---|---|---|
+| 62819: 19438. 27457: 35311, 40958. 83003: 6955, 7936. | `flow.Path.Refuse` | Bodies of 10 to 64 KiB. One or two letters of under 500 bytes to that name were unread, or read within the last second. One that waits is enough to end the exemption of a first letter. |
+| 62819: 6362, 6767, 7458, 9166, 9834. 83003: 8778, 10614. | `flow.Turns.Refuse` | Bodies of 70 to 405 bytes. The path could be good: n119's letters to n78 just before and between its three refusals were read within 0.1 s. Its mail to n64 waited until the cut ended. |
+
+The record does not hold the rates that the senders had measured, so why they were so low was not traced. The fix changes only what `/v1/sent` and `/v1/outbox` read, and no code that admits an offer has changed since fa019c6.
+So the three passes there did not show finding 9 gone. The load was higher this time, but 83003 failed with no warning of too little processor time.
+
+**The fix,** by reading, adds no way to lose or repeat a letter or to give a false reason. Its seed in the search passes. The audit has no failing disk, so these rounds do not try that case. It has two costs:
+
+- While the disk fails every write, an overdue letter gets 503 `catching_up`, and not `failed` within 2 s. So does each page of `/v1/outbox` that has it. `docs/lab.md` allows that, and `docs/promises.md` and `docs/api.md` do not mention it.
+- A letter of an earlier boot now waits for a sync before it is `unconfirmed`, as others did already. Until then it is `pending`, or gets 503 if it was overdue when the node opened.
+
+**What the judge excused.** The earlier script found no second id for a key, no wrong destination, no `expired` or `unknown` that was read, no `delivered` that was not, and no `unknown` unless an end had lost its disk. It found these:
+
+| Letters | Cause |
+|---|---|
+| 62819, `hubs`, 5067, 5378, 5646, 5667, 5675 and 5678: read twice | A leaf that was cut off wrote to itself with `copies: 1`, and was rolled back. The client then repeated the keys. |
+| 62819, `ring`: 509 never settled | A give-up cut two nodes off for good from 42 s. 478 were across that cut. 31 were to the friend that was given up, never arrived, and stayed `unconfirmed`. |
+
+The other letters with no final state were from senders that had lost their disks, or had a leaf at one end that its only friend had given up.
