@@ -47,3 +47,17 @@ Routing a hot bridge's queue again was then tried with and without, once each. N
 | Violations in the flood seeds, but for seed 29's 1,735 refusals | 258 | 411 |
 | Their mean `tail` | 7.0 | 3.9 |
 | Harborline's `thin` at 2,000 nodes: p99 in ms, and control in B/s | 747, 200 | 667, 191 |
+
+## New seeds at full size
+
+That all seeds with no flood passed at 40 nodes did not carry over. At fa019c6, 93 of seeds 9001 to 9100 ran to their end, and 46 failed. The seven that were stopped
+(9003, 9011, 9016, 9030, 9087, 9089 and 9095) were the slowest to play, so the true share may be higher.
+
+| Violations | Seeds |
+|---|---|
+| With no flood | 9002, 9007, 9012, 9018, 9022, 9041, 9047, 9051, 9056, 9074, 9080, 9082, 9092; and 9072 and 9079, which are apart |
+| With a flood | 9009, 9026, 9027, 9033, 9053, 9061, 9063, 9075, 9078, 9088, 9096 |
+| With a flood that did not drain | 9042, 9048, 9071, 9076, 9086 |
+
+Only 9076 was looked at. Its fullest bridge, of 28 kbit/s, is 97% used, nearly all by bodies, so it had accepted more than it could carry.
+30 seeds were `loud`, many with the directory's traffic.
