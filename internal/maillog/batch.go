@@ -39,6 +39,7 @@ type batch struct {
 
 	// One bit for each friend.
 	holders, assigned uint64
+	hurried           bool // its second copy has been slow
 }
 
 // A header begins a batch's body.

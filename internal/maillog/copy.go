@@ -114,6 +114,25 @@ func (l *Log) secondDue() time.Duration {
 	return l.batches[l.after(Kept)].at + secondPatience
 }
 
+// hurry gives a batch to one more friend once half the patience for its second copy has gone, if that friend can store it
+// in the rest. A link that loses most packets can keep moving, and so never be late. It returns when it is next due.
+func (l *Log) hurry(now time.Duration) time.Duration {
+	const half = secondPatience / 2
+	for _, b := range l.batches[l.after(Kept):l.after(Safe)] {
+		if b.hurried || bits.OnesCount64(b.holders) >= copies {
+			continue
+		}
+		if now < b.at+half {
+			return b.at + half
+		}
+		b.hurried = true
+		if f := l.soonest(now, b, b.holders|b.assigned); f != nil && f.up && !f.late && f.wait(now, f.unstored+b.size) < half {
+			l.give(now, f, b)
+		}
+	}
+	return wire.Never
+}
+
 // copy hands out what friends lack.
 func (l *Log) copy(now time.Duration) {
 	if !l.stirred {

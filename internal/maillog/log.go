@@ -183,16 +183,18 @@ func (l *Log) Advance(now time.Duration) {
 
 // Flush writes and sends what is due, and returns when Advance must next be called.
 func (l *Log) Flush(now time.Duration) (next time.Duration) {
+	hurryAt := wire.Never
 	if l.Open() {
 		l.trim(now)
 		l.copy(now)
+		hurryAt = l.hurry(now)
 	}
 	next = min(l.noteAge(now), l.commit(now), l.talk(now))
 	switch l.phase {
 	case starting:
 		next = min(next, l.openAt)
 	case open:
-		next = min(next, l.secondDue())
+		next = min(next, hurryAt, l.secondDue())
 	}
 	return next
 }

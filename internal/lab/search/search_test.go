@@ -114,6 +114,7 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"the run ends before a late client looks":      NewTrial(107222, AtMail),
 		"a pause passes for a slow friend":             NewTrial(12496, AtAll),
 		"a lapse is shown before it is stored":         NewTrial(10971, AtNetwork),
+		"a second copy waits on a lossy link":          NewTrial(9199897, AtAll),
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
