@@ -86,17 +86,21 @@ and is not in the model.
 ## The search at the end
 
 Seeds 9,000,000 to 9,099,999 ran at fa019c6. One had a loss by the judge's rule at the time (9026277), and [that rule was wrong](judges.md). It looked as if the work was done.
-Seeds 9,100,000 to 9,199,999 then ran at 4bed4e2, and three had more than lateness. All three fail at fa019c6 too. **They are open.**
+Seeds 9,100,000 to 9,199,999 then ran at 4bed4e2, and three had more than lateness. All three fail at fa019c6 too. The first was fixed in bdd83be.
+Seeds 9,200,000 to 9,299,999 ran there, and gave three more, which fail before that fix too. **All but the first are open.**
 
 | Seed | Finding | What the trace shows |
 |---|---|---|
-| 9199897 | `delivered` became 404. | The sender and one friend were wiped within 0.4 s of the answer. Another friend's link lost 90% of its packets, and the third friend was well. The catch-up found one batch missing, and later ones present. That batch probably had the outcome, and was confirmed with one copy once the wait of 2 s for the second ran out. The well friend should have been given it sooner. |
+| 9199897 | `delivered` became 404. | The sender and one friend were wiped within 0.4 s of the answer. Another friend's link lost 90% of its packets, and the third friend was well. The catch-up found one batch missing, and later ones present. That batch was confirmed with one copy when the wait of 2 s for the second ran out, as the lossy link kept moving and was never late. Now one more friend gets it after 1 s. |
 | 9104473 | A `delivered` letter was never read. | Of two nodes, one is wiped as the other goes back on an image, which is outside the assumptions. The reader's cursor, from the lost branch, then passes over a letter that the old disk took. The judge does not count it apart. The node knows that history is gone, so it might still show that letter. |
-| 9169710 | A node gives 503 for good. | It gave up both its friends, and was wiped again. With no friend and no store it waits by design, but the judge expects it to take mail to itself. One of the two must change. |
+| 9169710, 9222323 | A node gives 503 for good. | It gave up both its friends, and was wiped again. With no friend and no store it waits by design, but the judge expects it to take mail to itself. One of the two must change. |
+| 9222297 | `delivered` became 404. | All three nodes are rolled back to before the letter, which is outside the assumptions. The judge does not count it as erased. |
+| 9231494 | A letter had no outcome by the end of the run, which was past its deadline. | Not traced. |
 
-These were only late. Of the first row, most are a 429 with no overload, and a few are cold starts that did not settle. Another 353 and 341 seeds were late as large copies crossed slow links.
+These were only late. Of the first row, most are a 429 with no overload, and a few are cold starts that did not settle. Another 353, 341 and 340 seeds were late as large copies crossed slow links.
 
 | From | Seeds |
 |---|---|
 | 9,000,000 | 9003971, 9005970, 9007567, 9011631, 9016214, 9017056, 9017528, 9018420, 9036610, 9036973, 9037423, 9048525, 9050908, 9051143, 9059954, 9060489, 9060514, 9067375, 9067627, 9070097, 9074163, 9074573, 9080100, 9083564, 9098472 |
 | 9,100,000 | 9103312, 9106622, 9109397, 9110455, 9110621, 9111639, 9123271, 9124666, 9127882, 9130722, 9132304, 9132335, 9143117, 9147632, 9148202, 9154527, 9158325, 9165481, 9172045, 9178987, 9188614, 9190136, 9191314, 9196196, 9196924, 9199887 |
+| 9,200,000 | 9212579, 9218339, 9220158, 9220881, 9221198, 9221942, 9224814, 9228240, 9236777, 9248974, 9252160, 9255575, 9263744, 9266388, 9269320, 9277948, 9281722, 9282407, 9284962, 9299194, 9299932 |
