@@ -720,3 +720,26 @@ So the three passes there did not show finding 9 gone. The load was higher this 
 | 62819, `ring`: 509 never settled | A give-up cut two nodes off for good from 42 s. 478 were across that cut. 31 were to the friend that was given up, never arrived, and stayed `unconfirmed`. |
 
 The other letters with no final state were from senders that had lost their disks, or had a leaf at one end that its only friend had given up.
+
+## The rounds after the fix for a slow second copy
+
+A further checker, who wrote none of the code or the audit, read bdd83be and played three new seeds there, one after the other and each once. No rule, limit or workload changed. **Two failed, and 54867 passed.** Finding 9 did not recur, but nothing has fixed it.
+
+| Seed | Load | Clients late, at most | Accepted | Loss | Wrong | Never | Late | Apart: the limit | Apart: two branches | Apart: outside the assumptions |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 36541 | 11–56 | 319 ms | 46,183 | 0 | 1 | 0 | 0 | 24 | 72 | 2 |
+| 71129 | 31–117 | 354 ms | 47,194 | 0 | 1 | 0 | 0 | 31 | 70 | 0 |
+| 54867 | 21–62 | 231 ms | 46,369 | 0 | 0 | 0 | 0 | 35 | 72 | 0 |
+
+| Letter | What the record shows | Probable cause, by reading |
+|---|---|---|
+| 36541, `grid`, 2719: `unknown` at 63.2 s | n22 was wiped as its friend n23 was rolled back, and had caught up in doubt by 26.4 s. n45 was cut off from it, offered the letter at 27.3 s, cancelled it at once, and never restarted. n22 was off from 40.0 to 59.5 s. | `Log.Age` counts only running time, so the era seemed about 18 s old and the letter 36 s. So finding 1 is not wholly fixed for the destination's restart. `docs/promises.md` allows it only for the sender's. |
+| 71129, `ring`, 4711: `unconfirmed` at 58.93 s | n33 took it at 55.90 s with `copies: 2` and a deadline of 3 s. n33 was then rolled back and its friend n34 wiped, but their link had been cut since 14 s. The key was repeated at 57.8 s. | The copy was at n32, and the node kept the first deadline. The judge counts any friend's loss towards erasure, and timed the letter from the repeat. |
+
+The earlier script, which allows no excuses, found no double, no second id for a key, no wrong destination, no `expired` that was read, and no `delivered` that was not.
+
+**The fix,** by reading, adds no way to lose, repeat or reorder a letter, or to give a false reason. It only gives a batch that one friend already holds to one more, and a copy still counts only once it is synced. Neither cause above is in its code.
+
+- It spends bytes and a friend's room just when a link is slow. That could add to late answers and to finding 9. It was not measured.
+- `hurry` does not set `stirred`. If its timer alone wakes the log, `talk` returns early, and the extra copy waits for the next frame or timer. It may then miss the 2 s, as it did before the fix. This was not tried.
+- The audit has no link that loses much, so these rounds do not show that the fix works.
