@@ -128,6 +128,7 @@ func (l *Log) hurry(now time.Duration) time.Duration {
 		b.hurried = true
 		if f := l.soonest(now, b, b.holders|b.assigned); f != nil && f.up && !f.late && f.wait(now, f.unstored+b.size) < half {
 			l.give(now, f, b)
+			l.stirred = true
 		}
 	}
 	return wire.Never
