@@ -392,13 +392,7 @@ func TestAFriendThatHasDroppedTheNodeHoldsUpNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
-	w.Kill("clinic")
-	short := labelled("clinic", "short", 0)
-	short.Deadline = time.Second
-	id := w.accept(short).ID
-	w.Run(5 * time.Second)
-	w.Start("clinic")
-	w.become(resumption, "expired", id)
+	w.expireOne()
 	w.restart("clinic", w.Wipe)
 	w.reads(resumption, "m1")
 }
@@ -532,4 +526,15 @@ func TestACatchUpDoesNotForgetHowOldThisBootsLettersAre(t *testing.T) {
 	w.write(0, "m1")
 	w.each(w.Start, friends...)
 	w.reads(resumption, "m1")
+}
+
+// expireOne has a letter run out while the clinic is off, and requires that it ends as expired.
+func (w *towns) expireOne() {
+	w.Kill("clinic")
+	short := labelled("clinic", "short", 0)
+	short.Deadline = time.Second
+	id := w.accept(short).ID
+	w.Run(5 * time.Second)
+	w.Start("clinic")
+	w.become(resumption, "expired", id)
 }

@@ -47,13 +47,7 @@ func TestAFriendThatWasFilledWithSecondCopiesStillHearsWhatToDrop(t *testing.T) 
 	for _, label := range sent {
 		w.become(resumption, "delivered", w.write(1100, label)...)
 	}
-	w.Kill("clinic")
-	short := labelled("clinic", "short", 0)
-	short.Deadline = time.Second
-	id := w.accept(short).ID
-	w.Run(5 * time.Second)
-	w.Start("clinic")
-	w.become(resumption, "expired", id)
+	w.expireOne()
 	w.reads(resumption, sent...)
 	if size, _ := w.held("c2", "clinic", ""); size > 200_000 {
 		t.Errorf("all is read, and the friend holds %d bytes", size)
