@@ -104,3 +104,19 @@ These were only late. Of the first row, most are a 429 with no overload, and a f
 | 9,000,000 | 9003971, 9005970, 9007567, 9011631, 9016214, 9017056, 9017528, 9018420, 9036610, 9036973, 9037423, 9048525, 9050908, 9051143, 9059954, 9060489, 9060514, 9067375, 9067627, 9070097, 9074163, 9074573, 9080100, 9083564, 9098472 |
 | 9,100,000 | 9103312, 9106622, 9109397, 9110455, 9110621, 9111639, 9123271, 9124666, 9127882, 9130722, 9132304, 9132335, 9143117, 9147632, 9148202, 9154527, 9158325, 9165481, 9172045, 9178987, 9188614, 9190136, 9191314, 9196196, 9196924, 9199887 |
 | 9,200,000 | 9212579, 9218339, 9220158, 9220881, 9221198, 9221942, 9224814, 9228240, 9236777, 9248974, 9252160, 9255575, 9263744, 9266388, 9269320, 9277948, 9281722, 9282407, 9284962, 9299194, 9299932 |
+
+## Two late fixes
+
+| Choice | Not chosen | Reason |
+|---|---|---|
+| A lapse is shown only once it is stored. | Showing it on time from a failing disk | A restart in 1970 took it back. A 503 costs only time. |
+| That 503 is for a failing disk, or a letter that was overdue at opening. | A 503 for every letter of an earlier boot | A client that waits could get one at an ordinary deadline. |
+| After 1 s, one more friend gets a batch that lacks its second copy. | Counting a friend as late by the age of what it owes | Not tried. It might copy large batches again on slow links. |
+
+The last is a second rule beside lateness, and was added for one seed, 9199897. It narrows the hole and does not close it: after 2 s a batch is still confirmed with one copy.
+One rule for lateness should replace both.
+
+## Worse runs on the way
+
+On single machines of 8 cores, which are too few, the storm of 1,000 real processes had a p99 of 1,657 and 3,019 ms at 5493937, against 1,760 and 11,625 at e73af8b.
+`slow` had 2,319 against 2,011. A simulated hurricane of 40,000 on a draft of the directory had one late letter, which was not traced. Two others were stopped unfinished.
