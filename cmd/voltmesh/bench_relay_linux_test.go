@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/field"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/link"
-	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/mesh/relay"
 )
 
 // A stub is a friend with real links and a real relay but no mail, so that no disk limits what it sends.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/link"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/link"
 )
 
 func TestNetworkOfIPv6Only(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/field"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mesh/field"
 )
 
 // conductances works a link's place in the circuit out from its true delay and rate, as docs/design.md gives it.

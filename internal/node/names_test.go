@@ -10,8 +10,8 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/node"
-	"harborline.example/voltmesh/internal/relay"
 )
 
 func TestLandmarksGrowAsTheSquareRoot(t *testing.T) {

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"harborline.example/voltmesh/internal/field"
+	"harborline.example/voltmesh/internal/mesh/field"
 	"harborline.example/voltmesh/internal/wire"
 )
 

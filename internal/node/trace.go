@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/mesh/relay"
 )
 
 func FuzzProbe(f *testing.F) {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/format1"
-	"harborline.example/voltmesh/internal/letter"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/maillog"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/wire"
 )
 

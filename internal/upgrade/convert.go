@@ -10,11 +10,11 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/keeper"
-	"harborline.example/voltmesh/internal/letter"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/maillog"
-	"harborline.example/voltmesh/internal/outbox"
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/outbox"
 	"harborline.example/voltmesh/internal/wire"
 )
 

@@ -6,11 +6,11 @@ import (
 
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/inbox"
-	"harborline.example/voltmesh/internal/letter"
-	"harborline.example/voltmesh/internal/maillog"
-	"harborline.example/voltmesh/internal/mark"
-	"harborline.example/voltmesh/internal/outbox"
+	"harborline.example/voltmesh/internal/mail/inbox"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/outbox"
 	"harborline.example/voltmesh/internal/wire"
 )
 

@@ -14,9 +14,9 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/keeper"
 	"harborline.example/voltmesh/internal/lab/fixture"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/node"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/link"
+	"harborline.example/voltmesh/internal/mesh/link"
 )
 
 const ms = time.Millisecond

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/radio"
-	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/mesh/relay"
 )
 
 // delayPerNeper is the delay that makes a link of Voltmesh's circuit one neper longer.

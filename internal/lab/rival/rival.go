@@ -11,7 +11,7 @@ import (
 
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/scenario"
-	"harborline.example/voltmesh/internal/relay"
+	"harborline.example/voltmesh/internal/mesh/relay"
 )
 
 // A Kind is a way to choose paths.

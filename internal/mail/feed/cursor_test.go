@@ -1,0 +1,30 @@
+package feed
+
+import (
+	"encoding/base64"
+	"errors"
+	"testing"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// What decodes is encoded alike, and no client can make a cursor up.
+func FuzzCursor(f *testing.F) {
+	at := mark.Mark{Term: 1, Place: 7, Boot: 3}
+	f.Add(Cursor{{At: at, Also: at.Next()}, {At: at}}.Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		log, r := &maillog.Log{}, wire.NewReader(b)
+		c := ReadCursor(r, log)
+		if again := ReadCursor(wire.NewReader(c.Append(nil)), log); r.Err() == nil && again != c {
+			t.Fatal(c, again)
+		}
+		for _, text := range []string{string(b), base64.RawURLEncoding.EncodeToString(b), c.Format(log, Outcomes)} {
+			if _, err := Parse(0, log, Inbox, text); text != "" && !errors.Is(err, mail.ErrBadCursor) {
+				t.Fatalf("%q: %v", text, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,111 @@
+package inbox
+
+import (
+	"cmp"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/flow"
+	"harborline.example/voltmesh/internal/timers"
+)
+
+// A division shares out what the friends can copy. Senders don't know of each other, so each answer tells one its part.
+type division struct {
+	visitors []*visit
+	crowd    int           // that the lasting shares were divided among
+	weights  int           // of the visits that have letters held
+	measured int           // bytes a second that the copies got at the last stall, or 0
+	served   time.Duration // the place of the turn last served
+}
+
+// A turn is a visit's place among those with a letter to take. Places count bytes, as in a relay's fair queue.
+type turn struct {
+	timers.Timer
+	visit *visit
+	end   time.Duration // of its last letter
+}
+
+const (
+	nearWeight = 64 * flow.MostFar
+	// Up to this many senders get equal shares. Among more, an equal share is too little for ordinary mail.
+	throng = 100
+)
+
+func (d *division) setFar(v *visit, far int) {
+	d.weigh(v, -1)
+	v.far = 1
+	if len(d.visitors) > throng {
+		v.far = max(1, far)
+	}
+	d.weigh(v, 1)
+}
+
+func (d *division) placeOf(v *visit, h *held) time.Duration {
+	if h.entry.urgent {
+		return 0
+	}
+	start := max(d.served, v.turn.end)
+	v.turn.end = start + time.Duration((len(h.entry.body)+entryOverhead)*v.far)
+	return start
+}
+
+// weigh counts a visit into the weights or out of them, if it has letters held.
+func (d *division) weigh(v *visit, sign int) {
+	if v.bytes > 0 {
+		d.weights += sign * (nearWeight / v.far)
+	}
+}
+
+// charge counts bytes that are held for a visit.
+func (in *Inbox) charge(v *visit, bytes int) {
+	in.weigh(v, -1)
+	v.bytes, in.heldBytes = v.bytes+bytes, in.heldBytes+bytes
+	in.weigh(v, 1)
+}
+
+// welcome tells all senders when their number has doubled. Once this node is cut off it is too late.
+func (in *Inbox) welcome(now time.Duration, v *visit) {
+	v.place, in.visitors = len(in.visitors), append(in.visitors, v)
+	crowd := flow.Crowd(len(in.visitors))
+	if crowd <= in.crowd {
+		return
+	}
+	in.crowd = crowd
+	for _, other := range in.visitors[:v.place] {
+		other.untold = true
+		in.visits.Hasten(other, now)
+	}
+}
+
+func (d *division) leave(v *visit) {
+	last := len(d.visitors) - 1
+	d.visitors[v.place], d.visitors[last].place = d.visitors[last], v.place
+	d.visitors[last], d.visitors = nil, d.visitors[:last]
+	d.crowd = min(d.crowd, flow.Crowd(2*len(d.visitors)))
+	if last == 0 {
+		d.measured = 0
+	}
+}
+
+// noteStall measures links whose rates are not known, by Little's law. A small backlog shows only that a friend is slow
+// to answer.
+func (d *division) noteStall(bytes int, wait time.Duration) {
+	if bytes >= mail.MaxBody && wait >= stalledCopies {
+		d.measured = int(float64(bytes) / wait.Seconds())
+	}
+}
+
+func (in *Inbox) share(v *visit) (s flow.Share) {
+	capacity, weight, weights := cmp.Or(in.log.Capacity(), in.measured), nearWeight/v.far, in.weights
+	if capacity == 0 {
+		return s
+	}
+	if v.bytes == 0 {
+		weights += weight
+	}
+	s.Now = max(1, int(int64(capacity)*int64(weight)/int64(weights)))
+	if in.crowd > 0 {
+		s.Lasting = max(1, capacity/in.crowd)
+	}
+	return s
+}

@@ -1,0 +1,97 @@
+package keeper
+
+import (
+	"encoding/binary"
+	"math"
+
+	"harborline.example/voltmesh/internal/mail/stream"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A FrameKind is a datagram's first byte.
+type FrameKind byte
+
+// From an owner to its keeper.
+const (
+	Ask   FrameKind = 0x20 + iota // begins a session
+	Put                           // has a segment
+	Probe                         // the same, and wants a reply at once
+)
+
+// From a keeper to an owner.
+const (
+	Greet    FrameKind = 0x28 + iota // a Reply that echoes the question, until the owner has used the token
+	Reply                            // has a segment, and says how far the keeper has synced
+	Stale                            // that token is not the latest
+	Stranger                         // answers the question of a node that is no friend of the keeper's
+)
+
+// A Frame is one datagram between an owner and a keeper. Each kind uses some of the fields.
+type Frame struct {
+	Kind     FrameKind
+	Question uint64 // the asker's boot, above random bits that are new for each session
+	Life     uint32 // the asker's; it changes when the asker, as a keeper, has forgotten its tokens
+	Token    uint32
+	Stored   uint64 // the offset up to which the owner's messages are synced
+	Room     int64  // bytes that the owner may still store; negative while it is using Spare
+	Spare    int64  // more room, for batches with no new body
+	stream.Segment
+}
+
+const (
+	// RoomUnit is what Room and Spare are rounded down to.
+	RoomUnit = 1 << 10
+	maxRoom  = math.MaxInt32 // units
+)
+
+// ToKeeper reports whether the frame comes from an owner.
+func (f *Frame) ToKeeper() bool { return f.Kind < Greet }
+
+// Encode rounds Room and Spare down.
+func (f *Frame) Encode() []byte {
+	b := append(make([]byte, 0, 48+len(f.Data)), byte(f.Kind))
+	if f.Kind == Ask || f.Kind == Greet || f.Kind == Stranger {
+		b = binary.BigEndian.AppendUint64(b, f.Question)
+	}
+	switch f.Kind {
+	case Ask:
+		return binary.BigEndian.AppendUint32(b, f.Life)
+	case Stranger:
+		return b
+	}
+	b = binary.BigEndian.AppendUint32(b, f.Token)
+	switch f.Kind {
+	case Stale:
+		return b
+	case Greet, Reply:
+		b = binary.AppendUvarint(b, f.Stored)
+		b = binary.AppendUvarint(b, uint64(min(max(0, f.Room+f.Spare)/RoomUnit, maxRoom)))
+		b = binary.AppendUvarint(b, uint64(f.Spare/RoomUnit))
+	}
+	return f.Segment.Append(b)
+}
+
+// ParseFrame decodes a datagram. The frame shares its bytes.
+func ParseFrame(b []byte) (Frame, error) {
+	r := wire.NewReader(b)
+	f := Frame{Kind: FrameKind(r.Byte())}
+	if f.Kind == Ask || f.Kind == Greet || f.Kind == Stranger {
+		f.Question = r.Uint64()
+	}
+	switch f.Kind {
+	case Ask:
+		f.Life = r.Uint32()
+	case Stranger:
+	case Stale:
+		f.Token = r.Uint32()
+	case Put, Probe:
+		f.Token, f.Segment = r.Uint32(), stream.ReadSegment(r)
+	case Greet, Reply:
+		f.Token, f.Stored = r.Uint32(), r.Uvarint()
+		all, spare := int64(r.Int(maxRoom))*RoomUnit, int64(r.Int(maxRoom))*RoomUnit
+		f.Room, f.Spare, f.Segment = all-spare, spare, stream.ReadSegment(r)
+	default:
+		r.Fail()
+	}
+	return f, r.Close()
+}

@@ -1,0 +1,105 @@
+package keeper
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// A log can lose only its front, so one old batch there keeps all the records after it that are of no more use.
+// Those may take a quarter of the size of the batches, and wasteSlack. Past that the front is written again at the end.
+const (
+	wasteSlack = 64 << 10
+	moveSize   = 1 << 20
+)
+
+// A write is a change to a shelf's log, and what the shelf becomes once its disk has synced.
+type write struct {
+	disk.Write
+	layout
+	first uint64 // the index of the first record that it appends
+	added []held
+
+	session *session
+	stored  uint64 // in that session's stream
+}
+
+func (w *write) append(run mark.Run, record []byte) held {
+	h := held{run, w.first + uint64(len(w.Append)), w.end, len(record)}
+	w.Append, w.end = append(w.Append, record), w.end+int64(h.size)
+	return h
+}
+
+// plan adds an owner's messages to a write. The batches may take that many bytes.
+func (s *shelf) plan(w *write, messages []Message, epoch uint64, room int64) (ok bool) {
+	l, relabel := &w.label, false
+	for _, m := range messages {
+		relabel = relabel || m.Verb != Batch
+		switch m.Verb {
+		case Batch:
+			h := w.append(m.Run, m.Encode())
+			room -= int64(h.size)
+			if room < 0 || m.Run.Term > l.Term || len(s.batches)+len(w.added) >= maxBatches {
+				return false
+			}
+			w.added, l.Highest = append(w.added, h), mark.Max(l.Highest, m.Run.End())
+			if l.dropped(h) { // an owner that has caught up may want it kept again
+				l.floor, relabel = m.Run.Mark, true
+			}
+		case Term:
+			if m.Term > l.Term {
+				// The label goes first, since a crash may keep only some records, and a batch must bring its term.
+				l.Term, l.sealedTerm = m.Term, slices.Clone(m.Sealed)
+				w.append(mark.Run{}, l.encode())
+			}
+		case Mark:
+			l.Highest = mark.Max(l.Highest, m.Highest)
+		case Drop:
+			l.floor = m.Floor
+		case Refill:
+			l.refilled, l.epoch = true, epoch
+		case Friends:
+			l.Friends = m.Friends
+		}
+	}
+	if relabel {
+		w.labelled = w.append(mark.Run{}, l.encode())
+		w.DropBelow, w.front = w.labelled.index, w.labelled.at
+		for _, list := range [...][]held{s.batches, w.added} {
+			for _, h := range list {
+				if h.index < w.DropBelow && !l.dropped(h) {
+					w.DropBelow, w.front = h.index, h.at
+				}
+			}
+		}
+	}
+	return true
+}
+
+func (s *shelf) wasteful() bool {
+	return s.end-s.front > s.bytes+int64(s.labelled.size)+s.bytes/4+wasteSlack
+}
+
+// move has a write take about that many bytes from the front of the log to its end.
+func (s *shelf) move(w *write, d disk.Disk, bytes int64) {
+	needed := slices.Clone(s.batches)
+	if s.labelled.size > 0 {
+		needed = append(needed, s.labelled)
+	}
+	slices.SortFunc(needed, func(a, b held) int { return cmp.Compare(a.index, b.index) })
+	w.DropBelow, w.front = w.first, w.end
+	for _, h := range needed {
+		if w.end-s.end >= bytes {
+			w.DropBelow, w.front = h.index, h.at
+			return
+		}
+		moved := w.append(h.Run, d.Read(string(s.owner), h.index))
+		if h == s.labelled {
+			w.labelled = moved
+		} else {
+			w.added = append(w.added, moved)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package letter
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mesh/flow"
+	"harborline.example/voltmesh/internal/mesh/post"
+)
+
+func (q *Request) encode() []byte {
+	b := q.AppendHead(nil)
+	for i := range q.Items {
+		b = q.AppendItem(b, &q.Items[i])
+	}
+	return b
+}
+
+func (a *Answer) encode() []byte {
+	b, near := a.AppendHead(nil), a.Last.Mark
+	for _, report := range a.Reports {
+		b, near = AppendReport(b, report, near), report.Number
+	}
+	return b
+}
+
+func longest(boot uint32) mark.Ticket {
+	return mark.Ticket{Mark: mark.Mark{Term: 1<<62 - 1, Place: mark.MaxPlace - 1, Boot: boot}, MAC: 1}
+}
+
+var (
+	largestRequest = Request{Serial: Serials - 1, More: true, Far: flow.MostFar, Era: 1<<62 - 1, Oldest: longest(1).Mark, Heard: longest(2), Items: []Item{{
+		Number: longest(3), Tag: Tag{1}, Previous: longest(2).Mark, Urgent: true, Age: 30 * mail.MaxDeadline, Size: mail.MaxBody, Index: 1, Piece: make([]byte, PieceSize),
+	}}}
+	someAnswer = Answer{Full: true, Era: 3, EraAge: time.Second, Last: longest(1), Proof: 2, Share: flow.Share{Now: 13 << 20, Lasting: 9}, Acks: []uint32{Serials - 1, 0, 7, 5}, Reports: []Report{
+		{Number: longest(1).Mark, Verdict: Taken}, {Number: longest(4).Mark, Verdict: OtherEra, Asked: 2},
+	}}
+)
+
+func TestTheLargestRequestFitsAndSurvives(t *testing.T) {
+	b := largestRequest.encode()
+	if q, err := ParseRequest(b); err != nil || len(b) > post.MaxPayload || !reflect.DeepEqual(q, largestRequest) || IsAnswer(b) {
+		t.Errorf("%d bytes became %+v, %v", len(b), q, err)
+	}
+	if a, err := ParseAnswer(someAnswer.encode()); err != nil || !reflect.DeepEqual(a, someAnswer) {
+		t.Errorf("%+v, %v", a, err)
+	}
+}
+
+func TestATagStandsForTheKeyAndThenForTheMessage(t *testing.T) {
+	tagger := NewTagger(identity.NewKeys(identity.Seed{1}))
+	tag := func(key string, to identity.Name, body string) Tag {
+		return tagger.Tag(&mail.Offer{IdempotencyKey: key, To: to, Body: []byte(body)})
+	}
+	first := tag("k", "a", "x")
+	for _, other := range []Tag{tag("k", "b", "x"), tag("k", "a", "y")} {
+		if other == first || other.Key() != first.Key() {
+			t.Errorf("%x and %x", first, other)
+		}
+	}
+	if tag("k", "a", "x") != first || tag("j", "a", "x").Key() == first.Key() || tag("", "a", "x").Keyed() {
+		t.Error("the key does not decide the tag")
+	}
+}
+
+func FuzzDatagrams(f *testing.F) {
+	f.Add(largestRequest.encode())
+	f.Add(someAnswer.encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if q, err := ParseRequest(b); err == nil {
+			if again, err := ParseRequest(q.encode()); err != nil || !reflect.DeepEqual(again, q) {
+				t.Fatal(q, again, err)
+			}
+		}
+		if a, err := ParseAnswer(b); err == nil {
+			if again, err := ParseAnswer(a.encode()); err != nil || !reflect.DeepEqual(again, a) {
+				t.Fatal(a, again, err)
+			}
+		}
+	})
+}
+
+func FuzzID(f *testing.F) {
+	for _, id := range []string{ID("a", longest(9).Mark, Tag{}), ID("a", mark.Mark{}, Tag{3})} {
+		if _, _, ok := ParseID("a", id); !ok {
+			f.Fatal(id)
+		}
+		f.Add(id)
+	}
+	f.Fuzz(func(t *testing.T, id string) {
+		_, _, ours := ParseID("a", id)
+		if _, _, theirs := ParseID("b", id); ours && theirs {
+			t.Fatal(id)
+		}
+	})
+}

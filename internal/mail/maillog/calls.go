@@ -1,0 +1,45 @@
+package maillog
+
+import (
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// Calls are clients' calls that wait for their records to be Confirmed. The zero value has none.
+type Calls struct{ waiting []call }
+
+type call struct {
+	mark mark.Mark
+	done func(error)
+}
+
+// Len is the number of calls.
+func (c *Calls) Len() int { return len(c.waiting) }
+
+// Await has done called once, perhaps at once.
+func (c *Calls) Await(l *Log, m mark.Mark, done func(error)) {
+	if l.Reached(Confirmed, m) {
+		done(nil)
+	} else {
+		c.waiting = append(c.waiting, call{m, done})
+	}
+}
+
+// Answer ends the calls that need wait no longer. A write that has failed is tried again, so its call is in doubt.
+func (c *Calls) Answer(l *Log) {
+	for len(c.waiting) > 0 && l.Reached(Confirmed, c.waiting[0].mark) {
+		c.waiting[0].done(nil)
+		c.waiting[0], c.waiting = call{}, c.waiting[1:]
+	}
+	if l.failing {
+		c.Abandon()
+	}
+}
+
+// Abandon ends all calls.
+func (c *Calls) Abandon() {
+	for _, call := range c.waiting {
+		call.done(mail.ErrInDoubt)
+	}
+	c.waiting = nil
+}

@@ -1,0 +1,116 @@
+package maillog
+
+import (
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// secrets follow from the node's keys alone, so they outlive its disk.
+type secrets struct {
+	cipher cipher.AEAD
+	macKey identity.Seed
+}
+
+func newSecrets(keys identity.Keys) secrets {
+	key := keys.Secret("voltmesh log")
+	aead, err := chacha20poly1305.NewX(key[:])
+	if err != nil {
+		panic(err) // a seed has the size of a key
+	}
+	return secrets{aead, keys.Secret("voltmesh marks")}
+}
+
+// MAC authenticates data for one purpose, as this node's own.
+func (s *secrets) MAC(purpose byte, data []byte) uint64 {
+	h := hmac.New(sha256.New, s.macKey[:])
+	h.Write([]byte{purpose})
+	h.Write(data)
+	return binary.BigEndian.Uint64(h.Sum(nil))
+}
+
+// Ticket returns a mark of this log in the form that others can show back.
+func (s *secrets) Ticket(m mark.Mark) mark.Ticket {
+	if m.None() {
+		return mark.Ticket{}
+	}
+	return mark.Ticket{Mark: m, MAC: uint32(s.MAC('t', m.Append(nil, mark.Mark{})))}
+}
+
+// A batch is sealed only once it is synced, and then never changes. So its run can be its nonce.
+func nonce(run mark.Run) []byte {
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(run.Term)), run.Place)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, run.Boot), uint32(run.Last))
+}
+
+func (s *secrets) sealBatch(run mark.Run, body []byte) *keeper.Message {
+	return &keeper.Message{Verb: keeper.Batch, Run: run, Sealed: s.cipher.Seal(nil, nonce(run), body, run.Append(nil, mark.Mark{}))}
+}
+
+func (s *secrets) openBatch(m *keeper.Message) ([]byte, error) {
+	if keeper.IsParcel(m.Run.Mark) {
+		return slices.Clone(m.Sealed), nil // each of its facts has its own seal
+	}
+	return s.cipher.Open(nil, nonce(m.Run), m.Sealed, m.Run.Append(nil, mark.Mark{}))
+}
+
+// seal is for what has no mark. The nonce comes from the contents, so equal contents seal alike.
+func (s *secrets) seal(purpose byte, plain []byte) []byte {
+	salt := s.MAC(purpose, plain)
+	return s.cipher.Seal(binary.BigEndian.AppendUint64(nil, salt), saltNonce(purpose, salt), plain, nil)
+}
+
+func saltNonce(purpose byte, salt uint64) []byte {
+	return nonce(mark.Run{Mark: mark.Mark{Term: mark.Term(purpose), Place: salt}}) // no batch has boot 0
+}
+
+// open returns a reader that has failed if the seal is not genuine.
+func (s *secrets) open(purpose byte, sealed []byte) *wire.Reader {
+	r := wire.NewReader(sealed)
+	plain, err := s.cipher.Open(nil, saltNonce(purpose, r.Uint64()), r.Rest(), nil)
+	r = wire.NewReader(plain)
+	if err != nil {
+		r.Fail()
+	}
+	return r
+}
+
+func (s *secrets) sealTerm(t *term) *keeper.Message {
+	return &keeper.Message{Verb: keeper.Term, State: keeper.State{Term: t.id}, Sealed: s.seal('n', t.append(nil))}
+}
+
+func (s *secrets) openTerm(id mark.Term, sealed []byte) (term, error) {
+	if id == 0 {
+		return term{}, nil
+	}
+	r := s.open('n', sealed)
+	t := readTerm(r)
+	if r.Close() != nil || t.id != id {
+		return term{}, wire.ErrMalformed
+	}
+	return t, nil
+}
+
+func (s *secrets) sealNames(names []identity.Name) string {
+	var plain []byte
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		plain = wire.AppendBytes(plain, name)
+	}
+	return string(s.seal('f', plain))
+}
+
+func (s *secrets) openNames(sealed string) (names []identity.Name) {
+	for r := s.open('f', []byte(sealed)); r.Len() > 0; {
+		names = append(names, identity.ReadName(r))
+	}
+	return names
+}

@@ -1,0 +1,149 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+func (o *Outbox) id(m *message) string { return letter.ID(o.name, m.number, m.tag) }
+
+func (o *Outbox) find(id string) (*message, error) {
+	number, tag, ok := letter.ParseID(o.name, id)
+	m := o.byNumber[number]
+	if tag.Keyed() {
+		m = o.byKey[tag.Key()]
+	}
+	if !ok || m == nil || m.tag != tag {
+		return nil, mail.ErrNoSuchID
+	}
+	return m, nil
+}
+
+func (o *Outbox) outcome(m *message, series int) mail.Outcome {
+	outcome := mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Failed, Reason: mail.Unknown}
+	switch {
+	case series == lapses:
+		outcome.Reason = mail.Unconfirmed
+	case m.verdict == letter.Taken:
+		outcome.State, outcome.Reason = mail.Delivered, ""
+	case m.verdict == letter.Refused:
+		outcome.Reason = mail.Expired
+	}
+	return outcome
+}
+
+var errLapseUnstored = &mail.Closed{Cause: "it has not yet stored that the deadline has passed"}
+
+// state fails if an earlier boot may have shown an outcome that this one does not know to be Confirmed.
+func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
+	switch {
+	case m.final != nil && o.log.Reached(maillog.Confirmed, m.final.Key):
+		return o.outcome(m, finals), nil
+	case m.final != nil && !o.log.Fresh(m.final.Key):
+		return mail.Outcome{}, maillog.ErrUnsure
+	case m.lapse == nil:
+	case o.log.Reached(maillog.Durable, m.lapse.Key):
+		return o.outcome(m, lapses), nil
+	case m.due <= o.opened, o.log.Clock(now) >= m.due && o.log.Failing():
+		// Pending would be late, or follow a lapse that was lost with a disk. Unconfirmed might not outlast a restart in 1970.
+		return mail.Outcome{}, errLapseUnstored
+	}
+	return mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Pending}, nil
+}
+
+// Sent returns the state of a message.
+func (o *Outbox) Sent(now time.Duration, id string) (mail.Outcome, error) {
+	m, err := o.find(id)
+	if err != nil {
+		return mail.Outcome{}, err
+	}
+	return o.state(now, m)
+}
+
+// Cancel moves a letter's deadline to now. It calls done once, perhaps at once.
+func (o *Outbox) Cancel(now time.Duration, id string, done func(mail.Outcome, error)) {
+	m, err := o.find(id)
+	if err == nil && m.final == nil && m.lapse == nil && o.log.Failing() {
+		err = mail.ErrDiskFull
+	}
+	if err != nil {
+		done(mail.Outcome{}, err)
+		return
+	}
+	series, e := finals, m.final
+	if e == nil && m.lapse == nil {
+		o.lapse(now, m)
+	}
+	if e == nil {
+		series, e = lapses, m.lapse
+	}
+	o.calls.Await(o.log, e.Key, func(err error) {
+		if m.final != nil && o.log.Reached(maillog.Confirmed, m.final.Key) {
+			series = finals
+		}
+		done(o.outcome(m, series), err)
+	})
+}
+
+// IDOf returns the id of an offer with an idempotency key.
+func (o *Outbox) IDOf(offer *mail.Offer) string { return o.id(&message{tag: o.tagger.Tag(offer)}) }
+
+// Outcomes returns at most limit changes of state, and moves the cursor past them.
+func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err error) {
+	unsure := o.events.Read(o.log, c, func(series int, e *event) bool {
+		m := e.of
+		if late := m.lapse; series == finals && late != nil && !c[lapses].Passed(&late.Item) {
+			list = append(list, o.outcome(m, lapses)) // it was written after the outcome, and comes before it
+		}
+		if !m.forgotten && (series == finals || m.final == nil || !c[finals].Passed(&m.final.Item)) {
+			list = append(list, o.outcome(m, series))
+		}
+		return len(list) < limit
+	})
+	if unsure && len(list) == 0 {
+		return nil, maillog.ErrUnsure
+	}
+	return list, nil
+}
+
+// Waiting returns at most limit of the messages that are not settled, from after a number, and the last one's number.
+func (o *Outbox) Waiting(now time.Duration, after mark.Mark, limit int) (list []mail.Waiting, last mark.Mark, err error) {
+	i, _ := slices.BinarySearchFunc(o.unsettled, after, func(m *message, n mark.Mark) int { return m.number.Compare(n) })
+	for last = after; i < len(o.unsettled) && len(list) < limit; i++ {
+		m := o.unsettled[i]
+		if m.unsettled == nil || m.number == after {
+			continue
+		}
+		if !o.log.Reached(maillog.Durable, m.number) { // after a power cut, its cursor would be a sign of an old disk
+			break
+		}
+		outcome, err := o.state(now, m)
+		if err != nil {
+			return nil, after, err
+		}
+		list, last = append(list, mail.Waiting{Outcome: outcome, Age: max(0, o.log.Clock(now)-m.accepted), WaitingFor: m.waitingFor()}), m.number
+	}
+	return list, last, nil
+}
+
+func (m *message) waitingFor() string {
+	switch q := m.to.queue; {
+	case m.final != nil:
+		return mail.ForCopies
+	case !m.bound:
+		return mail.ForName
+	case m.stopped:
+		return mail.ForFriends
+	case q.full:
+		return mail.ForRoom
+	case m.leftAt == unsent.leftAt && m.before != nil && !q.path.Silent() && q.misses == 0:
+		return mail.ForTurn
+	}
+	return mail.ForAnswer
+}

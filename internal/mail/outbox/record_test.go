@@ -1,0 +1,37 @@
+package outbox
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Whatever a record has, replaying it and carrying it forward do not panic, and a letter is carried as it was.
+func FuzzRecord(f *testing.F) {
+	number := mark.Mark{Place: 7, Boot: 3}
+	m := &message{
+		number: number, tag: letter.Tag{1}, to: &destination{name: "b", era: 2, last: mark.Ticket{Mark: number, MAC: 9}},
+		verdict: letter.Taken, unsettled: &unsettled{accepted: time.Second, due: time.Hour, bound: true, era: 2},
+	}
+	for _, data := range [][]byte{m.encodeLetter([]byte("body")), m.encodeFinal(), encodeNote(kindLapse, number), encodeNote(kindStop, number), m.era.Append(encodeNote(kindEra, number))} {
+		f.Add(data[0], data[1:])
+	}
+	self := identity.Self{Keys: identity.NewKeys(identity.Seed{})}
+	f.Fuzz(func(t *testing.T, kind byte, rest []byte) {
+		o, record := New(Config{Self: self}, &maillog.Log{}), maillog.Record{Mark: number, Data: append([]byte{kind}, rest...)}
+		o.Replay(record)
+		carried, r := o.Carry(record), wire.NewReader(rest)
+		if l := readLetter(r); kind == kindLetter && r.Close() == nil && !l.bodiless { // Open gives such a one its lapse
+			again := readLetter(wire.NewReader(carried[1:]))
+			if again.to != l.to || again.tag != l.tag || again.unsettled != l.unsettled || !bytes.Equal(again.body, l.body) {
+				t.Fatal(l, again)
+			}
+		}
+	})
+}
