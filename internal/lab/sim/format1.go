@@ -22,7 +22,7 @@ func (n *Network) PutFormat1(name identity.Name, read func() *format1.Store) {
 	if err != nil {
 		panic(err)
 	}
-	s.replaceDisk(m, disk.Origin{Suspect: old.Damage})
+	s.replaceDisk(m, nil, disk.Origin{Suspect: old.Damage})
 	s.old = &upgrade.Old{Read: read, Discard: func() { s.old = nil }}
 }
 

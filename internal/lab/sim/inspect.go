@@ -47,6 +47,11 @@ func (n *Network) Disk(name identity.Name) *disk.Memory { return n.station(name)
 // Writes counts the batches that a node has given its disk, over all of its boots.
 func (n *Network) Writes(name identity.Name) int { return n.station(name).writes }
 
+// Cache returns a node's cache, to look at or to spoil, and how many files it has saved there over all of its boots.
+func (n *Network) Cache(name identity.Name) (files disk.MemoryCache, saves int) {
+	return n.station(name).cache, n.station(name).saves
+}
+
 // Counters says what one direction of a link has carried, since Play if that was called.
 func (n *Network) Counters(from, to identity.Name) radio.Counters {
 	return n.port(from, to).out.Counters
