@@ -10,13 +10,10 @@ import (
 	"harborline.example/voltmesh/internal/folder"
 )
 
-const (
-	maxCacheFile = 32 << 20
-	// cacheShare says that a file of the cache may take a sixteenth of the free space, so that mail does not miss it.
-	cacheShare = 16
-)
+// cacheShare says that a file of the cache may take a sixteenth of the free space, so that mail does not miss it.
+const cacheShare = 16
 
-// A Cache keeps the files in data/cache/. Losing one costs only time, so none is synced and no failure is reported.
+// A Cache is the [disk.Cache] in data/cache/. Losing one costs only time, so none is synced and no failure is reported.
 // It is safe for concurrent use.
 type Cache struct {
 	dir     string
@@ -40,7 +37,7 @@ func (c *Cache) Load(name string) []byte {
 	}
 	defer file.Close()
 	info, err := file.Stat()
-	if err != nil || info.Size() > maxCacheFile {
+	if err != nil || info.Size() > disk.MaxCache {
 		return nil
 	}
 	data := make([]byte, info.Size())
