@@ -77,5 +77,8 @@ func validate(s *scenario.Scenario, h *history.History) (err error) {
 		index("node", m.MostNode, len(s.Nodes))
 		when(m.At)
 	}
+	for _, l := range h.Measures.Load {
+		when(l.At)
+	}
 	return err
 }

@@ -43,8 +43,9 @@ type run struct {
 	labCPUAt0  time.Duration
 	settled    *time.Duration
 
-	memoryMu sync.Mutex
-	memory   []history.Memory
+	samplesMu sync.Mutex
+	memory    []history.Memory
+	load      []history.CoreTime
 }
 
 // Run plays a scenario on real processes, and returns what this machine's clients recorded. spread is nil for a run
@@ -153,6 +154,7 @@ func (r *run) play(ctx context.Context) {
 	work.Go(func() { r.hearLastWords(playing) })
 	work.Go(func() { r.showProgress(playing) })
 	work.Go(func() { r.watchMemory(playing) })
+	work.Go(func() { r.watchLoad(playing) })
 	r.dispatch(playing, &work)
 	if r.spread != nil {
 		// No machine knows whether another still waits for mail, so all use the whole overtime.

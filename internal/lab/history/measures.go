@@ -14,6 +14,7 @@ type Measures struct {
 	Nodes           []Node         `json:"nodes,omitempty"`
 	Processes       []Process      `json:"processes,omitempty"`
 	Memory          []Memory       `json:"memory,omitempty"`
+	Load            []CoreTime     `json:"load,omitempty"`
 	Stretch         []Stretch      `json:"stretch,omitempty"`
 	Settle          *time.Duration `json:"settle_ns,omitempty"`         // from the cold start until time 0
 	FalseLinkDeaths *int           `json:"false_link_deaths,omitempty"` // links given up while they worked
@@ -107,6 +108,16 @@ func (m Memory) Join(other Memory) Memory {
 	return m
 }
 
+// LoadStep is the time that one CoreTime covers.
+const LoadStep = 5 * time.Second
+
+// A CoreTime is how one machine's cores spent a LoadStep. Those with the same At add up.
+type CoreTime struct {
+	At   time.Duration `json:"at_ns"` // when the step began
+	Busy time.Duration `json:"busy_ns"`
+	Idle time.Duration `json:"idle_ns"`
+}
+
 // A Stretch compares the link delay of the path that a message took with the least possible.
 type Stretch struct {
 	Path  time.Duration `json:"path_ns"`
@@ -118,6 +129,7 @@ func (m *Measures) merge(other Measures) {
 	m.Nodes = append(m.Nodes, other.Nodes...)
 	m.Processes = append(m.Processes, other.Processes...)
 	m.Memory = append(m.Memory, other.Memory...)
+	m.Load = append(m.Load, other.Load...)
 	m.Stretch = append(m.Stretch, other.Stretch...)
 	m.Settle = combine(m.Settle, other.Settle, func(a, b time.Duration) time.Duration { return max(a, b) })
 	m.FalseLinkDeaths = combine(m.FalseLinkDeaths, other.FalseLinkDeaths, func(a, b int) int { return a + b })

@@ -12,11 +12,14 @@ type Bytes struct {
 	Upkeep        uint64 `json:"link_upkeep"`
 }
 
+// Kinds is how many kinds of bytes there are.
+const Kinds = 8
+
 // ByteKinds names the figures of [Bytes.List].
 var ByteKinds = []string{"bodies", "receipts", "copies", "look-ups", "registrations", "notices", "adverts", "upkeep"}
 
-func (b *Bytes) accounts() []*uint64 {
-	return []*uint64{&b.Bodies, &b.Receipts, &b.Copies, &b.LookUps, &b.Registrations, &b.Notices, &b.Adverts, &b.Upkeep}
+func (b *Bytes) accounts() [Kinds]*uint64 {
+	return [...]*uint64{&b.Bodies, &b.Receipts, &b.Copies, &b.LookUps, &b.Registrations, &b.Notices, &b.Adverts, &b.Upkeep}
 }
 
 // List gives the figures in the order of ByteKinds.
@@ -25,6 +28,17 @@ func (b Bytes) List() (list []uint64) {
 		list = append(list, *count)
 	}
 	return list
+}
+
+// Largest is the place in ByteKinds of the kind with the most bytes.
+func (b Bytes) Largest() (largest int) {
+	accounts := b.accounts()
+	for i, count := range accounts {
+		if *count > *accounts[largest] {
+			largest = i
+		}
+	}
+	return largest
 }
 
 // Total adds up the kinds.

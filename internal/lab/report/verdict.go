@@ -62,6 +62,8 @@ func (r *Report) Summary() string {
 		figure("%.0f control bytes a second", r.ControlBytesPerLinkS, 1))
 	line("Process", figure("%.1f MiB private", r.PrivateMiBMean, 1), figure("%.1f at most", r.PrivateMiBPeak, 1),
 		figure("the largest changing by %+.1f a minute", r.PrivateMiBMaxPerMin, 1), figure("%.2f ms of CPU a second", r.CPUMsPerNodeS, 1))
+	line("Cores", figure("%.0f%% busy at first", r.LoadFirst20s, 100), figure("%.0f%% in the worst 20 s", r.LoadWorst20s, 100),
+		figure("%.0f%% 30 s after the last fault", r.LoadAfterFaults, 100))
 	return b.String()
 }
 
