@@ -3,12 +3,10 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"hash/fnv"
 	"net/netip"
-	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/fleet/journal"
@@ -44,37 +42,6 @@ func checkIndex(index, machines int) error {
 		return fmt.Errorf("the index is %d, but the hosts file lists machines 0 to %d", index, machines-1)
 	}
 	return nil
-}
-
-// shares gives each node a machine. It lines the nodes up by town and from west to east, and cuts the line into
-// equal parts. A cut moves to the border of a town if that is within an eighth of a part.
-func shares(s *scenario.Scenario, machines int) (machineOf []int) {
-	line := make([]int, len(s.Nodes))
-	for node := range line {
-		line[node] = node
-	}
-	slices.SortStableFunc(line, func(a, b int) int {
-		return cmp.Or(cmp.Compare(s.Nodes[a].Town, s.Nodes[b].Town), cmp.Compare(s.Nodes[a].X, s.Nodes[b].X))
-	})
-	cutNear := func(even int) int {
-		for distance := range len(line)/machines/8 + 1 {
-			for _, cut := range [2]int{even - distance, even + distance} {
-				if cut == 0 || cut == len(line) || s.Nodes[line[cut-1]].Town != s.Nodes[line[cut]].Town {
-					return cut
-				}
-			}
-		}
-		return even
-	}
-	machineOf = make([]int, len(line))
-	for machine, first := 0, 0; machine < machines; machine++ {
-		cut := cutNear((machine + 1) * len(line) / machines)
-		for _, node := range line[first:cut] {
-			machineOf[node] = machine
-		}
-		first = cut
-	}
-	return machineOf
 }
 
 // startShare brings this machine to just before time 0, or to where it can carry on a run that is under way.

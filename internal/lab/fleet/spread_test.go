@@ -45,6 +45,20 @@ func TestSharesAreEven(t *testing.T) {
 	}
 }
 
+func TestSharesOfATownAreCompact(t *testing.T) {
+	const side = 16
+	s := towns(side * side)
+	for node := range s.Nodes {
+		s.Nodes[node].X, s.Nodes[node].Y = float64(node%side), float64(node/side)
+	}
+	machineOf := shares(s, 16)
+	for node, machine := range machineOf {
+		if corner := node/side/4*4*side + node%side/4*4; machine != machineOf[corner] {
+			t.Fatalf("nodes %d and %d are in one square of 4 by 4, but on different machines", node, corner)
+		}
+	}
+}
+
 func TestParseHosts(t *testing.T) {
 	got, err := parseHosts(strings.NewReader("\ufeff# the coast\r\nnorth\r\n\r\n 127.0.0.1:9000 # spare\r\nsouth"))
 	if want := []host{{2, "north", 7200}, {4, "127.0.0.1", 9000}, {5, "south", 7202}}; err != nil || !slices.Equal(got, want) {

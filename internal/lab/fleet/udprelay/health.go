@@ -54,8 +54,7 @@ func (r *Relay) TakeHealth() (h Health) {
 		drops += kernelDrops(uintptr(socket))
 	}
 	if r.trunk != nil {
-		drops += r.trunk.drops()
-		h.Strays += r.trunk.strays.Swap(0)
+		drops += kernelDrops(uintptr(r.trunk.socket))
 	}
 	h.Overflows += drops - r.dropsTaken.Swap(drops)
 	return h

@@ -4,14 +4,9 @@ package udprelay
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"slices"
-	"sync/atomic"
-
-	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/lab/radio"
 )
@@ -37,27 +32,21 @@ type TrunkConfig struct {
 // is sent, so the real network's delay comes on top.
 type trunk struct {
 	TrunkConfig
-	conn     *net.UDPConn
+	socket   int
 	incoming map[[2]int]bool // the directions, by sender and receiver, that lead here from another machine
-	strays   atomic.Uint64
-	unsent   atomic.Uint64
 }
 
 func openTrunk(config TrunkConfig, links []Link) (*trunk, error) {
 	// Others may know this machine by an address that is not on it, so only a run on one machine binds its own.
-	listen := net.UDPAddrFromAddrPort(config.Machines[config.Index])
+	listen := config.Machines[config.Index]
 	if slices.ContainsFunc(config.Machines, func(m netip.AddrPort) bool { return !m.Addr().IsLoopback() }) {
-		listen.IP = nil
+		listen = netip.AddrPortFrom(netip.IPv4Unspecified(), listen.Port())
 	}
-	conn, err := net.ListenUDP("udp", listen)
+	socket, err := openSocket(listen, trunkBuffer)
 	if err != nil {
 		return nil, fmt.Errorf("listening as machine %d of the hosts file: %w", config.Index, err)
 	}
-	if err := makeRoom(conn); err != nil {
-		conn.Close()
-		return nil, err
-	}
-	t := &trunk{TrunkConfig: config, conn: conn, incoming: map[[2]int]bool{}}
+	t := &trunk{TrunkConfig: config, socket: socket, incoming: map[[2]int]bool{}}
 	for _, link := range links {
 		for _, ends := range [2][2]int{{link.A, link.B}, {link.B, link.A}} {
 			if t.MachineOf[ends[0]] != t.Index && t.MachineOf[ends[1]] == t.Index {
@@ -66,18 +55,6 @@ func openTrunk(config TrunkConfig, links []Link) (*trunk, error) {
 		}
 	}
 	return t, nil
-}
-
-func makeRoom(conn *net.UDPConn) (err error) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return err
-	}
-	closed := raw.Control(func(socket uintptr) {
-		err = errors.Join(setBuffer(int(socket), unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, trunkBuffer),
-			setBuffer(int(socket), unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, trunkBuffer))
-	})
-	return errors.Join(closed, err)
 }
 
 func appendFrame(b []byte, run uint64, from, to int, packet []byte) []byte {
@@ -95,32 +72,5 @@ func readFrame(b []byte, run uint64) (from, to int, packet []byte, ok bool) {
 
 func (t *trunk) send(from, to int, packet []byte) error {
 	var buffer [frameHeader + radio.MTU]byte
-	_, err := t.conn.WriteToUDPAddrPort(appendFrame(buffer[:0], t.Run, from, to, packet), t.Machines[t.MachineOf[to]])
-	return err
-}
-
-// receive hands over what other machines send, until the trunk is closed.
-func (t *trunk) receive(handOver func(from, to int, packet []byte) error) {
-	buffer := make([]byte, frameHeader+radio.MTU)
-	for {
-		size, err := t.conn.Read(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		from, to, packet, ok := readFrame(buffer[:max(size, 0)], t.Run)
-		if !ok || !t.incoming[[2]int{from, to}] {
-			t.strays.Add(1)
-		} else if handOver(from, to, packet) != nil {
-			t.unsent.Add(1)
-		}
-	}
-}
-
-// drops counts the packets that reached this machine and were not handed over.
-func (t *trunk) drops() uint64 {
-	drops := t.unsent.Load()
-	if raw, err := t.conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(socket uintptr) { drops += kernelDrops(socket) })
-	}
-	return drops
+	return sendTo(t.socket, appendFrame(buffer[:0], t.Run, from, to, packet), t.Machines[t.MachineOf[to]])
 }
