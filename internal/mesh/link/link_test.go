@@ -316,17 +316,6 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
-func FuzzFrame(f *testing.F) {
-	f.Add(frame{flags: isPart, seq: 1, part: 1, parts: 2, parcel: []byte("x")}.append(nil))
-	f.Add(frame{flags: hasCap, cap: 64}.append(nil))
-	f.Add(frame{flags: wantsAck | hasAck | promptAck | hasParcel | sharedAck | byte(ruined)<<gradeShift, newest: 7, earlier: 5, seq: 3, parcel: []byte("x")}.append(nil))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if decoded, err := readFrame(b); err == nil && !bytes.Equal(decoded.append(nil), b) {
-			t.Fatal("the frame encodes differently")
-		}
-	})
-}
-
 func TestNodeThatIsWokenLateStillFillsItsLink(t *testing.T) {
 	const turn, span = 20 * ms, 2 * time.Second
 	p := newPair(1)

@@ -12,7 +12,7 @@ import (
 // Now and then a parcel goes whole as well, and no parcel that short is split again if it arrives. A wrong guess costs only headers.
 const (
 	leastMTU  = 576
-	partSize  = leastMTU - ipv6Headers - sealedHeader - tagSize - frameHeader - 1
+	partSize  = leastMTU - ipv6Headers - sealedHeader - tagSize - frameHeader - partFields
 	mostParts = (MaxParcel + partSize - 1) / partSize
 
 	longestProbeGap = time.Minute
@@ -68,7 +68,7 @@ func (l *Link) sendParts(now time.Duration, c *carried) {
 	for i := range c.parts() {
 		if c.arrived>>i&1 == 0 {
 			f := c.whole()
-			f.flags, f.part, f.parts = f.flags|isPart, byte(i), byte(c.parts())
+			f.part, f.parts = byte(i), byte(c.parts())
 			f.parcel = c.Bytes[i*partSize : min((i+1)*partSize, len(c.Bytes))]
 			l.launch(now, f, c).part = 1 << i
 		}

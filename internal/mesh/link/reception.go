@@ -25,8 +25,8 @@ const (
 	gapMemory               = 16 // packets that arrive
 	longestGap              = 16 // an outage counts for no more than this
 
-	// So many packets in a row, at a loss of 0.8, have a chance of 1 in 3,000. The link has mended, whatever its past.
-	mendedAfter = 5
+	// So many packets in a row, at a loss of 0.8, have a chance of 1 in 80,000. The link has mended, whatever its past.
+	mendedAfter = 7
 
 	ruinedLoss   = 0.9
 	ruinedWindow = 32 * MaxPacket // each parcel waits for many tries
@@ -46,7 +46,7 @@ type reception struct {
 func (r *reception) arrived(number, newest uint32) {
 	gap := max(-1, min(int64(number)-int64(newest)-1, longestGap))
 	r.gap += (float64(gap) - r.gap) / gapMemory
-	r.unbroken++
+	r.unbroken = min(r.unbroken+1, mendedAfter)
 	if gap > 0 {
 		r.unbroken = 0
 	}

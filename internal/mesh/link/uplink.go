@@ -18,9 +18,8 @@ const (
 )
 
 type uplink struct {
-	sent, left int // bytes of flights so far, and how many of them are known to have left
+	sent, left int64 // bytes of flights so far, and how many of them are known to have left
 	window     int
-	seen       bool // the links have been late together
 	fullUntil  time.Duration
 	latest     [lateLinks]lateness // of different links, newest first
 	unqueued   Fading              // the lateness of packets that had nothing ahead of them
@@ -34,7 +33,9 @@ type lateness struct {
 	by   time.Duration
 }
 
-func (u *uplink) room() bool { return u.sent-u.left < u.window }
+func (u *uplink) queued() int { return int(u.sent - u.left) }
+
+func (u *uplink) room() bool { return u.queued() < u.window }
 
 // admits reports whether a link may send a parcel. If not, it is given a turn later.
 func (u *uplink) admits(slot int) bool {
@@ -48,17 +49,14 @@ func (u *uplink) admits(slot int) bool {
 	return false
 }
 
-// mustWait reports whether a link may not send a parcel yet. One that has a rate is paced, and is trusted
-// until the links have been late together.
-func (l *Link) mustWait() bool {
-	return l.brimful() || (l.pacer.kbitPerS == 0 || l.set.uplink.seen) && !l.set.uplink.admits(l.Slot)
-}
+// mustWait reports whether a link may not send a parcel yet.
+func (l *Link) mustWait() bool { return l.brimful() || !l.set.uplink.admits(l.Slot) }
 
 // launched counts a flight.
 func (u *uplink) launched(f *flight) {
-	f.first = u.sent-u.left < pingBytes*lateLinks
-	u.sent += f.size + Overhead
-	f.offset, f.filling = u.sent, 4*(u.sent-u.left) >= u.window
+	f.first = u.queued() < pingBytes*lateLinks
+	u.sent += int64(f.size + Overhead)
+	f.offset, f.filling = u.sent, 4*u.queued() >= u.window
 }
 
 // gone takes a flight that was answered, or is overdue.
@@ -76,7 +74,6 @@ func (u *uplink) answered(now time.Duration, slot int, f flight, late time.Durat
 	for _, l := range u.latest {
 		least = min(least, l.by)
 	}
-	u.seen = u.seen || least > uplinkQueue/10
 	unqueued := u.unqueued.Left(now, lagHalfLife)
 	if f.first && late > unqueued {
 		unqueued, u.unqueued = late, Fading{late, now}

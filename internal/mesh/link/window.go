@@ -29,11 +29,11 @@ func (w *window) add(n uint32) bool {
 	return true
 }
 
-// earlier has bit i set if newest-1-i has been seen.
-func (w *window) earlier() (bits uint32) {
-	for i := range min(32, w.newest) {
+// missing has bit i set if newest-1-i has not been seen.
+func (w *window) missing() (bits uint32) {
+	for i := range min(ackSpan, max(1, w.newest)-1) {
 		n := w.newest - 1 - i
-		bits |= uint32(w.bits[n%windowSize/64]>>(n%64)&1) << i
+		bits |= uint32(^w.bits[n%windowSize/64]>>(n%64)&1) << i
 	}
 	return bits
 }

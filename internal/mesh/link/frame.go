@@ -1,0 +1,135 @@
+package link
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// An urgency says when a frame's sender wants it acknowledged.
+type urgency uint8
+
+const (
+	ackLater     urgency = iota // with whatever is sent next
+	ackNow                      // at once
+	ackWithReply                // with the reply to its parcel, or after replyWait
+	ackIfNewest                 // like ackLater, and the frame is ignored if a later one has arrived
+)
+
+// A frame is the plain text of a sealed packet. Numbers travel as their low 16 bits.
+type frame struct {
+	urgency urgency
+	grade   grade // of the direction toward the frame's sender
+	ack     ack
+	cap     int // kbit/s, or 0; only a frame without a parcel tells it
+
+	parcel      []byte
+	seq         uint16 // the parcel's number, the same in every resend
+	part, parts byte   // which part this is, from 0, and of how many; or 0 of 0
+}
+
+// An ack says which packets have arrived. Every frame has one.
+type ack struct {
+	newest  uint16        // the highest packet number received
+	missing uint32        // bit i: packet newest-1-i has not arrived
+	held    time.Duration // since the newest reached the machine
+	first   bool          // the newest wanted an answer, and this is the first
+	shared  bool          // it answers several such packets
+}
+
+// A frame's first byte has the urgency, these flags and the grade.
+const (
+	urgencyMask = 3
+	flagMissing = 1 << 2
+	flagFields  = 1 << 3
+	flagFirst   = 1 << 4
+	flagShared  = 1 << 5
+	gradeShift  = 6
+
+	ackSpan     = 24 // the bits of ack.missing
+	heldUnit    = 100 * time.Microsecond
+	longestHeld = (1<<21 - 1) * heldUnit // three bytes of varint
+
+	usualFrameHeader = 1 + 2 + 1 + 2
+	frameHeader      = 1 + 2 + 3 + ackSpan/8 + 2 // at most, without fields
+)
+
+// A field is a kind and a value behind its length. Kinds that this version does not know are skipped.
+const (
+	fieldEnd  = iota // it has no value
+	fieldCap         // a varint
+	fieldPart        // the part's place in the high 4 bits, and the number of parts
+
+	partFields = 3 + 1
+)
+
+func (f *frame) append(b []byte) []byte {
+	a, fields := &f.ack, f.cap > 0 || f.parts > 0
+	b = append(b, byte(f.urgency)|wire.Bit(a.missing != 0, flagMissing)|wire.Bit(fields, flagFields)|
+		wire.Bit(a.first, flagFirst)|wire.Bit(a.shared, flagShared)|byte(f.grade)<<gradeShift)
+	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, a.newest), uint64(min(a.held, longestHeld)/heldUnit))
+	if a.missing != 0 {
+		b = binary.BigEndian.AppendUint16(append(b, byte(a.missing>>16)), uint16(a.missing))
+	}
+	if f.cap > 0 {
+		b = wire.AppendBytes(append(b, fieldCap), binary.AppendUvarint(nil, uint64(f.cap)))
+	}
+	if f.parts > 0 {
+		b = append(b, fieldPart, 1, f.part<<4|f.parts)
+	}
+	if fields {
+		b = append(b, fieldEnd)
+	}
+	if f.parcel != nil {
+		b = append(binary.BigEndian.AppendUint16(b, f.seq), f.parcel...)
+	}
+	return b
+}
+
+func readFrame(b []byte) (f frame, err error) {
+	r := wire.NewReader(b)
+	flags := r.Byte()
+	f.urgency, f.grade = urgency(flags&urgencyMask), min(grade(flags>>gradeShift), ruined)
+	f.ack = ack{newest: r.Uint16(), held: time.Duration(r.Int(int(longestHeld/heldUnit))) * heldUnit,
+		first: flags&flagFirst != 0, shared: flags&flagShared != 0}
+	if flags&flagMissing != 0 {
+		f.ack.missing = uint32(r.Byte())<<16 | uint32(r.Uint16())
+	}
+	for flags&flagFields != 0 {
+		kind := r.Byte()
+		if kind == fieldEnd {
+			break
+		}
+		if !f.readField(kind, wire.NewReader(r.Bytes(MaxPacket))) {
+			r.Fail()
+		}
+	}
+	if r.Len() > 0 {
+		f.seq, f.parcel = r.Uint16(), r.Rest()
+	}
+	if f.parts > 0 && (len(f.parcel) == 0 || len(f.parcel) > partSize) {
+		r.Fail()
+	}
+	return f, r.Close()
+}
+
+// readField ignores what a later version has added to the end of a value.
+func (f *frame) readField(kind byte, value *wire.Reader) (ok bool) {
+	switch kind {
+	case fieldCap:
+		f.cap = value.Int(math.MaxInt32)
+		return f.cap >= LeastCap
+	case fieldPart:
+		place := value.Byte()
+		f.part, f.parts = place>>4, place&0xf
+		return f.part < f.parts && f.parts <= mostParts
+	}
+	return true
+}
+
+// arrived reports whether the acknowledgement names the packet that is that much older than its newest.
+func (a *ack) arrived(age uint32) bool {
+	return age == 0 || age <= ackSpan && a.missing>>(age-1)&1 == 0
+}
