@@ -18,6 +18,13 @@ func (j *judge) copyTime(node int, e scenario.Edge) time.Duration {
 	return time.Duration(min(bytes/max(1, goodput(l)*(1-l.Loss)), scenario.MaxTime.Seconds()) * float64(time.Second))
 }
 
+// cramped reports whether a node's log may outgrow its share of a friend's room. A log grows to twice its live records
+// before it is trimmed, the trim writes those a third time, and the last of a share is kept for urgent mail.
+func (j *judge) cramped(node int, e scenario.Edge) bool {
+	room := j.s.Nodes[e.Friend].CopyBytes
+	return room > 0 && int64(j.lives[node].bytes) > room/int64(len(j.edges[e.Friend]))/4
+}
+
 // worstOf gives a link the highest loss and delay that it ever has.
 func (j *judge) worstOf(link int) scenario.Link {
 	l := j.s.Links[link]
@@ -42,7 +49,7 @@ func disturbancesOf(s *scenario.Scenario) map[int][]scenario.Air {
 
 // couldCopy reports whether a node could write to a friend for a length of time without a break, between two times.
 func (j *judge) couldCopy(node int, e scenario.Edge, length, from, until time.Duration) bool {
-	if !j.s.Links[e.Link].Usable() {
+	if !j.s.Links[e.Link].Usable() || j.cramped(node, e) {
 		return false
 	}
 	outages := j.timeline.Links[e.Link].Union(slices.Concat(j.lives[e.Friend].full, j.lives[node].failing, j.lives[node].unsigned))

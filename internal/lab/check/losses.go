@@ -91,7 +91,7 @@ func (j *judge) copyGone(node int, e scenario.Edge, own loss, first, last time.D
 // inDoubt reports whether a node could not be sure of its whole history after a loss.
 func (j *judge) inDoubt(node int, own loss) bool {
 	return len(j.edges[node]) == 0 || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
-		return !j.s.Links[e.Link].Usable() || j.copyGone(node, e, own, dawn, forever)
+		return !j.s.Links[e.Link].Usable() || j.cramped(node, e) || j.copyGone(node, e, own, dawn, forever)
 	})
 }
 

@@ -117,7 +117,7 @@ func (l *loader) addNode(t *table, name, town string, x, y float64) int {
 		l.townNamed[town], l.Towns = index, append(l.Towns, town)
 	}
 	name = strings.Clone(name)
-	l.nodeNamed[name], l.Nodes = len(l.Nodes), append(l.Nodes, Node{name, index, x, y})
+	l.nodeNamed[name], l.Nodes = len(l.Nodes), append(l.Nodes, Node{Name: name, Town: index, X: x, Y: y})
 	return len(l.Nodes) - 1
 }
 

@@ -23,7 +23,7 @@ var cleanFiles = map[string]string{
 const ms = time.Millisecond
 
 var cleanScenario = &Scenario{
-	Nodes: []Node{{"clinic-1", 0, 1.5, -2}, {"home-1", 0, 0, 0}, {"home-2", 1, 0, 0}},
+	Nodes: []Node{{Name: "clinic-1", Town: 0, X: 1.5, Y: -2}, {Name: "home-1", Town: 0, X: 0, Y: 0}, {Name: "home-2", Town: 1, X: 0, Y: 0}},
 	Towns: []string{"bay", ""},
 	Links: []Link{{A: 0, B: 1, Delay: 7500 * time.Microsecond, KbitPerS: 250, Loss: 0.02}, {A: 2, B: 1, Kind: Fiber, Delay: ms, KbitPerS: 20000}},
 	Traffic: []Row{

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -70,7 +69,7 @@ func (p *planner) fork(row scenario.Row) {
 		}
 		p.Traffic = append(p.Traffic, r)
 	}
-	slices.SortStableFunc(p.Traffic, func(a, b scenario.Row) int { return cmp.Compare(a.At, b.At) })
+	sortRows(p.Traffic)
 }
 
 // loseInTurn takes the disks of one end and of its friends one after another, with time for each to be made good. Mail

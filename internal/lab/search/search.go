@@ -36,7 +36,7 @@ type Result struct {
 // Run plays a trial to the end of its faults and beyond, and judges it. If the worst that happened is lateness, it plays
 // it again with probes, to see whether that ever ends.
 func (t Trial) Run() Result {
-	s := healed(t.Scenario)
+	s := healed(t.Scenario, t.Dead)
 	result, _ := t.play(s, nil)
 	if len(result.Problems) == 0 || !result.Problems[0].Harm.OnlyLate() {
 		return result
@@ -104,7 +104,7 @@ func (r *Result) found(harm report.Harm, kind string, what any) {
 func (r Result) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "seed %d (%s; %s of %d nodes, %d rows, %d faults, clients %s)",
-		r.Seed, r.Aim, r.Shape, len(r.Nodes), len(r.Traffic), len(r.Faults), r.Clients)
+		r.Seed, strings.Join(append([]string{r.Aim.String()}, r.Plots...), ", "), r.Shape, len(r.Nodes), len(r.Traffic), len(r.Faults), r.Clients)
 	for _, p := range r.Problems {
 		fmt.Fprintf(&b, "\n  %s, %s: %s", p.Harm, p.Kind, p.What)
 	}

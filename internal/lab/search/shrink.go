@@ -35,9 +35,11 @@ func Shrink(failed Result) Result {
 	return failed
 }
 
-// thin tries a list without each half, then each quarter and so on, and goes on from any that will do.
+// thin tries a list without each half, then each quarter and so on, and goes on from any that will do. It tries no
+// more than mostParts parts, since a fault that needs thousands of rows would take a run for each.
 func thin[T any](list []T, willDo func([]T) bool) {
-	for size := len(list); size > 0; size /= 2 {
+	const mostParts = 128
+	for size := len(list); size > 0 && len(list) <= size*mostParts; size /= 2 {
 		for end := len(list); end > 0; end -= size {
 			if rest := slices.Concat(list[:max(0, end-size)], list[end:]); willDo(rest) {
 				list = rest

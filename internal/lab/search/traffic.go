@@ -1,8 +1,6 @@
 package search
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/scenario"
@@ -39,7 +37,7 @@ func (d dice) traffic(s *scenario.Scenario, storm time.Duration) {
 			row.At += gap
 		}
 	}
-	slices.SortStableFunc(s.Traffic, func(a, b scenario.Row) int { return cmp.Compare(a.At, b.At) })
+	sortRows(s.Traffic)
 }
 
 // aftermath shows that the storm left nothing stuck, between old correspondents or between strangers.

@@ -18,9 +18,13 @@ const (
 	AtNetwork            // any graph and any fault
 	AtMail               // few nodes, much mail, and lost disks around it
 	AtHistory            // a fork after an image, or a row of lost disks that are each made good
+	AtLimits             // small and dead friends, many letters, many boots and long times
 )
 
-var aimNames = []string{"all", "network", "mail", "history"}
+// From this seed on, AtAll gives every second eight seeds to AtLimits. The earlier ones keep what they stand for.
+const firstWideSeed = 10_000_000
+
+var aimNames = []string{"all", "network", "mail", "history", "limits"}
 
 func (a Aim) String() string { return aimNames[a] }
 
@@ -42,12 +46,17 @@ type Trial struct {
 	Seed    uint64
 	Aim     Aim
 	Shape   string
+	Plots   []string
+	Dead    []int // nodes that are never started again
 	Clients scenario.Clients
 	*scenario.Scenario
 }
 
 // NewTrial makes a seed's trial.
 func NewTrial(seed uint64, aim Aim) Trial {
+	if aim == AtLimits || aim == AtAll && seed >= firstWideSeed && seed/8%2 == 0 {
+		return limitsTrial(seed)
+	}
 	if aim == AtAll {
 		aim = [...]Aim{AtNetwork, AtMail, AtNetwork, AtMail, AtNetwork, AtHistory, AtMail, AtHistory}[seed%8]
 	}
