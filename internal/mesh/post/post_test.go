@@ -65,6 +65,7 @@ func TestOnlyTheAddresseeCanOpenAndNobodyCanAlter(t *testing.T) {
 	home.take(&relay.Packet{From: clinic.id, Payload: p.Payload})
 	clinic.take(&relay.Packet{From: relayNode.id, Payload: p.Payload})
 	clinic.take(newDesk(2, "home").seal(clinic, "forged", true))
+	clinic.Service.Receive(0, &relay.Packet{From: p.From, FromAnchors: relay.Anchors{1}, Payload: bytes.Clone(p.Payload)})
 	for i := range p.Payload {
 		altered := bytes.Clone(p.Payload)
 		altered[i] ^= 1

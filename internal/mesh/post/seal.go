@@ -14,41 +14,47 @@ import (
 )
 
 const (
-	classMask      = 3
-	certificateBit = 4
+	classBits      = 2
+	certificateBit = 1
 
-	maxHeader = 1 + relay.MaxAnchorsSize + identity.MaxCertificate + 8 + binary.MaxVarintLen64
+	// The count takes 8 bytes at most for the first 2^54 datagrams of a boot.
+	maxHeader = 1 + identity.MaxCertificate + 8 + 8
 
 	// This does not compile if the longest datagram would not fit a packet.
 	_ = uint(relay.MaxPayload - maxHeader - MaxPayload - chacha20poly1305.Overhead)
 )
 
-// A header is the clear but authenticated front of a datagram.
+// A header is the clear but authenticated front of a datagram. All but its count and class recur, and those come last.
 type header struct {
 	class       Class
-	anchors     relay.Anchors // the sender's, so that a reply needs no look-up
 	certificate *identity.Certificate
 	boot, count uint64 // the nonce. The boot is random, so an old disk can't make one repeat.
 }
 
-func (h header) append(b []byte) []byte {
-	if h.certificate == nil {
-		b = h.anchors.Append(append(b, byte(h.class)))
-	} else {
-		b = h.certificate.Append(h.anchors.Append(append(b, byte(h.class)|certificateBit)))
+// append also returns the length of the part that recurs.
+func (h header) append(b []byte) (_ []byte, head int) {
+	if b = append(b, wire.Bit(h.certificate != nil, certificateBit)); h.certificate != nil {
+		b = h.certificate.Append(b)
 	}
-	return binary.AppendUvarint(binary.BigEndian.AppendUint64(b, h.boot), h.count)
+	b = binary.BigEndian.AppendUint64(b, h.boot)
+	return binary.AppendUvarint(b, h.count<<classBits|uint64(h.class)), len(b)
+}
+
+// authenticated is what a datagram's seal covers besides its text: the sender's anchors, and the header.
+// It is valid until the next call.
+func (s *Service) authenticated(anchors relay.Anchors, header []byte) []byte {
+	s.scratch = append(anchors.Append(s.scratch[:0]), header...)
+	return s.scratch
 }
 
 // readHeader also returns the header's length.
 func readHeader(datagram []byte) (h header, size int, err error) {
 	in := wire.NewReader(datagram)
-	flags := in.Int(classMask | certificateBit)
-	h.class, h.anchors = Class(flags&classMask), relay.ReadAnchors(in)
-	if flags&certificateBit != 0 {
+	if in.Byte()&certificateBit != 0 {
 		h.certificate = new(identity.ReadCertificate(in))
 	}
 	h.boot, h.count = in.Uint64(), in.Uvarint()
+	h.class, h.count = Class(h.count&(1<<classBits-1)), h.count>>classBits
 	return h, len(datagram) - in.Len(), in.Err()
 }
 

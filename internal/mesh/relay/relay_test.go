@@ -33,7 +33,7 @@ func testRelay() (*Relay, *testHost) {
 	return r, host
 }
 
-func parcelOf(p *Packet) []byte { return p.append([]byte{parcelPackets, 0}) }
+func parcelOf(p *Packet) []byte { return new(phrases).append([]byte{parcelPackets}, p, 0, time.Minute) }
 
 func TestRotorStaysWithinAFewPacketsOfTheShares(t *testing.T) {
 	r, _ := testRelay()
@@ -145,7 +145,7 @@ func TestFullRelayAdmitsOnlyBodiesThatCameFurther(t *testing.T) {
 }
 
 func FuzzParcel(f *testing.F) {
-	f.Add(parcelOf(&Packet{Kind: Signal, Congested: true, Urgent: true, Cramped: true, aside: aside{7, 3}, From: 4, To: Address{2, Anchors{3, 5}}, Payload: []byte("x")}))
+	f.Add(parcelOf(&Packet{Kind: Signal, Congested: true, Urgent: true, Cramped: true, aside: aside{7, 3}, From: 4, To: Address{2, Anchors{3, 5}}, Payload: []byte("xy"), Head: 1}))
 	f.Add([]byte{parcelPressure, 3, 1, 0, 0, 0, 0, 0, 2, 1})
 	f.Add([]byte{parcelAdverts, 0, 0, 0, 0, 0, 3, 9, 0})
 	f.Fuzz(func(t *testing.T, parcel []byte) {
@@ -154,10 +154,10 @@ func FuzzParcel(f *testing.F) {
 		if r.Advance(time.Minute); r.Held() != 0 {
 			t.Fatal("a packet with no route is still held")
 		}
-		if p, err := readPacket(wire.NewReader(parcel)); err == nil && p.Hops < HopLimit {
-			again, err := readPacket(wire.NewReader(p.append(nil)))
-			if p.Hops++; err != nil || !reflect.DeepEqual(p, again) {
-				t.Fatalf("%+v came back as %+v (%v)", p, again, err)
+		if p := readOne(new(phrases), parcel, 1); p != nil && p.Hops < HopLimit && len(parcel) < link.MaxParcel/2 {
+			again := readOne(new(phrases), parcelOf(p), 1)
+			if p.Hops, p.spelt = p.Hops+1, nil; !reflect.DeepEqual(p, again) {
+				t.Fatalf("%+v came back as %+v", p, again)
 			}
 		}
 	})

@@ -20,12 +20,12 @@ func (r *Relay) Apportion(datagram []byte, size int, to *Spending) {
 	case bundle:
 		rest := 0
 		for _, p := range cargo {
-			rest += p.size()
+			rest += p.packed
 		}
 		for _, p := range cargo {
-			share := size * p.size() / rest
+			share := size * p.packed / rest
 			*to.accountOf(p) += uint64(share)
-			size, rest = size-share, rest-p.size()
+			size, rest = size-share, rest-p.packed
 		}
 	default:
 		to.Upkeep += uint64(size)

@@ -1,0 +1,217 @@
+package relay
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// An envelope is a byte of flags, the hop count, any options, the two addresses, the payload's head, and the length of
+// the rest of the payload. An address or a head begins with a code:
+//
+//	0 to 3      in full, with no number; an address has that many anchors, and a head is absent (0) or follows its length (1)
+//	4 + 2n      phrase n
+//	4 + 2n + 1  in full, and from now on phrase n; an address's anchors follow their count, and are phrases themselves
+const (
+	kindMask     = 0x0f
+	upkeepBit    = 1 << 4
+	congestedBit = 1 << 5
+	nearBit      = 1 << 6
+	optionsBit   = 1 << 7
+
+	// previewsKind stands in place of an envelope's flags, before adverts.
+	previewsKind = kindMask
+
+	firstPhraseCode = MaxAnchors + 1
+	mostCode        = firstPhraseCode + 2*mostPhrases - 1
+
+	plainAddress = wire.IDSize + MaxAnchorsSize
+	// plainEnvelope has no phrases and no options.
+	plainEnvelope = 1 + 2 + 2*plainAddress + 2 + 2
+	maxEnvelope   = plainEnvelope + 1 + maxOptions
+)
+
+// phrases are the numbers that the two ends of a link have given.
+type phrases struct {
+	addresses, landmarks, heads numbering
+
+	theirAddresses glossary[Address]
+	theirLandmarks glossary[wire.ID]
+	theirHeads     glossary[string]
+}
+
+func (p *Packet) source() Address { return Address{p.From, p.FromAnchors} }
+
+// plainSize is the most that the packet takes with no phrases.
+func (p *Packet) plainSize() int { return maxEnvelope + len(p.Payload) }
+
+// size is the most that the packet needs in a parcel.
+func (t *phrases) size(p *Packet) int {
+	size := p.plainSize()
+	if t.addresses.known(maphash.Comparable(phraseSeed, p.source())) {
+		size -= plainAddress - 2
+	}
+	if t.addresses.known(maphash.Comparable(phraseSeed, p.To)) {
+		size -= plainAddress - 2
+	}
+	if t.heads.known(maphash.Bytes(phraseSeed, p.Payload[:p.Head])) {
+		size -= p.Head
+	}
+	return size
+}
+
+// append encodes a packet as it will be after one more hop. The parcel must have room for its size.
+func (t *phrases) append(b []byte, p *Packet, now, life time.Duration) []byte {
+	w := speller{phrases: t, p: p, now: now, life: life, teaches: true}
+	if longer := w.packet(b, p.later); len(longer) <= link.MaxParcel {
+		return longer
+	}
+	w.teaches = false
+	return w.packet(b, nil)
+}
+
+// A speller encodes one packet.
+type speller struct {
+	*phrases
+	p         *Packet
+	now, life time.Duration
+	teaches   bool // it has room to give new numbers
+}
+
+func (w *speller) packet(b, later []byte) []byte {
+	p := w.p
+	p.spelt = nil
+	var space [maxOptions]byte
+	options := append(p.appendOptions(space[:0]), later...)
+	b = append(b, byte(p.Kind)|wire.Bit(p.Upkeep, upkeepBit)|wire.Bit(p.Congested, congestedBit)|wire.Bit(p.near, nearBit)|
+		wire.Bit(len(options) > 0, optionsBit))
+	if b = binary.AppendUvarint(b, uint64(p.Hops+1)); len(options) > 0 {
+		b = wire.AppendBytes(b, options)
+	}
+	b = w.address(w.address(b, p.source()), p.To)
+	return wire.AppendBytes(w.head(b, p.Payload[:p.Head]), p.Payload[p.Head:])
+}
+
+// code appends a phrase's code, or else plain. It reports whether the text must follow, and whether that has a number.
+func (w *speller) code(b []byte, n *numbering, hash uint64, plain int) (_ []byte, spell, numbered bool) {
+	switch phrase := n.use(hash, w.now, w.life); {
+	case phrase != nil && phrase.known:
+		return binary.AppendUvarint(b, firstPhraseCode+2*uint64(phrase.number)), false, true
+	case phrase != nil && w.teaches:
+		w.p.spelt = append(w.p.spelt, phrase)
+		return binary.AppendUvarint(b, firstPhraseCode+2*uint64(phrase.number)+1), true, true
+	}
+	return append(b, byte(plain)), true, false
+}
+
+func (w *speller) address(b []byte, a Address) []byte {
+	anchors := a.Anchors.List()
+	b, spell, numbered := w.code(b, &w.addresses, maphash.Comparable(phraseSeed, a), len(anchors))
+	if !spell {
+		return b
+	}
+	if b = wire.AppendID(b, a.ID); numbered {
+		b = append(b, byte(len(anchors)))
+	}
+	for _, anchor := range anchors {
+		if numbered {
+			b, spell, _ = w.code(b, &w.landmarks, uint64(anchor), 0)
+		}
+		if spell {
+			b = wire.AppendID(b, anchor)
+		}
+	}
+	return b
+}
+
+func (w *speller) head(b, head []byte) []byte {
+	if len(head) == 0 {
+		return append(b, 0)
+	}
+	b, spell, _ := w.code(b, &w.heads, maphash.Bytes(phraseSeed, head), 1)
+	if spell {
+		b = append(append(b, byte(len(head))), head...)
+	}
+	return b
+}
+
+// read decodes a packet of the parcel with that number. It returns nil if the packet is malformed, or has a phrase that is gone.
+func (t *phrases) read(flags byte, in *wire.Reader, seq uint32) *Packet {
+	p := &Packet{Kind: Kind(flags & kindMask), Upkeep: flags&upkeepBit != 0, Congested: flags&congestedBit != 0, near: flags&nearBit != 0}
+	if p.Hops = in.Int(HopLimit); flags&optionsBit != 0 {
+		p.readOptions(in)
+	}
+	r := listener{phrases: t, in: in, seq: seq}
+	from := r.address()
+	p.From, p.FromAnchors, p.To = from.ID, from.Anchors, r.address()
+	head := r.head()
+	rest := in.Bytes(MaxPayload - len(head))
+	if in.Err() != nil || r.lost || p.Kind == previewsKind {
+		return nil
+	}
+	p.Payload, p.Head = append(append(make([]byte, 0, len(head)+len(rest)), head...), rest...), len(head)
+	return p
+}
+
+// A listener decodes the phrases of one packet.
+type listener struct {
+	*phrases
+	in   *wire.Reader
+	seq  uint32
+	lost bool // one of them is gone
+}
+
+// hear reads a code, and calls spelt for the text unless the code alone says it.
+func hear[T any](r *listener, g *glossary[T], spelt func(code int) T) (text T) {
+	code := r.in.Int(mostCode)
+	number, known := (code-firstPhraseCode)/2, true
+	switch {
+	case code < firstPhraseCode:
+		text = spelt(code)
+	case (code-firstPhraseCode)%2 == 0:
+		text, known = g.look(number, r.seq)
+	default:
+		if text = spelt(code); !r.lost {
+			g.learn(number, text, r.seq)
+		}
+	}
+	r.lost = r.lost || !known
+	return text
+}
+
+func (r *listener) address() Address {
+	return hear(r, &r.theirAddresses, func(code int) Address {
+		a, count := Address{ID: r.in.ID()}, code
+		if code >= firstPhraseCode {
+			count = r.in.Int(MaxAnchors)
+		}
+		for i := range count {
+			if code >= firstPhraseCode {
+				a.Anchors[i] = hear(r, &r.theirLandmarks, r.landmark)
+			} else {
+				a.Anchors[i] = r.landmark(0)
+			}
+		}
+		return a
+	})
+}
+
+func (r *listener) landmark(int) wire.ID {
+	id := r.in.ID()
+	if !id.Landmark() {
+		r.in.Fail()
+	}
+	return id
+}
+
+func (r *listener) head() string {
+	return hear(r, &r.theirHeads, func(code int) string {
+		if code == 0 {
+			return ""
+		}
+		return string(r.in.Take(int(r.in.Byte())))
+	})
+}
