@@ -53,7 +53,9 @@ func (s *Store) seal(suspect bool) error {
 		return err
 	}
 	defer file.Close()
-	s.heads.header.file = identify(file.Name())
+	if s.heads.header, err = s.heads.header.claimFile(file); err != nil {
+		return err
+	}
 	if suspect {
 		s.heads.header.cause = damaged
 	}

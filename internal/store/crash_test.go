@@ -92,9 +92,9 @@ func (p *platter) boot(t *testing.T, node string, check func(*rig)) {
 	defer os.RemoveAll(after)
 	p.cut(t, node, after)
 	path := filepath.Join(after, folder.DataDir, DirName, headsFile)
-	image, _ := readHeads(path)
+	image, _ := files{}.readHeads(path)
 	if header, ok := decodeHeader(image); ok {
-		header.file = identify(path)
+		header.file, header.watermarked = identify(path), false
 		edit(t, path, func(b []byte) []byte { copy(b, header.encode()); return b })
 	}
 	r := start(t, after)
@@ -291,10 +291,10 @@ func TestAPowerCutHidesNoDamage(t *testing.T) {
 			return nil
 		}
 		r.reopen()
-		for _, log := range []string{disk.Own, "a", "b", "c", "d", "clinic"} { // so the last head is not in the header's sector
+		for _, log := range []string{"a", "b", "c", "d", "clinic", disk.Own} { // so the last head is not in the header's sector
 			r.add(log, numbered(3, 100)...)
 		}
-		last := r.reopen().segments("clinic")[0]
+		last := r.reopen().segments(disk.Own)[0]
 		must(t, os.Truncate(last, 150))
 		p.note("sync", last)
 		damagedYet = true
@@ -363,7 +363,7 @@ func TestARecordWhoseSyncFailedIsWrittenAgain(t *testing.T) {
 	r.before = func(step, path string) error {
 		if strings.Contains(path, disk.Own) {
 			switch {
-			case failing && (step == "sync" || step == "remove"):
+			case failing && (step == "sync" || step == "truncate"):
 				clean = true
 				return syscall.EIO
 			case step == "write":
@@ -393,10 +393,10 @@ func TestASegmentsNameProvesTheRecordsBeforeIt(t *testing.T) {
 	t.Parallel()
 	r := start(t, newNode(t))
 	r.add(disk.Own, []byte("first"))
-	oldHeads, err := readHeads(r.files.path(headsFile))
+	oldHeads, err := files{}.readHeads(r.files.path(headsFile))
 	must(t, err)
 	r.add(disk.Own, []byte("second"))
-	r.reopen().add(disk.Own, []byte("torn"))
+	r.afresh().add(disk.Own, []byte("torn"))
 	edit(t, r.files.path(headsFile), func([]byte) []byte { return oldHeads })
 	must(t, os.Remove(filepath.Join(r.node, MarkFile)))
 	for _, path := range r.segments(disk.Own) {

@@ -3,18 +3,24 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
-
-	"harborline.example/voltmesh/internal/folder"
 )
 
-// files makes every change to the disk, so that tests can fail each one, or cut the power before it.
+// files does all reading and writing, so that tests can fail each step, or cut the power before it.
 type files struct {
-	dir    string
-	before func(step, path string) error // nil outside tests
+	dir string
+	hooks
+}
+
+// hooks are nil outside tests.
+type hooks struct {
+	before  func(step, path string) error                       // any change
+	reading func(path string, offset int64, n int) (int, error) // how many of n bytes can be read; n is 0 for an open
 }
 
 func (f files) path(name string) string { return filepath.Join(f.dir, name) }
@@ -28,7 +34,6 @@ func (f files) step(step, path string, do func() error) error {
 	return do()
 }
 
-// A file is open for writing.
 type file struct {
 	*os.File
 	files files
@@ -37,10 +42,42 @@ type file struct {
 func (f files) open(path string, flags int) (opened file, err error) {
 	opened.files = f
 	err = f.step("open", path, func() (err error) {
-		opened.File, err = os.OpenFile(path, os.O_RDWR|flags, 0o600)
+		opened.File, err = spares.open(path, os.O_RDWR|flags)
 		return err
 	})
 	return opened, err
+}
+
+func (f files) openToRead(path string) (opened file, err error) {
+	opened.files = f
+	if f.reading != nil {
+		_, err = f.reading(path, 0, 0)
+	}
+	if err == nil {
+		opened.File, err = spares.open(path, os.O_RDONLY)
+	}
+	return opened, err
+}
+
+func (f file) Close() error {
+	defer spares.refill()
+	return f.File.Close()
+}
+
+func (f file) ReadAt(b []byte, offset int64) (int, error) {
+	if f.files.reading != nil {
+		if n, err := f.files.reading(f.Name(), offset, len(b)); err != nil {
+			n, _ = f.File.ReadAt(b[:n], offset)
+			return n, err
+		}
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+// endsAt reports whether the file is known to have nothing but zeros past size.
+func (f file) endsAt(size int64) bool {
+	rest, err := io.ReadAll(io.NewSectionReader(f, size, 1<<62))
+	return err == nil && !slices.ContainsFunc(rest, func(b byte) bool { return b != 0 })
 }
 
 func (f file) WriteAt(b []byte, offset int64) (n int, err error) {
@@ -60,7 +97,14 @@ func (f file) Sync() error {
 }
 
 func (f files) syncDir(dir string) error {
-	return f.step("sync names", dir, func() error { return folder.SyncDir(dir) })
+	return f.step("sync names", dir, func() error {
+		file, err := f.openToRead(dir)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return file.File.Sync()
+	})
 }
 
 func (f files) makeDir(dir string) error {
@@ -96,18 +140,33 @@ func exists(path string) bool {
 
 func full(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+// lost reports whether an error is the loss of a sector or an inode, and not something that the owner can put right.
+func lost(err error) bool {
+	return slices.ContainsFunc(losses, func(loss error) bool { return errors.Is(err, loss) })
+}
+
+var losses = []error{fs.ErrNotExist, syscall.EIO, syscall.EBADMSG, syscall.ESTALE, syscall.EISDIR, errCorrupt}
+
+// Passing reports whether an error of [Open] is the disk's or a shortage, so that trying again may help. Any other
+// needs the owner.
+func Passing(err error) bool {
+	return lost(err) || outOfDescriptors(err) || errors.Is(err, syscall.ENOMEM)
+}
+
 // explain names the remedy for a failure of the disk.
 func explain(err error) error {
 	switch {
 	case full(err):
-		return fmt.Errorf("%w: free some space on the disk that holds data/", err)
+		return fmt.Errorf("%w: free some space, or some inodes, on the disk that holds data/", err)
 	case errors.Is(err, syscall.EFBIG):
 		return fmt.Errorf("%w: raise the limit on the size of the process's files (ulimit -f)", err)
 	case errors.Is(err, syscall.EROFS):
 		return fmt.Errorf("%w: the system may have made it so after disk errors; check the disk and mount it for writing", err)
 	case errors.Is(err, fs.ErrPermission):
 		return fmt.Errorf("%w: the user who runs the node must be able to write data/ and the files in it", err)
-	case errors.Is(err, syscall.EIO):
+	case outOfDescriptors(err):
+		return fmt.Errorf("%w: raise the limit on open files (ulimit -n)", err)
+	case lost(err) && !errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%w: the disk may be failing; check it, and replace it if this goes on", err)
 	}
 	return err

@@ -28,6 +28,10 @@ var errTooManyLogs = errors.New("the store has too many logs")
 type header struct {
 	cause cause
 	file  fileID // of the heads file itself, which no copy shares
+	// stamp is random, and new after each suspicion, so it tells this store from any other that the node has run on.
+	// It is 0 until the store has been opened by a release that knows it.
+	stamp       uint64
+	watermarked bool // see addWatermark
 }
 
 // A head is a lower bound on a log. The zero head is a free slot.
@@ -69,7 +73,11 @@ func decodeSlot(file []byte, i int) (s slot, ok bool) {
 const headerName = "Voltmesh store"
 
 func (h header) encode() []byte {
-	return slot{[4]uint64{uint64(h.cause), h.file.inode, h.file.born}, headerName}.encode()
+	last := h.stamp << 1
+	if h.watermarked {
+		last |= 1
+	}
+	return slot{[4]uint64{uint64(h.cause), h.file.inode, h.file.born, last}, headerName}.encode()
 }
 
 func decodeHeader(file []byte) (header, bool) {
@@ -77,18 +85,21 @@ func decodeHeader(file []byte) (header, bool) {
 	if !ok || s.name != headerName || s.numbers[0] >= uint64(len(causes)) {
 		return header{}, false
 	}
-	return header{cause(s.numbers[0]), fileID{s.numbers[1], s.numbers[2]}}, true
+	return header{cause(s.numbers[0]), fileID{s.numbers[1], s.numbers[2]}, s.numbers[3] >> 1, s.numbers[3]&1 == 1}, true
 }
 
 func (h head) encode() []byte {
 	return slot{[4]uint64{h.generation, h.first, h.next, h.lost}, h.name}.encode()
 }
 
-// decodeHeads returns a head for every slot. Damaged ones are free.
-func decodeHeads(file []byte) (heads []head, intact bool) {
+// decodeHeads returns a head for every slot. One that is damaged comes from the copy, or else is free.
+func decodeHeads(file, copy []byte) (heads []head, intact bool) {
 	heads, intact = make([]head, maxLogs), true
 	for i := range heads {
 		s, ok := decodeSlot(file, 1+i)
+		if !ok {
+			s, ok = decodeSlot(copy, 1+i)
+		}
 		h := head{s.name, s.numbers[0], s.numbers[1], s.numbers[2], s.numbers[3]}
 		if ok && (h == head{} || validName(h.name) && 0 < h.first && h.first <= h.next) {
 			heads[i] = h

@@ -12,8 +12,7 @@ type log struct {
 	first, next uint64
 	segments    []segment // those that grow no more
 	holes       []hole    // records that were lost before this boot, in order
-	// tail follows the segments, once this boot has appended. No earlier boot's is continued, as it may end in a torn write.
-	tail segment
+	tail        segment   // follows the segments, and takes the next append; it may be absent
 }
 
 type hole struct{ first, next uint64 }
@@ -25,6 +24,11 @@ func emptyLog(name string, generation uint64) log {
 func (l log) empty() bool { return l.next == 1 }
 
 func (l log) hasTail() bool { return l.tail.name != "" }
+
+func (l log) closeTail() log {
+	l.segments, l.tail = l.allSegments(), segment{}
+	return l
+}
 
 func (l log) allSegments() []segment {
 	if !l.hasTail() {

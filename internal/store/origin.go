@@ -12,7 +12,7 @@ import (
 )
 
 // MarkFile lies in the node's folder. It is a copy of the heads that is never ahead of the store, so a store that is
-// behind it has been put back.
+// behind it, or is not the one that it names, has been put back.
 const MarkFile = "data.mark"
 
 // A cause is what the header says of the store's past. The numbers are part of the format.
@@ -44,21 +44,41 @@ func (a fileID) differs(b fileID) bool {
 	return differ(a.inode, b.inode) || differ(a.born, b.born)
 }
 
+// watermarkSize is more than a file system adds to a small file for its own use.
+const watermarkSize = 16 << 10
+
+func hasWatermark(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && allocated(info) >= headsSize+watermarkSize
+}
+
+// claimFile returns the header as that of this very file. The file systems that keep inodes also keep a watermark.
+func (h header) claimFile(heads file) (header, error) {
+	h.file, h.watermarked = identify(heads.Name()), hasWatermark(heads.Name())
+	if h.file == (fileID{}) {
+		h.watermarked = false
+		return h, nil
+	}
+	h.watermarked = h.watermarked || addWatermark(heads.File) == nil && hasWatermark(heads.Name())
+	return h, heads.File.Sync()
+}
+
 // judge says what to think of the store. A suspicion in the header stands until the own log is written.
 func (v *survey) judge() cause {
 	own, ok := v.logs[disk.Own]
 	ownEmpty := !ok || own.empty()
+	headsPath := v.files.path(headsFile)
 	bare := v.segments == 0 && v.header.cause <= neverRun
 	switch {
 	case bare && v.hasSign() && !v.behindMark():
 		return neverRun // the heads may be half made, as the sign stays until they are whole
-	case bare && !exists(v.files.path(headsFile)):
+	case bare && !exists(headsPath):
 		return empty
 	case v.header.cause > neverRun:
 		return v.header.cause
-	case v.damage != "":
+	case v.ownDamage:
 		return damaged
-	case v.header.file.differs(identify(v.files.path(headsFile))):
+	case v.header.file.differs(identify(headsPath)), v.header.watermarked && !hasWatermark(headsPath):
 		return copied
 	case v.behindMark():
 		return old
@@ -81,8 +101,10 @@ func (v *survey) behindMark() bool {
 	if !writable(path) && writable(v.files.dir) {
 		return false
 	}
-	mark, _ := readHeads(path)
-	heads, _ := decodeHeads(mark)
+	if mark, ok := decodeHeader(v.mark); ok && (mark.stamp != 0 && mark.stamp != v.header.stamp || mark.stamp == 0 && mark.file.differs(v.header.file)) {
+		return true
+	}
+	heads, _ := decodeHeads(v.mark, nil)
 	for _, h := range heads {
 		l, ok := v.logs[h.name]
 		if !ok {
@@ -104,13 +126,20 @@ func Adopt(nodeDir string) error {
 	if err := removeMark(nodeDir); err != nil {
 		return err
 	}
-	image, err := readHeads(f.path(headsFile))
+	image, err := f.readHeads(f.path(headsFile))
 	header, ok := decodeHeader(image)
 	if !ok {
 		return err
 	}
-	header.file = identify(f.path(headsFile))
-	return (&heads{files: f}).overwrite(f.path(headsFile), 0, header.encode(), true)
+	file, err := f.open(f.path(headsFile), 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if header, err = header.claimFile(file); err != nil {
+		return err
+	}
+	return writeAndSync(file, header.encode())
 }
 
 func removeMark(nodeDir string) error {

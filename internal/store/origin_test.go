@@ -80,14 +80,20 @@ func TestDamageIsNoticedInEveryLog(t *testing.T) {
 			if missing == 0 || missing > c.most || r.Damage() == "" || r.broke.Load() != nil {
 				t.Errorf("%s: %s lost %d records: %q", name, spoiled, missing, r.Damage())
 			}
-			staysUntilOwnWrite(r, damaged)
+			origin := trusted // a friend's copy can be had again, and its keeper sees the hole
+			if spoiled == disk.Own {
+				origin = damaged
+			}
+			staysUntilOwnWrite(r, origin)
 
 			// A known loss excuses no other, even after some of it has been dropped.
 			must(t, r.do(spoiled, disk.Write{Append: numbered(1, 10), DropBelow: 90}))
 			r.reopen().expect(trusted)
 			paths := r.segments(spoiled)
 			edit(t, paths[len(paths)-1], flip(-1))
-			r.reopen().expect(damaged)
+			if r.reopen().expect(origin); r.Damage() == "" {
+				t.Errorf("%s: a second loss in %s is not reported", name, spoiled)
+			}
 		}
 	}
 }
@@ -102,6 +108,7 @@ func TestDamagedHeadsCostNoRecord(t *testing.T) {
 		nil,
 	} {
 		r, want := healthy(t)
+		must(t, os.Remove(filepath.Join(r.node, MarkFile)))
 		if spoil != nil {
 			edit(t, r.files.path(headsFile), spoil)
 		} else {
@@ -123,7 +130,7 @@ func TestAnOldHeadDoesNotMakeDamageATornWrite(t *testing.T) {
 	for writes, origin := range map[int]cause{1: trusted, 2: damaged} {
 		r := start(t, newNode(t))
 		r.add(disk.Own, []byte("first"))
-		oldHeads, err := readHeads(r.files.path(headsFile))
+		oldHeads, err := files{}.readHeads(r.files.path(headsFile))
 		must(t, err)
 		for range writes {
 			r.add(disk.Own, numbered(4/writes, 20_000)...)
@@ -138,7 +145,7 @@ func TestAnOldHeadDoesNotMakeDamageATornWrite(t *testing.T) {
 		}
 		// What followed the tear must not stand in for later records that are lost.
 		r.add(disk.Own, numbered(4, 5)...)
-		must(t, os.Remove(r.segments(disk.Own)[1]))
+		edit(t, r.segments(disk.Own)[0], func(b []byte) []byte { clear(b[30:200]); return b })
 		if got := contentOf(r.reopen(), disk.Own); !got.equal(content{1, [][]byte{[]byte("first"), nil, nil, nil, nil}}) {
 			t.Error("a record of the torn write came back")
 		}
@@ -223,7 +230,7 @@ func putBack(t *testing.T, log string, w disk.Write, inPlace bool) *rig {
 	must(t, os.RemoveAll(data))
 	must(t, os.CopyFS(data, os.DirFS(snapshot)))
 	if inPlace {
-		edit(t, heads, func([]byte) []byte { b, _ := readHeads(r.files.path(headsFile)); return b })
+		edit(t, heads, func([]byte) []byte { b, _ := files{}.readHeads(r.files.path(headsFile)); return b })
 		must(t, os.Rename(heads, r.files.path(headsFile)))
 	}
 	return r
@@ -282,7 +289,7 @@ func FuzzDamage(f *testing.F) {
 		for log, want := range want {
 			for i, record := range want.records {
 				got := r.Read(log, want.first+uint64(i))
-				if !bytes.Equal(got, record) && (got != nil || r.Origin().Suspect == "") {
+				if !bytes.Equal(got, record) && (got != nil || r.Damage() == "" || log == disk.Own && r.Origin().Suspect == "") {
 					t.Fatalf("record %d of %s has changed, and the origin is %+v", i, log, r.Origin())
 				}
 			}
@@ -319,7 +326,9 @@ func FuzzSegment(f *testing.F) {
 		next := readAll()
 		if r.broke.Load() != nil { // no write leaves such labels, so one more boot is allowed
 			next = readAll()
-			r.expect(damaged)
+			if r.Damage() == "" || r.broke.Load() != nil {
+				t.Fatal("the second start found no damage, or broke too")
+			}
 		}
 		r.add("clinic", []byte("more"))
 		if string(r.reopen().Read("clinic", next)) != "more" {

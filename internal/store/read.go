@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"os"
 	"sort"
 
 	"github.com/syndtr/goleveldb/leveldb/journal"
@@ -18,17 +17,41 @@ type scanner struct {
 	source  *io.SectionReader
 	tag     uint32
 	body    io.Reader
-	scratch [4]byte
+	scratch [maxFraming]byte
+
+	// Since start:
+	skipped    bool // something was not a whole record
+	unreadable bool // the disk could not read a sector
+}
+
+// Drop is how the library reports damage.
+func (s *scanner) Drop(error) { s.skipped = true }
+
+// A patient file reads as zeros from a bad sector to the end of its block, so that the blocks after it are still read.
+type patient struct {
+	io.ReaderAt
+	failed *bool
+}
+
+func (p patient) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := p.ReaderAt.ReadAt(b, offset)
+	if !lost(err) {
+		return n, err
+	}
+	clear(b[n:])
+	*p.failed = true
+	return len(b), nil
 }
 
 func (s *scanner) start(file io.ReaderAt, seg segment, block int64) {
 	if s.chunks == nil {
 		s.chunks = new(journal.Reader)
 	}
-	s.source, s.tag = io.NewSectionReader(file, 0, seg.size), seg.tag()
+	s.source, s.tag = io.NewSectionReader(patient{file, &s.unreadable}, 0, seg.size), seg.tag()
+	s.skipped, s.unreadable = false, false
 	s.source.Seek(block*blockSize, io.SeekStart)
 	const strict, checksums = false, true
-	s.chunks.Reset(s.source, nil, strict, checksums)
+	s.chunks.Reset(s.source, s, strict, checksums)
 }
 
 // next returns the label of the next record and the block in which it begins, or io.EOF.
@@ -42,11 +65,12 @@ func (s *scanner) next() (l label, block int64, err error) {
 		if l, ok := s.label(); ok {
 			return l, (read - 1) / blockSize, nil
 		}
+		s.skipped = true
 	}
 }
 
 func (s *scanner) label() (l label, ok bool) {
-	_, err := io.ReadFull(s.body, s.scratch[:])
+	_, err := io.ReadFull(s.body, s.scratch[:4])
 	l.tag = binary.BigEndian.Uint32(s.scratch[:])
 	for _, field := range [...]*uint64{&l.index, &l.behind, &l.size} {
 		if err == nil {
@@ -60,13 +84,15 @@ func (s *scanner) label() (l label, ok bool) {
 func (s *scanner) whole(l label, b []byte) bool {
 	n, _ := io.ReadFull(s.body, b)
 	rest, err := io.Copy(io.Discard, s.body)
-	return err == nil && uint64(n)+uint64(rest) == l.size
+	whole := err == nil && uint64(n)+uint64(rest) == l.size
+	s.skipped = s.skipped || !whole
+	return whole
 }
 
 // A cursor stays where the last read ended, so that reading a log in order reads each block once.
 type cursor struct {
 	scanner
-	file *os.File
+	file file
 	name string
 	last uint64
 }
@@ -83,7 +109,7 @@ func (c *cursor) read(f files, seg segment, index uint64) (record []byte, err er
 	from := seg.starts[sort.Search(len(seg.starts), func(i int) bool { return index < seg.starts[i].index })-1]
 	if c.name != seg.name {
 		c.close()
-		c.file, err = os.Open(f.path(seg.name))
+		c.file, err = f.openToRead(f.path(seg.name))
 		if err != nil {
 			return nil, err
 		}
@@ -109,8 +135,8 @@ func (c *cursor) read(f files, seg segment, index uint64) (record []byte, err er
 }
 
 func (c *cursor) close() {
-	if c.file != nil {
+	if c.file.File != nil {
 		c.file.Close()
 	}
-	c.file, c.name = nil, ""
+	c.file, c.name = file{}, ""
 }

@@ -20,6 +20,7 @@ type rig struct {
 	t        testing.TB
 	node     string
 	before   func(step, path string) error
+	reading  func(path string, offset int64, n int) (int, error)
 	segment  int64 // replaces the size of a segment, unless it is 0
 	finished chan string
 	broke    atomic.Pointer[error]
@@ -52,8 +53,8 @@ func (r *rig) reopen() *rig {
 	}
 	finished := make(chan string, maxLogs)
 	r.finished = finished
-	r.broke.Store(nil)
-	s, err := open(r.node, Events{func(log string) { finished <- log }, func(err error) { r.broke.Store(&err) }}, r.before)
+	resume := r.broke.Swap(nil) == nil
+	s, err := open(r.node, Events{func(log string) { finished <- log }, func(err error) { r.broke.Store(&err) }}, resume, hooks{r.before, r.reading})
 	must(r.t, err)
 	r.t.Cleanup(func() { s.Close() })
 	s.space.tidying.Wait()
@@ -62,6 +63,12 @@ func (r *rig) reopen() *rig {
 	}
 	r.Store = s
 	return r
+}
+
+// afresh opens the store as after a break, so that each log begins a new segment.
+func (r *rig) afresh() *rig {
+	r.broke.Store(&errInDoubt)
+	return r.reopen()
 }
 
 func (r *rig) do(log string, w disk.Write) error {
@@ -170,5 +177,14 @@ func edit(t testing.TB, path string, change func(b []byte) []byte) {
 	t.Helper()
 	b, err := os.ReadFile(path)
 	must(t, err)
-	must(t, os.WriteFile(path, change(b), 0o600))
+	// In place, as damage comes. A file that is written afresh loses its watermark.
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	must(t, err)
+	defer file.Close()
+	changed := change(b)
+	_, err = file.Write(changed)
+	must(t, err)
+	if len(changed) < len(b) {
+		must(t, file.Truncate(int64(len(changed))))
+	}
 }

@@ -27,6 +27,8 @@ type segment struct {
 	size  int64
 	// starts has an entry for each block in which a record begins. It is the only index that is kept in memory.
 	starts []beginning
+	// The start could not open it, or could not read a part.
+	gone, unreadable bool
 }
 
 type beginning struct {
@@ -69,6 +71,17 @@ const maxFraming = 32
 func (l label) append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(b, l.tag)
 	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, l.index), l.behind), l.size)
+}
+
+// endOf returns where a record of n bytes, with its label, ends if it is appended at an offset.
+func endOf(offset, n int64) int64 {
+	for {
+		room := blockSize - offset%blockSize - chunkHeader
+		if n <= room {
+			return offset + chunkHeader + n
+		}
+		offset, n = offset+chunkHeader+room, n-max(room, 0)
+	}
 }
 
 var writers = sync.Pool{New: func() any { return journal.NewWriter(io.Discard) }}

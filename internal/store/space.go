@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -129,11 +130,16 @@ func (s *space) refused(err error) {
 // settle counts a write that succeeded.
 func (s *space) settle(grown int64, dead []segment) {
 	s.used, s.refusedAt = s.used+grown, time.Time{}
+	s.discard(dead)
+	s.refresh()
+}
+
+// discard takes segments that the heads on disk have let go of.
+func (s *space) discard(dead []segment) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.dead = append(s.dead, dead...)
 	s.free += log{segments: dead}.blocks(s.block)
-	s.mu.Unlock()
-	s.refresh()
 }
 
 func (s *space) tidy() {
@@ -147,24 +153,23 @@ func (s *space) tidy() {
 	s.measure()
 }
 
-// sweep removes the dead segments.
-func (s *space) sweep() error {
+// sweep removes the dead segments. One that cannot be removed is kept for the next sweep, and holds up no other.
+func (s *space) sweep() (err error) {
 	s.sweeping.Lock()
 	defer s.sweeping.Unlock()
-	for {
-		s.mu.Lock()
-		dead := s.dead
-		s.mu.Unlock()
-		if len(dead) == 0 {
-			return nil
-		}
-		if err := s.files.remove(s.files.path(dead[0].name)); err != nil {
-			return err
-		}
-		s.mu.Lock()
-		s.dead = s.dead[1:]
-		s.mu.Unlock()
-	}
+	s.mu.Lock()
+	dead := slices.Clone(s.dead)
+	s.mu.Unlock()
+	swept := len(dead)
+	dead = slices.DeleteFunc(dead, func(seg segment) bool {
+		failure := s.files.remove(s.files.path(seg.name))
+		err = errors.Join(err, failure)
+		return failure == nil
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dead = append(dead, s.dead[swept:]...)
+	return err
 }
 
 // regain grows the reserve as far as there is room. It is not synced, since every boot does it again.
@@ -175,12 +180,12 @@ func (s *space) regain() {
 	if want <= held {
 		return
 	}
-	file, err := os.OpenFile(s.files.path(reserveFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := files{}.open(s.files.path(reserveFile), os.O_CREATE)
 	if err != nil {
 		return
 	}
 	defer file.Close()
-	if errors.Is(allocate(file, want), errors.ErrUnsupported) {
+	if errors.Is(allocate(file.File, want), errors.ErrUnsupported) {
 		// File systems for raw flash cannot allocate, and they compress.
 		io.CopyN(io.NewOffsetWriter(file, held), rand.Reader, want-held)
 	}

@@ -9,6 +9,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -45,6 +46,7 @@ type Store struct {
 	inFlight map[string]*result
 	cursor   cursor
 
+	dir    fs.FileInfo // set by secure
 	heads  *heads
 	space  *space
 	secure func() error // see [survey.secure]; it does nothing once it has succeeded
@@ -66,7 +68,8 @@ type result struct {
 // Origin says what Open could tell of the files' past.
 func (s *Store) Origin() disk.Origin { return s.origin }
 
-// Damage describes the first damage that Open found, or is empty.
+// Damage describes damage that Open found, or is empty. That to a friend's log does not make the store suspect: its
+// records read as absent, which is all that a keeper needs to know.
 func (s *Store) Damage() string { return s.damage }
 
 // Stats counts the settled writes.
@@ -128,6 +131,9 @@ func (s *Store) Settle(name string) error {
 	} else {
 		s.stats.Failures++
 		s.space.refused(r.err)
+		if l := s.log(name); lost(r.err) && l.hasTail() {
+			s.logs[name] = l.closeTail() // its end may be on a bad sector
+		}
 	}
 	if s.log(name).empty() {
 		s.heads.release(name)

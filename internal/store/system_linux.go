@@ -19,6 +19,15 @@ func syncData(file *os.File) error {
 
 func allocate(file *os.File, size int64) error { return unix.Fallocate(int(file.Fd()), 0, 0, size) }
 
+// errCorrupt is what ext4, XFS and F2FS say of a bad inode.
+const errCorrupt = unix.EUCLEAN
+
+// addWatermark allocates blocks past the end of the heads file. Any program that writes a copy over the file truncates
+// it, which frees them. Changing its name, owner, mode or times does not.
+func addWatermark(file *os.File) error {
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, headsSize+watermarkSize)
+}
+
 const ubifsMagic = 0x24051905
 
 // identify trusts only the file systems that are known to keep inode numbers. FAT, overlays and most of FUSE make them

@@ -5,10 +5,15 @@ package store
 import (
 	"errors"
 	"os"
+	"syscall"
 )
 
 func syncData(file *os.File) error { return file.Sync() }
 
 func allocate(*os.File, int64) error { return errors.ErrUnsupported }
+
+const errCorrupt = syscall.EIO
+
+func addWatermark(*os.File) error { return errors.ErrUnsupported }
 
 func identify(string) fileID { return fileID{} }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,6 +51,9 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 	if err := s.secure(); err != nil {
 		return l, nil, err
 	}
+	if dir, err := os.Stat(s.files.dir); err == nil && !os.SameFile(dir, s.dir) {
+		return l, nil, inDoubt(errors.New("data/ has been replaced, or a disk has been mounted over it"))
+	}
 	if l.empty() && len(w.Append) == 0 {
 		return l, nil, nil
 	}
@@ -91,15 +93,16 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 func (s *Store) append(before log, records [][]byte) (log, error) {
 	l := before
 	for len(records) > 0 {
+		var err error
 		n := fitting(records, s.space.segment-l.tail.size)
-		if l.hasTail() && n == 0 {
-			l.segments, l.tail = append(l.segments, l.tail), segment{}
-			continue
+		if n == 0 || !l.hasTail() {
+			n = max(1, fitting(records, s.space.segment))
+			l, err = s.beginSegment(l)
 		}
-		if !l.hasTail() {
-			l.tail, n = segment{name: segmentName(l.name, l.generation, l.next), first: l.next}, max(n, 1)
+		if err == nil {
+			err = s.extend(&l.tail, l.next, records[:n])
 		}
-		if err := s.extend(&l.tail, l.next, records[:n]); err != nil {
+		if err != nil {
 			if cause := s.undo(before, l); cause != nil {
 				return before, inDoubt(errors.Join(err, cause))
 			}
@@ -108,6 +111,20 @@ func (s *Store) append(before log, records [][]byte) (log, error) {
 		l.next, records = l.next+uint64(n), records[n:]
 	}
 	return l, nil
+}
+
+// beginSegment gives the log a new tail. If the disk has no inode for one, the old tail grows past its size.
+func (s *Store) beginSegment(l log) (log, error) {
+	name := segmentName(l.name, l.generation, l.next)
+	file, err := s.files.open(s.files.path(name), os.O_CREATE|os.O_TRUNC)
+	if err == nil {
+		file.Close()
+	} else if full(err) && l.hasTail() && !exists(s.files.path(name)) {
+		return l, nil
+	}
+	l = l.closeTail()
+	l.tail = segment{name: name, first: l.next}
+	return l, err
 }
 
 // fitting returns how many of the records fit into room.
@@ -122,11 +139,16 @@ func fitting(records [][]byte, room int64) int {
 }
 
 func (s *Store) extend(seg *segment, index uint64, records [][]byte) error {
-	fresh, flags := seg.size == 0, 0
-	if fresh {
-		flags = os.O_CREATE | os.O_TRUNC
+	fresh := seg.size == 0
+	err := s.writeRecords(seg, index, records)
+	if err == nil && fresh {
+		err = s.files.syncDir(s.files.dir)
 	}
-	file, err := s.files.open(s.files.path(seg.name), flags)
+	return err
+}
+
+func (s *Store) writeRecords(seg *segment, index uint64, records [][]byte) error {
+	file, err := s.files.open(s.files.path(seg.name), 0)
 	if err != nil {
 		return err
 	}
@@ -144,29 +166,34 @@ func (s *Store) extend(seg *segment, index uint64, records [][]byte) error {
 	if err == nil {
 		err = file.Sync()
 	}
-	if err == nil && fresh {
-		err = s.files.syncDir(s.files.dir)
-	}
 	return err
 }
 
 // undo takes an append back from its end, so that a crash on the way leaves the first few of its records.
 func (s *Store) undo(before, failed log) error {
 	for _, seg := range slices.Backward(failed.allSegments()[len(before.segments):]) {
-		path := s.files.path(seg.name)
-		b, err := os.ReadFile(path)
-		switch old := seg.name == before.tail.name; {
-		case !old && errors.Is(err, fs.ErrNotExist):
-			continue
-		case err != nil:
-		case !old:
+		var err error
+		if path := s.files.path(seg.name); seg.name == before.tail.name {
+			err = s.cutBack(path, before.tail.size)
+		} else if exists(path) {
 			err = errors.Join(s.files.remove(path), s.files.syncDir(s.files.dir))
-		case int64(len(bytes.TrimRight(b, "\x00"))) > before.tail.size:
-			err = s.files.truncate(path, before.tail.size)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// cutBack opens the file for writing only if it must, so a write that a read-only disk refused is not in doubt.
+func (s *Store) cutBack(path string, size int64) error {
+	file, err := s.files.openToRead(path)
+	if err != nil {
+		return err
+	}
+	clean := file.endsAt(size)
+	if file.Close(); clean {
+		return nil
+	}
+	return s.files.truncate(path, size)
 }
