@@ -8,6 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // Past is the verdicts that this node gave under format 1.
@@ -24,14 +25,14 @@ const noEra = 1 << 61
 // made afresh, as if the letter were being cancelled. It reports false if there was no room.
 func (in *Inbox) recall(now time.Duration, s *source, q *letter.Request, item *letter.Item) bool {
 	streams := in.Past.Streams[s.name]
-	if streams == nil || item.Place == (format1.Position{}) || item.Number.Less(s.oldest) {
+	if streams == nil || item.Origin == nil || item.Number.Less(s.oldest) {
 		return true
 	}
 	if taken, refused := in.lookUp(s, item.Number.Mark, item.Tag); taken != nil || refused != nil {
 		return true
 	}
 	c := &record{number: item.Number, tag: item.Tag, oldest: q.Oldest}
-	switch streams.Verdict(item.Place) {
+	switch streams.Verdict(format1.ReadPosition(wire.NewReader(item.Origin))) {
 	case format1.Undecided:
 		return true
 	case format1.Refused:

@@ -5,16 +5,12 @@ import (
 	"fmt"
 
 	"harborline.example/voltmesh/internal/format1"
-	"harborline.example/voltmesh/internal/wire"
 )
 
 // A letter that was accepted under format 1 with no key gets a tag that spells its old id. So it keeps that id, and a
 // destination knows it again if its sender has to convert it twice. Such a tag ends in these bytes. An ordinary one
 // that happens to do so is only printed differently.
 const inheritedTag = "\xf1\x7a\x9d\x01"
-
-// inheritedFlag says that an item has its place in a stream of format 1.
-const inheritedFlag = 8
 
 // TagOf returns the tag of a letter of format 1.
 func TagOf(id format1.ID) Tag {
@@ -35,20 +31,4 @@ func parseInherited(rest string) Tag {
 	var id format1.ID
 	fmt.Sscanf(rest, "%x.%d", &id.Boot, &id.N)
 	return TagOf(id)
-}
-
-func (item *Item) inherited() bool { return item.Place != format1.Position{} }
-
-func (item *Item) appendPlace(b []byte) []byte {
-	if !item.inherited() {
-		return b
-	}
-	return item.Place.Append(b)
-}
-
-func readPlace(r *wire.Reader, flags int) (place format1.Position) {
-	if flags&inheritedFlag != 0 {
-		place = format1.ReadPosition(r)
-	}
-	return place
 }

@@ -26,7 +26,7 @@ func TestAnIDOfFormat1IsKept(t *testing.T) {
 func TestTheLargestRequestForAConvertedLetterFits(t *testing.T) {
 	early := mark.Mark{Term: mark.Term(0).Next(uint64(60*366*24*time.Hour/time.Minute), 1), Place: 1<<20 - 2, Boot: 1}
 	q, item := largestRequest, largestRequest.Items[0]
-	q.Oldest, item.Number.Mark, item.Place = early, mark.Mark{Term: early.Term, Place: early.Place + 1, Boot: 3}, format1.Position{Boot: 1, N: 1 << 40}
+	q.Oldest, item.Number.Mark, item.Origin = early, mark.Mark{Term: early.Term, Place: early.Place + 1, Boot: 3}, format1.Position{Boot: 1, N: 1 << 40}.Append(nil)
 	q.Items = []Item{item}
 	b := q.encode()
 	if got, err := ParseRequest(b); err != nil || len(b) > post.MaxPayload || !reflect.DeepEqual(got, q) {

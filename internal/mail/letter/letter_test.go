@@ -38,6 +38,7 @@ var (
 	}}}
 	someAnswer = Answer{Full: true, Era: 3, EraAge: time.Second, Last: longest(1), Proof: 2, Share: flow.Share{Now: 13 << 20, Lasting: 9}, Acks: []uint32{Serials - 1, 0, 7, 5}, Reports: []Report{
 		{Number: longest(1).Mark, Verdict: Taken}, {Number: longest(4).Mark, Verdict: OtherEra, Asked: 2},
+		{Number: longest(5).Mark, Verdict: Stopped, Refusal: longest(6)}, {Number: longest(7).Mark, Verdict: Missing, Held: Pieces{1<<64 - 1, 1 << 22}},
 	}}
 )
 
@@ -48,6 +49,32 @@ func TestTheLargestRequestFitsAndSurvives(t *testing.T) {
 	}
 	if a, err := ParseAnswer(someAnswer.encode()); err != nil || !reflect.DeepEqual(a, someAnswer) {
 		t.Errorf("%+v, %v", a, err)
+	}
+}
+
+func TestKindsAndFieldsOfALaterVersionAreSkipped(t *testing.T) {
+	later := field{kind: 100, value: []byte("later")}
+	q := Request{Items: []Item{{Ask: Cancel, Number: mark.Ticket{Mark: longest(1).Mark}}, {Ask: Cancel, Number: mark.Ticket{Mark: longest(2).Mark}, Refusal: longest(3)}}}
+	b := q.AppendHead(nil)
+	b = appendFields(append(b, 9<<1), len(b), later, later)
+	b = appendFields(q.AppendItem(b, &q.Items[0]), len(b), later)
+	if got, err := ParseRequest(q.AppendItem(b, &q.Items[1])); err != nil || !reflect.DeepEqual(got, q) {
+		t.Errorf("%+v, %v", got, err)
+	}
+
+	a := Answer{Reports: []Report{{Number: longest(1).Mark, Verdict: Missing, Held: Pieces{5}}}}
+	b = AppendReport(a.AppendHead(nil), Report{Verdict: 30}, mark.Mark{})
+	b = AppendReport(appendFields(b, len(b)-1, later), Report{Number: longest(1).Mark, Verdict: Missing}, mark.Mark{})
+	if got, err := ParseAnswer(appendFields(b, len(b)-1, later, Pieces{5}.field())); err != nil || !reflect.DeepEqual(got, a) {
+		t.Errorf("%+v, %v", got, err)
+	}
+}
+
+func TestNoReportIsLongerThanItsLimit(t *testing.T) {
+	for _, report := range someAnswer.Reports {
+		if n := len(AppendReport(nil, report, mark.Mark{})); n > MaxReport {
+			t.Errorf("%+v takes %d bytes", report, n)
+		}
 	}
 }
 

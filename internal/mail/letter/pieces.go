@@ -1,13 +1,23 @@
 package letter
 
-import "harborline.example/voltmesh/internal/mail"
+import (
+	"encoding/binary"
+
+	"harborline.example/voltmesh/internal/mail"
+)
 
 const (
 	// PieceSize leaves room in a datagram for the longest heads.
 	PieceSize = 760
 	// MaxPieces is the count of the largest body.
 	MaxPieces = (mail.MaxBody + PieceSize - 1) / PieceSize
+	// A sender begins a letter only while those that it has begun, and has no verdict on, cost less than Window.
+	// A destination holds that much for it, and the letter that passes it.
+	Window = 512 << 10
 )
+
+// Cost is about the memory that a destination needs to hold a letter of that size.
+func Cost(size int) int { return size + 256 }
 
 // Count is the number of pieces of a body. An empty one has one.
 func Count(size int) int { return max(1, (size+PieceSize-1)/PieceSize) }
@@ -35,4 +45,21 @@ func (p *Pieces) Missing(size int) int {
 		}
 	}
 	return -1
+}
+
+// Join adds those of another set.
+func (p *Pieces) Join(other Pieces) {
+	for i := range p {
+		p[i] |= other[i]
+	}
+}
+
+func (p Pieces) field() (f field) {
+	if p != (Pieces{}) {
+		f.kind = fieldPieces
+		for _, word := range p {
+			f.value = binary.AppendUvarint(f.value, word)
+		}
+	}
+	return f
 }

@@ -44,7 +44,13 @@ func TestLettersThatAreNeverFinishedTakeBoundedMemoryForABoundedTime(t *testing.
 	r.pal.offer("own", mail.MaxBody, time.Hour)
 	r.run(45 * time.Second)
 	r.sent, r.carried = nil, 0
-	if held := liveBytes() - before; held > 2<<20 || r.unread() != 2 {
-		t.Errorf("%d bytes are still held, and %d letters have arrived", held, r.unread())
+	if held := liveBytes() - before; held > 10<<20 || r.unread() != 2 {
+		t.Errorf("%d bytes are held, and %d letters have arrived", held, r.unread())
 	}
+	r.now += mail.MaxDeadline
+	r.run(0)
+	if held := liveBytes() - before; held > 2<<20 {
+		t.Errorf("%d bytes are still held when no letter can have time left", held)
+	}
+	runtime.KeepAlive(r)
 }

@@ -28,7 +28,7 @@ func (o *Outbox) find(id string) (*message, error) {
 func (o *Outbox) outcome(m *message, series int) mail.Outcome {
 	outcome := mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Failed, Reason: mail.Unknown}
 	switch {
-	case series == lapses:
+	case series == lapses, m.verdict == abandoned:
 		outcome.Reason = mail.Unconfirmed
 	case m.verdict == letter.Taken:
 		outcome.State, outcome.Reason = mail.Delivered, ""
@@ -101,7 +101,7 @@ func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err e
 		if late := m.lapse; series == finals && late != nil && !c[lapses].Passed(&late.Item) {
 			list = append(list, o.outcome(m, lapses)) // it was written after the outcome, and comes before it
 		}
-		if !m.forgotten && (series == finals || m.final == nil || !c[finals].Passed(&m.final.Item)) {
+		if !m.forgotten && (series == lapses || m.verdict != abandoned) && (series == finals || m.final == nil || !c[finals].Passed(&m.final.Item)) {
 			list = append(list, o.outcome(m, series))
 		}
 		return len(list) < limit
@@ -138,7 +138,7 @@ func (m *message) waitingFor() string {
 		return mail.ForCopies
 	case !m.bound:
 		return mail.ForName
-	case m.stopped:
+	case m.decided:
 		return mail.ForFriends
 	case q.full:
 		return mail.ForRoom

@@ -1,0 +1,48 @@
+package outbox
+
+import "time"
+
+const (
+	// A sweep begins with this many letters of each chain, which is about a datagram.
+	sweepSize  = 32
+	leastSweep = time.Second
+)
+
+// sweep asks again about the first letters that the destination has acknowledged, and not answered.
+func (o *Outbox) sweep(now time.Duration, q *queue) {
+	asked := false
+	for _, c := range [...]*chain{&q.open, &q.decided} {
+		c.swept = c.first
+		asked = o.sweepOn(now, q, c, sweepSize) || asked
+	}
+	if asked {
+		q.sweeps++
+	}
+	q.sweepAt = now + max(q.path.Backoff(q.sweeps), leastSweep)
+}
+
+func (o *Outbox) sweepOn(now time.Duration, q *queue, c *chain, letters int) (asked bool) {
+	patience := max(q.path.Timeout(), leastSweep)
+	for ; c.swept != nil && letters > 0; c.swept, letters = c.swept.after, letters-1 {
+		m := c.swept
+		held := m.asking == askAcked || m.asking == notAsking && (m.decided || m.cancelled() || m.acked.Missing(m.size) < 0)
+		if held && now >= m.heardAt+patience {
+			asked = true
+			o.ask(now, m)
+		}
+	}
+	return asked
+}
+
+// answered is for a letter that is about to leave its chain. If that took an ask, the sweep goes two letters further.
+// So it doubles with each round trip, as fast as the path allows, and ends where the verdicts do.
+func (o *Outbox) answered(now time.Duration, m *message) {
+	q := m.to.queue
+	q.sweeps, q.sweepAt = 0, min(q.sweepAt, now+leastSweep)
+	if c := &q.open; m.asking != notAsking {
+		if m.decided {
+			c = &q.decided
+		}
+		o.sweepOn(now, q, c, 2)
+	}
+}
