@@ -15,14 +15,17 @@ type life struct {
 	unsigned scenario.Outages // likewise, but after an image until it must have had a sign
 	losses   []loss
 	giveUps  []giveUp
-	off      scenario.Outages // killed
-	failing  scenario.Outages // its disk takes no write
-	full     scenario.Outages // its disk takes no new body, or no write
-	unread   scenario.Outages // its client neglects the inbox
-	steps    []scenario.Fault // of its clock
+	erasures []history.Erasure // if the disks were read
+	off      scenario.Outages  // killed
+	failing  scenario.Outages  // its disk takes no write
+	full     scenario.Outages  // its disk takes no new body, or no write
+	unread   scenario.Outages  // its client neglects the inbox
+	steps    []scenario.Fault  // of its clock
 	// firstLook is when its client starts to read. What it finds then may have come at any earlier time.
 	firstLook time.Duration
-	bytes     int // on a link, of all the mail that it sends or is sent
+	// Its client was sure to see outcomes, and its inbox, until these times. Each machine of a run stops by itself.
+	outcomesUntil, inboxUntil time.Duration
+	bytes                     int // on a link, of all the mail that it sends or is sent
 }
 
 // traceLives uses the times at which faults were really applied where that is fairer to the node: a process that
@@ -63,10 +66,21 @@ func (j *judge) traceLives() {
 	full, failing := spells(scenario.FillDisk, scenario.FreeDisk), spells(scenario.FailDisk, scenario.MendDisk)
 	for v := range j.lives {
 		j.lives[v] = life{off: off[v], failing: failing[v], full: full[v].Union(failing[v]), unread: unread[v], firstLook: dawn}
+		j.lives[v].outcomesUntil, j.lives[v].inboxUntil = j.h.End, j.h.End
 		if j.h.Clients.Of(v) == scenario.NoClient {
 			j.lives[v].firstLook = min(j.s.FirstLook(), j.h.End)
 		}
 		slices.Sort(accepts[v])
+	}
+	for _, w := range j.h.Measures.Watches {
+		for _, v := range w.Nodes {
+			j.lives[v].outcomesUntil, j.lives[v].inboxUntil = min(w.Outcomes, j.h.End), min(w.Inboxes, j.h.End)
+		}
+	}
+	if j.disksRead() {
+		for _, e := range j.h.Measures.Disks.Erasures {
+			j.lives[e.Node].erasures = append(j.lives[e.Node].erasures, e)
+		}
 	}
 	for _, r := range j.s.Traffic {
 		j.lives[r.From].bytes += wireBytes(r.Bytes)
@@ -100,7 +114,7 @@ func (j *judge) traceLives() {
 		case scenario.Rollback, scenario.RollbackImage:
 			l.losses = append(l.losses, loss{Span: scenario.Span{From: snapshot[v], To: applied[i]}, killed: killed[v], image: f.Action == scenario.RollbackImage})
 		case scenario.Wipe, scenario.Damage:
-			l.losses = append(l.losses, loss{Span: scenario.Span{From: dawn, To: applied[i]}, killed: killed[v]})
+			l.losses = append(l.losses, loss{Span: scenario.Span{From: dawn, To: applied[i]}, killed: killed[v], damage: f.Action == scenario.Damage})
 		case scenario.GiveUp:
 			l.giveUps = append(l.giveUps, giveUp{link: f.Link, at: applied[i]})
 		case scenario.StepClock:

@@ -23,7 +23,8 @@ func ageMargin(age time.Duration) time.Duration {
 // A loss is a rollback, a wipe or damage. At To, it may have erased what was written since From.
 type loss struct {
 	scenario.Span
-	image    bool          // it leaves no local sign
+	image    bool // it leaves no local sign
+	damage   bool
 	killed   time.Duration // when the node stopped writing
 	caughtUp time.Duration // when its 30 s to catch up were over, or forever
 }
@@ -53,6 +54,9 @@ func (j *judge) traceLosses(node int) {
 		if loss.image {
 			able = earliest(loss.To, forever, append(j.allFriends(node), j.path(node, node), clearOf(l.full))...)
 		}
+		if !loss.image && j.friendless(node, loss.To) { // with no disk and nobody to ask, it waits to be given a friend
+			since, able = forever, forever
+		}
 		l.behind = l.behind.Union(scenario.Outages{{From: loss.killed, To: able}})
 		l.unsigned = l.unsigned.Union(scenario.Outages{{From: loss.killed, To: since}})
 		loss.caughtUp = min(since, forever-resumeWithin) + resumeWithin
@@ -62,6 +66,13 @@ func (j *judge) traceLosses(node int) {
 			}
 		}
 	}
+}
+
+// friendless reports whether a node had no friend at a time, other than those that it had given up.
+func (j *judge) friendless(node int, at time.Duration) bool {
+	return !slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+		return !slices.ContainsFunc(j.lives[node].giveUps, func(g giveUp) bool { return g.link == e.Link && g.at < at && g.until > 0 })
+	})
 }
 
 // signedBy is when the 30 s begin in which a node must learn of a loss. An image gives no sign, and a node with no sign
@@ -97,10 +108,14 @@ func (j *judge) inDoubt(node int, own loss) bool {
 
 // erasure finds the first loss, from a time on, that may have taken the last copy of something that a node wrote
 // between first and last, or forever. At least so many friends are known to have held it. If the scenario shows that
-// more must have, their copies must be gone too.
+// more must have, their copies must be gone too. Where the disks were read, they must also show that no copy was left.
 func (j *judge) erasure(node int, first, last time.Duration, held int, from time.Duration) time.Duration {
 	for _, own := range j.lives[node].losses {
 		if own.From > last || own.To < from {
+			continue
+		}
+		erased, lostCopies := j.foundErased(node, own, first, last)
+		if !erased {
 			continue
 		}
 		written, atOnce, inTime, gone := min(last, own.killed), 0, 0, 0
@@ -120,11 +135,26 @@ func (j *judge) erasure(node int, first, last time.Duration, held int, from time
 		if holders > 1 && j.mayHaveTrimmedToOne(node, written, own.killed) {
 			holders = 1
 		}
-		if gone >= holders {
+		if max(gone, lostCopies) >= holders {
 			return own.To
 		}
 	}
 	return forever
+}
+
+// disksRead is false for real processes, and if faults were listed after the run.
+func (j *judge) disksRead() bool { return j.h.Measures.Disks != nil && j.h.Faults == len(j.s.Faults) }
+
+// foundErased reports whether the disks allow that a loss, and those before its node had caught up, took all copies of
+// something that was written between two times. It gives the most friends that are known to have lost one.
+func (j *judge) foundErased(node int, own loss, first, last time.Duration) (erased bool, copies int) {
+	for _, e := range j.lives[node].erasures {
+		if own.To <= e.At && e.At <= own.caughtUp && e.First <= last && e.Last >= first {
+			erased, copies = true, max(copies, e.Copies)
+		}
+	}
+	// A damaged log loses what lies past a hole, unless some of that was safe.
+	return erased || !j.disksRead() || own.damage, copies
 }
 
 // mayHaveTrimmedToOne reports whether a node may have written an old record again, between two times, with one friend

@@ -94,6 +94,11 @@ func (j *judge) takeOffers() error {
 			}
 		}
 	}
+	if disks := j.h.Measures.Disks; disks != nil {
+		for _, row := range disks.FalseCopies {
+			j.falseStatus(j.aboutRow(row), "accepted with %d copies, but fewer disks had it", j.messages[row].copies)
+		}
+	}
 	j.r.Offered = j.r.Accepted + j.r.Refused + j.r.Unanswered
 	return nil
 }

@@ -64,6 +64,21 @@ func validate(s *scenario.Scenario, h *history.History) (err error) {
 		index("fault", a.Fault, h.Faults)
 		when(a.At)
 	}
+	for _, w := range h.Measures.Watches {
+		for _, node := range w.Nodes {
+			index("node", node, len(s.Nodes))
+		}
+		when(w.Outcomes)
+		when(w.Inboxes)
+	}
+	if disks := h.Measures.Disks; disks != nil {
+		for _, e := range disks.Erasures {
+			index("node", e.Node, len(s.Nodes))
+		}
+		for _, row := range disks.FalseCopies {
+			index("row", row, len(s.Traffic))
+		}
+	}
 	for _, f := range h.Measures.Flows {
 		index("link", f.Link, len(s.Links))
 	}

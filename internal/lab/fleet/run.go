@@ -81,14 +81,20 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options, spread *Spread) (
 	r.play(ctx)
 
 	// Outcomes stop first, so that a message that was seen to be delivered is also seen in its inbox.
+	watch := history.Watch{Outcomes: r.stamp()}
 	finishOutcomes()
 	if spread != nil {
 		sleep(ctx, clockSlack)
 	}
+	watch.Inboxes = r.stamp()
 	finishInboxes()
 	finishSecondReaders()
 	end := r.stamp()
 	measures := r.measure(ctx)
+	for _, m := range r.members {
+		watch.Nodes = append(watch.Nodes, m.node)
+	}
+	measures.Watches = []history.Watch{watch}
 	r.traceSample(ctx, end, &measures)
 	if ctx.Err() == nil {
 		r.noteDurably(journal.Entry{At: end, Finished: true, Measures: &measures})

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/report"
@@ -18,8 +19,34 @@ type Measures struct {
 	Stretch         []Stretch      `json:"stretch,omitempty"`
 	Settle          *time.Duration `json:"settle_ns,omitempty"`         // from the cold start until time 0
 	FalseLinkDeaths *int           `json:"false_link_deaths,omitempty"` // links given up while they worked
+	Watches         []Watch        `json:"watches,omitempty"`
+	Disks           *Disks         `json:"disks,omitempty"` // only the simulator can read them
 	// Counts are any further totals. They add up across machines, and appear in the report under "counts".
 	Counts map[string]float64 `json:"counts,omitempty"`
+}
+
+// A Watch says until when the clients of some nodes were sure to see what those had for them. A node that is in none was
+// watched until the history's End.
+type Watch struct {
+	Nodes    []int         `json:"nodes"`
+	Outcomes time.Duration `json:"outcomes_ns"`
+	Inboxes  time.Duration `json:"inboxes_ns"`
+}
+
+// Disks is what the driver found on the nodes' disks.
+type Disks struct {
+	Erasures      []Erasure `json:"erasures,omitempty"`
+	CopiesCounted int       `json:"copies_counted"`         // accepted rows whose body it looked for
+	FalseCopies   []int     `json:"false_copies,omitempty"` // those of them that were on fewer disks than their 202 said
+}
+
+// An Erasure says that, after the fault at At, no disk had what a node wrote from First to Last.
+type Erasure struct {
+	Node   int           `json:"node"`
+	At     time.Duration `json:"at_ns"`
+	First  time.Duration `json:"first_ns"`
+	Last   time.Duration `json:"last_ns"`
+	Copies int           `json:"copies"` // friends that had held it, and have lost their disks or were given up
 }
 
 // A Flow is what was sent in one direction of a link. Bytes include IP and UDP headers.
@@ -131,6 +158,8 @@ func (m *Measures) merge(other Measures) {
 	m.Memory = append(m.Memory, other.Memory...)
 	m.Load = append(m.Load, other.Load...)
 	m.Stretch = append(m.Stretch, other.Stretch...)
+	m.Watches = append(m.Watches, other.Watches...)
+	m.Disks = cmp.Or(m.Disks, other.Disks)
 	m.Settle = combine(m.Settle, other.Settle, func(a, b time.Duration) time.Duration { return max(a, b) })
 	m.FalseLinkDeaths = combine(m.FalseLinkDeaths, other.FalseLinkDeaths, func(a, b int) int { return a + b })
 	for name, count := range other.Counts {

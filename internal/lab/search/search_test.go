@@ -115,6 +115,9 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a pause passes for a slow friend":             NewTrial(12496, AtAll),
 		"a lapse is shown before it is stored":         NewTrial(10971, AtNetwork),
 		"a second copy waits on a lossy link":          NewTrial(9199897, AtAll),
+		"a copy goes round a cut link":                 NewTrial(9222297, AtAll),
+		"a cursor of a lost branch passes a letter":    NewTrial(9104473, AtAll),
+		"every friend is given up":                     NewTrial(9169710, AtAll),
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()

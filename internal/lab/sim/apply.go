@@ -17,9 +17,12 @@ var plainFaults = map[scenario.Action]func(*Network, identity.Name){
 func (p *play) applyFault() {
 	f := p.Faults[p.fault]
 	p.fault++
-	if f.Action.OnLink() {
+	switch {
+	case f.Action.OnLink():
 		p.net.strikeLink(p.net.links[f.Target], f)
-	} else {
+	case f.Action.LosesDisk() || f.Action == scenario.GiveUp:
+		p.strikeDisk(p.net.stations[f.Target], f)
+	default:
 		p.net.strikeNode(p.net.stations[f.Target], f)
 	}
 }

@@ -1,0 +1,27 @@
+package maillog
+
+import (
+	"slices"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/keeper"
+)
+
+// Inspect returns the users' records in one record of a disk: of the node's own log, or of a friend's copies. The keys
+// are the log's owner's. It is for the simulator, which tells its judge where copies really were.
+func Inspect(keys identity.Keys, own bool, onDisk []byte) []Record {
+	run, body, err := parseOnDisk(onDisk)
+	if !own {
+		var m keeper.Message
+		if m, err = keeper.ParseMessage(onDisk); err != nil || m.Verb != keeper.Batch {
+			return nil
+		}
+		secrets := newSecrets(keys)
+		run = m.Run
+		body, err = secrets.openBatch(&m)
+	}
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Collect((&batch{Run: run}).records(body)), func(r Record) bool { return r.Data[0] < FirstKind })
+}
