@@ -17,7 +17,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/fixture"
 )
 
-var fixtureFile = flag.String("fixture", "", "write the fixture of format 1 to this file; -program must be the first release")
+var fixtureFile = flag.String("fixture", "", "write the fixture of a release to this file; -program must be that release")
 
 // A diarist plays the clients of the fixture's network, and notes what they know.
 type diarist struct {
@@ -106,10 +106,10 @@ func (d *diarist) leave(m *member) {
 	m.kill()
 }
 
-// Run it as: go test ./cmd/voltmesh -run MakeTheFixture -program RELEASED -fixture $PWD/internal/lab/fixture/testdata/town.zip
-func TestMakeTheFixtureOfFormat1(t *testing.T) {
+// Run it as: go test ./cmd/voltmesh -run MakeTheFixture -program RELEASED -fixture $PWD/internal/lab/fixture/testdata/FILE.zip
+func TestMakeTheFixtureOfARelease(t *testing.T) {
 	if *fixtureFile == "" {
-		t.Skip("it needs -fixture, and the first release as -program")
+		t.Skip("it needs -fixture, and a release as -program")
 	}
 	d := &diarist{t, fixture.Story{Nodes: map[string]*fixture.View{}}}
 	authority := newAuthority(t)
@@ -192,6 +192,15 @@ func TestMakeTheFixtureOfFormat1(t *testing.T) {
 		d.story.Unsent = append(d.story.Unsent, d.offer(shelter, clinic.name, text, week))
 	}
 	shelter.awaitOutcome(d.story.Overdue, client.Failed, client.Unconfirmed)
+	_, err := os.Stat(filepath.Join(clinic.dir, "data", format1.FileName))
+	firstRelease := err == nil
+	if !firstRelease { // the farm's refusal cannot reach its friend the clinic
+		farm.kill()
+		d.story.Stopped = d.offer(shelter, farm.name, "stopped", time.Second).ID
+		shelter.awaitOutcome(d.story.Stopped, client.Failed, client.Unconfirmed)
+		farm.start()
+		eventually(t, "the refusal", func() bool { return strings.Contains(shelter.do("outbox", "--json"), `"friends"`) })
+	}
 	d.settle(shelter)
 	d.leave(shelter)
 	d.leave(mast)
@@ -202,11 +211,13 @@ func TestMakeTheFixtureOfFormat1(t *testing.T) {
 	for _, m := range all {
 		check(t, os.CopyFS(filepath.Join(dir, m.name), os.DirFS(m.dir)))
 	}
-	clinic.start()
-	eventually(t, "the clinic to open alone", func() bool { return clinic.status().Mail.CaughtUp })
-	time.Sleep(time.Second)
-	clinic.kill()
-	check(t, os.Rename(filepath.Join(clinic.dir, "data", format1.FileName), filepath.Join(dir, fixture.DoubtFile)))
+	if firstRelease {
+		clinic.start()
+		eventually(t, "the clinic to open alone", func() bool { return clinic.status().Mail.CaughtUp })
+		time.Sleep(time.Second)
+		clinic.kill()
+		check(t, os.Rename(filepath.Join(clinic.dir, "data", format1.FileName), filepath.Join(dir, fixture.DoubtFile)))
+	}
 	story, err := json.MarshalIndent(d.story, "", " ")
 	check(t, err)
 	check(t, os.WriteFile(filepath.Join(dir, fixture.StoryFile), story, 0o600))

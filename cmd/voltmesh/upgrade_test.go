@@ -27,7 +27,7 @@ var released = flag.String("released", "", "a build of voltmesh at commit e73af8
 // unpackTown returns the nodes of the fixture of format 1, on free ports. None is running.
 func unpackTown(t *testing.T) (members []*member) {
 	dir := t.TempDir()
-	check(t, fixture.Unpack(dir))
+	check(t, fixture.Format1.Unpack(dir))
 	var moves []string
 	for _, name := range fixture.Names {
 		m := &member{place: place{t, filepath.Join(dir, name)}, name: name, listen: freeAddress()}
@@ -64,7 +64,7 @@ func sameMessage(a, b client.Message) bool { return a.ID == b.ID && string(a.Bod
 // By the time of day the fixture's unsent letters may have expired. The tests of internal/upgrade set the clock.
 func TestTheFoldersOfTheFirstReleaseAreTakenOver(t *testing.T) {
 	t.Parallel()
-	story, members := fixture.Read(), unpackTown(t)
+	story, members := fixture.Format1.Read(), unpackTown(t)
 	clinic, shelter := members[0], members[1]
 	for _, m := range members {
 		for _, wait := range []time.Duration{2, 5, 10, 20} { // each is a crash at some step of the start
@@ -118,7 +118,7 @@ func TestAnOldStoreThatIsPutBackIsNoticed(t *testing.T) {
 		m.start()
 	}
 	clinic.awaitConversion()
-	members[1].awaitOutcome(fixture.Read().Overdue, client.Failed, client.Expired)
+	members[1].awaitOutcome(fixture.Format1.Read().Overdue, client.Failed, client.Expired)
 	members[1].kill()
 	members[2].do("send", clinic.name, "since", "--wait")
 	clinic.do("inbox", "--ack")
@@ -126,7 +126,7 @@ func TestAnOldStoreThatIsPutBackIsNoticed(t *testing.T) {
 	data := filepath.Join(clinic.dir, folder.DataDir)
 	check(t, os.RemoveAll(data))
 	check(t, os.Mkdir(data, 0o700))
-	check(t, os.WriteFile(filepath.Join(data, format1.FileName), fixture.File("clinic/data/"+format1.FileName), 0o600))
+	check(t, os.WriteFile(filepath.Join(data, format1.FileName), fixture.Format1.File("clinic/data/"+format1.FileName), 0o600))
 	clinic.start()
 	clinic.awaitConversion()
 	if !strings.Contains(clinic.log.String(), "has run with a later one") {

@@ -19,9 +19,9 @@ import (
 
 const pageSize = 4096
 
-var story = fixture.Read()
+var story = fixture.Format1.Read()
 
-func fileOf(name string) []byte { return fixture.File(name + "/data/" + format1.FileName) }
+func fileOf(name string) []byte { return fixture.Format1.File(name + "/data/" + format1.FileName) }
 
 func read(file []byte) *format1.Store { return format1.Read(bytes.NewReader(file), int64(len(file))) }
 
@@ -31,7 +31,7 @@ func mailOf(name string) *format1.Mail {
 
 func keysOf(t testing.TB, name string) identity.Keys {
 	dir := t.TempDir()
-	if err := fixture.Unpack(dir); err != nil {
+	if err := fixture.Format1.Unpack(dir); err != nil {
 		t.Fatal(err)
 	}
 	n, err := folder.Load(filepath.Join(dir, name))
@@ -123,7 +123,7 @@ func TestTimeSwitchedOffCountsOnlyByABelievableClock(t *testing.T) {
 }
 
 func TestAStartWithNoFriendLeavesDoubt(t *testing.T) {
-	if s := read(fixture.File(fixture.DoubtFile)); !s.Doubt() || s.Damage != "" {
+	if s := read(fixture.Format1.File(fixture.DoubtFile)); !s.Doubt() || s.Damage != "" {
 		t.Errorf("doubt %v, damage %q", s.Doubt(), s.Damage)
 	}
 }

@@ -28,24 +28,25 @@ const (
 )
 
 var (
-	story = fixture.Read()
+	story = fixture.Format1.Read()
 	all   = []identity.Name{clinic, shelter, mast, farm}
-	selfs []identity.Self
+	selfs []identity.Self // of format 1
 )
 
 // A town is the fixture's network in the simulator. A node that still runs format 1 is one that is off.
 type town struct {
 	testing.TB
 	*sim.Network
+	story fixture.Story
 }
 
 func storeOf(name identity.Name) []byte {
-	return fixture.File(string(name) + "/data/" + format1.FileName)
+	return fixture.Format1.File(string(name) + "/data/" + format1.FileName)
 }
 
-func loadSelfs(t *testing.T) {
-	dir := t.TempDir()
-	if err := fixture.Unpack(dir); err != nil {
+func unpack(t *testing.T, folders fixture.Town) (dir string, selfs []identity.Self) {
+	dir = t.TempDir()
+	if err := folders.Unpack(dir); err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range fixture.Names {
@@ -56,12 +57,21 @@ func loadSelfs(t *testing.T) {
 		m := n.Membership
 		selfs = append(selfs, identity.Self{Keys: identity.NewKeys(n.Seed), Certificate: m.Certificate, Authority: m.Network.Authority})
 	}
+	return dir, selfs
 }
 
 func newTown(t *testing.T, seed int) town {
 	if selfs == nil {
-		loadSelfs(t)
+		_, selfs = unpack(t, fixture.Format1)
 	}
+	w := darkTown(t, seed, story, selfs)
+	for _, name := range all {
+		w.put(name, storeOf(name))
+	}
+	return w
+}
+
+func darkTown(t *testing.T, seed int, story fixture.Story, selfs []identity.Self) town {
 	var links []sim.Link
 	for _, pair := range [][2]identity.Name{{clinic, mast}, {clinic, farm}, {shelter, mast}, {shelter, farm}, {mast, farm}} {
 		links = append(links, sim.Link{A: pair[0], B: pair[1], Conditions: radio.Conditions{Delay: 5 * time.Millisecond, KbitPerS: 2000}})
@@ -73,11 +83,10 @@ func newTown(t *testing.T, seed int) town {
 	for i, name := range all {
 		net.Kill(name)
 		net.SetIdentity(selfs[i])
-		town{t, net}.put(name, storeOf(name))
 		net.SetClock(name, story.Ended.Add(time.Hour), false)
 		net.IgnoreInbox(name, true)
 	}
-	return town{t, net}
+	return town{t, net, story}
 }
 
 // put gives a node a store of format 1, with any further records.
@@ -239,7 +248,7 @@ func ids(list []client.Message) (ids []string) {
 func (w town) expectHistory(news []client.Message, limit int) {
 	w.Helper()
 	for _, name := range all {
-		view := story.Nodes[string(name)]
+		view := w.story.Nodes[string(name)]
 		for cursor, old := range view.Inbox {
 			want := messageLines(old)
 			if name == clinic {
@@ -251,7 +260,7 @@ func (w town) expectHistory(news []client.Message, limit int) {
 			got := w.read(name, format1.Outcomes, &reader{cursor: cursor}, limit)
 			want := outcomeLines(old)
 			for id, o := range view.Sent {
-				if open := o.State == client.Pending || o.Reason == client.Unconfirmed; open {
+				if open := o.State == client.Pending || o.Reason == client.Unconfirmed && o.To != "nobody"; open {
 					want = append(want, outcomeLine(w.sent(name, id)))
 				} else {
 					w.expect("the state", []string{outcomeLine(w.sent(name, id))}, outcomeLines([]client.Outcome{o}))
@@ -268,7 +277,7 @@ func (w town) expectHistory(news []client.Message, limit int) {
 func (w town) expectKeys() {
 	w.Helper()
 	before := w.inbox(clinic)
-	for _, o := range story.Keyed {
+	for _, o := range w.story.Keyed {
 		offer := mail.Offer{To: identity.Name(o.To), Body: []byte(o.Body), IdempotencyKey: o.Key}
 		if a := w.offer(shelter, offer); a.Err != nil || a.ID != o.ID {
 			w.Fatalf("a repeat of %q got %s, %v", o.Key, a.ID, a.Err)
@@ -286,9 +295,9 @@ func (w town) expectKeys() {
 func (w town) expectEverything(limit int) {
 	w.Helper()
 	w.Run(patience)
-	w.expectFate(ids(slices.Concat(story.Taken, story.Unsent)), mail.Delivered, "")
-	w.expectFate([]string{story.Overdue}, mail.Failed, mail.Expired)
-	w.expectHistory(story.Unsent, limit)
+	w.expectFate(ids(slices.Concat(w.story.Taken, w.story.Unsent)), mail.Delivered, "")
+	w.expectFate([]string{w.story.Overdue}, mail.Failed, mail.Expired)
+	w.expectHistory(w.story.Unsent, limit)
 	w.expectNewMail()
 }
 

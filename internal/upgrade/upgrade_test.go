@@ -157,7 +157,7 @@ func TestADamagedStoreIsMadeWholeFromFriends(t *testing.T) {
 
 func TestAStoreInDoubtStartsANewEra(t *testing.T) {
 	w := newTown(t, 1)
-	w.put(clinic, fixture.File(fixture.DoubtFile))
+	w.put(clinic, fixture.Format1.File(fixture.DoubtFile))
 	w.start(all...)
 	w.expectTrueOutcomes(&reader{})
 	// The last letters were written down as never having left, so no lost history can have them.

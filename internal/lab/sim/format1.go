@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
@@ -28,3 +30,20 @@ func (n *Network) PutFormat1(name identity.Name, read func() *format1.Store) {
 
 // HasFormat1 reports whether a node still has its store of format 1.
 func (n *Network) HasFormat1(name identity.Name) bool { return n.station(name).old != nil }
+
+// PutDisk gives a killed node a copy of another disk, as its own.
+func (n *Network) PutDisk(name identity.Name, from disk.Disk) {
+	m := &disk.Memory{}
+	for _, log := range from.Logs() {
+		first, next := from.Span(log)
+		w := disk.Write{Append: slices.Repeat([][]byte{{0}}, int(first)-1)}
+		for index := first; index < next; index++ {
+			w.Append = append(w.Append, slices.Clone(from.Read(log, index)))
+		}
+		for _, w := range [...]disk.Write{w, {DropBelow: first}} {
+			m.Commit(log, w)
+			m.Complete(log)
+		}
+	}
+	n.killedStation(name).replaceDisk(m, disk.MemoryCache{}, disk.Origin{})
+}
