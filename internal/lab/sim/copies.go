@@ -159,7 +159,7 @@ func (p *play) countCopies(s *station, o history.Offer) {
 		}
 		return false
 	}
-	if to := p.net.stations[p.Traffic[o.Row].To]; !has(s, s) || to != s && has(to, to) {
+	if to := p.net.stations[p.Traffic[o.Row].To]; p.read[o.ID] || !has(s, s) || to != s && has(to, to) {
 		return
 	}
 	missing := o.Copies - 1
