@@ -115,7 +115,7 @@ func (b Backup) Save(path, passphrase string) error {
 		}
 	}
 	os.Chmod(path, fileMode) // Save keeps the mode of a file that is there; a memory stick may have no modes
-	return Save(path, text)
+	return save(path, text, false) // its secrets are not for the owner of whatever folder it is put in
 }
 
 // ReadBackup opens a backup file.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -47,13 +48,85 @@ func ReadText(path string) (string, error) {
 	return string(text), err
 }
 
-// Save replaces a file, keeping its mode if it has one. When it returns, the new file survives a power cut.
-func Save(path, text string) error {
-	dir := filepath.Dir(path)
-	if err := renameio.WriteFile(path, []byte(text), fileMode, renameio.WithTempDir(dir)); err != nil {
+// Save replaces a file, or the one that it links to. It keeps the mode and the owner, and a new file belongs to the
+// owner of its folder if root makes it. When it returns, the new file survives a power cut.
+func Save(path, text string) error { return save(path, text, os.Geteuid() == 0) }
+
+func save(path, text string, forFolder bool) error {
+	target, err := followLinks(path)
+	if err == nil {
+		err = replaceFile(target, text, forFolder)
+	}
+	if err != nil {
 		return fmt.Errorf("saving %s: %w", path, err)
 	}
-	return SyncDir(dir)
+	return SyncDir(filepath.Dir(target))
+}
+
+func replaceFile(path, text string, forFolder bool) error {
+	dir := filepath.Dir(path)
+	aside, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(fileMode), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer aside.Cleanup()
+	like, err := os.Stat(path)
+	if err != nil && forFolder {
+		like, err = os.Stat(dir)
+	}
+	if err == nil {
+		// Only root can give a file away, and only root can still use one that it has lost.
+		if uid, gid := ownerOf(like); aside.Chown(uid, gid) != nil && uid != os.Geteuid() && uid != 0 {
+			return fmt.Errorf("it belongs to the user %d, who could no longer use it: run this as that user", uid)
+		}
+	}
+	if _, err := aside.WriteString(text); err != nil {
+		return err
+	}
+	return aside.CloseAtomicallyReplace()
+}
+
+// followLinks returns the file that a path leads to, which need not exist. Root follows another user's link only to
+// what that user owns, or the node's user could make it write anywhere.
+func followLinks(path string) (string, error) {
+	const mostLinks = 40
+	planter := 0
+	for range mostLinks {
+		dir, name := filepath.Split(path)
+		dir, err := filepath.EvalSymlinks(dir + ".")
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(dir, name)
+		info, err := os.Lstat(path)
+		if err != nil {
+			if info, err = os.Stat(dir); err != nil {
+				return "", err
+			}
+		}
+		uid, _ := ownerOf(info)
+		if planter != 0 && planter != uid {
+			return "", fmt.Errorf("a link of the user %d leads to %s, which is not that user's", planter, path)
+		}
+		if info.Mode()&fs.ModeSymlink == 0 {
+			return path, nil
+		}
+		if os.Geteuid() == 0 {
+			planter = uid
+		}
+		if path, err = os.Readlink(path); err != nil {
+			return "", err
+		}
+		if !filepath.IsAbs(path) {
+			path = dir + string(filepath.Separator) + path
+		}
+	}
+	return "", syscall.ELOOP
+}
+
+func ownerOf(info fs.FileInfo) (uid, gid int) {
+	stat := info.Sys().(*syscall.Stat_t)
+	return int(stat.Uid), int(stat.Gid)
 }
 
 // SyncDir makes the entries of a directory survive a power cut.
