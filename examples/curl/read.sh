@@ -12,4 +12,5 @@ END
 
 page=$(call "http://$api/v1/inbox?wait=30s")
 printf %s "$page" | jq -c '.messages[] | {from, text: (.body | @base64d)}'
+if [ -f /dev/stdout ]; then sync /dev/stdout; fi # or a power cut could lose both copies
 call --data-raw "$(printf %s "$page" | jq -c '{cursor}')" "http://$api/v1/inbox/ack" >/dev/null

@@ -28,7 +28,13 @@ func main() {
 		page, err := node.Inbox(ctx, cursor, 30*time.Second)
 		if len(page.Messages) > 0 {
 			for _, message := range page.Messages {
-				fmt.Printf("%s: %q\n", message.From, message.Body)
+				if _, err := fmt.Printf("%s: %q\n", message.From, message.Body); err != nil {
+					log.Fatal(err)
+				}
+			}
+			// A file must have them before they are freed, or a power cut could lose both copies.
+			if out, _ := os.Stdout.Stat(); out.Mode().IsRegular() && os.Stdout.Sync() != nil {
+				log.Fatal("the output could not be synced")
 			}
 			cursor = page.Cursor
 			err = node.Ack(ctx, cursor)
