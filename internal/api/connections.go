@@ -3,11 +3,13 @@ package api
 import (
 	"container/list"
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -23,10 +25,10 @@ type Server struct {
 
 type connKey struct{}
 
-func newServer(ctx context.Context, handler http.Handler, errors *log.Logger) *Server {
+func newServer(ctx context.Context, handler http.Handler, errorLog *log.Logger) *Server {
 	return &Server{Server: &http.Server{
 		Handler:           handler,
-		ErrorLog:          errors,
+		ErrorLog:          errorLog,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		MaxHeaderBytes:    maxHeader,
@@ -72,21 +74,45 @@ type listener struct {
 func (l listener) Accept() (net.Conn, error) {
 	for {
 		tcp, err := l.Listener.Accept()
+		if (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)) && l.all.evict() {
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
 		c := &conn{TCPConn: tcp.(*net.TCPConn), all: l.all}
-		if l.all.admit(c) {
+		most := mostConnections()
+		if l.all.admit(c, most) {
 			return c, nil
 		}
-		turnAway(tcp)
+		turnAway(tcp, most)
 	}
 }
 
-func (all *connections) admit(c *conn) bool {
+// mostConnections leaves the rest of the node half of the files that the process may open.
+func mostConnections() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return MaxConnections
+	}
+	return int(min(uint64(limit.Cur)/2, MaxConnections))
+}
+
+// evict closes the connection that has rested longest, if there is one.
+func (all *connections) evict() bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.open == MaxConnections {
+	oldest := all.resting.Front()
+	if oldest != nil {
+		oldest.Value.(*conn).drop()
+	}
+	return oldest != nil
+}
+
+func (all *connections) admit(c *conn, most int) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for all.open >= most {
 		if all.resting.Len() == 0 {
 			return false
 		}
@@ -169,8 +195,8 @@ func (c *conn) drop() error {
 }
 
 // turnAway answers before the request is read, so that a connection past the limit holds no memory.
-func turnAway(conn net.Conn) {
-	body := fmt.Sprintf(`{"code":"too_many_connections","error":"the API is already serving %d calls"}`, MaxConnections)
+func turnAway(conn net.Conn, most int) {
+	body := fmt.Sprintf(`{"code":"too_many_connections","error":"the API is already serving %d calls"}`, most)
 	conn.SetWriteDeadline(time.Now().Add(time.Second))
 	fmt.Fprintf(conn, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
 		"Retry-After: 1\r\nConnection: close\r\n\r\n%s", len(body), body)

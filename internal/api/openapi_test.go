@@ -202,7 +202,7 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 			}
 
 			near, far := net.Pipe()
-			go turnAway(far)
+			go turnAway(far, MaxConnections)
 			request := example(t, method, path, operation, card)
 			response, err := http.ReadResponse(bufio.NewReader(near), request)
 			Check(t, err)

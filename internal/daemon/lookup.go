@@ -56,7 +56,7 @@ func (d *daemon) lookUp(ctx context.Context, f *friend) {
 	d.event(func(now time.Duration) {
 		if err == nil {
 			f.dial, f.spares = addresses[0], addresses[1:]
-			err = d.node.SetFriends(now, d.friends.forCore())
+			err = d.core.SetFriends(now, d.friends.forCore())
 		}
 		if err != nil && !f.failing && ctx.Err() == nil {
 			d.log.Printf("no address for %s yet: %v", f.Certificate.Name, err)

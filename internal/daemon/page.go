@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/api"
 	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
@@ -26,8 +25,8 @@ func (d *daemon) Split(ctx context.Context, to identity.Name) (split []node.Shar
 	ctx, cancel := context.WithTimeout(ctx, splitPatience)
 	defer cancel()
 	for len(split) == 0 && ctx.Err() == nil {
-		if !d.event(func(now time.Duration) { split = d.node.Split(now, to) }) {
-			return nil, api.ErrStopping
+		if err := d.read(func(now time.Duration) error { split = d.node.Split(now, to); return nil }); err != nil {
+			return nil, err
 		}
 		if len(split) == 0 {
 			time.Sleep(splitPoll)

@@ -10,6 +10,7 @@ func (n *Node) Status() Status {
 	r, anchors := n.relay, n.directory.Anchors()
 	s := Status{
 		Name:           n.self.Certificate.Name,
+		Friends:        n.friendStatus(),
 		Mail:           n.mail.Status(n.advancedAt),
 		Landmark:       r.Landmark != 0,
 		Landmarks:      n.directory.Landmarks(),
@@ -29,15 +30,20 @@ func (n *Node) Status() Status {
 		BadPackets: r.Links.BadPackets + r.BadParcels + r.Fields.AdvertsRefused +
 			n.directory.BadMessages + n.post.BadDatagrams + n.traces.bad,
 	}
+	s.Settled = s.Mail.CaughtUp && n.directory.Settled()
+	return s
+}
+
+func (n *Node) friendStatus() (friends []FriendStatus) {
+	r := n.relay
 	for l := range r.Links.All() {
 		cable := r.Cable(l)
-		s.Friends = append(s.Friends, FriendStatus{
+		friends = append(friends, FriendStatus{
 			Name: l.Friend.Name, Address: l.Address(), Up: l.State().InCircuit(), Delay: l.Delay(), Loss: l.Loss(),
 			Length: cable.Length + cable.Price, Queued: r.Queued(l.Slot), Deaths: l.Deaths, Trouble: l.Trouble(),
 		})
 	}
-	s.Settled = s.Mail.CaughtUp && n.directory.Settled()
-	return s
+	return friends
 }
 
 // Quiet reports whether this node's anchors are still, and it has no advert left to send.

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"net/netip"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/mesh/relay"
+)
+
+// Bare is a node with no disk. It relays, and has neither mail nor a place in the directory, so it says nothing that a
+// disk could contradict. It is driven like a [Node]. To its friends, the Node that replaces it is a restart.
+type Bare struct{ n Node }
+
+// A LinkHost is the part of a [Host] that links need.
+type LinkHost interface {
+	// Transmit sends one UDP datagram. The packet is valid only during the call.
+	Transmit(to netip.AddrPort, packet []byte)
+	// LinkChanged says that the link to a friend has joined or left the circuit.
+	LinkChanged(friend identity.Name, up bool)
+}
+
+// NewBare takes a seed that is new at every boot, and is not that of the Node.
+func NewBare(self identity.Self, random identity.Seed, host LinkHost) *Bare {
+	return &Bare{Node{self: self, relay: relay.New(self, random, bareJunction{host})}}
+}
+
+// SetFriends is like [Node.SetFriends].
+func (b *Bare) SetFriends(now time.Duration, friends []Friend) error {
+	err := b.n.checkFriends(friends)
+	if err == nil {
+		b.n.linkFriends(now, friends)
+	}
+	return err
+}
+
+// Receive is like [Node.Receive].
+func (b *Bare) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
+	b.n.relay.Links.Receive(now, from, packet)
+}
+
+// Advance is like [Node.Advance].
+func (b *Bare) Advance(now time.Duration) (next time.Duration) {
+	for r := b.n.relay; ; {
+		r.Advance(now)
+		r.Links.Advance(now)
+		if next = r.Due(); next > now {
+			return next
+		}
+	}
+}
+
+// Status has the name and the links.
+func (b *Bare) Status() Status {
+	return Status{Name: b.n.self.Certificate.Name, Friends: b.n.friendStatus(), Forwarded: b.n.relay.Forwarded}
+}
+
+// bareJunction drops what is for this node. Its senders try again.
+type bareJunction struct{ LinkHost }
+
+func (bareJunction) Seen(time.Duration, *link.Link, *relay.Packet)       {}
+func (bareJunction) Arrived(time.Duration, *relay.Packet)                {}
+func (bareJunction) Delayed(time.Duration, *relay.Packet, time.Duration) {}
+
+func (j bareJunction) LinkChanged(_ time.Duration, l *link.Link, flipped bool) {
+	if flipped {
+		j.LinkHost.LinkChanged(l.Friend.Name, l.State().InCircuit())
+	}
+}
