@@ -39,7 +39,8 @@ func (c *Client) AddFriend(ctx context.Context, card string) (Friend, error) {
 	return call[Friend](ctx, c, http.MethodPost, "/v1/friends", nil, []byte(card))
 }
 
-// GiveUp tells a node that is catching up to stop waiting for a friend, and to remove it. What it alone holds is lost.
+// GiveUp tells a node that is catching up to stop waiting for a friend's copies. What it alone holds is lost, and it
+// stays a friend.
 func (c *Client) GiveUp(ctx context.Context, friend string) error {
 	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/friends/"+url.PathEscape(friend)+"/give-up", nil, nil)
 	return err

@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
@@ -21,7 +24,7 @@ func friendCommands() *cobra.Command {
 	return group("friend", "Swap cards with the nodes that this one links to", cardCommand(), addCommand(),
 		leaf("list", "List the friends in the settings", 0, 0, listFriends),
 		leaf("remove NAME", "Remove a friend", 1, 1, removeFriend),
-		leaf("give-up NAME", "Stop waiting for a friend's copies, and remove it; what it alone holds is lost", 1, 1, online(giveUp)))
+		giveUpCommand())
 }
 
 func cardCommand() *cobra.Command {
@@ -100,17 +103,39 @@ func removeFriend(cmd *cobra.Command, dir string, args []string) error {
 	return tellNode(cmd.Context(), dir)
 }
 
-func giveUp(ctx context.Context, c *client.Client, args []string) error {
-	name, err := identity.ParseName(args[0])
-	if err != nil {
-		return err
-	}
-	if err := c.GiveUp(ctx, string(name)); err != nil {
-		return err
-	}
-	note("%s is given up. Once the other friends have answered, the node removes it and opens.", name)
-	note(staleBackup)
-	return nil
+// giveUpCost takes the friend's name.
+const giveUpCost = `Giving up %[1]s has this cost:
+  - Mail that only %[1]s holds is lost for good.
+  - Messages that were under way, to or from this node, may end as unknown, and acknowledged ones may come back.
+  - %[1]s stays a friend, and is refilled if it returns. While it is away, messages that failed to reach this node stay
+    unconfirmed for their senders, and the next catch-up waits for it again.
+If it is gone for good, also run "voltmesh friend remove %[1]s".`
+
+func giveUpCommand() *cobra.Command {
+	var yes bool
+	cmd := leaf("give-up NAME", "Stop waiting for a friend's copies; what it alone holds is lost, and it stays a friend", 1, 1,
+		online(func(ctx context.Context, c *client.Client, args []string) error {
+			name, err := identity.ParseName(args[0])
+			if err != nil {
+				return err
+			}
+			note(giveUpCost, name)
+			if !yes && term.IsTerminal(int(os.Stdin.Fd())) && term.IsTerminal(int(os.Stderr.Fd())) {
+				var answer string
+				fmt.Fprintf(os.Stderr, "Give up %s? [y/N] ", name)
+				if fmt.Scanln(&answer); !strings.EqualFold(answer, "y") && !strings.EqualFold(answer, "yes") {
+					return errors.New("nothing was changed")
+				}
+			}
+			if err := c.GiveUp(ctx, string(name)); err != nil {
+				return err
+			}
+			note("%s is given up. The node opens once its other friends have answered.", name)
+			return nil
+		}))
+	cmd.Long = fmt.Sprintf(giveUpCost, "NAME")
+	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask first; only a terminal is ever asked")
+	return cmd
 }
 
 // tellNode has the folder's node, if it is running, take the new friend list. It waits for one that is just starting.
