@@ -101,7 +101,7 @@ func (s *server) ack(r *http.Request) (any, error) {
 	if err := json.Unmarshal(body, &ack); err != nil || ack.Cursor == "" {
 		return nil, badRequest(`the body must be {"cursor": "CURSOR"}, with a cursor from /v1/inbox`)
 	}
-	return done, s.backend.Conversations().Ack(ack.Cursor)
+	return done, s.backend.Ack(ack.Cursor)
 }
 
 func (s *server) trace(r *http.Request) (any, error) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"net/http"
 
 	"harborline.example/voltmesh/client"
@@ -36,6 +37,24 @@ func (s *server) unsay(r *http.Request) (any, error) {
 	}
 	outcome, err := s.backend.Conversations().Unsay(offer)
 	return outcomeJSON(outcome), err
+}
+
+func (s *server) markRead(r *http.Request) (any, error) {
+	from, err := nameParameter(r)
+	if err != nil {
+		return nil, err
+	}
+	body, err := readBody(r, maxReadBody, tooLarge(maxReadBody))
+	if err != nil {
+		return nil, err
+	}
+	var read struct {
+		IDs []string `json:"ids"`
+	}
+	if err := json.Unmarshal(body, &read); err != nil || read.IDs == nil {
+		return nil, badRequest(`the body must be {"ids": ["ID", ...]}`)
+	}
+	return done, s.backend.Conversations().MarkRead(string(from), read.IDs)
 }
 
 func (s *server) beginConversations(*http.Request) (any, error) {

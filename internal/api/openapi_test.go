@@ -177,8 +177,9 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 			try := func(change func(f *fake, r *http.Request, dir string)) int {
 				f, dir, w, request := newFake(), t.TempDir(), httptest.NewRecorder(), example(t, method, path, operation, card)
 				fill(reflect.ValueOf(&f.status).Elem())
+				const unread = `{"kind":"received","with":"clinic-17","id":"clinic-17.0577ec350937debd55aed64c44bcf9e1"}` + "\n"
+				Check(t, os.WriteFile(dir+"/conversations.jsonl", []byte(unread), 0o600))
 				f.book = conversation.Open(dir, failing{f})
-				Check(t, f.book.Begin())
 				change(f, request, dir)
 				NewServer(t.Context(), failing{f}, token, nil).Handler.ServeHTTP(w, request)
 				response := w.Result()

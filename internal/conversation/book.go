@@ -1,8 +1,8 @@
 // Package conversation keeps what a node's page shows: a copy of the mail that arrives, and of what is sent from the
 // page. The mailbox forgets both, and a browser would keep them for only one device.
 //
-// A Book never acknowledges mail of its own accord, so a program that reads the inbox misses nothing. And it copies
-// mail before a program can acknowledge it, so the page misses nothing either.
+// A Book is an ordinary reader of the inbox, and never acknowledges mail. It never drops a message that no page has shown:
+// when those fill it, it stops copying, and newer mail waits in the inbox.
 package conversation
 
 import (
@@ -10,8 +10,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -25,6 +27,10 @@ const (
 	fileName = "conversations.jsonl"
 	// maxOpen is the most sent messages whose state can still change.
 	maxOpen = 1000
+	// maxUnread bytes of messages that no page has shown stop the copying.
+	maxUnread = 8 << 20
+	// The rest of the file is history. Past maxHistory bytes, it is cut to its newer half.
+	maxHistory = 8 << 20
 	// pageBytes of the file end a page.
 	pageBytes = 256 << 10
 )
@@ -40,7 +46,6 @@ type Mailbox interface {
 	// IDOf is the id that an offer with an idempotency key has, if it is ever accepted.
 	IDOf(mail.Offer) (string, error)
 	Inbox(after string, limit int) ([]mail.Message, string, error)
-	Ack(cursor string) error
 
 	// InboxGrowth and OutcomeGrowth return a channel that is closed when there may next be more to read.
 	InboxGrowth() <-chan struct{}
@@ -56,33 +61,87 @@ type Book struct {
 	kept    bool
 	edition string // new whenever an offset may have changed its meaning
 	grown   chan struct{}
-	inbox   string                   // how far the inbox has been copied
-	open    map[string]client.Reason // sent messages whose state can still change
-	missed  bool                     // mail was acknowledged that could not be copied
-	trouble error                    // why the latest write failed
+	contents
+	trouble error // why the latest write failed
+}
+
+// contents are what the book knows of its file.
+type contents struct {
+	size        int64
+	inbox       string                   // all before this cursor is in the file, or has been shown, or was freed by a program
+	open        map[string]client.Reason // sent messages whose state can still change
+	unread      map[messageKey]int32     // the size of each one's line
+	unreadBytes int64
+	damaged     bool
+}
+
+// A messageKey takes less memory than a name and an id.
+type messageKey uint64
+
+var keySeed = maphash.MakeSeed()
+
+func keyOf(with, id string) messageKey {
+	return messageKey(maphash.Comparable(keySeed, [2]string{with, id}))
 }
 
 // Open returns the book in a node's data folder. One that cannot be read does not stop the node: Read says why.
 func Open(dir string, mailbox Mailbox) *Book {
 	b := &Book{mailbox: mailbox, file: file(filepath.Join(dir, fileName)), grown: make(chan struct{})}
-	b.reset(true)
-	err := b.file.scan(0, func(l line, _ int64) bool { b.note(l); return true })
-	b.kept = !errors.Is(err, fs.ErrNotExist)
+	b.mend()
 	return b
 }
 
 func (b *Book) reset(kept bool) {
-	b.kept, b.edition, b.open = kept, rand.Text(), map[string]client.Reason{}
-	b.inbox, b.missed, b.trouble = "", false, nil
+	b.kept, b.edition, b.trouble = kept, rand.Text(), nil
+	b.contents = contents{open: map[string]client.Reason{}, unread: map[messageKey]int32{}}
 	b.grew()
+}
+
+// load reads the file. A cursor does not count past damage, so what that cost is copied again if the inbox still has it.
+func (b *Book) load() {
+	b.reset(true)
+	err := b.file.scan(0, func(l line) bool {
+		if b.damaged = b.damaged || l.damaged; b.damaged && l.Copied != "" {
+			l.Copied, b.inbox = "", ""
+		}
+		b.note(l)
+		return true
+	})
+	b.kept = !errors.Is(err, fs.ErrNotExist)
+}
+
+// mend reads the file, and writes it afresh if it is damaged or has too much history.
+func (b *Book) mend() {
+	b.load()
+	excess := b.size - b.unreadBytes - maxHistory
+	if excess > 0 {
+		excess += maxHistory / 2
+	} else if !b.damaged {
+		return
+	}
+	if b.trouble = b.file.rewrite(excess, b.inbox, b.isUnread); b.trouble == nil {
+		b.load()
+	}
+}
+
+func (b *Book) isUnread(l line) bool {
+	_, unread := b.unread[keyOf(l.With, l.ID)]
+	return unread && l.Kind == client.EntryReceived
 }
 
 // note takes account of a line that is on disk.
 func (b *Book) note(l line) {
-	if l.Inbox != "" {
-		b.inbox = l.Inbox
+	if b.size += l.size; l.Copied != "" {
+		b.inbox = l.Copied
+	}
+	for _, id := range l.ShownIDs {
+		b.unreadBytes -= int64(b.unread[keyOf(l.With, id)])
+		delete(b.unread, keyOf(l.With, id))
 	}
 	switch {
+	case l.Kind == client.EntryReceived && !l.Shown:
+		b.unread[keyOf(l.With, l.ID)] += int32(l.size)
+		b.unreadBytes += l.size
 	case l.Kind == client.EntrySent, l.State == client.Pending, l.Reason == client.Unconfirmed:
 		b.open[l.ID] = l.Reason
 	case l.Kind == client.EntryOutcome:
@@ -91,22 +150,28 @@ func (b *Book) note(l line) {
 }
 
 func (b *Book) write(lines ...line) error {
-	if b.missed {
-		lines = append([]line{gap}, lines...)
+	defer b.grew()
+	if b.trouble = b.file.append(lines); b.trouble != nil {
+		return b.trouble
 	}
-	size, err := b.file.append(lines)
-	if err == nil {
-		b.missed = false
-		for _, l := range lines {
-			b.note(l)
-		}
-		if size > maxFile {
-			b.edition, err = rand.Text(), b.file.trim(b.inbox)
-		}
+	for _, l := range lines {
+		b.note(l)
 	}
-	b.trouble = err
-	b.grew()
-	return err
+	if b.size-b.unreadBytes > maxHistory {
+		b.mend()
+	}
+	return nil
+}
+
+// MarkRead says that a page has shown these messages from one node, so that they may go when they are old.
+func (b *Book) MarkRead(with string, ids []string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	ids = slices.DeleteFunc(ids, func(id string) bool { _, unread := b.unread[keyOf(with, id)]; return !unread })
+	if len(ids) > 0 && b.write(line{Entry: client.Entry{Kind: kindNote, With: with}, ShownIDs: ids}) != nil {
+		return fmt.Errorf("%w: %v", mail.ErrDiskFull, b.trouble)
+	}
+	return nil
 }
 
 func (b *Book) grew() {
@@ -128,7 +193,7 @@ func (b *Book) Begin() error {
 	if b.kept {
 		return nil
 	}
-	if err := b.file.replace(nil); err != nil {
+	if err := b.file.create(); err != nil {
 		return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
 	}
 	b.reset(true)
@@ -185,9 +250,20 @@ func (b *Book) enter(lines ...line) error {
 func (b *Book) Read(after string) (client.ConversationPage, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	page, damaged, err := b.read(after)
+	if damaged && !b.damaged {
+		b.mend()
+		page, _, err = b.read("")
+	}
+	return page, err
+}
+
+func (b *Book) read(after string) (page client.ConversationPage, damaged bool, _ error) {
 	digits, known := strings.CutPrefix(after, b.edition+".")
-	from, err := strconv.ParseUint(digits, 10, 31)
-	page := client.ConversationPage{Kept: b.kept, Afresh: !known || err != nil, Entries: []client.Entry{}, InboxCursor: b.inbox}
+	from, err := strconv.ParseUint(digits, 10, 63)
+	page = client.ConversationPage{
+		Kept: b.kept, Afresh: !known || err != nil, Entries: []client.Entry{}, InboxCursor: b.inbox, Unread: len(b.unread), Full: b.full(),
+	}
 	if page.Afresh {
 		from = 0
 	}
@@ -196,18 +272,23 @@ func (b *Book) Read(after string) (client.ConversationPage, error) {
 	}
 	offset := int64(from)
 	if b.kept {
-		err := b.file.scan(offset, func(l line, next int64) bool {
-			if page.More = offset-int64(from) >= pageBytes; !page.More {
-				page.Entries, offset = append(page.Entries, l.Entry), next
+		err := b.file.scan(offset, func(l line) bool {
+			if page.More = offset-int64(from) >= pageBytes; page.More {
+				return false
 			}
-			return !page.More
+			if offset, damaged = offset+l.size, damaged || l.damaged; l.Kind != kindNote {
+				page.Entries = append(page.Entries, l.Entry)
+			}
+			return true
 		})
 		if err != nil {
-			return page, fmt.Errorf("the conversations cannot be read: %w", err)
+			return page, false, fmt.Errorf("the conversations cannot be read: %w", err)
 		}
 	}
 	page.Cursor = fmt.Sprint(b.edition, ".", offset)
-	return page, nil
+	return page, damaged, nil
 }
+
+func (b *Book) full() bool { return b.unreadBytes >= maxUnread }
 
 func now() time.Time { return time.Now().UTC().Truncate(time.Second) }

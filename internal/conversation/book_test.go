@@ -20,7 +20,6 @@ import (
 // fake is a mailbox whose cursors count messages, and whose ids are idempotency keys.
 type fake struct {
 	inbox    []mail.Message
-	acked    int
 	outcomes map[string]mail.Outcome
 	err      error
 	looks    int
@@ -54,12 +53,11 @@ func (f *fake) Inbox(after string, limit int) ([]mail.Message, string, error) {
 	if err != nil || int(from) > len(f.inbox) {
 		return nil, "", mail.ErrBadCursor
 	}
-	start := max(int(from), f.acked)
+	start := int(from)
 	end := min(start+limit, len(f.inbox))
 	return f.inbox[start:end], fmt.Sprint(end), f.err
 }
 
-func (f *fake) Ack(cursor string) (err error)  { f.acked, err = strconv.Atoi(cursor); return err }
 func (f *fake) InboxGrowth() <-chan struct{}   { return f.grown }
 func (f *fake) OutcomeGrowth() <-chan struct{} { return f.grown }
 
@@ -146,25 +144,10 @@ func TestFollow(t *testing.T) {
 		f.do(func() { f.outcomes["x"] = mail.Outcome{State: mail.Delivered} })
 		f.do(stop)
 		expect(t, b, "received old", "received new", "sent x", "outcome failed unconfirmed", "sent y", "outcome failed unknown", "outcome delivered")
-		if entries := readAll(t, b); entries[1].At.Sub(entries[0].At) < time.Hour || !entries[0].Urgent || f.acked != 0 || len(b.open) != 0 {
-			t.Errorf("%d acknowledged, %d open: %+v", f.acked, len(b.open), entries)
+		if entries := readAll(t, b); entries[1].At.Sub(entries[0].At) < time.Hour || !entries[0].Urgent || len(b.open) != 0 {
+			t.Errorf("%d open: %+v", len(b.open), entries)
 		}
 	})
-}
-
-func TestAnAcknowledgementWaitsForTheCopy(t *testing.T) {
-	b, f := newBook(t)
-	check(t, b.Begin())
-	f.arrive(slices.Repeat([]string{"a"}, 3*copyBatch)...)
-	f.err = mail.ErrCatchingUp
-	if err := b.Ack("96"); !errors.Is(err, f.err) || f.acked != 0 {
-		t.Errorf("got %v, and %d are acknowledged", err, f.acked)
-	}
-	f.err = nil
-	check(t, b.Ack("96"))
-	if n := len(readAll(t, b)); n != 96 || f.acked != 96 {
-		t.Errorf("%d are copied, and %d acknowledged", n, f.acked)
-	}
 }
 
 func TestCancel(t *testing.T) {
@@ -188,23 +171,63 @@ func TestCancel(t *testing.T) {
 	expect(t, b, "sent x", "cancel", "sent y", "cancel", "outcome failed expired", "outcome failed expired")
 }
 
-func TestAFailedWriteIsOwnedUpTo(t *testing.T) {
+func TestAFailedWriteMovesNoCursor(t *testing.T) {
 	b, f := newBook(t)
 	check(t, b.Begin())
 	path := string(b.file)
 	check(t, os.Rename(path, path+"-away"))
-	f.arrive("taken", "left")
-	check(t, b.Ack("1"))
+	f.arrive("one")
+	if b.copyInbox() == nil {
+		t.Error("the copy did not fail")
+	}
 	if err := say(b, "x"); !errors.Is(err, context.Canceled) {
 		t.Errorf("a message that was sent and not entered gave %v", err)
 	}
 	check(t, os.Rename(path+"-away", path))
-	if page, _ := b.Read(""); page.Trouble == "" {
-		t.Error("no trouble is shown")
+	if page, _ := b.Read(""); page.Trouble == "" || page.InboxCursor != "" {
+		t.Errorf("%+v", page)
 	}
 	check(t, b.copyInbox())
 	check(t, say(b, "x"))
-	expect(t, b, "gap", "received left", "sent x")
+	expect(t, b, "received one", "sent x")
+}
+
+func TestWhatDamageCostIsCopiedAgain(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		b, f := newBook(t)
+		check(t, b.Begin())
+		f.arrive("one", "two", "three")
+		check(t, b.copyInbox())
+		text, err := os.ReadFile(string(b.file))
+		check(t, err)
+		check(t, os.WriteFile(string(b.file), []byte(strings.Replace(string(text), `"id":"1"`, `"id":"1?`, 1)), 0o600))
+		if restart {
+			b = b.reopen()
+		}
+		if page, _ := b.Read(""); page.InboxCursor != "" {
+			t.Errorf("the cursor %s would free a message that is not in the book", page.InboxCursor)
+		}
+		b = b.reopen()
+		check(t, b.copyInbox())
+		expect(t, b, "received one", "gap", "received three", "received two")
+	}
+}
+
+// Release 245135b has trimmed this file, and dropped a message that nobody had seen.
+func TestAReleasedFileOpensWhole(t *testing.T) {
+	b, f := newBook(t)
+	f.arrive("dropped", "kept")
+	check(t, os.WriteFile(string(b.file), []byte(`{"kind":"gap","inbox":"2"}
+{"kind":"received","id":"freed","with":"b","body":"b2xk","at":"2027-01-01T00:00:00Z"}
+{"kind":"received","id":"1","with":"b","body":"a2VwdA==","at":"2027-01-01T00:00:00Z","inbox":"2"}
+
+{"kind":"sent","id":"x","with":"b","body":"eA==","at":"2027-01-01T00:00:00Z","key":"x"}
+
+{"kind":"outcome","id":"x","at":"2027-01-01T00:00:01Z","state":"delivered"}
+`), 0o600))
+	b = b.reopen()
+	check(t, b.copyInbox())
+	expect(t, b, "gap", "received old", "received kept", "sent x", "outcome delivered", "received dropped")
 }
 
 func TestAWriteThatWasCutShortIsMadeAgain(t *testing.T) {
@@ -216,34 +239,41 @@ func TestAWriteThatWasCutShortIsMadeAgain(t *testing.T) {
 	}
 	text, err := os.ReadFile(string(b.file))
 	check(t, err)
-	check(t, os.WriteFile(string(b.file), text[:len(text)-5], 0o600))
+	check(t, os.WriteFile(string(b.file), text[:len(text)-40], 0o600))
 	b = b.reopen()
 	check(t, b.copyInbox())
 	expect(t, b, "received one", "gap", "received two")
 }
 
-func TestTheFileIsBounded(t *testing.T) {
+func TestOnlyWhatWasShownIsDropped(t *testing.T) {
 	b, f := newBook(t)
 	check(t, b.Begin())
-	early, _ := b.Read("")
-	const messages = 2 * maxFile / mail.MaxBody
+	const messages = 2 * (maxUnread + maxHistory) / mail.MaxBody
 	f.arrive(slices.Repeat([]string{strings.Repeat("x", mail.MaxBody)}, messages)...)
-	check(t, b.copyInbox())
-	info, err := os.Stat(string(b.file))
-	check(t, err)
-	if page, _ := b.Read(early.Cursor); !page.Afresh || !page.More || info.Size() > maxFile {
-		t.Errorf("the file has %d bytes; afresh %t, more %t", info.Size(), page.Afresh, page.More)
-	}
-	b = b.reopen()
-	check(t, b.copyInbox())
-	entries := readAll(t, b)
-	if entries[0].Kind != client.EntryGap || len(entries) < 40 {
-		t.Fatalf("%d entries, the first a %s", len(entries), entries[0].Kind)
-	}
-	for i, e := range entries[1:] {
-		if want := fmt.Sprint(messages - len(entries) + 1 + i); e.ID != want {
-			t.Fatalf("got message %s, want %s", e.ID, want)
+	f.inbox[0].From = "never-opened"
+	for shown, rounds := 1, 0; shown < messages; rounds++ {
+		check(t, b.copyInbox())
+		if rounds%2 == 1 {
+			b = b.reopen()
 		}
+		var ids []string
+		entries := slices.DeleteFunc(readAll(t, b), func(e client.Entry) bool { return e.Kind == client.EntryGap })
+		for _, e := range entries {
+			if e.ID == fmt.Sprint(shown) {
+				ids, shown = append(ids, e.ID), shown+1
+			}
+		}
+		page, _ := b.Read("")
+		info, err := os.Stat(string(b.file))
+		check(t, err)
+		if entries[0].With != "never-opened" || page.InboxCursor != fmt.Sprint(shown) || page.Unread != 1+len(ids) ||
+			len(ids) == 0 || !page.Full && shown < messages || info.Size() > maxUnread+maxHistory+copyBatch*2*mail.MaxBody {
+			t.Fatalf("after %d: %d new, the first from %s, cursor %s, %d unread, %d bytes", shown, len(ids), entries[0].With, page.InboxCursor, page.Unread, info.Size())
+		}
+		check(t, b.MarkRead("b", append(ids, "0")))
+	}
+	if entries := readAll(t, b); entries[0].Kind != client.EntryGap || len(entries) < 40 || entries[len(entries)-1].ID != fmt.Sprint(messages-1) {
+		t.Errorf("%d entries, the first a %s", len(entries), entries[0].Kind)
 	}
 }
 
@@ -260,7 +290,7 @@ func TestOpenMessagesAreBounded(t *testing.T) {
 }
 
 func FuzzFile(f *testing.F) {
-	f.Add(`{"kind":"sent","id":"a","body":"eA==","at":"2027-01-01T00:00:00Z"}`+"\n"+`{"kind":"received","inbox":"foreign"}`+"\n{", "3")
+	f.Add(`{"kind":"sent","id":"a","body":"eA==","at":"2027-01-01T00:00:00Z"}`+"\n"+`{"kind":"received","copied":"foreign"}`+"\n{", "3")
 	f.Fuzz(func(t *testing.T, text, offset string) {
 		b, mailbox := newBook(t)
 		check(t, os.WriteFile(string(b.file), []byte(text), 0o600))

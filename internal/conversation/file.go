@@ -2,7 +2,6 @@ package conversation
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -13,102 +12,125 @@ import (
 	"harborline.example/voltmesh/internal/folder"
 )
 
-// A file that grows past maxFile is cut to its newer half.
-const maxFile = 8 << 20
+// kindNote is the kind of a line that is for the book alone.
+const kindNote client.EntryKind = "note"
 
-// A line is an entry on disk. It may also say how far the inbox has been copied.
+// A line is an entry on disk.
 type line struct {
 	client.Entry
-	Inbox string `json:"inbox,omitempty"`
+	// Copied is how far the inbox has been copied. Release 245135b wrote "inbox" instead, and dropped unread messages
+	// below that, so it does not count.
+	Copied   string   `json:"copied,omitempty"`
+	ShownIDs []string `json:"shown_ids,omitempty"` // a page has shown these earlier messages
+	Shown    bool     `json:"shown,omitempty"`     // or this one
+
+	size    int64
+	damaged bool
 }
 
 var gap = line{Entry: client.Entry{Kind: client.EntryGap}}
 
+func copiedTo(cursor string) line { return line{Entry: client.Entry{Kind: kindNote}, Copied: cursor} }
+
 // A file holds lines of JSON, oldest first. It is open only during a call, so that it costs an idle node nothing.
 type file string
 
-// scan visits the whole lines from an offset on, each with the offset of the next, until visit returns false.
-// A damaged line is a gap.
-func (f file) scan(offset int64, visit func(l line, next int64) bool) error {
+// scan visits the lines from an offset on, until visit returns false. A damaged line is a gap.
+func (f file) scan(offset int64, visit func(line) bool) error {
 	opened, err := os.Open(string(f))
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
-	for in := bufio.NewReader(io.NewSectionReader(opened, offset, 2*maxFile)); ; {
+	var size int64
+	for in := bufio.NewReader(io.NewSectionReader(opened, offset, 1<<62)); ; {
 		text, err := in.ReadBytes('\n')
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
+		if err != nil && err != io.EOF {
 			return err
+		} else if len(text) == 0 {
+			return nil
 		}
-		if offset += int64(len(text)); len(text) == 1 {
+		if size += int64(len(text)); string(text) == "\n" {
 			continue
 		}
 		var l line
-		if json.Unmarshal(text, &l) != nil || l.Kind == "" {
-			l = gap
+		if err != nil || json.Unmarshal(text, &l) != nil || l.Kind == "" {
+			l = line{Entry: gap.Entry, damaged: true}
 		}
-		if !visit(l, offset) {
+		if l.size, size = size, 0; !visit(l) {
 			return nil
 		}
 	}
 }
 
-// append syncs lines to the end of the file, and returns its size. They begin with a line break, so that they do
+// append syncs lines to the end of the file, and sets their sizes. They begin with a line break, so that they do
 // not join a line that a crash cut short.
-func (f file) append(lines []line) (size int64, _ error) {
-	text, err := encode([]byte{'\n'}, lines...)
-	if err != nil {
-		return 0, err
+func (f file) append(lines []line) error {
+	text, before := []byte{'\n'}, 0
+	for i := range lines {
+		one, err := json.Marshal(lines[i])
+		if err != nil {
+			return err
+		}
+		text = append(append(text, one...), '\n')
+		lines[i].size, before = int64(len(text)-before), len(text)
 	}
 	opened, err := os.OpenFile(string(f), os.O_WRONLY, 0)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer opened.Close()
-	if size, err = opened.Seek(0, io.SeekEnd); err != nil {
-		return 0, err
+	size, err := opened.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
 	}
 	if _, err = opened.Write(text); err == nil {
 		err = opened.Sync()
 	}
 	if err != nil {
-		return 0, errors.Join(err, opened.Truncate(size))
+		return errors.Join(err, opened.Truncate(size))
 	}
-	return size + int64(len(text)), nil
+	return nil
 }
 
-// trim drops all but the newest lines, and leaves a gap that carries the inbox cursor in their place.
-func (f file) trim(inbox string) error {
-	old, err := os.ReadFile(string(f))
+// rewrite leaves out notes, and the oldest lines that are not unread, up to so many bytes. A gap takes their place.
+func (f file) rewrite(drop int64, inbox string, unread func(line) bool) error {
+	aside, err := os.OpenFile(string(f)+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, newest, _ := bytes.Cut(old[max(0, len(old)-maxFile/2):], []byte{'\n'})
-	text, err := encode(nil, line{gap.Entry, inbox})
-	if err != nil {
+	defer os.Remove(aside.Name())
+	defer aside.Close()
+	buffer := bufio.NewWriter(aside) // it keeps its first error for Flush
+	out := json.NewEncoder(buffer)
+	if drop > 0 {
+		out.Encode(gap)
+	}
+	err = f.scan(0, func(l line) bool {
+		if !unread(l) && (drop > 0 || l.Kind == kindNote) {
+			drop -= l.size
+		} else {
+			out.Encode(line{Entry: l.Entry, Shown: l.Kind == client.EntryReceived && !unread(l)})
+		}
+		return true
+	})
+	out.Encode(copiedTo(inbox))
+	if err := errors.Join(err, buffer.Flush(), aside.Sync()); err != nil {
 		return err
 	}
-	return f.replace(append(text, newest...))
-}
-
-func (f file) replace(text []byte) error { return folder.Save(string(f), string(text)) }
-
-func (f file) remove() error {
-	if err := os.Remove(string(f)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := os.Rename(aside.Name(), string(f)); err != nil {
 		return err
 	}
 	return folder.SyncDir(filepath.Dir(string(f)))
 }
 
-func encode(text []byte, lines ...line) ([]byte, error) {
-	for _, l := range lines {
-		one, err := json.Marshal(l)
-		if err != nil {
-			return nil, err
+func (f file) create() error { return folder.Save(string(f), "") }
+
+func (f file) remove() error {
+	for _, path := range []string{string(f) + ".new", string(f)} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
 		}
-		text = append(append(text, one...), '\n')
 	}
-	return text, nil
+	return folder.SyncDir(filepath.Dir(string(f)))
 }

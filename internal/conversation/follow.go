@@ -10,11 +10,9 @@ import (
 )
 
 const (
-	// copyBatch is the most messages in one write. Even the largest leave room in a trimmed file.
-	copyBatch = 32
-	// followPause lets a busy node's mail share a sync.
-	followPause = 50 * time.Millisecond
-	retryPause  = time.Second
+	// copyBatch is the most messages in one write.
+	copyBatch  = 32
+	retryPause = time.Second
 )
 
 // Follow enters arrivals and outcomes until ctx ends. It sleeps while there are none, or no conversations are kept.
@@ -28,7 +26,7 @@ func (b *Book) Follow(ctx context.Context) {
 		if kept {
 			arrived, settled = b.mailbox.InboxGrowth(), b.mailbox.OutcomeGrowth()
 			if errors.Join(b.copyInbox(), b.copyOutcomes()) != nil {
-				again, grown, arrived, settled = time.After(retryPause), nil, nil, nil
+				again, grown = time.After(retryPause), nil
 			}
 		}
 		select {
@@ -38,23 +36,7 @@ func (b *Book) Follow(ctx context.Context) {
 		case <-arrived:
 		case <-settled:
 		}
-		time.Sleep(followPause)
 	}
-}
-
-// Ack passes on an acknowledgement once the mail that it frees is copied. A book that cannot be written does not
-// hold up the inbox's reader, and owns up to a gap.
-func (b *Book) Ack(cursor string) error {
-	if err := b.copyInbox(); err != nil {
-		b.mu.Lock()
-		unwritten := errors.Is(err, b.trouble)
-		b.missed = b.missed || unwritten
-		b.mu.Unlock()
-		if !unwritten {
-			return err
-		}
-	}
-	return b.mailbox.Ack(cursor)
 }
 
 func (b *Book) copyInbox() error {
@@ -68,7 +50,7 @@ func (b *Book) copyInbox() error {
 func (b *Book) copySome() (more bool, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.kept {
+	if !b.kept || b.full() {
 		return false, nil
 	}
 	messages, cursor, err := b.mailbox.Inbox(b.inbox, copyBatch)
@@ -79,19 +61,19 @@ func (b *Book) copySome() (more bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	lines := make([]line, len(messages))
-	for i, m := range messages {
-		lines[i].Entry = client.Entry{
+	if len(messages) == 0 {
+		return false, nil
+	}
+	var lines []line
+	for _, m := range messages {
+		l := line{Entry: client.Entry{
 			Kind: client.EntryReceived, ID: m.ID, With: string(m.From), Body: m.Body, At: now().Add(-m.Age.Truncate(time.Second)), Urgent: m.Urgent,
+		}}
+		if !b.isUnread(l) { // or it is there from before the cursor was lost
+			lines = append(lines, l)
 		}
 	}
-	if len(lines) > 0 {
-		lines[len(lines)-1].Inbox = cursor
-	}
-	if len(lines) > 0 || b.missed {
-		err = b.write(lines...)
-	}
-	return len(messages) == copyBatch, err
+	return len(messages) == copyBatch, b.write(append(lines, copiedTo(cursor))...)
 }
 
 func (b *Book) copyOutcomes() (err error) {

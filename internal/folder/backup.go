@@ -114,7 +114,7 @@ func (b Backup) Save(path, passphrase string) error {
 			return fmt.Errorf("%w; it was left as it is: remove it, or name another file", err)
 		}
 	}
-	os.Chmod(path, fileMode) // Save keeps the mode of a file that is there; a memory stick may have no modes
+	os.Chmod(path, fileMode)       // Save keeps the mode of a file that is there; a memory stick may have no modes
 	return save(path, text, false) // its secrets are not for the owner of whatever folder it is put in
 }
 

@@ -20,6 +20,8 @@ export interface ConversationPage {
   more: boolean;
   cursor: string;
   inbox_cursor: string;
+  unread: number;
+  full: boolean;
   trouble: string;
 }
 

@@ -311,6 +311,33 @@ test("a node that is behind says whom it waits for, and can give that friend up"
   await page.context().close();
 });
 
+test("emptying the inbox loses no message that nobody has seen", async () => {
+  const page = await open("harbor", desktop);
+  page.on("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Start" }).click();
+  await voltmesh(clinic, ["send", "harbor", "need insulin", "--wait"]);
+  const bulk = 140;
+  for (let i = 0; i < bulk; i++) await voltmesh(home, ["send", "harbor", `${i} ${"x".repeat(60_000)}`, "--wait"]);
+  await see(page, "#warnings", "Unread messages fill this page");
+  await inspect(page, "full");
+  await goTo(page, "This node");
+  await page.getByRole("button", { name: "Empty the inbox" }).click();
+  await see(page, "#free output", "The rest waits");
+  const { mail } = JSON.parse(await voltmesh("harbor", ["status", "--json"]));
+  await goTo(page, "Messages");
+  await page.reload();
+  await see(page, "#peers a", home, `${bulk - mail.unread} new`);
+  await see(page, "#peers a", clinic, "need insulin");
+
+  // Each message that comes into view makes room for another, and the rest stay however old they are.
+  await page.getByRole("link", { name: home }).click();
+  await see(page, ".bubble", new RegExp(`\\b${bulk - mail.unread} x`));
+  await page.getByRole("button", { name: "Mark all as read" }).click();
+  await see(page, ".bubble", new RegExp(`\\b${bulk - 1} x`));
+  await see(page, "#gap", "had been read");
+  await page.context().close();
+});
+
 test("emptying the inbox keeps the conversations, and erasing them does not", async () => {
   laptop.on("dialog", (dialog) => dialog.accept());
   assert.match(await voltmesh(home, ["inbox"]), /harbor/);

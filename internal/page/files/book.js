@@ -8,12 +8,16 @@ import { taken } from "./drafts.js";
 const waitSeconds = 25;
 const hiddenPauseSeconds = 10;
 const retrySeconds = 2;
+const idsInACall = 1000;
 
 export const book = {
   loaded: false,
   kept: false,
   gap: false,
   inboxCursor: "",
+  /** How many messages no device has shown, and whether they leave room for no more. */
+  unread: 0,
+  full: false,
   /** @type {Map<string, Entry[]>} by the other node, the one with the newest message last */
   threads: new Map(),
 };
@@ -21,9 +25,13 @@ export const book = {
 /** @type {Map<string, Entry>} by kind and id */
 const messages = new Map();
 
+/** @type {Set<string>} the messages that the node has been told were shown, by sender and id */
+const reported = new Set();
+
 /** @param {Entry} entry */
 function enter(entry) {
   if (entry.key) taken(entry.key);
+  reported.delete(`${entry.with} ${entry.id}`); // a message that is entered again is unread again
   if (entry.kind === "gap") {
     book.gap = true;
   } else if (entry.kind === "cancel") {
@@ -58,12 +66,14 @@ export async function followBook(changed) {
     }
     if (page.afresh) {
       messages.clear();
+      reported.clear();
       Object.assign(book, { gap: false, threads: new Map() });
     }
     page.entries.forEach(enter);
     cursor = page.cursor;
-    Object.assign(book, { loaded: !page.more, kept: page.kept, inboxCursor: page.inbox_cursor });
+    Object.assign(book, { loaded: !page.more, kept: page.kept, inboxCursor: page.inbox_cursor, unread: page.unread, full: page.full });
     warn("book", page.trouble && `New messages may not show here, because the node cannot save them: ${page.trouble}`);
+    warn("full", page.full ? "Unread messages fill this page, so newer ones wait in the node's inbox. Read these to make room." : "");
     if (page.more) continue;
     changed();
     for (let slept = 0; document.hidden && slept < hiddenPauseSeconds; slept++) await sleep(1);
@@ -84,6 +94,24 @@ export function unread(peer) {
 export function markSeen(peer) {
   const last = receivedFrom(peer).at(-1);
   if (last) localStorage.setItem(`seen ${peer}`, last.id);
+}
+
+/**
+ * Tells the node that messages have been on a screen. Until then it never drops them.
+ * @param {string} peer
+ * @param {string[]} shown their ids
+ */
+export async function markRead(peer, shown) {
+  for (const fresh = shown.filter((id) => !reported.has(`${peer} ${id}`)); fresh.length > 0; ) {
+    const ids = fresh.splice(0, idsInACall);
+    await call("POST", `conversations/${peer}/read`, { body: JSON.stringify({ ids }) });
+    for (const id of ids) reported.add(`${peer} ${id}`);
+  }
+}
+
+export async function markAllRead() {
+  const all = [...book.threads.keys()].map((peer) => ({ peer, ids: receivedFrom(peer).map(({ id }) => id) }));
+  for (const { peer, ids } of all) await markRead(peer, ids);
 }
 
 /** @param {string} peer */

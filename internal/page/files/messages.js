@@ -3,7 +3,7 @@
 /** @import { Entry, OutboxPage } from "../types.js" */
 /** @import { Draft } from "./drafts.js" */
 import { call, parseName } from "./api.js";
-import { book, markSeen, unread } from "./book.js";
+import { book, markAllRead, markRead, markSeen, unread } from "./book.js";
 import { attempt, count, find, make, onSubmit, part, update } from "./dom.js";
 import { cancelDraft, draftEvents, drafts, forget, send } from "./drafts.js";
 
@@ -107,6 +107,7 @@ function messageBubble(message) {
   const { kind, id, urgent, state, cancelled } = message;
   const mine = kind === "sent";
   const item = bubble(mine, bodyOf(message), timeOf(message), mine ? describe(message) : undefined);
+  if (!mine) Object.assign(item.dataset, { id, from: message.with });
   if (urgent) item.querySelector(".body")?.before(make("b", { class: "quiet bad" }, "Urgent"));
   if (mine && !state && !cancelled) item.append(button("Cancel", id, () => call("POST", `sent/${encodeURIComponent(id)}/cancel`)));
   return item;
@@ -134,6 +135,13 @@ function draftBubble(draft) {
 const scrolledToEnd = (height = scroller.clientHeight) => scroller.scrollHeight - scroller.scrollTop - height < 80;
 const scrollToEnd = () => scroller.scrollTo(0, scroller.scrollHeight);
 
+// Only a message that has been in view counts as read. If the node does not hear of it, it just keeps it.
+const inView = new IntersectionObserver((changes) => {
+  const shown = changes.flatMap(({ isIntersecting, target }) => (isIntersecting && target instanceof HTMLElement ? [target.dataset] : []));
+  const ids = shown.flatMap(({ id, from }) => (id && from === peer ? [id] : []));
+  if (!document.hidden && book.loaded) markRead(peer, ids).catch(() => {});
+});
+
 function showThread() {
   const thread = book.threads.get(peer) ?? [];
   const atEnd = first === undefined || scrolledToEnd();
@@ -143,6 +151,8 @@ function showThread() {
   update(part("bubbles"), ...thread.slice(first).map(messageBubble), ...unsent.map(draftBubble));
   if (!book.loaded) first = undefined; // the thread is not all here yet
   if (atEnd) scrollToEnd();
+  inView.disconnect();
+  for (const item of part("bubbles").children) inView.observe(item);
   if (atEnd && !document.hidden && book.loaded) markSeen(peer);
   part("newer").hidden = atEnd || unread(peer) === 0;
 }
@@ -189,6 +199,7 @@ export function showMessages(name) {
   const names = [...new Set([...book.threads.keys(), ...unsent.keys()])].reverse();
   update(part("peers"), ...names.map((each) => peerRow(each, unsent.get(each))));
   part("gap").hidden = !book.gap;
+  part("full").hidden = !book.full;
   const fresh = names.reduce((sum, each) => sum + unread(each), 0);
   update(part("unread"), ...(fresh > 0 ? [String(fresh)] : []));
   document.title = fresh > 0 ? `(${fresh}) Voltmesh` : "Voltmesh";
@@ -197,6 +208,10 @@ export function showMessages(name) {
 draftEvents.addEventListener("change", () => showMessages(peer));
 
 onSubmit("begin", () => call("PUT", "conversations"));
+
+onSubmit("full", async () => {
+  if (confirm(`Mark ${count(book.unread, "unread message")} as read? The oldest are then dropped to make room.`)) await markAllRead();
+});
 
 onSubmit("new", () => {
   const input = find("new-name", HTMLInputElement);

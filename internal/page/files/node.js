@@ -28,7 +28,14 @@ function worry({ warnings, friends }) {
 
 /** @param {string} name */
 async function giveUp(name) {
-  if (!confirm(`Give up ${name}? Mail that it alone holds is lost for good, and it is no longer a friend.`)) return;
+  const cost = [
+    `Mail that only ${name} holds is lost for good.`,
+    "Messages that were under way, to or from this node, may end as Unknown, and acknowledged ones may come back.",
+    `${name} stays a friend, and is refilled if it returns.`,
+    `While it is away, messages that failed to reach this node stay Not confirmed for their senders, and the next catch-up waits for it again.`,
+    `If it is gone for good, also run: voltmesh friend remove ${name}`,
+  ];
+  if (!confirm(`Give up ${name}?\n\n${cost.join("\n\n")}`)) return;
   await call("POST", `friends/${name}/give-up`);
 }
 
@@ -67,11 +74,12 @@ onSubmit("free", async () => {
   if (!book.inboxCursor) return "The page has copied nothing from the inbox yet.";
   if (!confirm("Empty the inbox? A program that reads it will not get the messages that it has not read yet.")) return;
   await call("POST", "inbox/ack", { body: JSON.stringify({ cursor: book.inboxCursor }) });
-  return "The inbox is emptied.";
+  return book.full ? "The inbox is emptied of what the page has copied. The rest waits until you have read that." : "The inbox is emptied.";
 });
 
 onSubmit("erase", async () => {
-  if (!confirm("Erase all conversations, for every device? This cannot be undone.")) return;
+  const unread = book.unread > 0 ? ` Nobody has read ${count(book.unread, "message")} of them here.` : "";
+  if (!confirm(`Erase all conversations, for every device?${unread} This cannot be undone.`)) return;
   await call("DELETE", "conversations");
   return "The conversations are erased.";
 });
