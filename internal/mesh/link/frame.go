@@ -15,10 +15,9 @@ const (
 	ackLater     urgency = iota // with whatever is sent next
 	ackNow                      // at once
 	ackWithReply                // with the reply to its parcel, or after replyWait
-	ackIfNewest                 // like ackLater, and the frame is ignored if a later one has arrived
 )
 
-// A frame is the plain text of a sealed packet. Numbers travel as their low 16 bits.
+// A frame is the plain text of a sealed packet. Numbers travel as their low bits.
 type frame struct {
 	urgency urgency
 	grade   grade // of the direction toward the frame's sender
@@ -27,6 +26,7 @@ type frame struct {
 
 	parcel      []byte
 	seq         uint16 // the parcel's number, the same in every resend
+	lazy        bool   // the frame is ignored if a later one has arrived
 	part, parts byte   // which part this is, from 0, and of how many; or 0 of 0
 }
 
@@ -47,6 +47,8 @@ const (
 	flagFirst   = 1 << 4
 	flagShared  = 1 << 5
 	gradeShift  = 6
+
+	seqMask = 1<<15 - 1 // the bit above marks a lazy parcel
 
 	ackSpan     = 24 // the bits of ack.missing
 	heldUnit    = 100 * time.Microsecond
@@ -83,7 +85,7 @@ func (f *frame) append(b []byte) []byte {
 		b = append(b, fieldEnd)
 	}
 	if f.parcel != nil {
-		b = append(binary.BigEndian.AppendUint16(b, f.seq), f.parcel...)
+		b = append(binary.BigEndian.AppendUint16(b, f.seq|uint16(wire.Bit(f.lazy, 1))<<15), f.parcel...)
 	}
 	return b
 }
@@ -92,6 +94,9 @@ func readFrame(b []byte) (f frame, err error) {
 	r := wire.NewReader(b)
 	flags := r.Byte()
 	f.urgency, f.grade = urgency(flags&urgencyMask), min(grade(flags>>gradeShift), ruined)
+	if f.urgency > ackWithReply {
+		f.urgency = ackNow
+	}
 	f.ack = ack{newest: r.Uint16(), held: time.Duration(r.Int(int(longestHeld/heldUnit))) * heldUnit,
 		first: flags&flagFirst != 0, shared: flags&flagShared != 0}
 	if flags&flagMissing != 0 {
@@ -107,7 +112,8 @@ func readFrame(b []byte) (f frame, err error) {
 		}
 	}
 	if r.Len() > 0 {
-		f.seq, f.parcel = r.Uint16(), r.Rest()
+		seq := r.Uint16()
+		f.seq, f.lazy, f.parcel = seq&seqMask, seq > seqMask, r.Rest()
 	}
 	if f.parts > 0 && (len(f.parcel) == 0 || len(f.parcel) > partSize) {
 		r.Fail()

@@ -59,7 +59,7 @@ func (c *carried) parts() int { return (len(c.Bytes) + partSize - 1) / partSize 
 func (l *Link) sendParts(now time.Duration, c *carried) {
 	n := &l.narrows
 	if n.probeAt != 0 && n.probeAt <= now {
-		l.launch(now, c.whole(), c).missed = true // nothing waits for it, and its loss counts for nothing
+		l.launch(now, c.whole(ackNow), c).missed = true // nothing waits for it, and its loss counts for nothing
 		c.probed = true
 	}
 	if n.probeAt <= now {
@@ -67,7 +67,7 @@ func (l *Link) sendParts(now time.Duration, c *carried) {
 	}
 	for i := range c.parts() {
 		if c.arrived>>i&1 == 0 {
-			f := c.whole()
+			f := c.whole(ackNow)
 			f.part, f.parts = byte(i), byte(c.parts())
 			f.parcel = c.Bytes[i*partSize : min((i+1)*partSize, len(c.Bytes))]
 			l.launch(now, f, c).part = 1 << i

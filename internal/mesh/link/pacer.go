@@ -38,14 +38,11 @@ func airtime(bytes, kbitPerS int) time.Duration {
 	return time.Duration(bytes) * 8 * time.Millisecond / time.Duration(kbitPerS)
 }
 
-// charge counts a packet, and returns how long it waits behind earlier ones.
-func (p *pacer) charge(now time.Duration, size int) (wait time.Duration) {
-	if p.kbitPerS == 0 {
-		return 0
+// charge counts a packet that begins to go onto the wire at that time.
+func (p *pacer) charge(leaves time.Duration, size int) {
+	if p.kbitPerS > 0 {
+		p.free = leaves + p.airtime(size+ipHeaders)
 	}
-	wait = max(0, p.free-now)
-	p.free = now + wait + p.airtime(size+ipHeaders)
-	return wait
 }
 
 // woken begins a turn of sending. A node that gets the processor late must send enough to last until its next turn,
@@ -67,13 +64,13 @@ func (p *pacer) closed(now time.Duration) (until time.Duration, closed bool) {
 	return p.wakeAt, true
 }
 
-// acknowledged adapts the window to the queue that a packet of that size met. A long link bears a longer one,
+// acknowledged adapts the window to the queue that packets of that size in all met. A long link bears a longer one,
 // or a packet's own time on a slow wire would hold it to two packets in a round trip.
-func (p *pacer) acknowledged(size, inFlight int, queue, roundTrip time.Duration) {
+func (p *pacer) acknowledged(size int, crowded bool, queue, roundTrip time.Duration) {
 	switch {
 	case queue > max(targetQueue, roundTrip/4):
 		p.window = max(leastWindow, p.window-size/2)
-	case 2*inFlight >= p.window:
+	case crowded:
 		p.window = min(parcelSpan*MaxPacket, p.window+size/2)
 	}
 }

@@ -26,3 +26,6 @@ func IsControl(packet []byte) bool { return len(packet) == 0 || packet[0]&mailBi
 
 // widen returns the number with those low bits that is closest to near.
 func widen(low uint16, near uint32) uint32 { return near + uint32(int16(low-uint16(near))) }
+
+// widenSeq is like widen, for the 15 bits of a parcel's number.
+func widenSeq(low uint16, near uint32) uint32 { return near + uint32(int16((low-uint16(near))<<1)>>1) }

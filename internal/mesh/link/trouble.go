@@ -28,7 +28,7 @@ func (s *Set) hearOtherVersion(now time.Duration, from netip.AddrPort, first byt
 		}
 		if l.mismatch.until == 0 { // one report, however many versions a forger tries
 			l.mismatch = mismatch{first >> versionShift, now + versionMemory}
-			s.Wake(l.Slot)
+			l.wake()
 			s.troubled(l)
 		} else if first>>versionShift == l.mismatch.version {
 			l.mismatch.until = now + versionMemory

@@ -49,8 +49,8 @@ func (u *uplink) admits(slot int) bool {
 	return false
 }
 
-// mustWait reports whether a link may not send a parcel yet.
-func (l *Link) mustWait() bool { return l.brimful() || !l.set.uplink.admits(l.Slot) }
+// crowded reports whether a parcel of that size should ask for an answer, so that the window does not fill.
+func (u *uplink) crowded(size int) bool { return 2*(u.queued()+size+Overhead) > u.window }
 
 // launched counts a flight.
 func (u *uplink) launched(f *flight) {
@@ -63,7 +63,7 @@ func (u *uplink) launched(f *flight) {
 func (u *uplink) gone(f *flight) { u.left = max(u.left, f.offset) }
 
 // answered adapts the window to how late a flight was.
-func (u *uplink) answered(now time.Duration, slot int, f flight, late time.Duration) {
+func (u *uplink) answered(now time.Duration, slot int, f *flight, bytes int, late time.Duration) {
 	i := slices.IndexFunc(u.latest[:lateLinks-1], func(l lateness) bool { return l.slot == slot })
 	if i < 0 {
 		i = lateLinks - 1
@@ -83,7 +83,7 @@ func (u *uplink) answered(now time.Duration, slot int, f flight, late time.Durat
 		u.fullUntil = now + 2*lagHalfLife
 		u.window = max(1, u.window-max(f.size+Overhead, u.window/8))
 	case f.filling:
-		u.window += f.size + Overhead
+		u.window += bytes
 	}
 }
 

@@ -37,8 +37,17 @@ type station struct {
 	index   int
 	uplink  *radio.Channel // shared by its wires, or nil
 	wires   map[int]*radio.Channel
-	waiting map[int][][]byte // by slot
+	waiting map[int][]link.Parcel // by slot
 	got     [][]byte
+
+	wait   func() time.Duration // for its processor, or nil
+	turnAt time.Duration        // when it gets the processor, or 0 if it has not asked
+	socket []arrival
+
+	alarms             int
+	acknowledged, lost []int           // owners
+	lengths            []time.Duration // each that any link has had
+	length             [link.MaxLinks]time.Duration
 }
 
 func address(i int) netip.AddrPort {
@@ -52,8 +61,9 @@ func newStar(seed uint64, friends int, c radio.Conditions, toldKbitPerS int) *st
 		name := identity.Name(fmt.Sprint("n", i, "-", seed))
 		keys := identity.NewKeys(identity.Seed{}.Derive(string(name)))
 		selves = append(selves, identity.Self{Keys: keys, Certificate: identity.Issue(authority, name, keys.Public()), Authority: authority.Public().Verify})
-		st := &station{star: s, index: i, wires: map[int]*radio.Channel{}, waiting: map[int][][]byte{}}
+		st := &station{star: s, index: i, wires: map[int]*radio.Channel{}, waiting: map[int][]link.Parcel{}}
 		st.Set, s.stations = link.NewSet(selves[i], keys.Secret("links"), st), append(s.stations, st)
+		st.Lost = func(_ time.Duration, _ int, owner any) { st.lost = append(st.lost, owner.(int)) }
 	}
 	for i := 1; i <= friends; i++ {
 		for _, way := range [][2]int{{0, i}, {i, 0}} {
@@ -83,16 +93,55 @@ func (st *station) Transmit(to netip.AddrPort, packet []byte) {
 
 func (st *station) Next(_ time.Duration, slot int) (parcel link.Parcel, again time.Duration) {
 	if queue := st.waiting[slot]; len(queue) > 0 {
-		parcel.Bytes, st.waiting[slot] = queue[0], queue[1:]
+		parcel, st.waiting[slot] = queue[0], queue[1:]
+	}
+	if len(st.waiting[slot]) > 0 {
+		return parcel, 0
 	}
 	return parcel, wire.Never
+}
+
+func (st *station) offer(slot int, parcel link.Parcel) {
+	st.waiting[slot] = append(st.waiting[slot], parcel)
+	st.Wake(slot)
 }
 
 func (st *station) Deliver(_ time.Duration, _ int, _ uint32, parcel []byte) {
 	st.got = append(st.got, bytes.Clone(parcel))
 }
-func (*station) Acknowledged(time.Duration, int, any) {}
-func (*station) Changed(time.Duration, int)           {}
+
+func (st *station) Acknowledged(_ time.Duration, _ int, owner any) {
+	if i, ok := owner.(int); ok {
+		st.acknowledged = append(st.acknowledged, i)
+	}
+}
+
+func (st *station) Changed(_ time.Duration, slot int) {
+	if length := st.At(slot).ExpectedDelay(); length != st.length[slot] {
+		st.length[slot], st.lengths = length, append(st.lengths, length)
+	}
+}
+
+// work does all that has come for the station, once it has the processor.
+func (st *station) work(now time.Duration) {
+	if len(st.socket) == 0 && st.Due() > now {
+		return
+	}
+	if st.turnAt == 0 && st.wait != nil {
+		st.turnAt = now + st.wait()
+	}
+	if st.turnAt > now {
+		return
+	}
+	if len(st.socket) == 0 && st.Due() > 0 {
+		st.alarms++
+	}
+	for _, a := range st.socket {
+		st.ReceiveLate(now, now-a.at, address(a.from), a.packet)
+	}
+	st.socket, st.turnAt = nil, 0
+	st.Advance(now)
+}
 
 // runUntil reports whether done came true within the limit.
 func (s *star) runUntil(limit time.Duration, done func() bool) bool {
@@ -102,7 +151,10 @@ func (s *star) runUntil(limit time.Duration, done func() bool) bool {
 			next = min(next, s.air[0].at)
 		}
 		for _, st := range s.stations {
-			next = min(next, st.Due())
+			if len(st.socket) > 0 {
+				next = min(next, st.turnAt)
+			}
+			next = min(next, max(st.Due(), st.turnAt))
 		}
 		s.now = max(s.now, next)
 		if s.now == until {
@@ -111,12 +163,10 @@ func (s *star) runUntil(limit time.Duration, done func() bool) bool {
 		if len(s.air) > 0 && s.air[0].at <= s.now {
 			a := s.air[0]
 			s.air = s.air[1:]
-			s.stations[a.to].Receive(s.now, address(a.from), a.packet)
+			s.stations[a.to].socket = append(s.stations[a.to].socket, a)
 		}
 		for _, st := range s.stations {
-			if st.Due() <= s.now {
-				st.Advance(s.now)
-			}
+			st.work(s.now)
 		}
 	}
 	return true
@@ -153,8 +203,9 @@ func (s *star) exchange(t *testing.T, within time.Duration, sizes ...int) {
 	for _, st := range s.stations {
 		st.got = nil
 		for l := range st.All() {
-			st.waiting[l.Slot] = parcels
-			st.Wake(l.Slot)
+			for _, parcel := range parcels {
+				st.offer(l.Slot, link.Parcel{Bytes: parcel})
+			}
 		}
 	}
 	short := func(st *station) bool { return len(st.got) < len(st.wires)*len(sizes) }
@@ -168,6 +219,11 @@ func (s *star) exchange(t *testing.T, within time.Duration, sizes ...int) {
 			t.Fatalf("station %d got other parcels than were sent", st.index)
 		}
 	}
+	s.expectNoDeaths(t)
+}
+
+func (s *star) expectNoDeaths(t *testing.T) {
+	t.Helper()
 	for _, l := range s.links() {
 		if l.Deaths > 0 {
 			t.Fatalf("the link to %s was given up %d times", l.Friend.Name, l.Deaths)

@@ -1,0 +1,91 @@
+package link
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A bare acknowledgement costs a packet, and wakes the friend. So it rides on a parcel where that delays no resend
+// by much, and is not asked for where a loss would show without it.
+const (
+	// replyWait outlasts the sync that a reply waits for on a usual disk.
+	replyWait = 10 * time.Millisecond
+	// A link that fails more of its round trips than this would too often lose the packet that shows a loss, too.
+	reliable = 0.15
+)
+
+// A debt is the acknowledgement that the friend is owed.
+type debt struct {
+	packets int           // that asked for one
+	mail    bool          // a message caused one of them
+	dueAt   time.Duration // wire.Never if nothing is owed
+}
+
+// replies says whether it pays to wait for a reply. A wait that needs its own alarm costs more than it could save.
+type replies struct {
+	askedAt time.Duration // 0 if none is expected
+	late    float64       // the share that did not come within replyWait
+}
+
+func (r *replies) asked(now time.Duration) {
+	r.sent(now, false)
+	r.askedAt = now
+}
+
+func (r *replies) sent(now time.Duration, reply bool) {
+	switch {
+	case r.askedAt == 0:
+	case now > r.askedAt+replyWait:
+		r.late, r.askedAt = r.late+(1-r.late)/8, 0
+	case reply:
+		r.late, r.askedAt = r.late-r.late/8, 0
+	}
+}
+
+// owe takes a packet from the friend. A gap before it is reported at once, since the friend may have no timer on it.
+func (l *Link) owe(now time.Duration, u urgency, mail, gap bool) {
+	d := &l.session.owed
+	if u != ackLater {
+		d.packets, d.mail = d.packets+1, d.mail || mail
+	}
+	if u == ackWithReply {
+		l.replies.asked(now)
+	}
+	switch {
+	case gap && !l.meter.lossy() || u == ackNow || u == ackWithReply && l.replies.late > 0.5:
+		d.dueAt = now
+	case u == ackWithReply:
+		d.dueAt = min(d.dueAt, now+replyWait)
+	}
+}
+
+// answerOwed sends a bare acknowledgement if one is due, or says when it will be. It would wait for a busy wire
+// anyway, and then goes with the parcel that is next.
+func (l *Link) answerOwed(now time.Duration, o obstacle) time.Duration {
+	at := l.session.owed.dueAt
+	if o == wireBusy && l.meter.grade == fair {
+		at = max(at, l.pacer.free-pacingLeeway)
+	}
+	if at > now {
+		return at
+	}
+	l.transmit(now, &frame{}, nil)
+	return wire.Never
+}
+
+// urgencyOf says how soon a new parcel needs its acknowledgement. One that carries an answer which the friend is
+// waiting for needs none: if it is lost, the friend tries again, and that shows the loss.
+func (l *Link) urgencyOf(now time.Duration, c *carried) urgency {
+	s := l.session
+	crowded := 2*s.inFlight > l.window() || 2*len(s.unacked) > ackSpan || l.set.uplink.crowded(len(c.Bytes))
+	switch {
+	case crowded || s.misses > 0 || s.heartbeatDue(now):
+		return ackNow
+	case c.Lazy || s.owed.packets > 0 && l.meter.failureRate() < reliable:
+		return ackLater
+	case c.Answered:
+		return ackWithReply
+	}
+	return ackNow
+}
