@@ -38,6 +38,11 @@ func TestARefilledFriendIsEnoughToBringAllMailBack(t *testing.T) {
 }
 
 func TestADestinationShowsASenderThatItsDiskIsOld(t *testing.T) {
+	t.Run("cold", func(t *testing.T) { aDestinationShowsAnOldDisk(t, false) })
+	t.Run("warm", func(t *testing.T) { aDestinationShowsAnOldDisk(t, true) })
+}
+
+func aDestinationShowsAnOldDisk(t *testing.T, warm bool) {
 	w := twoTowns(t, 1, 3, 10_000)
 	w.Cut("home", "h3") // so it hears nothing of the lost branch
 	w.Snapshot("home")
@@ -45,9 +50,16 @@ func TestADestinationShowsASenderThatItsDiskIsOld(t *testing.T) {
 	w.within(resumption, "it to arrive", func() bool { return w.Node("clinic").Status().Mail.Unread == 1 })
 	w.each(w.Kill, "home", "h1", "h2") // before the outcome, or its client's cursor would be a sign
 	w.RollbackImage("home")
+	if files, _ := w.Cache("home"); !warm {
+		clear(files)
+	}
 	w.Start("home")
 	w.Restore("home", "h3")
-	w.write(0, "finds it out")
+	if warm { // the destination may then be heard before the offer is answered
+		w.Send("home", labelled("clinic", "finds it out", 0))
+	} else {
+		w.write(0, "finds it out")
+	}
 	w.Run(resumption)
 	w.waitsFor("home", "h1", "h2")
 	w.each(w.Start, "h1", "h2")

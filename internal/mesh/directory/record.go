@@ -10,11 +10,14 @@ import (
 
 const (
 	recordPurpose = "voltmesh record 2"
-	// firstEra is every node's until it loses some history. It needs no signature, since a forged copy of it
+	// FirstEra is every node's until it loses some history. It needs no signature, since a forged copy of it
 	// would say no more than a stale one. That saves a third of nearly every record.
-	firstEra = 1
+	FirstEra = 1
 
-	mostRecordSize = identity.MaxCertificate + binary.MaxVarintLen64 + len(identity.Signature{})
+	// A record may end in papers of a later version, such as an authority's word that this certificate replaces
+	// another, or is revoked. They must carry their own signatures. Books copy them, and nodes skip them.
+	mostPapers     = 256
+	mostRecordSize = identity.MaxCertificate + binary.MaxVarintLen64 + len(identity.Signature{}) + mostPapers
 )
 
 // A Record is what a sender needs to seal a first letter. It seldom changes, and a copy may be stale.
@@ -31,7 +34,7 @@ func (r *Record) appendClaim(b []byte) []byte {
 // signed encodes the record, with its owner's signature if it needs one.
 func (r *Record) signed(keys identity.Keys) string {
 	claim := r.appendClaim(nil)
-	if r.Era == firstEra {
+	if r.Era == FirstEra {
 		return string(claim)
 	}
 	signature := keys.Sign(recordPurpose, claim)
@@ -45,10 +48,11 @@ func parseRecord(encoded []byte) (r Record, err error) {
 	switch r.Era {
 	case 0:
 		in.Fail()
-	case firstEra:
+	case FirstEra:
 	default:
 		copy(r.signature[:], in.Take(len(r.signature)))
 	}
+	in.Take(min(in.Len(), mostPapers))
 	return r, in.Close()
 }
 
@@ -56,7 +60,7 @@ func parseRecord(encoded []byte) (r Record, err error) {
 func (d *Directory) checkRecord(id wire.ID, encoded []byte) (Record, bool) {
 	r, err := parseRecord(encoded)
 	ok := err == nil && r.Certificate.Name.ID() == id && r.Certificate.IssuedBy(d.self.Authority) &&
-		(r.Era == firstEra || r.Certificate.Keys.Verify.Verify(recordPurpose, r.appendClaim(nil), r.signature))
+		(r.Era == FirstEra || r.Certificate.Keys.Verify.Verify(recordPurpose, r.appendClaim(nil), r.signature))
 	return r, ok
 }
 
@@ -65,12 +69,26 @@ func (d *Directory) genuine(id wire.ID, encoded []byte) bool {
 	return ok
 }
 
-// stampOf is a byte that most likely changes when a record does. It is 0 only for no record.
-func stampOf(record string) byte {
+// A stamp is a number that most likely changes when a record does. It is 0 only for no record. A plain record, which
+// is a certificate in the first era, has a short one.
+type stamp uint16
+
+const (
+	lastPlainStamp stamp = 1<<6 - 1
+	lastStamp      stamp = 1<<13 - 1
+)
+
+func (s stamp) plain() bool { return s <= lastPlainStamp }
+
+func stampOf(record string) stamp {
 	if record == "" {
 		return 0
 	}
-	return byte(1 + crc32.ChecksumIEEE([]byte(record))%255)
+	sum := crc32.ChecksumIEEE([]byte(record))
+	if name := int(record[0]); len(record) == identity.MaxCertificate-identity.MaxName+name+1 && record[len(record)-1] == FirstEra {
+		return 1 + stamp(sum%uint32(lastPlainStamp))
+	}
+	return lastPlainStamp + 1 + stamp(sum%uint32(lastStamp-lastPlainStamp))
 }
 
 // SetEra says what to publish as this node's era. Until then it publishes the first, so that a node that is catching
@@ -80,7 +98,6 @@ func (d *Directory) SetEra(era uint64) {
 		return
 	}
 	d.era, d.record = era, (&Record{Certificate: d.self.Certificate, Era: era}).signed(d.self.Keys)
-	d.anchoring.recorded = false // the next hellos carry it
 	for i := range d.anchoring.chosen {
 		d.anchoring.chosen[i].confirmed, d.anchoring.chosen[i].informed = false, false
 	}

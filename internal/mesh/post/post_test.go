@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mesh/directory"
 	"harborline.example/voltmesh/internal/mesh/link"
@@ -36,8 +37,8 @@ func newDesk(network byte, name identity.Name) *desk {
 	self := identity.Self{Keys: keys, Certificate: identity.Issue(authority, name, keys.Public()), Authority: authority.Public().Verify}
 	d := &desk{}
 	r := relay.New(self, identity.Seed{}, d)
-	d.Service = NewService(self, identity.Seed{1}, r)
-	d.Directory, d.User = directory.New(0, self, identity.Seed{}, false, r, d.Found), user{d}
+	d.Service = NewService(self, identity.Seed{1}, disk.MemoryCache{}, r)
+	d.Directory, d.User = directory.New(0, self, identity.Seed{}, false, disk.MemoryCache{}, r, d.Service), user{d}
 	return d
 }
 

@@ -66,15 +66,15 @@ func (h header) nonce(from wire.ID) []byte {
 
 // pairCipher derives the key that two nodes share from their certified keys alone. A first contact thus needs no
 // round trip, and a conversation costs each end one public-key step.
-func pairCipher(self identity.Self, peer identity.Certificate) (cipher.AEAD, error) {
-	shared, err := self.Keys.Shared(peer.Keys.Exchange)
+func pairCipher(self identity.Self, name identity.Name, key identity.ExchangeKey) (cipher.AEAD, error) {
+	shared, err := self.Keys.Shared(key)
 	if err != nil {
 		return nil, err
 	}
-	a, b := self.Certificate.Name, peer.Name
-	key, err := hkdf.Key(sha256.New, shared, self.Authority[:], "voltmesh post 1 "+string(min(a, b)+" "+max(a, b)), chacha20poly1305.KeySize)
+	a, b := self.Certificate.Name, name
+	secret, err := hkdf.Key(sha256.New, shared, self.Authority[:], "voltmesh post 1 "+string(min(a, b)+" "+max(a, b)), chacha20poly1305.KeySize)
 	if err != nil {
 		return nil, err
 	}
-	return chacha20poly1305.NewX(key)
+	return chacha20poly1305.NewX(secret)
 }
