@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/fleet"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/page"
+	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -38,7 +39,10 @@ func checkCommand() *cobra.Command {
 }
 
 // outputs are the files that a command is asked to write.
-type outputs struct{ report, html, history string }
+type outputs struct {
+	report, html, history string
+	preface               func(*report.Report) string // optional: printed before the verdict
+}
 
 // addReportFlags takes the default of --html from o.
 func (o *outputs) addReportFlags(cmd *cobra.Command) {
@@ -97,6 +101,9 @@ func (o *outputs) judge(cmd *cobra.Command, s *scenario.Scenario, h *history.His
 		if saving = errors.Join(saving, err); err == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Open %s in a browser for the map and the latency.\n", o.html)
 		}
+	}
+	if o.preface != nil {
+		fmt.Fprint(cmd.OutOrStdout(), o.preface(r))
 	}
 	fmt.Fprint(cmd.OutOrStdout(), r.Verdict())
 	if sound := printDoubts(cmd, h); saving == nil && (!sound || !r.Passed()) {
