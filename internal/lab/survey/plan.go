@@ -58,7 +58,11 @@ func NewPlan(seed uint64, nodes int) Plan {
 		Load: d.scaled(0.3, 2), Local: d.between(0.2, 0.9), Use: oneOf(d, 0.1, 0.4, fullestCut, fullestCut),
 	}
 	for _, w := range weathers {
-		if d.chance(0.3) {
+		own := d
+		if w.name == restarts {
+			own = newDice(seed, restartStream)
+		}
+		if own.chance(0.3) {
 			p.Weathers = append(p.Weathers, w.name)
 		}
 	}

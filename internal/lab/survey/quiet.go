@@ -19,6 +19,8 @@ const (
 	levelWindow = weatherFrom
 	// levelSlack is two full packets. A refresh that comes once in minutes may fall in one window and not in the other.
 	levelSlack = 2560
+	// bookBytes is the most that one name takes of a link when a book is copied: its line and its record, with headers and resends.
+	bookBytes = 600
 )
 
 // A level is what each direction of each link carried in one levelWindow.
@@ -50,13 +52,39 @@ func (l level) above(usual level) (loud []history.Flow) {
 		totals[i] = f.Kinds.Total()
 	}
 	median := slices.Sorted(slices.Values(totals))[len(totals)/2]
-	for i, f := range l {
-		if f.Kinds.Total() > max(totals[i], median)+levelSlack {
+	for _, f := range l {
+		if f.Kinds.Total() > max(totals[placeOf(f)], median)+levelSlack {
 			loud = append(loud, f)
 		}
 	}
 	slices.SortStableFunc(loud, func(a, b history.Flow) int { return int(b.Kinds.Total()) - int(a.Kinds.Total()) })
 	return loud
+}
+
+// placeOf is a flow's index in a level.
+func placeOf(f history.Flow) int {
+	if f.Back {
+		return 2*f.Link + 1
+	}
+	return 2 * f.Link
+}
+
+// onlyBooks reports whether some links are loud, and each may still be copying a book for the first time. It has carried
+// less than one book since time 0, is quiet but for that and its acknowledgements, and has had less than the time that one needs.
+func onlyBooks(s *scenario.Scenario, loud []history.Flow, usual, sinceStart level, waited time.Duration) bool {
+	book := bookBytes * uint64(len(s.Nodes))
+	rest := slices.Clone(loud)
+	for i, f := range loud {
+		airtime := time.Duration(book) * 8 * time.Millisecond / time.Duration(s.Links[f.Link].KbitPerS)
+		if sinceStart[placeOf(f)].Kinds.Registrations > book || waited > patience+airtime {
+			return false
+		}
+		rest[i].Kinds.Registrations = 0
+		if slices.ContainsFunc(loud, func(other history.Flow) bool { return other.Link == f.Link && other.Kinds.Registrations > levelSlack }) {
+			rest[i].Kinds.Upkeep = 0
+		}
+	}
+	return len(loud) > 0 && len(level(rest).above(usual)) == 0
 }
 
 func describeFlow(s *scenario.Scenario, f history.Flow) string {

@@ -93,13 +93,49 @@ func TestAChainsCutsAreAsFullAsPlanned(t *testing.T) {
 func TestALinkIsLoudOnlyAboveItsOwnLevelAndTheMedian(t *testing.T) {
 	levelOf := func(bytes ...uint64) (l level) {
 		for i, b := range bytes {
-			l = append(l, history.Flow{Link: i, Kinds: report.Bytes{Adverts: b}})
+			l = append(l, history.Flow{Link: i / 2, Back: i%2 == 1, Kinds: report.Bytes{Adverts: b}})
 		}
 		return l
 	}
 	loud := levelOf(5000+levelSlack, 5001+levelSlack, 90_000).above(levelOf(100, 5000, 90_000))
-	if len(loud) != 1 || loud[0].Link != 1 {
+	if len(loud) != 1 || placeOf(loud[0]) != 1 {
 		t.Errorf("%+v", loud)
+	}
+}
+
+func TestABookThatIsCopiedOnceIsNotLoudButMustFinish(t *testing.T) {
+	// A book of 1,000 names may take 480 s of this link.
+	s := &scenario.Scenario{Nodes: make([]scenario.Node, 1000), Links: []scenario.Link{{B: 1, KbitPerS: 10}}}
+	usual, copying := level{{}, {Back: true}}, report.Bytes{Registrations: 9000}
+	for name, c := range map[string]struct {
+		forth, back report.Bytes
+		soFar       uint64
+		waited      time.Duration
+		waits       bool
+	}{
+		"a first copy":             {copying, report.Bytes{Upkeep: 3000}, 600_000, 810 * time.Second, true},
+		"more than one book":       {copying, report.Bytes{}, 600_001, 0, false},
+		"it does not finish":       {copying, report.Bytes{}, 9000, 811 * time.Second, false},
+		"adverts are loud as well": {copying, report.Bytes{Adverts: 3000}, 9000, 0, false},
+		"upkeep with no book":      {report.Bytes{}, report.Bytes{Upkeep: 3000}, 0, 0, false},
+		"it has finished":          {report.Bytes{}, report.Bytes{}, 9000, 0, false},
+	} {
+		loud := level{{Kinds: c.forth}, {Back: true, Kinds: c.back}}.above(usual)
+		if onlyBooks(s, loud, usual, level{{Kinds: report.Bytes{Registrations: c.soFar}}, {}}, c.waited) != c.waits {
+			t.Error(name)
+		}
+	}
+}
+
+func TestRestartsChangeNothingElseInASeed(t *testing.T) {
+	p := NewPlan(3, 100)
+	p.Weathers = []string{"gale", "crashes", "disks"}
+	without := p.Draw().Faults
+	p.Weathers = append(p.Weathers, restarts)
+	with := p.Draw().Faults
+	kept := slices.DeleteFunc(slices.Clone(with), func(f scenario.Fault) bool { return !slices.Contains(without, f) })
+	if !slices.Equal(kept, without) || len(with) < len(without)+30 {
+		t.Errorf("%d faults became %d, and %d stayed", len(without), len(with), len(kept))
 	}
 }
 

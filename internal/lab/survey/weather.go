@@ -13,8 +13,11 @@ var weathers = []struct {
 	blow func(*sky)
 }{
 	{"gale", (*sky).gale}, {"bridges", (*sky).bridgesFail}, {"split", (*sky).split}, {"front", (*sky).front},
-	{"crashes", (*sky).crashes}, {"blackout", (*sky).blackout}, {"disks", (*sky).disks},
+	{"crashes", (*sky).crashes}, {"blackout", (*sky).blackout}, {"disks", (*sky).disks}, {restarts, (*sky).keepRestarting},
 }
+
+// restarts has dice of its own in a plan, and blows last. So a seed's other draws are the same with it and without.
+const restarts = "restarts"
 
 // A sky collects faults. All of them begin and end between weatherFrom and weatherUntil.
 type sky struct {
@@ -120,6 +123,17 @@ func (s *sky) crashes() {
 	for _, v := range s.Perm(len(s.Nodes))[:int(s.between(0.03, 0.1)*float64(len(s.Nodes)))] {
 		for range 1 + s.IntN(3) {
 			s.outage(v, s.spell(20*time.Second), oneOf(s.dice, []scenario.Action{scenario.Kill, scenario.Start}, []scenario.Action{scenario.Pause, scenario.Resume})...)
+		}
+	}
+}
+
+// keepRestarting has up to a fifth of the nodes restart every few seconds, as on failing power.
+func (s *sky) keepRestarting() {
+	for _, v := range s.Perm(len(s.Nodes))[:int(s.between(0.05, 0.2)*float64(len(s.Nodes)))] {
+		for at := weatherFrom + s.during(0, 20*time.Second); at < weatherUntil; at += s.during(3*time.Second, 20*time.Second) {
+			from := at
+			at += s.during(100*time.Millisecond, 3*time.Second)
+			s.outage(v, scenario.Span{From: from, To: at}, scenario.Kill, scenario.Start)
 		}
 	}
 }
