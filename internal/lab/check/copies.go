@@ -28,7 +28,8 @@ func (j *judge) cramped(node int, e scenario.Edge) bool {
 // worstOf gives a link the highest loss and delay that it ever has.
 func (j *judge) worstOf(link int) scenario.Link {
 	l := j.s.Links[link]
-	for _, air := range j.airs[link] {
+	for _, f := range j.airs[link] {
+		air := f.Air
 		l.Loss, l.Delay = max(l.Loss, min(air.Loss, scenario.MaxPathLoss)), max(l.Delay, air.Delay)
 		if air.Reorder > 0 {
 			l.Delay = max(l.Delay, air.Delay+air.Hold)
@@ -37,11 +38,11 @@ func (j *judge) worstOf(link int) scenario.Link {
 	return l
 }
 
-func disturbancesOf(s *scenario.Scenario) map[int][]scenario.Air {
-	airs := map[int][]scenario.Air{}
+func disturbancesOf(s *scenario.Scenario) map[int][]scenario.Fault {
+	airs := map[int][]scenario.Fault{}
 	for _, f := range s.Faults {
-		if f.Action == scenario.Disturb {
-			airs[f.Target] = append(airs[f.Target], f.Air)
+		if f.Action == scenario.Disturb || f.Action == scenario.Calm {
+			airs[f.Target] = append(airs[f.Target], f)
 		}
 	}
 	return airs

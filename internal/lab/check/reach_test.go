@@ -116,7 +116,11 @@ func TestNarrowestFindsTheLeastCut(t *testing.T) {
 		for set := 1; set < 128; set += 2 {
 			least = min(least, width(func(v int) bool { return set>>v&1 == 1 }))
 		}
-		inside := narrowest(s.Edges(), 0, 7, func(link int) float64 { return float64(s.Links[link].KbitPerS) })
+		var capacities []float64
+		for _, l := range s.Links {
+			capacities = append(capacities, float64(l.KbitPerS))
+		}
+		inside := narrowest(s.Edges(), 0, 7, capacities)
 		if got := width(func(v int) bool { return inside[v] }); got != least || !inside[0] || inside[7] {
 			t.Fatalf("seed %d: the cut %v has width %d, want %d", seed, inside, got, least)
 		}

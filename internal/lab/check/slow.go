@@ -2,6 +2,8 @@ package check
 
 import (
 	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/history"
@@ -18,7 +20,7 @@ const crossings = 4
 // A sender can't know what a path holds, so it starts with about this many bytes in a round trip.
 const firstWindow = 8000
 
-// Each case takes a pass over the traffic and the graph, so only so many are looked at. The rest are simply late.
+// Each case takes a search of the graph, so only so many are looked at. The rest are simply late.
 const mostSortedOut = 200
 
 func (j *judge) sortsOut() bool {
@@ -49,21 +51,22 @@ func (j *judge) crossingsExplain(r scenario.Row, since, end time.Duration) bool 
 // It is zero unless one crossing takes a second.
 func (j *judge) crossingTime(r scenario.Row, since, end time.Duration) time.Duration {
 	var longest time.Duration
+	widest, roundTrip := j.widestPath(r.From, r.To, since, end), j.roundTrip(r.From, r.To)
 	for _, node := range []int{r.From, r.To} {
-		slowest, bytes := j.widestPath(r.From, r.To, since, end), 0
+		slowest, bytes := widest, 0
 		for _, e := range j.edges[node] {
 			if j.s.Links[e.Link].Usable() {
 				slowest = min(slowest, j.acknowledgedRate(e.Link, since, end))
 			}
 		}
-		for row, other := range j.s.Traffic {
+		for _, row := range j.rowsAt()[node] {
 			m := &j.messages[row]
-			if (other.From == node || other.To == node) && (m.answer == history.Accepted || m.unsure) && m.offered < end && m.settled > since-resumeWithin {
-				bytes += wireBytes(other.Bytes)
+			if (m.answer == history.Accepted || m.unsure) && m.offered < end && m.settled > since-resumeWithin {
+				bytes += wireBytes(j.s.Traffic[row].Bytes)
 			}
 		}
 		longest = max(longest, time.Duration(float64(bytes)/max(1, slowest)*float64(time.Second)),
-			time.Duration(bytes/firstWindow)*j.roundTrip(r.From, r.To))
+			time.Duration(bytes/firstWindow)*roundTrip)
 	}
 	if longest < time.Second {
 		return 0
@@ -75,9 +78,9 @@ func (j *judge) crossingTime(r scenario.Row, since, end time.Duration) time.Dura
 func (j *judge) acknowledgedRate(link int, since, end time.Duration) float64 {
 	l := j.s.Links[link]
 	calm, worst := l.Loss, l.Loss
-	for _, f := range j.s.Faults {
-		if f.Target != link || f.At > end || f.Action != scenario.Disturb && f.Action != scenario.Calm {
-			continue
+	for _, f := range j.airs[link] {
+		if f.At > end {
+			break
 		}
 		if f.At <= since {
 			worst = calm
@@ -90,30 +93,27 @@ func (j *judge) acknowledgedRate(link int, since, end time.Duration) float64 {
 
 // widestPath is the rate of the slowest link on the best path, with no link down.
 func (j *judge) widestPath(from, to int, since, end time.Duration) float64 {
-	width := make([]float64, len(j.edges))
-	width[from] = math.Inf(1)
-	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
-		for _, e := range j.edges[queue[0]] {
-			if w := min(width[queue[0]], j.acknowledgedRate(e.Link, since, end)); w > width[e.Friend] {
-				width[e.Friend], queue = w, append(queue, e.Friend)
-			}
-		}
+	if from == to {
+		return math.Inf(1)
 	}
-	return width[to]
+	rates := make([]float64, len(j.s.Links))
+	for link := range rates {
+		rates[link] = j.acknowledgedRate(link, since, end)
+	}
+	steps := slices.Compact(slices.Sorted(slices.Values(append(rates, 0))))
+	tooWide := sort.Search(len(steps), func(i int) bool {
+		return !spread(j.edges, from, func(e scenario.Edge) bool { return rates[e.Link] >= steps[i] })[to]
+	})
+	return steps[max(0, tooWide-1)]
 }
 
 // roundTrip is the mean time there and back by the quickest path, resends included, with no link down.
 func (j *judge) roundTrip(from, to int) time.Duration {
-	times := map[int]time.Duration{from: 0}
-	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
-		for _, e := range j.edges[queue[0]] {
-			if l := j.s.Links[e.Link]; l.Usable() {
-				t := times[queue[0]] + time.Duration(2*float64(l.Delay)/(1-l.Loss)/(1-l.Loss))
-				if known, ok := times[e.Friend]; !ok || t < known {
-					times[e.Friend], queue = t, append(queue, e.Friend)
-				}
-			}
-		}
+	_, took := j.paths().Shortest(from, to, dawn, func(l *scenario.Link) time.Duration {
+		return time.Duration(2 * float64(l.Delay) / (1 - l.Loss) / (1 - l.Loss))
+	})
+	if took == forever {
+		return 0
 	}
-	return times[to]
+	return took
 }

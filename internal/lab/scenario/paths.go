@@ -11,15 +11,21 @@ type Paths struct {
 	edges    [][]Edge
 	timeline *Timeline
 	delay    [2][]time.Duration // from each end of the search; Forever between searches
+	by       [2][]Edge          // the way back towards that end
 	queue    [2]frontier
 	touched  []int
 }
 
 // Paths prepares for searches.
 func (s *Scenario) Paths() *Paths {
-	p := &Paths{links: s.Links, edges: s.Edges(), timeline: s.Timeline()}
+	return (&Paths{links: s.Links, edges: s.Edges(), timeline: s.Timeline()}).Another()
+}
+
+// Another returns a Paths for another goroutine.
+func (p *Paths) Another() *Paths {
+	p = &Paths{links: p.links, edges: p.edges, timeline: p.timeline}
 	for side := range p.delay {
-		p.delay[side] = make([]time.Duration, len(s.Nodes))
+		p.delay[side], p.by[side] = make([]time.Duration, len(p.edges)), make([]Edge, len(p.edges))
 		for v := range p.delay[side] {
 			p.delay[side][v] = Forever
 		}
@@ -28,43 +34,59 @@ func (s *Scenario) Paths() *Paths {
 }
 
 // LeastDelay is the least sum of link delays between two nodes, over the usable links that are up at a time.
-// It reports false if those links don't join them. The search grows from both ends until the two halves meet.
+// It reports false if those links don't join them.
 func (p *Paths) LeastDelay(from, to int, at time.Duration) (time.Duration, bool) {
+	_, delay := p.Shortest(from, to, at, func(l *Link) time.Duration { return l.Delay })
+	return delay, delay != Forever
+}
+
+// Shortest finds the path of least length between two nodes, over the usable links that are up at a time. It returns
+// its links, in no order, and its length or Forever. The search grows from both ends until the two halves meet.
+func (p *Paths) Shortest(from, to int, at time.Duration, length func(*Link) time.Duration) (links []int, best time.Duration) {
 	if from == to {
-		return 0, true
+		return nil, 0
 	}
 	defer p.reset()
 	p.reach(0, from, 0)
 	p.reach(1, to, 0)
-	best := Forever
+	best, meeting := Forever, 0
 	for len(p.queue[0]) > 0 && len(p.queue[1]) > 0 && p.queue[0][0].delay+p.queue[1][0].delay < best {
 		side := 0
 		if len(p.queue[1]) < len(p.queue[0]) {
 			side = 1
 		}
-		here := heap.Pop(&p.queue[side]).(visit)
+		here := p.queue[side].pop()
 		if here.delay > p.delay[side][here.node] {
 			continue
 		}
 		for _, e := range p.edges[here.node] {
+			if p.delay[side][e.Friend] <= here.delay {
+				continue
+			}
 			link := &p.links[e.Link]
-			delay := here.delay + link.Delay
+			delay := here.delay + length(link)
 			if delay >= p.delay[side][e.Friend] || !link.Usable() || !p.timeline.Links[e.Link].UpAt(at) {
 				continue
 			}
 			p.reach(side, e.Friend, delay)
-			if rest := p.delay[1-side][e.Friend]; rest != Forever {
-				best = min(best, delay+rest)
+			p.by[side][e.Friend] = Edge{here.node, e.Link}
+			if rest := p.delay[1-side][e.Friend]; rest != Forever && delay+rest < best {
+				best, meeting = delay+rest, e.Friend
 			}
 		}
 	}
-	return best, best != Forever
+	for side, end := range [2]int{from, to} {
+		for v := meeting; v != end && best != Forever; v = p.by[side][v].Friend {
+			links = append(links, p.by[side][v].Link)
+		}
+	}
+	return links, best
 }
 
 func (p *Paths) reach(side, node int, delay time.Duration) {
 	p.delay[side][node] = delay
 	p.touched = append(p.touched, node)
-	heap.Push(&p.queue[side], visit{node, delay})
+	p.queue[side].push(visit{node, delay})
 }
 
 func (p *Paths) reset() {
@@ -84,8 +106,18 @@ type frontier []visit
 func (f frontier) Len() int           { return len(f) }
 func (f frontier) Less(i, j int) bool { return f[i].delay < f[j].delay }
 func (f frontier) Swap(i, j int)      { f[i], f[j] = f[j], f[i] }
-func (f *frontier) Push(v any)        { *f = append(*f, v.(visit)) }
-func (f *frontier) Pop() any {
+
+// Push and Pop are there for heap.Interface. push and pop get by without them, and so box nothing.
+func (f *frontier) Push(any) {}
+func (f *frontier) Pop() any { return nil }
+
+func (f *frontier) push(v visit) {
+	*f = append(*f, v)
+	heap.Push(f, nil)
+}
+
+func (f *frontier) pop() visit {
+	heap.Pop(f)
 	last := (*f)[len(*f)-1]
 	*f = (*f)[:len(*f)-1]
 	return last

@@ -1,0 +1,179 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// A demand is what one row asks of each cut that it must cross.
+type demand struct {
+	offered  bool          // its ends were joined at its time
+	accepted bool          // or may have been
+	stranded bool          // it was still waiting when its first 30 s of a path began
+	joins    time.Duration // the queue of accepted mail: then, or at its time
+	arrived  time.Duration
+}
+
+func (j *judge) findDemands() []demand {
+	demands := make([]demand, len(j.messages))
+	for row, r := range j.s.Traffic {
+		m, d := &j.messages[row], &demands[row]
+		d.offered = j.joined.throughout(r.From, r.To, r.At, r.At)
+		d.accepted, d.joins, d.arrived = m.answer == history.Accepted || m.unsure, r.At, m.arrived
+		if !d.accepted || m.arrived <= r.At+onTimeWithin {
+			continue
+		}
+		gone := min(m.arrived, m.left, r.At+r.Deadline, m.cancel.To) // from the outbox
+		since := earliest(r.At, j.h.End, j.path(r.From, r.To), clearOf(j.lives[r.From].behind, j.lives[r.To].behind))
+		if d.stranded = r.At < since && since < gone; d.stranded {
+			d.joins = since
+		} else {
+			d.accepted = d.offered
+		}
+	}
+	return demands
+}
+
+// queues are the spells of the two perfect queues in front of one cut.
+type queues struct {
+	// The first takes all that is offered while its ends are joined. It holds 30 s of work at most, since senders refuse the rest.
+	floods []flood
+	// The second takes all that was accepted, with no cap: a sender that is cut off cannot know of the others.
+	backlogs []backlog
+}
+
+// A flood is a time in which the first queue was never empty.
+type flood struct {
+	scenario.Span
+	peak time.Duration
+}
+
+// A backlog is a time in which the second queue was never empty, and had at least a second of stranded mail.
+type backlog struct {
+	scenario.Span
+	closed time.Duration // the last time in it that the cut opened again, or dawn
+	moved  time.Duration // when the first of its stranded messages arrived
+}
+
+// A load is a change at a cut: a row that comes to it, or a change of its capacity.
+type load struct {
+	at              time.Duration
+	bytes, capacity float64
+	stranded        *demand
+}
+
+// leastCapacity, in bytes a second, allows for rounding in a sum of links. A cut with less is closed.
+const leastCapacity = 1
+
+// play takes the rows that cross the edge of a set of nodes through both queues.
+func (o *overload) play(members []int, inside func(int) bool, rows []int) queues {
+	var links []load
+	for _, v := range members {
+		for _, e := range o.edges[v] {
+			if rate := goodput(o.s.Links[e.Link]); !inside(e.Friend) {
+				links = append(links, load{at: 0, capacity: rate})
+				for _, outage := range o.timeline.Links[e.Link] {
+					links = append(links, load{at: outage.From, capacity: -rate}, load{at: outage.To, capacity: rate})
+				}
+			}
+		}
+	}
+	offered, accepted := slices.Grow(slices.Clone(links), len(rows)+1), slices.Grow(links, len(rows)+1)
+	demands := o.demands()
+	for _, row := range rows {
+		r, d := &o.s.Traffic[row], &demands[row]
+		l := load{at: r.At, bytes: float64(wireBytes(r.Bytes))}
+		if d.offered {
+			offered = append(offered, l)
+		}
+		if l.at = d.joins; d.stranded {
+			l.stranded = d
+		}
+		if d.accepted {
+			accepted = append(accepted, l)
+		}
+	}
+	return queues{playFloods(inOrder(offered)), playBacklogs(inOrder(accepted))}
+}
+
+func inOrder(loads []load) []load {
+	slices.SortFunc(loads, func(a, b load) int { return cmp.Compare(a.at, b.at) })
+	return append(loads, load{at: forever})
+}
+
+func crossing(bytes, capacity float64) time.Duration {
+	return time.Duration(min(bytes/capacity, scenario.MaxTime.Seconds()) * float64(time.Second))
+}
+
+func playFloods(loads []load) (floods []flood) {
+	var capacity, waiting float64
+	var current flood
+	end := func(at time.Duration) {
+		if current.To, waiting = at, 0; current.peak >= backlogForRefusal {
+			floods = append(floods, current)
+		}
+	}
+	for i := 0; loads[i].at != forever; {
+		now, offered := loads[i].at, 0.0
+		for ; loads[i].at == now; i++ {
+			capacity, offered = capacity+loads[i].capacity, offered+loads[i].bytes
+		}
+		if capacity < leastCapacity {
+			if waiting > 0 {
+				end(now)
+			}
+			continue
+		}
+		if waiting == 0 {
+			current = flood{Span: scenario.Span{From: now}}
+		}
+		waiting = min(waiting+offered, capacity*resumeWithin.Seconds())
+		current.peak = max(current.peak, crossing(waiting, capacity))
+		if empty := now + crossing(waiting, capacity); empty <= loads[i].at {
+			end(empty)
+		} else {
+			waiting -= capacity * (loads[i].at - now).Seconds()
+		}
+	}
+	return floods
+}
+
+func playBacklogs(loads []load) (backlogs []backlog) {
+	var capacity, waiting, stranded float64
+	var current backlog
+	var counts, closed bool
+	for i := 0; loads[i].at != forever; {
+		now := loads[i].at
+		if waiting == 0 {
+			current, stranded, counts, closed = backlog{scenario.Span{From: now}, dawn, forever}, 0, false, false
+		}
+		for ; loads[i].at == now; i++ {
+			capacity, waiting = capacity+loads[i].capacity, waiting+loads[i].bytes
+			if d := loads[i].stranded; d != nil {
+				stranded, current.moved = stranded+loads[i].bytes, min(current.moved, d.arrived)
+			}
+		}
+		if capacity < leastCapacity {
+			stranded, closed = waiting, true
+			continue
+		}
+		if closed {
+			current.closed, closed = now, false
+		}
+		counts = counts || crossing(min(stranded, waiting), capacity) >= backlogForRefusal
+		if current.To = now + crossing(waiting, capacity); current.To > loads[i].at {
+			waiting -= capacity * (loads[i].at - now).Seconds()
+		} else if waiting = 0; counts {
+			backlogs = append(backlogs, current)
+		}
+	}
+	if current.To = forever; waiting > 0 && closed { // the cut never opens again
+		current.closed = forever
+		backlogs = append(backlogs, current)
+	}
+	return backlogs
+}
