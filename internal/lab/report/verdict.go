@@ -56,6 +56,7 @@ func (r *Report) Summary() string {
 	line("Excepted", some(r.OldImage, "from an old image with no sign"), some(r.OutsideAssumptions, "from faults outside the assumptions"))
 	line("Speed", figure("%.2f%% within 2 s", r.OnTime, 100), wait("median", r.P50Ms, "%.0f ms"),
 		wait("p99", r.P99Ms, "%.0f ms"), wait("slowest resume", r.ResumeMaxS, "%.1f s"))
+	line("Floor", floor("median", r.FloorP50Ms, r.P50Ms), floor("p99", r.FloorP99Ms, r.P99Ms))
 	line("Routes", figure("stretch %.2f", r.Stretch, 1), figure("%.1f hops", r.HopsMean, 1),
 		figure("%.0f fields a node", r.FieldsMean, 1), figure("%.2f copies a message", r.CopiesPerMessage, 1))
 	line("Links", figure("the busiest %.1f%% used", r.BusiestLink, 100),
@@ -102,6 +103,13 @@ func figure(format string, value *float64, scale float64) string {
 		return ""
 	}
 	return fmt.Sprintf(format, *value*scale)
+}
+
+func floor(label string, least, took *float64) string {
+	if least == nil || took == nil || *took >= Never {
+		return figure(label+" %.0f ms", least, 1)
+	}
+	return fmt.Sprintf("%s %.0f ms (this run took %.2f times that)", label, *least, *took / *least)
 }
 
 func settling(seconds *float64) string {
