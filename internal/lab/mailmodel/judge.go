@@ -63,7 +63,7 @@ func (m *model) judge(s *state) {
 			if v == unknown && m.moves && !s.letters[l].early && !from.restarted && !to.fooled {
 				m.breaks(lateUnknown)
 			}
-			if v == unknown && to.friendLosses == 0 && !to.doubted && !to.fooled && !((from.fooled || from.forgot) && m.trims > 0) {
+			if v == unknown && to.friendLosses == 0 && !to.doubted && !to.fooled && !(m.noRoom && (to.forgot || to.losses > 1)) && !((from.fooled || from.forgot) && m.trims > 0) {
 				m.breaks(needlessDoubt)
 			}
 			if v == taken && s.shownAt[id] == 0 {
@@ -76,7 +76,7 @@ func (m *model) judge(s *state) {
 			m.breaks(falseExpired)
 		}
 	}
-	if to.phase == open && !to.secret && !to.forgot {
+	if oneDisk := to.losses+to.friendLosses == 1 && to.trims == 0; to.phase == open && !to.secret && (!to.forgot || oneDisk) {
 		var there uint8
 		for listed, b := m.listed(s), uint8(0); b < to.nBatches; b++ {
 			if x := &to.batches[b]; listed.has(b) || x.op == opAck {
@@ -166,19 +166,15 @@ func (m *model) judgeInbox(s *state) {
 
 // judgeRecovery is called as a node opens in a new term.
 func (m *model) judgeRecovery(e *end, t term) {
-	owed := e.owed
+	owed, there := e.owed, e.owed
 	e.owed = 0
 	for f := range e.friends {
-		owed |= e.friends[f].owed
+		owed, there = owed|e.friends[f].owed, there|e.friends[f].owed&e.friends[f].held
 		e.friends[f].owed = 0
 	}
-	for b := range e.nBatches {
-		if m.earlyDeath && !t.kept.has(b) && e.needless(b, t.kept) { // it says nothing that the kept batches do not
-			owed &^= 1 << b
-			e.confirmed &^= 1 << b
-		}
-	}
-	if !t.kept.covers(owed &^ e.replaced(e.confirmed)) {
+	// Only a whole trim may stand in for a batch: a hole may hide why a record was left out.
+	rash := e.replaced(t.kept) &^ e.replaced(e.wholeTrims(t))
+	if !t.kept.covers(owed&^e.floors(e.confirmed)) || m.earlyDeath && there&rash != 0 {
 		m.breaks(lostData)
 	}
 	if gone := e.confirmed&^t.kept | e.orphans(t.kept)&e.confirmed; gone != 0 {

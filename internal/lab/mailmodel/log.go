@@ -38,10 +38,21 @@ func (m *model) atFriends(i int, e *end) (s set) {
 	return s
 }
 
-// safe is the part of the log before the first batch that no friend has acknowledged.
+// copied returns the records that some friend has acknowledged.
+func (m *model) copied(i int, e *end) set {
+	if len(m.friendsOf(i, e)) == 0 {
+		return e.records(e.log)
+	}
+	return e.records(e.log & m.atFriends(i, e))
+}
+
+// safe is the part of the log before the first batch that no friend has acknowledged, or passed by its mark.
 // An end with no friends stands for one whose disk never fails.
 func (m *model) safe(i int, e *end) set {
 	missing := e.log &^ m.atFriends(i, e) &^ e.replaced(e.log)
+	for f := range m.friendsOf(i, e) {
+		missing &^= e.friends[f].passed
+	}
 	if len(m.friendsOf(i, e)) == 0 || missing == 0 {
 		return e.log
 	}
@@ -75,8 +86,7 @@ func (m *model) post(i int, e *end) {
 		if m.unnoticed && e.phase == open {
 			fr.parcels |= e.log
 		} else if m.unnoticed && e.phase == behind && m.heardEnough(i, e) {
-			kept, _ := m.choose(i, e)
-			fr.parcels |= kept
+			fr.parcels |= m.choose(i, e).kept
 		}
 		fr.parcels &^= fr.has()
 	}
@@ -90,6 +100,9 @@ func (m *model) renew(fr *friend) {
 	}
 	if !m.without(tokenForDrop) {
 		fr.drop = 0
+	}
+	if m.unnoticed {
+		fr.refill, fr.refillTerm, fr.refilling = 0, 0, false
 	}
 }
 
@@ -121,7 +134,7 @@ func (e *end) amnesic() bool {
 
 // forget drops what a node keeps in memory while it catches up.
 func (e *end) forget(p phase) {
-	e.phase, e.found, e.doubt, e.proposal = p, 0, false, 0
+	e.phase, e.found, e.claimed, e.doubt, e.proposal = p, 0, 0, false, 0
 	for f := range e.friends {
 		fr := &e.friends[f]
 		fr.heard, fr.waived, fr.agreed, fr.token, fr.seen = false, false, false, false, 0
@@ -196,7 +209,7 @@ func (m *model) faults(i int) {
 			m.noteLoss(&m.next)
 			nf := &n.friends[f]
 			nf.held, nf.term, nf.owed, nf.witness, nf.lost = 0, 0, 0, false, !m.without(friendAdmitsLoss)
-			nf.marks, nf.drop = 0, 0
+			nf.marks, nf.safe, nf.drop = 0, 0, 0
 			if !m.without(tokenForRefill) {
 				nf.refill, nf.refillTerm, nf.refilling = 0, 0, false
 			}
@@ -279,16 +292,17 @@ func (fr *friend) has() set { return fr.held | fr.marks&fr.acked }
 // keep is what friends do.
 func (m *model) keep(i int) {
 	e := &m.from.ends[i]
-	var wanted set // what the node is now sending
+	var wanted, inert set // what the node is now sending
 	switch e.phase {
 	case open:
 		wanted = e.log
 	case behind:
 		if m.heardEnough(i, e) {
-			wanted, _ = m.choose(i, e)
+			c := m.choose(i, e)
+			wanted, inert = c.kept, c.inert
 		}
 	}
-	wanted &^= m.atFriends(i, e) | e.replaced(wanted)
+	wanted &^= m.atFriends(i, e) | e.replaced(wanted&^inert)
 	var refusals set // a refusal's batch, or a later one, goes to every friend
 	if e.phase == open {
 		for b := range e.nBatches {
@@ -299,10 +313,17 @@ func (m *model) keep(i int) {
 	}
 	for f := range m.friendsOf(i, e) {
 		fr := &e.friends[f]
-		if fr.removed {
+		if fr.removed || m.void(e, fr) {
 			continue
 		}
 		for b := range e.nBatches {
+			x := &e.batches[b]
+			if m.noRoom && e.phase == open && !fr.unasked && x.term == e.term && e.log.has(b) && !(fr.passed | fr.acked).has(b) && !e.ahead(fr) {
+				n := &m.begin().ends[i]
+				n.pass(&n.friends[f], x.before|1<<b, x.term)
+				n.friends[f].passed |= x.before | 1<<b
+				m.finish("has no room, and syncs only that it is safe: batch", i, f, b, false)
+			}
 			if m.withheld(e, b) && !(e.phase == behind && wanted.has(b)) {
 				continue
 			}
@@ -341,15 +362,18 @@ func (m *model) keep(i int) {
 				m.finish("stores term", i, f, t, current)
 			}
 		}
-		if fr.lost && !fr.refilling && e.phase == open {
+		if fr.lost && !fr.refilling && e.phase == open && !fr.unasked {
 			nf := &m.begin().ends[i].friends[f]
-			nf.refilling, nf.refill, nf.refillTerm = true, e.log&^e.replaced(e.log), e.term
+			nf.refilling, nf.refill, nf.refillTerm = true, e.log, e.term
 			m.finish("is offered a refill", i, f, nothing, false)
 		}
-		if fr.lost && fr.refilling && (fr.held.covers(fr.refill) || m.without(refillFirst)) {
+		if fr.lost && fr.refilling {
 			n := &m.begin().ends[i]
 			nf := &n.friends[f]
 			nf.lost, nf.term = false, n.newer(nf.term, nf.refillTerm)
+			if !m.without(refillFirst) {
+				n.pass(nf, nf.refill, nf.refillTerm)
+			}
 			nf.witness = nf.witness || n.witness && nf.term == n.term
 			if !m.without(tokenForRefill) {
 				nf.refill, nf.refillTerm, nf.refilling = 0, 0, false
@@ -357,6 +381,23 @@ func (m *model) keep(i int) {
 			m.finish("counts as refilled", i, f, nothing, false)
 		}
 	}
+}
+
+// pass has a friend sync the mark up to which a log of that term counts as safe.
+func (e *end) pass(fr *friend, log set, term uint8) {
+	fr.term = e.newer(fr.term, term)
+	log &^= e.terms[term].kept
+	fr.safe, fr.marks = fr.safe|log, fr.marks|log
+}
+
+// void reports whether a friend that was given up has a later term than the node, which knows nothing of that.
+func (m *model) void(e *end, fr *friend) bool {
+	return e.phase <= starting && e.rank(fr.term) > e.rank(e.term) && m.overruled(e, fr, fr.term, e.term)
+}
+
+// overruled reports whether a friend was given up on the way to one term, and not on the way to the one that it holds.
+func (m *model) overruled(e *end, fr *friend, holds, by uint8) bool {
+	return fr.givenUp&e.terms[by].waivers&^e.terms[holds].waivers != 0 && !m.without(eraseGivenUp)
 }
 
 // followsRefusal reports whether a batch is a refusal, or comes after one in its term. No other mark is sent alone.
@@ -396,47 +437,74 @@ func (m *model) heardEnough(i int, e *end) bool {
 	return heard == all || m.without(askEveryFriend) && 2*heard > all
 }
 
-// choose returns the batches that a new term keeps, and the newest term that was found.
-func (m *model) choose(i int, e *end) (kept set, newest uint8) {
-	found := e.found
+// A choice is what a new term keeps.
+type choice struct {
+	kept, inert set
+	newest      uint8 // of the terms that were found
+	doubt       bool
+}
+
+func (m *model) choose(i int, e *end) (c choice) {
+	found, own := e.found, uint8(0)
 	if !m.without(useOldDisk) {
-		found, newest = found|m.onDisk(e, e.log), e.term
+		found, own = found|m.onDisk(e, e.log), e.term
 	}
-	for f := range m.friendsOf(i, e) {
-		newest = e.newer(newest, e.friends[f].seen)
+	c.newest, c.doubt = own, e.doubt
+	friends := m.friendsOf(i, e)
+	for f := range friends {
+		fr := &friends[f]
+		overrules := func(other friend) bool { return m.overruled(e, fr, fr.seen, other.seen) }
+		if !m.overruled(e, fr, fr.seen, own) && !slices.ContainsFunc(friends, overrules) {
+			c.newest = e.newer(c.newest, fr.seen)
+		}
 	}
 	if m.without(voidTheRest) {
-		return found, newest
+		c.kept = found
+		return c
 	}
-	base := e.terms[newest].kept
-	kept = found & base
-	pastHoles := e.doubt && !m.without(keepPastHolesInDoubt) || m.without(stopAtHole)
-	// Past a hole, a branch's last may be above a letter that it never showed, and that the other branch delivered.
-	if m.anyDoubt && e.forked(found, newest) != 0 && !m.without(noHolesInFork) {
-		pastHoles = false
-	}
+	base := e.terms[c.newest].kept
+	c.kept, c.inert = found&base, e.terms[c.newest].inert
+	var current set
 	// A batch is whole if none is missing between its floor and it. What a whole batch has replaced is not missed.
-	for was := ^kept; was != kept; {
-		was = kept
+	for was := ^c.kept; was != c.kept; {
+		was = c.kept
 		for b := range e.nBatches {
 			x := &e.batches[b]
-			if !found.has(b) || x.term != newest {
+			if x.term != c.newest {
 				continue
 			}
-			floor := e.replaced(x.before | 1<<b)
+			current |= 1 << b
+			floor := e.replaced((x.before | 1<<b) &^ c.inert)
 			if m.without(holeFromFloor) {
 				floor = 0
 			}
-			if (found | base | kept | floor).covers(x.before) {
-				kept |= 1<<b | x.before&(found|floor)
-			} else if pastHoles && !(m.earlyDeath && e.needless(b, found) && !m.without(voidTrimPastHole)) {
-				// A trim may have left out a record for the sake of one that is in the hole.
-				kept |= 1 << b
+			if found.has(b) && (found | base | c.kept | floor).covers(x.before) {
+				c.kept |= 1<<b | x.before&(found|floor)
 			}
 		}
-		kept |= e.replaced(kept)
+		c.kept |= e.replaced(c.kept &^ c.inert)
 	}
-	return kept&found | e.replaced(kept&found), newest
+	c.kept = c.kept&found | e.replaced(c.kept&found&^c.inert)
+	c.doubt = c.doubt || !c.kept.covers(e.claimed&current) && !m.without(missSafeMark) || !c.kept.covers(base) && !m.without(missKept)
+	pastHoles := c.doubt && !m.without(keepPastHolesInDoubt) || m.without(stopAtHole)
+	// Past a hole, a branch's last may be above a letter that it never showed, and that the other branch delivered.
+	if e.forked(found, c.newest) != 0 && (!pastHoles || (m.anyDoubt || m.noRoom) && !m.without(noHolesInFork)) {
+		return c
+	}
+	for b := range e.nBatches {
+		// With no doubt, no verdict past a hole was ever safe. What else lies there may have been confirmed alone.
+		op := e.batches[b].op
+		if !(found & current &^ c.kept).has(b) || !pastHoles && (op == opTake || op == opRefuse) {
+			continue
+		}
+		c.kept |= 1 << b
+		// A trim may have left out a record for the sake of one that is in the hole.
+		if op == opTrim && !m.without(voidTrimPastHole) {
+			c.inert |= 1 << b
+		}
+	}
+	c.kept |= e.replaced(c.kept & found &^ c.inert)
+	return c
 }
 
 func (m *model) catchUp(i int) {
@@ -444,7 +512,11 @@ func (m *model) catchUp(i int) {
 	switch e.phase {
 	case open, starting:
 		for f := range m.friendsOf(i, e) {
-			if fr := &e.friends[f]; !fr.removed && e.ahead(fr) {
+			if fr := &e.friends[f]; m.void(e, fr) {
+				nf := &m.begin().ends[i].friends[f]
+				*nf = friend{lost: true, givenUp: nf.givenUp, unasked: nf.unasked}
+				m.finish("is back after it was given up, and erases what it holds", i, f, nothing, true)
+			} else if !fr.removed && e.ahead(fr) {
 				m.begin()
 				m.boot(i, true)
 				m.finish("shows the node a mark that it lacks", i, f, nothing, m.unnoticed)
@@ -485,11 +557,11 @@ func (m *model) ask(i int, e *end) {
 			continue
 		}
 		n := &m.begin().ends[i]
-		n.found |= fr.held
+		n.found, n.claimed = n.found|fr.held, n.claimed|fr.safe
 		n.doubt = n.doubt || fr.lost
 		nf := &n.friends[f]
 		nf.heard, nf.seen, nf.token = true, fr.term, true
-		nf.acked, nf.marked = fr.held, 0 // the node goes by the answer, and not by what it was told before
+		nf.acked, nf.marked, nf.passed = fr.held, 0, 0 // the node goes by the answer, and not by what it was told before
 		m.renew(nf)
 		if !m.without(tokenForTerm) {
 			nf.proposed = 0
@@ -519,22 +591,30 @@ func (m *model) ask(i int, e *end) {
 		n.doubt, n.doubted = true, true
 		m.finish("is in doubt for no reason", i, -1, nothing, false)
 	}
-	kept, newest := m.choose(i, e)
-	if !m.atFriends(i, e).covers(kept&^e.replaced(kept)) && !m.without(copyBeforeTerm) {
+	c := m.choose(i, e)
+	copied := m.atFriends(i, e).covers(c.kept&^e.replaced(c.kept&^c.inert)) || m.without(copyBeforeTerm)
+	if !copied && !m.noRoom {
 		return
 	}
 	n := &m.begin().ends[i]
 	t := n.nTerms
 	n.nTerms++
-	n.terms[t] = e.terms[newest]
+	n.terms[t] = e.terms[c.newest]
+	for _, fr := range m.friendsOf(i, e) {
+		n.terms[t].count = max(n.terms[t].count, e.terms[fr.seen].count)
+	}
 	n.terms[t].count++
-	n.terms[t].kept = kept
-	m.join(i, e, &n.terms[t], newest)
-	if e.doubt && !m.without(newEraInDoubt) {
+	n.terms[t].kept, n.terms[t].inert = c.kept, c.inert
+	m.join(i, e, &n.terms[t], c.newest)
+	if c.doubt && !m.without(newEraInDoubt) {
 		n.terms[t].era = t
 	}
 	for f := range m.friendsOf(i, n) {
 		nf := &n.friends[f]
+		if nf.waived && m.returns {
+			nf.givenUp |= 1 << t
+			n.terms[t].waivers |= 1 << t
+		}
 		if !nf.heard || nf.waived || nf.removed {
 			nf.agreed = true
 		} else if nf.token {
@@ -542,7 +622,7 @@ func (m *model) ask(i int, e *end) {
 		}
 		nf.seen, nf.token = 0, false
 	}
-	n.phase, n.proposal, n.found, n.doubt = proposing, t, 0, false
+	n.phase, n.proposal, n.found, n.claimed, n.doubt = proposing, t, 0, 0, false
 	m.finish("proposes term", i, -1, t, true)
 }
 
@@ -561,16 +641,20 @@ func (m *model) conclude(i int, e *end) {
 	if all || any && m.without(termAtEveryFriend) {
 		n := &m.begin().ends[i]
 		t := n.terms[n.proposal]
-		m.judgeRecovery(n, t)
 		n.log, n.term, n.recovered, n.witness = t.kept, n.proposal, true, true
+		m.judgeRecovery(n, t)
 		n.eras |= 1 << t.era
 		n.exposed = false
 		for f := range m.friendsOf(i, n) {
-			if n.friends[f].waived || n.friends[f].removed {
-				n.friends[f] = friend{removed: true}
-			}
 			nf := &n.friends[f]
-			nf.witness = !nf.removed && (!nf.lost || nf.term == n.term)
+			if nf.waived && !m.returns || nf.removed {
+				*nf = friend{removed: true}
+			} else if nf.waived {
+				nf.acked, nf.marked, nf.passed = 0, 0, 0
+			} else if m.noRoom {
+				nf.passed = t.kept
+			}
+			nf.witness = !nf.removed && !nf.waived && (!nf.lost || nf.term == n.term)
 		}
 		n.forget(open)
 		m.finish("opens in term", i, -1, n.term, true)

@@ -179,7 +179,11 @@ func (m *model) answer(s *state, l, eras uint8) reply {
 		if r.verdict == stopped && m.without(refusalWhenSafe) {
 			return reply{refused, 0}
 		}
-		return m.recorded(s, e.records(m.safe(dst, e)), l)
+		safe := e.records(m.safe(dst, e))
+		if r.verdict == taken && m.noRoom && !m.acknowledged(s, all, r.as) && !m.without(receiptWhenCopied) {
+			safe &= m.copied(dst, e)
+		}
+		return m.recorded(s, safe, l)
 	}
 	other := eras&^(1<<e.terms[e.term].era) != 0
 	if m.deleted(s, all, l) || other && !m.moves {

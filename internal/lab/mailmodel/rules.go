@@ -68,6 +68,10 @@ const (
 	voidTrimPastHole
 	deleteWhenSafe
 	trimLeavesLast
+	missSafeMark
+	missKept
+	receiptWhenCopied
+	eraseGivenUp
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
@@ -93,6 +97,8 @@ type run struct {
 	moves      bool  // a letter that first left after the destination's boot or closing is moved to the destination's era
 	marksOnly  bool  // for a refusal, a friend may sync the mark without the batch
 	anyDoubt   bool  // a node that catches up may be in doubt for no reason
+	noRoom     bool  // a friend may sync only that a batch counts as safe
+	returns    bool  // a friend that was given up stays on the list, and may come back with all that it held
 	earlyDeath bool  // a record is dead once what kills it is written, and only verdicts hold the settled number
 
 	unnoticed  bool // a node may open on an old disk that nobody in reach exposed
@@ -134,6 +140,8 @@ func marksOnly(r *run)  { r.marksOnly = true }
 func anyDoubt(r *run)   { r.anyDoubt = true }
 func asBuilt(r *run)    { r.moves, r.marksOnly, r.anyDoubt, r.earlyDeath = true, true, true, true }
 func earlyDeath(r *run) { r.earlyDeath = true }
+func noRoom(r *run)     { r.noRoom = true }
+func returns(r *run)    { r.returns = true }
 func fails(r *run)      { r.fails = true }
 
 func trims(n uint8) func(*run)           { return func(r *run) { r.trims = n } }

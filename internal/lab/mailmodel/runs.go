@@ -71,6 +71,16 @@ var runs = []run{
 	system("ok/early-death-and-src", side{1, 0, 1, 0}, sound, 1, 2, earlyDeath, acks, trims(1)),
 	system("ok/early-death-and-fork", sound, side{2, 0, 1, 0}, 1, 1, earlyDeath, unnoticed, cursor, acks, trims(1)),
 
+	// Friends with no room, and friends that come back after they were given up.
+	system("ok/no-room", sound, side{2, 0, 1, 0}, 1, 1, noRoom, acks),
+	system("ok/no-room-2-letters", sound, side{1, 0, 1, 0}, 1, 2, noRoom, acks, patient),
+	system("ok/no-room-twice", sound, side{2, 0, 2, 1}, 3, 1, noRoom, patient),
+	system("ok/no-room-src", side{2, 0, 1, 0}, sound, 1, 1, noRoom, keyed),
+	system("ok/no-room-trim", sound, side{1, 0, 1, 0}, 1, 2, noRoom, earlyDeath, patient, acks, trims(1)),
+	system("ok/no-room-fork", sound, side{1, 0, 1, 0}, 1, 2, noRoom, unnoticed, cursor, patient),
+	system("ok/returns", sound, side{2, 1, 1, 1}, 2, 1, returns),
+	system("ok/returns-twice", sound, side{2, 1, 2, 1}, 3, 1, returns, patient),
+
 	// These need --bits 31.
 	system("deep/fork-dst-3-letters", sound, side{2, 0, 1, 0}, 1, 3, unnoticed, cursor, oneCancel),
 	system("deep/fork-src-3-letters", side{1, 0, 1, 0}, sound, 1, 3, unnoticed, stops, oneCancel),
@@ -98,6 +108,7 @@ var runs = []run{
 	system("random/built-both", side{2, 1, 2, 1}, side{2, 1, 2, 1}, 6, 3, asBuilt, lookUp, walks(100000)),
 	system("random/built-both-keyed", side{2, 1, 2, 1}, side{2, 1, 2, 1}, 6, 2, asBuilt, keyed, lookUp, acks, walks(100000)),
 	system("random/built-trim", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, acks, cursor, secret, trims(3), walks(100000)),
+	system("random/built-no-room", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, noRoom, returns, acks, cursor, secret, trims(2), walks(100000)),
 	system("random/built-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, unnoticed, cursor, acks, trims(1), walks(100000)),
 
 	system("without/own-disk-first", sound, side{2, 1, 0, 0}, 0, 1, without(ownDiskFirst), outward),
@@ -122,7 +133,7 @@ var runs = []run{
 	system("without/stop-at-hole", sound, side{2, 0, 1, 0}, 1, 2, without(stopAtHole), outward),
 	system("without/keep-past-holes-in-doubt", sound, side{2, 0, 1, 1}, 2, 2, without(keepPastHolesInDoubt), outward),
 	system("without/new-era-in-doubt", sound, side{2, 0, 1, 1}, 2, 1, without(newEraInDoubt), only(twice)),
-	system("without/copy-before-term", sound, side{2, 0, 2, 0}, 2, 2, without(copyBeforeTerm), outward),
+	system("without/copy-before-term", sound, side{2, 0, 2, 0}, 2, 2, without(copyBeforeTerm), only(needlessDoubt)),
 	system("without/term-at-every-friend", sound, side{2, 0, 2, 1}, 3, 1, without(termAtEveryFriend), outward),
 	system("without/token-for-term", sound, side{2, 2, 2, 1}, 3, 1, without(tokenForTerm), outward),
 	system("without/friend-admits-loss", sound, side{2, 0, 1, 1}, 2, 1, without(friendAdmitsLoss), only(twice)),
@@ -152,7 +163,7 @@ var runs = []run{
 	system("without/drop-when-safe", sound, side{2, 0, 1, 0}, 1, 1, trims(1), without(dropWhenSafe), outward),
 	system("without/token-for-drop", sound, side{2, 0, 2, 1}, 3, 1, trims(1), without(tokenForDrop)),
 	system("without/friend-keeps-mark", sound, side{2, 0, 1, 0}, 1, 1, unnoticed, trims(1), without(friendKeepsMark), outward),
-	system("without/hole-from-floor", sound, side{2, 0, 1, 0}, 1, 1, trims(1), without(holeFromFloor), outward),
+	system("without/hole-from-floor", sound, side{1, 0, 1, 0}, 1, 2, patient, trims(1), without(holeFromFloor), outward),
 	system("without/keep-last", sound, sound, 0, 2, acks, trims(1), without(keepLast), outward),
 	system("without/keep-settled", sound, sound, 0, 1, trims(1), without(keepSettled), outward),
 	system("without/keep-ack", sound, sound, 0, 1, acks, trims(1), without(keepAck), outward),
@@ -165,6 +176,10 @@ var runs = []run{
 	system("without/void-trim-past-hole", sound, side{1, 0, 1, 1}, 2, 2, earlyDeath, patient, acks, trims(1), without(voidTrimPastHole), outward),
 	system("without/trim-leaves-last", sound, side{1, 0, 1, 1}, 2, 2, earlyDeath, patient, acks, trims(1), without(trimLeavesLast), outward),
 	system("without/delete-when-safe", sound, side{1, 0, 1, 1}, 2, 2, earlyDeath, patient, acks, trims(1), without(deleteWhenSafe), outward),
+	system("without/miss-safe-mark", sound, side{1, 0, 1, 0}, 1, 1, noRoom, without(missSafeMark), only(twice)),
+	system("without/miss-kept", sound, side{1, 0, 2, 0}, 2, 1, noRoom, without(missKept), only(twice)),
+	system("without/receipt-when-copied", sound, side{1, 0, 1, 0}, 1, 1, noRoom, without(receiptWhenCopied), outward),
+	system("without/erase-given-up", sound, side{2, 1, 1, 1}, 2, 1, returns, without(eraseGivenUp), outward),
 	system("without/mark-everywhere", sound, side{2, 0, 1, 0}, 1, 1, marksOnly, unnoticed, without(refusalEverywhere), outward),
 	system("without/token-for-mark", sound, side{2, 0, 1, 0}, 1, 1, marksOnly, unnoticed, without(tokenForBatch), outward),
 
@@ -173,6 +188,7 @@ var runs = []run{
 	system("limit/no-cursor-results", side{2, 0, 1, 0}, sound, 1, 1, unnoticed, noExcuse, only(resultUndone), fails),
 	system("limit/fork-and-friend", sound, side{2, 0, 1, 1}, 2, 1, unnoticed, crowded, only(falseExpired), fails),
 	system("limit/fork-in-doubt", sound, side{2, 0, 1, 1}, 2, 2, unnoticed, crowded, patient, only(deliveredGone), fails),
+	system("limit/fork-and-no-room", sound, side{2, 0, 1, 0}, 1, 1, noRoom, unnoticed, cursor, only(readerTwice), fails),
 	system("limit/amnesia-doubles", sound, side{1, 0, 2, 1}, 3, 1, amnesia, only(twice), fails),
 	system("limit/strict-waits", sound, side{2, 1, 0, 0}, 0, 1, strict, fails),
 	system("limit/boot-eras-strand", sound, side{2, 1, 0, 0}, 0, 1, bindToBoot, fails),

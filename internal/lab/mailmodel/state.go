@@ -61,6 +61,10 @@ type term struct {
 	count uint8
 	era   uint8
 	kept  set // the earlier batches that it keeps; the others are void
+	inert set // of those, the trims that lay past a hole, and so replace nothing
+
+	waivers uint8 // one bit for each term that gave a friend up, among it and those that it descends from
+	_       uint8
 
 	// After a fork.
 	own, lost set // the branch that was on the node's disk, and the other one
@@ -71,16 +75,18 @@ type friend struct {
 	// On its disk.
 	held  set
 	marks set // all that it has held on this disk; it keeps the highest of their marks
+	safe  set // it has synced that the node counts these as safe, and keeps the highest of their marks
 	term  uint8
 	lost  bool // it has lost a disk, and has not been refilled
 
 	// On the way to it or from it.
 	acked      set   // it has at some time said that it holds these
 	marked     set   // or that it has synced their marks
+	passed     set   // or that they count as safe
 	parcels    set   // batches that carry its latest token; only in runs with an unnoticed rollback
 	drop       set   // an order to drop these carries its latest token
 	unasked    bool  // this boot has not yet heard its highest mark
-	refill     set   // a refill ends once it holds these
+	refill     set   // a refill ends once it has synced that these count as safe
 	refillTerm uint8 // and this term
 	refilling  bool  //
 	proposed   uint8 // one bit for each term that carries its latest token
@@ -90,9 +96,10 @@ type friend struct {
 	heard, waived, agreed bool
 	seen                  uint8
 
-	removed bool // from the list of friends
-	witness bool // it has kept its disk since the node last caught up, or has been refilled
-	owed    set  // the judge's: confirmed batches that it held when the node lost its disk
+	givenUp uint8 // one bit for each term that gave it up; it stands for the names in those terms
+	removed bool  // from the list of friends
+	witness bool  // it has kept its disk since the node last caught up, or has been refilled
+	owed    set   // the judge's: confirmed batches that it held when the node lost its disk
 }
 
 type phase uint8
@@ -115,6 +122,7 @@ type end struct {
 
 	phase    phase
 	found    set
+	claimed  set // friends have said that these counted as safe
 	doubt    bool
 	proposal uint8
 

@@ -5,7 +5,10 @@ import "math/bits"
 // A log keeps the names of the batches that it has trimmed, as a real one knows them by its floor. Only records gives their contents.
 
 // replaced returns the batches below the floors that those batches name.
-func (e *end) replaced(in set) (s set) {
+func (e *end) replaced(in set) set { return e.floors(in &^ e.terms[e.term].inert) }
+
+// floors is like replaced, but counts the trims that lay past a hole too.
+func (e *end) floors(in set) (s set) {
 	if e.trims == 0 {
 		return 0
 	}
@@ -79,10 +82,15 @@ func (m *model) withheld(e *end, b uint8) bool {
 	return m.earlyDeath && x.op == opTrim && x.term == e.term && !e.confirmed.covers(x.before) && !m.without(trimLeavesLast)
 }
 
-// needless reports whether a batch is a trim, and all that it replaces was found.
-func (e *end) needless(b uint8, found set) bool {
-	x := &e.batches[b]
-	return x.op == opTrim && found.covers(x.floor&^e.replaced(x.before))
+// wholeTrims is the judge's: the trims that a term keeps with all that came before them, or that an earlier one ruled on.
+func (e *end) wholeTrims(t term) (s set) {
+	for b := range e.nBatches {
+		x := &e.batches[b]
+		if t.kept.has(b) && x.op == opTrim && ((t.kept | x.floor).covers(x.before) || e.terms[x.term].count+1 < t.count) {
+			s |= 1 << b
+		}
+	}
+	return s
 }
 
 // reportSettled tells the destination that all letters up to some number have safe results.
