@@ -103,7 +103,7 @@ func TestGivingUpAFriend(t *testing.T) {
 	clinic.refuses("HTTP 409", "friend", "give-up", "home")
 	clinic.do("friend", "give-up", "Ruined")
 	clinic.expectInbox("home: before")
-	if list := clinic.do("friend", "list"); strings.Contains(list, "ruined") || !strings.Contains(list, "near") {
+	if list := clinic.do("friend", "list"); !strings.Contains(list, "ruined") || !strings.Contains(list, "near") {
 		t.Errorf("the friends are:\n%s", list)
 	}
 	home.do("send", "clinic", "after", "--wait")

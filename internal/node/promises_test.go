@@ -23,18 +23,38 @@ func keyed(to identity.Name, label string, size int) mail.Offer {
 	return offer
 }
 
-// A friend that has stopped admitting its loss is taken at its word, so it must have the whole log.
-func TestARefilledFriendIsEnoughToBringAllMailBack(t *testing.T) {
-	onSeeds(t, func(w *towns, _ int) {
+// A friend that has stopped admitting its loss is taken at its word, so it must show what is missing.
+func TestARefilledFriendIsEnoughToKeepALetterFromComingTwice(t *testing.T) {
+	onSeeds(t, func(w *towns, friends int) {
+		others := labels("c", 1, friends)[1:]
+		w.each(w.Kill, others...)
+		w.Run(resumption)
+		ids := w.write(0, "m1")
+		w.within(resumption, "it to arrive", func() bool { return w.Node("clinic").Status().Mail.Unread == 1 })
+		w.Kill("home") // before it hears of that
+		w.reads(resumption, "m1")
+		w.restart("c1", w.Wipe, func(name identity.Name) { w.SetDiskFull(name, true) }) // it gets none of its copies back
+		w.Run(resumption)
+		w.restart("clinic", w.Wipe)
+		w.each(w.Start, append(others, "home")...)
+		w.become(resumption, "unknown", ids...)
+		w.reads(0, "m1")
+	})
+}
+
+// Whichever friends held the mail, one that has lost its disk leaves it with two copies.
+func TestWhatAFriendLostHasTwoCopiesAgain(t *testing.T) {
+	for _, second := range []string{"c1", "c2", "c3"} {
+		w := twoTowns(t, 1, 3, 10_000)
 		sent := labels("m", 1, 20)
 		w.become(resumption, "delivered", w.write(3000, sent...)...)
-		w.restart("c3", w.Wipe)
+		w.restart("c1", w.Wipe)
 		w.Run(resumption)
 		for _, fault := range []func(identity.Name){w.Kill, w.Wipe, w.Start} {
-			w.each(fault, "clinic", "c1", "c2")
+			w.each(fault, "clinic", second)
 		}
 		w.reads(resumption, sent...)
-	})
+	}
 }
 
 func TestADestinationShowsASenderThatItsDiskIsOld(t *testing.T) {

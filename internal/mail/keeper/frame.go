@@ -34,7 +34,7 @@ type Frame struct {
 	Token    uint32
 	Stored   uint64 // the offset up to which the owner's messages are synced
 	Room     int64  // bytes that the owner may still store; negative while it is using Spare
-	Spare    int64  // more room, for batches with no new body
+	Spare    int64  // more room, for marks and for trims
 	stream.Segment
 }
 
@@ -71,7 +71,7 @@ func (f *Frame) Encode() []byte {
 	return f.Segment.Append(b)
 }
 
-// ParseFrame decodes a datagram. The frame shares its bytes.
+// ParseFrame decodes a datagram, and skips bytes after the fields that it knows. The frame shares its bytes.
 func ParseFrame(b []byte) (Frame, error) {
 	r := wire.NewReader(b)
 	f := Frame{Kind: FrameKind(r.Byte())}
@@ -93,5 +93,5 @@ func ParseFrame(b []byte) (Frame, error) {
 	default:
 		r.Fail()
 	}
-	return f, r.Close()
+	return f, r.Err()
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // A log can lose only its front, so one old batch there keeps all the records after it that are of no more use.
-// Those may take a quarter of the size of the batches, and wasteSlack. Past that the front is written again at the end.
+// Those may take a quarter of the size of the batches if the disk can spare that, and wasteSlack. Past that the front
+// is written again at the end. So it is if a record is damaged, or each boot would admit the loss anew.
 const (
 	wasteSlack = 64 << 10
 	moveSize   = 1 << 20
@@ -37,6 +38,8 @@ func (s *shelf) plan(w *write, messages []Message, epoch uint64, room int64) (ok
 	l, relabel := &w.label, false
 	for _, m := range messages {
 		relabel = relabel || m.Verb != Batch
+		l.Safe = mark.Max(l.Safe, m.Safe)
+		l.Highest = mark.Max(l.Highest, mark.Max(m.Highest, m.Safe))
 		switch m.Verb {
 		case Batch:
 			h := w.append(m.Run, m.Encode())
@@ -54,8 +57,9 @@ func (s *shelf) plan(w *write, messages []Message, epoch uint64, room int64) (ok
 				l.Term, l.sealedTerm = m.Term, slices.Clone(m.Sealed)
 				w.append(mark.Run{}, l.encode())
 			}
-		case Mark:
-			l.Highest = mark.Max(l.Highest, m.Highest)
+		case Erase:
+			w.Write = disk.Write{Erase: true}
+			return true
 		case Drop:
 			l.floor = m.Floor
 		case Refill:
@@ -78,28 +82,25 @@ func (s *shelf) plan(w *write, messages []Message, epoch uint64, room int64) (ok
 	return true
 }
 
-func (s *shelf) wasteful() bool {
-	return s.end-s.front > s.bytes+int64(s.labelled.size)+s.bytes/4+wasteSlack
+// wasteful takes the free bytes that the shelf can count on.
+func (s *shelf) wasteful(free int64) bool {
+	return s.end-s.front > s.bytes+int64(s.labelled.size)+min(s.bytes/4, max(0, free))+wasteSlack
 }
 
 // move has a write take about that many bytes from the front of the log to its end.
-func (s *shelf) move(w *write, d disk.Disk, bytes int64) {
-	needed := slices.Clone(s.batches)
-	if s.labelled.size > 0 {
-		needed = append(needed, s.labelled)
-	}
-	slices.SortFunc(needed, func(a, b held) int { return cmp.Compare(a.index, b.index) })
+func (s *shelf) move(w *write, d disk.Disk, bytes int64) (ok bool) {
+	needed := slices.SortedFunc(slices.Values(s.batches), func(a, b held) int { return cmp.Compare(a.index, b.index) })
 	w.DropBelow, w.front = w.first, w.end
 	for _, h := range needed {
 		if w.end-s.end >= bytes {
 			w.DropBelow, w.front = h.index, h.at
-			return
+			break
 		}
-		moved := w.append(h.Run, d.Read(string(s.owner), h.index))
-		if h == s.labelled {
-			w.labelled = moved
-		} else {
-			w.added = append(w.added, moved)
-		}
+		w.added = append(w.added, w.append(h.Run, s.read(d, h)))
 	}
+	// After damage, the label on disk may not yet admit the loss.
+	if s.labelled.index < w.DropBelow || s.damaged != 0 {
+		w.labelled = w.append(mark.Run{}, w.label.encode())
+	}
+	return !s.reload
 }

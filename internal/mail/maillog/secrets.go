@@ -92,9 +92,8 @@ func (s *secrets) openTerm(id mark.Term, sealed []byte) (term, error) {
 	if id == 0 {
 		return term{}, nil
 	}
-	r := s.open('n', sealed)
-	t := readTerm(r)
-	if r.Close() != nil || t.id != id {
+	t, err := parseTerm(s.open('n', sealed).Rest())
+	if err != nil || t.id != id {
 		return term{}, wire.ErrMalformed
 	}
 	return t, nil

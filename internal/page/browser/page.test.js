@@ -307,7 +307,7 @@ test("a node that is behind says whom it waits for, and can give that friend up"
   await inspect(page, "phone-behind");
   page.on("dialog", (dialog) => dialog.accept());
   await page.getByRole("button", { name: "Give up ruined" }).click();
-  await see(page, "#warnings", "no friends yet");
+  await page.getByRole("button", { name: "Give up ruined" }).waitFor({ state: "hidden" });
   await page.context().close();
 });
 

@@ -6,11 +6,13 @@ import (
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
-// doubtful is the term and the era of a log whose store of format 1 could not vouch for its history. It is below the
-// term of every catch-up. It is not random, so that friends still contradict a node that converts that store again.
+// This file lets a log be filled from another store before its users have it.
+
+// doubtful is the term and the era of a log whose imported history may lack something. It is below the term of every
+// catch-up. It is not random, so that friends still contradict a node that imports that store again.
 var doubtful = mark.Term(0).Next(1, 0)
 
-// Beginning returns the first record of the own log of a node that has run under format 1.
+// Beginning returns the first record of the own log of a node that has a store to import.
 func Beginning(doubt bool) []byte {
 	var s state
 	if doubt {
@@ -19,10 +21,9 @@ func Beginning(doubt bool) []byte {
 	return s.encode()
 }
 
-// A converter is the log's part in the conversion of format 1.
-type converter struct {
-	parcels    []*batch // of format 1's copies, which a catch-up has fetched; the first trim after it drops them
-	converting string   // why the log counts as closed, although records may be appended
+type importer struct {
+	parcels   []*batch // that a catch-up has fetched; the first trim after it drops them
+	holdCause string   // why the log counts as closed, although records may be appended
 }
 
 // Parcels returns ways to read the parcels, for each friend that held some.
@@ -43,7 +44,7 @@ func (l *Log) Convertible() bool { return l.phase == open }
 
 // Hold keeps the log closed to its other users, for that cause, and neither trims nor copies it. So no friend is
 // refilled, and gives up its old copy, before the log has all that replaces that. The empty cause ends it.
-func (l *Log) Hold(cause string) { l.converting, l.stirred = cause, true }
+func (l *Log) Hold(cause string) { l.holdCause, l.dirty = cause, true }
 
 // Written reports whether all that was appended is Durable. It then frees the bodies, which are on the disk.
 func (l *Log) Written() bool {
@@ -63,7 +64,7 @@ func (l *Log) WindClock(now, reading time.Duration) {
 	}
 }
 
-// Distrust is for a store of format 1 that is damaged. It closes a log that has never caught up, and reports that.
+// Distrust is for a store to import that is damaged. It closes a log that has never caught up, and reports that.
 func (l *Log) Distrust(now time.Duration, cause string) (closed bool) {
 	if l.head.Term > doubtful {
 		return false
@@ -72,6 +73,5 @@ func (l *Log) Distrust(now time.Duration, cause string) (closed bool) {
 	return true
 }
 
-// OwnRoom reports whether the node's disk has room for that much. What friends have does not count, as it must not
-// keep a node from its own mail.
+// OwnRoom reports whether the node's disk has room for that much. It may take what is kept for urgent mail.
 func (l *Log) OwnRoom(size int) bool { return !l.failing && l.host.Room().Free >= int64(size) }

@@ -7,8 +7,8 @@ import (
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
-// A copy that was held under format 1 lies on its shelf in parcels, until its owner has refilled that. They are listed
-// and fetched like batches. Their marks are of a high, even boot, which no log has, and count for nothing else.
+// Parcels are imported data that lie on a shelf until its owner has refilled that. They are listed and fetched like
+// batches. Their marks are of a high, even boot, which no log has, and count for nothing else.
 
 const parcelBit = 1 << 31
 
