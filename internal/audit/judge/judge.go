@@ -257,7 +257,7 @@ func (j *judge) checkClosed() {
 			asked := j.earliest(node, l.to)
 			for _, friend := range j.friends[node] {
 				heard := j.earliest(friend, asked[friend])[node]
-				if call, gone := j.givenUp[[2]string{node, friend}]; gone {
+				if call, gone := j.givenUp[[2]string{node, friend}]; gone && call.to > l.to {
 					heard = min(heard, call.from)
 				}
 				if i := slices.IndexFunc(served[node], func(s span) bool { return s.from > l.to && s.to < heard }); i >= 0 && !l.image {

@@ -149,6 +149,10 @@ var plants = []struct {
 		s.restart("c", 40, "wipe")
 		s.send(39, 9).state(48, "unknown")
 	}},
+	{settles, func(s script) { // a friend that has given it up is still a friend
+		s.fault(1, "give-up", "d", "c")
+		s.send(1, 9).state(10, "unconfirmed")
+	}},
 	{unknownIsTrue, func(s script) { s.gaveUp().send(60, 9).state(69, "unknown") }}, // offered after it had opened
 	{unknownIsTrue, func(s script) { s.gaveUp().restart("c", 61); s.send(60, 9).state(69, "unknown") }},
 	{arrives, func(s script) { s.gaveUp().restart("a", 99); s.send(60, 999).state(101, "unknown") }}, // it was due before that
@@ -290,15 +294,11 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.list("a", 21)
 			s.send(4, 2).call(30, 202, "id0").deliver(31)
 		},
-		"its sender restarts after that": func(s script) { s.gaveUp().restart("a", 61); s.send(60, 999).state(69, "unknown") },
-		"a friend is given up":           func(s script) { s.gaveUp().send(12, 999).state(51, "unknown") },
-		"a friend that gave it up": func(s script) {
-			s.Links = append(s.Links, record.Link{A: "b", B: "d", KbitS: 80})
-			s.fault(1, "give-up", "d", "c")
-			s.send(1, 9).state(10, "unconfirmed")
-		},
-		"not yet acknowledged": func(s script) { s.Clients["c"] = record.Bare; s.send(1, 9).deliver(2).read(3).ack(4, 2) },
-		"two readers":          func(s script) { s.Clients["c"] = record.Two; s.send(1, 9).deliver(2).second(9) },
+		"its sender restarts after that":               func(s script) { s.gaveUp().restart("a", 61); s.send(60, 999).state(69, "unknown") },
+		"a friend is given up":                         func(s script) { s.gaveUp().send(12, 999).state(51, "unknown") },
+		"expired waits for a friend that was given up": func(s script) { s.gaveUp().cut("b", "c", 55, 70); s.send(60, 9).state(69, "unconfirmed") },
+		"not yet acknowledged":                         func(s script) { s.Clients["c"] = record.Bare; s.send(1, 9).deliver(2).read(3).ack(4, 2) },
+		"two readers":                                  func(s script) { s.Clients["c"] = record.Two; s.send(1, 9).deliver(2).second(9) },
 		"no client": func(s script) {
 			s.Clients["a"], s.Clients["c"] = record.Absent, record.Absent
 			s.send(1, 99).deliver(151)

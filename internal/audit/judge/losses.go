@@ -42,7 +42,7 @@ func (w *world) followLosses(n *record.Network) {
 			}) {
 				l.unseen = false // its client brings a cursor that is ahead, from the moment of the start
 			}
-			l.owes = w.first(l.start, never, func(from record.Time) bool { return w.hearsAll(node, from) })
+			l.owes = w.first(l.start, never, func(from record.Time) bool { return w.hearsEnough(node, l.to, from) })
 			l.opens = min(never, l.owes+resumeWithin)
 			for _, listing := range n.Listings {
 				if listing.Node == node && listing.At > l.to && listing.At < l.opens && !l.unseen {
@@ -86,7 +86,7 @@ func (w *world) missing(node string, own loss, from, to, by record.Time) (times 
 			continue // the copies went to others
 		}
 		gone := never
-		if call, ok := w.givenUp[[2]string{node, friend}]; ok && call.to > own.to {
+		if call, ok := w.givenUp[[2]string{node, friend}]; ok && (call.to > own.to || call.to >= from && w.firstJoined(node, friend, call.to, own.to) == never) {
 			gone = call.from
 		}
 		for _, l := range w.losses[friend] {

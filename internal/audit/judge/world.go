@@ -17,7 +17,7 @@ type world struct {
 	surelyDown map[[2]string]outages // like links, but from each fault's confirmation until its repair was asked for
 	starts     map[string][]record.Time
 	losses     map[string][]loss
-	givenUp    map[[2]string]span // the call by which a node gave a friend up
+	givenUp    map[[2]string]span // the call by which a node gave a friend up, for the catch-up that it was in
 	repairs    []record.Time      // at which something may have become due
 	pieces     map[record.Time]map[string]string
 	hops       map[string]map[string]int
@@ -80,9 +80,6 @@ func newWorld(n *record.Network) *world {
 		case "give-up":
 			w.givenUp[[2]string{f.A, f.B}], w.repairs = span{f.Begun, f.Done}, append(w.repairs, f.Done)
 		}
-	}
-	for ends, call := range w.givenUp {
-		down[pair(ends[0], ends[1])] = append(down[pair(ends[0], ends[1])], span{call.from, never})
 	}
 	for _, l := range n.Links {
 		for _, node := range []string{l.A, l.B} {
@@ -164,15 +161,14 @@ func (w *world) joined(a, b string, from record.Time) bool {
 	return pieces[a] == pieces[b]
 }
 
-// hearsAll reports whether each friend that a node has not given up was in reach, by some path, for the 30 s from a
-// time. A friend that has given the node up is in reach no more.
-func (w *world) hearsAll(node string, from record.Time) bool {
+// hearsAll reports whether each friend of a node was in reach, by some path, for the 30 s from a time.
+func (w *world) hearsAll(node string, from record.Time) bool { return w.hearsEnough(node, never, from) }
+
+// hearsEnough is hearsAll, but for the friends that the node had given up since it lost its disk.
+func (w *world) hearsEnough(node string, lost, from record.Time) bool {
 	return w.nodes[node].upThrough(from, from+resumeWithin) && !slices.ContainsFunc(w.friends[node], func(friend string) bool {
-		if call, gone := w.givenUp[[2]string{node, friend}]; gone && call.to <= from {
-			return false
-		}
-		call, left := w.givenUp[[2]string{friend, node}]
-		return left && call.from <= from+resumeWithin || !w.joined(node, friend, from)
+		call, gone := w.givenUp[[2]string{node, friend}]
+		return !(gone && lost < call.to && call.to <= from) && !w.joined(node, friend, from)
 	})
 }
 

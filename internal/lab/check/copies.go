@@ -25,6 +25,17 @@ func (j *judge) cramped(node int, e scenario.Edge) bool {
 	return room > 0 && int64(j.lives[node].bytes) > room/int64(len(j.edges[e.Friend]))/4
 }
 
+// mayHaveOnlyMarked reports whether, at a time, some of a node's log may have been on no friend's disk for lack of
+// room: some friend has been short of it, and none has lately been able to take everything.
+func (j *judge) mayHaveOnlyMarked(node int, at time.Duration) bool {
+	short := func(e scenario.Edge) bool { return j.cramped(node, e) || !j.lives[e.Friend].full.UpThrough(dawn, at) }
+	tookAll := func(e scenario.Edge) bool {
+		length := resumeWithin + j.copyTime(node, e)
+		return j.couldCopy(node, e, length, at-length-1, at-1)
+	}
+	return slices.ContainsFunc(j.edges[node], short) && !slices.ContainsFunc(j.edges[node], tookAll)
+}
+
 // worstOf gives a link the highest loss and delay that it ever has.
 func (j *judge) worstOf(link int) scenario.Link {
 	l := j.s.Links[link]

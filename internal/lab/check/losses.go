@@ -23,18 +23,17 @@ func ageMargin(age time.Duration) time.Duration {
 // A loss is a rollback, a wipe or damage. At To, it may have erased what was written since From.
 type loss struct {
 	scenario.Span
-	image    bool // it leaves no local sign
-	damage   bool
+	image    bool          // it leaves no local sign
 	killed   time.Duration // when the node stopped writing
 	caughtUp time.Duration // when its 30 s to catch up were over, or forever
 }
 
-// A giveUp is an owner's word that a node need not wait for the friend on a link.
+// A giveUp is an owner's word that a node need not wait for the friend on a link, in the catch-up that it is in.
 type giveUp struct {
 	link int
 	at   time.Duration
-	// until is when it stops being sure to hold: at once if the node may not have been waiting for that friend, at the
-	// next kill if it may not have caught up by then, and otherwise never.
+	// until is when it stops being sure to hold: at once if the node may not have been waiting for that friend, and
+	// otherwise at the next kill.
 	until time.Duration
 }
 
@@ -49,30 +48,18 @@ func (j *judge) traceLosses(node int) {
 				l.giveUps[k].until = l.off.Next(g.at).From
 			}
 		}
-		since := earliest(j.signedBy(node, *loss), forever, append(j.allFriends(node), j.path(node, node), clearOf(l.full))...)
+		since := earliest(j.signedBy(node, *loss), forever, append(j.friendsToCatchUp(node), j.path(node, node), clearOf(l.full))...)
 		able := since
 		if loss.image {
-			able = earliest(loss.To, forever, append(j.allFriends(node), j.path(node, node), clearOf(l.full))...)
+			able = earliest(loss.To, forever, append(j.friendsToCatchUp(node), j.path(node, node), clearOf(l.full))...)
 		}
-		if !loss.image && j.friendless(node, loss.To) { // with no disk and nobody to ask, it waits to be given a friend
+		if !loss.image && len(j.edges[node]) == 0 { // with no disk and nobody to ask, it waits to be given a friend
 			since, able = forever, forever
 		}
 		l.behind = l.behind.Union(scenario.Outages{{From: loss.killed, To: able}})
 		l.unsigned = l.unsigned.Union(scenario.Outages{{From: loss.killed, To: since}})
 		loss.caughtUp = min(since, forever-resumeWithin) + resumeWithin
-		for k, g := range l.giveUps {
-			if g.at <= since && since < g.until {
-				l.giveUps[k].until = forever
-			}
-		}
 	}
-}
-
-// friendless reports whether a node had no friend at a time, other than those that it had given up.
-func (j *judge) friendless(node int, at time.Duration) bool {
-	return !slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
-		return !slices.ContainsFunc(j.lives[node].giveUps, func(g giveUp) bool { return g.link == e.Link && g.at < at && g.until > 0 })
-	})
 }
 
 // signedBy is when the 30 s begin in which a node must learn of a loss. An image gives no sign, and a node with no sign
@@ -88,21 +75,19 @@ func (j *judge) signedBy(node int, own loss) time.Duration {
 }
 
 // copyGone reports whether a friend may have lacked what a node wrote up to a time, when the node asked for it after
-// a loss: one of them gave the other up, or the friend lost its disk since first and was not refilled in time.
+// a loss: the node gave it up, or it lost its disk since first, and there was no time to make that good.
 func (j *judge) copyGone(node int, e scenario.Edge, own loss, first, last time.Duration) bool {
-	parted := func(g giveUp) bool { return g.link == e.Link && g.at <= own.caughtUp }
-	friend := &j.lives[e.Friend]
-	return slices.ContainsFunc(j.lives[node].giveUps, parted) || slices.ContainsFunc(friend.giveUps, parted) ||
-		slices.ContainsFunc(friend.losses, func(theirs loss) bool {
-			return theirs.From <= last && theirs.To >= first && theirs.To <= own.caughtUp &&
-				!j.couldCopy(node, e, resumeWithin+j.copyTime(node, e), theirs.To, own.killed)
-		})
+	lacked := func(since time.Duration) bool {
+		return since >= first && since <= own.caughtUp && !j.couldCopy(node, e, resumeWithin+j.copyTime(node, e), since, own.killed)
+	}
+	return slices.ContainsFunc(j.lives[node].giveUps, func(g giveUp) bool { return g.link == e.Link && lacked(g.at) }) ||
+		slices.ContainsFunc(j.lives[e.Friend].losses, func(theirs loss) bool { return theirs.From <= last && lacked(theirs.To) })
 }
 
 // inDoubt reports whether a node could not be sure of its whole history after a loss.
 func (j *judge) inDoubt(node int, own loss) bool {
-	return len(j.edges[node]) == 0 || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
-		return !j.s.Links[e.Link].Usable() || j.cramped(node, e) || j.copyGone(node, e, own, dawn, forever)
+	return len(j.edges[node]) == 0 || j.mayHaveOnlyMarked(node, own.killed) || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+		return !j.s.Links[e.Link].Usable() || j.copyGone(node, e, own, dawn, forever)
 	})
 }
 
@@ -153,8 +138,7 @@ func (j *judge) foundErased(node int, own loss, first, last time.Duration) (eras
 			erased, copies = true, max(copies, e.Copies)
 		}
 	}
-	// A damaged log loses what lies past a hole, unless some of that was safe.
-	return erased || !j.disksRead() || own.damage, copies
+	return erased || !j.disksRead(), copies
 }
 
 // mayHaveTrimmedToOne reports whether a node may have written an old record again, between two times, with one friend
@@ -170,14 +154,10 @@ func (j *judge) mayHaveTrimmedToOne(node int, first, last time.Duration) bool {
 	return j.lives[node].bytes >= leastTrimmed && able < keepers
 }
 
-// mayHaveLinked reports whether a link may have carried anything between two times. One that loses most packets may,
-// and so may one that was given up by a node which was not waiting for it.
+// mayHaveLinked reports whether a link may have carried anything between two times. One that loses most packets may.
 func (j *judge) mayHaveLinked(link int, first, last time.Duration) bool {
 	outage := j.timeline.Links[link].Next(first)
-	l := j.s.Links[link]
-	givenUp := func(g giveUp) bool { return g.link == link }
-	return outage.From >= first || outage.To <= last || len(j.airs[link]) > 0 ||
-		slices.ContainsFunc(slices.Concat(j.lives[l.A].giveUps, j.lives[l.B].giveUps), givenUp)
+	return outage.From >= first || outage.To <= last || len(j.airs[link]) > 0
 }
 
 // senderErasure is erasure, for the letter at its sender.

@@ -51,14 +51,16 @@ func TestFaultsThatOnlyTheSimulatorPlays(t *testing.T) {
 			r.outage(scenario.FillDisk, 1, 0, 50)
 			r.send(1, 0, 2).deliver(51)
 		},
-		"ok: the destination's only friend is full": func(r run) { r.outage(scenario.FillDisk, 1, 0, 50); r.send(1, 0, 2).deliver(51) },
-		"late_resume: a full sender must send":      func(r run) { r.outage(scenario.FillDisk, 0, 2, 50); r.send(1, 0, 2).deliver(51) },
-		"false_status: and must fail in time":       func(r run) { r.outage(scenario.FillDisk, 0, 2, 150); parted(r).state(151, history.Unconfirmed) },
-		"ok: but not with a failing disk":           func(r run) { r.outage(scenario.FailDisk, 0, 2, 150); parted(r).state(151, history.Unconfirmed) },
-		"ok: a client that does not read":           func(r run) { r.outage(scenario.Neglect, 2, 0, 50); r.send(1, 0, 2).deliver(50) },
-		"ok: too lossy for a path":                  func(r run) { r.disturb(0, 50, 1, 0.51); r.send(1, 0, 2).deliver(51) },
-		"late_resume: half is not too lossy":        func(r run) { r.disturb(0, 50, 1, 0.5); r.send(1, 0, 2).deliver(51) },
-		"ok: a new address is a new path":           func(r run) { r.fault(20, scenario.Move, 1); r.send(1, 0, 2).deliver(45) },
+		"late_resume: the destination's only friend is full": func(r run) { r.outage(scenario.FillDisk, 1, 0, 50); r.send(1, 0, 2).deliver(51) },
+		"late_resume: the sender's only friend is full":      func(r run) { r.outage(scenario.FillDisk, 1, 0, 50); r.offer(40, 0, 2, history.DiskFull) },
+		"ok: the destination's only friend cannot write":     func(r run) { r.outage(scenario.FailDisk, 1, 0, 50); r.send(1, 0, 2).deliver(51) },
+		"late_resume: a full sender must send":               func(r run) { r.outage(scenario.FillDisk, 0, 2, 50); r.send(1, 0, 2).deliver(51) },
+		"false_status: and must fail in time":                func(r run) { r.outage(scenario.FillDisk, 0, 2, 150); parted(r).state(151, history.Unconfirmed) },
+		"ok: but not with a failing disk":                    func(r run) { r.outage(scenario.FailDisk, 0, 2, 150); parted(r).state(151, history.Unconfirmed) },
+		"ok: a client that does not read":                    func(r run) { r.outage(scenario.Neglect, 2, 0, 50); r.send(1, 0, 2).deliver(50) },
+		"ok: too lossy for a path":                           func(r run) { r.disturb(0, 50, 1, 0.51); r.send(1, 0, 2).deliver(51) },
+		"late_resume: half is not too lossy":                 func(r run) { r.disturb(0, 50, 1, 0.5); r.send(1, 0, 2).deliver(51) },
+		"ok: a new address is a new path":                    func(r run) { r.fault(20, scenario.Move, 1); r.send(1, 0, 2).deliver(45) },
 	})
 }
 
@@ -134,13 +136,19 @@ func TestANodeThatLostItsDiskWaitsForAllItsFriends(t *testing.T) {
 			dark(r)
 			r.giveUp(20, 2, 2)
 			r.outage(scenario.Kill, 2, 21, 22)
-			r.send(50, 0, 2).deliver(99)
+			r.send(50, 0, 2).deliver(90)
 		},
-		"late_resume: a friend stays given up": func(r run) {
+		"ok: the next catch-up waits for that friend again": func(r run) {
 			dark(r)
 			r.giveUp(20, 2, 2)
+			r.outage(scenario.Kill, 3, 99, 120)
 			r.loseDisk(scenario.Wipe, 2, 100)
-			r.send(110, 0, 2).deliver(141)
+			r.send(110, 0, 2).deliver(150)
+		},
+		"late_resume: a friend that was given up is a path again": func(r run) {
+			dark(r)
+			r.giveUp(20, 2, 2)
+			r.send(70, 0, 3).deliver(100.001)
 		},
 	}))
 }

@@ -63,40 +63,30 @@ func (j *judge) path(a, b int) need {
 	return func(from time.Duration) time.Duration { return j.steady().first(true, a, b, from, j.h.End) }
 }
 
-// keeper is met unless every friend that a node could write to has a disk in trouble.
-func (j *judge) keeper(node int, trouble func(*life) scenario.Outages) need {
+// keeper is met unless every friend that a node could write to has a disk that takes no write. One with no room will do.
+func (j *judge) keeper(node int) need {
 	var all []scenario.Outages
 	var each []need
 	for _, e := range j.edges[node] {
-		all = append(all, trouble(&j.lives[e.Friend]))
-		if j.s.Links[e.Link].Usable() {
-			each = append(each, clearOf(j.timeline.Links[e.Link], trouble(&j.lives[e.Friend])))
+		failing := j.lives[e.Friend].failing
+		if all = append(all, failing); j.s.Links[e.Link].Usable() {
+			each = append(each, clearOf(j.timeline.Links[e.Link], failing))
 		}
 	}
 	return anyOf(append(each, clearOf(all...))...)
 }
 
-func fullDisk(l *life) scenario.Outages    { return l.full }
-func failingDisk(l *life) scenario.Outages { return l.failing }
-
-// allFriends is met while each of a node's friends is given up, or is in reach by some path and can write.
-func (j *judge) allFriends(node int) (needs []need) {
+// friendsToCatchUp is met while each of a node's friends is in reach or given up.
+func (j *judge) friendsToCatchUp(node int) (needs []need) {
 	for _, e := range j.edges[node] {
 		needs = append(needs, anyOf(j.inReach(node, e), j.givenUp(node, e.Link)))
 	}
 	return needs
 }
 
-// inReach is never met once the friend has given the node up, since it then keeps nothing of the node's.
+// inReach is met while some path joins a node to a friend that can write.
 func (j *judge) inReach(node int, e scenario.Edge) need {
-	friend := &j.lives[e.Friend]
-	var estranged scenario.Outages
-	for _, g := range friend.giveUps {
-		if g.link == e.Link {
-			estranged = append(estranged, scenario.Span{From: g.at, To: forever})
-		}
-	}
-	path, able := j.path(node, e.Friend), clearOf(friend.failing, estranged)
+	path, able := j.path(node, e.Friend), clearOf(j.lives[e.Friend].failing)
 	return func(from time.Duration) time.Duration { return earliest(from, forever, path, able) }
 }
 
@@ -121,7 +111,7 @@ func (j *judge) afterSign(r scenario.Row) (needs []need) {
 		case node == r.From && l.lost(r.At, forever) != forever:
 			needs = append(needs, clearOf(l.unsigned))
 		default:
-			able := append(j.allFriends(node), clearOf(l.full))
+			able := append(j.friendsToCatchUp(node), clearOf(l.full))
 			needs = append(needs, anyOf(clearOf(l.unsigned), func(from time.Duration) time.Duration { return earliest(from, forever, able...) }))
 		}
 	}
@@ -132,10 +122,10 @@ func (j *judge) afterSign(r scenario.Row) (needs []need) {
 // and no mail that is already in its outbox.
 func (j *judge) toDeliver(r scenario.Row, toAccept bool) []need {
 	from, to := &j.lives[r.From], &j.lives[r.To]
-	needs := []need{j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.full, to.unread), j.keeper(r.To, fullDisk)}
+	needs := []need{j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.full, to.unread), j.keeper(r.To)}
 	needs = append(needs, j.afterSign(r)...)
 	if toAccept {
-		needs = append(needs, clearOf(from.full), j.keeper(r.From, fullDisk))
+		needs = append(needs, clearOf(from.full), j.keeper(r.From))
 	}
 	return needs
 }
@@ -146,11 +136,13 @@ func (j *judge) toSettle(r scenario.Row, arrived bool) []need {
 	from, to := &j.lives[r.From], &j.lives[r.To]
 	needs := []need{
 		j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.failing),
-		j.keeper(r.From, failingDisk), j.keeper(r.To, failingDisk),
+		j.keeper(r.From), j.keeper(r.To),
 	}
 	needs = append(needs, j.afterSign(r)...)
-	if !arrived {
-		needs = append(needs, j.allFriends(r.To)...)
+	for _, e := range j.edges[r.To] {
+		if !arrived {
+			needs = append(needs, j.inReach(r.To, e))
+		}
 	}
 	return needs
 }

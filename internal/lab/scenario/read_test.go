@@ -44,14 +44,14 @@ func readFiles(t *testing.T, files map[string]string) (*Scenario, error) {
 	return Read(dir)
 }
 
-func TestAGiveUpIsWrittenAndReadBackAndEndsItsLink(t *testing.T) {
+func TestAGiveUpIsWrittenAndReadBackAndLeavesItsLink(t *testing.T) {
 	s, dir := *cleanScenario, t.TempDir()
 	s.Faults = []Fault{{At: ms, Action: GiveUp, Target: 1, Link: 1}, {At: 2 * ms, Action: Cut, Target: 1}, {At: 3 * ms, Action: Restore, Target: 1}}
 	if err := s.Write(dir); err != nil {
 		t.Fatal(err)
 	}
 	got, err := Read(dir)
-	if err != nil || !reflect.DeepEqual(got.Faults, s.Faults) || !reflect.DeepEqual(got.Timeline().Links[1], Outages{{ms, Forever}}) {
+	if err != nil || !reflect.DeepEqual(got.Faults, s.Faults) || !reflect.DeepEqual(got.Timeline().Links[1], Outages{{2 * ms, 3 * ms}}) {
 		t.Fatalf("%v: %+v", err, got)
 	}
 }

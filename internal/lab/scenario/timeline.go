@@ -61,7 +61,7 @@ func (o Outages) Union(other Outages) Outages {
 // A Timeline says when each node and link is down. It is safe for concurrent use.
 type Timeline struct {
 	Nodes []Outages // killed or paused
-	Links []Outages // cut either way, too lossy for a path, given up, or with an end that is killed or paused
+	Links []Outages // cut either way, too lossy for a path, or with an end that is killed or paused
 }
 
 // Timeline plays the faults.
@@ -71,11 +71,8 @@ func (s *Scenario) Timeline() *Timeline {
 		return f.Action == Disturb || f.Action == Calm, f.Air.Loss > MaxPathLoss
 	})
 	moves := make([]Outages, len(s.Nodes))
-	givenUp := make([]Outages, len(s.Links))
 	for _, f := range s.Faults {
 		switch f.Action {
-		case GiveUp:
-			givenUp[f.Link] = Outages{{f.At, Forever}}.Union(givenUp[f.Link])
 		case Move: // a path through the old address ends, and another begins
 			moves[f.Target] = append(moves[f.Target], Span{f.At, f.At})
 		case Cut, Restore:
@@ -85,7 +82,7 @@ func (s *Scenario) Timeline() *Timeline {
 		}
 	}
 	for i, l := range s.Links {
-		t.Links[i] = t.Links[i].Union(slices.Concat(lossy[i], givenUp[i], t.Nodes[l.A], t.Nodes[l.B], moves[l.A], moves[l.B]))
+		t.Links[i] = t.Links[i].Union(slices.Concat(lossy[i], t.Nodes[l.A], t.Nodes[l.B], moves[l.A], moves[l.B]))
 	}
 	return t
 }

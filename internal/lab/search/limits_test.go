@@ -10,7 +10,7 @@ import (
 )
 
 func TestSeedsAtTheLimits(t *testing.T) {
-	for _, seed := range []uint64{1, 2, 3, 5, 6, 7, 8, 10, 11, 14, 17, 18, 19, 20, 21, 22, 23, 24} {
+	for seed := uint64(1); seed <= 24; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if r := NewTrial(seed, AtLimits).Run(); fails(r) {
