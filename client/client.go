@@ -57,7 +57,7 @@ func (c *Client) Send(ctx context.Context, to string, body []byte, options SendO
 	return offer[Accepted](ctx, c, "/v1/send/"+url.PathEscape(to), body, options)
 }
 
-func offer[T any](ctx context.Context, c *Client, path string, body []byte, options SendOptions) (answer T, err error) {
+func (options SendOptions) query() url.Values {
 	query := url.Values{}
 	if options.Deadline != 0 {
 		query.Set("deadline", options.Deadline.String())
@@ -65,7 +65,11 @@ func offer[T any](ctx context.Context, c *Client, path string, body []byte, opti
 	if options.Urgent {
 		query.Set("urgent", "true")
 	}
-	request, err := c.request(ctx, http.MethodPost, path, query, body)
+	return query
+}
+
+func offer[T any](ctx context.Context, c *Client, path string, body []byte, options SendOptions) (answer T, err error) {
+	request, err := c.request(ctx, http.MethodPost, path, options.query(), body)
 	if err != nil {
 		return answer, err
 	}

@@ -21,17 +21,23 @@ func submit(r *http.Request, send func(mail.Offer) (mail.Accepted, error)) (any,
 }
 
 func readOffer(r *http.Request) (offer mail.Offer, err error) {
-	offer.IdempotencyKey = r.Header.Get("Idempotency-Key")
-	if offer.To, err = nameParameter(r); err != nil {
+	to, err := nameParameter(r)
+	if err != nil {
 		return offer, err
 	}
-	if offer.Deadline, err = durationParameter(r, "deadline", mail.DefaultDeadline, mail.MinDeadline, mail.MaxDeadline); err != nil {
+	if offer, err = readTerms(r); err != nil {
 		return offer, err
 	}
-	if offer.Urgent, err = boolParameter(r, "urgent"); err != nil {
-		return offer, err
-	}
+	offer.To, offer.IdempotencyKey = to, r.Header.Get("Idempotency-Key")
 	offer.Body, err = readBody(r, mail.MaxBody, mail.ErrTooLarge)
+	return offer, err
+}
+
+// readTerms returns an offer with what the query says.
+func readTerms(r *http.Request) (offer mail.Offer, err error) {
+	if offer.Deadline, err = durationParameter(r, "deadline", mail.DefaultDeadline, mail.MinDeadline, mail.MaxDeadline); err == nil {
+		offer.Urgent, err = boolParameter(r, "urgent")
+	}
 	return offer, err
 }
 

@@ -75,14 +75,21 @@ func orElse(err error, status int, code string) error {
 	return refusal(status, code, "%v", err)
 }
 
-func refuse(w http.ResponseWriter, err error) {
+// describe gives any error its status.
+func describe(err error) *client.Error {
 	if errors.Is(err, context.Canceled) {
 		err = refusal(http.StatusInternalServerError, "result_unknown", "the node stopped during the call, which may or may not "+
 			"take effect: repeat it, and if it is a send, with the same idempotency key")
 	}
-	e := explain(orElse(err, http.StatusInternalServerError, "internal"))
+	return explain(orElse(err, http.StatusInternalServerError, "internal"))
+}
+
+func wholeSeconds(d time.Duration) int { return int((d + time.Second - 1) / time.Second) }
+
+func refuse(w http.ResponseWriter, err error) {
+	e := describe(err)
 	if e.RetryAfter > 0 {
-		w.Header().Set("Retry-After", strconv.FormatInt(int64((e.RetryAfter+time.Second-1)/time.Second), 10))
+		w.Header().Set("Retry-After", strconv.Itoa(wholeSeconds(e.RetryAfter)))
 	}
 	answer(w, e.StatusCode, e)
 }

@@ -1,0 +1,57 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// A batch is as much as the node takes in one event, so that relaying does not wait for it.
+const (
+	maxBatch     = 256
+	maxBatchBody = 256 << 10
+)
+
+// A Result is the answer to one offer of a batch.
+type Result struct {
+	mail.Accepted
+	Err error
+}
+
+// sendBatch spares a client that has many messages the cost of a call for each, which is half of what an offer costs.
+func (s *server) sendBatch(r *http.Request) (any, error) {
+	terms, err := readTerms(r)
+	if err != nil {
+		return nil, err
+	}
+	body, err := readBody(r, maxBatchBody, tooLarge(maxBatchBody))
+	if err != nil {
+		return nil, err
+	}
+	var batch struct {
+		Messages []client.Offer `json:"messages"`
+	}
+	if err := json.Unmarshal(body, &batch); err != nil || batch.Messages == nil || len(batch.Messages) > maxBatch {
+		return nil, badRequest(`the body must be {"messages": [{"to": NAME, "body": BASE64, "key": KEY}, ...]}, with up to %d messages`, maxBatch)
+	}
+	offers := make([]mail.Offer, len(batch.Messages))
+	for i, m := range batch.Messages {
+		offers[i] = mail.Offer{Body: m.Body, IdempotencyKey: m.Key, Deadline: terms.Deadline, Urgent: terms.Urgent}
+		if offers[i].To, err = identity.ParseName(m.To); err != nil {
+			return nil, badRequest("message %d: %v", i+1, err)
+		}
+	}
+	results, err := s.backend.SendBatch(offers)
+	return map[string][]client.Result{"results": convert(results, resultJSON)}, err
+}
+
+func resultJSON(r Result) client.Result {
+	if r.Err == nil {
+		return client.Result{Status: http.StatusAccepted, ID: r.ID, Copies: r.Copies}
+	}
+	e := describe(r.Err)
+	return client.Result{Status: e.StatusCode, Code: e.Code, Error: e.Message, RetryAfterS: wholeSeconds(e.RetryAfter)}
+}
