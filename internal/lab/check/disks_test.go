@@ -43,6 +43,18 @@ func TestAWipedNodeWithNoFriendWaits(t *testing.T) {
 	})
 }
 
+func TestALateClientMayFindItsNodeClosed(t *testing.T) {
+	unseen := func(r run) {
+		r.h.Clients = scenario.NoClient
+		r.send(1, 0, 2).deadline(1000)
+		r.loseDisk(scenario.Wipe, 2, 50)
+	}
+	runCases(t, map[string]func(run){
+		"ok: it still waits for a friend": func(r run) { unseen(r); r.fault(50, scenario.Kill, 1) },
+		"late_resume: it has caught up":   unseen,
+	})
+}
+
 // One machine stops watching outcomes at 150 s and inboxes at 151 s. Another goes on until the run ends, at 200 s.
 func TestNothingIsOwedAfterAClientHasStopped(t *testing.T) {
 	stops := func(r run, node int) {
