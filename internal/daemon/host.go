@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/store"
 )
 
@@ -27,9 +28,19 @@ func (h host) Read(log string, index uint64) []byte {
 
 func (h host) Transmit(to netip.AddrPort, packet []byte) {
 	if *h.live && !h.d.halted.Load() {
-		h.d.socket.send(to, packet)
+		h.d.socketFor(to).send(to, packet)
 	}
 }
+
+var _ node.Machine = host{}
+
+func (h host) TransmitFromOtherPort(to netip.AddrPort, packet []byte) {
+	if *h.live && !h.d.halted.Load() {
+		h.d.sendFromOtherPort(to, packet)
+	}
+}
+
+func (h host) Elapsed() time.Duration { return h.d.clock.now() - h.d.eventAt }
 
 // Wall is that of the event's time. A process that is kept waiting within an event would otherwise count the wait as
 // time spent switched off, and fail mail early.

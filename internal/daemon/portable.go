@@ -27,7 +27,7 @@ func (s *socket) serve(handle func([]datagram)) error {
 		if err != nil {
 			return err
 		}
-		burst[0] = datagram{unmap(from), buffer[:n]}
+		burst[0] = datagram{unmap(from), buffer[:n], time.Now()}
 		handle(burst)
 	}
 }

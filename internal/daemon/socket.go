@@ -14,7 +14,7 @@ const (
 	socketBuffer = 4 << 20
 )
 
-// A socket is the node's one UDP socket.
+// A socket is a UDP socket of the node.
 type socket struct {
 	conn  *net.UDPConn
 	local netip.Addr

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strconv"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -42,6 +43,7 @@ func (s *socket) prepare() (err error) {
 	return s.raw.Control(func(fd uintptr) {
 		s.fd = fd
 		s.askForSources()
+		s.askForArrivals()
 	})
 }
 
@@ -62,21 +64,23 @@ func (s *socket) send(to netip.AddrPort, packet []byte) {
 // serve hands over each burst of datagrams, until the socket is closed.
 func (s *socket) serve(handle func([]datagram)) error {
 	in := new(struct {
-		headers [maxBurst]mmsghdr
-		vectors [maxBurst]unix.Iovec
-		names   [maxBurst]sockaddr
-		burst   [maxBurst]datagram
+		headers  [maxBurst]mmsghdr
+		vectors  [maxBurst]unix.Iovec
+		names    [maxBurst]sockaddr
+		controls [maxBurst]control
+		burst    [maxBurst]datagram
 	})
 	buffers := new([maxBurst][maxDatagram]byte)
 	for i := range maxBurst {
 		in.vectors[i] = unix.Iovec{Base: &buffers[i][0], Len: maxDatagram}
 		in.headers[i].header = unix.Msghdr{Name: &in.names[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &in.vectors[i], Iovlen: 1}
-		in.headers[i].header.Control = (*byte)(unsafe.Pointer(&s.infos[i]))
-		in.headers[i].header.SetControllen(int(unsafe.Sizeof(packetInfo{})))
+		in.headers[i].header.Control = (*byte)(unsafe.Pointer(&in.controls[i]))
+		in.headers[i].header.SetControllen(int(unsafe.Sizeof(control{})))
 	}
 	var failure error
-	flooded := false
+	flooded, emptyAt := false, time.Now()
 	read := func(fd uintptr) (stopWaiting bool) {
+		began := time.Now()
 		n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&in.headers)), maxBurst, unix.MSG_DONTWAIT, 0, 0)
 		if errno != 0 {
 			if errno != unix.EAGAIN && errno != unix.EINTR && errno != unix.ENOMEM {
@@ -84,12 +88,18 @@ func (s *socket) serve(handle func([]datagram)) error {
 			}
 			return errno != unix.EAGAIN
 		}
+		now := time.Now()
 		for i := range n {
-			in.burst[i] = datagram{in.names[i].get(), buffers[i][:in.headers[i].length]}
-			in.headers[i].header.SetControllen(int(unsafe.Sizeof(packetInfo{}))) // the kernel wrote what it used
+			var arrived time.Time
+			arrived, s.infos[i] = in.controls[i].read(int(in.headers[i].header.Controllen))
+			in.burst[i] = datagram{in.names[i].get(), buffers[i][:in.headers[i].length], now.Add(-waitSince(arrived, emptyAt, now))}
+			in.headers[i].header.SetControllen(int(unsafe.Sizeof(control{}))) // the kernel wrote what it used
 		}
 		handle(in.burst[:n])
 		flooded = n == maxBurst // a short burst has emptied the queue, and the next datagram will wake the poller
+		if !flooded {
+			emptyAt = began
+		}
 		return flooded
 	}
 	for failure == nil {

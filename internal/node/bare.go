@@ -23,7 +23,9 @@ type LinkHost interface {
 
 // NewBare takes a seed that is new at every boot, and is not that of the Node.
 func NewBare(self identity.Self, random identity.Seed, host LinkHost) *Bare {
-	return &Bare{Node{self: self, relay: relay.New(self, random, bareJunction{host})}}
+	b := &Bare{Node{self: self, relay: relay.New(self, random, bareJunction{host})}}
+	b.n.useMachine(host)
+	return b
 }
 
 // SetFriends is like [Node.SetFriends].
@@ -36,8 +38,8 @@ func (b *Bare) SetFriends(now time.Duration, friends []Friend) error {
 }
 
 // Receive is like [Node.Receive].
-func (b *Bare) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
-	b.n.relay.Links.Receive(now, from, packet)
+func (b *Bare) Receive(now, waited time.Duration, from netip.AddrPort, packet []byte) {
+	b.n.relay.Links.ReceiveLate(now, waited, from, packet)
 }
 
 // Advance is like [Node.Advance].

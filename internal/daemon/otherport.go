@@ -1,0 +1,78 @@
+package daemon
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+)
+
+// A NAT or firewall can hold a wrong entry for the node's port, for as long as its dials refresh that. So links that
+// stay down are dialled from a second port too, and a friend who answers only there is spoken to from there.
+const (
+	// otherPortLife outlasts a link's heartbeats and dials. A port on which nothing has been heard for that long is replaced.
+	otherPortLife = 30 * time.Second
+	// maxOtherPortFriends bounds the addresses that are remembered. They come only from friends and the settings.
+	maxOtherPortFriends = 2048
+)
+
+// An otherPort needs the daemon's mutex.
+type otherPort struct {
+	*socket
+	usedAt  time.Duration // when it was opened, or last heard a friend
+	friends map[netip.AddrPort]heardAt
+}
+
+// heardAt says when each port last heard from an address, or has 0.
+type heardAt struct{ usual, other time.Duration }
+
+func (d *daemon) serveSocket(s *socket) error {
+	return s.serve(func(burst []datagram) { d.receive(s, burst) })
+}
+
+func (o *otherPort) note(now time.Duration, s *socket, from netip.AddrPort) {
+	heard, dialled := o.friends[from]
+	switch {
+	case !dialled:
+		return
+	case s == o.socket:
+		heard.other, o.usedAt = now, now
+	default:
+		heard.usual = now
+	}
+	o.friends[from] = heard
+}
+
+// socketFor prefers the usual port, if that has heard the address lately too.
+func (d *daemon) socketFor(to netip.AddrPort) *socket {
+	lately := max(0, d.eventAt-otherPortLife/3)
+	if heard := d.other.friends[to]; heard.other > lately && heard.usual <= lately {
+		return d.other.socket
+	}
+	return d.socket
+}
+
+// sendFromOtherPort drops the packet if there is no port to be had. The link tries again.
+func (d *daemon) sendFromOtherPort(to netip.AddrPort, packet []byte) {
+	if d.other.socket == nil || d.eventAt-d.other.usedAt > otherPortLife || len(d.other.friends) >= maxOtherPortFriends {
+		d.other.close()
+		s, err := listen(context.Background(), net.ListenConfig{}, netip.AddrPortFrom(d.socket.local, 0).String())
+		if err != nil {
+			return
+		}
+		d.other = otherPort{s, d.eventAt, map[netip.AddrPort]heardAt{}}
+		go d.serveSocket(s) // it ends with the socket
+	}
+	if _, known := d.other.friends[to]; !known {
+		d.other.friends[to] = heardAt{}
+	}
+	d.other.send(to, packet)
+}
+
+// close does not wait for the socket's reader, which may be waiting for the mutex.
+func (o *otherPort) close() {
+	if o.socket != nil {
+		go o.socket.close()
+	}
+	*o = otherPort{}
+}
