@@ -10,8 +10,8 @@ import (
 // Links can grow longer toward an anchor alone, and then a node sees nothing of its field's retreat. So an anchor that
 // loses the field says so. The rim may have moved several hops, so its word retraces the withdrawal until it meets the field.
 const (
-	lossMemory   = 3 * time.Second
-	mostRetraced = 8 // hops
+	lossMemory   = 20 * time.Second // a withdrawal may take a tick for each hop
+	mostRetraced = 8                // hops
 )
 
 // A loss is a field that has receded from the friend in a slot.

@@ -13,11 +13,11 @@ import (
 // new epoch, which only a live sink can give. Requests climb the field and merge. The answer comes back as ordinary
 // adverts to those who asked, and from there spreads only with adverts that were due anyway.
 const (
-	// Most offers that outlive a withdrawal are echoes that vanish within this time, and need no request.
-	firstRequestAfter = 60 * time.Millisecond
-	// A node that has used half of its allowance asks early, so that the slow fall which prices cause never makes
-	// it withdraw. The field of a dead sink is mostly gone before this time is up.
-	earlyRequestAfter = 400 * time.Millisecond
+	// Most offers that outlive a withdrawal are echoes, and vanish by themselves. A node gives them this long,
+	// or less if a packet is waiting.
+	usualEcho   = 500 * time.Millisecond
+	hurriedEcho = 100 * time.Millisecond
+
 	firstRequestRetry = 500 * time.Millisecond
 	lastRequestRetry  = 4 * time.Second
 	// Requests for one field by one link are merged for this long.
@@ -66,10 +66,21 @@ func (t *Table) openRequest(now time.Duration, r uint16, epoch uint32) *request 
 	return q
 }
 
-// wantEpoch is called whenever a solve finds the allowance short.
+// echoTime is how long offers may outlive this node's withdrawal only because the news is still on its way.
+func (t *Table) echoTime(r uint16) time.Duration {
+	switch w := &t.rows[r]; {
+	case w.is(wanted):
+		return hurriedEcho
+	case w.pressing():
+		return usualEcho
+	}
+	return 2 * t.period()
+}
+
+// wantEpoch asks for an epoch if the field is still withdrawn, and still offered, after that time.
 func (t *Table) wantEpoch(now time.Duration, r uint16, after time.Duration) {
 	q := t.openRequest(now, r, t.rows[r].epoch)
-	if q.retryAt == wire.Never || t.bestOffer(r) != q.via {
+	if q.retryAt == wire.Never || q.via < 0 || t.bestOffer(r) != q.via {
 		q.retryAt, q.backoff = min(q.retryAt, now+after), firstRequestRetry
 		t.requestAt = min(t.requestAt, q.retryAt)
 	}
@@ -87,7 +98,11 @@ func (t *Table) bestOffer(r uint16) int8 {
 func (t *Table) sendRequest(now time.Duration, q *request) {
 	if via := t.bestOffer(q.row); via >= 0 && (via != q.via || now-q.sentAt >= mergeRequestsFor) {
 		q.via, q.sentAt = via, now
-		t.mark(q.row, int(via), asking, now)
+		haste := Quick
+		if t.rows[q.row].is(wanted) {
+			haste = Urgent
+		}
+		t.mark(q.row, int(via), asking, haste)
 	}
 }
 
@@ -97,7 +112,7 @@ func (t *Table) chaseRequests(now time.Duration) {
 		q := &t.requests[i]
 		if q.retryAt <= now {
 			q.retryAt = wire.Never
-			if w := &t.rows[q.row]; w.plain() < w.best-allowance/2 && t.bestOffer(q.row) >= 0 {
+			if t.rows[q.row].said == None && t.bestOffer(q.row) >= 0 {
 				t.sendRequest(now, q)
 				q.retryAt, q.backoff, q.expires = now+q.backoff, min(2*q.backoff, lastRequestRetry), now+rememberAskers
 			} else if q.askers == 0 {
@@ -115,13 +130,13 @@ func (t *Table) chaseRequests(now time.Duration) {
 
 func (t *Table) hearRequest(now time.Duration, r uint16, slot int, epoch uint32) {
 	w := &t.rows[r]
-	if w.sink && !newer(w.epoch, epoch) {
+	if w.is(sink) && !newer(w.epoch, epoch) {
 		w.epoch = epoch + 1
 	}
 	switch {
 	case w.said == None: // the asker will hear of the withdrawal
 	case newer(w.epoch, epoch):
-		t.urge(now, r, slot, stale)
+		t.mark(r, slot, stale, Urgent)
 	default:
 		q := t.openRequest(now, r, epoch)
 		q.askers |= 1 << slot
@@ -132,9 +147,10 @@ func (t *Table) hearRequest(now time.Duration, r uint16, slot int, epoch uint32)
 // enterEpoch renews the allowance and answers those who asked.
 func (t *Table) enterEpoch(now time.Duration, r uint16, epoch uint32) {
 	w := &t.rows[r]
-	if w.sink { // an epoch from before this node restarted
+	if w.is(sink) { // an epoch from before this node restarted
 		w.epoch = epoch + 1
-		t.say(now, r, w.said, 0)
+		t.say(now, r, w.said, 0, false)
+		t.hurry(now, r)
 		return
 	}
 	w.epoch, w.best = epoch, None
@@ -143,7 +159,7 @@ func (t *Table) enterEpoch(now time.Duration, r uint16, epoch uint32) {
 		return
 	}
 	for askers := t.requests[i].askers; askers != 0; askers &= askers - 1 {
-		t.urge(now, r, bits.TrailingZeros64(askers), stale)
+		t.mark(r, bits.TrailingZeros64(askers), stale, Urgent)
 	}
 	if newer(epoch, t.requests[i].epoch) {
 		t.requests = slices.Delete(t.requests, i, i+1)

@@ -33,7 +33,7 @@ func (t *Table) reindex() {
 	}
 	t.index.slots = make([]uint16, size)
 	for r := range t.rows {
-		if t.rows[r].use != unused {
+		if t.rows[r].is(used) {
 			*t.slotOf(t.rows[r].id) = uint16(r) + 1
 		}
 	}

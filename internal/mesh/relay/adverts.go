@@ -8,24 +8,26 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A packet costs a processor as much as a hundred adverts, and a field that is told often is told of levels that it
-// is about to leave. So a link takes a burst of batches quickly, and then tires.
+// A datagram costs a processor as much as a hundred adverts, and a field that is told often is told of levels that it
+// is about to leave. So a link takes a burst of quick batches, and then only one now and then: a token bucket.
 const (
-	// One batch is on a link at a time, which keeps them in order. This gap lets changes merge.
+	tokenGap = 500 * time.Millisecond
+	burst    = 4
+	// Even urgent batches are this far apart, which lets changes merge.
 	leastGap = 20 * time.Millisecond
-	// A tired link waits this long, except with news that has far to go.
-	tiredGap = 100 * time.Millisecond
-	burst    = 12 * tiredGap
 
 	// Both gaps grow while packets are late, until the processors have time to spare for mail.
-	leastGapPerLag  = 2
-	tiredGapPerLag  = 10
+	leastGapPerLag  = 6
+	tokenGapPerLag  = 30
 	longestLeastGap = 400 * time.Millisecond
-	longestTiredGap = 1500 * time.Millisecond
+	longestTokenGap = 3 * time.Second
 
 	// A batch takes about this long on the wire at most, since mail waits behind it.
 	advertAirtimeMS = 20
 	leastBatch      = 300
+
+	// A link that loses more than this repeats its batches itself.
+	lazyLoss = 0.15
 
 	// While mail waits for a link, it sends this many bytes for each byte of adverts.
 	mailPerAdvert = 3
@@ -36,43 +38,56 @@ const (
 
 // A teller paces the adverts on one link.
 type teller struct {
-	telling  bool          // a batch is on its way
-	tellAt   time.Duration // the earliest time for the next
-	owed     int           // bytes of mail that go before the next, if any waits
-	restedAt time.Duration // each batch puts this off
+	telling bool          // a batch that is not lazy is on its way, and no other may overtake it
+	tellAt  time.Duration // the earliest time for the next
+	owed    int           // bytes of mail that go before the next, if any waits
+	tokenAt time.Duration // the earliest time for the next that has only quick news
 }
 
 // batch is the Owner of a parcel of adverts.
-type batch struct{}
+type batch struct {
+	lazy []byte // its adverts, if the link will not send it again
+}
 
 // nextAdverts returns a batch for the friend in a slot, or else when there may be one.
-func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel []byte, again time.Duration) {
+func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, again time.Duration) {
 	t, l := &r.ports[slot].teller, r.Links.At(slot)
 	if r.ports[slot].ready == 0 {
 		t.owed = 0
 	}
-	if t.telling || t.owed > 0 || r.Fields.Untold(slot) == 0 {
-		return nil, wire.Never
+	untold, haste := r.Fields.Untold(slot)
+	if t.telling || t.owed > 0 || untold == 0 {
+		return parcel, wire.Never
 	}
-	if again = max(t.tellAt, r.Fields.TellBy(slot)); !r.Fields.Urgent(slot) {
-		again = max(again, t.restedAt-burst)
+	if again = t.tellAt; haste == field.Quick {
+		again = max(again, t.tokenAt)
 	}
 	if again > now {
-		return nil, again
+		return parcel, again
 	}
 	lag := r.Links.Lag(now)
-	limit := min(link.MaxParcel, max(leastBatch, l.KbitPerS()*int(advertAirtimeMS+lag.Milliseconds())/8))
-	room := min(limit, 1+r.Fields.Untold(slot)*field.MaxAdvert)
-	if parcel = r.Fields.Tell(slot, append(make([]byte, 0, room), parcelAdverts), limit); len(parcel) == 1 {
-		return nil, wire.Never
+	size := int(min(link.MaxParcel, max(leastBatch, int64(l.KbitPerS())*(advertAirtimeMS+lag.Milliseconds())/8)))
+	room := min(size, 1+untold*field.MaxAdvert)
+	b := r.Fields.Tell(slot, append(make([]byte, 0, room), parcelAdverts), size)
+	if len(b) == 1 {
+		return parcel, wire.Never
 	}
-	t.telling, t.tellAt = true, now+min(leastGap+leastGapPerLag*lag, longestLeastGap)
-	t.owed = mailPerAdvert * (len(parcel) + link.Overhead)
-	if r.Fields.Untold(slot) == 0 { // waiting would make a full batch no fuller
-		tired := min(tiredGap+tiredGapPerLag*lag, longestTiredGap)
-		t.restedAt = min(max(t.restedAt, now), now+burst) + tired
+	parcel = link.Parcel{Bytes: b, Owner: batch{}}
+	if haste&field.Urgent == 0 && l.State() == link.Up && l.Loss() < lazyLoss {
+		parcel.Lazy, parcel.Owner = true, batch{b[1:]}
+	}
+	t.telling, t.tellAt = !parcel.Lazy, now+min(leastGap+leastGapPerLag*lag, longestLeastGap)
+	t.owed = mailPerAdvert * (len(b) + link.Overhead)
+	if untold, _ = r.Fields.Untold(slot); untold == 0 && haste == field.Quick { // waiting would make a full batch no fuller
+		gap := min(tokenGap+tokenGapPerLag*lag, longestTokenGap)
+		t.tokenAt = max(t.tokenAt, now-(burst-1)*gap) + gap
 	}
 	return parcel, 0
+}
+
+// lostAdverts takes a lazy batch back from its link.
+func (r *Relay) lostAdverts(now time.Duration, slot int, owner any) {
+	r.Fields.Retell(now, slot, owner.(batch).lazy)
 }
 
 // passingRush reports whether a link is busy for a reason that a price would not cure, and whose adverts would only
