@@ -56,6 +56,9 @@ func TestStoreDamagedUnderARunningNode(t *testing.T) {
 	members := line(t, 2)
 	a, b := members[0], members[1]
 	a.do("send", b.name, "need insulin", "--wait")
+	b.kill() // or it has the message in memory
+	b.start()
+	b.expectInbox("node-0: need insulin")
 	check(t, os.Truncate(filepath.Join(b.dir, b.ownLog()), 0))
 	eventually(t, "the damage to be noticed", func() bool {
 		if page, err := b.api.Inbox(t.Context(), "", 0); err == nil && len(page.Messages) != 1 {

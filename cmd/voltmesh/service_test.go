@@ -41,7 +41,10 @@ func TestIdleNodeIsSilentAndStopsCleanly(t *testing.T) {
 	})
 	written := func() (latest time.Time) {
 		check(t, filepath.Walk(b.dir, func(_ string, info os.FileInfo, err error) error {
-			if err == nil && info.ModTime().After(latest) {
+			if err == nil && info.Name() == "cache" { // what the last message taught the node is saved a minute later
+				return filepath.SkipDir
+			}
+			if err == nil && !info.IsDir() && info.ModTime().After(latest) {
 				latest = info.ModTime()
 			}
 			return err

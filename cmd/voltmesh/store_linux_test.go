@@ -133,3 +133,21 @@ func TestIdleConnectionsTakeNoFileFromTheNode(t *testing.T) {
 		t.Error(s)
 	}
 }
+
+func TestAFriendsDamagedCopyDoesNotCloseTheNode(t *testing.T) {
+	t.Parallel()
+	members := mesh(t, "home:clinic dark:clinic", nil)
+	home, clinic := members["home"], members["clinic"]
+	home.do("send", clinic.name, "unread", "--wait")
+	members["dark"].kill()
+	clinic.kill()
+	copies, _ := filepath.Glob(filepath.Join(clinic.dir, folder.DataDir, store.DirName, "home.*"))
+	content, err := os.ReadFile(copies[0])
+	check(t, err)
+	content[40] ^= 1
+	check(t, os.WriteFile(copies[0], content, 0o600))
+	clinic.start()
+	if clinic.expectInbox("home: unread"); clinic.status().Store.Damage == "" {
+		t.Error("the damage was not reported")
+	}
+}

@@ -26,6 +26,7 @@ func (l log) empty() bool { return l.next == 1 }
 func (l log) hasTail() bool { return l.tail.name != "" }
 
 func (l log) closeTail() log {
+	l.tail.partial = nil
 	l.segments, l.tail = l.allSegments(), segment{}
 	return l
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"github.com/syndtr/goleveldb/leveldb/journal"
 )
@@ -20,6 +21,8 @@ const (
 	chunkHeader = 7
 )
 
+const sectorSize = 512
+
 // A segment is one file of a log. Its name gives its first record, and is made only when all before that are synced.
 type segment struct {
 	name  string
@@ -27,6 +30,9 @@ type segment struct {
 	size  int64
 	// starts has an entry for each block in which a record begins. It is the only index that is kept in memory.
 	starts []beginning
+	// Of a tail that this boot has written: the file's length, and what its last sector holds, or else the end of that.
+	length  int64
+	partial []byte
 	// The start could not open it, or could not read a part.
 	gone, unreadable bool
 }
@@ -88,12 +94,17 @@ var writers = sync.Pool{New: func() any { return journal.NewWriter(io.Discard) }
 
 var padding [blockSize]byte
 
+// takesSectors reports whether the records can be written as whole sectors, without reading or growing the file.
+func (s segment) takesSectors(records [][]byte) bool {
+	return int64(len(s.partial)) == s.size%sectorSize && fitting(records, s.length-s.size-2*chunkHeader) == len(records)
+}
+
 // append writes records at the segment's end, and returns the longer segment. The first of them has the given index.
-func (s segment) append(file io.WriterAt, index uint64, records [][]byte) (segment, error) {
+func (s segment) append(file io.WriterAt, direct bool, index uint64, records [][]byte) (segment, error) {
 	w := writers.Get().(*journal.Writer)
 	defer writers.Put(w)
 	// The library's writer always begins a block. It is brought to the segment's end by a record that goes nowhere.
-	out := &sink{file: file, offset: s.size / blockSize * blockSize, from: s.size}
+	out := &sink{file: file, offset: s.size / blockSize * blockSize, from: s.size, direct: direct, partial: s.partial}
 	w.Reset(out)
 	if used := s.size % blockSize; used > 0 {
 		chunks, _ := w.Next()
@@ -111,7 +122,7 @@ func (s segment) append(file io.WriterAt, index uint64, records [][]byte) (segme
 		chunks.Write(record)
 	}
 	err := w.Close() // it reports the first error of any write
-	s.size = out.offset
+	s.size, s.partial = out.offset, out.partial
 	return s, err
 }
 
@@ -119,11 +130,33 @@ func (s segment) append(file io.WriterAt, index uint64, records [][]byte) (segme
 type sink struct {
 	file         io.WriterAt
 	offset, from int64
+	direct       bool   // the file takes only whole sectors
+	partial      []byte // see segment
 }
 
-func (s *sink) Write(b []byte) (int, error) {
+func (s *sink) Write(b []byte) (n int, err error) {
 	skip := min(max(s.from-s.offset, 0), int64(len(b)))
-	_, err := s.file.WriteAt(b[skip:], s.offset+skip)
-	s.offset += int64(len(b))
+	fresh, at := b[skip:], s.offset+skip
+	if s.offset += int64(len(b)); len(fresh) == 0 {
+		return len(b), nil
+	}
+	if s.direct {
+		sectors := aligned(roundUp(int64(len(s.partial)+len(fresh)), sectorSize))
+		copy(sectors[copy(sectors, s.partial):], fresh)
+		_, err = s.file.WriteAt(sectors, at-int64(len(s.partial)))
+	} else {
+		_, err = s.file.WriteAt(fresh, at)
+	}
+	if keep := int(s.offset % sectorSize); keep <= len(fresh) {
+		s.partial = slices.Clone(fresh[len(fresh)-keep:])
+	} else {
+		s.partial = slices.Concat(s.partial, fresh)
+	}
 	return len(b), err
+}
+
+// aligned returns zeros that begin at a multiple of the sector's size in memory.
+func aligned(size int64) []byte {
+	b := make([]byte, size+sectorSize)
+	return b[-uintptr(unsafe.Pointer(&b[0]))%sectorSize:][:size]
 }

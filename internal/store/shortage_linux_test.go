@@ -197,3 +197,14 @@ func TestReadsAndWritesGoOnWithNoDescriptorLeft(t *testing.T) {
 		file.Close()
 	}
 }
+
+func TestDamageToAFriendsLogAtRunTimeCostsOnlyItsRecords(t *testing.T) {
+	t.Parallel()
+	r, _ := healthy(t)
+	edit(t, r.reopen().segments("clinic")[1], flip(40_000))
+	if n := missing(contentOf(r, "clinic")); n == 0 || n > 12 || r.Damage() == "" || r.broke.Load() != nil {
+		t.Errorf("%d records are lost: %q", n, r.Damage())
+	}
+	r.add("clinic", []byte("more"))
+	r.reopen().expect(trusted)
+}

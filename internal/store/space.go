@@ -21,6 +21,7 @@ const (
 	fullReserve = 4 << 20
 	// The node trims with the last eighth of the reserve. That must carry it over a segment, or no room would come back.
 	segmentsInReserve = 16
+	stepsInSegment    = 16
 	// roomAge is how old the answer of Room may be.
 	roomAge = time.Second
 )
@@ -67,6 +68,16 @@ func statDisk(dir string) (block, total, free int64) {
 	}
 	// Network file systems give the size of a transfer, which is not what a small file takes.
 	return min(block, blockSize), int64(stat.Blocks) * block, int64(stat.Bavail) * block
+}
+
+// step is what a segment grows by. A small write takes more than it needs, unless the disk is nearly full.
+func (s *space) step(small bool) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !small || s.free < 2*s.reserve {
+		return s.block
+	}
+	return max(s.segment/stepsInSegment/s.block, 1) * s.block
 }
 
 func (s *space) held() int64 {

@@ -7,6 +7,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -45,8 +46,12 @@ type Store struct {
 	logs     map[string]log
 	inFlight map[string]*result
 	cursor   cursor
+	recent   recent
 
-	dir    fs.FileInfo // set by secure
+	// Set by secure:
+	dir    fs.FileInfo
+	direct bool // the disk takes single sectors
+
 	heads  *heads
 	space  *space
 	secure func() error // see [survey.secure]; it does nothing once it has succeeded
@@ -60,6 +65,7 @@ var _ disk.Disk = (*Store)(nil)
 // The result of a write belongs to its goroutine until Finished is called.
 type result struct {
 	log   log
+	added [][]byte
 	dead  []segment
 	grown int64
 	err   error
@@ -68,7 +74,7 @@ type result struct {
 // Origin says what Open could tell of the files' past.
 func (s *Store) Origin() disk.Origin { return s.origin }
 
-// Damage describes damage that Open found, or is empty. That to a friend's log does not make the store suspect: its
+// Damage describes damage that was found, or is empty. That to a friend's log neither breaks the store nor makes it suspect: its
 // records read as absent, which is all that a keeper needs to know.
 func (s *Store) Damage() string { return s.damage }
 
@@ -92,9 +98,17 @@ func (s *Store) Read(name string, index uint64) []byte {
 	if !l.has(index) {
 		return nil
 	}
+	if record := s.recent.read(index); name == disk.Own && record != nil {
+		return record
+	}
 	record, err := s.cursor.read(s.files, l.segmentOf(index), index)
 	if err != nil {
-		s.fail(fmt.Errorf("record %d of the log %s cannot be read: %w", index, name, err))
+		err = fmt.Errorf("record %d of the log %s cannot be read: %w", index, name, err)
+		if name != disk.Own && (lost(err) || errors.Is(err, errDamaged)) {
+			s.damage = cmp.Or(s.damage, err.Error())
+		} else {
+			s.fail(err)
+		}
 	}
 	return record
 }
@@ -107,7 +121,7 @@ func (s *Store) Commit(name string, w disk.Write) {
 	if s.inFlight[name] != nil {
 		panic("store: a write is already in flight")
 	}
-	r, before := new(result), s.log(name)
+	r, before := &result{added: w.Append}, s.log(name)
 	s.inFlight[name] = r
 	s.writing.Add(1)
 	go func() {
@@ -128,6 +142,9 @@ func (s *Store) Settle(name string) error {
 		s.cursor.close()
 		s.space.settle(r.grown, r.dead)
 		s.logs[name] = r.log
+		if name == disk.Own {
+			s.recent.add(r.log.next, r.added)
+		}
 	} else {
 		s.stats.Failures++
 		s.space.refused(r.err)

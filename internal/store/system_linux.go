@@ -19,6 +19,15 @@ func syncData(file *os.File) error {
 
 func allocate(file *os.File, size int64) error { return unix.Fallocate(int(file.Fd()), 0, 0, size) }
 
+const directFlag = unix.O_DIRECT
+
+// takesSectors reports whether a file can be written past the page cache, a sector at a time. Linux says so from 6.1 on.
+func takesSectors(path string) bool {
+	var stat unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_DIOALIGN, &stat) == nil && stat.Mask&unix.STATX_DIOALIGN != 0 &&
+		stat.Dio_offset_align == sectorSize && stat.Dio_mem_align <= sectorSize
+}
+
 // errCorrupt is what ext4, XFS and F2FS say of a bad inode.
 const errCorrupt = unix.EUCLEAN
 

@@ -12,6 +12,10 @@ func syncData(file *os.File) error { return file.Sync() }
 
 func allocate(*os.File, int64) error { return errors.ErrUnsupported }
 
+const directFlag = 0
+
+func takesSectors(string) bool { return false }
+
 const errCorrupt = syscall.EIO
 
 func addWatermark(*os.File) error { return errors.ErrUnsupported }

@@ -100,7 +100,7 @@ func (s *Store) append(before log, records [][]byte) (log, error) {
 			l, err = s.beginSegment(l)
 		}
 		if err == nil {
-			err = s.extend(&l.tail, l.next, records[:n])
+			err = s.extend(&l, records[:n])
 		}
 		if err != nil {
 			if cause := s.undo(before, l); cause != nil {
@@ -138,17 +138,24 @@ func fitting(records [][]byte, room int64) int {
 	return len(records)
 }
 
-func (s *Store) extend(seg *segment, index uint64, records [][]byte) error {
-	fresh := seg.size == 0
-	err := s.writeRecords(seg, index, records)
+func (s *Store) extend(l *log, records [][]byte) error {
+	fresh := l.tail.size == 0
+	err := s.writeRecords(l, records)
 	if err == nil && fresh {
 		err = s.files.syncDir(s.files.dir)
 	}
 	return err
 }
 
-func (s *Store) writeRecords(seg *segment, index uint64, records [][]byte) error {
-	file, err := s.files.open(s.files.path(seg.name), 0)
+func (s *Store) writeRecords(l *log, records [][]byte) error {
+	seg, small := &l.tail, fitting(records, s.space.block) == len(records)
+	// The page cache would write a whole page for each record.
+	direct := s.direct && small && seg.takesSectors(records)
+	flags := 0
+	if direct {
+		flags = directFlag
+	}
+	file, err := s.files.open(s.files.path(seg.name), flags)
 	if err != nil {
 		return err
 	}
@@ -157,16 +164,18 @@ func (s *Store) writeRecords(seg *segment, index uint64, records [][]byte) error
 	if err != nil || info.Size() < seg.size {
 		return inDoubt(fmt.Errorf("%s is not as it was written", file.Name()))
 	}
-	*seg, err = seg.append(file, index, records)
-	// The file grows a whole block at a time. A sync that finds the length unchanged need not write the file system's
-	// journal, which costs three times as much as the record's own block.
-	if end := roundUp(seg.size, s.space.block); err == nil && end > info.Size() {
-		_, err = file.WriteAt(padding[:end-seg.size], seg.size)
+	if *seg, err = seg.append(file, direct, l.next, records); err != nil {
+		return err
 	}
-	if err == nil {
-		err = file.Sync()
+	// A sync that finds the length unchanged need not write the file system's journal, which costs several times as much
+	// as a record. So the file grows in steps. They are written, as blocks that are only allocated need the journal too.
+	if seg.length = info.Size(); seg.size > seg.length && !direct {
+		seg.length = roundUp(seg.size, s.space.step(small))
+		if _, err := file.WriteAt(padding[:seg.length-seg.size], seg.size); err != nil {
+			return err
+		}
 	}
-	return err
+	return file.Sync()
 }
 
 // undo takes an append back from its end, so that a crash on the way leaves the first few of its records.
