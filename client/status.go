@@ -48,7 +48,6 @@ type FriendStatus struct {
 // MailStatus describes the mailbox. Its counts of messages are 0 until it has caught up.
 type MailStatus struct {
 	CaughtUp     bool     `json:"caught_up"`
-	Blind        bool     `json:"blind"`            // always false
 	Closed       *Closed  `json:"closed,omitempty"` // nil once it has caught up
 	DiskFull     bool     `json:"disk_full"`
 	Keepers      []string `json:"keepers"` // the friends that hold the newest batch
