@@ -212,11 +212,13 @@ func TestMakeTheFixtureOfARelease(t *testing.T) {
 		check(t, os.CopyFS(filepath.Join(dir, m.name), os.DirFS(m.dir)))
 	}
 	if firstRelease {
-		clinic.start()
-		eventually(t, "the clinic to open alone", func() bool { return clinic.status().Mail.CaughtUp })
-		time.Sleep(time.Second)
-		clinic.kill()
-		check(t, os.Rename(filepath.Join(clinic.dir, "data", format1.FileName), filepath.Join(dir, fixture.DoubtFile)))
+		for _, name := range []string{fixture.DoubtFile, fixture.WipedFile} {
+			clinic.start()
+			eventually(t, "the clinic to open alone", func() bool { return clinic.status().Mail.CaughtUp })
+			time.Sleep(time.Second)
+			clinic.kill()
+			check(t, os.Rename(filepath.Join(clinic.dir, "data", format1.FileName), filepath.Join(dir, name)))
+		}
 	}
 	story, err := json.MarshalIndent(d.story, "", " ")
 	check(t, err)

@@ -1,6 +1,7 @@
 package format1
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"strings"
@@ -29,7 +30,13 @@ type Store struct {
 // Read reads a store. The file must stay open while bodies and copies are read.
 func Read(file io.ReaderAt, size int64) *Store {
 	s := &Store{Copies: map[identity.Name]*Copy{}}
-	sound := Walk(file, size, func(Record) {}) == ""
+	entries := 0
+	sound := Walk(file, size, func(rec Record) {
+		if strings.HasPrefix(rec.Key, entryKeys) {
+			entries++
+		}
+	}) == ""
+	s.entries = make([]Entry, 0, entries) // a list that grows would need twice the memory
 	s.Damage = Walk(file, size, func(rec Record) {
 		if s.Add(rec, sound) != nil || s.addCopy(rec, sound) != nil {
 			sound = false
@@ -52,7 +59,7 @@ type Copy struct {
 }
 
 type sealedFact struct {
-	slot string
+	slot [slotSize]byte
 	Body
 }
 
@@ -90,7 +97,7 @@ func (s *Store) addCopy(rec Record, sound bool) error {
 		c.parcels, c.size = append(c.parcels, nil), 0
 	}
 	last := &c.parcels[len(c.parcels)-1]
-	*last, c.size = append(*last, sealedFact{slot, body(rec, r.Len())}), c.size+slotSize+r.Len()
+	*last, c.size = append(*last, sealedFact{[slotSize]byte([]byte(slot)), body(rec, r.Len())}), c.size+slotSize+r.Len()
 	return nil
 }
 
@@ -105,7 +112,7 @@ func (c *Copy) Parcel(i int) []byte {
 		if sealed == nil {
 			return nil
 		}
-		b = wire.AppendBytes(append(b, fact.slot...), sealed)
+		b = wire.AppendBytes(append(b, fact.slot[:]...), sealed)
 	}
 	return b
 }
@@ -122,15 +129,25 @@ func (f *Facts) AddCopy(keys identity.Keys, parcels []func() []byte) {
 	}
 	for _, read := range parcels {
 		for i, rec := range openParcel(key, read()).facts {
-			rec.Again = func() []byte {
-				if again := openParcel(key, read()).facts; i < len(again) {
-					return again[i].Value
-				}
-				return nil
-			}
+			rec.Source = factSource{key, read, i}
 			_ = f.Add(rec, sound && len(seen) == total) // the node is in doubt in any case
 		}
 	}
+}
+
+// A factSource opens a parcel again for the value of one fact.
+type factSource struct {
+	key   identity.Seed
+	read  func() []byte
+	index int
+}
+
+func (s factSource) ReadAt(b []byte, at int64) (int, error) {
+	facts := openParcel(s.key, s.read()).facts
+	if s.index >= len(facts) {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return bytes.NewReader(facts[s.index].Value).ReadAt(b, at)
 }
 
 type parcel struct {

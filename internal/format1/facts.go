@@ -11,19 +11,21 @@ import (
 
 // Facts gathers the records of one node, from its store and from any copies. The zero value has none.
 type Facts struct {
-	lineages int  // how many were added
-	doubt    bool // some lineage does not vouch for all history
-	suspect  bool // the node had found its disk empty or damaged, and had not got over that
+	lineages  int  // how many were added
+	lost      bool // some lineage lacks a part of the history
+	unheard   bool // or waits for friends to confirm it
+	wasBehind bool // the node has opened on a disk that it knew to be old or empty, with a friend away
+	suspect   bool // the node had found its disk empty or damaged, and had not got over that
 
 	clocks   map[uint64]clock
 	letters  map[Position]letter
 	notes    map[Position]note
-	results  map[Position]event // by letter; each has the position of its event
+	results  map[Position]Outcome // by letter; each has the position of its event
 	restated map[Position]bool
-	events   map[Position]event
+	events   map[Position]Outcome
 	repeats  map[[keySize]byte]Position
 
-	entries map[Position]Entry
+	entries []Entry // from copies, one may come twice
 	acked   Cursor
 	sources map[identity.Name]*source
 	shown   map[Shown]Position // the letter's place in its stream
@@ -50,11 +52,6 @@ type note struct {
 	parked   bool // it could not leave before an era was written, and none was
 	givenUp  bool
 	failedAt Position // the event that made it unconfirmed
-}
-
-type event struct {
-	Outcome
-	letter Position
 }
 
 func put[K comparable, V any](m *map[K]V, key K, value V) {
@@ -102,15 +99,23 @@ func (f *Facts) source(from identity.Name) *source {
 
 func (f *Facts) addLineage(_ string, rec Record) error {
 	r := wire.NewReader(rec.Value)
-	_, _, doubt, lost, owned := readNumber(r), r.Uint64(), r.Bool(), r.Bool(), readList(r)
+	_, _, doubt, lost, owned, claimed := readNumber(r), r.Uint64(), r.Bool(), r.Bool(), readList(r), readList(r)
 	f.lineages++
-	f.doubt = f.doubt || doubt || lost || !hasEra(owned, allEras)
+	f.unheard, f.lost = f.unheard || doubt, f.lost || lost || !hasEra(owned, allEras) && !hasEra(claimed, allEras)
 	return r.Err()
 }
 
-// addLedger reads only the last field.
 func (f *Facts) addLedger(_ string, rec Record) error {
-	f.suspect = f.suspect || len(rec.Value) == 0 || rec.Value[len(rec.Value)-1] != 0
+	const rosterLeap = 1 << 12 // what such an opening added to the roster's version
+	r := wire.NewReader(rec.Value)
+	for range r.Int(maxList) + 1 { // its boots, and its base
+		_, _ = r.Uint64(), r.Uvarint()
+	}
+	for range r.Int(r.Len()) { // keys that had changed
+		r.Bytes(r.Len())
+	}
+	version, _, _, _, suspect := r.Uvarint(), r.Uvarint(), r.Bool(), r.Bool(), r.Bool()
+	f.wasBehind, f.suspect = f.wasBehind || version >= rosterLeap, f.suspect || suspect || r.Err() != nil
 	return nil
 }
 
@@ -126,17 +131,6 @@ func (f *Facts) addClock(rest string, rec Record) error {
 		put(&f.clocks, boot, c)
 	}
 	return r.Err()
-}
-
-// body returns a way to read the end of a record again.
-func body(rec Record, size int) Body {
-	again := rec.Again
-	return Body{size, func() []byte {
-		if value := again(); len(value) >= size {
-			return value[len(value)-size:]
-		}
-		return nil
-	}}
 }
 
 func (f *Facts) addLetter(rest string, rec Record) error {
@@ -182,7 +176,7 @@ func (f *Facts) addResult(rest string, rec Record) error {
 	}
 	id := keyPosition(rest)
 	if other, ok := f.results[id]; !ok || other.Fate == Unknown {
-		put(&f.results, id, event{Outcome{at, newID(id, tag), to, fate}, id})
+		put(&f.results, id, Outcome{at, newID(id, tag), to, fate, id})
 	}
 	return nil
 }
@@ -193,7 +187,9 @@ func (f *Facts) addEvent(rest string, rec Record) error {
 		return wire.ErrMalformed
 	}
 	at := keyPosition(rest)
-	put(&f.events, at, event{Outcome{at, newID(id, tag), to, fate}, id})
+	if e := (Outcome{at, newID(id, tag), to, fate, id}); fate == Unknown || f.results[id] != e { // a sure result stands for its event
+		put(&f.events, at, e)
+	}
 	return nil
 }
 
@@ -216,7 +212,7 @@ func (f *Facts) addEntry(rest string, rec Record) error {
 	r, at := wire.NewReader(rec.Value), keyPosition(rest)
 	from, id, tag, number, hops := identity.ReadName(r), ReadPosition(r), readTag(r), readNumber(r), r.Int(1<<16)
 	if r.Err() == nil {
-		put(&f.entries, at, Entry{at, from, newID(id, tag), hops, body(rec, r.Len()), Position{id.Boot, number}})
+		f.entries = append(f.entries, Entry{at, from, newID(id, tag), hops, body(rec, r.Len()), Position{id.Boot, number}})
 	}
 	return r.Err()
 }

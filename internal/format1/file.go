@@ -156,7 +156,7 @@ func (a *audit) tree(page piece, low, high []byte, depth int) {
 		} else if inOrder {
 			a.sum += wire.Mix(uint64(binary.BigEndian.Uint32(e.value.data))+1) &^ salvagedMark
 			a.records++
-			a.visit(Record{string(e.key), value, reread(a.file, string(e.key), e.value.at, len(e.value.data))})
+			a.visit(Record{string(e.key), value, a.file, e.value.at + checksumSize})
 			previous = e.key
 		}
 	}
@@ -238,14 +238,4 @@ func checked(key, record []byte) []byte {
 		return nil
 	}
 	return value
-}
-
-func reread(file io.ReaderAt, key string, at int64, size int) func() []byte {
-	return func() []byte {
-		record := make([]byte, size)
-		if _, err := file.ReadAt(record, at); err != nil {
-			return nil
-		}
-		return checked([]byte(key), record)
-	}
 }

@@ -122,9 +122,13 @@ func TestTimeSwitchedOffCountsOnlyByABelievableClock(t *testing.T) {
 	}
 }
 
-func TestAStartWithNoFriendLeavesDoubt(t *testing.T) {
-	if s := read(fixture.Format1.File(fixture.DoubtFile)); !s.Doubt() || s.Damage != "" {
+func TestAStartWithNoFriendLeavesDoubtOnlyOnADiskThatWasBehind(t *testing.T) {
+	s := read(fixture.Format1.File(fixture.DoubtFile))
+	if s.Doubt() || s.Damage != "" {
 		t.Errorf("doubt %v, damage %q", s.Doubt(), s.Damage)
+	}
+	if s := read(fixture.Format1.File(fixture.WipedFile)); !s.Doubt() || s.Damage != "" {
+		t.Errorf("after a wipe: doubt %v, damage %q", s.Doubt(), s.Damage)
 	}
 }
 
@@ -212,7 +216,7 @@ func FuzzRecord(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, key string, value []byte) {
 		var f format1.Facts
-		_ = f.Add(format1.Record{Key: key, Value: value, Again: func() []byte { return value }}, true)
+		_ = f.Add(format1.Record{Key: key, Value: value, Source: bytes.NewReader(value)}, true)
 		inbox(f.Mail(fixture.Clinic, story.Ended, true), format1.Cursor{})
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -49,8 +50,9 @@ const (
 type Record struct {
 	Key   string
 	Value []byte
-	// Again reads the value once more, so that bodies need not stay in memory. It returns nil if that fails.
-	Again func() []byte
+	// Source has the value at that offset, so that bodies need not stay in memory.
+	Source io.ReaderAt
+	At     int64
 }
 
 // A Position numbers a letter, an entry or an outcome within a boot, from 1. It also names a number of a stream,

@@ -39,7 +39,7 @@ func TestAnEntryThatALaterBootOverruledStaysHidden(t *testing.T) {
 		"refused on the clients' word": {refusal(otherEra, true), true, Refused},
 		"refused in ignorance":         {refusal(otherEra, false), false, Taken},
 	} {
-		f := Facts{entries: map[Position]Entry{{first, 1}: {At: Position{first, 1}, From: "a", place: Position{7, 1}}}}
+		f := Facts{entries: []Entry{{At: Position{first, 1}, From: "a", place: Position{7, 1}}}}
 		for _, rec := range []Record{took, c.other} {
 			if err := f.Add(rec, true); err != nil {
 				t.Fatal(name, err)

@@ -2,6 +2,8 @@ package format1
 
 import (
 	"cmp"
+	"hash/crc32"
+	"io"
 	"maps"
 	"slices"
 	"time"
@@ -22,10 +24,28 @@ type Mail struct {
 	Outcomes []Outcome // every change of state, in order; an id's last is its state
 }
 
-// A Body is read when it is needed. Read returns nil if the disk has failed since.
+// A Body is read when it is needed. The zero value is empty.
 type Body struct {
-	Size int
-	Read func() []byte
+	source    io.ReaderAt
+	at        int64
+	size, sum uint32
+}
+
+// body stands for that many bytes at the end of a record.
+func body(rec Record, size int) Body {
+	start := len(rec.Value) - size
+	return Body{rec.Source, rec.At + int64(start), uint32(size), crc32.ChecksumIEEE(rec.Value[start:])}
+}
+
+// Read returns nil if the disk has failed since.
+func (b Body) Read() []byte {
+	data := make([]byte, b.size)
+	if b.size > 0 {
+		if n, _ := b.source.ReadAt(data, b.at); n < len(data) || crc32.ChecksumIEEE(data) != b.sum {
+			return nil
+		}
+	}
+	return data
 }
 
 // An Entry is a message in the inbox.
@@ -71,10 +91,11 @@ const (
 
 // An Outcome is a change of a letter's state.
 type Outcome struct {
-	At   Position
-	ID   ID
-	To   identity.Name
-	Fate Fate
+	At     Position
+	ID     ID
+	To     identity.Name
+	Fate   Fate
+	letter Position
 }
 
 func positions[V any](m map[Position]V) []Position {
@@ -82,7 +103,11 @@ func positions[V any](m map[Position]V) []Position {
 }
 
 // Doubt reports whether the node may have taken letters of which one whole store's facts have no record.
-func (f *Facts) Doubt() bool { return f.doubt || f.suspect || f.lineages != 1 }
+// A start with most friends away is no such reason, unless the disk has shown a sign of being old or empty. Every node
+// starts like that once its friends have been upgraded.
+func (f *Facts) Doubt() bool {
+	return f.lost || f.unheard && f.wasBehind || f.suspect || f.lineages != 1
+}
 
 // Mail works out the state of the node with that name, at that time of day. It may be called once.
 // Whole says that the facts are those of one undamaged store.
@@ -94,7 +119,7 @@ func (f *Facts) Mail(self identity.Name, wall time.Time, whole bool) *Mail {
 	f.outcomes(m, speaks)
 	for _, at := range positions(f.letters) {
 		l, n := f.letters[at], f.notes[at]
-		if _, settled := f.results[at]; settled || speaks[l.ID] != at {
+		if _, settled := f.results[at]; settled || !speaks(l.ID, at) {
 			continue
 		}
 		l.Age, l.NeverLeft = f.age(l, wall), n.parked && !m.Doubt
@@ -115,17 +140,17 @@ func (f *Facts) inbox(m *Mail) {
 			m.Streams[from] = src.streams()
 		}
 	}
-	type message struct {
-		from identity.Name
-		id   ID
+	// Each message is listed once, at its first position. The list is worked on in place, as it may be long.
+	entries := slices.DeleteFunc(f.entries, func(e Entry) bool { return f.source(e.From).hides(e) })
+	byMessage := func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), a.ID.Compare(b.ID.Position), slices.Compare(a.ID.Tag[:], b.ID.Tag[:]))
 	}
-	listed := map[message]bool{}
-	for _, at := range positions(f.entries) {
-		e := f.entries[at]
-		if f.source(e.From).hides(e) || listed[message{e.From, e.ID}] {
-			continue
-		}
-		listed[message{e.From, e.ID}] = true
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(byMessage(a, b), a.At.Compare(b.At)) })
+	entries = slices.CompactFunc(entries, func(a, b Entry) bool { return byMessage(a, b) == 0 })
+	slices.SortFunc(entries, func(a, b Entry) int { return a.At.Compare(b.At) })
+	f.entries, m.Entries = nil, entries[:0]
+	for _, e := range entries {
+		at := e.At
 		m.streams(e.From).take(e.place)
 		if s := (Shown{e.From, e.ID.Tag}); s.Tag != (Tag{}) {
 			put(&f.shown, s, e.place)
@@ -156,16 +181,15 @@ func (m *Mail) streams(from identity.Name) *Streams {
 func (f *Facts) completeLetters() {
 	for at, n := range f.notes {
 		if _, ok := f.letters[at]; !ok && n.failedAt.N != 0 && n.number != 0 {
-			none := Body{Read: func() []byte { return []byte{} }}
-			put(&f.letters, at, letter{Letter: Letter{ID: newID(at, n.tag), Place: Position{at.Boot, n.number}, To: n.to, Body: none}})
+			put(&f.letters, at, letter{Letter: Letter{ID: newID(at, n.tag), Place: Position{at.Boot, n.number}, To: n.to}})
 		}
 	}
 }
 
-// speakers returns the letter that speaks for each id. A keyed offer that was repeated after a lost disk made a second
+// speakers returns a test of whether a letter speaks for its id. A keyed offer that was repeated after a lost disk made a second
 // letter with the same id. The store's index then decides, and failing that the one that arrived, or the later.
-func (f *Facts) speakers() map[ID]Position {
-	speaks := map[ID]Position{}
+func (f *Facts) speakers() func(ID, Position) bool {
+	speaks := map[Tag]Position{}
 	rank := func(id ID, at Position) int {
 		switch {
 		case f.repeats[[keySize]byte(id.Tag[:])] == at:
@@ -176,8 +200,8 @@ func (f *Facts) speakers() map[ID]Position {
 		return 0
 	}
 	offer := func(id ID, at Position) {
-		if other, ok := speaks[id]; !ok || cmp.Or(cmp.Compare(rank(id, at), rank(id, other)), at.Compare(other)) > 0 {
-			speaks[id] = at
+		if other, ok := speaks[id.Tag]; !ok || cmp.Or(cmp.Compare(rank(id, at), rank(id, other)), at.Compare(other)) > 0 {
+			speaks[id.Tag] = at
 		}
 	}
 	for at, l := range f.letters {
@@ -186,34 +210,41 @@ func (f *Facts) speakers() map[ID]Position {
 	for at, res := range f.results {
 		offer(res.ID, at)
 	}
-	return speaks
+	return func(id ID, at Position) bool { return id.Tag == Tag{} || speaks[id.Tag] == at }
 }
 
 // outcomes lists the events. Friends held none, so those that notes and results name are made again.
-func (f *Facts) outcomes(m *Mail, speaks map[ID]Position) {
+func (f *Facts) outcomes(m *Mail, speaks func(ID, Position) bool) {
 	for at, n := range f.notes {
 		if _, settled := f.results[at]; !settled && n.failedAt.N != 0 {
-			put(&f.events, n.failedAt, event{Outcome{n.failedAt, newID(at, n.tag), n.to, Unconfirmed}, at})
+			put(&f.events, n.failedAt, Outcome{n.failedAt, newID(at, n.tag), n.to, Unconfirmed, at})
 		}
 	}
+	list := make([]Outcome, 0, len(f.results)+len(f.events))
 	for _, res := range f.results {
-		put(&f.events, res.At, res)
+		list = append(list, res)
+		delete(f.events, res.At)
 	}
-	last := map[ID]Fate{}
-	for _, at := range positions(f.events) {
-		if e := f.events[at]; speaks[e.ID] == e.letter {
-			m.Outcomes, last[e.ID] = append(m.Outcomes, e.Outcome), e.Fate
+	last := map[ID]Fate{} // of the ids that have other events too
+	for _, e := range f.events {
+		list, last[e.ID] = append(list, e), 0
+	}
+	slices.SortFunc(list, func(a, b Outcome) int { return cmp.Or(a.At.Compare(b.At), a.letter.Compare(b.letter)) })
+	m.Outcomes = slices.DeleteFunc(list, func(e Outcome) bool { return !speaks(e.ID, e.letter) })
+	for _, e := range m.Outcomes {
+		if _, several := last[e.ID]; several {
+			last[e.ID] = e.Fate
 		}
 	}
 	for _, at := range positions(f.results) {
-		if res := f.results[at]; speaks[res.ID] == at && (f.restated[at] || last[res.ID] != res.Fate) {
+		if res := f.results[at]; speaks(res.ID, at) && (f.restated[at] || cmp.Or(last[res.ID], res.Fate) != res.Fate) {
 			m.addOutcome(res.ID, res.To, res.Fate)
 		}
 	}
 }
 
 func (m *Mail) addOutcome(id ID, to identity.Name, fate Fate) {
-	m.Outcomes = append(m.Outcomes, Outcome{Position{addedBoot, uint64(len(m.Outcomes) + 1)}, id, to, fate})
+	m.Outcomes = append(m.Outcomes, Outcome{At: Position{addedBoot, uint64(len(m.Outcomes) + 1)}, ID: id, To: to, Fate: fate})
 }
 
 // settleOwn ends a letter to the node itself. Nearly all were taken in the batch that accepted them.

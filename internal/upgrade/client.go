@@ -1,8 +1,10 @@
 package upgrade
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -31,8 +33,8 @@ func (p *Past) format(feed format1.Feed, c format1.Cursor) string {
 	return cursorPrefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(b, p.mac(feed, b)))
 }
 
-// Cursor reads a cursor that has not passed all of the past.
-func (p *Past) Cursor(feed format1.Feed, text string) (c format1.Cursor, within bool) {
+// cursor reads a cursor that has not passed all of the past.
+func (p *Past) cursor(feed format1.Feed, text string) (c format1.Cursor, within bool) {
 	rest, ours := strings.CutPrefix(text, cursorPrefix)
 	if !ours {
 		c, within = format1.ParseCursor(p.self.Keys, feed, text)
@@ -46,8 +48,8 @@ func (p *Past) Cursor(feed format1.Feed, text string) (c format1.Cursor, within 
 	return format1.ReadCursor(wire.NewReader(b[:n])), true
 }
 
-// A Reader lists what has come since the upgrade.
-type Reader[T any] func(after string, limit int) ([]T, string, error)
+// A reader lists what has come since the upgrade.
+type reader[T any] func(now time.Duration, after string, limit int) ([]T, string, error)
 
 type positioned interface{ position() format1.Position }
 
@@ -55,10 +57,10 @@ func (e *entry) position() format1.Position   { return e.at }
 func (o *outcome) position() format1.Position { return o.at }
 
 // read lists the items that a cursor has not passed, and fills the page with later ones.
-func read[I positioned, T any](p *Past, feed format1.Feed, items []I, show func(I) (T, error), after string, limit int, later Reader[T]) ([]T, string, error) {
-	c, within := p.Cursor(feed, after)
+func read[I positioned, T any](p *Past, now time.Duration, feed format1.Feed, items []I, show func(I) (T, error), after string, limit int, later reader[T]) ([]T, string, error) {
+	c, within := p.cursor(feed, after)
 	if !within {
-		return later(after, limit)
+		return later(now, after, limit)
 	}
 	var list []T
 	var last format1.Position
@@ -76,7 +78,7 @@ func read[I positioned, T any](p *Past, feed format1.Feed, items []I, show func(
 		list, last, items = append(list, shown), at, items[1:]
 	}
 	if len(list) < limit {
-		if more, cursor, err := later("", limit-len(list)); err == nil || len(list) == 0 {
+		if more, cursor, err := later(now, "", limit-len(list)); err == nil || len(list) == 0 {
 			return append(list, more...), cursor, err
 		}
 	}
@@ -84,8 +86,8 @@ func read[I positioned, T any](p *Past, feed format1.Feed, items []I, show func(
 }
 
 // Inbox returns at most limit messages after a cursor of either format, and the cursor to go on from.
-func (p *Past) Inbox(now time.Duration, after string, limit int, later Reader[mail.Message]) ([]mail.Message, string, error) {
-	return read(p, format1.Inbox, p.entries, func(e *entry) (mail.Message, error) {
+func (p *Past) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
+	return read(p, now, format1.Inbox, p.entries, func(e *entry) (mail.Message, error) {
 		data := p.log.Read(e.home, e.mark)
 		if data == nil { // the store has broken, and the node is about to start again
 			return mail.Message{}, maillog.ErrUnsure
@@ -93,15 +95,15 @@ func (p *Past) Inbox(now time.Duration, after string, limit int, later Reader[ma
 		_, m := readEntry(wire.NewReader(data[1:]))
 		m.Body, m.Age = slices.Clone(m.Body), max(0, p.log.Clock(now)-p.convertedAt) // format 1 kept no times
 		return m, nil
-	}, after, limit, later)
+	}, after, limit, p.behind.Inbox)
 }
 
 // Outcomes is like Inbox. It leaves out the outbox's word that a letter is unconfirmed, if format 1 has said so.
-func (p *Past) Outcomes(after string, limit int, later Reader[mail.Outcome]) ([]mail.Outcome, string, error) {
-	news := func(after string, limit int) (list []mail.Outcome, cursor string, err error) {
+func (p *Past) Outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
+	news := func(now time.Duration, after string, limit int) (list []mail.Outcome, cursor string, err error) {
 		for cursor = after; ; {
 			var page []mail.Outcome
-			page, cursor, err = later(cursor, limit)
+			page, cursor, err = p.behind.Outcomes(now, cursor, limit)
 			n := len(page)
 			list = slices.DeleteFunc(page, func(o mail.Outcome) bool { return o.Reason == mail.Unconfirmed && p.unconfirmed[o.ID] })
 			if len(list) > 0 || n == 0 {
@@ -109,7 +111,7 @@ func (p *Past) Outcomes(after string, limit int, later Reader[mail.Outcome]) ([]
 			}
 		}
 	}
-	return read(p, format1.Outcomes, p.outcomes, func(o *outcome) (mail.Outcome, error) { return p.show(o), nil }, after, limit, news)
+	return read(p, now, format1.Outcomes, p.outcomes, func(o *outcome) (mail.Outcome, error) { return p.show(o), nil }, after, limit, news)
 }
 
 func (p *Past) show(o *outcome) mail.Outcome {
@@ -125,16 +127,40 @@ func (p *Past) show(o *outcome) mail.Outcome {
 	return shown
 }
 
-// All is a cursor that has passed every entry that is left.
-func (p *Past) All() format1.Cursor {
+// all is a cursor that has passed every entry that is left.
+func (p *Past) all() format1.Cursor {
 	if len(p.entries) == 0 {
 		return format1.Cursor{}
 	}
 	return format1.Through(p.entries[len(p.entries)-1].at)
 }
 
-// Ack frees the entries that a cursor has passed. It calls done once, perhaps at once.
-func (p *Past) Ack(now time.Duration, c format1.Cursor, done func(error)) {
+// Ack implements [mailbox.Desk]. A cursor of the later format has passed all of the past.
+func (p *Past) Ack(now time.Duration, cursor string, done func(error)) {
+	if c, within := p.cursor(format1.Inbox, cursor); within && cursor != "" {
+		p.ack(now, c, done)
+		return
+	}
+	if _, _, err := p.behind.Inbox(now, cursor, 1); err != nil && err != error(maillog.ErrUnsure) { // nothing may be freed on a bad cursor
+		done(err)
+		return
+	}
+	var c format1.Cursor
+	if cursor != "" {
+		c = p.all()
+	}
+	var err error
+	waiting := 2
+	both := func(failure error) {
+		if waiting, err = waiting-1, cmp.Or(err, failure); waiting == 0 {
+			done(err)
+		}
+	}
+	p.ack(now, c, both)
+	p.behind.Ack(now, cursor, both)
+}
+
+func (p *Past) ack(now time.Duration, c format1.Cursor, done func(error)) {
 	if slices.ContainsFunc(p.entries, func(e *entry) bool { return c.Passed(e.at) }) {
 		if p.log.Failing() {
 			done(mail.ErrDiskFull)
@@ -147,29 +173,41 @@ func (p *Past) Ack(now time.Duration, c format1.Cursor, done func(error)) {
 	p.calls.Await(p.log, p.ackKey, done)
 }
 
-// Sent returns the outcome of a letter that was settled under format 1.
-func (p *Past) Sent(id string) (mail.Outcome, bool) {
-	_, tag, ok := letter.ParseID(p.self.Certificate.Name, id)
-	if o := p.finals[tag.Key()]; ok && o != nil && o.tag == tag {
-		return p.show(o), true
-	}
-	return mail.Outcome{}, false
+// Sent implements [mailbox.Desk].
+func (p *Past) Sent(now time.Duration, id string) (mail.Outcome, error) {
+	outcome, err := p.behind.Sent(now, id)
+	return p.orSettled(id, outcome, err)
 }
 
-// Repeat answers an offer whose key was used for a letter that was settled under format 1. It reports whether it did.
-func (p *Past) Repeat(offer *mail.Offer, done func(mail.Accepted, error)) bool {
-	if len(p.finals) == 0 || offer.IdempotencyKey == "" {
-		return false
+// Cancel implements [mailbox.Desk].
+func (p *Past) Cancel(now time.Duration, id string, done func(mail.Outcome, error)) {
+	p.behind.Cancel(now, id, func(outcome mail.Outcome, err error) { done(p.orSettled(id, outcome, err)) })
+}
+
+// orSettled takes the outbox's answer about an id, which may be that of a letter that was settled under format 1.
+func (p *Past) orSettled(id string, outcome mail.Outcome, err error) (mail.Outcome, error) {
+	if errors.Is(err, mail.ErrNoSuchID) {
+		_, tag, ok := letter.ParseID(p.self.Certificate.Name, id)
+		if o := p.finals[tag.Key()]; ok && o != nil && o.tag == tag {
+			return p.show(o), nil
+		}
 	}
-	tagger := letter.NewTagger(p.self.Keys)
-	tag := tagger.Tag(offer)
+	return outcome, err
+}
+
+// Send implements [mailbox.Desk]. It answers an offer whose key was used for a letter that was settled under format 1.
+func (p *Past) Send(now, offeredAt time.Duration, offer *mail.Offer, done func(mail.Accepted, error)) {
+	var tag letter.Tag
+	if len(p.finals) > 0 && offer.IdempotencyKey != "" {
+		tagger := letter.NewTagger(p.self.Keys)
+		tag = tagger.Tag(offer)
+	}
 	switch o := p.finals[tag.Key()]; {
 	case o == nil:
-		return false
+		p.behind.Send(now, offeredAt, offer, done)
 	case o.tag != tag:
 		done(mail.Accepted{}, mail.ErrKeyReused)
 	default:
 		done(mail.Accepted{ID: p.show(o).ID, Copies: 1 + int(wire.Bit(p.kept && len(p.log.Keepers()) > 0, 1))}, nil)
 	}
-	return true
 }

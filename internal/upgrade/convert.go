@@ -11,8 +11,9 @@ import (
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/keeper"
-	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mailbox"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/outbox"
 	"harborline.example/voltmesh/internal/wire"
@@ -22,7 +23,7 @@ const (
 	// stepSize is how much is written between two syncs, and so about how much is in memory.
 	stepSize   = 1 << 20
 	retryAfter = time.Second
-	// longestAge is that of a letter that is about to be called unknown.
+	// longestAge is that of a letter that format 1 was about to call unknown.
 	longestAge = mail.MaxDeadline + 30*24*time.Hour
 
 	converting = "it is converting its mail from format 1"
@@ -74,52 +75,77 @@ type Converter struct {
 	Wall func() time.Time
 
 	openings int
-	steps    []step // that are left; nil unless the log is held
+	tasks    []task // that are left; nil unless the log is held
 	written  map[[sha256.Size]byte]bool
 }
 
-// A step appends a little, and returns how much. It returns -1 if it has to be tried again.
-type step func(now time.Duration) (size int)
+// A task is some steps of one kind. Each appends a little, and returns how much, or -1 if it has to be tried again.
+type task struct {
+	next, steps int
+	step        func(now time.Duration, i int) (size int)
+}
 
-// Advance must follow each [maillog.Log.Advance] at once. It returns when it must next be called, if no write ends before.
+// Importer returns [mailbox.Config.NewImporter] for a node. Old is nil if it has no store of format 1.
+func Importer(self identity.Self, old *Old, wall func() time.Time) func(*maillog.Log) mailbox.Importer {
+	return func(log *maillog.Log) mailbox.Importer { return &Converter{Self: self, Log: log, Old: old, Wall: wall} }
+}
+
+// NewArchive implements [mailbox.Importer].
+func (c *Converter) NewArchive() mailbox.Archive { return c.newPast() }
+
+func (c *Converter) newPast() *Past { return &Past{self: c.Self, log: c.Log, discard: c.discard} }
+
+// Made implements [mailbox.Importer].
+func (c *Converter) Made(list feed.List, cursor string) bool {
+	old, listed := map[feed.List]format1.Feed{feed.Inbox: format1.Inbox, feed.Outcomes: format1.Outcomes}[list]
+	_, within := c.newPast().cursor(old, cursor)
+	return listed && within
+}
+
+// Advance implements [mailbox.Importer].
 func (c *Converter) Advance(now time.Duration) (next time.Duration) {
-	if c.steps != nil && (!c.Log.Convertible() || c.openings != c.Log.Openings()) {
+	if c.tasks != nil && (!c.Log.Convertible() || c.openings != c.Log.Openings()) {
 		c.end()
 	}
 	if c.Log.Convertible() && c.openings != c.Log.Openings() {
 		c.openings = c.Log.Openings()
 		c.plan(now)
 	}
-	if c.steps == nil || !c.Log.Written() {
+	if c.tasks == nil || !c.Log.Written() {
 		return wire.Never
 	}
-	if len(c.steps) == 0 {
+	if len(c.tasks) == 0 {
 		c.end()
 		return wire.Never
 	}
-	for total := 0; total < stepSize && len(c.steps) > 0; c.steps = c.steps[1:] {
+	for total := 0; total < stepSize && len(c.tasks) > 0; {
+		t := &c.tasks[0]
+		if t.next == t.steps {
+			*t, c.tasks = task{}, c.tasks[1:]
+			continue
+		}
 		if !c.Log.OwnRoom(total + mail.MaxBody) {
 			c.Log.Hold(noRoom)
 			return now + retryAfter
 		}
-		size := c.steps[0](now)
+		size := t.step(now, t.next)
 		if size < 0 {
 			c.Log.Hold(unreadable)
 			return now + retryAfter
 		}
-		total += size
+		total, t.next = total+size, t.next+1
 	}
 	c.Log.Hold(converting)
 	return wire.Never
 }
 
 func (c *Converter) end() {
-	c.steps, c.written = nil, nil
+	c.tasks, c.written = nil, nil
 	c.Log.Hold("")
 }
 
-// Discard lets the old store go.
-func (c *Converter) Discard() {
+// discard lets the old store go.
+func (c *Converter) discard() {
 	if old := c.Old; old != nil {
 		c.Old = nil
 		old.Discard()
@@ -131,7 +157,7 @@ func (c *Converter) plan(now time.Duration) {
 	if c.Old == nil && len(copies) == 0 {
 		return
 	}
-	past, letters, written := NewPast(c.Self, c.Log), 0, map[[sha256.Size]byte]bool{}
+	past, letters, written := c.newPast(), 0, map[[sha256.Size]byte]bool{}
 	for record := range c.Log.Replay() {
 		past.Replay(record)
 		if kind := record.Data[0]; kindPlace <= kind && kind <= kindKept {
@@ -157,7 +183,7 @@ func (c *Converter) plan(now time.Duration) {
 	}
 	m := old.Mail(c.Self.Certificate.Name, c.Wall(), old.Damage == "")
 	c.written = written
-	c.planLetters(m.Letters, past, !past.done.None() || letters > len(past.Places))
+	c.planLetters(m.Letters, past, !past.done.None() || letters > len(past.origins))
 	c.planPast(m)
 	c.Log.WindClock(now, longestAge)
 	c.Log.Hold(converting)
@@ -167,53 +193,52 @@ func (c *Converter) plan(now time.Duration) {
 // must not arrive after that. Served says that the node may have accepted new letters.
 func (c *Converter) planLetters(letters []format1.Letter, past *Past, served bool) {
 	passed := map[identity.Name]bool{}
-	for _, l := range slices.Backward(letters) {
-		if _, known := past.Places[letter.TagOf(l.ID)]; known {
+	var wanted []*format1.Letter
+	for i := range slices.Backward(letters) {
+		l := &letters[i]
+		if _, known := past.origins[tagOf(l.ID)]; known {
 			passed[l.To] = true
 			continue
 		}
 		l.GivenUp = l.GivenUp || served || passed[l.To]
-		c.steps = append(c.steps, func(now time.Duration) int {
-			body := l.Body.Read()
-			if body == nil {
-				return -1
-			}
-			place := c.Log.Append(now, encodePlace(&l))
-			outbox.Inherit(now, c.Log, &l, body)
-			return 2*len(place.Data) + len(body)
-		})
+		wanted = append(wanted, l)
 	}
-	slices.Reverse(c.steps)
+	slices.Reverse(wanted)
+	c.tasks = append(c.tasks, task{steps: len(wanted), step: func(now time.Duration, i int) int {
+		l := wanted[i]
+		offer := mail.Offer{To: l.To, Body: l.Body.Read(), Deadline: l.Lifetime, Urgent: l.Urgent}
+		if offer.Body == nil {
+			return -1
+		}
+		place := c.Log.Append(now, encodePlace(l))
+		outbox.Import(now, c.Log, outbox.Imported{Offer: offer, Tag: tagOf(l.ID), Age: l.Age, NeverLeft: l.NeverLeft, Cancelled: l.GivenUp})
+		return 2*len(place.Data) + len(offer.Body)
+	}})
 }
 
 func (c *Converter) planPast(m *format1.Mail) {
-	for _, from := range slices.Sorted(maps.Keys(m.Streams)) {
-		c.add(func() []byte { return m.Streams[from].Append(wire.AppendBytes([]byte{kindStreams}, from)) })
-	}
-	for _, s := range m.Shown {
-		c.add(func() []byte { return encodeShown(s) })
-	}
-	c.add(func() []byte { return m.Acked.Append([]byte{kindAcked}) })
-	for i := range m.Entries {
-		c.add(func() []byte {
-			if body := m.Entries[i].Body.Read(); body != nil {
-				return encodeEntry(&m.Entries[i], body)
-			}
-			return nil
-		})
-	}
-	for i := range m.Outcomes {
-		c.add(func() []byte { return encodeOutcome(&m.Outcomes[i]) })
-	}
-	c.steps = append(c.steps, func(now time.Duration) int {
-		return len(c.Log.Append(now, wire.AppendMillis([]byte{kindDone}, c.Log.Clock(now))).Data)
+	senders := slices.Sorted(maps.Keys(m.Streams))
+	c.add(len(senders), func(i int) []byte {
+		return m.Streams[senders[i]].Append(wire.AppendBytes([]byte{kindStreams}, senders[i]))
 	})
+	c.add(len(m.Shown), func(i int) []byte { return encodeShown(m.Shown[i]) })
+	c.add(1, func(int) []byte { return m.Acked.Append([]byte{kindAcked}) })
+	c.add(len(m.Entries), func(i int) []byte {
+		if body := m.Entries[i].Body.Read(); body != nil {
+			return encodeEntry(&m.Entries[i], body)
+		}
+		return nil
+	})
+	c.add(len(m.Outcomes), func(i int) []byte { return encodeOutcome(&m.Outcomes[i]) })
+	c.tasks = append(c.tasks, task{steps: 1, step: func(now time.Duration, _ int) int {
+		return len(c.Log.Append(now, wire.AppendMillis([]byte{kindDone}, c.Log.Clock(now))).Data)
+	}})
 }
 
-// add plans a record that is written unless the log has it. Encode returns nil if it fails.
-func (c *Converter) add(encode func() []byte) {
-	c.steps = append(c.steps, func(now time.Duration) int {
-		switch data := encode(); {
+// add plans records that are written unless the log has them. Encode returns nil if it fails.
+func (c *Converter) add(count int, encode func(i int) []byte) {
+	c.tasks = append(c.tasks, task{steps: count, step: func(now time.Duration, i int) int {
+		switch data := encode(i); {
 		case data == nil:
 			return -1
 		case c.written[sha256.Sum256(data)]:
@@ -221,5 +246,5 @@ func (c *Converter) add(encode func() []byte) {
 		default:
 			return len(c.Log.Append(now, data).Data)
 		}
-	})
+	}})
 }

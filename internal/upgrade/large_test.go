@@ -21,7 +21,7 @@ const lateBoot = 1 << 63
 
 func record(prefix string, n uint64, value []byte) format1.Record {
 	key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(prefix), lateBoot), n)
-	return format1.Record{Key: string(key), Value: value, Again: func() []byte { return value }}
+	return format1.Record{Key: string(key), Value: value, Source: bytes.NewReader(value)}
 }
 
 func late(from identity.Name, n uint64, size int) client.Message {

@@ -6,24 +6,26 @@ import (
 
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/mail/inbox"
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mailbox"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
-	"harborline.example/voltmesh/internal/mail/outbox"
 	"harborline.example/voltmesh/internal/wire"
 )
 
 var none mark.Mark
 
-// A Past is the index of what an open log has from format 1. It is empty at a node that never ran that.
+// A Past is the index of what an open log has from format 1. It is a [mailbox.Archive].
 type Past struct {
-	Verdicts inbox.Past
-	Places   outbox.Places
+	self    identity.Self
+	log     *maillog.Log
+	behind  mailbox.Desk
+	discard func() // the old store
+	live    int
 
-	self identity.Self
-	log  *maillog.Log
-	live int
+	origins map[letter.Tag][]byte // the stream and the number of each letter that was not settled
+	streams map[identity.Name]*format1.Streams
+	shown   map[format1.Shown]mark.Mark // each keyed letter that was taken, with the record that says so
 
 	entries []*entry // by position
 	byMark  map[mark.Mark]*entry
@@ -54,9 +56,6 @@ type outcome struct {
 	fate format1.Fate
 }
 
-// NewPast returns an empty index. Its driver gives it the log's records with Replay, and then calls Open.
-func NewPast(self identity.Self, log *maillog.Log) *Past { return &Past{self: self, log: log} }
-
 func put[M ~map[K]V, K comparable, V any](m *M, key K, value V) {
 	if *m == nil {
 		*m = M{}
@@ -69,15 +68,15 @@ func (p *Past) Replay(record maillog.Record) {
 	kind, r, cost := record.Data[0], wire.NewReader(record.Data[1:]), len(record.Data)+maillog.RecordOverhead
 	switch kind {
 	case kindPlace:
-		put(&p.Places, letter.ReadTag(r), format1.ReadPosition(r))
+		put(&p.origins, letter.ReadTag(r), format1.ReadPosition(r).Append(nil))
 	case kindStreams:
 		from, streams := identity.ReadName(r), format1.ReadStreams(r)
-		if known := p.Verdicts.Streams[from]; known != nil {
+		if known := p.streams[from]; known != nil {
 			streams.Merge(known)
 		}
-		put(&p.Verdicts.Streams, from, streams)
+		put(&p.streams, from, streams)
 	case kindShown:
-		put(&p.Verdicts.Shown, format1.Shown{From: identity.ReadName(r), Tag: format1.Tag(letter.ReadTag(r))}, record.Mark)
+		put(&p.shown, format1.Shown{From: identity.ReadName(r), Tag: format1.Tag(letter.ReadTag(r))}, record.Mark)
 	case kindAcked:
 		p.acked, p.ackKey = p.acked.With(format1.ReadCursor(r)), mark.Max(p.ackKey, p.log.Key(record.Mark))
 		return
@@ -96,10 +95,11 @@ func (p *Past) Replay(record maillog.Record) {
 }
 
 // Open builds the lists from what was replayed.
-func (p *Past) Open() {
+func (p *Past) Open(behind mailbox.Desk) (empty bool) {
 	if p.live == 0 && p.ackKey.None() {
-		return
+		return true
 	}
+	p.behind = behind
 	p.log.Use(p)
 	slices.SortStableFunc(p.entries, func(a, b *entry) int { return a.at.Compare(b.at) })
 	for i, e := range p.entries {
@@ -117,6 +117,26 @@ func (p *Past) Open() {
 			put(&p.finals, o.tag.Key(), o)
 		}
 	}
+	return false
+}
+
+// Origins implements [mailbox.Archive].
+func (p *Past) Origins() map[letter.Tag][]byte { return p.origins }
+
+// Verdict implements [inbox.Archive].
+func (p *Past) Verdict(from identity.Name, origin []byte) letter.Verdict {
+	streams := p.streams[from]
+	if streams == nil {
+		return 0
+	}
+	verdicts := [...]letter.Verdict{format1.Taken: letter.Taken, format1.Refused: letter.Refused, format1.Forgotten: letter.Unknown}
+	return verdicts[streams.Verdict(format1.ReadPosition(wire.NewReader(origin)))]
+}
+
+// Taken implements [inbox.Archive].
+func (p *Past) Taken(from identity.Name, tag letter.Tag) (record mark.Mark, taken bool) {
+	record, taken = p.shown[format1.Shown{From: from, Tag: format1.Tag(tag)}]
+	return record, taken
 }
 
 // free drops the entries that are acknowledged, or are in the log twice.
@@ -150,14 +170,16 @@ func (p *Past) Carry(record maillog.Record) []byte {
 	return record.Data
 }
 
-// Advance does what is due. It reports whether friends have the conversion, so that the old store may go.
-func (p *Past) Advance(now time.Duration) (kept bool) {
+// Advance does what is due. Once friends have the conversion, the old store goes.
+func (p *Past) Advance(now time.Duration) {
 	p.calls.Answer(p.log)
 	if !p.kept && !p.done.None() && p.log.Reached(maillog.Kept, p.done) {
 		p.kept = true
 		p.log.Append(now, []byte{kindKept})
 	}
-	return p.kept
+	if p.kept {
+		p.discard()
+	}
 }
 
 // Close answers the calls that still wait.

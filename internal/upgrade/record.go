@@ -29,8 +29,15 @@ const (
 	kindKept                                 // and friends have had it, so nothing of format 1 is to be read again
 )
 
+func tagOf(id format1.ID) letter.Tag {
+	if id.Tag != (format1.Tag{}) {
+		return letter.Tag(id.Tag)
+	}
+	return letter.SpellTag(id.Boot, uint32(id.N))
+}
+
 func encodePlace(l *format1.Letter) []byte {
-	return l.Place.Append(letter.TagOf(l.ID).Append([]byte{kindPlace}))
+	return l.Place.Append(tagOf(l.ID).Append([]byte{kindPlace}))
 }
 
 func encodeShown(s format1.Shown) []byte {
@@ -38,7 +45,7 @@ func encodeShown(s format1.Shown) []byte {
 }
 
 func encodeEntry(e *format1.Entry, body []byte) []byte {
-	b := letter.TagOf(e.ID).Append(wire.AppendBytes(e.At.Append([]byte{kindEntry}), e.From))
+	b := tagOf(e.ID).Append(wire.AppendBytes(e.At.Append([]byte{kindEntry}), e.From))
 	return append(binary.AppendUvarint(b, uint64(e.Hops)), body...)
 }
 
@@ -49,7 +56,7 @@ func readEntry(r *wire.Reader) (at format1.Position, m mail.Message) {
 }
 
 func encodeOutcome(o *format1.Outcome) []byte {
-	return append(letter.TagOf(o.ID).Append(wire.AppendBytes(o.At.Append([]byte{kindOutcome}), o.To)), byte(o.Fate))
+	return append(tagOf(o.ID).Append(wire.AppendBytes(o.At.Append([]byte{kindOutcome}), o.To)), byte(o.Fate))
 }
 
 func readOutcome(r *wire.Reader) *outcome {

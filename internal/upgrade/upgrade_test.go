@@ -2,6 +2,7 @@ package upgrade_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -155,9 +156,19 @@ func TestADamagedStoreIsMadeWholeFromFriends(t *testing.T) {
 	}
 }
 
-func TestAStoreInDoubtStartsANewEra(t *testing.T) {
+// A node that restarts after its friends were upgraded hears none of them.
+func TestANodeThatLastStartedAloneLosesNothing(t *testing.T) {
 	w := newTown(t, 1)
 	w.put(clinic, fixture.Format1.File(fixture.DoubtFile))
+	w.start(all...)
+	w.expectEverything(100)
+}
+
+func TestAStoreInDoubtStartsANewEra(t *testing.T) {
+	w := newTown(t, 1)
+	// A ledger with no boots, whose roster has leapt: the node once opened on a disk that it knew to be behind.
+	ledger := slices.Concat(make([]byte, 11), binary.AppendUvarint(nil, 1<<12), []byte{2, 1, 0, 0})
+	w.put(clinic, fixture.Format1.File(fixture.DoubtFile), format1.Record{Key: "kl", Value: ledger})
 	w.start(all...)
 	w.expectTrueOutcomes(&reader{})
 	// The last letters were written down as never having left, so no lost history can have them.

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"math"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -25,11 +26,12 @@ type earlyOffer struct {
 
 // Send offers a message. It calls done exactly once, perhaps before it returns.
 func (b *Box) Send(now time.Duration, offer mail.Offer, done func(mail.Accepted, error)) {
+	b.wake()
 	switch err := outbox.Check(&offer); {
 	case err != nil:
 		b.refuse(done, err)
 	case b.outbox != nil && len(b.lobby) == 0:
-		b.send(now, now, &offer, done)
+		b.desk.Send(now, now, &offer, done)
 	case b.outbox != nil || len(b.lobby) < maxLobby:
 		b.lobby = append(b.lobby, earlyOffer{offer, now, done})
 	default:
@@ -46,7 +48,7 @@ func (b *Box) runLobby(now time.Duration) (next time.Duration) {
 	for ; len(b.lobby) > 0; b.lobby = b.lobby[1:] {
 		switch o := &b.lobby[0]; {
 		case b.outbox != nil:
-			b.send(now, o.at, &o.offer, o.done)
+			b.desk.Send(now, o.at, &o.offer, o.done)
 		case now < o.at+lobbyPatience:
 			return o.at + lobbyPatience
 		default:
@@ -62,16 +64,15 @@ func (b *Box) Sent(now time.Duration, id string) (mail.Outcome, error) {
 	if b.outbox == nil {
 		return mail.Outcome{}, b.log.Closed(now)
 	}
-	outcome, err := b.outbox.Sent(now, id)
-	return b.orPast(id, outcome, err)
+	return b.desk.Sent(now, id)
 }
 
 // Cancel moves a message's deadline to now. It calls done exactly once, perhaps before it returns.
 func (b *Box) Cancel(now time.Duration, id string, done func(mail.Outcome, error)) {
-	if b.outbox == nil {
+	if b.wake(); b.desk == nil {
 		done(mail.Outcome{}, b.log.Closed(now))
 	} else {
-		b.outbox.Cancel(now, id, func(outcome mail.Outcome, err error) { done(b.orPast(id, outcome, err)) })
+		b.desk.Cancel(now, id, done)
 	}
 }
 
@@ -83,47 +84,34 @@ func (b *Box) IDOf(now time.Duration, offer mail.Offer) (string, error) {
 	return b.outbox.IDOf(&offer), nil
 }
 
-// cursor fails if the log is closed, or if the cursor closes it.
-func (b *Box) cursor(now time.Duration, list feed.List, text string) (feed.Cursor, error) {
-	if b.inbox == nil {
-		return feed.Cursor{}, b.closedTo(now, list, text)
+// Outcomes returns at most limit changes of state after the cursor ("" for the start), and the cursor to go on from.
+func (b *Box) Outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
+	if b.wake(); b.desk == nil {
+		return nil, "", b.closedTo(now, feed.Outcomes, after)
 	}
-	defer b.follow(now)
-	return feed.Parse(now, b.log, list, text)
+	return b.desk.Outcomes(now, after, limit)
 }
 
-// closedTo answers a call while the log is closed. Its cursor may be the only sign that comes before the log opens.
-func (b *Box) closedTo(now time.Duration, list feed.List, cursor string) error {
-	if b.log.Starting() {
-		feed.Parse(now, b.log, list, cursor)
-		b.follow(now)
+// Inbox is like Outcomes, for the messages that are not acknowledged.
+func (b *Box) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
+	if b.wake(); b.desk == nil {
+		return nil, "", b.closedTo(now, feed.Inbox, after)
 	}
-	return b.log.Closed(now)
+	return b.desk.Inbox(now, after, limit)
 }
 
-// page reads from a cursor, and returns the one to go on from.
-func page[T any](b *Box, now time.Duration, list feed.List, after string, read func(*feed.Cursor) ([]T, error)) ([]T, string, error) {
-	c, err := b.cursor(now, list, after)
-	if err != nil {
-		return nil, "", err
+// Ack frees the messages up to a cursor. It calls done exactly once, perhaps before it returns.
+func (b *Box) Ack(now time.Duration, cursor string, done func(error)) {
+	if b.wake(); b.desk == nil {
+		done(b.closedTo(now, feed.Inbox, cursor))
+	} else {
+		b.desk.Ack(now, cursor, done)
 	}
-	items, err := read(&c)
-	if err != nil {
-		return nil, "", err
-	}
-	return items, c.Format(b.log, list), nil
-}
-
-func (b *Box) outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
-	return page(b, now, feed.Outcomes, after, func(c *feed.Cursor) ([]mail.Outcome, error) { return b.outbox.Outcomes(c, limit) })
-}
-
-func (b *Box) entries(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
-	return page(b, now, feed.Inbox, after, func(c *feed.Cursor) ([]mail.Message, error) { return b.inbox.Read(now, c, limit) })
 }
 
 // Outbox is like Outcomes, for the messages that are not settled.
 func (b *Box) Outbox(now time.Duration, after string, limit int) ([]mail.Waiting, string, error) {
+	b.wake()
 	return page(b, now, feed.Outbox, after, func(c *feed.Cursor) (list []mail.Waiting, err error) {
 		list, c[0].At, err = b.outbox.Waiting(now, c[0].At, limit)
 		return list, err
@@ -131,18 +119,23 @@ func (b *Box) Outbox(now time.Duration, after string, limit int) ([]mail.Waiting
 }
 
 // GiveUp lets a node that is behind do without a friend that it waits for.
-func (b *Box) GiveUp(now time.Duration, friend identity.Name) error { return b.log.GiveUp(now, friend) }
+func (b *Box) GiveUp(now time.Duration, friend identity.Name) error {
+	b.wake()
+	return b.log.GiveUp(now, friend)
+}
 
 // Status describes the box.
 func (b *Box) Status(now time.Duration) mail.Status {
 	s := b.counts
 	s.CaughtUp, s.Closed = b.inbox != nil, b.log.Closed(now)
-	s.Keepers, s.Covered, s.KeptBytes = b.log.Keepers(), b.log.Covered(), int(b.keeper.Bytes())
+	s.Keepers, s.Covered, s.KeptBytes = b.log.Keepers(), b.log.Covered(), int(min(b.keeper.Bytes(), math.MaxInt))
 	s.DiskFull = !b.log.Room(maillog.Ordinary, mail.MaxBody)
 	if s.CaughtUp {
 		b.inbox.Describe(&s)
 		b.outbox.Describe(&s)
-		s.Unread += b.past.Unread()
+	}
+	if b.archive != nil {
+		s.Unread += b.archive.Unread()
 	}
 	return s
 }

@@ -1,0 +1,53 @@
+package inbox
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// An Archive has the verdicts that the node gave before its log began.
+type Archive interface {
+	// Verdict is Taken, Refused or Unknown, or 0 for a letter that is undecided. It goes by [letter.Item.Origin].
+	Verdict(from identity.Name, origin []byte) letter.Verdict
+	// Taken returns the record that says that a keyed letter was taken, if it was.
+	Taken(from identity.Name, tag letter.Tag) (record mark.Mark, taken bool)
+}
+
+// noEra is the era of a refusal that stands for a forgotten verdict. No log is in it, so the answer is Unknown.
+const noEra = 1 << 61
+
+// recall writes down the archive's verdict on a letter, which is then judged like any other. A refusal is made afresh,
+// as if the letter were being cancelled. It reports false if there was no room.
+func (in *Inbox) recall(now time.Duration, s *source, q *letter.Request, item *letter.Item) bool {
+	if taken, refused := in.lookUp(s, item.Number.Mark, item.Tag); taken != nil || refused != nil || item.Number.Less(s.oldest) {
+		return true
+	}
+	c := &record{number: item.Number, tag: item.Tag, oldest: q.Oldest}
+	switch in.Archive.Verdict(s.name, item.Origin) {
+	case 0:
+		return true
+	case letter.Refused:
+		item.Ask = letter.Cancel
+		return true
+	case letter.Unknown:
+		c.refused, c.era = true, noEra
+	}
+	if s.full(q.Oldest) || !in.log.Room(maillog.Small, 0) {
+		return false
+	}
+	in.unkept = append(in.unkept, in.write(now, s, c))
+	return true
+}
+
+// archived returns the archive's verdict on a keyed letter that it has taken, or nil.
+func (in *Inbox) archived(s *source, tag letter.Tag) *verdict {
+	if record, taken := in.Archive.Taken(s.name, tag); taken {
+		return &verdict{Item: feed.Item{Key: record}}
+	}
+	return nil
+}

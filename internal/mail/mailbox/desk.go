@@ -1,0 +1,77 @@
+package mailbox
+
+import (
+	"errors"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/outbox"
+)
+
+// A Desk answers clients while the log is open. Its methods are those of [Box], which says what they do.
+type Desk interface {
+	Send(now, offeredAt time.Duration, offer *mail.Offer, done func(mail.Accepted, error))
+	Sent(now time.Duration, id string) (mail.Outcome, error)
+	Cancel(now time.Duration, id string, done func(mail.Outcome, error))
+	Outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error)
+	Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error)
+	Ack(now time.Duration, cursor string, done func(error))
+}
+
+// ownDesk answers from a box's outbox and inbox.
+type ownDesk struct {
+	*outbox.Outbox
+	box *Box
+}
+
+func (d ownDesk) Outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
+	return page(d.box, now, feed.Outcomes, after, func(c *feed.Cursor) ([]mail.Outcome, error) { return d.Outbox.Outcomes(c, limit) })
+}
+
+func (d ownDesk) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
+	return page(d.box, now, feed.Inbox, after, func(c *feed.Cursor) ([]mail.Message, error) { return d.box.inbox.Read(now, c, limit) })
+}
+
+func (d ownDesk) Ack(now time.Duration, cursor string, done func(error)) {
+	if c, err := d.box.cursor(now, feed.Inbox, cursor); err != nil {
+		done(err)
+	} else {
+		d.box.inbox.Ack(now, c, done)
+	}
+}
+
+// cursor fails if the log is closed, or if the cursor closes it.
+func (b *Box) cursor(now time.Duration, list feed.List, text string) (feed.Cursor, error) {
+	if b.desk == nil {
+		return feed.Cursor{}, b.closedTo(now, list, text)
+	}
+	defer b.follow(now)
+	c, err := feed.Parse(now, b.log, list, text)
+	if errors.Is(err, mail.ErrBadCursor) && b.importer.Made(list, text) { // all that it was about is lost
+		return feed.Cursor{}, nil
+	}
+	return c, err
+}
+
+// closedTo answers a call while the log is closed. Its cursor may be the only sign that comes before the log opens.
+func (b *Box) closedTo(now time.Duration, list feed.List, cursor string) error {
+	if b.log.Starting() {
+		feed.Parse(now, b.log, list, cursor)
+		b.follow(now)
+	}
+	return b.log.Closed(now)
+}
+
+// page reads from a cursor, and returns the one to go on from.
+func page[T any](b *Box, now time.Duration, list feed.List, after string, read func(*feed.Cursor) ([]T, error)) ([]T, string, error) {
+	c, err := b.cursor(now, list, after)
+	if err != nil {
+		return nil, "", err
+	}
+	items, err := read(&c)
+	if err != nil {
+		return nil, "", err
+	}
+	return items, c.Format(b.log, list), nil
+}

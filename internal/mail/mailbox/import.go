@@ -1,0 +1,33 @@
+package mailbox
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/inbox"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+)
+
+// An Importer brings the mail of an earlier format into the log. Package upgrade has the one that there is.
+type Importer interface {
+	// Advance follows each [maillog.Log.Advance] at once, and may keep the log closed. It returns when it is next due.
+	Advance(now time.Duration) (next time.Duration)
+	// NewArchive returns an empty one, each time that the log opens.
+	NewArchive() Archive
+	// Made reports whether a cursor is one of the earlier format, or of an archive.
+	Made(list feed.List, cursor string) bool
+}
+
+// An Archive indexes what was imported, apart from the letters that went to the outbox. Once it is open it stands in
+// front of the box's own desk. A box whose archive is empty lets go of it, and so pays nothing for it.
+type Archive interface {
+	Desk
+	inbox.Archive
+	Replay(maillog.Record)
+	Open(behind Desk) (empty bool)
+	Origins() map[letter.Tag][]byte
+	Advance(now time.Duration)
+	Unread() int
+	Close()
+}
