@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -149,5 +150,24 @@ func TestAFriendsDamagedCopyDoesNotCloseTheNode(t *testing.T) {
 	clinic.start()
 	if clinic.expectInbox("home: unread"); clinic.status().Store.Damage == "" {
 		t.Error("the damage was not reported")
+	}
+}
+
+func TestOneFreeDescriptorIsEnough(t *testing.T) {
+	t.Parallel()
+	members := mesh(t, "a:b", nil)
+	a, b := members["a"], members["b"]
+	b.api.Close()
+	time.Sleep(100 * time.Millisecond) // for the node to close its end
+	open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", b.process.Process.Pid))
+	check(t, err)
+	most := uint64(len(open) + 1)
+	check(t, unix.Prlimit(b.process.Process.Pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: most, Max: most}, nil))
+	for i := range 3 {
+		b.status() // its connection stays, and must give way
+		a.do("send", b.name, "need insulin", "--wait")
+		if got := b.do("inbox", "--exec", "cat"); got != "need insulin" {
+			t.Errorf("message %d is %q", i, got)
+		}
 	}
 }

@@ -17,6 +17,9 @@ import (
 // its size, and anyone may send one.
 const maxUnfinished = 256 << 10
 
+// requestGrace is ample for a client that has connected to send its request.
+const requestGrace = time.Second
+
 // A Server serves the API and the page.
 type Server struct {
 	*http.Server
@@ -61,6 +64,7 @@ type conn struct {
 
 	// Guarded by all.mu:
 	place      *list.Element // in resting, or nil during a call
+	since      time.Time     // when it began to rest
 	closed     bool
 	read       int // bytes since it began to rest
 	unfinished int // the part of those that is counted in all.unfinished
@@ -98,15 +102,17 @@ func mostConnections() int {
 	return int(min(uint64(limit.Cur)/2, MaxConnections))
 }
 
-// evict closes the connection that has rested longest, if there is one.
+// evict closes the connection that has rested longest. It spares a new one, as Linux says that there is no descriptor
+// even when nobody else is waiting for one.
 func (all *connections) evict() bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	oldest := all.resting.Front()
-	if oldest != nil {
+	idle := oldest != nil && time.Since(oldest.Value.(*conn).since) > requestGrace
+	if idle {
 		oldest.Value.(*conn).drop()
 	}
-	return oldest != nil
+	return idle
 }
 
 func (all *connections) admit(c *conn, most int) bool {
@@ -119,7 +125,7 @@ func (all *connections) admit(c *conn, most int) bool {
 		all.resting.Front().Value.(*conn).drop()
 	}
 	all.open++
-	c.place = all.resting.PushBack(c)
+	c.place, c.since = all.resting.PushBack(c), time.Now()
 	return true
 }
 
@@ -164,7 +170,7 @@ func (c *conn) rest() {
 	defer c.all.mu.Unlock()
 	c.leave()
 	if !c.closed {
-		c.place, c.read = c.all.resting.PushBack(c), 0
+		c.place, c.since, c.read = c.all.resting.PushBack(c), time.Now(), 0
 	}
 }
 

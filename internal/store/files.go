@@ -167,7 +167,7 @@ func explain(err error) error {
 	case outOfDescriptors(err):
 		return fmt.Errorf("%w: raise the limit on open files (ulimit -n)", err)
 	case lost(err) && !errors.Is(err, fs.ErrNotExist):
-		return fmt.Errorf("%w: the disk may be failing; check it, and replace it if this goes on", err)
+		return fmt.Errorf("%w: the disk may be failing; check it with fsck, and replace it if this goes on", err)
 	}
 	return err
 }
