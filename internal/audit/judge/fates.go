@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 
@@ -16,7 +17,7 @@ func (j *judge) senderErased(f *fate) record.Time {
 	if f.accepted == nil {
 		return never
 	}
-	return j.erased(f.From, f.accepted.Begun, f.accepted.Done, f.accepted.Copies-1)
+	return j.erased(f.From, f.accepted.Begun, f.accepted.Done, f.accepted.Copies-1, f.accepted.Copies > 1)
 }
 
 // entryErased reports whether a letter can have entered the inbox by a time, and been erased with it. Another node's
@@ -87,17 +88,20 @@ func (j *judge) historyLost(f *fate, by record.Time) record.Time {
 	if l, ok := j.forgot(f.From, f.taken, by); ok && f.taken <= l.to {
 		return l.to
 	}
-	return j.undated(f, by)
+	return never
 }
 
-// undated finds when a letter's sender restarted with it, if that was by a time and its destination had lost history
-// before the offer. The letter may name the lost era, and without a clock nobody can then show that it left later.
-func (j *judge) undated(f *fate, by record.Time) record.Time {
-	i, _ := slices.BinarySearch(j.starts[f.From], f.taken)
-	if _, forgot := j.forgot(f.To, -never, f.taken); !forgot || f.From == f.To || i == len(j.starts[f.From]) || j.starts[f.From][i] > by {
-		return never
-	}
-	return j.starts[f.From][i]
+// undated reports whether a letter's destination had lost history before the offer, and by a time its sender had
+// restarted with no friend to say for how long it was off. No running clock then shows that the letter left later.
+func (j *judge) undated(f *fate, by record.Time) bool {
+	_, forgot := j.forgot(f.To, -never, f.taken)
+	return forgot && f.From != f.To && slices.ContainsFunc(j.nodes[f.From], func(off span) bool {
+		witness := func(friend string) bool {
+			return j.nodes[friend].upThrough(off.from, off.to) && j.answering[pair(f.From, friend)].upThrough(off.to, min(by, off.to+opensWithin))
+		}
+		return f.taken <= off.to && off.to <= by && slices.Contains(j.starts[f.From], off.to) &&
+			!slices.ContainsFunc(j.inReach(f.From, off.from-opensWithin, off.from-1), witness)
+	})
 }
 
 // A course is how a letter's state went.
@@ -122,7 +126,8 @@ func (j *judge) follow(f *fate) course {
 			continue
 		}
 		if s.State != "delivered" && s.At < j.deadline(f).from && (s.State != "unknown" || j.historyLost(f, s.At) == never) {
-			j.foundIn(f, s.At, branchesIf(j.forked(f)), noEarlyFailure, "%s was %s at %s", f, s.State, at(s.At))
+			excuse := cmp.Or(branchesIf(j.forked(f)), undatedIf(s.State == "unknown" && j.undated(f, s.At)))
+			j.foundIn(f, s.At, excuse, noEarlyFailure, "%s was %s at %s", f, s.State, at(s.At))
 		}
 		c.state, c.left, last = s.State, min(c.left, s.At), s.At
 		if final(s.State) {
@@ -168,7 +173,7 @@ func (j *judge) reoffered(f *fate, c course) *fate {
 			copies++
 		}
 	}
-	if j.erased(f.From, f.accepted.Begun, f.accepted.Done, min(keepers, copies)) == never {
+	if j.erased(f.From, f.accepted.Begun, f.accepted.Done, min(keepers, copies), false) == never {
 		return nil
 	}
 	again := *f
@@ -208,13 +213,10 @@ func (j *judge) checkTruth(f *fate, c course) {
 		j.foundIn(f, max(c.settled, f.read.At), none, expiredIsTrue, "%s expired at %s, and was read at %s", f, at(c.settled), at(f.read.At))
 	case c.state == "unknown":
 		j.Unknown++
-		if lost := j.historyLost(f, c.settled); lost != never && lost == j.undated(f, c.settled) {
-			j.Undated++
-		}
 		if j.historyLost(f, c.settled) == never {
 			// A destination on an old image may have refused what its lost branch took.
 			both := j.forked(f) || j.onImage(f.To, j.deadline(f).from, c.settled) && slices.ContainsFunc(j.losses[f.To], func(l loss) bool { return f.taken <= l.to })
-			j.foundIn(f, c.settled, branchesIf(both), unknownIsTrue, "%s was unknown at %s", f, at(c.settled))
+			j.foundIn(f, c.settled, cmp.Or(branchesIf(both), undatedIf(j.undated(f, c.settled))), unknownIsTrue, "%s was unknown at %s", f, at(c.settled))
 		}
 	}
 }
@@ -262,6 +264,7 @@ func (j *judge) checkTimes(f *fate, c course, end, floodOver record.Time) {
 	if excuse == none && c.state == "unknown" && j.notAlone(f.From, f.To, f.taken, c.settled) {
 		excuse = outside // as its unknown is
 	}
+	excuse = cmp.Or(excuse, undatedIf(c.state == "unknown" && j.undated(f, min(c.settled, since+resumeWithin))))
 	j.foundIn(f, since, excuse, late, "%s had a free path from %s, arrived at %s, and is %s", f, at(since), at(f.arrived), c.state)
 }
 

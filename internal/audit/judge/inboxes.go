@@ -89,7 +89,7 @@ func (j *judge) placed(f *fate) record.Time {
 	placed, erased := never, record.Time(0)
 	for _, c := range f.Calls {
 		if c.Status == http.StatusAccepted && c.Done > erased {
-			placed, erased = c.Done, j.erased(f.From, c.Begun, c.Done, c.Copies-1)
+			placed, erased = c.Done, j.erased(f.From, c.Begun, c.Done, c.Copies-1, c.Copies > 1)
 		} else if c.Doubtful() && c.Done > erased {
 			placed = never
 		}

@@ -39,7 +39,6 @@ type Result struct {
 	Erased                                    int // accepted, and excused because the faults erased every copy
 	Reoffered                                 int // of those, accepted again, and timed from then
 	NotDue                                    int // unread, and excused by a flood's backlog until past the record's end
-	Undated                                   int // of the unknown, offered after their destination had caught up, and then their sender restarted
 	Cancels                                   int // that were answered
 }
 

@@ -154,8 +154,13 @@ var plants = []struct {
 		s.send(1, 9).state(10, "unconfirmed")
 	}},
 	{unknownIsTrue, func(s script) { s.gaveUp().send(60, 9).state(69, "unknown") }}, // offered after it had opened
+	{unknownIsTrue, func(s script) { s.gaveUp().restart("a", 61); s.send(60, 9).state(69, "unknown") }},
 	{unknownIsTrue, func(s script) { s.gaveUp().restart("c", 61); s.send(60, 9).state(69, "unknown") }},
-	{arrives, func(s script) { s.gaveUp().restart("a", 99); s.send(60, 999).state(101, "unknown") }}, // it was due before that
+	{arrives, func(s script) { // it was due before its sender restarted alone
+		s.gaveUp().restart("a", 99)
+		s.restart("b", 99)
+		s.send(60, 999).state(101, "unknown")
+	}},
 	{readOnce, func(s script) { s.gaveUp().send(1, 999).deliver(2).read(60) }},
 	{expiredIsTrue, func(s script) { s.gaveUp().send(9, 9).read(9.5).state(18, "unconfirmed").state(60, "expired") }},
 
@@ -294,7 +299,16 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.list("a", 21)
 			s.send(4, 2).call(30, 202, "id0").deliver(31)
 		},
-		"its sender restarts after that":               func(s script) { s.gaveUp().restart("a", 61); s.send(60, 999).state(69, "unknown") },
+		"the friend that lost its disk never had it": func(s script) {
+			s.Links = append(s.Links, record.Link{A: "a", B: "e", KbitS: 80})
+			s.cut("a", "e", 0, 60)
+			s.cut("b", "c", 0, 199)
+			s.restart("b", 50)
+			s.restart("a", 50.5, "wipe")
+			s.restart("e", 50.5, "wipe")
+			l := s.send(50, 20).call(61, 202, "id0").state(70, "unconfirmed")
+			l.first().Copies = 2
+		},
 		"a friend is given up":                         func(s script) { s.gaveUp().send(12, 999).state(51, "unknown") },
 		"expired waits for a friend that was given up": func(s script) { s.gaveUp().cut("b", "c", 55, 70); s.send(60, 9).state(69, "unconfirmed") },
 		"not yet acknowledged":                         func(s script) { s.Clients["c"] = record.Bare; s.send(1, 9).deliver(2).read(3).ack(4, 2) },
@@ -338,6 +352,11 @@ func TestTheLimitAndWhatIsOutsideTheAssumptionsAreCountedApart(t *testing.T) {
 			s.cut("b", "c", 0, 60)
 			s.imagedAt("a", 60).send(6, 999).state(62, "expired")
 			s.send(25, 999).deliver(61)
+		}},
+		"the sender restarts with its only friend": {undated, func(s script) {
+			s.gaveUp().restart("a", 61)
+			s.restart("b", 61)
+			s.send(60, 999).state(69, "unknown")
 		}},
 		"another disk goes too": {outside, func(s script) { s.restart("a", 20, "wipe"); s.imaged(60).send(6, 999).deliver(7).read(70) }},
 	} {

@@ -35,7 +35,7 @@ func (w *world) followLosses(n *record.Network) {
 				l.start = w.starts[node][k]
 			}
 			dark := len(w.friends[node]) - len(w.inReach(node, l.start, l.start+opensWithin))
-			dark += len(w.missing(node, *l, -never, never, l.start+opensWithin))
+			dark += len(w.missing(node, *l, -never, never, l.start+opensWithin, false))
 			l.unseen = l.image && dark >= min(keepers, len(w.inReach(node, l.from-resumeWithin, w.killed(node, *l)-1)))
 			if n.Clients[node] == record.Cursor && slices.ContainsFunc(n.States, func(s record.State) bool {
 				return s.Node == node && l.from+readWithin < s.At && s.At < l.to
@@ -78,11 +78,13 @@ func (w *world) lost(node string, from, to record.Time) (loss, bool) {
 }
 
 // missing gives, in order, when each friend's copy of what a node wrote between two times went, if that was by a
-// third. A friend's loss does not count if the node had 30 s to refill it before its own.
-func (w *world) missing(node string, own loss, from, to, by record.Time) (times []record.Time) {
+// third. A friend's loss does not count if the node had 30 s to refill it before its own. Copied says that some
+// friend is known to have taken it at the time.
+func (w *world) missing(node string, own loss, from, to, by record.Time, copied bool) (times []record.Time) {
 	for _, friend := range w.friends[node] {
 		away := slices.ContainsFunc(w.links[pair(node, friend)], func(s span) bool { return s.from+time.Second < from && to < s.to-time.Second })
-		if away && len(w.inReach(node, from, to)) > 0 {
+		longAway := slices.ContainsFunc(w.surelyDown[pair(node, friend)], func(s span) bool { return s.from+resumeWithin < from && to < s.to })
+		if away && len(w.inReach(node, from, to)) > 0 || longAway && copied {
 			continue // the copies went to others
 		}
 		gone := never
@@ -104,7 +106,7 @@ func (w *world) missing(node string, own loss, from, to, by record.Time) (times 
 
 // erased finds when the last copy went of what a node wrote between two times and that many friends held, or never.
 // What it wrote alone is at a friend once a link has been up for 30 s.
-func (w *world) erased(node string, from, to record.Time, copies int) record.Time {
+func (w *world) erased(node string, from, to record.Time, copies int, copied bool) record.Time {
 	for _, own := range w.losses[node] {
 		if own.from > to || from > own.to {
 			continue
@@ -113,7 +115,7 @@ func (w *world) erased(node string, from, to record.Time, copies int) record.Tim
 			return own.to
 		}
 		copies = max(copies, 1)
-		if gone := w.missing(node, own, from, to, own.opens); len(gone) >= copies {
+		if gone := w.missing(node, own, from, to, own.opens, copied); len(gone) >= copies {
 			return max(own.to, gone[copies-1])
 		}
 	}
@@ -126,7 +128,7 @@ func (w *world) confirmedErased(node string, from, to, by record.Time, least, mo
 	for _, l := range w.losses[node] {
 		for t := max(from, l.from); t <= min(to, l.to); t += 100 * time.Millisecond {
 			copies := max(least, min(most, len(w.inReach(node, t-resumeWithin, t))))
-			if (least == 0 || len(w.inReach(node, t, t)) > 0) && w.erased(node, t, t, copies) <= min(by, never-1) {
+			if (least == 0 || len(w.inReach(node, t, t)) > 0) && w.erased(node, t, t, copies, false) <= min(by, never-1) {
 				return true
 			}
 		}
@@ -138,7 +140,7 @@ func (w *world) confirmedErased(node string, from, to, by record.Time, least, mo
 // It must be one that the node had not yet caught up from when a letter was first offered.
 func (w *world) forgot(node string, offered, by record.Time) (loss, bool) {
 	for _, l := range w.losses[node] {
-		if offered < l.opens && l.to <= by && len(w.missing(node, l, -never, never, min(l.opens, by))) > 0 {
+		if offered < l.opens && l.to <= by && len(w.missing(node, l, -never, never, min(l.opens, by), false)) > 0 {
 			return l, true
 		}
 	}

@@ -35,16 +35,13 @@ func (r Result) Verdict(examples int) string {
 	if r.Reoffered > 0 {
 		fmt.Fprintf(&b, "  Erased, offered again, and timed from then: %d\n", r.Reoffered)
 	}
-	if r.Undated > 0 {
-		fmt.Fprintf(&b, "  Unknown although offered after their destination had caught up, as their sender then restarted: %d\n", r.Undated)
-	}
 	if r.NotDue > 0 {
 		fmt.Fprintf(&b, "  Unread behind the flood, and not yet due at the end: %d\n", r.NotDue)
 	}
 	for kind := range kinds {
 		list(&b, "Broken, "+kind.String(), r.Findings, examples, func(f Finding) bool { return f.Kind == kind })
 	}
-	for _, excuse := range []Excuse{theLimit, branches, outside} {
+	for _, excuse := range []Excuse{theLimit, branches, outside, undated} {
 		list(&b, "Counted apart, "+string(excuse), r.Apart, examples, func(f Finding) bool { return f.Excuse == excuse })
 	}
 	return b.String()

@@ -26,6 +26,7 @@ type loss struct {
 	image    bool          // it leaves no local sign
 	killed   time.Duration // when the node stopped writing
 	caughtUp time.Duration // when its 30 s to catch up were over, or forever
+	opened   time.Duration // then, or when it accepted mail before that
 }
 
 // A giveUp is an owner's word that a node need not wait for the friend on a link, in the catch-up that it is in.
@@ -176,16 +177,38 @@ func (j *judge) inboxErasure(row int) time.Duration {
 }
 
 // historyLost reports whether, by a time, an end of a message had caught up in doubt of what became of it. A
-// destination's doubt covers letters that left before it started. After any restart of either end, they can no longer
-// tell which those are.
+// destination's doubt covers letters that left before the boot in which it caught up, and a sender's those that it had.
 func (j *judge) historyLost(row int, by time.Duration) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	from, to := &j.lives[r.From], &j.lives[r.To]
-	restarted := !to.off.UpThrough(m.offered-ageMargin(by-m.offered), by) || !from.off.UpThrough(m.offered, by)
 	return slices.ContainsFunc(to.losses, func(own loss) bool {
-		return own.To <= by && (restarted || own.image && m.offered <= own.caughtUp) && j.inDoubt(r.To, own)
+		before := m.offered-ageMargin(by-m.offered) <= to.lastStart(min(own.opened, by)) || own.image && m.offered <= own.caughtUp
+		return own.To <= by && before && j.inDoubt(r.To, own)
 	}) || slices.ContainsFunc(from.losses, func(own loss) bool {
 		return m.offered <= own.To && own.To <= by && j.inDoubt(r.From, own)
+	})
+}
+
+// undated reports whether, by a time, no running clock could show that a letter left after its destination had lost
+// history: since then an end has restarted, with no friend to say for how long it was off.
+func (j *judge) undated(row int, by time.Duration) bool {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	return r.From != r.To && slices.ContainsFunc(j.lives[r.To].losses, func(own loss) bool {
+		began := j.lives[r.To].lastStart(min(own.opened, by))
+		return own.To <= by && j.inDoubt(r.To, own) && (j.restartedAlone(r.To, began, by) || j.restartedAlone(r.From, m.offered, by))
+	})
+}
+
+// restartedAlone reports whether a node was killed and started between two times, with no friend that ran meanwhile and
+// was sure to answer it both before and after.
+func (j *judge) restartedAlone(node int, first, last time.Duration) bool {
+	return slices.ContainsFunc(j.lives[node].off, func(off scenario.Span) bool {
+		witness := func(e scenario.Edge) bool {
+			l, up := j.worstOf(e.Link), j.timeline.Links[e.Link]
+			return l.Loss <= promptLoss && l.Delay <= promptDelay && j.lives[e.Friend].off.UpThrough(off.From, off.To) &&
+				up.UpThrough(off.From-opensWithin, off.From-1) && up.UpThrough(off.To, min(last, off.To+opensWithin))
+		}
+		return first <= off.From && off.To <= last && !slices.ContainsFunc(j.edges[node], witness)
 	})
 }
 
