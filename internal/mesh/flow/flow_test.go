@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/mesh/field"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -134,20 +135,6 @@ func TestAnIdleSpellIsNotTakenForASlowPath(t *testing.T) {
 	}
 }
 
-func TestARateIsNotTrustedAtFirst(t *testing.T) {
-	for after, want := range map[time.Duration][2]int{gathering / 2: {380, 400}, spreading / 2: {17, 21}, spreading: {few - 1, 10}} {
-		r := newRig()
-		r.Add(r.now, 1000)
-		r.fill()
-		r.Delayed(r.now, r.now+time.Minute)
-		r.now += after
-		r.Delayed(r.now, r.now+time.Minute)
-		if accepted := r.offer(1000); accepted < want[0] || accepted > want[1] {
-			t.Errorf("%d were accepted after %v in a queue", accepted, after)
-		}
-	}
-}
-
 func TestAGrantHoldsLettersBackButNeverTheSecond(t *testing.T) {
 	for size, want := range map[int]int{1000: 23, 60_000: 2} {
 		r := newRig()
@@ -197,5 +184,70 @@ func TestTurnsGrowWhileClearAndShrinkWithMarks(t *testing.T) {
 	}
 	if n := round(true); n != leastTurns {
 		t.Errorf("%d turns", n)
+	}
+}
+
+func TestAPatientSenderRepeatsWhatARelayHasGivenUp(t *testing.T) {
+	r := newRig()
+	r.fill()
+	r.Delayed(r.now, r.now+8*time.Second)
+	r.now += time.Second
+	if r.GivenUp(); !r.expire() || len(r.fill()) != 1 {
+		t.Fatal("it went on waiting")
+	}
+	if r.GivenUp(); r.Due() < r.now+time.Second {
+		t.Error("a way that gives up every repeat gets them without a pause")
+	}
+}
+
+func TestALoadedWayGetsASmallWindow(t *testing.T) {
+	r := newRig()
+	r.SetWay(field.Limit{Load: 12}, true)
+	if sent := len(r.fill()); sent != 1 {
+		t.Errorf("%d datagrams left", sent)
+	}
+}
+
+func TestLightMailPassesASmallAllowance(t *testing.T) {
+	var loaded Loaded
+	tight := field.Limit{Load: field.MostLimit - 1}
+	offer := func(r *rig, limit field.Limit) bool {
+		r.SetWay(limit, true)
+		fits := Fits(&loaded, r.now, &r.Path, limit, 500)
+		if fits {
+			r.Add(r.now, 500)
+		} else {
+			Refused(&loaded, r.now, &r.Path)
+		}
+		Weigh(&loaded, r.now, &r.Path)
+		return fits
+	}
+	flooded, letters, names := newRig(), 0, 0
+	for offer(flooded, tight) {
+		letters++
+	}
+	if offer(newRig(), field.Limit{Load: field.MostLimit}) {
+		t.Error("a letter passed a link that is full of light mail")
+	}
+	for r := newRig(); offer(r, tight); r = newRig() {
+		if names++; !Passes(&loaded, r.now, &r.Path) || Passes(&loaded, r.now, &flooded.Path) {
+			t.Error("the wrong name stands in line")
+		}
+	}
+	loaded.counts = counts{}
+	if again := offer(newRig(), tight); letters != 3 || names != 3 || again {
+		t.Errorf("%d letters for one name were accepted, then one each for %d others, and after a refusal more: %v", letters, names, again)
+	}
+}
+
+func TestWhatIsInFlightStandsForAllThatWaits(t *testing.T) {
+	r, sum := newRig(), 0
+	for unsent := 100_000; r.SendAt(false) <= r.now; {
+		unsent -= datagram + overhead
+		sum += datagram + overhead + r.Behind(datagram, unsent, 50_000)
+		r.Sent(r.now, 0, datagram, 0)
+	}
+	if sum < 149_000 || sum > 151_000 {
+		t.Errorf("it stands for %d bytes", sum)
 	}
 }

@@ -13,8 +13,7 @@ type meter struct {
 	since, at time.Duration
 }
 
-// newMeter begins with a little credit, so that there is a rate before the first answer.
-func newMeter(now time.Duration, credit float64) meter { return meter{credit, now, now} }
+func newMeter(now time.Duration) meter { return meter{since: now, at: now} }
 
 func fading(age time.Duration) float64 { return math.Exp(-float64(age) / float64(meterMemory)) }
 

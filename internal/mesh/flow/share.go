@@ -8,8 +8,6 @@ import (
 const (
 	// A sender may have this much of its share on its way or waiting at the destination, which covers the friends' copies.
 	grantFor = 3 * time.Second
-	// MostGranted is what a destination holds in memory for one sender.
-	MostGranted = 512 << 10
 
 	// Senders within this round trip are all equally near. Beyond it a share falls with the square, down to 1/MostFar.
 	nearRoundTrip = 100 * time.Millisecond
@@ -44,6 +42,6 @@ func (p *Path[T]) Far() int {
 func (p *Path[T]) Granted() bool { return p.begun.letters < 2 || !p.pastGrant() }
 
 func (p *Path[T]) pastGrant() bool {
-	grant := min(float64(p.share.Now)*(grantFor+p.leastRoundTrip).Seconds(), MostGranted)
+	grant := float64(p.share.Now) * (grantFor + p.leastRoundTrip).Seconds()
 	return p.share.Now != 0 && p.begun.cost() >= grant
 }

@@ -15,9 +15,9 @@ type Turns[T User] struct {
 	held    int
 	line    []T // some may have left it
 	waiting int
-	jam     jam
+	bytes   int // that the line has to send
 
-	pressedAt, markedAt time.Duration // the first and the last mark that came while there was a line
+	markedAt time.Duration // the last mark that came while there was a line
 }
 
 // A User has a path, and embeds a Turn.
@@ -27,8 +27,7 @@ type User interface{ turn() *Turn }
 type Turn struct {
 	held, waiting, listed bool
 	bytes                 int // that it stood in line with, less those sent since
-	jammed                load
-	arrived               int // of its path, when it was last weighed
+	all                   int // that it has to send, while it is in line
 }
 
 func (t *Turn) turn() *Turn { return t }
@@ -62,8 +61,17 @@ func (t *Turns[T]) Take(user T, bytes int) bool {
 	}
 	t.Leave(user)
 	u.waiting, u.bytes = true, min(bytes, firstWindow)
+	u.all, t.bytes = bytes, t.bytes+bytes
 	t.waiting++
 	return false
+}
+
+// Share is a user's part of the bytes that stand in line, which are behind those that have turns.
+func (t *Turns[T]) Share(user T) int {
+	if !user.turn().held {
+		return 0
+	}
+	return t.bytes / t.held
 }
 
 // Carried counts a datagram with a payload of that size.
@@ -96,7 +104,7 @@ func (t *Turns[T]) Leave(user T) {
 		t.held--
 	}
 	if u.waiting {
-		t.waiting--
+		t.waiting, t.bytes = t.waiting-1, t.bytes-u.all
 	}
 	u.held, u.waiting, u.bytes = false, false, 0
 }
@@ -129,7 +137,7 @@ func (t *Turns[T]) Mark(now time.Duration, user T) {
 		return
 	}
 	if !t.Pressed(now) {
-		t.pressedAt, t.extra = now, (t.extra-firstTurns)/2
+		t.extra = (t.extra - firstTurns) / 2
 	}
 	t.markedAt, t.extra = now, max(t.extra-(1-decrease), leastTurns-firstTurns)
 }

@@ -20,13 +20,12 @@ type desk struct {
 	got    []Datagram
 }
 
-func (*desk) Transmit(netip.AddrPort, []byte)                     {}
-func (*desk) Delayed(time.Duration, *relay.Packet, time.Duration) {}
-func (*desk) Seen(time.Duration, *link.Link, *relay.Packet)       {}
-func (*desk) LinkChanged(time.Duration, *link.Link, bool)         {}
-func (*desk) Reachable(time.Duration, identity.Name)              {}
-func (d *desk) Arrived(_ time.Duration, p *relay.Packet)          { d.caught = p }
-func (d *desk) Receive(_ time.Duration, got Datagram)             { d.got = append(d.got, got) }
+func (*desk) Transmit(netip.AddrPort, []byte)               {}
+func (*desk) Seen(time.Duration, *link.Link, *relay.Packet) {}
+func (*desk) LinkChanged(time.Duration, *link.Link, bool)   {}
+func (*desk) Reachable(time.Duration, identity.Name)        {}
+func (d *desk) Arrived(_ time.Duration, p *relay.Packet)    { d.caught = p }
+func (d *desk) Receive(_ time.Duration, got Datagram)       { d.got = append(d.got, got) }
 
 type user struct{ *desk }
 

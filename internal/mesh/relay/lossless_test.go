@@ -59,11 +59,12 @@ func (s *station) Transmit(to netip.AddrPort, packet []byte) {
 		heap.Push(&n.air, datagram{n.now + 5*time.Millisecond, s.address, to, slices.Clone(packet)})
 	}
 }
-func (*station) Delayed(time.Duration, *Packet, time.Duration) {}
-func (*station) Seen(time.Duration, *link.Link, *Packet)       {}
-func (*station) LinkChanged(time.Duration, *link.Link, bool)   {}
+func (*station) Seen(time.Duration, *link.Link, *Packet)     {}
+func (*station) LinkChanged(time.Duration, *link.Link, bool) {}
 func (s *station) Arrived(now time.Duration, p *Packet) {
-	s.net.arrived[binary.BigEndian.Uint32(p.Payload)] = now
+	if p.Kind == Body {
+		s.net.arrived[binary.BigEndian.Uint32(p.Payload)] = now
+	}
 }
 
 // newNetwork takes links as {a, b, kbit/s}. Every node's field reaches all.

@@ -14,12 +14,9 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-type testHost struct{ arrived, delayed []*Packet }
+type testHost struct{ arrived []*Packet }
 
-func (*testHost) Transmit(netip.AddrPort, []byte) {}
-func (h *testHost) Delayed(_ time.Duration, p *Packet, _ time.Duration) {
-	h.delayed = append(h.delayed, p)
-}
+func (*testHost) Transmit(netip.AddrPort, []byte)             {}
 func (*testHost) Seen(time.Duration, *link.Link, *Packet)     {}
 func (*testHost) LinkChanged(time.Duration, *link.Link, bool) {}
 func (h *testHost) Arrived(_ time.Duration, p *Packet)        { h.arrived = append(h.arrived, p) }
@@ -82,7 +79,7 @@ func TestLightSenderAndSignalsPassAFlood(t *testing.T) {
 }
 
 func TestOnlyALightSenderIsToldAsItsBodyJoinsALongQueue(t *testing.T) {
-	r, host := testRelay()
+	r, _ := testRelay()
 	join := func(from wire.ID) {
 		p := &Packet{From: from, To: Address{ID: 1000}, Hops: 1, Payload: make([]byte, 500)}
 		r.takeCustody(0, p)
@@ -93,8 +90,8 @@ func TestOnlyALightSenderIsToldAsItsBodyJoinsALongQueue(t *testing.T) {
 	}
 	join(4)
 	join(4)
-	if len(host.delayed) != 1 || host.delayed[0].From != 4 {
-		t.Fatalf("there were notices for %+v", host.delayed)
+	if len(r.stranded) != 1 || r.stranded[0].Kind != Notice || r.stranded[0].To.ID != 4 {
+		t.Fatalf("the notices were %+v", r.stranded)
 	}
 }
 
@@ -145,7 +142,7 @@ func TestFullRelayAdmitsOnlyBodiesThatCameFurther(t *testing.T) {
 }
 
 func FuzzParcel(f *testing.F) {
-	f.Add(parcelOf(&Packet{Kind: Signal, Congested: true, Urgent: true, Cramped: true, aside: aside{7, 3}, From: 4, To: Address{2, Anchors{3, 5}}, Payload: []byte("xy"), Head: 1}))
+	f.Add(parcelOf(&Packet{Kind: Signal, Congested: true, Urgent: true, Cramped: true, aside: aside{7, 3, true}, From: 4, To: Address{2, Anchors{3, 5}}, Payload: []byte("xy"), Head: 1}))
 	f.Add([]byte{parcelPressure, 3, 1, 0, 0, 0, 0, 0, 2, 1})
 	f.Add([]byte{parcelAdverts, 0, 0, 0, 0, 0, 3, 9, 0})
 	f.Fuzz(func(t *testing.T, parcel []byte) {

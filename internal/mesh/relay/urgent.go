@@ -17,29 +17,29 @@ const (
 	mostUrgentSenders = 4096 // whose allowances are not whole
 )
 
-// An Allowance is a token bucket, kept as the time at which it will be whole again.
-type Allowance time.Duration
+// A Bucket is a token bucket, kept as the time at which it will be whole again.
+type Bucket time.Duration
 
 // Take spends n tokens of a bucket that holds burst, and gains one in each gap. If it has too few it spends none,
 // and returns how long they take to come.
-func (a *Allowance) Take(now time.Duration, n, burst int, gap time.Duration) (wait time.Duration) {
+func (a *Bucket) Take(now time.Duration, n, burst int, gap time.Duration) (wait time.Duration) {
 	whole := max(time.Duration(*a), now) + time.Duration(n)*gap
 	if wait = whole - now - time.Duration(burst)*gap; wait > 0 {
 		return wait
 	}
-	*a = Allowance(whole)
+	*a = Bucket(whole)
 	return 0
 }
 
 type allowances struct {
-	bySender map[wire.ID]Allowance
+	bySender map[wire.ID]Bucket
 	sweptAt  time.Duration
 }
 
 // allow reports whether one more body of that sender may be urgent.
 func (a *allowances) allow(now time.Duration, sender wire.ID) bool {
 	if now-a.sweptAt > time.Second {
-		maps.DeleteFunc(a.bySender, func(_ wire.ID, left Allowance) bool { return time.Duration(left) <= now })
+		maps.DeleteFunc(a.bySender, func(_ wire.ID, left Bucket) bool { return time.Duration(left) <= now })
 		a.sweptAt = now
 	}
 	left, known := a.bySender[sender]
@@ -47,7 +47,7 @@ func (a *allowances) allow(now time.Duration, sender wire.ID) bool {
 		return false
 	}
 	if a.bySender == nil {
-		a.bySender = map[wire.ID]Allowance{}
+		a.bySender = map[wire.ID]Bucket{}
 	}
 	a.bySender[sender] = left
 	return true

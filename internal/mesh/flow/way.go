@@ -1,0 +1,115 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/mesh/relay"
+)
+
+// A way is what the voltages, and any notices, say of the links that a path takes.
+type way struct {
+	limit   field.Limit
+	known   bool        // the limit is the way's own
+	assumed field.Limit // for refusals, until it is
+	counted counts      // in Loaded
+}
+
+// SetWay says what the way to the name is like. One that is gone for now is as thin as it was.
+// One that has never been known is assumed to be like the limit.
+func (p *Path[T]) SetWay(limit field.Limit, known bool) {
+	switch {
+	case known:
+		p.limit, p.known, p.assumed = limit, true, field.Limit{}
+	case p.known:
+		p.limit.Load = 0
+	default:
+		p.assumed = limit
+	}
+}
+
+// Limit is what an offer is judged by.
+func (p *Path[T]) Limit() field.Limit { return cmp.Or(p.limit, p.assumed) }
+
+// usualWait is the part of a round trip that a thin way adds, with no overload.
+func (p *Path[T]) usualWait() time.Duration {
+	if p.limit.Thin == 0 {
+		return 0
+	}
+	return time.Duration(relay.UsualQueue / relay.Rate(p.limit) * float64(time.Second))
+}
+
+// Behind is how many bytes at home a datagram of that size stands for, if so many have yet to be sent, and this path has that
+// share of those that stand in line. A link that holds some of what is in flight thus sees its own part of the rest.
+func (p *Path[T]) Behind(size, unsent, inLine int) int {
+	size += overhead
+	all := float64(p.flying + size + unsent)
+	flight := min(all, max(p.windowFor(false), float64(size)))
+	return int(float64(size) * (all - flight + float64(inLine)) / flight)
+}
+
+// Loaded is what a node has waiting for loaded ways. A link's allowance is for the sender, and not for each name.
+// The zero value is ready.
+type Loaded struct {
+	counts
+	heavyAt time.Duration // when it was last refused for having too many small backlogs
+}
+
+type counts struct {
+	bytes int
+	light int // of paths that have little waiting, and are not flooded
+}
+
+// Any reports whether some mail waits for a loaded way.
+func (l *Loaded) Any() bool { return l.bytes > 0 }
+
+// Weigh counts a path anew. One name counts as half of its allowance at most, so that its flood leaves room for the others.
+func Weigh[T any](l *Loaded, now time.Duration, p *Path[T]) {
+	was := p.counted
+	if p.counted = (counts{}); p.Limit().Load > 0 {
+		owing := p.owing(now)
+		if p.counted.bytes = min(owing, relay.Allowance(p.Limit())/2+1); owing <= relay.Light && !recent(now, p.refusedAt) {
+			p.counted.light = owing
+		}
+	}
+	l.bytes, l.light = l.bytes+p.counted.bytes-was.bytes, l.light+p.counted.light-was.light
+}
+
+// Fits reports whether a way with that limit has room for a body of that size. The path is nil if its name has no mail.
+func Fits[T any](l *Loaded, now time.Duration, p *Path[T], limit field.Limit, size int) bool {
+	if limit.Load == 0 {
+		return true
+	}
+	all, light, flooded := l.bytes+Cost(size), l.light+Cost(size), recent(now, l.heavyAt)
+	if p != nil {
+		all, light = all+p.owing(now)-p.counted.bytes, light+p.owing(now)-p.counted.light
+		flooded = flooded || recent(now, p.refusedAt) && p.waiting.letters > 0
+	}
+	return all <= relay.Allowance(limit) || light <= relay.Light && limit.Load < field.MostLimit && !flooded
+}
+
+// Refused notes that a body did not fit. A path that is flooded gets no new lead if it is then cut.
+func Refused[T any](l *Loaded, now time.Duration, p *Path[T]) {
+	others := l.light
+	if p != nil && p.waiting.letters > 0 {
+		p.refusedAt, others = now, others-p.counted.light
+	}
+	if others >= relay.Light/2 {
+		l.heavyAt = now
+	}
+}
+
+// Passes reports whether a path need not stand in line with those for loaded ways: its own is clear, or its mail is light.
+func Passes[T any](l *Loaded, now time.Duration, p *Path[T]) bool {
+	clear := p.known && p.limit.Load == 0 && !p.Congested(now)
+	return l.Any() && (clear || p.counted.light > 0 && l.light <= relay.Light)
+}
+
+// owing is about what the debt takes on a link.
+func (p *Path[T]) owing(now time.Duration) int {
+	if p.pay(now); p.debt == 0 {
+		return 0
+	}
+	return int(p.debt * p.waiting.cost() / float64(p.waiting.bytes))
+}

@@ -1,0 +1,94 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+func (r *Relay) queueBody(from wire.ID, behind int) {
+	p := &Packet{From: from, To: Address{ID: 1000 + from}, Payload: make([]byte, 900), Behind: behind}
+	r.takeCustody(0, p)
+	r.enqueue(0, 0, p)
+}
+
+// The link is taken to carry about 175 kB soon enough.
+func TestALinkSharesItsRoomAmongThoseWhoWantMore(t *testing.T) {
+	for _, c := range []struct{ heavy, behind, allowed int }{{0, 0, 1<<31 - 1}, {2, 50_000, 1<<31 - 1}, {1, 1 << 20, 128 << 10}, {20, 1 << 20, 4 << 10}} {
+		r, _ := testRelay()
+		for i := range 30 {
+			r.queueBody(wire.ID(2*i), 0)
+		}
+		for i := range c.heavy {
+			r.queueBody(wire.ID(100+2*i), c.behind)
+		}
+		if r.weigh(time.Second, r.Links.At(0)); Allowance(r.ports[0].limit) != c.allowed {
+			t.Errorf("%+v: it allows %d", c, Allowance(r.ports[0].limit))
+		}
+	}
+}
+
+func TestALimitOutlastsAnEmptyQueueWhileSendersHaveMore(t *testing.T) {
+	r, _ := testRelay()
+	for i := range 20 {
+		r.queueBody(wire.ID(2*i), 1<<20)
+	}
+	now := time.Second
+	r.weigh(now, r.Links.At(0))
+	for loaded := r.ports[0].limit; r.Queued(0) > 0; r.pack(now, 0) {
+		if r.weigh(now, r.Links.At(0)); loaded.Load == 0 {
+			t.Fatal("the link is not loaded")
+		}
+	}
+	for ; r.weigh(now, r.Links.At(0)); now += PriceStep {
+		if now < declaredFor && r.ports[0].limit.Load == 0 || now > time.Minute {
+			t.Fatalf("after %s the limit is %v", now, r.ports[0].limit)
+		}
+	}
+	if r.ports[0].limit != (field.Limit{}) || now < declaredFor || now > declaredFor+2*easeGap {
+		t.Errorf("after %s the limit is %v", now, r.ports[0].limit)
+	}
+}
+
+func (r *Relay) notices(t *testing.T) (delays []Delay) {
+	for _, p := range r.stranded {
+		if p.Kind == Notice {
+			d, err := ParseDelay(append(p.Payload, "of a later version"...))
+			if delays = append(delays, d); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	return delays
+}
+
+func TestARepeatDoesNotJoinItsOriginal(t *testing.T) {
+	r, _ := testRelay()
+	r.ports[0].state, r.ports[0].limit = link.Up, field.Limit{Thin: 3, Load: 9}
+	r.queueBody(2, 0)
+	repeat := func(from wire.ID) { r.admit(0, &Packet{From: from, To: Address{ID: 1000 + from}, Repeat: true}) }
+	repeat(2)
+	if told := r.notices(t); r.load.bodies != 1 || len(told) != 1 || told[0].To != 1002 || told[0].Next == 0 || told[0].Limit != r.ports[0].limit {
+		t.Fatalf("%d bodies are held, and the sender is told %+v", r.load.bodies, told)
+	}
+	repeat(4) // it has no original here, and is stranded
+	repeat(4) // a stranded one may never move
+	if r.load.bodies != 3 {
+		t.Errorf("%d bodies are held", r.load.bodies)
+	}
+}
+
+func TestASenderIsToldOfABodyThatIsGivenUp(t *testing.T) {
+	r, _ := testRelay()
+	r.admit(0, &Packet{From: 2, To: Address{ID: 1002}, Hops: 1})
+	now := time.Duration(0)
+	for ; r.Stranded == 0; now += 100 * time.Millisecond {
+		r.Advance(now)
+	}
+	if told := r.notices(t); len(told) != 1 || told[0] != (Delay{To: 1002}) {
+		t.Errorf("the sender is told %+v", told)
+	}
+}
