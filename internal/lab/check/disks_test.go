@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -41,6 +42,20 @@ func TestAWipedNodeWithNoFriendWaits(t *testing.T) {
 		"late_resume: it has one":  func(r run) { r.loseDisk(scenario.Wipe, 0, 1); r.offer(99, 0, 0, history.CatchingUp) },
 		"late_resume: a mere kill": func(r run) { hermit(r); r.outage(scenario.Kill, 3, 1, 2); r.offer(99, 3, 3, history.CatchingUp) },
 	})
+}
+
+func TestWhatWasLateWhenItsSenderDiedIsNotNever(t *testing.T) {
+	for dies, want := range map[bool]report.Harm{false: report.Stuck, true: report.Late} {
+		r := line(3)
+		r.h.End = sec(700)
+		r.send(1, 0, 2).deadline(5).state(6, history.Unconfirmed)
+		if dies {
+			r.fault(50, scenario.Kill, 0)
+		}
+		if j := r.expect(t, "false_status"); j.Harms[want] != 1 {
+			t.Error(j.Harms)
+		}
+	}
 }
 
 func TestALateClientMayFindItsNodeClosed(t *testing.T) {
