@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
@@ -33,7 +34,7 @@ func TestARefilledFriendIsEnoughToKeepALetterFromComingTwice(t *testing.T) {
 		w.within(resumption, "it to arrive", func() bool { return w.Node("clinic").Status().Mail.Unread == 1 })
 		w.Kill("home") // before it hears of that
 		w.reads(resumption, "m1")
-		w.restart("c1", w.Wipe, func(name identity.Name) { w.SetDiskFull(name, true) }) // it gets none of its copies back
+		w.restart("c1", w.Wipe, func(name identity.Name) { w.Disk(name).SetFree(8<<10 - disk.FullReserve/2) }) // only marks fit
 		w.Run(resumption)
 		w.restart("clinic", w.Wipe)
 		w.each(w.Start, append(others, "home")...)

@@ -72,6 +72,7 @@ const (
 	missKept
 	receiptWhenCopied
 	eraseGivenUp
+	safeHoleInFork
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.

@@ -78,6 +78,7 @@ var runs = []run{
 	system("ok/no-room-src", side{2, 0, 1, 0}, sound, 1, 1, noRoom, keyed),
 	system("ok/no-room-trim", sound, side{1, 0, 1, 0}, 1, 2, noRoom, earlyDeath, patient, acks, trims(1)),
 	system("ok/no-room-fork", sound, side{1, 0, 1, 0}, 1, 2, noRoom, unnoticed, cursor, patient),
+	system("random/no-room-fork-src", side{2, 1, 1, 0}, sound, 1, 3, noRoom, unnoticed, walks(300000)),
 	system("ok/returns", sound, side{2, 1, 1, 1}, 2, 1, returns),
 	system("ok/returns-twice", sound, side{2, 1, 2, 1}, 3, 1, returns, patient),
 
@@ -179,6 +180,7 @@ var runs = []run{
 	system("without/miss-safe-mark", sound, side{1, 0, 1, 0}, 1, 1, noRoom, without(missSafeMark), only(twice)),
 	system("without/miss-kept", sound, side{1, 0, 2, 0}, 2, 1, noRoom, without(missKept), only(twice)),
 	system("without/receipt-when-copied", sound, side{1, 0, 1, 0}, 1, 1, noRoom, without(receiptWhenCopied), outward),
+	system("without/safe-hole-in-fork", side{1, 0, 1, 0}, sound, 1, 3, noRoom, unnoticed, patient, without(safeHoleInFork), only(lostData)),
 	system("without/erase-given-up", sound, side{2, 1, 1, 1}, 2, 1, returns, without(eraseGivenUp), outward),
 	system("without/mark-everywhere", sound, side{2, 0, 1, 0}, 1, 1, marksOnly, unnoticed, without(refusalEverywhere), outward),
 	system("without/token-for-mark", sound, side{2, 0, 1, 0}, 1, 1, marksOnly, unnoticed, without(tokenForBatch), outward),

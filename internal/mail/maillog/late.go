@@ -72,14 +72,8 @@ func (f *friend) dueAt() time.Duration {
 	return wire.Never
 }
 
-// delay is what the friend is expected to need beyond the transit. One that is overdue should need as long again, and
-// one that has gone silent longer than any that works.
-func (f *friend) delay(now time.Duration) time.Duration {
-	if f.owes() && now >= f.movedAt+silentAfter {
-		return time.Hour
-	}
-	return max(f.usual(now), now-f.dueAt())
-}
+// delay is what the friend is expected to need beyond the transit. One that is overdue should need as long again.
+func (f *friend) delay(now time.Duration) time.Duration { return max(f.usual(now), now-f.dueAt()) }
 
 // wait is how long the friend should need for a new request with that many bytes.
 func (f *friend) wait(now time.Duration, bytes int) time.Duration {

@@ -1,0 +1,191 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// These are about friends that are small, slow, damaged or given up.
+
+// shrink leaves each friend of those nodes that share. Bodies that have no other copy get pastShare more.
+func (w *towns) shrink(share int64, names ...string) {
+	w.each(func(name identity.Name) { w.Disk(name).SetFree(4 * share) }, names...)
+}
+
+const pastShare = disk.FullReserve / 6
+
+func TestABacklogThatOutgrowsTheFriendsStopsNothing(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 1_000_000)
+	w.shrink(300<<10, "h1", "h2")
+	w.each(w.Kill, "h1", "h2", "h3")
+	w.Run(resumption)
+	var ids []string
+	sent := labels("m", 1, 2000)
+	for _, label := range sent {
+		ids = append(ids, w.write(900, label)...)
+	}
+	w.each(w.Start, "h1", "h2")
+	w.reads(resumption, sent...)
+	w.become(0, "delivered", ids...)
+	if copies := w.accept(labelled("clinic", "after", 900)).Copies; copies != 3 {
+		t.Errorf("with room again, an offer has %d copies", copies)
+	}
+	deliver(t, w.Network, "clinic", "home", resumption)
+}
+
+func TestWhatFitsAtNoFriendIsReadAndOnlyThenDelivered(t *testing.T) {
+	onSeeds(t, func(w *towns, friends int) {
+		w.shrink(100<<10, labels("c", 1, friends)...)
+		var last mail.Accepted
+		sent := labels("m", 1, friends*(pastShare+200<<10)/60_000)
+		for _, label := range sent {
+			last = w.accept(labelled("clinic", label, 60_000))
+		}
+		w.Run(resumption)
+		if unread, state := w.Node("clinic").Status().Mail.Unread, w.state(last.ID); unread != len(sent) || state != "pending" {
+			w.t.Fatalf("%d of %d can be read, and the last is %s", unread, len(sent), state)
+		}
+		w.reads(resumption, sent...)
+		w.become(0, "delivered", last.ID)
+	})
+}
+
+func TestAnOfferThatFitsAtNoFriendSaysSoAndIsCopiedWhenThereIsRoom(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("clinic")
+	w.shrink(10<<10, "h1", "h2")
+	for range 2*pastShare/60_000 + 1 {
+		w.accept(labelled("nobody", "it fills the friends", 60_000))
+	}
+	if copies := w.accept(labelled("clinic", "large", 60_000)).Copies; copies != 1 {
+		t.Errorf("it has %d copies", copies)
+	}
+	w.restart("home")
+	w.shrink(1<<30, "h1")
+	w.Run(resumption)
+	w.restart("home", w.Wipe)
+	w.Start("clinic")
+	w.reads(resumption, "large")
+}
+
+func TestACatchUpThatOutgrowsTheFriendsOpens(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 1_000_000)
+	w.shrink(300<<10, "c1", "c2")
+	sent := labels("m", 1, 40)
+	w.become(resumption, "delivered", w.write(60_000, sent...)...)
+	w.Kill("c3")
+	w.restart("clinic", w.Snapshot, w.Rollback)
+	w.Run(5 * time.Second)
+	if err := w.GiveUp("clinic", "c3"); err != nil {
+		t.Fatal(err)
+	}
+	w.reads(resumption, sent...)
+}
+
+func TestOutcomesAreNotForgottenForAFriendsRoom(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 1_000_000)
+	w.shrink(20<<10, "h1")
+	w.restart("home")
+	first := w.write(0, "first")
+	w.flood(3000, func(i int) mail.Offer { return labelled("clinic", fmt.Sprint(i), 0) })
+	w.become(resumption, "delivered", w.write(0, "last")...)
+	w.become(0, "delivered", first...)
+}
+
+// radiosAndFibre gives the clinic two radios and a fibre, which is a friend of home's.
+func radiosAndFibre(t *testing.T, seed uint64) *towns {
+	links := []sim.Link{cable("clinic", "fibre", 2*ms, 100_000), cable("home", "fibre", 2*ms, 100_000)}
+	for _, radio := range []identity.Name{"r1", "r2"} {
+		links = append(links, cable("clinic", radio, 20*ms, 16), cable("home", radio, 2*ms, 100_000))
+	}
+	w := &towns{Network: settled(t, seed, links...), t: t}
+	w.IgnoreInbox("clinic", true)
+	return w
+}
+
+func TestCopiesLeaveSlowFriendsForOneThatIsBack(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w := radiosAndFibre(t, seed)
+		w.Cut("clinic", "fibre")
+		w.Run(resumption)
+		for range 2 {
+			w.Send("clinic", labelled("nobody", "large", mail.MaxBody))
+		}
+		w.Run(4 * time.Second)
+		w.Restore("clinic", "fibre")
+		w.write(0, "insulin")
+		w.reads(15*time.Second, "insulin") // the radios would need 80 s
+	}
+}
+
+func TestACatchUpFetchesFromTheFastFriend(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w := radiosAndFibre(t, seed)
+		sent := labels("m", 1, 6)
+		w.become(resumption, "delivered", w.write(mail.MaxBody, sent...)...)
+		w.Run(5 * time.Minute) // for the second copies
+		w.restart("clinic", w.Wipe)
+		w.reads(15*time.Second, sent...)
+	}
+}
+
+func TestDamageToAFriendsCopyClosesNothingAndIsMended(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	sent := labels("m", 1, 5)
+	w.become(resumption, "delivered", w.write(0, sent...)...)
+	w.Kill("h1")
+	w.restart("c1", func(name identity.Name) {
+		w.Disk(name).Damage(func(log string, index uint64) bool { return log == "clinic" && index%2 == 0 })
+	})
+	w.opens("c1") // although h1 is off
+	w.Run(resumption)
+	w.restart("clinic", w.Wipe)
+	w.reads(resumption, sent...)
+}
+
+func TestAFriendThatWasGivenUpHoldsCopiesWhenItIsBack(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Kill("c2")
+	w.restart("clinic", w.Wipe)
+	w.Run(5 * time.Second)
+	if err := w.GiveUp("clinic", "c2"); err != nil {
+		t.Fatal(err)
+	}
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.Start("c2")
+	w.Run(resumption)
+	for _, fault := range []func(identity.Name){w.Kill, w.Wipe, w.Start} {
+		w.each(fault, "clinic", "c1")
+	}
+	w.reads(resumption, "m1", "m2")
+}
+
+func TestWhatWasConfirmedAloneOutlivesDamageBeforeIt(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("h1")
+	w.Run(resumption)
+	_, damaged := w.Disk("home").Span(disk.Own)
+	w.write(0, "lost")
+	kept := w.write(0, "kept")
+	w.restart("home", func(name identity.Name) {
+		w.Disk(name).Damage(func(log string, index uint64) bool { return log == disk.Own && index == damaged })
+	})
+	w.Start("h1")
+	w.become(resumption, "delivered", kept...)
+}
