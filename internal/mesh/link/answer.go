@@ -11,6 +11,8 @@ import (
 const (
 	// replyWait outlasts the sync that a reply waits for on a usual disk.
 	replyWait = 10 * time.Millisecond
+	// On a slow wire an answer costs nearly as much as a short parcel, so it waits this long for company.
+	slowWait = 400 * time.Millisecond
 	// A link that fails more of its round trips than this would too often lose the packet that shows a loss, too.
 	reliable = 0.15
 )
@@ -44,8 +46,8 @@ func (r *replies) sent(now time.Duration, reply bool) {
 }
 
 // owe takes a packet from the friend. A gap before it is reported at once, since the friend may have no timer on it.
-func (l *Link) owe(now time.Duration, u urgency, mail, gap bool) {
-	d := &l.session.owed
+func (l *Link) owe(now time.Duration, f *frame, mail, gap bool) {
+	d, u := &l.session.owed, f.urgency
 	if u != ackLater {
 		d.packets, d.mail = d.packets+1, d.mail || mail
 	}
@@ -53,6 +55,8 @@ func (l *Link) owe(now time.Duration, u urgency, mail, gap bool) {
 		l.replies.asked(now)
 	}
 	switch {
+	case u != ackLater && f.parcel != nil && len(f.parcel) < mtu/3 && l.slowWire():
+		d.dueAt = min(d.dueAt, now+slowWait)
 	case gap && !l.meter.lossy() || u == ackNow || u == ackWithReply && l.replies.late > 0.5:
 		d.dueAt = now
 	case u == ackWithReply:
@@ -65,7 +69,7 @@ func (l *Link) owe(now time.Duration, u urgency, mail, gap bool) {
 func (l *Link) answerOwed(now time.Duration, o obstacle) time.Duration {
 	at := l.session.owed.dueAt
 	if o == wireBusy && l.meter.grade == fair {
-		at = max(at, l.pacer.free-pacingLeeway)
+		at = max(at, max(l.pacer.free, l.pacer.spaced)-pacingLeeway)
 	}
 	if at > now {
 		return at

@@ -111,7 +111,7 @@ func TestAFriendCannotOverfillTheRuns(t *testing.T) {
 	l := p.ends[0].At(0)
 	for run := range uint32(2 * mostRuns) {
 		l.run, p.overheard = run, nil
-		l.sendDial(0, p.ends[1].address, kindDial)
+		l.sendDial(0, p.ends[1].address, kindDial, p.ends[0].Transmit)
 		p.hand(p.overheard[0])
 	}
 	if runs := len(p.ends[1].At(0).callers.runs); runs != mostRuns {

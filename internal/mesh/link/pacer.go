@@ -10,8 +10,10 @@ import (
 type pacer struct {
 	kbitPerS int // 0 if not known
 	free     time.Duration
+	spaced   time.Duration // like free, by the measured rate of a slow wire that has no nominal one
 	window   int
 	cap      rateCap
+	policer  policer
 	wakeAt   time.Duration // when it last asked to be called again, or 0
 	ahead    Fading        // how far it sends ahead, since those calls have come late
 }
@@ -43,6 +45,9 @@ func (p *pacer) charge(leaves time.Duration, size int) {
 	if p.kbitPerS > 0 {
 		p.free = leaves + p.airtime(size+ipHeaders)
 	}
+	if limit := p.policer.kbitPerS; limit > 0 {
+		p.policer.free = max(p.policer.free, leaves) + airtime(size+ipHeaders, limit)
+	}
 }
 
 // woken begins a turn of sending. A node that gets the processor late must send enough to last until its next turn,
@@ -56,7 +61,7 @@ func (p *pacer) woken(now time.Duration) {
 
 // closed reports whether the next parcel must wait, and until when.
 func (p *pacer) closed(now time.Duration) (until time.Duration, closed bool) {
-	free := max(p.free, p.cap.free)
+	free := max(p.free, p.cap.free, p.policer.free, p.spaced)
 	if free-pacingLeeway-p.ahead.Left(now, burstHalfLife) <= now {
 		return 0, false
 	}
@@ -66,11 +71,13 @@ func (p *pacer) closed(now time.Duration) (until time.Duration, closed bool) {
 
 // acknowledged adapts the window to the queue that packets of that size in all met. A long link bears a longer one,
 // or a packet's own time on a slow wire would hold it to two packets in a round trip.
-func (p *pacer) acknowledged(size int, crowded bool, queue, roundTrip time.Duration) {
+func (p *pacer) acknowledged(size int, crowded bool, queue, roundTrip time.Duration) (shrunk bool) {
 	switch {
 	case queue > max(targetQueue, roundTrip/4):
 		p.window = max(leastWindow, p.window-size/2)
+		return true
 	case crowded:
 		p.window = min(parcelSpan*MaxPacket, p.window+size/2)
 	}
+	return false
 }

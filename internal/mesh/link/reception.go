@@ -28,6 +28,9 @@ const (
 	// So many packets in a row, at a loss of 0.8, have a chance of 1 in 80,000. The link has mended, whatever its past.
 	mendedAfter = 7
 
+	// ruinedAfter gives the sender time to find out whether it is only sending too fast.
+	ruinedAfter = 2 * time.Second
+
 	ruinedLoss   = 0.9
 	ruinedWindow = 32 * MaxPacket // each parcel waits for many tries
 	retryGap     = 80 * time.Millisecond
@@ -40,10 +43,11 @@ type reception struct {
 	gap      float64
 	unbroken int // packets in a row with no gap
 	grade    grade
+	badSince time.Duration // when the gap last passed ruinedUntil
 }
 
 // arrived takes a new packet's number, and the highest before it. A late packet makes up for its gap.
-func (r *reception) arrived(number, newest uint32) {
+func (r *reception) arrived(now time.Duration, number, newest uint32) {
 	gap := max(-1, min(int64(number)-int64(newest)-1, longestGap))
 	r.gap += (float64(gap) - r.gap) / gapMemory
 	r.unbroken = min(r.unbroken+1, mendedAfter)
@@ -53,8 +57,11 @@ func (r *reception) arrived(number, newest uint32) {
 	if r.unbroken >= mendedAfter {
 		r.gap = min(r.gap, ruinedUntil)
 	}
+	if r.gap <= ruinedUntil {
+		r.badSince = now
+	}
 	switch {
-	case r.gap > ruinedFrom || r.grade == ruined && r.gap > ruinedUntil:
+	case r.gap > ruinedFrom && now-r.badSince > ruinedAfter || r.grade == ruined && r.gap > ruinedUntil:
 		r.grade = ruined
 	case r.gap > poorFrom || r.grade != fair && r.gap > poorUntil:
 		r.grade = poor
@@ -78,7 +85,7 @@ func (l *Link) window() int {
 
 // hasty reports whether the link resends without waiting for each answer.
 func (l *Link) hasty() bool {
-	return l.meter.grade != fair && l.state.InCircuit() && l.measured(mtu) <= longestWindow
+	return l.meter.grade != fair && l.state.InCircuit() && !l.slowWire()
 }
 
 // unlikelyMisses is the meter's, unless tries come far more often than answers can.

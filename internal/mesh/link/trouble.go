@@ -42,6 +42,13 @@ func (s *Set) troubled(l *Link) {
 	}
 }
 
+func (l *Link) noteDistance() {
+	was := l.distant
+	if l.distant = l.meter.confirmed >= troublesomeRoundTrip; l.distant && !was {
+		l.set.troubled(l)
+	}
+}
+
 // Trouble says what the link knows to be wrong with it, or is empty.
 func (l *Link) Trouble() string {
 	if l.mismatch.until != 0 {
@@ -49,6 +56,9 @@ func (l *Link) Trouble() string {
 	}
 	if l.twin.until != 0 {
 		return fmt.Sprintf("it seems to be cloned: another copy with the same key keeps dialling from %s; stop one of the two", l.twin.from)
+	}
+	if l.distant {
+		return fmt.Sprintf("its round trip takes %s, so mail that crosses it is slow", l.meter.confirmed.Round(time.Second))
 	}
 	if l.narrows.reported {
 		return fmt.Sprintf("packets of %d bytes do not arrive, so they are sent in parts", l.narrows.longest+Overhead)

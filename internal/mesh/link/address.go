@@ -1,0 +1,59 @@
+package link
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+)
+
+const (
+	// tryGap is the least time between the pings that a bad link sends to its friend's other addresses.
+	tryGap = 250 * time.Millisecond
+	// A NAT or firewall can keep a wrong entry for as long as packets refresh it. So after dialsBeforeOtherPort
+	// have failed, every otherPortEvery-th dial goes from another port as well.
+	dialsBeforeOtherPort = 12
+	otherPortEvery       = 4
+)
+
+// SetSpares sets the friend's further addresses. All are dialled together, and the one that answers is used.
+func (l *Link) SetSpares(now time.Duration, spares []netip.AddrPort) {
+	if !slices.Equal(spares, l.spares) {
+		l.spares, l.handshake.dials, l.handshake.redialAt = spares, 0, now
+		l.wake()
+	}
+}
+
+// Address is where the friend was last heard, or else where it is dialled.
+func (l *Link) Address() netip.AddrPort {
+	if l.address.IsValid() {
+		return l.address
+	}
+	return l.configured
+}
+
+// addresses lists all at which the friend may be, each once.
+func (l *Link) addresses() (all []netip.AddrPort) {
+	for _, a := range append([]netip.AddrPort{l.handshake.knocked, l.address, l.configured}, l.spares...) {
+		if a.IsValid() && !slices.Contains(all, a) {
+			all = append(all, a)
+		}
+	}
+	return all
+}
+
+// tryOtherAddresses pings them while a bad link misses its answers. Each end follows the newest packet that it hears,
+// so the link settles on a way that works.
+func (l *Link) tryOtherAddresses(now time.Duration) {
+	if l.session.misses == 0 || now < l.tryAt || l.delay == 0 || l.state.InCircuit() && !l.meter.lossy() && l.meter.grade == fair {
+		return
+	}
+	l.tryAt = now + max(tryGap, l.likely(mtu))
+	usual := l.address
+	for _, l.address = range l.addresses() {
+		if l.address != usual {
+			l.ping(now)
+			l.session.flights[len(l.session.flights)-1].missed = true // nothing waits for it
+		}
+	}
+	l.address = usual
+}
