@@ -27,7 +27,7 @@ func (s Status) Warnings() []client.Warning {
 	case s.Store.Error != "":
 		warn("disk_failing", fmt.Sprintf("the disk cannot be written (%s), so new mail is refused: free some space, or mend the disk", s.Store.Error))
 	case m.DiskFull:
-		warn("disk_full", "the disk is full, or those of its friends are, so new mail is refused and senders wait: "+
+		warn("disk_full", "the disk is full, so new mail is refused and senders wait: "+
 			"read and acknowledge mail, or free some space")
 	}
 	switch {

@@ -1,0 +1,51 @@
+# Friends with little room
+
+## The problem
+
+In 245135b a batch became safe only when a friend held it. A batch that fitted at no friend therefore held up all later ones, and the trims that would have made room.
+To avoid that, the node guessed its friends' room, refused offers with 507, and forgot outcomes to fit its largest share. Three scripts on real processes showed that the
+guess could be wrong for good: a backlog accepted while cut off, a catch-up after giving up the one large friend, and a hub with 24 MiB free.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Guess better | Not tried. A friend's disk can fill at any time, after the 202. |
+| A friend syncs the batch's mark, and admits a loss until it has the whole log (the study's patch) | Read, and not built. A friend whose share is smaller than the log would admit a loss for ever, so every later catch-up would be in doubt with nothing lost. |
+| A friend syncs a *safe mark*, and a catch-up is in doubt just if it cannot reach that | Built. The model holds (`ok/no-room*`), and so do the three scripts. |
+
+The safe mark made the old refill needless. A friend that lost its disk used to get the whole log, only so that its answer could be taken at its word. It now gets the mark,
+and ordinary repair gives each batch two copies again. That spares a thin or small friend the whole log. The price is a third copy that came about by accident: a node
+that loses its disk together with both keepers of a batch no longer finds it at a friend that once was refilled.
+
+## What went wrong on the way
+
+- **Outcomes fill a small share for good.** They take about 70 bytes each (2,000 of them, simulator), and are no longer forgotten. With the spare room kept for trims alone, such a node
+  would never again get a copy of a new letter. So the only copy of a body may use a third of the spare room, and a trim with no body may not go further past the share.
+- **A dead friend with room stopped the others from dropping anything.** With all near friends full it was given repairs through the mesh, its window filled, and the repair waited for it.
+  Batches now go only to friends that are answering.
+- **Two judgements of "it fits" disagreed** in 6 of 1,600 seeds of the search. One skipped a batch, the other waited for it, and the log was stuck. It is now decided once.
+- **A marked batch is a hole,** and a fork dropped all that lay past a hole (`without/safe-hole-in-fork`). A hole that was safe no longer does that.
+- **Damage before a letter that was confirmed alone** made the catch-up drop the letter, although the node's own disk had it. Calling that a doubt made other letters `unknown`
+  for nothing (seeds 826, 846 and 248243). What lies past a hole is now always kept, and with no doubt its verdicts are ignored.
+
+## An open fault
+
+The model's `limit/fork-and-no-room`: a letter has only its mark at the full friend F, while G is away, and is read. The node goes back to an image. Now F is away and G is in reach,
+and the sender, who never heard of it, sends the letter again. After the catch-up a reader with a cursor sees it twice. By the same reasoning, it can miss a letter of the own branch.
+
+To place a cursor from the lost branch, the catch-up needs something for each letter in it. With no room there is nothing, so one of two promises must give.
+
+| Option | Why not |
+|---|---|
+| Hide an entry with no copy until every friend has its mark | Sound, but a node with full friends and one away would get no mail. That is far more common, and promise 7 rules it out. |
+| Hide it until its sender has stored the ticket | Only reasoned. An old request that is still on its way has no ticket, and the image takes it. |
+| Friends hold the verdict without the body | Only reasoned. It moves the point at which room runs out, as the spare room for bodies does, and does not remove it. |
+
+So mail flows, and the mark goes to every friend in reach. The case needs an image, no room even past the shares, a change in which friends are away, and a sender that has not heard.
+
+## Giving a friend up
+
+It used to end the friendship, which also made sure that the friend never spoke again. If it stays, it can come back with a higher term than the node's: one that a catch-up
+had sent only to it before a crash. The node then took that for a sign, and the next catch-up made its own later mail void (`without/erase-given-up`). A term now lists who was given up
+on the way to it, and overrules a term that does not. While that friend is away, `expired` and later catch-ups wait for it as for any other.
