@@ -43,10 +43,27 @@ func (m *model) hearElsewhere(l uint8, due bool) {
 			m.begin().ends[src].write(opBind, l, era)
 			m.finish("moves to the destination's era letter", src, -1, l, due)
 		}
-		// A sender that has restarted may no longer know when the letter first left.
+		// A sender that has restarted knows when the letter first left only if a friend has timed the gap.
 		if !late || x.tooLate&(1<<era) != 0 || from.restarted {
 			m.begin().ends[src].write(opResult, l, unknown)
 			m.finish("hears of another era, and gives up letter", src, -1, l, due)
+		}
+	}
+}
+
+// readRecord lets the sender move a letter on the word of any record that was ever published, with no answer from the
+// destination. A record says for how long its era has lasted, so it is as good as an answer that came late.
+func (m *model) readRecord(l uint8) {
+	s := m.from
+	to := &s.ends[dst]
+	own, bound := m.eraOf(s, l)
+	if !m.records || !bound || s.stopped(l) || s.letters[l].early && !m.without(recordOnlyLate) {
+		return
+	}
+	for era := range to.nTerms {
+		if to.eras&(1<<era) != 0 && to.rank(era) > to.rank(own) {
+			m.begin().ends[src].write(opBind, l, era)
+			m.finish("reads a record, and moves to its era letter", src, -1, l, false)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (m *model) judge(s *state) {
 			if v == unknown && m.moves && !s.letters[l].early && !from.restarted && !to.fooled {
 				m.breaks(lateUnknown)
 			}
-			if v == unknown && to.friendLosses == 0 && !to.doubted && !to.fooled && !(m.noRoom && (to.forgot || to.losses > 1)) && !((from.fooled || from.forgot) && m.trims > 0) {
+			if v == unknown && to.friendLosses == 0 && !to.doubted && !to.fooled && !(m.noRoom && (to.forgot || to.losses > 1)) && !((from.fooled || from.forgot) && (m.trims > 0 || m.forgets)) {
 				m.breaks(needlessDoubt)
 			}
 			if v == taken && s.shownAt[id] == 0 {

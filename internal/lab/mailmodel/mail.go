@@ -172,6 +172,9 @@ func (m *model) answer(s *state, l, eras uint8) reply {
 		return reply{}
 	}
 	all := e.records(e.log)
+	if m.forgets && m.deleted(s, all, l) {
+		return m.answerForgotten(s, l)
+	}
 	if r := m.recorded(s, all, l); r.verdict != 0 {
 		if r.verdict == taken && m.without(receiptWhenSafe) {
 			return r
@@ -214,6 +217,9 @@ func (m *model) transmit(s *state) {
 			m.sayElsewhere(s, x)
 		} else if r.verdict != 0 {
 			x.replies |= r.bit()
+			if to := &s.ends[dst]; m.forgets && m.deleted(s, to.records(to.log), l) { // to a request from before it was stopped
+				x.replies |= reply{forgotten, 0}.bit()
+			}
 			if r.verdict == refused && (m.stops || m.ends[dst].friends > 1) { // it was first at one friend only
 				x.replies |= reply{stopped, 0}.bit()
 			}
@@ -278,6 +284,7 @@ func (m *model) sender() {
 			}
 		}
 		m.hearAnswers(l)
+		m.readRecord(l)
 	}
 	m.hearLast()
 }
@@ -289,27 +296,26 @@ func (m *model) hearAnswers(l uint8) {
 		now = m.answer(s, l, 1<<era)
 	}
 	m.hearElsewhere(l, now.verdict == elsewhere)
-	for _, r := range [...]reply{{taken, 0}, {taken, 1}, {taken, 2}, {refused, 0}, {unknown, 0}, {stopped, 0}} {
-		if s.letters[l].replies&r.bit() == 0 {
+	for _, r := range [...]reply{{taken, 0}, {taken, 1}, {taken, 2}, {refused, 0}, {unknown, 0}, {stopped, 0}, {forgotten, 0}} {
+		if s.letters[l].replies&r.bit() == 0 || r.verdict == forgotten && s.stopped(l) && !m.without(showRefusal) {
 			continue
 		}
 		if r.verdict == stopped {
 			// To save states, it is left out where it can free no later letter and can meet no second verdict.
 			if final := l == maxLetters-1 || (!m.keyed || m.ends[src].losses == 0) && l == m.messages-1; !s.stopped(l) && (m.unnoticed || !final) {
-				m.begin().ends[src].write(opStop, l, 0)
-				m.finish("hears 'stopped' of letter", src, -1, l, now == r)
+				m.hearStopped(l, now == r)
 			}
 			continue
 		}
 		v := r.verdict
-		if v == taken && s.stopped(l) && !m.without(twoVerdictsAtSender) {
+		if v == forgotten || v == taken && s.stopped(l) && !m.without(twoVerdictsAtSender) {
 			v = unknown
 		}
 		x := m.begin().ends[src].write(opResult, l, v)
 		if v == taken {
 			x.last = r.as + 1
 		}
-		what := [...]string{taken: "hears 'taken' of letter", refused: "hears 'refused' of letter", unknown: "hears 'unknown' of letter"}
+		what := [...]string{taken: "hears 'taken' of letter", refused: "hears 'refused' of letter", unknown: "hears 'unknown' of letter", forgotten: "hears 'forgotten' of letter"}
 		m.finish(what[r.verdict], src, -1, l, now == r)
 	}
 }

@@ -73,6 +73,9 @@ const (
 	receiptWhenCopied
 	eraseGivenUp
 	safeHoleInFork
+	showRefusal
+	passedElsewhere
+	recordOnlyLate
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
@@ -96,6 +99,8 @@ type run struct {
 	noExcuse   bool  // a client with no cursor may not be answered from an old disk either
 	strict     bool  // the node catches up at every start
 	moves      bool  // a letter that first left after the destination's boot or closing is moved to the destination's era
+	records    bool  // or to that of a record
+	forgets    bool  // the destination forgets verdicts at once, and refusals too; no offers are keyed
 	marksOnly  bool  // for a refusal, a friend may sync the mark without the batch
 	anyDoubt   bool  // a node that catches up may be in doubt for no reason
 	noRoom     bool  // a friend may sync only that a batch counts as safe
@@ -137,6 +142,8 @@ func crowded(r *run)    { r.crowded = true }
 func stops(r *run)      { r.stops = true }
 func oneCancel(r *run)  { r.patient, r.oneCancel = true, true }
 func moves(r *run)      { r.moves = true }
+func records(r *run)    { r.moves, r.records = true, true }
+func forgets(r *run)    { r.forgets, r.earlyDeath, r.stops = true, true, true }
 func marksOnly(r *run)  { r.marksOnly = true }
 func anyDoubt(r *run)   { r.anyDoubt = true }
 func asBuilt(r *run)    { r.moves, r.marksOnly, r.anyDoubt, r.earlyDeath = true, true, true, true }

@@ -42,6 +42,7 @@ const (
 	refused
 	unknown
 	stopped   // refused, but not yet at every friend
+	forgotten // below the settled number, and shown with no refusal; runs that forget only in trims say unknown
 	elsewhere // the letter names another era; runs that move no letters say unknown
 )
 
@@ -169,7 +170,7 @@ func (r reply) bit() uint8 {
 	if r.verdict == taken {
 		return 1 << r.as
 	}
-	return 1 << (maxLetters + r.verdict)
+	return 1 << (maxLetters + r.verdict%forgotten)
 }
 
 // request is the bit of a request with that previous letter and era. A cancel goes out beside every body,

@@ -96,7 +96,10 @@ func (e *end) wholeTrims(t term) (s set) {
 // reportSettled tells the destination that all letters up to some number have safe results.
 func (m *model) reportSettled(s *state) {
 	e := &s.ends[src]
-	if m.trims == 0 || e.phase != open || s.ends[dst].trims == m.trims {
+	if m.forgets && e.phase != open {
+		return
+	}
+	if !m.forgets && (m.trims == 0 || e.phase != open || s.ends[dst].trims == m.trims) {
 		s.settled &= -min(m.trims-s.ends[dst].trims, 1) // it can no longer matter
 		return
 	}
@@ -107,7 +110,8 @@ func (m *model) reportSettled(s *state) {
 	for l := range s.nLetters {
 		all := e.log.has(s.letters[l].batch)
 		for p := range s.nLetters {
-			if _, settled := e.find(safe, opResult, p); !settled && e.log.has(s.letters[p].batch) && m.atMost(s, p, l) {
+			_, stopped := e.find(safe, opStop, p)
+			if _, settled := e.find(safe, opResult, p); !settled && !(stopped && m.forgets) && e.log.has(s.letters[p].batch) && m.atMost(s, p, l) {
 				all = false
 			}
 		}
