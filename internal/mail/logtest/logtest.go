@@ -53,13 +53,13 @@ type Node struct {
 	keeper *keeper.Keeper
 }
 
-// New returns a world whose log is open. Each keeper has that much room.
-func New(room int64, newUser func(w *World) User) *World {
+// New returns a world whose log is open.
+func New(newUser func(w *World) User) *World {
 	w := &World{Now: time.Second}
 	w.Own, w.newUser = &Node{Memory: &disk.Memory{}, world: w, name: Owner}, func() User { return newUser(w) }
 	for i, name := range [...]identity.Name{"a", "b", "c"} {
 		n := &Node{Memory: &disk.Memory{}, world: w, name: name}
-		n.keeper = keeper.New(keeper.Config{Friends: []identity.Name{Owner}, Random: identity.Seed{name[0]}, Limit: room}, n, n)
+		n.keeper = keeper.New(keeper.Config{Friends: []identity.Name{Owner}, Random: identity.Seed{name[0]}, Limit: keeper.DefaultLimit}, n, n)
 		n.keeper.SetEpoch(0, uint32(i+1))
 		w.Friends[i] = n
 	}

@@ -14,8 +14,8 @@ import (
 
 // While the log is closed, a few offers wait for a moment. That is as long as an ordinary start takes with a friend dark.
 const (
-	maxLobby      = 32
-	lobbyPatience = 3 * time.Second
+	maxEarlyOffers = 32
+	offerPatience  = 3 * time.Second
 )
 
 type earlyOffer struct {
@@ -30,10 +30,10 @@ func (b *Box) Send(now time.Duration, offer mail.Offer, done func(mail.Accepted,
 	switch err := outbox.Check(&offer); {
 	case err != nil:
 		b.refuse(done, err)
-	case b.outbox != nil && len(b.lobby) == 0:
+	case b.outbox != nil && len(b.earlyOffers) == 0:
 		b.desk.Send(now, now, &offer, done)
-	case b.outbox != nil || len(b.lobby) < maxLobby:
-		b.lobby = append(b.lobby, earlyOffer{offer, now, done})
+	case b.outbox != nil || len(b.earlyOffers) < maxEarlyOffers:
+		b.earlyOffers = append(b.earlyOffers, earlyOffer{offer, now, done})
 	default:
 		b.refuse(done, b.log.Closed(now))
 	}
@@ -44,18 +44,18 @@ func (b *Box) refuse(done func(mail.Accepted, error), err error) {
 	done(mail.Accepted{}, err)
 }
 
-func (b *Box) runLobby(now time.Duration) (next time.Duration) {
-	for ; len(b.lobby) > 0; b.lobby = b.lobby[1:] {
-		switch o := &b.lobby[0]; {
+func (b *Box) sendEarlyOffers(now time.Duration) (next time.Duration) {
+	for ; len(b.earlyOffers) > 0; b.earlyOffers = b.earlyOffers[1:] {
+		switch o := &b.earlyOffers[0]; {
 		case b.outbox != nil:
 			b.desk.Send(now, o.at, &o.offer, o.done)
-		case now < o.at+lobbyPatience:
-			return o.at + lobbyPatience
+		case now < o.at+offerPatience:
+			return o.at + offerPatience
 		default:
 			b.refuse(o.done, b.log.Closed(now))
 		}
 	}
-	b.lobby = nil
+	b.earlyOffers = nil
 	return wire.Never
 }
 

@@ -138,7 +138,7 @@ func (m *message) waitingFor() string {
 		return mail.ForCopies
 	case !m.bound:
 		return mail.ForName
-	case m.decided:
+	case m.decided():
 		return mail.ForFriends
 	case q.full:
 		return mail.ForRoom

@@ -9,10 +9,13 @@ const (
 )
 
 // sweep asks again about the first letters that the destination has acknowledged, and not answered.
+// Uncopied letters settle in any order, so those take turns.
 func (o *Outbox) sweep(now time.Duration, q *queue) {
 	asked := false
-	for _, c := range [...]*chain{&q.open, &q.decided} {
-		c.swept = c.first
+	for _, c := range [...]*chain{&q.open, &q.stopped, &q.uncopied} {
+		if c != &q.uncopied || c.swept == nil {
+			c.swept = c.first
+		}
 		asked = o.sweepOn(now, q, c, sweepSize) || asked
 	}
 	if asked {
@@ -25,7 +28,7 @@ func (o *Outbox) sweepOn(now time.Duration, q *queue, c *chain, letters int) (as
 	patience := max(q.path.Timeout(), leastSweep)
 	for ; c.swept != nil && letters > 0; c.swept, letters = c.swept.after, letters-1 {
 		m := c.swept
-		held := m.asking == askAcked || m.asking == notAsking && (m.decided || m.cancelled() || m.acked.Missing(m.size) < 0)
+		held := m.asking == askAcked || m.asking == notAsking && (m.decided() || m.cancelled() || m.acked.Missing(m.size) < 0)
 		if held && now >= m.heardAt+patience {
 			asked = true
 			o.ask(now, m)
@@ -39,10 +42,7 @@ func (o *Outbox) sweepOn(now time.Duration, q *queue, c *chain, letters int) (as
 func (o *Outbox) answered(now time.Duration, m *message) {
 	q := m.to.queue
 	q.sweeps, q.sweepAt = 0, min(q.sweepAt, now+leastSweep)
-	if c := &q.open; m.asking != notAsking {
-		if m.decided {
-			c = &q.decided
-		}
-		o.sweepOn(now, q, c, 2)
+	if m.asking != notAsking {
+		o.sweepOn(now, q, m.chain, 2)
 	}
 }
