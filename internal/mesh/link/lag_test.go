@@ -91,3 +91,20 @@ func TestAFriendWhoHasBeenLateIsGivenLonger(t *testing.T) {
 	}
 	s.expectNoDeaths(t)
 }
+
+func TestOnePauseIsNotTakenForLag(t *testing.T) {
+	for pause := 5 * time.Second; pause < 9*time.Second; pause += 250 * ms {
+		s := joined(t, uint64(pause), 4, radio.Conditions{Delay: 5 * ms, KbitPerS: 250})
+		s.chat(time.Second, 50*ms)
+		hub := s.stations[0]
+		hub.turnAt = s.now + pause
+		s.chat(pause, 250*ms)
+		s.run(700 * ms)
+		for l := range hub.All() {
+			hub.offer(l.Slot, link.Parcel{Bytes: []byte{1}, Owner: l.Slot})
+		}
+		if s.run(500 * ms); len(hub.acknowledged) != 4 {
+			t.Errorf("after a pause of %s, only the links %v work", pause, hub.acknowledged)
+		}
+	}
+}
