@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -69,6 +70,9 @@ func TestAnOfferThatFitsAtNoFriendSaysSoAndIsCopiedWhenThereIsRoom(t *testing.T)
 		t.Errorf("it has %d copies", copies)
 	}
 	w.restart("home")
+	if w.Run(resumption); w.Node("home").Status().Mail.Covered {
+		t.Error("the status says that all has its copies")
+	}
 	w.shrink(1<<30, "h1")
 	w.Run(resumption)
 	w.restart("home", w.Wipe)
@@ -171,6 +175,32 @@ func TestAFriendThatWasGivenUpHoldsCopiesWhenItIsBack(t *testing.T) {
 	w.Run(resumption)
 	for _, fault := range []func(identity.Name){w.Kill, w.Wipe, w.Start} {
 		w.each(fault, "clinic", "c1")
+	}
+	w.reads(resumption, "m1", "m2")
+}
+
+func TestAFriendThatWasGivenUpCannotVoidLaterMail(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Change("clinic", "c1", func(c *radio.Conditions) { c.Delay = 200 * ms })
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Run(resumption)
+	before, _ := w.held("c2", "clinic", "")
+	w.restart("clinic", w.Wipe)
+	w.within(resumption, "the new term at c2", func() bool { size, _ := w.held("c2", "clinic", ""); return size > before })
+	w.each(w.Kill, "clinic", "c1", "c2") // c1 has not had it
+	w.Run(time.Second)
+	w.StepClock("clinic", -24*time.Hour) // so the next term is lower
+	w.each(w.Start, "clinic", "c1")
+	w.Run(resumption)
+	if err := w.GiveUp("clinic", "c2"); err != nil {
+		t.Fatal(err)
+	}
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.Start("c2")
+	w.Run(resumption)
+	if keepers := w.Node("clinic").Status().Mail.Keepers; len(keepers) != 2 {
+		t.Errorf("the keepers are %v", keepers)
 	}
 	w.reads(resumption, "m1", "m2")
 }
