@@ -18,7 +18,8 @@ This page lists every rule that was loosened or replaced, so that someone else c
 | 384e0c9, 02200a9 | Every linked friend was expected to take copies, and only a friend's loss gave doubt. | A friend whose share is under four times the node's mail need not. A node is also in doubt if a friend was short of room and none could lately take everything. | `TestUnknown` still fails an `unknown` where friends have room. The disks must show each erasure. |
 | d1c16d4 | A letter that nobody was seen to read was late, even if its only client started when the node was rightly closed, and stayed so. | That is not judged, since nothing can be seen. | `TestALateClientMayFindItsNodeClosed` |
 | d1c16d4 | The survey and the search stopped a fixed time after the last row. | They go on until nothing has settled for that time. Lateness is judged as before. | `search.TestAFailureIsFoundAndShrunk` still ends, with `never`. |
-| (next) | In the audit, any friend's lost disk counted towards erasure, and a repeat was then timed as a new letter (seed 71129). | A friend that had been away for 30 s when a 202 counted a copy does not count. | The audit's "the friend that lost its disk never had it". The old record was not kept, so this is a reconstruction. |
+| dc529aa | In the audit, any friend's lost disk counted towards erasure, and a repeat was then timed as a new letter (seed 71129). | A friend that had been away for 30 s when a 202 counted a copy does not count. | The audit's "the friend that lost its disk never had it". It is a reconstruction, which gives the same finding with the old rule. |
+| f4f1a8f | A settling that was late, and had not come five minutes later, was `never`. | It is `late` unless its needs held for the last five minutes, since an end may now die for good. It fails the run either way. | `TestWhatWasLateWhenItsSenderDiedIsNotNever` |
 
 ## Rules that ask more
 
@@ -28,10 +29,11 @@ This page lists every rule that was loosened or replaced, so that someone else c
 | 09d34fb | The disks must have as many copies as a 202 says. | Not checked. |
 | 02200a9 | A full friend excuses no refusal and no wait. | Each end needed a friend with room. |
 | 5f51d11 | A backlog must begin to move, and a light sender must not wait behind it. Mail for a name that is cut off is no flood. A flood that its cut closes on becomes a backlog, and so has a due time. | A row that met an overloaded cut was excused for five minutes. |
-| (next) | A restart excuses no `unknown`, in either judge. | Any restart did, for ever after one loss. One case is still counted apart, as `undated`: an end restarted with no friend running to time the gap. Only asking before each first letter would close that, and it took a storm's p99 from 287 to 519 ms. |
+| dc529aa | A restart excuses no `unknown`, in either judge. | Any restart did, for ever after one loss. One case is still counted apart, as `undated`: an end restarted with no friend running to time the gap. Only asking before each first letter would close that, and it took a storm's p99 from 287 to 519 ms. |
 
 **Not loosened.** A name takes letters only as fast as it can copy them to two friends, which is at most half of its links' rate. Survey seeds 115 and 121, at 100 nodes with no weather,
 are refused below what their links can carry. That bound follows from the design and from no promise, so they stay failures.
+Nor may an `unconfirmed` letter wait for its reader because no friend has room for it (seed 10000816). Promise 3 gives it 30 s, and its sender has dropped the body by then.
 
 ## The 18 letters called lost
 
@@ -48,6 +50,10 @@ a step of the clock while a node is off, which is all that it can see of them. S
 |---|---|---|---|---|---|
 | The mail of 245135b | 3 | 40 | 45 | 19 | 1 |
 | At 02200a9, with the stricter rules | 0 | 0 | 0 | 5 | 1 |
+
+At f4f1a8f, 5,000 seeds from 10,100,000 took 0.26 core-seconds each. None had a loss, a wrong answer or anything that never came. Eight were late, 26 had slow copies, and two had an `undated` letter.
+As a control, the strict rule for `unknown` judged the node from just before its proof across restarts. Of seeds 1,000 to 1,199 at the limits, three failed for a wrong answer and five were `undated`. With the proof, none was either.
+One round of the audit on real processes (`given-up`, `hand` and `ring`, seed 501) passed under the new rules.
 
 The first fitful link was one of the sender's own, so copies crossed it too, and their lateness hid the letter's. It now lies between two nodes that have no mail.
 
