@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/store"
@@ -56,15 +57,13 @@ func TestStoreDamagedUnderARunningNode(t *testing.T) {
 	members := line(t, 2)
 	a, b := members[0], members[1]
 	a.do("send", b.name, "need insulin", "--wait")
-	b.kill() // or it has the message in memory
-	b.start()
-	b.expectInbox("node-0: need insulin")
 	check(t, os.Truncate(filepath.Join(b.dir, b.ownLog()), 0))
 	eventually(t, "the damage to be noticed", func() bool {
 		if page, err := b.api.Inbox(t.Context(), "", 0); err == nil && len(page.Messages) != 1 {
 			t.Fatalf("the inbox holds %d messages", len(page.Messages))
 		}
-		a.do("send", "nobody", "makes its keeper write", "--deadline", "1s")
+		// It has the message in memory, so only a write can show the damage.
+		b.api.Send(t.Context(), "nobody", nil, client.SendOptions{})
 		return strings.Contains(b.log.String(), "the store is damaged")
 	})
 	a.do("send", b.name, "and water", "--wait")

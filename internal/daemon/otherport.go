@@ -45,7 +45,7 @@ func (o *otherPort) note(now time.Duration, s *socket, from netip.AddrPort) {
 
 // socketFor prefers the usual port, if that has heard the address lately too.
 func (d *daemon) socketFor(to netip.AddrPort) *socket {
-	lately := max(0, d.eventAt-otherPortLife/3)
+	lately := max(0, d.now-otherPortLife/3)
 	if heard := d.other.friends[to]; heard.other > lately && heard.usual <= lately {
 		return d.other.socket
 	}
@@ -54,13 +54,13 @@ func (d *daemon) socketFor(to netip.AddrPort) *socket {
 
 // sendFromOtherPort drops the packet if there is no port to be had. The link tries again.
 func (d *daemon) sendFromOtherPort(to netip.AddrPort, packet []byte) {
-	if d.other.socket == nil || d.eventAt-d.other.usedAt > otherPortLife || len(d.other.friends) >= maxOtherPortFriends {
+	if d.other.socket == nil || d.now-d.other.usedAt > otherPortLife || len(d.other.friends) >= maxOtherPortFriends {
 		d.other.close()
 		s, err := listen(context.Background(), net.ListenConfig{}, netip.AddrPortFrom(d.socket.local, 0).String())
 		if err != nil {
 			return
 		}
-		d.other = otherPort{s, d.eventAt, map[netip.AddrPort]heardAt{}}
+		d.other = otherPort{s, d.now, map[netip.AddrPort]heardAt{}}
 		go d.serveSocket(s) // it ends with the socket
 	}
 	if _, known := d.other.friends[to]; !known {
