@@ -25,6 +25,8 @@ that loses its disk together with both keepers of a batch no longer finds it at 
 - **A dead friend with room stopped the others from dropping anything.** With all near friends full it was given repairs through the mesh, its window filled, and the repair waited for it.
   Batches now go only to friends that are answering.
 - **Two judgements of "it fits" disagreed** in 6 of 1,600 seeds of the search. One skipped a batch, the other waited for it, and the log was stuck. It is now decided once.
+- **Marking at once made letters `unknown` that used to arrive.** With full friends, no reader and a wipe, 245135b delivered all 200 letters afterwards, and this design 2. I first took the
+  test that showed it for outdated, and weakened it. It was right: nobody had been shown those letters. An entry is now marked only when somebody needs it, and the test is back as it was.
 - **A marked batch is a hole,** and a fork dropped all that lay past a hole (`without/safe-hole-in-fork`). A hole that was safe no longer does that.
 - **Damage before a letter that was confirmed alone** made the catch-up drop the letter, although the node's own disk had it. Calling that a doubt made other letters `unknown`
   for nothing (seeds 826, 846 and 248243). What lies past a hole is now always kept, and with no doubt its verdicts are ignored.

@@ -58,6 +58,29 @@ func TestWhatFitsAtNoFriendIsReadAndOnlyThenDelivered(t *testing.T) {
 	})
 }
 
+// Letters that nobody was shown are sent again. Of those that may have been read, nobody can tell.
+func TestAWipeLeavesInDoubtOnlyWhatFitsNowhereAndWasAskedFor(t *testing.T) {
+	t.Parallel()
+	for asked, want := range map[bool]string{false: "delivered", true: "unknown"} {
+		w := twoTowns(t, 1, 2, 10_000)
+		w.each(func(name identity.Name) { w.Disk(name).SetFree(16<<10 - disk.FullReserve/2) }, "c1", "c2") // only marks fit
+		w.restart("clinic")
+		sent := labels("m", 1, 20)
+		ids := w.write(3000, sent...)
+		w.Run(resumption)
+		if asked {
+			var cursor string
+			w.within(time.Second, "all to be listed", func() bool { cursor = ""; read, _ := w.page(&cursor); return len(read) == len(sent) })
+		}
+		w.restart("clinic", w.Wipe)
+		if asked {
+			sent = nil
+		}
+		w.reads(resumption, sent...)
+		w.become(0, want, ids...)
+	}
+}
+
 func TestAnOfferThatFitsAtNoFriendSaysSoAndIsCopiedWhenThereIsRoom(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)

@@ -42,6 +42,9 @@ func (n *Node) Inbox(now time.Duration, after string, limit int) ([]mail.Message
 	return n.mail.Inbox(now, after, limit)
 }
 
+// InboxHeldOff reports whether there are messages that Inbox lists only a moment after it is first called.
+func (n *Node) InboxHeldOff() bool { return n.mail.InboxHeldOff() }
+
 // Ack frees the messages up to a cursor. It calls done exactly once.
 func (n *Node) Ack(now time.Duration, cursor string, done func(error)) { n.mail.Ack(now, cursor, done) }
 

@@ -100,6 +100,9 @@ func (b *Box) Inbox(now time.Duration, after string, limit int) ([]mail.Message,
 	return b.desk.Inbox(now, after, limit)
 }
 
+// InboxHeldOff reports whether there are messages that Inbox lists only a moment after it is first called.
+func (b *Box) InboxHeldOff() bool { return b.log.HoldsOff() }
+
 // Ack frees the messages up to a cursor. It calls done exactly once, perhaps before it returns.
 func (b *Box) Ack(now time.Duration, cursor string, done func(error)) {
 	if b.wake(); b.desk == nil {

@@ -28,6 +28,7 @@ type row struct {
 
 	floor     mark.Mark // a key: the batches up to it are trimmed
 	trimmedAt mark.Mark // the end of the batch that named it
+	needed    uint64    // a place: somebody waits for the records up to it to be Safe
 	marked    mark.Mark // a key: batches up to it may have become Safe with no copy
 }
 
