@@ -114,3 +114,14 @@ func TestANodeThatIsAwakeAnywayNeedsFewAlarms(t *testing.T) {
 		t.Errorf("%d alarms", alarms)
 	}
 }
+
+func TestASilentLinkSetsFewAlarms(t *testing.T) {
+	s := joined(t, 1, 1, radio.Conditions{Delay: 8 * ms, KbitPerS: 250})
+	hub := s.stations[0]
+	hub.wires[1].Cut = true
+	alarms, packets := hub.alarms, hub.wires[1].Counters.Packets
+	s.chat(20*time.Second, time.Second)
+	if alarms, packets := hub.alarms-alarms, hub.wires[1].Counters.Packets-packets; alarms > int(packets) {
+		t.Errorf("%d alarms for %d packets", alarms, packets)
+	}
+}
