@@ -21,8 +21,8 @@ func (d *desk) restartedWith(cache disk.Cache) *desk {
 func TestCorrespondentsOutlastARestart(t *testing.T) {
 	home, clinic := newDesk(1, "home"), newDesk(1, "clinic")
 	address := relay.Address{ID: home.id, Anchors: relay.Anchors{7}}
-	clinic.Found(0, address, directory.Record{Certificate: home.self.Certificate, Era: 5})
-	clinic.Found(0, relay.Address{ID: home.id}, directory.Record{Certificate: home.self.Certificate, Era: 4})
+	clinic.Found(0, directory.Finding{Address: address, Record: directory.Record{Certificate: home.self.Certificate, Era: 5}})
+	clinic.Found(0, directory.Finding{Address: relay.Address{ID: home.id}, Record: directory.Record{Certificate: home.self.Certificate, Era: 4}})
 	clinic.Advance(clinic.Due())
 	clinic = clinic.restartedWith(clinic.cache)
 	if era, ok := clinic.Locate(0, "home"); era != 5 || ok {
@@ -60,9 +60,23 @@ func FuzzCache(f *testing.F) {
 	f.Add(clinic.cache.Load(peersFile))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		again := clinic.restartedWith(disk.MemoryCache{peersFile: file})
-		again.Found(0, relay.Address{ID: home.id}, directory.Record{Certificate: home.self.Certificate})
+		again.Found(0, directory.Finding{Address: relay.Address{ID: home.id}, Record: directory.Record{Certificate: home.self.Certificate}})
 		if again.take(newDesk(1, "home").seal(clinic, "hello", false)); len(again.got) != 1 || again.got[0].From != identity.Name("home") {
 			t.Fatalf("got %+v", again.got)
 		}
 	})
+}
+
+func TestAnIntroductionTakesThePlaceOfTheCertificate(t *testing.T) {
+	home, clinic := newDesk(1, "home"), newDesk(1, "clinic")
+	home.Found(0, directory.Finding{Address: relay.Address{ID: clinic.id}, Record: directory.Record{Certificate: clinic.self.Certificate}, Introduced: true})
+	if h, _, _ := readHeader(home.Service.seal(home.readyPeer(clinic.id), Body, nil).Payload); h.certificate != nil {
+		t.Error("the first datagram has one")
+	}
+}
+
+func (d *desk) readyPeer(id wire.ID) *peer {
+	p := d.known(id)
+	d.ready(p)
+	return p
 }

@@ -42,7 +42,7 @@ func newDesk(network byte, name identity.Name) *desk {
 }
 
 func (d *desk) seal(to *desk, text string, withCertificate bool) *relay.Packet {
-	d.Found(0, relay.Address{ID: to.id}, directory.Record{Certificate: to.self.Certificate})
+	d.Found(0, directory.Finding{Address: relay.Address{ID: to.id}, Record: directory.Record{Certificate: to.self.Certificate}})
 	d.peers.get(to.id).knowsUs = !withCertificate
 	d.relay.Landmark = to.id // makes the packet arrive here
 	d.relay.Fields.Hold(0, to.id, 1)
@@ -84,7 +84,7 @@ func TestDatagramWaitsForItsSendersCertificate(t *testing.T) {
 	if clinic.take(home.seal(clinic, "hello", false)); len(clinic.got) != 0 {
 		t.Fatal("it opened with no certificate")
 	}
-	if clinic.Found(0, relay.Address{ID: home.id}, directory.Record{Certificate: home.self.Certificate}); len(clinic.got) != 1 {
+	if clinic.Found(0, directory.Finding{Address: relay.Address{ID: home.id}, Record: directory.Record{Certificate: home.self.Certificate}}); len(clinic.got) != 1 {
 		t.Fatal("it stayed shut")
 	}
 }
