@@ -59,3 +59,19 @@ change did. Reads are of mail that was already copied, so they do not show the s
 The page's shares could have been worked out from the currents a second time, but the router also prunes weak links,
 resists queues and skips doubtful ones, and a copy of that would drift. So `Relay.Shares` routes 200 imaginary bodies and
 puts the rotor back. In the simulator the shares are within 0.03 of what the friends then carry.
+
+## Unread mail was dropped
+
+The file was cut to its newer half at 8 MiB, and "Empty the inbox" then freed all that had ever been copied. That destroyed 54 of 111 letters that nobody had seen.
+
+| Option | Verdict |
+|---|---|
+| Never trim | Any sender fills the disk. |
+| Trim as before, and free only what is still in the file | The inbox frees only its front, which is just what was trimmed. |
+| Count a conversation as read when it is opened | It shows its last 100 messages, and most of those are off the screen. |
+| **The page reports each message that comes into view. Only those are trimmed, and 8 MiB of others stop the copying.** | Chosen. The inbox then pushes back on senders, as it does for any slow reader. |
+
+The book also left the path of acknowledgements. It copies as soon as mail arrives, but a program that frees a message first now keeps it from the page.
+
+A file from 245135b may have lost unread letters that the inbox still holds, and its cursor is past them. So that cursor is ignored, and the inbox is copied again from its start.
+A damaged line does the same.
