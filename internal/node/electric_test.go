@@ -15,8 +15,8 @@ import (
 // conductances works a link's place in the circuit out from its true delay and rate, as docs/design.md gives it.
 // A ping's own time on the wire is part of the delay that a node can measure.
 func conductances(l sim.Link) (series, shunt float64) {
-	const ping = 30
-	length := 1 + float64(l.Delay+l.Airtime(ping))/float64(5*ms)
+	const ping, usualPacket = 30, 500
+	length := 1 + float64(l.Delay+l.Airtime(ping+usualPacket))/float64(8*ms)
 	return math.Sqrt(l.KbitPerS) / math.Sinh(length), math.Sqrt(l.KbitPerS) * math.Tanh(length/2)
 }
 

@@ -13,10 +13,8 @@ import (
 // new epoch, which only a live sink can give. Requests climb the field and merge. The answer comes back as ordinary
 // adverts to those who asked, and from there spreads only with adverts that were due anyway.
 const (
-	// Most offers that outlive a withdrawal are echoes, and vanish by themselves. A node gives them this long,
-	// or less if a packet is waiting.
-	usualEcho   = 500 * time.Millisecond
-	hurriedEcho = 100 * time.Millisecond
+	// Most offers that outlive a withdrawal are echoes, and vanish by themselves: within this time if the field is pressing.
+	echoTime = 200 * time.Millisecond
 
 	firstRequestRetry = 500 * time.Millisecond
 	lastRequestRetry  = 4 * time.Second
@@ -25,6 +23,18 @@ const (
 	// Those who asked through this node are remembered for this long. It covers the longest path both ways.
 	rememberAskers = 30 * time.Second
 )
+
+// allowance is how far below its best of this epoch a node may go when it has no way up. Without a limit, the nodes
+// around a dead sink would prop each other up all the way down to the floor, and each round would be heard by all.
+func (w *row) allowance() Level {
+	switch {
+	case w.is(echoed):
+		return DeadBand
+	case w.said != None: // it covers a step aside
+		return 6 * Neper
+	}
+	return 16 * Neper // the echoes are gone, so this is a front, over links that may have measured longer
+}
 
 // A request is an open wish for a newer epoch, this node's own or its friends'.
 type request struct {
@@ -66,19 +76,12 @@ func (t *Table) openRequest(now time.Duration, r uint16, epoch uint32) *request 
 	return q
 }
 
-// echoTime is how long offers may outlive this node's withdrawal only because the news is still on its way.
-func (t *Table) echoTime(r uint16) time.Duration {
-	switch w := &t.rows[r]; {
-	case w.is(wanted):
-		return hurriedEcho
-	case w.pressing():
-		return usualEcho
+// wantEpoch asks for an epoch if the field is still withdrawn, and still offered, once its echoes have had their time.
+func (t *Table) wantEpoch(now time.Duration, r uint16) {
+	after := echoTime
+	if !t.rows[r].pressing() {
+		after = 2 * t.period()
 	}
-	return 2 * t.period()
-}
-
-// wantEpoch asks for an epoch if the field is still withdrawn, and still offered, after that time.
-func (t *Table) wantEpoch(now time.Duration, r uint16, after time.Duration) {
 	q := t.openRequest(now, r, t.rows[r].epoch)
 	if q.retryAt == wire.Never || q.via < 0 || t.bestOffer(r) != q.via {
 		q.retryAt, q.backoff = min(q.retryAt, now+after), firstRequestRetry

@@ -218,15 +218,25 @@ func TestLongLineDoesNotUnderflow(t *testing.T) {
 	}
 }
 
-func TestFriendCannotOverfillTheTable(t *testing.T) {
-	m := ring(1, 3, 0)
-	for id := range wire.ID(4 * MaxFields) {
-		if err := m.tables[0].Hear(0, 0, advert{id: id, level: Floor}.append(nil)); err != nil {
-			t.Fatal(err)
+func TestNoFriendCanOverfillTheTableOrCrowdOutAnother(t *testing.T) {
+	table := star(3)
+	for slot, want := range []int{(MaxFields + MaxLandmarks) / 2, MaxFields + MaxLandmarks, MaxFields + MaxLandmarks} {
+		for id := range wire.ID(4 * MaxFields) {
+			tell(table, 0, slot, advert{id: wire.ID(slot)<<32 | id, level: Floor})
+		}
+		if table.Len() != want || table.AdvertsRefused == 0 {
+			t.Fatalf("after friend %d, %d fields are held and %d were refused", slot, table.Len(), table.AdvertsRefused)
 		}
 	}
-	if table := m.tables[0]; table.Len() != MaxFields+MaxLandmarks || table.AdvertsRefused == 0 {
-		t.Fatalf("%d fields held, %d refused", table.Len(), table.AdvertsRefused)
+	for slot := range 3 {
+		table.Disconnect(0, slot)
+	}
+	for table.Due() != wire.Never {
+		table.Advance(table.Due())
+	}
+	table.Connect(time.Hour, 0, NewCable(0, 1), true)
+	if tell(table, time.Hour, 0, advert{id: landmark, level: Top}); table.Len() != 1 {
+		t.Fatal("the budget was not given back")
 	}
 }
 
@@ -244,15 +254,15 @@ func FuzzHear(f *testing.F) {
 // Two nodes on a fast link prop each other up for a moment, so the last withdrawal comes from the wrong side.
 func TestAWithdrawalIsTracedToTheSinksSide(t *testing.T) {
 	m := newMesh(1, 4)
-	m.join(0, 1, 100*time.Millisecond)
-	m.join(1, 2, 10*time.Millisecond)
+	m.join(0, 1, 20*delayPerNeper)
+	m.join(1, 2, 2*delayPerNeper)
 	m.join(2, 3, 0)
 	m.tables[0].Hold(m.now, small, Floor+32*Neper)
 	m.run(t, 5*time.Second)
 	var slots []int
 	gone := false
 	m.tables[2].Receded = func(_ time.Duration, _ wire.ID, slot int, last bool) { slots, gone = append(slots, slot), last }
-	m.tables[1].Connect(m.now, 0, NewCable(200*time.Millisecond, 250), true)
+	m.tables[1].Connect(m.now, 0, NewCable(40*delayPerNeper, 250), true)
 	if m.run(t, 5*time.Second); !gone || slots[0] != 0 || slots[len(slots)-1] != 1 {
 		t.Errorf("it receded from the friends in slots %v, and gone is %t", slots, gone)
 	}

@@ -9,18 +9,18 @@ import (
 )
 
 // A datagram costs a processor as much as a hundred adverts, and a field that is told often is told of levels that it
-// is about to leave. So a link takes a burst of quick batches, and then only one now and then: a token bucket.
+// is about to leave. So a link takes a burst of batches, and then only one in each gap.
 const (
-	tokenGap = 500 * time.Millisecond
-	burst    = 4
-	// Even urgent batches are this far apart, which lets changes merge.
+	burst     = 6
+	quickGap  = 300 * time.Millisecond
+	urgentGap = 100 * time.Millisecond
+	// Even those of a burst are this far apart, which lets changes merge.
 	leastGap = 20 * time.Millisecond
 
-	// Both gaps grow while packets are late, until the processors have time to spare for mail.
-	leastGapPerLag  = 6
-	tokenGapPerLag  = 30
-	longestLeastGap = 400 * time.Millisecond
-	longestTokenGap = 3 * time.Second
+	// Each gap grows by its own length for this much lag, until the processors have time to spare for mail.
+	// The tick goes on meanwhile.
+	lagPerGap   = 10 * time.Millisecond
+	mostSlowing = 16
 
 	// A batch takes about this long on the wire at most, since mail waits behind it.
 	advertAirtimeMS = 20
@@ -38,10 +38,17 @@ const (
 
 // A teller paces the adverts on one link.
 type teller struct {
-	telling bool          // a batch that is not lazy is on its way, and no other may overtake it
-	tellAt  time.Duration // the earliest time for the next
-	owed    int           // bytes of mail that go before the next, if any waits
-	tokenAt time.Duration // the earliest time for the next that has only quick news
+	telling       bool          // a batch that is not lazy is on its way, and no other may overtake it
+	tellAt        time.Duration // the earliest time for the next
+	owed          int           // bytes of mail that go before the next, if any waits
+	quick, urgent bucket
+}
+
+// A bucket is a token bucket, kept as the time from which it has a token.
+type bucket time.Duration
+
+func (b *bucket) take(now, gap time.Duration) {
+	*b = bucket(max(time.Duration(*b), now-(burst-1)*gap) + gap)
 }
 
 // batch is the Owner of a parcel of adverts.
@@ -59,8 +66,17 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 	if t.telling || t.owed > 0 || untold == 0 {
 		return parcel, wire.Never
 	}
-	if again = t.tellAt; haste == field.Quick {
-		again = max(again, t.tokenAt)
+	var tokens *bucket
+	gap, again := time.Duration(0), t.tellAt
+	switch {
+	case haste&field.Routine != 0:
+	case haste&field.Urgent != 0:
+		tokens, gap = &t.urgent, urgentGap
+	default:
+		tokens, gap = &t.quick, quickGap
+	}
+	if tokens != nil {
+		again = max(again, time.Duration(*tokens))
 	}
 	if again > now {
 		return parcel, again
@@ -76,11 +92,11 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 	if haste&field.Urgent == 0 && l.State() == link.Up && l.Loss() < lazyLoss {
 		parcel.Lazy, parcel.Owner = true, batch{b[1:]}
 	}
-	t.telling, t.tellAt = !parcel.Lazy, now+min(leastGap+leastGapPerLag*lag, longestLeastGap)
+	slowing := min(1+lag/lagPerGap, mostSlowing)
+	t.telling, t.tellAt = !parcel.Lazy, now+slowing*leastGap
 	t.owed = mailPerAdvert * (len(b) + link.Overhead)
-	if untold, _ = r.Fields.Untold(slot); untold == 0 && haste == field.Quick { // waiting would make a full batch no fuller
-		gap := min(tokenGap+tokenGapPerLag*lag, longestTokenGap)
-		t.tokenAt = max(t.tokenAt, now-(burst-1)*gap) + gap
+	if untold, _ = r.Fields.Untold(slot); untold == 0 && tokens != nil { // waiting would make a full batch no fuller
+		tokens.take(now, slowing*gap)
 	}
 	return parcel, 0
 }

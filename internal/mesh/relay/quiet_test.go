@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,7 +52,11 @@ func TestABodyThatCirclesIsGivenUpLongBeforeTheHopLimit(t *testing.T) {
 	mislead()
 	n.stations[0].Send(n.now, &Packet{To: Address{ID: nobody}, Payload: make([]byte, 4)})
 	n.beforeEach = mislead
-	n.run(10 * time.Second)
+	n.run(time.Second)
+	if !slices.ContainsFunc(n.stations, func(s *station) bool { return s.Held() > 0 }) {
+		t.Error("it was given up before a repair could have come")
+	}
+	n.run(9 * time.Second)
 	var hops, stranded, dropped uint64
 	for _, s := range n.stations {
 		hops, stranded, dropped = hops+s.Forwarded, stranded+s.Stranded, dropped+s.HopLimitDrops

@@ -1,0 +1,201 @@
+package field
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// star is one table with that many friends, on cables of 3 nepers.
+func star(friends int) *Table {
+	t := NewTable(1, func(int) {})
+	t.Grow(friends)
+	for slot := range friends {
+		t.Connect(0, slot, NewCable(2*delayPerNeper, 1<<20), true)
+	}
+	return t
+}
+
+func tell(t *Table, now time.Duration, slot int, adverts ...advert) {
+	for _, a := range adverts {
+		t.hear(now, slot, a)
+	}
+}
+
+// drain returns what the friend in a slot is told, and with what haste.
+func drain(t *Table, slot int) (adverts []advert, haste Haste) {
+	_, haste = t.Untold(slot)
+	for in := wire.NewReader(t.Tell(slot, nil, 1<<20)); in.Len() > 0; {
+		a, _ := readAdvert(in)
+		adverts = append(adverts, a)
+	}
+	return adverts, haste
+}
+
+// relayed is a star whose friend 0 leads to a field's sink, and whose friend 1 has heard all and lies below.
+func relayed(id wire.ID) (t *Table, level Level, now time.Duration) {
+	t, level = star(2), Floor+100*Neper
+	tell(t, 0, 0, advert{id: id, level: level})
+	tell(t, 0, 1, advert{id: id, level: t.Level(id) - 3*Neper})
+	for range fineTicks {
+		now += time.Second
+		t.postpone(now, 0)
+		t.tick(now)
+	}
+	drain(t, 0)
+	drain(t, 1)
+	return t, level, now
+}
+
+func TestChangesThatLeaveAWayUpAreToldOnceOnTheTick(t *testing.T) {
+	for _, id := range []wire.ID{landmark, small} {
+		table, level, now := relayed(id)
+		was := table.Level(id)
+		for _, by := range []Level{-2 * Neper, 2 * Neper, -3 * Neper / 2} {
+			tell(table, now, 0, advert{id: id, level: level + by})
+		}
+		if told, _ := drain(table, 1); len(told) > 0 {
+			t.Fatalf("%v was told before the tick", told)
+		}
+		table.Advance(table.Due())
+		if told, haste := drain(table, 1); len(told) != 1 || told[0].level > was-Neper || haste != Routine {
+			t.Fatalf("the tick told %v with haste %d", told, haste)
+		}
+		if !table.Quiet() {
+			t.Error("another tick is due")
+		}
+	}
+}
+
+func TestALostWayIsToldAtOnceForALandmarkOrAPacket(t *testing.T) {
+	for _, c := range []struct {
+		id     wire.ID
+		wanted bool
+		packet func(*Table, time.Duration)
+		haste  Haste
+	}{
+		{landmark, false, nil, Quick},
+		{small, false, nil, 0},
+		{small, true, nil, Quick},
+		{small, false, func(t *Table, now time.Duration) { t.Follow(now, small) }, Urgent},
+	} {
+		table, level, now := relayed(c.id)
+		tell(table, now, 0, advert{id: c.id, level: level - 5*Neper, wanted: c.wanted})
+		if c.packet != nil {
+			c.packet(table, now)
+		}
+		told, haste := drain(table, 1)
+		if haste != c.haste || len(table.Currents(c.id, nil)) == 0 || haste != 0 && told[0].wanted != (c.id == small) {
+			t.Errorf("%+v: told %v with haste %d", c, told, haste)
+		}
+	}
+}
+
+func TestAFriendWhoSendsAPacketHearsBeforeTheTick(t *testing.T) {
+	table, level, now := relayed(small)
+	tell(table, now, 0, advert{id: small, level: level - 2*Neper})
+	misled := table.Misled(now, 1, small)
+	if told, haste := drain(table, 1); misled || len(told) != 1 || haste != Routine {
+		t.Errorf("misled is %t, and it was told %v with haste %d", misled, told, haste)
+	}
+}
+
+func TestALostBatchIsToldAgainAsThingsAreNow(t *testing.T) {
+	table, _, now := relayed(landmark)
+	table.Hold(now, small, 2*Floor)
+	tell(table, now, 0, advert{id: landmark})
+	lost := table.Tell(1, nil, 1000)
+	table.Hold(now, small, 3*Floor)
+	drain(table, 1)
+	table.Retell(now, 1, lost)
+	told, _ := drain(table, 1)
+	if want := []advert{{id: small, level: 3 * Floor, wanted: true}, {id: landmark}}; !slices.Equal(told, want) {
+		t.Errorf("told %v", told)
+	}
+}
+
+// Without the wave, nodes count the field down in steps, and every step is heard by all.
+func TestADeadFieldGoesInOneWave(t *testing.T) {
+	for seed := range uint64(10) {
+		m := ring(seed, 200, 400)
+		m.tables[0].Hold(0, landmark, Top)
+		m.run(t, 20*time.Second)
+		m.tables[0].Hold(m.now, landmark, None)
+		if perLink := float64(m.run(t, 3*time.Second)) / 1200; perLink > 1.5 {
+			t.Errorf("seed %d: %.2f adverts on each link", seed, perLink)
+		}
+		if v := slices.IndexFunc(m.tables, func(t *Table) bool { return t.Len() > 0 }); v >= 0 {
+			t.Errorf("seed %d: node %d still holds the field", seed, v)
+		}
+	}
+}
+
+func TestAFieldComesBackRightAfterItsDeath(t *testing.T) {
+	for seed := range uint64(10) {
+		m := ring(seed, 60, 100)
+		m.tables[0].Hold(0, landmark, Top)
+		m.run(t, 10*time.Second)
+		for slot := range m.peers[0] {
+			m.set(end{0, slot}, false)
+		}
+		m.run(t, 2*time.Second)
+		m.tables[0] = NewTable(seed, func(int) {})
+		m.tables[0].Grow(len(m.peers[0]))
+		m.tables[0].Hold(m.now, landmark, Top)
+		m.set(end{0, 0}, true) // by a worse way than before
+		m.run(t, 1500*time.Millisecond)
+		if v := slices.IndexFunc(m.tables, func(t *Table) bool { return t.Len() == 0 }); v >= 0 {
+			t.Errorf("seed %d: the field is not back at node %d", seed, v)
+		}
+	}
+}
+
+func TestAFrontThatComesAfterTheEchoesNeedsNoEpoch(t *testing.T) {
+	table, level, now := relayed(landmark)
+	tell(table, now, 0, advert{id: landmark})
+	if tell(table, now, 0, advert{id: landmark, level: level - 10*Neper}); table.Len() != 0 {
+		t.Fatal("a lower offer was taken while an echo was left")
+	}
+	tell(table, now, 0, advert{id: landmark})
+	tell(table, now, 1, advert{id: landmark})
+	if tell(table, now, 0, advert{id: landmark, level: level - 10*Neper}); table.Len() != 1 {
+		t.Fatal("the front was not taken")
+	}
+}
+
+func TestUnknownCodesAndNumbersAreSkipped(t *testing.T) {
+	b := append(wire.AppendID(nil, landmark), (codeLevel-1)<<countBits|2, 0xff, 1, 9)
+	b = binary.AppendUvarint(wire.AppendID(b, small), uint64(codeLevel+2*Floor)<<countBits|5)
+	b = advert{id: landmark + 2, level: Top}.append(append(b, 0, 0, 0, 0xff, 1, 9))
+	table := star(1)
+	if err := table.Hear(0, 0, b); err != nil || table.Len() != 2 || table.FriendLevel(small, 0) != 2*Floor {
+		t.Errorf("%d fields, and the error is %v", table.Len(), err)
+	}
+}
+
+func TestAWayHasTheTightestLimitOfItsLinks(t *testing.T) {
+	m := newMesh(1, 5)
+	for i := range 4 {
+		m.join(i, i+1, 10*time.Millisecond)
+	}
+	m.tables[0].Hold(0, landmark, Top)
+	m.run(t, 5*time.Second)
+	m.tables[1].SetLimit(m.now, 0, Limit{Thin: 3, Load: 1})
+	m.tables[2].SetLimit(m.now, 0, Limit{Thin: 1, Load: 5})
+	m.tables[3].SetLimit(m.now, 1, Limit{Thin: 9}) // it leads away from the sink
+	if m.run(t, 4*round); m.tables[4].Limit(landmark).Load != 5 {
+		t.Fatal("the load waited for the tick")
+	}
+	m.run(t, 2*time.Second)
+	if far, want := m.tables[4], (Limit{3, 5}); far.Limit(landmark) != want || far.Tightest() != want {
+		t.Fatalf("the limit is %v, and the tightest %v", far.Limit(landmark), far.Tightest())
+	}
+	m.tables[1].SetLimit(m.now, 0, Limit{})
+	m.tables[2].SetLimit(m.now, 0, Limit{})
+	if m.run(t, 2*time.Second); m.tables[4].Tightest() != (Limit{}) {
+		t.Fatalf("%v is left", m.tables[4].Tightest())
+	}
+}
