@@ -27,6 +27,11 @@ that loses its disk together with both keepers of a batch no longer finds it at 
 - **Two judgements of "it fits" disagreed** in 6 of 1,600 seeds of the search. One skipped a batch, the other waited for it, and the log was stuck. It is now decided once.
 - **Marking at once made letters `unknown` that used to arrive.** With full friends, no reader and a wipe, 245135b delivered all 200 letters afterwards, and this design 2. I first took the
   test that showed it for outdated, and weakened it. It was right: nobody had been shown those letters. An entry is now marked only when somebody needs it, and the test is back as it was.
+- **A trim dropped the only copy of a body** (seed 10013665). It mixed bodies that the friend held with others, outgrew the spare room, and was only marked. With full friends a trim
+  now keeps the two apart, and a friend drops nothing while a trim of its bodies has no copy.
+- **`delivered` for a cancelled letter with no copy.** Its sender has dropped the body, so saying so at once seemed to cost nothing, and it would keep promise 3's 30 s. In the same seed a wipe
+  then made it untrue. It is now said once a reader has seen the letter. With full friends and no reader, such a letter stays `unconfirmed` past the 30 s.
+- **A refill that did not wait for the repair** left a window in which a batch was safe with no copy (`without/refill-when-copied`).
 - **A marked batch is a hole,** and a fork dropped all that lay past a hole (`without/safe-hole-in-fork`). A hole that was safe no longer does that.
 - **Damage before a letter that was confirmed alone** made the catch-up drop the letter, although the node's own disk had it. Calling that a doubt made other letters `unknown`
   for nothing (seeds 826, 846 and 248243). What lies past a hole is now always kept, and with no doubt its verdicts are ignored.

@@ -362,7 +362,7 @@ func (m *model) keep(i int) {
 				m.finish("stores term", i, f, t, current)
 			}
 		}
-		if fr.lost && !fr.refilling && e.phase == open && !fr.unasked {
+		if fr.lost && !fr.refilling && e.phase == open && !fr.unasked && (m.noRoom || m.without(refillFirst) || m.without(refillWhenCopied) || e.copiedBeside(f)) {
 			nf := &m.begin().ends[i].friends[f]
 			nf.refilling, nf.refill, nf.refillTerm = true, e.log, e.term
 			m.finish("is offered a refill", i, f, nothing, false)
@@ -381,6 +381,17 @@ func (m *model) keep(i int) {
 			m.finish("counts as refilled", i, f, nothing, false)
 		}
 	}
+}
+
+// copiedBeside reports whether each batch of the log is at a friend that has lost its disk, or was acknowledged by another.
+func (e *end) copiedBeside(lost int) bool {
+	there := e.friends[lost].held | e.replaced(e.log)
+	for f, fr := range e.friends {
+		if f != lost && !fr.removed {
+			there |= fr.acked
+		}
+	}
+	return there.covers(e.log)
 }
 
 // pass has a friend sync the mark up to which a log of that term counts as safe.

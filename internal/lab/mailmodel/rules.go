@@ -73,6 +73,7 @@ const (
 	receiptWhenCopied
 	eraseGivenUp
 	safeHoleInFork
+	refillWhenCopied
 	showRefusal
 	passedElsewhere
 	recordOnlyLate

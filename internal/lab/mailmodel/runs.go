@@ -147,6 +147,7 @@ var runs = []run{
 	system("without/token-for-term", sound, side{2, 2, 2, 1}, 3, 1, without(tokenForTerm), outward),
 	system("without/friend-admits-loss", sound, side{2, 0, 1, 1}, 2, 1, without(friendAdmitsLoss), only(twice)),
 	system("without/refill-first", sound, side{2, 0, 1, 1}, 2, 1, without(refillFirst), only(twice)),
+	system("without/refill-when-copied", sound, side{2, 0, 1, 1}, 2, 2, unnoticed, patient, without(refillWhenCopied), outward),
 	system("without/token-for-refill", sound, side{2, 0, 1, 2}, 3, 1, without(tokenForRefill), only(twice)),
 	system("without/remove-last", sound, side{2, 1, 1, 1}, 2, 1, without(removeLast), only(twice)),
 
