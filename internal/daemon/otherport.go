@@ -45,7 +45,7 @@ func (o *otherPort) note(now time.Duration, s *socket, from netip.AddrPort) {
 
 // socketFor prefers the usual port, if that has heard the address lately too.
 func (d *daemon) socketFor(to netip.AddrPort) *socket {
-	lately := max(0, d.now-otherPortLife/3)
+	lately := max(0, d.now-otherPortLife/2)
 	if heard := d.other.friends[to]; heard.other > lately && heard.usual <= lately {
 		return d.other.socket
 	}

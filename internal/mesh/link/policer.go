@@ -16,7 +16,8 @@ const (
 	lossyRound = 6
 	cleanRound = 24
 	// A trial needs more, or one in a hundred would pass by chance at a loss of 0.3.
-	trialRound = 2 * cleanRound
+	trialRound   = 2 * cleanRound
+	longestTrial = 3 * time.Second
 	// A limit grows by this share after a clean round, and by twice as much after each further one.
 	firstGrowth, fastestGrowth = 1.0 / 32, 0.5
 	// The usual loss is forgotten by halves, so that it is tested again.
@@ -31,10 +32,11 @@ type policer struct {
 	usualAt   time.Duration
 	growth    float64
 
-	round  round
-	warned bool // the last round was lossy. An outage, or a burst that was let through, may be in it.
-	trial  bool // the limit has just been lowered, from before
-	before int
+	round        round
+	warned       bool          // the last round was lossy. An outage, or a burst that was let through, may be in it.
+	trial        bool          // the limit has just been lowered, from before
+	suspectUntil time.Duration // a limit has stopped the loss once
+	before       int
 }
 
 // A round is a run of packets that were sent under one limit, while the link had enough to send.
@@ -64,19 +66,30 @@ func (p *policer) count(f *flight, arrived bool) {
 // review ends the round if it has shown enough.
 func (l *Link) review(now time.Duration) {
 	p, r := &l.pacer.policer, l.pacer.policer.round
-	if r.arrived < lossyRound && !p.trial {
+	if r.beganAt == 0 || r.arrived < lossyRound && p.kbitPerS == 0 {
 		return
 	}
 	usual := p.usualLoss * math.Exp2(-float64(now-p.usualAt)/float64(usualHalfLife))
 	total, took, roundTrip := float64(r.arrived+r.lost), now-r.beganAt, max(l.meter.base(), l.meter.clear)
 	loss := float64(r.lost) / max(1, total)
 	lossy := float64(r.lost) >= (usual+excessLoss*(1-usual))*total+chanceLosses+math.Sqrt(total*usual*(1-usual))
-	failed := p.trial && (float64(r.lost) > (usual+excessLoss/3)*total+chanceLosses && total >= cleanRound/2 || l.session.misses > 2*chanceLosses)
-	if !failed && (took <= 2*roundTrip || r.arrived < lossyRound || !lossy && r.arrived < cleanRound || p.trial && r.arrived < trialRound) {
+	failed := p.trial && (float64(r.lost) > (usual+excessLoss/3)*total+chanceLosses && total >= cleanRound/2 ||
+		took > longestTrial && loss > usual+excessLoss || l.session.misses > 2*chanceLosses)
+	var enough bool // a low limit, which may be a wrong one, must not need long to be raised
+	switch {
+	case p.trial:
+		enough = r.arrived >= trialRound || r.arrived > 0 && took > longestTrial
+	case lossy:
+		enough = r.arrived >= lossyRound
+	default:
+		enough = r.arrived >= cleanRound || r.lost == 0 && r.arrived > 1 && took > longestTrial/4
+	}
+	if !failed && (!enough || took <= 2*roundTrip) {
 		return
 	}
 	delivered := float64(l.session.answered-r.answered) / 125 / max(took, time.Millisecond).Seconds()
-	if p.trial {
+	tried := p.trial
+	if tried {
 		p.usualLoss, p.usualAt = min(loss, ruinedLoss), now
 	}
 	switch p.trial = !failed && lossy && p.warned; {
@@ -84,6 +97,8 @@ func (l *Link) review(now time.Duration) {
 		p.kbitPerS = p.before
 	case p.trial:
 		p.before, p.kbitPerS, p.growth = p.kbitPerS, int(min(max(LeastCap, delivered*7/8), 1e9)), firstGrowth
+	case tried && p.before == 0 && now > p.suspectUntil: // the loss may have ended by chance, so see whether it comes back
+		p.kbitPerS, p.suspectUntil, lossy = 0, now+usualHalfLife, true
 	case lossy:
 	case p.kbitPerS == 0:
 	case p.growth == fastestGrowth && float64(p.kbitPerS) > 16*delivered: // something else sets the rate

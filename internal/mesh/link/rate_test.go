@@ -124,3 +124,22 @@ func TestALinkThatWorksMostOfTheTimeIsUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestLossThatEndsLeavesNoLimitBehind(t *testing.T) {
+	for lasts := time.Second; lasts < 15*time.Second; lasts += 500 * ms {
+		c := radio.Conditions{Delay: 220 * ms, KbitPerS: 250}
+		s := joined(t, uint64(lasts), 1, c)
+		for range 2000 {
+			s.stations[0].offer(0, link.Parcel{Bytes: make([]byte, 850)})
+		}
+		s.run(5 * time.Second)
+		s.change(radio.Conditions{Delay: c.Delay, KbitPerS: c.KbitPerS, Loss: 0.7})
+		s.run(lasts)
+		s.change(c)
+		s.run(12 * time.Second)
+		s.stations[1].got = nil
+		if s.run(5 * time.Second); len(s.stations[1].got) < 120 {
+			t.Errorf("after %s of loss, it carries %d parcels of 170", lasts, len(s.stations[1].got))
+		}
+	}
+}
