@@ -70,7 +70,11 @@ func (s *fetcher) plan(now time.Duration, friends []*friend, found mark.Set, unw
 				from.considered++
 				continue
 			}
-			s.claimed.Add(gap)
+			// Only the size of the whole is known, so many gaps are asked for as one.
+			if s.claimed.Add(gap); !s.claimed.Covers(h.Run) {
+				gap.Last = h.Last
+				s.claimed.Add(gap)
+			}
 			out = append(out, f.book(now, &request{Message: keeper.Message{Verb: keeper.Fetch, Run: gap}, size: max(h.Bytes, batchOverhead)}))
 		}
 	}
