@@ -242,6 +242,7 @@ func TestLightMailPassesASmallAllowance(t *testing.T) {
 
 func TestWhatIsInFlightStandsForAllThatWaits(t *testing.T) {
 	r, sum := newRig(), 0
+	r.Add(r.now, 100_000)
 	for unsent := 100_000; r.SendAt(false) <= r.now; {
 		unsent -= datagram + overhead
 		sum += datagram + overhead + r.Behind(datagram, unsent, 50_000)

@@ -44,7 +44,7 @@ func (p *Path[T]) usualWait() time.Duration {
 // share of those that stand in line. A link that holds some of what is in flight thus sees its own part of the rest.
 func (p *Path[T]) Behind(size, unsent, inLine int) int {
 	size += overhead
-	all := float64(p.flying + size + unsent)
+	all := max(min(float64(p.flying+size+unsent), p.waiting.cost()), float64(size)) // some of what is in flight may be repeats
 	flight := min(all, max(p.windowFor(false), float64(size)))
 	return int(float64(size) * (all - flight + float64(inLine)) / flight)
 }
@@ -57,22 +57,25 @@ type Loaded struct {
 }
 
 type counts struct {
+	paths int
 	bytes int
 	light int // of paths that have little waiting, and are not flooded
 }
 
 // Any reports whether some mail waits for a loaded way.
-func (l *Loaded) Any() bool { return l.bytes > 0 }
+func (l *Loaded) Any() bool { return l.paths > 0 }
 
 // Weigh counts a path anew. One name counts as half of its allowance at most, so that its flood leaves room for the others.
 func Weigh[T any](l *Loaded, now time.Duration, p *Path[T]) {
 	was := p.counted
-	if p.counted = (counts{}); p.Limit().Load > 0 {
+	if p.counted = (counts{}); p.Limit().Load > 0 && p.waiting.letters > 0 {
 		owing := p.owing(now)
-		if p.counted.bytes = min(owing, relay.Allowance(p.Limit())/2+1); owing <= relay.Light && !recent(now, p.refusedAt) {
+		p.counted.paths = 1
+		if p.counted.bytes = min(owing, relay.Allowance(p.Limit())/2); owing <= relay.Light && !recent(now, p.refusedAt) {
 			p.counted.light = owing
 		}
 	}
+	l.paths += p.counted.paths - was.paths
 	l.bytes, l.light = l.bytes+p.counted.bytes-was.bytes, l.light+p.counted.light-was.light
 }
 
@@ -100,10 +103,11 @@ func Refused[T any](l *Loaded, now time.Duration, p *Path[T]) {
 	}
 }
 
-// Passes reports whether a path need not stand in line with those for loaded ways: its own is clear, or its mail is light.
+// Passes reports whether a path need not stand in line with those for loaded ways: its own is clear, or it has
+// no bodies to send, or its mail is light.
 func Passes[T any](l *Loaded, now time.Duration, p *Path[T]) bool {
 	clear := p.known && p.limit.Load == 0 && !p.Congested(now)
-	return l.Any() && (clear || p.counted.light > 0 && l.light <= relay.Light)
+	return l.Any() && (clear || p.waiting.letters == 0 || p.counted.light > 0 && l.light <= relay.Light)
 }
 
 // owing is about what the debt takes on a link.

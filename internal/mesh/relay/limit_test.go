@@ -53,6 +53,32 @@ func TestALimitOutlastsAnEmptyQueueWhileSendersHaveMore(t *testing.T) {
 	}
 }
 
+func TestFreshLightMailPassesBacklogsAndIsNotRefusedForThem(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		r, _ := testRelay()
+		for i := range 1000 {
+			p := &Packet{From: wire.ID(2 * i), To: Address{ID: wire.ID(2 * i)}, Payload: make([]byte, 900), Old: old}
+			if !old {
+				p.Behind = 2 * Light
+			}
+			r.enqueue(0, 0, p)
+		}
+		r.queueBody(5000, 0)
+		if r.weigh(time.Second, r.Links.At(0)); r.ports[0].limit.Load != field.MostLimit-1 {
+			t.Errorf("the limit is %v", r.ports[0].limit)
+		}
+		if a, b := r.dequeue(0, 0, nil), r.dequeue(0, 0, nil); a.From != 5000 && b.From != 5000 {
+			t.Errorf("it waits behind bodies (old: %v)", old)
+		}
+		for i := range 1000 {
+			r.queueBody(wire.ID(6000+2*i), 0)
+		}
+		if r.weigh(2*time.Second, r.Links.At(0)); r.ports[0].limit.Load != field.MostLimit {
+			t.Errorf("with too much light mail, the limit is %v", r.ports[0].limit)
+		}
+	}
+}
+
 func (r *Relay) notices(t *testing.T) (delays []Delay) {
 	for _, p := range r.stranded {
 		if p.Kind == Notice {
