@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // shoreSize is enough for each of twoShores to have its own landmarks.
@@ -136,4 +137,18 @@ func TestLookUpsForManyMistypedNamesSlowDown(t *testing.T) {
 	if net.Start(nth(2)); !net.RunUntil(30*time.Second, func() bool { return len(net.Inbox(nth(2))) > 0 }) {
 		t.Error("the name that came back was not found in time")
 	}
+}
+
+// The letter's pieces take each link 61 s, which is more than it allows any sender.
+func TestALargeLetterKeepsAThinWayBusy(t *testing.T) {
+	const hops = 4
+	links := []sim.Link{cable("a", nth(0), ms, 20000), cable("b", nth(0), ms, 20000), cable("y", nth(hops), ms, 20000), cable("z", nth(hops), ms, 20000)}
+	for i := range hops {
+		links = append(links, cable(nth(i), nth(i+1), 50*ms, 10))
+	}
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		net := settled(t, seed, links...)
+		net.Run(2 * time.Minute)
+		deliverSize(t, net, nth(0), nth(hops), mail.MaxBody, 2*time.Minute)
+	})
 }

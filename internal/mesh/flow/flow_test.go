@@ -202,7 +202,7 @@ func TestAPatientSenderRepeatsWhatARelayHasGivenUp(t *testing.T) {
 
 func TestALoadedWayGetsASmallWindow(t *testing.T) {
 	r := newRig()
-	r.SetWay(field.Limit{Load: 12}, true)
+	r.SetWay(field.Limit{Load: 13}, true)
 	if sent := len(r.fill()); sent != 1 {
 		t.Errorf("%d datagrams left", sent)
 	}
