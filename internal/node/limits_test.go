@@ -149,6 +149,9 @@ func TestALargeLetterKeepsAThinWayBusy(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		net := settled(t, seed, links...)
 		net.Run(2 * time.Minute)
-		deliverSize(t, net, nth(0), nth(hops), mail.MaxBody, 2*time.Minute)
+		for range 2 { // the second is not refused for the load that the first was
+			deliverSize(t, net, nth(0), nth(hops), mail.MaxBody, 2*time.Minute)
+			net.RunUntil(10*time.Second, func() bool { return net.Node(nth(0)).Status().Mail.Pending == 0 })
+		}
 	})
 }

@@ -133,7 +133,7 @@ func (t *Turns[T]) End(now time.Duration, user T, congested bool) {
 
 // Mark says that a path has met a long queue.
 func (t *Turns[T]) Mark(now time.Duration, user T) {
-	if !user.turn().held || t.waiting == 0 {
+	if !user.turn().held || t.waiting == 0 && t.held <= leastTurns {
 		return
 	}
 	if !t.Pressed(now) {
