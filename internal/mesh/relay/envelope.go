@@ -34,15 +34,6 @@ const (
 	maxEnvelope   = plainEnvelope + 1 + maxOptions
 )
 
-// phrases are the numbers that the two ends of a link have given.
-type phrases struct {
-	addresses, landmarks, heads numbering
-
-	theirAddresses glossary[Address]
-	theirLandmarks glossary[wire.ID]
-	theirHeads     glossary[string]
-}
-
 func (p *Packet) source() Address { return Address{p.From, p.FromAnchors} }
 
 // plainSize is the most that the packet takes with no phrases.
@@ -51,13 +42,13 @@ func (p *Packet) plainSize() int { return maxEnvelope + len(p.Payload) }
 // size is the most that the packet needs in a parcel.
 func (t *phrases) size(p *Packet) int {
 	size := p.plainSize()
-	if t.addresses.known(maphash.Comparable(phraseSeed, p.source())) {
+	if t.ours[addresses].known(maphash.Comparable(phraseSeed, p.source())) {
 		size -= plainAddress - 2
 	}
-	if t.addresses.known(maphash.Comparable(phraseSeed, p.To)) {
+	if t.ours[addresses].known(maphash.Comparable(phraseSeed, p.To)) {
 		size -= plainAddress - 2
 	}
-	if t.heads.known(maphash.Bytes(phraseSeed, p.Payload[:p.Head])) {
+	if t.ours[heads].known(maphash.Bytes(phraseSeed, p.Payload[:p.Head])) {
 		size -= p.Head
 	}
 	return size
@@ -96,20 +87,20 @@ func (w *speller) packet(b, later []byte) []byte {
 }
 
 // code appends a phrase's code, or else plain. It reports whether the text must follow, and whether that has a number.
-func (w *speller) code(b []byte, n *numbering, hash uint64, plain int) (_ []byte, spell, numbered bool) {
-	switch phrase := n.use(hash, w.now, w.life); {
-	case phrase != nil && phrase.known:
-		return binary.AppendUvarint(b, firstPhraseCode+2*uint64(phrase.number)), false, true
-	case phrase != nil && w.teaches:
-		w.p.spelt = append(w.p.spelt, phrase)
-		return binary.AppendUvarint(b, firstPhraseCode+2*uint64(phrase.number)+1), true, true
+func (w *speller) code(b []byte, sort int, hash uint64, plain int) (_ []byte, spell, numbered bool) {
+	switch number, known := w.ours[sort].use(hash, w.now, w.life); {
+	case known:
+		return binary.AppendUvarint(b, firstPhraseCode+2*uint64(number)), false, true
+	case number >= 0 && w.teaches:
+		w.p.spelt = append(w.p.spelt, spelling{sort, hash})
+		return binary.AppendUvarint(b, firstPhraseCode+2*uint64(number)+1), true, true
 	}
 	return append(b, byte(plain)), true, false
 }
 
 func (w *speller) address(b []byte, a Address) []byte {
 	anchors := a.Anchors.List()
-	b, spell, numbered := w.code(b, &w.addresses, maphash.Comparable(phraseSeed, a), len(anchors))
+	b, spell, numbered := w.code(b, addresses, maphash.Comparable(phraseSeed, a), len(anchors))
 	if !spell {
 		return b
 	}
@@ -118,7 +109,7 @@ func (w *speller) address(b []byte, a Address) []byte {
 	}
 	for _, anchor := range anchors {
 		if numbered {
-			b, spell, _ = w.code(b, &w.landmarks, uint64(anchor), 0)
+			b, spell, _ = w.code(b, landmarks, uint64(anchor), 0)
 		}
 		if spell {
 			b = wire.AppendID(b, anchor)
@@ -131,7 +122,7 @@ func (w *speller) head(b, head []byte) []byte {
 	if len(head) == 0 {
 		return append(b, 0)
 	}
-	b, spell, _ := w.code(b, &w.heads, maphash.Bytes(phraseSeed, head), 1)
+	b, spell, _ := w.code(b, heads, maphash.Bytes(phraseSeed, head), 1)
 	if spell {
 		b = append(append(b, byte(len(head))), head...)
 	}

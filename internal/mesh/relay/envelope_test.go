@@ -58,7 +58,6 @@ func TestAPhraseIsNeverMisread(t *testing.T) {
 		at    time.Duration
 	}
 	for seed := range uint64(4) {
-		r, _ := testRelay()
 		dice, sender, receiver := rand.New(rand.NewPCG(seed, 0)), new(phrases), new(phrases)
 		var air []parcel
 		unread, gap := 0, 100*time.Millisecond>>(2*seed) // the last runs out of numbers
@@ -87,8 +86,7 @@ func TestAPhraseIsNeverMisread(t *testing.T) {
 				case got == nil || got.source() != a.p.source() || got.To != a.p.To || got.Head != a.p.Head || !bytes.Equal(got.Payload, a.p.Payload):
 					t.Fatalf("seed %d: %+v was read as %+v", seed, a.p, got)
 				}
-				r.takeCustody(now, a.p)
-				r.crossed(now, bundle{a.p})
+				sender.acknowledged(now, a.p)
 				return true
 			})
 		}
@@ -125,5 +123,18 @@ func TestAParcelIsFilledFromOtherLanes(t *testing.T) {
 	}
 	if parcels > 26 {
 		t.Errorf("20 bodies and 40 small packets took %d parcels", parcels)
+	}
+}
+
+func BenchmarkEnvelope(b *testing.B) {
+	sender, receiver, packets := new(phrases), new(phrases), make([]*Packet, 100)
+	for i := range packets {
+		packets[i] = letterOf(i, i+100, 300)
+	}
+	parcel := make([]byte, 1, link.MaxParcel)
+	for i := 0; b.Loop(); i++ {
+		p := packets[i%len(packets)]
+		readOne(receiver, sender.append(parcel, p, 0, time.Minute), uint32(i+1))
+		sender.acknowledged(0, p)
 	}
 }

@@ -1,11 +1,11 @@
 package relay
 
 import (
-	"container/list"
 	"hash/maphash"
 	"time"
 
 	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // Most of a packet's headers have crossed its link before. So each end numbers the phrases that it sends: addresses,
@@ -29,46 +29,78 @@ func phraseLife(l *link.Link) time.Duration {
 // phraseSeed has no effect on a run, short of a collision in 64 bits, which nobody who lacks it can bring about.
 var phraseSeed = maphash.MakeSeed()
 
+// A phrase is at its number, plus 1, in a ring that begins with the longest unused. Place 0 heads the ring.
 type phrase struct {
-	hash   uint64
-	usedAt time.Duration
-	number uint16
-	known  bool // to the friend
+	hash       uint64
+	usedAt     time.Duration
+	prev, next uint16
+	known      bool // to the friend
 }
 
 // A numbering is the sender's side of one sort of phrase.
 type numbering struct {
-	byHash map[uint64]*list.Element
-	byUse  *list.List // the longest unused first
+	places map[uint64]uint16 // by hash
+	ring   []phrase
+}
+
+// The sorts of phrase.
+const (
+	addresses = iota
+	landmarks
+	heads
+	sorts
+)
+
+// phrases are the numbers that the two ends of a link have given.
+type phrases struct {
+	ours [sorts]numbering
+
+	theirAddresses glossary[Address]
+	theirLandmarks glossary[wire.ID]
+	theirHeads     glossary[string]
+}
+
+// A spelling is a phrase that a parcel has spelt.
+type spelling struct {
+	sort int
+	hash uint64
+}
+
+// acknowledged takes a packet that has crossed. One that is very late teaches nothing: its numbers may have changed hands.
+func (t *phrases) acknowledged(now time.Duration, p *Packet) {
+	for _, s := range p.spelt {
+		if n := &t.ours[s.sort]; now-p.packedAt < shortestPhraseLife {
+			n.ring[n.places[s.hash]].known = true
+		}
+	}
 }
 
 func (n *numbering) known(hash uint64) bool {
-	e := n.byHash[hash]
-	return e != nil && e.Value.(*phrase).known
+	place := n.places[hash]
+	return place != 0 && n.ring[place].known
 }
 
-// use returns the phrase with that hash, or nil if all numbers are taken.
-func (n *numbering) use(hash uint64, now, life time.Duration) *phrase {
-	if n.byHash == nil {
-		n.byHash, n.byUse = map[uint64]*list.Element{}, list.New()
+// use returns the number of the phrase with that hash, or -1 if all are taken.
+func (n *numbering) use(hash uint64, now, life time.Duration) (number int, known bool) {
+	if n.places == nil {
+		n.places, n.ring = map[uint64]uint16{}, make([]phrase, 1, 8)
 	}
-	e := n.byHash[hash]
-	if e == nil {
-		if e = n.byUse.Front(); e != nil && now-e.Value.(*phrase).usedAt >= life {
-			old := e.Value.(*phrase) // a late acknowledgement may still mark it as known
-			delete(n.byHash, old.hash)
-			e.Value = &phrase{hash: hash, number: old.number}
-		} else if len(n.byHash) < mostPhrases {
-			e = n.byUse.PushBack(&phrase{hash: hash, number: uint16(len(n.byHash))})
+	place := n.places[hash]
+	if place == 0 {
+		if place = n.ring[0].next; place != 0 && now-n.ring[place].usedAt >= life {
+			delete(n.places, n.ring[place].hash)
+		} else if place = uint16(len(n.ring)); place <= mostPhrases {
+			n.ring = append(n.ring, phrase{prev: place, next: place})
 		} else {
-			return nil
+			return -1, false
 		}
-		n.byHash[hash] = e
+		n.places[hash], n.ring[place].hash, n.ring[place].known = place, hash, false
 	}
-	n.byUse.MoveToBack(e)
-	p := e.Value.(*phrase)
-	p.usedAt = now
-	return p
+	p := &n.ring[place]
+	n.ring[p.prev].next, n.ring[p.next].prev = p.next, p.prev
+	p.prev, p.next, p.usedAt = n.ring[0].prev, 0, now
+	n.ring[p.prev].next, n.ring[0].prev = place, place
+	return int(place) - 1, p.known
 }
 
 // A glossary is the receiver's side of one sort of phrase.
