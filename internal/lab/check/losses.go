@@ -167,13 +167,29 @@ func (j *judge) senderErasure(row int, from time.Duration) time.Duration {
 	return j.erasure(j.s.Traffic[row].From, m.offered, m.answered, min(int(m.copies)-1, keepers), from)
 }
 
-// inboxErasure is erasure, for the entry at its destination. Only mail to oneself can be read with no friend's copy.
+// inboxErasure is erasure, for the entry at its destination. Mail to oneself can be read with no friend's copy, and
+// so can an entry that fits at no friend. That one may not be called delivered.
 func (j *judge) inboxErasure(row int) time.Duration {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	if r.From == r.To {
 		return j.senderErasure(row, m.offered)
 	}
-	return j.erasure(r.To, m.offered, min(m.settled, m.arrived, j.h.End), 1, m.offered)
+	taken, held := min(m.settled, m.arrived, j.h.End), 1
+	if m.state != history.Delivered && j.disksRead() && j.mayHaveOnlyMarked(r.To, taken) {
+		held = 0
+	}
+	return j.erasure(r.To, m.offered, taken, held, m.offered)
+}
+
+// outcomeErasure is senderErasure for a letter that did arrive. Its outcome may have had no room where the letter had.
+func (j *judge) outcomeErasure(row int, from time.Duration) time.Duration {
+	m, sender := &j.messages[row], j.s.Traffic[row].From
+	at := j.erasure(sender, m.offered, m.answered, 0, from)
+	cramped := func(own loss) bool { return own.To == at && j.mayHaveOnlyMarked(sender, own.killed) }
+	if m.arrived != forever && j.disksRead() && slices.ContainsFunc(j.lives[sender].losses, cramped) {
+		return at
+	}
+	return forever
 }
 
 // historyLost reports whether, by a time, an end of a message had caught up in doubt of what became of it. A
