@@ -103,6 +103,24 @@ func TestAnOfferThatFitsAtNoFriendSaysSoAndIsCopiedWhenThereIsRoom(t *testing.T)
 	w.reads(resumption, "large")
 }
 
+// A friend that holds a body past its share must also take the record that ends it.
+func TestAFullShareStillTakesAcknowledgementsAndOutcomes(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.shrink(300<<10, "h1", "c1")
+	for range 10 {
+		w.accept(labelled("nobody", "waits", 60_000))
+		w.try("clinic", labelled("nobody", "waits", 60_000))
+	}
+	ids := w.write(100, "m1", "m2")
+	w.become(resumption, "delivered", ids...)
+	w.reads(resumption, "m1", "m2")
+	w.restart("clinic", w.Wipe)
+	w.restart("home", w.Wipe)
+	w.reads(resumption, "m1", "m2")
+	w.become(0, "delivered", ids...)
+}
+
 func TestACatchUpThatOutgrowsTheFriendsOpens(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 3, 1_000_000)
