@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,16 +39,14 @@ func (w *towns) leaves(labels ...string) (ids []string) {
 func TestFriendsTimeALetterAcrossItsSendersRestarts(t *testing.T) {
 	onSeeds(t, func(w *towns, friends int) {
 		w.loseHistory()
-		w.Run(20 * time.Second)
+		w.Run(3 * time.Second) // too soon for its record to prove anything
 		w.apart(friends, w.Cut)
 		w.leaves("m2", "m3")
 		// No friend is up throughout, but one is up during each gap.
-		w.each(w.Kill, labels("h", 2, friends)...)
-		w.restart("home", func(name identity.Name) { w.Run(time.Minute); w.SetClock(name, time.Unix(0, 0), false) })
-		w.each(w.Start, labels("h", 2, friends)...)
-		w.Run(resumption)
-		w.restart("h1")
-		w.restart("home")
+		for _, name := range slices.Concat([]string{"home"}, labels("h", 1, friends), slices.Repeat([]string{"home"}, 12)) {
+			w.restart(identity.Name(name), func(name identity.Name) { w.SetClock(name, time.Unix(0, 0), false) })
+			w.Run(2 * time.Second)
+		}
 		w.apart(friends, w.Restore)
 		w.reads(resumption, "m2", "m3")
 	})
