@@ -58,7 +58,7 @@ func (l *Link) owe(now time.Duration, f *frame, mail, gap bool) {
 	case u != ackLater && f.parcel != nil && len(f.parcel) < mtu/3 && l.slowWire():
 		d.dueAt = min(d.dueAt, now+slowWait)
 	case gap && !l.meter.lossy() || u == ackNow || u == ackWithReply && l.replies.late > 0.5:
-		d.dueAt = now
+		d.dueAt = min(d.dueAt, now)
 	case u == ackWithReply:
 		d.dueAt = min(d.dueAt, now+replyWait)
 	}
@@ -68,8 +68,12 @@ func (l *Link) owe(now time.Duration, f *frame, mail, gap bool) {
 // anyway, and then goes with the parcel that is next.
 func (l *Link) answerOwed(now time.Duration, o obstacle) time.Duration {
 	at := l.session.owed.dueAt
-	if o == wireBusy && l.meter.grade == fair {
+	switch {
+	case at == wire.Never || l.meter.grade != fair:
+	case o == wireBusy:
 		at = max(at, max(l.pacer.free, l.pacer.spaced)-pacingLeeway)
+	case o == windowFull && l.pacer.window < firstWindow: // only the round trip shows its queue
+		at += min(max(0, l.meter.smooth-l.meter.base())/2, slowWait)
 	}
 	if at > now {
 		return at
