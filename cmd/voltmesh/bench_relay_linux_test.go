@@ -67,7 +67,7 @@ func (s *stub) run(to *stub, size int, left *atomic.Int64) {
 		s.conn.SetReadDeadline(start.Add(min(max(s.Due(), now+time.Millisecond), now+5*time.Millisecond)))
 		n, from, err := s.conn.ReadFromUDPAddrPort(buffer)
 		if err == nil {
-			s.Links.Receive(time.Since(start), from, buffer[:n])
+			s.Links.Receive(time.Since(start), 0, from, buffer[:n])
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}

@@ -39,7 +39,7 @@ func (b *Bare) SetFriends(now time.Duration, friends []Friend) error {
 
 // Receive is like [Node.Receive].
 func (b *Bare) Receive(now, waited time.Duration, from netip.AddrPort, packet []byte) {
-	b.n.relay.Links.ReceiveLate(now, waited, from, packet)
+	b.n.relay.Links.Receive(now, waited, from, packet)
 }
 
 // Advance is like [Node.Advance].

@@ -20,7 +20,7 @@ func TestALossyLinkMovesToTheFriendsOtherAddress(t *testing.T) {
 			left.At(0).SetSpares(p.now, []netip.AddrPort{other(right.address)})
 			p.ahead = func(f inFlight) {
 				if f.to.Addr().Is4() {
-					p.ends[f.to.Port()-1].Receive(p.now, other(f.from), f.packet)
+					p.ends[f.to.Port()-1].Receive(p.now, 0, other(f.from), f.packet)
 				} else if p.dice.Float64() < loss {
 					p.air[0].to = netip.AddrPort{}
 				}

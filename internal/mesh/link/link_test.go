@@ -89,6 +89,7 @@ func (e *end) Deliver(_ time.Duration, _ int, _ uint32, parcel []byte) {
 	e.got = append(e.got, binary.BigEndian.Uint32(parcel))
 }
 func (e *end) Acknowledged(time.Duration, int, any) { e.acked++ }
+func (e *end) Lost(time.Duration, int, any)         {}
 func (e *end) Changed(time.Duration, int)           {}
 
 func (e *end) send(n int) {
@@ -121,7 +122,7 @@ func (p *pair) run(d time.Duration) {
 func (p *pair) hand(f inFlight) {
 	for _, e := range p.ends {
 		if e.address == f.to {
-			e.Receive(p.now, f.from, bytes.Clone(f.packet))
+			e.Receive(p.now, 0, f.from, bytes.Clone(f.packet))
 		}
 	}
 }
@@ -307,7 +308,7 @@ func FuzzReceive(f *testing.F) {
 		p := newPair(1)
 		p.run(time.Second)
 		for _, e := range p.ends {
-			e.Receive(p.now, netip.AddrPortFrom(netip.IPv6Loopback(), 99), bytes.Clone(packet))
+			e.Receive(p.now, 0, netip.AddrPortFrom(netip.IPv6Loopback(), 99), bytes.Clone(packet))
 		}
 		p.run(time.Second)
 		if p.expect(t, true); len(p.ends[0].got)+len(p.ends[1].got) > 0 {

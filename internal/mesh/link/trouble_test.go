@@ -30,12 +30,12 @@ func TestAnotherVersionCountsOnlyFromAFriendWhoIsDown(t *testing.T) {
 	p := newPair(1)
 	e, friend := p.ends[0], p.ends[1]
 	old := wire.AppendID([]byte{1<<versionShift | kindSealed}, 0)
-	e.Receive(0, netip.AddrPortFrom(netip.IPv6Loopback(), 99), old)
+	e.Receive(0, 0, netip.AddrPortFrom(netip.IPv6Loopback(), 99), old)
 	if e.At(0).Trouble() != "" {
 		t.Error("a stranger's version was taken for the friend's")
 	}
 	p.loss = 1
-	e.Receive(0, friend.address, old)
+	e.Receive(0, 0, friend.address, old)
 	if !strings.Contains(e.At(0).Trouble(), "version 1") {
 		t.Error("a packet from the friend's address was not noted")
 	}
@@ -45,7 +45,7 @@ func TestAnotherVersionCountsOnlyFromAFriendWhoIsDown(t *testing.T) {
 	}
 	p.loss = 0
 	p.run(5 * time.Second)
-	e.Receive(p.now, friend.address, old)
+	e.Receive(p.now, 0, friend.address, old)
 	if e.At(0).Trouble() != "" {
 		t.Error("a working link is said to have another version")
 	}

@@ -25,7 +25,7 @@ func TestASecondCopyOfAFriendIsReported(t *testing.T) {
 		far.run(100 * ms)
 		for _, f := range far.overheard {
 			if f.to == leader.address {
-				leader.Receive(p.now, netip.AddrPortFrom(netip.IPv6Loopback(), 99), f.packet)
+				leader.Receive(p.now, 0, netip.AddrPortFrom(netip.IPv6Loopback(), 99), f.packet)
 			}
 		}
 		p.run(100 * ms)

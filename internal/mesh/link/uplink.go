@@ -19,6 +19,7 @@ const (
 
 type uplink struct {
 	sent, left int64 // bytes of flights so far, and how many of them are known to have left
+	asked      int64 // the count with the last flight that has a timer
 	window     int
 	fullUntil  time.Duration
 	latest     [lateLinks]lateness // of different links, newest first
@@ -36,6 +37,9 @@ type lateness struct {
 func (u *uplink) queued() int { return int(u.sent - u.left) }
 
 func (u *uplink) room() bool { return u.queued() < u.window }
+
+// stuck reports whether the window has shrunk to below what is out, and none of that has asked for an answer.
+func (u *uplink) stuck() bool { return !u.room() && u.asked <= u.left }
 
 // admits reports whether a link may send a parcel. If not, it is given a turn later.
 func (u *uplink) admits(slot int) bool {
@@ -57,6 +61,9 @@ func (u *uplink) launched(f *flight) {
 	f.first = u.queued() < pingBytes*lateLinks
 	u.sent += int64(f.size + Overhead)
 	f.offset, f.filling = u.sent, 4*u.queued() >= u.window
+	if f.awaited() {
+		u.asked = u.sent
+	}
 }
 
 // gone takes a flight that was answered, or is overdue.

@@ -63,7 +63,6 @@ func newStar(seed uint64, friends int, c radio.Conditions, toldKbitPerS int) *st
 		selves = append(selves, identity.Self{Keys: keys, Certificate: identity.Issue(authority, name, keys.Public()), Authority: authority.Public().Verify})
 		st := &station{star: s, index: i, wires: map[int]*radio.Channel{}, waiting: map[int][]link.Parcel{}}
 		st.Set, s.stations = link.NewSet(selves[i], keys.Secret("links"), st), append(s.stations, st)
-		st.Lost = func(_ time.Duration, _ int, owner any) { st.lost = append(st.lost, owner.(int)) }
 	}
 	for i := 1; i <= friends; i++ {
 		for _, way := range [][2]int{{0, i}, {i, 0}} {
@@ -116,6 +115,8 @@ func (st *station) Acknowledged(_ time.Duration, _ int, owner any) {
 	}
 }
 
+func (st *station) Lost(_ time.Duration, _ int, owner any) { st.lost = append(st.lost, owner.(int)) }
+
 func (st *station) Changed(_ time.Duration, slot int) {
 	if length := st.At(slot).ExpectedDelay(); length != st.length[slot] {
 		st.length[slot], st.lengths = length, append(st.lengths, length)
@@ -137,7 +138,7 @@ func (st *station) work(now time.Duration) {
 		st.alarms++
 	}
 	for _, a := range st.socket {
-		st.ReceiveLate(now, now-a.at, address(a.from), a.packet)
+		st.Receive(now, now-a.at, address(a.from), a.packet)
 	}
 	st.socket, st.turnAt = nil, 0
 	st.Advance(now)

@@ -101,9 +101,9 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 	return parcel, 0
 }
 
-// lostAdverts takes a lazy batch back from its link.
-func (r *Relay) lostAdverts(now time.Duration, slot int, owner any) {
-	r.Fields.Retell(now, slot, owner.(batch).lazy)
+// Lost takes a lazy batch back from its link.
+func (c *carrier) Lost(now time.Duration, slot int, owner any) {
+	c.Fields.Retell(now, slot, owner.(batch).lazy)
 }
 
 // passingRush reports whether a link is busy for a reason that a price would not cure, and whose adverts would only

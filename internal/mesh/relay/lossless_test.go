@@ -104,7 +104,7 @@ func (n *network) run(d time.Duration) {
 			if n.beforeEach != nil {
 				n.beforeEach()
 			}
-			n.stations[d.to.Port()-1].Links.Receive(n.now, d.from, d.bytes)
+			n.stations[d.to.Port()-1].Links.Receive(n.now, 0, d.from, d.bytes)
 		}
 		for _, s := range n.stations {
 			s.Advance(n.now)
