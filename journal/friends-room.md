@@ -31,6 +31,9 @@ that loses its disk together with both keepers of a batch no longer finds it at 
   now keeps the two apart, and a friend drops nothing while a trim of its bodies has no copy.
 - **`delivered` for a cancelled letter with no copy.** Its sender has dropped the body, so saying so at once seemed to cost nothing, and it would keep promise 3's 30 s. In the same seed a wipe
   then made it untrue. It is now said once a reader has seen the letter. With full friends and no reader, such a letter stays `unconfirmed` past the 30 s.
+- **A friend that came back on an old disk was told to drop** what later trims had replaced, before it had those trims again (seed 20003365; 245135b had the same order).
+  No friend now drops anything while a safe batch lacks a copy that it can get.
+- **Bodies could go past a share, and acknowledgements could not,** so a wipe brought a body back without its end. New small batches may go further than bodies.
 - **A refill that did not wait for the repair** left a window in which a batch was safe with no copy (`without/refill-when-copied`).
 - **A marked batch is a hole,** and a fork dropped all that lay past a hole (`without/safe-hole-in-fork`). A hole that was safe no longer does that.
 - **Damage before a letter that was confirmed alone** made the catch-up drop the letter, although the node's own disk had it. Calling that a doubt made other letters `unknown`

@@ -118,6 +118,7 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a copy goes round a cut link":                 NewTrial(9222297, AtAll),
 		"a cursor of a lost branch passes a letter":    NewTrial(9104473, AtAll),
 		"a marked trim drops the last copy of a body":  NewTrial(10013665, AtAll),
+		"a friend on an old disk drops too soon":       NewTrial(20003365, AtAll),
 		"every friend is given up":                     NewTrial(9169710, AtAll),
 	} {
 		t.Run(bug, func(t *testing.T) {
