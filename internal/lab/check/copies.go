@@ -26,14 +26,23 @@ func (j *judge) cramped(node int, e scenario.Edge) bool {
 }
 
 // mayHaveOnlyMarked reports whether, at a time, some of a node's log may have been on no friend's disk for lack of
-// room: some friend has been short of it, and none has lately been able to take everything.
+// room: some friend has been short of it, and none has been able to take everything since.
 func (j *judge) mayHaveOnlyMarked(node int, at time.Duration) bool {
-	short := func(e scenario.Edge) bool { return j.cramped(node, e) || !j.lives[e.Friend].full.UpThrough(dawn, at) }
-	tookAll := func(e scenario.Edge) bool {
-		length := resumeWithin + j.copyTime(node, e)
-		return j.couldCopy(node, e, length, at-length-1, at-1)
+	shortUntil := dawn
+	for _, e := range j.edges[node] {
+		if j.cramped(node, e) {
+			shortUntil = at
+		}
+		for _, full := range j.lives[e.Friend].full {
+			if full.From <= at {
+				shortUntil = max(shortUntil, min(full.To, at))
+			}
+		}
 	}
-	return slices.ContainsFunc(j.edges[node], short) && !slices.ContainsFunc(j.edges[node], tookAll)
+	return shortUntil != dawn && !slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+		length := resumeWithin + j.copyTime(node, e)
+		return j.couldCopy(node, e, length, shortUntil-length-1, at-1)
+	})
 }
 
 // worstOf gives a link the highest loss and delay that it ever has.

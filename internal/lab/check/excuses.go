@@ -10,6 +10,9 @@ import (
 // A light sender has no more than this waiting, on a link, with the row in question.
 const lightBytes = 2 * (pieceBytes + pieceOverhead)
 
+// newsOfRoom is how long senders may need to hear that a backlog has gone.
+const newsOfRoom = 5 * time.Second
+
 // A wait is a row that was refused, or had not arrived, when its needs had held for resumeWithin.
 type wait struct {
 	row         int
@@ -40,7 +43,7 @@ func (j *judge) excuseFor(w wait) excuse {
 	for q := range j.overload.known(r.From, r.To) {
 		flooded := slices.ContainsFunc(q.floods, func(f flood) bool { return f.peak >= least && f.From <= w.until && f.To >= w.from })
 		for _, b := range q.backlogs {
-			if b.From <= w.until && (b.To >= w.from || refused && b.To >= w.from-resumeWithin) {
+			if b.From <= w.until && (b.To >= w.from || refused && b.To >= w.from-resumeWithin && b.gone >= w.from-newsOfRoom) {
 				met = append(met, b)
 				flooded = flooded && (refused || b.closed <= m.offered) // or the cut closed on it, and it is stranded
 			}
@@ -52,19 +55,23 @@ func (j *judge) excuseFor(w wait) excuse {
 	if len(met) == 0 {
 		return none
 	}
-	stranded, passed, moved := j.demands()[w.row].stranded, dawn, false
+	stranded, passed, begins := j.demands()[w.row].stranded, dawn, w.since
 	for _, b := range met {
-		stranded = stranded || !refused && m.offered < b.closed
-		passed, moved = max(passed, b.To), moved || b.moved <= w.since+resumeWithin || b.closed > w.since
+		stranded, passed = stranded || !refused && m.offered < b.closed, max(passed, b.To)
+		if r.Bytes > pieceBytes { // senders that take turns piece by piece finish their first letters together
+			begins = max(begins, w.since+b.round)
+		}
 	}
+	moved := slices.ContainsFunc(met, func(b backlog) bool { return b.moved <= begins+resumeWithin || b.closed > w.since })
+	overdue := func(from time.Duration) bool { return earliest(from, w.last, j.toDeliver(r, false)...) != forever }
 	switch {
 	case !stranded && j.isLight(w.row):
 		return lightSender
 	case refused:
 		return exempt
-	case stranded && !moved && r.Bytes <= pieceBytes && j.isFirst(w.row, w.since):
+	case stranded && !moved && j.isFirst(w.row, w.since) && (begins == w.since || overdue(begins)):
 		return standstill
-	case earliest(max(w.since, passed), w.last, j.toDeliver(r, false)...) != forever:
+	case overdue(max(w.since, passed)):
 		return pastBacklog
 	}
 	return exempt

@@ -206,12 +206,13 @@ func (j *judge) historyLost(row int, by time.Duration) bool {
 }
 
 // undated reports whether, by a time, no running clock could show that a letter left after its destination had lost
-// history: since then an end has restarted, with no friend to say for how long it was off.
+// history: since the offer an end has restarted, with no friend to say for how long it was off.
 func (j *judge) undated(row int, by time.Duration) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
-	return r.From != r.To && slices.ContainsFunc(j.lives[r.To].losses, func(own loss) bool {
-		began := j.lives[r.To].lastStart(min(own.opened, by))
-		return own.To <= by && j.inDoubt(r.To, own) && (j.restartedAlone(r.To, began, by) || j.restartedAlone(r.From, m.offered, by))
+	to := &j.lives[r.To]
+	return r.From != r.To && slices.ContainsFunc(to.losses, func(own loss) bool {
+		since := max(to.lastStart(min(own.opened, by)), to.off.Next(m.offered-ageMargin(by-m.offered)).From)
+		return own.To <= by && j.inDoubt(r.To, own) && (j.restartedAlone(r.To, since, by) || j.restartedAlone(r.From, m.offered, by))
 	})
 }
 

@@ -57,13 +57,16 @@ type backlog struct {
 	scenario.Span
 	closed time.Duration // the last time in it that the cut opened again, or dawn
 	moved  time.Duration // when the first of its stranded messages arrived
+	gone   time.Duration // when the last of all its messages did
+	round  time.Duration // what the cut needs for the largest message of each pair of ends
 }
 
 // A load is a change at a cut: a row that comes to it, or a change of its capacity.
 type load struct {
 	at              time.Duration
 	bytes, capacity float64
-	stranded        *demand
+	ends            [2]int
+	*demand         // of a row that was accepted
 }
 
 // leastCapacity, in bytes a second, allows for rounding in a sum of links. A cut with less is closed.
@@ -90,10 +93,7 @@ func (o *overload) play(members []int, inside func(int) bool, rows []int) queues
 		if d.offered {
 			offered = append(offered, l)
 		}
-		if l.at = d.joins; d.stranded {
-			l.stranded = d
-		}
-		if d.accepted {
+		if l.at, l.ends, l.demand = d.joins, [2]int{r.From, r.To}, d; d.accepted {
 			accepted = append(accepted, l)
 		}
 	}
@@ -143,18 +143,26 @@ func playFloods(loads []load) (floods []flood) {
 }
 
 func playBacklogs(loads []load) (backlogs []backlog) {
-	var capacity, waiting, stranded float64
+	var capacity, waiting, stranded, round float64
 	var current backlog
 	var counts, closed bool
+	var largest map[[2]int]float64
 	for i := 0; loads[i].at != forever; {
 		now := loads[i].at
 		if waiting == 0 {
-			current, stranded, counts, closed = backlog{scenario.Span{From: now}, dawn, forever}, 0, false, false
+			current, stranded, round, counts, closed = backlog{Span: scenario.Span{From: now}, closed: dawn, moved: forever}, 0, 0, false, false
+			largest = map[[2]int]float64{}
 		}
 		for ; loads[i].at == now; i++ {
-			capacity, waiting = capacity+loads[i].capacity, waiting+loads[i].bytes
-			if d := loads[i].stranded; d != nil {
-				stranded, current.moved = stranded+loads[i].bytes, min(current.moved, d.arrived)
+			l := &loads[i]
+			if capacity, waiting = capacity+l.capacity, waiting+l.bytes; l.demand == nil {
+				continue
+			}
+			if more := l.bytes - largest[l.ends]; more > 0 {
+				round, largest[l.ends] = round+more, l.bytes
+			}
+			if current.gone = max(current.gone, l.arrived); l.stranded {
+				stranded, current.moved = stranded+l.bytes, min(current.moved, l.arrived)
 			}
 		}
 		if capacity < leastCapacity {
@@ -164,6 +172,7 @@ func playBacklogs(loads []load) (backlogs []backlog) {
 		if closed {
 			current.closed, closed = now, false
 		}
+		current.round = max(current.round, crossing(round, capacity))
 		counts = counts || crossing(min(stranded, waiting), capacity) >= backlogForRefusal
 		if current.To = now + crossing(waiting, capacity); current.To > loads[i].at {
 			waiting -= capacity * (loads[i].at - now).Seconds()

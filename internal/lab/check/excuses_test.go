@@ -1,0 +1,77 @@
+package check
+
+import (
+	"strings"
+	"testing"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// Each excuse is tried just within what it is for, and past that.
+
+func TestARestartBeforeALetterDoesNotLeaveItUndated(t *testing.T) {
+	for offered, want := range map[float64][]string{100: nil, 200: {"false_status"}} {
+		r := line(4)
+		r.h.End = sec(300)
+		r.loseDisk(scenario.Wipe, 2, 1)
+		r.loseDisk(scenario.Wipe, 3, 1)
+		for node := 1; node <= 3; node++ { // the destination, with all its friends
+			r.outage(scenario.Kill, node, 50, 105)
+		}
+		r.send(offered, 0, 2).state(offered+10, history.Unknown)
+		if verdict := r.expect(t, want...).Verdict(); strings.Contains(verdict, "no clock") != (want == nil) {
+			t.Error(verdict)
+		}
+	}
+}
+
+func TestAShortageThatWasMadeGoodGivesNoDoubt(t *testing.T) {
+	for freed, want := range map[float64][]string{190: nil, 20: {"false_status"}} {
+		r := line(3)
+		r.h.End = sec(300)
+		r.fault(10, scenario.FillDisk, 1)
+		r.fault(freed, scenario.FreeDisk, 1)
+		r.outage(scenario.Cut, 1, 195, 202)
+		r.loseDisk(scenario.Wipe, 2, 201)
+		r.send(200, 0, 2).state(210, history.Unknown)
+		r.expect(t, want...)
+	}
+}
+
+// The flood's queue is empty at 70 s.
+func TestAFloodExcusesNoWaitThatOutlastsItByMinutes(t *testing.T) {
+	for arrives, want := range map[float64][]string{360: nil, 400: {"late_resume"}} {
+		r := thinBridge()
+		for range 40 {
+			r.send(40, 0, 3).sized(1000).deadline(1000).deliver(80)
+		}
+		r.send(41, 0, 3).deadline(1000).deliver(arrives)
+		r.expect(t, want...)
+	}
+}
+
+func TestABacklogThatHasArrivedExcusesNoRefusal(t *testing.T) {
+	for arrives, want := range map[float64][]string{130: nil, 103: {"late_resume"}} {
+		r := thinBridge()
+		r.s.Links[1].KbitPerS = 48
+		r.outage(scenario.Cut, 1, 1, 100)
+		for range 8 { // two seconds of the bridge
+			r.send(10, 0, 3).sized(1000).deadline(1000).deliver(arrives)
+		}
+		r.offer(131, 4, 3, history.Busy).sized(3000)
+		r.expect(t, want...)
+	}
+}
+
+// Each letter takes 5 s of the bridge, so the two senders' first ones need 10 s.
+func TestABacklogOfLargeLettersMustBeginToMoveToo(t *testing.T) {
+	for first, want := range map[float64][]string{139: nil, 141: {"late_resume", "late_resume"}} {
+		r := thinBridge()
+		r.outage(scenario.Cut, 1, 1, 100)
+		for i := range 40 {
+			r.send(float64(10+i), 4*(i%2), 3).sized(5000).deadline(1000).deliver(first + float64(i))
+		}
+		r.expect(t, want...)
+	}
+}
