@@ -38,6 +38,9 @@ func drain(t *Table, slot int) (adverts []advert, haste Haste) {
 // relayed is a star whose friend 0 leads to a field's sink, and whose friend 1 has heard all and lies below.
 func relayed(id wire.ID) (t *Table, level Level, now time.Duration) {
 	t, level = star(2), Floor+100*Neper
+	if id.Landmark() {
+		level = Top - 10*Neper
+	}
 	tell(t, 0, 0, advert{id: id, level: level})
 	tell(t, 0, 1, advert{id: id, level: t.Level(id) - 3*Neper})
 	for range fineTicks {
@@ -67,6 +70,20 @@ func TestChangesThatLeaveAWayUpAreToldOnceOnTheTick(t *testing.T) {
 		if !table.Quiet() {
 			t.Error("another tick is due")
 		}
+	}
+}
+
+func TestAFarLandmarkHasAWiderDeadBand(t *testing.T) {
+	table, level, now := relayed(landmark)
+	far := level - 100*Neper
+	tell(table, now, 1, advert{id: landmark})
+	tell(table, now, 0, advert{id: landmark, level: far, epoch: 1})
+	table.tick(now)
+	drain(table, 1)
+	tell(table, now, 0, advert{id: landmark, level: far + 3*Neper/2, epoch: 1})
+	table.tick(now)
+	if told, _ := drain(table, 1); len(told) > 0 || table.Len() != 1 {
+		t.Errorf("%v was told", told)
 	}
 }
 

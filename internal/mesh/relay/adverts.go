@@ -17,10 +17,10 @@ const (
 	// Even those of a burst are this far apart, which lets changes merge.
 	leastGap = 20 * time.Millisecond
 
-	// Each gap grows by its own length for this much lag, until the processors have time to spare for mail.
-	// The tick goes on meanwhile.
-	lagPerGap   = 10 * time.Millisecond
-	mostSlowing = 16
+	// The gaps grow with lag, until the processors have time to spare for mail. From 0.1 s of it, little but the tick is left.
+	gapPerLag      = 60
+	leastGapPerLag = 6
+	longestLag     = 200 * time.Millisecond
 
 	// A batch takes about this long on the wire at most, since mail waits behind it.
 	advertAirtimeMS = 20
@@ -81,7 +81,8 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 	if again > now {
 		return parcel, again
 	}
-	lag := r.Links.Lag(now)
+	lag := min(r.Links.Lag(now), longestLag)
+	r.Fields.Lag = lag
 	size := int(min(link.MaxParcel, max(leastBatch, int64(l.KbitPerS())*(advertAirtimeMS+lag.Milliseconds())/8)))
 	room := min(size, 1+untold*field.MaxAdvert)
 	b := r.Fields.Tell(slot, append(make([]byte, 0, room), parcelAdverts), size)
@@ -89,14 +90,13 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 		return parcel, wire.Never
 	}
 	parcel = link.Parcel{Bytes: b, Owner: batch{}}
-	if haste&field.Urgent == 0 && l.State() == link.Up && l.Loss() < lazyLoss {
+	if (haste&field.Urgent == 0 || lag > shortOfTime) && l.State() == link.Up && l.Loss() < lazyLoss {
 		parcel.Lazy, parcel.Owner = true, batch{b[1:]}
 	}
-	slowing := min(1+lag/lagPerGap, mostSlowing)
-	t.telling, t.tellAt = !parcel.Lazy, now+slowing*leastGap
+	t.telling, t.tellAt = !parcel.Lazy, now+leastGap+leastGapPerLag*lag
 	t.owed = mailPerAdvert * (len(b) + link.Overhead)
 	if untold, _ = r.Fields.Untold(slot); untold == 0 && tokens != nil { // waiting would make a full batch no fuller
-		tokens.take(now, slowing*gap)
+		tokens.take(now, gap+gapPerLag*lag)
 	}
 	return parcel, 0
 }
