@@ -137,7 +137,7 @@ func TestAFriendCannotFillTheDisk(t *testing.T) {
 			net := mesh(t, "home:left home:right home:router router:absent", prepare(t))
 			home, router, absent := net["home"], net["router"], net["absent"]
 			count := home.pour(absent, 200, 60000)
-			eventually(t, "its share to be full", home.waitsForRoom)
+			eventually(t, "more mail to arrive than its share holds", func() bool { return absent.status().Mail.Unread == count })
 			for range 10 {
 				router.do("send", "home", "a short message", "--wait")
 				time.Sleep(100 * time.Millisecond)
