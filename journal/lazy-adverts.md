@@ -50,6 +50,8 @@ That is the main cost that is left, and all these attempts on it failed. They ar
 | Only the strongest way may bring an epoch, and a new epoch discards lower friends' levels | Within noise on `thin`, and 15% more batches in a hurricane. The withdrawal has gone everywhere before the epoch comes. |
 | Large falls are told at once | 37% more batches in a hurricane. They run ahead of the wave. |
 | False peaks wait for the tick too, until a packet meets them | p99 1,039 against 214, and nearly as many batches. |
+| A withdrawal is quick only for its first 5 to 12 hops | From 20% fewer quick batches to 27% more, and on `thin` a p99 of 1.2 to 1.4 s against 1.0. |
+| A node that loses one way up to a withdrawal skips its next ticks | 6 to 22% fewer adverts on ticks, and 7 to 16% more quick batches. |
 
 What might work is to order nodes by epoch first, as Babel does, and to search for the other bridge with a query that dies after a few hops.
 
@@ -64,6 +66,21 @@ What might work is to order nodes by epoch first, as Babel does, and to search f
 
 Those runs had 50 ms between urgent batches, where the product has 100. A tight bucket saves little in a repair, which has to happen anyway, and makes mail wait. It saves much
 in an election, where each landmark's front would be a datagram on every link. With the gaps 16 times as long, as under lag, the model's hurricane took half the batches and no more adverts.
+
+## Short of time
+
+A hurricane of 1,200 on modelled cores, at 40 nodes a core and a strain of 10.
+
+| Under lag | p99, ms | Refused | Batches, thousands | Cold start, s |
+|---|---|---|---|---|
+| The quick gap grows by 30 times the lag, and the urgent one by 10 | 7,438 | 26 | 734 | 43 |
+| Both by 30, and urgent batches are lazy too | 4,910 | 20 | 682 | 55 |
+| Both by 80 | 4,522 | 14 | 554 | 55 |
+| Both by 60, the tick by 20 and the wait for echoes by 10 | 4,276 | 14 | 579 | 57 |
+| **The same, with the usual wait for echoes** (this run also left rises for the tick) | 3,871 | 9 | 571 | 53 |
+
+Most urgent batches were requests for epochs of dead landmarks. At a strain of 12, the code before the tick had 466 violations, and the first row none.
+The cost is a slower cold start on such cores, and a dead field that lingers for up to 40 s.
 
 ## Wrong guesses
 

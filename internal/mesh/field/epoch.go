@@ -14,8 +14,7 @@ import (
 // adverts to those who asked, and from there spreads only with adverts that were due anyway.
 const (
 	// Most offers that outlive a withdrawal are echoes, and vanish by themselves: within this time if the field is pressing.
-	echoTime   = 200 * time.Millisecond
-	echoPerLag = 10
+	echoTime = 200 * time.Millisecond
 
 	firstRequestRetry = 500 * time.Millisecond
 	lastRequestRetry  = 4 * time.Second
@@ -79,7 +78,7 @@ func (t *Table) openRequest(now time.Duration, r uint16, epoch uint32) *request 
 
 // wantEpoch asks for an epoch if the field is still withdrawn, and still offered, once its echoes have had their time.
 func (t *Table) wantEpoch(now time.Duration, r uint16) {
-	after := echoTime + echoPerLag*t.Lag
+	after := echoTime
 	if !t.rows[r].pressing() {
 		after = 2 * t.period()
 	}

@@ -73,6 +73,28 @@ func TestChangesThatLeaveAWayUpAreToldOnceOnTheTick(t *testing.T) {
 	}
 }
 
+func TestLagPutsTheTickOff(t *testing.T) {
+	table, level, now := relayed(small)
+	table.Lag = 100 * time.Millisecond
+	if tell(table, now, 0, advert{id: small, level: level + 2*Neper}); table.Due() < now+2*time.Second {
+		t.Errorf("the tick is due in %v", table.Due()-now)
+	}
+}
+
+func TestANewWayOrADeepSagDoesNotWaitForTheTick(t *testing.T) {
+	for name, change := range map[string]advert{"rise": {level: 2 * leap}, "sag": {level: -5 * Neper / 2, sag: 5}} {
+		table, level, now := relayed(landmark)
+		table.Connect(now, 0, NewCable(0, 1<<20), true) // this cable makes up no sag
+		table.Connect(now, 1, NewCable(4*delayPerNeper, 1<<30), true)
+		table.tick(now)
+		drain(table, 1)
+		tell(table, now, 0, advert{id: landmark, level: level + change.level, sag: change.sag})
+		if told, haste := drain(table, 1); len(told) != 1 || haste != Quick {
+			t.Errorf("%s: told %v with haste %d", name, told, haste)
+		}
+	}
+}
+
 func TestAFarLandmarkHasAWiderDeadBand(t *testing.T) {
 	table, level, now := relayed(landmark)
 	far := level - 100*Neper
