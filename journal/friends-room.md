@@ -39,6 +39,8 @@ that loses its disk together with both keepers of a batch no longer finds it at 
 - **Damage before a letter that was confirmed alone** made the catch-up drop the letter, although the node's own disk had it. Calling that a doubt made other letters `unknown`
   for nothing (seeds 826, 846 and 248243). What lies past a hole is now always kept, and with no doubt its verdicts are ignored.
 
+Once a trim past a hole replaces nothing, the model has no counterexample for `without/one-trim-at-a-time` (16 million states), so that run is gone. The code still trims one at a time.
+
 ## An open fault
 
 The model's `limit/fork-and-no-room`: a letter has only its mark at the full friend F, while G is away, and is read. The node goes back to an image. Now F is away and G is in reach,

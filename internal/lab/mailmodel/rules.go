@@ -51,7 +51,6 @@ const (
 	cursorKeepsBranch
 	cancelLostBranch
 	rewriteLive
-	oneTrimAtATime
 	deadWhenSafe
 	dropWhenSafe
 	tokenForDrop

@@ -133,7 +133,7 @@ func (m *model) trim() {
 	if m.without(deadWhenSafe) || m.earlyDeath {
 		all = e.records(e.log)
 	}
-	if e.replaced(e.log) != e.replaced(safe) && !m.without(oneTrimAtATime) {
+	if e.replaced(e.log) != e.replaced(safe) { // one trim at a time
 		return
 	}
 	for top := range e.nBatches {
