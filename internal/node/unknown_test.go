@@ -116,6 +116,23 @@ func TestARecordProvesALetterNewBeforeBothTownsGoDark(t *testing.T) {
 	})
 }
 
+func TestAFriendNeedsNoProof(t *testing.T) {
+	w := &towns{Network: settled(t, 1, cable("home", "clinic", ms, 10_000), cable("clinic", "c3", ms, 10_000)), t: t}
+	w.IgnoreInbox("clinic", true)
+	w.each(w.Kill, "clinic", "c3")
+	w.each(w.Wipe, "clinic", "c3")
+	w.each(w.Start, "clinic", "c3")
+	w.opens("clinic")
+	w.restart("home", func(identity.Name) { w.Run(time.Minute) })
+	w.Run(resumption)
+	w.Kill("clinic")
+	w.Send("home", labelled("clinic", "m1", 0))
+	w.Run(100 * ms)
+	w.restart("home")
+	w.Start("clinic")
+	w.reads(resumption, "m1")
+}
+
 func TestALetterSettlesAfterMonthsOff(t *testing.T) {
 	onSeeds(t, func(w *towns, friends int) {
 		w.become(resumption, "delivered", w.write(0, "m1")...)

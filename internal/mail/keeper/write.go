@@ -54,7 +54,7 @@ func (s *shelf) plan(w *write, messages []Message, epoch uint64, room int64) (ok
 		case Term:
 			if m.Term > l.Term {
 				// The label goes first, since a crash may keep only some records, and a batch must bring its term.
-				l.Term, l.sealedTerm = m.Term, slices.Clone(m.Sealed)
+				l.Term, l.Era, l.sealedTerm = m.Term, m.Era, slices.Clone(m.Sealed)
 				w.append(mark.Run{}, l.encode())
 			}
 		case Erase:

@@ -85,7 +85,7 @@ func (s *secrets) open(purpose byte, sealed []byte) *wire.Reader {
 }
 
 func (s *secrets) sealTerm(t *term) *keeper.Message {
-	return &keeper.Message{Verb: keeper.Term, State: keeper.State{Term: t.id}, Sealed: s.seal('n', t.append(nil))}
+	return &keeper.Message{Verb: keeper.Term, State: keeper.State{Term: t.id, Era: t.era}, Sealed: s.seal('n', t.append(nil))}
 }
 
 func (s *secrets) openTerm(id mark.Term, sealed []byte) (term, error) {
