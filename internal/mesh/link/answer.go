@@ -9,8 +9,8 @@ import (
 // A bare acknowledgement costs a packet, and wakes the friend. So it rides on a parcel where that delays no resend
 // by much, and is not asked for where a loss would show without it.
 const (
-	// replyWait outlasts the sync that a reply waits for on a usual disk.
-	replyWait = 10 * time.Millisecond
+	// leastReplyWait outlasts the sync that a reply waits for on a usual disk.
+	leastReplyWait = 20 * time.Millisecond
 	// On a slow wire an answer costs nearly as much as a short parcel, so it waits this long for company.
 	slowWait = 400 * time.Millisecond
 	// A link that fails more of its round trips than this would too often lose the packet that shows a loss, too.
@@ -26,24 +26,26 @@ type debt struct {
 
 // replies says whether it pays to wait for a reply. A wait that needs its own alarm costs more than it could save.
 type replies struct {
-	askedAt time.Duration // 0 if none is expected
-	late    float64       // the share that did not come within replyWait
+	dueAt time.Duration // 0 if none is expected
+	late  float64       // the share that came later than that
 }
 
-func (r *replies) asked(now time.Duration) {
+func (r *replies) asked(now, wait time.Duration) {
 	r.sent(now, false)
-	r.askedAt = now
+	r.dueAt = now + wait
 }
 
 func (r *replies) sent(now time.Duration, reply bool) {
 	switch {
-	case r.askedAt == 0:
-	case now > r.askedAt+replyWait:
-		r.late, r.askedAt = r.late+(1-r.late)/8, 0
+	case r.dueAt == 0:
+	case now > r.dueAt:
+		r.late, r.dueAt = r.late+(1-r.late)/8, 0
 	case reply:
-		r.late, r.askedAt = r.late-r.late/8, 0
+		r.late, r.dueAt = r.late-r.late/8, 0
 	}
 }
+
+func (s *Set) replyWait(now time.Duration) time.Duration { return leastReplyWait + s.Lag(now) }
 
 // owe takes a packet from the friend. A gap before it is reported at once, since the friend may have no timer on it.
 func (l *Link) owe(now time.Duration, f *frame, mail, gap bool) {
@@ -52,7 +54,7 @@ func (l *Link) owe(now time.Duration, f *frame, mail, gap bool) {
 		d.packets, d.mail = d.packets+1, d.mail || mail
 	}
 	if u == ackWithReply {
-		l.replies.asked(now)
+		l.replies.asked(now, l.set.replyWait(now))
 	}
 	switch {
 	case u != ackLater && f.parcel != nil && len(f.parcel) < mtu/3 && l.slowWire():
@@ -60,7 +62,7 @@ func (l *Link) owe(now time.Duration, f *frame, mail, gap bool) {
 	case gap && !l.meter.lossy() || u == ackNow || u == ackWithReply && l.replies.late > 0.5:
 		d.dueAt = min(d.dueAt, now)
 	case u == ackWithReply:
-		d.dueAt = min(d.dueAt, now+replyWait)
+		d.dueAt = min(d.dueAt, l.replies.dueAt)
 	}
 }
 

@@ -14,7 +14,7 @@ type urgency uint8
 const (
 	ackLater     urgency = iota // with whatever is sent next
 	ackNow                      // at once
-	ackWithReply                // with the reply to its parcel, or after replyWait
+	ackWithReply                // with the reply to its parcel, or after a short wait for one
 )
 
 // A frame is the plain text of a sealed packet. Numbers travel as their low bits.
