@@ -34,6 +34,8 @@ that loses its disk together with both keepers of a batch no longer finds it at 
 - **A friend that came back on an old disk was told to drop** what later trims had replaced, before it had those trims again (seed 20003365; 245135b had the same order).
   No friend now drops anything while a safe batch lacks a copy that it can get.
 - **Bodies could go past a share, and acknowledgements could not,** so a wipe brought a body back without its end. New small batches may go further than bodies.
+- **On a full disk each owner took the spare room for its own,** until not even a mark or an order to drop fitted, and a hub's leaves were stuck for good. Owners are now told a quarter of
+  it, and labels may go further than any batch.
 - **A refill that did not wait for the repair** left a window in which a batch was safe with no copy (`without/refill-when-copied`).
 - **A marked batch is a hole,** and a fork dropped all that lay past a hole (`without/safe-hole-in-fork`). A hole that was safe no longer does that.
 - **Damage before a letter that was confirmed alone** made the catch-up drop the letter, although the node's own disk had it. Calling that a doubt made other letters `unknown`

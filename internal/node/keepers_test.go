@@ -121,6 +121,28 @@ func TestAFullShareStillTakesAcknowledgementsAndOutcomes(t *testing.T) {
 	w.become(0, "delivered", ids...)
 }
 
+func TestLeavesDoNotUseUpTheReserveOfAHubWhoseDiskIsFull(t *testing.T) {
+	t.Parallel()
+	const leaves = 8
+	var links []sim.Link
+	for i := range leaves {
+		links = append(links, cable("hub", nth(i), ms, 100_000))
+	}
+	net := settled(t, 1, links...)
+	for i := range leaves * 10 {
+		net.Send(nth(i%leaves), labelled("nobody", "waits", 60_000))
+		net.Run(time.Second)
+	}
+	net.Disk("hub").SetFree(0)
+	for i := range leaves * 200 {
+		size := 100
+		if i/leaves%20 == 0 {
+			size = 30_000
+		}
+		deliverSize(t, net, nth(i%leaves), nth((i+1)%leaves), size, resumption)
+	}
+}
+
 func TestACatchUpThatOutgrowsTheFriendsOpens(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 3, 1_000_000)
