@@ -107,9 +107,10 @@ func TestARepeatDoesNotJoinItsOriginal(t *testing.T) {
 	}
 }
 
-func TestASenderIsToldOfABodyThatIsGivenUp(t *testing.T) {
+func TestOnlyAPatientSenderIsToldOfABodyThatIsGivenUp(t *testing.T) {
 	r, _ := testRelay()
-	r.admit(0, &Packet{From: 2, To: Address{ID: 1002}, Hops: 1})
+	r.admit(0, &Packet{From: 2, To: Address{ID: 1002}, Hops: 1, Patient: true})
+	r.admit(0, &Packet{From: 4, To: Address{ID: 1004}, Hops: 1})
 	now := time.Duration(0)
 	for ; r.Stranded == 0; now += 100 * time.Millisecond {
 		r.Advance(now)
