@@ -1,0 +1,65 @@
+# An independent check of the new mail, its judges and its tests
+
+Someone who wrote none of the code read all that changed since 245135b in the mail packages, the store, the upgrade, the cache, both judges and the existing tests.
+Figures are from the simulator unless they are marked real.
+
+## Faults in mail
+
+Each was shown with a failing test before it was reported. The search had drawn none of them, or its judge had excused them.
+
+| Fault | Cause | Now |
+|---|---|---|
+| Acknowledged letters were listed again after a wipe, and `delivered` became `unknown`. | Bodies could go past a friend's share, and the small records that end them could not. | Fixed in b22585f. |
+| One destination with small friends and no reader took all 64 MiB of its sender's outbox, so every other name got 429. | Uncopied letters had left the limits of their name. | Fixed in 2e2d31e. |
+| A letter became `unknown` when its sender's friends restarted one at a time. | A boot's note was replaced, and with it the link to the boot before. Its test passed because the name's record had already given the proof. | Fixed in ec618cd. |
+| Four leaves of a hub with a full disk got no more mail after 68 letters. | Each took the hub's spare room as its own, trims freed nothing, and in the end not even a mark fitted. | HUB |
+
+**A wrong guess.** I suspected that a trim with no copy makes friends drop the last copy of a delivered letter. Twenty runs lost nothing, because the freed room took the trim at once,
+and I withdrew it. The search then found it (seeds 10013665 and 20003365), and 310e14e fixed it.
+
+**What held.**
+
+- An inbox at its 128 MiB made its sender wait and then refuse, and a short deadline still ended as `expired`. After a wipe all 2,109 letters were read in order.
+- An outbox of 200,000 letters refused the next. They all lapsed, outlasted a restart, and settled in 2.4 s. A later letter took 0.7 s.
+- Real: four nodes of 245135b, two of which had lost history, were upgraded in three orders, twice with an end wiped at once. Old cursors, keys, pending letters and one that had lapsed all came out right.
+- By reading only: a stale or damaged cached era costs a round trip, since a letter moves only on a proof that counts from its first leaving. The store's new tails, sectors and signs showed no fault.
+
+## Promises that are not kept
+
+The words of the assumptions and the one limit in `docs/promises.md` are those of 245135b. These cases are outside them.
+
+- **The one limit has grown in fact.** It says that a reader with a cursor repeats nothing. With an image and no room at any friend it can ([friends-room.md](friends-room.md#an-open-fault)).
+- **An undated letter** is `unknown` and never arrives, although nothing of it was lost. The node cannot know better, but the scenario does. Its trigger, an end that restarts with all its friends, is an ordinary
+  blackout. It is far rarer than in 245135b: 2 seeds in 5,000, and none in my 1,600. I would call it an open miss, and no exception. The verdict did not show it, and now does.
+- **A letter that fits at no friend and that nobody reads** stays `unconfirmed` past its deadline, where promise 3 gives it 30 s. The judge fails that, rightly.
+- **Mail that fitted at no friend and went with its node's disk** counts as `erased`, although friends were in reach and kept their disks. That is wider than the report's first meaning of the word.
+
+## The judges
+
+[judges-read-the-disks.md](judges-read-the-disks.md) lists every change that the diff has, but for 09e6bcc, which is the last point above. I got five faulty histories past the new rules. `check/excuses_test.go` has each.
+
+| It passed | Now |
+|---|---|
+| `unknown` for a letter that was offered long after its destination's restart, as undated. The rule of 245135b had failed that. | The restart must end after the offer. |
+| `unknown` after a wipe, because a friend had once been full, three minutes before. | A friend that could take everything since then ends the doubt. |
+| A letter that outlasted a flood by any length of time. Runs now go on while anything settles, and only a letter that never came was checked. | Five minutes past the flood, it is late. |
+| A refusal up to 30 s after a backlog that had wholly arrived. | It is excused only until 5 s after the last arrival. |
+| A backlog of letters over 1,000 bytes that did not begin to move. | It has 30 s, and the time for one letter of each pair of ends. |
+
+The tighter rules changed no verdict on 1,600 seeds of the search from 10,200,000, or on 8 of the survey at 120 nodes. So they guard, and have found nothing yet.
+
+I accept the other rules: erasure by the disks, the friendless node, the clients' watch, first books, give-ups, and the audit's. Two stay weak. Where a friend's share is under four times a node's mail, the judge
+expects no copy of anything, which is how the first fault above got by. And a sender with one letter of over 2,000 bytes is not light.
+
+## The tests
+
+Every changed or deleted test has a cause in the design, and none needed restoring. These ask less than they did.
+
+| Test | Change | Cause |
+|---|---|---|
+| `TestARefilledFriendIsEnoughToBringAllMailBack` | Replaced by two that ask for no repeat, and for two copies again. | A refill is a mark now. A node that loses its disk with both keepers no longer finds a third copy. |
+| `TestLettersThatAreNeverFinishedTakeBoundedMemoryForABoundedTime` | 10 MiB may be held for 7 days, and not 2 MiB after 45 s. | What has crossed is kept. |
+| `TestDamageIsNoticedInEveryLog`, `FuzzDamage` | Damage to a friend's copy is reported, and closes nothing. | Only that friend is concerned. |
+| `TestAnAcknowledgementWaitsForTheCopy` | Deleted. | The page is an ordinary reader. |
+| `TestIdleNodeIsSilentAndStopsCleanly` | It ignores the cache, and the times of folders. | `TestAnIdleNodeLeavesItsCacheAlone` covers that in the simulator. |
+| `TestARateIsNotTrustedAtFirst` | Deleted with its mechanism. | `node/limits_test.go` has what replaced that. |
