@@ -12,7 +12,7 @@ Each was shown with a failing test before it was reported. The search had drawn 
 | Acknowledged letters were listed again after a wipe, and `delivered` became `unknown`. | Bodies could go past a friend's share, and the small records that end them could not. | Fixed in b22585f. |
 | One destination with small friends and no reader took all 64 MiB of its sender's outbox, so every other name got 429. | Uncopied letters had left the limits of their name. | Fixed in 2e2d31e. |
 | A letter became `unknown` when its sender's friends restarted one at a time. | A boot's note was replaced, and with it the link to the boot before. Its test passed because the name's record had already given the proof. | Fixed in ec618cd. |
-| Four leaves of a hub with a full disk got no more mail after 68 letters. | Each took the hub's spare room as its own, trims freed nothing, and in the end not even a mark fitted. | HUB |
+| Four leaves of a hub with a full disk got no more mail after 68 letters. | Each took the hub's spare room as its own, trims freed nothing, and in the end not even a mark fitted. | Fixed in 2d4f1e1. It then held on 24 seeds with 2 to 11 leaves, one or two hubs, and restarts. |
 
 **A wrong guess.** I suspected that a trim with no copy makes friends drop the last copy of a delivered letter. Twenty runs lost nothing, because the freed room took the trim at once,
 and I withdrew it. The search then found it (seeds 10013665 and 20003365), and 310e14e fixed it.

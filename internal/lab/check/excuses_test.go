@@ -75,3 +75,21 @@ func TestABacklogOfLargeLettersMustBeginToMoveToo(t *testing.T) {
 		r.expect(t, want...)
 	}
 }
+
+func TestWhatHadNoRoomAtAnyFriendIsErased(t *testing.T) {
+	// At 21 s a node whose only friend is full loses its disk, and with it what it wrote at 1 s.
+	wipe := func(r run, node int) letter {
+		r.fault(0, scenario.FillDisk, 1)
+		r.loseDisk(scenario.Wipe, node, 20)
+		r.h.Measures.Disks = &history.Disks{Erasures: []history.Erasure{{Node: node, At: sec(21), First: sec(1), Last: sec(1)}}}
+		return r.send(1, 0, 2).deadline(5)
+	}
+	late := func(l letter) { l.state(6, history.Unconfirmed).state(7, history.Delivered) }
+	runCases(t, map[string]func(run){
+		"ok: delivered after its deadline":         func(r run) { late(wipe(r, 2)) },
+		"lost false_status: delivered before that": func(r run) { wipe(r, 2).state(2, history.Delivered) },
+		"lost false_status: a disk still had it":   func(r run) { late(wipe(r, 2)); r.h.Measures.Disks.Erasures = nil },
+		"ok: the outcome of a letter that arrived": func(r run) { wipe(r, 0).deadline(25).read(2) },
+		"lost: a letter that had not, with a copy": func(r run) { wipe(r, 0).deadline(25) },
+	})
+}

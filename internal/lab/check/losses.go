@@ -168,14 +168,15 @@ func (j *judge) senderErasure(row int, from time.Duration) time.Duration {
 }
 
 // inboxErasure is erasure, for the entry at its destination. Mail to oneself can be read with no friend's copy, and
-// so can an entry that fits at no friend. That one may not be called delivered.
+// so can an entry that fits at no friend. That one may be called delivered only once it was unconfirmed, since its
+// sender then has no body to send again.
 func (j *judge) inboxErasure(row int) time.Duration {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	if r.From == r.To {
 		return j.senderErasure(row, m.offered)
 	}
 	taken, held := min(m.settled, m.arrived, j.h.End), 1
-	if m.state != history.Delivered && j.disksRead() && j.mayHaveOnlyMarked(r.To, taken) {
+	if (m.state != history.Delivered || m.wavered) && j.disksRead() && j.mayHaveOnlyMarked(r.To, taken) {
 		held = 0
 	}
 	return j.erasure(r.To, m.offered, taken, held, m.offered)
