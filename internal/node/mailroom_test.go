@@ -65,7 +65,7 @@ func TestANodeWhoseShareHasShrunkCanStillTrim(t *testing.T) {
 	w.become(resumption, "delivered", w.write(0, "after")...)
 }
 
-func TestANodeThatIsCutOffAcceptsNoMoreThanItsFriendCanTake(t *testing.T) {
+func TestANodeThatIsCutOffAcceptsMoreThanItsFriendCanTake(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 1_000_000)
 	w.Disk("h1").SetFree(4 * 3 << 20)
@@ -76,7 +76,7 @@ func TestANodeThatIsCutOffAcceptsNoMoreThanItsFriendCanTake(t *testing.T) {
 	for i := range 100 {
 		if answer := w.try("home", labelled("clinic", fmt.Sprint("m", i), mail.MaxBody)); answer.Err == nil {
 			ids = append(ids, answer.ID)
-		} else if len(ids) < 20 || !errors.Is(answer.Err, mail.ErrDiskFull) && !errors.As(answer.Err, new(*mail.Busy)) {
+		} else if len(ids) < 20 || !errors.As(answer.Err, new(*mail.Busy)) {
 			t.Fatalf("after %d offers: %v", len(ids), answer.Err)
 		}
 		w.Run(time.Minute)

@@ -97,7 +97,7 @@ func TestAcknowledgingOneByOneEmptiesAFullShare(t *testing.T) {
 	r.wantRoom()
 }
 
-func TestANodeThatStartsCutOffAcceptsNoMoreThanItsShare(t *testing.T) {
+func TestANodeThatStartsCutOffAcceptsMoreThanItsShareAndHasCopiesOnceThatFits(t *testing.T) {
 	t.Parallel()
 	r := withShare(t, 4<<20)
 	r.cut = true
@@ -107,14 +107,18 @@ func TestANodeThatStartsCutOffAcceptsNoMoreThanItsShare(t *testing.T) {
 		r.own.offer("own", mail.MaxBody, time.Hour)
 		r.run(time.Second)
 	}
-	if r.unread() < 40 {
+	if r.unread() != 200 {
 		t.Errorf("it accepted %d", r.unread())
 	}
 	r.cut = false
 	r.own.boot(r.own.Memory, disk.Origin{})
 	r.run(time.Minute)
-	_, cursor, _ := r.own.box.Inbox(r.now, "", 20)
-	r.own.box.Ack(r.now, cursor, func(error) {})
+	_, cursor, _ := r.own.box.Inbox(r.now, "", 60)
+	for r.unread() > 20 {
+		r.own.box.Ack(r.now, cursor, func(error) {})
+		r.run(time.Second)
+		_, cursor, _ = r.own.box.Inbox(r.now, "", 60)
+	}
 	r.run(time.Minute)
 	r.wantRoom()
 }
