@@ -81,6 +81,9 @@ func TestANodeThatIsCutOffAcceptsMoreThanItsFriendCanTake(t *testing.T) {
 		}
 		w.Run(time.Minute)
 	}
+	if len(ids)*mail.MaxBody <= 3<<20 {
+		t.Errorf("it accepted only %d", len(ids))
+	}
 	w.Restore("home", "h1")
 	w.become(resumption, "delivered", ids...)
 	w.become(resumption, "delivered", w.write(mail.MaxBody, "after")...)

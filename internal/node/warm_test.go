@@ -102,7 +102,7 @@ func TestAnIdleNodeLeavesItsCacheAlone(t *testing.T) {
 		}
 		return total
 	}
-	net.Run(35 * time.Minute)
+	net.Run(15 * time.Minute)
 	before := saves()
 	if net.Run(time.Hour); saves() != before || before == 0 {
 		t.Errorf("%d files were saved at first, and %d while idle", before, saves()-before)
