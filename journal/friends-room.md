@@ -30,7 +30,7 @@ that loses its disk together with both keepers of a batch no longer finds it at 
 - **A trim dropped the only copy of a body** (seed 10013665). It mixed bodies that the friend held with others, outgrew the spare room, and was only marked. With full friends a trim
   now keeps the two apart, and a friend drops nothing while a trim of its bodies has no copy.
 - **`delivered` for a cancelled letter with no copy.** Its sender has dropped the body, so saying so at once seemed to cost nothing, and it would keep promise 3's 30 s. In the same seed a wipe
-  then made it untrue. It is now said once a reader has seen the letter. With full friends and no reader, such a letter stays `unconfirmed` past the 30 s.
+  then made it untrue. Waiting for a reader broke promise 3 instead, and protects no mail, since the sender has dropped the body. So a cancel gets `taken`, and such an entry is erased if its one disk goes.
 - **A friend that came back on an old disk was told to drop** what later trims had replaced, before it had those trims again (seed 20003365; 245135b had the same order).
   No friend now drops anything while a safe batch lacks a copy that it can get.
 - **Bodies could go past a share, and acknowledgements could not,** so a wipe brought a body back without its end. New small batches may go further than bodies.

@@ -76,7 +76,7 @@ func (m *model) judge(s *state) {
 			m.breaks(falseExpired)
 		}
 	}
-	if oneDisk := to.losses+to.friendLosses == 1 && to.trims == 0; to.phase == open && !to.secret && (!to.forgot || oneDisk) {
+	if oneDisk := to.losses+to.friendLosses == 1 && to.trims == 0 && !m.bodiless; to.phase == open && !to.secret && (!to.forgot || oneDisk) {
 		var there uint8
 		for listed, b := m.listed(s), uint8(0); b < to.nBatches; b++ {
 			if x := &to.batches[b]; listed.has(b) || x.op == opAck {
