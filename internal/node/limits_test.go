@@ -155,3 +155,22 @@ func TestALargeLetterKeepsAThinWayBusy(t *testing.T) {
 		}
 	})
 }
+
+// Thirty senders hold minutes of the bridge, so the letter's pieces are still queued when its deadline passes.
+func TestALetterThatLapsesInALongQueueSettlesSoon(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		net := twoShores(t, seed, 20)
+		net.Run(time.Minute)
+		for i := range 30 {
+			net.Send(nth(1+i), offer(nth(shoreSize+i), 16_000))
+		}
+		brief := offer(nth(2*shoreSize-1), 16_000)
+		brief.Deadline = 20 * time.Second
+		net.Send(nth(32), brief)
+		net.Run(time.Second)
+		net.Send(nth(32), offer(brief.To, 100))
+		if net.Run(30 * time.Second); net.Node(nth(32)).Status().Mail.Unconfirmed > 0 {
+			t.Error("it is unconfirmed 10 s after its deadline")
+		}
+	})
+}

@@ -1,6 +1,12 @@
 package outbox
 
-import "time"
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mesh/post"
+)
 
 const (
 	// A sweep begins with this many letters of each chain, which is about a datagram.
@@ -44,5 +50,33 @@ func (o *Outbox) answered(now time.Duration, m *message) {
 	q.sweeps, q.sweepAt = 0, min(q.sweepAt, now+leastSweep)
 	if m.asking != notAsking {
 		o.sweepOn(now, q, m.chain, 2)
+	}
+}
+
+// askApart sends a copy of the first cancels as a signal, if the path is so slow that they would wait long among bodies.
+// It is no flight of the path's, since it overtakes those.
+func (o *Outbox) askApart(now time.Duration, q *queue) {
+	if len(q.asks) == 0 || now < q.askedAt+q.path.Timeout() || q.path.Limit().Load == 0 && !q.path.Patient(now) {
+		return
+	}
+	var request letter.Request
+	var datagram []byte
+	for _, m := range q.asks[:min(len(q.asks), sweepSize)] {
+		if m.final != nil || !m.cancelled() || !m.bound || !o.log.Reached(maillog.Durable, m.ready) {
+			continue
+		}
+		if datagram == nil {
+			o.Serial = (o.Serial + 1) % letter.Serials
+			request = o.request(q, m)
+			datagram = request.AppendHead(nil)
+		}
+		item := o.item(now, part{m, -1})
+		if longer := request.AppendItem(datagram, &item); m.era == request.Era && len(longer) <= post.MaxPayload {
+			datagram, m.leftAt = longer, min(m.leftAt, now)
+		}
+	}
+	if datagram != nil {
+		q.askedAt = now
+		o.Office.SendWith(now, q.to.name, post.Signal, datagram, post.Hints{})
 	}
 }

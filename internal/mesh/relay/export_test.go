@@ -8,7 +8,7 @@ import (
 
 // ShutGate has the relay believe that it is full of bodies that have come as far as any can.
 func (r *Relay) ShutGate(now time.Duration) {
-	r.load.bodies, r.load.byHops[HopLimit] = r.load.bodies+closeToAllAt, closeToAllAt
+	r.load.bodies, r.load.byHops[HopLimit] = r.load.bodies+closeAt+urgentRoom, closeAt+urgentRoom
 	r.setGate(now, HopLimit)
 }
 

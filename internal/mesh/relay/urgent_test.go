@@ -75,7 +75,7 @@ func TestGateClosesToUrgentBodiesLast(t *testing.T) {
 		friend.enqueue(0, 0, &Packet{Hops: hops, Urgent: true})
 		return friend.dequeue(0, 0, nil) != nil
 	}
-	if a, b, c := passes(closeAt, 0), passes(closeToAllAt, 4), passes(closeToAllAt, 5); !a || b || !c {
+	if a, b, c := passes(closeAt, 0), passes(closeAt+urgentRoom, 4), passes(closeAt+urgentRoom, 5); !a || b || !c {
 		t.Fatalf("at the first gate it passed: %t; at the second: %t; and having come further: %t", a, b, c)
 	}
 }
