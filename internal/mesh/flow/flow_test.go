@@ -222,6 +222,11 @@ func TestLightMailPassesASmallAllowance(t *testing.T) {
 		Weigh(&loaded, r.now, &r.Path)
 		return fits
 	}
+	large := newRig()
+	large.Add(large.now, 60_000)
+	if !Fits(&loaded, large.now, &large.Path, tight, 5) {
+		t.Error("a note behind one large letter was refused")
+	}
 	flooded, letters, names := newRig(), 0, 0
 	for offer(flooded, tight) {
 		letters++

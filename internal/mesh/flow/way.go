@@ -89,7 +89,8 @@ func Fits[T any](l *Loaded, now time.Duration, p *Path[T], limit field.Limit, si
 		return true // it waits for each letter to arrive, so the load may be no more than its own last one
 	}
 	if p != nil {
-		all, light = all+p.owing(now)-p.counted.bytes, light+p.owing(now)-p.counted.light
+		// Small letters behind a large one are light too. They wait for that whatever is refused.
+		all, light = all+p.owing(now)-p.counted.bytes, light+min(p.owing(now), p.small*Cost(max(size, leastBody)))-p.counted.light
 		flooded = flooded || recent(now, p.refusedAt) && p.waiting.letters > 0
 	}
 	return all <= relay.Allowance(limit) || light <= relay.Light && limit.Load < field.MostLimit && !flooded

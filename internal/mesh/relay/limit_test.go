@@ -17,7 +17,7 @@ func (r *Relay) queueBody(from wire.ID, behind int) {
 
 // The link is taken to carry about 175 kB soon enough.
 func TestALinkSharesItsRoomAmongThoseWhoWantMore(t *testing.T) {
-	for _, c := range []struct{ heavy, behind, allowed int }{{0, 0, 4 << 20}, {2, 50_000, 4 << 20}, {1, 1 << 20, 128 << 10}, {20, 1 << 20, 4 << 10}} {
+	for _, c := range []struct{ heavy, behind, allowed int }{{0, 0, 4 << 20}, {2, 50_000, 4 << 20}, {1, 1 << 20, 256 << 10}, {2, 1 << 20, 64 << 10}, {20, 1 << 20, 4 << 10}} {
 		r, _ := testRelay()
 		for i := range 30 {
 			r.queueBody(wire.ID(2*i), 0)
