@@ -22,6 +22,8 @@ that loses its disk together with both keepers of a batch no longer finds it at 
 
 - **Outcomes fill a small share for good.** They take about 70 bytes each (2,000 of them, simulator), and are no longer forgotten. With the spare room kept for trims alone, such a node
   would never again get a copy of a new letter. So the only copy of a body may use a third of the spare room, and a trim with no body may not go further past the share.
+  That was too strict. One large letter put a full friend past its share, the next trim of 158 bytes was only marked, and the friend dropped the only copy of an outcome (five seeds of 50,000, such as 20904288).
+  Such a trim now fits if the drop brings the friend back within its share, or if all such trims take an eighth of the spare room. Nor are a few outcomes carried together with a body that fits nowhere.
 - **A dead friend with room stopped the others from dropping anything.** With all near friends full it was given repairs through the mesh, its window filled, and the repair waited for it.
   Batches now go only to friends that are answering.
 - **Two judgements of "it fits" disagreed** in 6 of 1,600 seeds of the search. One skipped a batch, the other waited for it, and the log was stuck. It is now decided once.

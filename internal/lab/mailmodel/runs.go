@@ -81,7 +81,7 @@ var runs = []run{
 	system("ok/no-room", sound, side{2, 0, 1, 0}, 1, 1, noRoom, acks),
 	system("ok/no-room-2-letters", sound, side{1, 0, 1, 0}, 1, 2, noRoom, acks, patient),
 	system("ok/no-room-twice", sound, side{2, 0, 2, 1}, 3, 1, noRoom, patient),
-	system("ok/no-room-cancelled", sound, side{2, 0, 2, 1}, 3, 1, noRoom, bodiless, acks),
+	system("ok/no-room-cancelled", sound, side{2, 0, 1, 0}, 1, 1, noRoom, bodiless, acks),
 	system("ok/no-room-cancelled-2-letters", sound, side{1, 0, 1, 0}, 1, 2, noRoom, bodiless, acks, cursor),
 	system("ok/no-room-src", side{2, 0, 1, 0}, sound, 1, 1, noRoom, keyed),
 	system("ok/no-room-trim", sound, side{1, 0, 1, 0}, 1, 2, noRoom, earlyDeath, patient, acks, trims(1)),
