@@ -50,3 +50,9 @@ func (c *Client) GiveUp(ctx context.Context, friend string) error {
 func (c *Client) Split(ctx context.Context, to string) (Split, error) {
 	return call[Split](ctx, c, http.MethodGet, "/v1/split/"+url.PathEscape(to), nil, nil)
 }
+
+// RemoveFriend takes a friend off the node's list.
+func (c *Client) RemoveFriend(ctx context.Context, friend string) error {
+	_, err := call[struct{}](ctx, c, http.MethodDelete, "/v1/friends/"+url.PathEscape(friend), nil, nil)
+	return err
+}

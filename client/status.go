@@ -4,6 +4,7 @@ package client
 type Status struct {
 	Name     string         `json:"name"`
 	Network  string         `json:"network"`
+	Version  string         `json:"version"`
 	UptimeS  float64        `json:"uptime_s"`
 	Warnings []Warning      `json:"warnings"` // the gravest first
 	Friends  []FriendStatus `json:"friends"`
@@ -34,15 +35,18 @@ type Status struct {
 
 // FriendStatus describes the link to one friend.
 type FriendStatus struct {
-	Name    string  `json:"name"`
-	Address string  `json:"address"` // empty until it is known
-	Up      bool    `json:"up"`
-	DelayMs float64 `json:"delay_ms"` // one way
-	Loss    float64 `json:"loss"`     // one way
-	Length  float64 `json:"length"`   // in nepers
-	Queued  int     `json:"queued"`
-	Deaths  uint64  `json:"deaths"`  // times that the link left the circuit
-	Trouble string  `json:"trouble"` // what is known to be wrong with the link, or empty
+	Name     string  `json:"name"`
+	Address  string  `json:"address"` // empty until it is known
+	Up       bool    `json:"up"`
+	DelayMs  float64 `json:"delay_ms"` // one way
+	Loss     float64 `json:"loss"`     // one way
+	Length   float64 `json:"length"`   // in nepers
+	Queued   int     `json:"queued"`
+	Deaths   uint64  `json:"deaths"`    // times that the link left the circuit
+	Trouble  string  `json:"trouble"`   // what is known to be wrong with the link, or empty
+	Down     string  `json:"down"`      // what is known of why it is down, or empty if it is up
+	DownS    float64 `json:"down_s"`    // since it was last up; 0 if it is up, or has not been since the start
+	OtherKey bool    `json:"other_key"` // it is down, and calls with keys that do not match
 }
 
 // MailStatus describes the mailbox. Its counts of messages are 0 until it has caught up.
@@ -54,6 +58,9 @@ type MailStatus struct {
 	Covered      bool     `json:"covered"` // every batch has its copies at friends
 	Pending      int      `json:"pending"` // accepted, and neither delivered nor failed
 	Unconfirmed  int      `json:"unconfirmed"`
+	OldestS      float64  `json:"oldest_s"`   // the age of the oldest pending message
+	Failed       uint64   `json:"failed"`     // messages that ran out of time or were cancelled; some may yet prove delivered
+	FailedTo     string   `json:"failed_to"`  // the destination of the latest of those
 	Unread       int      `json:"unread"`     // in the inbox and not acknowledged
 	InboxUsed    float64  `json:"inbox_used"` // the share of its room that those take; at 1, senders wait
 	KeptBytes    int      `json:"kept_bytes"` // held for friends

@@ -99,6 +99,6 @@ func runCommand() *cobra.Command {
 		reload := make(chan os.Signal, 1)
 		signal.Notify(reload, syscall.SIGHUP)
 		signal.Ignore(syscall.SIGPIPE) // a log that nobody reads any more is no reason to stop relaying
-		return daemon.Run(ctx, daemon.Options{Dir: dir, Log: os.Stderr, Reload: reload})
+		return daemon.Run(ctx, daemon.Options{Dir: dir, Version: version(), Log: os.Stderr, Reload: reload})
 	})
 }

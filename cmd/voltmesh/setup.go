@@ -31,7 +31,16 @@ func networkCommands() *cobra.Command {
 		note("Enrolled %s in %s. On that node, give this certificate to \"voltmesh join\".", request.Name(), m.Network)
 		return say("%s", m)
 	})
-	return group("network", "Act as a network's authority", create, enroll)
+	list := leaf("list", "Print the names that are given, one a line", 0, 0, func(_ *cobra.Command, dir string, _ []string) error {
+		names, err := folder.Roster(dir)
+		for _, name := range names {
+			if err := say("%s", name); err != nil {
+				return err
+			}
+		}
+		return err
+	})
+	return group("network", "Act as a network's authority", create, enroll, list)
 }
 
 func initCommand() *cobra.Command {

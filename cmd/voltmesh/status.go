@@ -37,12 +37,19 @@ func statusCommand() *cobra.Command {
 func sayStatus(s client.Status) error {
 	rows := []string{
 		fmt.Sprintf("node\t%s of %s, up %s", s.Name, s.Network, time.Duration(s.UptimeS)*time.Second),
+		"version\t" + s.Version,
 		fmt.Sprintf("routes\t%s; fields %d, landmarks %d%s, anchors %d, packets queued %d", either(s.Settled, "settled", "settling"),
 			s.Fields, s.Landmarks, either(s.Landmark, " (this node is one)", ""), len(s.Anchors), s.QueuedPackets),
 	}
 	if s.Mail.CaughtUp {
 		rows = append(rows, fmt.Sprintf("mail\t%d unread, %d pending, %d unconfirmed", s.Mail.Unread, s.Mail.Pending, s.Mail.Unconfirmed),
 			"keepers\t"+cmp.Or(strings.Join(s.Mail.Keepers, ", "), "none"))
+	}
+	if s.Mail.Pending > 0 {
+		rows = append(rows, fmt.Sprintf("waiting\tthe oldest for %s: see \"voltmesh outbox\"", age(s.Mail.OldestS)))
+	}
+	if s.Mail.Failed > 0 {
+		rows = append(rows, fmt.Sprintf("failed\t%d ran out of time or were cancelled since the start, the latest to %s", s.Mail.Failed, s.Mail.FailedTo))
 	}
 	for _, w := range s.Warnings {
 		rows = append(rows, "warning\t"+printable(w.Text, " "))
@@ -51,8 +58,8 @@ func sayStatus(s client.Status) error {
 		rows = append(rows, "disk\twas found damaged at this start: "+printable(s.Store.Damage, " "))
 	}
 	for _, f := range s.Friends {
-		if f.Trouble != "" {
-			rows = append(rows, fmt.Sprintf("link\tto %s: %s", f.Name, f.Trouble))
+		if why := cmp.Or(f.Trouble, f.Down); why != "" {
+			rows = append(rows, fmt.Sprintf("link\tto %s: %s", f.Name, why))
 		}
 	}
 	rows = append(rows, "", either(len(s.Friends) > 0, "FRIEND\tLINK\tADDRESS\tDELAY\tLOSS\tQUEUED", `No friends yet: see "voltmesh friend".`))

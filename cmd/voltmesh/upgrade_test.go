@@ -101,6 +101,9 @@ func TestTheFoldersOfTheFirstReleaseAreTakenOver(t *testing.T) {
 	// The shelter's page had two letters whose outcomes it now hears.
 	for m, news := range map[*member]int{clinic: len(arrived), shelter: 2} {
 		old := story.Nodes[m.name].Conversation
+		for i := range old { // that release did not record what was read
+			old[i].Unread = old[i].Kind == client.EntryReceived
+		}
 		eventually(t, m.name+"'s conversations", func() bool {
 			page, err := m.api.Conversations(t.Context(), "", 0)
 			check(t, err)

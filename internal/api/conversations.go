@@ -20,7 +20,7 @@ func (s *server) conversations(r *http.Request) (any, error) {
 		page, err = book.Read(after)
 		size := 0
 		for _, e := range page.Entries {
-			size += entryBytes + 3*len(e.Body) // the body, and its base64 in a buffer that doubles
+			size += entryBytes + 3*len(e.Body) + entryBytes/2*len(e.IDs) // the body, and its base64 in a buffer that doubles
 		}
 		claimOf(r).keep(size)
 		return page.Cursor != after, err
@@ -63,4 +63,12 @@ func (s *server) beginConversations(*http.Request) (any, error) {
 
 func (s *server) eraseConversations(*http.Request) (any, error) {
 	return done, s.backend.Conversations().Erase()
+}
+
+func (s *server) removeConversation(r *http.Request) (any, error) {
+	with, err := nameParameter(r)
+	if err != nil {
+		return nil, err
+	}
+	return done, s.backend.Conversations().Remove(string(with))
 }

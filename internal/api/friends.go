@@ -50,3 +50,14 @@ func (s *server) split(r *http.Request) (any, error) {
 		return client.Share{Friend: string(s.Friend), Share: s.Share}
 	})}, err
 }
+
+func (s *server) removeFriend(r *http.Request) (any, error) {
+	friend, err := nameParameter(r)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.backend.RemoveFriend(friend); err != nil {
+		return nil, orElse(err, http.StatusConflict, "not_removed")
+	}
+	return done, nil
+}

@@ -31,6 +31,7 @@ func (s *server) metrics(w http.ResponseWriter, _ *http.Request) {
 	n, m := status.Node, status.Node.Mail
 
 	gauge("uptime_seconds", status.Uptime.Seconds())
+	gauge(fmt.Sprintf("build_info{version=%q}", status.Version), 1)
 	warnings := status.Warnings()
 	for _, code := range warningCodes {
 		flag(fmt.Sprintf("warning{code=%q}", code), slices.ContainsFunc(warnings, func(w client.Warning) bool { return w.Code == code }))
@@ -63,6 +64,8 @@ func (s *server) metrics(w http.ResponseWriter, _ *http.Request) {
 	flag("mail_covered", m.Covered)
 	size("mail_pending", m.Pending)
 	size("mail_unconfirmed", m.Unconfirmed)
+	gauge("mail_oldest_pending_seconds", m.Oldest.Seconds())
+	counter("mail_failed_total", m.Failed)
 	size("mail_unread", m.Unread)
 	size("mail_kept_bytes", m.KeptBytes)
 	counter("mail_accepted_total", m.Accepted)

@@ -21,6 +21,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/alert"
 	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
@@ -177,9 +178,13 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 			try := func(change func(f *fake, r *http.Request, dir string)) int {
 				f, dir, w, request := newFake(), t.TempDir(), httptest.NewRecorder(), example(t, method, path, operation, card)
 				fill(reflect.ValueOf(&f.status).Elem())
-				const unread = `{"kind":"received","with":"clinic-17","id":"clinic-17.0577ec350937debd55aed64c44bcf9e1"}` + "\n"
+				const unread = `{"kind":"received","with":"clinic-17","id":"clinic-17.0577ec350937debd55aed64c44bcf9e1"}` + "\n" +
+					`{"kind":"sent","with":"clinic-17","id":"x"}` + "\n"
 				Check(t, os.WriteFile(dir+"/conversations.jsonl", []byte(unread), 0o600))
 				f.book = conversation.Open(dir, failing{f})
+				Check(t, os.Mkdir(dir+"/alerts", 0o700))
+				Check(t, os.WriteFile(dir+"/alerts/alert-1.json", []byte(`{"id":"alert-1","body":"","recipients":[{"to":"b","state":"unsent"}]}`), 0o600))
+				f.alerts = alert.Open(dir, failing{f}, t.Errorf)
 				change(f, request, dir)
 				NewServer(t.Context(), failing{f}, token, nil).Handler.ServeHTTP(w, request)
 				response := w.Result()
@@ -194,7 +199,16 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 			}
 			try(func(_ *fake, r *http.Request, _ string) { r.Header.Del("Authorization") })
 			try(func(_ *fake, r *http.Request, _ string) { r.URL.RawQuery += "&misspelt=1" })
-			try(func(_ *fake, r *http.Request, _ string) { r.ContentLength = 1 << 20 })
+			try(func(_ *fake, r *http.Request, _ string) { r.ContentLength = 1 << 22 })
+			try(func(f *fake, _ *http.Request, _ string) { f.alerts = alert.Open(t.TempDir(), f, t.Errorf) })
+			try(func(_ *fake, _ *http.Request, dir string) {
+				Check(t, errors.Join(os.RemoveAll(dir+"/alerts"), os.WriteFile(dir+"/alerts", nil, 0o600)))
+			})
+			try(func(f *fake, _ *http.Request, _ string) {
+				for err := error(nil); err == nil && operation.OperationID == "startAlert"; {
+					_, err = f.alerts.Start(mail.Offer{}, []identity.Name{"b"})
+				}
+			})
 			try(func(f *fake, _ *http.Request, _ string) { Check(t, f.book.Erase()) })
 			try(func(_ *fake, _ *http.Request, dir string) { Check(t, os.RemoveAll(dir)) })
 			try(func(f *fake, _ *http.Request, dir string) { Check(t, errors.Join(f.book.Erase(), os.RemoveAll(dir))) })

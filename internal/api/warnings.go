@@ -13,7 +13,7 @@ import (
 const nearlyFull = 0.8
 
 // warningCodes are all that Warnings can give.
-var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "inbox_full", "inbox_nearly_full", "one_copy"}
+var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "inbox_full", "inbox_nearly_full", "no_link", "one_copy"}
 
 // Warnings says what the node's owner should know or do, the gravest first. The status, the page, the metrics and
 // the log all take them from here.
@@ -36,10 +36,13 @@ func (s Status) Warnings() []client.Warning {
 	case m.InboxUsed >= nearlyFull:
 		warn("inbox_nearly_full", "the inbox is nearly full: read and acknowledge messages, or new ones will stop arriving")
 	}
-	// With a friend up, the newest batch lacks its copies only for a moment.
 	linked := slices.ContainsFunc(s.Node.Friends, func(f node.FriendStatus) bool { return f.Up })
+	if !linked {
+		warn("no_link", "no friend is connected, so no mail comes or goes")
+	}
+	// With a friend up, the newest batch lacks its copies only for a moment.
 	if m.Closed == nil && !linked && len(m.Keepers) == 0 && m.Pending+m.Unread > 0 {
-		warn("one_copy", "no friend is connected, so the newest mail is only on this disk")
+		warn("one_copy", "the newest mail is only on this disk")
 	}
 	return warnings
 }

@@ -28,9 +28,15 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 	for _, code := range append(slices.Clone(warningCodes), "") {
 		f := newFake()
 		f.status = states[code]
+		want := code
+		if code == "one_copy" {
+			want = "no_link one_copy"
+		} else if code != "no_link" {
+			f.status.Node.Friends = []node.FriendStatus{{Up: true}}
+		}
 		codes := convert(statusJSON(f.status).Warnings, func(w client.Warning) string { return w.Code })
 		metrics := record(f, http.MethodGet, "/metrics", "right", nil).Body.String()
-		if strings.Join(codes, " ") != code || code != "" && !strings.Contains(metrics, fmt.Sprintf("voltmesh_warning{code=%q} 1\n", code)) {
+		if strings.Join(codes, " ") != want || code != "" && !strings.Contains(metrics, fmt.Sprintf("voltmesh_warning{code=%q} 1\n", code)) {
 			t.Errorf("for %q the status has %q, and the metrics are:\n%s", code, codes, metrics)
 		}
 		if code == "catching_up" && !strings.Contains(metrics, `voltmesh_mail_awaited_silent_seconds{friend="farm-3"} 90`) {

@@ -6,6 +6,7 @@
 package conversation
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -54,15 +56,17 @@ type Mailbox interface {
 
 // A Book is one node's conversations. They are kept for as long as its file exists. It is safe for concurrent use.
 type Book struct {
-	mailbox Mailbox
-	file    file
+	mailbox    Mailbox
+	file       file
+	erasedFile string
 
 	mu      sync.Mutex // guards the rest, and the file
 	kept    bool
 	edition string // new whenever an offset may have changed its meaning
 	grown   chan struct{}
 	contents
-	trouble error // why the latest write failed
+	erasedTo string // copying never begins before this cursor
+	trouble  error  // why the latest write failed
 }
 
 // contents are what the book knows of its file.
@@ -86,7 +90,8 @@ func keyOf(with, id string) messageKey {
 
 // Open returns the book in a node's data folder. One that cannot be read does not stop the node: Read says why.
 func Open(dir string, mailbox Mailbox) *Book {
-	b := &Book{mailbox: mailbox, file: file(filepath.Join(dir, fileName)), grown: make(chan struct{})}
+	b := &Book{mailbox: mailbox, file: file(filepath.Join(dir, fileName)), erasedFile: filepath.Join(dir, erasedFileName), grown: make(chan struct{})}
+	b.erasedTo, _ = folder.ReadText(b.erasedFile) // without it, nothing is hidden
 	b.mend()
 	return b
 }
@@ -119,7 +124,7 @@ func (b *Book) mend() {
 	} else if !b.damaged {
 		return
 	}
-	if b.trouble = b.file.rewrite(excess, b.inbox, b.isUnread); b.trouble == nil {
+	if b.trouble = b.file.rewrite(excess, b.inbox, b.isUnread, func(line) bool { return false }); b.trouble == nil {
 		b.load()
 	}
 }
@@ -186,7 +191,7 @@ func (b *Book) Growth() <-chan struct{} {
 	return b.grown
 }
 
-// Begin starts to keep conversations, from the oldest message that is not acknowledged.
+// Begin starts to keep conversations, from the oldest message that is neither acknowledged nor erased.
 func (b *Book) Begin() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -197,17 +202,6 @@ func (b *Book) Begin() error {
 		return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
 	}
 	b.reset(true)
-	return nil
-}
-
-// Erase removes the conversations, and stops keeping them. It leaves the mailbox as it is.
-func (b *Book) Erase() error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if err := b.file.remove(); err != nil {
-		return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
-	}
-	b.reset(false)
 	return nil
 }
 
@@ -262,7 +256,7 @@ func (b *Book) read(after string) (page client.ConversationPage, damaged bool, _
 	digits, known := strings.CutPrefix(after, b.edition+".")
 	from, err := strconv.ParseUint(digits, 10, 63)
 	page = client.ConversationPage{
-		Kept: b.kept, Afresh: !known || err != nil, Entries: []client.Entry{}, InboxCursor: b.inbox, Unread: len(b.unread), Full: b.full(),
+		Kept: b.kept, Afresh: !known || err != nil, Entries: []client.Entry{}, InboxCursor: cmp.Or(b.inbox, b.erasedTo), Unread: len(b.unread), Full: b.full(),
 	}
 	if page.Afresh {
 		from = 0
@@ -277,7 +271,10 @@ func (b *Book) read(after string) (page client.ConversationPage, damaged bool, _
 				return false
 			}
 			if offset, damaged = offset+l.size, damaged || l.damaged; l.Kind != kindNote {
+				l.Unread = b.isUnread(l)
 				page.Entries = append(page.Entries, l.Entry)
+			} else if len(l.ShownIDs) > 0 {
+				page.Entries = append(page.Entries, client.Entry{Kind: client.EntryRead, With: l.With, IDs: l.ShownIDs})
 			}
 			return true
 		})

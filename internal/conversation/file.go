@@ -94,7 +94,8 @@ func (f file) append(lines []line) error {
 }
 
 // rewrite leaves out notes, and the oldest lines that are not unread, up to so many bytes. A gap takes their place.
-func (f file) rewrite(drop int64, inbox string, unread func(line) bool) error {
+// It also leaves out the unwanted lines that are not unread.
+func (f file) rewrite(drop int64, inbox string, unread, unwanted func(line) bool) error {
 	aside, err := os.OpenFile(string(f)+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -107,7 +108,7 @@ func (f file) rewrite(drop int64, inbox string, unread func(line) bool) error {
 		out.Encode(gap)
 	}
 	err = f.scan(0, func(l line) bool {
-		if !unread(l) && (drop > 0 || l.Kind == kindNote) {
+		if !unread(l) && (drop > 0 || l.Kind == kindNote || unwanted(l)) {
 			drop -= l.size
 		} else {
 			out.Encode(line{Entry: l.Entry, Shown: l.Kind == client.EntryReceived && !unread(l)})

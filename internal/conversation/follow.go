@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -53,9 +54,9 @@ func (b *Book) copySome() (more bool, _ error) {
 	if !b.kept || b.full() {
 		return false, nil
 	}
-	messages, cursor, err := b.mailbox.Inbox(b.inbox, copyBatch)
-	if errors.Is(err, mail.ErrBadCursor) && b.inbox != "" { // the file is from another node
-		b.inbox = ""
+	messages, cursor, err := b.mailbox.Inbox(cmp.Or(b.inbox, b.erasedTo), copyBatch)
+	if errors.Is(err, mail.ErrBadCursor) && b.inbox+b.erasedTo != "" { // the file is from another node
+		b.inbox, b.erasedTo = "", ""
 		return true, nil
 	}
 	if err != nil {
@@ -68,6 +69,7 @@ func (b *Book) copySome() (more bool, _ error) {
 	for _, m := range messages {
 		l := line{Entry: client.Entry{
 			Kind: client.EntryReceived, ID: m.ID, With: string(m.From), Body: m.Body, At: now().Add(-m.Age.Truncate(time.Second)), Urgent: m.Urgent,
+			DelayS: int(m.Age.Seconds()),
 		}}
 		if !b.isUnread(l) { // or it is there from before the cursor was lost
 			lines = append(lines, l)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/alert"
 	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
@@ -20,6 +21,8 @@ const (
 // The methods below are the part of [api.Backend] that the page needs besides mail.
 
 func (d *daemon) Conversations() *conversation.Book { return d.book }
+
+func (d *daemon) Alerts() *alert.Sender { return d.alerts }
 
 func (d *daemon) Split(ctx context.Context, to identity.Name) (split []node.Share, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, splitPatience)
@@ -43,4 +46,11 @@ func (d *daemon) AddFriend(card identity.Card) (client.Friend, error) {
 		err = d.Reload()
 	}
 	return client.Friend{Name: string(friend.Certificate.Name), Address: friend.Address}, err
+}
+
+func (d *daemon) RemoveFriend(name identity.Name) error {
+	if err := folder.RemoveFriend(d.options.Dir, name); err != nil {
+		return err
+	}
+	return d.Reload()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 const (
@@ -30,6 +31,7 @@ func (d *daemon) logWarnings(ctx context.Context) {
 		}
 		if status, err := d.Status(); err == nil {
 			logged.update(status.Uptime, status.Warnings())
+			logged.failures(status.Node.Mail)
 		}
 	}
 }
@@ -38,6 +40,7 @@ func (d *daemon) logWarnings(ctx context.Context) {
 type warningLog struct {
 	log     *log.Logger
 	lasting []lasting
+	failed  uint64 // the messages that have been logged
 }
 
 type lasting struct {
@@ -63,4 +66,12 @@ func (w *warningLog) update(now time.Duration, warnings []client.Warning) {
 		w.log.Printf("the warning %q is over", strings.ReplaceAll(l.code, "_", " "))
 	}
 	w.lasting = still
+}
+
+// failures writes one line for all the messages that have failed since the last.
+func (w *warningLog) failures(m mail.Status) {
+	if m.Failed > w.failed {
+		w.log.Printf("sent messages that ran out of time or were cancelled: %d more, the latest to %s", m.Failed-w.failed, m.FailedTo)
+	}
+	w.failed = m.Failed
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -85,6 +86,34 @@ func record(dir string, m identity.Membership) error {
 		return fmt.Errorf("the name %s is already given to another node: choose another name", name)
 	}
 	return nil
+}
+
+// Roster returns the names that an authority has given, in order.
+func Roster(dir string) (names []identity.Name, _ error) {
+	if _, err := readNetworkName(dir); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(filepath.Join(dir, issuedDir))
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		path := filepath.Join(dir, issuedDir, file.Name())
+		if filepath.Ext(path) != ".cert" {
+			continue
+		}
+		text, err := ReadText(path)
+		if err != nil {
+			return nil, err
+		}
+		m, err := identity.ParseMembership(text)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		names = append(names, m.Certificate.Name)
+	}
+	slices.Sort(names)
+	return names, nil
 }
 
 func readNetworkName(dir string) (name identity.Name, err error) {

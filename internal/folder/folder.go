@@ -122,14 +122,27 @@ func load(dir string) (n Node, s *settings, err error) {
 	return n, s, err
 }
 
-// Access returns what a client needs: the address of the node's API, and its token. It reads no key.
+// Access returns what a client needs: the address of the node's API, and its token. It reads no key, and a mistake
+// in any other setting does not matter, since a node that is running has not read it.
 func Access(dir string) (address, token string, err error) {
-	s, err := readSettings(dir)
-	if err != nil {
+	if s, err := readSettings(dir); err == nil {
+		address = s.api
+	} else if address = apiLine(filepath.Join(dir, SettingsFile)); address == "" {
 		return "", "", err
 	}
 	token, err = readToken(dir)
-	return s.api, token, err
+	return address, token, err
+}
+
+// apiLine returns the address on the first line that is a sound api setting by itself, or "".
+func apiLine(path string) (address string) {
+	text, _ := ReadText(path)
+	for line := range strings.Lines(plainSpaces.Replace(text)) {
+		if tables, err := parseTables(path, line); err == nil && tables[0].read(setting{"api", required, quoted(parseAPI, &address)}) == nil {
+			return address
+		}
+	}
+	return ""
 }
 
 func readMembership(dir string) (identity.Membership, error) {

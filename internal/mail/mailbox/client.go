@@ -135,7 +135,7 @@ func (b *Box) Status(now time.Duration) mail.Status {
 	s.DiskFull = !b.log.Room(maillog.Ordinary, mail.MaxBody)
 	if s.CaughtUp {
 		b.inbox.Describe(&s)
-		b.outbox.Describe(&s)
+		b.outbox.Describe(now, &s)
 	}
 	if b.archive != nil {
 		s.Unread += b.archive.Unread()

@@ -65,3 +65,7 @@ func (l *Link) Trouble() string {
 	}
 	return ""
 }
+
+// OtherKey reports whether the latest dial in the friend's name was not made with the keys that this end knows. Like a
+// mismatch, it proves nothing, and only explains a link that is down.
+func (l *Link) OtherKey(now time.Duration) bool { return l.session == nil && now < l.otherKeyUntil }

@@ -38,7 +38,7 @@ function enter(entry) {
     Object.assign(messages.get(`sent ${entry.id}`) ?? {}, { cancelled: true });
   } else if (entry.kind === "outcome") {
     Object.assign(messages.get(`sent ${entry.id}`) ?? {}, { state: entry.state, reason: entry.reason });
-  } else if (!messages.has(`${entry.kind} ${entry.id}`)) {
+  } else if (entry.kind !== "read" && !messages.has(`${entry.kind} ${entry.id}`)) {
     messages.set(`${entry.kind} ${entry.id}`, entry);
     const thread = book.threads.get(entry.with) ?? [];
     thread.push(entry);
