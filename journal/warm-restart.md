@@ -75,3 +75,19 @@ landmarks whose records they have checked, and none does. Made-up landmarks can 
 Ending that needs signed answers to hellos, and a rule for anchors that stay silent which overload does not set off.
 
 A datagram from an unknown sender began a look-up of 20 s. It now causes one question at most, and takes no place among the look-ups.
+
+## Narrowing
+
+With all of the above, seven of ten starved hurricanes still had late letters. In the one that was traced, the survivors of a dark town had widened their fields
+to reach far landmarks, and lowered them at once when the power returned. A lowered field counts down from its rim, which took 30 s on starved processors.
+Letters and the answers to look-ups followed its stale voltages meanwhile. A field is now narrowed only after a calm.
+
+| Starved hurricane of 3,000 | Late letters | p99, ms |
+|---|---|---|
+| Seed 41102, before | 4 and 5, on two builds | about 7,000 |
+| Seed 41102, with a calm of 1 to 2 minutes | 0 | 3,649 |
+| Seed 41109, likewise | 0 | 5,654 |
+
+The rows also differ by a few minutes of other work on links and mail. A calm of a minute kept a line of 514 nodes from settling, so it is now 10 to 20 s.
+
+The splinters of that town had elected 13 landmarks. A remnant of a large network now elects one for each piece and not three, and a landmark retires only in a calm.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -76,12 +77,11 @@ func aDestinationShowsAnOldDisk(t *testing.T, warm bool) {
 	}
 	w.Start("home")
 	w.Restore("home", "h3")
-	if warm { // the destination may then be heard before the offer is answered
-		w.Send("home", labelled("clinic", "finds it out", 0))
-	} else {
-		w.write(0, "finds it out")
-	}
+	answer := w.Send("home", labelled("clinic", "finds it out", 0))
 	w.Run(resumption)
+	if !answer.Done || answer.Err != nil && !errors.Is(answer.Err, mail.ErrCatchingUp) { // the destination may be heard first
+		t.Fatalf("the offer was answered %+v", *answer)
+	}
 	w.waitsFor("home", "h1", "h2")
 	w.each(w.Start, "h1", "h2")
 	w.become(resumption, "delivered", lost...)
