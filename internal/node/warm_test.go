@@ -28,7 +28,7 @@ func TestAfterAPowerCutEveryAddressAndBookIsAsItWas(t *testing.T) {
 		deliver(t, net, nth(1), nth(townSize-1), 3*time.Second)
 		crossed := net.Counters(nth(0), eastern(nth(0))).ControlBytes
 		net.Restore(nth(0), eastern(nth(0)))
-		net.Run(resumption) // a surplus landmark may retire later, as at any time
+		net.Run(40 * time.Second)
 		deliver(t, net, nth(2), eastern(nth(townSize-1)), time.Second)
 		maps.DeleteFunc(before, func(name identity.Name, anchors []wire.ID) bool {
 			return slices.Equal(anchors, net.Node(name).Status().Anchors)
