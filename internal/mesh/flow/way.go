@@ -85,7 +85,7 @@ func Fits[T any](l *Loaded, now time.Duration, p *Path[T], limit field.Limit, si
 		return true
 	}
 	all, light, flooded := l.bytes+Cost(size), l.light+Cost(size), recent(now, l.heavyAt)
-	if p != nil && p.waiting.letters == 0 && l.paths == p.counted.paths && recent(now, p.ackedAt) && !recent(now, p.refusedAt) && !flooded {
+	if p != nil && p.Idle() && p.waiting == p.begun && l.paths == p.counted.paths && recent(now, p.ackedAt) && !recent(now, p.refusedAt) && !flooded {
 		return true // it waits for each letter to arrive, so the load may be no more than its own last one
 	}
 	if p != nil {
