@@ -34,3 +34,19 @@ Airtime makes a thin bridge long, so failing over to it is a larger fall, which 
 then a link of 20 kbit/s looks as good as a radio, and the survey's late letters were on such links. So there is none.
 
 The report's `stretch` compares propagation only, so it rises from 1.28 to 1.35 while letters get quicker.
+
+## Wider fields
+
+| Storm of 3,000: further nepers of reach | p99 | Fields a node | Widenings after the great cut |
+|---|---|---|---|
+| 0 | 382 | 270 | 1,916 |
+| 2 | 365 | 313 | 1,130 |
+| 3 | 351 | 355 | 827 |
+| 4 | 346 | 407 | 615 |
+
+With 3, `thin` went from 857 ms to 805, and a starved hurricane from 3,899 to 4,142.
+
+## Splitting
+
+At load 115 on 1,000 nodes, p99 was 235 ms with splitting, 238 with none, and 227 with admittance in proportion to rate, which also took control from 58 to 45 B/s.
+That coast was not near its ceiling, so this does not show that splitting earns its keep. A leak that is gentler only where links are busy was not built.

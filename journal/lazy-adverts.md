@@ -82,6 +82,19 @@ A hurricane of 1,200 on modelled cores, at 40 nodes a core and a strain of 10.
 Most urgent batches were requests for epochs of dead landmarks. At a strain of 12, the code before the tick had 466 violations, and the first row none.
 The cost is a slower cold start on such cores, and a dead field that lingers for up to 40 s.
 
+## A heal on real machines
+
+8,000 real processes on 200 cores, before the changes of the last section, were 82% busy for 20 s after a heal. These runs are of a free hurricane of 1,200.
+
+| | Quick batches at the split; at the heal, thousands | All datagrams, millions | p99 | `thin`: p99, control B/s |
+|---|---|---|---|---|
+| Before | 227; 99 | 2.29 | 338 | 857, 209 |
+| After ten batches, one a second | 88; 108 | 2.11 | 312 | |
+| That, and a better way to a landmark waits for the tick | 93; 46 | 2.05 | 308 | **2,609**, 97 |
+
+The cap ruins a repair on `thin`, which needs dozens of batches. In the model, sparing urgent batches left p99 at 1.5 s against 1.0. So the cap holds only for quick
+batches, and only from 4 ms of lag. That form has not run on real machines.
+
 ## Wrong guesses
 
 - Pausing a packet from its fourth slip raised the model's p99 on `thin` from 858 to 1,794 ms, since a packet's previews are what repairs its way. It now pauses from the eleventh.

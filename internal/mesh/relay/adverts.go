@@ -17,6 +17,12 @@ const (
 	// Even those of a burst are this far apart, which lets changes merge.
 	leastGap = 20 * time.Millisecond
 
+	// A heal or an election keeps every link of the network busy. So at the first sign of lag, what is left of a long
+	// spell goes on a beat that all of a node's links share, in full datagrams. Urgent batches keep their own pace.
+	firstLag  = 4 * time.Millisecond
+	longBurst = 10
+	beat      = time.Second
+
 	// The gaps grow with lag, until the processors have time to spare for mail. From 0.1 s of it, little but the tick is left.
 	gapPerLag      = 60
 	leastGapPerLag = 6
@@ -38,16 +44,16 @@ const (
 
 // A teller paces the adverts on one link.
 type teller struct {
-	telling       bool          // a batch that is not lazy is on its way, and no other may overtake it
-	tellAt        time.Duration // the earliest time for the next
-	owed          int           // bytes of mail that go before the next, if any waits
-	quick, urgent bucket
+	telling              bool          // a batch that is not lazy is on its way, and no other may overtake it
+	tellAt               time.Duration // the earliest time for the next
+	owed                 int           // bytes of mail that go before the next, if any waits
+	quick, urgent, spell bucket
 }
 
 // A bucket is a token bucket, kept as the time from which it has a token.
 type bucket time.Duration
 
-func (b *bucket) take(now, gap time.Duration) {
+func (b *bucket) take(now, gap, burst time.Duration) {
 	*b = bucket(max(time.Duration(*b), now-(burst-1)*gap) + gap)
 }
 
@@ -78,12 +84,19 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 	if tokens != nil {
 		again = max(again, time.Duration(*tokens))
 	}
+	lag := min(r.Links.Lag(now), longestLag)
+	onBeat := lag >= firstLag && time.Duration(t.spell) > now-beat
+	if onBeat && haste == field.Quick {
+		again = max(again, time.Duration(t.spell).Truncate(beat))
+	}
 	if again > now {
 		return parcel, again
 	}
-	lag := min(r.Links.Lag(now), longestLag)
 	r.Fields.Lag = lag
 	size := int(min(link.MaxParcel, max(leastBatch, int64(l.KbitPerS())*(advertAirtimeMS+lag.Milliseconds())/8)))
+	if onBeat && l.Airtime(link.MaxParcel) <= 2*advertAirtimeMS*time.Millisecond {
+		size = link.MaxParcel
+	}
 	room := min(size, 1+untold*field.MaxAdvert)
 	b := r.Fields.Tell(slot, append(make([]byte, 0, room), parcelAdverts), size)
 	if len(b) == 1 {
@@ -96,7 +109,10 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 	t.telling, t.tellAt = !parcel.Lazy, now+leastGap+leastGapPerLag*lag
 	t.owed = mailPerAdvert * (len(b) + link.Overhead)
 	if untold, _ = r.Fields.Untold(slot); untold == 0 && tokens != nil { // waiting would make a full batch no fuller
-		tokens.take(now, gap+gapPerLag*lag)
+		tokens.take(now, gap+gapPerLag*lag, burst)
+		if haste == field.Quick {
+			t.spell.take(now, beat, longBurst)
+		}
 	}
 	return parcel, 0
 }
