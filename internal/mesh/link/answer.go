@@ -13,6 +13,8 @@ const (
 	leastReplyWait = 20 * time.Millisecond
 	// On a slow wire an answer costs nearly as much as a short parcel, so it waits this long for company.
 	slowWait = 400 * time.Millisecond
+	// The answer to more bytes than this does not wait for a wire of unknown rate. It would hold up the friend's window.
+	shortParcel = mtu / 3
 	// A link that fails more of its round trips than this would too often lose the packet that shows a loss, too.
 	reliable = 0.15
 )
@@ -21,6 +23,7 @@ const (
 type debt struct {
 	packets int           // that asked for one
 	mail    bool          // a message caused one of them
+	bytes   int           // of their parcels
 	dueAt   time.Duration // wire.Never if nothing is owed
 }
 
@@ -51,13 +54,13 @@ func (s *Set) replyWait(now time.Duration) time.Duration { return leastReplyWait
 func (l *Link) owe(now time.Duration, f *frame, mail, gap bool) {
 	d, u := &l.session.owed, f.urgency
 	if u != ackLater {
-		d.packets, d.mail = d.packets+1, d.mail || mail
+		d.packets, d.bytes, d.mail = d.packets+1, d.bytes+len(f.parcel), d.mail || mail
 	}
 	if u == ackWithReply {
 		l.replies.asked(now, l.set.replyWait(now))
 	}
 	switch {
-	case u != ackLater && f.parcel != nil && len(f.parcel) < mtu/3 && l.slowWire():
+	case u != ackLater && f.parcel != nil && d.bytes < shortParcel && l.slowWire():
 		d.dueAt = min(d.dueAt, now+slowWait)
 	case gap && !l.meter.lossy() || u == ackNow || u == ackWithReply && l.replies.late > 0.5:
 		d.dueAt = min(d.dueAt, now)
@@ -74,7 +77,7 @@ func (l *Link) answerOwed(now time.Duration, o obstacle) time.Duration {
 	case at == wire.Never || l.meter.grade != fair:
 	case o == wireBusy:
 		at = max(at, max(l.pacer.free, l.pacer.spaced)-pacingLeeway)
-	case o == windowFull && l.pacer.window < firstWindow: // only the round trip shows its queue
+	case o == windowFull && l.pacer.window < firstWindow && l.session.owed.bytes < shortParcel: // only the round trip shows its queue
 		at += min(max(0, l.meter.smooth-l.meter.base())/2, slowWait)
 	}
 	if at > now {

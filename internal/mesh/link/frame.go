@@ -24,6 +24,9 @@ type frame struct {
 	ack     ack
 	cap     int // kbit/s, or 0; only a frame without a parcel tells it
 
+	dated bool
+	clock uint16 // the sender's, if it is dated
+
 	parcel      []byte
 	seq         uint16 // the parcel's number, the same in every resend
 	lazy        bool   // the frame is ignored if a later one has arrived
@@ -60,15 +63,16 @@ const (
 
 // A field is a kind and a value behind its length. Kinds that this version does not know are skipped.
 const (
-	fieldEnd  = iota // it has no value
-	fieldCap         // a varint
-	fieldPart        // the part's place in the high 4 bits, and the number of parts
+	fieldEnd   = iota // it has no value
+	fieldCap          // a varint
+	fieldPart         // the part's place in the high 4 bits, and the number of parts
+	fieldClock        // two bytes
 
 	partFields = 3 + 1
 )
 
 func (f *frame) append(b []byte) []byte {
-	a, fields := &f.ack, f.cap > 0 || f.parts > 0
+	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated
 	b = append(b, byte(f.urgency)|wire.Bit(a.missing != 0, flagMissing)|wire.Bit(fields, flagFields)|
 		wire.Bit(a.first, flagFirst)|wire.Bit(a.shared, flagShared)|byte(f.grade)<<gradeShift)
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, a.newest), uint64(min(a.held, longestHeld)/heldUnit))
@@ -80,6 +84,9 @@ func (f *frame) append(b []byte) []byte {
 	}
 	if f.parts > 0 {
 		b = append(b, fieldPart, 1, f.part<<4|f.parts)
+	}
+	if f.dated {
+		b = binary.BigEndian.AppendUint16(append(b, fieldClock, 2), f.clock)
 	}
 	if fields {
 		b = append(b, fieldEnd)
@@ -127,6 +134,9 @@ func (f *frame) readField(kind byte, value *wire.Reader) (ok bool) {
 	case fieldCap:
 		f.cap = value.Int(math.MaxInt32)
 		return f.cap >= LeastCap
+	case fieldClock:
+		f.dated, f.clock = true, value.Uint16()
+		return value.Err() == nil
 	case fieldPart:
 		place := value.Byte()
 		f.part, f.parts = place>>4, place&0xf

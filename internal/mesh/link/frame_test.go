@@ -12,7 +12,7 @@ import (
 func FuzzFrame(f *testing.F) {
 	for _, seed := range []frame{
 		{seq: 1, part: 1, parts: 2, parcel: []byte("x")},
-		{cap: 64},
+		{cap: 64, dated: true, clock: 7},
 		{urgency: ackNow, grade: ruined, ack: ack{newest: 7, missing: 5, held: time.Second, first: true}, seq: 3, parcel: []byte("x")},
 	} {
 		f.Add(seed.append(nil))

@@ -143,3 +143,12 @@ func TestLossThatEndsLeavesNoLimitBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueOnTheWayBackSlowsNoLinkOfUnknownRate(t *testing.T) {
+	for _, c := range []radio.Conditions{{Delay: 30 * ms, KbitPerS: 16}, {Delay: 200 * ms, KbitPerS: 16}, {Delay: 30 * ms, KbitPerS: 64, Loss: 0.04}} {
+		s := newStar(1, 1, c, 0)
+		s.join(t, 10*time.Second)
+		sizes := slices.Repeat([]int{850, 850, 850, 42}, 100)
+		s.exchange(t, airtime(c, sizes)*3/2, sizes...)
+	}
+}
