@@ -69,15 +69,12 @@ func (p *pacer) closed(now time.Duration) (until time.Duration, closed bool) {
 	return p.wakeAt, true
 }
 
-// acknowledged adapts the window to the queue that packets of that size in all met. A long link bears a longer one,
-// or a packet's own time on a slow wire would hold it to two packets in a round trip.
-func (p *pacer) acknowledged(size int, crowded bool, queue, roundTrip time.Duration) (shrunk bool) {
+// acknowledged adapts the window to whether packets of that size in all met a queue.
+func (p *pacer) acknowledged(size int, crowded, queued bool) {
 	switch {
-	case queue > max(targetQueue, roundTrip/4):
+	case queued:
 		p.window = max(leastWindow, p.window-size/2)
-		return true
 	case crowded:
 		p.window = min(parcelSpan*MaxPacket, p.window+size/2)
 	}
-	return false
 }
