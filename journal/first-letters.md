@@ -41,5 +41,6 @@ If it is lost or late, the destination asks its own landmark.
 | Both | 129 | 281 | 2.12 | 9,059 |
 | Fields 3 nepers wider, which is half as many again | 137 | 296 | 1.93 | 8,488 |
 
+Wider fields were taken later, for their gain in storms.
 Introductions cost packets, so a landmark makes none while its processor is slow, or the way is thin or loaded.
 Asking the nearer landmark was removed again in 57f2b3d: the node's own answer shows that it is alive, so a letter to a dead neighbour never leaves, and can end as `expired`.

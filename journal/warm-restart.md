@@ -87,7 +87,10 @@ Letters and the answers to look-ups followed its stale voltages meanwhile. A fie
 | Seed 41102, before | 4 and 5, on two builds | about 7,000 |
 | Seed 41102, with a calm of 1 to 2 minutes | 0 | 3,649 |
 | Seed 41109, likewise | 0 | 5,654 |
+| Seed 41102, also with the rules for remnants below | 0 | 3,183 |
+| The same with a calm of 10 to 20 s, and fields that begin 3 nepers wider, as they now do | 0 | 4,433 |
 
 The rows also differ by a few minutes of other work on links and mail. A calm of a minute kept a line of 514 nodes from settling, so it is now 10 to 20 s.
+The last row sent 6.8 million packets and 17.0 million adverts, against 6.1 and 13.6 in the row above. Its two changes were not measured apart.
 
 The splinters of that town had elected 13 landmarks. A remnant of a large network now elects one for each piece and not three, and a landmark retires only in a calm.
