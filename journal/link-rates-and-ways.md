@@ -51,6 +51,9 @@ Five nodes share 5.5 kbit/s. Each row adds to the last, and gives the mean time 
 The channel is then full of mail's own bytes, and the first round, which has the look-ups, is close to the 30 s. Real: the slowest letter took 13 and 17 s in
 two runs, and just over 30 s in a third.
 
+**A deadlock.** A parcel that a gap showed lost had no timer left, but still filled the shared window. A hub on such a channel then sent nothing for
+minutes, on one seed in sixteen. A lost parcel now leaves the window, and a full window with no timer running sends a ping.
+
 ## Ways
 
 A bad link pings its friend's other addresses. That needs no new state: each end follows the newest packet that it hears, and the sound way

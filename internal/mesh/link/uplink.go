@@ -19,7 +19,6 @@ const (
 
 type uplink struct {
 	sent, left int64 // bytes of flights so far, and how many of them are known to have left
-	asked      int64 // the count with the last flight that has a timer
 	window     int
 	fullUntil  time.Duration
 	latest     [lateLinks]lateness // of different links, newest first
@@ -38,8 +37,18 @@ func (u *uplink) queued() int { return int(u.sent - u.left) }
 
 func (u *uplink) room() bool { return u.queued() < u.window }
 
-// stuck reports whether the window has shrunk to below what is out, and none of that has asked for an answer.
-func (u *uplink) stuck() bool { return !u.room() && u.asked <= u.left }
+// stuck reports whether the window is full, and no timer runs that would open it.
+func (s *Set) stuck() bool {
+	if s.uplink.room() {
+		return false
+	}
+	for l := range s.All() {
+		if l.session != nil && slices.ContainsFunc(l.session.flights, func(f flight) bool { return f.awaited() && f.offset > s.uplink.left }) {
+			return false
+		}
+	}
+	return true
+}
 
 // admits reports whether a link may send a parcel. If not, it is given a turn later.
 func (u *uplink) admits(slot int) bool {
@@ -61,9 +70,6 @@ func (u *uplink) launched(f *flight) {
 	f.first = u.queued() < pingBytes*lateLinks
 	u.sent += int64(f.size + Overhead)
 	f.offset, f.filling = u.sent, 4*u.queued() >= u.window
-	if f.awaited() {
-		u.asked = u.sent
-	}
 }
 
 // gone takes a flight that was answered, or is overdue.
