@@ -26,13 +26,13 @@ and I withdrew it. The search then found it (seeds 10013665 and 20003365), and 3
 
 ## Promises that are not kept
 
-The words of the assumptions and the one limit in `docs/promises.md` are those of 245135b. These cases are outside them.
+The words of the assumptions and the one limit in `docs/promises.md` are those of 245135b. These cases are outside them, and the first two are now listed there as known faults.
 
 - **The one limit has grown in fact.** It says that a reader with a cursor repeats nothing. With an image and no room at any friend it can ([friends-room.md](friends-room.md#an-open-fault)).
 - **An undated letter** is `unknown` and never arrives, although nothing of it was lost. The node cannot know better, but the scenario does. Its trigger, an end that restarts with all its friends, is an ordinary
-  blackout. It is far rarer than in 245135b: 2 seeds in 5,000, and none in my 1,600. I would call it an open miss, and no exception. The verdict did not show it, and now does.
-- **A letter that fits at no friend and that nobody reads** stays `unconfirmed` past its deadline, where promise 3 gives it 30 s. The judge fails that, rightly.
+  blackout. It is far rarer than in 245135b: 2 seeds in 5,000, and 1 in my 4,600. I would call it an open miss, and no exception. The verdict did not show it, and now does.
 - **Mail that fitted at no friend and went with its node's disk** counts as `erased`, although friends were in reach and kept their disks. That is wider than the report's first meaning of the word.
+  Since 6085b14 it includes an unread letter that became `delivered` after its deadline. Before that, such a letter stayed `unconfirmed` until it was read, where promise 3 gives it 30 s.
 
 ## The judges
 
@@ -47,13 +47,21 @@ The words of the assumptions and the one limit in `docs/promises.md` are those o
 | A backlog of letters over 1,000 bytes that did not begin to move. | It has 30 s, and the time for one letter of each pair of ends. |
 
 The tighter rules changed no verdict on 1,600 seeds of the search from 10,200,000, or on 8 of the survey at 120 nodes. So they guard, and have found nothing yet.
+At 958b08a, 3,000 seeds from 30,100,000 had no loss, no wrong answer and nothing stuck. Nine were late, and fail under the looser rules too.
 
 I accept the other rules: erasure by the disks, the friendless node, the clients' watch, first books, give-ups, and the audit's. Two stay weak. Where a friend's share is under four times a node's mail, the judge
 expects no copy of anything, which is how the first fault above got by. And a sender with one letter of over 2,000 bytes is not light.
 
 ## The tests
 
-Every changed or deleted test has a cause in the design, and none needed restoring. These ask less than they did.
+Three changes were too loose.
+
+- **`TestFullRingNeitherDropsNorDeadlocks` hid a fault.** When the relay's gate grew, the test was pinned to the old one. At the product's size it dropped 830 of 147,456 bodies, since the limit
+  had gone from eight times the gate to twice. b2aed71 put that back.
+- `TestAnIdleNodeLeavesItsCacheAlone` had been given 35 minutes to come to rest, and needs under two. It has 15 again.
+- `TestANodeThatIsCutOffAcceptsMoreThanItsFriendCanTake` did not check what its name says, and now does.
+
+The others that ask less have a cause in the design.
 
 | Test | Change | Cause |
 |---|---|---|
@@ -63,3 +71,9 @@ Every changed or deleted test has a cause in the design, and none needed restori
 | `TestAnAcknowledgementWaitsForTheCopy` | Deleted. | The page is an ordinary reader. |
 | `TestIdleNodeIsSilentAndStopsCleanly` | It ignores the cache, and the times of folders. | `TestAnIdleNodeLeavesItsCacheAlone` covers that in the simulator. |
 | `TestARateIsNotTrustedAtFirst` | Deleted with its mechanism. | `node/limits_test.go` has what replaced that. |
+| `TestANodeThatStartsCutOffAcceptsMoreThanItsShareAndHasCopiesOnceThatFits` | It acknowledges 180 letters, and not 20, before it expects copies. | All 200 are accepted now. |
+| `TestADestinationShowsASenderThatItsDiskIsOld` | The offer may get 503. | The node may rightly close first. |
+| The model's `ok/no-room-cancelled` | One lost disk, and not three. | The larger run takes 112 s. I ran it at 958b08a, and it holds in all 98.6 million states. |
+| The model's `without/one-trim-at-a-time` | Deleted. | It has no counterexample now, so nothing shows that the code needs that rule. |
+
+`settle_s` also means less than it did: a book now counts as full while it lacks a few lines. Compare it with 245135b's with care.
