@@ -12,7 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// While the log is closed, a few offers wait for a moment. That is as long as an ordinary start takes with a friend dark.
+// While the log is closed, a few offers wait: until an ordinary start is over, and otherwise for a moment.
 const (
 	maxEarlyOffers = 32
 	offerPatience  = 3 * time.Second
@@ -49,6 +49,8 @@ func (b *Box) sendEarlyOffers(now time.Duration) (next time.Duration) {
 		switch o := &b.earlyOffers[0]; {
 		case b.outbox != nil:
 			b.desk.Send(now, o.at, &o.offer, o.done)
+		case b.log.Starting(): // it opens by itself
+			return wire.Never
 		case now < o.at+offerPatience:
 			return o.at + offerPatience
 		default:
