@@ -38,3 +38,9 @@ from one sender or from 20 (real processes, one run each).
 
 Pieces were dropped after 30 s of silence. They now stay until their room is needed, and a report lists them, so a sender that restarts skips them too. 60,000 bytes cross 10 kbit/s
 in two spells of 50 s, with 76 KB on the link (real processes). A destination that restarts still loses its pieces, since writing each to disk would double the syncs of a large letter.
+
+## A letter that arrives after its deadline
+
+With warm restarts a letter of 1 s reached its destination as that started, waited 2 s for the log to open, and was then taken. The promises allow that, but nobody wants it.
+Sending the cancel at once helped in one run of four. A letter with under 10 s left now says so, and is dropped if it has waited longer than that: it was taken in none of ten runs
+(real processes). The letters behind it then wait for their sender's next try, which took 3 s more.
