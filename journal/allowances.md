@@ -43,6 +43,16 @@ About 600 of each are seeds 115 and 121, where a name takes mail only as fast as
 
 On the 24 seeds of the first study, at 300 nodes, 13 failed in the release and 4 after this work and that on links, fields and names. The checker's rule for backlogs changed in between.
 
+The floods of `internal/lab/flood`, on coasts of 200 nodes that were not used while tuning. All that was accepted arrived, and no light sender was refused.
+
+| | Seeds with no violation | The light sender's p99, ms | Bystanders' p99, ms |
+|---|---|---|---|
+| A town floods its bridges | 19 of 20; seed 45 has one | 195 to 3,009 | 160 to 301 |
+| Everyone floods one shelter | 9 of 10; seed 39 has 103, which were not traced | 212 to 383 | 199 to 283 |
+
+Two shelters that each wrote to all of 2,000 names, within 0.5 s and 4 s, had no refusal. On the survey's bridges that were at least half used with no flood, bodies
+with their headers and repeats went from 39% of the bytes to 51%. First copies alone were not counted.
+
 ## Wrong guesses
 
 - **A sender's memory of a refusal is needless once links know light mail.** Without it, seed 10 went from no violation to 17.
