@@ -87,6 +87,12 @@ func listFriends(_ *cobra.Command, dir string, _ []string) error {
 	for _, f := range n.Friends {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s", f.Certificate.Name, cmp.Or(f.Address, "-"), rate(f.KbitPerS), rate(f.CapKbitPerS)))
 	}
+	notices, _ := n.Notices(dir)
+	for _, f := range n.Friends {
+		if name := f.Certificate.Name; notices.Revoked(name) {
+			note("%s is revoked, and has no link until the authority gives that name to new keys.", name)
+		}
+	}
 	return sayTable(rows)
 }
 

@@ -22,7 +22,7 @@ type command func(cmd *cobra.Command, dir string, args []string) error
 
 func main() {
 	root := group("voltmesh", "Send messages by name over a mesh of friends",
-		initCommand(), joinCommand(), friendCommands(), runCommand(), pageCommand(), backupCommand(), restoreCommand(),
+		initCommand(), joinCommand(), announceCommand(), friendCommands(), runCommand(), pageCommand(), backupCommand(), restoreCommand(),
 		sendCommand(), sentCommand(), cancelCommand(), outboxCommand(), inboxCommand(), statusCommand(), traceCommand(), networkCommands())
 	root.PersistentFlags().String("dir", "",
 		"the node's folder (default $VOLTMESH_DIR, ~/.voltmesh or the package's "+serviceDir+"), or for \"network\" the authority's (default ~/.voltmesh-authority)")
@@ -70,7 +70,7 @@ func version() string {
 	return fmt.Sprintf("%s (%s, %s/%s)", v, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
-// parsePasted reads a request, certificate or card from all the arguments, since wrapping may have split it, or else
+// parsePasted reads a request, certificate, notice or card from all the arguments, since wrapping may have split it, or else
 // from standard input.
 func parsePasted[T any](args []string, parse func(string) (T, error)) (none T, _ error) {
 	if len(args) > 1 || len(args) == 1 && args[0] != "-" {

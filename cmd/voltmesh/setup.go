@@ -19,19 +19,28 @@ func networkCommands() *cobra.Command {
 		}
 		return err
 	})
+	var replace bool
 	enroll := leaf("enroll REQUEST", "Give a node its name, and print its certificate", 0, anyNumber, func(_ *cobra.Command, dir string, args []string) error {
 		request, err := parsePasted(args, identity.ParseRequest)
 		if err != nil {
 			return err
 		}
-		m, err := folder.Enroll(dir, request)
+		enroll := folder.Enroll
+		if replace {
+			enroll = folder.Replace
+		}
+		m, err := enroll(dir, request)
 		if err != nil {
 			return err
 		}
 		note("Enrolled %s in %s. On that node, give this certificate to \"voltmesh join\".", request.Name(), m.Network)
+		if replace {
+			note(`The old keys are out once the new node reaches a friend, or any node is given this certificate with "voltmesh announce".`)
+		}
 		return say("%s", m)
 	})
-	list := leaf("list", "Print the names that are given, one a line", 0, 0, func(_ *cobra.Command, dir string, _ []string) error {
+	enroll.Flags().BoolVar(&replace, "replace", false, "take the name from the keys that have it, as after a theft or a lost key")
+	list := leaf("list", "Print the names that are given and not revoked, one a line", 0, 0, func(_ *cobra.Command, dir string, _ []string) error {
 		names, err := folder.Roster(dir)
 		for _, name := range names {
 			if err := say("%s", name); err != nil {
@@ -40,7 +49,7 @@ func networkCommands() *cobra.Command {
 		}
 		return err
 	})
-	return group("network", "Act as a network's authority", create, enroll, list)
+	return group("network", "Act as a network's authority", create, enroll, revokeCommand(), list)
 }
 
 func initCommand() *cobra.Command {
@@ -55,7 +64,7 @@ func initCommand() *cobra.Command {
 			return err
 		}
 		note("The node %s is in %s. Give this request to the authority, for \"voltmesh network enroll\".", name, dir)
-		note("Its name is lost with its key, so run \"voltmesh backup %s.backup\" now, and again once it has friends.", name)
+		note("Its mail is lost with its key, so run \"voltmesh backup %s.backup\" now, and again once it has friends.", name)
 		return say("%s", request)
 	})
 	cmd.Flags().StringVar(&listen, "listen", "", "the UDP address for friends (default "+folder.DefaultListen+")")

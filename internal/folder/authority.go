@@ -42,31 +42,23 @@ func CreateNetwork(dir string, name identity.Name) (network identity.Network, er
 
 // Enroll gives a request its name. A name is given once: the same request gets the same certificate again.
 func Enroll(dir string, request identity.Request) (identity.Membership, error) {
-	name, err := readNetworkName(dir)
+	a, err := openAuthority(dir)
 	if err != nil {
 		return identity.Membership{}, err
 	}
-	seed, err := readKey(filepath.Join(dir, authorityKeyFile))
-	if err != nil {
-		return identity.Membership{}, err
-	}
-	keys := identity.NewKeys(seed)
-	m := identity.Membership{
-		Network:     identity.Network{Name: name, Authority: keys.Public().Verify},
-		Certificate: identity.Issue(keys, request.Name(), request.Keys()),
-	}
-	if err := editing(dir, func() error { return record(dir, m) }); err != nil {
+	m := identity.Membership{Network: a.network, Certificate: identity.Issue(a.keys, request.Name(), request.Keys())}
+	if err := editing(dir, func() error { return record(dir, &m) }); err != nil {
 		return identity.Membership{}, err
 	}
 	return m, nil
 }
 
-func record(dir string, m identity.Membership) error {
+func record(dir string, m *identity.Membership) error {
 	name := m.Certificate.Name
 	if _, err := os.Stat(filepath.Join(dir, issuedDir)); err != nil {
 		return fmt.Errorf("the record of the names that were given is gone, so restore it from a backup: %w", err)
 	}
-	path := filepath.Join(dir, issuedDir, name.ID().String()+".cert")
+	path := issuedPath(dir, name, ".cert")
 	text, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Save(path, m.String()+"\n")
@@ -82,13 +74,23 @@ func record(dir string, m identity.Membership) error {
 		return fmt.Errorf("%s was not issued with the key in %s", path, authorityKeyFile)
 	case old.Certificate.Name != name:
 		return fmt.Errorf("the name %s has the same short ID as %s, which is taken: choose another name", name, old.Certificate.Name)
-	case old.Certificate.Keys != m.Certificate.Keys:
-		return fmt.Errorf("the name %s is already given to another node: choose another name", name)
 	}
-	return nil
+	holder := old.Certificate.Keys
+	later, err := issuedNotices(dir, name)
+	if len(later) > 0 {
+		m.Notice = later[len(later)-1]
+		holder = m.Notice.Keys
+	}
+	switch {
+	case err != nil || holder == m.Certificate.Keys:
+		return err
+	case holder == identity.PublicKeys{}:
+		return fmt.Errorf("the name %s is revoked: give it to new keys with --replace, or choose another name", name)
+	}
+	return fmt.Errorf("the name %s is already given to another node: choose another name, or use --replace if that node is lost or stolen", name)
 }
 
-// Roster returns the names that an authority has given, in order.
+// Roster returns the names that an authority has given and not revoked, in order.
 func Roster(dir string) (names []identity.Name, _ error) {
 	if _, err := readNetworkName(dir); err != nil {
 		return nil, err
@@ -110,7 +112,13 @@ func Roster(dir string) (names []identity.Name, _ error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		names = append(names, m.Certificate.Name)
+		later, err := issuedNotices(dir, m.Certificate.Name)
+		if err != nil {
+			return nil, err
+		}
+		if len(later) == 0 || !later[len(later)-1].Revokes() {
+			names = append(names, m.Certificate.Name)
+		}
 	}
 	slices.Sort(names)
 	return names, nil

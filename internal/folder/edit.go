@@ -81,8 +81,12 @@ func Join(dir string, m identity.Membership) error {
 		if err := checkOwn(m, s.name, seed); err != nil {
 			return err
 		}
-		if old, err := readMembership(dir); err == nil && old.Network.Authority != m.Network.Authority {
+		old, err := readMembership(dir)
+		if err == nil && old.Network.Authority != m.Network.Authority {
 			return fmt.Errorf("%s already belongs to the network %s, and the certificate is from %s", s.name, old.Network, m.Network)
+		}
+		if _, noData := os.Stat(filepath.Join(dir, DataDir)); noData == nil && m.Notice != (identity.Notice{}) && old.Certificate != m.Certificate {
+			return fmt.Errorf("%s holds the mail of earlier keys: move it away, and join again", filepath.Join(dir, DataDir))
 		}
 		return Save(filepath.Join(dir, CertificateFile), m.String()+"\n")
 	})
@@ -94,7 +98,7 @@ type Rates struct{ Nominal, Cap *int }
 // AddFriend adds the card's owner to the friend list and returns the entry. If the friend is there already, it takes
 // the card's address and the rates, each only if it is given.
 func AddFriend(dir string, card identity.Card, rates Rates) (friend Friend, err error) {
-	friend = Friend{Certificate: card.Membership.Certificate}
+	friend = Friend{Certificate: card.Membership.Certificate, Notice: card.Membership.Notice}
 	if friend.Address, err = ParseFriendAddress(card.Address); err != nil {
 		return friend, err
 	}
@@ -105,6 +109,11 @@ func AddFriend(dir string, card identity.Card, rates Rates) (friend Friend, err 
 		}
 		if err := n.Membership.CanBefriend(card.Membership); err != nil {
 			return err
+		}
+		withCard := n
+		withCard.Friends = append(slices.Clip(n.Friends), friend)
+		if notices, _ := withCard.Notices(dir); notices.Overrule(friend.Certificate) {
+			return fmt.Errorf("the keys on this card have lost the name %s: ask for the card of its new node", friend.Certificate.Name)
 		}
 		text := s.text
 		if old := s.friend(friend.Certificate.Name); old != nil {

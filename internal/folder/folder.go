@@ -52,9 +52,10 @@ type Node struct {
 // A Friend is an entry of the friend list.
 type Friend struct {
 	Certificate identity.Certificate
-	Address     string // HOST:PORT, or empty if only the friend dials
-	KbitPerS    int    // the link's nominal rate, or 0 if it is not known
-	CapKbitPerS int    // the most that the link may carry each way, or 0
+	Address     string          // HOST:PORT, or empty if only the friend dials
+	KbitPerS    int             // the link's nominal rate, or 0 if it is not known
+	CapKbitPerS int             // the most that the link may carry each way, or 0
+	Notice      identity.Notice // that of its certificate, if that replaces another
 }
 
 // Card returns the node's card. With no address given, a node that listens on one address can be reached there. One

@@ -19,6 +19,8 @@ type Self struct {
 	Keys        Keys
 	Certificate Certificate
 	Authority   VerifyKey
+	Generation  Generation // of its keys
+	Notices     *Notices   // one set for all parts of a running node
 }
 
 // Issue makes a certificate with the authority's keys.

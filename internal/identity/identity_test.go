@@ -10,7 +10,7 @@ import (
 
 func member(authority byte, name Name) (Keys, Membership) {
 	signer, keys := NewKeys(Seed{authority}), NewKeys(Seed{authority}.Derive(string(name)))
-	return keys, Membership{Network{"harborline", signer.Public().Verify}, Issue(signer, name, keys.Public())}
+	return keys, Membership{Network{"harborline", signer.Public().Verify}, Issue(signer, name, keys.Public()), Notice{}}
 }
 
 func wantError(t *testing.T, err error, words string) {
@@ -108,7 +108,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 	_, friend := member(1, "b")
 	_, stranger := member(2, "b")
 	line := Card{Membership: m}.String()
-	forged := Membership{m.Network, stranger.Certificate}
+	forged := Membership{m.Network, stranger.Certificate, Notice{}}
 	for text, words := range map[string]string{
 		"hello":                            "no card found",
 		m.String():                         `this is a certificate, not a card: it is meant for "voltmesh join"`,

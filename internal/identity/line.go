@@ -30,6 +30,7 @@ const (
 	requestKind     kind = "request"
 	certificateKind kind = "certificate"
 	cardKind        kind = "card"
+	noticeKind      kind = "notice"
 )
 
 // use says what a line of this kind is for, to someone who gave it to the wrong command.
@@ -39,6 +40,8 @@ func (k kind) use() string {
 		return "voltmesh network enroll"
 	case certificateKind:
 		return "voltmesh join"
+	case noticeKind:
+		return "voltmesh announce"
 	}
 	return "voltmesh friend add"
 }
@@ -66,7 +69,7 @@ func (k kind) parse(text string, read func(*wire.Reader)) error {
 	found := k.find(text)
 	switch {
 	case len(found) == 0:
-		for _, other := range []kind{requestKind, certificateKind, cardKind} {
+		for _, other := range []kind{requestKind, certificateKind, cardKind, noticeKind} {
 			if len(other.find(text)) > 0 {
 				return fmt.Errorf("this is a %s, not a %s: it is meant for %q", other, k, other.use())
 			}

@@ -56,15 +56,20 @@ func (n Network) String() string { return fmt.Sprintf("%s (%x)", n.Name, n.Autho
 type Membership struct {
 	Network     Network
 	Certificate Certificate
+	Notice      Notice // if the certificate replaces another. It ends a line, so others keep their format.
 }
 
 // String is the certificate as one line.
-func (m Membership) String() string { return certificateKind.format(m.append(nil)) }
+func (m Membership) String() string { return certificateKind.format(m.appendNotice(m.append(nil))) }
 
 // ParseMembership finds a certificate in text and checks that the network it names has signed it.
 func ParseMembership(text string) (Membership, error) {
 	var m Membership
-	if err := certificateKind.parse(text, m.read); err != nil {
+	err := certificateKind.parse(text, func(r *wire.Reader) {
+		m.read(r)
+		m.readNotice(r)
+	})
+	if err != nil {
 		return Membership{}, err
 	}
 	return m, m.verify()
@@ -91,8 +96,24 @@ func (m *Membership) read(r *wire.Reader) {
 	m.Certificate = ReadCertificate(r)
 }
 
+func (m Membership) appendNotice(b []byte) []byte {
+	if m.Notice == (Notice{}) {
+		return b
+	}
+	return m.Notice.Append(b)
+}
+
+func (m *Membership) readNotice(r *wire.Reader) {
+	if r.Len() == 0 {
+		return
+	}
+	if m.Notice = ReadNotice(r); m.Notice.Name != m.Certificate.Name || m.Notice.Keys != m.Certificate.Keys {
+		r.Fail()
+	}
+}
+
 func (m Membership) verify() error {
-	if !m.Certificate.IssuedBy(m.Network.Authority) {
+	if !m.Certificate.IssuedBy(m.Network.Authority) || m.Notice != (Notice{}) && !m.Notice.IssuedBy(m.Network.Authority) {
 		return fmt.Errorf("the certificate of %s was not signed by the network %s", m.Certificate.Name, m.Network)
 	}
 	return nil
@@ -106,7 +127,7 @@ type Card struct {
 
 // String is the card as one line.
 func (c Card) String() string {
-	return cardKind.format(wire.AppendBytes(c.Membership.append(nil), c.Address))
+	return cardKind.format(c.Membership.appendNotice(wire.AppendBytes(c.Membership.append(nil), c.Address)))
 }
 
 // ParseCard finds a card in text and checks its certificate as ParseMembership does.
@@ -115,6 +136,7 @@ func ParseCard(text string) (Card, error) {
 	err := cardKind.parse(text, func(r *wire.Reader) {
 		c.Membership.read(r)
 		c.Address = string(r.Bytes(MaxAddress))
+		c.Membership.readNotice(r)
 	})
 	if err != nil {
 		return Card{}, err

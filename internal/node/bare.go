@@ -23,18 +23,16 @@ type LinkHost interface {
 
 // NewBare takes a seed that is new at every boot, and is not that of the Node.
 func NewBare(self identity.Self, random identity.Seed, host LinkHost) *Bare {
+	self.Notices = identity.NewNotices(self.Authority)
 	b := &Bare{Node{self: self, relay: relay.New(self, random, bareJunction{host})}}
 	b.n.useMachine(host)
+	b.n.noticeKeeper, _ = host.(NoticeKeeper)
 	return b
 }
 
 // SetFriends is like [Node.SetFriends].
 func (b *Bare) SetFriends(now time.Duration, friends []Friend) error {
-	err := b.n.checkFriends(friends)
-	if err == nil {
-		b.n.linkFriends(now, friends)
-	}
-	return err
+	return b.n.SetFriends(now, friends)
 }
 
 // Receive is like [Node.Receive].
@@ -45,6 +43,7 @@ func (b *Bare) Receive(now, waited time.Duration, from netip.AddrPort, packet []
 // Advance is like [Node.Advance].
 func (b *Bare) Advance(now time.Duration) (next time.Duration) {
 	for r := b.n.relay; ; {
+		b.n.obeyNotices(now)
 		r.Advance(now)
 		r.Links.Advance(now)
 		if next = r.Due(); next > now {

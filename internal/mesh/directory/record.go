@@ -14,8 +14,7 @@ const (
 	// would say no more than a stale one. That saves a third of nearly every record.
 	FirstEra = 1
 
-	// A record may end in papers of a later version, such as an authority's word that this certificate replaces
-	// another, or is revoked. They must carry their own signatures. Books copy them, and nodes skip them.
+	// A record may end in papers of a later version, which must carry their own signatures. Books copy them, and nodes skip them.
 	mostPapers     = 256
 	mostRecordSize = identity.MaxCertificate + binary.MaxVarintLen64 + len(identity.Signature{}) + mostPapers
 )
@@ -56,10 +55,10 @@ func parseRecord(encoded []byte) (r Record, err error) {
 	return r, in.Close()
 }
 
-// checkRecord reports whether a record is genuine, and is that node's.
+// checkRecord reports whether a record is genuine, and is of the keys that have that node's name.
 func (d *Directory) checkRecord(id wire.ID, encoded []byte) (Record, bool) {
 	r, err := parseRecord(encoded)
-	ok := err == nil && r.Certificate.Name.ID() == id && r.Certificate.IssuedBy(d.self.Authority) &&
+	ok := err == nil && r.Certificate.Name.ID() == id && !d.self.Notices.Overrule(r.Certificate) && r.Certificate.IssuedBy(d.self.Authority) &&
 		(r.Era == FirstEra || r.Certificate.Keys.Verify.Verify(recordPurpose, r.appendClaim(nil), r.signature))
 	return r, ok
 }

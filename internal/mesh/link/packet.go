@@ -16,6 +16,7 @@ const (
 	kindSealed    = 3 // receiver's session index, the low 16 bits of the packet number, then a sealed frame
 	kindSealedOdd = 4 // the same under every second key
 	kindInquiry   = 5 // a dial that only a friend with no session heeds
+	kindNotice    = 6 // the authority's notice of the sender's new keys
 
 	sealedHeader = 1 + 2 + 2
 	tagSize      = 16

@@ -43,7 +43,7 @@ func (s *Service) loadPeers() {
 		p := newPeer(identity.ReadName(in))
 		copy(p.key[:], in.Take(len(p.key)))
 		p.address.Anchors, p.era, p.cached = relay.ReadAnchors(in), in.Uvarint(), true
-		if in.Err() == nil {
+		if in.Err() == nil && s.self.Notices.Of(p.name) == nil { // else the file may be older than the notice
 			s.peers.put(p)
 		}
 	}

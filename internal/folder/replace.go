@@ -1,0 +1,136 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// Beside a name's first certificate lie all the notices that were issued for it, oldest first. Each is saved before it is printed.
+const noticesExt = ".notices"
+
+// An authority is one whose folder has been read.
+type authority struct {
+	dir     string
+	keys    identity.Keys
+	network identity.Network
+}
+
+func openAuthority(dir string) (a authority, err error) {
+	if a.network.Name, err = readNetworkName(dir); err != nil {
+		return a, err
+	}
+	seed, err := readKey(filepath.Join(dir, authorityKeyFile))
+	a.dir, a.keys = dir, identity.NewKeys(seed)
+	a.network.Authority = a.keys.Public().Verify
+	return a, err
+}
+
+func issuedPath(dir string, name identity.Name, ext string) string {
+	return filepath.Join(dir, issuedDir, name.ID().String()+ext)
+}
+
+// issuedNotices fails on damage, which could make the authority give a generation twice.
+func issuedNotices(dir string, name identity.Name) (list []identity.Notice, _ error) {
+	path := issuedPath(dir, name, noticesExt)
+	text, err := ReadText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, line := range strings.Fields(text) {
+		notice, err := identity.ParseNotice(line)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		list = append(list, notice)
+	}
+	return list, err
+}
+
+// history lists who has had a name. The first entry stands for the first certificate, and is not signed.
+func (a authority) history(name identity.Name) ([]identity.Notice, error) {
+	path := issuedPath(a.dir, name, ".cert")
+	text, err := ReadText(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	first, damage := identity.ParseMembership(text)
+	switch {
+	case err != nil || damage == nil && first.Certificate.Name != name:
+		return nil, fmt.Errorf(`the name %s has not been given: "voltmesh network list" prints those that have`, name)
+	case damage != nil:
+		return nil, fmt.Errorf("%s: %w", path, damage)
+	case first.Network.Authority != a.network.Authority:
+		return nil, fmt.Errorf("%s was not issued with the key in %s", path, authorityKeyFile)
+	}
+	later, err := issuedNotices(a.dir, name)
+	return append([]identity.Notice{{Name: name, Keys: first.Certificate.Keys}}, later...), err
+}
+
+func (a authority) issue(history []identity.Notice, generation identity.Generation, keys identity.PublicKeys) (identity.Notice, error) {
+	notice := identity.IssueNotice(a.keys, history[0].Name, generation, keys)
+	if len(history) == 1 {
+		files, err := os.ReadDir(filepath.Join(a.dir, issuedDir))
+		if err != nil {
+			return notice, err
+		}
+		if len(slices.DeleteFunc(files, func(f fs.DirEntry) bool { return filepath.Ext(f.Name()) != noticesExt })) >= identity.MaxNoticed {
+			return notice, identity.ErrManyNotices
+		}
+	}
+	return notice, Save(issuedPath(a.dir, notice.Name, noticesExt), formatNotices(append(history[1:], notice)))
+}
+
+// Replace gives a name that is taken or revoked to the keys of a request. Keys that have lost it never get it back.
+// The same request gets the same certificate again.
+func Replace(dir string, request identity.Request) (identity.Membership, error) {
+	a, err := openAuthority(dir)
+	if err != nil {
+		return identity.Membership{}, err
+	}
+	name, keys := request.Name(), request.Keys()
+	m := identity.Membership{Network: a.network, Certificate: identity.Issue(a.keys, name, keys)}
+	err = editing(dir, func() error {
+		history, err := a.history(name)
+		if err != nil {
+			return err
+		}
+		switch last := history[len(history)-1]; {
+		case last.Keys == keys && len(history) > 1:
+			m.Notice = last
+		case slices.ContainsFunc(history, func(n identity.Notice) bool { return n.Keys == keys }):
+			return fmt.Errorf(`these keys have had the name %s before: make new ones with "voltmesh init" in an empty folder`, name)
+		case last.Generation == identity.LastGeneration:
+			return fmt.Errorf("a name can be replaced %d times: choose another name", identity.LastGeneration)
+		default:
+			m.Notice, err = a.issue(history, last.Generation+1, keys)
+		}
+		return err
+	})
+	return m, err
+}
+
+// Revoke returns the notice that takes a name from its keys. Only Replace gives it again.
+func Revoke(dir string, name identity.Name) (notice identity.Notice, _ error) {
+	a, err := openAuthority(dir)
+	if err != nil {
+		return notice, err
+	}
+	err = editing(dir, func() error {
+		history, err := a.history(name)
+		if err != nil {
+			return err
+		}
+		if notice = history[len(history)-1]; !notice.Revokes() {
+			notice, err = a.issue(history, notice.Generation, identity.PublicKeys{})
+		}
+		return err
+	})
+	return notice, err
+}

@@ -1,0 +1,74 @@
+package folder
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+func TestKeysThatHaveLostANameNeverGetItBack(t *testing.T) {
+	dir := t.TempDir()
+	must(CreateNetwork(dir, "coast"))
+	request := func(i int) identity.Request {
+		return identity.NewRequest("a", identity.NewKeys(identity.Seed{byte(i)}))
+	}
+	refused := func(enroll func(string, identity.Request) (identity.Membership, error), i int, words string) {
+		t.Helper()
+		_, err := enroll(dir, request(i))
+		wantError(t, err, words)
+	}
+	refused(Replace, 0, "has not been given")
+	_, err := Revoke(dir, "a")
+	wantError(t, err, "has not been given")
+	must(Enroll(dir, request(0)))
+	refused(Enroll, 1, "--replace")
+	refused(Replace, 0, "have had the name")
+
+	second := must(Replace(dir, request(1)))
+	if second.Notice.Generation != 1 || must(Replace(dir, request(1))) != second || must(Enroll(dir, request(1))) != second {
+		t.Error("the same request got another certificate")
+	}
+	refused(Enroll, 0, "already given")
+	refused(Replace, 0, "have had the name")
+
+	if notice := must(Revoke(dir, "a")); !notice.Revokes() || notice.Generation != 1 || must(Revoke(dir, "a")) != notice || len(must(Roster(dir))) > 0 {
+		t.Error(notice, must(Roster(dir)))
+	}
+	refused(Enroll, 1, "revoked")
+	refused(Replace, 1, "have had the name")
+	for i := 2; i <= identity.LastGeneration; i++ {
+		if m := must(Replace(dir, request(i))); int(m.Notice.Generation) != i {
+			t.Fatal(i, m.Notice)
+		}
+	}
+	refused(Replace, 100, "63 times")
+	if !slices.Equal(must(Roster(dir)), []identity.Name{"a"}) {
+		t.Error("the name is not listed")
+	}
+	check(t, os.WriteFile(issuedPath(dir, "a", noticesExt), []byte(second.Notice.String()[:80]), fileMode))
+	refused(Replace, 100, "damaged")
+}
+
+func TestAFolderKeepsNoticesAndRefusesAnOldCard(t *testing.T) {
+	dir, n, _ := sample(t)
+	authority, keys := identity.NewKeys(identity.Seed{1}), identity.NewKeys(identity.Seed{9}).Public()
+	renewed := identity.Membership{Network: n.Membership.Network, Certificate: identity.Issue(authority, "b", keys), Notice: identity.IssueNotice(authority, "b", 1, keys)}
+	must(AddFriend(dir, identity.Card{Membership: renewed}, Rates{}))
+	must(n.Announce(dir, identity.IssueNotice(authority, "c", 0, identity.PublicKeys{})))
+	_, err := n.Announce(dir, identity.IssueNotice(identity.NewKeys(identity.Seed{2}), "b", 1, identity.PublicKeys{}))
+	wantError(t, err, "not signed")
+
+	path := filepath.Join(dir, DataDir, noticesFile)
+	check(t, Save(path, "voltmesh-notice-v1-damaged\n"+must(ReadText(path))))
+	for _, name := range []identity.Name{"b", "c"} {
+		_, err := AddFriend(dir, identity.Card{Membership: member(name)}, Rates{})
+		wantError(t, err, "have lost the name")
+	}
+	check(t, os.RemoveAll(filepath.Join(dir, DataDir)))
+	if set := must(must(Load(dir)).Notices(dir)); set.Generation("b") != 1 {
+		t.Error("the settings lack the card's notice")
+	}
+}

@@ -1,0 +1,180 @@
+package identity
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	// LastGeneration is how often a name can be given to new keys.
+	LastGeneration = 63
+	// MaxNoticed is the most names of a network that can have been replaced or revoked.
+	MaxNoticed = 8192
+	// MaxNotice is the length of the longest encoded notice.
+	MaxNotice = MaxCertificate + 1
+
+	noticePurpose = "voltmesh notice 1"
+)
+
+// A Generation counts the times that a name has been given to new keys.
+type Generation uint8
+
+// A Notice is an authority's word that only these keys have a name, or that none have. It overrules all certificates.
+// The zero value stands for no notice.
+type Notice struct {
+	Name       Name
+	Generation Generation
+	Keys       PublicKeys // zero if those of that generation are revoked
+	Signature  Signature
+}
+
+// IssueNotice makes a notice with the authority's keys.
+func IssueNotice(authority Keys, name Name, generation Generation, keys PublicKeys) Notice {
+	n := Notice{Name: name, Generation: generation, Keys: keys}
+	n.Signature = authority.Sign(noticePurpose, n.appendClaim(nil))
+	return n
+}
+
+// IssuedBy reports whether that authority signed the notice.
+func (n Notice) IssuedBy(authority VerifyKey) bool {
+	return authority.Verify(noticePurpose, n.appendClaim(nil), n.Signature)
+}
+
+// Revokes reports whether the notice leaves its name with no keys.
+func (n Notice) Revokes() bool { return n.Keys == PublicKeys{} }
+
+// rank is higher for a later notice of the same name.
+func (n Notice) rank() int { return 2*int(n.Generation) + int(wire.Bit(n.Revokes(), 1)) }
+
+func (n Notice) appendClaim(b []byte) []byte {
+	return append(Certificate{Name: n.Name, Keys: n.Keys}.appendClaim(b), byte(n.Generation))
+}
+
+// Append encodes the notice.
+func (n Notice) Append(b []byte) []byte { return append(n.appendClaim(b), n.Signature[:]...) }
+
+// ReadNotice decodes a notice. It does not check the signature.
+func ReadNotice(r *wire.Reader) (n Notice) {
+	n.Name = ReadName(r)
+	copy(n.Keys.Verify[:], r.Take(len(n.Keys.Verify)))
+	copy(n.Keys.Exchange[:], r.Take(len(n.Keys.Exchange)))
+	if n.Generation = Generation(r.Byte()); n.Generation > LastGeneration {
+		r.Fail()
+	}
+	copy(n.Signature[:], r.Take(len(n.Signature)))
+	return n
+}
+
+// String is the notice as one line.
+func (n Notice) String() string { return noticeKind.format(n.Append(nil)) }
+
+// ParseNotice finds a notice in text, or else that of a certificate which replaces another. It does not check who signed it.
+func ParseNotice(text string) (n Notice, err error) {
+	if err = noticeKind.parse(text, func(r *wire.Reader) { n = ReadNotice(r) }); err == nil {
+		return n, nil
+	}
+	switch m, other := ParseMembership(text); {
+	case other != nil:
+		return Notice{}, err
+	case m.Notice == Notice{}:
+		return Notice{}, fmt.Errorf("this is the first certificate of %s, so there is nothing to announce", m.Certificate.Name)
+	default:
+		return m.Notice, nil
+	}
+}
+
+// Notices are the latest that a node has seen for each name. They come out the same in whatever order they are added.
+//
+// An authority that has gone back to a backup may give one generation to two keys. Both notices are then kept, and
+// neither key has the name: mail tells keys apart only by their generations.
+//
+// A nil *Notices is empty.
+type Notices struct {
+	authority VerifyKey
+	names     []Name // in the order of their first notices
+	byName    map[Name][]Notice
+}
+
+// NewNotices returns an empty set for that authority's network.
+func NewNotices(authority VerifyKey) *Notices {
+	return &Notices{authority: authority, byName: map[Name][]Notice{}}
+}
+
+// Errors of Add.
+var (
+	ErrForgedNotice = errors.New("the notice was not signed by this network's authority")
+	ErrManyNotices  = fmt.Errorf("at most %d names of a network can be replaced or revoked", MaxNoticed)
+)
+
+// Add reports whether the notice is news. It checks the signature only then.
+func (s *Notices) Add(n Notice) (news bool, err error) {
+	had := s.byName[n.Name]
+	list := append(slices.Clone(had), n)
+	slices.SortFunc(list, func(a, b Notice) int {
+		return cmp.Or(cmp.Compare(b.rank(), a.rank()), bytes.Compare(a.Signature[:], b.Signature[:]))
+	})
+	if list = list[:min(len(list), 2)]; list[len(list)-1].rank() < list[0].rank() {
+		list = list[:1]
+	}
+	switch {
+	case slices.Contains(had, n) || !slices.Contains(list, n):
+		return false, nil
+	case !n.IssuedBy(s.authority):
+		return false, ErrForgedNotice
+	case had == nil && len(s.names) >= MaxNoticed:
+		return false, ErrManyNotices
+	case had == nil:
+		s.names = append(s.names, n.Name)
+	}
+	s.byName[n.Name] = list
+	return true, nil
+}
+
+// Names lists those that have a notice. The caller does not change it.
+func (s *Notices) Names() []Name {
+	if s == nil {
+		return nil
+	}
+	return s.names
+}
+
+// Of returns a name's notices: none, one, or two that clash. The caller does not change them.
+func (s *Notices) Of(name Name) []Notice {
+	if s == nil {
+		return nil
+	}
+	return s.byName[name]
+}
+
+// All returns every notice.
+func (s *Notices) All() (all []Notice) {
+	for _, name := range s.Names() {
+		all = append(all, s.byName[name]...)
+	}
+	return all
+}
+
+// Generation is a name's latest.
+func (s *Notices) Generation(name Name) Generation {
+	if list := s.Of(name); list != nil {
+		return list[0].Generation
+	}
+	return 0
+}
+
+// Revoked reports whether no keys have that name.
+func (s *Notices) Revoked(name Name) bool {
+	list := s.Of(name)
+	return len(list) > 1 || len(list) == 1 && list[0].Revokes()
+}
+
+// Overrule reports whether the certificate's keys have lost their name.
+func (s *Notices) Overrule(c Certificate) bool {
+	list := s.Of(c.Name)
+	return list != nil && (s.Revoked(c.Name) || list[0].Keys != c.Keys)
+}

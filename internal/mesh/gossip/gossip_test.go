@@ -1,0 +1,103 @@
+package gossip
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+var authority = identity.NewKeys(identity.Seed{1})
+
+func notice(i int, generation identity.Generation) identity.Notice {
+	return identity.IssueNotice(authority, identity.Name(fmt.Sprint("n", i)), generation, identity.PublicKeys{})
+}
+
+type end struct {
+	Peer
+	set *identity.Notices
+}
+
+func newEnd(notices ...identity.Notice) *end {
+	e := &end{set: identity.NewNotices(authority.Public().Verify)}
+	for _, n := range notices {
+		e.set.Add(n)
+	}
+	return e
+}
+
+// talk lets two ends speak in any order until neither has more, and counts their messages.
+func talk(t *testing.T, dice *rand.Rand, a, b *end) (messages int) {
+	for a.Due(a.set) || b.Due(b.set) {
+		if dice.IntN(2) == 0 {
+			a, b = b, a
+		}
+		if a.Due(a.set) {
+			m := a.Next(nil, LeastRoom, a.set)
+			if _, err := b.Hear(wire.NewReader(m), b.set); err != nil || len(m) > LeastRoom {
+				t.Fatal(len(m), err)
+			}
+			messages++
+		}
+	}
+	return messages
+}
+
+func TestTwoEndsComeToAgree(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for _, names := range []int{1, 1, 1, 1, 2, 2, 2, 5, 5, 30, 200} {
+		a, b, both := newEnd(), newEnd(), newEnd()
+		for i := range names {
+			for _, e := range []*end{a, b} {
+				if g := dice.IntN(3); g > 0 {
+					e.set.Add(notice(i, identity.Generation(g)))
+					both.set.Add(notice(i, identity.Generation(g)))
+				}
+			}
+		}
+		talk(t, dice, a, b)
+		for _, name := range both.set.Names() {
+			if want := both.set.Of(name); !slices.Equal(a.set.Of(name), want) || !slices.Equal(b.set.Of(name), want) {
+				t.Errorf("%d names: the ends differ on %s", names, name)
+			}
+		}
+	}
+}
+
+func TestEndsThatAgreeSayNextToNothing(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	if none, some := talk(t, dice, newEnd(), newEnd()), talk(t, dice, newEnd(notice(1, 1)), newEnd(notice(1, 1))); none != 0 || some != 2 {
+		t.Error(none, some)
+	}
+}
+
+func TestAFriendCanAskOnlyOnce(t *testing.T) {
+	e, sent := newEnd(notice(1, 1)), 0
+	for range 10 {
+		e.Hear(wire.NewReader([]byte{kindDigest, 8: 0}), e.set)
+		e.Hear(wire.NewReader([]byte{kindBuckets}), e.set)
+		for ; e.Due(e.set); sent++ {
+			e.Next(nil, LeastRoom, e.set)
+		}
+	}
+	if sent != 3 {
+		t.Error(sent)
+	}
+}
+
+func FuzzHear(f *testing.F) {
+	held := notice(1, 1)
+	f.Add([]byte{kindDigest, 8: 0})
+	f.Add([]byte{kindBuckets, 63, 9: 1})
+	f.Add(notice(2, 1).Append([]byte{kindNotices}))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		e := newEnd(held)
+		news, _ := e.Hear(wire.NewReader(message), e.set)
+		if len(e.owed) > 1 || slices.ContainsFunc(news, func(n identity.Notice) bool { return n != notice(2, 1) }) {
+			t.Fatal(e.owed, news)
+		}
+	})
+}

@@ -1,0 +1,28 @@
+package link
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+func TestAStrangerCanHaveFewNoticesChecked(t *testing.T) {
+	s, checks := NewSet(identity.Self{}, identity.Seed{}, nil), 0
+	s.Add(identity.Certificate{Name: "friend"})
+	s.Noticed = func(identity.Notice) error {
+		checks++
+		return identity.ErrForgedNotice
+	}
+	for now := time.Duration(0); now < time.Second; now += time.Millisecond {
+		for _, name := range []identity.Name{"other", "friend"} {
+			packet := identity.Notice{Name: name}.Append([]byte{version | kindNotice})
+			s.Receive(now, 0, netip.AddrPort{}, packet[:int(now/time.Millisecond)%len(packet)])
+			s.Receive(now, 0, netip.AddrPort{}, packet)
+		}
+	}
+	if checks != 10 || s.BadPackets != 4000 {
+		t.Error(checks, s.BadPackets)
+	}
+}

@@ -1,0 +1,58 @@
+package relay
+
+import (
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/gossip"
+	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// The authority's notices go ahead of mail on a link. Only one short parcel of them is on its way at a time, so mail
+// goes on beside a long list.
+const gossipRoom = gossip.LeastRoom
+
+// gossiper is a port's part in that.
+type gossiper struct {
+	gossip.Peer
+	unacknowledged bool
+}
+
+// gossipParcel is the Owner of such a parcel.
+type gossipParcel struct{}
+
+// Announce adds a notice to the node's own, and passes it on if it is news.
+func (r *Relay) Announce(n identity.Notice) error {
+	news, err := r.keyNotices.Add(n)
+	if news {
+		r.passOn(n, -1)
+	}
+	return err
+}
+
+func (r *Relay) passOn(n identity.Notice, from int) {
+	r.News = append(r.News, n)
+	for slot := range r.ports {
+		if port := &r.ports[slot]; slot != from && port.state != link.Closed {
+			port.gossip.Offer(n.Name)
+			r.Links.Wake(slot)
+		}
+	}
+}
+
+func (r *Relay) gossipDue(port *port) bool {
+	return !port.gossip.unacknowledged && port.gossip.Due(r.keyNotices)
+}
+
+func (r *Relay) nextGossip(port *port) link.Parcel {
+	port.gossip.unacknowledged = true
+	return link.Parcel{Bytes: port.gossip.Next([]byte{parcelGossip}, gossipRoom, r.keyNotices), Owner: gossipParcel{}}
+}
+
+func (r *Relay) hearGossip(slot int, in *wire.Reader) error {
+	news, err := r.ports[slot].gossip.Hear(in, r.keyNotices)
+	for _, n := range news {
+		r.passOn(n, slot)
+	}
+	r.Links.Wake(slot)
+	return err
+}

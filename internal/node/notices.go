@@ -1,0 +1,74 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// A NoticeKeeper is a host that keeps the authority's notices for the next boot. Without one, they come from friends again.
+type NoticeKeeper interface {
+	// Noticed gives each notice that is news to this boot.
+	Noticed(identity.Notice)
+}
+
+// Announce takes a notice of the authority, which then spreads to every node.
+func (n *Node) Announce(now time.Duration, notice identity.Notice) error {
+	err := n.relay.Announce(notice)
+	n.obeyNotices(now)
+	return err
+}
+
+// Announce is like [Node.Announce].
+func (b *Bare) Announce(now time.Duration, notice identity.Notice) error {
+	return b.n.Announce(now, notice)
+}
+
+// withNotices gives a node its own set of notices, and its generation.
+func withNotices(self identity.Self, notices []identity.Notice) (identity.Self, error) {
+	self.Notices = identity.NewNotices(self.Authority)
+	for _, notice := range notices {
+		if _, err := self.Notices.Add(notice); err != nil {
+			return self, err
+		}
+		if notice.Name == self.Certificate.Name && notice.Keys == self.Certificate.Keys {
+			self.Generation = notice.Generation
+		}
+	}
+	return self, nil
+}
+
+// obeyNotices must come between the arrival of a notice and the next datagram that is opened or sealed.
+func (n *Node) obeyNotices(now time.Duration) {
+	news := n.relay.News
+	if len(news) == 0 {
+		return
+	}
+	n.relay.News = nil
+	friends := names(n.friends)
+	if slices.ContainsFunc(news, func(notice identity.Notice) bool { return slices.Contains(friends, notice.Name) }) {
+		n.useFriends(now, n.friends) // first, since the post takes a friend's key from its link
+	}
+	for _, notice := range news {
+		if n.noticeKeeper != nil {
+			n.noticeKeeper.Noticed(notice)
+		}
+		if n.mail != nil {
+			n.post.Forget(notice.Name)
+			n.mail.Reachable(now, notice.Name)
+		}
+	}
+}
+
+// current leaves out the friends that are revoked, and gives the others their latest keys. A friendship is with a name.
+func (n *Node) current(friends []Friend) []Friend {
+	notices := n.self.Notices
+	friends = slices.DeleteFunc(slices.Clone(friends), func(f Friend) bool { return notices.Revoked(f.Certificate.Name) })
+	for i := range friends {
+		if c := &friends[i].Certificate; notices.Of(c.Name) != nil {
+			*c = identity.Certificate{Name: c.Name, Keys: notices.Of(c.Name)[0].Keys} // the notice has the signature
+		}
+	}
+	return friends
+}
