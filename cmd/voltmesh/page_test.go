@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -33,30 +34,69 @@ func need(t *testing.T, names ...string) string {
 // TestPageInABrowser gives internal/page/browser a diamond of nodes, one that has no friend yet, and one that waits for its only friend.
 func TestPageInABrowser(t *testing.T) {
 	t.Parallel()
-	const pageDir = "../../internal/page"
-	node, chromium := need(t, "node"), need(t, "chromium", "chromium-browser", "google-chrome")
-	need(t, filepath.Join(pageDir, "node_modules/.bin/playwright-core"))
-	authority, members, dirs := newAuthority(t), map[string]*member{}, map[string]string{}
+	authority, members := newAuthority(t), map[string]*member{}
 	for _, name := range []string{"home-12", "harbor", "school", "clinic-17", "shelter-4", "wiped"} {
 		members[name] = enroll(authority, name)
-		dirs[name] = members[name].dir
 	}
 	for _, relay := range []string{"harbor", "school"} {
 		befriend(members["home-12"], members[relay])
 		befriend(members["clinic-17"], members[relay])
 	}
-	befriend(members["wiped"], enroll(authority, "ruined"))
+	befriend(members["wiped"], enroll(authority, "ruined-shelter-north-4"))
 	check(t, os.Remove(filepath.Join(members["wiped"].dir, folder.NeverRunFile)))
-	pids := map[string]int{}
+	browse(t, "page.test.js", members)
+}
+
+// TestClinicInABrowser gives internal/page/browser a clinic with twelve homes, and a farm that has lost its disk while mail was waiting.
+func TestClinicInABrowser(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	clinic, farm := enroll(authority, "clinic"), enroll(authority, "farm")
+	members := map[string]*member{"clinic": clinic, "farm": farm}
+	for i := range 12 {
+		home := enroll(authority, fmt.Sprint("home-", i+1))
+		members[home.name] = home
+		befriend(clinic, home)
+	}
+	befriend(clinic, farm)
+	befriend(clinic, enroll(authority, "dark"))
+
+	// One home cancels a message before the clinic has ever run, so that no copy of it can arrive.
+	home := members["home-8"]
+	home.start()
+	check(t, home.api.KeepConversations(t.Context(), true))
+	accepted, err := home.api.Say(t.Context(), "clinic", []byte("Never mind"), client.SendOptions{})
+	check(t, err)
+	_, err = home.api.Cancel(t.Context(), accepted.ID, 0)
+	check(t, err)
+	home.kill()
+
+	clinic.start()
+	farm.start()
+	farm.awaitLink(clinic)
+	farm.do("send", "vet", "the calf is sick")
+	eventually(t, "a copy", func() bool { mail := farm.status().Mail; return mail.Covered && len(mail.Keepers) > 0 })
+	farm.kill()
+	clinic.kill()
+	check(t, os.RemoveAll(filepath.Join(farm.dir, folder.DataDir)))
+	browse(t, "clinic.test.js", members)
+}
+
+// browse starts the nodes, and runs one file of tests against them.
+func browse(t *testing.T, file string, members map[string]*member) {
+	const pageDir = "../../internal/page"
+	node, chromium := need(t, "node"), need(t, "chromium", "chromium-browser", "google-chrome")
+	need(t, filepath.Join(pageDir, "node_modules/.bin/playwright-core"))
+	dirs, pids := map[string]string{}, map[string]int{}
 	for name, m := range members {
 		m.start()
-		pids[name] = m.process.Process.Pid
+		dirs[name], pids[name] = m.dir, m.process.Process.Pid
 	}
 	setting, err := json.Marshal(map[string]any{"program": binary, "chromium": chromium, "dirs": dirs, "pids": pids})
 	check(t, err)
 	_, err = os.ReadDir(filepath.Join(pageDir, "browser")) // so that go test does not answer from its cache after an edit there
 	check(t, err)
-	cmd := exec.CommandContext(t.Context(), node, "--test", "--test-reporter=spec", filepath.Join(pageDir, "browser/page.test.js"))
+	cmd := exec.CommandContext(t.Context(), node, "--test", "--test-reporter=spec", filepath.Join(pageDir, "browser", file))
 	cmd.Env = append(os.Environ(), "VOLTMESH_RIG="+string(setting))
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)

@@ -8,6 +8,9 @@ export interface Entry {
   at?: string;
   key?: string;
   urgent?: boolean;
+  unread?: boolean;
+  delay_s?: number;
+  ids?: string[];
   cancelled?: boolean; // set by the page, from a later entry
   state?: "delivered" | "failed";
   reason?: "expired" | "unconfirmed" | "unknown";
@@ -32,24 +35,53 @@ export interface Link {
   delay_ms: number;
   loss: number;
   queued: number;
+  trouble: string;
+  down: string;
 }
 
 export interface Status {
   name: string;
   network: string;
+  version: string;
   uptime_s: number;
   friends: Link[];
   warnings: { code: string; text: string }[];
   mail: {
-    closed?: { behind: boolean; waiting_for: { name: string; silent_s: number }[] };
+    closed?: { behind: boolean; cloned: boolean; waiting_for: { name: string; silent_s: number }[] };
     keepers: string[];
     pending: number;
+    unconfirmed: number;
+    oldest_s: number;
     unread: number;
   };
 }
 
-export interface OutboxPage {
-  messages: { to: string; waiting_for: string }[];
+export interface Waiting {
+  id: string;
+  to: string;
+  state: string;
+  age_s: number;
+  waiting_for: string;
+}
+
+export interface Recipient {
+  to: string;
+  state: string;
+  reason?: Entry["reason"];
+  refusal?: string;
+}
+
+export interface Alert {
+  id: string;
+  body: string;
+  urgent: boolean;
+  at: string;
+  cancelled: boolean;
+  unsent: number;
+  pending: number;
+  delivered: number;
+  failed: number;
+  recipients?: Recipient[];
 }
 
 export interface Split {

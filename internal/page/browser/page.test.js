@@ -4,58 +4,33 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, afterEach, test } from "node:test";
-import { browser, complaints, desktop, inspect, open, otherName, phone, see, signal, voltmesh } from "./rig.js";
+import {
+  bodies,
+  browser,
+  complaints,
+  desktop,
+  goTo,
+  inspect,
+  open,
+  otherName,
+  phone,
+  say,
+  sayBriefly,
+  see,
+  signal,
+  voltmesh,
+  writeTo,
+} from "./rig.js";
 
 /** @import { Page } from "playwright-core" */
 
-const [home, clinic] = ["home-12", "clinic-17"];
+const [home, clinic, ruined] = ["home-12", "clinic-17", "ruined-shelter-north-4"];
 const laptop = await open(home, desktop);
 const link = await voltmesh(home, ["page"]);
 const origin = new URL(link).origin;
 
 after(() => browser.close());
 afterEach(() => assert.deepEqual(complaints.splice(0), []));
-
-/**
- * @param {Page} page
- * @param {string} name
- */
-async function writeTo(page, name) {
-  await page.getByLabel("Write to a name").fill(name);
-  await page.getByRole("button", { name: "Write" }).click();
-  await see(page, "#peer", name.trim().toLowerCase());
-}
-
-/**
- * @param {Page} page
- * @param {string} text
- */
-async function say(page, text) {
-  await page.getByLabel("Message", { exact: true }).fill(text);
-  await page.getByRole("button", { name: "Send" }).click();
-}
-
-/**
- * Sends with a deadline of seconds, which the page does not offer.
- * @param {Page} page
- * @param {string} text
- */
-async function sayBriefly(page, text) {
-  const deadline = page.getByLabel("Keep trying for");
-  await deadline.evaluate((select) => select.append(new Option("3 seconds", "3")));
-  await deadline.selectOption("3");
-  await say(page, text);
-  await deadline.selectOption("1 day");
-}
-
-/** @param {Page} page */
-const bodies = (page) => page.locator(".bubble .body").allTextContents();
-
-/**
- * @param {Page} page
- * @param {string} name
- */
-const goTo = (page, name) => page.getByRole("navigation").getByRole("link", { name }).click();
 
 test("the link signs in, and the token leaves the address", async () => {
   await laptop.getByRole("button", { name: "Start" }).waitFor();
@@ -68,7 +43,7 @@ test("the link signs in, and the token leaves the address", async () => {
 
 test("a message is delivered, and answered", async () => {
   await writeTo(laptop, " Clinic-17 ");
-  await laptop.getByLabel("Urgent").check();
+  await laptop.getByLabel("Urgent", { exact: true }).check();
   await say(laptop, "We need insulin for two people by tonight.");
   await see(laptop, ".bubble", "insulin", "Urgent", "Delivered");
   assert.equal(await voltmesh(clinic, ["inbox", "--ack"]), `[urgent] ${home}: We need insulin for two people by tonight.`);
@@ -96,7 +71,8 @@ test("a message waits, and says why it failed", async () => {
 test("a second device shows everything, also after a program has taken the mail", async () => {
   assert.match(await voltmesh(home, ["inbox", "--ack"]), /A boat leaves.*\n.*blankets/);
   const mobile = await open(home, phone);
-  await see(mobile, "#peers a", clinic, "1 new");
+  await see(mobile, "#peers a", "school", "1 new");
+  await see(mobile, "#peers a", clinic, "Delivered"); // it was read on the laptop
   await inspect(mobile, "phone-list");
   await mobile.getByRole("link", { name: clinic }).click();
   await see(mobile, ".bubble", "we will be there", "Delivered");
@@ -171,10 +147,12 @@ test("a body stays text, and fits a phone", async () => {
   await see(mobile, ".bubble", "not text");
   assert.deepEqual(await bodies(mobile), [...texts, "Data that is not text (3 bytes)"]);
   assert.equal(await mobile.locator("main img, .body b").count(), 0);
+  await mobile.getByRole("log").evaluate((log) => log.scrollTo(0, log.scrollHeight));
+  await mobile.locator("#newer").waitFor({ state: "hidden" });
   await mobile.getByRole("log").evaluate((log) => log.scrollTo(0, 0));
   await voltmesh("harbor", ["send", home, "while you read"]);
-  await mobile.getByRole("button", { name: "New messages" }).click();
-  await mobile.getByRole("button", { name: "New messages" }).waitFor({ state: "hidden" });
+  await mobile.getByRole("button", { name: "Show 1 new message" }).click();
+  await mobile.locator("#newer").waitFor({ state: "hidden" });
   await say(mobile, "é".repeat(32 * 1024 + 1));
   await see(mobile, "#compose output", "too long");
   await inspect(mobile, "phone-text");
@@ -301,13 +279,16 @@ test("urgent mail is marked for its reader", async () => {
 
 test("a node that is behind says whom it waits for, and can give that friend up", async () => {
   const page = await open("wiped", phone);
-  await see(page, "#warnings", "catching up", "waits for ruined (silent for");
-  await goTo(page, "This node");
-  await see(page, "#silent", "ruined has been silent");
+  await see(page, "#warnings", "Mail has stopped", `hear from ${ruined}`);
+  assert.doesNotMatch(await page.locator("#warnings").innerText(), /voltmesh/);
+  await page.getByRole("link", { name: "See what you can do" }).click();
+  await see(page, "#silent", `${ruined} has been silent`);
   await inspect(page, "phone-behind");
+  const [words, action] = await Promise.all(["span", "button"].map((tag) => page.locator(`#silent ${tag}`).boundingBox()));
+  assert.ok(words && action && words.width > action.width && action.y + action.height < phone.viewport.height, "the row is broken");
   page.on("dialog", (dialog) => dialog.accept());
-  await page.getByRole("button", { name: "Give up ruined" }).click();
-  await page.getByRole("button", { name: "Give up ruined" }).waitFor({ state: "hidden" });
+  await page.getByRole("button", { name: `Give up ${ruined}` }).click();
+  await page.getByRole("button", { name: `Give up ${ruined}` }).waitFor({ state: "hidden" });
   await page.context().close();
 });
 
@@ -331,6 +312,7 @@ test("emptying the inbox loses no message that nobody has seen", async () => {
 
   // Each message that comes into view makes room for another, and the rest stay however old they are.
   await page.getByRole("link", { name: home }).click();
+  await page.locator(".notes").first().scrollIntoViewIfNeeded();
   await see(page, ".bubble", new RegExp(`\\b${bulk - mail.unread} x`));
   await page.getByRole("button", { name: "Mark all as read" }).click();
   await see(page, ".bubble", new RegExp(`\\b${bulk - 1} x`));

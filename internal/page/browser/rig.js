@@ -108,3 +108,44 @@ export async function inspect(page, name) {
   );
   assert.deepEqual(tooWide, [], name);
 }
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+export async function writeTo(page, name) {
+  await page.getByLabel("Write to a name").fill(name);
+  await page.getByRole("button", { name: "Write", exact: true }).click();
+  await see(page, "#peer", name.trim().toLowerCase());
+}
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ */
+export async function say(page, text) {
+  await page.getByLabel("Message", { exact: true }).fill(text);
+  await page.getByRole("button", { name: "Send", exact: true }).click();
+}
+
+/**
+ * Sends with a deadline of seconds, which the page does not offer.
+ * @param {Page} page
+ * @param {string} text
+ */
+export async function sayBriefly(page, text) {
+  const deadline = page.getByLabel("Keep trying for");
+  await deadline.evaluate((select) => select.append(new Option("3 seconds", "3")));
+  await deadline.selectOption("3");
+  await say(page, text);
+  await deadline.selectOption("1 day");
+}
+
+/** @param {Page} page */
+export const bodies = (page) => page.locator(".bubble .body").allTextContents();
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+export const goTo = (page, name) => page.getByRole("navigation").getByRole("link", { name }).click();

@@ -3,12 +3,12 @@
 /** @import { ConversationPage, Entry } from "../types.js" */
 import { call, sleep } from "./api.js";
 import { explain, warn } from "./dom.js";
-import { taken } from "./drafts.js";
+import { drafts, replaced, taken } from "./drafts.js";
 
 const waitSeconds = 25;
 const hiddenPauseSeconds = 10;
 const retrySeconds = 2;
-const idsInACall = 1000;
+const idsInACall = 500;
 
 export const book = {
   loaded: false,
@@ -25,20 +25,26 @@ export const book = {
 /** @type {Map<string, Entry>} by kind and id */
 const messages = new Map();
 
-/** @type {Set<string>} the messages that the node has been told were shown, by sender and id */
-const reported = new Set();
+/** @type {Set<string>} the ids of messages that another was sent in place of */
+const sentAgain = new Set();
 
 /** @param {Entry} entry */
 function enter(entry) {
-  if (entry.key) taken(entry.key);
-  reported.delete(`${entry.with} ${entry.id}`); // a message that is entered again is unread again
+  if (entry.key) {
+    taken(entry.key);
+    sentAgain.add(replaced(entry.key));
+  }
   if (entry.kind === "gap") {
     book.gap = true;
   } else if (entry.kind === "cancel") {
     Object.assign(messages.get(`sent ${entry.id}`) ?? {}, { cancelled: true });
   } else if (entry.kind === "outcome") {
     Object.assign(messages.get(`sent ${entry.id}`) ?? {}, { state: entry.state, reason: entry.reason });
-  } else if (entry.kind !== "read" && !messages.has(`${entry.kind} ${entry.id}`)) {
+  } else if (entry.kind === "read") {
+    for (const id of entry.ids ?? []) Object.assign(messages.get(`received ${id}`) ?? {}, { unread: false });
+  } else if (messages.has(`${entry.kind} ${entry.id}`)) {
+    Object.assign(messages.get(`${entry.kind} ${entry.id}`) ?? {}, { unread: entry.unread }); // it is entered again
+  } else {
     messages.set(`${entry.kind} ${entry.id}`, entry);
     const thread = book.threads.get(entry.with) ?? [];
     thread.push(entry);
@@ -66,7 +72,7 @@ export async function followBook(changed) {
     }
     if (page.afresh) {
       messages.clear();
-      reported.clear();
+      sentAgain.clear();
       Object.assign(book, { gap: false, threads: new Map() });
     }
     page.entries.forEach(enter);
@@ -80,39 +86,35 @@ export async function followBook(changed) {
   }
 }
 
-/**
- * Returns the number of messages from a node that this device has not shown yet.
- * @param {string} peer
- */
-export function unread(peer) {
-  const received = receivedFrom(peer);
-  const seen = localStorage.getItem(`seen ${peer}`);
-  return received.length - 1 - received.findLastIndex((message) => message.id === seen);
-}
+/** @returns {Entry[]} the messages that no device has shown */
+export const allUnread = () => [...book.threads.values()].flat().filter((message) => message.unread);
 
-/** @param {string} peer */
-export function markSeen(peer) {
-  const last = receivedFrom(peer).at(-1);
-  if (last) localStorage.setItem(`seen ${peer}`, last.id);
-}
+/** @param {string} id */
+export const sentMessage = (id) => messages.get(`sent ${id}`);
+
+/** @param {Entry} message */
+export const wasSentAgain = ({ id }) => sentAgain.has(id) || drafts().some(({ key }) => replaced(key) === id);
+
+/**
+ * Reports whether a message has failed, and its sender has neither meant that nor dealt with it.
+ * @param {Entry} message
+ */
+export const isFailure = (message) => message.state === "failed" && !message.cancelled && !wasSentAgain(message);
 
 /**
  * Tells the node that messages have been on a screen. Until then it never drops them.
  * @param {string} peer
- * @param {string[]} shown their ids
+ * @param {Entry[]} shown
  */
 export async function markRead(peer, shown) {
-  for (const fresh = shown.filter((id) => !reported.has(`${peer} ${id}`)); fresh.length > 0; ) {
-    const ids = fresh.splice(0, idsInACall);
-    await call("POST", `conversations/${peer}/read`, { body: JSON.stringify({ ids }) });
-    for (const id of ids) reported.add(`${peer} ${id}`);
+  for (let i = 0; i < shown.length; i += idsInACall) {
+    const some = shown.slice(i, i + idsInACall);
+    await call("POST", `conversations/${peer}/read`, { body: JSON.stringify({ ids: some.map(({ id }) => id) }) });
+    for (const message of some) message.unread = false;
   }
 }
 
 export async function markAllRead() {
-  const all = [...book.threads.keys()].map((peer) => ({ peer, ids: receivedFrom(peer).map(({ id }) => id) }));
-  for (const { peer, ids } of all) await markRead(peer, ids);
+  const all = [...book.threads].map(([peer, thread]) => ({ peer, unread: thread.filter((message) => message.unread) }));
+  for (const { peer, unread } of all) await markRead(peer, unread);
 }
-
-/** @param {string} peer */
-const receivedFrom = (peer) => (book.threads.get(peer) ?? []).filter((message) => message.kind === "received");

@@ -29,6 +29,17 @@ export function make(tag, attributes, ...children) {
 }
 
 /**
+ * @param {string} label
+ * @param {string} value all that the action depends on, since update keeps a button that looks the same
+ * @param {() => unknown} action
+ */
+export function button(label, value, action, kind = "plain") {
+  const made = make("button", { type: "button", class: kind, value }, label);
+  made.addEventListener("click", action);
+  return made;
+}
+
+/**
  * Gives an element new children, but leaves alone those that are the same. So focus and selection survive, and a
  * screen reader tells only of what changed.
  * @param {Element} parent
@@ -85,20 +96,22 @@ export async function attempt(id, action) {
  */
 export function explain(error) {
   const text = error instanceof Error ? error.message : String(error);
-  return `${text.replace(/^(a|no|the|this) /, (word) => word.charAt(0).toUpperCase() + word.slice(1))}.`; // not a name
+  return `${text.replace(/^(a|it|line|no|the|this) /, (word) => word.charAt(0).toUpperCase() + word.slice(1))}.`; // not a name
 }
 
-/** @type {Map<string, string>} */
+/** @type {Map<string, HTMLElement>} */
 const warnings = new Map();
 
 /**
  * Shows a warning at the top of the page, or with "" takes it away.
  * @param {string} topic
  * @param {string} text
+ * @param {Node[]} remedies links that follow it
  */
-export function warn(topic, text) {
-  warnings.set(topic, text);
-  update(part("warnings"), ...[...new Set(warnings.values())].filter(Boolean).map((each) => make("p", {}, each)));
+export function warn(topic, text, ...remedies) {
+  warnings.set(topic, make("p", {}, text, ...remedies.flatMap((each) => [" ", each])));
+  const byText = new Map([...warnings.values()].map((each) => [each.textContent, each]));
+  update(part("warnings"), ...[...byText.values()].filter((each) => each.textContent));
 }
 
 /**

@@ -61,15 +61,27 @@ export function cancelDraft(key) {
   if (draft) save({ ...draft, cancelling: true });
 }
 
+export const newKey = () => `page-${Date.now()}-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`;
+
+/** @param {Draft} draft */
+export const madeAt = ({ key }) => Number(key.split("-")[1]);
+
+/**
+ * Returns the id of the message that the one with this key is sent in place of, or "". So every device knows that.
+ * @param {string} key
+ */
+export const replaced = (key) => key.split("/again/")[1] ?? "";
+
 /**
  * @param {string} to
  * @param {string} text
  * @param {number} seconds until the deadline
  * @param {boolean} urgent
+ * @param {string} [inPlaceOf] the id of a message that failed
  */
-export function send(to, text, seconds, urgent) {
+export function send(to, text, seconds, urgent, inPlaceOf) {
   if (new Blob([text]).size > maxBody) throw new Error("the message is too long: the limit is 64 KiB");
-  const key = `page-${Date.now()}-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`;
+  const key = inPlaceOf ? `${newKey()}/again/${inPlaceOf}` : newKey();
   save({ key, to, text, urgent, until: Date.now() + 1000 * seconds });
   offerDrafts();
 }

@@ -2,7 +2,7 @@
 
 /** @import { Link, Split } from "../types.js" */
 import { call, parseName } from "./api.js";
-import { attempt, count, find, make, onSubmit, part, update } from "./dom.js";
+import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 
 // A link that is past one of these is called weak, slow or busy.
 const weakLoss = 0.1;
@@ -21,20 +21,28 @@ const percent = (share) => `${Math.round(100 * share)}%`;
  * @param {Link} link
  * @returns {[string, string, string]}
  */
-function health({ up, address, loss, delay_ms: delay, queued }) {
-  if (!up && !address) return ["bad", "Not connected", "This node has no address for it, so it must call here."];
-  if (!up) return ["bad", "Not connected", `No answer from ${address}. It is off, out of reach, or has not added your card.`];
+function health({ up, address, trouble, down, loss, delay_ms: delay, queued }) {
+  if (!up) return ["bad", "Not connected", explain(trouble || down)];
   const details = `${delay < 1 ? "Under 1" : Math.round(delay)} ms away · ${percent(loss)} lost · ${address}`;
   if (loss >= weakLoss) return ["wait", "Weak", details];
   if (queued >= busyPackets) return ["wait", "Busy", `${details} · ${count(queued, "packet")} queued`];
   return delay >= slowMs ? ["wait", "Slow", details] : ["good", "Good", details];
 }
 
+/** @param {string} name */
+async function removeFriend(name) {
+  if (!confirm(`Remove ${name}? The two nodes then no longer link, and you need its card to add it again.`)) return "";
+  await call("DELETE", `friends/${name}`);
+  return `${name} is no longer a friend. Make a new backup of this node.`;
+}
+
 /** @param {Link[]} links */
 export function showLinks(links) {
   const rows = links.map((link) => {
     const [tone, word, details] = health(link);
-    return make("li", {}, make("b", {}, link.name), make("b", { class: tone }, word), make("span", { class: "quiet" }, details));
+    const remove = button("Remove", link.name, () => attempt("friend-list", () => removeFriend(link.name)), "plain danger");
+    remove.ariaLabel = `Remove ${link.name}`;
+    return make("li", {}, make("b", {}, link.name), make("b", { class: tone }, word), make("span", { class: "quiet" }, details), remove);
   });
   update(part("links"), ...(rows.length > 0 ? rows : [make("li", {}, make("span", {}, "No friends yet. Swap cards below."))]));
 }

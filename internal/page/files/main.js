@@ -1,13 +1,15 @@
 // Signs in, picks the section that the address names, and keeps it fresh.
 
 /** @import { Status } from "../types.js" */
+import { refreshAlerts } from "./alerts.js";
 import { call, isName, signedIn, signIn, sleep } from "./api.js";
 import { book, followBook } from "./book.js";
 import { attempt, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
 import { offerDrafts } from "./drafts.js";
 import { openFriends, refreshRoute, showLinks } from "./friends.js";
-import { refreshObstacles, showMessages } from "./messages.js";
+import { showMessages } from "./messages.js";
 import { showNode } from "./node.js";
+import { refreshOutbox } from "./outbox.js";
 
 const refreshSeconds = 2;
 let started = false;
@@ -15,7 +17,7 @@ let started = false;
 /** Reads an address such as #/messages/clinic-17. */
 function place() {
   const [, tab = "", name = ""] = location.hash.split("/");
-  return { tab: ["friends", "node"].includes(tab) ? tab : "messages", name: isName(name) ? name : "" };
+  return { tab: ["alerts", "friends", "node"].includes(tab) ? tab : "messages", name: isName(name) ? name : "" };
 }
 
 function show() {
@@ -41,7 +43,9 @@ async function followStatus() {
       const names = new Set([...status.friends.map(({ name }) => name), ...book.threads.keys()]);
       update(part("names"), ...[...names].map((value) => make("option", { value })));
       if (place().tab === "friends") await refreshRoute();
-      else if (!status.mail.closed) await refreshObstacles();
+      else if (place().tab === "alerts") await refreshAlerts();
+      else if (!status.mail.closed) await refreshOutbox(status.mail.pending + status.mail.unconfirmed);
+      show();
     } catch (error) {
       update(part("summary"), "No word from the node");
       warn("status", `${explain(error)} Trying again…`);
@@ -64,9 +68,10 @@ async function navigate() {
   show();
   // As on a new page, the keyboard and a screen reader begin at the heading.
   const { tab, name } = place();
-  const heading = document.querySelector(tab === "messages" && name ? "#peer" : "section:not([hidden]) h2");
+  const heading = document.querySelector(tab === "messages" && name ? "#peer" : "section:not([hidden]) > :not([hidden]) h2");
   if (heading instanceof HTMLElement) heading.focus();
   if (started && tab === "friends") openFriends(name);
+  if (started && tab === "alerts") refreshAlerts().catch(() => {}); // followStatus tries again, and says why
 }
 
 onSubmit("unlock", async () => {

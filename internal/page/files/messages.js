@@ -1,87 +1,46 @@
-// The list of conversations, and the one that is open.
+// The conversation that is open.
 
-/** @import { Entry, OutboxPage } from "../types.js" */
+/** @import { Entry } from "../types.js" */
 /** @import { Draft } from "./drafts.js" */
+/** @import { State } from "./words.js" */
+import { showAlarm } from "./alarm.js";
 import { call, parseName } from "./api.js";
-import { book, markAllRead, markRead, markSeen, unread } from "./book.js";
-import { attempt, count, find, make, onSubmit, part, update } from "./dom.js";
+import { book, markRead, wasSentAgain } from "./book.js";
+import { attempt, button, count, find, make, onSubmit, part, update } from "./dom.js";
 import { cancelDraft, draftEvents, drafts, forget, send } from "./drafts.js";
+import { showList } from "./list.js";
+import { outbox } from "./outbox.js";
+import { bodyOf, describe, describeDraft, span, textOf, timeOf } from "./words.js";
 
 const shownAtOnce = 100;
-const clock = new Intl.DateTimeFormat([], { timeStyle: "short" });
-const calendar = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "short" });
+/** Mail that took this long says so, as it does in "voltmesh inbox". */
+const lateSeconds = 300;
 const scroller = part("scroller");
 const text = find("text", HTMLTextAreaElement);
-/** @type {Map<string, string>} what was typed in the conversations that are not open */
-const typed = new Map();
+const urgentBox = find("urgent", HTMLInputElement);
+const deadline = find("deadline", HTMLSelectElement);
+const usualDeadline = deadline.value;
 let peer = "";
-/** @type {number | undefined} the first message of the open conversation that is shown */
-let first;
-/** @type {Map<string, string>} what the oldest unsettled message to each name waits for */
-let obstacles = new Map();
+/** @type {{ from: number, to: number } | undefined} the part of the conversation that is shown, once it has been opened */
+let range;
+/** @type {Set<Entry>} those that have been on the screen, and that the node is being told of */
+const seen = new Set();
 
-/** Learns what the open conversation's messages wait for. */
-export async function refreshObstacles() {
-  if (!book.threads.get(peer)?.some(({ kind, state, reason }) => kind === "sent" && (!state || reason === "unconfirmed"))) return;
-  /** @type {OutboxPage} */
-  const { messages } = await call("GET", "outbox");
-  obstacles = new Map(messages.reverse().map(({ to, waiting_for }) => [to, waiting_for]));
-  showMessages(peer);
-}
+/** The reader has come by the alarm, so the conversation opens at its urgent message. */
+let alarmed = false;
 
-/** @param {string} to */
-function obstacle(to) {
-  if (obstacles.get(to) === "name") return `Nobody called ${to} has been found: that node is off or cut off, or the name is mistyped.`;
-  return obstacles.get(to) === "room" ? `The inbox or disk of ${to} is full.` : "";
-}
-
-/**
- * Returns a sent message's tone, its state in a word or two, and what that means.
- * @param {Entry} message
- * @returns {[string, string, string]}
- */
-function describe({ state, reason, cancelled, with: to }) {
-  if (state === "delivered") return ["good", "Delivered", cancelled ? "It was too late to cancel it." : ""];
-  if (state !== "failed" && cancelled) return ["wait", "Cancelling", ""];
-  if (state !== "failed") return ["wait", "Waiting", `The node has it, and keeps trying. ${obstacle(to)}`];
-  if (reason === "expired") {
-    const never = `It never reached ${to}, and never will.`;
-    return cancelled ? ["bad", "Cancelled", never] : ["bad", "Not delivered", `Time ran out. ${never}`];
-  }
-  if (reason === "unconfirmed") {
-    const why = cancelled ? `It is no longer sent, but there is no word from ${to}.` : `Time ran out with no word from ${to}.`;
-    return ["bad", "Not confirmed", `${why} It may have arrived: you will see here once that is known. ${obstacle(to)}`];
-  }
-  return ["bad", "Unknown", "It may have arrived, but the record of that is lost."];
-}
-
-/** @param {Entry} message */
-function bodyOf({ body = "" }) {
-  const raw = atob(body);
-  const bytes = new Uint8Array(raw.length).map((_, i) => raw.charCodeAt(i));
-  try {
-    if (bytes.length > 0) return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
-  } catch {
-    return make("i", {}, `Data that is not text (${count(bytes.length, "byte")})`);
-  }
-  return make("i", {}, "An empty message");
-}
-
-/** @param {Entry | undefined} message */
-function timeOf(message) {
-  if (!message?.at) return "";
-  const at = new Date(message.at);
-  return (at.toDateString() === new Date().toDateString() ? clock : calendar).format(at);
-}
+const thread = () => book.threads.get(peer) ?? [];
+const isNew = (/** @type {Entry} */ message) => message.unread && !seen.has(message);
+const isSought = (/** @type {Entry} */ message) => isNew(message) && (message.urgent || !alarmed);
 
 /**
  * @param {boolean} mine
  * @param {Node | string} body
  * @param {string} time
- * @param {[string, string, string]} [state] as from describe
+ * @param {State} [state]
  */
 function bubble(mine, body, time, state) {
-  const notes = make("p", { class: "quiet" }, time);
+  const notes = make("p", { class: "quiet notes" }, time);
   if (state) notes.append(time && " · ", make("b", { class: state[0] }, state[1]), state[2] && `. ${state[2]}`);
   const speaker = make("span", { class: "unseen" }, mine ? "You: " : `${peer}: `);
   return make("li", { class: mine ? "bubble mine" : "bubble" }, speaker, make("p", { class: "body", dir: "auto" }, body), notes);
@@ -89,93 +48,155 @@ function bubble(mine, body, time, state) {
 
 /**
  * @param {string} label
- * @param {string} value all that the action depends on, since a button that looks the same is kept
+ * @param {string} value as for button
  * @param {() => unknown} action
  */
-function button(label, value, action) {
-  const made = make("button", { type: "button", class: "plain", value }, label);
-  made.addEventListener("click", async () => {
-    text.focus();
+function act(label, value, action) {
+  return button(label, value, async () => {
+    scroller.focus();
     await attempt("compose", action);
     showMessages(peer);
   });
-  return made;
+}
+
+/** @param {string} id */
+const cancel = (id) => call("POST", `sent/${encodeURIComponent(id)}/cancel`);
+
+/** @param {Entry} message */
+function sendAgain(message, to = peer) {
+  send(to, textOf(message), Number(deadline.value), message.urgent ?? false, message.id);
+  location.hash = `#/messages/${to}`;
+  if (to === peer) showEnd();
+}
+
+/** @param {Entry} message */
+async function readdress(message) {
+  const name = prompt("Send it to which name?", peer);
+  if (name === null) return;
+  const to = parseName(name);
+  if (!message.state) await cancel(message.id);
+  sendAgain(message, to);
+}
+
+/** @param {Entry} message */
+function sentBubble(message) {
+  const { id, state, cancelled } = message;
+  const waitingFor = outbox.get(id)?.waiting_for;
+  const item = bubble(true, bodyOf(message), timeOf(message.at), describe(message, waitingFor));
+  const waits = !state && !cancelled;
+  const actions = waits ? [act("Cancel", id, () => cancel(id))] : [];
+  if (wasSentAgain(message)) item.append(make("p", { class: "quiet" }, "It was sent again."));
+  else if (textOf(message)) {
+    if (state === "failed") actions.push(act("Send again", id, () => sendAgain(message)));
+    if (state === "failed" || (waits && waitingFor === "name")) actions.push(act("Change the name", id, () => readdress(message)));
+  }
+  item.append(make("div", { class: "actions" }, ...actions));
+  return item;
+}
+
+/** @param {Entry} message */
+function receivedBubble(message) {
+  const { id, at, delay_s: delay = 0 } = message;
+  const item = bubble(false, bodyOf(message), timeOf(at), delay >= lateSeconds ? ["wait", `Came ${span(delay)} late`, ""] : undefined);
+  item.dataset.id = id;
+  return item;
 }
 
 /** @param {Entry} message */
 function messageBubble(message) {
-  const { kind, id, urgent, state, cancelled } = message;
-  const mine = kind === "sent";
-  const item = bubble(mine, bodyOf(message), timeOf(message), mine ? describe(message) : undefined);
-  if (!mine) Object.assign(item.dataset, { id, from: message.with });
-  if (urgent) item.querySelector(".body")?.before(make("b", { class: "quiet bad" }, "Urgent"));
-  if (mine && !state && !cancelled) item.append(button("Cancel", id, () => call("POST", `sent/${encodeURIComponent(id)}/cancel`)));
+  const item = message.kind === "sent" ? sentBubble(message) : receivedBubble(message);
+  item.classList.toggle("urgent", message.urgent ?? false);
+  if (message.urgent) item.querySelector(".body")?.before(make("b", { class: "quiet bad" }, "Urgent"));
   return item;
-}
-
-/**
- * @param {Draft} draft
- * @returns {[string, string, string]}
- */
-function describeDraft({ trouble = "", cancelling, stopped }) {
-  if (stopped) return ["bad", "Not sent", trouble];
-  if (cancelling) return ["wait", "Cancelling", `${trouble} The node may have it already. Keep this page open, and you will see here.`];
-  return trouble ? ["wait", "Still sending", `${trouble} Keep this page open, and it tries again.`] : ["wait", "Sending", ""];
 }
 
 /** @param {Draft} draft */
 function draftBubble(draft) {
   const { key, trouble, cancelling, stopped } = draft;
   const item = bubble(true, draft.text, "", describeDraft(draft));
-  if (stopped) item.append(button("Remove", key, () => forget(key)));
-  else if (trouble && !cancelling) item.append(button("Cancel", key, () => cancelDraft(key)));
+  const again = () => {
+    send(draft.to, draft.text, Number(deadline.value), draft.urgent);
+    forget(key);
+  };
+  const actions = stopped ? [act("Send again", key, again), act("Remove", key, () => forget(key))] : [];
+  if (!stopped && trouble && !cancelling) actions.push(act("Cancel", key, () => cancelDraft(key)));
+  item.append(make("div", { class: "actions" }, ...actions));
   return item;
 }
 
 const scrolledToEnd = (height = scroller.clientHeight) => scroller.scrollHeight - scroller.scrollTop - height < 80;
 const scrollToEnd = () => scroller.scrollTo(0, scroller.scrollHeight);
 
-// Only a message that has been in view counts as read. If the node does not hear of it, it just keeps it.
-const inView = new IntersectionObserver((changes) => {
-  const shown = changes.flatMap(({ isIntersecting, target }) => (isIntersecting && target instanceof HTMLElement ? [target.dataset] : []));
-  const ids = shown.flatMap(({ id, from }) => (id && from === peer ? [id] : []));
-  if (!document.hidden && book.loaded) markRead(peer, ids).catch(() => {});
-});
-
-function showThread() {
-  const thread = book.threads.get(peer) ?? [];
-  const atEnd = first === undefined || scrolledToEnd();
-  if (first === undefined || first >= thread.length) first = Math.max(0, thread.length - shownAtOnce);
-  part("earlier").hidden = first === 0;
-  const unsent = drafts().filter(({ to }) => to === peer);
-  update(part("bubbles"), ...thread.slice(first).map(messageBubble), ...unsent.map(draftBubble));
-  if (!book.loaded) first = undefined; // the thread is not all here yet
-  if (atEnd) scrollToEnd();
-  inView.disconnect();
-  for (const item of part("bubbles").children) inView.observe(item);
-  if (atEnd && !document.hidden && book.loaded) markSeen(peer);
-  part("newer").hidden = atEnd || unread(peer) === 0;
+/**
+ * Scrolls as far towards the end as leaves the first new message in view.
+ * @param {number} top messages above this are passed over
+ */
+function scrollToNews(top) {
+  const fresh = new Set(thread().flatMap((message) => (isSought(message) ? [message.id] : [])));
+  const item = [...part("bubbles").querySelectorAll("li")].find((each) => each.offsetTop >= top && fresh.has(each.dataset.id ?? ""));
+  if (item) scroller.scrollTo(0, item.offsetTop - 16);
+  else scrollToEnd();
 }
 
-/**
- * @param {string} name
- * @param {Draft | undefined} draft its newest
- */
-function peerRow(name, draft) {
-  const last = book.threads.get(name)?.at(-1);
-  const body = draft?.text ?? (last ? bodyOf(last) : "");
-  const [tone, state] = draft ? describeDraft(draft) : last?.kind === "sent" ? describe(last) : [];
-  const fresh = unread(name);
-  const link = make(
-    "a",
-    { href: `#/messages/${name}` },
-    make("b", {}, name),
-    make("span", { class: "quiet" }, timeOf(last)),
-    make("span", { class: "quiet", dir: "auto" }, typeof body === "string" ? body.slice(0, 200) : body),
-    fresh > 0 ? make("span", { class: "badge" }, `${fresh} new`) : make("span", { class: `quiet ${tone ?? ""}` }, state ?? ""),
-  );
-  if (name === peer) link.ariaCurrent = "true";
-  return make("li", {}, link);
+/** @param {Entry[]} messages */
+async function report(messages) {
+  for (const message of messages) seen.add(message);
+  await markRead(peer, messages).catch(() => {}); // they then stay unread
+  for (const message of messages) seen.delete(message);
+}
+
+// A message counts as read once its last line has been in view, with the time below it.
+const inView = new IntersectionObserver(
+  (changes) => {
+    if (document.hidden || !book.loaded) return;
+    const ids = new Set(changes.map(({ isIntersecting, target }) => isIntersecting && target.parentElement?.dataset.id));
+    report(thread().filter((message) => isNew(message) && ids.has(message.id)));
+    offerNewer();
+  },
+  { root: scroller, rootMargin: "-36px 0px 0px" },
+);
+
+function offerNewer() {
+  const fresh = thread().filter(isNew).length;
+  part("newer").hidden = fresh === 0;
+  update(part("newer"), `Show ${count(fresh, "new message")}`);
+}
+
+/** @param {boolean} follow whether to scroll on to what is added */
+function showThread(follow = scrolledToEnd() && part("later").hidden === true) {
+  const all = thread();
+  const opening = !range || range.from > all.length;
+  const height = scroller.scrollHeight;
+  if (!range || opening) {
+    const first = all.findIndex(isSought);
+    const from = Math.max(0, Math.min(all.length - shownAtOnce, first < 0 ? Infinity : first));
+    range = { from, to: all.length > from + 2 * shownAtOnce ? from + shownAtOnce : Infinity };
+  }
+  part("earlier").hidden = range.from === 0;
+  part("later").hidden = range.to >= all.length;
+  if (range.to >= all.length) range.to = Infinity;
+  const unsent = drafts().filter(({ to }) => to === peer);
+  update(part("bubbles"), ...all.slice(range.from, range.to).map(messageBubble), ...unsent.map(draftBubble));
+  part("remove").hidden = all.length === 0;
+  if (opening) scrollToNews(0);
+  else if (follow && scroller.scrollHeight !== height) scrollToNews(scroller.scrollTop);
+  if (opening) alarmed = false;
+  if (!scrolledToEnd()) offerNewer(); // before anything counts as read that the button would cover
+  if (!book.loaded) range = undefined; // the conversation is not all here yet
+  inView.disconnect();
+  for (const notes of part("bubbles").querySelectorAll(".notes")) inView.observe(notes);
+}
+
+function showEnd() {
+  range = { from: Math.max(0, thread().length - shownAtOnce), to: Infinity };
+  showThread(false);
+  scrollToEnd();
+}
+
+function keepTyped() {
+  const typed = { text: text.value, urgent: urgentBox.checked, deadline: deadline.value };
+  if (text.value) localStorage.setItem(`typed ${peer}`, JSON.stringify(typed));
+  else localStorage.removeItem(`typed ${peer}`);
 }
 
 /**
@@ -184,10 +205,13 @@ function peerRow(name, draft) {
  */
 export function showMessages(name) {
   if (name !== peer) {
-    typed.set(peer, text.value);
-    [peer, first, text.value] = [name, undefined, typed.get(name) ?? ""];
+    const typed = { text: "", urgent: false, deadline: usualDeadline, ...JSON.parse(localStorage.getItem(`typed ${name}`) ?? "{}") };
+    [peer, range, text.value, urgentBox.checked, deadline.value] = [name, undefined, typed.text, typed.urgent, typed.deadline];
     update(part("bubbles"));
+    part("newer").hidden = true;
+    attempt("compose", () => {});
   }
+  showAlarm();
   part("thread").hidden = !peer;
   part("no-thread").hidden = !!peer;
   if (peer) {
@@ -195,37 +219,42 @@ export function showMessages(name) {
     part("peer-route").setAttribute("href", `#/friends/${peer}`);
     showThread();
   }
-  const unsent = new Map(drafts().map((draft) => [draft.to, draft]));
-  const names = [...new Set([...book.threads.keys(), ...unsent.keys()])].reverse();
-  update(part("peers"), ...names.map((each) => peerRow(each, unsent.get(each))));
-  part("gap").hidden = !book.gap;
-  part("full").hidden = !book.full;
-  const fresh = names.reduce((sum, each) => sum + unread(each), 0);
-  update(part("unread"), ...(fresh > 0 ? [String(fresh)] : []));
-  document.title = fresh > 0 ? `(${fresh}) Voltmesh` : "Voltmesh";
+  showList(peer);
+}
+
+function reopen() {
+  range = undefined;
+  if (peer) showThread();
 }
 
 draftEvents.addEventListener("change", () => showMessages(peer));
+part("compose").addEventListener("input", keepTyped);
+part("newer").addEventListener("click", reopen);
+part("alarm").addEventListener("click", (event) => {
+  alarmed = true;
+  if (event.target instanceof Element && event.target.closest("a")?.hash === location.hash) reopen();
+});
 
 onSubmit("begin", () => call("PUT", "conversations"));
 
-onSubmit("full", async () => {
-  if (confirm(`Mark ${count(book.unread, "unread message")} as read? The oldest are then dropped to make room.`)) await markAllRead();
-});
-
-onSubmit("new", () => {
-  const input = find("new-name", HTMLInputElement);
-  location.hash = `#/messages/${parseName(input.value)}`;
-  input.value = "";
-});
-
 onSubmit("compose", () => {
-  const urgent = find("urgent", HTMLInputElement);
-  send(peer, text.value, Number(find("deadline", HTMLSelectElement).value), urgent.checked);
-  [text.value, urgent.checked] = ["", false];
+  send(peer, text.value, Number(deadline.value), urgentBox.checked);
+  [text.value, urgentBox.checked] = ["", false];
+  keepTyped();
   text.focus();
-  scrollToEnd();
+  showEnd();
 });
+
+part("remove").addEventListener("click", () =>
+  attempt("compose", async () => {
+    const name = peer;
+    if (!confirm(`Remove the conversation with ${name}, for every device? Waiting messages are cancelled, and unread ones stay.`)) return;
+    for (const { key, stopped } of drafts().filter(({ to }) => to === name)) (stopped ? forget : cancelDraft)(key);
+    await call("DELETE", `conversations/${name}`);
+    localStorage.removeItem(`typed ${name}`);
+    location.hash = "#/messages";
+  }),
+);
 
 // On a phone, Enter starts a new line, because there is no Shift-Enter.
 text.addEventListener("keydown", (event) => {
@@ -235,22 +264,21 @@ text.addEventListener("keydown", (event) => {
   }
 });
 
-// What arrives while an older part of the conversation is being read stays new until it is scrolled to.
-part("newer").addEventListener("click", scrollToEnd);
-scroller.addEventListener("scroll", () => {
-  if (!part("newer").hidden && scrolledToEnd()) showMessages(peer);
-});
-
 // A phone's keyboard, or a long draft, must not cover the newest message.
 let lastHeight = 0;
 new ResizeObserver(() => {
-  if (scrolledToEnd(lastHeight)) scrollToEnd();
+  if (scrolledToEnd(lastHeight) && !thread().some(isNew)) scrollToEnd();
   lastHeight = scroller.clientHeight;
 }).observe(scroller);
 
 part("earlier").addEventListener("click", () => {
   const below = scroller.scrollHeight - scroller.scrollTop;
-  first = Math.max(0, (first ?? 0) - shownAtOnce);
-  showThread();
+  if (range) range.from = Math.max(0, range.from - shownAtOnce);
+  showThread(false);
   scroller.scrollTop = scroller.scrollHeight - below;
+});
+
+part("later").addEventListener("click", () => {
+  if (range) range.to += shownAtOnce;
+  showThread(false);
 });

@@ -3,27 +3,27 @@
 /** @import { Status } from "../types.js" */
 import { call } from "./api.js";
 import { book } from "./book.js";
-import { attempt, count, explain, make, onSubmit, part, update, warn } from "./dom.js";
-import { drafts } from "./drafts.js";
+import { attempt, button, count, explain, make, onSubmit, part, update, warn } from "./dom.js";
+import { drafts, forget } from "./drafts.js";
+import { span } from "./words.js";
 
-/** @param {number} seconds */
-function span(seconds) {
-  if (seconds >= 2 * 86400) return count(Math.floor(seconds / 86400), "day");
-  if (seconds >= 2 * 3600) return count(Math.floor(seconds / 3600), "hour");
-  return seconds >= 60 ? count(Math.floor(seconds / 60), "minute") : "under a minute";
-}
+/** @param {string} label */
+const toNode = (label) => make("a", { href: "#/node" }, label);
 
-/** @type {Record<string, string>} what the page offers for a warning */
-const remedies = {
-  inbox_full: "Empty it under This node.",
-  inbox_nearly_full: "Empty it under This node.",
-};
-
-/** @param {Status} status */
-function worry({ warnings, friends }) {
-  if (warnings.length > 0) return warnings.map(({ code, text }) => `${explain(text)} ${remedies[code] ?? ""}`).join(" ");
-  if (friends.length === 0) return "This node has no friends yet. Add one under Friends.";
-  return friends.some(({ up }) => up) ? "" : "No friend is connected. Messages wait here until one is.";
+/**
+ * Returns what to say at the top of the page, and links to what can be done.
+ * @param {Status} status
+ * @returns {[string, ...Node[]]}
+ */
+function worry({ warnings, friends, mail: { closed } }) {
+  const awaited = closed?.behind && !closed.cloned ? closed.waiting_for.map(({ name }) => name) : [];
+  const texts = warnings.map(({ code, text }) => {
+    if (code === "no_link" && friends.length === 0) return "This node has no friends yet. Add one under Friends.";
+    if (code !== "catching_up" || awaited.length === 0) return explain(text);
+    return `Mail has stopped: this node's disk is new, old or damaged, and it must first hear from ${awaited.join(", ")}.`;
+  });
+  if (awaited.length > 0) return [texts.join(" "), toNode("See what you can do")];
+  return warnings.some(({ code }) => code.startsWith("inbox_")) ? [texts.join(" "), toNode("Make room")] : [texts.join(" ")];
 }
 
 /** @param {string} name */
@@ -33,7 +33,7 @@ async function giveUp(name) {
     "Messages that were under way, to or from this node, may end as Unknown, and acknowledged ones may come back.",
     `${name} stays a friend, and is refilled if it returns.`,
     `While it is away, messages that failed to reach this node stay Not confirmed for their senders, and the next catch-up waits for it again.`,
-    `If it is gone for good, also run: voltmesh friend remove ${name}`,
+    "If it is gone for good, also remove it under Friends.",
   ];
   if (!confirm(`Give up ${name}?\n\n${cost.join("\n\n")}`)) return;
   await call("POST", `friends/${name}/give-up`);
@@ -41,9 +41,9 @@ async function giveUp(name) {
 
 /** @param {{ name: string, silent_s: number }} friend */
 function awaitedRow({ name, silent_s }) {
-  const button = make("button", { type: "button", class: "plain danger" }, `Give up ${name}`);
-  button.addEventListener("click", () => attempt("awaited", () => giveUp(name)));
-  return make("li", {}, make("span", {}, `${name} has been silent for ${span(silent_s)}.`), button);
+  const action = button("Give up", name, () => attempt("awaited", () => giveUp(name)), "plain danger");
+  action.ariaLabel = `Give up ${name}`;
+  return make("li", {}, make("span", {}, `${name} has been silent for ${span(silent_s)}.`), action);
 }
 
 /** @param {Status} status */
@@ -51,19 +51,20 @@ export function showNode(status) {
   const { name, network, friends, mail } = status;
   update(part("name"), name);
   update(part("summary"), `${friends.filter(({ up }) => up).length} of ${count(friends.length, "friend")} connected`);
-  warn("status", worry(status));
+  warn("status", ...worry(status));
   const awaited = mail.closed?.behind ? mail.closed.waiting_for : [];
   part("awaited").hidden = awaited.length === 0;
   update(part("silent"), ...awaited.map(awaitedRow));
   const keepers = mail.keepers.join(", ");
   const ofMail = {
-    "Waiting to go": count(mail.pending, "message"),
+    "Waiting to go": count(mail.pending, "message") + (mail.pending > 0 ? `, the oldest for ${span(mail.oldest_s)}` : ""),
     "In the inbox": count(mail.unread, "message"),
     Keepers: keepers ? `${keepers} (they hold a sealed copy of the newest mail)` : "None: the newest mail is only on this disk",
   };
   const facts = Object.entries({
     Name: name,
     Network: network,
+    Version: status.version,
     "Running for": span(status.uptime_s),
     ...(mail.closed ? { Mail: "Not known yet" } : ofMail),
   });
@@ -81,6 +82,8 @@ onSubmit("erase", async () => {
   const unread = book.unread > 0 ? ` Nobody has read ${count(book.unread, "message")} of them here.` : "";
   if (!confirm(`Erase all conversations, for every device?${unread} This cannot be undone.`)) return;
   await call("DELETE", "conversations");
+  for (const { key, stopped } of drafts()) if (stopped) forget(key);
+  for (const name of Object.keys(localStorage)) if (name.startsWith("typed ")) localStorage.removeItem(name);
   return "The conversations are erased.";
 });
 

@@ -1,0 +1,61 @@
+// Tells of urgent mail that nobody has read, in whatever section or conversation is open.
+
+import { allUnread } from "./book.js";
+import { make, onSubmit, part, update } from "./dom.js";
+import { bodyOf, textOf } from "./words.js";
+
+/** @type {Set<string>} the messages that have rung */
+const rung = new Set();
+/** @type {AudioContext | undefined} */
+let audio;
+
+function ring() {
+  if (audio?.state !== "running") return;
+  for (const start of [0, 0.3, 0.6]) {
+    const tone = new OscillatorNode(audio, { frequency: 880 });
+    tone.connect(new GainNode(audio, { gain: 0.3 })).connect(audio.destination);
+    tone.start(audio.currentTime + start);
+    tone.stop(audio.currentTime + start + 0.18);
+  }
+  navigator.vibrate?.([200, 100, 200]);
+}
+
+export function showAlarm() {
+  const urgent = allUnread()
+    .filter((message) => message.urgent)
+    .sort((a, b) => Date.parse(a.at ?? "") - Date.parse(b.at ?? ""));
+  const fresh = urgent.filter(({ id }) => !rung.has(id));
+  for (const { id } of fresh) rung.add(id);
+  const [oldest, newest] = [urgent[0], fresh.at(-1)];
+  const link = (/** @type {NonNullable<typeof oldest>} */ message) =>
+    make(
+      "a",
+      { href: `#/messages/${message.with}` },
+      make("b", {}, `Urgent: ${message.with}${urgent.length > 1 ? `, and ${urgent.length - 1} more` : ""}`),
+      make("span", { dir: "auto" }, bodyOf(message, 200)),
+    );
+  update(part("alarm"), ...(oldest ? [link(oldest)] : []));
+  if (!newest) return;
+  ring();
+  if (!document.hidden || globalThis.Notification?.permission !== "granted") return;
+  try {
+    new Notification(`Urgent, from ${newest.with}`, { body: textOf(newest).slice(0, 200) });
+  } catch {
+    // Phones allow that only to a service worker.
+  }
+}
+
+// A browser lets a page make a sound only after it has been touched.
+for (const type of ["click", "keydown"]) {
+  addEventListener(type, () => {
+    audio ??= new AudioContext();
+    audio.resume();
+  });
+}
+
+onSubmit("sound", async () => {
+  await audio?.resume();
+  ring();
+  const allowed = isSecureContext && (await globalThis.Notification?.requestPermission()) === "granted";
+  return allowed ? "That was the sound. Notifications are allowed too." : "That was the sound. This browser gives no notifications here.";
+});

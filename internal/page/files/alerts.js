@@ -1,0 +1,134 @@
+// Sending one message to a list of names, and who has it. The node does the sending, so the page can be closed.
+
+/** @import { Alert, Recipient } from "../types.js" */
+import { call } from "./api.js";
+import { attempt, button, count, find, make, onSubmit, part, update } from "./dom.js";
+import { newKey } from "./drafts.js";
+import { bodyOf, describe, textOf, timeOf } from "./words.js";
+
+const list = find("alert-list", HTMLTextAreaElement);
+const text = find("alert-text", HTMLTextAreaElement);
+const urgent = find("alert-urgent", HTMLInputElement);
+const deadline = find("alert-deadline", HTMLSelectElement);
+const file = find("alert-file", HTMLInputElement);
+
+/** The form is kept with its idempotency key, so that pressing Send again after a lost answer or a reload repeats nothing. */
+const draft = { key: newKey(), list: "", text: "", urgent: true, deadline: "86400", ...JSON.parse(localStorage.getItem("alert") ?? "{}") };
+[list.value, text.value, urgent.checked, deadline.value] = [draft.list, draft.text, draft.urgent, draft.deadline];
+
+function keepForm() {
+  Object.assign(draft, { list: list.value, text: text.value, urgent: urgent.checked, deadline: deadline.value });
+  localStorage.setItem("alert", JSON.stringify(draft));
+}
+
+/** The alert whose names are shown. */
+let opened = "";
+
+export async function refreshAlerts() {
+  /** @type {{ alerts: Alert[] }} */
+  const { alerts } = await call("GET", "alerts");
+  const whole = alerts.map((alert) => (alert.id === opened ? call("GET", `alerts/${alert.id}`) : alert));
+  update(part("sent-alerts"), ...(await Promise.all(whole)).reverse().map(alertCard));
+}
+
+/**
+ * @param {string} label
+ * @param {Alert} alert
+ * @param {() => unknown} action
+ */
+function act(label, { id }, action) {
+  return button(label, id, () =>
+    attempt("alert", async () => {
+      await action();
+      await refreshAlerts();
+    }),
+  );
+}
+
+/**
+ * @param {Recipient} recipient
+ * @param {boolean} cancelled
+ * @returns {[string, string, string]}
+ */
+function stateOf({ to, state, reason }, cancelled) {
+  return state === "unsent" ? ["wait", "Not sent yet", ""] : describe({ state, reason, with: to, cancelled });
+}
+
+/** @param {Alert} alert */
+function namesByState({ recipients = [], cancelled }) {
+  /** @type {Map<string, { tone: string, names: string[] }>} */
+  const groups = new Map();
+  for (const recipient of recipients) {
+    const [tone, word] = stateOf(recipient, cancelled);
+    if (!groups.has(word)) groups.set(word, { tone, names: [] });
+    groups.get(word)?.names.push(recipient.to);
+  }
+  return [...groups]
+    .sort(([, a], [, b]) => Number(a.tone === "good") - Number(b.tone === "good"))
+    .map(([word, { tone, names }]) => make("p", {}, make("b", { class: tone }, `${word} (${names.length}): `), names.join(", ")));
+}
+
+/** @param {string} id */
+async function prepareAgain(id) {
+  /** @type {Alert} */
+  const alert = await call("GET", `alerts/${id}`);
+  const missed = (alert.recipients ?? []).filter(({ state }) => state === "failed").map(({ to }) => to);
+  [list.value, text.value, urgent.checked, draft.key] = [missed.join("\n"), textOf(alert), alert.urgent, newKey()];
+  keepForm();
+  list.focus();
+}
+
+/** @param {Alert} alert */
+function alertCard(alert) {
+  const { id, unsent, pending, delivered, failed } = alert;
+  const total = unsent + pending + delivered + failed;
+  const rest = Object.entries({ "on the way": pending, "not sent yet": unsent, failed }).filter(([, n]) => n > 0);
+  const tone = failed > 0 ? "bad" : delivered < total ? "wait" : "good";
+  const refusal = alert.recipients?.find((each) => each.state === "unsent" && each.refusal)?.refusal;
+  const actions = [act(id === opened ? "Hide names" : "Show names", alert, () => (opened = id === opened ? "" : id))];
+  const stop = () => confirm("Stop this alert? Those who have it keep it.") && call("POST", `alerts/${id}/cancel`);
+  if (unsent + pending > 0 && !alert.cancelled) actions.push(act("Stop", alert, stop));
+  if (failed > 0) actions.push(act("Write again to the failed", alert, () => prepareAgain(id)));
+  return make(
+    "li",
+    { class: "card" },
+    make("p", { class: "quiet" }, [timeOf(alert.at), alert.urgent && "Urgent", alert.cancelled && "Stopped"].filter(Boolean).join(" · ")),
+    make("p", { dir: "auto" }, bodyOf(alert, 500)),
+    make("progress", { value: String(delivered / total), "aria-hidden": "true" }),
+    make(
+      "p",
+      {},
+      make("b", { class: tone }, `Delivered to ${delivered.toLocaleString()} of ${total.toLocaleString()}`),
+      rest.map(([word, n]) => ` · ${n.toLocaleString()} ${word}`).join(""),
+    ),
+    make("div", { class: "actions" }, ...actions),
+    ...(refusal ? [make("p", { class: "quiet" }, `The rest follow by themselves (${refusal}).`)] : []),
+    ...namesByState(alert),
+  );
+}
+
+part("alert").addEventListener("input", keepForm);
+
+// Unlike File.text, a FileReader heeds the byte-order mark of UTF-16.
+file.addEventListener("change", () => {
+  const reader = new FileReader();
+  reader.addEventListener("load", () => {
+    [list.value, file.value] = [String(reader.result), ""];
+    keepForm();
+  });
+  if (file.files?.[0]) reader.readAsText(file.files[0]);
+});
+
+onSubmit("alert", async () => {
+  keepForm();
+  const body = btoa(Array.from(new TextEncoder().encode(text.value), (byte) => String.fromCharCode(byte)).join(""));
+  /** @type {Alert} */
+  const alert = await call("POST", `alerts?deadline=${deadline.value}s&urgent=${urgent.checked}`, {
+    body: JSON.stringify({ list: list.value, body }),
+    headers: { "Idempotency-Key": draft.key },
+  });
+  [text.value, draft.key] = ["", newKey()];
+  keepForm();
+  await refreshAlerts();
+  return `The node sends it to ${count(alert.unsent + alert.pending + alert.delivered + alert.failed, "name")}, also if this page is closed.`;
+});

@@ -1,0 +1,50 @@
+// What the node has sent that is not settled, and why. It outlasts a lost disk, which the conversations do not.
+
+/** @import { Waiting } from "../types.js" */
+import { call } from "./api.js";
+import { book, sentMessage } from "./book.js";
+import { attempt, button, count, make, part, update } from "./dom.js";
+import { obstacle, span } from "./words.js";
+
+const mostPages = 4;
+const pageSize = 1024;
+const mostRows = 50;
+
+/** @type {Map<string, Waiting>} by id, oldest first */
+export let outbox = new Map();
+
+/** @param {number} unsettled how many the status says that there are */
+export async function refreshOutbox(unsettled) {
+  /** @type {Waiting[]} */
+  const all = [];
+  for (let cursor = "", pages = 0; unsettled > 0 && pages < mostPages && all.length === pages * pageSize; pages++) {
+    /** @type {{ messages: Waiting[], cursor: string }} */
+    const page = await call("GET", `outbox?after=${encodeURIComponent(cursor)}`);
+    all.push(...page.messages);
+    cursor = page.cursor;
+  }
+  outbox = new Map(all.map((message) => [message.id, message]));
+  const pending = all.filter(({ state }) => state === "pending");
+  const others = book.loaded ? pending.filter(({ id }) => !sentMessage(id)).length : 0;
+  for (const link of document.querySelectorAll("a.others")) {
+    link.toggleAttribute("hidden", others === 0);
+    update(link, `Still waiting to go, and in no conversation: ${count(others, "message")}`);
+  }
+  part("waiting").hidden = pending.length === 0;
+  const more = pending.length > mostRows ? [make("li", {}, make("span", {}, `These are the oldest ${mostRows}.`))] : [];
+  update(part("outbox"), ...pending.slice(0, mostRows).map(waitingRow), ...more);
+}
+
+/** @param {Waiting} message */
+function waitingRow({ id, to, age_s, waiting_for }) {
+  const cancel = async () => {
+    if (confirm(`Cancel this message to ${to}?`)) await call("POST", `sent/${encodeURIComponent(id)}/cancel`);
+  };
+  return make(
+    "li",
+    {},
+    make("b", {}, `To ${to}`),
+    button("Cancel", id, () => attempt("waiting", cancel)),
+    make("span", { class: "quiet" }, `It has waited for ${span(age_s)}. ${obstacle(to, waiting_for)}`),
+  );
+}

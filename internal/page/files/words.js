@@ -1,0 +1,101 @@
+// What the page says of messages: their text, their times and their states.
+
+/** @import { Entry } from "../types.js" */
+/** @import { Draft } from "./drafts.js" */
+import { count, make } from "./dom.js";
+
+/** @typedef {[tone: string, word: string, meaning: string]} State */
+
+const clock = new Intl.DateTimeFormat([], { timeStyle: "short" });
+const calendar = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "short" });
+
+/** @param {string | undefined} time */
+export function timeOf(time) {
+  if (!time) return "";
+  const at = new Date(time);
+  return (at.toDateString() === new Date().toDateString() ? clock : calendar).format(at);
+}
+
+/** @param {number} seconds */
+export function span(seconds) {
+  if (seconds >= 2 * 86400) return count(Math.floor(seconds / 86400), "day");
+  if (seconds >= 2 * 3600) return count(Math.floor(seconds / 3600), "hour");
+  return seconds >= 60 ? count(Math.floor(seconds / 60), "minute") : "under a minute";
+}
+
+/** @type {WeakMap<object, string>} so that a search does not decode every message at each key */
+const texts = new WeakMap();
+
+/**
+ * Returns a message's text, or "" if its body is none.
+ * @param {{ body?: string }} message
+ */
+export function textOf(message) {
+  let text = texts.get(message);
+  if (text === undefined) {
+    const raw = atob(message.body ?? "");
+    try {
+      text = new TextDecoder("utf-8", { fatal: true }).decode(new Uint8Array(raw.length).map((_, i) => raw.charCodeAt(i)));
+    } catch {
+      text = "";
+    }
+    texts.set(message, text);
+  }
+  return text;
+}
+
+/**
+ * @param {{ body?: string }} message
+ * @param {number} [most] letters
+ */
+export function bodyOf(message, most) {
+  if (!message.body) return make("i", {}, "An empty message");
+  return textOf(message).slice(0, most) || make("i", {}, `Data that is not text (${count(atob(message.body).length, "byte")})`);
+}
+
+/**
+ * @param {string} to
+ * @param {string | undefined} waitingFor as in the outbox
+ */
+export function obstacle(to, waitingFor) {
+  /** @type {Record<string, string>} */
+  const reasons = {
+    name: `Nobody called ${to} has been found: that node is off or cut off, or the name is mistyped.`,
+    answer: `There is no answer from ${to}.`,
+    room: `The inbox or disk of ${to} is full.`,
+    turn: "Earlier messages go first.",
+    friends: `${to} has stopped it, but can be sure that it never arrived only once all its own friends are in reach.`,
+    copies: "This node's friends have yet to store the result.",
+  };
+  return reasons[waitingFor ?? ""] ?? "";
+}
+
+/**
+ * @param {Pick<Entry, "reason" | "cancelled" | "with"> & { state?: string }} message one that was sent
+ * @param {string} [waitingFor]
+ * @returns {State}
+ */
+export function describe({ state, reason, cancelled, with: to }, waitingFor) {
+  if (state === "delivered") return ["good", "Delivered", cancelled ? "It was too late to cancel it." : ""];
+  if (state !== "failed" && cancelled) return ["wait", "Cancelling", ""];
+  if (state !== "failed") return ["wait", "Waiting", `The node has it, and keeps trying. ${obstacle(to, waitingFor)}`];
+  if (reason === "expired") {
+    const never = `It never reached ${to}, and never will.`;
+    return cancelled ? ["bad", "Cancelled", never] : ["bad", "Not delivered", `Time ran out. ${never}`];
+  }
+  if (reason === "unconfirmed") {
+    const why = `${cancelled ? "It is no longer sent." : "Time ran out."} ${obstacle(to, waitingFor)}`;
+    return ["bad", "Not confirmed", `${why} It may have arrived: you will see here once that is known.`];
+  }
+  return ["bad", "Unknown", "It may have arrived, but the record of that is lost."];
+}
+
+/**
+ * @param {Draft} draft
+ * @returns {State}
+ */
+export function describeDraft({ trouble = "", cancelling, stopped }) {
+  if (stopped) return ["bad", "Not sent", trouble];
+  if (cancelling) return ["wait", "Cancelling", `${trouble} The node may have it already. Keep this page open, and you will see here.`];
+  return trouble ? ["wait", "Still sending", `${trouble} Keep this page open, and it tries again.`] : ["wait", "Sending", ""];
+}
