@@ -53,6 +53,12 @@ After that it passed on 260 seeds. Taking out any one of seven checks of keys or
 For the same reason a friend that is restored from an old backup links with the stolen box until another friend has told it. On real processes on one machine that lasted under a second. A node whose only friend is revoked
 is never told, and must be given the notice by hand.
 
+## Under steady mail
+
+On 170 nodes with lossy links, ten letters a second went to a name that was off for up to 10 s, and then came back with new keys at the other end (simulator, 30 seeds). Each
+was `delivered` and read once, or `unknown` and read at most once. From 14 to 80 of a run's 310 to 400 were `unknown`. That is the cost of the rule: a letter leaves for a node that is off
+as long as its anchors are in reach, and nobody can show that the old keys never got it.
+
 ## On real processes
 
 The guide's steps were followed with four nodes that each earlier release had set up and run, with the stolen node running and one friend restored from that release's backup. No friend was given the new card. The first letter was delivered 3 s after the new node's start, of which the script slept 1.5 s. Eight of eight
