@@ -22,6 +22,9 @@ before it is called not sent, since its offer may have been taken just before a 
 Against a pretend mailbox with the real allowance, in virtual time, 1,999 of 2,000 names were accepted within 950 s through nine
 restarts, each once. The last was one that the mailbox always refused.
 
+On 193 real processes of the lab, in one run with no faults, an urgent alert reached each of the other 192 once in 33.7 s. The allowance
+alone needs 32 s. An ordinary one for 5,000 names that do not exist was accepted in 2.9 s.
+
 A refused name goes to the back of the round, so a full inbox holds up nobody. The cost is that past the first 128 the order is not the list's.
 
 ## When a second run is the same alert

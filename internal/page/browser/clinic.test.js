@@ -209,6 +209,25 @@ test("after a lost disk the page says what is missing, and shows what still wait
   await farm.context().close();
 });
 
+test("a long backlog opens at its beginning, and the rest stays unread until it is reached", async () => {
+  const home = await open("home-12", phone);
+  await press("Start", home);
+  await page.evaluate(async () => {
+    const messages = Array.from({ length: 250 }, (_, i) => ({ to: "home-12", body: btoa(`Part ${i + 1}.`) }));
+    const headers = { Authorization: `Bearer ${localStorage.getItem("token")}` };
+    await fetch("v1/batch", { method: "POST", headers, body: JSON.stringify({ messages }) });
+  });
+  await see(home, "#peers a", "250 new");
+  await writeTo(home, "clinic");
+  await see(home, "#newer", /24\d new/);
+  assert.equal((await bodies(home))[0], "Part 1.");
+  await press("Show later messages", home);
+  await press("Show later messages", home);
+  await see(home, ".bubble", "Part 250.");
+  await see(home, "#newer", /2[23]\d new/);
+  await home.context().close();
+});
+
 test("the page removes a friend", async () => {
   await goTo(page, "Friends");
   await see(page, "#links li", "home-11");

@@ -280,7 +280,11 @@ test("urgent mail is marked for its reader", async () => {
 test("a node that is behind says whom it waits for, and can give that friend up", async () => {
   const page = await open("wiped", phone);
   await see(page, "#warnings", "Mail has stopped", `hear from ${ruined}`);
-  assert.doesNotMatch(await page.locator("#warnings").innerText(), /voltmesh/);
+  await page.getByRole("button", { name: "Start" }).click();
+  await writeTo(page, home);
+  await say(page, "Anyone?");
+  await see(page, ".bubble", "Still sending", "catching up");
+  assert.doesNotMatch(await page.locator("body").innerText(), /voltmesh/);
   await page.getByRole("link", { name: "See what you can do" }).click();
   await see(page, "#silent", `${ruined} has been silent`);
   await inspect(page, "phone-behind");

@@ -42,6 +42,8 @@ export async function call(method, path, { body, headers, wait = 0 } = {}) {
     localStorage.removeItem("token"); // the node has a new one
     location.reload();
   }
+  // The node's own words for this name a terminal command. The top of the page says what to do here.
+  if (answer.code === "catching_up") throw new Refusal(response, "the node is catching up from its friends");
   if (!response.ok) throw new Refusal(response, answer.error);
   return answer;
 }
