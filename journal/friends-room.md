@@ -38,6 +38,8 @@ that loses its disk together with both keepers of a batch no longer finds it at 
 - **Bodies could go past a share, and acknowledgements could not,** so a wipe brought a body back without its end. New small batches may go further than bodies.
 - **On a full disk each owner took the spare room for its own,** until not even a mark or an order to drop fitted, and a hub's leaves were stuck for good. Owners are now told a quarter of
   it, and labels may go further than any batch.
+- **The spare room lay outside `copies_mib`.** Once bodies could use it, a router with 4 MiB kept 4.8 MB (real), and each of its restarts made what was in the spare room part of the share.
+  The setting now counts both, and a restart adds nothing. The price is a share that is smaller by up to 2 MiB, or by half where a friend's part is under 4 MiB.
 - **A refill that did not wait for the repair** left a window in which a batch was safe with no copy (`without/refill-when-copied`).
 - **A marked batch is a hole,** and a fork dropped all that lay past a hole (`without/safe-hole-in-fork`). A hole that was safe no longer does that.
 - **Damage before a letter that was confirmed alone** made the catch-up drop the letter, although the node's own disk had it. Calling that a doubt made other letters `unknown`
@@ -57,6 +59,8 @@ To place a cursor from the lost branch, the catch-up needs something for each le
 | Hide an entry with no copy until every friend has its mark | Sound, but a node with full friends and one away would get no mail. That is far more common, and promise 7 rules it out. |
 | Hide it until its sender has stored the ticket | Only reasoned. An old request that is still on its way has no ticket, and the image takes it. |
 | Friends hold the verdict without the body | Only reasoned. It moves the point at which room runs out, as the spare room for bodies does, and does not remove it. |
+| Friends hold each sender's last, and nothing for each letter | Only reasoned. It tells which letters of the own branch the lost one had too, but not which of those a cursor had passed. Dropping them turns the repeat into a miss. |
+| The cursor carries the lasts that it has passed | Only reasoned. It would place the cursor, but an old request can be taken until every friend has the mark. So the cursor grows with each sender while a friend is away, and a bound on it stops mail. |
 
 So mail flows, and the mark goes to every friend in reach. The case needs an image, no room even past the shares, a change in which friends are away, and a sender that has not heard.
 

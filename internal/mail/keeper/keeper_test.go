@@ -212,8 +212,8 @@ func TestAShelfWithFewBatchesHasAllOfItsShare(t *testing.T) {
 	d := (&desk{T: t}).boot(0)
 	d.keeper.limit = DefaultLimit
 	d.ask()
-	if room := d.frames[len(d.frames)-1].Room; room != DefaultLimit {
-		t.Error(room)
+	if f := d.frames[len(d.frames)-1]; f.Room+f.Spare != DefaultLimit {
+		t.Error(f.Room, f.Spare)
 	}
 }
 

@@ -11,8 +11,8 @@ func TestAnOldCopyLeavesRoomForItsRefillAndIsNoMark(t *testing.T) {
 	d.Memory.Commit("owner", disk.Write{Append: [][]byte{ParcelRecord("holder", 0, make([]byte, 900<<10))}})
 	d.Complete("owner")
 	answer := d.boot(1).ask().answer
-	room, _ := d.keeper.room(d.keeper.shelf("owner"))
-	if room != 1<<20 || answer.Whole || !answer.Highest.None() || len(answer.Held) != 1 || !IsParcel(answer.Held[0].Mark) {
+	room, spare := d.keeper.room(d.keeper.shelf("owner"))
+	if room+spare != 1<<20 || answer.Whole || !answer.Highest.None() || len(answer.Held) != 1 || !IsParcel(answer.Held[0].Mark) {
 		t.Errorf("room %d, answer %+v", room, answer)
 	}
 }

@@ -46,7 +46,7 @@ func TestASenderThatReachedTheLimitOfVerdictsGoesOnOnceItHasSettled(t *testing.T
 
 func withShare(t *testing.T, bytes int64) *rig {
 	r := newRig(t)
-	r.limit = bytes
+	r.limit = bytes + disk.FullReserve/2 // which counts the spare room too
 	r.pal.boot(r.pal.Memory, disk.Origin{})
 	r.run(time.Second)
 	return r
