@@ -46,6 +46,15 @@ A letter that lost nothing is still `unknown` if its sender saw no newer record,
 The judges count that apart, as `undated`. The clocks' error is 2% of each stretch that they time. That includes the time since the friend last answered a boot's question,
 so the friends' proof is weak for a node that has been up for weeks. The record covers that case, unless the sender is cut off from every book that has it.
 
+A second look found no cure within 3%. These were only reasoned.
+
+| Idea | Why not |
+|---|---|
+| The body leaves at once, and the destination asks back before it takes it. | It is the round trip of asking first, from the other end. |
+| A first letter can be taken only while the record that it names is the latest, and the log shows when that was replaced. | The sender usually has the last record before the loss, so the lost part lies within its life. |
+| The destination tells its friends who has written, apart from the log. | A doubt means that a friend's disk is gone too, and that friend may be the one that was told. To tell all of them first stops mail while one is away. |
+| The letter is sent again with a flag that it may be a repeat. | It arrives, but promise 2 is then the reader's job. |
+
 ## The upgrade
 
 The first version marked its store as in doubt after any start with most friends away. A node that restarted after its friends were upgraded therefore began a new

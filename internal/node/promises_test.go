@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,6 +82,9 @@ func aDestinationShowsAnOldDisk(t *testing.T, warm bool) {
 	w.Run(resumption)
 	if !answer.Done || answer.Err != nil && !errors.Is(answer.Err, mail.ErrCatchingUp) { // the destination may be heard first
 		t.Fatalf("the offer was answered %+v", *answer)
+	}
+	if closed := w.Node("home").Status().Mail.Closed; closed == nil || !strings.Contains(closed.Cause, "clinic knows of mail") {
+		t.Fatalf("it is not the destination that closed it: %+v", closed)
 	}
 	w.waitsFor("home", "h1", "h2")
 	w.each(w.Start, "h1", "h2")

@@ -97,6 +97,7 @@ var runs = []run{
 	system("deep/dst-and-both-friends", sound, side{2, 0, 1, 2}, 3, 2),
 	system("deep/dst-and-friend-acks", sound, side{2, 0, 1, 1}, 2, 2, acks),
 	system("deep/src-and-friend", side{2, 0, 1, 1}, sound, 2, 2),
+	system("deep/no-room-cancelled", sound, side{2, 0, 2, 1}, 3, 1, noRoom, bodiless, acks),
 
 	system("random/dst", sound, side{3, 1, 3, 2}, 5, 3, acks, secret, walks(300000)),
 	system("random/src", side{3, 1, 3, 2}, sound, 5, 2, keyed, lookUp, secret, walks(300000)),
