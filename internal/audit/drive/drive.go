@@ -42,6 +42,8 @@ type driver struct {
 
 	mu sync.Mutex // guards the record's lists, and each node's ids and its readers' sets
 	*record.Network
+	gathering map[batchKey]*batch
+	batches   int
 }
 
 type node struct {
@@ -51,11 +53,12 @@ type node struct {
 	started   atomic.Int64  // the time of the latest
 	flooding  chan struct{} // has one entry for each of the flood's open calls
 	ids       []string      // that it has given out
+	settled   sync.Map      // the ids whose last outcome has been read
 }
 
 // Play adds to a plan what happens when it is played. Its files go in dir.
 func Play(ctx context.Context, n *record.Network, programs Programs, dir string) (err error) {
-	d := &driver{Network: n, programs: programs, dir: dir, nodes: map[string]*node{}, faulting: make(chan struct{}, faultsAtOnce)}
+	d := &driver{Network: n, programs: programs, dir: dir, nodes: map[string]*node{}, gathering: map[batchKey]*batch{}, faulting: make(chan struct{}, faultsAtOnce)}
 	lab, err := d.up(ctx)
 	if lab != nil {
 		defer func() {
@@ -133,11 +136,15 @@ func (d *driver) play(ctx context.Context) error {
 		if !d.sleepUntil(ctx, d.Letters[i].At) {
 			break
 		}
-		d.Lag = max(d.Lag, d.now()-d.Letters[i].At)
 		work.Go(func() error { d.send(ctx, i); return nil })
 	}
 	d.sleepUntil(ctx, d.End)
 	err := work.Wait()
+	for _, l := range d.Letters {
+		if len(l.Calls) > 0 {
+			d.Lag = max(d.Lag, l.Calls[0].Begun-l.At)
+		}
+	}
 	for err == nil && d.now() < min(longestPlay, record.Time(d.arrival.Load())+quietFor) && sleep(outer, time.Second) {
 		d.End = d.now()
 	}
@@ -151,9 +158,12 @@ func (d *driver) send(ctx context.Context, i int) {
 	if l.Keyed {
 		key = "letter-" + strconv.Itoa(i)
 	}
-	path := "/v1/send/" + l.To + "?deadline=" + l.Deadline.String()
+	terms, offer := "?deadline="+l.Deadline.String(), d.offerAlone
+	if d.Batched {
+		offer = d.offerInBatch
+	}
 	if l.Urgent {
-		path += "&urgent=true"
+		terms += "&urgent=true"
 	}
 	if l.Flood {
 		select {
@@ -166,11 +176,8 @@ func (d *driver) send(ctx context.Context, i int) {
 	for _, at := range append([]record.Time{l.At}, l.Repeats...) {
 		for inDoubt := false; d.sleepUntil(ctx, at); at = d.now() + 5*retryAfter {
 			begun := d.now()
-			got := n.call(ctx, http.MethodPost, path, key, d.Body(i))
-			c := record.Call{
-				Begun: begun, Done: d.now(), Status: got.status, ID: got.ID, Copies: got.Copies,
-				RetryAfter: got.header.Get("Retry-After"), Error: got.Error,
-			}
+			c := offer(ctx, n, terms, message{l.To, key, d.Body(i)})
+			c.Begun, c.Done = begun, d.now()
 			l.Calls = append(l.Calls, c)
 			if c.Status == http.StatusAccepted {
 				add(d, &n.ids, c.ID)

@@ -58,8 +58,14 @@ func ByHand(ctx context.Context, n *record.Network, programs Programs, dir strin
 	}
 	h.tryCancel()
 	h.tryFullInbox()
+	if err := h.tryAlert(); err != nil {
+		return err
+	}
 	h.probe("friend remove", 0, h.exit("b", "friend", "remove", "c"))
 	h.probe("a removed friend is cut off", 1, h.exit("a", "send", "c", "hello", "--wait", "--deadline", "2s"))
+	if err := h.tryNewKeys(); err != nil {
+		return err
+	}
 	if err := h.tryGiveUp(); err != nil {
 		return err
 	}

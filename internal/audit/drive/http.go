@@ -54,6 +54,12 @@ type answer struct {
 		AgeS       float64 `json:"age_s"`
 		WaitingFor string  `json:"waiting_for"`
 	}
+	Results []struct {
+		Status, Copies int
+		ID, Error      string
+		RetryAfterS    int `json:"retry_after_s"`
+	}
+	Recipients    []outcome
 	OverloadDrops int `json:"overload_drops"`
 }
 

@@ -3,6 +3,7 @@ package drive
 import (
 	"context"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
@@ -62,6 +63,9 @@ func (f *feed) read(ctx context.Context, wait time.Duration) int {
 			maps.DeleteFunc(f.told, func(old record.State, _ bool) bool { return old.ID == s.ID }) // what follows it is news too
 			s.At = f.now()
 			add(f.driver, &f.States, s)
+			if record.Final(s.State) {
+				f.node.settled.Store(s.ID, true)
+			}
 		}
 	}
 	f.cursor = got.Cursor
@@ -89,6 +93,9 @@ func (d *driver) followOutbox(ctx context.Context, n *node) {
 
 // listOutbox reads all of /v1/outbox.
 func (d *driver) listOutbox(ctx context.Context, n *node) {
+	d.mu.Lock()
+	ids := n.ids
+	d.mu.Unlock()
 	outbox, boots := record.Outbox{Begun: d.now(), Node: n.name}, n.boots.Load()
 	for cursor := ""; ; {
 		got, ok := d.ask(n, "outbox", func() answer { return n.page(ctx, "outbox", cursor, 0) })
@@ -100,9 +107,24 @@ func (d *driver) listOutbox(ctx context.Context, n *node) {
 			outbox.Waiting = append(outbox.Waiting, record.State{At: outbox.At, Node: n.name, ID: m.ID, To: m.To, State: m.word()})
 		}
 		if len(got.Messages) == 0 || slices.Contains([]string{"", cursor}, got.Cursor) {
+			outbox.Omitted = d.askOmitted(ctx, n, ids, outbox.Waiting, boots)
 			add(d, &d.Outboxes, outbox)
 			return
 		}
 		cursor = got.Cursor
 	}
+}
+
+// askOmitted asks /v1/sent about the ids that are neither listed nor known to have settled. When an outcome is read
+// says little about when it was there to read, but this shows whether the outbox was right to leave them out.
+func (d *driver) askOmitted(ctx context.Context, n *node, ids []string, listed []record.State, boots int32) (states []record.State) {
+	for _, id := range ids {
+		if _, settled := n.settled.Load(id); settled || slices.ContainsFunc(listed, func(s record.State) bool { return s.ID == id }) {
+			continue
+		}
+		if got := n.get(ctx, "/v1/sent/"+id); got.status == http.StatusOK && boots == n.boots.Load() {
+			states = append(states, record.State{At: d.now(), Node: n.name, ID: id, To: got.To, State: got.word()})
+		}
+	}
+	return states
 }

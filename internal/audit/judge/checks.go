@@ -63,6 +63,7 @@ var (
 	arrives      = check(Never, "6", "a message arrives once a path has been up for 30 s")
 
 	outcomeInTime  = check(Late, "2", "an outcome comes within 2 s of the deadline or the cancel")
+	outcomeFollows = check(Late, "API", "/v1/outcomes shows within 2 s what has left the outbox")
 	settlesInTime  = check(Late, "3", "a message settles within 30 s")
 	arrivesInTime  = check(Late, "6", "a message arrives within 30 s of a path")
 	offersAreTaken = check(Late, "6", "an offer is taken once a path has been up for 30 s")

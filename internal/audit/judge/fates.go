@@ -8,10 +8,6 @@ import (
 	"harborline.example/voltmesh/internal/audit/record"
 )
 
-func final(state string) bool {
-	return state == "delivered" || state == "expired" || state == "unknown"
-}
-
 // senderErased finds when the faults erased the last of the copies that a letter's 202 counted, or never.
 func (j *judge) senderErased(f *fate) record.Time {
 	if f.accepted == nil {
@@ -117,7 +113,7 @@ func (j *judge) follow(f *fate) course {
 		if l, lost := j.lost(f.From, f.taken, s.At); s.State == c.state && (s.State == "pending" || s.State == "unconfirmed" && lost && l.to <= s.At) {
 			continue // unconfirmed is said from the node's own disk, to be on time
 		}
-		if final(c.state) || s.State == c.state || s.State != "unconfirmed" && !final(s.State) {
+		if record.Final(c.state) || s.State == c.state || s.State != "unconfirmed" && !record.Final(s.State) {
 			if !j.stateErased(f, last, s.At) {
 				// The sure outcome of the lost branch replaces what the old image could say.
 				old := j.onImage(f.From, s.At, s.At) && j.forgetsOutcomes(f.From) || c.state == "unknown" && j.onImage(f.From, last, last)
@@ -130,7 +126,7 @@ func (j *judge) follow(f *fate) course {
 			j.foundIn(f, s.At, excuse, noEarlyFailure, "%s was %s at %s", f, s.State, at(s.At))
 		}
 		c.state, c.left, last = s.State, min(c.left, s.At), s.At
-		if final(s.State) {
+		if record.Final(s.State) {
 			c.settled = s.At
 		} else {
 			c.unconfirmed = s.At

@@ -74,6 +74,28 @@ func (j *judge) checkOrder() {
 	}
 }
 
+// checkBatches wants the letters that one batch alone offered to be read in their order there.
+func (j *judge) checkBatches() {
+	type stream struct {
+		to            string
+		batch, reader int
+	}
+	last := map[stream]*fate{}
+	for i, r := range j.Reads {
+		f := j.byDigest[r.Digest]
+		if f == nil || len(f.Calls) != 1 || f.Calls[0].Batch == 0 || f.reads[r.Reader] != &j.Reads[i] {
+			continue
+		}
+		s := stream{f.To, f.Calls[0].Batch, r.Reader}
+		if ahead := last[s]; ahead == nil || ahead.Calls[0].Place < f.Calls[0].Place {
+			last[s] = f
+		} else {
+			own := f.From == f.To && j.onImage(f.To, f.taken, r.At)
+			j.foundIn(f, r.At, limitIf(own), inOrder, "%s was read at %s, after letter %d of its batch", f, at(r.At), ahead.index)
+		}
+	}
+}
+
 // repeatedOnImage reports whether a letter of a lost branch was offered again on the old image, which took it as new,
 // and could arrive well before the sender's friends were all back.
 func (j *judge) repeatedOnImage(f *fate) bool {

@@ -76,6 +76,7 @@ func Judge(n *record.Network) Result {
 	j.checkOffers()
 	j.checkReads()
 	j.checkOrder()
+	j.checkBatches()
 	floodOver := j.floodOver()
 	for i := range j.fates {
 		f := &j.fates[i]

@@ -27,7 +27,7 @@ func (j *judge) checkQueries() {
 func (j *judge) checkSaid(f *fate, begun record.Time, said record.State) {
 	states := j.states[sentID{f.From, said.ID}]
 	takenBack := slices.ContainsFunc(states, func(s record.State) bool {
-		return s.At < begun && s.State != said.State && (final(s.State) || said.State == "pending") && !j.stateErased(f, s.At, said.At) &&
+		return s.At < begun && s.State != said.State && (record.Final(s.State) || said.State == "pending") && !j.stateErased(f, s.At, said.At) &&
 			(s.State != "unknown" || !j.onImage(f.From, s.At, s.At)) // follow counts that
 	})
 	// Only a client that follows the outcomes at the time is sure of an unconfirmed, which a lost disk may take.
@@ -50,18 +50,33 @@ func (j *judge) checkOutboxes() {
 		listed := map[string]bool{}
 		for _, s := range o.Waiting {
 			listed[s.ID] = true
-			if f := j.byID[sentID{o.Node, s.ID}]; final(s.State) {
+			if f := j.byID[sentID{o.Node, s.ID}]; record.Final(s.State) {
 				j.found(sentAgrees, "the outbox of %s listed %s as %s at %s", o.Node, s.ID, s.State, at(o.At))
 			} else if f != nil && j.senderErased(f) > o.At {
 				j.checkSaid(f, o.Begun, s)
 			}
 		}
-		due := j.due(o.Node, o.At)
 		for _, f := range sent[o.Node] {
-			if f.accepted.Done < o.Begun && !listed[f.accepted.ID] &&
-				min(j.said(f, "delivered"), j.said(f, "expired"), j.said(f, "unknown"), j.senderErased(f)) > due {
-				j.foundIn(f, due, limitIf(j.onImage(o.Node, o.Begun, o.At)), outboxIsWhole, "%s was not listed at %s", f, at(o.At))
+			if f.accepted.Done < o.Begun && !listed[f.accepted.ID] {
+				j.checkOmitted(f, o)
 			}
 		}
+	}
+}
+
+// checkOmitted wants a letter that an outbox left out to have settled, and its outcome read within 2 s. If /v1/sent
+// showed at once that it had settled, the outbox was right and only the outcome was late.
+func (j *judge) checkOmitted(f *fate, o record.Outbox) {
+	due, shown := j.due(o.Node, o.At), min(j.said(f, "delivered"), j.said(f, "expired"), j.said(f, "unknown"))
+	overdue := min(shown, j.senderErased(f)) > due
+	i := slices.IndexFunc(o.Omitted, func(s record.State) bool { return s.ID == f.accepted.ID })
+	switch {
+	case i >= 0 && !record.Final(o.Omitted[i].State) && j.senderErased(f) > o.Omitted[i].At:
+		next := o.Omitted[i]
+		j.foundIn(f, max(due, next.At), limitIf(j.onImage(o.Node, o.Begun, next.At)), outboxIsWhole, "%s was not listed at %s, and was %s at %s", f, at(o.At), next.State, at(next.At))
+	case overdue && i >= 0 && shown != never:
+		j.foundIn(f, due, limitIf(j.onImage(o.Node, o.Begun, o.At)), outcomeFollows, "%s had left the outbox at %s; its outcome came at %s", f, at(o.At), at(shown))
+	case overdue:
+		j.foundIn(f, due, limitIf(j.onImage(o.Node, o.Begun, o.At)), outboxIsWhole, "%s was not listed at %s", f, at(o.At))
 	}
 }

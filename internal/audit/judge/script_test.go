@@ -99,6 +99,17 @@ func (l letter) outbox(at float64, states ...string) {
 	l.Outboxes = append(l.Outboxes, o)
 }
 
+// omit lists a's outbox without the letter, of which /v1/sent then gives a state.
+func (l letter) omit(at float64, state string) {
+	next := record.State{At: sec(at), Node: "a", ID: l.id(), To: "c", State: state}
+	l.Outboxes = append(l.Outboxes, record.Outbox{Begun: sec(at), At: sec(at), Node: "a", Omitted: []record.State{next}})
+}
+
+func (l letter) batched(place int) letter {
+	l.first().Batch, l.first().Place = 1, place
+	return l
+}
+
 func (s script) ack(at float64, reads int) script {
 	s.Acks = append(s.Acks, record.Ack{At: sec(at), Node: "c", Reads: reads, OK: true})
 	return s

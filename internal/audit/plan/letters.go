@@ -31,6 +31,17 @@ func (p *planner) letter(at float64, from, to string) *record.Letter {
 	return &p.Letters[len(p.Letters)-1]
 }
 
+// inBatches has every offer go through /v1/batch, and gives each letter up to three more on its terms, mostly to its name.
+func (p *planner) inBatches() {
+	p.Batched = true
+	for _, first := range p.Letters {
+		for more := p.IntN(4); more > 0 && !first.Flood; more-- {
+			l := p.letter(0, first.From, pick(p, first.To, first.To, pick(p, p.nodes...)))
+			l.At, l.Deadline = first.At, first.Deadline
+		}
+	}
+}
+
 // markUrgent makes one short letter in eight urgent, which keeps each sender well under the limit for those.
 func (p *planner) markUrgent() {
 	for i := range p.Letters {

@@ -22,13 +22,14 @@ const (
 )
 
 // Names lists the networks of a round.
-var Names = []string{"ring", "grid", "hubs", "coast", "restart", "hub", "wiped", "rolled", "image", "forked", "given-up", "flood"}
+var Names = []string{"ring", "grid", "hubs", "coast", "batches", "restart", "hub", "wiped", "rolled", "image", "forked", "given-up", "flood"}
 
 var networks = map[string]func(*planner){
 	"ring":     func(p *planner) { p.ring(); p.storm(70, false) },
 	"grid":     func(p *planner) { p.grid(7); p.storm(70, true) },
 	"hubs":     func(p *planner) { p.hubs(); p.storm(70, true) },
 	"coast":    func(p *planner) { p.coast(); p.storm(200, true) },
+	"batches":  func(p *planner) { p.grid(6); p.storm(25, true); p.inBatches() },
 	"restart":  func(p *planner) { p.eachClient(p.restartCase) },
 	"hub":      (*planner).hubCase,
 	"wiped":    func(p *planner) { p.eachClient(p.wipedCase) },

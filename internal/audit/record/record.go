@@ -24,6 +24,7 @@ type Network struct {
 	Busy     string   // a name that is sent much, though far less than its links carry
 	Hoarders []string // nodes whose clients acknowledge nothing
 	Clients  map[string]Client
+	Batched  bool `json:",omitempty"` // every offer goes through /v1/batch
 	Wake     Time // when the absent clients start
 	End      Time // until when clients follow the mail; the driver puts it off while mail still arrives
 
@@ -107,6 +108,8 @@ type Call struct {
 	Status      int
 	ID          string `json:",omitempty"`
 	Copies      int    `json:",omitempty"`
+	Batch       int    `json:",omitempty"` // the number of its call of /v1/batch
+	Place       int    `json:",omitempty"` // in that call
 	RetryAfter  string `json:",omitempty"`
 	Error       string `json:",omitempty"`
 }
@@ -129,6 +132,11 @@ type Read struct {
 type State struct {
 	At                  Time
 	Node, ID, To, State string
+}
+
+// Final reports whether a state can no longer change.
+func Final(state string) bool {
+	return state == "delivered" || state == "expired" || state == "unknown"
 }
 
 // A Query is one call of /v1/sent.
@@ -158,6 +166,7 @@ type Outbox struct {
 	Begun, At Time
 	Node      string
 	Waiting   []State
+	Omitted   []State `json:",omitempty"` // what /v1/sent said next, in the same boot, of each unlisted id whose last outcome had not been read
 }
 
 // An Oddity is an answer, or a lack of one, that a reader had no use for.
