@@ -86,10 +86,46 @@ func TestWhatHadNoRoomAtAnyFriendIsErased(t *testing.T) {
 	}
 	late := func(l letter) { l.state(6, history.Unconfirmed).state(7, history.Delivered) }
 	runCases(t, map[string]func(run){
-		"ok: delivered after its deadline":         func(r run) { late(wipe(r, 2)) },
+		"ok: delivered after its deadline": func(r run) { late(wipe(r, 2)) },
+		"ok: seen only once there was room again": func(r run) {
+			r.h.End = sec(300)
+			r.fault(22, scenario.FreeDisk, 1)
+			r.h.Clients = scenario.NoClient
+			wipe(r, 2).state(57, history.Unconfirmed).state(57, history.Delivered)
+		},
 		"lost false_status: delivered before that": func(r run) { wipe(r, 2).state(2, history.Delivered) },
 		"lost false_status: a disk still had it":   func(r run) { late(wipe(r, 2)); r.h.Measures.Disks.Erasures = nil },
 		"ok: the outcome of a letter that arrived": func(r run) { wipe(r, 0).deadline(25).read(2) },
 		"lost: a letter that had not, with a copy": func(r run) { wipe(r, 0).deadline(25) },
 	})
+}
+
+// The sender's old disk is from just after its 202. The letter had arrived, and was trimmed once it had an outcome.
+func TestAnOldDiskMayLackTheOutcomeThatReplacedALetter(t *testing.T) {
+	rollBack := func(r run, friends bool, found ...history.Erasure) {
+		r.send(1, 1, 3).deadline(25).read(2)
+		r.fault(1.5, scenario.Snapshot, 1)
+		r.loseDisk(scenario.Rollback, 1, 10)
+		if friends {
+			r.loseDisk(scenario.Wipe, 0, 10)
+			r.loseDisk(scenario.Wipe, 2, 10)
+		}
+		r.h.Measures.Disks = &history.Disks{Erasures: found}
+	}
+	gone := history.Erasure{Node: 1, At: sec(11), First: sec(1), Last: sec(2)}
+	for name, c := range map[string]struct {
+		friends bool
+		found   []history.Erasure
+		want    []string
+	}{
+		"all its copies went":          {true, []history.Erasure{gone}, nil},
+		"some disk had it":             {true, nil, []string{"false_status"}},
+		"friends should have had them": {false, []history.Erasure{gone}, []string{"false_status"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := line(4)
+			rollBack(r, c.friends, c.found...)
+			r.expect(t, c.want...)
+		})
+	}
 }

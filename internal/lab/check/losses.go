@@ -97,7 +97,8 @@ func (j *judge) inDoubt(node int, own loss) bool {
 // more must have, their copies must be gone too. Where the disks were read, they must also show that no copy was left.
 func (j *judge) erasure(node int, first, last time.Duration, held int, from time.Duration) time.Duration {
 	for _, own := range j.lives[node].losses {
-		if own.From > last || own.To < from {
+		// An old disk may have the record itself, and lack the later one that had replaced it. Only the disks can show that.
+		if own.From > last && !j.disksRead() || own.To < from {
 			continue
 		}
 		erased, lostCopies := j.foundErased(node, own, first, last)
@@ -176,7 +177,11 @@ func (j *judge) inboxErasure(row int) time.Duration {
 		return j.senderErasure(row, m.offered)
 	}
 	taken, held := min(m.settled, m.arrived, j.h.End), 1
-	if (m.state != history.Delivered || m.wavered) && j.disksRead() && j.mayHaveOnlyMarked(r.To, taken) {
+	// A client that looks late does not show when it was taken, and there may be room again by then.
+	marked := func(own loss) bool {
+		return m.offered <= own.killed && j.mayHaveOnlyMarked(r.To, min(taken, own.killed))
+	}
+	if (m.state != history.Delivered || m.wavered) && j.disksRead() && slices.ContainsFunc(j.lives[r.To].losses, marked) {
 		held = 0
 	}
 	return j.erasure(r.To, m.offered, taken, held, m.offered)

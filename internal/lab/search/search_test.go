@@ -119,6 +119,7 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a cursor of a lost branch passes a letter":    NewTrial(9104473, AtAll),
 		"a marked trim drops the last copy of a body":  NewTrial(10013665, AtAll),
 		"a friend on an old disk drops too soon":       NewTrial(20003365, AtAll),
+		"a late client sees an erased entry":           NewTrial(30090663, AtAll),
 		"every friend is given up":                     NewTrial(9169710, AtAll),
 	} {
 		t.Run(bug, func(t *testing.T) {

@@ -118,7 +118,7 @@ func (p *play) strikeDisk(s *station, f scenario.Fault) {
 }
 
 // erasures lists the stretches of the log that are on no disk, if a fault has taken a last copy. Records that were
-// trimmed away earlier count too, since what replaced them may be among the erased.
+// trimmed away earlier count too, even if an old disk brings them back, since what replaced them may be among the erased.
 func (l *ledger) erasures(node int, at time.Duration, before, after map[mark.Mark]holding) (list []history.Erasure) {
 	end := 0
 	for i := range l.writes {
@@ -130,7 +130,7 @@ func (l *ledger) erasures(node int, at time.Duration, before, after map[mark.Mar
 	}
 	running := false
 	for _, w := range l.writes[:end] {
-		gone, copies := after[w.Mark] == holding{}, bits.OnesCount64(w.lostBy)
+		gone, copies := before[w.Mark] == holding{} || after[w.Mark] == holding{}, bits.OnesCount64(w.lostBy)
 		if last := len(list) - 1; gone && running && list[last].Copies == copies {
 			list[last].Last = w.at
 		} else if gone {
