@@ -129,3 +129,35 @@ func TestAnOldDiskMayLackTheOutcomeThatReplacedALetter(t *testing.T) {
 		})
 	}
 }
+
+// The sender dies at 100 s, or loses its disk with its only friend's. A client that looks only afterwards is told nothing.
+func TestAnUnknownLetterMayBeGoneBeforeAnyClientLooks(t *testing.T) {
+	for name, c := range map[string]struct {
+		clients scenario.Clients
+		doubt   bool
+		want    []string
+	}{
+		"its destination was in doubt": {scenario.NoClient, true, nil},
+		"it was not":                   {scenario.NoClient, false, []string{"late_resume"}},
+		"a client was looking":         {scenario.WithCursor, true, []string{"late_resume"}},
+	} {
+		for _, dies := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				r := line(4)
+				r.h.End, r.h.Clients = sec(300), c.clients
+				r.send(1, 0, 3).deadline(1000)
+				r.loseDisk(scenario.Wipe, 3, 1)
+				if c.doubt {
+					r.loseDisk(scenario.Wipe, 2, 1)
+				}
+				if dies {
+					r.fault(100, scenario.Kill, 0)
+				} else {
+					r.loseDisk(scenario.Wipe, 0, 100)
+					r.loseDisk(scenario.Wipe, 1, 100)
+				}
+				r.expect(t, c.want...)
+			})
+		}
+	}
+}
