@@ -1,0 +1,35 @@
+package directory
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+func TestAFieldIsNarrowedInSmallStepsThatAreFarApart(t *testing.T) {
+	const need = 10 * field.Neper
+	d := newDesk()
+	a := &d.anchoring
+	a.chosen = []anchor{{id: neighbourID, distance: need}}
+	d.setReach(0, 50*field.Neper)
+	var wastedUntil time.Duration
+	for now := d.narrow(time.Second); now != wire.Never; {
+		was := a.reach
+		next := d.narrow(now)
+		if was-a.reach != spareReach || next < now+wastedAfter {
+			t.Fatalf("at %s the reach went from %d to %d, until %s", now, was, a.reach, next)
+		}
+		if was >= need+wastedReach {
+			wastedUntil = now
+		}
+		now = next
+	}
+	if wastedUntil < wastedAfter || wastedUntil > 6*time.Minute {
+		t.Errorf("much reach was wasted until %s", wastedUntil)
+	}
+	if a.reach != need || a.reconfirmAt == 0 {
+		t.Errorf("the reach ends at %d, and is tested at %s", a.reach, a.reconfirmAt)
+	}
+}
