@@ -110,7 +110,7 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 	t.owed = mailPerAdvert * (len(b) + link.Overhead)
 	if untold, _ = r.Fields.Untold(slot); untold == 0 && tokens != nil { // waiting would make a full batch no fuller
 		tokens.take(now, gap+gapPerLag*lag, burst)
-		if haste == field.Quick {
+		if haste == field.Quick && time.Duration(t.spell) < now+beat { // with no lag the beat is ignored, and no debt builds up
 			t.spell.take(now, beat, longBurst)
 		}
 	}

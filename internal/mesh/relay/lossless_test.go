@@ -51,7 +51,8 @@ type network struct {
 	sent     uint32
 	arrived  map[uint32]time.Duration
 
-	beforeEach func() // if set, is called before each datagram arrives
+	waited     time.Duration // by each datagram, for a processor
+	beforeEach func()        // if set, is called before each datagram arrives
 }
 
 func (s *station) Transmit(to netip.AddrPort, packet []byte) {
@@ -104,7 +105,7 @@ func (n *network) run(d time.Duration) {
 			if n.beforeEach != nil {
 				n.beforeEach()
 			}
-			n.stations[d.to.Port()-1].Links.Receive(n.now, 0, d.from, d.bytes)
+			n.stations[d.to.Port()-1].Links.Receive(n.now, n.waited, d.from, d.bytes)
 		}
 		for _, s := range n.stations {
 			s.Advance(n.now)
