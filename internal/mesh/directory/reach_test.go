@@ -11,6 +11,9 @@ import (
 func TestAFieldIsNarrowedInSmallStepsThatAreFarApart(t *testing.T) {
 	const need = 10 * field.Neper
 	d := newDesk()
+	for i := range wire.ID(smallNetwork) {
+		d.relay.Fields.Hold(0, 2*i+2, field.Floor)
+	}
 	a := &d.anchoring
 	a.chosen = []anchor{{id: neighbourID, distance: need}}
 	d.setReach(0, 50*field.Neper)
@@ -31,5 +34,18 @@ func TestAFieldIsNarrowedInSmallStepsThatAreFarApart(t *testing.T) {
 	}
 	if a.reach != need || a.reconfirmAt == 0 {
 		t.Errorf("the reach ends at %d, and is tested at %s", a.reach, a.reconfirmAt)
+	}
+}
+
+func TestAFieldAmongFewIsNarrowedInOneStepAfterACalm(t *testing.T) {
+	d := newDesk()
+	d.anchoring.chosen = []anchor{{id: neighbourID, distance: 10 * field.Neper}}
+	d.setReach(0, 50*field.Neper)
+	at := d.narrow(time.Second)
+	if d.anchoring.reach != 50*field.Neper || at < wastedAfter {
+		t.Fatalf("the reach is %d, until %s", d.anchoring.reach, at)
+	}
+	if d.narrow(at); d.anchoring.reach > 10*field.Neper {
+		t.Errorf("the reach is still %d", d.anchoring.reach)
 	}
 }
