@@ -45,6 +45,8 @@ type Node struct {
 	*disk.Memory
 	// Dark makes a friend deaf.
 	Dark bool
+	// Stalled makes its disk finish no more writes.
+	Stalled bool
 	// Size, unless it is 0, is what the disk reports as its own.
 	Size int64
 
@@ -126,7 +128,9 @@ func (n *Node) Room() disk.Room {
 
 // Commit implements [disk.Disk].
 func (n *Node) Commit(log string, write disk.Write) {
-	n.Memory.Commit(log, write)
+	if n.Memory.Commit(log, write); n.Stalled {
+		return
+	}
 	n.world.events = append(n.world.events, func() {
 		if n.Complete(log); n.keeper != nil {
 			n.keeper.Synced(log, nil)

@@ -45,7 +45,7 @@ func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 	switch {
 	case m.final != nil && o.log.Reached(maillog.Confirmed, m.final.Key):
 		return o.outcome(m, finals), nil
-	case m.final != nil && !o.log.Fresh(m.final.Key):
+	case o.unsure(m):
 		return mail.Outcome{}, maillog.ErrUnsure
 	case m.lapse == nil:
 	case o.log.Reached(maillog.Durable, m.lapse.Key):
@@ -55,6 +55,10 @@ func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 		return mail.Outcome{}, errLapseUnstored
 	}
 	return mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Pending}, nil
+}
+
+func (o *Outbox) unsure(m *message) bool {
+	return m.final != nil && !o.log.Fresh(m.final.Key) && !o.log.Reached(maillog.Confirmed, m.final.Key)
 }
 
 // Sent returns the state of a message.
@@ -114,6 +118,9 @@ func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err e
 
 // Waiting returns at most limit of the messages that are not settled, from after a number, and the last one's number.
 func (o *Outbox) Waiting(now time.Duration, after mark.Mark, limit int) (list []mail.Waiting, last mark.Mark, err error) {
+	if slices.ContainsFunc(o.settling, o.unsure) { // to leave it out would say that it has settled
+		return nil, after, maillog.ErrUnsure
+	}
 	i, _ := slices.BinarySearchFunc(o.unsettled, after, func(m *message, n mark.Mark) int { return m.number.Compare(n) })
 	for last = after; i < len(o.unsettled) && len(list) < limit; i++ {
 		m := o.unsettled[i]

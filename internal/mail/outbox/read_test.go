@@ -1,0 +1,36 @@
+package outbox
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+func TestALetterLeavesTheListOnlyOnceItsOutcomeIsConfirmed(t *testing.T) {
+	s := newScript(t)
+	s.offer(1, 10, time.Hour)
+	for _, f := range s.Friends {
+		f.Dark = true
+	}
+	s.say(letter.Taken, 1)
+	if list, _, err := s.o.Waiting(s.Now, mark.Mark{}, 10); len(list) != 1 {
+		t.Fatalf("the list is %v, %v", list, err)
+	}
+	for _, f := range s.Friends { // they answer the next boot, and are slow to sync
+		f.Dark, f.Stalled = false, true
+	}
+	s.Boot(s.Own.Memory, disk.Origin{})
+	if list, _, err := s.o.Waiting(s.Now, mark.Mark{}, 10); !errors.Is(err, maillog.ErrUnsure) {
+		t.Errorf("after a restart the list is %v, %v", list, err)
+	}
+	s.Wait(time.Minute)
+	s.outcomes("1 delivered")
+	if list, _, err := s.o.Waiting(s.Now, mark.Mark{}, 10); len(list) != 0 || err != nil {
+		t.Errorf("in the end the list is %v, %v", list, err)
+	}
+}
