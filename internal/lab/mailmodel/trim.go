@@ -174,7 +174,8 @@ func (m *model) trim() {
 			}
 			x := n.write(opTrim, none, settled)
 			x.floor, x.carries = floor, carries
-			if last := m.last(s, all); last != none && !m.without(keepLast) {
+			// The last is a verdict like any other, so a trim says nothing of one that lies above its floor.
+			if last := m.last(s, all); last != none && last == m.last(s, all&^above) && !m.without(keepLast) {
 				x.last = last + 1
 			}
 			m.finish("writes again what is live, and moves the floor past batch", dst, -1, top, false)
