@@ -1,0 +1,44 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+
+	"harborline.example/voltmesh/internal/lab/check"
+	"harborline.example/voltmesh/internal/lab/gen"
+	"harborline.example/voltmesh/internal/lab/sim"
+)
+
+// Work costs so much here that a small coast fills its processors, as a large one does at real costs.
+// Nodes that take no notice of lag have about twice the p99, and fail.
+func TestAHurricaneOnStarvedProcessorsBreaksNoPromiseAndEndsCalm(t *testing.T) {
+	const starved, calmWithin, slowestP99Ms = 0.85, 0.1, 10_000
+	for seed := uint64(1); seed <= 2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, err := gen.Coast(gen.Options{Nodes: 240, Weather: "hurricane", Load: 0.5, Seconds: 100, Seed: seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			longer, err := gen.Coast(gen.Options{Nodes: 240, Weather: "calm", Load: 0.5, Seconds: 120, Seed: seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.Traffic = longer.Traffic // mail still flows when the calm is measured
+			h, err := sim.Run(s, sim.Options{Seed: seed, Workers: 1, PerCore: 40, Strain: 20})
+			if err != nil {
+				t.Fatal(err)
+			}
+			r, err := check.Judge(s, h)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !r.Passed() || *r.P99Ms > slowestP99Ms {
+				t.Errorf("p99 is %.0f ms, with violations %+v", *r.P99Ms, r.Violations)
+			}
+			if before, worst, after := *r.LoadFirst20s, *r.LoadWorst20s, *r.LoadAfterFaults; worst < starved || after > before+calmWithin {
+				t.Errorf("the load was %.2f before the faults, %.2f at worst and %.2f after them", before, worst, after)
+			}
+		})
+	}
+}
