@@ -51,7 +51,6 @@ const (
 	cursorKeepsBranch
 	cancelLostBranch
 	rewriteLive
-	deadWhenSafe
 	dropWhenSafe
 	tokenForDrop
 	friendKeepsMark

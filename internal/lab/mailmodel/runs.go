@@ -171,7 +171,6 @@ var runs = []run{
 	system("without/cancel-lost-branch", side{1, 0, 1, 0}, sound, 1, 2, unnoticed, without(cancelLostBranch), outward),
 
 	system("without/rewrite-live", sound, side{2, 0, 1, 0}, 1, 1, trims(1), without(rewriteLive), outward),
-	system("without/dead-when-safe", sound, side{1, 0, 1, 1}, 2, 2, patient, acks, trims(1), without(deadWhenSafe), outward),
 	system("without/drop-when-safe", sound, side{2, 0, 1, 0}, 1, 1, trims(1), without(dropWhenSafe), outward),
 	system("without/token-for-drop", sound, side{2, 0, 2, 1}, 3, 1, trims(1), without(tokenForDrop)),
 	system("without/friend-keeps-mark", sound, side{2, 0, 1, 0}, 1, 1, unnoticed, trims(1), without(friendKeepsMark), outward),

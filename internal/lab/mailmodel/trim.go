@@ -130,7 +130,7 @@ func (m *model) trim() {
 	}
 	safe := m.safe(dst, e)
 	all := e.records(safe)
-	if m.without(deadWhenSafe) || m.earlyDeath {
+	if m.earlyDeath {
 		all = e.records(e.log)
 	}
 	if e.replaced(e.log) != e.replaced(safe) { // one trim at a time
