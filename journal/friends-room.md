@@ -40,6 +40,9 @@ that loses its disk together with both keepers of a batch no longer finds it at 
   it, and labels may go further than any batch.
 - **The spare room lay outside `copies_mib`.** Once bodies could use it, a router with 4 MiB kept 4.8 MB (real), and each of its restarts made what was in the spare room part of the share.
   The setting now counts both, and a restart adds nothing. The price is a share that is smaller by up to 2 MiB, or by half where a friend's part is under 4 MiB.
+  On 600 seeds of the search's limits, where most friends have 1 to 4 MiB, no promise broke and no more was erased, but `unknown` went from 11,575 to 15,189 of 1.9 million letters (simulator).
+- **A copy that was on its way was dropped** (seed 30048534). A full friend got the only copy of a body just after a trim had carried that on, so it did not count as one that must keep it. It does now.
+  The model cannot show this or the fault of outcomes above. There any batch may be only marked, so it checks that a lost copy is noticed, and not that the copy is kept.
 - **A refill that did not wait for the repair** left a window in which a batch was safe with no copy (`without/refill-when-copied`).
 - **A marked batch is a hole,** and a fork dropped all that lay past a hole (`without/safe-hole-in-fork`). A hole that was safe no longer does that.
 - **Damage before a letter that was confirmed alone** made the catch-up drop the letter, although the node's own disk had it. Calling that a doubt made other letters `unknown`

@@ -77,3 +77,36 @@ The others that ask less have a cause in the design.
 | The model's `without/one-trim-at-a-time` | Deleted. | It has no counterexample now, so nothing shows that the code needs that rule. |
 
 `settle_s` also means less than it did: a book now counts as full while it lacks a few lines. Compare it with 245135b's with care.
+
+## A second check
+
+Another reader, who wrote none of the mail either, checked what had changed since, and traced a search of 100,000 seeds from 30,000,000 at 4f545d3.
+
+| Found | Cause | Now |
+|---|---|---|
+| A node that sent hard took no letter until it stopped (real, by the audit). | The inbox waited while copies were 1 s behind, and offers were admitted up to 20 s. | Entries may have a quarter of the backlog. With three nodes the slowest letter went from 67 s to 7 s. The audit's coast scenario passes, but its p99 went from 6.5 to 7.9 s (one seed). |
+| After a restart `/v1/outbox` left out a letter whose outcome had no copy (real, by the audit). | A replayed outcome counted as confirmed there. | It answers 503, as `/v1/sent` does. |
+| Seed 30048534: a letter never arrived. | A friend [dropped its only copy](friends-room.md). | Fixed. |
+| Seed 30090663: a loss. | The judge. It looked for the lack of room when a late client saw `delivered`, by which time there was room. | It looks at the time of the loss. The letters are `erased`, in the wider sense above. |
+| Seed 30072835: no outcome. | The judge. All four disks with the outcome were lost, and an old one brought back only the trimmed letter. | A record that was gone stays so in its ledger. |
+| Sixteen late seeds with a letter that "ended as pending". | The judge. Each had become `unknown` after a real loss, and its sender died or lost that before a client looked. | They are not late. |
+| Seed 7000603 once gave a wrong `unknown`. | A forgotten refusal on either branch of a fork did. It was 5c239f4 that cured it, and not timing. | At 0041386, on 150 other seeds of the simulator, 24 fail without that commit and none with it. |
+| The model's `ok/early-death` was stuck. | The model. Its trim named a last from above its floor, which the code never does. | It holds in 65 million states. `without/dead-when-safe` broke only in the same way, and is gone. |
+
+The three changes of the judge loosen it, and nobody else has checked them. Each has a test of where it ends. The other twelve late seeds are open. Seven are refusals with 429.
+In 30006885 a destination with a full disk could not write 30,000 refusals. The audit saw an outcome 3 s late after a restart: it waits for its copy, since an earlier boot may have shown it.
+
+Fault scripts that found no `settled` in a status had read an error's body, since every 200 has that key. In 9,000 answers over 45 starts (real), I saw no error, so which one it was is not known.
+
+| Change that was checked | Verdict |
+|---|---|
+| 46b522d and b9bc041, in the judge | Sound. The first was too tight for a late client, as above. |
+| `TestADestinationShowsASenderThatItsDiskIsOld` | It fails without the rule, but its offer now always gets 503. It now checks who closed the node. |
+| `TestLettersThatAreNeverFinished...`, `TestSpareRoomIs...`, the two tests of doubt in format 1 | Each asks for something else because the design does, and keeps its old case or its opposite. |
+| The model's excuses for `forgets`, `bodiless` and two losses with no room | I took each out, and got a trace that the docs allow: a sender that lost an outcome, a cancelled letter with no copy, and a kept batch that fitted nowhere. |
+| The model's `ok/no-room-cancelled` | The larger system is back, as `deep/no-room-cancelled`. |
+| The field's overfill test and the circling test | Stricter than before. |
+| The delays of the withdrawal test, and the formula of `electric_test.go` | The same lengths in nepers, and the formula of the docs. No tolerance changed. |
+| `TestARateIsNotTrustedAtFirst` | Its mechanism is gone. |
+| A lower `highestClaim` | Right: a clock reaches it only after 2080. No test needed it, and one does now. |
+| `unknown` for keys that lost their name, and giving up a revoked friend | Sound, by reading only, as the model has no generations. Old keys may have taken the letter, and a friend that is given up always leaves a doubt. |
