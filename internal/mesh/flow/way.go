@@ -90,7 +90,7 @@ func Fits[T any](l *Loaded, now time.Duration, p *Path[T], limit field.Limit, si
 	}
 	if p != nil {
 		// Small letters behind a large one are light too. They wait for that whatever is refused.
-		all, light = all+p.owing(now)-p.counted.bytes, light+min(p.owing(now), p.small*Cost(max(size, leastBody)))-p.counted.light
+		all, light = all+p.owing(now)-p.counted.bytes, light+min(p.owing(now), int(p.small.cost()))-p.counted.light
 		flooded = flooded || recent(now, p.refusedAt) && p.waiting.letters > 0
 	}
 	return all <= relay.Allowance(limit) || light <= relay.Light && limit.Load < field.MostLimit && !flooded
