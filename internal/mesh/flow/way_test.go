@@ -25,3 +25,19 @@ func TestSmallLettersBehindALargeOneCountAtTheirOwnSizes(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewShortLettersDoNotCostALargeOneItsPlace(t *testing.T) {
+	const now, large = 10 * time.Second, 64 << 10
+	var path flow.Path[int]
+	path.Sent(0, 1, 100, 0)
+	path.Acked(time.Second, []uint32{1}, true, flow.Share{Lasting: 2500}, func(int) {}) // what a flood has left behind
+	for _, size := range []int{141, 1196, large} {
+		if wait := path.Refuse(now, size, 1000); wait > 0 {
+			t.Fatalf("%d bytes are refused for %s", size, wait)
+		}
+		path.Add(now, size)
+	}
+	if path.Refuse(now, large, 1000) == 0 {
+		t.Error("a second large letter is accepted")
+	}
+}
