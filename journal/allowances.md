@@ -67,6 +67,8 @@ The way round at a field's rim was deleted. The tests of backlogs pass without i
 
 ## What is left
 
+[late-on-thin-cuts.md](late-on-thin-cuts.md) has later traces of most of these.
+
 - Of 30 new seeds at 300 nodes, 4 have violations: 61001 (630), 61002 (20), 61012 (4) and 61019 (15). Only the first was traced. Its backlog of a flood in an outage crosses
   a web of thin bridges, few of which are full, more slowly than a perfect queue would.
 - Large first letters that many senders offer within one second are all accepted. They then share the link equally, so none may finish for minutes (seed 62 at 100 nodes).

@@ -1,0 +1,43 @@
+# Refusals with no overload, and what is still late on thin cuts
+
+All figures are from the simulator, one run each, unless they say otherwise. [allowances.md](allowances.md) has the design.
+
+## Refusals that were fixed
+
+| Where it showed | Cause | Change |
+|---|---|---|
+| Search seeds 30001863, 30036097, 30048311, 30063889 and 30064919 | After 1,000 crowded samples a link empties itself to measure its delay. With no nominal rate, only a bare acknowledgement counted, and a keeper replies to every copy. So the link sent one parcel a round trip for good: 50 kB/s of 10 Mbit/s. | Any answer to a lone parcel ends the wait. All five pass. |
+| Search seed 30018812 | Small letters behind a large one were each counted at the size of the offer, so four short notes and one of 502 bytes were not light. | They count at their own sizes. It passes. |
+| The audit's batches, seed 50923, on real processes | 64 KiB was refused behind 1.3 KB on an idle path. Only an empty queue always took a large letter. Going by its `Retry-After`, the room came from a share that a flood had left. | Under 2,700 bytes ahead of it will do. A unit test has the case, and the audit was not run again. |
+
+Ending the link's other reason to empty itself, a window that has shrunk, in the same way made five nodes on one slow channel late. It was left as it was.
+
+## Traced, and not fixed
+
+| Where | Cause | Where to begin |
+|---|---|---|
+| Other mail beside a throng, on 4 of 12 seeds of that test (2, 4, 5 and 9), takes 3 to 6 s | In seed 2, once the only bridge is full, the gateway sends letters to its own leaves, which send them back. The leaves evidently still have the voltages from before the bridge's price. A letter then needs several timeouts. | A node whose only current comes from one friend should offer that friend nothing. |
+| Survey 61002 at 300 nodes, 6 violations | A town behind 14 kbit/s comes back. For 45 s its bridge has up to 250 signals queued. Of 175 directory packets there, all for one landmark, only 70 had different subjects: it asks a further landmark at each try, and all answer. | Space the tries by the way's limit. See the next section too. |
+| Survey 61019 at 300, 13 | Registrations take 25 to 35 s of three bridges of 10 kbit/s, which are busy for about 70 s in all. Only these totals were looked at. | Let them yield to a backlog. |
+| Survey 9026 at 300, 155 | A leaf's link of 14 kbit/s carries 129 s of keepers' copies and 83 s of bodies. Answers to look-ups take 79 s of the way back. | A keeper that is also the first hop gets each body twice. |
+| Survey 61012 at 300, 24 | An outage strands a flood of 16 KB letters. Two of the town's three bridges are then full of bodies for 570 s, and that of 20 kbit/s, which is 8% of the cut, is not. The examples arrive in the last 15 s. | Probably as for seed 90. |
+| Survey 90 at 100, 132 | Cables of 10 and 20 kbit/s with 110 ms are both cut to the longest length of 40 nepers. That hides both their rates and any price, so the slower is busy for 162 s. | Lengths that grow more slowly near the longest, and so keep their order. |
+| Survey 62 at 100 is called undrained | An outage strands about 1,100 letters of 16 KB, which are four hours of the bridge of 10 kbit/s. It is the busiest link, but senders take turns piece by piece, so no letter ends within the survey's 330 s. | Let a relay's backlog lane finish one letter before it begins others. |
+| A shelter's flood on coast 39, 111 | The examples are refusals, and not late letters. A sender with links of 250 kbit/s goes by the load of its strongest way alone, where the checker adds up a whole cut. | Let a limit allow for the node's other currents. |
+| Search seed 30093616 | Mail for a friend on 10 Mbit/s is refused by the limit of a link of 14 kbit/s that leads elsewhere. It looks as if one body strayed there, and the notice's limit outlived it. | End a notice's limit when later bodies are answered with no mark. |
+
+Survey 9086 at 300 nodes now passes. Seeds 9027 (6) and 61001 (785) were not traced further. In the first, a bridge of 10 kbit/s is busy for 149 s of 171.
+
+## Tried, and not kept
+
+A flag on the answer to a seek let a relay hold one for each seeker and name, whoever gave it. It helps a little, but did not reduce the violations enough for a change of the wire.
+
+| Without, with | p99, s | Violations |
+|---|---|---|
+| 61002, whose look-ups went from 26 s of the bridge to 18 | 20.3, 18.8 | 6, 26 |
+| 61019 | 5.6, 7.5 | 13, 7 |
+| 9027 | 34.6, 29.9 | 6, 6 |
+| 90 at 100 nodes | 14.7, 48.2 | 132, 123 |
+| 71001 to 71014 at 150 nodes, with no flood | 3 better and 1 worse, by 7 to 10% | 0, 0 |
+
+The runs without it of 61019, 9027 and 90 also lacked the first two fixes above.
