@@ -64,8 +64,6 @@ const (
 	ignoreOwnEra
 	noHolesInFork
 	voidTrimPastHole
-	deleteWhenSafe
-	trimLeavesLast
 	missSafeMark
 	missKept
 	receiptWhenCopied

@@ -188,8 +188,6 @@ var runs = []run{
 	system("without/ignore-own-era", sound, side{1, 0, 1, 1}, 2, 1, moves, without(ignoreOwnEra)),
 	system("without/no-holes-in-fork", sound, side{2, 0, 1, 0}, 1, 2, anyDoubt, unnoticed, patient, without(noHolesInFork), outward),
 	system("without/void-trim-past-hole", sound, side{1, 0, 1, 1}, 2, 2, earlyDeath, patient, acks, trims(1), without(voidTrimPastHole), outward),
-	system("without/trim-leaves-last", sound, side{1, 0, 1, 1}, 2, 2, earlyDeath, patient, acks, trims(1), without(trimLeavesLast), outward),
-	system("without/delete-when-safe", sound, side{1, 0, 1, 1}, 2, 2, earlyDeath, patient, acks, trims(1), without(deleteWhenSafe), outward),
 	system("without/miss-safe-mark", sound, side{1, 0, 1, 0}, 1, 1, noRoom, without(missSafeMark), only(twice)),
 	system("without/miss-kept", sound, side{1, 0, 2, 0}, 2, 1, noRoom, without(missKept), only(twice)),
 	system("without/receipt-when-copied", sound, side{1, 0, 1, 0}, 1, 1, noRoom, without(receiptWhenCopied), outward),

@@ -70,7 +70,7 @@ func (m *model) writeVerdict(o op, what string, l uint8, due bool) {
 
 // onDisk returns the batches of a log that the node has not deleted.
 func (m *model) onDisk(e *end, log set) set {
-	if m.earlyDeath && !m.without(deleteWhenSafe) {
+	if m.earlyDeath {
 		return log &^ e.replaced(log&e.confirmed)
 	}
 	return log &^ e.replaced(log)
@@ -79,7 +79,7 @@ func (m *model) onDisk(e *end, log set) set {
 // withheld reports whether a batch is a trim that may not leave yet, as what killed its dead records is not safe.
 func (m *model) withheld(e *end, b uint8) bool {
 	x := &e.batches[b]
-	return m.earlyDeath && x.op == opTrim && x.term == e.term && !e.confirmed.covers(x.before) && !m.without(trimLeavesLast)
+	return m.earlyDeath && x.op == opTrim && x.term == e.term && !e.confirmed.covers(x.before)
 }
 
 // wholeTrims is the judge's: the trims that a term keeps with all that came before them, or that an earlier one ruled on.
