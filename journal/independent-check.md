@@ -91,7 +91,8 @@ Another reader, who wrote none of the mail either, checked what had changed sinc
 | Seed 30072835: no outcome. | The judge. All four disks with the outcome were lost, and an old one brought back only the trimmed letter. | A record that was gone stays so in its ledger. |
 | Sixteen late seeds with a letter that "ended as pending". | The judge. Each had become `unknown` after a real loss, and its sender died or lost that before a client looked. | They are not late. |
 | Seed 7000603 once gave a wrong `unknown`. | A forgotten refusal on either branch of a fork did. It was 5c239f4 that cured it, and not timing. | At 0041386, on 150 other seeds of the simulator, 24 fail without that commit and none with it. |
-| The model's `ok/early-death` was stuck. | The model. Its trim named a last from above its floor, which the code never does. | It holds in 65 million states. `without/dead-when-safe` broke only in the same way, and is gone. |
+| The model's `ok/early-death` was stuck. | The model. Its trim named a last from above its floor, which the code never does. | It holds in 65 million states. `without/dead-when-safe`, `trim-leaves-last` and `delete-when-safe` broke in the same way. The last two now hold in every state, and the first found nothing in 200 s, so all three are gone. |
+| A reader with a cursor missed letters to the node itself (real, by the audit). | After an image, no friend had any of the lost branch, so the term had no fork, and the cursor passed the new letters by their places. | The mark that closed the node now stands for that branch. It is not in the model, and `docs/promises.md` has what is left. |
 
 The three changes of the judge loosen it, and nobody else has checked them. Each has a test of where it ends. The other twelve late seeds are open. Seven are refusals with 429.
 In 30006885 a destination with a full disk could not write 30,000 refusals. The audit saw an outcome 3 s late after a restart: it waits for its copy, since an earlier boot may have shown it.
