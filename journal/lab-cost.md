@@ -43,4 +43,8 @@ On 245135b, a hurricane of 3,000 nodes (160 s, seed 1) at `--nodes-per-core 40 -
 the worst 20 s and 79% half a minute after the last fault. The real run of 40,000 had 25%, 96% and 92%. So the model is harsher in the calm, and milder afterwards, because its
 books are still small and fill sooner.
 
+The base costs are those of a warm core. Against the real run above, a strain of 2.25 fits. In the five seconds after the blackout, the split, the restart and the heal,
+the real cores were 70, 47, 64 and 46% busy, and the modelled ones 69, 47, 68 and 38%. In the calm the model is too low, at 12% against 22%: it leaves out clients, and a wake-up
+of an idle machine costs more. Its p99 is too low as well, at 639 ms against 1,464.
+
 Stubbing the ciphers was considered, to make the simulator faster. They are about 12% of its time, so they stay real.

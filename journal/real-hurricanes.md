@@ -1,0 +1,59 @@
+# Hurricanes on real machines
+
+All runs are of real processes, 40 to each one-core virtual machine, and each was made once. The machines differ in speed by up to two, and their network's tunnels took 3 to 10% of each core.
+
+## The problem
+
+245135b collapsed in a hurricane of 40,000. The cures were found in the simulator ([lazy-adverts.md](lazy-adverts.md), [warm-restart.md](warm-restart.md) and the two entries on links), so these runs check them.
+
+## The roofline
+
+At 1,000 processes a packet cost about 140 µs in the node, with the alarms that go with it, and about 130 in the lab and the tunnel. A core that 40 nodes share is thus full at about 100 packets for each node and second.
+A profile of 200 nodes on a busy machine is flat: the node's own logic takes 27%, commits 17%, sending 10%, and the poller and scheduler 18%. So only fewer wake-ups can help, and none of the work went into the daemon.
+
+## Rehearsals
+
+8,000 processes on 200 machines, 200 s, seed 41006. Neither run had a violation.
+
+| | ec618cd | 3452b3b with the changes below |
+|---|---|---|
+| p50 and p99, ms | 154, 3,952 | 144, 1,916 |
+| Cores busy in the worst 20 s | 82% | 53% |
+| Packets and adverts, millions | 43, 105 | 38, 83 |
+
+The first had lazy adverts, riding acknowledgements and the warm restart, and still kept all cores over 80% for 20 s after the heal. The second added longer gaps and a shared beat under lag, and narrowed fields
+only after a calm. They were not measured apart on real machines.
+
+## 40,000 processes
+
+`harborline.py --nodes 40000 --seconds 300 --weather hurricane --seed 31102`, on 1,000 machines.
+
+| | 245135b | 3c38b59 |
+|---|---|---|
+| p50 and p99, ms | 352; 105,253 | 166; 3,322 |
+| Late or refused; settled late | 58,582; 14,689 | 589; 3 |
+| Refused | 3,167 | 9,460 |
+| Cores busy: worst 20 s; 30 s after the last fault | 96%; 92% | 63%; 45% |
+| Packets and adverts, millions | 867; 3,546 | 405; 1,210 |
+| Processor, ms a node-second: node; lab | 6.3; 4.7 | 3.8; 1.9 |
+| Landmarks; false link deaths | 414; 3,501 | 310; 982 |
+| Routing state at the end, KiB | 87 | 718 |
+
+It no longer collapses, **but it still fails.** Nothing was lost, repeated or reordered. The judge took 34 s.
+
+Copying the files to the machines took longer than planned, so time 0 came about 55 s after the launch. 307 nodes, probably the landmarks, had not settled, and the cores were 44% busy at first.
+Allow 140 s for the copy, and take the start time after it.
+
+## What is left
+
+None of these is traced to its end.
+
+| Finding | What is known |
+|---|---|
+| 9,434 offers got 429 | 95% were for names beyond the split, from 160 to 210 s, at 5,876 senders. They break no time limit, but a sender that is cut off should go on accepting. By reading: a name that cannot be found is judged by `Tightest`, the worst limit of any field, so one loaded link anywhere refuses mail for all such names. |
+| 307 of the 589 late rows are refusals too | 219 of the 589 were for town-39, and 87 for its shelter-215. They begin at 110 s, just after the split, so that town probably hung on one full link. |
+| 242 of the 589 have an end that lost its power | Over half of all the letters that arrived late did so within 40 s. |
+| Tables peak at about 10,000 fields | That is inferred from their capacity, which is never given back. A storm ends with 65 KiB. The starved hurricane shows it too (160 KiB for 463 fields). The likely cause is the wide fields of the dark towns' survivors, which spill over when the power returns. |
+| A second hump of load, 45 s after the heal | Fields narrowed all at once. d4464fa narrows them in steps, and came after this run. |
+
+A hurricane of 40,000 in the simulator should show the first four, and has not been run on this code.
