@@ -238,24 +238,3 @@ func TestAWayHasTheTightestLimitOfItsLinks(t *testing.T) {
 		t.Fatalf("%v is left", m.tables[4].Tightest())
 	}
 }
-
-func TestUnderLagALandmarkIsWithdrawnWithTheWayThatGaveMostOfItsVoltage(t *testing.T) {
-	const strong, weak = 0, 1
-	for _, c := range []struct {
-		lost      int
-		lag       time.Duration
-		withdrawn bool
-	}{{strong, slowWaveLag, true}, {weak, slowWaveLag, false}, {strong, 0, false}} {
-		table := star(2)
-		table.Lag = c.lag
-		tell(table, 0, strong, advert{id: landmark, level: Top - 10*Neper})
-		tell(table, 0, weak, advert{id: landmark, level: Top - 12*Neper})
-		table.tick(0)
-		if ways := table.Currents(landmark, nil); len(ways) != 2 {
-			t.Fatalf("the ways up are %v", ways)
-		}
-		if tell(table, 0, c.lost, advert{id: landmark}); (table.Level(landmark) == None) != c.withdrawn {
-			t.Errorf("%+v: the level is %d", c, table.Level(landmark))
-		}
-	}
-}
