@@ -48,6 +48,12 @@ Seed 5 was run on to 260 s. A handful of surplus landmarks retire in three humps
 Neither is kept. Even one or two landmarks cost a fifth of the processors for 5 s, so spreading only moves the work. The cure would be a withdrawal that says that
 nobody waits for it. It would travel with the ticks, once the landmark's members have other anchors.
 
+## Wide fields when the power returns
+
+This was not traced. The real hurricane of 40,000, before the steps, ended with 1,435 fields a node and tables of 717 KiB. So tables must have peaked at about 10,000 rows, and they never shrink.
+On seed 1, about 900 widenings follow the blackout, and small fields are told on new links 1.7 million times in the 20 s after the power returns, against 0.3 million in the 15 s after the heal.
+The likely cause is the widened fields of the dark towns' survivors. Narrowing in steps leaves such fields wide for longer.
+
 ## The beat's debt
 
 Writing a test for the beat showed that its bucket ran into debt without bound while there was no lag. After 30 s of such a spell, the first lag stopped all quick batches for the next 30 s.
