@@ -94,6 +94,17 @@ func (p *planner) forkedCase(a, b, c, d string) {
 	l.Keyed, l.Size, l.Deadline, l.Repeats = true, 100, seconds(week), append(l.Repeats, seconds(45))
 }
 
+// aloneCase has a node write much to itself with no friend in reach, and go back to an image. So no disk has any of
+// the lost branch, and only a cursor knows of it. The node then writes a little more to itself.
+func (p *planner) aloneCase(_, _, c, _ string) {
+	p.cutLinks(c, p.friends[c], span{2, 34})
+	p.kill(c, span{30, 32}, record.Image)
+	for at := 20.0; at < 29; at += 0.1 {
+		p.letter(at, c, c).Size = 100
+	}
+	p.steady(c, c)
+}
+
 // givenUpCase wipes a node, which gives up the dead one of its two friends. That one may alone hold its latest mail.
 func (p *planner) givenUpCase(a, b, c, d string) {
 	p.cutLinks(c, []string{b}, span{pick(p, 12.0, 20), 24})

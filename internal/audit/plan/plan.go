@@ -22,7 +22,7 @@ const (
 )
 
 // Names lists the networks of a round.
-var Names = []string{"ring", "grid", "hubs", "coast", "batches", "restart", "hub", "wiped", "rolled", "image", "forked", "given-up", "flood"}
+var Names = []string{"ring", "grid", "hubs", "coast", "batches", "restart", "hub", "wiped", "rolled", "image", "forked", "alone", "given-up", "flood"}
 
 var networks = map[string]func(*planner){
 	"ring":     func(p *planner) { p.ring(); p.storm(70, false) },
@@ -36,6 +36,7 @@ var networks = map[string]func(*planner){
 	"rolled":   func(p *planner) { p.eachClient(p.rolledCase("rollback")) },
 	"image":    func(p *planner) { p.eachClient(p.rolledCase(record.Image)) },
 	"forked":   func(p *planner) { p.eachClient(p.forkedCase) },
+	"alone":    func(p *planner) { p.eachClient(p.aloneCase) },
 	"given-up": func(p *planner) { p.eachClient(p.givenUpCase) },
 	"flood":    (*planner).floodCase,
 }
