@@ -257,7 +257,7 @@ func TestOnlyWhatWasShownIsDropped(t *testing.T) {
 			b = b.reopen()
 		}
 		var ids []string
-		entries := slices.DeleteFunc(readAll(t, b), func(e client.Entry) bool { return e.Kind != client.EntryReceived })
+		entries := slices.DeleteFunc(readAll(t, b), func(e client.Entry) bool { return e.Kind == client.EntryGap || e.Kind == client.EntryRead })
 		for _, e := range entries {
 			if e.ID == fmt.Sprint(shown) {
 				ids, shown = append(ids, e.ID), shown+1
@@ -272,7 +272,8 @@ func TestOnlyWhatWasShownIsDropped(t *testing.T) {
 		}
 		check(t, b.MarkRead("b", append(ids, "0")))
 	}
-	if entries := readAll(t, b); entries[0].Kind != client.EntryGap || len(entries) < 40 || !slices.ContainsFunc(entries, func(e client.Entry) bool { return e.ID == fmt.Sprint(messages-1) }) {
+	entries := slices.DeleteFunc(readAll(t, b), func(e client.Entry) bool { return e.Kind == client.EntryRead })
+	if entries[0].Kind != client.EntryGap || len(entries) < 40 || entries[len(entries)-1].ID != fmt.Sprint(messages-1) {
 		t.Errorf("%d entries, the first a %s", len(entries), entries[0].Kind)
 	}
 }

@@ -96,37 +96,43 @@ func (j *judge) inDoubt(node int, own loss) bool {
 // between first and last, or forever. At least so many friends are known to have held it. If the scenario shows that
 // more must have, their copies must be gone too. Where the disks were read, they must also show that no copy was left.
 func (j *judge) erasure(node int, first, last time.Duration, held int, from time.Duration) time.Duration {
+	return j.firstLoss(node, from, func(own loss) bool { return own.From <= last && j.erases(node, own, first, last, held) })
+}
+
+// firstLoss finds a node's first loss of some kind from a time on, or forever.
+func (j *judge) firstLoss(node int, from time.Duration, is func(loss) bool) time.Duration {
 	for _, own := range j.lives[node].losses {
-		// An old disk may have the record itself, and lack the later one that had replaced it. Only the disks can show that.
-		if own.From > last && !j.disksRead() || own.To < from {
-			continue
-		}
-		erased, lostCopies := j.foundErased(node, own, first, last)
-		if !erased {
-			continue
-		}
-		written, atOnce, inTime, gone := min(last, own.killed), 0, 0, 0
-		for _, e := range j.edges[node] {
-			// A node is given resumeWithin to notice that a friend is back.
-			if first <= written && j.couldCopy(node, e, resumeWithin+written-first, first-resumeWithin, written) && last <= own.killed {
-				atOnce = 1
-			}
-			if j.couldCopy(node, e, resumeWithin+secondCopyWithin+j.copyTime(node, e), written-resumeWithin, own.killed) {
-				inTime++
-			}
-			if j.mayHaveLinked(e.Link, first, own.killed) && j.copyGone(node, e, own, first, last) {
-				gone++
-			}
-		}
-		holders := max(held, atOnce, min(inTime, keepers))
-		if holders > 1 && j.mayHaveTrimmedToOne(node, written, own.killed) {
-			holders = 1
-		}
-		if max(gone, lostCopies) >= holders {
+		if own.To >= from && is(own) {
 			return own.To
 		}
 	}
 	return forever
+}
+
+// erases is erasure, for one loss.
+func (j *judge) erases(node int, own loss, first, last time.Duration, held int) bool {
+	erased, lostCopies := j.foundErased(node, own, first, last)
+	if !erased {
+		return false
+	}
+	written, atOnce, inTime, gone := min(last, own.killed), 0, 0, 0
+	for _, e := range j.edges[node] {
+		// A node is given resumeWithin to notice that a friend is back.
+		if first <= written && j.couldCopy(node, e, resumeWithin+written-first, first-resumeWithin, written) && last <= own.killed {
+			atOnce = 1
+		}
+		if j.couldCopy(node, e, resumeWithin+secondCopyWithin+j.copyTime(node, e), written-resumeWithin, own.killed) {
+			inTime++
+		}
+		if j.mayHaveLinked(e.Link, first, own.killed) && j.copyGone(node, e, own, first, last) {
+			gone++
+		}
+	}
+	holders := max(held, atOnce, min(inTime, keepers))
+	if holders > 1 && j.mayHaveTrimmedToOne(node, written, own.killed) {
+		holders = 1
+	}
+	return max(gone, lostCopies) >= holders
 }
 
 // disksRead is false for real processes, and if faults were listed after the run.
@@ -162,10 +168,22 @@ func (j *judge) mayHaveLinked(link int, first, last time.Duration) bool {
 	return outage.From >= first || outage.To <= last || len(j.airs[link]) > 0
 }
 
-// senderErasure is erasure, for the letter at its sender.
+// senderErasure is erasure, for the letter at its sender. An old disk may have the letter, and lack the outcome that had
+// replaced it. Only the disks can show that.
 func (j *judge) senderErasure(row int, from time.Duration) time.Duration {
-	m := &j.messages[row]
-	return j.erasure(j.s.Traffic[row].From, m.offered, m.answered, min(int(m.copies)-1, keepers), from)
+	m, sender := &j.messages[row], j.s.Traffic[row].From
+	return j.firstLoss(sender, from, func(own loss) bool {
+		lacks := own.From <= m.answered || j.disksRead() && own.From <= m.settled && j.mayHaveEnded(row, own.killed)
+		return lacks && j.erases(sender, own, m.offered, m.answered, min(int(m.copies)-1, keepers))
+	})
+}
+
+// mayHaveEnded reports whether a letter may have had an outcome by a time, whether or not a client saw that.
+func (j *judge) mayHaveEnded(row int, by time.Duration) bool {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	early, _ := j.lives[r.From].deadlineSlack(m.offered, by, r.Deadline)
+	return m.arrived != forever || min(m.offered+r.Deadline-early, m.cancel.From, m.settled) <= by ||
+		len(j.lives[r.To].losses) > 0 || j.unreadable(r.To, m) || j.historyLost(row, by)
 }
 
 // inboxErasure is erasure, for the entry at its destination. Mail to oneself can be read with no friend's copy, and
@@ -176,21 +194,21 @@ func (j *judge) inboxErasure(row int) time.Duration {
 	if r.From == r.To {
 		return j.senderErasure(row, m.offered)
 	}
-	taken, held := min(m.settled, m.arrived, j.h.End), 1
-	// A client that looks late does not show when it was taken, and there may be room again by then.
-	marked := func(own loss) bool {
-		return m.offered <= own.killed && j.mayHaveOnlyMarked(r.To, min(taken, own.killed))
-	}
-	if (m.state != history.Delivered || m.wavered) && j.disksRead() && slices.ContainsFunc(j.lives[r.To].losses, marked) {
-		held = 0
-	}
-	return j.erasure(r.To, m.offered, taken, held, m.offered)
+	taken := min(m.settled, m.arrived, j.h.End)
+	return j.firstLoss(r.To, m.offered, func(own loss) bool {
+		held := 1
+		// A client that looks late does not show when it was taken, and there may be room again by then.
+		if (m.state != history.Delivered || m.wavered) && j.disksRead() && m.offered <= own.killed && j.mayHaveOnlyMarked(r.To, min(taken, own.killed)) {
+			held = 0
+		}
+		return own.From <= taken && j.erases(r.To, own, m.offered, taken, held)
+	})
 }
 
 // outcomeErasure is senderErasure for a letter that did arrive. Its outcome may have had no room where the letter had.
 func (j *judge) outcomeErasure(row int, from time.Duration) time.Duration {
 	m, sender := &j.messages[row], j.s.Traffic[row].From
-	at := j.erasure(sender, m.offered, m.answered, 0, from)
+	at := j.firstLoss(sender, from, func(own loss) bool { return j.erases(sender, own, m.offered, m.answered, 0) })
 	cramped := func(own loss) bool { return own.To == at && j.mayHaveOnlyMarked(sender, own.killed) }
 	if m.arrived != forever && j.disksRead() && slices.ContainsFunc(j.lives[sender].losses, cramped) {
 		return at
