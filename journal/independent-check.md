@@ -94,7 +94,7 @@ Another reader, who wrote none of the mail either, checked what had changed sinc
 | The model's `ok/early-death` was stuck. | The model. Its trim named a last from above its floor, which the code never does. | It holds in 65 million states. `without/dead-when-safe`, `trim-leaves-last` and `delete-when-safe` broke in the same way. The last two now hold in every state, and the first found nothing in 200 s, so all three are gone. |
 | A reader with a cursor missed letters to the node itself (real, by the audit). | After an image, no friend had any of the lost branch, so the term had no fork, and the cursor passed the new letters by their places. | The mark that closed the node now stands for that branch. It is not in the model, and `docs/promises.md` has what is left. |
 
-The three changes of the judge loosen it, and nobody else has checked them. Each has a test of where it ends. The other twelve late seeds are open. Seven are refusals with 429.
+The three changes of the judge loosen it, and the next section checks them. The other twelve late seeds are open. Seven are refusals with 429.
 In 30006885 a destination with a full disk could not write 30,000 refusals. The audit saw an outcome 3 s late after a restart: it waits for its copy, since an earlier boot may have shown it.
 
 Fault scripts that found no `settled` in a status had read an error's body, since every 200 has that key. In 9,000 answers over 45 starts (real), I saw no error, so which one it was is not known.
@@ -111,3 +111,31 @@ Fault scripts that found no `settled` in a status had read an error's body, sinc
 | `TestARateIsNotTrustedAtFirst` | Its mechanism is gone. |
 | A lower `highestClaim` | Right: a clock reaches it only after 2080. No test needed it, and one does now. |
 | `unknown` for keys that lost their name, and giving up a revoked friend | Sound, by reading only, as the model has no generations. Old keys may have taken the letter, and a friend that is given up always leaves a doubt. |
+
+## A third check
+
+A third reader checked a7c4512 and 3c38b59, and replayed and shrank both seeds at 4f545d3.
+
+- **Seed 30090663 was the judge's fault by its own rules, but it is a real gap.** A letter was taken while the destination's only friend was full, became `delivered` after its deadline, and went unread
+  with the destination's disk. No numbered promise is broken, since no disk held it. But that friend was in reach and kept its disk, so by the first meaning of `erased` the letter is `lost`.
+- **Seed 30072835 was the judge's fault.** The letter arrived once, and the sender lost its disk along with two friends. Its old disk had the letter, which the log had already trimmed, so the sender is never told.
+
+Five faulty histories got past the new rules. `check/bounds_test.go` has each.
+
+| It passed | Now |
+|---|---|
+| An entry was lost while its friend had room, and the friend was full at a later loss. | The lack of room must be at the loss that erased it. |
+| An old disk held a pending letter, an unread entry or an outcome, and the node lost it or took it back (three histories). | The rule is only for a sender's letter that may have ended, and whose outcome no client saw before the snapshot. |
+| A letter was stuck for a minute, and only then did its destination lose history. | The loss must come before the letter is due. |
+
+The two seeds and the sixteen late ones pass at 4f545d3 with the tighter rules. Of 2,200 new seeds from 31,000,000, aimed at limits, history and mail, one was late, and it is under the looser rules too.
+Two weaknesses remain, by reading. The ledger matches records by their times, so a neighbour's erasure can stand for a letter's. And with a late client, an entry that was taken while there was room is excused if there was none at the loss.
+
+| Change that was checked | Verdict |
+|---|---|
+| The ledger's rule for a record that comes back | It had no test of its own, and now has one. |
+| `TestOnlyWhatWasShownIsDropped` | Too loose. Notes of what was read counted towards its 40 entries, and the newest message could be anywhere. Both are as before again. |
+| `withShare` | It keeps each test's share, and raises the setting by 2 MiB. With the old setting of 5 MiB, 100,000 failed letters no longer get their copies back. That is the [price](friends-room.md) of counting the spare room. |
+| The keeper's tests of a parcel and of few batches | Sound. They ask for the same exact sum, which now includes the spare room. |
+| The three `without/` runs | Sound, by reading: the code carries only records from below the floor. I did not run them again. Four other runs about trims still break. No run now shows that a trim or a deletion must wait. |
+| The tests of the page, the warnings and the upgrade | Sound, by reading. Each asks for the new behavior, as exactly as before. |
