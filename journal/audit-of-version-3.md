@@ -28,6 +28,29 @@ Other work shared the machine, and the rounds had 12 of its cores. So every roun
 | 7 | `/v1/sent` said 503 for under 0.5 s just after a catch-up, twice. | The note that the deadline had passed was not yet synced. | Open. |
 | 8 | A reader with a cursor never got `delivered` mail from its node to itself. | The node went back to an image, and no friend had any of the lost branch. So no fork was noted, and the cursor's place hid the new boot's lower ones. | Fixed in 8d682b2, except after a further restart or catch-up, which is a new known fault. |
 
+## After the last fixes
+
+Three new seeds were played at becec08, one after another and each once, on 24 cores of a quiet machine. None drew a warning. **One passed, and two failed.**
+
+| Seed | Offered | Accepted | Clients late, at most | Loss | Wrong | Never | Late | Apart |
+|---|---|---|---|---|---|---|---|---|
+| 318457 | 69,765 | 54,439 | 245 ms | 0 | 0 | 0 | 0 | 90 |
+| 529063 | 69,505 | 54,754 | 167 ms | 0 | 5 | 3 | 0 | 219 |
+| 740981 | 70,379 | 55,526 | 85 ms | 0 | 10 | 4 | 0 | 155 |
+
+The 22 findings are about nine letters. Eight are `unknown`, though they were offered after their destination had caught up in a new era. Each sender then lost its own disk, and the
+ends met 17 s or more later. By reading, this is finding 6: friends timed the sender's restart, and their clocks' error grows with the time since they last answered a boot. No trace of the nodes confirms that.
+
+| Letters | Offered after the new era began | The next letter between those ends |
+|---|---|---|
+| 529063, `ring`, 4194 and 4341 | 0.2 and 2.2 s | At 4.6 s, delivered |
+| 740981, `ring`, 3109 | 1.0 s | |
+| 740981, `grid`, 2713 and 2760 | 0.4 and 0.7 s | At 4.1 s, `expired`; at 4.7 s, delivered |
+| 740981, `batches`, 4858, 4860 and 4887 | 0.2 to 0.5 s | |
+
+The ninth, 1200 in the `ring` of 529063, is the judge's mistake, as in seed 71129 before. It counts a friend that was cut off 0.76 s before the offer as a holder, so it takes the letter as erased
+and times it from its repeat. The outbox listed the letter before that repeat, so its first deadline rightly held. The rule is unchanged, since nobody was left to check a new one.
+
 ## Changes to the audit
 
 No limit, timing, workload or seed of an existing network changed.
