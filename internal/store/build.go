@@ -32,6 +32,9 @@ func Build(nodeDir string, suspect bool, fill func(add func(log string, records 
 		err = s.seal(suspect)
 	}
 	if err == nil {
+		err = s.files.markFormat()
+	}
+	if err == nil {
 		err = removeMark(nodeDir)
 	}
 	if err == nil {

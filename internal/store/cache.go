@@ -10,6 +10,8 @@ import (
 	"harborline.example/voltmesh/internal/folder"
 )
 
+const cacheDir = "cache"
+
 // cacheShare says that a file of the cache may take a sixteenth of the free space, so that mail does not miss it.
 const cacheShare = 16
 
@@ -26,7 +28,7 @@ type Cache struct {
 
 // NewCache returns the cache in a node's folder.
 func NewCache(nodeDir string) *Cache {
-	return &Cache{dir: filepath.Join(nodeDir, folder.DataDir, "cache"), waiting: map[string][]byte{}}
+	return &Cache{dir: filepath.Join(nodeDir, folder.DataDir, cacheDir), waiting: map[string][]byte{}}
 }
 
 // Load returns a file, or nil.

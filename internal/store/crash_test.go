@@ -92,10 +92,12 @@ func (p *platter) boot(t *testing.T, node string, check func(*rig)) {
 	defer os.RemoveAll(after)
 	p.cut(t, node, after)
 	path := filepath.Join(after, folder.DataDir, DirName, headsFile)
-	image, _ := files{}.readHeads(path)
-	if header, ok := decodeHeader(image); ok {
-		header.file, header.watermarked = identify(path), false
-		edit(t, path, func(b []byte) []byte { copy(b, header.encode()); return b })
+	for _, holder := range []string{path, filepath.Join(after, MarkFile)} {
+		image, _ := files{}.readHeads(holder)
+		if header, ok := decodeHeader(image); ok {
+			header.file, header.watermarked = identify(path), false
+			edit(t, holder, func(b []byte) []byte { copy(b, header.encode()); return b })
+		}
 	}
 	r := start(t, after)
 	defer r.Close()

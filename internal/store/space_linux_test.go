@@ -181,3 +181,25 @@ func TestAFolderThatIsReadOnlyOutsideData(t *testing.T) {
 		staysUntilOwnWrite(&rig{t: t, node: node}, empty)
 	}
 }
+
+func TestAReleasedStoreOpensWithNoBlockAndNoInodeLeft(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	node := released(t, mount(t, t.TempDir(), "8m,nr_inodes=32"))
+	store := filepath.Join(node, folder.DataDir, DirName)
+	must(t, os.WriteFile(filepath.Join(store, reserveFile), make([]byte, 1<<20), 0o600))
+	for fill(t, node); ; {
+		file, err := os.CreateTemp(node, "inode")
+		if err != nil {
+			break
+		}
+		file.Close()
+	}
+	r := start(t, node)
+	r.expectReleased(0)
+	if r.add(disk.Own, numbered(61, 900)[60]); !refusedByReleases(node) {
+		t.Error("an earlier release would run on the store")
+	}
+	r.reopen().expectReleased(1)
+}
