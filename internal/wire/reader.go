@@ -102,9 +102,8 @@ func (r *Reader) Int(limit int) int {
 
 // Millis reads what AppendMillis wrote, and fails if that is over a century.
 func Millis(r *Reader) time.Duration {
-	const century = 100 * 365 * 24 * time.Hour / time.Millisecond
 	v := r.Uvarint()
-	if v > uint64(century) {
+	if v > uint64(century.Milliseconds()) {
 		r.Fail()
 		return 0
 	}

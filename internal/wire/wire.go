@@ -53,9 +53,12 @@ func Mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-// AppendMillis appends a duration in whole milliseconds, rounded down and at least 0.
+const century = 100 * 365 * 24 * time.Hour
+
+// AppendMillis appends a duration in whole milliseconds, rounded down. It keeps that between 0 and a century, so
+// [Millis] can read it however much it has grown since it was checked.
 func AppendMillis(b []byte, d time.Duration) []byte {
-	return binary.AppendUvarint(b, uint64(max(0, d.Milliseconds())))
+	return binary.AppendUvarint(b, uint64(min(max(0, d), century).Milliseconds()))
 }
 
 // Bit returns value if set, and otherwise 0.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"testing"
+	"time"
 )
 
 func FuzzRoundTrip(f *testing.F) {
@@ -29,5 +30,14 @@ func TestLimitsAndLeftovers(t *testing.T) {
 	}
 	if r := NewReader([]byte{1, 2}); r.Byte() != 1 || r.Close() == nil {
 		t.Error("a leftover byte passed")
+	}
+}
+
+func TestEveryDurationThatIsWrittenCanBeRead(t *testing.T) {
+	for d, want := range map[time.Duration]time.Duration{-time.Hour: 0, century: century, century + time.Second: century, Never: century} {
+		r := NewReader(AppendMillis(nil, d))
+		if got := Millis(r); got != want || r.Close() != nil {
+			t.Errorf("%s is read as %s, %v", d, got, r.Err())
+		}
 	}
 }

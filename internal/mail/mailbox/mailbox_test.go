@@ -1,6 +1,8 @@
 package mailbox
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"testing"
@@ -203,6 +205,13 @@ func addStories(f *testing.F) {
 	offers := slices.Concat(step(stepOffer, 0, nil), step(stepOffer, 1, make([]byte, 40)), step(stepOffer, 41, nil), step(stepOffer, 2, nil), step(stepOffer, 3, nil))
 	later := slices.Concat(step(stepWait, 30, nil), step(stepRead, 0, nil), step(stepRestart, 0, nil))
 	f.Add(slices.Concat(offers, step(stepMadeUp, 0, request), later))
+	// Each field at its decoder's limit, and a pause between the pieces, in which an age grows.
+	highest := mark.Ticket{Mark: mark.Mark{Term: mark.FirstTerm(1) - 1, Place: mark.MaxPlace - 1, Boot: math.MaxUint32}, MAC: math.MaxUint32}
+	edge := letter.Item{Number: highest, Tag: letter.Tag{1}, Urgent: true, Age: 100 * 365 * 24 * time.Hour, Size: letter.PieceSize + 1, Piece: make([]byte, letter.PieceSize)}
+	first := encodeRequest(letter.Request{Oldest: highest.Mark, Items: []letter.Item{edge}})
+	edge.Index, edge.Piece = 1, []byte{1}
+	second := encodeRequest(letter.Request{Oldest: highest.Mark, Items: []letter.Item{edge}})
+	f.Add(slices.Concat(step(stepMadeUp, 0, first), step(stepWait, 10, nil), step(stepMadeUp, 0, second)))
 	for back := range byte(12) {
 		f.Add(slices.Concat(offers, step(stepRestart, back, nil), step(stepChanged, back, make([]byte, 24)), later))
 	}
@@ -235,7 +244,7 @@ func FuzzDatagramsOfAFriend(f *testing.F) {
 	})
 }
 
-// A stranger cannot even do that.
+// A stranger cannot even do that, and whatever it has made the node store can be read back.
 func FuzzDatagramsOfAStranger(f *testing.F) {
 	addStories(f)
 	f.Fuzz(func(t *testing.T, story []byte) {
@@ -248,5 +257,28 @@ func FuzzDatagramsOfAStranger(f *testing.F) {
 		if r.unread() != before+1 {
 			t.Fatalf("a friend's letter did not arrive: %+v", r.own.box.Status(r.now))
 		}
+		r.run(2 * time.Minute) // past every deadline
+		shown := r.lists()
+		r.own.boot(r.own.Clone(), disk.Origin{})
+		r.run(10 * time.Second)
+		if again := r.lists(); again != shown {
+			t.Fatalf("before a restart:\n%s\nafter it:\n%s", shown, again)
+		}
 	})
+}
+
+// lists prints all that the box shows of what it has stored.
+func (r *rig) lists() string {
+	messages, _, inboxErr := r.own.box.Inbox(r.now, "", 1000)
+	outcomes, _, outcomesErr := r.own.box.Outcomes(r.now, "", 1000)
+	if inboxErr != nil || outcomesErr != nil || len(messages) != r.unread() {
+		r.t.Fatalf("%d of %d messages can be read: %v, %v", len(messages), r.unread(), inboxErr, outcomesErr)
+	}
+	for i, m := range messages {
+		if m.Age > mail.MaxDeadline+r.now {
+			r.t.Fatalf("a message is %s old", m.Age)
+		}
+		messages[i].Age = 0
+	}
+	return fmt.Sprint(messages, outcomes)
 }
