@@ -56,7 +56,7 @@ func (n *Node) obeyNotices(now time.Duration) {
 		}
 		if n.mail != nil {
 			n.post.Forget(notice.Name)
-			n.mail.Reachable(now, notice.Name)
+			n.mail.Noticed(now, notice.Name)
 		}
 	}
 }
