@@ -37,9 +37,9 @@ func (s *server) sendBatch(r *http.Request) (any, error) {
 	if err := json.Unmarshal(body, &batch); err != nil || batch.Messages == nil || len(batch.Messages) > maxBatch {
 		return nil, badRequest(`the body must be {"messages": [{"to": NAME, "body": BASE64, "key": KEY}, ...]}, with up to %d messages`, maxBatch)
 	}
-	offers := make([]mail.Offer, len(batch.Messages))
+	offers, together := make([]mail.Offer, len(batch.Messages)), mail.Batch{}
 	for i, m := range batch.Messages {
-		offers[i] = mail.Offer{Body: m.Body, IdempotencyKey: m.Key, Deadline: terms.Deadline, Urgent: terms.Urgent}
+		offers[i] = mail.Offer{Body: m.Body, IdempotencyKey: m.Key, Deadline: terms.Deadline, Urgent: terms.Urgent, Batch: together}
 		if offers[i].To, err = identity.ParseName(m.To); err != nil {
 			return nil, badRequest("message %d: %v", i+1, err)
 		}
