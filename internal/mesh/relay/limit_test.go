@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mesh/field"
 	"harborline.example/voltmesh/internal/mesh/link"
 	"harborline.example/voltmesh/internal/wire"
@@ -117,5 +118,14 @@ func TestOnlyAPatientSenderIsToldOfABodyThatIsGivenUp(t *testing.T) {
 	}
 	if told := r.notices(t); len(told) != 1 || told[0] != (Delay{To: 1002}) {
 		t.Errorf("the sender is told %+v", told)
+	}
+}
+
+func TestARepeatAtANodeWithNoFriendIsStranded(t *testing.T) {
+	r := New(identity.Self{Certificate: identity.Certificate{Name: "alone"}}, identity.Seed{}, &testHost{})
+	r.Send(0, &Packet{To: Address{ID: 7}})
+	r.Send(0, &Packet{To: Address{ID: 7}, Repeat: true})
+	if len(r.stranded) != 2 {
+		t.Errorf("%d bodies are stranded", len(r.stranded))
 	}
 }
