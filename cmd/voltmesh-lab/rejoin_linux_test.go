@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 
 	"harborline.example/voltmesh/internal/lab/check"
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/port"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -35,12 +35,7 @@ func newSite(t *testing.T, bin string, machines int, settle time.Duration, fault
 		}
 	}
 	for machine := range machines {
-		probe, err := net.ListenPacket("udp4", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer probe.Close()
-		s.Towns, hosts = append(s.Towns, fmt.Sprint("town", machine)), hosts+probe.LocalAddr().String()+"\n"
+		s.Towns, hosts = append(s.Towns, fmt.Sprint("town", machine)), hosts+port.ForTest().String()+"\n"
 	}
 	dir := t.TempDir()
 	if err := errors.Join(s.Write(filepath.Join(dir, "ring")), os.WriteFile(filepath.Join(dir, "hosts"), []byte(hosts), 0o600)); err != nil {

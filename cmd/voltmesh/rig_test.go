@@ -5,20 +5,18 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/lab/port"
 )
 
 // patience is the 30 s within which delivery must resume, and time for a busy machine to start processes.
@@ -29,7 +27,6 @@ var binary string
 func TestMain(m *testing.M) {
 	flag.StringVar(&binary, "program", "", "run this build of voltmesh, and not a new one")
 	flag.Parse()
-	lastPort.Store(10000 + rand.Int32N(20000))
 	if binary != "" {
 		m.Run()
 		return
@@ -48,21 +45,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-var lastPort atomic.Int32
-
-// freeAddress stays below the ports that the kernel hands out, so that none is taken while its node is down.
-func freeAddress() string {
-	for {
-		address := fmt.Sprint("127.0.0.1:", lastPort.Add(1))
-		if tcp, err := net.Listen("tcp", address); err == nil {
-			udp, err := net.ListenPacket("udp", address)
-			if tcp.Close(); err == nil {
-				udp.Close()
-				return address
-			}
-		}
-	}
-}
+func freeAddress() string { return port.ForTest().String() }
 
 func check(t testing.TB, err error) {
 	t.Helper()

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/lab/fleet/udprelay"
+	"harborline.example/voltmesh/internal/lab/port"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
@@ -139,8 +140,15 @@ func (f *fleet) checkOpenFiles() error {
 	return nil
 }
 
-func (f *fleet) startRelay(port uint16) (err error) {
-	config := udprelay.Config{Nodes: len(f.scenario.Nodes), Seed: f.Seed, Trunk: f.trunk, Port: port}
+func (f *fleet) startRelay(number uint16) (err error) {
+	if number == 0 && f.trunk != nil { // a lab that rejoins needs the same one
+		var claim io.Closer
+		if number, claim, err = port.ForLab(); err != nil {
+			return err
+		}
+		f.undo = append(f.undo, claim.Close)
+	}
+	config := udprelay.Config{Nodes: len(f.scenario.Nodes), Seed: f.Seed, Trunk: f.trunk, Port: number}
 	config.Links = make([]udprelay.Link, 0, len(f.scenario.Links))
 	for _, l := range f.scenario.Links {
 		conditions := radio.Conditions{Delay: l.Delay, KbitPerS: float64(l.KbitPerS), Loss: l.Loss}

@@ -8,8 +8,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,6 +20,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/lab/check"
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/port"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
@@ -172,12 +171,7 @@ func TestTwoMachinesMakeOneHistory(t *testing.T) {
 	s.Faults = []scenario.Fault{{At: 0, Action: scenario.Cut, Target: 1}}
 	spread := Spread{Start: time.Now().Add(15 * time.Second), Overtime: 5 * time.Second}
 	for range 2 {
-		probe, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		spread.Machines = append(spread.Machines, netip.MustParseAddrPort(probe.LocalAddr().String()))
-		probe.Close()
+		spread.Machines = append(spread.Machines, port.ForTest())
 	}
 	var parts [2]*history.History
 	var errs [2]error

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -151,7 +150,9 @@ func (f *fleet) writeFolders() error {
 		})
 	}
 	for _, m := range f.members {
-		if err := m.holdAPIPort(0); err != nil {
+		if f.trunk != nil {
+			m.api = f.relay.Listen(m.node).String()
+		} else if err := m.holdAPIPort(); err != nil {
 			return fmt.Errorf("finding a port for the API of %s: %w", m.name, err)
 		}
 	}
@@ -177,38 +178,26 @@ func (f *fleet) writeFolders() error {
 
 func (f *fleet) dirOf(m *member) string { return filepath.Join(f.root, "nodes", m.name) }
 
-// readFolders takes over the folders and the ports that an earlier lab gave the nodes.
+// readFolders takes over the folders that an earlier lab gave the nodes.
 func (f *fleet) readFolders() (err error) {
 	for _, m := range f.members {
 		m.dir = f.dirOf(m)
-		var api netip.AddrPort
-		if m.api, m.token, err = folder.Access(m.dir); err == nil {
-			api, err = netip.ParseAddrPort(m.api)
-		}
-		if err == nil {
-			err = m.holdAPIPort(int(api.Port()))
-		}
-		if err != nil {
-			return fmt.Errorf("taking over the folder and the port of %s: %w", m.name, err)
+		if m.api, m.token, err = folder.Access(m.dir); err != nil {
+			return fmt.Errorf("taking over the folder of %s: %w", m.name, err)
 		}
 	}
 	return nil
 }
 
-// holdAPIPort binds a port, or a free one for 0, and never listens on it. The kernel then gives it to nobody who asks
+// holdAPIPort binds a free port, and never listens on it. The kernel then gives it to nobody who asks
 // for a free one, even while the node is dead, but the node can listen on it, because both sockets allow reuse.
-func (m *member) holdAPIPort(port int) error {
+func (m *member) holdAPIPort() error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
 	m.fleet.undo = append(m.fleet.undo, func() error { return unix.Close(socket) })
-	allowReuse := func() error { return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) }
-	// A given port may still have a dead node's connections. A free one must be one that no other socket shares.
-	if port != 0 {
-		err = allowReuse()
-	}
-	if err := errors.Join(err, unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: port})); err != nil {
+	if err := unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}); err != nil {
 		return err
 	}
 	bound, err := unix.Getsockname(socket)
@@ -216,5 +205,5 @@ func (m *member) holdAPIPort(port int) error {
 		return err
 	}
 	m.api = fmt.Sprint("127.0.0.1:", bound.(*unix.SockaddrInet4).Port)
-	return allowReuse()
+	return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) // only now, so that no other socket shares it
 }

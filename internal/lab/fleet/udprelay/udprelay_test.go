@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/port"
 	"harborline.example/voltmesh/internal/lab/radio"
 )
 
@@ -112,15 +113,7 @@ func TestOverflowsAreCounted(t *testing.T) {
 }
 
 func TestTrunkJoinsMachines(t *testing.T) {
-	var machines []netip.AddrPort
-	for range 2 {
-		probe, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		machines = append(machines, probe.LocalAddr().(*net.UDPAddr).AddrPort())
-		probe.Close()
-	}
+	machines := []netip.AddrPort{port.ForTest(), port.ForTest()}
 	var ends [2]endpoint
 	for i := range ends {
 		trunk := &TrunkConfig{Machines: machines, Index: i, MachineOf: []int{0, 1}, Run: 7}
