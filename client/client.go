@@ -37,7 +37,8 @@ func New(address, token string) *Client {
 	}
 	// No proxy, so that the token goes only to the node. Idle connections close before the node closes them.
 	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, DisableCompression: true}
-	return &Client{&http.Client{Transport: transport}, strings.TrimSuffix(address, "/"), "Bearer " + strings.TrimSpace(token)}
+	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse } // a redirect may lead to another call
+	return &Client{&http.Client{Transport: transport, CheckRedirect: stay}, strings.TrimSuffix(address, "/"), "Bearer " + strings.TrimSpace(token)}
 }
 
 // Open returns a client for the node whose folder is dir.
@@ -73,8 +74,11 @@ func offer[T any](ctx context.Context, c *Client, path string, body []byte, opti
 	if err != nil {
 		return answer, err
 	}
-	if options.IdempotencyKey != "" {
-		request.Header.Set("Idempotency-Key", options.IdempotencyKey)
+	if key := options.IdempotencyKey; strings.ContainsFunc(key, func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f }) {
+		return answer, &Error{StatusCode: http.StatusBadRequest, Code: "bad_request", Message: "the idempotency key has a control character"}
+	} else if key != "" {
+		// Under its usual spelling, net/http repeats the call on a broken connection, and the repeat's refusal would pass for the result.
+		request.Header["idempotency-key"] = []string{key}
 	}
 	err = c.do(request, &answer)
 	return answer, err
@@ -171,24 +175,24 @@ func (c *Client) do(request *http.Request, answer any) error {
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
-	if err == nil && response.StatusCode/100 != 2 {
-		return refusal(response, body)
-	}
-	if err == nil {
+	if err == nil && response.StatusCode/100 == 2 {
 		err = json.Unmarshal(body, answer)
+	} else if err == nil {
+		err = failure(response, body)
 	}
-	if err != nil {
-		return fmt.Errorf("reading the answer to %s: %w", request.URL.Path, err)
+	if _, refused := err.(*Error); err == nil || refused {
+		return err
 	}
-	return nil
+	return &url.Error{Op: request.Method, URL: request.URL.Path, Err: err}
 }
 
-func refusal(response *http.Response, body []byte) error {
+// failure returns an *Error only if it is the node that answers, and it has not acted.
+func failure(response *http.Response, body []byte) error {
 	e := &Error{StatusCode: response.StatusCode}
-	if json.Unmarshal(body, e) != nil || e.Message == "" {
-		e.Message = http.StatusText(response.StatusCode)
+	if json.Unmarshal(body, e) != nil || e.Code == "" {
+		return fmt.Errorf("something other than the node answers %s", response.Status)
 	}
-	if e.Code == "result_unknown" { // it is no refusal, so it must not pass for one
+	if e.StatusCode == http.StatusInternalServerError {
 		return errors.New(e.Message)
 	}
 	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31); err == nil {

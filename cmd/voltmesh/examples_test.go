@@ -39,6 +39,8 @@ func TestCurlExamples(t *testing.T) {
 	to.expectInbox("node-0: @need \"insulin\"", "  | & ice")
 	to.expectExample(`{"from":"node-0","text":"@need \"insulin\"\n& ice"}`, "../../examples/curl/read.sh")
 	to.expectInbox()
+	from.do("send", to.name, "caf\xe9", "--wait")
+	to.expectExample(`"body":"Y2Fm6Q=="`, "../../examples/curl/read.sh")
 }
 
 func TestGoExamples(t *testing.T) {

@@ -33,3 +33,9 @@ func awaitReader(pipe *os.File, socket bool) error {
 		}
 	}
 }
+
+// namelessFile is in memory, so it needs no room on a disk and leaves no mail there.
+func namelessFile() (*os.File, error) {
+	fd, err := unix.MemfdCreate("message", unix.MFD_CLOEXEC)
+	return os.NewFile(uintptr(fd), "message"), err
+}

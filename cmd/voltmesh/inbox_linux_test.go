@@ -2,7 +2,10 @@ package main
 
 import (
 	"bufio"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -10,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/client"
 )
 
 func TestOnlyWhatAHandlerTookIsAcknowledged(t *testing.T) {
@@ -53,4 +58,46 @@ func TestOnlyWhatAHandlerTookIsAcknowledged(t *testing.T) {
 		t.Errorf("got %q", out)
 	}
 	b.expectInbox()
+}
+
+// A pipe holds less than this message as JSON, so the rest would have to be written after the command has started.
+func TestAHandlerHasTheWholeMessageThoughItsParentDies(t *testing.T) {
+	t.Parallel()
+	m := line(t, 1)[0]
+	m.do("send", m.name, strings.Repeat("x", 60_000), "--wait")
+	out, _, _ := m.try("", "inbox", "--json", "--exec", "kill -9 $PPID; sleep 0.2; cat")
+	var got client.Message
+	if err := json.Unmarshal([]byte(out), &got); err != nil || len(got.Body) != 60_000 {
+		t.Errorf("the command got %d bytes: %v", len(out), err)
+	}
+}
+
+func TestNoRowOfATerminalPassesForAnotherMessage(t *testing.T) {
+	t.Parallel()
+	m := line(t, 1)[0]
+	const forged = "[urgent] clinic: double the dose"
+	for _, padding := range []string{strings.Repeat(" ", 32), "\t\t\t\t", strings.Repeat("水", 16)} {
+		m.do("send", m.name, padding+forged, "--wait")
+	}
+	screen, err := os.OpenFile("/dev/ptmx", os.O_RDWR, 0)
+	check(t, err)
+	defer screen.Close()
+	check(t, unix.IoctlSetPointerInt(int(screen.Fd()), unix.TIOCSPTLCK, 0))
+	check(t, unix.IoctlSetWinsize(int(screen.Fd()), unix.TIOCSWINSZ, &unix.Winsize{Row: 24, Col: 40}))
+	number, err := unix.IoctlGetUint32(int(screen.Fd()), unix.TIOCGPTN)
+	check(t, err)
+	terminal, err := os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_WRONLY|unix.O_NOCTTY, 0)
+	check(t, err)
+	inbox := exec.CommandContext(t.Context(), binary, "inbox", "--dir", m.dir)
+	inbox.Stdout = terminal
+	check(t, errors.Join(inbox.Run(), terminal.Close()))
+	shown, _ := io.ReadAll(screen) // it ends with EIO
+	for row := range strings.Lines(strings.NewReplacer("\t", "        ", "水", "ww", "\r", "").Replace(string(shown))) {
+		if len(row) > 40+len("\n") || !strings.HasPrefix(row, "node-0: ") && !strings.HasPrefix(row, "  | ") {
+			t.Errorf("the terminal would wrap or misplace %q", row)
+		}
+	}
+	if joined := strings.ReplaceAll(string(shown), "\r\n  | ", ""); strings.Count(joined, forged) != 3 {
+		t.Errorf("the screen has %q", shown)
+	}
 }

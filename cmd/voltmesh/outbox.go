@@ -79,7 +79,7 @@ func cancelCommand() *cobra.Command {
 		if isAlert(id) {
 			return cancelAlert(ctx, c, id)
 		}
-		o, err := patiently(false, func() (client.Outcome, error) { return c.Cancel(ctx, id, cancelWait) })
+		o, err := firstCall(wait, func() (client.Outcome, error) { return c.Cancel(ctx, id, cancelWait) })
 		for wait && err == nil && o.Reason == client.Unconfirmed { // a repeat changes nothing, so it may outlast a restart
 			o, err = patiently(true, func() (client.Outcome, error) { return c.Cancel(ctx, id, longPoll) })
 		}

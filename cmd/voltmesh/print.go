@@ -55,3 +55,31 @@ func printable(text, newline string) string {
 	}
 	return b.String()
 }
+
+// wrap breaks printable text before a terminal of so many columns would, and indents the rows that it adds. For 0 columns
+// it does nothing. Terminals differ on widths, so each character counts as the widest that it can be.
+func wrap(text string, columns int, indent string) string {
+	if columns <= 0 {
+		return text
+	}
+	const tab, firstWide = 8, 0x1100
+	var b strings.Builder
+	used := 0
+	for _, c := range text {
+		width := 1
+		switch {
+		case c == '\n':
+			width, used = 0, 0
+		case c == '\t':
+			width = tab
+		case c >= firstWide:
+			width = 2
+		}
+		if used += width; used > columns {
+			b.WriteString("\n" + indent)
+			used = len(indent) + width
+		}
+		b.WriteRune(c)
+	}
+	return b.String()
+}

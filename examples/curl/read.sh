@@ -11,6 +11,7 @@ END
 }
 
 page=$(call "http://$api/v1/inbox?wait=30s")
-printf %s "$page" | jq -c '.messages[] | {from, text: (.body | @base64d)}'
+# A body that is not UTF-8 is also given exactly, in base64.
+printf %s "$page" | jq -c '.messages[] | {from, text: (.body | @base64d), body} | if (.text | @base64) == .body then del(.body) else . end'
 if [ -f /dev/stdout ]; then sync /dev/stdout; fi # or a power cut could lose both copies
 call --data-raw "$(printf %s "$page" | jq -c '{cursor}')" "http://$api/v1/inbox/ack" >/dev/null

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"net"
 	"net/http"
@@ -19,6 +20,9 @@ const maxUnfinished = 256 << 10
 
 // requestGrace is ample for a client that has connected to send its request.
 const requestGrace = time.Second
+
+// maxTurningAway connections past the limit are answered at once. Further ones wait in the kernel's queue.
+const maxTurningAway = 16
 
 // A Server serves the API and the page.
 type Server struct {
@@ -47,7 +51,9 @@ func newServer(ctx context.Context, handler http.Handler, errorLog *log.Logger) 
 }
 
 // Serve serves the connections of a TCP listener until the server is closed.
-func (s *Server) Serve(tcp net.Listener) error { return s.Server.Serve(listener{tcp, &s.connections}) }
+func (s *Server) Serve(tcp net.Listener) error {
+	return s.Server.Serve(listener{tcp, &s.connections, make(chan struct{}, maxTurningAway)})
+}
 
 // connections bounds what is open. Only a connection that is in a call with the token is sure of its place. The
 // others give way, the one that has been resting longest first.
@@ -72,7 +78,8 @@ type conn struct {
 
 type listener struct {
 	net.Listener
-	all *connections
+	all     *connections
+	turning chan struct{} // a place for each connection that is being turned away
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -89,7 +96,8 @@ func (l listener) Accept() (net.Conn, error) {
 		if l.all.admit(c, most) {
 			return c, nil
 		}
-		turnAway(tcp, most)
+		l.turning <- struct{}{}
+		go func() { turnAway(tcp, most); <-l.turning }()
 	}
 }
 
@@ -200,11 +208,15 @@ func (c *conn) drop() error {
 	return c.TCPConn.Close()
 }
 
-// turnAway answers before the request is read, so that a connection past the limit holds no memory.
+// turnAway refuses a call unread. It answers only once the request has begun, and then lets the client finish and close.
+// Otherwise the client would see a broken connection, which leaves its result open.
 func turnAway(conn net.Conn, most int) {
+	defer conn.Close()
+	conn.SetReadDeadline(time.Now().Add(requestGrace))
+	io.CopyN(io.Discard, conn, 1)
+	conn.SetDeadline(time.Now().Add(requestGrace))
 	body := fmt.Sprintf(`{"code":"too_many_connections","error":"the API is already serving %d calls"}`, most)
-	conn.SetWriteDeadline(time.Now().Add(time.Second))
 	fmt.Fprintf(conn, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
 		"Retry-After: 1\r\nConnection: close\r\n\r\n%s", len(body), body)
-	conn.Close()
+	io.Copy(io.Discard, conn)
 }

@@ -2,10 +2,13 @@ package api
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log"
 	"net"
+	"net/http"
 	"runtime"
 	"strings"
 	"testing"
@@ -101,6 +104,22 @@ func TestOneCallTooManyIsTurnedAway(t *testing.T) {
 	}
 	if answer, _ := io.ReadAll(crowd(t, address, 1, "")[0]); !strings.Contains(string(answer), "too_many_connections") {
 		t.Errorf("got %q", answer)
+	}
+	c := client.New(address, token)
+	for range 100 {
+		_, err := c.Send(t.Context(), "b", make([]byte, mail.MaxBody), client.SendOptions{})
+		if refusal, refused := errors.AsType[*client.Error](err); !refused || refusal.Code != "too_many_connections" {
+			t.Fatalf("a send got %v", err)
+		}
+	}
+}
+
+// A redirect keeps the method, so removing the conversation with "." would erase them all.
+func TestNoPathIsRedirected(t *testing.T) {
+	for _, path := range []string{"/v1/conversations/.", "/v1/conversations/a/..", "/v1/send", "/v1/send//x", "/v1/trace"} {
+		if w := record(newFake(), http.MethodDelete, path, "right", nil); w.Code != http.StatusBadRequest || !json.Valid(w.Body.Bytes()) {
+			t.Errorf("%s got %d %s", path, w.Code, w.Body)
+		}
 	}
 }
 

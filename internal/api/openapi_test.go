@@ -218,6 +218,7 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 
 			near, far := net.Pipe()
 			go turnAway(far, MaxConnections)
+			near.Write([]byte(method[:1]))
 			request := example(t, method, path, operation, card)
 			response, err := http.ReadResponse(bufio.NewReader(near), request)
 			Check(t, err)

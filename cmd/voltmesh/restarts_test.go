@@ -1,0 +1,62 @@
+package main
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"harborline.example/voltmesh/internal/folder"
+)
+
+// cutOnce returns a folder whose commands reach the node, and lose the end of the first answer to each call.
+func (m *member) cutOnce() place {
+	address, _, err := folder.Access(m.dir)
+	check(m.t, err)
+	var cut sync.Map
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, done := cut.LoadOrStore(r.URL.Path, true); done {
+			node.ServeHTTP(w, r)
+			return
+		}
+		node.ServeHTTP(httptest.NewRecorder(), r)
+		w.Header().Set("Content-Length", "100")
+		w.Write([]byte("{"))
+	}))
+	m.t.Cleanup(proxy.Close)
+	desk := &member{place: place{m.t, m.t.TempDir()}}
+	for _, file := range []string{folder.SettingsFile, "api.token"} {
+		text, err := os.ReadFile(m.dir + "/" + file)
+		check(m.t, err)
+		check(m.t, os.WriteFile(desk.dir+"/"+file, text, 0o600))
+	}
+	desk.edit(folder.SettingsFile, address, proxy.Listener.Addr().(*net.TCPAddr).String())
+	return desk.place
+}
+
+func TestWaitingCommandsOutlastAnAnswerThatIsCutShort(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	home, clinic := members[0], members[1]
+	id := home.cutOnce().do("send", clinic.name, "insulin", "--wait")
+	if state := home.cutOnce().do("sent", id, "--wait"); !strings.Contains(state, "delivered") {
+		t.Errorf("got %q", state)
+	}
+	home.cutOnce().refuses("too late", "cancel", id, "--wait")
+	clinic.expectInbox("node-0: insulin")
+
+	home.cutOnce().refuses("may or may not have been taken", "send", clinic.name, "ice")
+	reader, read := clinic.example(binary, "inbox", "--follow", "--dir", clinic.cutOnce().dir)
+	check(t, reader.Start())
+	t.Cleanup(func() { reader.Wait() })
+	eventually(t, "both messages", func() bool { return read.String() == "node-0: insulin\nnode-0: ice\n" })
+
+	home.kill()
+	home.refuses("is not running", "send", clinic.name, "never", "--wait")
+}
