@@ -26,16 +26,23 @@ func (o *Outbox) find(id string) (*message, error) {
 }
 
 func (o *Outbox) outcome(m *message, series int) mail.Outcome {
-	outcome := mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Failed, Reason: mail.Unknown}
-	switch {
-	case series == lapses, m.verdict == abandoned:
-		outcome.Reason = mail.Unconfirmed
-	case m.verdict == letter.Taken:
-		outcome.State, outcome.Reason = mail.Delivered, ""
-	case m.verdict == letter.Refused:
-		outcome.Reason = mail.Expired
+	outcome := mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Failed, Reason: mail.Unconfirmed}
+	if series == finals {
+		outcome.State, outcome.Reason = stateOf(m.verdict)
 	}
 	return outcome
+}
+
+func stateOf(verdict letter.Verdict) (mail.State, mail.Reason) {
+	switch verdict {
+	case abandoned:
+		return mail.Failed, mail.Unconfirmed
+	case letter.Taken:
+		return mail.Delivered, ""
+	case letter.Refused:
+		return mail.Failed, mail.Expired
+	}
+	return mail.Failed, mail.Unknown
 }
 
 var errLapseUnstored = &mail.Closed{Cause: "it has not yet stored that the deadline has passed"}
@@ -50,11 +57,16 @@ func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 	case m.lapse == nil:
 	case o.log.Reached(maillog.Durable, m.lapse.Key):
 		return o.outcome(m, lapses), nil
-	case m.due <= o.opened, o.log.Clock(now) >= m.due && o.log.Failing():
-		// Pending would be late, or follow a lapse that was lost with a disk. Unconfirmed might not outlast a restart in 1970.
+	case o.late(now, m.due):
 		return mail.Outcome{}, errLapseUnstored
 	}
 	return mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Pending}, nil
+}
+
+// late reports whether a deadline has passed so that no state can be shown until that is stored. Pending would be late, or
+// follow a lapse that was lost with a disk. Unconfirmed might not outlast a restart in 1970.
+func (o *Outbox) late(now, due time.Duration) bool {
+	return due <= o.opened || o.log.Clock(now) >= due && o.log.Failing()
 }
 
 func (o *Outbox) unsure(m *message) bool {

@@ -1,0 +1,50 @@
+package mail
+
+import (
+	"errors"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// MaxAlertNames is the most names that one alert can have.
+const MaxAlertNames = 50_000
+
+// ErrNoSuchAlert answers an id that the node never had, or has forgotten.
+var ErrNoSuchAlert = errors.New("no alert has this id")
+
+// Unsent is the state of a name that an alert has no message for yet.
+const Unsent State = "unsent"
+
+// An Alert is one message to a list of names.
+type Alert struct {
+	ID       string
+	Key      string // alerts with one key have one body, and share their message to a name
+	Body     []byte
+	Urgent   bool
+	Deadline time.Duration
+	At       time.Time       // only to be shown
+	Names    []identity.Name // each once
+}
+
+// An OldAlert is one that was started before alerts were kept in the log.
+type OldAlert struct {
+	Alert
+	Age       time.Duration
+	Cancelled bool
+	Saved     []Outcome // for each name, and perhaps out of date
+}
+
+// An AlertState says how far an alert has come. It has Recipients in place of Names, if they were asked for.
+type AlertState struct {
+	Alert
+	Cancelled  bool
+	Counts     map[State]int
+	Recipients []Recipient
+}
+
+// A Recipient is one name of an alert. It has no id while it has no message.
+type Recipient struct {
+	Outcome
+	Refusal error // why it is still unsent, if that is known
+}

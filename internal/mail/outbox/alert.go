@@ -1,0 +1,311 @@
+package outbox
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// An alert is accepted as a whole, and its letters are written later, at the pace that the mesh allows. They are ordinary
+// keyed letters with the alert's age and deadline. No letter to a name is written before those that earlier alerts owe it.
+
+const (
+	// The newest alerts are remembered, and so is every one that is under way.
+	newestAlerts = 16
+	// Limits on all that are remembered.
+	maxAlerts     = 256
+	maxAlertNames = 20 * mail.MaxAlertNames
+)
+
+// alerts is the index of the alerts in the log.
+type alerts struct {
+	list   []*alert // oldest first
+	byMark map[mark.Mark]*alert
+	parts  map[mark.Mark]*namePart
+	owed   map[identity.Name][]*recipient // the unsent, oldest alert first
+	live   int
+
+	lastLetter mark.Mark
+	turns      int
+	urgent     relay.Bucket
+	urgentAt   time.Duration // when that has enough for the alert whose turn it is
+}
+
+func newAlerts() alerts {
+	return alerts{byMark: map[mark.Mark]*alert{}, parts: map[mark.Mark]*namePart{}, owed: map[identity.Name][]*recipient{}}
+}
+
+type alert struct {
+	mail.Alert    // without its Names
+	number        mark.Mark
+	home          maillog.Home
+	accepted, due time.Duration // on the log's clock
+	imported      bool
+	size          int         // its names, of which a log in doubt may have lost some
+	parts         []mark.Mark // their records
+	recipients    []*recipient
+	unsent, cost  int
+
+	// Its notes, or none. It ends at its deadline or its cancel, and is then closed once its unsent names have expired.
+	ended, cancelled, closed mark.Mark
+	expired                  []byte // from the note that closed it, until the log is open
+	forgotten                bool
+
+	turn, next, refused int
+	retryAt             time.Duration
+}
+
+// A recipient is unsent, or has a letter, or has only the memory of how that ended.
+type recipient struct {
+	of        *alert
+	index     int // in the list
+	name      identity.Name
+	letter    *message
+	tag       letter.Tag // none if it expired with no letter
+	verdict   letter.Verdict
+	overtaken bool // by a later letter to its name, so it may no longer arrive
+	refusal   error
+}
+
+func (r *recipient) unsent() bool { return r.letter == nil && r.verdict == 0 }
+
+func (a *alert) offer(to identity.Name) *mail.Offer {
+	return &mail.Offer{To: to, Body: a.Body, Urgent: a.Urgent, IdempotencyKey: a.Key + " " + string(to)}
+}
+
+// letterOf returns the one that the log has for a recipient, or nil. The key stands for the body too.
+func (o *Outbox) letterOf(r *recipient) *message {
+	offer := r.of.offer(r.name)
+	offer.Body = nil
+	return o.byKey[o.tagger.Tag(offer).Key()]
+}
+
+func (s *alerts) find(id string) *alert {
+	if i := slices.IndexFunc(s.list, func(a *alert) bool { return a.ID == id }); i >= 0 {
+		return s.list[i]
+	}
+	return nil
+}
+
+// StartAlert accepts an alert, unless it has one with that id. It calls done once, perhaps at once.
+func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(mail.AlertState, error)) {
+	a := o.alerts.find(request.ID)
+	if a == nil {
+		if err := o.admitAlert(now, request); err != nil {
+			done(mail.AlertState{}, err)
+			return
+		}
+		a = o.newAlert(o.log.Clock(now), request)
+		o.writeAlert(now, a)
+		_ = o.sendAlertsTo(now, o.name, a.Urgent, nil) // in the alert's own batch, or else in its turn
+	}
+	o.calls.Await(o.log, a.number, func(err error) {
+		state, unsure := o.alertState(now, a, false)
+		if err == nil {
+			err = unsure
+		}
+		done(state, err)
+	})
+}
+
+func (o *Outbox) admitAlert(now time.Duration, request *mail.Alert) error {
+	if backlog, _ := o.log.Backlog(now); backlog >= maxBacklog {
+		return errBacklog
+	}
+	if !o.log.Room(needOf(request.Urgent), alertCost(request)) {
+		return mail.ErrDiskFull
+	}
+	var finished []*alert
+	count, names := 1, len(request.Names)
+	for i, a := range o.alerts.list {
+		if i <= len(o.alerts.list)-newestAlerts && !a.underWay() {
+			finished = append(finished, a)
+		} else {
+			count, names = count+1, names+a.size
+		}
+	}
+	if count > maxAlerts || names > maxAlertNames {
+		return &mail.Busy{Cause: fmt.Sprintf("%d alerts are still going out, and one must end or be cancelled first", count-1), RetryAfter: retryWhenFull}
+	}
+	for _, a := range finished {
+		o.forgetAlert(now, a)
+	}
+	return nil
+}
+
+func (a *alert) underWay() bool {
+	return a.ended.None() && slices.ContainsFunc(a.recipients, func(r *recipient) bool { return r.unsent() || r.letter != nil && r.letter.pending() })
+}
+
+// newAlert gives each name the message that the alert's key already has for it.
+func (o *Outbox) newAlert(accepted time.Duration, request *mail.Alert) *alert {
+	a := &alert{Alert: *request, accepted: max(0, accepted), due: max(0, accepted+request.Deadline), size: len(request.Names)}
+	a.Names = nil
+	settled := map[identity.Name]*recipient{}
+	for _, other := range o.alerts.list {
+		for _, r := range other.sharing(a) {
+			if tag, _ := r.memory(); tag.Keyed() {
+				settled[r.name] = r
+			}
+		}
+	}
+	for i, name := range request.Names {
+		r := &recipient{of: a, index: i, name: name}
+		if r.letter = o.letterOf(r); r.letter == nil && settled[name] != nil {
+			r.tag, r.verdict = settled[name].memory()
+		}
+		a.recipients = append(a.recipients, r)
+	}
+	return a
+}
+
+// sharing returns the recipients of an alert if it is another one with the same key.
+func (a *alert) sharing(with *alert) []*recipient {
+	if a == with || a.Key != with.Key {
+		return nil
+	}
+	return a.recipients
+}
+
+func (s *alerts) add(a *alert) {
+	s.list, s.byMark[a.number], s.live = append(s.list, a), a, s.live+a.cost
+	for _, r := range a.recipients {
+		if r.unsent() {
+			s.owed[r.name], a.unsent = append(s.owed[r.name], r), a.unsent+1
+		}
+	}
+}
+
+// paid is for a recipient that is no longer unsent.
+func (s *alerts) paid(r *recipient) {
+	r.of.unsent, r.refusal = r.of.unsent-1, nil
+	if s.owed[r.name] = slices.DeleteFunc(s.owed[r.name], func(other *recipient) bool { return other == r }); len(s.owed[r.name]) == 0 {
+		delete(s.owed, r.name)
+	}
+}
+
+func (o *Outbox) forgetAlert(now time.Duration, a *alert) {
+	s := &o.alerts
+	o.noteAlert(now, a, kindAlertForgotten, nil)
+	for _, r := range a.recipients {
+		if r.unsent() {
+			s.paid(r)
+		}
+	}
+	for _, part := range a.parts {
+		delete(s.parts, part)
+	}
+	delete(s.byMark, a.number)
+	s.list, s.live = slices.DeleteFunc(s.list, func(other *alert) bool { return other == a }), s.live-a.cost
+}
+
+// CancelAlert ends an alert for all its names, and answers with the counts that it had. It calls done once, perhaps at once.
+func (o *Outbox) CancelAlert(now time.Duration, id string, done func(mail.AlertState, error)) {
+	a := o.alerts.find(id)
+	switch {
+	case a == nil:
+		done(mail.AlertState{}, mail.ErrNoSuchAlert)
+		return
+	case a.cancelled.None() && o.log.Failing():
+		done(mail.AlertState{}, mail.ErrDiskFull)
+		return
+	}
+	was := mail.AlertState{Alert: a.Alert, Cancelled: true, Counts: a.lost()}
+	for _, r := range a.recipients {
+		was.Counts[r.written()]++
+	}
+	// A repeat is written too, so that all which it has counted is Confirmed when it is answered.
+	last := o.cancelAlert(now, a)
+	o.calls.Await(o.log, last, func(err error) { done(was, err) })
+}
+
+// cancelAlert returns the mark of its last record.
+func (o *Outbox) cancelAlert(now time.Duration, a *alert) mark.Mark {
+	note := o.noteAlert(now, a, kindAlertCancelled, nil)
+	if a.cancelled.None() {
+		a.cancelled = note
+	}
+	if a.ended.None() {
+		a.ended = note
+	}
+	return mark.Max(note, o.stopAlert(now, a))
+}
+
+// stopAlert cancels the letters of an alert that has ended, but for those that another still wants. It returns the mark of
+// its last record.
+func (o *Outbox) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
+	wanted := map[*message]bool{}
+	for _, other := range o.alerts.list {
+		for _, r := range other.sharing(a) {
+			wanted[r.letter] = wanted[r.letter] || other.ended.None()
+		}
+	}
+	for _, r := range a.recipients {
+		if m := r.letter; m != nil && m.pending() && !wanted[m] {
+			o.lapse(now, m)
+			last = m.lapse.Key
+		}
+	}
+	if a.unsent > 0 {
+		o.log.Spread(now, a.ended)
+	}
+	return last
+}
+
+// knowsUnsent reports whether the log has every letter that an alert ever had. After a catch-up one may have left and
+// been lost, so that only its destination can tell.
+func (o *Outbox) knowsUnsent(a *alert) bool {
+	return a.number.Term == o.log.Term() && (!a.imported || a.number.Term == mark.FirstTerm(o.Self.Generation))
+}
+
+// advanceAlerts returns when it must next be called.
+func (o *Outbox) advanceAlerts(now time.Duration) (next time.Duration) {
+	next = wire.Never
+	clock := o.log.Clock(now)
+	for _, a := range o.alerts.list {
+		switch {
+		case a.ended.None() && clock < a.due:
+			next = min(next, now+a.due-clock)
+		case a.ended.None():
+			a.ended = o.noteAlert(now, a, kindAlertEnded, nil)
+			o.stopAlert(now, a)
+		}
+		// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will.
+		if a.unsent > 0 && !a.ended.None() && o.knowsUnsent(a) && o.log.Everywhere(a.ended) {
+			o.closeAlert(now, a)
+		}
+	}
+	return min(next, o.paceAlerts(now))
+}
+
+// closeAlert has the unsent names expire.
+func (o *Outbox) closeAlert(now time.Duration, a *alert) {
+	expired := make([]byte, (a.size+7)/8)
+	for _, r := range a.recipients {
+		if r.unsent() {
+			r.verdict = letter.Refused
+			expired[r.index/8] |= 1 << (r.index % 8)
+			o.alerts.paid(r)
+		}
+	}
+	a.closed = o.noteAlert(now, a, kindAlertClosed, expired)
+}
+
+// deadline is the nearest of those that no letter may stand for yet.
+func (s *alerts) deadline() time.Duration {
+	due := wire.Never
+	for _, a := range s.list {
+		if a.unsent > 0 && a.ended.None() {
+			due = min(due, a.due)
+		}
+	}
+	return due
+}

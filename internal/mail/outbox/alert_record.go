@@ -1,0 +1,270 @@
+package outbox
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// The records of an alert. Its names come first, so that they count for nothing unless all were written. A trim takes the
+// oldest records first, so it has folded an outcome into the names before that can leave the log.
+const (
+	kindAlertNames     = 5*maillog.FirstKind + iota // for each a name and a verdict, and a tag if there is a verdict
+	kindAlert                                       // its terms, the marks of its names, and its body
+	kindAlertEnded                                  // its number, like all notes
+	kindAlertCancelled                              // likewise
+	kindAlertClosed                                 // and a bit for each name that has expired with no letter
+	kindAlertForgotten
+)
+
+const (
+	namesInPart = 256
+	maxAlertID  = 64 // or key
+	// namesCost is the most that a name's length, verdict and tag take.
+	namesCost = 3 + len(letter.Tag{})
+	// termsCost is more than an alert's own record and its live notes take, without the body and the marks of its names.
+	termsCost = 2*maxAlertID + 64 + 3*(maillog.RecordOverhead+mark.MaxSize)
+)
+
+// A namePart is the recipients of one record.
+type namePart struct{ recipients []*recipient }
+
+func alertCost(a *mail.Alert) int {
+	cost := termsCost + len(a.Body) + (len(a.Names)/namesInPart+1)*(maillog.RecordOverhead+mark.MaxSize)
+	for _, name := range a.Names {
+		cost += len(name) + namesCost
+	}
+	return cost
+}
+
+func (a *alert) weigh() {
+	whole := a.Alert
+	for _, r := range a.recipients {
+		whole.Names = append(whole.Names, r.name)
+	}
+	a.cost = alertCost(&whole)
+}
+
+func (p *namePart) encode() []byte {
+	b := []byte{kindAlertNames}
+	for _, r := range p.recipients {
+		tag, verdict := r.memory()
+		if b = append(wire.AppendBytes(b, r.name), byte(verdict)); verdict != 0 {
+			b = tag.Append(b)
+		}
+		if r.letter != nil && r.letter.forgotten {
+			r.letter, r.tag, r.verdict = nil, tag, verdict
+		}
+	}
+	return b
+}
+
+// read keeps the verdicts of an earlier copy, since the two may be of different branches.
+func (p *namePart) read(r *wire.Reader) {
+	for i := 0; r.Len() > 0 && i < namesInPart; i++ {
+		one := &recipient{name: identity.ReadName(r), verdict: letter.Verdict(r.Byte())}
+		if one.verdict != 0 {
+			one.tag = letter.ReadTag(r)
+		}
+		switch {
+		case r.Err() != nil:
+		case i == len(p.recipients):
+			p.recipients = append(p.recipients, one)
+		case one.verdict != 0:
+			p.recipients[i] = one
+		}
+	}
+}
+
+func (a *alert) encode() []byte {
+	b := wire.AppendBool(wire.AppendBool(wire.AppendBytes(wire.AppendBytes([]byte{kindAlert}, a.ID), a.Key), a.Urgent), a.imported)
+	b = binary.BigEndian.AppendUint64(wire.AppendMillis(b, a.Deadline), uint64(a.At.UnixNano()))
+	// The deadline is rounded up, as nothing may fail before it.
+	b = binary.AppendUvarint(wire.AppendMillis(wire.AppendMillis(b, a.accepted), a.due+1e6-1), uint64(a.size))
+	near := none
+	for _, part := range a.parts {
+		b, near = part.Append(b, near), part
+	}
+	return append(b, a.Body...)
+}
+
+func (a *alert) read(r *wire.Reader) {
+	a.ID, a.Key, a.Urgent, a.imported = string(r.Bytes(maxAlertID)), string(r.Bytes(maxAlertID)), r.Bool(), r.Bool()
+	a.Deadline, a.At = wire.Millis(r), time.Unix(0, int64(r.Uint64())).UTC()
+	a.accepted, a.due, a.size, a.parts = wire.Millis(r), wire.Millis(r), r.Int(mail.MaxAlertNames), nil
+	for near := none; len(a.parts)*namesInPart < a.size; a.parts = append(a.parts, near) {
+		near = mark.Read(r, near)
+	}
+	a.Body = slices.Clone(r.Take(min(r.Len(), mail.MaxBody)))
+}
+
+func (o *Outbox) writeAlert(now time.Duration, a *alert) {
+	for recipients := range slices.Chunk(a.recipients, namesInPart) {
+		part := &namePart{recipients}
+		number := o.log.Append(now, part.encode()).Mark
+		a.parts, o.alerts.parts[number] = append(a.parts, number), part
+	}
+	record := o.log.Append(now, a.encode())
+	a.number, a.home = record.Mark, record.Home
+	a.weigh()
+	o.alerts.add(a)
+}
+
+func (o *Outbox) noteAlert(now time.Duration, a *alert, kind byte, more []byte) mark.Mark {
+	return o.log.AppendEnd(now, append(a.number.Append([]byte{kind}, none), more...), a.home).Mark
+}
+
+// Live implements [maillog.User].
+func (s *alerts) Live() int { return s.live }
+
+// Carry implements [maillog.User].
+func (s *alerts) Carry(record maillog.Record) []byte {
+	switch record.Data[0] {
+	case kindAlertNames:
+		if part := s.parts[record.Mark]; part != nil {
+			return part.encode()
+		}
+	case kindAlert:
+		if a := s.byMark[record.Mark]; a != nil {
+			a.home = record.Home
+			return record.Data
+		}
+	case kindAlertEnded, kindAlertCancelled:
+		if a := s.byMark[mark.Read(wire.NewReader(record.Data[1:]), none)]; a != nil && (record.Mark == a.ended || record.Mark == a.cancelled) {
+			return record.Data
+		}
+	}
+	return nil
+}
+
+// replay ignores the records of other users. Those of an alert may come in any order.
+func (s *alerts) replay(record maillog.Record) {
+	kind, r, number := record.Data[0], wire.NewReader(record.Data[1:]), record.Mark
+	switch {
+	case kind < kindAlertNames || kind > kindAlertForgotten:
+		return
+	case kind == kindAlertNames:
+		if s.parts[number] == nil {
+			s.parts[number] = &namePart{}
+		}
+		s.parts[number].read(r)
+		return
+	case kind != kindAlert:
+		number = mark.Read(r, none)
+	}
+	a := s.byMark[number]
+	if a == nil {
+		a = &alert{number: number}
+		s.byMark[number] = a
+	}
+	switch kind {
+	case kindAlert:
+		a.read(r)
+		a.home = record.Home
+	case kindAlertEnded:
+		a.ended = earliest(a.ended, record.Mark)
+	case kindAlertCancelled:
+		a.ended, a.cancelled = earliest(a.ended, record.Mark), earliest(a.cancelled, record.Mark)
+	case kindAlertClosed:
+		a.closed, a.expired = record.Mark, slices.Clone(r.Rest())
+	case kindAlertForgotten:
+		a.forgotten = true
+	}
+}
+
+func earliest(known, other mark.Mark) mark.Mark {
+	if known.None() || other.Less(known) {
+		return other
+	}
+	return known
+}
+
+// openAlerts joins the alerts that were replayed to their letters, before any of those is forgotten.
+func (o *Outbox) openAlerts(now time.Duration) {
+	s := &o.alerts
+	all := slices.SortedFunc(maps.Values(s.byMark), func(a, b *alert) int { return o.log.Key(a.number).Compare(o.log.Key(b.number)) })
+	parts := s.parts
+	s.byMark, s.parts = map[mark.Mark]*alert{}, map[mark.Mark]*namePart{}
+	for _, a := range all {
+		if a.forgotten || a.size == 0 {
+			continue
+		}
+		for i, number := range a.parts {
+			if part := parts[number]; part != nil {
+				s.parts[number] = part
+				o.restorePart(a, i*namesInPart, part)
+			}
+		}
+		first := s.find(a.ID)
+		a.expired = nil
+		a.weigh()
+		if s.add(a); first == nil {
+			continue
+		}
+		// Both branches of a fork have accepted it.
+		if !a.cancelled.None() && first.cancelled.None() {
+			a = first
+		}
+		o.forgetAlert(now, a)
+	}
+	for _, a := range s.list {
+		if !a.ended.None() {
+			o.stopAlert(now, a)
+		}
+	}
+	o.findOvertaken()
+}
+
+func (o *Outbox) restorePart(a *alert, first int, part *namePart) {
+	for i, r := range part.recipients[:min(len(part.recipients), a.size-first)] {
+		r.of, r.index, a.recipients = a, first+i, append(a.recipients, r)
+		switch {
+		case r.index/8 < len(a.expired) && a.expired[r.index/8]>>(r.index%8)&1 == 1:
+			r.verdict = letter.Refused
+		case r.verdict == 0:
+			r.letter = o.letterOf(r)
+		case r.tag.Keyed():
+			if m := o.byKey[r.tag.Key()]; m != nil && m.final != nil { // it may not be Confirmed yet
+				r.letter = m
+			}
+		}
+	}
+}
+
+// findOvertaken keeps the order where the log has a later letter to a name, and not the alert's. That takes a log that was
+// put together by a catch-up, or an alert that was imported.
+func (o *Outbox) findOvertaken() {
+	s := &o.alerts
+	if !slices.ContainsFunc(s.list, func(a *alert) bool { return a.unsent > 0 && (a.imported || !o.knowsUnsent(a)) }) {
+		return
+	}
+	offered := map[letter.Tag]mark.Mark{} // a letter has the place of its alert
+	for _, a := range slices.Backward(s.list) {
+		for _, r := range a.recipients {
+			if r.letter != nil {
+				offered[r.letter.tag] = a.number
+			} else if r.tag.Keyed() {
+				offered[r.tag] = a.number
+			}
+		}
+	}
+	for _, m := range o.byNumber {
+		place, ofAlert := offered[m.tag]
+		if !ofAlert {
+			place = m.number
+		}
+		for _, r := range s.owed[m.to.name] {
+			if a := r.of; (a.imported || !o.knowsUnsent(a)) && o.log.Key(a.number).Less(o.log.Key(place)) {
+				r.overtaken = true
+			}
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	// Alerts write this many bytes of letters, and then wait for their copies. So other mail never waits behind more.
+	alertStep = 16 << 10
+	// An alert rests once this many of its names in a row have been refused.
+	alertRefusals = 16
+	alertRest     = time.Second
+)
+
+// paceAlerts writes the letters that may be written now. Alerts take turns, and each goes round its list, so that neither
+// a long list nor a name that is refused holds up another.
+func (o *Outbox) paceAlerts(now time.Duration) (next time.Duration) {
+	s := &o.alerts
+	if len(s.owed) == 0 || !o.log.Reached(maillog.Confirmed, s.lastLetter) {
+		return wire.Never
+	}
+	for written := 0; written < alertStep; {
+		a, at := o.nextAlert(now)
+		if a == nil {
+			return at
+		}
+		for !a.recipients[a.next].unsent() {
+			a.next = (a.next + 1) % len(a.recipients)
+		}
+		r := a.recipients[a.next]
+		err := o.admitRecipient(now, r)
+		if err == nil && a.Urgent && a.ended.None() {
+			if wait := s.urgent.Take(now, letter.Count(len(a.Body)), urgentBurst, urgentGap); wait > 0 {
+				s.urgentAt, r.refusal = now+wait, errAlertPace
+				continue
+			}
+		}
+		if err == nil {
+			err = o.sendAlertsTo(now, r.name, a.Urgent, r)
+		}
+		s.turns++
+		a.turn, a.next, r.refusal = s.turns, (a.next+1)%len(a.recipients), err
+		if a.refused++; err == nil {
+			a.refused, written = 0, written+len(a.Body)+len(r.name)+maillog.RecordOverhead
+		} else if a.refused >= min(alertRefusals, a.unsent) {
+			a.refused, a.retryAt = 0, now+alertRest
+		}
+	}
+	return now + alertRest // or sooner, when the copies are made
+}
+
+var (
+	errAlertPace   = &mail.Busy{Cause: "alerts have used up their allowance of urgent mail", RetryAfter: time.Second}
+	errAlertShared = &mail.Busy{Cause: "another alert with this key is still going to that name", RetryAfter: alertRest}
+)
+
+// nextAlert returns the one whose turn it is, or else when there may be one.
+func (o *Outbox) nextAlert(now time.Duration) (first *alert, at time.Duration) {
+	at = wire.Never
+	for _, a := range o.alerts.list {
+		// Until a friend has answered, the disk may be an old one that lacks the cancel.
+		if a.unsent == 0 || !a.ended.None() && o.knowsUnsent(a) || !o.log.Fresh(a.number) && !o.log.Heard() {
+			continue
+		}
+		ready := a.retryAt
+		if a.Urgent && a.ended.None() {
+			ready = max(ready, o.alerts.urgentAt)
+		}
+		if ready > now {
+			at = min(at, ready)
+		} else if first == nil || a.turn < first.turn {
+			first = a
+		}
+	}
+	return first, at
+}
+
+// admitRecipient holds an alert to the limits on offers, and leaves some of the outbox to other mail.
+func (o *Outbox) admitRecipient(now time.Duration, r *recipient) error {
+	a, offer, eighths := r.of, r.of.offer(r.name), 6
+	if a.Urgent {
+		eighths = 7
+	}
+	switch {
+	case !a.ended.None() && o.alerts.wanted(r) > 0:
+		return errAlertShared
+	case !a.ended.None():
+		return nil
+	case o.pending >= maxLetters/8*eighths || o.pendingBytes+len(a.Body) > maxBytes/8*eighths:
+		return errOutboxFull
+	}
+	if q := o.queueOf(r.name); q != nil {
+		if err := admitTo(q, offer); err != nil {
+			return err
+		}
+	}
+	if a.Urgent {
+		return nil
+	}
+	err := o.admitToWay(now, offer)
+	if err != nil {
+		o.dependsOnWay(now, offer) // for its look-up
+	}
+	return err
+}
+
+// wanted returns the latest deadline of the alerts that have not ended and would share a recipient's letter, or 0.
+func (s *alerts) wanted(r *recipient) (due time.Duration) {
+	for _, other := range s.owed[r.name] {
+		if other.of.Key == r.of.Key && other.of.ended.None() {
+			due = max(due, other.of.due)
+		}
+	}
+	return due
+}
+
+// sendAlertsTo writes the letters that alerts owe a name, up to that of the last recipient if there is one. They do not wait
+// for the pace, since the letter that is to follow them is held to that.
+func (o *Outbox) sendAlertsTo(now time.Duration, name identity.Name, urgent bool, last *recipient) error {
+	for _, r := range slices.Clone(o.alerts.owed[name]) {
+		if r.unsent() && (r.of.ended.None() || r == last) {
+			if err := o.roomFor(r.of.offer(name), urgent || r.of.Urgent); err != nil {
+				return err
+			}
+			o.writeLetter(now, r)
+		}
+		if r == last {
+			break
+		}
+	}
+	return nil
+}
+
+// writeLetter writes one that is cancelled at once if it may no longer arrive. Its destination then says whether a lost one did.
+func (o *Outbox) writeLetter(now time.Duration, r *recipient) {
+	a, s, offer := r.of, &o.alerts, r.of.offer(r.name)
+	tag, cancelled := o.tagger.Tag(offer), r.overtaken || !a.ended.None()
+	m := o.byKey[tag.Key()]
+	if m == nil && cancelled && r.name == o.name { // the log that would know is the one that may have lost it
+		r.tag, r.verdict = tag, letter.Unknown
+		s.paid(r)
+		return
+	}
+	if m == nil {
+		offer.Deadline = max(a.due, s.wanted(r)) - a.accepted
+		m = o.enter(now, now-(o.log.Clock(now)-a.accepted), tag, offer)
+		if s.lastLetter = m.number; cancelled {
+			o.log.Join()
+			o.lapse(now, m)
+		}
+	}
+	for _, other := range slices.Clone(s.owed[r.name]) {
+		if other.of.Key == a.Key {
+			other.letter = m
+			s.paid(other)
+		}
+	}
+}

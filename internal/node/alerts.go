@@ -1,0 +1,30 @@
+package node
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// StartAlert accepts one message to a list of names. It calls done exactly once. It keeps the body.
+func (n *Node) StartAlert(now time.Duration, alert mail.Alert, done func(mail.AlertState, error)) {
+	n.mail.StartAlert(now, alert, done)
+}
+
+// CancelAlert ends an alert for all its names, and answers with the counts that it had. It calls done exactly once.
+func (n *Node) CancelAlert(now time.Duration, id string, done func(mail.AlertState, error)) {
+	n.mail.CancelAlert(now, id, done)
+}
+
+// Alert returns an alert with its recipients.
+func (n *Node) Alert(now time.Duration, id string) (mail.AlertState, error) {
+	return n.mail.Alert(now, id)
+}
+
+// Alerts returns those that are remembered, without their recipients, oldest first.
+func (n *Node) Alerts(now time.Duration) ([]mail.AlertState, error) { return n.mail.Alerts(now) }
+
+// ImportAlert brings an old alert into the log once that is open. It calls done once at most.
+func (n *Node) ImportAlert(now time.Duration, alert mail.OldAlert, done func(error)) {
+	n.mail.ImportAlert(now, alert, done)
+}
