@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -59,6 +60,22 @@ func (d *diarist) deliver(from, to *member, texts ...string) {
 	for _, text := range texts {
 		from.awaitOutcome(d.offer(from, to.name, text, week).ID, client.Delivered, "")
 	}
+}
+
+// alert has one name that gets the alert, and one that nobody has.
+func (d *diarist) alert(from, to *member) {
+	alert, err := from.api.StartAlert(d.Context(), to.name+"\nnobody\n", []byte("boil water"), client.SendOptions{Deadline: week, Urgent: true})
+	check(d, err)
+	eventually(d, "the alert", func() bool {
+		d.story.Alert, err = from.api.Alert(d.Context(), alert.ID)
+		return err == nil && d.story.Alert.Delivered == 1 && d.story.Alert.Pending == 1
+	})
+}
+
+func (d *diarist) firstUnread(m, from *member) string {
+	page, err := m.api.Conversations(d.Context(), "", 0)
+	check(d, err)
+	return page.Entries[slices.IndexFunc(page.Entries, func(e client.Entry) bool { return e.Unread && e.With == from.name })].ID
 }
 
 // save reads both feeds to their ends, keeps the cursors, and returns the inbox's.
@@ -165,6 +182,15 @@ func TestMakeTheFixtureOfARelease(t *testing.T) {
 	d.deliver(farm, clinic, "from the farm again!")
 	d.offer(shelter, "nobody", "mistyped", time.Second)
 	d.settle(all...)
+
+	if _, err := mast.api.Alerts(t.Context()); err == nil { // only the later releases have these
+		d.alert(mast, farm)
+		d.story.Revoked = enroll(authority, "stolen").name
+		mast.do("announce", authority.do("network", "revoke", d.story.Revoked))
+		d.story.Read = d.firstUnread(clinic, shelter)
+		check(t, clinic.api.MarkRead(t.Context(), shelter.name, []string{d.story.Read}))
+		d.settle(all...)
+	}
 
 	// Three letters wait in the paused clinic's socket, and are taken when their sender is no longer there for the receipt.
 	d.deliver(shelter, clinic, "the last with a receipt")

@@ -24,10 +24,10 @@ import (
 
 var released = flag.String("released", "", "a build of voltmesh at commit e73af8b, for the test of a rolling upgrade")
 
-// unpackTown returns the nodes of the fixture of format 1, on free ports. None is running.
-func unpackTown(t *testing.T) (members []*member) {
+// unpackTown returns the nodes of a fixture, on free ports. None is running.
+func unpackTown(t *testing.T, town fixture.Town) (members []*member) {
 	dir := t.TempDir()
-	check(t, fixture.Format1.Unpack(dir))
+	check(t, town.Unpack(dir))
 	var moves []string
 	for _, name := range fixture.Names {
 		m := &member{place: place{t, filepath.Join(dir, name)}, name: name, listen: freeAddress()}
@@ -64,7 +64,7 @@ func sameMessage(a, b client.Message) bool { return a.ID == b.ID && string(a.Bod
 // By the time of day the fixture's unsent letters may have expired. The tests of internal/upgrade set the clock.
 func TestTheFoldersOfTheFirstReleaseAreTakenOver(t *testing.T) {
 	t.Parallel()
-	story, members := fixture.Format1.Read(), unpackTown(t)
+	story, members := fixture.Format1.Read(), unpackTown(t, fixture.Format1)
 	clinic, shelter := members[0], members[1]
 	for _, m := range members {
 		for _, wait := range []time.Duration{2, 5, 10, 20} { // each is a crash at some step of the start
@@ -115,7 +115,7 @@ func TestTheFoldersOfTheFirstReleaseAreTakenOver(t *testing.T) {
 
 func TestAnOldStoreThatIsPutBackIsNoticed(t *testing.T) {
 	t.Parallel()
-	members := unpackTown(t)
+	members := unpackTown(t, fixture.Format1)
 	clinic := members[0]
 	for _, m := range members {
 		m.start()

@@ -15,10 +15,18 @@ import (
 
 // Format 2 needs no conversion. These tests see that it stays so.
 
-// format2 opens the fixture's stores, and returns a way to make towns that have what is in them.
-func format2(t *testing.T) func(t *testing.T, seed int) town {
-	dir, selfs := unpack(t, fixture.Format2)
-	story, stores := fixture.Format2.Read(), map[identity.Name]*store.Store{}
+type townMaker func(t *testing.T, seed int) town
+
+// eachRelease runs a test on the stores of both releases of format 2.
+func eachRelease(t *testing.T, test func(t *testing.T, newTown townMaker)) {
+	t.Run("245135b", func(t *testing.T) { test(t, format2(t, fixture.Format2)) })
+	t.Run("843aa44", func(t *testing.T) { test(t, format2(t, fixture.Format2Last)) })
+}
+
+// format2 opens a fixture's stores, and returns a way to make towns that have what is in them.
+func format2(t *testing.T, folders fixture.Town) townMaker {
+	dir, selfs := unpack(t, folders)
+	story, stores := folders.Read(), map[identity.Name]*store.Store{}
 	for _, name := range all {
 		s, err := store.Open(filepath.Join(dir, string(name)), store.Events{Finished: func(string) {}, Broken: func(error) {}})
 		if err != nil || s.Damage() != "" {
@@ -43,39 +51,42 @@ func (w town) expectEverythingOfFormat2(limit int) {
 }
 
 func TestNodesOfFormat2UpgradeInAnyOrder(t *testing.T) {
-	newTown := format2(t)
-	for seed := range 12 {
-		w, dice := newTown(t, seed), rand.New(rand.NewPCG(uint64(seed), 0))
-		for _, i := range dice.Perm(len(all)) {
-			w.start(all[i])
-			w.Run([]time.Duration{0, 3 * time.Second, time.Minute}[dice.IntN(3)])
+	eachRelease(t, func(t *testing.T, newTown townMaker) {
+		for seed := range 12 {
+			w, dice := newTown(t, seed), rand.New(rand.NewPCG(uint64(seed), 0))
+			for _, i := range dice.Perm(len(all)) {
+				w.start(all[i])
+				w.Run([]time.Duration{0, 3 * time.Second, time.Minute}[dice.IntN(3)])
+			}
+			w.expectEverythingOfFormat2([]int{1, 3, 100}[seed%3])
 		}
-		w.expectEverythingOfFormat2([]int{1, 3, 100}[seed%3])
-	}
+	})
 }
 
 func TestAPowerCutAtEachWriteOnFormat2(t *testing.T) {
-	newTown := format2(t)
-	for _, name := range all {
-		for write, more := 1, true; more; write++ {
-			t.Run(fmt.Sprint(name, "/", write), func(t *testing.T) {
-				w := newTown(t, write)
-				w.start(all...)
-				more = w.runToWrite(name, write)
-				w.Kill(name)
-				w.Start(name)
-				w.expectEverythingOfFormat2(100)
-			})
+	eachRelease(t, func(t *testing.T, newTown townMaker) {
+		for _, name := range all {
+			for write, more := 1, true; more; write++ {
+				t.Run(fmt.Sprint(name, "/", write), func(t *testing.T) {
+					w := newTown(t, write)
+					w.start(all...)
+					more = w.runToWrite(name, write)
+					w.Kill(name)
+					w.Start(name)
+					w.expectEverythingOfFormat2(100)
+				})
+			}
 		}
-	}
+	})
 }
 
 func TestCopiesOfFormat2BringALostDiskBack(t *testing.T) {
-	newTown := format2(t)
-	for seed, name := range all {
-		w := newTown(t, seed)
-		w.Wipe(name)
-		w.start(all...)
-		w.expectEverythingOfFormat2(100)
-	}
+	eachRelease(t, func(t *testing.T, newTown townMaker) {
+		for seed, name := range all {
+			w := newTown(t, seed)
+			w.Wipe(name)
+			w.start(all...)
+			w.expectEverythingOfFormat2(100)
+		}
+	})
 }
