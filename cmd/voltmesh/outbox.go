@@ -77,7 +77,7 @@ func cancelCommand() *cobra.Command {
 	cmd := leaf("cancel ID", "Stop trying to deliver a message, and say whether that came in time", 1, 1, online(func(ctx context.Context, c *client.Client, args []string) error {
 		id := strings.TrimSpace(args[0])
 		if isAlert(id) {
-			return cancelAlert(ctx, c, id)
+			return cancelAlert(ctx, c, id, wait)
 		}
 		o, err := firstCall(wait, func() (client.Outcome, error) { return c.Cancel(ctx, id, cancelWait) })
 		for wait && err == nil && o.Reason == client.Unconfirmed { // a repeat changes nothing, so it may outlast a restart

@@ -1,8 +1,10 @@
 package api
 
 import (
-	"encoding/json"
+	"fmt"
 	"net/http"
+	"strings"
+	"unicode/utf8"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/identity"
@@ -34,14 +36,20 @@ func (s *server) sendBatch(r *http.Request) (any, error) {
 	var batch struct {
 		Messages []client.Offer `json:"messages"`
 	}
-	if err := json.Unmarshal(body, &batch); err != nil || batch.Messages == nil || len(batch.Messages) > maxBatch {
-		return nil, badRequest(`the body must be {"messages": [{"to": NAME, "body": BASE64, "key": KEY}, ...]}, with up to %d messages`, maxBatch)
+	if err = readWhole(body, &batch); err == nil && (batch.Messages == nil || len(batch.Messages) > maxBatch) {
+		err = fmt.Errorf(`"messages" must be a list of up to %d`, maxBatch)
+	}
+	if err != nil {
+		return nil, badRequest(`the body must be {"messages": [{"to": NAME, "body": BASE64, "key": KEY}, ...]}: %.200v`, err)
 	}
 	offers, together := make([]mail.Offer, len(batch.Messages)), mail.Batch{}
 	for i, m := range batch.Messages {
 		offers[i] = mail.Offer{Body: m.Body, IdempotencyKey: m.Key, Deadline: terms.Deadline, Urgent: terms.Urgent, Batch: together}
 		if offers[i].To, err = identity.ParseName(m.To); err != nil {
 			return nil, badRequest("message %d: %v", i+1, err)
+		}
+		if strings.ContainsRune(m.Key, utf8.RuneError) { // JSON puts that for any bad byte, so two keys could become one
+			return nil, badRequest("message %d: its key is not UTF-8", i+1)
 		}
 	}
 	results, err := s.backend.SendBatch(offers)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/alert"
 	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -31,7 +30,7 @@ var causes = []struct {
 	{mail.ErrKeyReused, http.StatusBadRequest, "key_reused", 0},
 	{mail.ErrBadCursor, http.StatusBadRequest, "bad_cursor", 0},
 	{mail.ErrNoSuchID, http.StatusNotFound, "no_such_id", 0},
-	{alert.ErrNoSuchAlert, http.StatusNotFound, "no_such_id", 0},
+	{mail.ErrNoSuchAlert, http.StatusNotFound, "no_such_id", 0},
 	{mail.ErrNotAwaited, http.StatusConflict, "not_awaited", 0},
 	{mail.ErrInDoubt, http.StatusInternalServerError, "result_unknown", 0},
 	{conversation.ErrNotKept, http.StatusConflict, "not_kept", 0},

@@ -21,7 +21,6 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/alert"
 	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
@@ -96,16 +95,20 @@ var (
 
 	// causesOf lists what a node can answer besides ofAnyCall.
 	causesOf = map[string][]error{
-		"send":     ofAnOffer,
-		"say":      ofAnOffer,
-		"sent":     append([]error{mail.ErrNoSuchID}, ofMail...),
-		"cancel":   ofACancel,
-		"unsay":    ofACancel,
-		"giveUp":   {mail.ErrNotAwaited},
-		"outbox":   append([]error{mail.ErrBadCursor}, ofMail...),
-		"outcomes": append([]error{mail.ErrBadCursor}, ofMail...),
-		"inbox":    append([]error{mail.ErrBadCursor}, ofMail...),
-		"ack":      append([]error{mail.ErrBadCursor, mail.ErrDiskFull}, ofMail...),
+		"send":        ofAnOffer,
+		"startAlert":  append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
+		"alerts":      ofMail,
+		"alert":       append([]error{mail.ErrNoSuchAlert}, ofMail...),
+		"cancelAlert": append([]error{mail.ErrNoSuchAlert, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
+		"say":         ofAnOffer,
+		"sent":        append([]error{mail.ErrNoSuchID}, ofMail...),
+		"cancel":      ofACancel,
+		"unsay":       ofACancel,
+		"giveUp":      {mail.ErrNotAwaited},
+		"outbox":      append([]error{mail.ErrBadCursor}, ofMail...),
+		"outcomes":    append([]error{mail.ErrBadCursor}, ofMail...),
+		"inbox":       append([]error{mail.ErrBadCursor}, ofMail...),
+		"ack":         append([]error{mail.ErrBadCursor, mail.ErrDiskFull}, ofMail...),
 	}
 )
 
@@ -182,9 +185,6 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 					`{"kind":"sent","with":"clinic-17","id":"x"}` + "\n"
 				Check(t, os.WriteFile(dir+"/conversations.jsonl", []byte(unread), 0o600))
 				f.book = conversation.Open(dir, failing{f})
-				Check(t, os.Mkdir(dir+"/alerts", 0o700))
-				Check(t, os.WriteFile(dir+"/alerts/alert-1.json", []byte(`{"id":"alert-1","body":"","recipients":[{"to":"b","state":"unsent"}]}`), 0o600))
-				f.alerts = alert.Open(dir, failing{f}, t.Errorf)
 				change(f, request, dir)
 				NewServer(t.Context(), failing{f}, token, nil).Handler.ServeHTTP(w, request)
 				response := w.Result()
@@ -200,15 +200,6 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 			try(func(_ *fake, r *http.Request, _ string) { r.Header.Del("Authorization") })
 			try(func(_ *fake, r *http.Request, _ string) { r.URL.RawQuery += "&misspelt=1" })
 			try(func(_ *fake, r *http.Request, _ string) { r.ContentLength = 1 << 22 })
-			try(func(f *fake, _ *http.Request, _ string) { f.alerts = alert.Open(t.TempDir(), f, t.Errorf) })
-			try(func(_ *fake, _ *http.Request, dir string) {
-				Check(t, errors.Join(os.RemoveAll(dir+"/alerts"), os.WriteFile(dir+"/alerts", nil, 0o600)))
-			})
-			try(func(f *fake, _ *http.Request, _ string) {
-				for err := error(nil); err == nil && operation.OperationID == "startAlert"; {
-					_, err = f.alerts.Start(mail.Offer{}, []identity.Name{"b"})
-				}
-			})
 			try(func(f *fake, _ *http.Request, _ string) { Check(t, f.book.Erase()) })
 			try(func(_ *fake, _ *http.Request, dir string) { Check(t, os.RemoveAll(dir)) })
 			try(func(f *fake, _ *http.Request, dir string) { Check(t, errors.Join(f.book.Erase(), os.RemoveAll(dir))) })

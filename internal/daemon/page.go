@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/alert"
 	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
@@ -21,8 +20,6 @@ const (
 // The methods below are the part of [api.Backend] that the page needs besides mail.
 
 func (d *daemon) Conversations() *conversation.Book { return d.book }
-
-func (d *daemon) Alerts() *alert.Sender { return d.alerts }
 
 func (d *daemon) Split(ctx context.Context, to identity.Name) (split []node.Share, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, splitPatience)

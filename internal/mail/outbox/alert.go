@@ -98,7 +98,8 @@ func (s *alerts) find(id string) *alert {
 // StartAlert accepts an alert, unless it has one with that id. It calls done once, perhaps at once.
 func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(mail.AlertState, error)) {
 	a := o.alerts.find(request.ID)
-	if a == nil {
+	repeat := a != nil
+	if !repeat {
 		if err := o.admitAlert(now, request); err != nil {
 			done(mail.AlertState{}, err)
 			return
@@ -109,8 +110,12 @@ func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(ma
 	}
 	o.calls.Await(o.log, a.number, func(err error) {
 		state, unsure := o.alertState(now, a, false)
-		if err == nil {
+		switch {
+		case err != nil || unsure == nil:
+		case repeat:
 			err = unsure
+		default: // it has been taken, so this must not look like a refusal
+			err = mail.ErrInDoubt
 		}
 		done(state, err)
 	})

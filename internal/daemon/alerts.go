@@ -1,0 +1,130 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/alert"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/outbox"
+)
+
+// startPatience is a little more than an ordinary start takes.
+const startPatience = 11 * time.Second
+
+// The methods below are the part of [api.Backend] for alerts.
+
+func (d *daemon) StartAlert(a mail.Alert) (mail.AlertState, error) {
+	return d.onceStarted(func(now time.Duration, done func(mail.AlertState, error)) { d.node.StartAlert(now, a, done) })
+}
+
+func (d *daemon) CancelAlert(id string) (mail.AlertState, error) {
+	state, err := d.onceStarted(func(now time.Duration, done func(mail.AlertState, error)) { d.node.CancelAlert(now, id, done) })
+	return state, d.orUnimported(err)
+}
+
+func (d *daemon) Alert(id string) (state mail.AlertState, err error) {
+	err = d.read(func(now time.Duration) error { state, err = d.node.Alert(now, id); return err })
+	return state, d.orUnimported(err)
+}
+
+func (d *daemon) Alerts() (states []mail.AlertState, err error) {
+	err = d.read(func(now time.Duration) error { states, err = d.node.Alerts(now); return err })
+	return states, err
+}
+
+// onceStarted lets a call wait for an ordinary start, as an offer does.
+func (d *daemon) onceStarted(call func(now time.Duration, done func(mail.AlertState, error))) (mail.AlertState, error) {
+	over := time.After(startPatience)
+	for {
+		opened := d.OutcomeGrowth()
+		state, err := await(d, d.ended, call)
+		if closed, is := errors.AsType[*mail.Closed](err); !is || closed.Behind || closed.Cloned {
+			return state, err
+		}
+		select {
+		case <-opened:
+		case <-over:
+			return state, err
+		case <-d.ended:
+			return state, err
+		}
+	}
+}
+
+// orUnimported keeps the node from saying that it has no such alert while one may still be in a file.
+func (d *daemon) orUnimported(err error) error {
+	if errors.Is(err, mail.ErrNoSuchAlert) && d.importing.Load() {
+		return &mail.Closed{Cause: "it has yet to take over the alerts of an earlier release"}
+	}
+	return err
+}
+
+func (d *daemon) readOldAlerts() []alert.OldFile {
+	return alert.ReadOld(filepath.Join(d.options.Dir, folder.DataDir))
+}
+
+// importAlerts needs the mutex. It moves the alerts of an earlier release into the log, and goes on trying until only
+// damaged files are left. It logs each trouble that is not among those told.
+func (d *daemon) importAlerts(ctx context.Context, files []alert.OldFile, told []string) {
+	if d.importing.Store(len(files) > 0); len(files) == 0 {
+		return
+	}
+	results := make(chan alert.OldFile, len(files))
+	for _, file := range files {
+		if file.Err != nil {
+			results <- file
+		} else {
+			d.node.ImportAlert(d.now, file.OldAlert, func(err error) { file.Err = err; results <- file })
+		}
+	}
+	go func() {
+		again := false
+		for range files {
+			select {
+			case <-ctx.Done():
+				return
+			case file := <-results:
+				again = !d.endImport(file, &told) || again
+			}
+		}
+		if d.importing.Store(again); !again {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(reopenPause):
+			files := d.readOldAlerts()
+			d.event(func(time.Duration) { d.importAlerts(ctx, files, told) })
+		}
+	}()
+}
+
+// endImport reports whether nothing more can be done for a file.
+func (d *daemon) endImport(file alert.OldFile, told *[]string) bool {
+	if d.halted.Load() { // the core's answers no longer count
+		return false
+	}
+	if file.Err == nil {
+		// A file that stays, or comes back after a power cut, is known by its id.
+		if os.Remove(file.Path) == nil {
+			os.Remove(filepath.Dir(file.Path)) // if it is empty
+		}
+		return true
+	}
+	damaged := errors.Is(file.Err, alert.ErrDamaged) || errors.Is(file.Err, outbox.ErrAlertAltered)
+	switch {
+	case slices.Contains(*told, file.Path):
+	case damaged:
+		d.log.Printf("the alert in %s goes to no further names: %v", file.Path, file.Err)
+	default:
+		d.log.Printf("the alert in %s waits, and is tried again every %s: %v", file.Path, reopenPause, file.Err)
+	}
+	*told = append(slices.DeleteFunc(*told, func(path string) bool { return path == file.Path }), file.Path)
+	return damaged
+}
