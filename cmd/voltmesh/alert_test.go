@@ -1,0 +1,95 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/folder"
+)
+
+func (m *member) awaitUnread(n int) {
+	m.t.Helper()
+	eventually(m.t, "mail for "+m.name, func() bool { return m.status().Mail.Unread >= n })
+}
+
+func TestAnInterruptedListIsNeverSentTwice(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	clinic, home := members[0], members[1]
+	args := []string{"send", "--to-list", writeList(t, "node-1\ndark"), "take one tablet", "--deadline", "5s", "--wait"}
+	interrupted := exec.Command(binary, append(args, "--dir", clinic.dir)...)
+	check(t, interrupted.Start())
+	home.awaitUnread(1)
+	check(t, interrupted.Process.Kill())
+	interrupted.Wait()
+	eventually(t, "the deadline", func() bool { s := clinic.status().Mail; return s.Unconfirmed == 1 && s.Covered })
+	clinic.kill()
+	check(t, os.RemoveAll(filepath.Join(clinic.dir, folder.DataDir)))
+	clinic.start()
+	clinic.refuses("nothing was sent now", args...)
+	clinic.do("send", "node-1", "last", "--wait")
+	home.expectInbox("node-0: take one tablet", "node-0: last")
+}
+
+func TestCancellingAnAlertSaysWhetherThatCameInTime(t *testing.T) {
+	t.Parallel()
+	members := line(t, 3)
+	clinic, home := members[0], members[2]
+	start := func(text string) string {
+		a, err := clinic.api.StartAlert(t.Context(), home.name, []byte(text), client.SendOptions{})
+		check(t, err)
+		return a.ID
+	}
+	late := start("late")
+	home.awaitUnread(1)
+	clinic.refuses("1 have it", "cancel", late, "--wait")
+	home.kill()
+	stopped := start("stopped")
+	clinic.do("cancel", stopped)
+	for _, m := range members { // so that no copy is on its way
+		m.kill()
+	}
+	for _, m := range members {
+		m.start()
+	}
+	if out := clinic.do("cancel", stopped, "--wait"); !strings.Contains(out, "reached none") {
+		t.Errorf("it printed %q", out)
+	}
+}
+
+// The file is as that release wrote it for b, 210 homes and c, but for its times.
+func TestAnAlertOfTheLastReleaseGoesOn(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	a, c := enroll(authority, "a"), enroll(authority, "c")
+	befriend(a, c)
+	a.start()
+	c.start()
+	a.do("send", "c", "before", "--wait")
+	a.kill()
+	file, err := os.ReadFile("testdata/alert-843aa44.json")
+	check(t, err)
+	text := string(file)
+	for field, at := range map[string]time.Time{"at": time.Now().Add(-time.Minute), "until": time.Now().Add(time.Hour)} {
+		text = regexp.MustCompile(`"`+field+`":"[^"]*"`).ReplaceAllString(text, `"`+field+`":"`+at.Format(time.RFC3339)+`"`)
+	}
+	dir := filepath.Join(a.dir, folder.DataDir, "alerts")
+	whole, damaged := filepath.Join(dir, "whole.json"), filepath.Join(dir, "damaged.json")
+	check(t, os.MkdirAll(whole, 0o700)) // so that it cannot be read at first
+	check(t, os.WriteFile(damaged, []byte(strings.Replace(text, `"home-12"`, `"home-13"`, 1)), 0o600))
+	a.start()
+	eventually(t, "both to be logged", func() bool {
+		return strings.Contains(a.log.String(), "damaged.json goes to no further names") && strings.Contains(a.log.String(), "whole.json waits")
+	})
+	check(t, os.Remove(whole))
+	check(t, folder.Save(whole, text))
+	eventually(t, "the file to go", func() bool { _, err := os.Stat(whole); return err != nil })
+	a.do("send", "c", "after", "--wait")
+	c.expectInbox("a: before", "[urgent] a: boil water", "a: after")
+}

@@ -1,0 +1,27 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestARequestIsReadWhollyOrRefused(t *testing.T) {
+	for _, c := range []struct{ path, body, words string }{
+		{"alerts", `{"list": "a", "text": "boil water"}`, "unknown field"},
+		{"alerts", `{"list": "a"}`, "is missing"},
+		{"alerts", `{"list": "a", "body": null}`, "is missing"},
+		{"alerts", `{"list": "a", "body": "", "List": "b"}`, "given twice"},
+		{"alerts", `{"list": "a", "body": ""} {"list": "b", "body": ""}`, "after the end"},
+		{"batch", `{"messages": [{"to": "a", "urgent": true}]}`, "unknown field"},
+		{"batch", `{"messages": [{"to": "a"}, {"to": "a", "to": "b"}]}`, "given twice"},
+		{"batch", "{\"messages\": [{\"to\": \"a\", \"key\": \"\xff\"}]}", "not UTF-8"},
+	} {
+		if w := record(newFake(), http.MethodPost, "/v1/"+c.path, "right", strings.NewReader(c.body)); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), c.words) {
+			t.Errorf("%s got %d %s", c.body, w.Code, w.Body)
+		}
+	}
+	if w := record(newFake(), http.MethodPost, "/v1/alerts", "right", strings.NewReader(`{"list": "a", "body": ""}`+"\n")); w.Code != http.StatusAccepted {
+		t.Errorf("an empty message got %d %s", w.Code, w.Body)
+	}
+}

@@ -1,0 +1,208 @@
+package outbox
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/logtest"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// alertTo goes to far, and to so many more names.
+func alertTo(id string, more int) *mail.Alert {
+	a := &mail.Alert{ID: id, Key: id, Body: []byte(id), Deadline: time.Hour, Names: []identity.Name{"far"}}
+	for i := range more {
+		a.Names = append(a.Names, identity.Name(fmt.Sprint("home-", i)))
+	}
+	return a
+}
+
+func (s *script) startAlert(a *mail.Alert) error {
+	err := errors.New("no answer")
+	s.o.StartAlert(s.Now, a, func(_ mail.AlertState, answer error) { err = answer })
+	s.Wait(time.Millisecond)
+	return err
+}
+
+func (s *script) cancelAlert(id string) {
+	s.Helper()
+	err := errors.New("no answer")
+	s.o.CancelAlert(s.Now, id, func(_ mail.AlertState, answer error) { err = answer })
+	if s.Wait(time.Millisecond); err != nil {
+		s.Fatal(err)
+	}
+}
+
+// takeAll has far take every letter that waits for it.
+func (s *script) takeAll() {
+	var letters []int
+	for m := s.o.queueOf("far").open.first; m != nil; m = m.after {
+		letters, s.numbers = append(letters, len(s.numbers)), append(s.numbers, m.number)
+	}
+	s.say(letter.Taken, letters...)
+}
+
+func (s *script) alertIs(id, want string) mail.AlertState {
+	s.Helper()
+	a, err := s.o.Alert(s.Now, id)
+	got := fmt.Sprintf("%d unsent, %d pending, %d delivered, %d failed", a.Counts[mail.Unsent], a.Counts[mail.Pending], a.Counts[mail.Delivered], a.Counts[mail.Failed])
+	if err != nil || got != want {
+		s.Fatalf("%s has %s, %v; want %s", id, got, err, want)
+	}
+	return a
+}
+
+// churn has more letters settle than the node remembers, so that its log is trimmed round and round.
+func (s *script) churn() {
+	for range 3 * s.Log.Memory() / 100 {
+		s.offer(100, 100, time.Hour)
+		s.takeAll()
+	}
+}
+
+func TestAnAlertOutlivesTheMemoryOfItsLetters(t *testing.T) {
+	s := newScript(t)
+	s.Own.Size = 1 << 19
+	running, cancelled := alertTo("running", 2), alertTo("cancelled", 600)
+	cancelled.Urgent = true
+	if err := errors.Join(s.startAlert(running), s.startAlert(cancelled)); err != nil {
+		t.Fatal(err)
+	}
+	s.takeAll()
+	s.cancelAlert("cancelled")
+	s.churn()
+	s.restart()
+	id := s.alertIs("running", "0 unsent, 2 pending, 1 delivered, 0 failed").Recipients[0].ID
+	if _, err := s.o.Sent(s.Now, id); !errors.Is(err, mail.ErrNoSuchID) || id != s.o.IDOf(s.o.alerts.list[0].offer("far")) {
+		t.Errorf("the letter %q is not forgotten, or has another id: %v", id, err)
+	}
+	a := s.alertIs("cancelled", "0 unsent, 0 pending, 1 delivered, 600 failed")
+	if sent, unsent := a.Recipients[1], a.Recipients[600]; !a.Cancelled || sent.Reason != mail.Unconfirmed || unsent.Reason != mail.Expired || unsent.ID != "" {
+		t.Errorf("cancelled is %t, with %+v and %+v", a.Cancelled, sent, unsent)
+	}
+	longer := alertTo("running", 3)
+	longer.ID = "longer"
+	if err := s.startAlert(longer); err != nil {
+		t.Fatal(err)
+	}
+	s.alertIs("longer", "0 unsent, 3 pending, 1 delivered, 0 failed")
+}
+
+func TestOnlyAnAlertThatIsThroughIsForgotten(t *testing.T) {
+	s := newScript(t)
+	s.absent = true
+	var err error
+	for i := 0; err == nil; i++ {
+		err = s.startAlert(alertTo(fmt.Sprint(i), 0))
+	}
+	if _, busy := errors.AsType[*mail.Busy](err); !busy || len(s.o.alerts.list) != maxAlerts {
+		t.Fatalf("%d alerts, and %v", len(s.o.alerts.list), err)
+	}
+	for i := 1; i < maxAlerts; i++ {
+		s.cancelAlert(fmt.Sprint(i))
+	}
+	err = s.startAlert(alertTo("last", 0))
+	s.restart()
+	if list, _ := s.o.Alerts(s.Now); err != nil || len(list) != 1+newestAlerts {
+		t.Errorf("%d alerts, and %v", len(list), err)
+	}
+	s.alertIs("0", "0 unsent, 1 pending, 0 delivered, 0 failed")
+}
+
+func TestAnAlertEndsAtItsDeadlineAndOnlyEveryFriendMakesThatFinal(t *testing.T) {
+	s := newScript(t)
+	a := alertTo("late", 300)
+	s.absent, a.Urgent, a.Deadline = true, true, 10*time.Second
+	if err := s.startAlert(a); err != nil {
+		t.Fatal(err)
+	}
+	s.Friends[2].Dark = true
+	s.Wait(10 * time.Second)
+	for _, want := range []mail.Reason{mail.Unconfirmed, mail.Expired} {
+		if last := s.alertIs("late", "0 unsent, 0 pending, 0 delivered, 301 failed").Recipients[300]; last.Reason != want {
+			t.Errorf("the last name is %+v, and not %s", last, want)
+		}
+		s.Friends[2].Dark = false
+		s.restart()
+	}
+}
+
+func TestTheLongestAlertLeavesRoomForOtherMail(t *testing.T) {
+	s := newScript(t)
+	a := alertTo("long", mail.MaxAlertNames-1)
+	s.absent, a.Body = true, make([]byte, mail.MaxBody)
+	if err := s.startAlert(a); err != nil {
+		t.Fatal(err)
+	}
+	s.Wait(time.Second)
+	s.offer(1, mail.MaxBody, time.Hour)
+	s.restart()
+	s.cancelAlert("long")
+	s.restart()
+	s.alertIs("long", "0 unsent, 0 pending, 0 delivered, 50000 failed")
+}
+
+func TestAnOldAlertKeepsItsStatesAndIsCheckedByItsLetters(t *testing.T) {
+	s := newScript(t)
+	s.absent = true
+	old := &mail.OldAlert{Alert: *alertTo("old", 3), Age: time.Minute}
+	offerTo := func(i int) *mail.Offer { return (&alert{Alert: old.Alert}).offer(old.Names[i]) }
+	old.Saved = []mail.Outcome{{ID: s.o.IDOf(offerTo(0)), State: mail.Delivered}, {State: mail.Unsent}, {State: mail.Unsent}, {State: mail.Unsent}}
+	unsaved := offerTo(1)
+	unsaved.Deadline = time.Second
+	if _, err := s.o.accept(s.Now, s.Now, unsaved); err != nil {
+		t.Fatal(err)
+	}
+	s.Wait(2 * time.Second)
+	altered := *old
+	altered.Body = []byte("odd")
+	var answers []error
+	for _, old := range []*mail.OldAlert{&altered, old, old} {
+		s.o.ImportAlert(s.Now, s.Now, old, func(err error) { answers = append(answers, err) })
+		s.Wait(time.Millisecond)
+	}
+	if s.restart(); !slices.Equal(answers, []error{ErrAlertAltered, nil, nil}) {
+		t.Errorf("the answers are %v", answers)
+	}
+	s.alertIs("old", "0 unsent, 2 pending, 1 delivered, 1 failed")
+	s.Wait(time.Hour - time.Minute)
+	s.alertIs("old", "0 unsent, 0 pending, 1 delivered, 3 failed")
+}
+
+// Whatever the records of an alert have, it can be opened, shown and carried forward.
+func FuzzAlertRecords(f *testing.F) {
+	names, number := mark.Mark{Place: 1, Boot: 3}, mark.Mark{Place: 2, Boot: 3}
+	a := &alert{Alert: *alertTo("a", 1), size: 2, parts: []mark.Mark{names}, due: time.Hour}
+	part := &namePart{[]*recipient{{name: "far"}, {name: "near", verdict: letter.Taken, tag: letter.Tag{1}}}}
+	for kind := byte(kindAlertEnded); kind <= kindAlertForgotten; kind++ {
+		f.Add(part.encode()[1:], a.encode()[1:], kind, append(number.Append(nil, none), 1))
+	}
+	f.Fuzz(func(t *testing.T, part, terms []byte, kind byte, note []byte) {
+		records := []maillog.Record{
+			{Mark: names, Data: append([]byte{kindAlertNames}, part...)},
+			{Mark: number, Data: append([]byte{kindAlert}, terms...)},
+			{Mark: number.Next(), Data: append([]byte{kind}, note...)},
+		}
+		w := logtest.New(func(w *logtest.World) logtest.User { return New(Config{Self: logtest.Self}, w.Log) })
+		o := New(Config{Self: logtest.Self}, w.Log)
+		for _, record := range records {
+			o.alerts.replay(record)
+		}
+		o.openAlerts(w.Now)
+		for _, a := range o.alerts.list {
+			if state, err := o.Alert(w.Now, a.ID); err == nil && len(state.Recipients) > a.size {
+				t.Errorf("%d of %d names", len(state.Recipients), a.size)
+			}
+		}
+		for _, record := range records {
+			o.alerts.Carry(record)
+		}
+	})
+}

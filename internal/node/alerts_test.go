@@ -1,0 +1,235 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// urgentAlert goes to so many names that are off, and then to the clinic. Past 128 names, each takes half a second.
+func urgentAlert(text string, off int) mail.Alert {
+	a := mail.Alert{ID: text, Key: text, Body: []byte(text), Urgent: true, Deadline: time.Hour}
+	for _, name := range append(labels("off-", 1, off), "clinic") {
+		a.Names = append(a.Names, identity.Name(name))
+	}
+	return a
+}
+
+func (w *towns) callAlert(call func(*node.Node, time.Duration, func(mail.AlertState, error))) (err error) {
+	w.t.Helper()
+	answered := false
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		call(n, now, func(_ mail.AlertState, answer error) { answered, err = true, answer })
+	})
+	w.within(resumption, "an answer about an alert", func() bool { return answered })
+	return err
+}
+
+func (w *towns) startAlert(a mail.Alert) {
+	w.t.Helper()
+	if err := w.callAlert(func(n *node.Node, now time.Duration, done func(mail.AlertState, error)) { n.StartAlert(now, a, done) }); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *towns) tryCancelAlert(id string) error {
+	w.t.Helper()
+	return w.callAlert(func(n *node.Node, now time.Duration, done func(mail.AlertState, error)) { n.CancelAlert(now, id, done) })
+}
+
+func (w *towns) cancelAlert(id string) {
+	w.t.Helper()
+	if err := w.tryCancelAlert(id); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *towns) alert(id string) (a mail.AlertState, err error) {
+	w.Do("home", func(n *node.Node, now time.Duration) { a, err = n.Alert(now, id) })
+	return a, err
+}
+
+// clinicIn is like state, for the clinic in an alert.
+func (w *towns) clinicIn(id string) string {
+	a, err := w.alert(id)
+	switch i := slices.IndexFunc(a.Recipients, func(r mail.Recipient) bool { return r.To == "clinic" }); {
+	case errors.Is(err, mail.ErrCatchingUp):
+		return "closed"
+	case i < 0:
+		return fmt.Sprint(err)
+	case a.Recipients[i].Reason != "":
+		return string(a.Recipients[i].Reason)
+	default:
+		return string(a.Recipients[i].State)
+	}
+}
+
+// clinicBecomes allows only the given states on the way to the last.
+func (w *towns) clinicBecomes(limit time.Duration, id string, states ...string) {
+	w.t.Helper()
+	for end := w.Now() + limit; w.clinicIn(id) != states[len(states)-1]; w.Run(100 * ms) {
+		if state := w.clinicIn(id); !slices.Contains(states, state) || w.Now() > end {
+			w.t.Fatalf("the clinic is %s in the alert %q, and not one of %q in time", state, id, states)
+		}
+	}
+}
+
+func (w *towns) lossesOfHome() map[string]func(identity.Name) {
+	return map[string]func(identity.Name){"a restart": func(identity.Name) {}, "a lost disk": w.Wipe, "an old disk": w.Rollback, "an image": w.RollbackImage}
+}
+
+func onLosses(t *testing.T, test func(w *towns, loss func(identity.Name))) {
+	t.Parallel()
+	for name := range new(towns).lossesOfHome() {
+		t.Run(name, func(t *testing.T) {
+			w := twoTowns(t, uint64(len(name)), 3, 10_000)
+			test(w, w.lossesOfHome()[name])
+		})
+	}
+}
+
+func TestAnAlertHasItsPlaceInTheOrderAndItsAge(t *testing.T) {
+	onLosses(t, func(w *towns, loss func(identity.Name)) {
+		w.startAlert(urgentAlert("first", 400))
+		w.Snapshot("home")
+		w.write(0, "second")
+		w.startAlert(urgentAlert("third", 400))
+		w.Run(5 * time.Second)
+		w.restart("home", loss)
+		w.clinicBecomes(resumption, "third", "closed", "unsent")
+		w.startAlert(urgentAlert("fourth", 0))
+		w.clinicBecomes(resumption, "fourth", "unsent", "pending", "delivered")
+		w.Do("clinic", func(n *node.Node, now time.Duration) {
+			if messages, _, err := n.Inbox(now, "", 3); len(messages) < 3 || messages[2].Age < 4*time.Second {
+				w.t.Errorf("the clinic has %+v, %v", messages, err)
+			}
+		})
+		w.reads(resumption, "first", "second", "third", "fourth")
+	})
+}
+
+func TestAnAlertGoesOnAndItsStatesNeverGoBack(t *testing.T) {
+	onLosses(t, func(w *towns, loss func(identity.Name)) {
+		w.Snapshot("home")
+		w.startAlert(urgentAlert("evacuate", 300))
+		w.StepClock("home", 2*time.Hour)
+		w.Run(3 * time.Second)
+		w.restart("home", loss)
+		w.clinicBecomes(2*time.Minute, "evacuate", "closed", "unsent", "pending", "delivered")
+		w.restart("home", loss)
+		w.clinicBecomes(resumption, "evacuate", "closed", "delivered")
+		w.reads(resumption, "evacuate")
+	})
+}
+
+func TestACancelledAlertStaysCancelled(t *testing.T) {
+	onLosses(t, func(w *towns, loss func(identity.Name)) {
+		w.CutPower("clinic")
+		w.startAlert(urgentAlert("pending", 100))
+		w.startAlert(urgentAlert("unsent", 300))
+		w.Snapshot("home")
+		w.SetDiskFull("home", true)
+		w.cancelAlert("pending")
+		w.cancelAlert("unsent")
+		if pending := w.Node("home").Status().Mail.Pending; pending > 0 {
+			w.t.Errorf("%d are pending once the cancels are answered", pending)
+		}
+		w.clinicBecomes(resumption, "unsent", "unconfirmed", "expired")
+		w.SetDiskFull("home", false)
+		w.restart("home", loss)
+		w.Start("clinic")
+		w.clinicBecomes(resumption, "unsent", "closed", "expired")
+		w.clinicBecomes(2*resumption, "pending", "closed", "unconfirmed", "expired")
+		w.write(0, "after")
+		w.reads(resumption, "after")
+	})
+}
+
+func TestARefusedCancelOfAnAlertChangesNothing(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 10_000)
+	w.startAlert(urgentAlert("evacuate", 150))
+	w.SetDiskFailing("home", true)
+	w.StepClock("home", time.Hour) // which it tries to write
+	w.Run(2 * time.Second)
+	if err := w.tryCancelAlert("evacuate"); !errors.Is(err, mail.ErrDiskFull) {
+		t.Fatal(err)
+	}
+	w.SetDiskFailing("home", false)
+	w.clinicBecomes(resumption, "evacuate", "unsent", "pending", "delivered")
+}
+
+// The friends that are on know nothing of what the image lacks, so only those that are off can say that it was sent.
+func TestAnImageDoesNotCallAnAlertExpiredThatArrived(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 10_000)
+	w.startAlert(urgentAlert("evacuate", 300))
+	w.Snapshot("home")
+	w.CutPower("h3")
+	w.within(2*time.Minute, "the alert", func() bool { return w.Node("clinic").Status().Mail.Unread == 1 })
+	w.each(w.CutPower, "home", "h1", "h2")
+	w.reads(time.Second, "evacuate")
+	w.CutPower("clinic")
+	w.RollbackImage("home")
+	w.Run(resumption) // for the clinic's answer to be given up
+	w.Start("home")
+	w.Start("h3")
+	w.opens("home")
+	w.cancelAlert("evacuate")
+	w.Run(resumption)
+	w.clinicBecomes(0, "evacuate", "unconfirmed")
+	w.each(w.Start, "h1", "h2", "clinic")
+	w.clinicBecomes(2*resumption, "evacuate", "closed", "unconfirmed", "delivered")
+}
+
+func TestALostAlertDoesNotFollowWhatAnImageHasSentSince(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 10_000)
+	w.Snapshot("home")
+	w.CutPower("h3")
+	w.startAlert(urgentAlert("older", 300))
+	w.each(w.CutPower, "h1", "h2")
+	w.restart("home", w.RollbackImage)
+	w.Start("h3")
+	w.become(resumption, "delivered", w.write(0, "newer")...)
+	w.each(w.Start, "h1", "h2")
+	w.within(resumption, "the lost alert", func() bool { return w.clinicIn("older") == "unsent" })
+	w.clinicBecomes(3*time.Minute, "older", "unsent", "unconfirmed", "expired")
+	w.reads(resumption, "newer")
+}
+
+func TestACancelSparesAnotherAlertWithTheSameKey(t *testing.T) {
+	t.Parallel()
+	for _, off := range []int{1, 200} { // the clinic is pending, or unsent
+		w := twoTowns(t, 1, 3, 10_000)
+		w.CutPower("clinic")
+		wrong, right := urgentAlert("boil water", off), urgentAlert("boil water", off+1)
+		right.ID = "corrected"
+		w.startAlert(wrong)
+		w.startAlert(right)
+		w.cancelAlert(wrong.ID)
+		w.restart("home")
+		w.Start("clinic")
+		w.reads(2*time.Minute, "boil water")
+		w.clinicBecomes(0, right.ID, "delivered")
+	}
+}
+
+func TestALongAlertHoldsUpNoOtherUrgentMail(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 10_000)
+	long := urgentAlert("long", 2000)
+	long.Names = long.Names[:2000]
+	w.startAlert(long)
+	if answer := w.try("home", mail.Offer{To: "clinic", Body: []byte("alone"), Urgent: true}); answer.Err != nil {
+		t.Error(answer.Err)
+	}
+	w.startAlert(urgentAlert("short", 10))
+	w.reads(resumption, "alone", "short")
+}
