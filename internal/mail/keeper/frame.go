@@ -23,7 +23,7 @@ const (
 	Greet    FrameKind = 0x28 + iota // a Reply that echoes the question, until the owner has used the token
 	Reply                            // has a segment, and says how far the keeper has synced
 	Stale                            // that token is not the latest
-	Stranger                         // answers the question of a node that is no friend of the keeper's
+	Stranger                         // answers the question of a node that is no friend of the keeper's; with no question, it is a farewell
 )
 
 // A Frame is one datagram between an owner and a keeper. Each kind uses some of the fields.

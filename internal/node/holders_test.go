@@ -1,0 +1,98 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// These are about the rule that a node knows who holds its copies.
+
+// befriends gives a running node all the friends that it has links to, except some.
+func (w *towns) befriends(name identity.Name, except ...identity.Name) {
+	w.t.Helper()
+	friends := slices.DeleteFunc(w.Friends(name), func(f node.Friend) bool { return slices.Contains(except, f.Certificate.Name) })
+	w.Do(name, func(n *node.Node, now time.Duration) {
+		if err := n.SetFriends(now, friends); err != nil {
+			w.t.Fatal(err)
+		}
+	})
+}
+
+func TestAFriendThatTakesANodeOnAgainIsRefilled(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{10 * ms, 3 * time.Second, time.Minute} {
+		w := twoTowns(t, 1, 1, 10_000)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.covered("clinic")
+		w.befriends("c1", "clinic")
+		w.Run(gap)
+		w.befriends("c1")
+		w.Run(resumption)
+		w.lose("clinic", w.Wipe)
+		w.reads(resumption, "m1")
+	}
+}
+
+// threeFriends has the clinic's mail at c1 and c2. Each can reach the clinic through c3 too.
+func threeFriends(t *testing.T) *towns {
+	w := &towns{t: t, Network: settled(t, 1,
+		cable("clinic", "c1", ms, 10_000), cable("clinic", "c2", ms, 10_000), cable("clinic", "c3", 50*ms, 10_000),
+		cable("home", "c1", ms, 10_000), cable("home", "c2", ms, 10_000), cable("home", "c3", ms, 10_000))}
+	w.IgnoreInbox("clinic", true)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.covered("clinic")
+	if keepers := w.Node("clinic").Status().Mail.Keepers; !slices.Equal(keepers, []identity.Name{"c1", "c2"}) {
+		t.Fatalf("the keepers are %v", keepers)
+	}
+	return w
+}
+
+func TestFriendsThatDropANodeTellIt(t *testing.T) {
+	t.Parallel()
+	w := threeFriends(t)
+	w.befriends("c1", "clinic")
+	w.befriends("c2", "clinic")
+	w.Run(20 * time.Second)
+	if m := w.Node("clinic").Status().Mail; !slices.Equal(m.Keepers, []identity.Name{"c3"}) {
+		t.Errorf("the keepers are %v", m.Keepers)
+	}
+	w.lose("clinic", w.Wipe)
+	w.reads(resumption, "m1")
+}
+
+func TestWhatOnlyAbsentFriendsHoldIsCopiedAgain(t *testing.T) {
+	t.Parallel()
+	for _, off := range []bool{false, true} {
+		w := threeFriends(t)
+		if off {
+			w.Kill("clinic")
+		}
+		w.each(w.Kill, "c1", "c2")
+		w.each(w.Wipe, "c1", "c2")
+		if off {
+			w.Start("clinic")
+		}
+		w.Run(time.Minute)
+		w.Kill("clinic")
+		w.each(w.Start, "c1", "c2")
+		w.Wipe("clinic")
+		w.Start("clinic")
+		w.reads(resumption, "m1")
+	}
+}
+
+func TestMailAtAnAbsentFriendIsNotCalledCovered(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.covered("clinic")
+	w.befriends("c1", "clinic") // no path is left by which to say so
+	w.Run(time.Minute)
+	if m := w.Node("clinic").Status().Mail; m.Covered || m.Keepers != nil {
+		t.Errorf("the status is %+v", m)
+	}
+}
