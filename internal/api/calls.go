@@ -47,6 +47,9 @@ func (s *server) sent(r *http.Request) (any, error) {
 		outcome, err = s.backend.Sent(r.PathValue("id"))
 		return outcome.State != mail.Pending, err
 	})
+	if err != nil {
+		return withoutRecord(r.PathValue("id"), err)
+	}
 	return outcomeJSON(outcome), err
 }
 

@@ -25,7 +25,7 @@ func (s *server) cancel(r *http.Request) (any, error) {
 	}
 	outcome, err := s.backend.Conversations().Cancel(r.PathValue("id"))
 	if err != nil {
-		return nil, err
+		return withoutRecord(r.PathValue("id"), err)
 	}
 	// The cancel is written, so a later error must not pass for a refusal. The answer is then the latest that is known.
 	poll(r, s.backend.OutcomeGrowth, func() (bool, error) {

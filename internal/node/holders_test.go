@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -94,5 +95,21 @@ func TestMailAtAnAbsentFriendIsNotCalledCovered(t *testing.T) {
 	w.Run(time.Minute)
 	if m := w.Node("clinic").Status().Mail; m.Covered || m.Keepers != nil {
 		t.Errorf("the status is %+v", m)
+	}
+}
+
+func TestAnyFriendShowsThatAnImageIsOld(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{50 * ms, 600 * ms} {
+		w := threeFriends(t)
+		w.Run(resumption)
+		w.Snapshot("clinic")
+		w.reads(resumption, "m1")
+		w.each(w.Kill, "clinic", "c1", "c2", "home")
+		w.Change("clinic", "c3", func(c *radio.Conditions) { c.Delay = delay })
+		w.RollbackImage("clinic")
+		w.Start("clinic")
+		w.reads(resumption, "m1")
+		w.waitsFor("clinic", "c1", "c2")
 	}
 }

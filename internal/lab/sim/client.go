@@ -26,6 +26,7 @@ type client struct {
 	ackDue                  bool // there is something to acknowledge
 	ackWaits                bool // for an answer, or to try again
 	ignoresInbox            bool
+	ignoresOutcomes         bool
 	away                    bool // it has not started yet
 	secondLooks             bool // the second reader's time has come
 	secondWaits             bool // for that time
@@ -145,7 +146,7 @@ func (c *client) read() bool {
 }
 
 func (c *client) readOutcomes() bool {
-	if !c.outcomesGrew {
+	if !c.outcomesGrew || c.ignoresOutcomes {
 		return false
 	}
 	c.outcomesGrew = false
@@ -335,6 +336,9 @@ func (n *Network) Inbox(name identity.Name) []Received { return n.station(name).
 
 // Outcomes is like Inbox, for the changes of state that a node's client has seen.
 func (n *Network) Outcomes(name identity.Name) []Outcome { return n.station(name).client.outcomes }
+
+// IgnoreOutcomes keeps a node's client from reading those, so that its cursor is no sign of an old disk.
+func (n *Network) IgnoreOutcomes(name identity.Name) { n.station(name).client.ignoresOutcomes = true }
 
 // IgnoreInbox makes a node's client leave its mail unread, or read it again.
 func (n *Network) IgnoreInbox(name identity.Name, ignore bool) {

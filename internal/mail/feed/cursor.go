@@ -51,10 +51,18 @@ func (c Cursor) Append(b []byte) []byte {
 }
 
 // ReadCursor decodes a cursor, and takes it through any fork that has come to light since it was made.
-func ReadCursor(r *wire.Reader, log *maillog.Log) (c Cursor) {
+func ReadCursor(r *wire.Reader, log *maillog.Log) Cursor { return readCursor(r).throughForks(log) }
+
+func readCursor(r *wire.Reader) (c Cursor) {
 	for n := range c {
 		c[n].At = mark.Read(r, mark.Mark{})
 		c[n].Also = mark.Read(r, c[n].At)
+	}
+	return c
+}
+
+func (c Cursor) throughForks(log *maillog.Log) Cursor {
+	for n := range c {
 		for _, fork := range log.Forks() {
 			if fork.Own(c[n].At) {
 				c[n] = Position{fork.Start(), log.Key(c[n].At)}
@@ -76,9 +84,12 @@ const (
 
 const macSize = 8
 
-// Format returns the cursor as clients see it.
+// Format returns the cursor as clients see it. It names the boots that led to it, in case its own is lost.
 func (c Cursor) Format(log *maillog.Log, list List) string {
 	b := c.Append(nil)
+	for _, boot := range log.Ancestors(mark.Max(c[0].At, c[1].At)) {
+		b = binary.BigEndian.AppendUint32(b, boot)
+	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(b, log.MAC(byte(list), b)))
 }
 
@@ -92,7 +103,16 @@ func Parse(now time.Duration, log *maillog.Log, list List, text string) (Cursor,
 	if err != nil || n < 0 || binary.BigEndian.Uint64(b[n:]) != log.MAC(byte(list), b[:n]) {
 		return Cursor{}, mail.ErrBadCursor
 	}
-	c := ReadCursor(wire.NewReader(b[:n]), log)
+	r := wire.NewReader(b[:n])
+	c := readCursor(r)
+	var ancestors []uint32
+	for r.Len() > 0 {
+		ancestors = append(ancestors, r.Uint32())
+	}
+	for n := range c {
+		c[n].At = log.Rewind(c[n].At, ancestors)
+	}
+	c = c.throughForks(log)
 	for n, p := range c {
 		if !log.Vouch(now, p.At, list == Inbox && n == 0, "a client's cursor") {
 			return Cursor{}, log.Closed(now)

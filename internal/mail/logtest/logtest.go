@@ -80,7 +80,9 @@ func (w *World) Boot(m *disk.Memory, origin disk.Origin) {
 	for _, n := range w.Friends {
 		w.Log.LinkChanged(w.Now, n.name, true, time.Millisecond, 1_000_000, false)
 	}
-	w.Wait(3 * time.Second)
+	for w.Wait(3 * time.Second); w.Log.Starting(); {
+		w.Wait(time.Second)
+	}
 }
 
 // Wait lets time pass.

@@ -19,8 +19,11 @@ func (o *Outbox) find(id string) (*message, error) {
 	if tag.Keyed() {
 		m = o.byKey[tag.Key()]
 	}
-	if !ok || m == nil || m.tag != tag {
+	if !ok {
 		return nil, mail.ErrNoSuchID
+	}
+	if m == nil || m.tag != tag {
+		return nil, o.missing(number, tag)
 	}
 	return m, nil
 }

@@ -1,0 +1,24 @@
+package outbox
+
+import (
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// missing says why an id has no record. No catch-up can tell that no letter was lost, since one may have been accepted
+// with no copy. So that is possible for every id that may be from before one, until it would be forgotten in any case.
+func (o *Outbox) missing(number mark.Mark, tag letter.Tag) error {
+	var forgotten mark.Mark // the outcomes before it may be
+	if remembered := o.events[finals].Items; len(remembered) >= o.log.Memory() {
+		forgotten = remembered[0].of.number
+	}
+	misses, asked := o.log.Misses(number)
+	switch {
+	case tag.Keyed() && !o.log.Heard(), misses && !asked:
+		return mail.ErrNoSuchIDYet
+	case tag.Keyed() && forgotten.Term < o.log.Term(), misses, number.Term < o.log.Term() && forgotten.Less(number):
+		return mail.ErrMayBeLost
+	}
+	return mail.ErrNoSuchID
+}

@@ -1,0 +1,170 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// These are about the rule that a catch-up rules only on what it saw.
+
+func TestGivingUpAnOldFriendDoesNotVoidMailAtANewerOne(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("c1")
+	w.become(resumption, "delivered", w.write(0, "m1", "m2")...)
+	w.restart("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c2") })
+	giveUp := func() {
+		w.Run(resumption)
+		if err := w.GiveUp("clinic", "c1"); err != nil {
+			t.Fatal(err)
+		}
+		w.opens("clinic")
+	}
+	giveUp()
+	w.Remember("clinic")
+	w.befriends("clinic")
+	giveUp()
+	w.reads(resumption, "m1", "m2")
+}
+
+func TestLettersOnADiskThatWasMountedLateAreSent(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.each(w.Kill, "h1", "clinic")
+	w.Run(resumption)
+	ids := w.write(0, "m1", "m2")
+	w.Snapshot("home")
+	w.Start("h1")
+	w.lose("home", w.Wipe)
+	ids = append(ids, w.write(0, "m3")...)
+	w.lose("home", w.Rollback)
+	w.Start("clinic")
+	w.become(resumption, "delivered", ids...)
+	w.reads(resumption, "m1", "m2", "m3")
+}
+
+func TestMailAcceptedOnAnImageFromBeforeACatchUpIsKept(t *testing.T) {
+	t.Parallel()
+	for restarts := range 3 {
+		w := twoTowns(t, 1, 2, 10_000)
+		w.IgnoreOutcomes("home")
+		w.IgnoreInbox("home", true)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.Snapshot("home")
+		for range 10 {
+			w.accept(labelled("h1", "on the lost branch", 0))
+		}
+		w.lose("home", w.Wipe)
+		w.accept(labelled("home", "in the next term", 0))
+		w.each(w.Kill, "h1", "h2")
+		w.lose("home", w.RollbackImage)
+		ids := w.write(0, "m2")
+		ids = append(ids, w.accept(labelled("home", "to itself", 0)).ID)
+		for range restarts {
+			w.lose("home")
+			ids = append(ids, w.accept(labelled("h2", "after a restart", 0)).ID)
+		}
+		w.each(w.Start, "h1", "h2")
+		w.Run(resumption)
+		w.become(resumption, "delivered", ids...)
+		w.lose("home", w.Wipe)
+		w.become(0, "delivered", ids...)
+		w.IgnoreInbox("home", false)
+		w.reads(resumption, "m1", "m2")
+		if !slices.ContainsFunc(w.Inbox("home"), func(r sim.Received) bool { return bytes.Equal(r.Body, []byte("to itself")) }) {
+			t.Error("its letter to itself is gone")
+		}
+	}
+}
+
+func TestALetterOfAnOldImageDoesNotOvertakeOneOfALaterTerm(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("clinic")
+	w.Snapshot("home")
+	w.lose("home", w.Wipe)
+	first := w.write(0, "m1")
+	w.each(w.Kill, "h1", "h2")
+	w.lose("home", w.RollbackImage)
+	second := w.write(0, "m2")
+	w.each(w.Start, "h1", "h2")
+	w.Run(resumption)
+	w.Start("clinic")
+	w.become(resumption, "delivered", first...)
+	w.become(resumption, "expired", second...)
+	w.reads(resumption, "m1")
+}
+
+func TestACursorOfABranchThatLeftNoCopyMissesNothing(t *testing.T) {
+	t.Parallel()
+	for lostRestarts := range 3 {
+		for _, otherCause := range []bool{false, true} {
+			w := twoTowns(t, 1, 2, 10_000)
+			w.IgnoreOutcomes("clinic")
+			note := func(labels ...string) {
+				for _, label := range labels {
+					w.try("clinic", labelled("clinic", label, 0))
+				}
+			}
+			note("common")
+			w.Snapshot("clinic")
+			w.each(w.Kill, "c1", "c2")
+			for range lostRestarts + 1 {
+				note(labels("lost", 1, 5)...)
+				w.lose("clinic")
+			}
+			var cursor string
+			w.page(&cursor)
+			w.lose("clinic", w.RollbackImage)
+			note("own1")
+			w.lose("clinic")
+			note("own2")
+			w.each(w.Start, "c1", "c2")
+			if w.Run(resumption); otherCause {
+				w.lose("clinic", w.Wipe)
+			}
+			first, _ := w.page(&cursor)
+			w.Run(resumption)
+			second, err := w.page(&cursor)
+			if read := append(first, second...); err != nil || !slices.Equal(read, []string{"own1", "own2"}) {
+				t.Errorf("with %d restarts on the lost branch, the reader went on with %q, %v", lostRestarts, read, err)
+			}
+		}
+	}
+}
+
+func TestAnIDThatMayBeLostIsNotCalledUnheardOf(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	gets := func(want error, ids ...string) {
+		t.Helper()
+		w.Do("home", func(n *node.Node, now time.Duration) {
+			for _, id := range ids {
+				if _, err := n.Sent(now, id); err != want || !errors.Is(err, mail.ErrNoSuchID) {
+					t.Errorf("%s gets %q, and not %q", id, err, want)
+				}
+			}
+		})
+	}
+	gets(mail.ErrNoSuchID, "home.0123456789abcdef0123456789abcdef", "home.x")
+	w.Snapshot("home")
+	w.each(w.Kill, "h1", "h2")
+	w.Run(resumption)
+	ids := append(w.write(0, "m1"), w.accept(keyed("clinic", "m2", 0)).ID)
+	w.lose("home", w.RollbackImage)
+	gets(mail.ErrNoSuchIDYet, ids...)
+	w.each(w.Start, "h1", "h2")
+	w.Run(resumption)
+	gets(mail.ErrMayBeLost, ids[0])
+	w.lose("home", w.Wipe)
+	gets(mail.ErrMayBeLost, ids...)
+	gets(mail.ErrNoSuchID, w.write(0, "m3")[0]+"0", "home.x")
+}
