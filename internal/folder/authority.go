@@ -21,7 +21,7 @@ const (
 
 // CreateNetwork makes an authority's folder. It refuses a folder that holds one already.
 func CreateNetwork(dir string, name identity.Name) (network identity.Network, err error) {
-	if err := MakeDir(filepath.Join(dir, issuedDir)); err != nil {
+	if err := MakeDir(dir); err != nil {
 		return network, err
 	}
 	err = editing(dir, func() error {
@@ -29,6 +29,12 @@ func CreateNetwork(dir string, name identity.Name) (network identity.Network, er
 			return fmt.Errorf("%s already holds the authority of the network %s", dir, old)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
+		}
+		// A key that is there may have given names, and an empty record must not pass for theirs.
+		if _, err := os.Stat(filepath.Join(dir, authorityKeyFile)); errors.Is(err, fs.ErrNotExist) {
+			if err := MakeDir(filepath.Join(dir, issuedDir)); err != nil {
+				return err
+			}
 		}
 		seed, err := ensureKey(filepath.Join(dir, authorityKeyFile))
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -35,6 +36,7 @@ var backupFiles = []string{KeyFile, CertificateFile, TokenFile, SettingsFile}
 type Backup struct {
 	Version int               `json:"voltmesh_backup"`
 	Files   map[string]string `json:"files"`
+	Notices string            `json:"notices,omitempty"`
 
 	Name    identity.Name `json:"-"`
 	Friends int           `json:"-"`
@@ -46,6 +48,7 @@ func (b Backup) Joined() bool { return b.Files[CertificateFile] != "" }
 // NewBackup reads a node's folder. The node may be running, and need not have joined a network.
 func NewBackup(dir string) (Backup, error) {
 	b := Backup{Version: backupVersion, Files: map[string]string{}}
+	var n Node
 	err := editing(dir, func() error {
 		s, err := readSettings(dir)
 		if err != nil {
@@ -62,12 +65,16 @@ func NewBackup(dir string) (Backup, error) {
 		}
 		// A damaged folder must not replace a good backup.
 		if b.Joined() {
-			_, err = Load(dir)
+			n, err = Load(dir)
 		} else {
 			_, err = readKey(filepath.Join(dir, KeyFile))
 		}
 		return err
 	})
+	if err == nil && b.Joined() {
+		notices, _ := n.Notices(dir) // a failing disk is no reason to go without a backup
+		b.Notices = n.forBackup(notices)
+	}
 	return b, err
 }
 
@@ -177,7 +184,7 @@ func parseBackup(plain []byte) (b Backup, err error) {
 	return b, err
 }
 
-// Restore makes a node's folder of the backup. It never replaces a file.
+// Restore makes a node's folder of the backup. It replaces no file, and only adds to the notices.
 func (b Backup) Restore(dir string) error {
 	if err := MakeDir(dir); err != nil {
 		return err
@@ -198,14 +205,30 @@ func (b Backup) Restore(dir string) error {
 					"move its files away, or name another folder with --dir", dir, name)
 			}
 		}
-		if _, err := os.Stat(filepath.Join(dir, DataDir)); err == nil && len(lacking) == len(b.Files) {
-			return fmt.Errorf("%s holds mail that may be another node's; nothing was changed: move %s away", dir, DataDir)
+		seed, err := parseKey(KeyFile, b.Files[KeyFile])
+		if err != nil {
+			return err
+		}
+		check := CheckOwner
+		if slices.Contains(lacking, KeyFile) && slices.Contains(lacking, SettingsFile) {
+			check = checkNewcomer
+		}
+		if err := check(dir, ownerFileOf(b.Name, seed)); err != nil {
+			return err
 		}
 		// The node may have run elsewhere since this folder was made.
 		if err := os.Remove(filepath.Join(dir, NeverRunFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if err := SyncDir(dir); err != nil {
+		if running(dir) {
+			err = SyncDir(dir)
+		} else {
+			err = Save(filepath.Join(dir, RestoredFile), "")
+		}
+		if err != nil {
+			return err
+		}
+		if err := restoreNotices(dir, b.Notices); err != nil {
 			return err
 		}
 		for _, name := range lacking {

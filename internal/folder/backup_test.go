@@ -53,6 +53,7 @@ func TestRestoreFillsGapsAndReplacesNothing(t *testing.T) {
 	for _, name := range backupFiles {
 		check(t, os.Remove(filepath.Join(dir, name)))
 	}
+	check(t, os.Mkdir(filepath.Join(dir, DataDir, AlertsDir), dirMode))
 	wantError(t, b.Restore(dir), "may be another node's")
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -33,7 +32,7 @@ func Init(dir string, name identity.Name, listen, api string) (request identity.
 		s, err := readSettings(dir)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
-			seed, err = create(dir, formatSettings(name, wantListen, wantAPI))
+			seed, err = create(dir, name, formatSettings(name, wantListen, wantAPI))
 		case err != nil:
 		case s.name != name:
 			err = fmt.Errorf("%s already holds the node %s: give %s a folder of its own with --dir", dir, s.name, name)
@@ -51,14 +50,20 @@ func Init(dir string, name identity.Name, listen, api string) (request identity.
 }
 
 // create writes the settings last, so that an Init that is cut short can be run again.
-func create(dir, settings string) (identity.Seed, error) {
-	if _, err := os.Stat(filepath.Join(dir, KeyFile)); errors.Is(err, fs.ErrNotExist) {
-		if err := Save(filepath.Join(dir, NeverRunFile), ""); err != nil {
-			return identity.Seed{}, err
+func create(dir string, name identity.Name, settings string) (identity.Seed, error) {
+	seed, err := readKey(filepath.Join(dir, KeyFile))
+	if err == nil {
+		err = CheckOwner(dir, ownerFileOf(name, seed))
+	} else if errors.Is(err, fs.ErrNotExist) {
+		if err = checkNewcomer(dir, ""); err == nil {
+			err = Save(filepath.Join(dir, NeverRunFile), "")
 		}
 	}
-	seed, err := ensureKey(filepath.Join(dir, KeyFile))
-	if err == nil {
+	if err != nil {
+		return seed, err
+	}
+	seed, err = ensureKey(filepath.Join(dir, KeyFile))
+	if _, noToken := readToken(dir); err == nil && noToken != nil {
 		err = Save(filepath.Join(dir, TokenFile), NewToken()+"\n")
 	}
 	if err == nil {
@@ -85,8 +90,8 @@ func Join(dir string, m identity.Membership) error {
 		if err == nil && old.Network.Authority != m.Network.Authority {
 			return fmt.Errorf("%s already belongs to the network %s, and the certificate is from %s", s.name, old.Network, m.Network)
 		}
-		if _, noData := os.Stat(filepath.Join(dir, DataDir)); noData == nil && m.Notice != (identity.Notice{}) && old.Certificate != m.Certificate {
-			return fmt.Errorf("%s holds the mail of earlier keys: move it away, and join again", filepath.Join(dir, DataDir))
+		if err := CheckOwner(dir, ownerFileOf(s.name, seed)); err != nil {
+			return err
 		}
 		return Save(filepath.Join(dir, CertificateFile), m.String()+"\n")
 	})

@@ -161,6 +161,10 @@ func readKey(path string) (identity.Seed, error) {
 	if err != nil {
 		return identity.Seed{}, err
 	}
+	return parseKey(path, text)
+}
+
+func parseKey(path, text string) (identity.Seed, error) {
 	digits, ok := strings.CutPrefix(strings.TrimSpace(text), keyPrefix)
 	seed, err := hex.DecodeString(digits)
 	if !ok || err != nil || len(seed) != len(identity.Seed{}) {

@@ -27,6 +27,9 @@ const (
 	// NeverRunFile says that no friend can hold anything of this node yet, so that its first start need not wait for
 	// them all. It is made with the key, is in no backup, and is removed by the store before its first write.
 	NeverRunFile = "never-run"
+	// RestoredFile says that the node may have run elsewhere since data/ was written. It is made by a restore, and is
+	// removed by the store once that has noted it.
+	RestoredFile = "restored"
 )
 
 // The addresses of a node whose settings give none.

@@ -11,8 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// There are two locks. Whoever edits a folder locks the directory for a moment. A running node locks its key file,
-// which is never replaced. The kernel holds both, so they need no room on the disk and end with their process.
+// Whoever edits a folder locks the directory for a moment. A running node locks its key file, and marks the directory
+// where the system can, since a key that is lost and put back is another file. The kernel holds all these, so they
+// need no room on the disk and end with their process.
 
 // ErrRunning refuses a second node on one folder.
 var ErrRunning = errors.New("another node is already running on this folder")
@@ -22,7 +23,7 @@ var ErrRunning = errors.New("another node is already running on this folder")
 func Claim(dir string) (n Node, claim io.Closer, err error) {
 	err = editing(dir, func() (err error) {
 		if n, err = Load(dir); err == nil {
-			claim, err = lockKey(dir)
+			claim, err = claimFolder(dir)
 		}
 		return err
 	})
@@ -30,22 +31,40 @@ func Claim(dir string) (n Node, claim io.Closer, err error) {
 }
 
 // Running reports whether a node has claimed the folder.
-func Running(dir string) bool {
-	return errors.Is(editing(dir, func() error {
-		claim, err := lockKey(dir)
-		if err == nil {
-			claim.Close()
-		}
-		return err
-	}), ErrRunning)
+func Running(dir string) (yes bool) {
+	editing(dir, func() error { yes = running(dir); return nil })
+	return yes
 }
 
-func lockKey(dir string) (io.Closer, error) {
-	claim, err := lock(filepath.Join(dir, KeyFile), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, fmt.Errorf("%s: %w; stop it first, or give this node a folder of its own with --dir", dir, ErrRunning)
+func running(dir string) bool {
+	claim, err := claimFolder(dir)
+	if err == nil {
+		claim.Close()
 	}
-	return claim, err
+	return errors.Is(err, ErrRunning)
+}
+
+type locks struct{ key, dir io.Closer }
+
+func (c locks) Close() error { return errors.Join(c.key.Close(), c.dir.Close()) }
+
+// claimFolder needs the lock of an edit.
+func claimFolder(dir string) (io.Closer, error) {
+	marked, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	var key io.Closer
+	if err = unix.EWOULDBLOCK; markAlone(marked) {
+		key, err = lock(filepath.Join(dir, KeyFile), unix.LOCK_EX|unix.LOCK_NB)
+	}
+	if err == nil {
+		return locks{key, marked}, nil
+	}
+	if marked.Close(); errors.Is(err, unix.EWOULDBLOCK) {
+		err = fmt.Errorf("%s: %w; stop it first, or give this node a folder of its own with --dir", dir, ErrRunning)
+	}
+	return nil, err
 }
 
 func editing(dir string, edit func() error) error {

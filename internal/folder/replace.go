@@ -29,7 +29,32 @@ func openAuthority(dir string) (a authority, err error) {
 	seed, err := readKey(filepath.Join(dir, authorityKeyFile))
 	a.dir, a.keys = dir, identity.NewKeys(seed)
 	a.network.Authority = a.keys.Public().Verify
-	return a, err
+	if err != nil {
+		return a, err
+	}
+	return a, a.checkKey()
+}
+
+// checkKey looks for a certificate that the key has issued. Any 32 bytes are a key, so damage would make another authority.
+func (a authority) checkKey() (mismatch error) {
+	issued, err := os.Open(filepath.Join(a.dir, issuedDir))
+	if err != nil {
+		return nil // each command says what that means for it
+	}
+	defer issued.Close()
+	for {
+		files, err := issued.ReadDir(1)
+		if err != nil {
+			return mismatch
+		}
+		path := filepath.Join(issued.Name(), files[0].Name())
+		text, _ := ReadText(path)
+		if m, err := identity.ParseMembership(text); err == nil && m.Network.Authority == a.network.Authority {
+			return nil
+		} else if err == nil {
+			mismatch = fmt.Errorf("%s was not issued with the key in %s: that is damaged or another's, so restore it from a backup", path, authorityKeyFile)
+		}
+	}
 }
 
 func issuedPath(dir string, name identity.Name, ext string) string {

@@ -71,6 +71,7 @@ func TestLinesSurviveChat(t *testing.T) {
 		"invisible":  func(s string) string { return "\ufeff" + wrap(s, 30, "\u200b") },
 		"shouted":    strings.ToUpper,
 		"in a talk":  func(s string) string { return "my Voltmesh card via chat: “" + s + "” thanks, see you at 18:00" },
+		"announced":  func(s string) string { return "My Voltmesh " + strings.Split(s, "-")[1] + ": " + s },
 		"in code":    func(s string) string { return "```\n" + s + "\n```\nbye" },
 	} {
 		if got, err := ParseRequest(mangle(request.String())); got != request || err != nil {

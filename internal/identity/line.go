@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"regexp"
 	"strings"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -96,10 +97,8 @@ func (k kind) parse(text string, read func(*wire.Reader)) error {
 
 // find returns what follows each marker of this kind, from the version on.
 func (k kind) find(text string) (found []string) {
-	for _, rest := range strings.Split(text, k.marker())[1:] {
-		if rest != "" && rest[0] <= '9' {
-			found = append(found, rest)
-		}
+	for _, at := range regexp.MustCompile(k.marker()+"[0-9]").FindAllStringIndex(text, -1) {
+		found = append(found, text[at[1]-1:])
 	}
 	return found
 }

@@ -111,6 +111,18 @@ func (f files) makeDir(dir string) error {
 	return f.step("make", dir, func() error { return os.MkdirAll(dir, 0o700) })
 }
 
+// touch makes an empty file, unless there is one.
+func (f files) touch(path string) error {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return nil // one with a bad inode still has its name
+	}
+	file, err := f.open(path, os.O_CREATE)
+	if err == nil {
+		file.Close()
+	}
+	return err
+}
+
 // remove counts a file that is not there as removed.
 func (f files) remove(path string) error {
 	if !exists(path) {

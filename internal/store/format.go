@@ -44,24 +44,15 @@ func checkFormat(data string) error {
 // left gives up a file that the node can make again.
 func (f files) markFormat() error {
 	data := filepath.Dir(f.dir)
-	create := func() error {
-		file, err := f.open(filepath.Join(data, FormatFile), os.O_CREATE)
-		if err == nil {
-			file.Close()
+	err := f.touch(filepath.Join(data, FormatFile))
+	for _, spare := range []string{filepath.Join(data, cacheDir), f.path(reserveFile)} {
+		if full(err) {
+			os.RemoveAll(spare)
+			err = f.touch(filepath.Join(data, FormatFile))
 		}
-		return err
 	}
-	if !exists(filepath.Join(data, FormatFile)) {
-		err := create()
-		for _, spare := range []string{filepath.Join(data, cacheDir), f.path(reserveFile)} {
-			if full(err) {
-				os.RemoveAll(spare)
-				err = create()
-			}
-		}
-		if err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
 	return f.syncDir(data)
 }

@@ -39,7 +39,7 @@ type head struct {
 	name        string
 	generation  uint64 // segments of earlier ones are erased
 	first, next uint64 // these records were synced and have not been dropped
-	lost        uint64 // how many of them are known to be missing
+	holes       uint64 // a digest of those that are known to be missing, or 0; format 2 had their number
 }
 
 func validName(name string) bool {
@@ -89,7 +89,7 @@ func decodeHeader(file []byte) (header, bool) {
 }
 
 func (h head) encode() []byte {
-	return slot{[4]uint64{h.generation, h.first, h.next, h.lost}, h.name}.encode()
+	return slot{[4]uint64{h.generation, h.first, h.next, h.holes}, h.name}.encode()
 }
 
 // decodeHeads returns a head for every slot. One that is damaged comes from the copy, or else is free.

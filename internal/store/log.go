@@ -1,6 +1,8 @@
 package store
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"sort"
 )
@@ -51,10 +53,25 @@ func (l log) segmentOf(index uint64) segment {
 	return l.segments[sort.Search(len(l.segments), func(i int) bool { return index < l.segments[i].first })-1]
 }
 
+// missing returns the holes that have not been dropped.
+func (l log) missing() (holes []hole, records uint64) {
+	for _, h := range l.holes {
+		if h.first = max(h.first, l.first); h.first < h.next {
+			holes, records = append(holes, h), records+h.next-h.first
+		}
+	}
+	return holes, records
+}
+
 func (l log) head() head {
 	h := head{name: l.name, generation: l.generation, first: l.first, next: l.next}
-	for _, hole := range l.holes {
-		h.lost += max(hole.next, l.first) - max(hole.first, l.first)
+	if holes, _ := l.missing(); len(holes) > 0 {
+		var b []byte
+		for _, hole := range holes {
+			b = binary.AppendUvarint(binary.AppendUvarint(b, hole.first), hole.next)
+		}
+		sum := sha256.Sum256(b)
+		h.holes = binary.BigEndian.Uint64(sum[:]) | 1<<63 // so it is neither 0 nor a number of records
 	}
 	return h
 }

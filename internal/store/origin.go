@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -25,6 +26,7 @@ const (
 	damaged
 	copied
 	old
+	restored
 )
 
 var causes = [...]disk.Origin{
@@ -34,6 +36,7 @@ var causes = [...]disk.Origin{
 	damaged:  {Suspect: "the store was damaged"},
 	copied:   {Suspect: "data/ is a copy, not the files that this node made"},
 	old:      {Suspect: "data/ is older than what this node last wrote"},
+	restored: {Suspect: "the node was restored, and may have run elsewhere since data/ was written"},
 }
 
 // A fileID tells a file from its copies. A part that the file system does not keep across restarts is zero.
@@ -70,7 +73,7 @@ func (v *survey) judge() cause {
 	headsPath := v.files.path(headsFile)
 	bare := v.segments == 0 && v.header.cause <= neverRun
 	switch {
-	case bare && v.hasSign() && !v.behindMark():
+	case bare && slices.Contains(v.signs, folder.NeverRunFile) && !v.behindMark():
 		return neverRun // the heads may be half made, as the sign stays until they are whole
 	case bare && !exists(headsPath):
 		return empty
@@ -82,6 +85,8 @@ func (v *survey) judge() cause {
 		return copied
 	case v.behindMark():
 		return old
+	case slices.Contains(v.signs, folder.RestoredFile):
+		return restored
 	case ownEmpty && v.header.cause == neverRun:
 		return neverRun
 	case ownEmpty:
@@ -90,9 +95,9 @@ func (v *survey) judge() cause {
 	return trusted
 }
 
-// hasSign does not count a sign that cannot be removed, which would outlive the node's first run.
-func (v *survey) hasSign() bool {
-	return exists(filepath.Join(v.node, folder.NeverRunFile)) && writable(v.node)
+// hasSign does not count a sign that cannot be removed, which would outlive the start that it is for.
+func hasSign(nodeDir, name string) bool {
+	return exists(filepath.Join(nodeDir, name)) && writable(nodeDir)
 }
 
 // behindMark does not count a mark that cannot be written while the store can, as nothing could ever reset it.

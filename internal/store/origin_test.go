@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -335,4 +336,27 @@ func FuzzSegment(f *testing.F) {
 			t.Error("an append was lost")
 		}
 	})
+}
+
+func TestALossThatHasPassedExcusesNoOther(t *testing.T) {
+	t.Parallel()
+	r, _ := healthy(t)
+	paths := r.segments(disk.Own)
+	r.reading = func(path string, _ int64, _ int) (int, error) {
+		if path == paths[1] {
+			return 0, syscall.EIO
+		}
+		return 0, nil
+	}
+	staysUntilOwnWrite(r.reopen(), damaged)
+	r.reading = nil
+	edit(t, paths[0], flip(-1))
+	r.reopen().expect(damaged)
+}
+
+func TestARestoreEndsTheTrustInAStore(t *testing.T) {
+	t.Parallel()
+	r, _ := healthy(t)
+	must(t, os.WriteFile(filepath.Join(r.node, folder.RestoredFile), nil, 0o600))
+	staysUntilOwnWrite(r.reopen(), restored)
 }

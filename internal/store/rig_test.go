@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
 )
 
 // A rig drives a store as the daemon does.
@@ -19,6 +20,7 @@ type rig struct {
 	*Store
 	t        testing.TB
 	node     string
+	owner    identity.Certificate
 	before   func(step, path string) error
 	reading  func(path string, offset int64, n int) (int, error)
 	segment  int64 // replaces the size of a segment, unless it is 0
@@ -54,7 +56,7 @@ func (r *rig) reopen() *rig {
 	finished := make(chan string, maxLogs)
 	r.finished = finished
 	resume := r.broke.Swap(nil) == nil
-	s, err := open(r.node, Events{func(log string) { finished <- log }, func(err error) { r.broke.Store(&err) }}, resume, hooks{r.before, r.reading})
+	s, err := open(r.node, r.owner, Events{func(log string) { finished <- log }, func(err error) { r.broke.Store(&err) }}, resume, hooks{r.before, r.reading})
 	must(r.t, err)
 	r.t.Cleanup(func() { s.Close() })
 	s.space.tidying.Wait()

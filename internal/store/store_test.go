@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
 )
 
 func TestItActsAsMemoryDoes(t *testing.T) {
@@ -198,7 +199,7 @@ func TestADiskThatTakesNoWritesDoesNotStopOpen(t *testing.T) {
 
 func TestNoPermissionStopsOpenWithTheRemedy(t *testing.T) {
 	t.Parallel()
-	_, err := open(newNode(t), Events{}, true, hooks{before: func(string, string) error { return syscall.EACCES }})
+	_, err := open(newNode(t), identity.Certificate{}, Events{}, true, hooks{before: func(string, string) error { return syscall.EACCES }})
 	if err == nil || !strings.Contains(err.Error(), "must be able to write data/") {
 		t.Error(err)
 	}
@@ -213,7 +214,7 @@ func withFile(t *testing.T, name string) string {
 
 func TestALaterFormatIsRefused(t *testing.T) {
 	t.Parallel()
-	if _, err := Open(withFile(t, "store-4.db"), Events{}); err == nil || !strings.Contains(err.Error(), "run the version that wrote it") {
+	if _, err := Open(withFile(t, "store-4.db"), identity.Certificate{}, Events{}); err == nil || !strings.Contains(err.Error(), "run the version that wrote it") {
 		t.Error(err)
 	}
 }
@@ -230,7 +231,7 @@ func TestBuildInstallsAllOrNothing(t *testing.T) {
 		if err := build(syscall.ENOSPC); !errors.Is(err, syscall.ENOSPC) {
 			t.Fatal(err)
 		}
-		if _, err := Open(node, Events{}); !errors.Is(err, ErrFormat1) {
+		if _, err := Open(node, identity.Certificate{}, Events{}); !errors.Is(err, ErrFormat1) {
 			t.Fatal(err)
 		}
 		must(t, build(nil))

@@ -27,8 +27,8 @@ func eachRelease(t *testing.T, test func(t *testing.T, newTown townMaker)) {
 func format2(t *testing.T, folders fixture.Town) townMaker {
 	dir, selfs := unpack(t, folders)
 	story, stores := folders.Read(), map[identity.Name]*store.Store{}
-	for _, name := range all {
-		s, err := store.Open(filepath.Join(dir, string(name)), store.Events{Finished: func(string) {}, Broken: func(error) {}})
+	for i, name := range all {
+		s, err := store.Open(filepath.Join(dir, string(name)), selfs[i].Certificate, store.Events{Finished: func(string) {}, Broken: func(error) {}})
 		if err != nil || s.Damage() != "" {
 			t.Fatal(err, s.Damage())
 		}

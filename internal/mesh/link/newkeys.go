@@ -28,7 +28,10 @@ func (l *Link) showNotice(now time.Duration, to netip.AddrPort) {
 
 func (s *Set) receiveNotice(now time.Duration, r *wire.Reader) bool {
 	n := identity.ReadNotice(r)
-	if r.Err() != nil || s.Noticed == nil || now < s.noticeAt || s.Find(n.Name.ID()) == nil {
+	if r.Err() != nil || s.Noticed == nil || now < s.noticeAt {
+		return false
+	}
+	if s.Find(n.Name.ID()) == nil && !s.self.Notices.Revoked(n.Name) { // a friend that is revoked has no link
 		return false
 	}
 	if s.Noticed(n) != nil {

@@ -1,0 +1,41 @@
+package folder
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+func revocation(name identity.Name) identity.Notice {
+	return identity.IssueNotice(identity.NewKeys(identity.Seed{1}), name, 0, identity.PublicKeys{})
+}
+
+func TestANoticeOutlivesEitherDisk(t *testing.T) {
+	for _, failing := range []string{noticesFile, filepath.Join(DataDir, noticesFile)} {
+		dir, n, _ := sample(t)
+		check(t, os.MkdirAll(filepath.Join(dir, failing), dirMode)) // it can be neither read nor replaced
+		must(n.Announce(dir, revocation("b")))
+		check(t, os.Remove(filepath.Join(dir, failing)))
+		if !must(n.Notices(dir)).Revoked("b") {
+			t.Errorf("the revocation was forgotten when %s failed", failing)
+		}
+	}
+}
+
+func TestABackupHoldsTheNoticesAboutFriendsAndTheLatestOthers(t *testing.T) {
+	dir, n, _ := sample(t)
+	notices := []identity.Notice{revocation("b")}
+	for i := range 2 * backupNotices {
+		notices = append(notices, revocation(identity.Name(fmt.Sprintf("n%062d", i))))
+	}
+	must(n.Announce(dir, notices...))
+	path, restored := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	check(t, must(NewBackup(dir)).Save(path, passphrase))
+	check(t, must(ReadBackup(path, passphrase)).Restore(restored))
+	if set := must(n.Notices(restored)); !set.Revoked("b") || !set.Revoked(notices[len(notices)-1].Name) {
+		t.Errorf("%d notices were restored", len(set.All()))
+	}
+}

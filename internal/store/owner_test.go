@@ -1,0 +1,98 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/fixture"
+)
+
+func certificate(name identity.Name, seed byte) identity.Certificate {
+	return identity.Issue(identity.NewKeys(identity.Seed{}), name, identity.NewKeys(identity.Seed{seed}).Public())
+}
+
+func names(t *testing.T, dir string) (all []string) {
+	must(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, _ fs.DirEntry, err error) error {
+		all = append(all, path)
+		return err
+	}))
+	return all
+}
+
+func expectForeign(t *testing.T, node string, owner identity.Certificate) {
+	t.Helper()
+	before := names(t, node)
+	if _, err := Open(node, owner, Events{}); !errors.Is(err, folder.ErrForeign) || !slices.Equal(before, names(t, node)) {
+		t.Errorf("%s opened %s with %v, and left %v", owner.Name, filepath.Base(node), err, names(t, node))
+	}
+}
+
+func TestAStoreOpensOnlyForItsOwner(t *testing.T) {
+	t.Parallel()
+	clinic := certificate("clinic", 1)
+	for _, gone := range []string{"nothing", folder.OwnerFile(clinic.Name, clinic.Keys), DirName} {
+		r := (&rig{t: t, node: newNode(t), owner: clinic}).reopen()
+		r.add(disk.Own, []byte("mail"))
+		must(t, errors.Join(r.Close(), os.RemoveAll(filepath.Join(r.node, folder.DataDir, gone))))
+		for _, other := range []identity.Certificate{certificate("school", 2), certificate("clinic", 2), certificate("school", 1)} {
+			expectForeign(t, r.node, other)
+		}
+		r.reopen()
+	}
+}
+
+func TestTheOwnerOfAReleasedStoreIsToldByItsTraces(t *testing.T) {
+	t.Parallel()
+	for trace, c := range map[string]struct {
+		town        fixture.Town
+		of, takenBy string
+		newKey      bool
+	}{
+		"the cache":         {fixture.Format2Last, fixture.Clinic, fixture.Shelter, false},
+		"a shelf":           {fixture.Format2, fixture.Mast, fixture.Farm, false},
+		"the conversations": {fixture.Format2, fixture.Shelter, fixture.Clinic, false},
+		"a key that is new": {fixture.Format1, fixture.Clinic, fixture.Shelter, true},
+	} {
+		t.Run(trace, func(t *testing.T) {
+			dir := t.TempDir()
+			must(t, c.town.Unpack(dir))
+			owners := map[string]identity.Certificate{}
+			for _, name := range fixture.Names {
+				n, err := folder.Load(filepath.Join(dir, name))
+				must(t, err)
+				owners[name] = n.Membership.Certificate
+				must(t, CheckOwner(filepath.Join(dir, name), owners[name]))
+			}
+			node := filepath.Join(dir, c.of)
+			if c.newKey {
+				withSign(t, node)
+			}
+			if err := CheckOwner(node, owners[c.takenBy]); !errors.Is(err, folder.ErrForeign) {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestADamagedCacheDisownsNoStore(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(t, fixture.Format2Last.Unpack(dir))
+	node := filepath.Join(dir, fixture.Clinic)
+	n, err := folder.Load(node)
+	must(t, err)
+	zeros := func([]byte) []byte { return make([]byte, 20) }
+	for _, damage := range [][]func([]byte) []byte{{flip(3), flip(90)}, {zeros, zeros}} {
+		for i, name := range []string{"place", "book"} {
+			edit(t, filepath.Join(node, folder.DataDir, cacheDir, name), damage[i])
+		}
+		must(t, CheckOwner(node, n.Membership.Certificate))
+	}
+}
