@@ -134,13 +134,13 @@ func eachOfColumn(lines []string, skipped int, visit func(string) error) error {
 			err = errors.New("this may be a row or a comment: remove the line, or the # at its start")
 		case total.MatchString(line):
 			err = errTotal
+		case slices.EqualFunc(row, titles, strings.EqualFold):
+		case slices.ContainsFunc(row, header.MatchString):
+			err = fmt.Errorf("this looks like a header, and so does line %d: remove one of the two", skipped+1)
 		case len(row) > len(titles):
 			err = fmt.Errorf("this row has more cells than the header: give each column a title, and put a cell that has a %q in quotes", table.Comma)
 		case column >= len(row) || blank(row[column]):
 			err = errors.New("this row has no name")
-		case slices.EqualFunc(row, titles, strings.EqualFold):
-		case slices.ContainsFunc(row, header.MatchString) && slices.Contains(titles, row[column]):
-			err = errors.New("this looks like the header of another table: keep all names in one")
 		case column > 0 && row[column][0] == ' ' && titles[column][0] != ' ' && slices.ContainsFunc(row[column+1:], isName):
 			err = fmt.Errorf("%.80q may be the name, or the rest of the cell before it: remove its space, or put that cell in quotes", row[column])
 		default:

@@ -49,7 +49,8 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		"family,name\nNg,home-1\nTotal,1":                 "line 3: this looks like a sum",
 		"home-1\nTotal":                                   "line 2: this looks like a sum",
 		"2 Quay St,home-1\naddress,name":                  `line 1: "home-1" may be a name or a title`,
-		"name,family\nhome-1,Ng\nfamily,name\nLee,home-2": "line 3: this looks like the header",
+		"name,family\nhome-1,Ng\nfamily,name\nLee,home-2": "line 3: this looks like a header",
+		"Nodes,East\nhousehold,name\nBaker,home-1":        "line 2: this looks like a header, and so does line 1",
 		long.String():                                     "at most 50000",
 	} {
 		if _, err := ParseList(text); err == nil || !strings.Contains(err.Error(), words) {

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"net/textproto"
 	"strings"
 	"unicode/utf8"
 
@@ -44,7 +45,8 @@ func (s *server) sendBatch(r *http.Request) (any, error) {
 	}
 	offers, together := make([]mail.Offer, len(batch.Messages)), mail.Batch{}
 	for i, m := range batch.Messages {
-		offers[i] = mail.Offer{Body: m.Body, IdempotencyKey: m.Key, Deadline: terms.Deadline, Urgent: terms.Urgent, Batch: together}
+		key := textproto.TrimString(m.Key) // as a header is, so that it is the same key in both calls
+		offers[i] = mail.Offer{Body: m.Body, IdempotencyKey: key, Deadline: terms.Deadline, Urgent: terms.Urgent, Batch: together}
 		if offers[i].To, err = identity.ParseName(m.To); err != nil {
 			return nil, badRequest("message %d: %v", i+1, err)
 		}

@@ -25,3 +25,11 @@ func TestARequestIsReadWhollyOrRefused(t *testing.T) {
 		t.Errorf("an empty message got %d %s", w.Code, w.Body)
 	}
 }
+
+func TestABatchHasTheKeyThatAHeaderWouldHave(t *testing.T) {
+	f := newFake()
+	record(f, http.MethodPost, "/v1/batch", "right", strings.NewReader(`{"messages": [{"to": "a", "key": " order 41 "}]}`))
+	if offer := f.look(); offer == nil || offer.IdempotencyKey != "order 41" {
+		t.Errorf("the offer is %+v", offer)
+	}
+}
