@@ -82,6 +82,19 @@ func TestClinicInABrowser(t *testing.T) {
 	browse(t, "clinic.test.js", members)
 }
 
+// TestMishapsInABrowser gives internal/page/browser a clinic with nine homes.
+func TestMishapsInABrowser(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	members := map[string]*member{"clinic": enroll(authority, "clinic")}
+	for i := range 9 {
+		home := enroll(authority, fmt.Sprint("home-", i+1))
+		members[home.name] = home
+		befriend(members["clinic"], home)
+	}
+	browse(t, "mishaps.test.js", members)
+}
+
 // browse starts the nodes, and runs one file of tests against them.
 func browse(t *testing.T, file string, members map[string]*member) {
 	const pageDir = "../../internal/page"
@@ -96,7 +109,7 @@ func browse(t *testing.T, file string, members map[string]*member) {
 	check(t, err)
 	_, err = os.ReadDir(filepath.Join(pageDir, "browser")) // so that go test does not answer from its cache after an edit there
 	check(t, err)
-	cmd := exec.CommandContext(t.Context(), node, "--test", "--test-reporter=spec", filepath.Join(pageDir, "browser", file))
+	cmd := exec.CommandContext(t.Context(), node, "--test", "--test-timeout=480000", "--test-reporter=spec", filepath.Join(pageDir, "browser", file))
 	cmd.Env = append(os.Environ(), "VOLTMESH_RIG="+string(setting))
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)

@@ -61,8 +61,23 @@ func (s *server) beginConversations(*http.Request) (any, error) {
 	return done, s.backend.Conversations().Begin()
 }
 
-func (s *server) eraseConversations(*http.Request) (any, error) {
+func (s *server) eraseConversations(r *http.Request) (any, error) {
+	keepUnread, err := boolParameter(r, "keep_unread")
+	if err != nil {
+		return nil, err
+	}
+	if keepUnread {
+		return done, s.backend.Conversations().EraseRead()
+	}
 	return done, s.backend.Conversations().Erase()
+}
+
+func (s *server) ackRead(*http.Request) (any, error) {
+	cursor, err := s.backend.Conversations().ReadCursor()
+	if err == nil && cursor != "" {
+		err = s.backend.Ack(cursor)
+	}
+	return done, err
 }
 
 func (s *server) removeConversation(r *http.Request) (any, error) {

@@ -108,6 +108,7 @@ var (
 		"outbox":      append([]error{mail.ErrBadCursor}, ofMail...),
 		"outcomes":    append([]error{mail.ErrBadCursor}, ofMail...),
 		"inbox":       append([]error{mail.ErrBadCursor}, ofMail...),
+		"ackRead":     append([]error{mail.ErrDiskFull}, ofMail...),
 		"ack":         append([]error{mail.ErrBadCursor, mail.ErrDiskFull}, ofMail...),
 	}
 )

@@ -6,13 +6,9 @@
 package conversation
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"hash/maphash"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -21,18 +17,16 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/store"
 )
 
 const (
 	fileName = "conversations.jsonl"
 	// maxOpen is the most sent messages whose state can still change.
 	maxOpen = 1000
-	// maxUnread bytes of messages that no page has shown stop the copying.
-	maxUnread = 8 << 20
-	// The rest of the file is history. Past maxHistory bytes, it is cut to its newer half.
-	maxHistory = 8 << 20
+	// maxShare bounds a book's most.
+	maxShare = 8 << 20
 	// pageBytes of the file end a page.
 	pageBytes = 256 << 10
 )
@@ -59,124 +53,56 @@ type Book struct {
 	mailbox    Mailbox
 	file       file
 	erasedFile string
+	// So many bytes of messages that no page has shown stop the copying. The rest of the file is history. Past as many
+	// bytes, it is cut to its newer half.
+	most int64
+
+	offering sync.RWMutex // held for reading while the mailbox has an offer, and guards the next
+	unsaid   []messageKey // the latest offers that were cancelled before the node had them
 
 	mu      sync.Mutex // guards the rest, and the file
 	kept    bool
 	edition string // new whenever an offset may have changed its meaning
 	grown   chan struct{}
 	contents
-	erasedTo string // copying never begins before this cursor
-	trouble  error  // why the latest write failed
-}
-
-// contents are what the book knows of its file.
-type contents struct {
-	size        int64
-	inbox       string                   // all before this cursor is in the file, or has been shown, or was freed by a program
-	open        map[string]client.Reason // sent messages whose state can still change
-	unread      map[messageKey]int32     // the size of each one's line
-	unreadBytes int64
-	damaged     bool
-}
-
-// A messageKey takes less memory than a name and an id.
-type messageKey uint64
-
-var keySeed = maphash.MakeSeed()
-
-func keyOf(with, id string) messageKey {
-	return messageKey(maphash.Comparable(keySeed, [2]string{with, id}))
+	atEnd      bool   // the copying has reached the inbox's end since the cursor last went back
+	erasedTo   string // copying never begins before this cursor
+	trouble    error  // why the latest write failed
+	unreadable error  // why the contents are not known
 }
 
 // Open returns the book in a node's data folder. One that cannot be read does not stop the node: Read says why.
 func Open(dir string, mailbox Mailbox) *Book {
-	b := &Book{mailbox: mailbox, file: file(filepath.Join(dir, fileName)), erasedFile: filepath.Join(dir, erasedFileName), grown: make(chan struct{})}
-	b.erasedTo, _ = folder.ReadText(b.erasedFile) // without it, nothing is hidden
+	b := &Book{
+		mailbox: mailbox, file: file(filepath.Join(dir, fileName)), erasedFile: filepath.Join(dir, erasedFileName),
+		most: shareOf(store.DiskSize(dir)), grown: make(chan struct{}),
+	}
 	b.mend()
 	return b
 }
 
-func (b *Book) reset(kept bool) {
-	b.kept, b.edition, b.trouble = kept, rand.Text(), nil
-	b.contents = contents{open: map[string]client.Reason{}, unread: map[messageKey]int32{}}
-	b.grew()
-}
-
-// load reads the file. A cursor does not count past damage, so what that cost is copied again if the inbox still has it.
-func (b *Book) load() {
-	b.reset(true)
-	err := b.file.scan(0, func(l line) bool {
-		if b.damaged = b.damaged || l.damaged; b.damaged && l.Copied != "" {
-			l.Copied, b.inbox = "", ""
-		}
-		b.note(l)
-		return true
-	})
-	b.kept = !errors.Is(err, fs.ErrNotExist)
-}
-
-// mend reads the file, and writes it afresh if it is damaged or has too much history.
-func (b *Book) mend() {
-	b.load()
-	excess := b.size - b.unreadBytes - maxHistory
-	if excess > 0 {
-		excess += maxHistory / 2
-	} else if !b.damaged {
-		return
-	}
-	if b.trouble = b.file.rewrite(excess, b.inbox, b.isUnread, func(line) bool { return false }); b.trouble == nil {
-		b.load()
-	}
-}
-
-func (b *Book) isUnread(l line) bool {
-	_, unread := b.unread[keyOf(l.With, l.ID)]
-	return unread && l.Kind == client.EntryReceived
-}
-
-// note takes account of a line that is on disk.
-func (b *Book) note(l line) {
-	if b.size += l.size; l.Copied != "" {
-		b.inbox = l.Copied
-	}
-	for _, id := range l.ShownIDs {
-		b.unreadBytes -= int64(b.unread[keyOf(l.With, id)])
-		delete(b.unread, keyOf(l.With, id))
-	}
-	switch {
-	case l.Kind == client.EntryReceived && !l.Shown:
-		b.unread[keyOf(l.With, l.ID)] += int32(l.size)
-		b.unreadBytes += l.size
-	case l.Kind == client.EntrySent, l.State == client.Pending, l.Reason == client.Unconfirmed:
-		b.open[l.ID] = l.Reason
-	case l.Kind == client.EntryOutcome:
-		delete(b.open, l.ID)
-	}
-}
-
-func (b *Book) write(lines ...line) error {
-	defer b.grew()
-	if b.trouble = b.file.append(lines); b.trouble != nil {
-		return b.trouble
-	}
-	for _, l := range lines {
-		b.note(l)
-	}
-	if b.size-b.unreadBytes > maxHistory {
-		b.mend()
-	}
-	return nil
-}
+// shareOf leaves room for mail on a small disk, also while the file is written afresh.
+func shareOf(disk int64) int64 { return min(maxShare, disk/8) }
 
 // MarkRead says that a page has shown these messages from one node, so that they may go when they are old.
 func (b *Book) MarkRead(with string, ids []string) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	ids = slices.DeleteFunc(ids, func(id string) bool { _, unread := b.unread[keyOf(with, id)]; return !unread })
-	if len(ids) > 0 && b.write(line{Entry: client.Entry{Kind: kindNote, With: with}, ShownIDs: ids}) != nil {
-		return fmt.Errorf("%w: %v", mail.ErrDiskFull, b.trouble)
+	if err := b.ready(); err != nil {
+		return diskError(err)
 	}
-	return nil
+	ids = slices.DeleteFunc(ids, func(id string) bool { _, unread := b.unread[keyOf(with, id)]; return !unread })
+	if len(ids) == 0 {
+		return nil
+	}
+	return diskError(b.write(line{Entry: client.Entry{Kind: kindNote, With: with}, ShownIDs: ids}))
+}
+
+func diskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
 }
 
 func (b *Book) grew() {
@@ -195,11 +121,15 @@ func (b *Book) Growth() <-chan struct{} {
 func (b *Book) Begin() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.kept {
-		return nil
+	return b.begin()
+}
+
+func (b *Book) begin() error {
+	if err := b.ready(); err != nil || b.kept {
+		return diskError(err)
 	}
 	if err := b.file.create(); err != nil {
-		return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
+		return diskError(err)
 	}
 	b.reset(true)
 	return nil
@@ -217,17 +147,22 @@ func (b *Book) Say(offer mail.Offer) (accepted mail.Accepted, err error) {
 	if open >= maxOpen {
 		return accepted, &mail.Busy{Cause: fmt.Sprintf("%d messages from the page are still waiting", open), RetryAfter: 10 * time.Second}
 	}
-	accepted, err = b.mailbox.Send(offer)
-	if err == nil && b.enter(sent(accepted.ID, offer)) != nil {
+	accepted, err = b.offer(offer)
+	if err == nil && b.enter(sent(accepted.ID, offer)...) != nil {
 		err = context.Canceled
 	}
 	return accepted, err
 }
 
-func sent(id string, offer mail.Offer) line {
-	return line{Entry: client.Entry{
+// sent also tells the message that this one replaces, if its key names one. That word then outlasts this conversation.
+func sent(id string, offer mail.Offer) []line {
+	lines := []line{{Entry: client.Entry{
 		Kind: client.EntrySent, ID: id, With: string(offer.To), Body: offer.Body, At: now(), Key: offer.IdempotencyKey, Urgent: offer.Urgent,
-	}}
+	}}}
+	if _, replaced, ok := strings.Cut(offer.IdempotencyKey, "/again/"); ok && strings.HasPrefix(offer.IdempotencyKey, "page-") {
+		lines = append(lines, line{Entry: client.Entry{Kind: client.EntryAgain, ID: replaced}})
+	}
+	return lines
 }
 
 // enter writes lines, unless the conversations have been erased meanwhile.
@@ -253,10 +188,16 @@ func (b *Book) Read(after string) (client.ConversationPage, error) {
 }
 
 func (b *Book) read(after string) (page client.ConversationPage, damaged bool, _ error) {
+	if err := b.ready(); err != nil {
+		return page, false, err
+	}
 	digits, known := strings.CutPrefix(after, b.edition+".")
 	from, err := strconv.ParseUint(digits, 10, 63)
 	page = client.ConversationPage{
-		Kept: b.kept, Afresh: !known || err != nil, Entries: []client.Entry{}, InboxCursor: cmp.Or(b.inbox, b.erasedTo), Unread: len(b.unread), Full: b.full(),
+		Kept: b.kept, Afresh: !known || err != nil, Entries: []client.Entry{}, Unread: len(b.unread), Full: b.full(),
+	}
+	if b.settled() {
+		page.InboxCursor = b.copied()
 	}
 	if page.Afresh {
 		from = 0
@@ -286,6 +227,6 @@ func (b *Book) read(after string) (page client.ConversationPage, damaged bool, _
 	return page, damaged, nil
 }
 
-func (b *Book) full() bool { return b.unreadBytes >= maxUnread }
+func (b *Book) full() bool { return b.unreadBytes >= b.most }
 
 func now() time.Time { return time.Now().UTC().Truncate(time.Second) }

@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,11 +10,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -239,7 +242,7 @@ func TestAWriteThatWasCutShortIsMadeAgain(t *testing.T) {
 	}
 	text, err := os.ReadFile(string(b.file))
 	check(t, err)
-	check(t, os.WriteFile(string(b.file), text[:len(text)-40], 0o600))
+	check(t, os.WriteFile(string(b.file), text[:bytes.LastIndex(text, []byte(`"body"`))], 0o600))
 	b = b.reopen()
 	check(t, b.copyInbox())
 	expect(t, b, "received one", "gap", "received two")
@@ -248,7 +251,7 @@ func TestAWriteThatWasCutShortIsMadeAgain(t *testing.T) {
 func TestOnlyWhatWasShownIsDropped(t *testing.T) {
 	b, f := newBook(t)
 	check(t, b.Begin())
-	const messages = 2 * (maxUnread + maxHistory) / mail.MaxBody
+	const messages = 2 * (2 * maxShare) / mail.MaxBody
 	f.arrive(slices.Repeat([]string{strings.Repeat("x", mail.MaxBody)}, messages)...)
 	f.inbox[0].From = "never-opened"
 	for shown, rounds := 1, 0; shown < messages; rounds++ {
@@ -267,7 +270,7 @@ func TestOnlyWhatWasShownIsDropped(t *testing.T) {
 		info, err := os.Stat(string(b.file))
 		check(t, err)
 		if entries[0].With != "never-opened" || page.InboxCursor != fmt.Sprint(shown) || page.Unread != 1+len(ids) ||
-			len(ids) == 0 || !page.Full && shown < messages || info.Size() > maxUnread+maxHistory+copyBatch*2*mail.MaxBody {
+			len(ids) == 0 || !page.Full && shown < messages || info.Size() > 2*maxShare+copyBatch*2*mail.MaxBody {
 			t.Fatalf("after %d: %d new, the first from %s, cursor %s, %d unread, %d bytes", shown, len(ids), entries[0].With, page.InboxCursor, page.Unread, info.Size())
 		}
 		check(t, b.MarkRead("b", append(ids, "0")))
@@ -304,4 +307,79 @@ func FuzzFile(f *testing.F) {
 			t.Errorf("the newest entry is lost: %+v", entries)
 		}
 	})
+}
+
+func (b *Book) spoil(t *testing.T, old, new string) {
+	t.Helper()
+	text, err := os.ReadFile(string(b.file))
+	if err != nil || !strings.Contains(string(text), old) {
+		t.Fatalf("no %q in %s: %v", old, text, err)
+	}
+	check(t, os.WriteFile(string(b.file), []byte(strings.Replace(string(text), old, new, 1)), 0o600))
+}
+
+func TestAFlippedBitChangesNoText(t *testing.T) {
+	b, f := newBook(t)
+	check(t, b.Begin())
+	f.arrive("10 mg")
+	check(t, b.copyInbox())
+	b.spoil(t, "MTAgbWc=", "MTEgbWc=")
+	b = b.reopen()
+	check(t, b.copyInbox())
+	expect(t, b, "gap", "received 10 mg")
+}
+
+func TestNoCursorIsGivenForWhatIsNotSynced(t *testing.T) {
+	b, f := newBook(t)
+	check(t, b.Begin())
+	f.arrive("evacuate")
+	check(t, b.copyInbox())
+	syncFile = func(*os.File) error { return syscall.EIO }
+	b = b.reopen()
+	page, err := b.Read("")
+	syncFile = (*os.File).Sync
+	if err != nil || len(page.Entries) != 1 || page.InboxCursor != "" {
+		t.Errorf("got %+v, %v", page, err)
+	}
+	if page, _ := b.Read(""); page.InboxCursor != "1" {
+		t.Errorf("once the disk works: %+v", page)
+	}
+}
+
+func TestTheBookKeepsToItsShareOfASmallDisk(t *testing.T) {
+	const disk = 12 << 20
+	b, f := newBook(t)
+	b.most = shareOf(disk)
+	check(t, b.Begin())
+	f.arrive(slices.Repeat([]string{strings.Repeat("x", 30_000)}, 400)...)
+	for i := range f.inbox {
+		check(t, errors.Join(b.copyInbox(), b.MarkRead("b", []string{fmt.Sprint(i)})))
+		if info, err := os.Stat(string(b.file)); err != nil || info.Size() > disk/3 {
+			t.Fatalf("after %d messages the file has %d bytes: %v", i, info.Size(), err)
+		}
+	}
+	if page, _ := b.Read(""); page.Unread != 0 || page.InboxCursor != "400" {
+		t.Errorf("%d are unread, and the cursor is %s", page.Unread, page.InboxCursor)
+	}
+}
+
+func TestUrgentMailShowsBehindAFlood(t *testing.T) {
+	knownissue.Expect(t, "A flood of unread mail hides urgent mail from the page")
+	b, f := newBook(t)
+	check(t, b.Begin())
+	f.arrive(slices.Repeat([]string{strings.Repeat("x", mail.MaxBody)}, 200)...)
+	f.inbox = append(f.inbox, mail.Message{ID: "urgent", From: "c", Urgent: true})
+	check(t, b.copyInbox())
+	if !slices.ContainsFunc(readAll(t, b), func(e client.Entry) bool { return e.Urgent }) {
+		t.Error("the urgent message is not shown")
+	}
+}
+
+func TestConversationsOutliveTheirDisk(t *testing.T) {
+	knownissue.Expect(t, "A lost disk takes the page's conversations")
+	b, f := newBook(t)
+	check(t, errors.Join(b.Begin(), say(b, "come at noon")))
+	b = Open(t.TempDir(), f) // the mailbox has caught up from its friends
+	check(t, errors.Join(b.Begin(), b.copyInbox(), b.copyOutcomes()))
+	expect(t, b, "sent come at noon")
 }

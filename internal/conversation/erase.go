@@ -3,7 +3,7 @@ package conversation
 import (
 	"cmp"
 	"errors"
-	"fmt"
+	"syscall"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
@@ -17,24 +17,48 @@ const erasedFileName = "conversations.erased"
 func (b *Book) Erase() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	err := b.file.remove() // first, since it makes room on a full disk
-	if err == nil {
-		b.erasedTo = cmp.Or(b.inbox, b.erasedTo)
-		b.reset(false)
+	return b.erase()
+}
+
+func (b *Book) erase() error {
+	b.ready() // one that cannot be read can still be erased
+	erasedTo := cmp.Or(b.inbox, b.passed, b.erasedTo)
+	save := func() error {
+		if erasedTo == "" {
+			return nil
+		}
+		return folder.Save(b.erasedFile, erasedTo)
 	}
-	if err == nil && b.erasedTo != "" {
-		err = folder.Save(b.erasedFile, b.erasedTo)
+	unsaved := save()
+	if err := b.file.remove(); err != nil {
+		return diskError(err)
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
+	b.erasedTo = erasedTo
+	if b.reset(false); unsaved != nil { // the disk was full, and now has room
+		return diskError(save())
 	}
 	return nil
+}
+
+// EraseRead erases all but the unread messages, and goes on keeping conversations.
+func (b *Book) EraseRead() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.ready(); err != nil || !b.kept {
+		return diskError(err)
+	}
+	err := b.rewrite(0, func(line) bool { return true })
+	if errors.Is(err, syscall.ENOSPC) && b.unreadable == nil && len(b.unread)+len(b.lost) == 0 {
+		return errors.Join(b.erase(), b.begin())
+	}
+	return diskError(err)
 }
 
 // Remove cancels what is pending in one conversation, and erases all of it but the unread messages.
 func (b *Book) Remove(with string) error {
 	var pending []string
 	b.mu.Lock()
+	unready := b.ready()
 	kept := b.kept
 	err := b.file.scan(0, func(l line) bool {
 		if reason, open := b.open[l.ID]; open && reason == "" && l.Kind == client.EntrySent && l.With == with {
@@ -46,8 +70,8 @@ func (b *Book) Remove(with string) error {
 	if !kept {
 		return nil
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
+	if err := cmp.Or(unready, err); err != nil {
+		return diskError(err)
 	}
 	for _, id := range pending {
 		if _, err := b.Cancel(id); err != nil && !errors.Is(err, mail.ErrNoSuchID) {
@@ -56,18 +80,14 @@ func (b *Book) Remove(with string) error {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.kept {
-		return nil
+	if err := b.ready(); err != nil || !b.kept {
+		return diskError(err)
 	}
 	sent := map[string]bool{}
-	err = b.file.rewrite(0, b.inbox, b.isUnread, func(l line) bool {
+	return diskError(b.rewrite(0, func(l line) bool {
 		if l.Kind == client.EntrySent && l.With == with {
 			sent[l.ID] = true
 		}
 		return l.With == with || l.With == "" && sent[l.ID]
-	})
-	if b.load(); err != nil {
-		return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
-	}
-	return nil
+	}))
 }

@@ -1,7 +1,9 @@
 package conversation
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -62,5 +64,111 @@ func TestEveryDeviceLearnsWhatWasReadAndWhatCameLate(t *testing.T) {
 	}
 	if all := readAll(t, b.reopen()); all[0].Unread || !all[1].Unread || all[1].DelayS != 3600 {
 		t.Errorf("a new device got %+v", all)
+	}
+}
+
+// removed returns a book from which "private" has been removed, and which has "before" and "after" that.
+func removed(t *testing.T) *Book {
+	b, f := newBook(t)
+	check(t, b.Begin())
+	f.arrive("private", "before")
+	f.inbox[0].From = "patient"
+	check(t, errors.Join(b.copyInbox(), b.MarkRead("patient", []string{"0"}), b.MarkRead("b", []string{"1"}), b.Remove("patient")))
+	f.arrive("after")
+	check(t, errors.Join(b.copyInbox(), b.MarkRead("b", []string{"2"})))
+	return b
+}
+
+func TestNoDamagedByteBringsBackWhatWasRemovedOrLosesTheRest(t *testing.T) {
+	whole := removed(t)
+	text, err := os.ReadFile(string(whole.file))
+	check(t, err)
+	for i := 0; i < len(text); i += 5 {
+		spoilt := slices.Clone(text)
+		spoilt[i] ^= 1
+		check(t, os.WriteFile(string(whole.file), spoilt, 0o600))
+		b := whole.reopen().reopen()
+		check(t, b.copyInbox())
+		var got []string
+		for _, e := range readAll(t, b) {
+			if e.Kind == client.EntryReceived {
+				got = append(got, string(e.Body))
+			}
+		}
+		if slices.Sort(got); !slices.Equal(got, []string{"after", "before"}) || len(b.unread) > 1 {
+			t.Fatalf("after damage at byte %d the book has %q, and %d are unread", i, got, len(b.unread))
+		}
+	}
+}
+
+func TestNothingIsCopiedUntilTheFilesHaveBeenRead(t *testing.T) {
+	for _, name := range []string{fileName, erasedFileName} {
+		b := removed(t)
+		check(t, os.WriteFile(b.erasedFile, nil, 0o600))
+		path := filepath.Join(filepath.Dir(b.erasedFile), name)
+		check(t, errors.Join(os.Rename(path, path+"-away"), os.Mkdir(path, 0o700))) // reading a folder fails
+		b = b.reopen()
+		if b.copyInbox() == nil {
+			t.Errorf("it went on without %s", name)
+		}
+		check(t, errors.Join(os.Remove(path), os.Rename(path+"-away", path), b.copyInbox()))
+		expect(t, b, "received before", "received after", "read")
+	}
+}
+
+func TestTheErasureIsOnDiskBeforeTheFileGoes(t *testing.T) {
+	b := removed(t)
+	check(t, os.MkdirAll(string(b.file)+".new/stuck", 0o700)) // so that it gets no further
+	if b.Erase() == nil {
+		t.Fatal("the file was removed")
+	}
+	check(t, os.Remove(string(b.file)))
+	b = b.reopen()
+	check(t, errors.Join(b.Begin(), b.copyInbox()))
+	expect(t, b)
+}
+
+func TestErasingWhatWasReadKeepsTheRestAndGoesOn(t *testing.T) {
+	b := removed(t)
+	f := b.mailbox.(*fake)
+	f.arrive("unread")
+	check(t, errors.Join(b.copyInbox(), say(b, "sent"), b.EraseRead()))
+	f.arrive("later")
+	b = b.reopen()
+	check(t, b.copyInbox())
+	expect(t, b, "received unread", "received later")
+}
+
+func TestOnlyTheReadFrontOfTheInboxIsFreed(t *testing.T) {
+	b := removed(t)
+	f := b.mailbox.(*fake)
+	f.arrive("unread", "read")
+	check(t, errors.Join(b.copyInbox(), b.MarkRead("b", []string{"4"})))
+	f.arrive("not copied")
+	for _, want := range []string{"3", "5"} {
+		if cursor, err := b.ReadCursor(); cursor != want || err != nil {
+			t.Errorf("got %q, %v, want %s", cursor, err, want)
+		}
+		check(t, b.MarkRead("b", []string{"3"}))
+	}
+}
+
+// The inbox is copied again behind a file of release 245135b, but only once the node has opened.
+func TestWhatIsDealtWithJustAfterAnUpgradeDoesNotReturn(t *testing.T) {
+	for name, deal := range map[string]func(*Book) error{
+		"read":       func(*Book) error { return nil },
+		"removed":    func(b *Book) error { return b.Remove("b") },
+		"erase read": (*Book).EraseRead,
+		"erased":     func(b *Book) error { return errors.Join(b.Remove("c"), b.Erase(), b.Begin()) },
+	} {
+		b, f := newBook(t)
+		f.arrive("old")
+		check(t, os.WriteFile(string(b.file), []byte(`{"kind":"received","id":"0","with":"b","body":"b2xk","inbox":"1"}`+"\n"), 0o600))
+		b = b.reopen()
+		check(t, errors.Join(b.MarkRead("b", []string{"0"}), deal(b)))
+		b = b.reopen()
+		if check(t, b.copyInbox()); len(b.unread) != 0 {
+			t.Errorf("a message that was %s is back", name)
+		}
 	}
 }

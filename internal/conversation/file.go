@@ -2,11 +2,16 @@ package conversation
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
@@ -18,11 +23,15 @@ const kindNote client.EntryKind = "note"
 // A line is an entry on disk.
 type line struct {
 	client.Entry
-	// Copied is how far the inbox has been copied. Release 245135b wrote "inbox" instead, and dropped unread messages
-	// below that, so it does not count.
-	Copied   string   `json:"copied,omitempty"`
+	Copied string `json:"copied,omitempty"` // how far the inbox has been copied
+	// Release 245135b wrote Passed instead. It dropped unread messages below that, so it counts only for erasing.
+	Passed   string   `json:"inbox,omitempty"`
 	ShownIDs []string `json:"shown_ids,omitempty"` // a page has shown these earlier messages
 	Shown    bool     `json:"shown,omitempty"`     // or this one
+	// Holds lists the received messages of a file that was written afresh.
+	Holds []messageKey `json:"holds,omitzero"`
+	// Removed lists those that went while the inbox may still have had them past the cursor.
+	Removed []messageKey `json:"removed,omitempty"`
 
 	size    int64
 	damaged bool
@@ -31,6 +40,33 @@ type line struct {
 var gap = line{Entry: client.Entry{Kind: client.EntryGap}}
 
 func copiedTo(cursor string) line { return line{Entry: client.Entry{Kind: kindNote}, Copied: cursor} }
+
+// A line's last field is the checksum of all before it. Earlier releases wrote none.
+const sumField = `,"sum":"`
+
+func sealed(fields []byte) []byte {
+	return fmt.Appendf(slices.Clip(fields), "%s%08x\"}\n", sumField, crc32.ChecksumIEEE(fields))
+}
+
+func (l line) encode() []byte {
+	text, err := json.Marshal(l)
+	if err != nil { // only a time outside the years 0 to 9999 cannot be
+		l.At = time.Time{}
+		text, _ = json.Marshal(l)
+	}
+	return sealed(text[:len(text)-1])
+}
+
+func decode(text []byte) (l line, whole bool) {
+	if end := bytes.LastIndex(text, []byte(sumField)); end >= 0 && !bytes.Equal(text, sealed(text[:end])) {
+		return l, false
+	}
+	err := json.Unmarshal(text, &l)
+	return l, err == nil && l.Kind != ""
+}
+
+// syncFile is replaced by a test.
+var syncFile = (*os.File).Sync
 
 // A file holds lines of JSON, oldest first. It is open only during a call, so that it costs an idle node nothing.
 type file string
@@ -53,8 +89,8 @@ func (f file) scan(offset int64, visit func(line) bool) error {
 		if size += int64(len(text)); string(text) == "\n" {
 			continue
 		}
-		var l line
-		if err != nil || json.Unmarshal(text, &l) != nil || l.Kind == "" {
+		l, whole := decode(text)
+		if err != nil || !whole {
 			l = line{Entry: gap.Entry, damaged: true}
 		}
 		if l.size, size = size, 0; !visit(l) {
@@ -68,11 +104,7 @@ func (f file) scan(offset int64, visit func(line) bool) error {
 func (f file) append(lines []line) error {
 	text, before := []byte{'\n'}, 0
 	for i := range lines {
-		one, err := json.Marshal(lines[i])
-		if err != nil {
-			return err
-		}
-		text = append(append(text, one...), '\n')
+		text = append(text, lines[i].encode()...)
 		lines[i].size, before = int64(len(text)-before), len(text)
 	}
 	opened, err := os.OpenFile(string(f), os.O_WRONLY, 0)
@@ -85,7 +117,7 @@ func (f file) append(lines []line) error {
 		return err
 	}
 	if _, err = opened.Write(text); err == nil {
-		err = opened.Sync()
+		err = syncFile(opened)
 	}
 	if err != nil {
 		return errors.Join(err, opened.Truncate(size))
@@ -93,9 +125,18 @@ func (f file) append(lines []line) error {
 	return nil
 }
 
-// rewrite leaves out notes, and the oldest lines that are not unread, up to so many bytes. A gap takes their place.
-// It also leaves out the unwanted lines that are not unread.
-func (f file) rewrite(drop int64, inbox string, unread, unwanted func(line) bool) error {
+// sync makes the file outlive a power cut, though the process that wrote it was killed before its own sync.
+func (f file) sync() error {
+	opened, err := os.Open(string(f))
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	return errors.Join(syncFile(opened), folder.SyncDir(filepath.Dir(string(f))))
+}
+
+// replace gives the file the lines that fill puts, or leaves it as it is.
+func (f file) replace(fill func(put func(line)) error) error {
 	aside, err := os.OpenFile(string(f)+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -103,19 +144,7 @@ func (f file) rewrite(drop int64, inbox string, unread, unwanted func(line) bool
 	defer os.Remove(aside.Name())
 	defer aside.Close()
 	buffer := bufio.NewWriter(aside) // it keeps its first error for Flush
-	out := json.NewEncoder(buffer)
-	if drop > 0 {
-		out.Encode(gap)
-	}
-	err = f.scan(0, func(l line) bool {
-		if !unread(l) && (drop > 0 || l.Kind == kindNote || unwanted(l)) {
-			drop -= l.size
-		} else {
-			out.Encode(line{Entry: l.Entry, Shown: l.Kind == client.EntryReceived && !unread(l)})
-		}
-		return true
-	})
-	out.Encode(copiedTo(inbox))
+	err = fill(func(l line) { buffer.Write(l.encode()) })
 	if err := errors.Join(err, buffer.Flush(), aside.Sync()); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package conversation
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -11,7 +10,7 @@ import (
 )
 
 const (
-	// copyBatch is the most messages in one write.
+	// copyBatch is the most messages in one write, on all but a small disk.
 	copyBatch  = 32
 	retryPause = time.Second
 )
@@ -51,31 +50,62 @@ func (b *Book) copyInbox() error {
 func (b *Book) copySome() (more bool, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if err := b.ready(); err != nil {
+		return false, err
+	}
+	if len(b.lost) > 0 {
+		return true, b.copyLost()
+	}
 	if !b.kept || b.full() {
 		return false, nil
 	}
-	messages, cursor, err := b.mailbox.Inbox(cmp.Or(b.inbox, b.erasedTo), copyBatch)
-	if errors.Is(err, mail.ErrBadCursor) && b.inbox+b.erasedTo != "" { // the file is from another node
+	messages, cursor, err := b.mailbox.Inbox(b.copied(), b.batch())
+	if errors.Is(err, mail.ErrBadCursor) && b.copied() != "" { // the file is from another node
 		b.inbox, b.erasedTo = "", ""
 		return true, nil
 	}
-	if err != nil {
+	if err != nil || len(messages) == 0 {
+		b.atEnd = b.atEnd || err == nil
 		return false, err
 	}
-	if len(messages) == 0 {
-		return false, nil
+	lines := linesOf(messages, func(key messageKey) bool { return !b.received[key] && !b.removed[key] }) // or it is there from before the cursor was lost
+	return true, b.write(append(lines, copiedTo(cursor))...)
+}
+
+// copyLost goes one step through the inbox for what damage has taken, and at its end gives up the rest.
+func (b *Book) copyLost() error {
+	messages, cursor, err := b.mailbox.Inbox(b.searched, b.batch())
+	if err != nil {
+		return err
 	}
-	var lines []line
-	for _, m := range messages {
-		l := line{Entry: client.Entry{
-			Kind: client.EntryReceived, ID: m.ID, With: string(m.From), Body: m.Body, At: now().Add(-m.Age.Truncate(time.Second)), Urgent: m.Urgent,
-			DelayS: int(m.Age.Seconds()),
-		}}
-		if !b.isUnread(l) { // or it is there from before the cursor was lost
-			lines = append(lines, l)
+	b.searched = cursor
+	if len(messages) == 0 {
+		clear(b.lost)
+		b.grew()
+	} else if lines := linesOf(messages, func(key messageKey) bool { return b.lost[key] }); len(lines) > 0 {
+		if err = b.write(lines...); err != nil {
+			b.searched = ""
 		}
 	}
-	return len(messages) == copyBatch, b.write(append(lines, copiedTo(cursor))...)
+	return err
+}
+
+func (b *Book) batch() int { return int(max(1, copyBatch*b.most/maxShare)) }
+
+func linesOf(messages []mail.Message, wanted func(messageKey) bool) (lines []line) {
+	for _, m := range messages {
+		if wanted(keyOf(string(m.From), m.ID)) {
+			lines = append(lines, received(m))
+		}
+	}
+	return lines
+}
+
+func received(m mail.Message) line {
+	return line{Entry: client.Entry{
+		Kind: client.EntryReceived, ID: m.ID, With: string(m.From), Body: m.Body, At: now().Add(-m.Age.Truncate(time.Second)), Urgent: m.Urgent,
+		DelayS: int(m.Age.Seconds()),
+	}}
 }
 
 func (b *Book) copyOutcomes() (err error) {

@@ -1,7 +1,7 @@
 // The parts of the API's answers that the page uses. docs/openapi.yaml describes them.
 
 export interface Entry {
-  kind: "received" | "sent" | "outcome" | "cancel" | "read" | "gap";
+  kind: "received" | "sent" | "outcome" | "cancel" | "read" | "again" | "gap";
   id: string;
   with: string;
   body?: string;

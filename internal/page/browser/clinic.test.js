@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
-import { bodies, browser, complaints, goTo, inspect, open, phone, say, sayBriefly, see, voltmesh, writeTo } from "./rig.js";
+import { bodies, browser, complaints, goTo, inspect, open, phone, readAll, say, sayBriefly, see, voltmesh, writeTo } from "./rig.js";
 
 const page = await open("clinic", phone);
 page.on("dialog", (dialog) => dialog.accept(dialog.type() === "prompt" ? " Home-4 " : undefined));
@@ -25,14 +25,16 @@ const back = () => page.getByRole("link", { name: "Back" }).click();
 /** @param {string} name */
 const press = (name, on = page) => on.getByRole("button", { name, exact: true }).click();
 
-/** @returns {Promise<string[]>} the texts that the node holds to be unread */
-const unreadAtNode = () =>
+const entriesAtNode = () =>
   page.evaluate(async () => {
     const answer = await fetch("v1/conversations", { headers: { Authorization: `Bearer ${localStorage.getItem("token")}` } });
     /** @type {import("../types.js").ConversationPage} */
     const { entries } = await answer.json();
-    return entries.filter(({ unread }) => unread).map(({ body }) => atob(body ?? ""));
+    return entries;
   });
+
+/** @returns {Promise<string[]>} the texts that the node holds to be unread */
+const unreadAtNode = async () => (await entriesAtNode()).filter(({ unread }) => unread).map(({ body }) => atob(body ?? ""));
 
 test("urgent and unread conversations come first, are marked, and can be searched", async () => {
   await press("Start");
@@ -130,6 +132,7 @@ test("a message that was not sent hides no newer mail, and can be sent again", a
   await page.route("**/v1/conversations/home-7?*", (route) => route.fulfill({ status: 400, json: { error: "no good" } }), { times: 1 });
   await say(page, "Refused at first");
   await see(page, ".bubble", "Not sent");
+  await readAll(page);
   await back();
   await arrive(7, "We need water");
   await see(page, "#peers a", "home-7", "We need water", "1 failed", "1 new");
@@ -239,12 +242,17 @@ test("the page removes a friend", async () => {
 
 test("erased conversations stay erased, though the inbox still has them", async () => {
   await goTo(page, "This node");
+  const unread = await unreadAtNode();
   await press("Erase conversations");
+  await see(page, "#erase output", "erased");
+  assert.deepEqual([await unreadAtNode(), (await entriesAtNode()).length], [unread, unread.length]);
   await goTo(page, "Messages");
-  await press("Start");
   await arrive(1, "After the erasing");
   await page.getByRole("link", { name: "After the erasing" }).click();
   await see(page, ".bubble", "After the erasing");
-  assert.deepEqual([await rows(), await bodies(page)], [["home-1"], ["After the erasing"]]);
+  assert.deepEqual(
+    (await bodies(page)).filter((text) => !unread.includes(text)),
+    ["After the erasing"],
+  );
   assert.match(await voltmesh("clinic", ["inbox"]), /chest pain/);
 });

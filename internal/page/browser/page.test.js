@@ -14,6 +14,7 @@ import {
   open,
   otherName,
   phone,
+  readAll,
   say,
   sayBriefly,
   see,
@@ -49,6 +50,7 @@ test("a message is delivered, and answered", async () => {
   assert.equal(await voltmesh(clinic, ["inbox", "--ack"]), `[urgent] ${home}: We need insulin for two people by tonight.`);
   await voltmesh(clinic, ["send", home, "A boat leaves at four. Can someone meet it at the school?"]);
   await see(laptop, ".bubble", "A boat leaves");
+  await readAll(laptop);
   await laptop.getByLabel("Message", { exact: true }).fill("Yes, we will be there.");
   await laptop.keyboard.press("Enter");
   await see(laptop, ".bubble", "we will be there", "Delivered");
@@ -147,12 +149,21 @@ test("a body stays text, and fits a phone", async () => {
   await see(mobile, ".bubble", "not text");
   assert.deepEqual(await bodies(mobile), [...texts, "Data that is not text (3 bytes)"]);
   assert.equal(await mobile.locator("main img, .body b").count(), 0);
-  await mobile.getByRole("log").evaluate((log) => log.scrollTo(0, log.scrollHeight));
+  for (const [i, bubble] of (await mobile.locator(".bubble").all()).entries()) {
+    // Each end of each message rests on the screen, from one call for the status to the next.
+    for (const atTop of i === 1 ? [true, false] : [true]) {
+      await bubble.evaluate((each, atTop) => each.scrollIntoView(atTop), atTop);
+      await mobile.waitForResponse("**/v1/status");
+      await mobile.waitForResponse("**/v1/status");
+    }
+  }
+  await readAll(mobile);
   await mobile.locator("#newer").waitFor({ state: "hidden" });
   await mobile.getByRole("log").evaluate((log) => log.scrollTo(0, 0));
   await voltmesh("harbor", ["send", home, "while you read"]);
   await mobile.getByRole("button", { name: "Show 1 new message" }).click();
   await mobile.locator("#newer").waitFor({ state: "hidden" });
+  await readAll(mobile);
   await say(mobile, "é".repeat(32 * 1024 + 1));
   await see(mobile, "#compose output", "too long");
   await inspect(mobile, "phone-text");
@@ -309,15 +320,20 @@ test("emptying the inbox loses no message that nobody has seen", async () => {
   await page.getByRole("button", { name: "Empty the inbox" }).click();
   await see(page, "#free output", "The rest waits");
   const { mail } = JSON.parse(await voltmesh("harbor", ["status", "--json"]));
+  assert.equal(mail.unread, bulk + 1);
   await goTo(page, "Messages");
   await page.reload();
-  await see(page, "#peers a", home, `${bulk - mail.unread} new`);
+  await see(page, "#peers a", home, /\d+ new/);
+  const copied = Number.parseInt(await page.locator("#peers a", { hasText: home }).locator(".badge").innerText(), 10);
+  assert.ok(copied > 90 && copied < bulk, String(copied));
   await see(page, "#peers a", clinic, "need insulin");
 
   // Each message that comes into view makes room for another, and the rest stay however old they are.
   await page.getByRole("link", { name: home }).click();
+  await page.waitForResponse("**/v1/status"); // the beginning rests on the screen from one of these to the next
+  await page.waitForResponse("**/v1/status");
   await page.locator(".notes").first().scrollIntoViewIfNeeded();
-  await see(page, ".bubble", new RegExp(`\\b${bulk - mail.unread} x`));
+  await see(page, ".bubble", new RegExp(`\\b${copied} x`));
   await page.getByRole("button", { name: "Mark all as read" }).click();
   await see(page, ".bubble", new RegExp(`\\b${bulk - 1} x`));
   await see(page, "#gap", "had been read");
@@ -327,6 +343,15 @@ test("emptying the inbox loses no message that nobody has seen", async () => {
 test("emptying the inbox keeps the conversations, and erasing them does not", async () => {
   laptop.on("dialog", (dialog) => dialog.accept());
   assert.match(await voltmesh(home, ["inbox"]), /harbor/);
+  // The inbox is emptied only of what has been read.
+  await laptop.evaluate(async () => {
+    const headers = { Authorization: `Bearer ${localStorage.getItem("token")}` };
+    /** @type {import("../types.js").ConversationPage} */
+    const { entries } = await (await fetch("v1/conversations", { headers })).json();
+    for (const entry of entries.filter(({ unread }) => unread)) {
+      await fetch(`v1/conversations/${entry.with}/read`, { method: "POST", headers, body: JSON.stringify({ ids: [entry.id] }) });
+    }
+  });
   await goTo(laptop, "This node");
   await laptop.getByRole("button", { name: "Empty the inbox" }).click();
   await see(laptop, "#free output", "emptied");
@@ -335,7 +360,8 @@ test("emptying the inbox keeps the conversations, and erasing them does not", as
   await see(laptop, "#peers a", "harbor");
   await goTo(laptop, "This node");
   await laptop.getByRole("button", { name: "Erase conversations" }).click();
+  await see(laptop, "#erase output", "erased");
   await goTo(laptop, "Messages");
-  await laptop.getByRole("button", { name: "Start" }).waitFor();
+  await laptop.locator("#peers a").last().waitFor({ state: "detached" });
   assert.equal(await laptop.locator("#peers a").count(), 0);
 });

@@ -1,8 +1,10 @@
 // The nodes that cmd/voltmesh/page_test.go has started, and a browser to open their pages in.
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
+import { rm } from "node:fs/promises";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
@@ -48,9 +50,32 @@ export async function voltmesh(node, args, input) {
 
 /**
  * @param {string} node
- * @param {"SIGSTOP" | "SIGCONT"} name
+ * @param {"SIGSTOP" | "SIGCONT" | "SIGKILL"} name
  */
 export const signal = (node, name) => process.kill(rig.pids[node] ?? assert.fail(node), name);
+
+/** @param {string} node */
+const answers = (node) => voltmesh(node, ["status"]).then(Boolean, () => false);
+
+/** @param {string} node */
+export async function kill(node) {
+  signal(node, "SIGKILL");
+  while (await answers(node)) await sleep(50);
+}
+
+/**
+ * Starts a node that was killed, until the tests end.
+ * @param {string} node
+ */
+export async function start(node, { wiped = false } = {}) {
+  const dir = rig.dirs[node] ?? assert.fail(node);
+  if (wiped) await rm(join(dir, "data"), { recursive: true, maxRetries: 5 });
+  const running = spawn(rig.program, ["run", "--dir", dir], { stdio: "ignore" });
+  running.unref();
+  process.on("exit", () => running.kill("SIGKILL"));
+  rig.pids[node] = running.pid ?? assert.fail(node);
+  while (!(await answers(node))) await sleep(50);
+}
 
 /** @type {string[]} errors in scripts, breaches of the security policy, and requests to anything but the node */
 export const complaints = [];
@@ -149,3 +174,9 @@ export const bodies = (page) => page.locator(".bubble .body").allTextContents();
  * @param {string} name
  */
 export const goTo = (page, name) => page.getByRole("navigation").getByRole("link", { name }).click();
+
+/**
+ * Waits until the open conversation has been read.
+ * @param {Page} page
+ */
+export const readAll = (page) => page.locator("#peers a[aria-current] .badge").waitFor({ state: "detached" });

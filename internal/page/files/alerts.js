@@ -12,9 +12,21 @@ const urgent = find("alert-urgent", HTMLInputElement);
 const deadline = find("alert-deadline", HTMLSelectElement);
 const file = find("alert-file", HTMLInputElement);
 
-/** The form is kept with its idempotency key, so that pressing Send again after a lost answer or a reload repeats nothing. */
-const draft = { key: newKey(), list: "", text: "", urgent: true, deadline: "86400", ...JSON.parse(localStorage.getItem("alert") ?? "{}") };
+const draft = { list: "", text: "", urgent: true, deadline: "86400", ...JSON.parse(localStorage.getItem("alert") ?? "{}") };
 [list.value, text.value, urgent.checked, deadline.value] = [draft.list, draft.text, draft.urgent, draft.deadline];
+
+/**
+ * Returns a new idempotency key, unless this text was last tried with no answer and could still be under way. So a second
+ * press repeats nothing, also after a reload or in another tab.
+ */
+function keyForText() {
+  const last = JSON.parse(localStorage.getItem("unanswered alert") ?? "{}");
+  const again = last.text === text.value && Date.now() < last.until;
+  const key = again ? last.key : newKey();
+  if (!again)
+    localStorage.setItem("unanswered alert", JSON.stringify({ key, text: text.value, until: Date.now() + 1000 * Number(deadline.value) }));
+  return { key, again };
+}
 
 function keepForm() {
   Object.assign(draft, { list: list.value, text: text.value, urgent: urgent.checked, deadline: deadline.value });
@@ -73,7 +85,8 @@ async function prepareAgain(id) {
   /** @type {Alert} */
   const alert = await call("GET", `alerts/${id}`);
   const missed = (alert.recipients ?? []).filter(({ state }) => state === "failed").map(({ to }) => to);
-  [list.value, text.value, urgent.checked, draft.key] = [missed.join("\n"), textOf(alert), alert.urgent, newKey()];
+  [list.value, text.value, urgent.checked] = [missed.join("\n"), textOf(alert), alert.urgent];
+  localStorage.removeItem("unanswered alert");
   keepForm();
   list.focus();
 }
@@ -122,13 +135,20 @@ file.addEventListener("change", () => {
 onSubmit("alert", async () => {
   keepForm();
   const body = btoa(Array.from(new TextEncoder().encode(text.value), (byte) => String.fromCharCode(byte)).join(""));
+  const { key, again } = keyForText();
+  /** @type {{ alerts: Alert[] }} */
+  const before = again ? await call("GET", "alerts") : { alerts: [] };
   /** @type {Alert} */
   const alert = await call("POST", `alerts?deadline=${deadline.value}s&urgent=${urgent.checked}`, {
     body: JSON.stringify({ list: list.value, body }),
-    headers: { "Idempotency-Key": draft.key },
+    headers: { "Idempotency-Key": key },
   });
-  [text.value, draft.key] = ["", newKey()];
+  localStorage.removeItem("unanswered alert");
+  text.value = "";
   keepForm();
   await refreshAlerts();
-  return `The node sends it to ${count(alert.unsent + alert.pending + alert.delivered + alert.failed, "name")}, also if this page is closed.`;
+  const names = count(alert.unsent + alert.pending + alert.delivered + alert.failed, "name");
+  if (before.alerts.some(({ id }) => id === alert.id))
+    return `The node had already taken this alert to ${names} at ${timeOf(alert.at)}, and sends nothing new.`;
+  return `The node sends it to ${names}, also if this page is closed.`;
 });

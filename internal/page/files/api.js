@@ -48,6 +48,15 @@ export async function call(method, path, { body, headers, wait = 0 } = {}) {
   return answer;
 }
 
+/** A node that is in reach says within this time whether a cancel came too late. */
+export const cancelSeconds = 3;
+
+/**
+ * @param {string} id of a sent message
+ * @returns {Promise<Pick<import("../types.js").Entry, "state" | "reason">>}
+ */
+export const cancel = (id, wait = 0) => call("POST", `sent/${encodeURIComponent(id)}/cancel?wait=${wait}s`, { wait });
+
 export const signedIn = () => localStorage.getItem("token") !== null;
 
 /**

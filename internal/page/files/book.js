@@ -3,7 +3,7 @@
 /** @import { ConversationPage, Entry } from "../types.js" */
 import { call, sleep } from "./api.js";
 import { explain, warn } from "./dom.js";
-import { drafts, replaced, taken } from "./drafts.js";
+import { draftEvents, drafts, replaced, settle, taken } from "./drafts.js";
 
 const waitSeconds = 25;
 const hiddenPauseSeconds = 10;
@@ -14,7 +14,6 @@ export const book = {
   loaded: false,
   kept: false,
   gap: false,
-  inboxCursor: "",
   /** How many messages no device has shown, and whether they leave room for no more. */
   unread: 0,
   full: false,
@@ -36,6 +35,8 @@ function enter(entry) {
   }
   if (entry.kind === "gap") {
     book.gap = true;
+  } else if (entry.kind === "again") {
+    sentAgain.add(entry.id);
   } else if (entry.kind === "cancel") {
     Object.assign(messages.get(`sent ${entry.id}`) ?? {}, { cancelled: true });
   } else if (entry.kind === "outcome") {
@@ -53,6 +54,10 @@ function enter(entry) {
   }
 }
 
+/** Gives up the call that waits for news. After a change of network it may never be answered, though new calls are. */
+let askAfresh = () => {};
+draftEvents.addEventListener("confirmed", () => askAfresh());
+
 /**
  * Keeps the book up to date for as long as the page is open.
  * @param {() => void} changed
@@ -60,16 +65,21 @@ function enter(entry) {
 export async function followBook(changed) {
   for (let cursor = ""; ; ) {
     // A browser opens only six connections to a node, so a hidden tab does not hold one.
-    const wait = document.hidden ? 0 : waitSeconds;
-    /** @type {ConversationPage} */
+    const confirmed = drafts().filter((draft) => draft.confirmed);
+    const wait = document.hidden || confirmed.length > 0 ? 0 : waitSeconds;
+    /** @type {ConversationPage | undefined} */
     let page;
     try {
-      page = await call("GET", `conversations?after=${encodeURIComponent(cursor)}&wait=${wait}s`, { wait });
+      page = await new Promise((resolve, reject) => {
+        askAfresh = () => resolve(undefined);
+        call("GET", `conversations?after=${encodeURIComponent(cursor)}&wait=${wait}s`, { wait }).then(resolve, reject);
+      });
     } catch (error) {
       warn("book", `${explain(error)} Trying again…`);
       await sleep(retrySeconds);
       continue;
     }
+    if (!page) continue;
     if (page.afresh) {
       messages.clear();
       sentAgain.clear();
@@ -77,10 +87,12 @@ export async function followBook(changed) {
     }
     page.entries.forEach(enter);
     cursor = page.cursor;
-    Object.assign(book, { loaded: !page.more, kept: page.kept, inboxCursor: page.inbox_cursor, unread: page.unread, full: page.full });
+    Object.assign(book, { loaded: !page.more, kept: page.kept, unread: page.unread, full: page.full });
     warn("book", page.trouble && `New messages may not show here, because the node cannot save them: ${page.trouble}`);
     warn("full", page.full ? "Unread messages fill this page, so newer ones wait in the node's inbox. Read these to make room." : "");
     if (page.more) continue;
+    if (!page.kept && confirmed.length > 0) await sleep(retrySeconds);
+    settle(confirmed, page.kept);
     changed();
     for (let slept = 0; document.hidden && slept < hiddenPauseSeconds; slept++) await sleep(1);
   }
@@ -93,7 +105,7 @@ export const allUnread = () => [...book.threads.values()].flat().filter((message
 export const sentMessage = (id) => messages.get(`sent ${id}`);
 
 /** @param {Entry} message */
-export const wasSentAgain = ({ id }) => sentAgain.has(id) || drafts().some(({ key }) => replaced(key) === id);
+export const wasSentAgain = ({ id }) => sentAgain.has(id) || drafts().some(({ key, stopped }) => !stopped && replaced(key) === id);
 
 /**
  * Reports whether a message has failed, and its sender has neither meant that nor dealt with it.

@@ -6,6 +6,8 @@ import { explain } from "./dom.js";
 
 const maxBody = 64 * 1024;
 const retrySeconds = 2;
+/** By this long after its deadline, the node has ended a draft that it took. */
+const lapseSeconds = 3;
 
 /**
  * @typedef {object} Draft
@@ -17,9 +19,10 @@ const retrySeconds = 2;
  * @property {string} [trouble] why the latest offer failed
  * @property {boolean} [cancelling] it is offered no more, and the node is asked to cancel it in case it has it
  * @property {boolean} [stopped] the node does not have it, and never will
+ * @property {boolean} [confirmed] the node has it, and it stands in for its entry until the page has that
  */
 
-/** Fires "change" when a draft comes, changes or goes. */
+/** Fires "change" when a draft comes, changes or goes, and "confirmed" when one becomes that. */
 export const draftEvents = new EventTarget();
 
 /** @returns {Draft[]} oldest first */
@@ -41,15 +44,29 @@ export const forget = (key) => localStorage.removeItem(`draft ${key}`);
 const draftOf = (key) => drafts().find((draft) => draft.key === key);
 
 /**
- * Drops a draft that the node has, unless it is still to be cancelled.
+ * Drops a draft that the conversations have, unless it is still to be cancelled.
  * @param {string} key
  */
 export function taken(key) {
   const draft = draftOf(key);
-  if (!draft?.cancelling) return forget(key);
+  if (!draft?.cancelling || draft.confirmed) return forget(key);
   if (!draft.stopped) return;
   save({ ...draft, stopped: false }); // another tab's offer came after the cancel
   offerDrafts();
+}
+
+/**
+ * Ends drafts that the node had confirmed before the page last read the conversations. If it keeps none, they are
+ * offered again until it does, so that none goes without a word.
+ * @param {Draft[]} confirmed
+ * @param {boolean} kept
+ */
+export function settle(confirmed, kept) {
+  for (const draft of confirmed) {
+    if (kept) forget(draft.key);
+    else save({ ...draft, confirmed: false });
+  }
+  if (confirmed.length > 0) offerDrafts();
 }
 
 /**
@@ -99,7 +116,7 @@ async function offerAll(to) {
   offering.add(to);
   try {
     const next = () => {
-      const waiting = drafts().filter((draft) => draft.to === to && !draft.stopped);
+      const waiting = drafts().filter((draft) => draft.to === to && !draft.stopped && !draft.confirmed);
       return waiting.find((draft) => draft.cancelling) ?? waiting[0];
     };
     for (let draft = next(); draft; draft = next()) await offer(draft);
@@ -111,16 +128,16 @@ async function offerAll(to) {
 /** @param {Draft} draft */
 async function offer({ key, to, text, urgent, until, cancelling }) {
   const seconds = Math.min(Math.floor((until - Date.now()) / 1000), 7 * 86400);
-  if (seconds < 1 && !cancelling) return cancelDraft(key);
+  if (seconds < 1 && !cancelling) return seconds < -lapseSeconds ? cancelDraft(key) : sleep(1);
   try {
     const path = cancelling ? `conversations/${to}/cancel?` : `conversations/${to}?deadline=${seconds}s&`;
     await call("POST", `${path}urgent=${urgent}`, { body: text, headers: { "Idempotency-Key": key } });
-    if (cancelling) forget(key);
-    else taken(key);
-    draftEvents.dispatchEvent(new Event("change"));
+    const draft = draftOf(key);
+    if (!draft || draft.cancelling !== cancelling) return taken(key);
+    save({ ...draft, confirmed: true, trouble: "" });
+    draftEvents.dispatchEvent(new Event("confirmed"));
   } catch (error) {
     const refusal = error instanceof Refusal ? error : undefined;
-    if (refusal?.status === 409) return cancelDraft(key); // the conversations are erased, but an earlier try may have been taken
     const stopped = refusal && [400, 404, 413].includes(refusal.status);
     const trouble = refusal?.status === 404 ? "The node never took it, so it will not arrive." : explain(error);
     const draft = draftOf(key); // it may have been cancelled meanwhile

@@ -48,6 +48,7 @@ async function followStatus() {
       show();
     } catch (error) {
       update(part("summary"), "No word from the node");
+      update(part("links"));
       warn("status", `${explain(error)} Trying again…`);
     }
   }

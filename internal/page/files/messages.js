@@ -4,12 +4,13 @@
 /** @import { Draft } from "./drafts.js" */
 /** @import { State } from "./words.js" */
 import { showAlarm } from "./alarm.js";
-import { call, parseName } from "./api.js";
+import { call, cancel, cancelSeconds, parseName } from "./api.js";
 import { book, markRead, wasSentAgain } from "./book.js";
 import { attempt, button, count, find, make, onSubmit, part, update } from "./dom.js";
-import { cancelDraft, draftEvents, drafts, forget, send } from "./drafts.js";
+import { cancelDraft, draftEvents, drafts, forget, replaced, send } from "./drafts.js";
 import { showList } from "./list.js";
 import { outbox } from "./outbox.js";
+import { inView, watchReading } from "./reading.js";
 import { bodyOf, describe, describeDraft, span, textOf, timeOf } from "./words.js";
 
 const shownAtOnce = 100;
@@ -25,6 +26,12 @@ let peer = "";
 let range;
 /** @type {Set<Entry>} those that have been on the screen, and that the node is being told of */
 const seen = new Set();
+
+/** After a tap the buttons rest this long, since a second tap would land on whichever takes the first one's place. */
+const restMs = 1000;
+let resting = false;
+/** The reader is done with the conversation, so nothing more of it counts as read. */
+let removing = false;
 
 /** The reader has come by the alarm, so the conversation opens at its urgent message. */
 let alarmed = false;
@@ -52,15 +59,21 @@ function bubble(mine, body, time, state) {
  * @param {() => unknown} action
  */
 function act(label, value, action) {
-  return button(label, value, async () => {
+  const made = button(label, value, async () => {
     scroller.focus();
-    await attempt("compose", action);
+    resting = true;
+    showMessages(peer);
+    const done = attempt("compose", action);
+    setTimeout(() => {
+      resting = false;
+      showMessages(peer);
+    }, restMs);
+    await done;
     showMessages(peer);
   });
+  made.toggleAttribute("disabled", resting);
+  return made;
 }
-
-/** @param {string} id */
-const cancel = (id) => call("POST", `sent/${encodeURIComponent(id)}/cancel`);
 
 /** @param {Entry} message */
 function sendAgain(message, to = peer) {
@@ -74,7 +87,9 @@ async function readdress(message) {
   const name = prompt("Send it to which name?", peer);
   if (name === null) return;
   const to = parseName(name);
-  if (!message.state) await cancel(message.id);
+  const open = !message.state || message.reason === "unconfirmed";
+  const { state } = open ? await cancel(message.id, cancelSeconds) : message;
+  if (state === "delivered") throw new Error(`it has been delivered to ${message.with} meanwhile, so it was not sent to ${to}`);
   sendAgain(message, to);
 }
 
@@ -115,7 +130,7 @@ function draftBubble(draft) {
   const { key, trouble, cancelling, stopped } = draft;
   const item = bubble(true, draft.text, "", describeDraft(draft));
   const again = () => {
-    send(draft.to, draft.text, Number(deadline.value), draft.urgent);
+    send(draft.to, draft.text, Number(deadline.value), draft.urgent, replaced(key));
     forget(key);
   };
   const actions = stopped ? [act("Send again", key, again), act("Remove", key, () => forget(key))] : [];
@@ -145,20 +160,19 @@ async function report(messages) {
   for (const message of messages) seen.delete(message);
 }
 
-// A message counts as read once its last line has been in view, with the time below it.
-const inView = new IntersectionObserver(
-  (changes) => {
-    if (document.hidden || !book.loaded) return;
-    const ids = new Set(changes.map(({ isIntersecting, target }) => isIntersecting && target.parentElement?.dataset.id));
-    report(thread().filter((message) => isNew(message) && ids.has(message.id)));
-    offerNewer();
-  },
-  { root: scroller, rootMargin: "-36px 0px 0px" },
-);
+function newBubbles() {
+  const fresh = new Set(thread().flatMap((message) => (isNew(message) ? [message.id] : [])));
+  return fresh.size === 0 ? [] : [...part("bubbles").querySelectorAll("li")].filter((each) => fresh.has(each.dataset.id ?? ""));
+}
+
+watchReading(scroller, newBubbles, (ids) => {
+  if (ids.size > 0 && book.loaded && !removing) report(thread().filter((message) => isNew(message) && ids.has(message.id)));
+  if (!document.hidden) offerNewer();
+});
 
 function offerNewer() {
   const fresh = thread().filter(isNew).length;
-  part("newer").hidden = fresh === 0;
+  part("newer").hidden = newBubbles().filter((each) => Object.values(inView(each, scroller)).every(Boolean)).length === fresh;
   update(part("newer"), `Show ${count(fresh, "new message")}`);
 }
 
@@ -178,13 +192,13 @@ function showThread(follow = scrolledToEnd() && part("later").hidden === true) {
   const unsent = drafts().filter(({ to }) => to === peer);
   update(part("bubbles"), ...all.slice(range.from, range.to).map(messageBubble), ...unsent.map(draftBubble));
   part("remove").hidden = all.length === 0;
-  if (opening) scrollToNews(0);
-  else if (follow && scroller.scrollHeight !== height) scrollToNews(scroller.scrollTop);
+  const top = opening ? 0 : scroller.scrollTop;
+  const moves = opening || (follow && scroller.scrollHeight !== height);
+  if (moves) scrollToNews(top);
+  offerNewer();
+  if (moves) scrollToNews(top); // the button may have taken some of the height
   if (opening) alarmed = false;
-  if (!scrolledToEnd()) offerNewer(); // before anything counts as read that the button would cover
   if (!book.loaded) range = undefined; // the conversation is not all here yet
-  inView.disconnect();
-  for (const notes of part("bubbles").querySelectorAll(".notes")) inView.observe(notes);
 }
 
 function showEnd() {
@@ -229,6 +243,10 @@ function reopen() {
 
 draftEvents.addEventListener("change", () => showMessages(peer));
 part("compose").addEventListener("input", keepTyped);
+addEventListener("storage", ({ key, oldValue, newValue }) => {
+  const sentElsewhere = key === `typed ${peer}` && newValue === null && JSON.parse(oldValue ?? "{}").text === text.value;
+  if (sentElsewhere) [text.value, urgentBox.checked] = ["", false];
+});
 part("newer").addEventListener("click", reopen);
 part("alarm").addEventListener("click", (event) => {
   alarmed = true;
@@ -249,8 +267,9 @@ part("remove").addEventListener("click", () =>
   attempt("compose", async () => {
     const name = peer;
     if (!confirm(`Remove the conversation with ${name}, for every device? Waiting messages are cancelled, and unread ones stay.`)) return;
-    for (const { key, stopped } of drafts().filter(({ to }) => to === name)) (stopped ? forget : cancelDraft)(key);
-    await call("DELETE", `conversations/${name}`);
+    for (const { key, stopped, confirmed } of drafts().filter(({ to }) => to === name)) (stopped || confirmed ? forget : cancelDraft)(key);
+    removing = true;
+    await call("DELETE", `conversations/${name}`).finally(() => (removing = false));
     localStorage.removeItem(`typed ${name}`);
     location.hash = "#/messages";
   }),

@@ -7,6 +7,9 @@ import { attempt, button, count, explain, make, onSubmit, part, update, warn } f
 import { drafts, forget } from "./drafts.js";
 import { span } from "./words.js";
 
+/** The node may have to go through its whole inbox. */
+const freeSeconds = 60;
+
 /** @param {string} label */
 const toNode = (label) => make("a", { href: "#/node" }, label);
 
@@ -72,23 +75,24 @@ export function showNode(status) {
 }
 
 onSubmit("free", async () => {
-  if (!book.inboxCursor) return "The page has copied nothing from the inbox yet.";
+  if (!book.kept) return "The page has copied nothing from the inbox yet.";
   if (!confirm("Empty the inbox? A program that reads it will not get the messages that it has not read yet.")) return;
-  await call("POST", "inbox/ack", { body: JSON.stringify({ cursor: book.inboxCursor }) });
-  return book.full ? "The inbox is emptied of what the page has copied. The rest waits until you have read that." : "The inbox is emptied.";
+  await call("POST", "inbox/ack-read", { wait: freeSeconds });
+  return book.unread > 0
+    ? "The inbox is emptied up to the first unread message. The rest waits until you have read that."
+    : "The inbox is emptied.";
 });
 
 onSubmit("erase", async () => {
-  const unread = book.unread > 0 ? ` Nobody has read ${count(book.unread, "message")} of them here.` : "";
-  if (!confirm(`Erase all conversations, for every device?${unread} This cannot be undone.`)) return;
-  await call("DELETE", "conversations");
+  if (!confirm("Erase all conversations, for every device? Unread messages stay. This cannot be undone.")) return;
+  await call("DELETE", "conversations?keep_unread=true");
   for (const { key, stopped } of drafts()) if (stopped) forget(key);
   for (const name of Object.keys(localStorage)) if (name.startsWith("typed ")) localStorage.removeItem(name);
-  return "The conversations are erased.";
+  return "The conversations are erased, but for any unread messages.";
 });
 
 onSubmit("lock", () => {
-  if (drafts().length > 0 && !confirm("Sign out, and drop the messages that are not sent yet?")) return;
+  if (drafts().some(({ confirmed }) => !confirmed) && !confirm("Sign out, and drop the messages that are not sent yet?")) return;
   localStorage.clear();
   location.reload();
 });

@@ -1,10 +1,10 @@
 // What the node has sent that is not settled, and why. It outlasts a lost disk, which the conversations do not.
 
 /** @import { Waiting } from "../types.js" */
-import { call } from "./api.js";
+import { call, cancel, cancelSeconds } from "./api.js";
 import { book, sentMessage } from "./book.js";
 import { attempt, button, count, make, part, update } from "./dom.js";
-import { obstacle, span } from "./words.js";
+import { describe, obstacle, span } from "./words.js";
 
 const mostPages = 4;
 const pageSize = 1024;
@@ -30,21 +30,23 @@ export async function refreshOutbox(unsettled) {
     link.toggleAttribute("hidden", others === 0);
     update(link, `Still waiting to go, and in no conversation: ${count(others, "message")}`);
   }
-  part("waiting").hidden = pending.length === 0;
+  part("waiting").hidden = pending.length === 0 && !part("waiting").querySelector("output")?.value;
   const more = pending.length > mostRows ? [make("li", {}, make("span", {}, `These are the oldest ${mostRows}.`))] : [];
   update(part("outbox"), ...pending.slice(0, mostRows).map(waitingRow), ...more);
 }
 
 /** @param {Waiting} message */
 function waitingRow({ id, to, age_s, waiting_for }) {
-  const cancel = async () => {
-    if (confirm(`Cancel this message to ${to}?`)) await call("POST", `sent/${encodeURIComponent(id)}/cancel`);
+  const stop = async () => {
+    if (!confirm(`Cancel this message to ${to}?`)) return;
+    const [, word, meaning] = describe({ ...(await cancel(id, cancelSeconds)), with: to, cancelled: true });
+    return `${word}. ${meaning.replace(": you will see here once that is known", "")}`;
   };
   return make(
     "li",
     {},
     make("b", {}, `To ${to}`),
-    button("Cancel", id, () => attempt("waiting", cancel)),
+    button("Cancel", id, () => attempt("waiting", stop)),
     make("span", { class: "quiet" }, `It has waited for ${span(age_s)}. ${obstacle(to, waiting_for)}`),
   );
 }

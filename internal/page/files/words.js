@@ -94,8 +94,9 @@ export function describe({ state, reason, cancelled, with: to }, waitingFor) {
  * @param {Draft} draft
  * @returns {State}
  */
-export function describeDraft({ trouble = "", cancelling, stopped }) {
+export function describeDraft({ trouble = "", cancelling, stopped, confirmed }) {
   if (stopped) return ["bad", "Not sent", trouble];
   if (cancelling) return ["wait", "Cancelling", `${trouble} The node may have it already. Keep this page open, and you will see here.`];
+  if (confirmed) return ["wait", "Waiting", "The node has it."];
   return trouble ? ["wait", "Still sending", `${trouble} Keep this page open, and it tries again.`] : ["wait", "Sending", ""];
 }

@@ -1,0 +1,196 @@
+package conversation
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/folder"
+)
+
+// contents are what the book knows of its file.
+type contents struct {
+	size        int64
+	inbox       string                   // all before this cursor is in the file, is lost, has been shown, or was freed by a program
+	open        map[string]client.Reason // sent messages whose state can still change
+	received    map[messageKey]bool
+	unread      map[messageKey]int32 // the size of each one's line
+	unreadBytes int64
+	lost        map[messageKey]bool // received messages that damage has taken
+	removed     map[messageKey]bool
+	passed      string
+	searched    string // how far the inbox has been searched for those
+	damaged     bool
+	synced      bool // what an earlier process wrote is known to be on disk
+}
+
+// A messageKey takes less room than a name and an id.
+type messageKey uint64
+
+func keyOf(with, id string) messageKey {
+	sum := sha256.Sum256([]byte(with + " " + id))
+	return messageKey(binary.BigEndian.Uint64(sum[:]))
+}
+
+func (b *Book) reset(kept bool) {
+	b.kept, b.edition, b.trouble, b.unreadable = kept, rand.Text(), nil, nil
+	b.contents = contents{open: map[string]client.Reason{}, received: map[messageKey]bool{}, unread: map[messageKey]int32{}, lost: map[messageKey]bool{}, removed: map[messageKey]bool{}}
+	b.grew()
+}
+
+// load reads the files. What damage cost is copied again if the inbox still has it: a cursor past the damage does not
+// count, unless it comes with a list of all that should be there.
+func (b *Book) load() {
+	b.reset(true)
+	var listed []messageKey
+	err := b.file.scan(0, func(l line) bool {
+		if b.damaged = b.damaged || l.damaged; l.Holds != nil {
+			listed = l.Holds
+		} else if b.damaged {
+			l.Copied = ""
+		}
+		b.note(l)
+		return true
+	})
+	for _, key := range listed {
+		if !b.received[key] {
+			b.lost[key] = true
+		}
+	}
+	b.atEnd = b.atEnd && !b.damaged
+	if b.kept = !errors.Is(err, fs.ErrNotExist); !b.kept {
+		err = nil
+	}
+	if erasedTo, failure := folder.ReadText(b.erasedFile); failure == nil {
+		b.erasedTo = erasedTo
+	} else if !errors.Is(failure, fs.ErrNotExist) {
+		err = failure
+	}
+	if err != nil {
+		b.reset(true)
+		b.unreadable = fmt.Errorf("the conversations cannot be read: %w", err)
+	}
+}
+
+// ready fails until the files have been read, since a book that took them for empty would copy again what was erased.
+func (b *Book) ready() error {
+	if b.unreadable != nil {
+		b.mend()
+	}
+	return b.unreadable
+}
+
+// mend reads the file, and writes it afresh if it is damaged or has too much history.
+func (b *Book) mend() {
+	b.load()
+	excess := b.size - b.unreadBytes - b.most
+	if excess > 0 {
+		excess += b.most / 2
+	} else if !b.damaged {
+		return
+	}
+	b.trouble = b.rewrite(excess, func(line) bool { return false })
+}
+
+// rewrite leaves out notes and unwanted lines, and the oldest lines up to so many bytes, whose place a gap takes. It
+// keeps every unread message. At each end of the file it lists the received messages that stay, so that after damage
+// the book can tell what it has lost from what it has let go.
+func (b *Book) rewrite(excess int64, unwanted func(line) bool) error {
+	sift := func(visit func(l line, stays bool)) error {
+		drop := excess
+		return b.file.scan(0, func(l line) bool {
+			stays := b.isUnread(l) || drop <= 0 && l.Kind != kindNote && !unwanted(l)
+			if visit(l, stays); !stays {
+				drop -= l.size
+			}
+			return true
+		})
+	}
+	holds := maps.Clone(b.received)
+	maps.Copy(holds, b.lost)
+	list := copiedTo(b.inbox)
+	if !b.atEnd {
+		list.Passed, list.Removed = b.passed, slices.Collect(maps.Keys(b.removed))
+	}
+	err := sift(func(l line, stays bool) {
+		if key := keyOf(l.With, l.ID); !stays && l.Kind == client.EntryReceived {
+			if delete(holds, key); !b.atEnd && unwanted(l) {
+				list.Removed = append(list.Removed, key)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	list.Holds = slices.AppendSeq([]messageKey{}, maps.Keys(holds))
+	err = b.file.replace(func(put func(line)) error {
+		if put(list); excess > 0 {
+			put(gap)
+		}
+		defer put(list)
+		return sift(func(l line, stays bool) {
+			if stays {
+				put(line{Entry: l.Entry, Shown: l.Kind == client.EntryReceived && !b.isUnread(l)})
+			}
+		})
+	})
+	b.load() // also after a failure, which may have come after the rename
+	return errors.Join(err, b.unreadable)
+}
+
+func (b *Book) isUnread(l line) bool {
+	_, unread := b.unread[keyOf(l.With, l.ID)]
+	return unread && l.Kind == client.EntryReceived
+}
+
+// note takes account of a line that is on disk.
+func (b *Book) note(l line) {
+	if b.size += l.size; l.Copied != "" {
+		b.inbox = l.Copied
+	}
+	b.passed = cmp.Or(l.Passed, b.passed)
+	for _, key := range l.Removed {
+		b.removed[key] = true
+	}
+	for _, id := range l.ShownIDs {
+		b.unreadBytes -= int64(b.unread[keyOf(l.With, id)])
+		delete(b.unread, keyOf(l.With, id))
+	}
+	switch {
+	case l.Kind == client.EntryReceived:
+		key := keyOf(l.With, l.ID)
+		b.received[key] = true
+		if delete(b.lost, key); !l.Shown {
+			b.unread[key] += int32(l.size)
+			b.unreadBytes += l.size
+		}
+	case l.Kind == client.EntrySent, l.State == client.Pending, l.Reason == client.Unconfirmed:
+		b.open[l.ID] = l.Reason
+	case l.Kind == client.EntryOutcome:
+		delete(b.open, l.ID)
+	}
+}
+
+func (b *Book) write(lines ...line) error {
+	if err := b.ready(); err != nil {
+		return err
+	}
+	defer b.grew()
+	if b.trouble = b.file.append(lines); b.trouble != nil {
+		return b.trouble
+	}
+	for _, l := range lines {
+		b.note(l)
+	}
+	if b.size-b.unreadBytes > b.most {
+		b.mend()
+	}
+	return nil
+}

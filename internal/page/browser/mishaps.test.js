@@ -1,0 +1,271 @@
+// Mail that comes at an awkward moment, second taps, lost answers and a lost disk. Each test has a conversation of its own.
+
+import assert from "node:assert/strict";
+import { after, afterEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { bodies, browser, complaints, goTo, kill, open, phone, say, sayBriefly, see, start, voltmesh, writeTo } from "./rig.js";
+
+/** @import { Page } from "playwright-core" */
+
+/** Longer than a message must rest on the screen to be read, and than the buttons rest after a tap. */
+const moment = () => sleep(2000);
+
+/** @type {(node: string, method: string, path: string, body?: unknown) => Promise<any>} */
+async function ask(node, method, path, body) {
+  const [origin, token] = (await voltmesh(node, ["page"])).split("#token=");
+  const answer = await fetch(`${origin}v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(body) });
+  return answer.json();
+}
+
+/** @returns {Promise<string[]>} */
+async function unread() {
+  /** @type {import("../types.js").ConversationPage} */
+  const { entries } = await ask("clinic", "GET", "conversations");
+  return entries.filter((entry) => entry.unread).map(({ body }) => atob(body ?? "").slice(0, 20));
+}
+
+/** @type {(from: string, text: string, ...flags: string[]) => Promise<void>} */
+async function arrive(from, text, ...flags) {
+  await voltmesh(from, ["send", "clinic", text, "--wait", ...flags]);
+  while (!JSON.stringify(await ask("clinic", "GET", "conversations")).includes(btoa(text))) await sleep(50);
+}
+
+/** @type {(page: Page, name: string) => Promise<void>} */
+const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
+
+/** @type {(page: Page, meanwhile?: () => Promise<unknown>, text?: string) => void} */
+const agree = (page, meanwhile, text) =>
+  void page.once("dialog", async (dialog) => {
+    await meanwhile?.();
+    await dialog.accept(text);
+  });
+
+/** @param {string} [name] the conversation to open */
+async function fresh(name) {
+  const page = await open("clinic", phone);
+  await see(page, "h1", "clinic");
+  if (name) await writeTo(page, name);
+  return page;
+}
+
+/**
+ * The node takes the offer, and the page hears nothing more until it is reloaded.
+ * @param {Page} page
+ * @param {() => Promise<void>} send
+ */
+async function loseTheAnswer(page, send) {
+  await page.route("**/v1/conversations?*", (route) => route.abort());
+  await page.reload();
+  await page.route("**/v1/conversations/**", (route) => route.abort());
+  await page.route("**/v1/conversations/*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await send();
+  await see(page, ".bubble", "Still sending");
+}
+
+await ask("clinic", "PUT", "conversations");
+after(() => browser.close());
+afterEach(async () => {
+  for (const context of browser.contexts()) await context.close();
+  assert.deepEqual(complaints.splice(0), []);
+});
+
+test("emptying the inbox leaves an unread message with the friends", async () => {
+  await arrive("home-1", "Nobody has seen this");
+  const page = await fresh();
+  await see(page, "#peers a", "1 new");
+  await goTo(page, "This node");
+  agree(page);
+  await press(page, "Empty the inbox");
+  await see(page, "#free output", "emptied");
+  await kill("clinic");
+  await start("clinic", { wiped: true });
+  assert.match(await voltmesh("clinic", ["inbox"]), /Nobody has seen this/);
+});
+
+test("erasing leaves what arrives while the question is open, and the alarm goes on", async () => {
+  await ask("clinic", "PUT", "conversations");
+  const page = await fresh();
+  await goTo(page, "This node");
+  agree(page, () => arrive("home-1", "Chest pain", "--urgent"));
+  await press(page, "Erase conversations");
+  await see(page, "#erase output", "erased");
+  assert.ok((await unread()).includes("Chest pain"));
+  await see(page, "#alarm", "Chest pain");
+});
+
+test("removing a conversation leaves unread what arrives while the question is open", async () => {
+  await ask("clinic", "PUT", "conversations");
+  const page = await fresh("home-2");
+  await say(page, "Goodbye");
+  await see(page, ".bubble", "Delivered");
+  await page.route("**/v1/conversations/home-2", (route) => sleep(200).then(() => route.continue()));
+  agree(page, () => arrive("home-2", "One more thing"));
+  await press(page, "Remove this conversation");
+  await page.locator("#thread").waitFor({ state: "hidden" });
+  await moment();
+  assert.ok((await unread()).includes("One more thing"));
+});
+
+test("no message of a burst is read before it has rested on the screen", async () => {
+  const page = await fresh("home-3");
+  await say(page, "Go ahead");
+  await see(page, ".bubble", "Delivered");
+  // A busy machine stretches the burst, so this notes what is read too soon, and not what has scrolled past.
+  await page.evaluate(() => {
+    const shown = new Map();
+    const note = () => {
+      for (const li of document.querySelectorAll("li")) shown.set(li.dataset.id, shown.get(li.dataset.id) ?? Date.now());
+    };
+    new MutationObserver(note).observe(document.body, { childList: true, subtree: true });
+    const send = fetch;
+    globalThis.fetch = (path, options) => {
+      for (const id of String(path).endsWith("/read") ? JSON.parse(String(options?.body)).ids : []) {
+        if (Date.now() - shown.get(id) < 500) document.documentElement.dataset.hasty = id;
+      }
+      return send(path, options);
+    };
+  });
+  const [origin, token] = (await voltmesh("home-3", ["page"])).split("#token=");
+  for (let i = 1; i <= 12; i++, await sleep(60)) {
+    await fetch(`${origin}v1/send/clinic`, { method: "POST", headers: { Authorization: `Bearer ${token}` }, body: `Burst ${i}.\n\n\n.` });
+  }
+  await see(page, ".bubble", "Burst 12.");
+  await moment();
+  assert.equal(await page.locator("html[data-hasty]").count(), 0);
+});
+
+test("a reply does not make a long message read whose beginning was never in view", async () => {
+  for (let i = 1; i <= 8; i++) await arrive("home-4", `Note ${i}\n\n.`);
+  await arrive("home-4", `Long${"\nline".repeat(60)}`, "--urgent");
+  const page = await fresh("home-4");
+  await see(page, ".bubble", "Note 1");
+  await say(page, "Noted");
+  await see(page, ".bubble", "Noted", "Delivered");
+  await moment();
+  assert.ok((await unread()).some((text) => text.startsWith("Long")));
+  await page.locator("#alarm a").waitFor();
+  await page.locator(".bubble.urgent").evaluate((bubble) => bubble.scrollIntoView());
+  while ((await unread()).some((text) => text.startsWith("Long"))) await sleep(100);
+});
+
+test("a second tap on Cancel sends nothing", async () => {
+  const page = await fresh("off-1");
+  await say(page, "Take a double dose");
+  await see(page, ".bubble", "Waiting", "keeps trying");
+  await page.getByRole("button", { name: "Cancel", exact: true }).evaluate(async (button) => {
+    const { x, y } = button.getBoundingClientRect();
+    /** @type {HTMLElement} */ (button).click();
+    for (const tapped = Date.now(); Date.now() - tapped < 400; await new Promise((wake) => setTimeout(wake, 20))) {
+      const again = [...document.querySelectorAll("button")].find((each) => each.textContent === "Send again");
+      (again ?? document.elementFromPoint(x + 5, y + 5)?.closest("button"))?.click();
+    }
+  });
+  await see(page, ".bubble", "no longer sent");
+  await moment();
+  assert.deepEqual(await bodies(page), ["Take a double dose"]);
+});
+
+test("a message stays in view while the call for news hangs", async () => {
+  const page = await fresh("home-5");
+  await page.route(/conversations\?after=[^&].*wait=25s/, () => {});
+  const hung = page.waitForRequest(/conversations\?after=[^&]/);
+  await page.reload();
+  await hung;
+  await say(page, "Still here");
+  await page.locator(".bubble", { hasText: /Still here.*(Waiting|Delivered)/ }).waitFor({ timeout: 30_000 }); // the hung call ends after 40 s
+  await moment();
+  assert.deepEqual(await bodies(page), ["Still here"]);
+});
+
+test("a message whose answer was lost, and whose time ran out, is a failure and no cancel", async () => {
+  const page = await fresh("off-2");
+  await loseTheAnswer(page, () => sayBriefly(page, "Too late"));
+  const address = page.url();
+  await page.goto("about:blank");
+  await sleep(4000);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.route("**/v1/conversations?*", (route) => sleep(5000).then(() => route.continue()), { times: 1 });
+  await page.goto(address);
+  await see(page, ".bubble", "Not confirmed");
+  await see(page, ".bubble", "Time ran out");
+  await page.getByRole("link", { name: "Back" }).click();
+  await see(page, "#peers a", "off-2", "1 failed");
+});
+
+test("the same alert from a second tab is a second alert, and a repeat says that it is one", async () => {
+  const first = await fresh();
+  /** @param {Page} page */
+  const fill = async (page) => {
+    await goTo(page, "Alerts");
+    await page.getByLabel("Names, one").fill("home-6");
+    await page.getByLabel("What to tell them").fill("Boil water");
+  };
+  await fill(first);
+  const second = await first.context().newPage();
+  await second.goto(first.url());
+  for (const page of [first, second]) {
+    await fill(page);
+    await press(page, "Alert them");
+    await see(page, "#alert output", "sends it to 1 name");
+  }
+  assert.equal((await ask("clinic", "GET", "alerts")).alerts.length, 2);
+  await fill(second);
+  await second.route("**/v1/alerts?*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await press(second, "Alert them");
+  await see(second, "#alert output", "does not answer");
+  await second.reload();
+  await press(second, "Alert them");
+  await see(second, "#alert output", "already taken", "nothing new");
+});
+
+test("a message that is delivered while its name is being changed is not sent again", async () => {
+  await kill("home-7");
+  const page = await fresh("home-7");
+  await page.route("**/v1/outbox?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    for (const message of json.messages) message.waiting_for = "name"; // as for a node that is no friend
+    await route.fulfill({ json });
+  });
+  await say(page, "Your results");
+  const comeBack = async () => {
+    await start("home-7");
+    while ((await voltmesh("clinic", ["outbox"])).includes("home-7")) await sleep(100);
+  };
+  agree(page, comeBack, "home-8");
+  await press(page, "Change the name");
+  await see(page, "#compose output", "delivered to home-7", "not sent to home-8");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  assert.equal(await voltmesh("home-8", ["inbox"]), "");
+});
+
+test("a message says truly whether it was sent again", async () => {
+  const page = await fresh("off-3");
+  await sayBriefly(page, "First try");
+  await page.route("**/v1/conversations/off-3?*", (route) => route.fulfill({ status: 400, json: { error: "no good" } }));
+  await press(page, "Send again");
+  await see(page, ".bubble", "Not sent");
+  assert.doesNotMatch(await page.getByRole("log").innerText(), /It was sent again/);
+  await press(page, "Remove");
+  agree(page, undefined, "home-9");
+  await press(page, "Change the name");
+  await see(page, ".bubble", "First try", "Delivered");
+  agree(page);
+  await press(page, "Remove this conversation");
+  await page.locator("#thread").waitFor({ state: "hidden" });
+  await page.reload();
+  await writeTo(page, "off-3");
+  await see(page, ".bubble", "First try", "It was sent again");
+});
+
+test("a message whose answer was lost with the node's disk is not cancelled", async () => {
+  const page = await fresh("off-4");
+  await loseTheAnswer(page, () => say(page, "Come at noon"));
+  await kill("clinic");
+  await start("clinic", { wiped: true });
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.waitForResponse((response) => response.status() === 409);
+  await moment();
+  await press(page, "Start");
+  await see(page, ".bubble", "Come at noon", "Waiting", "keeps trying");
+  assert.match(await voltmesh("clinic", ["outbox"]), /off-4 +pending/);
+});
