@@ -1,18 +1,12 @@
 package main
 
 import (
-	"context"
-	"flag"
-	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
-	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -20,9 +14,8 @@ import (
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/lab/fixture"
+	"harborline.example/voltmesh/internal/store"
 )
-
-var released = flag.String("released", "", "a build of voltmesh at commit e73af8b, for the test of a rolling upgrade")
 
 // unpackTown returns the nodes of a fixture, on free ports. None is running.
 func unpackTown(t *testing.T, town fixture.Town) (members []*member) {
@@ -138,113 +131,27 @@ func TestAnOldStoreThatIsPutBackIsNoticed(t *testing.T) {
 	clinic.expectInbox()
 }
 
-// A correspondent is a node's client. It offers keyed and plain letters in turn, and reads with a cursor.
-type correspondent struct {
-	*member
-	accepted map[string][]string // ids by destination; a plain offer whose answer was lost is left out
-	read     []client.Message
-	outcomes map[string][]client.Outcome
-}
-
-func (c *correspondent) write(ctx context.Context, to []*correspondent) {
-	for n := 0; ctx.Err() == nil; n++ {
-		name, options := to[n/2%len(to)].name, client.SendOptions{}
-		if n%2 == 0 {
-			options.IdempotencyKey = fmt.Sprint(n)
-		}
-		body := fmt.Appendf(nil, "%08d%*s", n, n%7*300, "")
-		for again := true; again; time.Sleep(10 * time.Millisecond) {
-			accepted, err := c.api.Send(c.t.Context(), name, body, options)
-			if err == nil {
-				c.accepted[name] = append(c.accepted[name], accepted.ID)
-			}
-			again = err != nil && options.IdempotencyKey != "" && c.t.Context().Err() == nil
-		}
+func TestTheOldStoreOfAFriendIsRefused(t *testing.T) {
+	t.Parallel()
+	clinic := unpackTown(t, fixture.Format1)[0]
+	path := filepath.Join(clinic.dir, folder.DataDir, format1.FileName)
+	check(t, os.WriteFile(path, fixture.Format1.File("mast/data/"+format1.FileName), 0o600))
+	clinic.refuses("another node's", "run")
+	if files, err := os.ReadDir(filepath.Dir(path)); err != nil || slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() == store.FormatFile }) {
+		t.Error(files, err)
 	}
 }
 
-func (c *correspondent) follow(ctx context.Context) {
-	var inbox, outcomes string
-	for n := 0; ctx.Err() == nil; n++ {
-		time.Sleep(300 * time.Millisecond)
-		if page, err := c.api.Inbox(ctx, inbox, 0); err == nil {
-			c.read, inbox = append(c.read, page.Messages...), page.Cursor
-		}
-		if page, err := c.api.Outcomes(ctx, outcomes, 0); err == nil {
-			outcomes = page.Cursor
-			for _, o := range page.Outcomes {
-				c.outcomes[o.ID] = append(c.outcomes[o.ID], o)
-			}
-		}
-		if n%10 == 9 {
-			c.api.Ack(ctx, inbox)
-		}
-	}
-}
-
-func TestARollingUpgradeUnderTraffic(t *testing.T) {
-	if *released == "" {
-		t.Skip("it needs -released")
-	}
-	current := binary
-	binary = *released // no other test runs beside this one
-	defer func() { binary = current }()
-	members := line(t, 5)
-	befriend(members[0], members[4])
-	befriend(members[1], members[3])
-	var all []*correspondent
+func TestADamagedOldStoreIsSetAside(t *testing.T) {
+	t.Parallel()
+	members := unpackTown(t, fixture.Format1)
+	clinic := members[0]
+	clinic.edit(filepath.Join(folder.DataDir, format1.FileName), "from the farm", "FROM THE FARM")
 	for _, m := range members {
-		eventually(t, "every link", func() bool {
-			s := m.status()
-			return s.Settled && s.Mail.Covered && !slices.ContainsFunc(s.Friends, func(f client.FriendStatus) bool { return !f.Up })
-		})
-		all = append(all, &correspondent{member: m, accepted: map[string][]string{}, outcomes: map[string][]client.Outcome{}})
+		m.start()
 	}
-	binary = current
-	writing, stopWriting := context.WithCancel(t.Context())
-	reading, stopReading := context.WithCancel(t.Context())
-	defer stopWriting()
-	defer stopReading()
-	var writers, readers sync.WaitGroup
-	for _, c := range all {
-		writers.Go(func() { c.write(writing, all) })
-		readers.Go(func() { c.follow(reading) })
+	clinic.awaitConversion()
+	if aside, _ := filepath.Glob(filepath.Join(clinic.dir, folder.DataDir, format1.FileName+".damaged*")); len(aside) != 1 {
+		t.Error("it is deleted")
 	}
-	order := rand.Perm(len(all))
-	t.Log("the order is", order)
-	for n, i := range order {
-		time.Sleep(4 * time.Second)
-		all[i].end([]os.Signal{syscall.SIGKILL, syscall.SIGTERM}[n%2])
-		all[i].start()
-	}
-	time.Sleep(4 * time.Second)
-	stopWriting()
-	writers.Wait()
-	for _, c := range all {
-		c.awaitConversion()
-		eventually(t, c.name+"'s outbox to empty", func() bool { return c.status().Mail.Pending == 0 })
-	}
-	time.Sleep(3 * time.Second)
-	stopReading()
-	readers.Wait()
-
-	total := 0
-	for _, to := range all {
-		last, seen := map[string]string{}, map[string]bool{}
-		for _, m := range to.read {
-			if n := string(m.Body[:8]); n <= last[m.From] {
-				t.Errorf("%s read %s of %s after %s", to.name, n, m.From, last[m.From])
-			}
-			last[m.From], seen[m.ID] = string(m.Body[:8]), true
-		}
-		for _, from := range all {
-			for _, id := range from.accepted[to.name] {
-				total++
-				if told := from.outcomes[id]; !seen[id] || len(told) != 1 || told[0].State != client.Delivered {
-					t.Fatalf("%s to %s: read %v, outcomes %v", id, to.name, seen[id], told)
-				}
-			}
-		}
-	}
-	t.Log(total, "letters were accepted")
 }

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/format1"
@@ -14,7 +16,7 @@ import (
 )
 
 // openFormat1 sets d.old if data/ has a store of format 1, and installs the new store if there is none yet.
-// The node converts the mail once it runs. The old store is only read, and is removed when friends have the new log.
+// The node converts the mail once it runs. The old store is only read, and is removed when that is done.
 func (d *daemon) openFormat1() (release func(), _ error) {
 	data := filepath.Join(d.options.Dir, folder.DataDir)
 	path := filepath.Join(data, format1.FileName)
@@ -30,28 +32,43 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	d.old = &upgrade.Old{
-		Read: func() *format1.Store { return format1.Read(file, info.Size()) },
-		Discard: func() {
-			file.Close()
-			go func() { // freeing a large file takes a while
-				os.Remove(path + ".damaged")
-				if os.Remove(path) == nil {
-					d.log.Print("friends hold the converted mail, so the store of format 1 is removed")
-				}
-			}()
-		},
+	read := func() *format1.Store { return format1.Read(file, info.Size()) }
+	old := read()
+	switch _, err = os.Lstat(filepath.Join(data, store.DirName)); {
+	case slices.Contains(old.Holds, d.settings.Membership.Certificate.Name):
+		err = errors.New("it is another node's, since it holds a copy for this one: move it away")
+	case errors.Is(err, fs.ErrNotExist):
+		err = d.beginUpgrade(old)
 	}
-	if _, err := os.Lstat(filepath.Join(data, store.DirName)); errors.Is(err, fs.ErrNotExist) {
-		if err := d.beginUpgrade(d.old.Read()); err != nil {
-			return nil, errors.Join(fmt.Errorf("converting %s, which is unchanged: %w", path, err), file.Close())
-		}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("converting %s, which is unchanged: %w", path, err), file.Close())
 	}
+	damaged := old.Damaged
+	d.old = &upgrade.Old{Read: read, Discard: func() {
+		file.Close()
+		go d.removeFormat1(path, info, damaged) // freeing a large file takes a while
+	}}
 	return func() { file.Close() }, nil
 }
 
+// removeFormat1 removes nothing that was not read: another file in the store's place, or a damaged one.
+func (d *daemon) removeFormat1(path string, read fs.FileInfo, damaged bool) {
+	switch now, err := os.Stat(path); {
+	case err != nil || !os.SameFile(now, read) || !now.ModTime().Equal(read.ModTime()):
+	case damaged:
+		if aside := fmt.Sprintf("%s.damaged-%d", path, time.Now().Unix()); os.Rename(path, aside) == nil {
+			d.log.Printf("all that was intact in the store of format 1 is converted: %s is no longer used, and may be deleted", aside)
+		}
+	case os.Remove(path) == nil:
+		d.log.Print("the mail is converted, so the store of format 1 is removed")
+	}
+}
+
 func (d *daemon) beginUpgrade(old *format1.Store) error {
-	// Only the new format leaves this file. So the old store has been put back, and lacks what came since.
+	if need, free := upgrade.Room(old), store.Free(d.options.Dir); free < need {
+		return fmt.Errorf("there is no room: %d KiB are free, and %d are needed; the earlier version can still run", free>>10, need>>10)
+	}
+	// Only later formats leave this file. So the old store has been put back, and lacks what came since.
 	_, err := os.Lstat(filepath.Join(d.options.Dir, store.MarkFile))
 	restored := err == nil
 	switch {
@@ -59,15 +76,10 @@ func (d *daemon) beginUpgrade(old *format1.Store) error {
 		d.log.Print("the store is of format 1, although this node has run with a later one: asking friends for the rest")
 	case old.Damage != "":
 		d.log.Printf("converting the store of format 1, which is not whole (%s): asking friends for the rest", old.Damage)
-	case old.Doubt():
-		d.log.Print("converting the store of format 1, which cannot vouch for its history: mail that was waiting for this node may end as unknown")
 	default:
 		d.log.Print("converting the store of format 1")
 	}
-	if restored {
-		old.Damage = "it is old"
-	}
-	return store.Build(d.options.Dir, old.Damage != "", func(add func(string, ...[]byte) error) error {
+	return store.Build(d.options.Dir, restored || old.Damage != "", func(add func(string, ...[]byte) error) error {
 		return upgrade.Begin(d.settings.Membership.Certificate.Name, old, add)
 	})
 }

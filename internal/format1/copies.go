@@ -3,6 +3,7 @@ package format1
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"io"
 	"strings"
 
@@ -23,8 +24,15 @@ type Store struct {
 	Facts
 	// Damage says why the store may lack what it once had, or is empty.
 	Damage string
+	// Damaged says that a part of the file could not be read.
+	Damaged bool
 	// Copies is what the node held for its friends.
 	Copies map[identity.Name]*Copy
+	// Holds lists the nodes that it has held copies for, or would have. None of them is its owner.
+	Holds []identity.Name
+	// Sum tells the store from others, and Bytes is the size of its records in the file.
+	Sum   uint64
+	Bytes int64
 }
 
 // Read reads a store. The file must stay open while bodies and copies are read.
@@ -35,6 +43,8 @@ func Read(file io.ReaderAt, size int64) *Store {
 		if strings.HasPrefix(rec.Key, entryKeys) {
 			entries++
 		}
+		s.Sum = wire.Mix(s.Sum + uint64(crc32.ChecksumIEEE([]byte(rec.Key)))<<32 + uint64(crc32.ChecksumIEEE(rec.Value)) + 1)
+		s.Bytes += int64(len(rec.Key) + len(rec.Value) + headerSize + checksumSize)
 	}) == ""
 	s.entries = make([]Entry, 0, entries) // a list that grows would need twice the memory
 	s.Damage = Walk(file, size, func(rec Record) {
@@ -45,14 +55,20 @@ func Read(file io.ReaderAt, size int64) *Store {
 	if s.Damage == "" && !sound {
 		s.Damage = "a record cannot be decoded"
 	}
-	if s.Damage == "" && s.suspect {
+	if s.Damaged = s.Damage != ""; !s.Damaged && s.suspect {
 		s.Damage = "the node had found its disk empty or damaged, and had not yet caught up"
+	}
+	if s.Damage == "" && s.Unconfirmed() && !s.hadKeeper {
+		s.Damage = "the node had opened on an empty disk, and no friend had answered"
 	}
 	return s
 }
 
 // A Copy is the sealed facts of one friend. It travels in parcels, which only their owner can open.
 type Copy struct {
+	// At is the owner's boot and change up to which the copy had come. It is zero if that is not known.
+	At Position
+
 	whole   bool
 	parcels [][]sealedFact
 	size    int // of the last parcel
@@ -74,9 +90,10 @@ func (s *Store) copyOf(name string) (*Copy, error) {
 func (s *Store) addCopy(rec Record, sound bool) error {
 	r := wire.NewReader(rec.Value)
 	if owner, ok := strings.CutPrefix(rec.Key, shelfKeys); ok {
-		_, _, _, _, _, _ = r.Uvarint(), r.Bool(), r.Byte(), r.Uint64(), r.Uvarint(), r.Uvarint() // its roster and place
-		if c := s.Copies[identity.Name(owner)]; c != nil {                                       // its facts sort first
-			c.whole = r.Bool() && sound
+		_, _, _, at, _ := r.Uvarint(), r.Bool(), r.Byte(), ReadPosition(r), r.Uvarint() // its roster and place
+		s.Holds = append(s.Holds, identity.Name(owner))
+		if c := s.Copies[identity.Name(owner)]; c != nil { // its facts sort first
+			c.At, c.whole = at, r.Bool() && sound
 		}
 		return r.Err()
 	}

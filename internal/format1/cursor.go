@@ -46,9 +46,16 @@ func (c Cursor) With(other Cursor) Cursor {
 	return both
 }
 
-// Through returns a cursor that has passed a position and all before it.
-func Through(p Position) Cursor {
-	return Cursor{p.Boot, map[uint64]spans{p.Boot: spans{}.with(spans{{1, min(p.N+1, maxNumber)}})}}
+// Passing returns a cursor that has passed those positions and no others.
+func Passing(positions []Position) (c Cursor) {
+	byBoot := map[uint64]spans{}
+	for _, p := range positions {
+		byBoot[p.Boot] = append(byBoot[p.Boot], only(p.N)...)
+	}
+	for boot, list := range byBoot {
+		c.add(boot, list)
+	}
+	return c
 }
 
 // Append encodes the cursor. It is not format 1's own encoding.

@@ -25,14 +25,6 @@ type source struct {
 	runs  []run
 }
 
-const allEras = 1
-
-// hasEra reports whether a list has an era, or a later one of the same boot.
-func hasEra(list []uint64, era uint64) bool {
-	const family = 1 << 22
-	return slices.ContainsFunc(list, func(e uint64) bool { return e/family == era/family && e >= era })
-}
-
 func (src *source) add(value []byte, sound bool) error {
 	r := wire.NewReader(value)
 	current, _, forgot := r.Uint64(), r.Uint64(), r.Uint64()

@@ -11,11 +11,7 @@ import (
 
 // Facts gathers the records of one node, from its store and from any copies. The zero value has none.
 type Facts struct {
-	lineages  int  // how many were added
-	lost      bool // some lineage lacks a part of the history
-	unheard   bool // or waits for friends to confirm it
-	wasBehind bool // the node has opened on a disk that it knew to be old or empty, with a friend away
-	suspect   bool // the node had found its disk empty or damaged, and had not got over that
+	lineage
 
 	clocks   map[uint64]clock
 	letters  map[Position]letter
@@ -49,7 +45,8 @@ type note struct {
 	to       identity.Name
 	tag      Tag
 	number   uint64
-	parked   bool // it could not leave before an era was written, and none was
+	era      uint64 // that it named last, or 0
+	parked   bool   // it could not leave before an era was written, and none was
 	givenUp  bool
 	failedAt Position // the event that made it unconfirmed
 }
@@ -97,33 +94,6 @@ func (f *Facts) source(from identity.Name) *source {
 	return f.sources[from]
 }
 
-func (f *Facts) addLineage(_ string, rec Record) error {
-	r := wire.NewReader(rec.Value)
-	_, _, doubt, lost, owned, claimed := readNumber(r), r.Uint64(), r.Bool(), r.Bool(), readList(r), readList(r)
-	f.lineages++
-	f.unheard, f.lost = f.unheard || doubt, f.lost || lost || !hasEra(owned, allEras) && !hasEra(claimed, allEras)
-	return r.Err()
-}
-
-func (f *Facts) addLedger(_ string, rec Record) error {
-	const rosterLeap = 1 << 12 // what such an opening added to the roster's version
-	r := wire.NewReader(rec.Value)
-	for range r.Int(maxList) + 1 { // its boots, and its base
-		_, _ = r.Uint64(), r.Uvarint()
-	}
-	for range r.Int(r.Len()) { // keys that had changed
-		r.Bytes(r.Len())
-	}
-	version, _, _, _, suspect := r.Uvarint(), r.Uvarint(), r.Bool(), r.Bool(), r.Bool()
-	f.wasBehind, f.suspect = f.wasBehind || version >= rosterLeap, f.suspect || suspect || r.Err() != nil
-	return nil
-}
-
-func (f *Facts) addDamage(string, Record) error {
-	f.suspect = true
-	return nil
-}
-
 func (f *Facts) addClock(rest string, rec Record) error {
 	r := wire.NewReader(rec.Value)
 	boot, c := keyPosition(rest).Boot, clock{readMillis(r), time.UnixMilli(int64(r.Uint64()))}
@@ -138,7 +108,7 @@ func (f *Facts) addLetter(rest string, rec Record) error {
 	to, number, due, lifetime, flags := identity.ReadName(r), readNumber(r), readMillis(r), readMillis(r), r.Byte()
 	wall, tag := time.UnixMilli(int64(r.Uvarint())), readTag(r)
 	if r.Err() == nil {
-		l := Letter{ID: newID(at, tag), Place: Position{at.Boot, number}, To: to, Urgent: flags&1 != 0, Lifetime: lifetime, Body: body(rec, r.Len())}
+		l := Letter{ID: newID(at, tag), Origin: Origin{Place: Position{at.Boot, number}}, To: to, Urgent: flags&1 != 0, Lifetime: lifetime, Body: body(rec, r.Len())}
 		put(&f.letters, at, letter{l, due, clock{due - lifetime, wall}})
 	}
 	return r.Err()
@@ -149,7 +119,7 @@ func (f *Facts) addNote(rest string, rec Record) error {
 	r, at := wire.NewReader(rec.Value), keyPosition(rest)
 	n := note{to: identity.ReadName(r), tag: readTag(r), number: readNumber(r)}
 	era, _, flags := r.Uint64(), readNumber(r), r.Byte()
-	n.parked, n.givenUp, n.failedAt = flags&parked != 0 && era == 0, flags&(dropped|passed) != 0, ReadPosition(r)
+	n.era, n.parked, n.givenUp, n.failedAt = era, flags&parked != 0 && era == 0, flags&(dropped|passed) != 0, ReadPosition(r)
 	if err := r.Close(); err != nil {
 		return err
 	}

@@ -127,7 +127,7 @@ func TestAStartWithNoFriendLeavesDoubtOnlyOnADiskThatWasBehind(t *testing.T) {
 	if s.Doubt() || s.Damage != "" {
 		t.Errorf("doubt %v, damage %q", s.Doubt(), s.Damage)
 	}
-	if s := read(fixture.Format1.File(fixture.WipedFile)); !s.Doubt() || s.Damage != "" {
+	if s := read(fixture.Format1.File(fixture.WipedFile)); !s.Doubt() || s.Damage == "" || s.Damaged {
 		t.Errorf("after a wipe: doubt %v, damage %q", s.Doubt(), s.Damage)
 	}
 }

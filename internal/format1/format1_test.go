@@ -64,7 +64,7 @@ func TestVerdicts(t *testing.T) {
 }
 
 func FuzzEncodings(f *testing.F) {
-	f.Add(Through(Position{5, 9}).Append(nil))
+	f.Add(Passing([]Position{{5, 9}}).Append(nil))
 	f.Add(append([]byte{0, 1, 1}, bytes.Repeat([]byte{40}, 53)...))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		s := &Store{Copies: map[identity.Name]*Copy{}}
@@ -73,6 +73,7 @@ func FuzzEncodings(f *testing.F) {
 		decodeCursor(Outcomes, b)
 		openParcel(identity.Seed{}, b)
 		ReadStreams(wire.NewReader(b)).Verdict(Position{1, 1})
+		ReadEras(wire.NewReader(b)).Owns(ReadOrigin(wire.NewReader(b)))
 		encoded := ReadCursor(wire.NewReader(b)).Append(nil)
 		if again := ReadCursor(wire.NewReader(encoded)).Append(nil); !bytes.Equal(again, encoded) {
 			t.Errorf("%x becomes %x", encoded, again)

@@ -66,17 +66,20 @@ type Shown struct {
 
 // A Letter is an accepted message.
 type Letter struct {
-	ID     ID
-	Place  Position // its stream and number
+	ID ID
+	Origin
 	To     identity.Name
 	Urgent bool
 	Body   Body
 
 	Lifetime, Age time.Duration
-	NeverLeft     bool
-	GivenUp       bool // it must not be sent again, and waits for its destination's verdict
-	Unconfirmed   bool // and that is among the outcomes
+	Accepted      time.Time // by the time of day, or zero if that was not believable
+	GivenUp       bool      // it must not be sent again, and waits for its destination's verdict
+	Unconfirmed   bool      // and that is among the outcomes
 }
+
+// NeverLeft reports whether the letter is known not to have left.
+func (l *Letter) NeverLeft() bool { return l.Era == neverLeft }
 
 // A Fate is a state with its reason.
 type Fate uint8
@@ -102,13 +105,6 @@ func positions[V any](m map[Position]V) []Position {
 	return slices.SortedFunc(maps.Keys(m), Position.Compare)
 }
 
-// Doubt reports whether the node may have taken letters of which one whole store's facts have no record.
-// A start with most friends away is no such reason, unless the disk has shown a sign of being old or empty. Every node
-// starts like that once its friends have been upgraded.
-func (f *Facts) Doubt() bool {
-	return f.lost || f.unheard && f.wasBehind || f.suspect || f.lineages != 1
-}
-
 // Mail works out the state of the node with that name, at that time of day. It may be called once.
 // Whole says that the facts are those of one undamaged store.
 func (f *Facts) Mail(self identity.Name, wall time.Time, whole bool) *Mail {
@@ -122,7 +118,13 @@ func (f *Facts) Mail(self identity.Name, wall time.Time, whole bool) *Mail {
 		if _, settled := f.results[at]; settled || !speaks(l.ID, at) {
 			continue
 		}
-		l.Age, l.NeverLeft = f.age(l, wall), n.parked && !m.Doubt
+		l.Age, l.Era = f.age(l, wall), allEras
+		if whole && n.era != 0 || n.parked && !m.Doubt {
+			l.Era = n.era
+		}
+		if plausible(l.accepted.wall) {
+			l.Accepted = l.accepted.wall
+		}
 		l.Unconfirmed = n.failedAt.N != 0
 		l.GivenUp = n.givenUp || l.Unconfirmed
 		if l.To == self {
@@ -181,7 +183,7 @@ func (m *Mail) streams(from identity.Name) *Streams {
 func (f *Facts) completeLetters() {
 	for at, n := range f.notes {
 		if _, ok := f.letters[at]; !ok && n.failedAt.N != 0 && n.number != 0 {
-			put(&f.letters, at, letter{Letter: Letter{ID: newID(at, n.tag), Place: Position{at.Boot, n.number}, To: n.to}})
+			put(&f.letters, at, letter{Letter: Letter{ID: newID(at, n.tag), Origin: Origin{Place: Position{at.Boot, n.number}}, To: n.to}})
 		}
 	}
 }

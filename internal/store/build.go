@@ -9,12 +9,14 @@ import (
 	"harborline.example/voltmesh/internal/folder"
 )
 
+const asideDir = DirName + ".new"
+
 // Build makes a whole store beside whatever data/ holds, and installs it with one rename. There must be no store of
 // this format yet. Each call of add appends to a log and syncs. The store opens as damaged if suspect is set, and as
 // empty if it has no own log. A Build that fails or is cut short has installed nothing, or everything.
 func Build(nodeDir string, suspect bool, fill func(add func(log string, records ...[]byte) error) error) error {
 	data := filepath.Join(nodeDir, folder.DataDir)
-	aside := filepath.Join(data, DirName+".new")
+	aside := filepath.Join(data, asideDir)
 	if err := errors.Join(os.RemoveAll(aside), folder.MakeDir(aside)); err != nil {
 		return explain(err)
 	}
@@ -44,6 +46,14 @@ func Build(nodeDir string, suspect bool, fill func(add func(log string, records 
 		err = folder.SyncDir(data)
 	}
 	return explain(err)
+}
+
+// Free is the room that the disk has for [Build].
+func Free(nodeDir string) int64 {
+	data := filepath.Join(nodeDir, folder.DataDir)
+	os.RemoveAll(filepath.Join(data, asideDir)) // what a crash has left
+	_, _, free := statDisk(data)
+	return free
 }
 
 // seal writes the heads of a store that is being built.

@@ -1,12 +1,10 @@
 package upgrade
 
 import (
+	"bytes"
 	"cmp"
-	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"harborline.example/voltmesh/internal/format1"
@@ -16,86 +14,85 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A reader that has not passed all of the past has "", a cursor of format 1, or one that begins with this.
-// Every other cursor has passed it all.
-const (
-	cursorPrefix  = "1."
-	cursorPurpose = '1'
-	macSize       = 8
-)
-
-func (p *Past) mac(feed format1.Feed, b []byte) uint64 {
-	return p.log.MAC(cursorPurpose, append([]byte(feed), b...))
-}
-
-func (p *Past) format(feed format1.Feed, c format1.Cursor) string {
-	b := c.Append(nil)
-	return cursorPrefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(b, p.mac(feed, b)))
-}
-
-// cursor reads a cursor that has not passed all of the past.
-func (p *Past) cursor(feed format1.Feed, text string) (c format1.Cursor, within bool) {
-	rest, ours := strings.CutPrefix(text, cursorPrefix)
-	if !ours {
-		c, within = format1.ParseCursor(p.self.Keys, feed, text)
-		return c, within || text == ""
-	}
-	b, err := base64.RawURLEncoding.DecodeString(rest)
-	n := len(b) - macSize
-	if err != nil || n < 0 || binary.BigEndian.Uint64(b[n:]) != p.mac(feed, b[:n]) {
-		return c, false
-	}
-	return format1.ReadCursor(wire.NewReader(b[:n])), true
-}
-
 // A reader lists what has come since the upgrade.
 type reader[T any] func(now time.Duration, after string, limit int) ([]T, string, error)
 
-type positioned interface{ position() format1.Position }
+type listed interface{ place() position }
 
-func (e *entry) position() format1.Position   { return e.at }
-func (o *outcome) position() format1.Position { return o.at }
+// from returns the items from a position on.
+func from[I listed](items []I, at position) []I {
+	i, _ := slices.BinarySearchFunc(items, at, func(item I, at position) int { return item.place().compare(at) })
+	return items[i:]
+}
+
+// unpassed returns the items after those that a cursor has gone through.
+func unpassed[I listed](items []I, c cursor) []I {
+	c.through.at.N++
+	return from(items, c.through)
+}
+
+// A listing is one of the two lists.
+type listing[I listed, T any] struct {
+	feed  format1.Feed
+	items []I
+	show  func(I) (T, error)
+	size  func(T) int // of its body
+	later reader[T]
+}
 
 // read lists the items that a cursor has not passed, and fills the page with later ones.
-func read[I positioned, T any](p *Past, now time.Duration, feed format1.Feed, items []I, show func(I) (T, error), after string, limit int, later reader[T]) ([]T, string, error) {
-	c, within := p.cursor(feed, after)
-	if !within {
-		return later(now, after, limit)
+func (l listing[I, T]) read(p *Past, now time.Duration, after string, limit int) (list []T, _ string, _ error) {
+	c, room := p.parse(l.feed, after), mail.PageBytes
+	if c.later != "" && len(unpassed(l.items, c)) > 0 { // nothing is shown to a cursor that is bad, or ahead of the log
+		if _, _, err := l.later(now, c.later, 1); err != nil && err != error(maillog.ErrUnsure) {
+			return nil, "", err
+		}
 	}
-	var list []T
-	var last format1.Position
-	for len(items) > 0 && len(list) < limit {
-		at := items[0].position()
-		if next := c.Next(at); next != at {
-			i, _ := slices.BinarySearchFunc(items, next, func(item I, next format1.Position) int { return item.position().Compare(next) })
-			items = items[i:]
+	for items := unpassed(l.items, c); len(items) > 0; {
+		at := items[0].place()
+		if next := c.saved.Next(at.at); next != at.at {
+			items = from(items, position{at.round, next})
 			continue
 		}
-		shown, err := show(items[0])
+		shown, err := l.show(items[0])
 		if err != nil {
 			return nil, "", err
 		}
-		list, last, items = append(list, shown), at, items[1:]
-	}
-	if len(list) < limit {
-		if more, cursor, err := later(now, "", limit-len(list)); err == nil || len(list) == 0 {
-			return append(list, more...), cursor, err
+		list, c.through, items, room = append(list, shown), at, items[1:], room-l.size(shown)
+		if len(list) == limit || room < mail.MaxBody {
+			return list, p.format(l.feed, c), nil
 		}
 	}
-	return list, p.format(feed, c.With(format1.Through(last))), nil
+	if rest := unpassed(l.items, c); len(rest) > 0 { // it had read those under format 1
+		c.through = rest[len(rest)-1].place()
+	}
+	more, later, err := l.later(now, c.later, limit-len(list))
+	if fit := slices.IndexFunc(more, func(item T) bool { room -= l.size(item); return room < 0 }); fit > 0 {
+		more, later, err = l.later(now, c.later, fit)
+	}
+	if err == nil {
+		list, c.later = append(list, more...), later
+	} else if len(list) == 0 {
+		return nil, "", err
+	}
+	return list, p.format(l.feed, c), nil
 }
 
-// Inbox returns at most limit messages after a cursor of either format, and the cursor to go on from.
+// Inbox returns at most limit messages after a cursor of any format, and the cursor to go on from.
 func (p *Past) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
-	return read(p, now, format1.Inbox, p.entries, func(e *entry) (mail.Message, error) {
+	show := func(e *entry) (mail.Message, error) {
 		data := p.log.Read(e.home, e.mark)
 		if data == nil { // the store has broken, and the node is about to start again
 			return mail.Message{}, maillog.ErrUnsure
 		}
-		_, m := readEntry(wire.NewReader(data[1:]))
-		m.Body, m.Age = slices.Clone(m.Body), max(0, p.log.Clock(now)-p.convertedAt) // format 1 kept no times
+		_, _, r := readHead(data)
+		_, tag, m := readEntry(r)
+		m.ID, m.Body = letter.ID(m.From, none, tag), slices.Clone(m.Body)
+		m.Age = max(0, p.log.Clock(now)-p.convertedAt) // format 1 kept no times
 		return m, nil
-	}, after, limit, p.behind.Inbox)
+	}
+	size := func(m mail.Message) int { return len(m.Body) }
+	return listing[*entry, mail.Message]{format1.Inbox, p.entries, show, size, p.behind.Inbox}.read(p, now, after, limit)
 }
 
 // Outcomes is like Inbox. It leaves out the outbox's word that a letter is unconfirmed, if format 1 has said so.
@@ -111,7 +108,9 @@ func (p *Past) Outcomes(now time.Duration, after string, limit int) ([]mail.Outc
 			}
 		}
 	}
-	return read(p, now, format1.Outcomes, p.outcomes, func(o *outcome) (mail.Outcome, error) { return p.show(o), nil }, after, limit, news)
+	show := func(o *outcome) (mail.Outcome, error) { return p.show(o), nil }
+	size := func(mail.Outcome) int { return 0 }
+	return listing[*outcome, mail.Outcome]{format1.Outcomes, p.outcomes, show, size, news}.read(p, now, after, limit)
 }
 
 func (p *Past) show(o *outcome) mail.Outcome {
@@ -127,27 +126,16 @@ func (p *Past) show(o *outcome) mail.Outcome {
 	return shown
 }
 
-// all is a cursor that has passed every entry that is left.
-func (p *Past) all() format1.Cursor {
-	if len(p.entries) == 0 {
-		return format1.Cursor{}
-	}
-	return format1.Through(p.entries[len(p.entries)-1].at)
-}
-
-// Ack implements [mailbox.Desk]. A cursor of the later format has passed all of the past.
-func (p *Past) Ack(now time.Duration, cursor string, done func(error)) {
-	if c, within := p.cursor(format1.Inbox, cursor); within && cursor != "" {
+// Ack implements [mailbox.Desk].
+func (p *Past) Ack(now time.Duration, text string, done func(error)) {
+	c := p.parse(format1.Inbox, text)
+	if c.later == "" {
 		p.ack(now, c, done)
 		return
 	}
-	if _, _, err := p.behind.Inbox(now, cursor, 1); err != nil && err != error(maillog.ErrUnsure) { // nothing may be freed on a bad cursor
+	if _, _, err := p.behind.Inbox(now, c.later, 1); err != nil && err != error(maillog.ErrUnsure) { // nothing may be freed on a bad cursor
 		done(err)
 		return
-	}
-	var c format1.Cursor
-	if cursor != "" {
-		c = p.all()
 	}
 	var err error
 	waiting := 2
@@ -157,19 +145,38 @@ func (p *Past) Ack(now time.Duration, cursor string, done func(error)) {
 		}
 	}
 	p.ack(now, c, both)
-	p.behind.Ack(now, cursor, both)
+	p.behind.Ack(now, c.later, both)
 }
 
-func (p *Past) ack(now time.Duration, c format1.Cursor, done func(error)) {
-	if slices.ContainsFunc(p.entries, func(e *entry) bool { return c.Passed(e.at) }) {
+// ack names each entry that it frees, since a later round may bring others from between them.
+func (p *Past) ack(now time.Duration, c cursor, done func(error)) {
+	saved, rest := c.saved.Append(nil), unpassed(p.entries, c)
+	gone := p.entries[: len(p.entries)-len(rest) : len(p.entries)-len(rest)]
+	front := len(gone)
+	if !bytes.Equal(saved, p.lastSaved) { // a reader brings the same each time
+		for _, e := range rest {
+			if c.saved.Passed(e.at) {
+				gone = append(gone, e)
+			}
+		}
+	}
+	if len(gone) > 0 {
 		if p.log.Failing() {
 			done(mail.ErrDiskFull)
 			return
 		}
-		p.acked = p.acked.With(c)
+		var positions []format1.Position
+		for _, e := range gone {
+			positions = append(positions, e.at)
+			p.free(e)
+		}
+		p.acked, p.entries = p.acked.With(format1.Passing(positions)), rest
 		p.ackKey = p.log.Append(now, p.acked.Append([]byte{kindAcked})).Mark
-		p.free()
 	}
+	if len(gone) > front {
+		p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool { return p.byMark[e.mark] != e })
+	}
+	p.lastSaved = saved
 	p.calls.Await(p.log, p.ackKey, done)
 }
 
@@ -208,6 +215,6 @@ func (p *Past) Send(now, offeredAt time.Duration, offer *mail.Offer, done func(m
 	case o.tag != tag:
 		done(mail.Accepted{}, mail.ErrKeyReused)
 	default:
-		done(mail.Accepted{ID: p.show(o).ID, Copies: 1 + int(wire.Bit(p.kept && len(p.log.Keepers()) > 0, 1))}, nil)
+		done(mail.Accepted{ID: p.show(o).ID, Copies: 1 + int(wire.Bit(p.copied() && len(p.log.Keepers()) > 0, 1))}, nil)
 	}
 }

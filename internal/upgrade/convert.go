@@ -1,7 +1,7 @@
 package upgrade
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -15,7 +15,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/mailbox"
 	"harborline.example/voltmesh/internal/mail/maillog"
-	"harborline.example/voltmesh/internal/mail/outbox"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -33,6 +33,9 @@ const (
 
 var errUnreadable = errors.New("the store of format 1 can no longer be read")
 
+// Room is about the free space that the conversion of a store needs.
+func Room(old *format1.Store) int64 { return old.Bytes + old.Bytes/16 + 96<<10 }
+
 // Begin fills a new store with what must be there before the node first starts on it: the beginning of its own log, and
 // its friends' copies. Each call of add appends to a log.
 func Begin(self identity.Name, old *format1.Store, add func(log string, records ...[]byte) error) error {
@@ -44,7 +47,7 @@ func Begin(self identity.Name, old *format1.Store, add func(log string, records 
 			if parcel == nil {
 				return errUnreadable
 			}
-			records, size = append(records, keeper.ParcelRecord(self, i, parcel)), size+len(parcel)
+			records, size = append(records, keeper.ParcelRecord(parcelMark(self, c.At, i), parcel)), size+len(parcel)
 			if size < stepSize && i+1 < c.Parcels() {
 				continue
 			}
@@ -54,20 +57,19 @@ func Begin(self identity.Name, old *format1.Store, add func(log string, records 
 			records, size = nil, 0
 		}
 	}
-	// A node whose store is damaged gets its new era by catching up.
-	return add(disk.Own, maillog.Beginning(old.Damage == "" && old.Doubt()))
+	return add(disk.Own, maillog.Beginning())
 }
 
 // Old is a node's own store of format 1.
 type Old struct {
 	// Read reads it afresh.
 	Read func() *format1.Store
-	// Discard is called once, when friends have the conversion.
+	// Discard is called once, when all that could be read is converted and has no more need of it.
 	Discard func()
 }
 
-// A Converter appends the mail of format 1 to a log each time that this opens, until friends have had it all. It takes
-// the node's own store. If that is gone or damaged, it takes the copies that a catch-up has fetched from friends too.
+// A Converter sees to it that a log has all the mail of format 1 that is at hand whenever it is open. That is the node's
+// own store, and the copies that a catch-up has fetched. If a friend holds a copy that may have more, the log catches up.
 type Converter struct {
 	Self identity.Self
 	Log  *maillog.Log
@@ -75,14 +77,8 @@ type Converter struct {
 	Wall func() time.Time
 
 	openings int
-	tasks    []task // that are left; nil unless the log is held
-	written  map[[sha256.Size]byte]bool
-}
-
-// A task is some steps of one kind. Each appends a little, and returns how much, or -1 if it has to be tried again.
-type task struct {
-	next, steps int
-	step        func(now time.Duration, i int) (size int)
+	past     *Past // of this opening, or nil if nobody has needed it yet
+	plan     *plan // nil unless the log is held
 }
 
 // Importer returns [mailbox.Config.NewImporter] for a node. Old is nil if it has no store of format 1.
@@ -91,56 +87,52 @@ func Importer(self identity.Self, old *Old, wall func() time.Time) func(*maillog
 }
 
 // NewArchive implements [mailbox.Importer].
-func (c *Converter) NewArchive() mailbox.Archive { return c.newPast() }
+func (c *Converter) NewArchive() mailbox.Archive {
+	c.past = c.newPast()
+	return c.past
+}
 
 func (c *Converter) newPast() *Past { return &Past{self: c.Self, log: c.Log, discard: c.discard} }
 
-// Made implements [mailbox.Importer].
-func (c *Converter) Made(list feed.List, cursor string) bool {
+// Unwrap implements [mailbox.Importer].
+func (c *Converter) Unwrap(list feed.List, text string) (own string, ok bool) {
 	old, listed := map[feed.List]format1.Feed{feed.Inbox: format1.Inbox, feed.Outcomes: format1.Outcomes}[list]
-	_, within := c.newPast().cursor(old, cursor)
-	return listed && within
+	own = c.newPast().parse(old, text).later
+	return own, listed && own != text
 }
 
 // Advance implements [mailbox.Importer].
 func (c *Converter) Advance(now time.Duration) (next time.Duration) {
-	if c.tasks != nil && (!c.Log.Convertible() || c.openings != c.Log.Openings()) {
+	if c.plan != nil && (!c.Log.Convertible() || c.openings != c.Log.Openings()) {
 		c.end()
 	}
 	if c.Log.Convertible() && c.openings != c.Log.Openings() {
-		c.openings = c.Log.Openings()
-		c.plan(now)
+		c.openings, c.past = c.Log.Openings(), nil
+		c.begin(now)
 	}
-	if c.tasks == nil || !c.Log.Written() {
-		return wire.Never
-	}
-	if len(c.tasks) == 0 {
-		c.end()
-		return wire.Never
-	}
-	for total := 0; total < stepSize && len(c.tasks) > 0; {
-		t := &c.tasks[0]
-		if t.next == t.steps {
-			*t, c.tasks = task{}, c.tasks[1:]
-			continue
-		}
-		if !c.Log.OwnRoom(total + mail.MaxBody) {
+	switch {
+	case c.plan == nil:
+	case !c.Log.Written():
+		if c.Log.Failing() {
 			c.Log.Hold(noRoom)
+		}
+	case len(c.plan.tasks) > 0:
+		trouble := c.plan.advance(now, stepSize)
+		if c.Log.Hold(cmp.Or(trouble, converting)); trouble != "" {
 			return now + retryAfter
 		}
-		size := t.step(now, t.next)
-		if size < 0 {
-			c.Log.Hold(unreadable)
-			return now + retryAfter
-		}
-		total, t.next = total+size, t.next+1
+	default:
+		c.Log.Imported()
+		c.end()
 	}
-	c.Log.Hold(converting)
+	if c.Log.Open() {
+		c.checkFriends(now)
+	}
 	return wire.Never
 }
 
 func (c *Converter) end() {
-	c.tasks, c.written = nil, nil
+	c.plan = nil
 	c.Log.Hold("")
 }
 
@@ -152,99 +144,77 @@ func (c *Converter) discard() {
 	}
 }
 
-func (c *Converter) plan(now time.Duration) {
-	copies := c.Log.Parcels()
-	if c.Old == nil && len(copies) == 0 {
-		return
-	}
-	past, letters, written := c.newPast(), 0, map[[sha256.Size]byte]bool{}
-	for record := range c.Log.Replay() {
-		past.Replay(record)
-		if kind := record.Data[0]; kindPlace <= kind && kind <= kindKept {
-			written[sha256.Sum256(record.Data)] = true
-		} else if outbox.IsLetter(record) {
-			letters++
+func (c *Converter) survey() *survey {
+	c.past = c.newPast()
+	return newSurvey(c.past)
+}
+
+// checkFriends comes before the log can refill any.
+func (c *Converter) checkFriends(now time.Duration) {
+	for range c.Log.Offered() {
+		if c.past == nil {
+			c.survey()
 		}
-	}
-	if past.kept || !past.done.None() && past.done.Term == c.Log.Term() {
+		if holder := c.past.friendWithMore(); holder != "" {
+			c.Log.Distrust(now, string(holder)+" holds mail of format 1 that this node may lack")
+		}
 		return
 	}
-	old := &format1.Store{Damage: "it is gone"}
+}
+
+// begin plans a conversion, unless one in this term has read all that is at hand.
+func (c *Converter) begin(now time.Duration) {
+	copies := c.Log.Fetched()
+	if c.Old == nil && len(copies) == 0 && !c.Log.Importing() {
+		return
+	}
+	s, old := c.survey(), &format1.Store{Damage: "it is gone"}
 	if c.Old != nil {
 		old = c.Old.Read()
 	}
-	if old.Damage != "" {
-		if c.Log.Distrust(now, "its store of format 1 is damaged") {
-			return
+	if old.Damage != "" && s.latest.done.None() && !c.Log.CaughtUp() {
+		c.Log.Distrust(now, "its store of format 1 is not whole ("+old.Damage+")")
+		return
+	}
+	// What is at hand may be new to the latest conversion, or only to those of this term.
+	read, news, lacking := sourcesOf(old), false, false
+	note := func(has func(*conversion) bool) {
+		news = news || !has(&s.latest)
+		lacking = lacking || !slices.ContainsFunc(s.conversions, func(k conversion) bool { return k.done.Term == c.Log.Term() && has(&k) })
+	}
+	if c.Old != nil {
+		note(func(k *conversion) bool { return !k.done.None() && !k.unnamed && k.store == old.Sum })
+	}
+	var needed []maillog.Copy
+	for _, copy := range copies {
+		covered := true
+		for _, parcels := range copy.Marks {
+			note(func(k *conversion) bool { return !k.done.None() && c.byAnyFriend(k.covers, parcels) })
+			covered = covered && c.byAnyFriend(read.cover, parcels)
+			read.fetched.Add(parcels)
 		}
-		for _, parcels := range copies {
-			old.AddCopy(c.Self.Keys, parcels)
+		if !covered {
+			needed = append(needed, copy)
 		}
 	}
-	m := old.Mail(c.Self.Certificate.Name, c.Wall(), old.Damage == "")
-	c.written = written
-	c.planLetters(m.Letters, past, !past.done.None() || letters > len(past.origins))
-	c.planPast(m)
+	if !lacking {
+		c.Log.Imported()
+		return
+	}
+	var eras *format1.Eras
+	if old.Damage == "" {
+		eras = new(old.Eras())
+	}
+	for _, copy := range needed {
+		old.AddCopy(c.Self.Keys, copy.Parcels)
+	}
+	m := old.Mail(c.Self.Certificate.Name, c.Wall(), old.Damage == "" && needed == nil)
+	c.plan = newPlan(now, s, s.latest.round+int(wire.Bit(news, 1)), m, eras, read)
 	c.Log.WindClock(now, longestAge)
 	c.Log.Hold(converting)
 }
 
-// planLetters leaves out the letters that the log has had. A letter that would follow a later one is given up, since it
-// must not arrive after that. Served says that the node may have accepted new letters.
-func (c *Converter) planLetters(letters []format1.Letter, past *Past, served bool) {
-	passed := map[identity.Name]bool{}
-	var wanted []*format1.Letter
-	for i := range slices.Backward(letters) {
-		l := &letters[i]
-		if _, known := past.origins[tagOf(l.ID)]; known {
-			passed[l.To] = true
-			continue
-		}
-		l.GivenUp = l.GivenUp || served || passed[l.To]
-		wanted = append(wanted, l)
-	}
-	slices.Reverse(wanted)
-	c.tasks = append(c.tasks, task{steps: len(wanted), step: func(now time.Duration, i int) int {
-		l := wanted[i]
-		offer := mail.Offer{To: l.To, Body: l.Body.Read(), Deadline: l.Lifetime, Urgent: l.Urgent}
-		if offer.Body == nil {
-			return -1
-		}
-		place := c.Log.Append(now, encodePlace(l))
-		outbox.Import(now, c.Log, outbox.Imported{Offer: offer, Tag: tagOf(l.ID), Age: l.Age, NeverLeft: l.NeverLeft, Cancelled: l.GivenUp})
-		return 2*len(place.Data) + len(offer.Body)
-	}})
-}
-
-func (c *Converter) planPast(m *format1.Mail) {
-	senders := slices.Sorted(maps.Keys(m.Streams))
-	c.add(len(senders), func(i int) []byte {
-		return m.Streams[senders[i]].Append(wire.AppendBytes([]byte{kindStreams}, senders[i]))
-	})
-	c.add(len(m.Shown), func(i int) []byte { return encodeShown(m.Shown[i]) })
-	c.add(1, func(int) []byte { return m.Acked.Append([]byte{kindAcked}) })
-	c.add(len(m.Entries), func(i int) []byte {
-		if body := m.Entries[i].Body.Read(); body != nil {
-			return encodeEntry(&m.Entries[i], body)
-		}
-		return nil
-	})
-	c.add(len(m.Outcomes), func(i int) []byte { return encodeOutcome(&m.Outcomes[i]) })
-	c.tasks = append(c.tasks, task{steps: 1, step: func(now time.Duration, _ int) int {
-		return len(c.Log.Append(now, wire.AppendMillis([]byte{kindDone}, c.Log.Clock(now))).Data)
-	}})
-}
-
-// add plans records that are written unless the log has them. Encode returns nil if it fails.
-func (c *Converter) add(count int, encode func(i int) []byte) {
-	c.tasks = append(c.tasks, task{steps: count, step: func(now time.Duration, i int) int {
-		switch data := encode(i); {
-		case data == nil:
-			return -1
-		case c.written[sha256.Sum256(data)]:
-			return 0
-		default:
-			return len(c.Log.Append(now, data).Data)
-		}
-	}})
+// byAnyFriend is for fetched parcels, whose holder only their marks tell.
+func (c *Converter) byAnyFriend(covers func(identity.Name, mark.Run) bool, parcels mark.Run) bool {
+	return covers("", parcels) || slices.ContainsFunc(c.Log.Friends(), func(holder identity.Name) bool { return covers(holder, parcels) })
 }

@@ -9,10 +9,13 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/fixture"
+	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -29,9 +32,13 @@ func late(from identity.Name, n uint64, size int) client.Message {
 }
 
 // letters are the shelter's to the clinic.
-func letters(count, size int) (list []client.Message, records []format1.Record) {
+func letters(count, size int) ([]client.Message, []format1.Record) {
+	return lettersTo(clinic, count, size)
+}
+
+func lettersTo(to identity.Name, count, size int) (list []client.Message, records []format1.Record) {
 	for n := uint64(1); n <= uint64(count); n++ {
-		m, b := late(shelter, n, size), wire.AppendBytes(nil, clinic)
+		m, b := late(shelter, n, size), wire.AppendBytes(nil, to)
 		for _, v := range []uint64{n, uint64(mail.MaxDeadline.Milliseconds()), uint64(mail.MaxDeadline.Milliseconds()), 0, uint64(story.Ended.UnixMilli()), 0} {
 			b = binary.AppendUvarint(b, v) // number, deadline, lifetime, flags, time of day, no tag
 		}
@@ -91,7 +98,7 @@ func TestEachOfAStreamsVerdictsHolds(t *testing.T) {
 	w.expect("the inbox", w.inbox(clinic), messageLines(story.Nodes[fixture.Clinic].Inbox[""], list[4:]))
 }
 
-// Letters that damage has taken from the new log are still in the old store. They must not follow later ones.
+// Letters that damage has taken from the new log are still in the old store. They come back in their places.
 func TestLettersThatAreConvertedAgainKeepTheirOrder(t *testing.T) {
 	unsent, outbox := letters(6, 20_000)
 	w := newTown(t, 1)
@@ -104,6 +111,111 @@ func TestLettersThatAreConvertedAgainKeepTheirOrder(t *testing.T) {
 	})
 	w.start(all...)
 	w.Run(patience)
-	w.expectFate(ids(unsent[2:3]), mail.Failed, mail.Expired)
-	w.expect("the inbox", w.inbox(clinic), messageLines(story.Nodes[fixture.Clinic].Inbox[""], story.Unsent, unsent[:2], unsent[3:]))
+	w.expectFate(ids(unsent), mail.Delivered, "")
+	w.expect("the inbox", w.inbox(clinic), messageLines(story.Nodes[fixture.Clinic].Inbox[""], story.Unsent, unsent))
+}
+
+func TestAPageOfOldAndNewMailKeepsToItsSize(t *testing.T) {
+	unread, inbox := entries(100, mail.MaxBody)
+	w := newTown(t, 1)
+	w.put(clinic, storeOf(clinic), inbox...)
+	w.start(all...)
+	w.Run(time.Minute)
+	for range 40 {
+		w.offer(clinic, mail.Offer{To: clinic, Body: make([]byte, mail.MaxBody)})
+		w.Run(time.Second)
+	}
+	total := 0
+	w.Do(clinic, func(n *node.Node, now time.Duration) {
+		for cursor := ""; ; {
+			page, next, err := n.Inbox(now, cursor, 1024)
+			size := 0
+			for _, m := range page {
+				size += len(m.Body)
+			}
+			if err != nil || size > mail.PageBytes {
+				t.Fatal(size, err)
+			}
+			if cursor, total = next, total+len(page); len(page) == 0 {
+				return
+			}
+		}
+	})
+	if want := len(story.Nodes[fixture.Clinic].Inbox[""]) + len(story.Unsent) + len(unread) + 40; total != want {
+		t.Errorf("%d messages, want %d", total, want)
+	}
+}
+
+func (w town) slowLinks(name identity.Name, kbitPerS float64) {
+	for _, friend := range []identity.Name{mast, farm} {
+		w.Change(name, friend, func(c *radio.Conditions) { c.KbitPerS = kbitPerS })
+	}
+}
+
+func TestNewMailDoesNotWaitForTheCopiesOfOld(t *testing.T) {
+	_, inbox := entries(100, 30_000)
+	_, outbox := lettersTo("nobody", 100, 30_000)
+	for seed, more := range [][]format1.Record{inbox, outbox} {
+		w, r := newTown(t, seed), &reader{}
+		w.put(clinic, storeOf(clinic), more...)
+		w.slowLinks(clinic, 128)
+		w.start(clinic)
+		w.Run(patience)
+		w.Kill(clinic)
+		w.start(all...)
+		w.Run(30 * time.Second)
+		before := len(w.read(clinic, format1.Inbox, r, 100))
+		in, out := w.offer(mast, mail.Offer{To: clinic, Urgent: true}), w.offer(clinic, mail.Offer{To: mast, Urgent: true})
+		w.Run(20 * time.Second)
+		if len(w.read(clinic, format1.Inbox, r, 100)) != before+1 || w.sent(mast, in.ID).State != mail.Delivered || out.Err != nil || out.Copies < 2 {
+			t.Errorf("the message to the clinic is %s, and its own offer got %+v", w.sent(mast, in.ID).State, out)
+		}
+		if !w.HasFormat1(clinic) || !w.RunUntil(10*time.Minute, func() bool { return !w.HasFormat1(clinic) }) {
+			t.Error("the old store goes too soon, or never")
+		}
+	}
+}
+
+// Format 1 may have taken a letter and had no time to copy it.
+func TestAnEntryIsCopiedBeforeItsLetterIsDelivered(t *testing.T) {
+	unread, inbox := entries(60, 30_000)
+	_, outbox := letters(60, 30_000)
+	w := newTown(t, 1)
+	w.put(clinic, storeOf(clinic), inbox...)
+	w.put(mast, storeOf(mast), outbox[59])
+	w.slowLinks(clinic, 128)
+	w.start(all...)
+	w.Run(12 * time.Second)
+	if !w.RunUntil(patience, func() bool { return w.sent(mast, unread[59].ID).State == mail.Delivered }) {
+		t.Fatal("it is not delivered")
+	}
+	w.wipe(clinic)
+	w.Run(3 * time.Minute)
+	if !slices.Contains(w.inbox(clinic), messageLines(unread)[59]) {
+		t.Error("it is lost")
+	}
+}
+
+func TestAConversionMayUseTheReserve(t *testing.T) {
+	unread, inbox := entries(40, 60_000)
+	w := newTown(t, 1)
+	w.put(clinic, storeOf(clinic), inbox...)
+	w.Disk(clinic).SetFree(3<<20 - disk.FullReserve)
+	w.start(all...)
+	w.Run(patience)
+	w.expect("the inbox", w.inbox(clinic), messageLines(story.Nodes[fixture.Clinic].Inbox[""], unread))
+	if w.HasFormat1(clinic) {
+		t.Error("the old store stays in the way")
+	}
+}
+
+func TestDeadlinesRunWhileThereIsNoRoomToConvert(t *testing.T) {
+	w := newTown(t, 1)
+	w.SetClock(shelter, story.Ended.Add(mail.MaxDeadline-3*time.Minute), false)
+	w.Disk(shelter).SetFree(-disk.FullReserve + 16<<10)
+	w.start(shelter, mast, farm)
+	w.Run(4 * time.Minute)
+	w.SetDiskFull(shelter, false)
+	w.Run(5 * time.Second)
+	w.expectFate(ids(story.Unsent), mail.Failed, mail.Unconfirmed)
 }

@@ -1,6 +1,8 @@
 package upgrade
 
 import (
+	"cmp"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -23,34 +25,39 @@ type Past struct {
 	discard func() // the old store
 	live    int
 
-	origins map[letter.Tag][]byte // the stream and the number of each letter that was not settled
+	origins map[letter.Tag][]byte // of each letter that was not settled
 	streams map[identity.Name]*format1.Streams
 	shown   map[format1.Shown]mark.Mark // each keyed letter that was taken, with the record that says so
+	eras    format1.Eras
 
-	entries []*entry // by position
-	byMark  map[mark.Mark]*entry
-	acked   format1.Cursor
-	ackKey  mark.Mark // of the latest acknowledgement
-	calls   maillog.Calls
+	entries   []*entry // by position
+	byMark    map[mark.Mark]*entry
+	acked     format1.Cursor
+	ackKey    mark.Mark // of the latest acknowledgement
+	lastSaved []byte    // the part of its cursor that is of format 1
+	calls     maillog.Calls
 
 	outcomes    []*outcome // by position
 	finals      map[letter.Key]*outcome
 	unconfirmed map[string]bool // by id
 
-	done        mark.Mark     // the latest conversion's last record
+	conversions []conversion
+	latest      conversion
+	round       int           // the highest of any record
 	convertedAt time.Duration // on the log's clock
-	kept        bool
+	kept        []mark.Mark   // the records that say so
 }
 
 type entry struct {
-	at   format1.Position
+	position
 	mark mark.Mark
 	home maillog.Home
-	cost int
+	cost int32
+	tag  uint32 // a hash
 }
 
 type outcome struct {
-	at   format1.Position
+	position
 	to   identity.Name
 	tag  letter.Tag
 	fate format1.Fate
@@ -63,12 +70,22 @@ func put[M ~map[K]V, K comparable, V any](m *M, key K, value V) {
 	(*m)[key] = value
 }
 
+func hash(tag letter.Tag) uint32 { return crc32.ChecksumIEEE(tag[:]) }
+
+func ours(record maillog.Record) bool {
+	return kindPlace <= record.Data[0] && record.Data[0] <= lastKind
+}
+
 // Replay takes one record, and ignores those of other users.
 func (p *Past) Replay(record maillog.Record) {
-	kind, r, cost := record.Data[0], wire.NewReader(record.Data[1:]), len(record.Data)+maillog.RecordOverhead
-	switch kind {
+	if !ours(record) {
+		return
+	}
+	kind, round, r := readHead(record.Data)
+	cost := len(record.Data) + maillog.RecordOverhead
+	switch p.round = max(p.round, round); kind {
 	case kindPlace:
-		put(&p.origins, letter.ReadTag(r), format1.ReadPosition(r).Append(nil))
+		put(&p.origins, letter.ReadTag(r), slices.Clone(r.Rest()))
 	case kindStreams:
 		from, streams := identity.ReadName(r), format1.ReadStreams(r)
 		if known := p.streams[from]; known != nil {
@@ -77,21 +94,34 @@ func (p *Past) Replay(record maillog.Record) {
 		put(&p.streams, from, streams)
 	case kindShown:
 		put(&p.shown, format1.Shown{From: identity.ReadName(r), Tag: format1.Tag(letter.ReadTag(r))}, record.Mark)
+	case kindEras:
+		p.eras = p.eras.With(format1.ReadEras(r))
 	case kindAcked:
 		p.acked, p.ackKey = p.acked.With(format1.ReadCursor(r)), mark.Max(p.ackKey, p.log.Key(record.Mark))
 		return
 	case kindEntry:
-		p.entries = append(p.entries, &entry{format1.ReadPosition(r), record.Mark, record.Home, cost})
+		at, tag, _ := readEntry(r)
+		p.entries = append(p.entries, &entry{position{round, at}, record.Mark, record.Home, int32(cost), hash(tag)})
 	case kindOutcome:
-		p.outcomes = append(p.outcomes, readOutcome(r))
+		p.outcomes = append(p.outcomes, readOutcome(round, r))
 	case kindDone:
-		p.done, p.convertedAt = mark.Max(p.done, record.Mark), max(p.convertedAt, wire.Millis(r))
+		p.replayDone(conversion{done: p.log.Key(record.Mark), round: round}, r)
 	case kindKept:
-		p.kept = true
-	default:
-		return
+		p.kept = append(p.kept, p.log.Key(record.Mark))
 	}
 	p.live += cost
+}
+
+func (p *Past) replayDone(c conversion, r *wire.Reader) {
+	p.convertedAt = max(p.convertedAt, wire.Millis(r))
+	if c.unnamed = r.Len() == 0; c.unnamed { // format 2 began a new era instead
+		p.eras = p.eras.With(format1.EveryEra())
+	} else {
+		c.sources = readSources(r)
+	}
+	if p.conversions = append(p.conversions, c); p.latest.done.Less(c.done) {
+		p.latest = c
+	}
 }
 
 // Open builds the lists from what was replayed.
@@ -101,15 +131,14 @@ func (p *Past) Open(behind mailbox.Desk) (empty bool) {
 	}
 	p.behind = behind
 	p.log.Use(p)
-	slices.SortStableFunc(p.entries, func(a, b *entry) int { return a.at.Compare(b.at) })
-	for i, e := range p.entries {
-		if i == 0 || e.at != p.entries[i-1].at {
-			put(&p.byMark, e.mark, e)
+	p.entries = sortOnce(p.entries, func(a, b *entry) bool { return a.tag == b.tag }, func(e *entry) { p.live -= int(e.cost) })
+	p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool {
+		if put(&p.byMark, e.mark, e); p.acked.Passed(e.at) {
+			p.free(e)
 		}
-	}
-	p.free()
-	slices.SortStableFunc(p.outcomes, func(a, b *outcome) int { return a.at.Compare(b.at) })
-	p.outcomes = slices.CompactFunc(p.outcomes, func(a, b *outcome) bool { return a.at == b.at })
+		return p.byMark[e.mark] == nil
+	})
+	p.outcomes = sortOnce(p.outcomes, func(a, b *outcome) bool { return a.tag == b.tag }, func(*outcome) {})
 	for _, o := range p.outcomes {
 		if o.fate == format1.Unconfirmed {
 			put(&p.unconfirmed, p.show(o).ID, true)
@@ -120,17 +149,67 @@ func (p *Past) Open(behind mailbox.Desk) (empty bool) {
 	return false
 }
 
+// sortOnce puts items in their order. One that is in the log twice stays in its first round.
+func sortOnce[I listed](items []I, same func(a, b I) bool, dropped func(I)) []I {
+	slices.SortStableFunc(items, func(a, b I) int { return cmp.Or(a.place().at.Compare(b.place().at), a.place().compare(b.place())) })
+	once := items[:0]
+	for _, item := range items {
+		if n := len(once) - 1; n >= 0 && once[n].place().at == item.place().at && (once[n].place() == item.place() || same(once[n], item)) {
+			dropped(item)
+		} else {
+			once = append(once, item)
+		}
+	}
+	slices.SortFunc(once, func(a, b I) int { return a.place().compare(b.place()) })
+	return once
+}
+
 // Origins implements [mailbox.Archive].
 func (p *Past) Origins() map[letter.Tag][]byte { return p.origins }
 
 // Verdict implements [inbox.Archive].
-func (p *Past) Verdict(from identity.Name, origin []byte) letter.Verdict {
-	streams := p.streams[from]
-	if streams == nil {
-		return 0
+func (p *Past) Verdict(now time.Duration, from identity.Name, item *letter.Item) (v letter.Verdict, known bool) {
+	origin, verdict := format1.ReadOrigin(wire.NewReader(item.Origin)), format1.Undecided
+	if streams := p.streams[from]; streams != nil {
+		verdict = streams.Verdict(origin.Place)
 	}
-	verdicts := [...]letter.Verdict{format1.Taken: letter.Taken, format1.Refused: letter.Refused, format1.Forgotten: letter.Unknown}
-	return verdicts[streams.Verdict(format1.ReadPosition(wire.NewReader(origin)))]
+	if verdict == format1.Taken {
+		return letter.Taken, p.copyNow(now, item.Tag)
+	}
+	if _, shown := p.Taken(from, item.Tag); shown { // the inbox goes by that
+		return 0, p.copyNow(now, item.Tag)
+	}
+	// After a loss under the present format, the letter's era decides.
+	if owns, claims, spared := p.eras.Owns(origin); !owns && p.log.Era() == 0 {
+		switch unheard, heard := p.log.Unheard(); {
+		case claims && unheard <= min(spared, heard) && p.friendWithMore() == "":
+		case claims && item.Ask != letter.Cancel:
+			return 0, false
+		default:
+			return letter.Unknown, true
+		}
+	}
+	return [...]letter.Verdict{format1.Refused: letter.Refused, format1.Forgotten: letter.Unknown}[verdict], true
+}
+
+// copyNow writes an entry once more if it has no copy yet. Its sender is about to be told that it is delivered, and
+// format 1 may have had no time to copy it. It reports false if there is no room.
+func (p *Past) copyNow(now time.Duration, tag letter.Tag) (ok bool) {
+	if p.copied() {
+		return true
+	}
+	wanted := hash(tag)
+	for _, e := range p.entries {
+		if e.tag != wanted || p.log.Copied(e.home) {
+			continue
+		}
+		data := p.log.Read(e.home, e.mark)
+		if data == nil || !p.log.Room(maillog.Small, len(data)) {
+			return false
+		}
+		p.log.Append(now, data)
+	}
+	return true
 }
 
 // Taken implements [inbox.Archive].
@@ -139,19 +218,9 @@ func (p *Past) Taken(from identity.Name, tag letter.Tag) (record mark.Mark, take
 	return record, taken
 }
 
-// free drops the entries that are acknowledged, or are in the log twice.
-func (p *Past) free() {
-	p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool {
-		indexed := p.byMark[e.mark] == e
-		if indexed && !p.acked.Passed(e.at) {
-			return false
-		}
-		if indexed {
-			delete(p.byMark, e.mark)
-		}
-		p.live -= e.cost
-		return true
-	})
+func (p *Past) free(e *entry) {
+	delete(p.byMark, e.mark)
+	p.live -= int(e.cost)
 }
 
 // Live implements [maillog.User].
@@ -159,25 +228,50 @@ func (p *Past) Live() int { return p.live + 1<<10 } // and the acknowledgement
 
 // Carry implements [maillog.User].
 func (p *Past) Carry(record maillog.Record) []byte {
-	switch kind := record.Data[0]; {
+	if !ours(record) {
+		return nil
+	}
+	switch kind, _, _ := readHead(record.Data); {
 	case kind == kindAcked && p.log.Key(record.Mark) == p.ackKey:
 		return p.acked.Append([]byte{kindAcked})
 	case kind == kindEntry && p.byMark[record.Mark] != nil:
 		p.byMark[record.Mark].home = record.Home
-	case kind < kindPlace || kind > kindKept || kind == kindAcked || kind == kindEntry:
+	case kind == kindAcked || kind == kindEntry:
 		return nil
 	}
 	return record.Data
 }
 
-// Advance does what is due. Once friends have the conversion, the old store goes.
+// friendWithMore returns one whose parcels may have what the log lacks. A loss may have taken any conversion before it.
+func (p *Past) friendWithMore() identity.Name {
+	for holder, parcels := range p.log.Offered() {
+		if !slices.ContainsFunc(p.conversions, func(c conversion) bool { return c.done.Term >= p.log.Era() && c.covers(holder, parcels) }) {
+			return holder
+		}
+	}
+	return ""
+}
+
+// copied reports whether friends have had the latest conversion.
+func (p *Past) copied() bool { return slices.ContainsFunc(p.kept, p.latest.done.Less) }
+
+// encodeDone is the last record of a conversion.
+func (p *Past) encodeDone(now time.Duration, round int, read sources) []byte {
+	at := cmp.Or(p.convertedAt, p.log.Clock(now))
+	return inRound(round, read.append(wire.AppendMillis([]byte{kindDone}, at)))
+}
+
+// Advance does what is due. The old store goes once friends have the conversion, or sooner if it is in the way of mail.
 func (p *Past) Advance(now time.Duration) {
 	p.calls.Answer(p.log)
-	if !p.kept && !p.done.None() && p.log.Reached(maillog.Kept, p.done) {
-		p.kept = true
-		p.log.Append(now, []byte{kindKept})
+	// Readers now pass whatever a loss has taken and nothing at hand brought back. So that must come in a new round.
+	if p.latest.done.None() || p.latest.done.Term < p.log.Era() {
+		p.Replay(p.log.Append(now, p.encodeDone(now, p.round, sources{})))
 	}
-	if p.kept {
+	if !p.copied() && p.log.CopiedThrough(p.latest.done) {
+		p.Replay(p.log.Append(now, []byte{kindKept}))
+	}
+	if p.copied() || p.log.Heard() && !p.log.Failing() && !p.log.Room(maillog.Urgent, 0) {
 		p.discard()
 	}
 }

@@ -1,13 +1,17 @@
 // Package upgrade carries a node's mail over from format 1. docs/upgrade.md says what becomes of each part.
 //
 // Letters that are not settled go to the outbox. All else is the [Past], which lies in the log beside the outbox and
-// the inbox, and is listed before them. It keeps format 1's positions, so old cursors mean what they did. Only
-// acknowledgements change it, and its records merge by union. So a conversion can be cut short, or made again from
-// friends' copies, and nothing is listed or sent twice.
+// the inbox, and is listed before them. It keeps format 1's positions, so old cursors mean what they did, and its
+// records merge by union. So a conversion can be cut short, or made again from friends' copies, and nothing is listed
+// or sent twice.
+//
+// Each conversion names what it has read. A store or a copy that none has read is converted whenever it turns up, in a
+// new round. What that adds is listed after the earlier rounds, to every reader.
 package upgrade
 
 import (
 	"encoding/binary"
+	"math"
 
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
@@ -17,17 +21,33 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// The records. Only entries and acknowledgements ever die.
+// The records. Only entries and acknowledgements ever die. Those of format 2 name no round, and are of round 0.
 const (
-	kindPlace   = 3*maillog.FirstKind + iota // a letter's tag, stream and number; the letter follows in the same batch
+	kindPlace   = 3*maillog.FirstKind + iota // a letter's tag and origin; the next mark is its number, and in format 2 the letter itself
 	kindStreams                              // a sender, and the verdicts on its letters
 	kindShown                                // a sender, and a tag that was taken
 	kindAcked                                // a cursor
 	kindEntry                                //
 	kindOutcome                              //
-	kindDone                                 // the log's clock; all that was at hand in this term is converted
-	kindKept                                 // and friends have had it, so nothing of format 1 is to be read again
+	kindDone                                 // the log's clock, and the sources; all that they had is converted
+	kindKept                                 // and friends have had it
+	kindEras                                 // those of one whole store
+	kindRound                                // a round, and one of the records above
+	lastKind    = kindRound
 )
+
+func inRound(round int, data []byte) []byte {
+	return append(binary.AppendUvarint(append(make([]byte, 0, len(data)+2), kindRound), uint64(round)), data...)
+}
+
+// readHead returns a record's kind and round, and a reader of the rest.
+func readHead(data []byte) (kind byte, round int, r *wire.Reader) {
+	r = wire.NewReader(data)
+	if kind = r.Byte(); kind == kindRound {
+		round, kind = r.Int(math.MaxInt32), r.Byte()
+	}
+	return kind, round, r
+}
 
 func tagOf(id format1.ID) letter.Tag {
 	if id.Tag != (format1.Tag{}) {
@@ -37,7 +57,7 @@ func tagOf(id format1.ID) letter.Tag {
 }
 
 func encodePlace(l *format1.Letter) []byte {
-	return l.Place.Append(tagOf(l.ID).Append([]byte{kindPlace}))
+	return l.Origin.Append(tagOf(l.ID).Append([]byte{kindPlace}))
 }
 
 func encodeShown(s format1.Shown) []byte {
@@ -49,16 +69,17 @@ func encodeEntry(e *format1.Entry, body []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(e.Hops)), body...)
 }
 
-func readEntry(r *wire.Reader) (at format1.Position, m mail.Message) {
-	at, m.From = format1.ReadPosition(r), identity.ReadName(r)
-	m.ID, m.Hops, m.Body = letter.ID(m.From, none, letter.ReadTag(r)), r.Int(1<<16), r.Rest()
-	return at, m
+// readEntry leaves out the message's id.
+func readEntry(r *wire.Reader) (at format1.Position, tag letter.Tag, m mail.Message) {
+	at, m.From, tag = format1.ReadPosition(r), identity.ReadName(r), letter.ReadTag(r)
+	m.Hops, m.Body = r.Int(1<<16), r.Rest()
+	return at, tag, m
 }
 
 func encodeOutcome(o *format1.Outcome) []byte {
 	return append(tagOf(o.ID).Append(wire.AppendBytes(o.At.Append([]byte{kindOutcome}), o.To)), byte(o.Fate))
 }
 
-func readOutcome(r *wire.Reader) *outcome {
-	return &outcome{format1.ReadPosition(r), identity.ReadName(r), letter.ReadTag(r), format1.Fate(r.Int(int(format1.Unknown)))}
+func readOutcome(round int, r *wire.Reader) *outcome {
+	return &outcome{position{round, format1.ReadPosition(r)}, identity.ReadName(r), letter.ReadTag(r), format1.Fate(r.Int(int(format1.Unknown)))}
 }

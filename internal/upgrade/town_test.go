@@ -91,15 +91,30 @@ func darkTown(t *testing.T, seed int, story fixture.Story, selfs []identity.Self
 
 // put gives a node a store of format 1, with any further records.
 func (w town) put(name identity.Name, file []byte, more ...format1.Record) {
-	w.PutFormat1(name, func() *format1.Store {
+	w.PutFormat1(name, w.reader(file, more...))
+}
+
+func (w town) reader(file []byte, more ...format1.Record) func() *format1.Store {
+	return func() *format1.Store {
 		s := format1.Read(bytes.NewReader(file), int64(len(file)))
 		for _, rec := range more {
 			if err := s.Add(rec, true); err != nil {
 				w.Fatal(err)
 			}
 		}
+		s.Sum += uint64(len(more))
 		return s
-	})
+	}
+}
+
+// putBack is put for a node that has run with the present format, which it notices.
+func (w town) putBack(name identity.Name, file []byte, more ...format1.Record) {
+	w.Kill(name)
+	w.put(name, file, more...)
+	w.Snapshot(name)
+	w.Rollback(name)
+	w.SetFormat1(name, w.reader(file, more...))
+	w.Start(name)
 }
 
 func (w town) start(names ...identity.Name) {

@@ -2,7 +2,6 @@ package upgrade_test
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -164,20 +163,6 @@ func TestANodeThatLastStartedAloneLosesNothing(t *testing.T) {
 	w.expectEverything(100)
 }
 
-func TestAStoreInDoubtStartsANewEra(t *testing.T) {
-	w := newTown(t, 1)
-	// A ledger with no boots, whose roster has leapt: the node once opened on a disk that it knew to be behind.
-	ledger := slices.Concat(make([]byte, 11), binary.AppendUvarint(nil, 1<<12), []byte{2, 1, 0, 0})
-	w.put(clinic, fixture.Format1.File(fixture.DoubtFile), format1.Record{Key: "kl", Value: ledger})
-	w.start(all...)
-	w.expectTrueOutcomes(&reader{})
-	// The last letters were written down as never having left, so no lost history can have them.
-	w.expectFate([]string{story.Unsent[0].ID, story.Overdue}, mail.Failed, mail.Unknown)
-	w.expectFate(ids(story.Unsent[1:]), mail.Delivered, "")
-	w.expectHistory(story.Unsent[1:], 100)
-	w.expectNewMail()
-}
-
 func TestDeadlinesGoOnAndLettersCanBeCancelled(t *testing.T) {
 	w := newTown(t, 1)
 	w.SetClock(shelter, story.Ended.Add(mail.MaxDeadline-3*time.Minute), false)
@@ -315,7 +300,7 @@ func TestARepeatFromASenderThatLostEverythingIsNotShownAgain(t *testing.T) {
 
 func TestAFullDiskHoldsUpTheConversionAndSaysSo(t *testing.T) {
 	w := newTown(t, 1)
-	w.SetDiskFull(clinic, true)
+	w.Disk(clinic).SetFree(-disk.FullReserve + 40<<10)
 	w.start(all...)
 	w.Run(patience)
 	if closed := w.Node(clinic).Status().Mail.Closed; closed == nil || !strings.Contains(closed.Cause, "no room") || !w.HasFormat1(clinic) {

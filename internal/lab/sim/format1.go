@@ -25,7 +25,20 @@ func (n *Network) PutFormat1(name identity.Name, read func() *format1.Store) {
 		panic(err)
 	}
 	s.replaceDisk(m, nil, disk.Origin{Suspect: old.Damage})
-	s.old = &upgrade.Old{Read: read, Discard: func() { s.old = nil }}
+	n.SetFormat1(name, read)
+}
+
+// SetFormat1 puts a store of format 1 beside whatever a killed node's disk has, or takes it away if read is nil.
+func (n *Network) SetFormat1(name identity.Name, read func() *format1.Store) {
+	s := n.killedStation(name)
+	if s.old = nil; read != nil {
+		s.old = &upgrade.Old{Read: read, Discard: func() { s.old = nil }}
+	}
+}
+
+// SetCopyLimit gives a killed node a limit on the bytes of its friends' copies.
+func (n *Network) SetCopyLimit(name identity.Name, bytes int64) {
+	n.killedStation(name).copyBytes = bytes
 }
 
 // HasFormat1 reports whether a node still has its store of format 1.

@@ -12,8 +12,10 @@ import (
 
 // An Archive has the verdicts that the node gave before its log began.
 type Archive interface {
-	// Verdict is Taken, Refused or Unknown, or 0 for a letter that is undecided. It goes by [letter.Item.Origin].
-	Verdict(from identity.Name, origin []byte) letter.Verdict
+	// Verdict is Taken, Refused or Unknown, or 0 for a letter that is undecided. It is not known while the archive must
+	// wait for friends, or for room. Before it says Taken, the archive sees to it that the entry is copied no later than
+	// the next record.
+	Verdict(now time.Duration, from identity.Name, item *letter.Item) (v letter.Verdict, known bool)
 	// Taken returns the record that says that a keyed letter was taken, if it was.
 	Taken(from identity.Name, tag letter.Tag) (record mark.Mark, taken bool)
 }
@@ -22,13 +24,17 @@ type Archive interface {
 const noEra = 1 << 61
 
 // recall writes down the archive's verdict on a letter, which is then judged like any other. A refusal is made afresh,
-// as if the letter were being cancelled. It reports false if there was no room.
+// as if the letter were being cancelled. It reports false if the sender must ask again.
 func (in *Inbox) recall(now time.Duration, s *source, q *letter.Request, item *letter.Item) bool {
 	if taken, refused := in.lookUp(s, item.Number.Mark, item.Tag); taken != nil || refused != nil || item.Number.Less(s.oldest) {
 		return true
 	}
 	c := &record{number: item.Number, tag: item.Tag, oldest: q.Oldest}
-	switch in.Archive.Verdict(s.name, item.Origin) {
+	verdict, known := in.Archive.Verdict(now, s.name, item)
+	if !known {
+		return false
+	}
+	switch verdict {
 	case 0:
 		return true
 	case letter.Refused:

@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail/mark"
 )
 
 func TestAnOldCopyLeavesRoomForItsRefillAndIsNoMark(t *testing.T) {
 	d := &desk{T: t}
-	d.Memory.Commit("owner", disk.Write{Append: [][]byte{ParcelRecord("holder", 0, make([]byte, 900<<10))}})
+	d.Memory.Commit("owner", disk.Write{Append: [][]byte{ParcelRecord(mark.Mark{Place: 1, Boot: ParcelBoot(7)}, make([]byte, 900<<10))}})
 	d.Complete("owner")
 	answer := d.boot(1).ask().answer
 	room, spare := d.keeper.room(d.keeper.shelf("owner"))

@@ -18,11 +18,14 @@ func TestAnImportedLetterKeepsItsID(t *testing.T) {
 	}
 }
 
-// An imported letter and those before it are among the first records of a term, whose count is at most a minute of 2080.
+// An imported letter is of the first generation, in a term whose count is at most a second of 2080. A later conversion
+// may come behind billions of records, with earlier letters of other terms.
 func TestTheLargestRequestForAnImportedLetterFits(t *testing.T) {
-	early := mark.Mark{Term: mark.Term(0).Next(uint64(60*366*24*time.Hour/time.Minute), 1), Place: 1<<20 - 2, Boot: 1}
+	late := func(n uint64) mark.Mark {
+		return mark.Mark{Term: mark.Term(0).Next(uint64(60*366*24*time.Hour/time.Second)+n, 1), Place: 1 << 33, Boot: 1}
+	}
 	q, item := largestRequest, largestRequest.Items[0]
-	q.Oldest, item.Number.Mark, item.Origin = early, mark.Mark{Term: early.Term, Place: early.Place + 1, Boot: 3}, make([]byte, 14)
+	q.Oldest, q.Heard.Mark, item.Previous, item.Number.Mark, item.Origin = late(1), late(2), late(2), late(3), make([]byte, 8+4+8)
 	q.Items = []Item{item}
 	b := q.encode()
 	if got, err := ParseRequest(b); err != nil || len(b) > post.MaxPayload || !reflect.DeepEqual(got, q) {

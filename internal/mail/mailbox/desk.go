@@ -47,9 +47,16 @@ func (b *Box) cursor(now time.Duration, list feed.List, text string) (feed.Curso
 		return feed.Cursor{}, b.closedTo(now, list, text)
 	}
 	defer b.follow(now)
+	return b.parse(now, list, text)
+}
+
+// parse also takes a cursor of the archive, for when that is not open or is lost.
+func (b *Box) parse(now time.Duration, list feed.List, text string) (feed.Cursor, error) {
 	c, err := feed.Parse(now, b.log, list, text)
-	if errors.Is(err, mail.ErrBadCursor) && b.importer.Made(list, text) { // all that it was about is lost
-		return feed.Cursor{}, nil
+	if errors.Is(err, mail.ErrBadCursor) {
+		if own, ok := b.importer.Unwrap(list, text); ok {
+			return feed.Parse(now, b.log, list, own)
+		}
 	}
 	return c, err
 }
@@ -57,7 +64,7 @@ func (b *Box) cursor(now time.Duration, list feed.List, text string) (feed.Curso
 // closedTo answers a call while the log is closed. Its cursor may be the only sign that comes before the log opens.
 func (b *Box) closedTo(now time.Duration, list feed.List, cursor string) error {
 	if b.log.Starting() {
-		feed.Parse(now, b.log, list, cursor)
+		b.parse(now, list, cursor)
 		b.follow(now)
 	}
 	return b.log.Closed(now)

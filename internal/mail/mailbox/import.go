@@ -15,8 +15,8 @@ type Importer interface {
 	Advance(now time.Duration) (next time.Duration)
 	// NewArchive returns an empty one, each time that the log opens.
 	NewArchive() Archive
-	// Made reports whether a cursor is one of the earlier format, or of an archive.
-	Made(list feed.List, cursor string) bool
+	// Unwrap takes a cursor of the earlier format, or of an archive, and returns the box's own cursor that is in it.
+	Unwrap(list feed.List, cursor string) (own string, ok bool)
 }
 
 // An Archive indexes what was imported, apart from the letters that went to the outbox. Once it is open it stands in

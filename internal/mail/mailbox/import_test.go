@@ -16,8 +16,8 @@ type (
 
 func noImports(*maillog.Log) Importer { return noImporter{} }
 
-func (noImporter) Advance(time.Duration) time.Duration { return wire.Never }
-func (noImporter) NewArchive() Archive                 { return emptyArchive{} }
-func (noImporter) Made(feed.List, string) bool         { return false }
-func (emptyArchive) Replay(maillog.Record)             {}
-func (emptyArchive) Open(Desk) bool                    { return true }
+func (noImporter) Advance(time.Duration) time.Duration     { return wire.Never }
+func (noImporter) NewArchive() Archive                     { return emptyArchive{} }
+func (noImporter) Unwrap(feed.List, string) (string, bool) { return "", false }
+func (emptyArchive) Replay(maillog.Record)                 {}
+func (emptyArchive) Open(Desk) bool                        { return true }

@@ -1,24 +1,34 @@
 package maillog
 
 import (
+	"iter"
+	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // This file lets a log be filled from another store before its users have it.
 
-// doubtful is the term and the era of a log whose imported history may lack something. It is below the term of every
-// catch-up. It is not random, so that friends still contradict a node that imports that store again.
+// kindLater begins a batch of imported records.
+const kindLater = FirstKind - 1
+
+// doubtful is the term in which earlier releases imported a store that might lack something. It is below the term of
+// every catch-up.
 var doubtful = mark.Term(0).Next(1, 0)
 
 // Beginning returns the first record of the own log of a node that has a store to import.
-func Beginning(doubt bool) []byte {
-	var s state
-	if doubt {
-		s.term = term{id: doubtful, era: doubtful}
-	}
-	return s.encode()
+func Beginning() []byte { return (&state{importing: true}).encode() }
+
+// Importing reports whether the log began with [Beginning], and has not been told of the end.
+func (l *Log) Importing() bool { return l.state.importing }
+
+// Imported tells it.
+func (l *Log) Imported() {
+	l.state.importing, l.restate = false, l.restate || l.state.importing
 }
 
 type importer struct {
@@ -26,17 +36,79 @@ type importer struct {
 	holdCause string   // why the log counts as closed, although records may be appended
 }
 
-// Parcels returns ways to read the parcels, for each friend that held some.
-func (l *Log) Parcels() (copies [][]func() []byte) {
+// A Copy is the parcels that were fetched from one friend.
+type Copy struct {
+	Marks   mark.Set
+	Parcels []func() []byte
+}
+
+// Fetched returns the copies that are on the node's disk.
+func (l *Log) Fetched() (copies []Copy) {
 	holders := map[uint32]int{}
 	for _, b := range l.parcels {
 		if _, known := holders[b.Boot]; !known {
-			holders[b.Boot], copies = len(copies), append(copies, nil)
+			holders[b.Boot], copies = len(copies), append(copies, Copy{})
 		}
-		i := holders[b.Boot]
-		copies[i] = append(copies[i], func() []byte { return l.body(b) })
+		c := &copies[holders[b.Boot]]
+		c.Marks.Add(b.Run)
+		c.Parcels = append(c.Parcels, func() []byte { return l.body(b) })
 	}
 	return copies
+}
+
+// takeParcels notes those among all that the friend holds, and returns the rest.
+func (f *friend) takeParcels(held []keeper.Holding) []keeper.Holding {
+	f.parcels = nil
+	return slices.DeleteFunc(held, func(h keeper.Holding) bool {
+		if keeper.IsParcel(h.Mark) {
+			f.parcels.Add(h.Run)
+		}
+		return keeper.IsParcel(h.Mark)
+	})
+}
+
+// Offered yields the parcels that friends hold now, and would drop if they were refilled.
+func (l *Log) Offered() iter.Seq2[identity.Name, mark.Run] {
+	return func(yield func(identity.Name, mark.Run) bool) {
+		for _, f := range l.roster.friends {
+			for _, run := range f.parcels {
+				if f.answered && !f.whole && !yield(f.name, run) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Friends are as the settings have them.
+func (l *Log) Friends() []identity.Name { return l.names }
+
+// Unheard counts the friends that have not answered this boot, and those that have.
+func (l *Log) Unheard() (unheard, heard int) {
+	for _, f := range l.roster.friends {
+		heard += int(wire.Bit(f.met, 1))
+	}
+	return len(l.roster.friends) - heard, heard
+}
+
+// needsParcels reports whether a friend has parcels, and some batch would have fewer copies without them.
+func (c *copier) needsParcels(f *friend) bool {
+	return len(f.parcels) > 0 && someFromTheEnd(c.row.batches[:c.row.after(Kept)], func(b *batch) bool { return b.holders&f.bit == 0 && !c.spread(b) })
+}
+
+// CopiedThrough reports whether a mark is Kept, and friends have every batch that is. No mark stands in for one.
+func (l *Log) CopiedThrough(m mark.Mark) bool {
+	return l.Reached(Kept, m) && !someFromTheEnd(l.batches[:l.after(Kept)], func(b *batch) bool { return !l.Copied(Home{b}) })
+}
+
+// someFromTheEnd is quick while old batches are being copied, since those go in order.
+func someFromTheEnd(batches []*batch, is func(*batch) bool) bool {
+	for _, b := range slices.Backward(batches) {
+		if is(b) {
+			return true
+		}
+	}
+	return false
 }
 
 // Convertible reports whether records may be appended, whether or not the log is held.
@@ -45,6 +117,37 @@ func (l *Log) Convertible() bool { return l.phase == open }
 // Hold keeps the log closed to its other users, for that cause, and neither trims nor copies it. So no friend is
 // refilled, and gives up its old copy, before the log has all that replaces that. The empty cause ends it.
 func (l *Log) Hold(cause string) { l.holdCause, l.dirty = cause, true }
+
+// AppendLater adds a record of which friends have parcels. So a mark stands in for its batch at once, and that is copied
+// behind all new ones. The record gets a new mark, or one that [Log.Reserve] has returned.
+func (l *Log) AppendLater(now time.Duration, reserved mark.Mark, data []byte) Record {
+	if b := l.filling; b == nil || !b.later || !l.joined && len(b.body) >= batchSize {
+		l.filling = nil
+		l.Append(now, []byte{kindLater}).Home.batch.later = true
+	}
+	if reserved.None() {
+		l.Join()
+		return l.Append(now, data)
+	}
+	b := l.filling
+	l.grow(b, appendRecord(b.body, reserved, b.Mark, data))
+	l.joined = false
+	return Record{Mark: reserved, Data: data, Home: Home{b}}
+}
+
+// Reserve keeps the mark after the last one for a record that is written later, as if that had been carried forward.
+func (l *Log) Reserve(now time.Duration) mark.Mark {
+	l.Join()
+	return l.Append(now, []byte{kindTick}).Mark
+}
+
+// WrittenAt is the time of day at which a record came to lie where it does, or zero if that was not believable.
+func (l *Log) WrittenAt(home Home) time.Time {
+	if wall := readHeader(wire.NewReader(l.body(home.batch)), home.batch.Mark).wall; plausible(wall) {
+		return wall
+	}
+	return time.Time{}
+}
 
 // Written reports whether all that was appended is Durable. It then frees the bodies, which are on the disk.
 func (l *Log) Written() bool {
@@ -64,14 +167,16 @@ func (l *Log) WindClock(now, reading time.Duration) {
 	}
 }
 
-// Distrust is for a store to import that is damaged. It closes a log that has never caught up, and reports that.
-func (l *Log) Distrust(now time.Duration, cause string) (closed bool) {
-	if l.head.Term > doubtful {
-		return false
-	}
-	l.close(now, cause)
-	return true
-}
+// CaughtUp reports whether the log has ever caught up.
+func (l *Log) CaughtUp() bool { return l.head.Term > doubtful }
 
-// OwnRoom reports whether the node's disk has room for that much. It may take what is kept for urgent mail.
-func (l *Log) OwnRoom(size int) bool { return !l.failing && l.host.Room().Free >= int64(size) }
+// Distrust has the log catch up, which fetches all parcels.
+func (l *Log) Distrust(now time.Duration, cause string) { l.close(now, cause) }
+
+// OwnRoom reports whether the node's disk has room for that much. It may take nearly all of the reserve, which comes
+// back when the imported store goes.
+func (l *Log) OwnRoom(size int) bool {
+	const margin = 32 << 10
+	r := l.host.Room()
+	return !l.failing && r.Free+r.Reserve >= int64(l.unsynced+size+margin)
+}

@@ -3,22 +3,26 @@ package outbox
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // An Imported letter was accepted before the log began.
 type Imported struct {
 	mail.Offer
+	Number    mark.Mark // that the log has reserved
 	Tag       letter.Tag
 	Age       time.Duration
 	NeverLeft bool
 	Cancelled bool
 }
 
-// Import adds a letter to the batch of the log's last record, before the outbox is opened.
-// One that may have left names the first era, which a destination is in only if it knows all that it took.
+// Import adds a letter to the log, before the outbox is opened.
+// One that may have left names the first era, which a destination is in only if it has lost nothing since its upgrade.
 func Import(now time.Duration, log *maillog.Log, l Imported) {
 	clock := log.Clock(now)
 	m := &message{tag: l.Tag, to: &destination{name: l.To}}
@@ -27,13 +31,22 @@ func Import(now time.Duration, log *maillog.Log, l Imported) {
 	if l.Cancelled {
 		m.due, m.lapse, l.Body = min(m.due, clock), &event{}, nil
 	}
-	log.Join()
-	number := log.Append(now, m.encodeLetter(l.Body)).Mark
+	log.AppendLater(now, l.Number, m.encodeLetter(l.Body))
 	if l.Cancelled {
 		log.Join()
-		log.Append(now, encodeNote(kindLapse, number))
+		log.AppendLater(now, none, encodeNote(kindLapse, l.Number))
 	}
 }
 
-// IsLetter reports whether a record accepts a letter.
-func IsLetter(record maillog.Record) bool { return record.Data[0] == kindLetter }
+// Mentioned returns the letter that a record accepts or settles, if it does.
+func Mentioned(record maillog.Record) (to identity.Name, tag letter.Tag, number mark.Mark, ok bool) {
+	switch r := wire.NewReader(record.Data[1:]); record.Data[0] {
+	case kindLetter:
+		l := readLetter(r)
+		return l.to, l.tag, record.Mark, true
+	case kindFinal:
+		_, number = readNote(r, record.Mark)
+		return identity.ReadName(r), letter.ReadTag(r), number, true
+	}
+	return to, tag, number, false
+}

@@ -1,0 +1,229 @@
+package upgrade_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/format1"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/fixture"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+var oldInbox = story.Nodes[fixture.Clinic].Inbox[""]
+
+// upgraded returns a town in which all is over.
+func upgraded(t *testing.T) town {
+	w := newTown(t, 1)
+	w.start(all...)
+	w.Run(patience)
+	return w
+}
+
+func TestAStoreThatTurnsUpLaterIsMergedForEveryReader(t *testing.T) {
+	// One entry sorts before all that the reader has had.
+	unread, inbox := entries(3, 10)
+	inbox[0].Key = "fi" + string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 5), 1))
+	for _, beside := range []bool{false, true} {
+		w, r := upgraded(t), &reader{}
+		had := slices.Clone(w.read(clinic, format1.Inbox, r, 100))
+		w.ack(clinic, r.cursor)
+		w.Run(5 * time.Second)
+		if beside {
+			w.Kill(clinic)
+			w.SetFormat1(clinic, w.reader(storeOf(clinic), inbox...))
+			w.Start(clinic)
+		} else {
+			w.putBack(clinic, storeOf(clinic), inbox...)
+		}
+		w.Run(patience)
+		w.ack(clinic, r.cursor)
+		w.expect("the reader's mail", w.read(clinic, format1.Inbox, r, 2), append(had, messageLines(unread)...))
+		w.wipe(clinic)
+		w.Run(patience)
+		w.expect("the inbox", w.inbox(clinic), messageLines(unread))
+		w.expectNewMail()
+	}
+}
+
+func TestTheLettersOfAStoreThatTurnsUpLaterAreSentIfThatKeepsTheOrder(t *testing.T) {
+	unsent, outbox := letters(3, 10)
+	for _, since := range []identity.Name{mast, clinic} {
+		w, r := upgraded(t), &reader{}
+		w.offer(shelter, mail.Offer{To: since})
+		w.Run(5 * time.Second)
+		inbox, told := w.inbox(clinic), len(w.read(shelter, format1.Outcomes, r, 100))
+		w.putBack(shelter, storeOf(shelter), outbox...)
+		w.Run(patience)
+		if since == clinic {
+			w.expectFate(ids(unsent), mail.Failed, mail.Expired)
+		} else {
+			w.expectFate(ids(unsent), mail.Delivered, "")
+			inbox = append(inbox, messageLines(unsent)...)
+		}
+		w.expect("the inbox", w.inbox(clinic), inbox)
+		for _, line := range w.read(shelter, format1.Outcomes, r, 100)[told:] {
+			if id, _, _ := strings.Cut(line, " "); !slices.Contains(ids(unsent), id) {
+				t.Error("it is told again:", line)
+			}
+		}
+	}
+}
+
+// older is the clinic's store as it was before it took any mail. Nothing in it shows that it is old.
+func older() *format1.Store {
+	file, s := storeOf(clinic), &format1.Store{Sum: 1}
+	format1.Walk(bytes.NewReader(file), int64(len(file)), func(rec format1.Record) {
+		if rec.Key == "fl" || rec.Key == "kl" {
+			_ = s.Add(rec, true) // they are intact
+		}
+	})
+	s.Boots = []format1.Position{{Boot: s.Boots[0].Boot, N: 1}}
+	return s
+}
+
+func TestFriendsCopiesAreConvertedIfTheStoreMayLackWhatTheyHave(t *testing.T) {
+	for name, mishap := range map[string]func(w town){
+		"the first version ran on an empty disk": func(w town) { w.put(clinic, fixture.Format1.File(fixture.WipedFile)) },
+		"the store is old":                       func(w town) { w.PutFormat1(clinic, older) },
+		"the store is taken away":                func(w town) { w.SetFormat1(clinic, nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 1)
+			mishap(w)
+			w.start(clinic)
+			w.Run(patience)
+			if open := w.Node(clinic).Status().Mail.CaughtUp; open != (name == "the store is old") {
+				t.Errorf("with no friend it is open: %v", open)
+			}
+			r := &reader{}
+			w.readPage(clinic, format1.Inbox, r, 100)
+			w.start(all...)
+			w.expectTrueOutcomes(r)
+			w.expectNewMail()
+		})
+	}
+}
+
+func TestAStoreFromAnEmptyDiskLeavesLaterMailAlone(t *testing.T) {
+	w := upgraded(t)
+	w.expectNewMail()
+	want := w.inbox(clinic)
+	w.Kill(clinic)
+	w.put(clinic, fixture.Format1.File(fixture.WipedFile))
+	w.Start(clinic)
+	w.Run(patience)
+	w.expect("the inbox", w.inbox(clinic), want)
+}
+
+func TestTheCopyOfAFriendThatWasNotAskedIsConvertedWhenItComes(t *testing.T) {
+	w, r := newTown(t, 1), &reader{}
+	w.Wipe(clinic)
+	w.Wipe(mast)
+	w.start(clinic, mast, shelter)
+	w.Run(patience)
+	if err := w.GiveUp(clinic, farm); err != nil {
+		t.Fatal(err)
+	}
+	w.Run(patience)
+	if w.readPage(clinic, format1.Inbox, r, 100); r.cursor == "" {
+		t.Fatal("it has not opened")
+	}
+	w.start(farm)
+	w.Run(2 * patience)
+	w.ack(clinic, r.cursor)
+	had := len(r.lines)
+	w.expect("what the reader gets now", w.read(clinic, format1.Inbox, r, 100)[had:], messageLines(oldInbox))
+}
+
+func TestAFriendKeepsItsOldCopyWhileTheNewOneDoesNotFit(t *testing.T) {
+	w := newTown(t, 1)
+	w.SetCopyLimit(mast, 3*48<<10)
+	w.SetCopyLimit(farm, 3*48<<10)
+	w.start(all...)
+	w.Run(2 * patience)
+	if !w.HasFormat1(clinic) {
+		t.Error("the old store has gone")
+	}
+	want := w.inbox(clinic)
+	w.wipe(clinic)
+	w.Run(2 * patience)
+	r := &reader{}
+	w.expect("the inbox", w.read(clinic, format1.Inbox, r, 100), want)
+	w.ack(clinic, r.cursor)
+	if !w.RunUntil(2*patience, func() bool { return w.parcelsAt(mast)+w.parcelsAt(farm) == 0 }) {
+		t.Error("the old copies stay when the mail has been read")
+	}
+}
+
+// behind is a ledger that has had a keeper, and whose roster has leapt, as after a first start with a friend away.
+var behind = format1.Record{Key: "kl", Value: slices.Concat(make([]byte, 11), binary.AppendUvarint(nil, 1<<12), []byte{2, 1, 0, 0})}
+
+func TestAStoreThatFriendsConfirmMakesNothingUnknown(t *testing.T) {
+	for _, friends := range [][]identity.Name{{mast, farm}, {mast}} {
+		w := newTown(t, 1)
+		w.put(clinic, fixture.Format1.File(fixture.DoubtFile), behind)
+		w.start(append(friends, clinic, shelter)...)
+		w.Run(2 * patience)
+		w.expectFate(ids(slices.Concat(story.Taken, story.Unsent)), mail.Delivered, "")
+		w.expect("the inbox", w.inbox(clinic), messageLines(oldInbox, story.Unsent))
+	}
+}
+
+func TestAnOldLossMakesUnknownOnlyWhatMayHaveArrivedBeforeIt(t *testing.T) {
+	const owned, lost = 7<<22 + 2, 9<<22 + 2
+	list, outbox := letters(2, 10)
+	for n, era := range []uint64{lost, owned} {
+		note := binary.BigEndian.AppendUint64(append([]byte("\x06clinic\x00"), byte(n+1)), era)
+		outbox = append(outbox, record("fn", uint64(n+1), append(note, make([]byte, 2+9)...)))
+	}
+	// A lineage that has lost history, and owns one era.
+	lineage := slices.Concat([]byte{1}, make([]byte, 8), []byte{0, 1, 1}, binary.BigEndian.AppendUint64(nil, owned), []byte{0})
+	w := newTown(t, 1)
+	w.put(shelter, storeOf(shelter), outbox...)
+	w.put(clinic, storeOf(clinic), format1.Record{Key: "fl", Value: lineage})
+	w.start(all...)
+	w.Run(patience)
+	w.expectFate([]string{story.Unsent[0].ID, story.Overdue, list[0].ID}, mail.Failed, mail.Unknown)
+	// The last of the fixture's letters were written down as never having left.
+	w.expectFate(ids(slices.Concat(story.Taken, story.Unsent[1:], list[1:])), mail.Delivered, "")
+	w.expect("the inbox", w.inbox(clinic), messageLines(oldInbox, story.Unsent[1:], list[1:]))
+}
+
+// A letter that is in a hole of the new log comes back from the old store, in front of those that were accepted since.
+func TestALetterThatIsConvertedAgainGoesBeforeNewOnes(t *testing.T) {
+	unsent, outbox := letters(8, 30_000)
+	for seed := range 8 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newTown(t, seed)
+			w.put(shelter, storeOf(shelter), outbox...)
+			w.slowLinks(shelter, 128)
+			w.start(shelter, mast, farm)
+			w.Run(time.Duration(seed) * time.Second)
+			a := w.offer(shelter, mail.Offer{To: clinic, Body: []byte("new")})
+			w.putBack(shelter, storeOf(shelter), outbox...)
+			w.Run(patience)
+			w.start(clinic)
+			w.Run(2 * patience)
+			w.expect("the inbox", w.inbox(clinic), append(messageLines(oldInbox, story.Unsent, unsent), line(a.ID, []byte("new"))))
+		})
+	}
+}
+
+// Format 1 sent no such mark with a letter, and stored none with an entry.
+func TestUnreadMailOfFormat1KeepsItsUrgentMark(t *testing.T) {
+	knownissue.Expect(t, "Unread mail of the first version is not marked urgent")
+	upgraded(t).Do(clinic, func(n *node.Node, now time.Duration) {
+		page, _, err := n.Inbox(now, "", 100)
+		if i := slices.IndexFunc(page, func(m mail.Message) bool { return string(m.Body) == "urgent and unread!" }); err != nil || !page[i].Urgent {
+			t.Error("it is not marked urgent", err)
+		}
+	})
+}
