@@ -14,6 +14,9 @@ func awaitReader(pipe *os.File, socket bool) error {
 	fd, request := int(pipe.Fd()), uint(unix.TIOCINQ) // FIONREAD, which either end of a pipe answers
 	if socket {
 		request = unix.SIOCOUTQ
+		if family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN); family != unix.AF_UNIX {
+			return errors.New("cannot tell what a reader across a network has taken: use --exec")
+		}
 	}
 	gone := func() bool {
 		events := []unix.PollFd{{Fd: int32(fd)}}

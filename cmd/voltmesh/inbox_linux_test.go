@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -100,4 +101,32 @@ func TestNoRowOfATerminalPassesForAnotherMessage(t *testing.T) {
 	if joined := strings.ReplaceAll(string(shown), "\r\n  | ", ""); strings.Count(joined, forged) != 3 {
 		t.Errorf("the screen has %q", shown)
 	}
+}
+
+func TestNothingIsAcknowledgedIntoAnOutputThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	m := line(t, 1)[0]
+	m.do("send", m.name, "insulin", "--wait")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	check(t, err)
+	defer conn.Close()
+	socket, err := conn.(*net.TCPConn).File()
+	check(t, err)
+	defer socket.Close()
+	inbox := func(output string) error {
+		cmd := exec.CommandContext(t.Context(), "sh", "-c", `"$0" inbox --ack --dir "$1" `+output, binary, m.dir)
+		cmd.ExtraFiles = []*os.File{socket}
+		return cmd.Run()
+	}
+	for _, output := range []string{">&-", ">&3"} {
+		if inbox(output) == nil {
+			t.Errorf("it acknowledged with %s", output)
+		}
+		m.expectInbox("node-0: insulin")
+	}
+	check(t, inbox(">/dev/null"))
+	m.expectInbox()
 }

@@ -20,6 +20,7 @@ type contents struct {
 	size        int64
 	inbox       string                   // all before this cursor is in the file, is lost, has been shown, or was freed by a program
 	open        map[string]client.Reason // sent messages whose state can still change
+	waiting     map[string]int64         // those of them that are pending, with the size of their lines
 	received    map[messageKey]bool
 	unread      map[messageKey]int32 // the size of each one's line
 	unreadBytes int64
@@ -41,7 +42,7 @@ func keyOf(with, id string) messageKey {
 
 func (b *Book) reset(kept bool) {
 	b.kept, b.edition, b.trouble, b.unreadable = kept, rand.Text(), nil, nil
-	b.contents = contents{open: map[string]client.Reason{}, received: map[messageKey]bool{}, unread: map[messageKey]int32{}, lost: map[messageKey]bool{}, removed: map[messageKey]bool{}}
+	b.contents = contents{open: map[string]client.Reason{}, waiting: map[string]int64{}, received: map[messageKey]bool{}, unread: map[messageKey]int32{}, lost: map[messageKey]bool{}, removed: map[messageKey]bool{}}
 	b.grew()
 }
 
@@ -87,10 +88,19 @@ func (b *Book) ready() error {
 	return b.unreadable
 }
 
+// history is the size of the lines that may be dropped.
+func (b *Book) history() int64 {
+	size := b.size - b.unreadBytes
+	for _, waiting := range b.waiting {
+		size -= waiting
+	}
+	return size
+}
+
 // mend reads the file, and writes it afresh if it is damaged or has too much history.
 func (b *Book) mend() {
 	b.load()
-	excess := b.size - b.unreadBytes - b.most
+	excess := b.history() - b.most
 	if excess > 0 {
 		excess += b.most / 2
 	} else if !b.damaged {
@@ -100,13 +110,14 @@ func (b *Book) mend() {
 }
 
 // rewrite leaves out notes and unwanted lines, and the oldest lines up to so many bytes, whose place a gap takes. It
-// keeps every unread message. At each end of the file it lists the received messages that stay, so that after damage
+// keeps every unread message, and cuts no pending one. At each end of the file it lists the received messages that stay, so that after damage
 // the book can tell what it has lost from what it has let go.
 func (b *Book) rewrite(excess int64, unwanted func(line) bool) error {
 	sift := func(visit func(l line, stays bool)) error {
 		drop := excess
 		return b.file.scan(0, func(l line) bool {
-			stays := b.isUnread(l) || drop <= 0 && l.Kind != kindNote && !unwanted(l)
+			waits := b.waiting[l.ID] > 0 && l.Kind != client.EntryReceived
+			stays := b.isUnread(l) || (drop <= 0 || waits) && l.Kind != kindNote && !unwanted(l)
 			if visit(l, stays); !stays {
 				drop -= l.size
 			}
@@ -176,6 +187,11 @@ func (b *Book) note(l line) {
 	case l.Kind == client.EntryOutcome:
 		delete(b.open, l.ID)
 	}
+	if l.Kind == client.EntrySent {
+		b.waiting[l.ID] += l.size
+	} else if l.State == client.Delivered || l.State == client.Failed {
+		delete(b.waiting, l.ID)
+	}
 }
 
 func (b *Book) write(lines ...line) error {
@@ -189,7 +205,7 @@ func (b *Book) write(lines ...line) error {
 	for _, l := range lines {
 		b.note(l)
 	}
-	if b.size-b.unreadBytes > b.most {
+	if b.history() > b.most {
 		b.mend()
 	}
 	return nil

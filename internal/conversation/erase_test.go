@@ -2,6 +2,7 @@ package conversation
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -170,5 +171,22 @@ func TestWhatIsDealtWithJustAfterAnUpgradeDoesNotReturn(t *testing.T) {
 		if check(t, b.copyInbox()); len(b.unread) != 0 {
 			t.Errorf("a message that was %s is back", name)
 		}
+	}
+}
+
+func TestAWaitingMessageOutlastsAnyHistory(t *testing.T) {
+	b, f := newBook(t)
+	b.most = 1 << 10
+	check(t, errors.Join(b.Begin(), say(b, strings.Repeat("large", 400)), say(b, "waits")))
+	edition := b.edition
+	if check(t, b.enter(gap)); b.edition != edition {
+		t.Error("waiting messages count as history, so each write cuts it")
+	}
+	for i := range 20 {
+		f.arrive("news")
+		check(t, errors.Join(b.copyInbox(), b.MarkRead("b", []string{fmt.Sprint(i)})))
+	}
+	if check(t, b.Remove("b")); f.outcomes["waits"].State != mail.Failed || b.edition == edition {
+		t.Errorf("it is %+v after its conversation was removed", f.outcomes["waits"])
 	}
 }

@@ -24,6 +24,10 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	out, _ := os.Stdout.Stat()
+	if null, _ := os.Stat(os.DevNull); out == nil || os.SameFile(out, null) { // Go puts that in place of a closed output
+		log.Fatal("the output goes nowhere")
+	}
 	for ctx, cursor := context.Background(), ""; ; {
 		page, err := node.Inbox(ctx, cursor, 30*time.Second)
 		if len(page.Messages) > 0 {
@@ -33,7 +37,7 @@ func main() {
 				}
 			}
 			// A file must have them before they are freed, or a power cut could lose both copies.
-			if out, _ := os.Stdout.Stat(); out.Mode().IsRegular() && os.Stdout.Sync() != nil {
+			if out.Mode().IsRegular() && os.Stdout.Sync() != nil {
 				log.Fatal("the output could not be synced")
 			}
 			cursor = page.Cursor

@@ -269,3 +269,29 @@ test("a message whose answer was lost with the node's disk is not cancelled", as
   await see(page, ".bubble", "Come at noon", "Waiting", "keeps trying");
   assert.match(await voltmesh("clinic", ["outbox"]), /off-4 +pending/);
 });
+
+test("mail goes on while the conversations cannot be written, and is entered once they can", async () => {
+  await ask("clinic", "PUT", "conversations");
+  const page = await fresh("home-8");
+  const unknown = { status: 500, json: { code: "result_unknown", error: "the node stopped during the call" } };
+  await page.route("**/v1/conversations/home-8?*", (route) => route.fulfill(unknown));
+  await say(page, "First");
+  await say(page, "Second");
+  await see(page, ".bubble", "Second", "The node has it.");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await see(page, ".bubble", "Second", "Delivered");
+  assert.deepEqual([await bodies(page), await voltmesh("home-8", ["inbox"])], [["First", "Second"], "clinic: First\nclinic: Second"]);
+});
+
+test("a hidden tab rings within a minute, though the browser allows it one timer in each", async () => {
+  const page = await fresh();
+  await page.evaluate(() => {
+    Object.defineProperty(document, "hidden", { value: true });
+    const set = setTimeout;
+    Object.assign(globalThis, { setTimeout: (/** @type {() => void} */ wake) => set(wake, 10_000) }); // for a minute
+  });
+  await arrive("home-9", "This ends the call that was waiting");
+  await moment();
+  await arrive("home-9", "Wake up", "--urgent");
+  await page.waitForResponse(async (response) => (await response.text()).includes(btoa("Wake up")));
+});

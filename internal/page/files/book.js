@@ -54,9 +54,21 @@ function enter(entry) {
   }
 }
 
-/** Gives up the call that waits for news. After a change of network it may never be answered, though new calls are. */
 let askAfresh = () => {};
 draftEvents.addEventListener("confirmed", () => askAfresh());
+document.addEventListener("visibilitychange", () => document.hidden || askAfresh());
+
+/**
+ * Gives up a wait when there must be news. After a change of network a call may never be answered, though new calls are.
+ * @template T
+ * @param {Promise<T>} waiting
+ * @returns {Promise<T | undefined>}
+ */
+const unlessAsked = (waiting) =>
+  new Promise((resolve, reject) => {
+    askAfresh = () => resolve(undefined);
+    waiting.then(resolve, reject);
+  });
 
 /**
  * Keeps the book up to date for as long as the page is open.
@@ -64,16 +76,13 @@ draftEvents.addEventListener("confirmed", () => askAfresh());
  */
 export async function followBook(changed) {
   for (let cursor = ""; ; ) {
+    const confirmed = drafts().filter((draft) => draft.confirmed && !draft.unentered);
     // A browser opens only six connections to a node, so a hidden tab does not hold one.
-    const confirmed = drafts().filter((draft) => draft.confirmed);
     const wait = document.hidden || confirmed.length > 0 ? 0 : waitSeconds;
     /** @type {ConversationPage | undefined} */
     let page;
     try {
-      page = await new Promise((resolve, reject) => {
-        askAfresh = () => resolve(undefined);
-        call("GET", `conversations?after=${encodeURIComponent(cursor)}&wait=${wait}s`, { wait }).then(resolve, reject);
-      });
+      page = await unlessAsked(call("GET", `conversations?after=${encodeURIComponent(cursor)}&wait=${wait}s`, { wait }));
     } catch (error) {
       warn("book", `${explain(error)} Trying again…`);
       await sleep(retrySeconds);
@@ -94,7 +103,8 @@ export async function followBook(changed) {
     if (!page.kept && confirmed.length > 0) await sleep(retrySeconds);
     settle(confirmed, page.kept);
     changed();
-    for (let slept = 0; document.hidden && slept < hiddenPauseSeconds; slept++) await sleep(1);
+    // One timer, since a browser may allow a hidden tab only one a minute.
+    if (document.hidden) await unlessAsked(sleep(hiddenPauseSeconds));
   }
 }
 

@@ -20,6 +20,7 @@ const lapseSeconds = 3;
  * @property {boolean} [cancelling] it is offered no more, and the node is asked to cancel it in case it has it
  * @property {boolean} [stopped] the node does not have it, and never will
  * @property {boolean} [confirmed] the node has it, and it stands in for its entry until the page has that
+ * @property {boolean} [unentered] the conversations could not take it, so it went as plain mail, and is still to be entered
  */
 
 /** Fires "change" when a draft comes, changes or goes, and "confirmed" when one becomes that. */
@@ -116,8 +117,8 @@ async function offerAll(to) {
   offering.add(to);
   try {
     const next = () => {
-      const waiting = drafts().filter((draft) => draft.to === to && !draft.stopped && !draft.confirmed);
-      return waiting.find((draft) => draft.cancelling) ?? waiting[0];
+      const waiting = drafts().filter((draft) => draft.to === to && !draft.stopped && (!draft.confirmed || draft.unentered));
+      return waiting.find((draft) => draft.cancelling && !draft.unentered) ?? waiting.find((draft) => !draft.unentered) ?? waiting[0];
     };
     for (let draft = next(); draft; draft = next()) await offer(draft);
   } finally {
@@ -126,15 +127,23 @@ async function offerAll(to) {
 }
 
 /** @param {Draft} draft */
-async function offer({ key, to, text, urgent, until, cancelling }) {
+async function offer({ key, to, text, urgent, until, cancelling, unentered }) {
   const seconds = Math.min(Math.floor((until - Date.now()) / 1000), 7 * 86400);
   if (seconds < 1 && !cancelling) return seconds < -lapseSeconds ? cancelDraft(key) : sleep(1);
   try {
+    const options = { body: text, headers: { "Idempotency-Key": key } };
     const path = cancelling ? `conversations/${to}/cancel?` : `conversations/${to}?deadline=${seconds}s&`;
-    await call("POST", `${path}urgent=${urgent}`, { body: text, headers: { "Idempotency-Key": key } });
+    await call("POST", `${path}urgent=${urgent}`, options).catch(async (error) => {
+      if (cancelling || unentered || !(error instanceof Refusal) || error.status !== 500) throw error;
+      // The node may only have failed to enter it. Once it has the message, later ones need not wait for that.
+      await call("POST", `send/${to}?deadline=${seconds}s&urgent=${urgent}`, options);
+      const draft = draftOf(key);
+      if (draft && !draft.cancelling) save({ ...draft, confirmed: true, unentered: true });
+      throw error;
+    });
     const draft = draftOf(key);
     if (!draft || draft.cancelling !== cancelling) return taken(key);
-    save({ ...draft, confirmed: true, trouble: "" });
+    save({ ...draft, confirmed: true, unentered: false, trouble: "" });
     draftEvents.dispatchEvent(new Event("confirmed"));
   } catch (error) {
     const refusal = error instanceof Refusal ? error : undefined;

@@ -267,7 +267,8 @@ part("remove").addEventListener("click", () =>
   attempt("compose", async () => {
     const name = peer;
     if (!confirm(`Remove the conversation with ${name}, for every device? Waiting messages are cancelled, and unread ones stay.`)) return;
-    for (const { key, stopped, confirmed } of drafts().filter(({ to }) => to === name)) (stopped || confirmed ? forget : cancelDraft)(key);
+    for (const { key, stopped, confirmed, unentered } of drafts().filter(({ to }) => to === name))
+      (stopped || (confirmed && !unentered) ? forget : cancelDraft)(key);
     removing = true;
     await call("DELETE", `conversations/${name}`).finally(() => (removing = false));
     localStorage.removeItem(`typed ${name}`);
