@@ -21,6 +21,9 @@ const maxUnfinished = 256 << 10
 // requestGrace is ample for a client that has connected to send its request.
 const requestGrace = time.Second
 
+// acceptPause keeps an accept that goes on failing from spinning the node.
+const acceptPause = 50 * time.Millisecond
+
 // maxTurningAway connections past the limit are answered at once. Further ones wait in the kernel's queue.
 const maxTurningAway = 16
 
@@ -88,8 +91,12 @@ func (l listener) Accept() (net.Conn, error) {
 		if (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)) && l.all.evict() {
 			continue
 		}
-		if err != nil {
+		if errors.Is(err, net.ErrClosed) {
 			return nil, err
+		}
+		if err != nil { // net/http would stop serving, though no other error is known to last
+			time.Sleep(acceptPause)
+			continue
 		}
 		c := &conn{TCPConn: tcp.(*net.TCPConn), all: l.all}
 		most := mostConnections()

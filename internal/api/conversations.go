@@ -5,14 +5,26 @@ import (
 	"net/http"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/conversation"
 )
 
 // conversationBytes is the memory that the largest page of conversations takes.
 const conversationBytes = 1 << 20
 
-func (s *server) conversations(r *http.Request) (any, error) {
+// withBook makes a call that needs the conversations, which a node has only once it has opened its store.
+func (s *server) withBook(do func(*http.Request, *conversation.Book) (any, error)) call {
+	return func(r *http.Request) (any, error) {
+		book, err := s.backend.Conversations()
+		if err != nil {
+			return nil, err
+		}
+		return do(r, book)
+	}
+}
+
+func (s *server) conversations(r *http.Request, book *conversation.Book) (any, error) {
 	var page client.ConversationPage
-	book, after := s.backend.Conversations(), r.Form.Get("after")
+	after := r.Form.Get("after")
 	err := poll(r, book.Growth, func() (_ bool, err error) {
 		if err := claimOf(r).take(r.Context(), conversationBytes); err != nil {
 			return false, err
@@ -28,18 +40,20 @@ func (s *server) conversations(r *http.Request) (any, error) {
 	return page, err
 }
 
-func (s *server) say(r *http.Request) (any, error) { return submit(r, s.backend.Conversations().Say) }
+func (s *server) say(r *http.Request, book *conversation.Book) (any, error) {
+	return submit(r, book.Say)
+}
 
-func (s *server) unsay(r *http.Request) (any, error) {
+func (s *server) unsay(r *http.Request, book *conversation.Book) (any, error) {
 	offer, err := readOffer(r)
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := s.backend.Conversations().Unsay(offer)
+	outcome, err := book.Unsay(offer)
 	return outcomeJSON(outcome), err
 }
 
-func (s *server) markRead(r *http.Request) (any, error) {
+func (s *server) markRead(r *http.Request, book *conversation.Book) (any, error) {
 	from, err := nameParameter(r)
 	if err != nil {
 		return nil, err
@@ -54,36 +68,36 @@ func (s *server) markRead(r *http.Request) (any, error) {
 	if err := json.Unmarshal(body, &read); err != nil || read.IDs == nil {
 		return nil, badRequest(`the body must be {"ids": ["ID", ...]}`)
 	}
-	return done, s.backend.Conversations().MarkRead(string(from), read.IDs)
+	return done, book.MarkRead(string(from), read.IDs)
 }
 
-func (s *server) beginConversations(*http.Request) (any, error) {
-	return done, s.backend.Conversations().Begin()
+func (s *server) beginConversations(_ *http.Request, book *conversation.Book) (any, error) {
+	return done, book.Begin()
 }
 
-func (s *server) eraseConversations(r *http.Request) (any, error) {
+func (s *server) eraseConversations(r *http.Request, book *conversation.Book) (any, error) {
 	keepUnread, err := boolParameter(r, "keep_unread")
 	if err != nil {
 		return nil, err
 	}
 	if keepUnread {
-		return done, s.backend.Conversations().EraseRead()
+		return done, book.EraseRead()
 	}
-	return done, s.backend.Conversations().Erase()
+	return done, book.Erase()
 }
 
-func (s *server) ackRead(*http.Request) (any, error) {
-	cursor, err := s.backend.Conversations().ReadCursor()
+func (s *server) ackRead(_ *http.Request, book *conversation.Book) (any, error) {
+	cursor, err := book.ReadCursor()
 	if err == nil && cursor != "" {
 		err = s.backend.Ack(cursor)
 	}
 	return done, err
 }
 
-func (s *server) removeConversation(r *http.Request) (any, error) {
+func (s *server) removeConversation(r *http.Request, book *conversation.Book) (any, error) {
 	with, err := nameParameter(r)
 	if err != nil {
 		return nil, err
 	}
-	return done, s.backend.Conversations().Remove(string(with))
+	return done, book.Remove(string(with))
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -19,11 +20,11 @@ func (s *server) outbox(r *http.Request) (any, error) {
 }
 
 // cancel waits while the outcome can still change, since only then does it say whether the cancel came in time.
-func (s *server) cancel(r *http.Request) (any, error) {
+func (s *server) cancel(r *http.Request, book *conversation.Book) (any, error) {
 	if _, err := durationParameter(r, "wait", 0, 0, maxWait); err != nil {
 		return nil, err
 	}
-	outcome, err := s.backend.Conversations().Cancel(r.PathValue("id"))
+	outcome, err := book.Cancel(r.PathValue("id"))
 	if err != nil {
 		return withoutRecord(r.PathValue("id"), err)
 	}

@@ -28,9 +28,7 @@ func (d *daemon) maintainFriends(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-d.options.Reload:
-			if err := d.Reload(); err != nil {
-				d.log.Printf("the friends stay as they were: %v", err)
-			}
+			go d.reloadOrLog() // the disk may hang
 			continue
 		case <-d.friends.wake:
 		case <-again:

@@ -4,11 +4,12 @@ import (
 	"context"
 	"time"
 
+	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/node"
 )
 
-// notices are all of the authority's that this boot knows. They outlast a change of core.
+// notices are all of the authority's that this process knows. They outlast a change of core, and a boot.
 type notices struct {
 	set     *identity.Notices
 	unsaved chan struct{}
@@ -16,12 +17,26 @@ type notices struct {
 
 var _ node.NoticeKeeper = host{}
 
-func (d *daemon) loadNotices() {
-	set, err := d.settings.Notices(d.options.Dir)
-	if err != nil {
-		d.log.Printf("the notices cannot be read (%v): they will come from friends again", err)
+func (n *notices) nudge() {
+	select {
+	case n.unsaved <- struct{}{}:
+	default:
 	}
-	d.notices = notices{set, make(chan struct{}, 1)}
+}
+
+// add takes the notices of a file, and has the other file brought up to date.
+func (n *notices) add(read *identity.Notices) {
+	for _, notice := range read.All() {
+		n.set.Add(notice)
+	}
+	n.nudge()
+}
+
+func (d *daemon) logNotices(read *identity.Notices, err error) *identity.Notices {
+	if err != nil {
+		d.log.Printf("the notices cannot all be read (%v): they will come from friends again", err)
+	}
+	return read
 }
 
 // noticesForCore has the node's own, even if a later one has overruled it.
@@ -52,14 +67,29 @@ func (h host) Noticed(notice identity.Notice) {
 	default:
 		d.log.Printf("the authority has given %s to new keys", notice.Name)
 	}
+	d.notices.nudge()
+}
+
+// saveNotices does not wait for a disk of data/ that hangs, so that later notices still reach the other file.
+func (d *daemon) saveNotices(all []identity.Notice) error {
+	if len(all) == 0 {
+		return nil
+	}
+	result := make(chan error, 1)
+	go func() {
+		_, err := d.settings.Announce(d.options.Dir, all...)
+		result <- err
+	}()
 	select {
-	case d.notices.unsaved <- struct{}{}:
-	default:
+	case err := <-result:
+		return err
+	case <-time.After(reopenPause):
+		return nil
 	}
 }
 
-// saveNotices keeps trying while the disk fails.
-func (d *daemon) saveNotices(ctx context.Context) {
+// keepNotices keeps trying while the disks fail.
+func (d *daemon) keepNotices(ctx context.Context) {
 	var again <-chan time.Time
 	for {
 		select {
@@ -72,7 +102,7 @@ func (d *daemon) saveNotices(ctx context.Context) {
 		if !d.locked(func() { all = d.notices.set.All() }) {
 			return
 		}
-		if _, err := d.settings.Announce(d.options.Dir, all...); err == nil {
+		if err := d.saveNotices(all); err == nil {
 			again = nil
 		} else {
 			if again == nil {
@@ -81,4 +111,15 @@ func (d *daemon) saveNotices(ctx context.Context) {
 			again = time.After(reopenPause)
 		}
 	}
+}
+
+// readNotices leaves data/ alone until the store in it has been read.
+func (d *daemon) readNotices(settings folder.Node) (*identity.Notices, error) {
+	read := settings.NoticesOutsideData
+	d.locked(func() {
+		if d.node != nil {
+			read = settings.Notices
+		}
+	})
+	return read(d.options.Dir)
 }

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"time"
@@ -26,8 +27,16 @@ type otherPort struct {
 // heardAt says when each port last heard from an address, or has 0.
 type heardAt struct{ usual, other time.Duration }
 
+// serveSocket ends only with the socket. No other error of a read is known to last.
 func (d *daemon) serveSocket(s *socket) error {
-	return s.serve(func(burst []datagram) { d.receive(s, burst) })
+	for {
+		err := s.serve(func(burst []datagram) { d.receive(s, burst) })
+		if errors.Is(err, net.ErrClosed) {
+			return err
+		}
+		d.log.Printf("%v; going on", err)
+		time.Sleep(socketPause)
+	}
 }
 
 func (o *otherPort) note(now time.Duration, s *socket, from netip.AddrPort) {

@@ -19,7 +19,10 @@ const (
 
 // The methods below are the part of [api.Backend] that the page needs besides mail.
 
-func (d *daemon) Conversations() *conversation.Book { return d.book }
+func (d *daemon) Conversations() (book *conversation.Book, err error) {
+	err = d.read(func(time.Duration) error { book = d.book; return nil })
+	return book, err
+}
 
 func (d *daemon) Split(ctx context.Context, to identity.Name) (split []node.Share, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, splitPatience)

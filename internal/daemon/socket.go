@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"time"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	// socketBuffer holds the bursts of many friends at once. The kernel charges only for what is queued, and Linux
 	// grants no more than net.core.rmem_max.
 	socketBuffer = 4 << 20
+	// socketPause keeps a read that goes on failing from spinning the node.
+	socketPause = 100 * time.Millisecond
 )
 
 // A socket is a UDP socket of the node.

@@ -29,6 +29,7 @@ func (d *daemon) logWarnings(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+		d.locked(d.write.tick)
 		if status, err := d.Status(); err == nil {
 			logged.update(status.Uptime, status.Warnings())
 			logged.failures(status.Node.Mail)

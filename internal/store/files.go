@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
+	"time"
 )
 
 // files does all reading and writing, so that tests can fail each step, or cut the power before it.
@@ -144,6 +146,19 @@ func (f files) truncate(path string, size int64) error {
 	return file.Sync()
 }
 
+// briefly runs a call that takes no time unless the disk hangs, and then leaves it to go on in the background.
+func briefly(background *sync.WaitGroup, call func()) {
+	done := make(chan struct{})
+	background.Go(func() {
+		defer close(done)
+		call()
+	})
+	select {
+	case <-done:
+	case <-time.After(time.Second):
+	}
+}
+
 // exists errs on the side of yes.
 func exists(path string) bool {
 	_, err := os.Lstat(path)
@@ -162,7 +177,8 @@ var losses = []error{fs.ErrNotExist, syscall.EIO, syscall.EBADMSG, syscall.ESTAL
 // Passing reports whether an error of [Open] is the disk's or a shortage, so that trying again may help. Any other
 // needs the owner.
 func Passing(err error) bool {
-	return lost(err) || outOfDescriptors(err) || errors.Is(err, syscall.ENOMEM)
+	_, system := errors.AsType[syscall.Errno](err)
+	return system && !errors.Is(err, fs.ErrPermission)
 }
 
 // explain names the remedy for a failure of the disk.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sort"
+	"sync"
 
 	"github.com/syndtr/goleveldb/leveldb/journal"
 
@@ -136,7 +137,8 @@ func (c *cursor) read(f files, seg segment, index uint64) (record []byte, err er
 
 func (c *cursor) close() {
 	if c.file.File != nil {
-		c.file.Close()
+		file := c.file
+		briefly(new(sync.WaitGroup), func() { file.Close() })
 	}
 	c.file, c.name = file{}, ""
 }

@@ -116,11 +116,14 @@ func (s *space) room() disk.Room {
 	return disk.Room{Size: s.size, Used: s.used, Free: max(free, 0) - s.reserve, Reserve: s.reserve}
 }
 
-// refresh measures, and starts a tidy if there is work. It never waits: whoever holds the lock will measure.
+// refresh measures, and starts a tidy if there is work. It does not wait for the lock, whose holder will measure, nor
+// long for a disk that hangs.
 func (s *space) refresh() {
 	if s.changing.TryLock() {
-		s.measure()
-		s.changing.Unlock()
+		briefly(&s.tidying, func() {
+			defer s.changing.Unlock()
+			s.measure()
+		})
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,95 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"os"
+	"time"
+
+	"harborline.example/voltmesh/internal/folder"
+)
+
+const (
+	// stopGrace is how long calls in progress get to finish when the node stops. The disk then gets as long again.
+	stopGrace = 2 * time.Second
+	// restartPause keeps a disk that goes on failing from spinning the node.
+	restartPause = time.Second
+)
+
+// Options are what a node takes from its process.
+type Options struct {
+	Dir     string
+	Version string // of the program
+	Log     io.Writer
+	Reload  <-chan os.Signal // optional: each signal makes the node read its friends again
+}
+
+// Run runs the node in a folder until ctx ends. It fails only at the start, on something that its owner must put
+// right. After that, it meets any failure by starting the node afresh on what is intact.
+//
+// It does not wait long for a disk that hangs, so the end of the process may be like a crash.
+func Run(ctx context.Context, options Options) error {
+	lines := newLogWriter(options.Log)
+	defer lines.Close()
+	logger, result := log.New(lines, "", log.LstdFlags|log.LUTC), make(chan error, 1)
+	go func() { result <- runBoots(ctx, options, logger) }()
+	select {
+	case err := <-result:
+		if ctx.Err() == nil {
+			return err
+		}
+	case <-ctx.Done():
+		select {
+		case <-result:
+		case <-time.After(2 * stopGrace):
+		}
+	}
+	logger.Print("stopped")
+	return nil
+}
+
+func runBoots(ctx context.Context, options Options, logger *log.Logger) error {
+	settings, claim, err := folder.Claim(options.Dir)
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
+	d := &daemon{options: options, settings: settings, log: logger, released: make(chan struct{})}
+	close(d.released)
+	d.friends.set(settings.Friends)
+	d.notices.set = d.logNotices(settings.NoticesOutsideData(options.Dir))
+	for {
+		err := d.run(ctx)
+		if ctx.Err() != nil {
+			d.saveNotices(d.notices.set.All())
+			<-d.released
+			return nil
+		}
+		if d.starting() && !errors.Is(err, errBroken) {
+			return err
+		}
+		logger.Printf("%v; starting again", err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(restartPause):
+		}
+		d = d.successor()
+	}
+}
+
+// starting reports whether the process has yet to relay anything. It needs the mutex, unless the daemon has halted.
+func (d *daemon) starting() bool { return !d.again && d.core == nil }
+
+// successor is the next boot of a daemon that has halted. It reads nothing, as the folder's disk may be the one that failed.
+func (d *daemon) successor() *daemon {
+	next := &daemon{options: d.options, settings: d.settings, again: true, log: d.log, released: d.released}
+	next.notices.set = d.notices.set
+	for _, f := range d.friends.list {
+		kept := *f
+		kept.up, kept.downAt = false, 0
+		next.friends.list = append(next.friends.list, &kept)
+	}
+	return next
+}

@@ -1,0 +1,17 @@
+# A disk that hangs stalled relaying, and offers waited for good (KB27)
+
+**Found by** reasoning, in journal/old-disks-and-shortage.md. Both parts showed on real processes, with a pipe in place of a segment and a lease on the mark.
+
+**Cause.** The core reads bodies, and the store measured the disk, under the one mutex. Nothing timed a write.
+
+**Fix.** A read runs in a goroutine of its own. If it takes 5 s, the boot ends as if the store had broken, and the next relays without it. Measuring and closing are waited
+for 1 s at most. When a write to the own log has taken 20 to 25 s, the calls that wait get `result_unknown`, later ones get 503, and the status says `disk_failing`.
+The waits are counted in ticks, so a paused process does not blame its disk.
+
+**Considered.** A watchdog that abandons the stuck event. The stuck goroutine may be the socket's reader, so the socket could be neither closed nor used.
+
+**What is left.** The replay after a catch-up is still one event, so relaying pauses for as long as the processor needs for it.
+
+**Tests.** `TestANodeRelaysWhenAReadHangs`, `TestAnOfferDoesNotWaitForGoodOnAWriteThatHangs`.
+
+**Cost.** A switch of goroutines for each read and each commit, which was not measured. A card that stalls a read for over 5 s now costs a restart of the links.
