@@ -9,3 +9,5 @@
 **What is left.** Another lab on the same machine can draw the port of one that is dead just then, with a chance of 1 in 10,000.
 
 **Test.** `TestNoPortIsGivenTwiceThoughNothingListens`. The failure itself was not reproduced.
+
+**Another failure by chance.** A browser test looked for the row "home-12", and from 2:00 to 2:59 also found "home-1" followed by its time. The row's text now has a space there.

@@ -31,3 +31,14 @@ func TestABatchKeepsItsOrderThroughRefusals(t *testing.T) {
 	a.do("sent", results[99].ID, "--wait")
 	b.expectInbox(lines[:100]...)
 }
+
+func TestASlipInANameOrAKeyIsRefusedAndNoMore(t *testing.T) {
+	t.Parallel()
+	m := line(t, 1)[0]
+	results, err := m.api.SendBatch(t.Context(), []client.Offer{{To: "clinic_"}, {To: m.name, Body: []byte("sound")}}, client.SendOptions{})
+	if err != nil || len(results) != 2 || results[0].Status != http.StatusBadRequest || results[1].Status != http.StatusAccepted {
+		t.Errorf("got %+v, %v", results, err)
+	}
+	m.refuses("blank", "send", m.name, "with no key", "--key", " ")
+	m.expectInbox("node-0: sound")
+}

@@ -36,6 +36,9 @@ func TestCurlExamples(t *testing.T) {
 	for range 2 {
 		from.expectExample(`"state":"delivered"`, "../../examples/curl/send.sh", "order-41", to.name, "@need \"insulin\"\n& ice")
 	}
+	if slip, _ := from.example("../../examples/curl/send.sh", "order-42", to.name+"#2", "for another"); slip.Run() == nil {
+		t.Error("a bad name was cut short")
+	}
 	to.expectInbox("node-0: @need \"insulin\"", "  | & ice")
 	to.expectExample(`{"from":"node-0","text":"@need \"insulin\"\n& ice"}`, "../../examples/curl/read.sh")
 	to.expectInbox()

@@ -15,6 +15,9 @@ Authorization: Bearer $token
 END
 }
 
+case $2 in '' | *[!A-Za-z0-9-]*) echo "$2 is not a name" >&2 && exit 1 ;; esac
+key=$(printf %s "$1" | tr -d '[:space:]')
+: "${key:?is blank}" # curl would leave the header out
 accepted=$(call --header "Idempotency-Key: $1" --data-raw "$3" "http://$api/v1/send/$2?deadline=10m")
 id=$(printf %s "$accepted" | jq -r .id)
 

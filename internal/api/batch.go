@@ -30,6 +30,9 @@ func (s *server) sendBatch(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.Header["Idempotency-Key"] != nil {
+		return nil, badRequest(`a batch takes no Idempotency-Key: give each message a "key"`)
+	}
 	body, err := readBody(r, maxBatchBody, tooLarge(maxBatchBody))
 	if err != nil {
 		return nil, err
@@ -46,10 +49,7 @@ func (s *server) sendBatch(r *http.Request) (any, error) {
 	offers, together := make([]mail.Offer, len(batch.Messages)), mail.Batch{}
 	for i, m := range batch.Messages {
 		key := textproto.TrimString(m.Key) // as a header is, so that it is the same key in both calls
-		offers[i] = mail.Offer{Body: m.Body, IdempotencyKey: key, Deadline: terms.Deadline, Urgent: terms.Urgent, Batch: together}
-		if offers[i].To, err = identity.ParseName(m.To); err != nil {
-			return nil, badRequest("message %d: %v", i+1, err)
-		}
+		offers[i] = mail.Offer{To: identity.Name(m.To), Body: m.Body, IdempotencyKey: key, Deadline: terms.Deadline, Urgent: terms.Urgent, Batch: together}
 		if strings.ContainsRune(m.Key, utf8.RuneError) { // JSON puts that for any bad byte, so two keys could become one
 			return nil, badRequest("message %d: its key is not UTF-8", i+1)
 		}

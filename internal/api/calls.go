@@ -35,6 +35,9 @@ func readOffer(r *http.Request) (offer mail.Offer, err error) {
 
 // readTerms returns an offer with what the query says.
 func readTerms(r *http.Request) (offer mail.Offer, err error) {
+	if keys := r.Header["Idempotency-Key"]; len(keys) > 1 || len(keys) == 1 && keys[0] == "" {
+		return offer, badRequest("the idempotency key is blank, or is given twice")
+	}
 	if offer.Deadline, err = durationParameter(r, "deadline", mail.DefaultDeadline, mail.MinDeadline, mail.MaxDeadline); err == nil {
 		offer.Urgent, err = boolParameter(r, "urgent")
 	}

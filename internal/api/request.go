@@ -41,7 +41,7 @@ func ParseDuration(text string) (time.Duration, error) {
 
 func durationParameter(r *http.Request, key string, otherwise, least, most time.Duration) (time.Duration, error) {
 	text := r.Form.Get(key)
-	if text == "" {
+	if text == "" && (least == 0 || !r.Form.Has(key)) { // an empty one is 0
 		return otherwise, nil
 	}
 	d, err := ParseDuration(text)

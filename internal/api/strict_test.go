@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 )
@@ -31,5 +32,15 @@ func TestABatchHasTheKeyThatAHeaderWouldHave(t *testing.T) {
 	record(f, http.MethodPost, "/v1/batch", "right", strings.NewReader(`{"messages": [{"to": "a", "key": " order 41 "}]}`))
 	if offer := f.look(); offer == nil || offer.IdempotencyKey != "order 41" {
 		t.Errorf("the offer is %+v", offer)
+	}
+}
+
+func TestAKeyThatWouldNotCountIsRefused(t *testing.T) {
+	for path, key := range map[string]string{"/v1/batch": "k", "/v1/send/a": ""} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, path, strings.NewReader(`{"messages": []}`))
+		r.Header = http.Header{"Authorization": {"Bearer " + token}, "Idempotency-Key": {key}}
+		if NewServer(t.Context(), newFake(), token, nil).Handler.ServeHTTP(w, r); w.Code != http.StatusBadRequest {
+			t.Errorf("%s with the key %q got %d", path, key, w.Code)
+		}
 	}
 }

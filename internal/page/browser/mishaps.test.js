@@ -295,3 +295,24 @@ test("a hidden tab rings within a minute, though the browser allows it one timer
   await arrive("home-9", "Wake up", "--urgent");
   await page.waitForResponse(async (response) => (await response.text()).includes(btoa("Wake up")));
 });
+
+test("a draft is not sent by another node that comes to have the same address", async () => {
+  const page = await fresh("home-5");
+  await loseTheAnswer(page, () => say(page, "From the clinic"));
+  const [other = "", token] = (await voltmesh("home-4", ["page"])).split("#token=");
+  const own = new URL(page.url()).origin;
+  await page.goto("about:blank");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await ask("home-4", "PUT", "conversations");
+  await page.route("**/v1/**", (route) =>
+    route.fetch({ url: route.request().url().replace(`${own}/`, other) }).then(
+      (response) => route.fulfill({ response }),
+      () => {},
+    ),
+  );
+  await page.goto(`${own}/#token=${token}`);
+  await see(page, "h1", "home-4");
+  await moment();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  assert.doesNotMatch(JSON.stringify(await ask("home-4", "GET", "conversations")), /"sent"/);
+});

@@ -70,12 +70,18 @@ export async function signIn(text) {
   const wrong = new Error("this is not the node's token");
   if (!/^[!-~]+$/.test(token)) throw wrong;
   try {
-    await call("GET", "card", { headers: { Authorization: `Bearer ${token}` } });
+    noteNode(await call("GET", "status", { headers: { Authorization: `Bearer ${token}` } }));
   } catch (error) {
     throw error instanceof Refusal && error.status === 401 ? wrong : error;
   }
   localStorage.setItem("token", token);
 }
+
+/** Says which node the token is for. One address can lead to several in turn, as through a tunnel. */
+export const thisNode = () => localStorage.getItem("node") ?? undefined;
+
+/** @param {{ name: string, network: string }} status */
+export const noteNode = ({ name, network }) => localStorage.setItem("node", `${name} of ${network}`);
 
 /** @param {number} seconds */
 export const sleep = (seconds) => new Promise((wake) => setTimeout(wake, 1000 * seconds));

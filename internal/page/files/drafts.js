@@ -1,7 +1,7 @@
 // Messages that the node has not confirmed yet. Each stays in the browser's storage, and is offered under the same
 // idempotency key until it is, so neither a broken connection, a reload nor a second tab loses or doubles one.
 
-import { call, Refusal, sleep } from "./api.js";
+import { call, Refusal, sleep, thisNode } from "./api.js";
 import { explain } from "./dom.js";
 
 const maxBody = 64 * 1024;
@@ -12,6 +12,7 @@ const lapseSeconds = 3;
 /**
  * @typedef {object} Draft
  * @property {string} key its idempotency key, which sorts by age
+ * @property {string} [from] the node that it was written for, which alone is offered it
  * @property {string} to
  * @property {string} text
  * @property {boolean} urgent
@@ -29,7 +30,9 @@ export const draftEvents = new EventTarget();
 /** @returns {Draft[]} oldest first */
 export function drafts() {
   const names = Object.keys(localStorage).filter((name) => name.startsWith("draft "));
-  return names.sort().flatMap((name) => JSON.parse(localStorage.getItem(name) ?? "[]"));
+  /** @type {Draft[]} */
+  const all = names.sort().flatMap((name) => JSON.parse(localStorage.getItem(name) ?? "[]"));
+  return all.filter(({ from }) => !from || from === thisNode());
 }
 
 /** @param {Draft} draft */
@@ -100,7 +103,7 @@ export const replaced = (key) => key.split("/again/")[1] ?? "";
 export function send(to, text, seconds, urgent, inPlaceOf) {
   if (new Blob([text]).size > maxBody) throw new Error("the message is too long: the limit is 64 KiB");
   const key = inPlaceOf ? `${newKey()}/again/${inPlaceOf}` : newKey();
-  save({ key, to, text, urgent, until: Date.now() + 1000 * seconds });
+  save({ key, from: thisNode(), to, text, urgent, until: Date.now() + 1000 * seconds });
   offerDrafts();
 }
 

@@ -49,6 +49,7 @@ function peerRow({ name, shown, draft, urgent, unread, failed }) {
     "a",
     { href: `#/messages/${name}`, class: urgent ? "urgent" : "" },
     make("b", {}, name),
+    " ", // or home-1 at 2:09 would read as home-12
     make("span", { class: "quiet" }, draft ? "" : timeOf(shown?.at)),
     make("span", { class: "quiet", dir: "auto" }, draft?.text.slice(0, 200) ?? (shown ? bodyOf(shown, 200) : "")),
     make("span", { class: "marks" }, ...marks),

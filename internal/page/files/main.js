@@ -2,7 +2,7 @@
 
 /** @import { Status } from "../types.js" */
 import { refreshAlerts } from "./alerts.js";
-import { call, isName, signedIn, signIn, sleep } from "./api.js";
+import { call, isName, noteNode, signedIn, signIn, sleep } from "./api.js";
 import { book, followBook } from "./book.js";
 import { attempt, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
 import { offerDrafts } from "./drafts.js";
@@ -38,6 +38,7 @@ async function followStatus() {
     try {
       /** @type {Status} */
       const status = await call("GET", "status");
+      noteNode(status);
       showNode(status);
       showLinks(status.friends);
       const names = new Set([...status.friends.map(({ name }) => name), ...book.threads.keys()]);

@@ -1,4 +1,4 @@
-# C12: a hidden tab rang minutes late
+# A hidden tab rang minutes late
 
 **Found by** the tester of the clients, in Chromium with its usual throttling.
 
