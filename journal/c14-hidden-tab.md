@@ -1,4 +1,4 @@
-# A hidden tab rang minutes late
+# C14: a hidden tab rang minutes late
 
 **Found by** the tester of the clients, in Chromium with its usual throttling.
 
