@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -112,4 +113,67 @@ func TestAnyFriendShowsThatAnImageIsOld(t *testing.T) {
 		w.reads(resumption, "m1")
 		w.waitsFor("clinic", "c1", "c2")
 	}
+}
+
+// waitsThroughALoss has the clinic lose its disk while a letter waits for it, and expects that letter to end so.
+func (w *towns) waitsThroughALoss(state string) {
+	w.t.Helper()
+	w.Kill("clinic")
+	ids := w.write(0, "waits")
+	w.Run(resumption)
+	w.Wipe("clinic")
+	w.Start("clinic")
+	w.become(resumption, state, ids...)
+}
+
+func TestOnlyAFriendThatMayHaveHeldSomethingCastsDoubt(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		listsIt, hasHeld bool
+		state            string
+	}{{false, false, "delivered"}, {true, false, "delivered"}, {false, true, "unknown"}} {
+		net, err := sim.New([]sim.Link{
+			cable("home", "c1", ms, 10_000), cable("home", "c2", ms, 10_000), cable("clinic", "c1", ms, 10_000), cable("clinic", "c2", ms, 10_000),
+		}, sim.Options{Seed: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w := &towns{Network: net, t: t}
+		if !c.hasHeld {
+			w.Cut("clinic", "c2")
+		}
+		w.Run(2 * time.Minute)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		if !c.listsIt {
+			w.befriends("c2", "clinic")
+			w.Run(time.Second)
+			w.restart("c2", func(name identity.Name) { w.Forget(name, "clinic") })
+		}
+		w.Run(resumption)
+		w.waitsThroughALoss(c.state)
+	}
+}
+
+func TestARevokedFriendCastsNoDoubtOnceOthersHaveWhatItHeld(t *testing.T) {
+	t.Parallel()
+	w := threeFriends(t)
+	announce(t, w.Network, "home", w.Revoke("c1"))
+	w.Run(resumption)
+	w.lose("clinic")
+	w.waitsThroughALoss("delivered")
+}
+
+func TestANodeCatchesUpFromFriendsThatAreOnInTurn(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.each(w.Kill, "c1", "c2")
+	w.restart("clinic", w.Wipe)
+	for _, friend := range []identity.Name{"c1", "c2"} {
+		w.Start(friend)
+		w.Run(resumption)
+		w.Kill(friend)
+	}
+	w.Start("c1")
+	w.reads(resumption, "m1")
 }

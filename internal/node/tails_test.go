@@ -168,3 +168,24 @@ func TestAnIDThatMayBeLostIsNotCalledUnheardOf(t *testing.T) {
 	gets(mail.ErrMayBeLost, ids...)
 	gets(mail.ErrNoSuchID, w.write(0, "m3")[0]+"0", "home.x")
 }
+
+func TestACursorOfALostTermMissesNothingOfALowerOneThatCameLater(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.lose("clinic", w.Wipe)
+	w.become(resumption, "delivered", w.write(0, "lost")...)
+	var cursor string
+	w.page(&cursor)
+	w.each(w.Kill, "clinic", "c1")
+	w.each(w.Wipe, "clinic", "c1")
+	w.StepClock("clinic", -24*time.Hour)
+	w.each(w.Start, "clinic", "c1")
+	w.Run(resumption)
+	w.try("c1", labelled("clinic", "new", 0))
+	w.Run(resumption)
+	w.page(&cursor)
+	w.opens("clinic")
+	if read, err := w.page(&cursor); !slices.Equal(read, []string{"new"}) {
+		t.Errorf("the reader went on with %q, %v", read, err)
+	}
+}

@@ -35,6 +35,7 @@ type Frame struct {
 	Stored   uint64 // the offset up to which the owner's messages are synced
 	Room     int64  // bytes that the owner may still store; negative while it is using Spare
 	Spare    int64  // more room, for marks and for trims
+	Unused   bool   // of a Stranger; see Message
 	stream.Segment
 }
 
@@ -57,7 +58,7 @@ func (f *Frame) Encode() []byte {
 	case Ask:
 		return binary.BigEndian.AppendUint32(b, f.Life)
 	case Stranger:
-		return b
+		return wire.AppendBool(b, f.Unused)
 	}
 	b = binary.BigEndian.AppendUint32(b, f.Token)
 	switch f.Kind {
@@ -82,6 +83,7 @@ func ParseFrame(b []byte) (Frame, error) {
 	case Ask:
 		f.Life = r.Uint32()
 	case Stranger:
+		f.Unused = r.Len() > 0 && r.Byte() == 1
 	case Stale:
 		f.Token = r.Uint32()
 	case Put, Probe:

@@ -98,18 +98,3 @@ func (s *secrets) openTerm(id mark.Term, sealed []byte) (term, error) {
 	}
 	return t, nil
 }
-
-func (s *secrets) sealNames(names []identity.Name) string {
-	var plain []byte
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		plain = wire.AppendBytes(plain, name)
-	}
-	return string(s.seal('f', plain))
-}
-
-func (s *secrets) openNames(sealed string) (names []identity.Name) {
-	for r := s.open('f', []byte(sealed)); r.Len() > 0; {
-		names = append(names, identity.ReadName(r))
-	}
-	return names
-}

@@ -26,9 +26,10 @@ type horizon struct {
 
 // An end is the last place that was seen of a term.
 type end struct {
-	term  mark.Term
-	place uint64
-	vague uint64 // up to this place, boots may be missing from the horizon
+	term    mark.Term
+	place   uint64
+	vague   uint64 // up to this place, boots may be missing from the horizon
+	doubted bool   // the term began an era, so a higher one may have come before it
 }
 
 // A tail is a stretch that turned up only after a later term had begun.
@@ -99,6 +100,9 @@ func (l *Log) Rewind(m mark.Mark, ancestors []uint32) mark.Mark {
 	t := &l.state.term
 	if m.Boot == 0 || OnOwnBranch(m) || !t.unseen(m) {
 		return m
+	}
+	if i := slices.IndexFunc(t.ends, func(e end) bool { return e.doubted }); i >= 0 && t.ends[i].term < m.Term && t.end(m.Term) == (end{}) {
+		return mark.Mark{Term: t.ends[i].term} // its whole term is lost, and a slow clock has put later ones below it
 	}
 	for _, boot := range append([]uint32{m.Boot}, ancestors...) {
 		switch last := t.lastOf(m.Term, boot); {
@@ -177,7 +181,7 @@ func (e *evidence) keepTail(c *choice, all []*finding) {
 func (e *evidence) widen(c *choice) {
 	newest, t := &c.newest, &c.proposal
 	t.ends, t.boots = slices.Clone(newest.ends), slices.Clone(newest.boots)
-	t.see(mark.Mark{Term: newest.id})
+	t.see(mark.Mark{Term: newest.id}).doubted = newest.era == newest.id && newest.id != mark.FirstTerm(newest.id.Generation())
 	var news []mark.Mark
 	for _, f := range e.found.list {
 		news = append(news, f.End())
@@ -214,7 +218,7 @@ func (e *evidence) widen(c *choice) {
 func (h *horizon) append(b []byte) []byte {
 	b = binary.AppendUvarint(h.boots.Append(b), uint64(len(h.ends)))
 	for _, e := range h.ends {
-		b = binary.AppendUvarint(binary.AppendUvarint(e.term.Append(b), e.place), e.vague)
+		b = wire.AppendBool(binary.AppendUvarint(binary.AppendUvarint(e.term.Append(b), e.place), e.vague), e.doubted)
 	}
 	b = binary.AppendUvarint(b, uint64(len(h.tails)))
 	for _, t := range h.tails {
@@ -226,7 +230,7 @@ func (h *horizon) append(b []byte) []byte {
 func readHorizon(r *wire.Reader) horizon {
 	h := horizon{boots: mark.ReadSet(r)}
 	for range r.Int(r.Len()) {
-		h.ends = append(h.ends, end{mark.ReadTerm(r), r.Uvarint(), r.Uvarint()})
+		h.ends = append(h.ends, end{mark.ReadTerm(r), r.Uvarint(), r.Uvarint(), r.Bool()})
 	}
 	for range r.Int(r.Len()) {
 		h.tails = append(h.tails, tail{mark.ReadRun(r, mark.Mark{}), mark.ReadTerm(r), r.Bool()})

@@ -1,0 +1,30 @@
+package keeper
+
+import "harborline.example/voltmesh/internal/identity"
+
+// Erasures have a bit for each name whose copies a node may have erased or lost. Names share bits.
+type Erasures uint64
+
+// AllErased is for a node that has lost some of its disk.
+const AllErased = ^Erasures(0)
+
+func erasureOf(owner identity.Name) Erasures { return 1 << (owner.ID() >> 1 % 64) }
+
+// NoteErasures takes those that the node has stored, and returns those that it is to store.
+func (k *Keeper) NoteErasures(stored Erasures) Erasures {
+	k.erasures |= stored
+	return k.erasures
+}
+
+// unused reports whether this node has surely never held a batch of that name's. The shelf may be nil.
+func (k *Keeper) unused(owner identity.Name, s *shelf) bool {
+	return k.erasures&erasureOf(owner) == 0 && (s == nil || len(s.batches) == 0 && s.label.floor.None() && !s.label.refilled)
+}
+
+func (k *Keeper) load(owner identity.Name) *shelf {
+	s := loadShelf(k.disk, owner)
+	if s.damaged != 0 {
+		k.erasures |= erasureOf(owner)
+	}
+	return s
+}
