@@ -30,6 +30,7 @@ type row struct {
 	trimmedAt mark.Mark // the end of the batch that named it
 	needed    uint64    // a place: somebody waits for the records up to it to be Safe
 	marked    mark.Mark // a key: batches up to it may have become Safe with no copy
+	outdated  mark.Mark // a key: friends may hold records up to it whose ends fitted at none, so a trim must replace those
 }
 
 // Reached reports whether a record of this log has come that far. It takes a key as well as a mark.
