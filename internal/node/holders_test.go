@@ -8,6 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -176,4 +177,48 @@ func TestANodeCatchesUpFromFriendsThatAreOnInTurn(t *testing.T) {
 	}
 	w.Start("c1")
 	w.reads(resumption, "m1")
+}
+
+func TestAnOldListDoesNotMakeACatchUpWaitForARemovedFriend(t *testing.T) {
+	t.Parallel()
+	for _, again := range []bool{false, true} {
+		w := threeFriends(t)
+		w.Run(resumption)
+		w.Kill("c1")
+		w.Cut("clinic", "c3")
+		w.Run(resumption)
+		w.befriends("clinic", "c1")
+		w.Run(5 * time.Second)
+		if again { // only c3 hears of that
+			w.Kill("c2")
+			w.Restore("clinic", "c3")
+			w.befriends("clinic")
+			w.Run(resumption)
+		}
+		w.restart("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c1") })
+		if !again {
+			w.opens("clinic")
+			w.waitsThroughALoss("delivered")
+			continue
+		}
+		w.Start("c2")
+		w.Run(resumption)
+		w.waitsFor("clinic", "c1")
+	}
+}
+
+func TestAFriendThatACatchUpFoundStaysOnTheListWhileItAloneHoldsMail(t *testing.T) {
+	t.Parallel()
+	w := threeFriends(t)
+	w.each(w.Kill, "c1", "c2")
+	w.become(resumption, "delivered", w.write(mail.MaxBody, labels("m", 2, 60)...)...)
+	w.Kill("clinic")
+	w.shrink(64<<10, "c1", "c2")
+	w.each(w.Start, "c1", "c2")
+	w.Wipe("clinic")
+	w.Forget("clinic", "c3")
+	w.Start("clinic")
+	w.opens("clinic")
+	w.lose("clinic", w.Wipe)
+	w.reads(resumption, labels("m", 1, 60)...)
 }

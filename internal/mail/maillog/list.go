@@ -1,9 +1,13 @@
 package maillog
 
 import (
+	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -17,49 +21,98 @@ const (
 type friendList struct {
 	names   []identity.Name // the friends, as the settings have them
 	former  []identity.Name // that have left those, and may hold what no friend does
-	retired []identity.Name // that are revoked, and whose batches all have other copies
+	retired retirements
+}
+
+// retirements say of former friends from which mark on all their batches had other copies.
+type retirements map[identity.Name]mark.Mark
+
+func (r *retirements) add(more retirements) {
+	if *r == nil {
+		*r = retirements{}
+	}
+	for name, at := range more {
+		(*r)[name] = mark.Max((*r)[name], at)
+	}
 }
 
 // relist adds to the list, and seals it for the copier.
-func (l *Log) relist(former, retired []identity.Name) {
-	others := func(most int, lists ...[]identity.Name) []identity.Name {
-		all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
-		all = slices.DeleteFunc(all, func(n identity.Name) bool { return slices.Contains(l.names, n) })
-		return all[:min(len(all), max(0, most))]
+func (l *Log) relist(former []identity.Name, retired retirements) {
+	isFriend := func(name identity.Name) bool { return slices.Contains(l.names, name) }
+	former = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.former, former)))), isFriend)
+	l.former = former[:min(len(former), max(0, mostAsked-len(l.names)))]
+	var plain []byte
+	for _, name := range slices.Sorted(slices.Values(slices.Concat(l.names, l.former))) {
+		plain = wire.AppendBytes(plain, name)
 	}
-	l.former, l.retired = others(mostAsked-len(l.names), l.former, former), others(mostRetired, l.retired, retired)
-	plain := appendNames(nil, slices.Concat(l.names, l.former))
-	if len(l.retired) > 0 {
-		plain = appendNames(append(plain, 0), l.retired) // no name is empty
+	l.retired.add(retired)
+	latestFirst := func(a, b identity.Name) int { return cmp.Or(l.retired[b].Compare(l.retired[a]), cmp.Compare(a, b)) }
+	for i, name := range slices.SortedFunc(maps.Keys(l.retired), latestFirst) {
+		if i >= mostRetired || isFriend(name) {
+			delete(l.retired, name)
+		} else {
+			plain = l.retired[name].Append(wire.AppendBytes(append(plain, 0), name), mark.Mark{}) // no name is empty
+		}
 	}
 	l.copier.list = string(l.seal('f', plain))
 }
 
-func appendNames(b []byte, names []identity.Name) []byte {
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		b = wire.AppendBytes(b, name)
-	}
-	return b
-}
-
 // openList returns nothing unless the seal is genuine.
-func (l *Log) openList(sealed string) (asked, retired []identity.Name) {
-	into := &asked
+func (l *Log) openList(sealed string) (asked []identity.Name, retired retirements) {
+	retired = retirements{}
 	for r := l.open('f', []byte(sealed)); r.Len() > 0; {
 		if name := identity.Name(r.Bytes(identity.MaxName)); name != "" {
-			*into = append(*into, name)
+			asked = append(asked, name)
 		} else {
-			into = &retired
+			name = identity.ReadName(r)
+			retired[name] = mark.Read(r, mark.Mark{})
 		}
 	}
 	return asked, retired
 }
 
-// forgetFormer takes the former friends off the list once each Safe batch is at one of the others.
-func (l *Log) forgetFormer() {
-	if len(l.former) > 0 && !slices.ContainsFunc(l.batches[:l.after(Safe)], func(b *batch) bool { return b.holders == 0 }) {
-		revoked := slices.DeleteFunc(l.former, func(name identity.Name) bool { return !l.notices.Revoked(name) })
-		l.former = nil
-		l.relist(nil, revoked)
+// retireFormer takes the former friends off the list once each Safe batch is at one of the others. It makes a new mark
+// for that. So a friend that still names one either has only lower marks, or has heard that it is a friend again.
+func (l *Log) retireFormer(now time.Duration) {
+	if len(l.former) == 0 || slices.ContainsFunc(l.batches[:l.after(Safe)], func(b *batch) bool { return b.holders == 0 }) {
+		return
 	}
+	at, retired := l.AppendLazily(now, []byte{kindTick}).Mark, retirements{}
+	for _, name := range l.former {
+		retired[name] = at
+	}
+	l.former = nil
+	l.relist(nil, retired)
+}
+
+// mergeList takes the list of a friend of an open log, and that friend's highest mark.
+func (l *Log) mergeList(sealed string, highest mark.Mark) {
+	asked, retired := l.openList(sealed)
+	l.relist(slices.DeleteFunc(asked, func(name identity.Name) bool { return highest.Less(l.retired[name]) }), retired)
+}
+
+// askListed is like mergeList, for a catch-up.
+func (l *Log) askListed(now time.Duration, c *catchUp, sealed string, highest mark.Mark) {
+	asked, retired := l.openList(sealed)
+	c.retired.add(retired)
+	for _, name := range asked {
+		if l.befriend(now, name, true) {
+			f := l.roster.friend(name)
+			f.named = mark.Max(f.named, highest)
+		} else {
+			c.doubts("there is no room to ask %s", name)
+		}
+	}
+}
+
+// review lets a catch-up do without those that no list has named since they were retired. One that the settings have
+// may be a friend again, unless it is revoked. The others stay on the list, as they may hold the only copies.
+func (l *Log) review(c *catchUp) {
+	l.former = nil
+	for _, f := range l.roster.friends {
+		if f.retired = (f.unlisted || l.notices.Revoked(f.name)) && f.named.Less(c.retired[f.name]); f.unlisted && !f.retired {
+			l.former = append(l.former, f.name)
+		}
+	}
+	l.relist(nil, c.retired)
 }
