@@ -14,14 +14,19 @@ import (
 	"harborline.example/voltmesh/internal/folder"
 )
 
-// cutOnce returns a folder whose commands reach the node, and lose the end of the first answer to each call.
+// cutOnce is behind, and cuts the first answer to each call.
 func (m *member) cutOnce() place {
+	var cut sync.Map
+	return m.behind(func(r *http.Request) bool { _, done := cut.LoadOrStore(r.URL.Path, true); return !done })
+}
+
+// behind returns a folder whose commands reach the node by a proxy, which loses the end of some answers.
+func (m *member) behind(cuts func(*http.Request) bool) place {
 	address, _, err := folder.Access(m.dir)
 	check(m.t, err)
-	var cut sync.Map
 	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, done := cut.LoadOrStore(r.URL.Path, true); done {
+		if !cuts(r) {
 			node.ServeHTTP(w, r)
 			return
 		}
@@ -59,4 +64,16 @@ func TestWaitingCommandsOutlastAnAnswerThatIsCutShort(t *testing.T) {
 
 	home.kill()
 	home.refuses("is not running", "send", clinic.name, "never", "--wait")
+}
+
+func TestAnInboxIsReadThoughAWholePageTakesTooLong(t *testing.T) {
+	t.Parallel()
+	m := line(t, 1)[0]
+	m.do("send", m.name, "insulin")
+	m.do("send", m.name, "ice")
+	tunnel := m.behind(func(r *http.Request) bool { return r.URL.Path == "/v1/inbox" && !r.URL.Query().Has("limit") })
+	if got := tunnel.do("inbox", "--ack"); got != "node-0: insulin\nnode-0: ice" {
+		t.Errorf("got %q", got)
+	}
+	m.expectInbox()
 }
