@@ -13,6 +13,12 @@
 - A damaged store is renamed and not removed, and a file that was swapped after it was read stays.
 - Merging anything would merge another node's store. One that holds a copy for this node is refused, and so is any store beside replaced keys.
 
+- A conversion can itself turn up late, as the tail of an earlier term. Its round is then the term that kept it, and of two letters with one id the tail's keeps its place
+  (`TestEntriesOfAConversionThatTurnsUpLaterReachEveryReader` and `TestLettersOfAConversionThatTurnsUpLaterKeepTheirOrder`, which both failed without that).
+
+**Left open.** A node that starts without its disk cannot tell whether that is lost or will be mounted, and must open in the first case. Newer mail then passes the mail on that disk.
+Its unread mail is listed late, and its unsent letters to the same names fail (`TestMailOnADiskThatIsMountedLateIsAllSent`, expected to fail).
+
 **Considered.** Keeping plain cursors until a second round comes. That fails for a node that opened with no old mail at all, whose readers
 have plain cursors that have passed nothing.
 

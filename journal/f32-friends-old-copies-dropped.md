@@ -2,7 +2,7 @@
 
 **Found by** the tester `operator`, with six scripts: `upgrade_after_lost_disk_ignores_friends_copies`, `upgrade_spare_machine_voids_newer_mail`,
 `upgrade_with_old_copy_ignores_friends_copies`, `upgrade_opens_without_its_old_store`, `upgrade_restore_never_asks_later_friends` and
-`upgrade_drops_whole_copy_for_a_part`. They lost up to 80 of 150 delivered messages.
+`upgrade_drops_whole_copy_for_a_part`. The tester `t-operator` found a seventh, `upgrade_takes_an_old_node_for_a_new_one`. They lost up to 80 of 150 delivered messages.
 
 **Cause.** Whether to read friends' parcels was guessed from the node's own store, and a refill dropped them whatever had become of them.
 A store in doubt also began in a term above the first, so friends with the node's real log did not contradict it.
@@ -18,7 +18,7 @@ A store in doubt also began in a term above the first, so friends with the node'
 Keeping the old store until all is copied, with no exception: two friends with full disks would then wait for each other for good.
 
 **Tests.** `TestFriendsCopiesAreConvertedIfTheStoreMayLackWhatTheyHave`, `TestAStoreFromAnEmptyDiskLeavesLaterMailAlone`,
-`TestTheCopyOfAFriendThatWasNotAskedIsConvertedWhenItComes` and `TestAFriendKeepsItsOldCopyWhileTheNewOneDoesNotFit` (simulator; all failed before). The six scripts hold.
+`TestTheCopyOfAFriendThatWasNotAskedIsConvertedWhenItComes` and `TestAFriendKeepsItsOldCopyWhileTheNewOneDoesNotFit` (simulator; all failed before). The seven scripts hold.
 
 **Cost.** A friend with too small a share keeps its old copy beside that share until the mail is read. The ledger has only 16 boots and its keepers' last one,
 so a friend that has been away for longer causes a needless catch-up. Parcels that 245135b or 843aa44 made do not say how far they had come, and a sound store is trusted against them.

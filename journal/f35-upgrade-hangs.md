@@ -6,7 +6,7 @@
 |---|---|---|---|
 | `upgrade_large_old_inbox_cannot_be_read` | Converted mail was paged by count alone. | A page keeps to 4 MiB, with the later mail that fills it. | `TestAPageOfOldAndNewMailKeepsToItsSize` |
 | `upgrade_holds_up_urgent_mail_for_the_whole_copy` | Nothing new was safe before friends had all converted batches. | A mark stands in for those at once, and they are copied as old ones. Friends keep their parcels meanwhile. | `TestNewMailDoesNotWaitForTheCopiesOfOld` |
-| `upgrade_sticks_with_the_stated_free_space` | The new store's reserve took the room. | The conversion may use the reserve. The daemon checks for room before it changes anything. | `TestAConversionMayUseTheReserve` |
+| `upgrade_sticks_with_the_stated_free_space` | The new store's reserve took the room. | The conversion may use the reserve. The daemon checks for room before it changes anything. | `TestAConversionMayUseTheReserve`, `TestWithNoRoomToConvertNothingIsChanged` |
 | `upgrade_with_no_room_stretches_deadlines` | Ages were worked out before the wait for room. | The wait is added. | `TestDeadlinesRunWhileThereIsNoRoomToConvert` |
 
 On real processes the urgent message took 0.1 s, against 77 s, with 1.5 MB of old mail on 128 kbit/s.

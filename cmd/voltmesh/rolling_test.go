@@ -19,6 +19,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/fixture"
 )
 
 // A release is an earlier version's program.
@@ -264,4 +265,51 @@ func TestMailFlowsBesideTheLastRelease(t *testing.T) {
 func TestMailFlowsBesideEarlierReleases(t *testing.T) {
 	knownissue.Expect(t, "Mail waits between this version and the first two")
 	deliversAcrossVersions(t, "245135b")
+}
+
+// The farm stays on the first version throughout. So the clinic meets its old copy only when it has been upgraded twice.
+func TestWhatAnEarlierReleaseHasConvertedIsTakenOver(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{"245135b", "843aa44"} {
+		for _, upgraded := range []int{1, 3} {
+			t.Run(fmt.Sprint(commit, "/", upgraded), func(t *testing.T) {
+				t.Parallel()
+				program, members := buildRelease(t, commit).program, unpackTown(t, fixture.Format1)
+				clinic := members[0]
+				for _, m := range members[:upgraded] {
+					m.launch(program)
+				}
+				var first client.InboxPage
+				eventually(t, "the clinic to open", func() bool {
+					var err error
+					first, err = clinic.api.Inbox(t.Context(), "", 0)
+					return err == nil && len(first.Messages) > 0
+				})
+				for _, m := range members {
+					m.kill()
+				}
+				for _, m := range members {
+					m.start()
+				}
+				clinic.awaitConversion()
+				members[2].do("send", clinic.name, "since", "--wait")
+				all, err := clinic.api.Inbox(t.Context(), "", 0)
+				check(t, err)
+				rest, err := clinic.api.Inbox(t.Context(), first.Cursor, 0)
+				check(t, err)
+				// More may have come between the two calls.
+				if got := slices.Concat(first.Messages, rest.Messages); len(got) < len(all.Messages) || !slices.EqualFunc(got[:len(all.Messages)], all.Messages, sameMessage) {
+					t.Errorf("%d and %d messages, but %d in all", len(first.Messages), len(rest.Messages), len(all.Messages))
+				}
+				check(t, clinic.api.Ack(t.Context(), first.Cursor))
+				left, err := clinic.api.Inbox(t.Context(), "", 0)
+				if err != nil || len(left.Messages) == 0 || !sameMessage(left.Messages[0], rest.Messages[0]) {
+					t.Errorf("%d messages are left, %v", len(left.Messages), err)
+				}
+				if strings.Contains(clinic.log.String(), "from all friends") {
+					t.Error("it has caught up")
+				}
+			})
+		}
+	}
 }

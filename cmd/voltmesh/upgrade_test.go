@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -153,5 +154,24 @@ func TestADamagedOldStoreIsSetAside(t *testing.T) {
 	clinic.awaitConversion()
 	if aside, _ := filepath.Glob(filepath.Join(clinic.dir, folder.DataDir, format1.FileName+".damaged*")); len(aside) != 1 {
 		t.Error("it is deleted")
+	}
+}
+
+// A folder in a file's place can be opened, and not read.
+func TestAnOldStoreThatCannotBeReadForAWhileIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	clinic := unpackTown(t, fixture.Format1)[0]
+	path := filepath.Join(clinic.dir, folder.DataDir, format1.FileName)
+	check(t, os.Rename(path, path+".away"))
+	check(t, os.Mkdir(path, 0o700))
+	clinic.launch(binary)
+	eventually(t, "the log to say so", func() bool { return strings.Contains(clinic.log.String(), "trying again") })
+	check(t, clinic.end(syscall.SIGTERM))
+	check(t, os.Remove(path))
+	check(t, os.Rename(path+".away", path))
+	clinic.start()
+	eventually(t, "it to open with no friend", func() bool { return clinic.status().Mail.CaughtUp })
+	if unread, want := clinic.status().Mail.Unread, len(fixture.Format1.Read().Nodes[fixture.Clinic].Inbox[""]); unread != want {
+		t.Errorf("%d are unread, want %d", unread, want)
 	}
 }

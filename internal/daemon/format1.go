@@ -15,47 +15,88 @@ import (
 	"harborline.example/voltmesh/internal/upgrade"
 )
 
+// format1Tries is how often a store of format 1 is read before a read error is taken for a bad sector.
+const format1Tries = 7
+
+// An oldStore is the file of format 1, and what was last made of it.
+type oldStore struct {
+	file   *os.File
+	info   fs.FileInfo
+	unused *format1.Store // a reading that nobody has had yet
+
+	damaged bool
+	failure error
+}
+
+func openOldStore(path string) (*oldStore, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	// A process that was killed in its last sync leaves a commit that can be read, and that a power cut would undo.
+	_ = file.Sync() // a disk that fails here fails again below
+	s := &oldStore{file: file}
+	if s.info, err = file.Stat(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	s.unused = s.read()
+	return s, nil
+}
+
+func (s *oldStore) read() (old *format1.Store) {
+	if old, s.unused = s.unused, nil; old == nil {
+		old = format1.Read(s.file, s.info.Size())
+	}
+	s.damaged, s.failure = old.Damaged, old.Failure
+	return old
+}
+
 // openFormat1 sets d.old if data/ has a store of format 1, and installs the new store if there is none yet.
 // The node converts the mail once it runs. The old store is only read, and is removed when that is done.
 func (d *daemon) openFormat1() (release func(), _ error) {
 	data := filepath.Join(d.options.Dir, folder.DataDir)
 	path := filepath.Join(data, format1.FileName)
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return func() {}, nil
-	} else if err != nil {
-		return nil, err
+	_, err := os.Lstat(filepath.Join(data, store.DirName))
+	first := errors.Is(err, fs.ErrNotExist)
+	s, err := openOldStore(path)
+	for try := 1; err == nil && s.failure != nil && first && try < format1Tries; try++ {
+		d.log.Printf("the store of format 1 cannot be read (%v): trying again", s.failure)
+		s.file.Close()
+		select {
+		case <-d.ended:
+			return nil, s.failure
+		case <-time.After(reopenPause):
+		}
+		if s, err = openOldStore(path); err != nil {
+			return nil, err
+		}
 	}
-	// A process that was killed in its last sync leaves a commit that can be read, and that a power cut would undo.
-	_ = file.Sync() // a disk that fails here fails again below
-	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	read := func() *format1.Store { return format1.Read(file, info.Size()) }
-	old := read()
-	switch _, err = os.Lstat(filepath.Join(data, store.DirName)); {
-	case slices.Contains(old.Holds, d.settings.Membership.Certificate.Name):
-		err = errors.New("it is another node's, since it holds a copy for this one: move it away")
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		err = d.beginUpgrade(old)
+		return func() {}, nil
+	case err != nil:
+		return nil, err
+	case slices.Contains(s.unused.Holds, d.settings.Membership.Certificate.Name):
+		err = errors.New("it is another node's, since it holds a copy for this one: move it away")
+	case first:
+		err = d.beginUpgrade(s.unused)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("converting %s, which is unchanged: %w", path, err), file.Close())
+		return nil, errors.Join(fmt.Errorf("converting %s, which is unchanged: %w", path, err), s.file.Close())
 	}
-	damaged := old.Damaged
-	d.old = &upgrade.Old{Read: read, Discard: func() {
-		file.Close()
-		go d.removeFormat1(path, info, damaged) // freeing a large file takes a while
-	}}
-	return func() { file.Close() }, nil
+	d.old = &upgrade.Old{Read: s.read, Discard: func() { go d.removeFormat1(s) }} // freeing a large file takes a while
+	return func() { s.file.Close() }, nil
 }
 
-// removeFormat1 removes nothing that was not read: another file in the store's place, or a damaged one.
-func (d *daemon) removeFormat1(path string, read fs.FileInfo, damaged bool) {
+// removeFormat1 removes nothing that was not read whole.
+func (d *daemon) removeFormat1(s *oldStore) {
+	path := s.file.Name()
+	s.file.Close()
 	switch now, err := os.Stat(path); {
-	case err != nil || !os.SameFile(now, read) || !now.ModTime().Equal(read.ModTime()):
-	case damaged:
+	case err != nil || !os.SameFile(now, s.info) || !now.ModTime().Equal(s.info.ModTime()): // the next start reads that
+	case s.failure != nil:
+		d.log.Printf("a part of the store of format 1 could not be read (%v): each start tries again, until it is moved away", s.failure)
+	case s.damaged:
 		if aside := fmt.Sprintf("%s.damaged-%d", path, time.Now().Unix()); os.Rename(path, aside) == nil {
 			d.log.Printf("all that was intact in the store of format 1 is converted: %s is no longer used, and may be deleted", aside)
 		}

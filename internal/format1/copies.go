@@ -24,8 +24,9 @@ type Store struct {
 	Facts
 	// Damage says why the store may lack what it once had, or is empty.
 	Damage string
-	// Damaged says that a part of the file could not be read.
+	// Damaged says that the file is not whole. If a Failure to read it is the cause, that may pass.
 	Damaged bool
+	Failure error
 	// Copies is what the node held for its friends.
 	Copies map[identity.Name]*Copy
 	// Holds lists the nodes that it has held copies for, or would have. None of them is its owner.
@@ -35,9 +36,23 @@ type Store struct {
 	Bytes int64
 }
 
+type watchedFile struct {
+	io.ReaderAt
+	store *Store
+}
+
+func (f watchedFile) ReadAt(b []byte, at int64) (int, error) {
+	n, err := f.ReaderAt.ReadAt(b, at)
+	if err != nil && err != io.EOF {
+		f.store.Failure = err
+	}
+	return n, err
+}
+
 // Read reads a store. The file must stay open while bodies and copies are read.
 func Read(file io.ReaderAt, size int64) *Store {
 	s := &Store{Copies: map[identity.Name]*Copy{}}
+	file = watchedFile{file, s}
 	entries := 0
 	sound := Walk(file, size, func(rec Record) {
 		if strings.HasPrefix(rec.Key, entryKeys) {
@@ -52,6 +67,9 @@ func Read(file io.ReaderAt, size int64) *Store {
 			sound = false
 		}
 	})
+	if s.Damage == "" && s.Failure != nil {
+		s.Damage = s.Failure.Error()
+	}
 	if s.Damage == "" && !sound {
 		s.Damage = "a record cannot be decoded"
 	}

@@ -36,7 +36,7 @@ func Build(nodeDir string, suspect bool, fill func(add func(log string, records 
 	if err == nil {
 		err = s.files.markFormat()
 	}
-	if err == nil {
+	if err == nil && !suspect { // or a crash here would take the sign along
 		err = removeMark(nodeDir)
 	}
 	if err == nil {

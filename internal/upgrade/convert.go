@@ -209,7 +209,11 @@ func (c *Converter) begin(now time.Duration) {
 		old.AddCopy(c.Self.Keys, copy.Parcels)
 	}
 	m := old.Mail(c.Self.Certificate.Name, c.Wall(), old.Damage == "" && needed == nil)
-	c.plan = newPlan(now, s, s.latest.round+int(wire.Bit(news, 1)), m, eras, read)
+	round := s.round
+	if news && (round == 0 || slices.ContainsFunc(s.conversions, func(k conversion) bool { return k.round == round })) { // else that one was cut short
+		round++
+	}
+	c.plan = newPlan(now, s, round, m, eras, read)
 	c.Log.WindClock(now, longestAge)
 	c.Log.Hold(converting)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/binary"
-	"math"
 	"strings"
 
 	"harborline.example/voltmesh/internal/format1"
@@ -13,7 +12,7 @@ import (
 
 // A position is where an entry or an outcome is listed.
 type position struct {
-	round int
+	round uint64
 	at    format1.Position
 }
 
@@ -43,7 +42,7 @@ func (p *Past) mac(prefix string, feed format1.Feed, b []byte) uint64 {
 }
 
 func (p *Past) format(feed format1.Feed, c cursor) string {
-	b := c.through.at.Append(binary.AppendUvarint(c.saved.Append(nil), uint64(c.through.round)))
+	b := c.through.at.Append(binary.AppendUvarint(c.saved.Append(nil), c.through.round))
 	b = binary.BigEndian.AppendUint64(b, p.mac(cursorPrefix, feed, b))
 	return cursorPrefix + base64.RawURLEncoding.EncodeToString(b) + "." + c.later
 }
@@ -64,7 +63,7 @@ func (p *Past) parse(feed format1.Feed, text string) cursor {
 			r := wire.NewReader(b[:n])
 			c := cursor{saved: format1.ReadCursor(r), later: later}
 			if prefix == cursorPrefix {
-				c.through = position{r.Int(math.MaxInt32), format1.ReadPosition(r)}
+				c.through = position{r.Uvarint(), format1.ReadPosition(r)}
 			}
 			return c
 		}

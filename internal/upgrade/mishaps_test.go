@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
@@ -27,10 +28,15 @@ func upgraded(t *testing.T) town {
 	return w
 }
 
-func TestAStoreThatTurnsUpLaterIsMergedForEveryReader(t *testing.T) {
-	// One entry sorts before all that the reader has had.
-	unread, inbox := entries(3, 10)
+// early is like entries, but the first sorts before all of the fixture's.
+func early(count int) ([]client.Message, []format1.Record) {
+	unread, inbox := entries(count, 10)
 	inbox[0].Key = "fi" + string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 5), 1))
+	return unread, inbox
+}
+
+func TestAStoreThatTurnsUpLaterIsMergedForEveryReader(t *testing.T) {
+	unread, inbox := early(3)
 	for _, beside := range []bool{false, true} {
 		w, r := upgraded(t), &reader{}
 		had := slices.Clone(w.read(clinic, format1.Inbox, r, 100))
@@ -226,4 +232,53 @@ func TestUnreadMailOfFormat1KeepsItsUrgentMark(t *testing.T) {
 			t.Error("it is not marked urgent", err)
 		}
 	})
+}
+
+// withoutItsDisk has a node convert its store alone, and then its friends' copies, since its disk is not mounted.
+// It returns a way to give the disk back.
+func (w town) withoutItsDisk(name identity.Name, more []format1.Record) (mount func()) {
+	w.put(name, storeOf(name), more...)
+	w.start(name)
+	w.Run(patience)
+	w.Snapshot(name)
+	w.wipe(name)
+	w.start(mast, farm)
+	w.Run(patience)
+	return func() {
+		w.Kill(name)
+		w.Rollback(name)
+		w.SetFormat1(name, w.reader(storeOf(name), more...))
+		w.Start(name)
+		w.Run(patience)
+	}
+}
+
+func TestEntriesOfAConversionThatTurnsUpLaterReachEveryReader(t *testing.T) {
+	unread, inbox := early(3)
+	w, r := newTown(t, 1), &reader{}
+	mount := w.withoutItsDisk(clinic, inbox)
+	w.read(clinic, format1.Inbox, r, 100)
+	mount()
+	w.ack(clinic, r.cursor)
+	w.readPage(clinic, format1.Inbox, r, 1)
+	for range 3 { // so that the log is trimmed
+		w.offer(clinic, mail.Offer{To: mast, Body: make([]byte, mail.MaxBody)})
+		w.Run(5 * time.Second)
+	}
+	w.wipe(clinic)
+	w.Run(patience)
+	w.expect("the reader's mail", w.read(clinic, format1.Inbox, r, 100), messageLines(oldInbox, unread))
+}
+
+// A node cannot tell a disk that is lost from one that will be mounted later, so it does not wait for that.
+func TestMailOnADiskThatIsMountedLateIsAllSent(t *testing.T) {
+	knownissue.Expect(t, "Mail on a disk that is mounted late is passed by newer mail")
+	unsent, outbox := letters(3, 10)
+	w := newTown(t, 1)
+	mount := w.withoutItsDisk(shelter, outbox)
+	w.start(clinic)
+	w.offer(shelter, mail.Offer{To: clinic})
+	w.Run(patience)
+	mount()
+	w.expectFate(ids(unsent), mail.Delivered, "")
 }

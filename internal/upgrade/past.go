@@ -43,7 +43,7 @@ type Past struct {
 
 	conversions []conversion
 	latest      conversion
-	round       int           // the highest of any record
+	round       uint64        // the highest of any record
 	convertedAt time.Duration // on the log's clock
 	kept        []mark.Mark   // the records that say so
 }
@@ -76,13 +76,20 @@ func ours(record maillog.Record) bool {
 	return kindPlace <= record.Data[0] && record.Data[0] <= lastKind
 }
 
+// roundOf takes the term that first kept a record for its round, if it turned up only after a later conversion.
+func (p *Past) roundOf(record maillog.Record) uint64 {
+	_, round, _ := readHead(record.Data)
+	keptIn, _ := p.log.Late(record.Mark)
+	return max(round, uint64(keptIn))
+}
+
 // Replay takes one record, and ignores those of other users.
 func (p *Past) Replay(record maillog.Record) {
 	if !ours(record) {
 		return
 	}
-	kind, round, r := readHead(record.Data)
-	cost := len(record.Data) + maillog.RecordOverhead
+	kind, _, r := readHead(record.Data)
+	round, cost := p.roundOf(record), len(record.Data)+maillog.RecordOverhead
 	switch p.round = max(p.round, round); kind {
 	case kindPlace:
 		put(&p.origins, letter.ReadTag(r), slices.Clone(r.Rest()))
@@ -207,7 +214,7 @@ func (p *Past) copyNow(now time.Duration, tag letter.Tag) (ok bool) {
 		if data == nil || !p.log.Room(maillog.Small, len(data)) {
 			return false
 		}
-		p.log.Append(now, data)
+		p.log.Append(now, inRound(e.round, bare(data)))
 	}
 	return true
 }
@@ -231,13 +238,17 @@ func (p *Past) Carry(record maillog.Record) []byte {
 	if !ours(record) {
 		return nil
 	}
-	switch kind, _, _ := readHead(record.Data); {
+	kind, round, _ := readHead(record.Data)
+	switch {
 	case kind == kindAcked && p.log.Key(record.Mark) == p.ackKey:
 		return p.acked.Append([]byte{kindAcked})
 	case kind == kindEntry && p.byMark[record.Mark] != nil:
 		p.byMark[record.Mark].home = record.Home
 	case kind == kindAcked || kind == kindEntry:
 		return nil
+	}
+	if late := p.roundOf(record); late != round && kind != kindPlace { // the log will forget that
+		return inRound(late, bare(record.Data))
 	}
 	return record.Data
 }
@@ -256,7 +267,7 @@ func (p *Past) friendWithMore() identity.Name {
 func (p *Past) copied() bool { return slices.ContainsFunc(p.kept, p.latest.done.Less) }
 
 // encodeDone is the last record of a conversion.
-func (p *Past) encodeDone(now time.Duration, round int, read sources) []byte {
+func (p *Past) encodeDone(now time.Duration, round uint64, read sources) []byte {
 	at := cmp.Or(p.convertedAt, p.log.Clock(now))
 	return inRound(round, read.append(wire.AppendMillis([]byte{kindDone}, at)))
 }

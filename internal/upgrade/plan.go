@@ -39,7 +39,7 @@ func newSurvey(p *Past) *survey {
 		}
 		p.Replay(record)
 		kind, _, r := readHead(record.Data)
-		s.written[sha256.Sum256(record.Data[len(record.Data)-r.Len()-1:])] = true
+		s.written[sha256.Sum256(bare(record.Data))] = true
 		if tag := letter.ReadTag(r); kind == kindPlace && record.Data[0] == kindRound {
 			put(&s.reserved, tag, mark.Max(s.reserved[tag], numberAfter(record.Mark)))
 		}
@@ -84,7 +84,7 @@ func (s *survey) sent(tag letter.Tag) bool {
 // A plan is the steps of one conversion.
 type plan struct {
 	*survey
-	round int
+	round uint64
 	began time.Duration
 	tasks []task // that are left
 }
@@ -95,7 +95,7 @@ type task struct {
 	step        func(now time.Duration, i int) (size int, trouble string)
 }
 
-func newPlan(now time.Duration, s *survey, round int, m *format1.Mail, eras *format1.Eras, read sources) *plan {
+func newPlan(now time.Duration, s *survey, round uint64, m *format1.Mail, eras *format1.Eras, read sources) *plan {
 	p := &plan{survey: s, round: round, began: now}
 	s.findLetters()
 	fates := map[letter.Tag]format1.Fate{}

@@ -11,7 +11,6 @@ package upgrade
 
 import (
 	"encoding/binary"
-	"math"
 
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
@@ -36,17 +35,23 @@ const (
 	lastKind    = kindRound
 )
 
-func inRound(round int, data []byte) []byte {
-	return append(binary.AppendUvarint(append(make([]byte, 0, len(data)+2), kindRound), uint64(round)), data...)
+func inRound(round uint64, data []byte) []byte {
+	return append(binary.AppendUvarint(append(make([]byte, 0, len(data)+2), kindRound), round), data...)
 }
 
 // readHead returns a record's kind and round, and a reader of the rest.
-func readHead(data []byte) (kind byte, round int, r *wire.Reader) {
+func readHead(data []byte) (kind byte, round uint64, r *wire.Reader) {
 	r = wire.NewReader(data)
 	if kind = r.Byte(); kind == kindRound {
-		round, kind = r.Int(math.MaxInt32), r.Byte()
+		round, kind = r.Uvarint(), r.Byte()
 	}
 	return kind, round, r
+}
+
+// bare returns a record without its round.
+func bare(data []byte) []byte {
+	_, _, r := readHead(data)
+	return data[len(data)-r.Len()-1:]
 }
 
 func tagOf(id format1.ID) letter.Tag {
@@ -80,6 +85,6 @@ func encodeOutcome(o *format1.Outcome) []byte {
 	return append(tagOf(o.ID).Append(wire.AppendBytes(o.At.Append([]byte{kindOutcome}), o.To)), byte(o.Fate))
 }
 
-func readOutcome(round int, r *wire.Reader) *outcome {
+func readOutcome(round uint64, r *wire.Reader) *outcome {
 	return &outcome{position{round, format1.ReadPosition(r)}, identity.ReadName(r), letter.ReadTag(r), format1.Fate(r.Int(int(format1.Unknown)))}
 }

@@ -75,7 +75,7 @@ func readSources(r *wire.Reader) sources {
 type conversion struct {
 	sources
 	done    mark.Mark
-	round   int
+	round   uint64
 	unnamed bool // it is of format 2, which did not say what it had read
 }
 

@@ -32,8 +32,9 @@ func (l *Log) Imported() {
 }
 
 type importer struct {
-	parcels   []*batch // that a catch-up has fetched; the first trim after it drops them
-	holdCause string   // why the log counts as closed, although records may be appended
+	parcels   []*batch  // that a catch-up has fetched; the first trim after it drops them
+	uncopied  mark.Mark // see someKept
+	holdCause string    // why the log counts as closed, although records may be appended
 }
 
 // A Copy is the parcels that were fetched from one friend.
@@ -54,6 +55,12 @@ func (l *Log) Fetched() (copies []Copy) {
 		c.Parcels = append(c.Parcels, func() []byte { return l.body(b) })
 	}
 	return copies
+}
+
+// oldCopy is what a friend holds of the imported store.
+type oldCopy struct {
+	parcels  mark.Set
+	uncopied mark.Mark // see someKept
 }
 
 // takeParcels notes those among all that the friend holds, and returns the rest.
@@ -93,18 +100,24 @@ func (l *Log) Unheard() (unheard, heard int) {
 
 // needsParcels reports whether a friend has parcels, and some batch would have fewer copies without them.
 func (c *copier) needsParcels(f *friend) bool {
-	return len(f.parcels) > 0 && someFromTheEnd(c.row.batches[:c.row.after(Kept)], func(b *batch) bool { return b.holders&f.bit == 0 && !c.spread(b) })
+	return len(f.parcels) > 0 && c.row.someKept(&f.uncopied, func(b *batch) bool { return b.holders&f.bit == 0 && !c.spread(b) })
 }
 
 // CopiedThrough reports whether a mark is Kept, and friends have every batch that is. No mark stands in for one.
 func (l *Log) CopiedThrough(m mark.Mark) bool {
-	return l.Reached(Kept, m) && !someFromTheEnd(l.batches[:l.after(Kept)], func(b *batch) bool { return !l.Copied(Home{b}) })
+	return l.Reached(Kept, m) && !l.someKept(&l.uncopied, func(b *batch) bool { return !l.Copied(Home{b}) })
 }
 
-// someFromTheEnd is quick while old batches are being copied, since those go in order.
-func someFromTheEnd(batches []*batch, is func(*batch) bool) bool {
-	for _, b := range slices.Backward(batches) {
-		if is(b) {
+// someKept reports whether there is such a batch among those that are Kept. It first tries the key that it found last.
+// It looks for the latest, since old batches are copied in order.
+func (r *row) someKept(found *mark.Mark, such func(*batch) bool) bool {
+	kept := r.batches[:r.after(Kept)]
+	if i := r.search(*found); i < len(kept) && such(kept[i]) {
+		return true
+	}
+	for _, b := range slices.Backward(kept) {
+		if such(b) {
+			*found = b.key
 			return true
 		}
 	}
