@@ -133,6 +133,10 @@ func (f files) remove(path string) error {
 	return f.step("remove", path, func() error { return os.Remove(path) })
 }
 
+func (f files) rename(from, to string) error {
+	return f.step("rename", from, func() error { return os.Rename(from, to) })
+}
+
 // truncate syncs too.
 func (f files) truncate(path string, size int64) error {
 	file, err := f.open(path, 0)

@@ -144,6 +144,7 @@ func TestWritesGoOnWithNoInodeLeft(t *testing.T) {
 	node := withSign(t, mount(t, t.TempDir(), "8m,nr_inodes=30"))
 	r, records := start(t, node), numbered(100, 3000)
 	r.add(disk.Own, records[0])
+	must(t, os.RemoveAll(r.space.stock.dir)) // as on a disk that never had an inode for it
 	var fillers []string
 	for {
 		file, err := os.CreateTemp(node, "")

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"crypto/rand"
 	"errors"
-	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,16 +19,22 @@ const (
 	fullReserve = 4 << 20
 	// The node trims with the last eighth of the reserve. That must carry it over a segment, or no room would come back.
 	segmentsInReserve = 16
-	stepsInSegment    = 16
+	// So many of those are in the stock.
+	segmentsInStock = 12
+	stepsInSegment  = 16
 	// roomAge is how old the answer of Room may be.
 	roomAge = time.Second
 )
 
-// space keeps the reserve, removes dead segments and measures the room. The reserve is a file that holds blocks.
-// It shrinks when a write finds the disk full, and grows back when there is room.
+// space keeps the reserve, removes dead segments and measures the room. The reserve is a file that holds blocks,
+// and the stock. It shrinks when a write finds the disk full, and grows back when there is room.
 type space struct {
 	files                         files
 	size, block, reserve, segment int64
+	stock                         *stock
+	// hoarding is set while blocks that are freed do not come back, as when root has filled the disk. The store then
+	// frees none, and writes only where it has blocks.
+	hoarding atomic.Bool
 
 	// The store's caller owns these.
 	used      int64
@@ -40,17 +44,19 @@ type space struct {
 	sweeping sync.Mutex
 	tidying  sync.WaitGroup
 
-	mu       sync.Mutex // never held during a write to the disk
-	dead     []segment
-	free     int64 // on the disk, in the reserve and in dead segments
-	short    bool  // the reserve should and can grow
-	measured time.Time
-	busy     bool // a tidy is about to start
+	mu                 sync.Mutex // never held during a write to the disk
+	dead               []segment
+	free               int64 // on the disk, in the reserve and in dead segments
+	short              bool  // the reserve should and can change its size
+	stocked            bool  // this boot has filled the stock, as far as it can
+	measured           time.Time
+	hoardedAt, probeAt time.Time
+	busy               bool // a tidy is about to start
 }
 
 func newSpace(f files) *space {
 	block, total, _ := statDisk(f.dir)
-	s := &space{files: f, size: total, block: block, reserve: min(fullReserve, total/8/block*block)}
+	s := &space{files: f, stock: newStock(f), size: total, block: block, reserve: min(fullReserve, total/8/block*block)}
 	s.segment = max(s.reserve/segmentsInReserve, 1)
 	return s
 }
@@ -80,13 +86,7 @@ func (s *space) step(small bool) int64 {
 	return max(s.segment/stepsInSegment/s.block, 1) * s.block
 }
 
-func (s *space) held() int64 {
-	info, err := os.Stat(s.files.path(reserveFile))
-	if err != nil {
-		return 0
-	}
-	return min(info.Size(), allocated(info))
-}
+func (s *space) held() int64 { return holds(s.files.path(reserveFile)) + s.stock.bytes.Load() }
 
 // measure is called with changing held, so that no block is counted twice.
 func (s *space) measure() {
@@ -95,8 +95,14 @@ func (s *space) measure() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.free, s.measured = free+held+log{segments: s.dead}.blocks(s.block), time.Now()
-	s.short = held < s.reserve && free >= s.block
+	if free >= s.segment {
+		s.hoarding.Store(false)
+	}
+	s.short = s.probeDue() || !s.hoarding.Load() && (held > s.reserve || free >= s.block && (held < s.reserve || !s.stocked))
 }
+
+// probeDue needs mu.
+func (s *space) probeDue() bool { return s.hoarding.Load() && time.Now().After(s.probeAt) }
 
 func (s *space) room() disk.Room {
 	s.mu.Lock()
@@ -176,7 +182,7 @@ func (s *space) sweep() (err error) {
 	s.mu.Unlock()
 	swept := len(dead)
 	dead = slices.DeleteFunc(dead, func(seg segment) bool {
-		failure := s.files.remove(s.files.path(seg.name))
+		failure := s.retire(s.files.path(seg.name))
 		err = errors.Join(err, failure)
 		return failure == nil
 	})
@@ -186,23 +192,87 @@ func (s *space) sweep() (err error) {
 	return err
 }
 
-// regain grows the reserve as far as there is room. It is not synced, since every boot does it again.
-func (s *space) regain() {
+// retire removes a segment, unless the stock needs its blocks or its inode.
+func (s *space) retire(path string) error {
+	if (s.hoarding.Load() && holds(path) > 0 || s.stock.count() < segmentsInStock) && s.stock.put(path) == nil {
+		return nil
+	}
+	return s.files.remove(path)
+}
+
+// fromStock makes a segment with room for so many bytes. Friends' logs leave half of the stock to the node's own.
+func (s *space) fromStock(log, path string, least int64) error {
+	left := 0
+	if log != disk.Own {
+		left = segmentsInStock / 2
+	}
+	err := s.stock.take(path, least, left)
+	if full(err) { // a file system that copies on write does not keep blocks for a file
+		s.hoarding.Store(false)
+	}
+	return err
+}
+
+func (s *space) available() int64 {
 	_, _, free := statDisk(s.files.dir)
-	held := s.held() / s.block * s.block
-	want := min(s.reserve, held+free)
-	if want <= held {
+	return free
+}
+
+// regain brings the reserve to its size as far as there is room, and fills the stock first.
+func (s *space) regain() {
+	s.mu.Lock()
+	probe := s.probeDue()
+	s.mu.Unlock()
+	if probe {
+		s.give(s.block)
+	}
+	if s.hoarding.Load() {
 		return
 	}
-	file, err := files{}.open(s.files.path(reserveFile), os.O_CREATE)
-	if err != nil {
-		return
+	if free := s.available(); free >= s.block {
+		s.stock.fill(segmentsInStock, s.segment/s.block*s.block, free)
+		s.mu.Lock()
+		s.stocked = true
+		s.mu.Unlock()
 	}
-	defer file.Close()
-	if errors.Is(allocate(file.File, want), errors.ErrUnsupported) {
-		// File systems for raw flash cannot allocate, and they compress.
-		io.CopyN(io.NewOffsetWriter(file, held), rand.Reader, want-held)
+	path := s.files.path(reserveFile)
+	held := holds(path) / s.block * s.block
+	if lack := s.reserve - s.stock.bytes.Load() - held; lack < 0 {
+		s.lend(-lack)
+	} else if more := min(lack, s.available()); more > 0 {
+		grow(path, held, held+more)
 	}
+}
+
+// lend gives the system so many bytes of the reserve, and reports whether it can go on.
+func (s *space) lend(bytes int64) bool {
+	for bytes > 0 && !s.hoarding.Load() {
+		given := s.give(min(bytes, roundUp(s.segment, s.block)))
+		if given <= 0 {
+			return false
+		}
+		bytes -= given
+	}
+	return !s.hoarding.Load()
+}
+
+// give frees up to so many bytes, and sees whether they come back. If not, it hoards, and has one block tried ever
+// more rarely: it may only have been another write that took them.
+func (s *space) give(bytes int64) (given int64) {
+	path := s.files.path(reserveFile)
+	before, held := s.available(), holds(path)
+	s.files.truncate(path, max(held-bytes, 0))
+	if given = held - holds(path); given <= 0 {
+		given = s.stock.shrink(bytes, segmentsInStock)
+	}
+	gone := given >= s.block && before < s.segment && s.available() <= before
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.hoarding.Swap(gone) {
+		s.hoardedAt = time.Now()
+	}
+	s.probeAt = time.Now().Add(max(time.Since(s.hoardedAt), time.Second))
+	return given
 }
 
 // with runs a write that needs about so many bytes. If the disk is full, it gives the write the dead segments' blocks
@@ -215,13 +285,9 @@ func (s *space) with(need int64, write func() error) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	s.sweep()
-	held := s.held()
-	for give := roundUp(need, s.block) + s.block; full(err); give *= 2 {
-		s.files.truncate(s.files.path(reserveFile), max(held-give, 0))
+	for give, more := roundUp(need, s.block)+s.block, true; more && full(err); give *= 2 {
+		more = s.lend(give)
 		err = write()
-		if give >= held {
-			break
-		}
 	}
 	s.regain()
 	s.measure()

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -189,17 +191,73 @@ func TestAReleasedStoreOpensWithNoBlockAndNoInodeLeft(t *testing.T) {
 	node := released(t, mount(t, t.TempDir(), "8m,nr_inodes=32"))
 	store := filepath.Join(node, folder.DataDir, DirName)
 	must(t, os.WriteFile(filepath.Join(store, reserveFile), make([]byte, 1<<20), 0o600))
-	for fill(t, node); ; {
-		file, err := os.CreateTemp(node, "inode")
-		if err != nil {
-			break
-		}
-		file.Close()
-	}
+	fill(t, node)
+	takeInodes(node)
 	r := start(t, node)
 	r.expectReleased(0)
 	if r.add(disk.Own, numbered(61, 900)[60]); !refusedByReleases(node) {
 		t.Error("an earlier release would run on the store")
 	}
 	r.reopen().expectReleased(1)
+}
+
+// churn writes ten times the disk's size through a log that holds a few records at a time.
+func churn(t *testing.T, r *rig) {
+	t.Helper()
+	records := numbered(4, 15_000)
+	for range 10 * r.Room().Size / 60_000 {
+		_, next := r.Span(disk.Own)
+		must(t, r.do(disk.Own, disk.Write{Append: records, DropBelow: next}))
+	}
+	r.reopen().expect(trusted)
+	if got := contentOf(r, disk.Own); !slices.EqualFunc(got.records[len(got.records)-4:], records, bytes.Equal) {
+		t.Error(got)
+	}
+}
+
+func TestRoomComesBackWithNoInodeLeft(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	node := withSign(t, mount(t, t.TempDir(), "8m,nr_inodes=64"))
+	r := start(t, node)
+	r.add(disk.Own, []byte("first"))
+	// The other program takes every inode, also those that become free.
+	r.before = func(string, string) error { takeInodes(node); return nil }
+	churn(t, r.reopen())
+}
+
+func TestRoomComesBackWhenNoFreedBlockDoes(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	node := withSign(t, mount(t, t.TempDir(), "16m"))
+	r := start(t, node)
+	r.add(disk.Own, []byte("first"))
+	// Whatever is freed is gone before the store's next step, as it is for a user once root has filled the disk.
+	filler, err := os.OpenFile(fill(t, node), os.O_WRONLY|os.O_APPEND, 0)
+	must(t, err)
+	defer filler.Close()
+	r.before = func(string, string) error {
+		for err := error(nil); err == nil; _, err = filler.Write(make([]byte, 4096)) {
+		}
+		return nil
+	}
+	churn(t, r.reopen())
+	r.add("clinic", []byte("a friend's mark"))
+
+	must(t, errors.Join(filler.Close(), os.Remove(filler.Name())))
+	if room := r.freshRoom(); room.Free < room.Reserve || r.space.held() != room.Reserve {
+		t.Error(room, r.space.held())
+	}
+}
+
+func takeInodes(dir string) {
+	for {
+		file, err := os.CreateTemp(dir, "inode")
+		if err != nil {
+			return
+		}
+		file.Close()
+	}
 }

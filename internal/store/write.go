@@ -94,10 +94,10 @@ func (s *Store) append(before log, records [][]byte) (log, error) {
 	l := before
 	for len(records) > 0 {
 		var err error
-		n := fitting(records, s.space.segment-l.tail.size)
+		n := fitting(records, s.roomIn(l.tail)-l.tail.size)
 		if n == 0 || !l.hasTail() {
-			n = max(1, fitting(records, s.space.segment))
-			l, err = s.beginSegment(l)
+			l, err = s.beginSegment(l, records[0])
+			n = max(1, fitting(records, s.roomIn(l.tail)))
 		}
 		if err == nil {
 			err = s.extend(&l, records[:n])
@@ -113,13 +113,37 @@ func (s *Store) append(before log, records [][]byte) (log, error) {
 	return l, nil
 }
 
-// beginSegment gives the log a new tail. If the disk has no inode for one, the old tail grows past its size.
-func (s *Store) beginSegment(l log) (log, error) {
-	name := segmentName(l.name, l.generation, l.next)
-	file, err := s.files.open(s.files.path(name), os.O_CREATE|os.O_TRUNC)
-	if err == nil {
-		file.Close()
-	} else if full(err) && l.hasTail() && !exists(s.files.path(name)) {
+// roomIn returns the size up to which a tail takes records.
+func (s *Store) roomIn(tail segment) int64 {
+	if tail.name == "" || !s.space.hoarding.Load() {
+		return s.space.segment
+	}
+	length := holds(s.files.path(tail.name))
+	return length - blockFraming(length)
+}
+
+// blockFraming bounds what the ends of blocks add to so many bytes.
+func blockFraming(bytes int64) int64 { return (bytes/blockSize + 2) * 2 * chunkHeader }
+
+// beginSegment gives the log a new tail, from the stock if the disk has no inode or no block for one. If that has
+// none either, the old tail grows past its size.
+func (s *Store) beginSegment(l log, first []byte) (log, error) {
+	name, size := segmentName(l.name, l.generation, l.next), int64(len(first)+maxFraming)
+	path, err := s.files.path(name), errNoBlank
+	if s.space.hoarding.Load() {
+		err = s.space.fromStock(l.name, path, size+2*blockFraming(size))
+	}
+	if err == errNoBlank {
+		var created file
+		if created, err = s.files.open(path, os.O_CREATE|os.O_TRUNC); err == nil {
+			created.Close()
+		} else if full(err) && !exists(path) {
+			if taken := s.space.fromStock(l.name, path, 0); taken != errNoBlank {
+				err = taken
+			}
+		}
+	}
+	if full(err) && l.hasTail() && !exists(path) {
 		return l, nil
 	}
 	l = l.closeTail()
@@ -185,7 +209,7 @@ func (s *Store) undo(before, failed log) error {
 		if path := s.files.path(seg.name); seg.name == before.tail.name {
 			err = s.cutBack(path, before.tail.size)
 		} else if exists(path) {
-			err = errors.Join(s.files.remove(path), s.files.syncDir(s.files.dir))
+			err = errors.Join(s.space.retire(path), s.files.syncDir(s.files.dir))
 		}
 		if err != nil {
 			return err
