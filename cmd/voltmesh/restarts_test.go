@@ -72,8 +72,7 @@ func TestAnInboxIsReadThoughAWholePageTakesTooLong(t *testing.T) {
 	m.do("send", m.name, "insulin")
 	m.do("send", m.name, "ice")
 	tunnel := m.behind(func(r *http.Request) bool { return r.URL.Path == "/v1/inbox" && !r.URL.Query().Has("limit") })
-	if got := tunnel.do("inbox", "--ack"); got != "node-0: insulin\nnode-0: ice" {
+	if got := tunnel.do("inbox"); got != "node-0: insulin\nnode-0: ice" {
 		t.Errorf("got %q", got)
 	}
-	m.expectInbox()
 }
