@@ -9,3 +9,5 @@
   Alerts now take strict turns, and have an allowance of their own.
 - **Tests.** `TestAnAlertHasItsPlaceInTheOrderAndItsAge`, `TestALostAlertDoesNotFollowWhatAnImageHasSentSince`, `TestALongAlertHoldsUpNoOtherUrgentMail`.
 - **Cost.** New records in format 3. A node that sends both alerts and urgent letters at full pace uses all that relays allow, so its resends go as ordinary mail. A new alert no longer goes ahead of an older one, but shares the pace.
+- **Open.** Each letter has its own copy of the body. Once 48 MiB of them wait for names that are off, the rest of the list waits too. Letters should refer to the alert's body, which was not tried.
+  `TestLargeBodiesForNamesThatAreOffHoldUpNoOtherName` shows it.

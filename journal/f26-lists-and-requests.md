@@ -6,4 +6,4 @@
   An alert or a batch with an unknown or repeated field gets 400, and so does an alert with no body. A batch's key must be UTF-8, and is trimmed as a header is.
 - **Tests.** `TestListsAsPeopleSaveThem`, `TestARequestIsReadWhollyOrRefused`, `TestABatchHasTheKeyThatAHeaderWouldHave`. Of 104 variants of three lists, 67 gave the same names and 37 were refused with their cause.
 - **Cost.** Some lists and requests that were taken are now refused. A batch's JSON is read twice.
-- **What stays.** A one-word title above a list with no header is a name like any other.
+- **What stays.** A one-word title above a list with no header is a name like any other, and a node called `name` or `node` that stands first in a list is its header.

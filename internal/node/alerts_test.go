@@ -204,6 +204,27 @@ func TestALostAlertDoesNotFollowWhatAnImageHasSentSince(t *testing.T) {
 	w.reads(resumption, "newer")
 }
 
+func TestAnAlertThatBothBranchesAcceptedIsOneAndKeepsItsCancel(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 10_000)
+	other := urgentAlert("other", 128) // takes the allowance, so that the cancel has no outcome for a cursor to know of
+	other.Names = other.Names[:128]
+	w.startAlert(other)
+	w.Snapshot("home")
+	w.CutPower("h3")
+	w.startAlert(urgentAlert("wrong", 400))
+	w.cancelAlert("wrong")
+	w.each(w.CutPower, "h1", "h2")
+	w.restart("home", w.RollbackImage)
+	w.Start("h3")
+	w.opens("home")
+	w.startAlert(urgentAlert("wrong", 400))
+	w.each(w.Start, "h1", "h2")
+	w.clinicBecomes(2*resumption, "wrong", "unsent", "closed", "unconfirmed", "expired")
+	w.Run(5 * time.Minute)
+	w.reads(0)
+}
+
 func TestACancelSparesAnotherAlertWithTheSameKey(t *testing.T) {
 	t.Parallel()
 	for _, off := range []int{1, 200} { // the clinic is pending, or unsent

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/logtest"
@@ -99,7 +100,7 @@ func TestOnlyAnAlertThatIsThroughIsForgotten(t *testing.T) {
 	s := newScript(t)
 	s.absent = true
 	var err error
-	for i := 0; err == nil; i++ {
+	for i := 0; err == nil && i <= maxAlerts; i++ {
 		err = s.startAlert(alertTo(fmt.Sprint(i), 0))
 	}
 	if _, busy := errors.AsType[*mail.Busy](err); !busy || len(s.o.alerts.list) != maxAlerts {
@@ -147,6 +148,38 @@ func TestTheLongestAlertLeavesRoomForOtherMail(t *testing.T) {
 	s.cancelAlert("long")
 	s.restart()
 	s.alertIs("long", "0 unsent, 0 pending, 0 delivered, 50000 failed")
+}
+
+func TestLargeBodiesForNamesThatAreOffHoldUpNoOtherName(t *testing.T) {
+	knownissue.Expect(t, "A very large alert may not reach the end of its list")
+	s := newScript(t)
+	a := alertTo("large", 1000)
+	s.absent, a.Body = true, make([]byte, mail.MaxBody)
+	slices.Reverse(a.Names)
+	if err := s.startAlert(a); err != nil {
+		t.Fatal(err)
+	}
+	if s.Wait(time.Minute); s.o.queueOf("far") == nil {
+		t.Error("the last name has not even been looked for")
+	}
+}
+
+func TestAfterARestartAnAlertWaitsForAFriend(t *testing.T) {
+	s := newScript(t)
+	a := alertTo("long", 300)
+	s.absent, a.Urgent = true, true
+	if err := s.startAlert(a); err != nil {
+		t.Fatal(err)
+	}
+	for _, friend := range s.Friends {
+		friend.Dark = true
+	}
+	s.restart()
+	s.Wait(time.Minute)
+	s.alertIs("long", "173 unsent, 128 pending, 0 delivered, 0 failed")
+	s.Friends[0].Dark = false
+	s.Wait(2 * time.Minute)
+	s.alertIs("long", "0 unsent, 301 pending, 0 delivered, 0 failed")
 }
 
 func TestAnOldAlertKeepsItsStatesAndIsCheckedByItsLetters(t *testing.T) {
