@@ -52,7 +52,7 @@ func (r *row) search(key mark.Mark) int {
 	return i
 }
 
-// last returns the latest mark that has reached a level. Only what is Kept is trimmed, so the floor has reached all.
+// last returns the latest mark that has reached a level, or the floor, which a mark must stand in for if it is not Safe.
 func (r *row) last(level Level) mark.Mark {
 	if i := r.after(level); i > 0 {
 		return r.batches[i-1].End()
@@ -62,7 +62,18 @@ func (r *row) last(level Level) mark.Mark {
 
 // heldBack reports whether a batch is a trim with something before it that is not Safe. It leaves out what those
 // records have ended, so no friend may have it without them.
-func (r *row) heldBack(b *batch) bool { return b.End() == r.trimmedAt && r.reached[Safe]+1 < b.Place }
+func (r *row) heldBack(b *batch) bool {
+	return b.trims && b.Term == r.head.Term && r.reached[Safe]+1 < b.Place
+}
+
+// unsafeFloor returns the end of the batches that were trimmed before they were Safe, or the zero mark. No friend can
+// have those any more, so they are like batches that fit at none.
+func (r *row) unsafeFloor() mark.Mark {
+	if r.Reached(Safe, r.floor) {
+		return mark.Mark{}
+	}
+	return r.floor
+}
 
 func minMark(a, b mark.Mark) mark.Mark {
 	if b.Less(a) {

@@ -1,0 +1,108 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// These are about a node's own disk being full.
+
+// fillOutbox has home accept letters to names that nobody has, until its disk is full.
+func (w *towns) fillOutbox(deadline time.Duration) (accepted int) {
+	w.t.Helper()
+	for ; ; accepted++ {
+		offer := labelled(nth(accepted), "filler", mail.MaxBody)
+		offer.Deadline = deadline
+		if err := w.try("home", offer).Err; errors.Is(err, mail.ErrDiskFull) {
+			return accepted
+		} else if err != nil {
+			w.t.Fatal(err)
+		}
+	}
+}
+
+// cutOffAndChurn leaves home with letters from before and during a cut, and with many more having died beside them.
+func cutOffAndChurn(t *testing.T, seed uint64, friends int) (w *towns, labels, ids []string) {
+	w = twoTowns(t, seed, friends, 10_000)
+	w.become(resumption, "delivered", w.write(0, "first")...)
+	w.Kill("clinic")
+	w.Disk("home").SetFree(3 << 20)
+	labels, ids = []string{"first", "before"}, w.write(30_000, "before")
+	w.covered("home")
+	for _, friend := range friendsOf(w.Network, "home") {
+		w.Cut("home", friend)
+	}
+	w.Run(resumption)
+	for round := range 4 {
+		label := fmt.Sprint("during", round)
+		labels, ids = append(labels, label), append(ids, w.write(30_000, label)...)
+		if accepted := w.fillOutbox(10 * time.Second); accepted < 1 {
+			t.Fatalf("in round %d the disk took no more", round)
+		}
+		if w.Run(20 * time.Second); round == 1 {
+			w.Kill("home")
+			w.Start("home")
+			w.Run(resumption)
+		}
+	}
+	writes := w.Writes("home")
+	if w.fillOutbox(time.Hour); w.RunUntil(10*time.Minute, func() bool { return w.Writes("home") > writes+500 }) {
+		t.Fatal("a full node never stops writing")
+	}
+	for _, friend := range friendsOf(w.Network, "home") {
+		w.Restore("home", friend)
+	}
+	return w, labels, ids
+}
+
+func TestANodeThatIsCutOffFreesItsOwnRoom(t *testing.T) {
+	t.Parallel()
+	for friends := 1; friends <= 3; friends++ {
+		w, labels, ids := cutOffAndChurn(t, uint64(friends), friends)
+		w.Run(resumption)
+		w.covered("home")
+		w.Kill("home")
+		w.Wipe("home")
+		w.each(w.Start, "home", "clinic")
+		w.become(2*resumption, "delivered", ids...)
+		w.reads(resumption, labels...)
+	}
+}
+
+// What had a copy before the cut outlives the disk at any moment of the return, and the rest comes in order or not at all.
+func TestADiskIsLostWhileItsTrimsAreCopied(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		w, labels, ids := cutOffAndChurn(t, seed, 1+int(seed%2))
+		w.within(resumption, "the link", func() bool { return linked(w.Network, "home", "h1") })
+		w.Run(time.Duration(seed*seed) * 20 * ms)
+		w.Kill("home")
+		w.Wipe("home")
+		w.each(w.Start, "home", "clinic")
+		w.become(2*resumption, "delivered", ids[0])
+		w.Run(resumption)
+		w.look()
+		if inOrder := slices.DeleteFunc(labels, func(l string) bool { return !slices.Contains(w.read, l) }); !slices.Equal(w.read, inOrder) {
+			t.Errorf("seed %d: the clinic read %v", seed, w.read)
+		}
+	}
+}
+
+func TestALittleThatHasDiedGivesAFullDiskRoom(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 1_000_000)
+	w.Disk("home").SetFree(16 << 20)
+	for range 10 {
+		offer := labelled("nobody", "dies", mail.MaxBody)
+		offer.Deadline = 10 * time.Minute
+		w.accept(offer)
+	}
+	w.fillOutbox(time.Hour)
+	w.Run(10 * time.Minute)
+	w.write(mail.MaxBody, "after")
+}
