@@ -64,7 +64,9 @@ func TestOnlyTheNodesRefusalIsAnError(t *testing.T) {
 		_, err := c.Send(t.Context(), "clinic", nil, SendOptions{})
 		expectOpen(t, fmt.Sprint(answer), err)
 	}
-	c := serve(t, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, `{"code":"busy","error":"later"}`, 429) })
+	c := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"code":"busy","error":"later"}`, http.StatusTooManyRequests)
+	})
 	_, err := c.Send(t.Context(), "clinic", nil, SendOptions{})
 	if refusal, refused := errors.AsType[*Error](err); !refused || refusal.Code != "busy" {
 		t.Errorf("got %v", err)
