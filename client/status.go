@@ -54,9 +54,10 @@ type MailStatus struct {
 	CaughtUp     bool     `json:"caught_up"`
 	Closed       *Closed  `json:"closed,omitempty"` // nil once it has caught up
 	DiskFull     bool     `json:"disk_full"`
-	Keepers      []string `json:"keepers"` // the friends that hold the newest batch
-	Covered      bool     `json:"covered"` // every batch has its copies at friends
-	Pending      int      `json:"pending"` // accepted, and neither delivered nor failed
+	Keepers      []string `json:"keepers"`      // the friends that hold the newest batch
+	FullFriends  []string `json:"full_friends"` // that have no room for mail that has no copy, or cannot write
+	Covered      bool     `json:"covered"`      // every batch has its copies at friends
+	Pending      int      `json:"pending"`      // accepted, and neither delivered nor failed
 	Unconfirmed  int      `json:"unconfirmed"`
 	OldestS      float64  `json:"oldest_s"`   // the age of the oldest pending message
 	Failed       uint64   `json:"failed"`     // messages that ran out of time or were cancelled; some may yet prove delivered

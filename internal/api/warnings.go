@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/mail"
@@ -43,6 +44,8 @@ func (s Status) Warnings() []client.Warning {
 	// With a friend up, the newest batch lacks its copies only for a moment.
 	if m.Closed == nil && !linked && len(m.Keepers) == 0 && m.Pending+m.Unread > 0 {
 		warn("one_copy", "the newest mail is only on this disk")
+	} else if len(m.FullFriends) > 0 {
+		warn("one_copy", "some mail is only on this disk, since these friends have no room for it or cannot write: "+strings.Join(convert(m.FullFriends, nameJSON), ", "))
 	}
 	return warnings
 }

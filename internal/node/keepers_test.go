@@ -107,8 +107,8 @@ func TestAnOfferThatFitsAtNoFriendSaysSoAndIsCopiedWhenThereIsRoom(t *testing.T)
 func TestAFullShareStillTakesAcknowledgementsAndOutcomes(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
-	w.shrink(300<<10, "h1", "c1")
-	for range 10 {
+	w.shrink(600<<10, "h1", "c1")
+	for range 20 {
 		w.accept(labelled("nobody", "waits", 60_000))
 		w.try("clinic", labelled("nobody", "waits", 60_000))
 	}

@@ -22,6 +22,7 @@ type fetcher struct {
 	sources   map[*friend]*source
 	claimed   mark.Set // found, or being fetched in good time
 	reshareAt time.Duration
+	lacking   int64 // about the bytes that are still to come, as of then
 }
 
 func (s *fetcher) offer(f *friend, held []keeper.Holding) {
@@ -47,6 +48,7 @@ func (s *fetcher) needs(f *friend) bool {
 // plan returns new requests. It takes what was found so far, and the bytes of that which wait for the node's disk.
 func (s *fetcher) plan(now time.Duration, friends []*friend, found mark.Set, unwritten int) (out []*request) {
 	for _, f := range friends {
+		busy := len(f.fetching) > 0
 		f.fetching = slices.DeleteFunc(f.fetching, func(r *request) bool {
 			if !found.Covers(r.Run) {
 				return false
@@ -56,6 +58,9 @@ func (s *fetcher) plan(now time.Duration, friends []*friend, found mark.Set, unw
 		})
 		for from := s.sources[f]; s.needs(f) && found.Covers(from.held[from.lacking].Run); {
 			from.lacking++
+		}
+		if busy && len(f.fetching) == 0 && s.needs(f) { // it may have left the rest to a friend that has left it to this one
+			s.reshareAt = now
 		}
 	}
 	if now >= s.reshareAt {
@@ -83,7 +88,7 @@ func (s *fetcher) plan(now time.Duration, friends []*friend, found mark.Set, unw
 
 // reshare has all that is still lacking considered again, and lets go of the requests that are late.
 func (s *fetcher) reshare(now time.Duration, friends []*friend, found mark.Set) {
-	s.claimed, s.reshareAt = slices.Clone(found), wire.Never
+	s.claimed, s.reshareAt, s.lacking = slices.Clone(found), wire.Never, s.weigh(friends, found)
 	for _, f := range friends {
 		for _, r := range f.fetching {
 			if gap, _ := found.Gap(r.Run); !muchSooner(s.elsewhere(now, friends, f, gap, r.size), f.remaining(now, r)) {
@@ -94,6 +99,21 @@ func (s *fetcher) reshare(now time.Duration, friends []*friend, found mark.Set) 
 			s.sources[f].considered, s.reshareAt = s.sources[f].lacking, now+firstRetry
 		}
 	}
+}
+
+// weigh returns about the bytes that friends hold and that were not found.
+func (s *fetcher) weigh(friends []*friend, found mark.Set) (bytes int64) {
+	counted := slices.Clone(found)
+	for _, f := range friends {
+		for i, from := 0, s.sources[f]; from != nil && i < len(from.held); i++ {
+			h := from.held[i]
+			if gap, lacks := counted.Gap(h.Run); lacks {
+				bytes += int64(float64(h.Bytes) * float64(gap.Last-gap.Place+1) / float64(h.Last-h.Place+1))
+				counted.Add(h.Run)
+			}
+		}
+	}
+	return bytes
 }
 
 // elsewhere is how soon another friend could send the start of a run. One whose link is up and that has yet to answer

@@ -59,6 +59,9 @@ func (s *Stream) Write(message []byte) (end uint64) {
 	return s.acked + uint64(len(s.unacked))
 }
 
+// Acked is the offset up to which the other end is known to have the stream.
+func (s *Stream) Acked() uint64 { return s.acked }
+
 // Unacked is the number of bytes that the other end is not known to have.
 func (s *Stream) Unacked() int { return len(s.unacked) }
 

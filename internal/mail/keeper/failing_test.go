@@ -1,0 +1,38 @@
+package keeper
+
+import (
+	"testing"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+func TestAKeeperWhoseWriteHangsGoesOnWithMarks(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	d.ask().tell(batch(1, 2))
+	d.keeper.Advance(hungAfter)
+	d.writing = false // so that it does not end
+	v := d.ask()
+	v.want(2)
+	v.tell(Message{Verb: Mark, State: State{Safe: run(5, 5).Mark}})
+	if f := d.frames[len(d.frames)-1]; f.Stored != v.stream.Acked() || f.Room+f.Spare != RoomUnit {
+		t.Fatalf("the mark was answered with %+v", f)
+	}
+	d.writing = true
+	d.sync()
+	d.keeper.Advance(2 * hungAfter)
+	d.sync()
+	d.boot(0).ask().want(5, run(1, 2))
+}
+
+func TestALaterFriendGetsOnlyWhatEarlierOnesHaveLeft(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	d.keeper.limit = DefaultLimit
+	d.SetFree(8 << 20)
+	for place := uint64(1); place <= 60; place++ {
+		d.ask().tell(Message{Verb: Batch, Run: run(place, place), Sealed: make([]byte, 64<<10)}).sync()
+	}
+	d.keeper.SetFriends([]identity.Name{"owner", "later"})
+	if room, _ := d.keeper.room(d.keeper.shelf("later")); d.keeper.Bytes() < 60<<16 || d.keeper.Bytes()+room > 4<<20 {
+		t.Errorf("the first holds %d bytes, and the second may add %d", d.keeper.Bytes(), room)
+	}
+}

@@ -1,0 +1,123 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// These are about disks that are full or failing, at friends or in a catch-up.
+
+func TestAFriendThatCannotWriteStopsNothing(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(w *towns, spoilt bool){
+		"failing": func(w *towns, spoilt bool) { w.SetDiskFailing("c1", spoilt) },
+		"full": func(w *towns, spoilt bool) {
+			if w.Disk("c1").SetFree(1 << 30); spoilt {
+				w.Disk("c1").SetFree(-disk.FullReserve)
+			}
+		},
+	} {
+		for _, friends := range []int{1, 2} {
+			t.Run(name, func(t *testing.T) {
+				w := twoTowns(t, 1, friends, 10_000)
+				w.become(resumption, "delivered", w.write(0, "m1")...)
+				spoil(w, true)
+				w.restart("c1")
+				w.write(0, "m2")
+				w.reads(resumption, "m1", "m2")
+				if full := w.Node("clinic").Status().Mail.FullFriends; friends == 1 != slices.Equal(full, []identity.Name{"c1"}) {
+					t.Errorf("the status names %v", full)
+				}
+				w.expireOne()
+				w.lose("clinic", w.Snapshot, w.Rollback)
+				ids := w.write(0, "m3")
+				spoil(w, false)
+				w.become(resumption, "delivered", ids...)
+				w.covered("clinic")
+				w.restart("c1")
+				w.lose("clinic", w.Wipe)
+				w.reads(resumption, "m1", "m2", "m3")
+			})
+		}
+	}
+}
+
+func TestAnOnlyFriendThatHasForgottenItsMarksCastsDoubt(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Disk("c1").SetFree(-disk.FullReserve)
+	ids := w.write(0, "m1")
+	var cursor string
+	w.within(resumption, "it to be read", func() bool { read, _ := w.page(&cursor); return len(read) > 0 })
+	w.Kill("clinic")
+	w.restart("c1")
+	w.Wipe("clinic")
+	w.Start("clinic")
+	w.become(resumption, "unknown", ids...)
+	w.reads(0)
+}
+
+func TestACatchUpFetchesNothingReplacedOntoASmallDisk(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 1_000_000)
+	old, live := labels("old", 1, 100), labels("live", 1, 100)
+	w.become(resumption, "delivered", w.write(mail.MaxBody, old...)...)
+	w.covered("clinic")
+	w.Kill("c2")
+	w.reads(resumption, old...)
+	w.become(resumption, "delivered", w.write(mail.MaxBody, live...)...)
+	w.each(w.Kill, "clinic", "c1")
+	w.Wipe("clinic")
+	w.Disk("clinic").SetFree(120 * mail.MaxBody)
+	w.each(w.Start, "clinic", "c2")
+	w.Run(resumption)
+	w.Start("c1")
+	w.reads(resumption, slices.Concat(old, live)...)
+}
+
+func TestFriendsCopiesLeaveRoomForACatchUp(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 1_000_000)
+	w.IgnoreInbox("c1", true)
+	sent := labels("m", 1, 400)
+	w.become(resumption, "delivered", w.write(mail.MaxBody, sent...)...)
+	w.shrink(0, "h1")
+	for range 300 {
+		w.try("c1", labelled("c1", "its own", mail.MaxBody))
+	}
+	w.restart("clinic", w.Wipe, func(name identity.Name) { w.Disk(name).SetFree(420 * mail.MaxBody) })
+	w.reads(resumption, sent...)
+}
+
+func TestFriendsCopiesLeaveTheRoomForUrgentMail(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 1_000_000)
+	w.Disk("c1").SetFree(40 << 20)
+	w.IgnoreInbox("c1", true)
+	for w.try("c1", labelled("c1", "its own", mail.MaxBody)).Err == nil {
+	}
+	w.write(10_000, labels("m", 1, 150)...)
+	w.Run(resumption)
+	urgent := labelled("home", "urgent", 10_000)
+	if urgent.Urgent = true; w.try("c1", urgent).Err != nil {
+		t.Errorf("with %d bytes free, urgent mail is refused", w.Disk("c1").Room().Free)
+	}
+}
+
+func TestUrgentMailTakesItsSendersEarlierMailIntoTheLastRoom(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Disk("clinic").SetFree(disk.FullReserve / 8)
+	w.write(2000, "ordinary")
+	w.Run(time.Minute)
+	w.reads(0)
+	urgent := labelled("clinic", "urgent", 0)
+	urgent.Urgent = true
+	w.accept(urgent)
+	w.reads(resumption, "ordinary", "urgent")
+}
