@@ -45,7 +45,7 @@ func digests(set *identity.Notices) (each [buckets]uint64, sum uint64) {
 type Peer struct {
 	sentDigest, heardDigest   bool
 	owesBuckets, heardBuckets bool
-	owed                      []identity.Name
+	owed                      []identity.Name // the last goes first, so that news does not wait for a long list
 }
 
 // Offer has a name's notices sent.
@@ -60,10 +60,15 @@ func (p *Peer) Due(set *identity.Notices) bool {
 func (p *Peer) Next(b []byte, room int, set *identity.Notices) []byte {
 	if len(p.owed) > 0 {
 		end := len(b) + room
-		for b = append(b, kindNotices); len(p.owed) > 0 && len(b)+2*identity.MaxNotice <= end; p.owed = p.owed[1:] {
-			for _, n := range set.Of(p.owed[0]) {
-				b = n.Append(b)
+		for b = append(b, kindNotices); len(p.owed) > 0; p.owed = p.owed[:len(p.owed)-1] {
+			longer := b
+			for _, n := range set.Of(p.owed[len(p.owed)-1]) {
+				longer = n.Append(longer)
 			}
+			if len(longer) > end {
+				break
+			}
+			b = longer
 		}
 		return b
 	}

@@ -7,14 +7,18 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// The authority's notices go ahead of mail on a link. Only one short parcel of them is on its way at a time, so mail
-// goes on beside a long list.
-const gossipRoom = gossip.LeastRoom
+// The authority's notices go ahead of mail on a link, but in short parcels, and not twice in a row while anything else
+// waits. So mail goes on beside a long list.
+const (
+	gossipRoom   = gossip.LeastRoom
+	gossipWindow = 32 // parcels
+)
 
 // gossiper is a port's part in that.
 type gossiper struct {
 	gossip.Peer
-	unacknowledged bool
+	unacknowledged int
+	wentLast       bool
 }
 
 // gossipParcel is the Owner of such a parcel.
@@ -40,11 +44,11 @@ func (r *Relay) passOn(n identity.Notice, from int) {
 }
 
 func (r *Relay) gossipDue(port *port) bool {
-	return !port.gossip.unacknowledged && port.gossip.Due(r.keyNotices)
+	return port.gossip.unacknowledged < gossipWindow && port.gossip.Due(r.keyNotices)
 }
 
 func (r *Relay) nextGossip(port *port) link.Parcel {
-	port.gossip.unacknowledged = true
+	port.gossip.unacknowledged, port.gossip.wentLast = port.gossip.unacknowledged+1, true
 	return link.Parcel{Bytes: port.gossip.Next([]byte{parcelGossip}, gossipRoom, r.keyNotices), Owner: gossipParcel{}}
 }
 
