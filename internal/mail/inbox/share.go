@@ -11,11 +11,12 @@ import (
 
 // A division shares out what the friends can copy. Senders don't know of each other, so each answer tells one its part.
 type division struct {
-	visitors []*visit
-	crowd    int           // that the lasting shares were divided among
-	weights  int           // of the visits that have letters held
-	measured int           // bytes a second that the copies got at the last stall, or 0
-	served   time.Duration // the place of the turn last served
+	visitors  []*visit
+	crowd     int // that the lasting shares were divided among
+	weights   int // of the visits that have letters held
+	measured  int // bytes a second that the copies got at the last stall, or 0
+	stalledAt time.Duration
+	served    time.Duration // the place of the turn last served
 }
 
 // A turn is a visit's place among those with a letter to take. Places count bytes, as in a relay's fair queue.
@@ -29,6 +30,10 @@ const (
 	nearWeight = 64 * flow.MostFar
 	// Up to this many senders get equal shares. Among more, an equal share is too little for ordinary mail.
 	throng = 100
+
+	// A measured rate doubles this often, which leaves time for a stall to show. From a pause's it is gone within 30 s.
+	easeGap      = 2 * stalledCopies
+	mostMeasured = 8 << 20 // bytes a second
 )
 
 func (d *division) setFar(v *visit, far int) {
@@ -89,9 +94,19 @@ func (d *division) leave(v *visit) {
 
 // noteStall measures links whose rates are not known, by Little's law. A small backlog shows only that a friend is slow
 // to answer.
-func (d *division) noteStall(bytes int, wait time.Duration) {
+func (d *division) noteStall(now time.Duration, bytes int, wait time.Duration) {
 	if bytes >= mail.MaxBody && wait >= stalledCopies {
-		d.measured = int(float64(bytes) / wait.Seconds())
+		d.measured, d.stalledAt = int(float64(bytes)/wait.Seconds()), now
+	}
+}
+
+// ease raises the measure while no stall renews it, and in the end forgets it. It may have come of a pause, or of a
+// burst's tail, and senders that keep to it would never show that.
+func (d *division) ease(now time.Duration) {
+	for ; d.measured > 0 && now >= d.stalledAt+easeGap; d.stalledAt += easeGap {
+		if d.measured *= 2; d.measured > mostMeasured {
+			d.measured = 0
+		}
 	}
 }
 
