@@ -1,6 +1,10 @@
 package flow
 
-import "time"
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
 
 const (
 	firstTurns = 8
@@ -13,7 +17,8 @@ const (
 type Turns[T User] struct {
 	extra   float64 // turns beyond firstTurns; negative if there are fewer
 	held    int
-	line    []T // some may have left it
+	lines   [2][]T // for those that are not prompt, and those that are; some may have left
+	last    int    // the line that was last served
 	waiting int
 	bytes   int // that the line has to send
 
@@ -25,9 +30,13 @@ type User interface{ turn() *Turn }
 
 // A Turn is embedded in each user of a path.
 type Turn struct {
-	held, waiting, listed bool
-	bytes                 int // that it stood in line with, less those sent since
-	all                   int // that it has to send, while it is in line
+	// Prompt users have a line of their own, which gets every other turn.
+	Prompt bool
+
+	held, waiting bool
+	listed        [2]bool
+	bytes         int // that it stood in line with, less those sent since
+	all           int // that it has to send, while it is in line
 }
 
 func (t *Turn) turn() *Turn { return t }
@@ -56,8 +65,8 @@ func (t *Turns[T]) Take(user T, bytes int) bool {
 	if u.held {
 		return true
 	}
-	if !u.listed {
-		u.listed, t.line = true, append(t.line, user)
+	if i := wire.Bit(u.Prompt, 1); !u.listed[i] {
+		u.listed[i], t.lines[i] = true, append(t.lines[i], user)
 	}
 	t.Leave(user)
 	u.waiting, u.bytes = true, min(bytes, firstWindow)
@@ -83,11 +92,15 @@ func (t *Turn) Carried(size int) {
 
 // Next gives a turn to the first in line, if one is free.
 func (t *Turns[T]) Next() (user T, ok bool) {
-	for len(t.line) > 0 && (t.free() || t.waiting == 0) {
-		user, t.line = t.line[0], t.line[1:]
+	for len(t.lines[0])+len(t.lines[1]) > 0 && (t.free() || t.waiting == 0) {
+		i := 1 - t.last
+		if len(t.lines[i]) == 0 {
+			i = t.last
+		}
+		user, t.lines[i] = t.lines[i][0], t.lines[i][1:]
 		u := user.turn()
-		u.listed = false
-		if u.waiting {
+		if u.listed[i] = false; u.waiting {
+			t.last = i
 			bytes := u.bytes
 			t.Leave(user)
 			u.held, u.bytes, t.held = true, bytes, t.held+1

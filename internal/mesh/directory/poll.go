@@ -1,0 +1,128 @@
+package directory
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// While look-ups stand in line, a node polls its nearest landmark: which of all these names are listed? That takes two or
+// three bytes a name. The answer is only a hint of which look-ups to ask first.
+const (
+	// A poll names a node by the first bits of its ID, and gives each as the step from the one before.
+	prefixBits   = 28
+	mostPolled   = mostBody / wire.IDSize // in one packet, so that its answer is one too
+	pollOverhead = 60                     // bytes of a packet on a link
+	pollShare    = 6                      // polls take this part of the way's rate at most
+
+	// The first round waits, since a line of names that are up soon ends by itself.
+	firstPollWait = 500 * time.Millisecond
+	pollGap       = 4 * time.Second // from the start of a round to that of the next, at least
+)
+
+type poll struct {
+	running bool
+	rest    []wire.ID // of this round
+	roundAt time.Duration
+	dueAt   time.Duration
+}
+
+func prefixOf(id wire.ID) uint64 { return uint64(id) >> (8*wire.IDSize - prefixBits) }
+
+func (p *poll) begin(now time.Duration) {
+	if !p.running {
+		p.running, p.dueAt = true, max(p.dueAt, now+firstPollWait)
+	}
+}
+
+// sendPoll sends the next packet of a round, or begins a round if one is needed.
+func (d *Directory) sendPoll(now time.Duration) {
+	l, p, near := &d.lookups, &d.lookups.poll, d.nearLandmarks()
+	if len(near) == 0 || l.rations[hurriedClass].line.Len()+l.rations[otherClass].line.Len() == 0 {
+		p.running, p.rest = false, nil
+		return
+	}
+	if len(p.rest) == 0 {
+		p.rest, p.roundAt = slices.Sorted(maps.Keys(l.open)), now
+	}
+	var body []byte
+	for last, names := uint64(0), 0; len(p.rest) > 0 && names < mostPolled; p.rest = p.rest[1:] {
+		switch q := l.open[p.rest[0]]; {
+		case q == nil || q.listed:
+		case q.expires <= now:
+			l.close(q)
+		default:
+			q.absent, q.polled = q.absent || q.polled, true
+			body, last, names = binary.AppendUvarint(body, prefixOf(q.id)-last), prefixOf(q.id), names+1
+		}
+	}
+	if body != nil {
+		packet := packetOf(relay.Address{ID: near[0]}, message{verb: verbPoll, body: body})
+		packet.FromAnchors = d.Anchors()
+		d.relay.Send(now, packet)
+	}
+	if p.dueAt = now + d.airtime(near[0], (len(body)+pollOverhead)*pollShare); len(p.rest) == 0 {
+		p.rest, p.dueAt = nil, max(p.dueAt, p.roundAt+pollGap+d.slowness(now))
+	}
+}
+
+// hearPoll answers only if some name is listed.
+func (d *Directory) hearPoll(now time.Duration, from relay.Address, m message) bool {
+	var prefixes []uint64
+	in := wire.NewReader(m.body)
+	for last := uint64(0); in.Len() > 0; prefixes = append(prefixes, last) {
+		last += uint64(in.Int(1 << prefixBits))
+	}
+	if in.Err() != nil || len(prefixes) == 0 {
+		return false
+	}
+	var listed []wire.ID
+	for _, p := range d.book.pages {
+		if d.inReach(p.landmark) {
+			listed = append(listed, p.presentAmong(prefixes)...)
+		}
+	}
+	slices.Sort(listed)
+	listed = slices.Compact(listed)
+	var body []byte
+	for _, id := range listed[:min(len(listed), mostPolled)] {
+		body = wire.AppendID(body, id)
+	}
+	if body != nil {
+		d.send(now, from, message{verb: verbListed, body: body})
+	}
+	return true
+}
+
+// presentAmong returns the nodes that a page lists, of those with some sorted prefixes.
+func (p *page) presentAmong(prefixes []uint64) (ids []wire.ID) {
+	for _, lines := range [][]line{p.former, p.lines} {
+		for _, l := range lines {
+			if _, polled := slices.BinarySearch(prefixes, prefixOf(l.id())); !polled {
+				continue
+			}
+			if ids = slices.DeleteFunc(ids, func(id wire.ID) bool { return id == l.id() }); l.listing().present() {
+				ids = append(ids, l.id())
+			}
+		}
+	}
+	return ids
+}
+
+func (d *Directory) hearListed(now time.Duration, m message) bool {
+	in := wire.NewReader(m.body)
+	for in.Len() > 0 {
+		q := d.lookups.open[in.ID()]
+		if q == nil || q.listed || in.Err() != nil {
+			continue
+		}
+		if q.listed, q.absent, q.polled, q.hurried = true, false, false, 0; !q.resting {
+			d.claim(now, q)
+		}
+	}
+	return in.Err() == nil
+}

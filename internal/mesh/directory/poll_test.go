@@ -1,0 +1,58 @@
+package directory
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+func TestAPollIsAnsweredWithTheNamesThatAreListedNow(t *testing.T) {
+	const back, gone, unasked, unknown wire.ID = 1 << 30, 2 << 30, 3 << 30, 4 << 30
+	d := newDesk()
+	for _, l := range []struct {
+		id      wire.ID
+		present bool
+	}{{back, true}, {gone, true}, {back, false}, {unasked, true}, {gone, false}, {back, true}} {
+		d.copyLine(l.id, nil, l.present)
+	}
+	poll := func(steps ...wire.ID) []message {
+		var body []byte
+		for _, step := range steps {
+			body = binary.AppendUvarint(body, prefixOf(step))
+		}
+		d.answers(0)
+		d.hear(d.id, message{verb: verbPoll, body: body})
+		return d.answers(0)
+	}
+	if got := poll(back, gone-back, unknown-gone); len(got) != 1 || !slices.Equal(got[0].body, wire.AppendID(nil, back)) {
+		t.Errorf("the answer is %v", got)
+	}
+	if got := poll(gone); len(got) > 0 || d.BadMessages > 0 {
+		t.Errorf("a poll for a name that is off got %v", got)
+	}
+}
+
+// A landmark of an earlier release answers no poll.
+func TestEveryLookUpHasItsTurnWithoutPolls(t *testing.T) {
+	const names = 1000
+	d, asked, questions := newDesk(), map[wire.ID]bool{}, 0
+	d.anchoring.candidates = []anchor{{id: 7}}
+	for now := time.Duration(0); now < time.Minute; now += 50 * time.Millisecond {
+		for i := wire.ID(0); i < names && now%(10*time.Second) == 0; i++ {
+			d.LookUp(now, 100+2*i)
+		}
+		d.chaseLookups(now)
+		for _, m := range d.answers(now) {
+			if m.verb == verbLookUp && m.subject != clinicID {
+				asked[m.subject], questions = true, questions+1
+			}
+		}
+	}
+	if most := rationBurst + 60*relay.LeastUsualRate/rationShare/tokenBytes; len(asked) != names || questions > most {
+		t.Errorf("%d names were asked for, in %d questions", len(asked), questions)
+	}
+}

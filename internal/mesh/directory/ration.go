@@ -1,0 +1,124 @@
+package directory
+
+import (
+	"cmp"
+	"container/list"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A node may have mail for any number of names that are off, so its questions are rationed. One that finds its name
+// present is refunded. A ration is thus a window for names that are up, and a small share of the way for the rest.
+const (
+	rationBurst = 128 // tokens
+	tokenBytes  = 100 // about a question
+	doubtTokens = 4   // it also brings a record back, and lets its user try the old address again
+	rationShare = 16  // each ration is this part of the way's rate
+
+	// A name that was not found by this many questions, which take most of an hour, may be mistyped. Many such are left to polls.
+	mistypedAfter  = 360
+	mistypedTokens = 8
+)
+
+// Each class of look-ups has a ration of its own, so that none waits for the names of another.
+type class int
+
+const (
+	hurriedClass class = iota // a user waits for it; the newest goes first
+	likelyClass               // there is a sign that its name is up
+	otherClass
+	classes
+)
+
+type ration struct {
+	tokens relay.Bucket
+	line   list.List // of *lookup
+	dueAt  time.Duration
+}
+
+// A claim is a look-up's part in the rations.
+type claim struct {
+	class class
+	place *list.Element // nil unless it is in line
+	paid  time.Duration // of the bucket, for its last question
+}
+
+// Waiting reports whether a node's look-up stands in line, behind those of other names that have not answered.
+func (d *Directory) Waiting(id wire.ID) bool {
+	q := d.lookups.open[id]
+	return q != nil && q.place != nil
+}
+
+// Hurry puts the next few questions of an open look-up ahead of the others.
+func (d *Directory) Hurry(now time.Duration, id wire.ID) {
+	if q := d.lookups.open[id]; q != nil {
+		if q.hurried = patientLookups; q.place != nil {
+			d.claim(now, q)
+		}
+	}
+}
+
+// claim asks a look-up's next question, or puts it in line.
+func (d *Directory) claim(now time.Duration, q *lookup) {
+	l := &d.lookups
+	l.unschedule(q)
+	switch q.class, q.paid = otherClass, 0; {
+	case q.hurried > 0:
+		q.class = hurriedClass
+	case q.listed || d.inReach(q.id) || d.relay.Links.Find(q.id) != nil:
+		q.class = likelyClass
+	}
+	r := &l.rations[q.class]
+	if q.class == hurriedClass {
+		q.place = r.line.PushFront(q)
+	} else {
+		q.place = r.line.PushBack(q)
+	}
+	if r.line.Front() == q.place {
+		d.serveLine(now, r)
+	}
+	if q.place != nil {
+		l.poll.begin(now)
+	}
+}
+
+// serveLine asks the questions that a ration allows.
+func (d *Directory) serveLine(now time.Duration, r *ration) {
+	gap := time.Duration(0) // a question that has nowhere to go is free
+	for _, landmark := range d.nearLandmarks() {
+		gap = max(gap, d.airtime(landmark, tokenBytes*rationShare))
+	}
+	for r.line.Len() > 0 {
+		q, tokens := r.line.Front().Value.(*lookup), 1
+		if q.expires <= now {
+			d.lookups.close(q)
+			continue
+		}
+		if q.doubt {
+			tokens = doubtTokens
+		} else if q.asked >= mistypedAfter && q.class == otherClass {
+			tokens = mistypedTokens
+		}
+		r.tokens = min(r.tokens, relay.Bucket(now+rationBurst*gap)) // the way may have been thinner
+		if wait := r.tokens.Take(now, tokens, rationBurst, gap); wait > 0 {
+			r.dueAt = now + wait
+			return
+		}
+		d.lookups.unschedule(q)
+		q.paid = time.Duration(tokens) * gap
+		d.ask(now, q)
+	}
+}
+
+func (l *lookups) refund(now time.Duration, q *lookup) {
+	r := &l.rations[q.class]
+	r.tokens, r.dueAt, q.paid = r.tokens-relay.Bucket(q.paid), now, 0
+}
+
+// airtime is the most that so many bytes take of the way to a landmark.
+func (d *Directory) airtime(landmark wire.ID, bytes int) time.Duration {
+	rate := cmp.Or(relay.Rate(d.relay.Fields.Limit(landmark)), relay.LeastUsualRate)
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
