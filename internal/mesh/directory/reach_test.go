@@ -49,3 +49,21 @@ func TestAFieldAmongFewIsNarrowedInOneStepAfterACalm(t *testing.T) {
 		t.Errorf("the reach is still %d", d.anchoring.reach)
 	}
 }
+
+func TestAMarginThatALongLeapLeftIsGivenBack(t *testing.T) {
+	const distance = 10 * field.Neper
+	d := newDesk()
+	a := &d.anchoring
+	a.chosen = []anchor{{id: neighbourID, distance: distance}}
+	d.setReach(0, 40*field.Neper)
+	d.leap(0)
+	for now := time.Second; now != wire.Never; {
+		was := a.reach
+		if now = d.narrow(now); was-a.reach > spareReach {
+			t.Fatalf("the reach fell from %d to %d at once", was, a.reach)
+		}
+	}
+	if a.reach > distance+2*widestMargin {
+		t.Errorf("the reach stays at %d", a.reach)
+	}
+}
