@@ -86,9 +86,13 @@ func (c *callers) offered(index uint16) *session {
 	return nil
 }
 
-// opened ends all offers.
-func (c *callers) opened() {
+// opened ends all offers. The session may be that of a dead run, whose packet came late. A run whose offer was not
+// taken goes on dialling with the same message, so that must be checked and answered anew.
+func (c *callers) opened(taken *session) {
 	for _, known := range c.runs {
+		if known.offered != nil && known.offered != taken {
+			known.message = nil
+		}
 		known.answer, known.offered, known.skipped = nil, nil, false
 	}
 }

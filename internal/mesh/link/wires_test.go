@@ -44,6 +44,7 @@ type station struct {
 	turnAt time.Duration        // when it gets the processor, or 0 if it has not asked
 	socket []arrival
 
+	closed             bool // a session has ended
 	alarms             int
 	acknowledged, lost []int           // owners
 	lengths            []time.Duration // each that any link has had
@@ -118,6 +119,7 @@ func (st *station) Acknowledged(_ time.Duration, _ int, owner any) {
 func (st *station) Lost(_ time.Duration, _ int, owner any) { st.lost = append(st.lost, owner.(int)) }
 
 func (st *station) Changed(_ time.Duration, slot int) {
+	st.closed = st.closed || st.At(slot).State() == link.Closed
 	if length := st.At(slot).ExpectedDelay(); length != st.length[slot] {
 		st.length[slot], st.lengths = length, append(st.lengths, length)
 	}

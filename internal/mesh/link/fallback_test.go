@@ -1,0 +1,63 @@
+package link_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/mesh/link"
+)
+
+// insist has both ends of a single link send parcels of those sizes until they have crossed, as a relay does: again
+// in each new session. The link must then be in the circuit.
+func (s *star) insist(t *testing.T, within time.Duration, sizes ...int) {
+	t.Helper()
+	for _, st := range s.stations {
+		st.got, st.closed = nil, true
+	}
+	if !s.runUntil(within, func() bool {
+		for _, st := range s.stations {
+			if st.closed {
+				st.closed, st.waiting[0] = false, nil
+				for _, size := range sizes {
+					st.offer(0, link.Parcel{Bytes: make([]byte, size)})
+				}
+			}
+		}
+		return !slices.ContainsFunc(s.stations, func(st *station) bool { return len(st.got) < len(sizes) || !st.At(0).State().InCircuit() })
+	}) {
+		t.Fatalf("after %s the ends have %d and %d of %d parcels", within, len(s.stations[0].got), len(s.stations[1].got), len(sizes))
+	}
+}
+
+func TestALinkComesBackOnAWireThatHasBecomeFarSlower(t *testing.T) {
+	const second = time.Second
+	fast := radio.Conditions{Delay: 5 * ms, KbitPerS: 1000}
+	for name, c := range map[string]struct {
+		then   radio.Conditions
+		within time.Duration
+	}{
+		"a round trip of 6 s":       {radio.Conditions{Delay: 3 * second, KbitPerS: 1000}, 40 * second},
+		"a round trip of 58 s":      {radio.Conditions{Delay: 29 * second, KbitPerS: 1000}, 250 * second},
+		"12 s, and loss":            {radio.Conditions{Delay: 6 * second, KbitPerS: 1000, Loss: 0.1}, 120 * second},
+		"2 kbit/s":                  {radio.Conditions{Delay: 5 * ms, KbitPerS: 2, Buffer: 10 * second}, 120 * second},
+		"2.4 kbit/s, a deep queue":  {radio.Conditions{Delay: 5 * ms, KbitPerS: 2.4, Buffer: 27 * second}, 120 * second},
+		"2.4 kbit/s, loss and both": {radio.Conditions{Delay: 3 * second, KbitPerS: 2.4, Buffer: 27 * second, Loss: 0.1}, 180 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(8) {
+				s := newStar(seed, 1, fast, int(seed%2)*1000)
+				s.insist(t, second, 1200, 300)
+				s.run(time.Duration(20+7*seed) * second)
+				s.change(c.then)
+				s.insist(t, c.within, [][]int{{150}, {1200, 1200, 1200}}[seed/2%2]...)
+				s.run(time.Minute)
+				s.change(fast)
+				s.run(time.Minute)
+				s.insist(t, 10*second, 1200, 1200, 1200)
+				s.insist(t, 2*second, slices.Repeat([]int{1200}, 20)...)
+			}
+		})
+	}
+}
