@@ -31,6 +31,7 @@ type Status struct {
 	HopLimitDrops uint64  `json:"hop_limit_drops"`
 	OverloadDrops uint64  `json:"overload_drops"` // pieces of messages discarded for lack of room
 	BadPackets    uint64  `json:"bad_packets"`    // malformed, forged, replayed or from strangers
+	FailedSends   uint64  `json:"failed_sends"`   // packets that the system refused to send
 }
 
 // FriendStatus describes the link to one friend.

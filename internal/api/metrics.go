@@ -52,6 +52,7 @@ func (s *server) metrics(w http.ResponseWriter, _ *http.Request) {
 	counter("hop_limit_drops_total", n.HopLimitDrops)
 	counter("overload_drops_total", n.OverloadDrops)
 	counter("bad_packets_total", n.BadPackets)
+	counter("failed_sends_total", status.FailedSends)
 
 	flag("mail_caught_up", m.CaughtUp)
 	if m.Closed != nil {

@@ -15,26 +15,55 @@ import (
 
 const bindPause = time.Second
 
+// An opener binds an address.
+type opener[T any] func(context.Context, net.ListenConfig, string) (T, error)
+
 // bind opens a setting's address. One that the machine does not have yet is bound in advance where the system can,
 // and is waited for otherwise. If ctx ends first, there is neither a result nor an error.
-func bind[T any](ctx context.Context, d *daemon, setting, address string, open func(context.Context, net.ListenConfig, string) (T, error)) (none T, _ error) {
+func bind[T any](ctx context.Context, d *daemon, setting, address string, open opener[T]) (none T, _ error) {
 	settings := filepath.Join(d.options.Dir, folder.SettingsFile)
 	opened, err := open(ctx, net.ListenConfig{}, address)
 	if notUpYet(address, err) {
 		d.log.Printf("%s is not up yet, and is used once it is; if it is wrong, change %q in %s (%v)", address, setting, settings, err)
 	}
-	for pause := time.Duration(0); notUpYet(address, err); pause = bindPause {
-		select {
-		case <-ctx.Done():
+	for wait := time.Duration(0); notUpYet(address, err); wait = bindPause {
+		if !pause(ctx, wait) {
 			return none, nil
-		case <-time.After(pause):
 		}
 		opened, err = open(ctx, net.ListenConfig{Control: bindInAdvance}, address)
 	}
 	if err != nil {
 		return none, fmt.Errorf("%w; free that address, or change %q in %s", err, setting, settings)
 	}
+	d.devices[setting] = deviceOf(address)
 	return opened, nil
+}
+
+// pause reports false if ctx ends first.
+func pause(ctx context.Context, wait time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(wait):
+		return true
+	}
+}
+
+// listenOn calls a method of config for "udp" or "tcp". A wildcard takes both IPv4 and IPv6 if the system has them.
+// Package net would find that out by way of the loopback interface, which may not be up yet.
+func listenOn[T any](ctx context.Context, config net.ListenConfig, method func(*net.ListenConfig, context.Context, string, string) (T, error), network, address string) (T, error) {
+	literal, _ := netip.ParseAddrPort(address)
+	if ip, err := numberZone(literal.Addr()); err == nil && ip.Zone() != "" {
+		address = netip.AddrPortFrom(ip, literal.Port()).String()
+	}
+	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || literal.Addr().IsUnspecified()) {
+		both := config
+		both.Control = takeBothKinds
+		if opened, err := method(&both, ctx, network+"6", "[::]:"+port); err == nil {
+			return opened, nil
+		}
+	}
+	return method(&config, ctx, network, address)
 }
 
 func notUpYet(address string, err error) bool {
@@ -47,5 +76,5 @@ func notUpYet(address string, err error) bool {
 
 func listenTCP(ctx context.Context, config net.ListenConfig, address string) (net.Listener, error) {
 	config.SetMultipathTCP(false) // it gains nothing on loopback
-	return config.Listen(ctx, "tcp", address)
+	return listenOn(ctx, config, (*net.ListenConfig).Listen, "tcp", address)
 }

@@ -22,7 +22,7 @@ func open(t *testing.T, address string) (*socket, uint16) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(s.close)
+	t.Cleanup(func() { s.Close() })
 	return s, uint16(s.conn.LocalAddr().(*net.UDPAddr).Port)
 }
 
@@ -88,11 +88,11 @@ func TestAlarm(t *testing.T) {
 
 func TestResolve(t *testing.T) {
 	s, _ := open(t, "127.0.0.1:0")
-	got, err := resolve(t.Context(), "localhost:7117", s.reaches)
+	got, err := question{address: "localhost:7117"}.resolve(t.Context(), s.reaches)
 	if !slices.Contains(got, netip.MustParseAddrPort("127.0.0.1:7117")) || err != nil {
 		t.Errorf("got %v, %v", got, err)
 	}
-	if got, err := resolve(t.Context(), "[::1]:7117", s.reaches); err == nil {
+	if got, err := (question{address: "[::1]:7117"}).resolve(t.Context(), s.reaches); err == nil {
 		t.Errorf("an IPv4 socket was given %v", got)
 	}
 }

@@ -7,22 +7,31 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 )
 
 // A friend's host name is looked up at the start, when its link goes down, and then at this pace until the link is up.
 const (
-	lookUpEvery   = 10 * time.Second
-	lookUpTimeout = 5 * time.Second
+	lookUpEvery = 10 * time.Second
+	// lookUpTimeout leaves the resolver time to wait for each of its servers in turn, more than once.
+	lookUpTimeout = 2 * time.Minute
 )
 
 // mostAddresses of each kind, IPv4 and IPv6, are taken from a name server's answer.
 const mostAddresses = 8
 
+// A question is a look-up of HOST:PORT. The resolver holds back the IPv4 addresses until it has given up on the
+// IPv6 ones, whose questions some routers drop. So the first kind is asked for by itself too.
+type question struct {
+	address  string
+	onlyIPv4 bool
+}
+
 // maintainFriends reloads on a signal and looks up host names, until ctx ends. It sleeps while all named friends are up.
+// No look-up waits for another.
 func (d *daemon) maintainFriends(ctx context.Context) {
 	var again <-chan time.Time
+	asked := map[question]bool{} // and not yet answered; it needs the mutex
 	for {
 		select {
 		case <-ctx.Done():
@@ -34,38 +43,58 @@ func (d *daemon) maintainFriends(ctx context.Context) {
 		case <-again:
 		}
 		again = nil
-		var lookUps sync.WaitGroup
 		d.locked(func() {
 			for _, f := range d.friends.list {
-				if f.named && (!f.up || !f.dial.IsValid()) {
-					again = time.After(lookUpEvery)
-					lookUps.Go(func() { d.lookUp(ctx, f) })
+				if !f.named || f.up && f.dial.IsValid() {
+					continue
+				}
+				again = time.After(lookUpEvery)
+				for _, q := range []question{{f.Address, false}, {f.Address, true}} {
+					if usable := d.socket.reaches; !asked[q] {
+						asked[q] = true
+						go func() {
+							addresses, err := q.resolve(ctx, usable)
+							d.event(func(now time.Duration) {
+								if delete(asked, q); ctx.Err() == nil {
+									d.takeAddresses(now, q, addresses, err)
+								}
+							})
+						}()
+					}
 				}
 			}
 		})
-		lookUps.Wait()
 	}
 }
 
-// lookUp gives a friend its host's addresses.
+// takeAddresses gives the friends at a host its addresses.
 // A failed look-up leaves the last address in use: in a storm, name servers go before radios do.
-func (d *daemon) lookUp(ctx context.Context, f *friend) {
-	addresses, err := resolve(ctx, f.Address, d.socket.reaches)
-	d.event(func(now time.Duration) {
+func (d *daemon) takeAddresses(now time.Duration, q question, addresses []netip.AddrPort, failure error) {
+	for _, f := range d.friends.list {
+		if f.Address != q.address {
+			continue
+		}
+		all, err := addresses, failure
 		if err == nil {
-			f.dial, f.spares = addresses[0], addresses[1:]
+			if q.onlyIPv4 && f.dial.IsValid() {
+				all = slices.Concat(all, slices.DeleteFunc(append([]netip.AddrPort{f.dial}, f.spares...), func(a netip.AddrPort) bool { return a.Addr().Is4() }))
+			}
+			f.dial, f.spares = all[0], all[1:]
 			err = d.core.SetFriends(now, d.friends.forCore())
 		}
-		if err != nil && !f.failing && ctx.Err() == nil {
+		if q.onlyIPv4 {
+			continue
+		}
+		if err != nil && !f.failing {
 			d.log.Printf("no address for %s yet: %v", f.Certificate.Name, err)
 		}
 		f.failing = err != nil
-	})
+	}
 }
 
-// resolve returns the usable addresses of HOST:PORT, IPv4 first. A zone becomes the number of its interface.
-func resolve(ctx context.Context, address string, usable func(netip.Addr) bool) (addresses []netip.AddrPort, _ error) {
-	host, digits, err := net.SplitHostPort(address)
+// resolve returns the usable addresses, IPv4 first. A zone becomes the number of its interface.
+func (q question) resolve(ctx context.Context, usable func(netip.Addr) bool) (addresses []netip.AddrPort, _ error) {
+	host, digits, err := net.SplitHostPort(q.address)
 	if err != nil {
 		return nil, err
 	}
@@ -73,23 +102,16 @@ func resolve(ctx context.Context, address string, usable func(netip.Addr) bool) 
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
-	defer cancel()
-	found, err := net.DefaultResolver.LookupIPAddr(ctx, host)
+	found, err := q.ask(ctx, host)
 	if err != nil {
 		return nil, err
 	}
 	taken := map[bool]int{}
-	for _, each := range found {
-		ip, _ := netip.AddrFromSlice(each.IP)
-		if _, err := strconv.Atoi(each.Zone); err != nil && each.Zone != "" {
-			device, err := net.InterfaceByName(each.Zone)
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w", each.Zone, err)
-			}
-			each.Zone = strconv.Itoa(device.Index)
+	for _, ip := range found {
+		if ip, err = numberZone(ip.Unmap()); err != nil {
+			return nil, err
 		}
-		if ip = ip.Unmap().WithZone(each.Zone); usable(ip) && taken[ip.Is4()] < mostAddresses {
+		if usable(ip) && taken[ip.Is4()] < mostAddresses {
 			taken[ip.Is4()]++
 			addresses = append(addresses, netip.AddrPortFrom(ip, uint16(port)))
 		}
@@ -99,4 +121,30 @@ func resolve(ctx context.Context, address string, usable func(netip.Addr) bool) 
 	}
 	slices.SortFunc(addresses, netip.AddrPort.Compare)
 	return slices.Compact(addresses), nil
+}
+
+func (q question) ask(ctx context.Context, host string) (found []netip.Addr, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
+	defer cancel()
+	if q.onlyIPv4 {
+		return net.DefaultResolver.LookupNetIP(ctx, "ip4", host)
+	}
+	answers, err := net.DefaultResolver.LookupIPAddr(ctx, host) // only this call keeps zones
+	for _, each := range answers {
+		ip, _ := netip.AddrFromSlice(each.IP)
+		found = append(found, ip.WithZone(each.Zone))
+	}
+	return found, err
+}
+
+// numberZone puts its interface's present number in place of a zone's name. Package net remembers old numbers.
+func numberZone(ip netip.Addr) (netip.Addr, error) {
+	if _, err := strconv.Atoi(ip.Zone()); err == nil || ip.Zone() == "" {
+		return ip, nil
+	}
+	device, err := net.InterfaceByName(ip.Zone())
+	if err != nil {
+		return ip, fmt.Errorf("%s: %w", ip.Zone(), err)
+	}
+	return ip.WithZone(strconv.Itoa(device.Index)), nil
 }

@@ -28,11 +28,11 @@ type otherPort struct {
 type heardAt struct{ usual, other time.Duration }
 
 // serveSocket ends only with the socket. No other error of a read is known to last.
-func (d *daemon) serveSocket(s *socket) error {
+func (d *daemon) serveSocket(s *socket) {
 	for {
 		err := s.serve(func(burst []datagram) { d.receive(s, burst) })
 		if errors.Is(err, net.ErrClosed) {
-			return err
+			return
 		}
 		d.log.Printf("%v; going on", err)
 		time.Sleep(socketPause)
@@ -75,13 +75,13 @@ func (d *daemon) sendFromOtherPort(to netip.AddrPort, packet []byte) {
 	if _, known := d.other.friends[to]; !known {
 		d.other.friends[to] = heardAt{}
 	}
-	d.other.send(to, packet)
+	d.send(d.other.socket, to, packet)
 }
 
 // close does not wait for the socket's reader, which may be waiting for the mutex.
 func (o *otherPort) close() {
 	if o.socket != nil {
-		go o.socket.close()
+		go o.socket.Close()
 	}
 	*o = otherPort{}
 }

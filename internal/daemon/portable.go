@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"errors"
 	"net/netip"
 	"syscall"
 	"time"
@@ -18,7 +19,13 @@ func (s *socket) prepare() error { return nil }
 
 func (s *socket) heard([]datagram) {}
 
-func (s *socket) send(to netip.AddrPort, packet []byte) { s.conn.WriteToUDPAddrPort(packet, to) }
+func (s *socket) send(to netip.AddrPort, packet []byte) error {
+	if !s.reaches(to.Addr()) {
+		return errOtherFamily
+	}
+	_, err := s.conn.WriteToUDPAddrPort(packet, to)
+	return err
+}
 
 func (s *socket) serve(handle func([]datagram)) error {
 	buffer, burst := make([]byte, maxDatagram), make([]datagram, 1)
@@ -58,6 +65,9 @@ func (c *clock) serve(ring func()) error {
 		}
 	}
 }
+
+// takeBothKinds leaves that to package net here.
+func takeBothKinds(_, _ string, _ syscall.RawConn) error { return errors.ErrUnsupported }
 
 // bindInAdvance does nothing here, so the node waits for its address.
 func bindInAdvance(_, _ string, _ syscall.RawConn) error { return nil }

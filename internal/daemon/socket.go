@@ -19,13 +19,14 @@ const (
 
 // A socket is a UDP socket of the node.
 type socket struct {
-	conn  *net.UDPConn
-	local netip.Addr
+	conn    *net.UDPConn
+	local   netip.Addr
+	retired bool // it is about to be closed; this needs the daemon's mutex
 	platformSocket
 }
 
 func listen(ctx context.Context, config net.ListenConfig, address string) (*socket, error) {
-	packets, err := config.ListenPacket(ctx, "udp", address)
+	packets, err := listenOn(ctx, config, (*net.ListenConfig).ListenPacket, "udp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +42,7 @@ func listen(ctx context.Context, config net.ListenConfig, address string) (*sock
 	return s, nil
 }
 
-func (s *socket) close() { s.conn.Close() }
+func (s *socket) Close() error { return s.conn.Close() }
 
 // reaches reports whether the socket can send to that kind of address. One on the IPv6 wildcard speaks both kinds.
 func (s *socket) reaches(to netip.Addr) bool {

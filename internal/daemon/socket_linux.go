@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 	"os"
@@ -21,7 +22,7 @@ const maxBurst = 16
 
 type platformSocket struct {
 	raw syscall.RawConn
-	fd  uintptr // valid until close, and the daemon halts before that
+	fd  uintptr // valid until Close, and the socket is retired or the daemon halts before that
 
 	sources map[netip.AddrPort]source // by remote address; nil if the socket has only one
 	infos   [maxBurst]packetInfo      // of the latest burst
@@ -47,18 +48,25 @@ func (s *socket) prepare() (err error) {
 	})
 }
 
-// send drops what the kernel will not take now, as a radio would. The link notices, and sends it again.
-func (s *socket) send(to netip.AddrPort, packet []byte) {
-	if !to.IsValid() || !s.reaches(to.Addr()) {
-		return
+// send never waits.
+func (s *socket) send(to netip.AddrPort, packet []byte) error {
+	if !s.reaches(to.Addr()) {
+		return errOtherFamily
 	}
 	var name sockaddr
 	name.set(to, s.local.Is4())
-	if s.sendFromSource(to, &name, packet) {
-		return
+	errno, tried := s.sendFromSource(to, &name, packet)
+	if !tried {
+		_, _, errno = unix.RawSyscall6(unix.SYS_SENDTO, s.fd, uintptr(unsafe.Pointer(unsafe.SliceData(packet))), uintptr(len(packet)),
+			unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&name)), uintptr(len(name)))
 	}
-	unix.RawSyscall6(unix.SYS_SENDTO, s.fd, uintptr(unsafe.Pointer(unsafe.SliceData(packet))), uintptr(len(packet)),
-		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&name)), uintptr(len(name)))
+	switch errno {
+	case 0:
+		return nil
+	case unix.EAGAIN:
+		return errSocketFull
+	}
+	return errno
 }
 
 // serve hands over each burst of datagrams, until the socket is closed.
@@ -141,6 +149,12 @@ func (a *sockaddr) get() netip.AddrPort {
 		ip = ip.WithZone(strconv.Itoa(int(index)))
 	}
 	return unmap(netip.AddrPortFrom(ip, port))
+}
+
+// takeBothKinds lets an IPv6 socket speak IPv4 too.
+func takeBothKinds(_, _ string, raw syscall.RawConn) (err error) {
+	failure := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0) })
+	return cmp.Or(failure, err)
 }
 
 // bindInAdvance lets a socket take an address that no interface has yet. The option holds for IPv6 too.

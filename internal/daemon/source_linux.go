@@ -62,15 +62,15 @@ func (s *socket) heard(burst []datagram) {
 }
 
 // sendFromSource reports false if it is for the kernel to choose the source, as when that address is gone.
-func (s *socket) sendFromSource(to netip.AddrPort, name *sockaddr, packet []byte) bool {
+func (s *socket) sendFromSource(to netip.AddrPort, name *sockaddr, packet []byte) (_ unix.Errno, tried bool) {
 	from, known := s.sources[to]
 	if !known || time.Since(from.heardAt) > sourceLife {
-		return false
+		return 0, false
 	}
 	vector := unix.Iovec{Base: unsafe.SliceData(packet)}
 	vector.SetLen(len(packet))
 	message := unix.Msghdr{Name: &name[0], Namelen: uint32(len(name)), Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&from.info))}
 	message.SetControllen(int(from.info.header.Len))
 	_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, s.fd, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT)
-	return errno == 0 || errno == unix.EAGAIN || errno == unix.ENOBUFS
+	return errno, errno == 0 || errno == unix.EAGAIN || errno == unix.ENOBUFS
 }

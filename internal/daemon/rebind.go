@@ -1,0 +1,115 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"strconv"
+	"time"
+)
+
+// A socket can stop working for good while the node runs, and is then made anew at the same address.
+//
+//   - One that is bound to a link-local address is tied to its interface's number, and an interface that is made
+//     again has another.
+//   - Packets count against a socket's buffer until they have left the machine. So an interface that has stalled fills
+//     it, and then nothing can be sent on any other. A new socket has an empty buffer.
+const interfacePoll = 2 * time.Second
+
+// A binding holds a setting's address for a whole boot.
+type binding[T io.Closer] struct {
+	setting, address string
+	open             opener[T]
+	device           int             // see deviceOf; as it was when the address was bound
+	spoilt           <-chan struct{} // asks for a new socket
+	leave            func()          // is called before one is closed
+	use              func(T)         // is given each new one
+}
+
+// keepSocket serves the friends' socket and its successors, until ctx ends.
+func (d *daemon) keepSocket(ctx context.Context) {
+	binding[*socket]{
+		setting: "listen", address: withPort(d.settings.Listen, d.socket.conn.LocalAddr()), open: listen, device: d.devices["listen"], spoilt: d.unsent.full,
+		leave: func() { d.locked(func() { d.socket.retired = true }) },
+		use: func(s *socket) {
+			d.locked(func() { d.socket = s })
+			go d.serveSocket(s) // it ends with the socket
+		},
+	}.keep(ctx, d, d.socket)
+}
+
+// keepListener is the same for the API.
+func (d *daemon) keepListener(ctx context.Context, first net.Listener, serve func(net.Listener) error) {
+	binding[net.Listener]{
+		setting: "api", address: withPort(d.settings.API, first.Addr()), open: listenTCP, device: d.devices["api"], leave: func() {},
+		use: func(l net.Listener) {
+			go func() {
+				if err := serve(l); !errors.Is(err, net.ErrClosed) {
+					d.stop(err)
+				}
+			}()
+		},
+	}.keep(ctx, d, first)
+}
+
+// withPort is a setting's address with the port that was bound, which differs if the setting has 0.
+func withPort(setting string, bound net.Addr) string {
+	host, _, _ := net.SplitHostPort(setting)
+	_, port, _ := net.SplitHostPort(bound.String())
+	return net.JoinHostPort(host, port)
+}
+
+func (b binding[T]) keep(ctx context.Context, d *daemon, current T) {
+	for {
+		b.use(current)
+		if !b.awaitFailure(ctx) {
+			return
+		}
+		b.leave()
+		current.Close()
+		var err error
+		for logged := false; ; logged = true {
+			b.device = deviceOf(b.address)
+			if current, err = b.open(ctx, net.ListenConfig{Control: bindInAdvance}, b.address); err == nil {
+				break
+			}
+			if !logged {
+				d.log.Printf("the address of %q cannot be bound again, and is tried until it can: %v", b.setting, err)
+			}
+			if !pause(ctx, bindPause) {
+				return
+			}
+		}
+	}
+}
+
+// awaitFailure reports false if ctx ends first.
+func (b binding[T]) awaitFailure(ctx context.Context) bool {
+	literal, _ := netip.ParseAddrPort(b.address)
+	for {
+		var poll <-chan time.Time
+		if literal.Addr().Zone() != "" {
+			poll = time.After(interfacePoll)
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-b.spoilt:
+			return true
+		case <-poll:
+			if now := deviceOf(b.address); now != 0 && now != b.device {
+				return true
+			}
+		}
+	}
+}
+
+// deviceOf is the number of the interface that an address's zone names now, or 0.
+func deviceOf(address string) int {
+	literal, _ := netip.ParseAddrPort(address)
+	numbered, _ := numberZone(literal.Addr())
+	device, _ := strconv.Atoi(numbered.Zone())
+	return device
+}
