@@ -134,3 +134,14 @@ func TestANodeOutlivesErrorsOfItsSockets(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalThatIsSavedIsNotRefused(t *testing.T) {
+	t.Parallel()
+	members := line(t, 3)
+	hub := members[1]
+	hub.edit(folder.SettingsFile, `name = "node-2"`, `name = "mistyped"`)
+	check(t, hub.api.RemoveFriend(t.Context(), "node-0"))
+	if friends := hub.status().Friends; len(friends) != 1 || friends[0].Name != "node-2" {
+		t.Errorf("the friends are %v", friends)
+	}
+}

@@ -93,12 +93,12 @@ func readInput(limit int64, prompt string) ([]byte, error) {
 
 func runCommand() *cobra.Command {
 	return leaf("run", "Run the node until it is stopped", 0, 0, func(cmd *cobra.Command, dir string, _ []string) error {
-		daemon.TuneRuntime()
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
 		reload := make(chan os.Signal, 1)
 		signal.Notify(reload, syscall.SIGHUP)
 		signal.Ignore(syscall.SIGPIPE) // a log that nobody reads any more is no reason to stop relaying
+		daemon.TuneRuntime()
 		return daemon.Run(ctx, daemon.Options{Dir: dir, Version: version(), Log: os.Stderr, Reload: reload})
 	})
 }

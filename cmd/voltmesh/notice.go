@@ -51,6 +51,8 @@ func announceCommand() *cobra.Command {
 		case len(held) > 1:
 			return errors.Join(tellNode(cmd.Context(), dir),
 				fmt.Errorf("the authority has given %s to two keys, and neither has it now: replace it once more", notice.Name))
+		case notice == n.Membership.Notice:
+			note("This is the node's own notice, which it shows to its friends by itself. To learn whether they take it, announce it at one of them.")
 		default:
 			note("%s %s. The notice spreads from this node %s.", notice.Name, either(notice.Revokes(), "is revoked", "has new keys"),
 				either(folder.Running(dir), "by itself", "once it runs"))

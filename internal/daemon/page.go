@@ -43,14 +43,15 @@ func (d *daemon) Card(address string) (identity.Card, error) { return d.settings
 func (d *daemon) AddFriend(card identity.Card) (client.Friend, error) {
 	friend, err := folder.AddFriend(d.options.Dir, card, folder.Rates{})
 	if err == nil {
-		err = d.Reload()
+		d.takeEdit(friend.Certificate.Name, friend)
 	}
 	return client.Friend{Name: string(friend.Certificate.Name), Address: friend.Address}, err
 }
 
 func (d *daemon) RemoveFriend(name identity.Name) error {
-	if err := folder.RemoveFriend(d.options.Dir, name); err != nil {
-		return err
+	err := folder.RemoveFriend(d.options.Dir, name)
+	if err == nil {
+		d.takeEdit(name)
 	}
-	return d.Reload()
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func revocation(name identity.Name) identity.Notice {
@@ -37,5 +38,21 @@ func TestABackupHoldsTheNoticesAboutFriendsAndTheLatestOthers(t *testing.T) {
 	check(t, must(ReadBackup(path, passphrase)).Restore(restored))
 	if set := must(n.Notices(restored)); !set.Revoked("b") || !set.Revoked(notices[len(notices)-1].Name) {
 		t.Errorf("%d notices were restored", len(set.All()))
+	}
+}
+
+func TestANoticeOutlivesBothDisks(t *testing.T) {
+	knownissue.Expect(t, "A node that can write nothing forgets a revocation when it restarts")
+	dir, n, _ := sample(t)
+	failing := []string{filepath.Join(dir, noticesFile), filepath.Join(dir, DataDir, noticesFile)}
+	for _, path := range failing {
+		check(t, os.MkdirAll(path, dirMode))
+	}
+	n.Announce(dir, revocation("b"))
+	for _, path := range failing {
+		check(t, os.Remove(path))
+	}
+	if !must(n.Notices(dir)).Revoked("b") {
+		t.Error("the revocation was forgotten")
 	}
 }

@@ -106,3 +106,25 @@ func TestALittleThatHasDiedGivesAFullDiskRoom(t *testing.T) {
 	w.Run(10 * time.Minute)
 	w.write(mail.MaxBody, "after")
 }
+
+func TestNewMailDoesNotWaitForTheCopiesOfABacklog(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		w := twoTowns(t, 1, 1, 250)
+		w.become(resumption, "delivered", w.write(0, "first")...)
+		w.Cut("home", "h1")
+		w.Run(resumption)
+		for i := range 40 { // they need over 100 s of the link
+			w.accept(labelled(nth(i), "backlog", mail.MaxBody))
+		}
+		if w.Restore("home", "h1"); restarts {
+			w.Kill("home")
+			w.Start("home")
+		}
+		w.within(resumption, "the link", func() bool { return linked(w.Network, "home", "h1") })
+		w.Run(5 * time.Second)
+		w.become(resumption, "delivered", w.write(0, "new")...)
+		w.Run(2 * time.Minute)
+		w.covered("home")
+	}
+}

@@ -61,7 +61,7 @@ func (s *Store) seal(suspect bool) error {
 	if len(s.logs) > maxLogs {
 		return errTooManyLogs
 	}
-	file, err := s.files.open(s.files.path(headsFile), os.O_CREATE)
+	file, err := s.files.open(s.files.headsPath(), os.O_CREATE)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,8 @@ import (
 
 // files does all reading and writing, so that tests can fail each step, or cut the power before it.
 type files struct {
-	dir string
+	dir          string
+	spoiledHeads int // see findHeads
 	hooks
 }
 

@@ -4,7 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io/fs"
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -21,6 +24,31 @@ const (
 	maxLogs   = 127
 	headsSize = (1 + maxLogs) * slotSize
 )
+
+// findHeads finds the last heads file. One with a bad inode can be neither opened nor removed, so the next number takes
+// its place.
+func (f files) findHeads() files {
+	entries, _ := os.ReadDir(f.dir) // the survey reads it again, and says what is wrong
+	for _, entry := range entries {
+		if digits, ok := strings.CutPrefix(entry.Name(), headsFile+"."); ok {
+			number, _ := strconv.Atoi(digits)
+			f.spoiledHeads = max(f.spoiledHeads, number)
+		}
+	}
+	if file, err := f.openToRead(f.headsPath()); err == nil {
+		file.Close()
+	} else if lost(err) && !errors.Is(err, fs.ErrNotExist) {
+		f.spoiledHeads++
+	}
+	return f
+}
+
+func (f files) headsPath() string {
+	if f.spoiledHeads == 0 {
+		return f.path(headsFile)
+	}
+	return f.path(headsFile + "." + strconv.Itoa(f.spoiledHeads))
+}
 
 var errTooManyLogs = errors.New("the store has too many logs")
 
@@ -193,7 +221,7 @@ func (h *heads) trust() error {
 
 // write changes slots from the one given on. The mark is only a help, so it may fail.
 func (h *heads) write(slot int, b []byte, sync, syncMark bool) error {
-	if err := h.overwrite(h.files.path(headsFile), slot, b, sync); err != nil {
+	if err := h.overwrite(h.files.headsPath(), slot, b, sync); err != nil {
 		return err
 	}
 	h.overwrite(h.mark, slot, b, syncMark)

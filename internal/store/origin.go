@@ -70,7 +70,7 @@ func (h header) claimFile(heads file) (header, error) {
 func (v *survey) judge() cause {
 	own, ok := v.logs[disk.Own]
 	ownEmpty := !ok || own.empty()
-	headsPath := v.files.path(headsFile)
+	headsPath := v.files.headsPath()
 	bare := v.segments == 0 && v.header.cause <= neverRun
 	switch {
 	case bare && slices.Contains(v.signs, folder.NeverRunFile) && !v.behindMark():
@@ -127,16 +127,16 @@ func writable(path string) bool { return unix.Access(path, unix.W_OK) == nil }
 // Adopt makes a data/ that was copied into a node's folder look like the node's own, as if the whole machine had been
 // restored from an image. It is for testing that fault, and hides no damage.
 func Adopt(nodeDir string) error {
-	f := files{dir: filepath.Join(nodeDir, folder.DataDir, DirName)}
+	f := files{dir: filepath.Join(nodeDir, folder.DataDir, DirName)}.findHeads()
 	if err := removeMark(nodeDir); err != nil {
 		return err
 	}
-	image, err := f.readHeads(f.path(headsFile))
+	image, err := f.readHeads(f.headsPath())
 	header, ok := decodeHeader(image)
 	if !ok {
 		return err
 	}
-	file, err := f.open(f.path(headsFile), 0)
+	file, err := f.open(f.headsPath(), 0)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // healthy returns a closed store whose logs each have several segments, and have lost their front.
@@ -359,4 +361,35 @@ func TestARestoreEndsTheTrustInAStore(t *testing.T) {
 	r, _ := healthy(t)
 	must(t, os.WriteFile(filepath.Join(r.node, folder.RestoredFile), nil, 0o600))
 	staysUntilOwnWrite(r.reopen(), restored)
+}
+
+// badInode makes every call fail on a path, and on what lies below it.
+func (r *rig) badInode(bad string) {
+	fault := func(path string) error {
+		if path == bad || strings.HasPrefix(path, bad+"/") {
+			return errCorrupt
+		}
+		return nil
+	}
+	r.before = func(_, path string) error { return fault(path) }
+	r.reading = func(path string, _ int64, _ int) (int, error) { return 0, fault(path) }
+}
+
+func TestABadInodeOfTheHeadsCostsOnlyACatchUp(t *testing.T) {
+	t.Parallel()
+	r, want := healthy(t)
+	r.badInode(r.files.headsPath())
+	staysUntilOwnWrite(r.reopen(), damaged)
+	r.before, r.reading = nil, nil // it was only a passing error after all
+	r.reopen().expect(trusted)
+	if got, want := contentOf(r, "ferry-2"), want["ferry-2"]; !want.equal(content{want.first, got.records[want.first-got.first:]}) {
+		t.Error(got)
+	}
+}
+
+func TestABadInodeOfTheStoresFolderCostsOnlyACatchUp(t *testing.T) {
+	knownissue.Expect(t, "A damaged store folder stops mail until the disk is checked")
+	r, _ := healthy(t)
+	r.badInode(r.files.dir)
+	r.reopen().add(disk.Own, []byte("what the catch-up has fetched"))
 }

@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/fixture"
 )
 
@@ -94,5 +95,19 @@ func TestADamagedCacheDisownsNoStore(t *testing.T) {
 			edit(t, filepath.Join(node, folder.DataDir, cacheDir, name), damage[i])
 		}
 		must(t, CheckOwner(node, n.Membership.Certificate))
+	}
+}
+
+func TestAStoreOfAnEarlyReleaseWithNoTraceOfItsOwnerIsRefused(t *testing.T) {
+	knownissue.Expect(t, "Another node's data from an early release can pass as this node's own")
+	dir := t.TempDir()
+	must(t, fixture.Format2.Unpack(dir))
+	// The two are no friends, and the clinic has never used the page.
+	clinic := filepath.Join(dir, fixture.Clinic)
+	must(t, os.Remove(filepath.Join(clinic, folder.DataDir, folder.ConversationsFile)))
+	shelter, err := folder.Load(filepath.Join(dir, fixture.Shelter))
+	must(t, err)
+	if CheckOwner(clinic, shelter.Membership.Certificate) == nil {
+		t.Error("the shelter would take the clinic's mail")
 	}
 }
