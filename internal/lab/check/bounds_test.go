@@ -11,18 +11,17 @@ import (
 // An excuse holds only for the loss, the record and the time that it is about.
 
 // The destination's only friend is full from 100 s, and the destination loses its disk at 21 s and at 121 s.
-func TestALackOfRoomExcusesNoEarlierLoss(t *testing.T) {
-	for offered, want := range map[float64][]string{110: nil, 1: {"lost", "false_status"}} {
+func TestALackOfRoomExcusesNoLossOfADeliveredLetter(t *testing.T) {
+	for offered, lostAt := range map[float64]float64{110: 121, 1: 21} {
 		r := line(3)
 		r.h.End, r.h.Clients = sec(400), scenario.NoClient
 		r.loseDisk(scenario.Wipe, 2, 20)
 		r.fault(100, scenario.FillDisk, 1)
 		r.loseDisk(scenario.Wipe, 2, 120)
 		r.fault(125, scenario.FreeDisk, 1)
-		lostAt := map[float64]float64{110: 121, 1: 21}[offered]
 		r.h.Measures.Disks = &history.Disks{Erasures: []history.Erasure{{Node: 2, At: sec(lostAt), First: sec(offered), Last: sec(offered)}}}
 		r.send(offered, 0, 2).deadline(5).state(160, history.Unconfirmed).state(160, history.Delivered)
-		r.expect(t, want...)
+		r.expect(t, "lost", "false_status")
 	}
 }
 

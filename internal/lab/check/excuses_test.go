@@ -86,8 +86,8 @@ func TestWhatHadNoRoomAtAnyFriendIsErased(t *testing.T) {
 	}
 	late := func(l letter) { l.state(6, history.Unconfirmed).state(7, history.Delivered) }
 	runCases(t, map[string]func(run){
-		"ok: delivered after its deadline": func(r run) { late(wipe(r, 2)) },
-		"ok: seen only once there was room again": func(r run) {
+		"lost false_status: delivered after its deadline": func(r run) { late(wipe(r, 2)) },
+		"lost false_status: seen only once there was room again": func(r run) {
 			r.h.End = sec(300)
 			r.fault(22, scenario.FreeDisk, 1)
 			r.h.Clients = scenario.NoClient

@@ -112,17 +112,9 @@ func (j *judge) outsideAssumptions(row int, by time.Duration) bool {
 	return j.lostItsTerm(r.From, by) || j.lostItsTerm(r.To, by) || j.imageNotAlone(r.From, r.To, offered, by) || j.imageNotAlone(r.To, r.From, offered, by)
 }
 
-// mayBeGone reports whether, by a time, a letter's sender had lost a disk since the offer, or had accepted it on an
-// image from before an earlier catch-up. All that is written on such an image is void.
+// mayBeGone reports whether, by a time, a letter's sender had lost a disk since the offer.
 func (j *judge) mayBeGone(row int, by time.Duration) bool {
-	from, offered := j.s.Traffic[row].From, j.messages[row].offered
-	l := &j.lives[from]
-	return l.lost(offered, forever) <= by || slices.ContainsFunc(l.losses, func(own loss) bool {
-		until, may := j.signless(from, own)
-		return may && own.To <= by && offered <= until && slices.ContainsFunc(l.losses, func(earlier loss) bool {
-			return earlier.To < own.To && earlier.caughtUp >= own.From
-		})
-	})
+	return j.lives[j.s.Traffic[row].From].lost(j.messages[row].offered, forever) <= by
 }
 
 // lostItsTerm reports whether a node that had caught up before lost its disk together with all of its friends.

@@ -187,8 +187,7 @@ func (j *judge) mayHaveEnded(row int, by time.Duration) bool {
 }
 
 // inboxErasure is erasure, for the entry at its destination. Mail to oneself can be read with no friend's copy, and
-// so can an entry that fits at no friend. That one may be called delivered only once it was unconfirmed, since its
-// sender then has no body to send again.
+// so can an entry that fits at no friend. That one is never called delivered.
 func (j *judge) inboxErasure(row int) time.Duration {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	if r.From == r.To {
@@ -198,7 +197,7 @@ func (j *judge) inboxErasure(row int) time.Duration {
 	return j.firstLoss(r.To, m.offered, func(own loss) bool {
 		held := 1
 		// A client that looks late does not show when it was taken, and there may be room again by then.
-		if (m.state != history.Delivered || m.wavered) && j.disksRead() && m.offered <= own.killed && j.mayHaveOnlyMarked(r.To, min(taken, own.killed)) {
+		if m.state != history.Delivered && j.disksRead() && m.offered <= own.killed && j.mayHaveOnlyMarked(r.To, min(taken, own.killed)) {
 			held = 0
 		}
 		return own.From <= taken && j.erases(r.To, own, m.offered, taken, held)

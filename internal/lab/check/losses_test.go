@@ -341,7 +341,7 @@ func TestWhatAnImageDoesNotExcuse(t *testing.T) {
 		"ok: unknown for a letter from before it":       func(r run) { image(r); r.send(45, 0, 2).state(75, history.Unknown) },
 		"false_status: unknown for a later one":         func(r run) { image(r); r.send(55, 0, 2).state(75, history.Unknown) },
 		"false_status: an outcome twice, with a cursor": func(r run) { image(r); r.send(40, 2, 0).deliver(41).state(60, history.Delivered) },
-		"ok: a letter on an image of an earlier term is void": func(r run) {
+		"late_resume: a letter on an image of an earlier term is void": func(r run) {
 			image(r)
 			r.loseDisk(scenario.Wipe, 2, 10)
 			r.send(60, 2, 0).deadline(500)
