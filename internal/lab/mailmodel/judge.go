@@ -76,7 +76,8 @@ func (m *model) judge(s *state) {
 			m.breaks(falseExpired)
 		}
 	}
-	if oneDisk := to.losses+to.friendLosses == 1 && to.trims == 0 && !m.bodiless; to.phase == open && !to.secret && (!to.forgot || oneDisk) {
+	// A delivered letter has had a copy at a friend, so it lasts while no friend loses its disk.
+	if lasts := to.losses+to.friendLosses == 1 || to.friendLosses == 0 && !to.fooled; to.phase == open && !to.secret && (!to.forgot || lasts) {
 		var there uint8
 		for listed, b := m.listed(s), uint8(0); b < to.nBatches; b++ {
 			if x := &to.batches[b]; listed.has(b) || x.op == opAck {

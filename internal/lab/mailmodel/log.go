@@ -77,7 +77,7 @@ func (m *model) post(i int, e *end) {
 			continue
 		}
 		if e.phase == open && e.trims > 0 {
-			fr.drop |= e.replaced(m.safe(i, e))
+			fr.drop |= e.replaced(m.safe(i, e)) &^ m.stillNeeded(e, fr)
 			if m.without(dropWhenSafe) {
 				fr.drop |= e.replaced(e.log)
 			}
@@ -475,6 +475,9 @@ func (m *model) choose(i int, e *end) (c choice) {
 	}
 	base := e.terms[c.newest].kept
 	c.kept, c.inert = found&base, e.terms[c.newest].inert
+	if m.without(replacedCountsAgain) {
+		c.kept &^= e.floors(base &^ c.inert)
+	}
 	var current set
 	// A batch is whole if none is missing between its floor and it. What a whole batch has replaced is not missed.
 	for was := ^c.kept; was != c.kept; {

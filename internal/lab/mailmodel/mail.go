@@ -183,7 +183,7 @@ func (m *model) answer(s *state, l, eras uint8) reply {
 			return reply{refused, 0}
 		}
 		safe := e.records(m.safe(dst, e))
-		if r.verdict == taken && m.noRoom && !m.bodiless && !m.acknowledged(s, all, r.as) && !m.without(receiptWhenCopied) {
+		if r.verdict == taken && m.noRoom && !m.acknowledged(s, all, r.as) && !m.without(receiptWhenCopied) {
 			safe &= m.copied(dst, e)
 		}
 		return m.recorded(s, safe, l)

@@ -73,6 +73,8 @@ const (
 	showRefusal
 	passedElsewhere
 	recordOnlyLate
+	dropWhenReplaced
+	replacedCountsAgain
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
@@ -101,7 +103,6 @@ type run struct {
 	marksOnly  bool  // for a refusal, a friend may sync the mark without the batch
 	anyDoubt   bool  // a node that catches up may be in doubt for no reason
 	noRoom     bool  // a friend may sync only that a batch counts as safe
-	bodiless   bool  // each letter is cancelled at once, so its receipt waits for no copy
 	returns    bool  // a friend that was given up stays on the list, and may come back with all that it held
 	earlyDeath bool  // a record is dead once what kills it is written, and only verdicts hold the settled number
 
@@ -142,7 +143,6 @@ func oneCancel(r *run)  { r.patient, r.oneCancel = true, true }
 func moves(r *run)      { r.moves = true }
 func records(r *run)    { r.moves, r.records = true, true }
 func forgets(r *run)    { r.forgets, r.earlyDeath, r.stops = true, true, true }
-func bodiless(r *run)   { r.bodiless = true }
 func marksOnly(r *run)  { r.marksOnly = true }
 func anyDoubt(r *run)   { r.anyDoubt = true }
 func asBuilt(r *run)    { r.moves, r.marksOnly, r.anyDoubt, r.earlyDeath = true, true, true, true }

@@ -82,6 +82,22 @@ func (m *model) withheld(e *end, b uint8) bool {
 	return m.earlyDeath && x.op == opTrim && x.term == e.term && !e.confirmed.covers(x.before)
 }
 
+// stillNeeded returns the batches that a friend may not drop: it lacks the trim that carries them on, and no two others have that.
+func (m *model) stillNeeded(e *end, fr *friend) (s set) {
+	for b := range e.nBatches {
+		holders := 0
+		for _, other := range e.friends {
+			if other.acked.has(b) && !other.removed {
+				holders++
+			}
+		}
+		if x := &e.batches[b]; e.log.has(b) && x.carries != 0 && !fr.acked.has(b) && holders < 2 && !m.without(dropWhenReplaced) {
+			s |= x.floor
+		}
+	}
+	return s
+}
+
 // wholeTrims is the judge's: the trims that a term keeps with all that came before them, or that an earlier one ruled on.
 func (e *end) wholeTrims(t term) (s set) {
 	for b := range e.nBatches {
