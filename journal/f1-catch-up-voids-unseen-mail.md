@@ -1,0 +1,17 @@
+# A catch-up voided mail that it never saw (F1, F2, KB8)
+
+**Found by** the testers `disks` and `operator`, with six scripts. KB8 was an excuse in the judge.
+
+**How it showed.** After a restore, a `friend remove`, a late mount or an image from before a catch-up, confirmed mail was gone, and the log said "nothing lost".
+
+**Cause.** A new term voided all of every earlier term that it did not list, also what lay at a friend that it had not asked, or on a disk that it had not read.
+
+**Fix.** A term records how far it saw each earlier term, and the last 128 boots (`maillog/tail.go`). Anything past that closes the node and is kept, as a branch if need be. Entries that cursors have passed are listed again. A removed friend stays on the friends' list while any batch lacks another copy. The log now says "nothing lost of what the friends that it asked were given".
+
+**Review of the prototype.** It had three holes, each now with a test. Giving up any friend voided the mail at all unknown ones, which is the usual storm. It went by place alone, so a branch on an image stayed void. And an unreachable safe mark cast doubt in every later catch-up.
+
+**Tests.** `internal/node/tails_test.go`, `TestMailAtAFriendThatACatchUpNeverAskedIsListedLate`. The six scripts hold on real processes.
+
+**Cost.** A term grows by about 15 bytes a boot, to 2 KB. Mail that turns up late is out of order, and a late letter that a later one has passed fails before its deadline.
+
+**Still open.** A restored node opens before it knows of a friend that no other friend's list names. In one history nothing happened after the backup, and in the other that friend took mail while the old ones were off. They answer alike. Asking whoever dials was not built: a dial names only an ID and is not authenticated, it reaches only a machine at the old address, and it comes every 8 s, so every restore would wait that long. `TestARestoredNodeFindsAFriendThatNoOtherKnowsOf` shows it. A third branch of one term is also lost, with a doubt.
