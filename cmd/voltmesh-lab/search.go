@@ -65,7 +65,7 @@ func searchCommand() *cobra.Command {
 type searchTotals struct {
 	failed                                               map[report.Harm][]uint64 // each seed under its worst
 	faults, accepted, delivered, unknown, erased, exempt int
-	oldImage, outside, undated                           int // seeds
+	oldImage, outside                                    int // seeds
 }
 
 func (t *searchTotals) add(result search.Result) {
@@ -82,7 +82,6 @@ func (t *searchTotals) add(result search.Result) {
 		t.exempt += r.Exempt
 		t.oldImage += min(r.OldImage, 1)
 		t.outside += min(r.OutsideAssumptions, 1)
-		t.undated += min(int(r.Counts["undated"]), 1)
 	}
 }
 
@@ -90,8 +89,8 @@ func (t *searchTotals) add(result search.Result) {
 func (t *searchTotals) print(out io.Writer) (failed []uint64) {
 	fmt.Fprintf(out, "%d faults; %d messages accepted, %d delivered, %d unknown, %d erased, %d excused by overload\n",
 		t.faults, t.accepted, t.delivered, t.unknown, t.erased, t.exempt)
-	fmt.Fprintf(out, "Counted apart: %d seeds with an old image that had no sign, %d with faults outside the assumptions, %d with a letter that no clock could date\n",
-		t.oldImage, t.outside, t.undated)
+	fmt.Fprintf(out, "Counted apart: %d seeds with an old image that had no sign, %d with faults outside the assumptions\n",
+		t.oldImage, t.outside)
 	for _, harm := range report.Harms {
 		seeds := slices.Sorted(slices.Values(t.failed[harm]))
 		fmt.Fprintf(out, "%-12s %d%s\n", harm, len(seeds), strings.TrimSuffix(strings.NewReplacer("[", ": ", "]", "").Replace(fmt.Sprint(seeds)), ": "))

@@ -27,7 +27,7 @@ func bridgedGrids(kbitPerS float64) []sim.Link {
 	return append(links, cable(nth(0), eastern(nth(0)), bridgeDelay, kbitPerS))
 }
 
-func TestFirstLettersWaitForNoRoundTripOverABridge(t *testing.T) {
+func TestFirstLettersWaitForNoLookUpOverABridge(t *testing.T) {
 	for seed := range uint64(2) {
 		net, dice := settled(t, seed, bridgedGrids(1000)...), rand.New(rand.NewPCG(seed, 1))
 		anyone := func() identity.Name { return nth(1 + dice.IntN(townSize-1)) } // the bridge's ends have keepers across it
@@ -42,9 +42,10 @@ func TestFirstLettersWaitForNoRoundTripOverABridge(t *testing.T) {
 		if sent := crossed() - before; sent > 0 {
 			t.Errorf("seed %d: letters within a town sent %d bytes over its bridge", seed, sent)
 		}
-		// These are a few hops from the bridge, so crossing it three times would take longer than this.
+		// These are a few hops from the bridge, so a question, its answer and the letter cross it in less than this.
+		// Two more crossings for a look-up would take longer.
 		for _, i := range []int{2, 3, townSide + 1, townSide + 2, 2 * townSide} {
-			deliver(t, net, nth(i), eastern(nth(i+townSide)), 3*bridgeDelay)
+			deliver(t, net, nth(i), eastern(nth(i+townSide)), 5*bridgeDelay)
 		}
 	}
 }

@@ -116,11 +116,11 @@ func TestAnyFriendShowsThatAnImageIsOld(t *testing.T) {
 	}
 }
 
-// waitsThroughALoss has the clinic lose its disk while a letter waits for it, and expects that letter to end so.
+// waitsThroughALoss has the clinic lose its disk while a letter is on its way to it, and expects that letter to end so.
 func (w *towns) waitsThroughALoss(state string) {
 	w.t.Helper()
+	ids := w.leaves("waits")
 	w.Kill("clinic")
-	ids := w.write(0, "waits")
 	w.Run(resumption)
 	w.Wipe("clinic")
 	w.Start("clinic")

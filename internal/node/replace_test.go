@@ -95,7 +95,6 @@ func TestNewKeysTakeOverANameWhateverOtherDisksHaveMissed(t *testing.T) {
 				net.Start(home)
 				net.Run(5 * time.Second)
 				net.Start(off)
-				net.Run(time.Second) // a letter that leaves before the notice has come is for the old keys
 				exchange()
 				for i, fault := range []func(identity.Name){net.Wipe, net.Rollback, net.RollbackImage, func(identity.Name) {}} {
 					for _, name := range []identity.Name{senders[1+i], friend} {
@@ -173,10 +172,13 @@ func TestMailThatWaitedForOldKeysEndsTruthfullyAndIsReadOnce(t *testing.T) {
 		net.Start(late)
 		net.Run(30 * time.Second)
 		net.IgnoreInbox(home, true)
+		second := net.Send(late, offer(home, 100))
+		for net.Node(late).Status().Mail.Pieces == 0 {
+			net.Run(ms)
+		}
 		for _, f := range friendsOf(net, home) {
 			net.CutOneWay(home, f)
 		}
-		second := net.Send(late, offer(home, 100))
 		net.Run(time.Second)
 		net.Kill(home)
 		net.IgnoreInbox(home, false)

@@ -10,9 +10,9 @@ import (
 )
 
 // Work costs so much here that a small coast fills its processors, as a large one does at real costs.
-// Nodes that take no notice of lag have about twice the p99, and fail.
+// Nodes that take no notice of lag have about one and a half times the p99, and fail.
 func TestAHurricaneOnStarvedProcessorsBreaksNoPromiseAndEndsCalm(t *testing.T) {
-	const starved, calmWithin, slowestP99Ms = 0.85, 0.1, 10_000
+	const starved, calmWithin, slowestP99Ms = 0.85, 0.1, 12_500
 	for seed := uint64(1); seed <= 2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -28,76 +27,105 @@ func (w *towns) apart(friends int, change func(a, b identity.Name)) {
 	}
 }
 
-// leaves has home accept letters that go out at once, and are lost on the way.
-func (w *towns) leaves(labels ...string) (ids []string) {
+// leaves has home accept a letter, and runs until that has just left.
+func (w *towns) leaves(label string) (ids []string) {
 	before := w.Node("home").Status().Mail.Pieces
-	ids = w.write(0, labels...)
-	w.within(time.Second, "a letter to leave", func() bool { return w.Node("home").Status().Mail.Pieces > before })
-	return ids
+	answer := w.Send("home", labelled("clinic", label, 0))
+	for end := w.Now() + time.Second; w.Node("home").Status().Mail.Pieces == before || !answer.Done; w.Run(ms / 10) {
+		if w.Now() > end {
+			w.t.Fatalf("%s has not left", label)
+		}
+	}
+	return []string{answer.ID}
 }
 
-func TestFriendsTimeALetterAcrossItsSendersRestarts(t *testing.T) {
+// deafen loses all that the clinic's town sends to home's.
+func (w *towns) deafen(friends int) {
+	w.apart(friends, func(h, c identity.Name) { w.CutOneWay(c, h) })
+}
+
+func TestALetterAfterALossArrivesThoughEveryNodeRestartsBeforeTheEndsMeet(t *testing.T) {
 	onSeeds(t, func(w *towns, friends int) {
 		w.loseHistory()
-		w.Run(3 * time.Second) // too soon for its record to prove anything
 		w.apart(friends, w.Cut)
-		w.leaves("m2", "m3")
-		// No friend is up throughout, but one is up during each gap.
-		for _, name := range slices.Concat([]string{"home"}, labels("h", 1, friends), slices.Repeat([]string{"home"}, 12)) {
-			w.restart(identity.Name(name), func(name identity.Name) { w.SetClock(name, time.Unix(0, 0), false) })
-			w.Run(2 * time.Second)
+		w.write(0, "m2", "m3")
+		w.Run(90 * time.Second)
+		for _, step := range []func(identity.Name){w.Kill, w.Start} {
+			for _, name := range w.Names() {
+				step(name)
+			}
 		}
 		w.apart(friends, w.Restore)
 		w.reads(resumption, "m2", "m3")
 	})
 }
 
-func TestFriendsTimeAnEraWhileItsNodeIsOff(t *testing.T) {
+// Home's friends are not at fault, so it catches up with nothing lost.
+func TestMailForANameThatIsOffOutlastsItsLossWhateverBefallsTheSender(t *testing.T) {
+	for name, fault := range map[string]func(*towns){
+		"nothing":     func(*towns) {},
+		"a restart":   func(w *towns) { w.restart("home") },
+		"a lost disk": func(w *towns) { w.restart("home", w.Wipe) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := twoTowns(t, 1, 3, 10_000)
+			w.become(resumption, "delivered", w.write(0, "m1")...)
+			w.each(w.Kill, "clinic", "c3")
+			ids := w.write(700, labels("m", 2, 40)...)
+			w.Run(10 * time.Second)
+			if pieces := w.Node("home").Status().Mail.PieceCopies; pieces != 1 {
+				t.Errorf("%d pieces went to a name that is off", pieces-1)
+			}
+			fault(w)
+			w.opens("home")
+			w.each(w.Wipe, "clinic", "c3")
+			w.each(w.Start, "clinic", "c3")
+			w.become(resumption, "delivered", ids...)
+		})
+	}
+}
+
+func TestALetterThatLeftIsNotTakenAgainAfterBothEndsLoseTheirDisks(t *testing.T) {
 	onSeeds(t, func(w *towns, friends int) {
-		w.loseHistory()
-		w.Run(3 * time.Second) // too soon for its record to prove anything
-		w.apart(friends, w.Cut)
-		w.leaves("m2")
-		for range 2 {
-			w.restart("clinic", func(identity.Name) { w.Run(15 * time.Second) })
-			w.opens("clinic")
-			w.Run(time.Second)
-		}
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		ids := w.leaves("m2")
+		w.deafen(friends)
+		w.Run(2 * ms) // it has reached the first hop
+		w.Kill("home")
+		w.reads(resumption, "m1", "m2")
+		all := append(labels("c", 1, friends), "clinic")
+		w.each(w.Kill, all...)
+		w.each(w.Wipe, append(all, "home")...)
+		w.each(w.Start, append(all, "home")...)
 		w.apart(friends, w.Restore)
-		w.reads(resumption, "m2")
+		w.become(resumption, "unknown", ids...)
+		w.reads(resumption, "m1", "m2")
 	})
 }
 
 // The sender's clock says that no time has passed, and the destination's that its era is a month old.
 func TestNoTimeOfDayMovesALetterThatALostHistoryHeld(t *testing.T) {
-	for _, witnessed := range []bool{true, false} {
-		w := twoTowns(t, 1, 3, 10_000)
-		w.become(resumption, "delivered", w.write(0, "m1")...)
-		w.Run(10 * time.Minute)
-		for _, h := range labels("h", 1, 3) {
-			w.CutOneWay("c"+identity.Name(h[1:]), identity.Name(h))
-		}
-		ids := w.leaves("m2")
-		w.Kill("home")
-		if !witnessed {
-			w.each(w.Kill, labels("h", 1, 3)...)
-		}
-		w.reads(resumption, "m1", "m2")
-		all := append(labels("c", 1, 3), "clinic")
-		w.each(w.Kill, all...)
-		w.each(w.Wipe, all...)
-		w.each(w.Start, all...)
-		w.Run(2 * time.Minute)
-		w.restart("clinic", func(name identity.Name) { w.StepClock(name, 30*24*time.Hour) })
-		w.apart(3, w.Restore)
-		w.SetClock("home", time.Unix(0, 0), false)
-		w.each(w.Start, "h1", "h2", "h3", "home")
-		w.become(resumption, "unknown", ids...)
-		w.reads(resumption, "m1", "m2")
-	}
+	w := twoTowns(t, 1, 3, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Run(10 * time.Minute)
+	ids := w.leaves("m2")
+	w.deafen(3)
+	w.Kill("home")
+	w.reads(resumption, "m1", "m2")
+	all := append(labels("c", 1, 3), "clinic")
+	w.each(w.Kill, all...)
+	w.each(w.Wipe, all...)
+	w.each(w.Start, all...)
+	w.Run(2 * time.Minute)
+	w.restart("clinic", func(name identity.Name) { w.StepClock(name, 30*24*time.Hour) })
+	w.apart(3, w.Restore)
+	w.SetClock("home", time.Unix(0, 0), false)
+	w.Start("home")
+	w.become(resumption, "unknown", ids...)
+	w.reads(resumption, "m1", "m2")
 }
 
-func TestARecordProvesALetterNewBeforeBothTownsGoDark(t *testing.T) {
+func TestALetterAfterALossArrivesThoughBothTownsGoDark(t *testing.T) {
 	onSeeds(t, func(w *towns, friends int) {
 		w.loseHistory()
 		w.Run(2 * time.Minute)
@@ -116,7 +144,7 @@ func TestARecordProvesALetterNewBeforeBothTownsGoDark(t *testing.T) {
 	})
 }
 
-func TestAFriendNeedsNoProof(t *testing.T) {
+func TestALetterToAFriendAfterItsLossArrives(t *testing.T) {
 	w := &towns{Network: settled(t, 1, cable("home", "clinic", ms, 10_000), cable("clinic", "c3", ms, 10_000)), t: t}
 	w.IgnoreInbox("clinic", true)
 	w.each(w.Kill, "clinic", "c3")
@@ -136,10 +164,8 @@ func TestAFriendNeedsNoProof(t *testing.T) {
 func TestALetterSettlesAfterMonthsOff(t *testing.T) {
 	onSeeds(t, func(w *towns, friends int) {
 		w.become(resumption, "delivered", w.write(0, "m1")...)
-		for _, h := range labels("h", 1, friends) {
-			w.CutOneWay("c"+identity.Name(h[1:]), identity.Name(h))
-		}
 		arrives := w.leaves("m2")
+		w.deafen(friends)
 		w.Run(5 * time.Second)
 		w.apart(friends, w.Cut)
 		stays := w.write(0, "m3")

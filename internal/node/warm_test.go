@@ -29,7 +29,7 @@ func TestAfterAPowerCutEveryAddressAndBookIsAsItWas(t *testing.T) {
 		crossed := net.Counters(nth(0), eastern(nth(0))).ControlBytes
 		net.Restore(nth(0), eastern(nth(0)))
 		net.Run(40 * time.Second)
-		deliver(t, net, nth(2), eastern(nth(townSize-1)), time.Second)
+		deliver(t, net, nth(2), eastern(nth(townSize-1)), 3*time.Second) // it crosses three times
 		maps.DeleteFunc(before, func(name identity.Name, anchors []wire.ID) bool {
 			return slices.Equal(anchors, net.Node(name).Status().Anchors)
 		})

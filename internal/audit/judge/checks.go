@@ -80,15 +80,7 @@ const (
 	theLimit Excuse = "the limit: a node may have opened on an old image with no sign"
 	branches Excuse = "the limit: such a node's two branches could not both be kept"
 	outside  Excuse = "outside the assumptions: such an image together with another lost disk"
-	undated  Excuse = "no clock could date the letter: after its destination's loss, its sender restarted with no friend running"
 )
-
-func undatedIf(shown bool) Excuse {
-	if shown {
-		return undated
-	}
-	return none
-}
 
 func limitIf(shown bool) Excuse {
 	if shown {

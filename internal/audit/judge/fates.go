@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 
@@ -87,19 +86,6 @@ func (j *judge) historyLost(f *fate, by record.Time) record.Time {
 	return never
 }
 
-// undated reports whether a letter's destination had lost history before the offer, and by a time its sender had
-// restarted with no friend to say for how long it was off. No running clock then shows that the letter left later.
-func (j *judge) undated(f *fate, by record.Time) bool {
-	_, forgot := j.forgot(f.To, -never, f.taken)
-	return forgot && f.From != f.To && slices.ContainsFunc(j.nodes[f.From], func(off span) bool {
-		witness := func(friend string) bool {
-			return j.nodes[friend].upThrough(off.from, off.to) && j.answering[pair(f.From, friend)].upThrough(off.to, min(by, off.to+opensWithin))
-		}
-		return f.taken <= off.to && off.to <= by && slices.Contains(j.starts[f.From], off.to) &&
-			!slices.ContainsFunc(j.inReach(f.From, off.from-opensWithin, off.from-1), witness)
-	})
-}
-
 // A course is how a letter's state went.
 type course struct {
 	state                      string
@@ -122,8 +108,7 @@ func (j *judge) follow(f *fate) course {
 			continue
 		}
 		if s.State != "delivered" && s.At < j.deadline(f).from && (s.State != "unknown" || j.historyLost(f, s.At) == never) {
-			excuse := cmp.Or(branchesIf(j.forked(f)), undatedIf(s.State == "unknown" && j.undated(f, s.At)))
-			j.foundIn(f, s.At, excuse, noEarlyFailure, "%s was %s at %s", f, s.State, at(s.At))
+			j.foundIn(f, s.At, branchesIf(j.forked(f)), noEarlyFailure, "%s was %s at %s", f, s.State, at(s.At))
 		}
 		c.state, c.left, last = s.State, min(c.left, s.At), s.At
 		if record.Final(s.State) {
@@ -212,7 +197,7 @@ func (j *judge) checkTruth(f *fate, c course) {
 		if j.historyLost(f, c.settled) == never {
 			// A destination on an old image may have refused what its lost branch took.
 			both := j.forked(f) || j.onImage(f.To, j.deadline(f).from, c.settled) && slices.ContainsFunc(j.losses[f.To], func(l loss) bool { return f.taken <= l.to })
-			j.foundIn(f, c.settled, cmp.Or(branchesIf(both), undatedIf(j.undated(f, c.settled))), unknownIsTrue, "%s was unknown at %s", f, at(c.settled))
+			j.foundIn(f, c.settled, branchesIf(both), unknownIsTrue, "%s was unknown at %s", f, at(c.settled))
 		}
 	}
 }
@@ -260,7 +245,6 @@ func (j *judge) checkTimes(f *fate, c course, end, floodOver record.Time) {
 	if excuse == none && c.state == "unknown" && j.notAlone(f.From, f.To, f.taken, c.settled) {
 		excuse = outside // as its unknown is
 	}
-	excuse = cmp.Or(excuse, undatedIf(c.state == "unknown" && j.undated(f, min(c.settled, since+resumeWithin))))
 	j.foundIn(f, since, excuse, late, "%s had a free path from %s, arrived at %s, and is %s", f, at(since), at(f.arrived), c.state)
 }
 

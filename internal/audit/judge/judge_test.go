@@ -156,11 +156,7 @@ var plants = []struct {
 	{unknownIsTrue, func(s script) { s.gaveUp().send(60, 9).state(69, "unknown") }}, // offered after it had opened
 	{unknownIsTrue, func(s script) { s.gaveUp().restart("a", 61); s.send(60, 9).state(69, "unknown") }},
 	{unknownIsTrue, func(s script) { s.gaveUp().restart("c", 61); s.send(60, 9).state(69, "unknown") }},
-	{arrives, func(s script) { // it was due before its sender restarted alone
-		s.gaveUp().restart("a", 99)
-		s.restart("b", 99)
-		s.send(60, 999).state(101, "unknown")
-	}},
+	{unknownIsTrue, func(s script) { s.gaveUp().restart("a", 61); s.restart("b", 61); s.send(60, 9).state(69, "unknown") }},
 	{readOnce, func(s script) { s.gaveUp().send(1, 999).deliver(2).read(60) }},
 	{expiredIsTrue, func(s script) { s.gaveUp().send(9, 9).read(9.5).state(18, "unconfirmed").state(60, "expired") }},
 
@@ -356,11 +352,6 @@ func TestTheLimitAndWhatIsOutsideTheAssumptionsAreCountedApart(t *testing.T) {
 			s.cut("b", "c", 0, 60)
 			s.imagedAt("a", 60).send(6, 999).state(62, "expired")
 			s.send(25, 999).deliver(61)
-		}},
-		"the sender restarts with its only friend": {undated, func(s script) {
-			s.gaveUp().restart("a", 61)
-			s.restart("b", 61)
-			s.send(60, 999).state(69, "unknown")
 		}},
 		"another disk goes too": {outside, func(s script) { s.restart("a", 20, "wipe"); s.imaged(60).send(6, 999).deliver(7).read(70) }},
 	} {

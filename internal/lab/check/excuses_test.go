@@ -1,7 +1,6 @@
 package check
 
 import (
-	"strings"
 	"testing"
 
 	"harborline.example/voltmesh/internal/lab/history"
@@ -9,22 +8,6 @@ import (
 )
 
 // Each excuse is tried just within what it is for, and past that.
-
-func TestARestartBeforeALetterDoesNotLeaveItUndated(t *testing.T) {
-	for offered, want := range map[float64][]string{100: nil, 200: {"false_status"}} {
-		r := line(4)
-		r.h.End = sec(300)
-		r.loseDisk(scenario.Wipe, 2, 1)
-		r.loseDisk(scenario.Wipe, 3, 1)
-		for node := 1; node <= 3; node++ { // the destination, with all its friends
-			r.outage(scenario.Kill, node, 50, 105)
-		}
-		r.send(offered, 0, 2).state(offered+10, history.Unknown)
-		if verdict := r.expect(t, want...).Verdict(); strings.Contains(verdict, "no clock") != (want == nil) {
-			t.Error(verdict)
-		}
-	}
-}
 
 func TestAShortageThatWasMadeGoodGivesNoDoubt(t *testing.T) {
 	for freed, want := range map[float64][]string{190: nil, 20: {"false_status"}} {

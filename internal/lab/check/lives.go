@@ -133,13 +133,12 @@ func (j *judge) traceLives() {
 			}
 			l.absent = l.absent.Union(scenario.Outages{spell})
 		}
-		for k, loss := range l.losses {
+		for _, loss := range l.losses {
 			until := loss.caughtUp
 			i, _ := slices.BinarySearch(accepts[v], loss.To)
 			if i < len(accepts[v]) && !loss.image { // on an image, it may accept mail before it has had a sign
 				until = min(until, accepts[v][i])
 			}
-			l.losses[k].opened = until
 			l.absent = l.absent.Union(scenario.Outages{{From: loss.killed, To: until}})
 		}
 	}
@@ -165,17 +164,6 @@ func (l *life) lost(first, last time.Duration) time.Duration {
 		}
 	}
 	return forever
-}
-
-// lastStart is when the boot began that ran at a time, or when the next does if the node was off then.
-func (l *life) lastStart(at time.Duration) time.Duration {
-	start := dawn
-	for _, off := range l.off {
-		if off.From <= at {
-			start = off.To
-		}
-	}
-	return start
 }
 
 // unseen reports whether what the node's client saw at a time may have been waiting for it since long before.

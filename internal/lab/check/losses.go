@@ -14,19 +14,12 @@ const keepers = 2
 // leastTrimmed is the least mail, in bytes, for which a node trims its log.
 const leastTrimmed = 16 << 10
 
-// ageMargin is how long after its start a destination may still take a letter of some age to have left before it. The
-// two ends compare ages across a path whose delay they don't know, on clocks whose rates may differ by 2%.
-func ageMargin(age time.Duration) time.Duration {
-	return 5*time.Second + age/16
-}
-
 // A loss is a rollback, a wipe or damage. At To, it may have erased what was written since From.
 type loss struct {
 	scenario.Span
 	image    bool          // it leaves no local sign
 	killed   time.Duration // when the node stopped writing
 	caughtUp time.Duration // when its 30 s to catch up were over, or forever
-	opened   time.Duration // then, or when it accepted mail before that
 }
 
 // A giveUp is an owner's word that a node need not wait for the friend on a link, in the catch-up that it is in.
@@ -215,40 +208,16 @@ func (j *judge) outcomeErasure(row int, from time.Duration) time.Duration {
 	return forever
 }
 
-// historyLost reports whether, by a time, an end of a message had caught up in doubt of what became of it. A
-// destination's doubt covers letters that left before the boot in which it caught up, and a sender's those that it had.
+// historyLost reports whether, by a time, an end of a message had caught up in doubt of what became of it. A doubt
+// covers only the letters that were offered before the loss, or while an old image passed for sound.
 func (j *judge) historyLost(row int, by time.Duration) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	from, to := &j.lives[r.From], &j.lives[r.To]
 	return slices.ContainsFunc(to.losses, func(own loss) bool {
-		before := m.offered-ageMargin(by-m.offered) <= to.lastStart(min(own.opened, by)) || own.image && m.offered <= own.caughtUp
+		before := m.offered <= own.To || own.image && m.offered <= own.caughtUp
 		return own.To <= by && before && j.inDoubt(r.To, own)
 	}) || slices.ContainsFunc(from.losses, func(own loss) bool {
 		return m.offered <= own.To && own.To <= by && j.inDoubt(r.From, own)
-	})
-}
-
-// undated reports whether, by a time, no running clock could show that a letter left after its destination had lost
-// history: since the offer an end has restarted, with no friend to say for how long it was off.
-func (j *judge) undated(row int, by time.Duration) bool {
-	m, r := &j.messages[row], j.s.Traffic[row]
-	to := &j.lives[r.To]
-	return r.From != r.To && slices.ContainsFunc(to.losses, func(own loss) bool {
-		since := max(to.lastStart(min(own.opened, by)), to.off.Next(m.offered-ageMargin(by-m.offered)).From)
-		return own.To <= by && j.inDoubt(r.To, own) && (j.restartedAlone(r.To, since, by) || j.restartedAlone(r.From, m.offered, by))
-	})
-}
-
-// restartedAlone reports whether a node was killed and started between two times, with no friend that ran meanwhile and
-// was sure to answer it both before and after.
-func (j *judge) restartedAlone(node int, first, last time.Duration) bool {
-	return slices.ContainsFunc(j.lives[node].off, func(off scenario.Span) bool {
-		witness := func(e scenario.Edge) bool {
-			l, up := j.worstOf(e.Link), j.timeline.Links[e.Link]
-			return l.Loss <= promptLoss && l.Delay <= promptDelay && j.lives[e.Friend].off.UpThrough(off.From, off.To) &&
-				up.UpThrough(off.From-opensWithin, off.From-1) && up.UpThrough(off.To, min(last, off.To+opensWithin))
-		}
-		return first <= off.From && off.To <= last && !slices.ContainsFunc(j.edges[node], witness)
 	})
 }
 

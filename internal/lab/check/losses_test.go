@@ -180,10 +180,17 @@ func TestUnknown(t *testing.T) {
 		},
 		"false_status: the sender has restarted":      func(r run) { doubt(r, 1); r.outage(scenario.Kill, 0, 101, 102); short(r).state(110, history.Unknown) },
 		"false_status: the destination has restarted": func(r run) { doubt(r, 1); r.outage(scenario.Kill, 2, 99, 105); short(r).state(110, history.Unknown) },
-		"ok: killed again as it caught up":            func(r run) { doubt(r, 80); r.outage(scenario.Kill, 2, 83, 105); short(r).state(110, history.Unknown) },
-		"false_status: lost before the offer":         func(r run) { doubt(r, 1); short(r).state(110, history.Unknown) },
-		"false_status: lost only afterwards":          func(r run) { doubt(r, 120); short(r).state(110, history.Unknown) },
-		"false_status: the friends have it":           func(r run) { r.loseDisk(scenario.Wipe, 2, 101); short(r).state(110, history.Unknown) },
+		"false_status: killed again as it caught up":  func(r run) { doubt(r, 80); r.outage(scenario.Kill, 2, 83, 105); short(r).state(110, history.Unknown) },
+		"false_status: lost just before the offer":    func(r run) { doubt(r, 97); short(r).state(110, history.Unknown) },
+		"false_status: the sender restarts with its only friend": func(r run) {
+			doubt(r, 1)
+			r.outage(scenario.Kill, 0, 101, 102)
+			r.outage(scenario.Kill, 1, 101, 102)
+			short(r).state(110, history.Unknown)
+		},
+		"false_status: lost before the offer": func(r run) { doubt(r, 1); short(r).state(110, history.Unknown) },
+		"false_status: lost only afterwards":  func(r run) { doubt(r, 120); short(r).state(110, history.Unknown) },
+		"false_status: the friends have it":   func(r run) { r.loseDisk(scenario.Wipe, 2, 101); short(r).state(110, history.Unknown) },
 		"false_status: the friend was refilled": func(r run) {
 			r.loseDisk(scenario.Wipe, 3, 1)
 			r.loseDisk(scenario.Wipe, 2, 101)
@@ -198,21 +205,6 @@ func TestUnknown(t *testing.T) {
 		"false_status: a kill that lost no history": func(r run) { r.outage(scenario.Kill, 2, 101, 105); short(r).state(110, history.Unknown) },
 		"late_resume: neither arrives nor ends":     func(r run) { doubt(r, 101); r.send(100, 0, 2).deadline(500) },
 	}))
-}
-
-func TestALetterThatNoClockCanDateIsCountedApart(t *testing.T) {
-	for doubt, want := range map[bool][]string{true: nil, false: {"false_status"}} {
-		r := line(4)
-		if r.loseDisk(scenario.Wipe, 2, 1); doubt {
-			r.loseDisk(scenario.Wipe, 3, 1)
-		}
-		r.outage(scenario.Kill, 0, 101, 102)
-		r.outage(scenario.Kill, 1, 101, 102) // the sender's only friend
-		r.send(100, 0, 2).state(110, history.Unknown)
-		if j := r.expect(t, want...); (j.Counts["undated"] == 1) != doubt {
-			t.Error(j.Counts)
-		}
-	}
 }
 
 func TestKindsOfClient(t *testing.T) {

@@ -1,69 +1,84 @@
 package mailmodel
 
-// A destination that has caught up in doubt answers elsewhere to a letter that names another era, and says how long ago
-// it booted or closed. If no copy had left by then, no lost verdict can be about the letter, and the sender moves it.
+// A sender that asks first binds a letter to an era in which the destination has been open since the letter was accepted,
+// and sends the body once that note is safe. Until then a cancel may name any era. Runs without that option have the
+// sender of an earlier release, which binds a letter to the era of any record.
 
 // noteBoot is called as an end boots or closes.
 func (m *model) noteBoot(i int) {
-	m.next.ends[i].restarted = m.moves && i == src
 	for l := range m.next.nLetters {
 		x := &m.next.letters[l]
-		if i == dst {
-			x.early = m.moves && x.cancels != 0
-		} else if m.without(restartKeepsEarly) {
-			x.early = false
-		}
+		x.early = x.early || m.asks && i == dst && m.next.ends[dst].phase == open
 	}
 }
 
-func (m *model) sayElsewhere(s *state, x *letter) {
-	e := &s.ends[dst]
-	if x.early && !m.without(moveOnlyLate) {
-		x.tooLate |= 1 << e.terms[e.term].era
-	} else {
-		x.late |= 1 << e.terms[e.term].era
+// askAbout sends all that may be sent about a letter with no era: a question, and a cancel.
+func (m *model) askAbout(s *state, l uint8) {
+	x, to := &s.letters[l], &s.ends[dst]
+	if !m.asks || s.ends[src].phase != open || !s.unsettled(l) || to.phase != open {
+		return
+	}
+	if _, bound := m.eraOf(s, l); !bound {
+		x.answered |= 1 << to.terms[to.term].era
+		x.cancels |= 1 << to.terms[to.term].era
+	}
+}
+
+// mayLeave reports whether the body of a bound letter may.
+func (m *model) mayLeave(s *state, l uint8) bool {
+	e := &s.ends[src]
+	_, noted := e.find(e.log, opBind, l)
+	_, safe := e.find(m.safe(src, e), opBind, l)
+	return !m.asks || !noted || safe || m.without(leaveWhenSafe)
+}
+
+// mayHaveLeft reports whether a letter of that term may have left, though the log has no note of its era.
+func (m *model) mayHaveLeft(e *end, term uint8) bool {
+	if m.asks {
+		return e.rank(term) < e.rank(e.terms[e.term].era) && !m.without(doubtMayHaveLeft)
+	}
+	return term != e.term && !m.without(recoveredIsFirstEra)
+}
+
+func (m *model) bind(l uint8) {
+	s := m.from
+	to, eras := &s.ends[dst], s.ends[dst].eras
+	if m.asks && !m.without(answerIsYounger) {
+		eras = s.letters[l].answered
+	}
+	for era := range uint8(maxTerms) {
+		if eras&(1<<era) != 0 {
+			m.begin().ends[src].write(opBind, l, era)
+			m.finish("writes an era for letter", src, -1, l, !m.asks || era == to.terms[to.term].era)
+		}
 	}
 }
 
 // hearElsewhere lets the sender hear any such answer that was ever sent. One is due if the destination would say it now.
 func (m *model) hearElsewhere(l uint8, due bool) {
 	s := m.from
-	x, from, to := &s.letters[l], &s.ends[src], &s.ends[dst]
 	own, bound := m.eraOf(s, l)
-	if !bound {
-		return
-	}
-	for era := range uint8(maxTerms) {
-		if (x.late|x.tooLate)&(1<<era) == 0 || era == own && !m.without(ignoreOwnEra) {
-			continue
-		}
-		due := due && era == to.terms[to.term].era
-		late := x.late&(1<<era) != 0 && era != own
-		if late {
-			m.begin().ends[src].write(opBind, l, era)
-			m.finish("moves to the destination's era letter", src, -1, l, due)
-		}
-		// A sender that has restarted knows when the letter first left only if a friend has timed the gap.
-		if !late || x.tooLate&(1<<era) != 0 || from.restarted {
-			m.begin().ends[src].write(opResult, l, unknown)
-			m.finish("hears of another era, and gives up letter", src, -1, l, due)
-		}
+	if bound && s.letters[l].over&(1<<own) != 0 {
+		m.begin().ends[src].write(opResult, l, unknown)
+		m.finish("hears of another era, and gives up letter", src, -1, l, due)
 	}
 }
 
-// readRecord lets the sender move a letter on the word of any record that was ever published, with no answer from the
-// destination. A record says for how long its era has lasted, so it is as good as an answer that came late.
-func (m *model) readRecord(l uint8) {
-	s := m.from
-	to := &s.ends[dst]
+// refusalCounts reports whether the letter was ever refused in an era that its sender may believe.
+func (m *model) refusalCounts(s *state, l uint8) bool {
 	own, bound := m.eraOf(s, l)
-	if !m.records || !bound || s.stopped(l) || s.letters[l].early && !m.without(recordOnlyLate) {
-		return
+	return !m.asks || !bound || s.letters[l].refusedIn&(1<<own) != 0 || m.without(refusalNamesEra)
+}
+
+// lapse lets a deadline pass. Later letters then no longer name the letter.
+func (m *model) lapse(l uint8) {
+	if m.lapses && !m.from.lapsed(l) {
+		m.begin().ends[src].write(opLapse, l, 0)
+		m.finish("drops the body of letter", src, -1, l, false)
 	}
-	for era := range to.nTerms {
-		if to.eras&(1<<era) != 0 && to.rank(era) > to.rank(own) {
-			m.begin().ends[src].write(opBind, l, era)
-			m.finish("reads a record, and moves to its era letter", src, -1, l, false)
-		}
-	}
+}
+
+func (s *state) lapsed(l uint8) bool {
+	_, is := s.ends[src].find(s.ends[src].log, opLapse, l)
+	return is
 }

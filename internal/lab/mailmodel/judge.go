@@ -15,7 +15,7 @@ const (
 	ackUndone      = "acknowledged mail is shown again"
 	resultUndone   = "a settled result goes back"
 	needlessDoubt  = "unknown, although no friend's disk was lost or given up, and no rollback went unnoticed"
-	lateUnknown    = "unknown, although the letter first left after the destination's latest boot"
+	lateUnknown    = "unknown, although the letter was accepted after the destination was last lost or closed"
 	falseClone     = "a friend that this boot has asked has a mark that the log lacks, although there is no clone"
 	stuckWithOne   = "no disk was lost, one friend is up at each end, and a letter is stuck"
 	stuckWithAll   = "every friend is up, and a letter or a node is stuck"
@@ -60,7 +60,7 @@ func (m *model) judge(s *state) {
 			if old := s.reported[id]; v != 0 && (old == 0 || old == unknown || old == taken && (v == refused || from.forgot)) {
 				s.reported[id] = v
 			}
-			if v == unknown && m.moves && !s.letters[l].early && !from.restarted && !to.fooled {
+			if v == unknown && m.asks && !s.letters[l].early && from.terms[from.term].era == 0 && !to.fooled && !from.fooled {
 				m.breaks(lateUnknown)
 			}
 			if v == unknown && to.friendLosses == 0 && !to.doubted && !to.fooled && !(m.noRoom && (to.forgot || to.losses > 1)) && !((from.fooled || from.forgot) && (m.trims > 0 || m.forgets)) {

@@ -47,7 +47,7 @@ func (s *state) unsettled(l uint8) bool {
 	return !settled
 }
 
-// eraOf returns the era that was last written for a letter. One from an earlier term that has none may have left, and so has the first.
+// eraOf returns the era that was last written for a letter. One that has none, and may have left, has the first.
 func (m *model) eraOf(s *state, l uint8) (uint8, bool) {
 	e := &s.ends[src]
 	for b := e.nBatches; b > 0; b-- {
@@ -59,7 +59,7 @@ func (m *model) eraOf(s *state, l uint8) (uint8, bool) {
 	if made.arg != 0 {
 		return made.arg - 1, true
 	}
-	return 0, made.term != e.term && !m.without(recoveredIsFirstEra)
+	return 0, m.mayHaveLeft(e, made.term)
 }
 
 // sending returns the era that the sender's requests for a letter now name, and the request with its body, if one goes.
@@ -75,7 +75,7 @@ func (m *model) sending(s *state, l uint8) (era uint8, body uint32, ok bool) {
 	if m.without(eraNeverChanges) {
 		era = s.ends[dst].terms[s.ends[dst].term].era
 	}
-	if s.stopped(l) || m.cancelled(s, l) {
+	if s.stopped(l) || s.lapsed(l) || m.cancelled(s, l) || !m.mayLeave(s, l) {
 		return era, 0, true
 	}
 	return era, request(m.previous(s, l, era), era), true
@@ -100,7 +100,7 @@ func (m *model) previous(s *state, l, era uint8) uint8 {
 		}
 	}
 	for p := range s.nLetters {
-		if s.unsettled(p) && !m.atMost(s, l, p) && (!s.stopped(p) || m.without(stopFreesLater)) && !m.without(namePrevious) {
+		if s.unsettled(p) && !s.lapsed(p) && !m.atMost(s, l, p) && (!s.stopped(p) || m.without(stopFreesLater)) && !m.without(namePrevious) {
 			prev = m.higher(s, prev, p)
 		}
 	}
@@ -189,7 +189,7 @@ func (m *model) answer(s *state, l, eras uint8) reply {
 		return m.recorded(s, safe, l)
 	}
 	other := eras&^(1<<e.terms[e.term].era) != 0
-	if m.deleted(s, all, l) || other && !m.moves {
+	if m.deleted(s, all, l) || other && !m.asks {
 		return reply{unknown, 0}
 	}
 	if other {
@@ -211,12 +211,16 @@ func (m *model) transmit(s *state) {
 			x.sent |= body
 			x.cancels |= 1 << era
 		}
+		m.askAbout(s, l)
+		era := uint8(1) << s.ends[dst].terms[s.ends[dst].term].era
 		if done && !s.unsettled(l) {
-			x.replies, x.late, x.tooLate = 0, 0, 0
+			x.replies, x.answered, x.over, x.refusedIn = 0, 0, 0, 0
 		} else if r := m.answer(s, l, x.cancels); r.verdict == elsewhere {
-			m.sayElsewhere(s, x)
+			x.over |= x.cancels &^ era
 		} else if r.verdict != 0 {
-			x.replies |= r.bit()
+			if x.replies |= r.bit(); m.asks && (r.verdict == refused || r.verdict == stopped) {
+				x.refusedIn |= era
+			}
 			if to := &s.ends[dst]; m.forgets && m.deleted(s, to.records(to.log), l) { // to a request from before it was stopped
 				x.replies |= reply{forgotten, 0}.bit()
 			}
@@ -258,11 +262,11 @@ func (m *model) sender() {
 		if s.nLetters == maxLetters || known&(1<<key) != 0 || repeat && !m.keyed || !repeat && offered != 1<<key-1 {
 			continue
 		}
-		if m.lookUp {
+		if m.lookUp || m.asks {
 			m.accept(key, 0)
 		}
 		for era := range uint8(maxTerms) {
-			if s.ends[dst].eras&(1<<era) != 0 { // a cached record may be of any age
+			if s.ends[dst].eras&(1<<era) != 0 && !m.asks { // a cached record may be of any age
 				m.accept(key, era+1)
 			}
 		}
@@ -272,19 +276,14 @@ func (m *model) sender() {
 			continue
 		}
 		if _, bound := m.eraOf(s, l); !bound {
-			for era := range uint8(maxTerms) {
-				if s.ends[dst].eras&(1<<era) != 0 {
-					m.begin().ends[src].write(opBind, l, era)
-					m.finish("writes an era for letter", src, -1, l, true)
-				}
-			}
+			m.bind(l)
 			if m.without(onlyDestinationExpires) {
 				m.begin().ends[src].write(opResult, l, refused)
 				m.finish("expires, as it never left, letter", src, -1, l, false)
 			}
 		}
 		m.hearAnswers(l)
-		m.readRecord(l)
+		m.lapse(l)
 	}
 	m.hearLast()
 }
@@ -294,10 +293,19 @@ func (m *model) hearAnswers(l uint8) {
 	var now reply
 	if era, _, ok := m.sending(s, l); ok {
 		now = m.answer(s, l, 1<<era)
+	} else if to := &s.ends[dst]; m.asks {
+		now = m.answer(s, l, 1<<to.terms[to.term].era)
 	}
 	m.hearElsewhere(l, now.verdict == elsewhere)
 	for _, r := range [...]reply{{taken, 0}, {taken, 1}, {taken, 2}, {refused, 0}, {unknown, 0}, {stopped, 0}, {forgotten, 0}} {
 		if s.letters[l].replies&r.bit() == 0 || r.verdict == forgotten && s.stopped(l) && !m.without(showRefusal) {
+			continue
+		}
+		if (r.verdict == refused || r.verdict == stopped) && !m.refusalCounts(s, l) {
+			if now == r { // it is of a later era
+				m.begin().ends[src].write(opResult, l, unknown)
+				m.finish("hears of a refusal in another era, and gives up letter", src, -1, l, true)
+			}
 			continue
 		}
 		if r.verdict == stopped {
@@ -359,7 +367,7 @@ func (m *model) accept(key, era uint8) {
 	}
 	for p := range l {
 		if n.letters[p].key == key {
-			what = "writes a repeat of an offer as letter"
+			what, n.letters[l].early = "writes a repeat of an offer as letter", n.letters[l].early || n.letters[p].early
 		}
 	}
 	m.finish(what, src, -1, l, false)
@@ -400,8 +408,8 @@ func (m *model) destination() {
 		if s.letters[l].cancels&(1<<era) != 0 {
 			// Only a rollback that went unnoticed, or lost history, excuses a letter that can do nothing but fail.
 			excused := s.ends[src].fooled || s.ends[src].forgot || e.fooled || e.forgot
-			// So does a sender that gave a letter up, lost that record before it was safe, and then moved the letter.
-			excused = excused || m.moves && s.ends[src].losses > 0 && era != 0
+			// So does a deadline, even if the sender has lost its record of that, or of giving the letter up.
+			excused = excused || m.lapses || m.asks && s.ends[src].losses > 0 && era != 0
 			if due := excused && sending && named == era && (body == 0 || !above); due || !m.patient || m.oneCancel && !e.hasRefused() {
 				m.writeVerdict(opRefuse, "gets a cancel, and refuses letter", l, due)
 			}

@@ -59,9 +59,10 @@ const (
 	keepSettled
 	keepAck
 	settledWhenSafe
-	moveOnlyLate
-	restartKeepsEarly
-	ignoreOwnEra
+	answerIsYounger
+	leaveWhenSafe
+	doubtMayHaveLeft
+	refusalNamesEra
 	noHolesInFork
 	voidTrimPastHole
 	missSafeMark
@@ -72,7 +73,6 @@ const (
 	refillWhenCopied
 	showRefusal
 	passedElsewhere
-	recordOnlyLate
 	dropWhenReplaced
 	replacedCountsAgain
 )
@@ -97,8 +97,8 @@ type run struct {
 	trims      uint8 // the most times that the destination trims its log
 	noExcuse   bool  // a client with no cursor may not be answered from an old disk either
 	strict     bool  // the node catches up at every start
-	moves      bool  // a letter that first left after the destination's boot or closing is moved to the destination's era
-	records    bool  // or to that of a record
+	asks       bool  // the sender asks first
+	lapses     bool  // it writes that a deadline has passed, and later letters then pass that letter
 	forgets    bool  // the destination forgets verdicts at once, and refusals too; no offers are keyed
 	marksOnly  bool  // for a refusal, a friend may sync the mark without the batch
 	anyDoubt   bool  // a node that catches up may be in doubt for no reason
@@ -140,12 +140,12 @@ func patient(r *run)    { r.patient = true }
 func crowded(r *run)    { r.crowded = true }
 func stops(r *run)      { r.stops = true }
 func oneCancel(r *run)  { r.patient, r.oneCancel = true, true }
-func moves(r *run)      { r.moves = true }
-func records(r *run)    { r.moves, r.records = true, true }
+func asks(r *run)       { r.asks = true }
+func lapses(r *run)     { r.asks, r.lapses = true, true }
 func forgets(r *run)    { r.forgets, r.earlyDeath, r.stops = true, true, true }
 func marksOnly(r *run)  { r.marksOnly = true }
 func anyDoubt(r *run)   { r.anyDoubt = true }
-func asBuilt(r *run)    { r.moves, r.marksOnly, r.anyDoubt, r.earlyDeath = true, true, true, true }
+func asBuilt(r *run)    { r.asks, r.marksOnly, r.anyDoubt, r.earlyDeath = true, true, true, true }
 func earlyDeath(r *run) { r.earlyDeath = true }
 func noRoom(r *run)     { r.noRoom = true }
 func returns(r *run)    { r.returns = true }

@@ -1,7 +1,7 @@
 // Package mailmodel checks the design in docs/mail.md by visiting every state of a small system.
 //
 // state.go has the state, log.go the rules for logs, friends and catching up, mail.go those for letters,
-// era.go those for moving a letter to a new era, fork.go those for two branches and for cursors, trim.go those for trimming,
+// era.go those for asking first, fork.go those for two branches and for cursors, trim.go those for trimming,
 // judge.go the promises, rules.go what a run can vary, runs.go the systems that are checked, and search.go the search.
 //
 // The network is not a queue. Whatever was ever sent may arrive at any later time, any number of times, or never.
@@ -28,6 +28,7 @@ const (
 	opAccept op = iota + 1 // at the sender
 	opBind
 	opStop
+	opLapse
 	opResult
 	opTake // at the destination
 	opRefuse
@@ -43,7 +44,7 @@ const (
 	unknown
 	stopped   // refused, but not yet at every friend
 	forgotten // below the settled number, and shown with no refusal; runs that forget only in trims say unknown
-	elsewhere // the letter names another era; runs that move no letters say unknown
+	elsewhere // the letter names another era; runs that do not ask first say unknown
 )
 
 type batch struct {
@@ -143,7 +144,6 @@ type end struct {
 	witness   bool // it has kept its own disk since
 	secret    bool // its disk is old, and it does not know
 	fooled    bool // it has at some time opened on such a disk
-	restarted bool // of the sender, in runs that move letters
 	doubted   bool // it has been in doubt for no reason
 	forgot    bool // every copy of something confirmed is gone
 }
@@ -155,9 +155,11 @@ type letter struct {
 	cancels uint8  // one bit for each era that a cancel has named
 	sent    uint32 // one bit for each body that was ever sent; see request
 
-	// Only in runs that move letters.
-	early         bool  // a copy left before the destination's latest boot or closing
-	late, tooLate uint8 // one bit for each era that an elsewhere has named: while the letter was not early, and while it was
+	// Only in runs that ask first. The sets have one bit for each era.
+	early     bool  // it was accepted before the destination last stopped being open
+	answered  uint8 // those in which a question was answered
+	over      uint8 // those that a request named, and that the destination was not in
+	refusedIn uint8
 }
 
 // A reply is an answer, and for a receipt the letter under whose number it was taken.

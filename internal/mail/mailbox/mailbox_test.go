@@ -218,11 +218,20 @@ func addStories(f *testing.F) {
 	// Answers about the letters that the box has just sent, whose numbers are the same in each run.
 	r := newRig(&testing.T{})
 	r.play("far", offers)
+	var here letter.Answer
+	for _, p := range r.sent {
+		if q, err := letter.ParseRequest(p.Payload); err == nil && p.to == "far" {
+			here.Acks = append(here.Acks, q.Serial)
+		}
+	}
+	answer := step(stepMadeUp, 1, here.AppendHead(nil))
+	r.play("far", answer)
+	offers = append(offers, answer...)
 	for verdict := letter.Taken; verdict <= letter.Missing; verdict++ {
 		a := letter.Answer{Era: mark.Term(verdict / letter.OtherEra), EraAge: time.Hour}
 		var numbers []mark.Mark
 		for _, p := range r.sent {
-			if q, err := letter.ParseRequest(p.Payload); err == nil && p.From == "own" && p.Class == post.Body {
+			if q, err := letter.ParseRequest(p.Payload); err == nil && p.From == "own" && len(q.Items) > 0 && p.Class == post.Body {
 				a.Acks, numbers = append(a.Acks, q.Serial), append(numbers, q.Items[0].Number.Mark)
 			}
 		}

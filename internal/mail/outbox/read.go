@@ -158,13 +158,13 @@ func (m *message) waitingFor() string {
 	switch q := m.to.queue; {
 	case m.final != nil:
 		return mail.ForCopies
-	case !m.bound:
+	case !m.left && q.misses > 0:
 		return mail.ForName
-	case m.decided():
+	case m.stopped:
 		return mail.ForFriends
-	case q.full:
+	case q.full || m.decided():
 		return mail.ForRoom
-	case m.leftAt == unsent.leftAt && m.before != nil && !q.path.Silent() && q.misses == 0:
+	case !m.left && m.before != nil && !q.path.Silent() && q.misses == 0:
 		return mail.ForTurn
 	}
 	return mail.ForAnswer

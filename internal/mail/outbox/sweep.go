@@ -15,12 +15,12 @@ const (
 )
 
 // sweep asks again about the first letters that the destination has acknowledged, and not answered.
-// Uncopied letters settle in any order, so those take turns.
+// Only open ones are sure to settle in order, so the others also take turns.
 func (o *Outbox) sweep(now time.Duration, q *queue) {
 	asked := false
-	for _, c := range [...]*chain{&q.open, &q.stopped, &q.uncopied} {
-		if c != &q.uncopied || c.swept == nil {
-			c.swept = c.first
+	for _, c := range [...]*chain{&q.open, &q.cancelled, &q.stopped, &q.uncopied} {
+		if c.swept = c.first; c.round == nil && c != &q.open {
+			c.round = c.first
 		}
 		asked = o.sweepOn(now, q, c, sweepSize) || asked
 	}
@@ -32,12 +32,14 @@ func (o *Outbox) sweep(now time.Duration, q *queue) {
 
 func (o *Outbox) sweepOn(now time.Duration, q *queue, c *chain, letters int) (asked bool) {
 	patience := max(q.path.Timeout(), leastSweep)
-	for ; c.swept != nil && letters > 0; c.swept, letters = c.swept.after, letters-1 {
-		m := c.swept
-		held := m.asking == askAcked || m.asking == notAsking && (m.decided() || m.cancelled() || m.acked.Missing(m.size) < 0)
-		if held && now >= m.heardAt+patience {
-			asked = true
-			o.ask(now, m)
+	for _, next := range [...]**message{&c.swept, &c.round} {
+		for n := 0; *next != nil && n < letters; *next, n = (*next).after, n+1 {
+			m := *next
+			held := m.asking == askAcked || m.asking == notAsking && (m.decided() || m.cancelled() || m.acked.Missing(m.size) < 0)
+			if held && now >= m.heardAt+patience {
+				asked = true
+				o.ask(now, m)
+			}
 		}
 	}
 	return asked
@@ -56,13 +58,13 @@ func (o *Outbox) answered(now time.Duration, m *message) {
 // askApart sends a copy of the first cancels as a signal, if the path is so slow that they would wait long among bodies.
 // It is no flight of the path's, since it overtakes those.
 func (o *Outbox) askApart(now time.Duration, q *queue) {
-	if len(q.asks) == 0 || now < q.askedAt+q.path.Timeout() || q.path.Limit().Load == 0 && !q.path.Patient(now) {
+	if len(q.asks) == 0 || q.path.TimedOut() || now < q.askedAt+q.path.Timeout() || q.path.Limit().Load == 0 && !q.path.Patient(now) {
 		return
 	}
 	var request letter.Request
 	var datagram []byte
 	for _, m := range q.asks[:min(len(q.asks), sweepSize)] {
-		if m.final != nil || !m.cancelled() || !m.bound || !o.log.Reached(maillog.Durable, m.ready) {
+		if m.final != nil || !m.cancelled() || !o.log.Reached(maillog.Durable, m.number) {
 			continue
 		}
 		if datagram == nil {
@@ -71,8 +73,8 @@ func (o *Outbox) askApart(now time.Duration, q *queue) {
 			datagram = request.AppendHead(nil)
 		}
 		item := o.item(now, part{m, -1})
-		if longer := request.AppendItem(datagram, &item); m.era == request.Era && len(longer) <= post.MaxPayload {
-			datagram, m.leftAt = longer, min(m.leftAt, now)
+		if longer := request.AppendItem(datagram, &item); m.asksIn() == request.Era && len(longer) <= post.MaxPayload {
+			datagram = longer
 		}
 	}
 	if datagram != nil {

@@ -1,0 +1,40 @@
+package outbox
+
+// A chain is a list of letters to one name. Each is in one chain until it settles.
+type chain struct {
+	first, last *message
+	letters     int
+
+	// The next that a sweep looks at: one from the front, and one that goes round and round.
+	swept, round *message
+}
+
+func (c *chain) push(m *message) {
+	m.chain, m.before, m.after = c, c.last, nil
+	if c.last == nil {
+		c.first = m
+	} else {
+		c.last.after = m
+	}
+	c.last, c.letters = m, c.letters+1
+}
+
+func (c *chain) remove(m *message) {
+	if c.swept == m {
+		c.swept = m.after
+	}
+	if c.round == m {
+		c.round = m.after
+	}
+	if m.before == nil {
+		c.first = m.after
+	} else {
+		m.before.after = m.after
+	}
+	if m.after == nil {
+		c.last = m.before
+	} else {
+		m.after.before = m.before
+	}
+	c.letters--
+}

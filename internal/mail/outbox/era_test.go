@@ -1,0 +1,149 @@
+package outbox
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mesh/flow"
+)
+
+func TestOnlyAnAnswerToALaterRequestLetsALetterLeave(t *testing.T) {
+	s := newScript(t)
+	s.deaf = true
+	s.offer(1, 1, time.Hour)
+	s.offer(1, 1, time.Hour)
+	s.o.Receive(s.Now, "far", &letter.Answer{})
+	s.Wait(time.Millisecond)
+	s.sent("")
+	s.o.Receive(s.Now, "far", &letter.Answer{Acks: s.questions[:1]})
+	s.Wait(time.Millisecond)
+	s.sent("1.0 after 0")
+}
+
+func TestALetterLeavesOnlyOnceAFriendHasItsEra(t *testing.T) {
+	s := newScript(t)
+	s.deaf = true
+	s.offer(1, 1, time.Hour)
+	for _, friend := range s.Friends {
+		friend.Dark = true
+	}
+	s.deaf = false
+	s.Wait(5 * time.Second)
+	s.sent("")
+	s.Friends[0].Dark = false
+	s.Wait(15 * time.Second)
+	s.sent("1.0 after 0")
+}
+
+func TestAfterARestartOnlyWhatLeftIsUnknown(t *testing.T) {
+	s := newScript(t)
+	s.offer(60, letter.PieceSize, time.Hour)
+	s.deaf = true
+	s.Wait(time.Minute)
+	left := s.o.Counts.Pieces
+	if s.o.Counts.PieceCopies > left+1 || left > 20 {
+		t.Errorf("%d pieces went %d times to a name that fell silent", left, s.o.Counts.PieceCopies)
+	}
+	s.restart()
+	s.deaf, s.head.Era = false, 5
+	s.say(0)
+	s.Wait(10 * time.Second)
+	for n := range int(left) {
+		s.say(letter.OtherEra, n+1)
+	}
+	if i := slices.IndexFunc(s.o.unsettled, func(m *message) bool { return m.final == nil }); s.o.deadlines.Len() != 60-int(left) || s.o.unsettled[i].era != 5 {
+		t.Errorf("%d letters left, and %d go on", left, s.o.deadlines.Len())
+	}
+	s.say(letter.OtherEra, int(left)+1, 60) // an answer to a request that named the old era
+	if s.o.deadlines.Len() != 60-int(left) {
+		t.Errorf("%d letters go on", s.o.deadlines.Len())
+	}
+}
+
+func TestAnEraThatIsLowerIsTakenFromAFreshAnswer(t *testing.T) {
+	s := newScript(t)
+	s.published, s.head.Era = letter.PublishEra(9, 0), 5
+	s.offer(1, 1, time.Hour)
+	s.sent("1.0 after 0 in era 5")
+}
+
+// The sender has lost the note of its deadline, and the answer to that cancel comes late.
+func TestARefusalFromBeforeALetterLeftDoesNotExpireIt(t *testing.T) {
+	s := newScript(t)
+	s.head.Era = 5
+	s.offer(1, 1, time.Hour)
+	s.o.Receive(s.Now, "far", &letter.Answer{Reports: []letter.Report{{Number: s.numbers[1], Verdict: letter.Refused}}})
+	s.say(letter.Taken, 1)
+	s.outcomes("1 delivered")
+}
+
+func TestFailedLettersHoldUpNoLaterOne(t *testing.T) {
+	s := newScript(t)
+	s.absent = true
+	s.offer(5000, 0, time.Second)
+	s.Wait(2 * time.Second)
+	s.offer(1, 1, time.Hour)
+	s.absent = false
+	s.o.Reachable(s.Now, "far", true)
+	for range 3 {
+		s.Wait(time.Millisecond)
+		if slices.ContainsFunc(s.items(), func(item letter.Item) bool { return item.Ask == letter.Take && item.Previous == mark.Mark{} }) {
+			return
+		}
+		s.say(0)
+	}
+	t.Error("the letter waits for the cancels")
+}
+
+func TestACancelBehindLettersThatWaitIsAskedAboutAgain(t *testing.T) {
+	s := newScript(t)
+	s.offer(2*sweepSize, 0, time.Hour)
+	s.offer(1, 0, time.Second)
+	cancels := 0
+	for range 10 {
+		s.Wait(time.Second + flow.AckDelay)
+		if slices.ContainsFunc(s.items(), func(item letter.Item) bool { return item.Ask == letter.Cancel }) {
+			cancels++
+		}
+		s.say(0)
+	}
+	if cancels < 2 {
+		t.Errorf("it was cancelled %d times", cancels)
+	}
+}
+
+func TestTheOldestUncopiedLettersAreInEverySweep(t *testing.T) {
+	s := newScript(t)
+	s.offer(20*sweepSize, 0, time.Hour)
+	for n := range 20 * sweepSize {
+		s.say(letter.Uncopied, n+1)
+	}
+	s.Wait(10 * time.Second)
+	for round := range 5 {
+		s.say(0)
+		s.Wait(11 * time.Second)
+		if !slices.ContainsFunc(s.items(), func(item letter.Item) bool { return item.Number.Mark == s.numbers[1] }) {
+			t.Fatalf("round %d did not ask about the first", round)
+		}
+	}
+	list, _, _ := s.o.Waiting(s.Now, mark.Mark{}, 1)
+	if list[0].WaitingFor != mail.ForRoom {
+		t.Errorf("a letter that has arrived waits for %s", list[0].WaitingFor)
+	}
+}
+
+func TestLettersToANameThatIsNotFoundAreLetGo(t *testing.T) {
+	s := newScript(t)
+	s.absent, s.Own.Size = true, 1<<20
+	s.offer(3*s.Log.Memory(), 0, time.Second)
+	s.Wait(time.Second)
+	s.Own.SetFree(0)
+	s.Wait(time.Second)
+	if asks := s.o.queueOf("far").asks; len(asks) > s.Log.Memory() {
+		t.Errorf("%d letters are still queued", len(asks))
+	}
+}

@@ -1,0 +1,49 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+)
+
+// A question is a datagram with nothing in it. Its answer shows that the name is there, and not that it takes mail.
+type questions struct {
+	carried bool // something else has left since the last timeout
+	missed  int  // timeouts of something else, since any of that was acknowledged
+}
+
+// Asked is like Sent, for a question.
+func (p *Path[T]) Asked(now time.Duration, serial uint32, size int, cargo T) (aside uint8) {
+	carried := p.carried
+	aside = p.Sent(now, serial, size, cargo)
+	p.carried, p.flights[len(p.flights)-1].question = carried, true
+	return aside
+}
+
+// JustAcked reports whether the last acknowledgement is about as new as the path's pace lets one be.
+func (p *Path[T]) JustAcked(now time.Duration) bool {
+	return p.ackedAt != 0 && now < max(p.ackedAt, p.pacedTo)+2*p.Timeout()
+}
+
+// Window is how many bytes may be in flight.
+func (p *Path[T]) Window(urgent bool) int { return int(p.windowFor(urgent)) }
+
+func (q *questions) timeOut() {
+	if q.carried {
+		q.carried, q.missed = false, q.missed+1
+	}
+}
+
+// tryAgain follows an answer to a question, on a path that has lost something else. One datagram goes, the same way.
+func (p *Path[T]) tryAgain() {
+	p.timeouts, p.probe, p.tried = p.missed, true, max(0, p.tried-1)
+}
+
+// overtook follows an answer to a question that went as a signal. That shows only that bodies take no less.
+func (p *Path[T]) overtook(roundTrip time.Duration) {
+	if roundTrip > cmp.Or(p.roundTrip, firstTimeout/3) {
+		p.measure(roundTrip)
+	}
+	if len(p.flights) > 0 {
+		p.waitingSince = max(p.waitingSince, p.flights[0].sentAt)
+	}
+}

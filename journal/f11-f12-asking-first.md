@@ -1,0 +1,36 @@
+# F11, F12, KB14, KB15, KB21: letters ended `unknown` though nothing of them was lost
+
+- **Found by** the testers `letters`, `operator` and `record`, and by the audit: `restart_makes_unsent_mail_unknown.py`, `restart_gives_up_mail_that_never_left.py`,
+  `catch_up_makes_unsent_mail_unknown.py`, `restart_while_behind_makes_later_mail_unknown.py`, `kb14_letter_after_the_loss_ends_unknown.py`, `mistyped_name_is_said_to_be_sent.py`.
+- **Cause.** Every letter was bound to an era from a record, and sent blind. A restart took each bound letter to have left, and a catch-up took each letter to be bound.
+  Clocks then had to prove that it had left after the loss, and each gap in that proof was a wrong answer.
+- **Fix.** One rule, in outbox/era.go. A letter is bound only as it is about to leave, to the era in an answer to a request that is younger than itself, and leaves once a friend has that note.
+  A silent name gets an empty request and no body. Package `witness` and the judges' margin and class `undated` are gone. Answers and records still give an era's age, for senders of 843aa44.
+- **Tests.** outbox/era_test.go, and in internal/node `TestMailForANameThatIsOffOutlastsItsLossWhateverBefallsTheSender` and `TestALetterAfterALossArrivesThoughEveryNodeRestartsBeforeTheEndsMeet`.
+  `TestALetterThatLeftIsNotTakenAgainAfterBothEndsLoseTheirDisks` guards the other side. The model has `ok/ask*`, and a counterexample without each of four rules.
+
+## What it cost
+
+A letter crosses its path three times and not once, and needs one more batch, with a friend's sync, before it leaves. There is a new kind of record, and no new kind of datagram.
+
+| Simulator | Before | After |
+|---|---|---|
+| Starved hurricane of 240 nodes, seeds 1 to 10: median in ms | 168 to 258 | 354 to 546 |
+| The same: p99 in s | 5.0 to 10.7 | 6.9 to 14.1 |
+| Five nodes on one channel of 5.5 kbit/s: seeds of 12 that miss the 30 s | 0 | 1 or 2 |
+| `search`, 600 seeds from 70000000: letters that end `unknown` | 1,008 | 386 |
+
+## What was tried
+
+| Guess | What happened |
+|---|---|
+| The note need only be on the node's own disk. | The model takes the letter twice once both ends lose their disks (`without/leave-when-safe`). To treat every letter as having left after a catch-up is F11 again. |
+| A question travels among the bodies. | It took every other turn of the rotor, so bodies no longer split by their currents. It is a signal now, unless the name is silent or the way is crowded. |
+| Each question is a signal. | A throng's questions took an eighth of a bridge, ahead of its bodies. On a crowded way a sender asks only when it has nothing in flight. |
+| A cancel is bound like a body. | On a path with a round trip of several seconds, `expired` missed the 30 s (seed 203085). A letter that never left can be refused in any era, so its cancel needs no question. |
+| A lease spares a busy pair the question. | Not built. It needs a wait in each catch-up, which 843aa44 would not keep, and most letters are their pair's first. |
+
+## What is left
+
+If no friend of the sender can store anything, its own disk stands in for the note's copy, or else a read-only friend would stop its mail. Should it then lose that disk while the letter
+has a copy, and the destination lose its history or its keys before the two have spoken again, the letter can arrive twice. That is only reasoned.
