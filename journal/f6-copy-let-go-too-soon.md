@@ -12,6 +12,6 @@ The prototype added a wrong answer: in one harsh seed 116 letters went from `del
 
 **Tests.** `internal/node/copies_test.go`, `TestNoCopyIsLetGoBeforeWhatReplacesItHasAsMany`, and the model's `without/drop-when-replaced` and `without/replaced-counts-again`. In 600 harsh seeds of the simulator, letters that had a copy and were left with no state fell from 31,941 to 0, and `delivered` ones that could never be read from 63 to 0.
 
-**Cost.** Outcomes stay at a small friend, so it fills sooner: those seeds accepted 8% fewer letters with a copy. Of 3,000 other seeds 12 were late, and 9 of those pass at 843aa44. Most are the last rule.
+**Cost.** Outcomes stay at a small friend, so it fills sooner: those seeds accepted 8% fewer letters with a copy. Of 3,000 other seeds 12 were late, and 9 of those pass at 843aa44. Eight of the nine came with the prototype, and are letters that stay `unconfirmed` or wait.
 
 **Two promises.** A letter fits at no friend, and its deadline passes unread. In one history the disk lasts, and in the other it is lost tomorrow. `delivered` is a silent loss in the second, so it comes late in the first. `TestMailAtFullFriendsIsDeliveredInTime` shows that.
