@@ -201,9 +201,11 @@ func (c *Converter) begin(now time.Duration) {
 		c.Log.Imported()
 		return
 	}
-	var eras *format1.Eras
-	if old.Damage == "" {
-		eras = new(old.Eras())
+	var eras []byte // the record, if there is anything to say
+	if needed != nil {
+		eras = []byte{kindDoubt}
+	} else if old.Damage == "" {
+		eras = old.Eras().Append([]byte{kindEras})
 	}
 	for _, copy := range needed {
 		old.AddCopy(c.Self.Keys, copy.Parcels)

@@ -219,3 +219,17 @@ func TestDeadlinesRunWhileThereIsNoRoomToConvert(t *testing.T) {
 	w.Run(5 * time.Second)
 	w.expectFate(ids(story.Unsent), mail.Failed, mail.Unconfirmed)
 }
+
+func TestConvertedMailCountsTowardTheInboxsLimit(t *testing.T) {
+	_, inbox := entries(64, mail.MaxBody)
+	w, r := newTown(t, 1), &reader{}
+	w.put(clinic, storeOf(clinic), inbox...)
+	w.start(clinic)
+	w.Run(patience)
+	before := w.Node(clinic).Status().Mail.InboxUsed
+	w.read(clinic, format1.Inbox, r, 100)
+	w.ack(clinic, r.cursor)
+	if after := w.Node(clinic).Status().Mail.InboxUsed; before < 4.0/128 || before > 4.2/128 || after != 0 {
+		t.Errorf("%.3f of it is used, and then %.3f", before, after)
+	}
+}

@@ -113,6 +113,7 @@ func TestFriendsCopiesAreConvertedIfTheStoreMayLackWhatTheyHave(t *testing.T) {
 			w.readPage(clinic, format1.Inbox, r, 100)
 			w.start(all...)
 			w.expectTrueOutcomes(r)
+			w.expectFate([]string{story.Overdue}, mail.Failed, mail.Unknown) // friends may not have had all
 			w.expectNewMail()
 		})
 	}
@@ -270,6 +271,16 @@ func TestEntriesOfAConversionThatTurnsUpLaterReachEveryReader(t *testing.T) {
 	w.expect("the reader's mail", w.read(clinic, format1.Inbox, r, 100), messageLines(oldInbox, unread))
 }
 
+func TestLettersOfAConversionThatTurnsUpLaterKeepTheirOrder(t *testing.T) {
+	unsent, outbox := letters(3, 10)
+	w := newTown(t, 1)
+	w.withoutItsDisk(shelter, outbox)()
+	w.start(clinic)
+	w.Run(patience)
+	w.expect("the inbox", w.inbox(clinic), messageLines(oldInbox, story.Unsent, unsent))
+	w.expectFate(ids(slices.Concat(story.Taken, story.Unsent, unsent)), mail.Delivered, "")
+}
+
 // A node cannot tell a disk that is lost from one that will be mounted later, so it does not wait for that.
 func TestMailOnADiskThatIsMountedLateIsAllSent(t *testing.T) {
 	knownissue.Expect(t, "Mail on a disk that is mounted late is passed by newer mail")
@@ -281,4 +292,18 @@ func TestMailOnADiskThatIsMountedLateIsAllSent(t *testing.T) {
 	w.Run(patience)
 	mount()
 	w.expectFate(ids(unsent), mail.Delivered, "")
+}
+
+func TestAStoreThatIsMovedDuringTheUpgradeMakesNothingUnknown(t *testing.T) {
+	for _, ran := range []time.Duration{0, patience} {
+		w := newTown(t, 1)
+		w.start(clinic)
+		w.Run(ran)
+		w.Kill(clinic)
+		w.Snapshot(clinic)
+		w.Rollback(clinic)
+		w.SetFormat1(clinic, w.reader(storeOf(clinic)))
+		w.start(all...)
+		w.expectEverything(100)
+	}
 }

@@ -29,8 +29,10 @@ type Past struct {
 	streams map[identity.Name]*format1.Streams
 	shown   map[format1.Shown]mark.Mark // each keyed letter that was taken, with the record that says so
 	eras    format1.Eras
+	doubt   bool
 
 	entries   []*entry // by position
+	bytes     int      // of their bodies
 	byMark    map[mark.Mark]*entry
 	acked     format1.Cursor
 	ackKey    mark.Mark // of the latest acknowledgement
@@ -53,6 +55,7 @@ type entry struct {
 	mark mark.Mark
 	home maillog.Home
 	cost int32
+	size int32  // of the body
 	tag  uint32 // a hash
 }
 
@@ -103,12 +106,14 @@ func (p *Past) Replay(record maillog.Record) {
 		put(&p.shown, format1.Shown{From: identity.ReadName(r), Tag: format1.Tag(letter.ReadTag(r))}, record.Mark)
 	case kindEras:
 		p.eras = p.eras.With(format1.ReadEras(r))
+	case kindDoubt:
+		p.doubt = true
 	case kindAcked:
 		p.acked, p.ackKey = p.acked.With(format1.ReadCursor(r)), mark.Max(p.ackKey, p.log.Key(record.Mark))
 		return
 	case kindEntry:
-		at, tag, _ := readEntry(r)
-		p.entries = append(p.entries, &entry{position{round, at}, record.Mark, record.Home, int32(cost), hash(tag)})
+		at, tag, m := readEntry(r)
+		p.entries = append(p.entries, &entry{position{round, at}, record.Mark, record.Home, int32(cost), int32(len(m.Body)), hash(tag)})
 	case kindOutcome:
 		p.outcomes = append(p.outcomes, readOutcome(round, r))
 	case kindDone:
@@ -136,10 +141,13 @@ func (p *Past) Open(behind mailbox.Desk) (empty bool) {
 	if p.live == 0 && p.ackKey.None() {
 		return true
 	}
-	p.behind = behind
+	if p.behind = behind; p.doubt {
+		p.eras = format1.Eras{}
+	}
 	p.log.Use(p)
 	p.entries = sortOnce(p.entries, func(a, b *entry) bool { return a.tag == b.tag }, func(e *entry) { p.live -= int(e.cost) })
 	p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool {
+		p.bytes += int(e.size)
 		if put(&p.byMark, e.mark, e); p.acked.Passed(e.at) {
 			p.free(e)
 		}
@@ -227,7 +235,7 @@ func (p *Past) Taken(from identity.Name, tag letter.Tag) (record mark.Mark, take
 
 func (p *Past) free(e *entry) {
 	delete(p.byMark, e.mark)
-	p.live -= int(e.cost)
+	p.live, p.bytes = p.live-int(e.cost), p.bytes-int(e.size)
 }
 
 // Live implements [maillog.User].
@@ -289,6 +297,9 @@ func (p *Past) Advance(now time.Duration) {
 
 // Close answers the calls that still wait.
 func (p *Past) Close() { p.calls.Abandon() }
+
+// Bytes implements [inbox.Archive].
+func (p *Past) Bytes() int { return p.bytes }
 
 // Unread counts the entries that are not acknowledged.
 func (p *Past) Unread() int { return len(p.entries) }

@@ -95,7 +95,7 @@ type task struct {
 	step        func(now time.Duration, i int) (size int, trouble string)
 }
 
-func newPlan(now time.Duration, s *survey, round uint64, m *format1.Mail, eras *format1.Eras, read sources) *plan {
+func newPlan(now time.Duration, s *survey, round uint64, m *format1.Mail, eras []byte, read sources) *plan {
 	p := &plan{survey: s, round: round, began: now}
 	s.findLetters()
 	fates := map[letter.Tag]format1.Fate{}
@@ -106,7 +106,7 @@ func newPlan(now time.Duration, s *survey, round uint64, m *format1.Mail, eras *
 	}
 	p.addLetters(slices.DeleteFunc(m.Letters, func(l format1.Letter) bool { return fates[tagOf(l.ID)] != 0 }))
 	if eras != nil {
-		p.add(1, func(int) []byte { return eras.Append([]byte{kindEras}) })
+		p.add(1, func(int) []byte { return eras })
 	}
 	senders := slices.Sorted(maps.Keys(m.Streams))
 	p.add(len(senders), func(i int) []byte {

@@ -31,8 +31,9 @@ const (
 	kindDone                                 // the log's clock, and the sources; all that they had is converted
 	kindKept                                 // and friends have had it
 	kindEras                                 // those of one whole store
-	kindRound                                // a round, and one of the records above
-	lastKind    = kindRound
+	kindRound                                // a round, and one of the other records
+	kindDoubt                                // friends had what no whole store had, so no eras count
+	lastKind    = kindDoubt
 )
 
 func inRound(round uint64, data []byte) []byte {

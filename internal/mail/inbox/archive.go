@@ -18,6 +18,17 @@ type Archive interface {
 	Verdict(now time.Duration, from identity.Name, item *letter.Item) (v letter.Verdict, known bool)
 	// Taken returns the record that says that a keyed letter was taken, if it was.
 	Taken(from identity.Name, tag letter.Tag) (record mark.Mark, taken bool)
+	// Unread counts its entries, and Bytes their bodies.
+	Unread() int
+	Bytes() int
+}
+
+// used is what counts toward the inbox's limit.
+func (in *Inbox) used() int {
+	if in.Archive == nil {
+		return in.bytes
+	}
+	return in.bytes + in.Archive.Bytes() + in.Archive.Unread()*entryOverhead
 }
 
 // noEra is the era of a refusal that stands for a forgotten verdict. No log is in it, so the answer is Unknown.

@@ -16,9 +16,9 @@ func (k *Keeper) NoteErasures(stored Erasures) Erasures {
 	return k.erasures
 }
 
-// unused reports whether this node has surely never held a batch of that name's. The shelf may be nil.
+// unused reports whether this node has surely never held a batch of that name's, parcels apart. The shelf may be nil.
 func (k *Keeper) unused(owner identity.Name, s *shelf) bool {
-	return k.erasures&erasureOf(owner) == 0 && (s == nil || len(s.batches) == 0 && s.label.floor.None() && !s.label.refilled)
+	return k.erasures&erasureOf(owner) == 0 && (s == nil || s.bytes == s.parcelBytes() && s.label.floor.None() && !s.label.refilled)
 }
 
 func (k *Keeper) load(owner identity.Name) *shelf {

@@ -28,6 +28,5 @@ type Archive interface {
 	Open(behind Desk) (empty bool)
 	Origins() map[letter.Tag][]byte
 	Advance(now time.Duration)
-	Unread() int
 	Close()
 }

@@ -90,6 +90,12 @@ func (l *Log) Offered() iter.Seq2[identity.Name, mark.Run] {
 // Friends are as the settings have them.
 func (l *Log) Friends() []identity.Name { return l.names }
 
+// stillImporting reports whether a friend has had nothing but parcels, and the node's own disk is not empty. Such a
+// friend is as good as a whole one. What the imported store may lack is for the importer to judge.
+func (c *catchUp) stillImporting(answer *keeper.Message) bool {
+	return answer.Unused && len(answer.Held) > 0 && (c.found.state.importing || len(c.found.list) > 0)
+}
+
 // Unheard counts the friends that have not answered this boot, and those that have.
 func (l *Log) Unheard() (unheard, heard int) {
 	for _, f := range l.roster.friends {
