@@ -12,16 +12,16 @@
 
 - Neither table has a limit of its own. The outbox bounds both.
 - Questions are rationed (`directory/ration.go`), and one that finds its name present is refunded. A client's new letter, names that seem to be up, and the rest each have a ration.
-- After three silences, a name is tried only when its look-up has had its turn.
+- After three silences, a name is tried only when its look-up has had its turn. While no anchor lists it, the gap grows to 4 minutes, since the tries of many senders filled a bridge too.
 - While look-ups stand in line, the node polls its nearest landmark for all of them, at two or three bytes a name (`directory/poll.go`). So a name that returns need not wait its turn.
 - Names that a client has written to get every other turn.
 - Asking before a body leaves, which came with the work on true states, makes each try short.
 
-**Tests.** `TestAnAlertToNamesThatAreOffHoldsUpNoOtherMail` and `TestMailForKnownNamesThatGoOffLeavesTheRadioFree` fail without it, on all three seeds.
+**Tests.** `TestAnAlertToNamesThatAreOffHoldsUpNoOtherMail` and `TestMailForKnownNamesThatGoOffLeavesTheRadioFree` fail without it, on all three seeds. So does `TestLettersForOneNameThatIsOffLeaveABridgeFree` without the growing gap.
 With it, in the simulator, 10,000 names that are off take 0.25 of a radio of 128 kbit/s, both ways together, and those that return have their mail in 9 s.
 On real processes, beside an alert to 50,000 names, the slowest letter took 1.6 s.
 
-**Cost.** Two new verbs and a flag, which 843aa44 skips. If the nearest landmark is that old, names that return are found only in their turn, at 5 to 19 a second.
+**Cost.** After a long outage, mail waits for the name to be listed again, as a first letter does. Two new verbs and a flag, which 843aa44 skips. If the nearest landmark is that old, names that return are found only in their turn, at 5 to 19 a second.
 A poll of 50,000 names takes about 25 s of a way of 240 kbit/s or more, by calculation, and longer on a thinner one. So that many on a thin way can still be late.
 
 **Not chosen.** A landmark that remembers each asker's whole list would need no polls. But its memory would be in its askers' hands, and would go with each restart.

@@ -211,3 +211,34 @@ func TestASlowLandmarkOffThePathDelaysNoNewName(t *testing.T) {
 		deliver(t, net, east[3], newcomer, 30*time.Second)
 	})
 }
+
+func TestLettersForOneNameThatIsOffLeaveABridgeFree(t *testing.T) {
+	const homes, kbitPerS = 300, 64
+	links := append(grid(4), cable("clinic", "n15", ms, 1000), cable("n0", "quay", 20*ms, kbitPerS))
+	for i, home := range numbered("home", homes) {
+		street := identity.Name(fmt.Sprint("street", i/30))
+		if links = append(links, cable(home, street, ms, 10_000)); i%30 == 0 {
+			links = append(links, cable(street, "quay", ms, 10_000))
+		}
+	}
+	net := settled(t, 1, links...)
+	everyoneWrites := func() {
+		for _, home := range numbered("home", homes) {
+			net.Send(home, lasting(40))
+			net.Run(100 * ms)
+		}
+	}
+	everyoneWrites()
+	expectLetters(t, net, []identity.Name{"clinic"}, homes, 30*time.Second)
+	net.Kill("clinic")
+	everyoneWrites()
+	net.Run(time.Minute)
+	before := net.Counters("quay", "n0").OtherBytes
+	deliverSize(t, net, "street0", "n10", 5000, 10*time.Second)
+	net.Run(2 * time.Minute)
+	if use := float64(net.Counters("quay", "n0").OtherBytes-before) * 8 / 1000 / 120 / kbitPerS; use > 0.3 {
+		t.Errorf("the letters take %.2f of the bridge", use)
+	}
+	net.Start("clinic")
+	expectLetters(t, net, []identity.Name{"clinic"}, 2*homes, 30*time.Second)
+}
