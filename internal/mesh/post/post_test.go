@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/mesh/directory"
 	"harborline.example/voltmesh/internal/mesh/link"
 	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A desk is a service with no links. What it sends is caught on its way out.
@@ -99,4 +100,19 @@ func FuzzReceive(f *testing.F) {
 			t.Fatalf("got %+v", clinic.got)
 		}
 	})
+}
+
+func TestANoticeLimitsOnlyAWayThatVoltagesDoNotShow(t *testing.T) {
+	const anchor, thin = 7, 8
+	home, clinic := newDesk(1, "home"), newDesk(1, "clinic")
+	home.Found(0, directory.Finding{Address: relay.Address{ID: clinic.id, Anchors: relay.Anchors{anchor}}, Record: directory.Record{Certificate: clinic.self.Certificate}})
+	home.relay.Fields.Hold(0, anchor, 1)
+	home.hearNotice(0, append(wire.AppendMillis(wire.AppendID(nil, clinic.id), time.Second), thin))
+	if limit, _ := home.Way(0, "clinic"); limit.Thin != thin {
+		t.Errorf("beyond its anchor the limit is %+v", limit)
+	}
+	home.relay.Fields.Hold(0, clinic.id, 1)
+	if limit, _ := home.Way(0, "clinic"); limit.Thin != 0 {
+		t.Errorf("within its field the limit is %+v", limit)
+	}
 }
