@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -50,18 +51,17 @@ func expectSpareRadio(t *testing.T, net *sim.Network) {
 	before := carried()
 	net.Run(time.Minute)
 	use := float64(carried()-before) * 8 / 1000 / 60 / clinicKbitPerS
-	if t.Logf("use %.2f", use); use > 0.4 {
+	if use > 0.4 {
 		t.Errorf("names that are off take %.2f of the radio", use)
 	}
 }
 
 func expectLetters(t *testing.T, net *sim.Network, names []identity.Name, letters int, within time.Duration) {
 	t.Helper()
-	began, lacks := net.Now(), func(name identity.Name) bool { return len(net.Inbox(name)) < letters }
+	lacks := func(name identity.Name) bool { return len(net.Inbox(name)) < letters }
 	if !net.RunUntil(within, func() bool { return !slices.ContainsFunc(names, lacks) }) {
 		t.Fatalf("%s has not got letter %d within %s", names[slices.IndexFunc(names, lacks)], letters, within)
 	}
-	t.Logf("all after %s", net.Now()-began)
 }
 
 func TestAnAlertToNamesThatAreOffHoldsUpNoOtherMail(t *testing.T) {
@@ -90,6 +90,30 @@ func TestAnAlertToNamesThatAreOffHoldsUpNoOtherMail(t *testing.T) {
 		}
 		expectLetters(t, net, homes, 1, 30*time.Second)
 	})
+}
+
+// One round of polls takes over a minute of this radio's share.
+func TestANameThatReturnsIsFoundAmongTensOfThousands(t *testing.T) {
+	knownissue.Expect(t, "After a very large alert over a slow link, a home that returns waits")
+	homes := numbered("home", 8)
+	links := append(grid(6), cable("clinic", "n0", 3*ms, 32))
+	for _, home := range homes {
+		links = append(links, cable(home, "n35", 3*ms, 1000))
+	}
+	net, err := sim.New(links, sim.Options{Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, home := range homes {
+		net.Kill(home)
+	}
+	net.Run(time.Minute)
+	alertFromClinic(t, net, "storm", 20, slices.Concat(homes, numbered("off", 30_000)))
+	net.Run(20 * time.Minute)
+	for _, home := range homes {
+		net.Start(home)
+	}
+	expectLetters(t, net, homes, 1, 30*time.Second)
 }
 
 func TestMailForKnownNamesThatGoOffLeavesTheRadioFree(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/check"
 	"harborline.example/voltmesh/internal/lab/gen"
 	"harborline.example/voltmesh/internal/lab/sim"
@@ -40,5 +41,25 @@ func TestAHurricaneOnStarvedProcessorsBreaksNoPromiseAndEndsCalm(t *testing.T) {
 				t.Errorf("the load was %.2f before the faults, %.2f at worst and %.2f after them", before, worst, after)
 			}
 		})
+	}
+}
+
+// The processors are over 80% busy before the storm, and full during it.
+func TestAHurricaneOnOverloadedProcessorsDelaysNoMail(t *testing.T) {
+	knownissue.Expect(t, "A large storm on busy processors makes mail late")
+	s, err := gen.Coast(gen.Options{Nodes: 240, Weather: "hurricane", Load: 1, Seconds: 100, Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	h, err := sim.Run(s, sim.Options{Seed: 1, Workers: 1, PerCore: 40, Strain: 30})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := check.Judge(s, h)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Passed() {
+		t.Errorf("%d were refused, with violations %+v", r.Refused, r.Violations)
 	}
 }

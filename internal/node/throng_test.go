@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,7 +41,24 @@ func TestAThrongIsRefusedInTimeAndSparesNearSenders(t *testing.T) {
 
 // A packet of each sender takes the bridge 3 s, so mail that waited its turn among them would not be on time.
 func TestOtherMailPassesAThrong(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		if took := besideAThrong(t, seed); took[len(took)/2] > 500*ms || took[len(took)*9/10] > 2*time.Second {
+			t.Errorf("the letters took %s", took)
+		}
+	})
+}
+
+func TestNoLetterIsHeldUpBesideAThrong(t *testing.T) {
 	knownissue.Expect(t, "A crowded bridge can hold up other mail for seconds")
+	for _, seed := range []uint64{1, 2, 5, 9} {
+		if took := besideAThrong(t, seed); took[len(took)-1] > 2*time.Second {
+			t.Errorf("seed %d: the letters took %s", seed, took)
+		}
+	}
+}
+
+// besideAThrong returns how long each letter took across a bridge that many fill with mail for one name, the quickest first.
+func besideAThrong(t *testing.T, seed uint64) (took []time.Duration) {
 	const senders, town = 200, 50
 	links := []sim.Link{
 		cable("quay", "hub", 10*ms, 500), cable("quay", "home", 2*ms, 20000),
@@ -53,7 +71,7 @@ func TestOtherMailPassesAThrong(t *testing.T) {
 		}
 		links = append(links, cable(nth(i), relay, 2*ms, 20000))
 	}
-	net := settled(t, 1, links...)
+	net := settled(t, seed, links...)
 	var offered []time.Duration
 	for range 30 {
 		for i := range senders {
@@ -64,12 +82,10 @@ func TestOtherMailPassesAThrong(t *testing.T) {
 		net.Send("home", offer("school", 200))
 		net.Run(500 * ms)
 	}
-	net.Run(2 * time.Second)
-	read, slowest := net.Inbox("school"), time.Duration(0)
-	for i, m := range read {
-		slowest = max(slowest, m.At-offered[i])
+	expectLetters(t, net, []identity.Name{"school"}, len(offered), 30*time.Second)
+	for i, m := range net.Inbox("school") {
+		took = append(took, (m.At - offered[i]).Round(ms))
 	}
-	if len(read) != len(offered) || slowest > 2*time.Second {
-		t.Errorf("%d of %d have arrived, the slowest after %s", len(read), len(offered), slowest)
-	}
+	slices.Sort(took)
+	return took
 }

@@ -2,7 +2,6 @@ package relay_test
 
 import (
 	"fmt"
-	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/relay"
-	"harborline.example/voltmesh/internal/node"
 )
 
 // chains joins each row of names with links of that delay.
@@ -42,9 +40,7 @@ func TestMailGetsPastARelayThatPassesOnNoBodies(t *testing.T) {
 						t.Fatal(err)
 					}
 					net.Settle(sim.SettleLimit)
-					net.Do("bad", func(n *node.Node, now time.Duration) {
-						strike((*relay.Relay)(reflect.ValueOf(n).Elem().FieldByName("relay").UnsafePointer()), now)
-					})
+					tamper(net, "bad", strike)
 					net.Run(time.Second)
 					for i := range 10 {
 						net.Send("a", mail.Offer{To: "z", Body: make([]byte, 100+i%2*8000)})

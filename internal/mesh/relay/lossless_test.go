@@ -142,15 +142,12 @@ func TestFloodedNameLosesNothingAndSlowsNobodyElse(t *testing.T) {
 
 // Each node of a ring sends more than any can hold to those a few steps on, so all gates close in a circle.
 func TestFullRingNeitherDropsNorDeadlocks(t *testing.T) {
-	const nodes, closeAt = 9, 2048
+	const nodes = 9
 	var links [][3]int
 	for i := range nodes {
 		links = append(links, [3]int{i, (i + 1) % nodes, 8000})
 	}
 	n := newNetwork(nodes, links...)
-	for _, s := range n.stations {
-		s.load.closeAt = closeAt
-	}
 	for i := range 2 * closeAt * nodes {
 		n.send(i%nodes, (i+2+i/nodes%3)%nodes)
 	}

@@ -1,0 +1,39 @@
+package survey
+
+import (
+	"testing"
+
+	"harborline.example/voltmesh/internal/knownissue"
+)
+
+// journal/late-on-thin-cuts.md has the causes of most.
+func TestSeedsThatAreKnownToFail(t *testing.T) {
+	const (
+		late    = "Mail across a slow or flooded link can be over 30 s late"
+		refused = "A flood can have mail refused that the network could carry"
+	)
+	for name, c := range map[string]struct {
+		issue string
+		seed  uint64
+		nodes int
+		calm  bool
+	}{
+		"a flood after a split":                  {late, 77002, 100, false},
+		"large letters share a bridge":           {"Large letters that share a slow link all end late", 62, 100, false},
+		"one bridge is full and its twin idles":  {late, 90, 100, false},
+		"look-ups fill a bridge":                 {late, 61002, 300, false},
+		"a crowd is judged by its strongest way": {refused, 121, 100, true},
+		"so is one stream":                       {refused, 77006, 100, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.Expect(t, c.issue)
+			p := NewPlan(c.seed, c.nodes)
+			if c.calm {
+				p.Weathers = nil
+			}
+			if r := p.Play(1); !r.Passed() {
+				t.Errorf("%s\n%+v", p, r.Problems)
+			}
+		})
+	}
+}
