@@ -12,6 +12,9 @@ this node's name, the checksums of 843aa44's cache (which begin with the certifi
 **What cannot be told.** A store of 245135b or e73af8b with none of these traces has no byte that depends on its own node's key or name. It is the same as
 this node's own store, with mail of which no friend has a copy.
 
+**A wrong turn.** At first the segments of a friend called `owner-0` passed for an owner's file, and the node refused its own store. `slow_start_relays_nothing.py`
+showed that, and `TestNoFriendsNamePassesForAFileOfTheStore` now does.
+
 **Tests.** `TestAStoreOpensOnlyForItsOwner`, `TestTheOwnerOfAReleasedStoreIsToldByItsTraces`, `TestNoCommandTakesAnotherKeysData`.
 
 **Cost.** Two inodes. A disk with none left names no owner until it has some.

@@ -51,7 +51,7 @@ func surveyData(dir string) (s survey, _ error) {
 			if store && entry.IsDir() {
 				folders = append(folders, filepath.Join(folders[0], name))
 			}
-			if strings.HasPrefix(name, ownerPrefix) {
+			if strings.HasPrefix(name, ownerPrefix) && !strings.Contains(name, ".") { // a friend's segment may begin so too
 				s.owners = append(s.owners, name)
 			}
 			s.mail = s.mail || store || name == AlertsDir || name == ConversationsFile

@@ -111,3 +111,15 @@ func TestAStoreOfAnEarlyReleaseWithNoTraceOfItsOwnerIsRefused(t *testing.T) {
 		t.Error("the shelter would take the clinic's mail")
 	}
 }
+
+func TestNoFriendsNamePassesForAFileOfTheStore(t *testing.T) {
+	t.Parallel()
+	r := start(t, newNode(t))
+	friends := []string{headsFile, "owner-0", reserveFile}
+	for _, name := range append(friends, disk.Own) {
+		r.add(name, []byte("mail"))
+	}
+	if r.reopen().expect(trusted); !slices.Equal(r.Logs()[1:], friends) {
+		t.Error(r.Logs())
+	}
+}
