@@ -10,6 +10,8 @@
 
 **Review of the prototype.** It had three holes, each now with a test. Giving up any friend voided the mail at all unknown ones, which is the usual storm. It went by place alone, so a branch on an image stayed void. And an unreachable safe mark cast doubt in every later catch-up.
 
+A throwaway random test of restores, late mounts and removals then found two more. A cursor that had read an entry got it again when it was listed again, so it now remembers how far it had come. And an entry that the late stretch had itself trimmed was not listed again, and so was lost.
+
 **Tests.** `internal/node/tails_test.go`, `TestMailAtAFriendThatACatchUpNeverAskedIsListedLate`. The six scripts hold on real processes.
 
 **Cost.** A term grows by about 15 bytes a boot, to 2 KB. Mail that turns up late is out of order, and a late letter that a later one has passed fails before its deadline.

@@ -161,15 +161,9 @@ func TestAnImageAndFullFriendsRepeatNothing(t *testing.T) {
 
 func TestARestoredNodeFindsAFriendThatNoOtherKnowsOf(t *testing.T) {
 	knownissue.Expect(t, "A restored node lacks the mail at a newer friend until that is added")
-	w := threeFriends(t)
-	w.lose("clinic", func(name identity.Name) { w.Forget(name, "c3") })
-	w.Run(resumption)
-	w.each(w.Kill, "c1", "c2")
-	w.Remember("clinic")
-	w.befriends("clinic")
+	w := withANewerFriend(t)
 	w.become(resumption, "delivered", w.write(0, "m2")...)
-	w.restart("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c3"); w.each(w.Start, "c1", "c2") })
-	w.opens("clinic")
+	w.restoreWithoutIt()
 	if read, err := w.page(new(string)); !slices.Equal(read, []string{"m1", "m2"}) {
 		t.Errorf("the inbox has %q, %v", read, err)
 	}

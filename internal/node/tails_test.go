@@ -189,3 +189,56 @@ func TestACursorOfALostTermMissesNothingOfALowerOneThatCameLater(t *testing.T) {
 		t.Errorf("the reader went on with %q, %v", read, err)
 	}
 }
+
+func TestAnEntryThatIsListedAgainIsSkippedByACursorThatHasHadIt(t *testing.T) {
+	t.Parallel()
+	for _, readsMeanwhile := range []bool{false, true} {
+		w := withANewerFriend(t)
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+		var cursor string
+		read, _ := w.page(&cursor)
+		w.become(resumption, "delivered", w.write(0, "m3")...)
+		w.restoreWithoutIt()
+		w.try("c1", labelled("clinic", "other", 0))
+		if w.Run(resumption); readsMeanwhile {
+			read = append(read, w.seen(&cursor)...)
+		}
+		w.Remember("clinic")
+		w.befriends("clinic")
+		w.Run(resumption)
+		if read = append(read, w.seen(&cursor)...); !slices.Equal(read, []string{"m1", "m2", "other", "m3"}) {
+			t.Errorf("the reader had %q", read)
+		}
+	}
+}
+
+// withANewerFriend has the clinic add c3 while its other friends are off. They hold m1.
+func withANewerFriend(t *testing.T) *towns {
+	w := threeFriends(t)
+	w.lose("clinic", func(name identity.Name) { w.Forget(name, "c3") })
+	w.Run(resumption)
+	w.each(w.Kill, "c1", "c2")
+	w.Remember("clinic")
+	w.befriends("clinic")
+	return w
+}
+
+func (w *towns) restoreWithoutIt() {
+	w.lose("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c3"); w.each(w.Start, "c1", "c2") })
+}
+
+func TestAnEntryThatALateStretchHasTrimmedIsListedAgain(t *testing.T) {
+	t.Parallel()
+	w := withANewerFriend(t)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	for range 10 { // they die at once, so the log is trimmed
+		w.try("clinic", labelled("home", "churn", mail.MaxBody))
+		w.Run(time.Second)
+	}
+	w.restoreWithoutIt()
+	w.try("c1", labelled("clinic", "other", 0))
+	w.reads(resumption, "m1", "other")
+	w.Remember("clinic")
+	w.befriends("clinic")
+	w.reads(resumption, "m1", "other", "m2")
+}

@@ -16,29 +16,23 @@ type Cursor [2]Position
 
 // A Position is the key of the last item that was passed. After a fork, a position on the node's own branch goes back
 // to where the branches part, as the lost branch is listed first. Also is then how far it had come on the own branch.
+// It is likewise how far it had come in a stretch that a catch-up missed, whose items may be listed again.
 type Position struct{ At, Also mark.Mark }
 
 // Passed reports whether a reader at this position has had the item.
 func (p Position) Passed(item *Item) bool {
-	return !p.At.Less(item.Key) || p.passedOnBranch(item.Key) || p.passedOnBranch(item.Alias)
+	return !p.At.Less(item.Key) || p.passedAside(item.Key) || p.passedAside(item.Alias)
 }
 
-func (p Position) passedOnBranch(key mark.Mark) bool {
-	return maillog.OnOwnBranch(key) && key.Term == p.Also.Term && key.Place <= p.Also.Place
-}
-
-func (p *Position) advance(key mark.Mark) {
-	p.At = key
-	if !key.Less(p.Also) {
-		p.Also = mark.Mark{}
-	}
+func (p Position) passedAside(key mark.Mark) bool {
+	return !key.None() && key.Term == p.Also.Term && key.Place <= p.Also.Place && maillog.OnOwnBranch(key) == maillog.OnOwnBranch(p.Also)
 }
 
 // Join moves the cursor on to wherever another has come.
 func (c *Cursor) Join(other Cursor) {
 	for n := range c {
 		c[n].Also = mark.Max(c[n].Also, other[n].Also)
-		c[n].advance(mark.Max(c[n].At, other[n].At))
+		c[n].At = mark.Max(c[n].At, other[n].At)
 	}
 }
 
@@ -110,7 +104,10 @@ func Parse(now time.Duration, log *maillog.Log, list List, text string) (Cursor,
 		ancestors = append(ancestors, r.Uint32())
 	}
 	for n := range c {
-		c[n].At = log.Rewind(c[n].At, ancestors)
+		at := log.Rewind(c[n].At, ancestors)
+		if c[n].At = at; log.Missed(at) {
+			c[n].Also = at
+		}
 	}
 	c = c.throughForks(log)
 	for n, p := range c {

@@ -11,7 +11,7 @@ import (
 )
 
 // An Item is listed under the key of its record. If both branches of a fork have it, it is listed once, and has the
-// key of the other record as its alias.
+// key of the other record as its alias. So has one that is listed again.
 type Item struct{ Key, Alias mark.Mark }
 
 // Listed returns the item itself. So a type that embeds an Item is a [Value].
@@ -90,7 +90,7 @@ func (f *Feed[T]) Read(log *maillog.Log, c *Cursor, visit func(series int, v T) 
 		}
 		v, passed := f[series].Items[next[series]], c[series].Passed(first)
 		next[series]++
-		c[series].advance(first.Key)
+		c[series].At = first.Key
 		if !passed && !visit(series, v) {
 			return false
 		}

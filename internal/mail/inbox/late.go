@@ -60,7 +60,7 @@ func (in *Inbox) listAgain(now time.Duration, v *verdict) {
 	if err != nil || c.entry == nil { // the store has broken, and the node is about to start again
 		return
 	}
-	c.alias, c.entry.age = none, c.entry.age+max(0, in.log.Clock(now)-c.entry.takenAt)
+	c.alias, c.entry.age = v.Key, c.entry.age+max(0, in.log.Clock(now)-c.entry.takenAt)
 	if again := in.write(now, v.from, &c); v.from.name != in.Name {
 		in.unkept = append(in.unkept, again)
 	}

@@ -32,9 +32,9 @@ type end struct {
 	doubted bool   // the term began an era, so a higher one may have come before it
 }
 
-// A tail is a stretch that turned up only after a later term had begun.
+// A tail is a stretch that turned up only after a later term had begun. It includes what its own trims replaced.
 type tail struct {
-	mark.Run
+	mark.Run           // of keys, whatever their boots
 	in       mark.Term // that first kept it
 	unplaced bool      // nothing shows that it was written before the terms in between
 }
@@ -77,12 +77,19 @@ func (t *term) waives(holder identity.Name, m mark.Mark) bool {
 // Late returns the term that first kept a mark, if that was not the next after its own, and otherwise 0. It also
 // reports whether the mark may have been made after the terms in between.
 func (l *Log) Late(m mark.Mark) (keptIn mark.Term, unplaced bool) {
+	key := l.Key(m)
 	for _, t := range l.state.term.tails {
-		if t.Has(m) {
+		if key.Boot = t.Boot; t.Has(key) {
 			return t.in, t.unplaced
 		}
 	}
 	return 0, false
+}
+
+// Missed reports whether a key is of a stretch that some catch-up did not see.
+func (l *Log) Missed(key mark.Mark) bool {
+	keptIn, _ := l.Late(MarkOf(key))
+	return key.Boot != 0 && (keptIn != 0 || l.state.term.unseen(MarkOf(key)))
 }
 
 // Ancestors returns the few boots before that of a key, the latest first, as far as they are known.
@@ -148,29 +155,43 @@ func (e *evidence) keepTails(c *choice, unseen []*finding) {
 func (e *evidence) keepTail(c *choice, all []*finding) {
 	newest, boots, tip := &c.newest, e.found.boots, all[len(all)-1]
 	list := slices.DeleteFunc(slices.Clone(all), func(f *finding) bool { return !boots.leadsTo(f.End(), tip.End()) })
-	branches := list[0].Place <= newest.end(tip.Term).place
-	if branches && slices.ContainsFunc(newest.forks, func(f Fork) bool { return f.term == tip.Term }) {
-		list = nil
+	fork, end := Fork{term: tip.Term, place: list[0].Place}, newest.end(tip.Term).place
+	for _, f := range list {
+		fork.boots = append(fork.boots, f.Boot)
 	}
-	whole, fork := len(list) == len(all), Fork{term: tip.Term, place: all[0].Place}
+	unplaced := false
+	for m := tip.End(); newest.unseen(m); m = boots.before(m) {
+		birth, born := boots[bootOf{m.Term, m.Boot}]
+		fork.boots = append(fork.boots, m.Boot)
+		if last := newest.lastOf(m.Term, m.Boot); last > 0 {
+			fork.place = min(fork.place, last+1)
+			break
+		}
+		if unplaced = !tip.fetched && !e.sign.atBoot; !born || birth.place > m.Place {
+			break
+		}
+		m.Place, fork.place = birth.place, min(fork.place, birth.place)
+	}
+	whole, keys := len(list) == len(all), mark.Run{Mark: mark.Mark{Term: tip.Term, Place: end + 1, Boot: tip.Boot}, Last: tip.Last}
+	switch {
+	case fork.place > end:
+	case slices.ContainsFunc(newest.forks, func(f Fork) bool { return f.term == tip.Term }):
+		whole, list = false, nil
+	default:
+		fork.boots = slices.Compact(slices.Sorted(slices.Values(fork.boots)))
+		c.proposal.forks, unplaced = append(c.proposal.forks, fork), true
+		keys.Place, keys.Last = fork.place+ownBranch, tip.Last+ownBranch
+	}
 	for i, f := range list {
 		before := boots.before(f.Mark)
 		whole = whole && (!newest.unseen(before) || i > 0 && list[i-1].End() == before)
-		if !slices.Contains(fork.boots, f.Boot) {
-			fork.boots = append(fork.boots, f.Boot)
-		}
 		// With no doubt since, what no friend has was never Safe.
 		if c.kept = append(c.kept, f); !e.holds(newest, f) && newest.era <= f.Term {
 			c.proposal.unsafe.Add(f.Run)
 		}
 	}
-	for _, run := range marksOf(list) {
-		unplaced := branches || !tip.fetched && !e.sign.atBoot && newest.lastOf(run.Term, run.Boot) == 0
-		c.proposal.tails = append(c.proposal.tails, tail{run, c.proposal.id, unplaced})
-	}
-	if branches && list != nil {
-		fork.place = list[0].Place
-		c.proposal.forks = append(c.proposal.forks, fork)
+	if list != nil {
+		c.proposal.tails = append(c.proposal.tails, tail{keys, c.proposal.id, unplaced})
 	}
 	if !whole {
 		e.doubts("only a part is left of some mail that turned up late")
@@ -209,7 +230,7 @@ func (e *evidence) widen(c *choice) {
 		}
 	}
 	for _, old := range newest.tails {
-		if t.kept.Has(old.End()) {
+		if t.kept.Has(MarkOf(old.End())) {
 			t.tails = append(t.tails, old)
 		}
 	}
