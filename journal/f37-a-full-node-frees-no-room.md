@@ -8,6 +8,7 @@
 | `full_disk_small_ack_frees_nothing` | A full log was trimmed only once an eighth of it was dead. | It goes round once the waste has grown by a sixty-fourth, until there is room. | `TestALittleThatHasDiedGivesAFullDiskRoom` |
 | `reserve_is_useless_when_root_fills_ext4` | The reserve was given to the file system, which kept it for root. | Three quarters of it are files that become segments by a rename. If freed blocks do not come back, the store frees no more and recycles its segments. | `TestRoomComesBackWhenNoFreedBlockDoes` |
 | `no_inodes_log_fills_the_disk` | The last segment grew on, and only whole segments are freed. | The same files have inodes. | `TestRoomComesBackWithNoInodeLeft` |
+| `full_hub_stops_its_friends_mail` (of F38) | Each friend's last segment pinned up to 256 KiB of the reserve with dropped records. | Friends' segments are small while the reserve is in use. | `TestWhatFriendsHaveDroppedDoesNotPinTheReserve` |
 
 **Why friends need nothing new.** A batch that is trimmed before it is Safe can reach no friend, which is just the state of a batch that fits at none.
 So a safe mark must cover the floor before the log is Safe past it, and every trim waits until all before it is Safe. Letting Safe jump to the trim

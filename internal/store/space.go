@@ -86,6 +86,17 @@ func (s *space) step(small bool) int64 {
 	return max(s.segment/stepsInSegment/s.block, 1) * s.block
 }
 
+// segmentFor is the size of a log's segments. Those of friends are small while the reserve is in use, since each
+// friend may keep a whole one of dropped records.
+func (s *space) segmentFor(log string) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if log != disk.Own && s.free < s.reserve {
+		return max(s.segment/stepsInSegment, s.block)
+	}
+	return s.segment
+}
+
 func (s *space) held() int64 { return holds(s.files.path(reserveFile)) + s.stock.bytes.Load() }
 
 // measure is called with changing held, so that no block is counted twice.

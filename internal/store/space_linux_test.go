@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -259,5 +260,22 @@ func takeInodes(dir string) {
 			return
 		}
 		file.Close()
+	}
+}
+
+func TestWhatFriendsHaveDroppedDoesNotPinTheReserve(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	node := withSign(t, mount(t, t.TempDir(), "48m"))
+	r := start(t, node)
+	fill(t, node)
+	for round := range uint64(60) {
+		for friend := range 24 {
+			must(t, r.do(fmt.Sprint("home-", friend), disk.Write{Append: numbered(1, 2000), DropBelow: round + 1}))
+		}
+	}
+	if room := r.freshRoom(); room.Free < -room.Reserve/4 {
+		t.Error(room)
 	}
 }

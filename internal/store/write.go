@@ -94,10 +94,10 @@ func (s *Store) append(before log, records [][]byte) (log, error) {
 	l := before
 	for len(records) > 0 {
 		var err error
-		n := fitting(records, s.roomIn(l.tail)-l.tail.size)
+		n := fitting(records, s.roomIn(l)-l.tail.size)
 		if n == 0 || !l.hasTail() {
 			l, err = s.beginSegment(l, records[0])
-			n = max(1, fitting(records, s.roomIn(l.tail)))
+			n = max(1, fitting(records, s.roomIn(l)))
 		}
 		if err == nil {
 			err = s.extend(&l, records[:n])
@@ -113,12 +113,12 @@ func (s *Store) append(before log, records [][]byte) (log, error) {
 	return l, nil
 }
 
-// roomIn returns the size up to which a tail takes records.
-func (s *Store) roomIn(tail segment) int64 {
-	if tail.name == "" || !s.space.hoarding.Load() {
-		return s.space.segment
+// roomIn returns the size up to which a log's tail takes records.
+func (s *Store) roomIn(l log) int64 {
+	if !l.hasTail() || !s.space.hoarding.Load() {
+		return s.space.segmentFor(l.name)
 	}
-	length := holds(s.files.path(tail.name))
+	length := holds(s.files.path(l.tail.name))
 	return length - blockFraming(length)
 }
 

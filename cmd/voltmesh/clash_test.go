@@ -1,0 +1,34 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/knownissue"
+)
+
+func TestANodeWhoseCertificateClashesIsTold(t *testing.T) {
+	knownissue.Expect(t, "A node is not told that its new certificate clashes with another")
+	authority := newAuthority(t)
+	hub := enroll(authority, "hub")
+	befriend(hub, enroll(authority, "clinic"))
+	backup := place{t, t.TempDir()}
+	check(t, os.CopyFS(backup.dir, os.DirFS(authority.dir)))
+	hub.do("announce", authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")))
+
+	// The authority has gone back to its backup, and replaces the name again.
+	clinic := &member{place: place{t, t.TempDir()}, name: "clinic", listen: freeAddress()}
+	request := clinic.do("init", "clinic", "--listen", clinic.listen, "--api", freeAddress())
+	clinic.do("join", backup.do("network", "enroll", "--replace", request))
+	clinic.do("friend", "add", hub.do("friend", "card", "--address", hub.listen))
+	var err error
+	clinic.api, err = client.Open(clinic.dir)
+	check(t, err)
+	t.Cleanup(clinic.kill)
+	hub.start()
+	clinic.start()
+	eventually(t, "the hub to see the clash", func() bool { return strings.Contains(hub.log.String(), "has revoked clinic") })
+	eventually(t, "the clinic to be told", func() bool { return strings.Contains(clinic.log.String(), "has taken the name") })
+}
