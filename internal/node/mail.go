@@ -52,3 +52,6 @@ func (n *Node) Ack(now time.Duration, cursor string, done func(error)) { n.mail.
 func (n *Node) GiveUp(now time.Duration, friend identity.Name) error {
 	return n.mail.GiveUp(now, friend)
 }
+
+// Stopping comes before an orderly stop. The write that the next Advance begins, if any, should be waited for.
+func (n *Node) Stopping() { n.mail.Stopping() }

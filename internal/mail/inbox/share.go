@@ -23,10 +23,12 @@ type division struct {
 type turn struct {
 	timers.Timer
 	visit *visit
+	place time.Duration // which it keeps while there is no room
 	end   time.Duration // of its last letter
 }
 
 const (
+	firstPlace = -1 // of urgent mail
 	nearWeight = 64 * flow.MostFar
 	// Up to this many senders get equal shares. Among more, an equal share is too little for ordinary mail.
 	throng = 100
@@ -46,8 +48,8 @@ func (d *division) setFar(v *visit, far int) {
 }
 
 func (d *division) placeOf(v *visit, h *held) time.Duration {
-	if h.entry.urgent {
-		return 0
+	if v.hurried(h) {
+		return firstPlace
 	}
 	start := max(d.served, v.turn.end)
 	v.turn.end = start + time.Duration((len(h.entry.body)+entryOverhead)*v.far)

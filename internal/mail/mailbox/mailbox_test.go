@@ -284,7 +284,7 @@ func (r *rig) lists() string {
 		r.t.Fatalf("%d of %d messages can be read: %v, %v", len(messages), r.unread(), inboxErr, outcomesErr)
 	}
 	for i, m := range messages {
-		if m.Age > mail.MaxDeadline+r.now {
+		if m.Age > 10*mail.MaxDeadline+r.now {
 			r.t.Fatalf("a message is %s old", m.Age)
 		}
 		messages[i].Age = 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
@@ -32,5 +33,57 @@ func TestALetterWhoseDeadlinePassesDuringAStartIsNotTaken(t *testing.T) {
 		if r.run(time.Second); r.unread() != want {
 			t.Errorf("with %s left, %d were taken", left, r.unread())
 		}
+	}
+}
+
+func (r *rig) wantAge(least, most time.Duration) {
+	r.t.Helper()
+	if list, _, err := r.own.box.Inbox(r.now, "", 1); err != nil || len(list) != 1 || list[0].Age < least || list[0].Age > most {
+		r.t.Errorf("%+v, %v; want an age from %s to %s", list, err, least, most)
+	}
+}
+
+func TestAnAgeCountsTheWaitForANodeToOpen(t *testing.T) {
+	r := newRig(t)
+	r.own.boot(r.own.Memory, disk.Origin{})
+	r.own.box.Receive(r.now, post.Datagram{From: "far", Payload: encodeRequest(letter.Request{Items: []letter.Item{{Number: number(1), Age: time.Second}}})})
+	r.now += 45 * time.Second
+	r.run(time.Second)
+	r.wantAge(47*time.Second, 47*time.Second)
+}
+
+// That is a pause of either end or of a relay, or a long queue.
+func TestAnAgeCountsTheTimeOnTheWay(t *testing.T) {
+	r := newRig(t)
+	r.holdsBodies = true
+	r.pal.offer("own", 1, time.Hour)
+	r.run(20 * time.Second)
+	r.own.give(r.held[0])
+	r.run(time.Second)
+	r.wantAge(21*time.Second-2*time.Millisecond, 21*time.Second)
+}
+
+func TestAStepOfTheClockIsWrittenBeforeAStop(t *testing.T) {
+	r := newRig(t)
+	r.own.offer("far", 1, time.Hour)
+	r.run(time.Minute)
+	r.own.step = 2 * time.Hour
+	r.own.box.Stopping()
+	r.own.advance()
+	r.own.boot(r.own.Clone(), disk.Origin{})
+	if r.run(time.Second); r.own.box.Status(r.now).Pending != 1 {
+		t.Errorf("%+v", r.own.box.Status(r.now))
+	}
+}
+
+func TestAClockThatIsSetForwardWhileTheNodeIsOffFailsNoMail(t *testing.T) {
+	knownissue.Expect(t, "A clock that is set forward while a node is off fails its waiting mail early")
+	r := newRig(t)
+	r.own.offer("far", 1, time.Hour)
+	r.run(time.Minute)
+	r.own.step = 2 * time.Hour
+	r.own.boot(r.own.Clone(), disk.Origin{})
+	if r.run(time.Second); r.own.box.Status(r.now).Pending != 1 {
+		t.Errorf("%+v", r.own.box.Status(r.now))
 	}
 }

@@ -69,7 +69,8 @@ func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 // late reports whether a deadline has passed so that no state can be shown until that is stored. Pending would be late, or
 // follow a lapse that was lost with a disk. Unconfirmed might not outlast a restart in 1970.
 func (o *Outbox) late(now, due time.Duration) bool {
-	return due <= o.opened || o.log.Clock(now) >= due && o.log.Failing()
+	const patience = 1500 * time.Millisecond // for the disk
+	return due <= o.opened || o.log.Clock(now) >= due+patience || o.log.Clock(now) >= due && o.log.Failing()
 }
 
 func (o *Outbox) unsure(m *message) bool {
@@ -115,14 +116,20 @@ func (o *Outbox) IDOf(offer *mail.Offer) string { return o.id(&message{tag: o.ta
 
 // Outcomes returns at most limit changes of state, and moves the cursor past them.
 func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err error) {
+	listed := *c
 	unsure := o.events.Read(o.log, c, func(series int, e *event) bool {
-		m := e.of
+		m, before := e.of, len(list)
 		if late := m.lapse; series == finals && late != nil && !c[lapses].Passed(&late.Item) {
 			list = append(list, o.outcome(m, lapses)) // it was written after the outcome, and comes before it
 		}
 		if !m.forgotten && (series == lapses || m.verdict != abandoned) && (series == finals || m.final == nil || !c[finals].Passed(&m.final.Item)) {
 			list = append(list, o.outcome(m, series))
 		}
+		if len(list) > limit && before > 0 { // the two go on the next page
+			list, *c = list[:before], listed
+			return false
+		}
+		listed = *c
 		return len(list) < limit
 	})
 	if unsure && len(list) == 0 {

@@ -1,0 +1,96 @@
+package outbox
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/logtest"
+)
+
+func (s *script) state(n int) (mail.Outcome, error) {
+	return s.o.Sent(s.Now, letter.ID(logtest.Owner, s.numbers[n], letter.Tag{}))
+}
+
+func (s *script) stall(stalled bool, friends ...int) {
+	for _, i := range friends {
+		s.Friends[i].Stalled = stalled
+	}
+}
+
+func TestALetterIsNotPendingPastItsDeadlineOnADiskThatHangs(t *testing.T) {
+	s := newScript(t)
+	s.offer(1, 1, time.Second)
+	s.Own.Stalled = true
+	s.Wait(3*time.Second - 2*time.Millisecond)
+	if outcome, err := s.state(1); !errors.Is(err, mail.ErrCatchingUp) {
+		t.Errorf("%+v, %v", outcome, err)
+	}
+}
+
+// Each outcome still waits for its second copy at the deadline, and so is listed with that.
+func TestAPageOfOutcomesKeepsItsLimit(t *testing.T) {
+	s := newScript(t)
+	s.offer(3, 1, time.Second)
+	s.stall(true, 1, 2)
+	s.say(letter.Taken, 1, 2, 3)
+	s.Wait(5 * time.Second)
+	var c feed.Cursor
+	for all := 0; all < 6; {
+		list, err := s.o.Outcomes(&c, 3)
+		if all += len(list); err != nil || len(list) == 0 || len(list) > 3 || all > 6 {
+			t.Fatalf("a page has %v, %v", list, err)
+		}
+	}
+}
+
+func TestAnOfferCountsItsOwnCopiesIfItsOutcomeComesFirst(t *testing.T) {
+	s := newScript(t)
+	s.Friends[2].Dark = true
+	s.Wait(time.Minute)
+	var accepted mail.Accepted
+	s.o.Send(s.Now, s.Now, &mail.Offer{To: "far", Deadline: time.Hour}, func(a mail.Accepted, _ error) { accepted = a })
+	m := s.o.queueOf("far").open.first
+	s.Log.Flush(s.Now) // so the outcome is in a later batch
+	s.o.Receive(s.Now, "far", &letter.Answer{Reports: []letter.Report{{Number: m.number, Verdict: letter.Taken}}})
+	if s.Wait(time.Second); accepted.Copies != 3 {
+		t.Errorf("%+v", accepted)
+	}
+}
+
+func TestARestartKeepsTheTrickleOfASilentName(t *testing.T) {
+	s := newScript(t)
+	s.deaf = true
+	offer := func() error {
+		s.o.SlowestLink = 1000
+		s.Wait(time.Second)
+		_, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: "far", Body: make([]byte, 1400), Deadline: time.Hour})
+		return err
+	}
+	for range 400 {
+		offer()
+	}
+	s.Now = time.Second // as a new process counts
+	s.restart()
+	if err := offer(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFailureIsShownOnTimeAfterARestart(t *testing.T) {
+	knownissue.Expect(t, "A message's state can be unavailable for some seconds after a restart")
+	s := newScript(t)
+	s.offer(1, 1, time.Second)
+	s.Wait(time.Second / 2)
+	s.stall(true, 0, 1, 2)
+	s.say(letter.Refused, 1)
+	s.Boot(s.Own.Memory, disk.Origin{})
+	if outcome, err := s.state(1); err != nil || outcome.State != mail.Failed {
+		t.Errorf("3 s after the start: %+v, %v", outcome, err)
+	}
+}
