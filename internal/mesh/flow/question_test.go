@@ -1,0 +1,46 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestARetryRepeatsTheOldestCargoBehindAnyQuestions(t *testing.T) {
+	var p Path[int]
+	var lost []int
+	p.Asked(time.Second, 1, 8, 0)
+	p.Sent(time.Second, 2, 100, 2)
+	p.Sent(time.Second, 3, 100, 3)
+	if p.Retry(func(c int) { lost = append(lost, c) }); !slices.Equal(lost, []int{0, 2}) {
+		t.Errorf("%v go again", lost)
+	}
+}
+
+func TestAnAnswerToAQuestionShowsNoBodyToBeLost(t *testing.T) {
+	var p Path[int]
+	p.Sent(time.Second, 1, 100, 1)
+	p.Asked(time.Second+time.Millisecond, 2, 8, 0)
+	p.Acked(time.Second+2*time.Millisecond, []uint32{2}, false, Share{}, func(int) {})
+	if !p.Expire(time.Second+firstTimeout, func(int) {}) || p.Idle() {
+		t.Error("the body was given up, and did not time out")
+	}
+}
+
+func TestANameThatAnswersOnlyQuestionsGetsOneDatagramAtATime(t *testing.T) {
+	var p Path[int]
+	now := time.Second
+	for serial := uint32(0); serial < 20; serial += 2 {
+		p.Sent(now, serial, 100, 1)
+		if serial > 0 && p.SendAt(false) <= now {
+			t.Fatalf("a second datagram may follow number %d", serial)
+		}
+		for !p.Probing() {
+			now = p.Due()
+			p.Expire(now, func(int) {})
+		}
+		p.Asked(now, serial+1, 8, 0)
+		now += time.Millisecond
+		p.Acked(now, []uint32{serial + 1}, false, Share{}, func(int) {})
+	}
+}
