@@ -44,3 +44,13 @@ func TestANameThatAnswersOnlyQuestionsGetsOneDatagramAtATime(t *testing.T) {
 		p.Acked(now, []uint32{serial + 1}, false, Share{}, func(int) {})
 	}
 }
+
+func TestAVeryLongPathDoesNotTimeOutOnEveryDatagram(t *testing.T) {
+	const roundTrip = 12 * time.Second
+	var p Path[int]
+	p.Asked(0, 1, 8, 0)
+	p.Acked(roundTrip, []uint32{1}, false, Share{}, func(int) {})
+	if p.Sent(roundTrip, 2, 100, 1); p.Due() <= 2*roundTrip {
+		t.Errorf("it times out after %s", p.Due()-roundTrip)
+	}
+}
