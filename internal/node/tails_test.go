@@ -206,6 +206,8 @@ func TestAnEntryThatIsListedAgainIsSkippedByACursorThatHasHadIt(t *testing.T) {
 		w.Remember("clinic")
 		w.befriends("clinic")
 		w.Run(resumption)
+		w.churnClinic()
+		w.lose("clinic", w.Wipe)
 		if read = append(read, w.seen(&cursor)...); !slices.Equal(read, []string{"m1", "m2", "other", "m3"}) {
 			t.Errorf("the reader had %q", read)
 		}
@@ -231,14 +233,19 @@ func TestAnEntryThatALateStretchHasTrimmedIsListedAgain(t *testing.T) {
 	t.Parallel()
 	w := withANewerFriend(t)
 	w.become(resumption, "delivered", w.write(0, "m2")...)
-	for range 10 { // they die at once, so the log is trimmed
-		w.try("clinic", labelled("home", "churn", mail.MaxBody))
-		w.Run(time.Second)
-	}
+	w.churnClinic()
 	w.restoreWithoutIt()
 	w.try("c1", labelled("clinic", "other", 0))
 	w.reads(resumption, "m1", "other")
 	w.Remember("clinic")
 	w.befriends("clinic")
 	w.reads(resumption, "m1", "other", "m2")
+}
+
+// churnClinic has the clinic trim its log.
+func (w *towns) churnClinic() {
+	for range 10 {
+		w.try("clinic", labelled("home", "churn", mail.MaxBody))
+		w.Run(time.Second)
+	}
 }

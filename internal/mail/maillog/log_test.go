@@ -1,6 +1,9 @@
 package maillog
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestAStartWaitsItsWholeTimeForALinkedFriend(t *testing.T) {
 	l := &Log{openAt: openAfterBoot, heard: true, heardAt: ms}
@@ -11,5 +14,17 @@ func TestAStartWaitsItsWholeTimeForALinkedFriend(t *testing.T) {
 	}
 	if slow.up = true; l.opensAt() != openAfterBoot {
 		t.Errorf("with its link up, the log opens at %s", l.opensAt())
+	}
+}
+
+func TestARetryComesSoonerOnceALinkIsKnownToBeFaster(t *testing.T) {
+	l := &Log{}
+	l.copier.row = &l.row
+	f := l.roster.add(0, "a")
+	l.LinkChanged(0, "a", true, 10*time.Minute, 1000, true)
+	f.retry(0, false)
+	l.LinkChanged(time.Second, "a", true, ms, 1000, true)
+	if f.retryAt > 2*lastRetry {
+		t.Errorf("it tries again at %s", f.retryAt)
 	}
 }

@@ -14,14 +14,17 @@ import (
 // A catch-up rules only on what it saw. A stretch of an earlier term can turn up later: at a friend that it did not know
 // of, on a disk that was not mounted, or on an image. That closes the node, and the next catch-up keeps it as a tail.
 
-// mostBoots bounds those that a term remembers of earlier terms.
-const mostBoots = 128
+// Bounds on what a term remembers of earlier ones. Cursors need a tail also once it is trimmed.
+const (
+	mostBoots = 128
+	mostTails = 16
+)
 
 // A horizon is how far the catch-ups so far have seen the earlier terms. Earlier releases wrote none.
 type horizon struct {
 	ends  []end    // by term
 	boots mark.Set // from place 1 to the last of each boot
-	tails []tail
+	tails []tail   // the latest first
 }
 
 // An end is the last place that was seen of a term.
@@ -229,11 +232,7 @@ func (e *evidence) widen(c *choice) {
 			end.vague, t.boots = max(end.vague, run.Last), slices.DeleteFunc(t.boots, func(r mark.Run) bool { return r == run })
 		}
 	}
-	for _, old := range newest.tails {
-		if t.kept.Has(MarkOf(old.End())) {
-			t.tails = append(t.tails, old)
-		}
-	}
+	t.tails = slices.Concat(t.tails, newest.tails[:min(len(newest.tails), mostTails)])
 }
 
 func (h *horizon) append(b []byte) []byte {
