@@ -48,7 +48,7 @@ func CheckOwner(nodeDir string, owner identity.Certificate) error {
 	case ours:
 	case sender != "" && sender != owner.Name:
 		return folder.Foreign(nodeDir, "the mail of another node, "+string(sender))
-	case mail && others:
+	case mail && others && !exists(filepath.Join(data, FormatFile)): // a later cache may begin its checksums otherwise
 		return folder.Foreign(nodeDir, "the mail of another node, or of other keys")
 	case mail && hasSign(nodeDir, folder.NeverRunFile):
 		return fmt.Errorf("%w. If it is this node's after all, remove %s", folder.Foreign(nodeDir, "mail, though this node's key has never run"),
