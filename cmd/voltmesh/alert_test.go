@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -92,4 +93,16 @@ func TestAnAlertOfTheLastReleaseGoesOn(t *testing.T) {
 	eventually(t, "the file to go", func() bool { _, err := os.Stat(whole); return err != nil })
 	a.do("send", "c", "after", "--wait")
 	c.expectInbox("a: before", "[urgent] a: boil water", "a: after")
+}
+
+func TestAnInterruptedListThatTheNodeHasForgottenIsNotCalledDelivered(t *testing.T) {
+	t.Parallel()
+	m := line(t, 1)[0]
+	run, err := beginRun(m.dir, "node-0\n", []byte("evacuate"))
+	check(t, errors.Join(err, run.started(client.AlertPrefix+"forgotten")))
+	args := []string{"send", "--to-list", writeList(t, "node-0"), "evacuate", "--wait"}
+	m.refuses("nothing was sent now", args...)
+	m.expectInbox()
+	m.do(args...)
+	m.expectInbox("node-0: evacuate")
 }

@@ -50,6 +50,9 @@ func (s *server) sendBatch(r *http.Request) (any, error) {
 	for i, m := range batch.Messages {
 		key := textproto.TrimString(m.Key) // as a header is, so that it is the same key in both calls
 		offers[i] = mail.Offer{To: identity.Name(m.To), Body: m.Body, IdempotencyKey: key, Deadline: terms.Deadline, Urgent: terms.Urgent, Batch: together}
+		if key == "" && m.Key != "" {
+			return nil, badRequest("message %d: its key is blank", i+1)
+		}
 		if strings.ContainsRune(m.Key, utf8.RuneError) { // JSON puts that for any bad byte, so two keys could become one
 			return nil, badRequest("message %d: its key is not UTF-8", i+1)
 		}

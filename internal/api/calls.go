@@ -50,9 +50,7 @@ func (s *server) sent(r *http.Request) (any, error) {
 		outcome, err = s.backend.Sent(r.PathValue("id"))
 		return outcome.State != mail.Pending, err
 	})
-	if err != nil {
-		return withoutRecord(r.PathValue("id"), err)
-	}
+	outcome, err = mail.WithoutRecord(r.PathValue("id"), outcome, err)
 	return outcomeJSON(outcome), err
 }
 

@@ -26,7 +26,8 @@ func (s *server) cancel(r *http.Request, book *conversation.Book) (any, error) {
 	}
 	outcome, err := book.Cancel(r.PathValue("id"))
 	if err != nil {
-		return withoutRecord(r.PathValue("id"), err)
+		outcome, err = mail.WithoutRecord(r.PathValue("id"), outcome, err)
+		return outcomeJSON(outcome), err
 	}
 	// The cancel is written, so a later error must not pass for a refusal. The answer is then the latest that is known.
 	poll(r, s.backend.OutcomeGrowth, func() (bool, error) {

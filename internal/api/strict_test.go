@@ -14,6 +14,7 @@ func TestARequestIsReadWhollyOrRefused(t *testing.T) {
 		{"alerts", `{"list": "a", "body": null}`, "is missing"},
 		{"alerts", `{"list": "a", "body": "", "List": "b"}`, "given twice"},
 		{"alerts", `{"list": "a", "body": ""} {"list": "b", "body": ""}`, "after the end"},
+		{"batch", `{"messages": [{"to": "a", "key": " "}]}`, "blank"},
 		{"batch", `{"messages": [{"to": "a", "urgent": true}]}`, "unknown field"},
 		{"batch", `{"messages": [{"to": "a"}, {"to": "a", "to": "b"}]}`, "given twice"},
 		{"batch", "{\"messages\": [{\"to\": \"a\", \"key\": \"\xff\"}]}", "not UTF-8"},

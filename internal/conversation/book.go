@@ -7,6 +7,7 @@ package conversation
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"harborline.example/voltmesh/client"
@@ -65,6 +67,7 @@ type Book struct {
 	edition string // new whenever an offset may have changed its meaning
 	grown   chan struct{}
 	contents
+	unsaved    []line // marks of reading that a full disk has not taken yet
 	atEnd      bool   // the copying has reached the inbox's end since the cursor last went back
 	erasedTo   string // copying never begins before this cursor
 	trouble    error  // why the latest write failed
@@ -95,7 +98,15 @@ func (b *Book) MarkRead(with string, ids []string) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	return diskError(b.write(line{Entry: client.Entry{Kind: kindNote, With: with}, ShownIDs: ids}))
+	mark := line{Entry: client.Entry{Kind: kindNote, With: with}, ShownIDs: ids}
+	err := b.write(mark)
+	if !errors.Is(err, syscall.ENOSPC) {
+		return diskError(err)
+	}
+	// Only what is read can be freed or erased, which is how the disk gets room again.
+	b.note(mark)
+	b.unsaved, b.edition = append(b.unsaved, mark), rand.Text()
+	return nil
 }
 
 func diskError(err error) error {

@@ -43,7 +43,7 @@ func (b *Book) Unsay(offer mail.Offer) (mail.Outcome, error) {
 	if errors.Is(err, mail.ErrNoSuchID) {
 		outcome, err = b.forestall(id, offer)
 	}
-	if err == nil && b.enter(lines...) != nil {
+	if outcome, err = mail.WithoutRecord(id, outcome, err); err == nil && b.enter(lines...) != nil {
 		err = context.Canceled
 	}
 	return outcome, err

@@ -60,3 +60,27 @@ func TestAMessageThatRanOutOfTimeIsNotEnteredAsCancelled(t *testing.T) {
 	check(t, errors.Join(err, b.copyOutcomes()))
 	expect(t, b, "sent x", "outcome failed expired")
 }
+
+// unsure is a mailbox that may have lost what it has no record of.
+type unsure struct {
+	*fake
+	cause error
+}
+
+func (u unsure) Sent(string) (mail.Outcome, error)   { return mail.Outcome{}, u.cause }
+func (u unsure) Cancel(string) (mail.Outcome, error) { return mail.Outcome{}, u.cause }
+
+func TestWhatMayBeLostIsNotCalledNeverTaken(t *testing.T) {
+	b, f := newBook(t)
+	check(t, errors.Join(b.Begin(), say(b, "waits")))
+	offer := mail.Offer{To: "b", Body: []byte("x"), IdempotencyKey: "x"}
+	b.mailbox = unsure{f, mail.ErrNoSuchIDYet}
+	if _, err := b.Unsay(offer); !errors.Is(err, mail.ErrCatchingUp) || b.copyOutcomes() == nil {
+		t.Errorf("before a friend has answered: %v", err)
+	}
+	expect(t, b, "sent waits")
+	b.mailbox = unsure{f, mail.ErrMayBeLost}
+	if outcome, err := b.Unsay(offer); err != nil || outcome.Reason != mail.Unknown {
+		t.Errorf("got %+v, %v", outcome, err)
+	}
+}

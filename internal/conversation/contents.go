@@ -60,6 +60,9 @@ func (b *Book) load() {
 		b.note(l)
 		return true
 	})
+	for _, mark := range b.unsaved {
+		b.note(mark)
+	}
 	for _, key := range listed {
 		if !b.received[key] {
 			b.lost[key] = true
@@ -199,9 +202,11 @@ func (b *Book) write(lines ...line) error {
 		return err
 	}
 	defer b.grew()
+	lines = slices.Concat(b.unsaved, lines)
 	if b.trouble = b.file.append(lines); b.trouble != nil {
 		return b.trouble
 	}
+	b.unsaved = nil
 	for _, l := range lines {
 		b.note(l)
 	}

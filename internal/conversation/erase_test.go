@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -188,5 +189,22 @@ func TestAWaitingMessageOutlastsAnyHistory(t *testing.T) {
 	}
 	if check(t, b.Remove("b")); f.outcomes["waits"].State != mail.Failed || b.edition == edition {
 		t.Errorf("it is %+v after its conversation was removed", f.outcomes["waits"])
+	}
+}
+
+func TestOnAFullDiskMailCanStillBeReadAndFreed(t *testing.T) {
+	b, f := newBook(t)
+	check(t, b.Begin())
+	f.arrive("one", "two")
+	check(t, b.copyInbox())
+	syncFile = func(*os.File) error { return syscall.ENOSPC }
+	err := b.MarkRead("b", []string{"0"})
+	syncFile = (*os.File).Sync
+	b.load() // as after an erasure that did not fit
+	if cursor, failure := b.ReadCursor(); cursor != "1" || errors.Join(err, failure) != nil {
+		t.Errorf("the cursor is %q: %v, %v", cursor, err, failure)
+	}
+	if check(t, b.MarkRead("b", []string{"1"})); len(b.reopen().unread) != 0 {
+		t.Error("the first mark was not saved once there was room")
 	}
 }

@@ -114,7 +114,7 @@ func (b *Book) copyOutcomes() (err error) {
 	var lines []line
 	for id, reason := range b.open {
 		outcome, failure := b.mailbox.Sent(id)
-		if errors.Is(failure, mail.ErrNoSuchID) {
+		if errors.Is(failure, mail.ErrNoSuchID) && !errors.Is(failure, mail.ErrNoSuchIDYet) {
 			outcome = mail.Outcome{State: mail.Failed, Reason: mail.Unknown}
 		} else if failure != nil {
 			err = failure

@@ -254,3 +254,32 @@ func TestALongAlertHoldsUpNoOtherUrgentMail(t *testing.T) {
 	w.startAlert(urgentAlert("short", 10))
 	w.reads(resumption, "alone", "short")
 }
+
+// The first alert's letter to the clinic is written after the second alert was accepted, and is no later letter for that.
+func TestAForgottenAlertCancelsNoLaterOne(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 10_000)
+	w.startAlert(urgentAlert("first", 130))
+	w.startAlert(urgentAlert("second", 600))
+	w.clinicBecomes(resumption, "first", "unsent", "pending", "delivered")
+	w.cancelAlert("first")
+	w.Run(time.Minute)
+	for _, id := range labels("small-", 1, 17) {
+		w.startAlert(mail.Alert{ID: id, Key: id, Deadline: time.Hour, Names: []identity.Name{"h1"}})
+	}
+	w.restart("home", w.Wipe)
+	w.clinicBecomes(10*time.Minute, "second", "closed", "unsent", "pending", "delivered")
+}
+
+func TestACancelAfterALostDiskCopiesNoBodies(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 256)
+	a := urgentAlert("large", 300)
+	a.Body = make([]byte, 8<<10)
+	w.startAlert(a)
+	w.Run(resumption)
+	w.restart("home", w.Wipe)
+	w.opens("home")
+	w.cancelAlert("large")
+	w.clinicBecomes(resumption, "large", "unconfirmed", "expired")
+}

@@ -18,8 +18,11 @@ import (
 // keyed letters with the alert's age and deadline. No letter to a name is written before those that earlier alerts owe it.
 
 const (
-	// The newest alerts are remembered, and so is every one that is under way.
+	// The newest alerts are remembered, and so is every one that is under way or was lately asked for.
 	newestAlerts = 16
+	followedFor  = 30 * time.Second
+	// Those that are through take at most this part of the disk.
+	finishedShare = 8
 	// Limits on all that are remembered.
 	maxAlerts     = 256
 	maxAlertNames = 20 * mail.MaxAlertNames
@@ -60,6 +63,7 @@ type alert struct {
 	forgotten                bool
 
 	turn, next, refused int
+	followedUntil       time.Duration
 	retryAt             time.Duration
 }
 
@@ -108,6 +112,7 @@ func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(ma
 		o.writeAlert(now, a)
 		_ = o.sendAlertsTo(now, o.name, a.Urgent, nil) // in the alert's own batch, or else in its turn
 	}
+	a.followedUntil = now + followedFor
 	o.calls.Await(o.log, a.number, func(err error) {
 		state, unsure := o.alertState(now, a, false)
 		switch {
@@ -125,25 +130,48 @@ func (o *Outbox) admitAlert(now time.Duration, request *mail.Alert) error {
 	if backlog, _ := o.log.Backlog(now); backlog >= maxBacklog {
 		return errBacklog
 	}
+	spare, err := o.spareAlerts(now, request)
+	if err != nil {
+		return err
+	}
+	for _, a := range spare { // also if there is no room yet, since that makes some
+		o.forgetAlert(now, a)
+	}
 	if !o.log.Room(needOf(request.Urgent), alertCost(request)) {
 		return mail.ErrDiskFull
 	}
+	return nil
+}
+
+// spareAlerts returns those that are to be forgotten for a new one, oldest first.
+func (o *Outbox) spareAlerts(now time.Duration, request *mail.Alert) (spare []*alert, _ error) {
+	s := &o.alerts
 	var finished []*alert
-	count, names := 1, len(request.Names)
-	for i, a := range o.alerts.list {
-		if i <= len(o.alerts.list)-newestAlerts && !a.underWay() {
-			finished = append(finished, a)
-		} else {
-			count, names = count+1, names+a.size
+	count, names, cost := len(s.list)+1, len(request.Names), int64(0)
+	for _, a := range s.list {
+		if names += a.size; !a.underWay() && !o.placesLetters(a) {
+			finished, cost = append(finished, a), cost+int64(a.cost)
+		}
+	}
+	for _, a := range finished {
+		old := slices.Index(s.list, a) <= len(s.list)-newestAlerts
+		if old && (now >= a.followedUntil || count > maxAlerts) || names > maxAlertNames || cost > o.log.DiskSize()/finishedShare {
+			spare, count, names, cost = append(spare, a), count-1, names-a.size, cost-int64(a.cost)
 		}
 	}
 	if count > maxAlerts || names > maxAlertNames {
-		return &mail.Busy{Cause: fmt.Sprintf("%d alerts are still going out, and one must end or be cancelled first", count-1), RetryAfter: retryWhenFull}
+		return nil, &mail.Busy{Cause: fmt.Sprintf("%d alerts are still going out, and one must end or be cancelled first", count-1), RetryAfter: retryWhenFull}
 	}
-	for _, a := range finished {
-		o.forgetAlert(now, a)
-	}
-	return nil
+	return spare, nil
+}
+
+// placesLetters reports whether a later alert is still owed to a name that has a letter of this one. Without its alert,
+// that letter would count from when it was written, and after a catch-up could seem to have overtaken the later one.
+func (o *Outbox) placesLetters(a *alert) bool {
+	later := func(r *recipient) bool { return r.of.ended.None() && o.log.Key(a.number).Less(o.log.Key(r.of.number)) }
+	return slices.ContainsFunc(a.recipients, func(r *recipient) bool {
+		return (r.letter != nil || r.tag.Keyed()) && slices.ContainsFunc(o.alerts.owed[r.name], later)
+	})
 }
 
 func (a *alert) underWay() bool {

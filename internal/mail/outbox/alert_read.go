@@ -15,6 +15,7 @@ func (o *Outbox) Alert(now time.Duration, id string) (mail.AlertState, error) {
 	if a == nil {
 		return mail.AlertState{}, mail.ErrNoSuchAlert
 	}
+	a.followedUntil = now + followedFor
 	return o.alertState(now, a, true)
 }
 

@@ -149,6 +149,9 @@ func (o *Outbox) writeLetter(now time.Duration, r *recipient) {
 		return
 	}
 	if m == nil {
+		if cancelled { // in the same batch, so its body never leaves
+			offer.Body = nil
+		}
 		offer.Deadline = max(a.due, s.wanted(r)) - a.accepted
 		m = o.enter(now, now-(o.log.Clock(now)-a.accepted), tag, offer)
 		if s.lastLetter = m.number; cancelled {

@@ -109,6 +109,7 @@ func TestOnlyAnAlertThatIsThroughIsForgotten(t *testing.T) {
 	for i := 1; i < maxAlerts; i++ {
 		s.cancelAlert(fmt.Sprint(i))
 	}
+	s.Wait(time.Minute)
 	err = s.startAlert(alertTo("last", 0))
 	s.restart()
 	if list, _ := s.o.Alerts(s.Now); err != nil || len(list) != 1+newestAlerts {
@@ -238,4 +239,62 @@ func FuzzAlertRecords(f *testing.F) {
 			o.alerts.Carry(record)
 		}
 	})
+}
+
+func TestAnAlertIsNotForgottenWhileItIsFollowed(t *testing.T) {
+	s := newScript(t)
+	for i := range 2 * newestAlerts {
+		if err := s.startAlert(alertTo(fmt.Sprint(i), 0)); err != nil {
+			t.Fatal(err)
+		}
+		s.takeAll()
+	}
+	s.alertIs("0", "0 unsent, 0 pending, 1 delivered, 0 failed")
+}
+
+func TestFinishedAlertsGiveASmallDiskBack(t *testing.T) {
+	s := newScript(t)
+	s.absent, s.Own.Size = true, 4<<20
+	for i := range newestAlerts {
+		a := alertTo(fmt.Sprint(i), 5000)
+		a.Urgent = true
+		if err := s.startAlert(a); err != nil {
+			t.Fatal(err)
+		}
+		s.cancelAlert(a.ID)
+		s.Wait(time.Second)
+	}
+	if live := s.o.alerts.Live(); live > 1<<20 {
+		t.Errorf("finished alerts take %d bytes", live)
+	}
+}
+
+func TestThousandsGetOneLetterEachThroughRestarts(t *testing.T) {
+	s := newScript(t)
+	a := alertTo("long", 1999)
+	s.absent, a.Urgent = true, true
+	if err := s.startAlert(a); err != nil {
+		t.Fatal(err)
+	}
+	for range 10 {
+		s.Wait(50 * time.Second)
+		s.restart()
+	}
+	s.Wait(5 * time.Minute)
+	if s.alertIs("long", "0 unsent, 2000 pending, 0 delivered, 0 failed"); s.o.pending != 2000 {
+		t.Errorf("there are %d letters", s.o.pending)
+	}
+}
+
+func TestANameThatIsRefusedHoldsUpNoOther(t *testing.T) {
+	s := newScript(t)
+	s.offer(maxLettersToFull, 1, time.Hour)
+	s.o.queueOf("far").full, s.absent = true, true
+	if err := s.startAlert(alertTo("long", 100)); err != nil {
+		t.Fatal(err)
+	}
+	s.Wait(10 * time.Second)
+	if far := s.alertIs("long", "1 unsent, 100 pending, 0 delivered, 0 failed").Recipients[0]; far.Refusal == nil {
+		t.Errorf("the full name is %+v", far)
+	}
 }

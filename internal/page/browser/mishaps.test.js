@@ -183,7 +183,7 @@ test("a message whose answer was lost, and whose time ran out, is a failure and 
   const address = page.url();
   await page.goto("about:blank");
   await sleep(4000);
-  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.unrouteAll({ behavior: "wait" });
   await page.route("**/v1/conversations?*", (route) => sleep(5000).then(() => route.continue()), { times: 1 });
   await page.goto(address);
   await see(page, ".bubble", "Not confirmed");
@@ -234,7 +234,7 @@ test("a message that is delivered while its name is being changed is not sent ag
   agree(page, comeBack, "home-8");
   await press(page, "Change the name");
   await see(page, "#compose output", "delivered to home-7", "not sent to home-8");
-  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.unrouteAll({ behavior: "wait" });
   assert.equal(await voltmesh("home-8", ["inbox"]), "");
 });
 
@@ -262,7 +262,7 @@ test("a message whose answer was lost with the node's disk is not cancelled", as
   await loseTheAnswer(page, () => say(page, "Come at noon"));
   await kill("clinic");
   await start("clinic", { wiped: true });
-  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.unrouteAll({ behavior: "wait" });
   await page.waitForResponse((response) => response.status() === 409);
   await moment();
   await press(page, "Start");
@@ -278,7 +278,7 @@ test("mail goes on while the conversations cannot be written, and is entered onc
   await say(page, "First");
   await say(page, "Second");
   await see(page, ".bubble", "Second", "The node has it.");
-  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.unrouteAll({ behavior: "wait" });
   await see(page, ".bubble", "Second", "Delivered");
   assert.deepEqual([await bodies(page), await voltmesh("home-8", ["inbox"])], [["First", "Second"], "clinic: First\nclinic: Second"]);
 });
@@ -302,17 +302,24 @@ test("a draft is not sent by another node that comes to have the same address", 
   const [other = "", token] = (await voltmesh("home-4", ["page"])).split("#token=");
   const own = new URL(page.url()).origin;
   await page.goto("about:blank");
-  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.unrouteAll({ behavior: "wait" });
   await ask("home-4", "PUT", "conversations");
-  await page.route("**/v1/**", (route) =>
-    route.fetch({ url: route.request().url().replace(`${own}/`, other) }).then(
-      (response) => route.fulfill({ response }),
-      () => {},
-    ),
-  );
+  await page.route("**/v1/**", (route) => route.continue({ url: route.request().url().replace(`${own}/`, other) }));
   await page.goto(`${own}/#token=${token}`);
   await see(page, "h1", "home-4");
   await moment();
-  await page.unrouteAll({ behavior: "ignoreErrors" });
   assert.doesNotMatch(JSON.stringify(await ask("home-4", "GET", "conversations")), /"sent"/);
+});
+
+test("each cancel leaves the page, though the conversations cannot be written", async () => {
+  const page = await fresh("off-5");
+  const unknown = { status: 500, json: { code: "result_unknown", error: "the node stopped during the call" } };
+  await page.route("**/v1/conversations/off-5?*", (route) => route.fulfill(unknown));
+  await page.route("**/v1/conversations/off-5/*", (route) => route.fulfill(unknown));
+  await say(page, "First");
+  await say(page, "Second");
+  await see(page, ".bubble", "Second", "The node has it.");
+  const cancelled = page.waitForRequest((request) => request.url().includes("/cancel") && request.postData() === "Second");
+  await page.locator(".bubble", { hasText: "Second" }).getByRole("button", { name: "Cancel" }).click();
+  await cancelled;
 });

@@ -119,11 +119,20 @@ export function offerDrafts() {
 async function offerAll(to) {
   offering.add(to);
   try {
-    const next = () => {
+    /** @type {Map<string, number>} in which turn each was last tried */
+    const tried = new Map();
+    const nameOf = (/** @type {Draft} */ { key, cancelling }) => `${key} ${cancelling}`;
+    // Only the oldest message may be offered. It takes turns with the cancels, so that none that fails holds up another.
+    for (let turn = 1; ; turn++) {
       const waiting = drafts().filter((draft) => draft.to === to && !draft.stopped && (!draft.confirmed || draft.unentered));
-      return waiting.find((draft) => draft.cancelling && !draft.unentered) ?? waiting.find((draft) => !draft.unentered) ?? waiting[0];
-    };
-    for (let draft = next(); draft; draft = next()) await offer(draft);
+      const messages = waiting.filter((draft) => !draft.cancelling);
+      const oldest = messages.find((draft) => !draft.unentered) ?? messages[0];
+      const due = [...waiting.filter((draft) => draft.cancelling), ...(oldest ? [oldest] : [])];
+      const [draft] = due.sort((a, b) => (tried.get(nameOf(a)) ?? 0) - (tried.get(nameOf(b)) ?? 0));
+      if (!draft) return;
+      tried.set(nameOf(draft), turn);
+      await offer(draft);
+    }
   } finally {
     offering.delete(to);
   }
