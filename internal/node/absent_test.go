@@ -138,6 +138,33 @@ func TestMailForKnownNamesThatGoOffLeavesTheRadioFree(t *testing.T) {
 	})
 }
 
+// Their answers fill the way back, where nothing tells the sender to slow down.
+func TestHomesThatAllReturnAtOnceHoldUpNoOtherMail(t *testing.T) {
+	knownissue.Expect(t, "When thousands of homes return at once, an alert's sender on a slow link is held up")
+	const streets = 70
+	homes, links := numbered("home", 2200), append(grid(6), cable("clinic", "n0", 3*ms, 64))
+	for i, home := range homes {
+		if links = append(links, cable(home, nth(100+i%streets), ms, 1000)); i < streets {
+			links = append(links, cable(nth(100+i), nth(1+i%35), ms, 10_000))
+		}
+	}
+	net := settled(t, 1, links...)
+	alertFromClinic(t, net, "hello", 20, homes)
+	expectLetters(t, net, homes, 1, 10*time.Minute)
+	for _, home := range homes {
+		net.Kill(home)
+	}
+	alertFromClinic(t, net, "storm", 200, homes)
+	net.Run(3 * time.Minute)
+	for _, home := range homes {
+		net.Start(home)
+	}
+	for i := range 15 {
+		net.Run(10 * time.Second)
+		deliver(t, net, "clinic", nth(20+i), 30*time.Second)
+	}
+}
+
 func TestANameThatReturnsAfterHoursIsFoundAmongManyThatDoNot(t *testing.T) {
 	homes := numbered("home", 4)
 	links := append(line(4), cable("clinic", "n0", 3*ms, 1000))

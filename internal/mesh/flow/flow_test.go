@@ -257,3 +257,25 @@ func TestWhatIsInFlightStandsForAllThatWaits(t *testing.T) {
 		t.Errorf("it stands for %d bytes", sum)
 	}
 }
+
+func TestTurnsThatALongLineHasWonGoWithIt(t *testing.T) {
+	type user struct{ Turn }
+	var turns Turns[*user]
+	line := func() (held []*user) {
+		for range 5000 {
+			if u := new(user); turns.Take(u, 0) {
+				held = append(held, u)
+			}
+		}
+		return held
+	}
+	for held := line(); len(held) > 0; held = held[1:] {
+		turns.End(time.Hour, held[0], false)
+		for u, ok := turns.Next(); ok; u, ok = turns.Next() {
+			held = append(held, u)
+		}
+	}
+	if held := len(line()); held > firstTurns+mostSpareTurns {
+		t.Errorf("%d have turns at once", held)
+	}
+}

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	firstTurns = 8
-	leastTurns = 2
+	firstTurns     = 8
+	leastTurns     = 2
+	mostSpareTurns = 32
 )
 
 // Turns is a window over all of a node's paths. Their own windows can't hold back a node that writes to hundreds of
@@ -141,6 +142,9 @@ func (t *Turns[T]) End(now time.Duration, user T, congested bool) {
 		t.extra++
 	case t.held == 0 && !t.Pressed(now):
 		t.extra = max(0, t.extra-1)
+	}
+	if t.waiting == 0 { // names that are off get through any line, so the turns that they have won say nothing of the way
+		t.extra = min(t.extra, float64(t.held+mostSpareTurns))
 	}
 }
 
