@@ -6,3 +6,4 @@
 - **Elsewhere.** An offer that was not held could take the key of an earlier one that was, and a full hold refused even repeats. Now the earlier offer is judged first, and a full hold only ends the wait.
 - **Test.** `TestABatchAnswersAsSingleSendsWouldWhileItsOffersAreHeld`. Two of its cases failed before the fix. The repeat's fault lay in the daemon's code, which is gone.
 - **Cost.** None.
+- **Later,** the tester `t-fix-clients` found that a blank key was trimmed to none, so a repeat arrived twice (`blank_key_in_a_batch_is_no_key.py`). It gets 400 now, as in a single send; strict_test.go has the case.

@@ -18,6 +18,7 @@ func TestARequestIsReadWhollyOrRefused(t *testing.T) {
 		{"batch", `{"messages": [{"to": "a", "urgent": true}]}`, "unknown field"},
 		{"batch", `{"messages": [{"to": "a"}, {"to": "a", "to": "b"}]}`, "given twice"},
 		{"batch", "{\"messages\": [{\"to\": \"a\", \"key\": \"\xff\"}]}", "not UTF-8"},
+		{"batch", `{"messages": [{"to": "a", "key": " "}]}`, "blank"},
 	} {
 		if w := record(newFake(), http.MethodPost, "/v1/"+c.path, "right", strings.NewReader(c.body)); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), c.words) {
 			t.Errorf("%s got %d %s", c.body, w.Code, w.Body)
