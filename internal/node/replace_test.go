@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
@@ -286,4 +287,40 @@ func TestManyNoticesReachANodeThatWasOffBesideMail(t *testing.T) {
 	if sent := net.Counters(nth(2), nth(3)).ControlBytes - before; len(net.Notices(nth(3))) != many+1 || sent > 10_000 {
 		t.Errorf("it has %d notices, and the last one took %d bytes", len(net.Notices(nth(3))), sent)
 	}
+}
+
+// The stolen node is the nearest friend of one that was off while the notice spread, and both have mail waiting.
+func TestANodeThatWasOffHearsOfARevocationBeforeItsMailFlows(t *testing.T) { meetsAStolenFriend(t, 0) }
+
+func TestANodeThatIsCutOffFromANoticeShunsTheStolenKey(t *testing.T) {
+	knownissue.Expect(t, "A stolen key works at a node until the notice reaches it")
+	meetsAStolenFriend(t, 20*time.Second)
+}
+
+func meetsAStolenFriend(t *testing.T, cutFor time.Duration) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		net := settled(t, seed, cable("home", "stolen", ms, 10_000), cable("home", "hub", 50*ms, 128), cable("hub", "stolen", ms, 10_000))
+		deliver(t, net, "home", "stolen", 2*time.Second)
+		net.Kill("stolen")
+		out := net.Send("home", offer("stolen", 100))
+		net.Run(5 * time.Second)
+		net.Kill("home")
+		net.Start("stolen")
+		net.Run(15 * time.Second)
+		announce(t, net, "hub", net.Revoke("stolen"))
+		for i := range 300 { // which go first, and take seconds
+			announce(t, net, "hub", identity.IssueNotice(identity.NewKeys(identity.Seed{7: byte(seed)}), identity.Name(fmt.Sprint("gone-", i)), 0, identity.PublicKeys{}))
+		}
+		in := net.Send("stolen", offer("home", 100))
+		net.Run(15 * time.Second)
+		if net.Start("home"); cutFor > 0 {
+			net.Cut("home", "hub")
+			net.Run(cutFor)
+			net.Restore("home", "hub")
+		}
+		net.Run(30 * time.Second)
+		if out, in := timesRead(net, "stolen", out), timesRead(net, "home", in); out+in > 0 {
+			t.Errorf("the stolen node read %d letters, and had %d read", out, in)
+		}
+	})
 }

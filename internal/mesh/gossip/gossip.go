@@ -45,11 +45,15 @@ func digests(set *identity.Notices) (each [buckets]uint64, sum uint64) {
 type Peer struct {
 	sentDigest, heardDigest   bool
 	owesBuckets, heardBuckets bool
+	differs                   bool
 	owed                      []identity.Name // the last goes first, so that news does not wait for a long list
 }
 
 // Offer has a name's notices sent.
 func (p *Peer) Offer(name identity.Name) { p.owed = append(p.owed, name) }
+
+// Differs reports whether the friend had other notices than this node as the session opened.
+func (p *Peer) Differs() bool { return p.differs }
 
 // Due reports whether Next has a message.
 func (p *Peer) Due(set *identity.Notices) bool {
@@ -93,6 +97,7 @@ func (p *Peer) Hear(in *wire.Reader, set *identity.Notices) (news []identity.Not
 	case kind == kindDigest && !p.heardDigest:
 		_, sum := digests(set)
 		p.heardDigest, p.owesBuckets = true, in.Uint64() != sum
+		p.differs = p.owesBuckets
 	case kind == kindBuckets && !p.heardBuckets:
 		var theirs [buckets]uint64
 		for in.Len() > 0 {

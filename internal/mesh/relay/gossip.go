@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mesh/gossip"
 	"harborline.example/voltmesh/internal/mesh/link"
@@ -52,10 +54,13 @@ func (r *Relay) nextGossip(port *port) link.Parcel {
 	return link.Parcel{Bytes: port.gossip.Next([]byte{parcelGossip}, gossipRoom, r.keyNotices), Owner: gossipParcel{}}
 }
 
-func (r *Relay) hearGossip(slot int, in *wire.Reader) error {
+func (r *Relay) hearGossip(now time.Duration, slot int, in *wire.Reader) error {
 	news, err := r.ports[slot].gossip.Hear(in, r.keyNotices)
 	for _, n := range news {
 		r.passOn(n, slot)
+	}
+	if r.ports[slot].gossip.Differs() { // the next part takes a round trip, or more if it is lost
+		r.ComparingUntil = max(r.ComparingUntil, now+3*2*r.Links.At(slot).ExpectedDelay())
 	}
 	r.Links.Wake(slot)
 	return err
