@@ -29,7 +29,8 @@ func TestAfterAPowerCutEveryAddressAndBookIsAsItWas(t *testing.T) {
 		crossed := net.Counters(nth(0), eastern(nth(0))).ControlBytes
 		net.Restore(nth(0), eastern(nth(0)))
 		net.Run(40 * time.Second)
-		deliver(t, net, nth(2), eastern(nth(townSize-1)), 3*time.Second) // it crosses three times
+		const question = 2 * (2*5*ms + bridgeDelay + (townSide-1)*(5+7)*ms) // there and back
+		deliver(t, net, nth(2), eastern(nth(townSize-1)), time.Second+question)
 		maps.DeleteFunc(before, func(name identity.Name, anchors []wire.ID) bool {
 			return slices.Equal(anchors, net.Node(name).Status().Anchors)
 		})
