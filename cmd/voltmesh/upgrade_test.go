@@ -158,6 +158,18 @@ func TestADamagedOldStoreIsSetAside(t *testing.T) {
 }
 
 // A folder in a file's place can be opened, and not read.
+func TestAnOldStoreIsWaitedForAtALaterStartToo(t *testing.T) {
+	t.Parallel()
+	clinic := unpackTown(t, fixture.Format1)[0]
+	clinic.start()
+	clinic.kill()
+	path := filepath.Join(clinic.dir, folder.DataDir, format1.FileName)
+	check(t, os.Remove(path))
+	check(t, os.Mkdir(path, 0o700))
+	clinic.launch(binary)
+	eventually(t, "the log to say so", func() bool { return strings.Contains(clinic.log.String(), "trying again") })
+}
+
 func TestAnOldStoreThatCannotBeReadForAWhileIsWaitedFor(t *testing.T) {
 	t.Parallel()
 	clinic := unpackTown(t, fixture.Format1)[0]

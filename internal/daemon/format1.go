@@ -59,7 +59,7 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 	_, err := os.Lstat(filepath.Join(data, store.DirName))
 	first := errors.Is(err, fs.ErrNotExist)
 	s, err := openOldStore(path)
-	for try := 1; err == nil && s.failure != nil && first && try < format1Tries; try++ {
+	for try := 1; err == nil && s.failure != nil && try < format1Tries; try++ {
 		d.log.Printf("the store of format 1 cannot be read (%v): trying again", s.failure)
 		s.file.Close()
 		select {

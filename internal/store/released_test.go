@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // released returns a folder with the store that release 245135b wrote in three boots.
@@ -102,4 +103,16 @@ func TestAReleasedStoreOpensOnAReadOnlyDisk(t *testing.T) {
 		t.Error("an earlier release would run on the store")
 	}
 	r.reopen().expectReleased(1)
+}
+
+func TestALossThatAReleaseHadNotedIsNoNews(t *testing.T) {
+	knownissue.Expect(t, "A store that was once damaged waits for all friends again at the upgrade")
+	r, _ := healthy(t)
+	edit(t, r.segments(disk.Own)[0], flip(-1))
+	staysUntilOwnWrite(r.reopen(), damaged)
+	own := r.log(disk.Own)
+	head := own.head()
+	_, head.holes = own.missing() // as format 2 has it
+	must(t, r.heads.put(head, true))
+	r.reopen().expect(trusted)
 }
