@@ -6,4 +6,4 @@
 
 **Cause.** For a moment the link's expected round trip was 691 s. The next retry was timed by that, and was not moved when the estimate fell.
 
-**Fix.** A retry is brought forward whenever the link's figures change. **Test.** `TestARetryComesSoonerOnceALinkIsKnownToBeFaster`, and that seed passes. It cost nothing.
+**Fix.** A retry is brought forward whenever the link's figures change. **Test.** `TestARetryComesSoonerOnceALinkIsKnownToBeFaster`. The seed is no longer stuck, though its mail is late while the link is slow.
