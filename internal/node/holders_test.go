@@ -222,3 +222,36 @@ func TestAFriendThatACatchUpFoundStaysOnTheListWhileItAloneHoldsMail(t *testing.
 	w.lose("clinic", w.Wipe)
 	w.reads(resumption, labels("m", 1, 60)...)
 }
+
+func TestNewKeysDoNotSayThatTheirNameHeldNothing(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("c2")
+	ids := w.write(0, "m1")
+	w.within(resumption, "it to arrive", func() bool { return w.Node("clinic").Status().Mail.Unread == 1 })
+	w.Kill("home")
+	w.reads(resumption, "m1")
+	w.each(w.Kill, "clinic", "c1")
+	w.Wipe("clinic")
+	notice := w.Replace("c1")
+	w.each(w.Start, "clinic", "c1", "c2", "home")
+	announce(t, w.Network, "clinic", notice)
+	w.become(2*resumption, "unknown", ids...)
+	w.reads(0, "m1")
+}
+
+func TestAFriendIsNotRetiredOnTheCopiesOfOneThatIsAway(t *testing.T) {
+	t.Parallel()
+	w := threeFriends(t)
+	w.leaveOnlyMarks("c3")
+	w.Kill("c1")
+	w.Run(time.Minute)
+	w.befriends("clinic", "c2")
+	w.Run(resumption)
+	w.restart("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c2") })
+	w.Run(resumption)
+	if err := w.GiveUp("clinic", "c1"); err != nil {
+		t.Fatal(err)
+	}
+	w.reads(resumption, "m1")
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
@@ -248,4 +249,74 @@ func (w *towns) churnClinic() {
 		w.try("clinic", labelled("home", "churn", mail.MaxBody))
 		w.Run(time.Second)
 	}
+}
+
+func TestMailInAHoleIsKeptWhenItsHoldersDiskIsMounted(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("c2")
+	w.become(resumption, "delivered", w.write(mail.MaxBody, "m1", "m2")...)
+	w.Kill("c1")
+	w.Snapshot("c1")
+	w.Disk("c2").SetFree(-disk.FullReserve / 26) // only short letters fit
+	w.Start("c2")
+	w.become(resumption, "delivered", w.write(0, "m3")...)
+	w.Wipe("c1")
+	w.lose("clinic", w.Wipe, func(identity.Name) { w.Start("c1") })
+	w.reads(resumption, "m3")
+	w.restart("c1", w.Rollback)
+	w.reads(resumption, "m3", "m1", "m2")
+	w.lose("clinic", w.Wipe)
+	w.reads(resumption, "m3", "m1", "m2")
+}
+
+func TestOutcomesThatTurnUpLateAreListedOnce(t *testing.T) {
+	t.Parallel()
+	w := withANewerFriend(t)
+	var cursor string
+	var told []string
+	read := func() {
+		w.Run(resumption)
+		w.Do("clinic", func(n *node.Node, now time.Duration) {
+			outcomes, next, err := n.Outcomes(now, cursor, 100)
+			for _, o := range outcomes {
+				told = append(told, string(o.To)+" "+string(o.State))
+			}
+			if cursor = next; err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+	w.try("clinic", labelled("home", "seen", 0))
+	read()
+	w.try("clinic", labelled("c3", "unseen", 0))
+	w.try("clinic", due("nobody", "unseen", time.Second))
+	w.Run(resumption)
+	w.restoreWithoutIt()
+	w.try("clinic", labelled("c1", "meanwhile", 0))
+	w.try("clinic", due("noone", "meanwhile", time.Second))
+	read()
+	w.Remember("clinic")
+	w.befriends("clinic")
+	read()
+	w.churnClinic()
+	w.lose("clinic")
+	read()
+	if want := []string{"home delivered", "c1 delivered", "noone failed", "c3 delivered", "nobody failed"}; len(told) != 15 || !slices.Equal(told[:5], want) {
+		t.Errorf("the reader was told %q", told)
+	}
+}
+
+func TestALateLetterThatALaterOneHasPassedExpires(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("h1")
+	w.Run(resumption)
+	ids := w.write(0, "m1")
+	w.Snapshot("home")
+	w.Start("h1")
+	w.lose("home", w.Wipe)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.lose("home", w.Rollback)
+	w.become(resumption, "expired", ids...)
 }

@@ -78,9 +78,17 @@ const (
 
 const macSize = 8
 
-// Format returns the cursor as clients see it. It names the boots that led to it, in case its own is lost.
+// Format returns the cursor as clients see it. It names the boots that led to it, in case its own is lost. Before those
+// it may say which positions are of an earlier term: they may have moved on while some of that was missing.
 func (c Cursor) Format(log *maillog.Log, list List) string {
 	b := c.Append(nil)
+	var earlier byte
+	for n, p := range c {
+		earlier |= wire.Bit(!p.At.None() && p.At.Term != log.Term(), 1<<n)
+	}
+	if earlier != 0 {
+		b = append(b, earlier)
+	}
 	for _, boot := range log.Ancestors(mark.Max(c[0].At, c[1].At)) {
 		b = binary.BigEndian.AppendUint32(b, boot)
 	}
@@ -99,14 +107,18 @@ func Parse(now time.Duration, log *maillog.Log, list List, text string) (Cursor,
 	}
 	r := wire.NewReader(b[:n])
 	c := readCursor(r)
+	var earlier byte
+	if r.Len()%4 != 0 {
+		earlier = r.Byte()
+	}
 	var ancestors []uint32
 	for r.Len() > 0 {
 		ancestors = append(ancestors, r.Uint32())
 	}
 	for n := range c {
 		at := log.Rewind(c[n].At, ancestors)
-		if c[n].At = at; log.Missed(at) {
-			c[n].Also = at
+		if c[n].At = at; earlier&(1<<n) == 0 && log.Missed(at) {
+			c[n].Also = mark.Max(c[n].Also, at)
 		}
 	}
 	c = c.throughForks(log)

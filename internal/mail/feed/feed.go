@@ -96,3 +96,19 @@ func (f *Feed[T]) Read(log *maillog.Log, c *Cursor, visit func(series int, v T) 
 		}
 	}
 }
+
+// PassedOver takes items in the order of their keys. It returns those that turned up after some later one could be
+// read, so that cursors may have gone past them unseen.
+func PassedOver[T Value](log *maillog.Log, items []T) (passed []T) {
+	earliest := log.Term() // in which a later item was in the log
+	for _, v := range slices.Backward(items) {
+		key := v.Listed().Key
+		keptIn, _ := log.Late(maillog.MarkOf(key))
+		if earliest < keptIn {
+			passed = append(passed, v)
+		}
+		earliest = min(earliest, max(key.Term, keptIn))
+	}
+	slices.Reverse(passed)
+	return passed
+}

@@ -1,12 +1,11 @@
 package inbox
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/maillog"
-	"harborline.example/voltmesh/internal/mail/mark"
 )
 
 // passedOver finds the entries that turned up late, after the node had listed others. Cursors have gone past those
@@ -22,18 +21,14 @@ func (in *Inbox) passedOver(all []*verdict, dropped map[*verdict]bool) (again ma
 		bySeries[series] = append(bySeries[series], v)
 	}
 	for series, list := range bySeries {
-		for _, v := range list {
+		for _, v := range feed.PassedOver(in.log, list) {
 			keptIn, _ := in.log.Late(maillog.MarkOf(v.Key))
-			if keptIn == 0 || !v.unread || in.gone[v.Key] || dropped[v] {
-				continue
-			}
 			between := func(o *verdict) bool { return v.Key.Term < o.Key.Term && o.Key.Term < keptIn }
-			next, _ := slices.BinarySearchFunc(list, v.Key.Term+1, func(o *verdict, t mark.Term) int { return cmp.Compare(o.Key.Term, t) })
 			switch {
-			case next == len(list) || !between(list[next]):
+			case !v.unread || in.gone[v.Key] || dropped[v]:
 			case in.judgedAgain(v, between):
 				dropped[v] = true
-			case !in.lateAcked[series].Passed(&v.Item):
+			case !in.lateAcked[series].Passed(&v.Item) && !in.ackedIn[v.Key.Term][series].Passed(&v.Item):
 				again[v] = true
 			}
 		}

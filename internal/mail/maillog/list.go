@@ -71,10 +71,10 @@ func (l *Log) openList(sealed string) (asked []identity.Name, retired retirement
 	return asked, retired
 }
 
-// retireFormer takes the former friends off the list once each Safe batch is at one of the others. It makes a new mark
+// retireFormer takes the former friends off the list once each Safe batch is at another that is answering. It makes a new mark
 // for that. So a friend that still names one either has only lower marks, or has heard that it is a friend again.
 func (l *Log) retireFormer(now time.Duration) {
-	if len(l.former) == 0 || slices.ContainsFunc(l.batches[:l.after(Safe)], func(b *batch) bool { return b.holders == 0 }) {
+	if len(l.former) == 0 || slices.ContainsFunc(l.batches[:l.after(Safe)], func(b *batch) bool { return b.holders&l.roster.answering == 0 }) {
 		return
 	}
 	at, retired := l.AppendLazily(now, []byte{kindTick}).Mark, retirements{}

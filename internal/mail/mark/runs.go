@@ -3,6 +3,7 @@ package mark
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -79,6 +80,15 @@ func (s Set) Gap(r Run) (gap Run, found bool) {
 		r.Last = min(r.Last, s[i].Place-1)
 	}
 	return r, r.Place <= r.Last
+}
+
+// Gaps yields all the parts of r that are not in the set.
+func (s Set) Gaps(r Run) iter.Seq[Run] {
+	return func(yield func(Run) bool) {
+		for gap, found := s.Gap(r); found && yield(gap); gap, found = s.Gap(r) {
+			r.Place = gap.Last + 1
+		}
+	}
 }
 
 // Covers reports whether all of r is in the set.

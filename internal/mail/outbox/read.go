@@ -74,7 +74,7 @@ func (o *Outbox) late(now, due time.Duration) bool {
 }
 
 func (o *Outbox) unsure(m *message) bool {
-	return m.final != nil && !o.log.Fresh(m.final.Key) && !o.log.Reached(maillog.Confirmed, m.final.Key)
+	return m.final != nil && (!o.log.Fresh(m.final.Key) || !m.final.Alias.None()) && !o.log.Reached(maillog.Confirmed, m.final.Key)
 }
 
 // Sent returns the state of a message.

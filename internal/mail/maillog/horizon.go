@@ -1,0 +1,171 @@
+package maillog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A catch-up rules only on what it saw. A stretch of an earlier term can turn up later: at a friend that it did not know
+// of, on a disk that was not mounted, or on an image. That closes the node, and the next catch-up keeps it as a tail.
+
+// Bounds on what a term remembers of earlier ones. Cursors need a tail also once it is trimmed.
+const (
+	mostBoots = 128
+	mostTails = 16
+	mostHoles = 256 // besides those that it has found itself
+)
+
+// A horizon is how far the catch-ups so far have seen the earlier terms. Earlier releases wrote none.
+type horizon struct {
+	ends  []end    // by term
+	boots mark.Set // from place 1 to the last of each boot
+	holes mark.Set // among those: neither found nor replaced
+	tails []tail   // the latest first
+}
+
+// An end is the last place that was seen of a term.
+type end struct {
+	term    mark.Term
+	place   uint64
+	vague   uint64 // up to this place, boots may be missing from the horizon
+	doubted bool   // the term began an era, so a higher one may have come before it
+}
+
+// A tail is a stretch that turned up only after a later term had begun. It includes what its own trims replaced.
+type tail struct {
+	mark.Run           // of keys, whatever their boots
+	holes    mark.Set  // or else these marks
+	in       mark.Term // that first kept it
+	unplaced bool      // nothing shows that it was written before the terms in between
+}
+
+func (h *horizon) end(of mark.Term) end {
+	if i := slices.IndexFunc(h.ends, func(e end) bool { return e.term == of }); i >= 0 {
+		return h.ends[i]
+	}
+	return end{}
+}
+
+// lastOf returns the last place that was seen of a boot, or 0.
+func (h *horizon) lastOf(term mark.Term, boot uint32) uint64 {
+	gap, _ := h.boots.Gap(mark.Run{Mark: mark.Mark{Term: term, Place: 1, Boot: boot}, Last: mark.MaxPlace})
+	return gap.Place - 1
+}
+
+func (h *horizon) see(m mark.Mark) *end {
+	i, found := slices.BinarySearchFunc(h.ends, m.Term, func(e end, of mark.Term) int { return cmp.Compare(e.term, of) })
+	if !found {
+		h.ends = slices.Insert(h.ends, i, end{term: m.Term})
+	}
+	if m.Place > 0 {
+		h.boots.Add(mark.Run{Mark: mark.Mark{Term: m.Term, Place: 1, Boot: m.Boot}, Last: m.Place})
+	}
+	h.ends[i].place = max(h.ends[i].place, m.Place)
+	return &h.ends[i]
+}
+
+// unseen reports whether a mark is of an earlier term, and no catch-up has ruled on it.
+func (t *term) unseen(m mark.Mark) bool {
+	return t.holes.Has(m) || m.Term < t.id && !keeper.IsParcel(m) && len(t.ends) > 0 && t.ends[0].term <= m.Term && t.end(m.Term).vague < m.Place && !t.boots.Has(m)
+}
+
+// hasUnseen is like unseen, for any mark of a run.
+func (t *term) hasUnseen(run mark.Run) bool {
+	gap, found := t.holes.Gap(run)
+	return !found || gap != run || t.unseen(run.End())
+}
+
+// waives reports whether a friend was given up after a mark's term. That is a ruling on all that it held.
+func (t *term) waives(holder identity.Name, m mark.Mark) bool {
+	return slices.ContainsFunc(t.waivers, func(w waiver) bool { return w.name == holder && m.Term < w.in })
+}
+
+// Late returns the term that first kept a mark, if that was not the next after its own, and otherwise 0. It also
+// reports whether the mark may have been made after the terms in between.
+func (l *Log) Late(m mark.Mark) (keptIn mark.Term, unplaced bool) {
+	key := l.Key(m)
+	for _, t := range l.state.term.tails {
+		if key.Boot = t.Boot; t.holes == nil && t.Has(key) || t.holes.Has(m) {
+			return t.in, t.unplaced
+		}
+	}
+	return 0, false
+}
+
+// Missed reports whether a key is of a stretch that some catch-up did not see, or of a term that had holes.
+func (l *Log) Missed(key mark.Mark) bool {
+	t, m := &l.state.term, MarkOf(key)
+	keptIn, _ := l.Late(m)
+	holed := func(holes mark.Set) bool {
+		return slices.ContainsFunc(holes, func(r mark.Run) bool { return r.Term == m.Term })
+	}
+	return m.Boot != 0 && (keptIn != 0 || t.unseen(m) || holed(t.holes) || slices.ContainsFunc(t.tails, func(t tail) bool { return holed(t.holes) }))
+}
+
+// Ancestors returns the few boots before that of a key, the latest first, as far as they are known.
+func (l *Log) Ancestors(key mark.Mark) (boots []uint32) {
+	const most = 4
+	for boot := l.boots[bootOf{key.Term, key.Boot}].parent; boot != 0 && len(boots) < most; boot = l.boots[bootOf{key.Term, boot}].parent {
+		boots = append(boots, boot)
+	}
+	return boots
+}
+
+// Rewind takes a mark of a branch that is lost, and its Ancestors, back to where the log went another way. It returns
+// any other mark as it is.
+func (l *Log) Rewind(m mark.Mark, ancestors []uint32) mark.Mark {
+	t := &l.state.term
+	if m.Boot == 0 || OnOwnBranch(m) || !t.unseen(m) {
+		return m
+	}
+	if i := slices.IndexFunc(t.ends, func(e end) bool { return e.doubted }); i >= 0 && t.ends[i].term < m.Term && t.end(m.Term) == (end{}) {
+		return mark.Mark{Term: t.ends[i].term} // its whole term is lost, and a slow clock has put later ones below it
+	}
+	for _, boot := range append([]uint32{m.Boot}, ancestors...) {
+		switch last := t.lastOf(m.Term, boot); {
+		case last == 0:
+		case last < min(m.Place, t.end(m.Term).place):
+			return mark.Mark{Term: m.Term, Place: last, Boot: boot}
+		default:
+			return m
+		}
+	}
+	return m
+}
+
+func (h *horizon) append(b []byte) []byte {
+	b = binary.AppendUvarint(h.boots.Append(b), uint64(len(h.ends)))
+	for _, e := range h.ends {
+		b = wire.AppendBool(binary.AppendUvarint(binary.AppendUvarint(e.term.Append(b), e.place), e.vague), e.doubted)
+	}
+	b = binary.AppendUvarint(b, uint64(len(h.tails)))
+	for _, t := range h.tails {
+		b = wire.AppendBool(t.in.Append(t.Run.Append(b, mark.Mark{})), t.unplaced)
+	}
+	b = h.holes.Append(b)
+	for _, t := range h.tails {
+		b = t.holes.Append(b)
+	}
+	return b
+}
+
+func readHorizon(r *wire.Reader) horizon {
+	h := horizon{boots: mark.ReadSet(r)}
+	for range r.Int(r.Len()) {
+		h.ends = append(h.ends, end{mark.ReadTerm(r), r.Uvarint(), r.Uvarint(), r.Bool()})
+	}
+	for range r.Int(r.Len()) {
+		h.tails = append(h.tails, tail{Run: mark.ReadRun(r, mark.Mark{}), in: mark.ReadTerm(r), unplaced: r.Bool()})
+	}
+	h.holes = mark.ReadSet(r)
+	for i := range h.tails {
+		h.tails[i].holes = mark.ReadSet(r)
+	}
+	return h
+}
