@@ -8,6 +8,6 @@
 
 **Tried.** Showing no entry before it has a copy. No mail can then be read behind a full friend, with no disk lost at all, and the tests of both faults stop at that. That harms more.
 
-**Not built.** A verdict without its body needs about 50 bytes, and would often fit. With that the sender could send the body again into its old place. It narrows the fault and cannot end it, since room is bounded and senders are not, and it needs entries that wait for their bodies.
+**KB19 is not impossible.** The tester `t-fix-copies` refuted the argument above, by reasoning: the friend is not the only witness. A verdict without its body needs about 40 bytes, and often fits there. Or the node could show such an entry only once its sender has synced the entry's key, which needs no room at any friend. After a loss the sender would send the body again into its old place. Neither was built, as both need entries that wait for their bodies, and a change to the protocol. Mail to oneself has no such witness. KB6 was not refuted.
 
 **Tests.** `TestFullFriendsMakeNothingUnknown` and `TestAnImageAndFullFriendsRepeatNothing` are expected to fail. The status now warns while any mail has only its mark.

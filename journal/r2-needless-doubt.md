@@ -10,4 +10,6 @@
 
 **Tests.** `TestOnlyAFriendThatMayHaveHeldSomethingCastsDoubt`, `TestARevokedFriendCastsNoDoubtOnceOthersHaveWhatItHeld`, `TestAnOldListDoesNotMakeACatchUpWaitForARemovedFriend`. The three scripts hold.
 
-**Cost.** A byte in two messages, which the earlier release skips. A keeper that has ever lost a disk cannot say it.
+**Cost.** A byte in two messages, which the earlier release skips. A keeper that has ever lost a disk, has new keys or has a store of an earlier release cannot say it. The last two did at first, which hid a loss (Y2, found by `t-fix-copies`; `TestNewKeysDoNotSayThatTheirNameHeldNothing`).
+
+**Still open (Y6).** Such a keeper, or one that has dropped the node, casts doubt while it is in the settings, and a restored node waits for a friend that it removed after its backup. In another history that friend was taken on again while the others were off, and held the last batch. Only letters that are under way suffer. `TestAFriendThatDroppedTheNodeLongAgoCastsNoDoubt` is expected to fail.

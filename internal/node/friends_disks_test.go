@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -18,12 +20,15 @@ func TestAFriendThatCannotWriteStopsNothing(t *testing.T) {
 		"failing": func(w *towns, spoilt bool) { w.SetDiskFailing("c1", spoilt) },
 		"full": func(w *towns, spoilt bool) {
 			if w.Disk("c1").SetFree(1 << 30); spoilt {
-				w.Disk("c1").SetFree(-disk.FullReserve)
+				w.Disk("c1").SetFree(-disk.FullReserve * 7 / 8)
 			}
 		},
 	} {
 		for _, friends := range []int{1, 2} {
-			t.Run(name, func(t *testing.T) {
+			t.Run(fmt.Sprint(name, " of ", friends), func(t *testing.T) {
+				if name == "failing" && friends == 1 {
+					knownissue.Expect(t, "No new mail can be read while none of a node's friends can write")
+				}
 				w := twoTowns(t, 1, friends, 10_000)
 				w.become(resumption, "delivered", w.write(0, "m1")...)
 				spoil(w, true)
@@ -47,19 +52,28 @@ func TestAFriendThatCannotWriteStopsNothing(t *testing.T) {
 	}
 }
 
-func TestAnOnlyFriendThatHasForgottenItsMarksCastsDoubt(t *testing.T) {
+func TestNoLetterIsReadOnAMarkThatARestartCanHide(t *testing.T) {
 	t.Parallel()
-	w := twoTowns(t, 1, 1, 10_000)
-	w.Disk("c1").SetFree(-disk.FullReserve)
-	ids := w.write(0, "m1")
-	var cursor string
-	w.within(resumption, "it to be read", func() bool { read, _ := w.page(&cursor); return len(read) > 0 })
-	w.Kill("clinic")
-	w.restart("c1")
-	w.Wipe("clinic")
-	w.Start("clinic")
-	w.become(resumption, "unknown", ids...)
-	w.reads(0)
+	for free, want := range map[int64]string{-disk.FullReserve * 7 / 8: "unknown", -disk.FullReserve: "delivered"} {
+		w := twoTowns(t, 1, 1, 10_000)
+		w.Disk("c1").SetFree(free)
+		ids := w.write(0, "m1")
+		w.within(resumption, "it to arrive", func() bool { return w.Node("clinic").Status().Mail.Unread == 1 })
+		w.Kill("home")
+		for range 30 {
+			w.look()
+			w.Run(time.Second)
+		}
+		if full := w.Node("clinic").Status().Mail.FullFriends; len(full) != 1 {
+			t.Errorf("the status names %v", full)
+		}
+		w.Kill("clinic")
+		w.restart("c1", func(name identity.Name) { w.Disk(name).SetFree(1 << 30) })
+		w.Wipe("clinic")
+		w.each(w.Start, "clinic", "home")
+		w.become(resumption, want, ids...)
+		w.reads(resumption, "m1")
+	}
 }
 
 func TestACatchUpFetchesNothingReplacedOntoASmallDisk(t *testing.T) {

@@ -107,6 +107,7 @@ func TestAnyFriendShowsThatAnImageIsOld(t *testing.T) {
 		w.Run(resumption)
 		w.Snapshot("clinic")
 		w.reads(resumption, "m1")
+		w.Run(time.Minute)
 		w.each(w.Kill, "clinic", "c1", "c2", "home")
 		w.Change("clinic", "c3", func(c *radio.Conditions) { c.Delay = delay })
 		w.RollbackImage("clinic")

@@ -194,21 +194,6 @@ func TestACatchUpFitsBesideTheOldMailOnItsDisk(t *testing.T) {
 	w.lose("clinic", w.Rollback, func(name identity.Name) { w.Disk(name).SetFree(20 * mail.MaxBody) })
 }
 
-func TestAMarkThatAFriendCouldNotWriteIsNotForgotten(t *testing.T) {
-	knownissue.Expect(t, "A lost disk behind a friend that could not write can repeat a letter")
-	w := twoTowns(t, 1, 1, 10_000)
-	w.Disk("c1").SetFree(-disk.FullReserve)
-	w.write(0, "m1")
-	w.within(resumption, "it to arrive", func() bool { return w.Node("clinic").Status().Mail.Unread == 1 })
-	w.Kill("home")
-	w.reads(resumption, "m1")
-	w.Kill("clinic")
-	w.restart("c1", func(name identity.Name) { w.Disk(name).SetFree(1 << 30) })
-	w.Wipe("clinic")
-	w.each(w.Start, "clinic", "home")
-	w.reads(resumption, "m1")
-}
-
 func TestAFriendThatDroppedTheNodeLongAgoCastsNoDoubt(t *testing.T) {
 	knownissue.Expect(t, "A former friend in the settings makes mail under way unknown after a lost disk")
 	w := threeFriends(t)

@@ -3,11 +3,12 @@ package keeper
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A keeper that cannot write is like one that has no room. It takes no batch, and keeps labels in memory until its disk
-// works again. Otherwise one bad card would stop the mail of all for whom it is the only friend.
+// A keeper that cannot write takes no batch, and keeps labels in memory until its disk works again. A restart forgets
+// those. So it takes a higher safe mark only if the label on its disk admits a loss, as a full disk can still be made to.
 
 const (
 	// A write that takes this long counts as failed until it ends. That is before the owner calls the keeper silent.
@@ -24,11 +25,17 @@ func (k *Keeper) unwritable(s *shelf) bool {
 // remember takes messages that have no batch into the label, and reports whether it could.
 func (k *Keeper) remember(s *shelf, messages []Message) (ok bool) {
 	w := &write{layout: s.layout}
-	if !s.plan(w, messages, k.epoch, 0) || w.Erase {
+	if !s.plan(w, messages, k.epoch, 0) || w.Erase || w.label.Safe != s.label.Safe && !s.admitted {
 		return false
 	}
 	s.relabel(w.label)
 	return true
+}
+
+// admitting returns a label by which the shelf is neither whole nor unused.
+func (l label) admitting(epoch uint64) *label {
+	l.epoch, l.floor = ^epoch, mark.Max(l.floor, mark.Mark{Boot: 1})
+	return &l
 }
 
 // relabel changes the label in memory alone.
@@ -47,7 +54,15 @@ func (k *Keeper) mend(now time.Duration, s *shelf) (next time.Duration) {
 		return s.triedAt + hungAfter
 	case s.writing != nil && !s.writing.Erase:
 		s.hung, s.session = true, nil
-		s.relabel(s.writing.label) // the disk may yet get it
+		l := s.writing.label // the disk may yet get it
+		l.Safe = s.label.Safe
+		s.relabel(l)
+	case s.writing == nil && s.session != nil && !s.admitted && !s.failed && forLabels(k.disk.Room()) <= 0:
+		w := &write{layout: s.layout, admits: true}
+		_, w.first = k.disk.Span(string(s.owner))
+		w.labelled = w.append(mark.Run{}, s.label.admitting(k.epoch).encode())
+		k.commit(now, s, w)
+		return now + hungAfter
 	case s.writing != nil, !s.failed && !s.unsaved:
 	case now < s.triedAt+retryGap:
 		return s.triedAt + retryGap

@@ -6,15 +6,19 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 )
 
-func TestAKeeperWhoseWriteHangsGoesOnWithMarks(t *testing.T) {
+func TestAKeeperWhoseWriteHangsAnswersAndTakesNoSafeMark(t *testing.T) {
 	d := (&desk{T: t}).boot(0)
 	d.ask().tell(batch(1, 2))
 	d.keeper.Advance(hungAfter)
 	d.writing = false // so that it does not end
+	d.ask().tell(Message{Verb: Mark, State: State{Safe: run(9, 9).Mark}})
+	if kind := d.frames[len(d.frames)-1].Kind; kind != Stale {
+		t.Errorf("a safe mark got a frame of kind %#x", kind)
+	}
 	v := d.ask()
 	v.want(2)
-	v.tell(Message{Verb: Mark, State: State{Safe: run(5, 5).Mark}})
-	if f := d.frames[len(d.frames)-1]; f.Stored != v.stream.Acked() || f.Room+f.Spare != RoomUnit {
+	v.tell(Message{Verb: Mark, State: State{Highest: run(5, 5).Mark}})
+	if f := d.frames[len(d.frames)-1]; f.Stored != v.stream.Acked() || f.Room+f.Spare != 0 {
 		t.Fatalf("the mark was answered with %+v", f)
 	}
 	d.writing = true

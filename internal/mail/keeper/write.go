@@ -20,8 +20,9 @@ const (
 type write struct {
 	disk.Write
 	layout
-	first uint64 // the index of the first record that it appends
-	added []held
+	first  uint64 // the index of the first record that it appends
+	added  []held
+	admits bool // see failing.go
 
 	session *session
 	stored  uint64 // in that session's stream
