@@ -88,11 +88,14 @@ const (
 	FromB
 )
 
-// Air is the conditions of a disturbed link. Its rate stays.
+// Air is the conditions of a disturbed link.
 type Air struct {
 	Delay     time.Duration
 	Loss      float64
 	Duplicate float64       // the chance that a packet arrives twice
 	Reorder   float64       // the chance that a packet is held back
 	Hold      time.Duration // for at most this long
+	KbitPerS  float64       // or 0 if the rate stays; the nodes are not told
+	Buffer    time.Duration // how long a queue may grow, or 0 for the usual
+	ForGood   bool          // the search does not end it
 }

@@ -84,7 +84,7 @@ func (s *story) String() string {
 	var b strings.Builder
 	for _, l := range s.Links {
 		fmt.Fprintf(&b, "link %s %s: %s, %d kbit/s, loss %g%s%s\n", s.name(l.A), s.name(l.B), l.Delay, l.KbitPerS, l.Loss,
-			only(l.UnknownRate, ", rate not known"), only(l.OnlyADials, ", only the first dials"))
+			only(l.UnknownRate, ", rate not known")+only(l.OnlyAKnowsRate, ", only the first knows the rate"), only(l.OnlyADials, ", only the first dials"))
 	}
 	slices.SortStableFunc(s.events, func(a, b event) int { return cmp.Compare(a.at, b.at) })
 	for _, l := range s.events {

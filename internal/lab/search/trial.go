@@ -19,12 +19,13 @@ const (
 	AtMail               // few nodes, much mail, and lost disks around it
 	AtHistory            // a fork after an image, or a row of lost disks that are each made good
 	AtLimits             // small and dead friends, many letters, many boots and long times
+	AtLinks              // uneven ends, links that become far slower, and late packets; AtAll leaves it out
 )
 
 // From this seed on, AtAll gives every second eight seeds to AtLimits. The earlier ones keep what they stand for.
 const firstWideSeed = 10_000_000
 
-var aimNames = []string{"all", "network", "mail", "history", "limits"}
+var aimNames = []string{"all", "network", "mail", "history", "limits", "links"}
 
 func (a Aim) String() string { return aimNames[a] }
 
@@ -56,6 +57,9 @@ type Trial struct {
 func NewTrial(seed uint64, aim Aim) Trial {
 	if aim == AtLimits || aim == AtAll && seed >= firstWideSeed && seed/8%2 == 0 {
 		return limitsTrial(seed)
+	}
+	if aim == AtLinks {
+		return linksTrial(seed)
 	}
 	if aim == AtAll {
 		aim = [...]Aim{AtNetwork, AtMail, AtNetwork, AtMail, AtNetwork, AtHistory, AtMail, AtHistory}[seed%8]

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/scenario"
@@ -65,7 +67,7 @@ func (n *Network) strikeLink(l *duplex, f scenario.Fault) {
 			conditions := l.Conditions
 			if a := f.Air; meant && f.Action == scenario.Disturb {
 				conditions = radio.Conditions{
-					Delay: a.Delay, KbitPerS: l.KbitPerS, Loss: a.Loss, Duplicate: a.Duplicate, Reorder: a.Reorder, Hold: a.Hold,
+					Delay: a.Delay, KbitPerS: cmp.Or(a.KbitPerS, l.KbitPerS), Buffer: a.Buffer, Loss: a.Loss, Duplicate: a.Duplicate, Reorder: a.Reorder, Hold: a.Hold,
 				}
 			}
 			n.ChangeOneWay(from, to, func(c *radio.Conditions) { *c = conditions })
