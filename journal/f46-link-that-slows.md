@@ -15,6 +15,13 @@
 2. Out of the circuit a link has a budget: 3 kB, and then 80 bytes a second. While that is spent it sends a dial and a ping every 2 s, and single answers. A prompt answer refills it.
 3. A session that opens clears the messages of the offers that it ends. A dialler also makes a new message after 2 minutes, which frees a friend of the last release.
 
+**Two more of the kind,** from the search's new aim `links` (simulator; 7 of its first 200 seeds were stuck on the old code):
+
+- A radio whose rate was set, and that fell to 2.4 kbit/s, was given up at each long parcel, and some mail never crossed (4 of 2,500 seeds). A link that is given up for late answers
+  now sets the rate aside and measures the wire, until a long parcel is prompt again. Routing still goes by the nominal rate. Test: `TestANominalRateIsSetAsideWhileTheWireIsFarSlower`.
+- After a slow wire mended, the end that noticed first pinged more often, so the other never pinged, and kept its old length for good. Each end now measures at least
+  every 30 s. Test: `TestBothEndsOfAnIdleLinkFindThatItsWireHasMended`.
+
 **Tried first.** One gate for both dials and pings: the pings came first and could starve the dials, and alarms rang for nothing.
 
 **Tests.** `TestALinkComesBackOnAWireThatHasBecomeFarSlower`, `TestALatePacketOfADeadRunDoesNotWedgeTheNextRunsHandshake` and `TestADialThatIsNeverAnsweredIsMadeAnew` failed before.

@@ -61,3 +61,45 @@ func TestALinkComesBackOnAWireThatHasBecomeFarSlower(t *testing.T) {
 		})
 	}
 }
+
+func TestANominalRateIsSetAsideWhileTheWireIsFarSlower(t *testing.T) {
+	fast := radio.Conditions{Delay: 5 * ms, KbitPerS: 1000}
+	for _, kbitPerS := range []float64{2, 4, 8} {
+		for seed := range uint64(4) {
+			s := newStar(seed, 1, fast, 1000)
+			s.insist(t, time.Second, 1200, 300)
+			s.change(radio.Conditions{Delay: 5 * ms, KbitPerS: kbitPerS, Buffer: time.Duration(1+8*seed) * time.Second})
+			s.run(time.Minute)
+			s.insist(t, 2*time.Minute, 1200) // it is given up once, and learns from that
+			s.run(time.Minute)
+			for _, l := range s.links() {
+				l.Deaths = 0
+			}
+			for range 3 {
+				s.exchange(t, 30*time.Second, 400, 1200, 100)
+			}
+			s.change(fast)
+			s.run(time.Minute)
+			s.exchange(t, 20*time.Second, 1200, 1200, 1200)
+			if slices.ContainsFunc(s.links(), func(l *link.Link) bool { return !l.Paced() }) {
+				t.Errorf("%g kbit/s, seed %d: the rate is still set aside on the mended wire", kbitPerS, seed)
+			}
+		}
+	}
+}
+
+// The end that first finds the wire fast pings more often, and each ping puts off the other's.
+func TestBothEndsOfAnIdleLinkFindThatItsWireHasMended(t *testing.T) {
+	for seed := range uint64(6) {
+		s := newStar(seed, 1, radio.Conditions{Delay: 5 * ms, KbitPerS: 2}, 0)
+		s.insist(t, time.Minute, 600, 600)
+		s.run(time.Duration(30+seed) * time.Second)
+		s.change(radio.Conditions{Delay: 5 * ms, KbitPerS: 1000})
+		s.run(time.Minute)
+		for _, l := range s.links() {
+			if l.ExpectedDelay() > 10*ms {
+				t.Errorf("seed %d: the link to %s still counts as %s long", seed, l.Friend.Name, l.ExpectedDelay())
+			}
+		}
+	}
+}

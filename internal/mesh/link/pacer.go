@@ -8,7 +8,8 @@ import (
 // A pacer keeps the queue in the node, where it can be reordered and rerouted, and out of the radio.
 // The nominal rate spaces packets. A window that shrinks as the round trip grows covers a missing or wrong rate.
 type pacer struct {
-	kbitPerS int // 0 if not known
+	nominal  int // kbit/s, or 0 if not known
+	kbitPerS int // the same, or 0 while it is in doubt: see reviewRate
 	free     time.Duration
 	spaced   time.Duration // like free, by the measured rate of a slow wire that has no nominal one
 	window   int
@@ -29,7 +30,7 @@ const (
 )
 
 // usable is the rate that the link can and may carry, or 0 if neither is known.
-func (p *pacer) usable() int { return lowerRate(p.kbitPerS, p.cap.kbitPerS()) }
+func (p *pacer) usable() int { return lowerRate(p.nominal, p.cap.kbitPerS()) }
 
 // airtime is how long that many bytes take to go onto the wire.
 func (p *pacer) airtime(bytes int) time.Duration {
