@@ -103,3 +103,12 @@ func TestBothEndsOfAnIdleLinkFindThatItsWireHasMended(t *testing.T) {
 		}
 	}
 }
+
+// The handshake takes a round trip, and each end a further one to measure. The end that answers starts half of one later.
+func TestALongLinkJoinsWithNoRoundTripToSpare(t *testing.T) {
+	for _, roundTrip := range []time.Duration{6 * time.Second, 20 * time.Second} {
+		for seed := range uint64(4) {
+			newStar(seed, 1, radio.Conditions{Delay: roundTrip / 2, KbitPerS: 1000}, 0).join(t, 5*roundTrip/2+4*time.Second)
+		}
+	}
+}

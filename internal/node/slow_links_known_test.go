@@ -1,0 +1,84 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/sim"
+)
+
+func cold(t *testing.T, seed uint64, links ...sim.Link) *sim.Network {
+	t.Helper()
+	net, err := sim.New(links, sim.Options{Seed: seed, Workers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return net
+}
+
+// spokes joins a hub to its friends by links whose rate nobody knows.
+func spokes(count int) (links []sim.Link, friends []identity.Name) {
+	for i := range count {
+		l := cable("hub", nth(i), 10*ms, 20_000)
+		l.UnknownRate = true
+		links, friends = append(links, l), append(friends, nth(i))
+	}
+	return links, friends
+}
+
+func eachWritesToTheNext(net *sim.Network, names []identity.Name, size int) {
+	for i, from := range names {
+		net.Send(from, offer(names[(i+1)%len(names)], size))
+	}
+}
+
+func TestAFirstLetterCrossesARoundTripOfTwelveSecondsInTime(t *testing.T) {
+	knownissue.Expect(t, "Mail is late over a link whose round trip takes seconds")
+	net := cold(t, 1, cable("home", "mast", ms, 1000), cable("mast", "tower", 6*time.Second, 1000), cable("tower", "clinic", ms, 1000))
+	net.Run(time.Second)
+	deliver(t, net, "home", "clinic", 30*time.Second)
+}
+
+func TestFirstLettersCrossASharedChannelOfFourKilobitsInTime(t *testing.T) {
+	knownissue.Expect(t, "Mail is late when many links share one slow channel")
+	for seed := range uint64(4) {
+		links, leaves := spokes(4)
+		net := cold(t, seed, links...)
+		net.ShareChannel(4, 100*ms)
+		net.Settle(sim.SettleLimit)
+		eachWritesToTheNext(net, leaves, 60)
+		arrive(t, net, 30*time.Second, 1, leaves...)
+	}
+}
+
+func TestFortyFriendsBehindOneSlowUplinkHaveMailSoonAfterTheirStart(t *testing.T) {
+	knownissue.Expect(t, "Mail is late when many links share one slow channel")
+	for seed := range uint64(3) {
+		links, friends := spokes(40)
+		net := cold(t, seed, links...)
+		net.ShareUplink("hub", 128, 30*time.Second)
+		net.Run(time.Second)
+		eachWritesToTheNext(net, friends, 200)
+		arrive(t, net, 30*time.Second, 1, friends...)
+	}
+}
+
+func TestMailLeavesAFastLongLinkThatLosesMostPackets(t *testing.T) {
+	knownissue.Expect(t, "A fast, long link that loses most packets stays in use")
+	net := settled(t, 1, cable("a", "b", 100*ms, 10_000), cable("a", "c", 200*ms, 1000), cable("c", "b", 200*ms, 1000),
+		cable("from", "a", ms, 1000), cable("b", "to", ms, 1000))
+	net.Change("a", "b", func(c *radio.Conditions) { c.Loss = 0.9 })
+	for range 20 {
+		deliverSize(t, net, "from", "to", 64<<10, 30*time.Second)
+	}
+}
+
+func TestMailFlowsSoonAfterABusyRadioFallsBack(t *testing.T) {
+	knownissue.Expect(t, "Mail is late for a minute or two after a radio falls back")
+	net := settled(t, 1, cable("farm", "clinic", 5*ms, 1000))
+	net.Change("farm", "clinic", func(c *radio.Conditions) { c.KbitPerS, c.Buffer = 2.4, 27*time.Second })
+	deliverSize(t, net, "farm", "clinic", 1000, 30*time.Second)
+}
