@@ -70,6 +70,9 @@ func (r *reception) arrived(now time.Duration, number, newest uint32) {
 	}
 }
 
+// Ruined reports whether the link loses far more than half of its packets.
+func (l *Link) Ruined() bool { return l.meter.grade == ruined }
+
 func (l *Link) tooLossy() bool {
 	return l.meter.failureRate() > worstFailureRate ||
 		l.meter.grade == ruined && float64(l.pacer.usable())*(1-ruinedLoss) < assumedKbitPerS
