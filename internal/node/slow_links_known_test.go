@@ -66,16 +66,6 @@ func TestFortyFriendsBehindOneSlowUplinkHaveMailSoonAfterTheirStart(t *testing.T
 	}
 }
 
-func TestMailLeavesAFastLongLinkThatLosesMostPackets(t *testing.T) {
-	knownissue.Expect(t, "A fast, long link that loses most packets stays in use")
-	net := settled(t, 1, cable("a", "b", 100*ms, 10_000), cable("a", "c", 200*ms, 1000), cable("c", "b", 200*ms, 1000),
-		cable("from", "a", ms, 1000), cable("b", "to", ms, 1000))
-	net.Change("a", "b", func(c *radio.Conditions) { c.Loss = 0.9 })
-	for range 20 {
-		deliverSize(t, net, "from", "to", 64<<10, 30*time.Second)
-	}
-}
-
 func TestMailFlowsSoonAfterABusyRadioFallsBack(t *testing.T) {
 	knownissue.Expect(t, "Mail is late for a minute or two after a radio falls back")
 	net := settled(t, 1, cable("farm", "clinic", 5*ms, 1000))

@@ -1,0 +1,26 @@
+# KB42: long paths, shared channels and lossy links miss the 30 s
+
+**Found** in earlier rounds (journal/links.md and link-rates-and-ways.md). Figures are from the simulator or modelled wires.
+
+## Waste that is fixed
+
+| Cause | Fix | Test, which failed before |
+|---|---|---|
+| A cable is at most 40 nepers, so a fast link of 100 ms that lost 0.8 or 0.9 kept all mail (80 of 80 letters, up to 31 s each) beside a sound way of 52. | A ruined link that stays in the circuit counts as 20 nepers weaker where a node has other links: 0 of 80, and up to 18 s. | `TestMailLeavesAFastLongLinkThatLosesMostPackets` |
+| A first round trip of over 1 s was always measured again, in case a pause was in it. | A later packet that takes as long rules that out. At a round trip of 6 s a link is up after 16 s and not 24, and at 20 s after 52 and not 72. | `TestALongLinkJoinsWithNoRoundTripToSpare` |
+| A sound link was given up before it asked whether its friend had restarted, and then did not ask. A friend that cannot dial waited 5 s more. | It asks then too, every 1.5 s. | `TestALinkThatWasGivenUpSoonAsksAfterAFriendWhoCannotDial` |
+
+The last was traced from search seed 8804, a path of many long hops, which failed once other changes had moved its timing. With other dice it failed 3 of 60 times before, and 0 of 60 after.
+
+**Cost.** No change of protocol. A cut of over 1.5 s costs up to three more dials. A ruined bridge moves the fields behind it by 20 nepers.
+
+## What is left
+
+Each has a test in internal/node/slow_links_known_test.go that is expected to fail.
+
+- **A round trip of seconds.** A cold link needs 2.5 to 3 round trips to join, and a first letter about 3 more, for the fields, the directory and the letter: 19 s at 3 s, 35 s at 6 s, and 72 s at 12 s.
+  A later letter takes 1.5 round trips. At 20 s they took 137 s and 54 s, so there is some waste there that was not traced.
+- **A shared channel.** Four letters of 60 bytes on 5.5 kbit/s took 13 to 29 s in 48 rounds, and miss the 30 s at 4 kbit/s. Nothing was changed.
+- **40 friends behind 128 kbit/s.** A letter of 4 kB from each puts 380 to 410 kB through the uplink in 24 to 29 s, which is nearly its rate. That is over twice the bodies' bytes. A cold start takes 34 to 45 s. Nothing was changed.
+- **A radio that falls back** while mail is on it has its buffer filled by resends in the 0.4 s before it is given up. At 2 to 2.4 kbit/s and 27 s of buffer, mail then waited up to 100 s.
+- A link that loses 0.6 to 0.7 is not ruined, and may stay in use. Letters of 20 kB took up to 14 s there.
