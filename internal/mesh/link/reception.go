@@ -2,7 +2,10 @@ package link
 
 import (
 	"cmp"
+	"math/bits"
 	"time"
+
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A grade says whether a link loses far more than half of its packets in one direction. The meter is too slow to
@@ -28,6 +31,10 @@ const (
 	// So many packets in a row, at a loss of 0.8, have a chance of 1 in 80,000. The link has mended, whatever its past.
 	mendedAfter = 7
 
+	// A grade takes a dozen packets, which a ruined link needs long for. Meanwhile one lucky answer must not bring it back
+	// into the circuit, so once two of three packets have come after this gap, it stays out until three in a row have not.
+	sparseGap = 3
+
 	// ruinedAfter gives the sender time to find out whether it is only sending too fast.
 	ruinedAfter = 2 * time.Second
 
@@ -41,6 +48,8 @@ const (
 // A reception grades the direction from the friend. It outlives sessions.
 type reception struct {
 	gap      float64
+	sparse   uint8 // a bit for each of the latest packets that came after a gap of sparseGap or more
+	suspect  bool
 	unbroken int // packets in a row with no gap
 	grade    grade
 	badSince time.Duration // when the gap last passed ruinedUntil
@@ -50,6 +59,8 @@ type reception struct {
 func (r *reception) arrived(now time.Duration, number, newest uint32) {
 	gap := max(-1, min(int64(number)-int64(newest)-1, longestGap))
 	r.gap += (float64(gap) - r.gap) / gapMemory
+	r.sparse = (r.sparse<<1 | wire.Bit(gap >= sparseGap, 1)) & (1<<3 - 1)
+	r.suspect = bits.OnesCount8(r.sparse) > 1 || r.suspect && r.sparse != 0
 	r.unbroken = min(r.unbroken+1, mendedAfter)
 	if gap > 0 {
 		r.unbroken = 0
@@ -74,8 +85,8 @@ func (r *reception) arrived(now time.Duration, number, newest uint32) {
 func (l *Link) Ruined() bool { return l.meter.grade == ruined }
 
 func (l *Link) tooLossy() bool {
-	return l.meter.failureRate() > worstFailureRate ||
-		l.meter.grade == ruined && float64(l.pacer.usable())*(1-ruinedLoss) < assumedKbitPerS
+	suspect := l.meter.grade == ruined || l.state == Out && l.reception.suspect
+	return l.meter.failureRate() > worstFailureRate || suspect && float64(l.pacer.usable())*(1-ruinedLoss) < assumedKbitPerS
 }
 
 // window is how many bytes may be unacknowledged.

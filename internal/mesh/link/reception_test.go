@@ -84,3 +84,17 @@ func TestALongerDelayIsNotTakenForAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLuckyAnswerSeldomBringsBackALinkThatLosesMostPackets(t *testing.T) {
+	const runs = 100
+	var deaths uint64
+	for seed := range uint64(runs) {
+		p := settledPair(seed, 400*ms, 128)
+		p.loss = 0.9
+		p.run(2 * time.Minute)
+		deaths += p.ends[0].At(0).Deaths + p.ends[1].At(0).Deaths
+	}
+	if deaths > 2*runs*9/5 { // each leaves once, and most do not come back
+		t.Errorf("%d ends left the circuit %d times", 2*runs, deaths)
+	}
+}
