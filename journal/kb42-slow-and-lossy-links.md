@@ -8,12 +8,13 @@
 |---|---|---|
 | A cable is at most 40 nepers, so a fast link of 100 ms that lost 0.8 or 0.9 kept all mail (80 of 80 letters, up to 31 s each) beside a sound way of 52. | A ruined link that stays in the circuit counts as 20 nepers weaker where a node has other links: 0 of 80, and up to 18 s. | `TestMailLeavesAFastLongLinkThatLosesMostPackets` |
 | A first round trip of over 1 s was always measured again, in case a pause was in it. | A later packet that takes as long rules that out. At a round trip of 6 s a link is up after 16 s and not 24, and at 20 s after 52 and not 72. | `TestALongLinkJoinsWithNoRoundTripToSpare` |
-| A sound link was given up before it asked whether its friend had restarted, and then did not ask. A friend that cannot dial waited 5 s more. | It asks then too, every 1.5 s. | `TestALinkThatWasGivenUpSoonAsksAfterAFriendWhoCannotDial` |
 | A link that lost 0.9 came back on one lucky answer, again and again, before it had heard enough packets for a grade. | Once two of three packets have come after a gap of three, it stays out until three in a row have not. Returns of 200 ends: 116, from 253. Seed 2014947 with other dice: 3 of 100 fail, from 14. Without the wait for three it was 6. | `TestOneLuckyAnswerSeldomBringsBackALinkThatLosesMostPackets` |
 
-The third was traced from search seed 8804, a path of many long hops, which failed once other changes had moved its timing. With other dice it failed 3 of 60 times before, and 0 of 60 after.
+**Tried and undone.** A sound link is given up before it asks whether its friend has restarted, so a friend that cannot dial waits 5 s more. Asking every 1.5 s then too
+took search seed 8804, a path of many long hops, from 3 failures in 60 with other dice to none. But it adds dials to every cut. With it the starved hurricane's first seed ended at a
+load of 0.57, from 0.46 before the storm, and the backlog's near and far senders got shares of 0.697, where 0.7 is asked. Whether those two were more than chance was not found out.
 
-**Cost.** No change of protocol. A cut of over 1.5 s costs up to three more dials. A link that loses half may wait a few packets longer to come back. A ruined bridge moves the fields behind it by 20 nepers.
+**Cost.** No change of protocol. A link that loses half may wait a few packets longer to come back. A ruined bridge moves the fields behind it by 20 nepers.
 
 ## What is left
 

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -71,17 +70,5 @@ func TestEndsLinkAgainWhateverComesLateAroundRestarts(t *testing.T) {
 		if a, b := p.ends[0].At(0).State(), p.ends[1].At(0).State(); a != Up || b != Up {
 			t.Errorf("seed %d: the ends are in states %d and %d", seed, a, b)
 		}
-	}
-}
-
-func TestALinkThatWasGivenUpSoonAsksAfterAFriendWhoCannotDial(t *testing.T) {
-	for quiet := range 2 {
-		p := newPair(1)
-		p.run(time.Minute)
-		p.boot(quiet)
-		p.ends[quiet].At(0).Configure(p.now, netip.AddrPort{}, 1000)
-		p.ends[1-quiet].send(1)
-		p.run(2 * time.Second)
-		p.expect(t, true)
 	}
 }
