@@ -13,8 +13,8 @@ type Obstacle string
 // The obstacles.
 const (
 	ForName    Obstacle = "name"    // no node of that name has been found
-	ForAnswer  Obstacle = "answer"  // it has been sent, and the destination has not answered
-	ForRoom    Obstacle = "room"    // the destination's inbox or disk is full
+	ForAnswer  Obstacle = "answer"  // the destination has been asked or sent it, and has not answered
+	ForRoom    Obstacle = "room"    // the destination's inbox or disk is full, or it has the message and its friends have no room
 	ForTurn    Obstacle = "turn"    // earlier mail goes first
 	ForFriends Obstacle = "friends" // the destination has stopped it, and must hear all its friends before it can be sure
 	ForCopies  Obstacle = "copies"  // this node's friends have yet to store it, or its outcome

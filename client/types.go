@@ -37,7 +37,7 @@ type Reason string
 // The reasons.
 const (
 	Expired     Reason = "expired"     // it never arrived, and never will
-	Unconfirmed Reason = "unconfirmed" // no word by the deadline; the outcome will change once more
+	Unconfirmed Reason = "unconfirmed" // no word by the deadline; the outcome can change once more
 	Unknown     Reason = "unknown"     // that part of the history is lost
 )
 

@@ -20,6 +20,9 @@ A letter crosses its path three times and not once, and needs one more batch, wi
 | Five nodes on one channel of 5.5 kbit/s: seeds of 12 that miss the 30 s | 0 | 1 or 2 |
 | `search`, 600 seeds from 70000000: letters that end `unknown` | 1,008 | 386 |
 
+On real processes, a storm of 1,000 was run three times each, alternately, at 843aa44 and at 4c39797, which has other fixes too. The median went from 109, 107 and 106 ms
+to 197, 196 and 198, and p99 from 328, 303 and 296 ms to 529, 514 and 610. A message takes 19% more bytes. No run had a violation.
+
 ## What was tried
 
 | Guess | What happened |

@@ -18,7 +18,7 @@ row of trims there always was such a trim. Friends are now told before the next 
 Of 1,000 new seeds from 47100000, two have slow copies (47100195 and 47100408), as they do without the change, and none has anything worse.
 
 **Not fixed: step 3.** A trim can still fit nowhere, and a catch-up then voids the earlier copies of its bodies. Simply keeping the replaced batches is not sound, since other friends may have
-dropped the records that ended theirs. The term would have to list them apart, for use only in doubt. It is a known fault in [promises.md](../docs/promises.md#known-faults).
+dropped the records that ended theirs. The term would have to list them apart, for use only in doubt. It was left as a known fault.
 
 ## 40043712: the judge counts a batch that was dropped
 

@@ -19,7 +19,7 @@ const cancelWait = 3 * time.Second
 var obstacles = map[client.Obstacle]string{
 	client.ForName:    "its name, which has not been found: that node is off or cut off, or the name is mistyped",
 	client.ForAnswer:  "an answer",
-	client.ForRoom:    "room in its inbox or on its disk",
+	client.ForRoom:    "room in its inbox, on its disk or at its friends",
 	client.ForTurn:    "its turn",
 	client.ForFriends: "all of that node's friends, before it is sure that it never arrived",
 	client.ForCopies:  "a friend to store it",
