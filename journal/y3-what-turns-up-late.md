@@ -11,3 +11,5 @@
 | Y9: `delivered` became `unknown`. | The guard against that knew only of full friends, and only in one boot. | A destination may forget a verdict only once the outcome has a copy. | `TestADestinationKeepsAVerdictUntilItsOutcomeHasACopy` |
 
 **Cost.** Entries from a hole are listed after later ones. A destination keeps up to 100,000 verdicts for a sender whose friends are full.
+
+**A backlog's mark.** Seed 73001491 of `search --aim history` showed Y9's cause once more: a mark stood in for 200 KB on links of 10 Mbit/s, and a lost disk then made a letter that was under way `unknown`. A link of known rate now goes by time alone (`TestNoMarkStandsInForABacklogThatAFastLinkSoonCarries`). On a thin link, or one of unknown rate, that window stays, as it does with full friends.
