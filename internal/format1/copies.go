@@ -153,21 +153,24 @@ func (c *Copy) Parcel(i int) []byte {
 }
 
 // AddCopy takes the parcels that one friend held for the node with those keys. Each is read when it is needed, and may
-// be nil. What cannot be opened is left out.
-func (f *Facts) AddCopy(keys identity.Keys, parcels []func() []byte) {
+// be nil. What cannot be opened is left out. It reports whether nothing was.
+func (f *Facts) AddCopy(keys identity.Keys, parcels []func() []byte) (intact bool) {
 	key := keys.Secret("voltmesh keepers").Derive("seal")
 	sound, seen := true, map[int]bool{}
 	var total int
+	intact = true
 	for _, read := range parcels {
 		p := openParcel(key, read())
-		sound, seen[p.index], total = sound && p.whole, true, p.count
+		sound, seen[p.index], total = sound && p.whole && p.intact, true, p.count
+		intact = intact && p.intact
 	}
 	for _, read := range parcels {
 		for i, rec := range openParcel(key, read()).facts {
 			rec.Source = factSource{key, read, i}
-			_ = f.Add(rec, sound && len(seen) == total) // the node is in doubt in any case
+			intact = f.Add(rec, sound && len(seen) == total) == nil && intact
 		}
 	}
+	return intact && len(seen) == total
 }
 
 // A factSource opens a parcel again for the value of one fact.
@@ -187,14 +190,15 @@ func (s factSource) ReadAt(b []byte, at int64) (int, error) {
 
 type parcel struct {
 	index, count int
-	whole        bool // so is its copy, and every fact in it could be opened
+	whole        bool // so is its copy
+	intact       bool // every fact in it could be opened
 	facts        []Record
 }
 
 func openParcel(key identity.Seed, b []byte) parcel {
 	aead, _ := chacha20poly1305.New(key[:]) // the key has the right length
 	r := wire.NewReader(b)
-	p := parcel{index: r.Int(1 << 30), count: r.Int(1 << 30), whole: r.Bool()}
+	p := parcel{index: r.Int(1 << 30), count: r.Int(1 << 30), whole: r.Bool(), intact: true}
 	for r.Len() > 0 {
 		slot, sealed := r.Take(slotSize), r.Bytes(r.Len())
 		if len(sealed) < aead.NonceSize() {
@@ -205,11 +209,11 @@ func openParcel(key identity.Seed, b []byte) parcel {
 		fact := wire.NewReader(plain)
 		version, name := fact.Byte(), string(fact.Bytes(len(plain)))
 		if err != nil || version != 1 || !strings.HasPrefix(name, "f") {
-			p.whole = false
+			p.intact = false
 			continue
 		}
 		p.facts = append(p.facts, Record{Key: name, Value: fact.Rest()})
 	}
-	p.whole = p.whole && r.Err() == nil
+	p.intact = p.intact && r.Err() == nil
 	return p
 }

@@ -82,13 +82,14 @@ func ReadEras(r *wire.Reader) Eras { return Eras{readList(r), readList(r)} }
 
 // A lineage is what a node knew of its own history.
 type lineage struct {
-	lineages  int // how many were added
-	eras      Eras
-	lost      bool // some lineage lacks a part of the history
-	unheard   bool // or waits for friends to confirm it
-	wasBehind bool // the node has opened on a disk that it knew to be old or empty, with a friend away
-	hadKeeper bool // some friend has had a copy of this disk
-	suspect   bool // the node had found its disk empty or damaged, and had not got over that
+	lineages   int // how many were added
+	generation uint64
+	eras       Eras
+	lost       bool // some lineage lacks a part of the history
+	unheard    bool // or waits for friends to confirm it
+	wasBehind  bool // the node has opened on a disk that it knew to be old or empty, with a friend away
+	hadKeeper  bool // some friend has had a copy of this disk
+	suspect    bool // the node had found its disk empty or damaged, and had not got over that
 
 	// Boots are the latest whose history the disk has, each with the number of its last change. A friend's copy names a
 	// boot and a change too.
@@ -97,8 +98,8 @@ type lineage struct {
 
 func (f *Facts) addLineage(_ string, rec Record) error {
 	r := wire.NewReader(rec.Value)
-	_, _, doubt, lost, eras := readNumber(r), r.Uint64(), r.Bool(), r.Bool(), ReadEras(r)
-	f.lineages, f.eras = f.lineages+1, eras
+	generation, _, doubt, lost, eras := readNumber(r), r.Uint64(), r.Bool(), r.Bool(), ReadEras(r)
+	f.lineages, f.generation, f.eras = f.lineages+1, max(f.generation, generation), eras
 	f.unheard, f.lost = f.unheard || doubt, f.lost || lost || !hasEra(eras.owned, allEras) && !hasEra(eras.claimed, allEras)
 	return r.Err()
 }

@@ -15,6 +15,8 @@ import (
 type Mail struct {
 	// Doubt says that the node may have taken letters of which the facts have no record.
 	Doubt bool
+	// Generation is that of the latest boot. It is above those of all that the boot knew of.
+	Generation uint64
 
 	Entries  []Entry // that are not acknowledged, in order
 	Acked    Cursor
@@ -108,7 +110,7 @@ func positions[V any](m map[Position]V) []Position {
 // Mail works out the state of the node with that name, at that time of day. It may be called once.
 // Whole says that the facts are those of one undamaged store.
 func (f *Facts) Mail(self identity.Name, wall time.Time, whole bool) *Mail {
-	m := &Mail{Doubt: !whole || f.Doubt(), Acked: f.acked, Streams: map[identity.Name]*Streams{}}
+	m := &Mail{Doubt: !whole || f.Doubt(), Generation: f.generation, Acked: f.acked, Streams: map[identity.Name]*Streams{}}
 	f.inbox(m)
 	f.completeLetters()
 	speaks := f.speakers()

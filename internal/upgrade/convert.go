@@ -156,7 +156,7 @@ func (c *Converter) checkFriends(now time.Duration) {
 			c.survey()
 		}
 		if holder := c.past.friendWithMore(); holder != "" {
-			c.Log.Distrust(now, string(holder)+" holds mail of format 1 that this node may lack")
+			c.Log.FetchParcels(now, string(holder)+" holds mail of format 1 that this node may lack")
 		}
 		return
 	}
@@ -201,8 +201,10 @@ func (c *Converter) begin(now time.Duration) {
 		c.Log.Imported()
 		return
 	}
+	s.findLetters()
+	needed = c.withoutStale(needed, s)
 	var eras []byte // the record, if there is anything to say
-	if needed != nil {
+	if len(needed) > 0 {
 		eras = []byte{kindDoubt}
 	} else if old.Damage == "" {
 		eras = old.Eras().Append([]byte{kindEras})
@@ -210,7 +212,8 @@ func (c *Converter) begin(now time.Duration) {
 	for _, copy := range needed {
 		old.AddCopy(c.Self.Keys, copy.Parcels)
 	}
-	m := old.Mail(c.Self.Certificate.Name, c.Wall(), old.Damage == "" && needed == nil)
+	m := old.Mail(c.Self.Certificate.Name, c.Wall(), old.Damage == "" && len(needed) == 0)
+	read.generation = m.Generation
 	round := s.round
 	if news && (round == 0 || slices.ContainsFunc(s.conversions, func(k conversion) bool { return k.round == round })) { // else that one was cut short
 		round++

@@ -15,6 +15,7 @@ import (
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/fixture"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -181,6 +182,9 @@ func TestAStoreThatFriendsConfirmMakesNothingUnknown(t *testing.T) {
 		w.Run(2 * patience)
 		w.expectFate(ids(slices.Concat(story.Taken, story.Unsent)), mail.Delivered, "")
 		w.expect("the inbox", w.inbox(clinic), messageLines(oldInbox, story.Unsent))
+		w.start(farm)
+		w.Run(patience)
+		w.expectNewMail()
 	}
 }
 
@@ -202,6 +206,7 @@ func TestAnOldLossMakesUnknownOnlyWhatMayHaveArrivedBeforeIt(t *testing.T) {
 	// The last of the fixture's letters were written down as never having left.
 	w.expectFate(ids(slices.Concat(story.Taken, story.Unsent[1:], list[1:])), mail.Delivered, "")
 	w.expect("the inbox", w.inbox(clinic), messageLines(oldInbox, story.Unsent[1:], list[1:]))
+	w.expectNewMail()
 }
 
 // A letter that is in a hole of the new log comes back from the old store, in front of those that were accepted since.
@@ -306,4 +311,81 @@ func TestAStoreThatIsMovedDuringTheUpgradeMakesNothingUnknown(t *testing.T) {
 		w.start(all...)
 		w.expectEverything(100)
 	}
+}
+
+// displace has a friend's copy for the clinic name another position than the one that it had come to.
+func (w town) displace(holder identity.Name, at format1.Position) {
+	w.PutFormat1(holder, func() *format1.Store {
+		s := w.reader(storeOf(holder))()
+		s.Copies[clinic].At = at
+		return s
+	})
+}
+
+func (w town) hasBatches(holder, owner identity.Name) bool {
+	d := w.Disk(holder)
+	for index, next := d.Span(string(owner)); index < next; index++ {
+		if m, err := keeper.ParseMessage(d.Read(string(owner), index)); err == nil && m.Verb == keeper.Batch && !keeper.IsParcel(m.Run.Mark) {
+			return true
+		}
+	}
+	return false
+}
+
+// forgottenBoot has left the ledger, which lists only the last 16.
+var forgottenBoot = format1.Position{Boot: 1, N: 1}
+
+func TestACopyThatAddsNothingMakesNothingUnknown(t *testing.T) {
+	for name, begin := range map[string]func(w town){
+		"it comes with the others": func(w town) {},
+		"it comes once the store is removed": func(w town) {
+			w.start(clinic, mast)
+			w.RunUntil(patience, func() bool { return !w.HasFormat1(clinic) })
+		},
+		"it comes while a friend is refilled": func(w town) {
+			w.slowLinks(clinic, 128)
+			w.start(clinic, mast)
+			if !w.RunUntil(patience, func() bool { return w.hasBatches(mast, clinic) }) || w.parcelsAt(mast) == 0 {
+				w.Fatal("the friend is not half refilled")
+			}
+			w.Kill(mast)
+			w.start(farm)
+			w.Run(patience)
+		},
+		"it comes before the conversion": func(w town) {
+			w.Snapshot(clinic)
+			w.Rollback(clinic)
+			w.SetFormat1(clinic, w.reader(storeOf(clinic)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 1)
+			w.displace(farm, forgottenBoot)
+			begin(w)
+			w.start(clinic, mast, farm)
+			w.Run(patience)
+			w.start(shelter)
+			w.expectEverything(100)
+		})
+	}
+}
+
+// Format 2 did not note how far a copy had come.
+func TestCopiesWithNoPositionConfirmAStoreThatOnceStartedAlone(t *testing.T) {
+	w := newTown(t, 1)
+	w.put(clinic, fixture.Format1.File(fixture.DoubtFile), behind)
+	w.displace(mast, format1.Position{})
+	w.displace(farm, format1.Position{})
+	w.start(all...)
+	w.expectEverything(100)
+}
+
+// Only a catch-up fetches the copy, whose contents would show that none is needed.
+func TestAStaleCopyClosesNoNode(t *testing.T) {
+	knownissue.Expect(t, "A friend's stale copy makes an upgraded node wait for all its friends")
+	w := newTown(t, 1)
+	w.displace(farm, forgottenBoot)
+	w.start(clinic, farm)
+	w.Run(2 * patience)
+	w.expect("the inbox", w.inbox(clinic), messageLines(oldInbox))
 }

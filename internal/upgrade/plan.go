@@ -97,7 +97,6 @@ type task struct {
 
 func newPlan(now time.Duration, s *survey, round uint64, m *format1.Mail, eras []byte, read sources) *plan {
 	p := &plan{survey: s, round: round, began: now}
-	s.findLetters()
 	fates := map[letter.Tag]format1.Fate{}
 	for _, o := range s.outcomes {
 		if o.fate != format1.Unconfirmed && (o.fate != format1.Unknown || fates[o.tag] == 0) {

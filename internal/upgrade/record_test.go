@@ -10,7 +10,7 @@ import (
 )
 
 func FuzzRecord(f *testing.F) {
-	read := sources{7, []format1.Position{{Boot: 1, N: 2}}, mark.Set{{Mark: parcelMark("a", format1.Position{}, 0), Last: 3}}}
+	read := sources{7, []format1.Position{{Boot: 1, N: 2}}, mark.Set{{Mark: parcelMark("a", format1.Position{}, 0), Last: 3}}, 4}
 	f.Add(inRound(1, read.append([]byte{kindDone})))
 	f.Add(encodeEntry(&format1.Entry{From: "a"}, []byte("body")))
 	f.Fuzz(func(t *testing.T, b []byte) {

@@ -30,9 +30,10 @@ func parcelMark(holder identity.Name, at format1.Position, index int) mark.Mark 
 
 // sources are what a conversion has read.
 type sources struct {
-	store   uint64             // the sum of the node's own, or 0
-	reached []format1.Position // that store had all that a copy from up to these can have
-	fetched mark.Set           // parcels
+	store      uint64             // the sum of the node's own, or 0
+	reached    []format1.Position // that store had all that a copy from up to these can have
+	fetched    mark.Set           // parcels
+	generation uint64             // the highest that any of them had reached
 }
 
 func sourcesOf(old *format1.Store) sources {
@@ -59,7 +60,7 @@ func (s *sources) append(b []byte) []byte {
 	for _, at := range s.reached {
 		b = at.Append(b)
 	}
-	return s.fetched.Append(b)
+	return binary.AppendUvarint(s.fetched.Append(b), s.generation)
 }
 
 func readSources(r *wire.Reader) sources {
@@ -67,7 +68,7 @@ func readSources(r *wire.Reader) sources {
 	for range r.Int(r.Len()) {
 		s.reached = append(s.reached, format1.ReadPosition(r))
 	}
-	s.fetched = mark.ReadSet(r)
+	s.fetched, s.generation = mark.ReadSet(r), r.Uvarint()
 	return s
 }
 

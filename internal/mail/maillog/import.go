@@ -192,6 +192,33 @@ func (l *Log) CaughtUp() bool { return l.head.Term > doubtful }
 // Distrust has the log catch up, which fetches all parcels.
 func (l *Log) Distrust(now time.Duration, cause string) { l.close(now, cause) }
 
+// FetchParcels is Distrust for a log that a friend has answered, and that has no sign of a loss of its own.
+func (l *Log) FetchParcels(now time.Duration, cause string) {
+	l.close(now, cause)
+	l.sign = sign{soundLacks: l.lacks}
+}
+
+// firstRefill is what a catch-up for parcels alone knows of friends that have not had all of the log yet. They are a
+// doubt only if some friend shows that the log was not sound after all.
+type firstRefill struct {
+	unrefilled identity.Name
+	refuted    bool
+}
+
+// asGoodAsWhole weighs an answer in that way.
+func (c *catchUp) asGoodAsWhole(f *friend, answer *keeper.Message) bool {
+	if c.sign.soundLacks == nil {
+		return answer.Whole
+	}
+	if !answer.Whole && !answer.Unused {
+		c.unrefilled = f.name
+	}
+	if c.refuted = c.refuted || c.sign.soundLacks(answer.Highest); c.refuted && c.unrefilled != "" {
+		c.doubts("%s never had a whole copy", c.unrefilled)
+	}
+	return answer.Whole || !c.refuted
+}
+
 // OwnRoom reports whether the node's disk has room for that much. It may take nearly all of the reserve, which comes
 // back when the imported store goes.
 func (l *Log) OwnRoom(size int) bool {
