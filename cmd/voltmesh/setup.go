@@ -54,7 +54,7 @@ func networkCommands() *cobra.Command {
 
 func initCommand() *cobra.Command {
 	var listen, api string
-	cmd := leaf("init NAME", "Make a node's folder, and print its request", 1, 1, func(_ *cobra.Command, dir string, args []string) error {
+	cmd := leaf("init NAME", "Make a node's folder, and print its request", 1, 1, func(cmd *cobra.Command, dir string, args []string) error {
 		name, err := identity.ParseName(args[0])
 		if err != nil {
 			return err
@@ -62,6 +62,11 @@ func initCommand() *cobra.Command {
 		request, err := folder.Init(dir, name, listen, api)
 		if err != nil {
 			return err
+		}
+		if folder.SettingsLost(dir) {
+			if err := tellNode(cmd.Context(), dir); err != nil {
+				note("The running node has yet to write its friends into the new settings. Send it SIGHUP before you stop it.")
+			}
 		}
 		note("The node %s is in %s. Give this request to the authority, for \"voltmesh network enroll\".", name, dir)
 		note("Its mail is lost with its key, so run \"voltmesh backup %s.backup\" now, and again once it has friends.", name)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -66,10 +67,42 @@ func create(dir string, name identity.Name, settings string) (identity.Seed, err
 	if _, noToken := readToken(dir); err == nil && noToken != nil {
 		err = Save(filepath.Join(dir, TokenFile), NewToken()+"\n")
 	}
+	if err == nil && running(dir) {
+		err = Save(filepath.Join(dir, settingsLostFile), "")
+	}
 	if err == nil {
 		err = Save(filepath.Join(dir, SettingsFile), settings)
 	}
 	return seed, err
+}
+
+// SettingsLost reports whether the running node has yet to write its friends back into new settings.
+func SettingsLost(dir string) bool {
+	_, err := os.Lstat(filepath.Join(dir, settingsLostFile))
+	return err == nil
+}
+
+// KeepFriends does that, if it is due. A friend that has been added again stays as it is.
+func KeepFriends(dir string, friends []Friend) error {
+	if !SettingsLost(dir) {
+		return nil
+	}
+	return editing(dir, func() error {
+		n, s, err := load(dir)
+		if err != nil {
+			return err
+		}
+		text := strings.TrimRight(s.text, "\n") + "\n"
+		for _, f := range friends {
+			if s.friend(f.Certificate.Name) == nil {
+				text += formatFriend(n.Membership.Network, f)
+			}
+		}
+		if err := s.replace(text); err != nil {
+			return err
+		}
+		return os.Remove(filepath.Join(dir, settingsLostFile))
+	})
 }
 
 // Join stores the node's certificate. A node belongs to one network for good.

@@ -25,6 +25,9 @@ func Claim(dir string) (n Node, claim io.Closer, err error) {
 		if n, err = Load(dir); err == nil {
 			claim, err = claimFolder(dir)
 		}
+		if err == nil {
+			os.Remove(filepath.Join(dir, settingsLostFile)) // a sign that stays can only keep a friend
+		}
 		return err
 	})
 	return n, claim, err
