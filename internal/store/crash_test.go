@@ -95,7 +95,10 @@ func (p *platter) boot(t *testing.T, node string, check func(*rig)) {
 	for _, holder := range []string{path, filepath.Join(after, MarkFile)} {
 		image, _ := files{}.readHeads(holder)
 		if header, ok := decodeHeader(image); ok {
-			header.file, header.watermarked = identify(path), false
+			if holder == path || header.file == identify(filepath.Join(node, folder.DataDir, DirName, headsFile)) { // a mark that names another file still does
+				header.file = identify(path)
+			}
+			header.watermarked = false
 			edit(t, holder, func(b []byte) []byte { copy(b, header.encode()); return b })
 		}
 	}
