@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"harborline.example/voltmesh/internal/folder"
@@ -17,6 +18,9 @@ import (
 
 // format1Tries is how often a store of format 1 is read before a read error is taken for a bad sector.
 const format1Tries = 7
+
+// format1Pause is the first between the later tries. They grow rare, as a failing disk may hang on each.
+const format1Pause = 15 * time.Second
 
 // An oldStore is the file of format 1, and what was last made of it.
 type oldStore struct {
@@ -84,8 +88,36 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("converting %s, which is unchanged: %w", path, err), s.file.Close())
 	}
-	d.old = &upgrade.Old{Read: s.read, Discard: func() { go d.removeFormat1(s) }} // freeing a large file takes a while
+	var once sync.Once
+	read := func() *format1.Store {
+		old := s.read()
+		if old.Failure != nil {
+			once.Do(func() { go d.awaitFormat1(path, format1Pause) })
+		}
+		return old
+	}
+	d.old = &upgrade.Old{Read: read, Discard: func() { go d.removeFormat1(s) }} // freeing a large file takes a while
 	return func() { s.file.Close() }, nil
+}
+
+// awaitFormat1 has the node boot again once a store that gave read errors gives none, or has been moved away.
+func (d *daemon) awaitFormat1(path string, pause time.Duration) {
+	for ; ; pause = min(2*pause, time.Hour) {
+		select {
+		case <-d.ended:
+			return
+		case <-time.After(pause):
+		}
+		s, err := openOldStore(path)
+		if err == nil {
+			s.file.Close()
+			err = s.failure
+		}
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			d.stop(errors.New("the store of format 1 no longer gives read errors"))
+			return
+		}
+	}
 }
 
 // removeFormat1 removes nothing that was not read whole.
@@ -95,7 +127,7 @@ func (d *daemon) removeFormat1(s *oldStore) {
 	switch now, err := os.Stat(path); {
 	case err != nil || !os.SameFile(now, s.info) || !now.ModTime().Equal(s.info.ModTime()): // the next start reads that
 	case s.failure != nil:
-		d.log.Printf("a part of the store of format 1 could not be read (%v): each start tries again, until it is moved away", s.failure)
+		d.log.Printf("a part of the store of format 1 could not be read (%v): it is tried again until it is moved away", s.failure)
 	case s.damaged:
 		if aside := fmt.Sprintf("%s.damaged-%d", path, time.Now().Unix()); os.Rename(path, aside) == nil {
 			d.log.Printf("all that was intact in the store of format 1 is converted: %s is no longer used, and may be deleted", aside)

@@ -194,9 +194,12 @@ func (p *Past) Cancel(now time.Duration, id string, done func(mail.Outcome, erro
 // orSettled takes the outbox's answer about an id, which may be that of a letter that was settled under format 1.
 func (p *Past) orSettled(id string, outcome mail.Outcome, err error) (mail.Outcome, error) {
 	if errors.Is(err, mail.ErrNoSuchID) {
-		_, tag, ok := letter.ParseID(p.self.Certificate.Name, id)
+		number, tag, ok := letter.ParseID(p.self.Certificate.Name, id)
 		if o := p.finals[tag.Key()]; ok && o != nil && o.tag == tag {
 			return p.show(o), nil
+		}
+		if ok && number.None() && p.unread {
+			return outcome, &mail.Closed{Cause: "it has no record of this id, and cannot yet read all of its store of format 1"}
 		}
 	}
 	return outcome, err

@@ -77,6 +77,7 @@ type Converter struct {
 	Wall func() time.Time
 
 	openings int
+	unread   bool  // a part of the old store could not be read, and may yet be
 	past     *Past // of this opening, or nil if nobody has needed it yet
 	plan     *plan // nil unless the log is held
 }
@@ -92,7 +93,9 @@ func (c *Converter) NewArchive() mailbox.Archive {
 	return c.past
 }
 
-func (c *Converter) newPast() *Past { return &Past{self: c.Self, log: c.Log, discard: c.discard} }
+func (c *Converter) newPast() *Past {
+	return &Past{self: c.Self, log: c.Log, discard: c.discard, unread: c.unread}
+}
 
 // Unwrap implements [mailbox.Importer].
 func (c *Converter) Unwrap(list feed.List, text string) (own string, ok bool) {
@@ -171,6 +174,7 @@ func (c *Converter) begin(now time.Duration) {
 	s, old := c.survey(), &format1.Store{Damage: "it is gone"}
 	if c.Old != nil {
 		old = c.Old.Read()
+		c.unread = old.Failure != nil
 	}
 	if old.Damage != "" && s.latest.done.None() && !c.Log.CaughtUp() {
 		c.Log.Distrust(now, "its store of format 1 is not whole ("+old.Damage+")")

@@ -3,6 +3,7 @@ package upgrade_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -388,4 +389,44 @@ func TestAStaleCopyClosesNoNode(t *testing.T) {
 	w.start(clinic, farm)
 	w.Run(2 * patience)
 	w.expect("the inbox", w.inbox(clinic), messageLines(oldInbox))
+}
+
+// unreadStore has the shelter go on without a store that gives read errors, and has letters that no friend holds.
+// It returns those, and a way to end the errors.
+func (w town) unreadStore() (unsent []client.Message, mend func()) {
+	unsent, outbox := letters(3, 10)
+	w.PutFormat1(shelter, func() *format1.Store {
+		return &format1.Store{Damage: "unreadable", Damaged: true, Failure: errors.New("unreadable")}
+	})
+	w.start(all...)
+	w.Run(patience)
+	return unsent, func() {
+		w.Kill(shelter)
+		w.SetFormat1(shelter, w.reader(storeOf(shelter), outbox...))
+		w.Start(shelter)
+		w.Run(patience)
+	}
+}
+
+func TestALetterInAStoreThatMayYetBeReadIsNotUnknown(t *testing.T) {
+	w := newTown(t, 1)
+	unsent, mend := w.unreadStore()
+	w.expectFate(ids(story.Unsent), mail.Delivered, "")
+	w.Do(shelter, func(n *node.Node, now time.Duration) {
+		if o, err := n.Sent(now, unsent[0].ID); !errors.Is(err, mail.ErrCatchingUp) {
+			t.Errorf("it is %+v, %v", o, err)
+		}
+	})
+	mend()
+	w.expectFate(ids(unsent), mail.Delivered, "")
+}
+
+func TestLettersInAStoreThatIsReadLateAreAllSent(t *testing.T) {
+	knownissue.Expect(t, "Mail on a disk that is mounted late is passed by newer mail")
+	w := newTown(t, 1)
+	unsent, mend := w.unreadStore()
+	w.offer(shelter, mail.Offer{To: clinic})
+	w.Run(patience)
+	mend()
+	w.expectFate(ids(unsent), mail.Delivered, "")
 }

@@ -23,6 +23,7 @@ type Past struct {
 	log     *maillog.Log
 	behind  mailbox.Desk
 	discard func() // the old store
+	unread  bool   // a part of it may yet be read
 	live    int
 
 	origins map[letter.Tag][]byte // of each letter that was not settled
