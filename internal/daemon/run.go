@@ -3,9 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
-	"io"
 	"log"
-	"os"
 	"time"
 
 	"harborline.example/voltmesh/internal/folder"
@@ -17,14 +15,6 @@ const (
 	// restartPause keeps a disk that goes on failing from spinning the node.
 	restartPause = time.Second
 )
-
-// Options are what a node takes from its process.
-type Options struct {
-	Dir     string
-	Version string // of the program
-	Log     io.Writer
-	Reload  <-chan os.Signal // optional: each signal makes the node read its friends again
-}
 
 // Run runs the node in a folder until ctx ends. It fails only at the start, on something that its owner must put
 // right. After that, it meets any failure by starting the node afresh on what is intact.
