@@ -34,7 +34,7 @@ func list(dir string) map[string]bool {
 	names := map[string]bool{}
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
-		if entry.Name() != reserveFile && entry.Name() != stockDir {
+		if entry.Name() != reserveFile {
 			names[entry.Name()] = entry.IsDir()
 		}
 	}
