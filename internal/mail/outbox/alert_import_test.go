@@ -1,0 +1,28 @@
+package outbox
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// The earlier release let a later alert pass. Sending the older one now would break the order, and dropping it breaks
+// its deadline.
+func TestAnOldAlertThatWasPassedFailsOnlyAtItsDeadline(t *testing.T) {
+	knownissue.Expect(t, "An upgrade drops an unfinished alert for names that have had a later one")
+	s := newScript(t)
+	s.absent = true
+	old := &mail.OldAlert{Alert: *alertTo("old", 3), Age: time.Minute}
+	old.Saved = slices.Repeat([]mail.Outcome{{State: mail.Unsent}}, len(old.Names))
+	later := &mail.OldAlert{Alert: *alertTo("later", 0), Saved: old.Saved[:1]}
+	if _, err := s.o.accept(s.Now, s.Now, (&alert{Alert: later.Alert}).offer(later.Names[0])); err != nil {
+		t.Fatal(err)
+	}
+	s.o.ImportAlert(s.Now, s.Now, old, func(error) {})
+	s.o.ImportAlert(s.Now, s.Now, later, func(error) {})
+	s.Wait(time.Minute)
+	s.alertIs("old", "0 unsent, 4 pending, 0 delivered, 0 failed")
+}
