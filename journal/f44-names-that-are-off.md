@@ -22,7 +22,7 @@
 With it, in the simulator, 10,000 names that are off take 0.25 of a radio of 128 kbit/s, both ways together, and those that return have their mail in 9 s.
 On real processes, beside an alert to 50,000 names, the slowest letter took 1.6 s.
 
-**Cost.** After a long outage, mail waits for the name to be listed again, as a first letter does. Two new verbs and a flag, which 843aa44 skips. If the nearest landmark is that old, names that return are found only in their turn, at 5 to 19 a second.
+**Cost.** After a long outage, mail waits for the name to be listed again, as a first letter does. Two new verbs and a flag, which 843aa44 skips. If the nearest landmark is that old, names that return are found only in their turn (see w7-old-landmark.md).
 A poll of 50,000 names takes about 25 s of a way of 240 kbit/s or more, by calculation, and longer on a thinner one. So that many on a thin way can still be late.
 
 **Still open.** When 3,500 known homes returned at once behind 128 kbit/s, other letters of the same sender took up to 60 s in the simulator. With 1,500 they took up to 7 s.

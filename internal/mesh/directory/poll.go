@@ -22,6 +22,11 @@ const (
 	// The first round waits, since a line of names that are up soon ends by itself.
 	firstPollWait = 500 * time.Millisecond
 	pollGap       = 4 * time.Second // from the start of a round to that of the next, at least
+
+	// A poll's number has this flag until its landmark has answered one. A landmark of an earlier release never does.
+	wantsAnswer = 1
+	// After this many rounds have begun with no answer, the names must be found by their look-ups alone.
+	ignoredAfter = 3
 )
 
 type poll struct {
@@ -29,7 +34,14 @@ type poll struct {
 	rest    []wire.ID // of this round
 	roundAt time.Duration
 	dueAt   time.Duration
+
+	landmark   wire.ID // of the last poll
+	answered   bool
+	unanswered int
 }
+
+// ignored reports whether the landmark seems not to know polls.
+func (p *poll) ignored() bool { return !p.answered && p.unanswered >= ignoredAfter }
 
 func prefixOf(id wire.ID) uint64 { return uint64(id) >> (8*wire.IDSize - prefixBits) }
 
@@ -46,8 +58,11 @@ func (d *Directory) sendPoll(now time.Duration) {
 		p.running, p.rest = false, nil
 		return
 	}
+	if p.landmark != near[0] {
+		p.landmark, p.answered, p.unanswered = near[0], false, 0
+	}
 	if len(p.rest) == 0 {
-		p.rest, p.roundAt = slices.Sorted(maps.Keys(l.open)), now
+		p.rest, p.roundAt, p.unanswered = slices.Sorted(maps.Keys(l.open)), now, p.unanswered+1
 	}
 	var body []byte
 	for last, names := uint64(0), 0; len(p.rest) > 0 && names < mostPolled; p.rest = p.rest[1:] {
@@ -56,12 +71,12 @@ func (d *Directory) sendPoll(now time.Duration) {
 		case q.expires <= now:
 			l.close(q)
 		default:
-			q.absent, q.polled = q.absent || q.polled, true
+			q.absent, q.polled = q.absent || q.polled && p.answered, true
 			body, last, names = binary.AppendUvarint(body, prefixOf(q.id)-last), prefixOf(q.id), names+1
 		}
 	}
 	if body != nil {
-		packet := packetOf(relay.Address{ID: near[0]}, message{verb: verbPoll, body: body})
+		packet := packetOf(relay.Address{ID: near[0]}, message{verb: verbPoll, number: uint64(wire.Bit(!p.answered, wantsAnswer)), body: body})
 		packet.FromAnchors = d.Anchors()
 		d.relay.Send(now, packet)
 	}
@@ -70,7 +85,7 @@ func (d *Directory) sendPoll(now time.Duration) {
 	}
 }
 
-// hearPoll answers only if some name is listed.
+// hearPoll answers only if some name is listed, or it is asked to.
 func (d *Directory) hearPoll(now time.Duration, from relay.Address, m message) bool {
 	var prefixes []uint64
 	in := wire.NewReader(m.body)
@@ -92,8 +107,8 @@ func (d *Directory) hearPoll(now time.Duration, from relay.Address, m message) b
 	for _, id := range listed[:min(len(listed), mostPolled)] {
 		body = wire.AppendID(body, id)
 	}
-	if body != nil {
-		d.send(now, from, message{verb: verbListed, body: body})
+	if body != nil || m.number&wantsAnswer != 0 {
+		d.send(now, from, message{verb: verbListed, subject: d.relay.Landmark, body: body})
 	}
 	return true
 }
@@ -114,6 +129,9 @@ func (p *page) presentAmong(prefixes []uint64) (ids []wire.ID) {
 }
 
 func (d *Directory) hearListed(now time.Duration, m message) bool {
+	if p := &d.lookups.poll; m.subject == p.landmark {
+		p.answered = true
+	}
 	in := wire.NewReader(m.body)
 	for in.Len() > 0 {
 		q := d.lookups.open[in.ID()]

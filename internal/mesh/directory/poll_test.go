@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -36,23 +37,52 @@ func TestAPollIsAnsweredWithTheNamesThatAreListedNow(t *testing.T) {
 	}
 }
 
-// A landmark of an earlier release answers no poll.
-func TestEveryLookUpHasItsTurnWithoutPolls(t *testing.T) {
-	const names = 1000
-	d, asked, questions := newDesk(), map[wire.ID]bool{}, 0
+// lookUpMany has mail for names that are off, and counts those that are asked for and the questions.
+// A landmark of an earlier release ignores polls.
+func (d *desk) lookUpMany(names int, lasting time.Duration, pollsIgnored bool) (asked, questions int) {
+	subjects := map[wire.ID]bool{}
 	d.anchoring.candidates = []anchor{{id: 7}}
-	for now := time.Duration(0); now < time.Minute; now += 50 * time.Millisecond {
-		for i := wire.ID(0); i < names && now%(10*time.Second) == 0; i++ {
-			d.LookUp(now, 100+2*i)
+	for now := time.Duration(0); now < lasting; now += 50 * time.Millisecond {
+		for i := 0; i < names && now%(10*time.Second) == 0; i++ {
+			d.LookUp(now, wire.ID(100+2*i))
 		}
 		d.chaseLookups(now)
 		for _, m := range d.answers(now) {
-			if m.verb == verbLookUp && m.subject != clinicID {
-				asked[m.subject], questions = true, questions+1
+			switch {
+			case m.verb == verbLookUp && m.subject != clinicID:
+				subjects[m.subject], questions = true, questions+1
+			case m.verb == verbPoll && !pollsIgnored:
+				d.hearPoll(now, relay.Address{ID: 7}, m)
+			case m.verb == verbListed:
+				d.hearListed(now, m)
 			}
 		}
 	}
-	if most := rationBurst + 60*relay.LeastUsualRate/rationShare/tokenBytes; len(asked) != names || questions > most {
-		t.Errorf("%d names were asked for, in %d questions", len(asked), questions)
+	return len(subjects), questions
+}
+
+func TestEveryLookUpHasItsTurnThoughNoPollListsIt(t *testing.T) {
+	const names = 1000
+	d := newDesk()
+	asked, questions := d.lookUpMany(names, time.Minute, false)
+	if most := rationBurst + 60*relay.LeastUsualRate/rationShare/tokenBytes; asked != names || questions > most || !d.Absent(100) {
+		t.Errorf("%d names were asked for, in %d questions; absent %t", asked, questions, d.Absent(100))
+	}
+}
+
+func TestLookUpsGoFasterWhilePollsAreIgnored(t *testing.T) {
+	const names = 3000
+	d := newDesk()
+	asked, questions := d.lookUpMany(names, 30*time.Second, true)
+	if most := rationBurst + 30*relay.LeastUsualRate/2/tokenBytes; asked != names || questions > most || d.Absent(100) {
+		t.Errorf("%d names were asked for, in %d questions; absent %t", asked, questions, d.Absent(100))
+	}
+}
+
+func TestEveryNameIsAskedForInTimeThoughPollsAreIgnored(t *testing.T) {
+	knownissue.Expect(t, "After a very large alert over a slow link, a home that returns waits")
+	const names = 10_000
+	if asked, _ := newDesk().lookUpMany(names, 30*time.Second, true); asked != names {
+		t.Errorf("%d names were asked for", asked)
 	}
 }
