@@ -54,4 +54,4 @@ func (n *Node) GiveUp(now time.Duration, friend identity.Name) error {
 }
 
 // Stopping comes before an orderly stop. The write that the next Advance begins, if any, should be waited for.
-func (n *Node) Stopping() { n.mail.Stopping() }
+func (n *Node) Stopping(now time.Duration) { n.mail.Stopping(now) }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -192,4 +195,29 @@ func TestAClockThatIsSetRightAgesNoMail(t *testing.T) {
 			t.Errorf("%+v, %v", list, err)
 		}
 	})
+}
+
+func TestALetterCrossesAVeryLongLink(t *testing.T) {
+	for _, delay := range []time.Duration{9 * time.Second, 10 * time.Second, 12 * time.Second, 20 * time.Second} {
+		net, err := sim.New([]sim.Link{cable("home", "hub", delay, 1000), cable("hub", "clinic", ms, 1000)}, sim.Options{Seed: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		net.Run(20 * delay)
+		deliver(t, net, "home", "clinic", 10*delay)
+	}
+}
+
+func TestUrgentMailWaitsForNoCopiesOfLaterMail(t *testing.T) {
+	knownissue.Expect(t, "Urgent mail can wait behind the copies of large messages")
+	net := settled(t, 1, cable("home", "hub", ms, 128), cable("hub", "clinic", ms, 10_000))
+	deliver(t, net, "home", "clinic", time.Second)
+	net.Pause("clinic")
+	net.Send("home", mail.Offer{To: "clinic", Urgent: true})
+	net.Run(time.Second)
+	for _, name := range labels("off-", 1, 8) {
+		net.Send("home", offer(identity.Name(name), 60_000))
+	}
+	net.Resume("clinic")
+	arrive(t, net, 10*time.Second, 2, "clinic")
 }

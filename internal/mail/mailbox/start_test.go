@@ -68,7 +68,7 @@ func TestAStepOfTheClockIsWrittenBeforeAStop(t *testing.T) {
 	r.own.offer("far", 1, time.Hour)
 	r.run(time.Minute)
 	r.own.step = 2 * time.Hour
-	r.own.box.Stopping()
+	r.own.box.Stopping(r.now)
 	r.own.advance()
 	r.own.boot(r.own.Clone(), disk.Origin{})
 	if r.run(time.Second); r.own.box.Status(r.now).Pending != 1 {
@@ -85,5 +85,19 @@ func TestAClockThatIsSetForwardWhileTheNodeIsOffFailsNoMail(t *testing.T) {
 	r.own.boot(r.own.Clone(), disk.Origin{})
 	if r.run(time.Second); r.own.box.Status(r.now).Pending != 1 {
 		t.Errorf("%+v", r.own.box.Status(r.now))
+	}
+}
+
+// A sender of an earlier release goes by that age.
+func TestAFriendTimesAnEraWhileItsNodeIsOff(t *testing.T) {
+	r := newRig(t)
+	r.own.boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
+	r.pal.boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
+	r.run(20 * time.Second)
+	young := r.own.box.Era()
+	r.now += 2 * time.Minute
+	r.own.boot(r.own.Clone(), disk.Origin{})
+	if r.run(time.Second); letter.PublishedEra(young) == 0 || r.own.box.Era() <= young {
+		t.Errorf("it published %d, and then %d", young, r.own.box.Era())
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -146,4 +148,79 @@ func TestLettersToANameThatIsNotFoundAreLetGo(t *testing.T) {
 	if asks := s.o.queueOf("far").asks; len(asks) > s.Log.Memory() {
 		t.Errorf("%d letters are still queued", len(asks))
 	}
+}
+
+func TestALetterOfAnEarlierReleaseMovesIfItIsYoungerThanTheEra(t *testing.T) {
+	for eraAge, want := range map[time.Duration]string{time.Second: "", time.Hour: "1.0 after 0 in era 5"} {
+		s := newScript(t)
+		m := &message{to: &destination{name: "far"}, unsettled: &unsettled{accepted: s.Log.Clock(s.Now), due: time.Hour, bound: true}}
+		s.numbers = append(s.numbers, s.Log.Append(s.Now, m.encodeLetter([]byte{1})).Mark)
+		s.Wait(time.Minute)
+		s.head.Era, s.head.EraAge = 5, eraAge
+		s.restart()
+		s.say(letter.OtherEra, 1)
+		if s.sent(want); want == "" {
+			s.outcomes("1 unknown")
+		}
+	}
+}
+
+func TestAStopUnbindsALetterWhoseNoteHasNoCopyYet(t *testing.T) {
+	s := newScript(t)
+	s.deaf = true
+	s.offer(1, 1, time.Hour)
+	s.stall(true, 0, 1, 2)
+	s.deaf = false
+	s.Wait(time.Second)
+	s.o.Stop(s.Now)
+	s.Wait(time.Millisecond)
+	s.deaf = true
+	if s.restart(); s.o.unsettled[0].left {
+		t.Error("it counts as having left")
+	}
+}
+
+func TestAFullSenderSendsAllItsOutbox(t *testing.T) {
+	s := newScript(t)
+	s.absent, s.Own.Size = true, 1<<20
+	s.offer(20_000, 10, time.Hour)
+	s.Own.SetFree(-disk.FullReserve/4 + 16<<10)
+	s.absent = false
+	for end := s.Now + time.Minute; s.Now < end && s.o.pending > 0; {
+		s.Wait(time.Millisecond)
+		for m := s.o.queueOf("far").open.first; m != nil && m.left; m = s.o.queueOf("far").open.first {
+			s.head.Last = s.Log.Ticket(m.number)
+			a := s.head
+			a.Reports = []letter.Report{{Number: m.number, Verdict: letter.Taken}}
+			if s.o.Receive(s.Now, "far", &a); m.final == nil {
+				break
+			}
+		}
+		s.say(0)
+	}
+	if s.o.pending > 0 {
+		t.Errorf("%d letters still wait", s.o.pending)
+	}
+}
+
+func TestASenderWhoseDiskTakesNoWritesSendsWhatItHasAccepted(t *testing.T) {
+	knownissue.Expect(t, "A node that can write nothing sends none of its waiting mail")
+	s := newScript(t)
+	s.deaf = true
+	s.offer(1, 1, time.Hour)
+	s.Own.Stalled, s.deaf = true, false
+	s.Wait(30 * time.Second)
+	s.sent("1.0 after 0")
+}
+
+func TestALetterThatNeverLeftIsNotUnknown(t *testing.T) {
+	knownissue.Expect(t, "A failed message that never left can end unknown after its destination loses a disk")
+	s := newScript(t)
+	s.deaf = true
+	s.offer(1, 1, time.Second)
+	s.Wait(2 * time.Second)
+	s.say(letter.Stopped, 1)
+	s.head.Era = 5
+	s.say(letter.Unknown, 1)
+	s.outcomes("1 unconfirmed, 1 expired")
 }

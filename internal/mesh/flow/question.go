@@ -2,13 +2,17 @@ package flow
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
 // A question is a datagram with nothing in it. Its answer shows that the name is there, and not that it takes mail.
-type questions struct {
-	carried bool // something else has left since the last timeout
-	missed  int  // timeouts of something else, since any of that was acknowledged
+type questions[T any] struct {
+	carried    bool          // something else has left since the last timeout
+	missed     int           // timeouts of something else, since any of that was acknowledged
+	unanswered time.Duration // when the first datagram left since the last acknowledgement, or 0
+
+	givenUpOn []flight[T] // the latest, since even an answer that is minutes late lets a letter leave
 }
 
 // Asked is like Sent, for a question.
@@ -24,10 +28,15 @@ func (p *Path[T]) JustAcked(now time.Duration) bool {
 	return p.ackedAt != 0 && now < max(p.ackedAt, p.pacedTo)+2*p.Timeout()
 }
 
+// Overdue reports whether an answer has taken twice the round trip. On a very long path that is later than a timeout.
+func (p *Path[T]) Overdue(now time.Duration) bool {
+	return p.unanswered != 0 && now >= p.unanswered+2*min(p.roundTrip, time.Minute)
+}
+
 // Window is how many bytes may be in flight.
 func (p *Path[T]) Window(urgent bool) int { return int(p.windowFor(urgent)) }
 
-func (q *questions) timeOut() {
+func (q *questions[T]) timeOut() {
 	if q.carried {
 		q.carried, q.missed = false, q.missed+1
 	}
@@ -46,4 +55,24 @@ func (p *Path[T]) overtook(roundTrip time.Duration) {
 	if len(p.flights) > 0 {
 		p.waitingSince = max(p.waitingSince, p.flights[0].sentAt)
 	}
+}
+
+func (q *questions[T]) giveUpOn(f flight[T]) {
+	const remembered = 32
+	if f.question {
+		q.givenUpOn = append(q.givenUpOn[max(0, len(q.givenUpOn)+1-remembered):], f)
+	}
+}
+
+// ackedLate takes an answer to a question that is no longer in flight. One datagram may follow it.
+func (p *Path[T]) ackedLate(now time.Duration, serials []uint32, got func(T)) bool {
+	i := slices.IndexFunc(p.givenUpOn, func(f flight[T]) bool { return slices.Contains(serials, f.serial) })
+	if i < 0 {
+		return false
+	}
+	got(p.givenUpOn[i].cargo)
+	p.measure(now - p.givenUpOn[i].sentAt)
+	p.unanswered = 0
+	p.givenUpOn, p.ackedAt, p.probe = p.givenUpOn[i+1:], now, p.probe || p.timeouts > 0
+	return true
 }

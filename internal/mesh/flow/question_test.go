@@ -54,3 +54,17 @@ func TestAVeryLongPathDoesNotTimeOutOnEveryDatagram(t *testing.T) {
 		t.Errorf("it times out after %s", p.Due()-roundTrip)
 	}
 }
+
+func TestAnAnswerCountsThoughItsQuestionWasGivenUp(t *testing.T) {
+	var p Path[int]
+	now, got := time.Second, -1
+	for serial := range 15 {
+		p.Asked(now, uint32(serial), 8, serial)
+		now = p.Due()
+		p.Expire(now, func(int) {})
+	}
+	p.Asked(now, 15, 8, 15)
+	if !p.Acked(now, []uint32{0}, false, Share{}, func(c int) { got = c }) || got != 0 || !p.JustAcked(now) || p.SendAt(false) > now {
+		t.Errorf("the answer showed %d, and a datagram may go at %s", got, p.SendAt(false))
+	}
+}
