@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -114,7 +115,29 @@ func TestNetworkWithPoorNameServers(t *testing.T) {
 	cable("wire", left, "192.0.2.1/24", right, "192.0.2.2/24")
 	left.shell(`printf 'nameserver 127.0.0.2\nnameserver 127.0.0.3\n' >/etc/resolv.conf`)
 	left.listenUDP("127.0.0.2:53")
-	server := left.listenUDP("127.0.0.3:53")
+	left.serveNames("127.0.0.3:53")
+	a, b := residents(left, right, "b.test:7117")
+	a.reaches(b, "192.0.2.2")
+}
+
+func TestNetworkWhoseNameServersAreReplaced(t *testing.T) {
+	t.Parallel()
+	left, right := newHost(t), newHost(t)
+	cable("wire", left, "192.0.2.1/24", right, "192.0.2.2/24")
+	left.shell(`printf 'nameserver 127.0.0.2\noptions timeout:30 attempts:5\n' >/etc/resolv.conf`)
+	silent := left.listenUDP("127.0.0.2:53")
+	left.serveNames("127.0.0.3:53")
+	a, b := residents(left, right, "b.test:7117")
+	check(t, silent.SetReadDeadline(time.Now().Add(patience)))
+	_, _, err := silent.ReadFrom(make([]byte, 1500))
+	check(t, err)
+	left.shell(`echo nameserver 127.0.0.3 >/etc/resolv.conf`)
+	a.reaches(b, "192.0.2.2")
+}
+
+// serveNames gives 192.0.2.2 for every name, and drops all questions for IPv6 addresses.
+func (h *host) serveNames(address string) {
+	server := h.listenUDP(address)
 	go func() {
 		for query := make([]byte, 1500); ; {
 			_, asker, err := server.ReadFrom(query)
@@ -128,8 +151,6 @@ func TestNetworkWithPoorNameServers(t *testing.T) {
 			}
 		}
 	}()
-	a, b := residents(left, right, "b.test:7117")
-	a.reaches(b, "192.0.2.2")
 }
 
 func (h *host) listenUDP(address string) (conn net.PacketConn) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -25,6 +26,15 @@ const mostAddresses = 8
 type question struct {
 	address  string
 	onlyIPv4 bool
+	servers  int64 // when the name servers last changed, since a look-up keeps those that it began with
+}
+
+func serversChanged() int64 {
+	info, err := os.Stat("/etc/resolv.conf")
+	if err != nil {
+		return 0
+	}
+	return info.ModTime().UnixNano()
 }
 
 // maintainFriends reloads on a signal and looks up host names, until ctx ends. It sleeps while all named friends are up.
@@ -43,13 +53,14 @@ func (d *daemon) maintainFriends(ctx context.Context) {
 		case <-again:
 		}
 		again = nil
+		servers := serversChanged()
 		d.locked(func() {
 			for _, f := range d.friends.list {
 				if !f.named || f.up && f.dial.IsValid() {
 					continue
 				}
 				again = time.After(lookUpEvery)
-				for _, q := range []question{{f.Address, false}, {f.Address, true}} {
+				for _, q := range []question{{f.Address, false, servers}, {f.Address, true, servers}} {
 					if usable := d.socket.reaches; !asked[q] {
 						asked[q] = true
 						go func() {
@@ -126,10 +137,11 @@ func (q question) resolve(ctx context.Context, usable func(netip.Addr) bool) (ad
 func (q question) ask(ctx context.Context, host string) (found []netip.Addr, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
 	defer cancel()
+	var resolver net.Resolver // a shared one would join this look-up to an earlier one
 	if q.onlyIPv4 {
-		return net.DefaultResolver.LookupNetIP(ctx, "ip4", host)
+		return resolver.LookupNetIP(ctx, "ip4", host)
 	}
-	answers, err := net.DefaultResolver.LookupIPAddr(ctx, host) // only this call keeps zones
+	answers, err := resolver.LookupIPAddr(ctx, host) // only this call keeps zones
 	for _, each := range answers {
 		ip, _ := netip.AddrFromSlice(each.IP)
 		found = append(found, ip.WithZone(each.Zone))

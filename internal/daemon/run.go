@@ -46,6 +46,8 @@ func runBoots(ctx context.Context, options Options, logger *log.Logger) error {
 		return err
 	}
 	defer claim.Close()
+	reload := mergeReloads(ctx, options.Reload)
+	options.Reload = reload
 	d := &daemon{options: options, settings: settings, log: logger, released: make(chan struct{})}
 	close(d.released)
 	d.friends.set(settings.Friends)
@@ -60,7 +62,9 @@ func runBoots(ctx context.Context, options Options, logger *log.Logger) error {
 		if d.starting() && !errors.Is(err, errBroken) {
 			return err
 		}
-		logger.Printf("%v; starting again", err)
+		if logger.Printf("%v; starting again", err); !d.again {
+			go keepClaim(ctx, options.Dir, reload)
+		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(restartPause):

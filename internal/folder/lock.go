@@ -33,6 +33,12 @@ func Claim(dir string) (n Node, claim io.Closer, err error) {
 	return n, claim, err
 }
 
+// ClaimAgain is for a running node whose disk may have been mounted anew. It fails with ErrRunning while the node's claim holds.
+func ClaimAgain(dir string) (claim io.Closer, err error) {
+	err = editing(dir, func() (err error) { claim, err = claimFolder(dir); return err })
+	return claim, err
+}
+
 // Running reports whether a node has claimed the folder.
 func Running(dir string) (yes bool) {
 	editing(dir, func() error { yes = running(dir); return nil })
