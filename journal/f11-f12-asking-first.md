@@ -15,6 +15,8 @@ A letter crosses its path three times and not once, and needs one more batch, wi
 
 | Simulator | Before | After |
 |---|---|---|
+| Storm of 500 nodes for 90 s, seeds 811 to 813, 843aa44 against 9d3de8d: median in ms | 92, 96, 93 | 172, 173, 171 |
+| The same: p99 in ms | 231, 222, 230 | 485, 420, 445 |
 | Starved hurricane of 240 nodes, seeds 1 to 10: median in ms | 168 to 258 | 354 to 546 |
 | The same: p99 in s | 5.0 to 10.7 | 6.9 to 14.1 |
 | Five nodes on one channel of 5.5 kbit/s: seeds of 12 that miss the 30 s | 0 | 1 or 2 |
