@@ -1,0 +1,109 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// onlyShortLettersFit fills a node's share at its friend until a large letter gets no copy.
+func (w *towns) onlyShortLettersFit(name identity.Name, friend string) {
+	w.shrink(1<<20, friend)
+	w.Run(resumption)
+	for w.try(name, labelled("nobody", "waits", mail.MaxBody)).Accepted.Copies > 1 {
+	}
+}
+
+// mountLate has a node run once without its disk, and then with it.
+func (w *towns) mountLate(name identity.Name, meanwhile func()) {
+	w.Run(resumption)
+	w.lose(name, w.Snapshot, w.Wipe)
+	meanwhile()
+	w.Run(resumption)
+	w.lose(name, w.Rollback)
+	w.Run(resumption)
+}
+
+// afterACatchUp has the clinic take two large letters that get no copy, and then catch up with nothing lost.
+func afterACatchUp(t *testing.T, reader func(*towns)) *towns {
+	w := twoTowns(t, 1, 1, 10_000)
+	w.onlyShortLettersFit("clinic", "c1")
+	w.write(mail.MaxBody, "m1", "m2")
+	w.Run(resumption)
+	reader(w)
+	w.lose("clinic", w.Snapshot, w.Rollback)
+	w.Run(resumption)
+	return w
+}
+
+func TestALateMountRepeatsNothingToACursorThatHasSeenACatchUp(t *testing.T) {
+	knownissue.Expect(t, "A disk that is mounted late can show handled mail again")
+	var cursor string
+	var read []string
+	reader := func(w *towns) {
+		page, _ := w.page(&cursor)
+		read = append(read, page...)
+	}
+	w := afterACatchUp(t, reader)
+	reader(w)
+	w.mountLate("clinic", func() {
+		w.write(0, "m3")
+		w.Run(resumption)
+		reader(w)
+	})
+	if reader(w); !slices.Equal(read, []string{"m1", "m2", "m3"}) {
+		t.Errorf("the reader had %q", read)
+	}
+}
+
+func TestALateMountUndoesNoAcknowledgementOfALaterTerm(t *testing.T) {
+	knownissue.Expect(t, "A disk that is mounted late can show handled mail again")
+	w := afterACatchUp(t, func(*towns) {})
+	w.look()
+	w.mountLate("clinic", func() { w.write(0, "m3") })
+	w.reads(resumption, "m1", "m2", "m3")
+}
+
+func TestALateMountKeepsTheOrderOfMailThatNobodyHasRead(t *testing.T) {
+	knownissue.Expect(t, "A disk that is mounted late can put unread mail out of order")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.onlyShortLettersFit("clinic", "c1")
+	w.write(mail.MaxBody, "m1")
+	w.Run(resumption)
+	w.write(0, "m2")
+	w.mountLate("clinic", func() {})
+	w.reads(resumption, "m1", "m2")
+}
+
+func TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown(t *testing.T) {
+	knownissue.Expect(t, "A disk that is mounted late can make unsent mail unknown")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.onlyShortLettersFit("home", "h1")
+	w.Kill("clinic")
+	large, short := w.write(mail.MaxBody, "m1"), w.write(0, "m2")
+	w.mountLate("home", func() {
+		w.Start("clinic")
+		w.become(resumption, "delivered", short...)
+	})
+	if state := w.state(large[0]); state != "delivered" && state != "expired" {
+		t.Errorf("a letter that never left is %s", state)
+	}
+}
+
+func TestASendersFullFriendDoesNotFillTheDestinationsDisk(t *testing.T) {
+	knownissue.Expect(t, "A sender whose friends are full can fill a small disk at its destination")
+	const letters = 40_000
+	w := twoTowns(t, 1, 1, 1_000_000)
+	w.IgnoreInbox("clinic", false)
+	w.Disk("clinic").SetFree(disk.FullReserve/4 + 512<<10)
+	w.Disk("h1").SetFree(-disk.FullReserve * 7 / 8)
+	w.flood(letters, func(int) mail.Offer { return labelled("clinic", "reading", 0) })
+	if !w.RunUntil(time.Minute, func() bool { return len(w.Inbox("clinic")) == letters }) {
+		t.Errorf("%d of %d arrived, though all of those were acknowledged", len(w.Inbox("clinic")), letters)
+	}
+}
