@@ -268,7 +268,8 @@ func (s *space) lend(bytes int64) bool {
 }
 
 // give frees up to so many bytes, and sees whether they come back. If not, it hoards, and has one block tried ever
-// more rarely: it may only have been another write that took them.
+// more rarely: it may only have been another write that took them. It never hoards on a file system that copies on
+// write, where freed blocks show late and kept ones are of no use.
 func (s *space) give(bytes int64) (given int64) {
 	path := s.files.path(reserveFile)
 	before, held := s.available(), holds(path)
@@ -276,7 +277,7 @@ func (s *space) give(bytes int64) (given int64) {
 	if given = held - holds(path); given <= 0 {
 		given = s.stock.shrink(bytes, segmentsInStock)
 	}
-	gone := given >= s.block && before < s.segment && s.available() <= before
+	gone := given >= s.block && before < s.segment && s.available() <= before && !copiesOnWrite(s.files.dir)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.hoarding.Swap(gone) {

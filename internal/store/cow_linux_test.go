@@ -1,0 +1,52 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/internal/disk"
+)
+
+func mountBtrfs(t *testing.T) string {
+	image, dir := filepath.Join(t.TempDir(), "image"), t.TempDir()
+	must(t, os.WriteFile(image, nil, 0o600))
+	must(t, os.Truncate(image, 128<<20))
+	for _, command := range [][]string{{"mkfs.btrfs", "-q", image}, {"mount", "-o", "loop", image, dir}} {
+		if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			t.Skipf("this needs btrfs-progs, and a kernel with Btrfs and loop devices: %v: %s", err, out)
+		}
+	}
+	t.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH) })
+	return dir
+}
+
+func TestTheReserveIsUsedOnAFullBtrfsDisk(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	node := withSign(t, mountBtrfs(t))
+	r := start(t, node)
+	for range 100 {
+		r.add(disk.Own, numbered(1, 50_000)...)
+	}
+	for range 2 { // a sync gives back what was set aside for the writes
+		filler, err := os.Open(fill(t, node))
+		must(t, err)
+		must(t, errors.Join(filler.Sync(), filler.Close()))
+	}
+	for range 20 {
+		r.add(disk.Own, numbered(1, 50_000)...)
+		r.add(disk.Own, []byte("acknowledged"))
+	}
+	_, next := r.Span(disk.Own)
+	must(t, r.do(disk.Own, disk.Write{Append: numbered(1, 100), DropBelow: next}))
+	for range 60 {
+		r.add(disk.Own, numbered(1, 50_000)...)
+	}
+	r.reopen().expect(trusted)
+}
