@@ -50,3 +50,21 @@ func TestTheReserveIsUsedOnAFullBtrfsDisk(t *testing.T) {
 	}
 	r.reopen().expect(trusted)
 }
+
+func TestSmallWritesGoOnOnAFullBtrfsDisk(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	node := withSign(t, mountBtrfs(t))
+	r := start(t, node)
+	r.add(disk.Own, numbered(4, 15_000)...)
+	for range 3 {
+		fill(t, node)
+		must(t, exec.Command("sync", "-f", node).Run())
+	}
+	for i := range 50 {
+		if err := r.do(disk.Own, disk.Write{Append: numbered(1, 2000)}); err != nil {
+			t.Fatalf("write %d failed with %d bytes in the reserve: %v", i, r.space.held(), err)
+		}
+	}
+}
