@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/knownissue"
+)
+
+// A disk that is mounted again has the same files under other inodes, as a copy has.
+func TestAFriendIsRemovedAfterTheNodesDiskHasComeBack(t *testing.T) {
+	knownissue.Expect(t, "Commands miss a running node whose disk was unplugged and put back")
+	a, relay, c := relayBetween(t)
+	away := relay.dir + ".away"
+	check(t, os.Rename(relay.dir, away))
+	during := a.do("send", relay.name, "during")
+	relay.awaitLog("relaying meanwhile")
+	check(t, errors.Join(exec.Command("cp", "-a", away, relay.dir+".back").Run(), os.Rename(relay.dir+".back", relay.dir)))
+	a.do("sent", during, "--wait")
+	relay.do("friend", "remove", c.name)
+	if slices.ContainsFunc(relay.status().Friends, func(f client.FriendStatus) bool { return f.Name == c.name }) {
+		t.Error("the running node still has the friend that was removed")
+	}
+}
+
+// Every sync fails, and so does taking a write back, as once ext4 has lost its journal.
+func TestARepeatIsNotAcceptedOnARecordThatWasNeverSynced(t *testing.T) {
+	knownissue.Expect(t, "A message that is offered again as the disk fails can be accepted and lost")
+	need(t, "strace")
+	node := line(t, 1)[0]
+	node.do("send", node.name, "before", "--wait")
+	tracer := exec.CommandContext(t.Context(), "strace", "-f", "-o", os.DevNull, "-p", fmt.Sprint(node.process.Process.Pid),
+		"-e", "trace=fsync,fdatasync,ftruncate", "-e", "inject=fsync,fdatasync:error=EIO", "-e", "inject=ftruncate:error=EROFS")
+	var said lockedBuffer
+	tracer.Stderr = &said
+	check(t, tracer.Start())
+	t.Cleanup(func() { tracer.Wait() })
+	eventually(t, "the disk to fail", func() bool { return strings.Contains(said.String(), "attached") })
+	for range 10 {
+		if _, err := node.api.Send(t.Context(), "clinic", []byte("need insulin"), client.SendOptions{IdempotencyKey: "once"}); err == nil {
+			t.Fatal("the message was accepted, though no sync has worked since it was first offered")
+		}
+		time.Sleep(time.Second)
+	}
+}

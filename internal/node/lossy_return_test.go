@@ -1,0 +1,43 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+func TestALongLossyWayCarriesMailSoonAfterALongCut(t *testing.T) {
+	knownissue.Expect(t, "Mail can be late when many poor links return from a long cut")
+	const hops = 12
+	name := func(i int) identity.Name { return identity.Name(fmt.Sprint("n", i)) }
+	var took []time.Duration
+	for seed := range uint64(20) {
+		var links []sim.Link
+		for i := range hops {
+			links = append(links, cable(name(i), name(i+1), 100*ms, 1000))
+			links[i].Loss = 0.49
+		}
+		net := settled(t, seed, links...)
+		deliver(t, net, name(0), name(hops), time.Minute)
+		for i := range hops {
+			net.Cut(name(i), name(i+1))
+		}
+		net.Run(2 * time.Minute)
+		net.Send(name(0), mail.Offer{To: name(hops), Body: []byte("after")})
+		for i := range hops {
+			net.Restore(name(i), name(i+1))
+		}
+		began := net.Now()
+		net.RunUntil(2*time.Minute, func() bool { return len(net.Inbox(name(hops))) == 2 })
+		took = append(took, (net.Now() - began).Round(time.Second))
+	}
+	if slices.Sort(took); took[len(took)-1] > 30*time.Second {
+		t.Errorf("the letters took %v", took)
+	}
+}
