@@ -6,4 +6,4 @@
 
 **Fix.** From its first failure on, the node tries each second to claim the folder, and reloads when it gets it. A node that has not yet noticed that its disk went is taken for stopped until it does, as before.
 
-**Test.** `TestAFolderThatComesBackIsClaimedAgain` is of the new function. The tester's script failed before the fix, and holds with it.
+**Test.** `TestAFolderThatComesBackIsClaimedAgain` is of the new function. The tester's script and its `TestAFriendIsRemovedAfterTheNodesDiskHasComeBack` failed before the fix, and hold with it. That test now waits for the reload, which can come a second after the command.

@@ -16,7 +16,7 @@ import (
 
 // A disk that is mounted again has the same files under other inodes, as a copy has.
 func TestAFriendIsRemovedAfterTheNodesDiskHasComeBack(t *testing.T) {
-	knownissue.Expect(t, "Commands miss a running node whose disk was unplugged and put back")
+	t.Parallel()
 	a, relay, c := relayBetween(t)
 	away := relay.dir + ".away"
 	check(t, os.Rename(relay.dir, away))
@@ -25,9 +25,9 @@ func TestAFriendIsRemovedAfterTheNodesDiskHasComeBack(t *testing.T) {
 	check(t, errors.Join(exec.Command("cp", "-a", away, relay.dir+".back").Run(), os.Rename(relay.dir+".back", relay.dir)))
 	a.do("sent", during, "--wait")
 	relay.do("friend", "remove", c.name)
-	if slices.ContainsFunc(relay.status().Friends, func(f client.FriendStatus) bool { return f.Name == c.name }) {
-		t.Error("the running node still has the friend that was removed")
-	}
+	eventually(t, "the running node to drop the friend", func() bool {
+		return !slices.ContainsFunc(relay.status().Friends, func(f client.FriendStatus) bool { return f.Name == c.name })
+	})
 }
 
 // Every sync fails, and so does taking a write back, as once ext4 has lost its journal.

@@ -3,13 +3,11 @@ package main
 import (
 	"testing"
 	"time"
-
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // A look-up that is under way keeps the servers, and the hosts file, that it began with.
-func TestAFriendIsLookedUpAgainWhileOldNameServersAreSilent(t *testing.T) {
-	knownissue.Expect(t, "A friend's host name is found late after a change of uplink")
+func TestNetworkLooksUpAgainWhileOldNameServersAreSilent(t *testing.T) {
+	t.Parallel()
 	left, right := newHost(t), newHost(t)
 	cable("wire", left, "192.0.2.1/24", right, "192.0.2.2/24")
 	left.shell(`printf 'nameserver 127.0.0.2\nnameserver 127.0.0.3\nsearch lan\n' >/etc/resolv.conf`)

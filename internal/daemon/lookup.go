@@ -26,15 +26,16 @@ const mostAddresses = 8
 type question struct {
 	address  string
 	onlyIPv4 bool
-	servers  int64 // when the name servers last changed, since a look-up keeps those that it began with
+	servers  int64 // changes with the name servers and the hosts file, since a look-up keeps those that it began with
 }
 
-func serversChanged() int64 {
-	info, err := os.Stat("/etc/resolv.conf")
-	if err != nil {
-		return 0
+func serversChanged() (at int64) {
+	for _, path := range []string{"/etc/resolv.conf", "/etc/hosts"} {
+		if info, err := os.Stat(path); err == nil {
+			at += info.ModTime().UnixNano()
+		}
 	}
-	return info.ModTime().UnixNano()
+	return at
 }
 
 // maintainFriends reloads on a signal and looks up host names, until ctx ends. It sleeps while all named friends are up.
