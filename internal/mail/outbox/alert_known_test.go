@@ -1,0 +1,26 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/knownissue"
+)
+
+func TestASmallDiskForgetsNoAlertThatIsFollowed(t *testing.T) {
+	knownissue.Expect(t, "On a small disk a large alert can be forgotten before its result is shown")
+	s := newScript(t)
+	s.absent, s.Own.Size = true, 4<<20
+	large := alertTo("large", 30_000)
+	large.Deadline = 5 * time.Second
+	if err := s.startAlert(large); err != nil {
+		t.Fatal(err)
+	}
+	s.Wait(large.Deadline + time.Second)
+	if err := s.startAlert(alertTo("next", 0)); err != nil {
+		t.Fatal(err)
+	}
+	if s.o.alerts.find(large.ID) == nil {
+		t.Error("it is forgotten a second after its deadline")
+	}
+}
