@@ -43,6 +43,8 @@ type Store struct {
 	damage string
 	stats  Stats
 
+	ownInDoubt bool // see withhold
+
 	logs     map[string]log
 	inFlight map[string]*result
 	cursor   cursor

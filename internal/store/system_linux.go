@@ -17,6 +17,9 @@ func syncData(file *os.File) error {
 	}
 }
 
+// dropCache makes the next reads of a synced file come from the disk.
+func dropCache(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
 func allocate(file *os.File, size int64) error { return unix.Fallocate(int(file.Fd()), 0, 0, size) }
 
 const directFlag = unix.O_DIRECT

@@ -10,6 +10,8 @@ import (
 
 func syncData(file *os.File) error { return file.Sync() }
 
+func dropCache(*os.File) error { return nil }
+
 func allocate(*os.File, int64) error { return errors.ErrUnsupported }
 
 const directFlag = 0
