@@ -15,13 +15,16 @@ func (s *Store) withhold(v *survey) {
 	var doubtful []end
 	for _, end := range v.ends {
 		l := s.logs[end.log]
-		if end.synced >= l.next {
+		// The header stops saying that the node has never run once its first write is synced.
+		firstEver := end.log == disk.Own && end.synced == 1 && s.origin.Suspect == ""
+		if end.synced >= l.next || firstEver && v.header.cause == trusted {
 			continue
 		}
 		if next := v.onDisk(end); next < l.next {
 			l.next = next
 			s.logs[end.log], doubtful = l, append(doubtful, end)
 			s.ownInDoubt = s.ownInDoubt || end.log == disk.Own
+			s.origin.New = s.origin.New || firstEver && l.empty()
 		}
 	}
 	if len(doubtful) == 0 {
