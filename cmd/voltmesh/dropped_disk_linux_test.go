@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // A disk that is mounted again has the same files under other inodes, as a copy has.
@@ -32,8 +31,12 @@ func TestAFriendIsRemovedAfterTheNodesDiskHasComeBack(t *testing.T) {
 
 // Every sync fails, and so does taking a write back, as once ext4 has lost its journal.
 func TestARepeatIsNotAcceptedOnARecordThatWasNeverSynced(t *testing.T) {
-	knownissue.Expect(t, "A message that is offered again as the disk fails can be accepted and lost")
+	t.Parallel()
 	need(t, "strace")
+	scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope")
+	if len(scope) > 0 && scope[0] != '0' && os.Geteuid() != 0 && os.Getenv("VOLTMESH_TEST_ALL") == "" {
+		t.Skip("only root may trace a running process here")
+	}
 	node := line(t, 1)[0]
 	node.do("send", node.name, "before", "--wait")
 	tracer := exec.CommandContext(t.Context(), "strace", "-f", "-o", os.DevNull, "-p", fmt.Sprint(node.process.Process.Pid),
