@@ -63,6 +63,7 @@ type alert struct {
 	forgotten                bool
 
 	turn, next, refused int
+	wasRead             bool // since this boot, and not only started
 	followedUntil       time.Duration
 	retryAt             time.Duration
 }
@@ -155,7 +156,10 @@ func (o *Outbox) spareAlerts(now time.Duration, request *mail.Alert) (spare []*a
 	}
 	for _, a := range finished {
 		old := slices.Index(s.list, a) <= len(s.list)-newestAlerts
-		if old && (now >= a.followedUntil || count > maxAlerts) || names > maxAlertNames || cost > o.log.DiskSize()/finishedShare {
+		large := cost > o.log.DiskSize()/finishedShare
+		idle := now >= a.followedUntil
+		watched := !idle && (a.wasRead || a == s.list[len(s.list)-1]) // nobody may have had time to read the newest
+		if old && (idle || count > maxAlerts) || names > maxAlertNames || large && !watched {
 			spare, count, names, cost = append(spare, a), count-1, names-a.size, cost-int64(a.cost)
 		}
 	}

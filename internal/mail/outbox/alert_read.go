@@ -15,7 +15,7 @@ func (o *Outbox) Alert(now time.Duration, id string) (mail.AlertState, error) {
 	if a == nil {
 		return mail.AlertState{}, mail.ErrNoSuchAlert
 	}
-	a.followedUntil = now + followedFor
+	a.followedUntil, a.wasRead = now+followedFor, true
 	return o.alertState(now, a, true)
 }
 

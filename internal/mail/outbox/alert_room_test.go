@@ -3,12 +3,9 @@ package outbox
 import (
 	"testing"
 	"time"
-
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestASmallDiskForgetsNoAlertThatIsFollowed(t *testing.T) {
-	knownissue.Expect(t, "On a small disk a large alert can be forgotten before its result is shown")
 	s := newScript(t)
 	s.absent, s.Own.Size = true, 4<<20
 	large := alertTo("large", 30_000)
