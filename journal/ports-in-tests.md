@@ -11,3 +11,5 @@
 **Test.** `TestNoPortIsGivenTwiceThoughNothingListens`. The failure itself was not reproduced.
 
 **Another failure by chance.** A browser test looked for the row "home-12", and from 2:00 to 2:59 also found "home-1" followed by its time. The row's text now has a space there.
+
+**And another.** A browser test reloaded the page before it had signed in, once on a busy machine. Opening a page now waits for the node's answer to the token.

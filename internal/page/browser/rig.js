@@ -94,6 +94,8 @@ export async function open(node, device, change = (link) => link) {
   page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && complaints.push(line.text()));
   page.on("request", (request) => new URL(request.url()).origin === new URL(link).origin || complaints.push(request.url()));
   await page.goto(change(link));
+  // A reload before the node has accepted or refused the token would lose it.
+  await page.waitForFunction(() => localStorage.getItem("token") ?? document.querySelector("#unlock output")?.textContent);
   return page;
 }
 
