@@ -42,7 +42,7 @@ func afterACatchUp(t *testing.T, reader func(*towns)) *towns {
 }
 
 func TestALateMountRepeatsNothingToACursorThatHasSeenACatchUp(t *testing.T) {
-	knownissue.Expect(t, "A disk that is mounted late can show handled mail again")
+	t.Parallel()
 	var cursor string
 	var read []string
 	reader := func(w *towns) {
@@ -61,8 +61,77 @@ func TestALateMountRepeatsNothingToACursorThatHasSeenACatchUp(t *testing.T) {
 	}
 }
 
+func TestALateMountRepeatsNothingToACursorOfALaterTerm(t *testing.T) {
+	t.Parallel()
+	var cursor string
+	var read []string
+	w := afterACatchUp(t, func(*towns) {})
+	writeAndRead := func(labels ...string) {
+		w.write(0, labels...)
+		w.Run(resumption)
+		page, _ := w.page(&cursor)
+		read = append(read, page...)
+	}
+	writeAndRead("m3")
+	w.mountLate("clinic", func() { writeAndRead("m4") })
+	if writeAndRead("m5"); !slices.Equal(read, []string{"m1", "m2", "m3", "m4", "m5"}) {
+		t.Errorf("the reader had %q", read)
+	}
+}
+
+func TestALateMountHidesNothingFromAReaderThatBeganWithoutTheDisk(t *testing.T) {
+	t.Parallel()
+	var cursor string
+	w := afterACatchUp(t, func(*towns) {})
+	w.write(0, "m3")
+	w.mountLate("clinic", func() {
+		w.Run(resumption)
+		if page, _ := w.page(&cursor); !slices.Equal(page, []string{"m3"}) {
+			t.Fatalf("without the disk the reader had %q", page)
+		}
+		w.look()
+	})
+	if page, _ := w.page(&cursor); !slices.Equal(page, []string{"m1", "m2"}) {
+		t.Errorf("with the disk the reader had %q", page)
+	}
+}
+
+func mountLateTwice(t *testing.T, readsBetween bool) {
+	var cursor string
+	var read []string
+	reader := func(w *towns) {
+		w.Run(resumption)
+		page, _ := w.page(&cursor)
+		read = append(read, page...)
+	}
+	w := afterACatchUp(t, reader)
+	reader(w)
+	for _, label := range []string{"m3", "m4"} {
+		w.mountLate("clinic", func() {
+			w.write(0, label)
+			reader(w)
+		})
+		if readsBetween {
+			reader(w)
+		}
+	}
+	if reader(w); !slices.Equal(read, []string{"m1", "m2", "m3", "m4"}) {
+		t.Errorf("the reader had %q", read)
+	}
+}
+
+func TestTwoLateMountsRepeatNothing(t *testing.T) {
+	t.Parallel()
+	mountLateTwice(t, true)
+}
+
+func TestTwoLateMountsRepeatNothingToAReaderThatWasAwayInBetween(t *testing.T) {
+	knownissue.Expect(t, "A disk that is mounted late twice can show handled mail again")
+	mountLateTwice(t, false)
+}
+
 func TestALateMountUndoesNoAcknowledgementOfALaterTerm(t *testing.T) {
-	knownissue.Expect(t, "A disk that is mounted late can show handled mail again")
+	t.Parallel()
 	w := afterACatchUp(t, func(*towns) {})
 	w.look()
 	w.mountLate("clinic", func() { w.write(0, "m3") })

@@ -28,6 +28,11 @@ func (p Position) passedAside(key mark.Mark) bool {
 	return !key.None() && key.Term == p.Also.Term && key.Place <= p.Also.Place && maillog.OnOwnBranch(key) == maillog.OnOwnBranch(p.Also)
 }
 
+// passedInALaterTerm does not go by an own branch, as a fork sets Also whatever was missing.
+func (p Position) passedInALaterTerm(log *maillog.Log, key mark.Mark) bool {
+	return !key.None() && !maillog.OnOwnBranch(p.Also) && log.WentMissingAfter(key, p.Also.Term)
+}
+
 // Join moves the cursor on to wherever another has come.
 func (c *Cursor) Join(other Cursor) {
 	for n := range c {
@@ -79,12 +84,12 @@ const (
 const macSize = 8
 
 // Format returns the cursor as clients see it. It names the boots that led to it, in case its own is lost. Before those
-// it may say which positions are of an earlier term: they may have moved on while some of that was missing.
+// it may say which positions may have moved on while something before them was missing.
 func (c Cursor) Format(log *maillog.Log, list List) string {
 	b := c.Append(nil)
 	var earlier byte
 	for n, p := range c {
-		earlier |= wire.Bit(!p.At.None() && p.At.Term != log.Term(), 1<<n)
+		earlier |= wire.Bit(p.At.Term != log.Term() && log.Missed(p.At), 1<<n)
 	}
 	if earlier != 0 {
 		b = append(b, earlier)

@@ -88,7 +88,8 @@ func (f *Feed[T]) Read(log *maillog.Log, c *Cursor, visit func(series int, v T) 
 		if first == nil {
 			return unsure
 		}
-		v, passed := f[series].Items[next[series]], c[series].Passed(first)
+		v := f[series].Items[next[series]]
+		passed := c[series].Passed(first) || c[series].passedInALaterTerm(log, first.Alias)
 		next[series]++
 		c[series].At = first.Key
 		if !passed && !visit(series, v) {

@@ -28,12 +28,22 @@ func (in *Inbox) passedOver(all []*verdict, dropped map[*verdict]bool) (again ma
 			case !v.unread || in.gone[v.Key] || dropped[v]:
 			case in.judgedAgain(v, between):
 				dropped[v] = true
-			case !in.lateAcked[series].Passed(&v.Item) && !in.ackedIn[v.Key.Term][series].Passed(&v.Item):
+			case !in.ackedInSight(series, v):
 				again[v] = true
 			}
 		}
 	}
 	return again
+}
+
+// ackedInSight reports whether an entry that turned up late was acknowledged while the log had it.
+func (in *Inbox) ackedInSight(series int, v *verdict) bool {
+	for term, acked := range in.ackedIn {
+		if (term == v.Key.Term || in.log.WentMissingAfter(v.Key, term)) && acked[series].Passed(&v.Item) {
+			return true
+		}
+	}
+	return in.lateAcked[series].Passed(&v.Item)
 }
 
 // judgedAgain reports whether some such verdict settles the same letter. In one era, one that took a later letter shows

@@ -27,6 +27,8 @@ type horizon struct {
 	boots mark.Set // from place 1 to the last of each boot
 	holes mark.Set // among those: neither found nor replaced
 	tails []tail   // the latest first
+
+	since mark.Term // no term before it had any of the holes; 0 if that is not known
 }
 
 // An end is the last place that was seen of a term.
@@ -41,8 +43,15 @@ type end struct {
 type tail struct {
 	mark.Run           // of keys, whatever their boots
 	holes    mark.Set  // or else these marks
+	since    mark.Term // of those holes; see horizon
 	in       mark.Term // that first kept it
 	unplaced bool      // nothing shows that it was written before the terms in between
+}
+
+func (t *tail) has(key mark.Mark) bool {
+	m := MarkOf(key)
+	key.Boot = t.Boot
+	return t.holes == nil && t.Has(key) || t.holes.Has(m)
 }
 
 func (h *horizon) end(of mark.Term) end {
@@ -91,21 +100,33 @@ func (t *term) waives(holder identity.Name, m mark.Mark) bool {
 func (l *Log) Late(m mark.Mark) (keptIn mark.Term, unplaced bool) {
 	key := l.Key(m)
 	for _, t := range l.state.term.tails {
-		if key.Boot = t.Boot; t.holes == nil && t.Has(key) || t.holes.Has(m) {
+		if t.has(key) {
 			return t.in, t.unplaced
 		}
 	}
 	return 0, false
 }
 
-// Missed reports whether a key is of a stretch that some catch-up did not see, or of a term that had holes.
+// WentMissingAfter reports whether a key that turned up late was still in the log throughout a term after its own.
+func (l *Log) WentMissingAfter(key mark.Mark, term mark.Term) (after bool) {
+	for _, t := range l.state.term.tails {
+		if t.has(key) { // the earliest counts
+			after = key.Term < term && term < t.since
+		}
+	}
+	return after
+}
+
+// Missed reports whether a key is of a stretch that some catch-up did not see, or of a term that had holes, or that
+// had what later became holes.
 func (l *Log) Missed(key mark.Mark) bool {
 	t, m := &l.state.term, MarkOf(key)
 	keptIn, _ := l.Late(m)
-	holed := func(holes mark.Set) bool {
-		return slices.ContainsFunc(holes, func(r mark.Run) bool { return r.Term == m.Term })
+	holed := func(holes mark.Set, since mark.Term) bool {
+		return slices.ContainsFunc(holes, func(r mark.Run) bool { return r.Term == m.Term || r.Term < m.Term && m.Term < since })
 	}
-	return m.Boot != 0 && (keptIn != 0 || t.unseen(m) || holed(t.holes) || slices.ContainsFunc(t.tails, func(t tail) bool { return holed(t.holes) }))
+	return m.Boot != 0 && (keptIn != 0 || t.unseen(m) || holed(t.holes, t.since) ||
+		slices.ContainsFunc(t.tails, func(t tail) bool { return holed(t.holes, t.since) }))
 }
 
 // Ancestors returns the few boots before that of a key, the latest first, as far as they are known.
@@ -152,6 +173,13 @@ func (h *horizon) append(b []byte) []byte {
 	for _, t := range h.tails {
 		b = t.holes.Append(b)
 	}
+	if h.since == 0 && !slices.ContainsFunc(h.tails, func(t tail) bool { return t.since != 0 }) {
+		return b
+	}
+	b = h.since.Append(b)
+	for _, t := range h.tails {
+		b = t.since.Append(b)
+	}
 	return b
 }
 
@@ -166,6 +194,12 @@ func readHorizon(r *wire.Reader) horizon {
 	h.holes = mark.ReadSet(r)
 	for i := range h.tails {
 		h.tails[i].holes = mark.ReadSet(r)
+	}
+	if r.Len() > 0 {
+		h.since = mark.ReadTerm(r)
+		for i := range h.tails {
+			h.tails[i].since = mark.ReadTerm(r)
+		}
 	}
 	return h
 }

@@ -29,7 +29,7 @@ func (e *evidence) keepTails(c *choice, unseen []*finding) {
 	fills := func(f *finding) bool { return c.newest.holes.Has(f.End()) }
 	if i := slices.IndexFunc(unseen, fills); i >= 0 {
 		// A trim in one hole may carry the records of another.
-		c.proposal.tails = append(c.proposal.tails, tail{Run: unseen[i].Run, holes: c.newest.holes, in: c.proposal.id})
+		c.proposal.tails = append(c.proposal.tails, tail{Run: unseen[i].Run, holes: c.newest.holes, since: c.newest.since, in: c.proposal.id})
 	}
 	for _, f := range unseen {
 		if fills(f) {
@@ -126,9 +126,13 @@ func (e *evidence) noteHoles(c *choice, replaced func(mark.Mark) bool) {
 			}
 		}
 	}
+	if len(c.proposal.holes) > 0 {
+		c.proposal.since = c.proposal.id
+	}
 	for _, run := range c.newest.holes[max(0, len(c.newest.holes)-mostHoles):] {
 		for gap := range known.Gaps(run) {
 			c.proposal.holes.Add(gap)
+			c.proposal.since = c.newest.since
 		}
 	}
 }
