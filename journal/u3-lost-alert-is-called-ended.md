@@ -6,4 +6,9 @@ the run had ended, and to repeat it. Without that the second home gets nothing, 
 **Cause.** X1's fix takes any `no_such_id` for an alert that is over, and deletes the run's key (cmd/voltmesh/alert.go, `sendToList`). A lost alert gets the same 404.
 Before that fix the key was used again, and each home had the message once.
 
-**Test.** `TestAListWhoseAlertIsLostGoesOnAndReachesNobodyTwice`. The bug is open.
+**Fix.** A node that has ever caught up, or has not yet heard a friend, answers an unknown alert with `may_be_lost`. The command then goes on under the run's key until the
+run's deadline, and each destination knows the key. That is also the explicit failure which a lost alert lacked (KB12).
+
+**Cost.** A new error code, still with status 404. After any catch-up a mistyped id gets it too.
+
+**Test.** `TestAListWhoseAlertIsLostGoesOnAndReachesNobodyTwice`. Found by the tester t-last.

@@ -111,6 +111,9 @@ func (s *server) ack(r *http.Request) (any, error) {
 	if err := json.Unmarshal(body, &ack); err != nil || ack.Cursor == "" {
 		return nil, badRequest(`the body must be {"cursor": "CURSOR"}, with a cursor from /v1/inbox`)
 	}
+	if book, err := s.backend.Conversations(); err == nil {
+		book.BeforeAck()
+	}
 	return done, s.backend.Ack(ack.Cursor)
 }
 

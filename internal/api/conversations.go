@@ -3,13 +3,14 @@ package api
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/conversation"
 )
 
 // conversationBytes is the memory that the largest page of conversations takes.
-const conversationBytes = 1 << 20
+const conversationBytes = 3 << 19
 
 // withBook makes a call that needs the conversations, which a node has only once it has opened its store.
 func (s *server) withBook(do func(*http.Request, *conversation.Book) (any, error)) call {
@@ -31,7 +32,7 @@ func (s *server) conversations(r *http.Request, book *conversation.Book) (any, e
 		}
 		page, err = book.Read(after)
 		size := 0
-		for _, e := range page.Entries {
+		for _, e := range slices.Concat(page.Entries, page.UrgentWaiting) {
 			size += entryBytes + 3*len(e.Body) + entryBytes/2*len(e.IDs) // the body, and its base64 in a buffer that doubles
 		}
 		claimOf(r).keep(size)

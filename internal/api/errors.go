@@ -30,6 +30,7 @@ var causes = []struct {
 	{mail.ErrKeyReused, http.StatusBadRequest, "key_reused", 0},
 	{mail.ErrBadCursor, http.StatusBadRequest, "bad_cursor", 0},
 	{mail.ErrNoSuchID, http.StatusNotFound, "no_such_id", 0},
+	{mail.ErrAlertMayBeLost, http.StatusNotFound, "may_be_lost", 0},
 	{mail.ErrNoSuchAlert, http.StatusNotFound, "no_such_id", 0},
 	{mail.ErrNotAwaited, http.StatusConflict, "not_awaited", 0},
 	{mail.ErrInDoubt, http.StatusInternalServerError, "result_unknown", 0},

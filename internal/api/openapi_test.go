@@ -98,7 +98,7 @@ var (
 		"send":        ofAnOffer,
 		"startAlert":  append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
 		"alerts":      ofMail,
-		"alert":       append([]error{mail.ErrNoSuchAlert}, ofMail...),
+		"alert":       append([]error{mail.ErrNoSuchAlert, mail.ErrAlertMayBeLost}, ofMail...),
 		"cancelAlert": append([]error{mail.ErrNoSuchAlert, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
 		"say":         ofAnOffer,
 		"sent":        append([]error{mail.ErrNoSuchID}, ofMail...),

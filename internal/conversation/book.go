@@ -2,7 +2,7 @@
 // page. The mailbox forgets both, and a browser would keep them for only one device.
 //
 // A Book is an ordinary reader of the inbox, and never acknowledges mail. It never drops a message that no page has shown:
-// when those fill it, it stops copying, and newer mail waits in the inbox.
+// when those fill it, it stops copying, and newer mail waits in the inbox. It then only previews what is urgent there.
 package conversation
 
 import (
@@ -67,6 +67,7 @@ type Book struct {
 	edition string // new whenever an offset may have changed its meaning
 	grown   chan struct{}
 	contents
+	previews   previews
 	unsaved    []line // marks of reading that a full disk has not taken yet
 	atEnd      bool   // the copying has reached the inbox's end since the cursor last went back
 	erasedTo   string // copying never begins before this cursor
@@ -203,9 +204,11 @@ func (b *Book) read(after string) (page client.ConversationPage, damaged bool, _
 		return page, false, err
 	}
 	digits, known := strings.CutPrefix(after, b.edition+".")
+	digits, _, _ = strings.Cut(digits, ".")
 	from, err := strconv.ParseUint(digits, 10, 63)
 	page = client.ConversationPage{
 		Kept: b.kept, Afresh: !known || err != nil, Entries: []client.Entry{}, Unread: len(b.unread), Full: b.full(),
+		UrgentWaiting: slices.Clone(b.previews.list),
 	}
 	if b.settled() {
 		page.InboxCursor = b.copied()
@@ -234,7 +237,7 @@ func (b *Book) read(after string) (page client.ConversationPage, damaged bool, _
 			return page, false, fmt.Errorf("the conversations cannot be read: %w", err)
 		}
 	}
-	page.Cursor = fmt.Sprint(b.edition, ".", offset)
+	page.Cursor = fmt.Sprint(b.edition, ".", offset, ".", b.previews.changes)
 	return page, damaged, nil
 }
 

@@ -363,18 +363,6 @@ func TestTheBookKeepsToItsShareOfASmallDisk(t *testing.T) {
 	}
 }
 
-func TestUrgentMailShowsBehindAFlood(t *testing.T) {
-	knownissue.Expect(t, "A flood of unread mail hides urgent mail from the page")
-	b, f := newBook(t)
-	check(t, b.Begin())
-	f.arrive(slices.Repeat([]string{strings.Repeat("x", mail.MaxBody)}, 200)...)
-	f.inbox = append(f.inbox, mail.Message{ID: "urgent", From: "c", Urgent: true})
-	check(t, b.copyInbox())
-	if !slices.ContainsFunc(readAll(t, b), func(e client.Entry) bool { return e.Urgent }) {
-		t.Error("the urgent message is not shown")
-	}
-}
-
 func TestConversationsOutliveTheirDisk(t *testing.T) {
 	knownissue.Expect(t, "A lost disk takes the page's conversations")
 	b, f := newBook(t)

@@ -25,9 +25,9 @@ type contents struct {
 	unread      map[messageKey]int32 // the size of each one's line
 	unreadBytes int64
 	lost        map[messageKey]bool // received messages that damage has taken
+	searched    string              // how far the inbox has been searched for those
 	removed     map[messageKey]bool
 	passed      string
-	searched    string // how far the inbox has been searched for those
 	damaged     bool
 	synced      bool // what an earlier process wrote is known to be on disk
 }
@@ -155,6 +155,9 @@ func (b *Book) rewrite(excess int64, unwanted func(line) bool) error {
 			}
 		})
 	})
+	if err == nil {
+		b.unsaved = nil // they are in the lines that stay, and name none that has gone
+	}
 	b.load() // also after a failure, which may have come after the rename
 	return errors.Join(err, b.unreadable)
 }
@@ -181,6 +184,7 @@ func (b *Book) note(l line) {
 	case l.Kind == client.EntryReceived:
 		key := keyOf(l.With, l.ID)
 		b.received[key] = true
+		b.previews.entered(l, key)
 		if delete(b.lost, key); !l.Shown {
 			b.unread[key] += int32(l.size)
 			b.unreadBytes += l.size

@@ -33,7 +33,8 @@ func (b *Book) erase() error {
 	if err := b.file.remove(); err != nil {
 		return diskError(err)
 	}
-	b.erasedTo = erasedTo
+	b.erasedTo, b.unsaved = erasedTo, nil
+	b.dropPreviews()
 	if b.reset(false); unsaved != nil { // the disk was full, and now has room
 		return diskError(save())
 	}

@@ -208,3 +208,19 @@ func TestOnAFullDiskMailCanStillBeReadAndFreed(t *testing.T) {
 		t.Error("the first mark was not saved once there was room")
 	}
 }
+
+func TestAnErasedNameIsNotWrittenBackWithAnUnsavedMark(t *testing.T) {
+	for name, erase := range map[string]func(*Book) error{"Erase": (*Book).Erase, "EraseRead": (*Book).EraseRead} {
+		b, f := newBook(t)
+		f.inbox = []mail.Message{{ID: "0", From: "secret"}}
+		check(t, errors.Join(b.Begin(), b.copyInbox()))
+		syncFile = func(*os.File) error { return syscall.ENOSPC }
+		err := b.MarkRead("secret", []string{"0"})
+		syncFile = (*os.File).Sync
+		f.arrive("next")
+		check(t, errors.Join(err, erase(b), b.Begin(), b.copyInbox()))
+		if text, err := os.ReadFile(string(b.file)); err != nil || strings.Contains(string(text), "secret") {
+			t.Errorf("after %s the file has %s: %v", name, text, err)
+		}
+	}
+}

@@ -11,8 +11,9 @@ import (
 
 const (
 	// copyBatch is the most messages in one write, on all but a small disk.
-	copyBatch  = 32
-	retryPause = time.Second
+	copyBatch   = 32
+	retryPause  = time.Second
+	ackPatience = 2 * time.Second
 )
 
 // Follow enters arrivals and outcomes until ctx ends. It sleeps while there are none, or no conversations are kept.
@@ -39,6 +40,14 @@ func (b *Book) Follow(ctx context.Context) {
 	}
 }
 
+// BeforeAck enters what has arrived, so that the page misses nothing that a program frees at once. A file that is slow or
+// cannot be written does not hold that program up.
+func (b *Book) BeforeAck() {
+	for more, err, start := true, error(nil), time.Now(); more && err == nil && time.Since(start) < ackPatience; {
+		more, err = b.copySome()
+	}
+}
+
 func (b *Book) copyInbox() error {
 	for {
 		if more, err := b.copySome(); !more || err != nil {
@@ -56,8 +65,11 @@ func (b *Book) copySome() (more bool, _ error) {
 	if len(b.lost) > 0 {
 		return true, b.copyLost()
 	}
-	if !b.kept || b.full() {
+	if !b.kept {
 		return false, nil
+	}
+	if b.full() {
+		return b.previewSome()
 	}
 	messages, cursor, err := b.mailbox.Inbox(b.copied(), b.batch())
 	if errors.Is(err, mail.ErrBadCursor) && b.copied() != "" { // the file is from another node
@@ -65,12 +77,17 @@ func (b *Book) copySome() (more bool, _ error) {
 		return true, nil
 	}
 	if err != nil || len(messages) == 0 {
-		b.atEnd = b.atEnd || err == nil
+		if err == nil {
+			b.atEnd = true
+			b.dropPreviews()
+		}
 		return false, err
 	}
-	lines := linesOf(messages, func(key messageKey) bool { return !b.received[key] && !b.removed[key] }) // or it is there from before the cursor was lost
-	return true, b.write(append(lines, copiedTo(cursor))...)
+	return true, b.write(append(linesOf(messages, b.isNew), copiedTo(cursor))...)
 }
+
+// isNew is false for a message that was copied before the cursor was lost.
+func (b *Book) isNew(key messageKey) bool { return !b.received[key] && !b.removed[key] }
 
 // copyLost goes one step through the inbox for what damage has taken, and at its end gives up the rest.
 func (b *Book) copyLost() error {

@@ -2,6 +2,7 @@ package mail
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -12,6 +13,9 @@ const MaxAlertNames = 50_000
 
 // ErrNoSuchAlert answers an id that the node never had, or has forgotten.
 var ErrNoSuchAlert = errors.New("no alert has this id")
+
+// ErrAlertMayBeLost is an ErrNoSuchAlert of a node that cannot rule out a loss.
+var ErrAlertMayBeLost = fmt.Errorf("%w, unless it was lost with a disk: then some names may have it, and it goes to no others", ErrNoSuchAlert)
 
 // Unsent is the state of a name that an alert has no message for yet.
 const Unsent State = "unsent"

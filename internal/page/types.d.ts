@@ -25,6 +25,7 @@ export interface ConversationPage {
   inbox_cursor: string;
   unread: number;
   full: boolean;
+  urgent_waiting?: Entry[];
   trouble: string;
 }
 

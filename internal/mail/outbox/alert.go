@@ -249,7 +249,7 @@ func (o *Outbox) CancelAlert(now time.Duration, id string, done func(mail.AlertS
 	a := o.alerts.find(id)
 	switch {
 	case a == nil:
-		done(mail.AlertState{}, mail.ErrNoSuchAlert)
+		done(mail.AlertState{}, o.missingAlert())
 		return
 	case a.cancelled.None() && o.log.Failing():
 		done(mail.AlertState{}, mail.ErrDiskFull)

@@ -22,3 +22,11 @@ func (o *Outbox) missing(number mark.Mark, tag letter.Tag) error {
 	}
 	return mail.ErrNoSuchID
 }
+
+// missingAlert is the same for an alert. Its id does not tell its age, so any catch-up may have lost it.
+func (o *Outbox) missingAlert() error {
+	if !o.log.Heard() || o.log.Term() > 0 {
+		return mail.ErrAlertMayBeLost
+	}
+	return mail.ErrNoSuchAlert
+}

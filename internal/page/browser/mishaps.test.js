@@ -323,3 +323,24 @@ test("each cancel leaves the page, though the conversations cannot be written", 
   await page.locator(".bubble", { hasText: "Second" }).getByRole("button", { name: "Cancel" }).click();
   await cancelled;
 });
+
+test("an alert's progress stands after a restart", async () => {
+  const { id } = await ask("clinic", "POST", "alerts", { list: "home-1\nhome-2\ndark", body: btoa("The bridge is shut") });
+  while ((await ask("clinic", "GET", `alerts/${id}`)).delivered < 2) await sleep(50);
+  await kill("clinic");
+  await start("clinic");
+  const page = await fresh();
+  await goTo(page, "Alerts");
+  const card = page.locator("#sent-alerts li", { hasText: "The bridge is shut" });
+  assert.match(await card.innerText(), /Delivered to 2 of 3/);
+});
+
+test("urgent mail shows behind a flood of unread mail", async () => {
+  await ask("clinic", "PUT", "conversations");
+  const full = async () => (await ask("clinic", "GET", "conversations")).full;
+  while (!(await full())) await voltmesh("home-1", ["send", "clinic", "x".repeat(60_000), "--wait"]);
+  const page = await fresh();
+  await see(page, "#full", "Mark all as read");
+  await voltmesh("home-2", ["send", "clinic", "The roof is coming off", "--urgent", "--wait"]);
+  await see(page, "#alarm", "Urgent: home-2", "The roof is coming off");
+});

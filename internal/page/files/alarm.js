@@ -1,8 +1,10 @@
 // Tells of urgent mail that nobody has read, in whatever section or conversation is open.
 
-import { allUnread } from "./book.js";
+import { allUnread, book } from "./book.js";
 import { make, onSubmit, part, update } from "./dom.js";
 import { bodyOf, textOf } from "./words.js";
+
+const waitingShown = 2;
 
 /** @type {Set<string>} the messages that have rung */
 const rung = new Set();
@@ -21,7 +23,7 @@ function ring() {
 }
 
 export function showAlarm() {
-  const urgent = allUnread()
+  const urgent = [...allUnread(), ...book.urgentWaiting]
     .filter((message) => message.urgent)
     .sort((a, b) => Date.parse(a.at ?? "") - Date.parse(b.at ?? ""));
   const fresh = urgent.filter(({ id }) => !rung.has(id));
@@ -31,10 +33,12 @@ export function showAlarm() {
     make(
       "a",
       { href: `#/messages/${message.with}` },
-      make("b", {}, `Urgent: ${message.with}${urgent.length > 1 ? `, and ${urgent.length - 1} more` : ""}`),
+      make("b", {}, `Urgent: ${message.with}${message === oldest && urgent.length > 1 ? `, and ${urgent.length - 1} more` : ""}`),
       make("span", { dir: "auto" }, bodyOf(message, 200)),
     );
-  update(part("alarm"), ...(oldest ? [link(oldest)] : []));
+  // What waits for room is in no conversation yet, so the bar is the only place that shows it.
+  const shown = new Set([...(oldest ? [oldest] : []), ...book.urgentWaiting.slice(-waitingShown)]);
+  update(part("alarm"), ...[...shown].map(link));
   if (!newest) return;
   ring();
   if (!document.hidden || globalThis.Notification?.permission !== "granted") return;

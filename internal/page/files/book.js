@@ -17,6 +17,8 @@ export const book = {
   /** How many messages no device has shown, and whether they leave room for no more. */
   unread: 0,
   full: false,
+  /** @type {Entry[]} the starts of urgent messages that wait for room */
+  urgentWaiting: [],
   /** @type {Map<string, Entry[]>} by the other node, the one with the newest message last */
   threads: new Map(),
 };
@@ -96,7 +98,13 @@ export async function followBook(changed) {
     }
     page.entries.forEach(enter);
     cursor = page.cursor;
-    Object.assign(book, { loaded: !page.more, kept: page.kept, unread: page.unread, full: page.full });
+    Object.assign(book, {
+      loaded: !page.more,
+      kept: page.kept,
+      unread: page.unread,
+      full: page.full,
+      urgentWaiting: page.urgent_waiting ?? [],
+    });
     warn("book", page.trouble && `New messages may not show here, because the node cannot save them: ${page.trouble}`);
     warn("full", page.full ? "Unread messages fill this page, so newer ones wait in the node's inbox. Read these to make room." : "");
     if (page.more) continue;

@@ -12,7 +12,6 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // interrupt runs a command until something holds.
@@ -25,7 +24,7 @@ func (m *member) interrupt(args []string, what string, holds func() bool) {
 }
 
 func TestAListThatWasInterruptedBeforeItsAnswerSwallowsNoLaterOne(t *testing.T) {
-	knownissue.Expect(t, "A list that was interrupted at once can swallow the same alert later")
+	t.Parallel()
 	members := line(t, 2)
 	clinic, home := members[0], members[1]
 	clinic.do("send", home.name, "hello", "--wait")
@@ -50,11 +49,13 @@ func TestAListThatWasInterruptedBeforeItsAnswerSwallowsNoLaterOne(t *testing.T) 
 }
 
 func TestAListWhoseAlertIsLostGoesOnAndReachesNobodyTwice(t *testing.T) {
-	knownissue.Expect(t, "A list whose alert was lost is said to have ended")
+	t.Parallel()
 	members := line(t, 3)
 	clinic, hub, home := members[0], members[1], members[2]
 	args := []string{"send", "--to-list", writeList(t, home.name+"\ndark"), "take one tablet"}
 	clinic.interrupt(append(args, "--wait"), "it to arrive", func() bool { return home.status().Mail.Unread == 1 })
+	alerts, err := clinic.api.Alerts(t.Context())
+	check(t, err)
 	for _, m := range []*member{clinic, hub} { // a friend with no room for the alert does as well
 		m.kill()
 		check(t, os.RemoveAll(filepath.Join(m.dir, folder.DataDir)))
@@ -62,10 +63,21 @@ func TestAListWhoseAlertIsLostGoesOnAndReachesNobodyTwice(t *testing.T) {
 	clinic.start()
 	hub.start()
 	eventually(t, "the catch-up", func() bool { return clinic.status().Mail.CaughtUp })
-	if _, remarks, _ := clinic.try("", args...); strings.Contains(remarks, "repeat this command") {
-		t.Errorf("an alert with a day to go gets %q", remarks)
-		clinic.do(args...)
+	clinic.refuses("lost with a disk", "cancel", alerts[0].ID)
+	if out := clinic.do(args...); !strings.Contains(out, "dark") {
+		t.Errorf("an alert with a day to go gets %q", out)
 	}
 	clinic.do("send", home.name, "last", "--wait")
 	home.expectInbox("node-0: take one tablet", "node-0: last")
+}
+
+func TestARefusedListLeavesNoKey(t *testing.T) {
+	t.Parallel()
+	m := line(t, 2)[0]
+	m.refuses("1s to 7d", "send", "--to-list", writeList(t, "node-1"), "evacuate", "--deadline", "300h")
+	if left, err := filepath.Glob(filepath.Join(m.dir, "sending-*")); err != nil || len(left) > 0 {
+		t.Errorf("it left %q: %v", left, err)
+	}
+	m.do("send", "node-1", "hello", "--wait")
+	m.refuses("no alert has this id (HTTP", "cancel", client.AlertPrefix+"none")
 }

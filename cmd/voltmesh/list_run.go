@@ -1,0 +1,94 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/alert"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+var errRunOver = errors.New("an interrupted run of this command is over, so nothing was sent now: to send it to everyone, also those who had it then, repeat this command")
+
+// A listRun has a key in a file. That lies beside the data folder, which may be lost while its mail is not.
+type listRun struct {
+	key, path string
+	id        string // once the node has answered
+	resumed   bool
+	at        time.Time // of a run that is resumed
+}
+
+// beginRun takes up the key of an interrupted run, however old, or else saves a new one.
+func beginRun(dir, list string, body []byte) (listRun, error) {
+	name := fmt.Sprintf("sending-%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", list, body)))
+	path := filepath.Join(dir, name)
+	for _, path := range []string{path, filepath.Join(dir, folder.DataDir, name)} { // where format 2 kept it
+		info, err := os.Stat(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return listRun{}, err
+		}
+		text, err := folder.ReadText(path)
+		key, id, _ := strings.Cut(text, "\n")
+		return listRun{key: key, path: path, id: id, resumed: true, at: info.ModTime()}, err
+	}
+	key := rand.Text()
+	return listRun{key: key, path: path}, folder.Save(path, key)
+}
+
+// forgotten reports whether the node may have seen the run through and forgotten its alert. It would then take the key for
+// a new alert, and call the old letters its deliveries. An alert that never began, or was lost, goes on until its deadline.
+func (r listRun) forgotten(ctx context.Context, c *client.Client, list string, body []byte, options client.SendOptions) (bool, error) {
+	names, err := alert.ParseList(list)
+	if err != nil {
+		return false, err
+	}
+	id := alert.New(mail.Offer{IdempotencyKey: r.key, Body: body}, names).ID
+	_, err = patiently(true, func() (client.Alert, error) { return c.Alert(ctx, id) })
+	refusal, refused := errors.AsType[*client.Error](err)
+	if !refused || refusal.StatusCode != http.StatusNotFound {
+		return false, err
+	}
+	return r.id != "" && refusal.Code == "no_such_id" || time.Since(r.at) > cmp.Or(options.Deadline, mail.DefaultDeadline), nil
+}
+
+// started notes the run's alert.
+func (r listRun) started(id string) error {
+	if r.path == "" || r.id == id {
+		return nil
+	}
+	return folder.Save(r.path, r.key+"\n"+id)
+}
+
+// failed ends a new run whose alert the node has refused, since nothing went out under its key.
+func (r listRun) failed(err error) error {
+	refusal, refused := errors.AsType[*client.Error](err)
+	if r.resumed || !refused || refusal.StatusCode >= http.StatusInternalServerError && refusal.Code != "disk_full" {
+		return nil
+	}
+	return r.end()
+}
+
+// end lets the same words be sent another day, also after a power cut.
+func (r listRun) end() error {
+	if r.path == "" {
+		return nil
+	}
+	if err := os.Remove(r.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return folder.SyncDir(filepath.Dir(r.path))
+}
