@@ -50,6 +50,7 @@ func TestCancellingAnAlertSaysWhetherThatCameInTime(t *testing.T) {
 	late := start("late")
 	home.awaitUnread(1)
 	clinic.refuses("1 have it", "cancel", late, "--wait")
+	clinic.refuses("stopped nothing", "cancel", late)
 	home.kill()
 	stopped := start("stopped")
 	clinic.do("cancel", stopped)

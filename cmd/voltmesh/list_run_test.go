@@ -34,9 +34,7 @@ func TestAListThatWasInterruptedBeforeItsAnswerSwallowsNoLaterOne(t *testing.T) 
 	clinic.interrupt(args, "the call to be made", func() bool { return time.Since(start) > time.Second })
 	check(t, home.process.Process.Signal(syscall.SIGCONT))
 	home.awaitUnread(2)
-	time.Sleep(10 * time.Second) // its deadline
-	clinic.kill()                // in place of the 30 s for which a new alert is kept in any case
-	clinic.start()
+	time.Sleep(30 * time.Second) // for so long a new alert is kept in any case
 	for i := range 16 {
 		eventually(t, "a bulletin to be taken", func() bool {
 			_, err := clinic.api.StartAlert(t.Context(), clinic.name, fmt.Append(nil, i), client.SendOptions{})
@@ -80,4 +78,12 @@ func TestARefusedListLeavesNoKey(t *testing.T) {
 	}
 	m.do("send", "node-1", "hello", "--wait")
 	m.refuses("no alert has this id (HTTP", "cancel", client.AlertPrefix+"none")
+}
+
+func TestAnEmptyKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	m := line(t, 1)[0]
+	m.refuses("--key is empty", "send", m.name, "insulin", "--key", "")
+	m.refuses("--key is empty", "send", "--to-list", writeList(t, m.name), "insulin", "--key", "")
+	m.expectInbox()
 }

@@ -139,6 +139,8 @@ func eachOfColumn(lines []string, skipped int, visit func(string) error) error {
 			err = fmt.Errorf("this looks like a header, and so does line %d: remove one of the two", skipped+1)
 		case len(row) > len(titles):
 			err = fmt.Errorf("this row has more cells than the header: give each column a title, and put a cell that has a %q in quotes", table.Comma)
+		case table.Comma == '\t' && namesUntitled(row[:min(column, len(row))], titles):
+			err = errors.New("this row has text under an empty title, as when tabs line up the columns: put one tab between cells, and give each column a title")
 		case column >= len(row) || blank(row[column]):
 			err = errors.New("this row has no name")
 		case column > 0 && row[column][0] == ' ' && titles[column][0] != ' ' && slices.ContainsFunc(row[column+1:], isName):
@@ -150,6 +152,16 @@ func eachOfColumn(lines []string, skipped int, visit func(string) error) error {
 			return fmt.Errorf("line %d: %w", skipped+number, err)
 		}
 	}
+}
+
+// namesUntitled reports whether a cell that could be a name is in a column with no title.
+func namesUntitled(cells, titles []string) bool {
+	for i, cell := range cells {
+		if blank(titles[i]) && isName(cell) {
+			return true
+		}
+	}
+	return false
 }
 
 // trimRow drops the empty cells at the end.

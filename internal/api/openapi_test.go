@@ -96,7 +96,7 @@ var (
 	// causesOf lists what a node can answer besides ofAnyCall.
 	causesOf = map[string][]error{
 		"send":        ofAnOffer,
-		"startAlert":  append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
+		"startAlert":  append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrInDoubt, mail.ErrKeyReused}, ofMail...),
 		"alerts":      ofMail,
 		"alert":       append([]error{mail.ErrNoSuchAlert, mail.ErrAlertMayBeLost}, ofMail...),
 		"cancelAlert": append([]error{mail.ErrNoSuchAlert, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),

@@ -84,3 +84,22 @@ func TestWhatMayBeLostIsNotCalledNeverTaken(t *testing.T) {
 		t.Errorf("got %+v, %v", outcome, err)
 	}
 }
+
+// slowCancel is a mailbox in which something happens during each cancel.
+type slowCancel struct {
+	*fake
+	meanwhile func()
+}
+
+func (s slowCancel) Cancel(id string) (mail.Outcome, error) {
+	s.meanwhile()
+	return s.fake.Cancel(id)
+}
+
+func TestRemoveLeavesAMessageThatIsSentMeanwhile(t *testing.T) {
+	b, f := newBook(t)
+	check(t, errors.Join(b.Begin(), say(b, "old")))
+	b.mailbox = slowCancel{f, func() { check(t, say(b, "new")) }}
+	check(t, b.Remove("b"))
+	expect(t, b, "sent new")
+}

@@ -55,14 +55,19 @@ func (b *Book) EraseRead() error {
 	return diskError(err)
 }
 
-// Remove cancels what is pending in one conversation, and erases all of it but the unread messages.
+// Remove cancels what is pending in one conversation, and erases all of it but the unread messages, and those that are sent meanwhile.
 func (b *Book) Remove(with string) error {
 	var pending []string
+	sent := map[string]bool{}
 	b.mu.Lock()
 	unready := b.ready()
 	kept := b.kept
 	err := b.file.scan(0, func(l line) bool {
-		if reason, open := b.open[l.ID]; open && reason == "" && l.Kind == client.EntrySent && l.With == with {
+		if l.Kind != client.EntrySent || l.With != with {
+			return true
+		}
+		sent[l.ID] = true
+		if reason, open := b.open[l.ID]; open && reason == "" {
 			pending = append(pending, l.ID)
 		}
 		return true
@@ -84,11 +89,7 @@ func (b *Book) Remove(with string) error {
 	if err := b.ready(); err != nil || !b.kept {
 		return diskError(err)
 	}
-	sent := map[string]bool{}
 	return diskError(b.rewrite(0, func(l line) bool {
-		if l.Kind == client.EntrySent && l.With == with {
-			sent[l.ID] = true
-		}
-		return l.With == with || l.With == "" && sent[l.ID]
+		return l.With == with && (l.Kind != client.EntrySent || sent[l.ID]) || l.With == "" && sent[l.ID]
 	}))
 }

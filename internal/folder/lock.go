@@ -76,6 +76,18 @@ func claimFolder(dir string) (io.Closer, error) {
 	return nil, err
 }
 
+// ClaimInbox makes the caller the only command that hands on and frees the node's mail, since two would each hand on all of it.
+// The lock is on the token, which every client can read, and needs no room on the disk.
+func ClaimInbox(dir string) (release func(), _ error) {
+	held, err := lock(filepath.Join(dir, TokenFile), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, errors.New(`another "inbox" with --ack or --exec is reading this node's mail, so this one reads none`)
+	} else if err != nil {
+		return nil, err
+	}
+	return func() { held.Close() }, nil
+}
+
 func editing(dir string, edit func() error) error {
 	held, err := lock(dir, unix.LOCK_EX)
 	if errors.Is(err, fs.ErrNotExist) {

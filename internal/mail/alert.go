@@ -41,6 +41,7 @@ type OldAlert struct {
 
 // An AlertState says how far an alert has come. It has Recipients in place of Names, if they were asked for.
 type AlertState struct {
+	Left time.Duration // until its deadline, whatever the time of day has done since
 	Alert
 	Cancelled  bool
 	Counts     map[State]int

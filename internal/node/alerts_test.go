@@ -283,3 +283,18 @@ func TestACancelAfterALostDiskCopiesNoBodies(t *testing.T) {
 	w.cancelAlert("large")
 	w.clinicBecomes(resumption, "large", "unconfirmed", "expired")
 }
+
+func TestARepeatOfAForgottenAlertCancelsNoOther(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 10_000)
+	w.startAlert(urgentAlert("bulletin", 0))
+	w.clinicBecomes(resumption, "bulletin", "unsent", "pending", "delivered")
+	w.Run(time.Minute)
+	for _, id := range labels("small-", 1, 17) {
+		w.startAlert(mail.Alert{ID: id, Key: id, Deadline: time.Hour, Names: []identity.Name{"h1"}})
+	}
+	w.startAlert(urgentAlert("evacuate", 200))
+	w.startAlert(urgentAlert("bulletin", 0))
+	w.restart("home", w.Wipe)
+	w.clinicBecomes(2*time.Minute, "evacuate", "closed", "unsent", "pending", "delivered")
+}

@@ -17,7 +17,7 @@ import (
 )
 
 func main() {
-	if len(os.Args) != 5 {
+	if len(os.Args) != 5 || os.Args[2] == "" {
 		log.Fatal("usage: send DIR KEY NAME TEXT")
 	}
 	ctx, dir, key, to, text := context.Background(), os.Args[1], os.Args[2], os.Args[3], os.Args[4]

@@ -111,6 +111,7 @@ func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(ma
 		}
 		a = o.newAlert(o.log.Clock(now), request)
 		o.writeAlert(now, a)
+		o.prolong(a)
 		_ = o.sendAlertsTo(now, o.name, a.Urgent, nil) // in the alert's own batch, or else in its turn
 	}
 	a.followedUntil = now + followedFor
@@ -130,6 +131,9 @@ func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(ma
 func (o *Outbox) admitAlert(now time.Duration, request *mail.Alert) error {
 	if backlog, _ := o.log.Backlog(now); backlog >= maxBacklog {
 		return errBacklog
+	}
+	if request.Urgent && o.sharesOrdinary(request) {
+		return errNotUrgent
 	}
 	spare, err := o.spareAlerts(now, request)
 	if err != nil {
@@ -204,14 +208,6 @@ func (o *Outbox) newAlert(accepted time.Duration, request *mail.Alert) *alert {
 	return a
 }
 
-// sharing returns the recipients of an alert if it is another one with the same key.
-func (a *alert) sharing(with *alert) []*recipient {
-	if a == with || a.Key != with.Key {
-		return nil
-	}
-	return a.recipients
-}
-
 func (s *alerts) add(a *alert) {
 	s.list, s.byMark[a.number], s.live = append(s.list, a), a, s.live+a.cost
 	for _, r := range a.recipients {
@@ -255,7 +251,7 @@ func (o *Outbox) CancelAlert(now time.Duration, id string, done func(mail.AlertS
 		done(mail.AlertState{}, mail.ErrDiskFull)
 		return
 	}
-	was := mail.AlertState{Alert: a.Alert, Cancelled: true, Counts: a.lost()}
+	was := mail.AlertState{Alert: a.Alert, Left: a.due - o.log.Clock(now), Cancelled: true, Counts: a.lost()}
 	for _, r := range a.recipients {
 		was.Counts[r.written()]++
 	}

@@ -45,7 +45,7 @@ func (a *alert) lost() map[mail.State]int {
 }
 
 func (o *Outbox) alertState(now time.Duration, a *alert, whole bool) (mail.AlertState, error) {
-	state := mail.AlertState{Alert: a.Alert, Cancelled: o.noted(a.cancelled), Counts: a.lost()}
+	state := mail.AlertState{Alert: a.Alert, Left: a.due - o.log.Clock(now), Cancelled: o.noted(a.cancelled), Counts: a.lost()}
 	for _, r := range a.recipients {
 		outcome, err := o.recipientState(now, r)
 		if err != nil {

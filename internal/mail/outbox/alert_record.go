@@ -216,7 +216,10 @@ func (o *Outbox) openAlerts(now time.Duration) {
 		o.forgetAlert(now, a)
 	}
 	for _, a := range s.list {
-		if !a.ended.None() {
+		a.followedUntil, a.wasRead = now+followedFor, true // whoever followed it is about to ask again
+		if a.ended.None() {
+			o.prolong(a)
+		} else {
 			o.stopAlert(now, a)
 		}
 	}
@@ -246,7 +249,7 @@ func (o *Outbox) findOvertaken() {
 	if !slices.ContainsFunc(s.list, func(a *alert) bool { return a.unsent > 0 && (a.imported || !o.knowsUnsent(a)) }) {
 		return
 	}
-	offered := map[letter.Tag]mark.Mark{} // a letter has the place of its alert
+	offered := map[letter.Tag]mark.Mark{} // a letter has the place of its alert, unless it is from before that
 	for _, a := range slices.Backward(s.list) {
 		for _, r := range a.recipients {
 			if r.letter != nil {
@@ -258,7 +261,7 @@ func (o *Outbox) findOvertaken() {
 	}
 	for _, m := range o.byNumber {
 		place, ofAlert := offered[m.tag]
-		if !ofAlert {
+		if !ofAlert || o.log.Key(m.number).Less(o.log.Key(place)) {
 			place = m.number
 		}
 		for _, r := range s.owed[m.to.name] {

@@ -1,0 +1,44 @@
+package outbox
+
+import (
+	"fmt"
+	"slices"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// Alerts with one key share the letter to a name that is on both lists.
+
+var errNotUrgent = fmt.Errorf("%w, which is not urgent and still waits for some of these names: give this one a new key", mail.ErrKeyReused)
+
+// sharing returns the recipients of an alert if it is another one with the same key.
+func (a *alert) sharing(with *alert) []*recipient {
+	if a == with || a.Key != with.Key {
+		return nil
+	}
+	return a.recipients
+}
+
+// prolong gives the letters that an alert has taken over its own deadline, if that is later. No record says so but the alert's.
+func (o *Outbox) prolong(a *alert) {
+	for _, r := range a.recipients {
+		if m := r.letter; m != nil && m.pending() && m.due < a.due {
+			m.due = a.due
+			o.deadlines.Set(m, m.due)
+		}
+	}
+}
+
+// sharesOrdinary reports whether an alert would take over a letter that waits and is not urgent, which cannot be changed.
+func (o *Outbox) sharesOrdinary(request *mail.Alert) bool {
+	waiting := map[identity.Name]bool{}
+	for _, other := range o.alerts.list {
+		for _, r := range other.sharing(&alert{Alert: *request}) {
+			if m := r.letter; m != nil && m.pending() && !m.urgent || r.unsent() && !other.Urgent && other.ended.None() {
+				waiting[r.name] = true
+			}
+		}
+	}
+	return slices.ContainsFunc(request.Names, func(name identity.Name) bool { return waiting[name] })
+}
