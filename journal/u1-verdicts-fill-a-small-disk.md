@@ -7,8 +7,14 @@ of s, or 63,000 keyed ones, d takes no mail from anybody and gives 507, with an 
 such sender, whatever the size of its own disk. And verdicts are forgotten only by a new record, for which `hasRoom` (inbox/receive.go) then finds no room.
 `mayRefuse` had an exception for that, and a letter had none.
 
-**Fix, in part.** A letter that lets more be forgotten than it takes may use the reserve, as a refusal may. So the destination heals with the sender's next letter once the friend has room.
-No verdict is forgotten sooner, and neither the format nor the protocol changes. `TestADestinationFullOfVerdictsTakesMailOnceTheyAreSettled` fails without it.
+**First fix.** A letter that lets more be forgotten than it takes may use the reserve, as a refusal may. That healed the destination only once the friend had room.
 
-**Still open.** While the friend stays full, the verdicts still fill the disk and stop everybody's mail: `TestASendersFullFriendDoesNotFillTheDestinationsDisk`.
-Forgetting them would bring back Y9. A limit for each sender by the size of the disk would spare the others, but stop that sender sooner, and was not tried.
+**Fix.** The destination's answers say when it is crowded: the verdicts that senders still want take an eighth of its disk, or more than is free. A sender then names as settled every
+outcome that it has confirmed, copied or not. That needs no friend, and also covers a sender whose friends cannot write, which held verdicts back at 843aa44 too.
+
+**Cost.** One report of 2 bytes in a crowded node's answers, which 843aa44 skips. If such a sender then loses its disk, a letter whose outcome had no copy is `unknown`, where it came back
+as `delivered`. Nobody had room to remember it. A sender on 843aa44 does not hear the request, but it holds verdicts back only while its friends cannot write.
+
+**Not built.** Verdicts packed to a byte or two each would lose nothing, but only move the limit.
+
+**Test.** `TestASendersFriendsDoNotFillTheDestinationsDisk`. It replaces the test of the first fix, whose disk no longer fills.

@@ -3,9 +3,7 @@ package node_test
 import (
 	"slices"
 	"testing"
-	"time"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
@@ -161,18 +159,5 @@ func TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown(t *testing.T) {
 	})
 	if state := w.state(large[0]); state != "delivered" && state != "expired" {
 		t.Errorf("a letter that never left is %s", state)
-	}
-}
-
-func TestASendersFullFriendDoesNotFillTheDestinationsDisk(t *testing.T) {
-	knownissue.Expect(t, "A sender whose friends are full can fill a small disk at its destination")
-	const letters = 40_000
-	w := twoTowns(t, 1, 1, 1_000_000)
-	w.IgnoreInbox("clinic", false)
-	w.Disk("clinic").SetFree(disk.FullReserve/4 + 512<<10)
-	w.Disk("h1").SetFree(-disk.FullReserve * 7 / 8)
-	w.flood(letters, func(int) mail.Offer { return labelled("clinic", "reading", 0) })
-	if !w.RunUntil(time.Minute, func() bool { return len(w.Inbox("clinic")) == letters }) {
-		t.Errorf("%d of %d arrived, though all of those were acknowledged", len(w.Inbox("clinic")), letters)
 	}
 }

@@ -8,20 +8,18 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 )
 
-func TestADestinationFullOfVerdictsTakesMailOnceTheyAreSettled(t *testing.T) {
+func TestASendersFriendsDoNotFillTheDestinationsDisk(t *testing.T) {
 	t.Parallel()
-	w := twoTowns(t, 1, 1, 1_000_000)
-	w.IgnoreInbox("clinic", false)
-	w.Disk("clinic").SetFree(disk.FullReserve/4 + 512<<10)
-	w.Disk("h1").SetFree(-disk.FullReserve * 7 / 8)
-	letters := 0
-	arrived := func() bool { return len(w.Inbox("clinic")) == letters }
-	for letters < 40_000 && w.RunUntil(resumption, arrived) {
-		w.flood(100, func(int) mail.Offer { return labelled("clinic", "reading", 0) })
-		letters += 100
-	}
-	w.Disk("h1").SetFree(1 << 30)
-	if !w.RunUntil(2*time.Minute, arrived) {
-		t.Errorf("%d of %d arrived, though the sender's friend has room again", len(w.Inbox("clinic")), letters)
+	const letters = 40_000
+	for name, free := range map[string]int64{"full": -disk.FullReserve * 7 / 8, "unwritable": -disk.FullReserve} {
+		w := twoTowns(t, 1, 1, 1_000_000)
+		w.IgnoreInbox("clinic", false)
+		w.Disk("clinic").SetFree(disk.FullReserve/4 + 512<<10)
+		w.Disk("h1").SetFree(free)
+		w.flood(letters, func(int) mail.Offer { return labelled("clinic", "reading", 0) })
+		if !w.RunUntil(time.Minute, func() bool { return len(w.Inbox("clinic")) == letters }) {
+			t.Errorf("with a friend that is %s, %d of %d arrived, though all of those were acknowledged", name, len(w.Inbox("clinic")), letters)
+		}
+		deliverSize(t, w.Network, "c1", "clinic", mail.MaxBody, resumption)
 	}
 }

@@ -54,7 +54,7 @@ func (in *Inbox) recall(now time.Duration, s *source, q *letter.Request, item *l
 	case letter.Unknown:
 		c.refused, c.era = true, noEra
 	}
-	if s.full(q.Oldest) || !in.log.Room(maillog.Small, 0) {
+	if !in.mayWrite(s, q.Oldest, maillog.Small, 0) {
 		return false
 	}
 	in.unkept = append(in.unkept, in.write(now, s, c))

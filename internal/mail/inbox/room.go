@@ -1,0 +1,34 @@
+package inbox
+
+import (
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+const (
+	// maxVerdicts bounds those on one sender's letters that it has not reported as settled.
+	maxVerdicts = 400_000
+	// A record that lets this many verdicts be forgotten frees more room than it takes, apart from its body.
+	several = 4
+)
+
+// mayWrite reports whether there is room for a verdict with a body of that size. Only a record lets settled verdicts be
+// forgotten. So one that frees more than it takes may use the reserve, and with no body all of that.
+func (in *Inbox) mayWrite(s *source, oldest mark.Mark, need maillog.Need, size int) bool {
+	freed := s.search(oldest)
+	switch {
+	case len(s.verdicts)-freed >= maxVerdicts:
+		return false
+	case freed < several+size/maillog.RecordOverhead:
+		return in.log.Room(need, size)
+	case need == maillog.Small:
+		return !in.log.Failing()
+	}
+	return in.log.Room(maillog.Small, size)
+}
+
+// owesTooMuch reports whether the verdicts that senders still want take more than an eighth of the disk, or more than
+// is left of it.
+func (in *Inbox) owesTooMuch() bool {
+	return int64(in.owed) > in.log.DiskSize()/8 || !in.log.Room(maillog.Ordinary, in.owed)
+}
