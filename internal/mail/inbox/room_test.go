@@ -1,10 +1,6 @@
 package inbox
 
-import (
-	"testing"
-
-	"harborline.example/voltmesh/internal/mail/letter"
-)
+import "testing"
 
 func TestADiskFullOfVerdictsSaysSoAndTakesALetterThatSettlesThem(t *testing.T) {
 	s := newScript(t)
@@ -17,5 +13,5 @@ func TestADiskFullOfVerdictsSaysSoAndTakesALetterThatSettlesThem(t *testing.T) {
 		t.Error("a full disk is not crowded")
 	}
 	s.head.Oldest = nth(5)
-	s.hears("5 taken", ask(letter.Query, 5))
+	s.hears("5 taken", take(5, 4))
 }
