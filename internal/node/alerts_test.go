@@ -298,3 +298,16 @@ func TestARepeatOfAForgottenAlertCancelsNoOther(t *testing.T) {
 	w.restart("home", w.Wipe)
 	w.clinicBecomes(2*time.Minute, "evacuate", "closed", "unsent", "pending", "delivered")
 }
+
+func TestACancelledAlertSettlesWhenAFriendReturnsOverAnotherWay(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 10_000)
+	w.Cut("home", "h3")
+	w.CutPower("h3")
+	w.startAlert(urgentAlert("boil water", 200))
+	w.cancelAlert("boil water")
+	w.Run(2 * time.Minute)
+	w.clinicBecomes(0, "boil water", "unconfirmed")
+	w.Start("h3")
+	w.clinicBecomes(2*resumption, "boil water", "unconfirmed", "expired")
+}

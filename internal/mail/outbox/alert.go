@@ -23,6 +23,8 @@ const (
 	followedFor  = 30 * time.Second
 	// Those that are through take at most this part of the disk.
 	finishedShare = 8
+	// The log soon stops asking a friend that it reaches only through the mesh, unless it is told again.
+	spreadAgain = 30 * time.Second
 	// Limits on all that are remembered.
 	maxAlerts     = 256
 	maxAlertNames = 20 * mail.MaxAlertNames
@@ -287,9 +289,6 @@ func (o *Outbox) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
 			last = m.lapse.Key
 		}
 	}
-	if a.unsent > 0 {
-		o.log.Spread(now, a.ended)
-	}
 	return last
 }
 
@@ -312,8 +311,13 @@ func (o *Outbox) advanceAlerts(now time.Duration) (next time.Duration) {
 			o.stopAlert(now, a)
 		}
 		// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will.
-		if a.unsent > 0 && !a.ended.None() && o.knowsUnsent(a) && o.log.Everywhere(a.ended) {
+		switch {
+		case a.unsent == 0 || a.ended.None() || !o.knowsUnsent(a):
+		case o.log.Everywhere(a.ended):
 			o.closeAlert(now, a)
+		default:
+			o.log.Spread(now, a.ended)
+			next = min(next, now+spreadAgain)
 		}
 	}
 	return min(next, o.paceAlerts(now))

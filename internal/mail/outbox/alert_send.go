@@ -65,11 +65,14 @@ var (
 func (o *Outbox) nextAlert(now time.Duration) (first *alert, at time.Duration) {
 	at = wire.Never
 	for _, a := range o.alerts.list {
-		// Until a friend has answered, the disk may be an old one that lacks the cancel.
-		if a.unsent == 0 || !a.ended.None() && o.knowsUnsent(a) || !o.log.Fresh(a.number) && !o.log.Heard() {
+		if a.unsent == 0 || !a.ended.None() && o.knowsUnsent(a) {
 			continue
 		}
 		ready := a.retryAt
+		// Until a friend has had its chance to answer, the disk may be an old one that lacks the cancel.
+		if !o.log.Fresh(a.number) && !o.log.Heard() && !o.log.Unanswered(now) {
+			ready = now + alertRest
+		}
 		if a.Urgent && a.ended.None() {
 			ready = max(ready, o.alerts.urgentAt)
 		}

@@ -165,7 +165,11 @@ func TestLargeBodiesForNamesThatAreOffHoldUpNoOtherName(t *testing.T) {
 	}
 }
 
-func TestAfterARestartAnAlertWaitsForAFriend(t *testing.T) {
+func TestAfterARestartAnAlertWaitsForAFriend(t *testing.T) { restartDuringAnAlert(t, true) }
+
+func TestAnAlertGoesOnBehindFriendsThatOnlyRelay(t *testing.T) { restartDuringAnAlert(t, false) }
+
+func restartDuringAnAlert(t *testing.T, answers bool) {
 	s := newScript(t)
 	a := alertTo("long", 300)
 	s.absent, a.Urgent = true, true
@@ -176,9 +180,17 @@ func TestAfterARestartAnAlertWaitsForAFriend(t *testing.T) {
 		friend.Dark = true
 	}
 	s.restart()
+	links := func(up bool) {
+		for _, name := range []identity.Name{"a", "b", "c"} {
+			s.Log.LinkChanged(s.Now, name, up, time.Millisecond, 1000, true)
+		}
+	}
+	links(false)
 	s.Wait(time.Minute)
+	links(true)
+	s.Wait(15 * time.Second)
 	s.alertIs("long", "173 unsent, 128 pending, 0 delivered, 0 failed")
-	s.Friends[0].Dark = false
+	s.Friends[0].Dark = !answers
 	s.Wait(2 * time.Minute)
 	s.alertIs("long", "0 unsent, 301 pending, 0 delivered, 0 failed")
 }
