@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
@@ -255,4 +256,36 @@ func TestAFriendIsNotRetiredOnTheCopiesOfOneThatIsAway(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.reads(resumption, "m1")
+}
+
+func TestAFriendWhoseLinkIsCutIsRefilledThroughTheMesh(t *testing.T) {
+	t.Parallel()
+	w := threeFriends(t)
+	w.Cut("clinic", "c3")
+	w.Run(resumption)
+	w.lose("c3", w.Wipe)
+	w.Run(resumption)
+	ids := w.leaves("m2")
+	w.lose("clinic", w.Wipe)
+	w.become(resumption, "delivered", ids...)
+}
+
+func TestCopiesThatAFriendHasLostAndHasNoRoomForAreNotCounted(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		w := twoTowns(t, 1, 1, 1_000_000)
+		w.Kill("clinic")
+		w.accept(keyed("clinic", "m1", mail.MaxBody))
+		if restarts {
+			w.Kill("home")
+		}
+		w.restart("h1", w.Wipe, func(name identity.Name) { w.Disk(name).SetFree(32<<10 - disk.FullReserve/2) })
+		if restarts {
+			w.Start("home")
+		}
+		w.Run(resumption)
+		if full, again := w.Node("home").Status().Mail.FullFriends, w.accept(keyed("clinic", "m1", mail.MaxBody)); len(full) != 1 || again.Copies != 1 {
+			t.Errorf("the status names %v, and a repeat has %d copies", full, again.Copies)
+		}
+	}
 }

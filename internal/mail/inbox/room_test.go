@@ -1,6 +1,9 @@
 package inbox
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestADiskFullOfVerdictsSaysSoAndTakesALetterThatSettlesThem(t *testing.T) {
 	s := newScript(t)
@@ -14,4 +17,13 @@ func TestADiskFullOfVerdictsSaysSoAndTakesALetterThatSettlesThem(t *testing.T) {
 	}
 	s.head.Oldest = nth(5)
 	s.hears("5 taken", take(5, 4))
+}
+
+func TestLinkedFriendsThatAnswerNothingAreNamed(t *testing.T) {
+	s := newScript(t)
+	s.dark("abc")
+	s.restart()
+	if s.Wait(30 * time.Second); len(s.Log.FullFriends()) != 3 {
+		t.Errorf("the status names %v", s.Log.FullFriends())
+	}
 }

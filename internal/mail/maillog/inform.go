@@ -36,7 +36,7 @@ func (c *copier) inform(now time.Duration, f *friend, pass mark.Mark) {
 	// An earlier boot may have acted on all that is on the disk.
 	if !f.whole {
 		if f.refillAt = cmp.Or(f.refillAt, r.head.Next()); r.reached[Kept]+1 >= f.refillAt.Place && !c.orphaned() && !c.needsParcels(f) {
-			f.whole = true
+			f.whole, f.askUntil = true, now+meshFor
 			tell(keeper.Refill, keeper.State{Safe: r.last(Safe)})
 		}
 	}

@@ -29,7 +29,7 @@ type row struct {
 	floor     mark.Mark // a key: the batches up to it are trimmed
 	trimmedAt mark.Mark // the end of the batch that named it
 	needed    uint64    // a place: somebody waits for the records up to it to be Safe
-	marked    mark.Mark // a key: batches up to it may have become Safe with no copy
+	marked    mark.Mark // a key: batches up to it may be Safe and have no copy
 	outdated  mark.Mark // a key: friends may hold records up to it whose ends fitted at none, so a trim must replace those
 }
 
