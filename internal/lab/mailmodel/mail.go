@@ -145,7 +145,7 @@ func (m *model) recorded(s *state, in set, l uint8) (r reply) {
 		this := reply{taken, x.letter}
 		if x.op == opRefuse {
 			this = reply{stopped, 0}
-			if e.terms[x.term].era != e.terms[e.term].era && !m.without(refusalInItsEra) {
+			if e.terms[x.term].era != e.terms[e.term].era && !m.asks && !m.without(refusalInItsEra) {
 				this.verdict = unknown
 			} else if m.everywhere(dst, e, b) || m.without(refusalEverywhere) {
 				this.verdict = refused

@@ -30,7 +30,7 @@ func (m *model) answerForgotten(s *state, l uint8) reply {
 		return reply{forgotten, 0}
 	case e.batches[b].term == e.term && !e.log.has(b): // that is a sign, and so is what some friend holds
 		return reply{}
-	case e.terms[e.batches[b].term].era != t.era && !m.without(refusalInItsEra):
+	case e.terms[e.batches[b].term].era != t.era && !m.asks && !m.without(refusalInItsEra):
 		return reply{unknown, 0}
 	case last != none && m.atMost(s, l, last) && !m.without(passedElsewhere):
 		return reply{unknown, 0}

@@ -213,14 +213,16 @@ func TestASenderWhoseDiskTakesNoWritesSendsWhatItHasAccepted(t *testing.T) {
 	s.sent("1.0 after 0")
 }
 
-func TestALetterThatNeverLeftIsNotUnknown(t *testing.T) {
-	knownissue.Expect(t, "A failed message that never left can end unknown after its destination loses a disk")
+// A later letter has made the new keys forget it, and they cannot check the refusal that it shows.
+func TestALetterThatNeverLeftExpiresThoughOldKeysRefusedIt(t *testing.T) {
 	s := newScript(t)
 	s.deaf = true
 	s.offer(1, 1, time.Second)
 	s.Wait(2 * time.Second)
 	s.say(letter.Stopped, 1)
-	s.head.Era = 5
-	s.say(letter.Unknown, 1)
+	s.say(letter.Forgotten, 1)
+	s.outcomes("1 unconfirmed")
+	s.head.Era = mark.FirstTerm(1)
+	s.say(letter.Forgotten, 1)
 	s.outcomes("1 unconfirmed, 1 expired")
 }
