@@ -169,20 +169,6 @@ func TestARestoredNodeFindsAFriendThatNoOtherKnowsOf(t *testing.T) {
 	}
 }
 
-func TestASlowClockAfterATotalLossMakesNoNewLetterUnknown(t *testing.T) {
-	knownissue.Expect(t, "A slow clock after the loss of all copies can fail the first new letter")
-	w := twoTowns(t, 1, 1, 10_000)
-	w.IgnoreOutcomes("home")
-	w.lose("home", w.Wipe)
-	w.become(resumption, "delivered", w.write(0, "m1")...)
-	w.each(w.Kill, "home", "h1")
-	w.each(w.Wipe, "home", "h1")
-	w.StepClock("home", -24*time.Hour)
-	w.each(w.Start, "home", "h1")
-	w.opens("home")
-	w.become(resumption, "delivered", w.write(0, "m2")...)
-}
-
 func TestACatchUpFitsBesideTheOldMailOnItsDisk(t *testing.T) {
 	knownissue.Expect(t, "A catch-up may not fit beside an old copy of the mail")
 	w := twoTowns(t, 1, 1, 1_000_000)

@@ -173,7 +173,8 @@ func TestAnIDThatMayBeLostIsNotCalledUnheardOf(t *testing.T) {
 func TestACursorOfALostTermMissesNothingOfALowerOneThatCameLater(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
-	w.lose("clinic", w.Wipe)
+	w.Kill("c1")
+	w.lose("clinic", w.Wipe, func(identity.Name) { w.Wipe("c1"); w.Start("c1") }) // only after such a loss can a later term be lower
 	w.become(resumption, "delivered", w.write(0, "lost")...)
 	var cursor string
 	w.page(&cursor)

@@ -14,9 +14,10 @@ type Term uint64
 
 const termRandomBits = 24
 
-// Next returns a term with a higher count, which is also at least that count.
+// Next returns a term with a higher count, which is also at least that count apart from the top bits that it keeps.
 func (t Term) Next(atLeast, random uint64) Term {
-	return Term(max(uint64(t)>>termRandomBits+1, atLeast)<<termRandomBits | random&(1<<termRandomBits-1))
+	top := t &^ (afterLoss - 1)
+	return Term(max(uint64(t)>>termRandomBits+1, uint64(top)>>termRandomBits+atLeast)<<termRandomBits | random&(1<<termRandomBits-1))
 }
 
 // ReadTerm reads a term that was appended as a varint. It leaves room for later ones.

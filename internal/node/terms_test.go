@@ -1,0 +1,51 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+)
+
+// loseAllAndWrite has home lose its disk with that of its only friend, and write as it opens with its clock that far off.
+func (w *towns) loseAllAndWrite(step time.Duration, label string) {
+	w.t.Helper()
+	w.each(w.Kill, "home", "h1")
+	w.each(w.Wipe, "home", "h1")
+	w.StepClock("home", step)
+	w.each(w.Start, "home", "h1")
+	w.opens("home")
+	w.become(resumption, "delivered", w.write(0, label)...)
+}
+
+func TestASlowClockAfterATotalLossMakesNoNewLetterUnknown(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{-24 * time.Hour, -50 * 365 * 24 * time.Hour} {
+		w := twoTowns(t, 1, 1, 10_000)
+		w.IgnoreOutcomes("home")
+		w.lose("home", w.Wipe)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.loseAllAndWrite(step, "m2")
+	}
+}
+
+func TestNewKeysOutliveTotalLossesToo(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.restart("home", func(name identity.Name) { announce(t, w.Network, "h1", w.Replace(name)) })
+	w.IgnoreOutcomes("home")
+	w.opens("home")
+	for _, label := range labels("m", 1, 6) {
+		w.Run(resumption)
+		w.loseAllAndWrite(0, label)
+	}
+}
+
+func TestASlowClockAfterASecondTotalLossMakesNoNewLetterUnknown(t *testing.T) {
+	knownissue.Expect(t, "A slow clock after a second loss of all copies can fail the first new letter")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.IgnoreOutcomes("home")
+	w.loseAllAndWrite(0, "m1")
+	w.loseAllAndWrite(-24*time.Hour, "m2")
+}
