@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -208,16 +207,29 @@ func TestALetterCrossesAVeryLongLink(t *testing.T) {
 	}
 }
 
-func TestUrgentMailWaitsForNoCopiesOfLaterMail(t *testing.T) {
-	knownissue.Expect(t, "Urgent mail can wait behind the copies of large messages")
-	net := settled(t, 1, cable("home", "hub", ms, 128), cable("hub", "clinic", ms, 10_000))
+// behindLargeCopies returns a network whose home has half a minute of copying to do, with a letter that waits for the clinic.
+func behindLargeCopies(t *testing.T, urgent bool) *sim.Network {
+	net := settled(t, 1, cable("home", "hub", ms, 128), cable("hub", "clinic", ms, 10_000), cable("clinic", "c1", ms, 10_000))
 	deliver(t, net, "home", "clinic", time.Second)
 	net.Pause("clinic")
-	net.Send("home", mail.Offer{To: "clinic", Urgent: true})
+	net.Send("home", mail.Offer{To: "clinic", Urgent: urgent})
 	net.Run(time.Second)
 	for _, name := range labels("off-", 1, 8) {
 		net.Send("home", offer(identity.Name(name), 60_000))
 	}
 	net.Resume("clinic")
-	arrive(t, net, 10*time.Second, 2, "clinic")
+	return net
+}
+
+func TestUrgentMailWaitsForNoCopiesOfLaterMail(t *testing.T) {
+	t.Parallel()
+	arrive(t, behindLargeCopies(t, true), 10*time.Second, 2, "clinic")
+}
+
+func TestUrgentMailAndTheLettersBeforeItWaitForNoCopiesOfEarlierMail(t *testing.T) {
+	t.Parallel()
+	net := behindLargeCopies(t, false)
+	net.Run(2 * time.Second)
+	net.Send("home", mail.Offer{To: "clinic", Urgent: true})
+	arrive(t, net, 10*time.Second, 3, "clinic")
 }

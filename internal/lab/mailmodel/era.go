@@ -1,7 +1,7 @@
 package mailmodel
 
 // A sender that asks first binds a letter to an era in which the destination has been open since the letter was accepted,
-// and sends the body once that note is safe. Until then a cancel may name any era. Runs without that option have the
+// and sends the body once that note is safe, or at a friend. Until then a cancel may name any era. Runs without that option have the
 // sender of an earlier release, which binds a letter to the era of any record.
 
 // noteBoot is called as an end boots or closes.
@@ -28,7 +28,7 @@ func (m *model) askAbout(s *state, l uint8) {
 func (m *model) mayLeave(s *state, l uint8) bool {
 	e := &s.ends[src]
 	_, noted := e.find(e.log, opBind, l)
-	_, safe := e.find(m.safe(src, e), opBind, l)
+	_, safe := e.find(m.safe(src, e)|m.copied(src, e), opBind, l)
 	return !m.asks || !noted || safe || m.without(leaveWhenSafe)
 }
 

@@ -103,6 +103,16 @@ func (w *World) Wait(d time.Duration) {
 	}
 }
 
+// Step lets one write end or one frame arrive, in no time. It reports false if none is under way.
+func (w *World) Step() bool {
+	if w.advance(); len(w.events) == 0 {
+		return false
+	}
+	w.events[0]()
+	w.events = w.events[1:]
+	return true
+}
+
 func (w *World) advance() (next time.Duration) {
 	next = wire.Never
 	if w.Log.Advance(w.Now); w.Log.Open() {

@@ -22,6 +22,7 @@ const (
 // raises its levels past Durable.
 type row struct {
 	batches []*batch // by key
+	ahead   []*batch // those that are to be copied first
 	head    mark.Mark
 	reached [levels]uint64 // places in this term
 	backlog int            // bytes that are not Kept

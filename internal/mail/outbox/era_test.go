@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mesh/flow"
 )
@@ -225,4 +226,25 @@ func TestALetterThatNeverLeftExpiresThoughOldKeysRefusedIt(t *testing.T) {
 	s.head.Era = mark.FirstTerm(1)
 	s.say(letter.Forgotten, 1)
 	s.outcomes("1 unconfirmed, 1 expired")
+}
+
+func TestAnUrgentLetterThatLeftBeforeItsNoteWasSafeIsKnownToHaveLeftAfterALostDisk(t *testing.T) {
+	s := newScript(t)
+	s.deaf = true
+	s.o.Send(s.Now, s.Now, &mail.Offer{To: "far", Urgent: true, Deadline: time.Hour}, func(mail.Accepted, error) {})
+	s.Wait(time.Millisecond)
+	for range 100 {
+		s.o.Send(s.Now, s.Now, &mail.Offer{To: "off", Body: make([]byte, 10_000), Deadline: time.Hour}, func(mail.Accepted, error) {})
+	}
+	s.o.Receive(s.Now, "far", &letter.Answer{Acks: s.questions})
+	m := s.o.queueOf("far").open.first
+	for !m.left && s.Step() {
+	}
+	if s.Log.Reached(maillog.Safe, m.ready) {
+		t.Fatal("the letter waited for the copies of the others")
+	}
+	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
+	if m := s.o.byNumber[m.number]; !m.left || s.Log.Era() != 0 {
+		t.Errorf("in era %d, it counts as having left: %t", s.Log.Era(), m.left)
+	}
 }
