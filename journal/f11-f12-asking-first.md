@@ -49,12 +49,7 @@ The tester `t-fix-states` found these on real processes.
 
 ## What is left
 
-| Script | Why it stays | Test |
-|---|---|---|
-| `read_only_sender_sends_nothing.py`; 843aa44 sent such mail | A letter that left with no note would look, after a restart, like one that never left. To send it again could double it, and to give it up is F11. | `TestASenderWhoseDiskTakesNoWritesSendsWhatItHasAccepted` |
-| `urgent_letter_waits_behind_copies_of_other_mail.py`: 33 s, against 1.6 s at 843aa44 | The note's copy follows those of all earlier records. Letting urgent letters leave sooner brings F11 back for them. Copying notes out of order was not tried. | `TestUrgentMailWaitsForNoCopiesOfLaterMail` |
-| `unsent_cancelled_letter_ends_unknown.py` | A sender on an old image cannot know that the letter never left, so `expired` might be false. Not tried. | `TestALetterThatNeverLeftIsNotUnknown` |
-| `slow_clock_after_a_loss_makes_new_mail_unknown.py` | The letter's number is below what its destination has taken. It would need a new number and its old id. Not tried. | In internal/node/lost_disks_known_test.go |
+Four more were mended later: [W2](w2-urgent-mail-behind-copies.md), [W3](w3-read-only-sender.md), [W9](w9-unsent-letter-unknown.md) and [the slow clock](f12-slow-clock.md).
 
 If no friend of the sender can store anything, its own disk stands in for the note's copy, or else a read-only friend would stop its mail. Should it then lose that disk while the letter
 has a copy, and the destination lose its history or its keys before the two have spoken again, the letter can arrive twice. That is only reasoned.

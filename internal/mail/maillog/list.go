@@ -22,6 +22,8 @@ type friendList struct {
 	names   []identity.Name // the friends, as the settings have them
 	former  []identity.Name // that have left those, and may hold what no friend does
 	retired retirements
+
+	departures departures
 }
 
 // retirements say of former friends from which mark on all their batches had other copies.
@@ -54,18 +56,19 @@ func (l *Log) relist(former []identity.Name, retired retirements) {
 			plain = l.retired[name].Append(wire.AppendBytes(append(plain, 0), name), mark.Mark{}) // no name is empty
 		}
 	}
-	l.copier.list = string(l.seal('f', plain))
+	l.copier.list = string(l.seal('f', l.departures.append(plain)))
 }
 
-// openList returns nothing unless the seal is genuine.
+// openList returns nothing unless the seal is genuine. It takes the departures as held by a friend.
 func (l *Log) openList(sealed string) (asked []identity.Name, retired retirements) {
 	retired = retirements{}
 	for r := l.open('f', []byte(sealed)); r.Len() > 0; {
 		if name := identity.Name(r.Bytes(identity.MaxName)); name != "" {
 			asked = append(asked, name)
-		} else {
-			name = identity.ReadName(r)
+		} else if name = identity.Name(r.Bytes(identity.MaxName)); name != "" {
 			retired[name] = mark.Read(r, mark.Mark{})
+		} else {
+			l.departures.hear(readDeparture(r))
 		}
 	}
 	return asked, retired

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
@@ -205,7 +204,6 @@ func TestAFullSenderSendsAllItsOutbox(t *testing.T) {
 }
 
 func TestASenderWhoseDiskTakesNoWritesSendsWhatItHasAccepted(t *testing.T) {
-	knownissue.Expect(t, "A node that can write nothing sends none of its waiting mail")
 	s := newScript(t)
 	s.deaf = true
 	s.offer(1, 1, time.Hour)

@@ -1,0 +1,33 @@
+package maillog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+func TestTheLongestListFitsAtAKeeperAndComesBack(t *testing.T) {
+	name := func(i int) identity.Name {
+		return identity.Name(fmt.Sprintf("%s%03d", strings.Repeat("a", identity.MaxName-3), i))
+	}
+	longest := mark.Mark{Term: 1<<62 - 1, Place: mark.MaxPlace - 1, Boot: 1}
+	l, retired := &Log{secrets: newSecrets(identity.NewKeys(identity.Seed{1}))}, retirements{}
+	for i := range 100 {
+		l.former, retired[name(100+i)] = append(l.former, name(i)), longest
+	}
+	l.relist(nil, retired)
+	for i := range 1000 {
+		l.Depart(Departure{identity.Name(fmt.Sprint("n", i)), mark.Term(i % 3), longest})
+	}
+	m, err := keeper.ParseMessage((&keeper.Message{Verb: keeper.Friends, State: keeper.State{Friends: l.copier.list}}).Encode())
+	next := &Log{secrets: l.secrets}
+	asked, retired := next.openList(m.Friends)
+	if err != nil || len(asked) != mostAsked || len(retired) != mostRetired || len(next.Departures()) < 32 || !slices.Equal(next.Departures(), l.departures.listed) {
+		t.Errorf("%d names, %d retired and %v came back, %v", len(asked), len(retired), next.Departures(), err)
+	}
+}

@@ -1,0 +1,80 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+)
+
+// cannotWrite leaves home with letters that wait for the clinic, and a disk that fails every write.
+func (w *towns) cannotWrite() (ids []string) {
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Kill("clinic")
+	ids = w.write(700, labels("m", 2, 40)...)
+	w.Run(5 * time.Second)
+	w.SetDiskFailing("home", true)
+	return ids
+}
+
+func (w *towns) loseClinicsTown(friends int) {
+	all := append(labels("c", 1, friends), "clinic")
+	w.each(w.Kill, all[:friends]...)
+	w.each(w.Wipe, all...)
+	w.each(w.Start, all...)
+}
+
+func TestANodeThatCanWriteNothingSendsItsWaitingMail(t *testing.T) {
+	for name, next := range map[string]func(*towns){"it runs on": func(*towns) {}, "it restarts": func(w *towns) { w.restart("home") }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := twoTowns(t, 1, 2, 10_000)
+			ids := w.cannotWrite()
+			next(w)
+			w.Start("clinic")
+			w.reads(resumption, labels("m", 1, 40)...)
+			w.SetDiskFailing("home", false)
+			w.become(resumption, "delivered", ids...)
+		})
+	}
+}
+
+func TestMailThatLeftANodeThatCouldWriteNothingIsNotTakenAgain(t *testing.T) {
+	for name, mend := range map[string]func(*towns){
+		"it restarts":    func(w *towns) { w.restart("home") },
+		"its disk goes":  func(w *towns) { w.restart("home", w.Wipe) },
+		"it runs on":     func(*towns) {},
+		"one friend off": func(w *towns) { w.Kill("h1"); w.restart("home") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := twoTowns(t, 1, 2, 10_000)
+			ids := w.cannotWrite()
+			w.Start("clinic")
+			w.reads(resumption, labels("m", 1, 40)...)
+			w.Kill("clinic")
+			w.SetDiskFailing("home", false)
+			mend(w)
+			w.opens("home")
+			w.loseClinicsTown(2)
+			w.Run(resumption)
+			for _, id := range ids {
+				if state := w.state(id); state != "unknown" {
+					t.Fatalf("a letter that was read before its destination's loss is %s", state)
+				}
+			}
+			w.become(resumption, "delivered", w.write(0, "m41")...)
+			w.reads(resumption, labels("m", 1, 41)...)
+		})
+	}
+}
+
+func TestMailThatStayedAtANodeThatCouldWriteNothingIsNotUnknown(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	ids := w.cannotWrite()
+	w.Send("home", labelled("h1", "finds it out", 0))
+	w.Run(resumption)
+	w.SetDiskFailing("home", false)
+	w.restart("home")
+	w.loseClinicsTown(2)
+	w.become(resumption, "delivered", ids...)
+}
