@@ -1,9 +1,19 @@
-# U5: a late mount puts unread mail out of order
+# A late mount reordered, repeated or failed mail (U5, U6, and the rest of U2)
 
-**How it showed.** A large letter has no copy, as the friend is full, and a short one of the same sender has. The node boots once before its disk is mounted, and then with it.
-Nothing is read or sent meanwhile. The inbox then lists the short one first. (B5, C1)
+**Found by** the tester `t-last`, with three scripts.
 
-**Cause.** Entries of a hole are listed again behind all later ones, whether or not any cursor has passed them (feed/feed.go, `PassedOver`). y3-what-turns-up-late.md names that cost.
-Before Y3's fix the large letter was lost.
+**How it showed.** A large letter has no copy, as the friend is full. The node boots once before its disk is mounted, and then with it. The inbox listed a later letter first (U5),
+a letter that had never left ended `unknown` (U6), and after two such boots a reader got mail again (U2).
 
-**Test.** `TestALateMountKeepsTheOrderOfMailThatNobodyHasRead`. The bug is open.
+**Cause.** The node took its absent disk for a lost one, and opened in doubt. Whatever it then shows or sends has passed the mail on that disk, and no later merge can undo that.
+
+**Fix.** A sign in the folder says that `data/` is on a mount of its own. If that is absent and the catch-up is in doubt, the node waits for the disk as it does for a silent friend.
+
+**The two histories.** The disk is dead, or it is late. Opening keeps K2 in the first, and breaks B5, C2 and D5 in the second. So the node opens unattended whenever
+friends have all that was saved, and whenever an empty disk is mounted in the old one's place. It waits only where it would have had to say that history may be lost.
+
+**Cost.** A node whose separate data disk has died, and whose friends were full or lost disks too, stays closed until someone mounts a disk or deletes `data.mounted`.
+
+**Considered.** Always waiting, which would end the unattended recovery from any dead data disk. A wait of some seconds, which helps only in a race at boot.
+
+**Tests.** `internal/node/mounts_test.go`, and `TestANodeInDoubtWaitsForItsDiskUntilThatIsGivenUp` on real processes. The three scripts needed the node to open without its disk. With that step left free they hold.

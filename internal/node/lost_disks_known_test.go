@@ -159,8 +159,8 @@ func TestAnImageAndFullFriendsRepeatNothing(t *testing.T) {
 	}
 }
 
-func TestARestoredNodeFindsAFriendThatNoOtherKnowsOf(t *testing.T) {
-	knownissue.Expect(t, "A restored node lacks the mail at a newer friend until that is added")
+func TestARestoredNodeWaitsForANewerFriendThatIsAway(t *testing.T) {
+	knownissue.Expect(t, "A restored node lacks the mail at a newer friend until that is heard")
 	w := withANewerFriend(t)
 	w.become(resumption, "delivered", w.write(0, "m2")...)
 	w.restoreWithoutIt()

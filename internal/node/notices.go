@@ -49,7 +49,7 @@ func (n *Node) obeyNotices(now time.Duration) {
 		return
 	}
 	n.relay.News = nil
-	friends := names(n.friends)
+	friends := names(n.withCallers(n.friends))
 	if slices.ContainsFunc(news, func(notice identity.Notice) bool { return slices.Contains(friends, notice.Name) }) {
 		n.useFriends(now, n.friends) // first, since the post takes a friend's key from its link
 	}

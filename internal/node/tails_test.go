@@ -21,6 +21,7 @@ func TestGivingUpAnOldFriendDoesNotVoidMailAtANewerOne(t *testing.T) {
 	w := twoTowns(t, 1, 2, 10_000)
 	w.Kill("c1")
 	w.become(resumption, "delivered", w.write(0, "m1", "m2")...)
+	w.Cut("clinic", "c2") // or it would call
 	w.restart("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c2") })
 	giveUp := func() {
 		w.Run(resumption)
@@ -32,6 +33,7 @@ func TestGivingUpAnOldFriendDoesNotVoidMailAtANewerOne(t *testing.T) {
 	giveUp()
 	w.Remember("clinic")
 	w.befriends("clinic")
+	w.Restore("clinic", "c2")
 	giveUp()
 	w.reads(resumption, "m1", "m2")
 }
@@ -205,8 +207,7 @@ func TestAnEntryThatIsListedAgainIsSkippedByACursorThatHasHadIt(t *testing.T) {
 		if w.Run(resumption); readsMeanwhile {
 			read = append(read, w.seen(&cursor)...)
 		}
-		w.Remember("clinic")
-		w.befriends("clinic")
+		w.addC3Again()
 		w.Run(resumption)
 		w.churnClinic()
 		w.lose("clinic", w.Wipe)
@@ -227,8 +228,16 @@ func withANewerFriend(t *testing.T) *towns {
 	return w
 }
 
+// restoreWithoutIt lets no call of c3 through.
 func (w *towns) restoreWithoutIt() {
-	w.lose("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c3"); w.each(w.Start, "c1", "c2") })
+	w.Cut("clinic", "c3")
+	w.restoreBeforeC3()
+}
+
+func (w *towns) addC3Again() {
+	w.Remember("clinic")
+	w.befriends("clinic")
+	w.Restore("clinic", "c3")
 }
 
 func TestAnEntryThatALateStretchHasTrimmedIsListedAgain(t *testing.T) {
@@ -239,8 +248,7 @@ func TestAnEntryThatALateStretchHasTrimmedIsListedAgain(t *testing.T) {
 	w.restoreWithoutIt()
 	w.try("c1", labelled("clinic", "other", 0))
 	w.reads(resumption, "m1", "other")
-	w.Remember("clinic")
-	w.befriends("clinic")
+	w.addC3Again()
 	w.reads(resumption, "m1", "other", "m2")
 }
 
@@ -297,8 +305,7 @@ func TestOutcomesThatTurnUpLateAreListedOnce(t *testing.T) {
 	w.try("clinic", labelled("c1", "meanwhile", 0))
 	w.try("clinic", due("noone", "meanwhile", time.Second))
 	read()
-	w.Remember("clinic")
-	w.befriends("clinic")
+	w.addC3Again()
 	read()
 	w.churnClinic()
 	w.lose("clinic")

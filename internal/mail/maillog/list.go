@@ -26,7 +26,8 @@ type friendList struct {
 	departures departures
 }
 
-// retirements say of former friends from which mark on all their batches had other copies.
+// retirements say of former friends from which mark on all their batches had other copies. One stays when its
+// name is a friend again, so a list that has both is younger than that mark.
 type retirements map[identity.Name]mark.Mark
 
 func (r *retirements) add(more retirements) {
@@ -50,7 +51,7 @@ func (l *Log) relist(former []identity.Name, retired retirements) {
 	l.retired.add(retired)
 	latestFirst := func(a, b identity.Name) int { return cmp.Or(l.retired[b].Compare(l.retired[a]), cmp.Compare(a, b)) }
 	for i, name := range slices.SortedFunc(maps.Keys(l.retired), latestFirst) {
-		if i >= mostRetired || isFriend(name) {
+		if i >= mostRetired {
 			delete(l.retired, name)
 		} else {
 			plain = l.retired[name].Append(wire.AppendBytes(append(plain, 0), name), mark.Mark{}) // no name is empty
@@ -100,13 +101,14 @@ func (l *Log) askListed(now time.Duration, c *catchUp, sealed string, highest ma
 	c.retired.add(retired)
 	for _, name := range asked {
 		if l.befriend(now, name, true) {
-			f := l.roster.friend(name)
-			f.named = mark.Max(f.named, highest)
+			l.roster.friend(name).nameAt(highest)
 		} else {
 			c.doubts("there is no room to ask %s", name)
 		}
 	}
 }
+
+func (f *friend) nameAt(m mark.Mark) { f.named = mark.Max(f.named, m) }
 
 // review lets a catch-up do without those that no list has named since they were retired. One that the settings have
 // may be a friend again, unless it is revoked. The others stay on the list, as they may hold the only copies.

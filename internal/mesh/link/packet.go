@@ -17,6 +17,7 @@ const (
 	kindSealedOdd = 4 // the same under every second key
 	kindInquiry   = 5 // a dial that only a friend with no session heeds
 	kindNotice    = 6 // the authority's notice of the sender's new keys
+	kindCall      = 7 // the sender's certificate, and a proof that it is a friend
 
 	sealedHeader = 1 + 2 + 2
 	tagSize      = 16

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"harborline.example/voltmesh/internal/folder"
+)
+
+// A link to another file system stands for the disk.
+func TestANodeInDoubtWaitsForItsDiskUntilThatIsGivenUp(t *testing.T) {
+	t.Parallel()
+	disk, err := os.MkdirTemp("/dev/shm", "voltmesh")
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(disk) })
+	members := line(t, 2)
+	a, b := members[0], members[1]
+	data, sign := filepath.Join(b.dir, folder.DataDir), filepath.Join(b.dir, folder.MountedFile)
+	opens := func() {
+		a.do("send", b.name, "hello", "--wait")
+		eventually(t, "its copies", func() bool { return b.status().Mail.Covered })
+	}
+	noted := func() bool { _, err := os.Stat(sign); return err == nil }
+	mount := func() {
+		b.kill()
+		check(t, os.RemoveAll(data))
+		check(t, os.Symlink(disk, data))
+		b.start()
+		opens()
+	}
+	if mount(); !noted() {
+		var here, there syscall.Stat_t
+		if syscall.Stat(b.dir, &here); syscall.Stat(disk, &there) == nil && here.Dev == there.Dev {
+			t.Skip("there is no second file system")
+		}
+		t.Fatal("the disk is not noted")
+	}
+
+	b.kill()
+	check(t, os.Remove(data))
+	b.start()
+	opens()
+	eventually(t, "a disk that was not needed to be forgotten", func() bool { return !noted() })
+
+	mount()
+	a.kill()
+	b.kill()
+	check(t, os.RemoveAll(filepath.Join(a.dir, folder.DataDir)))
+	check(t, os.Remove(data))
+	a.start()
+	b.start()
+	eventually(t, "it to ask for its disk", func() bool {
+		closed := b.status().Mail.Closed
+		return closed != nil && strings.Contains(closed.Cause, folder.MountedFile)
+	})
+	check(t, os.Remove(sign))
+	eventually(t, "it to open", func() bool {
+		status, err := b.api.Status(t.Context())
+		return err == nil && status.Mail.CaughtUp
+	})
+}

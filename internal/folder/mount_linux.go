@@ -1,0 +1,12 @@
+package folder
+
+import "golang.org/x/sys/unix"
+
+// mountID needs Linux 5.8.
+func mountID(path string) uint64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &stat) != nil || stat.Mask&unix.STATX_MNT_ID == 0 {
+		return 0
+	}
+	return stat.Mnt_id
+}

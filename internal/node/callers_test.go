@@ -1,0 +1,80 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// restoreBeforeC3 gives the clinic a backup from before c3, and has the older friends back.
+func (w *towns) restoreBeforeC3() {
+	w.lose("clinic", func(name identity.Name) { w.RestoreBackup(name, "c3"); w.each(w.Start, "c1", "c2") })
+}
+
+func (w *towns) linked(name identity.Name) (friends []identity.Name) {
+	for _, f := range w.Node(name).Status().Friends {
+		friends = append(friends, f.Name)
+	}
+	return friends
+}
+
+func TestARestoredNodeFindsAFriendThatNoOtherKnowsOf(t *testing.T) {
+	t.Parallel()
+	for _, off := range []time.Duration{0, time.Minute, time.Hour + 3*time.Second} {
+		w := withANewerFriend(t)
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+		w.Cut("c3", "home") // so it has no way but the link
+		w.Kill("clinic")
+		w.Run(off)
+		w.restoreBeforeC3()
+		if read, err := w.page(new(string)); !slices.Equal(read, []string{"m1", "m2"}) {
+			t.Errorf("after %s off the inbox has %q, %v", off, read, err)
+		}
+		if friends := w.linked("clinic"); !slices.Equal(friends, []identity.Name{"c1", "c2"}) {
+			t.Errorf("it has links to %v", friends)
+		}
+		w.Kill("c3")
+		w.Run(resumption)
+		w.lose("clinic", w.Wipe)
+		w.reads(resumption, "m1", "m2")
+	}
+}
+
+func TestANewerFriendThatWasAwayAtTheRestoreBringsItsMailUnasked(t *testing.T) {
+	t.Parallel()
+	w := withANewerFriend(t)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.restoreWithoutIt()
+	w.Restore("clinic", "c3")
+	w.reads(resumption, "m1", "m2")
+	w.staysOpen("clinic")
+}
+
+// staysOpen also restarts the node.
+func (w *towns) staysOpen(name identity.Name) {
+	w.t.Helper()
+	for range 2 {
+		if w.RunUntil(time.Minute, func() bool { return !w.Node(name).Status().Mail.CaughtUp }) {
+			w.t.Fatalf("%s has closed: %v", name, w.Node(name).Status().Mail.Closed)
+		}
+		w.lose(name)
+	}
+}
+
+func TestTheCallsOfARemovedFriendDisturbNothing(t *testing.T) {
+	t.Parallel()
+	w := threeFriends(t)
+	w.lose("clinic", func(name identity.Name) { w.Forget(name, "c1") })
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.staysOpen("clinic")
+	w.Kill("c3")
+	w.restart("clinic", w.Wipe)
+	if w.Run(resumption); slices.Contains(w.linked("clinic"), "c1") {
+		t.Error("a catch-up has a link to it")
+	}
+	w.Start("c3")
+	w.reads(resumption, "m1", "m2")
+	w.staysOpen("clinic")
+}

@@ -1,0 +1,66 @@
+package node_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// waitForDisk has a node run once with its disk unmounted, which it must wait for, and then with it.
+func (w *towns) waitForDisk(name identity.Name, meanwhile func()) {
+	w.t.Helper()
+	w.Run(resumption)
+	w.restart(name, w.Unmount)
+	meanwhile()
+	w.Run(time.Hour)
+	if closed := w.Node(name).Status().Mail.Closed; closed == nil || !strings.Contains(closed.Cause, "not mounted") {
+		w.t.Fatalf("without its disk %s says %v", name, closed)
+	}
+	w.lose(name, w.Rollback)
+}
+
+func TestMailThatOnlyAnUnmountedDiskHasIsListedOnceAndInOrder(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.onlyShortLettersFit("clinic", "c1")
+	w.write(mail.MaxBody, "m1")
+	w.Run(resumption)
+	var cursor string
+	read := w.seen(&cursor)
+	w.write(mail.MaxBody, "m2")
+	w.write(0, "m3")
+	for _, label := range []string{"m4", "m5"} {
+		w.waitForDisk("clinic", func() { w.accept(due("clinic", label, 24*time.Hour)) })
+	}
+	w.Run(resumption)
+	page, err := w.page(&cursor)
+	if read = append(read, page...); !slices.Equal(read, labels("m", 1, 5)) {
+		t.Errorf("the reader had %q, %v", read, err)
+	}
+}
+
+func TestALetterThatOnlyAnUnmountedDiskHasIsDelivered(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.onlyShortLettersFit("home", "h1")
+	w.Kill("clinic")
+	large := due("clinic", "m1", 24*time.Hour)
+	large.Body = labelled("clinic", "m1", mail.MaxBody).Body
+	ids := []string{w.accept(large).ID, w.accept(due("clinic", "m2", 24*time.Hour)).ID}
+	w.waitForDisk("home", func() { w.Start("clinic") })
+	w.become(resumption, "delivered", ids...)
+	w.reads(resumption, "m1", "m2")
+}
+
+func TestANodeDoesWithoutAnUnmountedDiskIfFriendsHaveAll(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.lose("clinic", w.Unmount)
+	w.write(0, "m2")
+	w.reads(resumption, "m1", "m2")
+}
