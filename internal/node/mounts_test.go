@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
 )
 
 // waitForDisk has a node run once with its disk unmounted, which it must wait for, and then with it.
@@ -63,4 +64,36 @@ func TestANodeDoesWithoutAnUnmountedDiskIfFriendsHaveAll(t *testing.T) {
 	w.lose("clinic", w.Unmount)
 	w.write(0, "m2")
 	w.reads(resumption, "m1", "m2")
+}
+
+func TestALetterThatWasCalledUnknownIsNotSentWhenItTurnsUp(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.each(w.Kill, "h1", "clinic")
+	w.Run(resumption)
+	ids := w.write(0, "asked", "cancelled", "unasked")
+	ids = append(ids, w.accept(keyed("clinic", "keyed", 0)).ID, w.accept(keyed("clinic", "repeated", 0)).ID)
+	w.Start("h1")
+	w.lose("home", w.Unmount)
+	var answers []error
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		for _, id := range []string{ids[0], ids[3], ids[4]} {
+			_, err := n.Sent(now, id)
+			answers = append(answers, err)
+		}
+		n.Cancel(now, ids[1], func(_ mail.Outcome, err error) { answers = append(answers, err) })
+	})
+	if w.Run(time.Second); !slices.Equal(answers, slices.Repeat([]error{mail.ErrMayBeLost}, 4)) {
+		t.Fatalf("without the disk the answers were %v", answers)
+	}
+	w.accept(keyed("clinic", "repeated", 0))
+	for range 10 { // so that the log is trimmed
+		w.try("home", labelled("h1", "churn", mail.MaxBody))
+		w.Run(time.Second)
+	}
+	w.lose("home", w.Rollback)
+	w.Start("clinic")
+	w.become(resumption, "delivered", ids[2], ids[4])
+	w.become(0, "unknown", ids[0], ids[1], ids[3])
+	w.reads(resumption, "unasked", "repeated")
 }

@@ -66,7 +66,11 @@ func (b *Box) Sent(now time.Duration, id string) (mail.Outcome, error) {
 	if b.outbox == nil {
 		return mail.Outcome{}, b.log.Closed(now)
 	}
-	return b.desk.Sent(now, id)
+	outcome, err := b.desk.Sent(now, id)
+	if err != nil { // it may have written the id down
+		b.wake()
+	}
+	return outcome, err
 }
 
 // Cancel moves a message's deadline to now. It calls done exactly once, perhaps before it returns.

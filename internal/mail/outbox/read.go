@@ -80,6 +80,9 @@ func (o *Outbox) unsure(m *message) bool {
 // Sent returns the state of a message.
 func (o *Outbox) Sent(now time.Duration, id string) (mail.Outcome, error) {
 	m, err := o.find(id)
+	if err == mail.ErrMayBeLost {
+		o.disown(now, id)
+	}
 	if err != nil {
 		return mail.Outcome{}, err
 	}
@@ -89,6 +92,10 @@ func (o *Outbox) Sent(now time.Duration, id string) (mail.Outcome, error) {
 // Cancel moves a letter's deadline to now. It calls done once, perhaps at once.
 func (o *Outbox) Cancel(now time.Duration, id string, done func(mail.Outcome, error)) {
 	m, err := o.find(id)
+	if err == mail.ErrMayBeLost {
+		o.cancelLost(now, id, done)
+		return
+	}
 	if err == nil && m.final == nil && m.lapse == nil && o.log.Failing() {
 		err = mail.ErrDiskFull
 	}

@@ -1,0 +1,92 @@
+package outbox
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A letter with no record is called unknown, which is final. It may still turn up, as on a disk that is mounted late, and
+// must then not be sent. So the ids that have had that answer are written down.
+
+const kindDisowned = maillog.EntryKind - 1 // number, tag
+
+type lostID struct {
+	number mark.Mark
+	tag    letter.Tag
+}
+
+// disowned has the latest of those ids, and the marks of their records.
+type disowned struct {
+	at    map[lostID]mark.Mark
+	order []lostID
+}
+
+func (d *disowned) add(id lostID, at mark.Mark, most int) {
+	if _, had := d.at[id]; !had {
+		d.order = append(d.order, id)
+	}
+	for d.at[id] = mark.Max(d.at[id], at); len(d.order) > most; d.order = d.order[1:] {
+		delete(d.at, d.order[0])
+	}
+}
+
+func readLostID(r *wire.Reader) lostID { return lostID{mark.Read(r, none), letter.ReadTag(r)} }
+
+func (o *Outbox) mostDisowned() int { return max(1, o.log.Memory()/8) }
+
+// Live implements [maillog.User].
+func (d *disowned) Live() int {
+	return len(d.order) * (2 + mark.MaxSize + len(letter.Tag{}) + maillog.RecordOverhead)
+}
+
+// Carry implements [maillog.User].
+func (d *disowned) Carry(record maillog.Record) []byte {
+	if record.Data[0] != kindDisowned || d.at[readLostID(wire.NewReader(record.Data[1:]))] != record.Mark {
+		return nil
+	}
+	return record.Data
+}
+
+// disown returns the mark of the id's record, or none if there is no room for one.
+func (o *Outbox) disown(now time.Duration, text string) mark.Mark {
+	number, tag, _ := letter.ParseID(o.name, text)
+	id := lostID{number, tag}
+	if at := o.disowned.at[id]; (at.None() || at.Term < o.log.Term()) && !o.log.Failing() && o.log.Room(maillog.Small, 0) {
+		o.disowned.add(id, o.log.Append(now, tag.Append(number.Append([]byte{kindDisowned}, none))).Mark, o.mostDisowned())
+	}
+	return o.disowned.at[id]
+}
+
+// cancelLost answers once the id's record would outlast this disk.
+func (o *Outbox) cancelLost(now time.Duration, id string, done func(mail.Outcome, error)) {
+	if at := o.disown(now, id); at.None() {
+		done(mail.Outcome{}, mail.ErrDiskFull)
+	} else {
+		o.calls.Await(o.log, at, func(err error) { done(mail.Outcome{}, cmp.Or(err, mail.ErrMayBeLost)) })
+	}
+}
+
+// settleDisowned leaves a keyed letter alone if its offer has been repeated since.
+func (o *Outbox) settleDisowned(now time.Duration, all []*message) {
+	repeated := map[letter.Tag]bool{}
+	for _, m := range slices.Backward(all) {
+		id := lostID{number: m.number}
+		if m.tag.Keyed() {
+			id = lostID{tag: m.tag}
+		}
+		switch at, is := o.disowned.at[id]; {
+		case !is:
+		case m.tag.Keyed() && at.Term <= m.number.Term:
+			repeated[m.tag] = true
+		case !repeated[m.tag] && !m.forgotten && m.final == nil:
+			o.settle(now, m, letter.Unknown)
+		}
+	}
+}
