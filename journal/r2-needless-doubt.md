@@ -12,4 +12,6 @@
 
 **Cost.** A byte in two messages, which the earlier release skips. A keeper that has ever lost a disk, has new keys or has a store of an earlier release cannot say it. The last two did at first, which hid a loss (Y2, found by `t-fix-copies`; `TestNewKeysDoNotSayThatTheirNameHeldNothing`).
 
-**Still open (Y6).** Such a keeper, or one that has dropped the node, casts doubt while it is in the settings, and a restored node waits for a friend that it removed after its backup. In another history that friend was taken on again while the others were off, and held the last batch. Only letters that are under way suffer. `TestAFriendThatDroppedTheNodeLongAgoCastsNoDoubt` is expected to fail.
+**A friend that has dropped the node (Y6, found by `t-fix-copies`)** cast doubt for as long as it was in the settings. When it erases a whole shelf it now keeps the highest mark, and gives that with its refusal (`keeper/tombstone.go`). A catch-up that reaches the mark has lost nothing there. That costs about 30 bytes for each of the last 64 former friends. Tests: `internal/node/dropped_test.go`.
+
+**Still open.** A friend that lacks the node's card and has lost a disk cannot know what it held. In one history that was nothing. In the other it was a friend while the rest were off, held the last batch, and was restored from an older backup. Its answer and all others are alike. Only letters that are under way suffer (`TestAFriendThatDroppedTheNodeAndThenLostItsDiskCastsNoDoubt`). For the same reason a restored node waits for a dead friend that it removed after its backup: it may have been added again.

@@ -180,11 +180,13 @@ func TestACatchUpFitsBesideTheOldMailOnItsDisk(t *testing.T) {
 	w.lose("clinic", w.Rollback, func(name identity.Name) { w.Disk(name).SetFree(20 * mail.MaxBody) })
 }
 
-func TestAFriendThatDroppedTheNodeLongAgoCastsNoDoubt(t *testing.T) {
-	knownissue.Expect(t, "A former friend in the settings makes mail under way unknown after a lost disk")
+func TestAFriendThatDroppedTheNodeAndThenLostItsDiskCastsNoDoubt(t *testing.T) {
+	knownissue.Expect(t, "A former friend that has lost a disk too makes mail under way unknown")
 	w := threeFriends(t)
 	w.befriends("c1", "clinic")
 	w.Run(time.Hour)
+	w.lose("c1", w.Wipe, func(name identity.Name) { w.Forget(name, "clinic") })
+	w.Run(resumption)
 	ids := w.leaves("m2")
 	w.lose("clinic", w.Wipe)
 	w.become(resumption, "delivered", ids...)

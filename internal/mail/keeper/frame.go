@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mail/stream"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -32,10 +33,11 @@ type Frame struct {
 	Question uint64 // the asker's boot, above random bits that are new for each session
 	Life     uint32 // the asker's; it changes when the asker, as a keeper, has forgotten its tokens
 	Token    uint32
-	Stored   uint64 // the offset up to which the owner's messages are synced
-	Room     int64  // bytes that the owner may still store; negative while it is using Spare
-	Spare    int64  // more room, for marks and for trims
-	Unused   bool   // of a Stranger; see Message
+	Stored   uint64    // the offset up to which the owner's messages are synced
+	Room     int64     // bytes that the owner may still store; negative while it is using Spare
+	Spare    int64     // more room, for marks and for trims
+	Unused   bool      // of a Stranger; see Message
+	Erased   mark.Mark // likewise; see Tombstones
 	stream.Segment
 }
 
@@ -58,7 +60,10 @@ func (f *Frame) Encode() []byte {
 	case Ask:
 		return binary.BigEndian.AppendUint32(b, f.Life)
 	case Stranger:
-		return wire.AppendBool(b, f.Unused)
+		if b = wire.AppendBool(b, f.Unused); f.Erased.None() {
+			return b
+		}
+		return f.Erased.Append(b, mark.Mark{})
 	}
 	b = binary.BigEndian.AppendUint32(b, f.Token)
 	switch f.Kind {
@@ -83,7 +88,9 @@ func ParseFrame(b []byte) (Frame, error) {
 	case Ask:
 		f.Life = r.Uint32()
 	case Stranger:
-		f.Unused = r.Len() > 0 && r.Byte() == 1
+		if f.Unused = r.Len() > 0 && r.Byte() == 1; r.Len() > 0 {
+			f.Erased = mark.Read(r, mark.Mark{})
+		}
 	case Stale:
 		f.Token = r.Uint32()
 	case Put, Probe:

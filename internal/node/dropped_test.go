@@ -1,0 +1,52 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+func TestAFriendThatDroppedTheNodeLongAgoCastsNoDoubt(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		w := threeFriends(t)
+		w.befriends("c1", "clinic")
+		if w.Run(time.Hour); restarts {
+			w.lose("c1", func(name identity.Name) { w.Forget(name, "clinic") })
+			w.Run(resumption)
+		}
+		ids := w.leaves("m2")
+		w.lose("clinic", w.Wipe)
+		w.become(resumption, "delivered", ids...)
+	}
+}
+
+// Were the letter taken again, the reader would have it twice.
+func TestAFriendThatDroppedTheOnlyCopyCastsDoubt(t *testing.T) {
+	t.Parallel()
+	for _, droppedBefore := range []bool{false, true} {
+		w := threeFriends(t)
+		if droppedBefore {
+			w.befriends("c1", "clinic")
+			w.Run(resumption)
+			w.befriends("c1")
+			w.Run(resumption)
+		}
+		w.each(w.Kill, "c2", "c3")
+		w.Run(resumption)
+		var cursor string
+		w.page(&cursor)
+		ids := w.leaves("m2")
+		w.CutOneWay("c1", "home")
+		w.seen(&cursor)
+		w.each(w.Kill, "clinic", "home")
+		w.befriends("c1", "clinic")
+		w.Run(resumption)
+		w.lose("c1", func(name identity.Name) { w.Forget(name, "clinic") })
+		w.Restore("c1", "home")
+		w.Wipe("clinic")
+		w.each(w.Start, "clinic", "home", "c2", "c3")
+		w.become(2*resumption, "unknown", ids...)
+	}
+}
