@@ -18,6 +18,6 @@ A throwaway random test of restores, late mounts and removals then found two mor
 
 **The newer friend calls.** A friend that no other friend's list names holds a list that names it, under the node's own seal. It now sends that and its certificate with repeated dials (`link/call.go`). A node that is behind, or that lacks the caller's mark, links to it for the catch-up (`maillog/caller.go`). The mark is not authenticated, so it only starts a catch-up, and only for a name that the node knows nothing of. A retirement now stays on the list when its name is a friend again, which dates the list. Tests: `internal/node/callers_test.go`, and a script with no card added, on real processes.
 
-That costs a restore 12 s, and a link that is down about 200 bytes every 6 to 10 s. Only a restore listens, since every lost disk would otherwise wait as long. A node whose settings came back with an image closes at the first call.
+That costs a restore 12 s, and a link that is down about 200 bytes every 8 to 10 s. Only a restore listens, since every lost disk would otherwise wait as long. A node whose settings came back with an image closes at the first call.
 
 **Still open.** The newer friend is off, runs 843aa44, or cannot dial the new machine. In one history nothing happened after the backup, and in the other that friend took mail while the old ones were off. All that the node can hear is alike. `TestARestoredNodeWaitsForANewerFriendThatIsAway` shows it. A third branch of one term is also lost, with a doubt.

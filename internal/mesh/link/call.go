@@ -13,7 +13,7 @@ import (
 
 const (
 	dialsBeforeCall = 4
-	callGap         = 6 * time.Second
+	callGap         = idleRedial - firstRedial // so each idle dial has one, and others leave most of the budget to dials
 	// Calls are looked at no more often, which bounds the signatures that a stranger can have checked.
 	callRest = 10 * time.Millisecond
 )
