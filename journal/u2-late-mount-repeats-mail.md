@@ -17,5 +17,4 @@ It passes without those bytes. Why so few bytes tip it was not found, so that ca
 **Tests.** `TestALateMountRepeatsNothingToACursorThatHasSeenACatchUp` and `TestALateMountUndoesNoAcknowledgementOfALaterTerm` failed before, and the script now holds in both cases on real processes.
 `TestALateMountRepeatsNothingToACursorOfALaterTerm` and `TestTwoLateMountsRepeatNothing` are further cases, and `TestALateMountHidesNothingFromAReaderThatBeganWithoutTheDisk` guards against a loss.
 
-**Still open.** An entry has one alias. If it is listed again twice, a reader that had only the first listing gets it again (`TestTwoLateMountsRepeatNothingToAReaderThatWasAwayInBetween`).
-From reading the code: all holes share the term of the oldest, so a hole that is never filled leaves the repeat as it was.
+That fix left an entry that was listed again twice, and a hole that is never filled. Listing again has since been replaced: see ra2-cursors-name-their-terms.md.

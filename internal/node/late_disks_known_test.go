@@ -124,7 +124,7 @@ func TestTwoLateMountsRepeatNothing(t *testing.T) {
 }
 
 func TestTwoLateMountsRepeatNothingToAReaderThatWasAwayInBetween(t *testing.T) {
-	knownissue.Expect(t, "A disk that is mounted late twice can show handled mail again")
+	t.Parallel()
 	mountLateTwice(t, false)
 }
 
@@ -137,7 +137,7 @@ func TestALateMountUndoesNoAcknowledgementOfALaterTerm(t *testing.T) {
 }
 
 func TestALateMountKeepsTheOrderOfMailThatNobodyHasRead(t *testing.T) {
-	knownissue.Expect(t, "A disk that is mounted late can put unread mail out of order")
+	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
 	w.onlyShortLettersFit("clinic", "c1")
 	w.write(mail.MaxBody, "m1")

@@ -194,7 +194,7 @@ func TestACursorOfALostTermMissesNothingOfALowerOneThatCameLater(t *testing.T) {
 	}
 }
 
-func TestAnEntryThatIsListedAgainIsSkippedByACursorThatHasHadIt(t *testing.T) {
+func TestAnEntryThatTurnsUpLateIsSkippedByACursorThatHasHadIt(t *testing.T) {
 	t.Parallel()
 	for _, readsMeanwhile := range []bool{false, true} {
 		w := withANewerFriend(t)
@@ -204,14 +204,15 @@ func TestAnEntryThatIsListedAgainIsSkippedByACursorThatHasHadIt(t *testing.T) {
 		w.become(resumption, "delivered", w.write(0, "m3")...)
 		w.restoreWithoutIt()
 		w.try("c1", labelled("clinic", "other", 0))
+		want := []string{"m1", "m2", "m3", "other"}
 		if w.Run(resumption); readsMeanwhile {
-			read = append(read, w.seen(&cursor)...)
+			read, want = append(read, w.seen(&cursor)...), []string{"m1", "m2", "other", "m3"}
 		}
 		w.addC3Again()
 		w.Run(resumption)
 		w.churnClinic()
 		w.lose("clinic", w.Wipe)
-		if read = append(read, w.seen(&cursor)...); !slices.Equal(read, []string{"m1", "m2", "other", "m3"}) {
+		if read = append(read, w.seen(&cursor)...); !slices.Equal(read, want) {
 			t.Errorf("the reader had %q", read)
 		}
 	}
@@ -240,7 +241,7 @@ func (w *towns) addC3Again() {
 	w.Restore("clinic", "c3")
 }
 
-func TestAnEntryThatALateStretchHasTrimmedIsListedAgain(t *testing.T) {
+func TestAnEntryThatALateStretchHasTrimmedIsListed(t *testing.T) {
 	t.Parallel()
 	w := withANewerFriend(t)
 	w.become(resumption, "delivered", w.write(0, "m2")...)

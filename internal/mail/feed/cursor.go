@@ -3,6 +3,7 @@ package feed
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
@@ -12,59 +13,77 @@ import (
 )
 
 // A Cursor is how far a reader has come in each series.
-type Cursor [2]Position
-
-// A Position is the key of the last item that was passed. After a fork, a position on the node's own branch goes back
-// to where the branches part, as the lost branch is listed first. Also is then how far it had come on the own branch.
-// It is likewise how far it had come in a stretch that a catch-up missed, whose items may be listed again.
-type Position struct{ At, Also mark.Mark }
-
-// Passed reports whether a reader at this position has had the item.
-func (p Position) Passed(item *Item) bool {
-	return !p.At.Less(item.Key) || p.passedAside(item.Key) || p.passedAside(item.Alias)
-}
-
-func (p Position) passedAside(key mark.Mark) bool {
-	return !key.None() && key.Term == p.Also.Term && key.Place <= p.Also.Place && maillog.OnOwnBranch(key) == maillog.OnOwnBranch(p.Also)
-}
-
-// passedInALaterTerm does not go by an own branch, as a fork sets Also whatever was missing.
-func (p Position) passedInALaterTerm(log *maillog.Log, key mark.Mark) bool {
-	return !key.None() && !maillog.OnOwnBranch(p.Also) && log.WentMissingAfter(key, p.Also.Term)
-}
+type Cursor [2]Trail
 
 // Join moves the cursor on to wherever another has come.
 func (c *Cursor) Join(other Cursor) {
 	for n := range c {
-		c[n].Also = mark.Max(c[n].Also, other[n].Also)
-		c[n].At = mark.Max(c[n].At, other[n].At)
+		c[n].join(&other[n])
 	}
+}
+
+// simple reports whether the first positions say all, without their terms. Earlier releases had only those.
+func (c *Cursor) simple() bool {
+	return !slices.ContainsFunc(c[:], func(t Trail) bool { return t[0].In != t[0].At.Term || t[1] != Position{} })
+}
+
+func (p Position) append(b []byte) []byte { return p.Also.Append(p.At.Append(b, mark.Mark{}), p.At) }
+
+func readPosition(r *wire.Reader) Position {
+	at := mark.Read(r, mark.Mark{})
+	return Position{at.Term, at, mark.Read(r, at)}
 }
 
 // Append encodes the cursor.
 func (c Cursor) Append(b []byte) []byte {
-	for _, p := range c {
-		b = p.Also.Append(p.At.Append(b, mark.Mark{}), p.At)
+	if b = c[1][0].append(c[0][0].append(b)); c.simple() {
+		return b
+	}
+	for n := range c {
+		all := c[n].positions()
+		b = append(b, byte(len(all)))
+		for i, p := range all {
+			if b = p.In.Append(b); i > 0 {
+				b = p.append(b)
+			}
+		}
 	}
 	return b
 }
 
 // ReadCursor decodes a cursor, and takes it through any fork that has come to light since it was made.
-func ReadCursor(r *wire.Reader, log *maillog.Log) Cursor { return readCursor(r).throughForks(log) }
-
-func readCursor(r *wire.Reader) (c Cursor) {
-	for n := range c {
-		c[n].At = mark.Read(r, mark.Mark{})
-		c[n].Also = mark.Read(r, c[n].At)
+func ReadCursor(r *wire.Reader, log *maillog.Log) Cursor {
+	c := readSimple(r)
+	if r.Len() > 0 {
+		c.readRest(r)
 	}
-	return c
+	return c.throughForks(log)
+}
+
+func readSimple(r *wire.Reader) Cursor { return Cursor{{readPosition(r)}, {readPosition(r)}} }
+
+func (c *Cursor) readRest(r *wire.Reader) {
+	for n := range c {
+		p := c[n][0]
+		c[n] = Trail{}
+		for i := range r.Int(len(c[n])) {
+			in := mark.ReadTerm(r)
+			if i > 0 {
+				p = readPosition(r)
+			}
+			p.In = in
+			c[n].add(p)
+		}
+	}
 }
 
 func (c Cursor) throughForks(log *maillog.Log) Cursor {
 	for n := range c {
-		for _, fork := range log.Forks() {
-			if fork.Own(c[n].At) {
-				c[n] = Position{fork.Start(), log.Key(c[n].At)}
+		for i := range c[n].positions() {
+			for _, fork := range log.Forks() {
+				if p := &c[n][i]; fork.Own(p.At) {
+					p.At, p.Also = fork.Start(), log.Key(p.At)
+				}
 			}
 		}
 	}
@@ -83,21 +102,24 @@ const (
 
 const macSize = 8
 
-// Format returns the cursor as clients see it. It names the boots that led to it, in case its own is lost. Before those
-// it may say which positions may have moved on while something before them was missing.
+// purpose tells a simple cursor from another, as both end in a list of boots.
+func (l List) purpose(simple bool) byte { return byte(l) | wire.Bit(!simple, 0x80) }
+
+// latest is the highest mark that a trail shows the node to have made. It may be only the start of a term.
+func (t *Trail) latest() (latest mark.Mark) {
+	for _, p := range t.positions() {
+		latest = mark.Max(latest, mark.Max(p.At, mark.Mark{Term: p.In}))
+	}
+	return latest
+}
+
+// Format returns the cursor as clients see it. It names the boots that led to it, in case its own is lost.
 func (c Cursor) Format(log *maillog.Log, list List) string {
 	b := c.Append(nil)
-	var earlier byte
-	for n, p := range c {
-		earlier |= wire.Bit(p.At.Term != log.Term() && log.Missed(p.At), 1<<n)
-	}
-	if earlier != 0 {
-		b = append(b, earlier)
-	}
-	for _, boot := range log.Ancestors(mark.Max(c[0].At, c[1].At)) {
+	for _, boot := range log.Ancestors(mark.Max(c[0].latest(), c[1].latest())) {
 		b = binary.BigEndian.AppendUint32(b, boot)
 	}
-	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(b, log.MAC(byte(list), b)))
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(b, log.MAC(list.purpose(c.simple()), b)))
 }
 
 // Parse reads a client's cursor, where "" is the start. One that is ahead of the log closes that.
@@ -107,28 +129,31 @@ func Parse(now time.Duration, log *maillog.Log, list List, text string) (Cursor,
 	}
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	n := len(b) - macSize
-	if err != nil || n < 0 || binary.BigEndian.Uint64(b[n:]) != log.MAC(byte(list), b[:n]) {
+	if err != nil || n < 0 {
 		return Cursor{}, mail.ErrBadCursor
 	}
 	r := wire.NewReader(b[:n])
-	c := readCursor(r)
-	var earlier byte
-	if r.Len()%4 != 0 {
-		earlier = r.Byte()
+	c := readSimple(r)
+	switch mac := binary.BigEndian.Uint64(b[n:]); {
+	case mac == log.MAC(list.purpose(true), b[:n]):
+		r.Take(r.Len() % 4) // some have a byte of flags
+	case mac == log.MAC(list.purpose(false), b[:n]):
+		c.readRest(r)
+	default:
+		return Cursor{}, mail.ErrBadCursor
 	}
 	var ancestors []uint32
 	for r.Len() > 0 {
 		ancestors = append(ancestors, r.Uint32())
 	}
 	for n := range c {
-		at := log.Rewind(c[n].At, ancestors)
-		if c[n].At = at; earlier&(1<<n) == 0 && log.Missed(at) {
-			c[n].Also = mark.Max(c[n].Also, at)
+		for i, p := range c[n].positions() {
+			c[n][i].At = log.Rewind(p.At, ancestors)
 		}
 	}
 	c = c.throughForks(log)
-	for n, p := range c {
-		if !log.Vouch(now, p.At, list == Inbox && n == 0, "a client's cursor") {
+	for n := range c {
+		if !log.Vouch(now, c[n].latest(), list == Inbox && n == 0, "a client's cursor") {
 			return Cursor{}, log.Closed(now)
 		}
 	}

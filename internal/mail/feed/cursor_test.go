@@ -14,7 +14,8 @@ import (
 // What decodes is encoded alike, and no client can make a cursor up.
 func FuzzCursor(f *testing.F) {
 	at := mark.Mark{Term: 1, Place: 7, Boot: 3}
-	f.Add(Cursor{{At: at, Also: at.Next()}, {At: at}}.Append(nil))
+	f.Add(Cursor{{{In: 1, At: at, Also: at.Next()}}, {{In: 1, At: at}}}.Append(nil))
+	f.Add(Cursor{{{In: 5, At: at}, {In: 1, At: at.Next()}}}.Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		log, r := &maillog.Log{}, wire.NewReader(b)
 		c := ReadCursor(r, log)

@@ -10,8 +10,8 @@ import (
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
-// An Item is listed under the key of its record. If both branches of a fork have it, it is listed once, and has the
-// key of the other record as its alias. So has one that is listed again.
+// An Item is listed under the key of its record. If two records have it, as on both branches of a fork, it is listed
+// once, and has the key of the other as its alias.
 type Item struct{ Key, Alias mark.Mark }
 
 // Listed returns the item itself. So a type that embeds an Item is a [Value].
@@ -70,7 +70,7 @@ func (f *Feed[T]) Grew(log *maillog.Log) (grew bool) {
 // Read moves a cursor past each item that can be shown, the oldest first, and shows it to visit until that returns false.
 // It reports whether it stopped at an item that an earlier boot may have shown.
 func (f *Feed[T]) Read(log *maillog.Log, c *Cursor, visit func(series int, v T) bool) (unsure bool) {
-	next := [...]int{f[0].After(c[0].At), f[1].After(c[1].At)}
+	next := [...]int{f[0].After(c[0].Floor(log)), f[1].After(c[1].Floor(log))}
 	for {
 		var first *Item
 		series := 0
@@ -89,27 +89,11 @@ func (f *Feed[T]) Read(log *maillog.Log, c *Cursor, visit func(series int, v T) 
 			return unsure
 		}
 		v := f[series].Items[next[series]]
-		passed := c[series].Passed(first) || c[series].passedInALaterTerm(log, first.Alias)
+		passed := c[series].Passed(log, first)
 		next[series]++
-		c[series].At = first.Key
+		c[series].Move(log, first.Key)
 		if !passed && !visit(series, v) {
 			return false
 		}
 	}
-}
-
-// PassedOver takes items in the order of their keys. It returns those that turned up after some later one could be
-// read, so that cursors may have gone past them unseen.
-func PassedOver[T Value](log *maillog.Log, items []T) (passed []T) {
-	earliest := log.Term() // in which a later item was in the log
-	for _, v := range slices.Backward(items) {
-		key := v.Listed().Key
-		keptIn, _ := log.Late(maillog.MarkOf(key))
-		if earliest < keptIn {
-			passed = append(passed, v)
-		}
-		earliest = min(earliest, max(key.Term, keptIn))
-	}
-	slices.Reverse(passed)
-	return passed
 }

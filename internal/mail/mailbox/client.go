@@ -121,8 +121,10 @@ func (b *Box) Ack(now time.Duration, cursor string, done func(error)) {
 // Outbox is like Outcomes, for the messages that are not settled.
 func (b *Box) Outbox(now time.Duration, after string, limit int) ([]mail.Waiting, string, error) {
 	b.wake()
-	return page(b, now, feed.Outbox, after, func(c *feed.Cursor) (list []mail.Waiting, err error) {
-		list, c[0].At, err = b.outbox.Waiting(now, c[0].At, limit)
+	return page(b, now, feed.Outbox, after, func(c *feed.Cursor) ([]mail.Waiting, error) {
+		list, last, err := b.outbox.Waiting(now, c[0].Floor(b.log), limit)
+		*c = feed.Cursor{}
+		c[0].Move(b.log, last)
 		return list, err
 	})
 }

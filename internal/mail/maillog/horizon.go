@@ -17,7 +17,7 @@ import (
 // Bounds on what a term remembers of earlier ones. Cursors need a tail also once it is trimmed.
 const (
 	mostBoots = 128
-	mostTails = 16
+	mostTails = 32
 	mostHoles = 256 // besides those that it has found itself
 )
 
@@ -28,22 +28,34 @@ type horizon struct {
 	holes mark.Set // among those: neither found nor replaced
 	tails []tail   // the latest first
 
-	since mark.Term // no term before it had any of the holes; 0 if that is not known
+	since   mark.Term // no term before it had any of the holes; 0 if that is not known
+	younger []tail    // the holes that are known to be from a later term on, the latest first
 }
+
+// missingSince returns a term before which the log had a mark that is in a hole.
+func (h *horizon) missingSince(m mark.Mark) mark.Term {
+	if i := slices.IndexFunc(h.younger, func(t tail) bool { return t.holes.Has(m) }); i >= 0 {
+		return h.younger[i].since
+	}
+	return h.since
+}
+
+// strayEnd is a flag. A lower one was once written, and is skipped.
+const strayEnd = 2
 
 // An end is the last place that was seen of a term.
 type end struct {
-	term    mark.Term
-	place   uint64
-	vague   uint64 // up to this place, boots may be missing from the horizon
-	doubted bool   // the term began an era, so a higher one may have come before it
+	term  mark.Term
+	place uint64
+	vague uint64 // up to this place, boots may be missing from the horizon
+	stray bool   // it is not known what that term had
 }
 
-// A tail is a stretch that turned up only after a later term had begun. It includes what its own trims replaced.
+// A tail is a stretch that turned up only after a later term had begun. It includes what its own trims carry.
 type tail struct {
 	mark.Run           // of keys, whatever their boots
 	holes    mark.Set  // or else these marks
-	since    mark.Term // of those holes; see horizon
+	since    mark.Term // the terms before it had those marks
 	in       mark.Term // that first kept it
 	unplaced bool      // nothing shows that it was written before the terms in between
 }
@@ -107,26 +119,36 @@ func (l *Log) Late(m mark.Mark) (keptIn mark.Term, unplaced bool) {
 	return 0, false
 }
 
-// WentMissingAfter reports whether a key that turned up late was still in the log throughout a term after its own.
-func (l *Log) WentMissingAfter(key mark.Mark, term mark.Term) (after bool) {
-	for _, t := range l.state.term.tails {
-		if t.has(key) { // the earliest counts
-			after = key.Term < term && term < t.since
-		}
-	}
-	return after
+// Lacked reports whether a key that turned up late was missing in a term after its own.
+func (l *Log) Lacked(in mark.Term, key mark.Mark) bool {
+	return key.Term < in && slices.ContainsFunc(l.state.term.tails, func(t tail) bool { return t.since <= in && in < t.in && t.has(key) })
 }
 
-// Missed reports whether a key is of a stretch that some catch-up did not see, or of a term that had holes, or that
-// had what later became holes.
-func (l *Log) Missed(key mark.Mark) bool {
-	t, m := &l.state.term, MarkOf(key)
-	keptIn, _ := l.Late(m)
-	holed := func(holes mark.Set, since mark.Term) bool {
-		return slices.ContainsFunc(holes, func(r mark.Run) bool { return r.Term == m.Term || r.Term < m.Term && m.Term < since })
+// descends reports whether the log has come from a term, so that its tails say all that was missing there.
+func (l *Log) descends(from mark.Term) bool {
+	t := &l.state.term
+	if len(t.ends) == 0 || from < t.ends[0].term { // of earlier releases
+		return from < t.id
 	}
-	return m.Boot != 0 && (keptIn != 0 || t.unseen(m) || holed(t.holes, t.since) ||
-		slices.ContainsFunc(t.tails, func(t tail) bool { return holed(t.holes, t.since) }))
+	return slices.ContainsFunc(t.ends, func(e end) bool { return e.term == from && !e.stray })
+}
+
+// Had reports whether the log had, in that term, a key that it has now. If that is not known, it did not.
+func (l *Log) Had(in mark.Term, key mark.Mark) bool {
+	switch {
+	case in == l.head.Term || in == key.Term:
+		return true
+	case l.descends(in):
+		return !l.Lacked(in, key)
+	}
+	// A term that has turned up late has brought what it had.
+	keptIn, _ := l.Late(MarkOf(key))
+	return slices.ContainsFunc(l.state.term.tails, func(t tail) bool { return t.Term == in && t.in == keptIn })
+}
+
+// HadAll reports whether Had is true of all keys that are not of a later term.
+func (l *Log) HadAll(in mark.Term) bool {
+	return in == l.head.Term || l.descends(in) && !slices.ContainsFunc(l.state.term.tails, func(t tail) bool { return in < t.in })
 }
 
 // Ancestors returns the few boots before that of a key, the latest first, as far as they are known.
@@ -145,9 +167,6 @@ func (l *Log) Rewind(m mark.Mark, ancestors []uint32) mark.Mark {
 	if m.Boot == 0 || OnOwnBranch(m) || !t.unseen(m) {
 		return m
 	}
-	if i := slices.IndexFunc(t.ends, func(e end) bool { return e.doubted }); i >= 0 && t.ends[i].term < m.Term && t.end(m.Term) == (end{}) {
-		return mark.Mark{Term: t.ends[i].term} // its whole term is lost, and a slow clock has put later ones below it
-	}
 	for _, boot := range append([]uint32{m.Boot}, ancestors...) {
 		switch last := t.lastOf(m.Term, boot); {
 		case last == 0:
@@ -163,7 +182,7 @@ func (l *Log) Rewind(m mark.Mark, ancestors []uint32) mark.Mark {
 func (h *horizon) append(b []byte) []byte {
 	b = binary.AppendUvarint(h.boots.Append(b), uint64(len(h.ends)))
 	for _, e := range h.ends {
-		b = wire.AppendBool(binary.AppendUvarint(binary.AppendUvarint(e.term.Append(b), e.place), e.vague), e.doubted)
+		b = append(binary.AppendUvarint(binary.AppendUvarint(e.term.Append(b), e.place), e.vague), wire.Bit(e.stray, strayEnd))
 	}
 	b = binary.AppendUvarint(b, uint64(len(h.tails)))
 	for _, t := range h.tails {
@@ -173,12 +192,15 @@ func (h *horizon) append(b []byte) []byte {
 	for _, t := range h.tails {
 		b = t.holes.Append(b)
 	}
-	if h.since == 0 && !slices.ContainsFunc(h.tails, func(t tail) bool { return t.since != 0 }) {
+	if h.since == 0 && h.younger == nil && !slices.ContainsFunc(h.tails, func(t tail) bool { return t.since != 0 }) {
 		return b
 	}
 	b = h.since.Append(b)
 	for _, t := range h.tails {
 		b = t.since.Append(b)
+	}
+	for _, t := range h.younger {
+		b = t.holes.Append(t.since.Append(b))
 	}
 	return b
 }
@@ -186,7 +208,7 @@ func (h *horizon) append(b []byte) []byte {
 func readHorizon(r *wire.Reader) horizon {
 	h := horizon{boots: mark.ReadSet(r)}
 	for range r.Int(r.Len()) {
-		h.ends = append(h.ends, end{mark.ReadTerm(r), r.Uvarint(), r.Uvarint(), r.Bool()})
+		h.ends = append(h.ends, end{mark.ReadTerm(r), r.Uvarint(), r.Uvarint(), r.Byte()&strayEnd != 0})
 	}
 	for range r.Int(r.Len()) {
 		h.tails = append(h.tails, tail{Run: mark.ReadRun(r, mark.Mark{}), in: mark.ReadTerm(r), unplaced: r.Bool()})
@@ -200,6 +222,9 @@ func readHorizon(r *wire.Reader) horizon {
 		for i := range h.tails {
 			h.tails[i].since = mark.ReadTerm(r)
 		}
+	}
+	for r.Len() > 0 {
+		h.younger = append(h.younger, tail{since: mark.ReadTerm(r), holes: mark.ReadSet(r)})
 	}
 	return h
 }

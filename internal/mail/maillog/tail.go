@@ -27,13 +27,11 @@ func (e *evidence) holds(newest *term, f *finding) bool {
 func (e *evidence) keepTails(c *choice, unseen []*finding) {
 	unseen = slices.DeleteFunc(unseen, func(f *finding) bool { return f.fetched && !e.holds(&c.newest, f) })
 	fills := func(f *finding) bool { return c.newest.holes.Has(f.End()) }
-	if i := slices.IndexFunc(unseen, fills); i >= 0 {
-		// A trim in one hole may carry the records of another.
-		c.proposal.tails = append(c.proposal.tails, tail{Run: unseen[i].Run, holes: c.newest.holes, since: c.newest.since, in: c.proposal.id})
-	}
+	c.noteCarried(unseen, fills)
 	for _, f := range unseen {
 		if fills(f) {
 			e.keepLate(c, f)
+			c.noteLate(f.Run, f.Run, c.newest.missingSince(f.End()))
 		}
 	}
 	for unseen = slices.DeleteFunc(unseen, fills); len(unseen) > 0; {
@@ -94,6 +92,44 @@ func (e *evidence) keepTail(c *choice, all []*finding) {
 	}
 }
 
+// noteCarried is for the records that late trims carry, which have their first marks. The log has had those that lie in a
+// kept batch. With no holes it has had all that it has seen, since other trims have carried them.
+func (c *choice) noteCarried(late []*finding, fills func(*finding) bool) {
+	t, had := &c.newest, marksOf(c.kept)
+	for _, run := range t.kept {
+		had.Add(run)
+	}
+	for _, run := range t.boots {
+		if len(t.holes) == 0 {
+			had.Add(run)
+		}
+	}
+	for _, f := range late {
+		for _, run := range f.carries {
+			for gap := range had.Gaps(run) {
+				switch {
+				case fills(f):
+					c.noteLate(f.Run, gap, max(f.Term+1, t.missingSince(f.End())))
+				case len(t.holes) > 0:
+					c.noteLate(f.Run, gap, t.since)
+				case t.unseen(gap.End()):
+					c.noteLate(f.Run, gap, 0)
+				}
+			}
+		}
+	}
+}
+
+// noteLate adds marks that a batch has brought to the proposal's tail for all that went missing in the same term.
+func (c *choice) noteLate(batch, marks mark.Run, since mark.Term) {
+	tails := &c.proposal.tails
+	i := slices.IndexFunc(*tails, func(t tail) bool { return t.holes != nil && t.since == since })
+	if i < 0 {
+		i, *tails = len(*tails), append(*tails, tail{Run: batch, since: since, in: c.proposal.id})
+	}
+	(*tails)[i].holes.Add(marks)
+}
+
 func (e *evidence) keepLate(c *choice, f *finding) {
 	// With no doubt since, what no friend has was never Safe.
 	if c.kept = append(c.kept, f); !e.holds(&c.newest, f) && c.newest.era <= f.Term {
@@ -126,14 +162,21 @@ func (e *evidence) noteHoles(c *choice, replaced func(mark.Mark) bool) {
 			}
 		}
 	}
-	if len(c.proposal.holes) > 0 {
+	fresh, old := slices.Clone(c.proposal.holes), false
+	if fresh != nil {
 		c.proposal.since = c.proposal.id
 	}
 	for _, run := range c.newest.holes[max(0, len(c.newest.holes)-mostHoles):] {
 		for gap := range known.Gaps(run) {
 			c.proposal.holes.Add(gap)
-			c.proposal.since = c.newest.since
+			c.proposal.since, old = c.newest.since, true
 		}
+	}
+	if old {
+		c.proposal.younger = c.newest.younger[:min(len(c.newest.younger), mostTails)]
+	}
+	if old && fresh != nil {
+		c.proposal.younger = slices.Concat([]tail{{holes: fresh, since: c.proposal.id}}, c.proposal.younger)
 	}
 }
 
@@ -141,7 +184,7 @@ func (e *evidence) noteHoles(c *choice, replaced func(mark.Mark) bool) {
 func (e *evidence) widen(c *choice) {
 	newest, t := &c.newest, &c.proposal
 	t.ends, t.boots = slices.Clone(newest.ends), slices.Clone(newest.boots)
-	t.see(mark.Mark{Term: newest.id}).doubted = newest.era == newest.id && newest.id != mark.FirstTerm(newest.id.Generation())
+	t.see(mark.Mark{Term: newest.id})
 	var news []mark.Mark
 	for _, f := range e.found.list {
 		news = append(news, f.End())
@@ -162,8 +205,10 @@ func (e *evidence) widen(c *choice) {
 		}
 		// If a boot's birth is lost, so are the names of those before it.
 		_, born := e.found.boots[bootOf{m.Term, m.Boot}]
-		if end := t.see(m); !born && newest.lastOf(m.Term, m.Boot) == 0 {
-			end.vague = max(end.vague, m.Place)
+		seen := t.see(m)
+		seen.stray = seen.stray || m.Term != newest.id && !slices.ContainsFunc(newest.ends, func(e end) bool { return e.term == m.Term })
+		if !born && newest.lastOf(m.Term, m.Boot) == 0 {
+			seen.vague = max(seen.vague, m.Place)
 		}
 	}
 	if oldest := slices.SortedFunc(slices.Values(t.boots), func(a, b mark.Run) int { return a.End().Compare(b.End()) }); len(oldest) > mostBoots {
@@ -173,4 +218,7 @@ func (e *evidence) widen(c *choice) {
 		}
 	}
 	t.tails = slices.Concat(t.tails, newest.tails[:min(len(newest.tails), mostTails)])
+	for i := range t.ends {
+		t.ends[i].stray = t.ends[i].stray || len(newest.tails) > mostTails && t.ends[i].term < newest.tails[mostTails].in
+	}
 }

@@ -126,10 +126,10 @@ func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err e
 	listed := *c
 	unsure := o.events.Read(o.log, c, func(series int, e *event) bool {
 		m, before := e.of, len(list)
-		if late := m.lapse; series == finals && late != nil && !c[lapses].Passed(&late.Item) {
+		if late := m.lapse; series == finals && late != nil && !c[lapses].Passed(o.log, &late.Item) {
 			list = append(list, o.outcome(m, lapses)) // it was written after the outcome, and comes before it
 		}
-		if !m.forgotten && (series == lapses || m.verdict != abandoned) && (series == finals || m.final == nil || !c[finals].Passed(&m.final.Item)) {
+		if !m.forgotten && (series == lapses || m.verdict != abandoned) && (series == finals || m.final == nil || !c[finals].Passed(o.log, &m.final.Item)) {
 			list = append(list, o.outcome(m, series))
 		}
 		if len(list) > limit && before > 0 { // the two go on the next page
