@@ -60,8 +60,13 @@ func (l *Log) relist(former []identity.Name, retired retirements) {
 	l.copier.list = string(l.seal('f', l.departures.append(plain)))
 }
 
-// openList returns nothing unless the seal is genuine. It takes the departures as held by a friend.
+// openList is readList for a friend's list, and takes the departures as held by that friend.
 func (l *Log) openList(sealed string) (asked []identity.Name, retired retirements) {
+	return l.readList(sealed, l.departures.hear)
+}
+
+// readList returns nothing unless the seal is genuine.
+func (l *Log) readList(sealed string, hear func(Departure)) (asked []identity.Name, retired retirements) {
 	retired = retirements{}
 	for r := l.open('f', []byte(sealed)); r.Len() > 0; {
 		if name := identity.Name(r.Bytes(identity.MaxName)); name != "" {
@@ -69,7 +74,7 @@ func (l *Log) openList(sealed string) (asked []identity.Name, retired retirement
 		} else if name = identity.Name(r.Bytes(identity.MaxName)); name != "" {
 			retired[name] = mark.Read(r, mark.Mark{})
 		} else {
-			l.departures.hear(readDeparture(r))
+			hear(readDeparture(r))
 		}
 	}
 	return asked, retired
