@@ -256,6 +256,8 @@ func TestAFriendThatWasGivenUpHoldsCopiesWhenItIsBack(t *testing.T) {
 func TestAFriendThatWasGivenUpCannotVoidLaterMail(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)
+	w.restart("c1", w.Wipe, func(identity.Name) { w.restart("clinic", w.Wipe) }) // only after such a loss can a term be lower
+	w.opens("clinic")
 	w.Change("clinic", "c1", func(c *radio.Conditions) { c.Delay = 200 * ms })
 	w.become(resumption, "delivered", w.write(0, "m1")...)
 	w.Run(resumption)
