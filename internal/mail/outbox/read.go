@@ -60,7 +60,7 @@ func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 	case m.lapse == nil:
 	case o.log.Reached(maillog.Durable, m.lapse.Key):
 		return o.outcome(m, lapses), nil
-	case o.late(now, m.due):
+	case m.bodiless || o.late(now, m.due):
 		return mail.Outcome{}, errLapseUnstored
 	}
 	return mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Pending}, nil

@@ -1,0 +1,56 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// repeatWithoutTheFirstTry has home accept a keyed letter alone, and again as it runs without that disk.
+func (w *towns) repeatWithoutTheFirstTry() (id string) {
+	w.IgnoreOutcomes("home")
+	w.each(w.Kill, "h1", "clinic")
+	w.Run(resumption)
+	w.accept(keyed("clinic", "m1", 0))
+	w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Start("h1") })
+	return w.accept(keyed("clinic", "m1", 0)).ID
+}
+
+func TestTheCancelOfARepeatHoldsWhenItsFirstTryTurnsUp(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	id := w.repeatWithoutTheFirstTry()
+	w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, id, func(mail.Outcome, error) {}) })
+	w.Run(resumption)
+	w.restart("home", w.Rollback)
+	for end := w.Now() + 3*time.Second; w.Now() < end; w.Run(ms / 4) {
+		if w.state(id) == "pending" {
+			t.Fatal("it is pending again")
+		}
+	}
+	w.Start("clinic")
+	w.become(resumption, "expired", id)
+}
+
+func TestARepeatThatLeftIsNotTakenAgainWhenItsFirstTryTurnsUp(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	id := w.repeatWithoutTheFirstTry()
+	w.Start("clinic")
+	for w.Node("home").Status().Mail.Pieces == 0 {
+		w.Run(ms / 10)
+	}
+	w.deafen(1)
+	w.Run(2 * ms)
+	w.Kill("home")
+	w.reads(resumption, "m1")
+	w.Kill("clinic")
+	w.loseClinicsTown(1)
+	w.apart(1, w.Restore)
+	w.Rollback("home")
+	w.Start("home")
+	w.become(resumption, "unknown", id)
+}
