@@ -22,6 +22,13 @@ type lostID struct {
 	tag    letter.Tag
 }
 
+func (m *message) lostID() lostID {
+	if m.tag.Keyed() {
+		return lostID{tag: m.tag}
+	}
+	return lostID{number: m.number}
+}
+
 // disowned has the latest of those ids, and the marks of their records.
 type disowned struct {
 	at    map[lostID]mark.Mark
@@ -77,11 +84,7 @@ func (o *Outbox) cancelLost(now time.Duration, id string, done func(mail.Outcome
 func (o *Outbox) settleDisowned(now time.Duration, all []*message) {
 	repeated := map[letter.Tag]bool{}
 	for _, m := range slices.Backward(all) {
-		id := lostID{number: m.number}
-		if m.tag.Keyed() {
-			id = lostID{tag: m.tag}
-		}
-		switch at, is := o.disowned.at[id]; {
+		switch at, is := o.disowned.at[m.lostID()]; {
 		case !is:
 		case m.tag.Keyed() && at.Term <= m.number.Term:
 			repeated[m.tag] = true

@@ -74,7 +74,10 @@ func (o *Outbox) late(now, due time.Duration) bool {
 }
 
 func (o *Outbox) unsure(m *message) bool {
-	return m.final != nil && (!o.log.Fresh(m.final.Key) || !m.final.Alias.None()) && !o.log.Reached(maillog.Confirmed, m.final.Key)
+	if m.final == nil || o.log.Reached(maillog.Confirmed, m.final.Key) {
+		return false
+	}
+	return !o.log.Fresh(m.final.Key) || !m.final.Alias.None() || m.verdict == letter.Unknown && !o.disowned.at[m.lostID()].None()
 }
 
 // Sent returns the state of a message.
