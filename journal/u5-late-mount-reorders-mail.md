@@ -8,12 +8,13 @@ a letter that had never left ended `unknown` (U6), and after two such boots a re
 **Cause.** The node took its absent disk for a lost one, and opened in doubt. Whatever it then shows or sends has passed the mail on that disk, and no later merge can undo that.
 
 **Fix.** A sign in the folder says that `data/` is on a mount of its own. If that is absent and the catch-up is in doubt, the node waits for the disk as it does for a silent friend.
+No friend knows of what was confirmed in a blackout. So the sign says that too, before such an answer is given, until friends have it all (RA1).
 
 **The two histories.** The disk is dead, or it is late. Opening keeps K2 in the first, and breaks B5, C2 and D5 in the second. So the node opens unattended whenever
-friends have all that was saved, and whenever an empty disk is mounted in the old one's place. It waits only where it would have had to say that history may be lost.
+friends have all that was saved, and whenever an empty disk is mounted in the old one's place. It waits only where the absent disk may have more than they do.
 
-**Cost.** A node whose separate data disk has died, and whose friends were full or lost disks too, stays closed until someone mounts a disk or deletes `data.mounted`.
+**Cost.** A node whose separate data disk has died, and whose friends were full, had been off or lost disks too, stays closed until someone mounts a disk or deletes `data.mounted`.
 
-**Considered.** Always waiting, which would end the unattended recovery from any dead data disk. A wait of some seconds, which helps only in a race at boot.
+**Considered.** Always waiting, which would end the unattended recovery from any dead data disk, and prevent nothing more. A wait of some seconds, which helps only in a race at boot.
 
-**Tests.** `internal/node/mounts_test.go`, and `TestANodeInDoubtWaitsForItsDiskUntilThatIsGivenUp` on real processes. The three scripts needed the node to open without its disk. With that step left free they hold.
+**Tests.** `internal/node/mounts_test.go`, and `TestANodeWaitsForADiskThatAloneHasMailUntilThatIsGivenUp` on real processes. The three scripts needed the node to open without its disk. With that step left free they hold.

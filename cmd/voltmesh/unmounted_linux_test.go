@@ -11,7 +11,7 @@ import (
 )
 
 // A link to another file system stands for the disk.
-func TestANodeInDoubtWaitsForItsDiskUntilThatIsGivenUp(t *testing.T) {
+func TestANodeWaitsForADiskThatAloneHasMailUntilThatIsGivenUp(t *testing.T) {
 	t.Parallel()
 	disk, err := os.MkdirTemp("/dev/shm", "voltmesh")
 	if err != nil {
@@ -49,8 +49,12 @@ func TestANodeInDoubtWaitsForItsDiskUntilThatIsGivenUp(t *testing.T) {
 
 	mount()
 	a.kill()
+	b.do("send", a.name, "in a blackout")
+	a.start()
+	eventually(t, "its copy to be noted", func() bool { return !folder.Uncopied(b.dir) })
+	a.kill()
+	b.do("send", a.name, "only on that disk")
 	b.kill()
-	check(t, os.RemoveAll(filepath.Join(a.dir, folder.DataDir)))
 	check(t, os.Remove(data))
 	a.start()
 	b.start()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
@@ -14,17 +15,45 @@ import (
 // mountPoll is the pace at which a node looks for a disk that is not mounted.
 const mountPoll = time.Second
 
+// A mountSign follows [folder.MountedFile]. That is only a help, so a failure to write it stops nothing.
+type mountSign struct {
+	sync.Mutex // before the daemon's
+	uncopied   bool
+}
+
 // folderSigns must be called before the store is opened, which removes some. It returns what adds them to an origin.
 func (d *daemon) folderSigns() func(disk.Origin) disk.Origin {
+	d.mount.Lock()
+	defer d.mount.Unlock()
 	dir := d.options.Dir
 	_, err := os.Stat(filepath.Join(dir, folder.RestoredFile))
-	unmounted := folder.Unmounted(dir)
-	if !unmounted {
-		folder.NoteMount(dir) // it is only a help
-	}
+	unmounted, uncopied := folder.Unmounted(dir), folder.Uncopied(dir)
+	d.mount.uncopied = uncopied
+	folder.NoteMount(dir, uncopied)
 	return func(origin disk.Origin) disk.Origin {
-		origin.Restored, origin.Unmounted = err == nil, unmounted
+		origin.Restored, origin.Unmounted, origin.Uncopied = err == nil, unmounted, unmounted && uncopied
 		return origin
+	}
+}
+
+// noteUncopied comes before an answer that rests on the node's disk alone.
+func (d *daemon) noteUncopied() {
+	d.mount.Lock()
+	defer d.mount.Unlock()
+	if !d.mount.uncopied {
+		d.mount.uncopied = true
+		folder.NoteMount(d.options.Dir, true)
+	}
+}
+
+// reviewUncopied ends that note once friends know of all.
+func (d *daemon) reviewUncopied() {
+	d.mount.Lock()
+	defer d.mount.Unlock()
+	still := true
+	if d.locked(func() { still = d.node == nil || d.node.Uncopied() }); d.mount.uncopied && !still {
+		d.mount.uncopied = false
+		folder.NoteMount(d.options.Dir, false)
 	}
 }
 
@@ -41,7 +70,7 @@ func (d *daemon) awaitMount(ctx context.Context) {
 			return
 		}
 		if status, err := d.Status(); err == nil && status.Node.Mail.CaughtUp {
-			folder.NoteMount(d.options.Dir)
+			folder.ForgetMount(d.options.Dir)
 			return
 		}
 	}

@@ -2,14 +2,14 @@ package folder
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
-// MountedFile says that data/ lay on a disk of its own when the node last served mail.
+// MountedFile says that data/ lay on a disk of its own when the node last served mail. It is empty, unless that
+// disk may have mail that was confirmed and that no friend knows of.
 const MountedFile = "data.mounted"
 
 // A mount is where a file lies. Its id tells bind mounts of one device apart, and is 0 if the system does not say.
@@ -34,15 +34,25 @@ func Unmounted(dir string) bool {
 	return err == nil && !apart(dir) && unix.Access(dir, unix.W_OK) == nil
 }
 
-// NoteMount has the sign say where data/ lies now.
-func NoteMount(dir string) error {
+// Uncopied reports whether the sign is not empty.
+func Uncopied(dir string) bool {
+	info, err := os.Stat(filepath.Join(dir, MountedFile))
+	return err == nil && info.Size() > 0
+}
+
+// NoteMount writes the sign, if data/ is on a disk of its own.
+func NoteMount(dir string, uncopied bool) error {
 	path := filepath.Join(dir, MountedFile)
-	_, err := os.Lstat(path)
-	switch missing := errors.Is(err, fs.ErrNotExist); {
-	case apart(dir) != missing:
+	switch _, err := os.Lstat(path); {
+	case !apart(dir) || err == nil && Uncopied(dir) == uncopied:
 		return nil
-	case missing:
-		return Save(path, "")
+	case uncopied:
+		return Save(path, "The disk of data/ may have mail that no friend knows of.\n")
 	}
-	return errors.Join(os.Remove(path), SyncDir(dir))
+	return Save(path, "")
+}
+
+// ForgetMount is for a node that does without that disk.
+func ForgetMount(dir string) error {
+	return errors.Join(os.Remove(filepath.Join(dir, MountedFile)), SyncDir(dir))
 }

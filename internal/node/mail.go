@@ -53,5 +53,8 @@ func (n *Node) GiveUp(now time.Duration, friend identity.Name) error {
 	return n.mail.GiveUp(now, friend)
 }
 
+// Uncopied reports whether something may have been confirmed of which no friend has a copy or a mark.
+func (n *Node) Uncopied() bool { return n.mail.Uncopied() }
+
 // Stopping comes before an orderly stop. The write that the next Advance begins, if any, should be waited for.
 func (n *Node) Stopping(now time.Duration) { n.mail.Stopping(now) }

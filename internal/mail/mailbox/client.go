@@ -129,6 +129,9 @@ func (b *Box) Outbox(now time.Duration, after string, limit int) ([]mail.Waiting
 	})
 }
 
+// Uncopied is [maillog.Log.Uncopied].
+func (b *Box) Uncopied() bool { return b.log.Uncopied() }
+
 // GiveUp lets a node that is behind do without a friend that it waits for.
 func (b *Box) GiveUp(now time.Duration, friend identity.Name) error {
 	b.wake()
