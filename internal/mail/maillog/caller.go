@@ -13,7 +13,8 @@ import (
 
 // Called takes what a member that is not in the settings says that it holds.
 func (l *Log) Called(now time.Duration, name identity.Name, held keeper.State) {
-	asked, retired := l.readList(held.Friends, func(Departure) {})
+	list, _ := l.signedMark(held.Friends)
+	asked, retired := l.readList(list, func(Departure) {})
 	if !slices.Contains(asked, name) || l.phase == cloned || l.catchUp != nil && l.catchUp.stage == agreed {
 		return
 	}
