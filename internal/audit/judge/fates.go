@@ -12,7 +12,26 @@ func (j *judge) senderErased(f *fate) record.Time {
 	if f.accepted == nil {
 		return never
 	}
-	return j.erased(f.From, f.accepted.Begun, f.accepted.Done, f.accepted.Copies-1, f.accepted.Copies > 1)
+	erased := j.erased(f.From, f.accepted.Begun, f.accepted.Done, f.accepted.Copies-1, f.accepted.Copies > 1)
+	for erased != never {
+		listed := j.listedAfter(f, erased)
+		if listed == never {
+			break
+		}
+		erased = j.erased(f.From, listed, listed, 0, false) // the copy was at another friend, so it takes a further loss
+	}
+	return erased
+}
+
+// listedAfter finds when its sender's outbox had a letter after a time, and before any repeat, or never.
+func (j *judge) listedAfter(f *fate, since record.Time) record.Time {
+	for _, o := range j.Outboxes {
+		if o.Node == f.From && o.Begun > since && slices.ContainsFunc(o.Waiting, func(s record.State) bool { return s.ID == f.accepted.ID }) &&
+			!slices.ContainsFunc(f.Calls, func(c record.Call) bool { return f.accepted.Done < c.Done && c.Begun <= o.At }) {
+			return o.At
+		}
+	}
+	return never
 }
 
 // entryErased reports whether a letter can have entered the inbox by a time, and been erased with it. Another node's

@@ -227,6 +227,8 @@ var plants = []struct {
 		s.send(1, 999).deliver(2).call(10, 202, "other")
 	}},
 	{outcomeComes, func(s script) { s.erasedAlone(20, "id0") }},
+	{outcomeInTime, func(s script) { s.survivor(60).state(160, "unconfirmed") }}, // the repeat gives it no new deadline
+	{outcomeComes, func(s script) { l := s.survivor(60); l.Letters[0].Calls = l.Letters[0].Calls[:1] }},
 	{outcomeInTime, func(s script) { s.erasedAlone(20, "id0").state(122.1, "expired") }},
 	{outcomeInTime, func(s script) { s.erasedAlone(9, "id0").deliver(101) }}, // it was due before the loss
 	{noEarlyFailure, func(s script) { s.erasedAlone(20, "id0").state(101, "expired") }},
@@ -286,6 +288,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.restart("b", 5, "wipe")
 			s.send(1, 9)
 		},
+		"not erased after all":            func(s script) { s.survivor(109).state(110, "unconfirmed") },
 		"erased, and offered again":       func(s script) { s.erasedAlone(999, "id0").deliver(130) },
 		"erased, and unconfirmed again":   func(s script) { s.erasedAlone(9, "id0").state(10, "unconfirmed").state(139, "expired") },
 		"expired waits for a friend":      func(s script) { s.parted(60).send(9, 9).state(18, "unconfirmed").state(90, "expired") },

@@ -198,3 +198,11 @@ func (s script) erasedAlone(deadline float64, id string) letter {
 	l.first().Copies = 1
 	return l.call(100, 202, id)
 }
+
+// survivor is like erasedAlone, but a's outbox has the letter at 40 s. So some friend had it after all.
+func (s script) survivor(deadline float64) letter {
+	s.cut("b", "c", 0, 199)
+	l := s.erasedAlone(deadline, "id0")
+	l.outbox(40, "pending")
+	return l
+}
