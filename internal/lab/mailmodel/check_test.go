@@ -10,16 +10,16 @@ import (
 func TestAQuickSlice(t *testing.T) {
 	const small = `own-disk-first|read-when-safe|receipt-when-safe|name-previous|remember-ids|ask-every-friend|new-era-in-doubt|friend-admits-loss|` +
 		`refusal-everywhere|cursor-is-sign|list-twin-once|keep-last|keep-ack|answer-is-younger|refusal-names-era|token-for-mark|miss-safe-mark|receipt-when-copied|` +
-		`show-refusal|drop-when-replaced|replaced-counts-again`
+		`show-refusal|drop-when-replaced|replaced-counts-again|wait-in-doubt|keep-unseen|position-names-term`
 	for _, c := range []struct {
 		name, pattern string
 		restore       bool
 		runs          int
 	}{
-		{"systems hold", `ok/(dst-and-friend-acks|fork-both-ends|fork-dst-src-restarts|ask|ask-twice|marks|doubt|doubt-fork|no-room|returns|ask-and-restarts)`, false, 11},
+		{"systems hold", `ok/(dst-and-friend-acks|fork-both-ends|fork-dst-src-restarts|ask|ask-twice|marks|doubt|doubt-fork|no-room|returns|ask-and-restarts|late|late-src|late-untold)`, false, 14},
 		{"random runs hold", `random/built-.*`, false, 8},
-		{"each rule is needed", `without/(` + small + `|no-holes-in-fork|hole-from-floor|miss-kept|erase-given-up)`, false, 25},
-		{"the rule alone was the cause", `without/(` + small + `)`, true, 21},
+		{"each rule is needed", `without/(` + small + `|no-holes-in-fork|hole-from-floor|miss-kept|erase-given-up)`, false, 28},
+		{"the rule alone was the cause", `without/(` + small + `)`, true, 24},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand)`, false, 4},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -37,10 +37,16 @@ func (m *model) join(i int, e *end, t *term, newest uint8) {
 			if t.own.has(b) && !m.without(listTwinOnce) {
 				t.hidden |= 1 << b
 			}
-		} else if last := m.last(s, records&other); last != none && m.atMost(s, l, last) && !m.without(dropPassed) {
+		} else if last := m.last(s, records&other); last != none && m.atMost(s, l, last) && !m.without(dropPassed) && m.ruledOn(s, records&other, l) {
 			t.hidden |= 1 << b
 		}
 	}
+}
+
+// ruledOn reports whether those records have refused a letter, or may have had a verdict on it.
+func (m *model) ruledOn(s *state, in set, l uint8) bool {
+	_, refused := s.ends[dst].find(in, opRefuse, l)
+	return refused || m.deleted(s, in, l) || m.without(keepOverdue)
 }
 
 // twin reports whether those batches of the destination took a letter with the same id.
@@ -107,6 +113,8 @@ type reader struct {
 	branch uint8 // where it was in the node's own branch at the join, plus 1
 	joined bool  // the cursor was given out after the join
 
+	trail [maxTerms]uint8 // in late runs: at, for each term
+
 	// The judge's.
 	seen    uint8 // ids
 	highest uint8 // letter, plus 1
@@ -117,6 +125,10 @@ func (m *model) read() {
 	s := m.from
 	e, r := &s.ends[dst], s.reader
 	if !m.cursor || e.phase != open {
+		return
+	}
+	if m.late {
+		m.readLate()
 		return
 	}
 	if b := r.at - 1; r.at != 0 && !e.log.has(b) && e.rank(e.batches[b].term) >= e.rank(e.term) && !m.without(cursorIsSign) {

@@ -10,6 +10,7 @@ const (
 	readerTwice    = "a reader with a cursor is shown a message twice"
 	readerOrder    = "a reader with a cursor is shown a letter after a later one"
 	readerSkips    = "a reader with a cursor is never shown a delivered letter"
+	readerHidden   = "a cursor has passed an entry that its reader was never shown"
 	lostData       = "a confirmed batch is dropped although a copy survives"
 	silentLoss     = "a confirmed batch is gone, and the era is unchanged"
 	ackUndone      = "acknowledged mail is shown again"
@@ -30,7 +31,9 @@ func (m *model) breaks(promise string) {
 func (m *model) judge(s *state) {
 	for i := range s.ends {
 		if e := &s.ends[i]; e.phase == open {
-			e.confirmed |= m.safe(i, e)
+			if e.confirmed |= m.safe(i, e); m.late {
+				e.confirmedOnce |= e.confirmed
+			}
 			for f := range m.friendsOf(i, e) {
 				if fr := &e.friends[f]; m.unnoticed && !fr.removed && !fr.unasked && e.ahead(fr) {
 					m.breaks(falseClone)

@@ -114,7 +114,7 @@ func (m *model) retire(s *state) {
 	}
 	for i := range s.ends {
 		e := &s.ends[i]
-		if e.retired || e.phase != open || e.secret || e.losses < m.ends[i].losses && m.lossesLeft(s) > 0 {
+		if e.retired || e.phase != open || e.secret || e.disk.away || e.losses < m.ends[i].losses && m.lossesLeft(s) > 0 {
 			continue
 		}
 		all := friend{marks: 1<<e.nBatches - 1}
@@ -180,7 +180,7 @@ func (m *model) faults(i int) {
 	if !m.mayLose(m.from) {
 		return
 	}
-	if e.losses < limit.losses {
+	if e.losses < limit.losses && !m.late {
 		// Where the one loss may go unnoticed, the other kinds are left to other runs.
 		others := !m.unnoticed || !m.secret || m.disks > 1
 		if others {
@@ -325,6 +325,9 @@ func (m *model) keep(i int) {
 				m.finish("has no room, and syncs only that it is safe: batch", i, f, b, false)
 			}
 			if m.withheld(e, b) && !(e.phase == behind && wanted.has(b)) {
+				continue
+			}
+			if m.late && !(e.phase == open && e.log.has(b)) && !wanted.has(b) { // as with tokens
 				continue
 			}
 			awaited := refusals.has(b) && (fr.acked|fr.marked)&refusals == 0
@@ -522,7 +525,7 @@ func (m *model) choose(i int, e *end) (c choice) {
 			c.inert |= 1 << b
 		}
 	}
-	c.kept |= e.replaced(c.kept & found &^ c.inert)
+	c.kept |= e.replaced(c.kept&found&^c.inert) | m.unseen(e, found, c.newest)
 	return c
 }
 
@@ -612,7 +615,7 @@ func (m *model) ask(i int, e *end) {
 	}
 	c := m.choose(i, e)
 	copied := m.atFriends(i, e).covers(c.kept&^e.replaced(c.kept&^c.inert)) || m.without(copyBeforeTerm)
-	if !copied && !m.noRoom {
+	if !copied && !m.noRoom || m.awaitsDisk(e, c.doubt) {
 		return
 	}
 	n := &m.begin().ends[i]
@@ -628,6 +631,7 @@ func (m *model) ask(i int, e *end) {
 	if c.doubt && !m.without(newEraInDoubt) {
 		n.terms[t].era = t
 	}
+	m.noteSeen(e, &n.terms[t], e.found|e.log, c.newest)
 	for f := range m.friendsOf(i, n) {
 		nf := &n.friends[f]
 		if nf.waived && m.returns {

@@ -405,11 +405,11 @@ func (m *model) destination() {
 		if s.letters[l].sent&inTurn != 0 && (above || m.without(risingNumbers)) {
 			m.writeVerdict(opTake, "takes letter", l, inTurn&body != 0)
 		}
-		if s.letters[l].cancels&(1<<era) != 0 {
+		if s.letters[l].cancels&(1<<era) != 0 && !m.noCancel {
 			// Only a rollback that went unnoticed, or lost history, excuses a letter that can do nothing but fail.
 			excused := s.ends[src].fooled || s.ends[src].forgot || e.fooled || e.forgot
 			// So does a deadline, even if the sender has lost its record of that, or of giving the letter up.
-			excused = excused || m.lapses || m.asks && s.ends[src].losses > 0 && era != 0
+			excused = excused || m.late && s.ends[src].losses > 0 || m.lapses || m.asks && s.ends[src].losses > 0 && era != 0
 			if due := excused && sending && named == era && (body == 0 || !above); due || !m.patient || m.oneCancel && !e.hasRefused() {
 				m.writeVerdict(opRefuse, "gets a cancel, and refuses letter", l, due)
 			}

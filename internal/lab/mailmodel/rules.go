@@ -75,6 +75,11 @@ const (
 	passedElsewhere
 	dropWhenReplaced
 	replacedCountsAgain
+	keepOverdue
+	waitInDoubt
+	keepUnseen
+	positionNamesTerm
+	lostTermHadNothing
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
@@ -92,6 +97,7 @@ type run struct {
 	crowded    bool  // other disks may be lost while a rollback is unnoticed
 	stops      bool  // even a destination with one friend or none may answer `stopped`
 	patient    bool  // no deadline passes unless the letter can do nothing else, which saves states
+	noCancel   bool  // no cancel arrives, so no progress can be checked
 	oneCancel  bool  // patient, but for one refusal
 	cursor     bool  // a reader keeps a cursor
 	trims      uint8 // the most times that the destination trims its log
@@ -104,6 +110,8 @@ type run struct {
 	anyDoubt   bool  // a node that catches up may be in doubt for no reason
 	noRoom     bool  // a friend may sync only that a batch counts as safe
 	returns    bool  // a friend that was given up stays on the list, and may come back with all that it held
+	late       bool  // the node's disk is not lost, but mounted late
+	waits      bool  // and it can tell
 	earlyDeath bool  // a record is dead once what kills it is written, and only verdicts hold the settled number
 
 	unnoticed  bool // a node may open on an old disk that nobody in reach exposed
@@ -112,11 +120,14 @@ type run struct {
 	removed    rule
 	walks      int      // if not 0, so many random runs stand in for the search
 	only       []string // the promises to check, if not all
+	except     []string // the promises not to check
 	fails      bool     // a counterexample is expected
 }
 
-func (r *run) without(x rule) bool        { return r.removed == x }
-func (r *run) checks(promise string) bool { return r.only == nil || slices.Contains(r.only, promise) }
+func (r *run) without(x rule) bool { return r.removed == x }
+func (r *run) checks(promise string) bool {
+	return (r.only == nil || slices.Contains(r.only, promise)) && !slices.Contains(r.except, promise)
+}
 
 func system(name string, sender, destination side, disks, messages uint8, options ...func(*run)) run {
 	r := run{name: name, ends: [2]side{sender, destination}, disks: disks, messages: messages}
@@ -140,6 +151,9 @@ func patient(r *run)    { r.patient = true }
 func crowded(r *run)    { r.crowded = true }
 func stops(r *run)      { r.stops = true }
 func oneCancel(r *run)  { r.patient, r.oneCancel = true, true }
+func noCancel(r *run)   { r.noCancel = true }
+func late(r *run)       { r.late = true }
+func waits(r *run)      { r.late, r.waits = true, true }
 func asks(r *run)       { r.asks = true }
 func lapses(r *run)     { r.asks, r.lapses = true, true }
 func forgets(r *run)    { r.forgets, r.earlyDeath, r.stops = true, true, true }
@@ -151,10 +165,11 @@ func noRoom(r *run)     { r.noRoom = true }
 func returns(r *run)    { r.returns = true }
 func fails(r *run)      { r.fails = true }
 
-func trims(n uint8) func(*run)           { return func(r *run) { r.trims = n } }
-func walks(n int) func(*run)             { return func(r *run) { r.walks = n } }
-func without(x rule) func(*run)          { return func(r *run) { r.removed, r.fails = x, true } }
-func only(promises ...string) func(*run) { return func(r *run) { r.only = promises } }
+func trims(n uint8) func(*run)              { return func(r *run) { r.trims = n } }
+func walks(n int) func(*run)                { return func(r *run) { r.walks = n } }
+func without(x rule) func(*run)             { return func(r *run) { r.removed, r.fails = x, true } }
+func only(promises ...string) func(*run)    { return func(r *run) { r.only = promises } }
+func besides(promises ...string) func(*run) { return func(r *run) { r.except = promises } }
 
 // outward is the promises that a client could see broken.
 var outward = only(twice, outOfOrder, falseExpired, falseDelivered, deliveredGone, readerTwice, readerOrder, readerSkips, lostData, ackUndone, resultUndone, stuckWithOne, stuckWithAll)

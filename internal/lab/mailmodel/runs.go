@@ -91,6 +91,14 @@ var runs = []run{
 	system("ok/returns", sound, side{2, 1, 1, 1}, 2, 1, returns),
 	system("ok/returns-twice", sound, side{2, 1, 2, 1}, 3, 1, returns, patient),
 
+	// A disk that is mounted late. A node that opens in doubt without it cannot keep the order.
+	system("ok/late", sound, side{1, 0, 1, 0}, 1, 2, waits, noRoom, cursor, patient),
+	system("ok/late-twice", sound, side{1, 0, 2, 0}, 2, 2, waits, noRoom, cursor, patient),
+	system("ok/late-src", side{1, 0, 1, 0}, sound, 1, 2, waits, noRoom, patient),
+	system("ok/late-untold", sound, side{1, 0, 1, 0}, 1, 2, late, noRoom, cursor, patient, only(readerHidden, readerTwice, lostData)),
+	system("ok/late-untold-twice", sound, side{1, 0, 2, 0}, 2, 2, late, noRoom, cursor, patient, only(readerHidden, lostData)),
+	system("ok/late-untold-and-friend", sound, side{1, 0, 1, 1}, 2, 2, late, amnesia, cursor, patient, only(readerHidden)),
+
 	// These need --bits 31.
 	system("deep/fork-dst-3-letters", sound, side{2, 0, 1, 0}, 1, 3, unnoticed, cursor, oneCancel),
 	system("deep/fork-src-3-letters", side{1, 0, 1, 0}, sound, 1, 3, unnoticed, stops, oneCancel),
@@ -122,7 +130,8 @@ var runs = []run{
 	system("random/built-trim", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, acks, cursor, secret, trims(3), walks(100000)),
 	system("random/built-no-room", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, noRoom, returns, acks, cursor, secret, trims(2), walks(100000)),
 	system("random/built-forgets", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, lapses, forgets, acks, cursor, secret, walks(100000)),
-	system("random/built-forgets-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, lapses, forgets, unnoticed, cursor, acks, walks(100000)),
+	system("random/built-forgets-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, forgets, unnoticed, cursor, acks, walks(100000)),
+	system("random/overdue-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, lapses, forgets, unnoticed, cursor, acks, walks(100000), besides(outOfOrder, readerOrder, deliveredGone, readerSkips)),
 	system("random/built-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, unnoticed, cursor, acks, trims(1), walks(100000)),
 
 	system("without/own-disk-first", sound, side{2, 1, 0, 0}, 0, 1, without(ownDiskFirst), outward),
@@ -169,6 +178,7 @@ var runs = []run{
 	system("without/cursor-is-sign", sound, side{2, 0, 1, 0}, 1, 1, unnoticed, cursor, without(cursorIsSign), outward),
 	system("without/list-twin-once", sound, side{2, 0, 1, 0}, 1, 1, unnoticed, cursor, without(listTwinOnce), only(readerTwice)),
 	system("without/drop-passed", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, cursor, without(dropPassed), only(readerOrder)),
+	system("without/keep-overdue", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, lapses, noCancel, without(keepOverdue), only(deliveredGone)),
 	system("without/cursor-keeps-branch", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, cursor, patient, without(cursorKeepsBranch), outward),
 	system("without/cancel-lost-branch", side{1, 0, 1, 0}, sound, 1, 2, unnoticed, without(cancelLostBranch), outward),
 
@@ -197,6 +207,10 @@ var runs = []run{
 	system("without/replaced-counts-again", sound, side{1, 0, 2, 0}, 2, 1, noRoom, earlyDeath, patient, trims(1), without(replacedCountsAgain), only(deliveredGone)),
 	system("without/safe-hole-in-fork", side{1, 0, 1, 0}, sound, 1, 3, noRoom, unnoticed, patient, without(safeHoleInFork), only(lostData)),
 	system("without/erase-given-up", sound, side{2, 1, 1, 1}, 2, 1, returns, without(eraseGivenUp), outward),
+	system("without/wait-in-doubt", sound, side{1, 0, 1, 0}, 1, 2, waits, noRoom, cursor, patient, without(waitInDoubt), only(readerOrder)),
+	system("without/keep-unseen", sound, side{1, 0, 1, 0}, 1, 1, late, noRoom, patient, without(keepUnseen), only(lostData)),
+	system("without/position-names-term", sound, side{1, 0, 1, 0}, 1, 2, late, noRoom, cursor, patient, without(positionNamesTerm), only(readerHidden)),
+	system("without/lost-term-had-nothing", sound, side{1, 0, 1, 2}, 3, 2, late, amnesia, cursor, patient, without(lostTermHadNothing), only(readerHidden)),
 	system("without/mark-everywhere", sound, side{2, 0, 1, 0}, 1, 1, marksOnly, unnoticed, without(refusalEverywhere), outward),
 	system("without/token-for-mark", sound, side{2, 0, 1, 0}, 1, 1, marksOnly, unnoticed, without(tokenForBatch), outward),
 
@@ -206,6 +220,9 @@ var runs = []run{
 	system("limit/fork-and-friend", sound, side{2, 0, 1, 1}, 2, 1, unnoticed, crowded, only(falseExpired), fails),
 	system("limit/fork-in-doubt", sound, side{2, 0, 1, 1}, 2, 2, unnoticed, crowded, patient, only(deliveredGone), fails),
 	system("limit/fork-and-no-room", sound, side{2, 0, 1, 0}, 1, 1, noRoom, unnoticed, cursor, only(readerTwice), fails),
+	system("limit/fork-and-overdue", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, lapses, noCancel, cursor, only(readerOrder), fails),
+	system("limit/fork-and-late-packet", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, lapses, patient, only(deliveredGone), fails),
+	system("limit/late-untold-twice", sound, side{1, 0, 2, 0}, 2, 1, late, noRoom, cursor, patient, only(readerTwice), fails),
 	system("limit/amnesia-doubles", sound, side{1, 0, 2, 1}, 3, 1, amnesia, only(twice), fails),
 	system("limit/strict-waits", sound, side{2, 1, 0, 0}, 0, 1, strict, fails),
 	system("limit/boot-eras-strand", sound, side{2, 1, 0, 0}, 0, 1, bindToBoot, fails),

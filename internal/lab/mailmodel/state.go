@@ -1,7 +1,7 @@
 // Package mailmodel checks the design in docs/mail.md by visiting every state of a small system.
 //
 // state.go has the state, log.go the rules for logs, friends and catching up, mail.go those for letters,
-// era.go those for asking first, fork.go those for two branches and for cursors, trim.go those for trimming,
+// era.go those for asking first, fork.go those for two branches and for cursors, trim.go those for trimming, late.go those for a disk that is mounted late,
 // judge.go the promises, rules.go what a run can vary, runs.go the systems that are checked, and search.go the search.
 //
 // The network is not a queue. Whatever was ever sent may arrive at any later time, any number of times, or never.
@@ -66,7 +66,8 @@ type term struct {
 	inert set // of those, the trims that lay past a hole, and so replace nothing
 
 	waivers uint8 // one bit for each term that gave a friend up, among it and those that it descends from
-	_       uint8
+	follows uint8 // in late runs, one bit for each term that it descends from
+	seen    set   // and the batches that a catch-up has ruled on
 
 	// After a fork.
 	own, lost set // the branch that was on the node's disk, and the other one
@@ -121,6 +122,7 @@ type end struct {
 
 	log  set // on its own disk
 	term uint8
+	disk absentDisk
 
 	phase    phase
 	found    set
@@ -138,14 +140,15 @@ type end struct {
 	eras                          uint8 // one bit for each era that it has published
 
 	// The judge's.
-	confirmed set
-	owed      set  // confirmed batches on the old disk that it came back with
-	recovered bool // it has caught up before
-	witness   bool // it has kept its own disk since
-	secret    bool // its disk is old, and it does not know
-	fooled    bool // it has at some time opened on such a disk
-	doubted   bool // it has been in doubt for no reason
-	forgot    bool // every copy of something confirmed is gone
+	confirmed     set
+	confirmedOnce set  // in late runs
+	owed          set  // confirmed batches on the old disk that it came back with
+	recovered     bool // it has caught up before
+	witness       bool // it has kept its own disk since
+	secret        bool // its disk is old, and it does not know
+	fooled        bool // it has at some time opened on such a disk
+	doubted       bool // it has been in doubt for no reason
+	forgot        bool // every copy of something confirmed is gone
 }
 
 type letter struct {
@@ -236,6 +239,7 @@ func (m *model) steps(s *state) {
 	m.from = s
 	for i := range s.ends {
 		m.faults(i)
+		m.moveDisk(i)
 		m.keep(i)
 		m.catchUp(i)
 	}

@@ -1,0 +1,100 @@
+package mailmodel
+
+// In late runs a node starts without its disk, and gets that back at any later time. It then loses what it has written meanwhile.
+
+// An absentDisk is a node's log and term as it left them.
+type absentDisk struct {
+	log  set
+	term uint8
+	away bool
+}
+
+func (m *model) moveDisk(i int) {
+	switch e := &m.from.ends[i]; {
+	case !m.late:
+	case e.disk.away:
+		n := &m.begin().ends[i]
+		n.log, n.term, n.owed, n.disk = e.disk.log, e.disk.term, e.disk.log&e.confirmedOnce, absentDisk{}
+		m.boot(i, true)
+		m.finish("has its disk mounted", i, -1, nothing, m.waits)
+	case e.losses < m.ends[i].losses && m.mayLose(m.from):
+		n := &m.begin().ends[i]
+		n.losses++
+		n.log, n.term, n.owed, n.disk = 0, 0, 0, absentDisk{e.log, e.term, true}
+		m.boot(i, true)
+		m.finish("starts without its disk", i, -1, nothing, false)
+	}
+}
+
+// awaitsDisk is for a node that can tell that its disk is absent.
+func (m *model) awaitsDisk(e *end, doubt bool) bool {
+	return m.waits && e.disk.away && doubt && !m.without(waitInDoubt)
+}
+
+// unseen returns those of the found batches on which no catch-up has ruled. Verdicts among them are kept only if they were safe.
+func (m *model) unseen(e *end, found set, newest uint8) (late set) {
+	for b := range e.nBatches {
+		x, t := &e.batches[b], &e.terms[newest]
+		unsafe := (x.op == opTake || x.op == opRefuse) && e.rank(t.era) <= e.rank(x.term) && !e.found.has(b)
+		if m.late && found.has(b) && x.term != newest && !t.seen.has(b) && !unsafe && !m.without(keepUnseen) {
+			late |= 1 << b
+		}
+	}
+	return late
+}
+
+// noteSeen completes a term that follows the newest.
+func (m *model) noteSeen(e *end, t *term, found set, newest uint8) {
+	if m.late {
+		t.seen, t.follows = t.seen&^e.terms[newest].kept|found, t.follows|1<<newest
+	}
+}
+
+// had reports whether the log is known to have had a batch in that term.
+func (m *model) had(e *end, in, b uint8) bool {
+	known := in == e.term || e.terms[e.term].follows&(1<<in) != 0 || m.without(lostTermHadNothing)
+	switch {
+	case m.without(positionNamesTerm), e.batches[b].term == in:
+		return true
+	case !known:
+		return false
+	}
+	return e.terms[in].kept.has(b) || e.terms[e.term].follows&(1<<in) == 0
+}
+
+// readLate is read for a reader with a position in each term. Its acknowledgement frees just what it would skip.
+func (m *model) readLate() {
+	s := m.from
+	e, r := &s.ends[dst], s.reader
+	listed := m.listed(s)
+	unread := listed
+	for t, at := range r.trail {
+		for b := range e.nBatches {
+			if at != 0 && e.place(b) <= e.place(at-1) && m.had(e, uint8(t), b) {
+				unread &^= 1 << b
+			}
+		}
+	}
+	n := m.begin()
+	for b := range e.nBatches {
+		if (listed &^ unread).has(b) && r.seen&(1<<e.batches[b].letter) == 0 {
+			m.breaks(readerHidden)
+			m.finish("hides from the reader letter", dst, -1, e.batches[b].letter, false)
+			return
+		}
+	}
+	if unread == 0 {
+		return
+	}
+	b := e.first(unread)
+	l := e.batches[b].letter
+	if r.seen&(1<<l) != 0 {
+		m.breaks(readerTwice)
+	}
+	if l+1 < r.highest {
+		m.breaks(readerOrder)
+	}
+	r.trail[e.term], r.highest, r.seen = b+1, max(r.highest, l+1), r.seen|1<<l
+	n.reader = r
+	m.finish("shows the reader letter", dst, -1, l, false)
+}
