@@ -12,4 +12,4 @@ On real processes 17 MB of short letters came back in 1.4 s, where the tester sa
 
 **Cost.** An answer has the keeper's floor.
 
-**Still open.** A closed log drops nothing, so an old `data/` takes room beside what is fetched. Emptying it helps. `TestACatchUpFitsBesideTheOldMailOnItsDisk` is expected to fail.
+**An old `data/` took room beside what was fetched,** since a closed log dropped nothing. If room is short, it now drops its oldest batches (`maillog/obsolete.go`). Every friend must have answered with no doubt, the batches must have been Safe and lie below a friend's floor, and friends must list all the rest. Tests: `internal/node/old_disks_test.go`. In doubt the old mail may be all that is left, so it stays, and the node waits for room.

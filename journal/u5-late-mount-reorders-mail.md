@@ -18,3 +18,6 @@ friends have all that was saved, and whenever an empty disk is mounted in the ol
 **Considered.** Always waiting, which would end the unattended recovery from any dead data disk, and prevent nothing more. A wait of some seconds, which helps only in a race at boot.
 
 **Tests.** `internal/node/mounts_test.go`, and `TestANodeWaitsForADiskThatAloneHasMailUntilThatIsGivenUp` on real processes. The three scripts needed the node to open without its disk. With that step left free they hold.
+
+**Still open.** The owner gives the disk up or moves `data/` by hand, and it comes back. The node has begun an era by then, so it takes an older letter to have left (`mayHaveLeft`).
+It would have to know that the disk is the latest of its term, and no older copy. `TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown` is expected to fail.

@@ -148,7 +148,7 @@ func TestALateMountKeepsTheOrderOfMailThatNobodyHasRead(t *testing.T) {
 }
 
 func TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown(t *testing.T) {
-	knownissue.Expect(t, "A disk that is mounted late can make unsent mail unknown")
+	knownissue.Expect(t, "A data disk that comes back after the node has run without it can give wrong answers")
 	w := twoTowns(t, 1, 1, 10_000)
 	w.onlyShortLettersFit("home", "h1")
 	w.Kill("clinic")

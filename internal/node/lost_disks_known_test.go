@@ -169,17 +169,6 @@ func TestARestoredNodeWaitsForANewerFriendThatIsAway(t *testing.T) {
 	}
 }
 
-func TestACatchUpFitsBesideTheOldMailOnItsDisk(t *testing.T) {
-	knownissue.Expect(t, "A catch-up may not fit beside an old copy of the mail")
-	w := twoTowns(t, 1, 1, 1_000_000)
-	old, live := labels("old", 1, 100), labels("live", 1, 100)
-	w.become(resumption, "delivered", w.write(mail.MaxBody, old...)...)
-	w.Snapshot("clinic")
-	w.reads(resumption, old...)
-	w.become(resumption, "delivered", w.write(mail.MaxBody, live...)...)
-	w.lose("clinic", w.Rollback, func(name identity.Name) { w.Disk(name).SetFree(20 * mail.MaxBody) })
-}
-
 func TestAFriendThatDroppedTheNodeAndThenLostItsDiskCastsNoDoubt(t *testing.T) {
 	knownissue.Expect(t, "A former friend that has lost a disk too makes mail under way unknown")
 	w := threeFriends(t)

@@ -97,3 +97,17 @@ func TestALetterThatWasCalledUnknownIsNotSentWhenItTurnsUp(t *testing.T) {
 	w.become(0, "unknown", ids[0], ids[1], ids[3])
 	w.reads(resumption, "unasked", "repeated")
 }
+
+func TestALetterThatTurnsUpAfterTheClockWasLostIsNotSentPastItsDeadline(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("clinic")
+	w.Run(time.Hour)
+	id := w.accept(due("clinic", "m1", 20*time.Second)).ID
+	w.Kill("h1")
+	w.lose("home", w.Wipe, func(identity.Name) { w.Unmount("h1"); w.Start("h1") })
+	w.accept(labelled("nobody", "we are back", 0))
+	w.restart("h1", w.Rollback)
+	w.Run(resumption)
+	w.become(0, "unconfirmed", id)
+}

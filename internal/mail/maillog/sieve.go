@@ -11,11 +11,12 @@ import (
 // A sieve keeps a catch-up from filling a small disk with batches that trims have replaced. A friend that was away
 // still holds those, and nothing that is fetched can be dropped until the log is open.
 type sieve struct {
-	floor   mark.Mark // the highest that a friend was told; it is only a hint
-	weighed bool      // since the last answer
-	tight   bool      // all that friends hold might not fit
-	waited  bool      // at the last call of postpone
-	skipped mark.Set  // not to be fetched
+	floor    mark.Mark // the highest that a friend was told; it is only a hint
+	weighed  bool      // since the last answer
+	tight    bool      // all that friends hold might not fit
+	examined bool      // since the last answer; see makeRoom
+	waited   bool      // at the last call of postpone
+	skipped  mark.Set  // not to be fetched
 }
 
 // unwanted returns what need not be fetched.
