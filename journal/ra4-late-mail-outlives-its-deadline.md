@@ -6,10 +6,10 @@
 
 **Cause.** A catch-up that finds no batch starts the log's clock at 0. The times in what turned up later were readings of the old clock.
 
-**Fix.** A node now waits for its own disk in that case. If the mail comes from a friend's, a late batch is compared with the last of the log by clock and time of day. If the clock has lost time between them, its waiting letters are cancelled.
+**Fix.** A node now waits for its own disk in that case. If the mail comes from a friend's, a late batch is compared with the last of the log by clock and time of day. What the clock has lost between them is taken off the deadlines of its letters, and added to the ages of its entries.
+
+**Tried.** Cancelling such letters. The clock often loses some seconds that way, and four tests showed letters fail that had an hour to go.
 
 **Test.** `TestALetterThatTurnsUpAfterTheClockWasLostIsNotSentPastItsDeadline`.
 
-**Cost.** Such a letter fails before its deadline. To convert its times, every record would have to be rewritten, and the young clock has no readings that early.
-
-**Not changed.** The ages of such entries, and the deadline of such an alert, still go by the new clock.
+**Not changed.** The deadline of such an alert still goes by the new clock. A letter that is older than the new clock shows that clock's age.

@@ -104,10 +104,18 @@ func TestALetterThatTurnsUpAfterTheClockWasLostIsNotSentPastItsDeadline(t *testi
 	w.Kill("clinic")
 	w.Run(time.Hour)
 	id := w.accept(due("clinic", "m1", 20*time.Second)).ID
+	later := w.accept(due("clinic", "m2", 5*time.Minute)).ID
 	w.Kill("h1")
 	w.lose("home", w.Wipe, func(identity.Name) { w.Unmount("h1"); w.Start("h1") })
 	w.accept(labelled("nobody", "we are back", 0))
 	w.restart("h1", w.Rollback)
 	w.Run(resumption)
 	w.become(0, "unconfirmed", id)
+	for range 10 { // so that the log is trimmed
+		w.try("home", labelled("h1", "churn", mail.MaxBody))
+		w.Run(time.Second)
+	}
+	w.lose("home")
+	w.become(0, "pending", later)
+	w.become(5*time.Minute, "unconfirmed", later)
 }

@@ -17,7 +17,6 @@ func (o *Outbox) passedUnsent(m *message) bool {
 }
 
 // cancelUnplaced keeps the order too. A letter that turned up late may have been offered after one with a higher number.
-// It also cancels one whose deadline can no longer be told.
 func (o *Outbox) cancelUnplaced(now time.Duration, all []*message) {
 	next := map[*destination]mark.Term{} // of the nearest later letter that may still arrive
 	for _, m := range slices.Backward(all) {
@@ -25,7 +24,7 @@ func (o *Outbox) cancelUnplaced(now time.Duration, all []*message) {
 			continue
 		}
 		keptIn, unplaced := o.log.Late(m.number)
-		if later := next[m.to]; m.pending() && (unplaced && m.number.Term < later && later < keptIn || m.home.Untimed()) {
+		if later := next[m.to]; unplaced && m.number.Term < later && later < keptIn && m.pending() {
 			o.lapse(now, m)
 		} else if keptIn == 0 && m.pending() {
 			next[m.to] = m.number.Term
