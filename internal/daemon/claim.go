@@ -24,31 +24,10 @@ func keepClaim(ctx context.Context, dir string, reload chan<- os.Signal) {
 		if claim, err := folder.ClaimAgain(dir); err == nil {
 			held.Close()
 			held = claim
-			pass(reload, syscall.SIGHUP)
-		}
-	}
-}
-
-// pass drops a signal if one is waiting already.
-func pass(to chan<- os.Signal, signal os.Signal) {
-	select {
-	case to <- signal:
-	default:
-	}
-}
-
-// mergeReloads returns a channel that has the given signals until ctx ends, and takes others too.
-func mergeReloads(ctx context.Context, signals <-chan os.Signal) chan os.Signal {
-	merged := make(chan os.Signal, 1)
-	go func() {
-		for {
 			select {
-			case <-ctx.Done():
-				return
-			case signal := <-signals:
-				pass(merged, signal)
+			case reload <- syscall.SIGHUP:
+			default: // one is waiting already
 			}
 		}
-	}()
-	return merged
+	}
 }

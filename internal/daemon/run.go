@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log"
+	"os"
 	"time"
 
 	"harborline.example/voltmesh/internal/folder"
@@ -46,8 +47,9 @@ func runBoots(ctx context.Context, options Options, logger *log.Logger) error {
 		return err
 	}
 	defer claim.Close()
-	reload := mergeReloads(ctx, options.Reload)
-	options.Reload = reload
+	if options.Reload == nil {
+		options.Reload = make(chan os.Signal, 1)
+	}
 	d := &daemon{options: options, settings: settings, log: logger, released: make(chan struct{})}
 	close(d.released)
 	d.friends.set(settings.Friends)
@@ -63,7 +65,7 @@ func runBoots(ctx context.Context, options Options, logger *log.Logger) error {
 			return err
 		}
 		if logger.Printf("%v; starting again", err); !d.again {
-			go keepClaim(ctx, options.Dir, reload)
+			go keepClaim(ctx, options.Dir, options.Reload)
 		}
 		select {
 		case <-ctx.Done():
