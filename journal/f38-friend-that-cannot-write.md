@@ -10,6 +10,17 @@
 
 **Undone (Y1).** At first a read-only keeper took safe marks in memory too, and all six scripts held. The tester `t-fix-copies` then showed a double and a false `expired`: a letter is read, its node loses its disk, and a reboot mends the friend and forgets the mark. A friend that was rebooted is the same whether or not it had such a mark, and to doubt after every reboot would make mail `unknown` in every blackout. A wrong answer is worse than a wait, so that part is gone.
 
-**Still open.** While none of a node's friends can write at all, it can read no new mail. `read_only_friend_stops_mail` and the read-only case of `full_hub_stops_its_friends_mail` fail, and so does one case of `TestAFriendThatCannotWriteStopsNothing`, as expected. A way that is left is to let the sender sync a note before an entry is shown, as in kb19-kb6-only-a-mark.md.
+**The sender as the witness.** A node whose friends all say that they can store nothing gives a blank receipt in each answer. The sender stores it with the letter's era, before the letter leaves, and every copy shows it.
+Only such letters are taken, and they are safe with no friend. After a lost disk the receipt shows that the letter may have been read, so it is taken again under its old key, or is `unknown`.
+This costs no further round trip, but for the letters that were on their way as the fault began. Senders on 843aa44 still wait.
 
-**Tests.** That test's other cases, `TestNoLetterIsReadOnAMarkThatARestartCanHide`, `TestAKeeperWhoseWriteHangsAnswersAndTakesNoSafeMark`, `TestAFriendThatTakesBatchesAndSyncsNoneFallsSilent`.
+`search --aim disks` is new, and found three faults before this landed:
+
+- A catch-up behind such a friend made everything on the disk safe, with a term that was only in the friend's memory. That was Y1 again, and was there before (seed 183). Verdicts that were never safe and have no copy are now ignored.
+- A sender's proof of a last that was lost made the node catch up again, in doubt, a minute later (2780). Such a proof is now good for one term, and the sender is told to forget that last.
+- A hung hub took 15 s to say so to each end in turn (1871). The second now takes 1 s.
+
+**Two promises.** A letter has left and is cancelled, and its refusal is on one disk. In one history that disk lasts. In the other it is lost, the friend is rebooted, and a late copy of the letter is taken.
+`expired` is false in the second, so it comes late in the first: `TestALetterThatLeftExpiresBehindAnUnwritableFriend` is expected to fail. A letter that never left does expire.
+
+**Tests.** `TestAFriendThatCannotWriteStopsNothing`, `internal/node/receipts_test.go`, `TestNoLetterIsReadOnAMarkThatARestartCanHide`, `TestAKeeperWhoseWriteHangsAnswersAndTakesNoSafeMark`, `TestAFriendThatTakesBatchesAndSyncsNoneFallsSilent`.

@@ -45,8 +45,7 @@ func (s Status) Warnings() []client.Warning {
 	if m.Closed == nil && !linked && len(m.Keepers) == 0 && m.Pending+m.Unread > 0 {
 		warn("one_copy", "the newest mail is only on this disk")
 	} else if len(m.FullFriends) > 0 {
-		warn("one_copy", "some mail is only on this disk, since these friends have no room for it or cannot write: "+strings.Join(convert(m.FullFriends, nameJSON), ", ")+
-			"; if none of them can write, new mail cannot be read until one can, or another friend is added")
+		warn("one_copy", "some mail is only on this disk, since these friends have no room for it or cannot write: "+strings.Join(convert(m.FullFriends, nameJSON), ", "))
 	}
 	return warnings
 }

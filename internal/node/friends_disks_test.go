@@ -8,7 +8,6 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -16,19 +15,20 @@ import (
 
 func TestAFriendThatCannotWriteStopsNothing(t *testing.T) {
 	t.Parallel()
+	leave := func(free int64) func(*towns, bool) {
+		return func(w *towns, spoilt bool) {
+			if w.Disk("c1").SetFree(1 << 30); spoilt {
+				w.Disk("c1").SetFree(free)
+			}
+		}
+	}
 	for name, spoil := range map[string]func(w *towns, spoilt bool){
 		"failing": func(w *towns, spoilt bool) { w.SetDiskFailing("c1", spoilt) },
-		"full": func(w *towns, spoilt bool) {
-			if w.Disk("c1").SetFree(1 << 30); spoilt {
-				w.Disk("c1").SetFree(-disk.FullReserve * 7 / 8)
-			}
-		},
+		"full":        leave(-disk.FullReserve),
+		"nearly full": leave(-disk.FullReserve * 7 / 8),
 	} {
 		for _, friends := range []int{1, 2} {
 			t.Run(fmt.Sprint(name, " of ", friends), func(t *testing.T) {
-				if name == "failing" && friends == 1 {
-					knownissue.Expect(t, "No new mail can be read while none of a node's friends can write")
-				}
 				w := twoTowns(t, 1, friends, 10_000)
 				w.become(resumption, "delivered", w.write(0, "m1")...)
 				spoil(w, true)

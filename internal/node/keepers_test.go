@@ -59,10 +59,9 @@ func TestWhatFitsAtNoFriendIsReadAndOnlyThenDelivered(t *testing.T) {
 	})
 }
 
-// Letters that nobody was shown are sent again. Of those that may have been read, nobody can tell.
-func TestAWipeLeavesInDoubtOnlyWhatFitsNowhereAndWasAskedFor(t *testing.T) {
+func TestWhatFitsNowhereIsSentAgainAfterAWipe(t *testing.T) {
 	t.Parallel()
-	for asked, want := range map[bool]string{false: "delivered", true: "unknown"} {
+	for _, asked := range []bool{false, true} {
 		w := twoTowns(t, 1, 2, 10_000)
 		w.each(func(name identity.Name) { w.Disk(name).SetFree(16<<10 - disk.FullReserve/2) }, "c1", "c2") // only marks fit
 		w.restart("clinic")
@@ -74,11 +73,8 @@ func TestAWipeLeavesInDoubtOnlyWhatFitsNowhereAndWasAskedFor(t *testing.T) {
 			w.within(time.Second, "all to be listed", func() bool { cursor = ""; read, _ := w.page(&cursor); return len(read) == len(sent) })
 		}
 		w.restart("clinic", w.Wipe)
-		if asked {
-			sent = nil
-		}
 		w.reads(resumption, sent...)
-		w.become(0, want, ids...)
+		w.become(0, "delivered", ids...)
 	}
 }
 

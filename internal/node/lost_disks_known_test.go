@@ -36,16 +36,6 @@ func TestMailAtFullFriendsIsDeliveredInTime(t *testing.T) {
 	w.become(5*time.Second+resumption, "delivered", id)
 }
 
-func TestFullFriendsMakeNothingUnknown(t *testing.T) {
-	knownissue.Expect(t, "A lost disk makes mail unknown if no friend had room")
-	w := twoTowns(t, 1, 1, 10_000)
-	w.leaveOnlyMarks("c1")
-	ids := w.write(0, "m1")
-	w.seen(new(string))
-	w.lose("clinic", w.Wipe)
-	w.become(resumption, "delivered", ids...)
-}
-
 func TestAnOutcomeThatHasNoCopyDoesNotGoBack(t *testing.T) {
 	knownissue.Expect(t, "A lost disk can undo a cancel, or an outcome that had no copy")
 	w := twoTowns(t, 1, 1, 10_000)

@@ -73,6 +73,7 @@ func (s *Scenario) Names(f Fault) (a, b string) {
 type Detail struct {
 	Way      Way           // Cut and Disturb
 	PowerCut bool          // Kill: what was not synced is sure to be lost
+	Hangs    bool          // FailDisk: writes do not fail, but end only when it is mended
 	Share    float64       // Damage: of the records
 	Step     time.Duration // StepClock
 	Air      Air           // Disturb

@@ -42,7 +42,8 @@ func (n *Network) strikeNode(s *station, f scenario.Fault) {
 	case scenario.FillDisk, scenario.FreeDisk:
 		n.SetDiskFull(s.name, f.Action == scenario.FillDisk)
 	case scenario.FailDisk, scenario.MendDisk:
-		n.SetDiskFailing(s.name, f.Action == scenario.FailDisk)
+		n.SetDiskFailing(s.name, f.Action == scenario.FailDisk && !f.Hangs)
+		n.SetDiskHung(s.name, f.Hangs)
 	case scenario.GiveUp:
 		if err := n.GiveUp(s.name, n.stations[n.scenario.Links[f.Link].Other(s.index)].name); err != nil {
 			s.Say("it refuses the give-up: " + err.Error())

@@ -17,9 +17,11 @@ type Position struct {
 	At, Also mark.Mark
 }
 
-func (p Position) passed(log *maillog.Log, key mark.Mark) bool {
+// passed takes either key of an item. One of an earlier term was gone by the time that the item had the other.
+func (p Position) passed(log *maillog.Log, item *Item, key mark.Mark) bool {
 	aside := key.Term == p.Also.Term && key.Place <= p.Also.Place && maillog.OnOwnBranch(key) == maillog.OnOwnBranch(p.Also)
-	return !key.None() && (aside || !p.At.Less(key) && log.Had(p.In, key))
+	gone := key.Term < item.Key.Term && item.Key.Term <= p.In
+	return !key.None() && (aside || !gone && !p.At.Less(key) && log.Had(p.In, key))
 }
 
 // A Trail is a reader's positions in one series, for the latest terms in which it has moved. The last move is first.
@@ -36,7 +38,7 @@ func (t *Trail) positions() []Position {
 // Passed reports whether the reader has had an item.
 func (t *Trail) Passed(log *maillog.Log, item *Item) bool {
 	for _, p := range t.positions() {
-		if p.passed(log, item.Key) || p.passed(log, item.Alias) {
+		if p.passed(log, item, item.Key) || p.passed(log, item, item.Alias) {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -13,6 +14,8 @@ import (
 const (
 	// A write that takes this long counts as failed until it ends. That is before the owner calls the keeper silent.
 	hungAfter = 15 * time.Second
+	// While one does, others take less. Or a letter would wait that long for each of its ends.
+	hungTooAfter = time.Second
 	// A shelf whose write has failed tries its label again this often.
 	retryGap = 5 * time.Second
 )
@@ -48,10 +51,14 @@ func (s *shelf) relabel(l label) {
 
 // mend sees to a write that hangs, and to a label that is not on the disk. It returns when it is next needed.
 func (k *Keeper) mend(now time.Duration, s *shelf) (next time.Duration) {
+	hungAt := s.triedAt + hungAfter
+	if slices.ContainsFunc(k.shelves, func(other *shelf) bool { return other.hung }) {
+		hungAt = s.triedAt + hungTooAfter
+	}
 	switch {
 	case s.removed || s.outdated || s.hung:
-	case s.writing != nil && now < s.triedAt+hungAfter:
-		return s.triedAt + hungAfter
+	case s.writing != nil && now < hungAt:
+		return hungAt
 	case s.writing != nil && !s.writing.Erase:
 		s.hung, s.session = true, nil
 		l := s.writing.label // the disk may yet get it

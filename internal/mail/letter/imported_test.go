@@ -26,9 +26,12 @@ func TestTheLargestRequestForAnImportedLetterFits(t *testing.T) {
 	}
 	q, item := largestRequest, largestRequest.Items[0]
 	q.Oldest, q.Heard.Mark, item.Previous, item.Number.Mark, item.Origin = late(1), late(2), late(2), late(3), make([]byte, 8+4+8)
-	q.Items = []Item{item}
-	b := q.encode()
-	if got, err := ParseRequest(b); err != nil || len(b) > post.MaxPayload || !reflect.DeepEqual(got, q) {
-		t.Errorf("%d bytes became %+v, %v", len(b), got, err)
+	for range 2 {
+		q.Items = []Item{item}
+		b := q.encode()
+		if got, err := ParseRequest(b); err != nil || len(b) > post.MaxPayload || !reflect.DeepEqual(got, q) {
+			t.Errorf("%d bytes became %+v, %v", len(b), got, err)
+		}
+		q.Oldest, q.Heard, item.Receipt = mark.Mark{}, mark.Ticket{}, mark.Ticket{Mark: late(4)}
 	}
 }

@@ -36,9 +36,9 @@ var (
 	largestRequest = Request{Serial: Serials - 1, More: true, Far: flow.MostFar, Era: 1<<62 - 1, Oldest: longest(1).Mark, Heard: longest(2), Items: []Item{{
 		Number: longest(3), Tag: Tag{1}, Previous: longest(2).Mark, Urgent: true, Left: MostLeft, Age: 30 * mail.MaxDeadline, Size: mail.MaxBody, Index: 1, Piece: make([]byte, PieceSize),
 	}}}
-	someAnswer = Answer{Full: true, Crowded: true, Era: 3, EraAge: time.Second, Last: longest(1), Proof: 2, Share: flow.Share{Now: 13 << 20, Lasting: 9}, Acks: []uint32{Serials - 1, 0, 7, 5}, Reports: []Report{
-		{Number: longest(1).Mark, Verdict: Taken}, {Number: longest(4).Mark, Verdict: OtherEra, Asked: 2},
-		{Number: longest(5).Mark, Verdict: Stopped, Refusal: longest(6)}, {Number: longest(7).Mark, Verdict: Missing, Held: Pieces{1<<64 - 1, 1 << 22}},
+	someAnswer = Answer{Full: true, Crowded: true, Blank: longest(8), Lost: longest(9).Mark, Era: 3, EraAge: time.Second, Last: longest(1), Proof: 2, Share: flow.Share{Now: 13 << 20, Lasting: 9}, Acks: []uint32{Serials - 1, 0, 7, 5}, Reports: []Report{
+		{Number: longest(1).Mark, Verdict: Taken}, {Number: longest(4).Mark, Verdict: OtherEra, Asked: 2, Receipt: longest(9)},
+		{Number: longest(5).Mark, Verdict: Stopped, Refusal: longest(6), Alone: true}, {Number: longest(7).Mark, Verdict: Missing, Held: Pieces{1<<64 - 1, 1 << 22}},
 	}}
 )
 
@@ -49,6 +49,16 @@ func TestTheLargestRequestFitsAndSurvives(t *testing.T) {
 	}
 	if a, err := ParseAnswer(someAnswer.encode()); err != nil || !reflect.DeepEqual(a, someAnswer) {
 		t.Errorf("%+v, %v", a, err)
+	}
+}
+
+func TestAReceiptFitsInPlaceOfWhatWasHeard(t *testing.T) {
+	q, item := largestRequest, largestRequest.Items[0]
+	item.Receipt = longest(4)
+	q.Heard, q.Items = mark.Ticket{}, []Item{item}
+	b := q.encode()
+	if got, err := ParseRequest(b); err != nil || len(b) > post.MaxPayload || !reflect.DeepEqual(got, q) {
+		t.Errorf("%d bytes became %+v, %v", len(b), got, err)
 	}
 }
 
@@ -63,7 +73,7 @@ func TestKindsAndFieldsOfALaterVersionAreSkipped(t *testing.T) {
 	}
 
 	a := Answer{Reports: []Report{{Number: longest(1).Mark, Verdict: Missing, Held: Pieces{5}}}}
-	b = AppendReport(a.AppendHead(nil), Report{Verdict: 30}, mark.Mark{})
+	b = AppendReport(a.AppendHead(nil), Report{Verdict: 20}, mark.Mark{})
 	b = AppendReport(appendFields(b, len(b)-1, later), Report{Number: longest(1).Mark, Verdict: Missing}, mark.Mark{})
 	if got, err := ParseAnswer(appendFields(b, len(b)-1, later, Pieces{5}.field())); err != nil || !reflect.DeepEqual(got, a) {
 		t.Errorf("%+v, %v", got, err)

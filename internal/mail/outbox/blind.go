@@ -27,7 +27,7 @@ func (o *Outbox) BlindBoots() (boots []uint32) {
 
 // cameAfter reports whether such a letter is younger than the era of an answer. An imported one's age rests on the time of day.
 func (o *Outbox) cameAfter(now time.Duration, m *message, a *letter.Answer) bool {
-	return !m.asksFirst && !m.decided() && o.Origins[m.tag] == nil && m.era.Generation() == a.Era.Generation() &&
+	return !m.asksFirst && !m.decided() && m.receipt.None() && o.Origins[m.tag] == nil && m.era.Generation() == a.Era.Generation() &&
 		o.Clocks.AtMost(now, m.number, m.accepted) < a.EraAge
 }
 

@@ -1,0 +1,101 @@
+package inbox
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// Where friends can keep nothing of a letter, its sender keeps a receipt, and shows that whenever it names the letter.
+//
+// A receipt for an entry has the entry's key. If the disk is lost, the letter is taken again with that as its alias, so
+// no cursor gets it twice. A blank receipt says only that the letter may be taken with no friend knowing. It stands in
+// for the friend's mark: if the disk is lost, the letter is unknown.
+
+// A receipt is a genuine one, or none.
+type receipt struct {
+	mark.Mark
+	blank bool
+}
+
+func (in *Inbox) blankReceipt(m mark.Mark) mark.Ticket {
+	return mark.Ticket{Mark: m, MAC: uint32(in.log.MAC('b', m.Append(nil, none)))}
+}
+
+// receiptFor gives none for an entry that has had another key, as a cursor may have passed either.
+func (in *Inbox) receiptFor(v *verdict) mark.Ticket {
+	if !v.Alias.None() {
+		return mark.Ticket{}
+	}
+	return in.log.Ticket(maillog.MarkOf(v.Key))
+}
+
+func (in *Inbox) readReceipt(t mark.Ticket) receipt {
+	switch {
+	case t.None():
+	case t == in.log.Ticket(t.Mark):
+		return receipt{t.Mark, false}
+	case t == in.blankReceipt(t.Mark):
+		return receipt{t.Mark, true}
+	}
+	return receipt{}
+}
+
+// proofForThisTerm is for a last that only a receipt stands in for. It exposes an old disk. But a catch-up is bound to miss
+// such a verdict, and need not be made again when that comes out.
+func (in *Inbox) proofForThisTerm(proof uint32) uint32 {
+	return uint32(in.log.MAC('w', in.log.Term().Append(binary.BigEndian.AppendUint32(nil, proof))))
+}
+
+// old reports whether a catch-up has come since a receipt was given.
+func (in *Inbox) old(r receipt) bool { return !r.None() && r.Term < in.log.Term() }
+
+// judgeLost is for a letter with an old receipt and no verdict. It gives no verdict if the letter may be taken again.
+func (in *Inbox) judgeLost(s *source, q question) (report letter.Report) {
+	report.Number = q.number
+	switch r := q.receipt; {
+	case r.blank || !in.log.JustBefore(r.Mark):
+		report.Verdict = letter.Unknown
+	case in.acked[others].Passed(in.log, &feed.Item{Key: in.log.LastDurable().Next(), Alias: r.Mark}):
+		report.Verdict = letter.Taken
+	case q.cancel || !s.lastNumber().Less(q.number):
+		report.Verdict = letter.Unknown
+	case q.era != in.log.Era():
+		report.Verdict, report.Asked, report.Receipt = letter.OtherEra, q.era, in.log.Ticket(r.Mark)
+	}
+	return report
+}
+
+// noteWitness is for a letter whose sender has shown a receipt.
+func (in *Inbox) noteWitness(s *source, q question) {
+	if taken, _ := in.lookUp(s, q.number, q.tag); taken != nil {
+		taken.witnessed = true
+	}
+}
+
+// passWitnessed lets verdicts become Safe while no friend can write, up to the first entry whose sender has no receipt.
+func (in *Inbox) passWitnessed(now time.Duration) {
+	for len(in.unsafe) > 0 && in.log.Reached(maillog.Safe, in.unsafe[0].Key) {
+		in.unsafe[0], in.unsafe = nil, in.unsafe[1:]
+	}
+	waits := func(v *verdict) bool { return v.unread && !v.witnessed && v.Alias.None() }
+	before := in.stranded
+	if in.stranded = in.log.Stranded(); !in.stranded || len(in.unsafe) == 0 {
+		return
+	}
+	if first := slices.IndexFunc(in.unsafe, waits); first < 0 {
+		in.log.Witnessed(now, none)
+	} else if first > 0 {
+		in.log.Witnessed(now, in.unsafe[first].Key)
+	}
+	for i := 0; !before && i < len(in.unsafe); i++ {
+		if waits(in.unsafe[i]) { // the answer brings a blank receipt
+			in.announce(now, in.unsafe[i])
+		}
+	}
+}

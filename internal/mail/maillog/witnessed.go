@@ -1,0 +1,92 @@
+package maillog
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// While no friend can write, not even a mark can stand in for a batch. A record may then become Safe because someone
+// else would show that it is missing. No catch-up can tell, so nothing from there on counts as copied until a friend has the mark.
+
+// Stranded reports whether friends are answering, and each has said that it can store nothing.
+func (l *Log) Stranded() bool {
+	r := &l.roster
+	return r.answering != 0 && r.answering&r.those(func(f *friend) bool { return !f.answered || f.writable() }) == 0
+}
+
+// Witnessed lets the batches before that of a key become Safe with no friend. The zero key stands for the next record.
+func (l *Log) Witnessed(now time.Duration, before mark.Mark) {
+	upTo := l.head.Place
+	if !before.None() {
+		upTo = before.Place - 1
+	}
+	if upTo > l.copier.witnessed {
+		l.copier.witnessed, l.dirty = upTo, true
+		l.copier.raise(now)
+	}
+}
+
+// Unmarked reports whether a Safe record could be lost, or lie past a hole, with no friend the wiser.
+func (l *Log) Unmarked(key mark.Mark) bool {
+	return key.Term == l.head.Term && l.copier.passed.Less(key) && l.copier.owesMark()
+}
+
+// owesMark reports whether no friend is known to have the mark for a batch that became Safe with no copy.
+func (c *copier) owesMark() bool {
+	r := c.row
+	return len(c.roster.friends) > 0 && r.marked.Term == r.head.Term && r.marked.Place > 0 && c.passed.Less(r.marked)
+}
+
+// excused reports whether the records up to a mark of this term need no copy to be Safe.
+func (c *copier) excused(m mark.Mark) bool {
+	return len(c.roster.friends) == 0 || !c.passed.Less(m) || m.Place <= c.witnessed
+}
+
+// LastDurable is a mark of this term that the log will have for as long as its disk lasts.
+func (l *Log) LastDurable() mark.Mark {
+	return mark.Max(l.last(Durable), mark.Mark{Term: l.head.Term, Boot: l.boot})
+}
+
+// JustBefore reports whether a mark is of the term before this one, and each cursor can show whether it passed it there.
+func (l *Log) JustBefore(m mark.Mark) bool {
+	t := &l.state.term
+	if len(t.ends) == 0 || t.ends[len(t.ends)-1].term != m.Term || slices.ContainsFunc(t.forks, func(f Fork) bool { return f.term == m.Term }) {
+		return false
+	}
+	// A boot of which nothing was found may be on another branch, if the node has worked on an old disk.
+	return l.descends(m.Term) && (t.lastOf(m.Term, m.Boot) > 0 || l.knewOfIt) && l.Rewind(m, nil) == m
+}
+
+// noteUnsafe keeps a new term from making Safe what never was, and fits at no friend. They may have the term only in memory.
+func (c *catchUp) noteUnsafe() {
+	if c.doubt != "" { // nobody knows what was Safe
+		return
+	}
+	var safe uint64
+	if c.found.state.term.id == c.newest.id {
+		safe = c.found.state.safe
+	}
+	for _, m := range c.safe {
+		if m.Term == c.newest.id {
+			safe = max(safe, m.Place)
+		}
+	}
+	latest := slices.DeleteFunc(slices.Clone(c.kept), func(f *finding) bool { return f.Term != c.newest.id })
+	for _, f := range latest {
+		safe = max(safe, f.safe)
+	}
+	unsafe := false
+	for _, run := range c.proposal.replaced { // a full disk trims sooner than that
+		if run.Term == c.newest.id && run.Last > safe {
+			run.Place, unsafe = safe+1, true
+			c.proposal.unsafe.Add(run)
+		}
+	}
+	for _, f := range latest {
+		if unsafe = f.Last > safe && (unsafe || f.holders == 0); unsafe {
+			c.proposal.unsafe.Add(f.Run)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// A destination whose friends can keep nothing of a letter gives a receipt for it. That is stored with the letter's era,
+// and shown whenever the letter is named. So a destination that has lost its disk does not take the letter for a new one.
+
+// eraNote says what a letter is bound to.
+func (m *message) eraNote() []byte {
+	note := m.era.Append(encodeNote(kindEra, m.number))
+	if m.receipt.None() {
+		return note
+	}
+	return m.receipt.Append(note, none)
+}
+
+func (o *Outbox) setReceipt(m *message, receipt mark.Ticket) {
+	more := 0
+	switch {
+	case m.receipt.None() && !receipt.None():
+		more = ticketCost
+	case receipt.None() && !m.receipt.None():
+		more = -ticketCost
+	}
+	m.receipt, m.cost, o.live = receipt, m.cost+more, o.live+more
+}
+
+// hearBlank takes an answer's blank receipt, if it has one. Letters that are bound from now on get that. Those that are
+// bound already get it too, and show it, since the destination can do nothing with them until then.
+func (o *Outbox) hearBlank(now time.Duration, q *queue, blank mark.Ticket) {
+	if o.log.Stuck(now) || !o.log.Room(maillog.Small, 0) {
+		blank = mark.Ticket{}
+	}
+	before := q.blank
+	if q.blank = blank; blank.None() || !before.None() {
+		return
+	}
+	for _, c := range [...]*chain{&q.open, &q.cancelled} {
+		for m := c.first; m != nil; m = m.after {
+			if m.bound && m.era == q.to.era && m.receipt.None() {
+				o.setReceipt(m, blank)
+				m.receiptAt = o.log.Append(now, m.eraNote()).Mark
+				if m.left {
+					o.ask(now, m)
+				}
+			}
+		}
+	}
+}
+
+// keepReceipt takes that for an entry. One from an earlier term stays, or the destination could not tell what it has lost.
+func (o *Outbox) keepReceipt(now time.Duration, m *message, receipt mark.Ticket) {
+	if !receipt.None() && receipt != m.receipt && m.lapse == nil && (m.receipt.None() || m.receipt.Term == receipt.Term) {
+		o.setReceipt(m, receipt)
+		o.log.Append(now, m.eraNote())
+	}
+}
+
+// mayAsk reports whether an ask need wait neither for its letter's record, nor for the note of its receipt.
+func (o *Outbox) mayAsk(now time.Duration, q *queue, m *message) bool {
+	return o.reached(q, m.number, maillog.Durable) && (o.log.Stuck(now) || o.reached(q, m.receiptAt, maillog.Safe))
+}
+
+// shownReceipt is none until a crash would not take it.
+func (o *Outbox) shownReceipt(m *message) mark.Ticket {
+	if !o.lasts(m.receiptAt, maillog.Safe) {
+		return mark.Ticket{}
+	}
+	return m.receipt
+}
+
+// reopenUncopied is for a destination that may have lost its disk. Later letters must follow those that it takes again.
+func (o *Outbox) reopenUncopied(now time.Duration, q *queue) {
+	var letters []*message
+	for m := q.uncopied.first; m != nil; m = m.after {
+		if !m.receipt.None() && m.lapse == nil {
+			letters = append(letters, m)
+		}
+	}
+	if letters == nil {
+		return
+	}
+	for _, m := range letters {
+		m.waiting = true
+		q.path.Add(now-(o.log.Clock(now)-m.accepted), m.size)
+		o.ask(now, m)
+	}
+	for m := q.open.first; m != nil; m = m.after {
+		letters = append(letters, m)
+	}
+	slices.SortFunc(letters, func(a, b *message) int { return a.number.Compare(b.number) })
+	for _, m := range letters {
+		m.chain.remove(m)
+		q.open.push(m)
+	}
+	q.unbound = q.open.first
+}
+
+// sendAgain is for a letter whose entry is lost. It reports whether the destination will take it under its receipt.
+func (o *Outbox) sendAgain(now time.Duration, m *message, report letter.Report, era mark.Term) bool {
+	q := m.to.queue
+	if report.Receipt.None() || report.Receipt != m.receipt || m.chain != &q.open || era != q.to.era {
+		return false
+	}
+	m.era = era
+	o.log.Append(now, m.eraNote())
+	q.resend(m)
+	return true
+}

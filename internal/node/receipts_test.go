@@ -1,0 +1,269 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// These are about letters of which the destination's friends keep nothing, so that their senders keep receipts.
+
+// A reader keeps its cursor, and acknowledges only when it is told to.
+type reader struct {
+	w      *towns
+	cursor string
+	read   []string
+}
+
+// gets waits until it has had just those letters in all, and a while for any further.
+func (r *reader) gets(want ...string) {
+	r.w.t.Helper()
+	look := func() bool {
+		read, _ := r.w.page(&r.cursor)
+		r.read = append(r.read, read...)
+		return len(r.read) >= len(want)
+	}
+	r.w.within(resumption, fmt.Sprint(want, " to be read"), look)
+	for range 10 {
+		r.w.Run(time.Second)
+		look()
+	}
+	if !slices.Equal(r.read, want) {
+		r.w.t.Fatalf("the reader got %v, not %v", r.read, want)
+	}
+}
+
+func (r *reader) ack() {
+	r.w.Do("clinic", func(n *node.Node, now time.Duration) { n.Ack(now, r.cursor, func(error) {}) })
+	r.w.Run(time.Second)
+}
+
+func (w *towns) unread() int { return w.Node("clinic").Status().Mail.Unread }
+
+func TestALetterThatFittedAtNoFriendIsSentAgainAfterALostDisk(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(w *towns){
+		"at once":                    func(*towns) {},
+		"after its sender's restart": func(w *towns) { w.restart("home") },
+		"after its sender's loss":    func(w *towns) { w.lose("home", w.Wipe) },
+		"after a restart":            func(w *towns) { w.restart("clinic") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := twoTowns(t, 1, 1, 10_000)
+			w.leaveOnlyMarks("c1")
+			early, late := &reader{w: w}, &reader{w: w}
+			ids := w.write(2000, "m1")
+			early.gets("m1")
+			ids = append(ids, w.write(2000, "m2", "m3")...)
+			late.gets("m1", "m2", "m3")
+			meanwhile(w)
+			w.lose("clinic", w.Wipe)
+			ids = append(ids, w.write(0, "m4")...)
+			for _, r := range []*reader{early, late, {w: w}} {
+				r.gets("m1", "m2", "m3", "m4")
+			}
+			late.ack()
+			w.become(resumption, "delivered", ids...)
+		})
+	}
+}
+
+func TestALetterThatWasAcknowledgedWhileItsSenderWasOffDoesNotComeBack(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"before the loss", "after the loss", "after it is taken again"} {
+		w := twoTowns(t, 1, 1, 1_000_000)
+		w.onlyShortLettersFit("clinic", "c1")
+		r, ids := &reader{w: w}, w.write(mail.MaxBody, "m1")
+		r.gets("m1")
+		ackIf := func(now string) {
+			if when == now {
+				r.ack()
+			}
+		}
+		w.Kill("home")
+		ackIf("before the loss")
+		w.lose("clinic", w.Wipe)
+		ackIf("after the loss")
+		w.restart("clinic")
+		w.Start("home")
+		w.Run(resumption)
+		ackIf("after it is taken again")
+		if w.become(resumption, "delivered", ids...); w.unread() != 0 {
+			t.Errorf("acknowledged %s, it is unread again", when)
+		}
+		r.gets("m1")
+	}
+}
+
+func TestALostLetterIsNotTakenAgainOutOfOrderOrCalledExpired(t *testing.T) {
+	t.Parallel()
+	for _, cancelled := range []bool{false, true} {
+		w := twoTowns(t, 1, 1, 1_000_000)
+		w.onlyShortLettersFit("clinic", "c1")
+		ids, kept := w.write(mail.MaxBody, "m1"), []string(nil)
+		(&reader{w: w}).gets("m1")
+		if cancelled {
+			w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, ids[0], func(mail.Outcome, error) {}) })
+		} else {
+			kept = []string{"m2"}
+			w.become(resumption, "delivered", w.write(0, kept...)...)
+		}
+		w.lose("clinic", w.Wipe)
+		w.become(resumption, "unknown", ids...)
+		(&reader{w: w}).gets(kept...)
+	}
+}
+
+func TestFullFriendsMakeNothingUnknown(t *testing.T) {
+	knownissue.Expect(t, "A lost disk can make mail unknown if no friend had room")
+	w := twoTowns(t, 1, 1, 1_000_000)
+	w.onlyShortLettersFit("clinic", "c1")
+	ids := append(w.write(mail.MaxBody, "m1"), w.write(0, "m2")...)
+	r := &reader{w: w}
+	r.gets("m1", "m2")
+	w.lose("clinic", w.Wipe)
+	w.Disk("c1").SetFree(1 << 30)
+	w.become(resumption, "delivered", ids...)
+}
+
+// stranded has the clinic's only friend fail its writes from now on.
+func stranded(t *testing.T) *towns {
+	w := twoTowns(t, 1, 1, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m0")...)
+	w.covered("clinic")
+	w.SetDiskFailing("c1", true)
+	return w
+}
+
+func (w *towns) rebootMended(name identity.Name) {
+	w.restart(name, func(name identity.Name) { w.SetDiskFailing(name, false) })
+}
+
+func TestALetterThatWasReadBehindAnUnwritableFriendIsNeitherRepeatedNorExpired(t *testing.T) {
+	t.Parallel()
+	for _, first := range []bool{true, false} { // to meet the fault, or not
+		for _, deadline := range []time.Duration{20 * time.Second, time.Hour} {
+			w := stranded(t)
+			r, want := &reader{w: w}, []string{"m0"}
+			if !first {
+				want = append(want, "m1")
+				w.write(0, "m1")
+				r.gets(want...)
+			}
+			id := w.accept(due("clinic", "m2", deadline)).ID
+			w.within(resumption, "it to be shown", func() bool {
+				if read, _ := w.page(new(string)); slices.Contains(read, "m2") {
+					w.CutPower("home")
+				}
+				return !w.Running("home")
+			})
+			r.gets(append(want, "m2")...)
+			w.Kill("clinic")
+			w.rebootMended("c1")
+			w.Wipe("clinic")
+			w.Start("clinic")
+			w.Run(resumption)
+			w.Start("home")
+			w.Run(resumption)
+			if state := w.state(id); state != "unknown" && state != "delivered" {
+				t.Errorf("a letter that was read is %s", state)
+			}
+			w.write(0, "m3")
+			r.gets(append(want, "m2", "m3")...)
+		}
+	}
+}
+
+func TestALossBehindAnUnwritableFriendConcernsOnlyTheLettersThatItTook(t *testing.T) {
+	t.Parallel()
+	w := stranded(t)
+	r, ids := &reader{w: w}, w.write(0, "m1", "m2")
+	r.gets("m0", "m1", "m2")
+	w.Cut("home", "h1")
+	w.Kill("clinic")
+	w.rebootMended("c1")
+	w.Wipe("clinic")
+	w.Start("clinic")
+	w.opens("clinic")
+	w.Restore("home", "h1")
+	ids = append(ids, w.write(0, "m3")...)
+	r.gets("m0", "m1", "m2", "m3")
+	w.become(resumption, "delivered", ids...)
+}
+
+func TestAHubWhoseDiskHangsHoldsUpALetterOnlyOnce(t *testing.T) {
+	t.Parallel()
+	net := settled(t, 1, line(3)...)
+	deliver(t, net, nth(0), nth(2), resumption)
+	net.Run(resumption)
+	net.SetDiskHung(nth(1), true)
+	deliver(t, net, nth(0), nth(2), resumption)
+}
+
+func TestMuchMailPassesAnUnwritableFriendAndIsCopiedOnceItIsMended(t *testing.T) {
+	t.Parallel()
+	w := stranded(t)
+	sent := append([]string{"m0"}, labels("m", 1, 300)...)
+	ids := w.write(5000, sent[1:]...)
+	(&reader{w: w}).gets(sent...)
+	if state := w.state(ids[0]); state != "pending" {
+		t.Errorf("unread mail with no copy is %s", state)
+	}
+	w.restart("clinic")
+	w.rebootMended("c1")
+	w.become(resumption, "delivered", ids...)
+	w.lose("clinic", w.Wipe)
+	w.reads(resumption, sent...)
+}
+
+func TestASenderThatKeepsNoReceiptHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	w := stranded(t)
+	r := &reader{w: w}
+	w.write(0, "m1")
+	r.gets("m0", "m1")
+	w.Disk("h1").SetFree(1 << 30)
+	w.Cut("h1", "c1")
+	w.write(0, "m2")
+	w.Disk("home").SetFree(-disk.FullReserve / 3) // too little for a receipt
+	w.Restore("h1", "c1")
+	w.Run(resumption)
+	w.try("h1", labelled("clinic", "m3", 0))
+	r.gets("m0", "m1", "m3")
+	w.rebootMended("c1")
+	r.gets("m0", "m1", "m3", "m2")
+}
+
+func TestALetterThatLeftExpiresBehindAnUnwritableFriend(t *testing.T) {
+	knownissue.Expect(t, "A failed message can stay unconfirmed while none of its destination's friends can write")
+	w := stranded(t)
+	ids := w.leaves("m1")
+	w.Kill("clinic")
+	w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, ids[0], func(mail.Outcome, error) {}) })
+	w.Run(resumption)
+	w.Start("clinic")
+	w.become(resumption, "expired", ids...)
+}
+
+func TestACatchUpBehindAnUnwritableFriendShowsNoLetterThatHasNoReceipt(t *testing.T) {
+	t.Parallel()
+	w := stranded(t)
+	r, ids := &reader{w: w}, w.leaves("m1")
+	w.Kill("home")
+	w.Run(time.Second)
+	w.lose("clinic", w.Snapshot, w.Rollback)
+	r.gets("m0")
+	w.Kill("clinic")
+	w.rebootMended("c1")
+	w.Wipe("clinic")
+	w.each(w.Start, "clinic", "home")
+	r.gets("m0", "m1")
+	w.become(resumption, "delivered", ids...)
+}
