@@ -15,34 +15,22 @@ import (
 
 // These are about letters of which the destination's friends keep nothing, so that their senders keep receipts.
 
-// A reader keeps its cursor, and acknowledges only when it is told to.
-type reader struct {
-	w      *towns
-	cursor string
-	read   []string
-}
-
 // gets waits until it has had just those letters in all, and a while for any further.
 func (r *reader) gets(want ...string) {
-	r.w.t.Helper()
+	r.t.Helper()
 	look := func() bool {
-		read, _ := r.w.page(&r.cursor)
-		r.read = append(r.read, read...)
-		return len(r.read) >= len(want)
+		read, _ := r.page(&r.cursor)
+		r.had = append(r.had, read...)
+		return len(r.had) >= len(want)
 	}
-	r.w.within(resumption, fmt.Sprint(want, " to be read"), look)
+	r.within(resumption, fmt.Sprint(want, " to be read"), look)
 	for range 10 {
-		r.w.Run(time.Second)
+		r.Run(time.Second)
 		look()
 	}
-	if !slices.Equal(r.read, want) {
-		r.w.t.Fatalf("the reader got %v, not %v", r.read, want)
+	if !slices.Equal(r.had, want) {
+		r.t.Fatalf("the reader got %v, not %v", r.had, want)
 	}
-}
-
-func (r *reader) ack() {
-	r.w.Do("clinic", func(n *node.Node, now time.Duration) { n.Ack(now, r.cursor, func(error) {}) })
-	r.w.Run(time.Second)
 }
 
 func (w *towns) unread() int { return w.Node("clinic").Status().Mail.Unread }
@@ -58,7 +46,7 @@ func TestALetterThatFittedAtNoFriendIsSentAgainAfterALostDisk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := twoTowns(t, 1, 1, 10_000)
 			w.leaveOnlyMarks("c1")
-			early, late := &reader{w: w}, &reader{w: w}
+			early, late := &reader{towns: w}, &reader{towns: w}
 			ids := w.write(2000, "m1")
 			early.gets("m1")
 			ids = append(ids, w.write(2000, "m2", "m3")...)
@@ -66,10 +54,10 @@ func TestALetterThatFittedAtNoFriendIsSentAgainAfterALostDisk(t *testing.T) {
 			meanwhile(w)
 			w.lose("clinic", w.Wipe)
 			ids = append(ids, w.write(0, "m4")...)
-			for _, r := range []*reader{early, late, {w: w}} {
+			for _, r := range []*reader{early, late, {towns: w}} {
 				r.gets("m1", "m2", "m3", "m4")
 			}
-			late.ack()
+			late.acknowledges()
 			w.become(resumption, "delivered", ids...)
 		})
 	}
@@ -80,11 +68,11 @@ func TestALetterThatWasAcknowledgedWhileItsSenderWasOffDoesNotComeBack(t *testin
 	for _, when := range []string{"before the loss", "after the loss", "after it is taken again"} {
 		w := twoTowns(t, 1, 1, 1_000_000)
 		w.onlyShortLettersFit("clinic", "c1")
-		r, ids := &reader{w: w}, w.write(mail.MaxBody, "m1")
+		r, ids := &reader{towns: w}, w.write(mail.MaxBody, "m1")
 		r.gets("m1")
 		ackIf := func(now string) {
 			if when == now {
-				r.ack()
+				r.acknowledges()
 			}
 		}
 		w.Kill("home")
@@ -108,7 +96,7 @@ func TestALostLetterIsNotTakenAgainOutOfOrderOrCalledExpired(t *testing.T) {
 		w := twoTowns(t, 1, 1, 1_000_000)
 		w.onlyShortLettersFit("clinic", "c1")
 		ids, kept := w.write(mail.MaxBody, "m1"), []string(nil)
-		(&reader{w: w}).gets("m1")
+		(&reader{towns: w}).gets("m1")
 		if cancelled {
 			w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, ids[0], func(mail.Outcome, error) {}) })
 		} else {
@@ -117,7 +105,7 @@ func TestALostLetterIsNotTakenAgainOutOfOrderOrCalledExpired(t *testing.T) {
 		}
 		w.lose("clinic", w.Wipe)
 		w.become(resumption, "unknown", ids...)
-		(&reader{w: w}).gets(kept...)
+		(&reader{towns: w}).gets(kept...)
 	}
 }
 
@@ -126,7 +114,7 @@ func TestFullFriendsMakeNothingUnknown(t *testing.T) {
 	w := twoTowns(t, 1, 1, 1_000_000)
 	w.onlyShortLettersFit("clinic", "c1")
 	ids := append(w.write(mail.MaxBody, "m1"), w.write(0, "m2")...)
-	r := &reader{w: w}
+	r := &reader{towns: w}
 	r.gets("m1", "m2")
 	w.lose("clinic", w.Wipe)
 	w.Disk("c1").SetFree(1 << 30)
@@ -151,7 +139,7 @@ func TestALetterThatWasReadBehindAnUnwritableFriendIsNeitherRepeatedNorExpired(t
 	for _, first := range []bool{true, false} { // to meet the fault, or not
 		for _, deadline := range []time.Duration{20 * time.Second, time.Hour} {
 			w := stranded(t)
-			r, want := &reader{w: w}, []string{"m0"}
+			r, want := &reader{towns: w}, []string{"m0"}
 			if !first {
 				want = append(want, "m1")
 				w.write(0, "m1")
@@ -184,7 +172,7 @@ func TestALetterThatWasReadBehindAnUnwritableFriendIsNeitherRepeatedNorExpired(t
 func TestALossBehindAnUnwritableFriendConcernsOnlyTheLettersThatItTook(t *testing.T) {
 	t.Parallel()
 	w := stranded(t)
-	r, ids := &reader{w: w}, w.write(0, "m1", "m2")
+	r, ids := &reader{towns: w}, w.write(0, "m1", "m2")
 	r.gets("m0", "m1", "m2")
 	w.Cut("home", "h1")
 	w.Kill("clinic")
@@ -212,7 +200,7 @@ func TestMuchMailPassesAnUnwritableFriendAndIsCopiedOnceItIsMended(t *testing.T)
 	w := stranded(t)
 	sent := append([]string{"m0"}, labels("m", 1, 300)...)
 	ids := w.write(5000, sent[1:]...)
-	(&reader{w: w}).gets(sent...)
+	(&reader{towns: w}).gets(sent...)
 	if state := w.state(ids[0]); state != "pending" {
 		t.Errorf("unread mail with no copy is %s", state)
 	}
@@ -226,7 +214,7 @@ func TestMuchMailPassesAnUnwritableFriendAndIsCopiedOnceItIsMended(t *testing.T)
 func TestASenderThatKeepsNoReceiptHoldsUpNoOther(t *testing.T) {
 	t.Parallel()
 	w := stranded(t)
-	r := &reader{w: w}
+	r := &reader{towns: w}
 	w.write(0, "m1")
 	r.gets("m0", "m1")
 	w.Disk("h1").SetFree(1 << 30)
@@ -255,7 +243,9 @@ func TestALetterThatLeftExpiresBehindAnUnwritableFriend(t *testing.T) {
 func TestACatchUpBehindAnUnwritableFriendShowsNoLetterThatHasNoReceipt(t *testing.T) {
 	t.Parallel()
 	w := stranded(t)
-	r, ids := &reader{w: w}, w.leaves("m1")
+	r := &reader{towns: w}
+	r.gets("m0")
+	ids := w.leaves("m1")
 	w.Kill("home")
 	w.Run(time.Second)
 	w.lose("clinic", w.Snapshot, w.Rollback)

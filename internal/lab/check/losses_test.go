@@ -53,7 +53,7 @@ func TestFaultsThatOnlyTheSimulatorPlays(t *testing.T) {
 		},
 		"late_resume: the destination's only friend is full": func(r run) { r.outage(scenario.FillDisk, 1, 0, 50); r.send(1, 0, 2).deliver(51) },
 		"late_resume: the sender's only friend is full":      func(r run) { r.outage(scenario.FillDisk, 1, 0, 50); r.offer(40, 0, 2, history.DiskFull) },
-		"ok: the destination's only friend cannot write":     func(r run) { r.outage(scenario.FailDisk, 1, 0, 50); r.send(1, 0, 2).deliver(51) },
+		"late_resume: the only friend cannot write":          func(r run) { r.outage(scenario.FailDisk, 1, 0, 50); r.send(1, 0, 2).deliver(51) },
 		"late_resume: a full sender must send":               func(r run) { r.outage(scenario.FillDisk, 0, 2, 50); r.send(1, 0, 2).deliver(51) },
 		"false_status: and must fail in time":                func(r run) { r.outage(scenario.FillDisk, 0, 2, 150); parted(r).state(151, history.Unconfirmed) },
 		"ok: but not with a failing disk":                    func(r run) { r.outage(scenario.FailDisk, 0, 2, 150); parted(r).state(151, history.Unconfirmed) },

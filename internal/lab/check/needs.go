@@ -79,15 +79,9 @@ func (j *judge) keeper(node int) need {
 // friendsToCatchUp is met while each of a node's friends is in reach or given up.
 func (j *judge) friendsToCatchUp(node int) (needs []need) {
 	for _, e := range j.edges[node] {
-		needs = append(needs, anyOf(j.inReach(node, e), j.givenUp(node, e.Link)))
+		needs = append(needs, anyOf(j.path(node, e.Friend), j.givenUp(node, e.Link)))
 	}
 	return needs
-}
-
-// inReach is met while some path joins a node to a friend that can write.
-func (j *judge) inReach(node int, e scenario.Edge) need {
-	path, able := j.path(node, e.Friend), clearOf(j.lives[e.Friend].failing)
-	return func(from time.Duration) time.Duration { return earliest(from, forever, path, able) }
 }
 
 // givenUp is met for as long as a give-up is sure to hold.
@@ -122,10 +116,10 @@ func (j *judge) afterSign(r scenario.Row) (needs []need) {
 // and no mail that is already in its outbox.
 func (j *judge) toDeliver(r scenario.Row, toAccept bool) []need {
 	from, to := &j.lives[r.From], &j.lives[r.To]
-	needs := []need{j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.full, to.unread), j.keeper(r.To)}
+	needs := []need{j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.full, to.unread)}
 	needs = append(needs, j.afterSign(r)...)
 	if toAccept {
-		needs = append(needs, clearOf(from.full), j.keeper(r.From))
+		needs = append(needs, clearOf(from.full))
 	}
 	return needs
 }
@@ -134,14 +128,11 @@ func (j *judge) toDeliver(r scenario.Row, toAccept bool) []need {
 // there might know better.
 func (j *judge) toSettle(r scenario.Row, arrived bool) []need {
 	from, to := &j.lives[r.From], &j.lives[r.To]
-	needs := []need{
-		j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.failing),
-		j.keeper(r.From), j.keeper(r.To),
-	}
+	needs := []need{j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.failing), j.keeper(r.To)}
 	needs = append(needs, j.afterSign(r)...)
 	for _, e := range j.edges[r.To] {
 		if !arrived {
-			needs = append(needs, j.inReach(r.To, e))
+			needs = append(needs, j.path(r.To, e.Friend))
 		}
 	}
 	return needs

@@ -20,12 +20,13 @@ const (
 	AtHistory            // a fork after an image, or a row of lost disks that are each made good
 	AtLimits             // small and dead friends, many letters, many boots and long times
 	AtLinks              // uneven ends, links that become far slower, and late packets; AtAll leaves it out
+	AtDisks              // friends that are small, full, read-only or hung, and lost disks beside them; likewise
 )
 
 // From this seed on, AtAll gives every second eight seeds to AtLimits. The earlier ones keep what they stand for.
 const firstWideSeed = 10_000_000
 
-var aimNames = []string{"all", "network", "mail", "history", "limits", "links"}
+var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks"}
 
 func (a Aim) String() string { return aimNames[a] }
 
@@ -60,6 +61,9 @@ func NewTrial(seed uint64, aim Aim) Trial {
 	}
 	if aim == AtLinks {
 		return linksTrial(seed)
+	}
+	if aim == AtDisks {
+		return disksTrial(seed)
 	}
 	if aim == AtAll {
 		aim = [...]Aim{AtNetwork, AtMail, AtNetwork, AtMail, AtNetwork, AtHistory, AtMail, AtHistory}[seed%8]

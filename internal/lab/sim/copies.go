@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
@@ -60,15 +61,15 @@ func (s *station) noteWrite(log string, write disk.Write) {
 	}
 }
 
-// recordsOf yields the disk records that a station has of an owner's log, the latest first.
+// recordsOf yields the disk records that a station has of an owner's log, the latest first. What a friend was told to
+// drop may still be on its disk, but is no copy.
 func (s *station) recordsOf(owner *station) iter.Seq[[]byte] {
-	log := string(owner.name)
-	if s == owner {
-		log = disk.Own
+	if s != owner {
+		return keeper.Inspect(s, owner.name)
 	}
 	return func(yield func([]byte) bool) {
-		for first, next := s.Span(log); next > first; next-- {
-			if onDisk := s.Read(log, next-1); onDisk != nil && !yield(onDisk) {
+		for first, next := s.Span(disk.Own); next > first; next-- {
+			if onDisk := s.Read(disk.Own, next-1); onDisk != nil && !yield(onDisk) {
 				return
 			}
 		}

@@ -132,7 +132,7 @@ func (c *choice) noteLate(batch, marks mark.Run, since mark.Term) {
 
 func (e *evidence) keepLate(c *choice, f *finding) {
 	// With no doubt since, what no friend has was never Safe.
-	if c.kept = append(c.kept, f); !e.holds(&c.newest, f) && c.newest.era <= f.Term {
+	if c.kept = append(c.kept, f); !e.holds(&c.newest, f) && c.newest.era <= f.Term || c.newest.unsafe.Has(f.Mark) {
 		c.proposal.unsafe.Add(f.Run)
 	}
 }
@@ -165,6 +165,13 @@ func (e *evidence) noteHoles(c *choice, replaced func(mark.Mark) bool) {
 	fresh, old := slices.Clone(c.proposal.holes), false
 	if fresh != nil {
 		c.proposal.since = c.proposal.id
+	}
+	for _, run := range c.newest.unsafe { // it is still so if it turns up
+		for gap := range known.Gaps(run) {
+			if !replaced(gap.End()) {
+				c.proposal.unsafe.Add(gap)
+			}
+		}
 	}
 	for _, run := range c.newest.holes[max(0, len(c.newest.holes)-mostHoles):] {
 		for gap := range known.Gaps(run) {

@@ -59,9 +59,10 @@ func (l *Log) JustBefore(m mark.Mark) bool {
 	return l.descends(m.Term) && (t.lastOf(m.Term, m.Boot) > 0 || l.knewOfIt) && l.Rewind(m, nil) == m
 }
 
-// noteUnsafe keeps a new term from making Safe what never was, and fits at no friend. They may have the term only in memory.
+// noteUnsafe keeps a new term from making Safe what never was, and fits at no friend, if they may have the term only in memory.
 func (c *catchUp) noteUnsafe() {
-	if c.doubt != "" { // nobody knows what was Safe
+	c.inMemory = slices.ContainsFunc(c.roster.friends, func(f *friend) bool { return f.answered && !f.writable() })
+	if !c.inMemory || c.doubt != "" { // in doubt, nobody knows what was Safe
 		return
 	}
 	var safe uint64
