@@ -257,3 +257,31 @@ func TestACatchUpBehindAnUnwritableFriendShowsNoLetterThatHasNoReceipt(t *testin
 	r.gets("m0", "m1")
 	w.become(resumption, "delivered", ids...)
 }
+
+func TestALetterWhoseSenderHasGoneHoldsUpNoOtherBehindAnUnwritableFriend(t *testing.T) {
+	knownissue.Expect(t, "One letter can hold up new mail while none of a node's friends can write")
+	w := stranded(t)
+	w.leaves("m1")
+	w.Run(2 * ms)
+	w.Cut("home", "h1")
+	w.Run(time.Second)
+	w.try("h1", labelled("clinic", "m2", 0))
+	(&reader{towns: w}).gets("m0", "m2")
+}
+
+func TestALetterThatLeftBehindAnUnwritableFriendIsNotRepeatedAfterTwoLosses(t *testing.T) {
+	knownissue.Expect(t, "A letter can arrive twice if its sender's friends cannot write and both ends lose disks")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Cut("h1", "c1")
+	w.write(0, "m1")
+	w.SetDiskFailing("h1", true)
+	w.Restore("h1", "c1")
+	r := &reader{towns: w}
+	r.gets("m1")
+	w.each(w.Kill, "home", "clinic", "c1")
+	w.each(w.Wipe, "home", "clinic", "c1")
+	w.rebootMended("h1")
+	w.each(w.Start, "home", "clinic", "c1")
+	w.Run(resumption)
+	r.gets("m1")
+}
