@@ -23,7 +23,7 @@ func TestAFriendThatCannotWriteStopsNothing(t *testing.T) {
 		}
 	}
 	for name, spoil := range map[string]func(w *towns, spoilt bool){
-		"failing": func(w *towns, spoilt bool) { w.SetDiskFailing("c1", spoilt) },
+		"failing":     func(w *towns, spoilt bool) { w.SetDiskFailing("c1", spoilt) },
 		"full":        leave(-disk.FullReserve),
 		"nearly full": leave(-disk.FullReserve * 7 / 8),
 	} {

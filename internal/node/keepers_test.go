@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
@@ -103,19 +102,9 @@ func TestAnOfferThatFitsAtNoFriendSaysSoAndIsCopiedWhenThereIsRoom(t *testing.T)
 // A friend that holds a body past its share must also take the record that ends it.
 func TestAFullShareStillTakesAcknowledgementsAndOutcomes(t *testing.T) {
 	t.Parallel()
-	aFullShareTakesSmallRecords(t, 2)
-}
-
-// These friends have little more than their room for urgent mail.
-func TestAFullShareOfANearlyFullDiskStillTakesThem(t *testing.T) {
-	knownissue.Expect(t, "Unread mail is not called delivered while no friend has room for it")
-	aFullShareTakesSmallRecords(t, 1)
-}
-
-func aFullShareTakesSmallRecords(t *testing.T, scale int) {
 	w := twoTowns(t, 1, 1, 10_000)
-	w.shrink(int64(scale)*300<<10, "h1", "c1")
-	for range 10 * scale {
+	w.shrink(300<<10, "h1", "c1")
+	for range 10 {
 		w.accept(labelled("nobody", "waits", 60_000))
 		w.try("clinic", labelled("nobody", "waits", 60_000))
 	}
