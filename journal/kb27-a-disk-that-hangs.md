@@ -11,6 +11,8 @@ The waits are counted in ticks, so a paused process does not blame its disk.
 **Considered.** A watchdog that abandons the stuck event. The stuck goroutine may be the socket's reader, so the socket could be neither closed nor used.
 
 **What is left.** The replay after a catch-up is still one event, so relaying pauses for as long as the processor needs for it.
+So is that at a start. With 150,000 unread notes (100 MB), a status call waited 2.2 s at a start and 2.1 s at a catch-up, in one run of real processes on a busy machine.
+No fix was built: the scan, the replay and the building of the indexes would each have to go in steps, with the log open and its users not. `TestNoCallReadsAWholeLargeLog` is expected to fail.
 
 **Tests.** `TestANodeRelaysWhenAReadHangs`, `TestAnOfferDoesNotWaitForGoodOnAWriteThatHangs`.
 
