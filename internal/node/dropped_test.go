@@ -50,3 +50,12 @@ func TestAFriendThatDroppedTheOnlyCopyCastsDoubt(t *testing.T) {
 		w.become(2*resumption, "unknown", ids...)
 	}
 }
+
+func TestAFriendThatDroppedTheNodeBeforeItsFirstMailCastsNoDoubt(t *testing.T) {
+	t.Parallel()
+	w := &towns{t: t, Network: settled(t, 1,
+		cable("home", "c1", ms, 10_000), cable("home", "c2", ms, 10_000), cable("clinic", "c1", ms, 10_000), cable("clinic", "c2", ms, 10_000))}
+	w.befriends("c2", "clinic")
+	w.Run(resumption)
+	w.waitsThroughALoss("delivered")
+}

@@ -50,6 +50,6 @@ func (t Tombstones) with(owner identity.Name, highest mark.Mark) Tombstones {
 // bury is for a shelf that is about to be erased.
 func (k *Keeper) bury(s *shelf) {
 	if s.removed && !s.outdated && !s.reload && s.label.refilled && s.label.epoch == k.epoch {
-		k.tombstones = k.tombstones.with(s.owner, s.label.Highest)
+		k.tombstones = k.tombstones.with(s.owner, mark.Max(s.label.Highest, mark.Mark{Term: s.label.Term, Boot: 1})) // it may have had none
 	}
 }
