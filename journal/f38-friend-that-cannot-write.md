@@ -20,6 +20,8 @@ This costs no further round trip, but for the letters that were on their way as 
 - A sender's proof of a last that was lost made the node catch up again, in doubt, a minute later (2780). Such a proof is now good for one term, and the sender is told to forget that last.
 - A hung hub took 15 s to say so to each end in turn (1871). The second now takes 1 s.
 
+The model found a fourth: a copy that lay past such a hole became safe with no receipt, and was taken twice after a loss (`without/witness-past-hole`).
+
 **Two promises.** A letter has left and is cancelled, and its refusal is on one disk. In one history that disk lasts. In the other it is lost, the friend is rebooted, and a late copy of the letter is taken.
 `expired` is false in the second, so it comes late in the first: `TestALetterThatLeftExpiresBehindAnUnwritableFriend` is expected to fail. A letter that never left does expire.
 
@@ -29,6 +31,6 @@ This costs no further round trip, but for the letters that were on their way as 
   A lost disk would then bring it back behind cursors that had gone past it, and it would be `delivered` unseen.
 - A letter has a copy, and then leaves while no friend of its sender can store the note of that. The sender loses its disk, and the destination every copy. No disk then differs from a history in which the letter never left,
   so it is sent again and arrives twice. Holding it would stop all mail behind a read-only hub, and `unknown` after each lost disk would fail letters that never left. The same goes for a receipt that is lost with its sender's disk.
-  By reasoning, it also goes for a copy that left with no receipt, and that a paused relay hands over only after the destination's catch-up.
+  In the model (`limit/late-blank`) it also goes for a copy that left with no receipt, and that a paused relay hands over only after the destination's catch-up.
 
 **Tests.** `TestAFriendThatCannotWriteStopsNothing`, `internal/node/receipts_test.go`, `TestNoLetterIsReadOnAMarkThatARestartCanHide`, `TestAKeeperWhoseWriteHangsAnswersAndTakesNoSafeMark`, `TestAFriendThatTakesBatchesAndSyncsNoneFallsSilent`.

@@ -50,6 +50,7 @@ func (m *model) bind(l uint8) {
 		if eras&(1<<era) != 0 {
 			m.begin().ends[src].write(opBind, l, era)
 			m.finish("writes an era for letter", src, -1, l, !m.asks || era == to.terms[to.term].era)
+			m.mayBeBlank(l, era)
 		}
 	}
 }

@@ -111,6 +111,8 @@ func (m *model) listed(s *state) (entries set) {
 type reader struct {
 	at     uint8 // the last entry that it read, plus 1
 	branch uint8 // where it was in the node's own branch at the join, plus 1
+	term   uint8 // in which it last read
+	before uint8 // at, as that began
 	joined bool  // the cursor was given out after the join
 
 	trail [maxTerms]uint8 // in late runs: at, for each term
@@ -137,6 +139,9 @@ func (m *model) read() {
 		m.finish("is shown a cursor that it lacks", dst, -1, nothing, false)
 		return
 	}
+	if m.receipts && r.term != e.term {
+		r.term, r.before = e.term, r.at
+	}
 	own := e.terms[e.term].own
 	if !r.joined && r.at != 0 && own.has(r.at-1) && !m.without(cursorKeepsBranch) {
 		r.at, r.branch = 0, r.at
@@ -149,7 +154,7 @@ func (m *model) read() {
 	unread := m.listed(s)
 	for b := range e.nBatches {
 		twin := unread.has(b) && m.twin(s, passed&own, e.batches[b].letter) // the entry's second mark
-		if passed.has(b) || twin || r.at != 0 && e.place(b) <= e.place(r.at-1) {
+		if passed.has(b) || twin || m.hadAlias(e, r, b) || r.at != 0 && e.place(b) <= e.place(r.at-1) {
 			unread &^= 1 << b
 		}
 	}

@@ -144,7 +144,7 @@ func (m *model) judgeInbox(s *state) {
 		rest &^= 1 << b
 		x := &e.batches[b]
 		id := m.id(s, x.letter)
-		if at := s.shownAt[id]; at != 0 && at != b+1 && at != anywhere && !m.bothForgot(s, id) {
+		if at := s.shownAt[id]; at != 0 && at != b+1 && at != x.alias && at != anywhere && !m.bothForgot(s, id) {
 			m.breaks(twice)
 		}
 		s.shownAt[id] = b + 1

@@ -59,6 +59,11 @@ func (m *model) safe(i int, e *end) set {
 	if m.without(safeInOrder) {
 		return e.log &^ missing
 	}
+	if m.without(witnessPastHole) {
+		missing &^= e.witnessed
+	} else {
+		missing = e.log &^ (missing&-missing - 1) &^ e.witnessed
+	}
 	return e.log & (missing&-missing - 1)
 }
 
@@ -277,7 +282,7 @@ func (m *model) lose(i int, what string, b uint8, image set, t uint8, noticed, s
 		}
 		alive |= n.friends[f].owed
 	}
-	n.owed = 0
+	n.owed, n.witnessed = 0, 0
 	if sound {
 		n.owed = image & alive &^ n.replaced(image)
 	}

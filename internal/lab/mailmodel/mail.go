@@ -186,10 +186,13 @@ func (m *model) answer(s *state, l, eras uint8) reply {
 		if r.verdict == taken && m.noRoom && !m.acknowledged(s, all, r.as) && !m.without(receiptWhenCopied) {
 			safe &= m.copied(dst, e)
 		}
+		if acked := r.verdict == taken && m.acknowledged(s, all, r.as); m.blanks && !acked && !m.without(finalWhenMarked) {
+			safe &= m.marked(e)
+		}
 		return m.recorded(s, safe, l)
 	}
 	other := eras&^(1<<e.terms[e.term].era) != 0
-	if m.deleted(s, all, l) || other && !m.asks {
+	if m.deleted(s, all, l) || other && !m.asks || m.hasOldBlank(s, l) {
 		return reply{unknown, 0}
 	}
 	if other {
@@ -283,6 +286,7 @@ func (m *model) sender() {
 			}
 		}
 		m.hearAnswers(l)
+		m.keepReceipts(l)
 		m.lapse(l)
 	}
 	m.hearLast()
@@ -393,6 +397,9 @@ func (m *model) destination() {
 		if !asked || m.recorded(s, all, l).verdict != 0 || m.deleted(s, all, l) {
 			continue
 		}
+		if m.takeAgain(l, last); m.hasOldBlank(s, l) {
+			continue
+		}
 		inTurn := request(last, era)
 		for prev := range uint8(none + 1) {
 			if m.without(previousIsLast) && m.higher(s, prev, last) == last ||
@@ -415,6 +422,7 @@ func (m *model) destination() {
 			}
 		}
 	}
+	m.witness()
 	if m.acks {
 		for rest := m.listed(s); rest != 0; {
 			b := e.first(rest)

@@ -75,6 +75,12 @@ const (
 	passedElsewhere
 	dropWhenReplaced
 	replacedCountsAgain
+	takeOnlyWithBlank
+	oldBlankIsUnknown
+	finalWhenMarked
+	witnessPastHole
+	againInTurn
+	cursorPassesAlias
 	keepOverdue
 	waitInDoubt
 	keepUnseen
@@ -112,6 +118,9 @@ type run struct {
 	returns    bool  // a friend that was given up stays on the list, and may come back with all that it held
 	late       bool  // the node's disk is not lost, but mounted late
 	waits      bool  // and it can tell
+	receipts   bool  // the sender keeps one for an entry with no copy
+	blanks     bool  // and a blank one if no friend can write
+	lateBlanks bool  // also for a letter that has left
 	earlyDeath bool  // a record is dead once what kills it is written, and only verdicts hold the settled number
 
 	unnoticed  bool // a node may open on an old disk that nobody in reach exposed
@@ -137,39 +146,46 @@ func system(name string, sender, destination side, disks, messages uint8, option
 	return r
 }
 
-func keyed(r *run)      { r.keyed = true }
-func lookUp(r *run)     { r.lookUp = true }
-func acks(r *run)       { r.acks = true }
-func secret(r *run)     { r.secret = true }
-func strict(r *run)     { r.strict = true }
-func unnoticed(r *run)  { r.secret, r.unnoticed = true, true }
-func bindToBoot(r *run) { r.bindToBoot = true }
-func amnesia(r *run)    { r.amnesia = true }
-func cursor(r *run)     { r.cursor = true }
-func noExcuse(r *run)   { r.noExcuse = true }
-func patient(r *run)    { r.patient = true }
-func crowded(r *run)    { r.crowded = true }
-func stops(r *run)      { r.stops = true }
-func oneCancel(r *run)  { r.patient, r.oneCancel = true, true }
-func noCancel(r *run)   { r.noCancel = true }
-func late(r *run)       { r.late = true }
-func waits(r *run)      { r.late, r.waits = true, true }
-func asks(r *run)       { r.asks = true }
-func lapses(r *run)     { r.asks, r.lapses = true, true }
-func forgets(r *run)    { r.forgets, r.earlyDeath, r.stops = true, true, true }
-func marksOnly(r *run)  { r.marksOnly = true }
-func anyDoubt(r *run)   { r.anyDoubt = true }
-func asBuilt(r *run)    { r.asks, r.marksOnly, r.anyDoubt, r.earlyDeath = true, true, true, true }
-func earlyDeath(r *run) { r.earlyDeath = true }
-func noRoom(r *run)     { r.noRoom = true }
-func returns(r *run)    { r.returns = true }
-func fails(r *run)      { r.fails = true }
+func keyed(r *run)       { r.keyed = true }
+func lookUp(r *run)      { r.lookUp = true }
+func acks(r *run)        { r.acks = true }
+func secret(r *run)      { r.secret = true }
+func strict(r *run)      { r.strict = true }
+func unnoticed(r *run)   { r.secret, r.unnoticed = true, true }
+func bindToBoot(r *run)  { r.bindToBoot = true }
+func amnesia(r *run)     { r.amnesia = true }
+func cursor(r *run)      { r.cursor = true }
+func noExcuse(r *run)    { r.noExcuse = true }
+func patient(r *run)     { r.patient = true }
+func crowded(r *run)     { r.crowded = true }
+func stops(r *run)       { r.stops = true }
+func oneCancel(r *run)   { r.patient, r.oneCancel = true, true }
+func noCancel(r *run)    { r.noCancel = true }
+func late(r *run)        { r.late = true }
+func waits(r *run)       { r.late, r.waits = true, true }
+func asks(r *run)        { r.asks = true }
+func lapses(r *run)      { r.asks, r.lapses = true, true }
+func forgets(r *run)     { r.forgets, r.earlyDeath, r.stops = true, true, true }
+func marksOnly(r *run)   { r.marksOnly = true }
+func anyDoubt(r *run)    { r.anyDoubt = true }
+func asBuilt(r *run)     { r.asks, r.marksOnly, r.anyDoubt, r.earlyDeath = true, true, true, true }
+func earlyDeath(r *run)  { r.earlyDeath = true }
+func noRoom(r *run)      { r.noRoom = true }
+func returns(r *run)     { r.returns = true }
+func receipts(r *run)    { r.asks, r.noRoom, r.receipts = true, true, true }
+func blanks(r *run)      { r.asks, r.noRoom, r.blanks = true, true, true }
+func lateBlanks(r *run)  { r.lateBlanks = true }
+func shortOfRoom(r *run) { r.removed = settledWhenSafe }
+func fails(r *run)       { r.fails = true }
 
 func trims(n uint8) func(*run)              { return func(r *run) { r.trims = n } }
 func walks(n int) func(*run)                { return func(r *run) { r.walks = n } }
 func without(x rule) func(*run)             { return func(r *run) { r.removed, r.fails = x, true } }
 func only(promises ...string) func(*run)    { return func(r *run) { r.only = promises } }
 func besides(promises ...string) func(*run) { return func(r *run) { r.except = promises } }
+
+// truthful is the promises that receipts must keep. A lost disk may take what they made safe, and a lost last is not modelled.
+var truthful = only(twice, outOfOrder, falseExpired, falseDelivered, deliveredGone, readerTwice, readerOrder, resultUndone)
 
 // outward is the promises that a client could see broken.
 var outward = only(twice, outOfOrder, falseExpired, falseDelivered, deliveredGone, readerTwice, readerOrder, readerSkips, lostData, ackUndone, resultUndone, stuckWithOne, stuckWithAll)

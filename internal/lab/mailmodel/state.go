@@ -54,8 +54,8 @@ type batch struct {
 	term           uint8
 	before         set   // the log that it was added to
 	last           uint8 // of opResult and opTrim: the highest letter that was taken, plus 1
-	_              uint8
-	floor, carries set // of opTrim: the batches that it replaces, and the records that it writes again
+	alias          uint8 // of opTake: the lost batch whose place it takes, plus 1
+	floor, carries set   // of opTrim: the batches that it replaces, and the records that it writes again
 }
 
 // A term is named by its index, which stands for its random bits. Term 0 is the first, and so is era 0.
@@ -120,9 +120,10 @@ type end struct {
 	terms   [maxTerms]term
 	friends [maxFriends]friend
 
-	log  set // on its own disk
-	term uint8
-	disk absentDisk
+	log       set // on its own disk
+	witnessed set // of that; see receipt.go
+	term      uint8
+	disk      absentDisk
 
 	phase    phase
 	found    set
@@ -163,6 +164,12 @@ type letter struct {
 	answered  uint8 // those in which a question was answered
 	over      uint8 // those that a request named, and that the destination was not in
 	refusedIn uint8
+
+	// See receipt.go.
+	blank   uint8 // the destination's term, plus 1
+	bare    bool  // a copy left before that
+	receipt uint8 // the destination's batch, plus 1
+	_       uint8
 }
 
 // A reply is an answer, and for a receipt the letter under whose number it was taken.

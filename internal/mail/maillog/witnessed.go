@@ -8,7 +8,8 @@ import (
 )
 
 // While no friend can write, not even a mark can stand in for a batch. A record may then become Safe because someone
-// else would show that it is missing. No catch-up can tell, so nothing from there on counts as copied until a friend has the mark.
+// else would show that it is missing. No catch-up can tell, and would ignore the verdicts past that hole. So nothing
+// from there on counts as copied until a friend has the mark.
 
 // Stranded reports whether friends are answering, and each has said that it can store nothing.
 func (l *Log) Stranded() bool {
@@ -65,28 +66,29 @@ func (c *catchUp) noteUnsafe() {
 	if !c.inMemory || c.doubt != "" { // in doubt, nobody knows what was Safe
 		return
 	}
-	var safe uint64
-	if c.found.state.term.id == c.newest.id {
-		safe = c.found.state.safe
-	}
+	var marked uint64
 	for _, m := range c.safe {
 		if m.Term == c.newest.id {
-			safe = max(safe, m.Place)
+			marked = max(marked, m.Place)
 		}
+	}
+	safe := marked
+	if c.found.state.term.id == c.newest.id {
+		safe = max(safe, c.found.state.safe)
 	}
 	latest := slices.DeleteFunc(slices.Clone(c.kept), func(f *finding) bool { return f.Term != c.newest.id })
 	for _, f := range latest {
 		safe = max(safe, f.safe)
 	}
-	unsafe := false
-	for _, run := range c.proposal.replaced { // a full disk trims sooner than that
+	pastHole := false
+	for _, run := range c.proposal.replaced { // a full disk trims before it is Safe
 		if run.Term == c.newest.id && run.Last > safe {
-			run.Place, unsafe = safe+1, true
+			run.Place, pastHole = safe+1, true
 			c.proposal.unsafe.Add(run)
 		}
 	}
 	for _, f := range latest {
-		if unsafe = f.Last > safe && (unsafe || f.holders == 0); unsafe {
+		if pastHole = pastHole || f.holders == 0 && f.Last > marked; pastHole && f.Last > safe {
 			c.proposal.unsafe.Add(f.Run)
 		}
 	}
