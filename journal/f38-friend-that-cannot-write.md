@@ -25,8 +25,10 @@ The model found a fourth: a copy that lay past such a hole became safe with no r
 **Two promises.** A letter has left and is cancelled, and its refusal is on one disk. In one history that disk lasts. In the other it is lost, the friend is rebooted, and a late copy of the letter is taken.
 `expired` is false in the second, so it comes late in the first: `TestALetterThatLeftExpiresBehindAnUnwritableFriend` is expected to fail. A letter that never left does expire.
 
-**Still open.** Both have tests that are expected to fail.
+**Still open.** Each has a test that is expected to fail.
 
+- A friend that cannot write has a catch-up's term only in memory. If it restarts and the node loses its disk again, nothing knows that term, and a cursor that moved only there starts again.
+  Recording such a move under the entry's own term too, where the log has no holes, should cure it, and was not tried.
 - An entry that was written before the fault was known waits for its sender's receipt, and later ones wait behind it. Passing it was only reasoned, and is unsafe: a hung write may yet put it at the friend.
   A lost disk would then bring it back behind cursors that had gone past it, and it would be `delivered` unseen.
 - A letter has a copy, and then leaves while no friend of its sender can store the note of that. The sender loses its disk, and the destination every copy. No disk then differs from a history in which the letter never left,

@@ -285,3 +285,17 @@ func TestALetterThatLeftBehindAnUnwritableFriendIsNotRepeatedAfterTwoLosses(t *t
 	w.Run(resumption)
 	r.gets("m1")
 }
+
+func TestACursorOutlivesATermThatAnUnwritableFriendHasForgotten(t *testing.T) {
+	knownissue.Expect(t, "Handled mail can show again after two lost disks behind a friend that cannot write")
+	w := stranded(t)
+	w.lose("clinic", w.Wipe)
+	r := &reader{towns: w}
+	r.gets("m0")
+	w.Kill("clinic")
+	w.rebootMended("c1")
+	w.Wipe("clinic")
+	w.Start("clinic")
+	w.opens("clinic")
+	r.gets("m0")
+}
