@@ -19,7 +19,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		calm  bool
 	}{
 		"a flood after a split":                  {late, 77002, 100, false},
-		"large letters share a bridge":           {"Large letters that share a slow link all end late", 62, 100, false},
 		"one bridge is full and its twin idles":  {late, 90, 100, false},
 		"look-ups fill a bridge":                 {late, 61002, 300, false},
 		"a crowd is judged by its strongest way": {refused, 121, 100, true},

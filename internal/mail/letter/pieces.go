@@ -2,6 +2,7 @@ package letter
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -45,6 +46,14 @@ func (p *Pieces) Missing(size int) int {
 		}
 	}
 	return -1
+}
+
+// Len is the number of pieces in the set.
+func (p *Pieces) Len() (n int) {
+	for _, word := range p {
+		n += bits.OnesCount64(word)
+	}
+	return n
 }
 
 // Join adds those of another set.

@@ -21,6 +21,7 @@ type Turns[T User] struct {
 	lines   [2][]T // for those that are not prompt, and those that are; some may have left
 	last    int    // the line that was last served
 	waiting int
+	brief   int // of those, the ones that a single turn will do for
 	bytes   int // that the line has to send
 
 	markedAt time.Duration // the last mark that came while there was a line
@@ -44,6 +45,8 @@ func (t *Turn) turn() *Turn { return t }
 
 // Owed reports whether it has a turn, and has not yet sent all that it stood in line with.
 func (t *Turn) Owed() bool { return t.held && t.bytes > overhead }
+
+func (t *Turn) brief() int { return int(wire.Bit(t.all <= firstWindow, 1)) }
 
 // InLine reports whether it waits for a turn.
 func (t *Turn) InLine() bool { return t.waiting }
@@ -72,7 +75,7 @@ func (t *Turns[T]) Take(user T, bytes int) bool {
 	t.Leave(user)
 	u.waiting, u.bytes = true, min(bytes, firstWindow)
 	u.all, t.bytes = bytes, t.bytes+bytes
-	t.waiting++
+	t.waiting, t.brief = t.waiting+1, t.brief+u.brief()
 	return false
 }
 
@@ -82,6 +85,14 @@ func (t *Turns[T]) Share(user T) int {
 		return 0
 	}
 	return t.bytes / t.held
+}
+
+// Extend lets a turn last for that many more bytes, which end a letter, unless a brief user waits.
+// Large letters that went by turns would all end late.
+func (t *Turns[T]) Extend(user T, bytes int) {
+	if u := user.turn(); u.held && t.brief == 0 {
+		u.bytes = max(u.bytes, min(bytes, firstWindow))
+	}
 }
 
 // Carried counts a datagram with a payload of that size.
@@ -118,7 +129,7 @@ func (t *Turns[T]) Leave(user T) {
 		t.held--
 	}
 	if u.waiting {
-		t.waiting, t.bytes = t.waiting-1, t.bytes-u.all
+		t.waiting, t.brief, t.bytes = t.waiting-1, t.brief-u.brief(), t.bytes-u.all
 	}
 	u.held, u.waiting, u.bytes = false, false, 0
 }

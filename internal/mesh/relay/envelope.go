@@ -56,12 +56,12 @@ func (t *phrases) size(p *Packet) int {
 
 // append encodes a packet as it will be after one more hop. The parcel must have room for its size.
 func (t *phrases) append(b []byte, p *Packet, now, life time.Duration) []byte {
-	w := speller{phrases: t, p: p, now: now, life: life, teaches: true}
-	if longer := w.packet(b, p.later); len(longer) <= link.MaxParcel {
+	w := speller{phrases: t, p: p, now: now, life: life, roomy: true}
+	if longer := w.packet(b); len(longer) <= link.MaxParcel {
 		return longer
 	}
-	w.teaches = false
-	return w.packet(b, nil)
+	w.roomy = false
+	return w.packet(b)
 }
 
 // A speller encodes one packet.
@@ -69,14 +69,17 @@ type speller struct {
 	*phrases
 	p         *Packet
 	now, life time.Duration
-	teaches   bool // it has room to give new numbers
+	roomy     bool // it has room for spare options, and to give new numbers
 }
 
-func (w *speller) packet(b, later []byte) []byte {
+func (w *speller) packet(b []byte) []byte {
 	p := w.p
 	p.spelt = nil
-	var space [maxOptions]byte
-	options := append(p.appendOptions(space[:0]), later...)
+	var space [mostOptions]byte
+	options := p.appendOptions(space[:0])
+	if w.roomy {
+		options = p.appendSpare(options)
+	}
 	b = append(b, byte(p.Kind)|wire.Bit(p.Upkeep, upkeepBit)|wire.Bit(p.Congested, congestedBit)|wire.Bit(p.near, nearBit)|
 		wire.Bit(len(options) > 0, optionsBit))
 	if b = binary.AppendUvarint(b, uint64(p.Hops+1)); len(options) > 0 {
@@ -91,7 +94,7 @@ func (w *speller) code(b []byte, sort int, hash uint64, plain int) (_ []byte, sp
 	switch number, known := w.ours[sort].use(hash, w.now, w.life); {
 	case known:
 		return binary.AppendUvarint(b, firstPhraseCode+2*uint64(number)), false, true
-	case number >= 0 && w.teaches:
+	case number >= 0 && w.roomy:
 		w.p.spelt = append(w.p.spelt, spelling{sort, hash})
 		return binary.AppendUvarint(b, firstPhraseCode+2*uint64(number)+1), true, true
 	}

@@ -1,0 +1,43 @@
+package relay
+
+import "time"
+
+// A letter is of no use until it is whole, so large ones that shared a loaded link equally would all end late.
+// Instead they pool their turns in a lane, and each goes to the letter that has been under way longest for each piece
+// that it has left. Every piece that crosses strengthens that claim, so a letter that leads goes on to its end. One that
+// waits gains by waiting, so none starves. Other mail keeps its turns.
+
+// Progress is how far the letter has come that a body is a piece of. It is zero for a letter of one piece.
+type Progress struct {
+	Left     int           // pieces, with this one
+	UnderWay time.Duration // since its first piece left
+}
+
+func (p *Packet) claim(now time.Duration) time.Duration {
+	return (p.Progress.UnderWay + now - p.since) / time.Duration(p.Progress.Left)
+}
+
+// promote lets the piece with the best claim change places with one that is next in the lane.
+func (l *lane) promote(now time.Duration) {
+	if len(l.packets) < 2 || l.packets[0].Progress.Left == 0 {
+		return
+	}
+	best := 0
+	for i, p := range l.packets {
+		if p.Progress.Left > 0 && p.claim(now) > l.packets[best].claim(now) {
+			best = i
+		}
+	}
+	for i, p := range l.packets { // a flow does not overtake itself
+		b := l.packets[best]
+		if flowOf(p) == flowOf(b) && p.came < b.came {
+			best = i
+		}
+	}
+	next, b := l.packets[0], l.packets[best]
+	l.packets.Swap(0, best)
+	next.turn, next.order, b.turn, b.order = b.turn, b.order, next.turn, next.order
+	if l.turns != nil {
+		l.turns[next.From], l.turns[b.From] = l.turns[b.From], l.turns[next.From]
+	}
+}

@@ -1,0 +1,8 @@
+# KB36: large letters that shared a slow link all ended late
+
+- **Found by** the survey, seed 62 at 100 nodes. An outage strands about 1,100 letters of 16 KB before a bridge of 10 kbit/s, and none ended in 330 s.
+- **Cause.** Senders take turns at a link by bytes, and a sender's names take turns by windows. Neither knew where a letter ends, so all letters ended together, at the last.
+- **Fix.** A piece says how many are left, and how long its letter has been under way. On a loaded link the pieces of a lane pool their turns, and the highest ratio of
+  the two goes first (relay/finish.go). That needs no state, small letters keep their turns, and waiting raises a claim. At a sender, a turn lasts to the end of a letter unless a name with little mail waits.
+- **Test.** `TestLargeLettersCrossAThinBridgeOneAfterAnother`: 24 letters of 30 KB over 24 kbit/s. In the simulator none had arrived after 156 s. Now the first takes 13 to 15 s, and each further one 12 s.
+- **Cost.** A new option of 4 bytes on each piece of a larger letter, which 843aa44 passes on. Its own letters and relays go side by side as before.
