@@ -54,3 +54,15 @@ func TestARepeatThatLeftIsNotTakenAgainWhenItsFirstTryTurnsUp(t *testing.T) {
 	w.Start("home")
 	w.become(resumption, "unknown", id)
 }
+
+func TestAKeyWhoseFirstTryItsSenderHasLostArrivesOnce(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.IgnoreOutcomes("home")
+	w.become(resumption, "delivered", w.accept(keyed("clinic", "m1", 0)).ID)
+	w.reads(resumption, "m1")
+	w.loseAllAndWrite(0, "m2")
+	w.become(resumption, "delivered", w.accept(keyed("clinic", "m1", 0)).ID)
+	w.become(resumption, "delivered", w.write(0, "m3")...)
+	w.reads(resumption, "m1", "m2", "m3")
+}
