@@ -233,3 +233,8 @@ func TestUrgentMailAndTheLettersBeforeItWaitForNoCopiesOfEarlierMail(t *testing.
 	net.Send("home", mail.Offer{To: "clinic", Urgent: true})
 	arrive(t, net, 10*time.Second, 3, "clinic")
 }
+
+func TestOrdinaryMailWaitsNotLongForCopiesOfLaterMail(t *testing.T) {
+	t.Parallel()
+	arrive(t, behindLargeCopies(t, false), 20*time.Second, 2, "clinic")
+}
