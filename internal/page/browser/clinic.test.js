@@ -2,7 +2,22 @@
 
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
-import { bodies, browser, complaints, goTo, inspect, open, phone, readAll, say, sayBriefly, see, voltmesh, writeTo } from "./rig.js";
+import {
+  bodies,
+  browser,
+  complaints,
+  goTo,
+  inspect,
+  open,
+  phone,
+  readAll,
+  routeOnce,
+  say,
+  sayBriefly,
+  see,
+  voltmesh,
+  writeTo,
+} from "./rig.js";
 
 const page = await open("clinic", phone);
 page.on("dialog", (dialog) => dialog.accept(dialog.type() === "prompt" ? " Home-4 " : undefined));
@@ -64,6 +79,7 @@ test("a conversation opens at its first unread message, and only what was on scr
   await page.locator("#peers a", { hasText: "chest pain" }).click();
   await see(page, "#alarm", "Urgent: home-3");
   await inspect(page, "clinic-first-unread");
+  await page.locator("#peers a", { hasText: "chest pain" }).waitFor({ state: "detached" });
   const onScreen = await page.getByRole("log").evaluate((log) => {
     const { top, bottom } = log.getBoundingClientRect();
     const bodies = [...log.querySelectorAll(".body")];
@@ -129,7 +145,7 @@ test("a draft survives a reload, and nothing of it carries over", async () => {
 
 test("a message that was not sent hides no newer mail, and can be sent again", async () => {
   await writeTo(page, "home-7");
-  await page.route("**/v1/conversations/home-7?*", (route) => route.fulfill({ status: 400, json: { error: "no good" } }), { times: 1 });
+  await routeOnce(page, "**/v1/conversations/home-7?*", (route) => route.fulfill({ status: 400, json: { error: "no good" } }));
   await say(page, "Refused at first");
   await see(page, ".bubble", "Not sent");
   await readAll(page);
@@ -183,7 +199,7 @@ test("an alert goes to a list, shows who has it and who has not, and is not doub
     .getByLabel("Take the list")
     .setInputFiles({ name: "homes.txt", mimeType: "text/plain", buffer: Buffer.from(table, "utf16le") });
   await page.waitForFunction(() => localStorage.getItem("alert")?.includes("dark-1"));
-  await page.route("**/v1/alerts?*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await routeOnce(page, "**/v1/alerts?*", (route) => route.fetch().then(() => route.abort()));
   await press("Alert them");
   await see(page, "#alert output", "does not answer");
   await page.reload();

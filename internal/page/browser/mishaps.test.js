@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { bodies, browser, complaints, goTo, kill, open, phone, say, sayBriefly, see, start, voltmesh, writeTo } from "./rig.js";
+import { bodies, browser, complaints, goTo, kill, open, phone, routeOnce, say, sayBriefly, see, start, voltmesh, writeTo } from "./rig.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -57,7 +57,7 @@ async function loseTheAnswer(page, send) {
   await page.route("**/v1/conversations?*", (route) => route.abort());
   await page.reload();
   await page.route("**/v1/conversations/**", (route) => route.abort());
-  await page.route("**/v1/conversations/*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await routeOnce(page, "**/v1/conversations/*", (route) => route.fetch().then(() => route.abort()));
   await send();
   await see(page, ".bubble", "Still sending");
 }
@@ -184,7 +184,7 @@ test("a message whose answer was lost, and whose time ran out, is a failure and 
   await page.goto("about:blank");
   await sleep(4000);
   await page.unrouteAll({ behavior: "wait" });
-  await page.route("**/v1/conversations?*", (route) => sleep(5000).then(() => route.continue()), { times: 1 });
+  await routeOnce(page, "**/v1/conversations?*", (route) => sleep(5000).then(() => route.continue()));
   await page.goto(address);
   await see(page, ".bubble", "Not confirmed");
   await see(page, ".bubble", "Time ran out");
@@ -210,7 +210,7 @@ test("the same alert from a second tab is a second alert, and a repeat says that
   }
   assert.equal((await ask("clinic", "GET", "alerts")).alerts.length, 2);
   await fill(second);
-  await second.route("**/v1/alerts?*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await routeOnce(second, "**/v1/alerts?*", (route) => route.fetch().then(() => route.abort()));
   await press(second, "Alert them");
   await see(second, "#alert output", "does not answer");
   await second.reload();

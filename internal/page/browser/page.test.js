@@ -15,6 +15,7 @@ import {
   otherName,
   phone,
   readAll,
+  routeOnce,
   say,
   sayBriefly,
   see,
@@ -130,7 +131,7 @@ test("cancelling a message whose answer was lost gives its true result", async (
     await bubble.getByRole("button", { name: "Cancel" }).click();
     await see(mobile, ".bubble", text, "Cancelling");
     if (text === "plums") break;
-    await mobile.route("**/cancel?*", (route) => route.continue(), { times: 1 });
+    await routeOnce(mobile, "**/cancel?*", (route) => route.continue());
     await see(mobile, ".bubble", "figs", "Not sent", "never took it");
   }
   await mobile.unrouteAll({ behavior: "wait" });

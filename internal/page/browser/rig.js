@@ -182,3 +182,14 @@ export const goTo = (page, name) => page.getByRole("navigation").getByRole("link
  * @param {Page} page
  */
 export const readAll = (page) => page.locator("#peers a[aria-current] .badge").waitFor({ state: "detached" });
+
+/**
+ * Handles the next request that matches. The route stays, since a request that is under way as the last one goes can hang.
+ * @param {Page} page
+ * @param {string} pattern
+ * @param {(route: import("playwright-core").Route) => Promise<unknown>} handle
+ */
+export function routeOnce(page, pattern, handle) {
+  let handled = 0;
+  return page.route(pattern, (route) => (handled++ === 0 ? handle(route) : route.fallback()));
+}
