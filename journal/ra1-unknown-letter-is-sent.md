@@ -12,4 +12,5 @@
 
 **Cost.** A record for each such id, up to an eighth as many as outcomes. A question is answered before its record is synced, so a crash just then can still let the letter go.
 
-**Not changed.** An alert with no record gets 404, and so does its cancel. It goes out if it turns up.
+**Alerts.** The cancel of an alert with no record is written down likewise, unless the alert is started again (`TestAnAlertThatWasCancelledWhileItWasLostStaysCancelled`). A question alone stops
+no alert, so its answer no longer says that the alert goes to no other name.

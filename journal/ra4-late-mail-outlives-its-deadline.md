@@ -12,4 +12,6 @@
 
 **Test.** `TestALetterThatTurnsUpAfterTheClockWasLostIsNotSentPastItsDeadline`.
 
-**Not changed.** The deadline of such an alert still goes by the new clock. A letter that is older than the new clock shows that clock's age.
+An alert's times are mended in the same way (`TestAnAlertThatTurnsUpAfterTheClockWasLostKeepsItsDeadline`).
+
+**Not changed.** A letter that is older than the new clock shows that clock's age.

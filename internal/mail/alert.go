@@ -15,7 +15,7 @@ const MaxAlertNames = 50_000
 var ErrNoSuchAlert = errors.New("no alert has this id")
 
 // ErrAlertMayBeLost is an ErrNoSuchAlert of a node that cannot rule out a loss.
-var ErrAlertMayBeLost = fmt.Errorf("%w, unless it was lost with a disk: then some names may have it, and it goes to no others", ErrNoSuchAlert)
+var ErrAlertMayBeLost = fmt.Errorf("%w, unless it was lost with a disk: then some names may have it and others not", ErrNoSuchAlert)
 
 // Unsent is the state of a name that an alert has no message for yet.
 const Unsent State = "unsent"

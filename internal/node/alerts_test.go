@@ -311,3 +311,50 @@ func TestACancelledAlertSettlesWhenAFriendReturnsOverAnotherWay(t *testing.T) {
 	w.Start("h3")
 	w.clinicBecomes(2*resumption, "boil water", "unconfirmed", "expired")
 }
+
+func TestAnAlertThatWasCancelledWhileItWasLostStaysCancelled(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.each(w.Kill, "h1", "clinic")
+	w.Run(resumption)
+	for _, text := range []string{"cancelled", "started again", "left alone"} {
+		w.startAlert(urgentAlert(text, 0))
+	}
+	w.Start("h1")
+	w.lose("home", w.Unmount)
+	for _, id := range []string{"cancelled", "started again"} {
+		if err := w.tryCancelAlert(id); err != mail.ErrAlertMayBeLost {
+			t.Fatalf("without the disk the answer was %v", err)
+		}
+	}
+	w.startAlert(urgentAlert("started again", 0))
+	w.lose("home", w.Rollback)
+	w.lose("home")
+	w.Start("clinic")
+	w.clinicBecomes(resumption, "cancelled", "unconfirmed", "expired")
+	w.clinicBecomes(resumption, "started again", "pending", "delivered")
+	w.clinicBecomes(resumption, "left alone", "pending", "delivered")
+}
+
+func TestAnAlertThatTurnsUpAfterTheClockWasLostKeepsItsDeadline(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("clinic")
+	w.Run(time.Hour)
+	a := urgentAlert("evacuate", 0)
+	a.Deadline = 5 * time.Minute
+	w.startAlert(a)
+	w.Run(time.Second)
+	w.Kill("h1")
+	w.lose("home", w.Wipe, func(identity.Name) { w.Unmount("h1"); w.Start("h1") })
+	w.accept(labelled("nobody", "we are back", 0))
+	w.restart("h1", w.Rollback)
+	w.Run(resumption)
+	for range 10 { // so that the log is trimmed
+		w.try("home", labelled("h1", "churn", mail.MaxBody))
+		w.Run(time.Second)
+	}
+	w.lose("home")
+	w.clinicBecomes(0, "evacuate", "pending")
+	w.clinicBecomes(5*time.Minute, "evacuate", "pending", "unconfirmed")
+}

@@ -15,7 +15,8 @@ import (
 )
 
 // An alert is accepted as a whole, and its letters are written later, at the pace that the mesh allows. They are ordinary
-// keyed letters with the alert's age and deadline. No letter to a name is written before those that earlier alerts owe it.
+// keyed letters with the alert's age and deadline, but their body is stored only once, with the alert. No letter to a name
+// is written before those that earlier alerts owe it.
 
 const (
 	// The newest alerts are remembered, and so is every one that is under way or was lately asked for.
@@ -246,6 +247,9 @@ func (o *Outbox) forgetAlert(now time.Duration, a *alert) {
 func (o *Outbox) CancelAlert(now time.Duration, id string, done func(mail.AlertState, error)) {
 	a := o.alerts.find(id)
 	switch {
+	case a == nil && o.missingAlert() == mail.ErrAlertMayBeLost:
+		o.cancelLost(now, o.lostAlertID(id), mail.ErrAlertMayBeLost, func(err error) { done(mail.AlertState{}, err) })
+		return
 	case a == nil:
 		done(mail.AlertState{}, o.missingAlert())
 		return

@@ -135,7 +135,7 @@ func (s *alerts) Carry(record maillog.Record) []byte {
 	case kindAlert:
 		if a := s.byMark[record.Mark]; a != nil {
 			a.home = record.Home
-			return record.Data
+			return a.encode()
 		}
 	case kindAlertEnded, kindAlertCancelled:
 		if a := s.byMark[mark.Read(wire.NewReader(record.Data[1:]), none)]; a != nil && (record.Mark == a.ended || record.Mark == a.cancelled) {
@@ -168,7 +168,7 @@ func (s *alerts) replay(record maillog.Record) {
 	switch kind {
 	case kindAlert:
 		a.read(r)
-		a.home = record.Home
+		a.home, a.accepted, a.due = record.Home, max(0, a.accepted-record.Home.Skew()), max(0, a.due-record.Home.Skew())
 	case kindAlertEnded:
 		a.ended = earliest(a.ended, record.Mark)
 	case kindAlertCancelled:
@@ -210,16 +210,19 @@ func (o *Outbox) openAlerts(now time.Duration) {
 			continue
 		}
 		// Both branches of a fork have accepted it.
-		if !a.cancelled.None() && first.cancelled.None() {
+		if !a.cancelled.None() && first.cancelled.None() || o.cancelledWhileLost(first) {
 			a = first
 		}
 		o.forgetAlert(now, a)
 	}
 	for _, a := range s.list {
 		a.followedUntil, a.wasRead = now+followedFor, true // whoever followed it is about to ask again
-		if a.ended.None() {
+		switch {
+		case a.cancelled.None() && o.cancelledWhileLost(a):
+			o.cancelAlert(now, a)
+		case a.ended.None():
 			o.prolong(a)
-		} else {
+		default:
 			o.stopAlert(now, a)
 		}
 	}
@@ -238,6 +241,9 @@ func (o *Outbox) restorePart(a *alert, first int, part *namePart) {
 			if m := o.byKey[r.tag.Key()]; m != nil && m.final != nil { // it may not be Confirmed yet
 				r.letter = m
 			}
+		}
+		if m := r.letter; m != nil && m.final == nil && m.shared {
+			m.sharedBody = a.Body
 		}
 	}
 }

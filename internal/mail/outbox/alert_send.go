@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// Alerts write this many bytes of letters, and then wait for their copies. So other mail never waits behind more.
+	// Alerts write letters for this many bytes of mail, and then wait for their copies. So other mail never waits behind more.
 	alertStep = 16 << 10
 	// An alert rests once this many of its names in a row have been refused.
 	alertRefusals = 16
@@ -96,7 +96,7 @@ func (o *Outbox) admitRecipient(now time.Duration, r *recipient) error {
 		return errAlertShared
 	case !a.ended.None():
 		return nil
-	case o.pending >= maxLetters/8*eighths || o.pendingBytes+len(a.Body) > maxBytes/8*eighths:
+	case o.pending >= maxLetters/8*eighths:
 		return errOutboxFull
 	}
 	if q := o.queueOf(r.name); q != nil {
@@ -129,7 +129,11 @@ func (s *alerts) wanted(r *recipient) (due time.Duration) {
 func (o *Outbox) sendAlertsTo(now time.Duration, name identity.Name, urgent bool, last *recipient) error {
 	for _, r := range slices.Clone(o.alerts.owed[name]) {
 		if r.unsent() && (r.of.ended.None() || r == last) {
-			if err := o.roomFor(r.of.offer(name), urgent || r.of.Urgent); err != nil {
+			offer := r.of.offer(name)
+			if name != o.name { // only the inbox takes a copy of the body
+				offer.Body = nil
+			}
+			if err := o.roomFor(offer, urgent || r.of.Urgent); err != nil {
 				return err
 			}
 			o.writeLetter(now, r)
@@ -156,7 +160,7 @@ func (o *Outbox) writeLetter(now time.Duration, r *recipient) {
 			offer.Body = nil
 		}
 		offer.Deadline = max(a.due, s.wanted(r)) - a.accepted
-		m = o.enter(now, now-(o.log.Clock(now)-a.accepted), tag, offer)
+		m = o.enter(now, now-(o.log.Clock(now)-a.accepted), tag, offer, true)
 		if s.lastLetter = m.number; cancelled {
 			o.log.Join()
 			o.lapse(now, m)

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/logtest"
@@ -152,7 +152,6 @@ func TestTheLongestAlertLeavesRoomForOtherMail(t *testing.T) {
 }
 
 func TestLargeBodiesForNamesThatAreOffHoldUpNoOtherName(t *testing.T) {
-	knownissue.Expect(t, "A very large alert may not reach the end of its list")
 	s := newScript(t)
 	a := alertTo("large", 1000)
 	s.absent, a.Body = true, make([]byte, mail.MaxBody)
@@ -308,5 +307,38 @@ func TestANameThatIsRefusedHoldsUpNoOther(t *testing.T) {
 	s.Wait(10 * time.Second)
 	if far := s.alertIs("long", "1 unsent, 100 pending, 0 delivered, 0 failed").Recipients[0]; far.Refusal == nil {
 		t.Errorf("the full name is %+v", far)
+	}
+}
+
+func TestTheLettersOfAnAlertShareItsBodyAcrossTrimsAndRestarts(t *testing.T) {
+	s := newScript(t)
+	s.Own.Size = 1 << 19
+	first := alertTo("first", 100)
+	s.absent, first.Body = true, bytes.Repeat([]byte("boil the water "), 4000)
+	second := *first
+	second.ID, second.Names, second.Deadline = "second", first.Names[:1], mail.MaxDeadline
+	if err := errors.Join(s.startAlert(first), s.startAlert(&second)); err != nil {
+		t.Fatal(err)
+	}
+	s.Wait(time.Second)
+	s.alertIs("first", "0 unsent, 101 pending, 0 delivered, 0 failed")
+	s.cancelAlert("first")
+	for i := range 200 { // so that the first is forgotten, and the log is trimmed
+		filler := alertTo(fmt.Sprint(i), 0)
+		filler.Names, filler.Body = []identity.Name{"other"}, make([]byte, 4000)
+		if err := s.startAlert(filler); err != nil {
+			t.Fatal(i, err)
+		}
+		s.cancelAlert(filler.ID)
+		s.Wait(followedFor)
+	}
+	s.absent = false
+	s.restart()
+	if _, err := s.o.Alert(s.Now, "first"); !errors.Is(err, mail.ErrNoSuchAlert) {
+		t.Fatal("the first alert is not forgotten:", err)
+	}
+	items := slices.DeleteFunc(s.items(), func(item letter.Item) bool { return item.Ask != letter.Take })
+	if len(items) == 0 || items[0].Size != len(first.Body) || !bytes.Equal(items[0].Piece, first.Body[:letter.PieceSize]) {
+		t.Errorf("sent %+v", items)
 	}
 }

@@ -13,7 +13,8 @@ import (
 )
 
 // A letter with no record is called unknown, which is final. It may still turn up, as on a disk that is mounted late, and
-// must then not be sent. So the ids that have had that answer are written down.
+// must then not be sent. So the ids that have had that answer are written down, and so are those of alerts that were
+// cancelled while they had no record.
 
 const kindDisowned = maillog.EntryKind - 1 // number, tag
 
@@ -27,6 +28,16 @@ func (m *message) lostID() lostID {
 		return lostID{tag: m.tag}
 	}
 	return lostID{number: m.number}
+}
+
+func (o *Outbox) lostLetterID(text string) lostID {
+	number, tag, _ := letter.ParseID(o.name, text)
+	return lostID{number, tag}
+}
+
+// lostAlertID is no letter's, as that has a number or a tag, and never both.
+func (o *Outbox) lostAlertID(text string) lostID {
+	return lostID{mark.Mark{Place: 1}, o.tagger.Tag(&mail.Offer{IdempotencyKey: text})}
 }
 
 // disowned has the latest of those ids, and the marks of their records.
@@ -62,21 +73,19 @@ func (d *disowned) Carry(record maillog.Record) []byte {
 }
 
 // disown returns the mark of the id's record, or none if there is no room for one.
-func (o *Outbox) disown(now time.Duration, text string) mark.Mark {
-	number, tag, _ := letter.ParseID(o.name, text)
-	id := lostID{number, tag}
+func (o *Outbox) disown(now time.Duration, id lostID) mark.Mark {
 	if at := o.disowned.at[id]; (at.None() || at.Term < o.log.Term()) && !o.log.Failing() && o.log.Room(maillog.Small, 0) {
-		o.disowned.add(id, o.log.Append(now, tag.Append(number.Append([]byte{kindDisowned}, none))).Mark, o.mostDisowned())
+		o.disowned.add(id, o.log.Append(now, id.tag.Append(id.number.Append([]byte{kindDisowned}, none))).Mark, o.mostDisowned())
 	}
 	return o.disowned.at[id]
 }
 
 // cancelLost answers once the id's record would outlast this disk.
-func (o *Outbox) cancelLost(now time.Duration, id string, done func(mail.Outcome, error)) {
+func (o *Outbox) cancelLost(now time.Duration, id lostID, answer error, done func(error)) {
 	if at := o.disown(now, id); at.None() {
-		done(mail.Outcome{}, mail.ErrDiskFull)
+		done(mail.ErrDiskFull)
 	} else {
-		o.calls.Await(o.log, at, func(err error) { done(mail.Outcome{}, cmp.Or(err, mail.ErrMayBeLost)) })
+		o.calls.Await(o.log, at, func(err error) { done(cmp.Or(err, answer)) })
 	}
 }
 
@@ -92,4 +101,10 @@ func (o *Outbox) settleDisowned(now time.Duration, all []*message) {
 			o.settle(now, m, letter.Unknown)
 		}
 	}
+}
+
+// cancelledWhileLost reports whether an alert was cancelled at a time when the log did not have it.
+func (o *Outbox) cancelledWhileLost(a *alert) bool {
+	at, is := o.disowned.at[o.lostAlertID(a.ID)]
+	return is && o.log.Key(a.number).Less(o.log.Key(at))
 }

@@ -84,7 +84,7 @@ func (o *Outbox) unsure(m *message) bool {
 func (o *Outbox) Sent(now time.Duration, id string) (mail.Outcome, error) {
 	m, err := o.find(id)
 	if err == mail.ErrMayBeLost {
-		o.disown(now, id)
+		o.disown(now, o.lostLetterID(id))
 	}
 	if err != nil {
 		return mail.Outcome{}, err
@@ -96,7 +96,7 @@ func (o *Outbox) Sent(now time.Duration, id string) (mail.Outcome, error) {
 func (o *Outbox) Cancel(now time.Duration, id string, done func(mail.Outcome, error)) {
 	m, err := o.find(id)
 	if err == mail.ErrMayBeLost {
-		o.cancelLost(now, id, done)
+		o.cancelLost(now, o.lostLetterID(id), err, func(err error) { done(mail.Outcome{}, err) })
 		return
 	}
 	if err == nil && m.final == nil && m.lapse == nil && o.log.Failing() {

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 	"time"
 
@@ -22,6 +23,8 @@ func FuzzRecord(f *testing.F) {
 	for _, data := range [][]byte{m.encodeLetter([]byte("body")), m.encodeFinal(), encodeNote(kindLapse, number), encodeNote(kindStop, number), m.era.Append(encodeNote(kindEra, number))} {
 		f.Add(data[0], data[1:])
 	}
+	m.shared, m.size = true, 4
+	f.Add(byte(kindLetter), m.encodeLetter(nil)[1:])
 	self := identity.Self{Keys: identity.NewKeys(identity.Seed{})}
 	f.Fuzz(func(t *testing.T, kind byte, rest []byte) {
 		o, record := New(Config{Self: self}, &maillog.Log{}), maillog.Record{Mark: number, Data: append([]byte{kind}, rest...)}
@@ -29,7 +32,7 @@ func FuzzRecord(f *testing.F) {
 		carried, r := o.Carry(record), wire.NewReader(rest)
 		if l := readLetter(r); kind == kindLetter && r.Close() == nil && !l.bodiless { // Open gives such a one its lapse
 			again := readLetter(wire.NewReader(carried[1:]))
-			if again.to != l.to || again.tag != l.tag || again.unsettled != l.unsettled || !bytes.Equal(again.body, l.body) {
+			if again.to != l.to || again.tag != l.tag || !reflect.DeepEqual(again.unsettled, l.unsettled) || !bytes.Equal(again.body, l.body) {
 				t.Fatal(l, again)
 			}
 		}
