@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/node"
 )
 
 func TestAnAgeCountsTheTimeOnTheWayToANodeThatRestarts(t *testing.T) {
-	knownissue.Expect(t, "A message can look newer than it is after a restart")
+	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
 	w.Run(resumption)
 	w.leaves("m1")
