@@ -6,9 +6,4 @@
 - **Test.** `TestAStepOfTheClockIsWrittenBeforeAStop`.
 - **Cost.** A stop on a hung disk takes 1 s longer.
 
-## KB22 is left
-
-A node stops at 10:00 by its clock, and starts at 12:00. In one history it was off for two hours. In the other it was off for a second, and its clock was set forward. Its disk and its
-clocks are the same in both, and its friends may have been off too. A letter with a deadline of an hour must fail at once in the first, and must not in the second.
-The node takes the first, since mail that is hours past its deadline can do harm, and an early failure is at least explicit. A kill or a power cut within 4 s of a step is the same case.
-`TestAClockThatIsSetForwardWhileTheNodeIsOffFailsNoMail` shows it.
+A kill or a power cut within 4 s of a step is the same as [a step while the node is off](kb22-clock-set-forward.md).

@@ -172,7 +172,10 @@ func TestALetterSettlesAfterMonthsOff(t *testing.T) {
 		w.apart(friends, w.Cut)
 		stays := w.write(0, "m3")
 		for range 3 {
-			w.restart("home", func(name identity.Name) { w.StepClock(name, 35*24*time.Hour) })
+			w.restart("home", func(name identity.Name) {
+				w.StepClock(name, 35*24*time.Hour)
+				w.each(func(friend identity.Name) { w.restart(friend) }, labels("h", 1, friends)...) // or they would know better
+			})
 			w.become(resumption, "unconfirmed", append(stays, arrives...)...)
 		}
 		w.apart(friends, w.Restore)

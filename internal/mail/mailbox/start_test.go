@@ -76,18 +76,6 @@ func TestAStepOfTheClockIsWrittenBeforeAStop(t *testing.T) {
 	}
 }
 
-func TestAClockThatIsSetForwardWhileTheNodeIsOffFailsNoMail(t *testing.T) {
-	knownissue.Expect(t, "A clock that is set forward while a node is off fails its waiting mail early")
-	r := newRig(t)
-	r.own.offer("far", 1, time.Hour)
-	r.run(time.Minute)
-	r.own.step = 2 * time.Hour
-	r.own.boot(r.own.Clone(), disk.Origin{})
-	if r.run(time.Second); r.own.box.Status(r.now).Pending != 1 {
-		t.Errorf("%+v", r.own.box.Status(r.now))
-	}
-}
-
 // A sender of an earlier release goes by that age.
 func TestAFriendTimesAnEraWhileItsNodeIsOff(t *testing.T) {
 	r := newRig(t)
@@ -99,5 +87,46 @@ func TestAFriendTimesAnEraWhileItsNodeIsOff(t *testing.T) {
 	r.own.boot(r.own.Clone(), disk.Origin{})
 	if r.run(time.Second); letter.PublishedEra(young) == 0 || r.own.box.Era() <= young {
 		t.Errorf("it published %d, and then %d", young, r.own.box.Era())
+	}
+}
+
+// pendingAfter has a letter with a deadline of an hour wait through a kill, and counts it if it has not failed.
+func (r *rig) pendingAfter(off func()) int {
+	r.own.offer("far", 1, time.Hour)
+	r.run(time.Minute)
+	off()
+	r.own.boot(r.own.Clone(), disk.Origin{})
+	r.run(time.Second)
+	return r.own.box.Status(r.now).Pending
+}
+
+func TestAFriendShowsThatAClockWasSetForwardWhileItsNodeWasOff(t *testing.T) {
+	for _, up := range []time.Duration{0, 20 * 24 * time.Hour} {
+		r := newRig(t)
+		r.now += up
+		r.run(time.Minute)
+		if r.pendingAfter(func() { r.now, r.own.step = r.now+20*time.Minute, 2*time.Hour }) != 1 {
+			t.Fatalf("after %s of running, the letter failed at once", up)
+		}
+		r.pal.boot(r.pal.Clone(), disk.Origin{}) // so only the disk knows of the jump
+		r.own.boot(r.own.Clone(), disk.Origin{})
+		r.run(38 * time.Minute)
+		early := r.own.box.Status(r.now).Pending
+		if r.run(2 * time.Minute); early != 1 || r.own.box.Status(r.now).Pending != 0 {
+			t.Errorf("after %s of running, %d were pending just before the deadline, and then %+v", up, early, r.own.box.Status(r.now))
+		}
+	}
+}
+
+func TestTimeThatAFriendHasSeenPassCounts(t *testing.T) {
+	if r := newRig(t); r.pendingAfter(func() { r.now += 59 * time.Minute }) != 0 {
+		t.Error("the letter is pending past its deadline")
+	}
+}
+
+func TestAClockThatIsSetForwardWhileTheNodeAndItsFriendsAreOffFailsNoMail(t *testing.T) {
+	knownissue.Expect(t, "A clock that is set forward while a node and its friends are off fails its waiting mail early")
+	if r := newRig(t); r.pendingAfter(func() { r.own.step = 2 * time.Hour; r.pal.boot(r.pal.Clone(), disk.Origin{}) }) != 1 {
+		t.Error("the letter failed at once")
 	}
 }
