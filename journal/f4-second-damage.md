@@ -8,6 +8,4 @@
 
 **Test.** `TestALossThatHasPassedExcusesNoOther`.
 
-**Cost.** One more catch-up if some holes heal while others stay, and at the upgrade of a store of format 2 that has holes, since its count cannot say which.
-The tester `t-fix-store` showed that (Z3, `upgrade_closes_a_node_that_had_healed.py`). A store with its old gap, and one whose gap has healed while as many other records were lost,
-have the same count. Trusting it would lose mail with no word in the second, so the first waits. `TestALossThatAReleaseHadNotedIsNoNews` shows the wait.
+**Cost.** One more catch-up if some holes heal while others stay. At first the fix also [closed a node that had healed](z3-healed-store-waits.md).

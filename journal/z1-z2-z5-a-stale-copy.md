@@ -15,7 +15,8 @@ A catch-up that only wants parcels doubts a half refilled friend only if some fr
 
 **Tests.** `TestACopyThatAddsNothingMakesNothingUnknown` and `TestCopiesWithNoPositionConfirmAStoreThatOnceStartedAlone` (simulator), and for Z5 `TestAnEntryCountsAsAcknowledgedOnceThatIsForgotten`.
 
-**Still open.** Only a catch-up fetches a copy, so the node is closed until all its friends answer (`TestAStaleCopyClosesNoNode`).
-A restart in that catch-up forgets that it only wanted parcels. A copy with letters whose outcomes the store has forgotten (after 100,000) still counts as later.
+Only a catch-up could fetch a copy, so the node was still closed until all its friends answered. It now reads the one copy first (`upgrade/look.go`, `TestAStaleCopyClosesNoNode`).
+
+**Not changed.** A restart in a catch-up for a later copy forgets that it only wanted parcels. A copy with letters whose outcomes the store has forgotten (after 100,000) still counts as later.
 
 **Cost.** Such a conversion reads the store and each such copy once more. Its last record has one more number.

@@ -187,3 +187,54 @@ func TestAnOldStoreThatCannotBeReadForAWhileIsWaitedFor(t *testing.T) {
 		t.Errorf("%d are unread, want %d", unread, want)
 	}
 }
+
+func TestAnEarlyStoreThatFriendsDisownIsNotShown(t *testing.T) {
+	for name, town := range map[string]fixture.Town{"e73af8b": fixture.Format1, "245135b": fixture.Format2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			members := unpackTown(t, town)
+			clinic, shelter := members[0], members[1] // no friends of each other
+			data := func(m *member) string { return filepath.Join(m.dir, folder.DataDir) }
+			check(t, os.RemoveAll(filepath.Join(data(clinic), folder.ConversationsFile)))
+			check(t, os.RemoveAll(data(shelter)))
+			check(t, os.Rename(data(clinic), data(shelter)))
+			for _, m := range slices.Backward(members[1:]) {
+				m.start()
+			}
+			for range 2 {
+				eventually(t, "the refusal", func() bool {
+					closed := shelter.status().Mail.Closed
+					return closed != nil && strings.Contains(closed.Cause, folder.VouchedFile)
+				})
+				if _, err := shelter.api.Conversations(t.Context(), "", 0); err == nil {
+					t.Error("the conversations are shown")
+				}
+				shelter.kill()
+				shelter.start()
+			}
+			shelter.kill()
+			sign := filepath.Join(shelter.dir, folder.VouchedFile)
+			check(t, os.WriteFile(sign, nil, 0o600))
+			shelter.start()
+			eventually(t, "the owner's word to be taken", func() bool {
+				_, err := os.Stat(sign)
+				return err != nil && shelter.status().Mail.CaughtUp
+			})
+		})
+	}
+}
+
+func TestAnEarlyStoreThatWasCopiedIsKnownByFriends(t *testing.T) {
+	t.Parallel()
+	members := unpackTown(t, fixture.Format2)
+	clinic := members[0]
+	check(t, os.RemoveAll(filepath.Join(clinic.dir, folder.DataDir, folder.ConversationsFile)))
+	check(t, os.WriteFile(filepath.Join(clinic.dir, folder.RestoredFile), nil, 0o600))
+	for _, m := range members {
+		m.start()
+	}
+	eventually(t, "the store to get its name", func() bool {
+		named, _ := filepath.Glob(filepath.Join(clinic.dir, folder.DataDir, "owner-clinic-*"))
+		return len(named) == 1
+	})
+}

@@ -96,7 +96,7 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 		}
 		return old
 	}
-	d.old = &upgrade.Old{Read: read, Discard: func() { go d.removeFormat1(s) }} // freeing a large file takes a while
+	d.old = &upgrade.Old{Read: read, Own: store.Vouched(d.options.Dir), Discard: func() { go d.removeFormat1(s) }} // freeing a large file takes a while
 	return func() { s.file.Close() }, nil
 }
 

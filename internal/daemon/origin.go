@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/store"
 )
 
 // mountPoll is the pace at which a node looks for a disk that is not mounted.
@@ -72,6 +73,24 @@ func (d *daemon) awaitMount(ctx context.Context) {
 		if status, err := d.Status(); err == nil && status.Node.Mail.CaughtUp {
 			folder.ForgetMount(d.options.Dir)
 			return
+		}
+	}
+}
+
+// awaitProof gives data/ the node's name once the mail has opened, which it does not on a store that friends disown.
+func (d *daemon) awaitProof(ctx context.Context, opened *store.Store) {
+	for {
+		if status, err := d.Status(); err == nil && status.Node.Mail.CaughtUp {
+			d.locked(func() { d.unproven = false })
+			if opened.NameOwner(d.settings.Membership.Certificate) == nil {
+				os.Remove(filepath.Join(d.options.Dir, folder.VouchedFile))
+				return
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(mountPoll):
 		}
 	}
 }

@@ -20,7 +20,15 @@ const (
 // The methods below are the part of [api.Backend] that the page needs besides mail.
 
 func (d *daemon) Conversations() (book *conversation.Book, err error) {
-	err = d.read(func(time.Duration) error { book = d.book; return nil })
+	err = d.read(func(time.Duration) error {
+		if d.unproven {
+			if closed := d.node.Status().Mail.Closed; closed != nil {
+				return closed
+			}
+		}
+		book = d.book
+		return nil
+	})
 	return book, err
 }
 

@@ -30,6 +30,9 @@ const (
 	// RestoredFile says that the node may have run elsewhere since data/ was written. It is made by a restore, and is
 	// removed by the store once that has noted it.
 	RestoredFile = "restored"
+	// VouchedFile is the owner's word that a data/ of an early release, which names nobody, is this node's. It is removed
+	// once data/ has that name.
+	VouchedFile = "data-is-mine"
 	// settingsLostFile says that the settings were made anew under a running node, which alone knows the friends. It is
 	// removed once that node has written them back, or has ended.
 	settingsLostFile = "settings-lost"

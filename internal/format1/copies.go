@@ -153,25 +153,24 @@ func (c *Copy) Parcel(i int) []byte {
 }
 
 // AddCopy takes the parcels that one friend held for the node with those keys. Each is read when it is needed, and may
-// be nil. What cannot be opened is left out. It reports whether nothing was.
-func (f *Facts) AddCopy(keys identity.Keys, parcels []func() []byte) (intact bool) {
-	key := keys.Secret("voltmesh keepers").Derive("seal")
+// be nil. What cannot be opened is left out.
+func (f *Facts) AddCopy(keys identity.Keys, parcels []func() []byte) {
+	key := sealKey(keys)
 	sound, seen := true, map[int]bool{}
 	var total int
-	intact = true
 	for _, read := range parcels {
 		p := openParcel(key, read())
 		sound, seen[p.index], total = sound && p.whole && p.intact, true, p.count
-		intact = intact && p.intact
 	}
 	for _, read := range parcels {
 		for i, rec := range openParcel(key, read()).facts {
 			rec.Source = factSource{key, read, i}
-			intact = f.Add(rec, sound && len(seen) == total) == nil && intact
+			_ = f.Add(rec, sound && len(seen) == total) // it is left out
 		}
 	}
-	return intact && len(seen) == total
 }
+
+func sealKey(keys identity.Keys) identity.Seed { return keys.Secret("voltmesh keepers").Derive("seal") }
 
 // A factSource opens a parcel again for the value of one fact.
 type factSource struct {

@@ -17,12 +17,13 @@ const (
 	neverLeft = 0
 	// An era with these bits set was used while most friends were away, and may have had only one keeper.
 	hiddenBits = 3
+	// The eras of one boot differ by less than this.
+	eraFamily = 1 << 22
 )
 
 // hasEra reports whether a list has an era, or a later one of the same boot.
 func hasEra(list []uint64, era uint64) bool {
-	const family = 1 << 22
-	return slices.ContainsFunc(list, func(e uint64) bool { return e/family == era/family && e >= era })
+	return slices.ContainsFunc(list, func(e uint64) bool { return e/eraFamily == era/eraFamily && e >= era })
 }
 
 // An Origin is what both ends called a letter.

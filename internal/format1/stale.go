@@ -9,15 +9,29 @@ import (
 
 // A friend that was away has a stale copy. Its contents show that, where its position no longer can.
 
-// ReadCopy is [Facts.AddCopy] for a copy that is only to be compared. So its verdicts count even if it is not whole.
-func ReadCopy(keys identity.Keys, parcels []func() []byte) (f *Facts, intact bool) {
-	f = &Facts{}
-	intact = f.AddCopy(keys, parcels)
-	for _, src := range f.sources {
-		src.sound.Merge(&src.all)
-	}
-	return f, intact
+// A Sample is a copy that is only to be compared. So it keeps no bodies, and its verdicts count even if it is not whole.
+type Sample struct {
+	Facts
+	key     identity.Seed
+	seen    map[int]bool
+	parcels int
+	damaged bool
 }
+
+// NewSample is for a copy that was held for the node with those keys.
+func NewSample(keys identity.Keys) *Sample { return &Sample{key: sealKey(keys), seen: map[int]bool{}} }
+
+// AddParcel leaves out what cannot be opened.
+func (s *Sample) AddParcel(parcel []byte) {
+	p := openParcel(s.key, parcel)
+	s.seen[p.index], s.parcels, s.damaged = true, p.count, s.damaged || !p.intact
+	for _, rec := range p.facts {
+		s.damaged = s.Add(rec, true) != nil || s.damaged
+	}
+}
+
+// Intact reports whether nothing was left out.
+func (s *Sample) Intact() bool { return !s.damaged && len(s.seen) == s.parcels }
 
 // mostAckedBoots is for how many boots a store kept the acknowledgements, besides those that still had entries.
 const mostAckedBoots = 64

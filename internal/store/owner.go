@@ -20,18 +20,24 @@ import (
 // CheckOwner refuses, with a [folder.ErrForeign], a data/ that is another node's. It changes nothing. A store of an
 // earlier release names no owner, and is judged by the traces that its node has left.
 func CheckOwner(nodeDir string, owner identity.Certificate) error {
+	_, err := checkOwner(nodeDir, owner)
+	return err
+}
+
+// checkOwner also reports whether data/ has mail with no trace of any owner.
+func checkOwner(nodeDir string, owner identity.Certificate) (unproven bool, _ error) {
 	data, file := filepath.Join(nodeDir, folder.DataDir), folder.OwnerFile(owner.Name, owner.Keys)
 	if err := folder.CheckOwner(nodeDir, file); err != nil {
-		return explain(err)
+		return false, explain(err)
 	}
 	entries, err := os.ReadDir(filepath.Join(data, DirName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return explain(err)
+		return false, explain(err)
 	}
 	logs := map[string]bool{}
 	for _, entry := range entries {
 		if entry.Name() == file {
-			return nil
+			return false, nil
 		}
 		if name, _, _, ok := parseSegmentName(entry.Name()); ok {
 			logs[name] = true
@@ -42,20 +48,25 @@ func CheckOwner(nodeDir string, owner identity.Certificate) error {
 		return err == nil
 	})
 	ours, others := cacheOwner(nodeDir, owner)
-	switch sender := pageSender(data); {
+	sender, ranSince := pageSender(data), exists(filepath.Join(data, FormatFile))
+	switch {
 	case logs[string(owner.Name)]:
-		return folder.Foreign(nodeDir, "the mail of a friend, with its copies of this node's")
+		return false, folder.Foreign(nodeDir, "the mail of a friend, with its copies of this node's")
 	case ours:
 	case sender != "" && sender != owner.Name:
-		return folder.Foreign(nodeDir, "the mail of another node, "+string(sender))
-	case mail && others && !exists(filepath.Join(data, FormatFile)): // a later cache may begin its checksums otherwise
-		return folder.Foreign(nodeDir, "the mail of another node, or of other keys")
+		return false, folder.Foreign(nodeDir, "the mail of another node, "+string(sender))
+	case mail && others && !ranSince: // a later cache may begin its checksums otherwise
+		return false, folder.Foreign(nodeDir, "the mail of another node, or of other keys")
 	case mail && hasSign(nodeDir, folder.NeverRunFile):
-		return fmt.Errorf("%w. If it is this node's after all, remove %s", folder.Foreign(nodeDir, "mail, though this node's key has never run"),
+		return false, fmt.Errorf("%w. If it is this node's after all, remove %s", folder.Foreign(nodeDir, "mail, though this node's key has never run"),
 			filepath.Join(nodeDir, folder.NeverRunFile))
 	}
-	return nil
+	proven := ours && !ranSince || sender == owner.Name || Vouched(nodeDir) // this release writes a cache on any store
+	return mail && !proven, nil
 }
+
+// Vouched reports whether the node's folder has a [folder.VouchedFile].
+func Vouched(nodeDir string) bool { return exists(filepath.Join(nodeDir, folder.VouchedFile)) }
 
 // cacheOwner reads the checksums of the cache of release 843aa44, which begin with its node's certificate. One that
 // fails may be damage. Two that fail by the same difference in that beginning are another certificate's.
@@ -102,4 +113,9 @@ func (f files) nameOwner(name string) error {
 		}
 	}
 	return nil
+}
+
+// NameOwner is for a store that was [disk.Origin.Unproven], once its node has opened its mail. Any goroutine may call it.
+func (s *Store) NameOwner(owner identity.Certificate) error {
+	return s.files.nameOwner(folder.OwnerFile(owner.Name, owner.Keys))
 }

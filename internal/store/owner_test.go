@@ -11,7 +11,6 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/fixture"
 )
 
@@ -98,8 +97,8 @@ func TestADamagedCacheDisownsNoStore(t *testing.T) {
 	}
 }
 
-func TestAStoreOfAnEarlyReleaseWithNoTraceOfItsOwnerIsRefused(t *testing.T) {
-	knownissue.Expect(t, "Another node's data from an early release can pass as this node's own")
+func TestAStoreOfAnEarlyReleaseWithNoTraceOfItsOwnerIsNotGivenAName(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	must(t, fixture.Format2.Unpack(dir))
 	// The two are no friends, and the clinic has never used the page.
@@ -107,9 +106,16 @@ func TestAStoreOfAnEarlyReleaseWithNoTraceOfItsOwnerIsRefused(t *testing.T) {
 	must(t, os.Remove(filepath.Join(clinic, folder.DataDir, folder.ConversationsFile)))
 	shelter, err := folder.Load(filepath.Join(dir, fixture.Shelter))
 	must(t, err)
-	if CheckOwner(clinic, shelter.Membership.Certificate) == nil {
-		t.Error("the shelter would take the clinic's mail")
+	for range 2 {
+		s, err := Open(clinic, shelter.Membership.Certificate, Events{})
+		if must(t, err); !s.Origin().Unproven {
+			t.Error("the shelter would take the clinic's mail")
+		}
+		s.Close()
 	}
+	owner, err := folder.Load(clinic)
+	must(t, err)
+	must(t, CheckOwner(clinic, owner.Membership.Certificate))
 }
 
 func TestNoFriendsNamePassesForAFileOfTheStore(t *testing.T) {

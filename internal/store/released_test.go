@@ -11,7 +11,6 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // released returns a folder with the store that release 245135b wrote in three boots.
@@ -106,7 +105,6 @@ func TestAReleasedStoreOpensOnAReadOnlyDisk(t *testing.T) {
 }
 
 func TestALossThatAReleaseHadNotedIsNoNews(t *testing.T) {
-	knownissue.Expect(t, "A store that was once damaged waits for all friends again at the upgrade")
 	r, _ := healthy(t)
 	edit(t, r.segments(disk.Own)[0], flip(-1))
 	staysUntilOwnWrite(r.reopen(), damaged)

@@ -66,6 +66,8 @@ type Old struct {
 	Read func() *format1.Store
 	// Discard is called once, when all that could be read is converted and has no more need of it.
 	Discard func()
+	// Own says that the node's owner has vouched for it.
+	Own bool
 }
 
 // A Converter sees to it that a log has all the mail of format 1 that is at hand whenever it is open. That is the node's
@@ -78,8 +80,18 @@ type Converter struct {
 
 	openings int
 	unread   bool  // a part of the old store could not be read, and may yet be
-	past     *Past // of this opening, or nil if nobody has needed it yet
-	plan     *plan // nil unless the log is held
+	plan     *plan // of a conversion that is under way
+	opening
+}
+
+// opening is what is known since the log last opened.
+type opening struct {
+	past     *Past     // or nil if nobody has needed it yet
+	stranger *stranger // that holds the conversion up
+	admitted bool
+	looks    map[identity.Name]*look
+	stale    mark.Set // friends' parcels that add nothing
+	served   bool     // the log has been let open
 }
 
 // Importer returns [mailbox.Config.NewImporter] for a node. Old is nil if it has no store of format 1.
@@ -94,7 +106,7 @@ func (c *Converter) NewArchive() mailbox.Archive {
 }
 
 func (c *Converter) newPast() *Past {
-	return &Past{self: c.Self, log: c.Log, discard: c.discard, unread: c.unread}
+	return &Past{self: c.Self, log: c.Log, discard: c.discard, unread: c.unread, stale: &c.stale}
 }
 
 // Unwrap implements [mailbox.Importer].
@@ -110,7 +122,11 @@ func (c *Converter) Advance(now time.Duration) (next time.Duration) {
 		c.end()
 	}
 	if c.Log.Convertible() && c.openings != c.Log.Openings() {
-		c.openings, c.past = c.Log.Openings(), nil
+		c.openings, c.opening = c.Log.Openings(), opening{}
+		c.begin(now)
+	} else if c.Log.Convertible() && c.stranger != nil && c.admits(now) {
+		c.stranger, c.admitted = nil, true
+		c.Log.StopPeeks()
 		c.begin(now)
 	}
 	switch {
@@ -128,7 +144,7 @@ func (c *Converter) Advance(now time.Duration) (next time.Duration) {
 		c.Log.Imported()
 		c.end()
 	}
-	if c.Log.Open() {
+	if c.Log.Convertible() && c.plan == nil && c.stranger == nil {
 		c.checkFriends(now)
 	}
 	return wire.Never
@@ -150,19 +166,6 @@ func (c *Converter) discard() {
 func (c *Converter) survey() *survey {
 	c.past = c.newPast()
 	return newSurvey(c.past)
-}
-
-// checkFriends comes before the log can refill any.
-func (c *Converter) checkFriends(now time.Duration) {
-	for range c.Log.Offered() {
-		if c.past == nil {
-			c.survey()
-		}
-		if holder := c.past.friendWithMore(); holder != "" {
-			c.Log.FetchParcels(now, string(holder)+" holds mail of format 1 that this node may lack")
-		}
-		return
-	}
 }
 
 // begin plans a conversion, unless one in this term has read all that is at hand.
@@ -204,6 +207,13 @@ func (c *Converter) begin(now time.Duration) {
 	if !lacking {
 		c.Log.Imported()
 		return
+	}
+	if !c.admitted {
+		if c.stranger = c.newStranger(old, s, copies); c.stranger != nil && !c.admits(now) {
+			return
+		}
+		c.stranger = nil
+		c.Log.StopPeeks()
 	}
 	s.findLetters()
 	needed = c.withoutStale(needed, s)

@@ -381,9 +381,7 @@ func TestCopiesWithNoPositionConfirmAStoreThatOnceStartedAlone(t *testing.T) {
 	w.expectEverything(100)
 }
 
-// Only a catch-up fetches the copy, whose contents would show that none is needed.
 func TestAStaleCopyClosesNoNode(t *testing.T) {
-	knownissue.Expect(t, "A friend's stale copy makes an upgraded node wait for all its friends")
 	w := newTown(t, 1)
 	w.displace(farm, forgottenBoot)
 	w.start(clinic, farm)
@@ -429,4 +427,13 @@ func TestLettersInAStoreThatIsReadLateAreAllSent(t *testing.T) {
 	w.Run(patience)
 	mend()
 	w.expectFate(ids(unsent), mail.Delivered, "")
+}
+
+func TestAnotherNodesStoreIsNotShownWhileNoFriendIsInReach(t *testing.T) {
+	knownissue.Expect(t, "Another node's data from an early release can pass as this node's own")
+	w := newTown(t, 1)
+	w.put(shelter, storeOf(clinic))
+	w.start(shelter)
+	w.Run(patience)
+	w.expect("the inbox", w.inbox(shelter), nil)
 }

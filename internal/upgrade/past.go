@@ -25,6 +25,7 @@ type Past struct {
 	discard func() // the old store
 	unread  bool   // a part of it may yet be read
 	live    int
+	stale   *mark.Set // see Converter
 
 	origins map[letter.Tag][]byte // of each letter that was not settled
 	streams map[identity.Name]*format1.Streams
@@ -198,7 +199,7 @@ func (p *Past) Verdict(now time.Duration, from identity.Name, item *letter.Item)
 	// After a loss under the present format, the letter's era decides.
 	if owns, claims, spared := p.eras.Owns(origin); !owns && p.log.Era() == 0 {
 		switch unheard, heard := p.log.Unheard(); {
-		case claims && unheard <= min(spared, heard) && p.friendWithMore() == "":
+		case claims && unheard <= min(spared, heard) && p.lacksNothing():
 		case claims && item.Ask != letter.Cancel:
 			return 0, false
 		default:
@@ -260,16 +261,6 @@ func (p *Past) Carry(record maillog.Record) []byte {
 		return inRound(late, bare(record.Data))
 	}
 	return record.Data
-}
-
-// friendWithMore returns one whose parcels may have what the log lacks. A loss may have taken any conversion before it.
-func (p *Past) friendWithMore() identity.Name {
-	for holder, parcels := range p.log.Offered() {
-		if !slices.ContainsFunc(p.conversions, func(c conversion) bool { return c.done.Term >= p.log.Era() && c.covers(holder, parcels) }) {
-			return holder
-		}
-	}
-	return ""
 }
 
 // copied reports whether friends have had the latest conversion.

@@ -19,6 +19,7 @@ import (
 // A survey is what the log has already, of all that a conversion would add.
 type survey struct {
 	*Past
+	used     bool                        // it has any record
 	written  map[[sha256.Size]byte]bool  // the past's records, without their rounds
 	reserved map[letter.Tag]mark.Mark    // the latest number of each letter with an origin
 	letters  map[letter.Tag]imported     // those of them that the outbox has
@@ -34,7 +35,7 @@ type imported struct {
 func newSurvey(p *Past) *survey {
 	s := &survey{Past: p, written: map[[sha256.Size]byte]bool{}}
 	for record := range p.log.Replay() {
-		if !ours(record) {
+		if s.used = true; !ours(record) {
 			continue
 		}
 		p.Replay(record)

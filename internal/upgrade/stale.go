@@ -89,23 +89,38 @@ func (v *inventory) includes(m *format1.Mail) bool {
 		!slices.ContainsFunc(m.Outcomes, func(o format1.Outcome) bool { return v.progress[tagOf(o.ID)] < progressOf(o.Fate) })
 }
 
-// withoutStale leaves out the copies that add nothing to a whole store, or to what the log has converted.
+// inventories are those of a whole store, and of what the log has converted.
+func (c *Converter) inventories(s *survey) (list []*inventory) {
+	if c.Old != nil {
+		if old := c.Old.Read(); old.Damage == "" {
+			list = append(list, inventoryOfStore(old.Mail(c.Self.Certificate.Name, c.Wall(), true)))
+		}
+	}
+	if !s.latest.done.None() && s.latest.round == s.round { // one that was cut short may not have noted its doubt
+		list = append(list, inventoryOfLog(s))
+	}
+	return list
+}
+
+// isStale reports whether a copy adds nothing to one of those. It uses the sample up.
+func (c *Converter) isStale(copy *format1.Sample, inventories []*inventory) bool {
+	m := copy.Mail(c.Self.Certificate.Name, c.Wall(), false)
+	return copy.Intact() && slices.ContainsFunc(inventories, func(v *inventory) bool { return v.includes(m) })
+}
+
+func (c *Converter) sample(copy maillog.Copy) *format1.Sample {
+	s := format1.NewSample(c.Self.Keys)
+	for _, read := range copy.Parcels {
+		s.AddParcel(read())
+	}
+	return s
+}
+
+// withoutStale leaves out the fetched copies that are stale.
 func (c *Converter) withoutStale(copies []maillog.Copy, s *survey) []maillog.Copy {
 	if len(copies) == 0 {
 		return nil
 	}
-	var inventories []*inventory
-	if c.Old != nil {
-		if old := c.Old.Read(); old.Damage == "" {
-			inventories = append(inventories, inventoryOfStore(old.Mail(c.Self.Certificate.Name, c.Wall(), true)))
-		}
-	}
-	if !s.latest.done.None() && s.latest.round == s.round { // one that was cut short may not have noted its doubt
-		inventories = append(inventories, inventoryOfLog(s))
-	}
-	return slices.DeleteFunc(copies, func(copy maillog.Copy) bool {
-		facts, intact := format1.ReadCopy(c.Self.Keys, copy.Parcels)
-		m := facts.Mail(c.Self.Certificate.Name, c.Wall(), false)
-		return intact && slices.ContainsFunc(inventories, func(v *inventory) bool { return v.includes(m) })
-	})
+	inventories := c.inventories(s)
+	return slices.DeleteFunc(copies, func(copy maillog.Copy) bool { return c.isStale(c.sample(copy), inventories) })
 }

@@ -61,11 +61,12 @@ func (l *Log) Fetched() (copies []Copy) {
 type oldCopy struct {
 	parcels  mark.Set
 	uncopied mark.Mark // see someKept
+	peek     *Peek     // that is under way
 }
 
 // takeParcels notes those among all that the friend holds, and returns the rest.
 func (f *friend) takeParcels(held []keeper.Holding) []keeper.Holding {
-	f.parcels = nil
+	f.parcels, f.peek = nil, nil
 	return slices.DeleteFunc(held, func(h keeper.Holding) bool {
 		if keeper.IsParcel(h.Mark) {
 			f.parcels.Add(h.Run)
@@ -104,9 +105,9 @@ func (l *Log) Unheard() (unheard, heard int) {
 	return len(l.roster.friends) - heard, heard
 }
 
-// needsParcels reports whether a friend has parcels, and some batch would have fewer copies without them.
+// needsParcels reports whether a friend has parcels that are being read, or without which some batch would have fewer copies.
 func (c *copier) needsParcels(f *friend) bool {
-	return len(f.parcels) > 0 && c.row.someKept(&f.uncopied, func(b *batch) bool { return b.holders&f.bit == 0 && !c.spread(b) })
+	return f.peek != nil || len(f.parcels) > 0 && c.row.someKept(&f.uncopied, func(b *batch) bool { return b.holders&f.bit == 0 && !c.spread(b) })
 }
 
 // CopiedThrough reports whether a mark is Kept, and friends have every batch that is. No mark stands in for one.
@@ -135,7 +136,7 @@ func (l *Log) Convertible() bool { return l.phase == open }
 
 // Hold keeps the log closed to its other users, for that cause, and neither trims nor copies it. So no friend is
 // refilled, and gives up its old copy, before the log has all that replaces that. The empty cause ends it.
-func (l *Log) Hold(cause string) { l.holdCause, l.dirty = cause, true }
+func (l *Log) Hold(cause string) { l.holdCause, l.dirty = cause, l.dirty || cause != l.holdCause }
 
 // AppendLater adds a record of which friends have parcels. So a mark stands in for its batch at once, and that is copied
 // behind all new ones. The record gets a new mark, or one that [Log.Reserve] has returned.

@@ -1,0 +1,64 @@
+package format1
+
+// A store does not say whose it is. But its boots and eras have random numbers, which only the same node's other stores
+// and copies share.
+
+// Traces are such numbers.
+type Traces map[uint64]bool
+
+// AddBoot takes the boot of one of the node's own entries, letters or outcomes.
+func (t Traces) AddBoot(boot uint64) {
+	if boot != addedBoot {
+		t[boot] = true
+	}
+}
+
+// AddAcked takes those that have acknowledgements.
+func (t Traces) AddAcked(c Cursor) {
+	for boot := range c.passed {
+		t.AddBoot(boot)
+	}
+}
+
+// AddEras takes those that are of one boot.
+func (t Traces) AddEras(e Eras) {
+	for _, list := range [...][]uint64{e.owned, e.claimed} {
+		for _, era := range list {
+			if era/eraFamily != 0 {
+				t[era/eraFamily] = true
+			}
+		}
+	}
+}
+
+// Meet reports whether the two share one.
+func (t Traces) Meet(other Traces) bool {
+	for trace := range other {
+		if t[trace] {
+			return true
+		}
+	}
+	return false
+}
+
+// Traces must be called before [Facts.Mail].
+func (f *Facts) Traces() Traces {
+	t := Traces{}
+	t.AddAcked(f.acked)
+	t.AddEras(f.eras)
+	for _, e := range f.entries {
+		t.AddBoot(e.At.Boot)
+	}
+	for at := range f.letters {
+		t.AddBoot(at.Boot)
+	}
+	for at := range f.results {
+		t.AddBoot(at.Boot)
+	}
+	return t
+}
+
+// Shared reports whether the store has had mail, and some friend has had a copy of it.
+func (f *Facts) Shared() bool {
+	return f.hadKeeper && len(f.entries)+len(f.acked.passed)+len(f.letters)+len(f.results) > 0
+}

@@ -1,0 +1,30 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+)
+
+// The store says nothing of these gaps, as when an earlier release has noted as many others.
+func TestEachGapInTheLogIsCaughtUpOnOnce(t *testing.T) {
+	for lost := range uint64(5) {
+		s := newScript(t)
+		s.absent = true
+		_, first := s.Own.Span(disk.Own)
+		for range 5 {
+			s.offer(1, 1, time.Hour)
+		}
+		s.Wait(time.Second)
+		for _, index := range []uint64{first + lost, first + (lost+1)%5} {
+			s.Own.Damage(func(_ string, i uint64) bool { return i == index })
+			for _, news := range []bool{true, false} {
+				term := s.Log.Term()
+				if s.restart(); s.Log.Term() != term != news || s.o.pending != 5 {
+					t.Fatalf("without record %d it has %d letters, and a catch-up is %t", index, s.o.pending, s.Log.Term() != term)
+				}
+			}
+		}
+	}
+}
