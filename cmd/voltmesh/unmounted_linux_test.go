@@ -11,13 +11,23 @@ import (
 )
 
 // A link to another file system stands for the disk.
-func TestANodeWaitsForADiskThatAloneHasMailUntilThatIsGivenUp(t *testing.T) {
-	t.Parallel()
+// otherDisk returns a folder on another file system than the nodes'.
+func otherDisk(t *testing.T) string {
 	disk, err := os.MkdirTemp("/dev/shm", "voltmesh")
 	if err != nil {
 		t.Skip(err)
 	}
 	t.Cleanup(func() { os.RemoveAll(disk) })
+	var here, there syscall.Stat_t
+	if syscall.Stat(t.TempDir(), &here); syscall.Stat(disk, &there) == nil && here.Dev == there.Dev {
+		t.Skip("there is no second file system")
+	}
+	return disk
+}
+
+func TestANodeWaitsForADiskThatAloneHasMailUntilThatIsGivenUp(t *testing.T) {
+	t.Parallel()
+	disk := otherDisk(t)
 	members := line(t, 2)
 	a, b := members[0], members[1]
 	data, sign := filepath.Join(b.dir, folder.DataDir), filepath.Join(b.dir, folder.MountedFile)
@@ -34,10 +44,6 @@ func TestANodeWaitsForADiskThatAloneHasMailUntilThatIsGivenUp(t *testing.T) {
 		opens()
 	}
 	if mount(); !noted() {
-		var here, there syscall.Stat_t
-		if syscall.Stat(b.dir, &here); syscall.Stat(disk, &there) == nil && here.Dev == there.Dev {
-			t.Skip("there is no second file system")
-		}
 		t.Fatal("the disk is not noted")
 	}
 
@@ -51,7 +57,7 @@ func TestANodeWaitsForADiskThatAloneHasMailUntilThatIsGivenUp(t *testing.T) {
 	a.kill()
 	b.do("send", a.name, "in a blackout")
 	a.start()
-	eventually(t, "its copy to be noted", func() bool { return !folder.Uncopied(b.dir) })
+	eventually(t, "its copy to be noted", func() bool { return !folder.ReadMount(b.dir).Uncopied })
 	a.kill()
 	b.do("send", a.name, "only on that disk")
 	b.kill()
@@ -67,4 +73,47 @@ func TestANodeWaitsForADiskThatAloneHasMailUntilThatIsGivenUp(t *testing.T) {
 		status, err := b.api.Status(t.Context())
 		return err == nil && status.Mail.CaughtUp
 	})
+}
+
+func TestMailThatALateMountHidesIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	disk, members := otherDisk(t), line(t, 2)
+	a, b := members[0], members[1]
+	data := filepath.Join(b.dir, folder.DataDir)
+	mount := func() {
+		b.kill()
+		check(t, os.Rename(data, data+".hidden"))
+		check(t, os.Symlink(disk, data))
+		b.start()
+	}
+	unmount := func() {
+		b.kill()
+		check(t, os.Remove(data))
+		check(t, os.Rename(data+".hidden", data))
+		b.start()
+	}
+	covered := func() {
+		eventually(t, "its copies", func() bool {
+			m := folder.ReadMount(b.dir)
+			return b.status().Mail.Covered && !m.Uncopied && !m.Elsewhere
+		})
+	}
+	b.do("send", a.name, "first", "--wait")
+	mount()
+	covered()
+	unmount()
+	covered()
+	a.kill()
+	b.do("send", a.name, "under the mount point")
+	mount()
+	a.start()
+	eventually(t, "it to ask for the hidden mail", func() bool {
+		closed := b.status().Mail.Closed
+		return closed != nil && strings.Contains(closed.Cause, folder.UnmountedFile)
+	})
+	unmount()
+	covered()
+	mount()
+	b.do("send", a.name, "last", "--wait")
+	a.expectInbox("node-1: first", "node-1: under the mount point", "node-1: last")
 }

@@ -16,7 +16,7 @@ import (
 // mountPoll is the pace at which a node looks for a disk that is not mounted.
 const mountPoll = time.Second
 
-// A mountSign follows [folder.MountedFile]. That is only a help, so a failure to write it stops nothing.
+// A mountSign follows [folder.Mount]. That is only a help, so a failure to write it stops nothing.
 type mountSign struct {
 	sync.Mutex // before the daemon's
 	uncopied   bool
@@ -28,11 +28,12 @@ func (d *daemon) folderSigns() func(disk.Origin) disk.Origin {
 	defer d.mount.Unlock()
 	dir := d.options.Dir
 	_, err := os.Stat(filepath.Join(dir, folder.RestoredFile))
-	unmounted, uncopied := folder.Unmounted(dir), folder.Uncopied(dir)
-	d.mount.uncopied = uncopied
-	folder.NoteMount(dir, uncopied)
+	mount := folder.ReadMount(dir)
+	if d.mount.uncopied = mount.Uncopied; !mount.Elsewhere {
+		folder.NoteMount(dir, mount.Uncopied)
+	}
 	return func(origin disk.Origin) disk.Origin {
-		origin.Restored, origin.Unmounted, origin.Uncopied = err == nil, unmounted, unmounted && uncopied
+		origin.Restored, origin.Unmounted, origin.Hidden, origin.Uncopied = err == nil, mount.Elsewhere, mount.Hidden, mount.UncopiedElsewhere
 		return origin
 	}
 }
@@ -42,8 +43,7 @@ func (d *daemon) noteUncopied() {
 	d.mount.Lock()
 	defer d.mount.Unlock()
 	if !d.mount.uncopied {
-		d.mount.uncopied = true
-		folder.NoteMount(d.options.Dir, true)
+		d.mount.uncopied = folder.NoteMount(d.options.Dir, true) == nil
 	}
 }
 
@@ -66,11 +66,13 @@ func (d *daemon) awaitMount(ctx context.Context) {
 			return
 		case <-time.After(mountPoll):
 		}
-		if !folder.Unmounted(d.options.Dir) {
-			d.broken(errors.New("the disk of data/ has been mounted or given up"))
+		if !folder.ReadMount(d.options.Dir).Elsewhere {
+			d.broken(errors.New("the disk of data/ has been mounted, unmounted or given up"))
 			return
 		}
 		if status, err := d.Status(); err == nil && status.Node.Mail.CaughtUp {
+			d.mount.Lock()
+			defer d.mount.Unlock()
 			folder.ForgetMount(d.options.Dir)
 			return
 		}

@@ -8,9 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MountedFile says that data/ lay on a disk of its own when the node last served mail. It is empty, unless that
-// disk may have mail that was confirmed and that no friend knows of.
-const MountedFile = "data.mounted"
+// These signs say where data/ lay when the node last served mail: on a disk of its own, or in the folder after such a
+// disk had gone. A sign is empty, unless that place may have mail that was confirmed and that no friend knows of.
+const (
+	MountedFile   = "data.mounted"
+	UnmountedFile = "data.unmounted"
+)
 
 // A mount is where a file lies. Its id tells bind mounts of one device apart, and is 0 if the system does not say.
 type mount struct{ device, id uint64 }
@@ -28,31 +31,51 @@ func mountOf(path string) (mount, error) {
 	return mount{uint64(stat.Dev), mountID(path)}, err
 }
 
-// Unmounted reports whether the disk that data/ lay on is absent. It does not count a sign that nobody could remove.
-func Unmounted(dir string) bool {
-	_, err := os.Lstat(filepath.Join(dir, MountedFile))
-	return err == nil && !apart(dir) && unix.Access(dir, unix.W_OK) == nil
+// signs returns the paths of the sign for the place where data/ is now, and for the other.
+func signs(dir string) (here, other string) {
+	if here, other = filepath.Join(dir, MountedFile), filepath.Join(dir, UnmountedFile); apart(dir) {
+		return here, other
+	}
+	return other, here
 }
 
-// Uncopied reports whether the sign is not empty.
-func Uncopied(dir string) bool {
-	info, err := os.Stat(filepath.Join(dir, MountedFile))
-	return err == nil && info.Size() > 0
+// A Mount is what the signs say of data/.
+type Mount struct {
+	Uncopied bool // see the signs
+
+	// Elsewhere says that the node last served mail from the other place. It is Hidden if a disk has been mounted over that.
+	Elsewhere, Hidden, UncopiedElsewhere bool
 }
 
-// NoteMount writes the sign, if data/ is on a disk of its own.
+// ReadMount does not count a sign of the other place that nobody could remove.
+func ReadMount(dir string) (m Mount) {
+	here, other := signs(dir)
+	if info, err := os.Stat(here); err == nil {
+		m.Uncopied = info.Size() > 0
+	}
+	if info, err := os.Stat(other); err == nil && unix.Access(dir, unix.W_OK) == nil {
+		m.Elsewhere, m.Hidden, m.UncopiedElsewhere = true, apart(dir), info.Size() > 0
+	}
+	return m
+}
+
+// NoteMount writes the sign, unless data/ has never been on a disk of its own.
 func NoteMount(dir string, uncopied bool) error {
-	path := filepath.Join(dir, MountedFile)
-	switch _, err := os.Lstat(path); {
-	case !apart(dir) || err == nil && Uncopied(dir) == uncopied:
+	here, _ := signs(dir)
+	switch info, err := os.Stat(here); {
+	case err == nil && info.Size() > 0 == uncopied, err != nil && !apart(dir) && !ReadMount(dir).Elsewhere:
 		return nil
 	case uncopied:
-		return Save(path, "The disk of data/ may have mail that no friend knows of.\n")
+		return Save(here, "data/ may have mail that no friend knows of.\n")
 	}
-	return Save(path, "")
+	return Save(here, "")
 }
 
-// ForgetMount is for a node that does without that disk.
+// ForgetMount is for a node that does without the other place.
 func ForgetMount(dir string) error {
-	return errors.Join(os.Remove(filepath.Join(dir, MountedFile)), SyncDir(dir))
+	if err := NoteMount(dir, ReadMount(dir).Uncopied); err != nil {
+		return err
+	}
+	_, other := signs(dir)
+	return errors.Join(os.Remove(other), SyncDir(dir))
 }
