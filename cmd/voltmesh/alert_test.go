@@ -107,3 +107,35 @@ func TestAnInterruptedListThatTheNodeHasForgottenIsNotCalledDelivered(t *testing
 	m.do(args...)
 	m.expectInbox("node-0: evacuate")
 }
+
+func TestAnInterruptedListThatIsSortedIsTheSameAlert(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	clinic, home := members[0], members[1]
+	interrupted := exec.Command(binary, "send", "--to-list", writeList(t, "node-1\ndark"), "boil water", "--wait", "--dir", clinic.dir)
+	check(t, interrupted.Start())
+	home.awaitUnread(1)
+	check(t, interrupted.Process.Kill())
+	interrupted.Wait()
+	_, notes, err := clinic.try("", "send", "--to-list", writeList(t, "dark\nnode-1"), "boil water")
+	if alerts, listErr := clinic.api.Alerts(t.Context()); err != nil || listErr != nil || len(alerts) != 1 {
+		t.Fatal(alerts, err, listErr)
+	}
+	key := regexp.MustCompile(`--key (\w+)`).FindStringSubmatch(notes)
+	if key == nil {
+		t.Fatalf("no key is given in %q", notes)
+	}
+	clinic.do("send", "--to-list", writeList(t, "node-1\nnode-0"), "boil water", "--wait", "--key", key[1])
+	clinic.do("send", home.name, "last", "--wait")
+	home.expectInbox("node-0: boil water", "node-0: last")
+}
+
+func TestARepeatOfAListThatAsksForMoreIsRefused(t *testing.T) {
+	t.Parallel()
+	clinic := line(t, 1)[0]
+	args := []string{"send", "--to-list", writeList(t, "dark"), "leave now", "--key", "k"}
+	clinic.do(append(args, "--deadline", "1h")...)
+	clinic.refuses("as ordinary mail", append(args, "--deadline", "1h", "--urgent")...)
+	clinic.refuses("with a deadline of 1h", append(args, "--deadline", "2h")...)
+	clinic.do(append(args, "--deadline", "1h")...)
+}

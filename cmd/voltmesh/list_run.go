@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,16 +26,19 @@ var errRunOver = errors.New("an interrupted run of this command is over, so noth
 // A listRun has a key in a file. That lies beside the data folder, which may be lost while its mail is not.
 type listRun struct {
 	key, path string
+	list      string // in the order of the first run, which is part of the alert's id
 	id        string // once the node has answered
 	resumed   bool
 	at        time.Time // of a run that is resumed
 }
 
-// beginRun takes up the key of an interrupted run, however old, or else saves a new one.
+// beginRun takes up the key of an interrupted run to the same names, however old, or else saves a new one.
 func beginRun(dir, list string, body []byte) (listRun, error) {
-	name := fmt.Sprintf("sending-%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", list, body)))
-	path := filepath.Join(dir, name)
-	for _, path := range []string{path, filepath.Join(dir, folder.DataDir, name)} { // where format 2 kept it
+	nameOf := func(list string) string {
+		return fmt.Sprintf("sending-%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", list, body)))
+	}
+	path := filepath.Join(dir, nameOf(strings.Join(slices.Sorted(strings.Lines(list)), "")))
+	for _, path := range []string{path, filepath.Join(dir, folder.DataDir, nameOf(list))} { // as format 2 kept it
 		info, err := os.Stat(path)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -42,12 +46,15 @@ func beginRun(dir, list string, body []byte) (listRun, error) {
 			return listRun{}, err
 		}
 		text, err := folder.ReadText(path)
-		key, id, _ := strings.Cut(text, "\n")
-		return listRun{key: key, path: path, id: id, resumed: true, at: info.ModTime()}, err
+		key, rest, _ := strings.Cut(text, "\n")
+		id, first, _ := strings.Cut(rest, "\n")
+		return listRun{key: key, path: path, list: cmp.Or(first, list), id: id, resumed: true, at: info.ModTime()}, err
 	}
-	key := rand.Text()
-	return listRun{key: key, path: path}, folder.Save(path, key)
+	r := listRun{key: rand.Text(), path: path, list: list}
+	return r, r.save()
 }
+
+func (r listRun) save() error { return folder.Save(r.path, r.key+"\n"+r.id+"\n"+r.list) }
 
 // forgotten reports whether the node may have seen the run through and forgotten its alert. It would then take the key for
 // a new alert, and call the old letters its deliveries. An alert that never began, or was lost, goes on until its deadline.
@@ -70,7 +77,8 @@ func (r listRun) started(id string) error {
 	if r.path == "" || r.id == id {
 		return nil
 	}
-	return folder.Save(r.path, r.key+"\n"+id)
+	r.id = id
+	return r.save()
 }
 
 // failed ends a new run whose alert the node has refused, since nothing went out under its key.
