@@ -27,8 +27,7 @@ The model found a fourth: a copy that lay past such a hole became safe with no r
 
 **Still open.** Each has a test that is expected to fail.
 
-- A friend that cannot write has a catch-up's term only in memory. If it restarts and the node loses its disk again, nothing knows that term, and a cursor that moved only there starts again.
-  Recording such a move under the entry's own term too, where the log has no holes, should cure it, and was not tried.
+- A cursor that moved only in a term which a friend had in memory starts again if the log had a hole: [f38-forgotten-term.md](f38-forgotten-term.md).
 - An entry that was written before the fault was known waits for its sender's receipt, and later ones wait behind it. Passing it was only reasoned, and is unsafe: a hung write may yet put it at the friend.
   A lost disk would then bring it back behind cursors that had gone past it, and it would be `delivered` unseen.
 - A letter has a copy, and then leaves while no friend of its sender can store the note of that. The sender loses its disk, and the destination every copy. No disk then differs from a history in which the letter never left,

@@ -286,16 +286,71 @@ func TestALetterThatLeftBehindAnUnwritableFriendIsNotRepeatedAfterTwoLosses(t *t
 	r.gets("m1")
 }
 
-func TestACursorOutlivesATermThatAnUnwritableFriendHasForgotten(t *testing.T) {
-	knownissue.Expect(t, "Handled mail can show again after two lost disks behind a friend that cannot write")
-	w := stranded(t)
-	w.lose("clinic", w.Wipe)
-	r := &reader{towns: w}
-	r.gets("m0")
+// loseWithItsTerm has the clinic lose its disk, and its friend what it had only in memory.
+func (w *towns) loseWithItsTerm() {
 	w.Kill("clinic")
 	w.rebootMended("c1")
 	w.Wipe("clinic")
 	w.Start("clinic")
 	w.opens("clinic")
-	r.gets("m0")
+}
+
+func TestACursorOutlivesATermThatAnUnwritableFriendHasForgotten(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	early, late := &reader{towns: w}, &reader{towns: w}
+	w.become(resumption, "delivered", w.write(0, "m0")...)
+	early.gets("m0")
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.covered("clinic")
+	w.SetDiskFailing("c1", true)
+	w.lose("clinic", w.Wipe)
+	early.gets("m0", "m1")
+	late.gets("m0", "m1")
+	w.loseWithItsTerm()
+	w.write(0, "m2")
+	for _, r := range []*reader{early, late, {towns: w}} {
+		r.gets("m0", "m1", "m2")
+	}
+}
+
+func TestACursorOutlivesAForgottenTermThatHadAHole(t *testing.T) {
+	knownissue.Expect(t, "Handled mail can show again after two lost disks behind a friend that cannot write")
+	w := twoTowns(t, 1, 1, 1_000_000)
+	w.onlyShortLettersFit("clinic", "c1")
+	w.write(mail.MaxBody, "m1")
+	w.write(0, "m2")
+	(&reader{towns: w}).gets("m1", "m2")
+	w.SetDiskFailing("c1", true)
+	w.lose("clinic", w.Wipe)
+	r := &reader{towns: w}
+	r.gets("m2")
+	w.loseWithItsTerm()
+	r.gets("m2")
+}
+
+func TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(w *towns){
+		"with no doubt": func(w *towns) { w.SetDiskFailing("c1", true) },
+		"in doubt":      func(w *towns) { w.leaveOnlyMarks("c1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := twoTowns(t, 1, 1, 10_000)
+			w.covered("clinic")
+			fail(w)
+			ids, r := w.write(2000, "m1"), &reader{towns: w}
+			(&reader{towns: w}).gets("m1")
+			w.SetDiskFailing("c1", true)
+			w.lose("clinic", w.Wipe)
+			w.Run(resumption)
+			r.had, _ = r.page(&r.cursor)
+			w.loseWithItsTerm()
+			w.Run(resumption)
+			w.Disk("c1").SetFree(1 << 30)
+			w.write(0, "m2")
+			r.gets(append(r.had[:len(r.had):len(r.had)], "m2")...)
+			w.become(resumption, "unknown", ids...)
+		})
+	}
 }

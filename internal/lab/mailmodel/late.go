@@ -62,6 +62,17 @@ func (m *model) had(e *end, in, b uint8) bool {
 	return e.terms[in].kept.has(b) || e.terms[e.term].follows&(1<<in) == 0
 }
 
+// hasAllUpTo reports whether the log has come from a batch's term, and has no hole before the batch.
+func (m *model) hasAllUpTo(e *end, b uint8) bool {
+	own, now := e.batches[b].term, &e.terms[e.term]
+	for other := range e.nBatches {
+		if (e.batches[other].term == own || e.terms[own].kept.has(other)) && e.place(other) < e.place(b) && !now.kept.has(other) {
+			return false
+		}
+	}
+	return now.follows&(1<<own) != 0
+}
+
 // readLate is read for a reader with a position in each term. Its acknowledgement frees just what it would skip.
 func (m *model) readLate() {
 	s := m.from
@@ -95,6 +106,9 @@ func (m *model) readLate() {
 		m.breaks(readerOrder)
 	}
 	r.trail[e.term], r.highest, r.seen = b+1, max(r.highest, l+1), r.seen|1<<l
+	if own := e.batches[b].term; own != e.term && m.hasAllUpTo(e, b) && (r.trail[own] == 0 || e.place(r.trail[own]-1) < e.place(b)) {
+		r.trail[own] = b + 1
+	}
 	n.reader = r
 	m.finish("shows the reader letter", dst, -1, l, false)
 }

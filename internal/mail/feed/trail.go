@@ -63,12 +63,17 @@ func (t *Trail) Ceiling() (ceiling mark.Mark) {
 	return ceiling
 }
 
-// Move says that the reader has now had every item up to a key.
+// Move says that the reader has now had every item up to a key. Where that is true of the key's own term too, it says
+// so, since a later log may know nothing of the present one.
 func (t *Trail) Move(log *maillog.Log, key mark.Mark) {
-	if p := (Position{In: log.Term(), At: key}); !key.None() {
-		t.add(p)
-		i := t.index(p.In)
-		t[0], t[i] = t[i], t[0]
+	if key.None() {
+		return
+	}
+	t.add(Position{In: log.Term(), At: key})
+	i := t.index(log.Term())
+	t[0], t[i] = t[i], t[0]
+	if log.HasAllUpTo(key) && (t.index(key.Term) >= 0 || len(t.positions()) < len(t)) {
+		t.add(Position{In: key.Term, At: key})
 	}
 }
 

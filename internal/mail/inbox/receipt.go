@@ -63,12 +63,22 @@ func (in *Inbox) judgeLost(s *source, q question) (report letter.Report) {
 		report.Verdict = letter.Unknown
 	case in.acked[others].Passed(in.log, &feed.Item{Key: in.log.LastDurable().Next(), Alias: r.Mark}):
 		report.Verdict = letter.Taken
-	case q.cancel || !s.lastNumber().Less(q.number):
+	case q.cancel || !s.lastNumber().Less(q.number) || in.mayBeTakenTwice(q):
 		report.Verdict = letter.Unknown
 	case q.era != in.log.Era():
 		report.Verdict, report.Asked, report.Receipt = letter.OtherEra, q.era, in.log.Ticket(r.Mark)
 	}
 	return report
+}
+
+// mayBeTakenTwice reports whether a letter was taken again in a term that is lost, or could be with no trace. A cursor
+// that had it there would not know it by its receipt. Friends that cannot write have the term only in memory, and the
+// sender notes only a new era.
+func (in *Inbox) mayBeTakenTwice(q question) bool {
+	if q.era > q.receipt.Term {
+		return q.era != in.log.Era()
+	}
+	return in.log.Era() <= q.receipt.Term && in.log.Stranded()
 }
 
 // noteWitness is for a letter whose sender has shown a receipt.

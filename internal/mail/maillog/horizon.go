@@ -151,6 +151,18 @@ func (l *Log) HadAll(in mark.Term) bool {
 	return in == l.head.Term || l.descends(in) && !slices.ContainsFunc(l.state.term.tails, func(t tail) bool { return in < t.in })
 }
 
+// HasAllUpTo reports whether a key is of an earlier term, and the log has all that it had in that term up to the key.
+func (l *Log) HasAllUpTo(key mark.Mark) bool {
+	t := &l.state.term
+	if key.Term >= t.id {
+		return false
+	}
+	end := t.end(key.Term)
+	return key.Place <= end.place && end.vague == 0 && !end.stray && len(t.holes) == 0 &&
+		!slices.ContainsFunc(t.tails, func(t tail) bool { return t.Term == key.Term }) &&
+		!slices.ContainsFunc(t.forks, func(f Fork) bool { return f.term == key.Term })
+}
+
 // Ancestors returns the few boots before that of a key, the latest first, as far as they are known.
 func (l *Log) Ancestors(key mark.Mark) (boots []uint32) {
 	const most = 4
