@@ -8,6 +8,10 @@
 - **Tests.** `TestASlowClockAfterATotalLossMakesNoNewLetterUnknown`, `TestNewKeysOutliveTotalLossesToo`.
 - **Cost.** None in format or protocol. A node that is restored with only a friend that it had once given up, and that knows of no other, now makes a term below the one that it lacks. Its correspondents then close it once more, where it used to notice nothing.
 
-**What is left.** A node that has already lost history once, loses all copies again, and has a slow clock then. Nothing that it can reach before it accepts mail need know its last term: its record in the
+**A second total loss.** The bit is set by then, so the clock decided again. A friend that has no whole copy now gives its time of day in its answer, and a catch-up for which nobody vouches takes the latest.
+That costs 4 bytes, which 843aa44 skips. A friend whose clock is far ahead at such a loss raises the term, as the node's own always could, and a later total loss then falls below it.
+Slow clocks are far more common than fast ones. `TestASlowClockAfterASecondTotalLossMakesNoNewLetterUnknown` failed before.
+
+**What is left.** A node that has already lost history once loses all copies again, and its clock and all its friends' are slow then. It and they are the same as after a first loss on that earlier day. Nothing that it can reach before it accepts mail need know its last term: its record in the
 directory names only the era, and dies with its landmarks. The letter could be numbered afresh once the correspondent has answered. But its id is its number at both ends, and after a further loss nobody
-could say under which number it had left, so `expired` could be false. That was worked out on paper, and not built. `TestASlowClockAfterASecondTotalLossMakesNoNewLetterUnknown` shows it.
+could say under which number it had left, so `expired` could be false. That was worked out on paper, and not built. `TestSlowClocksAllRoundAfterASecondTotalLossMakeNoNewLetterUnknown` shows it.

@@ -43,9 +43,21 @@ func TestNewKeysOutliveTotalLossesToo(t *testing.T) {
 }
 
 func TestASlowClockAfterASecondTotalLossMakesNoNewLetterUnknown(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{-24 * time.Hour, -50 * 365 * 24 * time.Hour} {
+		w := twoTowns(t, 1, 1, 10_000)
+		w.IgnoreOutcomes("home")
+		w.loseAllAndWrite(0, "m1")
+		w.loseAllAndWrite(step, "m2")
+		w.loseAllAndWrite(0, "m3")
+	}
+}
+
+func TestSlowClocksAllRoundAfterASecondTotalLossMakeNoNewLetterUnknown(t *testing.T) {
 	knownissue.Expect(t, "A slow clock after a second loss of all copies can fail the first new letter")
 	w := twoTowns(t, 1, 1, 10_000)
 	w.IgnoreOutcomes("home")
 	w.loseAllAndWrite(0, "m1")
+	w.StepClock("h1", -24*time.Hour)
 	w.loseAllAndWrite(-24*time.Hour, "m2")
 }
