@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -20,14 +21,55 @@ func TestAnAgeCountsTheTimeOnTheWayToANodeThatRestarts(t *testing.T) {
 	w.Resume("c1")
 	w.Run(3 * time.Second)
 	w.Resume("home")
+	w.wantAge(1, accepted)
+}
+
+// wantAge is about the last of so many letters.
+func (w *towns) wantAge(letters int, accepted time.Duration) {
+	w.t.Helper()
 	w.Run(resumption)
 	w.Do("clinic", func(n *node.Node, now time.Duration) {
-		messages, _, err := n.Inbox(now, "", 1)
-		if err != nil || len(messages) != 1 {
-			t.Fatal(messages, err)
+		messages, _, err := n.Inbox(now, "", letters)
+		if err != nil || len(messages) != letters {
+			w.t.Fatal(messages, err)
 		}
-		if age := w.Now() - accepted; messages[0].Age < age-2*time.Second {
-			t.Errorf("its age is given as %s, and is %s", messages[0].Age, age)
+		if got, age := messages[letters-1].Age, w.Now()-accepted; (got - age).Abs() > 2*time.Second {
+			w.t.Errorf("its age is given as %s, and is %s", got, age)
 		}
 	})
+}
+
+// heldUpTwice has a letter's question wait on its way, and then the letter.
+func (w *towns) heldUpTwice() (accepted time.Duration) {
+	holdUp := func() {
+		w.each(w.Pause, "home", "c1")
+		w.Run(3 * time.Second)
+		w.Resume("c1")
+		w.Run(100 * ms)
+		w.Resume("home")
+	}
+	accepted, before := w.Now(), w.Node("home").Status().Mail.Pieces
+	w.Pause("c1")
+	w.write(0, "late")
+	holdUp()
+	for w.Node("home").Status().Mail.Pieces == before && w.Now() < accepted+resumption {
+		w.Run(ms / 10)
+	}
+	holdUp()
+	return accepted
+}
+
+func TestAnAgeCountsTheTimeOnTheWayAfterAQuestionWasHeldUp(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.wantAge(2, w.heldUpTwice())
+}
+
+func TestAnAgeCountsTheTimeOnTheWayAfterTheFirstQuestionWasHeldUp(t *testing.T) {
+	knownissue.Expect(t, "A message that is held up twice can look newer than it is")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Run(5 * time.Minute)
+	w.wantAge(2, w.heldUpTwice())
 }

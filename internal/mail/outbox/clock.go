@@ -1,0 +1,20 @@
+package outbox
+
+import "time"
+
+// theirClock is what is known of a destination's clock. See [letter.Answer.Clock].
+type theirClock struct {
+	ahead time.Duration // the most by which it is, or 0 if it does not say
+	at    time.Duration // when that was so
+}
+
+// read takes a reading that was made between two moments. A request that was held up makes the clock seem further
+// ahead, and as much of each later letter's way would not count. So a closer bound stays while it fits the readings.
+func (c *theirClock) read(asked, heard, reading time.Duration) {
+	const drift = 50 // clocks run within 2% of each other
+	least, most := reading-heard, reading+time.Millisecond-asked
+	if before := c.ahead + (heard-c.at)/drift; c.ahead != 0 && least <= before {
+		most = min(most, before)
+	}
+	c.ahead, c.at = most, heard
+}
