@@ -28,10 +28,16 @@ The model found a fourth: a copy that lay past such a hole became safe with no r
 **Still open.** Each has a test that is expected to fail.
 
 - A cursor that moved only in a term which a friend had in memory starts again if the log had a hole: [f38-forgotten-term.md](f38-forgotten-term.md).
-- An entry that was written before the fault was known waits for its sender's receipt, and later ones wait behind it. Passing it was only reasoned, and is unsafe: a hung write may yet put it at the friend.
-  A lost disk would then bring it back behind cursors that had gone past it, and it would be `delivered` unseen.
+- An entry that was written before the fault was known waits for its sender's receipt, and later ones wait behind it. Say that later ones pass it, a hung write yet puts it at the friend, and the disk is lost.
+  In one history the sender came back just before that, and the entry was shown. In the other it never was. The disks and the cursor are the same, so it is either repeated or `delivered` unseen.
+  To show it with no receipt is Y1. It waits, which harms less. Receipts did not cause this: without them all mail waits there.
 - A letter has a copy, and then leaves while no friend of its sender can store the note of that. The sender loses its disk, and the destination every copy. No disk then differs from a history in which the letter never left,
   so it is sent again and arrives twice. Holding it would stop all mail behind a read-only hub, and `unknown` after each lost disk would fail letters that never left. The same goes for a receipt that is lost with its sender's disk.
   In the model (`limit/late-blank`) it also goes for a copy that left with no receipt, and that a paused relay hands over only after the destination's catch-up.
+
+**Tried for that double, and taken out.** A letter that has a copy was held while no friend could store its note. That leaves nothing to repeat. But a hub then need only turn read-only while a letter waits
+for a name that is off: neither it nor a later letter to that name arrived in ten minutes, with the name up and no disk lost. Nor does it close the double. A failure shows only when a write fails, and that
+write may have reached the disk, so the first letter after each failure would have to wait too, which is F38 again. The double needs that failure and a lost disk at both ends before it is mended, and the repeat
+has the same id. So the old bug was worse, and the fix stays. `TestALetterThatHasACopyLeavesThoughItsNoteCanGetNone` keeps that side.
 
 **Tests.** `TestAFriendThatCannotWriteStopsNothing`, `internal/node/receipts_test.go`, `TestNoLetterIsReadOnAMarkThatARestartCanHide`, `TestAKeeperWhoseWriteHangsAnswersAndTakesNoSafeMark`, `TestAFriendThatTakesBatchesAndSyncsNoneFallsSilent`.

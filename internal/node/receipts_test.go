@@ -269,6 +269,17 @@ func TestALetterWhoseSenderHasGoneHoldsUpNoOtherBehindAnUnwritableFriend(t *test
 	(&reader{towns: w}).gets("m0", "m2")
 }
 
+func TestALetterThatHasACopyLeavesThoughItsNoteCanGetNone(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("clinic")
+	w.write(0, "m1")
+	w.SetDiskFailing("h1", true)
+	w.Start("clinic")
+	w.write(0, "m2")
+	w.reads(resumption, "m1", "m2")
+}
+
 func TestALetterThatLeftBehindAnUnwritableFriendIsNotRepeatedAfterTwoLosses(t *testing.T) {
 	knownissue.Expect(t, "A letter can arrive twice if its sender's friends cannot write and both ends lose disks")
 	w := twoTowns(t, 1, 1, 10_000)
