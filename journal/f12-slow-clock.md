@@ -8,7 +8,7 @@
 - **Tests.** `TestASlowClockAfterATotalLossMakesNoNewLetterUnknown`, `TestNewKeysOutliveTotalLossesToo`.
 - **Cost.** None in format or protocol. A node that is restored with only a friend that it had once given up, and that knows of no other, now makes a term below the one that it lacks. Its correspondents then close it once more, where it used to notice nothing.
 
-**A second total loss.** The bit is set by then, so the clock decided again. A friend that has no whole copy now gives its time of day in its answer, and a catch-up for which nobody vouches takes the latest.
+**A second total loss.** The bit is set by then, so the clock decided again. A friend that admits a loss now gives its time of day in its answer, and a catch-up for which nobody vouches takes the latest.
 That costs 4 bytes, which 843aa44 skips. A friend whose clock is far ahead at such a loss raises the term, as the node's own always could, and a later total loss then falls below it.
 Slow clocks are far more common than fast ones. `TestASlowClockAfterASecondTotalLossMakesNoNewLetterUnknown` failed before.
 
