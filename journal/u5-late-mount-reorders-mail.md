@@ -21,3 +21,7 @@ friends have all that was saved, and whenever an empty disk is mounted in the ol
 
 **Still open.** The owner gives the disk up or moves `data/` by hand, and it comes back. The node has begun an era by then, so it takes an older letter to have left (`mayHaveLeft`).
 It would have to know that the disk is the latest of its term, and no older copy. `TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown` is expected to fail.
+
+**Tried, and taken out.** A letter that turns up late with no note counted as never having left. That test then passed. But the disk may be an older copy, from before a note that only a mark stood in for,
+and a letter that had been read was then `expired` (`TestAnOlderCopyThatTurnsUpLateMakesNoReadLetterExpired`). `unknown` harms less. The term that began the era could keep the friends' safe mark, if missing
+batches were its only doubt, and a late disk that reaches the mark could then be believed. That was not built. It would turn `unknown` into `expired`, and cannot mend the order, for the two histories above.

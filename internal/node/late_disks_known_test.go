@@ -161,3 +161,23 @@ func TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown(t *testing.T) {
 		t.Errorf("a letter that never left is %s", state)
 	}
 }
+
+func TestAnOlderCopyThatTurnsUpLateMakesNoReadLetterExpired(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.IgnoreOutcomes("home")
+	w.leaveOnlyMarks("h1")
+	w.Kill("clinic")
+	ids := w.write(2000, "m1")
+	w.Run(resumption)
+	w.restart("home", w.Snapshot)
+	w.Start("clinic")
+	w.become(resumption, "delivered", ids...)
+	w.reads(resumption, "m1")
+	w.lose("home", w.Wipe)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.lose("home", w.Rollback)
+	if w.Run(resumption); w.state(ids[0]) != "unknown" && w.state(ids[0]) != "delivered" {
+		t.Errorf("a letter that was read is %s", w.state(ids[0]))
+	}
+}
