@@ -12,7 +12,7 @@
 **Fix.** For the first, a move is also noted under the entry's own term, where the log has all that this term had (`Log.HasAllUpTo`). The model has the rule.
 For the second, a letter is taken again only if something lasting would show that. That is a friend that can write, or the sender's note of a new era. Otherwise it is `unknown`, and so is one whose sender names a lost era.
 
-**Tests.** `TestACursorOutlivesATermThatAnUnwritableFriendHasForgotten` and `TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten` failed before.
+**Tests.** `TestACursorOutlivesATermThatAnUnwritableFriendHasForgotten` and `TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten` failed before. So did `forgotten_term_repeats_mail.py`, the first form on real processes.
 
 **Cost.** A cursor that reads older mail after a catch-up can have one more position. An unacknowledged letter that had no copy is `unknown`, and not sent again, if its destination loses its disk while its friends still cannot write.
 
