@@ -241,6 +241,7 @@ func TestNoFriendCanOverfillTheTableOrCrowdOutAnother(t *testing.T) {
 }
 
 func FuzzHear(f *testing.F) {
+	f.Add(advert{again: true}.append(nil))
 	f.Add(advert{id: landmark, epoch: 3, request: true}.append(advert{id: landmark, level: Top, epoch: 2}.append(nil)))
 	f.Add(advert{id: small}.append(advert{id: small, level: 1, sag: mostSag}.append(nil)))
 	f.Fuzz(func(t *testing.T, adverts []byte) {

@@ -23,3 +23,17 @@ func (s swallower) Seen(now time.Duration, from *link.Link, p *Packet) {
 	}
 	s.Host.Seen(now, from, p)
 }
+
+// Sift has a landmark ignore the packets for it that keep turns down. Those for its node still arrive.
+func (r *Relay) Sift(keep func(time.Duration, *Packet) bool) { r.host = sifter{r.host, keep} }
+
+type sifter struct {
+	Host
+	keep func(time.Duration, *Packet) bool
+}
+
+func (s sifter) Arrived(now time.Duration, p *Packet) {
+	if !p.To.ID.Landmark() || s.keep(now, p) {
+		s.Host.Arrived(now, p)
+	}
+}

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 	"time"
@@ -9,11 +10,14 @@ import (
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/directory"
 	"harborline.example/voltmesh/internal/mesh/field"
 	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/wire"
 )
+
+const liarIssue = "A member who lies can stop other people's mail"
 
 func tamper(net *sim.Network, name identity.Name, do func(*relay.Relay, time.Duration)) {
 	net.Do(name, func(n *node.Node, now time.Duration) {
@@ -21,48 +25,173 @@ func tamper(net *sim.Network, name identity.Name, do func(*relay.Relay, time.Dur
 	})
 }
 
-// Each lie is told by leaves, which are on nobody's way. Without it the same letter must arrive.
-func expectLieToStopNoMail(t *testing.T, liars []identity.Name, lie func(r *relay.Relay, now time.Duration, liar int)) {
-	for _, lying := range []bool{false, true} {
-		net, err := sim.New(chains(5*time.Millisecond, "home a b c d e f g h clinic", "a liar1", "h liar2", "h liar3"), sim.Options{Seed: 1})
-		if err != nil {
-			t.Fatal(err)
+// A lie is told by leaves, which are on nobody's way.
+type lie struct {
+	liars []identity.Name
+	tell  func(r *relay.Relay, now time.Duration, liar int)
+}
+
+var (
+	drawsMail = lie{[]identity.Name{"liar1"}, func(r *relay.Relay, now time.Duration, _ int) {
+		r.Fields.Hold(now, identity.Name("clinic").ID(), field.Top)
+	}}
+	fillsTable = lie{[]identity.Name{"liar2", "liar3"}, func(r *relay.Relay, now time.Duration, liar int) {
+		for i := range wire.ID(field.MaxFields / 2) {
+			r.Fields.Hold(now, (i+1)<<16|wire.ID(liar)<<1, field.Top/2)
 		}
-		net.Kill("clinic")
-		net.Run(time.Minute)
-		for i := 0; lying && i < len(liars); i++ {
-			tamper(net, liars[i], func(r *relay.Relay, now time.Duration) { lie(r, now, i) })
+	}}
+)
+
+func makesUpLandmarks(count wire.ID) lie {
+	return lie{[]identity.Name{"liar2"}, func(r *relay.Relay, now time.Duration, _ int) {
+		for i := range count {
+			r.Fields.Hold(now, (i+1)<<16|1, field.Top)
 		}
-		net.Run(time.Minute)
-		net.Start("clinic")
-		net.Send("home", mail.Offer{To: "clinic", Body: []byte("need insulin")})
-		if !net.RunUntil(2*time.Minute, func() bool { return len(net.Inbox("clinic")) > 0 }) {
-			t.Fatalf("lying: %t; the letter has not arrived after 2 minutes", lying)
-		}
+	}}
+}
+
+// told returns a town that has heard the lie for a minute, in which the clinic has just started for the first time.
+func (l lie) told(t *testing.T, seed uint64) *sim.Network {
+	net, err := sim.New(chains(5*time.Millisecond, "home a b c d e f g h clinic", "a liar1", "h liar2", "h liar3"), sim.Options{Seed: seed})
+	if err != nil {
+		t.Fatal(err)
+	}
+	net.Kill("clinic")
+	net.Run(time.Minute)
+	for i, name := range l.liars {
+		tamper(net, name, func(r *relay.Relay, now time.Duration) { l.tell(r, now, i) })
+	}
+	net.Run(time.Minute)
+	net.Start("clinic")
+	return net
+}
+
+func expectLetter(t *testing.T, net *sim.Network, from, to identity.Name, within time.Duration) {
+	t.Helper()
+	began, had := net.Now(), len(net.Inbox(to))
+	net.Send(from, mail.Offer{To: to, Body: []byte("need insulin")})
+	if !net.RunUntil(within, func() bool { return len(net.Inbox(to)) > had }) {
+		t.Fatalf("the letter from %s to %s has not arrived after %v", from, to, within)
+	}
+	t.Logf("the letter from %s to %s took %v", from, to, net.Now()-began)
+}
+
+func TestAFewMadeUpLandmarksStopNoMail(t *testing.T) {
+	for seed := range uint64(3) {
+		expectLetter(t, makesUpLandmarks(8).told(t, seed), "home", "clinic", 2*time.Minute)
+	}
+}
+
+func TestMailFlowsAgainOnceALiarHasGone(t *testing.T) {
+	for name, l := range map[string]lie{"none": {}, "draws": drawsMail, "fills": fillsTable, "makes up": makesUpLandmarks(field.MaxLandmarks / 2)} {
+		t.Run(name, func(t *testing.T) {
+			net := l.told(t, 1)
+			net.Run(time.Minute)
+			for _, liar := range l.liars {
+				net.Kill(liar)
+			}
+			expectLetter(t, net, "home", "clinic", 2*time.Minute)
+		})
+	}
+}
+
+func village(i int) identity.Name { return identity.Name(fmt.Sprint("n", i)) }
+
+const villages = 40
+
+// coast is a row of villages so far apart that some have only one anchor.
+func coast(t *testing.T, hop time.Duration, more ...string) *sim.Network {
+	var row string
+	for i := range villages {
+		row += " " + string(village(i))
+	}
+	net, err := sim.New(chains(hop, append(more, row)...), sim.Options{Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return net
+}
+
+func TestMailGetsPastTheOnlyLandmarkNearBy(t *testing.T) {
+	const verbLookUp, verbFound = 9, 11
+	const landmark, from, to = 12, 13, 32
+	for _, fault := range []string{"answers nothing", "finds no names", "finds them in the wrong place"} {
+		t.Run(fault, func(t *testing.T) {
+			net := coast(t, 150*time.Millisecond)
+			net.Settle(sim.SettleLimit)
+			var record []byte
+			tamper(net, village(to+1), func(r *relay.Relay, _ time.Duration) {
+				record = append(r.Links.Find(village(to).ID()).Friend.Append(nil), directory.FirstEra)
+			})
+			asked := 0
+			tamper(net, village(landmark), func(r *relay.Relay, _ time.Duration) {
+				r.Sift(func(now time.Duration, p *relay.Packet) bool {
+					if p.Payload[0] != verbLookUp {
+						return fault != "answers nothing"
+					}
+					if asked++; fault == "finds them in the wrong place" {
+						found := relay.Anchors{r.Landmark}.Append(append(wire.AppendID([]byte{verbFound}, village(to).ID()), 0))
+						r.Send(now, &relay.Packet{Kind: relay.Directory, To: relay.Address{ID: p.From}, Payload: append(found, record...)})
+					}
+					return false
+				})
+			})
+			expectLetter(t, net, village(from), village(to), time.Minute)
+			if asked < 3 {
+				t.Fatalf("%s was asked %d times, so it is not the only landmark of %s", village(landmark), asked, village(from))
+			}
+		})
+	}
+}
+
+// The landmarks around the liar would copy their books from its landmarks alone, and the coast's halves would not meet.
+func TestNamesSpreadPastMadeUpLandmarks(t *testing.T) {
+	net := coast(t, 5*time.Millisecond, "n20 liar2")
+	net.Kill(village(0))
+	net.Run(time.Minute)
+	tamper(net, "liar2", func(r *relay.Relay, now time.Duration) { makesUpLandmarks(8).tell(r, now, 0) })
+	net.Run(2 * time.Minute)
+	net.Start(village(0))
+	net.Run(30 * time.Second)
+	asked := 0
+	for i := 10; i < villages; i++ {
+		net.Send(village(i), mail.Offer{To: village(0), Body: []byte("welcome")})
+		asked++
+	}
+	if net.Run(3 * time.Second); len(net.Inbox(village(0))) != asked {
+		t.Fatalf("%d of %d letters have arrived", len(net.Inbox(village(0))), asked)
+	}
+}
+
+// The liar's landmarks use up what each node takes from one friend. Others are refused meanwhile.
+func TestALandmarkThatFoundNoRoomIsHeardOnceThereIsSome(t *testing.T) {
+	const late wire.ID = 1<<40 | 1
+	net := makesUpLandmarks(field.MaxLandmarks / 2).told(t, 1)
+	heard := func() (level field.Level) {
+		tamper(net, "home", func(r *relay.Relay, _ time.Duration) { level = r.Fields.Level(late) })
+		return level
+	}
+	tamper(net, "liar3", func(r *relay.Relay, now time.Duration) { r.Fields.Hold(now, late, field.Top) })
+	if net.Run(time.Minute); heard() != field.None {
+		t.Fatal("there was room for the landmark")
+	}
+	net.Kill("liar2")
+	if net.Run(90 * time.Second); heard() == field.None {
+		t.Fatal("the landmark is still unknown 90 s after the liar has gone")
 	}
 }
 
 func TestAMemberCannotDrawAnothersMailAndDropIt(t *testing.T) {
-	knownissue.Expect(t, "A member who lies can stop other people's mail")
-	expectLieToStopNoMail(t, []identity.Name{"liar1"}, func(r *relay.Relay, now time.Duration, _ int) {
-		r.Fields.Hold(now, identity.Name("clinic").ID(), field.Top)
-	})
+	knownissue.Expect(t, liarIssue)
+	expectLetter(t, drawsMail.told(t, 1), "home", "clinic", 2*time.Minute)
 }
 
-func TestMadeUpLandmarksBecomeNobodysAnchors(t *testing.T) {
-	knownissue.Expect(t, "A member who lies can stop other people's mail")
-	expectLieToStopNoMail(t, []identity.Name{"liar2"}, func(r *relay.Relay, now time.Duration, _ int) {
-		for i := range wire.ID(8) {
-			r.Fields.Hold(now, (i+1)<<32|1, field.Top)
-		}
-	})
+func TestManyMadeUpLandmarksStopNoMail(t *testing.T) {
+	knownissue.Expect(t, liarIssue)
+	expectLetter(t, makesUpLandmarks(200).told(t, 1), "home", "clinic", 2*time.Minute)
 }
 
 func TestTwoFriendsCannotFillTheTableOfFields(t *testing.T) {
-	knownissue.Expect(t, "A member who lies can stop other people's mail")
-	expectLieToStopNoMail(t, []identity.Name{"liar2", "liar3"}, func(r *relay.Relay, now time.Duration, liar int) {
-		for i := range wire.ID(field.MaxFields / 2) {
-			r.Fields.Hold(now, (i+1)<<16|wire.ID(liar)<<1, field.Top/2)
-		}
-	})
+	knownissue.Expect(t, liarIssue)
+	expectLetter(t, fillsTable.told(t, 1), "home", "clinic", 2*time.Minute)
 }

@@ -1,0 +1,108 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A landmark's field proves only that somebody holds it. One that is faulty or made up may be the nearest, and serve
+// nobody. So a node turns to others, but only where nothing else explains the silence: further landmarks take wider
+// fields and longer ways, which would add to an overload.
+const (
+	// A landmark is mute once it has ignored this many hellos, or packets of news, in a row.
+	muteAfter = 4
+	// An anchor also has this long. That doubles whenever one turns out to have been only slow.
+	mutePatience  = 10 * time.Second
+	mostDoublings = 4
+	muteMemory    = reconfirmEvery
+	mostMute      = 64
+
+	// A way that is shorter than the longest cable has no link that takes seconds.
+	promptWithin = 32 * field.Neper
+
+	// One in this many questions about a name goes to a landmark that is no anchor, and to these few in turn.
+	furtherEvery     = 4
+	furtherLandmarks = 8
+)
+
+// A silence is the hellos that an anchor has neither confirmed nor been too far for.
+type silence struct {
+	hellos int
+	since  time.Duration
+}
+
+// mutes are the landmarks that a node passes over as anchors.
+type mutes struct {
+	until     map[wire.ID]time.Duration
+	doublings int
+}
+
+// clearWay reports whether nothing on the way to a landmark is known to be thin, loaded or short of processor time.
+func (d *Directory) clearWay(now time.Duration, landmark wire.ID) bool {
+	return d.relay.Fields.Limit(landmark) == field.Limit{} && !d.busy(now)
+}
+
+// noteHello counts a hello against an anchor until it answers, unless it has reason to take seconds.
+func (d *Directory) noteHello(now time.Duration, c *anchor) {
+	if c.silence.hellos == 0 || d.distance(c.id) >= promptWithin || !d.clearWay(now, c.id) {
+		c.silence = silence{since: now}
+	}
+	c.silence.hellos++
+}
+
+// passOverMutes gives up the anchors if all of them are mute, and there is another landmark to try.
+func (d *Directory) passOverMutes(now time.Duration) {
+	m, chosen := &d.anchoring.mutes, d.anchoring.chosen
+	maps.DeleteFunc(m.until, func(id wire.ID, until time.Duration) bool { return now >= until || !d.inReach(id) })
+	mayAnswer := func(c anchor) bool {
+		return d.inReach(c.id) && (c.silence.hellos <= muteAfter || now < c.silence.since+mutePatience<<m.doublings)
+	}
+	untried := func(id wire.ID) bool {
+		return m.until[id] == 0 && !slices.ContainsFunc(chosen, func(c anchor) bool { return c.id == id })
+	}
+	if !slices.ContainsFunc(d.landmarks, func(id wire.ID) bool { return m.until[id] == 0 }) { // the others have gone
+		m.until = nil
+	}
+	if slices.ContainsFunc(chosen, mayAnswer) || !slices.ContainsFunc(d.landmarks, untried) {
+		return
+	}
+	for _, c := range chosen {
+		if d.inReach(c.id) && m.until[c.id] == 0 && len(m.until) < mostMute {
+			if m.until == nil {
+				m.until = map[wire.ID]time.Duration{}
+			}
+			m.until[c.id] = now + muteMemory
+		}
+	}
+}
+
+// pardon takes a yes from a landmark, and reports whether that had been passed over.
+func (m *mutes) pardon(landmark wire.ID) bool {
+	if m.until[landmark] == 0 {
+		return false
+	}
+	delete(m.until, landmark)
+	m.doublings = min(m.doublings+1, mostDoublings)
+	return true
+}
+
+// furtherLandmark picks one of the next nearest, for a name that those near by do not find, or find in the wrong place.
+func (d *Directory) furtherLandmark(now time.Duration, near []wire.ID, turn int) (id wire.ID, ok bool) {
+	if d.Anchors() == (relay.Anchors{}) { // its answer would have no way back
+		return 0, false
+	}
+	others := slices.DeleteFunc(slices.Clone(d.landmarks), func(id wire.ID) bool {
+		return slices.Contains(near, id) || !d.inReach(id) || d.anchoring.mutes.until[id] != 0
+	})
+	if len(others) == 0 {
+		return 0, false
+	}
+	slices.SortStableFunc(others, d.byDistance)
+	id = others[turn%min(len(others), furtherLandmarks)]
+	return id, d.clearWay(now, id)
+}
