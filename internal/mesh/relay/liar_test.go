@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"reflect"
 	"testing"
@@ -161,6 +162,37 @@ func TestNamesSpreadPastMadeUpLandmarks(t *testing.T) {
 	if net.Run(3 * time.Second); len(net.Inbox(village(0))) != asked {
 		t.Fatalf("%d of %d letters have arrived", len(net.Inbox(village(0))), asked)
 	}
+}
+
+// A landmark that is told of the last edition of its page can begin no later one, so copies of that page go stale.
+func TestAPageRecoversFromItsLastEdition(t *testing.T) {
+	const verbNews, lastEdition, lines = 4, 1 << 62, 1000
+	net := coast(t, 150*time.Millisecond, "n5 liar", "n12 clinic", "n12 shop")
+	net.Kill("clinic")
+	net.Run(2 * time.Minute)
+	page := village(12).ID() | 1
+	news := append(wire.AppendID([]byte{verbNews}, 1), 0, 0, 0, 0, 0, 0, 1, 0, 0)
+	news = append(binary.AppendUvarint(binary.AppendUvarint(wire.AppendID(news, page), lastEdition), lines), 0)
+	tell := func() {
+		tamper(net, "liar", func(r *relay.Relay, now time.Duration) {
+			r.Send(now, &relay.Packet{Kind: relay.Directory, To: relay.Address{ID: page}, Payload: news})
+		})
+		net.Run(30 * time.Second)
+	}
+	tell()
+	for range 2 { // the page grows, and is shorter when it is next written afresh
+		net.Kill("shop")
+		net.Run(40 * time.Second)
+		net.Start("shop")
+		net.Run(20 * time.Second)
+	}
+	tell()
+	net.Kill("liar")
+	net.Start("clinic")
+	net.Run(time.Minute)
+	expectLetter(t, net, "n30", "clinic", time.Minute)
+	net.Run(15 * time.Minute)
+	expectLetter(t, net, "n0", "clinic", time.Minute)
 }
 
 // The liar's landmarks use up what each node takes from one friend. Others are refused meanwhile.
