@@ -13,12 +13,18 @@ func (r *Relay) ShutGate(now time.Duration) {
 }
 
 // Swallow has the relay acknowledge the bodies for others, and drop them.
-func (r *Relay) Swallow(time.Duration) { r.host = swallower{r.host} }
+func (r *Relay) Swallow(time.Duration) { r.host = swallower{r.host, false} }
 
-type swallower struct{ Host }
+// SwallowAll has it do so with packets of every kind.
+func (r *Relay) SwallowAll(time.Duration) { r.host = swallower{r.host, true} }
+
+type swallower struct {
+	Host
+	all bool
+}
 
 func (s swallower) Seen(now time.Duration, from *link.Link, p *Packet) {
-	if p.Kind == Body {
+	if p.Kind == Body || s.all {
 		p.Hops = HopLimit
 	}
 	s.Host.Seen(now, from, p)

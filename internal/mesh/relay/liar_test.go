@@ -227,3 +227,57 @@ func TestTwoFriendsCannotFillTheTableOfFields(t *testing.T) {
 	knownissue.Expect(t, liarIssue)
 	expectLetter(t, fillsTable.told(t, 1), "home", "clinic", 2*time.Minute)
 }
+
+func TestMailGetsPastARelayThatPassesOnNothing(t *testing.T) {
+	for name, known := range map[string]bool{"between correspondents": true, "a first letter": false} {
+		t.Run(name, func(t *testing.T) {
+			net, err := sim.New(append(chains(2*time.Millisecond, "home a b c d bad e f g h clinic"), chains(30*time.Millisecond, "d x y e")...), sim.Options{Seed: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !known {
+				net.Kill("clinic")
+			}
+			if net.Run(time.Minute); known {
+				expectLetter(t, net, "home", "clinic", 30*time.Second)
+				net.Run(time.Minute)
+			}
+			if tamper(net, "bad", (*relay.Relay).SwallowAll); !known {
+				net.Start("clinic")
+			}
+			net.Run(time.Minute)
+			for i := range 6 {
+				began, had := net.Now(), len(net.Outcomes("home"))
+				net.Send("home", mail.Offer{To: "clinic", Body: make([]byte, 10+i%2*8000)})
+				if !net.RunUntil(time.Minute, func() bool { return len(net.Outcomes("home")) > had }) || len(net.Inbox("clinic")) != had+1 {
+					t.Fatalf("letter %d has not been delivered", i)
+				}
+				t.Logf("letter %d took %v", i, net.Now()-began)
+				net.Run(time.Second)
+			}
+		})
+	}
+}
+
+// The liar says that the way can carry nothing.
+func TestAForgedNoticeHasNoOfferRefused(t *testing.T) {
+	knownissue.Expect(t, liarIssue)
+	net := coast(t, 5*time.Millisecond, "n1 liar")
+	net.Settle(sim.SettleLimit)
+	expectLetter(t, net, "n0", "n30", 30*time.Second)
+	tamper(net, "liar", func(r *relay.Relay, now time.Duration) {
+		full := append(wire.AppendMillis(wire.AppendID(nil, village(30).ID()), 8*time.Second), field.MostLimit<<4)
+		r.Send(now, &relay.Packet{Kind: relay.Notice, To: relay.Address{ID: village(0).ID()}, Payload: full})
+	})
+	net.Run(time.Second)
+	var answers []*sim.Answer
+	for range 20 {
+		answers = append(answers, net.Send("n0", mail.Offer{To: "n30", Body: make([]byte, 2000)}))
+	}
+	net.Run(5 * time.Second)
+	for i, a := range answers {
+		if a.Err != nil {
+			t.Fatalf("offer %d: %v", i, a.Err)
+		}
+	}
+}

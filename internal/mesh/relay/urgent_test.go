@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mesh/link"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -58,6 +59,19 @@ func TestRelayAllowsEachSenderOnlySoManyUrgentBodies(t *testing.T) {
 	}
 	if len(r.urgent.bySender) > mostUrgentSenders || admitted(time.Hour, 4, 1) != 1 {
 		t.Errorf("%d senders are remembered", len(r.urgent.bySender))
+	}
+}
+
+// A relay cannot check a body's sender, so the first bodies here stand for forged ones.
+func TestNobodyCanSpendAnothersUrgentAllowance(t *testing.T) {
+	knownissue.Expect(t, "A member who lies can stop other people's mail")
+	r, _ := testRelay()
+	for range UrgentBurst {
+		r.admit(0, &Packet{From: 4, To: Address{ID: 2}, Hops: 1, Urgent: true, cameBy: 1})
+	}
+	genuine := &Packet{From: 4, To: Address{ID: 6}, Hops: 1, Urgent: true, cameBy: 2}
+	if r.admit(0, genuine); !genuine.Urgent {
+		t.Fatal("bodies that another friend sent in a sender's name have made its own ordinary")
 	}
 }
 
