@@ -12,7 +12,7 @@ since each takes an altered program. The tests are in internal/mesh/relay/liar_t
 | Forged news gives a page its last edition | Its landmark could begin no later one. Once the page was rewritten, copies missed new lines for good, and caches kept that. | The landmark retires for 11 minutes, by when all books have forgotten the page. The last three stay. | `TestAPageRecoversFromItsLastEdition`: not in a minute; 18 s |
 | A neighbour gives a book a high edition with no lines | Nobody is offered such a copy, so its landmark never went past it. | It is ignored. | `TestAnEditionWithNoLinesDisplacesNoPage`, in package directory |
 
-**Cost.** A silent name gets a second short datagram with each try, at most one a second for the whole node, and none on a way that is thin or loaded.
+**Cost.** A silent name gets a second short datagram with each try, at most one a second for the whole node, and none on a way that is thin or loaded, or while processors lag.
 A quarter of the questions about a missing name travel further, with the same exception. One forged message can now retire a landmark for 11 minutes.
 
 SURVEY
@@ -23,6 +23,9 @@ three lies a third of the circle apart would have the books chase each other.
 
 **Wrong guess:** a twin that strays delays nothing. It failed `TestMailCrossesAPathWithARoundTripOf15Seconds`. A relay that held a wandering twin as a body dropped the next
 repeat as needless. Twins now travel as signals, in the lane for upkeep. The same trace showed late twins drawing second answers, so one whose datagram has come is dropped.
+
+**Wrong guess:** the directory's `busy` is guard enough for questions, and twins need none. `TestAHurricaneOnStarvedProcessorsBreaksNoPromiseAndEndsCalm` failed: four seeds sent 1,910 twins and
+42 further questions, and the load after the faults was up to 0.13 higher than without them. Both now wait from 4 ms of lag, which left 7 and 2, and the load as it was.
 
 ## Left
 

@@ -25,6 +25,9 @@ const (
 	// A way that is shorter than the longest cable has no link that takes seconds.
 	promptWithin = 32 * field.Neper
 
+	// That is a lag of 4 ms, from which adverts are spared too.
+	firstSlowness = 40 * time.Millisecond
+
 	// One in this many questions about a name goes to a landmark that is no anchor, and to these few in turn.
 	furtherEvery     = 4
 	furtherLandmarks = 8
@@ -44,8 +47,11 @@ type mutes struct {
 
 // clearWay reports whether nothing on the way to a landmark is known to be thin, loaded or short of processor time.
 func (d *Directory) clearWay(now time.Duration, landmark wire.ID) bool {
-	return d.relay.Fields.Limit(landmark) == field.Limit{} && !d.busy(now)
+	return d.relay.Fields.Limit(landmark) == field.Limit{} && d.Unhurried(now)
 }
+
+// Unhurried reports whether processors show no sign of a shortage, so that a silence is not to be put down to one.
+func (d *Directory) Unhurried(now time.Duration) bool { return d.slowness(now) < firstSlowness }
 
 // noteHello counts a hello against an anchor until it answers, unless it has reason to take seconds.
 func (d *Directory) noteHello(now time.Duration, c *anchor) {
