@@ -15,7 +15,8 @@ since each takes an altered program. The tests are in internal/mesh/relay/liar_t
 **Cost.** A silent name gets a second short datagram with each try, at most one a second for the whole node, and none on a way that is thin or loaded, or while processors lag.
 A quarter of the questions about a missing name travel further, with the same exception. One forged message can now retire a landmark for 11 minutes.
 
-SURVEY
+`survey --from 1 --seeds 16 --nodes 150` fails seeds 4, 10 and 14 both before and after, all for lateness in a flood. Their violations went from 172, 3 and 13 to 195, 3 and 8.
+The share delivered within 2 s moved by under one point in every seed. The later build also has a few other changes to mail.
 
 **Tried.** Sending the datagram itself aside, and not a twin, passes the same test. It was dropped by reasoning: where the shunned relay is the only way, the packet
 wanders until it is given up, and that would be the very try that finds a name back after an outage. Editions on a circle, like epochs, were only reasoned about:
