@@ -198,7 +198,7 @@ func TestAPageRecoversFromItsLastEdition(t *testing.T) {
 // The liar's landmarks use up what each node takes from one friend. Others are refused meanwhile.
 func TestALandmarkThatFoundNoRoomIsHeardOnceThereIsSome(t *testing.T) {
 	const late wire.ID = 1<<40 | 1
-	net := makesUpLandmarks(field.MaxLandmarks / 2).told(t, 1)
+	net := makesUpLandmarks(field.MaxLandmarks/2).told(t, 1)
 	heard := func() (level field.Level) {
 		tamper(net, "home", func(r *relay.Relay, _ time.Duration) { level = r.Fields.Level(late) })
 		return level
