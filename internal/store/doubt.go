@@ -31,6 +31,9 @@ func (s *Store) withhold(v *survey) {
 		return
 	}
 	s.secure = func() error {
+		if err := v.samePlace(); err != nil {
+			return err
+		}
 		for _, end := range doubtful {
 			if err := v.secureEnd(end); err != nil {
 				return err

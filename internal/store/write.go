@@ -52,7 +52,7 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 		return l, nil, err
 	}
 	if dir, err := os.Stat(s.files.dir); err == nil && !os.SameFile(dir, s.dir) {
-		return l, nil, inDoubt(errors.New("data/ has been replaced, or a disk has been mounted over it"))
+		return l, nil, errReplaced
 	}
 	if l.empty() && len(w.Append) == 0 {
 		return l, nil, nil

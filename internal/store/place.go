@@ -1,0 +1,29 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+)
+
+var errReplaced = inDoubt(errors.New("data/ has been replaced, or a disk has been mounted over it"))
+
+// samePlace fails if the store's folder is not the one that was surveyed. Securing can come much later than that, and
+// would overwrite any other store with what is true of this one.
+func (v *survey) samePlace() error {
+	if v.place != nil {
+		if dir, err := os.Stat(v.files.dir); err == nil && !os.SameFile(dir, v.place) {
+			return errReplaced
+		}
+		return nil
+	}
+	entries, err := os.ReadDir(v.files.dir)
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { _, _, _, ok := parseSegmentName(entry.Name()); return ok }) {
+		return errReplaced
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
