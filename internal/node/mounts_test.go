@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -118,4 +119,20 @@ func TestALetterThatTurnsUpAfterTheClockWasLostIsNotSentPastItsDeadline(t *testi
 	w.lose("home")
 	w.become(0, "pending", later)
 	w.become(5*time.Minute, "unconfirmed", later)
+}
+
+func TestACatchUpThatItsOwnDiskStopsBlamesNoFriend(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.restart("clinic", w.Wipe, func(name identity.Name) { w.SetDiskFailing(name, true) })
+	w.Run(resumption)
+	if closed := w.Node("clinic").Status().Mail.Closed; closed == nil || len(closed.WaitingFor) > 0 || !strings.Contains(closed.Cause, "its own disk") {
+		t.Errorf("it says %v", closed)
+	}
+	if err := w.GiveUp("clinic", "c1"); !errors.Is(err, mail.ErrNotAwaited) {
+		t.Errorf("giving its friend up gave %v", err)
+	}
+	w.SetDiskFailing("clinic", false)
+	w.reads(resumption, "m1")
 }
