@@ -238,3 +238,26 @@ func TestAnEarlyStoreThatWasCopiedIsKnownByFriends(t *testing.T) {
 		return len(named) == 1
 	})
 }
+
+// Friends have only copies of format 1, so none of them knows a mark of the converted log.
+func TestAStoreThatWasConvertedBeforeItGotItsNameCatchesUp(t *testing.T) {
+	t.Parallel()
+	members := unpackTown(t, fixture.Format1)
+	clinic, data := members[0], filepath.Join(members[0].dir, folder.DataDir)
+	clinic.start()
+	eventually(t, "the conversion", func() bool { return clinic.status().Mail.CaughtUp })
+	clinic.kill()
+	for _, pattern := range []string{"owner-*", "*/owner-*", folder.ConversationsFile} {
+		files, _ := filepath.Glob(filepath.Join(data, pattern))
+		for _, file := range files {
+			check(t, os.Remove(file))
+		}
+	}
+	check(t, os.CopyFS(data+".new", os.DirFS(data)))
+	check(t, os.RemoveAll(data))
+	check(t, os.Rename(data+".new", data))
+	for _, m := range members {
+		m.start()
+	}
+	clinic.awaitConversion()
+}

@@ -15,7 +15,8 @@ const MountTable = "/etc/fstab"
 func ExpectMount(dir, table string) error {
 	data := filepath.Join(dir, DataDir)
 	has := func(name string) bool { _, err := os.Lstat(filepath.Join(dir, name)); return err == nil }
-	if entries, err := os.ReadDir(data); err != nil || len(entries) > 0 || apart(dir) || has(MountedFile) || has(NeverRunFile) {
+	if entries, err := os.ReadDir(data); err != nil || len(entries) > 0 || apart(dir) ||
+		has(MountedFile) || has(UnmountedFile) || has(NeverRunFile) {
 		return nil
 	}
 	if !slices.ContainsFunc(mountPoints(table), func(point string) bool { return samePlace(point, data) }) {

@@ -19,6 +19,7 @@ func TestADiskThatTheSystemListsIsExpected(t *testing.T) {
 		"data/ is a link to it":       {table: "LABEL=mail DIR/disk ext4", linked: true, expected: true},
 		"its line is a comment":       {table: "#LABEL=mail DIR/data ext4\n# DIR/data\n"},
 		"only the folder is listed":   {table: "LABEL=mail DIR ext4\n"},
+		"it was given up":             {table: listed, file: UnmountedFile},
 		"the node has never run":      {table: listed, file: NeverRunFile},
 		"the node has run without it": {table: listed, file: "data/store-3.db"},
 	} {
@@ -38,8 +39,8 @@ func TestADiskThatTheSystemListsIsExpected(t *testing.T) {
 			if err = errors.Join(err, ExpectMount(dir, table)); err != nil {
 				t.Fatal(err)
 			}
-			if Unmounted(dir) != c.expected || Uncopied(dir) != c.expected {
-				t.Errorf("unmounted: %v, uncopied: %v", Unmounted(dir), Uncopied(dir))
+			if m := ReadMount(dir); m != (Mount{Elsewhere: c.expected, UncopiedElsewhere: c.expected}) {
+				t.Errorf("the signs say %+v", m)
 			}
 		})
 	}
