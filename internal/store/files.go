@@ -24,6 +24,7 @@ type files struct {
 type hooks struct {
 	before  func(step, path string) error                       // any change
 	reading func(path string, offset int64, n int) (int, error) // how many of n bytes can be read; n is 0 for an open
+	growing func(bytes int64) error                             // of the reserve
 }
 
 func (f files) path(name string) string { return filepath.Join(f.dir, name) }
@@ -189,6 +190,8 @@ func Passing(err error) bool {
 // explain names the remedy for a failure of the disk.
 func explain(err error) error {
 	switch {
+	case errors.Is(err, syscall.EDQUOT):
+		return fmt.Errorf("%w: raise the quota of the user who runs the node, or remove other files of that user", err)
 	case full(err):
 		return fmt.Errorf("%w: free some space, or some inodes, on the disk that holds data/", err)
 	case errors.Is(err, syscall.EFBIG):

@@ -23,6 +23,7 @@ type rig struct {
 	owner    identity.Certificate
 	before   func(step, path string) error
 	reading  func(path string, offset int64, n int) (int, error)
+	growing  func(bytes int64) error
 	segment  int64 // replaces the size of a segment, unless it is 0
 	finished chan string
 	broke    atomic.Pointer[error]
@@ -56,7 +57,7 @@ func (r *rig) reopen() *rig {
 	finished := make(chan string, maxLogs)
 	r.finished = finished
 	resume := r.broke.Swap(nil) == nil
-	s, err := open(r.node, r.owner, Events{func(log string) { finished <- log }, func(err error) { r.broke.Store(&err) }}, resume, hooks{r.before, r.reading})
+	s, err := open(r.node, r.owner, Events{func(log string) { finished <- log }, func(err error) { r.broke.Store(&err) }}, resume, hooks{r.before, r.reading, r.growing})
 	must(r.t, err)
 	r.t.Cleanup(func() { s.Close() })
 	s.space.tidying.Wait()

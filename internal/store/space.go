@@ -35,6 +35,8 @@ type space struct {
 	// hoarding is set while blocks that are freed do not come back, as when root has filled the disk. The store then
 	// frees none, and writes only where it has blocks.
 	hoarding atomic.Bool
+	// capped is set while a quota keeps the reserve from its size. The disk's free space is then not the node's.
+	capped atomic.Bool
 
 	// The store's caller owns these.
 	used      int64
@@ -68,8 +70,14 @@ func statDisk(dir string) (block, total, free int64) {
 	if errors.Is(err, unix.ENOENT) && dir != filepath.Dir(dir) {
 		return statDisk(filepath.Dir(dir))
 	}
-	block = int64(stat.Bsize)
-	if err != nil || block <= 0 || stat.Blocks == 0 {
+	if err != nil {
+		stat = unix.Statfs_t{}
+	}
+	return sizes(&stat)
+}
+
+func sizes(stat *unix.Statfs_t) (block, total, free int64) {
+	if block = countingUnit(stat); block <= 0 || stat.Blocks == 0 {
 		return 4 << 10, 1 << 40, 1 << 40
 	}
 	// Network file systems give the size of a transfer, which is not what a small file takes.
@@ -105,7 +113,10 @@ func (s *space) measure() {
 	held := s.held()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.free, s.measured = free+held+log{segments: s.dead}.blocks(s.block), time.Now()
+	s.free, s.measured = held+log{segments: s.dead}.blocks(s.block), time.Now()
+	if !s.capped.Load() || held >= s.reserve {
+		s.free += free
+	}
 	if free >= s.segment {
 		s.hoarding.Store(false)
 	}
@@ -251,7 +262,7 @@ func (s *space) regain() {
 	if lack := s.reserve - s.stock.bytes.Load() - held; lack < 0 {
 		s.lend(-lack)
 	} else if more := min(lack, s.available()); more > 0 {
-		grow(path, held, held+more)
+		s.capped.Store(errors.Is(s.files.grow(path, held, held+more), unix.EDQUOT))
 	}
 }
 

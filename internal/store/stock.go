@@ -141,7 +141,7 @@ func (s *stock) fill(count int, size, free int64) {
 	var bytes int64
 	for _, b := range blanks {
 		if more := min(size-b.size, free); more > 0 {
-			grow(b.path, b.size, b.size+more)
+			s.files.grow(b.path, b.size, b.size+more)
 			b.size, free = holds(b.path), free-more
 		}
 		if b.size > 0 || exists(b.path) {
@@ -159,14 +159,20 @@ func sameDisk(a, b string) bool {
 }
 
 // grow gives a file of the reserve more blocks. It is not synced, since every boot does it again.
-func grow(path string, held, want int64) {
+func (f files) grow(path string, held, want int64) error {
+	if f.growing != nil {
+		if err := f.growing(want - held); err != nil {
+			return err
+		}
+	}
 	file, err := files{}.open(path, os.O_CREATE)
 	if err != nil {
-		return
+		return err
 	}
 	defer file.Close()
-	if errors.Is(allocate(file.File, want), errors.ErrUnsupported) {
+	if err = allocate(file.File, want); errors.Is(err, errors.ErrUnsupported) {
 		// File systems for raw flash cannot allocate, and they compress.
-		io.CopyN(io.NewOffsetWriter(file, held), rand.Reader, want-held)
+		_, err = io.CopyN(io.NewOffsetWriter(file, held), rand.Reader, want-held)
 	}
+	return err
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,9 @@ func syncData(file *os.File) error {
 func dropCache(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
 func allocate(file *os.File, size int64) error { return unix.Fallocate(int(file.Fd()), 0, 0, size) }
+
+// countingUnit is that of the numbers of blocks. FUSE and virtiofs may give a far larger Bsize.
+func countingUnit(stat *unix.Statfs_t) int64 { return cmp.Or(int64(stat.Frsize), int64(stat.Bsize)) }
 
 const directFlag = unix.O_DIRECT
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 func syncData(file *os.File) error { return file.Sync() }
@@ -13,6 +15,8 @@ func syncData(file *os.File) error { return file.Sync() }
 func dropCache(*os.File) error { return nil }
 
 func allocate(*os.File, int64) error { return errors.ErrUnsupported }
+
+func countingUnit(stat *unix.Statfs_t) int64 { return int64(stat.Bsize) }
 
 const directFlag = 0
 

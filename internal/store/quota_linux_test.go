@@ -1,0 +1,61 @@
+package store
+
+import (
+	"io/fs"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/internal/disk"
+)
+
+func TestBlocksAreCountedInTheirOwnUnit(t *testing.T) {
+	block, total, free := sizes(&unix.Statfs_t{Bsize: 1 << 20, Frsize: 4 << 10, Blocks: 3 << 10, Bavail: 1 << 10})
+	if block != 4<<10 || total != 12<<20 || free != 4<<20 {
+		t.Error(block, total, free)
+	}
+}
+
+// The disk's free space does not show a quota.
+func TestTheReserveOutlastsAQuota(t *testing.T) {
+	t.Parallel()
+	r := &rig{t: t, node: newNode(t)}
+	var quota atomic.Int64
+	r.growing = func(bytes int64) error {
+		filepath.Walk(r.node, func(_ string, info fs.FileInfo, err error) error {
+			if err == nil && !info.IsDir() {
+				bytes += info.Size()
+			}
+			return nil
+		})
+		if bytes > quota.Load() {
+			return syscall.EDQUOT
+		}
+		return nil
+	}
+	records := numbered(1, 60_000)
+	r.before = func(step, path string) error {
+		if _, _, _, segment := parseSegmentName(filepath.Base(path)); segment && step == "write" {
+			return r.growing(int64(len(records[0])))
+		}
+		return nil
+	}
+	quota.Store(5 << 20)
+	r.reopen()
+	for range 2 {
+		for r.freshRoom().Free > 0 {
+			r.add(disk.Own, records...)
+		}
+		if held := r.space.held(); held < fullReserve*3/4 {
+			t.Fatal("the reserve has only", held)
+		}
+		r.add(disk.Own, records...) // as Room allows for what frees room
+		r.reopen()
+	}
+	if quota.Store(20 << 20); r.freshRoom().Free <= 0 {
+		t.Error("a raised quota gives no room")
+	}
+}
