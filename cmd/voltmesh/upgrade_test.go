@@ -261,3 +261,37 @@ func TestAStoreThatWasConvertedBeforeItGotItsNameCatchesUp(t *testing.T) {
 	}
 	clinic.awaitConversion()
 }
+
+func TestAnEarlyStoreTakesNoMailFromANodeThatHadItByMistake(t *testing.T) {
+	t.Parallel()
+	members := unpackTown(t, fixture.Format1)
+	clinic, shelter := members[0], members[1] // no friends of each other
+	data := func(m *member) string { return filepath.Join(m.dir, folder.DataDir) }
+	check(t, os.Remove(filepath.Join(data(clinic), folder.ConversationsFile)))
+	for _, m := range slices.Backward(members[1:]) {
+		m.start()
+	}
+	shelter.awaitConversion()
+	members[2].do("send", shelter.name, "for the shelter", "--wait")
+	shelter.kill()
+	check(t, os.RemoveAll(data(shelter)))
+	check(t, os.Rename(data(clinic), data(shelter)))
+	shelter.start()
+	eventually(t, "the refusal", func() bool {
+		closed := shelter.status().Mail.Closed
+		return closed != nil && strings.Contains(closed.Cause, folder.VouchedFile)
+	})
+	shelter.kill()
+	check(t, os.Rename(data(shelter), data(clinic)))
+
+	old := filepath.Join(data(clinic), format1.FileName)
+	check(t, os.Rename(old, old+".away"))
+	clinic.refuses("another node has made", "run")
+	check(t, os.Rename(old+".away", old))
+	clinic.start()
+	clinic.awaitConversion()
+	page, err := clinic.api.Inbox(t.Context(), "", 0)
+	if want := fixture.Format1.Read().Nodes[fixture.Clinic].Inbox[""]; err != nil || !slices.EqualFunc(page.Messages, want, sameMessage) {
+		t.Errorf("the inbox has %d messages, want %d: %v", len(page.Messages), len(want), err)
+	}
+}

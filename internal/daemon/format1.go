@@ -62,6 +62,7 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 	path := filepath.Join(data, format1.FileName)
 	_, err := os.Lstat(filepath.Join(data, store.DirName))
 	first := errors.Is(err, fs.ErrNotExist)
+	_, foreign := store.BuiltBy(d.options.Dir, d.settings.Membership.Certificate)
 	s, err := openOldStore(path)
 	for try := 1; err == nil && s.failure != nil && try < format1Tries; try++ {
 		d.log.Printf("the store of format 1 cannot be read (%v): trying again", s.failure)
@@ -82,6 +83,12 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 		return nil, err
 	case slices.Contains(s.unused.Holds, d.settings.Membership.Certificate.Name):
 		err = errors.New("it is another node's, since it holds a copy for this one: move it away")
+	case foreign:
+		var aside string
+		if aside, err = store.SetAside(d.options.Dir); err == nil {
+			d.log.Printf("another node has been started on this data/: what it added is now in %s, which is not used and may be deleted", aside)
+			err = d.beginUpgrade(s.unused)
+		}
 	case first:
 		err = d.beginUpgrade(s.unused)
 	}
@@ -152,7 +159,7 @@ func (d *daemon) beginUpgrade(old *format1.Store) error {
 	default:
 		d.log.Print("converting the store of format 1")
 	}
-	return store.Build(d.options.Dir, restored || old.Damage != "", func(add func(string, ...[]byte) error) error {
+	return store.Build(d.options.Dir, d.settings.Membership.Certificate, restored || old.Damage != "", func(add func(string, ...[]byte) error) error {
 		return upgrade.Begin(d.settings.Membership.Certificate.Name, old, add)
 	})
 }

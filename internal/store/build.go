@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
 )
 
 const asideDir = DirName + ".new"
@@ -14,7 +15,7 @@ const asideDir = DirName + ".new"
 // Build makes a whole store beside whatever data/ holds, and installs it with one rename. There must be no store of
 // this format yet. Each call of add appends to a log and syncs. The store opens as damaged if suspect is set, and as
 // empty if it has no own log. A Build that fails or is cut short has installed nothing, or everything.
-func Build(nodeDir string, suspect bool, fill func(add func(log string, records ...[]byte) error) error) error {
+func Build(nodeDir string, builder identity.Certificate, suspect bool, fill func(add func(log string, records ...[]byte) error) error) error {
 	data := filepath.Join(nodeDir, folder.DataDir)
 	aside := filepath.Join(data, asideDir)
 	if err := errors.Join(os.RemoveAll(aside), folder.MakeDir(aside)); err != nil {
@@ -30,6 +31,9 @@ func Build(nodeDir string, suspect bool, fill func(add func(log string, records 
 		s.logs[name] = l
 		return err
 	})
+	if err == nil {
+		err = s.files.touch(s.files.path(builderFile(builder)))
+	}
 	if err == nil {
 		err = s.seal(suspect)
 	}

@@ -49,7 +49,10 @@ func checkOwner(nodeDir string, owner identity.Certificate) (unproven bool, _ er
 	})
 	ours, others := cacheOwner(nodeDir, owner)
 	sender, ranSince := pageSender(data), exists(filepath.Join(data, FormatFile))
+	_, otherBuilder := BuiltBy(nodeDir, owner)
 	switch {
+	case otherBuilder && !exists(filepath.Join(data, format1)): // with that, the store is set aside
+		return false, folder.Foreign(nodeDir, "a store that another node has made")
 	case logs[string(owner.Name)]:
 		return false, folder.Foreign(nodeDir, "the mail of a friend, with its copies of this node's")
 	case ours:

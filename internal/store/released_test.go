@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
 )
 
 // released returns a folder with the store that release 245135b wrote in three boots.
@@ -56,7 +57,7 @@ func TestAReleasedStoreOpensWhole(t *testing.T) {
 func TestEarlierReleasesAreKeptOut(t *testing.T) {
 	t.Parallel()
 	built := withFile(t, format1)
-	must(t, Build(built, false, func(add func(string, ...[]byte) error) error { return add(disk.Own, []byte("mail")) }))
+	must(t, Build(built, identity.Certificate{}, false, func(add func(string, ...[]byte) error) error { return add(disk.Own, []byte("mail")) }))
 	for what, node := range map[string]string{
 		"new": start(t, newNode(t)).node, "upgraded": start(t, released(t, t.TempDir())).node, "converted": built,
 	} {

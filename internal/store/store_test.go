@@ -224,7 +224,7 @@ func TestBuildInstallsAllOrNothing(t *testing.T) {
 	for suspect, origin := range map[bool]cause{false: trusted, true: damaged} {
 		node, records := withFile(t, format1), numbered(100, 9000)
 		build := func(end error) error {
-			return Build(node, suspect, func(add func(string, ...[]byte) error) error {
+			return Build(node, identity.Certificate{}, suspect, func(add func(string, ...[]byte) error) error {
 				return errors.Join(add(disk.Own, records[:60]...), add("clinic", records...), add(disk.Own, records[60:]...), end)
 			})
 		}
