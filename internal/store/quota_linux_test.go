@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestBlocksAreCountedInTheirOwnUnit(t *testing.T) {
@@ -19,11 +20,9 @@ func TestBlocksAreCountedInTheirOwnUnit(t *testing.T) {
 	}
 }
 
-// The disk's free space does not show a quota.
-func TestTheReserveOutlastsAQuota(t *testing.T) {
-	t.Parallel()
-	r := &rig{t: t, node: newNode(t)}
-	var quota atomic.Int64
+// underQuota returns a store with a quota of 5 MiB, which the disk's free space does not show, and a write for it.
+func underQuota(t *testing.T) (r *rig, quota *atomic.Int64, records [][]byte) {
+	r, quota, records = &rig{t: t, node: newNode(t)}, new(atomic.Int64), numbered(1, 60_000)
 	r.growing = func(bytes int64) error {
 		filepath.Walk(r.node, func(_ string, info fs.FileInfo, err error) error {
 			if err == nil && !info.IsDir() {
@@ -36,7 +35,6 @@ func TestTheReserveOutlastsAQuota(t *testing.T) {
 		}
 		return nil
 	}
-	records := numbered(1, 60_000)
 	r.before = func(step, path string) error {
 		if _, _, _, segment := parseSegmentName(filepath.Base(path)); segment && step == "write" {
 			return r.growing(int64(len(records[0])))
@@ -44,7 +42,12 @@ func TestTheReserveOutlastsAQuota(t *testing.T) {
 		return nil
 	}
 	quota.Store(5 << 20)
-	r.reopen()
+	return r.reopen(), quota, records
+}
+
+func TestTheReserveOutlastsAQuota(t *testing.T) {
+	t.Parallel()
+	r, quota, records := underQuota(t)
 	for range 2 {
 		for r.freshRoom().Free > 0 {
 			r.add(disk.Own, records...)
@@ -57,5 +60,16 @@ func TestTheReserveOutlastsAQuota(t *testing.T) {
 	}
 	if quota.Store(20 << 20); r.freshRoom().Free <= 0 {
 		t.Error("a raised quota gives no room")
+	}
+}
+
+func TestRoomForUrgentMailOutlastsAQuota(t *testing.T) {
+	knownissue.Expect(t, "A disk quota leaves no room for urgent mail")
+	r, _, records := underQuota(t)
+	for r.freshRoom().Free > fullReserve/4 {
+		r.add(disk.Own, records...)
+	}
+	if room := r.freshRoom(); room.Free <= 0 {
+		t.Error(room)
 	}
 }
