@@ -137,6 +137,9 @@ func (b *Book) Begin() error {
 }
 
 func (b *Book) begin() error {
+	if !b.kept { // a disk that has the file may have been mounted since it was looked for
+		b.mend()
+	}
 	if err := b.ready(); err != nil || b.kept {
 		return diskError(err)
 	}

@@ -371,3 +371,10 @@ func TestConversationsOutliveTheirDisk(t *testing.T) {
 	check(t, errors.Join(b.Begin(), b.copyInbox(), b.copyOutcomes()))
 	expect(t, b, "sent come at noon")
 }
+
+func TestBeginningKeepsAFileThatHasTurnedUp(t *testing.T) {
+	b, f := newBook(t)
+	early := Open(filepath.Dir(string(b.file)), f)
+	check(t, errors.Join(b.Begin(), say(b, "come at noon"), early.Begin()))
+	expect(t, early, "sent come at noon")
+}
