@@ -10,4 +10,4 @@
 
 **Tests.** `TestLargeBodiesForNamesThatAreOffHoldUpNoOtherName`, `TestTheLettersOfAnAlertShareItsBodyAcrossTrimsAndRestarts`.
 
-**Cost.** If no friend had room for the alert's own records and the disk is lost, its letters are cancelled, where those with a copy went on. Its sender is told.
+**Cost.** If no friend had room for the alert's own records and the disk is lost, its letters are lost with it, where those with a copy went on. Its sender is told, and can [start it again](cb3-lost-alert-cannot-restart.md).

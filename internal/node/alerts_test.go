@@ -358,3 +358,25 @@ func TestAnAlertThatTurnsUpAfterTheClockWasLostKeepsItsDeadline(t *testing.T) {
 	w.clinicBecomes(0, "evacuate", "pending")
 	w.clinicBecomes(5*time.Minute, "evacuate", "pending", "unconfirmed")
 }
+
+func TestAnAlertThatWasLostWithoutItsLettersCanBeStartedAgain(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("clinic")
+	w.shrink(350<<10, "h1")
+	for len(w.Node("home").Status().Mail.FullFriends) == 0 {
+		w.accept(labelled("nobody", "filler", 6000))
+		w.Run(time.Second)
+	}
+	a := urgentAlert("evacuate", 0)
+	a.Body = make([]byte, 30_000)
+	w.startAlert(a)
+	w.Run(resumption)
+	w.lose("home", w.Wipe)
+	if _, err := w.alert(a.ID); err != mail.ErrAlertMayBeLost {
+		t.Fatalf("the alert is not lost: %v", err)
+	}
+	w.startAlert(a)
+	w.Start("clinic")
+	w.clinicBecomes(2*resumption, a.ID, "unsent", "pending", "delivered")
+}

@@ -242,9 +242,6 @@ func (o *Outbox) restorePart(a *alert, first int, part *namePart) {
 				r.letter = m
 			}
 		}
-		if m := r.letter; m != nil && m.final == nil && m.shared {
-			m.sharedBody = a.Body
-		}
 	}
 }
 

@@ -50,7 +50,9 @@ func (o *Outbox) paceAlerts(now time.Duration) (next time.Duration) {
 		if a.refused++; err == nil {
 			a.refused, written = 0, written+len(a.Body)+len(r.name)+maillog.RecordOverhead
 		} else if a.refused >= min(alertRefusals, a.unsent) {
-			a.refused, a.retryAt = 0, now+alertRest
+			if a.refused, a.retryAt = 0, now+alertRest; err == errOutboxFull {
+				o.lookAhead(now, a)
+			}
 		}
 	}
 	return now + alertRest // or sooner, when the copies are made
@@ -87,16 +89,13 @@ func (o *Outbox) nextAlert(now time.Duration) (first *alert, at time.Duration) {
 
 // admitRecipient holds an alert to the limits on offers, and leaves some of the outbox to other mail.
 func (o *Outbox) admitRecipient(now time.Duration, r *recipient) error {
-	a, offer, eighths := r.of, r.of.offer(r.name), 6
-	if a.Urgent {
-		eighths = 7
-	}
+	a, offer := r.of, r.of.offer(r.name)
 	switch {
 	case !a.ended.None() && o.alerts.wanted(r) > 0:
 		return errAlertShared
 	case !a.ended.None():
 		return nil
-	case o.pending >= maxLetters/8*eighths:
+	case !o.hasPlaceFor(now, r):
 		return errOutboxFull
 	}
 	if q := o.queueOf(r.name); q != nil {
@@ -112,6 +111,29 @@ func (o *Outbox) admitRecipient(now time.Duration, r *recipient) error {
 		o.dependsOnWay(now, offer) // for its look-up
 	}
 	return err
+}
+
+// hasPlaceFor keeps the last of the alerts' places for names that are found, as letters to the others may stay for days.
+func (o *Outbox) hasPlaceFor(now time.Duration, r *recipient) bool {
+	sixteenths := 12
+	if r.of.Urgent {
+		sixteenths = 14
+	}
+	if o.pending < maxLetters/16*sixteenths {
+		return true
+	}
+	_, found := o.Office.Locate(now, r.name)
+	return (found || r.name == o.name) && o.pending < maxLetters/16*15
+}
+
+// lookAhead has the names looked up that an alert will try after its rest.
+func (o *Outbox) lookAhead(now time.Duration, a *alert) {
+	for i, names := 0, 0; i < len(a.recipients) && names < alertRefusals; i++ {
+		if r := a.recipients[(a.next+i)%len(a.recipients)]; r.unsent() {
+			o.Office.Locate(now, r.name)
+			names++
+		}
+	}
 }
 
 // wanted returns the latest deadline of the alerts that have not ended and would share a recipient's letter, or 0.
@@ -160,7 +182,7 @@ func (o *Outbox) writeLetter(now time.Duration, r *recipient) {
 			offer.Body = nil
 		}
 		offer.Deadline = max(a.due, s.wanted(r)) - a.accepted
-		m = o.enter(now, now-(o.log.Clock(now)-a.accepted), tag, offer, true)
+		m = o.enter(now, now-(o.log.Clock(now)-a.accepted), tag, offer, a.bodyID())
 		if s.lastLetter = m.number; cancelled {
 			o.log.Join()
 			o.lapse(now, m)

@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -9,6 +11,34 @@ import (
 )
 
 // Alerts with one key share the letter to a name that is on both lists.
+
+// A bodyID stands for a key, and so for its body. It is never 0.
+type bodyID uint64
+
+func (a *alert) bodyID() bodyID {
+	sum := sha256.Sum256([]byte(a.Key))
+	return bodyID(binary.BigEndian.Uint64(sum[:]) | 1)
+}
+
+// shareBodies gives the letters that were replayed their alerts' bodies. A waiting letter whose alert was lost is lost
+// with it. To cancel it instead would keep its name from getting the alert when that is started again.
+func (o *Outbox) shareBodies() {
+	bodies := map[bodyID][]byte{}
+	for _, a := range o.alerts.byMark {
+		if a.size > 0 {
+			bodies[a.bodyID()] = a.Body
+		}
+	}
+	for number, m := range o.byNumber {
+		if m.shared == 0 || !m.pending() || m.bodiless {
+			continue
+		}
+		var found bool
+		if m.sharedBody, found = bodies[m.shared]; !found {
+			delete(o.byNumber, number)
+		}
+	}
+}
 
 var errNotUrgent = fmt.Errorf("%w, which is not urgent and still waits for some of these names: give this one a new key", mail.ErrKeyReused)
 

@@ -23,7 +23,7 @@ func FuzzRecord(f *testing.F) {
 	for _, data := range [][]byte{m.encodeLetter([]byte("body")), m.encodeFinal(), encodeNote(kindLapse, number), encodeNote(kindStop, number), m.era.Append(encodeNote(kindEra, number))} {
 		f.Add(data[0], data[1:])
 	}
-	m.shared, m.size = true, 4
+	m.shared, m.size = 7, 4
 	f.Add(byte(kindLetter), m.encodeLetter(nil)[1:])
 	self := identity.Self{Keys: identity.NewKeys(identity.Seed{})}
 	f.Fuzz(func(t *testing.T, kind byte, rest []byte) {
