@@ -47,12 +47,15 @@ func (d *daemon) noteUncopied() {
 	}
 }
 
-// reviewUncopied ends that note once friends know of all.
+// reviewUncopied ends that note once friends know of all. It begins one for mail that was taken with no friend knowing.
 func (d *daemon) reviewUncopied() {
 	d.mount.Lock()
 	defer d.mount.Unlock()
-	still := true
-	if d.locked(func() { still = d.node == nil || d.node.Uncopied() }); d.mount.uncopied && !still {
+	still, alone := true, false
+	d.locked(func() { still, alone = d.node == nil || d.node.Uncopied(), d.node != nil && d.node.SafeAlone() })
+	if alone && !d.mount.uncopied {
+		d.mount.uncopied = folder.NoteMount(d.options.Dir, true) == nil
+	} else if d.mount.uncopied && !still {
 		d.mount.uncopied = false
 		folder.NoteMount(d.options.Dir, false)
 	}

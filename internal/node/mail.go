@@ -56,5 +56,8 @@ func (n *Node) GiveUp(now time.Duration, friend identity.Name) error {
 // Uncopied reports whether something may have been confirmed of which no friend has a copy or a mark.
 func (n *Node) Uncopied() bool { return n.mail.Uncopied() }
 
+// SafeAlone reports whether that is so of mail that has come, with no call from a client.
+func (n *Node) SafeAlone() bool { return n.mail.SafeAlone() }
+
 // Stopping comes before an orderly stop. The write that the next Advance begins, if any, should be waited for.
 func (n *Node) Stopping(now time.Duration) { n.mail.Stopping(now) }

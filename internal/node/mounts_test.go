@@ -136,3 +136,22 @@ func TestACatchUpThatItsOwnDiskStopsBlamesNoFriend(t *testing.T) {
 	w.SetDiskFailing("clinic", false)
 	w.reads(resumption, "m1")
 }
+
+func TestWhatOnlyAReceiptMakesSafeIsUncopiedUntilAFriendCanWrite(t *testing.T) {
+	t.Parallel()
+	w := stranded(t)
+	uncopied := func(when string, want bool) {
+		t.Helper()
+		if w.Run(resumption); w.Node("clinic").Uncopied() != want {
+			t.Errorf("%s, uncopied is not %v", when, want)
+		}
+	}
+	w.try("clinic", due("nobody", "alone", time.Hour))
+	w.write(0, "m1")
+	(&reader{towns: w}).gets("m0", "m1")
+	uncopied("after a letter has come", true)
+	w.lose("clinic", w.Snapshot, w.Rollback)
+	uncopied("after a catch-up", true)
+	w.rebootMended("c1")
+	uncopied("with the friend mended", false)
+}

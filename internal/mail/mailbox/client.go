@@ -132,6 +132,9 @@ func (b *Box) Outbox(now time.Duration, after string, limit int) ([]mail.Waiting
 // Uncopied is [maillog.Log.Uncopied].
 func (b *Box) Uncopied() bool { return b.log.Uncopied() }
 
+// SafeAlone is [maillog.Log.SafeAlone].
+func (b *Box) SafeAlone() bool { return b.log.SafeAlone() }
+
 // GiveUp lets a node that is behind do without a friend that it waits for.
 func (b *Box) GiveUp(now time.Duration, friend identity.Name) error {
 	b.wake()

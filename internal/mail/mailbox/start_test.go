@@ -130,3 +130,30 @@ func TestAClockThatIsSetForwardWhileTheNodeAndItsFriendsAreOffFailsNoMail(t *tes
 		t.Error("the letter failed at once")
 	}
 }
+
+// bootsAlone has the node run with no friend in reach, for long enough to write its clock down.
+func (r *rig) bootsAlone() {
+	r.cut = true
+	r.own.boot(r.own.Clone(), disk.Origin{})
+	r.run(6 * time.Minute)
+	r.cut = false
+}
+
+func TestAFriendShowsAJumpAfterABootThatHeardNobody(t *testing.T) {
+	if r := newRig(t); r.pendingAfter(func() { r.bootsAlone(); r.own.step = 2 * time.Hour }) != 1 {
+		t.Error("the letter failed at once")
+	}
+}
+
+func TestAJumpBeforeABootThatHeardNobodyHidesNoLaterTimeOff(t *testing.T) {
+	r := newRig(t)
+	if r.pendingAfter(func() {
+		r.own.step = 2 * time.Hour
+		r.bootsAlone()
+		r.own.offer("far", 1, 10*time.Minute)
+		r.run(time.Second)
+		r.now += 20 * time.Minute
+	}) != 0 {
+		t.Error("a letter is pending past its deadline")
+	}
+}

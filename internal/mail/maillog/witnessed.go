@@ -34,6 +34,9 @@ func (l *Log) Unmarked(key mark.Mark) bool {
 	return key.Term == l.head.Term && l.copier.passed.Less(key) && l.copier.owesMark()
 }
 
+// SafeAlone reports whether some record is Safe with no copy, while no friend can store even a term or a mark.
+func (l *Log) SafeAlone() bool { return l.phase == open && !l.marked.None() && l.Stranded() }
+
 // owesMark reports whether no friend is known to have the mark for a batch that became Safe with no copy.
 func (c *copier) owesMark() bool {
 	r := c.row
