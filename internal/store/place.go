@@ -9,6 +9,13 @@ import (
 
 var errReplaced = inDoubt(errors.New("data/ has been replaced, or a disk has been mounted over it"))
 
+// replaced reports whether the folder's path now leads to another one. Segments there have the same names and indexes.
+func (s *Store) replaced() bool {
+	dir, err := os.Stat(s.files.dir)
+	place, known := s.place.Load().(fs.FileInfo)
+	return err == nil && known && !os.SameFile(dir, place)
+}
+
 // samePlace fails if the store's folder is not the one that was surveyed. Securing can come much later than that, and
 // would overwrite any other store with what is true of this one.
 func (v *survey) samePlace() error {

@@ -35,3 +35,20 @@ func TestAStoreThatIsMountedOverAnUnwritablePlaceIsNotOverwritten(t *testing.T) 
 		}
 	}
 }
+
+func TestNoRecordIsReadFromAStoreThatIsMountedOverAnOpenOne(t *testing.T) {
+	t.Parallel()
+	for _, log := range []string{disk.Own, "clinic"} {
+		mounted, r := start(t, newNode(t)), start(t, newNode(t))
+		mounted.add(log, []byte("old news"))
+		mounted.Close()
+		r.add(log, []byte("insulin!"))
+		r.reopen()
+		data := filepath.Join(r.node, folder.DataDir)
+		must(t, os.Rename(data, data+".hidden"))
+		must(t, os.Rename(filepath.Join(mounted.node, folder.DataDir), data))
+		if got := r.Read(log, 1); got != nil || r.broke.Load() == nil {
+			t.Errorf("%s gave %q, and the store broke with %v", log, got, r.broke.Load())
+		}
+	}
+}

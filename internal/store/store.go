@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -51,8 +50,8 @@ type Store struct {
 	recent   recent
 
 	// Set by secure:
-	dir    fs.FileInfo
-	direct bool // the disk takes single sectors
+	place  atomic.Value // the folder's fs.FileInfo, which Open sets too if there is one
+	direct bool         // the disk takes single sectors
 
 	heads  *heads
 	space  *space
@@ -103,7 +102,14 @@ func (s *Store) Read(name string, index uint64) []byte {
 	if record := s.recent.read(index); name == disk.Own && record != nil {
 		return record
 	}
-	record, err := s.cursor.read(s.files, l.segmentOf(index), index)
+	seg := l.segmentOf(index)
+	opens := s.cursor.name != seg.name
+	record, err := s.cursor.read(s.files, seg, index)
+	if opens && s.replaced() {
+		s.cursor.close()
+		s.fail(errReplaced)
+		return nil
+	}
 	if err != nil {
 		err = fmt.Errorf("record %d of the log %s cannot be read: %w", index, name, err)
 		if name != disk.Own && (lost(err) || errors.Is(err, errDamaged)) {

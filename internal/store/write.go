@@ -51,7 +51,7 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 	if err := s.secure(); err != nil {
 		return l, nil, err
 	}
-	if dir, err := os.Stat(s.files.dir); err == nil && !os.SameFile(dir, s.dir) {
+	if s.replaced() {
 		return l, nil, errReplaced
 	}
 	if l.empty() && len(w.Append) == 0 {
