@@ -295,3 +295,29 @@ func TestAnEarlyStoreTakesNoMailFromANodeThatHadItByMistake(t *testing.T) {
 		t.Errorf("the inbox has %d messages, want %d: %v", len(page.Messages), len(want), err)
 	}
 }
+
+func TestAStoreThatFriendsDisownKeepsItsCopiesForOthers(t *testing.T) {
+	t.Parallel()
+	members := unpackTown(t, fixture.Format2)
+	clinic, shelter, mast, farm := members[0], members[1], members[2], members[3]
+	data := func(m *member) string { return filepath.Join(m.dir, folder.DataDir) }
+	check(t, os.RemoveAll(filepath.Join(data(clinic), folder.ConversationsFile)))
+	check(t, os.RemoveAll(data(shelter)))
+	check(t, os.Rename(data(clinic), data(shelter)))
+	copies := func() []string {
+		files, _ := filepath.Glob(filepath.Join(data(shelter), store.DirName, farm.name+".*"))
+		return files
+	}
+	before := copies()
+	shelter.do("friend", "remove", farm.name)
+	mast.start()
+	farm.start()
+	shelter.start()
+	eventually(t, "the refusal", func() bool {
+		closed := shelter.status().Mail.Closed
+		return closed != nil && strings.Contains(closed.Cause, folder.VouchedFile)
+	})
+	if check(t, shelter.end(syscall.SIGTERM)); len(before) == 0 || !slices.Equal(copies(), before) {
+		t.Errorf("the copies for %s were %q, and are %q", farm.name, before, copies())
+	}
+}

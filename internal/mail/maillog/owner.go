@@ -11,8 +11,11 @@ import (
 // of one of the store's shows that it is this node's. Until then a catch-up neither adds to the store nor copies from it.
 
 // unprovenCause is why a node stays closed on a store that no friend knows.
-const unprovenCause = "no friend knows the mail in data/, which may be another node's. Move data/ away, or, if it is this node's after all, " +
+const unprovenCause = "no friend knows the mail in data/, which may be another node's, or very old. Move data/ away, or, if it is this node's after all, " +
 	"make an empty file data-is-mine beside it. Then restart the node"
+
+// Unproven reports whether the disk may still be another node's.
+func (l *Log) Unproven() bool { return l.unproven }
 
 // knownBy reports whether a friend's answer, or the term that it holds, names any of the disk's boots or its term.
 func (s *findings) knownBy(answer *keeper.Message, held *term) bool {

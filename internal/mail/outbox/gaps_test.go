@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // The store says nothing of these gaps, as when an earlier release has noted as many others.
@@ -26,5 +27,21 @@ func TestEachGapInTheLogIsCaughtUpOnOnce(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAnOldStoreThatNamesNoOwnerIsKnownAfterManyTrims(t *testing.T) {
+	knownissue.Expect(t, "A very old copy of data/ from 245135b keeps its node closed")
+	s := newScript(t)
+	s.Own.Size = 1 << 19
+	s.offer(1, 1, time.Hour)
+	s.takeAll()
+	old := s.Own.Clone()
+	for range 2 {
+		s.restart()
+		s.churn()
+	}
+	if s.Boot(old, disk.Origin{Suspect: "it is a copy", Unproven: true}); !s.Log.Open() {
+		t.Error(s.Log.Closed(s.Now))
 	}
 }
