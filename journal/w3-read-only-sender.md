@@ -7,7 +7,7 @@
 - **Tests.** `TestASenderWhoseDiskTakesNoWritesSendsWhatItHasAccepted`, `TestANodeThatCanWriteNothingSendsItsWaitingMail`. The other side has `TestMailThatLeftANodeThatCouldWriteNothingIsNotTakenAgain`
   and `TestMailThatStayedAtANodeThatCouldWriteNothingIsNotUnknown`. The model has no failing disks.
 - **Cost.** A list has 1,200 bytes for departures, so mail goes to about 40 names, and one window of it to each, until outcomes can be written. After a restart, the rest of the mail for such a name counts as having left too.
-- **What is left, by reasoning only.** A letter can arrive twice if it left like this, its sender restarts, every friend that has the departure stays out of reach, and its destination meanwhile loses its history or its keys.
+- **Later.** One friend's word was not enough: [rb7-departure-at-one-friend.md](rb7-departure-at-one-friend.md).
 
 | Not taken | Why |
 |---|---|

@@ -3,6 +3,8 @@ package node_test
 import (
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // cannotWrite leaves home with letters that wait for the clinic, and a disk that fails every write.
@@ -77,4 +79,41 @@ func TestMailThatStayedAtANodeThatCouldWriteNothingIsNotUnknown(t *testing.T) {
 	w.restart("home")
 	w.loseClinicsTown(2)
 	w.become(resumption, "delivered", ids...)
+}
+
+func TestMailThatLeftANodeThatCouldWriteNothingIsKnownToEachFriend(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.cannotWrite()
+	w.Kill("h2")
+	w.Start("clinic")
+	r := &reader{towns: w}
+	w.Run(2 * resumption)
+	r.had, _ = r.page(&r.cursor)
+	w.each(w.Kill, "clinic", "home", "h1")
+	w.SetDiskFailing("home", false)
+	w.loseClinicsTown(2)
+	w.each(w.Start, "h2", "home")
+	w.Run(2 * resumption)
+	r.gets(labels("m", 1, 40)...)
+}
+
+func TestANodeThatCanWriteNothingSendsItsWaitingMailOnceAFriendIsBack(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.cannotWrite()
+	w.Kill("h2")
+	w.Start("clinic")
+	w.Run(20 * time.Minute)
+	w.Start("h2")
+	w.reads(resumption, labels("m", 1, 40)...)
+}
+
+func TestANodeThatCanWriteNothingSendsItsWaitingMailWithAFriendOff(t *testing.T) {
+	knownissue.Expect(t, "A node whose disk takes no writes sends nothing while a friend is off")
+	w := twoTowns(t, 1, 2, 10_000)
+	w.cannotWrite()
+	w.Kill("h2")
+	w.Start("clinic")
+	w.reads(resumption, labels("m", 1, 40)...)
 }

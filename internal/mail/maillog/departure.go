@@ -76,6 +76,16 @@ func (l *Log) Stuck(now time.Duration) bool {
 // The caller must not change them.
 func (l *Log) Departures() []Departure { return l.departures.held }
 
+// AtEveryFriend reports whether each has synced a departure. A later boot may hear only one of them.
+func (l *Log) AtEveryFriend(d Departure) bool {
+	return l.roster.those(func(f *friend) bool { return !f.dropped && !slices.Contains(f.departures, d) }) == 0
+}
+
+func (l *Log) noteDepartures(f *friend, list string) {
+	f.departures = nil
+	l.readList(list, func(d Departure) { f.departures = append(f.departures, d) })
+}
+
 // Depart has the friends store a departure, if they have room for another.
 func (l *Log) Depart(d Departure) {
 	if !slices.Contains(l.departures.listed, d) && l.departures.add(d) {

@@ -7,12 +7,12 @@ import (
 	"harborline.example/voltmesh/internal/mail/maillog"
 )
 
-// While the node's disk takes no writes, no letter can have a note of its era. A departure at a friend stands in for that.
+// While the node's disk takes no writes, no letter can have a note of its era. A departure at the friends stands in for that.
 
-// departed reports whether a friend has a departure for a letter, in its destination's era. If not, it has one stored.
+// departed reports whether every friend has a departure for a letter, in its destination's era. If not, it has one stored.
 func (o *Outbox) departed(q *queue, m *message) bool {
 	if slices.ContainsFunc(o.log.Departures(), func(d maillog.Departure) bool {
-		return d.To == q.to.name && d.Era == q.to.era && !d.UpTo.Less(m.number)
+		return d.To == q.to.name && d.Era == q.to.era && !d.UpTo.Less(m.number) && o.log.AtEveryFriend(d)
 	}) {
 		return true
 	}

@@ -1,0 +1,13 @@
+# RB7: a letter that left from a read-only disk counted as never sent
+
+- **Found by** the tester `t3-record2`: `departure_unheard_gives_false_expired.py`. Two letters left on a departure at one friend, and were read. The destination got new keys, and the sender restarted with only its other friend on.
+  One letter was `expired`, and the other arrived again. (D3, B2)
+- **Cause.** One friend's departure let a letter leave, and any friend's answer let a later boot go on.
+- **Fix.** A letter leaves only once every friend has synced its departure.
+- **Tests.** `TestMailThatLeftANodeThatCouldWriteNothingIsKnownToEachFriend` failed before. `TestANodeThatCanWriteNothingSendsItsWaitingMailOnceAFriendIsBack` guards the other side.
+  The script now stops in its set-up, as the letters do not leave. The model has no failing disks.
+- **Cost.** A node that can write nothing sends nothing while a friend is off: `TestANodeThatCanWriteNothingSendsItsWaitingMailWithAFriendOff` is expected to fail. Its letters count as having left all the same.
+
+**Two histories.** A node starts with one of two friends in reach. In one it has been off. In the other it ran on a read-only disk, and only the other friend knows. Its disk and the first friend's are the same in both.
+So either the node on the read-only disk waits for all friends, or each later boot does, before it trusts a new era. The second would hold up a sound node's mail for a replaced name, after any power cut
+that a friend has not survived. The first concerns only a node that is already broken, and says so.
