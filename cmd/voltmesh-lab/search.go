@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"maps"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -26,7 +27,7 @@ func searchCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// Each network is small and soon garbage, so the collector would otherwise run all the time.
 			defer debug.SetGCPercent(debug.SetGCPercent(1000))
-			out, sum := cmd.OutOrStdout(), searchTotals{failed: map[report.Harm][]uint64{}}
+			out, sum := cmd.OutOrStdout(), searchTotals{failed: map[report.Harm][]uint64{}, known: map[string][]uint64{}}
 			search.Seeds(from, seeds, aim, workers, func(r search.Result) {
 				sum.add(r)
 				if len(r.Problems) > 0 {
@@ -44,7 +45,11 @@ func searchCommand() *cobra.Command {
 			})
 			failed := sum.print(out)
 			if len(failed) == 0 {
-				fmt.Fprintf(out, "PASS: %d seeds from %d broke no promise.\n", seeds, from)
+				but := ""
+				if len(sum.known) > 0 {
+					but = ", but for the known issues above"
+				}
+				fmt.Fprintf(out, "PASS: %d seeds from %d broke no promise%s.\n", seeds, from, but)
 				return nil
 			}
 			fmt.Fprintf(out, "FAIL: %d of %d seeds. To study one: voltmesh-lab search --aim %s --from %d --seeds 1 --shrink --trace\n",
@@ -65,7 +70,7 @@ func searchCommand() *cobra.Command {
 type searchTotals struct {
 	failed                                               map[report.Harm][]uint64 // each seed under its worst
 	faults, accepted, delivered, unknown, erased, exempt int
-	oldImage, outside                                    int // seeds
+	known                                                map[string][]uint64 // the seeds that met each known issue
 }
 
 func (t *searchTotals) add(result search.Result) {
@@ -80,8 +85,9 @@ func (t *searchTotals) add(result search.Result) {
 		t.unknown += r.Unknown
 		t.erased += r.Erased
 		t.exempt += r.Exempt
-		t.oldImage += min(r.OldImage, 1)
-		t.outside += min(r.OutsideAssumptions, 1)
+		for _, issue := range r.KnownIssues() {
+			t.known[issue] = append(t.known[issue], result.Seed)
+		}
 	}
 }
 
@@ -89,12 +95,20 @@ func (t *searchTotals) add(result search.Result) {
 func (t *searchTotals) print(out io.Writer) (failed []uint64) {
 	fmt.Fprintf(out, "%d faults; %d messages accepted, %d delivered, %d unknown, %d erased, %d excused by overload\n",
 		t.faults, t.accepted, t.delivered, t.unknown, t.erased, t.exempt)
-	fmt.Fprintf(out, "Counted apart: %d seeds with an old image that had no sign, %d with faults outside the assumptions\n",
-		t.oldImage, t.outside)
+	for _, issue := range slices.Sorted(maps.Keys(t.known)) {
+		fmt.Fprintf(out, "Known issue (%s) %s\n", issue, listSeeds(t.known[issue]))
+	}
 	for _, harm := range report.Harms {
-		seeds := slices.Sorted(slices.Values(t.failed[harm]))
-		fmt.Fprintf(out, "%-12s %d%s\n", harm, len(seeds), strings.TrimSuffix(strings.NewReplacer("[", ": ", "]", "").Replace(fmt.Sprint(seeds)), ": "))
-		failed = append(failed, seeds...)
+		fmt.Fprintf(out, "%-12s %s\n", harm, listSeeds(t.failed[harm]))
+		failed = append(failed, slices.Sorted(slices.Values(t.failed[harm]))...)
 	}
 	return failed
+}
+
+// listSeeds gives their number, and then each in order.
+func listSeeds(seeds []uint64) string {
+	if len(seeds) == 0 {
+		return "0"
+	}
+	return fmt.Sprintf("%d: %s", len(seeds), strings.Trim(fmt.Sprint(slices.Sorted(slices.Values(seeds))), "[]"))
 }

@@ -17,8 +17,10 @@ func TestAShortageThatWasMadeGoodGivesNoDoubt(t *testing.T) {
 		r.fault(freed, scenario.FreeDisk, 1)
 		r.outage(scenario.Cut, 1, 195, 202)
 		r.loseDisk(scenario.Wipe, 2, 201)
-		r.send(200, 0, 2).state(210, history.Unknown)
-		r.expect(t, want...)
+		r.send(194, 0, 2).state(210, history.Unknown)
+		if issues := r.expect(t, want...).KnownIssues(); want == nil && len(issues) != 1 {
+			t.Errorf("the known issues are %q", issues)
+		}
 	}
 }
 

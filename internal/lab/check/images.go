@@ -117,8 +117,13 @@ func (j *judge) mayBeGone(row int, by time.Duration) bool {
 	return j.lives[j.s.Traffic[row].From].lost(j.messages[row].offered, forever) <= by
 }
 
-// lostItsTerm reports whether a node that had caught up before lost its disk together with all of its friends.
+// lostItsTerm reports whether a node that had caught up before lost its disk together with all of its friends, and a
+// clock there had been wrong.
 func (j *judge) lostItsTerm(node int, by time.Duration) bool {
+	stepped := func(v int) bool { return j.lives[v].stepsBetween(dawn, by) }
+	if !stepped(node) && !slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool { return stepped(e.Friend) }) {
+		return false
+	}
 	losses := j.lives[node].losses
 	for i := 1; i < len(losses); i++ {
 		kept := func(e scenario.Edge) bool { return !j.copyGone(node, e, losses[i], dawn, forever) }

@@ -78,11 +78,16 @@ func (j *judge) copyGone(node int, e scenario.Edge, own loss, first, last time.D
 		slices.ContainsFunc(j.lives[e.Friend].losses, func(theirs loss) bool { return theirs.From <= last && lacked(theirs.To) })
 }
 
-// inDoubt reports whether a node could not be sure of its whole history after a loss.
-func (j *judge) inDoubt(node int, own loss) bool {
-	return len(j.edges[node]) == 0 || j.mayHaveOnlyMarked(node, own.killed) || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+// lostCopy reports whether a node caught up from a loss without some friend's copy.
+func (j *judge) lostCopy(node int, own loss) bool {
+	return len(j.edges[node]) == 0 || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
 		return !j.s.Links[e.Link].Usable() || j.copyGone(node, e, own, dawn, forever)
 	})
+}
+
+// inDoubt reports whether a node could not be sure of its whole history after a loss.
+func (j *judge) inDoubt(node int, own loss) bool {
+	return j.lostCopy(node, own) || j.mayHaveOnlyMarked(node, own.killed)
 }
 
 // erasure finds the first loss, from a time on, that may have taken the last copy of something that a node wrote
@@ -208,17 +213,29 @@ func (j *judge) outcomeErasure(row int, from time.Duration) time.Duration {
 	return forever
 }
 
-// historyLost reports whether, by a time, an end of a message had caught up in doubt of what became of it. A doubt
-// covers only the letters that were offered before the loss, or while an old image passed for sound.
-func (j *judge) historyLost(row int, by time.Duration) bool {
+// historyLost reports whether, by a time, an end of a message had caught up in doubt of what became of it.
+func (j *judge) historyLost(row int, by time.Duration) bool { return j.doubted(row, by, j.inDoubt) }
+
+// doubted is historyLost, for one cause of doubt. A destination's doubt covers only the letters that may have left
+// before the loss, or while an old image passed for sound. A sender's covers those that it had been offered.
+func (j *judge) doubted(row int, by time.Duration, doubts func(node int, own loss) bool) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	from, to := &j.lives[r.From], &j.lives[r.To]
 	return slices.ContainsFunc(to.losses, func(own loss) bool {
-		before := m.offered <= own.To || own.image && m.offered <= own.caughtUp
-		return own.To <= by && before && j.inDoubt(r.To, own)
+		over := own.To
+		if own.image {
+			over = own.caughtUp
+		}
+		return own.To <= by && j.mayHaveLeft(row, over) && doubts(r.To, own)
 	}) || slices.ContainsFunc(from.losses, func(own loss) bool {
-		return m.offered <= own.To && own.To <= by && j.inDoubt(r.From, own)
+		return m.offered <= own.To && own.To <= by && doubts(r.From, own)
 	})
+}
+
+// mayHaveLeft reports whether a sender's question about a letter may have reached its destination by a time.
+func (j *judge) mayHaveLeft(row int, by time.Duration) bool {
+	r, offered := j.s.Traffic[row], j.messages[row].offered
+	return offered <= by && spread(j.edges, r.From, func(e scenario.Edge) bool { return j.mayHaveLinked(e.Link, offered, by) })[r.To]
 }
 
 // reborn reports whether, by a time, a repeat with its key may have made a message anew at a sender that had lost it.

@@ -172,6 +172,11 @@ func TestUnknown(t *testing.T) {
 	runCases(t, withLeaf(map[string]func(run){
 		"ok: a friend lost its disk too": func(r run) { doubt(r, 101); short(r).state(110, history.Unconfirmed).state(115, history.Unknown) },
 		"ok: before the deadline":        func(r run) { doubt(r, 101); short(r).state(109, history.Unknown) },
+		"false_status: it cannot have left": func(r run) {
+			r.outage(scenario.Cut, 0, 99, 105)
+			doubt(r, 101)
+			short(r).state(110, history.Unknown)
+		},
 		"ok: a friend was given up": func(r run) {
 			r.fault(0, scenario.Kill, 3)
 			r.loseDisk(scenario.Wipe, 2, 101)
@@ -439,4 +444,17 @@ func TestNeverIsToldFromLate(t *testing.T) {
 			t.Errorf("a run of %.0f s gave %v", end, j.Harms)
 		}
 	}
+}
+
+func TestASecondLossOfAllCopiesExcusesAFalseAnswerOnlyAfterAWrongClock(t *testing.T) {
+	twice := func(r run) {
+		r.loseDisk(scenario.Wipe, 0, 5)
+		r.loseDisk(scenario.Wipe, 0, 50)
+		r.loseDisk(scenario.Wipe, 1, 50)
+		r.send(100, 0, 2).state(101, history.Unknown)
+	}
+	runCases(t, map[string]func(run){
+		"false_status: the clocks were right": twice,
+		"ok: one went back":                   func(r run) { r.step(20, 1, -time.Hour); twice(r) },
+	})
 }

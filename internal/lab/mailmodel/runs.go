@@ -136,7 +136,7 @@ var runs = []run{
 	system("random/built-no-room", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, noRoom, returns, acks, cursor, secret, trims(2), walks(100000)),
 	system("random/built-forgets", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, lapses, forgets, acks, cursor, secret, walks(100000)),
 	system("random/built-forgets-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, forgets, unnoticed, cursor, acks, walks(100000)),
-	system("random/overdue-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, lapses, forgets, unnoticed, cursor, acks, walks(100000), besides(outOfOrder, readerOrder, deliveredGone, readerSkips)),
+	system("random/built-overdue-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, lapses, forgets, unnoticed, cursor, acks, walks(100000), besides(outOfOrder, readerOrder, deliveredGone, readerSkips)),
 	system("random/built-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, unnoticed, cursor, acks, trims(1), walks(100000)),
 
 	system("without/own-disk-first", sound, side{2, 1, 0, 0}, 0, 1, without(ownDiskFirst), outward),

@@ -17,13 +17,10 @@ import (
 
 const quickSeeds = 150
 
-// fails leaves out slow copies, which are a known limit of two keepers. The search itself fails a seed for them.
-func fails(r Result) bool { return len(r.Problems) > 0 && r.Problems[0].Harm != report.Slow }
-
 func TestQuickSlice(t *testing.T) {
 	ran, delivered := 0, 0
 	Seeds(1, quickSeeds, AtAll, runtime.GOMAXPROCS(0), func(r Result) {
-		if ran++; fails(r) {
+		if ran++; fails(r) && !onlySlow(r, slowSeeds) {
 			t.Error(r)
 		} else {
 			delivered += r.Report.Delivered
@@ -93,7 +90,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {
 				t.Parallel()
-				if r := networkTrial(seed).Run(); fails(r) {
+				if r := networkTrial(seed).Run(); fails(r) && !onlySlow(r, slowNetworkSeeds) {
 					t.Error(r)
 				}
 			})

@@ -1,0 +1,65 @@
+package search
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/report"
+)
+
+// Other tests play these seeds too, and hold them to everything but `slow copies`.
+var (
+	slowSeeds        = []uint64{56}
+	slowNetworkSeeds = []uint64{430, 691, 219896, 227289, 234952, 2037451}
+)
+
+func fails(r Result) bool { return len(r.Problems) > 0 }
+
+// onlySlow reports whether a result is of one of those seeds, and no worse than is known.
+func onlySlow(r Result, seeds []uint64) bool {
+	return fails(r) && r.Problems[0].Harm == report.Slow && slices.Contains(seeds, r.Seed)
+}
+
+func TestLargeLettersAreOnTime(t *testing.T) {
+	var trials []Trial
+	for _, seed := range slowSeeds {
+		trials = append(trials, NewTrial(seed, AtAll))
+	}
+	for _, seed := range slowNetworkSeeds {
+		trials = append(trials, networkTrial(seed))
+	}
+	for _, trial := range trials {
+		t.Run(fmt.Sprint(trial.Seed), func(t *testing.T) {
+			knownissue.Expect(t, "Large letters on slow links can be over 30 s late")
+			if r := trial.Run(); fails(r) {
+				t.Error(r)
+			}
+		})
+	}
+}
+
+func TestSeedsThatAreKnownToFail(t *testing.T) {
+	const dropped = "A second lost disk can take mail of which a copy is left"
+	for _, c := range []struct {
+		issue string
+		seed  uint64
+		aim   Aim
+	}{
+		{dropped, 82002037, AtMail},
+		{dropped, 82003036, AtMail},
+		{"A node on an old image answers from it until a friend is heard", 81000016, AtHistory},
+		{"A lost disk can make mail unknown if no friend had room", 83000012, AtDisks},
+		{"Mail across a slow or flooded link can be over 30 s late", 85000050, AtLinks},
+	} {
+		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
+			knownissue.Expect(t, c.issue)
+			if r := NewTrial(c.seed, c.aim).Run(); fails(r) {
+				t.Error(r)
+			} else if issues := r.Report.KnownIssues(); len(issues) > 0 {
+				t.Errorf("it met %q", issues)
+			}
+		})
+	}
+}
