@@ -49,8 +49,11 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 	}{
 		{dropped, 82002037, AtMail},
 		{dropped, 82003036, AtMail},
+		{dropped, 82005163, AtMail},
+		{dropped, 82006231, AtMail},
+		{dropped, 84005018, AtLimits},
 		{"A node on an old image answers from it until a friend is heard", 81000016, AtHistory},
-		{"A lost disk can make mail unknown if no friend had room", 83000012, AtDisks},
+		{"A lost disk can make mail unknown if no friend had room", 83000076, AtDisks},
 		{"Mail across a slow or flooded link can be over 30 s late", 85000050, AtLinks},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
