@@ -7,7 +7,7 @@
 | `unknown` for any letter offered before its destination's loss | Only if some way to it may have been up between the offer and the loss. The judge does not see whether the body left. |
 | Anything after a second loss of all copies | Only after a step of a clock there. That showed [a loss](a-lost-term-drops-its-batches.md). |
 | `unknown` because friends had no room | Named as a known issue, with a pinned seed. |
-| `slow copies` passed in every test | It fails. Seven seeds of the tests had it, and are expected failures. |
+| `slow copies` passed in every test | It fails. Six seeds of the tests have it, and are expected failures. |
 | An old image, and faults outside the assumptions, were only counted | The search names their seeds. They still do not fail it. |
 
 The model's run with deadlines and a fork had dropped out of `go test` when it was renamed, and is back. It still leaves out the promises of order and loss.
