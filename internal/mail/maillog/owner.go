@@ -17,7 +17,8 @@ const unprovenCause = "no friend knows the mail in data/, which may be another n
 // Unproven reports whether the disk may still be another node's.
 func (l *Log) Unproven() bool { return l.unproven }
 
-// knownBy reports whether a friend's answer, or the term that it holds, names any of the disk's boots or its term.
+// knownBy reports whether a friend's answer, or the term that it holds, names any of the disk's boots, or its term if that
+// is not one that many nodes have.
 func (s *findings) knownBy(answer *keeper.Message, held *term) bool {
 	boots := map[uint32]bool{}
 	for _, run := range slices.Concat(s.marks, s.state.term.kept) {
@@ -32,5 +33,5 @@ func (s *findings) knownBy(answer *keeper.Message, held *term) bool {
 	}
 	own := s.state.term
 	return slices.ContainsFunc(theirs, func(run mark.Run) bool { return boots[run.Boot] }) ||
-		own.id != mark.FirstTerm(own.id.Generation()) && (own.id == held.id || own.id == held.era)
+		own.id > doubtful && own.id != mark.FirstTerm(own.id.Generation()) && (own.id == held.id || own.id == held.era)
 }
