@@ -106,13 +106,22 @@ func (s *alerts) find(id string) *alert {
 // StartAlert accepts an alert, unless it has one with that id. It calls done once, perhaps at once.
 func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(mail.AlertState, error)) {
 	a := o.alerts.find(request.ID)
-	repeat := a != nil
+	repeat := a != nil && (len(a.recipients) == a.size || !a.ended.None())
 	if !repeat {
+		accepted := o.log.Clock(now)
+		if a != nil { // it has lost names with a disk, and is written anew on its own terms
+			terms := a.Alert
+			terms.Names = request.Names
+			accepted, request = a.accepted, &terms
+		}
 		if err := o.admitAlert(now, request); err != nil {
 			done(mail.AlertState{}, err)
 			return
 		}
-		a = o.newAlert(o.log.Clock(now), request)
+		a = o.newAlert(accepted, request)
+		if old := o.alerts.find(request.ID); old != nil {
+			o.forgetAlert(now, old)
+		}
 		o.writeAlert(now, a)
 		o.prolong(a)
 		_ = o.sendAlertsTo(now, o.name, a.Urgent, nil) // in the alert's own batch, or else in its turn
