@@ -1,12 +1,16 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/lab/fixture"
+	"harborline.example/voltmesh/internal/store"
 )
 
 // It checks nothing that changes when the fixture's deadlines pass.
@@ -49,4 +53,36 @@ func TestTheFoldersOfTheLastReleaseOpenWhole(t *testing.T) {
 			t.Errorf("the conversations lack the %s entry %s as it was", old.Kind, old.ID)
 		}
 	}
+}
+
+// Earlier releases did not note on which disk data/ lay.
+func TestAnEmptyDataFolderAtTheUpgradeIsTakenForAnAbsentDisk(t *testing.T) {
+	t.Parallel()
+	members := unpackTown(t, fixture.Format2Last)
+	clinic, data := members[0], filepath.Join(members[0].dir, folder.DataDir)
+	heads, err := os.ReadFile(filepath.Join(data, store.DirName, "heads"))
+	check(t, err)
+	check(t, os.WriteFile(filepath.Join(clinic.dir, store.MarkFile), heads, 0o600))
+	empty := func() {
+		clinic.kill()
+		check(t, os.RemoveAll(data))
+		check(t, os.Mkdir(data, 0o700))
+	}
+	opens := func() bool {
+		status, err := clinic.api.Status(t.Context())
+		return err == nil && status.Mail.CaughtUp
+	}
+	empty()
+	for _, m := range members {
+		m.start()
+	}
+	eventually(t, "it to ask for its disk", func() bool {
+		closed := clinic.status().Mail.Closed
+		return closed != nil && strings.Contains(closed.Cause, folder.MountedFile)
+	})
+	check(t, os.Remove(filepath.Join(clinic.dir, folder.MountedFile)))
+	eventually(t, "it to open", opens)
+	empty()
+	clinic.start()
+	eventually(t, "it to open after a later loss", opens)
 }

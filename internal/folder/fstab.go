@@ -11,18 +11,19 @@ import (
 const MountTable = "/etc/fstab"
 
 // ExpectMount writes [MountedFile] for a node whose disk is absent before it could note that itself, as at the first
-// start after an upgrade. That takes a data/ with nothing in it, on which the table has a disk.
-func ExpectMount(dir, table string) error {
+// start after an upgrade. That takes a data/ with nothing in it, on which the table has a disk, or which
+// a later release than the first had used until this upgrade.
+func ExpectMount(dir, table string, upgraded bool) error {
 	data := filepath.Join(dir, DataDir)
 	has := func(name string) bool { _, err := os.Lstat(filepath.Join(dir, name)); return err == nil }
 	if entries, err := os.ReadDir(data); err != nil || len(entries) > 0 || apart(dir) ||
 		has(MountedFile) || has(UnmountedFile) || has(NeverRunFile) {
 		return nil
 	}
-	if !slices.ContainsFunc(mountPoints(table), func(point string) bool { return samePlace(point, data) }) {
+	if !upgraded && !slices.ContainsFunc(mountPoints(table), func(point string) bool { return samePlace(point, data) }) {
 		return nil
 	}
-	return Save(filepath.Join(dir, MountedFile), "The disk of data/ is in "+table+", and nobody knows what it has.\n")
+	return Save(filepath.Join(dir, MountedFile), "data/ was empty, and may lack its disk. Nobody knows what that has.\n")
 }
 
 var tableEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`)

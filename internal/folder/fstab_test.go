@@ -36,7 +36,7 @@ func TestADiskThatTheSystemListsIsExpected(t *testing.T) {
 			if c.file != "" {
 				err = errors.Join(err, os.WriteFile(filepath.Join(dir, c.file), nil, 0o600))
 			}
-			if err = errors.Join(err, ExpectMount(dir, table)); err != nil {
+			if err = errors.Join(err, ExpectMount(dir, table, false)); err != nil {
 				t.Fatal(err)
 			}
 			if m := ReadMount(dir); m != (Mount{Elsewhere: c.expected, UncopiedElsewhere: c.expected}) {

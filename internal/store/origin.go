@@ -154,3 +154,12 @@ func removeMark(nodeDir string) error {
 	}
 	return errors.Join(err, folder.SyncDir(nodeDir))
 }
+
+// markEnd follows the heads in a mark of this format. The node then also notes on which disk data/ lies.
+const markEnd = '3'
+
+// JustUpgraded reports whether the node last ran with a release whose mark was only the heads.
+func JustUpgraded(nodeDir string) bool {
+	info, err := os.Stat(filepath.Join(nodeDir, MarkFile))
+	return err == nil && info.Size() == headsSize
+}

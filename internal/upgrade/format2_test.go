@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/fixture"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/store"
@@ -89,4 +90,17 @@ func TestCopiesOfFormat2BringALostDiskBack(t *testing.T) {
 			w.expectEverythingOfFormat2(100)
 		}
 	})
+}
+
+// Neither copy can show that it is the latest, and no letter of format 2 that it never left.
+func TestTwoFriendsStoresThatAreMovedAtTheUpgradeMakeNothingUnknown(t *testing.T) {
+	knownissue.Expect(t, "Moving data to a new disk during an upgrade can make waiting mail unknown")
+	w := format2(t, fixture.Format2Last)(t, 1)
+	for _, name := range []identity.Name{clinic, mast} {
+		w.Snapshot(name)
+		w.Rollback(name)
+	}
+	w.start(all...)
+	w.Run(2 * patience)
+	w.expectFate(ids(w.story.Unsent), mail.Delivered, "")
 }

@@ -437,3 +437,27 @@ func TestAnotherNodesStoreIsNotShownWhileNoFriendIsInReach(t *testing.T) {
 	w.Run(patience)
 	w.expect("the inbox", w.inbox(shelter), nil)
 }
+
+func TestANodeThatHasHadNoMailTakesNoStrangersStore(t *testing.T) {
+	_, selfs := unpack(t, fixture.Format1)
+	for _, beside := range []bool{false, true} {
+		w := darkTown(t, 1, story, selfs)
+		w.start(all...)
+		w.Run(patience)
+		if beside {
+			w.Kill(shelter)
+			w.SetFormat1(shelter, w.reader(storeOf(clinic)))
+			w.Start(shelter)
+		} else {
+			w.putBack(shelter, storeOf(clinic))
+		}
+		for boot := range 2 {
+			w.Run(patience)
+			if closed := w.Node(shelter).Status().Mail.Closed; closed == nil || !strings.Contains(closed.Cause, "another node's") {
+				t.Fatalf("beside the new store: %v; at boot %d it says %v", beside, boot, closed)
+			}
+			w.Kill(shelter)
+			w.Start(shelter)
+		}
+	}
+}

@@ -65,6 +65,8 @@ func (g *stranger) weigh(own format1.Traces) (known bool) {
 // admits reports whether the stranger may be converted, going by the friends that have answered. It holds the log if not.
 func (c *Converter) admits(now time.Duration) bool {
 	g, busy := c.stranger, false
+	// A catch-up has asked every friend for its copy, and a refill shows that the node has served without this store.
+	g.contradicted = g.contradicted || c.Log.CaughtUp() || c.Log.Refilled()
 	for holder, parcels := range c.Log.Offered() {
 		if g.left(holder, parcels) {
 			return true

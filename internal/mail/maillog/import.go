@@ -34,7 +34,8 @@ func (l *Log) Imported() {
 type importer struct {
 	parcels   []*batch  // that a catch-up has fetched; the first trim after it drops them
 	uncopied  mark.Mark // see someKept
-	holdCause string    // why the log counts as closed, although records may be appended
+	refilled  bool
+	holdCause string // why the log counts as closed, although records may be appended
 }
 
 // A Copy is the parcels that were fetched from one friend.
@@ -96,6 +97,9 @@ func (l *Log) Friends() []identity.Name { return l.names }
 func (c *catchUp) stillImporting(answer *keeper.Message) bool {
 	return answer.Unused && len(answer.Held) > 0 && (c.found.state.importing || len(c.found.list) > 0)
 }
+
+// Refilled reports whether some friend has said, in this boot, that it has had a whole copy of the log.
+func (l *Log) Refilled() bool { return l.refilled }
 
 // Unheard counts the friends that have not answered this boot, and those that have.
 func (l *Log) Unheard() (unheard, heard int) {
