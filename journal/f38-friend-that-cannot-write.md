@@ -35,6 +35,9 @@ The model found a fourth: a copy that lay past such a hole became safe with no r
   so it is sent again and arrives twice. Holding it would stop all mail behind a read-only hub, and `unknown` after each lost disk would fail letters that never left. The same goes for a receipt that is lost with its sender's disk.
   In the model (`limit/late-blank`) it also goes for a copy that left with no receipt, and that a paused relay hands over only after the destination's catch-up.
 
+Seed 7800282 of `search --aim disks` is of that kind, and also gives a false `expired`. The letters have no copy, the sender's disk is damaged so that they outlive their notes, and the destination is wiped.
+Holding letters that have a copy would not prevent it. The sender could see the hole here, though not on a disk that was copied back. It could ask the destination for `unknown` if that has caught up since, which needs a new field and was not built.
+
 **Tried for that double, and taken out.** A letter that has a copy was held while no friend could store its note. That leaves nothing to repeat. But a hub then need only turn read-only while a letter waits
 for a name that is off: neither it nor a later letter to that name arrived in ten minutes, with the name up and no disk lost. Nor does it close the double. A failure shows only when a write fails, and that
 write may have reached the disk, so the first letter after each failure would have to wait too, which is F38 again. The double needs that failure and a lost disk at both ends before it is mended, and the repeat
