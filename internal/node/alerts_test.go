@@ -380,3 +380,26 @@ func TestAnAlertThatWasLostWithoutItsLettersCanBeStartedAgain(t *testing.T) {
 	w.Start("clinic")
 	w.clinicBecomes(2*resumption, a.ID, "unsent", "pending", "delivered")
 }
+
+func TestALostLetterThatItsAlertStillOwesIsNotUnknown(t *testing.T) {
+	t.Parallel()
+	for _, cancel := range []bool{false, true} {
+		w := twoTowns(t, 1, 1, 10_000)
+		w.Kill("clinic")
+		w.startAlert(urgentAlert("evacuate", 400))
+		w.Kill("h1")
+		w.clinicBecomes(3*time.Minute, "evacuate", "unsent", "pending")
+		state, _ := w.alert("evacuate")
+		id := state.Recipients[400].ID
+		w.lose("home", w.Wipe, func(identity.Name) { w.Start("h1") })
+		w.Run(time.Second)
+		if cancel {
+			w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, id, func(mail.Outcome, error) {}) })
+			w.Run(time.Second)
+		} else {
+			w.become(0, "pending", id)
+		}
+		w.Start("clinic")
+		w.become(2*resumption, map[bool]string{false: "delivered", true: "expired"}[cancel], id)
+	}
+}

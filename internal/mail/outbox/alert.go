@@ -39,6 +39,8 @@ type alerts struct {
 	owed   map[identity.Name][]*recipient // the unsent, oldest alert first
 	live   int
 
+	maybeSent map[letter.Key]*recipient // those that were unsent at Open, though they may have had a letter
+
 	lastLetter mark.Mark
 	turns      int
 	urgent     relay.Bucket
@@ -46,7 +48,7 @@ type alerts struct {
 }
 
 func newAlerts() alerts {
-	return alerts{byMark: map[mark.Mark]*alert{}, parts: map[mark.Mark]*namePart{}, owed: map[identity.Name][]*recipient{}}
+	return alerts{byMark: map[mark.Mark]*alert{}, parts: map[mark.Mark]*namePart{}, owed: map[identity.Name][]*recipient{}, maybeSent: map[letter.Key]*recipient{}}
 }
 
 type alert struct {
@@ -89,11 +91,11 @@ func (a *alert) offer(to identity.Name) *mail.Offer {
 	return &mail.Offer{To: to, Body: a.Body, Urgent: a.Urgent, IdempotencyKey: a.Key + " " + string(to)}
 }
 
-// letterOf returns the one that the log has for a recipient, or nil. The key stands for the body too.
-func (o *Outbox) letterOf(r *recipient) *message {
+// keyOf is that of a recipient's letter. It stands for the body too.
+func (o *Outbox) keyOf(r *recipient) letter.Key {
 	offer := r.of.offer(r.name)
 	offer.Body = nil
-	return o.byKey[o.tagger.Tag(offer).Key()]
+	return o.tagger.Tag(offer).Key()
 }
 
 func (s *alerts) find(id string) *alert {
@@ -212,7 +214,7 @@ func (o *Outbox) newAlert(accepted time.Duration, request *mail.Alert) *alert {
 	}
 	for i, name := range request.Names {
 		r := &recipient{of: a, index: i, name: name}
-		if r.letter = o.letterOf(r); r.letter == nil && settled[name] != nil {
+		if r.letter = o.byKey[o.keyOf(r)]; r.letter == nil && settled[name] != nil {
 			r.tag, r.verdict = settled[name].memory()
 		}
 		a.recipients = append(a.recipients, r)

@@ -236,7 +236,10 @@ func (o *Outbox) restorePart(a *alert, first int, part *namePart) {
 		case r.index/8 < len(a.expired) && a.expired[r.index/8]>>(r.index%8)&1 == 1:
 			r.verdict = letter.Refused
 		case r.verdict == 0:
-			r.letter = o.letterOf(r)
+			key := o.keyOf(r)
+			if r.letter = o.byKey[key]; r.letter == nil && !o.knowsUnsent(a) {
+				o.alerts.maybeSent[key] = r
+			}
 		case r.tag.Keyed():
 			if m := o.byKey[r.tag.Key()]; m != nil && m.final != nil { // it may not be Confirmed yet
 				r.letter = m

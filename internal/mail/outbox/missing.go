@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"time"
+
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -29,4 +31,23 @@ func (o *Outbox) missingAlert() error {
 		return mail.ErrAlertMayBeLost
 	}
 	return mail.ErrNoSuchAlert
+}
+
+// findOrWrite is find for a letter that may have been lost while its alert was not. The alert would write it again, so
+// it does that now, and the letter is not called unknown.
+func (o *Outbox) findOrWrite(now time.Duration, id string) (*message, error) {
+	m, err := o.find(id)
+	if err != mail.ErrMayBeLost {
+		return m, err
+	}
+	r := o.alerts.maybeSent[o.lostLetterID(id).tag.Key()]
+	if r == nil {
+		return nil, err
+	}
+	for _, last := range [...]*recipient{nil, r} { // first for the alerts that have not ended, as one may share it
+		if r.unsent() && o.sendAlertsTo(now, r.name, r.of.Urgent, last) != nil {
+			return nil, mail.ErrNoSuchIDYet
+		}
+	}
+	return o.find(id)
 }

@@ -82,7 +82,7 @@ func (o *Outbox) unsure(m *message) bool {
 
 // Sent returns the state of a message.
 func (o *Outbox) Sent(now time.Duration, id string) (mail.Outcome, error) {
-	m, err := o.find(id)
+	m, err := o.findOrWrite(now, id)
 	if err == mail.ErrMayBeLost {
 		o.disown(now, o.lostLetterID(id))
 	}
@@ -94,7 +94,7 @@ func (o *Outbox) Sent(now time.Duration, id string) (mail.Outcome, error) {
 
 // Cancel moves a letter's deadline to now. It calls done once, perhaps at once.
 func (o *Outbox) Cancel(now time.Duration, id string, done func(mail.Outcome, error)) {
-	m, err := o.find(id)
+	m, err := o.findOrWrite(now, id)
 	if err == mail.ErrMayBeLost {
 		o.cancelLost(now, o.lostLetterID(id), err, func(err error) { done(mail.Outcome{}, err) })
 		return
