@@ -218,6 +218,23 @@ test("the same alert from a second tab is a second alert, and a repeat says that
   await see(second, "#alert output", "already taken", "nothing new");
 });
 
+test("an alert that follows a lost answer and a Stop goes to all its names", async () => {
+  const page = await open("clinic", phone);
+  page.on("dialog", (dialog) => dialog.accept());
+  await goTo(page, "Alerts");
+  await page.getByLabel("Names, one").fill("dark-1");
+  await page.getByLabel("What to tell them").fill("Bridge closed");
+  await routeOnce(page, "**/v1/alerts?*", (route) => route.fetch().then(() => route.abort()));
+  await press(page, "Alert them");
+  await see(page, "#sent-alerts li", "Bridge closed", "1 on the way");
+  await page.locator("#sent-alerts li", { hasText: "Bridge closed" }).getByRole("button", { name: "Stop" }).click();
+  await see(page, "#sent-alerts li", "Bridge closed", "Stopped");
+  await page.getByLabel("Names, one").fill("dark-1\ndark-2");
+  await press(page, "Alert them");
+  await see(page, "#sent-alerts li", "Bridge closed", "2 on the way");
+  await page.context().close();
+});
+
 test("a message that is delivered while its name is being changed is not sent again", async () => {
   await kill("home-7");
   const page = await fresh("home-7");

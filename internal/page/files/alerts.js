@@ -15,12 +15,14 @@ const file = find("alert-file", HTMLInputElement);
 const draft = { list: "", text: "", urgent: true, deadline: "86400", ...JSON.parse(localStorage.getItem("alert") ?? "{}") };
 [list.value, text.value, urgent.checked, deadline.value] = [draft.list, draft.text, draft.urgent, draft.deadline];
 
+const unanswered = () => JSON.parse(localStorage.getItem("unanswered alert") ?? "{}");
+
 /**
  * Returns a new idempotency key, unless this text was last tried with no answer and could still be under way. So a second
  * press repeats nothing, also after a reload or in another tab.
  */
 function keyForText() {
-  const last = JSON.parse(localStorage.getItem("unanswered alert") ?? "{}");
+  const last = unanswered();
   const again = last.text === text.value && Date.now() < last.until;
   const key = again ? last.key : newKey();
   if (!again)
@@ -91,6 +93,16 @@ async function prepareAgain(id) {
   list.focus();
 }
 
+/**
+ * The text then needs a new key, or its next alert would share the messages that were stopped.
+ * @param {Alert} alert
+ */
+function stop(alert) {
+  if (!confirm("Stop this alert? Those who have it keep it.")) return;
+  if (unanswered().text === textOf(alert)) localStorage.removeItem("unanswered alert");
+  return call("POST", `alerts/${alert.id}/cancel`);
+}
+
 /** @param {Alert} alert */
 function alertCard(alert) {
   const { id, unsent, pending, delivered, failed } = alert;
@@ -99,8 +111,7 @@ function alertCard(alert) {
   const tone = failed > 0 ? "bad" : delivered < total ? "wait" : "good";
   const refusal = alert.recipients?.find((each) => each.state === "unsent" && each.refusal)?.refusal;
   const actions = [act(id === opened ? "Hide names" : "Show names", alert, () => (opened = id === opened ? "" : id))];
-  const stop = () => confirm("Stop this alert? Those who have it keep it.") && call("POST", `alerts/${id}/cancel`);
-  if (unsent + pending > 0 && !alert.cancelled) actions.push(act("Stop", alert, stop));
+  if (unsent + pending > 0 && !alert.cancelled) actions.push(act("Stop", alert, () => stop(alert)));
   if (failed > 0) actions.push(act("Write again to the failed", alert, () => prepareAgain(id)));
   return make(
     "li",
