@@ -27,7 +27,7 @@ var (
 	// hashCell matches a row whose # begins no comment: a house number, a spreadsheet's error, or the title of a column.
 	hashCell = regexp.MustCompile(`^\s*#(?:\d|[A-Z][A-Z/0_]+[!?]?\s*(?:[,;\t|]|$)|\s*[,;\t|]+\s*[^\s,;|])`)
 	// total matches a row that begins as a spreadsheet's sum does.
-	total = regexp.MustCompile(`^[\s,;|"]*(?:Total|TOTAL|Sum|SUM|(?i:(?:grand |sub-?)total))[sS]?[\s:"]*(?:[,;\t|]|$)`)
+	total = regexp.MustCompile(`^[\s,;|"]*(?:Total|TOTAL|Sum|SUM|Count|COUNT|(?i:(?:grand |sub-?)total))[sS]?[\s:"]*(?:[,;\t|]|$)`)
 
 	errTotal = errors.New("this looks like a sum: remove the row, or write it in lower case if it is a name")
 )

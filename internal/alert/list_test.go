@@ -49,6 +49,7 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		"family,name\nNg,home-1\nLee,-":                     "line 3: this row has no name",
 		"family,name\nNg,home-1\nTotal,1":                   "line 3: this looks like a sum",
 		"family\t\tname\tstreet\nOkafor-Smith\thome-1\tElm": "line 2: this row has text under an empty title",
+		"name;age\nhome-1;3\nCount;1":                       "line 3: this looks like a sum",
 		"home-1\nTotal":                                     "line 2: this looks like a sum",
 		"2 Quay St,home-1\naddress,name":                    `line 1: "home-1" may be a name or a title`,
 		"name,family\nhome-1,Ng\nfamily,name\nLee,home-2":   "line 3: this looks like a header",
