@@ -403,3 +403,16 @@ func TestALostLetterThatItsAlertStillOwesIsNotUnknown(t *testing.T) {
 		w.become(2*resumption, map[bool]string{false: "delivered", true: "expired"}[cancel], id)
 	}
 }
+
+func TestACancelledAlertExpiresOnlyOnceAFriendHasTheCancel(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.startAlert(urgentAlert("evacuate", 400))
+	w.restart("h1", func(name identity.Name) { w.SetDiskFailing(name, true) })
+	w.Run(resumption)
+	w.cancelAlert("evacuate")
+	w.Run(2 * resumption)
+	w.clinicBecomes(0, "evacuate", "unconfirmed")
+	w.SetDiskFailing("h1", false)
+	w.clinicBecomes(resumption, "evacuate", "unconfirmed", "expired")
+}

@@ -64,6 +64,7 @@ type alert struct {
 
 	// Its notes, or none. It ends at its deadline or its cancel, and is then closed once its unsent names have expired.
 	ended, cancelled, closed mark.Mark
+	endedAt                  maillog.Home
 	expired                  []byte // from the note that closed it, until the log is open
 	forgotten                bool
 
@@ -281,12 +282,12 @@ func (o *Outbox) CancelAlert(now time.Duration, id string, done func(mail.AlertS
 func (o *Outbox) cancelAlert(now time.Duration, a *alert) mark.Mark {
 	note := o.noteAlert(now, a, kindAlertCancelled, nil)
 	if a.cancelled.None() {
-		a.cancelled = note
+		a.cancelled = note.Mark
 	}
 	if a.ended.None() {
-		a.ended = note
+		a.ended, a.endedAt = note.Mark, note.Home
 	}
-	return mark.Max(note, o.stopAlert(now, a))
+	return mark.Max(note.Mark, o.stopAlert(now, a))
 }
 
 // stopAlert cancels the letters of an alert that has ended, but for those that another still wants. It returns the mark of
@@ -322,13 +323,14 @@ func (o *Outbox) advanceAlerts(now time.Duration) (next time.Duration) {
 		case a.ended.None() && clock < a.due:
 			next = min(next, now+a.due-clock)
 		case a.ended.None():
-			a.ended = o.noteAlert(now, a, kindAlertEnded, nil)
+			a.ended = o.noteAlert(now, a, kindAlertEnded, nil).Mark
 			o.stopAlert(now, a)
 		}
-		// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will.
+		// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will. And
+		// until its deadline, only a copy of the cancel keeps it from going on after a lost disk.
 		switch {
 		case a.unsent == 0 || a.ended.None() || !o.knowsUnsent(a):
-		case o.log.Everywhere(a.ended):
+		case o.log.Everywhere(a.ended) && (clock >= a.due || a.ended != a.cancelled || o.log.Copied(a.endedAt)):
 			o.closeAlert(now, a)
 		default:
 			o.log.Spread(now, a.ended)
@@ -348,7 +350,7 @@ func (o *Outbox) closeAlert(now time.Duration, a *alert) {
 			o.alerts.paid(r)
 		}
 	}
-	a.closed = o.noteAlert(now, a, kindAlertClosed, expired)
+	a.closed = o.noteAlert(now, a, kindAlertClosed, expired).Mark
 }
 
 // deadline is the nearest of those that no letter may stand for yet.

@@ -118,8 +118,8 @@ func (o *Outbox) writeAlert(now time.Duration, a *alert) {
 	o.alerts.add(a)
 }
 
-func (o *Outbox) noteAlert(now time.Duration, a *alert, kind byte, more []byte) mark.Mark {
-	return o.log.AppendEnd(now, append(a.number.Append([]byte{kind}, none), more...), a.home).Mark
+func (o *Outbox) noteAlert(now time.Duration, a *alert, kind byte, more []byte) maillog.Record {
+	return o.log.AppendEnd(now, append(a.number.Append([]byte{kind}, none), more...), a.home)
 }
 
 // Live implements [maillog.User].
@@ -139,6 +139,7 @@ func (s *alerts) Carry(record maillog.Record) []byte {
 		}
 	case kindAlertEnded, kindAlertCancelled:
 		if a := s.byMark[mark.Read(wire.NewReader(record.Data[1:]), none)]; a != nil && (record.Mark == a.ended || record.Mark == a.cancelled) {
+			a.noteHome(record)
 			return record.Data
 		}
 	}
@@ -173,10 +174,17 @@ func (s *alerts) replay(record maillog.Record) {
 		a.ended = earliest(a.ended, record.Mark)
 	case kindAlertCancelled:
 		a.ended, a.cancelled = earliest(a.ended, record.Mark), earliest(a.cancelled, record.Mark)
+		a.noteHome(record)
 	case kindAlertClosed:
 		a.closed, a.expired = record.Mark, slices.Clone(r.Rest())
 	case kindAlertForgotten:
 		a.forgotten = true
+	}
+}
+
+func (a *alert) noteHome(note maillog.Record) {
+	if note.Mark == a.ended {
+		a.endedAt = note.Home
 	}
 }
 
