@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 )
 
@@ -49,7 +48,7 @@ func TestOtherMailPassesAThrong(t *testing.T) {
 }
 
 func TestNoLetterIsHeldUpBesideAThrong(t *testing.T) {
-	knownissue.Expect(t, "A crowded bridge can hold up other mail for seconds")
+	t.Parallel()
 	for _, seed := range []uint64{1, 2, 5, 9} {
 		if took := besideAThrong(t, seed); took[len(took)-1] > 2*time.Second {
 			t.Errorf("seed %d: the letters took %s", seed, took)

@@ -312,3 +312,31 @@ func TestAPriceTurnsItsTownAndIsNotHeardFarOff(t *testing.T) {
 		}
 	}
 }
+
+// A long cable's series conductance is too small to change a node's total, and the longest has no length to spare.
+func TestAPriceTurnsATownFromALongBridgeToItsTwin(t *testing.T) {
+	const town = 6
+	for _, delay := range []time.Duration{280 * time.Millisecond, time.Second} {
+		for seed := range uint64(10) {
+			m := newMesh(seed, 2*town)
+			for v := range 2 * town {
+				for back := 1; back <= min(2, v%town); back++ {
+					m.join(v-back, v, 2*time.Millisecond)
+				}
+			}
+			m.join(0, town, delay)
+			foot, slot := m.tables[town], len(m.peers[town])-1
+			m.join(2, town+2, delay)
+			m.tables[0].Hold(0, landmark, Top)
+			m.run(t, 10*time.Second)
+			for cable := m.cables[town][slot]; cable.Price < 24; m.run(t, 500*time.Millisecond) {
+				cable.Price += 1.5
+				foot.Connect(m.now, slot, cable, true)
+			}
+			m.run(t, 3*time.Second)
+			if m.checkClimb(t, landmark, 0); Strongest(foot.Currents(landmark, nil)).Slot == slot {
+				t.Errorf("%s, seed %d: the current did not leave the priced bridge", delay, seed)
+			}
+		}
+	}
+}
