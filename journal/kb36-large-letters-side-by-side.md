@@ -6,3 +6,16 @@
   the two goes first (relay/finish.go). That needs no state, small letters keep their turns, and waiting raises a claim. At a sender, a turn lasts to the end of a letter unless a name with little mail waits.
 - **Test.** `TestLargeLettersCrossAThinBridgeOneAfterAnother`: 24 letters of 30 KB over 24 kbit/s. In the simulator none had arrived after 156 s. Now the first takes 13 to 15 s, and each further one 12 s.
 - **Cost.** A new option of 4 bytes on each piece of a larger letter, which 843aa44 passes on. Its own letters and relays go side by side as before.
+
+## What the fix broke
+
+Both were found by reading it, and shown in unit tests.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A claim is its sender's word. One who said of every piece that it ended a letter of 18 hours took all pooled turns: 0 of 30 other pieces crossed. | One turn in 16 goes to the piece that came to this node first. The leading letter is that much slower. | `TestALetterThatNeverEndsStarvesNoOther` |
+| A sender extended a name's turn with each piece, so a letter that never ended, or a row of letters, could keep it for good. | A turn is extended only until it has carried a longest body. | `TestATurnEndsThoughItsLetterNeverDoes` |
+
+A liar still gets 15 in 16 of the large letters' turns at a link. It could do as much by making up senders.
+
+**Left.** Seed 62 itself is still called undrained: after 971 s, nothing settles for 330 s. It is an expected failure again.

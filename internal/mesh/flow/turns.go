@@ -3,6 +3,7 @@ package flow
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -38,6 +39,7 @@ type Turn struct {
 	held, waiting bool
 	listed        [2]bool
 	bytes         int // that it stood in line with, less those sent since
+	carried       int // in this turn
 	all           int // that it has to send, while it is in line
 }
 
@@ -88,9 +90,9 @@ func (t *Turns[T]) Share(user T) int {
 }
 
 // Extend lets a turn last for that many more bytes, which end a letter, unless a brief user waits.
-// Large letters that went by turns would all end late.
+// Large letters that went by turns would all end late. But a turn ends, even if its letter never does or more follow it.
 func (t *Turns[T]) Extend(user T, bytes int) {
-	if u := user.turn(); u.held && t.brief == 0 {
+	if u := user.turn(); u.held && t.brief == 0 && u.carried < Cost(mail.MaxBody) {
 		u.bytes = max(u.bytes, min(bytes, firstWindow))
 	}
 }
@@ -98,7 +100,7 @@ func (t *Turns[T]) Extend(user T, bytes int) {
 // Carried counts a datagram with a payload of that size.
 func (t *Turn) Carried(size int) {
 	if t.held {
-		t.bytes -= size + overhead
+		t.bytes, t.carried = t.bytes-size-overhead, t.carried+size
 	}
 }
 
@@ -131,7 +133,7 @@ func (t *Turns[T]) Leave(user T) {
 	if u.waiting {
 		t.waiting, t.brief, t.bytes = t.waiting-1, t.brief-u.brief(), t.bytes-u.all
 	}
-	u.held, u.waiting, u.bytes = false, false, 0
+	u.held, u.waiting, u.bytes, u.carried = false, false, 0, 0
 }
 
 // End is for a path that has been answered, or has been silent for too long. Its turn ends unless it is owed more.

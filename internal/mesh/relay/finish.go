@@ -5,7 +5,10 @@ import "time"
 // A letter is of no use until it is whole, so large ones that shared a loaded link equally would all end late.
 // Instead they pool their turns in a lane, and each goes to the letter that has been under way longest for each piece
 // that it has left. Every piece that crosses strengthens that claim, so a letter that leads goes on to its end. One that
-// waits gains by waiting, so none starves. Other mail keeps its turns.
+// waits gains by waiting. Other mail keeps its turns.
+//
+// A claim is only its sender's word, and a letter may never end. So some of the turns go by what this node has seen.
+const seniorEvery = 16 // turns, of which one is for the piece that came here first
 
 // Progress is how far the letter has come that a body is a piece of. It is zero for a letter of one piece.
 type Progress struct {
@@ -22,9 +25,9 @@ func (l *lane) promote(now time.Duration) {
 	if len(l.packets) < 2 || l.packets[0].Progress.Left == 0 {
 		return
 	}
-	best := 0
+	best, senior := 0, l.pieces%seniorEvery == seniorEvery-1
 	for i, p := range l.packets {
-		if p.Progress.Left > 0 && p.claim(now) > l.packets[best].claim(now) {
+		if b := l.packets[best]; p.Progress.Left > 0 && (senior && p.came < b.came || !senior && p.claim(now) > b.claim(now)) {
 			best = i
 		}
 	}
