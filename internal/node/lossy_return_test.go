@@ -14,16 +14,34 @@ import (
 
 func TestALongLossyWayCarriesMailSoonAfterALongCut(t *testing.T) {
 	knownissue.Expect(t, "Mail can be late when many poor links return from a long cut")
+	if took := afterALongCut(t); took[len(took)-1] > 30*time.Second {
+		t.Errorf("the letters took %v", took)
+	}
+}
+
+// The links join in 5 s, and a round trip takes 8 s. There is time for a question and the letter, and no more.
+func TestALongLossyWayUsuallyWastesNoTimeAfterALongCut(t *testing.T) {
+	t.Parallel()
+	if took := afterALongCut(t); took[len(took)/2] > 25*time.Second {
+		t.Errorf("the letters took %v", took)
+	}
+}
+
+// afterALongCut returns how long a letter took on each of many seeds, the quickest first.
+func afterALongCut(t *testing.T) (took []time.Duration) {
 	const hops = 12
 	name := func(i int) identity.Name { return identity.Name(fmt.Sprint("n", i)) }
-	var took []time.Duration
 	for seed := range uint64(20) {
 		var links []sim.Link
 		for i := range hops {
 			links = append(links, cable(name(i), name(i+1), 100*ms, 1000))
 			links[i].Loss = 0.49
 		}
-		net := settled(t, seed, links...)
+		net, err := sim.New(links, sim.Options{Seed: seed})
+		if err != nil {
+			t.Fatal(err)
+		}
+		net.Settle(sim.SettleLimit) // such a way may never be quiet; the first letter shows that it works
 		deliver(t, net, name(0), name(hops), time.Minute)
 		for i := range hops {
 			net.Cut(name(i), name(i+1))
@@ -37,7 +55,6 @@ func TestALongLossyWayCarriesMailSoonAfterALongCut(t *testing.T) {
 		net.RunUntil(2*time.Minute, func() bool { return len(net.Inbox(name(hops))) == 2 })
 		took = append(took, (net.Now() - began).Round(time.Second))
 	}
-	if slices.Sort(took); took[len(took)-1] > 30*time.Second {
-		t.Errorf("the letters took %v", took)
-	}
+	slices.Sort(took)
+	return took
 }

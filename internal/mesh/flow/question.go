@@ -9,7 +9,7 @@ import (
 // A question is a datagram with nothing in it. Its answer shows that the name is there, and not that it takes mail.
 type questions[T any] struct {
 	carried    bool          // something else has left since the last timeout
-	missed     int           // timeouts of something else, since any of that was acknowledged
+	missed     int           // timeouts of something else, since any of that was acknowledged or the way was cut
 	unanswered time.Duration // when the first datagram left since the last acknowledgement, or 0
 
 	givenUpOn []flight[T] // the latest, since even an answer that is minutes late lets a letter leave
@@ -41,6 +41,9 @@ func (q *questions[T]) timeOut() {
 		q.carried, q.missed = false, q.missed+1
 	}
 }
+
+// wasCut is for a way that is gone. What it has lost says nothing of what it can carry.
+func (q *questions[T]) wasCut() { q.carried, q.missed = false, 0 }
 
 // tryAgain follows an answer to a question, on a path that has lost something else. One datagram goes, the same way.
 func (p *Path[T]) tryAgain() {

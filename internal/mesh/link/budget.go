@@ -12,12 +12,29 @@ const (
 	sparingGap  = steadyRedial
 	// An answer within this time shows that there is no such queue.
 	promptAnswer = time.Second
+	// A friend that is heard again after this long was cut off, since a full wire is never silent. What was spent on
+	// dialling it is then given back, but seldom enough for the budget to stay under the slowest wire.
+	cutSilence = 2 * sparingGap
+	refundGap  = 2 * budgetBurst
 )
 
 // A budget outlives sessions, as the queue does. It ends when the link joins the circuit.
 type budget struct {
 	paidAt         time.Duration
 	dialAt, pingAt time.Duration // the next of each is no sooner
+	heardAt        time.Duration
+	refundAt       time.Duration // none is sooner
+}
+
+func (b *budget) refill() { b.paidAt, b.dialAt, b.pingAt = 0, 0, 0 }
+
+// hear takes a fresh packet of the friend's.
+func (b *budget) hear(now time.Duration) {
+	if now >= max(b.heardAt+cutSilence, b.refundAt) && b.paidAt > now+budgetBurst/2 {
+		b.refill()
+		b.refundAt = now + refundGap
+	}
+	b.heardAt = now
 }
 
 func (b *budget) spend(now time.Duration, bytes int) {
