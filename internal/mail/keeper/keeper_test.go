@@ -20,6 +20,7 @@ type desk struct {
 	keeper  *Keeper
 	writing bool
 	frames  []Frame
+	others  uint64 // datagrams that were given later than the frames, and have not gone
 }
 
 func (d *desk) Send(_ time.Duration, _ identity.Name, _ post.Class, payload []byte) {
@@ -30,7 +31,9 @@ func (d *desk) Send(_ time.Duration, _ identity.Name, _ post.Class, payload []by
 	d.frames = append(d.frames, f)
 }
 
-func (*desk) Carried(identity.Name) (given, gone uint64) { return 0, 0 }
+func (d *desk) Carried(identity.Name) (given, gone uint64) {
+	return uint64(len(d.frames)) + d.others, uint64(len(d.frames))
+}
 
 func (d *desk) Commit(log string, w disk.Write) {
 	d.writing = true
@@ -257,4 +260,14 @@ func FuzzDecoders(f *testing.F) {
 		v.give(Frame{Kind: Put, Token: v.token, Segment: stream.Segment{Data: b}})
 		d.sync()
 	})
+}
+
+func TestAnAnswerIsRepeatedThoughTheLinkHasLaterDatagrams(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	d.ask()
+	sent := len(d.frames)
+	d.others = 1
+	if d.keeper.Advance(resendAfter); len(d.frames) == sent {
+		t.Error("the answer was not repeated")
+	}
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"hash/crc32"
 	"maps"
 	"time"
 
@@ -104,6 +105,17 @@ func (d *Directory) hearSeek(now time.Duration, from wire.ID, id wire.ID) {
 	if e.record != nil && (e.present || !stampOf(string(e.record)).plain()) {
 		d.sendFound(now, relay.Address{ID: from | 1}, id, e, uint64(wire.Bit(e.present, foundPresent)))
 	}
+}
+
+// gist lets a relay hold one answer to a seek, whoever gave it. Each try asks other landmarks, so their answers would
+// pile up before a thin link. They differ only in the choice of anchors.
+func gist(p *relay.Packet) (digest uint32, ok bool) {
+	if !p.To.ID.Landmark() || len(p.Payload) == 0 || verb(p.Payload[0]) != verbFound {
+		return 0, false
+	}
+	m, err := parseMessage(p.Payload)
+	m.anchors = relay.Anchors{}
+	return crc32.ChecksumIEEE(m.encode()), err == nil
 }
 
 // hearSought takes the answer to a seek.
