@@ -41,3 +41,27 @@ A flag on the answer to a seek let a relay hold one for each seeker and name, wh
 | 71001 to 71014 at 150 nodes, with no flood | 3 better and 1 worse, by 7 to 10% | 0, 0 |
 
 The runs without it of 61019, 9027 and 90 also lacked the first two fixes above.
+
+## After asking first
+
+[KB37](kb37-prices-of-long-cables.md) and [KB38](kb38-look-ups-on-a-thin-bridge.md) mend the throng, the idle twin of seed 90 and the look-ups of 61002. The flag on a seek's answer turned out not to be needed.
+
+| Violations | Before | After |
+|---|---|---|
+| 90 at 100 nodes, which had 132 at 843aa44 | 236 | 114 |
+| 77002 at 100, which had 7 | 11 | 10 |
+| 61002 at 300, which had 6 | 45 | 33, but from 4 to 61 on the way there |
+| 80 seeds from 43000 at 100 nodes | 1,742, in 8 seeds that fail | 2,185, in 6 |
+| 150 seeds from 88000 at 60 nodes | 11,380, in 18 | 9,965, in 17 |
+
+A flood's count moves by hundreds with any change of timing. The gain is therefore small, and 43007, 43032, 43039, 88013 and 88147 ended clearly worse.
+
+A question and its answer still cost a thin bridge about 100 bytes a letter, and a second wait in its queue. So fewer letters arrive within 2 s than at 843aa44: 95% and not 98%, on the seeds from 43000.
+
+| Still failing | What was seen |
+|---|---|
+| 43039 | A crowd's backlog drains through a bridge of 10 kbit/s, while the other side of the ring has room. It is too much longer for a price. |
+| 43037 | Two leaves on 11 and 13 kbit/s. At one, copies take 303 kB and bodies 206. |
+| 43032 | Senders go by the load of their strongest way alone. |
+| 121 with no weather, 77006 | These refusals are not by a link's load, as was thought. In 121 they are by the destination's share, and in 77006 by the one path's measured rate of 55 kB/s. |
+| The search's `fitful link`, such as 47100195 | A longest letter needs 52 s of a link of 12 kbit/s, which is never up for 38. Nine such seeds were late at 843aa44 too. |

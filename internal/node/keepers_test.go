@@ -24,7 +24,7 @@ const pastShare = disk.FullReserve / 6
 func TestABacklogThatOutgrowsTheFriendsStopsNothing(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 3, 1_000_000)
-	w.shrink(350<<10, "h1", "h2") // any less, and the room for urgent mail would cut the share short
+	w.shrink(300<<10, "h1", "h2")
 	w.each(w.Kill, "h1", "h2", "h3")
 	w.Run(resumption)
 	var ids []string

@@ -19,10 +19,11 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		calm  bool
 	}{
 		"a flood after a split":                  {late, 77002, 100, false},
-		"one bridge is full and its twin idles":  {late, 90, 100, false},
-		"look-ups fill a bridge":                 {late, 61002, 300, false},
-		"a crowd is judged by its strongest way": {refused, 121, 100, true},
-		"so is one stream":                       {refused, 77006, 100, false},
+		"a flood fills a ring of thin bridges":   {late, 90, 100, false},
+		"a town returns behind a thin bridge":    {late, 61002, 300, false},
+		"large letters that a blackout stranded": {late, 62, 100, false},
+		"a crowd is judged by too small a share": {refused, 121, 100, true},
+		"one stream is judged by one path":       {refused, 77006, 100, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownissue.Expect(t, c.issue)

@@ -67,3 +67,12 @@ func TestAMarginThatALongLeapLeftIsGivenBack(t *testing.T) {
 		t.Errorf("the reach stays at %d", a.reach)
 	}
 }
+
+func TestAFieldAmongFewIsNarrowedInStepsIfProcessorsWereLatelySlow(t *testing.T) {
+	d := newDesk()
+	d.anchoring.chosen, d.anchoring.slowUntil = []anchor{{id: neighbourID, distance: 10 * field.Neper}}, slowMemory
+	d.setReach(0, 50*field.Neper)
+	if d.narrow(d.narrow(time.Second)); d.anchoring.reach != 50*field.Neper-spareReach {
+		t.Errorf("the reach is %d", d.anchoring.reach)
+	}
+}

@@ -68,3 +68,33 @@ func TestAnAnswerCountsThoughItsQuestionWasGivenUp(t *testing.T) {
 		t.Errorf("the answer showed %d, and a datagram may go at %s", got, p.SendAt(false))
 	}
 }
+
+func TestAfterACutAnAnswerToAQuestionOpensTheWindow(t *testing.T) {
+	var p Path[int]
+	p.Sent(time.Second, 1, 100, 1)
+	now := p.Due()
+	p.Expire(now, func(int) {})
+	p.Located(now, false)
+	p.Located(now, true)
+	p.Asked(now, 2, 8, 0)
+	now += time.Millisecond
+	p.Acked(now, []uint32{2}, false, Share{}, func(int) {})
+	if p.Sent(now, 3, 100, 1); p.SendAt(false) > now {
+		t.Error("only one datagram may go")
+	}
+}
+
+func TestNothingIsRepeatedSoonerThanSlowProcessorsCanAnswer(t *testing.T) {
+	const slowness = 2 * time.Second
+	var p Path[int]
+	p.SetSlowness(slowness)
+	if p.Asked(0, 1, 8, 0); p.Due() <= slowness {
+		t.Errorf("a question times out after %s", p.Due())
+	}
+	p.Acked(time.Millisecond, []uint32{1}, false, Share{}, func(int) {})
+	p.Sent(time.Millisecond, 2, 100, 1)
+	p.Acked(2*time.Millisecond, []uint32{2}, false, Share{}, func(int) {})
+	if p.Sent(2*time.Millisecond, 3, 100, 1); p.Due() <= slowness {
+		t.Errorf("after quick answers, a body times out at %s", p.Due())
+	}
+}

@@ -14,6 +14,8 @@ type way struct {
 	known   bool        // the limit is the way's own
 	assumed field.Limit // for refusals, until it is
 	counted counts      // in Loaded
+
+	slowness time.Duration
 }
 
 // SetWay says what the way to the name is like. One that is gone for now is as thin as it was.
@@ -28,6 +30,9 @@ func (p *Path[T]) SetWay(limit field.Limit, known bool) {
 		p.assumed = limit
 	}
 }
+
+// SetSlowness says how much longer an answer may take because processors are short. Repeats would only add to their work.
+func (p *Path[T]) SetSlowness(slowness time.Duration) { p.slowness = slowness }
 
 // Limit is what an offer is judged by.
 func (p *Path[T]) Limit() field.Limit { return cmp.Or(p.limit, p.assumed) }

@@ -3,6 +3,8 @@ package link
 import (
 	"slices"
 	"time"
+
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // All of a node's links may leave by one slow modem with a deep queue. Each link's least window would then be too much,
@@ -102,6 +104,22 @@ func (u *uplink) answered(now time.Duration, slot int, f *flight, bytes int, lat
 
 // UplinkFull reports whether the links have lately had to slow down together.
 func (s *Set) UplinkFull(now time.Duration) bool { return now < s.uplink.fullUntil }
+
+// Crowding is how far the round trips of all links exceed their least, beyond what a thin link's own packets explain.
+// A node with one link cannot see that it shares a channel in any other way.
+func (s *Set) Crowding() time.Duration {
+	const usual = 500 * time.Millisecond
+	least := wire.Never
+	for l := range s.All() {
+		if l.state.InCircuit() {
+			least = min(least, l.meter.timeout()-l.meter.base())
+		}
+	}
+	if least == wire.Never {
+		return 0
+	}
+	return max(0, least-usual)
+}
 
 // takeTurns lets the links that wait send, while there is room.
 func (s *Set) takeTurns(now time.Duration) {
