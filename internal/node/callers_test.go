@@ -78,3 +78,29 @@ func TestTheCallsOfARemovedFriendDisturbNothing(t *testing.T) {
 	w.reads(resumption, "m1", "m2")
 	w.staysOpen("clinic")
 }
+
+func TestALostDiskLinksNoRemovedFriend(t *testing.T) {
+	t.Parallel()
+	w := threeFriends(t)
+	w.lose("clinic", func(name identity.Name) { w.Forget(name, "c1") })
+	w.each(w.Kill, "c2", "c3")
+	w.restart("clinic", w.Wipe)
+	if w.RunUntil(resumption, func() bool { return slices.Contains(w.linked("clinic"), "c1") }) {
+		t.Error("it has a link to the removed friend")
+	}
+}
+
+func TestARemovedFriendsListMakesNoCatchUpWait(t *testing.T) {
+	t.Parallel()
+	w := threeFriends(t)
+	w.Kill("c2")
+	w.Cut("clinic", "c1") // so it keeps a list that names c2
+	w.lose("clinic", func(name identity.Name) { w.Forget(name, "c1"); w.Forget(name, "c2") })
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.Kill("clinic")
+	w.restart("c3", w.Wipe)
+	w.Restore("clinic", "c1")
+	w.restart("clinic", w.Wipe)
+	w.Run(2 * resumption)
+	w.opens("clinic")
+}

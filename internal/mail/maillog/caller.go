@@ -18,6 +18,9 @@ func (l *Log) Called(now time.Duration, name identity.Name, held keeper.State) {
 	if !slices.Contains(asked, name) || l.phase == cloned || l.catchUp != nil && l.catchUp.stage == agreed {
 		return
 	}
+	if l.phase == behind && l.sign.atBoot && !l.origin.Restored { // only data/ was lost, so the settings lack no friend
+		return
+	}
 	if l.phase != behind {
 		t := &l.state.term
 		known := slices.Contains(l.former, name) || retired[name].Less(l.retired[name]) || t.waives(name, held.Highest)
@@ -26,8 +29,10 @@ func (l *Log) Called(now time.Duration, name identity.Name, held keeper.State) {
 		}
 		l.close(now, string(name)+", which is not in the settings, holds mail that this node's disk lacks")
 	}
-	if l.befriend(now, name, true) {
-		l.roster.friend(name).nameAt(retired[name])
+	if unknown := l.roster.friend(name) == nil; l.befriend(now, name, true) {
+		f := l.roster.friend(name)
+		f.caller = f.caller || unknown
+		f.nameAt(retired[name])
 		l.dirty = true
 	}
 }
