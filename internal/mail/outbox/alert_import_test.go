@@ -9,10 +9,9 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 )
 
-// The earlier release let a later alert pass. Sending the older one now would break the order, and dropping it breaks
-// its deadline.
-func TestAnOldAlertThatWasPassedFailsOnlyAtItsDeadline(t *testing.T) {
-	knownissue.Expect(t, "An upgrade drops an unfinished alert for names that have had a later one")
+// importPassed has an earlier release let a later alert pass, at one name. Sending the older one now would break the
+// order, and dropping it breaks its deadline.
+func importPassed(t *testing.T) *script {
 	s := newScript(t)
 	s.absent = true
 	old := &mail.OldAlert{Alert: *alertTo("old", 3), Age: time.Minute}
@@ -24,5 +23,14 @@ func TestAnOldAlertThatWasPassedFailsOnlyAtItsDeadline(t *testing.T) {
 	s.o.ImportAlert(s.Now, s.Now, old, func(error) {})
 	s.o.ImportAlert(s.Now, s.Now, later, func(error) {})
 	s.Wait(time.Minute)
-	s.alertIs("old", "0 unsent, 4 pending, 0 delivered, 0 failed")
+	return s
+}
+
+func TestAnOldAlertThatWasPassedDoesNotArriveLast(t *testing.T) {
+	importPassed(t).alertIs("old", "0 unsent, 3 pending, 0 delivered, 1 failed")
+}
+
+func TestAnOldAlertThatWasPassedFailsOnlyAtItsDeadline(t *testing.T) {
+	knownissue.Expect(t, "An upgrade drops an unfinished alert for names that have had a later one")
+	importPassed(t).alertIs("old", "0 unsent, 4 pending, 0 delivered, 0 failed")
 }

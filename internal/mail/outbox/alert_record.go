@@ -263,20 +263,21 @@ func (o *Outbox) findOvertaken() {
 	if !slices.ContainsFunc(s.list, func(a *alert) bool { return a.unsent > 0 && (a.imported || !o.knowsUnsent(a)) }) {
 		return
 	}
-	offered := map[letter.Tag]mark.Mark{} // a letter has the place of its alert, unless it is from before that
+	// A letter has the place of its alert, unless it is older. Those of an imported one are older only than the import.
+	offered := map[letter.Tag]*alert{}
 	for _, a := range slices.Backward(s.list) {
 		for _, r := range a.recipients {
 			if r.letter != nil {
-				offered[r.letter.tag] = a.number
+				offered[r.letter.tag] = a
 			} else if r.tag.Keyed() {
-				offered[r.tag] = a.number
+				offered[r.tag] = a
 			}
 		}
 	}
 	for _, m := range o.byNumber {
-		place, ofAlert := offered[m.tag]
-		if !ofAlert || o.log.Key(m.number).Less(o.log.Key(place)) {
-			place = m.number
+		place := m.number
+		if a := offered[m.tag]; a != nil && (a.imported || o.log.Key(a.number).Less(o.log.Key(place))) {
+			place = a.number
 		}
 		for _, r := range s.owed[m.to.name] {
 			if a := r.of; (a.imported || !o.knowsUnsent(a)) && o.log.Key(a.number).Less(o.log.Key(place)) {
