@@ -11,3 +11,6 @@
 **Two histories.** A node starts with one of two friends in reach. In one it has been off. In the other it ran on a read-only disk, and only the other friend knows. Its disk and the first friend's are the same in both.
 So either the node on the read-only disk waits for all friends, or each later boot does, before it trusts a new era. The second would hold up a sound node's mail for a replaced name, after any power cut
 that a friend has not survived. The first concerns only a node that is already broken, and says so.
+
+**A friend that cannot write** holds the mail up as one that is off does (LB7 of `t3-fix-mail`: `unwritable_node_sends_nothing_with_all_friends_on.py`). It would forget a departure at its restart, and could then be the one friend
+that a later boot hears, which gives the same two histories. The README had said that friends need only be on.

@@ -127,6 +127,10 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a friend on an old disk drops too soon":       NewTrial(20003365, AtAll),
 		"a late client sees an erased entry":           NewTrial(30090663, AtAll),
 		"every friend is given up":                     NewTrial(9169710, AtAll),
+		"a fetched letter outlives its term":           NewTrial(82002037, AtMail),
+		"a letter outlives its term's damaged record":  NewTrial(82003036, AtMail),
+		"a lost term makes a new letter unknown":       NewTrial(82006231, AtMail),
+		"a lost term keeps a letter from settling":     NewTrial(84005018, AtLimits),
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()

@@ -25,7 +25,6 @@ func (e *evidence) holds(newest *term, f *finding) bool {
 
 // keepTails adds what no catch-up has ruled on to a choice. It may add a doubt.
 func (e *evidence) keepTails(c *choice, unseen []*finding) {
-	unseen = slices.DeleteFunc(unseen, func(f *finding) bool { return f.fetched && !e.holds(&c.newest, f) })
 	fills := func(f *finding) bool { return c.newest.holes.Has(f.End()) }
 	c.noteCarried(unseen, fills)
 	for _, f := range unseen {
