@@ -34,7 +34,7 @@ Each of these needs a signature that relays check, which this round does not bui
 
 | Lie | Why no local rule tells it from the truth | Test, expected to fail |
 |---|---|---|
-| Holding another's field | A relay hears the same advert whether the clinic has moved behind that friend or the friend lies. An honest node widens without limit, so no level is too high. Twins do not help, as the false field draws them back: the test fails with them as without. | `TestAMemberCannotDrawAnothersMailAndDropIt` |
+| Holding another's field | A relay hears the same advert whether the clinic has moved behind that friend or the friend lies. An honest node widens without limit, so no level is too high. Twins do not help, as the false field draws them back: the test fails with them as without. The liar's place decides: of 20 seeds, the letter had not come after 2 minutes on 20 with the liar beside the sender, on none beside the first or third relay, on 16 beside the fifth, on 1 beside the seventh and on 4 beside the last. | `TestAMemberCannotDrawAnothersMailAndDropIt` |
 | A notice or a limit that has offers refused | Any relay on the way may send one, and the sender does not know the way. To ignore it would accept mail that a full link cannot carry. A notice holds for 26 s at most. | `TestAForgedNoticeHasNoOfferRefused` |
 | Urgent bodies under other names | An allowance for each friend and sender would shield only the first relay. Past it, true and forged bodies come from the same friend, with the same name, and sealed. Ordinary mail keeps a fifth of each link. | `TestNobodyCanSpendAnothersUrgentAllowance`, in urgent_test.go |
 

@@ -259,7 +259,9 @@ func TestAFriendThatWasGivenUpCannotVoidLaterMail(t *testing.T) {
 	}
 	w.become(resumption, "delivered", w.write(0, "m2")...)
 	w.Start("c2")
-	w.Run(resumption)
+	if w.RunUntil(resumption, func() bool { return !w.Node("clinic").Status().Mail.CaughtUp }) {
+		t.Fatal("the clinic closed for the term of the friend that it gave up")
+	}
 	if keepers := w.Node("clinic").Status().Mail.Keepers; len(keepers) != 2 {
 		t.Errorf("the keepers are %v", keepers)
 	}

@@ -325,6 +325,16 @@ func TestACursorOutlivesATermThatAnUnwritableFriendHasForgotten(t *testing.T) {
 	}
 }
 
+func TestACursorOutlivesAForgottenTermThatHadOnlyOldMail(t *testing.T) {
+	t.Parallel()
+	w := stranded(t)
+	w.lose("clinic", w.Wipe)
+	r := &reader{towns: w}
+	r.gets("m0")
+	w.loseWithItsTerm()
+	r.gets("m0")
+}
+
 func TestACursorOutlivesAForgottenTermThatHadAHole(t *testing.T) {
 	knownissue.Expect(t, "Handled mail can show again after two lost disks behind a friend that cannot write")
 	w := twoTowns(t, 1, 1, 1_000_000)

@@ -43,17 +43,22 @@ var (
 	}}
 )
 
-func makesUpLandmarks(count wire.ID) lie {
+func makesUpLandmarks(count wire.ID) lie { return makesUpLandmarksApart(count, 1<<16) }
+
+func makesUpLandmarksApart(count, apart wire.ID) lie {
 	return lie{[]identity.Name{"liar2"}, func(r *relay.Relay, now time.Duration, _ int) {
 		for i := range count {
-			r.Fields.Hold(now, (i+1)<<16|1, field.Top)
+			r.Fields.Hold(now, (i+1)*apart|1, field.Top)
 		}
 	}}
 }
 
 // told returns a town that has heard the lie for a minute, in which the clinic has just started for the first time.
-func (l lie) told(t *testing.T, seed uint64) *sim.Network {
-	net, err := sim.New(chains(5*time.Millisecond, "home a b c d e f g h clinic", "a liar1", "h liar2", "h liar3"), sim.Options{Seed: seed})
+func (l lie) told(t *testing.T, seed uint64) *sim.Network { return l.toldBeside(t, seed, "a") }
+
+// toldBeside is told, with the first liar as a friend of that node.
+func (l lie) toldBeside(t *testing.T, seed uint64, friend string) *sim.Network {
+	net, err := sim.New(chains(5*time.Millisecond, "home a b c d e f g h clinic", friend+" liar1", "h liar2", "h liar3"), sim.Options{Seed: seed})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -79,7 +84,9 @@ func expectLetter(t *testing.T, net *sim.Network, from, to identity.Name, within
 
 func TestAFewMadeUpLandmarksStopNoMail(t *testing.T) {
 	for seed := range uint64(3) {
-		expectLetter(t, makesUpLandmarks(8).told(t, seed), "home", "clinic", 2*time.Minute)
+		for _, apart := range []wire.ID{1 << 16, 1 << 32} {
+			expectLetter(t, makesUpLandmarksApart(8, apart).told(t, seed), "home", "clinic", 2*time.Minute)
+		}
 	}
 }
 
@@ -213,9 +220,22 @@ func TestALandmarkThatFoundNoRoomIsHeardOnceThereIsSome(t *testing.T) {
 	}
 }
 
+// Whether the lie works depends on where the liar is. Beside the sender it has worked on every seed.
 func TestAMemberCannotDrawAnothersMailAndDropIt(t *testing.T) {
 	knownissue.Expect(t, liarIssue)
-	expectLetter(t, drawsMail.told(t, 1), "home", "clinic", 2*time.Minute)
+	for _, friend := range []string{"home", "a", "c", "e", "g", "h"} {
+		for seed := range uint64(5) {
+			t.Run(fmt.Sprint("beside ", friend, ", seed ", seed), func(t *testing.T) {
+				expectLetter(t, drawsMail.toldBeside(t, seed, friend), "home", "clinic", 2*time.Minute)
+			})
+		}
+	}
+}
+
+func TestMailGetsPastAMemberThatDrawsItBesideTheFirstRelay(t *testing.T) {
+	for seed := range uint64(3) {
+		expectLetter(t, drawsMail.told(t, seed), "home", "clinic", 2*time.Minute)
+	}
 }
 
 func TestManyMadeUpLandmarksStopNoMail(t *testing.T) {
