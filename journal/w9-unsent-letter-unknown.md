@@ -6,5 +6,5 @@
   and lets the refusal stand for the second. That is as strong as the fresh refusal that it would write if it had none. The model's runs that ask first have the rule.
 - **The same mistake elsewhere.** New keys cannot check a refusal of the old ones. If a later letter had passed it, a letter that never left stayed `unconfirmed` for good. It is now `expired`.
 - **Tests.** `TestALetterThatNeverLeftExpiresThoughItsRefusalIsOfAnEarlierEra`, `TestALetterThatNeverLeftExpiresThoughOldKeysRefusedIt`. `TestALetterThatLeftIsUnknownIfItsRefusalIsOfAnEarlierEra` guards the other side.
-- **Cost.** None. A destination on 843aa44 still says `unknown`.
+- **Cost.** None. A destination on 843aa44 still says `unknown`: `TestALetterThatNeverLeftIsNotUnknown` is the expected failure.
 - **Not taken.** The sender could take any `unknown` of a letter that never left for `expired`. But the destination also says that of a key whose earlier try one branch took.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
@@ -210,6 +211,19 @@ func TestASenderWhoseDiskTakesNoWritesSendsWhatItHasAccepted(t *testing.T) {
 	s.Own.Stalled, s.deaf = true, false
 	s.Wait(30 * time.Second)
 	s.sent("1.0 after 0")
+}
+
+// The earlier release answers so for any refusal of an earlier era.
+func TestALetterThatNeverLeftIsNotUnknown(t *testing.T) {
+	knownissue.Expect(t, "A failed message that never left can end unknown if its destination runs 843aa44")
+	s := newScript(t)
+	s.deaf = true
+	s.offer(1, 1, time.Second)
+	s.Wait(2 * time.Second)
+	s.say(letter.Stopped, 1)
+	s.head.Era = 5
+	s.say(letter.Unknown, 1)
+	s.outcomes("1 unconfirmed, 1 expired")
 }
 
 // A later letter has made the new keys forget it, and they cannot check the refusal that it shows.
