@@ -1,6 +1,10 @@
 package keeper
 
-import "harborline.example/voltmesh/internal/identity"
+import (
+	"slices"
+
+	"harborline.example/voltmesh/internal/identity"
+)
 
 // Erasures have a bit for each name whose copies a node may have erased or lost. Names share bits.
 type Erasures uint64
@@ -18,7 +22,14 @@ func (k *Keeper) NoteErasures(stored Erasures) Erasures {
 
 // unused reports whether this node has surely never held a batch of that name's, parcels apart. The shelf may be nil.
 func (k *Keeper) unused(owner identity.Name, s *shelf) bool {
-	return k.erasures&erasureOf(owner) == 0 && (s == nil || s.bytes == s.parcelBytes() && s.label.floor.None() && !s.label.refilled)
+	complete := k.erasures&erasureOf(owner) == 0 || k.epoch == 0 && s != nil && s.hasAllSinceImport()
+	return complete && (s == nil || s.bytes == s.parcelBytes() && s.label.floor.None() && !s.label.refilled)
+}
+
+// hasAllSinceImport needs no note of erasures, which earlier releases did not keep. Only an import writes parcels, and a
+// log loses records only from its front or by damage.
+func (s *shelf) hasAllSinceImport() bool {
+	return s.parcels > 0 && s.damaged == 0 && slices.ContainsFunc(s.batches, func(h held) bool { return h.index == 1 && IsParcel(h.Mark) })
 }
 
 func (k *Keeper) load(owner identity.Name) *shelf {
