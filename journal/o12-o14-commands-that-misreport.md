@@ -8,7 +8,7 @@ has a mistake, the node makes that one change in memory. `TestARemovalThatIsSave
 **O14.** At the new node, `announce` of its own certificate said that the notice spreads, though only another node can see a clash. It now says so, as does the guide.
 The further `--replace` links by the fix for F18. The new node's status still does not tell of a clash, since no friend answers it, and one that did would be answering a stranger.
 The notice that comes with its dials is the same whether the new node sends it or an eavesdropper replays it, so answering that breaks S7.
-The dial's stamp could tell the two apart, if a friend whose keys clash kept enough of a link to check it. That was not tried.
+The dial's stamp could tell the two apart, if a friend whose keys clash kept enough of a link to check it. That was not built: such keys count as revoked, and either may be a thief's, so any answer is one to a stranger.
 `TestANodeWhoseCertificateClashesIsTold` shows that, and the script still fails.
 
 The same tester saw SIGHUP kill a node within 10 ms of its start, before any Go program can catch it. The package's unit now restarts the node after that. It was not run under systemd.

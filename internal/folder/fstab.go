@@ -10,20 +10,30 @@ import (
 // MountTable lists the disks that the system mounts as it boots.
 const MountTable = "/etc/fstab"
 
-// ExpectMount writes [MountedFile] for a node whose disk is absent before it could note that itself, as at the first
-// start after an upgrade. That takes a data/ with nothing in it, on which the table has a disk, or which
-// a later release than the first had used until this upgrade.
+// ExpectMount writes the first sign of a folder that has none, as at the first start after an upgrade. It takes a disk for
+// absent if two of these hold: data/ is empty, the table has a disk there, and a later release than the first had used it
+// until this upgrade.
 func ExpectMount(dir, table string, upgraded bool) error {
 	data := filepath.Join(dir, DataDir)
 	has := func(name string) bool { _, err := os.Lstat(filepath.Join(dir, name)); return err == nil }
-	if entries, err := os.ReadDir(data); err != nil || len(entries) > 0 || apart(dir) ||
-		has(MountedFile) || has(UnmountedFile) || has(NeverRunFile) {
+	if has(MountedFile) || has(UnmountedFile) {
 		return nil
 	}
-	if !upgraded && !slices.ContainsFunc(mountPoints(table), func(point string) bool { return samePlace(point, data) }) {
+	entries, err := os.ReadDir(data)
+	if err != nil {
 		return nil
 	}
-	return Save(filepath.Join(dir, MountedFile), "data/ was empty, and may lack its disk. Nobody knows what that has.\n")
+	empty, hasRun := len(entries) == 0, !has(NeverRunFile)
+	listed := slices.ContainsFunc(mountPoints(table), func(point string) bool { return samePlace(point, data) })
+	switch {
+	case apart(dir):
+		return NoteMount(dir, hasRun && !empty) // until the node has seen that friends know of all
+	case hasRun && (empty && listed || empty && upgraded || listed && upgraded):
+		return Save(filepath.Join(dir, MountedFile), "data/ may lack its disk. Nobody knows what that has.\n")
+	case listed:
+		return Save(filepath.Join(dir, UnmountedFile), "")
+	}
+	return nil
 }
 
 var tableEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`)

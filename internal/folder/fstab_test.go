@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestADiskThatTheSystemListsIsExpected(t *testing.T) {
@@ -43,5 +45,54 @@ func TestADiskThatTheSystemListsIsExpected(t *testing.T) {
 				t.Errorf("the signs say %+v", m)
 			}
 		})
+	}
+}
+
+// withoutSigns returns a folder whose data/ has a store, and a table that lists a disk there.
+func withoutSigns(t *testing.T) (dir, table string) {
+	dir, err := filepath.EvalSymlinks(t.TempDir())
+	data, table := filepath.Join(dir, DataDir), filepath.Join(dir, "fstab")
+	if err = errors.Join(err, os.MkdirAll(filepath.Join(data, "store"), 0o700), os.WriteFile(table, []byte("LABEL=mail "+data+" ext4"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return dir, table
+}
+
+func TestAListedDiskIsExpectedAtTheUpgradeWhateverLiesUnderIt(t *testing.T) {
+	dir, table := withoutSigns(t)
+	if err := ExpectMount(dir, table, true); err != nil || !ReadMount(dir).UncopiedElsewhere {
+		t.Errorf("%v, and the signs say %+v", err, ReadMount(dir))
+	}
+}
+
+func TestMailThatAListedDiskWouldHideIsNoted(t *testing.T) {
+	for _, neverRun := range []bool{false, true} {
+		dir, table := withoutSigns(t)
+		var err error
+		if neverRun {
+			err = errors.Join(os.RemoveAll(filepath.Join(dir, DataDir, "store")), os.WriteFile(filepath.Join(dir, NeverRunFile), nil, 0o600))
+		}
+		if err = errors.Join(err, ExpectMount(dir, table, false), NoteMount(dir, true)); err != nil || ReadMount(dir) != (Mount{Uncopied: true}) {
+			t.Errorf("never run %v: %v, and the signs say %+v", neverRun, err, ReadMount(dir))
+		}
+	}
+}
+
+func TestTheFirstSignOfADiskDoesNotSayThatFriendsHaveAll(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.Symlink("/dev", filepath.Join(dir, DataDir)); err != nil || !apart(dir) { // it is only listed
+		t.Skip("no other mount is at hand: ", err)
+	}
+	if err := ExpectMount(dir, "", false); err != nil || ReadMount(dir) != (Mount{Uncopied: true}) {
+		t.Errorf("%v, and the signs say %+v", err, ReadMount(dir))
+	}
+}
+
+// Its folder is the same as that of a node whose disk is late, and is mounted by other means than the table.
+func TestAnEmptiedDataAtTheUpgradeWaitsForNoDisk(t *testing.T) {
+	knownissue.Expect(t, "A node whose data/ is emptied at the upgrade waits for a disk that it never had")
+	dir := t.TempDir()
+	if err := errors.Join(os.Mkdir(filepath.Join(dir, DataDir), 0o700), ExpectMount(dir, "", true)); err != nil || ReadMount(dir).Elsewhere {
+		t.Errorf("%v, and the signs say %+v", err, ReadMount(dir))
 	}
 }

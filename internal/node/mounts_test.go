@@ -155,3 +155,23 @@ func TestWhatOnlyAReceiptMakesSafeIsUncopiedUntilAFriendCanWrite(t *testing.T) {
 	w.rebootMended("c1")
 	uncopied("with the friend mended", false)
 }
+
+func TestACatchUpThatItsOwnDiskStopsBlamesNoFriendThatHasNoLink(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Kill("c1") // with a disk that takes no writes the node asks nobody, so it cannot tell who is in reach
+	w.restart("clinic", w.Wipe, func(name identity.Name) { w.SetDiskFailing(name, true) })
+	w.Run(resumption)
+	if closed := w.Node("clinic").Status().Mail.Closed; closed == nil || len(closed.WaitingFor) > 0 {
+		t.Errorf("it says %v", closed)
+	}
+	if err := w.GiveUp("clinic", "c1"); !errors.Is(err, mail.ErrNotAwaited) {
+		t.Errorf("giving its friend up gave %v", err)
+	}
+	w.SetDiskFailing("clinic", false)
+	w.Run(resumption)
+	if err := w.GiveUp("clinic", "c1"); err != nil {
+		t.Errorf("with the disk mended it gave %v", err)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 )
 
@@ -24,6 +25,9 @@ func (v *survey) samePlace() error {
 			return errReplaced
 		}
 		return nil
+	}
+	if errors.Is(checkFormat(filepath.Dir(v.files.dir)), ErrFormat1) { // a new store beside it would pass for its conversion
+		return errReplaced
 	}
 	entries, err := os.ReadDir(v.files.dir)
 	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { _, _, _, ok := parseSegmentName(entry.Name()); return ok }) {

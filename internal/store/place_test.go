@@ -52,3 +52,19 @@ func TestNoRecordIsReadFromAStoreThatIsMountedOverAnOpenOne(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStoreIsMadeBesideOneOfFormat1ThatIsMountedLate(t *testing.T) {
+	t.Parallel()
+	node, failure := t.TempDir(), error(syscall.EROFS)
+	r := (&rig{t: t, node: node, before: func(string, string) error { return failure }}).reopen()
+	data := filepath.Join(node, folder.DataDir)
+	must(t, os.MkdirAll(data, 0o700))
+	must(t, os.WriteFile(filepath.Join(data, format1), []byte("need insulin"), 0o600))
+	failure = nil
+	if err := r.do(disk.Own, disk.Write{Append: [][]byte{[]byte("I am behind")}}); !errors.Is(err, errInDoubt) {
+		t.Errorf("the write gave %v", err)
+	}
+	if err := checkFormat(data); !errors.Is(err, ErrFormat1) {
+		t.Errorf("the next start finds %v", err)
+	}
+}
