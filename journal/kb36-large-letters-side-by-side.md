@@ -19,3 +19,13 @@ Both were found by reading it, and shown in unit tests.
 A liar still gets 15 in 16 of the large letters' turns at a link. It could do as much by making up senders.
 
 **Left.** Seed 62 itself is still called undrained: after 971 s, nothing settles for 330 s. It is an expected failure again.
+
+## A failed letter held up the next (MB1)
+
+The tester `t3-mesh` found this on real processes, with `failed_large_letter_blocks_the_next.py`: 12 bytes took about 120 s behind a letter that had expired. Its pieces had the worst claim, and stayed at the relay.
+
+- They filled the sender's window. A path now forgets such flights while a relay says that it holds some.
+- The short letter took its turn after those that its sender's pieces had pooled, which cost it up to 20 s for each crossing. Pieces that are far from their letter's end now have turns apart from their sender's other mail.
+  With all pieces apart, floods of two-piece letters were refused too late.
+
+The first alone made the script hold, and has `TestUselessFlightsThatARelayHoldsLeaveTheWindow`. `TestAFailedLargeLetterHoldsUpNoLaterOneAtAThinBridge` fails without the second. The dead pieces still cross in the end.

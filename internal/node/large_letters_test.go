@@ -53,3 +53,26 @@ func TestLargeLettersCrossAThinBridgeOneAfterAnother(t *testing.T) {
 		})
 	}
 }
+
+// The failed letter's first pieces have the worst claim at the bridge, and stay there until the others have ended.
+func TestAFailedLargeLetterHoldsUpNoLaterOneAtAThinBridge(t *testing.T) {
+	const others = 5
+	for _, lead := range []time.Duration{0, 500 * ms} {
+		links := []sim.Link{cable("west", "east", 40*ms, 24), cable("home", "west", 2*ms, 20000), cable("clinic", "east", 2*ms, 20000)}
+		for i := range others {
+			links = append(links, cable(nth(i), "west", 2*ms, 20000), cable(eastern(nth(i)), "east", 2*ms, 20000))
+		}
+		net := settled(t, 1, links...)
+		for i := range others {
+			net.Send(nth(i), offer(eastern(nth(i)), 55_000))
+		}
+		net.Run(lead)
+		large := offer("clinic", 65_000)
+		large.Deadline = 20 * time.Second
+		answer := net.Send("home", large)
+		if net.Run(large.Deadline + 10*time.Second); answer.Err != nil || len(net.Inbox("clinic")) > 0 {
+			t.Fatalf("the large letter was answered %+v, and did not fail", *answer)
+		}
+		deliverSize(t, net, "home", "clinic", 12, resumption)
+	}
+}

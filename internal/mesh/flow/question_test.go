@@ -98,3 +98,18 @@ func TestNothingIsRepeatedSoonerThanSlowProcessorsCanAnswer(t *testing.T) {
 		t.Errorf("after quick answers, a body times out at %s", p.Due())
 	}
 }
+
+func TestUselessFlightsThatARelayHoldsLeaveTheWindow(t *testing.T) {
+	var p Path[bool]
+	for serial := uint32(0); p.SendAt(false) == 0; serial++ {
+		p.Sent(time.Second, serial, datagram, serial > 0)
+	}
+	useless := func(c bool) bool { return c }
+	if p.Forget(time.Second, useless); p.SendAt(false) == 0 {
+		t.Error("they were forgotten with no word from a relay")
+	}
+	p.Delayed(time.Second, time.Minute)
+	if p.Forget(time.Second, useless); p.SendAt(false) != 0 || p.Idle() {
+		t.Errorf("%d flights are left", len(p.flights))
+	}
+}

@@ -20,6 +20,11 @@ func (p *Packet) claim(now time.Duration) time.Duration {
 	return (p.Progress.UnderWay + now - p.since) / time.Duration(p.Progress.Left)
 }
 
+// farFromItsEnd reports whether a piece may be passed over for long.
+func (p *Packet) farFromItsEnd() bool {
+	return p.Progress.Left*maxWireSize > 2*Light && (p.lane() == backlogLane || p.lane() == throngLane)
+}
+
 // promote lets the piece with the best claim change places with one that is next in the lane.
 func (l *lane) promote(now time.Duration) {
 	if len(l.packets) < 2 || l.packets[0].Progress.Left == 0 {
@@ -31,9 +36,9 @@ func (l *lane) promote(now time.Duration) {
 			best = i
 		}
 	}
-	for i, p := range l.packets { // a flow does not overtake itself
+	for i, p := range l.packets { // the pieces of a flow stay in order
 		b := l.packets[best]
-		if flowOf(p) == flowOf(b) && p.came < b.came {
+		if (p.Progress.Left > 0 || !b.farFromItsEnd()) && flowOf(p) == flowOf(b) && p.came < b.came {
 			best = i
 		}
 	}
@@ -41,6 +46,6 @@ func (l *lane) promote(now time.Duration) {
 	l.packets.Swap(0, best)
 	next.turn, next.order, b.turn, b.order = b.turn, b.order, next.turn, next.order
 	if l.turns != nil {
-		l.turns[next.From], l.turns[b.From] = l.turns[b.From], l.turns[next.From]
+		l.turns[next.sender()], l.turns[b.sender()] = l.turns[b.sender()], l.turns[next.sender()]
 	}
 }
