@@ -4,6 +4,6 @@
 
 **Cause.** Unsent names expired once every friend had the cancel's mark. One that cannot write has that only in memory, and no copy, so the catch-up brought the alert back without its cancel.
 
-**Fix.** Until the deadline they expire only once a friend has a copy of the cancel. The loss can still [undo it](kb20-kb18-confirmed-alone.md), but no final answer goes with that.
+**Fix.** If a friend has the alert, they expire only once one has a copy of its end. The loss can still [undo it](kb20-kb18-confirmed-alone.md), but no final answer goes with that.
 
 **Test.** `TestACancelledAlertExpiresOnlyOnceAFriendHasTheCancel`. **Cost.** Such names stay `unconfirmed` for longer.

@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func (m *member) awaitUnread(n int) {
@@ -138,4 +139,15 @@ func TestARepeatOfAListThatAsksForMoreIsRefused(t *testing.T) {
 	clinic.refuses("as ordinary mail", append(args, "--deadline", "1h", "--urgent")...)
 	clinic.refuses("with a deadline of 1h", append(args, "--deadline", "2h")...)
 	clinic.do(append(args, "--deadline", "1h")...)
+}
+
+func TestAListThatIsSortedUnderItsKeyIsTheSameAlert(t *testing.T) {
+	knownissue.Expect(t, "A list in another order is a second alert if you gave it a key")
+	clinic := line(t, 1)[0]
+	for _, list := range []string{"dark-2\ndark-1", "dark-1\ndark-2"} {
+		clinic.do("send", "--to-list", writeList(t, list), "leave now", "--key", "k")
+	}
+	if alerts, err := clinic.api.Alerts(t.Context()); err != nil || len(alerts) != 1 {
+		t.Error(len(alerts), err)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -361,21 +362,7 @@ func TestAnAlertThatTurnsUpAfterTheClockWasLostKeepsItsDeadline(t *testing.T) {
 
 func TestAnAlertThatWasLostWithoutItsLettersCanBeStartedAgain(t *testing.T) {
 	t.Parallel()
-	w := twoTowns(t, 1, 1, 10_000)
-	w.Kill("clinic")
-	w.shrink(350<<10, "h1")
-	for len(w.Node("home").Status().Mail.FullFriends) == 0 {
-		w.accept(labelled("nobody", "filler", 6000))
-		w.Run(time.Second)
-	}
-	a := urgentAlert("evacuate", 0)
-	a.Body = make([]byte, 30_000)
-	w.startAlert(a)
-	w.Run(resumption)
-	w.lose("home", w.Wipe)
-	if _, err := w.alert(a.ID); err != mail.ErrAlertMayBeLost {
-		t.Fatalf("the alert is not lost: %v", err)
-	}
+	w, a := alertLostWithoutItsLetters(t)
 	w.startAlert(a)
 	w.Start("clinic")
 	w.clinicBecomes(2*resumption, a.ID, "unsent", "pending", "delivered")
@@ -415,4 +402,103 @@ func TestACancelledAlertExpiresOnlyOnceAFriendHasTheCancel(t *testing.T) {
 	w.clinicBecomes(0, "evacuate", "unconfirmed")
 	w.SetDiskFailing("h1", false)
 	w.clinicBecomes(resumption, "evacuate", "unconfirmed", "expired")
+}
+
+// withAFullFriend has the clinic off, and room at the home's friend only for small batches.
+func withAFullFriend(t *testing.T) *towns {
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("clinic")
+	w.shrink(350<<10, "h1")
+	for len(w.Node("home").Status().Mail.FullFriends) == 0 {
+		w.accept(labelled("nobody", "filler", 6000))
+		w.Run(time.Second)
+	}
+	return w
+}
+
+func alertLostWithoutItsLetters(t *testing.T) (*towns, mail.Alert) {
+	w, a := withAFullFriend(t), urgentAlert("evacuate", 0)
+	a.Body = make([]byte, 30_000)
+	w.startAlert(a)
+	w.Run(resumption)
+	w.lose("home", w.Wipe)
+	if _, err := w.alert(a.ID); err != mail.ErrAlertMayBeLost {
+		t.Fatalf("the alert is not lost: %v", err)
+	}
+	return w, a
+}
+
+func TestANewListRevivesNoLetterOfALostAlert(t *testing.T) {
+	t.Parallel()
+	w, a := alertLostWithoutItsLetters(t)
+	a.ID, a.Names = "corrected", []identity.Name{"shelter"}
+	w.startAlert(a)
+	w.lose("home")
+	w.Start("clinic")
+	if w.Run(2 * resumption); w.Node("clinic").Status().Mail.Unread > 0 {
+		t.Error("the clinic got it")
+	}
+}
+
+func TestAnAlertThatNoFriendHasExpiresAtItsCancel(t *testing.T) {
+	t.Parallel()
+	w, a := withAFullFriend(t), urgentAlert("evacuate", 400)
+	for w.accept(labelled("nobody", "", 0)).Copies > 1 {
+	}
+	w.startAlert(a)
+	w.cancelAlert(a.ID)
+	w.clinicBecomes(resumption, a.ID, "unconfirmed", "expired")
+}
+
+func TestAnOverdueAlertExpiresOnlyOnceAFriendHasItsEnd(t *testing.T) {
+	t.Parallel()
+	w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("evacuate", 400)
+	a.Deadline = resumption
+	w.startAlert(a)
+	w.restart("h1", func(name identity.Name) { w.SetDiskFailing(name, true) })
+	w.Run(3 * resumption)
+	w.clinicBecomes(0, a.ID, "unconfirmed")
+	w.SetDiskFailing("h1", false)
+	w.clinicBecomes(resumption, a.ID, "unconfirmed", "expired")
+}
+
+// startLostAlertAgain cancels it before the clinic's turn. The clinic has had it.
+func startLostAlertAgain(t *testing.T, ask bool) {
+	w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("evacuate", 200)
+	w.restart("h1", func(name identity.Name) { w.SetDiskFailing(name, true) })
+	w.Run(resumption)
+	w.startAlert(a)
+	w.within(4*resumption, "the alert", func() bool { return w.Node("clinic").Status().Mail.Unread == 1 })
+	w.lose("home", w.Wipe, func(identity.Name) { w.SetDiskFailing("h1", false) })
+	if ask {
+		w.alert(a.ID)
+	}
+	w.startAlert(a)
+	w.cancelAlert(a.ID)
+	if w.Run(2 * resumption); w.clinicIn(a.ID) == "expired" {
+		t.Error("the clinic has it, and is called expired")
+	}
+}
+
+func TestALostAlertThatIsStartedAgainAsksWhoHasIt(t *testing.T) {
+	t.Parallel()
+	startLostAlertAgain(t, true)
+}
+
+func TestAnAlertThatIsRepeatedBeforeItIsMissedAsksWhoHasIt(t *testing.T) {
+	knownissue.Expect(t, "A lost alert that is repeated blindly can call a name expired that has it")
+	startLostAlertAgain(t, false)
+}
+
+func TestACancelledAlertAgreesWithItsLetters(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.startAlert(urgentAlert("evacuate", 0))
+	w.within(resumption, "the alert", func() bool { return w.Node("clinic").Status().Mail.Unread == 1 })
+	w.SetDiskHung("h1", true)
+	w.Run(500 * ms)
+	w.Do("home", func(n *node.Node, now time.Duration) { n.CancelAlert(now, "evacuate", func(mail.AlertState, error) {}) })
+	w.Run(200 * ms)
+	a, _ := w.alert("evacuate")
+	w.become(0, w.clinicIn("evacuate"), a.Recipients[0].ID)
 }

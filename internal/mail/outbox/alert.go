@@ -39,7 +39,8 @@ type alerts struct {
 	owed   map[identity.Name][]*recipient // the unsent, oldest alert first
 	live   int
 
-	maybeSent map[letter.Key]*recipient // those that were unsent at Open, though they may have had a letter
+	missed    []string                  // the latest ids that it has called lost since a catch-up
+	maybeSent map[letter.Key]*recipient // those that seemed unsent, though they may have had a letter
 
 	lastLetter mark.Mark
 	turns      int
@@ -57,6 +58,7 @@ type alert struct {
 	home          maillog.Home
 	accepted, due time.Duration // on the log's clock
 	imported      bool
+	again         bool        // it was lost, wholly or in part, and has been started again
 	size          int         // its names, of which a log in doubt may have lost some
 	parts         []mark.Mark // their records
 	recipients    []*recipient
@@ -121,7 +123,13 @@ func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(ma
 			done(mail.AlertState{}, err)
 			return
 		}
+		again := a != nil || slices.Contains(o.alerts.missed, request.ID)
 		a = o.newAlert(accepted, request)
+		if a.again = again; again {
+			for _, r := range a.recipients {
+				o.alerts.maybeSent[o.keyOf(r)] = r
+			}
+		}
 		if old := o.alerts.find(request.ID); old != nil {
 			o.forgetAlert(now, old)
 		}
@@ -259,11 +267,11 @@ func (o *Outbox) forgetAlert(now time.Duration, a *alert) {
 func (o *Outbox) CancelAlert(now time.Duration, id string, done func(mail.AlertState, error)) {
 	a := o.alerts.find(id)
 	switch {
-	case a == nil && o.missingAlert() == mail.ErrAlertMayBeLost:
+	case a == nil && o.missingAlert(id) == mail.ErrAlertMayBeLost:
 		o.cancelLost(now, o.lostAlertID(id), mail.ErrAlertMayBeLost, func(err error) { done(mail.AlertState{}, err) })
 		return
 	case a == nil:
-		done(mail.AlertState{}, o.missingAlert())
+		done(mail.AlertState{}, o.missingAlert(id))
 		return
 	case a.cancelled.None() && o.log.Failing():
 		done(mail.AlertState{}, mail.ErrDiskFull)
@@ -299,10 +307,20 @@ func (o *Outbox) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
 			wanted[r.letter] = wanted[r.letter] || other.ended.None()
 		}
 	}
-	for _, r := range a.recipients {
-		if m := r.letter; m != nil && m.pending() && !wanted[m] {
+	stop := func(m *message) {
+		if m != nil && m.pending() && !wanted[m] {
 			o.lapse(now, m)
 			last = m.lapse.Key
+		}
+	}
+	for _, r := range a.recipients {
+		stop(r.letter)
+	}
+	if body := a.bodyID(); len(a.recipients) < a.size { // the names that it has lost may have letters
+		for _, m := range slices.Clone(o.unsettled) {
+			if m.pending() && m.shared == body {
+				stop(m)
+			}
 		}
 	}
 	return last
@@ -311,7 +329,7 @@ func (o *Outbox) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
 // knowsUnsent reports whether the log has every letter that an alert ever had. After a catch-up one may have left and
 // been lost, so that only its destination can tell.
 func (o *Outbox) knowsUnsent(a *alert) bool {
-	return a.number.Term == o.log.Term() && (!a.imported || a.number.Term == mark.FirstTerm(o.Self.Generation))
+	return !a.again && a.number.Term == o.log.Term() && (!a.imported || a.number.Term == mark.FirstTerm(o.Self.Generation))
 }
 
 // advanceAlerts returns when it must next be called.
@@ -323,14 +341,15 @@ func (o *Outbox) advanceAlerts(now time.Duration) (next time.Duration) {
 		case a.ended.None() && clock < a.due:
 			next = min(next, now+a.due-clock)
 		case a.ended.None():
-			a.ended = o.noteAlert(now, a, kindAlertEnded, nil).Mark
+			note := o.noteAlert(now, a, kindAlertEnded, nil)
+			a.ended, a.endedAt = note.Mark, note.Home
 			o.stopAlert(now, a)
 		}
 		// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will. And
-		// until its deadline, only a copy of the cancel keeps it from going on after a lost disk.
+		// if a friend has the alert, only a copy of its end keeps it from going on after a lost disk.
 		switch {
 		case a.unsent == 0 || a.ended.None() || !o.knowsUnsent(a):
-		case o.log.Everywhere(a.ended) && (clock >= a.due || a.ended != a.cancelled || o.log.Copied(a.endedAt)):
+		case o.log.Everywhere(a.ended) && (o.log.Copied(a.endedAt) || !o.log.Copied(a.home)):
 			o.closeAlert(now, a)
 		default:
 			o.log.Spread(now, a.ended)

@@ -13,7 +13,7 @@ import (
 func (o *Outbox) Alert(now time.Duration, id string) (mail.AlertState, error) {
 	a := o.alerts.find(id)
 	if a == nil {
-		return mail.AlertState{}, o.missingAlert()
+		return mail.AlertState{}, o.missingAlert(id)
 	}
 	a.followedUntil, a.wasRead = now+followedFor, true
 	return o.alertState(now, a, true)
@@ -81,7 +81,7 @@ func (o *Outbox) recipientState(now time.Duration, r *recipient) (outcome mail.O
 	case m == nil && r.verdict != 0 && !o.log.Fresh(a.closed):
 		return outcome, maillog.ErrUnsure
 	case m != nil && o.log.Reached(maillog.Durable, m.number):
-		if outcome, err = o.state(now, m); err != nil || outcome.State != mail.Pending {
+		if outcome, err = o.state(now, m); err != nil || outcome.State != mail.Pending || m.final != nil {
 			return outcome, err
 		}
 	}

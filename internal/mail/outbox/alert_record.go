@@ -26,6 +26,11 @@ const (
 )
 
 const (
+	importedFlag = 1 << iota
+	againFlag
+)
+
+const (
 	namesInPart = 256
 	maxAlertID  = 64 // or key
 	// namesCost is the most that a name's length, verdict and tag take.
@@ -85,7 +90,8 @@ func (p *namePart) read(r *wire.Reader) {
 }
 
 func (a *alert) encode() []byte {
-	b := wire.AppendBool(wire.AppendBool(wire.AppendBytes(wire.AppendBytes([]byte{kindAlert}, a.ID), a.Key), a.Urgent), a.imported)
+	b := wire.AppendBool(wire.AppendBytes(wire.AppendBytes([]byte{kindAlert}, a.ID), a.Key), a.Urgent)
+	b = append(b, wire.Bit(a.imported, importedFlag)|wire.Bit(a.again, againFlag))
 	b = binary.BigEndian.AppendUint64(wire.AppendMillis(b, a.Deadline), uint64(a.At.UnixNano()))
 	// The deadline is rounded up, as nothing may fail before it.
 	b = binary.AppendUvarint(wire.AppendMillis(wire.AppendMillis(b, a.accepted), a.due+1e6-1), uint64(a.size))
@@ -97,7 +103,9 @@ func (a *alert) encode() []byte {
 }
 
 func (a *alert) read(r *wire.Reader) {
-	a.ID, a.Key, a.Urgent, a.imported = string(r.Bytes(maxAlertID)), string(r.Bytes(maxAlertID)), r.Bool(), r.Bool()
+	a.ID, a.Key, a.Urgent = string(r.Bytes(maxAlertID)), string(r.Bytes(maxAlertID)), r.Bool()
+	flags := r.Byte()
+	a.imported, a.again = flags&importedFlag != 0, flags&againFlag != 0
 	a.Deadline, a.At = wire.Millis(r), time.Unix(0, int64(r.Uint64())).UTC()
 	a.accepted, a.due, a.size, a.parts = wire.Millis(r), wire.Millis(r), r.Int(mail.MaxAlertNames), nil
 	for near := none; len(a.parts)*namesInPart < a.size; a.parts = append(a.parts, near) {
@@ -172,6 +180,7 @@ func (s *alerts) replay(record maillog.Record) {
 		a.home, a.accepted, a.due = record.Home, max(0, a.accepted-record.Home.Skew()), max(0, a.due-record.Home.Skew())
 	case kindAlertEnded:
 		a.ended = earliest(a.ended, record.Mark)
+		a.noteHome(record)
 	case kindAlertCancelled:
 		a.ended, a.cancelled = earliest(a.ended, record.Mark), earliest(a.cancelled, record.Mark)
 		a.noteHome(record)

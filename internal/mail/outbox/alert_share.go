@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
@@ -21,22 +23,30 @@ func (a *alert) bodyID() bodyID {
 }
 
 // shareBodies gives the letters that were replayed their alerts' bodies. A waiting letter whose alert was lost is lost
-// with it. To cancel it instead would keep its name from getting the alert when that is started again.
-func (o *Outbox) shareBodies() {
+// with it. To cancel it instead would keep its name from getting the alert when that is started again. The loss is
+// written down, or that alert would bring the letter back to life.
+func (o *Outbox) shareBodies(now time.Duration) {
 	bodies := map[bodyID][]byte{}
 	for _, a := range o.alerts.byMark {
 		if a.size > 0 {
 			bodies[a.bodyID()] = a.Body
 		}
 	}
+	lost := map[bodyID]bool{}
 	for number, m := range o.byNumber {
 		if m.shared == 0 || !m.pending() || m.bodiless {
 			continue
 		}
-		var found bool
-		if m.sharedBody, found = bodies[m.shared]; !found {
+		body, found := bodies[m.shared]
+		if lostAt, was := o.disowned.at[m.shared.lostID()]; was && o.log.Key(number).Less(o.log.Key(lostAt)) {
+			delete(o.byNumber, number)
+		} else if m.sharedBody = body; !found {
+			lost[m.shared] = true
 			delete(o.byNumber, number)
 		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(lost)) {
+		o.disown(now, id.lostID())
 	}
 }
 

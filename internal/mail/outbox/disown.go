@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -38,6 +39,13 @@ func (o *Outbox) lostLetterID(text string) lostID {
 // lostAlertID is no letter's, as that has a number or a tag, and never both.
 func (o *Outbox) lostAlertID(text string) lostID {
 	return lostID{mark.Mark{Place: 1}, o.tagger.Tag(&mail.Offer{IdempotencyKey: text})}
+}
+
+// lostID is no letter's or alert's.
+func (id bodyID) lostID() lostID {
+	lost := lostID{number: mark.Mark{Place: 2}}
+	binary.BigEndian.PutUint64(lost.tag[:], uint64(id))
+	return lost
 }
 
 // disowned has the latest of those ids, and the marks of their records.

@@ -47,7 +47,8 @@ func TestAnOldStoreThatNamesNoOwnerIsKnownAfterManyTrims(t *testing.T) {
 	}
 }
 
-func TestAnAlertThatHasLostItsNamesIsFinishedByARepeat(t *testing.T) {
+// withoutItsFirstNames has an alert whose letters have outlived their names.
+func withoutItsFirstNames(t *testing.T) (*script, *mail.Alert, mail.AlertState) {
 	s := newScript(t)
 	s.absent = true
 	dark := func(dark bool) {
@@ -69,6 +70,28 @@ func TestAnAlertThatHasLostItsNamesIsFinishedByARepeat(t *testing.T) {
 	if err != nil || len(before.Recipients) == len(a.Names) {
 		t.Fatalf("it has %d names, %v", len(before.Recipients), err)
 	}
+	return s, a, before
+}
+
+func TestACancelReachesTheLettersOfNamesThatWereLost(t *testing.T) {
+	s, a, _ := withoutItsFirstNames(t)
+	if s.cancelAlert(a.ID); s.o.pending != 0 {
+		t.Errorf("%d letters go on", s.o.pending)
+	}
+}
+
+func TestARepeatThatBringsNamesBackCallsNoneOfTheirLettersLost(t *testing.T) {
+	s, a, _ := withoutItsFirstNames(t)
+	if err := s.startAlert(a); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.o.Sent(s.Now, s.o.IDOf(s.o.alerts.list[0].offer(a.Names[1000]))); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnAlertThatHasLostItsNamesIsFinishedByARepeat(t *testing.T) {
+	s, a, before := withoutItsFirstNames(t)
 	if err := s.startAlert(a); err != nil {
 		t.Fatal(err)
 	}

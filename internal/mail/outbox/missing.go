@@ -26,7 +26,10 @@ func (o *Outbox) missing(number mark.Mark, tag letter.Tag) error {
 }
 
 // missingAlert is the same for an alert. Its id does not tell its age, so any catch-up may have lost it.
-func (o *Outbox) missingAlert() error {
+func (o *Outbox) missingAlert(id string) error {
+	if s := &o.alerts; o.log.CaughtUp() && len(id) <= maxAlertID {
+		s.missed = append(s.missed[max(0, len(s.missed)+1-maxAlerts):], id)
+	}
 	if !o.log.Heard() || o.log.Term() > 0 {
 		return mail.ErrAlertMayBeLost
 	}
