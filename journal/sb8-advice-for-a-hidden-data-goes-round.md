@@ -4,4 +4,6 @@
 
 **Cause.** Any doubt makes it wait for the other place, and a friend that is given up is a doubt at each catch-up.
 
-**Change.** The status now says to delete `data.unmounted` if that advice has been followed. The wait stays, as the dead friend may have had the only other copy. The script follows only the first advice, so it was not run again. The new words have no test.
+**Change.** The status now says to delete `data.unmounted` if that advice has been followed. The wait stays, as the dead friend may have had the only other copy. The script follows only the first advice, and still fails.
+
+**Test.** `TestGivingUpAFriendOpensANodeWhoseMountHidesNothing` is expected to fail.

@@ -101,3 +101,16 @@ func TestAnAlertThatHasLostItsNamesIsFinishedByARepeat(t *testing.T) {
 		t.Errorf("it has %d names, %v, and %s left, %v", len(after.Recipients), after.Counts, after.Left, err)
 	}
 }
+
+func TestGivingUpAFriendOpensANodeWhoseMountHidesNothing(t *testing.T) {
+	knownissue.Expect(t, "A node that once ran without its data disk stays closed when you give a friend up")
+	s := newScript(t)
+	s.Friends[0].Dark = true
+	s.Boot(s.Own.Memory, disk.Origin{Suspect: "it is older than the mark", Unmounted: true, Hidden: true})
+	if err := s.Log.GiveUp(s.Now, "a"); err != nil {
+		t.Fatal(err)
+	}
+	if s.Wait(time.Minute); !s.Log.Open() {
+		t.Error(s.Log.Closed(s.Now))
+	}
+}
