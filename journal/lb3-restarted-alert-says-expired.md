@@ -1,10 +1,12 @@
 # LB3: a lost alert that was started again called a home expired that had it
 
-**Found by** the tester `t3-fix-mail`, on real processes. 
+**Found by** the tester `t3-fix-mail`, on real processes.
 
 **Cause.** A new alert takes its unsent names never to have had a letter.
 
-**Fixed in part.** One that the node has called lost, or that had lost names, asks their destinations. If nobody has asked for it first, it looks like any new alert.
-To ask for all alerts after any catch-up would close that, but no cancelled name that is off would then expire. That was not tried.
+**Fix.** After a catch-up any alert with a client's key may repeat a lost one, so it asks its destinations, as a single keyed letter does. The rule that says when a keyed id may be lost says how long that lasts.
+The first fix did so only for an alert that the node had called lost. It missed one that nobody had asked for, and is gone.
 
-**Test.** `TestALostAlertThatIsStartedAgainAsksWhoHasIt`. `TestAnAlertThatIsRepeatedBeforeItIsMissedAsksWhoHasIt` is expected to fail.
+**Cost.** On a node that has caught up, a cancelled alert's unsent names stay `unconfirmed` until each is in reach, and each takes a cancelled letter. `send --to-list` always gives a key.
+
+**Test.** `TestALostAlertThatIsStartedAgainAsksWhoHasIt` and `TestAnAlertThatIsRepeatedBeforeItIsMissedAsksWhoHasIt`.

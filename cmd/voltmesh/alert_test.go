@@ -12,7 +12,6 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func (m *member) awaitUnread(n int) {
@@ -100,7 +99,7 @@ func TestAnAlertOfTheLastReleaseGoesOn(t *testing.T) {
 func TestAnInterruptedListThatTheNodeHasForgottenIsNotCalledDelivered(t *testing.T) {
 	t.Parallel()
 	m := line(t, 1)[0]
-	run, err := beginRun(m.dir, "node-0\n", []byte("evacuate"))
+	run, err := beginRun(t.Context(), m.api, m.dir, "node-0\n", []byte("evacuate"))
 	check(t, errors.Join(err, run.started(client.AlertPrefix+"forgotten")))
 	args := []string{"send", "--to-list", writeList(t, "node-0"), "evacuate", "--wait"}
 	m.refuses("nothing was sent now", args...)
@@ -142,7 +141,7 @@ func TestARepeatOfAListThatAsksForMoreIsRefused(t *testing.T) {
 }
 
 func TestAListThatIsSortedUnderItsKeyIsTheSameAlert(t *testing.T) {
-	knownissue.Expect(t, "A list in another order is a second alert if you gave it a key")
+	t.Parallel()
 	clinic := line(t, 1)[0]
 	for _, list := range []string{"dark-2\ndark-1", "dark-1\ndark-2"} {
 		clinic.do("send", "--to-list", writeList(t, list), "leave now", "--key", "k")

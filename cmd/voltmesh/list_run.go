@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -33,25 +34,67 @@ type listRun struct {
 }
 
 // beginRun takes up the key of an interrupted run to the same names, however old, or else saves a new one.
-func beginRun(dir, list string, body []byte) (listRun, error) {
-	nameOf := func(list string) string {
-		return fmt.Sprintf("sending-%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", list, body)))
+func beginRun(ctx context.Context, c *client.Client, dir, list string, body []byte) (listRun, error) {
+	path := filepath.Join(dir, runFile(sortedList(list), body))
+	r, err := readRun(path, list)
+	if errors.Is(err, fs.ErrNotExist) {
+		r, err = oldRun(ctx, c, filepath.Join(dir, folder.DataDir), list, body)
 	}
-	path := filepath.Join(dir, nameOf(strings.Join(slices.Sorted(strings.Lines(list)), "")))
-	for _, path := range []string{path, filepath.Join(dir, folder.DataDir, nameOf(list))} { // as format 2 kept it
-		info, err := os.Stat(path)
-		if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		r = listRun{key: rand.Text(), path: path, list: list}
+		err = r.save()
+	}
+	return r, err
+}
+
+const runPrefix = "sending-"
+
+func runFile(list string, body []byte) string {
+	return fmt.Sprintf("%s%.16x", runPrefix, sha256.Sum256(fmt.Appendf(nil, "%q %q", list, body)))
+}
+
+func sortedList(list string) string { return strings.Join(slices.Sorted(strings.Lines(list)), "") }
+
+func readRun(path, list string) (listRun, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return listRun{}, err
+	}
+	text, err := folder.ReadText(path)
+	key, rest, _ := strings.Cut(text, "\n")
+	id, first, _ := strings.Cut(rest, "\n")
+	return listRun{key: key, path: path, list: cmp.Or(first, list), id: id, resumed: true, at: info.ModTime()}, err
+}
+
+// oldRun finds a run of format 2, whose file is named after the list in its order. The run's alert still has that order.
+func oldRun(ctx context.Context, c *client.Client, dataDir, list string, body []byte) (listRun, error) {
+	r, missing := readRun(filepath.Join(dataDir, runFile(list, body)), list)
+	if old, _ := fs.Glob(os.DirFS(dataDir), runPrefix+"*"); !errors.Is(missing, fs.ErrNotExist) || len(old) == 0 {
+		return r, missing
+	}
+	alerts, err := firstCall(true, func() ([]client.Alert, error) { return c.Alerts(ctx) })
+	if err != nil {
+		return r, err
+	}
+	for _, a := range alerts {
+		if !bytes.Equal(a.Body, body) {
 			continue
-		} else if err != nil {
-			return listRun{}, err
 		}
-		text, err := folder.ReadText(path)
-		key, rest, _ := strings.Cut(text, "\n")
-		id, first, _ := strings.Cut(rest, "\n")
-		return listRun{key: key, path: path, list: cmp.Or(first, list), id: id, resumed: true, at: info.ModTime()}, err
+		if a, err = patiently(true, func() (client.Alert, error) { return c.Alert(ctx, a.ID) }); err != nil {
+			return r, err
+		}
+		var first strings.Builder
+		for _, recipient := range a.Recipients {
+			fmt.Fprintln(&first, recipient.To)
+		}
+		if sortedList(first.String()) != sortedList(list) {
+			continue
+		}
+		if r, err := readRun(filepath.Join(dataDir, runFile(first.String(), body)), first.String()); !errors.Is(err, fs.ErrNotExist) {
+			return r, err
+		}
 	}
-	r := listRun{key: rand.Text(), path: path, list: list}
-	return r, r.save()
+	return r, missing
 }
 
 func (r listRun) save() error { return folder.Save(r.path, r.key+"\n"+r.id+"\n"+r.list) }

@@ -87,3 +87,16 @@ func TestAnEmptyKeyIsRefused(t *testing.T) {
 	m.refuses("--key is empty", "send", "--to-list", writeList(t, m.name), "insulin", "--key", "")
 	m.expectInbox()
 }
+
+func TestAListThatWasInterruptedBeforeTheUpgradeAndIsSortedArrivesOnce(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	clinic, home := members[0], members[1]
+	list, body := home.name+"\ndark\n", []byte("take one tablet")
+	check(t, folder.Save(filepath.Join(clinic.dir, folder.DataDir, runFile(list, body)), "old-key")) // as format 2 kept it
+	_, err := clinic.api.StartAlert(t.Context(), list, body, client.SendOptions{IdempotencyKey: "old-key"})
+	check(t, err)
+	clinic.do("send", "--to-list", writeList(t, sortedList(list)), string(body))
+	clinic.do("send", home.name, "last", "--wait")
+	home.expectInbox("node-0: take one tablet", "node-0: last")
+}

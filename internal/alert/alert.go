@@ -17,11 +17,12 @@ import (
 // New returns the alert that makes an offer to each name. With the same key and body no name gets the message twice, and
 // with the same names too it is the same alert.
 func New(offer mail.Offer, names []identity.Name) mail.Alert {
-	if offer.IdempotencyKey == "" {
+	newKey := offer.IdempotencyKey == ""
+	if newKey {
 		offer.IdempotencyKey = rand.Text()
 	}
 	key := digest(offer.IdempotencyKey, offer.Body)
-	return mail.Alert{ID: idOf(key, names), Key: key, Body: offer.Body, Urgent: offer.Urgent, Deadline: offer.Deadline, At: time.Now().UTC(), Names: names}
+	return mail.Alert{ID: idOf(key, names), Key: key, NewKey: newKey, Body: offer.Body, Urgent: offer.Urgent, Deadline: offer.Deadline, At: time.Now().UTC(), Names: names}
 }
 
 func idOf(key string, names []identity.Name) string { return client.AlertPrefix + digest(key, names) }

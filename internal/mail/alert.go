@@ -24,6 +24,7 @@ const Unsent State = "unsent"
 type Alert struct {
 	ID       string
 	Key      string // alerts with one key have one body, and share their message to a name
+	NewKey   bool   // the node has just made it up, so no earlier alert can have had it
 	Body     []byte
 	Urgent   bool
 	Deadline time.Duration

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -486,7 +485,7 @@ func TestALostAlertThatIsStartedAgainAsksWhoHasIt(t *testing.T) {
 }
 
 func TestAnAlertThatIsRepeatedBeforeItIsMissedAsksWhoHasIt(t *testing.T) {
-	knownissue.Expect(t, "A lost alert that is repeated blindly can call a name expired that has it")
+	t.Parallel()
 	startLostAlertAgain(t, false)
 }
 

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,7 +40,6 @@ type alerts struct {
 	owed   map[identity.Name][]*recipient // the unsent, oldest alert first
 	live   int
 
-	missed    []string                  // the latest ids that it has called lost since a catch-up
 	maybeSent map[letter.Key]*recipient // those that seemed unsent, though they may have had a letter
 
 	lastLetter mark.Mark
@@ -58,7 +58,7 @@ type alert struct {
 	home          maillog.Home
 	accepted, due time.Duration // on the log's clock
 	imported      bool
-	again         bool        // it was lost, wholly or in part, and has been started again
+	again         bool        // it may have been started before, and lost wholly or in part
 	size          int         // its names, of which a log in doubt may have lost some
 	parts         []mark.Mark // their records
 	recipients    []*recipient
@@ -108,9 +108,29 @@ func (s *alerts) find(id string) *alert {
 	return nil
 }
 
-// StartAlert accepts an alert, unless it has one with that id. It calls done once, perhaps at once.
+// findSame returns the alert that a request repeats. The id depends on the order of the names, and so is not enough.
+func (s *alerts) findSame(request *mail.Alert) *alert {
+	if a := s.find(request.ID); a != nil {
+		return a
+	}
+	var names []identity.Name
+	for _, a := range s.list {
+		if a.Key != request.Key || a.size != len(request.Names) || a.size != len(a.recipients) {
+			continue
+		}
+		if names == nil {
+			names = slices.Sorted(slices.Values(request.Names))
+		}
+		if !slices.ContainsFunc(a.recipients, func(r *recipient) bool { _, has := slices.BinarySearch(names, r.name); return !has }) {
+			return a
+		}
+	}
+	return nil
+}
+
+// StartAlert accepts an alert, unless it has one with that key and those names. It calls done once, perhaps at once.
 func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(mail.AlertState, error)) {
-	a := o.alerts.find(request.ID)
+	a := o.alerts.findSame(request)
 	repeat := a != nil && (len(a.recipients) == a.size || !a.ended.None())
 	if !repeat {
 		accepted := o.log.Clock(now)
@@ -123,7 +143,7 @@ func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(ma
 			done(mail.AlertState{}, err)
 			return
 		}
-		again := a != nil || slices.Contains(o.alerts.missed, request.ID)
+		again := a != nil || !request.NewKey && o.log.CaughtUp() && o.mayLackKeys()
 		a = o.newAlert(accepted, request)
 		if a.again = again; again {
 			for _, r := range a.recipients {
@@ -260,6 +280,7 @@ func (o *Outbox) forgetAlert(now time.Duration, a *alert) {
 		delete(s.parts, part)
 	}
 	delete(s.byMark, a.number)
+	maps.DeleteFunc(s.maybeSent, func(_ letter.Key, r *recipient) bool { return r.of == a })
 	s.list, s.live = slices.DeleteFunc(s.list, func(other *alert) bool { return other == a }), s.live-a.cost
 }
 
@@ -267,11 +288,11 @@ func (o *Outbox) forgetAlert(now time.Duration, a *alert) {
 func (o *Outbox) CancelAlert(now time.Duration, id string, done func(mail.AlertState, error)) {
 	a := o.alerts.find(id)
 	switch {
-	case a == nil && o.missingAlert(id) == mail.ErrAlertMayBeLost:
+	case a == nil && o.missingAlert() == mail.ErrAlertMayBeLost:
 		o.cancelLost(now, o.lostAlertID(id), mail.ErrAlertMayBeLost, func(err error) { done(mail.AlertState{}, err) })
 		return
 	case a == nil:
-		done(mail.AlertState{}, o.missingAlert(id))
+		done(mail.AlertState{}, o.missingAlert())
 		return
 	case a.cancelled.None() && o.log.Failing():
 		done(mail.AlertState{}, mail.ErrDiskFull)

@@ -13,7 +13,7 @@ import (
 func (o *Outbox) Alert(now time.Duration, id string) (mail.AlertState, error) {
 	a := o.alerts.find(id)
 	if a == nil {
-		return mail.AlertState{}, o.missingAlert(id)
+		return mail.AlertState{}, o.missingAlert()
 	}
 	a.followedUntil, a.wasRead = now+followedFor, true
 	return o.alertState(now, a, true)

@@ -11,25 +11,29 @@ import (
 // missing says why an id has no record. No catch-up can tell that no letter was lost, since one may have been accepted
 // with no copy. So that is possible for every id that may be from before one, until it would be forgotten in any case.
 func (o *Outbox) missing(number mark.Mark, tag letter.Tag) error {
-	var forgotten mark.Mark // the outcomes before it may be
-	if remembered := o.events[finals].Items; len(remembered) >= o.log.Memory() {
-		forgotten = remembered[0].of.number
-	}
 	misses, asked := o.log.Misses(number)
 	switch {
 	case tag.Keyed() && !o.log.Heard(), misses && !asked:
 		return mail.ErrNoSuchIDYet
-	case tag.Keyed() && forgotten.Term < o.log.Term(), misses, number.Term < o.log.Term() && forgotten.Less(number):
+	case tag.Keyed() && o.mayLackKeys(), misses, number.Term < o.log.Term() && o.forgottenBefore().Less(number):
 		return mail.ErrMayBeLost
 	}
 	return mail.ErrNoSuchID
 }
 
-// missingAlert is the same for an alert. Its id does not tell its age, so any catch-up may have lost it.
-func (o *Outbox) missingAlert(id string) error {
-	if s := &o.alerts; o.log.CaughtUp() && len(id) <= maxAlertID {
-		s.missed = append(s.missed[max(0, len(s.missed)+1-maxAlerts):], id)
+// forgottenBefore returns the number below which outcomes may have been forgotten.
+func (o *Outbox) forgottenBefore() (number mark.Mark) {
+	if remembered := o.events[finals].Items; len(remembered) >= o.log.Memory() {
+		number = remembered[0].of.number
 	}
+	return number
+}
+
+// mayLackKeys reports whether a keyed letter that the node should still remember may have been lost.
+func (o *Outbox) mayLackKeys() bool { return o.forgottenBefore().Term < o.log.Term() }
+
+// missingAlert is missing for an alert. Its id does not tell its age, so any catch-up may have lost it.
+func (o *Outbox) missingAlert() error {
 	if !o.log.Heard() || o.log.Term() > 0 {
 		return mail.ErrAlertMayBeLost
 	}
