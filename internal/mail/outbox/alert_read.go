@@ -81,7 +81,9 @@ func (o *Outbox) recipientState(now time.Duration, r *recipient) (outcome mail.O
 	case m == nil && r.verdict != 0 && !o.log.Fresh(a.closed):
 		return outcome, maillog.ErrUnsure
 	case m != nil && o.log.Reached(maillog.Durable, m.number):
-		if outcome, err = o.state(now, m); err != nil || outcome.State != mail.Pending || m.final != nil {
+		// The alert's end has not touched a letter that had its outcome by then.
+		untouched := m.final != nil && (a.ended.None() || m.final.Key.Less(o.log.Key(a.ended)))
+		if outcome, err = o.state(now, m); err != nil || outcome.State != mail.Pending || untouched {
 			return outcome, err
 		}
 	}

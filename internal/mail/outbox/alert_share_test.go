@@ -44,3 +44,17 @@ func TestAnUrgentAlertSharesNoOrdinaryLetterThatWaits(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACancelledAlertsSharedLetterIsNotPendingAgain(t *testing.T) {
+	s, right := corrected(t)
+	if err := s.startAlert(right); err != nil {
+		t.Fatal(err)
+	}
+	s.cancelAlert("wrong")
+	s.alertIs("wrong", "0 unsent, 0 pending, 0 delivered, 1 failed")
+	for _, friend := range s.Friends {
+		friend.Stalled = true
+	}
+	s.takeAll()
+	s.alertIs("wrong", "0 unsent, 0 pending, 0 delivered, 1 failed")
+}
