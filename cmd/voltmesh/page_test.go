@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -156,5 +157,25 @@ func TestConversationsOutliveAReaderAndACrash(t *testing.T) {
 		return err == nil && slices.EqualFunc(page.Entries, want, func(e client.Entry, want string) bool {
 			return string(e.Kind)+" "+string(e.Body)+string(e.State) == want
 		})
+	})
+}
+
+func TestWhatWasSentFromThePageOutlivesTheDisk(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	home, clinic := members[0], members[1]
+	check(t, home.api.KeepConversations(t.Context(), true))
+	for _, to := range []string{"removed", clinic.name} {
+		_, err := home.api.Say(t.Context(), to, bytes.Repeat([]byte(to[:1]), 64<<10), client.SendOptions{})
+		check(t, err)
+	}
+	check(t, home.api.RemoveConversation(t.Context(), "removed"))
+	home.kill()
+	check(t, os.RemoveAll(filepath.Join(home.dir, folder.DataDir)))
+	home.start()
+	eventually(t, "the conversation", func() bool {
+		home.api.KeepConversations(t.Context(), true)
+		page, err := home.api.Conversations(t.Context(), "", 0)
+		return err == nil && len(page.Entries) == 2 && page.Entries[0].With == clinic.name && len(page.Entries[0].Body) == 64<<10 && page.Entries[1].State == client.Delivered
 	})
 }

@@ -45,6 +45,11 @@ type Mailbox interface {
 	IDOf(mail.Offer) (string, error)
 	Inbox(after string, limit int) ([]mail.Message, string, error)
 
+	// Notes are kept with the mail, and have its copies. ChangeNotes waits for those.
+	NoteKeys() ([]mail.NoteKey, error)
+	Notes(keys []mail.NoteKey) ([]mail.Note, error)
+	ChangeNotes(drop []mail.NoteKey, add []mail.Note) error
+
 	// InboxGrowth and OutcomeGrowth return a channel that is closed when there may next be more to read.
 	InboxGrowth() <-chan struct{}
 	OutcomeGrowth() <-chan struct{}
@@ -62,24 +67,27 @@ type Book struct {
 	offering sync.RWMutex // held for reading while the mailbox has an offer, and guards the next
 	unsaid   []messageKey // the latest offers that were cancelled before the node had them
 
+	noting sync.Mutex // held while notes are changed, and through an erasure; it is taken before the next
+
 	mu      sync.Mutex // guards the rest, and the file
 	kept    bool
 	edition string // new whenever an offset may have changed its meaning
 	grown   chan struct{}
 	contents
 	previews   previews
-	unsaved    []line // marks of reading that a full disk has not taken yet
-	atEnd      bool   // the copying has reached the inbox's end since the cursor last went back
-	erasedTo   string // copying never begins before this cursor
-	trouble    error  // why the latest write failed
-	unreadable error  // why the contents are not known
+	unsaved    []line                // marks of reading that a full disk has not taken yet
+	cut        map[mail.NoteKey]bool // notes whose lines were dropped on purpose
+	atEnd      bool                  // the copying has reached the inbox's end since the cursor last went back
+	erasedTo   string                // copying never begins before this cursor
+	trouble    error                 // why the latest write failed
+	unreadable error                 // why the contents are not known
 }
 
 // Open returns the book in a node's data folder. One that cannot be read does not stop the node: Read says why.
 func Open(dir string, mailbox Mailbox) *Book {
 	b := &Book{
 		mailbox: mailbox, file: file(filepath.Join(dir, fileName)), erasedFile: filepath.Join(dir, erasedFileName),
-		most: shareOf(store.DiskSize(dir)), grown: make(chan struct{}),
+		most: shareOf(store.DiskSize(dir)), grown: make(chan struct{}), cut: map[mail.NoteKey]bool{},
 	}
 	b.mend()
 	return b
@@ -163,10 +171,14 @@ func (b *Book) Say(offer mail.Offer) (accepted mail.Accepted, err error) {
 		return accepted, &mail.Busy{Cause: fmt.Sprintf("%d messages from the page are still waiting", open), RetryAfter: 10 * time.Second}
 	}
 	accepted, err = b.offer(offer)
-	if err == nil && b.enter(sent(accepted.ID, offer)...) != nil {
-		err = context.Canceled
+	if err != nil {
+		return accepted, err
 	}
-	return accepted, err
+	if b.enter(sent(accepted.ID, offer)...) != nil {
+		return accepted, context.Canceled
+	}
+	b.stepNotes() // the message goes without its note, which Follow makes once it can
+	return accepted, nil
 }
 
 // sent also tells the message that this one replaces, if its key names one. That word then outlasts this conversation.

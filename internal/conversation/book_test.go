@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -24,6 +23,8 @@ import (
 type fake struct {
 	inbox    []mail.Message
 	outcomes map[string]mail.Outcome
+	notes    []mail.Note
+	noteErr  error
 	err      error
 	looks    int
 	grown    chan struct{}
@@ -285,7 +286,7 @@ func TestOpenMessagesAreBounded(t *testing.T) {
 	b, _ := newBook(t)
 	check(t, b.Begin())
 	for i := range maxOpen - 1 {
-		b.note(line{Entry: client.Entry{Kind: client.EntrySent, ID: fmt.Sprint(i)}})
+		check(t, b.enter(line{Entry: client.Entry{Kind: client.EntrySent, ID: fmt.Sprint(i)}}))
 	}
 	check(t, say(b, "last"))
 	if _, busy := errors.AsType[*mail.Busy](say(b, "too many")); !busy {
@@ -361,15 +362,6 @@ func TestTheBookKeepsToItsShareOfASmallDisk(t *testing.T) {
 	if page, _ := b.Read(""); page.Unread != 0 || page.InboxCursor != "400" {
 		t.Errorf("%d are unread, and the cursor is %s", page.Unread, page.InboxCursor)
 	}
-}
-
-func TestConversationsOutliveTheirDisk(t *testing.T) {
-	knownissue.Expect(t, "A lost disk takes the page's conversations")
-	b, f := newBook(t)
-	check(t, errors.Join(b.Begin(), say(b, "come at noon")))
-	b = Open(t.TempDir(), f) // the mailbox has caught up from its friends
-	check(t, errors.Join(b.Begin(), b.copyInbox(), b.copyOutcomes()))
-	expect(t, b, "sent come at noon")
 }
 
 func TestBeginningKeepsAFileThatHasTurnedUp(t *testing.T) {

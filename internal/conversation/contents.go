@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // contents are what the book knows of its file.
@@ -28,6 +29,8 @@ type contents struct {
 	searched    string              // how far the inbox has been searched for those
 	removed     map[messageKey]bool
 	passed      string
+	own         []ownLine // oldest first
+	isOwn       map[mail.NoteKey]bool
 	damaged     bool
 	synced      bool // what an earlier process wrote is known to be on disk
 }
@@ -42,7 +45,7 @@ func keyOf(with, id string) messageKey {
 
 func (b *Book) reset(kept bool) {
 	b.kept, b.edition, b.trouble, b.unreadable = kept, rand.Text(), nil, nil
-	b.contents = contents{open: map[string]client.Reason{}, waiting: map[string]int64{}, received: map[messageKey]bool{}, unread: map[messageKey]int32{}, lost: map[messageKey]bool{}, removed: map[messageKey]bool{}}
+	b.contents = contents{open: map[string]client.Reason{}, waiting: map[string]int64{}, received: map[messageKey]bool{}, unread: map[messageKey]int32{}, lost: map[messageKey]bool{}, removed: map[messageKey]bool{}, isOwn: map[mail.NoteKey]bool{}}
 	b.grew()
 }
 
@@ -114,8 +117,8 @@ func (b *Book) mend() {
 
 // rewrite leaves out notes and unwanted lines, and the oldest lines up to so many bytes, whose place a gap takes. It
 // keeps every unread message, and cuts no pending one. At each end of the file it lists the received messages that stay, so that after damage
-// the book can tell what it has lost from what it has let go.
-func (b *Book) rewrite(excess int64, unwanted func(line) bool) error {
+// the book can tell what it has lost from what it has let go. It puts back the lost lines that it is given.
+func (b *Book) rewrite(excess int64, unwanted func(line) bool, lost ...line) error {
 	sift := func(visit func(l line, stays bool)) error {
 		drop := excess
 		return b.file.scan(0, func(l line) bool {
@@ -134,6 +137,9 @@ func (b *Book) rewrite(excess int64, unwanted func(line) bool) error {
 		list.Passed, list.Removed = b.passed, slices.Collect(maps.Keys(b.removed))
 	}
 	err := sift(func(l line, stays bool) {
+		if key, own := l.noteKey(); own && !stays {
+			b.cut[key] = true
+		}
 		if key := keyOf(l.With, l.ID); !stays && l.Kind == client.EntryReceived {
 			if delete(holds, key); !b.atEnd && unwanted(l) {
 				list.Removed = append(list.Removed, key)
@@ -149,9 +155,11 @@ func (b *Book) rewrite(excess int64, unwanted func(line) bool) error {
 			put(gap)
 		}
 		defer put(list)
+		merge, finish := merger(put, lost)
+		defer finish()
 		return sift(func(l line, stays bool) {
 			if stays {
-				put(line{Entry: l.Entry, Shown: l.Kind == client.EntryReceived && !b.isUnread(l)})
+				merge(line{Entry: l.Entry, Shown: l.Kind == client.EntryReceived && !b.isUnread(l)})
 			}
 		})
 	})
@@ -169,6 +177,9 @@ func (b *Book) isUnread(l line) bool {
 
 // note takes account of a line that is on disk.
 func (b *Book) note(l line) {
+	if key, own := l.noteKey(); own && !b.isOwn[key] {
+		b.own, b.isOwn[key] = append(b.own, ownLine{key, b.size, l.size}), true
+	}
 	if b.size += l.size; l.Copied != "" {
 		b.inbox = l.Copied
 	}

@@ -15,6 +15,11 @@ const erasedFileName = "conversations.erased"
 
 // Erase removes the conversations, and stops keeping them. It leaves the mailbox as it is, and copies none of them again.
 func (b *Book) Erase() error {
+	b.noting.Lock()
+	defer b.noting.Unlock()
+	if err := b.dropNotes(); err != nil {
+		return err
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.erase()
@@ -43,6 +48,11 @@ func (b *Book) erase() error {
 
 // EraseRead erases all but the unread messages, and goes on keeping conversations.
 func (b *Book) EraseRead() error {
+	b.noting.Lock()
+	defer b.noting.Unlock()
+	if err := b.dropNotes(); err != nil {
+		return err
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.ready(); err != nil || !b.kept {
@@ -57,11 +67,49 @@ func (b *Book) EraseRead() error {
 
 // Remove cancels what is pending in one conversation, and erases all of it but the unread messages, and those that are sent meanwhile.
 func (b *Book) Remove(with string) error {
-	var pending []string
-	sent := map[string]bool{}
+	sent, pending, err := b.sentTo(with)
+	if errors.Is(err, ErrNotKept) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, id := range pending {
+		if _, err := b.Cancel(id); err != nil && !errors.Is(err, mail.ErrNoSuchID) {
+			return err
+		}
+	}
+	var notes []mail.NoteKey
+	for id := range sent {
+		for _, kind := range ownKinds {
+			notes = append(notes, noteKeyOf(kind, id))
+		}
+	}
+	b.noting.Lock()
+	defer b.noting.Unlock()
+	if err := b.mailbox.ChangeNotes(notes, nil); err != nil {
+		return err
+	}
 	b.mu.Lock()
-	unready := b.ready()
-	kept := b.kept
+	defer b.mu.Unlock()
+	if err := b.ready(); err != nil || !b.kept {
+		return diskError(err)
+	}
+	return diskError(b.rewrite(0, func(l line) bool {
+		return l.With == with && (l.Kind != client.EntrySent || sent[l.ID]) || l.With == "" && sent[l.ID]
+	}))
+}
+
+// sentTo returns the ids of the messages to one name, also of those that only had a note.
+func (b *Book) sentTo(with string) (sent map[string]bool, pending []string, _ error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.ready(); err != nil || !b.kept {
+		return nil, nil, cmp.Or(diskError(err), ErrNotKept)
+	}
+	if _, err := b.restore(true); err != nil {
+		return nil, nil, err
+	}
+	sent = map[string]bool{}
 	err := b.file.scan(0, func(l line) bool {
 		if l.Kind != client.EntrySent || l.With != with {
 			return true
@@ -72,24 +120,5 @@ func (b *Book) Remove(with string) error {
 		}
 		return true
 	})
-	b.mu.Unlock()
-	if !kept {
-		return nil
-	}
-	if err := cmp.Or(unready, err); err != nil {
-		return diskError(err)
-	}
-	for _, id := range pending {
-		if _, err := b.Cancel(id); err != nil && !errors.Is(err, mail.ErrNoSuchID) {
-			return err
-		}
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if err := b.ready(); err != nil || !b.kept {
-		return diskError(err)
-	}
-	return diskError(b.rewrite(0, func(l line) bool {
-		return l.With == with && (l.Kind != client.EntrySent || sent[l.ID]) || l.With == "" && sent[l.ID]
-	}))
+	return sent, pending, diskError(err)
 }

@@ -18,6 +18,7 @@ const (
 
 // Follow enters arrivals and outcomes until ctx ends. It sleeps while there are none, or no conversations are kept.
 func (b *Book) Follow(ctx context.Context) {
+	go b.followNotes(ctx) // apart, as it waits for friends
 	for ctx.Err() == nil {
 		var arrived, settled <-chan struct{}
 		var again <-chan time.Time

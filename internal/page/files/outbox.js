@@ -1,4 +1,4 @@
-// What the node has sent that is not settled, and why. It outlasts a lost disk, which the conversations do not.
+// What the node has sent that is not settled, and why.
 
 /** @import { Waiting } from "../types.js" */
 import { call, cancel, cancelSeconds } from "./api.js";

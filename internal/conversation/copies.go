@@ -1,0 +1,212 @@
+package conversation
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// Friends hold the inbox, but not the file. So the lines that tell what was sent, and how that ended, are also kept as the
+// mailbox's notes. A line is written before its note, and is erased after it. So a note with no line shows that the file
+// has lost one.
+
+const (
+	// The notes are of the newest lines, up to this part of the history's limit.
+	notesShare = 8
+	// notesStep is the bytes of notes that wait for their copies at once, so that mail waits behind no more.
+	notesStep = 2 << 10
+	roomPause = 20 * time.Second
+)
+
+// An ownLine is one that has a note, or may have one.
+type ownLine struct {
+	key          mail.NoteKey
+	offset, size int64
+}
+
+var ownKinds = []client.EntryKind{client.EntrySent, client.EntryOutcome, client.EntryCancel, client.EntryAgain}
+
+func noteKeyOf(kind client.EntryKind, id string) mail.NoteKey {
+	return mail.NoteKey(keyOf(string(kind), id))
+}
+
+// noteKey is false for a line that the mailbox can give again.
+func (l line) noteKey() (_ mail.NoteKey, own bool) {
+	if !slices.Contains(ownKinds, l.Kind) || l.State == client.Pending || l.Reason == client.Unconfirmed {
+		return 0, false
+	}
+	return noteKeyOf(l.Kind, l.ID), true
+}
+
+// asNote has the body as it is, behind the other fields.
+func (l line) asNote() mail.Note {
+	key, _ := l.noteKey()
+	fields := line{Entry: l.Entry}
+	fields.Body = nil
+	return mail.Note{Key: key, Data: append(fields.encode(), l.Body...)}
+}
+
+func lineOf(note mail.Note) (l line, ok bool) {
+	fields, body, _ := bytes.Cut(note.Data, []byte("\n"))
+	err := json.Unmarshal(fields, &l.Entry)
+	l.Body = body
+	key, own := l.noteKey()
+	return l, err == nil && own && key == note.Key
+}
+
+// followNotes keeps the notes up to date until ctx ends.
+func (b *Book) followNotes(ctx context.Context) {
+	for ctx.Err() == nil {
+		grown, opened := b.Growth(), b.mailbox.OutcomeGrowth()
+		more, err := b.stepNotes()
+		if more && err == nil {
+			continue
+		}
+		pause := retryPause
+		switch {
+		case errors.Is(err, mail.ErrDiskFull):
+			pause = roomPause
+		case errors.Is(err, ErrNotKept):
+			opened = nil
+			fallthrough
+		case err == nil:
+			select {
+			case <-ctx.Done():
+			case <-grown:
+			case <-opened:
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+// stepNotes brings back the lines that the file has lost, and goes one step towards a note for each of the newest.
+func (b *Book) stepNotes() (more bool, _ error) {
+	b.noting.Lock()
+	defer b.noting.Unlock()
+	drop, add, err := b.planNotes()
+	if err != nil || len(drop)+len(add) == 0 {
+		return false, err
+	}
+	return true, b.mailbox.ChangeNotes(drop, add)
+}
+
+var errCopying = errors.New("the inbox is still being copied")
+
+func (b *Book) planNotes() (drop []mail.NoteKey, add []mail.Note, _ error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.ready(); err != nil || !b.kept {
+		return nil, nil, cmp.Or(err, ErrNotKept)
+	}
+	noted, err := b.restore(b.atEnd || b.full())
+	if err != nil {
+		return nil, nil, err
+	}
+	first := len(b.own)
+	for room := b.most / notesShare; first > 0 && room > 0; room -= b.own[first].size {
+		first--
+	}
+	size := 0
+	for _, own := range b.own[first:] {
+		if !noted[own.key] && size < notesStep {
+			note, err := b.noteOf(own)
+			if err != nil {
+				return nil, nil, err
+			}
+			add, size = append(add, note), size+len(note.Data)
+		}
+		delete(noted, own.key)
+	}
+	return slices.Collect(maps.Keys(noted)), add, nil
+}
+
+func (b *Book) noteOf(own ownLine) (note mail.Note, _ error) {
+	err := b.file.scan(own.offset, func(l line) bool { note = l.asNote(); return false })
+	if err == nil && note.Key != own.key {
+		b.mend()
+		err = fmt.Errorf("the conversations have changed at byte %d", own.offset)
+	}
+	return note, err
+}
+
+// restore gives the file the lines of the notes that it lacks, and returns the keys of all. Until it is time for that it
+// fails instead, since the lines take their places among the received ones.
+func (b *Book) restore(now bool) (noted map[mail.NoteKey]bool, _ error) {
+	keys, err := b.mailbox.NoteKeys()
+	if err != nil {
+		return nil, err
+	}
+	noted = make(map[mail.NoteKey]bool, len(keys))
+	for _, key := range keys {
+		noted[key] = true
+	}
+	maps.DeleteFunc(b.cut, func(key mail.NoteKey, _ bool) bool { return !noted[key] })
+	keys = slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return b.isOwn[key] || b.cut[key] })
+	if len(keys) == 0 {
+		return noted, nil
+	} else if !now {
+		return nil, errCopying
+	}
+	notes, err := b.mailbox.Notes(keys)
+	if err == nil && len(notes) < len(keys) {
+		err = errors.New("the mailbox cannot read what was sent")
+	}
+	if err != nil {
+		return nil, err
+	}
+	var lost []line
+	for _, note := range notes {
+		if l, ok := lineOf(note); ok {
+			lost = append(lost, l)
+		} else {
+			b.cut[note.Key] = true
+		}
+	}
+	b.trouble = b.rewrite(0, func(line) bool { return false }, lost...)
+	return noted, diskError(b.trouble)
+}
+
+// merger returns a put that also puts lost lines, and a function for the end. A sent message goes before the first that
+// is newer. What is said of it comes last.
+func merger(put func(line), lost []line) (_ func(line), finish func()) {
+	sent := slices.DeleteFunc(slices.Clone(lost), func(l line) bool { return l.Kind != client.EntrySent })
+	slices.SortStableFunc(sent, func(a, b line) int { return a.At.Compare(b.At) })
+	merge := func(l line) {
+		for ; len(sent) > 0 && l.At.After(sent[0].At); sent = sent[1:] {
+			put(sent[0])
+		}
+		put(l)
+	}
+	return merge, func() {
+		for _, l := range sent {
+			put(l)
+		}
+		for _, l := range lost {
+			if l.Kind != client.EntrySent {
+				put(l)
+			}
+		}
+	}
+}
+
+// dropNotes comes before an erasure of all that was sent.
+func (b *Book) dropNotes() error {
+	keys, err := b.mailbox.NoteKeys()
+	if err != nil {
+		return err
+	}
+	return b.mailbox.ChangeNotes(keys, nil)
+}

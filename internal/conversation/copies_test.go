@@ -1,0 +1,154 @@
+package conversation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+func (f *fake) NoteKeys() (keys []mail.NoteKey, _ error) {
+	for _, note := range f.notes {
+		keys = append(keys, note.Key)
+	}
+	return keys, f.noteErr
+}
+
+func (f *fake) Notes(keys []mail.NoteKey) ([]mail.Note, error) {
+	return slices.DeleteFunc(slices.Clone(f.notes), func(n mail.Note) bool { return !slices.Contains(keys, n.Key) }), f.noteErr
+}
+
+func (f *fake) ChangeNotes(drop []mail.NoteKey, add []mail.Note) error {
+	if f.noteErr == nil {
+		f.notes = append(slices.DeleteFunc(f.notes, func(n mail.Note) bool { return slices.Contains(drop, n.Key) }), add...)
+	}
+	return f.noteErr
+}
+
+// catchUp does what Follow would.
+func catchUp(t *testing.T, b *Book) {
+	t.Helper()
+	check(t, errors.Join(b.copyInbox(), b.copyOutcomes()))
+	for more := true; more; {
+		var err error
+		more, err = b.stepNotes()
+		check(t, err)
+	}
+}
+
+// onANewDisk is a book whose mailbox has caught up from its friends.
+func onANewDisk(t *testing.T, f *fake) *Book {
+	b := Open(t.TempDir(), f)
+	check(t, b.Begin())
+	catchUp(t, b)
+	return b
+}
+
+func TestConversationsOutliveTheirDisk(t *testing.T) {
+	b, f := newBook(t)
+	check(t, errors.Join(b.Begin(), say(b, "come at noon")))
+	expect(t, onANewDisk(t, f), "sent come at noon")
+}
+
+func TestSentMessagesComeBackInTheirPlaces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, f := newBook(t)
+		check(t, errors.Join(b.Begin(), say(b, "first")))
+		time.Sleep(time.Hour)
+		check(t, say(b, "third"))
+		_, err := b.Cancel("third")
+		check(t, err)
+		catchUp(t, b)
+		f.inbox = []mail.Message{{ID: "0", From: "b", Body: []byte("second"), Age: time.Minute}}
+		delete(f.outcomes, "third") // it has been forgotten since
+
+		b = Open(t.TempDir(), f)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go b.Follow(ctx)
+		f.do(func() { check(t, b.Begin()) })
+		expect(t, b, "sent first", "received second", "sent third", "cancel", "outcome failed expired")
+	})
+}
+
+func TestASentMessageComesBackAfterDamage(t *testing.T) {
+	b, _ := newBook(t)
+	check(t, errors.Join(b.Begin(), say(b, "first"), say(b, "second")))
+	text, err := os.ReadFile(string(b.file))
+	check(t, errors.Join(err, os.WriteFile(string(b.file), bytes.Replace(text, []byte("second"), []byte("sec0nd"), 1), 0o600)))
+	b = b.reopen()
+	catchUp(t, b)
+	expect(t, b, "sent first", "gap", "sent second")
+}
+
+func TestWhatWasErasedStaysErasedOnANewDisk(t *testing.T) {
+	for name, erase := range map[string]func(*Book) error{
+		"all": (*Book).Erase, "what is read": (*Book).EraseRead, "one": func(b *Book) error { return b.Remove("b") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, f := newBook(t)
+			check(t, errors.Join(b.Begin(), say(b, "secret")))
+			f.noteErr = mail.ErrCatchingUp
+			if err := erase(b); !errors.Is(err, mail.ErrCatchingUp) {
+				t.Errorf("an erasure that leaves the note gets %v", err)
+			}
+			f.noteErr = nil
+			b = Open(t.TempDir(), f) // the erasure comes before the line is back
+			check(t, errors.Join(b.Begin(), erase(b)))
+			expect(t, onANewDisk(t, f))
+		})
+	}
+}
+
+func TestNotesAreOfTheNewestAndBringBackNoOldHistory(t *testing.T) {
+	b, f := newBook(t)
+	b.most = 64 << 10
+	check(t, b.Begin())
+	for i := range 20 {
+		check(t, say(b, fmt.Sprint(i, strings.Repeat(".", 200))))
+		f.outcomes[fmt.Sprint(i, strings.Repeat(".", 200))] = mail.Outcome{State: mail.Delivered}
+		catchUp(t, b)
+	}
+	kept := readAll(t, onANewDisk(t, &fake{notes: slices.Clone(f.notes)}))
+	if len(kept) > 20 || !bytes.Contains(f.notes[len(f.notes)-2].Data, []byte("19...")) {
+		t.Errorf("%d of 40 entries have notes, and the last message's is %q", len(kept), f.notes[len(f.notes)-2].Data)
+	}
+	for i := range 100 {
+		f.arrive(strings.Repeat(".", 1000))
+		check(t, errors.Join(b.copyInbox(), b.MarkRead("b", []string{fmt.Sprint(i)})))
+	}
+	if catchUp(t, b); len(f.notes)+len(b.own) > 0 {
+		t.Errorf("%d notes and %d lines are left of history that was dropped", len(f.notes), len(b.own))
+	}
+}
+
+func FuzzNote(f *testing.F) {
+	note := sent("id", mail.Offer{To: "b", Body: []byte("two\nlines")})[0].asNote()
+	f.Add(uint64(note.Key), note.Data)
+	f.Fuzz(func(t *testing.T, key uint64, data []byte) {
+		if l, ok := lineOf(mail.Note{Key: mail.NoteKey(key), Data: data}); ok {
+			if again, ok := lineOf(l.asNote()); !ok || !bytes.Equal(again.Body, l.Body) {
+				t.Errorf("%+v comes back as %+v", l, again)
+			}
+		}
+	})
+}
+
+func TestAFreedMessageOutlivesItsDisk(t *testing.T) {
+	knownissue.Expect(t, "A lost disk takes the page's messages that were freed from the inbox")
+	b, f := newBook(t)
+	f.arrive("come at noon")
+	check(t, b.Begin())
+	catchUp(t, b)
+	f.inbox = nil
+	expect(t, onANewDisk(t, f), "received come at noon")
+}

@@ -1,0 +1,115 @@
+package annex
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/logtest"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+type world struct {
+	*logtest.World
+	a *Annex
+}
+
+type user struct{ *Annex }
+
+func (u user) Open(time.Duration) { u.Annex.Open() }
+
+func (u user) Advance(time.Duration) time.Duration {
+	u.Annex.Advance()
+	return wire.Never
+}
+
+func newWorld() *world {
+	w := &world{}
+	w.World = logtest.New(func(lw *logtest.World) logtest.User { w.a = New(lw.Log); return user{w.a} })
+	return w
+}
+
+func (w *world) change(drop []mail.NoteKey, add ...mail.Note) error {
+	err := errors.New("no answer")
+	w.a.Change(w.Now, drop, add, func(answer error) { err = answer })
+	w.Wait(time.Second)
+	return err
+}
+
+func TestNotesLastThroughTrimsRestartsAndLostDisks(t *testing.T) {
+	for seed := range uint64(10) {
+		w, dice, want := newWorld(), rand.New(rand.NewPCG(seed, 0)), map[mail.NoteKey][]byte{}
+		for step := range 300 {
+			var err error
+			switch key, n := mail.NoteKey(dice.IntN(20)), dice.IntN(20); {
+			case n == 0:
+				w.Boot(&disk.Memory{}, disk.Origin{})
+			case n == 1:
+				w.Boot(w.Own.Memory, disk.Origin{})
+			case n < 10:
+				delete(want, key)
+				err = w.change([]mail.NoteKey{key})
+			default:
+				want[key] = bytes.Repeat([]byte{byte(step)}, dice.IntN(8000))
+				err = w.change(nil, mail.Note{Key: key, Data: want[key]})
+			}
+			notes := w.a.Read(w.a.Keys())
+			if err != nil || !w.Log.Open() || len(notes) != len(want) {
+				t.Fatalf("seed %d, step %d: it has %d notes of %d: %v", seed, step, len(notes), len(want), err)
+			}
+			for _, note := range notes {
+				if data, has := want[note.Key]; !has || !bytes.Equal(note.Data, data) {
+					t.Fatalf("seed %d, step %d: note %d is wrong", seed, step, note.Key)
+				}
+			}
+		}
+	}
+}
+
+func TestNotesLeaveTheRoomToMail(t *testing.T) {
+	const size = 8 << 20
+	for name, shrink := range map[string]func(*world){
+		"its own disk": func(w *world) { w.Own.SetFree(size) },
+		"its friends' disks": func(w *world) {
+			for _, friend := range w.Friends {
+				friend.SetFree(size)
+			}
+		},
+	} {
+		w := newWorld()
+		shrink(w)
+		w.Boot(w.Own.Memory, disk.Origin{}) // so that it asks each friend for its room
+		var err error
+		for key := mail.NoteKey(0); err == nil; key++ {
+			err = w.change(nil, mail.Note{Key: key, Data: make([]byte, 10_000)})
+		}
+		if live := w.a.Live(); !errors.Is(err, mail.ErrDiskFull) || live == 0 || live > size/roomShare {
+			t.Errorf("they take %d bytes of %s: %v", live, name, err)
+		}
+		if err := w.change(w.a.Keys()); err != nil || w.a.Live() != 0 {
+			t.Errorf("%d bytes of %s cannot be dropped: %v", w.a.Live(), name, err)
+		}
+	}
+}
+
+func FuzzRecord(f *testing.F) {
+	f.Add([]byte{kindNote, 0, 0, 0, 0, 0, 0, 0, 1, 'x'})
+	f.Add([]byte{kindDropped, 0, 0, 0, 0, 0, 0, 0, 1})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if len(data) == 0 || data[0] < maillog.FirstKind || len(data) > mail.MaxBody {
+			return
+		}
+		w := newWorld()
+		w.Log.Append(w.Now, data)
+		w.Wait(time.Second)
+		w.Boot(w.Own.Memory, disk.Origin{})
+		if keys := w.a.Keys(); len(w.a.Read(keys)) != len(keys) {
+			t.Error("a note that it lists cannot be read")
+		}
+	})
+}

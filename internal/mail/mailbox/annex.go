@@ -1,0 +1,32 @@
+package mailbox
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// NoteKeys returns the keys of all notes in the annex.
+func (b *Box) NoteKeys(now time.Duration) ([]mail.NoteKey, error) {
+	if b.annex == nil {
+		return nil, b.log.Closed(now)
+	}
+	return b.annex.Keys(), nil
+}
+
+// Notes returns those with these keys, oldest first.
+func (b *Box) Notes(now time.Duration, keys []mail.NoteKey) ([]mail.Note, error) {
+	if b.wake(); b.annex == nil {
+		return nil, b.log.Closed(now)
+	}
+	return b.annex.Read(keys), nil
+}
+
+// ChangeNotes drops some and adds others. It calls done exactly once, perhaps before it returns.
+func (b *Box) ChangeNotes(now time.Duration, drop []mail.NoteKey, add []mail.Note, done func(error)) {
+	if b.wake(); b.annex == nil {
+		done(b.log.Closed(now))
+	} else {
+		b.annex.Change(now, drop, add, done)
+	}
+}
