@@ -18,9 +18,12 @@ since a friend takes no batch above the term that it holds. So these batches are
 
 **Tests.** `TestABatchOutlivesTheRecordOfItsTerm` failed before. So did four seeds that are now in `TestSeedsOfEachAimThatOnceFailed`. 82006274, and 87000843 of `--aim all`, pass too.
 
+Seed 72000551 of `--aim network`, at ce7efb4, had the same cause. An outcome outlived damage to a node and its only friend, was dropped with its term, and was listed again when the offer was repeated.
+`TestAnOutcomeThatOutlivesDamageIsListedOnce` plays that with 200 sets of damage. Two fail just before this fix, and none with it.
+
 **Left.** Six of the 5,000 seeds from 82002000 of `--aim mail` fail, with and without the fix. None is a loss. `TestSeedsThatAreKnownToFail` has three of them.
 
 - 82005163 and 82004600: a node and its only friend are wiped, a later letter is read, and the friend's old disk brings back an earlier one. When the later one is shown, no disk in reach tells this history from one with no earlier letter.
   When the earlier one turns up, it is either shown late or dropped though `delivered`. A loss harms more, so it is shown. 82006379 is out of order too, and was not traced.
-- 82006721: after the same losses and old disk, a waiting letter is `unknown`. 82005121: a reader gets mail again after its node and that node's only friend have lost disks together twice. No fix was tried for either.
+- 82006721: after the same losses and old disk, a waiting letter is `unknown`. 82005121: a reader gets mail again after its node and that node's only friend have lost disks together twice. Both are fixed: see [an-old-era-casts-doubt.md](an-old-era-casts-doubt.md) and [an-old-hole-repeats-mail.md](an-old-hole-repeats-mail.md).
 - 82003682 is an outcome that is 9 s late, and was not traced.

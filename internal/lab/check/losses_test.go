@@ -215,6 +215,13 @@ func TestUnknown(t *testing.T) {
 func TestKindsOfClient(t *testing.T) {
 	with := func(r run, kind scenario.Clients) letter { r.h.Clients = kind; return r.send(1, 0, 2) }
 	second := func(r *history.Read) { r.Reader = 1 }
+	erasedAlone := func(r run) letter {
+		r.outage(scenario.Cut, 0, 0, 40)
+		r.loseDisk(scenario.Wipe, 0, 20)
+		l := with(r, scenario.NoCursor)
+		r.h.Offers[0].Copies = 1
+		return l
+	}
 	runCases(t, map[string]func(run){
 		"ok: no cursor, and not acknowledged":     func(r run) { with(r, scenario.NoCursor).deliver(2).read(5).ack(5) },
 		"duplicated: no cursor, and acknowledged": func(r run) { with(r, scenario.NoCursor).deliver(2).ack(2).read(5) },
@@ -228,6 +235,10 @@ func TestKindsOfClient(t *testing.T) {
 			r.loseDisk(scenario.Wipe, 0, 3)
 			with(r, scenario.NoCursor).deliver(2).state(9, history.Forgotten)
 		},
+		"ok: an erased letter stays unknown when it turns up": func(r run) {
+			erasedAlone(r).state(50, history.Forgotten).state(60, history.Unknown)
+		},
+		"false_status: but not if nobody had asked for it": func(r run) { erasedAlone(r).state(60, history.Unknown) },
 		"false_status: delivered, then pending": func(r run) {
 			r.loseDisk(scenario.Wipe, 0, 3)
 			with(r, scenario.NoCursor).deliver(2).state(9, history.Pending)

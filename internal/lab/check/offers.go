@@ -28,6 +28,7 @@ type message struct {
 	answer   history.Answer
 	state    history.State
 	wavered  bool // it has been unconfirmed
+	disowned bool // its sender has said that it has no record of it, after the last copy was erased
 	recorded bool
 	unsure   bool // an attempt got no answer, so the node may have taken it at any time since
 	damaged  bool // it was read, but not intact at its destination

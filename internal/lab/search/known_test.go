@@ -41,15 +41,12 @@ func TestLargeLettersAreOnTime(t *testing.T) {
 }
 
 func TestSeedsThatAreKnownToFail(t *testing.T) {
-	const afterAllLost = "Mail can be out of order after a node and all its friends have lost disks"
 	for _, c := range []struct {
 		issue string
 		seed  uint64
 		aim   Aim
 	}{
-		{afterAllLost, 82005163, AtMail},
-		{afterAllLost, 82006721, AtMail},
-		{afterAllLost, 82005121, AtMail},
+		{"Mail can be out of order after a node and all its friends have lost disks", 82005163, AtMail},
 		{"A node on an old image answers from it until a friend is heard", 81000016, AtHistory},
 		{"A lost disk can make mail unknown if no friend had room", 83000076, AtDisks},
 		{"Mail across a slow or flooded link can be over 30 s late", 85000050, AtLinks},

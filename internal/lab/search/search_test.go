@@ -131,6 +131,9 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a letter outlives its term's damaged record":  NewTrial(82003036, AtMail),
 		"a lost term makes a new letter unknown":       NewTrial(82006231, AtMail),
 		"a lost term keeps a letter from settling":     NewTrial(84005018, AtLimits),
+		"a friend's old disk makes a letter unknown":   NewTrial(82006721, AtMail),
+		"an old hole makes a cursor repeat":            NewTrial(82005121, AtMail),
+		"a disowned letter turns up":                   NewTrial(73103922, AtAll),
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()

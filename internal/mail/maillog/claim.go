@@ -87,7 +87,16 @@ const holdingPlaces = 1 << 30
 func (l *Log) hearProof(now time.Duration, f *friend, m *keeper.Message) {
 	if _, err := l.openBatch(m); err == nil && l.news(f, m.Run.End()) {
 		l.believe(now, f, *f.claimedIn, l.lacks(m.Run.End()))
+		if l.phase == behind && !l.eraLacks(m.Run.End()) {
+			l.sign, l.state.sound = sign{soundLacks: l.eraLacks}, true
+		}
 	}
+}
+
+// eraLacks reports whether a mark shows that the present era has lost something. The end of an earlier one says nothing
+// against the node's disk.
+func (l *Log) eraLacks(m mark.Mark) bool {
+	return l.lacks(m) || m.Term >= l.Era() && l.state.term.unseen(m)
 }
 
 // believe is for a friend that has proved, in that life, that it holds what the log lacks. Once it has answered a boot, only

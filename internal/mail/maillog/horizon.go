@@ -40,6 +40,12 @@ func (h *horizon) missingSince(m mark.Mark) mark.Term {
 	return h.since
 }
 
+// holesOlderThan reports whether a term is known to have had every hole already.
+func (h *horizon) holesOlderThan(term mark.Term) bool {
+	younger := func(t tail) bool { return term < t.since }
+	return len(h.holes) == 0 || h.since != 0 && h.since <= term && !slices.ContainsFunc(h.younger, younger)
+}
+
 // strayEnd is a flag. A lower one was once written, and is skipped.
 const strayEnd = 2
 
@@ -158,7 +164,7 @@ func (l *Log) HasAllUpTo(key mark.Mark) bool {
 		return false
 	}
 	end := t.end(key.Term)
-	return key.Place <= end.place && end.vague == 0 && !end.stray && len(t.holes) == 0 &&
+	return key.Place <= end.place && end.vague == 0 && !end.stray && t.holesOlderThan(key.Term) &&
 		!slices.ContainsFunc(t.tails, func(t tail) bool { return t.Term == key.Term }) &&
 		!slices.ContainsFunc(t.forks, func(f Fork) bool { return f.term == key.Term })
 }

@@ -203,7 +203,7 @@ func (l *Log) FetchParcels(now time.Duration, cause string) {
 	l.sign = sign{soundLacks: l.lacks}
 }
 
-// firstRefill is what a catch-up for parcels alone knows of friends that have not had all of the log yet. They are a
+// firstRefill is what a catch-up with no sign knows of friends that have not had all of the log yet. They are a
 // doubt only if some friend shows that the log was not sound after all.
 type firstRefill struct {
 	unrefilled identity.Name
@@ -218,7 +218,8 @@ func (c *catchUp) asGoodAsWhole(f *friend, answer *keeper.Message) bool {
 	if !answer.Whole && !answer.Unused {
 		c.unrefilled = f.name
 	}
-	if c.refuted = c.refuted || c.sign.soundLacks(answer.Highest); c.refuted && c.unrefilled != "" {
+	lacked := func(h keeper.Holding) bool { return !keeper.IsParcel(h.Mark) && c.sign.soundLacks(h.End()) }
+	if c.refuted = c.refuted || c.sign.soundLacks(answer.Highest) || slices.ContainsFunc(answer.Held, lacked); c.refuted && c.unrefilled != "" {
 		c.doubts("%s never had a whole copy", c.unrefilled)
 	}
 	return answer.Whole || !c.refuted

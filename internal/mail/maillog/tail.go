@@ -86,7 +86,7 @@ func (e *evidence) keepTail(c *choice, all []*finding) {
 	if list != nil {
 		c.proposal.tails = append(c.proposal.tails, tail{Run: keys, in: c.proposal.id, unplaced: unplaced})
 	}
-	if !whole {
+	if !whole && newest.era <= tip.Term { // else a doubt since has already covered it
 		e.doubts("only a part is left of some mail that turned up late")
 	}
 }
