@@ -75,6 +75,7 @@ type Book struct {
 	grown   chan struct{}
 	contents
 	previews   previews
+	standIn    standIn
 	unsaved    []line                // marks of reading that a full disk has not taken yet
 	cut        map[mail.NoteKey]bool // notes whose lines were dropped on purpose
 	atEnd      bool                  // the copying has reached the inbox's end since the cursor last went back
@@ -83,7 +84,7 @@ type Book struct {
 	unreadable error                 // why the contents are not known
 }
 
-// Open returns the book in a node's data folder. One that cannot be read does not stop the node: Read says why.
+// Open returns the book whose file is in that folder. One that cannot be read does not stop the node: Read says why.
 func Open(dir string, mailbox Mailbox) *Book {
 	b := &Book{
 		mailbox: mailbox, file: file(filepath.Join(dir, fileName)), erasedFile: filepath.Join(dir, erasedFileName),
@@ -154,7 +155,9 @@ func (b *Book) begin() error {
 	if err := b.file.create(); err != nil {
 		return diskError(err)
 	}
-	b.reset(true)
+	if b.reset(true); !b.standIn.due {
+		b.resetStandIn()
+	}
 	return nil
 }
 

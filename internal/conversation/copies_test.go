@@ -152,3 +152,11 @@ func TestAFreedMessageOutlivesItsDisk(t *testing.T) {
 	f.inbox = nil
 	expect(t, onANewDisk(t, f), "received come at noon")
 }
+
+func TestAnErasedMessageInTheInboxStaysErasedOnANewDisk(t *testing.T) {
+	knownissue.Expect(t, "Erased conversations can come back after a lost or absent disk")
+	b, f := newBook(t)
+	f.arrive("secret")
+	check(t, errors.Join(b.Begin(), b.copyInbox(), b.MarkRead("b", []string{"0"}), b.EraseRead()))
+	expect(t, onANewDisk(t, f))
+}

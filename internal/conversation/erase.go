@@ -22,6 +22,7 @@ func (b *Book) Erase() error {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	defer b.resetStandIn()
 	return b.erase()
 }
 

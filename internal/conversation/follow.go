@@ -23,7 +23,7 @@ func (b *Book) Follow(ctx context.Context) {
 		var arrived, settled <-chan struct{}
 		var again <-chan time.Time
 		b.mu.Lock()
-		grown, kept := b.grown, b.kept
+		grown, kept := b.grown, b.kept || b.standIn.due
 		b.mu.Unlock()
 		if kept {
 			arrived, settled = b.mailbox.InboxGrowth(), b.mailbox.OutcomeGrowth()
@@ -62,6 +62,9 @@ func (b *Book) copySome() (more bool, _ error) {
 	defer b.mu.Unlock()
 	if err := b.ready(); err != nil {
 		return false, err
+	}
+	if b.standIn.due {
+		return true, b.absorb()
 	}
 	if len(b.lost) > 0 {
 		return true, b.copyLost()
