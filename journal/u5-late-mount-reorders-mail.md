@@ -19,9 +19,19 @@ friends have all that was saved, and whenever an empty disk is mounted in the ol
 
 **Tests.** `internal/node/mounts_test.go`, and `TestANodeWaitsForADiskThatAloneHasMailUntilThatIsGivenUp` on real processes. The three scripts needed the node to open without its disk. With that step left free they hold.
 
-**Still open.** The owner gives the disk up or moves `data/` by hand, and it comes back. The node has begun an era by then, so it takes an older letter to have left (`mayHaveLeft`).
-It would have to know that the disk is the latest of its term, and no older copy. `TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown` is expected to fail.
+**A disk that was given up, and comes back.** The node has begun an era by then, so it took each older letter to have left, and one that later mail had passed ended `unknown`.
+A first try counted any late letter with no note as unsent. But the disk may be an older copy, from before a note that only a mark stood in for, and a letter that had been read was then `expired`.
 
-**Tried, and taken out.** A letter that turns up late with no note counted as never having left. That test then passed. But the disk may be an older copy, from before a note that only a mark stood in for,
-and a letter that had been read was then `expired` (`TestAnOlderCopyThatTurnsUpLateMakesNoReadLetterExpired`). `unknown` harms less. The term that began the era could keep the friends' safe mark, if missing
-batches were its only doubt, and a late disk that reaches the mark could then be believed. That was not built. It would turn `unknown` into `expired`, and cannot mend the order, for the two histories above.
+So the term that begins an era keeps the friends' safe marks, if missing batches were its only doubt (`maillog/regain.go`). A disk of the term before that reaches them all has every note, and its late letters are believed.
+`TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown` failed before. That costs about 20 bytes in such a term. Each of three exceptions has a test that gave a false `expired` without it:
+
+| Not believed | Why | Test |
+|---|---|---|
+| A copy that misses a mark | The note may be in what it lacks. | `TestAnOlderCopyThatMissesTheSafeMarkMakesNoReadLetterExpired` |
+| A letter before anything that was trimmed meanwhile | A trim drops a note whose letter is missing. | `TestADiskThatComesBackMakesNoLetterExpiredThatLeft` |
+| Any, if friends held a departure | The node ends a departure whose letters are missing. | the same |
+
+Nor is a letter of which the node had a record meanwhile, as it may have sent that with no note.
+
+**Still open.** Those letters end `unknown` if later ones have passed them. And a reader that went on without the disk gets older mail after newer, by the two histories above. To drop that mail would lose it.
+`TestADiskThatComesBackKeepsTheOrderForAReaderThatWentOnWithoutIt` is expected to fail.

@@ -148,7 +148,7 @@ func TestALateMountKeepsTheOrderOfMailThatNobodyHasRead(t *testing.T) {
 }
 
 func TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown(t *testing.T) {
-	knownissue.Expect(t, "A data disk that comes back after the node has run without it can give wrong answers")
+	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
 	w.onlyShortLettersFit("home", "h1")
 	w.Kill("clinic")
@@ -159,6 +159,84 @@ func TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown(t *testing.T) {
 	})
 	if state := w.state(large[0]); state != "delivered" && state != "expired" {
 		t.Errorf("a letter that never left is %s", state)
+	}
+}
+
+// passedAndForgotten has the clinic take later letters, so that it forgets its verdicts on earlier ones.
+func (w *towns) passedAndForgotten() {
+	w.Start("clinic")
+	w.opens("home")
+	for _, label := range []string{"later", "last"} {
+		w.become(resumption, "delivered", w.write(0, label)...)
+	}
+}
+
+func TestALetterThatCameBackUnsentStaysSoThroughRestartsAndCatchUps(t *testing.T) {
+	t.Parallel()
+	for name, next := range map[string]func(w *towns){
+		"a restart":  func(w *towns) { w.restart("home") },
+		"a catch-up": func(w *towns) { w.lose("home", w.Snapshot, w.Rollback) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := twoTowns(t, 1, 1, 10_000)
+			w.onlyShortLettersFit("home", "h1")
+			w.Kill("clinic")
+			ids := w.write(mail.MaxBody, "m1")
+			w.mountLate("home", func() { w.passedAndForgotten(); w.Kill("clinic") })
+			next(w)
+			w.Start("clinic")
+			w.become(resumption, "expired", ids...)
+		})
+	}
+}
+
+// In each case the disk that comes back has the letter and all that friends knew to be safe, and no note that it left.
+func TestADiskThatComesBackMakesNoLetterExpiredThatLeft(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ before, meanwhile func(w *towns) }{
+		"its note is trimmed meanwhile": {func(*towns) {}, func(w *towns) {
+			w.Disk("h1").SetFree(1 << 30)
+			for range 40 {
+				w.become(resumption, "delivered", w.write(mail.MaxBody, "bulk")...)
+			}
+		}},
+		"it left on a departure": {func(w *towns) { w.SetDiskFailing("home", true) }, func(*towns) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := twoTowns(t, 1, 1, 1_000_000)
+			w.IgnoreOutcomes("home")
+			w.onlyShortLettersFit("home", "h1")
+			w.Kill("clinic")
+			ids := w.write(mail.MaxBody, "m1")
+			w.Run(resumption)
+			c.before(w)
+			w.Start("clinic")
+			w.within(resumption, "it to arrive", func() bool { return w.unread() == 1 })
+			w.Kill("home")
+			w.SetDiskFailing("home", false)
+			w.reads(resumption, "m1")
+			w.Kill("clinic")
+			w.Run(resumption)
+			w.Start("home")
+			w.mountLate("home", func() { w.passedAndForgotten(); c.meanwhile(w) })
+			if state := w.state(ids[0]); state != "unknown" && state != "delivered" {
+				t.Errorf("a letter that was read is %s", state)
+			}
+		})
+	}
+}
+
+func TestADiskThatComesBackKeepsTheOrderForAReaderThatWentOnWithoutIt(t *testing.T) {
+	knownissue.Expect(t, "A data disk that comes back after the node has run without it can give wrong answers")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.onlyShortLettersFit("clinic", "c1")
+	w.write(mail.MaxBody, "m1")
+	w.Run(resumption)
+	w.write(0, "m2")
+	r := &reader{towns: w}
+	w.mountLate("clinic", func() { r.gets("m2") })
+	if older, _ := w.page(&r.cursor); len(older) > 0 {
+		t.Errorf("after m2 the reader got %q", older)
 	}
 }
 
@@ -176,6 +254,26 @@ func TestAnOlderCopyThatTurnsUpLateMakesNoReadLetterExpired(t *testing.T) {
 	w.reads(resumption, "m1")
 	w.lose("home", w.Wipe)
 	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.lose("home", w.Rollback)
+	if w.Run(resumption); w.state(ids[0]) != "unknown" && w.state(ids[0]) != "delivered" {
+		t.Errorf("a letter that was read is %s", w.state(ids[0]))
+	}
+}
+
+func TestAnOlderCopyThatMissesTheSafeMarkMakesNoReadLetterExpired(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.IgnoreOutcomes("home")
+	w.leaveOnlyMarks("h1")
+	w.Kill("clinic")
+	ids := w.write(2000, "m1")
+	w.Run(resumption)
+	w.restart("home", w.Snapshot)
+	w.Start("clinic")
+	w.become(resumption, "delivered", ids...)
+	w.lose("home", w.Wipe, func(identity.Name) { w.Disk("h1").SetFree(1 << 30) })
+	w.Kill("clinic")
+	w.passedAndForgotten()
 	w.lose("home", w.Rollback)
 	if w.Run(resumption); w.state(ids[0]) != "unknown" && w.state(ids[0]) != "delivered" {
 		t.Errorf("a letter that was read is %s", w.state(ids[0]))

@@ -30,6 +30,8 @@ type horizon struct {
 
 	since   mark.Term // no term before it had any of the holes; 0 if that is not known
 	younger []tail    // the holes that are known to be from a later term on, the latest first
+
+	shortfall shortfall
 }
 
 // missingSince returns a term before which the log had a mark that is in a hole.
@@ -210,7 +212,7 @@ func (h *horizon) append(b []byte) []byte {
 	for _, t := range h.tails {
 		b = t.holes.Append(b)
 	}
-	if h.since == 0 && h.younger == nil && !slices.ContainsFunc(h.tails, func(t tail) bool { return t.since != 0 }) {
+	if h.since == 0 && h.younger == nil && h.shortfall.none() && !slices.ContainsFunc(h.tails, func(t tail) bool { return t.since != 0 }) {
 		return b
 	}
 	b = h.since.Append(b)
@@ -220,7 +222,10 @@ func (h *horizon) append(b []byte) []byte {
 	for _, t := range h.younger {
 		b = t.holes.Append(t.since.Append(b))
 	}
-	return b
+	if h.shortfall.none() {
+		return b
+	}
+	return h.shortfall.append(append(b, 0)) // no hole is from term 0 on
 }
 
 func readHorizon(r *wire.Reader) horizon {
@@ -242,7 +247,14 @@ func readHorizon(r *wire.Reader) horizon {
 		}
 	}
 	for r.Len() > 0 {
-		h.younger = append(h.younger, tail{since: mark.ReadTerm(r), holes: mark.ReadSet(r)})
+		since := mark.ReadTerm(r)
+		if since == 0 {
+			if h.shortfall = readShortfall(r); h.shortfall.none() {
+				r.Fail()
+			}
+			break
+		}
+		h.younger = append(h.younger, tail{since: since, holes: mark.ReadSet(r)})
 	}
 	return h
 }

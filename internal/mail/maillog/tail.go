@@ -43,7 +43,7 @@ func (e *evidence) keepTails(c *choice, unseen []*finding) {
 	}
 	// A doubt since has already covered it.
 	if slices.ContainsFunc(slices.Concat(e.safe, e.erased), func(m mark.Mark) bool { return c.newest.unseen(m) && c.newest.era <= m.Term && !e.found.marks.Has(m) }) {
-		e.doubts("no copy is left of some mail that was saved")
+		e.doubts(noCopyLeft)
 	}
 }
 

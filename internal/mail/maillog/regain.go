@@ -1,0 +1,78 @@
+package maillog
+
+import (
+	"slices"
+
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// In doubt, a record that is not in the log may have been written all the same. But a catch-up may know just what it is
+// missing, and the disk with all of that may come back. The log then has every record that followed those batches.
+
+// A shortfall is what the catch-up that began the era was missing, if it had no other doubt.
+type shortfall struct {
+	known    bool
+	of       mark.Term // the newest that it found
+	safe     mark.Set  // the marks that it could not all reach
+	regained mark.Set  // late batches, once nothing after them is missing
+}
+
+// HasAllAfter reports whether the log has every record that was Safe after that one was written there, or what replaces it.
+func (l *Log) HasAllAfter(home Home) bool { return l.state.term.hasAllAfter(home.batch.Mark) }
+
+func (t *term) hasAllAfter(batch mark.Mark) bool {
+	return batch.Term >= t.era || t.shortfall.regained.Has(batch)
+}
+
+// madeUp reports whether the node's disk is of the term that fell short, and nothing of that is missing now. An older copy
+// of that disk misses a mark.
+func (e *evidence) madeUp(s shortfall) bool {
+	own := &e.terms[0].term
+	if !s.known || s.of != own.id {
+		return false
+	}
+	safe := slices.Concat(e.safe, e.erased)
+	for _, run := range s.safe {
+		safe = append(safe, run.End())
+	}
+	h := newHistory(e.found, own)
+	return !h.missesSafe(h.whole(), safe)
+}
+
+// noteShortfall comes last in a choice.
+func (e *evidence) noteShortfall(c *choice, madeUp bool) {
+	own, t := &e.terms[0].term, &c.proposal
+	switch {
+	case e.doubt == "":
+		t.shortfall = c.newest.shortfall
+	case !e.unmeasured:
+		t.shortfall = shortfall{known: true, of: c.newest.id}
+		for _, m := range slices.Concat(e.safe, e.erased) {
+			if m.Term == c.newest.id && m.Place > 0 {
+				t.shortfall.safe.Add(mark.Run{Mark: m, Last: m.Place})
+			}
+		}
+	}
+	if e.doubt != "" || !madeUp || slices.ContainsFunc(t.forks, func(f Fork) bool { return f.term >= own.era }) {
+		return
+	}
+	t.shortfall = shortfall{}
+	for _, f := range c.kept {
+		// A trim that knew nothing of a batch has dropped the later records about it.
+		trimmed := slices.ContainsFunc(t.replaced, func(run mark.Run) bool { return f.Less(run.End()) })
+		if c.newest.unseen(f.End()) && f.Term <= own.id && own.hasAllAfter(f.Mark) && !trimmed {
+			t.shortfall.regained.Add(f.Run)
+		}
+	}
+}
+
+func (s *shortfall) none() bool { return !s.known && len(s.regained) == 0 }
+
+func (s *shortfall) append(b []byte) []byte {
+	return s.regained.Append(s.safe.Append(s.of.Append(wire.AppendBool(b, s.known))))
+}
+
+func readShortfall(r *wire.Reader) shortfall {
+	return shortfall{r.Bool(), mark.ReadTerm(r), mark.ReadSet(r), mark.ReadSet(r)}
+}
