@@ -88,6 +88,44 @@ func TestMailAcceptedOnAnImageFromBeforeACatchUpIsKept(t *testing.T) {
 	}
 }
 
+func TestMailAcceptedEachTimeThatAnImageIsPutBackIsKept(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.IgnoreOutcomes("home")
+	w.IgnoreInbox("home", true)
+	w.become(resumption, "delivered", w.write(0, "m0")...)
+	w.Snapshot("home")
+	w.become(resumption, "delivered", w.write(0, "lost branch")...)
+	var ids, notes []string
+	delivered := []string{"m0", "lost branch"}
+	for _, label := range labels("m", 1, 4) {
+		w.Kill("h1")
+		w.lose("home", w.RollbackImage)
+		letter := w.write(0, label)[0]
+		ids, notes = append(ids, w.accept(labelled("home", label, 0)).ID), append(notes, label)
+		var cursor string
+		if page, err := w.pageOf("home", &cursor); !slices.Equal(page, []string{label}) {
+			t.Fatalf("on the image the reader had %q, %v", page, err)
+		}
+		w.Start("h1")
+		w.Run(resumption)
+		if state := w.state(letter); state == "delivered" {
+			delivered = append(delivered, label)
+		} else if state != "expired" { // as an earlier letter has a higher number
+			t.Fatalf("%s is %s", label, state)
+		}
+		if page, err := w.pageOf("home", &cursor); !slices.Equal(page, notes[:len(notes)-1]) {
+			t.Fatalf("after %s the reader went on with %q, %v", label, page, err)
+		}
+	}
+	w.lose("home", w.Wipe)
+	w.become(0, "delivered", ids...)
+	if page, err := w.pageOf("home", new(string)); !slices.Equal(page, notes) {
+		t.Errorf("its inbox has %q, %v", page, err)
+	}
+	w.reads(resumption, delivered...)
+}
+
 func TestALetterOfAnOldImageDoesNotOvertakeOneOfALaterTerm(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)

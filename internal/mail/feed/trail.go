@@ -19,7 +19,7 @@ type Position struct {
 
 // passed takes either key of an item. One of an earlier term was gone by the time that the item had the other.
 func (p Position) passed(log *maillog.Log, item *Item, key mark.Mark) bool {
-	aside := key.Term == p.Also.Term && key.Place <= p.Also.Place && maillog.OnOwnBranch(key) == maillog.OnOwnBranch(p.Also)
+	aside := maillog.OnOneBranch(key, p.Also) && key.Place <= p.Also.Place
 	gone := key.Term < item.Key.Term && item.Key.Term <= p.In
 	return !key.None() && (aside || !gone && !p.At.Less(key) && log.Had(p.In, key))
 }

@@ -168,7 +168,7 @@ func (l *Log) HasAllUpTo(key mark.Mark) bool {
 	end := t.end(key.Term)
 	return key.Place <= end.place && end.vague == 0 && !end.stray && t.holesOlderThan(key.Term) &&
 		!slices.ContainsFunc(t.tails, func(t tail) bool { return t.Term == key.Term }) &&
-		!slices.ContainsFunc(t.forks, func(f Fork) bool { return f.term == key.Term })
+		t.forks.count(key.Term) == 0
 }
 
 // Ancestors returns the few boots before that of a key, the latest first, as far as they are known.

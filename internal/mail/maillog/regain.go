@@ -54,7 +54,7 @@ func (e *evidence) noteShortfall(c *choice, madeUp bool) {
 			}
 		}
 	}
-	if e.doubt != "" || !madeUp || slices.ContainsFunc(t.forks, func(f Fork) bool { return f.term >= own.era }) {
+	if e.doubt != "" || !madeUp || slices.ContainsFunc(t.forks, func(b branch) bool { return b.term >= own.era }) {
 		return
 	}
 	t.shortfall = shortfall{}

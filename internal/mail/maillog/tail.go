@@ -47,16 +47,46 @@ func (e *evidence) keepTails(c *choice, unseen []*finding) {
 	}
 }
 
-// keepTail takes the batches of one term. A term has room for two branches, so any third is lost.
+// lastBranch splits the batches of one term into those that lead to the last, and the others.
+func (g lineage) lastBranch(all []*finding) (b branch, list, others []*finding) {
+	for _, f := range all {
+		if g.leadsTo(f.End(), all[len(all)-1].End()) {
+			list, b.boots = append(list, f), append(b.boots, f.Boot)
+		} else {
+			others = append(others, f)
+		}
+	}
+	b.term, b.place = list[0].Term, list[0].Place
+	return b, list, others
+}
+
+// keepBranch keeps batches that turned up late beside others of their term, if that has keys left.
+func (e *evidence) keepBranch(c *choice, b branch, list []*finding) (kept bool) {
+	t := &c.proposal
+	if t.forks.count(b.term) == mostBranches {
+		return false
+	}
+	b.boots = slices.Compact(slices.Sorted(slices.Values(b.boots)))
+	t.forks = append(t.forks, b)
+	last := t.key(list[len(list)-1].End())
+	first := mark.Mark{Term: b.term, Place: last.Place - MarkOf(last).Place + b.place, Boot: last.Boot}
+	e.keepStretch(c, list, mark.Run{Mark: first, Last: last.Place}, true)
+	return true
+}
+
+func (e *evidence) keepStretch(c *choice, list []*finding, keys mark.Run, unplaced bool) {
+	for _, f := range list {
+		e.keepLate(c, f)
+	}
+	c.proposal.tails = append(c.proposal.tails, tail{Run: keys, in: c.proposal.id, unplaced: unplaced})
+}
+
+// keepTail takes the batches of one term.
 func (e *evidence) keepTail(c *choice, all []*finding) {
 	newest, boots, tip := &c.newest, e.found.boots, all[len(all)-1]
-	list := slices.DeleteFunc(slices.Clone(all), func(f *finding) bool { return !boots.leadsTo(f.End(), tip.End()) })
-	fork, end := Fork{term: tip.Term, place: list[0].Place}, newest.end(tip.Term).place
-	for _, f := range list {
-		fork.boots = append(fork.boots, f.Boot)
-	}
-	unplaced := false
-	for m := tip.End(); newest.unseen(m); m = boots.before(m) {
+	fork, list, others := boots.lastBranch(all)
+	unplaced, m := false, tip.End()
+	for ; newest.unseen(m); m = boots.before(m) {
 		birth, born := boots[bootOf{m.Term, m.Boot}]
 		fork.boots = append(fork.boots, m.Boot)
 		if last := newest.lastOf(m.Term, m.Boot); last > 0 {
@@ -68,23 +98,23 @@ func (e *evidence) keepTail(c *choice, all []*finding) {
 		}
 		m.Place, fork.place = birth.place, min(fork.place, birth.place)
 	}
-	whole, keys := len(list) == len(all), mark.Run{Mark: mark.Mark{Term: tip.Term, Place: end + 1, Boot: tip.Boot}, Last: tip.Last}
-	switch {
-	case fork.place > end:
-	case slices.ContainsFunc(newest.forks, func(f Fork) bool { return f.term == tip.Term }):
-		whole, list = false, nil
-	default:
-		fork.boots = slices.Compact(slices.Sorted(slices.Values(fork.boots)))
-		c.proposal.forks, unplaced = append(c.proposal.forks, fork), true
-		keys.Place, keys.Last = fork.place+ownBranch, tip.Last+ownBranch
+	if newest.forks.index(m) >= 0 {
+		fork.boots = append(fork.boots, offABranch)
 	}
+	whole := len(others) == 0
 	for i, f := range list {
 		before := boots.before(f.Mark)
 		whole = whole && (!newest.unseen(before) || i > 0 && list[i-1].End() == before)
-		e.keepLate(c, f)
 	}
-	if list != nil {
-		c.proposal.tails = append(c.proposal.tails, tail{Run: keys, in: c.proposal.id, unplaced: unplaced})
+	if end := newest.end(tip.Term).place; fork.place > end && newest.forks.index(m) < 0 {
+		e.keepStretch(c, list, mark.Run{Mark: mark.Mark{Term: tip.Term, Place: end + 1, Boot: tip.Boot}, Last: tip.Last}, unplaced)
+	} else if !e.keepBranch(c, fork, list) {
+		whole = false
+	}
+	for len(others) > 0 {
+		fork, list, others = boots.lastBranch(others)
+		fork.boots = append(fork.boots, offABranch) // as it may have
+		e.keepBranch(c, fork, list)
 	}
 	if !whole && newest.era <= tip.Term { // else a doubt since has already covered it
 		e.doubts("only a part is left of some mail that turned up late")

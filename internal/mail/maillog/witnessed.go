@@ -56,7 +56,7 @@ func (l *Log) LastDurable() mark.Mark {
 // JustBefore reports whether a mark is of the term before this one, and each cursor can show whether it passed it there.
 func (l *Log) JustBefore(m mark.Mark) bool {
 	t := &l.state.term
-	if len(t.ends) == 0 || t.ends[len(t.ends)-1].term != m.Term || slices.ContainsFunc(t.forks, func(f Fork) bool { return f.term == m.Term }) {
+	if len(t.ends) == 0 || t.ends[len(t.ends)-1].term != m.Term || t.forks.count(m.Term) > 0 {
 		return false
 	}
 	// A boot of which nothing was found may be on another branch, if the node has worked on an old disk.
