@@ -16,5 +16,9 @@ For the second, a letter is taken again only if something lasting would show tha
 
 **Cost.** A cursor that reads older mail after a catch-up can have one more position. An unacknowledged letter that had no copy is `unknown`, and not sent again, if its destination loses its disk while its friends still cannot write.
 
-**Still open.** With a hole, the forgotten term may have lacked an entry that a later one has, as when the hole's disk turns up. In one history the reader has had the entry, and in the other not, and its cursor is the same in both.
-To skip the entry would lose it, so it is repeated. Only a cursor that lists the holes could tell, and those have no bound. `TestACursorOutlivesAForgottenTermThatHadAHole` is expected to fail.
+**With a hole,** the forgotten term may have lacked an entry that a later one has, so no move could be noted under the entry's own term. But a friend that cannot write holds the same for both catch-ups.
+So a cursor now has a hash of what its term began with (`Log.Basis`), and its positions count in any term that begins with just that. `TestACursorOutlivesAForgottenTermThatHadAHole` failed before,
+and `TestACursorOfAForgottenTermHidesNothingThatThisLacked` guards the other side. It costs 11 characters in the cursor of a node that has caught up.
+
+**Still open.** The later term begins with more or less, as when the hole's disk turns up, or the reader is away until a further catch-up. A hash cannot say which entries the reader has had, and a list of the holes has no bound.
+To skip one would lose it, so they are repeated. `TestACursorOutlivesAForgottenTermThoughItsNodeThenFindsMore` is expected to fail.

@@ -335,19 +335,60 @@ func TestACursorOutlivesAForgottenTermThatHadOnlyOldMail(t *testing.T) {
 	r.gets("m0")
 }
 
-func TestACursorOutlivesAForgottenTermThatHadAHole(t *testing.T) {
-	knownissue.Expect(t, "Handled mail can show again after two lost disks behind a friend that cannot write")
+// readPastAHole returns a reader that has had m2 in a term which lacks m1, and which the clinic's friend has only in memory.
+func readPastAHole(t *testing.T) (*towns, *reader) {
 	w := twoTowns(t, 1, 1, 1_000_000)
 	w.onlyShortLettersFit("clinic", "c1")
 	w.write(mail.MaxBody, "m1")
 	w.write(0, "m2")
 	(&reader{towns: w}).gets("m1", "m2")
 	w.SetDiskFailing("c1", true)
-	w.lose("clinic", w.Wipe)
+	w.lose("clinic", w.Snapshot, w.Wipe)
 	r := &reader{towns: w}
 	r.gets("m2")
+	return w, r
+}
+
+func TestACursorOutlivesAForgottenTermThatHadAHole(t *testing.T) {
+	t.Parallel()
+	w, r := readPastAHole(t)
 	w.loseWithItsTerm()
 	r.gets("m2")
+	w.write(0, "m3")
+	r.gets("m2", "m3")
+}
+
+func TestACursorOfAForgottenTermAcknowledgesForGood(t *testing.T) {
+	t.Parallel()
+	w, r := readPastAHole(t)
+	w.loseWithItsTerm()
+	r.acknowledges()
+	w.lose("clinic", w.Wipe)
+	(&reader{towns: w}).gets()
+}
+
+// readOnceTheHoleIsFilled has the clinic's first disk come back, once its friend has forgotten the term without it.
+func readOnceTheHoleIsFilled(t *testing.T) []string {
+	w, r := readPastAHole(t)
+	w.Kill("clinic")
+	w.rebootMended("c1")
+	w.Rollback("clinic")
+	w.Start("clinic")
+	return w.seen(&r.cursor)
+}
+
+func TestACursorOfAForgottenTermHidesNothingThatThisLacked(t *testing.T) {
+	t.Parallel()
+	if read := readOnceTheHoleIsFilled(t); !slices.Contains(read, "m1") {
+		t.Errorf("the reader went on with %q", read)
+	}
+}
+
+func TestACursorOutlivesAForgottenTermThoughItsNodeThenFindsMore(t *testing.T) {
+	knownissue.Expect(t, "Handled mail can show again after two lost disks behind a friend that cannot write")
+	if read := readOnceTheHoleIsFilled(t); slices.Contains(read, "m2") {
+		t.Errorf("the reader went on with %q", read)
+	}
 }
 
 func TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten(t *testing.T) {

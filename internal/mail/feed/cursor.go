@@ -113,11 +113,32 @@ func (t *Trail) latest() (latest mark.Mark) {
 	return latest
 }
 
-// Format returns the cursor as clients see it. It names the boots that led to it, in case its own is lost.
+// basisOf looks like two boots that no log has, as those are odd.
+func basisOf(log *maillog.Log, in mark.Term) uint64 { return log.Basis(in) &^ (1<<32 | 1) }
+
+// rebase gives the present term the positions of a lost one that began with just what this did.
+func (c *Cursor) rebase(log *maillog.Log, basis uint64) {
+	for n := range c {
+		for _, p := range c[n].positions() {
+			if p.In < log.Term() && !log.HadAll(p.In) && basis != 0 && basis == basisOf(log, p.In) {
+				c[n].add(Position{In: log.Term(), At: p.At})
+				break
+			}
+		}
+	}
+}
+
+// Format returns the cursor as clients see it. It names the boots that led to it, in case its own is lost, and the basis
+// of its term, in case that is.
 func (c Cursor) Format(log *maillog.Log, list List) string {
 	b := c.Append(nil)
 	for _, boot := range log.Ancestors(mark.Max(c[0].latest(), c[1].latest())) {
 		b = binary.BigEndian.AppendUint32(b, boot)
+	}
+	if c[0].index(log.Term()) >= 0 || c[1].index(log.Term()) >= 0 {
+		if basis := basisOf(log, log.Term()); basis != 0 {
+			b = binary.BigEndian.AppendUint64(b, basis)
+		}
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(b, log.MAC(list.purpose(c.simple()), b)))
 }
@@ -156,6 +177,9 @@ func Parse(now time.Duration, log *maillog.Log, list List, text string) (Cursor,
 		if !log.Vouch(now, c[n].latest(), list == Inbox && n == 0, "a client's cursor") {
 			return Cursor{}, log.Closed(now)
 		}
+	}
+	if len(ancestors) >= 2 {
+		c.rebase(log, binary.BigEndian.Uint64(b[n-8:]))
 	}
 	return c, nil
 }

@@ -171,6 +171,17 @@ func (l *Log) HasAllUpTo(key mark.Mark) bool {
 		t.forks.count(key.Term) == 0
 }
 
+// Basis sums up what the log has of earlier terms, for a cursor that has moved in a term. Friends that cannot write
+// forget a term, and the next catch-up may then find just the same. It is 0 if the log has nothing of earlier terms.
+func (l *Log) Basis(in mark.Term) uint64 {
+	t := &l.state.term
+	if len(t.kept) == 0 {
+		return 0
+	}
+	start := term{id: in, kept: t.kept, unsafe: t.unsafe, forks: t.forks}
+	return l.MAC('s', t.replaced.Append(start.append(nil)))
+}
+
 // Ancestors returns the few boots before that of a key, the latest first, as far as they are known.
 func (l *Log) Ancestors(key mark.Mark) (boots []uint32) {
 	const most = 4
