@@ -19,7 +19,9 @@ type shortfall struct {
 }
 
 // HasAllAfter reports whether the log has every record that was Safe after that one was written there, or what replaces it.
-func (l *Log) HasAllAfter(home Home) bool { return l.state.term.hasAllAfter(home.batch.Mark) }
+func (l *Log) HasAllAfter(home Home) bool {
+	return home.batch != nil && l.state.term.hasAllAfter(home.batch.Mark)
+}
 
 func (t *term) hasAllAfter(batch mark.Mark) bool {
 	return batch.Term >= t.era || t.shortfall.regained.Has(batch)
@@ -28,21 +30,20 @@ func (t *term) hasAllAfter(batch mark.Mark) bool {
 // madeUp reports whether the node's disk is of the term that fell short, and nothing of that is missing now. An older copy
 // of that disk misses a mark.
 func (e *evidence) madeUp(s shortfall) bool {
-	own := &e.terms[0].term
-	if !s.known || s.of != own.id {
+	if !s.known || s.of != e.terms[0].id {
 		return false
 	}
 	safe := slices.Concat(e.safe, e.erased)
 	for _, run := range s.safe {
 		safe = append(safe, run.End())
 	}
-	h := newHistory(e.found, own)
+	h := newHistory(e.found, &e.terms[0].term)
 	return !h.missesSafe(h.whole(), safe)
 }
 
 // noteShortfall comes last in a choice.
 func (e *evidence) noteShortfall(c *choice, madeUp bool) {
-	own, t := &e.terms[0].term, &c.proposal
+	t := &c.proposal
 	switch {
 	case e.doubt == "":
 		t.shortfall = c.newest.shortfall
@@ -54,7 +55,11 @@ func (e *evidence) noteShortfall(c *choice, madeUp bool) {
 			}
 		}
 	}
-	if e.doubt != "" || !madeUp || slices.ContainsFunc(t.forks, func(b branch) bool { return b.term >= own.era }) {
+	if e.doubt != "" || !madeUp {
+		return
+	}
+	own := &e.terms[0].term
+	if slices.ContainsFunc(t.forks, func(b branch) bool { return b.term >= own.era }) {
 		return
 	}
 	t.shortfall = shortfall{}
