@@ -8,4 +8,6 @@
 
 **Test.** `TestALostDiskLinksNoRemovedFriend`.
 
-**Not changed.** A restart in that catch-up forgets why it began. And a caller that holds mail which the opened log lacks is still asked.
+A restart in that catch-up forgot why it began, and took such calls again. The state now keeps that, and the test restarts the node.
+
+**Not changed.** A caller that holds mail which the opened log lacks is still asked.

@@ -42,6 +42,21 @@ func TestARestoredNodeFindsAFriendThatNoOtherKnowsOf(t *testing.T) {
 	}
 }
 
+func TestARestoredNodeThatRestartsStillListensForANewerFriend(t *testing.T) {
+	t.Parallel()
+	w := withANewerFriend(t)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.Cut("c3", "home")
+	w.Kill("clinic")
+	w.Run(time.Minute)
+	w.restart("clinic", func(name identity.Name) { w.RestoreBackup(name, "c3") })
+	w.Run(100 * ms)
+	w.lose("clinic", func(identity.Name) { w.each(w.Start, "c1", "c2") })
+	if read, err := w.page(new(string)); !slices.Equal(read, []string{"m1", "m2"}) {
+		t.Errorf("the inbox has %q, %v", read, err)
+	}
+}
+
 func TestANewerFriendThatWasAwayAtTheRestoreBringsItsMailUnasked(t *testing.T) {
 	t.Parallel()
 	w := withANewerFriend(t)
@@ -85,8 +100,11 @@ func TestALostDiskLinksNoRemovedFriend(t *testing.T) {
 	w.lose("clinic", func(name identity.Name) { w.Forget(name, "c1") })
 	w.each(w.Kill, "c2", "c3")
 	w.restart("clinic", w.Wipe)
-	if w.RunUntil(resumption, func() bool { return slices.Contains(w.linked("clinic"), "c1") }) {
-		t.Error("it has a link to the removed friend")
+	for restarts := range 2 {
+		if w.RunUntil(resumption, func() bool { return slices.Contains(w.linked("clinic"), "c1") }) {
+			t.Errorf("after %d restarts it has a link to the removed friend", restarts)
+		}
+		w.restart("clinic")
 	}
 }
 

@@ -18,7 +18,7 @@ func (l *Log) Called(now time.Duration, name identity.Name, held keeper.State) {
 	if !slices.Contains(asked, name) || l.phase == cloned || l.catchUp != nil && l.catchUp.stage == agreed {
 		return
 	}
-	if l.phase == behind && l.sign.atBoot && !l.origin.Restored { // only data/ was lost, so the settings lack no friend
+	if l.phase == behind && l.sign.atBoot && !l.state.began(restored) { // only data/ was lost, so the settings lack no friend
 		return
 	}
 	if l.phase != behind {

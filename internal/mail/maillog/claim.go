@@ -88,7 +88,7 @@ func (l *Log) hearProof(now time.Duration, f *friend, m *keeper.Message) {
 	if _, err := l.openBatch(m); err == nil && l.news(f, m.Run.End()) {
 		l.believe(now, f, *f.claimedIn, l.lacks(m.Run.End()))
 		if l.phase == behind && !l.eraLacks(m.Run.End()) {
-			l.sign, l.state.sound = sign{soundLacks: l.eraLacks}, true
+			l.sign, l.state.circumstances = sign{soundLacks: l.eraLacks}, l.state.circumstances|sound
 		}
 	}
 }
