@@ -15,7 +15,7 @@ The owner can overrule both with a file, since friends may have lost their copie
 
 **What cannot be told.** A node starts on a store of e73af8b with no trace, and no friend answers. In one history the store is its own, and must open within seconds. In the other it is another node's.
 Every byte in reach is the same. The node opens, or no upgrade in a blackout could. So it is with a store of 245135b that shows no sign of having been moved.
-`TestAnotherNodesStoreIsNotShownWhileNoFriendIsInReach` is expected to fail.
+That was too quick: [names, shelves and the files' times](sb7-strangers-store-and-a-friend-with-no-copy.md) tell most such cases.
 
 **A wrong turn.** At first the segments of a friend called `owner-0` passed for an owner's file, and the node refused its own store. `slow_start_relays_nothing.py`
 showed that, and `TestNoFriendsNamePassesForAFileOfTheStore` now does.

@@ -7,4 +7,8 @@
 **The two histories.** The store names nobody, and shares no boot with what friends hold. In one history it is this node's, and in the other a stranger's. Opening in 30 s is right in the first, and shows another's mail in the second.
 The node stays closed, and says what to do. To move the store away by itself would be a guess about someone's only copy.
 
-**Test.** `TestAnOldStoreThatNamesNoOwnerIsKnownAfterManyTrims` is expected to fail.
+**Fixed where the node has kept its files.** The copy's `heads` names the inode and birth time of the file that it was copied from, and `data.mark` names those of the file that the node last ran on.
+If they agree, and the mark's last byte says that this store was known to be the node's, so is the copy. A mark of an earlier release does not count, as `cp -a other/data* .` brings one along.
+`TestACopyFromBeforeTheUpgradeIsKnownByTheMark` shows it. It costs nothing.
+
+**What is left** is a copy from before `data/` was last moved, emptied or put back, and a file system with no birth times. `TestAnOldStoreThatNamesNoOwnerIsKnownAfterManyTrims` is expected to fail.

@@ -39,12 +39,18 @@ func buildRelease(t *testing.T, commit string) release {
 	check(t, err)
 	dir := t.TempDir()
 	check(t, os.CopyFS(filepath.Join(dir, "source"), files))
-	r := release{t, filepath.Join(dir, "voltmesh"), filepath.Join(dir, "authority")}
+	r := release{T: t, program: filepath.Join(dir, "voltmesh")}
 	build := exec.Command("go", "build", "-C", filepath.Join(dir, "source"), "-o", r.program, "./cmd/voltmesh")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
+	return r.in(t)
+}
+
+// in gives a test the program, and a network of its own.
+func (r release) in(t *testing.T) release {
+	r.T, r.authority = t, filepath.Join(t.TempDir(), "authority")
 	r.do(r.authority, "network", "create", "harborline")
 	return r
 }

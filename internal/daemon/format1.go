@@ -76,12 +76,15 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 			return nil, err
 		}
 	}
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	if errors.Is(err, fs.ErrNotExist) {
 		return func() {}, nil
-	case err != nil:
+	} else if err != nil {
 		return nil, err
-	case slices.Contains(s.unused.Holds, d.settings.Membership.Certificate.Name):
+	}
+	friends := slices.Contains(s.unused.Holds, d.settings.Membership.Certificate.Name)
+	moved := friends || folder.Moved(d.options.Dir, format1.FileName)
+	switch {
+	case friends:
 		err = errors.New("it is another node's, since it holds a copy for this one: move it away")
 	case foreign:
 		var aside string
@@ -103,7 +106,7 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 		}
 		return old
 	}
-	d.old = &upgrade.Old{Read: read, Own: store.Vouched(d.options.Dir), Discard: func() { go d.removeFormat1(s) }} // freeing a large file takes a while
+	d.old = &upgrade.Old{Read: read, Own: store.Vouched(d.options.Dir), Moved: moved, Discard: func() { go d.removeFormat1(s) }} // freeing a large file takes a while
 	return func() { s.file.Close() }, nil
 }
 
@@ -131,6 +134,7 @@ func (d *daemon) awaitFormat1(path string, pause time.Duration) {
 func (d *daemon) removeFormat1(s *oldStore) {
 	path := s.file.Name()
 	s.file.Close()
+	os.Remove(filepath.Join(filepath.Dir(path), folder.MovedFile))
 	switch now, err := os.Stat(path); {
 	case err != nil || !os.SameFile(now, s.info) || !now.ModTime().Equal(s.info.ModTime()): // the next start reads that
 	case s.failure != nil:

@@ -1,5 +1,11 @@
 package format1
 
+import (
+	"slices"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
 // A store does not say whose it is. But its boots and eras have random numbers, which only the same node's other stores
 // and copies share.
 
@@ -58,7 +64,28 @@ func (f *Facts) Traces() Traces {
 	return t
 }
 
-// Shared reports whether the store has had mail, and some friend has had a copy of it.
-func (f *Facts) Shared() bool {
-	return f.hadKeeper && len(f.entries)+len(f.acked.passed)+len(f.letters)+len(f.results) > 0
+// Used reports whether the store has had mail.
+func (f *Facts) Used() bool {
+	return len(f.entries)+len(f.acked.passed)+len(f.letters)+len(f.results) > 0
+}
+
+// Shared reports whether some friend has had a copy of it.
+func (f *Facts) Shared() bool { return f.hadKeeper }
+
+// Names returns the node's name if it has written to itself, and whether it has had mail to or from another name.
+// It must be called before [Facts.Mail].
+func (f *Facts) Names(other identity.Name) (own identity.Name, corresponded bool) {
+	wrote := map[uint64]bool{}
+	for at, l := range f.letters {
+		wrote[at.Boot], corresponded = true, corresponded || l.To == other
+	}
+	for at, o := range f.results {
+		wrote[at.Boot], corresponded = true, corresponded || o.To == other
+	}
+	for from, src := range f.sources {
+		if slices.ContainsFunc(src.all.list, func(in stream) bool { return wrote[in.boot] }) {
+			own = from
+		}
+	}
+	return own, own != other && (corresponded || f.sources[other] != nil)
 }

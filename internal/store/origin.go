@@ -156,7 +156,24 @@ func removeMark(nodeDir string) error {
 }
 
 // markEnd follows the heads in a mark of this format. The node then also notes on which disk data/ lies.
-const markEnd = '3'
+// While the store may be another node's, it is unprovenEnd.
+const markEnd, unprovenEnd = '3', '?'
+
+// ownEarlier reports whether the store, which only an earlier release has opened, is a copy of the very files that
+// the node has since run on as its own.
+func (v *survey) ownEarlier() bool {
+	mark, _ := decodeHeader(v.mark)
+	if v.header.stamp != 0 || v.header.file.born == 0 || v.header.file != mark.file {
+		return false
+	}
+	whole, _ := os.ReadFile(filepath.Join(v.node, MarkFile))
+	return len(whole) > headsSize && whole[headsSize] == markEnd
+}
+
+// strayed reports whether nothing in the folder shows that an earlier release last ran on this store here.
+func (v *survey) strayed() bool {
+	return v.header.stamp == 0 && writable(v.node) && folder.PutBesideKey(v.node, MarkFile)
+}
 
 // JustUpgraded reports whether the node last ran with a release whose mark was only the heads.
 func JustUpgraded(nodeDir string) bool {

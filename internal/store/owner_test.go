@@ -129,3 +129,40 @@ func TestNoFriendsNamePassesForAFileOfTheStore(t *testing.T) {
 		t.Error(r.Logs())
 	}
 }
+
+// earlyClinic is the folder of a node of 245135b whose store has no trace of it.
+func earlyClinic(t *testing.T) (*rig, string) {
+	dir := t.TempDir()
+	must(t, fixture.Format2.Unpack(dir))
+	node := filepath.Join(dir, fixture.Clinic)
+	data := filepath.Join(node, folder.DataDir)
+	n, err := folder.Load(node)
+	must(t, errors.Join(err, os.Remove(filepath.Join(data, folder.ConversationsFile)), Adopt(node)))
+	return &rig{t: t, node: node, owner: n.Membership.Certificate}, data
+}
+
+func TestAnEarlyStoreWithNoMarkBesideItIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	r, _ := earlyClinic(t)
+	if origin := r.reopen().Origin(); origin.Suspect == "" || !origin.Unproven {
+		t.Errorf("%+v", origin)
+	}
+}
+
+func TestACopyFromBeforeTheUpgradeIsKnownByTheMark(t *testing.T) {
+	t.Parallel()
+	for _, named := range []bool{false, true} {
+		r, data := earlyClinic(t)
+		if identify(data).born == 0 {
+			t.Skip("this file system does not tell a file from its copy")
+		}
+		must(t, os.CopyFS(data+".saved", os.DirFS(data)))
+		if r.reopen(); named {
+			must(t, r.NameOwner(r.owner))
+		}
+		must(t, errors.Join(r.Close(), os.RemoveAll(data), os.Rename(data+".saved", data)))
+		if origin := r.reopen().Origin(); origin.Suspect == "" || origin.Unproven == named {
+			t.Errorf("the node had taken it as its own: %t; its copy is %+v", named, origin)
+		}
+	}
+}

@@ -430,12 +430,36 @@ func TestLettersInAStoreThatIsReadLateAreAllSent(t *testing.T) {
 }
 
 func TestAnotherNodesStoreIsNotShownWhileNoFriendIsInReach(t *testing.T) {
-	knownissue.Expect(t, "Another node's data from an early release can pass as this node's own")
 	w := newTown(t, 1)
 	w.put(shelter, storeOf(clinic))
 	w.start(shelter)
 	w.Run(patience)
 	w.expect("the inbox", w.inbox(shelter), nil)
+}
+
+func TestAnotherNodesStoreIsNotShownBesideAFriendWithNoCopy(t *testing.T) {
+	w := newTown(t, 1)
+	w.put(shelter, storeOf(clinic))
+	w.Wipe(mast)
+	w.start(shelter, mast)
+	w.Run(patience)
+	w.expect("the inbox", w.inbox(shelter), nil)
+}
+
+func TestAStoreWithACopyForNoFriendWaitsForAFriendsProof(t *testing.T) {
+	w := newTown(t, 1)
+	w.PutFormat1(farm, func() *format1.Store {
+		s := w.reader(storeOf(farm))()
+		s.Holds = append(s.Holds, "school")
+		return s
+	})
+	w.start(farm)
+	w.Run(patience)
+	if closed := w.Node(farm).Status().Mail.Closed; closed == nil || !strings.Contains(closed.Cause, "school, which is no friend") {
+		t.Fatal(closed)
+	}
+	w.start(clinic, shelter, mast)
+	w.expectEverything(100)
 }
 
 func TestANodeThatHasHadNoMailTakesNoStrangersStore(t *testing.T) {

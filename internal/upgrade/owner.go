@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,21 +15,49 @@ import (
 const foreign = "data/store-1.db has nothing in common with this node's other mail, and may be another node's. Move data/ away, or only that file " +
 	"if it came alone. If it is this node's after all, make an empty file data-is-mine beside data/. Then restart the node"
 
+const unproven = "data/store-1.db may be another node's, since %s. The node waits until a friend with a copy of its mail is upgraded and connected. " +
+	"If it is this node's and you cannot wait, make an empty file data-is-mine beside data/, and restart the node"
+
 // A stranger is a store that has yet to be converted, and that nothing at hand has shown to be this node's.
 type stranger struct {
 	boots  []format1.Position
 	traces format1.Traces
 	// contradicted says that this node has had another history. A friend may still show that it has had both.
 	contradicted bool
+	// doubt says why the store is not converted before a friend has shown that, or is empty.
+	doubt string
+}
+
+// doubt weighs what the store and its files say of its owner.
+func (c *Converter) doubt(old *format1.Store) string {
+	self := c.Self.Certificate.Name
+	owner, corresponded := old.Names(self)
+	i := slices.IndexFunc(old.Holds, func(name identity.Name) bool { return !slices.Contains(c.Log.Friends(), name) })
+	switch {
+	case owner != "" && owner != self:
+		return "it has notes of " + string(owner) + " to itself"
+	case corresponded:
+		return "it has mail to or from " + string(self)
+	case owner == self:
+		return ""
+	case i >= 0: // format 1 dropped a copy as soon as it ran without that friend
+		return "it holds a copy for " + string(old.Holds[i]) + ", which is no friend of this node"
+	case c.Old.Moved:
+		return "it has been moved or copied, or is on a disk of its own"
+	}
+	return ""
 }
 
 // newStranger returns nil if the log or a fetched copy knows the store, or if none could.
 func (c *Converter) newStranger(old *format1.Store, s *survey, copies []maillog.Copy) *stranger {
 	converted := slices.ContainsFunc(s.conversions, func(k conversion) bool { return k.store == old.Sum })
-	if c.Old == nil || c.Old.Own || !old.Shared() || converted || s.round > s.latest.round { // that one was cut short
+	if c.Old == nil || c.Old.Own || !old.Used() || converted || s.round > s.latest.round { // that one was cut short
 		return nil
 	}
-	g := &stranger{boots: old.Boots, traces: old.Traces(), contradicted: s.used}
+	g := &stranger{boots: old.Boots, traces: old.Traces(), contradicted: s.used, doubt: c.doubt(old)}
+	if !old.Shared() && g.doubt == "" {
+		return nil
+	}
 	knows := func(parcels mark.Run) bool { return c.byAnyFriend(g.left, parcels) }
 	for _, k := range s.conversions {
 		if slices.ContainsFunc(k.fetched, knows) || slices.ContainsFunc(k.reached, g.ran) {
@@ -84,8 +113,10 @@ func (c *Converter) admits(now time.Duration) bool {
 		c.Log.Hold(comparing)
 	case g.contradicted:
 		c.Log.Hold(foreign)
+	case g.doubt != "":
+		c.Log.Hold(fmt.Sprintf(unproven, g.doubt))
 	}
-	return !busy && !g.contradicted
+	return !busy && !g.contradicted && g.doubt == ""
 }
 
 // traces are those of all that the log has converted.

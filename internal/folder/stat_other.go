@@ -2,4 +2,8 @@
 
 package folder
 
+import "time"
+
 func mountID(string) uint64 { return 0 }
+
+func birth(string) time.Time { return time.Time{} }
