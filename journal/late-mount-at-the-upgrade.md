@@ -14,7 +14,6 @@ The stamp in the mark was tried for that first, but 843aa44 has one too.
 
 **The two histories that remain.** A node of e73af8b is upgraded, `data/` is empty, and nothing lists a disk. Either it was emptied, or somebody will mount one by hand. Opening keeps K2 in the first, and fails letters early in the second.
 Likewise a store that gives read errors has a dead sector or a loose cable. The node opens, as mail would otherwise stop for good, and the sender is told of each letter that fails.
-Mount units of systemd and OpenWrt's own table are not read.
 
 **Tests.** `TestADiskThatTheSystemListsIsExpected`, `TestAnEmptyDataFolderAtTheUpgradeIsTakenForAnAbsentDisk`. `TestMailOnADiskThatIsMountedLateIsAllSent` and `TestLettersInAStoreThatIsReadLateAreAllSent` are expected to fail.
 

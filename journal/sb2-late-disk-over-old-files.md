@@ -4,6 +4,10 @@
 
 **Cause.** Only an empty `data/` was taken for an absent disk.
 
-**Fix.** At an upgrade from format 2, a disk that `/etc/fstab` lists is expected whatever lies under it. The first version leaves no mark, so from there `data/` must still be empty.
+**Fix.** At an upgrade from format 2, a disk that `/etc/fstab` lists is expected whatever lies under it. The first version leaves no mark, so nothing would show its old store to be old, and a sign would not stop its conversion.
+So such a store is left alone while a listed disk is absent, and the node only relays. Mount units of systemd and OpenWrt's table are read too.
 
-**Test.** `TestAListedDiskIsExpectedAtTheUpgradeWhateverLiesUnderIt`. **Cost.** With a stale line in the table, a node whose store is also suspect at that start waits until `data.mounted` is deleted.
+**What is left.** With no list, old files are also what a `data/` that was put back looks like, and that must catch up and open. `TestADiskThatNoTableListsIsExpectedOverOldFiles` is expected to fail.
+
+**Tests.** `TestAListedDiskIsExpectedAtTheUpgradeWhateverLiesUnderIt`, `TestAnOldStoreUnderAListedDiskIsNotConverted`, `TestTheTablesOfSystemdAndOpenWrtAreRead`. **Cost.** With a stale line in the table, a node whose store is also suspect at that start waits until `data.mounted` is deleted.
+A node of the first version waits until the line is taken out.

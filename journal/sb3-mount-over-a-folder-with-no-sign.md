@@ -4,6 +4,7 @@
 
 **Cause.** `data.unmounted` was written only in place of a `data.mounted`.
 
-**Fix.** It is also written if `/etc/fstab` lists a disk that is not there. A disk that is mounted by other means is still not foreseen. A sign in every folder would cover that, but was not tried, as it would make every node write it in a blackout.
+**Fix.** It is also written if `/etc/fstab` lists a disk that is not there. For a disk that is mounted by other means, every folder now has the sign while it has mail that no friend knows of, and only then.
+As the sign now mostly lies on the store's own disk, neither an answer nor the watch for a hung write waits on it for long.
 
-**Test.** `TestMailThatAListedDiskWouldHideIsNoted`. **Cost.** As for [OB1](ob1-mount-hides-mail.md).
+**Test.** `TestMailThatAListedDiskWouldHideIsNoted`, `TestADiskThatNobodyExpectedHidesNoMail`. **Cost.** As for [OB1](ob1-mount-hides-mail.md), and two syncs before the first answer of a blackout.

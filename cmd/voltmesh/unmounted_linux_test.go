@@ -117,3 +117,31 @@ func TestMailThatALateMountHidesIsWaitedFor(t *testing.T) {
 	b.do("send", a.name, "last", "--wait")
 	a.expectInbox("node-1: first", "node-1: under the mount point", "node-1: last")
 }
+
+func TestADiskThatNobodyExpectedHidesNoMail(t *testing.T) {
+	t.Parallel()
+	disk, members := otherDisk(t), line(t, 2)
+	a, b := members[0], members[1]
+	data := filepath.Join(b.dir, folder.DataDir)
+	b.do("send", a.name, "first", "--wait")
+	a.kill()
+	b.do("send", a.name, "under the mount point")
+	b.kill()
+	check(t, os.Rename(data, data+".hidden"))
+	check(t, os.Symlink(disk, data))
+	a.start()
+	b.start()
+	eventually(t, "it to ask for the hidden mail", func() bool {
+		s := b.status().Mail
+		if s.CaughtUp {
+			t.Fatal("it has opened")
+		}
+		return s.Closed != nil && strings.Contains(s.Closed.Cause, folder.UnmountedFile)
+	})
+	b.kill()
+	check(t, os.Remove(data))
+	check(t, os.Rename(data+".hidden", data))
+	b.start()
+	b.do("send", a.name, "last", "--wait")
+	a.expectInbox("node-1: first", "node-1: under the mount point", "node-1: last")
+}

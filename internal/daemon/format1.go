@@ -55,6 +55,20 @@ func (s *oldStore) read() (old *format1.Store) {
 	return old
 }
 
+var errAbsentDisk = errors.New("mount it, or if it is gone for good, take it out of that file")
+
+// checkFormat1Disk keeps a store that lies under a mount point from being converted in place of the one on the disk.
+// The first release left nothing outside data/ that could show it to be old.
+func checkFormat1Disk(dir, table string) error {
+	if !store.Unconverted(dir) {
+		return nil
+	}
+	if file := folder.AbsentDisk(dir, table); file != "" {
+		return fmt.Errorf("%s has a disk for data/ that is not mounted, so the store of format 1 there may be old: %w", file, errAbsentDisk)
+	}
+	return nil
+}
+
 // openFormat1 sets d.old if data/ has a store of format 1, and installs the new store if there is none yet.
 // The node converts the mail once it runs. The old store is only read, and is removed when that is done.
 func (d *daemon) openFormat1() (release func(), _ error) {

@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/lab/fixture"
 )
@@ -35,5 +37,18 @@ func TestTheNodeBootsAgainOnceItsOldStoreCanBeRead(t *testing.T) {
 	case <-stopped:
 	case <-time.After(time.Minute):
 		t.Fatal("it does not boot again")
+	}
+}
+
+func TestAnOldStoreUnderAListedDiskIsNotConverted(t *testing.T) {
+	dir, err := filepath.EvalSymlinks(t.TempDir())
+	data, table := filepath.Join(dir, folder.DataDir), filepath.Join(dir, "fstab")
+	if err = errors.Join(err, os.Mkdir(data, 0o700), os.WriteFile(filepath.Join(data, format1.FileName), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for point, want := range map[string]error{dir: nil, data: errAbsentDisk} {
+		if err := errors.Join(os.WriteFile(table, []byte("LABEL=mail "+point+" ext4"), 0o600), checkFormat1Disk(dir, table)); !errors.Is(err, want) {
+			t.Errorf("with a disk for %s: %v", point, err)
+		}
 	}
 }

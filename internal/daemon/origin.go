@@ -38,18 +38,28 @@ func (d *daemon) folderSigns() func(disk.Origin) disk.Origin {
 	}
 }
 
-// noteUncopied comes before an answer that rests on the node's disk alone.
+// noteUncopied comes before an answer that rests on the node's disk alone. It does not wait long for a disk that hangs.
 func (d *daemon) noteUncopied() {
-	d.mount.Lock()
-	defer d.mount.Unlock()
-	if !d.mount.uncopied {
-		d.mount.uncopied = folder.NoteMount(d.options.Dir, true) == nil
+	noted := make(chan struct{})
+	go func() {
+		defer close(noted)
+		d.mount.Lock()
+		defer d.mount.Unlock()
+		if !d.mount.uncopied {
+			d.mount.uncopied = folder.NoteMount(d.options.Dir, true) == nil
+		}
+	}()
+	select {
+	case <-noted:
+	case <-time.After(readPatience):
 	}
 }
 
 // reviewUncopied ends that note once friends know of all. It begins one for mail that was taken with no friend knowing.
 func (d *daemon) reviewUncopied() {
-	d.mount.Lock()
+	if !d.mount.TryLock() { // its disk may hang
+		return
+	}
 	defer d.mount.Unlock()
 	still, alone := true, false
 	d.locked(func() { still, alone = d.node == nil || d.node.Uncopied(), d.node != nil && d.node.SafeAlone() })

@@ -40,6 +40,11 @@ func (t times) poured() bool {
 	return t.written.Sub(t.born) < oneCommand+time.Duration(t.size)*time.Microsecond
 }
 
+// changedAfter reports whether a folder was there at that time, and has gained or lost a file since.
+func (t times) changedAfter(then time.Time) bool {
+	return !t.born.IsZero() && !t.born.After(then) && t.written.After(then)
+}
+
 func (t times) cameWith(key times) bool { return t.changed.Sub(key.changed).Abs() < oneCommand }
 
 // PutBesideKey reports whether a file that the node writes as it runs is missing, or has been put in the folder since, and not with the key.

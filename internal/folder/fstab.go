@@ -3,32 +3,39 @@ package folder
 import (
 	"os"
 	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
+	"time"
 )
 
-// MountTable lists the disks that the system mounts as it boots.
+// MountTable lists the disks that the system mounts as it boots. The tables of systemd and OpenWrt lie beside it.
 const MountTable = "/etc/fstab"
 
-// ExpectMount writes the first sign of a folder that has none, as at the first start after an upgrade. It takes a disk for
-// absent if two of these hold: data/ is empty, the table has a disk there, and a later release than the first had used it
-// until this upgrade.
-func ExpectMount(dir, table string, upgraded bool) error {
+// ExpectMount writes the first sign of a folder that has none, as at the first start after an upgrade. LastRun is when a
+// later release than the first last used the folder, if this is that start. It takes a disk for absent if two of these hold:
+// data/ is empty, a table has a disk there, and there is such a time. A data/ that has been emptied since then was no mount point.
+func ExpectMount(dir, table string, lastRun time.Time) error {
 	data := filepath.Join(dir, DataDir)
 	has := func(name string) bool { _, err := os.Lstat(filepath.Join(dir, name)); return err == nil }
-	if has(MountedFile) || has(UnmountedFile) {
+	if has(MountedFile) {
+		return noteCovered(dir)
+	} else if has(UnmountedFile) {
 		return nil
 	}
 	entries, err := os.ReadDir(data)
 	if err != nil {
 		return nil
 	}
-	empty, hasRun := len(entries) == 0, !has(NeverRunFile)
-	listed := slices.ContainsFunc(mountPoints(table), func(point string) bool { return samePlace(point, data) })
+	empty, hasRun, upgraded, listed := len(entries) == 0, !has(NeverRunFile), !lastRun.IsZero(), listedIn(table, data) != ""
+	now, target := pointOf(dir)
+	absent := hasRun && (empty && listed || listed && upgraded || empty && upgraded && !timesOf(target).changedAfter(lastRun))
+	if (absent || listed) && now.mount != target { // a link may lead to an empty mount point on any disk
+		point{mount: target}.save(dir)
+	}
 	switch {
 	case apart(dir):
 		return NoteMount(dir, hasRun && !empty) // until the node has seen that friends know of all
-	case hasRun && (empty && listed || empty && upgraded || listed && upgraded):
+	case absent:
 		return Save(filepath.Join(dir, MountedFile), "data/ may lack its disk. Nobody knows what that has.\n")
 	case listed:
 		return Save(filepath.Join(dir, UnmountedFile), "")
@@ -36,17 +43,38 @@ func ExpectMount(dir, table string, upgraded bool) error {
 	return nil
 }
 
-var tableEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`)
+// AbsentDisk returns the table that has a disk for data/ which is not mounted, if there is one.
+func AbsentDisk(dir, table string) string {
+	if now, target := pointOf(dir); now.mount == target {
+		return ""
+	}
+	return listedIn(table, filepath.Join(dir, DataDir))
+}
 
-// mountPoints reads a file in the form of fstab(5). A system may have none.
-func mountPoints(table string) (points []string) {
-	text, _ := os.ReadFile(table)
-	for line := range strings.Lines(string(text)) {
-		if fields := strings.Fields(line); len(fields) > 1 && !strings.HasPrefix(fields[0], "#") && filepath.IsAbs(fields[1]) {
-			points = append(points, tableEscapes.Replace(fields[1]))
+var (
+	fstabPoint   = regexp.MustCompile(`(?m)^[ \t]*[^#\s]\S*[ \t]+(/\S*)`)
+	systemdPoint = regexp.MustCompile(`(?m)^[ \t]*Where[ \t]*=[ \t]*(/.*?)\s*$`)
+	openWrtPoint = regexp.MustCompile(`(?m)^[ \t]*option[ \t]+target[ \t]+['"]?(/.*?)['"]?\s*$`)
+	tableEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`)
+)
+
+// listedIn returns the file that has a disk for that path, or "". A system may have none of them.
+func listedIn(table, path string) string {
+	etc := filepath.Dir(table)
+	forms := map[string]*regexp.Regexp{table: fstabPoint, filepath.Join(etc, "config/fstab"): openWrtPoint}
+	units, _ := filepath.Glob(filepath.Join(etc, "systemd/system/*.mount"))
+	for _, unit := range units {
+		forms[unit] = systemdPoint
+	}
+	for file, form := range forms {
+		text, _ := os.ReadFile(file)
+		for _, point := range form.FindAllStringSubmatch(string(text), -1) {
+			if samePlace(tableEscapes.Replace(point[1]), path) {
+				return file
+			}
 		}
 	}
-	return points
+	return ""
 }
 
 // samePlace does not touch the mount point, whose disk or server may hang.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/internal/knownissue"
 )
@@ -38,7 +39,7 @@ func TestADiskThatTheSystemListsIsExpected(t *testing.T) {
 			if c.file != "" {
 				err = errors.Join(err, os.WriteFile(filepath.Join(dir, c.file), nil, 0o600))
 			}
-			if err = errors.Join(err, ExpectMount(dir, table, false)); err != nil {
+			if err = errors.Join(err, ExpectMount(dir, table, time.Time{})); err != nil {
 				t.Fatal(err)
 			}
 			if m := ReadMount(dir); m != (Mount{Elsewhere: c.expected, UncopiedElsewhere: c.expected}) {
@@ -60,7 +61,7 @@ func withoutSigns(t *testing.T) (dir, table string) {
 
 func TestAListedDiskIsExpectedAtTheUpgradeWhateverLiesUnderIt(t *testing.T) {
 	dir, table := withoutSigns(t)
-	if err := ExpectMount(dir, table, true); err != nil || !ReadMount(dir).UncopiedElsewhere {
+	if err := ExpectMount(dir, table, time.Now()); err != nil || !ReadMount(dir).UncopiedElsewhere {
 		t.Errorf("%v, and the signs say %+v", err, ReadMount(dir))
 	}
 }
@@ -72,7 +73,7 @@ func TestMailThatAListedDiskWouldHideIsNoted(t *testing.T) {
 		if neverRun {
 			err = errors.Join(os.RemoveAll(filepath.Join(dir, DataDir, "store")), os.WriteFile(filepath.Join(dir, NeverRunFile), nil, 0o600))
 		}
-		if err = errors.Join(err, ExpectMount(dir, table, false), NoteMount(dir, true)); err != nil || ReadMount(dir) != (Mount{Uncopied: true}) {
+		if err = errors.Join(err, ExpectMount(dir, table, time.Time{}), NoteMount(dir, true)); err != nil || ReadMount(dir) != (Mount{Uncopied: true}) {
 			t.Errorf("never run %v: %v, and the signs say %+v", neverRun, err, ReadMount(dir))
 		}
 	}
@@ -83,16 +84,79 @@ func TestTheFirstSignOfADiskDoesNotSayThatFriendsHaveAll(t *testing.T) {
 	if err := os.Symlink("/dev", filepath.Join(dir, DataDir)); err != nil || !apart(dir) { // it is only listed
 		t.Skip("no other mount is at hand: ", err)
 	}
-	if err := ExpectMount(dir, "", false); err != nil || ReadMount(dir) != (Mount{Uncopied: true}) {
+	if err := ExpectMount(dir, "", time.Time{}); err != nil || ReadMount(dir) != (Mount{Uncopied: true}) {
 		t.Errorf("%v, and the signs say %+v", err, ReadMount(dir))
 	}
 }
 
-// Its folder is the same as that of a node whose disk is late, and is mounted by other means than the table.
-func TestAnEmptiedDataAtTheUpgradeWaitsForNoDisk(t *testing.T) {
-	knownissue.Expect(t, "A node whose data/ is emptied at the upgrade waits for a disk that it never had")
+func TestTheTablesOfSystemdAndOpenWrtAreRead(t *testing.T) {
+	for file, text := range map[string]string{
+		"systemd/system/mail.mount": "[Mount]\nWhat=LABEL=mail\nWhere=DATA\n",
+		"config/fstab":              "config mount\n\toption target 'DATA'\n\toption uuid '1234'\n",
+	} {
+		dir, table := withoutSigns(t)
+		file = filepath.Join(dir, file)
+		check(t, errors.Join(os.Remove(table), os.MkdirAll(filepath.Dir(file), 0o700)))
+		for point, want := range map[string]string{dir: "", filepath.Join(dir, DataDir): file} {
+			check(t, os.WriteFile(file, []byte(strings.Replace(text, "DATA", point, 1)), 0o600))
+			if got := AbsentDisk(dir, table); got != want {
+				t.Errorf("with %s in %s it names %q", point, file, got)
+			}
+		}
+	}
+}
+
+func TestAFolderThatExpectsNoDiskHasASignOnlyWhileFriendsLackMail(t *testing.T) {
+	dir, _ := withoutSigns(t)
+	for _, uncopied := range []bool{false, true, false} {
+		check(t, NoteMount(dir, uncopied))
+		if _, err := os.Stat(filepath.Join(dir, UnmountedFile)); err == nil != uncopied || ReadMount(dir) != (Mount{Uncopied: uncopied}) {
+			t.Errorf("uncopied %t: %v, and the signs say %+v", uncopied, err, ReadMount(dir))
+		}
+	}
+}
+
+// waitsAtTheUpgrade changes a data/ after an earlier release has last run, and reports whether a disk is then expected.
+func waitsAtTheUpgrade(t *testing.T, files []string, change func(data string) error) bool {
 	dir := t.TempDir()
-	if err := errors.Join(os.Mkdir(filepath.Join(dir, DataDir), 0o700), ExpectMount(dir, "", true)); err != nil || ReadMount(dir).Elsewhere {
-		t.Errorf("%v, and the signs say %+v", err, ReadMount(dir))
+	data := filepath.Join(dir, DataDir)
+	check(t, os.Mkdir(data, 0o700))
+	for _, file := range files {
+		check(t, os.WriteFile(filepath.Join(data, file), nil, 0o600))
+	}
+	if birth(data).IsZero() {
+		t.Skip("this file system keeps no birth times")
+	}
+	lastRun := timesOf(data).written
+	for !timesOf(dir).written.After(lastRun) { // the file system's clock moves in steps
+		check(t, errors.Join(os.Mkdir(data+".tick", 0o700), os.Remove(data+".tick")))
+	}
+	check(t, errors.Join(change(data), ExpectMount(dir, filepath.Join(dir, "fstab"), lastRun)))
+	return ReadMount(dir).Elsewhere
+}
+
+func unchanged(string) error { return nil }
+
+func TestAnEmptiedDataAtTheUpgradeWaitsForNoDisk(t *testing.T) {
+	if waitsAtTheUpgrade(t, []string{"store"}, func(data string) error { return os.Remove(filepath.Join(data, "store")) }) {
+		t.Error("a data/ that was emptied waits")
+	}
+	if !waitsAtTheUpgrade(t, nil, unchanged) {
+		t.Error("a mount point does not")
+	}
+}
+
+// A script that mounts a disk may make its mount point in the same way.
+func TestADataThatIsMadeAgainAtTheUpgradeWaitsForNoDisk(t *testing.T) {
+	knownissue.Expect(t, "A node whose data/ is made again at the upgrade waits for a disk that it never had")
+	if waitsAtTheUpgrade(t, []string{"store"}, func(data string) error { return errors.Join(os.RemoveAll(data), os.Mkdir(data, 0o700)) }) {
+		t.Error("it waits")
+	}
+}
+
+func TestADiskThatNoTableListsIsExpectedOverOldFiles(t *testing.T) {
+	knownissue.Expect(t, "Mail on a disk that is mounted late is passed by newer mail")
+	if !waitsAtTheUpgrade(t, []string{"store"}, unchanged) {
+		t.Error("it does not wait")
 	}
 }

@@ -8,28 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These signs say where data/ lay when the node last served mail: on a disk of its own, or in the folder after such a
-// disk had gone. A sign is empty, unless that place may have mail that was confirmed and that no friend knows of.
+// These signs say where data/ lay when the node last served mail: on a disk of its own, or in the folder. A sign is empty,
+// unless that place may have mail that was confirmed and that no friend knows of. A folder that expects no disk has one only then.
 const (
 	MountedFile   = "data.mounted"
 	UnmountedFile = "data.unmounted"
 )
-
-// A mount is where a file lies. Its id tells bind mounts of one device apart, and is 0 if the system does not say.
-type mount struct{ device, id uint64 }
-
-// apart reports whether data/ is on another mount than the folder.
-func apart(dir string) bool {
-	own, err := mountOf(dir)
-	data, dataErr := mountOf(filepath.Join(dir, DataDir))
-	return err == nil && dataErr == nil && own != data
-}
-
-func mountOf(path string) (mount, error) {
-	var stat unix.Stat_t
-	err := unix.Stat(path, &stat)
-	return mount{uint64(stat.Dev), mountID(path)}, err
-}
 
 // signs returns the paths of the sign for the place where data/ is now, and for the other.
 func signs(dir string) (here, other string) {
@@ -59,14 +43,27 @@ func ReadMount(dir string) (m Mount) {
 	return m
 }
 
-// NoteMount writes the sign, unless data/ has never been on a disk of its own.
+// passingSign is that of a folder that expects no disk.
+const passingSign = "data/ has mail that no friend knows of yet, so mount no disk over it.\n"
+
+// NoteMount brings the sign up to date.
 func NoteMount(dir string, uncopied bool) error {
 	here, _ := signs(dir)
-	switch info, err := os.Stat(here); {
-	case err == nil && info.Size() > 0 == uncopied, err != nil && !apart(dir) && !ReadMount(dir).Elsewhere:
+	if apart(dir) {
+		p, _ := pointOf(dir)
+		p.save(dir) // the sign matters more, and may fit where this does not
+	}
+	info, err := os.Stat(here)
+	noDisk := err != nil && !apart(dir) && !ReadMount(dir).Elsewhere
+	switch {
+	case err == nil && info.Size() > 0 == uncopied, noDisk && !uncopied:
 		return nil
+	case noDisk:
+		return Save(here, passingSign)
 	case uncopied:
 		return Save(here, "data/ may have mail that no friend knows of.\n")
+	case err == nil && info.Size() == int64(len(passingSign)):
+		return os.Remove(here)
 	}
 	return Save(here, "")
 }

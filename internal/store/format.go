@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"harborline.example/voltmesh/internal/folder"
 )
 
 // The programs of every format refuse a data/ with a store-*.db that they do not know.
@@ -22,6 +24,11 @@ const (
 
 // ErrFormat1 says that data/ holds only a store of format 1. [Build] installs its conversion.
 var ErrFormat1 = errors.New("the store is of format 1, and has not been converted")
+
+// Unconverted reports whether [Open] would fail with [ErrFormat1].
+func Unconverted(nodeDir string) bool {
+	return errors.Is(checkFormat(filepath.Join(nodeDir, folder.DataDir)), ErrFormat1)
+}
 
 func checkFormat(data string) error {
 	entries, err := os.ReadDir(data)

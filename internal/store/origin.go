@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -175,8 +176,10 @@ func (v *survey) strayed() bool {
 	return v.header.stamp == 0 && writable(v.node) && folder.PutBesideKey(v.node, MarkFile)
 }
 
-// JustUpgraded reports whether the node last ran with a release whose mark was only the heads.
-func JustUpgraded(nodeDir string) bool {
-	info, err := os.Stat(filepath.Join(nodeDir, MarkFile))
-	return err == nil && info.Size() == headsSize
+// LastEarlierRun is when the node last wrote its store, if that was with a release whose mark was only the heads. It is zero otherwise.
+func LastEarlierRun(nodeDir string) time.Time {
+	if info, err := os.Stat(filepath.Join(nodeDir, MarkFile)); err == nil && info.Size() == headsSize {
+		return info.ModTime()
+	}
+	return time.Time{}
 }

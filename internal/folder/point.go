@@ -1,0 +1,85 @@
+package folder
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// PointFile says where the disk of a data/ that is a link was mounted. The empty mount point may be on another mount
+// than the folder too, so only this shows that the disk is absent.
+const PointFile = "data.point"
+
+// A mount is where a file lies. Its id tells bind mounts of one device apart, and is 0 if the system does not say.
+type mount struct{ device, id uint64 }
+
+func mountOf(path string) (mount, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(path, &stat)
+	return mount{uint64(stat.Dev), mountID(path)}, err
+}
+
+// A point is where a folder's mount begins, and where its device does. A service manager may bind an empty mount point
+// to itself, and a bind mount may be of the device that it lies on, so either may be the one that changes.
+type point struct{ mount, device string }
+
+// pointOf follows the links of data/, and returns where that leads too.
+func pointOf(dir string) (p point, target string) {
+	target, _ = filepath.Abs(filepath.Join(dir, DataDir))
+	if resolved, err := filepath.EvalSymlinks(target); err == nil {
+		target = resolved
+	}
+	own, _ := mountOf(target)
+	top := func(same func(mount) bool) string {
+		for path := target; ; path = filepath.Dir(path) {
+			if above, err := mountOf(filepath.Dir(path)); err != nil || !same(above) || path == filepath.Dir(path) {
+				return path
+			}
+		}
+	}
+	return point{top(func(m mount) bool { return m == own }), top(func(m mount) bool { return m.device == own.device })}, target
+}
+
+func linked(dir string) bool { return timesOf(filepath.Join(dir, DataDir)).link }
+
+func readPoint(dir string) (p point) {
+	if !linked(dir) {
+		return p
+	}
+	text, _ := os.ReadFile(filepath.Join(dir, PointFile))
+	p.mount, p.device, _ = strings.Cut(strings.TrimSuffix(string(text), "\n"), "\n")
+	return p
+}
+
+func (p point) save(dir string) error {
+	if !linked(dir) || p == readPoint(dir) {
+		return nil
+	}
+	return Save(filepath.Join(dir, PointFile), p.mount+"\n"+p.device+"\n")
+}
+
+// apart reports whether data/ is on a disk of its own.
+func apart(dir string) bool {
+	own, err := mountOf(dir)
+	data, dataErr := mountOf(filepath.Join(dir, DataDir))
+	if err != nil || dataErr != nil || own == data {
+		return false
+	}
+	was := readPoint(dir)
+	now, target := pointOf(dir)
+	gone := func(was, now string) bool { return len(now) < len(was) && strings.HasPrefix(target+"/", was+"/") }
+	return !gone(was.mount, now.mount) && !gone(was.device, now.device)
+}
+
+// noteCovered is for a link that led to an empty mount point, which passed for a disk until one was mounted there.
+func noteCovered(dir string) error {
+	was := readPoint(dir)
+	now, _ := pointOf(dir)
+	if was.device == "" || len(now.mount) <= len(was.mount) && len(now.device) <= len(was.device) || !apart(dir) {
+		return nil
+	}
+	return errors.Join(os.Rename(filepath.Join(dir, MountedFile), filepath.Join(dir, UnmountedFile)), SyncDir(dir))
+}

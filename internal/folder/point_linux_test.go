@@ -1,0 +1,87 @@
+package folder
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// linkedData returns a folder that is a mount of its own, and whose data/ is a link to a mount point on another.
+// The mounts are those of the test's thread, which ends with it.
+func linkedData(t *testing.T) (dir, point, table string) {
+	runtime.LockOSThread()
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		t.Skip("a mount namespace needs root: ", err)
+	}
+	check(t, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
+	root := must(filepath.EvalSymlinks(t.TempDir()))
+	dir, point, table = filepath.Join(root, "node"), filepath.Join(root, "usb"), filepath.Join(root, "fstab")
+	check(t, errors.Join(os.Mkdir(dir, 0o700), os.Mkdir(point, 0o700)))
+	mountOn(t, dir, "")
+	check(t, os.Symlink(point, filepath.Join(dir, DataDir)))
+	return dir, point, table
+}
+
+// mountOn binds a folder there, or mounts a new disk.
+func mountOn(t *testing.T, point, from string) (unmount func()) {
+	if from == "" {
+		check(t, unix.Mount("tmpfs", point, "tmpfs", 0, ""))
+	} else {
+		check(t, unix.Mount(from, point, "", unix.MS_BIND, ""))
+	}
+	unmount = func() { unix.Unmount(point, unix.MNT_DETACH) }
+	t.Cleanup(unmount)
+	return unmount
+}
+
+// expectSigns does what a start does.
+func expectSigns(t *testing.T, dir, table string, want Mount) {
+	t.Helper()
+	if err := ExpectMount(dir, table, time.Time{}); err != nil || ReadMount(dir) != want {
+		t.Fatalf("%v, and the signs say %+v, not %+v", err, ReadMount(dir), want)
+	}
+}
+
+func TestADiskBehindALinkIsMissed(t *testing.T) {
+	for _, kind := range []string{"a disk", "a bind mount", "a disk whose empty point is bound to itself"} {
+		t.Run(kind, func(t *testing.T) {
+			dir, point, table := linkedData(t)
+			from := ""
+			if kind == "a bind mount" {
+				from = t.TempDir()
+			}
+			unmount := mountOn(t, point, from)
+			check(t, NoteMount(dir, true))
+			if unmount(); kind == "a disk whose empty point is bound to itself" {
+				mountOn(t, point, point)
+			}
+			expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
+			mountOn(t, point, from)
+			expectSigns(t, dir, table, Mount{Uncopied: true})
+		})
+	}
+}
+
+func TestAListedDiskBehindALinkIsExpected(t *testing.T) {
+	dir, point, table := linkedData(t)
+	check(t, os.WriteFile(table, []byte("LABEL=mail "+point+" ext4"), 0o600))
+	expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
+	mountOn(t, point, "")
+	expectSigns(t, dir, table, Mount{Uncopied: true})
+}
+
+func TestADiskThatIsMountedBehindALinkHidesNoMail(t *testing.T) {
+	dir, point, table := linkedData(t)
+	check(t, NoteMount(dir, true))
+	mountOn(t, point, "")
+	for range 2 {
+		expectSigns(t, dir, table, Mount{Elsewhere: true, Hidden: true, UncopiedElsewhere: true})
+	}
+	check(t, ForgetMount(dir))
+	expectSigns(t, dir, table, Mount{})
+}
