@@ -9,7 +9,7 @@
 **Other seeds that the excuse had hidden,** not traced to the end. Batches are dropped there too in 82006274 (a loss), 82006231 (`unknown` for a letter that was accepted after the losses) and 84005018 of `--aim limits` (never settled). In 82005163 none is: a friend's old disk brings back a letter after a later one was read.
 
 **Fix.** A catch-up in doubt chooses twice. The first choice is as before, but for a term above every batch. The second follows it at once, and keeps such batches as a tail. That is what two catch-ups in a row
-already did when a friend still held them, so cursors, order and cancels go by the rules for a late stretch. A term that a given-up friend still shows stays void. The rule is not in the model, where damage never takes a term's record.
+already did when a friend still held them, so cursors, order and cancels go by the rules for a late stretch. A term that a given-up friend still shows stays void. The model has the rule, as `without/keep-termless`.
 
 **Wrong guesses.** Making up the lost record, as a term that kept all that was found, was only reasoned: its trims and cursors would pass mail that it never had. The first build never ended its catch-up,
 since a friend takes no batch above the term that it holds. So these batches are copied once the log is open.

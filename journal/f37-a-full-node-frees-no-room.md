@@ -13,7 +13,7 @@
 **Why friends need nothing new.** A batch that is trimmed before it is Safe can reach no friend, which is just the state of a batch that fits at none.
 So a safe mark must cover the floor before the log is Safe past it, and every trim waits until all before it is Safe. Letting Safe jump to the trim
 once that has its copies was considered. But a friend would then hold verdicts, carried out of a hole, that a catch-up could not tell from safe ones.
-The model was not changed.
+The model has the rule, as `without/mark-covers-floor`.
 
 **Cost.** A node that has trimmed in this way, and loses its disk between its return and the copying of those trims, is in doubt. A full disk may have its
 log written and copied again for a sixty-fourth of it. The reserve takes 13 more inodes. Less than that sixty-fourth still frees nothing until more has died.

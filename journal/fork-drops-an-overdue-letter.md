@@ -10,6 +10,6 @@
 
 **Tests.** `TestALetterThatTheOtherBranchOnlyPassedIsListedIfItIsCalledTaken`, and `without/keep-overdue` in the model.
 
-**Cost.** A reader that has read on the image gets that letter after the later one, which harms less than its loss. The random run now has no deadlines, and another has them without the promises of order and loss.
+**Cost.** A reader that has read on the image gets that letter after the later one, which harms less than its loss. The random run now has no deadlines, and another has them. That one checks order and loss for every letter but one whose deadline has passed.
 
 **What is left.** A cancel and a later letter from before the rollback may both reach the image, while the sender has heard `taken` (`limit/fork-and-late-packet`). They would have to be on their way throughout the restore.

@@ -11,16 +11,16 @@ func TestAQuickSlice(t *testing.T) {
 	const small = `own-disk-first|read-when-safe|receipt-when-safe|name-previous|remember-ids|ask-every-friend|new-era-in-doubt|friend-admits-loss|` +
 		`refusal-everywhere|cursor-is-sign|list-twin-once|keep-last|keep-ack|answer-is-younger|refusal-names-era|token-for-mark|miss-safe-mark|receipt-when-copied|` +
 		`show-refusal|drop-when-replaced|replaced-counts-again|wait-in-doubt|keep-unseen|position-names-term|` +
-		`take-only-with-blank|old-blank-is-unknown|cursor-passes-alias`
+		`take-only-with-blank|old-blank-is-unknown|cursor-passes-alias|hear-before-binding|mark-covers-floor|keep-termless|sound-needs-no-doubt`
 	for _, c := range []struct {
 		name, pattern string
 		restore       bool
 		runs          int
 	}{
-		{"systems hold", `ok/(dst-and-friend-acks|fork-both-ends|fork-dst-src-restarts|ask|ask-twice|marks|doubt|doubt-fork|no-room|returns|ask-and-restarts|late|late-src|late-untold|receipts)`, false, 15},
+		{"systems hold", `ok/(dst-and-friend-acks|fork-both-ends|fork-dst-src-restarts|ask|ask-twice|marks|doubt|doubt-fork|no-room|returns|ask-and-restarts|late|late-src|late-untold|receipts|own-full|termless|fetches)`, false, 18},
 		{"random runs hold", `random/built-.*`, false, 9},
-		{"each rule is needed", `without/(` + small + `|no-holes-in-fork|hole-from-floor|miss-kept|erase-given-up)`, false, 31},
-		{"the rule alone was the cause", `without/(` + small + `)`, true, 27},
+		{"each rule is needed", `without/(` + small + `|no-holes-in-fork|hole-from-floor|miss-kept|erase-given-up)`, false, 35},
+		{"the rule alone was the cause", `without/(` + small + `)`, true, 31},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand|late-blank)`, false, 5},
 	} {
 		t.Run(c.name, func(t *testing.T) {

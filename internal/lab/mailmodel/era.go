@@ -15,7 +15,7 @@ func (m *model) noteBoot(i int) {
 // askAbout sends all that may be sent about a letter with no era: a question, and a cancel.
 func (m *model) askAbout(s *state, l uint8) {
 	x, to := &s.letters[l], &s.ends[dst]
-	if !m.asks || s.ends[src].phase != open || !s.unsettled(l) || to.phase != open {
+	if !m.asks || s.ends[src].phase != open || !s.unsettled(l) || to.phase != open || !m.informed(s) {
 		return
 	}
 	if _, bound := m.eraOf(s, l); !bound {
@@ -29,13 +29,14 @@ func (m *model) mayLeave(s *state, l uint8) bool {
 	e := &s.ends[src]
 	_, noted := e.find(e.log, opBind, l)
 	_, safe := e.find(m.safe(src, e)|m.copied(src, e), opBind, l)
-	return !m.asks || !noted || safe || m.without(leaveWhenSafe)
+	return !m.asks || !noted && !m.heldByDeparture(s, l) || safe || m.without(leaveWhenSafe)
 }
 
-// mayHaveLeft reports whether a letter of that term may have left, though the log has no note of its era.
-func (m *model) mayHaveLeft(e *end, term uint8) bool {
+// mayHaveLeft reports whether the letter in a batch may have left, though the log has no note of its era.
+func (m *model) mayHaveLeft(e *end, b uint8) bool {
+	term := e.batches[b].term
 	if m.asks {
-		return e.rank(term) < e.rank(e.terms[e.term].era) && !m.without(doubtMayHaveLeft)
+		return e.rank(term) < e.rank(e.terms[e.term].era) && !e.terms[e.term].regained.has(b) && !m.without(doubtMayHaveLeft)
 	}
 	return term != e.term && !m.without(recoveredIsFirstEra)
 }
@@ -68,6 +69,9 @@ func (m *model) hearElsewhere(l uint8, due bool) {
 // refusalCounts reports whether the letter was ever refused in an era that its sender may believe.
 func (m *model) refusalCounts(s *state, l uint8) bool {
 	own, bound := m.eraOf(s, l)
+	if s.departures.later&(1<<l) != 0 && !m.without(refusalBeforeDeparture) {
+		return false
+	}
 	return !m.asks || !bound || s.letters[l].refusedIn&(1<<own) != 0 || m.without(refusalNamesEra)
 }
 

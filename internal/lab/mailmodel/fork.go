@@ -176,10 +176,10 @@ func (m *model) read() {
 	if r.seen&(1<<m.id(s, l)) != 0 && !m.bothForgot(s, m.id(s, l)) {
 		m.breaks(readerTwice)
 	}
-	if l+1 < r.highest {
+	if l+1 < r.highest && !m.overdueInFork(s, l) {
 		m.breaks(readerOrder)
 	}
-	r.at, r.highest = b+1, l+1
+	r.at, r.highest = b+1, max(r.highest, l+1)
 	r.seen |= 1 << m.id(s, l)
 	for p := range l {
 		if r.seen&(1<<p) == 0 && !m.acknowledged(s, 1<<e.nBatches-1, p) {

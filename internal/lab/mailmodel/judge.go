@@ -17,6 +17,7 @@ const (
 	resultUndone   = "a settled result goes back"
 	needlessDoubt  = "unknown, although no friend's disk was lost or given up, and no rollback went unnoticed"
 	lateUnknown    = "unknown, although the letter was accepted after the destination was last lost or closed"
+	soundUnknown   = "unknown, although neither end has lost its own disk or given up a friend"
 	falseClone     = "a friend that this boot has asked has a mark that the log lacks, although there is no clone"
 	stuckWithOne   = "no disk was lost, one friend is up at each end, and a letter is stuck"
 	stuckWithAll   = "every friend is up, and a letter or a node is stuck"
@@ -69,6 +70,9 @@ func (m *model) judge(s *state) {
 			if v == unknown && to.friendLosses == 0 && !to.doubted && !to.fooled && !(m.noRoom && (to.forgot || to.losses > 1)) && !((from.fooled || from.forgot) && (m.trims > 0 || m.forgets)) {
 				m.breaks(needlessDoubt)
 			}
+			if v == unknown && m.fetches && from.losses+to.losses == 0 && !to.doubted {
+				m.breaks(soundUnknown)
+			}
 			if v == taken && s.shownAt[id] == 0 {
 				m.breaks(falseDelivered)
 			}
@@ -88,16 +92,25 @@ func (m *model) judge(s *state) {
 			}
 		}
 		for id, v := range s.reported {
-			if v == taken && there&(1<<id) == 0 {
+			if v == taken && there&(1<<id) == 0 && !m.overdueInFork(s, uint8(id)) {
 				m.breaks(deliveredGone)
 			}
 		}
 	}
 	for id, v := range s.reported {
-		if v == taken && s.reader.skipped&(1<<id) != 0 && !m.keyed && !to.forgot {
+		if v == taken && s.reader.skipped&(1<<id) != 0 && !m.keyed && !to.forgot && !m.overdueInFork(s, uint8(id)) {
 			m.breaks(readerSkips)
 		}
 	}
+}
+
+// overdueInFork reports whether a letter's deadline has passed, and its destination has worked on an old disk.
+func (m *model) overdueInFork(s *state, l uint8) bool {
+	if !m.overdue || !s.ends[dst].fooled {
+		return false
+	}
+	_, lapsed := s.ends[src].find(^set(0), opLapse, l)
+	return lapsed
 }
 
 // excused reports whether a client with no cursor may now be answered from an old disk.
@@ -148,7 +161,7 @@ func (m *model) judgeInbox(s *state) {
 			m.breaks(twice)
 		}
 		s.shownAt[id] = b + 1
-		if s.passed&(1<<x.letter) != 0 {
+		if s.passed&(1<<x.letter) != 0 && !m.overdueInFork(s, x.letter) {
 			m.breaks(outOfOrder)
 		}
 		present |= 1 << x.letter
@@ -220,7 +233,7 @@ func (m *model) judgeProgress(s *state, free bool, friends [2]uint8) string {
 	for i := range s.ends {
 		e := &s.ends[i]
 		idle := friends[i] == 0
-		if e.losses == 0 || e.phase == open {
+		if e.losses+e.fetches == 0 || e.phase == open {
 			for f := range m.friendsOf(i, e) {
 				idle = idle || !e.friends[f].removed && friends[i]&(1<<f) == 0
 			}

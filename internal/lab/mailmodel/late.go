@@ -17,6 +17,14 @@ func (m *model) moveDisk(i int) {
 		n.log, n.term, n.owed, n.disk = e.disk.log, e.disk.term, e.disk.log&e.confirmedOnce, absentDisk{}
 		m.boot(i, true)
 		m.finish("has its disk mounted", i, -1, nothing, m.waits)
+		for b := range e.nBatches {
+			if older := e.batches[b].before | 1<<b; m.olderCopy && e.disk.log.has(b) && older != e.disk.log {
+				n := &m.begin().ends[i]
+				n.log, n.term, n.owed, n.disk = older, e.batches[b].term, 0, absentDisk{}
+				m.boot(i, true)
+				m.finish("has a copy of its disk mounted that ended at batch", i, -1, b, false)
+			}
+		}
 	case e.losses < m.ends[i].losses && m.mayLose(m.from):
 		n := &m.begin().ends[i]
 		n.losses++
@@ -43,6 +51,32 @@ func (m *model) unseen(e *end, found set, newest uint8) (late set) {
 	return late
 }
 
+// A shortfall is what the catch-up that began an era was missing, if it had no other doubt.
+type shortfall struct {
+	of       uint8 // the newest term that it found, plus 1
+	_        uint8
+	wanted   set
+	regained set // late batches, once all of that has turned up
+}
+
+// noteShortfall completes a term.
+func (m *model) noteShortfall(e *end, t *term, c choice) {
+	switch found := e.found | e.log; {
+	case !m.late || !m.asks:
+	case e.doubt:
+		t.shortfall = shortfall{}
+	case c.doubt:
+		t.shortfall = shortfall{of: c.newest + 1, wanted: e.claimed | e.terms[c.newest].kept}
+	case t.of == e.term+1 && (found.covers(t.wanted) || m.without(reachTheMark)):
+		t.shortfall = shortfall{}
+		for b := range e.nBatches {
+			if m.unseen(e, found, c.newest).has(b) && e.rank(e.batches[b].term) >= e.rank(e.terms[e.term].era) {
+				t.regained |= 1 << b
+			}
+		}
+	}
+}
+
 // noteSeen completes a term that follows the newest.
 func (m *model) noteSeen(e *end, t *term, found set, newest uint8) {
 	if m.late {
@@ -56,8 +90,8 @@ func (m *model) had(e *end, in, b uint8) bool {
 	switch {
 	case m.without(positionNamesTerm), e.batches[b].term == in:
 		return true
-	case !known:
-		return false
+	case !known: // that term is lost, and the cursor has a hash of what it began with
+		return e.terms[in].kept == e.terms[e.term].kept && e.terms[in].kept.has(b)
 	}
 	return e.terms[in].kept.has(b) || e.terms[e.term].follows&(1<<in) == 0
 }

@@ -49,7 +49,7 @@ func (m *model) copied(i int, e *end) set {
 // safe is the part of the log before the first batch that no friend has acknowledged, or passed by its mark.
 // An end with no friends stands for one whose disk never fails.
 func (m *model) safe(i int, e *end) set {
-	missing := e.log &^ m.atFriends(i, e) &^ e.replaced(e.log)
+	missing := e.log &^ m.atFriends(i, e) &^ (e.replaced(e.log) &^ m.trimmedUnsafe(e))
 	for f := range m.friendsOf(i, e) {
 		missing &^= e.friends[f].passed
 	}
@@ -114,12 +114,12 @@ func (m *model) renew(fr *friend) {
 // retire saves states. Once an open node can lose no more disks, and no mark exists that could close it, its friends
 // can only delay it. So they are dropped, and its batches are safe at once. Runs with no lost disk do without this.
 func (m *model) retire(s *state) {
-	if m.fails || m.disks == 0 || m.strict {
+	if m.fails || m.disks == 0 || m.strict || m.fetches || m.ownFull {
 		return
 	}
 	for i := range s.ends {
 		e := &s.ends[i]
-		if e.retired || e.phase != open || e.secret || e.disk.away || e.losses < m.ends[i].losses && m.lossesLeft(s) > 0 {
+		if e.retired || m.departs && i == src || e.phase != open || e.secret || e.disk.away || e.losses < m.ends[i].losses && m.lossesLeft(s) > 0 {
 			continue
 		}
 		all := friend{marks: 1<<e.nBatches - 1}
@@ -140,6 +140,7 @@ func (e *end) amnesic() bool {
 // forget drops what a node keeps in memory while it catches up.
 func (e *end) forget(p phase) {
 	e.phase, e.found, e.claimed, e.doubt, e.proposal = p, 0, 0, false, 0
+	e.sound, e.refuted, e.unfilled = false, false, false
 	for f := range e.friends {
 		fr := &e.friends[f]
 		fr.heard, fr.waived, fr.agreed, fr.token, fr.seen = false, false, false, false, 0
@@ -149,7 +150,7 @@ func (e *end) forget(p phase) {
 func (m *model) boot(i int, noticed bool) {
 	e := &m.next.ends[i]
 	if i == src {
-		m.next.heard = [maxTerms]uint8{}
+		m.next.heard, m.next.departures = [maxTerms]uint8{}, departures{}
 	}
 	m.noteBoot(i)
 	for f := range m.friendsOf(i, e) {
@@ -182,6 +183,13 @@ func (m *model) faults(i int) {
 			m.finish("crashes before its own sync of batch", i, -1, last, false)
 		}
 	}
+	if m.fetches && e.phase == open && e.fetches == 0 && limit.friends > 0 {
+		n := &m.begin().ends[i]
+		n.fetches++
+		m.boot(i, true)
+		n.sound, n.secret = !m.without(soundNeedsNoDoubt), e.secret
+		m.finish("catches up with no sign, to fetch something", i, -1, nothing, false)
+	}
 	if !m.mayLose(m.from) {
 		return
 	}
@@ -202,6 +210,9 @@ func (m *model) faults(i int) {
 			if disk := m.onDisk(e, e.log); disk.has(b) && others {
 				m.lose(i, "comes back with damage at batch", b, disk&^(1<<b), e.term, true, false)
 			}
+		}
+		if m.termless && e.term != 0 {
+			m.lose(i, "comes back with damage at the record of its term", nothing, e.log, 0, true, true)
 		}
 		if m.mayHide(i, 0, 0) && e.log != 0 {
 			m.lose(i, "is secretly rolled back to before its first batch", nothing, 0, 0, false, true)
@@ -327,7 +338,7 @@ func (m *model) keep(i int) {
 				n := &m.begin().ends[i]
 				n.pass(&n.friends[f], x.before|1<<b, x.term)
 				n.friends[f].passed |= x.before | 1<<b
-				m.finish("has no room, and syncs only that it is safe: batch", i, f, b, false)
+				m.finish("has no room, and syncs only that it is safe: batch", i, f, b, m.trimmedUnsafe(e).has(b))
 			}
 			if m.withheld(e, b) && !(e.phase == behind && wanted.has(b)) {
 				continue
@@ -530,8 +541,18 @@ func (m *model) choose(i int, e *end) (c choice) {
 			c.inert |= 1 << b
 		}
 	}
-	c.kept |= e.replaced(c.kept&found&^c.inert) | m.unseen(e, found, c.newest)
+	c.kept |= e.replaced(c.kept&found&^c.inert) | m.unseen(e, found, c.newest) | m.aboveEveryTerm(e, found, c)
 	return c
+}
+
+// aboveEveryTerm returns the batches that have outlived each record of their term. A catch-up in doubt keeps them.
+func (m *model) aboveEveryTerm(e *end, found set, c choice) (s set) {
+	for b := range e.nBatches {
+		if m.termless && c.doubt && found.has(b) && e.rank(e.batches[b].term) > e.rank(c.newest) && !m.without(keepTermless) {
+			s |= 1 << b
+		}
+	}
+	return s
 }
 
 func (m *model) catchUp(i int) {
@@ -585,7 +606,11 @@ func (m *model) ask(i int, e *end) {
 		}
 		n := &m.begin().ends[i]
 		n.found, n.claimed = n.found|fr.held, n.claimed|fr.safe
-		n.doubt = n.doubt || fr.lost
+		n.doubt = n.doubt || fr.lost && !n.sound
+		if n.sound {
+			n.refuted, n.unfilled = n.refuted || e.ahead(&friend{marks: fr.marks, term: e.term}), n.unfilled || fr.lost
+			n.doubt = n.doubt || n.refuted && n.unfilled
+		}
 		nf := &n.friends[f]
 		nf.heard, nf.seen, nf.token = true, fr.term, true
 		nf.acked, nf.marked, nf.passed = fr.held, 0, 0 // the node goes by the answer, and not by what it was told before
@@ -604,7 +629,7 @@ func (m *model) ask(i int, e *end) {
 			n := &m.begin().ends[i]
 			n.friendLosses++
 			m.noteLoss(&m.next)
-			n.doubt = true
+			n.doubt, n.doubted = true, n.doubted || m.fetches
 			nf := &n.friends[f]
 			nf.heard, nf.waived, nf.owed, nf.witness, nf.removed = true, true, 0, false, m.without(removeLast)
 			m.finish("is given up by the operator", i, f, nothing, false)
@@ -630,12 +655,18 @@ func (m *model) ask(i int, e *end) {
 	for _, fr := range m.friendsOf(i, e) {
 		n.terms[t].count = max(n.terms[t].count, e.terms[fr.seen].count)
 	}
+	for b := range e.nBatches {
+		if m.termless && c.kept.has(b) {
+			n.terms[t].count = max(n.terms[t].count, e.terms[e.batches[b].term].count)
+		}
+	}
 	n.terms[t].count++
 	n.terms[t].kept, n.terms[t].inert = c.kept, c.inert
 	m.join(i, e, &n.terms[t], c.newest)
 	if c.doubt && !m.without(newEraInDoubt) {
 		n.terms[t].era = t
 	}
+	m.noteShortfall(e, &n.terms[t], c)
 	m.noteSeen(e, &n.terms[t], e.found|e.log, c.newest)
 	for f := range m.friendsOf(i, n) {
 		nf := &n.friends[f]
@@ -663,7 +694,9 @@ func (m *model) conclude(i int, e *end) {
 		refusal = refusal || !fr.agreed && !m.accepts(e, fr, e.proposal)
 	}
 	if refusal {
-		m.begin().ends[i].forget(behind)
+		n := &m.begin().ends[i]
+		n.forget(behind)
+		n.sound, n.refuted = e.sound, e.refuted
 		m.finish("is refused, and asks again", i, -1, nothing, true)
 	}
 	if all || any && m.without(termAtEveryFriend) {
@@ -672,7 +705,7 @@ func (m *model) conclude(i int, e *end) {
 		n.log, n.term, n.recovered, n.witness = t.kept, n.proposal, true, true
 		m.judgeRecovery(n, t)
 		n.eras |= 1 << t.era
-		n.exposed = false
+		n.exposed, n.secret = false, n.secret && !m.fetches
 		for f := range m.friendsOf(i, n) {
 			nf := &n.friends[f]
 			if nf.waived && !m.returns || nf.removed {

@@ -59,7 +59,10 @@ func (m *model) eraOf(s *state, l uint8) (uint8, bool) {
 	if made.arg != 0 {
 		return made.arg - 1, true
 	}
-	return 0, m.mayHaveLeft(e, made.term)
+	if era := s.departures.era[l]; era != 0 {
+		return era - 1, true
+	}
+	return 0, m.mayHaveLeft(e, s.letters[l].batch)
 }
 
 // sending returns the era that the sender's requests for a letter now name, and the request with its body, if one goes.
@@ -278,7 +281,9 @@ func (m *model) sender() {
 		if !s.unsettled(l) {
 			continue
 		}
-		if _, bound := m.eraOf(s, l); !bound {
+		if _, bound := m.eraOf(s, l); !bound && !m.informed(s) {
+			continue
+		} else if !bound {
 			m.bind(l)
 			if m.without(onlyDestinationExpires) {
 				m.begin().ends[src].write(opResult, l, refused)
@@ -288,7 +293,9 @@ func (m *model) sender() {
 		m.hearAnswers(l)
 		m.keepReceipts(l)
 		m.lapse(l)
+		m.depart(l)
 	}
+	m.hearDepartures()
 	m.hearLast()
 }
 

@@ -86,6 +86,14 @@ const (
 	keepUnseen
 	positionNamesTerm
 	lostTermHadNothing
+	departureEverywhere
+	heardDepartureWaits
+	hearBeforeBinding
+	refusalBeforeDeparture
+	keepTermless
+	soundNeedsNoDoubt
+	markCoversFloor
+	reachTheMark
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
@@ -122,20 +130,25 @@ type run struct {
 	blanks     bool  // and a blank one if no friend can write
 	lateBlanks bool  // also for a letter that has left
 	earlyDeath bool  // a record is dead once what kills it is written, and only verdicts hold the settled number
+	departs    bool  // the sender may be unable to write, and have its friends store departures
+	termless   bool  // damage may take the record of a term
+	fetches    bool  // a node may catch up once with no sign, to fetch something
+	ownFull    bool  // the destination trims batches that are not safe
+	olderCopy  bool  // the disk that is mounted late may be an older copy
 
+	overdue    bool // a letter whose deadline passed may be out of order or gone after an unnoticed rollback, as in limit/fork-and-*
 	unnoticed  bool // a node may open on an old disk that nobody in reach exposed
 	amnesia    bool // a node and all its friends may lose its last term
 	bindToBoot bool // a design that lost: each boot has its own era
 	removed    rule
 	walks      int      // if not 0, so many random runs stand in for the search
 	only       []string // the promises to check, if not all
-	except     []string // the promises not to check
 	fails      bool     // a counterexample is expected
 }
 
 func (r *run) without(x rule) bool { return r.removed == x }
 func (r *run) checks(promise string) bool {
-	return (r.only == nil || slices.Contains(r.only, promise)) && !slices.Contains(r.except, promise)
+	return r.only == nil || slices.Contains(r.only, promise)
 }
 
 func system(name string, sender, destination side, disks, messages uint8, options ...func(*run)) run {
@@ -176,13 +189,18 @@ func receipts(r *run)    { r.asks, r.noRoom, r.receipts = true, true, true }
 func blanks(r *run)      { r.asks, r.noRoom, r.blanks = true, true, true }
 func lateBlanks(r *run)  { r.lateBlanks = true }
 func shortOfRoom(r *run) { r.removed = settledWhenSafe }
+func departs(r *run)     { r.asks, r.departs = true, true }
+func termless(r *run)    { r.amnesia, r.termless = true, true }
+func fetches(r *run)     { r.asks, r.fetches = true, true }
+func ownFull(r *run)     { r.noRoom, r.earlyDeath, r.ownFull = true, true, true }
+func olderCopy(r *run)   { r.late, r.olderCopy = true, true }
+func overdue(r *run)     { r.overdue = true }
 func fails(r *run)       { r.fails = true }
 
-func trims(n uint8) func(*run)              { return func(r *run) { r.trims = n } }
-func walks(n int) func(*run)                { return func(r *run) { r.walks = n } }
-func without(x rule) func(*run)             { return func(r *run) { r.removed, r.fails = x, true } }
-func only(promises ...string) func(*run)    { return func(r *run) { r.only = promises } }
-func besides(promises ...string) func(*run) { return func(r *run) { r.except = promises } }
+func trims(n uint8) func(*run)           { return func(r *run) { r.trims = n } }
+func walks(n int) func(*run)             { return func(r *run) { r.walks = n } }
+func without(x rule) func(*run)          { return func(r *run) { r.removed, r.fails = x, true } }
+func only(promises ...string) func(*run) { return func(r *run) { r.only = promises } }
 
 // truthful is the promises that receipts must keep. A lost disk may take what they made safe, and a lost last is not modelled.
 var truthful = only(twice, outOfOrder, falseExpired, falseDelivered, deliveredGone, readerTwice, readerOrder, resultUndone)

@@ -103,6 +103,18 @@ var runs = []run{
 	system("ok/late-untold", sound, side{1, 0, 1, 0}, 1, 2, late, noRoom, cursor, patient, only(readerHidden, readerTwice, lostData)),
 	system("ok/late-untold-twice", sound, side{1, 0, 2, 0}, 2, 2, late, noRoom, cursor, patient, only(readerHidden, lostData)),
 	system("ok/late-untold-and-friend", sound, side{1, 0, 1, 1}, 2, 2, late, amnesia, cursor, patient, only(readerHidden)),
+	system("ok/late-regained", side{1, 0, 1, 0}, side{1, 0, 1, 0}, 2, 1, asks, olderCopy, noRoom, patient, only(twice, falseExpired)),
+
+	// A sender that cannot write, a full destination, a term whose record is gone, and a catch-up with no sign.
+	system("ok/departs", side{2, 1, 0, 0}, side{1, 0, 1, 1}, 2, 1, departs),
+	system("ok/departs-twice", side{2, 2, 0, 0}, side{1, 0, 1, 1}, 2, 1, departs, patient),
+	system("ok/own-full", sound, side{1, 0, 1, 0}, 1, 1, ownFull, acks, trims(1)),
+	system("ok/own-full-2-friends", sound, side{2, 0, 1, 0}, 1, 1, ownFull, patient, trims(1)),
+	system("ok/own-full-2-letters", sound, side{1, 0, 1, 0}, 1, 2, ownFull, patient, acks, trims(1)),
+	system("ok/termless", sound, side{1, 0, 2, 1}, 3, 1, termless, patient, only(lostData)),
+	system("ok/termless-src", side{1, 0, 2, 1}, sound, 3, 1, termless, patient, only(lostData)),
+	system("ok/fetches", sound, side{2, 0, 0, 2}, 2, 1, fetches),
+	system("ok/fetches-and-losses", sound, side{2, 0, 1, 1}, 2, 1, fetches),
 
 	// These need --bits 31.
 	system("deep/fork-dst-3-letters", sound, side{2, 0, 1, 0}, 1, 3, unnoticed, cursor, oneCancel),
@@ -136,7 +148,7 @@ var runs = []run{
 	system("random/built-no-room", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, noRoom, returns, acks, cursor, secret, trims(2), walks(100000)),
 	system("random/built-forgets", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, lapses, forgets, acks, cursor, secret, walks(100000)),
 	system("random/built-forgets-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, forgets, unnoticed, cursor, acks, walks(100000)),
-	system("random/built-overdue-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, lapses, forgets, unnoticed, cursor, acks, walks(100000), besides(outOfOrder, readerOrder, deliveredGone, readerSkips)),
+	system("random/built-overdue-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, lapses, forgets, unnoticed, cursor, acks, walks(100000), overdue),
 	system("random/built-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, unnoticed, cursor, acks, trims(1), walks(100000)),
 
 	system("without/own-disk-first", sound, side{2, 1, 0, 0}, 0, 1, without(ownDiskFirst), outward),
@@ -222,6 +234,14 @@ var runs = []run{
 	system("without/keep-unseen", sound, side{1, 0, 1, 0}, 1, 1, late, noRoom, patient, without(keepUnseen), only(lostData)),
 	system("without/position-names-term", sound, side{1, 0, 1, 0}, 1, 2, late, noRoom, cursor, patient, without(positionNamesTerm), only(readerHidden)),
 	system("without/lost-term-had-nothing", sound, side{1, 0, 1, 2}, 3, 2, late, amnesia, cursor, patient, without(lostTermHadNothing), only(readerHidden)),
+	system("without/reach-the-mark", side{1, 0, 1, 0}, side{1, 0, 1, 0}, 2, 1, asks, olderCopy, noRoom, patient, without(reachTheMark), only(twice, falseExpired)),
+	system("without/departure-everywhere", side{2, 1, 0, 0}, side{1, 0, 1, 1}, 2, 1, departs, patient, without(departureEverywhere), only(twice)),
+	system("without/heard-departure-waits", side{2, 2, 0, 0}, side{1, 0, 1, 1}, 2, 1, departs, patient, without(heardDepartureWaits), only(twice)),
+	system("without/hear-before-binding", side{1, 1, 0, 0}, side{1, 0, 1, 1}, 2, 1, departs, patient, without(hearBeforeBinding), only(twice)),
+	system("without/refusal-before-departure", side{1, 1, 0, 0}, side{1, 0, 1, 1}, 2, 1, departs, without(refusalBeforeDeparture), only(falseExpired)),
+	system("without/mark-covers-floor", sound, side{1, 0, 1, 0}, 1, 1, ownFull, patient, trims(1), without(markCoversFloor), only(twice)),
+	system("without/keep-termless", sound, side{1, 0, 2, 1}, 3, 1, termless, patient, without(keepTermless), only(lostData)),
+	system("without/sound-needs-no-doubt", sound, side{2, 0, 0, 1}, 1, 1, fetches, without(soundNeedsNoDoubt), only(soundUnknown)),
 	system("without/mark-everywhere", sound, side{2, 0, 1, 0}, 1, 1, marksOnly, unnoticed, without(refusalEverywhere), outward),
 	system("without/token-for-mark", sound, side{2, 0, 1, 0}, 1, 1, marksOnly, unnoticed, without(tokenForBatch), outward),
 

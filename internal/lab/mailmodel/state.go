@@ -1,7 +1,7 @@
 // Package mailmodel checks the design in docs/mail.md by visiting every state of a small system.
 //
 // state.go has the state, log.go the rules for logs, friends and catching up, mail.go those for letters,
-// era.go those for asking first, fork.go those for two branches and for cursors, trim.go those for trimming, late.go those for a disk that is mounted late,
+// era.go those for asking first, departure.go those for a sender that cannot write, fork.go those for two branches and for cursors, trim.go those for trimming, late.go those for a disk that is mounted late,
 // judge.go the promises, rules.go what a run can vary, runs.go the systems that are checked, and search.go the search.
 //
 // The network is not a queue. Whatever was ever sent may arrive at any later time, any number of times, or never.
@@ -68,6 +68,7 @@ type term struct {
 	waivers uint8 // one bit for each term that gave a friend up, among it and those that it descends from
 	follows uint8 // in late runs, one bit for each term that it descends from
 	seen    set   // and the batches that a catch-up has ruled on
+	shortfall
 
 	// After a fork.
 	own, lost set // the branch that was on the node's disk, and the other one
@@ -81,6 +82,8 @@ type friend struct {
 	safe  set // it has synced that the node counts these as safe, and keeps the highest of their marks
 	term  uint8
 	lost  bool // it has lost a disk, and has not been refilled
+
+	departed [maxLetters]uint8 // one bit for each era
 
 	// On the way to it or from it.
 	acked      set   // it has at some time said that it holds these
@@ -129,13 +132,16 @@ type end struct {
 	found    set
 	claimed  set // friends have said that these counted as safe
 	doubt    bool
+	sound    bool // it has had no sign, and only fetches something
+	refuted  bool // and some friend has shown that its log is old after all
+	unfilled bool // and some friend admits a loss
 	proposal uint8
 
 	retired bool // see retire
 
 	calm                          uint8 // an image with fewer batches is from before some loss; see spaced
 	exposed                       bool  // it was secretly rolled back, and has not caught up
-	trims                         uint8
+	trims, fetches                uint8
 	nBatches, nTerms              uint8
 	crashes, losses, friendLosses uint8 // so far
 	eras                          uint8 // one bit for each era that it has published
@@ -202,6 +208,8 @@ type state struct {
 	nLetters uint8
 	settled  uint8 // one bit for each letter through which the sender has reported all as settled
 	reader   reader
+
+	departures departures
 
 	// The judge's. An id is the key of a keyed letter, and otherwise the letter.
 	shownAt  [maxLetters]uint8 // by id: the batch, plus 1

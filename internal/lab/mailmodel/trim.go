@@ -70,10 +70,18 @@ func (m *model) writeVerdict(o op, what string, l uint8, due bool) {
 
 // onDisk returns the batches of a log that the node has not deleted.
 func (m *model) onDisk(e *end, log set) set {
-	if m.earlyDeath {
+	if m.earlyDeath && !m.ownFull {
 		return log &^ e.replaced(log&e.confirmed)
 	}
 	return log &^ e.replaced(log)
+}
+
+// trimmedUnsafe returns the batches that a full node has trimmed before they were safe. Only a mark can stand in for those.
+func (m *model) trimmedUnsafe(e *end) set {
+	if !m.ownFull || m.without(markCoversFloor) {
+		return 0
+	}
+	return e.replaced(e.log) &^ e.confirmed
 }
 
 // withheld reports whether a batch is a trim that may not leave yet, as what killed its dead records is not safe.
@@ -151,6 +159,9 @@ func (m *model) trim() {
 	}
 	if e.replaced(e.log) != e.replaced(safe) { // one trim at a time
 		return
+	}
+	if m.ownFull {
+		safe = e.log
 	}
 	for top := range e.nBatches {
 		if !(safe &^ e.replaced(e.log)).has(top) {
