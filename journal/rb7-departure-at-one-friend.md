@@ -5,7 +5,7 @@
 - **Cause.** One friend's departure let a letter leave, and any friend's answer let a later boot go on.
 - **Fix.** A letter leaves only once every friend has synced its departure.
 - **Tests.** `TestMailThatLeftANodeThatCouldWriteNothingIsKnownToEachFriend` failed before. `TestANodeThatCanWriteNothingSendsItsWaitingMailOnceAFriendIsBack` guards the other side.
-  The script now stops in its set-up, as the letters do not leave. `departure_unheard_left_free.py` leaves that step free. The model has no failing disks.
+  The script now stops in its set-up, as the letters do not leave. `departure_unheard_left_free.py` leaves that step free.
 - **Cost.** A node that can write nothing sends nothing while a friend is off: `TestANodeThatCanWriteNothingSendsItsWaitingMailWithAFriendOff` is expected to fail. Its letters count as having left all the same.
 
 **Two histories.** A node starts with one of two friends in reach. In one it has been off. In the other it ran on a read-only disk, and only the other friend knows. Its disk and the first friend's are the same in both.

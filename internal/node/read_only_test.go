@@ -98,6 +98,30 @@ func TestMailThatLeftANodeThatCouldWriteNothingIsKnownToEachFriend(t *testing.T)
 	r.gets(labels("m", 1, 40)...)
 }
 
+func TestMailLeavesOnNoDepartureThatOnlyOneFriendHasToldOf(t *testing.T) {
+	t.Parallel()
+	for _, mended := range []bool{false, true} {
+		w := twoTowns(t, 1, 2, 10_000)
+		w.cannotWrite()
+		w.Kill("h2")
+		w.Start("clinic")
+		w.Run(resumption)
+		w.SetDiskFailing("home", !mended)
+		w.restart("home")
+		r := &reader{towns: w}
+		w.Run(resumption)
+		if r.had, _ = r.page(&r.cursor); mended && len(r.had) != 40 {
+			t.Fatalf("%d letters have come from a mended disk", len(r.had))
+		}
+		w.each(w.Kill, "clinic", "home", "h1")
+		w.SetDiskFailing("home", false)
+		w.loseClinicsTown(2)
+		w.each(w.Start, "h2", "home")
+		w.Run(2 * resumption)
+		r.gets(labels("m", 1, 40)...)
+	}
+}
+
 func TestANodeThatCanWriteNothingSendsItsWaitingMailOnceAFriendIsBack(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)

@@ -213,6 +213,51 @@ func TestASenderWhoseDiskTakesNoWritesSendsWhatItHasAccepted(t *testing.T) {
 	s.sent("1.0 after 0")
 }
 
+// depart has the friends store that the first letter may leave in an era.
+func (s *script) depart(era mark.Term) {
+	d := maillog.Departure{To: "far", Era: era, UpTo: s.numbers[1]}
+	s.o.departures[d] = true
+	s.Log.Depart(d)
+}
+
+func TestARefusalFromBeforeALaterDepartureSettlesNothing(t *testing.T) {
+	s := newScript(t)
+	s.deaf = true
+	s.offer(1, 1, time.Second)
+	for _, era := range []mark.Term{0, 5} {
+		s.depart(era)
+	}
+	s.Wait(2 * time.Second)
+	s.restart()
+	s.Wait(time.Second)
+	s.say(letter.Refused, 1)
+	s.outcomes("1 unconfirmed")
+	s.head.Era = 5
+	s.say(letter.Taken, 1)
+	s.outcomes("1 unconfirmed, 1 delivered")
+}
+
+func TestARefusalSettlesNoLetterBeforeAFriendCouldTellOfItsDeparture(t *testing.T) {
+	s := newScript(t)
+	s.deaf = true
+	s.offer(1, 1, time.Second)
+	s.depart(0)
+	s.Wait(2 * time.Second)
+	dark := func(is bool) {
+		for _, f := range s.Friends {
+			f.Dark = is
+		}
+	}
+	dark(true)
+	s.restart()
+	s.head.Era = 5
+	s.say(letter.Refused, 1)
+	dark(false)
+	s.Wait(5 * time.Second)
+	s.say(letter.Refused, 1)
+	s.outcomes("1 unconfirmed, 1 unknown")
+}
+
 // The earlier release answers so for any refusal of an earlier era.
 func TestALetterThatNeverLeftIsNotUnknown(t *testing.T) {
 	knownissue.Expect(t, "A failed message that never left can end unknown if its destination runs 843aa44")
