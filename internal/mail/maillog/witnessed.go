@@ -11,10 +11,10 @@ import (
 // else would show that it is missing. No catch-up can tell, and would ignore the verdicts past that hole. So nothing
 // from there on counts as copied until a friend has the mark.
 
-// Stranded reports whether friends are answering, and each has said that it can store nothing.
+// Stranded reports whether friends are in reach, and each has said that it can store nothing, or has long said nothing.
 func (l *Log) Stranded() bool {
 	r := &l.roster
-	return r.answering != 0 && r.answering&r.those(func(f *friend) bool { return !f.answered || f.writable() }) == 0
+	return r.answering|r.mute != 0 && r.answering&r.those(func(f *friend) bool { return !f.answered || f.writable() }) == 0
 }
 
 // Witnessed lets the batches before that of a key become Safe with no friend. The zero key stands for the next record.

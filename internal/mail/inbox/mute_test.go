@@ -1,0 +1,59 @@
+package inbox
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mesh/post"
+)
+
+// A dark friend's link stays up, like that of a node which relays without its store.
+
+// repeats sends an item for 30 s, with any blank receipt that it is given, and returns the last verdict.
+func (s *script) repeats(item letter.Item) (verdict letter.Verdict) {
+	for range 30 {
+		s.answers = nil
+		s.in.Receive(s.Now, &post.Datagram{From: "far"}, &letter.Request{Items: []letter.Item{item}})
+		s.Wait(time.Second)
+		for _, a := range s.answers {
+			if !a.Blank.None() {
+				item.Receipt = a.Blank
+			}
+			for _, r := range a.Reports {
+				verdict = r.Verdict
+			}
+		}
+	}
+	return verdict
+}
+
+func TestMailIsTakenBehindFriendsThatOnlyRelay(t *testing.T) {
+	s := newScript(t)
+	s.dark("abc")
+	if verdict := s.repeats(take(1, 0)); verdict != letter.Uncopied {
+		t.Errorf("it says %q", words[verdict])
+	}
+	s.reads("1")
+}
+
+const onlyRelays = "A friend that cannot read its disk holds up a node that restarts"
+
+func TestMailIsTakenAfterARestartBehindFriendsThatOnlyRelay(t *testing.T) {
+	knownissue.Expect(t, onlyRelays)
+	s := newScript(t)
+	s.dark("abc")
+	s.restart()
+	s.repeats(take(1, 0))
+	s.reads("1")
+}
+
+func TestALetterExpiresBesideAFriendThatOnlyRelays(t *testing.T) {
+	knownissue.Expect(t, onlyRelays)
+	s := newScript(t)
+	s.dark("a")
+	if verdict := s.repeats(ask(letter.Cancel, 1)); verdict != letter.Refused {
+		t.Errorf("it says %q", words[verdict])
+	}
+}
