@@ -7,7 +7,8 @@ The node took 207 letters. After that every acknowledgement got 507 for the 15 s
 
 **Fix.** While EDQUOT keeps the reserve from growing back, free space counts as none. The node then took 139 letters, and acknowledging freed them.
 
-**What is left.** The last 1 MiB, which is kept for urgent mail, is free space and no part of the reserve. It is gone by the time that the quota shows.
-Holding it in the reserve too would cure that. It was not tried, as every rule on room counts from the reserve's size.
+**The room for urgent mail** is the last 1 MiB of free space, and was gone by the time that the quota showed. Now the store looks ahead: after each segment of growth the reserve takes five more, and gives them back unless a quota stopped it.
+Holding that room always was turned down, as it would cost every node 1 MiB, and on a full disk take the page's last room. Asking the kernel with `quotactl` could not be tested here, and misses NFS and FUSE.
+A file system with no `fallocate` is not probed, since that would write five times what the store grows by. Only the tests' pretended quota has played this part.
 
-**Tests.** `TestTheReserveOutlastsAQuota`. `TestRoomForUrgentMailOutlastsAQuota` is expected to fail. **Cost.** None without a quota.
+**Tests.** `TestTheReserveOutlastsAQuota`, `TestRoomForUrgentMailOutlastsAQuota`. **Cost.** Five allocations and truncations, in the background, for each 256 KiB by which the store grows.

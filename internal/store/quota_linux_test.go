@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestBlocksAreCountedInTheirOwnUnit(t *testing.T) {
@@ -64,12 +63,18 @@ func TestTheReserveOutlastsAQuota(t *testing.T) {
 }
 
 func TestRoomForUrgentMailOutlastsAQuota(t *testing.T) {
-	knownissue.Expect(t, "A disk quota leaves no room for urgent mail")
-	r, _, records := underQuota(t)
-	for r.freshRoom().Free > fullReserve/4 {
-		r.add(disk.Own, records...)
-	}
-	if room := r.freshRoom(); room.Free <= 0 {
-		t.Error(room)
+	t.Parallel()
+	for _, size := range []int64{5 << 20, 8 << 20} {
+		r, quota, records := underQuota(t)
+		for quota.Store(size); r.freshRoom().Free > fullReserve/4; {
+			r.add(disk.Own, records...)
+		}
+		for range 2 {
+			if room := r.freshRoom(); room.Free < fullReserve/8 {
+				t.Fatal(size, room)
+			}
+			r.add(disk.Own, records...)
+			r.reopen()
+		}
 	}
 }

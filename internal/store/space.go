@@ -22,6 +22,8 @@ const (
 	// So many of those are in the stock.
 	segmentsInStock = 12
 	stepsInSegment  = 16
+	// A probe for a quota asks for so many segments past the reserve, and comes after each. That leaves the room for urgent mail.
+	segmentsInProbe = 5
 	// roomAge is how old the answer of Room may be.
 	roomAge = time.Second
 )
@@ -35,11 +37,14 @@ type space struct {
 	// hoarding is set while blocks that are freed do not come back, as when root has filled the disk. The store then
 	// frees none, and writes only where it has blocks.
 	hoarding atomic.Bool
-	// capped is set while a quota keeps the reserve from its size. The disk's free space is then not the node's.
+	// capped is set while a quota is near. The disk's free space is then not the node's, so the reserve takes all that is.
 	capped atomic.Bool
+	// curious is set when the store has grown enough to probe for one again.
+	curious atomic.Bool
 
 	// The store's caller owns these.
 	used      int64
+	probed    int64 // the least of that since the last probe for a quota
 	refusedAt time.Time
 
 	changing sync.Mutex // held during a tidy, and while the reserve is lent to a write
@@ -60,6 +65,7 @@ func newSpace(f files) *space {
 	block, total, _ := statDisk(f.dir)
 	s := &space{files: f, stock: newStock(f), size: total, block: block, reserve: min(fullReserve, total/8/block*block)}
 	s.segment = max(s.reserve/segmentsInReserve, 1)
+	s.curious.Store(true)
 	return s
 }
 
@@ -114,13 +120,13 @@ func (s *space) measure() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.free, s.measured = held+log{segments: s.dead}.blocks(s.block), time.Now()
-	if !s.capped.Load() || held >= s.reserve {
+	if !s.capped.Load() {
 		s.free += free
 	}
 	if free >= s.segment {
 		s.hoarding.Store(false)
 	}
-	s.short = s.probeDue() || !s.hoarding.Load() && (held > s.reserve || free >= s.block && (held < s.reserve || !s.stocked))
+	s.short = s.probeDue() || !s.hoarding.Load() && (held > s.reserve || free >= s.block && (held < s.reserve || !s.stocked || s.capped.Load() || s.curious.Load()))
 }
 
 // probeDue needs mu.
@@ -172,6 +178,10 @@ func (s *space) refused(err error) {
 // settle counts a write that succeeded.
 func (s *space) settle(grown int64, dead []segment) {
 	s.used, s.refusedAt = s.used+grown, time.Time{}
+	if s.probed = min(s.probed, s.used); s.used >= s.probed+s.segment {
+		s.probed = s.used
+		s.curious.Store(true)
+	}
 	s.discard(dead)
 	s.refresh()
 }
@@ -258,12 +268,30 @@ func (s *space) regain() {
 		s.mu.Unlock()
 	}
 	path := s.files.path(reserveFile)
+	if (s.curious.Swap(false) || s.capped.Load()) && s.meetsQuota(path) {
+		return
+	}
 	held := holds(path) / s.block * s.block
 	if lack := s.reserve - s.stock.bytes.Load() - held; lack < 0 {
 		s.lend(-lack)
 	} else if more := min(lack, s.available()); more > 0 {
 		s.capped.Store(errors.Is(s.files.grow(path, held, held+more), unix.EDQUOT))
 	}
+}
+
+// meetsQuota grows the reserve past its size, since the free space does not show a user's quota. If one stops it, it keeps
+// what it has got. It does not try on a disk that is nearly full anyway, or where each block would have to be written.
+func (s *space) meetsQuota(path string) bool {
+	step, held := roundUp(s.segment, s.block), holds(path)/s.block*s.block
+	want := s.reserve - s.stock.bytes.Load() + segmentsInProbe*step
+	var err error
+	if held < want && s.available() > 2*s.reserve && (s.capped.Load() || s.files.allocates(path)) {
+		for ; held < want && err == nil; held += step {
+			err = s.files.grow(path, held, held+step)
+		}
+	}
+	s.capped.Store(errors.Is(err, unix.EDQUOT))
+	return s.capped.Load()
 }
 
 // lend gives the system so many bytes of the reserve, and reports whether it can go on.

@@ -176,3 +176,13 @@ func (f files) grow(path string, held, want int64) error {
 	}
 	return err
 }
+
+// allocates reports whether grow needs no writing.
+func (f files) allocates(path string) bool {
+	file, err := files{}.open(path, os.O_CREATE)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return !errors.Is(allocate(file.File, 1), errors.ErrUnsupported)
+}
