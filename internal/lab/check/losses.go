@@ -74,8 +74,23 @@ func (j *judge) copyGone(node int, e scenario.Edge, own loss, first, last time.D
 	lacked := func(since time.Duration) bool {
 		return since >= first && since <= own.caughtUp && !j.couldCopy(node, e, resumeWithin+j.copyTime(node, e), since, own.killed)
 	}
+	// A friend that drops the node erases its copies, and any other can make that good.
+	dropped := func(spell scenario.Span) bool {
+		return spell.From >= max(0, first) && spell.From <= own.caughtUp && !slices.ContainsFunc(j.edges[node], func(other scenario.Edge) bool {
+			return j.couldCopy(node, other, resumeWithin+j.copyTime(node, other), spell.From, own.killed)
+		})
+	}
 	return slices.ContainsFunc(j.lives[node].giveUps, func(g giveUp) bool { return g.link == e.Link && lacked(g.at) }) ||
+		slices.ContainsFunc(j.unlistedBy(e), dropped) ||
 		slices.ContainsFunc(j.lives[e.Friend].losses, func(theirs loss) bool { return theirs.From <= last && lacked(theirs.To) })
+}
+
+// unlistedBy gives the times in which the friend at the far end of an edge did not have the near end in its settings.
+func (j *judge) unlistedBy(e scenario.Edge) scenario.Outages {
+	if j.s.Links[e.Link].A == e.Friend {
+		return j.unlisted[0][e.Link]
+	}
+	return j.unlisted[1][e.Link]
 }
 
 // lostCopy reports whether a node caught up from a loss without some friend's copy.

@@ -212,6 +212,33 @@ func TestUnknown(t *testing.T) {
 	}))
 }
 
+func TestFriendsThatComeAndGo(t *testing.T) {
+	// Node 2 has the friends 1 and 3, and loses its disk while a letter is on its way.
+	lost := func(r run, removed float64, by scenario.Way) {
+		r.s.Nodes = append(r.s.Nodes, scenario.Node{Name: "n3"})
+		r.link(2, 3, 250)
+		r.link(0, 3, 250)
+		r.s.Faults = append(r.s.Faults, scenario.Fault{At: sec(removed), Action: scenario.Unfriend, Target: 1, Detail: scenario.Detail{Way: by}})
+		r.loseDisk(scenario.Wipe, 2, 101)
+		r.send(100, 0, 2).state(110, history.Unknown)
+	}
+	runCases(t, map[string]func(run){
+		"ok: no path before they are friends": func(r run) {
+			r.s.Links[1].Later = true
+			r.fault(50, scenario.Befriend, 1)
+			r.send(1, 0, 2).deliver(79)
+		},
+		"late_resume: but there is one after": func(r run) {
+			r.s.Links[1].Later = true
+			r.fault(50, scenario.Befriend, 1)
+			r.send(1, 0, 2).deliver(81)
+		},
+		"ok: a friend has just erased its copies":           func(r run) { lost(r, 100.5, scenario.FromA) },
+		"false_status: there was time to make that good":    func(r run) { lost(r, 10, scenario.FromA) },
+		"false_status: a friend that is removed keeps them": func(r run) { lost(r, 100.5, scenario.FromB) },
+	})
+}
+
 func TestKindsOfClient(t *testing.T) {
 	with := func(r run, kind scenario.Clients) letter { r.h.Clients = kind; return r.send(1, 0, 2) }
 	second := func(r *history.Read) { r.Reader = 1 }

@@ -30,11 +30,14 @@ const (
 	Attend    // ends Neglect
 	Disturb   // a link gets other conditions
 	Calm      // ends Disturb
+	Unfriend  // the ends that Way names take the other off their settings
+	Befriend  // or put it there
 )
 
 var actionNames = []string{
 	"cut", "restore", "kill", "start", "pause", "resume", "snapshot", "rollback", "wipe", "rollback-image", "give-up",
 	"damage", "fill-disk", "free-disk", "fail-disk", "mend-disk", "step-clock", "move", "neglect", "attend", "disturb", "calm",
+	"unfriend", "befriend",
 }
 
 var fileActions = actionNames[:GiveUp+1]
@@ -42,7 +45,12 @@ var fileActions = actionNames[:GiveUp+1]
 func (a Action) String() string { return actionNames[a] }
 
 // OnLink reports whether the action's target is a link.
-func (a Action) OnLink() bool { return a == Cut || a == Restore || a == Disturb || a == Calm }
+func (a Action) OnLink() bool {
+	return a == Cut || a == Restore || a == Disturb || a == Calm || a.ChangesFriends()
+}
+
+// ChangesFriends reports whether the action edits the settings of a link's ends.
+func (a Action) ChangesFriends() bool { return a == Unfriend || a == Befriend }
 
 // LosesDisk reports whether the action takes something from a killed node's disk.
 func (a Action) LosesDisk() bool {
@@ -71,7 +79,8 @@ func (s *Scenario) Names(f Fault) (a, b string) {
 
 // A Detail refines an action. A fault from a file has none.
 type Detail struct {
-	Way      Way           // Cut and Disturb
+	Way      Way           // Cut, Disturb, Unfriend and Befriend
+	Backup   bool          // Wipe: the node knows that its settings have come from a backup
 	PowerCut bool          // Kill: what was not synced is sure to be lost
 	Hangs    bool          // FailDisk: writes do not fail, but end only when it is mended
 	Share    float64       // Damage: of the records
@@ -88,6 +97,9 @@ const (
 	FromA
 	FromB
 )
+
+// From reports whether the way includes the direction that leaves a link's A, which is side 0, or its B.
+func (w Way) From(side int) bool { return w == BothWays || w == FromA+Way(side) }
 
 // Air is the conditions of a disturbed link.
 type Air struct {

@@ -5,6 +5,7 @@ import "fmt"
 // A State follows a sequence of faults, and knows which of them are possible.
 type State struct {
 	nodes                       []Node
+	links                       []Link
 	cut                         []bool
 	killed, paused, snapshotted []bool
 }
@@ -12,7 +13,7 @@ type State struct {
 // NewState starts with every node running and every link whole.
 func (s *Scenario) NewState() *State {
 	n := len(s.Nodes)
-	return &State{s.Nodes, make([]bool, len(s.Links)), make([]bool, n), make([]bool, n), make([]bool, n)}
+	return &State{s.Nodes, s.Links, make([]bool, len(s.Links)), make([]bool, n), make([]bool, n), make([]bool, n)}
 }
 
 // Apply takes the next fault. One that changes nothing, such as a second cut of a link, is not an error.
@@ -37,6 +38,12 @@ func (s *State) Apply(f Fault) (changed bool, err error) {
 			return false, fmt.Errorf("snapshot needs a running node, but %s is killed", s.nodes[v].Name)
 		}
 		s.snapshotted[v] = true
+	case Unfriend, Befriend:
+		for side, end := range s.links[v].Ends() {
+			if f.Way.From(side) && s.paused[end] {
+				return false, fmt.Errorf("%s needs a node that is not paused, but %s is", f.Action, s.nodes[end].Name)
+			}
+		}
 	case GiveUp:
 		if s.killed[v] || s.paused[v] {
 			return false, fmt.Errorf("give-up needs a running node, but %s is killed or paused", s.nodes[v].Name)

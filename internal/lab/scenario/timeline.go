@@ -61,7 +61,7 @@ func (o Outages) Union(other Outages) Outages {
 // A Timeline says when each node and link is down. It is safe for concurrent use.
 type Timeline struct {
 	Nodes []Outages // killed or paused
-	Links []Outages // cut either way, too lossy for a path, or with an end that is killed or paused
+	Links []Outages // cut either way, missing from an end's settings, too lossy for a path, or with an end that is killed or paused
 }
 
 // Timeline plays the faults.
@@ -81,10 +81,25 @@ func (s *Scenario) Timeline() *Timeline {
 			t.Nodes[f.Target] = t.Nodes[f.Target].set(f.At, f.Action == Kill || f.Action == Pause)
 		}
 	}
+	unlisted := [...][]Outages{s.Unlisted(0), s.Unlisted(1)}
 	for i, l := range s.Links {
-		t.Links[i] = t.Links[i].Union(slices.Concat(lossy[i], t.Nodes[l.A], t.Nodes[l.B], moves[l.A], moves[l.B]))
+		t.Links[i] = t.Links[i].Union(slices.Concat(lossy[i], unlisted[0][i], unlisted[1][i], t.Nodes[l.A], t.Nodes[l.B], moves[l.A], moves[l.B]))
 	}
 	return t
+}
+
+// Unlisted gives, for each link, the times in which the settings of that side lacked the other.
+func (s *Scenario) Unlisted(side int) []Outages {
+	spells := make([]Outages, len(s.Links))
+	for i, l := range s.Links {
+		spells[i] = spells[i].set(-MaxTime, l.Later)
+	}
+	for _, f := range s.Faults {
+		if f.Action.ChangesFriends() && f.Way.From(side) {
+			spells[f.Target] = spells[f.Target].set(f.At, f.Action == Unfriend)
+		}
+	}
+	return spells
 }
 
 // Spells lists, for each of that many targets, the times in which a condition held. The function says whether a

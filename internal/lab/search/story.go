@@ -43,7 +43,8 @@ func (r Result) plan() *story {
 		s.say(f.At, "%s", strings.TrimSpace(fmt.Sprint(f.Action, " ", a, " ", b))+details(f))
 	}
 	for i, row := range s.Traffic {
-		s.say(row.At, "row %d: %s to %s, %d bytes, deadline %s%s%s", i, s.name(row.From), s.name(row.To), row.Bytes, row.Deadline,
+		s.say(row.At, "row %d: %s to %s, %d bytes, deadline %s%s%s%s", i, s.name(row.From), s.name(row.To), row.Bytes, row.Deadline,
+			only(row.Alert != 0, fmt.Sprint(", in alert ", row.Alert))+only(row.Urgent, ", urgent"),
 			only(row.CancelAfter > 0, ", cancelled after "+row.CancelAfter.String()), only(row.RepeatAfter > 0, ", repeated after "+row.RepeatAfter.String()))
 	}
 	return s
@@ -84,7 +85,7 @@ func (s *story) String() string {
 	var b strings.Builder
 	for _, l := range s.Links {
 		fmt.Fprintf(&b, "link %s %s: %s, %d kbit/s, loss %g%s%s\n", s.name(l.A), s.name(l.B), l.Delay, l.KbitPerS, l.Loss,
-			only(l.UnknownRate, ", rate not known")+only(l.OnlyAKnowsRate, ", only the first knows the rate"), only(l.OnlyADials, ", only the first dials"))
+			only(l.UnknownRate, ", rate not known")+only(l.OnlyAKnowsRate, ", only the first knows the rate"), only(l.OnlyADials, ", only the first dials")+only(l.Later, ", not yet friends"))
 	}
 	slices.SortStableFunc(s.events, func(a, b event) int { return cmp.Compare(a.at, b.at) })
 	for _, l := range s.events {
@@ -94,7 +95,7 @@ func (s *story) String() string {
 }
 
 func details(f scenario.Fault) string {
-	return only(f.PowerCut, " by a power cut") + only(f.Step != 0, " by "+f.Step.String()) +
+	return only(f.PowerCut, " by a power cut") + only(f.Backup, ", and restore a backup") + only(f.Step != 0, " by "+f.Step.String()) +
 		only(f.Share != 0, fmt.Sprintf(", %g of the records", f.Share)) +
 		only(f.Way == scenario.FromA, " forth") + only(f.Way == scenario.FromB, " back") +
 		only(f.Action == scenario.Disturb, fmt.Sprintf(" %+v", f.Air))

@@ -46,6 +46,9 @@ func (d dice) aftermath(s *scenario.Scenario) {
 	for range aftermathRows {
 		row := oneOf(d, d.ends(s), oneOf(d, old...))
 		row.At, row.Bytes, row.Deadline = at, d.count(1, 1000), 45*time.Second
+		if row.Alert != 0 {
+			row = scenario.Row{At: at, From: row.From, To: row.To, Bytes: row.Bytes, Deadline: row.Deadline}
+		}
 		s.Traffic = append(s.Traffic, row)
 	}
 }

@@ -21,12 +21,14 @@ const (
 	AtLimits             // small and dead friends, many letters, many boots and long times
 	AtLinks              // uneven ends, links that become far slower, and late packets; AtAll leaves it out
 	AtDisks              // friends that are small, full, read-only or hung, and lost disks beside them; likewise
+	AtFriends            // friends that are added and removed, and restores from a backup; likewise
+	AtAlerts             // alerts among the letters, under the faults of AtMail or AtDisks; likewise
 )
 
 // From this seed on, AtAll gives every second eight seeds to AtLimits. The earlier ones keep what they stand for.
 const firstWideSeed = 10_000_000
 
-var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks"}
+var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts"}
 
 func (a Aim) String() string { return aimNames[a] }
 
@@ -59,13 +61,16 @@ func NewTrial(seed uint64, aim Aim) Trial {
 	if aim == AtLimits || aim == AtAll && seed >= firstWideSeed && seed/8%2 == 0 {
 		return limitsTrial(seed)
 	}
-	if aim == AtLinks {
+	switch aim {
+	case AtLinks:
 		return linksTrial(seed)
-	}
-	if aim == AtDisks {
+	case AtDisks:
 		return disksTrial(seed)
-	}
-	if aim == AtAll {
+	case AtFriends:
+		return friendsTrial(seed)
+	case AtAlerts:
+		return alertsTrial(seed)
+	case AtAll:
 		aim = [...]Aim{AtNetwork, AtMail, AtNetwork, AtMail, AtNetwork, AtHistory, AtMail, AtHistory}[seed%8]
 	}
 	if aim == AtHistory {
@@ -132,7 +137,10 @@ func (t *Trial) leaveAnImageAlone() {
 // addCalls has some rows cancelled, and some offered again after their 202.
 func (t *Trial) addCalls(d dice) {
 	cancels, repeats := oneOf(d, 0, 0, 0.05, 0.3), oneOf(d, 0, 0, 0.05, 0.3)
-	for i := range t.Traffic[:len(t.Traffic)-aftermathRows] {
+	for i, row := range t.Traffic[:len(t.Traffic)-aftermathRows] {
+		if row.Alert != 0 { // it has its own
+			continue
+		}
 		if d.chance(cancels) {
 			t.Traffic[i].CancelAfter = d.duration(ms, resumeWithin)
 		}

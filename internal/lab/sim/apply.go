@@ -11,7 +11,7 @@ import (
 // plainFaults are the actions on a node that have no detail.
 var plainFaults = map[scenario.Action]func(*Network, identity.Name){
 	scenario.Start: (*Network).Start, scenario.Pause: (*Network).Pause, scenario.Resume: (*Network).Resume,
-	scenario.Snapshot: (*Network).Snapshot, scenario.Rollback: (*Network).Rollback, scenario.Wipe: (*Network).Wipe,
+	scenario.Snapshot: (*Network).Snapshot, scenario.Rollback: (*Network).Rollback,
 	scenario.RollbackImage: (*Network).RollbackImage, scenario.Move: (*Network).Move,
 }
 
@@ -20,6 +20,8 @@ func (p *play) applyFault() {
 	f := p.Faults[p.fault]
 	p.fault++
 	switch {
+	case f.Action == scenario.Unfriend:
+		p.unfriend(f)
 	case f.Action.OnLink():
 		p.net.strikeLink(p.net.links[f.Target], f)
 	case f.Action.LosesDisk() || f.Action == scenario.GiveUp:
@@ -37,6 +39,9 @@ func (n *Network) strikeNode(s *station, f scenario.Fault) {
 		} else {
 			n.Kill(s.name)
 		}
+	case scenario.Wipe:
+		n.Wipe(s.name)
+		s.origin.Restored = f.Backup
 	case scenario.Damage:
 		n.Damage(s.name, func(string, uint64) bool { return s.dice.Float64() < f.Share })
 	case scenario.FillDisk, scenario.FreeDisk:
@@ -58,10 +63,13 @@ func (n *Network) strikeNode(s *station, f scenario.Fault) {
 }
 
 func (n *Network) strikeLink(l *duplex, f scenario.Fault) {
-	for side, way := range []scenario.Way{scenario.FromA, scenario.FromB} {
-		from, to := l.ends[side].name, l.ends[1-side].name
-		meant := f.Way == scenario.BothWays || f.Way == way
+	for side := range l.ends {
+		from, to, meant := l.ends[side].name, l.ends[1-side].name, f.Way.From(side)
 		switch f.Action {
+		case scenario.Unfriend, scenario.Befriend:
+			if meant {
+				n.setFriend(from, to, f.Action == scenario.Befriend)
+			}
 		case scenario.Cut, scenario.Restore:
 			n.setCut(from, to, meant && f.Action == scenario.Cut)
 		default: // each disturbance replaces the last, in both directions

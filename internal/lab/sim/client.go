@@ -37,6 +37,7 @@ type client struct {
 	outcomeCursor string
 	page          []string // the ids that a client with no cursor is to acknowledge
 	watched       []watched
+	alerts        []*alert
 	calls         []*call // that await an answer
 	retrying      bool
 	errors        int // answers that no client should get
@@ -150,6 +151,7 @@ func (c *client) readOutcomes() bool {
 		return false
 	}
 	c.outcomesGrew = false
+	c.askForAlerts()
 	if c.kind == scenario.NoCursor {
 		c.askForEach()
 	} else {
@@ -296,6 +298,9 @@ func (c *client) gotMessage(m mail.Message, reader int) {
 }
 
 func (c *client) gotOutcome(o mail.Outcome) {
+	if c.ofAnAlert(o.ID) {
+		return
+	}
 	if p := c.station.net.play; p != nil {
 		p.recordOutcome(c.station, o.ID, history.StateOf(string(o.State), string(o.Reason)))
 	} else {

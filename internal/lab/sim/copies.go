@@ -24,7 +24,7 @@ const checkedOffers = 16
 type ledger struct {
 	writes []written // in order of time
 	known  map[mark.Mark]bool
-	void   map[*byte]bool // what friends had on their disks when they were given up
+	void   map[*byte]bool // what friends had on their disks when they were given up, or dropped the node
 }
 
 type written struct {
@@ -102,19 +102,43 @@ func (p *play) strikeDisk(s *station, f scenario.Fault) {
 	for _, port := range s.ports {
 		owners = append(owners, port.peer)
 	}
+	p.recordErasures(f.At, owners, func() {
+		if p.net.strikeNode(s, f); f.Action == scenario.GiveUp {
+			s.voidCopiesAt(p.net.stations[p.Links[f.Link].Other(s.index)])
+		}
+	})
+}
+
+// unfriend is the same for a node that takes a friend off its settings, and so erases that one's copies.
+func (p *play) unfriend(f scenario.Fault) {
+	l := p.net.links[f.Target]
+	p.recordErasures(f.At, slices.Clone(l.ends[:]), func() {
+		for side, s := range l.ends {
+			if f.Way.From(side) {
+				l.ends[1-side].voidCopiesAt(s)
+			}
+		}
+		p.net.strikeLink(l, f)
+	})
+}
+
+func (s *station) voidCopiesAt(friend *station) {
+	if s.ledger != nil {
+		for onDisk := range friend.recordsOf(s) {
+			s.ledger.void[&onDisk[0]] = true
+		}
+	}
+}
+
+func (p *play) recordErasures(at time.Duration, owners []*station, strike func()) {
 	owners = slices.DeleteFunc(owners, func(o *station) bool { return o.ledger == nil })
 	before := make([]map[mark.Mark]holding, len(owners))
 	for i, o := range owners {
 		before[i] = o.holdings()
 	}
-	p.net.strikeNode(s, f)
-	if f.Action == scenario.GiveUp && s.ledger != nil {
-		for onDisk := range p.net.stations[p.Links[f.Link].Other(s.index)].recordsOf(s) {
-			s.ledger.void[&onDisk[0]] = true
-		}
-	}
+	strike()
 	for i, o := range owners {
-		p.erasures = append(p.erasures, o.ledger.erasures(o.index, f.At, before[i], o.holdings())...)
+		p.erasures = append(p.erasures, o.ledger.erasures(o.index, at, before[i], o.holdings())...)
 	}
 }
 
@@ -148,7 +172,9 @@ func (p *play) countCopies(s *station, o history.Offer) {
 	const telling = 12 // bytes of a body that no other record has by chance
 	if !p.net.options.CountCopies || o.Answered-o.At >= p.Traffic[o.Row].Deadline ||
 		o.Row%(1+len(p.Traffic)/checkedOffers) != 0 || p.Traffic[o.Row].Bytes < telling ||
-		slices.ContainsFunc(p.Faults[:p.fault], func(f scenario.Fault) bool { return f.At >= o.At && f.Action.LosesDisk() }) {
+		slices.ContainsFunc(p.Faults[:p.fault], func(f scenario.Fault) bool {
+			return f.At >= o.At && (f.Action.LosesDisk() || f.Action == scenario.Unfriend)
+		}) {
 		return
 	}
 	body := p.Body(o.Row)
