@@ -86,6 +86,7 @@ type recipient struct {
 	verdict   letter.Verdict
 	overtaken bool // by a later letter to its name, so it may no longer arrive
 	refusal   error
+	era       mark.Term // the earliest in which a letter that is lost can have left
 }
 
 func (r *recipient) unsent() bool { return r.letter == nil && r.verdict == 0 }

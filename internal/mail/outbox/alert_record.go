@@ -256,6 +256,9 @@ func (o *Outbox) restorePart(a *alert, first int, part *namePart) {
 			key := o.keyOf(r)
 			if r.letter = o.byKey[key]; r.letter == nil && !o.knowsUnsent(a) {
 				o.alerts.maybeSent[key] = r
+				if d := o.names[r.name]; d != nil && d.keeps != nil && d.keeps.Key.Less(o.log.Key(a.number)) {
+					r.era = d.era
+				}
 			}
 		case r.tag.Keyed():
 			if m := o.byKey[r.tag.Key()]; m != nil && m.final != nil { // it may not be Confirmed yet
