@@ -6,10 +6,11 @@
 has a mistake, the node makes that one change in memory. `TestARemovalThatIsSavedIsNotRefused` shows it.
 
 **O14.** At the new node, `announce` of its own certificate said that the notice spreads, though only another node can see a clash. It now says so, as does the guide.
-The further `--replace` links by the fix for F18. The new node's status still does not tell of a clash, since no friend answers it, and one that did would be answering a stranger.
-The notice that comes with its dials is the same whether the new node sends it or an eavesdropper replays it, so answering that breaks S7.
-The dial's stamp could tell the two apart, if a friend whose keys clash kept enough of a link to check it. That was not built: such keys count as revoked, and either may be a thief's, so any answer is one to a stranger.
-`TestANodeWhoseCertificateClashesIsTold` shows that, and the script still fails.
+The further `--replace` links by the fix for F18.
+
+The new node itself heard nothing, since no friend answered it. The notice that comes with its dials is the same whether the new node sends it or an eavesdropper replays it, so answering that would break S7.
+A friend now keeps enough of a link to each clashing key to check a dial's stamp and count, and answers a new one with the other notice. Either key may be a thief's, who then learns that the friend is on, and a notice that every member has.
+A key that is merely revoked or replaced still gets nothing. `TestANodeWhoseCertificateClashesIsTold` and `TestOnlyANewDialOfAFriendsClashingKeyIsToldOfTheOther` show it.
 
 The same tester saw SIGHUP kill a node within 10 ms of its start, before any Go program can catch it. The package's unit now restarts the node after that. It was not run under systemd.
 

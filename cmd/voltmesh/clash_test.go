@@ -6,11 +6,10 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestANodeWhoseCertificateClashesIsTold(t *testing.T) {
-	knownissue.Expect(t, "A node is not told that its new certificate clashes with another")
+	t.Parallel()
 	authority := newAuthority(t)
 	hub := enroll(authority, "hub")
 	befriend(hub, enroll(authority, "clinic"))
@@ -31,4 +30,7 @@ func TestANodeWhoseCertificateClashesIsTold(t *testing.T) {
 	clinic.start()
 	eventually(t, "the hub to see the clash", func() bool { return strings.Contains(hub.log.String(), "has revoked clinic") })
 	eventually(t, "the clinic to be told", func() bool { return strings.Contains(clinic.log.String(), "has taken the name") })
+	if status := clinic.do("status"); !strings.Contains(status, "replace it once more") {
+		t.Error(status)
+	}
 }

@@ -51,6 +51,9 @@ func (l *Link) noteDistance() {
 
 // Trouble says what the link knows to be wrong with it, or is empty.
 func (l *Link) Trouble() string {
+	if self := &l.set.self; len(self.Notices.Of(self.Certificate.Name)) > 1 {
+		return "the authority has given this node's name to two keys, and neither has it now: replace it once more"
+	}
 	if l.mismatch.until != 0 {
 		return fmt.Sprintf("it speaks protocol version %d, and this node version %d", l.mismatch.version, Version)
 	}
