@@ -5,8 +5,8 @@ and a waiting letter ended `unknown`, though the friend that had both was callin
 
 **Cause.** The store removes the sign of a restore at its first start. The log wrote down that it was behind, and not how that began.
 
-**Fix.** The state keeps that until the new term is written. That also ends the rest of [MB3](mb3-removed-friend-linked.md).
+**Fix.** The store keeps that until the log is first written, and the state until the new term is. That also ends the rest of [MB3](mb3-removed-friend-linked.md).
 
-**Test.** `TestARestoredNodeThatRestartsStillListensForANewerFriend` failed before, and the script holds.
+**Test.** `TestARestoredNodeThatRestartsStillListensForANewerFriend` and `TestARestoreWithNoDataIsRememberedUntilTheLogIsWritten` failed before, and the script holds.
 
 **Cost.** Two bytes in the state of a node that is behind. Each start in that catch-up listens for 12 s.

@@ -4,6 +4,9 @@
 
 **Cause.** Any doubt makes it wait for the other place, and a friend that is given up is a doubt at each catch-up.
 
-**Change.** The status now says to delete `data.unmounted` if that advice has been followed. The wait stays, as the dead friend may have had the only other copy. The script follows only the first advice, and still fails.
+**Fix.** An orderly stop writes into the sign where the log ends, if friends know of all. A catch-up on the other place that finds everything up to there does not wait, whatever else it doubts. The next run on that place empties the sign again.
 
-**Test.** `TestGivingUpAFriendOpensANodeWhoseMountHidesNothing` is expected to fail.
+**Tests.** `TestAMountThatHidesNothingLetsANodeOpenWithAFriendGivenUp` failed before, on real processes. `TestGivingUpAFriendOpensANodeWhoseMountHidesNothing` had asked the node to open with no word of what the mount hides.
+It now gives that word, and also checks that the node waits if the friend had the only other copy. The tester's script was not kept, so it was not played again.
+
+**Cost.** One small synced file at each stop of a node with a data disk. After a kill or a power cut the node still waits, until it has run on the hidden `data/` and been stopped.

@@ -145,3 +145,34 @@ func TestADiskThatNobodyExpectedHidesNoMail(t *testing.T) {
 	b.do("send", a.name, "last", "--wait")
 	a.expectInbox("node-1: first", "node-1: under the mount point", "node-1: last")
 }
+
+func TestAMountThatHidesNothingLetsANodeOpenWithAFriendGivenUp(t *testing.T) {
+	t.Parallel()
+	disk, members := otherDisk(t), line(t, 3)
+	a, b, c := members[0], members[1], members[2]
+	data := filepath.Join(b.dir, folder.DataDir)
+	sends := func(text string) {
+		b.start()
+		b.do("send", a.name, text, "--wait")
+		eventually(t, "its copies", func() bool {
+			m := folder.ReadMount(b.dir)
+			return b.status().Mail.Covered && !m.Uncopied && !m.Elsewhere
+		})
+		b.expectCleanStop()
+	}
+	b.kill()
+	check(t, os.RemoveAll(data))
+	check(t, os.Symlink(disk, data))
+	sends("on the disk")
+	check(t, os.Remove(data))
+	sends("without it")
+	c.kill()
+	check(t, os.RemoveAll(data))
+	check(t, os.Symlink(disk, data))
+	b.start()
+	b.says("catching_up", "waits for "+c.name)
+	b.do("friend", "give-up", c.name)
+	eventually(t, "it to open", func() bool { return b.status().Mail.CaughtUp })
+	b.do("send", a.name, "last", "--wait")
+	a.expectInbox("node-1: on the disk", "node-1: without it", "node-1: last")
+}

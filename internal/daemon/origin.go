@@ -20,38 +20,61 @@ const mountPoll = time.Second
 type mountSign struct {
 	sync.Mutex // before the daemon's
 	uncopied   bool
+	atBoot     folder.Sign
 }
 
-// folderSigns must be called before the store is opened, which removes some. It returns what adds them to an origin.
+// folderSigns returns what adds them to an origin.
 func (d *daemon) folderSigns() func(disk.Origin) disk.Origin {
 	d.mount.Lock()
 	defer d.mount.Unlock()
 	dir := d.options.Dir
-	_, err := os.Stat(filepath.Join(dir, folder.RestoredFile))
 	mount := folder.ReadMount(dir)
+	d.mount.atBoot = folder.SignHere(dir)
+	d.mount.atBoot.ForgetEnd()
 	if d.mount.uncopied = mount.Uncopied; !mount.Elsewhere {
 		folder.NoteMount(dir, mount.Uncopied)
 	}
 	return func(origin disk.Origin) disk.Origin {
-		origin.Restored, origin.Unmounted, origin.Hidden, origin.Uncopied = err == nil, mount.Elsewhere, mount.Hidden, mount.UncopiedElsewhere
+		origin.Unmounted, origin.Hidden, origin.Uncopied, origin.End = mount.Elsewhere, mount.Hidden, mount.UncopiedElsewhere, mount.EndElsewhere
 		return origin
 	}
 }
 
-// noteUncopied comes before an answer that rests on the node's disk alone. It does not wait long for a disk that hangs.
-func (d *daemon) noteUncopied() {
-	noted := make(chan struct{})
+// write does not wait long for a disk that hangs.
+func (s *mountSign) write(patience time.Duration, change func()) {
+	done := make(chan struct{})
 	go func() {
-		defer close(noted)
-		d.mount.Lock()
-		defer d.mount.Unlock()
+		defer close(done)
+		s.Lock()
+		defer s.Unlock()
+		change()
+	}()
+	select {
+	case <-done:
+	case <-time.After(patience):
+	}
+}
+
+// noteUncopied comes before an answer that rests on the node's disk alone.
+func (d *daemon) noteUncopied() {
+	d.mount.write(readPatience, func() {
 		if !d.mount.uncopied {
 			d.mount.uncopied = folder.NoteMount(d.options.Dir, true) == nil
 		}
-	}()
-	select {
-	case <-noted:
-	case <-time.After(readPatience):
+	})
+}
+
+// noteEnd ends the boot. A catch-up on the other place that finds all up to that end need not wait for this one.
+func (d *daemon) noteEnd() {
+	var end string
+	d.locked(func() {
+		if d.node != nil {
+			end = d.node.End()
+		}
+		d.end()
+	})
+	if end != "" {
+		d.mount.write(time.Second, func() { d.mount.atBoot.NoteEnd(end) })
 	}
 }
 

@@ -160,3 +160,18 @@ func TestADiskThatNoTableListsIsExpectedOverOldFiles(t *testing.T) {
 		t.Error("it does not wait")
 	}
 }
+
+func TestASignSaysWhereTheLogEndsOnlyUntilTheNextRun(t *testing.T) {
+	dir := t.TempDir()
+	sign := filepath.Join(dir, UnmountedFile)
+	end := func() string { _, _, end := readSign(sign); return end }
+	if err := errors.Join(Save(sign, ""), SignHere(dir).NoteEnd("0a")); err != nil || end() != "0a" || ReadMount(dir).Uncopied {
+		t.Fatal(end(), err)
+	}
+	if err := SignHere(dir).ForgetEnd(); err != nil || end() != "" || ReadMount(dir).Uncopied {
+		t.Fatal(end(), err)
+	}
+	if err := errors.Join(NoteMount(dir, true), SignHere(dir).NoteEnd("0a")); err != nil || end() != "" || !ReadMount(dir).Uncopied {
+		t.Fatal(end(), err)
+	}
+}

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
 // These signs say where data/ lay when the node last served mail: on a disk of its own, or in the folder. A sign is empty,
 // unless that place may have mail that was confirmed and that no friend knows of. A folder that expects no disk has one only then.
+// After an orderly stop, an empty sign says instead where the log ends.
 const (
 	MountedFile   = "data.mounted"
 	UnmountedFile = "data.unmounted"
@@ -29,16 +31,59 @@ type Mount struct {
 
 	// Elsewhere says that the node last served mail from the other place. It is Hidden if a disk has been mounted over that.
 	Elsewhere, Hidden, UncopiedElsewhere bool
+	EndElsewhere                         string
+}
+
+// A Sign is the path of one.
+type Sign string
+
+// SignHere is that of the place where data/ is now.
+func SignHere(dir string) Sign {
+	here, _ := signs(dir)
+	return Sign(here)
+}
+
+const endPrefix = "The node was stopped, and its friends know of all up to "
+
+// readSign takes one that cannot be read to speak of uncopied mail.
+func readSign(path string) (there, uncopied bool, end string) {
+	info, err := os.Stat(path)
+	if err != nil || info.Size() == 0 {
+		return err == nil, false, ""
+	}
+	text, _ := os.ReadFile(path)
+	if end, ok := strings.CutPrefix(string(text), endPrefix); ok {
+		return true, false, strings.TrimSpace(end)
+	}
+	return true, true, ""
+}
+
+// NoteEnd is for a node that has stopped.
+func (s Sign) NoteEnd(end string) error {
+	if there, uncopied, _ := readSign(string(s)); !there || uncopied || end == "" {
+		return nil
+	}
+	return Save(string(s), endPrefix+end+"\n")
+}
+
+// ForgetEnd must come before the node runs again. It needs no room.
+func (s Sign) ForgetEnd() error {
+	if _, _, end := readSign(string(s)); end == "" {
+		return nil
+	}
+	file, err := os.OpenFile(string(s), os.O_WRONLY|os.O_TRUNC, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // ReadMount does not count a sign of the other place that nobody could remove.
 func ReadMount(dir string) (m Mount) {
 	here, other := signs(dir)
-	if info, err := os.Stat(here); err == nil {
-		m.Uncopied = info.Size() > 0
-	}
-	if info, err := os.Stat(other); err == nil && unix.Access(dir, unix.W_OK) == nil {
-		m.Elsewhere, m.Hidden, m.UncopiedElsewhere = true, apart(dir), info.Size() > 0
+	_, m.Uncopied, _ = readSign(here)
+	if there, uncopied, end := readSign(other); there && unix.Access(dir, unix.W_OK) == nil {
+		m.Elsewhere, m.Hidden, m.UncopiedElsewhere, m.EndElsewhere = true, apart(dir), uncopied, end
 	}
 	return m
 }

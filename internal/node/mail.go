@@ -56,7 +56,10 @@ func (n *Node) GiveUp(now time.Duration, friend identity.Name) error {
 // Uncopied reports whether something may have been confirmed of which no friend has a copy or a mark.
 func (n *Node) Uncopied() bool { return n.mail.Uncopied() }
 
-// SafeAlone reports whether that is so of mail that has come, with no call from a client.
+// End says where the log ends, for a node that takes no further event. It is empty if friends may not know of all.
+func (n *Node) End() string { return n.mail.End() }
+
+// SafeAlone reports whether Uncopied is true of mail that has come, with no call from a client.
 func (n *Node) SafeAlone() bool { return n.mail.SafeAlone() }
 
 // Stopping comes before an orderly stop. The write that the next Advance begins, if any, should be waited for.

@@ -37,7 +37,7 @@ var causes = [...]disk.Origin{
 	damaged:  {Suspect: "the store was damaged"},
 	copied:   {Suspect: "data/ is a copy, not the files that this node made"},
 	old:      {Suspect: "data/ is older than what this node last wrote"},
-	restored: {Suspect: "the node was restored, and may have run elsewhere since data/ was written"},
+	restored: {Suspect: "the node was restored from a backup", Restored: true},
 }
 
 // A fileID tells a file from its copies. A part that the file system does not keep across restarts is zero.
@@ -76,6 +76,8 @@ func (v *survey) judge() cause {
 	switch {
 	case bare && slices.Contains(v.signs, folder.NeverRunFile) && !v.behindMark():
 		return neverRun // the heads may be half made, as the sign stays until they are whole
+	case slices.Contains(v.signs, folder.RestoredFile):
+		return restored
 	case bare && !exists(headsPath):
 		return empty
 	case v.header.cause > neverRun:
@@ -86,8 +88,6 @@ func (v *survey) judge() cause {
 		return copied
 	case v.behindMark():
 		return old
-	case slices.Contains(v.signs, folder.RestoredFile):
-		return restored
 	case ownEmpty && v.header.cause == neverRun:
 		return neverRun
 	case ownEmpty:

@@ -207,7 +207,7 @@ func TestANodeIsNewOnlyOnce(t *testing.T) {
 	// An init that was cut short has left only the sign.
 	for _, dir := range []string{t.TempDir(), newNode(t)} {
 		must(t, backup.Restore(dir))
-		start(t, dir).expect(empty)
+		start(t, dir).expect(restored)
 	}
 }
 
@@ -359,6 +359,14 @@ func TestALossThatHasPassedExcusesNoOther(t *testing.T) {
 func TestARestoreEndsTheTrustInAStore(t *testing.T) {
 	t.Parallel()
 	r, _ := healthy(t)
+	must(t, os.WriteFile(filepath.Join(r.node, folder.RestoredFile), nil, 0o600))
+	staysUntilOwnWrite(r.reopen(), restored)
+}
+
+func TestARestoreWithNoDataIsRememberedUntilTheLogIsWritten(t *testing.T) {
+	t.Parallel()
+	r, _ := healthy(t)
+	must(t, os.RemoveAll(filepath.Join(r.node, folder.DataDir)))
 	must(t, os.WriteFile(filepath.Join(r.node, folder.RestoredFile), nil, 0o600))
 	staysUntilOwnWrite(r.reopen(), restored)
 }

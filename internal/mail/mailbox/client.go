@@ -132,6 +132,9 @@ func (b *Box) Outbox(now time.Duration, after string, limit int) ([]mail.Waiting
 // Uncopied is [maillog.Log.Uncopied].
 func (b *Box) Uncopied() bool { return b.log.Uncopied() }
 
+// End is [maillog.Log.End].
+func (b *Box) End() string { return b.log.End() }
+
 // SafeAlone is [maillog.Log.SafeAlone].
 func (b *Box) SafeAlone() bool { return b.log.SafeAlone() }
 

@@ -37,7 +37,12 @@ func (e *evidence) madeUp(s shortfall) bool {
 	for _, run := range s.safe {
 		safe = append(safe, run.End())
 	}
-	h := newHistory(e.found, &e.terms[0].term)
+	return e.hasAllOf(&e.terms[0].term, safe...)
+}
+
+// hasAllOf reports whether nothing is missing of what a term kept, or of its own batches up to those marks.
+func (e *evidence) hasAllOf(t *term, safe ...mark.Mark) bool {
+	h := newHistory(e.found, t)
 	return !h.missesSafe(h.whole(), safe)
 }
 

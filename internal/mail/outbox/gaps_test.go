@@ -103,14 +103,19 @@ func TestAnAlertThatHasLostItsNamesIsFinishedByARepeat(t *testing.T) {
 }
 
 func TestGivingUpAFriendOpensANodeWhoseMountHidesNothing(t *testing.T) {
-	knownissue.Expect(t, "A node that once ran without its data disk stays closed when you give a friend up")
-	s := newScript(t)
-	s.Friends[0].Dark = true
-	s.Boot(s.Own.Memory, disk.Origin{Suspect: "it is older than the mark", Unmounted: true, Hidden: true})
-	if err := s.Log.GiveUp(s.Now, "a"); err != nil {
-		t.Fatal(err)
-	}
-	if s.Wait(time.Minute); !s.Log.Open() {
-		t.Error(s.Log.Closed(s.Now))
+	for _, hides := range []bool{false, true} {
+		s := newScript(t)
+		mounted := s.Own.Clone()
+		s.Friends[1].Dark, s.Friends[2].Dark = hides, hides
+		s.offer(1, 1, time.Hour)
+		s.Wait(time.Minute)
+		s.Friends[0].Dark, s.Friends[1].Dark, s.Friends[2].Dark = true, false, false
+		s.Boot(mounted, disk.Origin{Suspect: "it is older than the mark", Unmounted: true, Hidden: true, End: s.Log.End()})
+		if err := s.Log.GiveUp(s.Now, "a"); err != nil {
+			t.Fatal(err)
+		}
+		if s.Wait(time.Minute); s.Log.Open() == hides {
+			t.Errorf("if it hides a letter is %v: %v", hides, s.Log.Closed(s.Now))
+		}
 	}
 }
