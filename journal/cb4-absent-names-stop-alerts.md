@@ -8,4 +8,4 @@
 
 **Test.** `TestLettersForNamesThatAreOffStopNoLaterAlert`.
 
-**What is left.** It tries 16 names a second, so a live name late in a long list of absent ones waits. `TestLettersForNamesThatAreOffDelayNoLongAlert` is expected to fail.
+A live name late in a long list of absent ones still waited, until [CC2's fix](cc2-refused-names-hold-up-a-list.md).

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -27,6 +26,5 @@ func afterACrowd(t *testing.T, off int) {
 func TestLettersForNamesThatAreOffStopNoLaterAlert(t *testing.T) { afterACrowd(t, 100) }
 
 func TestLettersForNamesThatAreOffDelayNoLongAlert(t *testing.T) {
-	knownissue.Expect(t, "A long alert is slow while 150,000 letters are waiting")
 	afterACrowd(t, mail.MaxAlertNames-1)
 }

@@ -14,10 +14,11 @@ import (
 const (
 	// Alerts write letters for this many bytes of mail, and then wait for their copies. So other mail never waits behind more.
 	alertStep = 16 << 10
-	// An alert rests once this many of its names in a row have been refused.
-	alertRefusals = 16
-	alertRest     = time.Second
+	alertRest = time.Second
 )
+
+// refusals is how many of its names in a row are refused before an alert rests. So it tries each within 15 rests.
+func (a *alert) refusals() int { return min(a.unsent, max(16, a.unsent/15+1)) }
 
 // paceAlerts writes the letters that may be written now. Alerts take turns, and each goes round its list, so that neither
 // a long list nor a name that is refused holds up another.
@@ -49,7 +50,7 @@ func (o *Outbox) paceAlerts(now time.Duration) (next time.Duration) {
 		a.turn, a.next, r.refusal = s.turns, (a.next+1)%len(a.recipients), err
 		if a.refused++; err == nil {
 			a.refused, written = 0, written+len(a.Body)+len(r.name)+maillog.RecordOverhead
-		} else if a.refused >= min(alertRefusals, a.unsent) {
+		} else if a.refused >= a.refusals() {
 			if a.refused, a.retryAt = 0, now+alertRest; err == errOutboxFull {
 				o.lookAhead(now, a)
 			}
@@ -128,7 +129,7 @@ func (o *Outbox) hasPlaceFor(now time.Duration, r *recipient) bool {
 
 // lookAhead has the names looked up that an alert will try after its rest.
 func (o *Outbox) lookAhead(now time.Duration, a *alert) {
-	for i, names := 0, 0; i < len(a.recipients) && names < alertRefusals; i++ {
+	for i, names := 0, 0; i < len(a.recipients) && names < a.refusals(); i++ {
 		if r := a.recipients[(a.next+i)%len(a.recipients)]; r.unsent() {
 			o.Office.Locate(now, r.name)
 			names++
