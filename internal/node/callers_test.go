@@ -57,6 +57,33 @@ func TestARestoredNodeThatRestartsStillListensForANewerFriend(t *testing.T) {
 	}
 }
 
+func TestAGiveUpOutlastsARestartAndEndsWithItsCatchUp(t *testing.T) {
+	t.Parallel()
+	for _, removed := range []bool{false, true} {
+		w := threeFriends(t)
+		w.each(w.Kill, "c1", "c2", "c3")
+		w.restart("clinic", w.Wipe)
+		w.Run(resumption)
+		if err := w.GiveUp("clinic", "c1"); err != nil {
+			t.Fatal(err)
+		}
+		w.Run(time.Second)
+		w.restart("clinic", func(name identity.Name) {
+			if w.each(w.Start, "c2", "c3"); removed {
+				w.Forget(name, "c1")
+			}
+		})
+		w.opens("clinic")
+		if removed {
+			continue
+		}
+		w.restart("clinic", w.Snapshot, w.Rollback)
+		if w.Run(resumption); w.Node("clinic").Status().Mail.CaughtUp {
+			t.Error("the next catch-up has not waited for that friend")
+		}
+	}
+}
+
 func TestANewerFriendThatWasAwayAtTheRestoreBringsItsMailUnasked(t *testing.T) {
 	t.Parallel()
 	w := withANewerFriend(t)
