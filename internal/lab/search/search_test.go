@@ -126,6 +126,8 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a marked trim drops the last copy of a body":  NewTrial(10013665, AtAll),
 		"a friend on an old disk drops too soon":       NewTrial(20003365, AtAll),
 		"a late client sees an erased entry":           NewTrial(30090663, AtAll),
+		"a new friend has yet to be refilled":          NewTrial(2748, AtFriends),
+		"an image is put back twice":                   NewTrial(83100534, AtMail),
 		"every friend is given up":                     NewTrial(9169710, AtAll),
 		"a fetched letter outlives its term":           NewTrial(82002037, AtMail),
 		"a letter outlives its term's damaged record":  NewTrial(82003036, AtMail),

@@ -3,6 +3,8 @@ package keeper
 import (
 	"slices"
 	"testing"
+
+	"harborline.example/voltmesh/internal/disk"
 )
 
 func TestDamageMakesAShelfAdmitALossUntilItIsRefilled(t *testing.T) {
@@ -22,6 +24,30 @@ func TestDamageMakesAShelfAdmitALossUntilItIsRefilled(t *testing.T) {
 		v.tell(Message{Verb: Refill}).sync()
 		if after := d.boot(0).ask().answer.Whole; v.answer.Whole || !after {
 			t.Errorf("found while running: %t. It is whole before the refill: %t, and after: %t", running, v.answer.Whole, after)
+		}
+	}
+}
+
+func TestAShelfThatAwaitsItsFirstRefillAdmitsOnlyARealLoss(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(d *desk)
+		admits    bool
+	}{
+		"nothing": {func(*desk) {}, false},
+		"damage that is mended": {func(d *desk) {
+			d.Damage(func(_ string, index uint64) bool { return index == 2 })
+			d.boot(0).ask().tell(batch(3, 3)).sync()
+		}, true},
+		"a full disk, with marks in memory": {func(d *desk) {
+			d.SetFree(-disk.FullReserve * 4 / 5)
+			d.ask().sync()
+		}, true},
+	} {
+		d := (&desk{T: t}).boot(0)
+		d.ask().tell(batch(1, 1), batch(2, 2)).sync()
+		c.meanwhile(d)
+		if answer := d.boot(0).ask().answer; answer.AdmitsLoss() != c.admits {
+			t.Errorf("after %s it answers %+v", name, answer)
 		}
 	}
 }

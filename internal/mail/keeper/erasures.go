@@ -22,8 +22,16 @@ func (k *Keeper) NoteErasures(stored Erasures) Erasures {
 
 // unused reports whether this node has surely never held a batch of that name's, parcels apart. The shelf may be nil.
 func (k *Keeper) unused(owner identity.Name, s *shelf) bool {
-	complete := k.erasures&erasureOf(owner) == 0 || k.epoch == 0 && s != nil && s.hasAllSinceImport()
-	return complete && (s == nil || s.bytes == s.parcelBytes() && s.label.floor.None() && !s.label.refilled)
+	return k.lostNone(owner, s) && (s == nil || s.bytes == s.parcelBytes() && s.label.floor.None() && !s.label.refilled)
+}
+
+// intact is false once a label has admitted a loss, which gives it an epoch.
+func (k *Keeper) intact(s *shelf) bool {
+	return k.lostNone(s.owner, s) && !s.label.refilled && s.label.epoch == 0
+}
+
+func (k *Keeper) lostNone(owner identity.Name, s *shelf) bool {
+	return k.erasures&erasureOf(owner) == 0 || k.epoch == 0 && s != nil && s.hasAllSinceImport()
 }
 
 // hasAllSinceImport needs no note of erasures, which earlier releases did not keep. Only an import writes parcels, and a
@@ -36,6 +44,7 @@ func (k *Keeper) load(owner identity.Name) *shelf {
 	s := loadShelf(k.disk, owner)
 	if s.damaged != 0 {
 		k.erasures |= erasureOf(owner)
+		s.label.epoch |= 1 // the shelf may be mended before the node has stored that bit
 	}
 	return s
 }

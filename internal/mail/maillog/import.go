@@ -215,7 +215,7 @@ func (c *catchUp) asGoodAsWhole(f *friend, answer *keeper.Message) bool {
 	if c.sign.soundLacks == nil {
 		return answer.Whole
 	}
-	if !answer.Whole && !answer.Unused {
+	if answer.AdmitsLoss() {
 		c.unrefilled = f.name
 	}
 	lacked := func(h keeper.Holding) bool { return !keeper.IsParcel(h.Mark) && c.sign.soundLacks(h.End()) }
