@@ -307,9 +307,16 @@ func TestACancelledAlertSettlesWhenAFriendReturnsOverAnotherWay(t *testing.T) {
 	w.startAlert(urgentAlert("boil water", 200))
 	w.cancelAlert("boil water")
 	w.Run(2 * time.Minute)
-	w.clinicBecomes(0, "boil water", "unconfirmed")
+	lastThatIsOff := func() mail.Reason {
+		a, _ := w.alert("boil water")
+		return a.Recipients[199].Reason
+	}
+	if got := lastThatIsOff(); got != mail.Unconfirmed {
+		t.Fatalf("a name that cannot answer is %s", got)
+	}
 	w.Start("h3")
-	w.clinicBecomes(2*resumption, "boil water", "unconfirmed", "expired")
+	w.within(2*resumption, "it to expire", func() bool { return lastThatIsOff() == mail.Expired })
+	w.clinicBecomes(0, "boil water", "expired")
 }
 
 func TestAnAlertThatWasCancelledWhileItWasLostStaysCancelled(t *testing.T) {

@@ -3,6 +3,11 @@ package node_test
 import (
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
 )
 
 // alertOutlivesItsLetter has h2 hold an alert, and only h1 its letter to the clinic. Home then loses its disk with h1's.
@@ -46,4 +51,65 @@ func TestAnAlertInDoubtGoesOnToANameWhoseEraItKnew(t *testing.T) {
 	w.each(w.Wipe, "home", "h1")
 	w.each(w.Start, "home", "h1")
 	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
+}
+
+func TestALargeAlertToOneselfIsLostOrKeptWithItsLetter(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 100*ms; after += 4 * ms {
+		w := twoTowns(t, 1, 1, 10_000)
+		a := mail.Alert{ID: "flood", Key: "flood", Body: make([]byte, 30_000), Deadline: time.Second, Names: []identity.Name{"home"}}
+		w.Do("home", func(n *node.Node, now time.Duration) { n.StartAlert(now, a, func(mail.AlertState, error) {}) })
+		w.Run(after)
+		w.Kill("home")
+		w.Run(2 * time.Second)
+		w.Wipe("home")
+		w.Start("home")
+		w.opens("home")
+		w.Run(time.Second)
+		if got, err := w.alert(a.ID); err == nil && got.Counts[mail.Delivered] != 1 {
+			t.Errorf("a disk that is lost after %s leaves %+v", after, got.Recipients)
+		}
+	}
+}
+
+func TestAnAlertGoesOutThoughItsSendersDiskFills(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.startAlert(urgentAlert("flood", 140))
+	w.SetDiskFull("home", true)
+	w.clinicBecomes(resumption, "flood", "unsent", "pending", "delivered")
+}
+
+func TestAnAlertsUnsentNameExpiresThoughAFriendOfItsSenderIsOff(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("h2")
+	w.startAlert(urgentAlert("flood", 400))
+	w.cancelAlert("flood")
+	w.clinicBecomes(resumption, "flood", "unconfirmed", "expired")
+	w.Start("h2")
+	w.within(resumption, "the names that are not found to expire too", func() bool {
+		a, _ := w.alert("flood")
+		return a.Recipients[399].Reason == mail.Expired
+	})
+}
+
+func TestALongAlertWaitsForNoDiskOrFriendOfItsSender(t *testing.T) {
+	const issue = "An alert with over 1,000 names left waits for its sender's disk and friends"
+	t.Run("disk", func(t *testing.T) {
+		knownissue.Expect(t, issue)
+		w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("flood", 2000)
+		a.Names[140], a.Names[2000] = a.Names[2000], a.Names[140]
+		w.startAlert(a)
+		w.SetDiskFull("home", true)
+		w.clinicBecomes(resumption, a.ID, "unsent", "pending", "delivered")
+	})
+	t.Run("friend", func(t *testing.T) {
+		knownissue.Expect(t, issue)
+		w := twoTowns(t, 1, 2, 10_000)
+		w.Kill("h2")
+		w.startAlert(urgentAlert("flood", 2000))
+		w.cancelAlert("flood")
+		w.clinicBecomes(resumption, "flood", "unconfirmed", "expired")
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -65,4 +66,16 @@ func TestAKeyWhoseFirstTryItsSenderHasLostArrivesOnce(t *testing.T) {
 	w.become(resumption, "delivered", w.accept(keyed("clinic", "m1", 0)).ID)
 	w.become(resumption, "delivered", w.write(0, "m3")...)
 	w.reads(resumption, "m1", "m2", "m3")
+}
+
+func TestARepeatDoesNotFailEarlyBecauseItsFirstTryHasTurnedUp(t *testing.T) {
+	knownissue.Expect(t, "Mail can fail before its deadline after a lost or damaged disk")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("h1")
+	w.Send("home", keyed("clinic", "m1", 0)) // it waits for that friend, and gets no answer
+	w.Run(100 * ms)
+	w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Start("h1") })
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.lose("home", w.Rollback)
+	w.become(resumption, "delivered", w.accept(keyed("clinic", "m1", 0)).ID)
 }

@@ -27,6 +27,10 @@ const (
 	finishedShare = 8
 	// The log soon stops asking a friend that it reaches only through the mesh, unless it is told again.
 	spreadAgain = 30 * time.Second
+	// An alert with no more unsent names than this takes so little that it goes on where a long one must wait.
+	fewNames = 1000
+	// Once it has ended, it waits this long for its node's friends before it asks the names themselves.
+	friendsPatience = 5 * time.Second
 	// Limits on all that are remembered.
 	maxAlerts     = 256
 	maxAlertNames = 20 * mail.MaxAlertNames
@@ -74,6 +78,7 @@ type alert struct {
 	wasRead             bool // since this boot, and not only started
 	followedUntil       time.Duration
 	retryAt             time.Duration
+	asksAt              time.Duration // the unsent names, though it knows them; or 0
 }
 
 // A recipient is unsent, or has a letter, or has only the memory of how that ended.
@@ -156,6 +161,9 @@ func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(ma
 		}
 		o.writeAlert(now, a)
 		o.prolong(a)
+		if slices.Contains(request.Names, o.name) { // or one could be lost without the other
+			o.log.Join()
+		}
 		_ = o.sendAlertsTo(now, o.name, a.Urgent, nil) // in the alert's own batch, or else in its turn
 	}
 	a.followedUntil = now + followedFor
@@ -369,12 +377,15 @@ func (o *Outbox) advanceAlerts(now time.Duration) (next time.Duration) {
 		}
 		// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will. And
 		// if a friend has the alert, only a copy of its end keeps it from going on after a lost disk.
+		lasts := func() bool { return o.log.Copied(a.endedAt) || !o.log.Copied(a.home) }
 		switch {
 		case a.unsent == 0 || a.ended.None() || !o.knowsUnsent(a):
-		case o.log.Everywhere(a.ended) && (o.log.Copied(a.endedAt) || !o.log.Copied(a.home)):
+		case o.log.Everywhere(a.ended) && lasts():
 			o.closeAlert(now, a)
 		default:
-			o.log.Spread(now, a.ended)
+			if o.log.Spread(now, a.ended); a.asksAt == 0 && a.unsent <= fewNames && lasts() {
+				a.asksAt = now + friendsPatience
+			}
 			next = min(next, now+spreadAgain)
 		}
 	}
