@@ -135,6 +135,19 @@ func TestALostDiskLinksNoRemovedFriend(t *testing.T) {
 	}
 }
 
+func TestALostDiskAsksARemovedFriendThatHasTheOnlyCopies(t *testing.T) {
+	t.Parallel()
+	w := withANewerFriend(t)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.restart("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c3") })
+	w.Run(resumption)
+	w.each(w.Start, "c1", "c2")
+	w.opens("clinic")
+	if read, err := w.page(new(string)); !slices.Equal(read, []string{"m1", "m2"}) {
+		t.Errorf("the inbox has %q, %v", read, err)
+	}
+}
+
 func TestARemovedFriendsListMakesNoCatchUpWait(t *testing.T) {
 	t.Parallel()
 	w := threeFriends(t)

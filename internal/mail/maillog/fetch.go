@@ -11,8 +11,9 @@ import (
 
 // A source is what one friend has answered in a catch-up, in its present session.
 type source struct {
-	held  []keeper.Holding
-	marks mark.Set // of those
+	held   []keeper.Holding
+	synced int      // so many of those, from the first on
+	marks  mark.Set // of all
 	// Indexes in held: the node has all before the one, and has considered fetching all before the other.
 	lacking, considered int
 }
@@ -25,9 +26,9 @@ type fetcher struct {
 	lacking   int64 // about the bytes that are still to come, as of then
 }
 
-func (s *fetcher) offer(f *friend, held []keeper.Holding) {
-	from := &source{held: held}
-	for _, h := range held {
+func (s *fetcher) offer(f *friend, answer *keeper.Message) {
+	from := &source{held: slices.Concat(answer.Held, answer.Unsynced), synced: len(answer.Held)}
+	for _, h := range from.held {
 		from.marks.Add(h.Run)
 	}
 	s.sources[f], s.reshareAt = from, 0
