@@ -10,6 +10,6 @@
 
 **Considered.** Making them void, which would lose a letter that was accepted with one copy. Mending the three rules for late stretches, which would leave the second catch-up, and make RC5's letter `unknown`.
 
-**Tests.** The three in `internal/node/hung_writes_test.go` failed before, and the scripts hold.
+**Tests.** The three in `internal/node/hung_writes_test.go` failed before. RC3's script holds. The other two stop in their set-up, as the letter is now delivered and there is no second catch-up. With those steps left free they hold.
 
 **Cost.** A list in the answer, which 843aa44 skips. A keeper holds one failed write in memory for each friend, until a write succeeds.
