@@ -324,3 +324,21 @@ func meetsAStolenFriend(t *testing.T, cutFor time.Duration) {
 		}
 	})
 }
+
+func TestANodeThatIsRestoredElsewhereLearnsItsFriendsNewKeys(t *testing.T) {
+	t.Parallel()
+	for _, home := range []identity.Name{"a", "b"} { // either end may lead the handshake
+		net := settled(t, 1, cable("a", "b", 5*ms, 250))
+		hub := friendsOf(net, home)[0]
+		net.Kill(home)
+		net.Kill(hub)
+		net.Replace(hub)
+		net.RestoreBackup(home)
+		net.Move(home)
+		net.Start(hub)
+		net.Start(home)
+		if !net.RunUntil(30*time.Second, func() bool { return net.Node(home).Status().Mail.CaughtUp }) {
+			t.Errorf("%s has not caught up", home)
+		}
+	}
+}

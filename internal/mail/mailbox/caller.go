@@ -21,3 +21,6 @@ func (b *Box) Called(now time.Duration, name identity.Name, proof []byte) {
 
 // Asks reports whether a catch-up has a use for that name.
 func (b *Box) Asks(name identity.Name) bool { return b.log.Asks(name) }
+
+// Behind reports whether the log is closed for more than an ordinary start.
+func (b *Box) Behind() bool { return !b.log.Open() && !b.log.Starting() }

@@ -16,7 +16,7 @@ const forgedNoticeRest = 100 * time.Millisecond
 
 func (l *Link) showNotice(now time.Duration, to netip.AddrPort) {
 	self := &l.set.self
-	if self.Generation == 0 || l.handshake.dials == 0 {
+	if self.Generation == 0 {
 		return
 	}
 	for _, n := range self.Notices.Of(self.Certificate.Name) {
@@ -24,6 +24,47 @@ func (l *Link) showNotice(now time.Duration, to netip.AddrPort) {
 			l.set.handler.Transmit(to, packet)
 		}
 	}
+}
+
+// A friend that was restored may have a new address, which those dials miss, and stamps its own for the old keys. So a node
+// that is behind also signs the dials that it repeats, and new keys answer one that is genuine and new with their notice.
+
+const dialPurpose = "dial"
+
+// signDial adds what comes before the stamp.
+func (l *Link) signDial(packet []byte) []byte {
+	if s := l.set; s.Behind == nil || l.handshake.dials < dialsBeforeCall || !s.Behind() {
+		return packet
+	}
+	signature := l.set.self.Keys.Sign(dialPurpose, append(wire.AppendID(nil, l.ID), packet...))
+	return append(packet, signature[:]...)
+}
+
+// hearOldDial takes a dial of that least size whose stamp is wrong.
+func (l *Link) hearOldDial(now time.Duration, from netip.AddrPort, packet []byte, size int) {
+	s, signed := l.set, size-stampSize
+	if s.self.Generation == 0 || l.session != nil || len(packet) < size+len(identity.Signature{}) || now < s.oldDialAt {
+		return
+	}
+	s.oldDialAt = now + forgedNoticeRest
+	if !l.Friend.Keys.Verify.Verify(dialPurpose, append(wire.AppendID(nil, s.id), packet[:signed]...), identity.Signature(packet[signed:])) {
+		return
+	}
+	if s.oldDials == nil {
+		s.oldDials = &Link{set: s}
+	}
+	if r := wire.NewReader(packet[1+wire.IDSize:]); s.oldDials.caller(r.Uint32()).counts.add(r.Uint32()) {
+		l.showNotice(now, from)
+	}
+}
+
+// newKeys is a Set's part in that.
+type newKeys struct {
+	// Behind, if set, reports whether the node is catching up.
+	Behind func() bool
+
+	oldDials  *Link         // it is in no slot, and only counts them
+	oldDialAt time.Duration // none is looked at before this
 }
 
 func (s *Set) receiveNotice(now time.Duration, r *wire.Reader) bool {
