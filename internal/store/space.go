@@ -275,7 +275,7 @@ func (s *space) regain() {
 	if lack := s.reserve - s.stock.bytes.Load() - held; lack < 0 {
 		s.lend(-lack)
 	} else if more := min(lack, s.available()); more > 0 {
-		s.capped.Store(errors.Is(s.files.grow(path, held, held+more), unix.EDQUOT))
+		s.capped.Store(full(s.files.grow(path, held, held+more))) // Btrfs, too, shows room that it does not give
 	}
 }
 
@@ -312,7 +312,7 @@ func (s *space) lend(bytes int64) bool {
 func (s *space) give(bytes int64) (given int64) {
 	path := s.files.path(reserveFile)
 	before, held := s.available(), holds(path)
-	s.files.truncate(path, max(held-bytes, 0))
+	s.files.release(path, max(held-bytes, 0))
 	if given = held - holds(path); given <= 0 {
 		given = s.stock.shrink(bytes, segmentsInStock)
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -278,4 +279,21 @@ func TestWhatFriendsHaveDroppedDoesNotPinTheReserve(t *testing.T) {
 	if room := r.freshRoom(); room.Free < -room.Reserve/4 {
 		t.Error(room)
 	}
+}
+
+func TestAReserveThatCannotBeCutIsRemoved(t *testing.T) {
+	t.Parallel()
+	var wedged atomic.Bool
+	r := (&rig{t: t, node: newNode(t), before: func(step, path string) error {
+		if step == "remove" && filepath.Base(path) == reserveFile {
+			wedged.Store(false)
+		}
+		if wedged.Load() && (step == "write" || step == "truncate") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}).reopen()
+	r.add(disk.Own, []byte("mail"))
+	wedged.Store(true)
+	r.add(disk.Own, []byte("acknowledged"))
 }

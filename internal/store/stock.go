@@ -117,7 +117,7 @@ func (s *stock) shrink(bytes int64, wanted int) (given int64) {
 	}
 	had := s.blanks[i].size
 	path := s.remove(i)
-	if s.files.truncate(path, max(had-bytes, 0)); had <= bytes && len(s.blanks) >= wanted && s.files.remove(path) == nil {
+	if s.files.release(path, max(had-bytes, 0)); !exists(path) || had <= bytes && len(s.blanks) >= wanted && s.files.remove(path) == nil {
 		return had
 	}
 	s.add(path)
@@ -175,6 +175,13 @@ func (f files) grow(path string, held, want int64) error {
 		_, err = io.CopyN(io.NewOffsetWriter(file, held), rand.Reader, want-held)
 	}
 	return err
+}
+
+// release cuts a file of the reserve to a size. A full Btrfs disk has no room even for that, but can still remove it.
+func (f files) release(path string, size int64) {
+	if full(f.truncate(path, size)) && f.remove(path) == nil {
+		f.syncDir(filepath.Dir(path)) // its blocks come back only then
+	}
 }
 
 // allocates reports whether grow needs no writing.
