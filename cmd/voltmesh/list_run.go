@@ -40,11 +40,14 @@ func beginRun(ctx context.Context, c *client.Client, dir, list string, body []by
 	if errors.Is(err, fs.ErrNotExist) {
 		r, err = oldRun(ctx, c, filepath.Join(dir, folder.DataDir), list, body)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		r = listRun{key: rand.Text(), path: path, list: list}
-		err = r.save()
+	if !errors.Is(err, fs.ErrNotExist) {
+		return r, err
 	}
-	return r, err
+	if err := checkRestored(ctx, c, dir, list, body); err != nil {
+		return r, err
+	}
+	r = listRun{key: rand.Text(), path: path, list: list}
+	return r, r.save()
 }
 
 const runPrefix = "sending-"
@@ -72,29 +75,56 @@ func oldRun(ctx context.Context, c *client.Client, dataDir, list string, body []
 	if old, _ := fs.Glob(os.DirFS(dataDir), runPrefix+"*"); !errors.Is(missing, fs.ErrNotExist) || len(old) == 0 {
 		return r, missing
 	}
-	alerts, err := firstCall(true, func() ([]client.Alert, error) { return c.Alerts(ctx) })
-	if err != nil {
-		return r, err
-	}
+	alerts, err := sameAlerts(ctx, c, list, body, func(client.Alert) bool { return true })
 	for _, a := range alerts {
-		if !bytes.Equal(a.Body, body) {
+		if r, err := readRun(filepath.Join(dataDir, runFile(listOf(a), body)), listOf(a)); !errors.Is(err, fs.ErrNotExist) {
+			return r, err
+		}
+	}
+	return r, cmp.Or(err, missing)
+}
+
+// checkRestored refuses a run that may repeat one whose file went with the node's folder. Nothing tells whether that
+// one was interrupted, or had finished.
+func checkRestored(ctx context.Context, c *client.Client, dir, list string, body []byte) error {
+	key, err := os.Stat(filepath.Join(dir, folder.KeyFile))
+	if err != nil || time.Since(key.ModTime()) > mail.MaxDeadline {
+		return nil
+	}
+	alerts, err := sameAlerts(ctx, c, list, body, func(a client.Alert) bool {
+		return a.At.Before(key.ModTime()) && time.Now().Before(a.Until) && !a.Cancelled
+	})
+	if len(alerts) == 0 {
+		return err
+	}
+	a := alerts[len(alerts)-1]
+	return fmt.Errorf("the node began this alert before it was restored, and goes on with it as %s: %d have it, and %d are waiting. Nothing was sent now. To send it to everyone again, give a --key",
+		a.ID, a.Delivered, a.Unsent+a.Pending)
+}
+
+// sameAlerts returns the node's alerts with that text and those names, of those that are wanted.
+func sameAlerts(ctx context.Context, c *client.Client, list string, body []byte, wanted func(client.Alert) bool) (same []client.Alert, _ error) {
+	alerts, err := firstCall(true, func() ([]client.Alert, error) { return c.Alerts(ctx) })
+	for _, a := range alerts {
+		if !bytes.Equal(a.Body, body) || !wanted(a) {
 			continue
 		}
 		if a, err = patiently(true, func() (client.Alert, error) { return c.Alert(ctx, a.ID) }); err != nil {
-			return r, err
+			return nil, err
 		}
-		var first strings.Builder
-		for _, recipient := range a.Recipients {
-			fmt.Fprintln(&first, recipient.To)
-		}
-		if sortedList(first.String()) != sortedList(list) {
-			continue
-		}
-		if r, err := readRun(filepath.Join(dataDir, runFile(first.String(), body)), first.String()); !errors.Is(err, fs.ErrNotExist) {
-			return r, err
+		if sortedList(listOf(a)) == sortedList(list) {
+			same = append(same, a)
 		}
 	}
-	return r, missing
+	return same, err
+}
+
+func listOf(a client.Alert) string {
+	var list strings.Builder
+	for _, recipient := range a.Recipients {
+		fmt.Fprintln(&list, recipient.To)
+	}
+	return list.String()
 }
 
 func (r listRun) save() error { return folder.Save(r.path, r.key+"\n"+r.id+"\n"+r.list) }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -97,6 +98,21 @@ func TestAListThatWasInterruptedBeforeTheUpgradeAndIsSortedArrivesOnce(t *testin
 	_, err := clinic.api.StartAlert(t.Context(), list, body, client.SendOptions{IdempotencyKey: "old-key"})
 	check(t, err)
 	clinic.do("send", "--to-list", writeList(t, sortedList(list)), string(body))
+	clinic.do("send", home.name, "last", "--wait")
+	home.expectInbox("node-0: take one tablet", "node-0: last")
+}
+
+func TestAnInterruptedListIsNotSentAgainAfterARestore(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	clinic, home := members[0], members[1]
+	args := []string{"send", "--to-list", writeList(t, home.name+"\ndark"), "take one tablet"}
+	clinic.interrupt(append(args, "--wait"), "it to arrive", func() bool { return home.status().Mail.Unread == 1 })
+	runs, err := filepath.Glob(filepath.Join(clinic.dir, runPrefix+"*"))
+	check(t, err)
+	// So a restore leaves the folder.
+	check(t, errors.Join(os.Remove(runs[0]), os.Chtimes(filepath.Join(clinic.dir, folder.KeyFile), time.Now(), time.Now())))
+	clinic.refuses("before it was restored", args...)
 	clinic.do("send", home.name, "last", "--wait")
 	home.expectInbox("node-0: take one tablet", "node-0: last")
 }
