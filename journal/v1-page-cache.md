@@ -7,7 +7,7 @@
 **Fix.** A store that cannot be secured shows a log's last write only if the files prove that it was synced, or if a sync succeeds and the records are then read back past the cache. Otherwise it withholds the write, and writes nothing in its place:
 once the disk is mended the store is opened again. Meanwhile calls get `result_unknown` and not 507, which would promise that the letter never arrives.
 
-**Tests.** `TestARepeatIsNotAcceptedOnARecordThatWasNeverSynced` (the tester's), `TestARecordThatCannotBeSyncedIsWithheldUntilItCan`, `TestASyncThatSucceedsDoesNotProveAPageThatFailedBefore` and `TestNoOfferIsCalledRefusedWhileAWriteIsInDoubt`.
+**Tests.** `TestARepeatIsNotAcceptedOnARecordThatWasNeverSynced` (the tester's), `TestARecordThatCannotBeSyncedIsWithheldUntilItCan` and `TestASyncThatSucceedsDoesNotProveAPageThatFailedBefore`. [RC7](rc7-own-last-write-withheld.md) came of this fix.
 `TestADiskThatTakesNoWriteShowsWhatWasSyncedPastTheHead` guards the other side.
 
 **Not chosen.** Hiding all that lies past the head would hide synced mail on a read-only disk after a power cut, since the head lags. Refusing to open would hide all mail.

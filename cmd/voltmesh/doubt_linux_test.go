@@ -2,17 +2,16 @@ package main
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/store"
 )
 
-func TestNoOfferIsCalledRefusedWhileAWriteIsInDoubt(t *testing.T) {
+func TestNothingIsAnsweredWhileAConfirmedWriteMayBeWithheld(t *testing.T) {
 	t.Parallel()
 	need(t, "strace")
 	m := line(t, 1)[0]
@@ -21,7 +20,7 @@ func TestNoOfferIsCalledRefusedWhileAWriteIsInDoubt(t *testing.T) {
 		_, err := m.api.Send(t.Context(), m.name, []byte("in doubt"), client.SendOptions{IdempotencyKey: "k"})
 		return err
 	}
-	// The files are left as by a process that was killed in its sync: with the letter, and with the heads from before it.
+	// The files are left as by a power cut, or a process that was killed in its sync: with the letter, and with the heads from before it.
 	heads, err := os.OpenFile(m.data(store.DirName, "heads"), os.O_RDWR, 0)
 	check(t, err)
 	defer heads.Close()
@@ -35,8 +34,11 @@ func TestNoOfferIsCalledRefusedWhileAWriteIsInDoubt(t *testing.T) {
 	m.start("strace", "-D", "-f", "-qq", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=EROFS")
 	for range 3 {
 		_, err := m.api.Send(t.Context(), m.name, []byte("never stored"), client.SendOptions{})
-		if err == nil || !strings.Contains(err.Error(), mail.ErrInDoubt.Error()) {
-			t.Fatalf("an offer gave %v", err)
+		_, unread := m.api.Inbox(t.Context(), "", 0)
+		for _, err := range []error{err, unread} {
+			if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.StatusCode != http.StatusServiceUnavailable {
+				t.Fatalf("a call gave %v", err)
+			}
 		}
 	}
 	m.kill()

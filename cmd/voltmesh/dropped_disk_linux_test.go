@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // A disk that is mounted again has the same files under other inodes, as a copy has.
@@ -46,10 +47,15 @@ func TestARepeatIsNotAcceptedOnARecordThatWasNeverSynced(t *testing.T) {
 	check(t, tracer.Start())
 	t.Cleanup(func() { tracer.Wait() })
 	eventually(t, "the disk to fail", func() bool { return strings.Contains(said.String(), "attached") })
+	var last error
 	for range 10 {
-		if _, err := node.api.Send(t.Context(), "clinic", []byte("need insulin"), client.SendOptions{IdempotencyKey: "once"}); err == nil {
+		if _, last = node.api.Send(t.Context(), "clinic", []byte("need insulin"), client.SendOptions{IdempotencyKey: "once"}); last == nil {
 			t.Fatal("the message was accepted, though no sync has worked since it was first offered")
 		}
 		time.Sleep(time.Second)
 	}
+	if !strings.Contains(last.Error(), mail.ErrInDoubt.Error()) {
+		t.Errorf("a message that may be on the disk gets %v", last)
+	}
+	node.expectInbox("node-0: before")
 }

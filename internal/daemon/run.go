@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/store"
 )
 
 const (
@@ -50,7 +51,7 @@ func runBoots(ctx context.Context, options Options, logger *log.Logger) error {
 	if options.Reload == nil {
 		options.Reload = make(chan os.Signal, 1)
 	}
-	d := &daemon{options: options, settings: settings, log: logger, released: make(chan struct{})}
+	d := &daemon{options: options, settings: settings, log: logger, released: make(chan struct{}), confirmed: new(store.Confirmed)}
 	close(d.released)
 	d.friends.set(settings.Friends)
 	d.notices.set = d.logNotices(settings.NoticesOutsideData(options.Dir))
@@ -80,7 +81,7 @@ func (d *daemon) starting() bool { return !d.again && d.core == nil }
 
 // successor is the next boot of a daemon that has halted. It reads nothing, as the folder's disk may be the one that failed.
 func (d *daemon) successor() *daemon {
-	next := &daemon{options: d.options, settings: d.settings, again: true, log: d.log, released: d.released}
+	next := &daemon{options: d.options, settings: d.settings, again: true, log: d.log, released: d.released, confirmed: d.confirmed}
 	next.notices.set = d.notices.set
 	for _, f := range d.friends.list {
 		kept := *f

@@ -2,6 +2,9 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"syscall"
 
 	"harborline.example/voltmesh/internal/disk"
 )
@@ -17,13 +20,13 @@ func (s *Store) withhold(v *survey) {
 		l := s.logs[end.log]
 		// The header stops saying that the node has never run once its first write is synced.
 		firstEver := end.log == disk.Own && end.synced == 1 && s.origin.Suspect == ""
-		if end.synced >= l.next || firstEver && v.header.cause == trusted {
+		if v.cold || end.synced >= l.next || firstEver && v.header.cause == trusted {
 			continue
 		}
 		if next := v.onDisk(end); next < l.next {
 			l.next = next
 			s.logs[end.log], doubtful = l, append(doubtful, end)
-			s.ownInDoubt = s.ownInDoubt || end.log == disk.Own
+			s.withheld = append(s.withheld, end.log)
 			s.origin.New = s.origin.New || firstEver && l.empty()
 		}
 	}
@@ -44,7 +47,33 @@ func (s *Store) withhold(v *survey) {
 }
 
 // OwnInDoubt reports whether the own log has records that reads do not show, and that a later opening may.
-func (s *Store) OwnInDoubt() bool { return s.ownInDoubt }
+func (s *Store) OwnInDoubt() bool { return slices.Contains(s.withheld, disk.Own) }
+
+// Confirmed is how far an opening of a store has said that its logs are synced.
+type Confirmed struct {
+	stamp uint64
+	next  map[string]uint64
+}
+
+// Confirmed is for a store that is closed.
+func (s *Store) Confirmed() Confirmed {
+	c := Confirmed{s.heads.header.stamp, map[string]uint64{}}
+	for name, l := range s.logs {
+		c.next[name] = l.next
+	}
+	return c
+}
+
+// CheckWithheld fails if a write that is withheld may have been confirmed, as after a power cut that kept its head from
+// the disk. Only what this process has seen of the opening before can rule that out. Nothing may be answered from such a store.
+func (s *Store) CheckWithheld(before Confirmed) error {
+	for _, name := range s.withheld {
+		if before.stamp != s.heads.header.stamp || before.next[name] > s.logs[name].next {
+			return explain(fmt.Errorf("its last write may not be on the disk, which cannot be synced: %w", syscall.EROFS))
+		}
+	}
+	return nil
+}
 
 // onDisk returns the index below which a log's records are on the disk, and needs no write. A disk that is only full or
 // mounted read-only can still sync, but a file system that has given up cannot. Pages that failed earlier do not fail

@@ -92,3 +92,31 @@ func TestASyncThatSucceedsDoesNotProveAPageThatFailedBefore(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func abortedDisk(string, string) error { return syscall.EROFS }
+
+func TestAfterAPowerCutADiskThatCannotSyncShowsItsLastWrite(t *testing.T) {
+	r := lagging(t)
+	defer func(real func() string) { systemBoot = real }(systemBoot)
+	if systemBoot() == "" {
+		t.Skip("this system does not tell its boots apart")
+	}
+	systemBoot, r.before = func() string { return "the next" }, abortedDisk
+	if got := r.reopen().Read(disk.Own, 2); string(got) != "second" || r.CheckWithheld(Confirmed{}) != nil {
+		t.Errorf("the record reads as %q", got)
+	}
+}
+
+func TestAWithheldWriteThatMayHaveBeenConfirmedIsAnError(t *testing.T) {
+	t.Parallel()
+	r := lagging(t)
+	r.before = abortedDisk
+	for _, before := range []Confirmed{r.Confirmed(), {}} { // in the same process, and in a new one
+		if err := r.reopen().CheckWithheld(before); !Passing(err) {
+			t.Error(err)
+		}
+	}
+	if err := r.CheckWithheld(r.Confirmed()); err != nil {
+		t.Error("with one that it has never confirmed:", err)
+	}
+}

@@ -42,7 +42,7 @@ type Store struct {
 	damage string
 	stats  Stats
 
-	ownInDoubt bool // see withhold
+	withheld []string // the logs; see withhold
 
 	logs     map[string]log
 	inFlight map[string]*result
