@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/internal/folder"
 )
@@ -175,4 +176,85 @@ func TestAMountThatHidesNothingLetsANodeOpenWithAFriendGivenUp(t *testing.T) {
 	eventually(t, "it to open", func() bool { return b.status().Mail.CaughtUp })
 	b.do("send", a.name, "last", "--wait")
 	a.expectInbox("node-1: on the disk", "node-1: without it", "node-1: last")
+}
+
+// onOwnDisk has a node begin again on a disk of its own, and returns ways to take that away and give it back.
+func (m *member) onOwnDisk() (unmount, mount func()) {
+	disk, data := otherDisk(m.t.(*testing.T)), filepath.Join(m.dir, folder.DataDir)
+	unmount = func() {
+		m.kill()
+		check(m.t, os.RemoveAll(data))
+	}
+	mount = func() {
+		unmount()
+		check(m.t, os.Symlink(disk, data))
+		m.start()
+	}
+	mount()
+	return unmount, mount
+}
+
+func (m *member) awaitCopies() {
+	m.t.Helper()
+	eventually(m.t, "the copies of "+m.name, func() bool { s := m.status().Mail; return s.CaughtUp && s.Covered })
+}
+
+// stayClosed gives linked nodes far more time than a catch-up takes.
+func stayClosed(a, b *member) {
+	a.t.Helper()
+	a.awaitLink(b)
+	time.Sleep(2 * time.Second)
+	if a.status().Mail.CaughtUp || b.status().Mail.CaughtUp {
+		a.t.Fatal("one has opened")
+	}
+}
+
+func TestTwoFriendsWhoseDisksAreLateLoseNothing(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	a, b := members[0], members[1]
+	var unmounts, mounts []func()
+	for _, m := range members {
+		unmount, mount := m.onOwnDisk()
+		unmounts, mounts = append(unmounts, unmount), append(mounts, mount)
+		a.do("send", b.name, "before", "--wait")
+		a.awaitCopies()
+		b.awaitCopies()
+	}
+	unmounts[1]()
+	eventually(t, "the link to go", func() bool { return !a.status().Friends[0].Up })
+	id := a.do("send", b.name, "it never left")
+	unmounts[0]()
+	a.start()
+	b.start()
+	stayClosed(a, b)
+	for _, mount := range mounts {
+		mount()
+	}
+	a.do("sent", id, "--wait")
+}
+
+func TestACatchUpWaitsForAFriendWhoseDiskIsLate(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []os.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+		t.Run(signal.String(), func(t *testing.T) {
+			t.Parallel()
+			members := line(t, 3)
+			shelter, hub, clinic := members[0], members[1], members[2]
+			unmount, mount := hub.onOwnDisk()
+			shelter.do("send", clinic.name, "first", "--wait")
+			clinic.awaitCopies()
+			eventually(t, "the hub's copies", func() bool { return hub.status().Mail.Covered && !folder.ReadMount(hub.dir).Uncopied })
+			hub.end(signal)
+			unmount()
+			clinic.kill()
+			check(t, os.RemoveAll(filepath.Join(clinic.dir, folder.DataDir)))
+			hub.start()
+			clinic.start()
+			stayClosed(clinic, hub)
+			mount()
+			shelter.do("send", clinic.name, "later", "--wait")
+			clinic.expectInbox("node-0: first", "node-0: later")
+		})
+	}
 }

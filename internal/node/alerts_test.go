@@ -353,7 +353,7 @@ func TestAnAlertThatTurnsUpAfterTheClockWasLostKeepsItsDeadline(t *testing.T) {
 	w.startAlert(a)
 	w.Run(time.Second)
 	w.Kill("h1")
-	w.lose("home", w.Wipe, func(identity.Name) { w.Unmount("h1"); w.Start("h1") })
+	w.lose("home", w.Wipe, func(identity.Name) { w.Snapshot("h1"); w.Wipe("h1"); w.Start("h1") })
 	w.accept(labelled("nobody", "we are back", 0))
 	w.restart("h1", w.Rollback)
 	w.Run(resumption)

@@ -107,7 +107,7 @@ func TestALetterThatTurnsUpAfterTheClockWasLostIsNotSentPastItsDeadline(t *testi
 	id := w.accept(due("clinic", "m1", 20*time.Second)).ID
 	later := w.accept(due("clinic", "m2", 5*time.Minute)).ID
 	w.Kill("h1")
-	w.lose("home", w.Wipe, func(identity.Name) { w.Unmount("h1"); w.Start("h1") })
+	w.lose("home", w.Wipe, func(identity.Name) { w.Snapshot("h1"); w.Wipe("h1"); w.Start("h1") })
 	w.accept(labelled("nobody", "we are back", 0))
 	w.restart("h1", w.Rollback)
 	w.Run(resumption)

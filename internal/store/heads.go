@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
@@ -142,6 +143,8 @@ func decodeHeads(file, copy []byte) (heads []head, intact bool) {
 type heads struct {
 	files files
 	mark  string // the copy's path
+	// provisional leaves the copy to the store that the node last ran on, while that is out of sight and may come back.
+	provisional atomic.Bool
 
 	mu     sync.Mutex
 	header header
@@ -224,7 +227,9 @@ func (h *heads) write(slot int, b []byte, sync, syncMark bool) error {
 	if err := h.overwrite(h.files.headsPath(), slot, b, sync); err != nil {
 		return err
 	}
-	h.overwrite(h.mark, slot, b, syncMark)
+	if !h.provisional.Load() {
+		h.overwrite(h.mark, slot, b, syncMark)
+	}
 	return nil
 }
 

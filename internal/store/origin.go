@@ -178,7 +178,8 @@ func (v *survey) strayed() bool {
 
 // LastEarlierRun is when the node last wrote its store, if that was with a release whose mark was only the heads. It is zero otherwise.
 func LastEarlierRun(nodeDir string) time.Time {
-	if info, err := os.Stat(filepath.Join(nodeDir, MarkFile)); err == nil && info.Size() == headsSize {
+	info, err := os.Stat(filepath.Join(nodeDir, MarkFile))
+	if err == nil && info.Size() == headsSize && !exists(filepath.Join(nodeDir, folder.DataDir, FormatFile)) { // a provisional store leaves the mark
 		return info.ModTime()
 	}
 	return time.Time{}

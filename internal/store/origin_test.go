@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -400,4 +401,22 @@ func TestABadInodeOfTheStoresFolderCostsOnlyACatchUp(t *testing.T) {
 	r, _ := healthy(t)
 	r.badInode(r.files.dir)
 	r.reopen().add(disk.Own, []byte("what the catch-up has fetched"))
+}
+
+func TestAStoreThatWasOutOfSightIsOldOnlyOnceTheNodeHasDoneWithoutIt(t *testing.T) {
+	t.Parallel()
+	for provisional, want := range map[bool]cause{true: trusted, false: old} {
+		r, _ := healthy(t)
+		data, sign := filepath.Join(r.node, folder.DataDir), filepath.Join(r.node, folder.MountedFile)
+		must(t, errors.Join(r.Close(), os.Rename(data, data+".disk"), os.WriteFile(sign, nil, 0o600)))
+		for range 2 {
+			must(t, r.reopen().do(disk.Own, disk.Write{Append: numbered(1, 10), Provisional: true}))
+		}
+		must(t, r.do(disk.Own, disk.Write{Append: numbered(1, 10), Provisional: provisional}))
+		if !provisional {
+			r.reopen().expect(trusted)
+		}
+		must(t, errors.Join(r.Close(), os.RemoveAll(data), os.Rename(data+".disk", data), os.Remove(sign)))
+		r.reopen().expect(want)
+	}
 }

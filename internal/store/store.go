@@ -56,6 +56,7 @@ type Store struct {
 	heads  *heads
 	space  *space
 	secure func() error // see [survey.secure]; it does nothing once it has succeeded
+	adopt  func() error // see heads.provisional
 
 	broken  atomic.Bool
 	writing sync.WaitGroup

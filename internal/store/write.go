@@ -54,6 +54,11 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 	if s.replaced() {
 		return l, nil, errReplaced
 	}
+	if l.name == disk.Own && !w.Provisional && s.heads.provisional.Load() {
+		if err := s.adopt(); err != nil {
+			return l, nil, err
+		}
+	}
 	if l.empty() && len(w.Append) == 0 {
 		return l, nil, nil
 	}
