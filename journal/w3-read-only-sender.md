@@ -6,7 +6,7 @@
   A later boot takes those letters to have left in that era, and ends the departure once they have settled (maillog/departure.go, outbox/departure.go).
 - **Tests.** `TestASenderWhoseDiskTakesNoWritesSendsWhatItHasAccepted`, `TestANodeThatCanWriteNothingSendsItsWaitingMail`. The other side has `TestMailThatLeftANodeThatCouldWriteNothingIsNotTakenAgain`
   and `TestMailThatStayedAtANodeThatCouldWriteNothingIsNotUnknown`.
-- **Cost.** A list has 1,200 bytes for departures, so mail goes to about 40 names, and one window of it to each, until outcomes can be written. After a restart, the rest of the mail for such a name counts as having left too.
+- **Cost.** A list has 1,200 bytes for departures, so mail goes to about 40 names until outcomes can be written. After a restart, the rest of the mail for such a name counts as having left too.
 - **Later.** One friend's word was not enough: [rb7-departure-at-one-friend.md](rb7-departure-at-one-friend.md).
 
 | Not taken | Why |

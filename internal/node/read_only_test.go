@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/sim"
 )
 
 // cannotWrite leaves home with letters that wait for the clinic, and a disk that fails every write.
@@ -140,4 +141,52 @@ func TestANodeThatCanWriteNothingSendsItsWaitingMailWithAFriendOff(t *testing.T)
 	w.Kill("h2")
 	w.Start("clinic")
 	w.reads(resumption, labels("m", 1, 40)...)
+}
+
+func TestANodeThatCanWriteNothingSendsMoreThanAWindowOfMail(t *testing.T) {
+	for name, meanwhile := range map[string]func(*towns){
+		"nothing else happens":     func(*towns) {},
+		"it restarts":              func(w *towns) { w.restart("home") },
+		"its destination restarts": func(w *towns) { w.restart("clinic") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := twoTowns(t, 1, 2, 10_000)
+			w.Kill("clinic")
+			ids := w.write(20_000, labels("m", 1, 100)...)
+			w.SetDiskFailing("home", true)
+			w.restart("home")
+			w.Start("clinic")
+			w.within(resumption, "some to arrive", func() bool { return w.unread() >= 20 })
+			meanwhile(w)
+			w.reads(resumption, labels("m", 1, 100)...)
+			w.SetDiskFailing("home", false)
+			w.become(resumption, "delivered", ids...)
+		})
+	}
+}
+
+func TestANodeThatCanWriteNothingSendsToManyNames(t *testing.T) {
+	knownissue.Expect(t, "A node whose disk takes no writes sends to only about 40 names")
+	homes := numbered("a-home-with-a-long-name", 50)
+	links := []sim.Link{cable("clinic", "hub", ms, 10_000)}
+	for _, home := range homes {
+		links = append(links, cable("hub", home, ms, 10_000))
+	}
+	net := settled(t, 1, links...)
+	for _, home := range homes {
+		net.Kill(home)
+		net.Send("clinic", labelled(home, "waits", 0))
+	}
+	net.Run(time.Second)
+	net.SetDiskFailing("clinic", true)
+	for _, home := range homes {
+		net.Start(home)
+	}
+	net.Run(2 * resumption)
+	for _, home := range homes {
+		if len(net.Inbox(home)) != 1 {
+			t.Fatalf("%s has no mail", home)
+		}
+	}
 }
