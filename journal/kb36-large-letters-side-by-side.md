@@ -18,7 +18,7 @@ Both were found by reading it, and shown in unit tests.
 
 A liar still gets 15 in 16 of the large letters' turns at a link. It could do as much by making up senders.
 
-**Left.** Seed 62 itself is still called undrained: after 971 s, nothing settles for 330 s. It is an expected failure again.
+Seed 62 itself had [another cause](kb36-pieces-that-wait-ten-minutes.md) too.
 
 ## A failed letter held up the next (MB1)
 

@@ -6,12 +6,15 @@ import (
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 const (
 	// A sweep begins with this many letters of each chain, which is about a datagram.
 	sweepSize  = 32
 	leastSweep = time.Second
+	// A path's timeout goes by its bodies, which a signal does not wait for.
+	longestApartGap = 10 * time.Second
 )
 
 // sweep asks again about the first letters that the destination has acknowledged, and not answered.
@@ -56,14 +59,24 @@ func (o *Outbox) answered(now time.Duration, m *message) {
 }
 
 // askApart sends a copy of the first cancels as a signal, if the path is so slow that they would wait long among bodies.
-// It is no flight of the path's, since it overtakes those.
-func (o *Outbox) askApart(now time.Duration, q *queue) {
-	if len(q.asks) == 0 || q.path.TimedOut() || now < q.askedAt+q.path.Timeout() || q.path.Limit().Load == 0 && !q.path.Patient(now) {
-		return
+// It is no flight of the path's, since it overtakes those. It returns when it may next be needed.
+func (o *Outbox) askApart(now time.Duration, q *queue) (next time.Duration) {
+	if len(q.asks)+q.cancelled.letters == 0 || q.path.TimedOut() && !q.path.Held(now) || q.path.Limit().Load == 0 && !q.path.Patient(now) {
+		return wire.Never
+	}
+	gap := min(q.path.Timeout(), longestApartGap)
+	if now < q.askedAt+gap {
+		return q.askedAt + gap
 	}
 	var request letter.Request
 	var datagram []byte
-	for _, m := range q.asks[:min(len(q.asks), sweepSize)] {
+	var first []*message // those that have left as bodies may be waiting behind the pieces of their own letters
+	for m, n := q.cancelled.first, 0; m != nil && n < sweepSize; m, n = m.after, n+1 {
+		if m.asking == askSent {
+			first = append(first, m)
+		}
+	}
+	for _, m := range append(first, q.asks[:min(len(q.asks), sweepSize-len(first))]...) {
 		if m.final != nil || !m.cancelled() || !o.log.Reached(maillog.Durable, m.number) {
 			continue
 		}
@@ -77,8 +90,10 @@ func (o *Outbox) askApart(now time.Duration, q *queue) {
 			datagram = longer
 		}
 	}
-	if datagram != nil {
-		q.askedAt = now
-		o.Office.SendWith(now, q.to.name, post.Signal, datagram, post.Hints{})
+	if datagram == nil {
+		return wire.Never
 	}
+	q.askedAt = now
+	o.Office.SendWith(now, q.to.name, post.Signal, datagram, post.Hints{})
+	return now + gap
 }

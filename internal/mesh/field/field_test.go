@@ -1,6 +1,7 @@
 package field
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -336,6 +337,36 @@ func TestAPriceTurnsATownFromALongBridgeToItsTwin(t *testing.T) {
 			m.run(t, 3*time.Second)
 			if m.checkClimb(t, landmark, 0); Strongest(foot.Currents(landmark, nil)).Slot == slot {
 				t.Errorf("%s, seed %d: the current did not leave the priced bridge", delay, seed)
+			}
+		}
+	}
+}
+
+// As the twin's price moves, the town's voltages can fall past the foot's within its dead band. Its priced bridge, which
+// feeds it nothing, is then its only way up.
+func TestADearBridgeDrawsNoCurrentFromItsCheaperTwin(t *testing.T) {
+	const town = 8
+	for seed := range uint64(10) {
+		m := newMesh(seed, 2*town)
+		for v := range 2 * town {
+			for back := 1; back <= min(3, v%town); back++ {
+				m.join(v-back, v, time.Duration(1+(v+back)%3*8)*time.Millisecond)
+			}
+		}
+		m.join(0, town, time.Second)
+		foot, slot := m.tables[town], len(m.peers[town])-1
+		m.join(2, town+2, 200*time.Millisecond)
+		twin, twinSlot := m.tables[town+2], len(m.peers[town+2])-1
+		m.tables[0].Hold(0, landmark, Top)
+		m.run(t, 10*time.Second)
+		dear, cheap := m.cables[town][slot], m.cables[town+2][twinSlot]
+		dear.Price = mostPrice
+		foot.Connect(m.now, slot, dear, true)
+		for step := range 40 {
+			cheap.Price = 4 + 3*math.Sin(float64(step))
+			twin.Connect(m.now, twinSlot, cheap, true)
+			if m.run(t, 10*time.Second); Strongest(foot.Currents(landmark, nil)).Slot == slot {
+				t.Fatalf("seed %d, step %d: the current takes the dear bridge", seed, step)
 			}
 		}
 	}

@@ -279,3 +279,46 @@ func TestTurnsThatALongLineHasWonGoWithIt(t *testing.T) {
 		t.Errorf("%d have turns at once", held)
 	}
 }
+
+// waitingFor is a path with one letter, whose way has that load.
+func waitingFor(loaded *Loaded, load uint8, size int) *rig {
+	r := newRig()
+	r.SetWay(field.Limit{Load: load}, true)
+	r.Add(r.now, size)
+	Weigh(loaded, r.now, &r.Path)
+	return r
+}
+
+func TestALittleMailForABusyWayPassesTheLineForALoadedOne(t *testing.T) {
+	var loaded Loaded
+	for range 20 {
+		waitingFor(&loaded, 12, 800)
+	}
+	passed := 0
+	for range 100 {
+		if r := waitingFor(&loaded, 1, 800); Passes(&loaded, r.now, &r.Path) {
+			passed++
+		}
+	}
+	if passed == 0 || passed*Cost(800) > firstWindow {
+		t.Errorf("%d names passed", passed)
+	}
+}
+
+func TestALineDoesNotPassAtOnceWhenItsLoadEnds(t *testing.T) {
+	var loaded Loaded
+	var line []*rig
+	for range 100 {
+		line = append(line, waitingFor(&loaded, 7, 800))
+	}
+	passed := 0
+	for _, r := range line {
+		if r.SetWay(field.Limit{}, true); Passes(&loaded, r.now, &r.Path) {
+			passed++
+		}
+		Weigh(&loaded, r.now, &r.Path)
+	}
+	if passed*Cost(800) > firstWindow {
+		t.Errorf("%d names passed", passed)
+	}
+}

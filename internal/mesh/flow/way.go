@@ -8,12 +8,17 @@ import (
 	"harborline.example/voltmesh/internal/mesh/relay"
 )
 
+// When a load ends, a node's paths learn so one by one. Were the first to take their way for a clear one beside a loaded
+// one, the whole line would pass at once.
+const clearAfter = slowProbeGap
+
 // A way is what the voltages, and any notices, say of the links that a path takes.
 type way struct {
 	limit   field.Limit
-	known   bool        // the limit is the way's own
-	assumed field.Limit // for refusals, until it is
-	counted counts      // in Loaded
+	known   bool          // the limit is the way's own
+	assumed field.Limit   // for refusals, until it is
+	counted counts        // in Loaded
+	clearAt time.Duration // from then on it has shown no load for clearAfter
 
 	slowness time.Duration
 }
@@ -65,6 +70,7 @@ type counts struct {
 	paths int
 	bytes int
 	light int // of paths that have little waiting, and are not flooded
+	mild  int // of paths that one turn would do for, and whose ways are at most busy; these need not be loaded
 }
 
 // Any reports whether some mail waits for a loaded way.
@@ -75,12 +81,15 @@ func Weigh[T any](l *Loaded, now time.Duration, p *Path[T]) {
 	was := p.counted
 	if p.counted = (counts{}); p.Limit().Load > 0 && p.waiting.letters > 0 {
 		owing := p.owing(now)
-		p.counted.paths = 1
+		p.counted.paths, p.clearAt = 1, now+clearAfter
 		if p.counted.bytes = min(owing, relay.Allowance(p.Limit())/2); owing <= relay.Light && !recent(now, p.refusedAt) {
 			p.counted.light = owing
 		}
 	}
-	l.paths += p.counted.paths - was.paths
+	if cost := int(p.waiting.cost()); p.known && p.limit.Load <= 1 && cost <= firstWindow {
+		p.counted.mild = cost
+	}
+	l.paths, l.mild = l.paths+p.counted.paths-was.paths, l.mild+p.counted.mild-was.mild
 	l.bytes, l.light = l.bytes+p.counted.bytes-was.bytes, l.light+p.counted.light-was.light
 }
 
@@ -113,10 +122,11 @@ func Refused[T any](l *Loaded, now time.Duration, p *Path[T]) {
 }
 
 // Passes reports whether a path need not stand in line with those for loaded ways: its own is clear, or it has
-// no bodies to send, or its mail is light.
+// no bodies to send, or its mail is light. So it is if its way is only busy, and all such mail together is one turn's.
 func Passes[T any](l *Loaded, now time.Duration, p *Path[T]) bool {
-	clear := p.known && p.limit.Load == 0 && !p.Congested(now)
-	return l.Any() && (clear || p.waiting.letters == 0 || p.counted.light > 0 && l.light <= relay.Light)
+	clear := p.known && p.limit.Load == 0 && now >= p.clearAt && !p.Congested(now)
+	light, mild := p.counted.light > 0 && l.light <= relay.Light, p.counted.mild > 0 && l.mild <= firstWindow
+	return l.Any() && (clear || p.waiting.letters == 0 || light || mild)
 }
 
 // owing is about what the debt takes on a link.

@@ -1,0 +1,93 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// strandedTown has senders around a ring of four gateways, from n100 on. Each has made its offers to the clinic while
+// the bridges were cut, and those have just come back.
+func strandedTown(t *testing.T, seed uint64, senders int, offers []mail.Offer, bridges ...sim.Link) *sim.Network {
+	links := append([]sim.Link{cable("east", "clinic", 2*ms, 20000)}, bridges...)
+	for i := range 4 {
+		links = append(links, cable(nth(100+i), nth(100+(i+1)%4), 2*ms, 1000), cable("east", eastern(nth(i)), 2*ms, 20000))
+	}
+	for i := range senders {
+		links = append(links, cable(nth(i), nth(100+i%4), 2*ms, 1000))
+	}
+	net := settled(t, seed, links...)
+	for _, b := range bridges {
+		net.Cut(b.A, b.B)
+	}
+	net.Run(time.Minute)
+	var answers []*sim.Answer
+	for _, o := range offers {
+		for i := range senders {
+			answers = append(answers, net.Send(nth(i), o))
+		}
+		net.Run(time.Second)
+	}
+	if net.Run(time.Minute); taken(answers) != len(answers) {
+		t.Fatalf("%d of %d offers were accepted", taken(answers), len(answers))
+	}
+	for _, b := range bridges {
+		net.Restore(b.A, b.B)
+	}
+	return net
+}
+
+func repeated(o mail.Offer, times int) (offers []mail.Offer) {
+	for range times {
+		offers = append(offers, o)
+	}
+	return offers
+}
+
+func expectInbox(t *testing.T, net *sim.Network, letters int, within time.Duration) {
+	t.Helper()
+	began := net.Now()
+	if !net.RunUntil(within, func() bool { return len(net.Inbox("clinic")) == letters }) {
+		t.Fatalf("%d of %d letters had arrived after %s", len(net.Inbox("clinic")), letters, within)
+	}
+	t.Logf("they took %s of %s", net.Now()-began, within)
+}
+
+func TestABacklogKeepsTwinBridgesBusy(t *testing.T) {
+	const senders, each, size = 40, 40, 700
+	const crossing = senders * each * (size + 200) * 8 * time.Second / 30_000
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		net := strandedTown(t, seed, senders, repeated(lasting(size), each),
+			cable(nth(100), "east", 10*ms, 10), cable(nth(102), eastern(nth(0)), 120*ms, 20))
+		expectInbox(t, net, senders*each, resumption+crossing*11/10)
+	})
+}
+
+// Letters cross one after another, so the first piece of each waits a quarter of an hour at the bridge.
+func TestPiecesThatWaitLongAtABridgeStillCount(t *testing.T) {
+	const senders, each, size = 60, 3, 16_000
+	const crossing = senders * each * size * 8 * time.Second / 10_000
+	net := strandedTown(t, 1, senders, repeated(lasting(size), each), cable(nth(100), "east", 10*ms, 10))
+	expectInbox(t, net, senders*each, resumption+crossing*13/10)
+}
+
+// The pieces that wait at the bridge take over a minute to cross, though their letters have failed.
+func TestLettersThatFailInABacklogAreSoonSettled(t *testing.T) {
+	const senders, each = 40, 3
+	large := offer("clinic", 16_000)
+	large.Deadline = 5 * time.Minute
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		net := strandedTown(t, seed, senders, repeated(large, each), cable(nth(100), "east", 10*ms, 10))
+		net.Run(large.Deadline - time.Minute + resumption)
+		open := 0
+		for i := range senders {
+			status := net.Node(nth(i)).Status().Mail
+			open += status.Pending + status.Unconfirmed
+		}
+		if open > 0 {
+			t.Errorf("%d letters are still open", open)
+		}
+	})
+}
