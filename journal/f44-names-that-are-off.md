@@ -25,7 +25,7 @@ On real processes, beside an alert to 50,000 names, the slowest letter took 1.6 
 **Cost.** After a long outage, mail waits for the name to be listed again, as a first letter does. Two new verbs and a flag, which 843aa44 skips. If the nearest landmark is that old, names that return are found only in their turn (see w7-old-landmark.md).
 A poll of 50,000 names takes about 25 s of a way of 240 kbit/s or more, by calculation, and longer on a thinner one. So that many on a thin way can still be late.
 
-**Still open.** When 3,500 known homes returned at once behind 128 kbit/s, other letters of the same sender took up to 60 s in the simulator. With 1,500 they took up to 7 s.
+**[Fixed later](f44-homes-that-return.md).** When 3,500 known homes returned at once behind 128 kbit/s, other letters of the same sender took up to 60 s in the simulator. With 1,500 they took up to 7 s.
 The homes' answers fill the way back, and signals carry no marks, so the turns go on growing. Making a name that returns take a turn for its try did not help (52 s), and was not kept.
 A late answer should probably count as a mark. `TestHomesThatAllReturnAtOnceHoldUpNoOtherMail` shows it.
 

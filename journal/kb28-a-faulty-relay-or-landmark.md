@@ -13,7 +13,7 @@ since each takes an altered program. The tests are in internal/mesh/relay/liar_t
 | A neighbour gives a book a high edition with no lines | Nobody is offered such a copy, so its landmark never went past it. | It is ignored. | `TestAnEditionWithNoLinesDisplacesNoPage`, in package directory |
 
 **Cost.** A silent name gets a second short datagram with each try, at most one a second for the whole node, and none on a way that is thin or loaded, or while processors lag.
-A quarter of the questions about a missing name travel further, with the same exception. One forged message can now retire a landmark for 11 minutes.
+A quarter of the questions about a missing name travel further, with the same exception. One forged message could retire a landmark for 11 minutes, until [that was mended](kb28-forged-news-retires-a-landmark.md).
 
 `survey --from 1 --seeds 16 --nodes 150` fails seeds 4, 10 and 14 both before and after, all for lateness in a flood. Their violations went from 172, 3 and 13 to 195, 3 and 8.
 The share delivered within 2 s moved by under one point in every seed. The later build also has a few other changes to mail.

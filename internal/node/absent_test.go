@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -94,7 +93,6 @@ func TestAnAlertToNamesThatAreOffHoldsUpNoOtherMail(t *testing.T) {
 
 // One round of polls takes over a minute of this radio's share.
 func TestANameThatReturnsIsFoundAmongTensOfThousands(t *testing.T) {
-	knownissue.Expect(t, "After a very large alert over a slow link, a home that returns waits")
 	homes := numbered("home", 8)
 	links := append(grid(6), cable("clinic", "n0", 3*ms, 32))
 	for _, home := range homes {
@@ -138,17 +136,16 @@ func TestMailForKnownNamesThatGoOffLeavesTheRadioFree(t *testing.T) {
 	})
 }
 
-// Their answers fill the way back, where nothing tells the sender to slow down.
+// The radio's load comes and goes while most of the homes stand in line.
 func TestHomesThatAllReturnAtOnceHoldUpNoOtherMail(t *testing.T) {
-	knownissue.Expect(t, "When thousands of homes return at once, an alert's sender on a slow link is held up")
 	const streets = 70
-	homes, links := numbered("home", 2200), append(grid(6), cable("clinic", "n0", 3*ms, 64))
+	homes, links := numbered("home", 2200), append(grid(6), cable("clinic", "n0", 3*ms, 32))
 	for i, home := range homes {
 		if links = append(links, cable(home, nth(100+i%streets), ms, 1000)); i < streets {
 			links = append(links, cable(nth(100+i), nth(1+i%35), ms, 10_000))
 		}
 	}
-	net := settled(t, 1, links...)
+	net := settled(t, 3, links...)
 	alertFromClinic(t, net, "hello", 20, homes)
 	expectLetters(t, net, homes, 1, 10*time.Minute)
 	for _, home := range homes {

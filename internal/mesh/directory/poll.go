@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -38,6 +39,10 @@ type poll struct {
 	landmark   wire.ID // of the last poll
 	answered   bool
 	unanswered int
+
+	slow       bool   // some round has been
+	arrivals   uint64 // that the landmark has told of
+	arrivalsAt time.Duration
 }
 
 // ignored reports whether the landmark seems not to know polls.
@@ -55,15 +60,16 @@ func (p *poll) begin(now time.Duration) {
 func (d *Directory) sendPoll(now time.Duration) {
 	l, p, near := &d.lookups, &d.lookups.poll, d.nearLandmarks()
 	if len(near) == 0 || l.rations[hurriedClass].line.Len()+l.rations[otherClass].line.Len() == 0 {
-		p.running, p.rest = false, nil
+		p.running, p.rest, p.slow = false, nil, false
 		return
 	}
 	if p.landmark != near[0] {
-		p.landmark, p.answered, p.unanswered = near[0], false, 0
+		p.landmark, p.answered, p.unanswered, p.arrivals = near[0], false, 0, 0
 	}
 	if len(p.rest) == 0 {
 		p.rest, p.roundAt, p.unanswered = slices.Sorted(maps.Keys(l.open)), now, p.unanswered+1
 	}
+	d.askArrivals(now)
 	var body []byte
 	for last, names := uint64(0), 0; len(p.rest) > 0 && names < mostPolled; p.rest = p.rest[1:] {
 		switch q := l.open[p.rest[0]]; {
@@ -76,13 +82,17 @@ func (d *Directory) sendPoll(now time.Duration) {
 		}
 	}
 	if body != nil {
-		packet := packetOf(relay.Address{ID: near[0]}, message{verb: verbPoll, number: uint64(wire.Bit(!p.answered, wantsAnswer)), body: body})
-		packet.FromAnchors = d.Anchors()
-		d.relay.Send(now, packet)
+		d.sendToPolled(now, message{verb: verbPoll, number: uint64(wire.Bit(!p.answered, wantsAnswer)), body: body})
 	}
 	if p.dueAt = now + d.airtime(near[0], (len(body)+pollOverhead)*pollShare); len(p.rest) == 0 {
 		p.rest, p.dueAt = nil, max(p.dueAt, p.roundAt+pollGap+d.slowness(now))
 	}
+}
+
+func (d *Directory) sendToPolled(now time.Duration, m message) {
+	packet := packetOf(relay.Address{ID: d.lookups.poll.landmark}, m)
+	packet.FromAnchors = d.Anchors()
+	d.relay.Send(now, packet)
 }
 
 // hearPoll answers only if some name is listed, or it is asked to.
@@ -103,14 +113,19 @@ func (d *Directory) hearPoll(now time.Duration, from relay.Address, m message) b
 	}
 	slices.Sort(listed)
 	listed = slices.Compact(listed)
-	var body []byte
-	for _, id := range listed[:min(len(listed), mostPolled)] {
-		body = wire.AppendID(body, id)
-	}
-	if body != nil || m.number&wantsAnswer != 0 {
-		d.send(now, from, message{verb: verbListed, subject: d.relay.Landmark, body: body})
+	if listed != nil || m.number&wantsAnswer != 0 {
+		d.sendListed(now, from, 0, listed[:min(len(listed), mostPolled)])
 	}
 	return true
+}
+
+// sendListed gives the count of arrivals up to the last of these, or 0 in answer to a poll.
+func (d *Directory) sendListed(now time.Duration, to relay.Address, arrivals uint64, ids []wire.ID) {
+	var body []byte
+	for _, id := range ids {
+		body = wire.AppendID(body, id)
+	}
+	d.send(now, to, message{verb: verbListed, subject: d.relay.Landmark, number: arrivals, body: body})
 }
 
 // presentAmong returns the nodes that a page lists, of those with some sorted prefixes.
@@ -130,7 +145,7 @@ func (p *page) presentAmong(prefixes []uint64) (ids []wire.ID) {
 
 func (d *Directory) hearListed(now time.Duration, m message) bool {
 	if p := &d.lookups.poll; m.subject == p.landmark {
-		p.answered = true
+		p.answered, p.arrivals = true, cmp.Or(m.number, p.arrivals)
 	}
 	in := wire.NewReader(m.body)
 	for in.Len() > 0 {

@@ -171,19 +171,53 @@ func TestNamesSpreadPastMadeUpLandmarks(t *testing.T) {
 	}
 }
 
+// tellOfTheLastEdition has the liar send a landmark news of its own page.
+func tellOfTheLastEdition(net *sim.Network, page wire.ID) {
+	const verbNews, lastEdition, lines = 4, 1 << 62, 1000
+	news := append(wire.AppendID([]byte{verbNews}, 1), 0, 0, 0, 0, 0, 0, 1, 0, 0)
+	news = append(binary.AppendUvarint(binary.AppendUvarint(wire.AppendID(news, page), lastEdition), lines), 0)
+	tamper(net, "liar", func(r *relay.Relay, now time.Duration) {
+		r.Send(now, &relay.Packet{Kind: relay.Directory, To: relay.Address{ID: page}, Payload: news})
+	})
+}
+
+// Newcomers join at each stage of the page's way back to its first edition, and the landmark also restarts on the way.
+func TestForgedNewsRetiresNoLandmark(t *testing.T) {
+	var newcomers []identity.Name
+	var leaves []string
+	for i := range 12 {
+		newcomers, leaves = append(newcomers, identity.Name(fmt.Sprint("home", i))), append(leaves, fmt.Sprint("n12 home", i))
+	}
+	net := coast(t, 150*time.Millisecond, append(leaves, "n5 liar")...)
+	for _, name := range newcomers {
+		net.Kill(name)
+	}
+	net.Run(2 * time.Minute)
+	page := village(12).ID() | 1
+	tellOfTheLastEdition(net, page)
+	for i, name := range newcomers {
+		if i == 1 || i == 10 {
+			net.Kill(village(12))
+			net.Start(village(12))
+		}
+		net.Start(name)
+		net.Run(45 * time.Second)
+		tamper(net, village(12), func(r *relay.Relay, _ time.Duration) {
+			if r.Landmark != page {
+				t.Fatalf("it is no landmark when %s has joined", name)
+			}
+		})
+		expectLetter(t, net, village(25+i), name, 30*time.Second)
+	}
+}
+
 // A landmark that is told of the last edition of its page can begin no later one, so copies of that page go stale.
 func TestAPageRecoversFromItsLastEdition(t *testing.T) {
-	const verbNews, lastEdition, lines = 4, 1 << 62, 1000
 	net := coast(t, 150*time.Millisecond, "n5 liar", "n12 clinic", "n12 shop")
 	net.Kill("clinic")
 	net.Run(2 * time.Minute)
-	page := village(12).ID() | 1
-	news := append(wire.AppendID([]byte{verbNews}, 1), 0, 0, 0, 0, 0, 0, 1, 0, 0)
-	news = append(binary.AppendUvarint(binary.AppendUvarint(wire.AppendID(news, page), lastEdition), lines), 0)
 	tell := func() {
-		tamper(net, "liar", func(r *relay.Relay, now time.Duration) {
-			r.Send(now, &relay.Packet{Kind: relay.Directory, To: relay.Address{ID: page}, Payload: news})
-		})
+		tellOfTheLastEdition(net, village(12).ID()|1)
 		net.Run(30 * time.Second)
 	}
 	tell()

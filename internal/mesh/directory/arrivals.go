@@ -1,0 +1,53 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A round of polls for tens of thousands of names takes minutes of a slow link. Meanwhile the node also asks which names
+// have lately been listed, which costs the same however many are off.
+const (
+	// A round that has lasted this long is slow.
+	slowRound    = 10 * time.Second
+	mostArrivals = 8 * mostPolled
+)
+
+// arrivals are the last nodes that a book has seen listed.
+type arrivals struct {
+	ids   []wire.ID
+	count uint64 // of all that there have been
+}
+
+func (a *arrivals) note(lines []line) {
+	for _, l := range lines {
+		// A node has a line from each of its anchors.
+		if l.listing().present() && !slices.Contains(a.ids[max(0, len(a.ids)-mostPolled/4):], l.id()) {
+			a.ids, a.count = append(a.ids[max(0, len(a.ids)+1-mostArrivals):], l.id()), a.count+1
+		}
+	}
+}
+
+// hearAskArrivals answers with those after the so many that the asker has heard. That count may be of another book.
+func (d *Directory) hearAskArrivals(now time.Duration, from relay.Address, heard uint64) {
+	a := &d.book.arrivals
+	ids := a.ids
+	if unheard := a.count - heard; unheard < uint64(len(ids)) {
+		ids = ids[len(ids)-int(unheard):]
+	}
+	if n := min(len(ids), mostPolled); n > 0 {
+		d.sendListed(now, from, a.count-uint64(len(ids)-n), ids[:n])
+	}
+}
+
+// askArrivals does so if a round is slow, and no more often than the polls' share of the way can carry the answers.
+func (d *Directory) askArrivals(now time.Duration) {
+	p := &d.lookups.poll
+	if p.slow = p.slow || now >= p.roundAt+slowRound; p.slow && p.answered && now >= p.arrivalsAt {
+		p.arrivalsAt = now + max(pollGap, d.airtime(p.landmark, mostBody*pollShare)) + d.slowness(now)
+		d.sendToPolled(now, message{verb: verbArrivals, number: p.arrivals})
+	}
+}
