@@ -71,7 +71,7 @@ func (o *Outbox) askApart(now time.Duration, q *queue) (next time.Duration) {
 	var request letter.Request
 	var datagram []byte
 	var first []*message // those that have left as bodies may be waiting behind the pieces of their own letters
-	for m, n := q.cancelled.first, 0; m != nil && n < sweepSize; m, n = m.after, n+1 {
+	for m, n := q.cancelled.first, 0; m != nil && n < sweepSize && q.path.Held(now); m, n = m.after, n+1 {
 		if m.asking == askSent {
 			first = append(first, m)
 		}
