@@ -7,3 +7,5 @@
 - **Tried.** Letting refusals use half the reserve took the seed from 938 settled letters to 4,239, and left less for trims, so it was undone. One refusal for a range of letters would cure it, and needs a new request.
 - **Still open.** A crowded destination now has its senders settle sooner, but that cannot pass a letter that waits. Two more ways were only reasoned. Dropping the refusal of a letter that never left, once its
   outcome is safe, lets an image of the sender deliver a letter that was `expired`. A settled range in the request and in the verdict's record is sound, and was not built for lack of time.
+- **Also only reasoned.** The sender could expire letters that never left by its own friends' word, as an alert does. That gives a false `expired` for a repeated key which it has forgotten, and thousands of outcomes make it forget.
+  Taking the waiting letter into the reserve helps only if no second one waits, and otherwise leaves less room for refusals.
