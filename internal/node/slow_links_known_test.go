@@ -66,9 +66,26 @@ func TestFortyFriendsBehindOneSlowUplinkHaveMailSoonAfterTheirStart(t *testing.T
 	}
 }
 
-func TestMailFlowsSoonAfterABusyRadioFallsBack(t *testing.T) {
-	knownissue.Expect(t, "Mail is late for a minute or two after a radio falls back")
-	net := settled(t, 1, cable("farm", "clinic", 5*ms, 1000))
-	net.Change("farm", "clinic", func(c *radio.Conditions) { c.KbitPerS, c.Buffer = 2.4, 27*time.Second })
+func deliverAsARadioFallsBack(t *testing.T, seed uint64, link sim.Link, kbitPerS float64) {
+	t.Helper()
+	net := settled(t, seed, link)
+	net.Change("farm", "clinic", func(c *radio.Conditions) { c.KbitPerS, c.Buffer = kbitPerS, 27*time.Second })
 	deliverSize(t, net, "farm", "clinic", 1000, 30*time.Second)
+}
+
+func TestMailFlowsSoonAfterABusyRadioFallsBack(t *testing.T) {
+	deliverAsARadioFallsBack(t, 1, cable("farm", "clinic", 5*ms, 1000), 2.4)
+	for seed := range uint64(8) {
+		link := cable("farm", "clinic", time.Duration(2+3*seed)*ms, 250)
+		link.UnknownRate = seed%2 == 0
+		deliverAsARadioFallsBack(t, seed, link, 4)
+	}
+}
+
+// The letter and its two copies cross in turn, which alone takes 16 s.
+func TestMailFlowsSoonAfterABusyRadioFallsBackToTwoKilobits(t *testing.T) {
+	knownissue.Expect(t, "Mail can be late when a radio falls back to about 2 kbit/s")
+	for seed := range uint64(4) {
+		deliverAsARadioFallsBack(t, seed, cable("farm", "clinic", 5*ms, 1000), 2)
+	}
 }

@@ -28,3 +28,17 @@ func TestARetryComesSoonerOnceALinkIsKnownToBeFaster(t *testing.T) {
 		t.Errorf("it tries again at %s", f.retryAt)
 	}
 }
+
+func TestTheRoundTripOfALongLinkIsNoBacklog(t *testing.T) {
+	const roundTrip = 4 * time.Second
+	l := &Log{}
+	l.copier.row, l.batches = &l.row, []*batch{{}}
+	l.batches[0].Place, l.batches[0].Last, l.batches[0].key.Place = 1, 1, 1
+	l.roster.add(0, "a")
+	l.LinkChanged(0, "a", true, roundTrip, 1000, true)
+	for _, late := range []time.Duration{0, time.Second} {
+		if _, wait := l.Backlog(roundTrip + late); wait != late {
+			t.Errorf("a copy that is %s late has waited %s", late, wait)
+		}
+	}
+}

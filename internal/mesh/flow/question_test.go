@@ -113,3 +113,17 @@ func TestUselessFlightsThatARelayHoldsLeaveTheWindow(t *testing.T) {
 		t.Errorf("%d flights are left", len(p.flights))
 	}
 }
+
+func TestAQuestionThatTimesOutIsNotHeldAgainstBodiesThatArrived(t *testing.T) {
+	var p Path[int]
+	p.Sent(time.Second, 1, 100, 1)
+	p.Acked(time.Second+time.Millisecond, []uint32{1}, false, Share{}, func(int) {})
+	p.Asked(2*time.Second, 2, 8, 0)
+	now := p.Due()
+	p.Expire(now, func(int) {})
+	p.Asked(now, 3, 8, 0)
+	p.Acked(now, []uint32{2}, false, Share{}, func(int) {})
+	if p.Sent(now, 4, 100, 1); p.SendAt(false) > now {
+		t.Error("only one body may follow the answer")
+	}
+}

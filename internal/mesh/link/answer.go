@@ -50,8 +50,9 @@ func (r *replies) sent(now time.Duration, reply bool) {
 
 func (s *Set) replyWait(now time.Duration) time.Duration { return leastReplyWait + s.Lag(now) }
 
-// owe takes a packet from the friend. A gap before it is reported at once, since the friend may have no timer on it.
-func (l *Link) owe(now time.Duration, f *frame, mail, gap bool) {
+// owe takes a packet that came that long after the friend's last. A gap before it is reported at once, since the friend
+// may have no timer on it. On a slow wire, pings in a row have come out of a queue, and share their answers.
+func (l *Link) owe(now time.Duration, f *frame, mail, gap bool, pause time.Duration) {
 	d, u := &l.session.owed, f.urgency
 	if u != ackLater {
 		d.packets, d.bytes, d.mail = d.packets+1, d.bytes+len(f.parcel), d.mail || mail
@@ -60,7 +61,7 @@ func (l *Link) owe(now time.Duration, f *frame, mail, gap bool) {
 		l.replies.asked(now, l.set.replyWait(now))
 	}
 	switch {
-	case u != ackLater && f.parcel != nil && d.bytes < shortParcel && l.slowWire():
+	case u != ackLater && (f.parcel != nil || pause <= l.measured(pingBytes)) && d.bytes < shortParcel && l.slowWire():
 		d.dueAt = min(d.dueAt, now+slowWait)
 	case gap && !l.meter.lossy() || u == ackNow || u == ackWithReply && l.replies.late > 0.5:
 		d.dueAt = min(d.dueAt, now)
@@ -93,7 +94,7 @@ func (l *Link) urgencyOf(now time.Duration, c *carried) urgency {
 	s := l.session
 	crowded := 2*s.inFlight > l.window() || 2*len(s.unacked) > ackSpan || l.set.uplink.crowded(len(c.Bytes))
 	switch {
-	case crowded || s.misses > 0 || s.heartbeatDue(now):
+	case crowded || s.misses > 0 || s.heartbeatDue(now) || len(c.Bytes) >= shortParcel && l.slowWire():
 		return ackNow
 	case c.Lazy || s.owed.packets > 0 && l.meter.failureRate() < reliable:
 		return ackLater

@@ -112,3 +112,33 @@ func TestALongLinkJoinsWithNoRoundTripToSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestARadioThatFallsBackIsNotFilledWithResends(t *testing.T) {
+	for _, kbitPerS := range []float64{2.4, 4, 8} {
+		for seed := range uint64(6) {
+			s := newStar(seed, 1, radio.Conditions{Delay: time.Duration(2+4*seed) * ms, KbitPerS: 1000}, int(seed%2)*1000)
+			s.insist(t, time.Second, 1200, 300)
+			s.run(time.Duration(20+seed) * time.Second)
+			slow, sizes := radio.Conditions{Delay: 5 * ms, KbitPerS: kbitPerS, Buffer: 27 * time.Second}, []int{900, 300}
+			s.change(slow)
+			for range 2 { // the second lot waits behind whatever the first has caused
+				s.insist(t, 3*airtime(slow, sizes)+3*time.Second, sizes...)
+			}
+		}
+	}
+}
+
+func TestTimersFollowAFarLongerDelayAtOnceAndTheLengthLater(t *testing.T) {
+	const roundTrip = 4 * time.Second
+	for seed := range uint64(6) {
+		s := newStar(seed, 1, radio.Conditions{Delay: 5 * ms, KbitPerS: 1000}, int(seed%2)*1000)
+		s.insist(t, time.Second, 1200, 300)
+		s.run(time.Duration(20+seed) * time.Second)
+		s.change(radio.Conditions{Delay: roundTrip / 2, KbitPerS: 1000})
+		s.insist(t, 2*roundTrip, 300)
+		s.run(roundTrip / 2)
+		if l := s.stations[0].At(0); l.Delay() < roundTrip/3 || l.ExpectedDelay() > 10*ms {
+			t.Errorf("seed %d: it goes by a delay of %s, and counts as %s long", seed, l.Delay(), l.ExpectedDelay())
+		}
+	}
+}

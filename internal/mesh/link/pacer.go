@@ -34,7 +34,7 @@ func (p *pacer) usable() int { return lowerRate(p.nominal, p.cap.kbitPerS()) }
 
 // airtime is how long that many bytes take to go onto the wire.
 func (p *pacer) airtime(bytes int) time.Duration {
-	return airtime(bytes, cmp.Or(p.kbitPerS, assumedKbitPerS))
+	return airtime(bytes, cmp.Or(p.kbitPerS, lowerRate(p.nominal, assumedKbitPerS)))
 }
 
 func airtime(bytes, kbitPerS int) time.Duration {
@@ -43,8 +43,8 @@ func airtime(bytes, kbitPerS int) time.Duration {
 
 // charge counts a packet that begins to go onto the wire at that time.
 func (p *pacer) charge(leaves time.Duration, size int) {
-	if p.kbitPerS > 0 {
-		p.free = leaves + p.airtime(size+ipHeaders)
+	if p.nominal > 0 { // a wire is no faster for a rate that is in doubt
+		p.free = leaves + airtime(size+ipHeaders, p.nominal)
 	}
 	if limit := p.policer.kbitPerS; limit > 0 {
 		p.policer.free = max(p.policer.free, leaves) + airtime(size+ipHeaders, limit)

@@ -23,6 +23,7 @@ const (
 
 // Grades go by the mean gap, which is 1 at a loss of a half, 2.3 at 0.7, 4 at 0.8 and 9 at 0.9.
 const (
+	soundUntil              = 0.4
 	poorFrom, poorUntil     = 1.8, 1.2
 	ruinedFrom, ruinedUntil = 4, 2.5
 	gapMemory               = 16 // packets that arrive
@@ -32,8 +33,10 @@ const (
 	mendedAfter = 7
 
 	// A grade takes a dozen packets, which a ruined link needs long for. Meanwhile one lucky answer must not bring it back
-	// into the circuit, so once two of three packets have come after this gap, it stays out until three in a row have not.
-	sparseGap = 3
+	// into the circuit, so once two of three packets have come after this gap, it stays out until gaps have fallen short
+	// of it by fullSuspicion in all. That takes three packets at least.
+	sparseGap     = 3
+	fullSuspicion = 2*sparseGap + 1
 
 	// ruinedAfter gives the sender time to find out whether it is only sending too fast.
 	ruinedAfter = 2 * time.Second
@@ -47,12 +50,12 @@ const (
 
 // A reception grades the direction from the friend. It outlives sessions.
 type reception struct {
-	gap      float64
-	sparse   uint8 // a bit for each of the latest packets that came after a gap of sparseGap or more
-	suspect  bool
-	unbroken int // packets in a row with no gap
-	grade    grade
-	badSince time.Duration // when the gap last passed ruinedUntil
+	gap       float64
+	sparse    uint8 // a bit for each of the latest packets that came after a gap of sparseGap or more
+	suspicion int   // above 0 while the link is suspect
+	unbroken  int   // packets in a row with no gap
+	grade     grade
+	badSince  time.Duration // when the gap last passed ruinedUntil
 }
 
 // arrived takes a new packet's number, and the highest before it. A late packet makes up for its gap.
@@ -60,7 +63,11 @@ func (r *reception) arrived(now time.Duration, number, newest uint32) {
 	gap := max(-1, min(int64(number)-int64(newest)-1, longestGap))
 	r.gap += (float64(gap) - r.gap) / gapMemory
 	r.sparse = (r.sparse<<1 | wire.Bit(gap >= sparseGap, 1)) & (1<<3 - 1)
-	r.suspect = bits.OnesCount8(r.sparse) > 1 || r.suspect && r.sparse != 0
+	if r.suspicion > 0 {
+		r.suspicion = int(min(int64(r.suspicion)+gap-sparseGap, fullSuspicion))
+	} else if r.sparse&1 == 1 && bits.OnesCount8(r.sparse) > 1 {
+		r.suspicion = fullSuspicion
+	}
 	r.unbroken = min(r.unbroken+1, mendedAfter)
 	if gap > 0 {
 		r.unbroken = 0
@@ -84,8 +91,13 @@ func (r *reception) arrived(now time.Duration, number, newest uint32) {
 // Ruined reports whether the link loses far more than half of its packets.
 func (l *Link) Ruined() bool { return l.meter.grade == ruined }
 
+// underSuspicion reports whether the link is kept out only until more packets have been heard, which it must then ask for.
+func (l *Link) underSuspicion(now time.Duration) bool {
+	return l.state == Out && l.reception.suspicion > 0 && l.meter.grade != ruined && !l.interrupted(now)
+}
+
 func (l *Link) tooLossy() bool {
-	suspect := l.meter.grade == ruined || l.state == Out && l.reception.suspect
+	suspect := l.meter.grade == ruined || l.state == Out && l.reception.suspicion > 0
 	return l.meter.failureRate() > worstFailureRate || suspect && float64(l.pacer.usable())*(1-ruinedLoss) < assumedKbitPerS
 }
 
@@ -112,7 +124,7 @@ func (l *Link) unlikelyMisses(chance float64) int {
 
 // retryAfter is how long a packet waits for its answer before it is sent again.
 func (l *Link) retryAfter(now time.Duration) time.Duration {
-	timeout := l.meter.timeout()
+	timeout := max(l.meter.timeout(), min(l.meter.surprise.rtt, leastOverdue))
 	if l.hasty() {
 		timeout = min(timeout, retryGap+2*airtime(l.session.inFlight, cmp.Or(l.pacer.usable(), slowKbitPerS)))
 		return timeout + 3*l.set.Lag(now)

@@ -98,3 +98,23 @@ func TestOneLuckyAnswerSeldomBringsBackALinkThatLosesMostPackets(t *testing.T) {
 		t.Errorf("%d ends left the circuit %d times", 2*runs, deaths)
 	}
 }
+
+func TestALinkThatIsWronglySuspectedSoonClearsItself(t *testing.T) {
+	const runs = 100
+	var total time.Duration
+	for seed := range uint64(runs) {
+		p := settledPair(seed, 250*ms, 1000)
+		p.loss = 0.5
+		p.run(30 * time.Second)
+		l, began := p.ends[0].At(0), p.now
+		l.reception.suspicion = fullSuspicion
+		l.enter(p.now, Out)
+		for l.wake(); !l.State().InCircuit(); {
+			p.run(100 * ms)
+		}
+		total += p.now - began
+	}
+	if total/runs > 4500*ms {
+		t.Errorf("it was out for %s on average", total/runs)
+	}
+}

@@ -7,4 +7,7 @@ func (s *Service) Forget(name identity.Name) {
 	id := name.ID()
 	delete(s.peers.recent, id)
 	delete(s.peers.older, id)
+	if n := s.watch.names[id]; n != nil {
+		n.kept = kept{}
+	}
 }

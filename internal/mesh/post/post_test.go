@@ -116,3 +116,18 @@ func TestANoticeLimitsOnlyAWayThatVoltagesDoNotShow(t *testing.T) {
 		t.Errorf("within its field the limit is %+v", limit)
 	}
 }
+
+func TestAnAnswerThatFindsNoRouteLeavesOnceThereIsOne(t *testing.T) {
+	for _, after := range []time.Duration{keptFor / 2, keptFor} {
+		home, clinic := newDesk(1, "home"), newDesk(1, "clinic")
+		clinic.take(home.seal(clinic, "are you there", true))
+		clinic.Send(0, "home", Signal, []byte("yes"))
+		clinic.relay.Landmark = home.id // makes the packet arrive here
+		clinic.relay.Fields.Hold(after, home.id, 1)
+		clinic.recheck(after, home.id, false)
+		clinic.caught = nil
+		if clinic.relay.Advance(after); (clinic.caught != nil && clinic.caught.Kind == relay.Signal) != (after < keptFor) {
+			t.Errorf("with a route after %s, it sent %+v", after, clinic.caught)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -168,6 +169,18 @@ func TestKeepersAnswerPassesItsOwnCopies(t *testing.T) {
 	answer := &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 100)}
 	r.enqueue(0, 0, answer)
 	if first, second := r.dequeue(0, 0, nil), r.dequeue(0, 0, nil); first != answer && second != answer {
+		t.Fatal("it waited behind them")
+	}
+}
+
+func TestKeepersReplyPassesItsOwnShortCopies(t *testing.T) {
+	r, _ := testRelay()
+	for range 24 {
+		r.enqueue(0, 0, &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 110), Head: 9})
+	}
+	reply := &Packet{From: 2, Kind: Keeping, Payload: make([]byte, 177), Head: 145} // with a certificate
+	r.enqueue(0, 0, reply)
+	if !slices.Contains([]*Packet{r.dequeue(0, 0, nil), r.dequeue(0, 0, nil), r.dequeue(0, 0, nil)}, reply) {
 		t.Fatal("it waited behind them")
 	}
 }
