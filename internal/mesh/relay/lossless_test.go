@@ -189,3 +189,17 @@ func TestPacketsThatWaitTogetherCrossTogether(t *testing.T) {
 		t.Errorf("104 bytes of payload cost %d on the wire", each)
 	}
 }
+
+// The bodies were to step round a link that had gone quiet, by way of a friend who has since stopped them.
+func TestBodiesThatAreStoppedOnADetourTurnBack(t *testing.T) {
+	n := newNetwork(4, [3]int{0, 1, 10000}, [3]int{1, 2, 10000}, [3]int{2, 3, 10000})
+	sender := n.stations[1]
+	sender.ports[0].stops, sender.ports[0].firstLapse = map[wire.ID]time.Duration{n.stations[3].id: wire.Never}, wire.Never
+	for range 4 * stopAt {
+		n.sent++
+		p := &Packet{To: Address{ID: n.stations[3].id}, Payload: binary.BigEndian.AppendUint32(nil, n.sent)}
+		p.aside = aside{shunned: shortID(sender.id), steps: stepsRound}
+		sender.SendBy(n.now, 0, p)
+	}
+	n.expectAll(t, 2*time.Second)
+}
