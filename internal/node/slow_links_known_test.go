@@ -55,7 +55,6 @@ func TestFirstLettersCrossASharedChannelOfFourKilobitsInTime(t *testing.T) {
 }
 
 func TestFortyFriendsBehindOneSlowUplinkHaveMailSoonAfterTheirStart(t *testing.T) {
-	knownissue.Expect(t, "Mail is late when many links share one slow channel")
 	for seed := range uint64(3) {
 		links, friends := spokes(40)
 		net := cold(t, seed, links...)

@@ -10,10 +10,7 @@ import (
 )
 
 // Other tests play these seeds too, and hold them to everything but `slow copies`.
-var (
-	slowSeeds        = []uint64{56}
-	slowNetworkSeeds = []uint64{430, 219896, 227289, 234952, 2037451}
-)
+var slowNetworkSeeds = []uint64{430, 691, 219896, 227289, 234952, 2037451}
 
 func fails(r Result) bool { return len(r.Problems) > 0 }
 
@@ -23,17 +20,10 @@ func onlySlow(r Result, seeds []uint64) bool {
 }
 
 func TestLargeLettersAreOnTime(t *testing.T) {
-	var trials []Trial
-	for _, seed := range slowSeeds {
-		trials = append(trials, NewTrial(seed, AtAll))
-	}
 	for _, seed := range slowNetworkSeeds {
-		trials = append(trials, networkTrial(seed))
-	}
-	for _, trial := range trials {
-		t.Run(fmt.Sprint(trial.Seed), func(t *testing.T) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			knownissue.Expect(t, "Large letters on slow links can be over 30 s late")
-			if r := trial.Run(); fails(r) {
+			if r := networkTrial(seed).Run(); fails(r) {
 				t.Error(r)
 			}
 		})
@@ -49,7 +39,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"Mail can be out of order after a node and all its friends have lost disks", 82005163, AtMail},
 		{"A node on an old image answers from it until a friend is heard", 81000016, AtHistory},
 		{"A lost disk can make mail unknown if no friend had room", 83000076, AtDisks},
-		{"Mail across a slow or flooded link can be over 30 s late", 85000050, AtLinks},
+		{"Mail across a slow or flooded link can be over 30 s late", 177, AtLinks},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			knownissue.Expect(t, c.issue)

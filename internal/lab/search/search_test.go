@@ -20,7 +20,7 @@ const quickSeeds = 150
 func TestQuickSlice(t *testing.T) {
 	ran, delivered := 0, 0
 	Seeds(1, quickSeeds, AtAll, runtime.GOMAXPROCS(0), func(r Result) {
-		if ran++; fails(r) && !onlySlow(r, slowSeeds) {
+		if ran++; fails(r) {
 			t.Error(r)
 		} else {
 			delivered += r.Report.Delivered
@@ -98,17 +98,23 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
-// A letter takes 32 s. Its question, and then one piece twice, cross a link that loses nine packets in ten.
+// A link loses nine packets in ten, and is given up after 6 s. The look-up, the question and the letter then go the other
+// way round a ring, where a round trip takes 10 s. That is late with about half of all dice.
 func TestALetterIsOnTimeAcrossALinkThatLosesMostPackets(t *testing.T) {
 	knownissue.Expect(t, "A link that loses most packets can make mail late")
-	if r := networkTrial(2008059).Run(); fails(r) {
-		t.Error(r)
+	for dice := range uint64(6) {
+		trial := networkTrial(2008059)
+		trial.Seed += dice
+		if r := trial.Run(); fails(r) {
+			t.Error(r)
+		}
 	}
 }
 
 func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 	for bug, trial := range map[string]Trial{
 		"a friend's mended disk is never used again":   NewTrial(1669, AtMail),
+		"two nodes stop each other after a detour":     NewTrial(83208708, AtMail),
 		"a friend is taken to be full for good":        NewTrial(65, AtMail),
 		"a sender names a last that is lost":           NewTrial(19649, AtMail),
 		"a letter below last stays pending":            NewTrial(15678, AtNetwork),

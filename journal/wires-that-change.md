@@ -1,0 +1,42 @@
+# Mail is late after a wire becomes far slower or longer
+
+**Found** by the search's aim `links`, which was late in 71 of its first 480 seeds, and by the tests of KB42 and V5. All figures are from the simulator.
+
+Of 1,500 seeds 170 were late. In 91 a link had fallen to 2.4 to 16 kbit/s for good, and in 42 its round trip had risen above 3 s.
+
+| Cause | Fix | Test, which failed before |
+|---|---|---|
+| A link sent each parcel again at every timeout, 3 to 10 kB before it was given up. That filled the radio's buffer. | A doubtful link that is not lossy sends only pings. Pings and inquiries slow down as the silence lasts, and nobody inquires after a friend that is heard. | `TestARadioThatFallsBackIsNotFilledWithResends` |
+| The base kept its old value for 10 s to 3 minutes, and so did all timers and the bound on a byte's time. | Two answers that are over four times late, and that no pause explains, make the link measure anew. Timers start again with each late answer. Pings in a row share their answers. | `TestTimersFollowAFarLongerDelayAtOnceAndTheLengthLater` |
+| A session ended after 5 s without an answer, though the friend was heard. | Only silence ends it. | The first of these. |
+| A keeper's replies stood in line with its own short copies, for up to 4 minutes, and its friend kept sending everything again. | Bare replies take turns of their own. | `TestKeepersReplyPassesItsOwnShortCopies` |
+| Any round trip over 1 s passed for a stall of the copies, so a destination took one letter in each. | The wait leaves out the nearest friend's round trip. | `TestTheRoundTripOfALongLinkIsNoBacklog` |
+| A question's timeout counted against bodies that had long arrived, so only one could follow its answer. | They are forgotten once they are acknowledged. | `TestAQuestionThatTimesOutIsNotHeldAgainstBodiesThatArrived` |
+| A new piece that followed a timeout was marked as a repeat, and a relay that still held the question dropped it. | It is not marked. | `TestAPieceThatLeavesForTheFirstTimeIsNoRepeat` |
+| After a cut, a question came before the way back, and its answer was dropped. That was so in half of V5's late seeds. | The last short answer waits 10 s for a route. | `TestAnAnswerThatFindsNoRouteLeavesOnceThereIsOne` |
+| A link that loses half was suspected of worse, and then asked too seldom to clear itself. | It pings often, and short gaps add up in its favour. Of 3,000 long links 2 take over 15 s to join, from 13. | `TestALinkThatIsWronglySuspectedSoonClearsItself` |
+
+One more came to light: a session ended when its wire mended, since its patience shrank and its next ping stayed where it was. `TestANominalRateIsSetAsideWhileTheWireIsFarSlower` showed it.
+
+| Seconds for a letter: median, most | Before | After |
+|---|---|---|
+| 1 kB as a radio falls back to 8 kbit/s | 27, 42 | 9, 11 |
+| To 4 kbit/s | 66, 70 | 21, 27 |
+| To 2.4 kbit/s | 87, 94 | 29, 33 |
+| To 2 kbit/s | 98, 103 | 36, 40 |
+| V5's chain, 360 seeds | 22, 43; 13 late | 21, 35; 8 late |
+| 40 friends behind 128 kbit/s, 30 seeds | 25, 29 | 22, 28 |
+
+**Cost.** No change of protocol. After a short cut a sound link needs a ping's round trip before its parcels go again.
+
+**Tried and undone.** Holding parcels back on lossy links too doubled V5's late seeds. Measuring anew on one late answer made a pause slow later resends, and pinched jittery links.
+Waiting for proof of each lost answer on a slow wire made 21 of 600 seeds late on a shared channel of 5.5 kbit/s. Without it 9 are, and 18 were at first.
+
+## What is left
+
+- **Round trips.** After a cold start a first letter needs 5.5: 2.5 for the link, a half for the fields, one for the look-up, one for the question and a half for itself. It took 17, 34, 45 and 70 s at 3, 6, 8 and 12 s.
+  Between two friends a later one needs 3.5, since its era and its entry are each copied across the link.
+- **A wire of 2 to 4 kbit/s** carries each letter three times if its ends are each other's keepers. While a deadline is under a minute away, the log's clock is copied too, every few seconds. That took a quarter of 2.4 kbit/s, and was not changed.
+- **Five nodes on 4 kbit/s** are late on all of 60 seeds, with a median of a minute. Their landmarks are still copying pages, and the channel's buffer of four packets overflows. Nothing helped.
+- **V5.** In the late seeds that were traced, a question is given up near its destination, whose field has not yet reached its old anchor.
+- **Network seed 691** is late with 32 of 40 dice before these changes, and 27 after. Its link of 64 kbit/s must carry 233 kB one way, and a letter of 63 kB the other in between. It had passed by luck, and is now an expected failure.
