@@ -202,6 +202,7 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 			try(func(_ *fake, r *http.Request, _ string) { r.URL.RawQuery += "&misspelt=1" })
 			try(func(_ *fake, r *http.Request, _ string) { r.ContentLength = 1 << 22 })
 			try(func(f *fake, _ *http.Request, _ string) { Check(t, f.book.Erase()) })
+			try(func(f *fake, r *http.Request, _ string) { r.Header.Del("Idempotency-Key"); Check(t, f.book.Erase()) }) // so it is no repeat
 			try(func(_ *fake, _ *http.Request, dir string) { Check(t, os.RemoveAll(dir)) })
 			try(func(f *fake, _ *http.Request, dir string) { Check(t, errors.Join(f.book.Erase(), os.RemoveAll(dir))) })
 			for _, cause := range slices.Concat(ofAnyCall, causesOf[operation.OperationID]) {

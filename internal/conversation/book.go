@@ -164,14 +164,8 @@ func (b *Book) begin() error {
 // Say sends a message and enters it. If it is sent but not entered, the error is context.Canceled, as for a call
 // that was cut off: a repeat with the same idempotency key finishes the job.
 func (b *Book) Say(offer mail.Offer) (accepted mail.Accepted, err error) {
-	b.mu.Lock()
-	kept, open := b.kept, len(b.open)
-	b.mu.Unlock()
-	if !kept {
-		return accepted, ErrNotKept
-	}
-	if open >= maxOpen {
-		return accepted, &mail.Busy{Cause: fmt.Sprintf("%d messages from the page are still waiting", open), RetryAfter: 10 * time.Second}
+	if err := b.admit(offer); err != nil {
+		return accepted, err
 	}
 	accepted, err = b.offer(offer)
 	if err != nil {
@@ -182,6 +176,29 @@ func (b *Book) Say(offer mail.Offer) (accepted mail.Accepted, err error) {
 	}
 	b.stepNotes() // the message goes without its note, which Follow makes once it can
 	return accepted, nil
+}
+
+// admit never refuses the repeat of a message that the mailbox has, since that will arrive.
+func (b *Book) admit(offer mail.Offer) (refusal error) {
+	b.mu.Lock()
+	kept, open := b.kept, len(b.open)
+	b.mu.Unlock()
+	if !kept {
+		refusal = ErrNotKept
+	} else if open >= maxOpen {
+		refusal = &mail.Busy{Cause: fmt.Sprintf("%d messages from the page are still waiting", open), RetryAfter: 10 * time.Second}
+	}
+	if refusal == nil || offer.IdempotencyKey == "" {
+		return refusal
+	}
+	id, err := b.mailbox.IDOf(offer)
+	if err == nil {
+		_, err = b.mailbox.Sent(id)
+	}
+	if errors.Is(err, mail.ErrNoSuchID) {
+		return refusal
+	}
+	return err
 }
 
 // sent also tells the message that this one replaces, if its key names one. That word then outlasts this conversation.

@@ -292,6 +292,17 @@ func TestOpenMessagesAreBounded(t *testing.T) {
 	if _, busy := errors.AsType[*mail.Busy](say(b, "too many")); !busy {
 		t.Error("it was not refused")
 	}
+	check(t, say(b, "last"))
+}
+
+func TestARepeatIsNotRefusedForWantOfConversations(t *testing.T) {
+	b, f := newBook(t)
+	check(t, errors.Join(b.Begin(), say(b, "sent")))
+	b = Open(t.TempDir(), f)
+	check(t, say(b, "sent"))
+	if err := say(b, "new"); !errors.Is(err, ErrNotKept) {
+		t.Error(err)
+	}
 }
 
 func FuzzFile(f *testing.F) {

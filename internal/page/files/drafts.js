@@ -71,7 +71,7 @@ export function settle(confirmed, kept) {
     if (kept) forget(draft.key);
     else save({ ...draft, confirmed: false });
   }
-  if (confirmed.length > 0) offerDrafts();
+  if (confirmed.length > 0) setTimeout(offerDrafts, kept ? 0 : 1000 * retrySeconds); // the node confirms a repeat at once
 }
 
 /**
