@@ -9,4 +9,8 @@ Until then friends have stored nothing new, and [no owner has been answered](oc8
 
 **Turned down.** Writing the mark as the node opens. Friends have the new term by then, and a disk that returned in between would be an old image with no sign.
 
+**The case `moved`.** Both nodes' `data/` are copied whole to new disks. An orderly stop now writes `data.stopped`, synced, and the next start removes it before its first write. A copy that matches it keeps its epoch, so neither friend doubts the other.
+The script kills both nodes, and still fails. `data.mark` is not synced, so after a kill it [cannot show](ob6-moved-data-at-the-upgrade.md) that a copy is the latest. The kernel's boot id would tell a kill from a power cut, but not from a disk that was pulled, and was not used.
+`TestTwoFriendsThatAreStoppedAndMovedToNewDisksLoseNothing` and `TestOnlyTheLatestCopyOfAStoppedStoreIsWhole` show the fix, which costs two syncs at a stop and one at a start. `TestTwoFriendsThatAreKilledAndMovedToNewDisksLoseNothing` is expected to fail.
+
 **Tests.** `TestTwoFriendsWhoseDisksAreLateLoseNothing`, `TestAStoreThatWasOutOfSightIsOldOnlyOnceTheNodeHasDoneWithoutIt`. **Cost.** One more write in such a catch-up.

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // A link to another file system stands for the disk.
@@ -257,4 +260,35 @@ func TestACatchUpWaitsForAFriendWhoseDiskIsLate(t *testing.T) {
 			clinic.expectInbox("node-0: first", "node-0: later")
 		})
 	}
+}
+
+// moveBoth has a letter wait for a node that is off, and then copies the data/ of both ends to new disks.
+func moveBoth(t *testing.T, signal os.Signal) {
+	members := line(t, 2)
+	a, b := members[0], members[1]
+	if exec.Command("sh", "-c", `[ "$(stat -c %W "$0")" -gt 0 ]`, a.dir).Run() != nil {
+		t.Skip("this file system keeps no birth times")
+	}
+	a.do("send", b.name, "before", "--wait")
+	a.awaitCopies()
+	b.awaitCopies()
+	b.end(signal)
+	eventually(t, "the link to go", func() bool { return !a.status().Friends[0].Up })
+	id := a.do("send", b.name, "it never left")
+	a.end(signal)
+	for _, m := range members {
+		m.shell(fmt.Sprintf("cp -a data/. %[1]q && rm -r data && ln -s %[1]q data", otherDisk(t)), m)
+		m.start()
+	}
+	a.do("sent", id, "--wait")
+}
+
+func TestTwoFriendsThatAreStoppedAndMovedToNewDisksLoseNothing(t *testing.T) {
+	t.Parallel()
+	moveBoth(t, syscall.SIGTERM)
+}
+
+func TestTwoFriendsThatAreKilledAndMovedToNewDisksLoseNothing(t *testing.T) {
+	knownissue.Expect(t, "Moving the data of two friends can make waiting mail unknown")
+	moveBoth(t, syscall.SIGKILL)
 }

@@ -35,6 +35,14 @@ func (d *daemon) folderSigns() func(disk.Origin) disk.Origin {
 		folder.NoteMount(dir, mount.Uncopied)
 	}
 	return func(origin disk.Origin) disk.Origin {
+		if origin.Whole && mount.Elsewhere { // this is a copy of all that the other place has
+			d.mount.Lock()
+			defer d.mount.Unlock()
+			d.mount.uncopied = mount.UncopiedElsewhere
+			folder.NoteMount(dir, mount.UncopiedElsewhere)
+			folder.ForgetMount(dir)
+			return origin
+		}
 		origin.Unmounted, origin.Hidden, origin.Uncopied, origin.End = mount.Elsewhere, mount.Hidden, mount.UncopiedElsewhere, mount.EndElsewhere
 		return origin
 	}

@@ -94,7 +94,7 @@ func TestCopiesOfFormat2BringALostDiskBack(t *testing.T) {
 
 // Neither copy can show that it is the latest, and no letter of format 2 that it never left.
 func TestTwoFriendsStoresThatAreMovedAtTheUpgradeMakeNothingUnknown(t *testing.T) {
-	knownissue.Expect(t, "Moving data to a new disk during an upgrade can make waiting mail unknown")
+	knownissue.Expect(t, "Moving the data of two friends can make waiting mail unknown")
 	w := format2(t, fixture.Format2Last)(t, 1)
 	for _, name := range []identity.Name{clinic, mast} {
 		w.Snapshot(name)

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/folder"
+)
+
+func TestOnlyTheLatestCopyOfAStoppedStoreIsWhole(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		since func(r *rig, saved string) // the copy of the folder was made
+		whole bool
+	}{
+		"nothing has happened": {func(*rig, string) {}, true},
+		"it has run on":        {func(r *rig, _ string) { r.reopen().add("clinic", []byte("more")); r.NoteStop() }, false},
+		"it has lost power":    {func(r *rig, _ string) { r.reopen().add(disk.Own, []byte("more")) }, false},
+		"the copy is damaged": {func(r *rig, saved string) {
+			path, _ := filepath.Rel(r.node, r.segments("clinic")[0])
+			edit(r.t, filepath.Join(saved, path), flip(10))
+		}, false},
+		"the sign is put back too": {func(r *rig, saved string) {
+			r.reopen().add(disk.Own, []byte("more"))
+			must(r.t, os.Rename(filepath.Join(saved, StoppedFile), filepath.Join(r.node, StoppedFile)))
+		}, false},
+	} {
+		r, saved := start(t, newNode(t)), t.TempDir()
+		if identify(r.node).born == 0 {
+			t.Skip("this file system does not tell a file from its copy")
+		}
+		r.add(disk.Own, []byte("mail"))
+		r.add("clinic", []byte("a friend's mail"))
+		r.NoteStop()
+		must(t, errors.Join(r.Close(), os.CopyFS(saved, os.DirFS(r.node))))
+		c.since(r, saved)
+		must(t, errors.Join(r.Close(), os.RemoveAll(filepath.Join(r.node, folder.DataDir))))
+		for _, file := range []string{folder.DataDir, MarkFile} { // so the mark shows nothing
+			must(t, os.Rename(filepath.Join(saved, file), filepath.Join(r.node, file)))
+		}
+		if origin := r.reopen().Origin(); origin.Suspect == "" || origin.Whole != c.whole {
+			t.Errorf("%s: %+v", name, origin)
+		}
+	}
+}
