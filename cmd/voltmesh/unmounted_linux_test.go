@@ -174,7 +174,7 @@ func TestAMountThatHidesNothingLetsANodeOpenWithAFriendGivenUp(t *testing.T) {
 	check(t, os.RemoveAll(data))
 	check(t, os.Symlink(disk, data))
 	b.start()
-	b.says("catching_up", "waits for "+c.name)
+	b.says("catching_up", "waits for ", c.name+" (silent") // the other is named too while a repeated question is on its way
 	b.do("friend", "give-up", c.name)
 	eventually(t, "it to open", func() bool { return b.status().Mail.CaughtUp })
 	b.do("send", a.name, "last", "--wait")

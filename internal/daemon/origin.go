@@ -20,6 +20,7 @@ const mountPoll = time.Second
 type mountSign struct {
 	sync.Mutex // before the daemon's
 	uncopied   bool
+	owed       bool // that could not be written
 	atBoot     folder.Sign
 }
 
@@ -65,11 +66,15 @@ func (s *mountSign) write(patience time.Duration, change func()) {
 
 // noteUncopied comes before an answer that rests on the node's disk alone.
 func (d *daemon) noteUncopied() {
-	d.mount.write(readPatience, func() {
-		if !d.mount.uncopied {
-			d.mount.uncopied = folder.NoteMount(d.options.Dir, true) == nil
-		}
-	})
+	d.mount.write(readPatience, func() { d.mount.raise(d.options.Dir) })
+}
+
+// raise needs the lock.
+func (s *mountSign) raise(dir string) {
+	if !s.uncopied {
+		s.uncopied = folder.NoteMount(dir, true) == nil
+		s.owed = !s.uncopied
+	}
 }
 
 // noteEnd ends the boot. A catch-up on the other place that finds all up to that end need not wait for this one.
@@ -81,9 +86,13 @@ func (d *daemon) noteEnd() {
 		}
 		d.end()
 	})
-	if end != "" {
-		d.mount.write(time.Second, func() { d.mount.atBoot.NoteEnd(end) })
-	}
+	d.mount.write(time.Second, func() {
+		if end != "" {
+			d.mount.atBoot.NoteEnd(end)
+		} else if d.mount.owed {
+			d.mount.raise(d.options.Dir)
+		}
+	})
 }
 
 // reviewUncopied ends that note once friends know of all. It begins one for mail that was taken with no friend knowing.
@@ -94,8 +103,8 @@ func (d *daemon) reviewUncopied() {
 	defer d.mount.Unlock()
 	still, alone := true, false
 	d.locked(func() { still, alone = d.node == nil || d.node.Uncopied(), d.node != nil && d.node.SafeAlone() })
-	if alone && !d.mount.uncopied {
-		d.mount.uncopied = folder.NoteMount(d.options.Dir, true) == nil
+	if d.mount.owed = d.mount.owed && still; alone || d.mount.owed {
+		d.mount.raise(d.options.Dir)
 	} else if d.mount.uncopied && !still {
 		d.mount.uncopied = false
 		folder.NoteMount(d.options.Dir, false)

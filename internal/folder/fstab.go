@@ -1,6 +1,8 @@
 package folder
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -23,7 +25,9 @@ func ExpectMount(dir, table string, lastRun time.Time) error {
 		return nil
 	}
 	entries, err := os.ReadDir(data)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) { // so it is no mount point, unless a table says so
+		lastRun = time.Time{}
+	} else if err != nil {
 		return nil
 	}
 	empty, hasRun, upgraded, listed := len(entries) == 0, !has(NeverRunFile), !lastRun.IsZero(), listedIn(table, data) != ""
@@ -36,7 +40,7 @@ func ExpectMount(dir, table string, lastRun time.Time) error {
 	case apart(dir):
 		return NoteMount(dir, hasRun && !empty) // until the node has seen that friends know of all
 	case absent:
-		return Save(filepath.Join(dir, MountedFile), "data/ may lack its disk. Nobody knows what that has.\n")
+		return raise(filepath.Join(dir, MountedFile), "data/ may lack its disk. Nobody knows what that has.\n")
 	case listed:
 		return Save(filepath.Join(dir, UnmountedFile), "")
 	}

@@ -175,3 +175,15 @@ func TestASignSaysWhereTheLogEndsOnlyUntilTheNextRun(t *testing.T) {
 		t.Fatal(end(), err)
 	}
 }
+
+func TestAListedDiskIsExpectedBeforeThereIsADataFolder(t *testing.T) {
+	for _, listed := range []bool{true, false} {
+		dir, table := withoutSigns(t)
+		if check(t, os.RemoveAll(filepath.Join(dir, DataDir))); !listed {
+			check(t, os.Remove(table))
+		}
+		if err := ExpectMount(dir, table, time.Now()); err != nil || ReadMount(dir).UncopiedElsewhere != listed {
+			t.Errorf("listed %t: %v, and the signs say %+v", listed, err, ReadMount(dir))
+		}
+	}
+}

@@ -104,13 +104,25 @@ func NoteMount(dir string, uncopied bool) error {
 	case err == nil && info.Size() > 0 == uncopied, noDisk && !uncopied:
 		return nil
 	case noDisk:
-		return Save(here, passingSign)
+		return raise(here, passingSign)
 	case uncopied:
-		return Save(here, "data/ may have mail that no friend knows of.\n")
+		return raise(here, "data/ may have mail that no friend knows of.\n")
 	case err == nil && info.Size() == int64(len(passingSign)):
 		return os.Remove(here)
 	}
 	return Save(here, "")
+}
+
+// raise writes a sign that is not empty. On a full disk it gets only its length, which needs no block.
+func raise(path, text string) error {
+	if Save(path, text) == nil {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(int64(len(text))), file.Sync(), file.Close(), SyncDir(filepath.Dir(path)))
 }
 
 // ForgetMount is for a node that does without the other place.

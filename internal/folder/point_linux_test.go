@@ -85,3 +85,17 @@ func TestADiskThatIsMountedBehindALinkHidesNoMail(t *testing.T) {
 	check(t, ForgetMount(dir))
 	expectSigns(t, dir, table, Mount{})
 }
+
+func TestAFullDiskTakesTheSign(t *testing.T) {
+	dir, point, _ := linkedData(t)
+	mountOn(t, point, "")
+	check(t, errors.Join(NoteMount(dir, false), unix.Mount("", dir, "", unix.MS_REMOUNT, "size=16k")))
+	if os.WriteFile(filepath.Join(dir, "photos"), make([]byte, 1<<20), 0o600) == nil {
+		t.Fatal("the disk is not full")
+	}
+	for _, uncopied := range []bool{true, false} {
+		if err := NoteMount(dir, uncopied); err != nil || ReadMount(dir) != (Mount{Uncopied: uncopied}) {
+			t.Errorf("%v, and the signs say %+v", err, ReadMount(dir))
+		}
+	}
+}

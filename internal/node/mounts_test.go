@@ -175,3 +175,39 @@ func TestACatchUpThatItsOwnDiskStopsBlamesNoFriendThatHasNoLink(t *testing.T) {
 		t.Errorf("with the disk mended it gave %v", err)
 	}
 }
+
+func TestMailThatWasTakenWithNoFriendIsUncopiedUntilOneKnowsOfIt(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	uncopied := func(when string, want bool) {
+		t.Helper()
+		if w.Run(resumption); w.Node("home").Uncopied() != want {
+			t.Errorf("%s, uncopied is not %v", when, want)
+		}
+	}
+	w.Kill("h1")
+	uncopied("with the friend off", false)
+	w.befriends("home", "h1")
+	w.write(0, "m2")
+	uncopied("with no friend", true)
+	w.befriends("home")
+	uncopied("with the friend added", true)
+	w.restart("home")
+	uncopied("after a restart", true)
+	w.Start("h1")
+	uncopied("with the friend back", false)
+}
+
+func TestMailThatWouldFillTheMountPointWaitsForItsDisk(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.become(resumption, "delivered", w.write(mail.MaxBody, labels("m", 1, 10)...)...)
+	w.Run(resumption)
+	w.restart("clinic", w.Unmount, func(identity.Name) { w.shrink(1<<18, "clinic") })
+	w.Run(resumption)
+	closed, used := w.Node("clinic").Status().Mail.Closed, w.Disk("clinic").Room().Used
+	if closed == nil || !strings.Contains(closed.Cause, "would fill") || used > mail.MaxBody {
+		t.Errorf("it has fetched %d bytes, and says %v", used, closed)
+	}
+}

@@ -33,10 +33,11 @@ func (c *catchUp) postpone(m moment) (waits bool) {
 	friends := c.roster.friends
 	if !c.weighed {
 		c.weighed, c.lacking = true, c.weigh(friends, c.found.marks)
+		c.crowds = c.borrows && c.lacking > m.free/2
 		c.tight = c.tight || c.lacking > m.free/4
 		c.skip(func(h keeper.Holding) bool { return c.tight && !keeper.IsParcel(h.Mark) && h.End().Less(c.floor) })
 	}
-	if waits = c.tight && slices.ContainsFunc(friends, func(f *friend) bool { return !f.answered && !f.excused() }); waits {
+	if waits = c.crowds || c.tight && slices.ContainsFunc(friends, func(f *friend) bool { return !f.answered && !f.excused() }); waits {
 		c.reshareAt = wire.Never
 	} else if c.waited {
 		c.reshareAt = 0
