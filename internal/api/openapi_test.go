@@ -82,9 +82,10 @@ func (f failing) Inbox(string, int) ([]mail.Message, string, error) {
 func (f failing) Trace(context.Context, identity.Name) (node.Route, error) {
 	return node.Route{}, f.err
 }
-func (f failing) Status() (Status, error) { return f.status, f.err }
-func (f failing) Ack(string) error        { return f.err }
-func (f failing) Reload() error           { return f.err }
+func (f failing) Status() (Status, error)                       { return f.status, f.err }
+func (f failing) ChangeNotes([]mail.NoteKey, []mail.Note) error { return f.err }
+func (f failing) Ack(string) error                              { return f.err }
+func (f failing) Reload() error                                 { return f.err }
 
 var (
 	errSurprise = errors.New("surprise")
@@ -95,21 +96,22 @@ var (
 
 	// causesOf lists what a node can answer besides ofAnyCall.
 	causesOf = map[string][]error{
-		"send":        ofAnOffer,
-		"startAlert":  append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrInDoubt, mail.ErrKeyReused}, ofMail...),
-		"alerts":      ofMail,
-		"alert":       append([]error{mail.ErrNoSuchAlert, mail.ErrAlertMayBeLost}, ofMail...),
-		"cancelAlert": append([]error{mail.ErrNoSuchAlert, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
-		"say":         ofAnOffer,
-		"sent":        append([]error{mail.ErrNoSuchID}, ofMail...),
-		"cancel":      ofACancel,
-		"unsay":       ofACancel,
-		"giveUp":      {mail.ErrNotAwaited},
-		"outbox":      append([]error{mail.ErrBadCursor}, ofMail...),
-		"outcomes":    append([]error{mail.ErrBadCursor}, ofMail...),
-		"inbox":       append([]error{mail.ErrBadCursor}, ofMail...),
-		"ackRead":     append([]error{mail.ErrDiskFull}, ofMail...),
-		"ack":         append([]error{mail.ErrBadCursor, mail.ErrDiskFull}, ofMail...),
+		"send":               ofAnOffer,
+		"startAlert":         append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrInDoubt, mail.ErrKeyReused}, ofMail...),
+		"alerts":             ofMail,
+		"alert":              append([]error{mail.ErrNoSuchAlert, mail.ErrAlertMayBeLost}, ofMail...),
+		"cancelAlert":        append([]error{mail.ErrNoSuchAlert, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
+		"say":                ofAnOffer,
+		"sent":               append([]error{mail.ErrNoSuchID}, ofMail...),
+		"cancel":             ofACancel,
+		"unsay":              ofACancel,
+		"eraseConversations": append([]error{mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
+		"giveUp":             {mail.ErrNotAwaited},
+		"outbox":             append([]error{mail.ErrBadCursor}, ofMail...),
+		"outcomes":           append([]error{mail.ErrBadCursor}, ofMail...),
+		"inbox":              append([]error{mail.ErrBadCursor}, ofMail...),
+		"ackRead":            append([]error{mail.ErrDiskFull}, ofMail...),
+		"ack":                append([]error{mail.ErrBadCursor, mail.ErrDiskFull}, ofMail...),
 	}
 )
 
