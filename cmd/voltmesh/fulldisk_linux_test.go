@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,4 +59,19 @@ func TestSaveThatIsCutShortLeavesTheFolderWhole(t *testing.T) {
 	if after := a.do("friend", "card") + a.do("friend", "list"); after != before {
 		t.Errorf("the folder changed to:\n%s", after)
 	}
+}
+
+func TestAListIsSentOnceFromAFullDisk(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	clinic, home := members[0], members[1]
+	args := []string{"send", "--to-list", writeList(t, home.name+"\ndark"), "evacuate", "--dir", clinic.dir}
+	command := exec.Command(onFullDisk[0], slices.Concat(onFullDisk[1:], []string{binary}, args, []string{"--wait"})...)
+	check(t, command.Start())
+	eventually(t, "it to arrive", func() bool { return home.status().Mail.Unread == 1 })
+	check(t, command.Process.Kill())
+	command.Wait()
+	check(t, exec.Command(binary, args...).Run())
+	clinic.do("send", home.name, "last", "--wait")
+	home.expectInbox("node-0: evacuate", "node-0: last")
 }

@@ -36,6 +36,9 @@ type listRun struct {
 // beginRun takes up the key of an interrupted run to the same names, however old, or else saves a new one.
 func beginRun(ctx context.Context, c *client.Client, dir, list string, body []byte) (listRun, error) {
 	path := filepath.Join(dir, runFile(sortedList(list), body))
+	if named, _ := fs.Glob(os.DirFS(dir), filepath.Base(path)+".*"); len(named) > 0 {
+		path = filepath.Join(dir, named[0])
+	}
 	r, err := readRun(path, list)
 	if errors.Is(err, fs.ErrNotExist) {
 		r, err = oldRun(ctx, c, filepath.Join(dir, folder.DataDir), list, body)
@@ -47,7 +50,14 @@ func beginRun(ctx context.Context, c *client.Client, dir, list string, body []by
 		return r, err
 	}
 	r = listRun{key: rand.Text(), path: path, list: list}
-	return r, r.save()
+	if r.save() == nil {
+		return r, nil
+	}
+	r.path += "." + r.key // a full disk still takes an empty file
+	if err := folder.Save(r.path, ""); err != nil {
+		return r, fmt.Errorf("%w; with --key, the command needs no file", err)
+	}
+	return r, nil
 }
 
 const runPrefix = "sending-"
@@ -66,6 +76,7 @@ func readRun(path, list string) (listRun, error) {
 	text, err := folder.ReadText(path)
 	key, rest, _ := strings.Cut(text, "\n")
 	id, first, _ := strings.Cut(rest, "\n")
+	key = cmp.Or(key, strings.TrimPrefix(filepath.Ext(path), "."))
 	return listRun{key: key, path: path, list: cmp.Or(first, list), id: id, resumed: true, at: info.ModTime()}, err
 }
 
