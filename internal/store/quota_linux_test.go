@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestBlocksAreCountedInTheirOwnUnit(t *testing.T) {
@@ -76,5 +77,16 @@ func TestRoomForUrgentMailOutlastsAQuota(t *testing.T) {
 			r.add(disk.Own, records...)
 			r.reopen()
 		}
+	}
+}
+
+func TestFriendsSharesGoByTheQuota(t *testing.T) {
+	knownissue.Expect(t, "Under a disk quota, friends' copies can take all the room")
+	r, quota, records := underQuota(t)
+	for quota.Store(20 << 20); r.freshRoom().Used < quota.Load()*6/10; {
+		r.add("clinic", records...)
+	}
+	if room := r.freshRoom(); room.Used < (room.Used+room.Free)/2 {
+		t.Errorf("copies of %d bytes are still within their half", room.Used)
 	}
 }
