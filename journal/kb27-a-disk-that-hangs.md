@@ -10,9 +10,11 @@ The waits are counted in ticks, so a paused process does not blame its disk.
 
 **Considered.** A watchdog that abandons the stuck event. The stuck goroutine may be the socket's reader, so the socket could be neither closed nor used.
 
-**What is left.** The replay after a catch-up is still one event, so relaying pauses for as long as the processor needs for it.
-So is that at a start. With 150,000 unread notes (100 MB), a status call waited 2.2 s at a start and 2.1 s at a catch-up, in one run of real processes on a busy machine.
-No fix was built: the scan, the replay and the building of the indexes would each have to go in steps, with the log open and its users not. `TestNoCallReadsAWholeLargeLog` is expected to fail.
+**The replay** at a start or after a catch-up was one event too. With 150,000 unread notes (100 MB), a status call waited 2.2 s at a start and 2.1 s at a catch-up, in one run of real processes on a busy machine.
+The scan and the replay now go in steps of 1 MiB (`maillog/replay.go`). The box stays closed meanwhile, and the log neither trims nor writes a batch. `TestNoCallReadsAWholeLargeLog` failed before.
+
+**What is left.** Sorting and indexing what was replayed is still one event. On a disk in memory and one busy core it took 0.4 s of 1.1 s for 150,000 notes of 600 bytes, and 0.6 s of 1.3 s for empty ones.
+No fix was built, as that part writes records and would have to outlast a log that closes under it. `TestNoCallIndexesAWholeLargeLog` is expected to fail.
 
 **Tests.** `TestANodeRelaysWhenAReadHangs`, `TestAnOfferDoesNotWaitForGoodOnAWriteThatHangs`.
 

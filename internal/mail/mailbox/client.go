@@ -49,7 +49,7 @@ func (b *Box) sendEarlyOffers(now time.Duration) (next time.Duration) {
 		switch o := &b.earlyOffers[0]; {
 		case b.outbox != nil:
 			b.desk.Send(now, o.at, &o.offer, o.done)
-		case b.log.Starting(): // it opens by itself
+		case b.log.Starting() || b.loading != nil: // it opens by itself
 			return wire.Never
 		case now < o.at+offerPatience:
 			return o.at + offerPatience

@@ -23,17 +23,52 @@ func (c *countedReads) Read(log string, index uint64) []byte {
 
 // The node relays nothing while a call of its box lasts.
 func TestNoCallReadsAWholeLargeLog(t *testing.T) {
-	knownissue.Expect(t, "A node with much stored mail stops relaying for a moment when it opens")
 	const letters = 200
-	r := newRig(t)
-	for range letters {
-		r.own.offer("own", mail.MaxBody, time.Hour)
-		r.run(time.Millisecond)
+	for name, origin := range map[string]disk.Origin{"a start": {}, "a catch-up": {Suspect: "it is a copy"}} {
+		r := newRig(t)
+		for range letters {
+			r.own.offer("own", mail.MaxBody, time.Hour)
+			r.run(time.Millisecond)
+		}
+		host := &countedReads{desk: r.own}
+		r.own.box = New(r.now, Config{Self: r.own.box.self, Origin: origin, NewImporter: noImports}, host, r.own)
+		var accepted error = mail.ErrInDoubt
+		r.own.box.Send(r.now, mail.Offer{To: "own", Deadline: time.Hour}, func(_ mail.Accepted, err error) { accepted = err })
+		for calls := 0; r.own.box.inbox == nil; calls++ {
+			if _, _, err := r.own.box.Inbox(r.now, "", 1); err == nil || calls > letters {
+				t.Fatalf("at %s, after %d calls, the inbox gives %v", name, calls, err)
+			}
+			host.bytes, r.now = 0, r.now+1
+			if r.own.advance(); host.bytes > letters*mail.MaxBody/4 {
+				t.Fatalf("at %s one call read %d bytes", name, host.bytes)
+			}
+		}
+		if r.own.advance(); r.unread() != letters+1 || accepted != nil {
+			t.Errorf("after %s it has %d letters, and an early offer got %v", name, r.unread(), accepted)
+		}
 	}
-	host := &countedReads{desk: r.own}
-	box := New(r.now, Config{Self: r.own.box.self, Origin: disk.Origin{}, NewImporter: noImports}, host, r.own)
-	host.bytes = 0
-	if box.Advance(r.now); host.bytes > letters*mail.MaxBody/2 {
-		t.Errorf("one call read %d bytes", host.bytes)
+}
+
+func TestNoCallIndexesAWholeLargeLog(t *testing.T) {
+	knownissue.Expect(t, "A node with much stored mail stops relaying for a moment when it opens")
+	const letters = 50_000
+	r := newRig(t)
+	for i := range letters {
+		if r.own.offer("own", 0, time.Hour); i%1000 == 0 {
+			r.run(time.Millisecond)
+		}
+	}
+	r.run(time.Millisecond)
+	box := New(r.now, Config{Self: r.own.box.self, NewImporter: noImports}, r.own, r.own)
+	indexed := 0
+	for now := r.now; box.inbox == nil; now++ {
+		var status mail.Status
+		if box.Advance(now); box.loading != nil {
+			box.loading.inbox.Describe(&status)
+			indexed = status.Unread
+		}
+	}
+	if indexed == 0 {
+		t.Errorf("one call indexed all %d letters", letters)
 	}
 }

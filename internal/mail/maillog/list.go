@@ -83,7 +83,7 @@ func (l *Log) readList(sealed string, hear func(Departure)) (asked []identity.Na
 // retireFormer takes the former friends off the list once each Safe batch is at another that is answering. It makes a new mark
 // for that. So a friend that still names one either has only lower marks, or has heard that it is a friend again.
 func (l *Log) retireFormer(now time.Duration) {
-	if len(l.former) == 0 || slices.ContainsFunc(l.batches[:l.after(Safe)], func(b *batch) bool { return b.holders&l.roster.answering == 0 }) {
+	if len(l.former) == 0 || l.replay != nil || slices.ContainsFunc(l.batches[:l.after(Safe)], func(b *batch) bool { return b.holders&l.roster.answering == 0 }) {
 		return
 	}
 	at, retired := l.AppendLazily(now, []byte{kindTick}).Mark, retirements{}

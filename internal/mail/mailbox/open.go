@@ -1,0 +1,55 @@
+package mailbox
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/annex"
+	"harborline.example/voltmesh/internal/mail/inbox"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/outbox"
+	"harborline.example/voltmesh/internal/mail/witness"
+)
+
+// A loading is the log's users before they have had all its records. That may take many calls, and the box stays closed.
+type loading struct {
+	clocks  *witness.Clocks
+	inbox   *inbox.Inbox
+	outbox  *outbox.Outbox
+	annex   *annex.Annex
+	archive Archive
+}
+
+func (b *Box) load() *loading {
+	b.log.BeginReplay()
+	l := &loading{clocks: witness.New(b.log)}
+	b.log.Use(l.clocks)
+	l.inbox = inbox.New(inbox.Config{Name: b.self.Certificate.Name, Office: b.office, EraAge: l.clocks.EraAge, ClockStart: b.clockStart, Counts: &b.counts}, b.log)
+	l.outbox = outbox.New(outbox.Config{Self: b.self, Office: b.office, Serial: b.serial, Inbox: l.inbox, Clocks: l.clocks, FriendEra: b.keeper.Era, Counts: &b.counts}, b.log)
+	l.annex, l.archive = annex.New(b.log), b.importer.NewArchive()
+	return l
+}
+
+func (l *loading) replay(record maillog.Record) {
+	l.archive.Replay(record)
+	l.clocks.Replay(record)
+	l.inbox.Replay(record)
+	l.outbox.Replay(record)
+	l.annex.Replay(record)
+}
+
+// open follows the last record.
+func (b *Box) open(now time.Duration) {
+	l := b.loading
+	b.loading, b.clocks, b.inbox, b.outbox, b.annex = nil, l.clocks, l.inbox, l.outbox, l.annex
+	b.outbox.SlowestLink = b.slowestLink
+	b.log.Discount(b.clocks.Jump(now, b.log.Off()))
+	b.desk = ownDesk{b.outbox, b}
+	if empty := l.archive.Open(b.desk); !empty {
+		b.desk, b.archive, b.inbox.Archive, b.outbox.Origins = l.archive, l.archive, l.archive, l.archive.Origins()
+	}
+	b.annex.Open()
+	b.inbox.Open(now)
+	b.outbox.Open(now)
+	b.clocks.Boots = b.outbox.BlindBoots()
+	b.importAlerts(now)
+}

@@ -1,0 +1,64 @@
+package maillog
+
+import (
+	"iter"
+
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// The node relays nothing while a call lasts. So a large log is read in steps of about this many bytes.
+const stepSize = 1 << 20
+
+// A replay is a pass over the log's batches.
+type replay struct {
+	next int
+	seen map[mark.Mark]bool
+}
+
+func (l *Log) newReplay() *replay {
+	l.doubles = map[mark.Mark]*batch{}
+	return &replay{seen: map[mark.Mark]bool{}}
+}
+
+// replayNext reports false if yield does.
+func (l *Log) replayNext(r *replay, yield func(Record) bool) bool {
+	b := l.batches[r.next]
+	r.next++
+	for record := range b.records(l.body(b)) {
+		if r.seen[record.Mark] {
+			l.doubles[record.Mark] = b
+		}
+		r.seen[record.Mark] = true
+		record.Unsafe = l.state.term.unsafe.Has(record.Mark)
+		if record.Data[0] >= FirstKind && !yield(record) {
+			return false
+		}
+	}
+	return true
+}
+
+// Replay yields the users' records, as they lie in the log. A record that was carried forward comes after later ones,
+// and one may come twice.
+func (l *Log) Replay() iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for r, end := l.newReplay(), len(l.batches); r.next < end && l.replayNext(r, yield); {
+		}
+	}
+}
+
+// BeginReplay is for an open log whose users are about to be made anew. It writes no batch until they have had every record.
+func (l *Log) BeginReplay() { l.replay, l.users = l.newReplay(), nil }
+
+// ReplayStep gives the next few records, as Replay would, and reports whether those were the last.
+func (l *Log) ReplayStep(visit func(Record)) (done bool) {
+	r := l.replay
+	for bytes := 0; r.next < len(l.batches); {
+		if bytes >= stepSize {
+			return false
+		}
+		bytes += l.batches[r.next].size
+		l.replayNext(r, func(record Record) bool { visit(record); return true })
+	}
+	l.replay = nil
+	return true
+}
