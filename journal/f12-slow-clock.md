@@ -12,6 +12,9 @@
 That costs 4 bytes, which 843aa44 skips. A friend whose clock is far ahead at such a loss raises the term, as the node's own always could, and a later total loss then falls below it.
 Slow clocks are far more common than fast ones. `TestASlowClockAfterASecondTotalLossMakesNoNewLetterUnknown` failed before. So did `slow_clock_after_a_second_loss.py` on real processes.
 
-**What is left.** A node that has already lost history once loses all copies again, and its clock and all its friends' are slow then. It and they are the same as after a first loss on that earlier day. Nothing that it can reach before it accepts mail need know its last term: its record in the
+**Slow clocks all round.** The letter is then numbered too low, and the correspondent closes the node again, in doubt. That made it `unknown`, though it had never left. A letter that this boot has accepted has all its notes,
+whatever a catch-up doubts, so it is now `expired`. `TestALetterThatSlowClocksHaveNumberedTooLowIsNotUnknown` failed before. The model has the rule, as `ok/ask-own-boot`.
+
+**What is left.** It still fails. A node that has already lost history once loses all copies again, and its clock and all its friends' are slow then. It and they are the same as after a first loss on that earlier day. Nothing that it can reach before it accepts mail need know its last term: its record in the
 directory names only the era, and dies with its landmarks. The letter could be numbered afresh once the correspondent has answered. But its id is its number at both ends, and after a further loss nobody
 could say under which number it had left, so `expired` could be false. That was worked out on paper, and not built. `TestSlowClocksAllRoundAfterASecondTotalLossMakeNoNewLetterUnknown` shows it.

@@ -9,4 +9,4 @@ A friend was added and removed while the other was off, and the node then lost i
 
 **Test.** `TestALostDiskAsksARemovedFriendThatHasTheOnlyCopies` failed before, and the script holds.
 
-**Still open.** If the friends answer before that caller has called, the node opens without its mail, and fetches it at the call. Only a restored node listens first. To do so after every lost disk would add 12 s to each.
+**Still open.** If the friends answer before that caller has called, the node opens without its mail, and fetches it at the call. Only a restored node listens first. To do so after every lost disk would add 12 s to each. `TestALostDiskWaitsForARemovedFriendThatHasYetToCall` is expected to fail.

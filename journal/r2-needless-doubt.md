@@ -14,4 +14,4 @@
 
 **A friend that has dropped the node (Y6, found by `t-fix-copies`)** cast doubt for as long as it was in the settings. When it erases a whole shelf it now keeps the highest mark, and gives that with its refusal (`keeper/tombstone.go`). A catch-up that reaches the mark has lost nothing there. That costs about 30 bytes for each of the last 64 former friends. Tests: `internal/node/dropped_test.go`.
 
-**Still open.** A friend that lacks the node's card and has lost a disk cannot know what it held. In one history that was nothing. In the other it was a friend while the rest were off, held the last batch, and was restored from an older backup. Its answer and all others are alike. Only letters that are under way suffer (`TestAFriendThatDroppedTheNodeAndThenLostItsDiskCastsNoDoubt`). For the same reason a restored node waits for a dead friend that it removed after its backup: it may have been added again.
+**Still open.** A friend that lacks the node's card and has lost a disk cannot know what it held. In one history that was nothing. In the other it was a friend while the rest were off, held the last batch, and was restored from an older backup. Its answer and all others are alike. Only letters that are under way suffer (`TestAFriendThatDroppedTheNodeAndThenLostItsDiskCastsNoDoubt`). `TestAFriendThatWasOneAgainAndThenLostItsDiskCastsDoubt` plays the second history, in which a catch-up with no doubt gives the reader a letter twice. For the same reason a restored node waits for a dead friend that it removed after its backup: it may have been added again.

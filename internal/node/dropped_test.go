@@ -51,6 +51,30 @@ func TestAFriendThatDroppedTheOnlyCopyCastsDoubt(t *testing.T) {
 	}
 }
 
+// At the catch-up, every disk is as in TestAFriendThatDroppedTheNodeAndThenLostItsDiskCastsNoDoubt.
+func TestAFriendThatWasOneAgainAndThenLostItsDiskCastsDoubt(t *testing.T) {
+	t.Parallel()
+	w := threeFriends(t)
+	w.befriends("c1", "clinic")
+	w.Run(time.Hour)
+	w.each(w.Kill, "c2", "c3")
+	w.befriends("c1")
+	w.Run(2 * resumption)
+	r := &reader{towns: w}
+	r.gets("m1")
+	ids := w.leaves("m2")
+	w.CutOneWay("c1", "home")
+	r.had = append(r.had, w.seen(&r.cursor)...)
+	w.each(w.Kill, "clinic", "home")
+	w.restart("c1", w.Wipe, func(name identity.Name) { w.Forget(name, "clinic") })
+	w.Restore("c1", "home")
+	w.Wipe("clinic")
+	w.each(w.Start, "c2", "c3", "clinic", "home")
+	w.Run(2 * resumption)
+	r.gets("m1", "m2")
+	w.become(0, "unknown", ids...)
+}
+
 func TestAFriendThatDroppedTheNodeBeforeItsFirstMailCastsNoDoubt(t *testing.T) {
 	t.Parallel()
 	w := &towns{t: t, Network: settled(t, 1,

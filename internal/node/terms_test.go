@@ -53,6 +53,23 @@ func TestASlowClockAfterASecondTotalLossMakesNoNewLetterUnknown(t *testing.T) {
 	}
 }
 
+func TestALetterThatSlowClocksHaveNumberedTooLowIsNotUnknown(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.IgnoreOutcomes("home")
+	w.loseAllAndWrite(0, "m1")
+	w.each(w.Kill, "home", "h1")
+	w.each(w.Wipe, "home", "h1")
+	w.each(func(name identity.Name) { w.StepClock(name, -24*time.Hour) }, "home", "h1")
+	w.each(w.Start, "home", "h1")
+	w.opens("home")
+	ids := w.write(0, "m2")
+	if w.Run(resumption); w.state(ids[0]) != "expired" && w.state(ids[0]) != "delivered" {
+		t.Errorf("a letter that never left is %s", w.state(ids[0]))
+	}
+	w.become(resumption, "delivered", w.write(0, "m3")...)
+}
+
 func TestSlowClocksAllRoundAfterASecondTotalLossMakeNoNewLetterUnknown(t *testing.T) {
 	knownissue.Expect(t, "A slow clock after a second loss of all copies can fail the first new letter")
 	w := twoTowns(t, 1, 1, 10_000)

@@ -36,7 +36,7 @@ func (m *model) mayLeave(s *state, l uint8) bool {
 func (m *model) mayHaveLeft(e *end, b uint8) bool {
 	term := e.batches[b].term
 	if m.asks {
-		return e.rank(term) < e.rank(e.terms[e.term].era) && !e.terms[e.term].regained.has(b) && !m.without(doubtMayHaveLeft)
+		return e.rank(term) < e.rank(e.terms[e.term].era) && !(e.terms[e.term].regained | e.fresh).has(b) && !m.without(doubtMayHaveLeft)
 	}
 	return term != e.term && !m.without(recoveredIsFirstEra)
 }

@@ -171,7 +171,7 @@ func (m *model) faults(i int) {
 	}
 	if e.crashes < limit.crashes {
 		n := &m.begin().ends[i]
-		n.crashes++
+		n.crashes, n.fresh = n.crashes+1, 0
 		m.boot(i, e.phase >= behind)
 		m.finish("crashes and restarts", i, -1, nothing, false)
 
@@ -293,7 +293,7 @@ func (m *model) lose(i int, what string, b uint8, image set, t uint8, noticed, s
 		}
 		alive |= n.friends[f].owed
 	}
-	n.owed, n.witnessed = 0, 0
+	n.owed, n.witnessed, n.fresh = 0, 0, 0
 	if sound {
 		n.owed = image & alive &^ n.replaced(image)
 	}

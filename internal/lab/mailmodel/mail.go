@@ -371,6 +371,9 @@ func (m *model) accept(key, era uint8) {
 	l := n.nLetters
 	n.nLetters++
 	n.letters[l] = letter{key: key, batch: n.ends[src].nBatches}
+	if m.ownBoot {
+		n.ends[src].fresh |= 1 << n.ends[src].nBatches
+	}
 	n.ends[src].write(opAccept, l, era)
 	what := "writes and sends letter"
 	if era == 0 {

@@ -134,6 +134,7 @@ type run struct {
 	termless   bool  // damage may take the record of a term
 	fetches    bool  // a node may catch up once with no sign, to fetch something
 	ownFull    bool  // the destination trims batches that are not safe
+	ownBoot    bool  // the sender knows which letters it has accepted since it last started
 	olderCopy  bool  // the disk that is mounted late may be an older copy
 
 	overdue    bool // a letter whose deadline passed may be out of order or gone after an unnoticed rollback, as in limit/fork-and-*
@@ -194,6 +195,7 @@ func termless(r *run)    { r.amnesia, r.termless = true, true }
 func fetches(r *run)     { r.asks, r.fetches = true, true }
 func ownFull(r *run)     { r.noRoom, r.earlyDeath, r.ownFull = true, true, true }
 func olderCopy(r *run)   { r.late, r.olderCopy = true, true }
+func ownBoot(r *run)     { r.asks, r.ownBoot = true, true }
 func overdue(r *run)     { r.overdue = true }
 func fails(r *run)       { r.fails = true }
 

@@ -55,6 +55,8 @@ var runs = []run{
 	system("ok/ask-twice", sound, side{1, 1, 2, 0}, 2, 1, asks, anyDoubt),
 	system("ok/ask-and-src", side{1, 1, 1, 0}, side{1, 0, 1, 1}, 3, 1, asks),
 	system("ok/ask-and-restarts", side{1, 1, 0, 0}, side{1, 1, 2, 0}, 2, 1, asks, anyDoubt),
+	system("ok/ask-own-boot", side{1, 0, 1, 0}, side{1, 0, 0, 0}, 1, 1, ownBoot, fetches, anyDoubt, patient, only(twice, falseExpired)),
+	system("ok/ask-own-boot-fork", side{1, 0, 1, 0}, sound, 1, 2, ownBoot, unnoticed, anyDoubt, patient),
 	system("ok/ask-lapses", sound, sound, 0, 3, lapses),
 	system("ok/ask-lapses-and-dst", sound, side{1, 0, 1, 1}, 2, 2, lapses),
 	system("ok/forgets", sound, side{2, 0, 1, 1}, 2, 2, forgets, oneCancel),

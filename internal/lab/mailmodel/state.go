@@ -132,6 +132,7 @@ type end struct {
 	found    set
 	claimed  set // friends have said that these counted as safe
 	doubt    bool
+	fresh    set  // the letters that this boot has accepted
 	sound    bool // it has had no sign, and only fetches something
 	refuted  bool // and some friend has shown that its log is old after all
 	unfilled bool // and some friend admits a loss

@@ -10,10 +10,10 @@ import (
 // This file is about records that turned up only after a later term had begun.
 
 // passedUnsent is for a letter that its destination has no verdict on, and will never take. It reports whether that is
-// because later ones went while it was missing.
+// because later ones went while it was missing, or because a lost term had higher numbers than this boot gave it.
 func (o *Outbox) passedUnsent(m *message) bool {
 	keptIn, _ := o.log.Late(m.number)
-	return keptIn != 0 && !m.left
+	return (keptIn != 0 || m.asksFirst && m.refusal.None() && o.log.Fresh(m.number)) && !m.left
 }
 
 // cancelUnplaced keeps the order too. A letter that turned up late may have been offered after one with a higher number.
