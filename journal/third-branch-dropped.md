@@ -9,6 +9,8 @@
 **Fix.** Seven more bits of a key count the term's branches (`maillog/fork.go`). Each further one is a fork, whose lost branch is all that the term had by then. So the rules for two branches apply in turn.
 Keys that earlier versions wrote stay as they are.
 
-**Test.** `TestMailAcceptedEachTimeThatAnImageIsPutBackIsKept` failed before, and the seed passes. The model has only one unnoticed rollback in a run.
+**The same mistake elsewhere.** Three branches can also come to light in one catch-up, if two friends each hold one. Two then shared their keys, and a cursor of either skipped entries of the other. Each is now set apart in turn.
+
+**Tests.** `TestMailAcceptedEachTimeThatAnImageIsPutBackIsKept` and `TestThreeBranchesThatComeToLightAtOnceHideNothingFromACursor` failed before, and the seed passes. The model has only one unnoticed rollback in a run.
 
 **Cost.** A term has 2^40 places, and no longer 2^47. A 129th branch of one term is still dropped, in doubt. A reader that has read on an image of an earlier branch gets that branch's unacknowledged mail again.

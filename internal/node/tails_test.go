@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // These are about the rule that a catch-up rules only on what it saw.
@@ -124,6 +125,40 @@ func TestMailAcceptedEachTimeThatAnImageIsPutBackIsKept(t *testing.T) {
 		t.Errorf("its inbox has %q, %v", page, err)
 	}
 	w.reads(resumption, delivered...)
+}
+
+func TestThreeBranchesThatComeToLightAtOnceHideNothingFromACursor(t *testing.T) {
+	t.Parallel()
+	for longest := range 3 {
+		w := twoTowns(t, 1, 2, 10_000)
+		w.IgnoreOutcomes("home")
+		w.IgnoreInbox("home", true)
+		w.Snapshot("home")
+		var all []string
+		var cursors [3]string
+		for i, friend := range []identity.Name{"h1", "h2", ""} {
+			w.each(w.Kill, "h1", "h2")
+			if friend != "" {
+				w.Start(friend)
+			}
+			w.lose("home", w.RollbackImage)
+			for _, label := range labels(string(rune('a'+i)), 1, 2+3*int(wire.Bit(i == longest, 1))) {
+				all = append(all, label)
+				w.accept(labelled("home", label, 0))
+			}
+			w.pageOf("home", &cursors[i])
+		}
+		w.Kill("home")
+		w.each(w.Start, "h1", "h2")
+		w.lose("home")
+		w.Run(resumption)
+		for i, cursor := range cursors {
+			want := slices.DeleteFunc(slices.Clone(all), func(label string) bool { return label[0] == byte('a'+i) })
+			if read, err := w.pageOf("home", &cursor); !slices.Equal(slices.Sorted(slices.Values(read)), want) {
+				t.Errorf("with branch %d the longest, the reader of branch %d went on with %q, %v", longest, i, read, err)
+			}
+		}
+	}
 }
 
 func TestALetterOfAnOldImageDoesNotOvertakeOneOfALaterTerm(t *testing.T) {
