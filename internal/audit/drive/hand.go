@@ -57,6 +57,14 @@ func ByHand(ctx context.Context, n *record.Network, programs Programs, dir strin
 		return err
 	}
 	h.tryCancel()
+	h.tryPoorLinks()
+	h.tryExec()
+	if err := h.tryConversations(); err != nil {
+		return err
+	}
+	if err := h.tryMistake(); err != nil {
+		return err
+	}
 	h.tryFullInbox()
 	if err := h.tryAlert(); err != nil {
 		return err

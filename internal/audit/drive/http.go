@@ -59,6 +59,7 @@ type answer struct {
 		ID, Error      string
 		RetryAfterS    int `json:"retry_after_s"`
 	}
+	Entries       []struct{ Body []byte }
 	Recipients    []outcome
 	OverloadDrops int `json:"overload_drops"`
 }

@@ -19,6 +19,20 @@ type tap struct {
 	*net.UDPConn
 	packets, secrets atomic.Int64
 	faulty           atomic.Bool // it puts a damaged copy ahead of each packet, and adds an old packet
+	a                netip.AddrPort
+	lossToA, lossToB atomic.Int32 // percent
+}
+
+func (t *tap) lose(toA, toB int32) {
+	t.lossToA.Store(toA)
+	t.lossToB.Store(toB)
+}
+
+func (t *tap) loses(to netip.AddrPort) bool {
+	if to == t.a {
+		return rand.Int32N(100) < t.lossToA.Load()
+	}
+	return rand.Int32N(100) < t.lossToB.Load()
 }
 
 func newTap(a, b netip.AddrPort) (*tap, error) {
@@ -26,7 +40,7 @@ func newTap(a, b netip.AddrPort) (*tap, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &tap{UDPConn: conn}
+	t := &tap{UDPConn: conn, a: a}
 	t.faulty.Store(true)
 	go t.pass(map[netip.AddrPort]netip.AddrPort{a: b, b: a})
 	return t, nil
@@ -41,7 +55,7 @@ func (t *tap) pass(other map[netip.AddrPort]netip.AddrPort) {
 			return
 		}
 		to, known := other[from]
-		if !known || size == 0 {
+		if !known || size == 0 || t.loses(to) {
 			continue
 		}
 		packet := bytes.Clone(buffer[:size])
