@@ -10,4 +10,8 @@ again until the node stops, and once more then.
 **What is left.** If no disk of the node can be written from the notice to the reboot, it starts with the same bytes as a node that never heard it. It then
 learns it again from the first friend that has it.
 
+Asking friends first was looked at. While the disk still takes no writes, the node takes no mail, and sends none until every friend has answered, so it hears the notice first.
+`TestANodeThatStillCannotWriteExchangesNoMailWithAKeyWhoseRevocationItLacks` holds that. If the reboot has mended the disk, nothing tells this start from one after a power cut, with the other friends off.
+Mail must flow then, so it is the case of [a node that never heard the notice](kb30-mail-before-notices.md).
+
 **Test.** `TestANoticeOutlivesEitherDisk`. **Cost.** A second small file.

@@ -342,3 +342,29 @@ func TestANodeThatIsRestoredElsewhereLearnsItsFriendsNewKeys(t *testing.T) {
 		}
 	}
 }
+
+// It has the same bytes as a node that could not save the notice.
+func TestANodeThatStillCannotWriteExchangesNoMailWithAKeyWhoseRevocationItLacks(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		net := settled(t, seed, cable("home", "stolen", ms, 10_000), cable("home", "hub", 50*ms, 128), cable("hub", "stolen", ms, 10_000))
+		deliver(t, net, "home", "stolen", 2*time.Second)
+		net.Kill("stolen")
+		net.Run(30 * time.Second)
+		out := net.Send("home", offer("stolen", 100))
+		net.Run(5 * time.Second)
+		net.Kill("home")
+		net.Start("stolen")
+		net.Run(15 * time.Second)
+		announce(t, net, "hub", net.Revoke("stolen"))
+		in := net.Send("stolen", offer("home", 100))
+		net.SetDiskFailing("home", true)
+		net.Cut("home", "hub")
+		net.Start("home")
+		net.Run(2 * time.Minute)
+		net.Restore("home", "hub")
+		net.Run(30 * time.Second)
+		if read, given := timesRead(net, "stolen", out), timesRead(net, "home", in); out.Err != nil || in.Err != nil || read+given > 0 {
+			t.Errorf("the stolen node read %d letters, and had %d read: %v, %v", read, given, out.Err, in.Err)
+		}
+	})
+}
