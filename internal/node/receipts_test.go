@@ -416,3 +416,24 @@ func TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten(t *testing.T) {
 		})
 	}
 }
+
+func TestLostEntriesAreSentAgainThoughLaterLettersFillTheWindow(t *testing.T) {
+	t.Parallel()
+	for _, count := range []int{600, 630, 720} {
+		w := twoTowns(t, 1, 1, 10_000)
+		w.shrink(1<<20, "c1")
+		ids := w.write(4000, labels("m", 1, count)...) // the last have no receipts, as nobody has needed their marks
+		w.Run(resumption)
+		w.lose("clinic", w.Wipe)
+		w.Run(resumption)
+		unknown := 0
+		for _, id := range ids {
+			if w.state(id) == "unknown" {
+				unknown++
+			}
+		}
+		if w.unread()+unknown < count {
+			t.Errorf("of %d letters, %d have come and %d are unknown", count, w.unread(), unknown)
+		}
+	}
+}

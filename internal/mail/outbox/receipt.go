@@ -87,13 +87,19 @@ func (o *Outbox) reopenUncopied(now time.Duration, q *queue) {
 	if letters == nil {
 		return
 	}
-	for _, m := range letters {
+	startOver := func(m *message) {
 		m.waiting = true
 		q.path.Add(now-(o.log.Clock(now)-m.accepted), m.size)
 		o.ask(now, m)
 	}
+	for _, m := range letters {
+		startOver(m)
+	}
 	for m := q.open.first; m != nil; m = m.after {
-		letters = append(letters, m)
+		if letters = append(letters, m); m.begun { // it must leave the window to those that it now follows
+			q.release(m)
+			startOver(m)
+		}
 	}
 	slices.SortFunc(letters, func(a, b *message) int { return a.number.Compare(b.number) })
 	for _, m := range letters {
