@@ -31,6 +31,7 @@ The model found a fourth: a copy that lay past such a hole became safe with no r
 - An entry that was written before the fault was known waits for its sender's receipt, and later ones wait behind it. Say that later ones pass it, a hung write yet puts it at the friend, and the disk is lost.
   In one history the sender came back just before that, and the entry was shown. In the other it never was. The disks and the cursor are the same, so it is either repeated or `delivered` unseen.
   To show it with no receipt is Y1. It waits, which harms less. Receipts did not cause this: without them all mail waits there.
+  A cursor could tell the two apart if later entries were listed in its second series. They would still get no answer until that entry is safe, so only one window of each sender would pass. That was not built.
 - A letter has a copy, and then leaves while no friend of its sender can store the note of that. The sender loses its disk, and the destination every copy. No disk then differs from a history in which the letter never left,
   so it is sent again and arrives twice. Holding it would stop all mail behind a read-only hub, and `unknown` after each lost disk would fail letters that never left. The same goes for a receipt that is lost with its sender's disk.
   In the model (`limit/late-blank`) it also goes for a copy that left with no receipt, and that a paused relay hands over only after the destination's catch-up.
