@@ -73,7 +73,6 @@ func deliverAsARadioFallsBack(t *testing.T, seed uint64, link sim.Link, kbitPerS
 }
 
 func TestMailFlowsSoonAfterABusyRadioFallsBack(t *testing.T) {
-	deliverAsARadioFallsBack(t, 1, cable("farm", "clinic", 5*ms, 1000), 2.4)
 	for seed := range uint64(8) {
 		link := cable("farm", "clinic", time.Duration(2+3*seed)*ms, 250)
 		link.UnknownRate = seed%2 == 0
@@ -81,10 +80,26 @@ func TestMailFlowsSoonAfterABusyRadioFallsBack(t *testing.T) {
 	}
 }
 
-// The letter and its two copies cross in turn, which alone takes 16 s.
+// The letter and its two copies cross in turn, which alone takes 13 to 16 s.
 func TestMailFlowsSoonAfterABusyRadioFallsBackToTwoKilobits(t *testing.T) {
 	knownissue.Expect(t, "Mail can be late when a radio falls back to about 2 kbit/s")
-	for seed := range uint64(4) {
-		deliverAsARadioFallsBack(t, seed, cable("farm", "clinic", 5*ms, 1000), 2)
+	for _, kbitPerS := range []float64{2.4, 2} {
+		for seed := range uint64(4) {
+			deliverAsARadioFallsBack(t, seed, cable("farm", "clinic", 5*ms, 1000), kbitPerS)
+		}
+	}
+}
+
+// The letter and its two copies need 18 s where the rate is set. Here both ends must first find it.
+func TestALargeLetterIsOnTimeAcrossALongLinkOfUnknownRate(t *testing.T) {
+	for seed := range uint64(8) {
+		link := cable("farm", "clinic", 234*ms, 128)
+		link.UnknownRate = true
+		net := settled(t, seed, link)
+		net.Kill("clinic")
+		net.Send("farm", offer("clinic", 64<<10))
+		net.Run(31 * time.Second)
+		net.Start("clinic")
+		arrive(t, net, 26500*ms, 1, "clinic")
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Other tests play these seeds too, and hold them to everything but `slow copies`.
-var slowNetworkSeeds = []uint64{430, 691, 219896, 227289, 234952, 2037451}
+var slowNetworkSeeds = []uint64{430, 691, 227289, 234952, 2037451}
 
 func fails(r Result) bool { return len(r.Problems) > 0 }
 
