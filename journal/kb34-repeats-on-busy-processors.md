@@ -18,3 +18,18 @@ In the step that failed, two nodes had each lowered their fields by 9 nepers at 
 slow in the last 5 minutes now narrows in steps. On seeds 1 to 15 the load from 95 s on fell on six, by up to 0.11, and rose on none. Its field stays wide for longer.
 
 **Left.** The bug is open. That test looks at one step of 5 s, and even before the storm such steps range from 0.40 to 0.61. So 2 of those 15 seeds are still over its limit, and a change of timing can fail it by chance.
+
+## After the changes of wires-that-change.md
+
+Seeds 1 to 10 of the starved hurricane have no violation. Their p99 is 7.9 to 15.1 s, with a median of 10.9, so nothing was gained there.
+
+The overloaded one has 173 to 301 late letters on seeds 1 to 3, and drains. Its processors are 84 to 91% busy before the storm and full during it.
+Of its packets 28% are upkeep, 27% adverts, 22% copies, 9% receipts and 5% bodies. No one kind of repeat stands out, so the cure would be fewer packets of every kind. That was not tried.
+
+## Two figures of the simulated hurricane of 40,000
+
+That run was not repeated, so both are from reading the code.
+
+- **"Slowest resume never" beside a PASS.** `resume_max_s` counts a letter that expires a moment after its ends are joined, which breaks no promise. `resume_max_timely_s` leaves those out, and is the one to compare with 30 s.
+- **396 KiB of routing state.** That is the room of the table of fields, which reuses its rows and never shrinks. So it shows each node's peak. A field takes 74 bytes at 1,000 nodes, in a calm and in a hurricane alike,
+  which makes it a peak of about 5,500 fields, where the storm has 1,300. Why fields were that wide is not traced. calm-after-a-storm.md has the likely cause.

@@ -22,7 +22,7 @@ load of 0.57, from 0.46 before the storm, and the backlog's near and far senders
 
 ## What is left
 
-Each has a test in internal/node/slow_links_known_test.go that is expected to fail.
+wires-that-change.md has later fixes and figures. What it leaves has tests in internal/node/slow_links_known_test.go that are expected to fail.
 
 - **A round trip of seconds.** A cold link needs 2.5 to 3 round trips to join, and a first letter about 3 more, for the fields, the directory and the letter: 19 s at 3 s, 35 s at 6 s, and 72 s at 12 s.
   A later letter takes 1.5 round trips. At 20 s they took 137 s and 54 s, so there is some waste there that was not traced.

@@ -18,3 +18,5 @@ At 843aa44 they took 12 to 34 s, and 1 of 5 missed it. After a cut of only 3 s, 
 
 **Left.** About one seed in ten is still late, by up to 13 s: the links and fields need 6 to 10 s, and the question and the letter 1.5 round trips of 8 s or more.
 `TestALongLossyWayCarriesMailSoonAfterALongCut` is still expected to fail. It was not run again on real processes.
+
+wires-that-change.md has two more causes. With those fixed, 8 of 360 seeds are late, by up to 5 s.

@@ -15,7 +15,7 @@ Of 1,500 seeds 170 were late. In 91 a link had fallen to 2.4 to 16 kbit/s for go
 | A new piece that followed a timeout was marked as a repeat, and a relay that still held the question dropped it. | It is not marked. | `TestAPieceThatLeavesForTheFirstTimeIsNoRepeat` |
 | After a cut, a question came before the way back, and its answer was dropped. That was so in half of V5's late seeds. | The last short answer waits 10 s for a route. | `TestAnAnswerThatFindsNoRouteLeavesOnceThereIsOne` |
 | A link that loses half was suspected of worse, and then asked too seldom to clear itself. | It pings often, and short gaps add up in its favour. Of 3,000 long links 2 take over 15 s to join, from 13. | `TestALinkThatIsWronglySuspectedSoonClearsItself` |
-| A long link of unknown rate sent its window in bursts, and lost the same parcels at the end of each. It then waited for a clean sample, while every answer rode on an advert (KB40's seed 219896). | It spreads its window over the round trip, and an answer on a tiny parcel will do. 64 KiB over 128 kbit/s took up to 38 s, and now 25. | `TestALargeLetterIsOnTimeAcrossALongLinkOfUnknownRate` |
+| A long link of unknown rate sent its window in bursts, and lost the same parcels at the end of each. It then waited for a clean sample, while every answer rode on an advert (KB40's seed 219896). | It spreads its window over the round trip, and an answer on a tiny parcel will do. 64 KiB over 128 kbit/s took up to 40 s, and now 27. | `TestALargeLetterIsOnTimeAcrossALongLinkOfUnknownRate` |
 
 One more came to light: a session ended when its wire mended, since its patience shrank and its next ping stayed where it was. `TestANominalRateIsSetAsideWhileTheWireIsFarSlower` showed it.
 

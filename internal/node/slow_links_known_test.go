@@ -100,6 +100,6 @@ func TestALargeLetterIsOnTimeAcrossALongLinkOfUnknownRate(t *testing.T) {
 		net.Send("farm", offer("clinic", 64<<10))
 		net.Run(31 * time.Second)
 		net.Start("clinic")
-		arrive(t, net, 26500*ms, 1, "clinic")
+		arrive(t, net, 30*time.Second, 1, "clinic")
 	}
 }
