@@ -2,7 +2,8 @@
 
 **Found** by the search's aim `links`, which was late in 71 of its first 480 seeds, and by the tests of KB42 and V5. All figures are from the simulator.
 
-Of 1,500 seeds 170 were late. In 91 a link had fallen to 2.4 to 16 kbit/s for good, and in 42 its round trip had risen above 3 s.
+It is now late in 33 of those, and in 84 of 1,000 new seeds, where it was in 130.
+Before, 170 of 1,500 seeds were late. In 91 a link had fallen to 2.4 to 16 kbit/s for good, and in 42 its round trip had risen above 3 s.
 
 | Cause | Fix | Test, which failed before |
 |---|---|---|
@@ -39,6 +40,8 @@ Waiting for proof of each lost answer on a slow wire made 21 of 600 seeds late o
 - **Round trips.** After a cold start a first letter needs 5.5: 2.5 for the link, a half for the fields, one for the look-up, one for the question and a half for itself. It took 17, 34, 45 and 70 s at 3, 6, 8 and 12 s.
   Between two friends a later one needs 3.5, since its era and its entry are each copied across the link.
 - **A wire of 2 to 4 kbit/s** carries each letter three times if its ends are each other's keepers. While a deadline is under a minute away, the log's clock is copied too, every few seconds. That took a quarter of 2.4 kbit/s, and was not changed.
+- **Links seed 91000922** is over 10 minutes late, as it was before, so some of its letters expire. It has 40 kB waiting for 2.4 kbit/s, whose copies and cancels need several minutes. But one end also sent 191 kB in resends and parts.
+  Its timeout had grown in an earlier spell, so no answer surprised it, and its old base kept it from believing the byte's time that it measured. Measuring anew in each new session did not help the seed, and was undone.
 - **Five nodes on 4 kbit/s** are late on all of 60 seeds, with a median of a minute. Their landmarks are still copying pages, and the channel's buffer of four packets overflows. Nothing helped.
 - **V5.** In the late seeds that were traced, a question is given up near its destination, whose field has not yet reached its old anchor.
 - **Network seed 691** is late with 32 of 40 dice before these changes, and 27 after. Its link of 64 kbit/s must carry 233 kB one way, and a letter of 63 kB the other in between. It had passed by luck, and is now an expected failure.

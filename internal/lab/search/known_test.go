@@ -50,6 +50,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"A node on an old image answers from it until a friend is heard", 81000016, AtHistory},
 		{"A lost disk can make mail unknown if no friend had room", 83000076, AtDisks},
 		{"Mail across a slow or flooded link can be over 30 s late", 177, AtLinks},
+		{"Mail across a slow or flooded link can be over 30 s late", 91000922, AtLinks},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			knownissue.Expect(t, c.issue)
