@@ -17,3 +17,10 @@
 
 **Tried.** Keeping a stock alone, or the falling price alone, gave a quarter to a half of the gain. A stock of 20 s was worse than 8. Shedding all of the rest at once
 sent 3 packets of seed 43071 to and fro until the hop limit, so a body that has used half of its hops now stays.
+
+## What the fix broke
+
+| Cause | Fix | Test, which failed before |
+|---|---|---|
+| A few senders keep only a short queue. The price of their full bridge then fell to nothing, and its twin stayed idle (88104). | It falls only while no more bodies come. | `TestABacklogKeepsTwinBridgesBusy` with 5 senders |
+| With other changes of timing, search seed 56 had 980 bytes refused. Nine short letters waited behind one of 48 KB, and were no longer light. | Short letters may add an eighth to the first 64 KiB of long ones, which they wait for anyway. | `TestSmallLettersMayAddALittleToALargeOneOnALoadedWay`, and that seed |

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -55,14 +56,19 @@ func expectInbox(t *testing.T, net *sim.Network, letters int, within time.Durati
 	t.Logf("they took %s of %s", net.Now()-began, within)
 }
 
+// Many senders make a long queue, which prices move to and fro. A few keep a short one.
 func TestABacklogKeepsTwinBridgesBusy(t *testing.T) {
-	const senders, each, size = 40, 40, 700
-	const crossing = senders * each * (size + 200) * 8 * time.Second / 30_000
-	threeSeeds(t, func(t *testing.T, seed uint64) {
-		net := strandedTown(t, seed, senders, repeated(lasting(size), each),
-			cable(nth(100), "east", 10*ms, 10), cable(nth(102), eastern(nth(0)), 120*ms, 20))
-		expectInbox(t, net, senders*each, resumption+crossing*11/10)
-	})
+	const letters, size = 1600, 700
+	const crossing = letters * (size + 200) * 8 * time.Second / 30_000
+	for _, senders := range []int{40, 5} {
+		t.Run(fmt.Sprint(senders, " senders"), func(t *testing.T) {
+			threeSeeds(t, func(t *testing.T, seed uint64) {
+				net := strandedTown(t, seed, senders, repeated(lasting(size), letters/senders),
+					cable(nth(100), "east", 10*ms, 10), cable(nth(102), eastern(nth(0)), 120*ms, 20))
+				expectInbox(t, net, letters, resumption+crossing*11/10)
+			})
+		})
+	}
 }
 
 // Letters cross one after another, so the first piece of each waits a quarter of an hour at the bridge.

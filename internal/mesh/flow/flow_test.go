@@ -322,3 +322,16 @@ func TestALineDoesNotPassAtOnceWhenItsLoadEnds(t *testing.T) {
 		t.Errorf("%d names passed", passed)
 	}
 }
+
+func TestSmallLettersMayAddALittleToALargeOneOnALoadedWay(t *testing.T) {
+	var loaded Loaded
+	const load, large, small = 9, 48_000, 900
+	r, letters := waitingFor(&loaded, load, large), 0
+	for ; Fits(&loaded, r.now, &r.Path, field.Limit{Load: load}, small); letters++ {
+		r.Add(r.now, small)
+		Weigh(&loaded, r.now, &r.Path)
+	}
+	if letters*small < large/10 || letters*small > large/8 {
+		t.Errorf("%d letters were accepted", letters)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/field"
 	"harborline.example/voltmesh/internal/mesh/relay"
 )
@@ -102,12 +103,16 @@ func Fits[T any](l *Loaded, now time.Duration, p *Path[T], limit field.Limit, si
 	if p != nil && p.Idle() && p.waiting == p.begun && l.paths == p.counted.paths && recent(now, p.ackedAt) && !recent(now, p.refusedAt) && !flooded {
 		return true // it waits for each letter to arrive, so the load may be no more than its own last one
 	}
+	mostLight := relay.Light
 	if p != nil {
-		// Small letters behind a large one are light too. They wait for that whatever is refused.
+		// Small letters behind a large one are light too. They wait for that whatever is refused, and may add an eighth to it.
+		if size <= 2*datagram {
+			mostLight = max(mostLight, min(int(p.waiting.cost()-p.small.cost()), Cost(mail.MaxBody))/8)
+		}
 		all, light = all+p.owing(now)-p.counted.bytes, light+min(p.owing(now), int(p.small.cost()))-p.counted.light
 		flooded = flooded || recent(now, p.refusedAt) && p.waiting.letters > 0
 	}
-	return all <= relay.Allowance(limit) || light <= relay.Light && limit.Load < field.MostLimit && !flooded
+	return all <= relay.Allowance(limit) || light <= mostLight && limit.Load < field.MostLimit && !flooded
 }
 
 // Refused notes that a body did not fit. A path that is flooded gets no new lead if it is then cut.
