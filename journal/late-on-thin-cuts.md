@@ -65,3 +65,28 @@ A question and its answer still cost a thin bridge about 100 bytes a letter, and
 | 43032 | Senders go by the load of their strongest way alone. |
 | 121 with no weather, 77006 | These refusals are not by a link's load, as was thought. In 121 they are by the destination's share, and in 77006 by the one path's measured rate of 55 kB/s. |
 | The search's `fitful link`, such as 47100195 | A longest letter needs 52 s of a link of 12 kbit/s, which is never up for 38. Nine such seeds were late at 843aa44 too. |
+
+## After keeping twin bridges busy
+
+[That fix](kb35-twin-bridges-idle-by-turns.md) and [the one for seed 62](kb36-pieces-that-wait-ten-minutes.md) were then tried on new seeds: the 44 floods among 120 seeds from 97000, at 60 nodes.
+Before, 13 failed with 5,000 violations. Now 8 fail with 981, and control traffic is 8% higher. The later build has other changes too. Those eight were not traced.
+
+| Still failing | Violations before, and now | What was seen |
+|---|---|---|
+| 43000 | 5, 20 | Both bridges into the flooded town are 97 to 100% full, and adverts take up to a tenth. Stranded mail that passes through it is late. It drains in 70 s, and not 139. |
+| 43007 | 120, 24 | The late letters that were looked at are all of the furthest town, and come last. The whole drains in 1,329 s, and not 2,613. |
+| 88013 | 539, 62 | The twins are 90% and 100% full, where the checker's queue has all of both. |
+| 43039 | 1,079, 667 | The bridge of 10 kbit/s is full throughout. A thin cable makes up 20 nepers of sag, so towns further round the ring feel no price. |
+| 43037 | 154, 129 | Two leaves' links of 11 and 13 kbit/s are 100% full, and copies take 49 to 63%. The bytes need that time, and the checker counts no copies. |
+| 43071 | 410, 0 | It is only loud, probably from the pieces of failed letters, as in seed 62. |
+| 43032 | 1,149, 1,418 | Many of the senders' links are full, with copies as about half or more. Others have room, and a sender's allowance is for all of its loaded ways together. |
+| 121, 88027 | 378 and about 3,700, as before | In 121, 1,290 letters of 200 bytes come each second, which is 2,060 kbit/s. The name's copies fill two links of 250 to 96%. |
+| 77002 | 10, 8 | The refusals are at bridges of 81 kbit/s that are offered about 110. The checker does not try that cut. |
+| 77006 | 2,824 refusals | One stream gets about 430 letters a second, of 1,180 offered. The rest would have waited about 30 s. |
+| 61002 at 300 | 46 | Answers wait up to 30 s on the way into the town, with about a quarter of its bridge. The way out idles for them. |
+
+**Tried, and not kept.**
+
+- An allowance that counts only ways with at least that load took 43032 from 1,278 to 850, but of 59 floods 16 failed and not 15.
+- Signals with twice their weight at a link, and upkeep with half, took 61002 from 46 to 1, 61019 from 1 to none and 9027 from 78 to 33. But 15 of 59 floods failed either way,
+  and search seed 2032597 became 0.4 s late. It passes with the signals' weight alone, which is where to begin.
