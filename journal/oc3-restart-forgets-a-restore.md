@@ -10,3 +10,5 @@ and a waiting letter ended `unknown`, though the friend that had both was callin
 **Test.** `TestARestoredNodeThatRestartsStillListensForANewerFriend` and `TestARestoreWithNoDataIsRememberedUntilTheLogIsWritten` failed before, and the script holds.
 
 **Cost.** Two bytes in the state of a node that is behind. Each start in that catch-up listens for 12 s.
+
+**A new bug of this fix.** A restored node with no store logged that it was damaged. `TestARestoredNodeWithNoStoreIsNotCalledDamaged` shows that.

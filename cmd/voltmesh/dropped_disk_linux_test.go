@@ -41,7 +41,7 @@ func TestARepeatIsNotAcceptedOnARecordThatWasNeverSynced(t *testing.T) {
 	node := line(t, 1)[0]
 	node.do("send", node.name, "before", "--wait")
 	tracer := exec.CommandContext(t.Context(), "strace", "-f", "-o", os.DevNull, "-p", fmt.Sprint(node.process.Process.Pid),
-		"-e", "trace=fsync,fdatasync,ftruncate", "-e", "inject=fsync,fdatasync:error=EIO", "-e", "inject=ftruncate:error=EROFS")
+		"-e", "trace=fsync,fdatasync,/^ftruncate", "-e", "inject=fsync,fdatasync:error=EIO", "-e", "inject=/^ftruncate:error=EROFS")
 	var said lockedBuffer
 	tracer.Stderr = &said
 	check(t, tracer.Start())

@@ -420,3 +420,12 @@ func TestAStoreThatWasOutOfSightIsOldOnlyOnceTheNodeHasDoneWithoutIt(t *testing.
 		r.reopen().expect(want)
 	}
 }
+
+func TestARestoredNodeWithNoStoreIsNotCalledDamaged(t *testing.T) {
+	t.Parallel()
+	node := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(node, folder.RestoredFile), nil, 0o600))
+	if damage := start(t, node).Damage(); damage != "" {
+		t.Error(damage)
+	}
+}
