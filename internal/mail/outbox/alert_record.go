@@ -23,6 +23,7 @@ const (
 	kindAlertCancelled                              // likewise
 	kindAlertClosed                                 // and a bit for each name that has expired with no letter
 	kindAlertForgotten
+	kindAlertProlonged // and a later deadline, which a trim folds into its terms
 )
 
 const (
@@ -158,7 +159,7 @@ func (s *alerts) Carry(record maillog.Record) []byte {
 func (s *alerts) replay(record maillog.Record) {
 	kind, r, number := record.Data[0], wire.NewReader(record.Data[1:]), record.Mark
 	switch {
-	case kind < kindAlertNames || kind > kindAlertForgotten:
+	case kind < kindAlertNames || kind > kindAlertProlonged:
 		return
 	case kind == kindAlertNames:
 		if s.parts[number] == nil {
@@ -188,6 +189,8 @@ func (s *alerts) replay(record maillog.Record) {
 		a.closed, a.expired = record.Mark, slices.Clone(r.Rest())
 	case kindAlertForgotten:
 		a.forgotten = true
+	case kindAlertProlonged:
+		a.prolonged = max(a.prolonged, wire.Millis(r)-record.Home.Skew())
 	}
 }
 
@@ -222,15 +225,11 @@ func (o *Outbox) openAlerts(now time.Duration) {
 		}
 		first := s.find(a.ID)
 		a.expired = nil
+		a.lastUntil(a.prolonged)
 		a.weigh()
-		if s.add(a); first == nil {
-			continue
+		if s.add(a); first != nil {
+			o.dropAlertTwin(now, first, a)
 		}
-		// Both branches of a fork have accepted it.
-		if !a.cancelled.None() && first.cancelled.None() || o.cancelledWhileLost(first) {
-			a = first
-		}
-		o.forgetAlert(now, a)
 	}
 	for _, a := range s.list {
 		a.followedUntil, a.wasRead = now+followedFor, true // whoever followed it is about to ask again
@@ -244,6 +243,27 @@ func (o *Outbox) openAlerts(now time.Duration) {
 		}
 	}
 	o.findOvertaken()
+}
+
+// dropAlertTwin is for an alert that was accepted again while a fork or a lost tail hid it. The earlier has its place in the
+// order. It stays and gets the later deadline, unless it has ended too soon for that, or only the later is cancelled.
+func (o *Outbox) dropAlertTwin(now time.Duration, first, later *alert) {
+	outlasted := first.due < later.due
+	switch {
+	case o.cancelledWhileLost(first), first.cancelled.None() && (!later.cancelled.None() || outlasted && !first.ended.None()):
+		o.forgetAlert(now, first)
+		return
+	case outlasted && first.ended.None():
+		first.lastUntil(later.due)
+		o.noteAlert(now, first, kindAlertProlonged, wire.AppendMillis(nil, first.due+1e6-1))
+	}
+	o.forgetAlert(now, later)
+}
+
+func (a *alert) lastUntil(due time.Duration) {
+	if a.due < due {
+		a.Deadline, a.due = a.Deadline+due-a.due, due
+	}
 }
 
 func (o *Outbox) restorePart(a *alert, first int, part *namePart) {

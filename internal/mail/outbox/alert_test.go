@@ -226,7 +226,7 @@ func FuzzAlertRecords(f *testing.F) {
 	names, number := mark.Mark{Place: 1, Boot: 3}, mark.Mark{Place: 2, Boot: 3}
 	a := &alert{Alert: *alertTo("a", 1), size: 2, parts: []mark.Mark{names}, due: time.Hour}
 	part := &namePart{[]*recipient{{name: "far"}, {name: "near", verdict: letter.Taken, tag: letter.Tag{1}}}}
-	for kind := byte(kindAlertEnded); kind <= kindAlertForgotten; kind++ {
+	for kind := byte(kindAlertEnded); kind <= kindAlertProlonged; kind++ {
 		f.Add(part.encode()[1:], a.encode()[1:], kind, append(number.Append(nil, none), 1))
 	}
 	f.Fuzz(func(t *testing.T, part, terms []byte, kind byte, note []byte) {

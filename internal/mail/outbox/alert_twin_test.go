@@ -1,0 +1,43 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALostFirstTryDoesNotEndAnAlertThatWasStartedAgain(t *testing.T) {
+	for _, ranOut := range []bool{false, true} {
+		s := newScript(t)
+		s.absent, s.Own.Size = true, 1<<19
+		first := alertTo("water", 0)
+		first.Names[0], first.Deadline = "home", 30*time.Second
+		if ranOut { // with no letter
+			s.o.pending += maxLetters
+		}
+		if err := s.startAlert(first); err != nil {
+			t.Fatal(err)
+		}
+		if ranOut {
+			s.Wait(time.Minute)
+		}
+		s.o.alerts = newAlerts() // as if its records were on a disk that is not mounted
+		again := *first
+		again.Deadline = time.Hour
+		if err := s.startAlert(&again); err != nil {
+			t.Fatal(err)
+		}
+		began := s.Now
+		for range 2 {
+			s.restart()
+			s.Wait(time.Minute)
+			s.alertIs("water", "0 unsent, 1 pending, 0 delivered, 0 failed")
+		}
+		s.absent, s.present = true, "far"
+		s.churn()
+		s.restart()
+		s.Wait(began + 59*time.Minute - s.Now)
+		s.alertIs("water", "0 unsent, 1 pending, 0 delivered, 0 failed")
+		s.Wait(2 * time.Minute)
+		s.alertIs("water", "0 unsent, 0 pending, 0 delivered, 1 failed")
+	}
+}
