@@ -34,6 +34,7 @@ const (
 	// Limits on all that are remembered.
 	maxAlerts     = 256
 	maxAlertNames = 20 * mail.MaxAlertNames
+	maxDrafts     = 20
 )
 
 // alerts is the index of the alerts in the log.
@@ -42,6 +43,8 @@ type alerts struct {
 	byMark map[mark.Mark]*alert
 	parts  map[mark.Mark]*namePart
 	owed   map[identity.Name][]*recipient // the unsent, oldest alert first
+	drafts []*draft                       // oldest first
+	halts  halts
 	live   int
 
 	maybeSent map[letter.Key]*recipient // those that seemed unsent, though they may have had a letter
@@ -137,16 +140,44 @@ func (s *alerts) findSame(request *mail.Alert) *alert {
 
 // StartAlert accepts an alert, unless it has one with that key and those names. It calls done once, perhaps at once.
 func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(mail.AlertState, error)) {
+	s := &o.alerts
+	if i := s.draftOf(request.ID); i >= 0 {
+		s.drafts[i].done = append(s.drafts[i].done, done)
+		return
+	}
+	d := &draft{request: request, calledAt: o.log.Clock(now), done: []func(mail.AlertState, error){done}}
+	switch a := s.findSame(request); {
+	case a.needsNoNames():
+		o.acceptAlert(now, d)
+	case a != nil || len(request.Names) <= fewNames || len(s.drafts) >= maxDrafts:
+		o.finishDraftsTo(now, request.Names...)
+		o.acceptAlert(now, d)
+	default:
+		if err := o.admitAlert(now, request, 0); err != nil {
+			done(mail.AlertState{}, err)
+		} else {
+			o.draftAlert(d)
+		}
+	}
+}
+
+// needsNoNames reports whether there is an alert, and a repeat has nothing to add to it.
+func (a *alert) needsNoNames() bool {
+	return a != nil && (len(a.recipients) == a.size || !a.ended.None())
+}
+
+func (o *Outbox) acceptAlert(now time.Duration, d *draft) {
+	request, done := d.request, d.answer
 	a := o.alerts.findSame(request)
-	repeat := a != nil && (len(a.recipients) == a.size || !a.ended.None())
+	repeat := a.needsNoNames()
 	if !repeat {
-		accepted := o.log.Clock(now)
+		accepted := d.calledAt
 		if a != nil { // it has lost names with a disk, and is written anew on its own terms
 			terms := a.Alert
 			terms.Names = request.Names
 			accepted, request = a.accepted, &terms
 		}
-		if err := o.admitAlert(now, request); err != nil {
+		if err := o.admitAlert(now, request, d.cost); err != nil {
 			done(mail.AlertState{}, err)
 			return
 		}
@@ -160,7 +191,7 @@ func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(ma
 		if old := o.alerts.find(request.ID); old != nil {
 			o.forgetAlert(now, old)
 		}
-		o.writeAlert(now, a)
+		o.writeAlert(now, a, d)
 		o.prolong(a)
 		if slices.Contains(request.Names, o.name) { // or one could be lost without the other
 			o.log.Join()
@@ -181,8 +212,9 @@ func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(ma
 	})
 }
 
-func (o *Outbox) admitAlert(now time.Duration, request *mail.Alert) error {
-	if backlog, _ := o.log.Backlog(now); backlog >= maxBacklog {
+// admitAlert takes the bytes of its names that are in the log already.
+func (o *Outbox) admitAlert(now time.Duration, request *mail.Alert, written int) error {
+	if backlog, _ := o.log.Backlog(now); backlog-written >= maxBacklog {
 		return errBacklog
 	}
 	if request.Urgent && o.sharesOrdinary(request) {
@@ -195,7 +227,7 @@ func (o *Outbox) admitAlert(now time.Duration, request *mail.Alert) error {
 	for _, a := range spare { // also if there is no room yet, since that makes some
 		o.forgetAlert(now, a)
 	}
-	if !o.log.Room(needOf(request.Urgent), alertCost(request)) {
+	if !o.log.Room(needOf(request.Urgent), max(0, alertCost(request)-written)) {
 		return mail.ErrDiskFull
 	}
 	return nil
@@ -280,6 +312,7 @@ func (s *alerts) paid(r *recipient) {
 
 func (o *Outbox) forgetAlert(now time.Duration, a *alert) {
 	s := &o.alerts
+	o.lapseHaltedOf(now, a)
 	o.noteAlert(now, a, kindAlertForgotten, nil)
 	for _, r := range a.recipients {
 		if r.unsent() {
@@ -297,6 +330,8 @@ func (o *Outbox) forgetAlert(now time.Duration, a *alert) {
 // CancelAlert ends an alert for all its names, and answers with the counts that it had. It calls done once, perhaps at once.
 func (o *Outbox) CancelAlert(now time.Duration, id string, done func(mail.AlertState, error)) {
 	a := o.alerts.find(id)
+	o.finishDraftsWhere(now, func(d *draft) bool { return d.request.ID == id || a != nil && d.request.Key == a.Key })
+	a = o.alerts.find(id)
 	switch {
 	case a == nil && o.missingAlert() == mail.ErrAlertMayBeLost:
 		o.cancelLost(now, o.lostAlertID(id), mail.ErrAlertMayBeLost, func(err error) { done(mail.AlertState{}, err) })
@@ -338,10 +373,15 @@ func (o *Outbox) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
 			wanted[r.letter] = wanted[r.letter] || other.ended.None()
 		}
 	}
+	lapses := 0
 	stop := func(m *message) {
-		if m != nil && m.pending() && !wanted[m] {
+		switch {
+		case m == nil || !m.pending() || wanted[m]:
+		case lapses >= fewNames && !m.bound:
+			o.halt(m, a.ended)
+		default:
 			o.lapse(now, m)
-			last = m.lapse.Key
+			m.haltedBy, last, lapses = a.ended, m.lapse.Key, lapses+1 // an earlier boot may have halted it
 		}
 	}
 	for _, r := range a.recipients {
@@ -365,6 +405,7 @@ func (o *Outbox) knowsUnsent(a *alert) bool {
 
 // advanceAlerts returns when it must next be called.
 func (o *Outbox) advanceAlerts(now time.Duration) (next time.Duration) {
+	o.advanceDrafts(now)
 	next = wire.Never
 	clock := o.log.Clock(now)
 	for _, a := range o.alerts.list {
@@ -390,6 +431,7 @@ func (o *Outbox) advanceAlerts(now time.Duration) (next time.Duration) {
 			next = min(next, now+spreadAgain)
 		}
 	}
+	o.advanceHalts(now)
 	return min(next, o.paceAlerts(now))
 }
 

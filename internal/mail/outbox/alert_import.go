@@ -26,7 +26,7 @@ func (o *Outbox) ImportAlert(now, readAt time.Duration, old *mail.OldAlert, done
 			return
 		}
 		a.imported = true
-		o.writeAlert(now, a)
+		o.writeAlert(now, a, &draft{})
 		o.findOvertaken()
 	}
 	last := a.number

@@ -12,6 +12,9 @@ import (
 // Alert returns an alert with its recipients.
 func (o *Outbox) Alert(now time.Duration, id string) (mail.AlertState, error) {
 	a := o.alerts.find(id)
+	if a == nil && o.alerts.draftOf(id) >= 0 {
+		return mail.AlertState{}, errDrafting
+	}
 	if a == nil {
 		return mail.AlertState{}, o.missingAlert()
 	}
@@ -81,8 +84,8 @@ func (o *Outbox) recipientState(now time.Duration, r *recipient) (outcome mail.O
 	case m == nil && r.verdict != 0 && !o.log.Fresh(a.closed):
 		return outcome, maillog.ErrUnsure
 	case m != nil && o.log.Reached(maillog.Durable, m.number):
-		// The alert's end has not touched a letter that had its outcome by then.
-		untouched := m.final != nil && (a.ended.None() || m.final.Key.Less(o.log.Key(a.ended)))
+		// The alert's end has not touched a letter that had its outcome by then. But none is pending past the deadline.
+		untouched := m.final != nil && o.log.Clock(now) < a.due && (a.ended.None() || m.final.Key.Less(o.log.Key(a.ended)))
 		if outcome, err = o.state(now, m); err != nil || outcome.State != mail.Pending || untouched {
 			return outcome, err
 		}

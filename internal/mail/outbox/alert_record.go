@@ -115,10 +115,16 @@ func (a *alert) read(r *wire.Reader) {
 	a.Body = slices.Clone(r.Take(min(r.Len(), mail.MaxBody)))
 }
 
-func (o *Outbox) writeAlert(now time.Duration, a *alert) {
+func (o *Outbox) writeAlert(now time.Duration, a *alert, d *draft) {
+	o.lapseHaltedOf(now, a)
 	for recipients := range slices.Chunk(a.recipients, namesInPart) {
 		part := &namePart{recipients}
-		number := o.log.Append(now, part.encode()).Mark
+		var number mark.Mark
+		if i, data := len(a.parts), part.encode(); d.has(i, data) {
+			number = d.written[i]
+		} else {
+			number = o.log.Append(now, data).Mark
+		}
 		a.parts, o.alerts.parts[number] = append(a.parts, number), part
 	}
 	record := o.log.Append(now, a.encode())
@@ -140,6 +146,9 @@ func (s *alerts) Carry(record maillog.Record) []byte {
 	case kindAlertNames:
 		if part := s.parts[record.Mark]; part != nil {
 			return part.encode()
+		}
+		if s.drafted(record.Mark) {
+			return record.Data
 		}
 	case kindAlert:
 		if a := s.byMark[record.Mark]; a != nil {

@@ -60,8 +60,10 @@ func withoutItsFirstNames(t *testing.T) (*script, *mail.Alert, mail.AlertState) 
 	_, first := s.Own.Span(disk.Own)
 	a := alertTo("evacuate", 20_000)
 	a.Urgent = true
-	s.o.StartAlert(s.Now, a, func(mail.AlertState, error) {})
-	s.Wait(time.Second)
+	answered := false
+	for s.o.StartAlert(s.Now, a, func(mail.AlertState, error) { answered = true }); !answered; {
+		s.Wait(time.Second)
+	}
 	s.Own.Damage(func(_ string, i uint64) bool { return i == first })
 	s.restart()
 	dark(false)

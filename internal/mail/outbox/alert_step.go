@@ -1,0 +1,34 @@
+package outbox
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// A step is doubled while its copy takes less than this, and otherwise halved.
+const stepPatience = 2 * time.Second
+
+// A stepper paces a long run of records. The log is copied in order, so on a thin link all other mail would wait for them.
+type stepper struct {
+	last mark.Mark // record
+	size int
+	slow bool
+}
+
+// nextStep returns how many bytes may be written now. That is none until the last step has a copy.
+func (o *Outbox) nextStep(now time.Duration, s *stepper) int {
+	if !o.lasts(s.last, maillog.Safe) {
+		_, wait := o.log.Backlog(now)
+		s.slow = s.slow || wait >= stepPatience
+		return 0
+	}
+	if s.slow {
+		s.size /= 2
+	} else {
+		s.size *= 2
+	}
+	s.size, s.slow = min(max(s.size, alertStep), maxBacklog/2), false
+	return s.size
+}

@@ -1,0 +1,196 @@
+package outbox
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/logtest"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// stallFriends lets no further copy be made, like a link that is very thin.
+func (s *script) stallFriends() {
+	for _, friend := range s.Friends {
+		friend.Stalled = true
+	}
+}
+
+func (s *script) backlogIsShort() {
+	s.Helper()
+	if bytes, _ := s.Log.Backlog(s.Now); bytes > 3*alertStep {
+		s.Errorf("other mail waits behind %d bytes", bytes)
+	}
+}
+
+// drafting begins to start a long alert whose last name is far. The error is its answer.
+func drafting(t *testing.T) (*script, *mail.Alert, *error) {
+	s, a, answer := newScript(t), alertTo("long", 10_000), errors.New("no answer")
+	s.absent, s.present = true, "far"
+	slices.Reverse(a.Names)
+	s.o.StartAlert(s.Now, a, func(_ mail.AlertState, err error) { answer = err })
+	s.Step()
+	return s, a, &answer
+}
+
+func TestALongListIsWrittenAStepAtATime(t *testing.T) {
+	s, a, answer := drafting(t)
+	s.backlogIsShort()
+	if _, err := s.o.Alert(s.Now, a.ID); err != errDrafting {
+		t.Errorf("asking for it gives %v", err)
+	}
+	if err := errors.Join(s.startAlert(a), *answer); err != nil || len(s.o.alerts.list) != 1 {
+		t.Fatal(len(s.o.alerts.list), err)
+	}
+	s.restart()
+	s.Wait(time.Minute)
+	s.alertIs("long", "0 unsent, 10001 pending, 0 delivered, 0 failed")
+}
+
+func TestLaterMailComesAfterAListThatIsBeingWritten(t *testing.T) {
+	for name, later := range map[string]func(*script){
+		"letter": func(s *script) { s.offer(1, 1, time.Hour) },
+		"alert":  func(s *script) { _ = s.startAlert(alertTo("short", 0)) },
+	} {
+		s, a, answer := drafting(t)
+		later(s)
+		if s.Wait(time.Second); *answer != nil {
+			t.Fatal(*answer)
+		}
+		if items := s.items(); len(items) < 2 || items[0].Size != len(a.Body) {
+			t.Errorf("with a later %s, far is sent %+v", name, items)
+		}
+	}
+}
+
+func TestAListThatIsBeingWrittenCanBeCancelled(t *testing.T) {
+	s, _, _ := drafting(t)
+	s.cancelAlert("long")
+	s.restart()
+	s.alertIs("long", "0 unsent, 0 pending, 0 delivered, 10001 failed")
+}
+
+func TestACorrectedListThatIsBeingWrittenKeepsTheSharedLetters(t *testing.T) {
+	for _, cancel := range []bool{false, true} {
+		s, _ := corrected(t)
+		right := alertTo("wrong", 5000)
+		right.ID = "right"
+		s.o.StartAlert(s.Now, right, func(mail.AlertState, error) {})
+		if cancel {
+			s.cancelAlert("wrong")
+		} else {
+			s.Now += time.Minute
+		}
+		s.Wait(time.Minute)
+		s.alertIs("right", "0 unsent, 5001 pending, 0 delivered, 0 failed")
+	}
+}
+
+// halted ends a long alert whose last name is far. Few of its lapses are written.
+func halted(t *testing.T, cancel bool) (*script, *mail.Alert) {
+	s, a := newScript(t), alertTo("long", 10_000)
+	s.absent, a.Deadline = true, time.Minute
+	slices.Reverse(a.Names)
+	if err := s.startAlert(a); err != nil {
+		t.Fatal(err)
+	}
+	s.Wait(59 * time.Second)
+	if s.stallFriends(); cancel {
+		s.o.CancelAlert(s.Now, a.ID, func(mail.AlertState, error) {})
+		s.Wait(time.Millisecond)
+	} else {
+		s.Wait(time.Second)
+	}
+	return s, a
+}
+
+func (s *script) farIsUnconfirmed(a *mail.Alert) {
+	s.Helper()
+	if far, err := s.o.Sent(s.Now, s.o.IDOf((&alert{Alert: *a}).offer("far"))); err != nil || far.Reason != mail.Unconfirmed {
+		s.Errorf("the last letter is %+v, %v", far, err)
+	}
+}
+
+func TestTheEndOfALongAlertHoldsForAllAndIsWrittenInSteps(t *testing.T) {
+	for _, cancel := range []bool{false, true} {
+		s, a := halted(t, cancel)
+		s.backlogIsShort()
+		s.alertIs("long", "0 unsent, 0 pending, 0 delivered, 10001 failed")
+		s.farIsUnconfirmed(a)
+		var status mail.Status
+		if s.o.Describe(s.Now, &status); status.Pending != 0 || status.Unconfirmed != len(a.Names) {
+			t.Errorf("%d are pending, and %d unconfirmed", status.Pending, status.Unconfirmed)
+		}
+		s.present = "far"
+		s.o.Reachable(s.Now, "far", true)
+		s.Wait(time.Second)
+		if items := s.items(); len(items) == 0 || slices.ContainsFunc(items, func(item letter.Item) bool { return item.Ask != letter.Cancel }) {
+			t.Errorf("far is sent %+v", items)
+		}
+		s.restart()
+		s.Wait(10 * time.Minute)
+		if list, err := s.o.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != len(a.Names) {
+			t.Errorf("%d outcomes, %v", len(list), err)
+		}
+	}
+}
+
+func TestNoLaterRecordRevivesAHaltedLetter(t *testing.T) {
+	for _, forget := range []bool{false, true} {
+		s, a := halted(t, true)
+		if again := alertTo("long", 0); forget {
+			s.o.forgetAlert(s.Now, s.o.alerts.list[0])
+		} else {
+			again.ID = "again"
+			s.o.StartAlert(s.Now, again, func(mail.AlertState, error) {})
+		}
+		s.Wait(time.Millisecond)
+		s.restart()
+		s.farIsUnconfirmed(a)
+	}
+}
+
+func TestAnAlertToTheNodeItselfIsNotPendingPastItsDeadline(t *testing.T) {
+	s, a := newScript(t), alertTo("own", 0)
+	s.o.Inbox, a.Names, a.Deadline = anyInbox{}, []identity.Name{logtest.Owner}, time.Second
+	s.stallFriends()
+	s.o.StartAlert(s.Now, a, func(mail.AlertState, error) {})
+	s.Wait(2 * time.Second)
+	s.alertIs("own", "0 unsent, 0 pending, 0 delivered, 1 failed")
+}
+
+type anyInbox struct{}
+
+func (anyInbox) Room() bool                                                { return true }
+func (anyInbox) TakeOwn(time.Duration, mark.Mark, letter.Tag, *mail.Offer) {}
+
+func TestALetterToANameOnALongListHoldsUpNoOtherMail(t *testing.T) {
+	knownissue.Expect(t, "Mail to a name on a long list that is still being stored holds up other mail")
+	s, _, _ := drafting(t)
+	if _, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: "far", Deadline: time.Hour}); err != nil {
+		t.Fatal(err)
+	}
+	s.backlogIsShort()
+}
+
+func TestTheFeedHasALongAlertsFailuresAtItsDeadline(t *testing.T) {
+	knownissue.Expect(t, "The list of outcomes lags behind the end of a long alert on a slow link")
+	s, a := halted(t, false)
+	if list, err := s.o.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != len(a.Names) {
+		t.Errorf("%d outcomes, %v", len(list), err)
+	}
+}
+
+func TestARefusalLeavesNothingOfAListThatWasBeingWritten(t *testing.T) {
+	s, _, answer := drafting(t)
+	s.Own.SetFree(0)
+	if s.Wait(time.Second); *answer != mail.ErrDiskFull || s.o.alerts.Live() != 0 {
+		t.Errorf("%v, and %d bytes are kept", *answer, s.o.alerts.Live())
+	}
+}
