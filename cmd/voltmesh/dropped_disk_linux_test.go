@@ -52,6 +52,9 @@ func TestARepeatIsNotAcceptedOnARecordThatWasNeverSynced(t *testing.T) {
 		if _, last = node.api.Send(t.Context(), "clinic", []byte("need insulin"), client.SendOptions{IdempotencyKey: "once"}); last == nil {
 			t.Fatal("the message was accepted, though no sync has worked since it was first offered")
 		}
+		if refusal, ok := errors.AsType[*client.Error](last); ok && refusal.Code != "result_unknown" {
+			t.Errorf("a message that may be on the disk is refused: %v", last)
+		}
 		time.Sleep(time.Second)
 	}
 	if !strings.Contains(last.Error(), mail.ErrInDoubt.Error()) {

@@ -138,14 +138,20 @@ func TestMailForKnownNamesThatGoOffLeavesTheRadioFree(t *testing.T) {
 
 // The radio's load comes and goes while most of the homes stand in line.
 func TestHomesThatAllReturnAtOnceHoldUpNoOtherMail(t *testing.T) {
+	t.Run("64 kbit", func(t *testing.T) { deliverAsHomesReturn(t, 1, 64) })
+	t.Run("32 kbit", func(t *testing.T) { deliverAsHomesReturn(t, 3, 32) })
+}
+
+func deliverAsHomesReturn(t *testing.T, seed uint64, kbitPerS float64) {
+	t.Parallel()
 	const streets = 70
-	homes, links := numbered("home", 2200), append(grid(6), cable("clinic", "n0", 3*ms, 32))
+	homes, links := numbered("home", 2200), append(grid(6), cable("clinic", "n0", 3*ms, kbitPerS))
 	for i, home := range homes {
 		if links = append(links, cable(home, nth(100+i%streets), ms, 1000)); i < streets {
 			links = append(links, cable(nth(100+i), nth(1+i%35), ms, 10_000))
 		}
 	}
-	net := settled(t, 3, links...)
+	net := settled(t, seed, links...)
 	alertFromClinic(t, net, "hello", 20, homes)
 	expectLetters(t, net, homes, 1, 10*time.Minute)
 	for _, home := range homes {

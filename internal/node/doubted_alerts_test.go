@@ -41,6 +41,26 @@ func TestAnAlertIsNeitherRepeatedNorExpiredWhereBothEndsHaveLostItsLetter(t *tes
 	}
 }
 
+// Only the friend that is given up has the letter, and the deadline passes while home is off.
+func TestAnOverdueAlertThatArrivedIsNotExpiredAfterAGiveUp(t *testing.T) {
+	t.Parallel()
+	w, a := twoTowns(t, 1, 2, 10_000), urgentAlert("flood", 140)
+	a.Deadline = 20 * time.Second
+	w.startAlert(a)
+	w.Kill("h2")
+	w.clinicBecomes(resumption, a.ID, "unsent", "pending", "delivered")
+	w.each(w.Kill, "home", "h1")
+	w.Wipe("home")
+	w.Run(a.Deadline)
+	w.each(w.Start, "home", "h2")
+	w.Run(5 * time.Second)
+	if err := w.GiveUp("home", "h1"); err != nil {
+		t.Fatal(err)
+	}
+	w.opens("home")
+	w.clinicBecomes(resumption, a.ID, "closed", "unconfirmed", "delivered")
+}
+
 func TestAnAlertInDoubtGoesOnToANameWhoseEraItKnew(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)

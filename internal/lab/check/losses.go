@@ -93,10 +93,17 @@ func (j *judge) unlistedBy(e scenario.Edge) scenario.Outages {
 	return j.unlisted[1][e.Link]
 }
 
+// strangers reports whether neither end of a link has had the other in its settings by a time.
+func (j *judge) strangers(link int, by time.Duration) bool {
+	return j.s.Links[link].Later && !slices.ContainsFunc(j.s.Faults, func(f scenario.Fault) bool {
+		return f.Action == scenario.Befriend && f.Target == link && f.At <= by
+	})
+}
+
 // lostCopy reports whether a node caught up from a loss without some friend's copy.
 func (j *judge) lostCopy(node int, own loss) bool {
 	return len(j.edges[node]) == 0 || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
-		return !j.s.Links[e.Link].Usable() || j.copyGone(node, e, own, dawn, forever)
+		return !j.s.Links[e.Link].Usable() || !j.strangers(e.Link, own.caughtUp) && j.copyGone(node, e, own, dawn, forever)
 	})
 }
 

@@ -222,6 +222,15 @@ func TestFriendsThatComeAndGo(t *testing.T) {
 		r.loseDisk(scenario.Wipe, 2, 101)
 		r.send(100, 0, 2).state(110, history.Unknown)
 	}
+	strangerLost := func(r run) {
+		r.s.Nodes = append(r.s.Nodes, scenario.Node{Name: "n3"})
+		r.link(2, 3, 250)
+		r.link(0, 3, 250)
+		r.s.Links[2].Later = true
+		r.loseDisk(scenario.Wipe, 3, 10)
+		r.loseDisk(scenario.Wipe, 2, 101)
+		r.send(100, 0, 2).state(110, history.Unknown)
+	}
 	runCases(t, map[string]func(run){
 		"ok: no path before they are friends": func(r run) {
 			r.s.Links[1].Later = true
@@ -233,6 +242,8 @@ func TestFriendsThatComeAndGo(t *testing.T) {
 			r.fault(50, scenario.Befriend, 1)
 			r.send(1, 0, 2).deliver(81)
 		},
+		"false_status: a stranger's lost disk had no copy":  strangerLost,
+		"false_status: nor had that of a later friend":      func(r run) { strangerLost(r); r.fault(190, scenario.Befriend, 2) },
 		"ok: a friend has just erased its copies":           func(r run) { lost(r, 100.5, scenario.FromA) },
 		"false_status: there was time to make that good":    func(r run) { lost(r, 10, scenario.FromA) },
 		"false_status: a friend that is removed keeps them": func(r run) { lost(r, 100.5, scenario.FromB) },

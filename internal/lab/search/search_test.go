@@ -141,6 +141,7 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a lost term keeps a letter from settling":     NewTrial(84005018, AtLimits),
 		"a friend's old disk makes a letter unknown":   NewTrial(82006721, AtMail),
 		"an old hole makes a cursor repeat":            NewTrial(82005121, AtMail),
+		"a slow link makes mail late":                  NewTrial(85000050, AtLinks),
 		"a disowned letter turns up":                   NewTrial(73103922, AtAll),
 	} {
 		t.Run(bug, func(t *testing.T) {
