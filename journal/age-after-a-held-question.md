@@ -8,4 +8,4 @@
 - **Cost.** None.
 - **Still open.** The first seed had no earlier reading. In one history the question and then the letter each wait 3 s. In the other the answer waits 3 s, the letter none, and the destination's clock began 3 s higher.
   Both ends read the same on their clocks throughout, and the true ages differ by 3 s. To ask until an answer comes quickly would stop all mail on a long path. So the age errs towards too young.
-  `TestAnAgeCountsTheTimeOnTheWayAfterTheFirstQuestionWasHeldUp` is expected to fail.
+  `TestAnAgeCountsTheTimeOnTheWayAfterTheFirstQuestionWasHeldUp` is expected to fail. Its one timing had begun to pass, so it now also begins the wait at ten moments after the offer. At three of them the age is 3 s too low.

@@ -41,6 +41,11 @@ func (w *towns) wantAge(letters int, accepted time.Duration) {
 
 // heldUpTwice has a letter's question wait on its way, and then the letter.
 func (w *towns) heldUpTwice() (accepted time.Duration) {
+	return w.heldUpAfter(func() { w.Pause("c1"); w.write(0, "late") })
+}
+
+// heldUpAfter holds up what is under way once a letter has been offered, and then the letter.
+func (w *towns) heldUpAfter(offer func()) (accepted time.Duration) {
 	holdUp := func() {
 		w.each(w.Pause, "home", "c1")
 		w.Run(3 * time.Second)
@@ -49,8 +54,7 @@ func (w *towns) heldUpTwice() (accepted time.Duration) {
 		w.Resume("home")
 	}
 	accepted, before := w.Now(), w.Node("home").Status().Mail.Pieces
-	w.Pause("c1")
-	w.write(0, "late")
+	offer()
 	holdUp()
 	for w.Node("home").Status().Mail.Pieces == before && w.Now() < accepted+resumption {
 		w.Run(ms / 10)
@@ -72,4 +76,10 @@ func TestAnAgeCountsTheTimeOnTheWayAfterTheFirstQuestionWasHeldUp(t *testing.T) 
 	w.become(resumption, "delivered", w.write(0, "m1")...)
 	w.Run(5 * time.Minute)
 	w.wantAge(2, w.heldUpTwice())
+	for after := time.Duration(0); after < 20*ms; after += 2 * ms { // only some of these catch the first question
+		w := twoTowns(t, 1, 1, 10_000)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.Run(5 * time.Minute)
+		w.wantAge(2, w.heldUpAfter(func() { w.Send("home", labelled("clinic", "late", 0)); w.Run(after) }))
+	}
 }
