@@ -79,3 +79,30 @@ func TestARepeatDoesNotFailEarlyBecauseItsFirstTryHasTurnedUp(t *testing.T) {
 	w.lose("home", w.Rollback)
 	w.become(resumption, "delivered", w.accept(keyed("clinic", "m1", 0)).ID)
 }
+
+// repeatBehindALaterLetter has home lose a keyed letter, deliver m2, and accept the key again while the clinic is off.
+func (w *towns) repeatBehindALaterLetter() (id string) {
+	w.Kill("h1")
+	w.Send("home", keyed("clinic", "m1", 0)) // it waits for that friend, and gets no answer
+	w.Run(100 * ms)
+	w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Start("h1") })
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.Kill("clinic")
+	return w.accept(keyed("clinic", "m1", 0)).ID
+}
+
+func TestARepeatKeepsItsPlaceWhenAFirstTryThatWasPassedTurnsUp(t *testing.T) {
+	t.Parallel()
+	for restarts := range 2 {
+		w := twoTowns(t, 1, 1, 10_000)
+		ids := []string{w.repeatBehindALaterLetter()}
+		ids = append(ids, w.write(0, "m3")...)
+		w.lose("home", w.Rollback)
+		for range restarts {
+			w.restart("home")
+		}
+		w.Start("clinic")
+		w.become(resumption, "delivered", ids...)
+		w.reads(resumption, "m2", "m1", "m3")
+	}
+}
