@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -161,18 +162,30 @@ func TestThreeBranchesThatComeToLightAtOnceHideNothingFromACursor(t *testing.T) 
 	}
 }
 
-func TestALetterOfAnOldImageDoesNotOvertakeOneOfALaterTerm(t *testing.T) {
-	t.Parallel()
-	w := twoTowns(t, 1, 2, 10_000)
+// writeOnAnImage has home accept m1 after a catch-up, and then m2 on an image from before that.
+func writeOnAnImage(t *testing.T) (w *towns, first, second []string) {
+	w = twoTowns(t, 1, 2, 10_000)
 	w.Kill("clinic")
 	w.Snapshot("home")
 	w.lose("home", w.Wipe)
-	first := w.write(0, "m1")
+	first = w.write(0, "m1")
 	w.each(w.Kill, "h1", "h2")
 	w.lose("home", w.RollbackImage)
-	second := w.write(0, "m2")
+	second = w.write(0, "m2")
 	w.each(w.Start, "h1", "h2")
 	w.Run(resumption)
+	return w, first, second
+}
+
+func TestALetterOfAnOldImageDoesNotFailBeforeItsDeadline(t *testing.T) {
+	knownissue.Expect(t, "Mail can fail before its deadline after a lost or damaged disk")
+	w, _, second := writeOnAnImage(t)
+	w.become(0, "pending", second...)
+}
+
+func TestALetterOfAnOldImageDoesNotOvertakeOneOfALaterTerm(t *testing.T) {
+	t.Parallel()
+	w, first, second := writeOnAnImage(t)
 	w.Start("clinic")
 	w.become(resumption, "delivered", first...)
 	w.become(resumption, "expired", second...)
@@ -387,18 +400,4 @@ func TestOutcomesThatTurnUpLateAreListedOnce(t *testing.T) {
 	if want := []string{"home delivered", "c1 delivered", "noone failed", "c3 delivered", "nobody failed"}; len(told) != 15 || !slices.Equal(told[:5], want) {
 		t.Errorf("the reader was told %q", told)
 	}
-}
-
-func TestALateLetterThatALaterOneHasPassedExpires(t *testing.T) {
-	t.Parallel()
-	w := twoTowns(t, 1, 1, 10_000)
-	w.Kill("h1")
-	w.Run(resumption)
-	ids := w.write(0, "m1")
-	w.Snapshot("home")
-	w.Start("h1")
-	w.lose("home", w.Wipe)
-	w.become(resumption, "delivered", w.write(0, "m2")...)
-	w.lose("home", w.Rollback)
-	w.become(resumption, "expired", ids...)
 }

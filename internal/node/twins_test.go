@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -69,7 +68,7 @@ func TestAKeyWhoseFirstTryItsSenderHasLostArrivesOnce(t *testing.T) {
 }
 
 func TestARepeatDoesNotFailEarlyBecauseItsFirstTryHasTurnedUp(t *testing.T) {
-	knownissue.Expect(t, "Mail can fail before its deadline after a lost or damaged disk")
+	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
 	w.Kill("h1")
 	w.Send("home", keyed("clinic", "m1", 0)) // it waits for that friend, and gets no answer

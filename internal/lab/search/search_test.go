@@ -113,6 +113,8 @@ func TestALetterIsOnTimeAcrossALinkThatLosesMostPackets(t *testing.T) {
 
 func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 	for bug, trial := range map[string]Trial{
+		"a passed letter fails early":                  NewTrial(73102606, AtAll),
+		"an alert's passed letter fails early":         NewTrial(16983, AtAlerts),
 		"a friend's mended disk is never used again":   NewTrial(1669, AtMail),
 		"two nodes stop each other after a detour":     NewTrial(83208708, AtMail),
 		"a friend is taken to be full for good":        NewTrial(65, AtMail),

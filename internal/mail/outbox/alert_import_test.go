@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -27,10 +26,15 @@ func importPassed(t *testing.T) *script {
 }
 
 func TestAnOldAlertThatWasPassedDoesNotArriveLast(t *testing.T) {
-	importPassed(t).alertIs("old", "0 unsent, 3 pending, 0 delivered, 1 failed")
+	s := importPassed(t)
+	for range 2 {
+		if m := s.o.byKey[s.o.tagger.Tag((&alert{Alert: *alertTo("old", 3)}).offer(alertTo("later", 0).Names[0])).Key()]; !m.tooLate(none) {
+			t.Error("its body may leave")
+		}
+		s.restart()
+	}
 }
 
 func TestAnOldAlertThatWasPassedFailsOnlyAtItsDeadline(t *testing.T) {
-	knownissue.Expect(t, "An upgrade drops an unfinished alert for names that have had a later one")
 	importPassed(t).alertIs("old", "0 unsent, 4 pending, 0 delivered, 0 failed")
 }

@@ -176,10 +176,11 @@ func (o *Outbox) sendAlertsTo(now time.Duration, name identity.Name, urgent bool
 	return nil
 }
 
-// writeLetter writes one that is cancelled at once if it may no longer arrive. Its destination then says whether a lost one did.
+// writeLetter writes one that is cancelled at once if its alert has ended, and only asked about if a later one has passed it.
+// Its destination then says whether a lost one did.
 func (o *Outbox) writeLetter(now time.Duration, r *recipient) {
 	a, s, offer := r.of, &o.alerts, r.of.offer(r.name)
-	tag, cancelled := o.tagger.Tag(offer), r.overtaken || !a.ended.None()
+	tag, cancelled := o.tagger.Tag(offer), r.overtaken && r.name == o.name || !a.ended.None()
 	m := o.byKey[tag.Key()]
 	if m == nil && cancelled && r.name == o.name { // the log that would know is the one that may have lost it
 		r.tag, r.verdict = tag, letter.Unknown
@@ -195,6 +196,9 @@ func (o *Outbox) writeLetter(now time.Duration, r *recipient) {
 		if s.lastLetter = m.number; cancelled {
 			o.log.Join()
 			o.lapse(now, m)
+		} else if r.overtaken {
+			o.log.Join()
+			o.stand(now, m, overtaken)
 		}
 	}
 	for _, other := range slices.Clone(s.owed[r.name]) {

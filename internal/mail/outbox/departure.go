@@ -39,7 +39,7 @@ func (o *Outbox) followDepartures(now time.Duration) {
 		} else if !o.departures[d] {
 			o.departures[d] = true
 			for _, m := range to.letters {
-				if m.final == nil && !m.left && !d.UpTo.Less(m.number) {
+				if m.final == nil && !m.left && m.standing != outrun && !d.UpTo.Less(m.number) {
 					o.unbind(now, m)
 					m.bound, m.left, m.era = true, true, d.Era
 					m.departure, m.ready, m.readyAhead = &d, mark.Mark{}, maillog.Home{}

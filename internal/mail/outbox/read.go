@@ -175,6 +175,8 @@ func (m *message) waitingFor() string {
 	switch q := m.to.queue; {
 	case m.final != nil:
 		return mail.ForCopies
+	case m.standing != inPlace && m.lapse == nil:
+		return mail.ForTurn
 	case !m.left && q.misses > 0:
 		return mail.ForName
 	case m.stopped:

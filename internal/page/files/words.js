@@ -63,7 +63,7 @@ export function obstacle(to, waitingFor) {
     name: `Nobody called ${to} has been found: that node is off or cut off, or the name is mistyped.`,
     answer: `There is no answer from ${to}.`,
     room: `The inbox or disk of ${to} is full, or its friends have no room for a copy.`,
-    turn: "Earlier messages go first.",
+    turn: "Earlier messages go first, or it has missed its turn.",
     friends: `${to} has stopped it, but can be sure that it never arrived only once all its own friends are in reach.`,
     copies: "This node's friends have yet to store the result.",
   };

@@ -1,0 +1,80 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A letter is outrun if a later one went while it was missing from the log. It cannot arrive in its place, and must not fail
+// before its deadline. So it waits for that, for a cancel, or for a repeat of its key, which gives it a new place.
+// No later letter waits with it.
+
+// A standing says whether a letter may still be sent.
+type standing byte
+
+const (
+	inPlace   standing = iota
+	overtaken          // it stands for an alert's lost letter, which may have arrived, so it is only asked about
+	outrun             // its destination has said that it lacks it
+)
+
+const standingCost = 3 + mark.MaxSize + maillog.RecordOverhead
+
+func readStanding(r *wire.Reader) standing { return min(standing(r.Byte()), outrun) }
+
+// stand writes a standing down, as a destination that loses its last would take the letter out of order.
+func (o *Outbox) stand(now time.Duration, m *message, s standing) {
+	if m.standing == inPlace {
+		m.cost, o.live = m.cost+standingCost, o.live+standingCost
+	}
+	if m.standing < s {
+		m.standing = s
+		o.log.Append(now, append(encodeNote(kindStanding, m.number), byte(s)))
+	}
+}
+
+func (o *Outbox) wait(now time.Duration, m *message) {
+	o.stand(now, m, outrun)
+	o.setAside(now, m, &m.to.queue.outrun)
+}
+
+// tooLate reports whether a destination with that last must not take a letter.
+func (m *message) tooLate(last mark.Mark) bool { return m.standing != inPlace || !last.Less(m.number) }
+
+// mayWait is for a letter that its destination lacks, and will never take.
+func (o *Outbox) mayWait(m *message) bool {
+	keptIn, _ := o.log.Late(m.number)
+	return (keptIn != 0 || m.standing != inPlace) && m.lapse == nil && !m.decided()
+}
+
+// endWaits cancels outrun letters before they hold up mail: the destination can forget no later verdict until they settle.
+func (o *Outbox) endWaits(now time.Duration, q *queue) {
+	for q.outrun.first != nil && (q.to.crowded || len(q.to.letters) > maxLetters) {
+		o.lapse(now, q.outrun.first)
+	}
+}
+
+// repeat gives an outrun letter the place of an offer with its key. Its first record stays as a twin until it is trimmed.
+func (o *Outbox) repeat(now time.Duration, m *message, offer *mail.Offer) {
+	if !m.pending() || !o.mayWait(m) || m.standing != outrun && (m.left || !m.tooLate(m.to.last.Mark)) {
+		return
+	}
+	if o.sendAlertsTo(now, offer.To, offer.Urgent, nil) != nil || o.roomFor(offer, needOf(offer.Urgent)) != nil {
+		return
+	}
+	o.dropBody(m)
+	o.unlink(now, m)
+	o.setReceipt(m, mark.Ticket{})
+	o.deadlines.Set(m, wire.Never)
+	same := func(other *message) bool { return other == m }
+	o.unsettled, m.to.letters = slices.DeleteFunc(o.unsettled, same), slices.DeleteFunc(m.to.letters, same)
+	delete(o.byNumber, m.number)
+	o.live, m.to.messages = o.live-m.cost, m.to.messages-1
+	m.progress, m.departure, m.standing = progress{left: m.left}, nil, inPlace
+	o.number(now, m, offer.Body)
+}

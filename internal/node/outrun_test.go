@@ -1,0 +1,96 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// outrun has home accept m1 alone, deliver m2 without that disk, and then find m1 again.
+func outrun(t *testing.T, deadline time.Duration) (w *towns, id string) {
+	w = twoTowns(t, 1, 1, 10_000)
+	w.Kill("h1")
+	w.Run(resumption)
+	offer := keyed("clinic", "m1", 0)
+	offer.Deadline = deadline
+	id = w.accept(offer).ID
+	w.Snapshot("home")
+	w.Start("h1")
+	w.lose("home", w.Wipe)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.reads(resumption, "m2")
+	w.lose("home", w.Rollback)
+	w.Run(resumption)
+	return w, id
+}
+
+func TestALateLetterThatALaterOneHasPassedExpiresAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	for restarts := range 2 {
+		w, id := outrun(t, 10*time.Minute)
+		for range restarts {
+			w.lose("home")
+		}
+		w.become(resumption, "delivered", w.write(0, "m3")...)
+		w.Run(10*time.Minute - w.Now())
+		w.become(0, "pending", id)
+		w.become(2*resumption, "expired", id)
+		w.reads(resumption, "m2", "m3")
+	}
+}
+
+func TestAnOutrunLetterCanBeCancelled(t *testing.T) {
+	t.Parallel()
+	w, id := outrun(t, time.Hour)
+	w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, id, func(mail.Outcome, error) {}) })
+	w.become(time.Second, "expired", id)
+}
+
+func TestAnOutrunLetterGoesOnceIfItsKeyIsRepeated(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(*towns){
+		"at once":           func(*towns) {},
+		"after a restart":   func(w *towns) { w.lose("home") },
+		"after a lost disk": func(w *towns) { w.covered("home"); w.lose("home", w.Wipe) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, id := outrun(t, time.Hour)
+			then(w)
+			w.Kill("clinic")
+			w.write(0, "m3")
+			w.accept(keyed("clinic", "m1", 0))
+			last := w.write(0, "m4")[0]
+			w.accept(keyed("clinic", "m1", 0))
+			then(w)
+			w.Start("clinic")
+			w.become(resumption, "delivered", id, last)
+			then(w)
+			w.become(resumption, "delivered", id)
+			w.reads(resumption, "m2", "m3", "m1", "m4")
+		})
+	}
+}
+
+func TestAnOutrunLetterIsNotSentWhenItsDestinationLosesItsLast(t *testing.T) {
+	t.Parallel()
+	w, id := outrun(t, time.Hour)
+	for range 200 { // until the log has been trimmed
+		w.become(resumption, "delivered", w.accept(labelled("h1", "filler", 60_000)).ID)
+	}
+	w.each(w.Kill, "home", "clinic")
+	w.loseClinicsTown(1)
+	w.Start("home")
+	w.Run(resumption)
+	w.become(resumption, "delivered", w.write(0, "m3")...)
+	w.reads(resumption, "m2", "m3")
+	w.become(0, "pending", id)
+}
+
+func TestAnOutrunLetterArrivesOncePathsAreUp(t *testing.T) {
+	knownissue.Expect(t, "A letter that a later one has passed waits for its deadline")
+	w, id := outrun(t, time.Hour)
+	w.become(resumption, "delivered", id)
+}
