@@ -2,9 +2,16 @@
 
 - **Found by** the fault search: seed 73102606, and seeds 1459, 3914, 10458, 12214, 16656 and 16983 of `--aim alerts`. (B2)
 - **How it showed.** An offer gets no answer, and the disk is lost. A later letter to the same name is delivered. An old disk then brings the first letter back. Its client repeats the key, gets 202, and `expired` at once.
-  In the other seeds, damage takes an alert's letter and leaves a later one.
-- **Cause.** The node cancels a letter that could only arrive out of order. The answer is true, and comes early.
-- **Open.** Two histories leave the same disk. In one the first offer got no answer, and the letter may follow the later one. In the other it got 202 just after the old disk was copied, and must not.
-  So the node cannot send it. It could keep it `pending` until its deadline, for up to seven days. That would hide from the sender a failure that is already certain, and break the promise that mail flows instead.
-  An early and true failure harms less, so it stays. This was reasoned, and no other rule was built.
-- **Test.** `TestARepeatDoesNotFailEarlyBecauseItsFirstTryHasTurnedUp` is expected to fail.
+  In the other seeds, damage takes an alert's letter and leaves a later one. An upgrade did the same to an unfinished alert.
+- **Cause.** The node cancelled a letter that could only arrive out of order. If the key had been repeated meanwhile, it also dropped the repeat, which was in order, and kept the first try.
+- **Fix.** Such a letter is outrun: it stays `pending` until its deadline or a cancel, and holds up no other. A repeat of its key gives it a new number. Of two twins the later is kept if the earlier has been passed.
+  An alert's letter is asked about first, as the lost one may have arrived.
+- **Tried.** At first that state was only in memory. A destination that then lost its last took the letter out of order, so it is a record now.
+- **Cost.** One new kind of record. A sender learns of the failure at the deadline, and not at once. Until then the outbox says `turn`. The model has no such letter, and was not changed.
+- **Tests.** `outrun_test.go` in node and in outbox, `TestARepeatDoesNotFailEarlyBecauseItsFirstTryHasTurnedUp`, `TestARepeatKeepsItsPlaceWhenAFirstTryThatWasPassedTurnsUp`, and seeds 73102606 and 16983.
+
+**It cannot arrive with no repeat.** In one history the lost disk had no letter, or is gone for good. In the other it has one that got 202, and comes back. A node cannot tell them apart, and must send later mail in the first (B6).
+So in the second, order (B5) and the arrival of that letter within 30 s (T4) cannot both hold. Order stays. `TestAnOutrunLetterArrivesOncePathsAreUp` is expected to fail.
+
+**Still early.** A destination can forget no later verdict until the letter settles. So it is cancelled once that is crowded, or 200,000 have followed, or else mail would stop.
+Letters of an old image whose place is in doubt are cancelled as before. Their destination could still take them, and only a cancel prevents that. `TestALetterOfAnOldImageDoesNotFailBeforeItsDeadline` is expected to fail.

@@ -77,9 +77,6 @@ func TestAnOutrunLetterGoesOnceIfItsKeyIsRepeated(t *testing.T) {
 func TestAnOutrunLetterIsNotSentWhenItsDestinationLosesItsLast(t *testing.T) {
 	t.Parallel()
 	w, id := outrun(t, time.Hour)
-	for range 200 { // until the log has been trimmed
-		w.become(resumption, "delivered", w.accept(labelled("h1", "filler", 60_000)).ID)
-	}
 	w.each(w.Kill, "home", "clinic")
 	w.loseClinicsTown(1)
 	w.Start("home")

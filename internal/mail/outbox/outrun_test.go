@@ -1,0 +1,53 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// overtake has one letter stand for an alert's lost one, and another follow it.
+func (s *script) overtake() {
+	s.absent = true
+	s.offer(2, 1, time.Hour)
+	s.o.stand(s.Now, s.o.byNumber[s.numbers[1]], overtaken)
+	s.Wait(time.Second)
+	s.absent = false
+	s.restart()
+}
+
+func TestAnOvertakenLetterIsOnlyAskedAbout(t *testing.T) {
+	s := newScript(t)
+	s.overtake()
+	s.sent("query 1 after 0, 2.0 after 1")
+	s.say(letter.Taken, 1)
+	s.outcomes("1 delivered")
+}
+
+func TestAnOutrunLetterHoldsUpNeitherMailNorACrowdedDestination(t *testing.T) {
+	s := newScript(t)
+	s.overtake()
+	s.say(letter.Missing, 1)
+	s.sent("query 2 after 0")
+	s.outcomes("")
+	s.head.Crowded = true
+	s.say(letter.Taken, 2)
+	s.sent("cancel 1")
+}
+
+func TestATrimKeepsALetterOutrun(t *testing.T) {
+	s := newScript(t)
+	s.overtake()
+	s.say(letter.Missing, 1)
+	s.say(letter.Taken, 2)
+	for range 100 {
+		s.offer(1, 60_000, time.Hour)
+		s.say(letter.Taken, len(s.numbers)-1)
+	}
+	s.head.Last = mark.Ticket{}
+	s.restart()
+	s.Wait(time.Minute)
+	s.sent("")
+}
