@@ -200,7 +200,11 @@ func TestALostAlertDoesNotFollowWhatAnImageHasSentSince(t *testing.T) {
 	w.become(resumption, "delivered", w.write(0, "newer")...)
 	w.each(w.Start, "h1", "h2")
 	w.within(resumption, "the lost alert", func() bool { return w.clinicIn("older") == "unsent" })
-	w.clinicBecomes(3*time.Minute, "older", "unsent", "unconfirmed", "expired")
+	w.clinicBecomes(3*time.Minute, "older", "unsent", "pending")
+	w.Run(resumption)
+	w.clinicBecomes(0, "older", "pending")
+	w.cancelAlert("older")
+	w.clinicBecomes(resumption, "older", "pending", "unconfirmed", "expired")
 	w.reads(resumption, "newer")
 }
 

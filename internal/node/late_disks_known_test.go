@@ -157,8 +157,8 @@ func TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown(t *testing.T) {
 		w.Start("clinic")
 		w.become(resumption, "delivered", short...)
 	})
-	if state := w.state(large[0]); state != "delivered" && state != "expired" {
-		t.Errorf("a letter that never left is %s", state)
+	if w.state(large[0]) != "delivered" {
+		w.expireOnlyIfCancelled(large...)
 	}
 }
 
@@ -185,7 +185,7 @@ func TestALetterThatCameBackUnsentStaysSoThroughRestartsAndCatchUps(t *testing.T
 			w.mountLate("home", func() { w.passedAndForgotten(); w.Kill("clinic") })
 			next(w)
 			w.Start("clinic")
-			w.become(resumption, "expired", ids...)
+			w.expireOnlyIfCancelled(ids...)
 		})
 	}
 }

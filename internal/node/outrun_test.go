@@ -45,8 +45,18 @@ func TestALateLetterThatALaterOneHasPassedExpiresAtItsDeadline(t *testing.T) {
 func TestAnOutrunLetterCanBeCancelled(t *testing.T) {
 	t.Parallel()
 	w, id := outrun(t, time.Hour)
-	w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, id, func(mail.Outcome, error) {}) })
-	w.become(time.Second, "expired", id)
+	w.expireOnlyIfCancelled(id)
+}
+
+// expireOnlyIfCancelled is for letters that are outrun, and far from their deadlines.
+func (w *towns) expireOnlyIfCancelled(ids ...string) {
+	w.t.Helper()
+	w.Run(resumption)
+	w.become(0, "pending", ids...)
+	for _, id := range ids {
+		w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, id, func(mail.Outcome, error) {}) })
+	}
+	w.become(resumption, "expired", ids...)
 }
 
 func TestAnOutrunLetterGoesOnceIfItsKeyIsRepeated(t *testing.T) {
