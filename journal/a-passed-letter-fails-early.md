@@ -7,6 +7,7 @@
 - **Fix.** Such a letter is outrun: it stays `pending` until its deadline or a cancel, and holds up no other. A repeat of its key gives it a new number. Of two twins the later is kept if the earlier has been passed.
   An alert's letter is asked about first, as the lost one may have arrived.
 - **Tried.** At first that state was only in memory. A destination that then lost its last took the letter out of order, so it is a record now.
+  Letters of an old image waited too, and seed 83100534 of `--aim mail` then left one `pending` at its end. They fail early as before.
 - **Cost.** One new kind of record. A sender learns of the failure at the deadline, and not at once. Until then the outbox says `turn`. The model has no such letter, and was not changed.
 - **Tests.** `outrun_test.go` in node and in outbox, `TestARepeatDoesNotFailEarlyBecauseItsFirstTryHasTurnedUp`, `TestARepeatKeepsItsPlaceWhenAFirstTryThatWasPassedTurnsUp`, and seeds 73102606 and 16983.
 

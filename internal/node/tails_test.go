@@ -114,7 +114,7 @@ func TestMailAcceptedEachTimeThatAnImageIsPutBackIsKept(t *testing.T) {
 		if state := w.state(letter); state == "delivered" {
 			delivered = append(delivered, label)
 		} else if state != "expired" { // as an earlier letter has a higher number
-			w.expireOnlyIfCancelled(letter)
+			t.Fatalf("%s is %s", label, state)
 		}
 		if page, err := w.pageOf("home", &cursor); !slices.Equal(page, notes[:len(notes)-1]) {
 			t.Fatalf("after %s the reader went on with %q, %v", label, page, err)

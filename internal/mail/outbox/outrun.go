@@ -46,10 +46,10 @@ func (o *Outbox) wait(now time.Duration, m *message) {
 // tooLate reports whether a destination with that last must not take a letter.
 func (m *message) tooLate(last mark.Mark) bool { return m.standing != inPlace || !last.Less(m.number) }
 
-// mayWait is for a letter that its destination lacks, and will never take.
+// mayWait is for a letter that its destination lacks, and will never take. One from an old image is cancelled instead.
 func (o *Outbox) mayWait(m *message) bool {
-	keptIn, _ := o.log.Late(m.number)
-	return (keptIn != 0 || m.standing != inPlace) && m.lapse == nil && !m.decided()
+	keptIn, unplaced := o.log.Late(m.number)
+	return (keptIn != 0 && !unplaced || m.standing != inPlace) && m.lapse == nil && !m.decided()
 }
 
 // endWaits cancels outrun letters before they hold up mail: the destination can forget no later verdict until they settle.
