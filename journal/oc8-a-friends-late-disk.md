@@ -8,4 +8,4 @@
 
 **Test.** `TestACatchUpWaitsForAFriendWhoseDiskIsLate`. Two older tests had used this bug to have a friend answer with nothing and later return with its copies. That friend now has no sign of its disk.
 
-**Cost.** A node that waits for its disk is to its friends like one that only relays, until the disk is mounted or given up.
+**Cost.** A friend's catch-up waits until the disk is mounted or given up. The first form of the fix caused [LC3](lc3-absent-disk-stops-a-friends-mail.md) and [LC5](lc5-two-mounted-disks-wait-for-each-other.md).

@@ -292,3 +292,19 @@ func TestTwoFriendsThatAreKilledAndMovedToNewDisksLoseNothing(t *testing.T) {
 	knownissue.Expect(t, "Moving the data of two friends can make waiting mail unknown")
 	moveBoth(t, syscall.SIGKILL)
 }
+
+func TestANodeThatWaitsForItsDiskStopsNoSoundFriendsMail(t *testing.T) {
+	t.Parallel()
+	members := mesh(t, "shelter:hub hub:home hub:off", nil)
+	shelter, hub, home := members["shelter"], members["hub"], members["home"]
+	unmount, _ := hub.onOwnDisk()
+	shelter.do("send", home.name, "first", "--wait")
+	for _, m := range []*member{members["off"], hub, home} {
+		m.kill()
+	}
+	unmount()
+	hub.start()
+	home.start()
+	shelter.do("send", home.name, "evacuate")
+	home.awaitUnread(2)
+}

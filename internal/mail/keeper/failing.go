@@ -22,7 +22,7 @@ const (
 
 // unwritable reports whether a shelf's changes stay in memory.
 func (k *Keeper) unwritable(s *shelf) bool {
-	return s.failed || s.hung || forLabels(k.disk.Room()) <= 0
+	return s.failed || s.hung || k.absent || forLabels(k.disk.Room()) <= 0
 }
 
 // remember takes messages that have no batch into the label, and reports whether it could.
@@ -64,6 +64,7 @@ func (k *Keeper) mend(now time.Duration, s *shelf) (next time.Duration) {
 		l := s.writing.label // the disk may yet get it
 		l.Safe = s.label.Safe
 		s.relabel(l)
+	case k.absent:
 	case s.writing == nil && s.session != nil && !s.admitted && !s.failed && forLabels(k.disk.Room()) <= 0:
 		w := &write{layout: s.layout, admits: true}
 		_, w.first = k.disk.Span(string(s.owner))

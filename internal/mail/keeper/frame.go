@@ -32,6 +32,7 @@ type Frame struct {
 	Kind     FrameKind
 	Question uint64 // the asker's boot, above random bits that are new for each session
 	Life     uint32 // the asker's; it changes when the asker, as a keeper, has forgotten its tokens
+	Behind   bool   // of an Ask: the answer is for a catch-up
 	Token    uint32
 	Stored   uint64    // the offset up to which the owner's messages are synced
 	Room     int64     // bytes that the owner may still store; negative while it is using Spare
@@ -58,7 +59,10 @@ func (f *Frame) Encode() []byte {
 	}
 	switch f.Kind {
 	case Ask:
-		return binary.BigEndian.AppendUint32(b, f.Life)
+		if b = binary.BigEndian.AppendUint32(b, f.Life); f.Behind {
+			b = append(b, 1)
+		}
+		return b
 	case Stranger:
 		if b = wire.AppendBool(b, f.Unused); f.Erased.None() {
 			return b
@@ -87,6 +91,7 @@ func ParseFrame(b []byte) (Frame, error) {
 	switch f.Kind {
 	case Ask:
 		f.Life = r.Uint32()
+		f.Behind = r.Len() > 0 && r.Byte() == 1
 	case Stranger:
 		if f.Unused = r.Len() > 0 && r.Byte() == 1; r.Len() > 0 {
 			f.Erased = mark.Read(r, mark.Mark{})

@@ -121,3 +121,32 @@ func TestGivingUpAFriendOpensANodeWhoseMountHidesNothing(t *testing.T) {
 		}
 	}
 }
+
+// A node that was killed has left no word of where the hidden log ends.
+func TestGivingUpAFriendOpensAKilledNodeWhoseMountHidesNothing(t *testing.T) {
+	knownissue.Expect(t, "A node that was killed without its data disk stays closed when you give a friend up")
+	s := newScript(t)
+	s.Friends[0].Dark = true
+	s.Boot(s.Own.Memory, disk.Origin{Suspect: "it is older than the mark", Unmounted: true, Hidden: true})
+	if err := s.Log.GiveUp(s.Now, "a"); err != nil {
+		t.Fatal(err)
+	}
+	if s.Wait(time.Minute); !s.Log.Open() {
+		t.Error(s.Log.Closed(s.Now))
+	}
+}
+
+func TestAGiveUpOutlastsARestartWhileTheDiskIsAbsent(t *testing.T) {
+	knownissue.Expect(t, "A node whose data disk is absent forgets that a friend was given up")
+	s := newScript(t)
+	s.Friends[0].Dark = true
+	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty", Unmounted: true})
+	if err := s.Log.GiveUp(s.Now, "a"); err != nil {
+		t.Fatal(err)
+	}
+	s.Wait(time.Second)
+	s.Boot(s.Own.Memory, disk.Origin{Suspect: "it is older than the mark"}) // the disk has been given up too
+	if s.Wait(time.Minute); !s.Log.Open() {
+		t.Error(s.Log.Closed(s.Now))
+	}
+}

@@ -1,0 +1,23 @@
+package keeper
+
+import (
+	"testing"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+type withholding struct{ *desk }
+
+func (withholding) Withholds(string) bool { return true }
+
+func TestAShelfWithAWithheldWriteAdmitsALoss(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	if answer := d.ask().answer; answer.AdmitsLoss() {
+		t.Fatalf("a sound shelf answers %+v", answer)
+	}
+	d.keeper = New(Config{Friends: []identity.Name{"owner"}, Limit: 1 << 20}, withholding{d}, d)
+	d.keeper.SetEpoch(0, 1)
+	if answer := d.ask().answer; !answer.AdmitsLoss() {
+		t.Errorf("it answers %+v", answer)
+	}
+}
