@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // interrupt runs a command until something holds.
@@ -104,6 +105,15 @@ func TestAListThatWasInterruptedBeforeTheUpgradeAndIsSortedArrivesOnce(t *testin
 
 func TestAnInterruptedListIsNotSentAgainAfterARestore(t *testing.T) {
 	t.Parallel()
+	runAgainInANewFolder(t, time.Now)
+}
+
+func TestAnInterruptedListIsNotSentAgainFromACopiedFolder(t *testing.T) {
+	knownissue.Expect(t, "A list that is run again after a restore can arrive twice")
+	runAgainInANewFolder(t, func() time.Time { return time.Now().Add(-time.Hour) })
+}
+
+func runAgainInANewFolder(t *testing.T, keyTime func() time.Time) {
 	members := line(t, 2)
 	clinic, home := members[0], members[1]
 	args := []string{"send", "--to-list", writeList(t, home.name+"\ndark"), "take one tablet"}
@@ -111,7 +121,7 @@ func TestAnInterruptedListIsNotSentAgainAfterARestore(t *testing.T) {
 	runs, err := filepath.Glob(filepath.Join(clinic.dir, runPrefix+"*"))
 	check(t, err)
 	// So a restore leaves the folder.
-	check(t, errors.Join(os.Remove(runs[0]), os.Chtimes(filepath.Join(clinic.dir, folder.KeyFile), time.Now(), time.Now())))
+	check(t, errors.Join(os.Remove(runs[0]), os.Chtimes(filepath.Join(clinic.dir, folder.KeyFile), keyTime(), keyTime())))
 	clinic.refuses("before it was restored", args...)
 	clinic.do("send", home.name, "last", "--wait")
 	home.expectInbox("node-0: take one tablet", "node-0: last")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/logtest"
 	"harborline.example/voltmesh/internal/mail/maillog"
@@ -94,6 +95,23 @@ func TestNotesLeaveTheRoomToMail(t *testing.T) {
 		if err := w.change(w.a.Keys()); err != nil || w.a.Live() != 0 {
 			t.Errorf("%d bytes of %s cannot be dropped: %v", w.a.Live(), name, err)
 		}
+	}
+}
+
+func TestANoteThatWasDroppedWithNoFriendStaysDropped(t *testing.T) {
+	knownissue.Expect(t, "Erased conversations can come back after a lost or absent disk")
+	w := newWorld()
+	w.change(nil, mail.Note{Key: 1})
+	for _, friend := range w.Friends {
+		friend.Dark = true
+	}
+	w.change(w.a.Keys())
+	w.Wait(time.Minute)
+	for _, friend := range w.Friends {
+		friend.Dark = false
+	}
+	if w.Boot(&disk.Memory{}, disk.Origin{}); len(w.a.Keys()) > 0 {
+		t.Error("it is back")
 	}
 }
 
