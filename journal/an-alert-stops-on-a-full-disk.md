@@ -5,3 +5,4 @@
 - **Fix.** An alert with at most 1,000 unsent names may use the reserve.
 - **Test.** `TestAnAlertGoesOutThoughItsSendersDiskFills` failed before.
 - **Left.** A longer one would use up the room for urgent mail and acknowledgements, since each name leaves an outcome. It waits. `TestALongAlertWaitsForNoDiskOrFriendOfItsSender` is expected to fail.
+- **Undone.** The fix caused [PC5](pc5-alerts-take-the-urgent-room.md), which is worse. Its test is now expected to fail.

@@ -7,3 +7,4 @@
 - **Test.** `TestAnAlertsUnsentNameExpiresThoughAFriendOfItsSenderIsOff` failed before. `TestACancelledAlertSettlesWhenAFriendReturnsOverAnotherWay` now watches a name that is off, as the one in reach no longer waits.
 - **Cost.** Meanwhile each name that is not found is looked up every 15 s. One that is found and then goes off stays `unconfirmed` until it is back.
 - **Left.** Over 1,000 unsent names still wait, to spare the mesh those look-ups.
+- **Undone.** The fix caused [PC2](pc2-cancel-spoils-the-next-list.md), which is worse. Its test is now expected to fail.

@@ -4,9 +4,8 @@
 
 **Cause.** The page left it to the node to say whether it had taken a draft. After any catch-up a key with no record may be that of a lost letter.
 
-**Fix.** The page counts the offers that were not refused, and asks the node only if there is one.
+**Tried, and undone.** The page counted the offers that were not refused. That caused [PC4](pc4-not-sent-but-delivered.md).
 
-**Not changed.** The call itself still answers `unknown`, so the tester's script, which makes the page's old calls, still fails. In one history the key was never taken. In the other it was taken with no copy
-before the disk was lost. The log is the same in both, and "never taken" would be false in the second.
+The node cannot tell either. In one history the key was never taken. In the other it was taken with no copy before the disk was lost. The log is the same in both, and "never taken" would be false in the second.
 
-**Test.** "a message that was only refused is not called unknown after an old loss", in the browser. **Cost.** None.
+**Test.** `TestAKeyThatWasNeverTakenIsNotUnknownAfterAnOldLoss` is expected to fail.

@@ -174,7 +174,7 @@ func (b *Book) Say(offer mail.Offer) (accepted mail.Accepted, err error) {
 	if b.enter(sent(accepted.ID, offer)...) != nil {
 		return accepted, context.Canceled
 	}
-	b.stepNotes() // the message goes without its note, which Follow makes once it can
+	b.stepNotes(noteKeyOf(client.EntrySent, accepted.ID)) // the message goes without its note, which Follow makes once it can
 	return accepted, nil
 }
 

@@ -93,10 +93,11 @@ func (b *Book) followNotes(ctx context.Context) {
 }
 
 // stepNotes brings back the lines that the file has lost, and goes one step towards a note for each of the newest.
-func (b *Book) stepNotes() (more bool, _ error) {
+// A line that a call waits for is among them.
+func (b *Book) stepNotes(awaited ...mail.NoteKey) (more bool, _ error) {
 	b.noting.Lock()
 	defer b.noting.Unlock()
-	drop, add, err := b.planNotes()
+	drop, add, err := b.planNotes(awaited)
 	if err != nil || len(drop)+len(add) == 0 {
 		return false, err
 	}
@@ -105,7 +106,7 @@ func (b *Book) stepNotes() (more bool, _ error) {
 
 var errCopying = errors.New("the inbox is still being copied")
 
-func (b *Book) planNotes() (drop []mail.NoteKey, add []mail.Note, _ error) {
+func (b *Book) planNotes(awaited []mail.NoteKey) (drop []mail.NoteKey, add []mail.Note, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.ready(); err != nil || !b.kept {
@@ -121,7 +122,7 @@ func (b *Book) planNotes() (drop []mail.NoteKey, add []mail.Note, _ error) {
 	}
 	size := 0
 	for _, own := range b.own[first:] {
-		if !noted[own.key] && size < notesStep {
+		if !noted[own.key] && (size < notesStep || slices.Contains(awaited, own.key)) {
 			note, err := b.noteOf(own)
 			if err != nil {
 				return nil, nil, err

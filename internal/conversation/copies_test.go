@@ -160,3 +160,23 @@ func TestAnErasedMessageInTheInboxStaysErasedOnANewDisk(t *testing.T) {
 	check(t, errors.Join(b.Begin(), b.copyInbox(), b.MarkRead("b", []string{"0"}), b.EraseRead()))
 	expect(t, onANewDisk(t, f))
 }
+
+func TestAMessageHasItsNoteWhenItIsAnswered(t *testing.T) {
+	b, f := newBook(t)
+	check(t, b.Begin())
+	for i := range 100 {
+		check(t, b.enter(cancelled(fmt.Sprint(i))))
+	}
+	check(t, say(b, "last"))
+	if entries := readAll(t, onANewDisk(t, f)); string(entries[0].Body) != "last" {
+		t.Errorf("the first entry is %+v", entries[0])
+	}
+}
+
+func TestRemovingBeforeStartReachesTheNotes(t *testing.T) {
+	b, f := newBook(t)
+	check(t, errors.Join(b.Begin(), say(b, "secret"), Open(t.TempDir(), f).Remove("b")))
+	if expect(t, onANewDisk(t, f)); f.outcomes["secret"].State != mail.Failed {
+		t.Error("it was not cancelled")
+	}
+}

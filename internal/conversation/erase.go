@@ -104,6 +104,11 @@ func (b *Book) Remove(with string) error {
 func (b *Book) sentTo(with string) (sent map[string]bool, pending []string, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if notes, _ := b.mailbox.NoteKeys(); len(notes) > 0 && !b.kept { // the file went with a disk
+		if err := b.begin(); err != nil {
+			return nil, nil, err
+		}
+	}
 	if err := b.ready(); err != nil || !b.kept {
 		return nil, nil, cmp.Or(diskError(err), ErrNotKept)
 	}

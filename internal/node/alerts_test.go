@@ -318,7 +318,7 @@ func TestACancelledAlertSettlesWhenAFriendReturnsOverAnotherWay(t *testing.T) {
 	if got := lastThatIsOff(); got != mail.Unconfirmed {
 		t.Fatalf("a name that cannot answer is %s", got)
 	}
-	w.clinicBecomes(0, "boil water", "expired") // it has answered for itself
+	w.clinicBecomes(0, "boil water", "unconfirmed")
 	w.Start("h3")
 	w.within(2*resumption, "it to expire", func() bool { return lastThatIsOff() != mail.Unconfirmed })
 	if got := lastThatIsOff(); got != mail.Expired {

@@ -93,7 +93,7 @@ func TestALargeAlertToOneselfIsLostOrKeptWithItsLetter(t *testing.T) {
 }
 
 func TestAnAlertGoesOutThoughItsSendersDiskFills(t *testing.T) {
-	t.Parallel()
+	knownissue.Expect(t, "An alert waits for its sender's disk and friends")
 	w := twoTowns(t, 1, 1, 10_000)
 	w.startAlert(urgentAlert("flood", 140))
 	w.SetDiskFull("home", true)
@@ -101,7 +101,7 @@ func TestAnAlertGoesOutThoughItsSendersDiskFills(t *testing.T) {
 }
 
 func TestAnAlertsUnsentNameExpiresThoughAFriendOfItsSenderIsOff(t *testing.T) {
-	t.Parallel()
+	knownissue.Expect(t, "An alert waits for its sender's disk and friends")
 	w := twoTowns(t, 1, 2, 10_000)
 	w.Kill("h2")
 	w.startAlert(urgentAlert("flood", 400))
@@ -115,7 +115,7 @@ func TestAnAlertsUnsentNameExpiresThoughAFriendOfItsSenderIsOff(t *testing.T) {
 }
 
 func TestALongAlertWaitsForNoDiskOrFriendOfItsSender(t *testing.T) {
-	const issue = "An alert with over 1,000 names left waits for its sender's disk and friends"
+	const issue = "An alert waits for its sender's disk and friends"
 	t.Run("disk", func(t *testing.T) {
 		knownissue.Expect(t, issue)
 		w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("flood", 2000)
@@ -132,4 +132,56 @@ func TestALongAlertWaitsForNoDiskOrFriendOfItsSender(t *testing.T) {
 		w.cancelAlert("flood")
 		w.clinicBecomes(resumption, "flood", "unconfirmed", "expired")
 	})
+}
+
+func TestAnAlertInDoubtGoesOnToANameThatOnceGotNewKeys(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("clinic")
+	notice := w.Replace("clinic")
+	w.Start("clinic")
+	announce(t, w.Network, "home", notice)
+	w.Run(resumption)
+	w.startAlert(urgentAlert("flood", 400))
+	w.each(w.Kill, "home", "h1")
+	w.each(w.Wipe, "home", "h1")
+	w.each(w.Start, "home", "h1")
+	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
+}
+
+// correctsACancelledAlert cancels it before the clinic's turn.
+func (w *towns) correctsACancelledAlert() {
+	w.startAlert(urgentAlert("flood", 400))
+	w.cancelAlert("flood")
+	w.Run(resumption)
+	right := urgentAlert("flood", 0)
+	right.ID = "right"
+	w.startAlert(right)
+	w.clinicBecomes(resumption, right.ID, "unsent", "pending", "delivered")
+}
+
+func TestACancelSpoilsNoLaterListWhileAFriendIsOff(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("h2")
+	w.correctsACancelledAlert()
+}
+
+func TestACancelSpoilsNoLaterListAfterAnOldLoss(t *testing.T) {
+	knownissue.Expect(t, "A cancelled alert can spoil a later one with its key")
+	w := twoTowns(t, 1, 2, 10_000)
+	w.lose("home", w.Wipe)
+	w.correctsACancelledAlert()
+}
+
+func TestAnAlertInDoubtGoesOnToANameThatOnceLostItsHistory(t *testing.T) {
+	knownissue.Expect(t, "After a lost disk, an alert can skip a name that has once lost its history")
+	w := twoTowns(t, 1, 2, 10_000)
+	w.loseClinicAndItsFriends()
+	w.Run(resumption)
+	w.startAlert(urgentAlert("flood", 400))
+	w.each(w.Kill, "home", "h1")
+	w.each(w.Wipe, "home", "h1")
+	w.each(w.Start, "home", "h1")
+	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
 }

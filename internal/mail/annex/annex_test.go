@@ -49,7 +49,7 @@ func TestNotesLastThroughTrimsRestartsAndLostDisks(t *testing.T) {
 			var err error
 			switch key, n := mail.NoteKey(dice.IntN(20)), dice.IntN(20); {
 			case n == 0:
-				w.Boot(&disk.Memory{}, disk.Origin{})
+				w.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty"})
 			case n == 1:
 				w.Boot(w.Own.Memory, disk.Origin{})
 			case n < 10:

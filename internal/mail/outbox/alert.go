@@ -27,10 +27,8 @@ const (
 	finishedShare = 8
 	// The log soon stops asking a friend that it reaches only through the mesh, unless it is told again.
 	spreadAgain = 30 * time.Second
-	// An alert with no more unsent names than this takes so little that it goes on where a long one must wait.
+	// An alert with no more names than this is written, and ended, at once.
 	fewNames = 1000
-	// Once it has ended, it waits this long for its node's friends before it asks the names themselves.
-	friendsPatience = 5 * time.Second
 	// Limits on all that are remembered.
 	maxAlerts     = 256
 	maxAlertNames = 20 * mail.MaxAlertNames
@@ -82,7 +80,6 @@ type alert struct {
 	wasRead             bool // since this boot, and not only started
 	followedUntil       time.Duration
 	retryAt             time.Duration
-	asksAt              time.Duration // the unsent names, though it knows them; or 0
 }
 
 // A recipient is unsent, or has a letter, or has only the memory of how that ended.
@@ -419,15 +416,12 @@ func (o *Outbox) advanceAlerts(now time.Duration) (next time.Duration) {
 		}
 		// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will. And
 		// if a friend has the alert, only a copy of its end keeps it from going on after a lost disk.
-		lasts := func() bool { return o.log.Copied(a.endedAt) || !o.log.Copied(a.home) }
 		switch {
 		case a.unsent == 0 || a.ended.None() || !o.knowsUnsent(a):
-		case o.log.Everywhere(a.ended) && lasts():
+		case o.log.Everywhere(a.ended) && (o.log.Copied(a.endedAt) || !o.log.Copied(a.home)):
 			o.closeAlert(now, a)
 		default:
-			if o.log.Spread(now, a.ended); a.asksAt == 0 && a.unsent <= fewNames && lasts() {
-				a.asksAt = now + friendsPatience
-			}
+			o.log.Spread(now, a.ended)
 			next = min(next, now+spreadAgain)
 		}
 	}

@@ -51,7 +51,7 @@ func (o *Outbox) paceAlerts(now time.Duration) (next time.Duration) {
 		if a.refused++; err == nil {
 			a.refused, written = 0, written+len(a.Body)+len(r.name)+maillog.RecordOverhead
 		} else if a.refused >= a.refusals() {
-			if a.refused, a.retryAt = 0, now+alertRest; err == errOutboxFull || err == errAlertEnded {
+			if a.refused, a.retryAt = 0, now+alertRest; err == errOutboxFull {
 				o.lookAhead(now, a)
 			}
 		}
@@ -61,7 +61,6 @@ func (o *Outbox) paceAlerts(now time.Duration) (next time.Duration) {
 
 var (
 	errAlertPace   = &mail.Busy{Cause: "alerts have used up their allowance of urgent mail", RetryAfter: time.Second}
-	errAlertEnded  = &mail.Busy{Cause: "the alert has ended", RetryAfter: alertRest}
 	errAlertShared = &mail.Busy{Cause: "another alert with this key is still going to that name", RetryAfter: alertRest}
 )
 
@@ -69,10 +68,10 @@ var (
 func (o *Outbox) nextAlert(now time.Duration) (first *alert, at time.Duration) {
 	at = wire.Never
 	for _, a := range o.alerts.list {
-		if a.unsent == 0 || !a.ended.None() && o.knowsUnsent(a) && a.asksAt == 0 {
+		if a.unsent == 0 || !a.ended.None() && o.knowsUnsent(a) {
 			continue
 		}
-		ready := max(a.retryAt, a.asksAt)
+		ready := a.retryAt
 		// Until a friend has had its chance to answer, the disk may be an old one that lacks the cancel.
 		if !o.log.Fresh(a.number) && !o.log.Heard() && !o.log.Unanswered(now) {
 			ready = now + alertRest
@@ -95,11 +94,6 @@ func (o *Outbox) admitRecipient(now time.Duration, r *recipient) error {
 	switch {
 	case !a.ended.None() && o.alerts.wanted(r) > 0:
 		return errAlertShared
-	case !a.ended.None() && o.knowsUnsent(a): // a letter to any other name would stay unconfirmed once the friends are back
-		if _, found := o.Office.Locate(now, r.name); !found || r.name == o.name {
-			return errAlertEnded
-		}
-		return nil
 	case !a.ended.None():
 		return nil
 	case !o.hasPlaceFor(now, r):
@@ -160,9 +154,7 @@ func (o *Outbox) sendAlertsTo(now time.Duration, name identity.Name, urgent bool
 		if r.unsent() && (r.of.ended.None() || r == last) {
 			offer, need := r.of.offer(name), needOf(urgent || r.of.Urgent)
 			if name != o.name { // only the inbox takes a copy of the body
-				if offer.Body = nil; r.of.unsent <= fewNames {
-					need = maillog.Small
-				}
+				offer.Body = nil
 			}
 			if err := o.roomFor(offer, need); err != nil {
 				return err

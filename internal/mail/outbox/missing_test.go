@@ -3,6 +3,7 @@ package outbox
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/knownissue"
@@ -21,6 +22,17 @@ func TestAForgottenLetterIsNotUnknownAfterACatchUp(t *testing.T) {
 	s.churn()
 	s.Boot(&disk.Memory{}, disk.Origin{})
 	if _, err := s.o.Sent(s.Now, id); errors.Is(err, mail.ErrMayBeLost) {
+		t.Error(err)
+	}
+}
+
+func TestAKeyThatWasNeverTakenIsNotUnknownAfterAnOldLoss(t *testing.T) {
+	knownissue.Expect(t, "A message that was only refused can be called unknown")
+	s := newScript(t)
+	s.offer(1, 10, time.Hour)
+	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty"})
+	s.restart()
+	if _, err := s.o.Sent(s.Now, s.o.IDOf(&mail.Offer{To: "far", IdempotencyKey: "refused"})); errors.Is(err, mail.ErrMayBeLost) {
 		t.Error(err)
 	}
 }

@@ -287,17 +287,6 @@ test("a message whose answer was lost with the node's disk is not cancelled", as
   assert.match(await voltmesh("clinic", ["outbox"]), /off-4 +pending/);
 });
 
-test("a message that was only refused is not called unknown after an old loss", async () => {
-  await ask("clinic", "PUT", "conversations");
-  const page = await fresh("off-6");
-  const busy = { status: 429, json: { code: "busy", error: "too much mail is waiting" } };
-  await page.route("**/v1/conversations/off-6?*", (route) => route.fulfill(busy));
-  await say(page, "Never mind");
-  await see(page, ".bubble", "Never mind", "too much mail");
-  await press(page, "Cancel");
-  await see(page, ".bubble", "Never mind", "never took it");
-});
-
 test("mail goes on while the conversations cannot be written, and is entered once they can", async () => {
   await ask("clinic", "PUT", "conversations");
   const page = await fresh("home-8");

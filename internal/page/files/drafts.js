@@ -17,7 +17,6 @@ const lapseSeconds = 3;
  * @property {string} text
  * @property {boolean} urgent
  * @property {number} until its deadline, in milliseconds by this device's clock
- * @property {number} [unrefused] how many of its offers the node may have taken
  * @property {string} [trouble] why the latest offer failed
  * @property {boolean} [cancelling] it is offered no more, and the node is asked to cancel it in case it has it
  * @property {boolean} [stopped] the node does not have it, and never will
@@ -55,8 +54,8 @@ const draftOf = (key) => drafts().find((draft) => draft.key === key);
 export function taken(key) {
   const draft = draftOf(key);
   if (!draft?.cancelling || draft.confirmed) return forget(key);
-  if (!draft.stopped && draft.unrefused !== 0) return;
-  save({ ...draft, stopped: false, unrefused: undefined }); // another tab's offer came after the cancel
+  if (!draft.stopped) return;
+  save({ ...draft, stopped: false }); // another tab's offer came after the cancel
   offerDrafts();
 }
 
@@ -104,7 +103,7 @@ export const replaced = (key) => key.split("/again/")[1] ?? "";
 export function send(to, text, seconds, urgent, inPlaceOf) {
   if (new Blob([text]).size > maxBody) throw new Error("the message is too long: the limit is 64 KiB");
   const key = inPlaceOf ? `${newKey()}/again/${inPlaceOf}` : newKey();
-  save({ key, from: thisNode(), to, text, urgent, until: Date.now() + 1000 * seconds, unrefused: 0 });
+  save({ key, from: thisNode(), to, text, urgent, until: Date.now() + 1000 * seconds });
   offerDrafts();
 }
 
@@ -139,32 +138,15 @@ async function offerAll(to) {
   }
 }
 
-const neverTaken = "The node never took it, so it will not arrive.";
-
-/**
- * @param {string} key
- * @param {number} more
- */
-function countOffers(key, more) {
-  const draft = draftOf(key);
-  if (draft?.unrefused !== undefined) localStorage.setItem(`draft ${key}`, JSON.stringify({ ...draft, unrefused: draft.unrefused + more }));
-}
-
-/** @param {Draft} offered */
-async function offer(offered) {
-  const { key, to, text, urgent, until, cancelling, unentered } = offered;
-  // A node that has ever lost a disk cannot tell this from a message that it has lost.
-  if (cancelling && offered.unrefused === 0) return save({ ...offered, stopped: true, trouble: neverTaken });
+/** @param {Draft} draft */
+async function offer({ key, to, text, urgent, until, cancelling, unentered }) {
   const seconds = Math.min(Math.floor((until - Date.now()) / 1000), 7 * 86400);
   if (seconds < 1 && !cancelling) return seconds < -lapseSeconds ? cancelDraft(key) : sleep(1);
-  let refusable = !cancelling;
-  if (refusable) countOffers(key, 1);
   try {
     const options = { body: text, headers: { "Idempotency-Key": key } };
     const path = cancelling ? `conversations/${to}/cancel?` : `conversations/${to}?deadline=${seconds}s&`;
     await call("POST", `${path}urgent=${urgent}`, options).catch(async (error) => {
       if (cancelling || unentered || !(error instanceof Refusal) || error.status !== 500) throw error;
-      refusable = false;
       // The node may only have failed to enter it. Once it has the message, later ones need not wait for that.
       await call("POST", `send/${to}?deadline=${seconds}s&urgent=${urgent}`, options);
       const draft = draftOf(key);
@@ -177,9 +159,8 @@ async function offer(offered) {
     draftEvents.dispatchEvent(new Event("confirmed"));
   } catch (error) {
     const refusal = error instanceof Refusal ? error : undefined;
-    if (refusable && refusal && (refusal.status < 500 || [503, 507].includes(refusal.status))) countOffers(key, -1);
     const stopped = refusal && [400, 404, 413].includes(refusal.status);
-    const trouble = refusal?.status === 404 ? neverTaken : explain(error);
+    const trouble = refusal?.status === 404 ? "The node never took it, so it will not arrive." : explain(error);
     const draft = draftOf(key); // it may have been cancelled meanwhile
     if (draft) save({ ...draft, stopped, trouble });
     // A long pause would hold up a cancel.
