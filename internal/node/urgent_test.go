@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/flow"
 )
 
 func urgently(o mail.Offer) mail.Offer {
@@ -33,7 +34,12 @@ func TestUrgentMailCrossesAFloodedBridgeInOrder(t *testing.T) {
 		}
 	}
 	flood(10 * time.Second)
-	ordinary, urgent := net.Send(nth(0), offer("clinic", 10)), net.Send(nth(0), urgently(offer("clinic", 10)))
+	// What is left of the allowance may hold a few short letters, though none of the flood's.
+	ordinary := net.Send(nth(0), offer("clinic", 10))
+	for cost := flow.Cost(10); ordinary.Err == nil && cost < flow.Cost(800); cost += flow.Cost(10) {
+		accepted, ordinary = append(accepted, ordinary), net.Send(nth(0), offer("clinic", 10))
+	}
+	urgent := net.Send(nth(0), urgently(offer("clinic", 10)))
 	earlier := accepted
 	flood(2 * time.Second)
 	if ordinary.Err == nil || urgent.Err != nil {
