@@ -9,20 +9,15 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // A copy that cannot take a link from the original is noticed by that friend, and otherwise by one of the two. Which
 // it is depends on who leads each link, and so on the name.
 func TestACloneIsReported(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"right", "left"} { // it leads both links, or one
+	for _, name := range []string{"right", "left", "clinic"} { // it leads both links, one, or none
 		t.Run(name, func(t *testing.T) { t.Parallel(); testClone(t, name) })
 	}
-	t.Run("clinic", func(t *testing.T) { // it leads none, and fails only if a destination's answer always comes before a friend's
-		knownissue.Expect(t, "Two copies of one node can take turns unnoticed")
-		testClone(t, "clinic")
-	})
 }
 
 func testClone(t *testing.T, name string) {

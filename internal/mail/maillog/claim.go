@@ -99,10 +99,13 @@ func (l *Log) eraLacks(m mark.Mark) bool {
 	return l.lacks(m) || m.Term >= l.Era() && l.state.term.unseen(m)
 }
 
-// believe is for a friend that has proved, in that life, that it holds what the log lacks. Once it has answered a boot, only
-// another process with the same key can have given it a later mark.
+// knownIn reports whether the friend has already answered this boot, in that life. Only another process with the same key
+// can then have given it a later mark or term.
+func (f *friend) knownIn(life uint32) bool { return f.met && f.metIn == life }
+
+// believe is for a friend that has proved, in that life, that it holds what the log lacks.
 func (l *Log) believe(now time.Duration, f *friend, life uint32, later bool) {
-	if later && f.met && f.metIn == life {
+	if later && f.knownIn(life) {
 		l.stopAsClone(now, f)
 	} else {
 		l.close(now, string(f.name)+" holds mail that this node's disk lacks")
