@@ -6,14 +6,32 @@ import (
 	"harborline.example/voltmesh/internal/mail/maillog"
 )
 
-// dropRejudged drops the entries that turned up late, if the node has given another verdict on their letters meanwhile.
+// dropRejudged drops the entries whose letters got another verdict in a later term that lacked them or ignored them. Either
+// the entry has turned up late, or that verdict has, perhaps with no record of what its term ignored.
 func (in *Inbox) dropRejudged(all []*verdict, dropped map[*verdict]bool) {
 	for _, v := range all {
-		if keptIn, _ := in.log.Late(maillog.MarkOf(v.Key)); keptIn != 0 && v.unread {
-			between := func(o *verdict) bool { return v.Key.Term < o.Key.Term && in.log.Lacked(o.Key.Term, v.Key) }
-			dropped[v] = dropped[v] || in.judgedAgain(v, between)
+		if keptIn, _ := in.log.Late(maillog.MarkOf(v.Key)); keptIn == 0 {
+			continue
+		}
+		between := func(o *verdict) bool { return v.Key.Term < o.Key.Term && in.log.Lacked(o.Key.Term, v.Key) }
+		dropped[v] = dropped[v] || v.unread && in.judgedAgain(v, between)
+		for _, earlier := range v.replaces() {
+			dropped[earlier] = dropped[earlier] || earlier.unread && earlier.Key.Term < v.Key.Term
 		}
 	}
+}
+
+// replaces lists the verdicts on the same letter. A refusal counts only by its number, as the first try of a repeat may
+// have been called delivered.
+func (v *verdict) replaces() (same []*verdict) {
+	s := v.from
+	for i := s.search(v.number.Mark); i < len(s.verdicts) && s.verdicts[i].number.Mark == v.number.Mark; i++ {
+		same = append(same, s.verdicts[i])
+	}
+	for twin := v.twin; twin != nil && !v.refused; twin = twin.twin {
+		same = append(same, twin)
+	}
+	return same
 }
 
 // judgedAgain reports whether some such verdict settles the same letter. In one era, one that took a later letter shows
