@@ -240,8 +240,8 @@ func TestADiskThatComesBackKeepsTheOrderForAReaderThatWentOnWithoutIt(t *testing
 	}
 }
 
-func TestAnOlderCopyThatTurnsUpLateMakesNoReadLetterExpired(t *testing.T) {
-	t.Parallel()
+// anOlderCopyTurnsUp has a letter that fits at no friend delivered, and then puts back a copy of its sender from before it left.
+func anOlderCopyTurnsUp(t *testing.T, meanwhile func(w *towns)) {
 	w := twoTowns(t, 1, 1, 10_000)
 	w.IgnoreOutcomes("home")
 	w.leaveOnlyMarks("h1")
@@ -251,31 +251,27 @@ func TestAnOlderCopyThatTurnsUpLateMakesNoReadLetterExpired(t *testing.T) {
 	w.restart("home", w.Snapshot)
 	w.Start("clinic")
 	w.become(resumption, "delivered", ids...)
-	w.reads(resumption, "m1")
-	w.lose("home", w.Wipe)
-	w.become(resumption, "delivered", w.write(0, "m2")...)
+	meanwhile(w)
 	w.lose("home", w.Rollback)
 	if w.Run(resumption); w.state(ids[0]) != "unknown" && w.state(ids[0]) != "delivered" {
 		t.Errorf("a letter that was read is %s", w.state(ids[0]))
 	}
 }
 
+func TestAnOlderCopyThatTurnsUpLateMakesNoReadLetterExpired(t *testing.T) {
+	t.Parallel()
+	anOlderCopyTurnsUp(t, func(w *towns) {
+		w.reads(resumption, "m1")
+		w.lose("home", w.Wipe)
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+	})
+}
+
 func TestAnOlderCopyThatMissesTheSafeMarkMakesNoReadLetterExpired(t *testing.T) {
 	t.Parallel()
-	w := twoTowns(t, 1, 1, 10_000)
-	w.IgnoreOutcomes("home")
-	w.leaveOnlyMarks("h1")
-	w.Kill("clinic")
-	ids := w.write(2000, "m1")
-	w.Run(resumption)
-	w.restart("home", w.Snapshot)
-	w.Start("clinic")
-	w.become(resumption, "delivered", ids...)
-	w.lose("home", w.Wipe, func(identity.Name) { w.Disk("h1").SetFree(1 << 30) })
-	w.Kill("clinic")
-	w.passedAndForgotten()
-	w.lose("home", w.Rollback)
-	if w.Run(resumption); w.state(ids[0]) != "unknown" && w.state(ids[0]) != "delivered" {
-		t.Errorf("a letter that was read is %s", w.state(ids[0]))
-	}
+	anOlderCopyTurnsUp(t, func(w *towns) {
+		w.lose("home", w.Wipe, func(identity.Name) { w.Disk("h1").SetFree(1 << 30) })
+		w.Kill("clinic")
+		w.passedAndForgotten()
+	})
 }

@@ -49,7 +49,7 @@ func (s *Store) withhold(v *survey) {
 // OwnInDoubt reports whether the own log has records that reads do not show, and that a later opening may.
 func (s *Store) OwnInDoubt() bool { return s.Withholds(disk.Own) }
 
-// Withholds implements [disk.Withholder].
+// Withholds implements [disk.Disk].
 func (s *Store) Withholds(log string) bool { return slices.Contains(s.withheld, log) }
 
 // Confirmed is how far an opening of a store has said that its logs are synced.
