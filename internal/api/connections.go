@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"container/list"
 	"context"
 	"errors"
@@ -70,6 +71,10 @@ type connections struct {
 type conn struct {
 	*net.TCPConn
 	all *connections
+
+	// The reader's own:
+	begun bool   // the first header has been gathered
+	first []byte // what is left of it
 
 	// Guarded by all.mu:
 	place      *list.Element // in resting, or nil during a call
@@ -144,8 +149,31 @@ func (all *connections) admit(c *conn, most int) bool {
 	return true
 }
 
-// Read counts a header only once more of it is wanted, so one that comes in one piece never makes another give way.
+// Read gives nothing of the first header until that is whole or too long. A connection that has given way keeps what it
+// has parsed until its goroutine is run, and on a busy machine hundreds wait for that.
 func (c *conn) Read(p []byte) (int, error) {
+	for !c.begun {
+		n, err := c.readCounted(p)
+		if err != nil {
+			c.first = nil
+			return 0, err
+		}
+		c.first = append(c.first, p[:n]...)
+		end := c.first[max(0, len(c.first)-n-2):]
+		c.begun = bytes.Contains(end, []byte("\n\r\n")) || bytes.Contains(end, []byte("\n\n")) || len(c.first) > maxHeader
+	}
+	if c.first == nil {
+		return c.readCounted(p)
+	}
+	n := copy(p, c.first)
+	if c.first = c.first[n:]; len(c.first) == 0 {
+		c.first = nil
+	}
+	return n, nil
+}
+
+// readCounted counts a header only once more of it is wanted, so one that comes in one piece never makes another give way.
+func (c *conn) readCounted(p []byte) (int, error) {
 	all := c.all
 	all.mu.Lock()
 	if c.place != nil {

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"harborline.example/voltmesh/client"
@@ -144,5 +145,24 @@ func TestSlowClientsShareOneBoundAndGiveWay(t *testing.T) {
 				t.Errorf("got %d messages, %v", len(page.Messages), err)
 			}
 		})
+	}
+}
+
+// Parsed, a header takes 20 times its size. So the parser gets none that is unfinished, wherever its pieces end.
+func TestAFirstHeaderIsGivenOnlyWhole(t *testing.T) {
+	for _, header := range []string{"GET / HTTP/1.1\r\nHost: x\r\n\r\n", "GET / HTTP/1.0\n\n"} {
+		for sent := 1; sent <= len(header); sent++ {
+			tcp, err := net.Listen("tcp", "127.0.0.1:0")
+			Check(t, err)
+			sender := crowd(t, tcp.Addr().String(), 1, header[:sent])[0]
+			sender.Close()
+			c, err := listener{Listener: tcp, all: &connections{}}.Accept()
+			Check(t, err)
+			got, err := io.ReadAll(iotest.OneByteReader(c))
+			Check(t, errors.Join(err, c.Close(), tcp.Close()))
+			if whole := sent == len(header); whole && string(got) != header || !whole && len(got) > 0 {
+				t.Errorf("of %q the parser got %q", header[:sent], got)
+			}
+		}
 	}
 }
