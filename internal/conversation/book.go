@@ -67,7 +67,8 @@ type Book struct {
 	offering sync.RWMutex // held for reading while the mailbox has an offer, and guards the next
 	unsaid   []messageKey // the latest offers that were cancelled before the node had them
 
-	noting sync.Mutex // held while notes are changed, and through an erasure; it is taken before the next
+	noting   sync.Mutex     // held while notes are changed, and through an erasure; it is taken before mu
+	tooLarge []mail.NoteKey // long notes that have just been refused for lack of room
 
 	mu      sync.Mutex // guards the rest, and the file
 	kept    bool

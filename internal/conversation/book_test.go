@@ -25,6 +25,7 @@ type fake struct {
 	outcomes map[string]mail.Outcome
 	notes    []mail.Note
 	noteErr  error
+	noteRoom int // in bytes, or 0 for no limit
 	err      error
 	looks    int
 	grown    chan struct{}

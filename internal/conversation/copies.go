@@ -76,19 +76,22 @@ func (b *Book) followNotes(ctx context.Context) {
 		case errors.Is(err, mail.ErrDiskFull):
 			pause = roomPause
 		case errors.Is(err, ErrNotKept):
-			opened = nil
-			fallthrough
+			awaitEither(ctx, grown, nil)
 		case err == nil:
-			select {
-			case <-ctx.Done():
-			case <-grown:
-			case <-opened:
-			}
+			awaitEither(ctx, grown, opened)
 		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(pause):
 		}
+	}
+}
+
+func awaitEither(ctx context.Context, one, other <-chan struct{}) {
+	select {
+	case <-ctx.Done():
+	case <-one:
+	case <-other:
 	}
 }
 
@@ -98,10 +101,20 @@ func (b *Book) stepNotes(awaited ...mail.NoteKey) (more bool, _ error) {
 	b.noting.Lock()
 	defer b.noting.Unlock()
 	drop, add, err := b.planNotes(awaited)
-	if err != nil || len(drop)+len(add) == 0 {
+	if err != nil {
 		return false, err
 	}
-	return true, b.mailbox.ChangeNotes(drop, add)
+	if len(drop)+len(add) == 0 {
+		if len(b.tooLarge) > 0 { // they are tried again after a pause
+			b.tooLarge, err = nil, mail.ErrDiskFull
+		}
+		return false, err
+	}
+	err = b.mailbox.ChangeNotes(drop, add)
+	if i := slices.IndexFunc(add, func(n mail.Note) bool { return len(n.Data) >= notesStep }); i >= 0 && errors.Is(err, mail.ErrDiskFull) {
+		b.tooLarge, err = append(b.tooLarge, add[i].Key), nil // later ones may still have room
+	}
+	return true, err
 }
 
 var errCopying = errors.New("the inbox is still being copied")
@@ -120,9 +133,11 @@ func (b *Book) planNotes(awaited []mail.NoteKey) (drop []mail.NoteKey, add []mai
 	for room := b.most / notesShare; first > 0 && room > 0; room -= b.own[first].size {
 		first--
 	}
+	// Those before the oldest that has a note have given way for lack of room, and would only push out newer ones.
+	first += max(0, slices.IndexFunc(b.own[first:], func(own ownLine) bool { return noted[own.key] }))
 	size := 0
 	for _, own := range b.own[first:] {
-		if !noted[own.key] && (size < notesStep || slices.Contains(awaited, own.key)) {
+		if !noted[own.key] && !slices.Contains(b.tooLarge, own.key) && (size < notesStep || slices.Contains(awaited, own.key)) {
 			note, err := b.noteOf(own)
 			if err != nil {
 				return nil, nil, err

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -27,11 +28,28 @@ func (f *fake) Notes(keys []mail.NoteKey) ([]mail.Note, error) {
 	return slices.DeleteFunc(slices.Clone(f.notes), func(n mail.Note) bool { return !slices.Contains(keys, n.Key) }), f.noteErr
 }
 
-func (f *fake) ChangeNotes(drop []mail.NoteKey, add []mail.Note) error {
-	if f.noteErr == nil {
-		f.notes = append(slices.DeleteFunc(f.notes, func(n mail.Note) bool { return slices.Contains(drop, n.Key) }), add...)
+func (f *fake) ChangeNotes(drop []mail.NoteKey, add []mail.Note) (refusal error) {
+	if f.noteErr != nil {
+		return f.noteErr
 	}
-	return f.noteErr
+	f.notes = slices.DeleteFunc(f.notes, func(n mail.Note) bool { return slices.Contains(drop, n.Key) })
+	for _, note := range add {
+		if f.noteRoom > 0 && len(note.Data) > f.noteRoom {
+			refusal = mail.ErrDiskFull
+			continue
+		}
+		for f.notes = append(f.notes, note); f.noteRoom > 0 && f.noteBytes() > f.noteRoom; {
+			f.notes = f.notes[1:]
+		}
+	}
+	return refusal
+}
+
+func (f *fake) noteBytes() (size int) {
+	for _, note := range f.notes {
+		size += len(note.Data)
+	}
+	return size
 }
 
 // catchUp does what Follow would.
@@ -128,6 +146,32 @@ func TestNotesAreOfTheNewestAndBringBackNoOldHistory(t *testing.T) {
 	}
 	if catchUp(t, b); len(f.notes)+len(b.own) > 0 {
 		t.Errorf("%d notes and %d lines are left of history that was dropped", len(f.notes), len(b.own))
+	}
+}
+
+func TestWhereRoomIsShortTheNewestHaveNotes(t *testing.T) {
+	b, f := newBook(t)
+	f.noteRoom = 3000
+	check(t, b.Begin())
+	for i := range 50 {
+		check(t, say(b, fmt.Sprint(i)))
+	}
+	check(t, errors.Join(say(b, strings.Repeat("large", 1000)), b.enter(cancelled("49"))))
+	for _, b := range []*Book{b, b.reopen()} {
+		more, err := true, error(nil)
+		for steps := 0; more && err == nil; steps++ {
+			if more, err = b.stepNotes(); steps > 3 {
+				t.Fatal("the notes push each other out")
+			}
+		}
+		kept := readAll(t, onANewDisk(t, &fake{notes: slices.Clone(f.notes), outcomes: f.outcomes}))
+		if n := len(kept); n < 10 || kept[n-2].ID != "49" || kept[n-1].Kind != client.EntryCancel || !errors.Is(err, mail.ErrDiskFull) {
+			t.Errorf("a new disk gets %+v: %v", kept, err)
+		}
+	}
+	f.noteRoom = 0
+	if catchUp(t, b); !bytes.HasSuffix(f.notes[len(f.notes)-1].Data, []byte("large")) {
+		t.Error("the large one gets no note once there is room")
 	}
 }
 

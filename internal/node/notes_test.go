@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -23,5 +26,34 @@ func TestNotesHoldUpNoCatchUp(t *testing.T) {
 	net.Start("home")
 	if !net.RunUntil(resumption, func() bool { return net.Node("home").Status().Mail.CaughtUp }) {
 		t.Error("it is still closed")
+	}
+}
+
+func TestTrimsOfNotesHoldUpNoUrgentMail(t *testing.T) {
+	for _, size := range []int{60_000, 6000, 300} {
+		net := settled(t, 1, cable("clinic", "hub", 10*ms, 10_000), cable("hub", "home", 5*ms, 1000), cable("hub", "caller", 5*ms, 1000))
+		for key := range mail.NoteKey(200_000 / size) {
+			net.Do("clinic", func(n *node.Node, now time.Duration) {
+				n.ChangeNotes(now, nil, []mail.Note{{Key: key, Data: make([]byte, size)}}, func(error) {})
+			})
+			net.Run(time.Duration(size) * ms / 100)
+		}
+		net.Change("clinic", "hub", func(c *radio.Conditions) { c.KbitPerS = 16 })
+		net.Run(time.Minute)
+		var slowest time.Duration
+		for range 200 { // for the log to go round
+			net.Send("home", offer("clinic", 2000))
+			urgent, began, before := offer("clinic", 20), net.Now(), len(net.Inbox("clinic"))
+			urgent.Urgent = true
+			net.Send("caller", urgent)
+			net.RunUntil(2*resumption, func() bool {
+				return slices.ContainsFunc(net.Inbox("clinic")[before:], func(r sim.Received) bool { return r.Urgent })
+			})
+			slowest = max(slowest, net.Now()-began)
+			net.Run(3 * time.Second)
+		}
+		if slowest > resumption/3 {
+			t.Errorf("with notes of %d bytes, an urgent letter took %v", size, slowest)
+		}
 	}
 }

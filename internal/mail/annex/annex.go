@@ -1,5 +1,6 @@
 // Package annex keeps notes that are not mail in a node's log, so that they too have copies at its friends.
-// The page's conversations use it for what was sent. Mail comes first: a note is refused where room is short.
+// The page's conversations use it for what was sent. Mail comes first: where room is short the notes take no more,
+// and old ones give way to new ones.
 package annex
 
 import (
@@ -15,74 +16,77 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A trim takes the oldest records first, so a note has left the log before the record that dropped it does.
 const (
-	kindNote    = 6*maillog.FirstKind + iota // its key 8, and its data
-	kindDropped                              // the keys of earlier notes, 8 each
-)
-
-const (
-	keysInRecord = 1024
+	keysInRecord = maillog.LargestAside / 8
 	// The notes take at most this part of the room that is left, here and at some friend.
 	roomShare = 16
 )
 
-type note struct {
-	mark mark.Mark
-	home maillog.Home
-	size int
-}
-
 // An Annex exists while its log is open.
 type Annex struct {
-	log     *maillog.Log
-	notes   map[mail.NoteKey]note
+	log   *maillog.Log
+	notes map[mail.NoteKey][]piece
+	live  int
+	last  mark.Mark // its latest record of this opening
+	calls maillog.Calls
+
 	dropped map[mail.NoteKey]mark.Mark // until it is open
-	live    int
-	last    mark.Mark // its latest record of this opening
-	calls   maillog.Calls
 }
 
 // New returns an annex that is then given each record of the log, and opened.
 func New(log *maillog.Log) *Annex {
-	a := &Annex{log: log, notes: map[mail.NoteKey]note{}, dropped: map[mail.NoteKey]mark.Mark{}}
+	a := &Annex{log: log, notes: map[mail.NoteKey][]piece{}, dropped: map[mail.NoteKey]mark.Mark{}}
 	log.Use(a)
 	return a
 }
 
 // Replay ignores the records of other users.
 func (a *Annex) Replay(record maillog.Record) {
-	switch r := wire.NewReader(record.Data[1:]); record.Data[0] {
-	case kindNote:
-		if key := mail.NoteKey(r.Uint64()); r.Err() == nil && !a.log.Key(record.Mark).Less(a.log.Key(a.notes[key].mark)) {
-			a.add(key, record)
-		}
-	case kindDropped:
-		for r.Len() >= 8 {
+	if p, _, ok := parsePiece(record); ok {
+		a.notes[p.key] = append(a.notes[p.key], p)
+	} else if record.Data[0] == kindDropped {
+		for r := wire.NewReader(record.Data[1:]); r.Len() >= 8; {
 			key := mail.NoteKey(r.Uint64())
 			a.dropped[key] = mark.Max(a.dropped[key], a.log.Key(record.Mark))
 		}
 	}
 }
 
-// Open follows the last Replay.
+// Open follows the last Replay. A note is there only if all pieces of its latest writing are.
 func (a *Annex) Open() {
-	for key, at := range a.dropped {
-		if a.log.Key(a.notes[key].mark).Less(at) {
-			a.remove(key)
+	replayed := a.notes
+	a.notes = map[mail.NoteKey][]piece{}
+	for key, pieces := range replayed {
+		slices.Reverse(pieces) // of one that the log has twice, the later place counts
+		slices.SortStableFunc(pieces, a.byAge)
+		pieces = slices.CompactFunc(pieces, func(p, q piece) bool { return p.mark == q.mark })
+		pieces = pieces[max(0, len(pieces)-1-int(pieces[len(pieces)-1].last)):]
+		if whole(pieces) && !a.log.Key(pieces[0].mark).Less(a.dropped[key]) {
+			a.add(key, slices.Clone(pieces))
 		}
 	}
 	a.dropped = nil
 }
 
-func (a *Annex) add(key mail.NoteKey, record maillog.Record) {
+func (a *Annex) byAge(p, q piece) int { return a.log.Key(p.mark).Compare(a.log.Key(q.mark)) }
+
+func (a *Annex) oldestFirst(keys []mail.NoteKey) []mail.NoteKey {
+	slices.SortFunc(keys, func(k, l mail.NoteKey) int { return a.byAge(a.notes[k][0], a.notes[l][0]) })
+	return keys
+}
+
+// present returns those of the keys that have notes, in a new list.
+func (a *Annex) present(keys []mail.NoteKey) []mail.NoteKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(key mail.NoteKey) bool { return a.notes[key] == nil })
+}
+
+func (a *Annex) add(key mail.NoteKey, pieces []piece) {
 	a.remove(key)
-	n := note{record.Mark, record.Home, len(record.Data) + maillog.RecordOverhead}
-	a.notes[key], a.live = n, a.live+n.size
+	a.notes[key], a.live = pieces, a.live+sizeOf(pieces)
 }
 
 func (a *Annex) remove(key mail.NoteKey) {
-	a.live -= a.notes[key].size
+	a.live -= sizeOf(a.notes[key])
 	delete(a.notes, key)
 }
 
@@ -91,14 +95,15 @@ func (a *Annex) Live() int { return a.live }
 
 // Carry implements [maillog.User].
 func (a *Annex) Carry(record maillog.Record) []byte {
-	if record.Data[0] != kindNote {
+	p, _, ok := parsePiece(record)
+	if !ok {
 		return nil
 	}
-	key := mail.NoteKey(wire.NewReader(record.Data[1:]).Uint64())
-	if a.notes[key].mark != record.Mark {
+	pieces := a.notes[p.key]
+	if int(p.index) >= len(pieces) || pieces[p.index].mark != record.Mark {
 		return nil
 	}
-	a.add(key, record)
+	pieces[p.index] = p
 	return record.Data
 }
 
@@ -107,49 +112,94 @@ func (a *Annex) Keys() []mail.NoteKey { return slices.Collect(maps.Keys(a.notes)
 
 // Read returns those of the notes that it has and can read, oldest first.
 func (a *Annex) Read(keys []mail.NoteKey) (notes []mail.Note) {
-	for _, key := range keys {
-		if n, has := a.notes[key]; has {
-			if data := a.log.Read(n.home, n.mark); len(data) >= 1+8 {
-				notes = append(notes, mail.Note{Key: key, Data: slices.Clone(data[1+8:])})
-			}
+	for _, key := range a.oldestFirst(a.present(keys)) {
+		if data, ok := a.read(key); ok {
+			notes = append(notes, mail.Note{Key: key, Data: data})
 		}
 	}
-	slices.SortFunc(notes, func(m, n mail.Note) int {
-		return cmp.Or(a.log.Key(a.notes[m.Key].mark).Compare(a.log.Key(a.notes[n.Key].mark)), cmp.Compare(m.Key, n.Key))
-	})
 	return notes
 }
 
-// Change drops some notes and adds others. It calls done once, when that has its copies. Without room for the new
-// ones it still drops the others.
+func (a *Annex) read(key mail.NoteKey) (all []byte, ok bool) {
+	for _, p := range a.notes[key] {
+		_, data, ok := parsePiece(maillog.Record{Data: a.log.Read(p.home, p.mark)})
+		if !ok {
+			return nil, false
+		}
+		all = append(all, data...)
+	}
+	return all, true
+}
+
+// Change drops some notes and adds others. It calls done once, when that has its copies. A note that has no room even
+// by itself is left out, and the error is then mail.ErrDiskFull, though the rest was done.
 func (a *Annex) Change(now time.Duration, drop []mail.NoteKey, add []mail.Note, done func(error)) {
-	drop = slices.DeleteFunc(slices.Clone(drop), func(key mail.NoteKey) bool { _, has := a.notes[key]; return !has })
-	if len(drop) > 0 && !a.log.Room(maillog.Last, 8*len(drop)) {
+	if drop = a.present(drop); len(drop) > 0 && !a.log.Room(maillog.Last, 8*len(drop)) {
 		done(mail.ErrDiskFull)
 		return
 	}
-	for keys := range slices.Chunk(drop, keysInRecord) {
+	a.drop(now, drop)
+	var refusal error
+	for _, n := range add {
+		if !a.write(now, n) {
+			refusal = mail.ErrDiskFull
+		}
+	}
+	if a.last.None() {
+		done(refusal)
+		return
+	}
+	a.calls.Await(a.log, a.last, func(err error) { done(cmp.Or(err, refusal)) }) // also for a repeat of a call that was cut off
+}
+
+func (a *Annex) drop(now time.Duration, all []mail.NoteKey) {
+	for keys := range slices.Chunk(all, keysInRecord) {
 		data, homes := []byte{kindDropped}, []maillog.Home(nil)
 		for _, key := range keys {
-			data, homes = binary.BigEndian.AppendUint64(data, uint64(key)), append(homes, a.notes[key].home)
+			data = binary.BigEndian.AppendUint64(data, uint64(key))
+			for _, p := range a.notes[key] {
+				homes = append(homes, p.home)
+			}
 			a.remove(key)
 		}
 		a.last = a.log.AppendEnd(now, data, homes...).Mark
 	}
-	for _, n := range add {
-		if wanted := roomShare * (a.live + len(n.Data)); !a.log.Room(maillog.Ordinary, wanted+mail.MaxBody) || !a.log.RoomAtAFriend(wanted) {
-			done(mail.ErrDiskFull)
-			return
-		}
-		record := a.log.Append(now, append(binary.BigEndian.AppendUint64([]byte{kindNote}, uint64(n.Key)), n.Data...))
-		a.add(n.Key, record)
-		a.last = record.Mark
+}
+
+func (a *Annex) write(now time.Duration, n mail.Note) (written bool) {
+	records, size := recordsOf(n), 0
+	for _, data := range records {
+		size += len(data) + maillog.RecordOverhead
 	}
-	if a.last.None() {
-		done(nil)
-	} else {
-		a.calls.Await(a.log, a.last, done) // also for a repeat of a call that was cut off
+	if !a.fits(size) {
+		return false
 	}
+	a.drop(now, a.displaced(size))
+	var pieces []piece
+	for _, data := range records {
+		p, _, _ := parsePiece(a.log.AppendAside(now, data))
+		pieces, a.last = append(pieces, p), p.mark
+	}
+	a.add(n.Key, pieces)
+	return true
+}
+
+// fits reports whether notes of that size in all are within their share.
+func (a *Annex) fits(size int) bool {
+	return a.log.Room(maillog.Ordinary, roomShare*size+mail.MaxBody) && a.log.RoomAtAFriend(roomShare*size)
+}
+
+// displaced returns the oldest notes, as far as they must give way to a new one of that size. That is never more than
+// it takes itself, so a disk that is short of room for a time does not cost them all.
+func (a *Annex) displaced(size int) []mail.NoteKey {
+	if a.fits(a.live + size) {
+		return nil
+	}
+	keys, n := a.oldestFirst(a.Keys()), 0
+	for freed := 0; n < len(keys) && freed < size && !a.fits(a.live-freed+size); n++ {
+		freed += sizeOf(a.notes[keys[n]])
+	}
+	return keys[:n]
 }
 
 // Advance ends the calls that need wait no longer.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,15 +86,55 @@ func TestNotesLeaveTheRoomToMail(t *testing.T) {
 		w := newWorld()
 		shrink(w)
 		w.Boot(w.Own.Memory, disk.Origin{}) // so that it asks each friend for its room
-		var err error
-		for key := mail.NoteKey(0); err == nil; key++ {
-			err = w.change(nil, mail.Note{Key: key, Data: make([]byte, 10_000)})
+		const count = 200
+		for key := range mail.NoteKey(count) {
+			err := w.change(nil, mail.Note{Key: key, Data: make([]byte, 10_000)})
+			if live := w.a.Live(); err != nil || live > size/roomShare {
+				t.Fatalf("%d notes take %d bytes of %s: %v", key+1, live, name, err)
+			}
 		}
-		if live := w.a.Live(); !errors.Is(err, mail.ErrDiskFull) || live == 0 || live > size/roomShare {
-			t.Errorf("they take %d bytes of %s: %v", live, name, err)
+		w.Boot(w.Own.Memory, disk.Origin{})
+		if keys := w.a.Keys(); len(keys) < 10 || int(slices.Min(keys)) != count-len(keys) {
+			t.Errorf("on %s, not just the newest are left: %v", name, keys)
 		}
 		if err := w.change(w.a.Keys()); err != nil || w.a.Live() != 0 {
 			t.Errorf("%d bytes of %s cannot be dropped: %v", w.a.Live(), name, err)
+		}
+	}
+}
+
+func TestAFullDiskCostsNoOldNotes(t *testing.T) {
+	w := newWorld()
+	for key := range mail.NoteKey(100) {
+		w.change(nil, mail.Note{Key: key, Data: make([]byte, 1000)})
+	}
+	w.Own.SetFree(0)
+	if err := w.change(nil, mail.Note{Key: 100}); !errors.Is(err, mail.ErrDiskFull) || len(w.a.Keys()) != 100 {
+		t.Errorf("%d notes are left: %v", len(w.a.Keys()), err)
+	}
+	w.Own.SetFree(w.Own.Room().Reserve/4 + 800<<10)
+	err := w.change(nil, mail.Note{Key: 100, Data: make([]byte, 60_000)}, mail.Note{Key: 101, Data: make([]byte, 1000)})
+	if keys := w.a.Keys(); !errors.Is(err, mail.ErrDiskFull) || len(keys) != 100 || slices.Min(keys) != 1 || slices.Max(keys) != 101 {
+		t.Errorf("with room for only the small one, it has %v: %v", keys, err)
+	}
+}
+
+func TestANoteThatLacksAPieceIsNotThere(t *testing.T) {
+	records := recordsOf(mail.Note{Key: 1, Data: make([]byte, 3*maillog.LargestAside)})
+	for missing := range records {
+		w := newWorld()
+		for _, data := range slices.Delete(slices.Clone(records), missing, missing+1) {
+			w.Log.AppendAside(w.Now, data)
+		}
+		w.Wait(time.Second)
+		if w.Boot(w.Own.Memory, disk.Origin{}); len(w.a.Keys()) > 0 || w.a.Live() > 0 {
+			t.Errorf("it is there without piece %d", missing)
+		}
+		again := mail.Note{Key: 1, Data: bytes.Repeat([]byte("again"), 2000)}
+		w.change(nil, again)
+		w.Boot(w.Own.Memory, disk.Origin{})
+		if notes := w.a.Read(w.a.Keys()); len(notes) != 1 || !bytes.Equal(notes[0].Data, again.Data) {
+			t.Errorf("it cannot be written again after piece %d was lost", missing)
 		}
 	}
 }
@@ -117,6 +158,7 @@ func TestANoteThatWasDroppedWithNoFriendStaysDropped(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	f.Add([]byte{kindNote, 0, 0, 0, 0, 0, 0, 0, 1, 'x'})
+	f.Add([]byte{kindPiece, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 'x'})
 	f.Add([]byte{kindDropped, 0, 0, 0, 0, 0, 0, 0, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if len(data) == 0 || data[0] < maillog.FirstKind || len(data) > mail.MaxBody {

@@ -1,0 +1,41 @@
+package maillog
+
+import "time"
+
+// A new record is Safe only once all batches before it are, and every round of trims sends all that is live to the friends
+// again. Records that are no mail stay live for good, so on a slow link they would hold up mail in every round. Hence they
+// never share a batch in large numbers, and a trim takes only one such batch: mail then passes between them.
+const (
+	// AsideKind begins the kinds of such records.
+	AsideKind = 6 * FirstKind
+	// LargestAside is the most data that one should have.
+	LargestAside = 3 << 10
+	asideInBatch = 4 << 10
+)
+
+// AppendAside is Append for a record that is no mail.
+func (l *Log) AppendAside(now time.Duration, data []byte) Record {
+	if l.filling != nil && len(l.filling.body)+len(data) > asideInBatch {
+		l.filling = nil
+	}
+	return l.Append(now, data)
+}
+
+// asideSize is 0 for a record that is mail.
+func (r Record) asideSize() int {
+	if r.Data[0]/FirstKind != AsideKind/FirstKind {
+		return 0
+	}
+	return len(r.Data)
+}
+
+// tooMuchAside reports whether a trim that carries so many bytes of such records must leave a batch to the next.
+func (l *Log) tooMuchAside(carried int, b *batch) bool {
+	if carried == 0 {
+		return false
+	}
+	for record := range b.records(l.body(b)) {
+		carried += record.asideSize()
+	}
+	return carried > asideInBatch
+}
