@@ -8,5 +8,4 @@
 
 **Test.** `TestABootWithoutTheDataDiskHidesNoConversation`.
 
-**Open.** An erasure reaches only the file that is in use, and a new file knows of none. `TestAnErasedMessageInTheInboxStaysErasedOnANewDisk` is expected to fail.
-The cure would be notes in the mail log for what was erased. It was not tried.
+An erasure reached only the file that was in use. [It now leaves a note](qc5-stand-in-brings-back-the-erased.md) in the mail log.

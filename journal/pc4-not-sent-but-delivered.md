@@ -4,4 +4,6 @@
 
 **Cause.** A browser repeats a POST by itself when a used connection breaks, so the page saw only the repeat's refusal.
 
-**Fix.** That fix is undone, and the page again asks the node. Only the tester's script plays this.
+**Fix.** That fix is undone, and the page again asks the node.
+
+**Test.** "a message is not called unsent because the browser's own repeat of it was refused", in `TestMishapsInABrowser`.

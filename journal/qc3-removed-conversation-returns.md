@@ -4,6 +4,6 @@
 
 **Cause.** After a lost disk and before Start, Remove took the missing file for nothing to do. And an old `data/` has the old file.
 
-**Fixed in part.** Remove first brings back what has notes. An old file still shows what it has, and that was not tried.
+**Fix.** Remove first brings back what has notes. An old file is swept of what [the notes of erasures](qc5-stand-in-brings-back-the-erased.md) list, within their limits.
 
-**Test.** `TestRemovingBeforeStartReachesTheNotes`.
+**Tests.** `TestRemovingBeforeStartReachesTheNotes`, `TestAnOldFileBringsBackNothingThatWasErased`.

@@ -77,6 +77,7 @@ type Book struct {
 	contents
 	previews   previews
 	standIn    standIn
+	erasures   erasures
 	unsaved    []line                // marks of reading that a full disk has not taken yet
 	cut        map[mail.NoteKey]bool // notes whose lines were dropped on purpose
 	atEnd      bool                  // the copying has reached the inbox's end since the cursor last went back
@@ -109,7 +110,7 @@ func (b *Book) MarkRead(with string, ids []string) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	mark := line{Entry: client.Entry{Kind: kindNote, With: with}, ShownIDs: ids}
+	mark := readMark(with, ids...)
 	err := b.write(mark)
 	if !errors.Is(err, syscall.ENOSPC) {
 		return diskError(err)

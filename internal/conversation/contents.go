@@ -106,6 +106,7 @@ func (b *Book) history() int64 {
 // mend reads the file, and writes it afresh if it is damaged or has too much history.
 func (b *Book) mend() {
 	b.load()
+	b.erasures.unswept = true
 	excess := b.history() - b.most
 	if excess > 0 {
 		excess += b.most / 2

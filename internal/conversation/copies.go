@@ -125,7 +125,11 @@ func (b *Book) planNotes(awaited []mail.NoteKey) (drop []mail.NoteKey, add []mai
 	if err := b.ready(); err != nil || !b.kept {
 		return nil, nil, cmp.Or(err, ErrNotKept)
 	}
-	noted, err := b.restore(b.atEnd || b.full())
+	keys, err := b.noteKeys()
+	if err != nil {
+		return nil, nil, err
+	}
+	noted, err := b.restore(keys, b.atEnd || b.full())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -158,12 +162,11 @@ func (b *Book) noteOf(own ownLine) (note mail.Note, _ error) {
 	return note, err
 }
 
-// restore gives the file the lines of the notes that it lacks, and returns the keys of all. Until it is time for that it
-// fails instead, since the lines take their places among the received ones.
-func (b *Book) restore(now bool) (noted map[mail.NoteKey]bool, _ error) {
-	keys, err := b.mailbox.NoteKeys()
-	if err != nil {
-		return nil, err
+// restore brings the file in line with the notes, and returns their keys as a set. It sweeps, and gives the file the lines that it
+// lacks. Until it is time for that it fails instead, since the lines take their places among the received ones.
+func (b *Book) restore(keys []mail.NoteKey, now bool) (noted map[mail.NoteKey]bool, _ error) {
+	if b.sweep(); b.unreadable != nil {
+		return nil, b.unreadable
 	}
 	noted = make(map[mail.NoteKey]bool, len(keys))
 	for _, key := range keys {
@@ -176,16 +179,13 @@ func (b *Book) restore(now bool) (noted map[mail.NoteKey]bool, _ error) {
 	} else if !now {
 		return nil, errCopying
 	}
-	notes, err := b.mailbox.Notes(keys)
-	if err == nil && len(notes) < len(keys) {
-		err = errors.New("the mailbox cannot read what was sent")
-	}
+	notes, err := b.readNotes(keys)
 	if err != nil {
 		return nil, err
 	}
 	var lost []line
 	for _, note := range notes {
-		if l, ok := lineOf(note); ok {
+		if l, ok := lineOf(note); ok && !b.erasures.has(l) {
 			lost = append(lost, l)
 		} else {
 			b.cut[note.Key] = true
@@ -193,6 +193,14 @@ func (b *Book) restore(now bool) (noted map[mail.NoteKey]bool, _ error) {
 	}
 	b.trouble = b.rewrite(0, func(line) bool { return false }, lost...)
 	return noted, diskError(b.trouble)
+}
+
+func (b *Book) readNotes(keys []mail.NoteKey) ([]mail.Note, error) {
+	notes, err := b.mailbox.Notes(keys)
+	if err == nil && len(notes) < len(keys) {
+		err = errors.New("the mailbox cannot read its notes")
+	}
+	return notes, err
 }
 
 // merger returns a put that also puts lost lines, and a function for the end. A sent message goes before the first that
@@ -216,13 +224,4 @@ func merger(put func(line), lost []line) (_ func(line), finish func()) {
 			}
 		}
 	}
-}
-
-// dropNotes comes before an erasure of all that was sent.
-func (b *Book) dropNotes() error {
-	keys, err := b.mailbox.NoteKeys()
-	if err != nil {
-		return err
-	}
-	return b.mailbox.ChangeNotes(keys, nil)
 }

@@ -198,7 +198,6 @@ func TestAFreedMessageOutlivesItsDisk(t *testing.T) {
 }
 
 func TestAnErasedMessageInTheInboxStaysErasedOnANewDisk(t *testing.T) {
-	knownissue.Expect(t, "Erased conversations can come back after a lost or absent disk")
 	b, f := newBook(t)
 	f.arrive("secret")
 	check(t, errors.Join(b.Begin(), b.copyInbox(), b.MarkRead("b", []string{"0"}), b.EraseRead()))
@@ -222,5 +221,13 @@ func TestRemovingBeforeStartReachesTheNotes(t *testing.T) {
 	check(t, errors.Join(b.Begin(), say(b, "secret"), Open(t.TempDir(), f).Remove("b")))
 	if expect(t, onANewDisk(t, f)); f.outcomes["secret"].State != mail.Failed {
 		t.Error("it was not cancelled")
+	}
+}
+
+func TestRemovingDuringACatchUpIsRefused(t *testing.T) {
+	b, f := newBook(t)
+	f.noteErr = mail.ErrCatchingUp
+	if err := b.Remove("b"); !errors.Is(err, mail.ErrCatchingUp) {
+		t.Errorf("a book with no file, which cannot know what was sent, says %v", err)
 	}
 }

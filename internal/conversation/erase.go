@@ -3,6 +3,7 @@ package conversation
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"syscall"
 
 	"harborline.example/voltmesh/client"
@@ -15,15 +16,32 @@ const erasedFileName = "conversations.erased"
 
 // Erase removes the conversations, and stops keeping them. It leaves the mailbox as it is, and copies none of them again.
 func (b *Book) Erase() error {
+	return b.withoutNotes(everyNote, everyLine, func() error {
+		defer b.resetStandIn()
+		return b.erase()
+	})
+}
+
+func everyNote(mail.NoteKey) bool { return true }
+func everyLine(line) bool         { return true }
+
+// withoutNotes drops the notes of some lines, notes the erasure of the doomed messages, and then lets erase change the file.
+func (b *Book) withoutNotes(dropped func(mail.NoteKey) bool, doomed func(line) bool, erase func() error) error {
 	b.noting.Lock()
 	defer b.noting.Unlock()
-	if err := b.dropNotes(); err != nil {
+	keys, err := b.mailbox.NoteKeys()
+	if err != nil {
+		return err
+	}
+	if err := b.mailbox.ChangeNotes(slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return isErasure(key) || !dropped(key) }), nil); err != nil {
+		return err
+	}
+	if err := b.noteErasure(doomed); err != nil {
 		return err
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	defer b.resetStandIn()
-	return b.erase()
+	return erase()
 }
 
 func (b *Book) erase() error {
@@ -49,21 +67,16 @@ func (b *Book) erase() error {
 
 // EraseRead erases all but the unread messages, and goes on keeping conversations.
 func (b *Book) EraseRead() error {
-	b.noting.Lock()
-	defer b.noting.Unlock()
-	if err := b.dropNotes(); err != nil {
-		return err
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if err := b.ready(); err != nil || !b.kept {
+	return b.withoutNotes(everyNote, func(l line) bool { return !b.isUnread(l) }, func() error {
+		if err := b.ready(); err != nil || !b.kept {
+			return diskError(err)
+		}
+		err := b.rewrite(0, everyLine)
+		if errors.Is(err, syscall.ENOSPC) && b.unreadable == nil && len(b.unread)+len(b.lost) == 0 {
+			return errors.Join(b.erase(), b.begin())
+		}
 		return diskError(err)
-	}
-	err := b.rewrite(0, func(line) bool { return true })
-	if errors.Is(err, syscall.ENOSPC) && b.unreadable == nil && len(b.unread)+len(b.lost) == 0 {
-		return errors.Join(b.erase(), b.begin())
-	}
-	return diskError(err)
+	})
 }
 
 // Remove cancels what is pending in one conversation, and erases all of it but the unread messages, and those that are sent meanwhile.
@@ -79,32 +92,32 @@ func (b *Book) Remove(with string) error {
 			return err
 		}
 	}
-	var notes []mail.NoteKey
+	notes := map[mail.NoteKey]bool{}
 	for id := range sent {
 		for _, kind := range ownKinds {
-			notes = append(notes, noteKeyOf(kind, id))
+			notes[noteKeyOf(kind, id)] = true
 		}
 	}
-	b.noting.Lock()
-	defer b.noting.Unlock()
-	if err := b.mailbox.ChangeNotes(notes, nil); err != nil {
-		return err
+	unwanted := func(l line) bool {
+		return !b.isUnread(l) && (l.With == with && (l.Kind != client.EntrySent || sent[l.ID]) || l.With == "" && sent[l.ID])
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if err := b.ready(); err != nil || !b.kept {
-		return diskError(err)
-	}
-	return diskError(b.rewrite(0, func(l line) bool {
-		return l.With == with && (l.Kind != client.EntrySent || sent[l.ID]) || l.With == "" && sent[l.ID]
-	}))
+	return b.withoutNotes(func(key mail.NoteKey) bool { return notes[key] }, unwanted, func() error {
+		if err := b.ready(); err != nil || !b.kept {
+			return diskError(err)
+		}
+		return diskError(b.rewrite(0, unwanted))
+	})
 }
 
 // sentTo returns the ids of the messages to one name, also of those that only had a note.
 func (b *Book) sentTo(with string) (sent map[string]bool, pending []string, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if notes, _ := b.mailbox.NoteKeys(); len(notes) > 0 && !b.kept { // the file went with a disk
+	keys, err := b.noteKeys()
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(keys) > 0 && !b.kept { // the file went with a disk
 		if err := b.begin(); err != nil {
 			return nil, nil, err
 		}
@@ -112,11 +125,11 @@ func (b *Book) sentTo(with string) (sent map[string]bool, pending []string, _ er
 	if err := b.ready(); err != nil || !b.kept {
 		return nil, nil, cmp.Or(diskError(err), ErrNotKept)
 	}
-	if _, err := b.restore(true); err != nil {
+	if _, err := b.restore(keys, true); err != nil {
 		return nil, nil, err
 	}
 	sent = map[string]bool{}
-	err := b.file.scan(0, func(l line) bool {
+	err = b.file.scan(0, func(l line) bool {
 		if l.Kind != client.EntrySent || l.With != with {
 			return true
 		}

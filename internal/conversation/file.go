@@ -41,6 +41,10 @@ var gap = line{Entry: client.Entry{Kind: client.EntryGap}}
 
 func copiedTo(cursor string) line { return line{Entry: client.Entry{Kind: kindNote}, Copied: cursor} }
 
+func readMark(with string, ids ...string) line {
+	return line{Entry: client.Entry{Kind: kindNote, With: with}, ShownIDs: ids}
+}
+
 // A line's last field is the checksum of all before it. Earlier releases wrote none.
 const sumField = `,"sum":"`
 

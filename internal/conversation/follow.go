@@ -63,6 +63,11 @@ func (b *Book) copySome() (more bool, _ error) {
 	if err := b.ready(); err != nil {
 		return false, err
 	}
+	if b.standIn.due || b.kept && !b.atEnd { // until the mail opens, erasures are not known, and the disk may be another node's
+		if _, err := b.noteKeys(); err != nil {
+			return false, err
+		}
+	}
 	if b.standIn.due {
 		return true, b.absorb()
 	}
@@ -87,7 +92,7 @@ func (b *Book) copySome() (more bool, _ error) {
 		}
 		return false, err
 	}
-	return true, b.write(append(linesOf(messages, b.isNew), copiedTo(cursor))...)
+	return true, b.write(append(b.linesOf(messages, b.isNew), copiedTo(cursor))...)
 }
 
 // isNew is false for a message that was copied before the cursor was lost.
@@ -103,7 +108,7 @@ func (b *Book) copyLost() error {
 	if len(messages) == 0 {
 		clear(b.lost)
 		b.grew()
-	} else if lines := linesOf(messages, func(key messageKey) bool { return b.lost[key] }); len(lines) > 0 {
+	} else if lines := b.linesOf(messages, func(key messageKey) bool { return b.lost[key] }); len(lines) > 0 {
 		if err = b.write(lines...); err != nil {
 			b.searched = ""
 		}
@@ -113,10 +118,10 @@ func (b *Book) copyLost() error {
 
 func (b *Book) batch() int { return int(max(1, copyBatch*b.most/maxShare)) }
 
-func linesOf(messages []mail.Message, wanted func(messageKey) bool) (lines []line) {
+func (b *Book) linesOf(messages []mail.Message, wanted func(messageKey) bool) (lines []line) {
 	for _, m := range messages {
-		if wanted(keyOf(string(m.From), m.ID)) {
-			lines = append(lines, received(m))
+		if l := received(m); wanted(keyOf(l.With, l.ID)) && !b.erasures.has(l) {
+			lines = append(lines, l)
 		}
 	}
 	return lines

@@ -52,7 +52,7 @@ func (b *Book) previewSome() (more bool, _ error) {
 	}
 	last := messages[len(messages)-1]
 	b.previews.cursor, b.previews.last = cursor, keyOf(string(last.From), last.ID)
-	for _, l := range linesOf(messages, b.isNew) {
+	for _, l := range b.linesOf(messages, b.isNew) {
 		if l.Urgent {
 			b.previews.add(l.Entry)
 			b.grew()

@@ -1,8 +1,8 @@
 package conversation
 
 import (
-	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -56,31 +56,40 @@ func (b *Book) resetStandIn() {
 
 // absorb enters what only the stand-in has, and what was read there.
 func (b *Book) absorb() error {
-	if _, err := b.mailbox.NoteKeys(); err != nil { // until the mail opens, the disk may be another node's
-		return err
-	}
-	other := Open(filepath.Dir(string(b.standIn.file)), b.mailbox)
 	var lines []line
-	err := other.file.scan(0, func(l line) bool {
-		key, own := l.noteKey()
-		switch received := keyOf(l.With, l.ID); {
-		case l.Kind == client.EntryReceived && b.isNew(received), own && !b.isOwn[key]:
-			lines = append(lines, line{Entry: l.Entry, Shown: l.Kind == client.EntryReceived && !other.isUnread(l)})
-		case b.isUnread(l) && !other.isUnread(l):
-			lines = append(lines, line{Entry: client.Entry{Kind: kindNote, With: l.With}, ShownIDs: []string{l.ID}})
+	read, erased := map[messageKey]bool{}, b.erasures.filter()
+	err := b.standIn.file.scan(0, func(l line) bool {
+		shown := l.ShownIDs
+		if l.Shown {
+			shown = []string{l.ID}
+		}
+		for _, id := range shown {
+			read[keyOf(l.With, id)] = true
+		}
+		if !erased(l) {
+			lines = append(lines, line{Entry: l.Entry})
 		}
 		return true
 	})
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	if b.trouble = cmp.Or(other.unreadable, err); b.trouble != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		b.trouble = fmt.Errorf("the conversations cannot be read: %w", err)
 		return b.trouble
+	}
+	var news []line
+	for _, l := range lines {
+		key, own := l.noteKey()
+		received := keyOf(l.With, l.ID)
+		switch l.Shown = l.Kind == client.EntryReceived && read[received]; {
+		case l.Kind == client.EntryReceived && b.isNew(received), own && !b.isOwn[key]:
+			news = append(news, l)
+		case l.Shown && b.isUnread(l):
+			news = append(news, readMark(l.With, l.ID))
+		}
 	}
 	if err := b.begin(); err != nil {
 		return err
 	}
-	if err := b.write(lines...); err != nil {
+	if err := b.write(news...); err != nil {
 		return err
 	}
 	b.resetStandIn()

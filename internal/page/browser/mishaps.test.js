@@ -287,6 +287,23 @@ test("a message whose answer was lost with the node's disk is not cancelled", as
   assert.match(await voltmesh("clinic", ["outbox"]), /off-4 +pending/);
 });
 
+test("a message is not called unsent because the browser's own repeat of it was refused", async () => {
+  await ask("clinic", "PUT", "conversations");
+  const page = await fresh("home-9");
+  const refusal = { status: 503, json: { code: "catching_up", error: "the node is catching up" } };
+  await page.route("**/v1/conversations/home-9?*", (route) => route.fulfill(refusal));
+  // As when the node takes it and crashes before it is entered, and the page sees only the answer to the repeat.
+  await routeOnce(page, "**/v1/conversations/home-9?*", async (route) => {
+    await route.fetch({ url: route.request().url().replace("/conversations/", "/send/") });
+    await route.fulfill(refusal);
+  });
+  await say(page, "Need insulin");
+  await see(page, ".bubble", "Need insulin", "catching up");
+  while (!(await voltmesh("home-9", ["inbox"])).includes("Need insulin")) await sleep(50);
+  await press(page, "Cancel");
+  await see(page, ".bubble", "Need insulin", "Delivered");
+});
+
 test("mail goes on while the conversations cannot be written, and is entered once they can", async () => {
   await ask("clinic", "PUT", "conversations");
   const page = await fresh("home-8");
