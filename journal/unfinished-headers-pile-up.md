@@ -1,7 +1,7 @@
 # Unfinished headers take too much memory on a busy machine
 
 **Found** by `TestConnectionsThatDoNothingGiveWay/endless_header`, which failed once in CI with 34 MiB against its 32.
-Four copies of it on two cores showed it in 15 of 60 runs, with up to 83 MiB.
+Four copies of it on two cores showed it in 17 of 60 runs, with up to 83 MiB.
 
 **Cause.** The API counts the bytes of unfinished headers, and closes the oldest connections past 256 KiB. But each had
 already been parsed, at 20 times its size, and that memory is free only when the connection's goroutine is run. On a busy machine
