@@ -240,6 +240,22 @@ func TestADiskThatComesBackKeepsTheOrderForAReaderThatWentOnWithoutIt(t *testing
 	}
 }
 
+func TestALetterStaysUnknownWhenItsOutcomeComesBack(t *testing.T) {
+	knownissue.Expect(t, "A data disk that comes back after the node has run without it can give wrong answers")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("h1")
+	w.Run(resumption)
+	id := w.accept(keyed("home", "a note", 0)).ID
+	w.Snapshot("home")
+	w.Start("h1")
+	w.lose("home", w.Wipe)
+	w.become(resumption, mail.ErrMayBeLost.Error(), id)
+	w.lose("home", w.Rollback)
+	if w.Run(resumption); w.state(id) != "unknown" {
+		t.Errorf("it was unknown, and is now %s", w.state(id))
+	}
+}
+
 // anOlderCopyTurnsUp has a letter that fits at no friend delivered, and then puts back a copy of its sender from before it left.
 func anOlderCopyTurnsUp(t *testing.T, meanwhile func(w *towns)) {
 	w := twoTowns(t, 1, 1, 10_000)

@@ -11,6 +11,14 @@ import (
 
 // outrun has home accept m1 alone, deliver m2 without that disk, and then find m1 again.
 func outrun(t *testing.T, deadline time.Duration) (w *towns, id string) {
+	return missWhile(t, deadline, func(w *towns) {
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+		w.reads(resumption, "m2")
+	})
+}
+
+// missWhile has home accept m1 alone, and run without that disk for a while.
+func missWhile(t *testing.T, deadline time.Duration, meanwhile func(*towns)) (w *towns, id string) {
 	w = twoTowns(t, 1, 1, 10_000)
 	w.Kill("h1")
 	w.Run(resumption)
@@ -20,8 +28,7 @@ func outrun(t *testing.T, deadline time.Duration) (w *towns, id string) {
 	w.Snapshot("home")
 	w.Start("h1")
 	w.lose("home", w.Wipe)
-	w.become(resumption, "delivered", w.write(0, "m2")...)
-	w.reads(resumption, "m2")
+	meanwhile(w)
 	w.lose("home", w.Rollback)
 	w.Run(resumption)
 	return w, id
@@ -100,4 +107,22 @@ func TestAnOutrunLetterArrivesOncePathsAreUp(t *testing.T) {
 	knownissue.Expect(t, "A letter that a later one has passed waits for its deadline")
 	w, id := outrun(t, time.Hour)
 	w.become(resumption, "delivered", id)
+}
+
+// The destination has then been told to forget all earlier letters, though its last is below them.
+func TestALateLetterWaitsIfALaterOneHasOnlyExpired(t *testing.T) {
+	t.Parallel()
+	w, id := missWhile(t, time.Hour, func(w *towns) {
+		w.Kill("clinic")
+		offer := keyed("clinic", "m2", 0)
+		offer.Deadline = time.Second
+		later := w.accept(offer).ID
+		w.Run(2 * time.Second)
+		w.Start("clinic")
+		w.become(resumption, "expired", later)
+	})
+	w.become(0, "pending", id)
+	w.accept(keyed("clinic", "m1", 0))
+	w.become(resumption, "delivered", id)
+	w.reads(resumption, "m1")
 }

@@ -50,6 +50,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"Mail can be out of order after a node and all its friends have lost disks", 77101352, AtAlerts},
 		{"Unread mail is not called delivered while no friend has room for it", 95001531, AtMail},
 		{"A letter can show twice if a damaged node is put back to before its catch-up", 95001707, AtMail},
+		{"A data disk that comes back after the node has run without it can give wrong answers", 110310298, AtMail},
 		{"A node on an old image answers from it until a friend is heard", 81000016, AtHistory},
 		{"A lost disk can make mail unknown if no friend had room", 83000076, AtDisks},
 		{"Mail across a slow or flooded link can be over 30 s late", 177, AtLinks},

@@ -139,6 +139,7 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"every friend is given up":                     NewTrial(9169710, AtAll),
 		"a fetched letter outlives its term":           NewTrial(82002037, AtMail),
 		"a letter outlives its term's damaged record":  NewTrial(82003036, AtMail),
+		"only its batches show that a term is lost":    NewTrial(110230444, AtDisks),
 		"a lost term makes a new letter unknown":       NewTrial(82006231, AtMail),
 		"a lost term keeps a letter from settling":     NewTrial(84005018, AtLimits),
 		"a friend's old disk makes a letter unknown":   NewTrial(82006721, AtMail),

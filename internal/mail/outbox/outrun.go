@@ -13,6 +13,9 @@ import (
 // A letter is outrun if a later one went while it was missing from the log. It cannot arrive in its place, and must not fail
 // before its deadline. So it waits for that, for a cancel, or for a repeat of its key, which gives it a new place.
 // No later letter waits with it.
+//
+// A later letter that was only refused passes it too, as the destination forgets all below that. The sender cannot see this by
+// the destination's last. So it asks before a late letter first leaves, since "forgotten" would afterwards mean unknown.
 
 // A standing says whether a letter may still be sent.
 type standing byte
