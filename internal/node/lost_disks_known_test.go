@@ -61,6 +61,19 @@ func TestACancelWithNoFriendUpOutlivesALostDisk(t *testing.T) {
 	w.become(0, "unconfirmed", ids...)
 }
 
+func TestACancelIsNotShownBeforeItHasACopy(t *testing.T) {
+	knownissue.Expect(t, "A lost disk can undo a cancel, or an outcome that had no copy")
+	w := twoTowns(t, 1, 1, 32)
+	w.Kill("clinic")
+	id := w.write(0, "m1")[0]
+	w.Send("home", labelled("clinic", "m2", mail.MaxBody)) // its copy takes the link
+	w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, id, func(mail.Outcome, error) {}) })
+	w.Run(time.Second)
+	shown := w.state(id)
+	w.lose("home", w.Wipe)
+	w.become(resumption, shown, id)
+}
+
 func TestAKeyThatIsRepeatedAfterItsOnlyCopyWasLostSendsNothing(t *testing.T) {
 	knownissue.Expect(t, "A repeated key can arrive twice after a lost disk")
 	w := twoTowns(t, 1, 1, 10_000)
@@ -180,4 +193,19 @@ func TestAFriendThatDroppedTheNodeAndThenLostItsDiskCastsNoDoubt(t *testing.T) {
 	ids := w.leaves("m2")
 	w.lose("clinic", w.Wipe)
 	w.become(resumption, "delivered", ids...)
+}
+
+func TestARepeatDoesNotFailWithAFirstTryThatWasCancelled(t *testing.T) {
+	knownissue.Expect(t, "Mail can fail before its deadline after a lost or damaged disk")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.each(w.Kill, "h1", "clinic")
+	w.Run(resumption)
+	id := w.accept(keyed("clinic", "m1", 0)).ID
+	w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, id, func(mail.Outcome, error) {}) })
+	w.become(resumption, "unconfirmed", id)
+	w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Start("h1") })
+	w.accept(keyed("clinic", "m1", 0))
+	w.lose("home", w.Rollback)
+	w.Start("clinic")
+	w.become(resumption, "delivered", id)
 }

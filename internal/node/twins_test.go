@@ -105,3 +105,43 @@ func TestARepeatKeepsItsPlaceWhenAFirstTryThatWasPassedTurnsUp(t *testing.T) {
 		w.reads(resumption, "m2", "m1", "m3")
 	}
 }
+
+func TestARepeatKeepsItsDeadlineWhenAnOverdueFirstTryTurnsUp(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.each(w.Kill, "h1", "clinic")
+	w.Run(resumption)
+	first := keyed("clinic", "m1", 0)
+	first.Deadline = time.Minute
+	w.accept(first)
+	w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Start("h1") })
+	id := w.accept(keyed("clinic", "m1", 0)).ID
+	w.Run(2 * time.Minute)
+	w.lose("home", w.Rollback)
+	w.trimAndRestart()
+	w.Start("clinic")
+	w.become(resumption, "delivered", id)
+}
+
+func TestARepeatOfALetterThatWasUnknownOutlastsATrim(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.each(w.Kill, "h1", "clinic")
+	w.Run(resumption)
+	id := w.accept(keyed("clinic", "m1", 0)).ID
+	w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Start("h1") })
+	w.become(resumption, mail.ErrMayBeLost.Error(), id)
+	w.accept(keyed("clinic", "m1", 0))
+	w.lose("home", w.Rollback)
+	w.trimAndRestart()
+	w.Start("clinic")
+	w.become(resumption, "delivered", id)
+}
+
+// trimAndRestart has so much other mail leave home that its log is trimmed.
+func (w *towns) trimAndRestart() {
+	for range 20 {
+		w.become(resumption, "delivered", w.accept(labelled("h1", "filler", mail.MaxBody)).ID)
+	}
+	w.lose("home")
+}

@@ -63,6 +63,14 @@ func (d *disowned) add(id lostID, at mark.Mark, most int) {
 	}
 }
 
+// drop is for a keyed letter whose offer has been repeated. A trim may keep its first try, and no trace of the repeat.
+func (d *disowned) drop(id lostID) {
+	if _, had := d.at[id]; had {
+		delete(d.at, id)
+		d.order = slices.DeleteFunc(d.order, func(other lostID) bool { return other == id })
+	}
+}
+
 func readLostID(r *wire.Reader) lostID { return lostID{mark.Read(r, none), letter.ReadTag(r)} }
 
 func (o *Outbox) mostDisowned() int { return max(1, o.log.Memory()/8) }
@@ -99,13 +107,12 @@ func (o *Outbox) cancelLost(now time.Duration, id lostID, answer error, done fun
 
 // settleDisowned leaves a keyed letter alone if its offer has been repeated since.
 func (o *Outbox) settleDisowned(now time.Duration, all []*message) {
-	repeated := map[letter.Tag]bool{}
 	for _, m := range slices.Backward(all) {
 		switch at, is := o.disowned.at[m.lostID()]; {
 		case !is:
 		case m.tag.Keyed() && at.Term <= m.number.Term:
-			repeated[m.tag] = true
-		case !repeated[m.tag] && !m.forgotten && m.final == nil:
+			o.disowned.drop(m.lostID())
+		case !m.forgotten && m.final == nil:
 			o.settle(now, m, letter.Unknown)
 		}
 	}
