@@ -7,6 +7,6 @@
 **Fix.** After a catch-up any alert with a client's key may repeat a lost one, so it asks its destinations, as a single keyed letter does. The rule that says when a keyed id may be lost says how long that lasts.
 The first fix did so only for an alert that the node had called lost. It missed one that nobody had asked for, and is gone.
 
-**Cost.** On a node that has caught up, a cancelled alert's unsent names stay `unconfirmed` until each is in reach, and each takes a cancelled letter. `send --to-list` always gives a key.
+**Cost.** On a node that has caught up, a cancelled alert's unsent names stay `unconfirmed` until each is in reach, and each is [queried](pc2-cancel-spoils-the-next-list.md). `send --to-list` always gives a key.
 
 **Test.** `TestALostAlertThatIsStartedAgainAsksWhoHasIt` and `TestAnAlertThatIsRepeatedBeforeItIsMissedAsksWhoHasIt`.

@@ -1,11 +1,12 @@
-# PC1: after a catch-up in doubt, an alert skipped a home that had once got new keys
+# PC1: after a catch-up in doubt, an alert skipped a home that had once got new keys or lost its history
 
 **Found by** the tester `t2-page`, on real processes. The fix for an alert that arrived twice caused it.
 
-**Cause.** An unsent name's letter was taken to have left for the earliest era that the node knew, which was that of the first keys.
+**Cause.** An unsent name's letter was taken to have left for the earliest era that the node knew, which was that of the first keys. A plain letter was taken to have left for the first era of the present keys.
 
-**Fixed in part.** It goes to the name's present keys. A name that has lost history is still skipped, unless the node has an outcome from between that and the alert.
+**Fixed in part.** It goes to the name's present keys. It also goes to a later era that is older than the alert or the letter, by the rule and the friends' clocks that already served letters of earlier releases.
+If no friend has run on, only the time of day could tell an old loss from one that took this very letter. The name then stays `unknown`, so that nothing arrives twice.
 
 **Cost.** A name that gets new keys between the alert's start and the catch-up can have it under both.
 
-**Tests.** `TestAnAlertInDoubtGoesOnToANameThatOnceGotNewKeys`. `...ThatOnceLostItsHistory` is expected to fail.
+**Tests.** `TestAnAlertInDoubtGoesOnToANameThatOnceGotNewKeys`, `...ThatOnceLostItsHistory` and `TestALetterInDoubtGoesToANameThatOnceLostItsHistory`. `TestAnAlertInDoubtGoesOnToSuchANameAfterABlackout` is expected to fail.

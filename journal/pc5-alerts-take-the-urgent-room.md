@@ -4,4 +4,6 @@
 
 **Cause.** Each short alert's letters could use the reserve, and many such alerts took it all.
 
-**Fix.** That fix is undone. Only the tester's script plays this.
+**Fix.** That fix is undone.
+
+**Test.** `TestOrdinaryAlertsLeaveTheRoomOfUrgentMail`.

@@ -1,9 +1,12 @@
-# QC2: a list that is run again after a restore can still arrive twice
+# QC2, PC7: a list that was run again after a restore still arrived twice
 
-**Found by** the tester `t3-page`, on real processes. It is the rest of [OC12](oc12-list-rerun-after-a-restore.md).
+**Found by** the testers `t2-page` and `t3-page`, on real processes. It is the rest of [OC12](oc12-list-rerun-after-a-restore.md).
 
-**Cause.** The command passes over an alert that is over, and knows a restore only by the time of the key's file.
+**Cause.** The command passed over an alert that was over, and knew a restore only by the time at which the key's file was written, which a copy keeps.
 
-**Not fixed, and not tried.** To refuse in those cases too would stop a daily bulletin for a week after each restore or `chown`. A run's key could be a note in the mail log instead.
+**Fixed in part.** It also goes by that file's creation time, and refuses once for an alert that is over. A disk image keeps both times.
+Only the node could tell an interrupted run from a finished one, and that needs a new call of the API. It was not tried.
 
-**Test.** `TestAnInterruptedListIsNotSentAgainFromACopiedFolder` is expected to fail.
+**Cost.** In the week after a restore or a move of the folder, the first repeat of a list that had finished exits 1, and must be run again.
+
+**Tests.** `TestAnInterruptedListIsNotSentAgainFromACopiedFolder` and `TestAListThatIsOverIsSentAgainAfterARestoreOnlyAtTheSecondTry`. `TestAnInterruptedListIsNotSentAgainFromAnImage` is expected to fail.

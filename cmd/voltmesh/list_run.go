@@ -86,7 +86,7 @@ func oldRun(ctx context.Context, c *client.Client, dataDir, list string, body []
 	if old, _ := fs.Glob(os.DirFS(dataDir), runPrefix+"*"); !errors.Is(missing, fs.ErrNotExist) || len(old) == 0 {
 		return r, missing
 	}
-	alerts, err := sameAlerts(ctx, c, list, body, func(client.Alert) bool { return true })
+	alerts, err := sameAlerts(ctx, c, list, body)
 	for _, a := range alerts {
 		if r, err := readRun(filepath.Join(dataDir, runFile(listOf(a), body)), listOf(a)); !errors.Is(err, fs.ErrNotExist) {
 			return r, err
@@ -96,28 +96,50 @@ func oldRun(ctx context.Context, c *client.Client, dataDir, list string, body []
 }
 
 // checkRestored refuses a run that may repeat one whose file went with the node's folder. Nothing tells whether that
-// one was interrupted, or had finished.
+// one was interrupted, or had finished. So if its alert is over, a file notes that the command has been refused once.
 func checkRestored(ctx context.Context, c *client.Client, dir, list string, body []byte) error {
-	key, err := os.Stat(filepath.Join(dir, folder.KeyFile))
-	if err != nil || time.Since(key.ModTime()) > mail.MaxDeadline {
+	restored, err := putThere(filepath.Join(dir, folder.KeyFile))
+	if err != nil || time.Since(restored) > mail.MaxDeadline {
 		return nil
 	}
-	alerts, err := sameAlerts(ctx, c, list, body, func(a client.Alert) bool {
-		return a.At.Before(key.ModTime()) && time.Now().Before(a.Until) && !a.Cancelled
-	})
-	if len(alerts) == 0 {
+	alerts, err := sameAlerts(ctx, c, list, body)
+	if len(alerts) == 0 || !alerts[len(alerts)-1].At.Before(restored) {
 		return err
 	}
+	const began = "the node began this alert before it was restored"
 	a := alerts[len(alerts)-1]
-	return fmt.Errorf("the node began this alert before it was restored, and goes on with it as %s: %d have it, and %d are waiting. Nothing was sent now. To send it to everyone again, give a --key",
-		a.ID, a.Delivered, a.Unsent+a.Pending)
+	if !isOver(a) {
+		return fmt.Errorf("%s, and goes on with it as %s: %d have it, and %d are waiting. Nothing was sent now. To send it to everyone again, give a --key",
+			began, a.ID, a.Delivered, a.Unsent+a.Pending)
+	}
+	refused := filepath.Join(dir, "refused-"+a.ID)
+	if restored.After(time.Now()) || os.Remove(refused) == nil { // with such a clock, every run would seem to be from before
+		return nil
+	}
+	again := "repeat this command"
+	if folder.Save(refused, "") != nil {
+		again = "give a --key"
+	}
+	return fmt.Errorf("%s, as %s, which is over: %d have it. Nothing was sent now. To send it to everyone again, %s", began, a.ID, a.Delivered, again)
 }
 
-// sameAlerts returns the node's alerts with that text and those names, of those that are wanted.
-func sameAlerts(ctx context.Context, c *client.Client, list string, body []byte, wanted func(client.Alert) bool) (same []client.Alert, _ error) {
+// putThere returns when a file was last written, or was copied with its times.
+func putThere(path string) (time.Time, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return time.Time{}, err
+	}
+	if born := birthTime(path); born.After(info.ModTime()) {
+		return born, nil
+	}
+	return info.ModTime(), nil
+}
+
+// sameAlerts returns the node's alerts with that text and those names, oldest first.
+func sameAlerts(ctx context.Context, c *client.Client, list string, body []byte) (same []client.Alert, _ error) {
 	alerts, err := firstCall(true, func() ([]client.Alert, error) { return c.Alerts(ctx) })
 	for _, a := range alerts {
-		if !bytes.Equal(a.Body, body) || !wanted(a) {
+		if !bytes.Equal(a.Body, body) {
 			continue
 		}
 		if a, err = patiently(true, func() (client.Alert, error) { return c.Alert(ctx, a.ID) }); err != nil {
@@ -131,11 +153,11 @@ func sameAlerts(ctx context.Context, c *client.Client, list string, body []byte,
 }
 
 func listOf(a client.Alert) string {
-	var list strings.Builder
+	var names []string
 	for _, recipient := range a.Recipients {
-		fmt.Fprintln(&list, recipient.To)
+		names = append(names, recipient.To)
 	}
-	return list.String()
+	return oneALine(names)
 }
 
 func (r listRun) save() error { return folder.Save(r.path, r.key+"\n"+r.id+"\n"+r.list) }

@@ -105,23 +105,56 @@ func TestAListThatWasInterruptedBeforeTheUpgradeAndIsSortedArrivesOnce(t *testin
 
 func TestAnInterruptedListIsNotSentAgainAfterARestore(t *testing.T) {
 	t.Parallel()
-	runAgainInANewFolder(t, time.Now)
+	runAgainInANewFolder(t, restoreKey)
 }
 
 func TestAnInterruptedListIsNotSentAgainFromACopiedFolder(t *testing.T) {
-	knownissue.Expect(t, "A list that is run again after a restore can arrive twice")
-	runAgainInANewFolder(t, func() time.Time { return time.Now().Add(-time.Hour) })
+	t.Parallel()
+	if birthTime(t.TempDir()).IsZero() {
+		t.Skip("this file system does not say when a file was created")
+	}
+	runAgainInANewFolder(t, func(key string) error {
+		return errors.Join(exec.Command("cp", "-p", key, key+".copy").Run(), os.Rename(key+".copy", key))
+	})
 }
 
-func runAgainInANewFolder(t *testing.T, keyTime func() time.Time) {
+func TestAnInterruptedListIsNotSentAgainFromAnImage(t *testing.T) {
+	knownissue.Expect(t, "A list that is run again after a restore can arrive twice")
+	runAgainInANewFolder(t, func(string) error { return nil })
+}
+
+func TestAListThatIsOverIsSentAgainAfterARestoreOnlyAtTheSecondTry(t *testing.T) {
+	t.Parallel()
+	clinic, home, args := interruptedInALostFolder(t, restoreKey)
+	alerts, err := clinic.api.Alerts(t.Context())
+	check(t, err)
+	_, err = clinic.api.CancelAlert(t.Context(), alerts[0].ID)
+	check(t, err)
+	clinic.refuses("before it was restored", args...)
+	clinic.do("send", home.name, "refused", "--wait")
+	clinic.do(args...)
+	clinic.do(args...)
+	clinic.do("send", home.name, "last", "--wait")
+	home.expectInbox("node-0: take one tablet", "node-0: refused", "node-0: take one tablet", "node-0: take one tablet", "node-0: last")
+}
+
+func restoreKey(key string) error { return os.Chtimes(key, time.Now(), time.Now()) }
+
+// interruptedInALostFolder leaves the clinic's folder with no file of the run, and with a key that is put back.
+func interruptedInALostFolder(t *testing.T, putBack func(key string) error) (clinic, home *member, args []string) {
 	members := line(t, 2)
-	clinic, home := members[0], members[1]
-	args := []string{"send", "--to-list", writeList(t, home.name+"\ndark"), "take one tablet"}
+	clinic, home = members[0], members[1]
+	args = []string{"send", "--to-list", writeList(t, home.name+"\ndark"), "take one tablet"}
 	clinic.interrupt(append(args, "--wait"), "it to arrive", func() bool { return home.status().Mail.Unread == 1 })
 	runs, err := filepath.Glob(filepath.Join(clinic.dir, runPrefix+"*"))
 	check(t, err)
-	// So a restore leaves the folder.
-	check(t, errors.Join(os.Remove(runs[0]), os.Chtimes(filepath.Join(clinic.dir, folder.KeyFile), keyTime(), keyTime())))
+	time.Sleep(20 * time.Millisecond) // a file's times go by a coarse clock
+	check(t, errors.Join(os.Remove(runs[0]), putBack(filepath.Join(clinic.dir, folder.KeyFile))))
+	return clinic, home, args
+}
+
+func runAgainInANewFolder(t *testing.T, putBack func(key string) error) {
+	clinic, home, args := interruptedInALostFolder(t, putBack)
 	clinic.refuses("before it was restored", args...)
 	clinic.do("send", home.name, "last", "--wait")
 	home.expectInbox("node-0: take one tablet", "node-0: last")

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -168,14 +169,14 @@ func TestACancelSpoilsNoLaterListWhileAFriendIsOff(t *testing.T) {
 }
 
 func TestACancelSpoilsNoLaterListAfterAnOldLoss(t *testing.T) {
-	knownissue.Expect(t, "A cancelled alert can spoil a later one with its key")
+	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)
 	w.lose("home", w.Wipe)
 	w.correctsACancelledAlert()
 }
 
 func TestAnAlertInDoubtGoesOnToANameThatOnceLostItsHistory(t *testing.T) {
-	knownissue.Expect(t, "After a lost disk, an alert can skip a name that has once lost its history")
+	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)
 	w.loseClinicAndItsFriends()
 	w.Run(resumption)
@@ -184,4 +185,92 @@ func TestAnAlertInDoubtGoesOnToANameThatOnceLostItsHistory(t *testing.T) {
 	w.each(w.Wipe, "home", "h1")
 	w.each(w.Start, "home", "h1")
 	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
+}
+
+func TestAnAlertInDoubtGoesOnToSuchANameAfterABlackout(t *testing.T) {
+	knownissue.Expect(t, "After a lost disk and a blackout, mail can skip a name that has once lost its history")
+	w := twoTowns(t, 1, 2, 10_000)
+	w.loseClinicAndItsFriends()
+	w.Run(resumption)
+	w.startAlert(urgentAlert("flood", 400))
+	w.each(w.Kill, "home", "h1", "h2")
+	w.each(w.Wipe, "home", "h1")
+	w.each(w.Start, "home", "h1", "h2")
+	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
+}
+
+func TestACancelSpoilsNoLaterListAfterAnOldDoubt(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.each(w.Kill, "home", "h1")
+	w.each(w.Wipe, "home", "h1")
+	w.each(w.Start, "home", "h1")
+	w.Run(15 * time.Minute)
+	w.lose("home")
+	w.correctsACancelledAlert()
+}
+
+func TestTheCancelOfAnAlertThatOutlivedADiskSpoilsNoLaterList(t *testing.T) {
+	knownissue.Expect(t, "A cancelled alert can spoil a later one with its key")
+	w := twoTowns(t, 1, 2, 10_000)
+	w.startAlert(urgentAlert("flood", 400))
+	w.lose("home", w.Wipe)
+	w.correctsACancelledAlert()
+}
+
+// cancelBeforeALostLetterArrives has the letter take so long. No friend can write, so the catch-up has no sign of its alert.
+func cancelBeforeALostLetterArrives(t *testing.T, delay time.Duration) {
+	w, a := twoTowns(t, 1, 2, 10_000), urgentAlert("evacuate", 200)
+	a.Deadline = 24 * time.Hour
+	w.Cut("h2", "c2")
+	for d := time.Second; d <= delay; d += time.Second {
+		w.ChangeOneWay("c1", "clinic", func(c *radio.Conditions) { c.Delay = d })
+		w.Run(resumption)
+	}
+	for _, friend := range []identity.Name{"h1", "h2"} {
+		w.restart(friend, func(name identity.Name) { w.SetDiskFailing(name, true) })
+	}
+	w.Run(resumption)
+	w.startAlert(a)
+	w.within(20*time.Minute, "the letter to leave", func() bool { return w.Node("home").Status().Mail.Pieces > 0 })
+	w.Run(100 * ms)
+	w.lose("home", w.Wipe, func(identity.Name) {
+		w.SetDiskFailing("h1", false)
+		w.SetDiskFailing("h2", false)
+	})
+	w.Restore("h2", "c2")
+	w.Cut("h1", "c1")
+	w.startAlert(a)
+	w.cancelAlert(a.ID)
+	w.Run(2 * time.Minute)
+	if state, has := w.clinicIn(a.ID), w.Node("clinic").Status().Mail.Unread; state != []string{"expired", "delivered"}[has] {
+		t.Errorf("the clinic has %d, and is called %s", has, state)
+	}
+}
+
+func TestALostAlertsLetterThatIsOnItsWayIsNotCalledExpired(t *testing.T) {
+	t.Parallel()
+	cancelBeforeALostLetterArrives(t, 12*time.Second)
+}
+
+func TestALostAlertsLetterThatIsLongOnItsWayIsNotCalledExpired(t *testing.T) {
+	knownissue.Expect(t, "A lost alert's letter that is long on its way can be called expired")
+	cancelBeforeALostLetterArrives(t, 28*time.Second)
+}
+
+func TestALetterInDoubtGoesToANameThatOnceLostItsHistory(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.loseClinicAndItsFriends()
+	w.Run(5 * time.Minute)
+	w.Cut("clinic", "c1")
+	w.Cut("clinic", "c2")
+	id := w.write(0, "m1")[0]
+	w.each(w.Kill, "home", "h1")
+	w.each(w.Wipe, "home", "h1")
+	w.each(w.Start, "home", "h1")
+	w.opens("home")
+	w.Restore("clinic", "c1")
+	w.become(2*resumption, "delivered", id)
+	w.reads(resumption, "m1")
 }

@@ -158,7 +158,7 @@ func TestALateMountWithAFullFriendMakesNoUnsentLetterUnknown(t *testing.T) {
 		w.become(resumption, "delivered", short...)
 	})
 	if w.state(large[0]) != "delivered" {
-		w.expireOnlyIfCancelled(large...)
+		w.expireOnlyIfCancelled(resumption, large...)
 	}
 }
 
@@ -185,7 +185,7 @@ func TestALetterThatCameBackUnsentStaysSoThroughRestartsAndCatchUps(t *testing.T
 			w.mountLate("home", func() { w.passedAndForgotten(); w.Kill("clinic") })
 			next(w)
 			w.Start("clinic")
-			w.expireOnlyIfCancelled(ids...)
+			w.expireOnlyIfCancelled(resumption, ids...)
 		})
 	}
 }

@@ -52,18 +52,18 @@ func TestALateLetterThatALaterOneHasPassedExpiresAtItsDeadline(t *testing.T) {
 func TestAnOutrunLetterCanBeCancelled(t *testing.T) {
 	t.Parallel()
 	w, id := outrun(t, time.Hour)
-	w.expireOnlyIfCancelled(id)
+	w.expireOnlyIfCancelled(time.Second, id)
 }
 
 // expireOnlyIfCancelled is for letters that are outrun, and far from their deadlines.
-func (w *towns) expireOnlyIfCancelled(ids ...string) {
+func (w *towns) expireOnlyIfCancelled(limit time.Duration, ids ...string) {
 	w.t.Helper()
 	w.Run(resumption)
 	w.become(0, "pending", ids...)
 	for _, id := range ids {
 		w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, id, func(mail.Outcome, error) {}) })
 	}
-	w.become(resumption, "expired", ids...)
+	w.become(limit, "expired", ids...)
 }
 
 func TestAnOutrunLetterGoesOnceIfItsKeyIsRepeated(t *testing.T) {

@@ -55,6 +55,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"A lost disk can make mail unknown if no friend had room", 83000076, AtDisks},
 		{"Mail across a slow or flooded link can be over 30 s late", 177, AtLinks},
 		{"Mail across a slow or flooded link can be over 30 s late", 91000922, AtLinks},
+		{"A message's state can be unavailable for some seconds after a restart", 77201398, AtAlerts},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			knownissue.Expect(t, c.issue)

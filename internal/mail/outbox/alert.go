@@ -48,6 +48,7 @@ type alerts struct {
 	maybeSent map[letter.Key]*recipient // those that seemed unsent, though they may have had a letter
 
 	lastLetter mark.Mark
+	queryFrom  time.Duration
 	turns      int
 	urgent     relay.Bucket
 	urgentAt   time.Duration // when that has enough for the alert whose turn it is
@@ -73,8 +74,11 @@ type alert struct {
 	// Its notes, or none. It ends at its deadline or its cancel, and is then closed once its unsent names have expired.
 	ended, cancelled, closed mark.Mark
 	endedAt                  maillog.Home
-	expired                  []byte // from the note that closed it, until the log is open
+	expired                  []byte // from the notes that closed it, until the log is open
 	forgotten                bool
+
+	byQuery, queried bool         // see alert_query.go
+	lacking          []*recipient // by their answers, and not yet expired
 
 	turn, next, refused int
 	wasRead             bool // since this boot, and not only started
@@ -91,6 +95,8 @@ type recipient struct {
 	tag       letter.Tag // none if it expired with no letter
 	verdict   letter.Verdict
 	overtaken bool // by a later letter to its name, so it may no longer arrive
+	shown     bool // as expired, by an earlier note than its alert's last
+	query     *message
 	refusal   error
 	era       mark.Term // the earliest in which a letter that is lost can have left
 }
@@ -301,6 +307,7 @@ func (s *alerts) add(a *alert) {
 
 // paid is for a recipient that is no longer unsent.
 func (s *alerts) paid(r *recipient) {
+	r.endQuery()
 	r.of.unsent, r.refusal = r.of.unsent-1, nil
 	if s.owed[r.name] = slices.DeleteFunc(s.owed[r.name], func(other *recipient) bool { return other == r }); len(s.owed[r.name]) == 0 {
 		delete(s.owed, r.name)
@@ -383,6 +390,11 @@ func (o *Outbox) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
 	}
 	for _, r := range a.recipients {
 		stop(r.letter)
+		if a.again && r.verdict != 0 && !r.tag.Keyed() { // a lost letter may have turned up since its name expired
+			if m := o.byKey[o.keyOf(r)]; m != nil && o.log.Key(m.number).Less(o.log.Key(a.number)) {
+				stop(m)
+			}
+		}
 	}
 	if body := a.bodyID(); len(a.recipients) < a.size { // the names that it has lost may have letters
 		for _, m := range slices.Clone(o.unsettled) {
@@ -414,15 +426,23 @@ func (o *Outbox) advanceAlerts(now time.Duration) (next time.Duration) {
 			a.ended, a.endedAt = note.Mark, note.Home
 			o.stopAlert(now, a)
 		}
+		if a.unsent == 0 || a.ended.None() {
+			continue
+		}
+		next = min(next, o.advanceQueries(now, a))
 		// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will. And
 		// if a friend has the alert, only a copy of its end keeps it from going on after a lost disk.
 		switch {
-		case a.unsent == 0 || a.ended.None() || !o.knowsUnsent(a):
-		case o.log.Everywhere(a.ended) && (o.log.Copied(a.endedAt) || !o.log.Copied(a.home)):
-			o.closeAlert(now, a)
-		default:
+		case !o.knowsUnsent(a) && len(a.lacking) == 0:
+		case !o.log.Everywhere(a.ended) || !o.log.Copied(a.endedAt) && o.log.Copied(a.home):
 			o.log.Spread(now, a.ended)
 			next = min(next, now+spreadAgain)
+		case a.queried && !o.log.Room(maillog.Small, 0):
+			next = min(next, now+retryWhenFull)
+		case a.queried:
+			o.expireLacking(now, a)
+		default:
+			o.closeAlert(now, a)
 		}
 	}
 	o.advanceHalts(now)

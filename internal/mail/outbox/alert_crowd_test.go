@@ -1,12 +1,14 @@
 package outbox
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/post"
 )
 
 // afterACrowd starts an alert to so many names that are off and then to far, while the alerts' places are taken.
@@ -27,4 +29,19 @@ func TestLettersForNamesThatAreOffStopNoLaterAlert(t *testing.T) { afterACrowd(t
 
 func TestLettersForNamesThatAreOffDelayNoLongAlert(t *testing.T) {
 	afterACrowd(t, mail.MaxAlertNames-1)
+}
+
+func TestALongOrdinaryAlertHurriesNoUrgentLetterPastTheAllowance(t *testing.T) {
+	for names, want := range map[int]post.Class{400: post.Body, 0: post.Urgent} {
+		s, urgent := newScript(t), alertTo("urgent", 400)
+		s.absent, s.present = true, "far"
+		urgent.Urgent, urgent.Names[0], urgent.Names[400] = true, urgent.Names[400], urgent.Names[0]
+		if err := errors.Join(s.startAlert(urgent), s.startAlert(alertTo("ordinary", names))); err != nil {
+			t.Fatal(err)
+		}
+		s.Wait(100 * time.Millisecond)
+		if items := s.items(); len(items) == 0 || string(items[0].Piece) != "urgent" || !items[0].Urgent || s.class != want {
+			t.Errorf("behind it %d names, and %+v went in class %v", names, items, s.class)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
 )
 
 // importPassed has an earlier release let a later alert pass, at one name. Sending the older one now would break the
@@ -16,7 +17,9 @@ func importPassed(t *testing.T) *script {
 	old := &mail.OldAlert{Alert: *alertTo("old", 3), Age: time.Minute}
 	old.Saved = slices.Repeat([]mail.Outcome{{State: mail.Unsent}}, len(old.Names))
 	later := &mail.OldAlert{Alert: *alertTo("later", 0), Saved: old.Saved[:1]}
-	if _, err := s.o.accept(s.Now, s.Now, (&alert{Alert: later.Alert}).offer(later.Names[0])); err != nil {
+	offer := (&alert{Alert: later.Alert}).offer(later.Names[0])
+	offer.Deadline = later.Deadline
+	if _, err := s.o.accept(s.Now, s.Now, offer); err != nil {
 		t.Fatal(err)
 	}
 	s.o.ImportAlert(s.Now, s.Now, old, func(error) {})
@@ -25,13 +28,31 @@ func importPassed(t *testing.T) *script {
 	return s
 }
 
+// The name lacks both letters, and would take whichever it is sent.
 func TestAnOldAlertThatWasPassedDoesNotArriveLast(t *testing.T) {
-	s := importPassed(t)
-	for range 2 {
-		if m := s.o.byKey[s.o.tagger.Tag((&alert{Alert: *alertTo("old", 3)}).offer(alertTo("later", 0).Names[0])).Key()]; !m.tooLate(none) {
-			t.Error("its body may leave")
+	for restarts := range 2 {
+		s := importPassed(t)
+		for range restarts {
+			s.restart()
 		}
-		s.restart()
+		s.present = "far"
+		s.o.Reachable(s.Now, "far", true)
+		var bodies []string
+		for range 60 {
+			s.Wait(time.Second)
+			var letters []int
+			for _, item := range s.items() {
+				if letters, s.numbers = append(letters, len(s.numbers)), append(s.numbers, item.Number.Mark); item.Ask == letter.Take {
+					bodies = append(bodies, string(item.Piece))
+				}
+			}
+			s.answer(letter.Report{Verdict: letter.Missing}, letters...)
+		}
+		if !slices.Equal(slices.Compact(bodies), []string{"later"}) {
+			t.Errorf("after %d restarts it is sent %q", restarts, slices.Compact(bodies))
+		}
+		s.Wait(time.Hour)
+		s.alertIs("old", "0 unsent, 0 pending, 0 delivered, 4 failed")
 	}
 }
 

@@ -78,7 +78,7 @@ func (o *Outbox) recipientState(now time.Duration, r *recipient) (outcome mail.O
 	}
 	outcome = mail.Outcome{To: r.name, State: mail.Unsent}
 	switch {
-	case m == nil && r.verdict != 0 && (r.tag.Keyed() || o.log.Reached(maillog.Confirmed, a.closed)):
+	case m == nil && r.verdict != 0 && (r.tag.Keyed() || r.shown || o.log.Reached(maillog.Confirmed, a.closed)):
 		outcome.State, outcome.Reason = stateOf(r.verdict)
 		return outcome, nil
 	case m == nil && r.verdict != 0 && !o.log.Fresh(a.closed):

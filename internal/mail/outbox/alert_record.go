@@ -24,6 +24,7 @@ const (
 	kindAlertClosed                                 // and a bit for each name that has expired with no letter
 	kindAlertForgotten
 	kindAlertProlonged // and a later deadline, which a trim folds into its terms
+	kindAlertExpired   // and the places in its list of further names that have expired with no letter
 )
 
 const (
@@ -168,7 +169,7 @@ func (s *alerts) Carry(record maillog.Record) []byte {
 func (s *alerts) replay(record maillog.Record) {
 	kind, r, number := record.Data[0], wire.NewReader(record.Data[1:]), record.Mark
 	switch {
-	case kind < kindAlertNames || kind > kindAlertProlonged:
+	case kind < kindAlertNames || kind > kindAlertExpired:
 		return
 	case kind == kindAlertNames:
 		if s.parts[number] == nil {
@@ -196,6 +197,14 @@ func (s *alerts) replay(record maillog.Record) {
 		a.noteHome(record)
 	case kindAlertClosed:
 		a.closed, a.expired = record.Mark, slices.Clone(r.Rest())
+	case kindAlertExpired:
+		a.closed = mark.Max(a.closed, record.Mark)
+		for r.Len() > 0 {
+			if i := r.Int(mail.MaxAlertNames); r.Err() == nil {
+				a.expired = append(a.expired, make([]byte, max(0, i/8+1-len(a.expired)))...)
+				a.expired[i/8] |= 1 << (i % 8)
+			}
+		}
 	case kindAlertForgotten:
 		a.forgotten = true
 	case kindAlertProlonged:
@@ -221,6 +230,7 @@ func (o *Outbox) openAlerts(now time.Duration) {
 	s := &o.alerts
 	all := slices.SortedFunc(maps.Values(s.byMark), func(a, b *alert) int { return o.log.Key(a.number).Compare(o.log.Key(b.number)) })
 	parts := s.parts
+	s.queryFrom = now + firstQueryAfter
 	s.byMark, s.parts = map[mark.Mark]*alert{}, map[mark.Mark]*namePart{}
 	for _, a := range all {
 		if a.forgotten || a.size == 0 {

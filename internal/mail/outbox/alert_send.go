@@ -15,10 +15,15 @@ const (
 	// Alerts write letters for this many bytes of mail, and then wait for their copies. So other mail never waits behind more.
 	alertStep = 16 << 10
 	alertRest = time.Second
+	// An ordinary alert to no more names than this is like as many single offers.
+	mostHurriedAlong = 16
 )
 
 // refusals is how many of its names in a row are refused before an alert rests. So it tries each within 15 rests.
 func (a *alert) refusals() int { return min(a.unsent, max(16, a.unsent/15+1)) }
+
+// hurried reports whether an alert's letters may use the allowance and the room of urgent mail. Cancelled ones may not.
+func (a *alert) hurried() bool { return a.Urgent && a.ended.None() }
 
 // paceAlerts writes the letters that may be written now. Alerts take turns, and each goes round its list, so that neither
 // a long list nor a name that is refused holds up another.
@@ -37,14 +42,14 @@ func (o *Outbox) paceAlerts(now time.Duration) (next time.Duration) {
 		}
 		r := a.recipients[a.next]
 		err := o.admitRecipient(now, r)
-		if err == nil && a.Urgent && a.ended.None() {
+		if err == nil && a.hurried() {
 			if wait := s.urgent.Take(now, letter.Count(len(a.Body)), urgentBurst, urgentGap); wait > 0 {
 				s.urgentAt, r.refusal = now+wait, errAlertPace
 				continue
 			}
 		}
 		if err == nil {
-			err = o.sendAlertsTo(now, r.name, a.Urgent, r)
+			err = o.sendAlertsTo(now, r.name, a.hurried(), r)
 		}
 		s.turns++
 		a.turn, a.next, r.refusal = s.turns, (a.next+1)%len(a.recipients), err
@@ -68,7 +73,7 @@ var (
 func (o *Outbox) nextAlert(now time.Duration) (first *alert, at time.Duration) {
 	at = wire.Never
 	for _, a := range o.alerts.list {
-		if a.unsent == 0 || !a.ended.None() && o.knowsUnsent(a) {
+		if a.unsent == 0 || !a.ended.None() && (a.byQuery || o.knowsUnsent(a)) {
 			continue
 		}
 		ready := a.retryAt
@@ -76,7 +81,7 @@ func (o *Outbox) nextAlert(now time.Duration) (first *alert, at time.Duration) {
 		if !o.log.Fresh(a.number) && !o.log.Heard() && !o.log.Unanswered(now) {
 			ready = now + alertRest
 		}
-		if a.Urgent && a.ended.None() {
+		if a.hurried() {
 			ready = max(ready, o.alerts.urgentAt)
 		}
 		if ready > now {
@@ -148,18 +153,21 @@ func (s *alerts) wanted(r *recipient) (due time.Duration) {
 }
 
 // sendAlertsTo writes the letters that alerts owe a name, up to that of the last recipient if there is one. They do not wait
-// for the pace, since the letter that is to follow them is held to that.
+// for the pace, since the letter that is to follow them is held to that. A long ordinary alert is not held to the allowance
+// of urgent mail, so the letters before its own travel as that does.
 func (o *Outbox) sendAlertsTo(now time.Duration, name identity.Name, urgent bool, last *recipient) error {
+	unhurried := last != nil && !last.of.hurried() && last.of.size > mostHurriedAlong
 	for _, r := range slices.Clone(o.alerts.owed[name]) {
 		if r.unsent() && (r.of.ended.None() || r == last) {
-			offer, need := r.of.offer(name), needOf(urgent || r.of.Urgent)
+			offer := r.of.offer(name)
+			offer.Urgent = urgent || r.of.hurried()
 			if name != o.name { // only the inbox takes a copy of the body
 				offer.Body = nil
 			}
-			if err := o.roomFor(offer, need); err != nil {
+			if err := o.roomFor(offer); err != nil {
 				return err
 			}
-			o.writeLetter(now, r)
+			o.writeLetter(now, r, unhurried)
 		}
 		if r == last {
 			break
@@ -170,7 +178,7 @@ func (o *Outbox) sendAlertsTo(now time.Duration, name identity.Name, urgent bool
 
 // writeLetter writes one that is cancelled at once if its alert has ended, and only asked about if a later one has passed it.
 // Its destination then says whether a lost one did.
-func (o *Outbox) writeLetter(now time.Duration, r *recipient) {
+func (o *Outbox) writeLetter(now time.Duration, r *recipient, unhurried bool) {
 	a, s, offer := r.of, &o.alerts, r.of.offer(r.name)
 	tag, cancelled := o.tagger.Tag(offer), r.overtaken && r.name == o.name || !a.ended.None()
 	m := o.byKey[tag.Key()]
@@ -184,7 +192,7 @@ func (o *Outbox) writeLetter(now time.Duration, r *recipient) {
 			offer.Body = nil
 		}
 		offer.Deadline = max(a.due, s.wanted(r)) - a.accepted
-		m = o.enter(now, now-(o.log.Clock(now)-a.accepted), tag, offer, a.bodyID())
+		m = o.enter(now, now-(o.log.Clock(now)-a.accepted), tag, offer, a.bodyID(), unhurried)
 		if s.lastLetter = m.number; cancelled {
 			o.log.Join()
 			o.lapse(now, m)

@@ -6,12 +6,15 @@ import (
 
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // Earlier releases sent a letter blind, to the era of any record. Only clocks can show that it came after that era's end.
+// So it is with a letter after a catch-up in doubt, which counts as having left in the earliest era that it can have had.
 
 // Clocks time what an earlier boot did. It is part of [witness.Clocks].
 type Clocks interface {
+	EraAge(now time.Duration) time.Duration
 	AtMost(now time.Duration, made mark.Mark, reading time.Duration) time.Duration
 }
 
@@ -27,8 +30,24 @@ func (o *Outbox) BlindBoots() (boots []uint32) {
 
 // cameAfter reports whether such a letter is younger than the era of an answer. An imported one's age rests on the time of day.
 func (o *Outbox) cameAfter(now time.Duration, m *message, a *letter.Answer) bool {
-	return !m.asksFirst && !m.decided() && m.receipt.None() && o.Origins[m.tag] == nil && m.era.Generation() == a.Era.Generation() &&
-		o.Clocks.AtMost(now, m.number, m.accepted) < a.EraAge
+	return !m.decided() && m.receipt.None() && o.Origins[m.tag] == nil && m.era.Generation() == a.Era.Generation() && o.mostAge(now, m) < a.EraAge
+}
+
+// mostAge is [wire.Never] for a letter that clocks say nothing about. One of an alert is as old as the first with its key.
+func (o *Outbox) mostAge(now time.Duration, m *message) time.Duration {
+	if !m.asksFirst || m.presumed && m.shared == 0 {
+		return o.Clocks.AtMost(now, m.number, m.accepted)
+	}
+	for _, a := range o.alerts.list {
+		if m.shared != a.bodyID() {
+			continue
+		}
+		if a.number.Term < o.log.Era() && !a.imported && o.log.Key(a.number).Less(o.log.Key(m.number)) {
+			return o.Clocks.AtMost(now, a.number, a.accepted)
+		}
+		break
+	}
+	return wire.Never
 }
 
 // takeBack is for a letter that has left, and that nobody can have taken.

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package main
+
+import "time"
+
+func birthTime(string) time.Time { return time.Time{} }

@@ -1,0 +1,86 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// queried cancels an alert before far's turn, on a node that has once lost its disk. Number 1 is the query.
+func queried(t *testing.T) *script {
+	s, a := newScript(t), alertTo("storm", 200)
+	s.absent, s.Own.Size = true, 1<<19
+	if _, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: "other", Deadline: time.Hour}); err != nil {
+		t.Fatal(err)
+	}
+	s.Wait(time.Second)
+	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty"})
+	a.Urgent, a.Names[0], a.Names[200] = true, a.Names[200], a.Names[0]
+	if err := s.startAlert(a); err != nil {
+		t.Fatal(err)
+	}
+	s.present = "far"
+	s.cancelAlert(a.ID)
+	s.Wait(firstQueryAfter + 10*time.Second)
+	s.numbers = append(s.numbers, s.o.alerts.list[0].ended)
+	s.sent("query 1 after 0")
+	return s
+}
+
+func (s *script) farIs(reason mail.Reason, hasID bool) {
+	s.Helper()
+	a, err := s.o.Alert(s.Now, "storm")
+	if err != nil || a.Recipients[200].Reason != reason || (a.Recipients[200].ID != "") != hasID {
+		s.Fatalf("%+v, %v", a.Recipients[200:], err)
+	}
+}
+
+func TestAQueriedNameStaysExpiredThroughRestartsAndTrims(t *testing.T) {
+	s := queried(t)
+	s.restart()
+	s.Wait(firstQueryAfter + 10*time.Second)
+	s.sent("query 1 after 0")
+	s.farIs(mail.Unconfirmed, false)
+	s.say(letter.Missing, 1)
+	s.farIs(mail.Expired, false)
+	s.restart()
+	s.Wait(time.Minute)
+	s.sent("")
+	s.farIs(mail.Expired, false)
+	s.churn()
+	s.restart()
+	s.farIs(mail.Expired, false)
+}
+
+func TestAQueryIsRepeatedUntilItIsAnswered(t *testing.T) {
+	s := queried(t)
+	s.say(0)
+	s.Wait(5 * time.Second)
+	s.sent("query 1 after 0")
+	s.head.Era = 7
+	s.say(letter.OtherEra, 1)
+	s.sent("query 1 after 0 in era 7")
+	s.farIs(mail.Unconfirmed, false)
+}
+
+func TestANameThatMayHaveALostLetterGetsACancel(t *testing.T) {
+	for _, c := range []struct {
+		head    letter.Answer
+		verdict letter.Verdict
+	}{
+		{verdict: letter.Uncopied},
+		{letter.Answer{Full: true}, letter.Missing},
+		{letter.Answer{Blank: mark.Ticket{Mark: mark.Mark{Place: 1, Boot: 1}}}, letter.Missing},
+	} {
+		s := queried(t)
+		s.head = c.head
+		s.answer(letter.Report{Verdict: c.verdict}, 1)
+		s.numbers = append(s.numbers, s.o.alerts.lastLetter)
+		s.sent("cancel 2")
+		s.farIs(mail.Unconfirmed, true)
+	}
+}
