@@ -10,4 +10,4 @@ Always keeping the later was ruled out: it would move the alert behind others th
 
 **Test.** `TestALostFirstTryDoesNotEndAnAlertThatWasStartedAgain`.
 
-**Cost.** One more kind of record. A letter whose lapse is in the lost tail too stays cancelled, since its destination may have refused that id for good.
+**Cost.** One more kind of record. [CD4](cd4-restarted-alert-loses-its-terms.md) is the rest.

@@ -64,6 +64,7 @@ type alert struct {
 	home          maillog.Home
 	accepted, due time.Duration // on the log's clock
 	prolonged     time.Duration // from its notes, until the log is open
+	madeUrgent    bool          // likewise
 	imported      bool
 	again         bool        // it may have been started before, and lost wholly or in part
 	size          int         // its names, of which a log in doubt may have lost some

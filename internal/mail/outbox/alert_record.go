@@ -23,7 +23,7 @@ const (
 	kindAlertCancelled                              // likewise
 	kindAlertClosed                                 // and a bit for each name that has expired with no letter
 	kindAlertForgotten
-	kindAlertProlonged // and a later deadline, which a trim folds into its terms
+	kindAlertProlonged // a later deadline, and a byte if it has become urgent, which a trim folds into its terms
 	kindAlertExpired   // and the places in its list of further names that have expired with no letter
 )
 
@@ -209,6 +209,7 @@ func (s *alerts) replay(record maillog.Record) {
 		a.forgotten = true
 	case kindAlertProlonged:
 		a.prolonged = max(a.prolonged, wire.Millis(r)-record.Home.Skew())
+		a.madeUrgent = a.madeUrgent || r.Len() > 0 && r.Bool()
 	}
 }
 
@@ -245,6 +246,7 @@ func (o *Outbox) openAlerts(now time.Duration) {
 		first := s.find(a.ID)
 		a.expired = nil
 		a.lastUntil(a.prolonged)
+		a.Urgent = a.Urgent || a.madeUrgent
 		a.weigh()
 		if s.add(a); first != nil {
 			o.dropAlertTwin(now, first, a)
@@ -257,6 +259,7 @@ func (o *Outbox) openAlerts(now time.Duration) {
 			o.cancelAlert(now, a)
 		case a.ended.None():
 			o.prolong(a)
+			o.makeUrgent(now, a)
 		default:
 			o.stopAlert(now, a)
 		}
@@ -265,16 +268,17 @@ func (o *Outbox) openAlerts(now time.Duration) {
 }
 
 // dropAlertTwin is for an alert that was accepted again while a fork or a lost tail hid it. The earlier has its place in the
-// order. It stays and gets the later deadline, unless it has ended too soon for that, or only the later is cancelled.
+// order. It stays and gets the later deadline and any urgency, unless it has ended too soon for that, or only the later is cancelled.
 func (o *Outbox) dropAlertTwin(now time.Duration, first, later *alert) {
 	outlasted := first.due < later.due
 	switch {
 	case o.cancelledWhileLost(first), first.cancelled.None() && (!later.cancelled.None() || outlasted && !first.ended.None()):
 		o.forgetAlert(now, first)
 		return
-	case outlasted && first.ended.None():
+	case (outlasted || later.Urgent && !first.Urgent) && first.ended.None():
 		first.lastUntil(later.due)
-		o.noteAlert(now, first, kindAlertProlonged, wire.AppendMillis(nil, first.due+1e6-1))
+		first.Urgent = first.Urgent || later.Urgent
+		o.noteAlert(now, first, kindAlertProlonged, wire.AppendBool(wire.AppendMillis(nil, first.due+1e6-1), first.Urgent))
 	}
 	o.forgetAlert(now, later)
 }

@@ -70,6 +70,17 @@ func (o *Outbox) prolong(a *alert) {
 	}
 }
 
+// makeUrgent is for the ordinary letters of a lost first try, which have turned up since an urgent alert with its key began.
+func (o *Outbox) makeUrgent(now time.Duration, a *alert) {
+	for _, r := range a.recipients {
+		if m := r.letter; a.Urgent && m != nil && m.pending() && !m.urgent {
+			if m.urgent = true; m.to.queue.urgentTo.Less(m.number) {
+				o.hurry(now, m.to.queue, m)
+			}
+		}
+	}
+}
+
 // sharesOrdinary reports whether an alert would take over a letter that waits and is not urgent, which cannot be changed.
 func (o *Outbox) sharesOrdinary(request *mail.Alert) bool {
 	waiting := map[identity.Name]bool{}
