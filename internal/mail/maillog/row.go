@@ -26,6 +26,7 @@ type row struct {
 	head    mark.Mark
 	reached [levels]uint64 // places in this term
 	backlog int            // bytes that are not Kept
+	unnoted int            // bytes that were Confirmed alone; see Log.noteAlone
 
 	floor     mark.Mark // a key: the batches up to it are trimmed
 	trimmedAt mark.Mark // the end of the batch that named it
