@@ -48,6 +48,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 	}{
 		{"Mail can be out of order after a node and all its friends have lost disks", 82005163, AtMail},
 		{"Mail can be out of order after a node and all its friends have lost disks", 77101352, AtAlerts},
+		{"Mail can be out of order after a node and all its friends have lost disks", 110710894, AtMail},
 		{"Unread mail is not called delivered while no friend has room for it", 95001531, AtMail},
 		{"A letter can show twice if a damaged node is put back to before its catch-up", 95001707, AtMail},
 		{"A data disk that comes back after the node has run without it can give wrong answers", 110310298, AtMail},

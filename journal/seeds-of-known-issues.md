@@ -1,8 +1,9 @@
-# Two seeds that show issues which were already listed
+# Seeds that show issues which were already listed
 
-**Found by** the fault search. Neither is fixed, and each is pinned in `TestSeedsThatAreKnownToFail`.
+**Found by** the fault search. None is fixed, and each is pinned in `TestSeedsThatAreKnownToFail`.
 
 - **`--aim alerts`, 77101352: a reorder.** A destination and its only friend are wiped, and a later letter is read. The friend is then put back from a copy that has an earlier, delivered letter.
   The node keeps that, so a reader that had not had it gets it after the later one. To drop it would lose a delivered letter. That is "Mail can be out of order after a node and all its friends have lost disks".
+- **`--aim mail`, 110710894: the same reorder.** The destination is damaged while its only friend is on an old copy, and a reader gets the last of three letters. The destination is then put back from a copy that has the first two.
 - **`--aim mail`, 95001531: late.** The destination's only friend is full, and nobody reads. Its entries have no copy, so their sender sees `unconfirmed`. Both were `delivered` within 0.5 s of the friend having room.
   That is "Unread mail is not called delivered while no friend has room for it".
