@@ -18,7 +18,7 @@ func TestAQuickSlice(t *testing.T) {
 		runs          int
 	}{
 		{"systems hold", `ok/(dst-and-friend-acks|fork-both-ends|fork-dst-src-restarts|ask|ask-twice|marks|doubt|doubt-fork|no-room|returns|ask-and-restarts|late|late-src|late-untold|receipts|own-full|termless|fetches)`, false, 18},
-		{"random runs hold", `random/built-.*`, false, 9},
+		{"random runs hold", `random/built-.*`, false, 10},
 		{"each rule is needed", `without/(` + small + `|no-holes-in-fork|hole-from-floor|miss-kept|erase-given-up)`, false, 35},
 		{"the rule alone was the cause", `without/(` + small + `)`, true, 31},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand|late-blank)`, false, 5},

@@ -4,6 +4,7 @@ package mailmodel
 const (
 	twice          = "a message has two places in the inbox"
 	outOfOrder     = "a letter can be read after a later one"
+	outrunTaken    = "a letter can be read, though its sender knew that it was passed before it left"
 	falseExpired   = "a message is both expired and readable"
 	falseDelivered = "a message is delivered, and was never readable"
 	deliveredGone  = "a delivered letter is neither in the inbox nor acknowledged"
@@ -163,6 +164,9 @@ func (m *model) judgeInbox(s *state) {
 		s.shownAt[id] = b + 1
 		if s.passed&(1<<x.letter) != 0 && !m.overdueInFork(s, x.letter) {
 			m.breaks(outOfOrder)
+		}
+		if left, outrun := s.ends[src].find(s.ends[src].log, opOutrun, x.letter); outrun && left == 0 {
+			m.breaks(outrunTaken)
 		}
 		present |= 1 << x.letter
 		for l := range x.letter {

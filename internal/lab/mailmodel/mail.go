@@ -40,7 +40,7 @@ func (e *end) find(in set, o op, l uint8) (uint8, bool) {
 
 func (s *state) unsettled(l uint8) bool {
 	e := &s.ends[src]
-	if !e.log.has(s.letters[l].batch) {
+	if !e.log.has(s.letters[l].batch) || s.repeated(l) {
 		return false
 	}
 	_, settled := e.find(e.log, opResult, l)
@@ -78,7 +78,7 @@ func (m *model) sending(s *state, l uint8) (era uint8, body uint32, ok bool) {
 	if m.without(eraNeverChanges) {
 		era = s.ends[dst].terms[s.ends[dst].term].era
 	}
-	if s.stopped(l) || s.lapsed(l) || m.cancelled(s, l) || !m.mayLeave(s, l) {
+	if s.stopped(l) || s.lapsed(l) || s.outrun(l) && !m.without(staysOutrun) || m.cancelled(s, l) || !m.mayLeave(s, l) {
 		return era, 0, true
 	}
 	return era, request(m.previous(s, l, era), era), true
@@ -103,7 +103,7 @@ func (m *model) previous(s *state, l, era uint8) uint8 {
 		}
 	}
 	for p := range s.nLetters {
-		if s.unsettled(p) && !s.lapsed(p) && !m.atMost(s, l, p) && (!s.stopped(p) || m.without(stopFreesLater)) && !m.without(namePrevious) {
+		if s.unsettled(p) && !s.lapsed(p) && !s.outrun(p) && !m.atMost(s, l, p) && (!s.stopped(p) || m.without(stopFreesLater)) && !m.without(namePrevious) {
 			prev = m.higher(s, prev, p)
 		}
 	}
@@ -218,6 +218,7 @@ func (m *model) transmit(s *state) {
 			x.cancels |= 1 << era
 		}
 		m.askAbout(s, l)
+		m.reportMissing(s, l)
 		era := uint8(1) << s.ends[dst].terms[s.ends[dst].term].era
 		if done && !s.unsettled(l) {
 			x.replies, x.answered, x.over, x.refusedIn = 0, 0, 0, 0
@@ -293,6 +294,7 @@ func (m *model) sender() {
 		m.hearAnswers(l)
 		m.keepReceipts(l)
 		m.lapse(l)
+		m.outrun(l)
 		m.depart(l)
 	}
 	m.hearDepartures()

@@ -106,6 +106,8 @@ var runs = []run{
 	system("ok/late-untold-twice", sound, side{1, 0, 2, 0}, 2, 2, late, noRoom, cursor, patient, only(readerHidden, lostData)),
 	system("ok/late-untold-and-friend", sound, side{1, 0, 1, 1}, 2, 2, late, amnesia, cursor, patient, only(readerHidden)),
 	system("ok/late-regained", side{1, 0, 1, 0}, side{1, 0, 1, 0}, 2, 1, asks, olderCopy, noRoom, patient, only(twice, falseExpired)),
+	system("ok/outrun", side{1, 0, 1, 0}, sound, 1, 2, outruns, keyed, patient, only(twice, outOfOrder, outrunTaken, falseExpired, falseDelivered)),
+	system("ok/outrun-and-dst", side{1, 0, 1, 0}, side{0, 0, 1, 0}, 2, 2, outruns, noCancel, only(outrunTaken)),
 
 	// A sender that cannot write, a full destination, a term whose record is gone, and a catch-up with no sign.
 	system("ok/departs", side{2, 1, 0, 0}, side{1, 0, 1, 1}, 2, 1, departs),
@@ -151,6 +153,7 @@ var runs = []run{
 	system("random/built-forgets", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, lapses, forgets, acks, cursor, secret, walks(100000)),
 	system("random/built-forgets-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, forgets, unnoticed, cursor, acks, walks(100000)),
 	system("random/built-overdue-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, lapses, forgets, unnoticed, cursor, acks, walks(100000), overdue),
+	system("random/built-outrun", side{2, 1, 1, 0}, side{2, 1, 0, 0}, 1, 2, asBuilt, outruns, keyed, lapses, only(twice, outOfOrder, outrunTaken, falseExpired, falseDelivered), walks(100000)),
 	system("random/built-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, unnoticed, cursor, acks, trims(1), walks(100000)),
 
 	system("without/own-disk-first", sound, side{2, 1, 0, 0}, 0, 1, without(ownDiskFirst), outward),
@@ -237,6 +240,7 @@ var runs = []run{
 	system("without/position-names-term", sound, side{1, 0, 1, 0}, 1, 2, late, noRoom, cursor, patient, without(positionNamesTerm), only(readerHidden)),
 	system("without/lost-term-had-nothing", sound, side{1, 0, 1, 2}, 3, 2, late, amnesia, cursor, patient, without(lostTermHadNothing), only(readerHidden)),
 	system("without/reach-the-mark", side{1, 0, 1, 0}, side{1, 0, 1, 0}, 2, 1, asks, olderCopy, noRoom, patient, without(reachTheMark), only(twice, falseExpired)),
+	system("without/stays-outrun", side{1, 0, 1, 0}, side{0, 0, 1, 0}, 2, 2, outruns, noCancel, without(staysOutrun), only(outrunTaken)),
 	system("without/departure-everywhere", side{2, 1, 0, 0}, side{1, 0, 1, 1}, 2, 1, departs, patient, without(departureEverywhere), only(twice)),
 	system("without/heard-departure-waits", side{2, 2, 0, 0}, side{1, 0, 1, 1}, 2, 1, departs, patient, without(heardDepartureWaits), only(twice)),
 	system("without/hear-before-binding", side{1, 1, 0, 0}, side{1, 0, 1, 1}, 2, 1, departs, patient, without(hearBeforeBinding), only(twice)),

@@ -2,7 +2,7 @@
 //
 // state.go has the state, log.go the rules for logs, friends and catching up, mail.go those for letters,
 // era.go those for asking first, departure.go those for a sender that cannot write, fork.go those for two branches and for cursors, trim.go those for trimming, late.go those for a disk that is mounted late,
-// judge.go the promises, rules.go what a run can vary, runs.go the systems that are checked, and search.go the search.
+// outrun.go those for a letter that a later one has passed, judge.go the promises, rules.go what a run can vary, runs.go the systems that are checked, and search.go the search.
 //
 // The network is not a queue. Whatever was ever sent may arrive at any later time, any number of times, or never.
 // That covers loss, repeats, late packets, pauses, cuts, and every choice and change of keepers.
@@ -29,6 +29,7 @@ const (
 	opBind
 	opStop
 	opLapse
+	opOutrun
 	opResult
 	opTake // at the destination
 	opRefuse
@@ -50,7 +51,7 @@ const (
 type batch struct {
 	op             op
 	letter         uint8
-	arg            uint8 // the era of opBind, the verdict of opResult, the settled letter of opTrim, or that plus 1 of a verdict
+	arg            uint8 // the era of opBind, the verdict of opResult, whether a body had left of opOutrun, the settled letter of opTrim, or that plus 1 of a verdict
 	term           uint8
 	before         set   // the log that it was added to
 	last           uint8 // of opResult and opTrim: the highest letter that was taken, plus 1
@@ -176,7 +177,8 @@ type letter struct {
 	blank   uint8 // the destination's term, plus 1
 	bare    bool  // a copy left before that
 	receipt uint8 // the destination's batch, plus 1
-	_       uint8
+
+	missing bool // see outrun.go
 }
 
 // A reply is an answer, and for a receipt the letter under whose number it was taken.
