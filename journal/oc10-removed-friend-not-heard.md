@@ -9,4 +9,11 @@ A friend was added and removed while the other was off, and the node then lost i
 
 **Test.** `TestALostDiskAsksARemovedFriendThatHasTheOnlyCopies` failed before, and the script holds.
 
-**Still open.** If the friends answer before that caller has called, the node opens without its mail, and fetches it at the call. Only a restored node listens first. To do so after every lost disk would add 12 s to each. `TestALostDiskWaitsForARemovedFriendThatHasYetToCall` is expected to fail.
+**The rest.** If the friends answered before that caller had called, the node opened without its mail. To listen after every lost disk would add 12 s to each, and miss a caller that is off.
+But the folder outlives the disk. The node now keeps its list there too, in `data.holders`, and takes it at each start as it would a friend's. So a catch-up asks the removed friend and waits for it, unless a friend's list shows it retired since. A restart no longer forgets a former friend either.
+The file has only the retirements of names that are asked. With all of them, a node that had lost its disk with all its friends would have ignored a retired caller with the last copies.
+
+**Tests.** `TestALostDiskWaitsForARemovedFriendThatHasYetToCall`, and on real processes `TestALostDiskWaitsForAFriendThatCameAndWentWhileTheOtherWasOff`.
+
+**Cost.** One small synced file, at the first start and when the list changes. A friend that is removed while the node is stopped, with no run between that and the loss, is waited for until it answers or is given up, also if it was the only one.
+A folder that cannot be written has no such file, and depends on the call as before. A folder that is lost too means a restore, which is another known issue.

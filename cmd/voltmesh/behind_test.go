@@ -136,3 +136,24 @@ func TestOutboxAndCancel(t *testing.T) {
 	home.do("send", "clinic", "later", "--wait")
 	clinic.expectInbox("home: arrived", "home: later")
 }
+
+// The removed friend is off, so nothing but the node's own folder names it.
+func TestALostDiskWaitsForAFriendThatCameAndWentWhileTheOtherWasOff(t *testing.T) {
+	t.Parallel()
+	members := mesh(t, "clinic:hub shelter:hub", nil)
+	clinic, hub, shelter := members["clinic"], members["hub"], members["shelter"]
+	shelter.do("send", clinic.name, "first", "--wait")
+	hub.kill()
+	befriend(clinic, shelter)
+	shelter.do("send", clinic.name, "second", "--wait")
+	shelter.kill()
+	clinic.do("friend", "remove", shelter.name)
+	clinic.expectCleanStop()
+	check(t, os.RemoveAll(clinic.data()))
+	hub.start()
+	clinic.start()
+	clinic.says("catching_up", shelter.name+" (silent")
+	shelter.start()
+	shelter.do("send", clinic.name, "third", "--wait")
+	clinic.expectInbox("shelter: first", "shelter: second", "shelter: third")
+}

@@ -17,12 +17,7 @@ type notices struct {
 
 var _ node.NoticeKeeper = host{}
 
-func (n *notices) nudge() {
-	select {
-	case n.unsaved <- struct{}{}:
-	default:
-	}
-}
+func (n *notices) nudge() { nudge(n.unsaved) }
 
 // add takes the notices of a file, and has the other file brought up to date.
 func (n *notices) add(read *identity.Notices) {

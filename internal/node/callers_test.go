@@ -148,6 +148,27 @@ func TestALostDiskAsksARemovedFriendThatHasTheOnlyCopies(t *testing.T) {
 	}
 }
 
+func TestALostDiskWaitsForARemovedFriendThatHasYetToCall(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []int{0, 2} {
+		w := withANewerFriend(t)
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+		w.Cut("clinic", "c3")
+		remove := func(name identity.Name) { w.Remove(name, "c3") }
+		for range restarts {
+			w.lose("clinic", remove)
+		}
+		w.lose("clinic", w.Wipe, remove, func(identity.Name) { w.each(w.Start, "c1", "c2") })
+		if read, err := w.page(new(string)); !slices.Equal(read, []string{"m1", "m2"}) {
+			t.Errorf("after %d restarts the inbox has %q, %v", restarts, read, err)
+		}
+		w.Kill("c3")
+		w.Run(resumption)
+		w.lose("clinic", w.Wipe) // by now it is retired
+		w.reads(resumption, "m1", "m2")
+	}
+}
+
 func TestARemovedFriendsListMakesNoCatchUpWait(t *testing.T) {
 	t.Parallel()
 	w := threeFriends(t)

@@ -172,17 +172,6 @@ func TestARestoredNodeWaitsForANewerFriendThatIsAway(t *testing.T) {
 	}
 }
 
-func TestALostDiskWaitsForARemovedFriendThatHasYetToCall(t *testing.T) {
-	knownissue.Expect(t, "A restored node lacks the mail at a newer friend until that is heard")
-	w := withANewerFriend(t)
-	w.become(resumption, "delivered", w.write(0, "m2")...)
-	w.Cut("clinic", "c3")
-	w.lose("clinic", w.Wipe, func(name identity.Name) { w.Forget(name, "c3"); w.each(w.Start, "c1", "c2") })
-	if read, err := w.page(new(string)); !slices.Equal(read, []string{"m1", "m2"}) {
-		t.Errorf("the inbox has %q, %v", read, err)
-	}
-}
-
 func TestAFriendThatDroppedTheNodeAndThenLostItsDiskCastsNoDoubt(t *testing.T) {
 	knownissue.Expect(t, "A former friend that has lost a disk too makes mail under way unknown")
 	w := threeFriends(t)

@@ -59,6 +59,9 @@ func (n *Node) Uncopied() bool { return n.mail.Uncopied() }
 // End says where the log ends, for a node that takes no further event. It is empty if friends may not know of all.
 func (n *Node) End() string { return n.mail.End() }
 
+// Holders names the friends, present and former, that may hold the node's mail. The driver saves it for [disk.Origin].
+func (n *Node) Holders() string { return n.mail.Holders() }
+
 // SafeAlone reports whether Uncopied is true of mail that has come, with no call from a client.
 func (n *Node) SafeAlone() bool { return n.mail.SafeAlone() }
 

@@ -135,6 +135,9 @@ func (b *Box) Uncopied() bool { return b.log.Uncopied() }
 // End is [maillog.Log.End].
 func (b *Box) End() string { return b.log.End() }
 
+// Holders is [maillog.Log.Holders].
+func (b *Box) Holders() string { return b.log.Holders() }
+
 // SafeAlone is [maillog.Log.SafeAlone].
 func (b *Box) SafeAlone() bool { return b.log.SafeAlone() }
 

@@ -2,6 +2,7 @@ package maillog
 
 import (
 	"cmp"
+	"encoding/hex"
 	"maps"
 	"slices"
 	"time"
@@ -39,22 +40,59 @@ func (r *retirements) add(more retirements) {
 	}
 }
 
+func (r retirements) appendOne(b []byte, name identity.Name) []byte {
+	return r[name].Append(wire.AppendBytes(append(b, 0), name), mark.Mark{}) // no name is empty
+}
+
+// asked returns those whom a catch-up must ask, and a list of only them.
+func (l *friendList) asked() (names []identity.Name, plain []byte) {
+	names = slices.Sorted(slices.Values(slices.Concat(l.names, l.former)))
+	for _, name := range names {
+		plain = wire.AppendBytes(plain, name)
+	}
+	return names, plain
+}
+
+// Holders is for [disk.Origin]. It is the part of the list that is about those whom a catch-up must ask. Friends that
+// are off do not get the list, so it may be all that names one who came and went meanwhile.
+func (l *Log) Holders() string {
+	names, plain := l.asked()
+	for _, name := range names {
+		if !l.retired[name].None() {
+			plain = l.retired.appendOne(plain, name)
+		}
+	}
+	return hex.EncodeToString(l.seal('f', plain))
+}
+
+// recall takes what Holders said in an earlier boot.
+func (l *Log) recall(holders string) {
+	sealed, _ := hex.DecodeString(holders) // the seal shows any damage
+	l.relist(l.readList(string(sealed), func(Departure) {}))
+}
+
+// askFormer comes before a catch-up. A friend's list may still show that one has been retired since.
+func (l *Log) askFormer(now time.Duration) {
+	for _, name := range l.former {
+		if l.befriend(now, name, true) {
+			l.roster.friend(name).nameAt(l.retired[name])
+		}
+	}
+}
+
 // relist adds to the list, and seals it for the copier.
 func (l *Log) relist(former []identity.Name, retired retirements) {
 	isFriend := func(name identity.Name) bool { return slices.Contains(l.names, name) }
 	former = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.former, former)))), isFriend)
 	l.former = former[:min(len(former), max(0, mostAsked-len(l.names)))]
-	var plain []byte
-	for _, name := range slices.Sorted(slices.Values(slices.Concat(l.names, l.former))) {
-		plain = wire.AppendBytes(plain, name)
-	}
+	_, plain := l.asked()
 	l.retired.add(retired)
 	latestFirst := func(a, b identity.Name) int { return cmp.Or(l.retired[b].Compare(l.retired[a]), cmp.Compare(a, b)) }
 	for i, name := range slices.SortedFunc(maps.Keys(l.retired), latestFirst) {
 		if i >= mostRetired {
 			delete(l.retired, name)
 		} else {
-			plain = l.retired[name].Append(wire.AppendBytes(append(plain, 0), name), mark.Mark{}) // no name is empty
+			plain = l.retired.appendOne(plain, name)
 		}
 	}
 	l.copier.list = string(l.seal('f', l.departures.append(plain)))
