@@ -6,4 +6,7 @@
 
 **Fix.** It is silent only while the disk is absent. The two nodes still stay closed, as before that fix, and now say again what to do.
 
-**Test.** Only the tester's script.
+**Test.** `TestTwoFriendsWhoseDisksAreBackDoNotBlameEachOther`, on real processes, fails without the fix.
+
+**Still open.** Each hidden `data/` may have the other's last copies, and a sign notes only where the own log ends. So neither can tell that nothing is lost. No fix was tried.
+`TestTwoFriendsThatEachRanWithoutTheirDisksOpenWithThem` is expected to fail.

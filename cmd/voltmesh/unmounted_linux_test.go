@@ -308,3 +308,62 @@ func TestANodeThatWaitsForItsDiskStopsNoSoundFriendsMail(t *testing.T) {
 	shelter.do("send", home.name, "evacuate")
 	home.awaitUnread(2)
 }
+
+// bothRanWithoutTheirDisks has two friends do so in turn, and then start with them.
+func bothRanWithoutTheirDisks(t *testing.T) []*member {
+	members := line(t, 2)
+	settle := func() {
+		members[0].do("send", members[1].name, "hello", "--wait")
+		for _, m := range members {
+			m.awaitCopies()
+			eventually(t, "the signs of "+m.name, func() bool { s := folder.ReadMount(m.dir); return !s.Uncopied && !s.Elsewhere })
+		}
+	}
+	var mounts []func()
+	for _, m := range members {
+		unmount, mount := m.onOwnDisk()
+		settle()
+		unmount()
+		m.start()
+		settle()
+		mounts = append(mounts, mount)
+	}
+	for _, m := range members {
+		m.expectCleanStop()
+	}
+	for _, mount := range mounts {
+		mount()
+	}
+	return members
+}
+
+func TestTwoFriendsWhoseDisksAreBackDoNotBlameEachOther(t *testing.T) {
+	t.Parallel()
+	for _, m := range bothRanWithoutTheirDisks(t) {
+		eventually(t, m.name+" to open, or to name the hidden data/", func() bool {
+			s := m.status().Mail
+			return s.CaughtUp || s.Closed != nil && strings.Contains(s.Closed.Cause, folder.UnmountedFile)
+		})
+	}
+}
+
+func TestTwoFriendsThatEachRanWithoutTheirDisksOpenWithThem(t *testing.T) {
+	knownissue.Expect(t, "A node that was killed without its data disk stays closed when you give a friend up")
+	for _, m := range bothRanWithoutTheirDisks(t) {
+		m.awaitCopies()
+	}
+}
+
+func TestASignThatCouldNotBeWrittenIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	a, b := members[0], members[1]
+	b.do("send", a.name, "first", "--wait")
+	eventually(t, "its copies", func() bool { return b.status().Mail.Covered && !folder.ReadMount(b.dir).Uncopied })
+	a.kill()
+	sign := filepath.Join(b.dir, folder.UnmountedFile)
+	check(t, os.Symlink("missing/sign", sign)) // so that not even root can write it
+	b.do("send", a.name, "in a blackout")
+	check(t, os.Remove(sign))
+	eventually(t, "the sign", func() bool { return folder.ReadMount(b.dir).Uncopied })
+}
