@@ -1,7 +1,9 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -121,6 +123,18 @@ func (v *survey) behindMark() bool {
 		}
 	}
 	return false
+}
+
+// standInStamp replaces half of a provisional store's stamp with a digest of the signs that it leaves alone. A run on
+// any other store changes those, so the stamp tells this absence of the disk from an earlier one.
+func (v *survey) standInStamp(stamp uint64) uint64 {
+	signs := slices.Clone(v.mark)
+	for _, name := range []string{MarkFile, folder.RestoredFile} {
+		if info, err := os.Stat(filepath.Join(v.node, name)); err == nil {
+			signs = binary.AppendVarint(signs, info.ModTime().UnixNano())
+		}
+	}
+	return stamp>>32<<32 | uint64(crc32.ChecksumIEEE(signs)|1) // never 0
 }
 
 func writable(path string) bool { return unix.Access(path, unix.W_OK) == nil }

@@ -421,6 +421,36 @@ func TestAStoreThatWasOutOfSightIsOldOnlyOnceTheNodeHasDoneWithoutIt(t *testing.
 	}
 }
 
+func TestAStandInIsResumedOnlyInTheSameAbsenceOfTheDisk(t *testing.T) {
+	t.Parallel()
+	r, _ := healthy(t)
+	data, sign := filepath.Join(r.node, folder.DataDir), filepath.Join(r.node, folder.MountedFile)
+	swap := func(away, back string) {
+		must(t, errors.Join(r.Close(), os.Rename(data, data+away), os.MkdirAll(data+back, 0o700), os.Rename(data+back, data)))
+	}
+	opens := func(when string, resumed bool) {
+		t.Helper()
+		if origin := r.reopen().Origin(); origin.Suspect == "" || origin.Resumed != resumed {
+			t.Fatalf("%s: %+v", when, origin)
+		}
+	}
+	write := func() { must(t, r.do(disk.Own, disk.Write{Append: numbered(1, 10), Provisional: true})) }
+	must(t, os.WriteFile(sign, nil, 0o600))
+	swap(".disk", ".stand-in")
+	opens("at first", false)
+	write()
+	opens("after a restart", true)
+	write()
+	swap(".stand-in", ".disk")
+	r.reopen().add(disk.Own, []byte("the disk is back"))
+	swap(".disk", ".stand-in")
+	opens("in the next absence", false)
+	opens("before it has been written in that", false)
+	write()
+	must(t, os.Remove(sign))
+	opens("once the disk is given up", true)
+}
+
 func TestARestoredNodeWithNoStoreIsNotCalledDamaged(t *testing.T) {
 	t.Parallel()
 	node := t.TempDir()

@@ -137,16 +137,17 @@ func TestGivingUpAFriendOpensAKilledNodeWhoseMountHidesNothing(t *testing.T) {
 }
 
 func TestAGiveUpOutlastsARestartWhileTheDiskIsAbsent(t *testing.T) {
-	knownissue.Expect(t, "A node whose data disk is absent forgets that a friend was given up")
-	s := newScript(t)
-	s.Friends[0].Dark = true
-	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty", Unmounted: true})
-	if err := s.Log.GiveUp(s.Now, "a"); err != nil {
-		t.Fatal(err)
-	}
-	s.Wait(time.Second)
-	s.Boot(s.Own.Memory, disk.Origin{Suspect: "it is older than the mark"}) // the disk has been given up too
-	if s.Wait(time.Minute); !s.Log.Open() {
-		t.Error(s.Log.Closed(s.Now))
+	for _, sameAbsence := range []bool{false, true} {
+		s := newScript(t)
+		s.Friends[0].Dark = true
+		s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty", Unmounted: true})
+		if err := s.Log.GiveUp(s.Now, "a"); err != nil {
+			t.Fatal(err)
+		}
+		s.Wait(time.Second)
+		s.Boot(s.Own.Memory, disk.Origin{Suspect: "it is older than the mark", Resumed: sameAbsence}) // the disk has been given up too
+		if s.Wait(time.Minute); s.Log.Open() != sameAbsence {
+			t.Errorf("if it is the same absence is %v: %v", sameAbsence, s.Log.Closed(s.Now))
+		}
 	}
 }
