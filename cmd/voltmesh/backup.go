@@ -60,6 +60,7 @@ func restoreCommand() *cobra.Command {
 		if err := backup.Restore(dir); err != nil {
 			return err
 		}
+		askForFriends(cmd, dir)
 		note("Restored %s in %s. Before you run it:", summary(backup), dir)
 		if !backup.Joined() {
 			note("- Get its certificate again: \"voltmesh init %s\" prints the same request as before.", backup.Name)

@@ -52,6 +52,13 @@ func networkCommands() *cobra.Command {
 	return group("network", "Act as a network's authority", create, enroll, revokeCommand(), list)
 }
 
+// askForFriends has a running node write its friends back into settings that have been made anew.
+func askForFriends(cmd *cobra.Command, dir string) {
+	if folder.SettingsLost(dir) && tellNode(cmd.Context(), dir) != nil {
+		note("The running node has yet to write its friends into the new settings. Send it SIGHUP before you stop it.")
+	}
+}
+
 func initCommand() *cobra.Command {
 	var listen, api string
 	cmd := leaf("init NAME", "Make a node's folder, and print its request", 1, 1, func(cmd *cobra.Command, dir string, args []string) error {
@@ -63,11 +70,7 @@ func initCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if folder.SettingsLost(dir) {
-			if err := tellNode(cmd.Context(), dir); err != nil {
-				note("The running node has yet to write its friends into the new settings. Send it SIGHUP before you stop it.")
-			}
-		}
+		askForFriends(cmd, dir)
 		note("The node %s is in %s. Give this request to the authority, for \"voltmesh network enroll\".", name, dir)
 		note("Its mail is lost with its key, so run \"voltmesh backup %s.backup\" now, and again once it has friends.", name)
 		return say("%s", request)

@@ -220,10 +220,13 @@ func (b Backup) Restore(dir string) error {
 		if err := os.Remove(filepath.Join(dir, NeverRunFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if running(dir) {
-			err = SyncDir(dir)
-		} else {
+		switch {
+		case !running(dir):
 			err = Save(filepath.Join(dir, RestoredFile), "")
+		case slices.Contains(lacking, SettingsFile): // the node knows the friends that are newer than the backup
+			err = Save(filepath.Join(dir, settingsLostFile), "")
+		default:
+			err = SyncDir(dir)
 		}
 		if err != nil {
 			return err

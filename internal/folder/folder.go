@@ -34,7 +34,7 @@ const (
 	// once data/ has that name.
 	VouchedFile = "data-is-mine"
 	// settingsLostFile says that the settings were made anew under a running node, which alone knows the friends. It is
-	// removed once that node has written them back, or has ended.
+	// removed once that node has written them back. If that ends first, it becomes a RestoredFile.
 	settingsLostFile = "settings-lost"
 )
 

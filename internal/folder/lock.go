@@ -25,8 +25,8 @@ func Claim(dir string) (n Node, claim io.Closer, err error) {
 		if n, err = Load(dir); err == nil {
 			claim, err = claimFolder(dir)
 		}
-		if err == nil {
-			os.Remove(filepath.Join(dir, settingsLostFile)) // a sign that stays can only keep a friend
+		if err == nil { // settings that the node did not get to complete may lack a friend, as those of a backup may
+			os.Rename(filepath.Join(dir, settingsLostFile), filepath.Join(dir, RestoredFile)) // a sign that stays can only keep a friend
 		}
 		return err
 	})
