@@ -33,7 +33,7 @@ func ExpectMount(dir, table string, lastRun time.Time) error {
 	empty, hasRun, upgraded, listed := len(entries) == 0, !has(NeverRunFile), !lastRun.IsZero(), listedIn(table, data) != ""
 	now, target := pointOf(dir)
 	absent := hasRun && (empty && listed || listed && upgraded || empty && upgraded && !timesOf(target).changedAfter(lastRun))
-	if (absent || listed) && now.mount != target { // a link may lead to an empty mount point on any disk
+	if (absent || listed) && now.mount != target && linked(dir) { // a link may lead to an empty mount point on any disk
 		point{mount: target}.save(dir)
 	}
 	switch {

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// PointFile says where the disk of a data/ that is a link was mounted. The empty mount point may be on another mount
-// than the folder too, so only this shows that the disk is absent.
+// PointFile says where the disk of data/ was mounted. An empty mount point that data/ links to, or that is bound there, may
+// be on another mount than the folder too, so only this shows that the disk is absent.
 const PointFile = "data.point"
 
 // A mount is where a file lies. Its id tells bind mounts of one device apart, and is 0 if the system does not say.
@@ -26,12 +26,18 @@ func mountOf(path string) (mount, error) {
 // to itself, and a bind mount may be of the device that it lies on, so either may be the one that changes.
 type point struct{ mount, device string }
 
+// resolve makes a path absolute, and follows its links if it can.
+func resolve(path string) string {
+	path, _ = filepath.Abs(path)
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	return path
+}
+
 // pointOf follows the links of data/, and returns where that leads too.
 func pointOf(dir string) (p point, target string) {
-	target, _ = filepath.Abs(filepath.Join(dir, DataDir))
-	if resolved, err := filepath.EvalSymlinks(target); err == nil {
-		target = resolved
-	}
+	target = resolve(filepath.Join(dir, DataDir))
 	own, _ := mountOf(target)
 	top := func(same func(mount) bool) string {
 		for path := target; ; path = filepath.Dir(path) {
@@ -45,17 +51,18 @@ func pointOf(dir string) (p point, target string) {
 
 func linked(dir string) bool { return timesOf(filepath.Join(dir, DataDir)).link }
 
+// readPoint ignores one that was noted for another kind of data/, or before the folder was moved.
 func readPoint(dir string) (p point) {
-	if !linked(dir) {
-		return p
-	}
 	text, _ := os.ReadFile(filepath.Join(dir, PointFile))
 	p.mount, p.device, _ = strings.Cut(strings.TrimSuffix(string(text), "\n"), "\n")
+	if direct := p.mount == filepath.Join(resolve(dir), DataDir); direct == linked(dir) {
+		return point{}
+	}
 	return p
 }
 
 func (p point) save(dir string) error {
-	if !linked(dir) || p == readPoint(dir) {
+	if p == readPoint(dir) {
 		return nil
 	}
 	return Save(filepath.Join(dir, PointFile), p.mount+"\n"+p.device+"\n")
@@ -74,7 +81,7 @@ func apart(dir string) bool {
 	return !gone(was.mount, now.mount) && !gone(was.device, now.device)
 }
 
-// noteCovered is for a link that led to an empty mount point, which passed for a disk until one was mounted there.
+// noteCovered is for an empty mount point that passed for a disk until one was mounted there.
 func noteCovered(dir string) error {
 	was := readPoint(dir)
 	now, _ := pointOf(dir)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // linkedData returns a folder that is a mount of its own, and whose data/ is a link to a mount point on another.
@@ -65,6 +67,52 @@ func TestADiskBehindALinkIsMissed(t *testing.T) {
 			expectSigns(t, dir, table, Mount{Uncopied: true})
 		})
 	}
+}
+
+// boundData returns a folder whose data/ is no link, and an empty mount point on the folder's disk.
+func boundData(t *testing.T) (dir, data, point, table string) {
+	dir, _, table = linkedData(t)
+	data, point = filepath.Join(dir, DataDir), filepath.Join(dir, "usb")
+	check(t, errors.Join(os.Remove(data), os.Mkdir(data, 0o700), os.Mkdir(point, 0o700)))
+	return dir, data, point, table
+}
+
+// missesItsDisk binds an empty mount point in the place of a disk that has mail.
+func missesItsDisk(t *testing.T, dir, point, table string) {
+	data := filepath.Join(dir, DataDir)
+	unmount := mountOn(t, data, "")
+	check(t, NoteMount(dir, true))
+	unmount()
+	mountOn(t, data, point)
+	expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
+	mountOn(t, data, "")
+	expectSigns(t, dir, table, Mount{Uncopied: true})
+}
+
+func TestAnEmptyMountPointThatIsBoundToDataIsNoDisk(t *testing.T) {
+	for name, toItself := range map[string]bool{"from elsewhere": false, "to itself": true} {
+		t.Run(name, func(t *testing.T) {
+			dir, data, point, table := boundData(t)
+			if toItself {
+				point = data
+			}
+			missesItsDisk(t, dir, point, table)
+		})
+	}
+}
+
+func TestAnEmptyMountPointOfAThirdDiskThatIsBoundToDataIsNoDisk(t *testing.T) {
+	knownissue.Expect(t, "An empty mount point that is bound to data/ can pass for the disk")
+	dir, _, _, table := boundData(t)
+	missesItsDisk(t, dir, t.TempDir(), table)
+}
+
+func TestAFolderThatIsMovedWithItsDiskMissesNothing(t *testing.T) {
+	dir, data, point, table := boundData(t)
+	mountOn(t, data, "")
+	check(t, NoteMount(dir, true))
+	check(t, unix.Mount(dir, point, "", unix.MS_BIND|unix.MS_REC, ""))
+	expectSigns(t, point, table, Mount{Uncopied: true})
 }
 
 func TestAListedDiskBehindALinkIsExpected(t *testing.T) {
