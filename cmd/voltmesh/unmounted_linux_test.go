@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -202,6 +203,13 @@ func (m *member) awaitCopies() {
 	eventually(m.t, "the copies of "+m.name, func() bool { s := m.status().Mail; return s.CaughtUp && s.Covered })
 }
 
+// awaitSigns also waits until the folder says that friends know of all, and that the node runs where it last did.
+func (m *member) awaitSigns() {
+	m.t.Helper()
+	m.awaitCopies()
+	eventually(m.t, "the signs of "+m.name, func() bool { s := folder.ReadMount(m.dir); return !s.Uncopied && !s.Elsewhere })
+}
+
 // stayClosed gives linked nodes far more time than a catch-up takes.
 func stayClosed(a, b *member) {
 	a.t.Helper()
@@ -262,6 +270,33 @@ func TestACatchUpWaitsForAFriendWhoseDiskIsLate(t *testing.T) {
 	}
 }
 
+func TestACatchUpWaitsForAFriendWhoseCopiesAMountHides(t *testing.T) {
+	t.Parallel()
+	members := line(t, 3)
+	shelter, hub, clinic := members[0], members[1], members[2]
+	unmount, mount := hub.onOwnDisk()
+	arrives := func(text string) {
+		shelter.do("send", clinic.name, text, "--wait")
+		clinic.awaitCopies()
+		hub.awaitSigns()
+	}
+	arrives("first")
+	unmount()
+	hub.start()
+	arrives("second")
+	hub.kill()
+	clinic.kill()
+	check(t, errors.Join(os.RemoveAll(clinic.data()), os.Rename(hub.data(), hub.data()+".hidden")))
+	mount()
+	clinic.start()
+	stayClosed(clinic, hub)
+	unmount()
+	check(t, os.Rename(hub.data()+".hidden", hub.data()))
+	hub.start()
+	shelter.do("send", clinic.name, "later", "--wait")
+	clinic.expectInbox("node-0: first", "node-0: second", "node-0: later")
+}
+
 // moveBoth has a letter wait for a node that is off, and then copies the data/ of both ends to new disks.
 func moveBoth(t *testing.T, signal os.Signal) {
 	members := line(t, 2)
@@ -315,8 +350,7 @@ func bothRanWithoutTheirDisks(t *testing.T) []*member {
 	settle := func() {
 		members[0].do("send", members[1].name, "hello", "--wait")
 		for _, m := range members {
-			m.awaitCopies()
-			eventually(t, "the signs of "+m.name, func() bool { s := folder.ReadMount(m.dir); return !s.Uncopied && !s.Elsewhere })
+			m.awaitSigns()
 		}
 	}
 	var mounts []func()

@@ -33,6 +33,7 @@ type Frame struct {
 	Question uint64 // the asker's boot, above random bits that are new for each session
 	Life     uint32 // the asker's; it changes when the asker, as a keeper, has forgotten its tokens
 	Behind   bool   // of an Ask: the answer is for a catch-up
+	Hidden   bool   // and a mount hides the asker's own last store, so it does not open on an answer that admits a loss
 	Token    uint32
 	Stored   uint64    // the offset up to which the owner's messages are synced
 	Room     int64     // bytes that the owner may still store; negative while it is using Spare
@@ -60,7 +61,7 @@ func (f *Frame) Encode() []byte {
 	switch f.Kind {
 	case Ask:
 		if b = binary.BigEndian.AppendUint32(b, f.Life); f.Behind {
-			b = append(b, 1)
+			b = wire.AppendBool(append(b, 1), f.Hidden)
 		}
 		return b
 	case Stranger:
@@ -92,6 +93,7 @@ func ParseFrame(b []byte) (Frame, error) {
 	case Ask:
 		f.Life = r.Uint32()
 		f.Behind = r.Len() > 0 && r.Byte() == 1
+		f.Hidden = f.Behind && r.Len() > 0 && r.Byte() == 1
 	case Stranger:
 		if f.Unused = r.Len() > 0 && r.Byte() == 1; r.Len() > 0 {
 			f.Erased = mark.Read(r, mark.Mark{})
