@@ -401,3 +401,30 @@ func TestASignThatCouldNotBeWrittenIsTriedAgain(t *testing.T) {
 	check(t, os.Remove(sign))
 	eventually(t, "the sign", func() bool { return folder.ReadMount(b.dir).Uncopied })
 }
+
+func TestANodeThatMayNotWriteInItsMountPointRelaysUntilTheDiskIsBack(t *testing.T) {
+	t.Parallel()
+	var unprivileged []string
+	if os.Geteuid() == 0 {
+		unprivileged = []string{"setpriv", "--inh-caps=-all", "--bounding-set=-all"}
+		if err := exec.Command(unprivileged[0], append(unprivileged[1:], "true")...).Run(); err != nil {
+			t.Skip("root cannot give up its rights: ", err)
+		}
+	}
+	disk, members := otherDisk(t), mesh(t, "shelter:hub hub:home", nil)
+	shelter, hub, home := members["shelter"], members["hub"], members["home"]
+	hub.kill()
+	check(t, errors.Join(os.RemoveAll(hub.data()), os.Symlink(disk, hub.data())))
+	hub.start()
+	shelter.do("send", home.name, "before", "--wait")
+	hub.awaitSigns()
+	hub.kill()
+	check(t, errors.Join(os.Remove(hub.data()), os.Mkdir(hub.data(), 0o500)))
+	hub.start(unprivileged...)
+	hub.says("catching_up", "the disk of data/ is not mounted")
+	id := shelter.do("send", home.name, "through the hub")
+	home.awaitUnread(2)
+	check(t, errors.Join(os.Remove(hub.data()), os.Symlink(disk, hub.data())))
+	hub.awaitCopies()
+	shelter.do("sent", id, "--wait")
+}
