@@ -3,7 +3,11 @@ package link
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"math/rand/v2"
 	"slices"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // Anyone can record a dial and send it again, and a router with no clock cannot date it. So each dial names its
@@ -28,23 +32,27 @@ type caller struct {
 	offered *session // likewise
 }
 
-// callers outlive sessions.
-type callers struct {
-	stampKey []byte
-	runs     []*caller
+// A stamper makes and checks the stamps between this node and one key of a friend.
+type stamper struct {
+	own    *identity.Keys
+	theirs identity.ExchangeKey
+	key    []byte
+}
+
+func (s *Set) stamperFor(theirs identity.ExchangeKey) stamper {
+	return stamper{own: &s.self.Keys, theirs: theirs}
 }
 
 // stamp returns the stamp of those bytes, or nil if the friend's key is no usable point.
-func (l *Link) stamp(parts ...[]byte) []byte {
-	c := &l.callers
-	if c.stampKey == nil {
-		shared, err := l.set.self.Keys.Shared(l.Friend.Keys.Exchange)
+func (s *stamper) stamp(parts ...[]byte) []byte {
+	if s.key == nil {
+		shared, err := s.own.Shared(s.theirs)
 		if err != nil {
 			return nil
 		}
-		c.stampKey = mac(shared, []byte("voltmesh link stamps"))
+		s.key = mac(shared, []byte("voltmesh link stamps"))
 	}
-	return mac(c.stampKey, parts...)[:stampSize]
+	return mac(s.key, parts...)[:stampSize]
 }
 
 func mac(key []byte, parts ...[]byte) []byte {
@@ -56,14 +64,24 @@ func mac(key []byte, parts ...[]byte) []byte {
 }
 
 // stamped reports whether a packet ends in the stamp of all before that, and of the context.
-func (l *Link) stamped(packet, context []byte) bool {
+func (s *stamper) stamped(packet, context []byte) bool {
 	end := len(packet) - stampSize
-	return hmac.Equal(packet[end:], l.stamp(packet[:end], context))
+	return hmac.Equal(packet[end:], s.stamp(packet[:end], context))
 }
 
-// caller finds a run, or makes room for it. No order of replays can aim at the one that is forgotten.
-func (l *Link) caller(run uint32) *caller {
-	c := &l.callers
+// callers count the dials of each run. They outlive sessions.
+type callers struct{ runs []*caller }
+
+// hear counts a genuine dial. It returns its run and its count, and whether it is new.
+func (c *callers) hear(dial []byte, random *rand.Rand) (from *caller, count uint32, isNew bool) {
+	r := wire.NewReader(dial[1+wire.IDSize:])
+	from, count = c.find(r.Uint32(), random), r.Uint32()
+	from.skipped = from.skipped || count > from.counts.newest+1
+	return from, count, from.counts.add(count)
+}
+
+// find returns a run, or makes room for it. No order of replays can aim at the one that is forgotten.
+func (c *callers) find(run uint32, random *rand.Rand) *caller {
 	if i := slices.IndexFunc(c.runs, func(known *caller) bool { return known.run == run }); i >= 0 {
 		return c.runs[i]
 	}
@@ -71,7 +89,7 @@ func (l *Link) caller(run uint32) *caller {
 	if len(c.runs) < mostRuns {
 		c.runs = append(c.runs, fresh)
 	} else {
-		c.runs[l.set.random.IntN(mostRuns)] = fresh
+		c.runs[random.IntN(mostRuns)] = fresh
 	}
 	return fresh
 }

@@ -15,11 +15,14 @@ import (
 // clashRest is the least time between two such answers.
 const clashRest = time.Second
 
-// A clash is one of those keys. Its link is in no slot, and only checks dials.
+// A clash is one of those keys.
 type clash struct {
-	link   *Link
-	other  identity.Notice
-	tellAt time.Duration
+	stamper
+	callers callers
+	id      wire.ID
+	notice  identity.Notice
+	other   identity.Notice
+	tellAt  time.Duration
 }
 
 // NoteClashes takes the names of all friends, with those that have no link. It must follow each notice about one.
@@ -32,8 +35,8 @@ func (s *Set) NoteClashes(friends []identity.Name) {
 			continue
 		}
 		for i, n := range notices {
-			c := clash{link: &Link{set: s, Friend: identity.Certificate{Name: name, Keys: n.Keys}, ID: name.ID()}, other: notices[1-i]}
-			if j := slices.IndexFunc(known, func(k clash) bool { return k.link.Friend == c.link.Friend && k.other == c.other }); j >= 0 {
+			c := clash{stamper: s.stamperFor(n.Keys.Exchange), id: name.ID(), notice: n, other: notices[1-i]}
+			if j := slices.IndexFunc(known, func(k clash) bool { return k.notice == c.notice && k.other == c.other }); j >= 0 {
 				c = known[j]
 			}
 			s.clashes = append(s.clashes, c)
@@ -44,10 +47,10 @@ func (s *Set) NoteClashes(friends []identity.Name) {
 func (s *Set) tellClash(now time.Duration, from netip.AddrPort, id wire.ID, dial []byte) {
 	for i := range s.clashes {
 		c := &s.clashes[i]
-		if c.link.ID != id || len(dial) < knockSize || !c.link.stamped(dial, nil) {
+		if c.id != id || len(dial) < knockSize || !c.stamped(dial, nil) {
 			continue
 		}
-		if r := wire.NewReader(dial[1+wire.IDSize:]); c.link.caller(r.Uint32()).counts.add(r.Uint32()) && now >= c.tellAt {
+		if _, _, isNew := c.callers.hear(dial, s.random); isNew && now >= c.tellAt {
 			c.tellAt = now + clashRest
 			s.handler.Transmit(from, c.other.Append([]byte{version | kindNotice}))
 		}

@@ -50,10 +50,7 @@ func (l *Link) hearOldDial(now time.Duration, from netip.AddrPort, packet []byte
 	if !l.Friend.Keys.Verify.Verify(dialPurpose, append(wire.AppendID(nil, s.id), packet[:signed]...), identity.Signature(packet[signed:])) {
 		return
 	}
-	if s.oldDials == nil {
-		s.oldDials = &Link{set: s}
-	}
-	if r := wire.NewReader(packet[1+wire.IDSize:]); s.oldDials.caller(r.Uint32()).counts.add(r.Uint32()) {
+	if _, _, isNew := s.oldDials.hear(packet, s.random); isNew {
 		l.showNotice(now, from)
 	}
 }
@@ -63,7 +60,7 @@ type newKeys struct {
 	// Behind, if set, reports whether the node is catching up.
 	Behind func() bool
 
-	oldDials  *Link         // it is in no slot, and only counts them
+	oldDials  callers       // of all friends together
 	oldDialAt time.Duration // none is looked at before this
 }
 
