@@ -91,7 +91,7 @@ func TestMailFlowsSoonAfterABusyRadioFallsBackToTwoKilobits(t *testing.T) {
 }
 
 // The letter and its two copies need 18 s where the rate is set. Here both ends must first find it.
-func TestALargeLetterIsOnTimeAcrossALongLinkOfUnknownRate(t *testing.T) {
+func deliverAcrossALongLinkOfUnknownRate(t *testing.T, within time.Duration) {
 	for seed := range uint64(8) {
 		link := cable("farm", "clinic", 234*ms, 128)
 		link.UnknownRate = true
@@ -100,6 +100,47 @@ func TestALargeLetterIsOnTimeAcrossALongLinkOfUnknownRate(t *testing.T) {
 		net.Send("farm", offer("clinic", 64<<10))
 		net.Run(31 * time.Second)
 		net.Start("clinic")
-		arrive(t, net, 30*time.Second, 1, "clinic")
+		arrive(t, net, within, 1, "clinic")
+	}
+}
+
+func TestALargeLetterIsOnTimeAcrossALongLinkOfUnknownRate(t *testing.T) {
+	knownissue.Expect(t, "A long link is slower if its rate is not set")
+	deliverAcrossALongLinkOfUnknownRate(t, 26500*ms)
+}
+
+func TestALargeLetterKeepsTheThirtySecondsAcrossALongLinkOfUnknownRate(t *testing.T) {
+	deliverAcrossALongLinkOfUnknownRate(t, 30*time.Second)
+}
+
+// The short letter's entry lies behind the large letter in the farm's log, which is copied in order.
+func TestShortMailIsOnTimeAtANodeThatSendsALargeLetter(t *testing.T) {
+	knownissue.Expect(t, "Mail to a node waits while it sends large letters over a slow link")
+	net := settled(t, 1, cable("farm", "clinic", 20*ms, 10))
+	net.Send("farm", offer("clinic", 60_000))
+	deliver(t, net, "clinic", "farm", 30*time.Second)
+}
+
+// Such mail is late, but only by the few large letters that are ahead of it.
+func TestShortMailKeepsArrivingAtANodeThatNeverStopsSendingLargeLetters(t *testing.T) {
+	for _, unknown := range []bool{false, true} {
+		link := cable("farm", "clinic", 20*ms, 10)
+		link.UnknownRate = unknown
+		net := settled(t, 1, link)
+		large := net.Send("farm", offer("clinic", 60_000))
+		for sent := 1; sent <= 20; sent++ {
+			net.Send("clinic", offer("farm", 150))
+			for began := net.Now(); len(net.Inbox("farm")) < sent || net.Now() < began+time.Minute; net.Run(time.Second) {
+				if large.Done {
+					large = net.Send("farm", offer("clinic", 60_000))
+				}
+				if net.Now() > began+10*time.Minute {
+					t.Fatalf("short letter %d has not arrived after 10 minutes (unknown rate: %v)", sent, unknown)
+				}
+			}
+		}
+		if n := len(net.Inbox("clinic")); n < 5 {
+			t.Errorf("only %d large letters arrived meanwhile (unknown rate: %v)", n, unknown)
+		}
 	}
 }

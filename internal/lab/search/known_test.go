@@ -10,10 +10,7 @@ import (
 )
 
 // Other tests play these seeds too, and hold them to everything but `slow copies`.
-var (
-	slowSeeds        = []uint64{56}
-	slowNetworkSeeds = []uint64{430, 691, 227289, 234952, 2037451}
-)
+var slowNetworkSeeds = []uint64{430, 691, 227289, 234952, 2037451}
 
 func fails(r Result) bool { return len(r.Problems) > 0 }
 
@@ -23,17 +20,10 @@ func onlySlow(r Result, seeds []uint64) bool {
 }
 
 func TestLargeLettersAreOnTime(t *testing.T) {
-	var trials []Trial
-	for _, seed := range slowSeeds {
-		trials = append(trials, NewTrial(seed, AtAll))
-	}
 	for _, seed := range slowNetworkSeeds {
-		trials = append(trials, networkTrial(seed))
-	}
-	for _, trial := range trials {
-		t.Run(fmt.Sprint(trial.Seed), func(t *testing.T) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			knownissue.Expect(t, "Large letters on slow links can be over 30 s late")
-			if r := trial.Run(); fails(r) {
+			if r := networkTrial(seed).Run(); fails(r) {
 				t.Error(r)
 			}
 		})

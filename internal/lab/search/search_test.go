@@ -20,7 +20,7 @@ const quickSeeds = 150
 func TestQuickSlice(t *testing.T) {
 	ran, delivered := 0, 0
 	Seeds(1, quickSeeds, AtAll, runtime.GOMAXPROCS(0), func(r Result) {
-		if ran++; fails(r) && !onlySlow(r, slowSeeds) {
+		if ran++; fails(r) {
 			t.Error(r)
 		} else {
 			delivered += r.Report.Delivered
