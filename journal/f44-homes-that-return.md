@@ -19,3 +19,5 @@ Its test had begun to pass by chance. With 3,500 homes behind 128 kbit/s a lette
 - **Test.** `TestANameThatReturnsIsFoundAmongTensOfThousands`, which was expected to fail.
 - **Cost.** One verb, which 843aa44 skips. A landmark keeps about 10 kB for it, and the answers take up to a sixth of the way back. Past about 40 new listings a second they fall behind, and the polls must do.
 - **Left.** A landmark of 843aa44 can only be asked name by name, at about 100 bytes each. For 10,000 names that is 62 s of a whole link of 128 kbit/s.
+
+That fix missed most real homes: see [rd1-a-home-that-has-run-before.md](rd1-a-home-that-has-run-before.md).

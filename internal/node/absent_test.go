@@ -114,6 +114,45 @@ func TestANameThatReturnsIsFoundAmongTensOfThousands(t *testing.T) {
 	expectLetters(t, net, homes, 1, 30*time.Second)
 }
 
+// returnAmongTensOfThousands has homes that have run before go away during such an alert.
+func returnAmongTensOfThousands(t *testing.T, homes []identity.Name, links []sim.Link, leave, comeBack func(*sim.Network)) {
+	net := settled(t, 1, slices.Concat(grid(6), links, []sim.Link{cable("clinic", "n0", 3*ms, 32)})...)
+	net.Run(time.Minute)
+	leave(net)
+	net.Run(5 * time.Second)
+	alertFromClinic(t, net, "storm", 20, slices.Concat(homes, numbered("off", 30_000)))
+	net.Run(8 * time.Minute)
+	comeBack(net)
+	expectLetters(t, net, homes, 1, 30*time.Second)
+}
+
+func TestAHomeThatHasRunBeforeIsFoundAmongTensOfThousands(t *testing.T) {
+	homes := numbered("home", 8)
+	var links []sim.Link
+	for _, home := range homes {
+		links = append(links, cable(home, "n35", 3*ms, 1000))
+	}
+	each := func(do func(*sim.Network, identity.Name)) func(*sim.Network) {
+		return func(net *sim.Network) {
+			for _, home := range homes {
+				do(net, home)
+			}
+		}
+	}
+	returnAmongTensOfThousands(t, homes, links, each((*sim.Network).Kill), each((*sim.Network).Start))
+}
+
+// The town has its own landmarks, whose pages come back in reach with no new line.
+func TestATownThatWasCutOffIsFoundAmongTensOfThousands(t *testing.T) {
+	homes := numbered("home", 64)[56:]
+	links := []sim.Link{cable("home0", "n35", 80*ms, 1000)}
+	for _, l := range grid(8) {
+		links = append(links, cable("home"+l.A[1:], "home"+l.B[1:], 3*ms, 1000))
+	}
+	returnAmongTensOfThousands(t, homes, links,
+		func(net *sim.Network) { net.Cut("home0", "n35") }, func(net *sim.Network) { net.Restore("home0", "n35") })
+}
+
 func TestMailForKnownNamesThatGoOffLeavesTheRadioFree(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		homes := numbered("home", 300)

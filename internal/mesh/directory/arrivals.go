@@ -20,13 +20,21 @@ const (
 type arrivals struct {
 	ids   []wire.ID
 	count uint64 // of all that there have been
+
+	// A node has a line from each of its anchors, so it is not noted again if it is among the last so many.
+	// That ends before it can have been struck off and come back.
+	fresh      int
+	freshUntil time.Duration
 }
 
-func (a *arrivals) note(lines []line) {
+func (a *arrivals) note(now time.Duration, lines []line) {
+	if now >= a.freshUntil {
+		a.fresh, a.freshUntil = 0, now+rollGap
+	}
 	for _, l := range lines {
-		// A node has a line from each of its anchors.
-		if l.listing().present() && !slices.Contains(a.ids[max(0, len(a.ids)-mostPolled/4):], l.id()) {
+		if l.listing().present() && !slices.Contains(a.ids[len(a.ids)-a.fresh:], l.id()) {
 			a.ids, a.count = append(a.ids[max(0, len(a.ids)+1-mostArrivals):], l.id()), a.count+1
+			a.fresh = min(a.fresh+1, mostPolled/4)
 		}
 	}
 }
