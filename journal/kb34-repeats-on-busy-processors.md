@@ -24,7 +24,18 @@ slow in the last 5 minutes now narrows in steps. On seeds 1 to 15 the load from 
 Seeds 1 to 10 of the starved hurricane have no violation. Their p99 is 7.9 to 15.1 s, with a median of 10.9, so nothing was gained there.
 
 The overloaded one has 173 to 301 late letters on seeds 1 to 3, and drains. Its processors are 84 to 91% busy before the storm and full during it.
-Of its packets 28% are upkeep, 27% adverts, 22% copies, 9% receipts and 5% bodies. No one kind of repeat stands out, so the cure would be fewer packets of every kind. That was not tried.
+Of its packets 28% are upkeep, 27% adverts, 22% copies, 9% receipts and 5% bodies. No one kind of repeat stands out, so the cure would be fewer packets of every kind.
+
+Three small ways to that were tried, and none was kept.
+
+| Late letters in the overloaded hurricane | Seed 1 | 2 | 3 |
+|---|---|---|---|
+| As it is | 307 | 182 | 172 |
+| A third of the pings while lag is over 0.1 s | 286 | 190 | 194 |
+| Adverts' gaps grow twice as fast with lag | 69 | 156 | 225 |
+| They go on growing up to 0.5 s of lag, and not 0.2 | 222 | 139 | 97 |
+
+The last is where to begin. But it cures no seed, it slows the repair of routes under lag, and it was not tried on real processes.
 
 ## Two figures of the simulated hurricane of 40,000
 

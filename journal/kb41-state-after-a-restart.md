@@ -11,3 +11,4 @@
 | Write a note before any outcome is shown. | That is a cure. It costs one more sync for each outcome, and a disk that fails could then show none that it has. |
 
 - **Test.** `TestAFailureIsShownOnTimeAfterARestart` is expected to fail.
+- **Why no attempt was made.** The only cure adds a record and a sync to every outcome, and stops a failing disk from showing those that it has. That is more harm than a 503 of some seconds, which loses nothing and says nothing false.

@@ -90,3 +90,16 @@ Before, 13 failed with 5,000 violations. Now 8 fail with 981, and control traffi
 - An allowance that counts only ways with at least that load took 43032 from 1,278 to 850, but of 59 floods 16 failed and not 15.
 - Signals with twice their weight at a link, and upkeep with half, took 61002 from 46 to 1, 61019 from 1 to none and 9027 from 78 to 33. But 15 of 59 floods failed either way,
   and search seed 2032597 became 0.4 s late. It passes with the signals' weight alone, which is where to begin.
+
+## Why 43000 and 43032 got worse
+
+Both turned at c5145d1, which keeps twin bridges busy and mends seed 62. It stays: it ended a backlog that never drained, and halves the long drains.
+Taken alone it made more new seeds fail, but with the later changes fewer do than before it.
+
+| Violations | Before c5145d1 | At it | At ba41c53 |
+|---|---|---|---|
+| 43000, and its drain | 5, 139 s | 20, 68 s | 1, 69 s |
+| 43032 | 1,149 | 1,534 | 1,418 |
+| 60 seeds from 120000 at 60 nodes | 38, in 3 seeds | 115, in 6 | 3, in 2 |
+
+43032 is still worse than it was. Which part of that commit does it was not traced.

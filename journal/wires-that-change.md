@@ -45,3 +45,15 @@ Waiting for proof of each lost answer on a slow wire made 21 of 600 seeds late o
 - **Five nodes on 4 kbit/s** are late on all of 60 seeds, with a median of a minute. Their landmarks are still copying pages, and the channel's buffer of four packets overflows. Nothing helped.
 - **V5.** In the late seeds that were traced, a question is given up near its destination, whose field has not yet reached its old anchor.
 - **Network seed 691** is late with 32 of 40 dice before these changes, and 27 after. Its link of 64 kbit/s must carry 233 kB one way, and a letter of 63 kB the other in between. It had passed by luck, and is now an expected failure.
+  It turned at 9095e87. Played again, it is late with 27 of 40 dice at 33ff500, 30 just before that commit, 32 at it and 31 now. So that commit moved the dice, and has no fault to mend.
+  The sender has lost nine tenths of its records, and needs 20 s to catch up. The large letter is read 21 s after that, and the late one is behind it.
+- **Search seed 56** is enforced again. It passes on amd64 and 386, and is late with 1 of 40 dice.
+
+## A limit that was raised, and put back
+
+2278499 raised the limit of `TestALargeLetterIsOnTimeAcrossALongLinkOfUnknownRate` from 26.5 s to 30, against the rule. It has 26.5 again, and is an expected failure. A second test holds the same seeds to 30 s.
+
+Of 60 seeds, just over half take 25.4 s, and the rest 26.8 or 27.4. A slow one overflowed the radios' buffers about 140 times, and a quick one about 60: the window shrinks for delay, and a short buffer shows none.
+
+**Tried, and not kept.** Parcels were also spaced by a part of their measured time on the wire. The slowest seed then took 27.4 s with a half, 26.2 with three quarters and 27.8 with all of it.
+So only a factor that is tuned to this test passes it. The survey cannot show a gain, since its links all have rates.
