@@ -4,6 +4,6 @@
 
 **Cause.** The page keeps the key of an unanswered text, so that a second press repeats nothing. The new alert so shared the cancelled letters.
 
-**Fix.** Stop forgets that key. **Test.** "an alert that follows a lost answer and a Stop goes to all its names".
+**Fix.** The key of a stopped alert [is not used again](cd5-page-reuses-an-old-alerts-key.md). **Test.** "an alert that follows a lost answer and a Stop goes to all its names".
 
-**Cost.** Those who had the stopped alert get the new one too. A Stop on another device does not reach that key.
+**Cost.** Those who had the stopped alert get the new one too.

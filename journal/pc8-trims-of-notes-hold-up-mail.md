@@ -14,5 +14,6 @@ A note that lacks a piece is not there, and the book writes it again.
 | End a trim by the size of the next batch | Under load each short note would then take a trim of its own. Only the notes in that batch count. |
 
 **Cost.** A new kind of record. A round over 1 MiB of notes takes about 300 trims, where it took 64 or fewer, and still sends all of it.
+Each waits for its second copy. So in the simulator, under a flood with a second friend on 256 kbit/s, the log grew by 8.9 MB in 400 s, against 3.4 MB.
 
 **Test.** `TestTrimsOfNotesHoldUpNoUrgentMail`: the slowest urgent letter takes 7.5 s at 16 kbit/s, and took 43 s. `TestANoteThatLacksAPieceIsNotThere`.

@@ -235,6 +235,38 @@ test("an alert that follows a lost answer and a Stop goes to all its names", asy
   await page.context().close();
 });
 
+test("an alert whose answer was lost keeps no later one from anybody without a word", async () => {
+  const page = await fresh();
+  await goTo(page, "Alerts");
+  /** @type {(text: string, names: string) => Promise<void>} */
+  const send = async (text, names) => {
+    await page.getByLabel("Names, one").fill(names);
+    await page.getByLabel("What to tell them").fill(text);
+    await press(page, "Alert them");
+  };
+  /** @type {(text: string, name: string) => Promise<void>} */
+  const lose = async (text, name) => {
+    await routeOnce(page, "**/v1/alerts?*", (route) => route.fetch().then(() => route.abort()));
+    await send(text, name);
+    await see(page, "#alert output", "does not answer");
+  };
+
+  await lose("Evacuate", "home-6");
+  await ask("clinic", "POST", "alerts", { list: "home-6", body: btoa("All clear") });
+  await send("Evacuate", "home-6\nhome-5");
+  await see(page, "#sent-alerts li", "Evacuate", "Delivered to 2 of 2");
+  assert.match(await voltmesh("home-6", ["inbox"]), /All clear.*Evacuate/s);
+
+  await lose("Dam broken", "dark-3");
+  await voltmesh("clinic", ["cancel", (await ask("clinic", "GET", "alerts")).alerts.at(-1).id]);
+  await send("Dam broken", "dark-3\ndark-4");
+  await see(page, "#sent-alerts li", "Dam broken", "2 on the way");
+
+  await lose("Stay inside", "home-6");
+  await send("Stay inside", "home-6\nhome-5");
+  await see(page, "#alert output", "sends it to 2 names", "get nothing new");
+});
+
 test("a message that is delivered while its name is being changed is not sent again", async () => {
   await kill("home-7");
   const page = await fresh("home-7");

@@ -15,19 +15,33 @@ const file = find("alert-file", HTMLInputElement);
 const draft = { list: "", text: "", urgent: true, deadline: "86400", ...JSON.parse(localStorage.getItem("alert") ?? "{}") };
 [list.value, text.value, urgent.checked, deadline.value] = [draft.list, draft.text, draft.urgent, draft.deadline];
 
-const unanswered = () => JSON.parse(localStorage.getItem("unanswered alert") ?? "{}");
+/** @type {Alert[]} as the node last gave them */
+let listed = [];
 
 /**
  * Returns a new idempotency key, unless this text was last tried with no answer and could still be under way. So a second
- * press repeats nothing, also after a reload or in another tab.
+ * press repeats nothing, also after a reload or in another tab. Once that try was stopped, or another text has followed it, the
+ * text is news again. It also returns the alerts that earlier tries have started.
+ * @param {string} said
+ * @param {number} seconds until the deadline
+ * @returns {Promise<{ key: string, tries: Alert[] }>}
  */
-function keyForText() {
-  const last = unanswered();
-  const again = last.text === text.value && Date.now() < last.until;
-  const key = again ? last.key : newKey();
-  if (!again)
-    localStorage.setItem("unanswered alert", JSON.stringify({ key, text: text.value, until: Date.now() + 1000 * Number(deadline.value) }));
-  return { key, again };
+async function keyFor(said, seconds) {
+  /** @type {(key: string, earlier: Alert[]) => { key: string, tries: Alert[] }} */
+  const begin = (key, earlier) => {
+    const until = Date.now() + 1000 * seconds;
+    localStorage.setItem("unanswered alert", JSON.stringify({ key, text: said, until, earlier: earlier.map(({ id }) => id) }));
+    return { key, tries: [] };
+  };
+  const last = JSON.parse(localStorage.getItem("unanswered alert") ?? "{}");
+  if (last.text !== said || Date.now() >= last.until) return begin(newKey(), listed);
+  /** @type {{ alerts: Alert[] }} */
+  const { alerts } = await call("GET", "alerts");
+  const since = alerts.filter(({ id }) => !last.earlier?.includes(id));
+  const first = since.findIndex((alert) => textOf(alert) === said);
+  const tries = since.slice(Math.max(0, first));
+  if (tries.every((alert) => textOf(alert) === said && !alert.cancelled)) return { key: last.key, tries };
+  return begin(`${last.key}-1`, alerts); // not a random one, or a double tap would get two
 }
 
 function keepForm() {
@@ -41,6 +55,7 @@ let opened = "";
 export async function refreshAlerts() {
   /** @type {{ alerts: Alert[] }} */
   const { alerts } = await call("GET", "alerts");
+  listed = alerts;
   const whole = alerts.map((alert) => (alert.id === opened ? call("GET", `alerts/${alert.id}`) : alert));
   update(part("sent-alerts"), ...(await Promise.all(whole)).reverse().map(alertCard));
 }
@@ -93,13 +108,9 @@ async function prepareAgain(id) {
   list.focus();
 }
 
-/**
- * The text then needs a new key, or its next alert would share the messages that were stopped.
- * @param {Alert} alert
- */
+/** @param {Alert} alert */
 function stop(alert) {
   if (!confirm("Stop this alert? Those who have it keep it.")) return;
-  if (unanswered().text === textOf(alert)) localStorage.removeItem("unanswered alert");
   return call("POST", `alerts/${alert.id}/cancel`);
 }
 
@@ -145,13 +156,12 @@ file.addEventListener("change", () => {
 
 onSubmit("alert", async () => {
   keepForm();
-  const body = btoa(Array.from(new TextEncoder().encode(text.value), (byte) => String.fromCharCode(byte)).join(""));
-  const { key, again } = keyForText();
-  /** @type {{ alerts: Alert[] }} */
-  const before = again ? await call("GET", "alerts") : { alerts: [] };
+  const form = { ...draft };
+  const body = btoa(Array.from(new TextEncoder().encode(form.text), (byte) => String.fromCharCode(byte)).join(""));
+  const { key, tries } = await keyFor(form.text, Number(form.deadline));
   /** @type {Alert} */
-  const alert = await call("POST", `alerts?deadline=${deadline.value}s&urgent=${urgent.checked}`, {
-    body: JSON.stringify({ list: list.value, body }),
+  const alert = await call("POST", `alerts?deadline=${form.deadline}s&urgent=${form.urgent}`, {
+    body: JSON.stringify({ list: form.list, body }),
     headers: { "Idempotency-Key": key },
   });
   localStorage.removeItem("unanswered alert");
@@ -159,7 +169,9 @@ onSubmit("alert", async () => {
   keepForm();
   await refreshAlerts();
   const names = count(alert.unsent + alert.pending + alert.delivered + alert.failed, "name");
-  if (before.alerts.some(({ id }) => id === alert.id))
+  if (tries.some(({ id }) => id === alert.id))
     return `The node had already taken this alert to ${names} at ${timeOf(alert.at)}, and sends nothing new.`;
-  return `The node sends it to ${names}, also if this page is closed.`;
+  const [first] = tries;
+  const but = first ? ` Those who were on the same alert of ${timeOf(first.at)} get nothing new, unless you send it once more.` : "";
+  return `The node sends it to ${names}, also if this page is closed.${but}`;
 });
