@@ -8,7 +8,7 @@
   An alert's letter is asked about first, as the lost one may have arrived.
 - **Tried.** At first that state was only in memory. A destination that then lost its last took the letter out of order, so it is a record now.
   Letters of an old image waited too, and seed 83100534 of `--aim mail` then left one `pending` at its end. They fail early as before.
-- **Cost.** One new kind of record. A sender learns of the failure at the deadline, and not at once. Until then the outbox says `turn`. The model has no such letter, and was not changed.
+- **Cost.** One new kind of record. A sender learns of the failure at the deadline, and not at once. Until then the outbox says `turn`. The model has it in `outrun.go`.
 - **Tests.** `outrun_test.go` in node and in outbox, `TestARepeatDoesNotFailEarlyBecauseItsFirstTryHasTurnedUp`, `TestARepeatKeepsItsPlaceWhenAFirstTryThatWasPassedTurnsUp`, and seeds 73102606 and 16983.
 
 **It cannot arrive with no repeat.** In one history the lost disk had no letter, or is gone for good. In the other it has one that got 202, and comes back. A node cannot tell them apart, and must send later mail in the first (B6).

@@ -56,10 +56,17 @@ func (o *Outbox) mayWait(m *message) bool {
 }
 
 // endWaits cancels outrun letters before they hold up mail: the destination can forget no later verdict until they settle.
+// A restart counts only the later letters that it remembers. So a destination that is full may be so with their verdicts.
 func (o *Outbox) endWaits(now time.Duration, q *queue) {
-	for q.outrun.first != nil && (q.to.crowded || len(q.to.letters) > maxLetters) {
+	for q.outrun.first != nil && (q.to.crowded || len(q.to.letters) > maxLetters || q.full && o.mayHaveForgottenSince(q.outrun.first.number)) {
 		o.lapse(now, q.outrun.first)
 	}
+}
+
+// mayHaveForgottenSince reports whether outcomes that came after a record may have been forgotten.
+func (o *Outbox) mayHaveForgottenSince(record mark.Mark) bool {
+	remembered := o.events[finals].Items
+	return len(remembered) >= o.log.Memory() && record.Less(remembered[0].Key)
 }
 
 // repeat gives an outrun letter the place of an offer with its key. Its first record stays as a twin until it is trimmed.

@@ -51,3 +51,25 @@ func TestATrimKeepsALetterOutrun(t *testing.T) {
 	s.Wait(time.Minute)
 	s.sent("")
 }
+
+// After a restart the sender cannot count the letters that have followed, so the destination may be full of their verdicts.
+func TestAnOutrunLetterGivesWayAtAFullDestinationOnceLaterOutcomesAreForgotten(t *testing.T) {
+	for _, forgets := range []bool{false, true} {
+		s := newScript(t)
+		s.Own.Size = 1
+		s.overtake()
+		s.say(letter.Missing, 1)
+		s.say(letter.Taken, 2)
+		for forgets && len(s.numbers) < 2*s.Log.Memory() {
+			s.offer(1, 1, time.Hour)
+			s.say(letter.Taken, len(s.numbers)-1)
+		}
+		s.restart()
+		s.head.Full = true
+		s.offer(1, 1, time.Hour)
+		s.Wait(time.Second)
+		if pending := s.o.byNumber[s.numbers[1]].pending(); pending == forgets {
+			t.Errorf("with %d letters behind it, pending is %t", len(s.numbers)-2, pending)
+		}
+	}
+}
