@@ -8,4 +8,6 @@
 
 **Cost.** If one name's letter was cancelled by its own id on the lost disk, the alert that was started again for longer now reaches that name. A cancel of the alert holds.
 
-**Tests.** `TestAnAlertThatWasStartedAgainKeepsItsTermsWhenItsFirstTryTurnsUp` and `TestAFirstTryThatTurnsUpKeepsItsCancel`.
+The first form of this fix also undid, at the next restart, a cancel that came after the two had met.
+
+**Tests.** `TestAnAlertThatWasStartedAgainKeepsItsTermsWhenItsFirstTryTurnsUp`, `TestAFirstTryThatTurnsUpKeepsItsCancel` and `TestTheCancelOfALetterThatBothTriesHadOutlastsARestart`.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -54,6 +55,19 @@ func TestAnAlertThatWasStartedAgainKeepsItsTermsWhenItsFirstTryTurnsUp(t *testin
 func TestAFirstTryThatTurnsUpKeepsItsCancel(t *testing.T) {
 	t.Parallel()
 	w := firstTryTurnsUp(t, 10*time.Minute, true)
+	w.Start("clinic")
+	w.clinicBecomes(2*resumption, "boil water", "closed", "unconfirmed", "expired")
+	w.reads(0)
+}
+
+func TestTheCancelOfALetterThatBothTriesHadOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	w := firstTryTurnsUp(t, 10*time.Minute, false)
+	w.clinicBecomes(resumption, "boil water", "closed", "pending")
+	a, _ := w.alert("boil water")
+	w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, a.Recipients[0].ID, func(mail.Outcome, error) {}) })
+	w.Run(time.Second)
+	w.lose("home")
 	w.Start("clinic")
 	w.clinicBecomes(2*resumption, "boil water", "closed", "unconfirmed", "expired")
 	w.reads(0)
