@@ -16,10 +16,15 @@ Tags need the idempotency key, which is not stored. The tickets in a log of 2451
 
 **Turned down.** Asking every store for a proof would end the bug, but the first upgraded node of every town could not read its own mail until a friend followed.
 
-**What is left.** A file that is written over in place has the times of one that the node wrote, and a folder that is copied whole loses them. If the two nodes also have the same friends and no mail with each other, nothing tells.
+**Written over in place.** Such a file keeps its birth time, and each boot's number counts the time of day in steps of 16 s. So a store that has mail from before its file was born needs the proof too.
+The time of the last write would tell the other half, but format 1 notes the time only while mail is pending, so a sound file is often written long after any time that it holds.
+
+**What is left cannot be told.** In one history a node's file was made on Monday, and the node took mail from Tuesday to Friday. In the other a neighbour with the same friends did that, and its store was written over the file on Friday.
+No friend is in reach. The folder's bytes and times are the same in both, but for random numbers that only friends know. So it is with a folder that is copied whole, which gives all its files new times.
+Waiting is right in the second history, and breaks in the first what the upgrade has promised since 245135b: that a node with no upgraded friend serves its mail after 10 s. The first is every town's first upgrade, so the node opens.
 `TestAFirstStoreThatWasWrittenOverTheNodesOwnIsNotShown` is expected to fail.
 
 **Tests.** `TestAFirstStoreThatWasPutInPlaceNeedsAFriendsProof`, on real processes of both programs; `TestAnotherNodesStoreIsNotShownWhileNoFriendIsInReach`, `TestAnotherNodesStoreIsNotShownBesideAFriendWithNoCopy`,
 `TestAStoreWithACopyForNoFriendWaitsForAFriendsProof`, `TestAnEarlyStoreWithNoMarkBesideItIsNotTrusted`.
 
-**Cost.** A node of e73af8b whose own store is on a disk of its own, was moved, or has a shelf of a friend that was removed since, serves no mail until one friend with a copy is upgraded. So it is if its clock stood before the day on which its key was made. If no friend has a copy, it needs `data-is-mine`.
+**Cost.** A node of e73af8b whose own store is on a disk of its own, was moved, or has a shelf of a friend that was removed since, serves no mail until one friend with a copy is upgraded. So it is if that file was made anew under format 1, as after a lost disk or an earlier move, or if its clock stood before the day on which its key was made. If no friend has a copy, it needs `data-is-mine`.

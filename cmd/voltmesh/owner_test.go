@@ -80,6 +80,13 @@ func TestAFirstStoreThatWasPutInPlaceNeedsAFriendsProof(t *testing.T) {
 			}
 		})
 	}
+	play("written over a younger file", func(t *testing.T, _, home, other *member) {
+		// A store tells its time to 16 s, and a file that is written at once passes for a plain copy.
+		home.shell(`sleep 16 && rm data/store-1.db && touch data/store-1.db && sleep 3 && cat "$0"/data/store-1.db >data/store-1.db`, other)
+		if !home.doubtsItsStore() {
+			t.Error("it opens")
+		}
+	})
 	play("its own", func(t *testing.T, hub, home, other *member) {
 		home.shell(`mv data saved && cp -r saved data`, other)
 		home.doubtsItsStore()

@@ -96,7 +96,7 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 		return nil, err
 	}
 	friends := slices.Contains(s.unused.Holds, d.settings.Membership.Certificate.Name)
-	moved := friends || folder.Moved(d.options.Dir, format1.FileName)
+	moved := friends || folder.Moved(d.options.Dir, format1.FileName, s.unused.RanBy())
 	switch {
 	case friends:
 		err = errors.New("it is another node's, since it holds a copy for this one: move it away")

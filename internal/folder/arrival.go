@@ -54,8 +54,9 @@ func PutBesideKey(dir, name string) bool {
 }
 
 // Moved reports whether that file of data/ was not last written beside the node's key, and has not come with it either.
-// Nothing shows that of a file on another disk. It must be called before data/ is changed, and may write a [MovedFile].
-func Moved(dir, name string) bool {
+// A file that was made only after its contents' node had run, by ranBy, may have been written over in place.
+// Nothing shows any of this of a file on another disk. It must be called before data/ is changed, and may write a [MovedFile].
+func Moved(dir, name string, ranBy time.Time) bool {
 	data := filepath.Join(dir, DataDir)
 	key, place, file := timesOf(filepath.Join(dir, KeyFile)), timesOf(data), timesOf(filepath.Join(data, name))
 	note := filepath.Join(data, MovedFile)
@@ -70,5 +71,5 @@ func Moved(dir, name string) bool {
 	case file.placed() || file.poured():
 		return !file.cameWith(key)
 	}
-	return key.changed.After(file.written)
+	return key.changed.After(file.written) || file.born.After(ranBy)
 }

@@ -1,7 +1,9 @@
 package format1
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -50,18 +52,37 @@ func (t Traces) Meet(other Traces) bool {
 // Traces must be called before [Facts.Mail].
 func (f *Facts) Traces() Traces {
 	t := Traces{}
-	t.AddAcked(f.acked)
 	t.AddEras(f.eras)
-	for _, e := range f.entries {
-		t.AddBoot(e.At.Boot)
-	}
-	for at := range f.letters {
-		t.AddBoot(at.Boot)
-	}
-	for at := range f.results {
-		t.AddBoot(at.Boot)
+	for _, boot := range f.bootsWithMail() {
+		t.AddBoot(boot)
 	}
 	return t
+}
+
+func (f *Facts) bootsWithMail() []uint64 {
+	boots := map[uint64]bool{}
+	for boot := range f.acked.passed {
+		boots[boot] = true
+	}
+	for _, e := range f.entries {
+		boots[e.At.Boot] = true
+	}
+	for at := range f.letters {
+		boots[at.Boot] = true
+	}
+	for at := range f.results {
+		boots[at.Boot] = true
+	}
+	return slices.Collect(maps.Keys(boots))
+}
+
+// RanBy returns a time by which the node had run, going by its clock, or a far later one if the store has no mail.
+// It must be called before [Facts.Mail].
+func (f *Facts) RanBy() time.Time {
+	// The high bits of a boot count at least the periods from 2020 to its start.
+	const shift, period, from = 36, 16, 1_577_836_800
+	first := slices.Min(append(f.bootsWithMail(), addedBoot))
+	return time.Unix(from+period*int64(first>>shift+1), 0)
 }
 
 // Used reports whether the store has had mail.
