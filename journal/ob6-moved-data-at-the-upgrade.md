@@ -17,6 +17,6 @@ and the files' times showed that the mark was no copy and was last written with 
 But earlier releases do not sync the mark, so a power cut can leave it level with an older copy. On real processes, two friends were copied, and ran on while their writes to the mark went to another file. One delivered a letter to the other,
 and both copies were put back. The letter was gone, and its destination logged "caught up, with nothing lost" and began no era. Without the attempt it logs "some history may be lost".
 The era is what keeps a letter that was read from being sent again, and that harms more than `unknown`.
-Asking that the machine has not restarted since the mark was written would close this only where the clock is right after a power cut, and fitting a disk usually takes a restart. That was not built.
+Asking that the machine has not restarted since the mark was written would close this only where the clock is right after a power cut, and fitting a disk usually takes a restart. It was built later [for a kill](oc6-two-late-disks.md), and a folder that is read-only for a while defeats it. Earlier releases also ran on without their mark, so no fix is possible.
 
 **Test.** `TestTwoFriendsStoresThatAreMovedAtTheUpgradeMakeNothingUnknown` is expected to fail.
