@@ -12,11 +12,11 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 )
 
-func mountBtrfs(t *testing.T) string {
+func mountBtrfs(t *testing.T, mib int64, options ...string) string {
 	image, dir := filepath.Join(t.TempDir(), "image"), t.TempDir()
 	must(t, os.WriteFile(image, nil, 0o600))
-	must(t, os.Truncate(image, 128<<20))
-	for _, command := range [][]string{{"mkfs.btrfs", "-q", image}, {"mount", "-o", "loop", image, dir}} {
+	must(t, os.Truncate(image, mib<<20))
+	for _, command := range [][]string{append([]string{"mkfs.btrfs", "-q", image}, options...), {"mount", "-o", "loop", image, dir}} {
 		if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
 			t.Skipf("this needs btrfs-progs, and a kernel with Btrfs and loop devices: %v: %s", err, out)
 		}
@@ -29,7 +29,7 @@ func TestTheReserveIsUsedOnAFullBtrfsDisk(t *testing.T) {
 	if !withMounts(t) {
 		return
 	}
-	node := withSign(t, mountBtrfs(t))
+	node := withSign(t, mountBtrfs(t, 128))
 	r := start(t, node)
 	for range 100 {
 		r.add(disk.Own, numbered(1, 50_000)...)
@@ -55,7 +55,7 @@ func TestSmallWritesGoOnOnAFullBtrfsDisk(t *testing.T) {
 	if !withMounts(t) {
 		return
 	}
-	node := withSign(t, mountBtrfs(t))
+	node := withSign(t, mountBtrfs(t, 128))
 	r := start(t, node)
 	r.add(disk.Own, numbered(4, 15_000)...)
 	for range 3 {
@@ -66,5 +66,21 @@ func TestSmallWritesGoOnOnAFullBtrfsDisk(t *testing.T) {
 		if err := r.do(disk.Own, disk.Write{Append: numbered(1, 2000)}); err != nil {
 			t.Fatalf("write %d failed with %d bytes in the reserve: %v", i, r.space.held(), err)
 		}
+	}
+}
+
+func TestASmallBtrfsDiskThatMailHasFilledHasRoomForUrgentMail(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	r := start(t, withSign(t, mountBtrfs(t, 32, "--mixed")))
+	for r.freshRoom().Free > fullReserve/4 {
+		r.add(disk.Own, numbered(1, 60_000)...)
+	}
+	for i := range 100 {
+		if room := r.freshRoom(); room.Free <= 0 {
+			t.Fatalf("after %d urgent letters it has %+v", i, room)
+		}
+		r.add(disk.Own, numbered(1, 1000)...)
 	}
 }

@@ -24,6 +24,8 @@ const (
 	stepsInSegment  = 16
 	// A probe for a quota asks for so many segments past the reserve, and comes after each. That leaves the room for urgent mail.
 	segmentsInProbe = 5
+	// Btrfs refuses even a truncation while it still shows over 2 MB as free, so that much is not counted.
+	cowMargin = 3 << 20
 	// roomAge is how old the answer of Room may be.
 	roomAge = time.Second
 )
@@ -33,6 +35,7 @@ const (
 type space struct {
 	files                         files
 	size, block, reserve, segment int64
+	withheld                      int64 // of the free space that the disk shows
 	stock                         *stock
 	// hoarding is set while blocks that are freed do not come back, as when root has filled the disk. The store then
 	// frees none, and writes only where it has blocks.
@@ -65,6 +68,9 @@ func newSpace(f files) *space {
 	block, total, _ := statDisk(f.dir)
 	s := &space{files: f, stock: newStock(f), size: total, block: block, reserve: min(fullReserve, total/8/block*block)}
 	s.segment = max(s.reserve/segmentsInReserve, 1)
+	if copiesOnWrite(f.dir) {
+		s.withheld = cowMargin
+	}
 	s.curious.Store(true)
 	return s
 }
@@ -121,7 +127,7 @@ func (s *space) measure() {
 	defer s.mu.Unlock()
 	s.free, s.measured = held+log{segments: s.dead}.blocks(s.block), time.Now()
 	if !s.capped.Load() {
-		s.free += free
+		s.free += max(free-s.withheld, 0)
 	}
 	if free >= s.segment {
 		s.hoarding.Store(false)
