@@ -3,6 +3,9 @@ package node_test
 import (
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestARevokedNameThatIsGivenAgainLinks(t *testing.T) {
@@ -14,4 +17,50 @@ func TestARevokedNameThatIsGivenAgainLinks(t *testing.T) {
 	net.Replace("clinic")
 	net.Start("clinic")
 	deliver(t, net, "clinic", "shelter", 30*time.Second)
+}
+
+// The backup is from between a friend's revocation and its new keys. Only that friend has the letter.
+func TestARestoredNodeAsksAFriendThatItsBackupCallsRevoked(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		for _, otherIsOff := range []time.Duration{0, time.Minute} { // less than it listens for callers, and more
+			w := twoTowns(t, seed, 2, 10_000)
+			w.Kill("c1")
+			revocation := w.Revoke("c1")
+			announce(t, w.Network, "home", revocation)
+			w.Run(resumption)
+			w.Replace("c1")
+			w.Start("c1")
+			w.Run(2 * resumption)
+			w.Kill("c2")
+			w.Run(resumption)
+			w.become(resumption, "delivered", w.write(0, "m1")...)
+			w.restart("clinic", func(name identity.Name) { w.RestoreBackup(name); w.Cut("clinic", "c1") })
+			announce(t, w.Network, "clinic", revocation)
+			w.Run(otherIsOff)
+			w.Start("c2")
+			w.Run(5*time.Second + otherIsOff)
+			w.Restore("clinic", "c1")
+			w.reads(resumption, "m1")
+		}
+	}
+}
+
+func TestANodeThatIsRestoredElsewhereFindsItsOnlyFriendThatWasRevoked(t *testing.T) {
+	knownissue.Expect(t, "A restored node stays closed if its backup calls its only friend revoked")
+	net := settled(t, 1, cable("home", "hub", 5*ms, 250))
+	revocation := net.Revoke("hub")
+	net.Kill("home")
+	net.Kill("hub")
+	net.Replace("hub")
+	net.RestoreBackup("home")
+	net.Move("home")
+	net.Start("home")
+	announce(t, net, "home", revocation)
+	net.Kill("home") // so that it starts with the notice
+	net.Start("home")
+	net.Start("hub")
+	if !net.RunUntil(time.Minute, func() bool { return net.Node("home").Status().Mail.CaughtUp }) {
+		t.Error("home has not caught up")
+	}
 }
