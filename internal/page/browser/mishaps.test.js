@@ -254,12 +254,14 @@ test("an alert whose answer was lost keeps no later one from anybody without a w
   await lose("Evacuate", "home-6");
   await ask("clinic", "POST", "alerts", { list: "home-6", body: btoa("All clear") });
   await send("Evacuate", "home-6\nhome-5");
+  await see(page, "#alert output", "sends it to 2 names");
   await see(page, "#sent-alerts li", "Evacuate", "Delivered to 2 of 2");
   assert.match(await voltmesh("home-6", ["inbox"]), /All clear.*Evacuate/s);
 
   await lose("Dam broken", "dark-3");
   await voltmesh("clinic", ["cancel", (await ask("clinic", "GET", "alerts")).alerts.at(-1).id]);
   await send("Dam broken", "dark-3\ndark-4");
+  await see(page, "#alert output", "sends it to 2 names");
   await see(page, "#sent-alerts li", "Dam broken", "2 on the way");
 
   await lose("Stay inside", "home-6");
