@@ -51,6 +51,27 @@ func TestAnOldFileBringsBackNothingThatWasErased(t *testing.T) {
 	}
 }
 
+// An erasure that leaves nothing has both its lists of what stays in the file's first sector.
+func TestDamageToBothListsBringsBackNothingThatWasErased(t *testing.T) {
+	for _, name := range []string{"what is read", "one"} {
+		t.Run(name, func(t *testing.T) {
+			b, f := newBook(t)
+			f.arrive("secret")
+			check(t, errors.Join(b.Begin(), b.copyInbox(), b.MarkRead("b", []string{"0"}), waysToErase[name](b)))
+			lists := b.size
+			f.arrive("new")
+			check(t, b.copyInbox())
+			text, err := os.ReadFile(string(b.file))
+			check(t, err)
+			clear(text[:lists])
+			check(t, os.WriteFile(string(b.file), text, 0o600))
+			b = b.reopen()
+			catchUp(t, b)
+			expect(t, b, "gap", "received new")
+		})
+	}
+}
+
 func TestAStandInThatCouldNotBeEmptiedBringsBackNothingThatWasErased(t *testing.T) {
 	for name, erase := range waysToErase {
 		t.Run(name, func(t *testing.T) {

@@ -55,10 +55,13 @@ func (o *Outbox) mayWait(m *message) bool {
 	return (keptIn != 0 && !unplaced || m.standing != inPlace) && m.lapse == nil && !m.decided()
 }
 
+// The verdicts on so many letters take half a megabyte. A destination on 843aa44 does not say when it is crowded.
+const mostBehindOutrun = 10_000
+
 // endWaits cancels outrun letters before they hold up mail: the destination can forget no later verdict until they settle.
 // A restart counts only the later letters that it remembers. So a destination that is full may be so with their verdicts.
 func (o *Outbox) endWaits(now time.Duration, q *queue) {
-	for q.outrun.first != nil && (q.to.crowded || len(q.to.letters) > maxLetters || q.full && o.mayHaveForgottenSince(q.outrun.first.number)) {
+	for q.outrun.first != nil && (q.to.crowded || len(q.to.letters) > mostBehindOutrun || q.full && o.mayHaveForgottenSince(q.outrun.first.number)) {
 		o.lapse(now, q.outrun.first)
 	}
 }

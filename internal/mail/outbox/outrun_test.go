@@ -73,3 +73,19 @@ func TestAnOutrunLetterGivesWayAtAFullDestinationOnceLaterOutcomesAreForgotten(t
 		}
 	}
 }
+
+// A destination on 843aa44 never says that it is crowded.
+func TestAnOutrunLetterGivesWayBeforeLaterVerdictsCanFillASmallDisk(t *testing.T) {
+	const fit = 20_000 // in a megabyte
+	s := newScript(t)
+	s.overtake()
+	s.say(letter.Missing, 1)
+	s.say(letter.Taken, 2)
+	for s.o.byNumber[s.numbers[1]].pending() {
+		if len(s.numbers) > fit {
+			t.Fatalf("it is pending with %d letters behind it", fit)
+		}
+		s.offer(1, 1, time.Hour)
+		s.say(letter.Taken, len(s.numbers)-1)
+	}
+}
