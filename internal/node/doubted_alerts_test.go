@@ -274,3 +274,20 @@ func TestALetterInDoubtGoesToANameThatOnceLostItsHistory(t *testing.T) {
 	w.become(2*resumption, "delivered", id)
 	w.reads(resumption, "m1")
 }
+
+func TestAnAlertThatOldKeysHaveHadDoesNotGoToNewOnes(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.alertOutlivesItsLetter(time.Hour, func() {
+		w.Kill("clinic")
+		notice := w.Replace("clinic")
+		w.each(w.Start, "clinic", "h2")
+		announce(t, w.Network, "h2", notice)
+		w.Run(resumption)
+		w.Kill("h2")
+	})
+	w.clinicBecomes(2*resumption, "flood", "closed", "unsent", "pending", "unknown")
+	if w.Run(resumption); w.Node("clinic").Status().Mail.Unread > 0 {
+		t.Error("the new keys got it too")
+	}
+}

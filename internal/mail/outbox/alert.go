@@ -95,8 +95,9 @@ type recipient struct {
 	letter    *message
 	tag       letter.Tag // none if it expired with no letter
 	verdict   letter.Verdict
-	overtaken bool // by a later letter to its name, so it may no longer arrive
-	shown     bool // as expired, by an earlier note than its alert's last
+	overtaken bool                // by a later letter to its name, so it may no longer arrive
+	keys      identity.Generation // of its name, when the alert was accepted
+	shown     bool                // as expired, by an earlier note than its alert's last
 	query     *message
 	refusal   error
 	era       mark.Term // the earliest in which a letter that is lost can have left
@@ -288,7 +289,7 @@ func (o *Outbox) newAlert(accepted time.Duration, request *mail.Alert) *alert {
 		}
 	}
 	for i, name := range request.Names {
-		r := &recipient{of: a, index: i, name: name}
+		r := &recipient{of: a, index: i, name: name, keys: o.earliestKeys(name)}
 		if r.letter = o.byKey[o.keyOf(r)]; r.letter == nil && settled[name] != nil {
 			r.tag, r.verdict = settled[name].memory()
 		}

@@ -17,7 +17,7 @@ import (
 // The records of an alert. Its names come first, so that they count for nothing unless all were written. A trim takes the
 // oldest records first, so it has folded an outcome into the names before that can leave the log.
 const (
-	kindAlertNames     = 5*maillog.FirstKind + iota // for each a name and a verdict, and a tag if there is a verdict
+	kindAlertNames     = 5*maillog.FirstKind + iota // for each a name, and either a verdict and a tag, or its keys
 	kindAlert                                       // its terms, the marks of its names, and its body
 	kindAlertEnded                                  // its number, like all notes
 	kindAlertCancelled                              // likewise
@@ -31,6 +31,9 @@ const (
 	importedFlag = 1 << iota
 	againFlag
 )
+
+// keysFlag marks a generation that stands in place of a verdict. The first is written as 0.
+const keysFlag = 0x80
 
 const (
 	namesInPart = 256
@@ -64,8 +67,10 @@ func (p *namePart) encode() []byte {
 	b := []byte{kindAlertNames}
 	for _, r := range p.recipients {
 		tag, verdict := r.memory()
-		if b = append(wire.AppendBytes(b, r.name), byte(verdict)); verdict != 0 {
-			b = tag.Append(b)
+		if b = wire.AppendBytes(b, r.name); verdict != 0 {
+			b = tag.Append(append(b, byte(verdict)))
+		} else {
+			b = append(b, wire.Bit(r.keys > 0, keysFlag)|byte(r.keys))
 		}
 		if r.letter != nil && r.letter.forgotten {
 			r.letter, r.tag, r.verdict = nil, tag, verdict
@@ -77,9 +82,11 @@ func (p *namePart) encode() []byte {
 // read keeps the verdicts of an earlier copy, since the two may be of different branches.
 func (p *namePart) read(r *wire.Reader) {
 	for i := 0; r.Len() > 0 && i < namesInPart; i++ {
-		one := &recipient{name: identity.ReadName(r), verdict: letter.Verdict(r.Byte())}
-		if one.verdict != 0 {
-			one.tag = letter.ReadTag(r)
+		one := &recipient{name: identity.ReadName(r)}
+		if b := r.Byte(); b&keysFlag != 0 {
+			one.keys = min(identity.Generation(b&^keysFlag), identity.LastGeneration)
+		} else if b != 0 {
+			one.verdict, one.tag = letter.Verdict(b), letter.ReadTag(r)
 		}
 		switch {
 		case r.Err() != nil:
