@@ -291,3 +291,12 @@ func TestAnAlertThatOldKeysHaveHadDoesNotGoToNewOnes(t *testing.T) {
 		t.Error("the new keys got it too")
 	}
 }
+
+func TestANameThatIsOnExpiresInTimeThoughItsLongAlertOutlivedADisk(t *testing.T) {
+	knownissue.Expect(t, "The end of a long alert that outlived a disk is slow on a slow link")
+	w := twoTowns(t, 1, 2, 64)
+	w.startAlert(urgentAlert("flood", 6000))
+	w.lose("home", w.Wipe)
+	w.cancelAlert("flood")
+	w.clinicBecomes(resumption, "flood", "unconfirmed", "expired")
+}
