@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -151,6 +152,28 @@ func TestATownThatWasCutOffIsFoundAmongTensOfThousands(t *testing.T) {
 	}
 	returnAmongTensOfThousands(t, homes, links,
 		func(net *sim.Network) { net.Cut("home0", "n35") }, func(net *sim.Network) { net.Restore("home0", "n35") })
+}
+
+// alertBehindTensOfThousands has a second alert go to homes that have been up all along, and to so many more that are off.
+func alertBehindTensOfThousands(t *testing.T, off int) {
+	net := settled(t, 1, append(grid(6), cable("clinic", "n0", 3*ms, 32))...)
+	net.Run(time.Minute)
+	alertFromClinic(t, net, "storm", 20, numbered("off", 30_000))
+	net.Run(8 * time.Minute)
+	homes := numbered("n", 36)[28:]
+	alertFromClinic(t, net, "evacuate", 20, slices.Concat(homes, numbered("gone", off)))
+	expectLetters(t, net, homes, 1, 30*time.Second)
+}
+
+func TestAShortAlertDoesNotWaitForTheNamesOfALongOne(t *testing.T) {
+	t.Parallel()
+	alertBehindTensOfThousands(t, 0)
+	alertBehindTensOfThousands(t, 240)
+}
+
+func TestALongAlertDoesNotWaitForTheNamesOfAnother(t *testing.T) {
+	knownissue.Expect(t, "A long alert over a slow link waits behind a very large one")
+	alertBehindTensOfThousands(t, 300)
 }
 
 func TestMailForKnownNamesThatGoOffLeavesTheRadioFree(t *testing.T) {

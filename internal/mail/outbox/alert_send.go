@@ -17,6 +17,8 @@ const (
 	alertRest = time.Second
 	// An ordinary alert to no more names than this is like as many single offers.
 	mostHurriedAlong = 16
+	// The names of an alert to no more than a batch has are looked up and asked as promptly.
+	mostPrompt = 256
 )
 
 // refusals is how many of its names in a row are refused before an alert rests. So it tries each within 15 rests.
@@ -200,6 +202,9 @@ func (o *Outbox) writeLetter(now time.Duration, r *recipient, unhurried bool) {
 			o.log.Join()
 			o.stand(now, m, overtaken)
 		}
+	}
+	if q := m.to.queue; q != nil && !cancelled && a.size <= mostPrompt {
+		q.Prompt = true
 	}
 	for _, other := range slices.Clone(s.owed[r.name]) {
 		if other.of.Key == a.Key {
