@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/knownissue"
 )
@@ -427,4 +428,26 @@ func TestANodeThatMayNotWriteInItsMountPointRelaysUntilTheDiskIsBack(t *testing.
 	check(t, errors.Join(os.Remove(hub.data()), os.Symlink(disk, hub.data())))
 	hub.awaitCopies()
 	shelter.do("sent", id, "--wait")
+}
+
+// The next start without that disk would be a plain restart, whose copies pass for whole.
+func TestANodeTakesNoCopiesOnADiskThatItHasYetToOpenOn(t *testing.T) {
+	t.Parallel()
+	members := mesh(t, "clinic:hub hub:off", nil)
+	clinic, hub := members["clinic"], members["hub"]
+	unmount, mount := hub.onOwnDisk()
+	hub.awaitSigns()
+	unmount()
+	hub.start()
+	hub.awaitSigns()
+	members["off"].kill()
+	mount()
+	hub.awaitLink(clinic)
+	for range 10 {
+		accepted, err := clinic.api.Send(t.Context(), "off", []byte("waits"), client.SendOptions{})
+		if check(t, err); accepted.Copies != 1 {
+			t.Fatalf("a letter has %d copies", accepted.Copies)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
 }
