@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"harborline.example/voltmesh/internal/disk"
@@ -58,6 +59,23 @@ func TestACopyIsNotWholeIfItsNodeRanOnWithoutRemovingTheSign(t *testing.T) {
 	r.reopen().add("clinic", []byte("a friend's mail"))
 	must(t, errors.Join(r.Close(), os.Rename(sign+".kept", sign), os.RemoveAll(data), os.CopyFS(data, os.DirFS(saved))))
 	if origin := r.reopen().Origin(); origin.Whole {
+		t.Errorf("%+v", origin)
+	}
+}
+
+func TestACopyIsWholeAfterAStopOnAFullDisk(t *testing.T) {
+	knownissue.Expect(t, "Moving the data of two friends can make waiting mail unknown")
+	r := &rig{t: t, node: newNode(t), before: func(step, path string) error {
+		if step == "write" && filepath.Base(path) == StoppedFile {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}
+	data := filepath.Join(r.node, folder.DataDir)
+	r.reopen().add(disk.Own, []byte("mail"))
+	r.NoteStop()
+	must(t, errors.Join(r.Close(), os.Rename(data, data+".old"), os.CopyFS(data, os.DirFS(data+".old"))))
+	if origin := r.reopen().Origin(); !origin.Whole {
 		t.Errorf("%+v", origin)
 	}
 }
