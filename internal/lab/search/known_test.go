@@ -42,6 +42,8 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"Unread mail is not called delivered while no friend has room for it", 95001531, AtMail},
 		{"A letter can show twice if a damaged node is put back to before its catch-up", 95001707, AtMail},
 		{"A data disk that comes back after the node has run without it can give wrong answers", 110310298, AtMail},
+		{"Mail is lost with all the disks that hold it", 77301005, AtDisks},
+		{"A letter that a later one has passed waits for its deadline", 77302269, AtAlerts},
 		{"A node on an old image answers from it until a friend is heard", 81000016, AtHistory},
 		{"A lost disk can make mail unknown if no friend had room", 83000076, AtDisks},
 		{"Mail across a slow or flooded link can be over 30 s late", 177, AtLinks},

@@ -140,6 +140,7 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a fetched letter outlives its term":           NewTrial(82002037, AtMail),
 		"a letter outlives its term's damaged record":  NewTrial(82003036, AtMail),
 		"only its batches show that a term is lost":    NewTrial(110230444, AtDisks),
+		"a restart lets a mark stand in for a copy":    NewTrial(111300972, AtAll),
 		"a lost term makes a new letter unknown":       NewTrial(82006231, AtMail),
 		"a lost term keeps a letter from settling":     NewTrial(84005018, AtLimits),
 		"a friend's old disk makes a letter unknown":   NewTrial(82006721, AtMail),
