@@ -8,7 +8,7 @@
 
 **Fix.** The node's state says how far the log was confirmed with no friend (`Log.noteAlone`), and only that may be copied late. A note that is missing errs on the safe side: new mail waits for the copies.
 
-**Test.** `TestAnOfferThatARestartCutOffWaitsForItsCopyWhenItIsRepeated`. The model has no confirming alone.
+**Test.** `TestAnOfferThatARestartCutOffWaitsForItsCopyWhenItIsRepeated`. The model has no confirming alone. Search seed 111300972 had the same cause, and is pinned.
 
 **Cost.** One more state record for each 4 KiB or more that is confirmed alone, and at most an eighth of those bytes. After a restart, new mail waits for the copies of what was unconfirmed, as it does with no restart.
-A store of an earlier version has no note, so at the upgrade new mail waits once for the copies of a backlog that no friend has.
+A store of an earlier release has no note: see [LD1](ld1-backlog-stops-mail-at-the-upgrade.md).

@@ -7,3 +7,5 @@
 - **`--aim mail`, 110710894: the same reorder.** The destination is damaged while its only friend is on an old copy, and a reader gets the last of three letters. The destination is then put back from a copy that has the first two.
 - **`--aim mail`, 95001531: late.** The destination's only friend is full, and nobody reads. Its entries have no copy, so their sender sees `unconfirmed`. Both were `delivered` within 0.5 s of the friend having room.
   That is "Unread mail is not called delivered while no friend has room for it".
+- **`--aim disks`, 77301005: a loss.** A letter is read while its destination's only friend cannot write. Damage then takes the one copy before a second reader has it. Its sender hears `unknown`.
+- **`--aim alerts`, 77302269: never arrives.** Damage takes an alert's letter, which had no copy, and leaves a later one to that name. It waits for its deadline.

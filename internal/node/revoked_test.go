@@ -64,3 +64,18 @@ func TestANodeThatIsRestoredElsewhereFindsItsOnlyFriendThatWasRevoked(t *testing
 		t.Error("home has not caught up")
 	}
 }
+
+func TestAnOwnersGiveUpOfARevokedFriendOutlastsItsNewKeys(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.each(w.Kill, "c1", "c2")
+	w.restart("clinic", w.Wipe)
+	announce(t, w.Network, "clinic", w.Revoke("c1"))
+	w.Run(time.Second)
+	if err := w.GiveUp("clinic", "c1"); err != nil {
+		t.Fatal(err)
+	}
+	announce(t, w.Network, "clinic", w.Replace("c1"))
+	w.Start("c2")
+	w.opens("clinic")
+}

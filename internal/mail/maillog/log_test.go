@@ -42,3 +42,19 @@ func TestTheRoundTripOfALongLinkIsNoBacklog(t *testing.T) {
 		}
 	}
 }
+
+// The earlier releases noted nothing of it. Later batches of the same term must not count.
+func TestAllOfAnEarlierReleasesLogCountsAsConfirmedAlone(t *testing.T) {
+	of843aa44 := (&state{}).encode()
+	of843aa44 = of843aa44[:len(of843aa44)-2] // it ends after marked
+	l := &Log{}
+	l.state, _ = parseState(of843aa44)
+	l.adopt(find("a1 a2").found)
+	if want := boot('a', 2).Mark; l.copier.answered != want || !l.restate {
+		t.Fatalf("at the upgrade it goes up to %v, and is written: %t", l.copier.answered, l.restate)
+	}
+	l.state, _ = parseState(l.state.encode())
+	if l.adopt(find("a1 a2 a3").found); l.copier.answered != boot('a', 2).Mark {
+		t.Errorf("after a restart it goes up to %v", l.copier.answered)
+	}
+}
