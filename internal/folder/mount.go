@@ -78,11 +78,13 @@ func (s Sign) ForgetEnd() error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// ReadMount does not count a sign of the other place that nobody could remove.
+// ReadMount does not count a sign of the other place that nobody could remove. But a system that is booting may have yet to
+// mount the folder for writing, and the disk at all.
 func ReadMount(dir string) (m Mount) {
 	here, other := signs(dir)
 	_, m.Uncopied, _ = readSign(here)
-	if there, uncopied, end := readSign(other); there && unix.Access(dir, unix.W_OK) == nil {
+	refusal := unix.Access(dir, unix.W_OK)
+	if there, uncopied, end := readSign(other); there && (refusal == nil || errors.Is(refusal, unix.EROFS) && !apart(dir)) {
 		m.Elsewhere, m.Hidden, m.UncopiedElsewhere, m.EndElsewhere = true, apart(dir), uncopied, end
 	}
 	return m
@@ -100,8 +102,8 @@ func NoteMount(dir string, uncopied bool) error {
 	}
 	info, err := os.Stat(here)
 	noDisk := err != nil && !apart(dir) && !ReadMount(dir).Elsewhere
-	switch {
-	case err == nil && info.Size() > 0 == uncopied, noDisk && !uncopied:
+	switch _, _, end := readSign(here); {
+	case err == nil && end == "" && info.Size() > 0 == uncopied, noDisk && !uncopied:
 		return nil
 	case noDisk:
 		return raise(here, passingSign)

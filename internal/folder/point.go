@@ -81,11 +81,16 @@ func apart(dir string) bool {
 	return !gone(was.mount, now.mount) && !gone(was.device, now.device)
 }
 
+// below reports whether a path lies inside another.
+func below(path, top string) bool {
+	return path != top && strings.HasPrefix(path, strings.TrimSuffix(top, "/")+"/")
+}
+
 // noteCovered is for an empty mount point that passed for a disk until one was mounted there.
 func noteCovered(dir string) error {
 	was := readPoint(dir)
 	now, _ := pointOf(dir)
-	if was.device == "" || len(now.mount) <= len(was.mount) && len(now.device) <= len(was.device) || !apart(dir) {
+	if was.device == "" || !below(now.mount, was.mount) && !below(now.device, was.device) || !apart(dir) {
 		return nil
 	}
 	return errors.Join(os.Rename(filepath.Join(dir, MountedFile), filepath.Join(dir, UnmountedFile)), SyncDir(dir))

@@ -147,3 +147,28 @@ func TestAFullDiskTakesTheSign(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatIsReadOnlyAtAStartMissesItsDisk(t *testing.T) {
+	dir, data, _, table := boundData(t)
+	unmount := mountOn(t, data, "")
+	check(t, NoteMount(dir, true))
+	unmount()
+	check(t, unix.Mount("", dir, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
+}
+
+func TestASignThatStillHasAnEndIsRaised(t *testing.T) {
+	dir, data, _, table := boundData(t)
+	mountOn(t, data, "")
+	check(t, errors.Join(NoteMount(dir, false), SignHere(dir).NoteEnd("0102"), NoteMount(dir, true)))
+	expectSigns(t, dir, table, Mount{Uncopied: true})
+}
+
+func TestANewDiskAtALongerPathHidesNothing(t *testing.T) {
+	dir, point, table := linkedData(t)
+	mountOn(t, point, "")
+	data, longer := filepath.Join(dir, DataDir), point+"2"
+	check(t, errors.Join(NoteMount(dir, true), os.Mkdir(longer, 0o700), os.Remove(data), os.Symlink(longer, data)))
+	mountOn(t, longer, "")
+	expectSigns(t, dir, table, Mount{Uncopied: true})
+}
