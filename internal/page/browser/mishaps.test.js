@@ -235,6 +235,25 @@ test("an alert that follows a lost answer and a Stop goes to all its names", asy
   await page.context().close();
 });
 
+test("a second press keeps its key while the node does not list the first, also if the page has missed an older alert", async () => {
+  await ask("clinic", "POST", "alerts", { list: "home-6", body: btoa("Water at noon") });
+  const page = await fresh();
+  /** @type {(string | undefined)[]} */
+  const keys = [];
+  await page.route("**/v1/alerts", (route) => (keys.length ? route.continue() : route.abort()));
+  await page.route("**/v1/alerts?*", (route) => {
+    keys.push(route.request().headers()["idempotency-key"]);
+    return route.abort();
+  });
+  await goTo(page, "Alerts");
+  await page.getByLabel("Names, one").fill("home-6");
+  await page.getByLabel("What to tell them").fill("Leave the pier");
+  for (let presses = 0; presses < 2; presses++)
+    await Promise.all([page.waitForEvent("requestfailed", (r) => r.method() === "POST"), press(page, "Alert them")]);
+  assert.equal(new Set(keys).size, 1);
+  await page.context().close();
+});
+
 test("an alert whose answer was lost keeps no later one from anybody without a word", async () => {
   const page = await fresh();
   await goTo(page, "Alerts");

@@ -17,6 +17,7 @@ const draft = { list: "", text: "", urgent: true, deadline: "86400", ...JSON.par
 
 /** @type {Alert[]} as the node last gave them */
 let listed = [];
+const fullList = 16;
 
 /**
  * Returns a new idempotency key, unless this text was last tried with no answer and could still be under way. So a second
@@ -39,7 +40,8 @@ async function keyFor(said, seconds) {
   const { alerts } = await call("GET", "alerts");
   const since = alerts.filter(({ id }) => !last.earlier?.includes(id));
   const first = since.findIndex((alert) => textOf(alert) === said);
-  const tries = since.slice(Math.max(0, first));
+  // The node lists a try only once it is confirmed, and none after it till then. It forgets one only behind a full list.
+  const tries = first < 0 && since.length < fullList ? [] : since.slice(Math.max(0, first));
   if (tries.every((alert) => textOf(alert) === said && !alert.cancelled)) return { key: last.key, tries };
   return begin(`${last.key}-1`, alerts); // not a random one, or a double tap would get two
 }
