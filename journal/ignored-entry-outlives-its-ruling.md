@@ -16,6 +16,6 @@ while the new term's batches were left. The next catch-up kept both entries. The
 1. The lost record at the cursor was this letter, taken again. To list the first entry shows it twice.
 2. It was another sender's letter. This one was taken again just after it, and called delivered, and that record is lost too. To hide the first entry loses a delivered letter of which a disk has a copy.
 
-The node lists it, since a double with the same id harms less than a loss. The seed is pinned as a known issue.
+The node lists it, since a double with the same id harms less than a loss. That is a known issue. Later fixes have shifted the seed, so its test plays the same faults with other damage.
 
 **Cost.** None.

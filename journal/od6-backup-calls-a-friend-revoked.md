@@ -6,12 +6,11 @@
 
 **Cause.** A catch-up gives up a revoked friend by itself, and went by the backup's notices. The newer notice came a moment later, and nothing took the give-up back.
 
-**Fix.** Such a give-up is taken back if the name gets new keys before the catch-up has chosen. It does not choose while a friend with other notices is still sending them.
-That wait is only reasoned, for a long list of notices: the test passes without it.
+**Fix.** Such a give-up is taken back if the name gets new keys before the catch-up has chosen. It waits for a friend's notices before it chooses: see [LD3](ld3-catch-up-outruns-notices.md).
 
 **Left.** A revoked friend is not dialled. If it is the only one and the node has a new address, nobody brings the newer notice, and the node stays closed. Nothing is lost.
 Dialling it would mean speaking to the address of a stolen machine. `TestANodeThatIsRestoredElsewhereFindsItsOnlyFriendThatWasRevoked` is expected to fail.
 
-**Cost.** A catch-up that gives a friend up can take three more round trips.
+**Cost.** That of LD3.
 
 **Test.** `TestARestoredNodeAsksAFriendThatItsBackupCallsRevoked` failed before.

@@ -6,10 +6,10 @@
 
 **Cause.** Only a single offer's look-up went ahead of the line. An alert's waited for the next round through all absent names.
 
-**Fix.** The letters of an alert to at most 256 names, which is a batch, are as prompt as single offers.
+**Fix.** The letters of an alert to at most 16 names are as prompt as single offers.
 
-**Left.** A longer alert waits as before. Its look-ups would push those of single offers back. `TestALongAlertDoesNotWaitForTheNamesOfAnother` is expected to fail.
+**Left.** A longer alert waits as before. Its look-ups would [push those of single offers back](ad5-alert-buries-look-ups.md). `TestALongAlertDoesNotWaitForTheNamesOfAnother` is expected to fail.
 
-**Cost.** Up to 256 more look-ups at once in the line that single offers use.
+**Cost.** Up to 16 more look-ups at once in the line that single offers use.
 
 **Test.** `TestAShortAlertDoesNotWaitForTheNamesOfALongOne` failed before.

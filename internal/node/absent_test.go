@@ -168,12 +168,29 @@ func alertBehindTensOfThousands(t *testing.T, off int) {
 func TestAShortAlertDoesNotWaitForTheNamesOfALongOne(t *testing.T) {
 	t.Parallel()
 	alertBehindTensOfThousands(t, 0)
-	alertBehindTensOfThousands(t, 240)
+	alertBehindTensOfThousands(t, 8)
+}
+
+func TestAnAlertPushesNoEarlierLettersLookUpBack(t *testing.T) {
+	t.Parallel()
+	net := settled(t, 1, append(grid(6), cable("clinic", "n0", 3*ms, 32))...)
+	net.Run(time.Minute)
+	alertFromClinic(t, net, "storm", 20, numbered("off", 30_000))
+	net.Run(8 * time.Minute)
+	alertFromClinic(t, net, "north", 20, numbered("north", 250))
+	net.Run(15 * time.Second)
+	homes := numbered("n", 36)[28:]
+	for _, home := range homes {
+		net.Send("clinic", offer(home, 20))
+	}
+	net.Run(100 * ms)
+	alertFromClinic(t, net, "south", 20, numbered("south", 250))
+	expectLetters(t, net, homes, 1, 30*time.Second)
 }
 
 func TestALongAlertDoesNotWaitForTheNamesOfAnother(t *testing.T) {
-	knownissue.Expect(t, "A long alert over a slow link waits behind a very large one")
-	alertBehindTensOfThousands(t, 300)
+	knownissue.Expect(t, "A second alert over a slow link waits behind a very large one")
+	alertBehindTensOfThousands(t, 100)
 }
 
 func TestMailForKnownNamesThatGoOffLeavesTheRadioFree(t *testing.T) {

@@ -19,22 +19,28 @@ func TestARevokedNameThatIsGivenAgainLinks(t *testing.T) {
 	deliver(t, net, "clinic", "shelter", 30*time.Second)
 }
 
-// The backup is from between a friend's revocation and its new keys. Only that friend has the letter.
+// rekeyedHolder has c1 revoked and given new keys, and then hold the only copy of m1. It returns the revocation.
+func rekeyedHolder(w *towns) identity.Notice {
+	w.Kill("c1")
+	revocation := w.Revoke("c1")
+	announce(w.t, w.Network, "home", revocation)
+	w.Run(resumption)
+	w.Replace("c1")
+	w.Start("c1")
+	w.Run(2 * resumption)
+	w.Kill("c2")
+	w.Run(resumption)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	return revocation
+}
+
+// The backup is from between a friend's revocation and its new keys.
 func TestARestoredNodeAsksAFriendThatItsBackupCallsRevoked(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		for _, otherIsOff := range []time.Duration{0, time.Minute} { // less than it listens for callers, and more
 			w := twoTowns(t, seed, 2, 10_000)
-			w.Kill("c1")
-			revocation := w.Revoke("c1")
-			announce(t, w.Network, "home", revocation)
-			w.Run(resumption)
-			w.Replace("c1")
-			w.Start("c1")
-			w.Run(2 * resumption)
-			w.Kill("c2")
-			w.Run(resumption)
-			w.become(resumption, "delivered", w.write(0, "m1")...)
+			revocation := rekeyedHolder(w)
 			w.restart("clinic", func(name identity.Name) { w.RestoreBackup(name); w.Cut("clinic", "c1") })
 			announce(t, w.Network, "clinic", revocation)
 			w.Run(otherIsOff)
@@ -43,6 +49,24 @@ func TestARestoredNodeAsksAFriendThatItsBackupCallsRevoked(t *testing.T) {
 			w.Restore("clinic", "c1")
 			w.reads(resumption, "m1")
 		}
+	}
+}
+
+func TestACatchUpHearsALongListOfNoticesBeforeItDoesWithoutARevokedFriend(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		w := twoTowns(t, seed, 2, 32)
+		revocation := rekeyedHolder(w)
+		w.Kill("clinic")
+		w.Start("c2")
+		for _, name := range numbered("stolen", 100) {
+			announce(t, w.Network, "c2", identity.IssueNotice(identity.NewKeys(identity.Seed{7: byte(seed)}), name, 0, identity.PublicKeys{}))
+		}
+		w.Run(2 * resumption)
+		w.Wipe("clinic")
+		w.Start("clinic")
+		announce(t, w.Network, "clinic", revocation)
+		w.reads(2*resumption, "m1")
 	}
 }
 

@@ -40,7 +40,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"Mail can be out of order after a node and all its friends have lost disks", 77101352, AtAlerts},
 		{"Mail can be out of order after a node and all its friends have lost disks", 110710894, AtMail},
 		{"Unread mail is not called delivered while no friend has room for it", 95001531, AtMail},
-		{"A letter can show twice if a damaged node is put back to before its catch-up", 95001707, AtMail},
 		{"A data disk that comes back after the node has run without it can give wrong answers", 110310298, AtMail},
 		{"Mail is lost with all the disks that hold it", 77301005, AtDisks},
 		{"A letter that a later one has passed waits for its deadline", 77302269, AtAlerts},
@@ -58,5 +57,16 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 				t.Errorf("it met %q", issues)
 			}
 		})
+	}
+}
+
+// Which records the damage takes goes by the run's seed, and about one in fifteen shows it.
+func TestNoLetterShowsTwiceWhenACatchUpIsLostWithItsVerdict(t *testing.T) {
+	knownissue.Expect(t, "A letter can show twice if a damaged node is put back to before its catch-up")
+	trial := NewTrial(95001707, AtMail)
+	for trial.Seed = range 100 {
+		if r := trial.Run(); fails(r) {
+			t.Fatal(r)
+		}
 	}
 }

@@ -15,10 +15,8 @@ const (
 	// Alerts write letters for this many bytes of mail, and then wait for their copies. So other mail never waits behind more.
 	alertStep = 16 << 10
 	alertRest = time.Second
-	// An ordinary alert to no more names than this is like as many single offers.
-	mostHurriedAlong = 16
-	// The names of an alert to no more than a batch has are looked up and asked as promptly.
-	mostPrompt = 256
+	// An alert to no more names than this is like as many single offers. Their look-ups go ahead of all earlier ones.
+	asSingleOffers = 16
 )
 
 // refusals is how many of its names in a row are refused before an alert rests. So it tries each within 15 rests.
@@ -158,7 +156,7 @@ func (s *alerts) wanted(r *recipient) (due time.Duration) {
 // for the pace, since the letter that is to follow them is held to that. A long ordinary alert is not held to the allowance
 // of urgent mail, so the letters before its own travel as that does.
 func (o *Outbox) sendAlertsTo(now time.Duration, name identity.Name, urgent bool, last *recipient) error {
-	unhurried := last != nil && !last.of.hurried() && last.of.size > mostHurriedAlong
+	unhurried := last != nil && !last.of.hurried() && last.of.size > asSingleOffers
 	for _, r := range slices.Clone(o.alerts.owed[name]) {
 		if r.unsent() && (r.of.ended.None() || r == last) {
 			offer := r.of.offer(name)
@@ -203,7 +201,7 @@ func (o *Outbox) writeLetter(now time.Duration, r *recipient, unhurried bool) {
 			o.stand(now, m, overtaken)
 		}
 	}
-	if q := m.to.queue; q != nil && !cancelled && a.size <= mostPrompt {
+	if q := m.to.queue; q != nil && !cancelled && a.size <= asSingleOffers {
 		q.Prompt = true
 	}
 	for _, other := range slices.Clone(s.owed[r.name]) {
