@@ -2,9 +2,12 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -71,4 +74,67 @@ func TestTheCancelOfALetterThatBothTriesHadOutlastsARestart(t *testing.T) {
 	w.Start("clinic")
 	w.clinicBecomes(2*resumption, "boil water", "closed", "unconfirmed", "expired")
 	w.reads(0)
+}
+
+// The first try is on a disk that is away while the second ends, and a query has the clinic expire.
+func TestANameThatExpiredByAQueryDoesNotGetAFirstTryThatTurnsUp(t *testing.T) {
+	t.Parallel()
+	for _, second := range []string{"sorted", "corrected", "short", "short, and the first cancelled", "corrected, and then a third"} {
+		for _, hadLetter := range []bool{false, true} {
+			t.Run(fmt.Sprint(second, " ", hadLetter), func(t *testing.T) {
+				w, first := twoTowns(t, 1, 1, 10_000), urgentAlert("storm", 170)
+				again := first
+				again.Names = slices.Clone(first.Names)
+				if hadLetter {
+					first.Names = slices.Clone(first.Names)
+					slices.Reverse(first.Names)
+				}
+				w.Kill("h1")
+				w.Run(resumption)
+				w.startAlert(first)
+				if w.Run(2 * time.Second); second == "short, and the first cancelled" {
+					w.cancelAlert(first.ID)
+				}
+				w.Snapshot("home")
+				w.Kill("home")
+				w.Wipe("home")
+				w.each(w.Start, "h1", "home")
+				w.opens("home")
+				switch second {
+				case "sorted":
+					again.ID, again.Names[0], again.Names[1] = "again", again.Names[1], again.Names[0]
+				case "corrected", "corrected, and then a third":
+					again.ID, again.Names[0] = "again", "another"
+				default:
+					again.Deadline = 3 * time.Second
+				}
+				if w.startAlert(again); again.ID != first.ID {
+					w.cancelAlert(again.ID)
+				}
+				w.clinicBecomes(time.Minute, again.ID, "unsent", "unconfirmed", "expired")
+				var want []string
+				if second == "corrected, and then a third" {
+					third := urgentAlert("storm", 0)
+					third.ID, want = "third", []string{"storm"}
+					w.Kill("clinic")
+					w.startAlert(third)
+				}
+				for _, how := range []func(identity.Name){w.Rollback, func(identity.Name) {}, w.Wipe} {
+					w.Run(2 * time.Second)
+					w.lose("home", how)
+					w.clinicBecomes(resumption, again.ID, "closed", "expired")
+					w.Run(time.Minute)
+				}
+				if want != nil {
+					w.Start("clinic")
+				}
+				w.Run(2 * resumption)
+				w.clinicBecomes(0, again.ID, "expired")
+				w.reads(resumption, want...)
+				if a, _ := w.alert(first.ID); a.Counts[mail.Unsent]+a.Counts[mail.Pending] > 0 != strings.HasPrefix(second, "corrected") {
+					t.Errorf("the first try has %v", a.Counts)
+				}
+			})
+		}
+	}
 }

@@ -373,13 +373,7 @@ func (o *Outbox) cancelAlert(now time.Duration, a *alert) mark.Mark {
 // stopAlert cancels the letters of an alert that has ended, but for those that another still wants. It returns the mark of
 // its last record.
 func (o *Outbox) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
-	wanted := map[*message]bool{}
-	for _, other := range o.alerts.list {
-		for _, r := range other.sharing(a) {
-			wanted[r.letter] = wanted[r.letter] || other.ended.None()
-		}
-	}
-	lapses := 0
+	wanted, lapses := o.alerts.wantedBeside(a), 0
 	stop := func(m *message) {
 		switch {
 		case m == nil || !m.pending() || wanted[m]:

@@ -255,6 +255,11 @@ func (o *Outbox) openAlerts(now time.Duration) {
 		a.lastUntil(a.prolonged)
 		a.Urgent = a.Urgent || a.madeUrgent
 		a.weigh()
+		for _, earlier := range s.list {
+			if o.repeatsMissing(a, earlier) {
+				o.inheritExpired(now, earlier, a)
+			}
+		}
 		if s.add(a); first != nil {
 			o.dropAlertTwin(now, first, a)
 		}
@@ -262,7 +267,7 @@ func (o *Outbox) openAlerts(now time.Duration) {
 	for _, a := range s.list {
 		a.followedUntil, a.wasRead = now+followedFor, true // whoever followed it is about to ask again
 		switch {
-		case a.cancelled.None() && o.cancelledWhileLost(a):
+		case a.cancelled.None() && (o.cancelledWhileLost(a) || o.cancelledAsRepeat(a)):
 			o.cancelAlert(now, a)
 		case a.ended.None():
 			o.prolong(a)
@@ -270,16 +275,18 @@ func (o *Outbox) openAlerts(now time.Duration) {
 		default:
 			o.stopAlert(now, a)
 		}
+		o.stopExpired(now, a)
 	}
 	o.findOvertaken()
 }
 
 // dropAlertTwin is for an alert that was accepted again while a fork or a lost tail hid it. The earlier has its place in the
-// order. It stays and gets the later deadline and any urgency, unless it has ended too soon for that, or only the later is cancelled.
+// order. It stays and gets the later deadline and any urgency, unless it has ended too soon for that, or only the later has ended or is cancelled.
 func (o *Outbox) dropAlertTwin(now time.Duration, first, later *alert) {
 	outlasted := first.due < later.due
 	switch {
-	case o.cancelledWhileLost(first), first.cancelled.None() && (!later.cancelled.None() || outlasted && !first.ended.None()):
+	case o.cancelledWhileLost(first), first.cancelled.None() && (!later.cancelled.None() || outlasted && !first.ended.None()),
+		first.ended.None() && !later.ended.None():
 		o.forgetAlert(now, first)
 		return
 	case (outlasted || later.Urgent && !first.Urgent) && first.ended.None():

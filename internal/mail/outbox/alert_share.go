@@ -60,6 +60,17 @@ func (a *alert) sharing(with *alert) []*recipient {
 	return a.recipients
 }
 
+// wantedBeside returns the letters of the other alerts with that key which have not ended.
+func (s *alerts) wantedBeside(a *alert) map[*message]bool {
+	wanted := map[*message]bool{}
+	for _, other := range s.list {
+		for _, r := range other.sharing(a) {
+			wanted[r.letter] = wanted[r.letter] || other.ended.None()
+		}
+	}
+	return wanted
+}
+
 // prolong gives the letters that an alert has taken over its own deadline, if that is later. No record says so but the alert's.
 func (o *Outbox) prolong(a *alert) {
 	for _, r := range a.recipients {

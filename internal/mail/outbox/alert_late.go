@@ -1,0 +1,75 @@
+package outbox
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+)
+
+// A name that has expired with no letter holds no refusal. So if an earlier alert with that key turns up afterwards, as on
+// a disk that comes back, only this node can keep it from going there.
+
+func (r *recipient) expiredUnsent() bool { return r.verdict == letter.Refused && !r.tag.Keyed() }
+
+// repeatsMissing reports whether an alert has the key of an earlier one, which the log did not have when it began.
+func (o *Outbox) repeatsMissing(later, first *alert) bool {
+	forked := func(f maillog.Fork) bool { return f.Lost(first.number) && f.Own(later.number) }
+	return later.Key == first.Key &&
+		(later.ID == first.ID || o.log.Lacked(later.number.Term, o.log.Key(first.number)) || slices.ContainsFunc(o.log.Forks(), forked))
+}
+
+// inheritExpired has the names that a later try has called expired expire in the first too, unless that knew their outcomes.
+func (o *Outbox) inheritExpired(now time.Duration, first, later *alert) {
+	expired := map[identity.Name]bool{}
+	for _, r := range later.recipients {
+		expired[r.name] = r.expiredUnsent()
+	}
+	var places []byte
+	for _, r := range first.recipients {
+		if m := r.letter; !expired[r.name] || r.verdict != 0 || m != nil && m.final != nil && m.final.Key.Less(o.log.Key(later.number)) {
+			continue
+		}
+		if r.unsent() {
+			o.alerts.paid(r)
+		}
+		r.letter, r.verdict, r.shown, places = nil, letter.Refused, true, binary.AppendUvarint(places, uint64(r.index))
+	}
+	if places != nil {
+		o.noteAlert(now, first, kindAlertExpired, places)
+	}
+}
+
+// stopExpired cancels the letters that an alert had for such names, but for those that another still wants.
+func (o *Outbox) stopExpired(now time.Duration, a *alert) {
+	if o.knowsUnsent(a) || !slices.ContainsFunc(a.recipients, (*recipient).expiredUnsent) {
+		return
+	}
+	wanted := o.alerts.wantedBeside(a)
+	for _, r := range a.recipients {
+		if !r.expiredUnsent() {
+			continue
+		}
+		if m := o.byKey[o.keyOf(r)]; m != nil && m.pending() && !wanted[m] {
+			o.lapse(now, m)
+		}
+	}
+}
+
+// cancelledAsRepeat reports whether an alert was started again with its names in another order, and that was cancelled.
+func (o *Outbox) cancelledAsRepeat(a *alert) bool {
+	return slices.ContainsFunc(o.alerts.list, func(later *alert) bool {
+		return later != a && !later.cancelled.None() && o.repeatsMissing(later, a) && slices.Equal(later.sortedNames(), a.sortedNames())
+	})
+}
+
+func (a *alert) sortedNames() (names []identity.Name) {
+	for _, r := range a.recipients {
+		names = append(names, r.name)
+	}
+	slices.Sort(names)
+	return names
+}
