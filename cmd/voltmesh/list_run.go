@@ -96,7 +96,7 @@ func oldRun(ctx context.Context, c *client.Client, dataDir, list string, body []
 }
 
 // checkRestored refuses a run that may repeat one whose file went with the node's folder. Nothing tells whether that
-// one was interrupted, or had finished. So if its alert is over, a file notes that the command has been refused once.
+// one was interrupted, or had finished. So if nobody waits for its alert, a file notes that the command has been refused once.
 func checkRestored(ctx context.Context, c *client.Client, dir, list string, body []byte) error {
 	restored, err := putThere(filepath.Join(dir, folder.KeyFile))
 	if err != nil || time.Since(restored) > mail.MaxDeadline {
@@ -108,7 +108,7 @@ func checkRestored(ctx context.Context, c *client.Client, dir, list string, body
 	}
 	const began = "the node began this alert before it was restored"
 	a := alerts[len(alerts)-1]
-	if !isOver(a) {
+	if !isOver(a) && a.Unsent+a.Pending > 0 {
 		return fmt.Errorf("%s, and goes on with it as %s: %d have it, and %d are waiting. Nothing was sent now. To send it to everyone again, give a --key",
 			began, a.ID, a.Delivered, a.Unsent+a.Pending)
 	}

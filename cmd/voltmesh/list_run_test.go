@@ -138,6 +138,32 @@ func TestAListThatIsOverIsSentAgainAfterARestoreOnlyAtTheSecondTry(t *testing.T)
 	home.expectInbox("node-0: take one tablet", "node-0: refused", "node-0: take one tablet", "node-0: take one tablet", "node-0: last")
 }
 
+// finishedInAMovedFolder runs a list through, and then makes the clinic's key look like a copy.
+func finishedInAMovedFolder(t *testing.T) (clinic, home *member, args []string) {
+	members := line(t, 2)
+	clinic, home = members[0], members[1]
+	args = []string{"send", "--to-list", writeList(t, home.name), "open today", "--wait"}
+	clinic.do(args...)
+	time.Sleep(20 * time.Millisecond) // a file's times go by a coarse clock
+	check(t, restoreKey(filepath.Join(clinic.dir, folder.KeyFile)))
+	return clinic, home, args
+}
+
+func TestAListThatAllHaveIsNotRefusedAfterAMove(t *testing.T) {
+	knownissue.Expect(t, "After a restore or a move of the folder, a finished list is refused once")
+	clinic, _, args := finishedInAMovedFolder(t)
+	clinic.do(args...)
+}
+
+func TestAListThatAllHaveIsRefusedOnlyOnceAfterAMove(t *testing.T) {
+	t.Parallel()
+	clinic, home, args := finishedInAMovedFolder(t)
+	clinic.refuses("before it was restored", args...)
+	clinic.do(args...)
+	clinic.do(args...)
+	home.expectInbox("node-0: open today", "node-0: open today", "node-0: open today")
+}
+
 func restoreKey(key string) error { return os.Chtimes(key, time.Now(), time.Now()) }
 
 // interruptedInALostFolder leaves the clinic's folder with no file of the run, and with a key that is put back.

@@ -292,6 +292,22 @@ func TestAnAlertThatOldKeysHaveHadDoesNotGoToNewOnes(t *testing.T) {
 	}
 }
 
+func TestAnAlertInDoubtGoesOnToANameThatGotNewKeysBeforeItsTurn(t *testing.T) {
+	knownissue.Expect(t, "After a lost disk, an alert can skip a name that has just got new keys")
+	w := twoTowns(t, 1, 2, 10_000)
+	w.startAlert(urgentAlert("flood", 400))
+	w.Kill("clinic")
+	notice := w.Replace("clinic")
+	w.Start("clinic")
+	announce(t, w.Network, "h2", notice)
+	w.Run(resumption)
+	w.clinicBecomes(0, "flood", "unsent")
+	w.each(w.Kill, "home", "h1")
+	w.each(w.Wipe, "home", "h1")
+	w.each(w.Start, "home", "h1")
+	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
+}
+
 func TestANameThatIsOnExpiresInTimeThoughItsLongAlertOutlivedADisk(t *testing.T) {
 	knownissue.Expect(t, "The end of a long alert that outlived a disk is slow on a slow link")
 	w := twoTowns(t, 1, 2, 64)
