@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -136,5 +137,30 @@ func TestANameThatExpiredByAQueryDoesNotGetAFirstTryThatTurnsUp(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Only c2 has the clinic's copy of the alert, and it is off when the clinic is back on an image.
+func TestAQueryDoesNotExpireANameWhoseFriendKnowsBetter(t *testing.T) {
+	knownissue.Expect(t, "A name on an old image can be called expired though it has read a lost alert")
+	w, a := twoTowns(t, 1, 2, 10_000), urgentAlert("flood", 170)
+	w.Kill("c1")
+	w.Snapshot("clinic")
+	w.startAlert(a)
+	w.clinicBecomes(2*resumption, a.ID, "unsent", "pending", "delivered")
+	w.reads(resumption, "flood")
+	w.each(w.Kill, "home", "h1", "h2")
+	w.each(w.Wipe, "home", "h1", "h2")
+	w.each(w.Start, "home", "h1", "h2")
+	w.opens("home")
+	w.Run(11 * time.Minute)
+	w.each(w.Kill, "clinic", "c2")
+	w.RollbackImage("clinic")
+	w.each(w.Start, "c1", "clinic")
+	w.opens("clinic")
+	w.startAlert(a)
+	w.cancelAlert(a.ID)
+	if w.Run(2 * time.Minute); w.clinicIn(a.ID) == "expired" {
+		t.Error("the clinic has read it, and is called expired")
 	}
 }

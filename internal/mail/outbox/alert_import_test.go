@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 )
@@ -58,4 +60,29 @@ func TestAnOldAlertThatWasPassedDoesNotArriveLast(t *testing.T) {
 
 func TestAnOldAlertThatWasPassedFailsOnlyAtItsDeadline(t *testing.T) {
 	importPassed(t).alertIs("old", "0 unsent, 4 pending, 0 delivered, 0 failed")
+}
+
+// cancelledBeforeTheUpgrade has an earlier release call far expired, and save it as unsent.
+func cancelledBeforeTheUpgrade(t *testing.T, lostADisk bool) {
+	s := newScript(t)
+	if s.absent = true; lostADisk {
+		s.offer(1, 1, time.Hour)
+		s.Wait(time.Second)
+		s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty"})
+	}
+	old := &mail.OldAlert{Alert: *alertTo("old", 0), Saved: []mail.Outcome{{State: mail.Unsent}}, Cancelled: true}
+	s.o.ImportAlert(s.Now, s.Now, old, func(error) {})
+	s.Wait(time.Minute)
+	if got := s.alertIs("old", "0 unsent, 0 pending, 0 delivered, 1 failed").Recipients[0].Reason; got != mail.Expired {
+		t.Errorf("far is %s", got)
+	}
+}
+
+func TestTheUnsentNamesOfAnOldCancelledAlertStayExpired(t *testing.T) {
+	cancelledBeforeTheUpgrade(t, false)
+}
+
+func TestTheUnsentNamesOfAnOldCancelledAlertStayExpiredAfterAnOldLoss(t *testing.T) {
+	knownissue.Expect(t, "The upgrade can turn an alert's expired names back to unconfirmed")
+	cancelledBeforeTheUpgrade(t, true)
 }
