@@ -231,3 +231,18 @@ func TestRemovingDuringACatchUpIsRefused(t *testing.T) {
 		t.Errorf("a book with no file, which cannot know what was sent, says %v", err)
 	}
 }
+
+func TestNotesThatGaveWayAreWrittenAgainOnceThereIsRoom(t *testing.T) {
+	knownissue.Expect(t, "A lost disk takes the page's messages that were freed from the inbox")
+	b, f := newBook(t)
+	check(t, b.Begin())
+	f.noteRoom = 1000
+	const sent = 20
+	for i := range sent {
+		check(t, say(b, fmt.Sprint("message ", i)))
+	}
+	f.noteRoom = 0
+	if catchUp(t, b); len(f.notes) < sent {
+		t.Errorf("%d of %d have notes", len(f.notes), sent)
+	}
+}

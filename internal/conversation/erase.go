@@ -36,12 +36,17 @@ func (b *Book) withoutNotes(dropped func(mail.NoteKey) bool, doomed func(line) b
 	if err := b.mailbox.ChangeNotes(slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return isErasure(key) || !dropped(key) }), nil); err != nil {
 		return err
 	}
-	if err := b.noteErasure(doomed); err != nil {
+	noted, err := b.noteErasure(doomed)
+	if err != nil {
 		return err
 	}
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	return erase()
+	err = erase()
+	b.mu.Unlock()
+	if err != nil && noted != nil { // or a later sweep would do what has been refused
+		return cmp.Or(b.mailbox.ChangeNotes(noted, nil), err)
+	}
+	return err
 }
 
 func (b *Book) erase() error {

@@ -16,14 +16,14 @@ import (
 
 const (
 	// An erasure's note has a key with this upper half, and counts up in the lower.
-	erasureKeys = mail.NoteKey(0x65726173) << 32
+	erasureKeys = mail.LastingNotes
 	// It lists so many of the newest messages at most, since mail waits behind its copies.
 	erasedInNote = 1000
 	// The oldest of those notes are dropped past this many bytes, each with about what the log adds to it.
 	erasureBytes, erasureOverhead = 32 << 10, 40
 )
 
-func isErasure(key mail.NoteKey) bool { return key>>32 == erasureKeys>>32 }
+func isErasure(key mail.NoteKey) bool { return key.Lasting() }
 
 // erasures are what the book has read of those notes.
 type erasures struct {
@@ -106,15 +106,16 @@ func (b *Book) sweep() {
 }
 
 // noteErasure comes before the erasure of some lines. A lack of room does not stop that, since erasing makes room.
-func (b *Book) noteErasure(doomed func(line) bool) error {
+// It returns the key of the note, if there was anything to note.
+func (b *Book) noteErasure(doomed func(line) bool) (noted []mail.NoteKey, _ error) {
 	drop, add, err := b.planErasure(doomed)
 	if err == nil && len(add) > 0 {
-		err = b.mailbox.ChangeNotes(drop, add)
+		noted, err = []mail.NoteKey{add[0].Key}, b.mailbox.ChangeNotes(drop, add)
 	}
 	if errors.Is(err, mail.ErrDiskFull) {
-		return nil
+		err = nil
 	}
-	return err
+	return noted, err
 }
 
 func (b *Book) planErasure(doomed func(line) bool) (drop []mail.NoteKey, add []mail.Note, _ error) {

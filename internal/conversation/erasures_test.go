@@ -72,6 +72,25 @@ func TestDamageToBothListsBringsBackNothingThatWasErased(t *testing.T) {
 	}
 }
 
+func TestAnErasureThatWasRefusedIsNotDoneLater(t *testing.T) {
+	for name, erase := range waysToErase {
+		t.Run(name, func(t *testing.T) {
+			b, f := newBook(t)
+			f.arrive("kept")
+			check(t, errors.Join(b.Begin(), b.copyInbox(), b.MarkRead("b", []string{"0"})))
+			obstacle := string(b.file) + ".new"
+			check(t, os.MkdirAll(filepath.Join(obstacle, "stuck"), 0o700))
+			if erase(b) == nil {
+				t.Fatal("it was not refused")
+			}
+			check(t, os.RemoveAll(obstacle))
+			b = b.reopen()
+			catchUp(t, b)
+			expect(t, b, "received kept", "read")
+		})
+	}
+}
+
 func TestAStandInThatCouldNotBeEmptiedBringsBackNothingThatWasErased(t *testing.T) {
 	for name, erase := range waysToErase {
 		t.Run(name, func(t *testing.T) {

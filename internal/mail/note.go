@@ -8,3 +8,9 @@ type Note struct {
 
 // A NoteKey names a note. Its owner chooses it.
 type NoteKey uint64
+
+// LastingNotes is the upper half of the keys whose notes never give way to others. Their owner must keep them few.
+const LastingNotes = NoteKey(0x65726173) << 32
+
+// Lasting reports whether a key is one of those.
+func (k NoteKey) Lasting() bool { return k>>32 == LastingNotes>>32 }

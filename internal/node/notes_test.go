@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -54,6 +55,24 @@ func TestTrimsOfNotesHoldUpNoUrgentMail(t *testing.T) {
 		}
 		if slowest > resumption/3 {
 			t.Errorf("with notes of %d bytes, an urgent letter took %v", size, slowest)
+		}
+	}
+}
+
+func TestNotesKeepNoDeliveredMailOnASmallDisk(t *testing.T) {
+	t.Parallel()
+	net := settled(t, 1, cable("clinic", "hub", 300*ms, 4000), cable("hub", "home", 5*ms, 10_000))
+	for key := range mail.NoteKey(300) {
+		net.Do("clinic", func(n *node.Node, now time.Duration) {
+			n.ChangeNotes(now, nil, []mail.Note{{Key: key, Data: make([]byte, 1000)}}, func(error) {})
+		})
+		net.Run(100 * ms)
+	}
+	net.Disk("clinic").SetFree(10 << 20)
+	for sent := range 1200 {
+		answer := net.Send("clinic", offer("home", 60_000))
+		if net.Run(200 * ms); errors.Is(answer.Err, mail.ErrDiskFull) {
+			t.Fatalf("the disk is full after %d offers, with %d letters waiting", sent, net.Node("clinic").Status().Mail.Pending)
 		}
 	}
 }

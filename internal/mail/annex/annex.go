@@ -195,7 +195,7 @@ func (a *Annex) displaced(size int) []mail.NoteKey {
 	if a.fits(a.live + size) {
 		return nil
 	}
-	keys, n := a.oldestFirst(a.Keys()), 0
+	keys, n := a.oldestFirst(slices.DeleteFunc(a.Keys(), mail.NoteKey.Lasting)), 0
 	for freed := 0; n < len(keys) && freed < size && !a.fits(a.live-freed+size); n++ {
 		freed += sizeOf(a.notes[keys[n]])
 	}

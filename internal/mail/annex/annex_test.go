@@ -119,6 +119,18 @@ func TestAFullDiskCostsNoOldNotes(t *testing.T) {
 	}
 }
 
+func TestALastingNoteGivesWayToNoOther(t *testing.T) {
+	w := newWorld()
+	w.Own.SetFree(4 << 20)
+	w.change(nil, mail.Note{Key: mail.LastingNotes, Data: make([]byte, 100)})
+	for key := range mail.NoteKey(100) {
+		w.change(nil, mail.Note{Key: key, Data: make([]byte, 10_000)})
+	}
+	if keys := w.a.Keys(); slices.Contains(keys, 0) || !slices.Contains(keys, mail.LastingNotes) {
+		t.Errorf("it has %x", keys)
+	}
+}
+
 func TestANoteThatLacksAPieceIsNotThere(t *testing.T) {
 	records := recordsOf(mail.Note{Key: 1, Data: make([]byte, 3*maillog.LargestAside)})
 	for missing := range records {
