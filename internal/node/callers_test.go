@@ -183,3 +183,18 @@ func TestARemovedFriendsListMakesNoCatchUpWait(t *testing.T) {
 	w.Run(2 * resumption)
 	w.opens("clinic")
 }
+
+func TestARestoredNodeDoesWithoutARetiredFriendThatIsRemovedAgain(t *testing.T) {
+	t.Parallel()
+	w := threeFriends(t)
+	w.Kill("c3")
+	remove := func(name identity.Name) { w.Remove(name, "c3") }
+	w.lose("clinic", remove)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.restart("clinic", w.Remember, func(name identity.Name) { w.RestoreBackup(name) })
+	if w.Run(resumption); w.Node("clinic").Status().Mail.CaughtUp {
+		t.Fatal("it has not waited for a friend that its settings have")
+	}
+	w.lose("clinic", remove)
+	w.reads(resumption, "m1", "m2")
+}

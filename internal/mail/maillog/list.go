@@ -55,7 +55,11 @@ func (l *friendList) asked() (names []identity.Name, plain []byte) {
 
 // Holders is for [disk.Origin]. It is the part of the list that is about those whom a catch-up must ask. Friends that
 // are off do not get the list, so it may be all that names one who came and went meanwhile.
+// It stands still while the node is behind, as no friend is given new mail then, and the settings may be those of an old backup.
 func (l *Log) Holders() string {
+	if l.phase == behind {
+		return l.origin.Holders
+	}
 	names, plain := l.asked()
 	for _, name := range names {
 		if !l.retired[name].None() {
