@@ -8,7 +8,7 @@
 
 **Tests.** `TestAnEmptyMountPointThatIsBoundToDataIsNoDisk`, `TestAFolderThatIsMovedWithItsDiskMissesNothing`.
 
-**Cost.** A `data/` that is moved between a disk and a bind mount of the folder's own device, after a kill, may ask for a sign to be deleted.
+**Cost.** A `data/` that is moved between a disk and a bind mount of the folder's own device, after a kill, may ask for a sign to be deleted. The fix also caused [SD1](sd1-stale-point.md) and [SD3](sd3-moved-folder-empties-the-sign.md).
 
 **What is left.** An empty point on a third device looks like the new disk that the guide says to mount when the old one is gone, and the node must open on that. At the first start after an upgrade there is no note yet.
 The mount's root in `/proc/self/mountinfo` might tell most of the first kind, and was not tried. `TestAnEmptyMountPointOfAThirdDiskThatIsBoundToDataIsNoDisk` is expected to fail.

@@ -451,3 +451,46 @@ func TestANodeTakesNoCopiesOnADiskThatItHasYetToOpenOn(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 }
+
+// The sign is renamed, as at the first start of a folder that has been moved off the device of its volume.
+func TestAStoreThatOnlySeemsToHaveMovedKeepsItsSign(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	a, b := members[0], members[1]
+	b.onOwnDisk()
+	b.do("send", a.name, "first", "--wait")
+	b.awaitSigns()
+	a.kill()
+	b.do("send", a.name, "only on that disk")
+	b.expectCleanStop()
+	check(t, os.Rename(filepath.Join(b.dir, folder.MountedFile), filepath.Join(b.dir, folder.UnmountedFile)))
+	b.start()
+	eventually(t, "it to open", func() bool { return !folder.ReadMount(b.dir).Elsewhere })
+	if !folder.ReadMount(b.dir).Uncopied {
+		t.Fatal("no sign speaks of the letter")
+	}
+	a.start()
+	b.awaitSigns()
+}
+
+func TestANodeOpensOnACopyThatWasMadeAfterAKillInABlackout(t *testing.T) {
+	knownissue.Expect(t, "A data/ that is copied to a new disk after a kill can keep its node closed")
+	t.Parallel()
+	disk, members := otherDisk(t), line(t, 2)
+	a, b := members[0], members[1]
+	b.do("send", a.name, "first", "--wait")
+	a.kill()
+	b.do("send", a.name, "in a blackout")
+	b.kill()
+	check(t, exec.Command("cp", "-a", b.data()+"/.", disk).Run())
+	check(t, errors.Join(os.RemoveAll(b.data()), os.Symlink(disk, b.data())))
+	a.start()
+	b.start()
+	eventually(t, "it to open", func() bool {
+		s := b.status().Mail
+		if s.Closed != nil && strings.Contains(s.Closed.Cause, folder.UnmountedFile) {
+			t.Fatal(s.Closed.Cause)
+		}
+		return s.CaughtUp
+	})
+}

@@ -36,13 +36,16 @@ func (d *daemon) folderSigns() func(disk.Origin) disk.Origin {
 		folder.NoteMount(dir, mount.Uncopied)
 	}
 	return func(origin disk.Origin) disk.Origin {
+		d.mount.Lock()
+		defer d.mount.Unlock()
 		if origin.Whole && mount.Elsewhere { // this is a copy of all that the other place has
-			d.mount.Lock()
-			defer d.mount.Unlock()
 			d.mount.uncopied = mount.UncopiedElsewhere
 			folder.NoteMount(dir, mount.UncopiedElsewhere)
-			folder.ForgetMount(dir)
+			d.mount.forget(dir)
 			return origin
+		}
+		if origin.Suspect == "" && mount.UncopiedElsewhere { // this is the store that it last ran on, so only the mounts differ
+			d.mount.raise(dir)
 		}
 		origin.Unmounted, origin.Hidden, origin.Uncopied, origin.End = mount.Elsewhere, mount.Hidden, mount.UncopiedElsewhere, mount.EndElsewhere
 		return origin
@@ -75,6 +78,12 @@ func (s *mountSign) raise(dir string) {
 		s.uncopied = folder.NoteMount(dir, true) == nil
 		s.owed = !s.uncopied
 	}
+}
+
+// forget does without the other place, which may change the sign of this one. It needs the lock.
+func (s *mountSign) forget(dir string) {
+	folder.ForgetMount(dir)
+	s.atBoot = folder.SignHere(dir)
 }
 
 // noteEnd ends the boot. A catch-up on the other place that finds all up to that end need not wait for this one.
@@ -126,7 +135,7 @@ func (d *daemon) awaitMount(ctx context.Context) {
 		if status, err := d.Status(); err == nil && status.Node.Mail.CaughtUp {
 			d.mount.Lock()
 			defer d.mount.Unlock()
-			folder.ForgetMount(d.options.Dir)
+			d.mount.forget(d.options.Dir)
 			return
 		}
 	}

@@ -21,8 +21,9 @@ func ExpectMount(dir, table string, lastRun time.Time) error {
 	has := func(name string) bool { _, err := os.Lstat(filepath.Join(dir, name)); return err == nil }
 	if has(MountedFile) {
 		return noteCovered(dir)
-	} else if has(UnmountedFile) {
-		return nil
+	}
+	if err := adoptMount(dir); has(UnmountedFile) {
+		return err
 	}
 	entries, err := os.ReadDir(data)
 	if errors.Is(err, fs.ErrNotExist) { // so it is no mount point, unless a table says so

@@ -129,9 +129,11 @@ func raise(path, text string) error {
 
 // ForgetMount is for a node that does without the other place.
 func ForgetMount(dir string) error {
-	if err := NoteMount(dir, ReadMount(dir).Uncopied); err != nil {
+	uncopied := ReadMount(dir).Uncopied
+	adoptMount(dir) // the sign matters more, and the next start tries again
+	if err := NoteMount(dir, uncopied); err != nil {
 		return err
 	}
 	_, other := signs(dir)
-	return errors.Join(os.Remove(other), SyncDir(dir))
+	return errors.Join(os.RemoveAll(other), SyncDir(dir))
 }

@@ -77,8 +77,23 @@ func apart(dir string) bool {
 	}
 	was := readPoint(dir)
 	now, target := pointOf(dir)
-	gone := func(was, now string) bool { return len(now) < len(was) && strings.HasPrefix(target+"/", was+"/") }
-	return !gone(was.mount, now.mount) && !gone(was.device, now.device)
+	return !gone(was.mount, now.mount, target) && !gone(was.device, now.device, target)
+}
+
+// gone reports whether what the target lies on now begins higher up than it did.
+func gone(was, now, target string) bool {
+	return len(now) < len(was) && strings.HasPrefix(target+"/", was+"/")
+}
+
+// adoptMount is for a node that awaits no disk. A mount that has taken the disk's place, with no device of its own, counts
+// as the disk from now on. Otherwise nothing would tell it from the bare data/.
+func adoptMount(dir string) error {
+	was := readPoint(dir)
+	now, target := pointOf(dir)
+	if gone(was.mount, now.mount, target) || !gone(was.device, now.device, target) {
+		return nil
+	}
+	return now.save(dir)
 }
 
 // below reports whether a path lies inside another.

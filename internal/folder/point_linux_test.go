@@ -172,3 +172,26 @@ func TestANewDiskAtALongerPathHidesNothing(t *testing.T) {
 	mountOn(t, longer, "")
 	expectSigns(t, dir, table, Mount{Uncopied: true})
 }
+
+func TestAVolumeThatTakesTheDisksPlaceIsMissed(t *testing.T) {
+	for _, givenUp := range []bool{false, true} {
+		dir, data, volume, table := boundData(t)
+		unmount := mountOn(t, data, "")
+		check(t, NoteMount(dir, false))
+		unmount()
+		unmount = mountOn(t, data, volume)
+		if expectSigns(t, dir, table, Mount{Elsewhere: true}); givenUp {
+			check(t, os.Remove(filepath.Join(dir, MountedFile)))
+		} else {
+			check(t, ForgetMount(dir))
+		}
+		expectSigns(t, dir, table, Mount{})
+		check(t, NoteMount(dir, true))
+		unmount()
+		expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
+		mountOn(t, data, volume)
+		expectSigns(t, dir, table, Mount{Uncopied: true})
+		mountOn(t, data, "") // it was an empty mount point after all
+		expectSigns(t, dir, table, Mount{Elsewhere: true, Hidden: true, UncopiedElsewhere: true})
+	}
+}
