@@ -23,7 +23,8 @@ func BenchmarkDeadlinesThatFallTogether(b *testing.B) {
 		for i := range 50 {
 			senders.Go(func() {
 				for offered.Add(1) <= count {
-					_, err := home.api.Send(b.Context(), fmt.Sprint("off-", i), nil, client.SendOptions{Deadline: time.Until(due)})
+					left := max(time.Until(due), time.Second) // a machine that is too busy for them all reports more lateness
+					_, err := home.api.Send(b.Context(), fmt.Sprint("off-", i), nil, client.SendOptions{Deadline: left})
 					if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.RetryAfter > 0 {
 						offered.Add(-1)
 						time.Sleep(10 * time.Millisecond)

@@ -43,6 +43,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"A data disk that comes back after the node has run without it can give wrong answers", 110310298, AtMail},
 		{"Mail is lost with all the disks that hold it", 77301005, AtDisks},
 		{"A letter that a later one has passed waits for its deadline", 77302269, AtAlerts},
+		{"A former friend that has lost a disk too makes mail under way unknown", 120540138, AtFriends},
 		{"A node on an old image answers from it until a friend is heard", 81000016, AtHistory},
 		{"A lost disk can make mail unknown if no friend had room", 83000076, AtDisks},
 		{"Mail across a slow or flooded link can be over 30 s late", 177, AtLinks},
