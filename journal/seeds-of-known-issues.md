@@ -10,3 +10,5 @@
 - **`--aim disks`, 77301005: a loss.** A letter is read while its destination's only friend cannot write. Damage then takes the one copy before a second reader has it. Its sender hears `unknown`.
 - **`--aim alerts`, 77302269: never arrives.** Damage takes an alert's letter, which had no copy, and leaves a later one to that name. It waits for its deadline.
 - **`--aim friends`, 120540138: `unknown`.** A friend removes a node, and adds it again while that is being restored. It then has no whole copy, which puts the catch-up in doubt, though the other friend has all.
+- **121100982: the reorder again.** The destination and two of its three friends lose disks, and it is then put back from a copy with the earlier letter.
+- **`--aim disks`, 120830329 and 121130521: `delivered` becomes `expired`.** No friend of either end can write. The destination is wiped, and the sender loses the outcome and keeps the letter.
