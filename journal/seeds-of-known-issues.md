@@ -10,5 +10,9 @@
 - **`--aim disks`, 77301005: a loss.** A letter is read while its destination's only friend cannot write. Damage then takes the one copy before a second reader has it. Its sender hears `unknown`.
 - **`--aim alerts`, 77302269: never arrives.** Damage takes an alert's letter, which had no copy, and leaves a later one to that name. It waits for its deadline.
 - **`--aim friends`, 120540138: `unknown`.** A friend removes a node, and adds it again while that is being restored. It then has no whole copy, which puts the catch-up in doubt, though the other friend has all.
-- **121100982: the reorder again.** The destination and two of its three friends lose disks, and it is then put back from a copy with the earlier letter.
-- **`--aim disks`, 120830329 and 121130521: `delivered` becomes `expired`.** No friend of either end can write. The destination is wiped, and the sender loses the outcome and keeps the letter.
+- **121100982 and 121400537: the reorder again.** The destination and the friends with its copies lose disks, and one is then put back from a copy with the earlier letter.
+- **`--aim disks`, 120830329, 121130521, 121230097, 121830099, 121830572 and 121930086: a double, or `delivered` becomes `expired`.** No friend of either end can write. The destination loses its verdict, and the sender loses the outcome and keeps the letter.
+- **121700091: a double.** The sender cannot write, so only its friend knows that the letter has left. That friend is the destination's only one too, and both are wiped.
+- **121600354: no outcome.** A wiped sender gives up two friends, and the letter's record is gone with them.
+
+Seed 121201056 is called a loss, and is none. Its node waits to the end for a friend that is dead, and that nobody gives up. With a give-up added the seed passes. The judge is unchanged, and the seed is not pinned.
