@@ -140,6 +140,34 @@ func TestANameThatExpiredByAQueryDoesNotGetAFirstTryThatTurnsUp(t *testing.T) {
 	}
 }
 
+// The third try has the first's list, and so its id.
+func TestAThirdTryKeepsItsOutcomeWhenTheFirstTurnsUp(t *testing.T) {
+	t.Parallel()
+	for _, arrived := range []bool{false, true} {
+		w, first := twoTowns(t, 1, 1, 10_000), urgentAlert("storm", 170)
+		second := first
+		second.ID, second.Names = "second", append([]identity.Name{"another"}, first.Names...)
+		w.Kill("h1")
+		w.Run(resumption)
+		w.startAlert(first)
+		w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Start("h1") })
+		w.startAlert(second)
+		w.cancelAlert(second.ID)
+		w.clinicBecomes(time.Minute, second.ID, "unsent", "unconfirmed", "expired")
+		if !arrived {
+			w.Kill("clinic")
+		}
+		w.startAlert(first)
+		w.Run(2 * time.Minute)
+		w.lose("home", w.Rollback)
+		if w.Run(time.Minute); !arrived {
+			w.Start("clinic")
+		}
+		w.clinicBecomes(2*resumption, first.ID, "unsent", "pending", "delivered")
+		w.reads(resumption, "storm")
+	}
+}
+
 // Only c2 has the clinic's copy of the alert, and it is off when the clinic is back on an image.
 func TestAQueryDoesNotExpireANameWhoseFriendKnowsBetter(t *testing.T) {
 	knownissue.Expect(t, "A name on an old image can be called expired though it has read a lost alert")
@@ -163,4 +191,20 @@ func TestAQueryDoesNotExpireANameWhoseFriendKnowsBetter(t *testing.T) {
 	if w.Run(2 * time.Minute); w.clinicIn(a.ID) == "expired" {
 		t.Error("the clinic has read it, and is called expired")
 	}
+}
+
+func TestAShortRetryThatRanOutDoesNotEndItsFirstTry(t *testing.T) {
+	knownissue.Expect(t, "Mail can fail before its deadline after a lost or damaged disk")
+	w, first := twoTowns(t, 1, 1, 10_000), urgentAlert("storm", 0)
+	retry := first
+	retry.Deadline = 3 * time.Second
+	w.each(w.Kill, "h1", "clinic")
+	w.Run(resumption)
+	w.startAlert(first)
+	w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Start("h1") })
+	w.startAlert(retry)
+	w.Run(resumption)
+	w.lose("home", w.Rollback)
+	w.Start("clinic")
+	w.reads(2*resumption, "storm")
 }

@@ -240,10 +240,8 @@ func (o *Outbox) openAlerts(now time.Duration) {
 	parts := s.parts
 	s.queryFrom = now + firstQueryAfter
 	s.byMark, s.parts = map[mark.Mark]*alert{}, map[mark.Mark]*namePart{}
-	for _, a := range all {
-		if a.forgotten || a.size == 0 {
-			continue
-		}
+	all = slices.DeleteFunc(all, func(a *alert) bool { return a.forgotten || a.size == 0 })
+	for at, a := range all {
 		for i, number := range a.parts {
 			if part := parts[number]; part != nil {
 				s.parts[number] = part
@@ -256,7 +254,8 @@ func (o *Outbox) openAlerts(now time.Duration) {
 		a.Urgent = a.Urgent || a.madeUrgent
 		a.weigh()
 		for _, earlier := range s.list {
-			if o.repeatsMissing(a, earlier) {
+			startedAgain := func(later *alert) bool { return later.ID == earlier.ID } // and then wants those names again
+			if o.repeatsMissing(a, earlier) && !slices.ContainsFunc(all[at+1:], startedAgain) {
 				o.inheritExpired(now, earlier, a)
 			}
 		}
