@@ -160,6 +160,8 @@ func TestAThirdTryKeepsItsOutcomeWhenTheFirstTurnsUp(t *testing.T) {
 		w.startAlert(first)
 		w.Run(2 * time.Minute)
 		w.lose("home", w.Rollback)
+		w.Run(resumption)
+		w.lose("home") // the log no longer has the third try
 		if w.Run(time.Minute); !arrived {
 			w.Start("clinic")
 		}

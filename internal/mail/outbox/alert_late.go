@@ -33,6 +33,9 @@ func (o *Outbox) inheritExpired(now time.Duration, first, later *alert) {
 		if m := r.letter; !expired[r.name] || r.verdict != 0 || m != nil && m.final != nil && m.final.Key.Less(o.log.Key(later.number)) {
 			continue
 		}
+		if m := r.letter; m != nil && o.log.Key(later.number).Less(o.log.Key(m.number)) { // a still later try has written it
+			continue
+		}
 		if r.unsent() {
 			o.alerts.paid(r)
 		}
