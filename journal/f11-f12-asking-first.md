@@ -49,7 +49,7 @@ The tester `t-fix-states` found these on real processes.
 
 ## What is left
 
-Four more were mended later: [W2](w2-urgent-mail-behind-copies.md), [W3](w3-read-only-sender.md), [W9](w9-unsent-letter-unknown.md) and [the slow clock](f12-slow-clock.md).
+Four more were mended later: [W2](bugs/w2-urgent-mail-behind-copies.md), [W3](bugs/w3-read-only-sender.md), [W9](bugs/w9-unsent-letter-unknown.md) and [the slow clock](bugs/f12-slow-clock.md).
 
 If no friend of the sender can store anything, its own disk stands in for the note's copy, or else a read-only friend would stop its mail. Should it then lose that disk while the letter
 has a copy, and the destination lose its history or its keys before the two have spoken again, the letter can arrive twice. That is only reasoned.

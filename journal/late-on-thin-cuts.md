@@ -44,7 +44,7 @@ The runs without it of 61019, 9027 and 90 also lacked the first two fixes above.
 
 ## After asking first
 
-[KB37](kb37-prices-of-long-cables.md) and [KB38](kb38-look-ups-on-a-thin-bridge.md) mend the throng, the idle twin of seed 90 and the look-ups of 61002. The flag on a seek's answer turned out not to be needed.
+[KB37](bugs/kb37-prices-of-long-cables.md) and [KB38](bugs/kb38-look-ups-on-a-thin-bridge.md) mend the throng, the idle twin of seed 90 and the look-ups of 61002. The flag on a seek's answer turned out not to be needed.
 
 | Violations | Before | After |
 |---|---|---|
@@ -68,7 +68,7 @@ A question and its answer still cost a thin bridge about 100 bytes a letter, and
 
 ## After keeping twin bridges busy
 
-[That fix](kb35-twin-bridges-idle-by-turns.md) and [the one for seed 62](kb36-pieces-that-wait-ten-minutes.md) were then tried on new seeds: the 44 floods among 120 seeds from 97000, at 60 nodes.
+[That fix](bugs/kb35-twin-bridges-idle-by-turns.md) and [the one for seed 62](bugs/kb36-pieces-that-wait-ten-minutes.md) were then tried on new seeds: the 44 floods among 120 seeds from 97000, at 60 nodes.
 Before, 13 failed with 5,000 violations. Now 8 fail with 981, and control traffic is 8% higher. The later build has other changes too. Those eight were not traced.
 
 | Still failing | Violations before, and now | What was seen |

@@ -57,6 +57,6 @@ No packet reached the hop limit in any of these. With news that never ends, mail
 
 ## What is left
 
-`thin` misses 150 B/s by far. Its late messages had other causes: see [a-town-with-no-landmark.md](a-town-with-no-landmark.md). A price on the way out of a town moves every landmark's field in that town, and no fade can spare that. Worth
+`thin` misses 150 B/s by far. Its late messages had other causes: see [a-town-with-no-landmark.md](bugs/a-town-with-no-landmark.md). A price on the way out of a town moves every landmark's field in that town, and no fade can spare that. Worth
 trying: a price for only the few fields that fill the link; one offset for fields that moved together; and acknowledgements that ride on the friend's own batch.
 Changes that no price caused, such as a cut or a dead landmark, travel as far as they did.

@@ -13,7 +13,7 @@ import (
 // The variable is empty to skip such tests, "show" to let them fail like any other, or else the file for a report.
 const variable = "VOLTMESH_KNOWN_ISSUES"
 
-// Expect is the first call of a test that shows the README's known issue of that title.
+// Expect is the first call of a test that shows the entry of that title in docs/known-issues.md.
 //
 // For a report, the test runs in a process of its own, where it may also panic or hang. A line then says whether it
 // still fails, and the test counts as skipped either way, so that chance cannot fail a build.

@@ -1,6 +1,6 @@
 # KB41: a message's state is unavailable for some seconds after a restart
 
-- **Found by** the audit, seeds 48211 and 66107: see [audit-of-version-3.md](audit-of-version-3.md). (T1)
+- **Found by** the audit, seeds 48211 and 66107: see [audit-of-version-3.md](../audit-of-version-3.md). (T1)
 - **Cause.** The node has an outcome on its disk that no friend is yet known to hold. An earlier boot may have shown it, so `unconfirmed` could be a step back. Or none did, and a lost disk could take it back if it is shown now.
 - **Open.** These ways were reasoned, and none was built.
 

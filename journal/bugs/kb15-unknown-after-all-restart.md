@@ -4,6 +4,6 @@
 
 **Cause.** No clock was left to show that the letter was younger than the loss.
 
-**Fix.** See [asking first](f11-f12-asking-first.md).
+**Fix.** See [asking first](../f11-f12-asking-first.md).
 
 **Test.** `TestALetterAfterALossArrivesThoughEveryNodeRestartsBeforeTheEndsMeet`.

@@ -4,6 +4,6 @@
 
 **Cause.** The letter left before the notice had come, and then ended `unknown`.
 
-**Fix.** It leaves only once its destination has answered. See [asking first](f11-f12-asking-first.md).
+**Fix.** It leaves only once its destination has answered. See [asking first](../f11-f12-asking-first.md).
 
 **Test.** `TestNewKeysTakeOverANameWhateverOtherDisksHaveMissed`, without that wait.

@@ -9,4 +9,4 @@
 
 **Cost.** No change of protocol. If that landmark lacks the record, the sender waits for its seek or for the second question.
 
-**Left.** Registrations were not changed. [late-on-thin-cuts.md](late-on-thin-cuts.md) has what the survey shows now.
+**Left.** Registrations were not changed. [late-on-thin-cuts.md](../late-on-thin-cuts.md) has what the survey shows now.

@@ -37,8 +37,8 @@ Shrunk by hand to five faults, with all 30,105 rows. n3's only friend is n0, whi
 | 94.6 s | n3 trims. n0 drops the letter, and keeps only the note that its deadline had passed. |
 | 154.9 s | n3 is killed, wiped and started. |
 
-1,021 rows are reported lost, and I followed only this one. **One lost disk leaves an accepted message with no state at all.** That is the limit in [mail.md](../docs/mail.md#room) on outcomes that fit at no friend,
-but [promises.md](../docs/promises.md) does not list it. The judge's `outcomeErasure` allows it only for a letter that arrived, and this one never did.
+1,021 rows are reported lost, and I followed only this one. **One lost disk leaves an accepted message with no state at all.** That is the limit in [mail.md](../../docs/mail.md#room) on outcomes that fit at no friend,
+but [promises.md](../../docs/promises.md) does not list it. The judge's `outcomeErasure` allows it only for a letter that arrived, and this one never did.
 
 There is no small fix. If a friend kept each letter until its outcome had a copy, a full share would never empty. Either the promises name this limit and the judge follows, or a note that outlives its letter must
 be enough to show `unconfirmed`. Today it lacks the name and the tag, and the outbox discards it.

@@ -25,7 +25,7 @@ Each cell is late letters, p99 in ms, and control bytes a link and second.
 | Before | 84; 1,146; 382 | 2; 2,601; 525 |
 | The first change | 7; 1,035; 379 | 0; 2,015; 489 |
 | Both, and a relay holds only one of several landmarks' equal answers | 13; 1,052; 382 | 0; 1,112; 422 |
-| Neither, with the longer back-off of [overload.md](overload.md) | 41; 1,056; 382 | not run |
+| Neither, with the longer back-off of [overload.md](../overload.md) | 41; 1,056; 382 | not run |
 | **Both, with that back-off** | **0**; 1,008; 376 | **0**; 1,215; 435 |
 
 The last two rows also have the throng's lane, as do the second and third on seed 2. Merging equal answers showed no gain on seed 1, and was not committed.

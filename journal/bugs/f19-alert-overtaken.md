@@ -1,7 +1,7 @@
 # F19: a later message overtook an alert
 
 - **Found by** the tester `clients`: `later_alert_overtakes_an_earlier_one.py`. Shelters got "evacuate now" and then "shelter in place", with an age of 0.03 s.
-- **Cause.** An alert was a file and a loop in the daemon that made offers ([alerts.md](alerts.md)). A name had no place in the order until its offer. F20, F21 and F22 have the same root.
+- **Cause.** An alert was a file and a loop in the daemon that made offers ([alerts.md](../alerts.md)). A name had no place in the order until its offer. F20, F21 and F22 have the same root.
 - **Fix.** The outbox accepts the alert as records of the mail log. It writes the letters at the old pace, and always writes those that a name is owed before any later letter to it.
 - **Not chosen.** Writing all letters at the 202 gives the order for nothing. By a count of bytes it puts 2.6 MB in front of all other mail for 50,000 names, in place of 0.6 MB, and the pace
   would need a further state in every queue. It was not built.

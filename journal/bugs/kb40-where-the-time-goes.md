@@ -18,5 +18,5 @@ All figures are from the simulator, on seeds that were shrunk. No change to mail
 - 73100932, 73101121, 73101334, 73101863 and 73104067 are unread mail that fits at no friend. It has arrived, and is `delivered` only once it is acknowledged: see [kb4-delivered-with-no-copy.md](kb4-delivered-with-no-copy.md).
 - In 73104505 a letter is arriving as the only friend's disk fails, and that friend is its sender. Later mail waits behind it, which is a known issue.
 
-**Attempts.** The link's pace was mended for 219896, and a further change to it [was not kept](wires-that-change.md#a-limit-that-was-raised-and-put-back). None was made for the rest, since no small one exists.
+**Attempts.** The link's pace was mended for 219896, and a further change to it [was not kept](../wires-that-change.md#a-limit-that-was-raised-and-put-back). None was made for the rest, since no small one exists.
 In 47100195 and 430 the bytes alone need over 30 s. The others need fewer crossings in a row, as by letting a body leave while it is still being copied, or a keeper that is the destination use its copy. Both change when a letter counts as having left.

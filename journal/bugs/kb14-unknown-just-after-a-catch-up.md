@@ -4,6 +4,6 @@
 
 **Cause.** It was sent to the era in an old record, and clocks could not prove that it had left after the loss.
 
-**Fix.** See [asking first](f11-f12-asking-first.md).
+**Fix.** See [asking first](../f11-f12-asking-first.md).
 
 **Test.** `TestMailForANameThatIsOffOutlastsItsLossWhateverBefallsTheSender`, and the script of KB14.

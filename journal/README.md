@@ -1,0 +1,92 @@
+# The journal
+
+Each file here is one design decision: the problem, every option with its numbers, and what failed. An entry describes the code of its day.
+[The manual](../README.md#documents) describes today's. [bugs/](bugs) has an entry for each bug that was traced.
+
+## Routing
+
+- [The baseline](baseline.md)
+- [Voltages: representation and solver](voltages.md)
+- [What a cable's length stands for](cable-length.md)
+- [The rotor](rotor.md)
+- [How far a change travels](quiet-voltages.md)
+- [Adverts that wait for a tick](lazy-adverts.md)
+- [What a repair costs](repair.md)
+- [Partitions and mass failure](partitions.md)
+- [Hot links](hot-links.md)
+- [Rivals](rivals.md)
+- [Trade-offs](trade-offs.md)
+
+## Names
+
+- [Landmarks and names](landmarks-and-names.md)
+- [Names are found nearby](local-names.md)
+- [What a first letter waits for](first-letters.md)
+- [A warm restart, and books that may lag](warm-restart.md)
+- [Coming back after a restart or a pause](coming-back.md)
+- [Taking a name from a stolen key](stolen-keys.md)
+
+## The wait, load and scale
+
+- [The slowest 1%](tail.md)
+- [Backpressure](backpressure.md)
+- [One design for overload](overload.md)
+- [Senders know before they accept](allowances.md)
+- [Backlogs](backlogs.md)
+- [Refusals with no overload, and what is still late on thin cuts](late-on-thin-cuts.md)
+- [Urgent mail](urgent-mail.md)
+- [When the processor is what runs short](overload-of-processors.md)
+- [Processors that stay busy after a storm](calm-after-a-storm.md)
+- [Hurricanes on real machines](real-hurricanes.md)
+
+## Links
+
+- [Links](links.md)
+- [Slow, narrow and shared links, and replayed dials](thin-links.md)
+- [A link's true rate, and its way](link-rates-and-ways.md)
+- [Links on starved machines: waits, answers and alarms](link-waits-and-answers.md)
+- [Mail is late after a wire becomes far slower or longer](wires-that-change.md)
+- [A link says a header once](phrases.md)
+- [Real networks, backups and packages](real-networks.md)
+
+## Mail
+
+- [Exactly-once delivery](exactly-once.md)
+- [Keepers](keepers.md)
+- [Mail for a node that starts without its keepers](blind-starts.md)
+- [Held entries and closed eras](held-entries.md)
+- [Mail for a node that has lost its history](lost-history.md)
+- [Mail on one log](mail-rebuilt.md)
+- [Proving that a letter left after a loss](letters-after-a-loss.md)
+- [F11, F12, KB14, KB15, KB21: letters ended `unknown` though nothing of them was lost](f11-f12-asking-first.md)
+- [Letters that wait for good](failed-letters.md)
+- [A repeat that the node has forgotten](repeats.md)
+- [Friends with little room](friends-room.md)
+- [One rule for a friend that is late](late-friends.md)
+- [An alert to a whole town, and what counts as read](alerts.md)
+
+## Disks and upgrades
+
+- [The store and the daemon](store-and-daemon.md)
+- [The store of logs](log-store.md)
+- [The bytes that a message writes, and the cost of its call](bytes-written.md)
+- [Old disks, damage and shortage](old-disks-and-shortage.md)
+- [Carrying mail over from format 1](upgrade.md)
+
+## The API and the page
+
+- [Bounding the API's connections and memory](api-limits.md)
+- [Where the page's conversations live](conversations.md)
+
+## Testing
+
+- [The fault search](fault-search.md)
+- [A search over whole networks](survey.md)
+- [The lab's judge, after mail was rebuilt](judges.md)
+- [The judges, at the limits and after outages](judges-read-the-disks.md)
+- [Checking the promises from outside](promise-check.md)
+- [Is the node wrong, or the check?](audit-rules.md)
+- [The audit of wire version 3](audit-of-version-3.md)
+- [An independent check of the new mail, its judges and its tests](independent-check.md)
+- [The lab's own cost, and a model of starved processors](lab-cost.md)
+- [Tests lost their ports](ports-in-tests.md)
