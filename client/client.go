@@ -1,4 +1,5 @@
-// Package client talks to a Voltmesh node through its HTTP API. Its types are the API's JSON.
+// Package client talks to a Voltmesh node through its HTTP API. Its types are the API's JSON. It imports only the
+// standard library.
 //
 // A refusal by the node is an [*Error]. Calls have no time limit but that of their context.
 package client
@@ -15,8 +16,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"harborline.example/voltmesh/internal/folder"
 )
 
 // maxAnswer is well above the largest page of an inbox.
@@ -30,7 +29,7 @@ type Client struct {
 	base, authorization string
 }
 
-// New returns a client for the API at address (HOST:PORT or a URL), given the contents of the node's api.token.
+// New returns a client for the API at address (HOST:PORT or a URL), given one of the node's tokens.
 func New(address, token string) *Client {
 	if !strings.Contains(address, "://") {
 		address = "http://" + address
@@ -39,15 +38,6 @@ func New(address, token string) *Client {
 	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, DisableCompression: true}
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse } // a redirect may lead to another call
 	return &Client{&http.Client{Transport: transport, CheckRedirect: stay}, strings.TrimSuffix(address, "/"), "Bearer " + strings.TrimSpace(token)}
-}
-
-// Open returns a client for the node whose folder is dir.
-func Open(dir string) (*Client, error) {
-	address, token, err := folder.Access(dir)
-	if err != nil {
-		return nil, err
-	}
-	return New(address, token), nil
 }
 
 // Close drops the client's idle connections.

@@ -70,3 +70,24 @@ func TestGoExamples(t *testing.T) {
 		return read.String() == "node-0: \"insulin\"\nnode-0: \"ice\"\n" && to.status().Mail.Unread == 0
 	})
 }
+
+// The steps are those of docs/api.md. With no proxy and an empty cache, no other module can have been used.
+func TestAnotherModuleBuildsOnTheClientAlone(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	clone, err := filepath.Abs("../..")
+	check(t, err)
+	check(t, os.CopyFS(dir, os.DirFS("../../examples/go/send")))
+	for _, args := range [][]string{
+		{"mod", "init", "clinic.example/orders"},
+		{"mod", "edit", "-replace", "harborline.example/voltmesh=" + clone},
+		{"mod", "tidy"},
+		{"vet", "."},
+	} {
+		cmd := exec.Command("go", args...)
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), "GOPROXY=off", "GOFLAGS=", "GOMODCACHE="+t.TempDir())
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("go %s: %v\n%s", args, err, out)
+		}
+	}
+}

@@ -149,7 +149,7 @@ func tellNode(ctx context.Context, dir string) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	for folder.Running(dir) {
-		c, err := client.Open(dir)
+		c, err := openClient(dir)
 		if err == nil {
 			err = c.Reload(ctx)
 		}
