@@ -2,13 +2,43 @@ package api
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/VictoriaMetrics/metrics"
 
 	"harborline.example/voltmesh/client"
 )
+
+// An exposition writes Prometheus text. The samples of one metric must be written together.
+type exposition struct {
+	w    io.Writer
+	last string // the metric of the latest sample
+}
+
+// sample writes one value of a series, which is a metric with its labels. A metric that ends in _total is a counter.
+func (e *exposition) sample(series string, value any, help string) {
+	if metric, _, _ := strings.Cut(series, "{"); metric != e.last {
+		kind := "gauge"
+		if e.last = metric; strings.HasSuffix(metric, "_total") {
+			kind = "counter"
+		}
+		fmt.Fprintf(e.w, "# HELP %s %s\n# TYPE %s %s\n", metric, help, metric, kind)
+	}
+	switch value {
+	case true:
+		value = 1
+	case false:
+		value = 0
+	}
+	fmt.Fprintln(e.w, series, value)
+}
+
+func (e *exposition) put(series string, value any, help string) {
+	e.sample("voltmesh_"+series, value, help)
+}
 
 // metrics writes the status as Prometheus text. Nothing is kept between scrapes.
 func (s *server) metrics(w http.ResponseWriter, _ *http.Request) {
@@ -18,81 +48,95 @@ func (s *server) metrics(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	begin(w, http.StatusOK, "text/plain; version=0.0.4; charset=utf-8")
-	gauge := func(name string, value float64) { metrics.WriteGaugeFloat64(w, "voltmesh_"+name, value) }
-	size := func(name string, value int) { gauge(name, float64(value)) }
-	counter := func(name string, value uint64) { metrics.WriteCounterUint64(w, "voltmesh_"+name, value) }
-	flag := func(name string, set bool) {
-		if set {
-			gauge(name, 1)
-		} else {
-			gauge(name, 0)
-		}
-	}
-	n, m := status.Node, status.Node.Mail
+	e := &exposition{w: w}
+	e.node(status)
+	e.mesh(status)
+	e.mail(status)
+	e.friends(status)
+	e.process()
+}
 
-	gauge("uptime_seconds", status.Uptime.Seconds())
-	gauge(fmt.Sprintf("build_info{version=%q}", status.Version), 1)
+func (e *exposition) node(status Status) {
+	e.put("uptime_seconds", status.Uptime.Seconds(), "Time since the node started.")
+	e.put(fmt.Sprintf("build_info{version=%q}", status.Version), 1, "The program's version, as a label.")
 	warnings := status.Warnings()
 	for _, code := range warningCodes {
-		flag(fmt.Sprintf("warning{code=%q}", code), slices.ContainsFunc(warnings, func(w client.Warning) bool { return w.Code == code }))
+		warned := slices.ContainsFunc(warnings, func(w client.Warning) bool { return w.Code == code })
+		e.put(fmt.Sprintf("warning{code=%q}", code), warned, "1 while the status has that warning.")
 	}
-	flag("settled", n.Settled)
-	flag("landmark", n.Landmark)
-	size("landmarks", n.Landmarks)
-	size("anchors", len(n.Anchors))
-	size("fields", n.Fields)
-	size("routing_bytes", n.RoutingBytes)
-	size("directory_bytes", n.DirectoryBytes)
-	size("queued_packets", n.QueuedPackets)
-	counter("forwarded_total", n.Forwarded)
-	metrics.WriteCounterFloat64(w, "voltmesh_top_share_total", n.TopShareSum)
-	counter("adverts_sent_total", n.AdvertsSent)
-	counter("detours_total", n.Detours)
-	counter("stranded_total", n.Stranded)
-	counter("hop_limit_drops_total", n.HopLimitDrops)
-	counter("overload_drops_total", n.OverloadDrops)
-	counter("bad_packets_total", n.BadPackets)
-	counter("failed_sends_total", status.FailedSends)
+	e.put("store_commits_total", status.Store.Commits, "Commits to the disk.")
+	e.put("store_failed_commits_total", status.Store.FailedCommits, "Commits that failed.")
+	e.put("store_failing", status.Store.Error != "", "1 if the latest commit failed.")
+	e.put("store_damaged", status.Store.Damage != "", "1 if damage was found at this start.")
+}
 
-	flag("mail_caught_up", m.CaughtUp)
+func (e *exposition) mesh(status Status) {
+	n := status.Node
+	e.put("settled", n.Settled, "1 if the node has nothing left to do to be reachable.")
+	e.put("landmark", n.Landmark, "1 if this node is a landmark.")
+	e.put("landmarks", n.Landmarks, "Landmarks that the node knows.")
+	e.put("anchors", len(n.Anchors), "Landmarks through which the node is found.")
+	e.put("fields", n.Fields, "Routing fields that the node holds.")
+	e.put("routing_bytes", n.RoutingBytes, "Memory for routing.")
+	e.put("directory_bytes", n.DirectoryBytes, "Memory for name records and their caches.")
+	e.put("queued_packets", n.QueuedPackets, "Packets that wait for a link.")
+	e.put("forwarded_total", n.Forwarded, "Pieces of messages that were given a next hop.")
+	e.put("top_share_total", n.TopShareSum, "Over the forwarded pieces, the sum of the strongest link's share of the current.")
+	e.put("adverts_sent_total", n.AdvertsSent, "Routing adverts that were sent to friends.")
+	e.put("detours_total", n.Detours, "Packets that were taken back from a silent link.")
+	e.put("stranded_total", n.Stranded, "Packets that were given up because no route was left.")
+	e.put("hop_limit_drops_total", n.HopLimitDrops, "Packets that were dropped at the hop limit.")
+	e.put("overload_drops_total", n.OverloadDrops, "Pieces of messages that were discarded for lack of room.")
+	e.put("bad_packets_total", n.BadPackets, "Packets that were malformed, forged, replayed or from strangers.")
+	e.put("failed_sends_total", status.FailedSends, "Packets that the system refused to send.")
+}
+
+func (e *exposition) mail(status Status) {
+	m := status.Node.Mail
+	e.put("mail_caught_up", m.CaughtUp, "1 once the node knows its mail, and answers about it.")
 	if m.Closed != nil {
 		for _, silent := range m.Closed.WaitingFor {
-			gauge(fmt.Sprintf("mail_awaited_silent_seconds{friend=%q}", silent.Name), silent.For.Seconds())
+			e.put(fmt.Sprintf("mail_awaited_silent_seconds{friend=%q}", silent.Name), silent.For.Seconds(), "How long a friend that the node waits for has been silent.")
 		}
 	}
-	gauge("mail_inbox_used", m.InboxUsed)
-	size("mail_keepers", len(m.Keepers))
-	flag("mail_covered", m.Covered)
-	size("mail_pending", m.Pending)
-	size("mail_unconfirmed", m.Unconfirmed)
-	gauge("mail_oldest_pending_seconds", m.Oldest.Seconds())
-	counter("mail_failed_total", m.Failed)
-	size("mail_unread", m.Unread)
-	size("mail_kept_bytes", m.KeptBytes)
-	counter("mail_accepted_total", m.Accepted)
-	counter("mail_refused_total", m.Refused)
-	counter("mail_received_total", m.Received)
-	counter("mail_pieces_total", m.Pieces)
-	counter("mail_piece_copies_total", m.PieceCopies)
-	counter("mail_bad_datagrams_total", m.BadDatagrams)
+	e.put("mail_inbox_used", m.InboxUsed, "The share of the inbox's room that is taken. At 1, senders wait.")
+	e.put("mail_keepers", len(m.Keepers), "Friends that hold the newest batch of this node's mail.")
+	e.put("mail_covered", m.Covered, "1 if every batch has its copies at friends.")
+	e.put("mail_pending", m.Pending, "Accepted messages that are neither delivered nor failed.")
+	e.put("mail_unconfirmed", m.Unconfirmed, "Failed messages that may have arrived.")
+	e.put("mail_oldest_pending_seconds", m.Oldest.Seconds(), "The age of the oldest pending message.")
+	e.put("mail_failed_total", m.Failed, "Messages that ran out of time or were cancelled.")
+	e.put("mail_unread", m.Unread, "Messages in the inbox that are not acknowledged.")
+	e.put("mail_kept_bytes", m.KeptBytes, "Copies that are held for friends.")
+	e.put("mail_accepted_total", m.Accepted, "Offers that were accepted.")
+	e.put("mail_refused_total", m.Refused, "Offers that were refused.")
+	e.put("mail_received_total", m.Received, "Messages that entered the inbox.")
+	e.put("mail_pieces_total", m.Pieces, "Pieces of bodies that were sent at least once.")
+	e.put("mail_piece_copies_total", m.PieceCopies, "Times that pieces of bodies were sent.")
+	e.put("mail_bad_datagrams_total", m.BadDatagrams, "Datagrams of mail that could not be used.")
+}
 
-	counter("store_commits_total", status.Store.Commits)
-	counter("store_failed_commits_total", status.Store.FailedCommits)
-	flag("store_failing", status.Store.Error != "")
-	flag("store_damaged", status.Store.Damage != "")
-
-	// Prometheus wants the samples of one metric together.
-	for _, each := range []func(i int, label string){
-		func(i int, label string) { flag("friend_up"+label, n.Friends[i].Up) },
-		func(i int, label string) { gauge("friend_delay_seconds"+label, n.Friends[i].Delay.Seconds()) },
-		func(i int, label string) { gauge("friend_loss"+label, n.Friends[i].Loss) },
-		func(i int, label string) { gauge("friend_length_nepers"+label, n.Friends[i].Length) },
-		func(i int, label string) { size("friend_queued_packets"+label, n.Friends[i].Queued) },
-		func(i int, label string) { counter("friend_deaths_total"+label, n.Friends[i].Deaths) },
-	} {
-		for i, friend := range n.Friends {
-			each(i, fmt.Sprintf("{friend=%q}", friend.Name))
+func (e *exposition) friends(status Status) {
+	f := status.Node.Friends
+	each := func(metric string, value func(i int) any, help string) {
+		for i := range f {
+			e.put(fmt.Sprintf("friend_%s{friend=%q}", metric, f[i].Name), value(i), help)
 		}
 	}
-	metrics.WriteProcMetrics(w)
+	each("up", func(i int) any { return f[i].Up }, "1 while the link is up.")
+	each("delay_seconds", func(i int) any { return f[i].Delay.Seconds() }, "The link's delay, one way.")
+	each("loss", func(i int) any { return f[i].Loss }, "The share of packets that the link loses, one way.")
+	each("length_nepers", func(i int) any { return f[i].Length }, "The link's length, as routing counts it.")
+	each("queued_packets", func(i int) any { return f[i].Queued }, "Packets that wait for the link.")
+	each("deaths_total", func(i int) any { return f[i].Deaths }, "Times that the link left the circuit.")
+}
+
+// process describes the library's samples. Its own descriptions are empty, and call some counters gauges.
+func (e *exposition) process() {
+	var samples strings.Builder
+	metrics.WriteProcMetrics(&samples)
+	for line := range strings.Lines(samples.String()) {
+		series, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		e.sample(series, value, "As the kernel counts it for the node's process.")
+	}
 }
