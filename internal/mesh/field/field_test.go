@@ -371,3 +371,27 @@ func TestADearBridgeDrawsNoCurrentFromItsCheaperTwin(t *testing.T) {
 		}
 	}
 }
+
+func TestAFriendsLimitsTakeAByteEach(t *testing.T) {
+	const fields, friends = 1000, 10
+	table := NewTable(1, func(int) {})
+	table.Grow(friends)
+	hear := func(id wire.ID, l limit) { table.hear(0, 3, advert{id: id, level: Top, limit: l}) }
+	for i := range wire.ID(fields) {
+		hear(2*i, 0)
+	}
+	before := table.Bytes()
+	hear(0, 7)
+	if grown := table.Bytes() - before; grown > 2*fields*friends {
+		t.Errorf("one limit took %d bytes", grown)
+	}
+	for i := range wire.ID(fields) {
+		hear(2*(fields+i), limit(i))
+	}
+	table.Grow(friends + 1)
+	for i := range uint16(fields) {
+		if first, later := table.friendLimit(0, 3), table.friendLimit(fields+i, 3); first != 7 || later != limit(i) {
+			t.Fatalf("field %d: the limits are %d and %d", i, first, later)
+		}
+	}
+}
