@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // Mail is what a node's facts come to.
@@ -124,7 +125,7 @@ func (f *Facts) Mail(self identity.Name, wall time.Time, whole bool) *Mail {
 		if whole && n.era != 0 || n.parked && !m.Doubt {
 			l.Era = n.era
 		}
-		if plausible(l.accepted.wall) {
+		if wire.Plausible(l.accepted.wall) {
 			l.Accepted = l.accepted.wall
 		}
 		l.Unconfirmed = n.failedAt.N != 0
@@ -278,10 +279,8 @@ func (f *Facts) age(l letter, wall time.Time) time.Duration {
 		c = l.accepted
 	}
 	age := c.reading - l.accepted.reading
-	if plausible(c.wall) && plausible(wall) {
+	if wire.Plausible(c.wall) && wire.Plausible(wall) {
 		age += max(0, wall.Sub(c.wall))
 	}
 	return age
 }
-
-func plausible(wall time.Time) bool { return wall.Year() >= 2020 && wall.Year() < 2080 }

@@ -32,6 +32,7 @@ const (
 	certificateKind kind = "certificate"
 	cardKind        kind = "card"
 	noticeKind      kind = "notice"
+	permitKind      kind = "permit"
 )
 
 // use says what a line of this kind is for, to someone who gave it to the wrong command.
@@ -41,7 +42,7 @@ func (k kind) use() string {
 		return "voltmesh network enroll"
 	case certificateKind:
 		return "voltmesh join"
-	case noticeKind:
+	case noticeKind, permitKind:
 		return "voltmesh announce"
 	}
 	return "voltmesh friend add"
@@ -70,7 +71,7 @@ func (k kind) parse(text string, read func(*wire.Reader)) error {
 	found := k.find(text)
 	switch {
 	case len(found) == 0:
-		for _, other := range []kind{requestKind, certificateKind, cardKind, noticeKind} {
+		for _, other := range []kind{requestKind, certificateKind, cardKind, noticeKind, permitKind} {
 			if len(other.find(text)) > 0 {
 				return fmt.Errorf("this is a %s, not a %s: it is meant for %q", other, k, other.use())
 			}

@@ -26,6 +26,7 @@ func NewBare(self identity.Self, random identity.Seed, host LinkHost) *Bare {
 	self.Notices = identity.NewNotices(self.Authority)
 	b := &Bare{Node{self: self, relay: relay.New(self, random, bareJunction{host})}}
 	b.n.useMachine(host)
+	b.n.startBulletins()
 	b.n.noticeKeeper, _ = host.(NoticeKeeper)
 	return b
 }
@@ -45,8 +46,9 @@ func (b *Bare) Advance(now time.Duration) (next time.Duration) {
 	for r := b.n.relay; ; {
 		b.n.obeyNotices(now)
 		r.Advance(now)
+		next = b.n.bulletins.Advance(now)
 		r.Links.Advance(now)
-		if next = r.Due(); next > now {
+		if next = min(next, r.Due()); next > now {
 			return next
 		}
 	}

@@ -54,6 +54,7 @@ func (n *Node) obeyNotices(now time.Duration) {
 		n.useFriends(now, n.friends) // first, since the post takes a friend's key from its link
 	}
 	for _, notice := range news {
+		n.bulletins.Noticed(now, notice.Name)
 		if n.noticeKeeper != nil {
 			n.noticeKeeper.Noticed(notice)
 		}

@@ -167,7 +167,7 @@ func (l *Log) Reserve(now time.Duration) mark.Mark {
 
 // WrittenAt is the time of day at which a record came to lie where it does, or zero if that was not believable.
 func (l *Log) WrittenAt(home Home) time.Time {
-	if wall := readHeader(wire.NewReader(l.body(home.batch)), home.batch.Mark).wall; plausible(wall) {
+	if wall := readHeader(wire.NewReader(l.body(home.batch)), home.batch.Mark).wall; wire.Plausible(wall) {
 		return wall
 	}
 	return time.Time{}

@@ -1,0 +1,324 @@
+package bulletin
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+var (
+	authority = identity.NewKeys(identity.Seed{1})
+	noon      = time.Date(2030, time.September, 1, 12, 0, 0, 0, time.UTC)
+)
+
+func keysOf(name identity.Name) identity.Keys {
+	return identity.NewKeys(identity.Seed{}.Derive(string(name)))
+}
+
+func permit(name identity.Name) identity.Permit {
+	return identity.IssuePermit(authority, name, keysOf(name).Public(), 1)
+}
+
+func board(name identity.Name) *Board {
+	keys, network := keysOf(name), authority.Public().Verify
+	return NewBoard(identity.Self{
+		Keys: keys, Certificate: identity.Certificate{Name: name, Keys: keys.Public()}, Authority: network, Notices: identity.NewNotices(network),
+	}, func(int) {})
+}
+
+func office(t testing.TB, name identity.Name) *Board {
+	b := board(name)
+	if err := b.Permit(0, permit(name)); err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+func send(t testing.TB, b *Board, now time.Duration, o Offer) string {
+	t.Helper()
+	id, err := b.Send(now, noon.Add(now), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return id
+}
+
+func hour(text string) Offer { return Offer{Body: []byte(text), Lifetime: time.Hour} }
+
+// pass moves one message, and returns it.
+func pass(t testing.TB, now time.Duration, from *Board, out int, to *Board, in int) []byte {
+	t.Helper()
+	message, _ := from.Next(now, out)
+	if message != nil {
+		if err := to.Hear(now, in, wire.NewReader(message)); err != nil || len(message) >= link.MaxParcel {
+			t.Fatal(len(message), err)
+		}
+		from.Acknowledged(out)
+	}
+	return message
+}
+
+// meet is a whole session, and returns its messages.
+func meet(t testing.TB, now time.Duration, a, b *Board) (messages [][]byte) {
+	defer a.Closed(0)
+	defer b.Closed(0)
+	for {
+		had := len(messages)
+		messages = slices.DeleteFunc(append(messages, pass(t, now, a, 0, b, 0), pass(t, now, b, 0, a, 0)), func(m []byte) bool { return m == nil })
+		if len(messages) == had {
+			return messages
+		}
+	}
+}
+
+func expect(t *testing.T, b *Board, now time.Duration, want ...string) {
+	t.Helper()
+	page, err := b.Read(now, "")
+	var got []string
+	for _, shown := range page.Bulletins {
+		got = append(got, string(shown.Body))
+	}
+	if err != nil || !slices.Equal(got, want) {
+		t.Fatalf("%s shows %q, not %q (%v)", b.self.Certificate.Name, got, want, err)
+	}
+}
+
+// Sessions end, nodes restart with or without their disks, and two offices send, replace and withdraw meanwhile.
+func TestEveryReaderGetsEachBulletinOnceAndInOrder(t *testing.T) {
+	const nodes = 5
+	name := func(i int) identity.Name { return identity.Name(fmt.Sprint("n", i)) }
+	for seed := range uint64(40) {
+		dice, now := rand.New(rand.NewPCG(seed, 0)), time.Duration(0)
+		boards := []*Board{office(t, name(0)), office(t, name(1)), board(name(2)), board(name(3)), board(name(4))}
+		var cursors [nodes]string
+		var last [nodes][2]int
+		var inForce [2][]string
+		place := map[string]int{}
+		step := func(i, j int) bool {
+			moved := i != j && pass(t, now, boards[i], j, boards[j], i) != nil
+			page, _ := boards[j].Read(now, cursors[j])
+			for _, b := range page.Bulletins {
+				had := &last[j][b.From[1]-'0']
+				if place[b.ID] <= *had && slices.Contains(inForce[b.From[1]-'0'], b.ID) || place[b.ID] == *had {
+					t.Fatalf("seed %d: node %d shows bulletin %d after %d", seed, j, place[b.ID], *had)
+				}
+				*had = max(*had, place[b.ID])
+			}
+			cursors[j] = page.Cursor
+			return moved
+		}
+		for round := 1; round < 1500; round++ {
+			i, j, o := dice.IntN(nodes), dice.IntN(nodes), dice.IntN(2)
+			switch roll := dice.IntN(100); {
+			case roll < 2:
+				now += Gap
+				offer := Offer{Body: []byte("text"), Lifetime: MostLifetime}
+				if n := len(inForce[o]); n > 0 && dice.IntN(2) == 0 {
+					k := dice.IntN(n)
+					offer.Replaces = inForce[o][k]
+					inForce[o] = slices.Delete(inForce[o], k, k+1)
+				}
+				if offer.Replaces == "" || dice.IntN(2) == 0 {
+					id := send(t, boards[o], now, offer)
+					inForce[o], place[id] = append(inForce[o], id), round
+				} else if err := boards[o].Withdraw(now, noon.Add(now), offer.Replaces); err != nil {
+					t.Fatal(err)
+				}
+			case roll < 6:
+				boards[i].Closed(j)
+				boards[j].Closed(i)
+			case roll < 7:
+				saved := boards[i].Save(now, noon.Add(now))
+				if boards[i] = board(name(i)); i < 2 || o == 0 {
+					boards[i].Load(now, noon.Add(now), saved)
+				}
+				for _, friend := range boards {
+					friend.Closed(i)
+				}
+			default:
+				step(i, j)
+			}
+		}
+		for moved, rounds := true, 0; moved; rounds++ {
+			moved = false
+			for pair := range nodes * nodes {
+				moved = step(pair/nodes, pair%nodes) || moved
+			}
+			if rounds > 200 {
+				t.Fatalf("seed %d: the talk does not end", seed)
+			}
+		}
+		want := slices.Sorted(slices.Values(slices.Concat(inForce[:]...)))
+		for i, b := range boards {
+			if page, _ := b.Read(now, cursors[i]); !slices.Equal(slices.Sorted(slices.Values(page.InForce)), want) || page.Changed {
+				t.Fatalf("seed %d: node %d has %v, not %v", seed, i, page.InForce, want)
+			}
+		}
+	}
+}
+
+func TestAnEndedBulletinNeverComesBack(t *testing.T) {
+	for how, end := range map[string]func(b *Board, id string){
+		"it runs out":     func(*Board, string) {},
+		"it is withdrawn": func(b *Board, id string) { b.Withdraw(1, noon, id) },
+		"a short one replaces it": func(b *Board, id string) {
+			send(t, b, 1, Offer{Body: []byte("over"), Lifetime: time.Second, Replaces: id})
+		},
+		"it is forgotten": func(b *Board, _ string) {
+			for i := range time.Duration(Kept) {
+				send(t, b, time.Hour+i*Gap, hour("later"))
+			}
+		},
+		"its sender loses the right": func(b *Board, _ string) {
+			b.Permit(1, identity.IssuePermit(authority, "office", identity.PublicKeys{}, 2))
+		},
+		"and gets it again": func(b *Board, _ string) {
+			b.Permit(1, identity.IssuePermit(authority, "office", keysOf("office").Public(), 3))
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			const later = 30 * 24 * time.Hour
+			sender, sleeper, newcomer, woken := office(t, "office"), board("sleeper"), board("newcomer"), board("sleeper")
+			id := send(t, sender, 0, hour("leave"))
+			meet(t, 0, sender, sleeper)
+			end(sender, id)
+			meet(t, later, sender, newcomer)
+			restarted := board("newcomer")
+			restarted.Load(later, time.Time{}, newcomer.Save(later, time.Time{}))
+			woken.Load(later, noon, sleeper.Save(0, noon)) // its clock has stood still
+			expect(t, woken, later, "leave")
+			meet(t, later, woken, restarted)
+			expect(t, woken, later)
+			expect(t, restarted, later)
+		})
+	}
+}
+
+func TestAFriendThatRanOnMendsAWrongClock(t *testing.T) {
+	sender, home, restarted := office(t, "office"), board("home"), board("home")
+	send(t, sender, 0, hour("leave"))
+	meet(t, 0, sender, home)
+	first, _ := home.Read(0, "")
+	restarted.Load(0, noon.AddDate(1, 0, 0), home.Save(0, noon))
+	gone, _ := restarted.Read(0, first.Cursor)
+	meet(t, time.Minute, restarted, sender)
+	if page, _ := restarted.Read(time.Minute, gone.Cursor); len(gone.InForce) != 0 || len(page.InForce) != 1 || len(page.Bulletins) != 0 {
+		t.Fatal(gone, page)
+	}
+	expect(t, restarted, time.Hour-1, "leave")
+	expect(t, restarted, time.Hour)
+}
+
+func TestFriendsThatAgreeSendOnlyDigests(t *testing.T) {
+	sender, home := office(t, identity.Name(strings.Repeat("x", identity.MaxName))), board("home")
+	if messages := meet(t, 0, home, board("other")); len(messages) != 0 {
+		t.Errorf("a network with no permit sent %d messages", len(messages))
+	}
+	for i := 1; i < identity.MaxPermits; i++ {
+		sender.Permit(0, permit(identity.Name(fmt.Sprint("n", i))))
+	}
+	if err := sender.Permit(0, permit("one-more")); err != identity.ErrManyPermits {
+		t.Error(err)
+	}
+	for i := range time.Duration(Kept) {
+		send(t, sender, i*Gap, Offer{Body: make([]byte, MaxBody), Lifetime: MostLifetime})
+	}
+	meet(t, MostLifetime-1, sender, home)
+	if page, _ := home.Read(MostLifetime-1, ""); len(page.Bulletins) != Kept || len(meet(t, MostLifetime-1, sender, home)) != 2 {
+		t.Errorf("%d have come, or the friends compare lists again", len(page.Bulletins))
+	}
+	if _, err := sender.Send(time.Hour, noon, hour("one more")); !errors.Is(err, ErrTooMany) {
+		t.Error(err)
+	}
+}
+
+func TestOnlyPermittedKeysAreHeard(t *testing.T) {
+	if _, err := board("home").Send(0, noon, hour("x")); err != ErrNotAllowed {
+		t.Error(err)
+	}
+	if err := board("home").Permit(0, identity.IssuePermit(keysOf("home"), "home", keysOf("home").Public(), 1)); err != ErrForgedPermit {
+		t.Error(err)
+	}
+	sender, forger, home := office(t, "office"), office(t, "office"), board("home")
+	forger.self.Keys = keysOf("forger")
+	send(t, forger, 0, hour("forged"))
+	send(t, sender, 0, hour("true"))
+	meet(t, 0, forger, home)
+	meet(t, 0, sender, home)
+	expect(t, home, 0, "true")
+	home.self.Notices.Add(identity.IssueNotice(authority, "office", 0, identity.PublicKeys{}))
+	home.Noticed(0, "office")
+	meet(t, 0, sender, home)
+	expect(t, home, 0)
+}
+
+func TestTheRateHoldsAtTheSenderAndAtEachRelay(t *testing.T) {
+	sender, relay, home := office(t, "office"), board("relay"), board("home")
+	for range Burst {
+		send(t, sender, 0, Offer{Body: []byte("x"), Lifetime: time.Second})
+	}
+	if _, err := sender.Send(0, noon, hour("x")); err != TooSoon(Gap) {
+		t.Error(err)
+	}
+	id, cursor, shown := "", "", 0
+	for i := range 200 {
+		sender.sent, sender.senders[0].passed = 0, nil
+		id = send(t, sender, 0, Offer{Body: fmt.Append(nil, i), Lifetime: time.Hour, Replaces: id})
+		for pass(t, 0, sender, 0, relay, 0) != nil || pass(t, 0, relay, 0, sender, 0) != nil || pass(t, 0, relay, 1, home, 0) != nil || pass(t, 0, home, 0, relay, 1) != nil {
+		}
+		page, _ := home.Read(0, cursor)
+		cursor, shown = page.Cursor, shown+len(page.Bulletins)
+	}
+	if _, again := relay.Next(0, 1); shown != Kept+Burst || again != Gap/2 {
+		t.Errorf("%d were shown, and the next is due at %v", shown, again)
+	}
+	pass(t, Gap/2, relay, 1, home, 0)
+	expect(t, home, Gap/2, "199")
+}
+
+func TestARepeatedKeySendsNothing(t *testing.T) {
+	sender, offer := office(t, "office"), Offer{Body: []byte("x"), Lifetime: time.Hour, Key: "k"}
+	id := send(t, sender, 0, offer)
+	if again := send(t, sender, Gap, offer); again != id {
+		t.Error(id, again)
+	}
+	expect(t, sender, Gap, "x")
+	sender.Withdraw(Gap, noon, id)
+	if _, err := sender.Send(Gap, noon, offer); err != ErrKeyReused {
+		t.Error(err)
+	}
+}
+
+func FuzzBoard(f *testing.F) {
+	sender := office(f, "office")
+	send(f, sender, 0, hour("true"))
+	saved := sender.Save(0, noon)
+	page, _ := sender.Read(0, "")
+	for _, input := range append(meet(f, 0, sender, board("home")), saved[:len(saved)-8], []byte(page.Cursor), []byte(permit("office").String())) {
+		f.Add(input)
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		home := board("home")
+		home.Permit(0, permit("office"))
+		if p, err := identity.ParsePermit(string(input)); err == nil {
+			home.Permit(0, p)
+		}
+		home.Hear(0, 1, wire.NewReader(input))
+		home.Load(0, noon, binary.BigEndian.AppendUint64(slices.Clone(input), hash(input)))
+		page, _ := home.Read(0, string(input))
+		for _, b := range page.Bulletins {
+			if string(b.Body) != "true" || b.Left > time.Hour {
+				t.Fatal(b)
+			}
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package bulletin
+
+import (
+	"encoding/base64"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// A cursor names the bulletins that its reader has had: those in force, a dot, and the latest others. It rests on
+// nothing that a node stores. The others are for a node that has lost its disk, and has yet to get them back.
+const (
+	markSize   = 4 // bytes of the signature
+	markLength = 6 // in base 64
+	mostPast   = 2 * Kept
+)
+
+// ErrBadCursor refuses a cursor that Read did not give.
+var ErrBadCursor = errors.New("this is not a cursor of bulletins")
+
+// A Bulletin is one that is in force, as its readers see it.
+type Bulletin struct {
+	ID        string
+	From      identity.Name
+	Body      []byte
+	Age, Left time.Duration
+}
+
+// A Page is the answer to a read.
+type Page struct {
+	Bulletins []Bulletin // that the cursor had not passed, in each sender's order
+	InForce   []string   // the ids of all
+	Cursor    string
+	Changed   bool // some bulletin has come or ended since the cursor
+	MaySend   bool // this node has the right
+}
+
+// Read returns the bulletins in force that are new to a cursor, which may be empty. The caller does not change them.
+func (b *Board) Read(now time.Duration, after string) (page Page, _ error) {
+	was, past, whole := strings.Cut(after, ".")
+	if !whole && after != "" || len(was)%markLength != 0 || len(past)%markLength != 0 {
+		return page, ErrBadCursor
+	}
+	var had []string
+	for mark := range slices.Chunk([]byte(was+past), markLength) {
+		had = append(had, string(mark))
+	}
+	from := map[*entry]identity.Name{}
+	var inForce []*entry
+	for _, s := range b.senders {
+		for _, e := range s.entries {
+			if e.inForce(now) {
+				inForce, from[e] = append(inForce, e), s.permit.Name
+			}
+		}
+	}
+	slices.SortStableFunc(inForce, byNumber)
+	var marks []string
+	for _, e := range inForce {
+		mark := base64.RawURLEncoding.EncodeToString(e.signature[:markSize])
+		if i := slices.Index(had, mark); i >= 0 {
+			had = slices.Delete(had, i, i+1)
+		} else {
+			page.Bulletins = append(page.Bulletins, Bulletin{e.id(), from[e], e.body, now - e.sentAt, e.sentAt + e.lifetime - now})
+		}
+		marks, page.InForce = append(marks, mark), append(page.InForce, e.id())
+	}
+	current := strings.Join(marks, "")
+	page.Cursor = current + "." + strings.Join(had[:min(len(had), mostPast)], "")
+	page.Changed, page.MaySend = current != was, b.own() != nil
+	return page, nil
+}

@@ -1,0 +1,43 @@
+package bulletin
+
+import (
+	"encoding/binary"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Save encodes the board for the next boot: the time of day, each permit with its bulletins and their ages, and a sum.
+func (b *Board) Save(now time.Duration, wall time.Time) []byte {
+	saved := binary.BigEndian.AppendUint64(nil, uint64(wall.UnixMilli()))
+	for _, s := range b.senders {
+		saved = append(s.permit.Append(saved), byte(len(s.entries)))
+		for _, e := range s.entries {
+			saved = e.append(age{e.age(now).Duration, e.sure && !e.inForce(now)}.append(saved))
+		}
+	}
+	return binary.BigEndian.AppendUint64(saved, hash(saved))
+}
+
+// Load adds what Save gave, unless it is damaged. Time spent switched off counts if the time of day can be believed.
+func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
+	end := len(saved) - 8
+	if end < 0 || binary.BigEndian.Uint64(saved[end:]) != hash(saved[:end]) {
+		return
+	}
+	in, off := wire.NewReader(saved[:end]), time.Duration(0)
+	if then := time.UnixMilli(int64(in.Uint64())); wire.Plausible(then) && wire.Plausible(wall) {
+		off = max(0, wall.Sub(then))
+	}
+	for in.Len() > 0 {
+		permit := identity.ReadPermit(in)
+		if b.Permit(now, permit) != nil {
+			return
+		}
+		for range in.Int(Kept) {
+			a, news := readAge(in), readBulletin(in)
+			b.take(now, b.find(permit.Name.ID()), news, age{a.Duration + off, a.sure})
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package bulletin
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A name may send, replace or withdraw Burst bulletins at once, and then one in each Gap.
+const (
+	Burst = 10
+	Gap   = time.Minute
+)
+
+const signingPurpose = "voltmesh bulletin 1"
+
+// Refusals.
+var (
+	ErrNotAllowed = errors.New(`this node may not send bulletins: at the authority run "voltmesh network allow NAME --bulletins", and announce what it prints`)
+	ErrBadOffer   = fmt.Errorf("a bulletin has 1 to %d bytes, and lasts from 1 s to 7 days", MaxBody)
+	ErrNoSuch     = errors.New("this node has sent no such bulletin, or has since replaced or withdrawn it")
+	ErrKeyReused  = errors.New("that key is of another bulletin, or of one that has been replaced or withdrawn")
+	ErrTooMany    = fmt.Errorf("nodes remember a name's last %d bulletins, and the oldest is still in force", Kept)
+)
+
+// TooSoon refuses a bulletin for that long.
+type TooSoon time.Duration
+
+func (TooSoon) Error() string {
+	return fmt.Sprintf("a name may send %d bulletins at once, and then one a minute", Burst)
+}
+
+// An Offer is a bulletin to be sent.
+type Offer struct {
+	Body     []byte
+	Lifetime time.Duration
+	Replaces string // optional: the id of a bulletin, which it ends
+	Key      string // optional, and only without Replaces: a repeat sends nothing, and gives the same id
+}
+
+// Send signs a bulletin and starts it on its way. It keeps the body.
+func (b *Board) Send(now time.Duration, wall time.Time, o Offer) (id string, _ error) {
+	if len(o.Body) == 0 || len(o.Body) > MaxBody || o.Lifetime < LeastLifetime || o.Lifetime > MostLifetime {
+		return "", ErrBadOffer
+	}
+	return b.issue(now, wall, o)
+}
+
+// Withdraw ends one of this node's bulletins everywhere.
+func (b *Board) Withdraw(now time.Duration, wall time.Time, id string) error {
+	if id == "" {
+		return ErrNoSuch
+	}
+	_, err := b.issue(now, wall, Offer{Replaces: id})
+	return err
+}
+
+// own is this node as a sender, or nil if it may not send.
+func (b *Board) own() *sender {
+	if s := b.find(b.self.Certificate.Name.ID()); b.maySend(s) && s.permit.Keys == b.self.Certificate.Keys {
+		return s
+	}
+	return nil
+}
+
+func (b *Board) issue(now time.Duration, wall time.Time, o Offer) (id string, _ error) {
+	s := b.own()
+	if s == nil {
+		return "", ErrNotAllowed
+	}
+	// Friends give a sender its own bulletins back. The time of day keeps its order if it sends before they have.
+	news := bulletin{number: uint64(max(0, wall.UnixMicro())), lifetime: o.Lifetime.Truncate(time.Millisecond), body: o.Body}
+	if n := len(s.entries); n > 0 {
+		news.number = max(news.number, s.entries[n-1].number+1)
+	}
+	switch {
+	case o.Replaces != "":
+		i := slices.IndexFunc(s.entries, func(e *entry) bool { return e.id() == o.Replaces })
+		if i < 0 {
+			return "", ErrNoSuch
+		}
+		news.topic = s.entries[i].topic
+	case o.Key != "":
+		news.topic = hash([]byte(o.Key))
+		if had := s.onTopic(news.topic); had != nil && bytes.Equal(had.body, news.body) && had.lifetime == news.lifetime {
+			return had.id(), nil
+		} else if had != nil {
+			return "", ErrKeyReused
+		}
+	default:
+		news.topic = hash(news.appendClaim(nil))
+	}
+	if len(s.entries) == Kept && o.Replaces == "" && s.entries[0].inForce(now) {
+		return "", fmt.Errorf("%w: replace or withdraw %s", ErrTooMany, s.entries[0].id())
+	}
+	if wait := b.sent.Take(now, 1, Burst, Gap); wait > 0 {
+		return "", TooSoon(wait)
+	}
+	news.signature = b.self.Keys.Sign(signingPurpose, news.claimUnder(s.permit))
+	return b.add(now, s, news, age{sure: true}).id(), nil
+}
+
+func hash(b []byte) uint64 {
+	sum := sha256.Sum256(b)
+	return binary.BigEndian.Uint64(sum[:])
+}

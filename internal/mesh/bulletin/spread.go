@@ -1,0 +1,199 @@
+package bulletin
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A message's first byte. Others are of later versions, and are skipped.
+const (
+	kindDigests  = iota // for each sender: its ID, and a digest of all that is held of it
+	kindList            // a permit, whether the friend's list is wanted, and each bulletin's number and age
+	kindBulletin        // its sender's ID, its age, and the bulletin
+)
+
+// sessions have a bit for each friend, which the end of its session clears.
+type sessions struct {
+	wake           func(slot int)
+	greeted, heard slots // have been sent digests; have sent theirs, and so know of bulletins
+	busy           slots // one message is on its way at a time, so they arrive in order
+}
+
+func (s *sessions) wakeAll() {
+	for rest := uint64(s.heard); rest != 0; rest &= rest - 1 {
+		s.wake(bits.TrailingZeros64(rest))
+	}
+}
+
+// A comparison is what a node knows of its friends, for one sender.
+type comparison struct {
+	known    slots // the entries say what these are owed
+	asked    slots
+	owesList slots
+	// Keys that ignore the rate get no further than their own friends. A link passes twice the rate, to catch up.
+	passed map[int]relay.Bucket
+}
+
+// digest is 0, which matches nothing, while friends should compare ages.
+func (s *sender) digest(now time.Duration) uint64 {
+	state := s.permit.Signature[:len(s.permit.Signature):len(s.permit.Signature)]
+	for _, e := range s.entries {
+		if e.inForce(now) && !e.sure {
+			return 0
+		}
+		state = wire.AppendBool(binary.BigEndian.AppendUint64(state, e.number), e.inForce(now))
+	}
+	return hash(state)
+}
+
+// Next implements [relay.Spreader].
+func (b *Board) Next(now time.Duration, slot int) (message []byte, again time.Duration) {
+	if len(b.senders) == 0 && !b.heard.has(slot) || b.busy.has(slot) {
+		return nil, wire.Never
+	}
+	message, again = b.next(now, slot)
+	b.busy.set(slot, message != nil)
+	return message, again
+}
+
+func (b *Board) next(now time.Duration, slot int) (message []byte, again time.Duration) {
+	again = wire.Never
+	if !b.greeted.has(slot) {
+		b.greeted.set(slot, true)
+		message = []byte{kindDigests}
+		for _, s := range b.senders {
+			message = binary.BigEndian.AppendUint64(wire.AppendID(message, s.id), s.digest(now))
+		}
+		return message, again
+	}
+	if !b.heard.has(slot) {
+		return nil, again
+	}
+	for _, s := range b.senders {
+		if asks := !(s.known | s.asked).has(slot); asks || s.owesList.has(slot) {
+			s.asked.set(slot, true)
+			s.owesList.set(slot, false)
+			return s.list(now, asks), again
+		}
+	}
+	for _, inForce := range []bool{true, false} {
+		for _, s := range b.senders {
+			message, wait := s.nextBulletin(now, slot, inForce)
+			if message != nil {
+				return message, wire.Never
+			} else if wait > 0 {
+				again = min(again, now+wait)
+			}
+		}
+	}
+	return nil, again
+}
+
+func (s *sender) list(now time.Duration, asks bool) []byte {
+	message := wire.AppendBool(s.permit.Append([]byte{kindList}), asks)
+	for _, e := range s.entries {
+		message = e.age(now).append(binary.BigEndian.AppendUint64(message, e.number))
+	}
+	return message
+}
+
+func (s *sender) nextBulletin(now time.Duration, slot int, inForce bool) (message []byte, wait time.Duration) {
+	for _, e := range s.entries {
+		if !(s.known & e.owed).has(slot) || e.inForce(now) != inForce {
+			continue
+		}
+		passed := s.passed[slot]
+		if wait = passed.Take(now, 1, Kept+Burst, Gap/2); wait > 0 {
+			return nil, wait
+		}
+		if s.passed == nil {
+			s.passed = map[int]relay.Bucket{}
+		}
+		s.passed[slot] = passed
+		e.owed.set(slot, false)
+		return e.append(e.age(now).append(wire.AppendID([]byte{kindBulletin}, s.id))), 0
+	}
+	return nil, 0
+}
+
+// Hear implements [relay.Spreader].
+func (b *Board) Hear(now time.Duration, slot int, in *wire.Reader) error {
+	defer b.wake(slot)
+	switch kind := in.Byte(); {
+	case in.Err() != nil:
+	case kind == kindDigests && !b.heard.has(slot):
+		b.heard.set(slot, true)
+		for in.Len() > 0 {
+			if s, digest := b.find(in.ID()), in.Uint64(); s != nil && digest != 0 && digest == s.digest(now) {
+				s.known.set(slot, true)
+				for _, e := range s.entries {
+					e.owed.set(slot, false)
+				}
+			}
+		}
+	case kind == kindList:
+		return b.hearList(now, slot, in)
+	case kind == kindBulletin:
+		if s, a, news := b.find(in.ID()), readAge(in), readBulletin(in); in.Err() == nil {
+			if e := b.take(now, s, news, a); e != nil {
+				e.owed.set(slot, false)
+			}
+		}
+	}
+	return in.Err()
+}
+
+func (b *Board) hearList(now time.Duration, slot int, in *wire.Reader) error {
+	permit, asks, ages := identity.ReadPermit(in), in.Bool(), map[uint64]age{}
+	for in.Len() > 0 {
+		number := in.Uint64()
+		ages[number] = readAge(in)
+	}
+	if in.Err() != nil {
+		return in.Err()
+	}
+	if err := b.Permit(now, permit); err != nil {
+		return err
+	}
+	s := b.find(permit.Name.ID())
+	if s.permit != permit { // the friend is sent the later one, and then asks again
+		return nil
+	}
+	for _, e := range s.entries {
+		a, has := ages[e.number]
+		if has {
+			b.mend(now, s, e, a)
+		}
+		if has || !s.known.has(slot) { // else it may be on its way
+			e.owed.set(slot, !has)
+		}
+	}
+	if s.known.set(slot, true); asks {
+		s.owesList.set(slot, true)
+	}
+	return nil
+}
+
+// Acknowledged implements [relay.Spreader].
+func (b *Board) Acknowledged(slot int) {
+	b.busy.set(slot, false)
+	b.wake(slot)
+}
+
+// Closed implements [relay.Spreader].
+func (b *Board) Closed(slot int) {
+	b.greeted.set(slot, false)
+	b.heard.set(slot, false)
+	b.busy.set(slot, false)
+	for _, s := range b.senders {
+		s.known.set(slot, false)
+		s.asked.set(slot, false)
+		s.owesList.set(slot, false)
+		delete(s.passed, slot)
+	}
+}
