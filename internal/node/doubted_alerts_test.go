@@ -211,7 +211,6 @@ func TestACancelSpoilsNoLaterListAfterAnOldDoubt(t *testing.T) {
 }
 
 func TestTheCancelOfAnAlertThatOutlivedADiskSpoilsNoLaterList(t *testing.T) {
-	knownissue.Expect(t, "A cancelled alert can spoil a later one with its key")
 	w := twoTowns(t, 1, 2, 10_000)
 	w.startAlert(urgentAlert("flood", 400))
 	w.lose("home", w.Wipe)
@@ -254,7 +253,6 @@ func TestALostAlertsLetterThatIsOnItsWayIsNotCalledExpired(t *testing.T) {
 }
 
 func TestALostAlertsLetterThatIsLongOnItsWayIsNotCalledExpired(t *testing.T) {
-	knownissue.Expect(t, "A lost alert's letter that is long on its way can be called expired")
 	cancelBeforeALostLetterArrives(t, 28*time.Second)
 }
 
@@ -309,7 +307,6 @@ func TestAnAlertInDoubtGoesOnToANameThatGotNewKeysBeforeItsTurn(t *testing.T) {
 }
 
 func TestANameThatIsOnExpiresInTimeThoughItsLongAlertOutlivedADisk(t *testing.T) {
-	knownissue.Expect(t, "The end of a long alert that outlived a disk is slow on a slow link")
 	w := twoTowns(t, 1, 2, 64)
 	w.startAlert(urgentAlert("flood", 6000))
 	w.lose("home", w.Wipe)

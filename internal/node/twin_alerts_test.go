@@ -172,7 +172,6 @@ func TestAThirdTryKeepsItsOutcomeWhenTheFirstTurnsUp(t *testing.T) {
 
 // Only c2 has the clinic's copy of the alert, and it is off when the clinic is back on an image.
 func TestAQueryDoesNotExpireANameWhoseFriendKnowsBetter(t *testing.T) {
-	knownissue.Expect(t, "A name on an old image can be called expired though it has read a lost alert")
 	w, a := twoTowns(t, 1, 2, 10_000), urgentAlert("flood", 170)
 	w.Kill("c1")
 	w.Snapshot("clinic")

@@ -21,6 +21,8 @@ func TestAQuickSlice(t *testing.T) {
 		{"random runs hold", `random/built-.*`, false, 10},
 		{"each rule is needed", `without/(` + small + `|no-holes-in-fork|hole-from-floor|miss-kept|erase-given-up)`, false, 35},
 		{"the rule alone was the cause", `without/(` + small + `)`, true, 31},
+		{"bars are needed", `without/bar-(is-written|has-an-end)`, false, 2},
+		{"bars are enough", `without/bar-has-an-end|ok/bars`, true, 2},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand|late-blank)`, false, 5},
 	} {
 		t.Run(c.name, func(t *testing.T) {

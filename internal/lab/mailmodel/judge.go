@@ -47,13 +47,18 @@ func (m *model) judge(s *state) {
 	if to.phase == open {
 		m.judgeInbox(s)
 	}
+	for l := range s.nLetters {
+		if s.letters[l].bar {
+			m.judgeBar(s, l)
+		}
+	}
 	if from.phase == open {
 		safe := m.safe(src, from)
 		if m.without(resultWhenSafe) {
 			safe = from.log
 		}
 		for l := range s.nLetters {
-			if !from.log.has(s.letters[l].batch) {
+			if !from.log.has(s.letters[l].batch) || s.letters[l].bar {
 				continue
 			}
 			id := m.id(s, l)
@@ -121,7 +126,7 @@ func (m *model) excused(e *end) bool { return e.secret && !m.noExcuse }
 func (m *model) result(s *state, in set, id uint8) (v verdict) {
 	e := &s.ends[src]
 	for b := range e.nBatches {
-		if x := &e.batches[b]; in.has(b) && x.op == opResult && e.log.has(s.letters[x.letter].batch) && m.id(s, x.letter) == id && (v == 0 || v == unknown) {
+		if x := &e.batches[b]; in.has(b) && x.op == opResult && !s.letters[x.letter].bar && e.log.has(s.letters[x.letter].batch) && m.id(s, x.letter) == id && (v == 0 || v == unknown) {
 			v = x.arg
 		}
 	}

@@ -259,7 +259,7 @@ func (m *model) mayHide(i int, image set, batches uint8) bool {
 		return false
 	}
 	// No letter from before the sender's last catch-up may be under way. docs/mail.md assumes that of all, and the model only where it matters.
-	if from := &s.ends[src]; i == dst && (m.keyed || from.fooled) {
+	if from := &s.ends[src]; i == dst && (m.keyed && !m.bars || from.fooled) {
 		for l := range s.nLetters {
 			old := from.phase > starting || from.batches[s.letters[l].batch].term != from.term
 			_, took := e.find(image, opTake, l)

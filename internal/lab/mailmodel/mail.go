@@ -78,7 +78,7 @@ func (m *model) sending(s *state, l uint8) (era uint8, body uint32, ok bool) {
 	if m.without(eraNeverChanges) {
 		era = s.ends[dst].terms[s.ends[dst].term].era
 	}
-	if s.stopped(l) || s.lapsed(l) || s.outrun(l) && !m.without(staysOutrun) || m.cancelled(s, l) || !m.mayLeave(s, l) {
+	if s.letters[l].bar || s.stopped(l) || s.lapsed(l) || s.outrun(l) && !m.without(staysOutrun) || m.cancelled(s, l) || !m.mayLeave(s, l) {
 		return era, 0, true
 	}
 	return era, request(m.previous(s, l, era), era), true
@@ -103,7 +103,7 @@ func (m *model) previous(s *state, l, era uint8) uint8 {
 		}
 	}
 	for p := range s.nLetters {
-		if s.unsettled(p) && !s.lapsed(p) && !s.outrun(p) && !m.atMost(s, l, p) && (!s.stopped(p) || m.without(stopFreesLater)) && !m.without(namePrevious) {
+		if s.unsettled(p) && !s.letters[p].bar && !s.lapsed(p) && !s.outrun(p) && !m.atMost(s, l, p) && (!s.stopped(p) || m.without(stopFreesLater)) && !m.without(namePrevious) {
 			prev = m.higher(s, prev, p)
 		}
 	}
@@ -139,7 +139,7 @@ func (m *model) recorded(s *state, in set, l uint8) (r reply) {
 	e := &s.ends[dst]
 	for b := range e.nBatches {
 		x := &e.batches[b]
-		if !in.has(b) || x.op != opTake && x.op != opRefuse {
+		if !in.has(b) || x.op != opTake && x.op != opRefuse || m.outweighed(s, in, x, l) {
 			continue
 		}
 		if m.number(s, x.letter) != m.number(s, l) && (m.id(s, x.letter) != m.id(s, l) || m.without(rememberIds)) {
@@ -201,6 +201,9 @@ func (m *model) answer(s *state, l, eras uint8) reply {
 	if other {
 		return reply{elsewhere, 0}
 	}
+	if s.letters[l].bar && m.without(barIsWritten) {
+		return reply{refused, 0}
+	}
 	return reply{}
 }
 
@@ -259,7 +262,7 @@ func (m *model) sender() {
 	var offered, known uint8
 	for l := range s.nLetters {
 		offered |= 1 << s.letters[l].key
-		if e.log.has(s.letters[l].batch) {
+		if e.log.has(s.letters[l].batch) && !s.letters[l].bar {
 			known |= 1 << s.letters[l].key
 		}
 	}
@@ -269,7 +272,7 @@ func (m *model) sender() {
 		if s.nLetters == maxLetters || known&(1<<key) != 0 || repeat && !m.keyed || !repeat && offered != 1<<key-1 {
 			continue
 		}
-		if m.lookUp || m.asks {
+		if m.endAlert(key); m.lookUp || m.asks {
 			m.accept(key, 0)
 		}
 		for era := range uint8(maxTerms) {
@@ -284,7 +287,7 @@ func (m *model) sender() {
 		}
 		if _, bound := m.eraOf(s, l); !bound && !m.informed(s) {
 			continue
-		} else if !bound {
+		} else if !bound && !s.letters[l].bar {
 			m.bind(l)
 			if m.without(onlyDestinationExpires) {
 				m.begin().ends[src].write(opResult, l, refused)
@@ -421,10 +424,12 @@ func (m *model) destination() {
 		}
 		named, body, sending := m.sending(s, l)
 		above := last == none || !m.atMost(s, l, last)
-		if s.letters[l].sent&inTurn != 0 && (above || m.without(risingNumbers)) {
+		if s.letters[l].sent&inTurn != 0 && (above || m.without(risingNumbers)) && !m.barred(s, all, l) {
 			m.writeVerdict(opTake, "takes letter", l, inTurn&body != 0)
 		}
-		if s.letters[l].cancels&(1<<era) != 0 && !m.noCancel {
+		if x := &s.letters[l]; x.cancels&(1<<era) != 0 && x.bar {
+			m.writeVerdict(opRefuse, "writes bar", l, true)
+		} else if x.cancels&(1<<era) != 0 && !m.noCancel {
 			// Only a rollback that went unnoticed, or lost history, excuses a letter that can do nothing but fail.
 			excused := s.ends[src].fooled || s.ends[src].forgot || e.fooled || e.forgot
 			// So does a deadline, even if the sender has lost its record of that, or of giving the letter up.

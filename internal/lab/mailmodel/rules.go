@@ -95,6 +95,8 @@ const (
 	markCoversFloor
 	reachTheMark
 	staysOutrun
+	barIsWritten
+	barHasAnEnd
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
@@ -138,6 +140,7 @@ type run struct {
 	ownBoot    bool  // the sender knows which letters it has accepted since it last started
 	olderCopy  bool  // the disk that is mounted late may be an older copy
 	outruns    bool  // a letter that a later one has passed waits, and may be repeated
+	bars       bool  // an alert may end with no letter after a catch-up
 
 	overdue    bool // a letter whose deadline passed may be out of order or gone after an unnoticed rollback, as in limit/fork-and-*
 	unnoticed  bool // a node may open on an old disk that nobody in reach exposed
@@ -199,6 +202,7 @@ func ownFull(r *run)     { r.noRoom, r.earlyDeath, r.ownFull = true, true, true 
 func olderCopy(r *run)   { r.late, r.olderCopy = true, true }
 func ownBoot(r *run)     { r.asks, r.ownBoot = true, true }
 func outruns(r *run)     { r.asks, r.late, r.outruns = true, true, true }
+func bars(r *run)        { r.asks, r.keyed, r.bars = true, true, true }
 func overdue(r *run)     { r.overdue = true }
 func fails(r *run)       { r.fails = true }
 

@@ -39,7 +39,7 @@ func (v *verdict) replaces() (same []*verdict) {
 func (in *Inbox) judgedAgain(v *verdict, such func(*verdict) bool) bool {
 	s := v.from
 	for twin := in.byTag[tagFrom{s, v.tag}]; twin != nil; twin = twin.twin {
-		if such(twin) {
+		if such(twin) && twin.covers(v.number.Mark) {
 			return true
 		}
 	}

@@ -48,7 +48,6 @@ type alerts struct {
 	maybeSent map[letter.Key]*recipient // those that seemed unsent, though they may have had a letter
 
 	lastLetter mark.Mark
-	queryFrom  time.Duration
 	turns      int
 	urgent     relay.Bucket
 	urgentAt   time.Duration // when that has enough for the alert whose turn it is
@@ -75,11 +74,12 @@ type alert struct {
 	// Its notes, or none. It ends at its deadline or its cancel, and is then closed once its unsent names have expired.
 	ended, cancelled, closed mark.Mark
 	endedAt                  maillog.Home
-	expired                  []byte // from the notes that closed it, until the log is open
+	lastEnd                  mark.Mark // its bars reach to this note
+	expired                  []byte    // from the notes that closed it, until the log is open
 	forgotten                bool
 
-	byQuery, queried bool         // see alert_query.go
-	lacking          []*recipient // by their answers, and not yet expired
+	queried bool         // see alert_query.go
+	lacking []*recipient // by their answers, and not yet expired
 
 	turn, next, refused int
 	wasRead             bool // since this boot, and not only started
@@ -425,7 +425,7 @@ func (o *Outbox) advanceAlerts(now time.Duration) (next time.Duration) {
 		if a.unsent == 0 || a.ended.None() {
 			continue
 		}
-		next = min(next, o.advanceQueries(now, a))
+		o.advanceQueries(now, a)
 		// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will. And
 		// if a friend has the alert, only a copy of its end keeps it from going on after a lost disk.
 		switch {

@@ -9,40 +9,33 @@ import (
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
-	"harborline.example/voltmesh/internal/wire"
 )
 
-// An alert that may repeat a lost one cannot say by itself that its unsent names never had it. A cancelled letter would
-// settle that, but its refusal would also hold for every later list with the key. So once the alert has ended, each such
-// name is only queried, and neither end writes that down. A name that knows nothing of the key expires with no letter.
+// After a catch-up, an alert cannot say by itself that its unsent names never had it. A cancelled letter would settle that,
+// but its refusal would also hold for every later list with the key. So once the alert has ended, each such name is asked
+// for a bar, and then expires with no letter. A name on 891f273 hears only a query, and says that it has no verdict.
 
-// A lost letter may be on its way still, and only a refusal stops that.
-const (
-	// So for this long after a catch-up in doubt, names get cancelled letters.
-	lostLettersLinger = 10 * time.Minute
-	// Any other has lost letters that left only if no friend could write. Queries wait this long after the log opens.
-	firstQueryAfter = 20 * time.Second
-)
-
-// mayQuery reports whether the log has every letter of an alert, and can lack only those of an earlier one.
-func (o *Outbox) mayQuery(now time.Duration, a *alert) bool {
-	doubted := o.log.Era() > mark.FirstTerm(o.Self.Generation)
-	return a.again && a.number.Term == o.log.Term() && (!doubted || o.Clocks.EraAge(now) >= lostLettersLinger)
-}
-
-// advanceQueries is for an alert that has ended with unsent names. It returns when it must next be called.
-func (o *Outbox) advanceQueries(now time.Duration, a *alert) (next time.Duration) {
-	if a.byQuery = a.byQuery || o.mayQuery(now, a); !a.byQuery {
-		return wire.Never
+// advanceQueries is for an alert that has ended with unsent names.
+func (o *Outbox) advanceQueries(now time.Duration, a *alert) {
+	if o.knowsUnsent(a) {
+		return
 	}
-	o.askItself(now, a)
-	if now < o.alerts.queryFrom {
-		return o.alerts.queryFrom
+	if a.lastEnd = mark.Max(a.lastEnd, a.ended); a.lastEnd.Term < o.log.Term() { // a lost branch may have had higher numbers
+		a.lastEnd = o.noteAlert(now, a, kindAlertEnded, nil).Mark
 	}
-	if !a.queried {
+	if o.askItself(now, a); !a.queried {
 		o.queryUnsent(now, a)
 	}
-	return wire.Never
+}
+
+// mayBeBarred reports whether an alert with their key has ended between a letter and its twin, which alone can then arrive.
+func (o *Outbox) mayBeBarred(m, twin *message) bool {
+	for _, a := range o.alerts.byMark {
+		if m.final == nil && twin.final == nil && twin.shared == a.bodyID() && m.number.Term < mark.Max(a.lastEnd, a.ended).Term && a.ended.Less(twin.number) {
+			return true
+		}
+	}
+	return false
 }
 
 // queryUnsent gives each unsent name a message that is in its queue and nowhere else. Its number is the alert's end.
@@ -50,7 +43,7 @@ func (o *Outbox) queryUnsent(now time.Duration, a *alert) {
 	a.queried = true
 	for _, r := range a.recipients {
 		if r.unsent() && r.name != o.name {
-			r.query = &message{number: a.ended, tag: o.tagger.Tag(a.offer(r.name)), to: o.destination(r.name), unsettled: &unsettled{accepted: a.accepted}}
+			r.query = &message{bar: true, number: a.lastEnd, tag: o.tagger.Tag(a.offer(r.name)), to: o.destination(r.name), unsettled: &unsettled{accepted: a.accepted}}
 			o.queue(r.query.to).cancelled.push(r.query)
 			o.ask(now, r.query)
 		}
@@ -71,11 +64,11 @@ func (o *Outbox) hearQuery(now time.Duration, from identity.Name, report letter.
 	if i < 0 || owed[i].query.asksIn().Generation() > a.Era.Generation() {
 		return
 	}
-	mayHold := a.Full || !a.Blank.None() // a lost letter in its memory, which it has yet to take
 	switch r := owed[i]; {
 	case report.Verdict == letter.OtherEra:
 		o.ask(now, r.query)
-	case (report.Verdict == letter.Missing || report.Verdict == letter.Forgotten) && !mayHold:
+	case report.Verdict == letter.Missing, report.Verdict == letter.Forgotten, report.Verdict == letter.Stopped: // a sweep asks again
+	case report.Verdict == letter.Refused && (r.of.number.Term >= o.log.Era() || a.Era == max(r.era, mark.FirstTerm(r.keys))):
 		r.endQuery()
 		r.of.lacking = append(r.of.lacking, r)
 	default:

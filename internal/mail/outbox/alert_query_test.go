@@ -7,7 +7,6 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
-	"harborline.example/voltmesh/internal/mail/mark"
 )
 
 // queried cancels an alert before far's turn, on a node that has once lost its disk. Number 1 is the query.
@@ -25,7 +24,7 @@ func queried(t *testing.T) *script {
 	}
 	s.present = "far"
 	s.cancelAlert(a.ID)
-	s.Wait(firstQueryAfter + 10*time.Second)
+	s.Wait(10 * time.Second)
 	s.numbers = append(s.numbers, s.o.alerts.list[0].ended)
 	s.sent("query 1 after 0")
 	return s
@@ -42,10 +41,10 @@ func (s *script) farIs(reason mail.Reason, hasID bool) {
 func TestAQueriedNameStaysExpiredThroughRestartsAndTrims(t *testing.T) {
 	s := queried(t)
 	s.restart()
-	s.Wait(firstQueryAfter + 10*time.Second)
+	s.Wait(10 * time.Second)
 	s.sent("query 1 after 0")
 	s.farIs(mail.Unconfirmed, false)
-	s.say(letter.Missing, 1)
+	s.say(letter.Refused, 1)
 	s.farIs(mail.Expired, false)
 	s.restart()
 	s.Wait(time.Minute)
@@ -67,20 +66,21 @@ func TestAQueryIsRepeatedUntilItIsAnswered(t *testing.T) {
 	s.farIs(mail.Unconfirmed, false)
 }
 
-func TestANameThatMayHaveALostLetterGetsACancel(t *testing.T) {
-	for _, c := range []struct {
-		head    letter.Answer
-		verdict letter.Verdict
-	}{
-		{verdict: letter.Uncopied},
-		{letter.Answer{Full: true}, letter.Missing},
-		{letter.Answer{Blank: mark.Ticket{Mark: mark.Mark{Place: 1, Boot: 1}}}, letter.Missing},
-	} {
+func TestANameThatHasALostLetterGetsACancel(t *testing.T) {
+	s := queried(t)
+	s.answer(letter.Report{Verdict: letter.Uncopied}, 1)
+	s.numbers = append(s.numbers, s.o.alerts.lastLetter)
+	s.sent("cancel 2")
+	s.farIs(mail.Unconfirmed, true)
+}
+
+// The first two are what 891f273 says.
+func TestOnlyABarThatEveryFriendHasExpiresAName(t *testing.T) {
+	for _, verdict := range []letter.Verdict{letter.Missing, letter.Forgotten, letter.Stopped} {
 		s := queried(t)
-		s.head = c.head
-		s.answer(letter.Report{Verdict: c.verdict}, 1)
-		s.numbers = append(s.numbers, s.o.alerts.lastLetter)
-		s.sent("cancel 2")
-		s.farIs(mail.Unconfirmed, true)
+		s.say(verdict, 1)
+		s.Wait(5 * time.Second)
+		s.sent("query 1 after 0")
+		s.farIs(mail.Unconfirmed, false)
 	}
 }

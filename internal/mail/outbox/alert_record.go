@@ -164,7 +164,7 @@ func (s *alerts) Carry(record maillog.Record) []byte {
 			return a.encode()
 		}
 	case kindAlertEnded, kindAlertCancelled:
-		if a := s.byMark[mark.Read(wire.NewReader(record.Data[1:]), none)]; a != nil && (record.Mark == a.ended || record.Mark == a.cancelled) {
+		if a := s.byMark[mark.Read(wire.NewReader(record.Data[1:]), none)]; a != nil && (record.Mark == a.ended || record.Mark == a.cancelled || record.Mark == a.lastEnd) {
 			a.noteHome(record)
 			return record.Data
 		}
@@ -197,7 +197,7 @@ func (s *alerts) replay(record maillog.Record) {
 		a.read(r)
 		a.home, a.accepted, a.due = record.Home, max(0, a.accepted-record.Home.Skew()), max(0, a.due-record.Home.Skew())
 	case kindAlertEnded:
-		a.ended = earliest(a.ended, record.Mark)
+		a.ended, a.lastEnd = earliest(a.ended, record.Mark), mark.Max(a.lastEnd, record.Mark)
 		a.noteHome(record)
 	case kindAlertCancelled:
 		a.ended, a.cancelled = earliest(a.ended, record.Mark), earliest(a.cancelled, record.Mark)
@@ -238,7 +238,6 @@ func (o *Outbox) openAlerts(now time.Duration) {
 	s := &o.alerts
 	all := slices.SortedFunc(maps.Values(s.byMark), func(a, b *alert) int { return o.log.Key(a.number).Compare(o.log.Key(b.number)) })
 	parts := s.parts
-	s.queryFrom = now + firstQueryAfter
 	s.byMark, s.parts = map[mark.Mark]*alert{}, map[mark.Mark]*namePart{}
 	all = slices.DeleteFunc(all, func(a *alert) bool { return a.forgotten || a.size == 0 })
 	for at, a := range all {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -102,6 +101,5 @@ func TestTheCancelOfAnAlertThatOutlivedADiskLeavesTheRoomOfUrgentMail(t *testing
 }
 
 func TestTheCancelOfAnAlertThatOutlivedADiskTakesNoRoom(t *testing.T) {
-	knownissue.Expect(t, "The end of a long alert that outlived a disk can fill a small one")
 	cancelOnASmallDisk(t, false).takes(false)
 }

@@ -73,7 +73,7 @@ var (
 func (o *Outbox) nextAlert(now time.Duration) (first *alert, at time.Duration) {
 	at = wire.Never
 	for _, a := range o.alerts.list {
-		if a.unsent == 0 || !a.ended.None() && (a.byQuery || o.knowsUnsent(a)) {
+		if a.unsent == 0 || !a.ended.None() {
 			continue
 		}
 		ready := a.retryAt
