@@ -15,6 +15,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/port"
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // A site is a folder in which labs play machines of one run, as processes that can be killed.
@@ -78,6 +79,7 @@ func (s *site) killAfter(cmd *exec.Cmd, words string) {
 }
 
 func TestRejoining(t *testing.T) {
+	long.Test(t)
 	bin := t.TempDir()
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", bin, ".", "../voltmesh").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"harborline.example/voltmesh/internal/long"
 )
 
 func runSurvey(args ...string) (string, error) {
@@ -20,6 +22,7 @@ func runSurvey(args ...string) (string, error) {
 
 // The slice is the first seeds, at the least size.
 func TestTheSurveysFirstSeedsPass(t *testing.T) {
+	long.Test(t)
 	dir := t.TempDir()
 	out, err := runSurvey("--seeds", "8", "--nodes", "40", "--no-flood", "--bytes", "--out", dir)
 	if err != nil || strings.Count(out, " ok ") != 8 || !strings.Contains(out, "PASS: 8 seeds.") {

@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/store"
 )
 
@@ -28,6 +29,7 @@ func (m *member) ownSegment() (path string, content []byte) {
 }
 
 func TestAFlippedBitChangesNoAlert(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for good, bad := range map[string]string{"gate 4": "gate 5", "home-12": "home-13"} { // each differs in one bit
 		t.Run(good, func(t *testing.T) {
@@ -60,6 +62,7 @@ func TestAFlippedBitChangesNoAlert(t *testing.T) {
 
 // The clinic's only copy of the outcome is at a friend that it gives up. It loses the outcome, or the alert too.
 func TestAnAlertThatArrivedIsNotExpiredAfterAGiveUp(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, keepsAlert := range map[string]bool{"the end of the log is lost": true, "the log is lost": false} {
 		t.Run(name, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func (m *member) awaitUnread(n int) {
@@ -20,6 +21,7 @@ func (m *member) awaitUnread(n int) {
 }
 
 func TestAnInterruptedListIsNeverSentTwice(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := line(t, 2)
 	clinic, home := members[0], members[1]
@@ -67,6 +69,7 @@ func TestCancellingAnAlertSaysWhetherThatCameInTime(t *testing.T) {
 
 // The file is as that release wrote it for b, 210 homes and c, but for its times.
 func TestAnAlertOfTheLastReleaseGoesOn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	authority := newAuthority(t)
 	a, c := enroll(authority, "a"), enroll(authority, "c")

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func passphraseFlag(t *testing.T, text string) string {
@@ -18,6 +19,7 @@ func passphraseFlag(t *testing.T, text string) string {
 
 // The backup is older than all of the mail, and the new machine has another address.
 func TestRuinedNodeIsReplaced(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	authority := newAuthority(t)
 	clinic, near, far, away := enroll(authority, "clinic"), enroll(authority, "near"), enroll(authority, "far"), enroll(authority, "away")
@@ -56,6 +58,7 @@ func TestRuinedNodeIsReplaced(t *testing.T) {
 }
 
 func TestKeeperThatTheBackupLacksStillHandsBackTheMail(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	authority := newAuthority(t)
 	a, b := enroll(authority, "a"), enroll(authority, "b")

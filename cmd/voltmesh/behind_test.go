@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // mesh starts the nodes of links such as "a:b", and returns them by name once each link is up.
@@ -68,6 +69,7 @@ func (m *member) says(code string, words ...string) {
 }
 
 func TestAnOldCopyOfTheDataWaitsForEveryFriend(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	net := mesh(t, "home:near home:far clinic:near clinic:far", nil)
 	home, clinic := net["home"], net["clinic"]
@@ -89,6 +91,7 @@ func TestAnOldCopyOfTheDataWaitsForEveryFriend(t *testing.T) {
 }
 
 func TestGivingUpAFriend(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	net := mesh(t, "home:near home:ruined clinic:near clinic:ruined", nil)
 	home, clinic := net["home"], net["clinic"]
@@ -111,6 +114,7 @@ func TestGivingUpAFriend(t *testing.T) {
 }
 
 func TestOutboxAndCancel(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	net := mesh(t, "home:relay relay:clinic", nil)
 	home, clinic := net["home"], net["clinic"]
@@ -139,6 +143,7 @@ func TestOutboxAndCancel(t *testing.T) {
 
 // The removed friend is off, so nothing but the node's own folder names it.
 func TestALostDiskWaitsForAFriendThatCameAndWentWhileTheOtherWasOff(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := mesh(t, "clinic:hub shelter:hub", nil)
 	clinic, hub, shelter := members["clinic"], members["hub"], members["shelter"]

@@ -15,6 +15,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func writeList(t *testing.T, text string) string {
@@ -115,6 +116,7 @@ func (m *member) metrics() string {
 }
 
 func TestAnOperatorCanFindTheCause(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	authority := newAuthority(t)
 	clinic, off, oneSided, rekeyed := enroll(authority, "clinic"), enroll(authority, "off"), enroll(authority, "one-sided"), enroll(authority, "rekeyed")

@@ -9,11 +9,13 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // A copy that cannot take a link from the original is noticed by that friend, and otherwise by one of the two. Which
 // it is depends on who leads each link, and so on the name.
 func TestACloneIsReported(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, name := range []string{"right", "left", "clinic"} { // it leads both links, one, or none
 		t.Run(name, func(t *testing.T) { t.Parallel(); testClone(t, name) })

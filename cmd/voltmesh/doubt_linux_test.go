@@ -8,10 +8,12 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/store"
 )
 
 func TestNothingIsAnsweredWhileAConfirmedWriteMayBeWithheld(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	need(t, "strace")
 	m := line(t, 1)[0]

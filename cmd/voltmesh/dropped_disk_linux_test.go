@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
 // A disk that is mounted again has the same files under other inodes, as a copy has.
 func TestAFriendIsRemovedAfterTheNodesDiskHasComeBack(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	a, relay, c := relayBetween(t)
 	away := relay.dir + ".away"
@@ -32,6 +34,7 @@ func TestAFriendIsRemovedAfterTheNodesDiskHasComeBack(t *testing.T) {
 
 // Every sync fails, and so does taking a write back, as once ext4 has lost its journal.
 func TestARepeatIsNotAcceptedOnARecordThatWasNeverSynced(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	need(t, "strace")
 	scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope")

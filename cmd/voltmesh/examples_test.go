@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // example prepares a program to run beside a node.
@@ -47,6 +48,7 @@ func TestCurlExamples(t *testing.T) {
 }
 
 func TestGoExamples(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	programs := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", programs, "../../examples/go/...").CombinedOutput(); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/store"
 )
 
@@ -40,6 +41,7 @@ func (m *member) expectCleanStop() {
 }
 
 func TestANodeOutlivesItsWholeFolder(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	a, relay, c := relayBetween(t)
 	away := relay.dir + ".away"
@@ -54,6 +56,7 @@ func TestANodeOutlivesItsWholeFolder(t *testing.T) {
 
 // A pipe that nobody writes to holds whoever opens it.
 func TestANodeRelaysWhileAnyFileOfItsDataHangs(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, name := range []string{"notices", folder.ConversationsFile} {
 		t.Run(name, func(t *testing.T) {
@@ -69,6 +72,7 @@ func TestANodeRelaysWhileAnyFileOfItsDataHangs(t *testing.T) {
 }
 
 func TestANodeRelaysWhenAReadHangs(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	a, relay, c := relayBetween(t)
 	a.do("send", relay.name, "another", "--wait") // of these two, only one batch stays in memory
@@ -84,6 +88,7 @@ func TestANodeRelaysWhenAReadHangs(t *testing.T) {
 }
 
 func TestAnOfferDoesNotWaitForGoodOnAWriteThatHangs(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	node := line(t, 1)[0]
 	node.do("send", node.name, "before", "--wait")
@@ -113,6 +118,7 @@ func TestAnOfferDoesNotWaitForGoodOnAWriteThatHangs(t *testing.T) {
 }
 
 func TestANodeRelaysWhenItsDataFolderCannotBeRead(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	a, relay, c := relayBetween(t)
 	relay.kill()

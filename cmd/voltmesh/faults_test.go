@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/store"
 )
 
@@ -72,6 +73,7 @@ func TestStoreDamagedUnderARunningNode(t *testing.T) {
 
 // Only b dials, and it knows a by a host name. Then b moves, as it does behind a NAT, and each side restarts.
 func TestChangedAddress(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	authority := newAuthority(t)
 	a, b := enroll(authority, "a"), enroll(authority, "b")

@@ -11,12 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // onFullDisk runs a command that cannot write a byte to any file.
 var onFullDisk = []string{"sh", "-c", `ulimit -S -f 0 && exec "$0" "$@"`}
 
 func TestFullDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	// The only path is through the full node. The ends have another friend each, to hold their copies.
 	members := mesh(t, "spare-0:node-0 node-0:node-1 node-1:node-2 node-2:spare-2", nil)

@@ -10,10 +10,14 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/long"
 )
 
-func TestTwoNodesThroughKills(t *testing.T)   { testKills(t, 2, 0, 1) }
-func TestLineOfFiveThroughKills(t *testing.T) { testKills(t, 5, 0, 2, 4) }
+func TestTwoNodesThroughKills(t *testing.T) { testKills(t, 2, 0, 1) }
+func TestLineOfFiveThroughKills(t *testing.T) {
+	long.Test(t)
+	testKills(t, 5, 0, 2, 4)
+}
 
 // numbered is the body of message i. Some take many packets.
 func numbered(i int) string { return strings.Repeat(fmt.Sprint(i, ";"), 1+i%7/6*1500) }

@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // twoHomes have one hub, and a letter from it each. So nothing in their stores tells them apart. All three are stopped.
@@ -51,6 +52,7 @@ func (m *member) doubtsItsStore() (doubts bool) {
 }
 
 func TestAFirstStoreThatWasPutInPlaceNeedsAFriendsProof(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := buildRelease(t, "e73af8b")
 	var cases sync.WaitGroup // they only wait, so they need no turn among the parallel tests

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // need returns the path of a program or file that a machine with only Go lacks. Without it the test is skipped,
@@ -138,6 +139,7 @@ func TestTheTokenIsInThePageLinkAndNotInTheLog(t *testing.T) {
 }
 
 func TestConversationsOutliveAReaderAndACrash(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := line(t, 2)
 	home, clinic := members[0], members[1]

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // smallDisk has one node run with its data on a file system of that size, which vanishes with its process.
@@ -109,6 +110,7 @@ func (m *member) drain(count int, ack bool) (cursor string) {
 }
 
 func TestADiskFullOfUnreadMailEmptiesAgain(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	net := mesh(t, "home:left home:right clinic:left clinic:right", smallDisk(t, "clinic", 2))
 	home, clinic := net["home"], net["clinic"]
@@ -121,6 +123,7 @@ func TestADiskFullOfUnreadMailEmptiesAgain(t *testing.T) {
 
 // The router is the only friend of a node that does not read its mail.
 func TestAFriendCannotFillTheDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	limited := func(m *member) []string {
 		if m.name == "router" {
@@ -156,6 +159,7 @@ func TestAFriendCannotFillTheDisk(t *testing.T) {
 
 // 100 MB of mail waits, is acknowledged by one call, and is then trimmed.
 func TestABigInboxTakesLittleMemoryAndGivesItsRoomBack(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const count, mostMiB = 1600, 48
 	net := mesh(t, "home:keeper keeper:clinic", nil)

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/long"
 )
 
 func TestVersionAndCompletion(t *testing.T) {
@@ -28,6 +30,7 @@ func TestVersionAndCompletion(t *testing.T) {
 
 // The wait is longer than a round of heartbeats.
 func TestIdleNodeIsSilentAndStopsCleanly(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := line(t, 2)
 	a, b := members[0], members[1]

@@ -9,10 +9,12 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // The stolen node runs throughout. Its second friend is off at first, and then goes back to a backup.
 func TestStolenNodeIsReplacedAndThenRevoked(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	authority := newAuthority(t)
 	stolen, near, other, far := enroll(authority, "home"), enroll(authority, "near"), enroll(authority, "other"), enroll(authority, "far")

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/store"
 )
 
@@ -45,6 +46,7 @@ func TestAFileIsSyncedBeforeItsMailIsAcknowledged(t *testing.T) {
 
 // A pipe in place of a file holds the start for as long as the test likes.
 func TestANodeRelaysBeforeItsStoreIsRead(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := mesh(t, "spare-0:node-0 node-0:node-1 node-1:node-2 node-2:spare-2", nil)
 	a, relay, c := members["node-0"], members["node-1"], members["node-2"]
@@ -136,6 +138,7 @@ func TestIdleConnectionsTakeNoFileFromTheNode(t *testing.T) {
 }
 
 func TestAFriendsDamagedCopyDoesNotCloseTheNode(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := mesh(t, "home:clinic dark:clinic", nil)
 	home, clinic := members["home"], members["clinic"]

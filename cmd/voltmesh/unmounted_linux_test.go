@@ -14,6 +14,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // A link to another file system stands for the disk.
@@ -32,6 +33,7 @@ func otherDisk(t *testing.T) string {
 }
 
 func TestANodeWaitsForADiskThatAloneHasMailUntilThatIsGivenUp(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	disk := otherDisk(t)
 	members := line(t, 2)
@@ -82,6 +84,7 @@ func TestANodeWaitsForADiskThatAloneHasMailUntilThatIsGivenUp(t *testing.T) {
 }
 
 func TestMailThatALateMountHidesIsWaitedFor(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	disk, members := otherDisk(t), line(t, 2)
 	a, b := members[0], members[1]
@@ -125,6 +128,7 @@ func TestMailThatALateMountHidesIsWaitedFor(t *testing.T) {
 }
 
 func TestADiskThatNobodyExpectedHidesNoMail(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	disk, members := otherDisk(t), line(t, 2)
 	a, b := members[0], members[1]
@@ -153,6 +157,7 @@ func TestADiskThatNobodyExpectedHidesNoMail(t *testing.T) {
 }
 
 func TestAMountThatHidesNothingLetsANodeOpenWithAFriendGivenUp(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	disk, members := otherDisk(t), line(t, 3)
 	a, b, c := members[0], members[1], members[2]
@@ -222,6 +227,7 @@ func stayClosed(a, b *member) {
 }
 
 func TestTwoFriendsWhoseDisksAreLateLoseNothing(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := line(t, 2)
 	a, b := members[0], members[1]
@@ -247,6 +253,7 @@ func TestTwoFriendsWhoseDisksAreLateLoseNothing(t *testing.T) {
 }
 
 func TestACatchUpWaitsForAFriendWhoseDiskIsLate(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, signal := range []os.Signal{syscall.SIGKILL, syscall.SIGTERM} {
 		t.Run(signal.String(), func(t *testing.T) {
@@ -272,6 +279,7 @@ func TestACatchUpWaitsForAFriendWhoseDiskIsLate(t *testing.T) {
 }
 
 func TestACatchUpWaitsForAFriendWhoseCopiesAMountHides(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := line(t, 3)
 	shelter, hub, clinic := members[0], members[1], members[2]
@@ -320,6 +328,7 @@ func moveBoth(t *testing.T, signal os.Signal) {
 }
 
 func TestTwoFriendsThatAreStoppedAndMovedToNewDisksLoseNothing(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	moveBoth(t, syscall.SIGTERM)
 }
@@ -330,6 +339,7 @@ func TestTwoFriendsThatAreKilledAndMovedToNewDisksLoseNothing(t *testing.T) {
 }
 
 func TestANodeThatWaitsForItsDiskStopsNoSoundFriendsMail(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := mesh(t, "shelter:hub hub:home hub:off", nil)
 	shelter, hub, home := members["shelter"], members["hub"], members["home"]
@@ -373,6 +383,7 @@ func bothRanWithoutTheirDisks(t *testing.T) []*member {
 }
 
 func TestTwoFriendsWhoseDisksAreBackDoNotBlameEachOther(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, m := range bothRanWithoutTheirDisks(t) {
 		eventually(t, m.name+" to open, or to name the hidden data/", func() bool {
@@ -390,6 +401,7 @@ func TestTwoFriendsThatEachRanWithoutTheirDisksOpenWithThem(t *testing.T) {
 }
 
 func TestASignThatCouldNotBeWrittenIsTriedAgain(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := line(t, 2)
 	a, b := members[0], members[1]
@@ -404,6 +416,7 @@ func TestASignThatCouldNotBeWrittenIsTriedAgain(t *testing.T) {
 }
 
 func TestANodeThatMayNotWriteInItsMountPointRelaysUntilTheDiskIsBack(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	var unprivileged []string
 	if os.Geteuid() == 0 {
@@ -432,6 +445,7 @@ func TestANodeThatMayNotWriteInItsMountPointRelaysUntilTheDiskIsBack(t *testing.
 
 // The next start without that disk would be a plain restart, whose copies pass for whole.
 func TestANodeTakesNoCopiesOnADiskThatItHasYetToOpenOn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := mesh(t, "clinic:hub hub:off", nil)
 	clinic, hub := members["clinic"], members["hub"]
@@ -454,6 +468,7 @@ func TestANodeTakesNoCopiesOnADiskThatItHasYetToOpenOn(t *testing.T) {
 
 // The sign is renamed, as at the first start of a folder that has been moved off the device of its volume.
 func TestAStoreThatOnlySeemsToHaveMovedKeepsItsSign(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := line(t, 2)
 	a, b := members[0], members[1]

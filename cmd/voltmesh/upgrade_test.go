@@ -15,6 +15,7 @@ import (
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/lab/fixture"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/store"
 )
 
@@ -108,6 +109,7 @@ func TestTheFoldersOfTheFirstReleaseAreTakenOver(t *testing.T) {
 }
 
 func TestAnOldStoreThatIsPutBackIsNoticed(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := unpackTown(t, fixture.Format1)
 	clinic := members[0]
@@ -171,6 +173,7 @@ func TestAnOldStoreIsWaitedForAtALaterStartToo(t *testing.T) {
 }
 
 func TestAnOldStoreThatCannotBeReadForAWhileIsWaitedFor(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	clinic := unpackTown(t, fixture.Format1)[0]
 	path := filepath.Join(clinic.dir, folder.DataDir, format1.FileName)
@@ -189,6 +192,7 @@ func TestAnOldStoreThatCannotBeReadForAWhileIsWaitedFor(t *testing.T) {
 }
 
 func TestAnEarlyStoreThatFriendsDisownIsNotShown(t *testing.T) {
+	long.Test(t)
 	for name, town := range map[string]fixture.Town{"e73af8b": fixture.Format1, "245135b": fixture.Format2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -225,6 +229,7 @@ func TestAnEarlyStoreThatFriendsDisownIsNotShown(t *testing.T) {
 }
 
 func TestAnEarlyStoreThatWasCopiedIsKnownByFriends(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := unpackTown(t, fixture.Format2)
 	clinic := members[0]
@@ -241,6 +246,7 @@ func TestAnEarlyStoreThatWasCopiedIsKnownByFriends(t *testing.T) {
 
 // Friends have only copies of format 1, so none of them knows a mark of the converted log.
 func TestAStoreThatWasConvertedBeforeItGotItsNameCatchesUp(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := unpackTown(t, fixture.Format1)
 	clinic, data := members[0], filepath.Join(members[0].dir, folder.DataDir)
@@ -263,6 +269,7 @@ func TestAStoreThatWasConvertedBeforeItGotItsNameCatchesUp(t *testing.T) {
 }
 
 func TestAnEarlyStoreTakesNoMailFromANodeThatHadItByMistake(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := unpackTown(t, fixture.Format1)
 	clinic, shelter := members[0], members[1] // no friends of each other

@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/conversation"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -98,6 +99,7 @@ func startWatched(t *testing.T, page int) (watched, *client.Client, string) {
 }
 
 func TestOneCallTooManyIsTurnedAway(t *testing.T) {
+	long.Test(t)
 	w, _, address := startWatched(t, 0)
 	crowd(t, address, MaxConnections, "GET /v1/inbox?wait=1m "+withToken+"\r\n")
 	for range MaxConnections {
@@ -125,6 +127,7 @@ func TestNoPathIsRedirected(t *testing.T) {
 }
 
 func TestSlowClientsShareOneBoundAndGiveWay(t *testing.T) {
+	long.Test(t)
 	for name, text := range map[string]string{
 		"readers": strings.Repeat("GET /v1/inbox "+withToken+"\r\n", 2),
 		"senders": fmt.Sprintf("POST /v1/send/a %sContent-Length: %d\r\n\r\n", withToken, mail.MaxBody),

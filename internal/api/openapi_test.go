@@ -24,6 +24,7 @@ import (
 	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -171,6 +172,7 @@ func Check(t *testing.T, err error) {
 // TestOpenAPIHasEveryAnswer tries each operation in every way that it can go. All answers must be in the document,
 // and all that are in the document must be given.
 func TestOpenAPIHasEveryAnswer(t *testing.T) {
+	long.Test(t)
 	contract, codes := NewContract(t), map[any]bool{}
 	card := Enroll(t, t.TempDir(), t.TempDir(), "clinic-17", "", "").String()
 	noteCode := func(response *http.Response) {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -251,6 +252,7 @@ func TestAWriteThatWasCutShortIsMadeAgain(t *testing.T) {
 }
 
 func TestOnlyWhatWasShownIsDropped(t *testing.T) {
+	long.Test(t)
 	b, f := newBook(t)
 	check(t, b.Begin())
 	const messages = 2 * (2 * maxShare) / mail.MaxBody
@@ -360,6 +362,7 @@ func TestNoCursorIsGivenForWhatIsNotSynced(t *testing.T) {
 }
 
 func TestTheBookKeepsToItsShareOfASmallDisk(t *testing.T) {
+	long.Test(t)
 	const disk = 12 << 20
 	b, f := newBook(t)
 	b.most = shareOf(disk)

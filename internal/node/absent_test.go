@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -65,6 +66,7 @@ func expectLetters(t *testing.T, net *sim.Network, names []identity.Name, letter
 }
 
 func TestAnAlertToNamesThatAreOffHoldsUpNoOtherMail(t *testing.T) {
+	long.Test(t)
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		homes := numbered("home", 8)
 		net := radioClinic(t, seed, homes)
@@ -94,6 +96,7 @@ func TestAnAlertToNamesThatAreOffHoldsUpNoOtherMail(t *testing.T) {
 
 // One round of polls takes over a minute of this radio's share.
 func TestANameThatReturnsIsFoundAmongTensOfThousands(t *testing.T) {
+	long.Test(t)
 	homes := numbered("home", 8)
 	links := append(grid(6), cable("clinic", "n0", 3*ms, 32))
 	for _, home := range homes {
@@ -128,6 +131,7 @@ func returnAmongTensOfThousands(t *testing.T, homes []identity.Name, links []sim
 }
 
 func TestAHomeThatHasRunBeforeIsFoundAmongTensOfThousands(t *testing.T) {
+	long.Test(t)
 	homes := numbered("home", 8)
 	var links []sim.Link
 	for _, home := range homes {
@@ -145,6 +149,7 @@ func TestAHomeThatHasRunBeforeIsFoundAmongTensOfThousands(t *testing.T) {
 
 // The town has its own landmarks, whose pages come back in reach with no new line.
 func TestATownThatWasCutOffIsFoundAmongTensOfThousands(t *testing.T) {
+	long.Test(t)
 	homes := numbered("home", 64)[56:]
 	links := []sim.Link{cable("home0", "n35", 80*ms, 1000)}
 	for _, l := range grid(8) {
@@ -166,12 +171,14 @@ func alertBehindTensOfThousands(t *testing.T, off int) {
 }
 
 func TestAShortAlertDoesNotWaitForTheNamesOfALongOne(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	alertBehindTensOfThousands(t, 0)
 	alertBehindTensOfThousands(t, 8)
 }
 
 func TestAnAlertPushesNoEarlierLettersLookUpBack(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	net := settled(t, 1, append(grid(6), cable("clinic", "n0", 3*ms, 32))...)
 	net.Run(time.Minute)
@@ -194,6 +201,7 @@ func TestALongAlertDoesNotWaitForTheNamesOfAnother(t *testing.T) {
 }
 
 func TestMailForKnownNamesThatGoOffLeavesTheRadioFree(t *testing.T) {
+	long.Test(t)
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		homes := numbered("home", 300)
 		net := radioClinic(t, seed, homes)
@@ -217,6 +225,7 @@ func TestMailForKnownNamesThatGoOffLeavesTheRadioFree(t *testing.T) {
 
 // The radio's load comes and goes while most of the homes stand in line.
 func TestHomesThatAllReturnAtOnceHoldUpNoOtherMail(t *testing.T) {
+	long.Test(t)
 	t.Run("64 kbit", func(t *testing.T) { deliverAsHomesReturn(t, 1, 64) })
 	t.Run("32 kbit", func(t *testing.T) { deliverAsHomesReturn(t, 3, 32) })
 }
@@ -248,6 +257,7 @@ func deliverAsHomesReturn(t *testing.T, seed uint64, kbitPerS float64) {
 }
 
 func TestANameThatReturnsAfterHoursIsFoundAmongManyThatDoNot(t *testing.T) {
+	long.Test(t)
 	homes := numbered("home", 4)
 	links := append(line(4), cable("clinic", "n0", 3*ms, 1000))
 	for _, home := range homes {
@@ -279,6 +289,7 @@ func TestANameThatReturnsAfterHoursIsFoundAmongManyThatDoNot(t *testing.T) {
 
 // The flood is the sender's neighbours', and its thin link leads to neither name.
 func TestACutOffNameIsNotJudgedByALinkThatLeadsElsewhere(t *testing.T) {
+	long.Test(t)
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		links := append(grid(4), cable("n15", "quay", 5*ms, 250), cable("n3", "island", 50*ms, 1000))
 		for i := range 12 {
@@ -346,6 +357,7 @@ func TestASlowLandmarkOffThePathDelaysNoNewName(t *testing.T) {
 }
 
 func TestLettersForOneNameThatIsOffLeaveABridgeFree(t *testing.T) {
+	long.Test(t)
 	const homes, kbitPerS = 300, 64
 	links := append(grid(4), cable("clinic", "n15", ms, 1000), cable("n0", "quay", 20*ms, kbitPerS))
 	for i, home := range numbered("home", homes) {

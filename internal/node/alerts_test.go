@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -261,6 +262,7 @@ func TestALongAlertHoldsUpNoOtherUrgentMail(t *testing.T) {
 
 // The first alert's letter to the clinic is written after the second alert was accepted, and is no later letter for that.
 func TestAForgottenAlertCancelsNoLaterOne(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 3, 10_000)
 	w.startAlert(urgentAlert("first", 130))
@@ -383,6 +385,7 @@ func TestAnAlertThatWasLostWithoutItsLettersCanBeStartedAgain(t *testing.T) {
 }
 
 func TestALostLetterThatItsAlertStillOwesIsNotUnknown(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, cancel := range []bool{false, true} {
 		w := twoTowns(t, 1, 1, 10_000)

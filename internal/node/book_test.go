@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 )
 
 const (
@@ -28,6 +29,7 @@ func bridgedGrids(kbitPerS float64) []sim.Link {
 }
 
 func TestFirstLettersWaitForNoLookUpOverABridge(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(2) {
 		net, dice := settled(t, seed, bridgedGrids(1000)...), rand.New(rand.NewPCG(seed, 1))
 		anyone := func() identity.Name { return nth(1 + dice.IntN(townSize-1)) } // the bridge's ends have keepers across it
@@ -51,6 +53,7 @@ func TestFirstLettersWaitForNoLookUpOverABridge(t *testing.T) {
 }
 
 func TestATownsRecordsCrossABridgeAboutOnce(t *testing.T) {
+	long.Test(t)
 	const perName = 240 // a record and three lines, with their share of the headers, the news and the adverts
 	for seed := range uint64(2) {
 		net, err := sim.New(bridgedGrids(64), sim.Options{Seed: seed})
@@ -91,6 +94,7 @@ func TestFriendsThatAreBothCatchingUpFindEachOtherWithTheirLinkDown(t *testing.T
 
 // A cut of 15 minutes outlasts the memory of the other side's pages, and those change meanwhile.
 func TestNamesAreFoundAcrossABridgeThatWasDownForLong(t *testing.T) {
+	long.Test(t)
 	for _, down := range []time.Duration{time.Minute, 15 * time.Minute} {
 		net := settled(t, 1, bridgedGrids(1000)...)
 		net.Cut(nth(0), eastern(nth(0)))

@@ -3,10 +3,13 @@ package node_test
 import (
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/long"
 )
 
 // The cut loses a part of the clinic's copies. Its replies to the home's copies then always have one on the link.
 func TestACopyThatACutLostIsRepeatedToABusyFriend(t *testing.T) {
+	long.Test(t)
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		for cut := 1800 * ms; cut < 5*time.Second; cut += 400 * ms {
 			net := settled(t, seed, cable("home", "clinic", 5*ms, 10_000))

@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -33,6 +34,7 @@ func clinic(t *testing.T, seed uint64, senders int, unknownRate bool) (net *sim.
 
 // With the cut, the senders learn nothing from their flood. They have only what the clinic told them before.
 func TestWhatManySendersGetAcceptedArrivesInTime(t *testing.T) {
+	long.Test(t)
 	for _, senders := range []int{12, 50} {
 		for _, size := range []int{200, 16_000} {
 			for _, cutFor := range []time.Duration{0, 20 * time.Second} {
@@ -47,6 +49,7 @@ func TestWhatManySendersGetAcceptedArrivesInTime(t *testing.T) {
 }
 
 func TestANameThatDoesNotKnowItsRatesMeasuresThem(t *testing.T) {
+	long.Test(t)
 	net, ring := clinic(t, 1, 12, true)
 	floodClinic(t, net, ring, 12, 500, 0)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mesh/field"
 	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/node"
@@ -14,6 +15,7 @@ import (
 )
 
 func TestNodesThatStartSecondsApartElectNoExtraLandmarks(t *testing.T) {
+	long.Test(t)
 	const side, skew = 24, 4 * time.Second
 	count := func(gap time.Duration) int {
 		net, err := sim.New(grid(side), sim.Options{Seed: 1})

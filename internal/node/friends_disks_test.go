@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -77,6 +78,7 @@ func TestNoLetterIsReadOnAMarkThatARestartCanHide(t *testing.T) {
 }
 
 func TestACatchUpFetchesNothingReplacedOntoASmallDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 1_000_000)
 	old, live := labels("old", 1, 100), labels("live", 1, 100)
@@ -95,6 +97,7 @@ func TestACatchUpFetchesNothingReplacedOntoASmallDisk(t *testing.T) {
 }
 
 func TestFriendsCopiesLeaveRoomForACatchUp(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 1_000_000)
 	w.IgnoreInbox("c1", true)
@@ -109,6 +112,7 @@ func TestFriendsCopiesLeaveRoomForACatchUp(t *testing.T) {
 }
 
 func TestFriendsCopiesLeaveTheRoomForUrgentMail(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 1_000_000)
 	w.Disk("c1").SetFree(40 << 20)

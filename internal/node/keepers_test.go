@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -42,6 +43,7 @@ func TestABacklogThatOutgrowsTheFriendsStopsNothing(t *testing.T) {
 }
 
 func TestWhatFitsAtNoFriendIsReadAndOnlyThenDelivered(t *testing.T) {
+	long.Test(t)
 	onSeeds(t, func(w *towns, friends int) {
 		w.shrink(100<<10, labels("c", 1, friends)...)
 		var last mail.Accepted
@@ -118,6 +120,7 @@ func TestAFullShareStillTakesAcknowledgementsAndOutcomes(t *testing.T) {
 }
 
 func TestLeavesDoNotUseUpTheReserveOfAHubWhoseDiskIsFull(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const leaves = 8
 	var links []sim.Link
@@ -193,6 +196,7 @@ func TestCopiesLeaveSlowFriendsForOneThatIsBack(t *testing.T) {
 }
 
 func TestACatchUpFetchesFromTheFastFriend(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		w := radiosAndFibre(t, seed)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -112,6 +113,7 @@ func TestAHoleThatIsNeverFilledRepeatsNothingOfALaterOne(t *testing.T) {
 }
 
 func TestAReaderHasEachLetterOnceWhileDisksComeAndGo(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -192,6 +193,7 @@ func TestALetterThatCameBackUnsentStaysSoThroughRestartsAndCatchUps(t *testing.T
 
 // In each case the disk that comes back has the letter and all that friends knew to be safe, and no note that it left.
 func TestADiskThatComesBackMakesNoLetterExpiredThatLeft(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ before, meanwhile func(w *towns) }{
 		"its note is trimmed meanwhile": {func(*towns) {}, func(w *towns) {

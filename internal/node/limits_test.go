@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -59,6 +60,7 @@ func threeSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
 
 // Every letter is its sender's first to that name, so no path has measured anything.
 func TestFirstLettersAreRefusedOnlyForTheWayThatIsLoaded(t *testing.T) {
+	long.Test(t)
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		const flooders = 20
 		net := twoShores(t, seed, 200)
@@ -82,6 +84,7 @@ func TestFirstLettersAreRefusedOnlyForTheWayThatIsLoaded(t *testing.T) {
 
 // The bursts are offered before any look-up has ended.
 func TestABurstIsLimitedByTheThinnestLinkOfItsOwnWay(t *testing.T) {
+	long.Test(t)
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		net := twoShores(t, seed, 40)
 		burst := func(to identity.Name) (answers []*sim.Answer) {

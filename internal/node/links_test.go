@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -93,6 +94,7 @@ func TestTrafficLeavesAPathThatHasSlowed(t *testing.T) {
 
 // A machine that is short of processor time delays packets at random. If that caused adverts, it would get worse.
 func TestJitterCausesFewAdverts(t *testing.T) {
+	long.Test(t)
 	links, dice := grid(8), rand.New(rand.NewPCG(1, 1))
 	net := settled(t, 1, links...)
 	before := advertsSent(net)["n27"]

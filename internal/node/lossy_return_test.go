@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -21,6 +22,7 @@ func TestALongLossyWayCarriesMailSoonAfterALongCut(t *testing.T) {
 
 // The links join in 5 s, and a round trip takes 8 s. There is time for a question and the letter, and no more.
 func TestALongLossyWayUsuallyWastesNoTimeAfterALongCut(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	if took := afterALongCut(t); took[len(took)/2] > 25*time.Second {
 		t.Errorf("the letters took %v", took)

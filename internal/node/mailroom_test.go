@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -14,6 +15,7 @@ import (
 // share is a quarter of that friend's disk.
 
 func TestCarriedRecordsDoNotGatherInOneBatch(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 1_000_000)
 	for range 3000 { // each leaves a small outcome behind a large body
@@ -28,6 +30,7 @@ func TestCarriedRecordsDoNotGatherInOneBatch(t *testing.T) {
 }
 
 func TestFriendsDropTheirCopiesDuringALongRowOfTrims(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 1_000_000)
 	w.Disk("h1").SetFree(4 * 8 << 20)
@@ -40,6 +43,7 @@ func TestFriendsDropTheirCopiesDuringALongRowOfTrims(t *testing.T) {
 }
 
 func TestAFriendThatWasFilledWithSecondCopiesStillHearsWhatToDrop(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 1_000_000)
 	w.Disk("c2").SetFree(4 * 1 << 20)
@@ -55,6 +59,7 @@ func TestAFriendThatWasFilledWithSecondCopiesStillHearsWhatToDrop(t *testing.T) 
 }
 
 func TestANodeWhoseShareHasShrunkCanStillTrim(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 1_000_000)
 	sent := labels("m", 1, 150)
@@ -66,6 +71,7 @@ func TestANodeWhoseShareHasShrunkCanStillTrim(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffAcceptsMoreThanItsFriendCanTake(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 1_000_000)
 	w.Disk("h1").SetFree(4 * 3 << 20)
@@ -90,6 +96,7 @@ func TestANodeThatIsCutOffAcceptsMoreThanItsFriendCanTake(t *testing.T) {
 }
 
 func TestANodeWithAFullListOfFriendsTrimsExpiresAndCatchesUp(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 64, 10_000)
 	sent := labels("m", 1, 60)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -26,6 +27,7 @@ func (w *towns) waitForDisk(name identity.Name, meanwhile func()) {
 }
 
 func TestMailThatOnlyAnUnmountedDiskHasIsListedOnceAndInOrder(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
 	w.onlyShortLettersFit("clinic", "c1")

@@ -6,11 +6,13 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // A node lives at the far end of a long coast, but a fibre makes it a neighbour of the near end. Once that is cut it
 // has other anchors, while the old ones, which are nearer to its sender, still list it.
 func TestMailFindsANodeThatHasMovedToOtherAnchors(t *testing.T) {
+	long.Test(t)
 	const width, length = 4, 50
 	for seed := range uint64(2) {
 		var links []sim.Link

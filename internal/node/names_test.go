@@ -10,11 +10,13 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/node"
 )
 
 func TestLandmarksGrowAsTheSquareRoot(t *testing.T) {
+	long.Test(t)
 	for _, side := range []int{4, 12, 24} {
 		net := settled(t, 1, grid(side)...)
 		fields := 0
@@ -53,6 +55,7 @@ func cutCorner(side, corner, size int, set func(a, b identity.Name)) (inside []i
 }
 
 func TestCutOffPieceFindsItsOwnNames(t *testing.T) {
+	long.Test(t)
 	const side = 16
 	for corner := range 4 {
 		net := settled(t, uint64(corner), grid(side)...)
@@ -114,6 +117,7 @@ func TestIdleNetworkOnlyPings(t *testing.T) {
 }
 
 func TestHopLimitIsReachedAndNotPassed(t *testing.T) {
+	long.Test(t)
 	net := settled(t, 1, line(relay.HopLimit+2)...)
 	net.Send("n0", offer(nth(relay.HopLimit+1), 10))
 	if m := deliver(t, net, "n0", nth(relay.HopLimit), 30*time.Second); m.Hops != relay.HopLimit {

@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -60,6 +61,7 @@ func TestTrimsOfNotesHoldUpNoUrgentMail(t *testing.T) {
 }
 
 func TestNotesKeepNoDeliveredMailOnASmallDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	net := settled(t, 1, cable("clinic", "hub", 300*ms, 4000), cable("hub", "home", 5*ms, 10_000))
 	for key := range mail.NoteKey(300) {

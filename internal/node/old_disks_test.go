@@ -6,10 +6,12 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
 func TestACatchUpFitsBesideTheOldMailOnItsDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, catchUpBetween := range []bool{false, true} {
 		w := twoTowns(t, 1, 1, 1_000_000)
@@ -27,6 +29,7 @@ func TestACatchUpFitsBesideTheOldMailOnItsDisk(t *testing.T) {
 
 // The friend that has lost its disk may alone have had what replaced it.
 func TestACatchUpInDoubtKeepsTheOldMailOnItsDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 1_000_000)
 	old := labels("old", 1, 100)

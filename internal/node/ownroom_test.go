@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -76,6 +77,7 @@ func TestANodeThatIsCutOffFreesItsOwnRoom(t *testing.T) {
 
 // What had a copy before the cut outlives the disk at any moment of the return, and the rest comes in order or not at all.
 func TestADiskIsLostWhileItsTrimsAreCopied(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		w, labels, ids := cutOffAndChurn(t, seed, 1+int(seed%2))

@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -246,6 +247,7 @@ func TestAnOfferThatTheDiskRefusedNeverArrives(t *testing.T) {
 }
 
 func TestPowerCutAtEveryStepOfALetter(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	offer := keyed("clinic", "once", 2000)
 	for _, victim := range []identity.Name{"home", "h1", "c1", "clinic"} {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -47,6 +48,7 @@ func taken(answers []*sim.Answer) (n int) {
 }
 
 func TestAFloodDuringACutDrainsWithin30Seconds(t *testing.T) {
+	long.Test(t)
 	for _, size := range []int{600, 16_000, mail.MaxBody} {
 		for name, c := range map[string]struct {
 			senders        int
@@ -72,6 +74,7 @@ func TestAFloodDuringACutDrainsWithin30Seconds(t *testing.T) {
 }
 
 func TestASilentNameTakesABurstAndThenATrickle(t *testing.T) {
+	long.Test(t)
 	for size, burst := range map[int]int{100: 3000, mail.MaxBody: 6} {
 		net := star(t, 1, 250, 250)
 		net.Cut("near", "far")

@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -418,6 +419,7 @@ func TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten(t *testing.T) {
 }
 
 func TestLostEntriesAreSentAgainThoughLaterLettersFillTheWindow(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, count := range []int{600, 630, 720} {
 		w := twoTowns(t, 1, 1, 10_000)

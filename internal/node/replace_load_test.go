@@ -8,11 +8,13 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
 // The network is large enough to find names through books. The new node is at its other end, and links lose packets.
 func TestANameIsReplacedElsewhereUnderSteadyMail(t *testing.T) {
+	long.Test(t)
 	const side, home = 13, identity.Name("home")
 	for seed := range uint64(2) {
 		dice, there, here := rand.New(rand.NewPCG(seed, 2)), nth(0), nth(side*side-1)

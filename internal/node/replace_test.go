@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -57,6 +58,7 @@ func announce(t *testing.T, net *sim.Network, at identity.Name, notice identity.
 
 // The name is taken over twice, and each node's disk meets one of the faults between the two.
 func TestNewKeysTakeOverANameWhateverOtherDisksHaveMissed(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

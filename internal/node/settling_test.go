@@ -8,6 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -17,6 +18,7 @@ func (w *towns) unsettled() int {
 }
 
 func TestABacklogOfShortLettersTakesTheTimeOfItsBytes(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const count = 60_000
 	links := []sim.Link{cable("home", "h1", ms, 1_000_000), cable("h1", "clinic", ms, 1_000_000), cable("clinic", "c1", 100*ms, 1_000_000)}
@@ -66,6 +68,7 @@ func (w *towns) stop(count int) {
 }
 
 func TestAStoppedLetterKeepsNothingAtItsDestination(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 3, 1_000_000)
 	w.IgnoreInbox("clinic", false)
@@ -91,6 +94,7 @@ func TestAStoppedLetterKeepsNothingAtItsDestination(t *testing.T) {
 }
 
 func TestStoppedLettersSettleAtTheLinksRate(t *testing.T) {
+	long.Test(t)
 	onSeeds(t, func(w *towns, friends int) {
 		w.stop(3000)
 		w.apart(friends, func(a, b identity.Name) { w.Change(a, b, func(c *radio.Conditions) { c.Delay = 300 * ms }) })

@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/gen"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // starvedHurricanes make work cost so much that a small coast fills its processors, as a large one does at real costs.
@@ -39,6 +40,7 @@ func starvedHurricanes(t *testing.T, look func(*testing.T, *report.Report)) {
 }
 
 func TestAHurricaneOnStarvedProcessorsBreaksNoPromiseAndEndsCalm(t *testing.T) {
+	long.Test(t)
 	const starved, calmWithin = 0.85, 0.1
 	starvedHurricanes(t, func(t *testing.T, r *report.Report) {
 		if !r.Passed() {

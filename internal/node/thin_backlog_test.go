@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -58,6 +59,7 @@ func expectInbox(t *testing.T, net *sim.Network, letters int, within time.Durati
 
 // Many senders make a long queue, which prices move to and fro. A few keep a short one.
 func TestABacklogKeepsTwinBridgesBusy(t *testing.T) {
+	long.Test(t)
 	const letters, size = 1600, 700
 	const crossing = letters * (size + 200) * 8 * time.Second / 30_000
 	for _, senders := range []int{40, 5} {
@@ -73,6 +75,7 @@ func TestABacklogKeepsTwinBridgesBusy(t *testing.T) {
 
 // Letters cross one after another, so the first piece of each waits a quarter of an hour at the bridge.
 func TestPiecesThatWaitLongAtABridgeStillCount(t *testing.T) {
+	long.Test(t)
 	const senders, each, size = 60, 3, 16_000
 	const crossing = senders * each * size * 8 * time.Second / 10_000
 	net := strandedTown(t, 1, senders, repeated(lasting(size), each), cable(nth(100), "east", 10*ms, 10))

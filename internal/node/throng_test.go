@@ -8,10 +8,12 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // The clinic's slower keeper takes about 500 messages a second, and it is offered 1,400.
 func TestAThrongIsRefusedInTimeAndSparesNearSenders(t *testing.T) {
+	long.Test(t)
 	const senders, near = 350, 10
 	links := []sim.Link{cable("clinic", "hub", 2*ms, 100_000), cable("clinic", "keeper", 2*ms, 5000)}
 	for i := range senders {
@@ -40,6 +42,7 @@ func TestAThrongIsRefusedInTimeAndSparesNearSenders(t *testing.T) {
 
 // A packet of each sender takes the bridge 3 s, so mail that waited its turn among them would not be on time.
 func TestOtherMailPassesAThrong(t *testing.T) {
+	long.Test(t)
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		if took := besideAThrong(t, seed); took[len(took)/2] > 500*ms || took[len(took)*9/10] > 2*time.Second {
 			t.Errorf("the letters took %s", took)
@@ -48,6 +51,7 @@ func TestOtherMailPassesAThrong(t *testing.T) {
 }
 
 func TestNoLetterIsHeldUpBesideAThrong(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 5, 9} {
 		if took := besideAThrong(t, seed); took[len(took)-1] > 2*time.Second {

@@ -7,6 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // street hangs houses in a row on a town's corner, and returns their names. Each link's A is nearer to the town.
@@ -20,6 +21,7 @@ func street(family uint64, houses int, link sim.Link) (links []sim.Link, names [
 }
 
 func TestEveryNodeIsFoundThoughOnlyOneEndOfItsLinkKnowsTheRate(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		houses   int
 		kbitPerS float64

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
 func TestASendersFriendsDoNotFillTheDestinationsDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const letters = 40_000
 	for name, free := range map[string]int64{"full": -disk.FullReserve * 7 / 8, "unwritable": -disk.FullReserve} {

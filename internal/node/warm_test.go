@@ -9,10 +9,12 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/wire"
 )
 
 func TestAfterAPowerCutEveryAddressAndBookIsAsItWas(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(2) {
 		net := settled(t, seed, bridgedGrids(1000)...)
 		net.Run(20 * time.Second)
@@ -44,6 +46,7 @@ func TestAfterAPowerCutEveryAddressAndBookIsAsItWas(t *testing.T) {
 }
 
 func TestAStaleOrDamagedCacheCostsOnlyTime(t *testing.T) {
+	long.Test(t)
 	const side = 12
 	for seed := range uint64(2) {
 		// The stale files are of the same nodes in another order, so their anchors, pages and correspondents are all wrong.

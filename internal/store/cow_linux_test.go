@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func mountBtrfs(t *testing.T, mib int64, options ...string) string {
@@ -26,6 +27,7 @@ func mountBtrfs(t *testing.T, mib int64, options ...string) string {
 }
 
 func TestTheReserveIsUsedOnAFullBtrfsDisk(t *testing.T) {
+	long.Test(t)
 	if !withMounts(t) {
 		return
 	}
@@ -52,6 +54,7 @@ func TestTheReserveIsUsedOnAFullBtrfsDisk(t *testing.T) {
 }
 
 func TestSmallWritesGoOnOnAFullBtrfsDisk(t *testing.T) {
+	long.Test(t)
 	if !withMounts(t) {
 		return
 	}
@@ -70,6 +73,7 @@ func TestSmallWritesGoOnOnAFullBtrfsDisk(t *testing.T) {
 }
 
 func TestASmallBtrfsDiskThatMailHasFilledHasRoomForUrgentMail(t *testing.T) {
+	long.Test(t)
 	if !withMounts(t) {
 		return
 	}

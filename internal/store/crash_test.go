@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // A platter knows what has been synced. A power cut keeps that, and any part of the rest: each name, each sector and
@@ -247,6 +248,7 @@ func play(t *testing.T, seed uint64, writes int, fault func(random *rand.Rand, s
 var errKilled = errors.New("the process is dead")
 
 func TestAPowerCutAtEveryStep(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range seeds {
 		play(t, seed, 20, func(*rand.Rand, string) error { return nil }, func() {})
@@ -255,6 +257,7 @@ func TestAPowerCutAtEveryStep(t *testing.T) {
 
 // What the next process reads may be in the page cache only. It must outlive a power cut all the same.
 func TestAKillAndThenAPowerCut(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range seeds {
 		dead := false
@@ -269,6 +272,7 @@ func TestAKillAndThenAPowerCut(t *testing.T) {
 }
 
 func TestAFailedWriteLeavesNothingOrBreaksTheStore(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range seeds {
 		play(t, seed, 20, func(random *rand.Rand, _ string) error {
@@ -282,6 +286,7 @@ func TestAFailedWriteLeavesNothingOrBreaksTheStore(t *testing.T) {
 
 // A boot repairs what showed the damage, so a power cut in that boot must not lose the suspicion.
 func TestAPowerCutHidesNoDamage(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range seeds {
 		r := &rig{t: t, node: newNode(t)}
@@ -335,6 +340,7 @@ func TestNoPowerCutBringsBackASignOrASuspicion(t *testing.T) {
 
 // An old head that says "erased" would condemn the files of a log that has begun again in another slot.
 func TestASlotChangesHandsForGood(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r, p, cut := watched(t)
 	r.add(disk.Own, []byte("own"))

@@ -17,6 +17,7 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // healthy returns a closed store whose logs each have several segments, and have lost their front.
@@ -48,6 +49,7 @@ func staysUntilOwnWrite(r *rig, origin cause) {
 }
 
 func TestDamageIsNoticedInEveryLog(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		most  int // records that it may cost
@@ -103,6 +105,7 @@ func TestDamageIsNoticedInEveryLog(t *testing.T) {
 }
 
 func TestDamagedHeadsCostNoRecord(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, spoil := range []func([]byte) []byte{
 		func(b []byte) []byte { b[7] ^= 1; return b },
@@ -241,6 +244,7 @@ func putBack(t *testing.T, log string, w disk.Write, inPlace bool) *rig {
 }
 
 func TestAnOldCopyIsNoticed(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	one := disk.Write{Append: numbered(1, 1)}
 	t.Run("by the mark", func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/fixture"
 	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/wire"
@@ -57,6 +58,7 @@ func entries(count, size int) (list []client.Message, records []format1.Record) 
 }
 
 func TestALongConversionGoesOnAfterEachPowerCut(t *testing.T) {
+	long.Test(t)
 	unsent, outbox := letters(40, 60_000)
 	unread, inbox := entries(40, 60_000)
 	for seed := range 4 {

@@ -15,6 +15,7 @@ import (
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/fixture"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/node"
@@ -44,6 +45,7 @@ func TestTheFirstNodeToUpgradeServesItsMailAndKeepsItsOldStore(t *testing.T) {
 }
 
 func TestAPowerCutAtEachWrite(t *testing.T) {
+	long.Test(t)
 	for _, name := range []identity.Name{clinic, shelter, mast} {
 		for write, more := 1, true; more; write++ {
 			t.Run(fmt.Sprint(name, "/", write), func(t *testing.T) {
@@ -63,6 +65,7 @@ func TestAPowerCutAtEachWrite(t *testing.T) {
 
 // The node may have lost its disk before it converted anything, or when friends had some or all of the new log.
 func TestALostDiskAtEachWrite(t *testing.T) {
+	long.Test(t)
 	for _, name := range []identity.Name{clinic, shelter} {
 		for write, more := 0, true; more; write++ {
 			for _, later := range []time.Duration{0, 30 * time.Millisecond, 200 * time.Millisecond} {
@@ -114,6 +117,7 @@ func TestASenderThatLostItsDiskSendsWhatItsFriendsHeld(t *testing.T) {
 }
 
 func TestAPowerCutOrALostDiskAtEachWriteOfACatchUpFromOldCopies(t *testing.T) {
+	long.Test(t)
 	for write, more := 1, true; more; write++ {
 		for _, lost := range []bool{false, true} {
 			w := newTown(t, write)

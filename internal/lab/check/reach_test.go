@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // randomWorld has faults at whole seconds only, so that looking at every half second sees all that happens.
@@ -65,6 +66,7 @@ func naiveHops(s *scenario.Scenario, from int, at, hold time.Duration) []int {
 }
 
 func TestReachMatchesANaiveSearch(t *testing.T) {
+	long.Test(t)
 	const seconds, tick = 25, time.Second / 2
 	answers := map[string]int{}
 	for seed := range uint64(400) {

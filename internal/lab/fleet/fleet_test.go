@@ -23,6 +23,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/port"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/long"
 )
 
 const ms = time.Millisecond
@@ -77,6 +78,7 @@ func passes(t *testing.T, s *scenario.Scenario, h *history.History) *report.Repo
 
 // n1 is wiped while n0 is dead, and opens only because its owner gives n0 up. The rest have the four kinds of client.
 func TestRunPlaysAGiveUpAnImageAndEveryKindOfClient(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s, o := ring(), options(t)
 	o.Clients = scenario.Mixed
@@ -125,6 +127,7 @@ func leftNothing(t *testing.T, dir string) {
 }
 
 func TestRunPlaysEveryFault(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s, o := ring(), options(t)
 	s.Faults = []scenario.Fault{
@@ -166,6 +169,7 @@ func TestRunPlaysEveryFault(t *testing.T) {
 }
 
 func TestTwoMachinesMakeOneHistory(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := ring()
 	s.Faults = []scenario.Fault{{At: 0, Action: scenario.Cut, Target: 1}}
@@ -198,6 +202,7 @@ func TestTwoMachinesMakeOneHistory(t *testing.T) {
 }
 
 func TestUpTakesFaults(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	o := options(t)
 	o.Dir = filepath.Join(o.Dir, strings.Repeat("too-long-for-a-socket-", 6))

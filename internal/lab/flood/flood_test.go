@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func play(t *testing.T, s *scenario.Scenario, f *flood.Flood) (flood.Figures, *report.Report) {
@@ -25,6 +26,7 @@ func play(t *testing.T, s *scenario.Scenario, f *flood.Flood) (flood.Figures, *r
 }
 
 func TestFloodIsRefusedAtItsSendersAndSparesOthers(t *testing.T) {
+	long.Test(t)
 	for _, name := range []string{"", "shelter-1"} {
 		t.Run("name="+name, func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func coastOf(t *testing.T, o Options) *scenario.Scenario {
@@ -37,6 +38,7 @@ func survivesFiles(t *testing.T, s *scenario.Scenario) {
 }
 
 func TestEveryCoastIsLegalAndConnected(t *testing.T) {
+	long.Test(t)
 	for i := range 240 {
 		o := Options{Nodes: []int{MinNodes, 17, 24, 36, 60, 199}[i%6] + i/120*200, Weather: []string{"calm", "churn", "storm", "hurricane"}[i/6%4],
 			Load: float64(i % 5), Seconds: 1 + i%7*10, Seed: uint64(i)}

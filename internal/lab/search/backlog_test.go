@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 )
 
 const (
@@ -64,6 +65,7 @@ func drainRates(h *history.History, repair time.Duration) []float64 {
 // With headers, a body's copies take 2.5 times its size on a name's links, or 1.25 times if it has one friend.
 // Senders can get even shares by luck, so the case that compares near and far ones is played more than once.
 func TestABacklogDrainsNearlyAsFastAsTheKeepersCanCopyIt(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		s       *scenario.Scenario
 		senders int

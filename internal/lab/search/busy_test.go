@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/gen"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 )
 
 const (
@@ -85,6 +86,7 @@ func estrange(s *scenario.Scenario, node int) {
 
 // All of its mail goes to two keepers, and is more than one of its slow links can carry.
 func TestABusyNameOnSlowLinksResumesInTime(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct{ sends, estranged bool }{
 		"it takes": {}, "no friends in common": {estranged: true}, "it sends": {sends: true},
 	} {

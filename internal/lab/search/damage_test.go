@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // A letter expires in a node's second term. Then that node and its only friend are damaged, and the offer is repeated.
 // Whichever records are left, the outcome is listed again only if it is on no disk.
 func TestAnOutcomeThatOutlivesDamageIsListedOnce(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(200) {
 		s := &scenario.Scenario{Towns: []string{""}, Nodes: []scenario.Node{{Name: "home"}, {Name: "friend"}, {Name: "clinic"}}}
 		s.Links = []scenario.Link{{A: 0, B: 1, Delay: 10 * ms, KbitPerS: 2000}, {A: 1, B: 2, Delay: 200 * ms, KbitPerS: 2000}}

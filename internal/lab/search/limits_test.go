@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func TestSeedsAtTheLimits(t *testing.T) {
+	long.Test(t)
 	for seed := uint64(1); seed <= 24; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

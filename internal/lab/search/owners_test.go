@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func TestNoMailIsStuckOrWrongAsFriendsComeAndGo(t *testing.T) {
+	long.Test(t)
 	drawn := map[string]int{}
 	Seeds(1, 100, AtFriends, runtime.GOMAXPROCS(0), func(r Result) {
 		if fails(r) && !r.Problems[0].Harm.OnlyLate() {

@@ -13,6 +13,7 @@ import (
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/long"
 )
 
 const quickSeeds = 150
@@ -32,6 +33,7 @@ func TestQuickSlice(t *testing.T) {
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
+	long.Test(t)
 	for bug, seeds := range map[string][]uint64{
 		"keepers' copies choke a slow link":              {389, 716, 826, 941},
 		"one burst is refused as overload":               {213, 235, 276, 430, 1524, 22499, 22794},
@@ -112,6 +114,7 @@ func TestALetterIsOnTimeAcrossALinkThatLosesMostPackets(t *testing.T) {
 }
 
 func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
+	long.Test(t)
 	for bug, trial := range map[string]Trial{
 		"a passed letter fails early":                  NewTrial(73102606, AtAll),
 		"an alert's passed letter fails early":         NewTrial(16983, AtAlerts),
@@ -224,6 +227,7 @@ func TestARepeatToOneselfOutlivesItsFirstTry(t *testing.T) {
 
 // Each trial loses two or more disks. It is played under its own seed, which is first, and others that once failed.
 func TestSeveralLostDisks(t *testing.T) {
+	long.Test(t)
 	for bug, seeds := range map[string][]uint64{
 		"a damaged keeper has a record and not its entry":       {245881, 245897},
 		"a repeat arrives after its first try was expired":      {818604, 818616, 818634},

@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/gen"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -22,6 +23,7 @@ func mustRun(t *testing.T, s *scenario.Scenario, options Options) *history.Histo
 }
 
 func TestHistoryDependsOnTheSeedAndNotOnTheWorkers(t *testing.T) {
+	long.Test(t)
 	s, err := gen.Coast(gen.Options{Nodes: 80, Weather: "hurricane", Load: 3, Seconds: 40, Seed: 1})
 	if err != nil {
 		t.Fatal(err)

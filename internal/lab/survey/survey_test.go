@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func TestSeedsCoverTheRange(t *testing.T) {
@@ -152,6 +153,7 @@ func TestALateRivalExcusesOnlyLateness(t *testing.T) {
 }
 
 func TestKindsAddUpToWhatTheLinksCarried(t *testing.T) {
+	long.Test(t)
 	p := NewPlan(1, MinNodes)
 	p.Weathers, p.Flood = []string{"gale"}, ""
 	r := p.Play(1)

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/logtest"
 	"harborline.example/voltmesh/internal/mail/maillog"
@@ -44,6 +45,7 @@ func (w *world) change(drop []mail.NoteKey, add ...mail.Note) error {
 }
 
 func TestNotesLastThroughTrimsRestartsAndLostDisks(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(10) {
 		w, dice, want := newWorld(), rand.New(rand.NewPCG(seed, 0)), map[mail.NoteKey][]byte{}
 		for step := range 300 {

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -21,6 +22,7 @@ func number(place uint64) mark.Ticket { return mark.Ticket{Mark: mark.Mark{Place
 
 // One letter that stays unsettled keeps the verdicts on all later ones, however many their sender has forgotten.
 func TestASenderThatReachedTheLimitOfVerdictsGoesOnOnceItHasSettled(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const limit = 400_000
 	r := newRig(t)
@@ -73,6 +75,7 @@ func (r *rig) wantRoom() {
 }
 
 func TestMailToAMistypedNameGivesASmallShareBack(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := withShare(t, 5<<20)
 	r.fill("nobody")
@@ -82,6 +85,7 @@ func TestMailToAMistypedNameGivesASmallShareBack(t *testing.T) {
 }
 
 func TestAcknowledgingOneByOneEmptiesAFullShare(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := withShare(t, 32<<20)
 	r.fill("own")
@@ -126,6 +130,7 @@ func TestANodeThatStartsCutOffAcceptsMoreThanItsShareAndHasCopiesOnceThatFits(t 
 }
 
 func TestWhatIsRememberedOfSettledMailLeavesRoomInASmallShare(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := withShare(t, 4<<20)
 	for i := range 60_000 {

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
@@ -118,6 +119,7 @@ func (s *script) farIsUnconfirmed(a *mail.Alert) {
 }
 
 func TestTheEndOfALongAlertHoldsForAllAndIsWrittenInSteps(t *testing.T) {
+	long.Test(t)
 	for _, cancel := range []bool{false, true} {
 		s, a := halted(t, cancel)
 		s.backlogIsShort()

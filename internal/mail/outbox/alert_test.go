@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/logtest"
@@ -137,6 +138,7 @@ func TestAnAlertEndsAtItsDeadlineAndOnlyEveryFriendMakesThatFinal(t *testing.T) 
 }
 
 func TestTheLongestAlertLeavesRoomForOtherMail(t *testing.T) {
+	long.Test(t)
 	s := newScript(t)
 	a := alertTo("long", mail.MaxAlertNames-1)
 	s.absent, a.Body = true, make([]byte, mail.MaxBody)

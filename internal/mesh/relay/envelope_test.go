@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mesh/link"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -51,6 +52,7 @@ func TestALinkSaysAnAddressOrAHeadOnce(t *testing.T) {
 
 // Parcels and their acknowledgements are lost and overtaken, some by minutes, while numbers change hands.
 func TestAPhraseIsNeverMisread(t *testing.T) {
+	long.Test(t)
 	type parcel struct {
 		p     *Packet
 		bytes []byte

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mesh/field"
 	"harborline.example/voltmesh/internal/mesh/link"
 	"harborline.example/voltmesh/internal/wire"
@@ -142,6 +143,7 @@ func TestFloodedNameLosesNothingAndSlowsNobodyElse(t *testing.T) {
 
 // Each node of a ring sends more than any can hold to those a few steps on, so all gates close in a circle.
 func TestFullRingNeitherDropsNorDeadlocks(t *testing.T) {
+	long.Test(t)
 	const nodes = 9
 	var links [][3]int
 	for i := range nodes {
