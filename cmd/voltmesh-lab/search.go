@@ -27,7 +27,7 @@ func searchCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// Each network is small and soon garbage, so the collector would otherwise run all the time.
 			defer debug.SetGCPercent(debug.SetGCPercent(1000))
-			out, sum := cmd.OutOrStdout(), searchTotals{failed: map[report.Harm][]uint64{}, known: map[string][]uint64{}}
+			out, sum := cmd.OutOrStdout(), searchTotals{failed: map[report.Harm][]uint64{}, limits: map[report.Limit][]uint64{}}
 			search.Seeds(from, seeds, aim, workers, func(r search.Result) {
 				sum.add(r)
 				if len(r.Problems) > 0 {
@@ -46,8 +46,8 @@ func searchCommand() *cobra.Command {
 			failed := sum.print(out)
 			if len(failed) == 0 {
 				but := ""
-				if len(sum.known) > 0 {
-					but = ", but for the known issues above"
+				if len(sum.limits) > 0 {
+					but = ", but for the limits above"
 				}
 				fmt.Fprintf(out, "PASS: %d seeds from %d broke no promise%s.\n", seeds, from, but)
 				return nil
@@ -67,10 +67,13 @@ func searchCommand() *cobra.Command {
 	return cmd
 }
 
+// seedsOfALimit is how many are named for each.
+const seedsOfALimit = 10
+
 type searchTotals struct {
 	failed                                               map[report.Harm][]uint64 // each seed under its worst
 	faults, accepted, delivered, unknown, erased, exempt int
-	known                                                map[string][]uint64 // the seeds that met each known issue
+	limits                                               map[report.Limit][]uint64 // the seeds that met each
 }
 
 func (t *searchTotals) add(result search.Result) {
@@ -85,8 +88,8 @@ func (t *searchTotals) add(result search.Result) {
 		t.unknown += r.Unknown
 		t.erased += r.Erased
 		t.exempt += r.Exempt
-		for _, issue := range r.KnownIssues() {
-			t.known[issue] = append(t.known[issue], result.Seed)
+		for _, limit := range r.LimitsMet() {
+			t.limits[limit] = append(t.limits[limit], result.Seed)
 		}
 	}
 }
@@ -95,8 +98,9 @@ func (t *searchTotals) add(result search.Result) {
 func (t *searchTotals) print(out io.Writer) (failed []uint64) {
 	fmt.Fprintf(out, "%d faults; %d messages accepted, %d delivered, %d unknown, %d erased, %d excused by overload\n",
 		t.faults, t.accepted, t.delivered, t.unknown, t.erased, t.exempt)
-	for _, issue := range slices.Sorted(maps.Keys(t.known)) {
-		fmt.Fprintf(out, "Known issue (%s) %s\n", issue, listSeeds(t.known[issue]))
+	for _, limit := range slices.Sorted(maps.Keys(t.limits)) {
+		seeds := slices.Sorted(slices.Values(t.limits[limit]))
+		fmt.Fprintf(out, "Limit %s: met by %d, such as %s\n", limit, len(seeds), strings.Trim(fmt.Sprint(seeds[:min(len(seeds), seedsOfALimit)]), "[]"))
 	}
 	for _, harm := range report.Harms {
 		fmt.Fprintf(out, "%-12s %s\n", harm, listSeeds(t.failed[harm]))

@@ -1,9 +1,11 @@
 package check
 
 import (
+	"slices"
 	"testing"
 
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -18,8 +20,8 @@ func TestAShortageThatWasMadeGoodGivesNoDoubt(t *testing.T) {
 		r.outage(scenario.Cut, 1, 195, 202)
 		r.loseDisk(scenario.Wipe, 2, 201)
 		r.send(194, 0, 2).state(210, history.Unknown)
-		if issues := r.expect(t, want...).KnownIssues(); want == nil && len(issues) != 1 {
-			t.Errorf("the known issues are %q", issues)
+		if j := r.expect(t, want...); want == nil && (j.Counts[report.UnknownForLackOfRoom] != 1 || !slices.Equal(j.LimitsMet(), []report.Limit{report.LostHistory})) {
+			t.Error(j.Verdict())
 		}
 	}
 }

@@ -8,8 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
-// This file holds all that is counted apart from violations: the limit of docs/promises.md, which is a node that opens
-// on an old image with no sign of it, and the faults that the promises assume away.
+// This file tells when a scenario has met the two limits of a node that opens on an old image with no sign of it.
 
 const (
 	// With no sign, a node opens this long after its start at the latest, or 2 s after its first friend has answered.
@@ -106,32 +105,15 @@ func (j *judge) passedOver(row int) bool {
 	})
 }
 
-// outsideAssumptions reports whether a row had, by a time, met faults under which no answer is promised to be right.
+// outsideAssumptions reports whether a row had, by a time, met an image and a second fault.
 func (j *judge) outsideAssumptions(row int, by time.Duration) bool {
 	r, offered := j.s.Traffic[row], j.messages[row].offered
-	return j.lostItsTerm(r.From, by) || j.lostItsTerm(r.To, by) || j.imageNotAlone(r.From, r.To, offered, by) || j.imageNotAlone(r.To, r.From, offered, by)
+	return j.imageNotAlone(r.From, r.To, offered, by) || j.imageNotAlone(r.To, r.From, offered, by)
 }
 
 // mayBeGone reports whether, by a time, a letter's sender had lost a disk since the offer.
 func (j *judge) mayBeGone(row int, by time.Duration) bool {
 	return j.lives[j.s.Traffic[row].From].lost(j.messages[row].offered, forever) <= by
-}
-
-// lostItsTerm reports whether a node that had caught up before lost its disk together with all of its friends, and a
-// clock there had been wrong.
-func (j *judge) lostItsTerm(node int, by time.Duration) bool {
-	stepped := func(v int) bool { return j.lives[v].stepsBetween(dawn, by) }
-	if !stepped(node) && !slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool { return stepped(e.Friend) }) {
-		return false
-	}
-	losses := j.lives[node].losses
-	for i := 1; i < len(losses); i++ {
-		kept := func(e scenario.Edge) bool { return !j.copyGone(node, e, losses[i], dawn, forever) }
-		if losses[i].To <= by && losses[0].killed < losses[i].killed && !slices.ContainsFunc(j.edges[node], kept) {
-			return true
-		}
-	}
-	return false
 }
 
 // imageNotAlone reports whether an image with no sign, at one end of a message or at a friend of that end, met a

@@ -103,7 +103,15 @@ func (j *judge) strangers(link int, by time.Duration) bool {
 // lostCopy reports whether a node caught up from a loss without some friend's copy.
 func (j *judge) lostCopy(node int, own loss) bool {
 	return len(j.edges[node]) == 0 || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
-		return !j.s.Links[e.Link].Usable() || !j.strangers(e.Link, own.caughtUp) && j.copyGone(node, e, own, dawn, forever)
+		return !j.s.Links[e.Link].Usable() || !j.strangers(e.Link, own.caughtUp) && j.copyGone(node, e, own, dawn, forever) || j.tookBack(node, e, own)
+	})
+}
+
+// tookBack reports whether a friend had dropped a node, and so erased its copies, and added it again too late to be
+// refilled before a loss. Another friend may have them all, but this one cannot say so.
+func (j *judge) tookBack(node int, e scenario.Edge, own loss) bool {
+	return slices.ContainsFunc(j.unlistedBy(e), func(spell scenario.Span) bool {
+		return spell.From >= 0 && spell.To <= own.caughtUp && !j.couldCopy(node, e, resumeWithin+j.copyTime(node, e), spell.To, own.killed)
 	})
 }
 

@@ -495,15 +495,20 @@ func TestNeverIsToldFromLate(t *testing.T) {
 	}
 }
 
-func TestASecondLossOfAllCopiesExcusesAFalseAnswerOnlyAfterAWrongClock(t *testing.T) {
-	twice := func(r run) {
+func TestASecondLossOfAllCopiesAndAWrongClockExcuseOnlyAFailureToAnOldCorrespondent(t *testing.T) {
+	twice := func(r run) letter {
 		r.loseDisk(scenario.Wipe, 0, 5)
 		r.loseDisk(scenario.Wipe, 0, 50)
 		r.loseDisk(scenario.Wipe, 1, 50)
-		r.send(100, 0, 2).state(101, history.Unknown)
+		return r.send(100, 0, 2)
 	}
+	slow := func(r run) { r.step(20, 1, -time.Hour) }
+	wrote := func(r run) { r.send(40, 0, 2).deliver(41) }
 	runCases(t, map[string]func(run){
-		"false_status: the clocks were right": twice,
-		"ok: one went back":                   func(r run) { r.step(20, 1, -time.Hour); twice(r) },
+		"ok: unknown":                          func(r run) { slow(r); wrote(r); twice(r).state(101, history.Unknown) },
+		"false_status: the clocks were right":  func(r run) { wrote(r); twice(r).state(101, history.Unknown) },
+		"false_status: it had never written":   func(r run) { slow(r); twice(r).state(101, history.Unknown) },
+		"duplicated: it arrives twice":         func(r run) { slow(r); wrote(r); twice(r).deliver(101).read(102) },
+		"false_status: it expires and arrives": func(r run) { slow(r); wrote(r); twice(r).read(101).state(102, history.Expired) },
 	})
 }

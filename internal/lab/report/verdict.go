@@ -53,7 +53,7 @@ func (r *Report) Summary() string {
 		some(r.Refused, "refused"), some(r.Unanswered, "unanswered"), some(r.Pending, "pending"),
 		some(r.Expired, "expired"), some(r.Unconfirmed, "unconfirmed"), some(r.Unknown, "unknown"),
 		some(r.Erased, "erased"), some(r.Skipped, "skipped"))
-	line("Excepted", some(r.OldImage, "from an old image with no sign"), some(r.OutsideAssumptions, "from faults outside the assumptions"))
+	line("Limits", r.limitCounts()...)
 	line("Speed", figure("%.2f%% within 2 s", r.OnTime, 100), wait("median", r.P50Ms, "%.0f ms"),
 		wait("p99", r.P99Ms, "%.0f ms"), wait("slowest resume", r.ResumeMaxS, "%.1f s"))
 	line("Floor", floor("median", r.FloorP50Ms, r.P50Ms), floor("p99", r.FloorP99Ms, r.P99Ms))

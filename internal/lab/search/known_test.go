@@ -43,7 +43,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"A data disk that comes back after the node has run without it can give wrong answers", 110310298, AtMail},
 		{"Mail is lost with all the disks that hold it", 77301005, AtDisks},
 		{"A letter that a later one has passed waits for its deadline", 77302269, AtAlerts},
-		{"A former friend that has lost a disk too makes mail under way unknown", 120540138, AtFriends},
 		{"Mail can be out of order after a node and all its friends have lost disks", 121100982, AtAll},
 		{"A letter can arrive twice if its sender's friends cannot write and both ends lose disks", 120830329, AtDisks},
 		{"A letter can arrive twice if its sender's friends cannot write and both ends lose disks", 121130521, AtDisks},
@@ -54,8 +53,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"A letter can arrive twice if its sender's friends cannot write and both ends lose disks", 121830099, AtDisks},
 		{"A letter can arrive twice if its sender's friends cannot write and both ends lose disks", 121830572, AtDisks},
 		{"A letter can arrive twice if its sender's friends cannot write and both ends lose disks", 121930086, AtDisks},
-		{"A node on an old image answers from it until a friend is heard", 81000016, AtHistory},
-		{"A lost disk can make mail unknown if no friend had room", 83000076, AtDisks},
 		{"Mail across a slow or flooded link can be over 30 s late", 177, AtLinks},
 		{"Mail across a slow or flooded link can be over 30 s late", 91000922, AtLinks},
 		{"A message's state can be unavailable for some seconds after a restart", 77201398, AtAlerts},
@@ -64,8 +61,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 			knownissue.Expect(t, c.issue)
 			if r := NewTrial(c.seed, c.aim).Run(); fails(r) {
 				t.Error(r)
-			} else if issues := r.Report.KnownIssues(); len(issues) > 0 {
-				t.Errorf("it met %q", issues)
 			}
 		})
 	}

@@ -1,0 +1,50 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// limit counts what would be a violation, had the scenario not done all that a limit of docs/promises.md takes.
+func (j *judge) limit(limit report.Limit) {
+	if j.r.Limits[limit]++; limit == report.OldImage {
+		j.r.OldImage++
+	}
+}
+
+// outside is limit, for a case that also lies outside the promises' assumptions.
+func (j *judge) outside(limit report.Limit) {
+	j.limit(limit)
+	j.r.OutsideAssumptions++
+}
+
+// numberedTooLow reports whether, by a time, a sender may have given a row a lower number than an earlier row to that
+// destination had. It finds that out from the first answer of one that it had written to, and then catches up in doubt.
+func (j *judge) numberedTooLow(row int, by time.Duration) bool {
+	m, r := &j.messages[row], j.s.Traffic[row]
+	return slices.ContainsFunc(j.lostTerms(r.From, min(by, m.repeated)), func(own loss) bool {
+		return slices.ContainsFunc(j.rowsFrom()[r.From], func(other int) bool {
+			o := &j.messages[other]
+			return j.s.Traffic[other].To == r.To && (o.answer == history.Accepted || o.unsure) && o.offered <= own.To
+		})
+	})
+}
+
+// lostTerms returns the losses, up to a time, in which a node that had caught up before lost its disk together with all of
+// its friends, after a clock there had been wrong. Its next term may then be below its last.
+func (j *judge) lostTerms(node int, by time.Duration) (total []loss) {
+	losses := j.lives[node].losses
+	for _, own := range losses {
+		stepped := func(v int) bool { return j.lives[v].stepsBetween(dawn, min(by, own.caughtUp)) }
+		kept := func(e scenario.Edge) bool { return !j.copyGone(node, e, own, dawn, forever) }
+		if own.To <= by && losses[0].killed < own.killed && !slices.ContainsFunc(j.edges[node], kept) &&
+			(stepped(node) || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool { return stepped(e.Friend) })) {
+			total = append(total, own)
+		}
+	}
+	return total
+}

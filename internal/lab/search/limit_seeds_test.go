@@ -1,0 +1,29 @@
+package search
+
+import (
+	"fmt"
+	"testing"
+
+	"harborline.example/voltmesh/internal/lab/report"
+)
+
+func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
+	for _, c := range []struct {
+		limit report.Limit
+		seed  uint64
+		aim   Aim
+	}{
+		{report.OldImage, 81000016, AtHistory},
+		{report.LostHistory, 83000076, AtDisks},    // no friend had room
+		{report.LostHistory, 120540138, AtFriends}, // a friend added the node again while it was broken
+	} {
+		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
+			t.Parallel()
+			if r := NewTrial(c.seed, c.aim).Run(); fails(r) {
+				t.Error(r)
+			} else if r.Report.Limits[c.limit] == 0 {
+				t.Errorf("it met %q, and not %s", r.Report.LimitsMet(), c.limit)
+			}
+		})
+	}
+}
