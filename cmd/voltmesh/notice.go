@@ -30,7 +30,13 @@ func revokeCommand() *cobra.Command {
 
 func announceCommand() *cobra.Command {
 	return leaf("announce NOTICE", "Spread a notice of the authority, or a certificate that replaces another", 0, anyNumber, func(cmd *cobra.Command, dir string, args []string) error {
-		notice, err := parsePasted(args, identity.ParseNotice)
+		text, err := parsePasted(args, func(text string) (string, error) { return text, nil })
+		if err != nil {
+			return err
+		} else if identity.HasPermit(text) {
+			return announcePermit(cmd.Context(), dir, text)
+		}
+		notice, err := identity.ParseNotice(text)
 		if err != nil {
 			return err
 		}
@@ -54,9 +60,12 @@ func announceCommand() *cobra.Command {
 		case notice == n.Membership.Notice:
 			note("This is the node's own notice, which it shows to its friends by itself. To learn whether they take it, announce it at one of them.")
 		default:
-			note("%s %s. The notice spreads from this node %s.", notice.Name, either(notice.Revokes(), "is revoked", "has new keys"),
-				either(folder.Running(dir), "by itself", "once it runs"))
+			note("%s %s. %s", notice.Name, either(notice.Revokes(), "is revoked", "has new keys"), spreading(dir))
 		}
 		return tellNode(cmd.Context(), dir)
 	})
+}
+
+func spreading(dir string) string {
+	return "The notice spreads from this node " + either(folder.Running(dir), "by itself.", "once it runs.")
 }

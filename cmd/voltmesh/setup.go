@@ -49,7 +49,7 @@ func networkCommands() *cobra.Command {
 		}
 		return err
 	})
-	return group("network", "Act as a network's authority", create, enroll, revokeCommand(), list)
+	return group("network", "Act as a network's authority", create, enroll, revokeCommand(), allowCommand(), list)
 }
 
 // askForFriends has a running node write its friends back into settings that have been made anew.

@@ -35,13 +35,20 @@ func readOffer(r *http.Request) (offer mail.Offer, err error) {
 
 // readTerms returns an offer with what the query says.
 func readTerms(r *http.Request) (offer mail.Offer, err error) {
-	if keys := r.Header["Idempotency-Key"]; len(keys) > 1 || len(keys) == 1 && keys[0] == "" {
-		return offer, badRequest("the idempotency key is blank, or is given twice")
+	if _, err := idempotencyKey(r); err != nil {
+		return offer, err
 	}
 	if offer.Deadline, err = durationParameter(r, "deadline", mail.DefaultDeadline, mail.MinDeadline, mail.MaxDeadline); err == nil {
 		offer.Urgent, err = boolParameter(r, "urgent")
 	}
 	return offer, err
+}
+
+func idempotencyKey(r *http.Request) (string, error) {
+	if keys := r.Header["Idempotency-Key"]; len(keys) > 1 || len(keys) == 1 && keys[0] == "" {
+		return "", badRequest("the idempotency key is blank, or is given twice")
+	}
+	return r.Header.Get("Idempotency-Key"), nil
 }
 
 func (s *server) sent(r *http.Request) (any, error) {

@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/bulletin"
 )
 
 // ErrStopping is a Backend's answer to a call that it did not begin, because the node is stopping.
@@ -34,6 +35,12 @@ var causes = []struct {
 	{mail.ErrNoSuchAlert, http.StatusNotFound, "no_such_id", 0},
 	{mail.ErrNotAwaited, http.StatusConflict, "not_awaited", 0},
 	{mail.ErrInDoubt, http.StatusInternalServerError, "result_unknown", 0},
+	{bulletin.ErrNotAllowed, http.StatusForbidden, "forbidden", 0},
+	{bulletin.ErrBadOffer, http.StatusBadRequest, "bad_request", 0},
+	{bulletin.ErrKeyReused, http.StatusBadRequest, "key_reused", 0},
+	{bulletin.ErrBadCursor, http.StatusBadRequest, "bad_cursor", 0},
+	{bulletin.ErrNoSuch, http.StatusNotFound, "no_such_id", 0},
+	{bulletin.ErrTooMany, http.StatusTooManyRequests, "busy", bulletin.Gap},
 	{conversation.ErrNotKept, http.StatusConflict, "not_kept", 0},
 }
 

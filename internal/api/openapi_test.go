@@ -26,6 +26,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/bulletin"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -88,6 +89,13 @@ func (f failing) ChangeNotes([]mail.NoteKey, []mail.Note) error { return f.err }
 func (f failing) Ack(string) error                              { return f.err }
 func (f failing) Reload() error                                 { return f.err }
 
+func (f *fake) SendBulletin(bulletin.Offer) (string, error) { return "bulletin-1", f.err }
+func (f *fake) WithdrawBulletin(string) error               { return f.err }
+func (f *fake) BulletinGrowth() <-chan struct{}             { return nil }
+func (f *fake) Bulletins(string) (bulletin.Page, error) {
+	return bulletin.Page{Bulletins: []bulletin.Bulletin{{From: "a", Body: []byte("x")}}, Changed: true}, f.err
+}
+
 var (
 	errSurprise = errors.New("surprise")
 	ofAnyCall   = []error{ErrStopping, context.Canceled, errSurprise}
@@ -107,6 +115,9 @@ var (
 		"cancel":             ofACancel,
 		"unsay":              ofACancel,
 		"eraseConversations": append([]error{mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
+		"sendBulletin":       {bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.ErrKeyReused, bulletin.ErrTooMany, bulletin.TooSoon(1)},
+		"withdrawBulletin":   {bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.TooSoon(1)},
+		"bulletins":          {bulletin.ErrBadCursor},
 		"giveUp":             {mail.ErrNotAwaited},
 		"outbox":             append([]error{mail.ErrBadCursor}, ofMail...),
 		"outcomes":           append([]error{mail.ErrBadCursor}, ofMail...),

@@ -83,25 +83,29 @@ func (d *daemon) saveNotices(all []identity.Notice) error {
 	}
 }
 
-// keepNotices keeps trying while the disks fail.
 func (d *daemon) keepNotices(ctx context.Context) {
+	d.keepSaved(ctx, "notices", d.notices.unsaved, func() error {
+		var all []identity.Notice
+		d.locked(func() { all = d.notices.set.All() })
+		return d.saveNotices(all)
+	})
+}
+
+// keepSaved saves after each nudge, and keeps trying while the disks fail.
+func (d *daemon) keepSaved(ctx context.Context, what string, unsaved <-chan struct{}, save func() error) {
 	var again <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-d.notices.unsaved:
+		case <-unsaved:
 		case <-again:
 		}
-		var all []identity.Notice
-		if !d.locked(func() { all = d.notices.set.All() }) {
-			return
-		}
-		if err := d.saveNotices(all); err == nil {
+		if err := save(); err == nil {
 			again = nil
 		} else {
 			if again == nil {
-				d.log.Printf("the notices are in force, but not saved yet: %v", err)
+				d.log.Printf("the %s are in force, but not saved yet: %v", what, err)
 			}
 			again = time.After(reopenPause)
 		}

@@ -55,6 +55,7 @@ func runBoots(ctx context.Context, options Options, logger *log.Logger) error {
 	close(d.released)
 	d.friends.set(settings.Friends)
 	d.notices.set = d.logNotices(settings.NoticesOutsideData(options.Dir))
+	d.readBulletins()
 	for {
 		err := d.run(ctx)
 		if ctx.Err() != nil {
@@ -82,7 +83,8 @@ func (d *daemon) starting() bool { return !d.again && d.core == nil }
 // successor is the next boot of a daemon that has halted. It reads nothing, as the folder's disk may be the one that failed.
 func (d *daemon) successor() *daemon {
 	next := &daemon{options: d.options, settings: d.settings, again: true, log: d.log, released: d.released, confirmed: d.confirmed}
-	next.notices.set = d.notices.set
+	next.notices.set, next.bulletins = d.notices.set, d.bulletins
+	next.bulletins.saved = d.savedBulletins()
 	for _, f := range d.friends.list {
 		kept := *f
 		kept.up, kept.downAt = false, 0

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -41,10 +42,10 @@ func readNotices(path string) (list []identity.Notice, _ error) {
 	return list, err
 }
 
-func formatNotices(list []identity.Notice) string {
+func formatLines[T fmt.Stringer](list []T) string {
 	var text strings.Builder
-	for _, notice := range list {
-		text.WriteString(notice.String() + "\n")
+	for _, line := range list {
+		text.WriteString(line.String() + "\n")
 	}
 	return text.String()
 }
@@ -109,7 +110,7 @@ func saveNotices(dir string, set *identity.Notices) error {
 		if addNotices(set, had); err != nil || slices.Equal(had, set.All()) {
 			return err
 		}
-		return Save(path, formatNotices(set.All()))
+		return Save(path, formatLines(set.All()))
 	})
 }
 
@@ -123,7 +124,7 @@ func (n Node) forBackup(set *identity.Notices) string {
 			others = append(others, notice)
 		}
 	}
-	return formatNotices(append(friends, others[max(0, len(others)-backupNotices):]...))
+	return formatLines(append(friends, others[max(0, len(others)-backupNotices):]...))
 }
 
 // restoreNotices adds to what the folder has. A start checks their signatures.
@@ -133,5 +134,5 @@ func restoreNotices(dir, text string) error {
 	if err != nil || text == "" {
 		return err
 	}
-	return Save(path, formatNotices(list)+text)
+	return Save(path, formatLines(list)+text)
 }

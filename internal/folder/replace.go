@@ -109,7 +109,7 @@ func (a authority) issue(history []identity.Notice, generation identity.Generati
 			return notice, identity.ErrManyNotices
 		}
 	}
-	return notice, Save(issuedPath(a.dir, notice.Name, noticesExt), formatNotices(append(history[1:], notice)))
+	return notice, Save(issuedPath(a.dir, notice.Name, noticesExt), formatLines(append(history[1:], notice)))
 }
 
 // Replace gives a name that is taken or revoked to the keys of a request. Keys that have lost it never get it back.

@@ -88,3 +88,17 @@ export interface Alert {
 export interface Split {
   shares: { friend: string; share: number }[];
 }
+
+export interface Bulletin {
+  id: string;
+  from: string;
+  body: string;
+  age_s: number;
+  left_s: number;
+}
+
+export interface BulletinPage {
+  bulletins: Bulletin[];
+  cursor: string;
+  may_send: boolean;
+}

@@ -39,7 +39,7 @@ type Offer struct {
 	Body     []byte
 	Lifetime time.Duration
 	Replaces string // optional: the id of a bulletin, which it ends
-	Key      string // optional, and only without Replaces: a repeat sends nothing, and gives the same id
+	Key      string // optional: a repeat sends nothing, and gives the same id. A replacement needs none, as its repeat is refused.
 }
 
 // Send signs a bulletin and starts it on its way. It keeps the body.

@@ -39,11 +39,19 @@ export function showAlarm() {
   // What waits for room is in no conversation yet, so the bar is the only place that shows it.
   const shown = new Set([...(oldest ? [oldest] : []), ...book.urgentWaiting.slice(-waitingShown)]);
   update(part("alarm"), ...[...shown].map(link));
-  if (!newest) return;
+  if (newest) alarm(`Urgent, from ${newest.with}`, textOf(newest));
+}
+
+/**
+ * Rings, and shows a notification if the page is out of sight.
+ * @param {string} title
+ * @param {string} text
+ */
+export function alarm(title, text) {
   ring();
   if (!document.hidden || globalThis.Notification?.permission !== "granted") return;
   try {
-    new Notification(`Urgent, from ${newest.with}`, { body: textOf(newest).slice(0, 200) });
+    new Notification(title, { body: text.slice(0, 200) });
   } catch {
     // Phones allow that only to a service worker.
   }

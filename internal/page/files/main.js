@@ -4,6 +4,7 @@
 import { refreshAlerts } from "./alerts.js";
 import { call, isName, noteNode, signedIn, signIn, sleep } from "./api.js";
 import { book, followBook } from "./book.js";
+import { followBulletins } from "./bulletins.js";
 import { attempt, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
 import { offerDrafts } from "./drafts.js";
 import { openFriends, refreshRoute, showLinks } from "./friends.js";
@@ -65,6 +66,7 @@ async function navigate() {
     started = true;
     followStatus();
     followBook(show);
+    followBulletins();
     offerDrafts();
   }
   show();

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/bulletin"
+)
+
+func allowCommand() *cobra.Command {
+	var bulletins, none bool
+	cmd := leaf("allow NAME", "Give a name the right to send bulletins, or take it away, and print the notice", 1, 1, func(_ *cobra.Command, dir string, args []string) error {
+		name, err := identity.ParseName(args[0])
+		if err != nil {
+			return err
+		} else if bulletins == none {
+			return errors.New("give either --bulletins or --none")
+		}
+		permit, err := folder.Allow(dir, name, bulletins)
+		if err != nil {
+			return err
+		}
+		note(`%s, once you give this notice to "voltmesh announce" at any node.`, rightOf(permit))
+		return say("%s", permit)
+	})
+	cmd.Flags().BoolVar(&bulletins, "bulletins", false, "it may warn the whole network")
+	cmd.Flags().BoolVar(&none, "none", false, "it may not, and its bulletins end")
+	cmd.ValidArgsFunction = cobra.NoFileCompletions
+	return cmd
+}
+
+func rightOf(p identity.Permit) string {
+	return fmt.Sprint(p.Name, either(p.Allows(), " may send bulletins", " may send no bulletins"))
+}
+
+func announcePermit(ctx context.Context, dir, text string) error {
+	permit, err := identity.ParsePermit(text)
+	if err != nil {
+		return err
+	}
+	n, err := folder.Load(dir)
+	if err != nil {
+		return err
+	}
+	if !permit.IssuedBy(n.Membership.Network.Authority) {
+		return bulletin.ErrForgedPermit
+	}
+	if err := folder.AnnouncePermit(dir, permit); err != nil {
+		return err
+	}
+	note("%s, unless a later notice says otherwise. %s", rightOf(permit), spreading(dir))
+	return tellNode(ctx, dir)
+}
+
+func bulletinCommand() *cobra.Command {
+	var options client.BulletinOptions
+	var lifetime, withdrawn string
+	var cmd *cobra.Command
+	send := func(ctx context.Context, c *client.Client, args []string) (err error) {
+		if options.For, err = api.ParseDuration(lifetime); err != nil || options.For < bulletin.LeastLifetime || options.For > bulletin.MostLifetime {
+			return fmt.Errorf("--for %.80q is not a duration from 1s to 7d, such as 30m or 12h", lifetime)
+		}
+		body := []byte(strings.Join(args, ""))
+		if len(args) == 0 {
+			if body, err = readInput(bulletin.MaxBody, "Type the bulletin"); err != nil {
+				return err
+			}
+		}
+		id, err := c.SendBulletin(ctx, body, options)
+		if unanswered(err) && !unheard(err) {
+			return fmt.Errorf(`the bulletin may or may not have been sent (%w): see "voltmesh bulletins"`, err)
+		} else if err != nil {
+			return err
+		}
+		return say("%s", id)
+	}
+	cmd = leaf("bulletin [TEXT]", "Warn the whole network with the text, or standard input, and print the bulletin's id", 0, 1, online(func(ctx context.Context, c *client.Client, args []string) (err error) {
+		for _, name := range []string{"replace", "withdraw", "key"} {
+			if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
+				return fmt.Errorf("--%s is empty; nothing was sent", name)
+			}
+		}
+		switch {
+		case withdrawn == "":
+			err = send(ctx, c, args)
+		case len(args) > 0:
+			err = errors.New("--withdraw takes no text: to say something else in a bulletin's place, use --replace")
+		default:
+			err = c.WithdrawBulletin(ctx, withdrawn)
+		}
+		if err != nil {
+			return err
+		}
+		if status, err := c.Status(ctx); err == nil && !slices.ContainsFunc(status.Friends, func(f client.FriendStatus) bool { return f.Up }) {
+			note("No friend is in reach, so nobody has this yet. It goes out when a link comes up.")
+		}
+		return nil
+	}))
+	cmd.Flags().StringVar(&lifetime, "for", "6h", "how long it stays in force, from 1s to 7d")
+	cmd.Flags().StringVar(&options.Replaces, "replace", "", "end the bulletin with this `ID`, and show the text in its place")
+	cmd.Flags().StringVar(&withdrawn, "withdraw", "", "end the bulletin with this `ID`, and send no other")
+	cmd.Flags().StringVar(&options.IdempotencyKey, "key", "", "a repeat with the same key sends nothing, and prints the same id")
+	cmd.MarkFlagsMutuallyExclusive("replace", "withdraw", "key")
+	return cmd
+}
+
+func bulletinsCommand() *cobra.Command {
+	var follow, asJSON bool
+	cmd := leaf("bulletins", "Print the bulletins that are in force", 0, 0, online(func(ctx context.Context, c *client.Client, _ []string) error {
+		for cursor, wait := "", time.Duration(0); ; wait = longPoll {
+			page, err := patiently(wait > 0, func() (client.BulletinPage, error) { return c.Bulletins(ctx, cursor, wait) })
+			for _, b := range page.Bulletins {
+				err = errors.Join(err, sayBulletin(b, asJSON))
+			}
+			if err == nil && cursor == "" && len(page.InForce) == 0 && !asJSON {
+				note("No bulletin is in force.")
+			}
+			if cursor = page.Cursor; err != nil || !follow {
+				return err
+			}
+		}
+	}))
+	cmd.Flags().BoolVar(&follow, "follow", false, "keep running, and print each new one")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object a line")
+	return cmd
+}
+
+func sayBulletin(b client.Bulletin, asJSON bool) error {
+	if asJSON {
+		return sayJSON(b)
+	}
+	const indent = "    "
+	columns, _, _ := term.GetSize(int(os.Stdout.Fd()))
+	text := printable(strings.TrimRight(string(b.Body), "\r\n"), "\n"+indent)
+	return say("%s", wrap(fmt.Sprintf("%s (%s old, %s left) %s: %s", b.ID, age(b.AgeS), age(b.LeftS), b.From, text), columns, indent))
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
+)
+
+func (m *member) expectBulletins(texts ...string) {
+	eventually(m.t, m.name+" to show "+strings.Join(texts, " and "), func() bool {
+		page, err := m.api.Bulletins(m.t.Context(), "", 0)
+		return err == nil && slices.EqualFunc(page.Bulletins, texts, func(b client.Bulletin, text string) bool { return string(b.Body) == text })
+	})
+}
+
+func TestABulletinOutlivesItsSenderAndALostDisk(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	office, mast, home := enroll(authority, "office"), enroll(authority, "mast"), enroll(authority, "home")
+	befriend(office, mast)
+	befriend(mast, home)
+	office.start()
+	office.refuses("may not send bulletins", "bulletin", "too soon")
+	authority.refuses("has not been given", "network", "allow", "nobody", "--bulletins")
+	stranger := newAuthority(t)
+	enroll(stranger, "office")
+	office.refuses("not signed", "announce", stranger.do("network", "allow", "office", "--bulletins"))
+	allowed := authority.do("network", "allow", "Office", "--bulletins")
+	mast.do("announce", allowed)
+	mast.start()
+	eventually(t, "the permit", func() bool { page, _ := office.api.Bulletins(t.Context(), "", 0); return page.MaySend })
+
+	first := office.do("bulletin", "leave the shore", "--key", "k")
+	second := office.do("bulletin", "boil\x1b water", "--for", "2d")
+	office.refuses("1000 bytes", "bulletin", strings.Repeat("x", 1001))
+	office.kill()
+	office.start()
+	if again := office.do("bulletin", "leave the shore", "--key", "k"); again != first {
+		t.Errorf("the repeat is %s, not %s", again, first)
+	}
+	mast.expectBulletins("leave the shore", "boil\x1b water")
+	office.kill()
+	home.start()
+	home.expectBulletins("leave the shore", "boil\x1b water")
+	if shown := home.do("bulletins"); !strings.HasPrefix(shown, first) || !strings.HasSuffix(shown, `47 h left) office: boil\x1b water`) {
+		t.Error(shown)
+	}
+
+	had, err := home.api.Bulletins(t.Context(), "", 0)
+	check(t, err)
+	home.kill()
+	for _, lost := range []string{folder.DataDir, folder.BulletinsFile} {
+		check(t, os.RemoveAll(filepath.Join(home.dir, lost)))
+	}
+	home.start()
+	home.expectBulletins("leave the shore", "boil\x1b water")
+	office.start()
+	third := office.do("bulletin", "go to the school", "--replace", first)
+	if page, err := home.api.Bulletins(t.Context(), had.Cursor, time.Minute); err != nil || len(page.Bulletins) != 1 || !slices.Equal(page.InForce, []string{second, third}) {
+		t.Fatal(page, err)
+	}
+	office.refuses("no such bulletin", "bulletin", "--withdraw", first)
+	office.do("bulletin", "--withdraw", second)
+	home.expectBulletins("go to the school")
+
+	home.do("announce", authority.do("network", "allow", "office", "--none"))
+	office.expectBulletins()
+	office.do("announce", allowed)
+	office.refuses("may not send bulletins", "bulletin", "too late")
+}
+
+func TestBulletinsInABrowser(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	authority := newAuthority(t)
+	office, home := enroll(authority, "office"), enroll(authority, "home")
+	befriend(office, home)
+	office.do("announce", authority.do("network", "allow", "office", "--bulletins"))
+	browse(t, "bulletins.test.js", map[string]*member{"office": office, "home": home})
+}

@@ -1,0 +1,120 @@
+package daemon
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/bulletin"
+)
+
+// savePatience is how long a call waits for its bulletin to be saved. It is on its way meanwhile.
+const savePatience = 2 * time.Second
+
+// bulletins keep the core's board through a change of core, a boot and a restart.
+type bulletins struct {
+	saved   []byte // by the boot before
+	permits []identity.Permit
+	growth  growth
+	unsaved chan struct{}
+	saving  *sync.Mutex // of all boots
+}
+
+// readBulletins is for the first boot. What cannot be read comes from friends again.
+func (d *daemon) readBulletins() {
+	saved, _ := os.ReadFile(filepath.Join(d.options.Dir, folder.BulletinsFile))
+	d.bulletins = bulletins{saved: saved, permits: d.readPermits(), unsaved: make(chan struct{}, 1), saving: new(sync.Mutex)}
+}
+
+func (d *daemon) readPermits() []identity.Permit {
+	permits, err := folder.Permits(d.options.Dir)
+	if err != nil {
+		d.log.Printf("the permits cannot all be read (%v): they will come from friends again", err)
+	}
+	return permits
+}
+
+// permit needs the mutex.
+func (d *daemon) permit(now time.Duration, permits []identity.Permit) {
+	for _, p := range permits {
+		if err := d.core.Bulletins().Permit(now, p); err != nil {
+			d.log.Printf("the permit of %s is not taken: %v", p.Name, err)
+		}
+	}
+}
+
+// savedBulletins needs the mutex, unless the daemon has halted.
+func (d *daemon) savedBulletins() []byte {
+	if d.core == nil {
+		return d.bulletins.saved
+	}
+	return d.core.Bulletins().Save(d.clock.now(), time.Now())
+}
+
+// loadBulletins needs the mutex, and follows a change of core.
+func (d *daemon) loadBulletins(now time.Duration, saved []byte) {
+	board := d.core.Bulletins()
+	board.Load(now, time.Now(), saved)
+	d.permit(now, d.bulletins.permits)
+	board.Changed = func() {
+		d.bulletins.growth.grew()
+		nudge(d.bulletins.unsaved)
+	}
+}
+
+func (d *daemon) saveBulletins() error {
+	d.bulletins.saving.Lock()
+	defer d.bulletins.saving.Unlock()
+	d.mu.Lock()
+	saved := d.savedBulletins()
+	d.mu.Unlock()
+	return folder.Save(filepath.Join(d.options.Dir, folder.BulletinsFile), string(saved))
+}
+
+func (d *daemon) keepBulletins(ctx context.Context) {
+	d.keepSaved(ctx, "bulletins", d.bulletins.unsaved, d.saveBulletins)
+}
+
+// issue makes a change to this node's own bulletins, and gives its disk a moment to take that.
+func (d *daemon) issue(change func(*bulletin.Board, time.Duration) error) (err error) {
+	if !d.event(func(now time.Duration) { err = change(d.core.Bulletins(), now) }) {
+		return api.ErrStopping
+	} else if err != nil {
+		return err
+	}
+	saved := make(chan error, 1)
+	go func() { saved <- d.saveBulletins() }() // keepBulletins logs a failure, and tries again
+	select {
+	case <-saved:
+	case <-time.After(savePatience):
+	}
+	return nil
+}
+
+// The methods below are the part of [api.Backend] for bulletins.
+
+func (d *daemon) SendBulletin(offer bulletin.Offer) (id string, err error) {
+	err = d.issue(func(b *bulletin.Board, now time.Duration) error { id, err = b.Send(now, time.Now(), offer); return err })
+	return id, err
+}
+
+func (d *daemon) WithdrawBulletin(id string) error {
+	return d.issue(func(b *bulletin.Board, now time.Duration) error { return b.Withdraw(now, time.Now(), id) })
+}
+
+func (d *daemon) Bulletins(after string) (page bulletin.Page, err error) {
+	if !d.event(func(now time.Duration) { page, err = d.core.Bulletins().Read(now, after) }) {
+		return page, api.ErrStopping
+	}
+	return page, err
+}
+
+func (d *daemon) BulletinGrowth() (grown <-chan struct{}) {
+	d.locked(func() { grown = d.bulletins.growth.next() })
+	return grown
+}

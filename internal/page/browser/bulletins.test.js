@@ -1,0 +1,43 @@
+// An office warns a home, from phone to phone.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { browser, complaints, goTo, inspect, kill, open, phone, see, start } from "./rig.js";
+
+after(() => browser.close());
+
+test("a bulletin rings once, outlasts a restart, and can be replaced and withdrawn", async () => {
+  const [office, home] = [await open("office", phone), await open("home", phone)];
+  office.on("dialog", (dialog) => dialog.accept());
+  await home.evaluate(() => {
+    const begin = OscillatorNode.prototype.start;
+    OscillatorNode.prototype.start = function (when) {
+      begin.call(this, when);
+      document.documentElement.dataset.tones = `${Number(document.documentElement.dataset.tones ?? 0) + 1}`;
+    };
+  });
+  const tones = () => home.evaluate(() => document.documentElement.dataset.tones);
+  for (const page of [office, home]) await goTo(page, "Alerts");
+
+  await office.getByLabel("The warning").fill(`<b>Leave</b> the shore now. ${"The water is rising. ".repeat(45)}`);
+  await office.getByRole("button", { name: "Warn everyone" }).click();
+  await see(home, "#bulletins article", "Bulletin from office", "<b>Leave</b> the shore");
+  assert.equal(await tones(), "3");
+  assert.ok(await home.locator("#bulletin").isHidden());
+  await inspect(home, "bulletin");
+
+  await kill("home");
+  await start("home");
+  for (const page of [office, home]) await page.getByRole("button", { name: "I have read it" }).click();
+  await see(home, "#bulletins article.read", "office:");
+  await inspect(office, "bulletin-office");
+
+  await office.getByLabel("The warning").fill("Go to the school");
+  await office.getByRole("button", { name: "Replace it" }).click();
+  await see(home, "#bulletins article:only-child:not(.read)", "Go to the school");
+  assert.equal(await tones(), "6");
+
+  await office.getByRole("button", { name: "Withdraw" }).click();
+  await home.locator("#bulletins").waitFor({ state: "hidden" });
+  assert.deepEqual(complaints, []);
+});

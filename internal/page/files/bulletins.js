@@ -1,0 +1,103 @@
+// Warnings to the whole network. They stand above all else, and ring unless somebody has read them at this device.
+
+/** @import { Bulletin, BulletinPage } from "../types.js" */
+import { alarm } from "./alarm.js";
+import { call, Refusal, sleep, thisNode } from "./api.js";
+import { attempt, button, find, make, onSubmit, part, update } from "./dom.js";
+import { newKey } from "./drafts.js";
+import { bodyOf, textOf, timeOf } from "./words.js";
+
+const wait = 25;
+const most = 1000;
+
+/** @type {(Bulletin & { at: string, until: string })[]} the newest first */
+let inForce = [];
+
+/** @returns {string[]} */
+const readHere = () => JSON.parse(localStorage.getItem("read bulletins") ?? "[]");
+
+/**
+ * @param {string} id
+ * @param {boolean} read
+ */
+function mark(id, read) {
+  const others = readHere().filter((each) => each !== id);
+  localStorage.setItem("read bulletins", JSON.stringify([...others.slice(-most), ...(read ? [id] : [])]));
+  show();
+}
+
+/** @param {typeof inForce[0]} bulletin */
+function banner(bulletin) {
+  const { id, from, at, until } = bulletin;
+  const read = readHere().includes(id);
+  return make(
+    "article",
+    { class: read ? "read" : "" },
+    make("b", {}, read ? `${from}:` : `Bulletin from ${from}, ${timeOf(at)}. In force until ${timeOf(until)}.`),
+    make("p", { dir: "auto" }, bodyOf(bulletin, most)),
+    button(read ? "Show" : "I have read it", id, () => mark(id, !read)),
+  );
+}
+
+const text = find("bulletin-text", HTMLTextAreaElement);
+const lifetime = find("bulletin-for", HTMLSelectElement);
+
+/** @param {Bulletin} bulletin */
+function ownRow(bulletin) {
+  const { id } = bulletin;
+  const withdraw = () => confirm("End this bulletin everywhere?") && call("DELETE", `bulletins/${id}`);
+  const replace = button("Replace it with the text above", id, () => attempt("bulletin", () => send(id)));
+  const end = button("Withdraw", id, () => attempt("bulletin", withdraw), "plain danger");
+  return make("li", {}, make("span", { dir: "auto" }, bodyOf(bulletin, 80)), end, replace);
+}
+
+function show() {
+  update(part("bulletins"), ...inForce.map(banner));
+  update(part("own-bulletins"), ...inForce.filter(({ from }) => thisNode()?.startsWith(`${from} of `)).map(ownRow));
+  part("bulletins").hidden = inForce.length === 0;
+}
+
+export async function followBulletins() {
+  const rung = new Set();
+  for (let cursor = ""; ; show()) {
+    try {
+      if (cursor) await call("GET", `bulletins?after=${cursor}&wait=${wait}s`, { wait });
+      /** @type {BulletinPage} */
+      const page = await call("GET", "bulletins");
+      const after = (/** @type {number} */ seconds) => new Date(Date.now() + 1000 * seconds).toISOString();
+      inForce = page.bulletins.map((each) => ({ ...each, at: after(-each.age_s), until: after(each.left_s) })).reverse();
+      cursor = page.cursor;
+      part("bulletin").hidden = !page.may_send;
+      const fresh = inForce.find(({ id }) => !rung.has(id) && !readHere().includes(id));
+      for (const { id } of inForce) rung.add(id);
+      if (fresh) alarm(`Bulletin from ${fresh.from}`, textOf(fresh));
+    } catch {
+      await sleep(2); // the top of the page says why
+      [cursor, inForce] = ["", inForce.filter(({ until }) => Date.parse(until) > Date.now())];
+    }
+  }
+}
+
+/** The last try that had no answer. A second press repeats nothing. */
+let unanswered = { terms: "", key: "" };
+
+async function send(replaces = "") {
+  const body = text.value.trim();
+  if (!body) throw new Error("the bulletin has no text");
+  if (!confirm("Show this on every node of the network, and ring there?")) return "";
+  const terms = `${lifetime.value} ${body}`;
+  if (unanswered.terms !== terms) unanswered = { terms, key: newKey() };
+  try {
+    const path = `bulletins?for=${lifetime.value}s`;
+    await (replaces
+      ? call("POST", `${path}&replaces=${replaces}`, { body })
+      : call("POST", path, { body, headers: { "Idempotency-Key": unanswered.key } }));
+  } catch (error) {
+    if (error instanceof Refusal && error.status < 500) unanswered.terms = "";
+    throw error;
+  }
+  [unanswered.terms, text.value] = ["", ""];
+  return "The node has it, and passes it to each friend that is in reach.";
+}
+
+onSubmit("bulletin", () => send());
