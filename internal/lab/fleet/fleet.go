@@ -5,7 +5,6 @@ package fleet
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log"
 	"runtime/debug"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/lab/fleet/udprelay"
 	"harborline.example/voltmesh/internal/lab/port"
@@ -89,7 +87,7 @@ func (f *fleet) launch(ctx context.Context) error {
 // prepare does all that comes between having a root and starting a node. relayPort is zero, or else that of an
 // earlier lab whose folders are in the root.
 func (f *fleet) prepare(ctx context.Context, relayPort uint16) (err error) {
-	if err := f.checkOpenFiles(); err != nil {
+	if err := errors.Join(f.checkOpenFiles(), checkThreads("/proc", len(f.members))); err != nil {
 		return err
 	}
 	if f.Binary, err = f.findBinary(ctx); err != nil {
@@ -118,26 +116,6 @@ func (f *fleet) startAll(ctx context.Context) error {
 		}
 		return m.apply(scenario.Start)
 	})
-}
-
-func (f *fleet) checkOpenFiles() error {
-	nodes, elsewhere := len(f.members), map[int]bool{} // the relay has a socket for each friend on another machine
-	for _, m := range f.members {
-		for _, edge := range f.edges[m.node] {
-			if f.byNode[edge.Friend] == nil {
-				elsewhere[edge.Friend] = true
-			}
-		}
-	}
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return err
-	}
-	if need := uint64(filesPerNode*nodes + len(elsewhere) + spareFiles); need > limit.Cur {
-		return fmt.Errorf("%d nodes need %d open files and the limit is %d: raise it with ulimit -n, "+
-			"spread the run with --hosts, or use sim", nodes, need, limit.Cur)
-	}
-	return nil
 }
 
 func (f *fleet) startRelay(number uint16) (err error) {
