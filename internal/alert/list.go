@@ -1,10 +1,8 @@
 package alert
 
 import (
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -22,8 +20,8 @@ const (
 
 var (
 	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
-	// header matches a row with a cell that heads the column of names.
-	header = regexp.MustCompile(`(?im)(?:^|[,;\t|])[ "']*(?:names?|nodes?|node[ _]names?)[ "':]*(?:[,;\t|]|$)`)
+	// header matches a line with a cell that heads the column of names.
+	header = regexp.MustCompile(`(?:^|[,;\t|])` + titlePattern + `(?:[,;\t|]|$)`)
 	// hashCell matches a row whose # begins no comment: a house number, a spreadsheet's error, or the title of a column.
 	hashCell = regexp.MustCompile(`^\s*#(?:\d|[A-Z][A-Z/0_]+[!?]?\s*(?:[,;\t|]|$)|\s*[,;\t|]+\s*[^\s,;|])`)
 	// total matches a row that begins as a spreadsheet's sum does.
@@ -32,10 +30,13 @@ var (
 	errTotal = errors.New("this looks like a sum: remove the row, or write it in lower case if it is a name")
 )
 
-const separators = "\t;|,"
+const (
+	separators   = ",\t;|"
+	titlePattern = `[ \x{a0}"']*(?i:names?|nodes?|node[ _]names?)[ \x{a0}"':]*`
+)
 
-// ParseList reads one name a line, or a table with a column called "name". Each name is returned once, in order.
-// Empty rows, comments that begin with #, and a title above the header are left out. A row that can be read in two ways
+// ParseList reads one name a line, or a table with a column called "node" or "name". Each name is returned once, in order.
+// Empty rows, comments that begin with #, and a title above the header are left out. What can be read in two ways
 // is a mistake, and a mistake names its line.
 func ParseList(text string) (names []identity.Name, _ error) {
 	text = lineEnds.Replace(strings.TrimPrefix(text, "\ufeff"))
@@ -60,9 +61,12 @@ func ParseList(text string) (names []identity.Name, _ error) {
 func eachCell(text string, visit func(string) error) error {
 	lines := strings.Split(text, "\n")
 	head := slices.IndexFunc(lines, func(line string) bool { return header.MatchString(line) && !comment(line) })
+	if head > 0 {
+		head = startOfRow(lines, head)
+	}
 	for i, line := range lines {
 		if i == head {
-			return eachOfColumn(lines[i:], i, visit)
+			return eachOfColumn(strings.Join(lines[i:], "\n"), i+1, visit)
 		}
 		cells := strings.FieldsFunc(line, func(c rune) bool { return strings.ContainsRune(separators, c) })
 		cells = slices.DeleteFunc(cells, func(cell string) bool { return strings.Trim(cell, ` "`) == "" })
@@ -74,7 +78,7 @@ func eachCell(text string, visit func(string) error) error {
 				err = fmt.Errorf("%.80q may be a name or a title, since line %d looks like a header: remove one of the two", cells[j], head+1)
 			}
 		case len(cells) > 1:
-			err = fmt.Errorf(`%.80q has several parts: put one name on each line, or head the column of names with "name"`, line)
+			err = fmt.Errorf(`%.80q has several parts: put one name on each line, or head the column of names with "node"`, line)
 		case total.MatchString(line):
 			err = errTotal
 		default:
@@ -87,9 +91,9 @@ func eachCell(text string, visit func(string) error) error {
 	return nil
 }
 
-// blank also goes for a rule of hyphens.
+// blank also goes for a rule of hyphens, and for the fence around text from a chat.
 func blank(text string) bool {
-	return strings.TrimFunc(text, func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune(separators+`"-`, c) }) == ""
+	return strings.TrimFunc(text, func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune(separators+"\"-`", c) }) == ""
 }
 
 func comment(line string) bool {
@@ -102,72 +106,4 @@ func unquote(cell string) string { return strings.Trim(strings.TrimSpace(cell), 
 func isName(cell string) bool {
 	_, err := identity.ParseName(unquote(cell))
 	return err == nil && strings.ContainsFunc(cell, unicode.IsLetter)
-}
-
-// eachOfColumn visits the names of a table, which begins with its header after so many lines.
-func eachOfColumn(lines []string, skipped int, visit func(string) error) error {
-	table := csv.NewReader(strings.NewReader(strings.Join(lines, "\n")))
-	table.FieldsPerRecord, table.LazyQuotes = -1, true
-	if i := strings.IndexFunc(separators, func(c rune) bool { return strings.ContainsRune(lines[0], c) }); i >= 0 {
-		table.Comma = rune(separators[i])
-	}
-	titles, err := table.Read()
-	column := slices.IndexFunc(titles, header.MatchString)
-	if err != nil || column < 0 || slices.ContainsFunc(titles[column+1:], header.MatchString) {
-		return fmt.Errorf(`line %d: exactly one column must be called "name" or "node"`, skipped+1)
-	}
-	titles = trimRow(titles)
-	for {
-		row, err := table.Read()
-		if err == io.EOF {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		number, _ := table.FieldPos(0)
-		line, row := lines[number-1], trimRow(row)
-		switch {
-		case strings.Contains(strings.Join(row, ""), "\n"): // or a stray quote would hide the rows after it
-			err = errors.New("a quoted cell goes on in the next line: keep each row on one line")
-		case blank(line), comment(line) && (len(row) == 1 || len(titles) == 1):
-		case comment(line):
-			err = errors.New("this may be a row or a comment: remove the line, or the # at its start")
-		case total.MatchString(line):
-			err = errTotal
-		case slices.EqualFunc(row, titles, strings.EqualFold):
-		case slices.ContainsFunc(row, header.MatchString):
-			err = fmt.Errorf("this looks like a header, and so does line %d: remove one of the two", skipped+1)
-		case len(row) > len(titles):
-			err = fmt.Errorf("this row has more cells than the header: give each column a title, and put a cell that has a %q in quotes", table.Comma)
-		case table.Comma == '\t' && namesUntitled(row[:min(column, len(row))], titles):
-			err = errors.New("this row has text under an empty title, as when tabs line up the columns: put one tab between cells, and give each column a title")
-		case column >= len(row) || blank(row[column]):
-			err = errors.New("this row has no name")
-		case column > 0 && row[column][0] == ' ' && titles[column][0] != ' ' && slices.ContainsFunc(row[column+1:], isName):
-			err = fmt.Errorf("%.80q may be the name, or the rest of the cell before it: remove its space, or put that cell in quotes", row[column])
-		default:
-			err = visit(row[column])
-		}
-		if err != nil {
-			return fmt.Errorf("line %d: %w", skipped+number, err)
-		}
-	}
-}
-
-// namesUntitled reports whether a cell that could be a name is in a column with no title.
-func namesUntitled(cells, titles []string) bool {
-	for i, cell := range cells {
-		if blank(titles[i]) && isName(cell) {
-			return true
-		}
-	}
-	return false
-}
-
-// trimRow drops the empty cells at the end.
-func trimRow(row []string) []string {
-	for len(row) > 0 && strings.Trim(row[len(row)-1], " "+separators) == "" {
-		row = row[:len(row)-1]
-	}
-	return row
 }
