@@ -46,7 +46,7 @@ func beginRun(ctx context.Context, c *client.Client, dir, list string, body []by
 	if !errors.Is(err, fs.ErrNotExist) {
 		return r, err
 	}
-	if err := checkRestored(ctx, c, dir, list, body); err != nil {
+	if err := checkReceipt(ctx, c, dir, list, body); err != nil {
 		return r, err
 	}
 	r = listRun{key: rand.Text(), path: path, list: list}
@@ -95,46 +95,6 @@ func oldRun(ctx context.Context, c *client.Client, dataDir, list string, body []
 	return r, cmp.Or(err, missing)
 }
 
-// checkRestored refuses a run that may repeat one whose file went with the node's folder. Nothing tells whether that
-// one was interrupted, or had finished. So if nobody waits for its alert, a file notes that the command has been refused once.
-func checkRestored(ctx context.Context, c *client.Client, dir, list string, body []byte) error {
-	restored, err := putThere(filepath.Join(dir, folder.KeyFile))
-	if err != nil || time.Since(restored) > mail.MaxDeadline {
-		return nil
-	}
-	alerts, err := sameAlerts(ctx, c, list, body)
-	if len(alerts) == 0 || !alerts[len(alerts)-1].At.Before(restored) {
-		return err
-	}
-	const began = "the node began this alert before it was restored"
-	a := alerts[len(alerts)-1]
-	if !isOver(a) && a.Unsent+a.Pending > 0 {
-		return fmt.Errorf("%s, and goes on with it as %s: %d have it, and %d are waiting. Nothing was sent now. To send it to everyone again, give a --key",
-			began, a.ID, a.Delivered, a.Unsent+a.Pending)
-	}
-	refused := filepath.Join(dir, "refused-"+a.ID)
-	if restored.After(time.Now()) || os.Remove(refused) == nil { // with such a clock, every run would seem to be from before
-		return nil
-	}
-	again := "repeat this command"
-	if folder.Save(refused, "") != nil {
-		again = "give a --key"
-	}
-	return fmt.Errorf("%s, as %s, which is over: %d have it. Nothing was sent now. To send it to everyone again, %s", began, a.ID, a.Delivered, again)
-}
-
-// putThere returns when a file was last written, or was copied with its times.
-func putThere(path string) (time.Time, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return time.Time{}, err
-	}
-	if born := birthTime(path); born.After(info.ModTime()) {
-		return born, nil
-	}
-	return info.ModTime(), nil
-}
-
 // sameAlerts returns the node's alerts with that text and those names, oldest first.
 func sameAlerts(ctx context.Context, c *client.Client, list string, body []byte) (same []client.Alert, _ error) {
 	alerts, err := firstCall(true, func() ([]client.Alert, error) { return c.Alerts(ctx) })
@@ -162,20 +122,24 @@ func listOf(a client.Alert) string {
 
 func (r listRun) save() error { return folder.Save(r.path, r.key+"\n"+r.id+"\n"+r.list) }
 
-// forgotten reports whether the node may have seen the run through and forgotten its alert. It would then take the key for
-// a new alert, and call the old letters its deliveries. An alert that never began, or was lost, goes on until its deadline.
-func (r listRun) forgotten(ctx context.Context, c *client.Client, list string, body []byte, options client.SendOptions) (bool, error) {
-	names, err := alert.ParseList(list)
+// checkResumed is for a run whose alert the node does not have. If the node may have seen it through and forgotten it, the
+// run is over: the node would take the key for a new alert, and call the old letters its deliveries. An alert that never
+// began, or was lost, starts like a new one.
+func (r listRun) checkResumed(ctx context.Context, c *client.Client, dir string, body []byte, options client.SendOptions) error {
+	names, err := alert.ParseList(r.list)
 	if err != nil {
-		return false, err
+		return err
 	}
 	id := alert.New(mail.Offer{IdempotencyKey: r.key, Body: body}, names).ID
 	_, err = patiently(true, func() (client.Alert, error) { return c.Alert(ctx, id) })
 	refusal, refused := errors.AsType[*client.Error](err)
 	if !refused || refusal.StatusCode != http.StatusNotFound {
-		return false, err
+		return err
 	}
-	return r.id != "" && refusal.Code == "no_such_id" || time.Since(r.at) > cmp.Or(options.Deadline, mail.DefaultDeadline), nil
+	if r.id != "" && refusal.Code == "no_such_id" || time.Since(r.at) > cmp.Or(options.Deadline, mail.DefaultDeadline) {
+		return cmp.Or(r.end(), errRunOver)
+	}
+	return checkReceipt(ctx, c, dir, r.list, body)
 }
 
 // started notes the run's alert.
@@ -196,7 +160,7 @@ func (r listRun) failed(err error) error {
 	return r.end()
 }
 
-// end lets the same words be sent another day, also after a power cut.
+// end gives up the key, also through a power cut.
 func (r listRun) end() error {
 	if r.path == "" {
 		return nil

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,7 +12,6 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // interrupt runs a command until something holds.
@@ -105,27 +103,16 @@ func TestAListThatWasInterruptedBeforeTheUpgradeAndIsSortedArrivesOnce(t *testin
 
 func TestAnInterruptedListIsNotSentAgainAfterARestore(t *testing.T) {
 	t.Parallel()
-	runAgainInANewFolder(t, restoreKey)
-}
-
-func TestAnInterruptedListIsNotSentAgainFromACopiedFolder(t *testing.T) {
-	t.Parallel()
-	if birthTime(t.TempDir()).IsZero() {
-		t.Skip("this file system does not say when a file was created")
-	}
-	runAgainInANewFolder(t, func(key string) error {
-		return errors.Join(exec.Command("cp", "-p", key, key+".copy").Run(), os.Rename(key+".copy", key))
-	})
-}
-
-func TestAnInterruptedListIsNotSentAgainFromAnImage(t *testing.T) {
-	knownissue.Expect(t, "A list that is run again after a restore can arrive twice")
-	runAgainInANewFolder(t, func(string) error { return nil })
+	clinic, home, args := interruptedInALostFolder(t)
+	clinic.refuses("before it was restored", args...)
+	clinic.refuses("before it was restored", args...)
+	clinic.do("send", home.name, "last", "--wait")
+	home.expectInbox("node-0: take one tablet", "node-0: last")
 }
 
 func TestAListThatIsOverIsSentAgainAfterARestoreOnlyAtTheSecondTry(t *testing.T) {
 	t.Parallel()
-	clinic, home, args := interruptedInALostFolder(t, restoreKey)
+	clinic, home, args := interruptedInALostFolder(t)
 	alerts, err := clinic.api.Alerts(t.Context())
 	check(t, err)
 	_, err = clinic.api.CancelAlert(t.Context(), alerts[0].ID)
@@ -138,50 +125,29 @@ func TestAListThatIsOverIsSentAgainAfterARestoreOnlyAtTheSecondTry(t *testing.T)
 	home.expectInbox("node-0: take one tablet", "node-0: refused", "node-0: take one tablet", "node-0: take one tablet", "node-0: last")
 }
 
-// finishedInAMovedFolder runs a list through, and then makes the clinic's key look like a copy.
-func finishedInAMovedFolder(t *testing.T) (clinic, home *member, args []string) {
-	members := line(t, 2)
-	clinic, home = members[0], members[1]
-	args = []string{"send", "--to-list", writeList(t, home.name), "open today", "--wait"}
-	clinic.do(args...)
-	time.Sleep(20 * time.Millisecond) // a file's times go by a coarse clock
-	check(t, restoreKey(filepath.Join(clinic.dir, folder.KeyFile)))
-	return clinic, home, args
-}
-
 func TestAListThatAllHaveIsNotRefusedAfterAMove(t *testing.T) {
-	knownissue.Expect(t, "After a restore or a move of the folder, a finished list is refused once")
-	clinic, _, args := finishedInAMovedFolder(t)
-	clinic.do(args...)
-}
-
-func TestAListThatAllHaveIsRefusedOnlyOnceAfterAMove(t *testing.T) {
 	t.Parallel()
-	clinic, home, args := finishedInAMovedFolder(t)
-	clinic.refuses("before it was restored", args...)
+	members := line(t, 2)
+	clinic, home := members[0], members[1]
+	args := []string{"send", "--to-list", writeList(t, home.name), "open today", "--wait"}
 	clinic.do(args...)
+	check(t, clinic.end(syscall.SIGTERM))
+	moved := filepath.Join(t.TempDir(), "moved")
+	check(t, os.CopyFS(moved, os.DirFS(clinic.dir)))
+	clinic.dir = moved
+	clinic.start()
 	clinic.do(args...)
-	home.expectInbox("node-0: open today", "node-0: open today", "node-0: open today")
+	home.expectInbox("node-0: open today", "node-0: open today")
 }
 
-func restoreKey(key string) error { return os.Chtimes(key, time.Now(), time.Now()) }
-
-// interruptedInALostFolder leaves the clinic's folder with no file of the run, and with a key that is put back.
-func interruptedInALostFolder(t *testing.T, putBack func(key string) error) (clinic, home *member, args []string) {
+// interruptedInALostFolder leaves the clinic's folder with no file of the run, as a restore, an old copy or an image does.
+func interruptedInALostFolder(t *testing.T) (clinic, home *member, args []string) {
 	members := line(t, 2)
 	clinic, home = members[0], members[1]
 	args = []string{"send", "--to-list", writeList(t, home.name+"\ndark"), "take one tablet"}
 	clinic.interrupt(append(args, "--wait"), "it to arrive", func() bool { return home.status().Mail.Unread == 1 })
 	runs, err := filepath.Glob(filepath.Join(clinic.dir, runPrefix+"*"))
 	check(t, err)
-	time.Sleep(20 * time.Millisecond) // a file's times go by a coarse clock
-	check(t, errors.Join(os.Remove(runs[0]), putBack(filepath.Join(clinic.dir, folder.KeyFile))))
+	check(t, os.Remove(runs[0]))
 	return clinic, home, args
-}
-
-func runAgainInANewFolder(t *testing.T, putBack func(key string) error) {
-	clinic, home, args := interruptedInALostFolder(t, putBack)
-	clinic.refuses("before it was restored", args...)
-	clinic.do("send", home.name, "last", "--wait")
-	home.expectInbox("node-0: take one tablet", "node-0: last")
 }
