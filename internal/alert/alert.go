@@ -1,6 +1,6 @@
 // Package alert makes alerts of what people bring: a list of names, or a file that an earlier release stored.
 //
-// The outbox keeps and sends them.
+// Package alerts keeps and sends them.
 package alert
 
 import (

@@ -11,7 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/alert"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/mail/outbox"
+	"harborline.example/voltmesh/internal/mail/alerts"
 )
 
 // startPatience is a little more than an ordinary start takes.
@@ -117,7 +117,7 @@ func (d *daemon) endImport(file alert.OldFile, told *[]string) bool {
 		}
 		return true
 	}
-	damaged := errors.Is(file.Err, alert.ErrDamaged) || errors.Is(file.Err, outbox.ErrAlertAltered)
+	damaged := errors.Is(file.Err, alert.ErrDamaged) || errors.Is(file.Err, alerts.ErrAltered)
 	switch {
 	case slices.Contains(*told, file.Path):
 	case damaged:

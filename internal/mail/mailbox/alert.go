@@ -8,36 +8,36 @@ import (
 
 // StartAlert accepts one message to a list of names. It calls done exactly once, perhaps before it returns.
 func (b *Box) StartAlert(now time.Duration, alert mail.Alert, done func(mail.AlertState, error)) {
-	if b.wake(); b.outbox == nil {
+	if b.wake(); b.alerts == nil {
 		done(mail.AlertState{}, b.log.Closed(now))
 	} else {
-		b.outbox.StartAlert(now, &alert, done)
+		b.alerts.Start(now, &alert, done)
 	}
 }
 
 // CancelAlert ends an alert for all its names. It calls done exactly once, perhaps before it returns.
 func (b *Box) CancelAlert(now time.Duration, id string, done func(mail.AlertState, error)) {
-	if b.wake(); b.outbox == nil {
+	if b.wake(); b.alerts == nil {
 		done(mail.AlertState{}, b.log.Closed(now))
 	} else {
-		b.outbox.CancelAlert(now, id, done)
+		b.alerts.Cancel(now, id, done)
 	}
 }
 
 // Alert returns an alert with its recipients.
 func (b *Box) Alert(now time.Duration, id string) (mail.AlertState, error) {
-	if b.outbox == nil {
+	if b.alerts == nil {
 		return mail.AlertState{}, b.log.Closed(now)
 	}
-	return b.outbox.Alert(now, id)
+	return b.alerts.Alert(now, id)
 }
 
 // Alerts returns those that are remembered, without their recipients, oldest first.
 func (b *Box) Alerts(now time.Duration) ([]mail.AlertState, error) {
-	if b.outbox == nil {
+	if b.alerts == nil {
 		return nil, b.log.Closed(now)
 	}
-	return b.outbox.Alerts(now)
+	return b.alerts.Alerts(now)
 }
 
 // An oldAlert waits for the log to open.
@@ -50,14 +50,14 @@ type oldAlert struct {
 // ImportAlert brings an old alert into the log once that is open, ahead of the offers that wait for that. It calls done once.
 func (b *Box) ImportAlert(now time.Duration, alert mail.OldAlert, done func(error)) {
 	b.wake()
-	if b.oldAlerts = append(b.oldAlerts, oldAlert{alert, now, done}); b.outbox != nil {
+	if b.oldAlerts = append(b.oldAlerts, oldAlert{alert, now, done}); b.alerts != nil {
 		b.importAlerts(now)
 	}
 }
 
 func (b *Box) importAlerts(now time.Duration) {
 	for _, old := range b.oldAlerts {
-		b.outbox.ImportAlert(now, old.at, &old.OldAlert, old.done)
+		b.alerts.Import(now, old.at, &old.OldAlert, old.done)
 	}
 	b.oldAlerts = nil
 }

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/mail/alerts"
 	"harborline.example/voltmesh/internal/mail/annex"
 	"harborline.example/voltmesh/internal/mail/inbox"
 	"harborline.example/voltmesh/internal/mail/maillog"
@@ -15,6 +16,7 @@ type loading struct {
 	clocks  *witness.Clocks
 	inbox   *inbox.Inbox
 	outbox  *outbox.Outbox
+	alerts  *alerts.Sender
 	annex   *annex.Annex
 	archive Archive
 }
@@ -25,6 +27,7 @@ func (b *Box) load() *loading {
 	b.log.Use(l.clocks)
 	l.inbox = inbox.New(inbox.Config{Name: b.self.Certificate.Name, Office: b.office, EraAge: l.clocks.EraAge, ClockStart: b.clockStart, Counts: &b.counts}, b.log)
 	l.outbox = outbox.New(outbox.Config{Self: b.self, Office: b.office, Serial: b.serial, Inbox: l.inbox, Clocks: l.clocks, FriendEra: b.keeper.Era, Counts: &b.counts}, b.log)
+	l.alerts = alerts.New(alerts.Config{Name: b.self.Certificate.Name, Office: b.office, Outbox: l.outbox}, b.log)
 	l.annex, l.archive = annex.New(b.log), b.importer.NewArchive()
 	return l
 }
@@ -34,13 +37,14 @@ func (l *loading) replay(record maillog.Record) {
 	l.clocks.Replay(record)
 	l.inbox.Replay(record)
 	l.outbox.Replay(record)
+	l.alerts.Replay(record)
 	l.annex.Replay(record)
 }
 
 // open follows the last record.
 func (b *Box) open(now time.Duration) {
 	l := b.loading
-	b.loading, b.clocks, b.inbox, b.outbox, b.annex = nil, l.clocks, l.inbox, l.outbox, l.annex
+	b.loading, b.clocks, b.inbox, b.outbox, b.alerts, b.annex = nil, l.clocks, l.inbox, l.outbox, l.alerts, l.annex
 	b.outbox.SlowestLink = b.slowestLink
 	b.log.Discount(b.clocks.Jump(now, b.log.Off()))
 	b.desk = ownDesk{b.outbox, b}

@@ -38,14 +38,8 @@ func (o *Outbox) mostAge(now time.Duration, m *message) time.Duration {
 	if !m.asksFirst || m.presumed && m.shared == 0 {
 		return o.Clocks.AtMost(now, m.number, m.accepted)
 	}
-	for _, a := range o.alerts.list {
-		if m.shared != a.bodyID() {
-			continue
-		}
-		if a.number.Term < o.log.Era() && !a.imported && o.log.Key(a.number).Less(o.log.Key(m.number)) {
-			return o.Clocks.AtMost(now, a.number, a.accepted)
-		}
-		break
+	if shared, _ := o.author.Shared(m.shared); !shared.Since.None() && o.mayHaveGone(Owed{Since: shared.Since}) && o.log.Key(shared.Since).Less(o.log.Key(m.number)) {
+		return o.Clocks.AtMost(now, shared.Since, shared.Accepted)
 	}
 	return wire.Never
 }

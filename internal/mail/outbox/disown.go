@@ -36,13 +36,13 @@ func (o *Outbox) lostLetterID(text string) lostID {
 	return lostID{number, tag}
 }
 
-// lostAlertID is no letter's, as that has a number or a tag, and never both.
-func (o *Outbox) lostAlertID(text string) lostID {
+// lostAuthorID is no letter's, as that has a number or a tag, and never both.
+func (o *Outbox) lostAuthorID(text string) lostID {
 	return lostID{mark.Mark{Place: 1}, o.tagger.Tag(&mail.Offer{IdempotencyKey: text})}
 }
 
 // lostID is no letter's or alert's.
-func (id bodyID) lostID() lostID {
+func (id BodyID) lostID() lostID {
 	lost := lostID{number: mark.Mark{Place: 2}}
 	binary.BigEndian.PutUint64(lost.tag[:], uint64(id))
 	return lost
@@ -116,10 +116,4 @@ func (o *Outbox) settleDisowned(now time.Duration, all []*message) {
 			o.settle(now, m, letter.Unknown)
 		}
 	}
-}
-
-// cancelledWhileLost reports whether an alert was cancelled at a time when the log did not have it.
-func (o *Outbox) cancelledWhileLost(a *alert) bool {
-	at, is := o.disowned.at[o.lostAlertID(a.ID)]
-	return is && o.log.Key(a.number).Less(o.log.Key(at))
 }

@@ -6,7 +6,6 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/knownissue"
-	"harborline.example/voltmesh/internal/mail"
 )
 
 // The store says nothing of these gaps, as when an earlier release has noted as many others.
@@ -44,63 +43,6 @@ func TestAnOldStoreThatNamesNoOwnerIsKnownAfterManyTrims(t *testing.T) {
 	}
 	if s.Boot(old, disk.Origin{Suspect: "it is a copy", Unproven: true}); !s.Log.Open() {
 		t.Error(s.Log.Closed(s.Now))
-	}
-}
-
-// withoutItsFirstNames has an alert whose letters have outlived their names.
-func withoutItsFirstNames(t *testing.T) (*script, *mail.Alert, mail.AlertState) {
-	s := newScript(t)
-	s.absent = true
-	dark := func(dark bool) {
-		for _, friend := range s.Friends {
-			friend.Dark = dark
-		}
-	}
-	dark(true)
-	_, first := s.Own.Span(disk.Own)
-	a := alertTo("evacuate", 20_000)
-	a.Urgent = true
-	answered := false
-	for s.o.StartAlert(s.Now, a, func(mail.AlertState, error) { answered = true }); !answered; {
-		s.Wait(time.Second)
-	}
-	s.Own.Damage(func(_ string, i uint64) bool { return i == first })
-	s.restart()
-	dark(false)
-	s.Wait(time.Minute)
-	before, err := s.o.Alert(s.Now, a.ID)
-	if err != nil || len(before.Recipients) == len(a.Names) {
-		t.Fatalf("it has %d names, %v", len(before.Recipients), err)
-	}
-	return s, a, before
-}
-
-func TestACancelReachesTheLettersOfNamesThatWereLost(t *testing.T) {
-	s, a, _ := withoutItsFirstNames(t)
-	if s.cancelAlert(a.ID); s.o.pending != 0 {
-		t.Errorf("%d letters go on", s.o.pending)
-	}
-}
-
-func TestARepeatThatBringsNamesBackCallsNoneOfTheirLettersLost(t *testing.T) {
-	s, a, _ := withoutItsFirstNames(t)
-	if err := s.startAlert(a); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := s.o.Sent(s.Now, s.o.IDOf(s.o.alerts.list[0].offer(a.Names[1000]))); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAnAlertThatHasLostItsNamesIsFinishedByARepeat(t *testing.T) {
-	s, a, before := withoutItsFirstNames(t)
-	if err := s.startAlert(a); err != nil {
-		t.Fatal(err)
-	}
-	s.restart()
-	after, err := s.o.Alert(s.Now, a.ID)
-	if err != nil || len(after.Recipients) != len(a.Names) || after.Counts[mail.Failed] > 0 || after.Left >= before.Left {
-		t.Errorf("it has %d names, %v, and %s left, %v", len(after.Recipients), after.Counts, after.Left, err)
 	}
 }
 

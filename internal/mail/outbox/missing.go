@@ -32,14 +32,6 @@ func (o *Outbox) forgottenBefore() (number mark.Mark) {
 // mayLackKeys reports whether a keyed letter that the node should still remember may have been lost.
 func (o *Outbox) mayLackKeys() bool { return o.forgottenBefore().Term < o.log.Term() }
 
-// missingAlert is missing for an alert. Its id does not tell its age, so any catch-up may have lost it.
-func (o *Outbox) missingAlert() error {
-	if !o.log.Heard() || o.log.Term() > 0 {
-		return mail.ErrAlertMayBeLost
-	}
-	return mail.ErrNoSuchAlert
-}
-
 // findOrWrite is find for a letter that may have been lost while its alert was not. The alert would write it again, so
 // it does that now, and the letter is not called unknown.
 func (o *Outbox) findOrWrite(now time.Duration, id string) (*message, error) {
@@ -47,14 +39,12 @@ func (o *Outbox) findOrWrite(now time.Duration, id string) (*message, error) {
 	if err != mail.ErrMayBeLost {
 		return m, err
 	}
-	r := o.alerts.maybeSent[o.lostLetterID(id).tag.Key()]
-	if r == nil {
+	key := o.lostLetterID(id).tag.Key()
+	if _, lost := o.author.MayHaveLost(key); !lost {
 		return nil, err
 	}
-	for _, last := range [...]*recipient{nil, r} { // first for the alerts that have not ended, as one may share it
-		if r.unsent() && o.sendAlertsTo(now, r.name, r.of.Urgent, last) != nil {
-			return nil, mail.ErrNoSuchIDYet
-		}
+	if o.author.WriteLost(now, key) != nil {
+		return nil, mail.ErrNoSuchIDYet
 	}
 	return o.find(id)
 }

@@ -14,11 +14,12 @@ func TestAForgottenLetterIsNotUnknownAfterACatchUp(t *testing.T) {
 	knownissue.Expect(t, "A forgotten message with a key is called unknown after a lost disk")
 	s := newScript(t)
 	s.Own.Size = 1 << 19
-	if err := s.startAlert(alertTo("old", 0)); err != nil {
+	offer := &mail.Offer{To: "far", Deadline: time.Hour, IdempotencyKey: "old"}
+	if _, err := s.o.accept(s.Now, s.Now, offer); err != nil {
 		t.Fatal(err)
 	}
 	s.takeAll()
-	id := s.alertIs("old", "0 unsent, 0 pending, 1 delivered, 0 failed").Recipients[0].ID
+	id := s.o.IDOf(offer)
 	s.churn()
 	s.Boot(&disk.Memory{}, disk.Origin{})
 	if _, err := s.o.Sent(s.Now, id); errors.Is(err, mail.ErrMayBeLost) {

@@ -77,7 +77,7 @@ func (o *Outbox) repeat(now time.Duration, m *message, offer *mail.Offer) {
 	if !m.pending() || !o.mayWait(m) || m.standing != outrun && (m.left || !m.tooLate(m.to.last.Mark)) {
 		return
 	}
-	if o.sendAlertsTo(now, offer.To, offer.Urgent, nil) != nil || o.roomFor(offer) != nil {
+	if o.author.WriteOwed(now, offer.To, offer.Urgent) != nil || o.roomFor(offer) != nil {
 		return
 	}
 	o.dropBody(m)

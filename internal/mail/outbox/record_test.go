@@ -25,7 +25,6 @@ func FuzzRecord(f *testing.F) {
 	}
 	m.shared, m.size = 7, 4
 	f.Add(byte(kindLetter), m.encodeLetter(nil)[1:])
-	f.Add(byte(kindAlertExpired), append(number.Append(nil, none), 0, 9))
 	self := identity.Self{Keys: identity.NewKeys(identity.Seed{})}
 	f.Fuzz(func(t *testing.T, kind byte, rest []byte) {
 		o, record := New(Config{Self: self}, &maillog.Log{}), maillog.Record{Mark: number, Data: append([]byte{kind}, rest...)}

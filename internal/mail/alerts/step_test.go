@@ -1,4 +1,4 @@
-package outbox
+package alerts
 
 import (
 	"errors"
@@ -13,7 +13,6 @@ import (
 	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/logtest"
-	"harborline.example/voltmesh/internal/mail/mark"
 )
 
 // stallFriends lets no further copy be made, like a link that is very thin.
@@ -35,7 +34,7 @@ func drafting(t *testing.T) (*script, *mail.Alert, *error) {
 	s, a, answer := newScript(t), alertTo("long", 10_000), errors.New("no answer")
 	s.absent, s.present = true, "far"
 	slices.Reverse(a.Names)
-	s.o.StartAlert(s.Now, a, func(_ mail.AlertState, err error) { answer = err })
+	s.alerts.Start(s.Now, a, func(_ mail.AlertState, err error) { answer = err })
 	s.Step()
 	return s, a, &answer
 }
@@ -43,11 +42,11 @@ func drafting(t *testing.T) (*script, *mail.Alert, *error) {
 func TestALongListIsWrittenAStepAtATime(t *testing.T) {
 	s, a, answer := drafting(t)
 	s.backlogIsShort()
-	if _, err := s.o.Alert(s.Now, a.ID); err != errDrafting {
+	if _, err := s.alerts.Alert(s.Now, a.ID); err != errDrafting {
 		t.Errorf("asking for it gives %v", err)
 	}
-	if err := errors.Join(s.startAlert(a), *answer); err != nil || len(s.o.alerts.list) != 1 {
-		t.Fatal(len(s.o.alerts.list), err)
+	if err := errors.Join(s.startAlert(a), *answer); err != nil || len(s.alerts.list) != 1 {
+		t.Fatal(len(s.alerts.list), err)
 	}
 	s.restart()
 	s.Wait(time.Minute)
@@ -82,7 +81,7 @@ func TestACorrectedListThatIsBeingWrittenKeepsTheSharedLetters(t *testing.T) {
 		s, _ := corrected(t)
 		right := alertTo("wrong", 5000)
 		right.ID = "right"
-		s.o.StartAlert(s.Now, right, func(mail.AlertState, error) {})
+		s.alerts.Start(s.Now, right, func(mail.AlertState, error) {})
 		if cancel {
 			s.cancelAlert("wrong")
 		} else {
@@ -103,7 +102,7 @@ func halted(t *testing.T, cancel bool) (*script, *mail.Alert) {
 	}
 	s.Wait(59 * time.Second)
 	if s.stallFriends(); cancel {
-		s.o.CancelAlert(s.Now, a.ID, func(mail.AlertState, error) {})
+		s.alerts.Cancel(s.Now, a.ID, func(mail.AlertState, error) {})
 		s.Wait(time.Millisecond)
 	} else {
 		s.Wait(time.Second)
@@ -113,7 +112,7 @@ func halted(t *testing.T, cancel bool) (*script, *mail.Alert) {
 
 func (s *script) farIsUnconfirmed(a *mail.Alert) {
 	s.Helper()
-	if far, err := s.o.Sent(s.Now, s.o.IDOf((&alert{Alert: *a}).offer("far"))); err != nil || far.Reason != mail.Unconfirmed {
+	if far, err := s.outbox.Sent(s.Now, s.outbox.IDOf((&alert{Alert: *a}).offer("far"))); err != nil || far.Reason != mail.Unconfirmed {
 		s.Errorf("the last letter is %+v, %v", far, err)
 	}
 }
@@ -126,18 +125,18 @@ func TestTheEndOfALongAlertHoldsForAllAndIsWrittenInSteps(t *testing.T) {
 		s.alertIs("long", "0 unsent, 0 pending, 0 delivered, 10001 failed")
 		s.farIsUnconfirmed(a)
 		var status mail.Status
-		if s.o.Describe(s.Now, &status); status.Pending != 0 || status.Unconfirmed != len(a.Names) {
+		if s.outbox.Describe(s.Now, &status); status.Pending != 0 || status.Unconfirmed != len(a.Names) {
 			t.Errorf("%d are pending, and %d unconfirmed", status.Pending, status.Unconfirmed)
 		}
 		s.present = "far"
-		s.o.Reachable(s.Now, "far", true)
+		s.outbox.Reachable(s.Now, "far", true)
 		s.Wait(time.Second)
 		if items := s.items(); len(items) == 0 || slices.ContainsFunc(items, func(item letter.Item) bool { return item.Ask != letter.Cancel }) {
 			t.Errorf("far is sent %+v", items)
 		}
 		s.restart()
 		s.Wait(10 * time.Minute)
-		if list, err := s.o.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != len(a.Names) {
+		if list, err := s.outbox.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != len(a.Names) {
 			t.Errorf("%d outcomes, %v", len(list), err)
 		}
 	}
@@ -147,10 +146,10 @@ func TestNoLaterRecordRevivesAHaltedLetter(t *testing.T) {
 	for _, forget := range []bool{false, true} {
 		s, a := halted(t, true)
 		if again := alertTo("long", 0); forget {
-			s.o.forgetAlert(s.Now, s.o.alerts.list[0])
+			s.alerts.forgetAlert(s.Now, s.alerts.list[0])
 		} else {
 			again.ID = "again"
-			s.o.StartAlert(s.Now, again, func(mail.AlertState, error) {})
+			s.alerts.Start(s.Now, again, func(mail.AlertState, error) {})
 		}
 		s.Wait(time.Millisecond)
 		s.restart()
@@ -160,22 +159,17 @@ func TestNoLaterRecordRevivesAHaltedLetter(t *testing.T) {
 
 func TestAnAlertToTheNodeItselfIsNotPendingPastItsDeadline(t *testing.T) {
 	s, a := newScript(t), alertTo("own", 0)
-	s.o.Inbox, a.Names, a.Deadline = anyInbox{}, []identity.Name{logtest.Owner}, time.Second
+	a.Names, a.Deadline = []identity.Name{logtest.Owner}, time.Second
 	s.stallFriends()
-	s.o.StartAlert(s.Now, a, func(mail.AlertState, error) {})
+	s.alerts.Start(s.Now, a, func(mail.AlertState, error) {})
 	s.Wait(2 * time.Second)
 	s.alertIs("own", "0 unsent, 0 pending, 0 delivered, 1 failed")
 }
 
-type anyInbox struct{}
-
-func (anyInbox) Room() bool                                                { return true }
-func (anyInbox) TakeOwn(time.Duration, mark.Mark, letter.Tag, *mail.Offer) {}
-
 func TestALetterToANameOnALongListHoldsUpNoOtherMail(t *testing.T) {
 	knownissue.Expect(t, "Mail to a name on a long list that is still being stored holds up other mail")
 	s, _, _ := drafting(t)
-	if _, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: "far", Deadline: time.Hour}); err != nil {
+	if err := s.send(&mail.Offer{To: "far", Deadline: time.Hour}); err != nil {
 		t.Fatal(err)
 	}
 	s.backlogIsShort()
@@ -184,7 +178,7 @@ func TestALetterToANameOnALongListHoldsUpNoOtherMail(t *testing.T) {
 func TestTheFeedHasALongAlertsFailuresAtItsDeadline(t *testing.T) {
 	knownissue.Expect(t, "The list of outcomes lags behind the end of a long alert on a slow link")
 	s, a := halted(t, false)
-	if list, err := s.o.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != len(a.Names) {
+	if list, err := s.outbox.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != len(a.Names) {
 		t.Errorf("%d outcomes, %v", len(list), err)
 	}
 }
@@ -192,7 +186,7 @@ func TestTheFeedHasALongAlertsFailuresAtItsDeadline(t *testing.T) {
 func TestARefusalLeavesNothingOfAListThatWasBeingWritten(t *testing.T) {
 	s, _, answer := drafting(t)
 	s.Own.SetFree(0)
-	if s.Wait(time.Second); *answer != mail.ErrDiskFull || s.o.alerts.Live() != 0 {
-		t.Errorf("%v, and %d bytes are kept", *answer, s.o.alerts.Live())
+	if s.Wait(time.Second); *answer != mail.ErrDiskFull || s.alerts.Live() != 0 {
+		t.Errorf("%v, and %d bytes are kept", *answer, s.alerts.Live())
 	}
 }

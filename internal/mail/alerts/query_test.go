@@ -1,4 +1,4 @@
-package outbox
+package alerts
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ import (
 func queried(t *testing.T) *script {
 	s, a := newScript(t), alertTo("storm", 200)
 	s.absent, s.Own.Size = true, 1<<19
-	if _, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: "other", Deadline: time.Hour}); err != nil {
+	if err := s.send(&mail.Offer{To: "other", Deadline: time.Hour}); err != nil {
 		t.Fatal(err)
 	}
 	s.Wait(time.Second)
@@ -25,14 +25,14 @@ func queried(t *testing.T) *script {
 	s.present = "far"
 	s.cancelAlert(a.ID)
 	s.Wait(10 * time.Second)
-	s.numbers = append(s.numbers, s.o.alerts.list[0].ended)
+	s.numbers = append(s.numbers, s.alerts.list[0].ended)
 	s.sent("query 1 after 0")
 	return s
 }
 
 func (s *script) farIs(reason mail.Reason, hasID bool) {
 	s.Helper()
-	a, err := s.o.Alert(s.Now, "storm")
+	a, err := s.alerts.Alert(s.Now, "storm")
 	if err != nil || a.Recipients[200].Reason != reason || (a.Recipients[200].ID != "") != hasID {
 		s.Fatalf("%+v, %v", a.Recipients[200:], err)
 	}
@@ -69,7 +69,7 @@ func TestAQueryIsRepeatedUntilItIsAnswered(t *testing.T) {
 func TestANameThatHasALostLetterGetsACancel(t *testing.T) {
 	s := queried(t)
 	s.answer(letter.Report{Verdict: letter.Uncopied}, 1)
-	s.numbers = append(s.numbers, s.o.alerts.lastLetter)
+	s.numbers = append(s.numbers, s.alerts.lastLetter)
 	s.sent("cancel 2")
 	s.farIs(mail.Unconfirmed, true)
 }

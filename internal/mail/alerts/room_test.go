@@ -1,4 +1,4 @@
-package outbox
+package alerts
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/outbox"
 )
 
 func TestASmallDiskForgetsNoAlertThatIsFollowed(t *testing.T) {
@@ -21,7 +22,7 @@ func TestASmallDiskForgetsNoAlertThatIsFollowed(t *testing.T) {
 	if err := s.startAlert(alertTo("next", 0)); err != nil {
 		t.Fatal(err)
 	}
-	if s.o.alerts.find(large.ID) == nil {
+	if s.alerts.find(large.ID) == nil {
 		t.Error("it is forgotten a second after its deadline")
 	}
 }
@@ -52,8 +53,8 @@ func (s *script) takes(urgent bool) {
 		letters = disk.FullReserve/4/mail.MaxBody - 1
 	}
 	for i := range letters {
-		s.o.urgent = 0 // its allowance is whole again
-		if _, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: "shelter", Body: make([]byte, mail.MaxBody), Urgent: urgent, Deadline: time.Hour}); err != nil {
+		s.Now += outbox.UrgentBurst * outbox.UrgentGap // its allowance is whole again
+		if err := s.send(&mail.Offer{To: "shelter", Body: make([]byte, mail.MaxBody), Urgent: urgent, Deadline: time.Hour}); err != nil {
 			s.Fatalf("after %d letters, with %d bytes free: %v", i, s.Own.Room().Free, err)
 		}
 	}
@@ -64,7 +65,7 @@ func TestOrdinaryAlertsLeaveTheRoomOfUrgentMail(t *testing.T) {
 	s.absent = true
 	s.leaveForOrdinaryMail(900 << 10)
 	for i := range 30 { // before any has written its letters
-		s.o.StartAlert(s.Now, alertTo(fmt.Sprint(i), 900), func(mail.AlertState, error) {})
+		s.alerts.Start(s.Now, alertTo(fmt.Sprint(i), 900), func(mail.AlertState, error) {})
 	}
 	s.Wait(time.Second)
 	s.takes(true)

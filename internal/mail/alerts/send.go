@@ -1,4 +1,4 @@
-package outbox
+package alerts
 
 import (
 	"slices"
@@ -8,6 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/outbox"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -27,13 +28,12 @@ func (a *alert) hurried() bool { return a.Urgent && a.ended.None() }
 
 // paceAlerts writes the letters that may be written now. Alerts take turns, and each goes round its list, so that neither
 // a long list nor a name that is refused holds up another.
-func (o *Outbox) paceAlerts(now time.Duration) (next time.Duration) {
-	s := &o.alerts
-	if len(s.owed) == 0 || !o.log.Reached(maillog.Confirmed, s.lastLetter) {
+func (s *Sender) paceAlerts(now time.Duration) (next time.Duration) {
+	if len(s.owed) == 0 || !s.log.Reached(maillog.Confirmed, s.lastLetter) {
 		return wire.Never
 	}
 	for written := 0; written < alertStep; {
-		a, at := o.nextAlert(now)
+		a, at := s.nextAlert(now)
 		if a == nil {
 			return at
 		}
@@ -41,23 +41,23 @@ func (o *Outbox) paceAlerts(now time.Duration) (next time.Duration) {
 			a.next = (a.next + 1) % len(a.recipients)
 		}
 		r := a.recipients[a.next]
-		err := o.admitRecipient(now, r)
+		err := s.admitRecipient(now, r)
 		if err == nil && a.hurried() {
-			if wait := s.urgent.Take(now, letter.Count(len(a.Body)), urgentBurst, urgentGap); wait > 0 {
+			if wait := s.urgent.Take(now, letter.Count(len(a.Body)), outbox.UrgentBurst, outbox.UrgentGap); wait > 0 {
 				s.urgentAt, r.refusal = now+wait, errAlertPace
 				continue
 			}
 		}
 		if err == nil {
-			err = o.sendAlertsTo(now, r.name, a.hurried(), r)
+			err = s.sendAlertsTo(now, r.name, a.hurried(), r)
 		}
 		s.turns++
 		a.turn, a.next, r.refusal = s.turns, (a.next+1)%len(a.recipients), err
 		if a.refused++; err == nil {
 			a.refused, written = 0, written+len(a.Body)+len(r.name)+maillog.RecordOverhead
 		} else if a.refused >= a.refusals() {
-			if a.refused, a.retryAt = 0, now+alertRest; err == errOutboxFull {
-				o.lookAhead(now, a)
+			if a.refused, a.retryAt = 0, now+alertRest; err == outbox.ErrFull {
+				s.lookAhead(now, a)
 			}
 		}
 	}
@@ -70,19 +70,19 @@ var (
 )
 
 // nextAlert returns the one whose turn it is, or else when there may be one.
-func (o *Outbox) nextAlert(now time.Duration) (first *alert, at time.Duration) {
+func (s *Sender) nextAlert(now time.Duration) (first *alert, at time.Duration) {
 	at = wire.Never
-	for _, a := range o.alerts.list {
+	for _, a := range s.list {
 		if a.unsent == 0 || !a.ended.None() {
 			continue
 		}
 		ready := a.retryAt
 		// Until a friend has had its chance to answer, the disk may be an old one that lacks the cancel.
-		if !o.log.Fresh(a.number) && !o.log.Heard() && !o.log.Unanswered(now) {
+		if !s.log.Fresh(a.number) && !s.log.Heard() && !s.log.Unanswered(now) {
 			ready = now + alertRest
 		}
 		if a.hurried() {
-			ready = max(ready, o.alerts.urgentAt)
+			ready = max(ready, s.urgentAt)
 		}
 		if ready > now {
 			at = min(at, ready)
@@ -94,56 +94,44 @@ func (o *Outbox) nextAlert(now time.Duration) (first *alert, at time.Duration) {
 }
 
 // admitRecipient holds an alert to the limits on offers, and leaves some of the outbox to other mail.
-func (o *Outbox) admitRecipient(now time.Duration, r *recipient) error {
+func (s *Sender) admitRecipient(now time.Duration, r *recipient) error {
 	a, offer := r.of, r.of.offer(r.name)
 	switch {
-	case !a.ended.None() && o.alerts.wanted(r) > 0:
+	case !a.ended.None() && s.wanted(r) > 0:
 		return errAlertShared
 	case !a.ended.None():
 		return nil
-	case !o.hasPlaceFor(now, r):
-		return errOutboxFull
+	case !s.hasPlaceFor(now, r):
+		return outbox.ErrFull
 	}
-	if q := o.queueOf(r.name); q != nil {
-		if err := admitTo(q, offer); err != nil {
-			return err
-		}
-	}
-	if a.Urgent {
-		return nil
-	}
-	err := o.admitToWay(now, offer)
-	if err != nil {
-		o.dependsOnWay(now, offer) // for its look-up
-	}
-	return err
+	return s.door.Admit(now, offer)
 }
 
 // hasPlaceFor keeps the last of the alerts' places for names that are found, as letters to the others may stay for days.
-func (o *Outbox) hasPlaceFor(now time.Duration, r *recipient) bool {
+func (s *Sender) hasPlaceFor(now time.Duration, r *recipient) bool {
 	sixteenths := 12
 	if r.of.Urgent {
 		sixteenths = 14
 	}
-	if o.pending < maxLetters/16*sixteenths {
+	if s.door.Sixteenths() < sixteenths {
 		return true
 	}
-	_, found := o.Office.Locate(now, r.name)
-	return (found || r.name == o.name) && o.pending < maxLetters/16*15
+	_, found := s.office.Locate(now, r.name)
+	return (found || r.name == s.name) && s.door.Sixteenths() < 15
 }
 
 // lookAhead has the names looked up that an alert will try after its rest.
-func (o *Outbox) lookAhead(now time.Duration, a *alert) {
+func (s *Sender) lookAhead(now time.Duration, a *alert) {
 	for i, names := 0, 0; i < len(a.recipients) && names < a.refusals(); i++ {
 		if r := a.recipients[(a.next+i)%len(a.recipients)]; r.unsent() {
-			o.Office.Locate(now, r.name)
+			s.office.Locate(now, r.name)
 			names++
 		}
 	}
 }
 
 // wanted returns the latest deadline of the alerts that have not ended and would share a recipient's letter, or 0.
-func (s *alerts) wanted(r *recipient) (due time.Duration) {
+func (s *Sender) wanted(r *recipient) (due time.Duration) {
 	for _, other := range s.owed[r.name] {
 		if other.of.Key == r.of.Key && other.of.ended.None() {
 			due = max(due, other.of.due)
@@ -155,19 +143,19 @@ func (s *alerts) wanted(r *recipient) (due time.Duration) {
 // sendAlertsTo writes the letters that alerts owe a name, up to that of the last recipient if there is one. They do not wait
 // for the pace, since the letter that is to follow them is held to that. A long ordinary alert is not held to the allowance
 // of urgent mail, so the letters before its own travel as that does.
-func (o *Outbox) sendAlertsTo(now time.Duration, name identity.Name, urgent bool, last *recipient) error {
+func (s *Sender) sendAlertsTo(now time.Duration, name identity.Name, urgent bool, last *recipient) error {
 	unhurried := last != nil && !last.of.hurried() && last.of.size > asSingleOffers
-	for _, r := range slices.Clone(o.alerts.owed[name]) {
+	for _, r := range slices.Clone(s.owed[name]) {
 		if r.unsent() && (r.of.ended.None() || r == last) {
 			offer := r.of.offer(name)
 			offer.Urgent = urgent || r.of.hurried()
-			if name != o.name { // only the inbox takes a copy of the body
+			if name != s.name { // only the inbox takes a copy of the body
 				offer.Body = nil
 			}
-			if err := o.roomFor(offer); err != nil {
+			if err := s.door.RoomFor(offer); err != nil {
 				return err
 			}
-			o.writeLetter(now, r, unhurried)
+			s.writeLetter(now, r, unhurried)
 		}
 		if r == last {
 			break
@@ -178,31 +166,22 @@ func (o *Outbox) sendAlertsTo(now time.Duration, name identity.Name, urgent bool
 
 // writeLetter writes one that is cancelled at once if its alert has ended, and only asked about if a later one has passed it.
 // Its destination then says whether a lost one did.
-func (o *Outbox) writeLetter(now time.Duration, r *recipient, unhurried bool) {
-	a, s, offer := r.of, &o.alerts, r.of.offer(r.name)
-	tag, cancelled := o.tagger.Tag(offer), r.overtaken && r.name == o.name || !a.ended.None()
-	m := o.byKey[tag.Key()]
-	if m == nil && cancelled && r.name == o.name { // the log that would know is the one that may have lost it
+func (s *Sender) writeLetter(now time.Duration, r *recipient, unhurried bool) {
+	a, offer := r.of, r.of.offer(r.name)
+	tag, cancelled := s.door.Tag(offer), r.overtaken && r.name == s.name || !a.ended.None()
+	m := s.door.Find(tag.Key())
+	if m == nil && cancelled && r.name == s.name { // the log that would know is the one that may have lost it
 		r.tag, r.verdict = tag, letter.Unknown
 		s.paid(r)
 		return
 	}
 	if m == nil {
-		if cancelled { // in the same batch, so its body never leaves
-			offer.Body = nil
-		}
 		offer.Deadline = max(a.due, s.wanted(r)) - a.accepted
-		m = o.enter(now, now-(o.log.Clock(now)-a.accepted), tag, offer, a.bodyID(), unhurried)
-		if s.lastLetter = m.number; cancelled {
-			o.log.Join()
-			o.lapse(now, m)
-		} else if r.overtaken {
-			o.log.Join()
-			o.stand(now, m, overtaken)
-		}
+		m = s.door.Write(now, *offer, outbox.Terms{Body: a.body, Accepted: a.accepted, Unhurried: unhurried, Cancelled: cancelled, Overtaken: r.overtaken})
+		s.lastLetter = m.Number()
 	}
-	if q := m.to.queue; q != nil && !cancelled && a.size <= asSingleOffers {
-		q.Prompt = true
+	if !cancelled && a.size <= asSingleOffers {
+		s.door.Prompt(m)
 	}
 	for _, other := range slices.Clone(s.owed[r.name]) {
 		if other.of.Key == a.Key {

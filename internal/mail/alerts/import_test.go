@@ -1,4 +1,4 @@
-package outbox
+package alerts
 
 import (
 	"slices"
@@ -21,11 +21,11 @@ func importPassed(t *testing.T) *script {
 	later := &mail.OldAlert{Alert: *alertTo("later", 0), Saved: old.Saved[:1]}
 	offer := (&alert{Alert: later.Alert}).offer(later.Names[0])
 	offer.Deadline = later.Deadline
-	if _, err := s.o.accept(s.Now, s.Now, offer); err != nil {
+	if err := s.send(offer); err != nil {
 		t.Fatal(err)
 	}
-	s.o.ImportAlert(s.Now, s.Now, old, func(error) {})
-	s.o.ImportAlert(s.Now, s.Now, later, func(error) {})
+	s.alerts.Import(s.Now, s.Now, old, func(error) {})
+	s.alerts.Import(s.Now, s.Now, later, func(error) {})
 	s.Wait(time.Minute)
 	return s
 }
@@ -38,7 +38,7 @@ func TestAnOldAlertThatWasPassedDoesNotArriveLast(t *testing.T) {
 			s.restart()
 		}
 		s.present = "far"
-		s.o.Reachable(s.Now, "far", true)
+		s.outbox.Reachable(s.Now, "far", true)
 		var bodies []string
 		for range 60 {
 			s.Wait(time.Second)
@@ -71,7 +71,7 @@ func cancelledBeforeTheUpgrade(t *testing.T, lostADisk bool) {
 		s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty"})
 	}
 	old := &mail.OldAlert{Alert: *alertTo("old", 0), Saved: []mail.Outcome{{State: mail.Unsent}}, Cancelled: true}
-	s.o.ImportAlert(s.Now, s.Now, old, func(error) {})
+	s.alerts.Import(s.Now, s.Now, old, func(error) {})
 	s.Wait(time.Minute)
 	if got := s.alertIs("old", "0 unsent, 0 pending, 0 delivered, 1 failed").Recipients[0].Reason; got != mail.Expired {
 		t.Errorf("far is %s", got)

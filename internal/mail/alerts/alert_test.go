@@ -1,4 +1,4 @@
-package outbox
+package alerts
 
 import (
 	"bytes"
@@ -12,7 +12,6 @@ import (
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
-	"harborline.example/voltmesh/internal/mail/logtest"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
@@ -28,7 +27,7 @@ func alertTo(id string, more int) *mail.Alert {
 
 func (s *script) startAlert(a *mail.Alert) error {
 	err := errors.New("no answer")
-	s.o.StartAlert(s.Now, a, func(_ mail.AlertState, answer error) { err = answer })
+	s.alerts.Start(s.Now, a, func(_ mail.AlertState, answer error) { err = answer })
 	s.Wait(time.Millisecond)
 	return err
 }
@@ -36,24 +35,15 @@ func (s *script) startAlert(a *mail.Alert) error {
 func (s *script) cancelAlert(id string) {
 	s.Helper()
 	err := errors.New("no answer")
-	s.o.CancelAlert(s.Now, id, func(_ mail.AlertState, answer error) { err = answer })
+	s.alerts.Cancel(s.Now, id, func(_ mail.AlertState, answer error) { err = answer })
 	if s.Wait(time.Millisecond); err != nil {
 		s.Fatal(err)
 	}
 }
 
-// takeAll has far take every letter that waits for it.
-func (s *script) takeAll() {
-	var letters []int
-	for m := s.o.queueOf("far").open.first; m != nil; m = m.after {
-		letters, s.numbers = append(letters, len(s.numbers)), append(s.numbers, m.number)
-	}
-	s.say(letter.Taken, letters...)
-}
-
 func (s *script) alertIs(id, want string) mail.AlertState {
 	s.Helper()
-	a, err := s.o.Alert(s.Now, id)
+	a, err := s.alerts.Alert(s.Now, id)
 	got := fmt.Sprintf("%d unsent, %d pending, %d delivered, %d failed", a.Counts[mail.Unsent], a.Counts[mail.Pending], a.Counts[mail.Delivered], a.Counts[mail.Failed])
 	if err != nil || got != want {
 		s.Fatalf("%s has %s, %v; want %s", id, got, err, want)
@@ -82,7 +72,7 @@ func TestAnAlertOutlivesTheMemoryOfItsLetters(t *testing.T) {
 	s.churn()
 	s.restart()
 	id := s.alertIs("running", "0 unsent, 2 pending, 1 delivered, 0 failed").Recipients[0].ID
-	if _, err := s.o.Sent(s.Now, id); !errors.Is(err, mail.ErrNoSuchID) || id != s.o.IDOf(s.o.alerts.list[0].offer("far")) {
+	if _, err := s.outbox.Sent(s.Now, id); !errors.Is(err, mail.ErrNoSuchID) || id != s.outbox.IDOf(s.alerts.list[0].offer("far")) {
 		t.Errorf("the letter %q is not forgotten, or has another id: %v", id, err)
 	}
 	a := s.alertIs("cancelled", "0 unsent, 0 pending, 1 delivered, 600 failed")
@@ -104,8 +94,8 @@ func TestOnlyAnAlertThatIsThroughIsForgotten(t *testing.T) {
 	for i := 0; err == nil && i <= maxAlerts; i++ {
 		err = s.startAlert(alertTo(fmt.Sprint(i), 0))
 	}
-	if _, busy := errors.AsType[*mail.Busy](err); !busy || len(s.o.alerts.list) != maxAlerts {
-		t.Fatalf("%d alerts, and %v", len(s.o.alerts.list), err)
+	if _, busy := errors.AsType[*mail.Busy](err); !busy || len(s.alerts.list) != maxAlerts {
+		t.Fatalf("%d alerts, and %v", len(s.alerts.list), err)
 	}
 	for i := 1; i < maxAlerts; i++ {
 		s.cancelAlert(fmt.Sprint(i))
@@ -113,7 +103,7 @@ func TestOnlyAnAlertThatIsThroughIsForgotten(t *testing.T) {
 	s.Wait(time.Minute)
 	err = s.startAlert(alertTo("last", 0))
 	s.restart()
-	if list, _ := s.o.Alerts(s.Now); err != nil || len(list) != 1+newestAlerts {
+	if list, _ := s.alerts.Alerts(s.Now); err != nil || len(list) != 1+newestAlerts {
 		t.Errorf("%d alerts, and %v", len(list), err)
 	}
 	s.alertIs("0", "0 unsent, 1 pending, 0 delivered, 0 failed")
@@ -161,7 +151,7 @@ func TestLargeBodiesForNamesThatAreOffHoldUpNoOtherName(t *testing.T) {
 	if err := s.startAlert(a); err != nil {
 		t.Fatal(err)
 	}
-	if s.Wait(time.Minute); s.o.queueOf("far") == nil {
+	if s.Wait(time.Minute); s.status().Pending != len(a.Names) {
 		t.Error("the last name has not even been looked for")
 	}
 }
@@ -201,10 +191,10 @@ func TestAnOldAlertKeepsItsStatesAndIsCheckedByItsLetters(t *testing.T) {
 	s.absent = true
 	old := &mail.OldAlert{Alert: *alertTo("old", 3), Age: time.Minute}
 	offerTo := func(i int) *mail.Offer { return (&alert{Alert: old.Alert}).offer(old.Names[i]) }
-	old.Saved = []mail.Outcome{{ID: s.o.IDOf(offerTo(0)), State: mail.Delivered}, {State: mail.Unsent}, {State: mail.Unsent}, {State: mail.Unsent}}
+	old.Saved = []mail.Outcome{{ID: s.outbox.IDOf(offerTo(0)), State: mail.Delivered}, {State: mail.Unsent}, {State: mail.Unsent}, {State: mail.Unsent}}
 	unsaved := offerTo(1)
 	unsaved.Deadline = time.Second
-	if _, err := s.o.accept(s.Now, s.Now, unsaved); err != nil {
+	if err := s.send(unsaved); err != nil {
 		t.Fatal(err)
 	}
 	s.Wait(2 * time.Second)
@@ -212,10 +202,10 @@ func TestAnOldAlertKeepsItsStatesAndIsCheckedByItsLetters(t *testing.T) {
 	altered.Body = []byte("odd")
 	var answers []error
 	for _, old := range []*mail.OldAlert{&altered, old, old} {
-		s.o.ImportAlert(s.Now, s.Now, old, func(err error) { answers = append(answers, err) })
+		s.alerts.Import(s.Now, s.Now, old, func(err error) { answers = append(answers, err) })
 		s.Wait(time.Millisecond)
 	}
-	if s.restart(); !slices.Equal(answers, []error{ErrAlertAltered, nil, nil}) {
+	if s.restart(); !slices.Equal(answers, []error{ErrAltered, nil, nil}) {
 		t.Errorf("the answers are %v", answers)
 	}
 	s.alertIs("old", "0 unsent, 2 pending, 1 delivered, 1 failed")
@@ -228,7 +218,7 @@ func FuzzAlertRecords(f *testing.F) {
 	names, number := mark.Mark{Place: 1, Boot: 3}, mark.Mark{Place: 2, Boot: 3}
 	a := &alert{Alert: *alertTo("a", 1), size: 2, parts: []mark.Mark{names}, due: time.Hour}
 	part := &namePart{[]*recipient{{name: "far"}, {name: "near", verdict: letter.Taken, tag: letter.Tag{1}}}}
-	for kind := byte(kindAlertEnded); kind <= kindAlertProlonged; kind++ {
+	for kind := byte(kindAlertEnded); kind <= kindAlertExpired; kind++ {
 		f.Add(part.encode()[1:], a.encode()[1:], kind, append(number.Append(nil, none), 1))
 	}
 	f.Fuzz(func(t *testing.T, part, terms []byte, kind byte, note []byte) {
@@ -237,19 +227,19 @@ func FuzzAlertRecords(f *testing.F) {
 			{Mark: number, Data: append([]byte{kindAlert}, terms...)},
 			{Mark: number.Next(), Data: append([]byte{kind}, note...)},
 		}
-		w := logtest.New(func(w *logtest.World) logtest.User { return New(Config{Self: logtest.Self}, w.Log) })
-		o := New(Config{Self: logtest.Self}, w.Log)
+		w := newScript(t)
+		o := w.load(w.Log).alerts
 		for _, record := range records {
-			o.alerts.replay(record)
+			o.Replay(record)
 		}
-		o.openAlerts(w.Now)
-		for _, a := range o.alerts.list {
+		o.Open(w.Now)
+		for _, a := range o.list {
 			if state, err := o.Alert(w.Now, a.ID); err == nil && len(state.Recipients) > a.size {
 				t.Errorf("%d of %d names", len(state.Recipients), a.size)
 			}
 		}
 		for _, record := range records {
-			o.alerts.Carry(record)
+			o.Carry(record)
 		}
 	})
 }
@@ -277,7 +267,7 @@ func TestFinishedAlertsGiveASmallDiskBack(t *testing.T) {
 		s.cancelAlert(a.ID)
 		s.Wait(time.Second)
 	}
-	if live := s.o.alerts.Live(); live > 1<<20 {
+	if live := s.alerts.Live(); live > 1<<20 {
 		t.Errorf("finished alerts take %d bytes", live)
 	}
 }
@@ -294,15 +284,16 @@ func TestThousandsGetOneLetterEachThroughRestarts(t *testing.T) {
 		s.restart()
 	}
 	s.Wait(5 * time.Minute)
-	if s.alertIs("long", "0 unsent, 2000 pending, 0 delivered, 0 failed"); s.o.pending != 2000 {
-		t.Errorf("there are %d letters", s.o.pending)
+	if s.alertIs("long", "0 unsent, 2000 pending, 0 delivered, 0 failed"); s.status().Pending != 2000 {
+		t.Errorf("there are %d letters", s.status().Pending)
 	}
 }
 
 func TestANameThatIsRefusedHoldsUpNoOther(t *testing.T) {
 	s := newScript(t)
-	s.offer(maxLettersToFull, 1, time.Hour)
-	s.o.queueOf("far").full, s.absent = true, true
+	s.offer(64, 1, time.Hour)
+	s.head.Full, s.absent = true, true
+	s.say(0)
 	if err := s.startAlert(alertTo("long", 100)); err != nil {
 		t.Fatal(err)
 	}
@@ -336,7 +327,7 @@ func TestTheLettersOfAnAlertShareItsBodyAcrossTrimsAndRestarts(t *testing.T) {
 	}
 	s.absent = false
 	s.restart()
-	if _, err := s.o.Alert(s.Now, "first"); !errors.Is(err, mail.ErrNoSuchAlert) {
+	if _, err := s.alerts.Alert(s.Now, "first"); !errors.Is(err, mail.ErrNoSuchAlert) {
 		t.Fatal("the first alert is not forgotten:", err)
 	}
 	items := slices.DeleteFunc(s.items(), func(item letter.Item) bool { return item.Ask != letter.Take })

@@ -15,33 +15,37 @@ import (
 // halts are the letters whose lapses may have yet to be written.
 type halts struct {
 	letters []*message
-	steps   stepper
+	steps   Stepper
 }
 
 func (m *message) owesLapse() bool { return !m.haltedBy.None() && m.lapse == nil && m.final == nil }
 
-func (o *Outbox) halt(m *message, end mark.Mark) {
-	m.haltedBy = end
-	o.deadlines.Set(m, wire.Never)
-	q, h := m.to.queue, &o.alerts.halts
+// Halt ends a letter by one of the Author's records.
+func (d Door) Halt(m *Letter, end mark.Mark) {
+	if m.haltedBy = end; m.lapse != nil {
+		return
+	}
+	d.o.deadlines.Set(m, wire.Never)
+	q, h := m.to.queue, &d.o.halts
 	q.halted, h.letters = append(q.halted, m), append(h.letters, m)
 }
 
-// advanceHalts writes the next step of lapses.
-func (o *Outbox) advanceHalts(now time.Duration) {
-	for h := &o.alerts.halts; len(h.letters) > 0; {
-		step := o.nextStep(now, &h.steps)
+// AdvanceHalts writes the next step of lapses.
+func (d Door) AdvanceHalts(now time.Duration) {
+	o := d.o
+	for h := &o.halts; len(h.letters) > 0; {
+		step := d.NextStep(now, &h.steps)
 		if step == 0 {
 			return
 		}
 		for ; step > 0 && len(h.letters) > 0; h.letters = h.letters[1:] {
 			if m := h.letters[0]; m.owesLapse() {
 				o.lapse(now, m)
-				h.steps.last, step = m.lapse.Key, step-m.lapse.cost
+				h.steps.Last, step = m.lapse.Key, step-m.lapse.cost
 			}
 		}
 	}
-	o.alerts.halts = halts{}
+	o.halts = halts{}
 }
 
 // lapseHalted is for a queue that is about to send.
@@ -54,9 +58,12 @@ func (o *Outbox) lapseHalted(now time.Duration, q *queue) {
 	q.halted = nil
 }
 
-// lapseHaltedOf is for an alert that is about to be written or forgotten.
-func (o *Outbox) lapseHaltedOf(now time.Duration, a *alert) {
-	h, body := &o.alerts.halts, a.bodyID()
+// Bound reports whether a pending letter has left or is about to, so that it cannot be halted.
+func (m *Letter) Bound() bool { return m.bound }
+
+// LapseHalted is for an alert that is about to be written or forgotten.
+func (d Door) LapseHalted(now time.Duration, body BodyID) {
+	o, h := d.o, &d.o.halts
 	h.letters = slices.DeleteFunc(h.letters, func(m *message) bool {
 		if m.owesLapse() && m.shared == body {
 			o.lapse(now, m)

@@ -1,4 +1,4 @@
-package outbox
+package alerts
 
 import (
 	"encoding/binary"
@@ -16,56 +16,56 @@ import (
 func (r *recipient) expiredUnsent() bool { return r.verdict == letter.Refused && !r.tag.Keyed() }
 
 // repeatsMissing reports whether an alert has the key of an earlier one, which the log did not have when it began.
-func (o *Outbox) repeatsMissing(later, first *alert) bool {
+func (s *Sender) repeatsMissing(later, first *alert) bool {
 	forked := func(f maillog.Fork) bool { return f.Lost(first.number) && f.Own(later.number) }
 	return later.Key == first.Key &&
-		(later.ID == first.ID || o.log.Lacked(later.number.Term, o.log.Key(first.number)) || slices.ContainsFunc(o.log.Forks(), forked))
+		(later.ID == first.ID || s.log.Lacked(later.number.Term, s.log.Key(first.number)) || slices.ContainsFunc(s.log.Forks(), forked))
 }
 
 // inheritExpired has the names that a later try has called expired expire in the first too, unless that knew their outcomes.
-func (o *Outbox) inheritExpired(now time.Duration, first, later *alert) {
+func (s *Sender) inheritExpired(now time.Duration, first, later *alert) {
 	expired := map[identity.Name]bool{}
 	for _, r := range later.recipients {
 		expired[r.name] = r.expiredUnsent()
 	}
 	var places []byte
 	for _, r := range first.recipients {
-		if m := r.letter; !expired[r.name] || r.verdict != 0 || m != nil && m.final != nil && m.final.Key.Less(o.log.Key(later.number)) {
+		if verdict, at := r.letter.Outcome(); !expired[r.name] || r.verdict != 0 || verdict != 0 && at.Less(s.log.Key(later.number)) {
 			continue
 		}
-		if m := r.letter; m != nil && o.log.Key(later.number).Less(o.log.Key(m.number)) { // a still later try has written it
+		if m := r.letter; m != nil && s.log.Key(later.number).Less(s.log.Key(m.Number())) { // a still later try has written it
 			continue
 		}
 		if r.unsent() {
-			o.alerts.paid(r)
+			s.paid(r)
 		}
 		r.letter, r.verdict, r.shown, places = nil, letter.Refused, true, binary.AppendUvarint(places, uint64(r.index))
 	}
 	if places != nil {
-		o.noteAlert(now, first, kindAlertExpired, places)
+		s.noteAlert(now, first, kindAlertExpired, places)
 	}
 }
 
 // stopExpired cancels the letters that an alert had for such names, but for those that another still wants.
-func (o *Outbox) stopExpired(now time.Duration, a *alert) {
-	if o.knowsUnsent(a) || !slices.ContainsFunc(a.recipients, (*recipient).expiredUnsent) {
+func (s *Sender) stopExpired(now time.Duration, a *alert) {
+	if s.knowsUnsent(a) || !slices.ContainsFunc(a.recipients, (*recipient).expiredUnsent) {
 		return
 	}
-	wanted := o.alerts.wantedBeside(a)
+	wanted := s.wantedBeside(a)
 	for _, r := range a.recipients {
 		if !r.expiredUnsent() {
 			continue
 		}
-		if m := o.byKey[o.keyOf(r)]; m != nil && m.pending() && !wanted[m] {
-			o.lapse(now, m)
+		if m := s.door.Find(s.keyOf(r)); m.Pending() && !wanted[m] {
+			s.door.Cancel(now, m)
 		}
 	}
 }
 
 // cancelledAsRepeat reports whether an alert was started again with its names in another order, and that was cancelled.
-func (o *Outbox) cancelledAsRepeat(a *alert) bool {
-	return slices.ContainsFunc(o.alerts.list, func(later *alert) bool {
-		return later != a && !later.cancelled.None() && o.repeatsMissing(later, a) && slices.Equal(later.sortedNames(), a.sortedNames())
+func (s *Sender) cancelledAsRepeat(a *alert) bool {
+	return slices.ContainsFunc(s.list, func(later *alert) bool {
+		return later != a && !later.cancelled.None() && s.repeatsMissing(later, a) && slices.Equal(later.sortedNames(), a.sortedNames())
 	})
 }
 
@@ -75,4 +75,10 @@ func (a *alert) sortedNames() (names []identity.Name) {
 	}
 	slices.Sort(names)
 	return names
+}
+
+// cancelledWhileLost reports whether an alert was cancelled at a time when the log did not have it.
+func (s *Sender) cancelledWhileLost(a *alert) bool {
+	at := s.door.Disowned(a.ID)
+	return !at.None() && s.log.Key(a.number).Less(s.log.Key(at))
 }

@@ -1,4 +1,4 @@
-package outbox
+package alerts
 
 import (
 	"encoding/binary"
@@ -72,7 +72,7 @@ func (p *namePart) encode() []byte {
 		} else {
 			b = append(b, wire.Bit(r.keys > 0, keysFlag)|byte(r.keys))
 		}
-		if r.letter != nil && r.letter.forgotten {
+		if r.letter != nil && r.letter.Forgotten() {
 			r.letter, r.tag, r.verdict = nil, tag, verdict
 		}
 	}
@@ -113,6 +113,7 @@ func (a *alert) encode() []byte {
 
 func (a *alert) read(r *wire.Reader) {
 	a.ID, a.Key, a.Urgent = string(r.Bytes(maxAlertID)), string(r.Bytes(maxAlertID)), r.Bool()
+	a.body = bodyID(a.Key)
 	flags := r.Byte()
 	a.imported, a.again = flags&importedFlag != 0, flags&againFlag != 0
 	a.Deadline, a.At = wire.Millis(r), time.Unix(0, int64(r.Uint64())).UTC()
@@ -123,33 +124,33 @@ func (a *alert) read(r *wire.Reader) {
 	a.Body = slices.Clone(r.Take(min(r.Len(), mail.MaxBody)))
 }
 
-func (o *Outbox) writeAlert(now time.Duration, a *alert, d *draft) {
-	o.lapseHaltedOf(now, a)
+func (s *Sender) writeAlert(now time.Duration, a *alert, d *draft) {
+	s.door.LapseHalted(now, a.body)
 	for recipients := range slices.Chunk(a.recipients, namesInPart) {
 		part := &namePart{recipients}
 		var number mark.Mark
 		if i, data := len(a.parts), part.encode(); d.has(i, data) {
 			number = d.written[i]
 		} else {
-			number = o.log.Append(now, data).Mark
+			number = s.log.Append(now, data).Mark
 		}
-		a.parts, o.alerts.parts[number] = append(a.parts, number), part
+		a.parts, s.parts[number] = append(a.parts, number), part
 	}
-	record := o.log.Append(now, a.encode())
+	record := s.log.Append(now, a.encode())
 	a.number, a.home = record.Mark, record.Home
 	a.weigh()
-	o.alerts.add(a)
+	s.add(a)
 }
 
-func (o *Outbox) noteAlert(now time.Duration, a *alert, kind byte, more []byte) maillog.Record {
-	return o.log.AppendEnd(now, append(a.number.Append([]byte{kind}, none), more...), a.home)
+func (s *Sender) noteAlert(now time.Duration, a *alert, kind byte, more []byte) maillog.Record {
+	return s.log.AppendEnd(now, append(a.number.Append([]byte{kind}, none), more...), a.home)
 }
 
 // Live implements [maillog.User].
-func (s *alerts) Live() int { return s.live }
+func (s *Sender) Live() int { return s.live }
 
 // Carry implements [maillog.User].
-func (s *alerts) Carry(record maillog.Record) []byte {
+func (s *Sender) Carry(record maillog.Record) []byte {
 	switch record.Data[0] {
 	case kindAlertNames:
 		if part := s.parts[record.Mark]; part != nil {
@@ -172,8 +173,8 @@ func (s *alerts) Carry(record maillog.Record) []byte {
 	return nil
 }
 
-// replay ignores the records of other users. Those of an alert may come in any order.
-func (s *alerts) replay(record maillog.Record) {
+// Replay ignores the records of other users. Those of an alert may come in any order.
+func (s *Sender) Replay(record maillog.Record) {
 	kind, r, number := record.Data[0], wire.NewReader(record.Data[1:]), record.Mark
 	switch {
 	case kind < kindAlertNames || kind > kindAlertExpired:
@@ -233,10 +234,9 @@ func earliest(known, other mark.Mark) mark.Mark {
 	return known
 }
 
-// openAlerts joins the alerts that were replayed to their letters, before any of those is forgotten.
-func (o *Outbox) openAlerts(now time.Duration) {
-	s := &o.alerts
-	all := slices.SortedFunc(maps.Values(s.byMark), func(a, b *alert) int { return o.log.Key(a.number).Compare(o.log.Key(b.number)) })
+// Open joins the alerts that were replayed to their letters, before any of those is forgotten.
+func (s *Sender) Open(now time.Duration) {
+	all := slices.SortedFunc(maps.Values(s.byMark), func(a, b *alert) int { return s.log.Key(a.number).Compare(s.log.Key(b.number)) })
 	parts := s.parts
 	s.byMark, s.parts = map[mark.Mark]*alert{}, map[mark.Mark]*namePart{}
 	all = slices.DeleteFunc(all, func(a *alert) bool { return a.forgotten || a.size == 0 })
@@ -244,7 +244,7 @@ func (o *Outbox) openAlerts(now time.Duration) {
 		for i, number := range a.parts {
 			if part := parts[number]; part != nil {
 				s.parts[number] = part
-				o.restorePart(a, i*namesInPart, part)
+				s.restorePart(a, i*namesInPart, part)
 			}
 		}
 		first := s.find(a.ID)
@@ -254,45 +254,44 @@ func (o *Outbox) openAlerts(now time.Duration) {
 		a.weigh()
 		for _, earlier := range s.list {
 			startedAgain := func(later *alert) bool { return later.ID == earlier.ID } // and then wants those names again
-			if o.repeatsMissing(a, earlier) && !slices.ContainsFunc(all[at+1:], startedAgain) {
-				o.inheritExpired(now, earlier, a)
+			if s.repeatsMissing(a, earlier) && !slices.ContainsFunc(all[at+1:], startedAgain) {
+				s.inheritExpired(now, earlier, a)
 			}
 		}
 		if s.add(a); first != nil {
-			o.dropAlertTwin(now, first, a)
+			s.dropAlertTwin(now, first, a)
 		}
 	}
 	for _, a := range s.list {
 		a.followedUntil, a.wasRead = now+followedFor, true // whoever followed it is about to ask again
 		switch {
-		case a.cancelled.None() && (o.cancelledWhileLost(a) || o.cancelledAsRepeat(a)):
-			o.cancelAlert(now, a)
+		case a.cancelled.None() && (s.cancelledWhileLost(a) || s.cancelledAsRepeat(a)):
+			s.cancelAlert(now, a)
 		case a.ended.None():
-			o.prolong(a)
-			o.makeUrgent(now, a)
+			s.prolong(now, a, a.Urgent)
 		default:
-			o.stopAlert(now, a)
+			s.stopAlert(now, a)
 		}
-		o.stopExpired(now, a)
+		s.stopExpired(now, a)
 	}
-	o.findOvertaken()
+	s.findOvertaken()
 }
 
 // dropAlertTwin is for an alert that was accepted again while a fork or a lost tail hid it. The earlier has its place in the
 // order. It stays and gets the later deadline and any urgency, unless it has ended too soon for that, or only the later has ended or is cancelled.
-func (o *Outbox) dropAlertTwin(now time.Duration, first, later *alert) {
+func (s *Sender) dropAlertTwin(now time.Duration, first, later *alert) {
 	outlasted := first.due < later.due
 	switch {
-	case o.cancelledWhileLost(first), first.cancelled.None() && (!later.cancelled.None() || outlasted && !first.ended.None()),
+	case s.cancelledWhileLost(first), first.cancelled.None() && (!later.cancelled.None() || outlasted && !first.ended.None()),
 		first.ended.None() && !later.ended.None():
-		o.forgetAlert(now, first)
+		s.forgetAlert(now, first)
 		return
 	case (outlasted || later.Urgent && !first.Urgent) && first.ended.None():
 		first.lastUntil(later.due)
 		first.Urgent = first.Urgent || later.Urgent
-		o.noteAlert(now, first, kindAlertProlonged, wire.AppendBool(wire.AppendMillis(nil, first.due+1e6-1), first.Urgent))
+		s.noteAlert(now, first, kindAlertProlonged, wire.AppendBool(wire.AppendMillis(nil, first.due+1e6-1), first.Urgent))
 	}
-	o.forgetAlert(now, later)
+	s.forgetAlert(now, later)
 }
 
 func (a *alert) lastUntil(due time.Duration) {
@@ -301,22 +300,20 @@ func (a *alert) lastUntil(due time.Duration) {
 	}
 }
 
-func (o *Outbox) restorePart(a *alert, first int, part *namePart) {
+func (s *Sender) restorePart(a *alert, first int, part *namePart) {
 	for i, r := range part.recipients[:min(len(part.recipients), a.size-first)] {
 		r.of, r.index, a.recipients = a, first+i, append(a.recipients, r)
 		switch {
 		case r.index/8 < len(a.expired) && a.expired[r.index/8]>>(r.index%8)&1 == 1:
 			r.verdict = letter.Refused
 		case r.verdict == 0:
-			key := o.keyOf(r)
-			if r.letter = o.byKey[key]; r.letter == nil && !o.knowsUnsent(a) {
-				o.alerts.maybeSent[key] = r
-				if d := o.names[r.name]; d != nil && d.keeps != nil && d.keeps.Key.Less(o.log.Key(a.number)) {
-					r.era = d.era
-				}
+			key := s.keyOf(r)
+			if r.letter = s.door.Find(key); r.letter == nil && !s.knowsUnsent(a) {
+				s.maybeSent[key] = r
+				r.era = s.door.EraBefore(r.name, a.number)
 			}
 		case r.tag.Keyed():
-			if m := o.byKey[r.tag.Key()]; m != nil && m.final != nil { // it may not be Confirmed yet
+			if m := s.door.Find(r.tag.Key()); settled(m) { // it may not be Confirmed yet
 				r.letter = m
 			}
 		}
@@ -325,9 +322,8 @@ func (o *Outbox) restorePart(a *alert, first int, part *namePart) {
 
 // findOvertaken keeps the order where the log has a later letter to a name, and not the alert's. That takes a log that was
 // put together by a catch-up, or an alert that was imported.
-func (o *Outbox) findOvertaken() {
-	s := &o.alerts
-	if !slices.ContainsFunc(s.list, func(a *alert) bool { return a.unsent > 0 && (a.imported || !o.knowsUnsent(a)) }) {
+func (s *Sender) findOvertaken() {
+	if !slices.ContainsFunc(s.list, func(a *alert) bool { return a.unsent > 0 && (a.imported || !s.knowsUnsent(a)) }) {
 		return
 	}
 	// A letter has the place of its alert, unless it is older. Those of an imported one are older only than the import.
@@ -335,21 +331,23 @@ func (o *Outbox) findOvertaken() {
 	for _, a := range slices.Backward(s.list) {
 		for _, r := range a.recipients {
 			if r.letter != nil {
-				offered[r.letter.tag] = a
+				offered[r.letter.Tag()] = a
 			} else if r.tag.Keyed() {
 				offered[r.tag] = a
 			}
 		}
 	}
-	for _, m := range o.byNumber {
-		place := m.number
-		if a := offered[m.tag]; a != nil && (a.imported || o.log.Key(a.number).Less(o.log.Key(place))) {
+	for m := range s.door.All() {
+		place := m.Number()
+		if a := offered[m.Tag()]; a != nil && (a.imported || s.log.Key(a.number).Less(s.log.Key(place))) {
 			place = a.number
 		}
-		for _, r := range s.owed[m.to.name] {
-			if a := r.of; (a.imported || !o.knowsUnsent(a)) && o.log.Key(a.number).Less(o.log.Key(place)) {
+		for _, r := range s.owed[m.To()] {
+			if a := r.of; (a.imported || !s.knowsUnsent(a)) && s.log.Key(a.number).Less(s.log.Key(place)) {
 				r.overtaken = true
 			}
 		}
 	}
 }
+
+func cost(data []byte) int { return len(data) + maillog.RecordOverhead }

@@ -1,8 +1,11 @@
-package outbox
+package alerts
 
 import (
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mark"
 )
 
 func TestALostFirstTryDoesNotEndAnAlertThatWasStartedAgain(t *testing.T) {
@@ -12,7 +15,8 @@ func TestALostFirstTryDoesNotEndAnAlertThatWasStartedAgain(t *testing.T) {
 		first := alertTo("water", 0)
 		first.Names[0], first.Deadline = "home", 30*time.Second
 		if ranOut { // with no letter
-			s.o.pending += maxLetters
+			s.alerts.Start(s.Now, first, func(mail.AlertState, error) {})
+			s.Now += first.Deadline
 		}
 		if err := s.startAlert(first); err != nil {
 			t.Fatal(err)
@@ -20,7 +24,7 @@ func TestALostFirstTryDoesNotEndAnAlertThatWasStartedAgain(t *testing.T) {
 		if ranOut {
 			s.Wait(time.Minute)
 		}
-		s.o.alerts = newAlerts() // as if its records were on a disk that is not mounted
+		s.alerts.list, s.alerts.byMark = nil, map[mark.Mark]*alert{} // as if its records were on a disk that is not mounted
 		again := *first
 		again.Deadline = time.Hour
 		if err := s.startAlert(&again); err != nil {

@@ -1,4 +1,4 @@
-package outbox
+package alerts
 
 import (
 	"errors"
@@ -15,7 +15,13 @@ import (
 func afterACrowd(t *testing.T, off int) {
 	s := newScript(t)
 	s.absent, s.present = true, "far"
-	s.o.pending += maxLetters * 3 / 4
+	for i := range 3 {
+		crowd := alertTo(fmt.Sprint(i), mail.MaxAlertNames)
+		if crowd.Names = crowd.Names[1:]; s.startAlert(crowd) != nil {
+			t.Fatal("the crowd is refused")
+		}
+	}
+	s.Wait(time.Second)
 	a := alertTo("late", off)
 	slices.Reverse(a.Names)
 	if err := s.startAlert(a); err != nil {

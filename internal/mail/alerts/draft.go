@@ -1,4 +1,4 @@
-package outbox
+package alerts
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/outbox"
 )
 
 // The names of a long list are written a step at a time, and count for nothing until the alert is accepted with the last
@@ -22,7 +23,7 @@ type draft struct {
 	parts    [][]byte
 	written  []mark.Mark // the first of those
 	cost     int         // of the written
-	steps    stepper
+	steps    outbox.Stepper
 }
 
 var (
@@ -31,77 +32,74 @@ var (
 )
 
 // draftOf returns the index of an alert's draft, or -1.
-func (s *alerts) draftOf(id string) int {
+func (s *Sender) draftOf(id string) int {
 	return slices.IndexFunc(s.drafts, func(d *draft) bool { return d.request.ID == id })
 }
 
 // draftAlert takes a call that has been admitted.
-func (o *Outbox) draftAlert(d *draft) {
+func (s *Sender) draftAlert(d *draft) {
 	d.names = map[identity.Name]bool{}
 	for _, name := range d.request.Names {
 		d.names[name] = true
 	}
-	for recipients := range slices.Chunk(o.newAlert(d.calledAt, d.request).recipients, namesInPart) {
+	for recipients := range slices.Chunk(s.newAlert(d.calledAt, d.request).recipients, namesInPart) {
 		d.parts = append(d.parts, (&namePart{recipients}).encode())
 	}
-	o.alerts.drafts = append(o.alerts.drafts, d)
+	s.drafts = append(s.drafts, d)
 }
 
 // advanceDrafts writes the next step of the oldest.
-func (o *Outbox) advanceDrafts(now time.Duration) {
-	s := &o.alerts
-	if o.log.Failing() {
-		o.refuseDrafts(mail.ErrDiskFull)
+func (s *Sender) advanceDrafts(now time.Duration) {
+	if s.log.Failing() {
+		s.refuseDrafts(mail.ErrDiskFull)
 	}
-	o.finishDraftsWhere(now, func(d *draft) bool { // it must take over the letters of another before they lapse
-		return slices.ContainsFunc(s.list, func(a *alert) bool { return a.Key == d.request.Key && a.ended.None() && a.due <= o.log.Clock(now) })
+	s.finishDraftsWhere(now, func(d *draft) bool { // it must take over the letters of another before they lapse
+		return slices.ContainsFunc(s.list, func(a *alert) bool { return a.Key == d.request.Key && a.ended.None() && a.due <= s.log.Clock(now) })
 	})
 	for len(s.drafts) > 0 {
 		d := s.drafts[0]
-		step := o.nextStep(now, &d.steps)
+		step := s.door.NextStep(now, &d.steps)
 		if step == 0 {
 			return
 		}
 		for end := d.cost + step; d.cost < end && len(d.written) < len(d.parts); {
 			part := d.parts[len(d.written)]
-			d.steps.last = o.log.Append(now, part).Mark
-			d.written, d.cost, s.live = append(d.written, d.steps.last), d.cost+cost(part), s.live+cost(part)
+			d.steps.Last = s.log.Append(now, part).Mark
+			d.written, d.cost, s.live = append(d.written, d.steps.Last), d.cost+cost(part), s.live+cost(part)
 		}
 		if len(d.written) == len(d.parts) {
-			o.finishDrafts(now, 1)
+			s.finishDrafts(now, 1)
 		}
 	}
 }
 
 // finishDrafts accepts or refuses the first n.
-func (o *Outbox) finishDrafts(now time.Duration, n int) {
-	s := &o.alerts
+func (s *Sender) finishDrafts(now time.Duration, n int) {
 	for _, d := range s.drafts[:n] {
 		s.live -= d.cost
-		o.acceptAlert(now, d)
+		s.acceptAlert(now, d)
 	}
 	s.drafts = slices.Delete(s.drafts, 0, n)
 }
 
 // finishDraftsWhere finishes such drafts, and those before them.
-func (o *Outbox) finishDraftsWhere(now time.Duration, such func(*draft) bool) {
-	for i, d := range slices.Backward(o.alerts.drafts) {
+func (s *Sender) finishDraftsWhere(now time.Duration, such func(*draft) bool) {
+	for i, d := range slices.Backward(s.drafts) {
 		if such(d) {
-			o.finishDrafts(now, i+1)
+			s.finishDrafts(now, i+1)
 			return
 		}
 	}
 }
 
 // finishDraftsTo keeps the order of mail to those names.
-func (o *Outbox) finishDraftsTo(now time.Duration, names ...identity.Name) {
-	o.finishDraftsWhere(now, func(d *draft) bool {
+func (s *Sender) finishDraftsTo(now time.Duration, names ...identity.Name) {
+	s.finishDraftsWhere(now, func(d *draft) bool {
 		return slices.ContainsFunc(names, func(name identity.Name) bool { return d.names[name] })
 	})
 }
 
-func (o *Outbox) refuseDrafts(err error) {
-	s := &o.alerts
+func (s *Sender) refuseDrafts(err error) {
 	for _, d := range s.drafts {
 		s.live -= d.cost
 		d.answer(mail.AlertState{}, err)
@@ -120,6 +118,6 @@ func (d *draft) has(i int, part []byte) bool {
 	return i < len(d.written) && bytes.Equal(d.parts[i], part)
 }
 
-func (s *alerts) drafted(part mark.Mark) bool {
+func (s *Sender) drafted(part mark.Mark) bool {
 	return slices.ContainsFunc(s.drafts, func(d *draft) bool { return slices.Contains(d.written, part) })
 }

@@ -1,4 +1,9 @@
-package outbox
+// Package alerts sends one message to a list of names, as the author of letters in an outbox.
+//
+// An alert is accepted as a whole, and its letters are written later, at the pace that the mesh allows. They are ordinary
+// keyed letters with the alert's age and deadline, but their body is stored only once, with the alert. No letter to a name
+// is written before those that earlier alerts owe it.
+package alerts
 
 import (
 	"fmt"
@@ -11,13 +16,10 @@ import (
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/outbox"
 	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
-
-// An alert is accepted as a whole, and its letters are written later, at the pace that the mesh allows. They are ordinary
-// keyed letters with the alert's age and deadline, but their body is stored only once, with the alert. No letter to a name
-// is written before those that earlier alerts owe it.
 
 const (
 	// The newest alerts are remembered, and so is every one that is under way or was lately asked for.
@@ -28,21 +30,38 @@ const (
 	// The log soon stops asking a friend that it reaches only through the mesh, unless it is told again.
 	spreadAgain = 30 * time.Second
 	// An alert with no more names than this is written, and ended, at once.
-	fewNames = 1000
+	fewNames      = 1000
+	retryWhenFull = 10 * time.Second
 	// Limits on all that are remembered.
 	maxAlerts     = 256
 	maxAlertNames = 20 * mail.MaxAlertNames
 	maxDrafts     = 20
 )
 
-// alerts is the index of the alerts in the log.
-type alerts struct {
+// An Office finds names. It is part of [post.Office].
+type Office interface {
+	Locate(now time.Duration, to identity.Name) (era uint64, ok bool)
+}
+
+// Config is all that a Sender starts with, besides its log.
+type Config struct {
+	Name   identity.Name
+	Office Office
+	Outbox *outbox.Outbox
+}
+
+// A Sender is the index of the alerts in an open log, and is thrown away when that closes. Its outbox drives it.
+type Sender struct {
+	name   identity.Name
+	office Office
+	door   outbox.Door
+	log    *maillog.Log
+
 	list   []*alert // oldest first
 	byMark map[mark.Mark]*alert
 	parts  map[mark.Mark]*namePart
 	owed   map[identity.Name][]*recipient // the unsent, oldest alert first
 	drafts []*draft                       // oldest first
-	halts  halts
 	live   int
 
 	maybeSent map[letter.Key]*recipient // those that seemed unsent, though they may have had a letter
@@ -53,13 +72,28 @@ type alerts struct {
 	urgentAt   time.Duration // when that has enough for the alert whose turn it is
 }
 
-func newAlerts() alerts {
-	return alerts{byMark: map[mark.Mark]*alert{}, parts: map[mark.Mark]*namePart{}, owed: map[identity.Name][]*recipient{}, maybeSent: map[letter.Key]*recipient{}}
+// New returns one with no alerts. Its driver gives it the log's records with Replay, and then opens the outbox.
+func New(config Config, log *maillog.Log) *Sender {
+	s := &Sender{
+		name: config.Name, office: config.Office, log: log,
+		byMark: map[mark.Mark]*alert{}, parts: map[mark.Mark]*namePart{}, owed: map[identity.Name][]*recipient{}, maybeSent: map[letter.Key]*recipient{},
+	}
+	s.door = config.Outbox.SetAuthor(s)
+	log.Use(s)
+	return s
 }
+
+// Close refuses the alerts whose names are still being written.
+func (s *Sender) Close() {
+	s.refuseDrafts(errDraftEnded)
+}
+
+var none mark.Mark
 
 type alert struct {
 	mail.Alert    // without its Names
 	number        mark.Mark
+	body          outbox.BodyID
 	home          maillog.Home
 	accepted, due time.Duration // on the log's clock
 	prolonged     time.Duration // from its notes, until the log is open
@@ -92,13 +126,13 @@ type recipient struct {
 	of        *alert
 	index     int // in the list
 	name      identity.Name
-	letter    *message
+	letter    *outbox.Letter
 	tag       letter.Tag // none if it expired with no letter
 	verdict   letter.Verdict
 	overtaken bool                // by a later letter to its name, so it may no longer arrive
 	keys      identity.Generation // of its name, when the alert was accepted
 	shown     bool                // as expired, by an earlier note than its alert's last
-	query     *message
+	query     *outbox.Query
 	refusal   error
 	era       mark.Term // the earliest in which a letter that is lost can have left
 }
@@ -110,13 +144,13 @@ func (a *alert) offer(to identity.Name) *mail.Offer {
 }
 
 // keyOf is that of a recipient's letter. It stands for the body too.
-func (o *Outbox) keyOf(r *recipient) letter.Key {
+func (s *Sender) keyOf(r *recipient) letter.Key {
 	offer := r.of.offer(r.name)
 	offer.Body = nil
-	return o.tagger.Tag(offer).Key()
+	return s.door.Tag(offer).Key()
 }
 
-func (s *alerts) find(id string) *alert {
+func (s *Sender) find(id string) *alert {
 	if i := slices.IndexFunc(s.list, func(a *alert) bool { return a.ID == id }); i >= 0 {
 		return s.list[i]
 	}
@@ -124,7 +158,7 @@ func (s *alerts) find(id string) *alert {
 }
 
 // findSame returns the alert that a request repeats. The id depends on the order of the names, and so is not enough.
-func (s *alerts) findSame(request *mail.Alert) *alert {
+func (s *Sender) findSame(request *mail.Alert) *alert {
 	if a := s.find(request.ID); a != nil {
 		return a
 	}
@@ -143,25 +177,24 @@ func (s *alerts) findSame(request *mail.Alert) *alert {
 	return nil
 }
 
-// StartAlert accepts an alert, unless it has one with that key and those names. It calls done once, perhaps at once.
-func (o *Outbox) StartAlert(now time.Duration, request *mail.Alert, done func(mail.AlertState, error)) {
-	s := &o.alerts
+// Start accepts an alert, unless it has one with that key and those names. It calls done once, perhaps at once.
+func (s *Sender) Start(now time.Duration, request *mail.Alert, done func(mail.AlertState, error)) {
 	if i := s.draftOf(request.ID); i >= 0 {
 		s.drafts[i].done = append(s.drafts[i].done, done)
 		return
 	}
-	d := &draft{request: request, calledAt: o.log.Clock(now), done: []func(mail.AlertState, error){done}}
+	d := &draft{request: request, calledAt: s.log.Clock(now), done: []func(mail.AlertState, error){done}}
 	switch a := s.findSame(request); {
 	case a.needsNoNames():
-		o.acceptAlert(now, d)
+		s.acceptAlert(now, d)
 	case a != nil || len(request.Names) <= fewNames || len(s.drafts) >= maxDrafts:
-		o.finishDraftsTo(now, request.Names...)
-		o.acceptAlert(now, d)
+		s.finishDraftsTo(now, request.Names...)
+		s.acceptAlert(now, d)
 	default:
-		if err := o.admitAlert(now, request, 0); err != nil {
+		if err := s.admitAlert(now, request, 0); err != nil {
 			done(mail.AlertState{}, err)
 		} else {
-			o.draftAlert(d)
+			s.draftAlert(d)
 		}
 	}
 }
@@ -171,9 +204,9 @@ func (a *alert) needsNoNames() bool {
 	return a != nil && (len(a.recipients) == a.size || !a.ended.None())
 }
 
-func (o *Outbox) acceptAlert(now time.Duration, d *draft) {
+func (s *Sender) acceptAlert(now time.Duration, d *draft) {
 	request, done := d.request, d.answer
-	a := o.alerts.findSame(request)
+	a := s.findSame(request)
 	repeat := a.needsNoNames()
 	if !repeat {
 		accepted := d.calledAt
@@ -182,30 +215,30 @@ func (o *Outbox) acceptAlert(now time.Duration, d *draft) {
 			terms.Names = request.Names
 			accepted, request = a.accepted, &terms
 		}
-		if err := o.admitAlert(now, request, d.cost); err != nil {
+		if err := s.admitAlert(now, request, d.cost); err != nil {
 			done(mail.AlertState{}, err)
 			return
 		}
-		again := a != nil || !request.NewKey && o.log.CaughtUp() && o.mayLackKeys()
-		a = o.newAlert(accepted, request)
+		again := a != nil || !request.NewKey && s.log.CaughtUp() && s.door.MayLackKeys()
+		a = s.newAlert(accepted, request)
 		if a.again = again; again {
 			for _, r := range a.recipients {
-				o.alerts.maybeSent[o.keyOf(r)] = r
+				s.maybeSent[s.keyOf(r)] = r
 			}
 		}
-		if old := o.alerts.find(request.ID); old != nil {
-			o.forgetAlert(now, old)
+		if old := s.find(request.ID); old != nil {
+			s.forgetAlert(now, old)
 		}
-		o.writeAlert(now, a, d)
-		o.prolong(a)
-		if slices.Contains(request.Names, o.name) { // or one could be lost without the other
-			o.log.Join()
+		s.writeAlert(now, a, d)
+		s.prolong(now, a, false)
+		if slices.Contains(request.Names, s.name) { // or one could be lost without the other
+			s.log.Join()
 		}
-		_ = o.sendAlertsTo(now, o.name, a.Urgent, nil) // in the alert's own batch, or else in its turn
+		_ = s.sendAlertsTo(now, s.name, a.Urgent, nil) // in the alert's own batch, or else in its turn
 	}
 	a.followedUntil = now + followedFor
-	o.calls.Await(o.log, a.number, func(err error) {
-		state, unsure := o.alertState(now, a, false)
+	s.door.Await(a.number, func(err error) {
+		state, unsure := s.alertState(now, a, false)
 		switch {
 		case err != nil || unsure == nil:
 		case repeat:
@@ -218,39 +251,38 @@ func (o *Outbox) acceptAlert(now time.Duration, d *draft) {
 }
 
 // admitAlert takes the bytes of its names that are in the log already.
-func (o *Outbox) admitAlert(now time.Duration, request *mail.Alert, written int) error {
-	if backlog, _ := o.log.Backlog(now); backlog-written >= maxBacklog {
-		return errBacklog
+func (s *Sender) admitAlert(now time.Duration, request *mail.Alert, written int) error {
+	if backlog, _ := s.log.Backlog(now); backlog-written >= outbox.MaxBacklog {
+		return outbox.ErrBacklog
 	}
-	if request.Urgent && o.sharesOrdinary(request) {
+	if request.Urgent && s.sharesOrdinary(request) {
 		return errNotUrgent
 	}
-	spare, err := o.spareAlerts(now, request)
+	spare, err := s.spareAlerts(now, request)
 	if err != nil {
 		return err
 	}
 	for _, a := range spare { // also if there is no room yet, since that makes some
-		o.forgetAlert(now, a)
+		s.forgetAlert(now, a)
 	}
-	if !o.log.Room(needOf(request.Urgent), max(0, alertCost(request)-written)) {
+	if !s.log.Room(outbox.NeedOf(request.Urgent), max(0, alertCost(request)-written)) {
 		return mail.ErrDiskFull
 	}
 	return nil
 }
 
 // spareAlerts returns those that are to be forgotten for a new one, oldest first.
-func (o *Outbox) spareAlerts(now time.Duration, request *mail.Alert) (spare []*alert, _ error) {
-	s := &o.alerts
+func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*alert, _ error) {
 	var finished []*alert
 	count, names, cost := len(s.list)+1, len(request.Names), int64(0)
 	for _, a := range s.list {
-		if names += a.size; !a.underWay() && !o.placesLetters(a) {
+		if names += a.size; !a.underWay() && !s.placesLetters(a) {
 			finished, cost = append(finished, a), cost+int64(a.cost)
 		}
 	}
 	for _, a := range finished {
 		old := slices.Index(s.list, a) <= len(s.list)-newestAlerts
-		large := cost > o.log.DiskSize()/finishedShare
+		large := cost > s.log.DiskSize()/finishedShare
 		idle := now >= a.followedUntil
 		watched := !idle && (a.wasRead || a == s.list[len(s.list)-1]) // nobody may have had time to read the newest
 		if old && (idle || count > maxAlerts) || names > maxAlertNames || large && !watched {
@@ -265,23 +297,23 @@ func (o *Outbox) spareAlerts(now time.Duration, request *mail.Alert) (spare []*a
 
 // placesLetters reports whether a later alert is still owed to a name that has a letter of this one. Without its alert,
 // that letter would count from when it was written, and after a catch-up could seem to have overtaken the later one.
-func (o *Outbox) placesLetters(a *alert) bool {
-	later := func(r *recipient) bool { return r.of.ended.None() && o.log.Key(a.number).Less(o.log.Key(r.of.number)) }
+func (s *Sender) placesLetters(a *alert) bool {
+	later := func(r *recipient) bool { return r.of.ended.None() && s.log.Key(a.number).Less(s.log.Key(r.of.number)) }
 	return slices.ContainsFunc(a.recipients, func(r *recipient) bool {
-		return (r.letter != nil || r.tag.Keyed()) && slices.ContainsFunc(o.alerts.owed[r.name], later)
+		return (r.letter != nil || r.tag.Keyed()) && slices.ContainsFunc(s.owed[r.name], later)
 	})
 }
 
 func (a *alert) underWay() bool {
-	return a.ended.None() && slices.ContainsFunc(a.recipients, func(r *recipient) bool { return r.unsent() || r.letter != nil && r.letter.pending() })
+	return a.ended.None() && slices.ContainsFunc(a.recipients, func(r *recipient) bool { return r.unsent() || r.letter.Pending() })
 }
 
 // newAlert gives each name the message that the alert's key already has for it.
-func (o *Outbox) newAlert(accepted time.Duration, request *mail.Alert) *alert {
-	a := &alert{Alert: *request, accepted: max(0, accepted), due: max(0, accepted+request.Deadline), size: len(request.Names)}
+func (s *Sender) newAlert(accepted time.Duration, request *mail.Alert) *alert {
+	a := &alert{Alert: *request, body: bodyID(request.Key), accepted: max(0, accepted), due: max(0, accepted+request.Deadline), size: len(request.Names)}
 	a.Names = nil
 	settled := map[identity.Name]*recipient{}
-	for _, other := range o.alerts.list {
+	for _, other := range s.list {
 		for _, r := range other.sharing(a) {
 			if tag, _ := r.memory(); tag.Keyed() {
 				settled[r.name] = r
@@ -289,8 +321,8 @@ func (o *Outbox) newAlert(accepted time.Duration, request *mail.Alert) *alert {
 		}
 	}
 	for i, name := range request.Names {
-		r := &recipient{of: a, index: i, name: name, keys: o.earliestKeys(name)}
-		if r.letter = o.byKey[o.keyOf(r)]; r.letter == nil && settled[name] != nil {
+		r := &recipient{of: a, index: i, name: name, keys: s.door.Keys(name)}
+		if r.letter = s.door.Find(s.keyOf(r)); r.letter == nil && settled[name] != nil {
 			r.tag, r.verdict = settled[name].memory()
 		}
 		a.recipients = append(a.recipients, r)
@@ -298,7 +330,7 @@ func (o *Outbox) newAlert(accepted time.Duration, request *mail.Alert) *alert {
 	return a
 }
 
-func (s *alerts) add(a *alert) {
+func (s *Sender) add(a *alert) {
 	s.list, s.byMark[a.number], s.live = append(s.list, a), a, s.live+a.cost
 	for _, r := range a.recipients {
 		if r.unsent() {
@@ -308,7 +340,7 @@ func (s *alerts) add(a *alert) {
 }
 
 // paid is for a recipient that is no longer unsent.
-func (s *alerts) paid(r *recipient) {
+func (s *Sender) paid(r *recipient) {
 	r.endQuery()
 	r.of.unsent, r.refusal = r.of.unsent-1, nil
 	if s.owed[r.name] = slices.DeleteFunc(s.owed[r.name], func(other *recipient) bool { return other == r }); len(s.owed[r.name]) == 0 {
@@ -316,10 +348,9 @@ func (s *alerts) paid(r *recipient) {
 	}
 }
 
-func (o *Outbox) forgetAlert(now time.Duration, a *alert) {
-	s := &o.alerts
-	o.lapseHaltedOf(now, a)
-	o.noteAlert(now, a, kindAlertForgotten, nil)
+func (s *Sender) forgetAlert(now time.Duration, a *alert) {
+	s.door.LapseHalted(now, a.body)
+	s.noteAlert(now, a, kindAlertForgotten, nil)
 	for _, r := range a.recipients {
 		if r.unsent() {
 			s.paid(r)
@@ -333,70 +364,68 @@ func (o *Outbox) forgetAlert(now time.Duration, a *alert) {
 	s.list, s.live = slices.DeleteFunc(s.list, func(other *alert) bool { return other == a }), s.live-a.cost
 }
 
-// CancelAlert ends an alert for all its names, and answers with the counts that it had. It calls done once, perhaps at once.
-func (o *Outbox) CancelAlert(now time.Duration, id string, done func(mail.AlertState, error)) {
-	a := o.alerts.find(id)
-	o.finishDraftsWhere(now, func(d *draft) bool { return d.request.ID == id || a != nil && d.request.Key == a.Key })
-	a = o.alerts.find(id)
+// Cancel ends an alert for all its names, and answers with the counts that it had. It calls done once, perhaps at once.
+func (s *Sender) Cancel(now time.Duration, id string, done func(mail.AlertState, error)) {
+	a := s.find(id)
+	s.finishDraftsWhere(now, func(d *draft) bool { return d.request.ID == id || a != nil && d.request.Key == a.Key })
+	a = s.find(id)
 	switch {
-	case a == nil && o.missingAlert() == mail.ErrAlertMayBeLost:
-		o.cancelLost(now, o.lostAlertID(id), mail.ErrAlertMayBeLost, func(err error) { done(mail.AlertState{}, err) })
+	case a == nil && s.missingAlert() == mail.ErrAlertMayBeLost:
+		s.door.Disown(now, id, mail.ErrAlertMayBeLost, func(err error) { done(mail.AlertState{}, err) })
 		return
 	case a == nil:
-		done(mail.AlertState{}, o.missingAlert())
+		done(mail.AlertState{}, s.missingAlert())
 		return
-	case a.cancelled.None() && o.log.Failing():
+	case a.cancelled.None() && s.log.Failing():
 		done(mail.AlertState{}, mail.ErrDiskFull)
 		return
 	}
-	was := mail.AlertState{Alert: a.Alert, Left: a.due - o.log.Clock(now), Cancelled: true, Counts: a.lost()}
+	was := mail.AlertState{Alert: a.Alert, Left: a.due - s.log.Clock(now), Cancelled: true, Counts: a.lost()}
 	for _, r := range a.recipients {
 		was.Counts[r.written()]++
 	}
 	// A repeat is written too, so that all which it has counted is Confirmed when it is answered.
-	last := o.cancelAlert(now, a)
-	o.calls.Await(o.log, last, func(err error) { done(was, err) })
+	last := s.cancelAlert(now, a)
+	s.door.Await(last, func(err error) { done(was, err) })
 }
 
 // cancelAlert returns the mark of its last record.
-func (o *Outbox) cancelAlert(now time.Duration, a *alert) mark.Mark {
-	note := o.noteAlert(now, a, kindAlertCancelled, nil)
+func (s *Sender) cancelAlert(now time.Duration, a *alert) mark.Mark {
+	note := s.noteAlert(now, a, kindAlertCancelled, nil)
 	if a.cancelled.None() {
 		a.cancelled = note.Mark
 	}
 	if a.ended.None() {
 		a.ended, a.endedAt = note.Mark, note.Home
 	}
-	return mark.Max(note.Mark, o.stopAlert(now, a))
+	return mark.Max(note.Mark, s.stopAlert(now, a))
 }
 
 // stopAlert cancels the letters of an alert that has ended, but for those that another still wants. It returns the mark of
 // its last record.
-func (o *Outbox) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
-	wanted, lapses := o.alerts.wantedBeside(a), 0
-	stop := func(m *message) {
+func (s *Sender) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
+	wanted, lapses := s.wantedBeside(a), 0
+	stop := func(m *outbox.Letter) {
 		switch {
-		case m == nil || !m.pending() || wanted[m]:
-		case lapses >= fewNames && !m.bound:
-			o.halt(m, a.ended)
+		case !m.Pending() || wanted[m]:
+		case lapses >= fewNames && !m.Bound():
+			s.door.Halt(m, a.ended)
 		default:
-			o.lapse(now, m)
-			m.haltedBy, last, lapses = a.ended, m.lapse.Key, lapses+1 // an earlier boot may have halted it
+			last, lapses = s.door.Cancel(now, m), lapses+1
+			s.door.Halt(m, a.ended) // an earlier boot may have halted it
 		}
 	}
 	for _, r := range a.recipients {
 		stop(r.letter)
 		if a.again && r.verdict != 0 && !r.tag.Keyed() { // a lost letter may have turned up since its name expired
-			if m := o.byKey[o.keyOf(r)]; m != nil && o.log.Key(m.number).Less(o.log.Key(a.number)) {
+			if m := s.door.Find(s.keyOf(r)); m != nil && s.log.Key(m.Number()).Less(s.log.Key(a.number)) {
 				stop(m)
 			}
 		}
 	}
-	if body := a.bodyID(); len(a.recipients) < a.size { // the names that it has lost may have letters
-		for _, m := range slices.Clone(o.unsettled) {
-			if m.pending() && m.shared == body {
-				stop(m)
-			}
+	if len(a.recipients) < a.size { // the names that it has lost may have letters
+		for _, m := range s.door.Sharing(a.body) {
+			stop(m)
 		}
 	}
 	return last
@@ -404,67 +433,56 @@ func (o *Outbox) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
 
 // knowsUnsent reports whether the log has every letter that an alert ever had. After a catch-up one may have left and
 // been lost, so that only its destination can tell.
-func (o *Outbox) knowsUnsent(a *alert) bool {
-	return !a.again && a.number.Term == o.log.Term() && (!a.imported || a.number.Term == mark.FirstTerm(o.Self.Generation))
+func (s *Sender) knowsUnsent(a *alert) bool {
+	return !a.again && a.number.Term == s.log.Term() && (!a.imported || a.number.Term == mark.FirstTerm(a.number.Term.Generation()))
 }
 
-// advanceAlerts returns when it must next be called.
-func (o *Outbox) advanceAlerts(now time.Duration) (next time.Duration) {
-	o.advanceDrafts(now)
+// Advance returns when it must next be called.
+func (s *Sender) Advance(now time.Duration) (next time.Duration) {
+	s.advanceDrafts(now)
 	next = wire.Never
-	clock := o.log.Clock(now)
-	for _, a := range o.alerts.list {
+	clock := s.log.Clock(now)
+	for _, a := range s.list {
 		switch {
 		case a.ended.None() && clock < a.due:
 			next = min(next, now+a.due-clock)
 		case a.ended.None():
-			note := o.noteAlert(now, a, kindAlertEnded, nil)
+			note := s.noteAlert(now, a, kindAlertEnded, nil)
 			a.ended, a.endedAt = note.Mark, note.Home
-			o.stopAlert(now, a)
+			s.stopAlert(now, a)
 		}
 		if a.unsent == 0 || a.ended.None() {
 			continue
 		}
-		o.advanceQueries(now, a)
+		s.advanceQueries(now, a)
 		// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will. And
 		// if a friend has the alert, only a copy of its end keeps it from going on after a lost disk.
 		switch {
-		case !o.knowsUnsent(a) && len(a.lacking) == 0:
-		case !o.log.Everywhere(a.ended) || !o.log.Copied(a.endedAt) && o.log.Copied(a.home):
-			o.log.Spread(now, a.ended)
+		case !s.knowsUnsent(a) && len(a.lacking) == 0:
+		case !s.log.Everywhere(a.ended) || !s.log.Copied(a.endedAt) && s.log.Copied(a.home):
+			s.log.Spread(now, a.ended)
 			next = min(next, now+spreadAgain)
-		case a.queried && !o.log.Room(maillog.Small, 0):
+		case a.queried && !s.log.Room(maillog.Small, 0):
 			next = min(next, now+retryWhenFull)
 		case a.queried:
-			o.expireLacking(now, a)
+			s.expireLacking(now, a)
 		default:
-			o.closeAlert(now, a)
+			s.closeAlert(now, a)
 		}
 	}
-	o.advanceHalts(now)
-	return min(next, o.paceAlerts(now))
+	s.door.AdvanceHalts(now)
+	return min(next, s.paceAlerts(now))
 }
 
 // closeAlert has the unsent names expire.
-func (o *Outbox) closeAlert(now time.Duration, a *alert) {
+func (s *Sender) closeAlert(now time.Duration, a *alert) {
 	expired := make([]byte, (a.size+7)/8)
 	for _, r := range a.recipients {
 		if r.unsent() {
 			r.verdict = letter.Refused
 			expired[r.index/8] |= 1 << (r.index % 8)
-			o.alerts.paid(r)
+			s.paid(r)
 		}
 	}
-	a.closed = o.noteAlert(now, a, kindAlertClosed, expired).Mark
-}
-
-// deadline is the nearest of those that no letter may stand for yet.
-func (s *alerts) deadline() time.Duration {
-	due := wire.Never
-	for _, a := range s.list {
-		if a.unsent > 0 && a.ended.None() {
-			due = min(due, a.due)
-		}
-	}
-	return due
+	a.closed = s.noteAlert(now, a, kindAlertClosed, expired).Mark
 }

@@ -1,0 +1,231 @@
+package outbox
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// This file is all that an outbox and its Author know of each other.
+
+// An Author accepts mail on its own terms, and has the outbox write the letters later. It stores their bodies itself.
+type Author interface {
+	// Open comes once the letters are indexed, and before any is forgotten.
+	Open(now time.Duration)
+	// Advance comes before the outbox passes deadlines and sends.
+	Advance(now time.Duration) (next time.Duration)
+	// Deadline is the nearest that no letter stands for yet, on the log's clock.
+	Deadline() time.Duration
+	// Shared is like a lookup in a map. It is called before Open too.
+	Shared(BodyID) (Shared, bool)
+	// WriteOwed writes the letters that must come before a new one to that name.
+	WriteOwed(now time.Duration, to identity.Name, urgent bool) error
+	// MayHaveLost reports whether it may have written a letter with that key, which the log lacks.
+	MayHaveLost(letter.Key) (Owed, bool)
+	// WriteLost writes such a letter again.
+	WriteLost(now time.Duration, key letter.Key) error
+}
+
+// A BodyID stands for a body that an Author stores. It is never 0.
+type BodyID uint64
+
+// Shared is what an Author knows of the letters with one BodyID.
+type Shared struct {
+	Body     []byte
+	Since    mark.Mark     // the first record that accepted them, if the log's clock has timed that
+	Accepted time.Duration // on that clock
+	Bars     []mark.Mark   // that their destinations may have
+}
+
+// Owed is a letter that an Author has yet to write.
+type Owed struct {
+	Since mark.Mark // the record that accepted it
+	Era   mark.Term // the earliest that it can have been bound to
+}
+
+// A Door is the outbox as its Author uses it.
+type Door struct{ o *Outbox }
+
+// SetAuthor comes before Replay.
+func (o *Outbox) SetAuthor(a Author) Door {
+	o.author = a
+	return Door{o}
+}
+
+// Tag returns that of an offer.
+func (d Door) Tag(offer *mail.Offer) letter.Tag { return d.o.tagger.Tag(offer) }
+
+// Find returns the letter with a key, or nil.
+func (d Door) Find(key letter.Key) *Letter { return d.o.byKey[key] }
+
+// MayLackKeys reports whether a keyed letter that the node should still remember may have been lost.
+func (d Door) MayLackKeys() bool { return d.o.mayLackKeys() }
+
+// All yields the letters that are remembered, in no order.
+func (d Door) All() iter.Seq[*Letter] { return maps.Values(d.o.byNumber) }
+
+// Sharing returns the pending letters with that body.
+func (d Door) Sharing(body BodyID) []*Letter {
+	return slices.DeleteFunc(slices.Clone(d.o.unsettled), func(m *message) bool { return !m.pending() || m.shared != body })
+}
+
+// Keys is the first generation of a name that a letter which is accepted now can go to.
+func (d Door) Keys(name identity.Name) identity.Generation { return d.o.earliestKeys(name) }
+
+// EraBefore is one that a name was known to have reached before a record was written, or 0.
+func (d Door) EraBefore(name identity.Name, record mark.Mark) mark.Term {
+	if to := d.o.names[name]; to != nil && to.keeps != nil && to.keeps.Key.Less(d.o.log.Key(record)) {
+		return to.era
+	}
+	return 0
+}
+
+// Sixteenths is how much of the outbox is taken.
+func (d Door) Sixteenths() int { return d.o.pending / (maxLetters / 16) }
+
+// Admit holds an offer to the limits of its name and of its way. It starts any look-up that those depend on.
+func (d Door) Admit(now time.Duration, offer *mail.Offer) error {
+	if q := d.o.queueOf(offer.To); q != nil {
+		if err := admitTo(q, offer); err != nil {
+			return err
+		}
+	}
+	if offer.Urgent {
+		return nil
+	}
+	err := d.o.admitToWay(now, offer)
+	if err != nil {
+		d.o.dependsOnWay(now, offer)
+	}
+	return err
+}
+
+// RoomFor refuses a letter that the node has no place for.
+func (d Door) RoomFor(offer *mail.Offer) error { return d.o.roomFor(offer) }
+
+// Terms say how an Author's letter differs from an offer that is made now.
+type Terms struct {
+	Body      BodyID
+	Accepted  time.Duration // on the log's clock; its deadline counts from then
+	Unhurried bool          // it travels as ordinary mail, even if it is marked urgent
+	Cancelled bool          // in the same batch, so its body never leaves
+	Overtaken bool          // by a later letter, so it is only asked about
+}
+
+// Write adds the letter of an offer whose key has none.
+func (d Door) Write(now time.Duration, offer mail.Offer, terms Terms) *Letter {
+	o, tag := d.o, d.Tag(&offer)
+	if terms.Cancelled {
+		offer.Body = nil
+	}
+	m := o.enter(now, now-(o.log.Clock(now)-terms.Accepted), tag, &offer, terms.Body, terms.Unhurried)
+	if terms.Cancelled {
+		o.log.Join()
+		o.lapse(now, m)
+	} else if terms.Overtaken {
+		o.log.Join()
+		o.stand(now, m, overtaken)
+	}
+	return m
+}
+
+// Prompt has a letter's name looked up ahead of others, as a single offer's is.
+func (d Door) Prompt(m *Letter) {
+	if q := m.to.queue; q != nil {
+		q.Prompt = true
+	}
+}
+
+// Extend gives a pending letter a deadline, if that is later, and any urgency. It writes nothing.
+func (d Door) Extend(now time.Duration, m *Letter, due time.Duration, urgent bool) {
+	if m.due < due {
+		m.due = due
+		d.o.deadlines.Set(m, due)
+	}
+	if urgent && !m.urgent {
+		if m.urgent = true; m.to.queue.urgentTo.Less(m.number) {
+			d.o.hurry(now, m.to.queue, m)
+		}
+	}
+}
+
+// Cancel ends a pending letter, and returns the mark of that.
+func (d Door) Cancel(now time.Duration, m *Letter) mark.Mark {
+	d.o.lapse(now, m)
+	return m.lapse.Key
+}
+
+// Await is [maillog.Calls.Await], in turn with the calls of the outbox.
+func (d Door) Await(record mark.Mark, done func(error)) { d.o.calls.Await(d.o.log, record, done) }
+
+// State is what a client is told of a letter.
+func (d Door) State(now time.Duration, m *Letter) (mail.Outcome, error) { return d.o.state(now, m) }
+
+// Overdue fails if a deadline has passed so that no state can be shown until that is stored.
+func (d Door) Overdue(now, due time.Duration) error {
+	if d.o.late(now, due) {
+		return errLapseUnstored
+	}
+	return nil
+}
+
+// Disown writes down that one of the Author's own ids was cancelled while it had no record. It gives done that answer.
+func (d Door) Disown(now time.Duration, id string, answer error, done func(error)) {
+	d.o.cancelLost(now, d.o.lostAuthorID(id), answer, done)
+}
+
+// Disowned returns the mark of that record, or none.
+func (d Door) Disowned(id string) mark.Mark { return d.o.disowned.at[d.o.lostAuthorID(id)] }
+
+// A Letter is one that an Author has written or found.
+type Letter = message
+
+// Number is the mark of the record that accepted it.
+func (m *Letter) Number() mark.Mark { return m.number }
+
+// Tag is that of its offer.
+func (m *Letter) Tag() letter.Tag { return m.tag }
+
+// To is its destination.
+func (m *Letter) To() identity.Name { return m.to.name }
+
+// Pending reports whether there is a letter, and it has neither failed nor settled.
+func (m *Letter) Pending() bool { return m != nil && m.pending() }
+
+// Urgent is for one that is pending.
+func (m *Letter) Urgent() bool { return m.urgent }
+
+// Forgotten reports whether the outbox no longer has it.
+func (m *Letter) Forgotten() bool { return m.forgotten }
+
+// Outcome returns its verdict and the key of that record. The verdict is 0 if there is no letter, or it has none.
+func (m *Letter) Outcome() (letter.Verdict, mark.Mark) {
+	if m == nil || m.final == nil {
+		return 0, none
+	}
+	return m.verdict, m.final.Key
+}
+
+// An Author's mail has the same limits and states as offers.
+const (
+	MaxBacklog  = maxBacklog
+	UrgentBurst = urgentBurst
+	UrgentGap   = urgentGap
+	Abandoned   = abandoned
+)
+
+// And it is refused in the same words.
+var ErrBacklog, ErrFull error = errBacklog, errOutboxFull
+
+// NeedOf is the room that a body may use.
+func NeedOf(urgent bool) maillog.Need { return needOf(urgent) }
+
+// StateOf is what a client is told of a verdict.
+func StateOf(verdict letter.Verdict) (mail.State, mail.Reason) { return stateOf(verdict) }

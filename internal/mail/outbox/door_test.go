@@ -1,0 +1,20 @@
+package outbox
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// noAuthor has no mail of its own.
+type noAuthor struct{}
+
+func (noAuthor) Open(time.Duration)                                 {}
+func (noAuthor) Advance(time.Duration) time.Duration                { return wire.Never }
+func (noAuthor) Deadline() time.Duration                            { return wire.Never }
+func (noAuthor) Shared(BodyID) (Shared, bool)                       { return Shared{}, false }
+func (noAuthor) WriteOwed(time.Duration, identity.Name, bool) error { return nil }
+func (noAuthor) MayHaveLost(letter.Key) (Owed, bool)                { return Owed{}, false }
+func (noAuthor) WriteLost(time.Duration, letter.Key) error          { return nil }

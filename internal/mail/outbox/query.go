@@ -1,0 +1,58 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// A Query asks a name for a bar: see [letter.Item.Bar]. It waits in the name's queue as a cancel does, and has no record.
+type Query struct {
+	To     identity.Name
+	Number mark.Mark // of one of the Author's records
+	Tag    letter.Tag
+	Owed
+	Accepted time.Duration // on the log's clock
+	// Heard is told whether the name has given the bar. If not, it has or may have had the letter.
+	// The query is repeated until it is withdrawn.
+	Heard func(now time.Duration, barred bool)
+
+	message *message
+}
+
+// Ask begins to send a query.
+func (d Door) Ask(now time.Duration, query *Query) {
+	m := &message{bar: true, number: query.Number, tag: query.Tag, to: d.o.destination(query.To), unsettled: &unsettled{accepted: query.Accepted}}
+	q := d.o.queue(m.to)
+	query.message, q.queries = m, append(q.queries, query)
+	q.cancelled.push(m)
+	d.o.ask(now, m)
+}
+
+// Withdraw ends a query.
+func (query *Query) Withdraw() {
+	m := query.message
+	m.chain.remove(m)
+	m.final, m.to.queue.queries = &event{}, slices.DeleteFunc(m.to.queue.queries, func(other *Query) bool { return other == query })
+}
+
+// hearQuery takes a report that is on no letter.
+func (o *Outbox) hearQuery(now time.Duration, q *queue, report letter.Report, a *letter.Answer) {
+	i := slices.IndexFunc(q.queries, func(query *Query) bool { return query.Number == report.Number })
+	if i < 0 || q.to.era.Generation() > a.Era.Generation() {
+		return
+	}
+	switch query := q.queries[i]; report.Verdict {
+	case letter.OtherEra:
+		o.ask(now, query.message)
+	case letter.Missing, letter.Forgotten, letter.Stopped: // a sweep asks again
+	default:
+		query.Heard(now, report.Verdict == letter.Refused && (!o.mayHaveGone(query.Owed) || a.Era == query.Era))
+	}
+}
+
+// mayHaveGone reports whether a letter that is owed counts as having left, since a disk may have taken all its records.
+func (o *Outbox) mayHaveGone(owed Owed) bool { return owed.Since.Term < o.log.Era() }
