@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -192,15 +193,18 @@ func TestMakeTheFixtureOfARelease(t *testing.T) {
 		d.settle(all...)
 	}
 
-	// Three letters wait in the paused clinic's socket, and are taken when their sender is no longer there for the receipt.
+	// Three letters wait for the clinic's disk, and are taken when their sender is no longer there for the receipt.
 	d.deliver(shelter, clinic, "the last with a receipt")
-	check(t, clinic.process.Process.Signal(syscall.SIGSTOP))
+	slowDisk := exec.Command("strace", "-f", "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=1s", "-p", fmt.Sprint(clinic.process.Process.Pid))
+	check(t, slowDisk.Start())
+	time.Sleep(time.Second)
 	for _, text := range []string{"taken", "taken!", "page: taken"} {
 		d.story.Taken = append(d.story.Taken, d.offer(shelter, clinic.name, text, week))
 	}
-	time.Sleep(50 * time.Millisecond)
+	time.Sleep(400 * time.Millisecond)
 	shelter.kill()
-	check(t, clinic.process.Process.Signal(syscall.SIGCONT))
+	check(t, slowDisk.Process.Signal(syscall.SIGTERM))
+	slowDisk.Wait()
 	eventually(t, "the three letters", func() bool { return strings.Contains(clinic.do("inbox"), "page: taken") })
 	d.settle(clinic)
 	d.leave(clinic)

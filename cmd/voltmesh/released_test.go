@@ -14,10 +14,16 @@ import (
 )
 
 // It checks nothing that changes when the fixture's deadlines pass.
-func TestTheFoldersOfTheLastReleaseOpenWhole(t *testing.T) {
+func TestTheFoldersOfTheLastReleasesOpenWhole(t *testing.T) {
 	t.Parallel()
-	story, town := fixture.Format2Last.Read(), map[string]*member{}
-	for _, m := range unpackTown(t, fixture.Format2Last) {
+	t.Run("843aa44", func(t *testing.T) { opensWhole(t, fixture.Format2Last) })
+	t.Run("891f273", func(t *testing.T) { opensWhole(t, fixture.Format3) })
+}
+
+func opensWhole(t *testing.T, folders fixture.Town) {
+	t.Parallel()
+	story, town := folders.Read(), map[string]*member{}
+	for _, m := range unpackTown(t, folders) {
 		town[m.name] = m
 		m.start()
 	}

@@ -20,6 +20,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/fixture"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // A release is an earlier version's program.
@@ -177,7 +178,7 @@ func untold(all []*correspondent) (count int) {
 // The test waits for progress and not for the clock, so a busy machine only makes it slower.
 func TestARollingUpgradeUnderTraffic(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"e73af8b", "245135b", "843aa44"} {
+	for _, commit := range []string{"e73af8b", "245135b", "843aa44", "891f273"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			var all []*correspondent
@@ -265,7 +266,39 @@ func deliversAcrossVersions(t *testing.T, commit string) {
 
 func TestMailFlowsBesideTheLastRelease(t *testing.T) {
 	t.Parallel()
-	deliversAcrossVersions(t, "843aa44")
+	deliversAcrossVersions(t, "891f273")
+}
+
+// No file is left that could keep the last release out, and it would skip the records that it does not know.
+func TestTheLastReleaseDoesNotCatchUpWithThisFormat(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	old := buildRelease(t, "891f273")
+	members := old.town(3, [2]int{0, 1}, [2]int{1, 2})
+	m := members[1]
+	m.end(syscall.SIGTERM)
+	m.start()
+	members[0].do("send", m.name, "kept", "--wait")
+	eventually(t, "copies", func() bool { return m.status().Mail.Covered })
+	m.kill()
+	for _, name := range []string{"data", "data.mark", "data.holders"} {
+		check(t, os.RemoveAll(filepath.Join(m.dir, name)))
+	}
+	m.launch(old.program)
+	eventually(t, "it to ask only for an upgrade", func() bool {
+		s, err := m.api.Status(t.Context())
+		return err == nil && s.Mail.Closed != nil && len(s.Mail.Closed.WaitingFor) == 1 &&
+			s.Mail.Closed.WaitingFor[0].Name == "an upgrade of its program" && s.Mail.Closed.WaitingFor[0].SilentS > 5
+	})
+	m.kill()
+	m.start()
+	eventually(t, "its mail", func() bool {
+		page, err := m.api.Inbox(t.Context(), "", 0)
+		return err == nil && len(page.Messages) == 1
+	})
+	if strings.Contains(m.log.String(), "may be lost") {
+		t.Error("it has lost history")
+	}
 }
 
 func TestMailFlowsBesideEarlierReleases(t *testing.T) {

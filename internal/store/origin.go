@@ -170,7 +170,7 @@ func removeMark(nodeDir string) error {
 	return errors.Join(err, folder.SyncDir(nodeDir))
 }
 
-// markEnd follows the heads in a mark of this format. The node then also notes on which disk data/ lies.
+// markEnd follows the heads in a mark of format 3 or later. The node then also notes on which disk data/ lies.
 // While the store may be another node's, it is unprovenEnd.
 const markEnd, unprovenEnd = '3', '?'
 
@@ -193,7 +193,7 @@ func (v *survey) strayed() bool {
 // LastEarlierRun is when the node last wrote its store, if that was with a release whose mark was only the heads. It is zero otherwise.
 func LastEarlierRun(nodeDir string) time.Time {
 	info, err := os.Stat(filepath.Join(nodeDir, MarkFile))
-	if err == nil && info.Size() == headsSize && !exists(filepath.Join(nodeDir, folder.DataDir, FormatFile)) { // a provisional store leaves the mark
+	if err == nil && info.Size() == headsSize && !hasFormatFile(filepath.Join(nodeDir, folder.DataDir)) { // a provisional store leaves the mark
 		return info.ModTime()
 	}
 	return time.Time{}

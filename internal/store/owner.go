@@ -48,7 +48,7 @@ func checkOwner(nodeDir string, owner identity.Certificate) (unproven bool, _ er
 		return err == nil
 	})
 	ours, others := cacheOwner(nodeDir, owner)
-	sender, ranSince := pageSender(data), exists(filepath.Join(data, FormatFile))
+	sender, ranSince := pageSender(data), hasFormatFile(data)
 	_, otherBuilder := BuiltBy(nodeDir, owner)
 	switch {
 	case otherBuilder && !exists(filepath.Join(data, format1)): // with that, the store is set aside

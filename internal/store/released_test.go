@@ -38,11 +38,11 @@ func (r *rig) expectReleased(more int) {
 	}
 }
 
-// refusedByReleases is the check that e73af8b, 245135b and 843aa44 make before they open a store.
+// refusedByReleases is the check that 891f273 makes before it opens a store. The releases before it know fewer names.
 func refusedByReleases(node string) bool {
 	stores, _ := filepath.Glob(filepath.Join(node, folder.DataDir, "store-*.db"))
 	return slices.ContainsFunc(stores, func(path string) bool {
-		return filepath.Base(path) != "store-1.db" && filepath.Base(path) != "store-2.db"
+		return !slices.Contains([]string{"store-1.db", "store-2.db", "store-3.db"}, filepath.Base(path))
 	})
 }
 
@@ -69,9 +69,12 @@ func TestEarlierReleasesAreKeptOut(t *testing.T) {
 
 func TestAPowerCutAtEveryStepOfTheUpgrade(t *testing.T) {
 	t.Parallel()
-	for seed := range seeds {
+	for n := range 2 * seeds {
 		node := released(t, t.TempDir())
-		p := newPlatter(seed, node)
+		if n >= seeds {
+			must(t, os.WriteFile(filepath.Join(node, folder.DataDir, format3), nil, 0o600))
+		}
+		p := newPlatter(n%seeds, node)
 		must(t, filepath.WalkDir(node, func(path string, entry fs.DirEntry, err error) error {
 			p.note(map[bool]string{false: "sync", true: "sync names"}[entry.IsDir()], path)
 			return err

@@ -14,14 +14,15 @@ import (
 	"harborline.example/voltmesh/internal/store"
 )
 
-// Format 2 needs no conversion. These tests see that it stays so.
+// Formats 2 and 3 need no conversion. These tests see that it stays so.
 
 type townMaker func(t *testing.T, seed int) town
 
-// eachRelease runs a test on the stores of both releases of format 2.
+// eachRelease runs a test on the stores of each release of those formats.
 func eachRelease(t *testing.T, test func(t *testing.T, newTown townMaker)) {
 	t.Run("245135b", func(t *testing.T) { test(t, format2(t, fixture.Format2)) })
 	t.Run("843aa44", func(t *testing.T) { test(t, format2(t, fixture.Format2Last)) })
+	t.Run("891f273", func(t *testing.T) { test(t, format2(t, fixture.Format3)) })
 }
 
 // format2 opens a fixture's stores, and returns a way to make towns that have what is in them.

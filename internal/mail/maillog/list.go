@@ -18,6 +18,11 @@ const (
 	mostRetired = 32
 )
 
+// formatGuard heads every list, and is no valid name. The programs of earlier formats would skip this format's records in
+// what they fetch after a lost disk, and then answer wrongly. They take this for a holder that never answers and cannot
+// be given up, so their catch-up changes nothing, and their status says that it "waits for" these words.
+const formatGuard = "an upgrade of its program"
+
 // A friendList is what each friend holds, so that a catch-up knows whom to ask.
 type friendList struct {
 	names   []identity.Name // the friends, as the settings have them
@@ -47,6 +52,7 @@ func (r retirements) appendOne(b []byte, name identity.Name) []byte {
 // asked returns those whom a catch-up must ask, and a list of only them.
 func (l *friendList) asked() (names []identity.Name, plain []byte) {
 	names = slices.Sorted(slices.Values(slices.Concat(l.names, l.former)))
+	plain = wire.AppendBytes(nil, formatGuard)
 	for _, name := range names {
 		plain = wire.AppendBytes(plain, name)
 	}
@@ -119,7 +125,7 @@ func (l *Log) readList(sealed string, hear func(Departure)) (asked []identity.Na
 			hear(readDeparture(r))
 		}
 	}
-	return asked, retired
+	return slices.DeleteFunc(asked, func(name identity.Name) bool { return name == formatGuard }), retired
 }
 
 // retireFormer takes the former friends off the list once each Safe batch is at another that is answering. It makes a new mark
