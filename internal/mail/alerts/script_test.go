@@ -69,6 +69,8 @@ func (s *script) Locate(_ time.Duration, name identity.Name) (uint64, bool) {
 func (s *script) Way(time.Duration, identity.Name) (field.Limit, bool) {
 	return field.Limit{}, !s.absent
 }
+func (*script) Watch(time.Duration, post.Roster)                          {}
+func (*script) Unwatch(post.Roster)                                       {}
 func (*script) Unanswered(time.Duration, identity.Name)                   {}
 func (*script) Queued(identity.Name) int                                  { return 0 }
 func (*script) Hurry(time.Duration, identity.Name)                        {}

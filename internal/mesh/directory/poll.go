@@ -147,15 +147,22 @@ func (d *Directory) hearListed(now time.Duration, m message) bool {
 	if p := &d.lookups.poll; m.subject == p.landmark {
 		p.answered, p.arrivals = true, cmp.Or(m.number, p.arrivals)
 	}
-	in := wire.NewReader(m.body)
-	for in.Len() > 0 {
-		q := d.lookups.open[in.ID()]
-		if q == nil || q.listed || in.Err() != nil {
+	if len(m.body)%wire.IDSize != 0 {
+		return false
+	}
+	var ids []wire.ID
+	for in := wire.NewReader(m.body); in.Len() > 0; {
+		ids = append(ids, in.ID())
+	}
+	d.hearWatched(now, m.subject, m.number, ids)
+	for _, id := range ids {
+		q := d.lookups.open[id]
+		if q == nil || q.listed {
 			continue
 		}
 		if q.listed, q.absent, q.polled, q.hurried = true, false, false, 0; !q.resting {
 			d.claim(now, q)
 		}
 	}
-	return in.Err() == nil
+	return true
 }

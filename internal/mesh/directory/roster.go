@@ -1,0 +1,202 @@
+package directory
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A user can wait for any number of nodes with no look-up for each. They are polled until every one has most likely had
+// an answer. From then on the node only follows a landmark's arrivals, which costs the same however many it waits for.
+// It polls again if it has missed some of those.
+const (
+	followGap = 8 * time.Second
+	// After this many questions in vain, the next nearest landmark is followed.
+	followTries = 2
+	// Rounds of polls end once the chance that a node's answers were all lost is this low. Each round is taken to lose
+	// leastLoss of them, as an answer does not say which poll it is for.
+	missChance = 0.0002
+	leastLoss  = 0.01
+	// This mends whatever has been missed all the same.
+	pollAgainAfter = time.Hour
+)
+
+// A Roster is a set of nodes that a user waits for, and stores itself. Its methods must not call the Directory.
+type Roster interface {
+	// Next returns the lowest ID from that one on.
+	Next(from wire.ID) (id wire.ID, ok bool)
+	// SetListed gives a hint of whether a node is up, also for those that are not in the set.
+	// Each is called unlisted as it is first polled, so one that is up has that state until the answer comes.
+	SetListed(now time.Duration, id wire.ID, listed bool)
+	// Listed returns the last hint. The look-up of a listed node waits for none of those that are off.
+	Listed(id wire.ID) bool
+}
+
+// watched is a roster with its rounds of polls.
+type watched struct {
+	Roster
+	wanted         bool    // rounds are to begin afresh
+	miss           float64 // the chance that is left
+	running, first bool
+	from           wire.ID
+	beganAt, dueAt time.Duration
+	sent, answered int // those of the watch, as the round began
+}
+
+type watch struct {
+	rosters        []*watched // the next to send a poll is first
+	sent, answered int        // polls
+	pollAt, dueAt  time.Duration
+
+	landmark   wire.ID
+	unanswered int
+	heard      uint64  // of its arrivals
+	last       wire.ID // of those
+	followAt   time.Duration
+}
+
+// Watch has a roster polled afresh, and kept up to date until Unwatch.
+func (d *Directory) Watch(now time.Duration, r Roster) {
+	w := &d.watch
+	i := slices.IndexFunc(w.rosters, func(x *watched) bool { return x.Roster == r })
+	if i < 0 {
+		i, w.rosters, w.followAt = 0, slices.Insert(w.rosters, 0, &watched{Roster: r}), now
+	}
+	w.rosters[i].wanted, w.dueAt = true, now
+}
+
+// Unwatch ends that.
+func (d *Directory) Unwatch(r Roster) {
+	d.watch.rosters = slices.DeleteFunc(d.watch.rosters, func(x *watched) bool { return x.Roster == r })
+}
+
+func (w *watch) due() time.Duration {
+	if len(w.rosters) == 0 {
+		return wire.Never
+	}
+	return w.dueAt
+}
+
+func (w *watch) lists(id wire.ID) bool {
+	return slices.ContainsFunc(w.rosters, func(r *watched) bool { return r.Listed(id) })
+}
+
+func (w *watch) list(now time.Duration, id wire.ID) {
+	for _, r := range w.rosters {
+		r.SetListed(now, id, true)
+	}
+}
+
+func (w *watch) pollAfresh() {
+	for _, r := range w.rosters {
+		r.wanted = true
+	}
+}
+
+// advanceWatch does one thing at a time, and is then due again. So users can act on its hints before the node rests.
+func (d *Directory) advanceWatch(now time.Duration) {
+	w := &d.watch
+	if w.dueAt = now; w.followAt <= now {
+		d.follow(now)
+		return
+	}
+	next := w.followAt
+	for i, r := range w.rosters {
+		if r.wanted = r.wanted || now >= r.beganAt+pollAgainAfter; !r.wanted && !r.running && r.miss <= missChance {
+			continue
+		}
+		if next = min(next, max(r.dueAt, w.pollAt)); next <= now {
+			w.rosters = append(slices.Delete(w.rosters, i, i+1), r)
+			d.pollRoster(now, r)
+			return
+		}
+	}
+	w.dueAt = next
+}
+
+// follow lists the nodes that need no landmark, and asks for arrivals.
+func (d *Directory) follow(now time.Duration) {
+	w, near := &d.watch, d.nearLandmarks()
+	for id := range d.relay.Fields.Small() {
+		w.list(now, id)
+	}
+	for l := range d.relay.Links.All() {
+		if l.State().InCircuit() {
+			w.list(now, l.Friend.Name.ID())
+		}
+	}
+	if w.followAt = now + followGap; len(near) == 0 {
+		w.landmark, w.followAt = 0, now+lookAgainWithin
+		return
+	}
+	if i := slices.Index(near, w.landmark); i < 0 || w.unanswered >= followTries && len(near) > 1 {
+		w.landmark, w.unanswered, w.heard = near[(i+1)%len(near)], 0, 0
+		w.pollAfresh()
+	}
+	// It asks for the last one again. So there is always an answer, and that shows whether the book is still the same.
+	w.unanswered++
+	d.sendToWatched(now, message{verb: verbArrivals, number: max(w.heard, 1) - 1})
+}
+
+func (d *Directory) sendToWatched(now time.Duration, m message) {
+	packet := packetOf(relay.Address{ID: d.watch.landmark}, m)
+	packet.FromAnchors = d.Anchors()
+	d.relay.Send(now, packet)
+}
+
+// pollRoster sends the next packet of a round, and begins one if that is needed.
+func (d *Directory) pollRoster(now time.Duration, r *watched) {
+	w := &d.watch
+	if !r.running && !w.beginRound(now, r) {
+		return
+	}
+	var body []byte
+	for last, names := uint64(0), 0; names < mostPolled; names++ {
+		var id wire.ID
+		if id, r.running = r.Next(r.from); !r.running {
+			r.dueAt = now + pollGap + d.slowness(now)
+			break
+		}
+		if r.first {
+			r.SetListed(now, id, d.relay.Reaches(relay.Address{ID: id}))
+		}
+		body, last, r.from = binary.AppendUvarint(body, prefixOf(id)-last), prefixOf(id), id+1
+	}
+	if body != nil && w.landmark != 0 {
+		w.sent, w.pollAt = w.sent+1, now+d.airtime(w.landmark, (len(body)+2*pollOverhead)*pollShare)
+		d.sendToWatched(now, message{verb: verbPoll, number: wantsAnswer, body: body})
+	}
+}
+
+func (w *watch) beginRound(now time.Duration, r *watched) bool {
+	sent, answered := w.sent-r.sent, w.answered-r.answered
+	if r.miss *= max(leastLoss, float64(sent-answered)/float64(max(sent, 1))); r.wanted {
+		r.miss = 1
+	}
+	r.running, r.first, r.wanted = r.miss > missChance, r.wanted, false
+	r.from, r.beganAt, r.sent, r.answered = 0, now, w.sent, w.answered
+	return r.running
+}
+
+// hearWatched takes the answer to a poll, or the arrivals up to the so many that it counts.
+func (d *Directory) hearWatched(now time.Duration, landmark wire.ID, count uint64, ids []wire.ID) {
+	w := &d.watch
+	for _, id := range ids {
+		w.list(now, id)
+	}
+	switch before := count - uint64(len(ids)); {
+	case landmark != w.landmark:
+	case count == 0 || len(ids) == 0:
+		w.answered++
+	default:
+		if whole := w.heard+before == 0 || before < w.heard && w.heard <= count && ids[w.heard-before-1] == w.last; !whole {
+			w.pollAfresh()
+		}
+		if w.unanswered, w.heard, w.last, w.dueAt = 0, count, ids[len(ids)-1], now; len(ids) == mostPolled {
+			w.followAt = min(w.followAt, now+d.airtime(landmark, mostBody*pollShare))
+		}
+	}
+}

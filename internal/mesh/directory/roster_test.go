@@ -1,0 +1,119 @@
+package directory
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const rosterSize, rosterStep = 5000, 1 << 30
+
+// A vigil is a desk that watches a roster at its own landmark.
+type vigil struct {
+	*desk
+	listed map[wire.ID]bool
+	now    time.Duration
+	loss   float64
+	dice   *rand.Rand
+}
+
+func newVigil(seed uint64) *vigil {
+	v := &vigil{desk: newDesk(), listed: map[wire.ID]bool{}, dice: rand.New(rand.NewPCG(seed, 0))}
+	v.anchoring.candidates = []anchor{{id: 7}}
+	v.arrive(rosterSize + 1)
+	v.Watch(0, v)
+	return v
+}
+
+func (v *vigil) Next(from wire.ID) (wire.ID, bool) {
+	n := max(1, (from+rosterStep-1)/rosterStep)
+	return n * rosterStep, n <= rosterSize
+}
+func (v *vigil) SetListed(_ time.Duration, id wire.ID, listed bool) { v.listed[id] = listed }
+func (v *vigil) Listed(id wire.ID) bool                             { return v.listed[id] }
+
+func (v *vigil) arrive(n wire.ID) {
+	v.copyLine(n*rosterStep, nil, true)
+	v.book.arrivals.note(v.now, []line{lineOf(n*rosterStep, present)})
+}
+
+// run returns how many packets the watch has sent.
+func (v *vigil) run(lasting time.Duration) (packets int) {
+	for end := v.now + lasting; v.now < end; v.now += 20 * time.Millisecond {
+		for v.watch.due() <= v.now {
+			v.advanceWatch(v.now)
+		}
+		for _, m := range v.answers(v.now) {
+			if m.verb == verbPoll || m.verb == verbArrivals {
+				packets++
+			}
+			switch {
+			case v.dice.Float64() < v.loss:
+			case m.verb == verbPoll:
+				v.hearPoll(v.now, relay.Address{ID: 7}, m)
+			case m.verb == verbArrivals:
+				v.hearAskArrivals(v.now, relay.Address{ID: 7}, m.number)
+			case m.verb == verbListed:
+				v.hearListed(v.now, m)
+			}
+		}
+	}
+	return packets
+}
+
+func TestARosterComesToCostOneQuestionAndStillHearsOfArrivals(t *testing.T) {
+	v := newVigil(1)
+	v.run(time.Minute)
+	if packets := v.run(10 * followGap); packets != 10 {
+		t.Errorf("%d packets", packets)
+	}
+	v.arrive(77)
+	if v.run(followGap + time.Second); !v.listed[77*rosterStep] || v.listed[78*rosterStep] {
+		t.Error("the arrival is missed, or another is listed")
+	}
+	if v.Unwatch(v); v.run(time.Minute) > 0 {
+		t.Error("it asks on")
+	}
+}
+
+func TestARosterIsPolledUntilLossesAreMadeGood(t *testing.T) {
+	for seed := range uint64(5) {
+		v := newVigil(seed)
+		v.loss = 0.4
+		for n := wire.ID(1); n <= rosterSize; n += 100 {
+			v.copyLine(n*rosterStep, nil, true)
+		}
+		v.run(5 * time.Minute)
+		packets := v.run(followGap)
+		maps.DeleteFunc(v.listed, func(id wire.ID, listed bool) bool { return !listed || id%rosterStep != 0 || id > rosterSize*rosterStep })
+		if len(v.listed) != rosterSize/100 || packets != 1 {
+			t.Errorf("seed %d: %d are listed, and %d packets go on", seed, len(v.listed), packets)
+		}
+	}
+}
+
+func TestARosterIsPolledAgainIfArrivalsWereMissed(t *testing.T) {
+	for name, miss := range map[string]func(*vigil){
+		"too many": func(v *vigil) {
+			for n := range wire.ID(mostArrivals) {
+				v.arrive(2*rosterSize + n)
+			}
+		},
+		"a new book with the same count": func(v *vigil) {
+			v.book.arrivals = arrivals{}
+			v.arrive(2 * rosterSize)
+		},
+	} {
+		v := newVigil(1)
+		v.run(time.Minute)
+		v.arrive(77)
+		miss(v)
+		if v.run(2 * followGap); !v.listed[77*rosterStep] {
+			t.Errorf("after %s, the arrival is missed", name)
+		}
+	}
+}
