@@ -101,4 +101,14 @@ func (l log) blocks(block int64) (bytes int64) {
 	return bytes + roundUp(l.tail.size, block)
 }
 
+// padding is the most that the log's blocks can grow if the same bytes are written again, in records of other sizes.
+// Each segment may then leave most of a block unused.
+func (l log) padding(block, segment int64) int64 {
+	bytes := l.tail.size
+	for _, s := range l.segments {
+		bytes += s.size
+	}
+	return max(0, bytes+bytes/shortest(segment)*block-l.blocks(block))
+}
+
 func roundUp(n, block int64) int64 { return (n + block - 1) / block * block }

@@ -47,6 +47,7 @@ type space struct {
 
 	// The store's caller owns these.
 	used      int64
+	padding   int64 // of the own log
 	probed    int64 // the least of that since the last probe for a quota
 	refusedAt time.Time
 
@@ -108,10 +109,14 @@ func (s *space) step(small bool) int64 {
 
 // segmentFor is the size of a log's segments. Those of friends are small while the reserve is in use, since each
 // friend may keep a whole one of dropped records.
+// On a tiny disk the node's own are larger, or the ends of their last blocks would take too much of it.
 func (s *space) segmentFor(log string) int64 {
+	if log == disk.Own {
+		return max(s.segment, min(2*s.segment, blockSize))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if log != disk.Own && s.free < s.reserve {
+	if s.free < s.reserve {
 		return max(s.segment/stepsInSegment, s.block)
 	}
 	return s.segment
@@ -153,7 +158,10 @@ func (s *space) room() disk.Room {
 	if time.Since(s.refusedAt) < roomAge {
 		free = 0
 	}
-	return disk.Room{Size: s.size, Used: s.used, Free: max(free, 0) - s.reserve, Reserve: s.reserve}
+	// Trims write the own log again, and must not use up the reserve by that. So what it may grow is kept from new mail.
+	free = max(free, 0) - s.reserve
+	padding := min(s.padding, max(free, 0))
+	return disk.Room{Size: s.size, Used: s.used + padding, Free: free - padding, Reserve: s.reserve}
 }
 
 // refresh measures, and starts a tidy if there is work. It does not wait for the lock, whose holder will measure, nor

@@ -48,6 +48,7 @@ type Store struct {
 	inFlight map[string]*result
 	cursor   cursor
 	recent   recent
+	padded   bool // space.padding is up to date
 
 	// Set by secure:
 	place  atomic.Value // the folder's fs.FileInfo, which Open sets too if there is one
@@ -123,7 +124,12 @@ func (s *Store) Read(name string, index uint64) []byte {
 }
 
 // Room implements [disk.Disk].
-func (s *Store) Room() disk.Room { return s.space.room() }
+func (s *Store) Room() disk.Room {
+	if !s.padded {
+		s.space.padding, s.padded = s.log(disk.Own).padding(s.space.block, s.space.segmentFor(disk.Own)), true
+	}
+	return s.space.room()
+}
 
 // Commit implements [disk.Disk]. It panics if the log has a write in flight, which is a bug in the caller.
 func (s *Store) Commit(name string, w disk.Write) {
@@ -153,6 +159,7 @@ func (s *Store) Settle(name string) error {
 		s.logs[name] = r.log
 		if name == disk.Own {
 			s.recent.add(r.log.next, r.added)
+			s.padded = false
 		}
 	} else {
 		s.stats.Failures++

@@ -99,10 +99,10 @@ func (s *Store) append(before log, records [][]byte) (log, error) {
 	l := before
 	for len(records) > 0 {
 		var err error
-		n := fitting(records, s.roomIn(l)-l.tail.size)
+		n := s.taken(l, records)
 		if n == 0 || !l.hasTail() {
 			l, err = s.beginSegment(l, records[0])
-			n = max(1, fitting(records, s.roomIn(l)))
+			n = max(1, s.taken(l, records))
 		}
 		if err == nil {
 			err = s.extend(&l, records[:n])
@@ -118,14 +118,26 @@ func (s *Store) append(before log, records [][]byte) (log, error) {
 	return l, nil
 }
 
-// roomIn returns the size up to which a log's tail takes records.
-func (s *Store) roomIn(l log) int64 {
-	if !l.hasTail() || !s.space.hoarding.Load() {
-		return s.space.segmentFor(l.name)
+// taken returns how many of the records a log's tail takes. It goes past its size rather than stay short, unless it is a
+// file of the stock, which cannot grow.
+func (s *Store) taken(l log, records [][]byte) int {
+	if l.hasTail() && s.space.hoarding.Load() {
+		length := holds(s.files.path(l.tail.name))
+		return fitting(records, length-blockFraming(length)-l.tail.size)
 	}
-	length := holds(s.files.path(l.tail.name))
-	return length - blockFraming(length)
+	limit, size := s.space.segmentFor(l.name), l.tail.size
+	for i, record := range records {
+		grown := size + int64(len(record)) + maxFraming
+		if grown > limit && size >= shortest(limit) {
+			return i
+		}
+		size = grown
+	}
+	return len(records)
 }
+
+// shortest is the least that a segment of that size has when the next begins.
+func shortest(segment int64) int64 { return segment - segment/8 }
 
 // blockFraming bounds what the ends of blocks add to so many bytes.
 func blockFraming(bytes int64) int64 { return (bytes/blockSize + 2) * 2 * chunkHeader }
