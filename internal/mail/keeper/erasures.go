@@ -1,8 +1,6 @@
 package keeper
 
 import (
-	"slices"
-
 	"harborline.example/voltmesh/internal/identity"
 )
 
@@ -22,7 +20,7 @@ func (k *Keeper) NoteErasures(stored Erasures) Erasures {
 
 // unused reports whether this node has surely never held a batch of that name's, parcels apart. The shelf may be nil.
 func (k *Keeper) unused(owner identity.Name, s *shelf) bool {
-	return k.lostNone(owner, s) && (s == nil || s.bytes == s.parcelBytes() && s.label.floor.None() && !s.label.refilled)
+	return k.lostNone(owner, s) && (s == nil || s.batches.bytes == s.parcelBytes() && s.label.floor.None() && !s.label.refilled)
 }
 
 // intact is false once a label has admitted a loss, which gives it an epoch.
@@ -37,7 +35,11 @@ func (k *Keeper) lostNone(owner identity.Name, s *shelf) bool {
 // hasAllSinceImport needs no note of erasures, which earlier releases did not keep. Only an import writes parcels, and a
 // log loses records only from its front or by damage.
 func (s *shelf) hasAllSinceImport() bool {
-	return s.parcels > 0 && s.damaged == 0 && slices.ContainsFunc(s.batches, func(h held) bool { return h.index == 1 && IsParcel(h.Mark) })
+	if s.parcels == 0 || s.damaged != 0 {
+		return false
+	}
+	first := s.batches.oldest(&label{}, held{index: 2})
+	return first.index == 1 && IsParcel(first.Mark)
 }
 
 func (k *Keeper) load(owner identity.Name) *shelf {

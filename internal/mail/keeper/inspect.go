@@ -13,7 +13,7 @@ import (
 func Inspect(d disk.Disk, owner identity.Name) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		s := loadShelf(d, owner)
-		for _, h := range slices.Backward(s.batches) {
+		for _, h := range slices.Backward(slices.Collect(s.batches.all)) {
 			if !yield(s.read(d, h)) {
 				return
 			}

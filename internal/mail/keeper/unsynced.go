@@ -16,7 +16,7 @@ func (s *shelf) unsynced(yield func(mark.Run, []byte) bool) {
 			continue
 		}
 		for _, h := range w.added {
-			if _, held := s.search(h.Mark); !held && !yield(h.Run, w.Append[h.index-w.first]) {
+			if _, held := s.batches.find(h.Mark); !held && !yield(h.Run, w.Append[h.index-w.first]) {
 				return
 			}
 		}
@@ -42,8 +42,8 @@ func (s *shelf) unsyncedHoldings() (list []Holding) {
 
 // batchAt reports whether a batch begins at a mark. Its record is nil if that has become unreadable.
 func (k *Keeper) batchAt(s *shelf, m mark.Mark) (last uint64, record []byte, found bool) {
-	if i, held := s.search(m); held {
-		return s.batches[i].Last, s.read(k.disk, s.batches[i]), true
+	if h, held := s.batches.find(m); held {
+		return h.Last, s.read(k.disk, h), true
 	}
 	for run, record := range s.unsynced {
 		if run.Mark == m {

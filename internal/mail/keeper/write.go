@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"cmp"
 	"slices"
 
 	"harborline.example/voltmesh/internal/disk"
@@ -45,7 +44,7 @@ func (s *shelf) plan(w *write, messages []Message, epoch uint64, room int64) (ok
 		case Batch:
 			h := w.append(m.Run, m.Encode())
 			room -= int64(h.size)
-			if room < 0 || m.Run.Term > l.Term || len(s.batches)+len(w.added) >= maxBatches {
+			if room < 0 || m.Run.Term > l.Term || s.batches.count+len(w.added) >= maxBatches {
 				return false
 			}
 			w.added, l.Highest = append(w.added, h), mark.Max(l.Highest, m.Run.End())
@@ -71,28 +70,26 @@ func (s *shelf) plan(w *write, messages []Message, epoch uint64, room int64) (ok
 	}
 	if relabel {
 		w.labelled = w.append(mark.Run{}, l.encode())
-		w.DropBelow, w.front = w.labelled.index, w.labelled.at
-		for _, list := range [...][]held{s.batches, w.added} {
-			for _, h := range list {
-				if h.index < w.DropBelow && !l.dropped(h) {
-					w.DropBelow, w.front = h.index, h.at
-				}
+		first := s.batches.oldest(l, w.labelled)
+		for _, h := range w.added {
+			if h.index < first.index && !l.dropped(h) {
+				first = h
 			}
 		}
+		w.DropBelow, w.front = first.index, first.at
 	}
 	return true
 }
 
 // wasteful takes the free bytes that the shelf can count on.
 func (s *shelf) wasteful(free int64) bool {
-	return s.end-s.front > s.bytes+int64(s.labelled.size)+min(s.bytes/4, max(0, free))+wasteSlack
+	return s.end-s.front > s.batches.bytes+int64(s.labelled.size)+min(s.batches.bytes/4, max(0, free))+wasteSlack
 }
 
 // move has a write take about that many bytes from the front of the log to its end.
 func (s *shelf) move(w *write, d disk.Disk, bytes int64) (ok bool) {
-	needed := slices.SortedFunc(slices.Values(s.batches), func(a, b held) int { return cmp.Compare(a.index, b.index) })
 	w.DropBelow, w.front = w.first, w.end
-	for _, h := range needed {
+	for _, h := range s.batches.front(bytes - (w.end - s.end)) {
 		if w.end-s.end >= bytes {
 			w.DropBelow, w.front = h.index, h.at
 			break
