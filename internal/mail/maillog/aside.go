@@ -32,7 +32,7 @@ func (r Record) asideSize() int {
 // tooMuchAside reports whether a trim that carries so many bytes of such records must leave a batch to the next.
 // That is not so once mail dies much faster than such small trims free it.
 func (l *Log) tooMuchAside(carried int, b *batch) bool {
-	if carried == 0 || l.bytes > 2*l.live+trimSize {
+	if carried == 0 || l.bytes > l.bulk.allowed()+trimSize {
 		return false
 	}
 	for record := range b.records(l.body(b)) {

@@ -12,12 +12,24 @@ const stepSize = 1 << 20
 // A replay is a pass over the log's batches.
 type replay struct {
 	next int
-	seen map[mark.Mark]bool
+	seen bitmap
+}
+
+// A bitmap is a set of marks, with a word for each 64 places.
+type bitmap map[mark.Mark]uint64
+
+// add reports whether the mark was there already.
+func (s bitmap) add(m mark.Mark) (had bool) {
+	bit := uint64(1) << (m.Place % 64)
+	m.Place /= 64
+	word := s[m]
+	s[m] = word | bit
+	return word&bit != 0
 }
 
 func (l *Log) newReplay() *replay {
 	l.doubles = map[mark.Mark]*batch{}
-	return &replay{seen: map[mark.Mark]bool{}}
+	return &replay{seen: bitmap{}}
 }
 
 // replayNext reports false if yield does.
@@ -25,10 +37,9 @@ func (l *Log) replayNext(r *replay, yield func(Record) bool) bool {
 	b := l.batches[r.next]
 	r.next++
 	for record := range b.records(l.body(b)) {
-		if r.seen[record.Mark] {
+		if r.seen.add(record.Mark) {
 			l.doubles[record.Mark] = b
 		}
-		r.seen[record.Mark] = true
 		record.Unsafe = l.state.term.unsafe.Has(record.Mark)
 		if record.Data[0] >= FirstKind && !yield(record) {
 			return false

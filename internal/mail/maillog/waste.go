@@ -1,0 +1,66 @@
+package maillog
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// This file says how large a log may grow. A round of trims copies all that is live again, so a larger log costs the
+// links less. A smaller one is fetched sooner by a catch-up, and has fewer batches to index. journal/packed-history.md
+// has the measurements.
+const (
+	slack = 64 << 10
+	// A busy log may have this much waste for each brief, which is about what carrying one costs beside new mail.
+	wasteForBrief = 64
+	// A quiet log may have waste of this part of its briefs' size, or leastTidy.
+	tidyShare = 4
+	leastTidy = 384 << 10
+	// A log is quiet once it has had no new record for so many times what a trim needs to reach its friends.
+	quietTrims = 4
+	// A batch takes 250 bytes of memory, however small it is. A log may have so many, and one more for so many live bytes.
+	spareBatches = 4096
+	liveForBatch = 2048
+)
+
+// A bulk is the size of a log, and of what is live in it.
+type bulk struct {
+	bytes, batches int
+	records        int // see User.Live
+	briefs         tally
+}
+
+func (b bulk) live() int { return b.records + int(b.briefs.bytes) }
+
+func (b bulk) allowed() int { return b.live() + b.records + wasteForBrief*int(b.briefs.count) + slack }
+
+func (b bulk) wasteful() bool {
+	return b.bytes > b.allowed() || b.batches > spareBatches+b.live()/liveForBatch
+}
+
+// cramped is wasteful for a log with little room, on its own disk or at its friends.
+func (b bulk) cramped() bool { return b.bytes > b.live()+b.live()/8+slack/4 }
+
+// untidy is wasteful for a log that is quiet.
+func (b bulk) untidy() bool {
+	return b.bytes > b.live()+b.records+max(int(b.briefs.bytes)/tidyShare, leastTidy)
+}
+
+// A lull is the time since the last record that was no trim.
+type lull struct {
+	after mark.Mark
+	since time.Duration
+}
+
+// trimTime is how long the links need for the copies of a full batch.
+func (r *roster) trimTime() time.Duration {
+	times := make([]time.Duration, 1, 16)
+	for _, f := range r.friends {
+		if f.up {
+			times = append(times, f.transit(batchSize))
+		}
+	}
+	slices.Sort(times)
+	return times[min(copies, len(times)-1)]
+}
