@@ -50,7 +50,7 @@ func (s *server) unsay(r *http.Request, book *conversation.Book) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := book.Unsay(offer)
+	outcome, err := book.Unsay(offer, r.Form.Get("after"))
 	return outcomeJSON(outcome), err
 }
 

@@ -43,6 +43,8 @@ type Mailbox interface {
 	Cancel(id string) (mail.Outcome, error)
 	// IDOf is the id that an offer with an idempotency key has, if it is ever accepted.
 	IDOf(mail.Offer) (string, error)
+	// Term changes with each catch-up.
+	Term() (string, error)
 	Inbox(after string, limit int) ([]mail.Message, string, error)
 
 	// Notes are kept with the mail, and have its copies. ChangeNotes waits for those.
@@ -82,6 +84,7 @@ type Book struct {
 	cut        map[mail.NoteKey]bool // notes whose lines were dropped on purpose
 	atEnd      bool                  // the copying has reached the inbox's end since the cursor last went back
 	erasedTo   string                // copying never begins before this cursor
+	sweptIn    string                // the latest term whose erasures have reached the file
 	trouble    error                 // why the latest write failed
 	unreadable error                 // why the contents are not known
 }
@@ -240,6 +243,10 @@ func (b *Book) read(after string) (page client.ConversationPage, damaged bool, _
 	if err := b.ready(); err != nil {
 		return page, false, err
 	}
+	term, err := b.enterTerm()
+	if err != nil {
+		return page, false, err
+	}
 	digits, known := strings.CutPrefix(after, b.edition+".")
 	digits, _, _ = strings.Cut(digits, ".")
 	from, err := strconv.ParseUint(digits, 10, 63)
@@ -274,7 +281,7 @@ func (b *Book) read(after string) (page client.ConversationPage, damaged bool, _
 			return page, false, fmt.Errorf("the conversations cannot be read: %w", err)
 		}
 	}
-	page.Cursor = fmt.Sprint(b.edition, ".", offset, ".", b.previews.changes)
+	page.Cursor = fmt.Sprint(b.edition, ".", offset, ".", b.previews.changes, ".", term)
 	return page, damaged, nil
 }
 

@@ -26,6 +26,7 @@ type fake struct {
 	outcomes map[string]mail.Outcome
 	notes    []mail.Note
 	noteErr  error
+	catchUps int
 	noteRoom int // in bytes, or 0 for no limit
 	err      error
 	looks    int
@@ -167,9 +168,9 @@ func TestCancel(t *testing.T) {
 		_, err := b.Cancel(id)
 		check(t, err)
 	}
-	_, err := b.Unsay(mail.Offer{IdempotencyKey: "cut off", Body: []byte("y")})
+	_, err := b.Unsay(mail.Offer{IdempotencyKey: "cut off", Body: []byte("y")}, "")
 	check(t, err)
-	if _, err := b.Unsay(mail.Offer{IdempotencyKey: "never taken"}); !errors.Is(err, mail.ErrNoSuchID) || len(f.outcomes) != 3 {
+	if _, err := b.Unsay(mail.Offer{IdempotencyKey: "never taken"}, ""); !errors.Is(err, mail.ErrNoSuchID) || len(f.outcomes) != 3 {
 		t.Errorf("got %v, and the node has %v", err, f.outcomes)
 	}
 	b = b.reopen()

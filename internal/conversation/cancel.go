@@ -27,7 +27,8 @@ const maxUnsaid = 4096
 
 // Unsay cancels an offer to Say whose answer was lost, and never sends it. If the node did not take it, the error
 // is mail.ErrNoSuchID, and Say refuses it from then on. If it did, the message is entered, since Say may have been cut off before that.
-func (b *Book) Unsay(offer mail.Offer) (mail.Outcome, error) {
+// After a lost disk the node knows that it did not take it only if the first offer came after a later cursor.
+func (b *Book) Unsay(offer mail.Offer, after string) (mail.Outcome, error) {
 	if offer.IdempotencyKey == "" {
 		return mail.Outcome{}, fmt.Errorf("%w: only its idempotency key can name it", mail.ErrBadOffer)
 	}
@@ -42,6 +43,9 @@ func (b *Book) Unsay(offer mail.Offer) (mail.Outcome, error) {
 	outcome, err := b.mailbox.Cancel(id)
 	if errors.Is(err, mail.ErrNoSuchID) {
 		outcome, err = b.forestall(id, offer)
+	}
+	if errors.Is(err, mail.ErrMayBeLost) && b.keptDiskSince(after) {
+		err = mail.ErrNoSuchID
 	}
 	if outcome, err = mail.WithoutRecord(id, outcome, err); err == nil && b.enter(lines...) != nil {
 		err = context.Canceled

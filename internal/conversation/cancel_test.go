@@ -11,7 +11,7 @@ import (
 func TestAnOfferThatComesAfterItsCancelIsRefused(t *testing.T) {
 	b, f := newBook(t)
 	check(t, b.Begin())
-	if _, err := b.Unsay(mail.Offer{To: "b", Body: []byte("x"), IdempotencyKey: "x"}); !errors.Is(err, mail.ErrNoSuchID) {
+	if _, err := b.Unsay(mail.Offer{To: "b", Body: []byte("x"), IdempotencyKey: "x"}, ""); !errors.Is(err, mail.ErrNoSuchID) {
 		t.Fatal(err)
 	}
 	if err := say(b, "x"); !errors.Is(err, mail.ErrKeyReused) || len(f.outcomes) != 0 {
@@ -46,7 +46,7 @@ func TestACancelWaitsForAnOfferThatIsHeld(t *testing.T) {
 	said := make(chan error)
 	go func() { said <- say(b, "x") }()
 	<-h.offered
-	outcome, err := b.Unsay(mail.Offer{To: "b", Body: []byte("x"), IdempotencyKey: "x"})
+	outcome, err := b.Unsay(mail.Offer{To: "b", Body: []byte("x"), IdempotencyKey: "x"}, "")
 	if check(t, <-said); err != nil || outcome.Reason != mail.Expired {
 		t.Errorf("a message that was taken gave %+v, %v", outcome, err)
 	}
@@ -56,7 +56,7 @@ func TestAMessageThatRanOutOfTimeIsNotEnteredAsCancelled(t *testing.T) {
 	b, f := newBook(t)
 	check(t, b.Begin())
 	f.outcomes["x"] = mail.Outcome{State: mail.Failed, Reason: mail.Expired}
-	_, err := b.Unsay(mail.Offer{To: "b", Body: []byte("x"), IdempotencyKey: "x"})
+	_, err := b.Unsay(mail.Offer{To: "b", Body: []byte("x"), IdempotencyKey: "x"}, "")
 	check(t, errors.Join(err, b.copyOutcomes()))
 	expect(t, b, "sent x", "outcome failed expired")
 }
@@ -75,12 +75,12 @@ func TestWhatMayBeLostIsNotCalledNeverTaken(t *testing.T) {
 	check(t, errors.Join(b.Begin(), say(b, "waits")))
 	offer := mail.Offer{To: "b", Body: []byte("x"), IdempotencyKey: "x"}
 	b.mailbox = unsure{f, mail.ErrNoSuchIDYet}
-	if _, err := b.Unsay(offer); !errors.Is(err, mail.ErrCatchingUp) || b.copyOutcomes() == nil {
+	if _, err := b.Unsay(offer, ""); !errors.Is(err, mail.ErrCatchingUp) || b.copyOutcomes() == nil {
 		t.Errorf("before a friend has answered: %v", err)
 	}
 	expect(t, b, "sent waits")
 	b.mailbox = unsure{f, mail.ErrMayBeLost}
-	if outcome, err := b.Unsay(offer); err != nil || outcome.Reason != mail.Unknown {
+	if outcome, err := b.Unsay(offer, ""); err != nil || outcome.Reason != mail.Unknown {
 		t.Errorf("got %+v, %v", outcome, err)
 	}
 }

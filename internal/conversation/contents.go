@@ -179,7 +179,7 @@ func (b *Book) isUnread(l line) bool {
 // note takes account of a line that is on disk.
 func (b *Book) note(l line) {
 	if key, own := l.noteKey(); own && !b.isOwn[key] {
-		b.own, b.isOwn[key] = append(b.own, ownLine{key, b.size, l.size}), true
+		b.own, b.isOwn[key] = append(b.own, ownLine{key: key, offset: b.size, size: l.size}), true
 	}
 	if b.size += l.size; l.Copied != "" {
 		b.inbox = l.Copied

@@ -31,6 +31,7 @@ const (
 type ownLine struct {
 	key          mail.NoteKey
 	offset, size int64
+	hadNote      bool
 }
 
 var ownKinds = []client.EntryKind{client.EntrySent, client.EntryOutcome, client.EntryCancel, client.EntryAgain}
@@ -71,10 +72,11 @@ func (b *Book) followNotes(ctx context.Context) {
 		if more && err == nil {
 			continue
 		}
-		pause := retryPause
 		switch {
 		case errors.Is(err, mail.ErrDiskFull):
-			pause = roomPause
+			pause, end := context.WithTimeout(ctx, roomPause-retryPause)
+			awaitEither(pause, grown, nil)
+			end()
 		case errors.Is(err, ErrNotKept):
 			awaitEither(ctx, grown, nil)
 		case err == nil:
@@ -82,7 +84,7 @@ func (b *Book) followNotes(ctx context.Context) {
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(pause):
+		case <-time.After(retryPause):
 		}
 	}
 }
@@ -111,8 +113,12 @@ func (b *Book) stepNotes(awaited ...mail.NoteKey) (more bool, _ error) {
 		return false, err
 	}
 	err = b.mailbox.ChangeNotes(drop, add)
-	if i := slices.IndexFunc(add, func(n mail.Note) bool { return len(n.Data) >= notesStep }); i >= 0 && errors.Is(err, mail.ErrDiskFull) {
-		b.tooLarge, err = append(b.tooLarge, add[i].Key), nil // later ones may still have room
+	switch large := slices.IndexFunc(add, func(n mail.Note) bool { return len(n.Data) >= notesStep }); {
+	case !errors.Is(err, mail.ErrDiskFull):
+	case len(add) > 0 && add[0].Spare: // those come last
+		b.tooLarge = nil
+	case large >= 0:
+		b.tooLarge, err = append(b.tooLarge, add[large].Key), nil // later ones may still have room
 	}
 	return true, err
 }
@@ -137,20 +143,44 @@ func (b *Book) planNotes(awaited []mail.NoteKey) (drop []mail.NoteKey, add []mai
 	for room := b.most / notesShare; first > 0 && room > 0; room -= b.own[first].size {
 		first--
 	}
-	// Those before the oldest that has a note have given way for lack of room, and would only push out newer ones.
-	first += max(0, slices.IndexFunc(b.own[first:], func(own ownLine) bool { return noted[own.key] }))
+	lines, spare := b.unnoted(b.own[first:], noted)
 	size := 0
-	for _, own := range b.own[first:] {
-		if !noted[own.key] && !slices.Contains(b.tooLarge, own.key) && (size < notesStep || slices.Contains(awaited, own.key)) {
+	for _, own := range lines {
+		if size < notesStep || slices.Contains(awaited, own.key) {
 			note, err := b.noteOf(own)
-			if err != nil {
+			if note.Spare = spare; err != nil {
 				return nil, nil, err
 			}
 			add, size = append(add, note), size+len(note.Data)
 		}
+	}
+	for _, own := range b.own[first:] {
 		delete(noted, own.key)
 	}
 	return slices.Collect(maps.Keys(noted)), add, nil
+}
+
+// unnoted returns the lines that are next to get notes. Those whose notes have given way for lack of room come last, and
+// the newest first. They take only spare room, or they would push each other out for ever.
+func (b *Book) unnoted(newest []ownLine, noted map[mail.NoteKey]bool) (lines []ownLine, spare bool) {
+	oldest := slices.IndexFunc(newest, func(own ownLine) bool { return noted[own.key] })
+	var gaveWay []ownLine
+	for i, own := range newest {
+		switch {
+		case noted[own.key]:
+			newest[i].hadNote = true
+		case slices.Contains(b.tooLarge, own.key):
+		case own.hadNote || i < oldest:
+			gaveWay = append(gaveWay, own)
+		default:
+			lines = append(lines, own)
+		}
+	}
+	if len(lines) > 0 {
+		return lines, false
+	}
+	slices.Reverse(gaveWay)
+	return gaveWay, true
 }
 
 func (b *Book) noteOf(own ownLine) (note mail.Note, _ error) {

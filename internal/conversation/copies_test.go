@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -34,7 +33,7 @@ func (f *fake) ChangeNotes(drop []mail.NoteKey, add []mail.Note) (refusal error)
 	}
 	f.notes = slices.DeleteFunc(f.notes, func(n mail.Note) bool { return slices.Contains(drop, n.Key) })
 	for _, note := range add {
-		if f.noteRoom > 0 && len(note.Data) > f.noteRoom {
+		if f.noteRoom > 0 && (len(note.Data) > f.noteRoom || note.Spare && f.noteBytes()+len(note.Data) > f.noteRoom) {
 			refusal = mail.ErrDiskFull
 			continue
 		}
@@ -170,7 +169,7 @@ func TestWhereRoomIsShortTheNewestHaveNotes(t *testing.T) {
 		}
 	}
 	f.noteRoom = 0
-	if catchUp(t, b); !bytes.HasSuffix(f.notes[len(f.notes)-1].Data, []byte("large")) {
+	if catchUp(t, b); !slices.ContainsFunc(f.notes, func(n mail.Note) bool { return bytes.HasSuffix(n.Data, []byte("large")) }) {
 		t.Error("the large one gets no note once there is room")
 	}
 }
@@ -187,14 +186,15 @@ func FuzzNote(f *testing.F) {
 	})
 }
 
-func TestAFreedMessageOutlivesItsDisk(t *testing.T) {
-	knownissue.Expect(t, "A lost disk takes the page's messages that were freed from the inbox")
+func TestLimitLastCopyALostDiskTakesOnlyWhatWasFreedFromTheInbox(t *testing.T) {
 	b, f := newBook(t)
-	f.arrive("come at noon")
-	check(t, b.Begin())
+	f.arrive("freed", "still in the inbox")
+	check(t, errors.Join(b.Begin(), b.copyInbox(), say(b, "answer")))
 	catchUp(t, b)
-	f.inbox = nil
-	expect(t, onANewDisk(t, f), "received come at noon")
+	f.inbox = f.inbox[1:]
+	f.inbox[0].Age = time.Hour
+	expect(t, b.reopen(), "received freed", "received still in the inbox", "sent answer")
+	expect(t, onANewDisk(t, f), "received still in the inbox", "sent answer")
 }
 
 func TestAnErasedMessageInTheInboxStaysErasedOnANewDisk(t *testing.T) {
@@ -233,7 +233,6 @@ func TestRemovingDuringACatchUpIsRefused(t *testing.T) {
 }
 
 func TestNotesThatGaveWayAreWrittenAgainOnceThereIsRoom(t *testing.T) {
-	knownissue.Expect(t, "A lost disk takes the page's messages that were freed from the inbox")
 	b, f := newBook(t)
 	check(t, b.Begin())
 	f.noteRoom = 1000
@@ -244,5 +243,14 @@ func TestNotesThatGaveWayAreWrittenAgainOnceThereIsRoom(t *testing.T) {
 	f.noteRoom = 0
 	if catchUp(t, b); len(f.notes) < sent {
 		t.Errorf("%d of %d have notes", len(f.notes), sent)
+	}
+	f.noteRoom = f.noteBytes()
+	check(t, say(b, "last"))
+	before := slices.Clone(f.notes)
+	for range 3 {
+		b.stepNotes()
+	}
+	if !bytes.HasSuffix(before[len(before)-1].Data, []byte("last")) || f.notes[0].Key != before[0].Key {
+		t.Error("once room is short again, the notes push each other out")
 	}
 }

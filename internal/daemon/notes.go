@@ -22,3 +22,8 @@ func (d *daemon) ChangeNotes(drop []mail.NoteKey, add []mail.Note) error {
 	})
 	return err
 }
+
+func (d *daemon) Term() (term string, err error) {
+	err = d.read(func(now time.Duration) error { term, err = d.node.Term(now); return err })
+	return term, err
+}

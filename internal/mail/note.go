@@ -4,6 +4,8 @@ package mail
 type Note struct {
 	Key  NoteKey
 	Data []byte // at most a body, and 2 KiB more
+	// Spare has it written only where no other note must give way to it.
+	Spare bool
 }
 
 // A NoteKey names a note. Its owner chooses it.

@@ -18,3 +18,6 @@ func (n *Node) Notes(now time.Duration, keys []mail.NoteKey) ([]mail.Note, error
 func (n *Node) ChangeNotes(now time.Duration, drop []mail.NoteKey, add []mail.Note, done func(error)) {
 	n.mail.ChangeNotes(now, drop, add, done)
 }
+
+// Term names the time since the node last caught up.
+func (n *Node) Term(now time.Duration) (string, error) { return n.mail.Term(now) }

@@ -171,7 +171,7 @@ func (a *Annex) write(now time.Duration, n mail.Note) (written bool) {
 	for _, data := range records {
 		size += len(data) + maillog.RecordOverhead
 	}
-	if !a.fits(size) {
+	if !a.fits(size) || n.Spare && !a.fits(a.live+size) {
 		return false
 	}
 	a.drop(now, a.displaced(size))

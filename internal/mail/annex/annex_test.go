@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/logtest"
@@ -153,20 +152,40 @@ func TestANoteThatLacksAPieceIsNotThere(t *testing.T) {
 	}
 }
 
-func TestANoteThatWasDroppedWithNoFriendStaysDropped(t *testing.T) {
-	knownissue.Expect(t, "Erased conversations can come back after a lost or absent disk")
+func TestLimitDoneAloneAnErasureIsUndoneOnlyIfNoFriendHadIt(t *testing.T) {
+	for _, friendsReturn := range []bool{false, true} {
+		w := newWorld()
+		w.change(nil, mail.Note{Key: 1}, mail.Note{Key: 2})
+		for _, friend := range w.Friends {
+			friend.Dark = true
+		}
+		w.change([]mail.NoteKey{1})
+		w.Wait(time.Minute)
+		for _, friend := range w.Friends {
+			friend.Dark = false
+		}
+		want := []mail.NoteKey{1, 2}
+		if friendsReturn {
+			w.Wait(time.Minute)
+			want = want[1:]
+		}
+		if w.Boot(&disk.Memory{}, disk.Origin{}); !slices.Equal(slices.Sorted(slices.Values(w.a.Keys())), want) {
+			t.Errorf("it has %v, and not %v", w.a.Keys(), want)
+		}
+	}
+}
+
+func TestASpareNotePushesOutNone(t *testing.T) {
 	w := newWorld()
-	w.change(nil, mail.Note{Key: 1})
-	for _, friend := range w.Friends {
-		friend.Dark = true
+	w.Own.SetFree(8 << 20)
+	taken := 0
+	for key := range mail.NoteKey(100) {
+		if w.change(nil, mail.Note{Key: key, Data: make([]byte, 10_000), Spare: true}) == nil {
+			taken++
+		}
 	}
-	w.change(w.a.Keys())
-	w.Wait(time.Minute)
-	for _, friend := range w.Friends {
-		friend.Dark = false
-	}
-	if w.Boot(&disk.Memory{}, disk.Origin{}); len(w.a.Keys()) > 0 {
-		t.Error("it is back")
+	if kept := len(w.a.Keys()); taken < 10 || taken == 100 || kept != taken {
+		t.Errorf("it took %d, and has %d", taken, kept)
 	}
 }
 

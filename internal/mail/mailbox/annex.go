@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"strconv"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
@@ -29,4 +30,12 @@ func (b *Box) ChangeNotes(now time.Duration, drop []mail.NoteKey, add []mail.Not
 	} else {
 		b.annex.Change(now, drop, add, done)
 	}
+}
+
+// Term names the time since the log last caught up. No disk was lost between two calls that give the same.
+func (b *Box) Term(now time.Duration) (string, error) {
+	if b.annex == nil {
+		return "", b.log.Closed(now)
+	}
+	return strconv.FormatUint(b.log.MAC('T', b.log.Term().Append(nil)), 36), nil
 }
