@@ -202,7 +202,6 @@ func TestADiskThatComesBackMakesNoLetterExpiredThatLeft(t *testing.T) {
 				w.become(resumption, "delivered", w.write(mail.MaxBody, "bulk")...)
 			}
 		}},
-		"it left on a departure": {func(w *towns) { w.SetDiskFailing("home", true) }, func(*towns) {}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := twoTowns(t, 1, 1, 1_000_000)

@@ -204,44 +204,24 @@ func TestAFullSenderSendsAllItsOutbox(t *testing.T) {
 	}
 }
 
-func TestASenderWhoseDiskTakesNoWritesSendsWhatItHasAccepted(t *testing.T) {
+func TestASenderWhoseDiskTakesNoWritesSendsOnceItIsMended(t *testing.T) {
 	s := newScript(t)
 	s.deaf = true
 	s.offer(1, 1, time.Hour)
 	s.Own.Stalled, s.deaf = true, false
 	s.Wait(30 * time.Second)
+	s.sent("")
+	s.Own.Stalled = false
+	s.Own.Complete(disk.Own)
+	s.Log.Synced(s.Now, nil)
+	s.Wait(time.Second)
 	s.sent("1.0 after 0")
 }
 
-// depart has the friends store that the first letter may leave in an era.
-func (s *script) depart(era mark.Term) {
-	d := maillog.Departure{To: "far", Era: era, UpTo: s.numbers[1]}
-	s.o.departures[d] = true
-	s.Log.Depart(d)
-}
-
-func TestARefusalFromBeforeALaterDepartureSettlesNothing(t *testing.T) {
+func TestAnAnswerSettlesNoLetterBeforeAFriendCouldShowTheDiskToBeOld(t *testing.T) {
 	s := newScript(t)
 	s.deaf = true
 	s.offer(1, 1, time.Second)
-	for _, era := range []mark.Term{0, 5} {
-		s.depart(era)
-	}
-	s.Wait(2 * time.Second)
-	s.restart()
-	s.Wait(time.Second)
-	s.say(letter.Refused, 1)
-	s.outcomes("1 unconfirmed")
-	s.head.Era = 5
-	s.say(letter.Taken, 1)
-	s.outcomes("1 unconfirmed, 1 delivered")
-}
-
-func TestARefusalSettlesNoLetterBeforeAFriendCouldTellOfItsDeparture(t *testing.T) {
-	s := newScript(t)
-	s.deaf = true
-	s.offer(1, 1, time.Second)
-	s.depart(0)
 	s.Wait(2 * time.Second)
 	dark := func(is bool) {
 		for _, f := range s.Friends {
@@ -250,12 +230,12 @@ func TestARefusalSettlesNoLetterBeforeAFriendCouldTellOfItsDeparture(t *testing.
 	}
 	dark(true)
 	s.restart()
-	s.head.Era = 5
 	s.say(letter.Refused, 1)
 	dark(false)
 	s.Wait(5 * time.Second)
+	s.outcomes("1 unconfirmed")
 	s.say(letter.Refused, 1)
-	s.outcomes("1 unconfirmed, 1 unknown")
+	s.outcomes("1 unconfirmed, 1 expired")
 }
 
 // The earlier release answers so for any refusal of an earlier era.

@@ -88,6 +88,6 @@ func (o *Outbox) repeat(now time.Duration, m *message, offer *mail.Offer) {
 	o.unsettled, m.to.letters = slices.DeleteFunc(o.unsettled, same), slices.DeleteFunc(m.to.letters, same)
 	delete(o.byNumber, m.number)
 	o.live, m.to.messages = o.live-m.cost, m.to.messages-1
-	m.progress, m.departure, m.standing = progress{left: m.left}, nil, inPlace
+	m.progress, m.standing = progress{left: m.left}, inPlace
 	o.number(now, m, offer.Body)
 }
