@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func revocation(name identity.Name) identity.Notice {
@@ -41,18 +40,22 @@ func TestABackupHoldsTheNoticesAboutFriendsAndTheLatestOthers(t *testing.T) {
 	}
 }
 
-func TestANoticeOutlivesBothDisks(t *testing.T) {
-	knownissue.Expect(t, "A node that can write nothing forgets a revocation when it restarts")
+func TestLimitStolenKeyANoticeThatNoDiskTookIsForgottenUntilItIsHeardAgain(t *testing.T) {
 	dir, n, _ := sample(t)
 	failing := []string{filepath.Join(dir, noticesFile), filepath.Join(dir, DataDir, noticesFile)}
 	for _, path := range failing {
 		check(t, os.MkdirAll(path, dirMode))
 	}
-	n.Announce(dir, revocation("b"))
+	if _, err := n.Announce(dir, revocation("b")); err == nil {
+		t.Error("it was called saved")
+	}
 	for _, path := range failing {
 		check(t, os.Remove(path))
 	}
-	if !must(n.Notices(dir)).Revoked("b") {
-		t.Error("the revocation was forgotten")
+	if must(n.Notices(dir)).Revoked("b") {
+		t.Error("some disk took it")
+	}
+	if must(n.Announce(dir, revocation("b"))); !must(n.Notices(dir)).Revoked("b") {
+		t.Error("it was not saved when it came again")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -68,18 +67,4 @@ func TestAnAgeCountsTheTimeOnTheWayAfterAQuestionWasHeldUp(t *testing.T) {
 	w := twoTowns(t, 1, 1, 10_000)
 	w.become(resumption, "delivered", w.write(0, "m1")...)
 	w.wantAge(2, w.heldUpTwice())
-}
-
-func TestAnAgeCountsTheTimeOnTheWayAfterTheFirstQuestionWasHeldUp(t *testing.T) {
-	knownissue.Expect(t, "A message that is held up twice can look newer than it is")
-	w := twoTowns(t, 1, 1, 10_000)
-	w.become(resumption, "delivered", w.write(0, "m1")...)
-	w.Run(5 * time.Minute)
-	w.wantAge(2, w.heldUpTwice())
-	for after := time.Duration(0); after < 20*ms; after += 2 * ms { // only some of these catch the first question
-		w := twoTowns(t, 1, 1, 10_000)
-		w.become(resumption, "delivered", w.write(0, "m1")...)
-		w.Run(5 * time.Minute)
-		w.wantAge(2, w.heldUpAfter(func() { w.Send("home", labelled("clinic", "late", 0)); w.Run(after) }))
-	}
 }

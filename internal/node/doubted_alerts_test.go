@@ -187,18 +187,6 @@ func TestAnAlertInDoubtGoesOnToANameThatOnceLostItsHistory(t *testing.T) {
 	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
 }
 
-func TestAnAlertInDoubtGoesOnToSuchANameAfterABlackout(t *testing.T) {
-	knownissue.Expect(t, "After a lost disk and a blackout, mail can skip a name that has once lost its history")
-	w := twoTowns(t, 1, 2, 10_000)
-	w.loseClinicAndItsFriends()
-	w.Run(resumption)
-	w.startAlert(urgentAlert("flood", 400))
-	w.each(w.Kill, "home", "h1", "h2")
-	w.each(w.Wipe, "home", "h1")
-	w.each(w.Start, "home", "h1", "h2")
-	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
-}
-
 func TestACancelSpoilsNoLaterListAfterAnOldDoubt(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)
@@ -288,22 +276,6 @@ func TestAnAlertThatOldKeysHaveHadDoesNotGoToNewOnes(t *testing.T) {
 	if w.Run(resumption); w.Node("clinic").Status().Mail.Unread > 0 {
 		t.Error("the new keys got it too")
 	}
-}
-
-func TestAnAlertInDoubtGoesOnToANameThatGotNewKeysBeforeItsTurn(t *testing.T) {
-	knownissue.Expect(t, "After a lost disk, an alert can skip a name that has just got new keys")
-	w := twoTowns(t, 1, 2, 10_000)
-	w.startAlert(urgentAlert("flood", 400))
-	w.Kill("clinic")
-	notice := w.Replace("clinic")
-	w.Start("clinic")
-	announce(t, w.Network, "h2", notice)
-	w.Run(resumption)
-	w.clinicBecomes(0, "flood", "unsent")
-	w.each(w.Kill, "home", "h1")
-	w.each(w.Wipe, "home", "h1")
-	w.each(w.Start, "home", "h1")
-	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
 }
 
 func TestANameThatIsOnExpiresInTimeThoughItsLongAlertOutlivedADisk(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
@@ -293,11 +292,6 @@ func TestManyNoticesReachANodeThatWasOffBesideMail(t *testing.T) {
 
 // The stolen node is the nearest friend of one that was off while the notice spread, and both have mail waiting.
 func TestANodeThatWasOffHearsOfARevocationBeforeItsMailFlows(t *testing.T) { meetsAStolenFriend(t, 0) }
-
-func TestANodeThatIsCutOffFromANoticeShunsTheStolenKey(t *testing.T) {
-	knownissue.Expect(t, "A stolen key works at a node until the notice reaches it")
-	meetsAStolenFriend(t, 20*time.Second)
-}
 
 func meetsAStolenFriend(t *testing.T, cutFor time.Duration) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {

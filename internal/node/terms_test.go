@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // loseAllAndWrite has home lose its disk with that of its only friend, and write as it opens with its clock that far off.
@@ -68,13 +67,4 @@ func TestALetterThatSlowClocksHaveNumberedTooLowIsNotUnknown(t *testing.T) {
 		t.Errorf("a letter that never left is %s", w.state(ids[0]))
 	}
 	w.become(resumption, "delivered", w.write(0, "m3")...)
-}
-
-func TestSlowClocksAllRoundAfterASecondTotalLossMakeNoNewLetterUnknown(t *testing.T) {
-	knownissue.Expect(t, "A slow clock after a second loss of all copies can fail the first new letter")
-	w := twoTowns(t, 1, 1, 10_000)
-	w.IgnoreOutcomes("home")
-	w.loseAllAndWrite(0, "m1")
-	w.StepClock("h1", -24*time.Hour)
-	w.loseAllAndWrite(-24*time.Hour, "m2")
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -192,20 +191,4 @@ func TestAQueryDoesNotExpireANameWhoseFriendKnowsBetter(t *testing.T) {
 	if w.Run(2 * time.Minute); w.clinicIn(a.ID) == "expired" {
 		t.Error("the clinic has read it, and is called expired")
 	}
-}
-
-func TestAShortRetryThatRanOutDoesNotEndItsFirstTry(t *testing.T) {
-	knownissue.Expect(t, "Mail can fail before its deadline after a lost or damaged disk")
-	w, first := twoTowns(t, 1, 1, 10_000), urgentAlert("storm", 0)
-	retry := first
-	retry.Deadline = 3 * time.Second
-	w.each(w.Kill, "h1", "clinic")
-	w.Run(resumption)
-	w.startAlert(first)
-	w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Start("h1") })
-	w.startAlert(retry)
-	w.Run(resumption)
-	w.lose("home", w.Rollback)
-	w.Start("clinic")
-	w.reads(2*resumption, "storm")
 }

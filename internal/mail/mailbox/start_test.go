@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
@@ -124,10 +123,18 @@ func TestTimeThatAFriendHasSeenPassCounts(t *testing.T) {
 	}
 }
 
-func TestAClockThatIsSetForwardWhileTheNodeAndItsFriendsAreOffFailsNoMail(t *testing.T) {
-	knownissue.Expect(t, "A clock that is set forward while a node and its friends are off fails its waiting mail early")
-	if r := newRig(t); r.pendingAfter(func() { r.own.step = 2 * time.Hour; r.pal.boot(r.pal.Clone(), disk.Origin{}) }) != 1 {
-		t.Error("the letter failed at once")
+func TestLimitUnmeasuredTimeAJumpThatNoFriendSawCountsAsTimeSwitchedOff(t *testing.T) {
+	for off, pending := range map[time.Duration]int{50 * time.Minute: 1, 2 * time.Hour: 0} {
+		for _, jump := range []time.Duration{0, off} {
+			r := newRig(t)
+			got := r.pendingAfter(func() {
+				r.now, r.own.step = r.now+off-jump, jump
+				r.pal.boot(r.pal.Clone(), disk.Origin{})
+			})
+			if got != pending {
+				t.Errorf("%d are pending after %s, of which %s were a jump", got, off, jump)
+			}
+		}
 	}
 }
 

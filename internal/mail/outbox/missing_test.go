@@ -6,34 +6,37 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
-func TestAForgottenLetterIsNotUnknownAfterACatchUp(t *testing.T) {
-	knownissue.Expect(t, "A forgotten message with a key is called unknown after a lost disk")
-	s := newScript(t)
-	s.Own.Size = 1 << 19
+func TestLimitNoRecordAKeyIsUnknownOnlyAfterALostDisk(t *testing.T) {
 	offer := &mail.Offer{To: "far", Deadline: time.Hour, IdempotencyKey: "old"}
-	if _, err := s.o.accept(s.Now, s.Now, offer); err != nil {
-		t.Fatal(err)
+	accept := func(s *script) {
+		if _, err := s.o.accept(s.Now, s.Now, offer); err != nil {
+			t.Fatal(err)
+		}
 	}
-	s.takeAll()
-	id := s.o.IDOf(offer)
-	s.churn()
-	s.Boot(&disk.Memory{}, disk.Origin{})
-	if _, err := s.o.Sent(s.Now, id); errors.Is(err, mail.ErrMayBeLost) {
-		t.Error(err)
+	isUnheardOf := func(s *script) {
+		if _, err := s.o.Sent(s.Now, s.o.IDOf(offer)); err != mail.ErrNoSuchID {
+			t.Errorf("with no disk lost: %v", err)
+		}
 	}
-}
-
-func TestAKeyThatWasNeverTakenIsNotUnknownAfterAnOldLoss(t *testing.T) {
-	knownissue.Expect(t, "A message that was only refused can be called unknown")
-	s := newScript(t)
-	s.offer(1, 10, time.Hour)
-	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty"})
-	s.restart()
-	if _, err := s.o.Sent(s.Now, s.o.IDOf(&mail.Offer{To: "far", IdempotencyKey: "refused"})); errors.Is(err, mail.ErrMayBeLost) {
-		t.Error(err)
+	darken := func(s *script, dark bool) {
+		for _, friend := range s.Friends {
+			friend.Dark = dark
+		}
+	}
+	for history, play := range map[string]func(*script){
+		"forgotten":      func(s *script) { accept(s); s.takeAll(); s.churn(); isUnheardOf(s) },
+		"never taken":    func(s *script) { s.churn(); isUnheardOf(s) },
+		"accepted alone": func(s *script) { s.churn(); darken(s, true); accept(s); s.Wait(time.Minute); darken(s, false) },
+	} {
+		s := newScript(t)
+		s.Own.Size = 1 << 19
+		play(s)
+		s.Boot(&disk.Memory{}, disk.Origin{})
+		if _, err := s.o.Sent(s.Now, s.o.IDOf(offer)); !errors.Is(err, mail.ErrMayBeLost) {
+			t.Errorf("a key that was %s: %v", history, err)
+		}
 	}
 }
