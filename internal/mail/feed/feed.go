@@ -20,22 +20,42 @@ func (i *Item) Listed() *Item { return i }
 // A Value is what a feed lists.
 type Value interface{ Listed() *Item }
 
-// A Series is in the order of its keys.
-type Series[T Value] struct {
+// A Source is one series, however it is stored. It is in the order of its keys.
+type Source interface {
+	Len() int
+	At(i int) Item
+	// After returns the index of the first item whose key is above that one.
+	After(key mark.Mark) int
+	showing() *Showing
+}
+
+// Sources are the two series of a feed.
+type Sources [2]Source
+
+// Showing is embedded in each Source.
+type Showing struct {
 	Level     maillog.Level // that an item must reach to be shown
-	Items     []T
 	announced mark.Mark
 }
+
+func (s *Showing) showing() *Showing { return s }
+
+// A Series is a Source in a slice.
+type Series[T Value] struct {
+	Showing
+	Items []T
+}
+
+// Len implements [Source].
+func (s *Series[T]) Len() int { return len(s.Items) }
+
+// At implements [Source].
+func (s *Series[T]) At(i int) Item { return *s.Items[i].Listed() }
 
 // A Feed is two series.
 type Feed[T Value] [2]Series[T]
 
-// Sort is for items that were replayed.
-func (s *Series[T]) Sort() {
-	slices.SortFunc(s.Items, func(a, b T) int { return a.Listed().Key.Compare(b.Listed().Key) })
-}
-
-// After returns the index of the first item whose key is above that one.
+// After implements [Source].
 func (s *Series[T]) After(key mark.Mark) int {
 	if n := len(s.Items); n == 0 || !key.Less(s.Items[n-1].Listed().Key) {
 		return n
@@ -53,15 +73,24 @@ func (s *Series[T]) DropFirst(n int) {
 	s.Items = s.Items[n:]
 }
 
+// Grew is [Sources.Grew].
+func (f *Feed[T]) Grew(log *maillog.Log) bool { return Sources{&f[0], &f[1]}.Grew(log) }
+
+// Read is [Sources.Read].
+func (f *Feed[T]) Read(log *maillog.Log, c *Cursor, visit func(series int, v T) bool) (unsure bool) {
+	return Sources{&f[0], &f[1]}.Read(log, c, func(series, i int) bool { return visit(series, f[series].Items[i]) })
+}
+
 // Grew reports whether more can be shown than at the last call.
-func (f *Feed[T]) Grew(log *maillog.Log) (grew bool) {
-	for n := range f {
-		s := &f[n]
-		for _, v := range s.Items[s.After(s.announced):] {
-			if !log.Reached(s.Level, v.Listed().Key) {
+func (f Sources) Grew(log *maillog.Log) (grew bool) {
+	for _, source := range f {
+		s := source.showing()
+		for i := source.After(s.announced); i < source.Len(); i++ {
+			key := source.At(i).Key
+			if !log.Reached(s.Level, key) {
 				break
 			}
-			s.announced, grew = v.Listed().Key, true
+			s.announced, grew = key, true
 		}
 	}
 	return grew
@@ -69,30 +98,29 @@ func (f *Feed[T]) Grew(log *maillog.Log) (grew bool) {
 
 // Read moves a cursor past each item that can be shown, the oldest first, and shows it to visit until that returns false.
 // It reports whether it stopped at an item that an earlier boot may have shown.
-func (f *Feed[T]) Read(log *maillog.Log, c *Cursor, visit func(series int, v T) bool) (unsure bool) {
+func (f Sources) Read(log *maillog.Log, c *Cursor, visit func(series, i int) bool) (unsure bool) {
 	next := [...]int{f[0].After(c[0].Floor(log)), f[1].After(c[1].Floor(log))}
 	for {
-		var first *Item
-		series := 0
-		for n := range f {
-			if next[n] == len(f[n].Items) {
+		var first Item
+		series := -1
+		for n, source := range f {
+			if next[n] == source.Len() {
 				continue
 			}
-			item := f[n].Items[next[n]].Listed()
-			if !log.Reached(f[n].Level, item.Key) {
+			item := source.At(next[n])
+			if !log.Reached(source.showing().Level, item.Key) {
 				unsure = unsure || !log.Fresh(item.Key)
-			} else if first == nil || item.Key.Less(first.Key) {
+			} else if series < 0 || item.Key.Less(first.Key) {
 				first, series = item, n
 			}
 		}
-		if first == nil {
+		if series < 0 {
 			return unsure
 		}
-		v := f[series].Items[next[series]]
-		passed := c[series].Passed(log, first)
+		i, passed := next[series], c[series].Passed(log, &first)
 		next[series]++
 		c[series].Move(log, first.Key)
-		if !passed && !visit(series, v) {
+		if !passed && !visit(series, i) {
 			return false
 		}
 	}

@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"time"
 
@@ -106,13 +107,17 @@ func (o *Outbox) cancelLost(now time.Duration, id lostID, answer error, done fun
 }
 
 // settleDisowned leaves a keyed letter alone if its offer has been repeated since.
-func (o *Outbox) settleDisowned(now time.Duration, all []*message) {
-	for _, m := range slices.Backward(all) {
-		switch at, is := o.disowned.at[m.lostID()]; {
-		case !is:
-		case m.tag.Keyed() && at.Term <= m.number.Term:
+func (o *Outbox) settleDisowned(now time.Duration, all iter.Seq[*message], unsettled []*message) {
+	if len(o.disowned.order) == 0 {
+		return
+	}
+	for m := range all {
+		if at, is := o.disowned.at[m.lostID()]; is && m.tag.Keyed() && at.Term <= m.number.Term {
 			o.disowned.drop(m.lostID())
-		case !m.forgotten && m.final == nil:
+		}
+	}
+	for _, m := range slices.Backward(unsettled) {
+		if _, is := o.disowned.at[m.lostID()]; is && !m.forgotten && m.final == nil {
 			o.settle(now, m, letter.Unknown)
 		}
 	}

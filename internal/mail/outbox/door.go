@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
@@ -62,14 +61,14 @@ func (o *Outbox) SetAuthor(a Author) Door {
 // Tag returns that of an offer.
 func (d Door) Tag(offer *mail.Offer) letter.Tag { return d.o.tagger.Tag(offer) }
 
-// Find returns the letter with a key, or nil.
-func (d Door) Find(key letter.Key) *Letter { return d.o.byKey[key] }
+// Find returns the letter with a key, or nil. One that has settled may be a new copy each time.
+func (d Door) Find(key letter.Key) *Letter { return d.o.withKey(key) }
 
 // MayLackKeys reports whether a keyed letter that the node should still remember may have been lost.
 func (d Door) MayLackKeys() bool { return d.o.mayLackKeys() }
 
 // All yields the letters that are remembered, in no order.
-func (d Door) All() iter.Seq[*Letter] { return maps.Values(d.o.byNumber) }
+func (d Door) All() iter.Seq[*Letter] { return d.o.remembered }
 
 // Sharing returns the pending letters with that body.
 func (d Door) Sharing(body BodyID) []*Letter {
@@ -202,8 +201,8 @@ func (m *Letter) Pending() bool { return m != nil && m.pending() }
 // Urgent is for one that is pending.
 func (m *Letter) Urgent() bool { return m.urgent }
 
-// Forgotten reports whether the outbox no longer has it.
-func (m *Letter) Forgotten() bool { return m.forgotten }
+// Forgotten reports whether the outbox has let go of it, so that it changes no more.
+func (m *Letter) Forgotten() bool { return m.forgotten || m.filed }
 
 // Outcome returns its verdict and the key of that record. The verdict is 0 if there is no letter, or it has none.
 func (m *Letter) Outcome() (letter.Verdict, mark.Mark) {

@@ -47,6 +47,9 @@ func Mentioned(record maillog.Record) (to identity.Name, tag letter.Tag, number 
 	case kindFinal:
 		_, number = readNote(r, record.Mark)
 		return identity.ReadName(r), letter.ReadTag(r), number, true
+	case kindBriefFinal:
+		to, tag, number, _ = readBriefFinal(record)
+		return to, tag, number, true
 	}
 	return to, tag, number, false
 }

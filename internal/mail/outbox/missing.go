@@ -23,8 +23,8 @@ func (o *Outbox) missing(number mark.Mark, tag letter.Tag) error {
 
 // forgottenBefore returns the number below which outcomes may have been forgotten.
 func (o *Outbox) forgottenBefore() (number mark.Mark) {
-	if remembered := o.events[finals].Items; len(remembered) >= o.log.Memory() {
-		number = remembered[0].of.number
+	if o.ledger.finals.Len() >= o.log.Memory() {
+		number = o.ledger.finals.number(0)
 	}
 	return number
 }

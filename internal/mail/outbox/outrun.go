@@ -68,8 +68,7 @@ func (o *Outbox) endWaits(now time.Duration, q *queue) {
 
 // mayHaveForgottenSince reports whether outcomes that came after a record may have been forgotten.
 func (o *Outbox) mayHaveForgottenSince(record mark.Mark) bool {
-	remembered := o.events[finals].Items
-	return len(remembered) >= o.log.Memory() && record.Less(remembered[0].Key)
+	return o.ledger.finals.Len() >= o.log.Memory() && record.Less(o.ledger.finals.Key(0))
 }
 
 // repeat gives an outrun letter the place of an offer with its key. Its first record stays as a twin until it is trimmed.
@@ -84,8 +83,8 @@ func (o *Outbox) repeat(now time.Duration, m *message, offer *mail.Offer) {
 	o.unlink(now, m)
 	o.setReceipt(m, mark.Ticket{})
 	o.deadlines.Set(m, wire.Never)
-	same := func(other *message) bool { return other == m }
-	o.unsettled, m.to.letters = slices.DeleteFunc(o.unsettled, same), slices.DeleteFunc(m.to.letters, same)
+	o.unsettled = slices.DeleteFunc(o.unsettled, func(other *message) bool { return other == m })
+	m.to.letters = slices.DeleteFunc(m.to.letters, func(number mark.Mark) bool { return number == m.number })
 	delete(o.byNumber, m.number)
 	o.live, m.to.messages = o.live-m.cost, m.to.messages-1
 	m.progress, m.standing = progress{left: m.left}, inPlace

@@ -13,11 +13,40 @@ import (
 
 func (o *Outbox) id(m *message) string { return letter.ID(o.name, m.number, m.tag) }
 
+// withNumber returns nil if no such letter is remembered.
+func (o *Outbox) withNumber(number mark.Mark) *message {
+	if m := o.byNumber[number]; m != nil {
+		return m
+	}
+	return o.ledger.letter(o.ledger.finals.of(number))
+}
+
+// withKey is like withNumber. Two branches of a fork may each have used a key, and the higher number then has it.
+func (o *Outbox) withKey(key letter.Key) *message {
+	m := o.byKey[key]
+	for i := range o.ledger.withKey(key) {
+		if m == nil || m.number.Less(o.ledger.finals.number(i)) {
+			m = o.withNumber(o.ledger.finals.number(i))
+		}
+	}
+	return m
+}
+
+// remembered yields all letters, in no order.
+func (o *Outbox) remembered(yield func(*message) bool) {
+	for _, m := range o.byNumber {
+		if m.final == nil && !yield(m) {
+			return
+		}
+	}
+	o.ledger.letters(yield)
+}
+
 func (o *Outbox) find(id string) (*message, error) {
 	number, tag, ok := letter.ParseID(o.name, id)
-	m := o.byNumber[number]
+	m := o.withNumber(number)
 	if tag.Keyed() {
-		m = o.byKey[tag.Key()]
+		m = o.withKey(tag.Key())
 	}
 	if !ok {
 		return nil, mail.ErrNoSuchID
@@ -127,12 +156,18 @@ func (o *Outbox) IDOf(offer *mail.Offer) string { return o.id(&message{tag: o.ta
 // Outcomes returns at most limit changes of state, and moves the cursor past them.
 func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err error) {
 	listed := *c
-	unsure := o.events.Read(o.log, c, func(series int, e *event) bool {
-		m, before := e.of, len(list)
+	unsure := o.ledger.feed().Read(o.log, c, func(series, i int) bool {
+		var m *message
+		if series == finals {
+			m = o.ledger.letter(i)
+		} else if m = o.withNumber(o.ledger.lapses.number(i)); m == nil {
+			return true
+		}
+		before := len(list)
 		if late := m.lapse; series == finals && late != nil && !c[lapses].Passed(o.log, &late.Item) {
 			list = append(list, o.outcome(m, lapses)) // it was written after the outcome, and comes before it
 		}
-		if !m.forgotten && (series == lapses || m.verdict != abandoned) && (series == finals || m.final == nil || !c[finals].Passed(o.log, &m.final.Item)) {
+		if (series == lapses || m.verdict != abandoned) && (series == finals || m.final == nil || !c[finals].Passed(o.log, &m.final.Item)) {
 			list = append(list, o.outcome(m, series))
 		}
 		if len(list) > limit && before > 0 { // the two go on the next page

@@ -5,7 +5,6 @@
 package packed
 
 import (
-	"iter"
 	"sort"
 
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -85,16 +84,21 @@ func (t *Table[S, R]) Set(i int, key mark.Mark, shared S) {
 	r.place, r.common = place, t.shared.Add(common[S]{base, shared})
 }
 
-// Find yields the rows that have a hash in the nth index, the last first.
-func (t *Table[S, R]) Find(nth int, hash uint32) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		x := &t.indexes[nth]
-		for i := x.last(hash); i >= 0; i = x.before(i) {
-			if t.hashes[nth](t.Row(i)) == hash && !yield(i) {
-				return
-			}
-		}
+// Find returns the last row that has a hash in the nth index, or -1.
+func (t *Table[S, R]) Find(nth int, hash uint32) int {
+	return t.match(nth, hash, t.indexes[nth].last(hash))
+}
+
+// FindBefore goes on from a row that was found.
+func (t *Table[S, R]) FindBefore(nth int, hash uint32, i int) int {
+	return t.match(nth, hash, t.indexes[nth].before(i))
+}
+
+func (t *Table[S, R]) match(nth int, hash uint32, i int) int {
+	for i >= 0 && t.hashes[nth](t.Row(i)) != hash {
+		i = t.indexes[nth].before(i)
 	}
+	return max(i, -1)
 }
 
 // After returns the first row whose key is above that one. The rows must be in the order of their keys.

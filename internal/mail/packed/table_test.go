@@ -72,7 +72,11 @@ func compare(t *testing.T, table *Table[int, uint32], want []plain, probe uint32
 				rows = append(rows, i)
 			}
 		}
-		if found := slices.Collect(table.Find(n, hash(&probe))); !slices.Equal(found, rows) {
+		var found []int
+		for i := table.Find(n, hash(&probe)); i >= 0; i = table.FindBefore(n, hash(&probe), i) {
+			found = append(found, i)
+		}
+		if !slices.Equal(found, rows) {
 			t.Fatalf("index %d finds %v, not %v", n, found, rows)
 		}
 	}

@@ -1,0 +1,201 @@
+package outbox
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/packed"
+)
+
+// A ledger has the changes of state that are remembered, which are the two series of the feed. Once an outcome is
+// Confirmed its letter is filed: the ledger then has all that is left of it, in about 45 bytes.
+type ledger struct {
+	finals events[finalRow]
+	lapses events[struct{}]
+	names  packed.Pool[*destination]
+	stale  int // lapses whose letters are forgotten
+}
+
+// events are in the order of their keys once the outbox is open. A letter has one at most.
+type events[More any] struct {
+	*packed.Table[eventCommon, eventRow[More]]
+	feed.Showing
+}
+
+type eventCommon struct {
+	numbers, alias mark.Mark // see packed.Split, and feed.Item
+	home           maillog.Home
+	verdict        letter.Verdict // 0 for a lapse, and for an outcome that is struck out
+}
+
+type eventRow[More any] struct {
+	more   More
+	number uint32
+}
+
+type finalRow struct {
+	tag letter.Tag
+	to  packed.Ref
+}
+
+// The indexes.
+const (
+	ofNumbers = iota
+	ofKeys
+)
+
+func hashNumber[More any](r *eventRow[More]) uint32 { return r.number }
+
+// hashKey takes in every byte, as an imported tag is no hash.
+func hashKey(k letter.Key) uint32 {
+	return binary.LittleEndian.Uint32(k[:]) + 31*binary.BigEndian.Uint32(k[3:]) + 961*binary.BigEndian.Uint32(k[6:])
+}
+
+func newLedger() ledger {
+	var l ledger
+	l.finals.Table = packed.NewTable[eventCommon](hashNumber, func(r *eventRow[finalRow]) uint32 {
+		if !r.more.tag.Keyed() {
+			return r.number
+		}
+		return hashKey(r.more.tag.Key())
+	})
+	l.lapses.Table = packed.NewTable[eventCommon](hashNumber[struct{}])
+	l.finals.Level, l.lapses.Level = maillog.Confirmed, maillog.Durable
+	return l
+}
+
+func (l *ledger) feed() feed.Sources { return feed.Sources{finals: &l.finals, lapses: &l.lapses} }
+
+// At implements [feed.Source].
+func (e *events[More]) At(i int) feed.Item { return feed.Item{Key: e.Key(i), Alias: e.Shared(i).alias} }
+
+func (e *events[More]) number(i int) mark.Mark {
+	return packed.Join(e.Shared(i).numbers, e.Row(i).number)
+}
+
+// of returns the row of a letter, or -1.
+func (e *events[More]) of(number mark.Mark) int {
+	numbers, rest := packed.Split(number)
+	for i := e.Find(ofNumbers, rest); i >= 0; i = e.FindBefore(ofNumbers, rest, i) {
+		if e.Shared(i).numbers == numbers {
+			return i
+		}
+	}
+	return -1
+}
+
+// put replaces a row, or adds one if it is given -1.
+func (e *events[More]) put(i int, number mark.Mark, item feed.Item, common eventCommon, more More) {
+	var rest uint32
+	common.numbers, rest = packed.Split(number)
+	if common.alias = item.Alias; i < 0 {
+		e.Append(item.Key, common, eventRow[More]{more, rest})
+	} else {
+		e.Set(i, item.Key, common)
+	}
+}
+
+func (l *ledger) putLapse(i int, number mark.Mark, e *event) {
+	l.lapses.put(i, number, e.Item, eventCommon{}, struct{}{})
+}
+
+func (l *ledger) putFinal(i int, m *message) {
+	row := finalRow{tag: m.tag}
+	if i < 0 {
+		row.to = l.names.Add(m.to)
+	}
+	l.finals.put(i, m.number, m.final.Item, eventCommon{home: m.home, verdict: m.verdict}, row)
+}
+
+// move is for an outcome that is carried forward.
+func (l *ledger) move(i int, home maillog.Home) {
+	common := *l.finals.Shared(i)
+	common.home = home
+	l.finals.Set(i, l.finals.Key(i), common)
+}
+
+func (l *ledger) to(i int) *destination { return *l.names.Get(l.finals.Row(i).more.to) }
+
+func (l *ledger) tag(i int) letter.Tag { return l.finals.Row(i).more.tag }
+
+// lapseOf may return nil.
+func (l *ledger) lapseOf(number mark.Mark) *event {
+	if i := l.lapses.of(number); i >= 0 {
+		return &event{Item: l.lapses.At(i)}
+	}
+	return nil
+}
+
+// letter returns a copy of what is known of a settled one, or nil for row -1.
+func (l *ledger) letter(i int) *message {
+	if i < 0 {
+		return nil
+	}
+	common, number := l.finals.Shared(i), l.finals.number(i)
+	return &message{
+		number: number, tag: l.tag(i), to: l.to(i), home: common.home, verdict: common.verdict,
+		final: &event{Item: l.finals.At(i)}, lapse: l.lapseOf(number), filed: true,
+	}
+}
+
+// letters yields all that are settled.
+func (l *ledger) letters(yield func(*message) bool) {
+	for i := 0; i < l.finals.Len() && yield(l.letter(i)); i++ {
+	}
+}
+
+// withKey yields the rows of the outcomes with that key.
+func (l *ledger) withKey(key letter.Key) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		hash := hashKey(key)
+		for i := l.finals.Find(ofKeys, hash); i >= 0; i = l.finals.FindBefore(ofKeys, hash, i) {
+			if tag := l.tag(i); tag.Keyed() && tag.Key() == key && !l.struck(i) && !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// strike marks an outcome, which sweep then removes.
+func (l *ledger) strike(m *message) {
+	i := l.finals.of(m.number)
+	l.finals.put(i, m.number, m.final.Item, eventCommon{}, finalRow{})
+}
+
+func (l *ledger) struck(i int) bool { return l.finals.Shared(i).verdict == 0 }
+
+// sweep also removes the lapses of letters that are neither settled nor among those given.
+func (l *ledger) sweep(unsettled map[mark.Mark]*message) {
+	l.finals.DeleteFunc(func(i int) bool {
+		if l.struck(i) {
+			l.names.Release(l.finals.Row(i).more.to)
+		}
+		return l.struck(i)
+	})
+	l.sweepLapses(unsettled)
+}
+
+func (l *ledger) sweepLapses(unsettled map[mark.Mark]*message) {
+	l.stale = 0
+	l.lapses.DeleteFunc(func(i int) bool {
+		number := l.lapses.number(i)
+		return unsettled[number] == nil && l.finals.of(number) < 0
+	})
+}
+
+// forgetOldest returns that letter's destination.
+func (l *ledger) forgetOldest(unsettled map[mark.Mark]*message) *destination {
+	to := l.to(0)
+	if l.lapses.of(l.finals.number(0)) >= 0 {
+		l.stale++
+	}
+	l.names.Release(l.finals.Row(0).more.to)
+	if l.finals.DropFirst(); 2*l.stale > l.lapses.Len() {
+		l.sweepLapses(unsettled)
+	}
+	return to
+}
