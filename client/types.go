@@ -63,6 +63,9 @@ type Message struct {
 	Hops   int     `json:"hops"`
 	Urgent bool    `json:"urgent"`
 	AgeS   float64 `json:"age_s"` // since its sender's node accepted it, counted as deadlines are
+	// Recovered says that it turned up after a lost disk. This reader may have had later mail of its sender meanwhile, or
+	// this very message, with the same ID.
+	Recovered bool `json:"recovered,omitempty"`
 }
 
 // An InboxPage holds messages, oldest first, and the cursor to go on from or to acknowledge.

@@ -22,6 +22,16 @@ type Cursor struct {
 // Passed reports whether the cursor has passed a position.
 func (c Cursor) Passed(p Position) bool { return p.Boot < c.floor || c.passed[p.Boot].has(p.N) }
 
+// Beyond reports whether the cursor has passed some position after that one.
+func (c Cursor) Beyond(p Position) bool {
+	for boot, list := range c.passed {
+		if n := len(list); n > 0 && p.Compare(Position{boot, list[n-1].to - 1}) < 0 {
+			return true
+		}
+	}
+	return p.Boot < c.floor
+}
+
 // Next returns the first position from that one on that the cursor has not passed.
 func (c Cursor) Next(p Position) Position {
 	if p.Boot < c.floor {

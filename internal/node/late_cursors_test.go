@@ -55,7 +55,7 @@ func TestLateMailIsNotHiddenByALetterThatWentWithTheOtherDisk(t *testing.T) {
 		r.goesOn()
 		r.acknowledges()
 	})
-	r.has("meanwhile", "m1", "m2")
+	r.has("meanwhile", "m1 (recovered)", "m2 (recovered)")
 }
 
 func TestLateMailIsNotRepeatedAfterALetterThatWentWithTheOtherDisk(t *testing.T) {
@@ -89,7 +89,7 @@ func TestACursorOfATermThatNoDiskKnowsHidesNothing(t *testing.T) {
 	r.acknowledges() // it finds the node behind
 	r.Run(resumption)
 	r.acknowledges()
-	r.has("m3", "m1", "m2")
+	r.has("m3", "m1 (recovered)", "m2 (recovered)")
 }
 
 func TestAHoleThatIsNeverFilledRepeatsNothingOfALaterOne(t *testing.T) {

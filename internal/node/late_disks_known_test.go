@@ -90,7 +90,7 @@ func TestALateMountHidesNothingFromAReaderThatBeganWithoutTheDisk(t *testing.T) 
 		}
 		w.look()
 	})
-	if page, _ := w.page(&cursor); !slices.Equal(page, []string{"m1", "m2"}) {
+	if page, _ := w.page(&cursor); !slices.Equal(page, recovered("m1", "m2")) {
 		t.Errorf("with the disk the reader had %q", page)
 	}
 }
@@ -224,20 +224,6 @@ func TestADiskThatComesBackMakesNoLetterExpiredThatLeft(t *testing.T) {
 				t.Errorf("a letter that was read is %s", state)
 			}
 		})
-	}
-}
-
-func TestADiskThatComesBackKeepsTheOrderForAReaderThatWentOnWithoutIt(t *testing.T) {
-	knownissue.Expect(t, "A data disk that comes back after the node has run without it can give wrong answers")
-	w := twoTowns(t, 1, 1, 10_000)
-	w.onlyShortLettersFit("clinic", "c1")
-	w.write(mail.MaxBody, "m1")
-	w.Run(resumption)
-	w.write(0, "m2")
-	r := &reader{towns: w}
-	w.mountLate("clinic", func() { r.gets("m2") })
-	if older, _ := w.page(&r.cursor); len(older) > 0 {
-		t.Errorf("after m2 the reader got %q", older)
 	}
 }
 

@@ -368,30 +368,6 @@ func TestACursorOfAForgottenTermAcknowledgesForGood(t *testing.T) {
 	(&reader{towns: w}).gets()
 }
 
-// readOnceTheHoleIsFilled has the clinic's first disk come back, once its friend has forgotten the term without it.
-func readOnceTheHoleIsFilled(t *testing.T) []string {
-	w, r := readPastAHole(t)
-	w.Kill("clinic")
-	w.rebootMended("c1")
-	w.Rollback("clinic")
-	w.Start("clinic")
-	return w.seen(&r.cursor)
-}
-
-func TestACursorOfAForgottenTermHidesNothingThatThisLacked(t *testing.T) {
-	t.Parallel()
-	if read := readOnceTheHoleIsFilled(t); !slices.Contains(read, "m1") {
-		t.Errorf("the reader went on with %q", read)
-	}
-}
-
-func TestACursorOutlivesAForgottenTermThoughItsNodeThenFindsMore(t *testing.T) {
-	knownissue.Expect(t, "Handled mail can show again after two lost disks behind a friend that cannot write")
-	if read := readOnceTheHoleIsFilled(t); slices.Contains(read, "m2") {
-		t.Errorf("the reader went on with %q", read)
-	}
-}
-
 func TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(w *towns){

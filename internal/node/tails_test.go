@@ -116,7 +116,7 @@ func TestMailAcceptedEachTimeThatAnImageIsPutBackIsKept(t *testing.T) {
 		} else if state != "expired" { // as an earlier letter has a higher number
 			t.Fatalf("%s is %s", label, state)
 		}
-		if page, err := w.pageOf("home", &cursor); !slices.Equal(page, notes[:len(notes)-1]) {
+		if page, err := w.pageOf("home", &cursor); !slices.Equal(page, recovered(notes[:len(notes)-1]...)) {
 			t.Fatalf("after %s the reader went on with %q, %v", label, page, err)
 		}
 	}
@@ -155,6 +155,12 @@ func TestThreeBranchesThatComeToLightAtOnceHideNothingFromACursor(t *testing.T) 
 		w.Run(resumption)
 		for i, cursor := range cursors {
 			want := slices.DeleteFunc(slices.Clone(all), func(label string) bool { return label[0] == byte('a'+i) })
+			listed, _ := w.pageOf("home", new(string))
+			for k, label := range want {
+				if slices.Index(listed, label) < slices.Index(listed, string(rune('a'+i))+"1") {
+					want[k] = recovered(label)[0]
+				}
+			}
 			if read, err := w.pageOf("home", &cursor); !slices.Equal(slices.Sorted(slices.Values(read)), want) {
 				t.Errorf("with branch %d the longest, the reader of branch %d went on with %q, %v", longest, i, read, err)
 			}
@@ -275,7 +281,7 @@ func TestACursorOfALostTermMissesNothingOfALowerOneThatCameLater(t *testing.T) {
 	w.Run(resumption)
 	w.page(&cursor)
 	w.opens("clinic")
-	if read, err := w.page(&cursor); !slices.Equal(read, []string{"new"}) {
+	if read, err := w.page(&cursor); !slices.Equal(read, recovered("new")) {
 		t.Errorf("the reader went on with %q, %v", read, err)
 	}
 }

@@ -80,6 +80,7 @@ func (l listing[I, T]) read(p *Past, now time.Duration, after string, limit int)
 
 // Inbox returns at most limit messages after a cursor of any format, and the cursor to go on from.
 func (p *Past) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
+	c := p.parse(format1.Inbox, after)
 	show := func(e *entry) (mail.Message, error) {
 		data := p.log.Read(e.home, e.mark)
 		if data == nil { // the store has broken, and the node is about to start again
@@ -89,6 +90,7 @@ func (p *Past) Inbox(now time.Duration, after string, limit int) ([]mail.Message
 		_, tag, m := readEntry(r)
 		m.ID, m.Body = letter.ID(m.From, none, tag), slices.Clone(m.Body)
 		m.Age = max(0, p.log.Clock(now)-p.convertedAt) // format 1 kept no times
+		m.Recovered = e.passed || e.late && (p.acked.Beyond(e.at) || c.saved.Beyond(e.at)) || p.behind.HasHadAny(now, c.later, m.From)
 		return m, nil
 	}
 	size := func(m mail.Message) int { return len(m.Body) }

@@ -21,7 +21,7 @@ var none mark.Mark
 type Past struct {
 	self    identity.Self
 	log     *maillog.Log
-	behind  mailbox.Desk
+	behind  mailbox.OwnDesk
 	discard func() // the old store
 	unread  bool   // a part of it may yet be read
 	live    int
@@ -59,6 +59,10 @@ type entry struct {
 	cost int32
 	size int32  // of the body
 	tag  uint32 // a hash
+	from identity.Name
+
+	late   bool // some round before its own was listed
+	passed bool // and still has a later letter of its sender
 }
 
 type outcome struct {
@@ -115,7 +119,7 @@ func (p *Past) Replay(record maillog.Record) {
 		return
 	case kindEntry:
 		at, tag, m := readEntry(r)
-		p.entries = append(p.entries, &entry{position{round, at}, record.Mark, record.Home, int32(cost), int32(len(m.Body)), hash(tag)})
+		p.entries = append(p.entries, &entry{position: position{round, at}, mark: record.Mark, home: record.Home, cost: int32(cost), size: int32(len(m.Body)), tag: hash(tag), from: m.From})
 	case kindOutcome:
 		p.outcomes = append(p.outcomes, readOutcome(round, r))
 	case kindDone:
@@ -143,11 +147,12 @@ func (p *Past) Open(behind mailbox.Desk) (empty bool) {
 	if p.live == 0 && p.ackKey.None() {
 		return true
 	}
-	if p.behind = behind; p.doubt {
+	if p.behind = behind.(mailbox.OwnDesk); p.doubt {
 		p.eras = format1.Eras{}
 	}
 	p.log.Use(p)
 	p.entries = sortOnce(p.entries, func(a, b *entry) bool { return a.tag == b.tag }, func(e *entry) { p.live -= int(e.cost) })
+	p.findLate()
 	p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool {
 		p.bytes += int(e.size)
 		if put(&p.byMark, e.mark, e); p.acked.Passed(e.at) {
@@ -164,6 +169,16 @@ func (p *Past) Open(behind mailbox.Desk) (empty bool) {
 		}
 	}
 	return false
+}
+
+func (p *Past) findLate() {
+	highest := map[identity.Name]format1.Position{}
+	for _, e := range p.entries {
+		e.late = slices.ContainsFunc(p.conversions, func(c conversion) bool { return c.round < e.round })
+		if e.passed = e.at.Compare(highest[e.from]) < 0; !e.passed {
+			highest[e.from] = e.at
+		}
+	}
 }
 
 // sortOnce puts items in their order. One that is in the log twice stays in its first round.

@@ -144,8 +144,9 @@ func (w town) runToWrite(name identity.Name, n int) bool {
 
 // A reader keeps a cursor, and has a line for each thing that it was shown.
 type reader struct {
-	cursor string
-	lines  []string
+	recovered []string // of its lines
+	cursor    string
+	lines     []string
 }
 
 func line(id string, body []byte) string { return fmt.Sprintf("%s %.20q %d", id, body, len(body)) }
@@ -179,6 +180,9 @@ func (w town) readPage(name identity.Name, feed format1.Feed, r *reader, limit i
 			list, cursor, err = n.Inbox(now, r.cursor, limit)
 			for _, m := range list {
 				r.lines = append(r.lines, line(m.ID, m.Body))
+				if m.Recovered {
+					r.recovered = append(r.recovered, line(m.ID, m.Body))
+				}
 			}
 		} else {
 			var list []mail.Outcome

@@ -51,6 +51,7 @@ type answer struct {
 		Body       []byte
 		Hops       int
 		Urgent     bool
+		Recovered  bool
 		AgeS       float64 `json:"age_s"`
 		WaitingFor string  `json:"waiting_for"`
 	}

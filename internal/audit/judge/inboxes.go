@@ -23,6 +23,8 @@ func (j *judge) checkReads() {
 			j.found(hopsFit, "%s took %d hops, for a distance of %d", f, r.Hops, j.distance(f.From, f.To))
 		case r.Urgent != f.Urgent || r.Age < 0 || r.Age > r.At-f.taken+failWithin:
 			j.found(labelsFit, "%s was read at %s with the age %s, and urgent is %v", f, at(r.At), r.Age, r.Urgent)
+		case r.Recovered && !j.explainsMark(f, r.At):
+			j.found(markIsTrue, "%s was marked as recovered at %s", f, at(r.At))
 		}
 		if f.read == nil {
 			j.Read, f.read, f.arrived = j.Read+1, &j.Reads[i], r.At
@@ -69,7 +71,7 @@ func (j *judge) checkOrder() {
 			newest[s] = f
 		} else if j.placed(f) < ahead.taken {
 			own := f.From == f.To && j.onImage(f.To, f.taken, r.At)
-			j.foundIn(f, r.At, limitIf(own || j.repeatedOnImage(f)), inOrder, "%s was read at %s, after letter %d", f, at(r.At), ahead.index)
+			j.foundIn(f, r.At, limitIf(own || j.repeatedOnImage(f) || r.Recovered), inOrder, "%s was read at %s, after letter %d", f, at(r.At), ahead.index)
 		}
 	}
 }
@@ -91,7 +93,7 @@ func (j *judge) checkBatches() {
 			last[s] = f
 		} else {
 			own := f.From == f.To && j.onImage(f.To, f.taken, r.At)
-			j.foundIn(f, r.At, limitIf(own), inOrder, "%s was read at %s, after letter %d of its batch", f, at(r.At), ahead.index)
+			j.foundIn(f, r.At, limitIf(own || r.Recovered), inOrder, "%s was read at %s, after letter %d of its batch", f, at(r.At), ahead.index)
 		}
 	}
 }

@@ -51,6 +51,13 @@ var plants = []struct {
 	{hopsFit, func(s script) { s.send(1, 9).deliver(2).Reads[0].Hops = 1 }},
 	{sealed, func(s script) { s.send(1, 9).deliver(2).Sightings = []record.Sighting{{Node: "b"}} }},
 	{inOrder, func(s script) { first := s.send(1, 9); s.send(2, 9).deliver(3); first.deliver(4) }},
+	{markIsTrue, func(s script) { s.send(1, 9).deliver(2).Reads[0].Recovered = true }},
+	{markIsTrue, func(s script) { s.restart("c", 2, "wipe"); s.send(1, 9).deliver(4).Reads[0].Recovered = true }},
+	{markIsTrue, func(s script) {
+		s.restart("c", 2, "wipe")
+		s.restart("d", 2, "wipe")
+		s.send(5, 9).deliver(6).Reads[0].Recovered = true
+	}},
 	{arrivesInTime, func(s script) { s.cut("b", "c", 0, 50); s.send(1, 99).deliver(80.1) }},
 	{arrives, func(s script) { s.send(1, 45).state(46, "expired") }},
 	{offersAreTaken, func(s script) { s.cut("b", "c", 0, 50); s.offer(80, 9, 429) }},

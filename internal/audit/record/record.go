@@ -126,6 +126,7 @@ type Read struct {
 	Hops           int
 	Urgent         bool `json:",omitempty"`
 	Age            time.Duration
+	Recovered      bool `json:",omitempty"`
 }
 
 // A State is what a sender said of a message: pending, delivered, or the reason of its failure.

@@ -43,6 +43,9 @@ func (j *judge) takeReads() {
 		if read.Hops > scenario.MaxHops {
 			j.violation(&v.OverHopLimit, "over_hop_limit", report.Wrong, about, "arrived %s after %d hops", at, read.Hops)
 		}
+		if read.Recovered {
+			j.takeMark(row, read.At)
+		}
 		scratch = j.s.AppendBody(scratch[:0], row)
 		switch {
 		case read.Node != r.To || read.From != r.From:
@@ -72,8 +75,11 @@ func (j *judge) firstRead(row int, read history.Read, latest map[stream]int) {
 		latest[key] = row
 	case (m.unsure || j.reborn(row, read.At)) && (m.answer != history.Accepted || j.messages[later].offered <= m.repeated):
 		// It may have taken its place as late as its last try, and no later.
+	case read.Recovered:
+		j.r.Counts["recovered_out_of_order"]++
+		j.limit(report.LostPlace)
 	case r.From == r.To && j.onOldImage(r.To, m.offered, read.At):
-		j.r.OldImage++
+		j.limit(report.OldImage)
 	default:
 		j.broken(&j.r.Violations.Reordered, "reordered", report.Wrong, row, read.At, "arrived %s, after row %d", moment(read.At), later)
 	}
@@ -89,10 +95,13 @@ func (j *judge) readAgain(row int, read history.Read, acks []history.Ack) {
 	switch {
 	case cursorless && !slices.ContainsFunc(acks, holds):
 		j.r.Counts["reread"]++
+	case read.Recovered && read.ID == m.id && (cursorless || j.cursorOverflowed(read, m.arrived)):
+		j.r.Counts["recovered_again"]++
+		j.limit(report.LostPlace)
 	case cursorless && j.onOldImage(r.To, m.offered, read.At):
-		j.r.OldImage++
+		j.limit(report.OldImage)
 	case j.forgottenAtAllEnds(row, read.At):
-		j.r.OutsideAssumptions++
+		j.outside(report.DoneAlone)
 	default:
 		j.broken(&j.r.Violations.Duplicated, "duplicated", report.Wrong, row, read.At, "arrived %s and again %s", moment(m.arrived), moment(read.At))
 	}

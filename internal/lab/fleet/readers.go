@@ -184,7 +184,7 @@ func (r *run) noteReads(m *member, reader int, page client.InboxPage) bool {
 		}
 		e.Reads = append(e.Reads, history.Read{
 			Node: m.node, At: e.At, ID: history.IDOf(message.ID), From: from, Reader: reader,
-			Hops: message.Hops, Bytes: len(message.Body), Digest: history.Digest(message.Body),
+			Hops: message.Hops, Bytes: len(message.Body), Digest: history.Digest(message.Body), Recovered: message.Recovered,
 		})
 	}
 	return len(e.Reads) > 0 && r.note(e)

@@ -143,7 +143,7 @@ func (h *History) records(c codec) {
 		field(c, &r.Hops, 0)
 		field(c, &r.Bytes, 0)
 		field(c, &r.Digest, 0)
-		field(c, &r.Reader, 0)
+		r.flags(c)
 	})
 	list(c, &h.Outcomes, func(o, previous *Outcome) {
 		field(c, &o.Node, 0)
@@ -165,6 +165,19 @@ func (h *History) records(c codec) {
 		offer(&f.Offer, &previous.Offer)
 		field(c, &f.Call, 0)
 	})
+}
+
+// flags moves the reader and the mark as one number.
+func (r *Read) flags(c codec) {
+	const recovered = 2
+	before := r.Reader
+	if r.Recovered {
+		before |= recovered
+	}
+	moved := before
+	if field(c, &moved, 0); moved != before {
+		r.Reader, r.Recovered = moved&^recovered, moved&recovered != 0
+	}
 }
 
 // list grows the items only as their bytes arrive, so a false length costs no memory.

@@ -119,6 +119,8 @@ type Read struct {
 	Bytes  int
 	Digest uint32
 	Reader int // 1 for the second of two, and otherwise 0
+
+	Recovered bool // the node marked it so
 }
 
 // A State is where a sent message stands, with the reason if it failed.

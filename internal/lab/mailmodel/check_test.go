@@ -23,6 +23,8 @@ func TestAQuickSlice(t *testing.T) {
 		{"the rule alone was the cause", `without/(` + small + `)`, true, 31},
 		{"bars are needed", `without/bar-(is-written|has-an-end)`, false, 2},
 		{"bars are enough", `without/bar-has-an-end|ok/bars`, true, 2},
+		{"marks hold", `ok/recovered(-and-friend)?`, false, 2},
+		{"marks are needed", `without/(mark-overtaken|mark-past-lost-stretch|cursor-names-letters)`, false, 3},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand|late-blank)`, false, 5},
 	} {
 		t.Run(c.name, func(t *testing.T) {

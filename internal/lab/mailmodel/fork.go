@@ -116,6 +116,7 @@ type reader struct {
 	joined bool  // the cursor was given out after the join
 
 	trail [maxTerms]uint8 // in late runs: at, for each term
+	named uint8           // and the letters that its cursor names
 
 	// The judge's.
 	seen    uint8 // ids
@@ -176,7 +177,9 @@ func (m *model) read() {
 	if r.seen&(1<<m.id(s, l)) != 0 && !m.bothForgot(s, m.id(s, l)) {
 		m.breaks(readerTwice)
 	}
-	if l+1 < r.highest && !m.overdueInFork(s, l) {
+	if m.recovered(b, m.listed(s)&^unread|passed) {
+		m.judgeMark()
+	} else if l+1 < r.highest {
 		m.breaks(readerOrder)
 	}
 	r.at, r.highest = b+1, max(r.highest, l+1)

@@ -12,6 +12,7 @@ const (
 	readerOrder    = "a reader with a cursor is shown a letter after a later one"
 	readerSkips    = "a reader with a cursor is never shown a delivered letter"
 	readerHidden   = "a cursor has passed an entry that its reader was never shown"
+	needlessMark   = "an entry is marked as recovered, although its node has never been in doubt or on an old disk"
 	lostData       = "a confirmed batch is dropped although a copy survives"
 	silentLoss     = "a confirmed batch is gone, and the era is unchanged"
 	ackUndone      = "acknowledged mail is shown again"

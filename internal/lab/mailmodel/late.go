@@ -113,7 +113,11 @@ func (m *model) readLate() {
 	e, r := &s.ends[dst], s.reader
 	listed := m.listed(s)
 	unread := listed
+	var trail []position
 	for t, at := range r.trail {
+		if at != 0 {
+			trail = append(trail, position{uint8(t), at - 1})
+		}
 		for b := range e.nBatches {
 			if at != 0 && e.place(b) <= e.place(at-1) && m.had(e, uint8(t), b) {
 				unread &^= 1 << b
@@ -133,16 +137,23 @@ func (m *model) readLate() {
 	}
 	b := e.first(unread)
 	l := e.batches[b].letter
-	if r.seen&(1<<l) != 0 {
+	recovered := m.recovered(b, listed&^unread, trail...)
+	what := "shows the reader letter"
+	switch {
+	case r.named&(1<<l) != 0:
+		what = "skips, as the cursor names it, letter"
+	case r.seen&(1<<l) != 0 && !(recovered && m.fullCursor):
 		m.breaks(readerTwice)
-	}
-	if l+1 < r.highest {
+	case recovered:
+		m.judgeMark()
+	case l+1 < r.highest:
 		m.breaks(readerOrder)
 	}
+	m.name(&r, l)
 	r.trail[e.term], r.highest, r.seen = b+1, max(r.highest, l+1), r.seen|1<<l
 	if own := e.batches[b].term; own != e.term && m.hasAllUpTo(e, b) && (r.trail[own] == 0 || e.place(r.trail[own]-1) < e.place(b)) {
 		r.trail[own] = b + 1
 	}
 	n.reader = r
-	m.finish("shows the reader letter", dst, -1, l, false)
+	m.finish(what, dst, -1, l, false)
 }

@@ -95,6 +95,9 @@ const (
 	markCoversFloor
 	reachTheMark
 	staysOutrun
+	markOvertaken
+	markPastLostStretch
+	cursorNamesLetters
 	barIsWritten
 	barHasAnEnd
 )
@@ -138,6 +141,7 @@ type run struct {
 	fetches    bool  // a node may catch up once with no sign, to fetch something
 	ownFull    bool  // the destination trims batches that are not safe
 	ownBoot    bool  // the sender knows which letters it has accepted since it last started
+	fullCursor bool  // the reader's cursor has no room to name a letter
 	olderCopy  bool  // the disk that is mounted late may be an older copy
 	outruns    bool  // a letter that a later one has passed waits, and may be repeated
 	bars       bool  // an alert may end with no letter after a catch-up
@@ -203,6 +207,7 @@ func olderCopy(r *run)   { r.late, r.olderCopy = true, true }
 func ownBoot(r *run)     { r.asks, r.ownBoot = true, true }
 func outruns(r *run)     { r.asks, r.late, r.outruns = true, true, true }
 func bars(r *run)        { r.asks, r.keyed, r.bars = true, true, true }
+func fullCursor(r *run)  { r.cursor, r.fullCursor = true, true }
 func overdue(r *run)     { r.overdue = true }
 func fails(r *run)       { r.fails = true }
 
@@ -213,6 +218,9 @@ func only(promises ...string) func(*run) { return func(r *run) { r.only = promis
 
 // truthful is the promises that receipts must keep. A lost disk may take what they made safe, and a lost last is not modelled.
 var truthful = only(twice, outOfOrder, falseExpired, falseDelivered, deliveredGone, readerTwice, readerOrder, resultUndone)
+
+// marked is the promises that a reader keeps when a node opens without its disk.
+var marked = only(readerHidden, readerTwice, readerOrder, needlessMark)
 
 // outward is the promises that a client could see broken.
 var outward = only(twice, outOfOrder, falseExpired, falseDelivered, deliveredGone, readerTwice, readerOrder, readerSkips, lostData, ackUndone, resultUndone, stuckWithOne, stuckWithAll)

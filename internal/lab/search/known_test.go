@@ -36,17 +36,12 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		seed  uint64
 		aim   Aim
 	}{
-		{"Mail can be out of order after a node and all its friends have lost disks", 82005163, AtMail},
-		{"Mail can be out of order after a node and all its friends have lost disks", 77101352, AtAlerts},
-		{"Mail can be out of order after a node and all its friends have lost disks", 110710894, AtMail},
 		{"Unread mail is not called delivered while no friend has room for it", 95001531, AtMail},
 		{"A data disk that comes back after the node has run without it can give wrong answers", 110310298, AtMail},
 		{"Mail is lost with all the disks that hold it", 77301005, AtDisks},
 		{"A letter that a later one has passed waits for its deadline", 77302269, AtAlerts},
-		{"Mail can be out of order after a node and all its friends have lost disks", 121100982, AtAll},
 		{"A letter can arrive twice if its sender's friends cannot write and both ends lose disks", 120830329, AtDisks},
 		{"A letter can arrive twice if its sender's friends cannot write and both ends lose disks", 121130521, AtDisks},
-		{"Mail can be out of order after a node and all its friends have lost disks", 121400537, AtAll},
 		{"Mail is lost with all the disks that hold it", 121600354, AtAll},
 		{"A letter can arrive twice if its sender's friends cannot write and both ends lose disks", 121700091, AtAll},
 		{"A letter can arrive twice if its sender's friends cannot write and both ends lose disks", 121230097, AtDisks},
@@ -63,16 +58,5 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 				t.Error(r)
 			}
 		})
-	}
-}
-
-// Which records the damage takes goes by the run's seed, and about one in fifteen shows it.
-func TestNoLetterShowsTwiceWhenACatchUpIsLostWithItsVerdict(t *testing.T) {
-	knownissue.Expect(t, "A letter can show twice if a damaged node is put back to before its catch-up")
-	trial := NewTrial(95001707, AtMail)
-	for trial.Seed = range 100 {
-		if r := trial.Run(); fails(r) {
-			t.Fatal(r)
-		}
 	}
 }

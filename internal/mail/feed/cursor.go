@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
@@ -148,6 +149,7 @@ func Parse(now time.Duration, log *maillog.Log, list List, text string) (Cursor,
 	if text == "" {
 		return Cursor{}, nil
 	}
+	text, _, _ = strings.Cut(text, namesMark)
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	n := len(b) - macSize
 	if err != nil || n < 0 {

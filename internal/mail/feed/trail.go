@@ -45,6 +45,11 @@ func (t *Trail) Passed(log *maillog.Log, item *Item) bool {
 	return false
 }
 
+// KnownFrom reports whether the log can tell all that the reader has had from a key on.
+func (t *Trail) KnownFrom(log *maillog.Log, key mark.Mark) bool {
+	return !slices.ContainsFunc(t.positions(), func(p Position) bool { return !log.Knows(p.In, key, mark.Max(p.At, p.Also)) })
+}
+
 // Floor is a key up to which the reader has had every item.
 func (t *Trail) Floor(log *maillog.Log) (floor mark.Mark) {
 	for _, p := range t.positions() {

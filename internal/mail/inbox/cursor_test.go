@@ -41,7 +41,7 @@ func readAcrossALostBranch(t *testing.T, restart bool) {
 	s.Wait(time.Minute)
 	s.restart()
 	c, _ := feed.Parse(s.Now, s.Log, feed.Inbox, cursor)
-	if list, err := s.in.Read(s.Now, &c, 10); len(list) != 2 || list[0].Body[0] != 'x' {
+	if list, err := s.in.Read(s.Now, &c, new(feed.Names), 10); len(list) != 2 || list[0].Body[0] != 'x' {
 		t.Errorf("it reads %v, %v", list, err)
 	}
 }

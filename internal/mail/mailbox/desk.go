@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/outbox"
@@ -30,7 +31,22 @@ func (d ownDesk) Outcomes(now time.Duration, after string, limit int) ([]mail.Ou
 }
 
 func (d ownDesk) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
-	return page(d.box, now, feed.Inbox, after, func(c *feed.Cursor) ([]mail.Message, error) { return d.box.inbox.Read(now, c, limit) })
+	names, err := feed.ParseNames(after)
+	if err != nil {
+		return nil, "", err
+	}
+	list, cursor, err := page(d.box, now, feed.Inbox, after, func(c *feed.Cursor) ([]mail.Message, error) {
+		return d.box.inbox.Read(now, c, &names, limit)
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	return list, cursor + names.Suffix(), nil
+}
+
+func (d ownDesk) HasHadAny(now time.Duration, cursor string, sender identity.Name) bool {
+	c, err := d.box.cursor(now, feed.Inbox, cursor)
+	return err == nil && d.box.inbox.HasHadAny(c, sender)
 }
 
 func (d ownDesk) Ack(now time.Duration, cursor string, done func(error)) {

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/inbox"
 	"harborline.example/voltmesh/internal/mail/letter"
@@ -29,4 +30,11 @@ type Archive interface {
 	Origins() map[letter.Tag][]byte
 	Advance(now time.Duration)
 	Close()
+}
+
+// An OwnDesk has the mail that has come since the import.
+type OwnDesk interface {
+	Desk
+	// HasHadAny reports whether the reader with that cursor may have had some of it from that sender.
+	HasHadAny(now time.Duration, cursor string, sender identity.Name) bool
 }

@@ -1,0 +1,49 @@
+package mailmodel
+
+// An entry that turns up after its reader has gone on is marked as recovered. Once and in order is promised of all others.
+
+// A position says that a reader has had all that the log had in a term, up to a batch.
+type position struct{ in, at uint8 }
+
+// recovered reports whether the node marks an entry, for a reader that has passed those of the log.
+func (m *model) recovered(b uint8, passed set, trail ...position) bool {
+	s := m.from
+	e := &s.ends[dst]
+	if last := m.last(s, passed&e.log); last != none && m.atMost(s, e.batches[b].letter, last) && !m.without(markOvertaken) {
+		return true
+	}
+	for _, p := range trail {
+		if !m.knows(e, p, b) && !m.without(markPastLostStretch) {
+			return true
+		}
+	}
+	return false
+}
+
+// knows reports whether the log can tell all that a reader has had from a batch on.
+func (m *model) knows(e *end, p position, from uint8) bool {
+	if p.in == e.term || e.place(p.at) < e.place(from) {
+		return true
+	}
+	for b := range e.nBatches {
+		had := e.batches[b].term == p.in || e.terms[p.in].kept.has(b)
+		if had && !e.log.has(b) && e.place(from) <= e.place(b) && e.place(b) <= e.place(p.at) {
+			return false
+		}
+	}
+	return e.terms[e.term].follows&(1<<p.in) != 0
+}
+
+// name notes a letter in the cursor, after a catch-up.
+func (m *model) name(r *reader, l uint8) {
+	if m.from.ends[dst].term != 0 && !m.fullCursor && !m.without(cursorNamesLetters) {
+		r.named |= 1 << l
+	}
+}
+
+// judgeMark wants no mark that the faults do not explain.
+func (m *model) judgeMark() {
+	if e := &m.from.ends[dst]; !e.fooled && e.eras <= 1 {
+		m.breaks(needlessMark)
+	}
+}

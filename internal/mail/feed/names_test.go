@@ -1,0 +1,16 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+)
+
+func FuzzNames(f *testing.F) {
+	f.Add("cursor" + Names("sixsixSIXSIX").Suffix())
+	f.Fuzz(func(t *testing.T, cursor string) {
+		names, err := ParseNames(cursor)
+		if again, _ := ParseNames(names.Suffix()); err == nil && !slices.Equal(again, names) || len(names) > MostNames*nameSize {
+			t.Errorf("%x became %x", names, again)
+		}
+	})
+}

@@ -1,0 +1,115 @@
+package inbox
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// An entry can turn up after its reader has gone on without it. It must then be dropped or come out of order, so it comes,
+// and is marked as recovered. That is decided for each reader, and only if the log cannot rule out that this reader has
+// had a later letter of the same sender, or the same one. journal/recovered-mail.md has the cases.
+
+// A displaced entry was missing while its sender's later letters were taken, or its own letter again.
+type displaced struct {
+	by        []feed.Item // the first such letter of each stretch
+	forgotten bool        // there may have been others, which were acknowledged and settled
+}
+
+// A stretch is a part of the log whose verdicts each knew of those before them. So one sender's are in order there.
+type stretch struct {
+	term, keptIn mark.Term
+	branch       uint64
+}
+
+func (in *Inbox) stretchOf(v *verdict) stretch {
+	m := maillog.MarkOf(v.Key)
+	keptIn, _ := in.log.Late(m)
+	return stretch{m.Term, keptIn, v.Key.Place - m.Place}
+}
+
+// turnOf orders one sender's letters. The node's own numbers are only places, which two branches of a fork both have.
+func (in *Inbox) turnOf(v *verdict) mark.Mark {
+	if v.from.name == in.Name {
+		return v.Key
+	}
+	return v.number.Mark
+}
+
+// findDisplaced takes all verdicts, in the order of their keys.
+func (in *Inbox) findDisplaced(all []*verdict) {
+	if !in.log.HasCaughtUp() {
+		return
+	}
+	taken := map[*source][]*verdict{}
+	for _, v := range all {
+		if !v.refused {
+			taken[v.from] = append(taken[v.from], v)
+		}
+	}
+	in.displaced = map[*verdict]displaced{}
+	for _, list := range taken {
+		in.findDisplacedOfOne(list)
+	}
+}
+
+func (in *Inbox) findDisplacedOfOne(taken []*verdict) {
+	stretches := map[stretch][]*verdict{}
+	for _, v := range taken {
+		at := in.stretchOf(v)
+		stretches[at] = append(stretches[at], v)
+	}
+	forks, highest := in.log.Forks(), none
+	for _, v := range taken {
+		own, m := in.stretchOf(v), maillog.MarkOf(v.Key)
+		spliced := own.keptIn != 0 || slices.ContainsFunc(forks, func(f maillog.Fork) bool { return f.Lost(m) })
+		if highest = mark.Max(highest, in.turnOf(v)); !v.unread || !spliced && highest == in.turnOf(v) {
+			continue
+		}
+		d := displaced{forgotten: spliced && v.number.Less(v.from.oldest)}
+		for at, list := range stretches {
+			if i := sort.Search(len(list), func(i int) bool { return !in.turnOf(list[i]).Less(in.turnOf(v)) }); at != own && i < len(list) {
+				d.by = append(d.by, list[i].Item)
+			}
+		}
+		if d.by != nil || d.forgotten {
+			in.displaced[v] = d
+		}
+	}
+}
+
+// recovered reports whether a reader may have had an entry's letter already, or a later one of its sender. One that keeps
+// no cursor has had all that is acknowledged.
+func (in *Inbox) recovered(v *verdict, reader, acked *feed.Trail) bool {
+	if !in.log.HasCaughtUp() {
+		return false
+	}
+	d := in.displaced[v]
+	had := func(later feed.Item) bool { return reader.Passed(in.log, &later) || acked.Passed(in.log, &later) }
+	return slices.ContainsFunc(d.by, had) || d.forgotten && v.Key.Less(acked.Ceiling()) ||
+		!reader.KnownFrom(in.log, v.Key) || !acked.KnownFrom(in.log, v.Key)
+}
+
+// straddles reports whether an entry's letter, at that age, is older than the last catch-up. If all records of this term
+// are lost, a disk from before it may still have the letter.
+func (in *Inbox) straddles(now time.Duration, v *verdict, age time.Duration) bool {
+	return in.log.HasCaughtUp() && (v.Key.Term < in.log.Term() || age >= in.log.Age(now))
+}
+
+// named reports whether a cursor names a message, and otherwise adds it. A recovered one drops no name, as that may be of
+// the very next entry.
+func (in *Inbox) named(names *feed.Names, m *mail.Message) bool {
+	name := feed.NameOf(in.log, m.ID)
+	if names.Has(name) {
+		return true
+	}
+	if !m.Recovered || !names.Full() {
+		names.Add(name)
+	}
+	return false
+}

@@ -1,0 +1,46 @@
+package upgrade_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"harborline.example/voltmesh/internal/format1"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+func TestConvertedMailIsRecoveredIfItsSenderHasWrittenSince(t *testing.T) {
+	w, r := newTown(t, 1), &reader{}
+	w.Wipe(clinic)
+	w.Wipe(mast)
+	w.start(clinic, mast, shelter)
+	w.Run(patience)
+	if err := w.GiveUp(clinic, farm); err != nil {
+		t.Fatal(err)
+	}
+	w.Run(patience)
+	w.offer(shelter, mail.Offer{To: clinic, Body: []byte("later")})
+	w.Run(patience)
+	w.read(clinic, format1.Inbox, r, 100)
+	w.start(farm)
+	w.Run(2 * patience)
+
+	fresh := &reader{}
+	w.read(clinic, format1.Inbox, r, 100)
+	w.read(clinic, format1.Inbox, fresh, 100)
+	others := func(line string) bool { return !strings.HasPrefix(line, string(shelter)+".") }
+	w.expect("what is recovered", r.recovered, slices.DeleteFunc(messageLines(oldInbox), others))
+	w.expect("the same for a new reader", fresh.recovered, nil)
+}
+
+func TestALaterRoundIsRecoveredOnlyWhereAReaderHasGoneOn(t *testing.T) {
+	unread, inbox := early(3)
+	w, r := upgraded(t), &reader{}
+	w.read(clinic, format1.Inbox, r, 100)
+	w.ack(clinic, r.cursor)
+	w.Run(patience)
+	w.putBack(clinic, storeOf(clinic), inbox...)
+	w.Run(patience)
+	w.read(clinic, format1.Inbox, r, 100)
+	w.expect("what is recovered", r.recovered, messageLines(unread[:1]))
+}

@@ -1,0 +1,61 @@
+# Mail that cannot be both kept and in order
+
+Five known issues had one shape. A destination opens without a stretch of its log, a reader goes on, and the stretch turns up:
+at a friend that is put back from a copy (K9), at a friend that a backup did not know (K11), or on a disk that was given up (K19).
+If the term in between is lost too, a reader also got mail twice (K10, K16). All figures here are from the simulator or the model.
+
+## The order is a limit
+
+The destination has taken m1, and has lost every copy that it can reach. m2 arrives.
+
+1. No other copy of m1 is left.
+2. One is left, on a disk in a drawer or at a friend that is off and that no list names. It comes back next week.
+
+Until then every disk and packet in reach is the same. In the first history m2 must be shown, or mail from that sender stops for good. So it is shown in the second.
+m1 must then be dropped or come after m2. Its sender may have heard `delivered`, so it comes, and is marked `recovered`.
+A sender that kept every body for ever could send m1 again, unless it has lost its disk too, as in seed 850488473.
+
+That seed is K9. It shrinks to two letters and twelve faults: the destination and both its friends are wiped, one of which is the sender.
+The second reader gets the later letter at 57.5 s. At 86.4 s the other friend starts on a copy that has the first.
+
+## The doubles were bugs, up to a limit
+
+A reader has had a letter in a term of which no record is left. A disk from before that term comes back with the letter.
+[An earlier note](bugs/ignored-entry-outlives-its-ruling.md) called this a limit, as two histories leave the same disks and the same cursor.
+That holds only for a cursor that is a position. The cursor is the one memory that survives, so it can name letters.
+It now has a keyed hash of 6 bytes for each of the last 32 that were older than the catch-up. Younger ones cannot be on a disk from before it.
+A node that has never caught up gives the same cursors as before.
+
+Two cases remain.
+
+- **More letters than a cursor can name.** Any subset of n letters may have had a copy, and so have been read in the lost term. A cursor of under n bits is the same for two subsets.
+  To skip a letter loses it in one history, and to show it repeats it in the other. It is shown, marked, with the same id. Any bound has this case. A longer one costs every call.
+- **A reader with no cursor.** It has read and acknowledged in the lost term, or it never came. Nothing that is left differs, so the letter is shown, and cannot even be marked.
+
+## How much to mark
+
+1,000 seeds of `--aim history`, from 500000000. A mark is needed if the judge would otherwise count that read as out of order or as a double.
+
+| Rule | Marked | Needed |
+|---|---|---|
+| All that turned up late, lies on a fork, or is older than a lost term of the cursor (a prototype) | 965 | 37 |
+| Only if this reader or an acknowledgement has passed a higher number of the same sender, or has been in a stretch that is lost | 99 | 36 |
+| The same, with mail to the node itself ordered by its keys | 15 | 15 |
+
+1,000 seeds each of `mail`, `disks` and `friends` had no mark.
+
+The second rule's surplus was all mail to the node itself. Its numbers are places in the log, and two branches of a fork have the same places.
+The first two rows also overstate what is needed. In the seed that has 19 of the difference, offers got no answer and were repeated, so they had no order to keep.
+
+A node still marks more than it must in two cases. A later letter that is acknowledged and settled is forgotten, so any acknowledgement past a late entry may have been of one.
+And nothing says whose letters a reader had in a stretch that is lost.
+
+## Wrong guesses
+
+- A name was at first looked up only for an entry that would be marked. The model gave two doubles with no mark: a letter with an entry in each of two terms, and one that is taken again in a new term. Names now count for every letter that is older than the catch-up.
+- Each new name at first dropped the oldest. With a full cursor, one recovered letter then dropped the name of the next entry, and so on, and all 32 came again. A recovered letter now drops none.
+- The model's judge at first allowed a mark only once something confirmed was lost. A catch-up in doubt also keeps what lies past a hole that was never confirmed.
+
+## Tests
+
+`ok/recovered*` hold in the model, and `without/mark-*` and `without/cursor-names-letters` break. `recovered_test.go` in the packages of the node, the search, both judges and the conversion plays each case.
