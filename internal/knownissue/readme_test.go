@@ -9,13 +9,12 @@ import (
 	"testing"
 )
 
-func TestTheReadmeHasEachKnownIssueAndEachHasATest(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestTheManualHasEachKnownIssueAndEachHasATest(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
+	section := string(page)
 	var tests strings.Builder
 	err = filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Name() == "node_modules" {
@@ -33,7 +32,7 @@ func TestTheReadmeHasEachKnownIssueAndEachHasATest(t *testing.T) {
 	}
 	for _, title := range regexp.MustCompile(`knownissue\.Expect\(t, "([^"]+)"`).FindAllStringSubmatch(tests.String(), -1) {
 		if !strings.Contains(section, "- **"+title[1]+".**") {
-			t.Errorf("the README lacks %q", title[1])
+			t.Errorf("the page lacks %q", title[1])
 		}
 	}
 	for _, title := range regexp.MustCompile(`- \*\*(.+?)\.\*\*`).FindAllStringSubmatch(section, -1) {
