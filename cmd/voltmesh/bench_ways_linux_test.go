@@ -60,17 +60,17 @@ func (m *member) readAll() (messages int, cursor string) {
 	}
 }
 
-var access = map[*member][2]string{}
+var accessOf = map[*member][2]string{}
 
 func (m *member) call(method, path, body string) string {
-	if _, known := access[m]; !known {
+	if _, known := accessOf[m]; !known {
 		address, token, err := folder.Access(m.dir)
 		check(m.t, err)
-		access[m] = [2]string{"http://" + address, "Bearer " + token}
+		accessOf[m] = [2]string{"http://" + address, "Bearer " + token}
 	}
-	request, err := http.NewRequest(method, access[m][0]+path, strings.NewReader(body))
+	request, err := http.NewRequest(method, accessOf[m][0]+path, strings.NewReader(body))
 	check(m.t, err)
-	request.Header.Set("Authorization", access[m][1])
+	request.Header.Set("Authorization", accessOf[m][1])
 	response, err := m.api.HTTP.Do(request)
 	check(m.t, err)
 	defer response.Body.Close()

@@ -144,7 +144,7 @@ func giveUpCommand() *cobra.Command {
 	return cmd
 }
 
-// tellNode has the folder's node, if it is running, take the new friend list. It waits for one that is just starting.
+// tellNode has the folder's node, if it is running, take the new friends, tokens and Wi-Fi settings. It waits for one that is just starting.
 func tellNode(ctx context.Context, dir string) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()

@@ -33,7 +33,7 @@ func pageCommand() *cobra.Command {
 		note("Open it in a browser. It holds the node's token, so share it only with those who may read and send its mail.")
 		if ip, err := netip.ParseAddr(host); err == nil && ip.IsLoopback() {
 			note(`It works only on this machine. From another device, the safe way is a tunnel: ssh -L %s:%s HOST`, port, address)
-			note(`Or set api = "0.0.0.0:%s" in %s and restart. The token and the mail then cross the network in the clear.`, port, folder.SettingsFile)
+			note(`For phones, run "voltmesh wifi on".`)
 		}
 		if !folder.Running(dir) {
 			note(`The node is not running: start it with "voltmesh run".`)

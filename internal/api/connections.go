@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/list"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -32,36 +33,49 @@ const maxTurningAway = 16
 type Server struct {
 	*http.Server
 	connections connections
+	tls         *tls.Config // nil for none
+	wifiHandler http.Handler
 }
 
 type connKey struct{}
 
 func newServer(ctx context.Context, handler http.Handler, errorLog *log.Logger) *Server {
 	return &Server{Server: &http.Server{
-		Handler:           handler,
-		ErrorLog:          errorLog,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		Handler:     handler,
+		ErrorLog:    errorLog,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, connOf(c))
+		},
 		MaxHeaderBytes:    maxHeader,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       transferTimeout, // net/http lifts it once the body is read, so it does not end a long poll
 		IdleTimeout:       idleTimeout,
 		ConnState: func(c net.Conn, state http.ConnState) {
 			if state == http.StateIdle {
-				c.(*conn).rest()
+				connOf(c).rest()
 			}
 		},
 	}}
 }
 
+func connOf(c net.Conn) *conn {
+	if secured, ok := c.(*tls.Conn); ok {
+		c = secured.NetConn()
+	}
+	return c.(*conn)
+}
+
 // Serve serves the connections of a TCP listener until the server is closed.
 func (s *Server) Serve(tcp net.Listener) error {
-	return s.Server.Serve(listener{tcp, &s.connections, make(chan struct{}, maxTurningAway)})
+	return s.Server.Serve(listener{tcp, &s.connections, make(chan struct{}, maxTurningAway), s.tls})
 }
 
 // connections bounds what is open. Only a connection that is in a call with the token is sure of its place. The
 // others give way, the one that has been resting longest first.
 type connections struct {
+	halved bool // there may be only half as many as the API has
+
 	mu         sync.Mutex
 	open       int
 	resting    list.List // of *conn
@@ -88,6 +102,14 @@ type listener struct {
 	net.Listener
 	all     *connections
 	turning chan struct{} // a place for each connection that is being turned away
+	tls     *tls.Config
+}
+
+func (l listener) secure(c net.Conn) net.Conn {
+	if l.tls == nil {
+		return c
+	}
+	return tls.Server(c, l.tls)
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -103,13 +125,16 @@ func (l listener) Accept() (net.Conn, error) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		c := &conn{TCPConn: tcp.(*net.TCPConn), all: l.all}
+		c := &conn{TCPConn: tcp.(*net.TCPConn), all: l.all, begun: l.tls != nil} // under TLS, a header's end cannot be seen
 		most := mostConnections()
+		if l.all.halved {
+			most /= 2
+		}
 		if l.all.admit(c, most) {
-			return c, nil
+			return l.secure(c), nil
 		}
 		l.turning <- struct{}{}
-		go func() { turnAway(tcp, most); <-l.turning }()
+		go func() { turnAway(l.secure(tcp), most); <-l.turning }()
 	}
 }
 
@@ -247,7 +272,7 @@ func (c *conn) drop() error {
 // Otherwise the client would see a broken connection, which leaves its result open.
 func turnAway(conn net.Conn, most int) {
 	defer conn.Close()
-	conn.SetReadDeadline(time.Now().Add(requestGrace))
+	conn.SetDeadline(time.Now().Add(requestGrace))
 	io.CopyN(io.Discard, conn, 1)
 	conn.SetDeadline(time.Now().Add(requestGrace))
 	body := fmt.Sprintf(`{"code":"too_many_connections","error":"the API is already serving %d calls"}`, most)

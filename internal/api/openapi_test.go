@@ -214,6 +214,7 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 				t.Errorf("the example of %s got %d", operation.OperationID, status)
 			}
 			try(func(_ *fake, r *http.Request, _ string) { r.Header.Del("Authorization") })
+			try(func(_ *fake, r *http.Request, _ string) { r.SetBasicAuth("", powerless) })
 			try(func(_ *fake, r *http.Request, _ string) { r.URL.RawQuery += "&misspelt=1" })
 			try(func(_ *fake, r *http.Request, _ string) { r.ContentLength = 1 << 22 })
 			try(func(f *fake, _ *http.Request, _ string) { Check(t, f.book.Erase()) })

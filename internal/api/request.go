@@ -108,6 +108,9 @@ func readBody(r *http.Request, limit int, tooLarge error) (body []byte, err erro
 	if len(body) > limit {
 		return nil, tooLarge
 	}
+	if callerOf(r).revoked() {
+		return nil, errRevoked
+	}
 	return body, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/store"
 )
@@ -51,8 +52,9 @@ func runBoots(ctx context.Context, options Options, logger *log.Logger) error {
 	if options.Reload == nil {
 		options.Reload = make(chan os.Signal, 1)
 	}
-	d := &daemon{options: options, settings: settings, log: logger, released: make(chan struct{}), confirmed: new(store.Confirmed)}
+	d := &daemon{options: options, settings: settings, log: logger, released: make(chan struct{}), confirmed: new(store.Confirmed), grants: new(access.Grants)}
 	close(d.released)
+	d.readTokens()
 	d.friends.set(settings.Friends)
 	d.notices.set = d.logNotices(settings.NoticesOutsideData(options.Dir))
 	d.readBulletins()
@@ -82,7 +84,7 @@ func (d *daemon) starting() bool { return !d.again && d.core == nil }
 
 // successor is the next boot of a daemon that has halted. It reads nothing, as the folder's disk may be the one that failed.
 func (d *daemon) successor() *daemon {
-	next := &daemon{options: d.options, settings: d.settings, again: true, log: d.log, released: d.released, confirmed: d.confirmed}
+	next := &daemon{options: d.options, settings: d.settings, again: true, log: d.log, released: d.released, confirmed: d.confirmed, grants: d.grants}
 	next.notices.set, next.bulletins = d.notices.set, d.bulletins
 	next.bulletins.saved = d.savedBulletins()
 	for _, f := range d.friends.list {

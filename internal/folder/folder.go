@@ -54,6 +54,7 @@ type Node struct {
 	Listen     string // HOST:PORT for UDP
 	API        string // HOST:PORT for HTTP
 	Token      string
+	WiFi       WiFi
 	Friends    []Friend
 	CopyLimit  int64 // the bytes that all friends' copies may take, or 0 for the default
 }
@@ -115,7 +116,7 @@ func load(dir string) (n Node, s *settings, err error) {
 	if s, err = readSettings(dir); err != nil {
 		return n, nil, err
 	}
-	n.Listen, n.API, n.CopyLimit = s.listen, s.api, int64(s.copiesMiB)<<20
+	n.Listen, n.API, n.WiFi, n.CopyLimit = s.listen, s.api, s.wifi, int64(s.copiesMiB)<<20
 	if n.Seed, err = readKey(filepath.Join(dir, KeyFile)); err != nil {
 		return n, nil, err
 	}

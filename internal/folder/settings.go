@@ -25,6 +25,8 @@ type settings struct {
 	name        identity.Name
 	listen, api string
 	copiesMiB   int
+	wifi        WiFi
+	top         table
 	friends     []friendEntry
 }
 
@@ -63,12 +65,16 @@ func parseSettings(path, text string) (*settings, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = tables[0].read(
+	s.top = tables[0]
+	err = s.top.read(
 		setting{"version", required, number(checkVersion, new(int))},
 		setting{"name", required, quoted(identity.ParseName, &s.name)},
 		setting{"listen", optional, quoted(parseListen, &s.listen)},
 		setting{"api", optional, quoted(parseAPI, &s.api)},
 		setting{"copies_mib", optional, number(checkCopies, &s.copiesMiB)},
+		setting{"wifi", optional, quoted(parseAPI, &s.wifi.Address)},
+		setting{"wifi_certificate", optional, quoted(asItIs, &s.wifi.Certificate)},
+		setting{"wifi_key", optional, quoted(asItIs, &s.wifi.Key)},
 	)
 	if err != nil {
 		return nil, err
@@ -86,7 +92,7 @@ func parseSettings(path, text string) (*settings, error) {
 			setting{"address", optional, quoted(ParseFriendAddress, &f.address)},
 			setting{"kbit_s", optional, number(checkRate, &f.kbitPerS)},
 			setting{"cap_kbit_s", optional, number(checkCap, &f.capKbitPerS)},
-			setting{"certificate", required, quoted(func(s string) (string, error) { return s, nil }, &f.certificate)},
+			setting{"certificate", required, quoted(asItIs, &f.certificate)},
 		)
 		if err != nil {
 			return nil, err
@@ -149,6 +155,8 @@ func formatFriend(network identity.Network, f Friend) string {
 	}
 	return text + fmt.Sprintf("certificate = %q\n", identity.Membership{Network: network, Certificate: f.Certificate, Notice: f.Notice})
 }
+
+func asItIs(text string) (string, error) { return text, nil }
 
 func checkVersion(version int) error {
 	if version != settingsVersion {

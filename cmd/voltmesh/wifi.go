@@ -1,0 +1,80 @@
+package main
+
+import (
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/internal/folder"
+)
+
+func wifiCommands() *cobra.Command {
+	off := leaf("off", "Stop serving them", 0, 0, func(cmd *cobra.Command, dir string, _ []string) error {
+		if err := folder.TurnOffWiFi(dir); err != nil {
+			return err
+		}
+		return tellNode(cmd.Context(), dir)
+	})
+	return group("wifi", "Serve the page and the API to the house's Wi-Fi, for limited tokens", wifiOnCommand(), off)
+}
+
+func wifiOnCommand() *cobra.Command {
+	var given folder.WiFi
+	cmd := leaf("on", "Start serving them, and print where", 0, 0, func(cmd *cobra.Command, dir string, _ []string) (err error) {
+		for _, path := range []*string{&given.Certificate, &given.Key} {
+			if *path != "" && err == nil {
+				*path, err = filepath.Abs(*path)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		wifi, err := folder.TurnOnWiFi(dir, given)
+		if err == nil {
+			err = tellNode(cmd.Context(), dir)
+		}
+		if err != nil {
+			return err
+		}
+		if wifi.Certificate == "" {
+			note("With no --certificate, tokens and mail cross the Wi-Fi in the clear.")
+		}
+		note(`For a link that opens the page on a phone, run "voltmesh token add LABEL --can %s".`, pageRights)
+		return say("%s", strings.Join(wifiURLs(dir, wifi), "\n"))
+	})
+	cmd.Flags().StringVar(&given.Address, "address", "", "HOST:PORT to listen on (default "+folder.DefaultWiFi+")")
+	cmd.Flags().StringVar(&given.Certificate, "certificate", "", "a PEM file with a certificate for TLS")
+	cmd.Flags().StringVar(&given.Key, "key", "", "a PEM file with that certificate's key")
+	cmd.MarkFlagsRequiredTogether("certificate", "key")
+	return cmd
+}
+
+// wifiURLs returns where phones find the page, or nothing if that is off or cannot be known.
+func wifiURLs(dir string, wifi folder.WiFi) (urls []string) {
+	host, port, off := net.SplitHostPort(wifi.Address)
+	certificate, err := wifi.ReadCertificate(dir)
+	if off != nil || err != nil {
+		return nil
+	}
+	scheme := "http://"
+	hosts, _ := hostsOf(host)
+	if len(hosts) > 1 {
+		hosts = hosts[1:] // the first is loopback
+	}
+	if certificate != nil {
+		scheme = "https://"
+		unfit := func(host string) bool {
+			return strings.HasPrefix(host, "*") || certificate.Leaf.VerifyHostname(host) != nil
+		}
+		if fit := slices.DeleteFunc(slices.Concat(certificate.Leaf.DNSNames, hosts), unfit); len(fit) > 0 {
+			hosts = slices.Compact(fit)
+		}
+	}
+	for _, host := range hosts {
+		urls = append(urls, scheme+net.JoinHostPort(host, port)+"/")
+	}
+	return urls
+}

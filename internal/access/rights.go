@@ -1,0 +1,48 @@
+// Package access says what the holders of a node's limited tokens may do.
+package access
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Rights is a set of rights. None implies another.
+type Rights uint8
+
+// The rights.
+const (
+	Send    Rights = 1 << iota // send mail, and follow or cancel what the node sends
+	Read                       // read and free the node's mail
+	Metrics                    // see the status and the metrics
+	Admin                      // the owner's calls, which change the node
+
+	All = Send | Read | Metrics | Admin
+)
+
+var rightNames = []string{"send", "read", "metrics", "admin"}
+
+// ParseRights reads a list such as "send,read". It is never empty.
+func ParseRights(text string) (rights Rights, _ error) {
+	for _, name := range strings.Fields(strings.ToLower(strings.ReplaceAll(text, ",", " "))) {
+		i := slices.Index(rightNames, name)
+		if i < 0 {
+			return 0, fmt.Errorf("%.80q is not a right: give any of %s", name, All)
+		}
+		rights |= 1 << i
+	}
+	if rights == 0 {
+		return 0, fmt.Errorf("a token needs a right: give any of %s", All)
+	}
+	return rights, nil
+}
+
+func (r Rights) String() string {
+	var names []string
+	for i, name := range rightNames {
+		if r&(1<<i) != 0 {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, ",")
+}

@@ -1,0 +1,64 @@
+package access
+
+import (
+	"context"
+	"crypto/sha256"
+	"sync"
+)
+
+// A Digest stands for a token's secret. Secrets are random, so a plain hash is enough.
+type Digest [sha256.Size]byte
+
+// DigestOf returns a secret's digest.
+func DigestOf(secret string) Digest { return sha256.Sum256([]byte(secret)) }
+
+// A Token is what a node knows of one.
+type Token struct {
+	Label  string
+	Rights Rights
+	Digest Digest
+}
+
+// A Grant is a token that is in force.
+type Grant struct {
+	Token
+	// Life ends when the token is revoked or changed.
+	Life context.Context
+
+	revoke context.CancelFunc
+}
+
+// Grants are a running node's tokens. The zero value has none. It is safe for concurrent use.
+type Grants struct {
+	mu       sync.Mutex
+	byDigest map[Digest]*Grant
+}
+
+// Find returns a secret's grant, or nil. Its timing can only tell of the digest.
+func (g *Grants) Find(secret string) *Grant {
+	digest := DigestOf(secret)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.byDigest[digest]
+}
+
+// Set puts these tokens in force, and revokes all others.
+func (g *Grants) Set(tokens []Token) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	old := g.byDigest
+	g.byDigest = make(map[Digest]*Grant, len(tokens))
+	for _, token := range tokens {
+		grant := old[token.Digest]
+		if grant == nil || grant.Token != token {
+			grant = &Grant{Token: token}
+			grant.Life, grant.revoke = context.WithCancel(context.Background())
+		}
+		g.byDigest[token.Digest] = grant
+	}
+	for digest, grant := range old {
+		if g.byDigest[digest] != grant {
+			grant.revoke()
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/subtle"
+	"net/http"
+	"strings"
+
+	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/page"
+)
+
+// anyone is what a route needs that takes no token.
+const anyone = ^access.Rights(0)
+
+// A caller is who makes a request, and where.
+type caller struct {
+	*access.Grant
+	onWiFi bool
+}
+
+var (
+	owner    = &access.Grant{Token: access.Token{Rights: access.All}, Life: context.Background()}
+	stranger = &access.Grant{Life: context.Background()}
+
+	errNoToken = refusal(http.StatusUnauthorized, "unauthorized", `send "Authorization: Bearer" with the contents of this node's api.token, or with a token from "voltmesh token add" that is not revoked`)
+	errRevoked = refusal(http.StatusUnauthorized, "unauthorized", "the token has been revoked")
+)
+
+type callerKey struct{}
+
+func callerOf(r *http.Request) caller { return r.Context().Value(callerKey{}).(caller) }
+
+// secretOf also takes Basic authentication, with the token as the password or as the only name. No answer asks for
+// that, or a browser would remember it, and add it to requests that other sites make.
+func secretOf(r *http.Request) string {
+	if name, password, basic := r.BasicAuth(); basic {
+		return cmp.Or(password, name)
+	}
+	if scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return secret
+	}
+	return ""
+}
+
+func (s *server) grantOf(r *http.Request) *access.Grant {
+	switch secret := strings.TrimSpace(secretOf(r)); {
+	case secret == "":
+		return stranger
+	case subtle.ConstantTimeCompare([]byte(secret), s.token) == 1:
+		return owner
+	default:
+		return cmp.Or(s.backend.Grant(secret), stranger)
+	}
+}
+
+// authenticate gives a request its caller, and a context that ends if the token is revoked.
+func (s *server) authenticate(next http.Handler, onWiFi bool) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if page.Serve(w, r) {
+			return
+		}
+		c := caller{s.grantOf(r), onWiFi}
+		if c.Grant == stranger {
+			if w.Header().Set("Connection", "close"); r.URL.Path != "/healthz" {
+				refuse(w, errNoToken)
+				return
+			}
+		} else if !beginCall(r) {
+			return
+		}
+		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), callerKey{}, c))
+		defer cancel()
+		defer context.AfterFunc(c.Life, cancel)()
+		next.ServeHTTP(w, r.WithContext(ctx))
+	})
+}
+
+// allow refuses a call unless the caller has one of the rights that it needs. So nobody may make one that states none.
+func (c caller) allow(needs access.Rights) error {
+	has := c.Rights & needs
+	switch {
+	case needs == anyone:
+		return nil
+	case c.onWiFi && c.Grant == owner:
+		return refusal(http.StatusForbidden, "forbidden", `the node's own token is not taken on the Wi-Fi: make one with "voltmesh token add"`)
+	case c.onWiFi && (needs == access.Admin || has == access.Admin):
+		return refusal(http.StatusForbidden, "forbidden", "this is for the node's owner, and cannot be done on the Wi-Fi")
+	case has == 0:
+		return refusal(http.StatusForbidden, "forbidden", "this needs the right %s, and the token %s has only %s", strings.ReplaceAll(needs.String(), ",", " or "), c.Label, c.Rights)
+	}
+	return nil
+}
+
+// revoked is checked wherever a call has waited, and has not yet acted.
+func (c caller) revoked() bool { return c.Life.Err() != nil }

@@ -1,0 +1,29 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"log"
+)
+
+// ForWiFi returns a second server of the same node, which takes only limited tokens and none of the owner's calls. It has
+// TLS if there is a certificate. Its connections are counted apart, so that phones cannot shut the owner out.
+func (s *Server) ForWiFi(ctx context.Context, certificate *tls.Certificate) *Server {
+	wifi := newServer(ctx, s.wifiHandler, log.New(withoutHandshakes{s.ErrorLog}, "", 0))
+	wifi.connections.halved = true
+	if certificate != nil {
+		wifi.tls = &tls.Config{Certificates: []tls.Certificate{*certificate}}
+	}
+	return wifi
+}
+
+// withoutHandshakes keeps failed handshakes out of a log, since anyone on the Wi-Fi can cause them.
+type withoutHandshakes struct{ log *log.Logger }
+
+func (w withoutHandshakes) Write(line []byte) (int, error) {
+	if !bytes.HasPrefix(line, []byte("http: TLS handshake error")) {
+		w.log.Printf("%s", line)
+	}
+	return len(line), nil
+}

@@ -1,0 +1,91 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+
+	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/folder"
+)
+
+func (d *daemon) Grant(secret string) *access.Grant { return d.grants.Find(secret) }
+
+// readTokens leaves out those that cannot be read, as that is no reason to stop mail.
+func (d *daemon) readTokens() {
+	tokens, err := folder.Tokens(d.options.Dir)
+	if d.grants.Set(tokens); err != nil {
+		d.log.Printf("a token that cannot be read is refused: %v", err)
+	}
+}
+
+// wifi is the listener for the house's Wi-Fi. Unlike the API's, it follows the settings while the node runs, and the node runs without it.
+type wifi struct {
+	ctx context.Context // of the boot
+	api *api.Server
+
+	mu       sync.Mutex // guards the rest
+	settings folder.WiFi
+	chain    []byte // the certificate that is served
+	stop     func() // nil while nothing listens
+}
+
+// setWiFi leaves a listener alone whose address and certificate are the same, or whose new certificate cannot be read.
+func (d *daemon) setWiFi(settings folder.WiFi) error {
+	w := &d.wifi
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if settings.Address == "" || w.ctx.Err() != nil {
+		w.close()
+		return nil
+	}
+	certificate, err := settings.ReadCertificate(d.options.Dir)
+	if err != nil || w.stop != nil && settings == w.settings && bytes.Equal(chainOf(certificate), w.chain) {
+		return err
+	}
+	w.close()
+	w.settings, w.chain = settings, chainOf(certificate)
+	listener, err := listenTCP(w.ctx, net.ListenConfig{Control: bindInAdvance}, settings.Address)
+	if err != nil {
+		return fmt.Errorf(`%w; free that address, or give another to "voltmesh wifi on"`, err)
+	}
+	ctx, cancel := context.WithCancel(w.ctx)
+	server := w.api.ForWiFi(ctx, certificate)
+	go server.Serve(listener) // it ends only when it is stopped
+	w.stop = func() { cancel(); listener.Close(); shutDown(server) }
+	d.log.Printf("the listener for the Wi-Fi is on %s", listener.Addr())
+	return nil
+}
+
+func (d *daemon) stopWiFi() {
+	d.wifi.mu.Lock()
+	defer d.wifi.mu.Unlock()
+	d.wifi.close()
+}
+
+func (w *wifi) close() {
+	if w.stop != nil {
+		w.stop()
+		w.stop = nil
+	}
+}
+
+func chainOf(certificate *tls.Certificate) []byte {
+	if certificate == nil {
+		return nil
+	}
+	return bytes.Join(certificate.Certificate, nil)
+}
+
+// shutDown gives the calls in progress a moment to finish.
+func shutDown(server *api.Server) {
+	grace, cancel := context.WithTimeout(context.Background(), stopGrace)
+	defer cancel()
+	if server.Shutdown(grace) != nil {
+		server.Close()
+	}
+}

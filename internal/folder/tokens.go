@@ -1,0 +1,123 @@
+package folder
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// Each limited token has a file, so that one can be revoked on a full disk, and damage costs only one. The files are in
+// no backup, or a restore would undo a revocation.
+const (
+	tokenPrefix, tokenSuffix = "token-", ".toml"
+	// MaxTokens is the most limited tokens of a node.
+	MaxTokens = 1024
+)
+
+func tokenPath(dir, label string) string { return filepath.Join(dir, tokenPrefix+label+tokenSuffix) }
+
+func parseLabel(text string) (string, error) {
+	label, err := identity.ParseName(text)
+	if err != nil {
+		return "", fmt.Errorf("%.80q is not a label: a label has 1 to %d letters (a to z), digits and hyphens", text, identity.MaxName)
+	}
+	return string(label), nil
+}
+
+func tokenLabels(dir string) (labels []string, _ error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, noNode(dir)
+	}
+	for _, entry := range entries {
+		label, err := parseLabel(strings.TrimSuffix(strings.TrimPrefix(entry.Name(), tokenPrefix), tokenSuffix))
+		if err == nil && entry.Name() == tokenPath("", label) {
+			labels = append(labels, label)
+		}
+	}
+	return labels, err
+}
+
+// Tokens returns the limited tokens that can be read, and an error for the others.
+func Tokens(dir string) (tokens []access.Token, _ error) {
+	labels, failures := tokenLabels(dir)
+	for _, label := range labels {
+		token, path := access.Token{Label: label}, tokenPath(dir, label)
+		text, err := ReadText(path)
+		if err == nil {
+			err = parseToken(path, text, &token)
+		}
+		if failures = errors.Join(failures, err); err == nil {
+			tokens = append(tokens, token)
+		}
+	}
+	return tokens, failures
+}
+
+// parseToken refuses what it does not know, since a later version may narrow a token by it.
+func parseToken(path, text string, token *access.Token) error {
+	tables, err := parseTables(path, plainSpaces.Replace(text))
+	if err != nil {
+		return err
+	}
+	if len(tables) > 1 {
+		return tables[1].errorAt(tables[1].firstLine, "a token has no sections")
+	}
+	return tables[0].read(
+		setting{"can", required, quoted(access.ParseRights, &token.Rights)},
+		setting{"sha256", required, quoted(parseDigest, &token.Digest)},
+	)
+}
+
+func parseDigest(text string) (access.Digest, error) {
+	digest, err := hex.DecodeString(text)
+	if err != nil || len(digest) != len(access.Digest{}) {
+		return access.Digest{}, errors.New("the value must be 64 hexadecimal digits")
+	}
+	return access.Digest(digest), nil
+}
+
+// AddToken makes a token, and returns its secret, which is not kept.
+func AddToken(dir, label string, rights access.Rights) (secret string, err error) {
+	if label, err = parseLabel(label); err != nil {
+		return "", err
+	}
+	secret = NewToken()
+	return secret, editing(dir, func() error {
+		if _, err := os.Stat(filepath.Join(dir, SettingsFile)); errors.Is(err, fs.ErrNotExist) {
+			return noNode(dir)
+		}
+		switch labels, err := tokenLabels(dir); {
+		case err != nil:
+			return err
+		case slices.Contains(labels, label):
+			return fmt.Errorf("there is already a token called %s: revoke it first, or choose another label", label)
+		case len(labels) >= MaxTokens:
+			return fmt.Errorf("a node can have at most %d tokens: revoke one first", MaxTokens)
+		}
+		return Save(tokenPath(dir, label), fmt.Sprintf("can = %q\nsha256 = \"%x\"\n", rights, access.DigestOf(secret)))
+	})
+}
+
+// RevokeToken removes a token.
+func RevokeToken(dir, label string) (err error) {
+	if label, err = parseLabel(label); err != nil {
+		return err
+	}
+	return editing(dir, func() error {
+		if err := os.Remove(tokenPath(dir, label)); errors.Is(err, fs.ErrNotExist) {
+			return missing(`there is no token called %s: see "voltmesh token list"`, label)
+		} else if err != nil {
+			return err
+		}
+		return SyncDir(dir)
+	})
+}

@@ -1,0 +1,46 @@
+package folder
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"harborline.example/voltmesh/internal/access"
+)
+
+var soundToken = fmt.Sprintf("can = \"send\"\nsha256 = \"%x\"\n", access.DigestOf("secret"))
+
+func TestATokenThatIsNotUnderstoodIsLeftOutAlone(t *testing.T) {
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"token-good.toml":     "\ufeff" + strings.NewReplacer("\n", "\r\n", "send", "Send, READ").Replace(soundToken),
+		"token-good.toml~":    soundToken,
+		"token-Capital.toml":  soundToken, // no command could revoke it
+		"token-narrower.toml": soundToken + "until = \"tomorrow\"\n",
+		"token-cut.toml":      soundToken[:40],
+		"token-empty.toml":    "",
+	} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), fileMode); err != nil {
+			t.Fatal(err)
+		}
+	}
+	tokens, err := Tokens(dir)
+	if want := (access.Token{Label: "good", Rights: access.Send | access.Read, Digest: access.DigestOf("secret")}); len(tokens) != 1 || tokens[0] != want {
+		t.Errorf("got %v", tokens)
+	}
+	if !strings.Contains(fmt.Sprint(err), "token-narrower.toml:3: unknown setting") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzParseToken(f *testing.F) {
+	f.Add(soundToken)
+	f.Fuzz(func(t *testing.T, text string) {
+		var token access.Token
+		if parseToken("token", text, &token) == nil && (token.Rights == 0 || token.Rights&^access.All != 0) {
+			t.Errorf("it took the rights %b", token.Rights)
+		}
+	})
+}
