@@ -21,7 +21,7 @@ type surveyFlags struct {
 	from, seeds        uint64
 	nodes, upTo, cores int
 	out                string
-	calm, dry          bool
+	calm, dry, media   bool
 	bytes, drawOnly    bool
 }
 
@@ -51,6 +51,7 @@ func surveyCommand() *cobra.Command {
 	flags.StringVar(&f.out, "out", "", "write each seed's scenario, history and reports under this `folder`")
 	flags.BoolVar(&f.calm, "no-weather", false, "leave out the faults, and change nothing else")
 	flags.BoolVar(&f.dry, "no-flood", false, "leave out the flood, and change nothing else")
+	flags.BoolVar(&f.media, "shared-media", false, "put some homes on shared channels and slow uplinks, with deep queues")
 	flags.BoolVar(&f.bytes, "bytes", false, "print what the links carried, by kind")
 	flags.BoolVar(&f.drawOnly, "draw-only", false, "describe the seeds, and write them if --out is given, but play none")
 	return cmd
@@ -71,6 +72,7 @@ func (f *surveyFlags) plans() (plans []survey.Plan, err error) {
 		if f.calm {
 			p.Weathers = nil
 		}
+		p.Media = f.media
 		if f.dry {
 			p.Flood = ""
 		}

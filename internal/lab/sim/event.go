@@ -15,6 +15,7 @@ const (
 	syncEnds
 	clientActs
 	turnComes
+	airClears
 )
 
 // An event is something that will happen to one station.

@@ -86,6 +86,15 @@ func partition(stations []*station, links []*duplex, shards []*shard) {
 			groups.join(i-1, i)
 		}
 	}
+	onAir := map[*ether]int{}
+	for i, s := range stations {
+		if s.aerial != nil {
+			if other, shared := onAir[s.aerial.ether]; shared {
+				groups.join(other, i)
+			}
+			onAir[s.aerial.ether] = i
+		}
+	}
 	largest := len(stations) / len(shards) / 2
 	for _, l := range slices.SortedStableFunc(slices.Values(links), func(a, b *duplex) int {
 		return cmp.Compare(a.leastLatency(), b.leastLatency())

@@ -17,6 +17,7 @@ const (
 	weatherStream
 	floodStream
 	restartStream
+	mediaStream
 )
 
 func newDice(seed, stream uint64) dice { return dice{rand.New(rand.NewPCG(seed, stream))} }

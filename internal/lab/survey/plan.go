@@ -44,6 +44,7 @@ type Plan struct {
 
 	Weathers []string
 	Flood    string // a key of floods, or empty
+	Media    bool   // some nodes share channels or have slow uplinks; no seed decides that
 }
 
 // NewPlan draws a seed's plan. With nodes at 0, the seed draws the size too.
@@ -84,6 +85,9 @@ func (p Plan) Draw() *scenario.Scenario {
 	l.fit()
 	l.Faults = l.faults(newDice(p.Seed, weatherStream))
 	l.addFlood(newDice(p.Seed, floodStream))
+	if p.Media {
+		l.addMedia(newDice(p.Seed, mediaStream))
+	}
 	return l.Scenario
 }
 
@@ -95,6 +99,9 @@ func (p Plan) Name() string {
 	}
 	if p.Flood != "" {
 		name += "; flood: " + p.Flood
+	}
+	if p.Media {
+		name += "; shared media"
 	}
 	return name
 }

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/report"
+)
+
+// A Medium carries all that its nodes send, before their links do. With one node it is a home's uplink, and with several
+// a radio channel on which they take turns of one packet, without collisions. No node is told of it.
+type Medium struct {
+	Nodes    []identity.Name
+	KbitPerS float64
+	Queue    int // the packets that each node's radio holds
+}
+
+// An ether is a Medium in use. Its stations share a shard.
+type ether struct {
+	radio.Conditions
+	turns []*station // those with packets; the first is sending
+}
+
+// An aerial is one station's queue for a medium. It outlives the node's process, as a kernel's or a modem's does.
+type aerial struct {
+	*ether
+	room  int
+	queue []queued
+}
+
+type queued struct {
+	port   *port
+	packet []byte
+	spent  report.Bytes
+}
+
+func (n *Network) share(m Medium) error {
+	e := &ether{Conditions: radio.Conditions{KbitPerS: m.KbitPerS}}
+	for _, name := range m.Nodes {
+		s := n.byName[name]
+		if s == nil || s.aerial != nil || !(m.KbitPerS > 0) || m.Queue < 1 {
+			return fmt.Errorf("the medium of %s needs a rate, a queue, and nodes that exist and are on no other", name)
+		}
+		s.aerial = &aerial{ether: e, room: m.Queue}
+	}
+	return nil
+}
+
+// awaitAir queues a packet for the station's medium, or drops it.
+func (s *station) awaitAir(p *port, packet []byte, spent report.Bytes) {
+	a := s.aerial
+	if len(a.queue) == a.room {
+		p.out.Counters.Overflow++
+		return
+	}
+	if a.queue = append(a.queue, queued{p, bytes.Clone(packet), spent}); len(a.queue) > 1 {
+		return
+	}
+	if a.turns = append(a.turns, s); len(a.turns) == 1 {
+		s.takeAir()
+	}
+}
+
+func (s *station) takeAir() {
+	s.schedule(s.shard.now+s.aerial.Airtime(len(s.aerial.queue[0].packet)), &event{kind: airClears})
+}
+
+// leaveAir ends the station's turn.
+func (s *station) leaveAir() {
+	a := s.aerial
+	sent := a.queue[0]
+	s.launch(s.shard.now, sent.port, sent.packet, sent.spent)
+	if a.queue, a.turns = a.queue[1:], a.turns[1:]; len(a.queue) > 0 {
+		a.turns = append(a.turns, s)
+	}
+	if len(a.turns) > 0 {
+		a.turns[0].takeAir()
+	}
+}
