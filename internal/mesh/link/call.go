@@ -14,6 +14,8 @@ import (
 const (
 	dialsBeforeCall = 4
 	callGap         = idleRedial - firstRedial // so each idle dial has one, and others leave most of the budget to dials
+	// Calls are long, so they wait for no turn, which would hold up dials. All together take this part of what tries may.
+	callShare = 4
 	// Calls are looked at no more often, which bounds the signatures that a stranger can have checked.
 	callRest = 10 * time.Millisecond
 )
@@ -33,14 +35,26 @@ func (l *Link) call(now time.Duration, addresses []netip.AddrPort) {
 	if s.Proof == nil || h.dials < dialsBeforeCall || now < h.callAt {
 		return
 	}
-	h.callAt = now + callGap
 	proof := s.Proof(l.Friend.Name)
 	packet := append(s.self.Certificate.Append([]byte{version | kindCall}), proof...)
+	if now < h.calledAt+callShare*s.upkeep.cost(s.down()*len(packet)) {
+		return
+	}
+	h.callAt, h.calledAt = now+callGap, now
 	for _, to := range addresses {
 		if proof != nil && len(packet) <= MaxPacket && l.mayEmit(now, to, len(packet)) {
 			s.handler.Transmit(to, packet)
 		}
 	}
+}
+
+func (s *Set) down() (links int) {
+	for l := range s.All() {
+		if !l.state.InCircuit() {
+			links++
+		}
+	}
+	return links
 }
 
 func (s *Set) receiveCall(now time.Duration, r *wire.Reader) bool {

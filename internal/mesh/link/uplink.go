@@ -16,23 +16,15 @@ import (
 const (
 	firstUplinkWindow = 4 * MaxPacket
 	uplinkQueue       = 100 * time.Millisecond
-	lateLinks         = 3
 )
 
 type uplink struct {
 	sent, left int64 // bytes of flights so far, and how many of them are known to have left
 	window     int
 	fullUntil  time.Duration
-	latest     [lateLinks]lateness // of different links, newest first
-	unqueued   Fading              // the lateness of packets that had nothing ahead of them
-
-	waiting []int // slots, which take turns of one parcel
-	turn    int   // the slot whose turn it is, or -1
-}
-
-type lateness struct {
-	slot int
-	by   time.Duration
+	latest     latest // how late flights were
+	unqueued   Fading // the lateness of packets that had nothing ahead of them
+	turns             // of one parcel
 }
 
 func (u *uplink) queued() int { return int(u.sent - u.left) }
@@ -53,16 +45,7 @@ func (s *Set) stuck() bool {
 }
 
 // admits reports whether a link may send a parcel. If not, it is given a turn later.
-func (u *uplink) admits(slot int) bool {
-	if u.room() && (len(u.waiting) == 0 || u.turn == slot) {
-		u.turn = -1
-		return true
-	}
-	if !slices.Contains(u.waiting, slot) {
-		u.waiting = append(u.waiting, slot)
-	}
-	return false
-}
+func (u *uplink) admits(slot int) bool { return u.admit(slot, u.room()) }
 
 // crowded reports whether a parcel of that size should ask for an answer, so that the window does not fill.
 func (u *uplink) crowded(size int) bool { return 2*(u.queued()+size+Overhead) > u.window }
@@ -79,22 +62,13 @@ func (u *uplink) gone(f *flight) { u.left = max(u.left, f.offset) }
 
 // answered adapts the window to how late a flight was.
 func (u *uplink) answered(now time.Duration, slot int, f *flight, bytes int, late time.Duration) {
-	i := slices.IndexFunc(u.latest[:lateLinks-1], func(l lateness) bool { return l.slot == slot })
-	if i < 0 {
-		i = lateLinks - 1
-	}
-	copy(u.latest[1:i+1], u.latest[:i])
-	u.latest[0] = lateness{slot, late}
-	least := late
-	for _, l := range u.latest {
-		least = min(least, l.by)
-	}
+	u.latest.add(slot, late)
 	unqueued := u.unqueued.Left(now, lagHalfLife)
 	if f.first && late > unqueued {
 		unqueued, u.unqueued = late, Fading{late, now}
 	}
 	switch {
-	case least > uplinkQueue+unqueued:
+	case u.latest.least() > uplinkQueue+unqueued:
 		u.fullUntil = now + 2*lagHalfLife
 		u.window = max(1, u.window-max(f.size+Overhead, u.window/8))
 	case f.filling:
@@ -119,15 +93,4 @@ func (s *Set) Crowding() time.Duration {
 		return 0
 	}
 	return max(0, least-usual)
-}
-
-// takeTurns lets the links that wait send, while there is room.
-func (s *Set) takeTurns(now time.Duration) {
-	u := &s.uplink
-	for len(u.waiting) > 0 && u.room() {
-		u.turn = u.waiting[0]
-		u.waiting = slices.Delete(u.waiting, 0, 1)
-		s.advance(now, u.turn)
-		u.turn = -1
-	}
 }

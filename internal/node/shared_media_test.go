@@ -1,0 +1,111 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// A radioStreet is a ring of homes on one channel, each a friend of its nearest.
+type radioStreet struct {
+	homes, friends int
+	kbitPerS, loss float64
+	queue          int
+}
+
+func (s radioStreet) start(t *testing.T, seed uint64, workers int) (*sim.Network, []sim.Link) {
+	var links []sim.Link
+	channel := sim.Medium{KbitPerS: s.kbitPerS, Queue: s.queue}
+	for i := range s.homes {
+		channel.Nodes = append(channel.Nodes, nth(i))
+		for step := 1; step <= s.friends/2; step++ {
+			l := cable(nth(i), nth((i+step)%s.homes), ms, 1000)
+			l.UnknownRate, l.Loss = seed%2 == 0, s.loss
+			links = append(links, l)
+		}
+	}
+	net, err := sim.New(links, sim.Options{Seed: seed, Workers: workers, Media: []sim.Medium{channel}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return net, links
+}
+
+// need is about the channel's time for what a first start sends where the wires are wide: 7 kB for each link and 10 for each home.
+func (s radioStreet) need() time.Duration {
+	return time.Duration(float64(s.homes*(s.friends/2*7+10)) * 8 / s.kbitPerS * float64(time.Second))
+}
+
+// recovers asks that all links come up within the time that the bytes need. After twice that, mail must be on time, and
+// the channel must then come to rest.
+func (s radioStreet) recovers(t *testing.T, net *sim.Network) {
+	t.Helper()
+	began := net.Now()
+	for slices.ContainsFunc(net.Names(), func(name identity.Name) bool {
+		return slices.ContainsFunc(net.Node(name).Status().Friends, func(f node.FriendStatus) bool { return !f.Up })
+	}) {
+		if net.Run(time.Second); net.Now() > began+s.need()+30*time.Second {
+			t.Fatalf("not all links are up after %s", net.Now()-began)
+		}
+	}
+	net.Run(began + 2*s.need() + 30*time.Second - net.Now())
+	for i := range 5 {
+		deliver(t, net, nth(i), nth(s.homes-1-i/2), 30*time.Second)
+	}
+	net.Run(5 * time.Minute)
+	before := net.TotalCounters().ControlBytes
+	net.Run(5 * time.Minute)
+	if busy := float64(net.TotalCounters().ControlBytes-before) * 8 / 300_000 / s.kbitPerS; busy > 0.8 {
+		t.Errorf("with no mail, the channel is %.0f%% busy", 100*busy)
+	}
+}
+
+func TestAStreetOnOneChannelLinksWhenThePowerReturns(t *testing.T) {
+	s := radioStreet{homes: 13, friends: 12, kbitPerS: 64, queue: 1000}
+	net, _ := s.start(t, 0, 1)
+	s.recovers(t, net)
+}
+
+func TestNoStartOrOutageJamsASharedChannel(t *testing.T) {
+	long.Test(t)
+	for _, s := range []radioStreet{{13, 12, 64, 0, 1000}, {13, 12, 64, 0.1, 1000}, {13, 12, 64, 0, 10}, {13, 12, 32, 0, 1000}, {8, 4, 16, 0, 1000}, {30, 6, 128, 0, 1000}, {25, 24, 250, 0, 1000}} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(s, seed), func(t *testing.T) {
+				t.Parallel()
+				net, links := s.start(t, seed, 1)
+				s.recovers(t, net)
+				for _, l := range links {
+					net.Cut(l.A, l.B)
+				}
+				net.Run(5 * time.Second << (2 * seed))
+				for _, l := range links {
+					net.Restore(l.A, l.B)
+				}
+				s.recovers(t, net)
+				for _, name := range net.Names() {
+					net.CutPower(name)
+					net.Start(name)
+				}
+				s.recovers(t, net)
+			})
+		}
+	}
+}
+
+func TestASharedChannelIsPlayedAlikeOnAnyNumberOfCores(t *testing.T) {
+	s := radioStreet{homes: 8, friends: 4, kbitPerS: 32, queue: 20}
+	one, _ := s.start(t, 1, 1)
+	three, _ := s.start(t, 1, 3)
+	one.Run(20 * time.Second)
+	three.Run(20 * time.Second)
+	a, b := one.TotalCounters(), three.TotalCounters()
+	if sent := a.ControlBytes + a.OtherBytes; a != b || sent > 80_000 || sent < 70_000 {
+		t.Errorf("a channel with room for 80,000 bytes carried %+v, and %+v", a, b)
+	}
+}
