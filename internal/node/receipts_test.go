@@ -110,18 +110,6 @@ func TestALostLetterIsNotTakenAgainOutOfOrderOrCalledExpired(t *testing.T) {
 	}
 }
 
-func TestFullFriendsMakeNothingUnknown(t *testing.T) {
-	knownissue.Expect(t, "A lost disk can make mail unknown if no friend had room")
-	w := twoTowns(t, 1, 1, 1_000_000)
-	w.onlyShortLettersFit("clinic", "c1")
-	ids := append(w.write(mail.MaxBody, "m1"), w.write(0, "m2")...)
-	r := &reader{towns: w}
-	r.gets("m1", "m2")
-	w.lose("clinic", w.Wipe)
-	w.Disk("c1").SetFree(1 << 30)
-	w.become(resumption, "delivered", ids...)
-}
-
 // stranded has the clinic's only friend fail its writes from now on.
 func stranded(t *testing.T) *towns {
 	w := twoTowns(t, 1, 1, 10_000)

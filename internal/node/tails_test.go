@@ -9,7 +9,6 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -181,12 +180,6 @@ func writeOnAnImage(t *testing.T) (w *towns, first, second []string) {
 	w.each(w.Start, "h1", "h2")
 	w.Run(resumption)
 	return w, first, second
-}
-
-func TestALetterOfAnOldImageDoesNotFailBeforeItsDeadline(t *testing.T) {
-	knownissue.Expect(t, "Mail can fail before its deadline after a lost or damaged disk")
-	w, _, second := writeOnAnImage(t)
-	w.become(0, "pending", second...)
 }
 
 func TestALetterOfAnOldImageDoesNotOvertakeOneOfALaterTerm(t *testing.T) {

@@ -3,7 +3,7 @@
 /** @import { ConversationPage, Entry } from "../types.js" */
 import { call, sleep } from "./api.js";
 import { explain, warn } from "./dom.js";
-import { draftEvents, drafts, replaced, settle, taken } from "./drafts.js";
+import { draftEvents, drafts, noteCursor, replaced, settle, taken } from "./drafts.js";
 
 const waitSeconds = 25;
 const hiddenPauseSeconds = 10;
@@ -96,6 +96,7 @@ export async function followBook(changed) {
       sentAgain.clear();
       Object.assign(book, { gap: false, threads: new Map() });
     }
+    noteCursor(page.cursor);
     page.entries.forEach(enter);
     cursor = page.cursor;
     Object.assign(book, {

@@ -13,6 +13,7 @@ const lapseSeconds = 3;
  * @typedef {object} Draft
  * @property {string} key its idempotency key, which sorts by age
  * @property {string} [from] the node that it was written for, which alone is offered it
+ * @property {string} [after] a cursor from before the first offer, by which the node can tell that no disk has been lost with this draft
  * @property {string} to
  * @property {string} text
  * @property {boolean} urgent
@@ -26,6 +27,13 @@ const lapseSeconds = 3;
 
 /** Fires "change" when a draft comes, changes or goes, and "confirmed" when one becomes that. */
 export const draftEvents = new EventTarget();
+
+let latestCursor = "";
+
+/** @param {string} cursor of the conversations */
+export function noteCursor(cursor) {
+  latestCursor = cursor;
+}
 
 /** @returns {Draft[]} oldest first */
 export function drafts() {
@@ -103,7 +111,7 @@ export const replaced = (key) => key.split("/again/")[1] ?? "";
 export function send(to, text, seconds, urgent, inPlaceOf) {
   if (new Blob([text]).size > maxBody) throw new Error("the message is too long: the limit is 64 KiB");
   const key = inPlaceOf ? `${newKey()}/again/${inPlaceOf}` : newKey();
-  save({ key, from: thisNode(), to, text, urgent, until: Date.now() + 1000 * seconds });
+  save({ key, from: thisNode(), after: latestCursor, to, text, urgent, until: Date.now() + 1000 * seconds });
   offerDrafts();
 }
 
@@ -139,12 +147,14 @@ async function offerAll(to) {
 }
 
 /** @param {Draft} draft */
-async function offer({ key, to, text, urgent, until, cancelling, unentered }) {
+async function offer({ key, after = "", to, text, urgent, until, cancelling, unentered }) {
   const seconds = Math.min(Math.floor((until - Date.now()) / 1000), 7 * 86400);
   if (seconds < 1 && !cancelling) return seconds < -lapseSeconds ? cancelDraft(key) : sleep(1);
   try {
     const options = { body: text, headers: { "Idempotency-Key": key } };
-    const path = cancelling ? `conversations/${to}/cancel?` : `conversations/${to}?deadline=${seconds}s&`;
+    const path = cancelling
+      ? `conversations/${to}/cancel?after=${encodeURIComponent(after)}&`
+      : `conversations/${to}?deadline=${seconds}s&`;
     await call("POST", `${path}urgent=${urgent}`, options).catch(async (error) => {
       if (cancelling || unentered || !(error instanceof Refusal) || error.status !== 500) throw error;
       // The node may only have failed to enter it. Once it has the message, later ones need not wait for that.
