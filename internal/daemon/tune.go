@@ -59,9 +59,12 @@ func (c *collector) collected() {
 	} else {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(int(min(max(100*busyGarbage/(1+live[0].Value.Uint64()), quietPercent), busyPercent)))
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(heap)
+	live, traced := int64(heap[0].Value.Uint64()), int64(heap[1].Value.Uint64())
+	// Remembered mail has no pointers, so it costs a collection nothing. It comes out of the loan, with its own garbage.
+	garbage := busyGarbage - max(0, live-traced)*(100+quietPercent)/100
+	debug.SetGCPercent(int(min(max(100*garbage/(1+live), quietPercent), busyPercent)))
 }
 
 func (c *collector) giveBack() {

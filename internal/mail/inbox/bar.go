@@ -14,7 +14,7 @@ func (v *verdict) covers(number mark.Mark) bool { return !v.bar || !v.number.Les
 
 // barOn returns the oldest bar that covers a letter, or nil.
 func (in *Inbox) barOn(s *source, number mark.Mark, tag letter.Tag) (bar *verdict) {
-	for v := in.byTag[tagFrom{s, tag}]; v != nil; v = v.twin {
+	for v := range in.withTag(s, tag) {
 		if v.bar && v.covers(number) {
 			bar = v
 		}

@@ -15,21 +15,23 @@ func (in *Inbox) dropRejudged(all []*verdict, dropped map[*verdict]bool) {
 		}
 		between := func(o *verdict) bool { return v.Key.Term < o.Key.Term && in.log.Lacked(o.Key.Term, v.Key) }
 		dropped[v] = dropped[v] || v.unread && in.judgedAgain(v, between)
-		for _, earlier := range v.replaces() {
+		for _, earlier := range in.replacedBy(v) {
 			dropped[earlier] = dropped[earlier] || earlier.unread && earlier.Key.Term < v.Key.Term
 		}
 	}
 }
 
-// replaces lists the verdicts on the same letter. A refusal counts only by its number, as the first try of a repeat may
+// replacedBy lists the verdicts on the same letter. A refusal counts only by its number, as the first try of a repeat may
 // have been called delivered.
-func (v *verdict) replaces() (same []*verdict) {
+func (in *Inbox) replacedBy(v *verdict) (same []*verdict) {
 	s := v.from
 	for i := s.search(v.number.Mark); i < len(s.verdicts) && s.verdicts[i].number.Mark == v.number.Mark; i++ {
 		same = append(same, s.verdicts[i])
 	}
-	for twin := v.twin; twin != nil && !v.refused; twin = twin.twin {
-		same = append(same, twin)
+	for twin := range in.withTag(s, v.tag) {
+		if !v.refused && twin.Key.Less(v.Key) {
+			same = append(same, twin)
+		}
 	}
 	return same
 }
@@ -38,7 +40,7 @@ func (v *verdict) replaces() (same []*verdict) {
 // that the sender had this one taken again, or stopped.
 func (in *Inbox) judgedAgain(v *verdict, such func(*verdict) bool) bool {
 	s := v.from
-	for twin := in.byTag[tagFrom{s, v.tag}]; twin != nil; twin = twin.twin {
+	for twin := range in.withTag(s, v.tag) {
 		if such(twin) && twin.covers(v.number.Mark) {
 			return true
 		}

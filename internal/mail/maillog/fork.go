@@ -108,3 +108,9 @@ func (f Fork) Start() mark.Mark {
 	}
 	return start
 }
+
+// Spliced reports whether a term has forked or lacked what turned up later, or a later term has.
+func (l *Log) Spliced(in mark.Term) bool {
+	t := &l.state.term
+	return slices.ContainsFunc(t.forks, func(b branch) bool { return in <= b.term }) || slices.ContainsFunc(t.tails, func(t tail) bool { return in < t.in })
+}

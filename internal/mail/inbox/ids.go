@@ -1,0 +1,131 @@
+package inbox
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/packed"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// kindID is what a trim leaves of a verdict that is kept only so that a repeat of its letter is known.
+// Its head is a gist, and its tail a digest.
+const kindID = maillog.BriefKind + 8
+
+// ids has the verdicts on the latest keyed letters, in about 27 bytes each. They are in the order of their keys once
+// the inbox is open.
+type ids struct {
+	*packed.Table[gist, digest]
+	salt  uint64
+	brief []byte // the last that was carried
+}
+
+// A digest stands for a sender and a tag, under a secret of the node's. A new letter has that of another once in 10^19.
+type digest [10]byte
+
+// A gist is what a verdict says.
+type gist struct {
+	refused bool
+	own     bool // the node is the sender
+	era     mark.Term
+	bars    mark.Mark // up to this number, if it is a bar
+}
+
+const (
+	refusedGist = 1 << iota
+	ownGist
+)
+
+func (d *digest) hash() uint32 { return binary.LittleEndian.Uint32(d[:]) }
+
+func newIDs(log *maillog.Log) ids {
+	return ids{Table: packed.NewTable[gist]((*digest).hash), salt: log.MAC('d', nil)}
+}
+
+func (t *ids) digest(from identity.Name, tag letter.Tag) digest {
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, 128), t.salt)
+	sum := sha256.Sum256(append(append(b, tag[:]...), from...))
+	return digest(sum[:])
+}
+
+// find returns the row of a verdict, or -1.
+func (t *ids) find(d digest, key mark.Mark) int {
+	i := t.Find(0, d.hash())
+	for i >= 0 && t.Key(i) != key {
+		i = t.FindBefore(0, d.hash(), i)
+	}
+	return i
+}
+
+// add takes any verdict, also for a second time.
+func (t *ids) add(v *verdict, own bool) {
+	if !v.tag.Keyed() {
+		return
+	}
+	g := gist{refused: v.refused, own: own, era: v.era}
+	if v.bar {
+		g.bars = v.number.Mark
+	}
+	t.put(v.Key, g, t.digest(v.from.name, v.tag))
+}
+
+func (t *ids) put(key mark.Mark, g gist, d digest) {
+	if t.find(d, key) < 0 {
+		t.Append(key, g, d)
+	}
+}
+
+// carry returns the brief of a verdict, or nil if that is forgotten.
+func (t *ids) carry(d digest, key mark.Mark) []byte {
+	i := t.find(d, key)
+	if i < 0 {
+		return nil
+	}
+	g := t.Shared(i)
+	head := append(make([]byte, 0, 32), wire.Bit(g.refused, refusedGist)|wire.Bit(g.own, ownGist))
+	if g.refused {
+		head = g.bars.Append(g.era.Append(head), none)
+	}
+	t.brief = maillog.Brief(t.brief, kindID, head, d[:])
+	return t.brief
+}
+
+func parseID(data []byte) (g gist, d digest, err error) {
+	r := maillog.ReadBrief(data)
+	flags := r.Byte()
+	if g.refused, g.own = flags&refusedGist != 0, flags&ownGist != 0; g.refused {
+		g.era, g.bars = mark.ReadTerm(r), mark.Read(r, none)
+	}
+	copy(d[:], r.Take(len(d)))
+	return g, d, r.Close()
+}
+
+// withTag yields the verdicts on a keyed letter, the latest first. Of one that is kept only for its id, it makes a copy
+// that has no number, unless it is a bar.
+func (in *Inbox) withTag(s *source, tag letter.Tag) iter.Seq[*verdict] {
+	return func(yield func(*verdict) bool) {
+		if !tag.Keyed() {
+			return
+		}
+		t := &in.ids
+		d := t.digest(s.name, tag)
+		for i := t.Find(0, d.hash()); i >= 0; i = t.FindBefore(0, d.hash(), i) {
+			if *t.Row(i) == d && !yield(in.recollect(s, tag, t.Key(i), t.Shared(i))) {
+				return
+			}
+		}
+	}
+}
+
+func (in *Inbox) recollect(s *source, tag letter.Tag, key mark.Mark, g *gist) *verdict {
+	if v := in.byKey[key]; v != nil {
+		return v
+	}
+	return &verdict{Item: feed.Item{Key: key}, from: s, number: mark.Ticket{Mark: g.bars}, tag: tag, era: g.era, refused: g.refused, bar: !g.bars.None()}
+}

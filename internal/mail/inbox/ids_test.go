@@ -1,0 +1,24 @@
+package inbox
+
+import (
+	"testing"
+
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/packed"
+)
+
+func FuzzID(f *testing.F) {
+	f.Add([]byte("\xe8\x0a\x000123456789"))
+	f.Add([]byte("\xe8\x0a\x01\x05\x08\x00boot0123456789"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		g, d, err := parseID(data)
+		if err != nil {
+			return
+		}
+		table, key := ids{Table: packed.NewTable[gist]((*digest).hash)}, mark.Mark{Place: 1}
+		table.put(key, g, d)
+		if g2, d2, err := parseID(table.carry(d, key)); g2 != g || d2 != d || err != nil {
+			t.Fatal(g, d, "is carried as", g2, d2, err)
+		}
+	})
+}
