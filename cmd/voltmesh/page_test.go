@@ -87,6 +87,19 @@ func TestClinicInABrowser(t *testing.T) {
 // TestMishapsInABrowser gives internal/page/browser a clinic with nine homes.
 func TestMishapsInABrowser(t *testing.T) {
 	t.Parallel()
+	browse(t, "mishaps.test.js", clinicWithNineHomes(t))
+}
+
+// TestFingersInABrowser gives it the same, and the clinic serves its Wi-Fi.
+func TestFingersInABrowser(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	members := clinicWithNineHomes(t)
+	members["clinic"].do("wifi", "on", "--address", freeAddress())
+	browse(t, "fingers.test.js", members)
+}
+
+func clinicWithNineHomes(t *testing.T) map[string]*member {
 	authority := newAuthority(t)
 	members := map[string]*member{"clinic": enroll(authority, "clinic")}
 	for i := range 9 {
@@ -94,7 +107,7 @@ func TestMishapsInABrowser(t *testing.T) {
 		members[home.name] = home
 		befriend(members["clinic"], home)
 	}
-	browse(t, "mishaps.test.js", members)
+	return members
 }
 
 // browse starts the nodes, and runs one file of tests against them.

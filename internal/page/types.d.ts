@@ -66,6 +66,7 @@ export interface Waiting {
 }
 
 export interface Recipient {
+  id?: string;
   to: string;
   state: string;
   reason?: Entry["reason"];

@@ -3,50 +3,10 @@
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { agree, arrive, ask, fresh, moment, press, unread } from "./clinic.js";
 import { bodies, browser, complaints, goTo, kill, open, phone, routeOnce, say, sayBriefly, see, start, voltmesh, writeTo } from "./rig.js";
 
 /** @import { Page } from "playwright-core" */
-
-/** Longer than a message must rest on the screen to be read, and than the buttons rest after a tap. */
-const moment = () => sleep(2000);
-
-/** @type {(node: string, method: string, path: string, body?: unknown) => Promise<any>} */
-async function ask(node, method, path, body) {
-  const [origin, token] = (await voltmesh(node, ["page"])).split("#token=");
-  const answer = await fetch(`${origin}v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(body) });
-  return answer.json();
-}
-
-/** @returns {Promise<string[]>} */
-async function unread() {
-  /** @type {import("../types.js").ConversationPage} */
-  const { entries } = await ask("clinic", "GET", "conversations");
-  return entries.filter((entry) => entry.unread).map(({ body }) => atob(body ?? "").slice(0, 20));
-}
-
-/** @type {(from: string, text: string, ...flags: string[]) => Promise<void>} */
-async function arrive(from, text, ...flags) {
-  await voltmesh(from, ["send", "clinic", text, "--wait", ...flags]);
-  while (!JSON.stringify(await ask("clinic", "GET", "conversations")).includes(btoa(text))) await sleep(50);
-}
-
-/** @type {(page: Page, name: string) => Promise<void>} */
-const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
-
-/** @type {(page: Page, meanwhile?: () => Promise<unknown>, text?: string) => void} */
-const agree = (page, meanwhile, text) =>
-  void page.once("dialog", async (dialog) => {
-    await meanwhile?.();
-    await dialog.accept(text);
-  });
-
-/** @param {string} [name] the conversation to open */
-async function fresh(name) {
-  const page = await open("clinic", phone);
-  await see(page, "h1", "clinic");
-  if (name) await writeTo(page, name);
-  return page;
-}
 
 /**
  * The node takes the offer, and the page hears nothing more until it is reloaded.
@@ -145,7 +105,10 @@ test("a reply does not make a long message read whose beginning was never in vie
   assert.ok((await unread()).some((text) => text.startsWith("Long")));
   await page.locator("#alarm a").waitFor();
   await page.locator(".bubble.urgent").evaluate((bubble) => bubble.scrollIntoView());
-  while ((await unread()).some((text) => text.startsWith("Long"))) await sleep(100);
+  while ((await unread()).some((text) => text.startsWith("Long"))) {
+    await moment();
+    await page.locator("#scroller").evaluate((scroller) => scroller.scrollBy(0, scroller.clientHeight - 60));
+  }
 });
 
 test("a second tap on Cancel sends nothing", async () => {

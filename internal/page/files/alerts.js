@@ -1,9 +1,10 @@
 // Sending one message to a list of names, and who has it. The node does the sending, so the page can be closed.
 
 /** @import { Alert, Recipient } from "../types.js" */
-import { call } from "./api.js";
-import { attempt, button, count, find, make, onSubmit, part, update } from "./dom.js";
+import { call, callToStop } from "./api.js";
+import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 import { newKey } from "./drafts.js";
+import { outbox } from "./outbox.js";
 import { bodyOf, describe, textOf, timeOf } from "./words.js";
 
 const list = find("alert-list", HTMLTextAreaElement);
@@ -53,14 +54,27 @@ function keepForm() {
 
 /** The alert whose names are shown. */
 let opened = "";
+/** The names of a list up to this long are fetched unasked while some wait, to flag any that may be mistyped. */
+const shortList = 1000;
+const mostFlagged = 20;
+
+/** @type {Map<string, string>} by an alert's id, why the latest try to stop it failed */
+const failedStops = new Map();
+
+/** @param {Alert} alert */
+const sizeOf = ({ unsent, pending, delivered, failed }) => unsent + pending + delivered + failed;
 
 export async function refreshAlerts() {
   /** @type {{ alerts: Alert[] }} */
   const { alerts } = await call("GET", "alerts");
   listed = alerts;
-  const whole = alerts.map((alert) => (alert.id === opened ? call("GET", `alerts/${alert.id}`) : alert));
-  update(part("sent-alerts"), ...(await Promise.all(whole)).reverse().map(alertCard));
+  const wanted = (/** @type {Alert} */ alert) => alert.id === opened || (alert.pending > 0 && sizeOf(alert) <= shortList);
+  const whole = alerts.map((alert) => (wanted(alert) ? call("GET", `alerts/${alert.id}`) : alert));
+  showAlerts(await Promise.all(whole));
 }
+
+/** @param {Alert[]} alerts */
+const showAlerts = (alerts) => update(part("sent-alerts"), ...alerts.map(alertCard).reverse());
 
 /**
  * @param {string} label
@@ -99,6 +113,14 @@ function namesByState({ recipients = [], cancelled }) {
     .map(([word, { tone, names }]) => make("p", {}, make("b", { class: tone }, `${word} (${names.length}): `), names.join(", ")));
 }
 
+/** @param {Alert} alert */
+function notFound({ recipients = [] }) {
+  const names = recipients.filter(({ id = "" }) => outbox.get(id)?.waiting_for === "name").map(({ to }) => to);
+  const some = names.slice(0, mostFlagged).join(", ") + (names.length > mostFlagged ? ` and ${names.length - mostFlagged} more` : "");
+  const why = "Such a node is off or cut off, or its name is mistyped.";
+  return some ? [make("p", {}, make("b", { class: "wait" }, `Not found: ${some}. `), why)] : [];
+}
+
 /** @param {string} id */
 async function prepareAgain(id) {
   /** @type {Alert} */
@@ -113,18 +135,24 @@ async function prepareAgain(id) {
 /** @param {Alert} alert */
 function stop(alert) {
   if (!confirm("Stop this alert? Those who have it keep it.")) return;
-  return call("POST", `alerts/${alert.id}/cancel`);
+  failedStops.delete(alert.id);
+  return callToStop(`alerts/${alert.id}/cancel`).catch((error) => {
+    failedStops.set(alert.id, explain(error));
+    showAlerts(listed);
+  });
 }
 
 /** @param {Alert} alert */
 function alertCard(alert) {
   const { id, unsent, pending, delivered, failed } = alert;
-  const total = unsent + pending + delivered + failed;
+  const total = sizeOf(alert);
+  const stoppable = unsent + pending > 0 && !alert.cancelled;
+  const failure = stoppable && failedStops.get(id);
   const rest = Object.entries({ "on the way": pending, "not sent yet": unsent, failed }).filter(([, n]) => n > 0);
   const tone = failed > 0 ? "bad" : delivered < total ? "wait" : "good";
   const refusal = alert.recipients?.find((each) => each.state === "unsent" && each.refusal)?.refusal;
   const actions = [act(id === opened ? "Hide names" : "Show names", alert, () => (opened = id === opened ? "" : id))];
-  if (unsent + pending > 0 && !alert.cancelled) actions.push(act("Stop", alert, () => stop(alert)));
+  if (stoppable) actions.push(act("Stop", alert, () => stop(alert)));
   if (failed > 0) actions.push(act("Write again to the failed", alert, () => prepareAgain(id)));
   return make(
     "li",
@@ -138,9 +166,11 @@ function alertCard(alert) {
       make("b", { class: tone }, `Delivered to ${delivered.toLocaleString()} of ${total.toLocaleString()}`),
       rest.map(([word, n]) => ` · ${n.toLocaleString()} ${word}`).join(""),
     ),
+    ...notFound(alert),
+    ...(failure ? [make("p", { class: "bad", role: "alert" }, `${failure} Try again.`)] : []),
     make("div", { class: "actions" }, ...actions),
     ...(refusal ? [make("p", { class: "quiet" }, `The rest follow by themselves (${refusal}).`)] : []),
-    ...namesByState(alert),
+    ...(id === opened ? namesByState(alert) : []),
   );
 }
 
@@ -159,6 +189,7 @@ file.addEventListener("change", () => {
 onSubmit("alert", async () => {
   keepForm();
   const form = { ...draft };
+  if (!form.text.trim()) throw new Error("the alert has no text");
   const body = btoa(Array.from(new TextEncoder().encode(form.text), (byte) => String.fromCharCode(byte)).join(""));
   const { key, tries } = await keyFor(form.text, Number(form.deadline));
   /** @type {Alert} */
@@ -170,7 +201,7 @@ onSubmit("alert", async () => {
   text.value = "";
   keepForm();
   await refreshAlerts();
-  const names = count(alert.unsent + alert.pending + alert.delivered + alert.failed, "name");
+  const names = count(sizeOf(alert), "name");
   if (tries.some(({ id }) => id === alert.id))
     return `The node had already taken this alert to ${names} at ${timeOf(alert.at)}, and sends nothing new.`;
   const [first] = tries;

@@ -48,6 +48,17 @@ export async function call(method, path, { body, headers, wait = 0 } = {}) {
   return answer;
 }
 
+/**
+ * Makes a call that stops mail. If that fails, the error says that the mail goes on.
+ * @template T
+ * @param {string} path
+ * @returns {Promise<T>}
+ */
+export const callToStop = (path, wait = 0) =>
+  call("POST", path, { wait }).catch((cause) => {
+    throw new Error(`it may not have been stopped, and can still arrive: ${cause.message}`, { cause });
+  });
+
 /** A node that is in reach says within this time whether a cancel came too late. */
 export const cancelSeconds = 3;
 
@@ -55,7 +66,7 @@ export const cancelSeconds = 3;
  * @param {string} id of a sent message
  * @returns {Promise<Pick<import("../types.js").Entry, "state" | "reason">>}
  */
-export const cancel = (id, wait = 0) => call("POST", `sent/${encodeURIComponent(id)}/cancel?wait=${wait}s`, { wait });
+export const cancel = (id, wait = 0) => callToStop(`sent/${encodeURIComponent(id)}/cancel?wait=${wait}s`, wait);
 
 export const signedIn = () => localStorage.getItem("token") !== null;
 

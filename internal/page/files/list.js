@@ -32,6 +32,7 @@ function summarize(name, unsent, query) {
     rank: urgent ? 3 : unread.length > 0 ? 2 : draftLeads ? 1 : 0,
     shown: found ?? urgent ?? unread.at(-1) ?? last,
     draft: draftLeads && !found ? draft : undefined,
+    found,
     urgent,
     unread: unread.length,
     failed: thread.filter(isFailure).length + unsent.filter(({ stopped }) => stopped).length,
@@ -39,7 +40,7 @@ function summarize(name, unsent, query) {
 }
 
 /** @param {ReturnType<typeof summarize>} summary */
-function peerRow({ name, shown, draft, urgent, unread, failed }) {
+function peerRow({ name, shown, draft, found, urgent, unread, failed }) {
   const [tone, state] = draft ? describeDraft(draft) : shown?.kind === "sent" ? describe(shown) : [];
   const marks = [];
   if (failed > 0) marks.push(make("b", { class: "quiet bad" }, `${failed} failed`));
@@ -47,7 +48,7 @@ function peerRow({ name, shown, draft, urgent, unread, failed }) {
   else if (state && !(failed > 0 && tone === "bad")) marks.push(make("span", { class: `quiet ${tone}` }, state));
   const link = make(
     "a",
-    { href: `#/messages/${name}`, class: urgent ? "urgent" : "" },
+    { href: `#/messages/${name}`, class: urgent ? "urgent" : "", "data-found": found?.id ?? "" },
     make("b", {}, name),
     " ", // or home-1 at 2:09 would read as home-12
     make("span", { class: "quiet" }, draft ? "" : timeOf(shown?.at)),

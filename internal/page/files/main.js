@@ -2,7 +2,7 @@
 
 /** @import { Status } from "../types.js" */
 import { refreshAlerts } from "./alerts.js";
-import { call, isName, noteNode, signedIn, signIn, sleep } from "./api.js";
+import { call, isName, noteNode, Refusal, signedIn, signIn, sleep } from "./api.js";
 import { book, followBook } from "./book.js";
 import { followBulletins } from "./bulletins.js";
 import { attempt, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
@@ -11,6 +11,7 @@ import { openFriends, refreshRoute, showLinks } from "./friends.js";
 import { showMessages } from "./messages.js";
 import { showNode } from "./node.js";
 import { refreshOutbox } from "./outbox.js";
+import { refreshWelcome } from "./welcome.js";
 
 const refreshSeconds = 2;
 let started = false;
@@ -33,6 +34,18 @@ function show() {
   showMessages(peer);
 }
 
+/** @param {Status} status */
+async function refreshSection(status) {
+  const { closed, pending, unconfirmed } = status.mail;
+  part("alerts-unknown").hidden = !closed;
+  part("sent-alerts").hidden = !!closed;
+  if (place().tab === "friends") return refreshRoute();
+  if (!part("welcome").hidden) await refreshWelcome(status);
+  if (closed) return;
+  await refreshOutbox(pending + unconfirmed);
+  if (place().tab === "alerts") await refreshAlerts();
+}
+
 async function followStatus() {
   for (; ; await sleep(refreshSeconds)) {
     if (document.hidden) continue;
@@ -44,13 +57,13 @@ async function followStatus() {
       showLinks(status.friends);
       const names = new Set([...status.friends.map(({ name }) => name), ...book.threads.keys()]);
       update(part("names"), ...[...names].map((value) => make("option", { value })));
-      if (place().tab === "friends") await refreshRoute();
-      else if (place().tab === "alerts") await refreshAlerts();
-      else if (!status.mail.closed) await refreshOutbox(status.mail.pending + status.mail.unconfirmed);
+      await refreshSection(status);
       show();
     } catch (error) {
-      update(part("summary"), "No word from the node");
-      update(part("links"));
+      if (!(error instanceof Refusal)) {
+        update(part("summary"), "No word from the node");
+        update(part("links"));
+      }
       warn("status", `${explain(error)} Trying again…`);
     }
   }
@@ -84,6 +97,27 @@ onSubmit("unlock", async () => {
   input.value = "";
   await navigate();
 });
+
+// The second half of a double tap on a link would press whatever has taken the link's place.
+const [doubleTapMs, fingerPixels] = [1000, 40];
+/** @type {MouseEvent | undefined} */
+let linkTap;
+addEventListener(
+  "click",
+  (tap) => {
+    if (tap.detail === 0) return; // the keyboard
+    if (tap.target instanceof Element && tap.target.closest("a")) linkTap = tap;
+    else if (
+      linkTap &&
+      tap.timeStamp - linkTap.timeStamp < doubleTapMs &&
+      Math.hypot(tap.x - linkTap.x, tap.y - linkTap.y) < fingerPixels
+    ) {
+      tap.preventDefault();
+      tap.stopPropagation();
+    }
+  },
+  { capture: true },
+);
 
 addEventListener("hashchange", navigate);
 document.addEventListener("visibilitychange", show);

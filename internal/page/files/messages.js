@@ -6,11 +6,11 @@
 import { showAlarm } from "./alarm.js";
 import { call, cancel, cancelSeconds, parseName } from "./api.js";
 import { book, markRead, wasSentAgain } from "./book.js";
-import { attempt, button, count, find, make, onSubmit, part, update } from "./dom.js";
+import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 import { cancelDraft, draftEvents, drafts, forget, replaced, send } from "./drafts.js";
 import { showList } from "./list.js";
 import { outbox } from "./outbox.js";
-import { inView, watchReading } from "./reading.js";
+import { readSoFar, watchReading, whollyInView } from "./reading.js";
 import { bodyOf, describe, describeDraft, span, textOf, timeOf } from "./words.js";
 
 const shownAtOnce = 100;
@@ -35,10 +35,15 @@ let removing = false;
 
 /** The reader has come by the alarm, so the conversation opens at its urgent message. */
 let alarmed = false;
+/** Or by a search, so it opens at the message with this id. */
+let found = "";
+
+/** @type {Map<string, string>} by a message's id, why the latest try to cancel it failed */
+const failedCancels = new Map();
 
 const thread = () => book.threads.get(peer) ?? [];
 const isNew = (/** @type {Entry} */ message) => message.unread && !seen.has(message);
-const isSought = (/** @type {Entry} */ message) => isNew(message) && (message.urgent || !alarmed);
+const isSought = (/** @type {Entry} */ message) => (found ? message.id === found : isNew(message) && (message.urgent || !alarmed));
 
 /**
  * @param {boolean} mine
@@ -93,13 +98,21 @@ async function readdress(message) {
   sendAgain(message, to);
 }
 
+/** @param {string} id */
+function tryToCancel(id) {
+  failedCancels.delete(id);
+  return cancel(id).catch((error) => void failedCancels.set(id, explain(error)));
+}
+
 /** @param {Entry} message */
 function sentBubble(message) {
   const { id, state, cancelled } = message;
   const waitingFor = outbox.get(id)?.waiting_for;
   const item = bubble(true, bodyOf(message), timeOf(message.at), describe(message, waitingFor));
   const waits = !state && !cancelled;
-  const actions = waits ? [act("Cancel", id, () => cancel(id))] : [];
+  const actions = waits ? [act("Cancel", id, () => tryToCancel(id))] : [];
+  const failure = cancelled ? undefined : failedCancels.get(id);
+  if (failure) item.append(make("p", { class: "quiet bad" }, make("b", {}, "The cancel failed."), waits ? ` ${failure} Try again.` : ""));
   if (wasSentAgain(message)) item.append(make("p", { class: "quiet" }, "It was sent again."));
   else if (textOf(message)) {
     if (state === "failed") actions.push(act("Send again", id, () => sendAgain(message)));
@@ -113,13 +126,20 @@ function sentBubble(message) {
 function receivedBubble(message) {
   const { id, at, delay_s: delay = 0 } = message;
   const item = bubble(false, bodyOf(message), timeOf(at), delay >= lateSeconds ? ["wait", `Came ${span(delay)} late`, ""] : undefined);
-  item.dataset.id = id;
+  if (message.unread && isLong(textOf(message))) {
+    const skip = act("Mark as read", id, () => markRead(peer, [message]));
+    item.append(make("div", { class: "actions" }, skip));
+  }
   return item;
 }
+
+/** Nobody has to scroll through all of such a text to be done with it. */
+const isLong = (/** @type {string} */ body) => body.length > 1000 || body.split("\n").length > 30;
 
 /** @param {Entry} message */
 function messageBubble(message) {
   const item = message.kind === "sent" ? sentBubble(message) : receivedBubble(message);
+  item.dataset.id = message.id;
   item.classList.toggle("urgent", message.urgent ?? false);
   if (message.urgent) item.querySelector(".body")?.before(make("b", { class: "quiet bad" }, "Urgent"));
   return item;
@@ -143,13 +163,13 @@ const scrolledToEnd = (height = scroller.clientHeight) => scroller.scrollHeight 
 const scrollToEnd = () => scroller.scrollTo(0, scroller.scrollHeight);
 
 /**
- * Scrolls as far towards the end as leaves the first new message in view.
+ * Scrolls as far towards the end as leaves in view the first part of a new message that has not been read.
  * @param {number} top messages above this are passed over
  */
 function scrollToNews(top) {
   const fresh = new Set(thread().flatMap((message) => (isSought(message) ? [message.id] : [])));
   const item = [...part("bubbles").querySelectorAll("li")].find((each) => each.offsetTop >= top && fresh.has(each.dataset.id ?? ""));
-  if (item) scroller.scrollTo(0, item.offsetTop - 16);
+  if (item) scroller.scrollTo(0, item.offsetTop - 16 + readSoFar(item.dataset.id ?? ""));
   else scrollToEnd();
 }
 
@@ -162,7 +182,9 @@ async function report(messages) {
 
 function newBubbles() {
   const fresh = new Set(thread().flatMap((message) => (isNew(message) ? [message.id] : [])));
-  return fresh.size === 0 ? [] : [...part("bubbles").querySelectorAll("li")].filter((each) => fresh.has(each.dataset.id ?? ""));
+  return fresh.size === 0
+    ? []
+    : [...part("bubbles").querySelectorAll("li")].filter((each) => !each.matches(".mine") && fresh.has(each.dataset.id ?? ""));
 }
 
 watchReading(scroller, newBubbles, (ids) => {
@@ -172,7 +194,7 @@ watchReading(scroller, newBubbles, (ids) => {
 
 function offerNewer() {
   const fresh = thread().filter(isNew).length;
-  part("newer").hidden = newBubbles().filter((each) => Object.values(inView(each, scroller)).every(Boolean)).length === fresh;
+  part("newer").hidden = newBubbles().filter((each) => whollyInView(each, scroller)).length === fresh;
   update(part("newer"), `Show ${count(fresh, "new message")}`);
 }
 
@@ -197,7 +219,7 @@ function showThread(follow = scrolledToEnd() && part("later").hidden === true) {
   if (moves) scrollToNews(top);
   offerNewer();
   if (moves) scrollToNews(top); // the button may have taken some of the height
-  if (opening) alarmed = false;
+  if (opening) [alarmed, found] = [false, ""];
   if (!book.loaded) range = undefined; // the conversation is not all here yet
 }
 
@@ -248,6 +270,11 @@ addEventListener("storage", ({ key, oldValue, newValue }) => {
   if (sentElsewhere) [text.value, urgentBox.checked] = ["", false];
 });
 part("newer").addEventListener("click", reopen);
+part("peers").addEventListener("click", ({ target }) => {
+  const link = target instanceof Element ? target.closest("a") : null;
+  found = link?.dataset.found ?? "";
+  if (found && link?.hash === location.hash) reopen();
+});
 part("alarm").addEventListener("click", (event) => {
   alarmed = true;
   if (event.target instanceof Element && event.target.closest("a")?.hash === location.hash) reopen();
@@ -256,6 +283,7 @@ part("alarm").addEventListener("click", (event) => {
 onSubmit("begin", () => call("PUT", "conversations"));
 
 onSubmit("compose", () => {
+  if (!text.value.trim()) throw new Error("the message has no text");
   send(peer, text.value, Number(deadline.value), urgentBox.checked);
   [text.value, urgentBox.checked] = ["", false];
   keepTyped();

@@ -1,23 +1,67 @@
-// Decides when a message has been read: once its beginning and its end have each rested on the screen.
+// Decides when a message has been read: once every part of it has rested on the screen.
 
 const tickMs = 100;
 /** Ticks are counted, and not time, since none comes while a question is open. */
 const restTicks = 7;
-
-/** @type {Map<string, { beginning: number, end: number }>} by id, how many ticks each has rested */
-const rests = new Map();
+/** A message's text is cut into tiles of this many pixels each way, which are numbered row by row. */
+const tile = 20;
 
 /**
- * Says which ends of a message's bubble can be seen.
+ * @typedef {object} Progress
+ * @property {number} rows
+ * @property {number} columns
+ * @property {Set<number>} rested
+ * @property {Map<number, number>} resting for how many ticks each tile that is on the screen has been
+ */
+
+/** @type {Map<string, Progress>} by id */
+const progress = new Map();
+
+/**
+ * Returns the tiles of a message's bubble that can be seen. A pinch or a keyboard leaves only a part of the page on the screen.
  * @param {Element} bubble
  * @param {Element} scroller
  */
-export function inView(bubble, scroller) {
+function tilesInView(bubble, scroller) {
   const view = scroller.getBoundingClientRect();
   const body = bubble.querySelector(".body")?.getBoundingClientRect() ?? new DOMRect();
-  const line = Math.min(20, body.height);
-  const shows = (/** @type {number} */ top) => line > 0 && top >= view.top - 1 && top + line <= Math.min(view.bottom, innerHeight) + 1;
-  return { beginning: shows(body.top), end: shows(body.bottom - line) };
+  const { offsetTop = 0, offsetLeft = 0, height = innerHeight, width = innerWidth } = visualViewport ?? {};
+  const [rows, columns] = [Math.ceil(body.height / tile), Math.ceil(body.width / tile)];
+  const down = between(Math.max(view.top, offsetTop) - body.top, Math.min(view.bottom, offsetTop + height) - body.top, body.height);
+  const across = between(Math.max(view.left, offsetLeft) - body.left, Math.min(view.right, offsetLeft + width) - body.left, body.width);
+  return { rows, columns, shown: down.flatMap((row) => across.map((column) => row * columns + column)) };
+}
+
+/**
+ * Returns the tiles along one side that lie between two points, give or take a pixel.
+ * @param {number} from
+ * @param {number} to
+ * @param {number} length of the side
+ */
+function between(from, to, length) {
+  const first = Math.max(0, Math.ceil((from - 1) / tile));
+  const end = to + 1 >= length ? Math.ceil(length / tile) : Math.floor((to + 1) / tile);
+  return Array.from({ length: end - first }, (_, i) => first + i);
+}
+
+/**
+ * @param {Element} bubble
+ * @param {Element} scroller
+ */
+export function whollyInView(bubble, scroller) {
+  const { rows, columns, shown } = tilesInView(bubble, scroller);
+  return shown.length > 0 && shown.length === rows * columns;
+}
+
+/**
+ * Returns how many pixels of a message have been read, from its top to the first part that has not.
+ * @param {string} id
+ */
+export function readSoFar(id) {
+  const { rested, columns = 1 } = progress.get(id) ?? {};
+  let first = 0;
+  while (rested?.has(first)) first++;
+  return first && tile * Math.floor(first / columns);
 }
 
 /**
@@ -28,17 +72,19 @@ export function inView(bubble, scroller) {
  */
 export function watchReading(scroller, unread, looked) {
   setInterval(() => {
-    const before = new Map(rests);
-    rests.clear();
+    const before = new Map(progress);
+    progress.clear();
     const read = new Set();
     for (const bubble of unread()) {
       const id = bubble.dataset.id ?? "";
-      const [rest, shown] = [before.get(id) ?? { beginning: 0, end: 0 }, inView(bubble, scroller)];
-      for (const side of /** @type {const} */ (["beginning", "end"])) {
-        if (rest[side] < restTicks) rest[side] = shown[side] && !document.hidden ? rest[side] + 1 : 0;
-      }
-      if (Math.min(rest.beginning, rest.end) === restTicks) read.add(id);
-      else rests.set(id, rest);
+      const { rows, columns, shown } = tilesInView(bubble, scroller);
+      const old = before.get(id);
+      const same = old?.rows === rows && old.columns === columns ? old : undefined; // or the lines are broken anew
+      const rested = same?.rested ?? new Set();
+      const resting = new Map((document.hidden ? [] : shown).map((each) => [each, (same?.resting.get(each) ?? 0) + 1]));
+      for (const [each, ticks] of resting) if (ticks >= restTicks) rested.add(each);
+      if (rested.size > 0 && rested.size === rows * columns) read.add(id);
+      else progress.set(id, { rows, columns, rested, resting });
     }
     looked(read);
   }, tickMs);
