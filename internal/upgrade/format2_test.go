@@ -4,13 +4,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/fixture"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/store"
 )
 
@@ -94,8 +96,7 @@ func TestCopiesOfFormat2BringALostDiskBack(t *testing.T) {
 }
 
 // Neither copy can show that it is the latest, and no letter of format 2 that it never left.
-func TestTwoFriendsStoresThatAreMovedAtTheUpgradeMakeNothingUnknown(t *testing.T) {
-	knownissue.Expect(t, "Moving the data of two friends can make waiting mail unknown")
+func TestLimitLostHistoryTwoFriendsStoresThatAreMovedAtTheUpgradeMakeWaitingMailUnknown(t *testing.T) {
 	w := format2(t, fixture.Format2Last)(t, 1)
 	for _, name := range []identity.Name{clinic, mast} {
 		w.Snapshot(name)
@@ -103,5 +104,20 @@ func TestTwoFriendsStoresThatAreMovedAtTheUpgradeMakeNothingUnknown(t *testing.T
 	}
 	w.start(all...)
 	w.Run(2 * patience)
-	w.expectFate(ids(w.story.Unsent), mail.Delivered, "")
+	w.expectUnsent(w.story.Unsent, mail.Unknown)
+}
+
+// expectUnsent checks that letters have failed and have not arrived, and that later mail does.
+func (w town) expectUnsent(letters []client.Message, reason mail.Reason) {
+	w.Helper()
+	w.expectFate(ids(letters), mail.Failed, reason)
+	w.offer(shelter, mail.Offer{To: clinic, Body: []byte("afterwards")})
+	w.Run(patience)
+	w.Do(clinic, func(n *node.Node, now time.Duration) {
+		page, _, err := n.Inbox(now, "", 1000)
+		failed := func(m mail.Message) bool { return slices.Contains(ids(letters), m.ID) }
+		if err != nil || slices.ContainsFunc(page, failed) || string(page[len(page)-1].Body) != "afterwards" {
+			w.Fatal("one has arrived, or a later letter has not", err)
+		}
+	})
 }

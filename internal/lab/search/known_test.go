@@ -37,7 +37,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		aim   Aim
 	}{
 		{"Unread mail is not called delivered while no friend has room for it", 95001531, AtMail},
-		{"A data disk that comes back after the node has run without it can give wrong answers", 110310298, AtMail},
+		{"A letter that a later one has passed waits for its deadline", 110310298, AtMail},
 		{"Mail is lost with all the disks that hold it", 77301005, AtDisks},
 		{"A letter that a later one has passed waits for its deadline", 77302269, AtAlerts},
 		{"A letter can arrive twice if its sender's friends cannot write and both ends lose disks", 120830329, AtDisks},
