@@ -6,18 +6,15 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/long"
 )
 
 // twoHomes have one hub, and a letter from it each. So nothing in their stores tells them apart. All three are stopped.
 func twoHomes(r release) (hub, home, other *member) {
 	members := r.town(3, [2]int{0, 1}, [2]int{0, 2})
-	time.Sleep(3 * time.Second) // files that are younger may have come with the key
 	for _, m := range members[1:] {
 		accepted, err := members[0].api.Send(r.Context(), m.name, []byte("for "+m.name), client.SendOptions{})
 		check(r, err)
@@ -51,7 +48,7 @@ func (m *member) doubtsItsStore() (doubts bool) {
 	return doubts
 }
 
-func TestAFirstStoreThatWasPutInPlaceNeedsAFriendsProof(t *testing.T) {
+func TestAFirstStoreNeedsProofOfItsOwner(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	r := buildRelease(t, "e73af8b")
@@ -70,6 +67,8 @@ func TestAFirstStoreThatWasPutInPlaceNeedsAFriendsProof(t *testing.T) {
 		"linked":         `rm -r data && ln -s "$0"/data .`,
 		"copied":         `rm -r data && cp -r "$0"/data .`,
 		"kept its times": `cp -p "$0"/data/store-1.db data/`,
+		"written over":   `cat "$0"/data/store-1.db >data/store-1.db`,
+		"left alone":     `:`,
 		"under the key":  `rm -r data && mv "$0"/data . && touch data node.key`,
 	} {
 		play(name, func(t *testing.T, _, home, other *member) {
@@ -82,13 +81,6 @@ func TestAFirstStoreThatWasPutInPlaceNeedsAFriendsProof(t *testing.T) {
 			}
 		})
 	}
-	play("written over a younger file", func(t *testing.T, _, home, other *member) {
-		// A store tells its time to 16 s, and a file that is written at once passes for a plain copy.
-		home.shell(`sleep 16 && rm data/store-1.db && touch data/store-1.db && sleep 3 && cat "$0"/data/store-1.db >data/store-1.db`, other)
-		if !home.doubtsItsStore() {
-			t.Error("it opens")
-		}
-	})
 	play("its own", func(t *testing.T, hub, home, other *member) {
 		home.shell(`mv data saved && cp -r saved data`, other)
 		home.doubtsItsStore()
@@ -96,19 +88,10 @@ func TestAFirstStoreThatWasPutInPlaceNeedsAFriendsProof(t *testing.T) {
 		home.awaitConversion()
 		home.expectInbox(hub.name + ": for " + home.name)
 	})
-	for name, command := range map[string]string{"left alone": `:`, "with the folder": `cp -r "$0" "$0".new && rm -r "$0" && mv "$0".new "$0"`} {
-		play(name, func(t *testing.T, _, home, _ *member) {
-			if home.shell(command, home); home.doubtsItsStore() {
-				t.Error(home.status().Mail.Closed)
-			}
-		})
-	}
-}
-
-func TestAFirstStoreThatWasWrittenOverTheNodesOwnIsNotShown(t *testing.T) {
-	knownissue.Expect(t, "Another node's store of the first version can pass as this node's own")
-	_, home, other := twoHomes(buildRelease(t, "e73af8b"))
-	if home.shell(`cat "$0"/data/store-1.db >data/store-1.db`, other); !home.doubtsItsStore() {
-		t.Error("it opens")
-	}
+	play("vouched for", func(t *testing.T, hub, home, _ *member) {
+		if home.shell("touch "+folder.VouchedFile, home); home.doubtsItsStore() {
+			t.Fatal(home.status().Mail.Closed)
+		}
+		home.expectInbox(hub.name + ": for " + home.name)
+	})
 }

@@ -393,11 +393,23 @@ func TestTwoFriendsWhoseDisksAreBackDoNotBlameEachOther(t *testing.T) {
 	}
 }
 
-func TestTwoFriendsThatEachRanWithoutTheirDisksOpenWithThem(t *testing.T) {
-	knownissue.Expect(t, "A node that was killed without its data disk stays closed when you give a friend up")
-	for _, m := range bothRanWithoutTheirDisks(t) {
-		m.awaitCopies()
-	}
+// Each hidden data/ may hold the other's only copies.
+func TestTwoFriendsThatEachRanWithoutTheirDisksOpenOnTheirOwnersWord(t *testing.T) {
+	t.Parallel()
+	members := bothRanWithoutTheirDisks(t)
+	eventually(t, "both to open", func() bool {
+		open := 0
+		for _, m := range members {
+			if s, _ := m.api.Status(t.Context()); s.Mail.CaughtUp {
+				open++
+			} else if s.Mail.Closed != nil && strings.Contains(s.Mail.Closed.Cause, "delete "+folder.UnmountedFile) {
+				os.Remove(filepath.Join(m.dir, folder.UnmountedFile))
+			}
+		}
+		return open == len(members)
+	})
+	members[0].do("send", members[1].name, "hello", "--wait")
+	members[1].awaitUnread(4) // of five: one lay only in the two hidden folders, which is what the wait is for
 }
 
 func TestASignThatCouldNotBeWrittenIsTriedAgain(t *testing.T) {
@@ -489,7 +501,6 @@ func TestAStoreThatOnlySeemsToHaveMovedKeepsItsSign(t *testing.T) {
 }
 
 func TestANodeOpensOnACopyThatWasMadeAfterAKillInABlackout(t *testing.T) {
-	knownissue.Expect(t, "A data/ that is copied to a new disk after a kill can keep its node closed")
 	t.Parallel()
 	disk, members := otherDisk(t), line(t, 2)
 	a, b := members[0], members[1]
@@ -508,4 +519,76 @@ func TestANodeOpensOnACopyThatWasMadeAfterAKillInABlackout(t *testing.T) {
 		}
 		return s.CaughtUp
 	})
+	a.awaitUnread(2)
+}
+
+func TestACopyThatLacksTheLastLetterWaitsForTheOriginal(t *testing.T) {
+	t.Parallel()
+	disk, members := otherDisk(t), line(t, 2)
+	a, b := members[0], members[1]
+	b.do("send", a.name, "first", "--wait")
+	a.kill()
+	check(t, exec.Command("cp", "-a", b.data()+"/store-2.db", disk).Run())
+	b.do("send", a.name, "in a blackout")
+	b.kill()
+	check(t, errors.Join(os.Rename(b.data(), b.data()+".hidden"), os.Symlink(disk, b.data())))
+	a.start()
+	b.start()
+	b.says("catching_up", folder.UnmountedFile)
+}
+
+func TestAnotherMountDoesNotPassForTheDisk(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for name, program := range map[string]string{"this version": binary, "at the upgrade": buildRelease(t, "891f273").program} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			disk, point, members := otherDisk(t), otherDisk(t), release{program: program}.in(t).town(2, [2]int{0, 1})
+			a, b := members[0], members[1]
+			mount := func(place string) { check(t, errors.Join(os.RemoveAll(b.data()), os.Symlink(place, b.data()))) }
+			b.kill()
+			mount(disk)
+			b.launch(program)
+			eventually(t, "the sign", func() bool {
+				return exists(filepath.Join(b.dir, folder.MountedFile)) && b.api.Health(t.Context()) == nil
+			})
+			b.awaitCopies()
+			a.kill()
+			id := b.do("send", a.name, "only on that disk")
+			b.kill()
+			mount(point)
+			a.start()
+			for range 2 {
+				b.kill()
+				b.start()
+				eventually(t, "it to ask for its disk", func() bool {
+					closed := b.status().Mail.Closed
+					return closed != nil && strings.Contains(closed.Cause, "no friend knows of")
+				})
+			}
+			mount(disk)
+			b.awaitOutcome(id, client.Delivered, "")
+			b.awaitSigns()
+		})
+	}
+}
+
+func TestANodeThatCannotRemoveTheSignOfItsStopWritesNothing(t *testing.T) {
+	t.Parallel()
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		t.Skip("a mount namespace needs root: ", err)
+	}
+	members := line(t, 2)
+	a, b := members[0], members[1]
+	a.do("send", b.name, "first", "--wait")
+	b.expectCleanStop()
+	b.shell(`sha256sum data/store-2.db/*.0.* >../sums`, b)
+	b.start("unshare", "--mount", "sh", "-c", `mount --bind "$0" "$0" && mount --bind "$0"/data "$0"/data && mount -o remount,bind,ro "$0" && exec "$@"`, b.dir)
+	b.awaitLink(a)
+	eventually(t, "it to open", func() bool { return b.status().Mail.CaughtUp })
+	a.do("send", b.name, "second")
+	b.refuses("data.stopped", "send", a.name, "refused")
+	b.shell(`sha256sum data/store-2.db/*.0.* | cmp - ../sums`, b)
+	check(t, exec.Command("nsenter", "--mount", "--target", fmt.Sprint(b.process.Process.Pid), "mount", "-o", "remount,bind,rw", b.dir).Run())
+	b.awaitUnread(2)
 }

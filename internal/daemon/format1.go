@@ -95,10 +95,8 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 	} else if err != nil {
 		return nil, err
 	}
-	friends := slices.Contains(s.unused.Holds, d.settings.Membership.Certificate.Name)
-	moved := friends || folder.Moved(d.options.Dir, format1.FileName, s.unused.RanBy())
 	switch {
-	case friends:
+	case slices.Contains(s.unused.Holds, d.settings.Membership.Certificate.Name):
 		err = errors.New("it is another node's, since it holds a copy for this one: move it away")
 	case foreign:
 		var aside string
@@ -120,7 +118,7 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 		}
 		return old
 	}
-	d.old = &upgrade.Old{Read: read, Own: store.Vouched(d.options.Dir), Moved: moved, Discard: func() { go d.removeFormat1(s) }} // freeing a large file takes a while
+	d.old = &upgrade.Old{Read: read, Own: store.Vouched(d.options.Dir), Discard: func() { go d.removeFormat1(s) }} // freeing a large file takes a while
 	return func() { s.file.Close() }, nil
 }
 
@@ -148,7 +146,6 @@ func (d *daemon) awaitFormat1(path string, pause time.Duration) {
 func (d *daemon) removeFormat1(s *oldStore) {
 	path := s.file.Name()
 	s.file.Close()
-	os.Remove(filepath.Join(filepath.Dir(path), folder.MovedFile))
 	switch now, err := os.Stat(path); {
 	case err != nil || !os.SameFile(now, s.info) || !now.ModTime().Equal(s.info.ModTime()): // the next start reads that
 	case s.failure != nil:

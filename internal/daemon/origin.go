@@ -38,16 +38,14 @@ func (d *daemon) folderSigns() func(disk.Origin) disk.Origin {
 	return func(origin disk.Origin) disk.Origin {
 		d.mount.Lock()
 		defer d.mount.Unlock()
-		if origin.Whole && mount.Elsewhere { // this is a copy of all that the other place has
-			d.mount.uncopied = mount.UncopiedElsewhere
-			folder.NoteMount(dir, mount.UncopiedElsewhere)
-			d.mount.forget(dir)
-			return origin
-		}
-		if origin.Suspect == "" && mount.UncopiedElsewhere { // this is the store that it last ran on, so only the mounts differ
+		if mount.UncopiedElsewhere && (!origin.Unmounted || origin.Suspect == "") { // this store has what the other place had
 			d.mount.raise(dir)
 		}
-		origin.Unmounted, origin.Hidden, origin.Uncopied, origin.End = mount.Elsewhere, mount.Hidden, mount.UncopiedElsewhere, mount.EndElsewhere
+		if origin.Unmounted {
+			origin.Hidden, origin.Uncopied, origin.End = mount.Hidden, mount.UncopiedElsewhere, mount.EndElsewhere
+		} else if mount.Elsewhere {
+			d.mount.forget(dir)
+		}
 		return origin
 	}
 }
@@ -128,7 +126,7 @@ func (d *daemon) awaitMount(ctx context.Context) {
 			return
 		case <-time.After(mountPoll):
 		}
-		if !folder.ReadMount(d.options.Dir).Elsewhere {
+		if !folder.ReadMount(d.options.Dir).Elsewhere || d.store.Gone() {
 			d.broken(errors.New("the disk of data/ has been mounted, unmounted or given up"))
 			return
 		}

@@ -13,33 +13,40 @@ import (
 // MountTable lists the disks that the system mounts as it boots. The tables of systemd and OpenWrt lie beside it.
 const MountTable = "/etc/fstab"
 
-// ExpectMount writes the first sign of a folder that has none, as at the first start after an upgrade. LastRun is when a
-// later release than the first last used the folder, if this is that start. It takes a disk for absent if two of these hold:
-// data/ is empty, a table has a disk there, and there is such a time. A data/ that has been emptied since then was no mount point.
+// ExpectMount gives a mount the token, unless another disk is awaited, and writes the first sign of a folder that has none.
+// LastRun is when a release of format 2 last used the folder, if this is the first start since.
 func ExpectMount(dir, table string, lastRun time.Time) error {
+	listed := listedIn(table, filepath.Join(dir, DataDir)) != ""
+	arrived := listed && mounted(dir) && !has(dir, PointFile) // the node has only heard of that disk
+	switch {
+	case has(dir, MountedFile) && !apart(dir) && !arrived:
+		return nil
+	case has(dir, MountedFile), has(dir, UnmountedFile):
+		return adoptMount(dir)
+	}
+	return writeFirstSign(dir, listed, lastRun)
+}
+
+func has(dir, name string) bool {
+	_, err := os.Lstat(filepath.Join(dir, name))
+	return err == nil
+}
+
+// writeFirstSign takes a disk for absent if two of these hold: data/ is empty, a table has a disk there, and there is a
+// last run. A data/ that has been emptied since then was no mount point.
+func writeFirstSign(dir string, listed bool, lastRun time.Time) error {
 	data := filepath.Join(dir, DataDir)
-	has := func(name string) bool { _, err := os.Lstat(filepath.Join(dir, name)); return err == nil }
-	if has(MountedFile) {
-		return noteCovered(dir)
-	}
-	if err := adoptMount(dir); has(UnmountedFile) {
-		return err
-	}
 	entries, err := os.ReadDir(data)
 	if errors.Is(err, fs.ErrNotExist) { // so it is no mount point, unless a table says so
 		lastRun = time.Time{}
 	} else if err != nil {
 		return nil
 	}
-	empty, hasRun, upgraded, listed := len(entries) == 0, !has(NeverRunFile), !lastRun.IsZero(), listedIn(table, data) != ""
-	now, target := pointOf(dir)
-	absent := hasRun && (empty && listed || listed && upgraded || empty && upgraded && !timesOf(target).changedAfter(lastRun))
-	if (absent || listed) && now.mount != target && linked(dir) { // a link may lead to an empty mount point on any disk
-		point{mount: target}.save(dir)
-	}
+	empty, hasRun, upgraded := len(entries) == 0, !has(dir, NeverRunFile), !lastRun.IsZero()
+	absent := hasRun && (empty && listed || listed && upgraded || empty && upgraded && !timesOf(data+"/.").changedAfter(lastRun))
 	switch {
-	case apart(dir):
-		return NoteMount(dir, hasRun && !empty) // until the node has seen that friends know of all
+	case separate(dir) && (!absent || mounted(dir) && !(empty && upgraded)):
+		return errors.Join(adoptMount(dir), NoteMount(dir, hasRun && !empty)) // until the node has seen that friends know of all
 	case absent:
 		return raise(filepath.Join(dir, MountedFile), "data/ may lack its disk. Nobody knows what that has.\n")
 	case listed:
@@ -50,31 +57,40 @@ func ExpectMount(dir, table string, lastRun time.Time) error {
 
 // AbsentDisk returns the table that has a disk for data/ which is not mounted, if there is one.
 func AbsentDisk(dir, table string) string {
-	if now, target := pointOf(dir); now.mount == target {
+	if mounted(dir) {
 		return ""
 	}
 	return listedIn(table, filepath.Join(dir, DataDir))
 }
 
+// A tableForm finds a table's entries, and in one of those the mount point and the words that keep it from being mounted.
+type tableForm struct{ between, point, manual *regexp.Regexp }
+
+func newTableForm(between, point, manual string) tableForm {
+	atLineStart := func(text string) *regexp.Regexp { return regexp.MustCompile(`(?m)^[ \t]*` + text) }
+	return tableForm{regexp.MustCompile(between), atLineStart(point), atLineStart(manual)}
+}
+
 var (
-	fstabPoint   = regexp.MustCompile(`(?m)^[ \t]*[^#\s]\S*[ \t]+(/\S*)`)
-	systemdPoint = regexp.MustCompile(`(?m)^[ \t]*Where[ \t]*=[ \t]*(/.*?)\s*$`)
-	openWrtPoint = regexp.MustCompile(`(?m)^[ \t]*option[ \t]+target[ \t]+['"]?(/.*?)['"]?\s*$`)
+	fstabForm    = newTableForm(`\n`, `[^#\s]\S*[ \t]+(/\S*)`, `(\S+[ \t]+){3}(\S*,)?noauto(,|\s|$)`)
+	systemdForm  = newTableForm(`\[Mount\]`, `Where[ \t]*=[ \t]*(/.*?)\s*$`, `\b\B`) // no words do, since any other unit may want it
+	openWrtForm  = newTableForm(`(?m)^[ \t]*config\s`, `option[ \t]+target[ \t]+['"]?(/.*?)['"]?\s*$`, `option[ \t]+enabled[ \t]+['"]?0`)
 	tableEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`)
 )
 
-// listedIn returns the file that has a disk for that path, or "". A system may have none of them.
+// listedIn returns the file by which the system mounts a disk at that path, or "". A system may have none of them.
 func listedIn(table, path string) string {
 	etc := filepath.Dir(table)
-	forms := map[string]*regexp.Regexp{table: fstabPoint, filepath.Join(etc, "config/fstab"): openWrtPoint}
+	forms := map[string]tableForm{table: fstabForm, filepath.Join(etc, "config/fstab"): openWrtForm}
 	units, _ := filepath.Glob(filepath.Join(etc, "systemd/system/*.mount"))
 	for _, unit := range units {
-		forms[unit] = systemdPoint
+		forms[unit] = systemdForm
 	}
 	for file, form := range forms {
 		text, _ := os.ReadFile(file)
-		for _, point := range form.FindAllStringSubmatch(string(text), -1) {
-			if samePlace(tableEscapes.Replace(point[1]), path) {
+		for _, entry := range form.between.Split(string(text), -1) {
+			manual := form.manual.MatchString(entry) && !strings.Contains(entry, "x-systemd.automount")
+			if point := form.point.FindStringSubmatch(entry); point != nil && !manual && samePlace(tableEscapes.Replace(point[1]), path) {
 				return file
 			}
 		}

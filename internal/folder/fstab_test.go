@@ -79,13 +79,24 @@ func TestMailThatAListedDiskWouldHideIsNoted(t *testing.T) {
 	}
 }
 
-func TestTheFirstSignOfADiskDoesNotSayThatFriendsHaveAll(t *testing.T) {
-	dir := t.TempDir()
-	if err := os.Symlink("/dev", filepath.Join(dir, DataDir)); err != nil || !apart(dir) { // it is only listed
-		t.Skip("no other mount is at hand: ", err)
-	}
-	if err := ExpectMount(dir, "", time.Time{}); err != nil || ReadMount(dir) != (Mount{Uncopied: true}) {
-		t.Errorf("%v, and the signs say %+v", err, ReadMount(dir))
+func TestADiskThatIsMountedOnlyByHandIsNotExpected(t *testing.T) {
+	for _, c := range []struct {
+		file, text string
+		expected   bool
+	}{
+		{"fstab", "LABEL=mail DATA ext4 noauto", false},
+		{"fstab", "LABEL=mail DATA ext4 rw,noauto,user 0 0\r\n", false},
+		{"fstab", "LABEL=mail DATA ext4 noauto,x-systemd.automount", true},
+		{"fstab", "/dev/sr0 /cdrom udf noauto\nLABEL=noauto DATA ext4 noauto_da_alloc 0 2", true},
+		{"config/fstab", "config mount\n\toption enabled '0'\n\toption target 'DATA'\n", false},
+		{"config/fstab", "config mount\n\toption target 'DATA'\n\toption enabled '1'\nconfig mount\n\toption enabled '0'\n", true},
+	} {
+		dir, table := withoutSigns(t)
+		text := strings.Replace(c.text, "DATA", filepath.Join(dir, DataDir), 1)
+		check(t, errors.Join(os.Remove(table), os.Mkdir(filepath.Join(dir, "config"), 0o700), os.WriteFile(filepath.Join(dir, c.file), []byte(text), 0o600)))
+		if file := AbsentDisk(dir, table); file != "" != c.expected {
+			t.Errorf("for %q it names %q", c.text, file)
+		}
 	}
 }
 
@@ -147,10 +158,9 @@ func TestAnEmptiedDataAtTheUpgradeWaitsForNoDisk(t *testing.T) {
 }
 
 // A script that mounts a disk may make its mount point in the same way.
-func TestADataThatIsMadeAgainAtTheUpgradeWaitsForNoDisk(t *testing.T) {
-	knownissue.Expect(t, "A node whose data/ is made again at the upgrade waits for a disk that it never had")
-	if waitsAtTheUpgrade(t, []string{"store"}, func(data string) error { return errors.Join(os.RemoveAll(data), os.Mkdir(data, 0o700)) }) {
-		t.Error("it waits")
+func TestADataThatIsMadeAgainAtTheUpgradeIsTakenForAMountPoint(t *testing.T) {
+	if !waitsAtTheUpgrade(t, []string{"store"}, func(data string) error { return errors.Join(os.RemoveAll(data), os.Mkdir(data, 0o700)) }) {
+		t.Error("it does not wait")
 	}
 }
 

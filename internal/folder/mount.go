@@ -95,11 +95,10 @@ const passingSign = "data/ has mail that no friend knows of yet, so mount no dis
 
 // NoteMount brings the sign up to date.
 func NoteMount(dir string, uncopied bool) error {
-	here, _ := signs(dir)
-	if apart(dir) {
-		p, _ := pointOf(dir)
-		p.save(dir) // the sign matters more, and may fit where this does not
+	if DataPlace(dir) == InFolder {
+		adoptMount(dir) // the disk may have taken no token at the start; the sign matters more
 	}
+	here, _ := signs(dir)
 	info, err := os.Stat(here)
 	noDisk := err != nil && !apart(dir) && !ReadMount(dir).Elsewhere
 	switch _, _, end := readSign(here); {

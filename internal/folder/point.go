@@ -1,17 +1,24 @@
 package folder
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
-// PointFile says where the disk of data/ was mounted. An empty mount point that data/ links to, or that is bound there, may
-// be on another mount than the folder too, so only this shows that the disk is absent.
+// PointFile names a token: an empty file that the node has left on the disk of data/. A mount without it is not that disk,
+// however much it looks like one. A second line names the directory that held the token, so that the owner may empty it.
 const PointFile = "data.point"
+
+const diskTokenPrefix = "disk-"
+
+var isDiskToken = regexp.MustCompile("^" + diskTokenPrefix + "[A-Z2-7]{26,}$").MatchString
 
 // A mount is where a file lies. Its id tells bind mounts of one device apart, and is 0 if the system does not say.
 type mount struct{ device, id uint64 }
@@ -22,91 +29,66 @@ func mountOf(path string) (mount, error) {
 	return mount{uint64(stat.Dev), mountID(path)}, err
 }
 
-// A point is where a folder's mount begins, and where its device does. A service manager may bind an empty mount point
-// to itself, and a bind mount may be of the device that it lies on, so either may be the one that changes.
-type point struct{ mount, device string }
-
-// resolve makes a path absolute, and follows its links if it can.
-func resolve(path string) string {
-	path, _ = filepath.Abs(path)
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		return resolved
-	}
-	return path
+// mounted reports whether data/ leads to the top of a mount.
+func mounted(dir string) bool {
+	data, err := mountOf(filepath.Join(dir, DataDir))
+	above, _ := mountOf(filepath.Join(dir, DataDir) + "/..")
+	return err == nil && data != above
 }
 
-// pointOf follows the links of data/, and returns where that leads too.
-func pointOf(dir string) (p point, target string) {
-	target = resolve(filepath.Join(dir, DataDir))
-	own, _ := mountOf(target)
-	top := func(same func(mount) bool) string {
-		for path := target; ; path = filepath.Dir(path) {
-			if above, err := mountOf(filepath.Dir(path)); err != nil || !same(above) || path == filepath.Dir(path) {
-				return path
-			}
-		}
-	}
-	return point{top(func(m mount) bool { return m == own }), top(func(m mount) bool { return m.device == own.device })}, target
-}
-
-func linked(dir string) bool { return timesOf(filepath.Join(dir, DataDir)).link }
-
-// readPoint ignores one that was noted for another kind of data/, or before the folder was moved.
-func readPoint(dir string) (p point) {
-	text, _ := os.ReadFile(filepath.Join(dir, PointFile))
-	p.mount, p.device, _ = strings.Cut(strings.TrimSuffix(string(text), "\n"), "\n")
-	if direct := p.mount == filepath.Join(resolve(dir), DataDir); direct == linked(dir) {
-		return point{}
-	}
-	return p
-}
-
-func (p point) save(dir string) error {
-	if p == readPoint(dir) {
-		return nil
-	}
-	return Save(filepath.Join(dir, PointFile), p.mount+"\n"+p.device+"\n")
-}
-
-// apart reports whether data/ is on a disk of its own.
-func apart(dir string) bool {
+// separate reports whether data/ can be taken away while the folder stays.
+func separate(dir string) bool {
 	own, err := mountOf(dir)
 	data, dataErr := mountOf(filepath.Join(dir, DataDir))
-	if err != nil || dataErr != nil || own == data {
-		return false
+	return err == nil && dataErr == nil && (own.device != data.device || mounted(dir))
+}
+
+// directoryID tells a directory from every other, and from its copies. It is empty on a file system with no birth times.
+func directoryID(path string) string {
+	var system unix.Statfs_t
+	var stat unix.Stat_t
+	born := birth(path)
+	if unix.Statfs(path, &system) != nil || unix.Stat(path, &stat) != nil || born.Unix() <= 0 {
+		return ""
 	}
-	was := readPoint(dir)
-	now, target := pointOf(dir)
-	return !gone(was.mount, now.mount, target) && !gone(was.device, now.device, target)
+	return fmt.Sprint(system.Fsid.Val, stat.Ino, born.UnixNano())
 }
 
-// gone reports whether what the target lies on now begins higher up than it did.
-func gone(was, now, target string) bool {
-	return len(now) < len(was) && strings.HasPrefix(target+"/", was+"/")
+// findDiskToken returns the token's path, if data/ has it. Release 891f273 wrote mount points into the file, which name none.
+func findDiskToken(dir string) (path string, sameDirectory bool) {
+	data := filepath.Join(dir, DataDir)
+	text, _ := os.ReadFile(filepath.Join(dir, PointFile))
+	token, id, _ := strings.Cut(strings.TrimSpace(string(text)), "\n")
+	if _, err := os.Lstat(filepath.Join(data, token)); err == nil && isDiskToken(token) {
+		path = filepath.Join(data, token)
+	}
+	return path, id != "" && id == directoryID(data)
 }
 
-// adoptMount is for a node that awaits no disk. A mount that has taken the disk's place, with no device of its own, counts
-// as the disk from now on. Otherwise nothing would tell it from the bare data/.
+// apart reports whether data/ is on a disk of its own, and on the one that the node knows.
+func apart(dir string) bool {
+	token, sameDirectory := findDiskToken(dir)
+	return separate(dir) && (token != "" || sameDirectory)
+}
+
+// adoptMount makes whatever is mounted at data/ the node's disk. A copy of the disk gets a new token, so that the original
+// no longer passes for it.
 func adoptMount(dir string) error {
-	was := readPoint(dir)
-	now, target := pointOf(dir)
-	if gone(was.mount, now.mount, target) || !gone(was.device, now.device, target) {
+	old, sameDirectory := findDiskToken(dir)
+	if !separate(dir) || old != "" && sameDirectory {
 		return nil
 	}
-	return now.save(dir)
-}
-
-// below reports whether a path lies inside another.
-func below(path, top string) bool {
-	return path != top && strings.HasPrefix(path, strings.TrimSuffix(top, "/")+"/")
-}
-
-// noteCovered is for an empty mount point that passed for a disk until one was mounted there.
-func noteCovered(dir string) error {
-	was := readPoint(dir)
-	now, _ := pointOf(dir)
-	if was.device == "" || !below(now.mount, was.mount) && !below(now.device, was.device) || !apart(dir) {
-		return nil
+	data, token := filepath.Join(dir, DataDir), diskTokenPrefix+rand.Text()
+	err := errors.Join(os.WriteFile(filepath.Join(data, token), nil, fileMode), SyncDir(data))
+	if err == nil {
+		err = Save(filepath.Join(dir, PointFile), token+"\n"+directoryID(data)+"\n")
 	}
-	return errors.Join(os.Rename(filepath.Join(dir, MountedFile), filepath.Join(dir, UnmountedFile)), SyncDir(dir))
+	valid, _ := findDiskToken(dir)
+	entries, _ := os.ReadDir(data)
+	for _, entry := range entries {
+		if path := filepath.Join(data, entry.Name()); isDiskToken(entry.Name()) && path != valid {
+			os.Remove(path)
+		}
+	}
+	return err
 }

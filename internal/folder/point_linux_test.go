@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // linkedData returns a folder that is a mount of its own, and whose data/ is a link to a mount point on another.
@@ -41,6 +39,13 @@ func mountOn(t *testing.T, point, from string) (unmount func()) {
 	return unmount
 }
 
+// newDisk returns one that can be mounted again.
+func newDisk(t *testing.T) string {
+	disk := t.TempDir()
+	mountOn(t, disk, "")
+	return disk
+}
+
 // expectSigns does what a start does.
 func expectSigns(t *testing.T, dir, table string, want Mount) {
 	t.Helper()
@@ -53,7 +58,7 @@ func TestADiskBehindALinkIsMissed(t *testing.T) {
 	for _, kind := range []string{"a disk", "a bind mount", "a disk whose empty point is bound to itself"} {
 		t.Run(kind, func(t *testing.T) {
 			dir, point, table := linkedData(t)
-			from := ""
+			from := newDisk(t)
 			if kind == "a bind mount" {
 				from = t.TempDir()
 			}
@@ -79,13 +84,15 @@ func boundData(t *testing.T) (dir, data, point, table string) {
 
 // missesItsDisk binds an empty mount point in the place of a disk that has mail.
 func missesItsDisk(t *testing.T, dir, point, table string) {
-	data := filepath.Join(dir, DataDir)
-	unmount := mountOn(t, data, "")
+	data, disk := filepath.Join(dir, DataDir), newDisk(t)
+	unmount := mountOn(t, data, disk)
 	check(t, NoteMount(dir, true))
 	unmount()
 	mountOn(t, data, point)
 	expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
 	mountOn(t, data, "")
+	expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
+	mountOn(t, data, disk)
 	expectSigns(t, dir, table, Mount{Uncopied: true})
 }
 
@@ -102,7 +109,6 @@ func TestAnEmptyMountPointThatIsBoundToDataIsNoDisk(t *testing.T) {
 }
 
 func TestAnEmptyMountPointOfAThirdDiskThatIsBoundToDataIsNoDisk(t *testing.T) {
-	knownissue.Expect(t, "An empty mount point that is bound to data/ can pass for the disk")
 	dir, _, _, table := boundData(t)
 	missesItsDisk(t, dir, t.TempDir(), table)
 }
@@ -128,7 +134,7 @@ func TestADiskThatIsMountedBehindALinkHidesNoMail(t *testing.T) {
 	check(t, NoteMount(dir, true))
 	mountOn(t, point, "")
 	for range 2 {
-		expectSigns(t, dir, table, Mount{Elsewhere: true, Hidden: true, UncopiedElsewhere: true})
+		expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
 	}
 	check(t, ForgetMount(dir))
 	expectSigns(t, dir, table, Mount{})
@@ -164,12 +170,50 @@ func TestASignThatStillHasAnEndIsRaised(t *testing.T) {
 	expectSigns(t, dir, table, Mount{Uncopied: true})
 }
 
-func TestANewDiskAtALongerPathHidesNothing(t *testing.T) {
+func TestADiskIsKnownAtAnotherPathAndWhenItIsEmptied(t *testing.T) {
 	dir, point, table := linkedData(t)
-	mountOn(t, point, "")
+	disk := newDisk(t)
+	mountOn(t, point, disk)
 	data, longer := filepath.Join(dir, DataDir), point+"2"
 	check(t, errors.Join(NoteMount(dir, true), os.Mkdir(longer, 0o700), os.Remove(data), os.Symlink(longer, data)))
-	mountOn(t, longer, "")
+	mountOn(t, longer, disk)
+	expectSigns(t, dir, table, Mount{Uncopied: true})
+	if birth(disk).IsZero() {
+		t.Skip("this file system keeps no birth times")
+	}
+	for range 2 { // the token is put back
+		token, _ := findDiskToken(dir)
+		check(t, os.Remove(token))
+		expectSigns(t, dir, table, Mount{Uncopied: true})
+	}
+}
+
+func TestACopyOfTheDiskTakesItsPlace(t *testing.T) {
+	dir, data, _, table := boundData(t)
+	disk, copy := newDisk(t), newDisk(t)
+	mountOn(t, data, disk)
+	check(t, errors.Join(NoteMount(dir, true), os.CopyFS(copy, os.DirFS(disk))))
+	unmount := mountOn(t, data, copy)
+	expectSigns(t, dir, table, Mount{Uncopied: true})
+	unmount()
+	expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
+}
+
+func TestAnEmptyMountPointThatIsBoundAtTheUpgradeIsNoDisk(t *testing.T) {
+	for _, signs := range []bool{false, true} { // of format 2, and of format 3
+		dir, data, point, table := boundData(t)
+		if mountOn(t, data, point); signs {
+			check(t, errors.Join(Save(filepath.Join(dir, PointFile), data+"\n"+data+"\n"), Save(filepath.Join(dir, MountedFile), "mail")))
+		}
+		check(t, ExpectMount(dir, table, time.Now()))
+		expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
+	}
+}
+
+func TestTheFirstSignOfADiskDoesNotSayThatFriendsHaveAll(t *testing.T) {
+	dir, point, table := linkedData(t)
+	mountOn(t, point, "")
+	check(t, os.WriteFile(filepath.Join(point, "store"), nil, 0o600))
 	expectSigns(t, dir, table, Mount{Uncopied: true})
 }
 
@@ -192,6 +236,6 @@ func TestAVolumeThatTakesTheDisksPlaceIsMissed(t *testing.T) {
 		mountOn(t, data, volume)
 		expectSigns(t, dir, table, Mount{Uncopied: true})
 		mountOn(t, data, "") // it was an empty mount point after all
-		expectSigns(t, dir, table, Mount{Elsewhere: true, Hidden: true, UncopiedElsewhere: true})
+		expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
 	}
 }

@@ -3,7 +3,6 @@ package format1
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -74,15 +73,6 @@ func (f *Facts) bootsWithMail() []uint64 {
 		boots[at.Boot] = true
 	}
 	return slices.Collect(maps.Keys(boots))
-}
-
-// RanBy returns a time by which the node had run, going by its clock, or a far later one if the store has no mail.
-// It must be called before [Facts.Mail].
-func (f *Facts) RanBy() time.Time {
-	// The high bits of a boot count at least the periods from 2020 to its start.
-	const shift, period, from = 36, 16, 1_577_836_800
-	first := slices.Min(append(f.bootsWithMail(), addedBoot))
-	return time.Unix(from+period*int64(first>>shift+1), 0)
 }
 
 // Used reports whether the store has had mail.

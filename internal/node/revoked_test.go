@@ -1,11 +1,11 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestARevokedNameThatIsGivenAgainLinks(t *testing.T) {
@@ -70,13 +70,13 @@ func TestACatchUpHearsALongListOfNoticesBeforeItDoesWithoutARevokedFriend(t *tes
 	}
 }
 
-func TestANodeThatIsRestoredElsewhereFindsItsOnlyFriendThatWasRevoked(t *testing.T) {
-	knownissue.Expect(t, "A restored node stays closed if its backup calls its only friend revoked")
+// The only keys that it could dial are stolen, and the friend does not know its address.
+func TestANodeThatIsRestoredElsewhereAsksForTheNewKeysOfItsOnlyFriend(t *testing.T) {
 	net := settled(t, 1, cable("home", "hub", 5*ms, 250))
 	revocation := net.Revoke("hub")
 	net.Kill("home")
 	net.Kill("hub")
-	net.Replace("hub")
+	newKeys := net.Replace("hub")
 	net.RestoreBackup("home")
 	net.Move("home")
 	net.Start("home")
@@ -84,6 +84,11 @@ func TestANodeThatIsRestoredElsewhereFindsItsOnlyFriendThatWasRevoked(t *testing
 	net.Kill("home") // so that it starts with the notice
 	net.Start("home")
 	net.Start("hub")
+	net.Run(time.Minute)
+	if closed := net.Node("home").Status().Mail.Closed; closed == nil || !strings.Contains(closed.Cause, "voltmesh announce") {
+		t.Fatal(closed)
+	}
+	announce(t, net, "home", newKeys)
 	if !net.RunUntil(time.Minute, func() bool { return net.Node("home").Status().Mail.CaughtUp }) {
 		t.Error("home has not caught up")
 	}

@@ -125,6 +125,21 @@ func (v *survey) behindMark() bool {
 	return false
 }
 
+// marked reports whether the mark names this store, or the one that it is a copy of.
+func (v *survey) marked() bool {
+	mark, ok := decodeHeader(v.mark)
+	return ok && mark.stamp != 0 && mark.stamp == v.header.stamp && writable(filepath.Join(v.node, MarkFile))
+}
+
+// reachesMark reports whether a copy has all that the node last wrote. The mark is not synced, so it shows that only
+// in the boot of the system in which it was written.
+func (v *survey) reachesMark() bool {
+	_, intact := decodeHeads(v.mark, nil)
+	boots, _ := v.files.kernelSigns()
+	return intact && v.marked() && !v.behindMark() && v.header.cause == trusted && v.damage == "" &&
+		slices.Equal(boots, []string{kernelPrefix + systemBoot()})
+}
+
 // standInStamp replaces half of a provisional store's stamp with a digest of the signs that it leaves alone. A run on
 // any other store changes those, so the stamp tells this absence of the disk from an earlier one.
 func (v *survey) standInStamp(stamp uint64) uint64 {

@@ -17,6 +17,20 @@ func (s *Store) replaced() bool {
 	return err == nil && known && !os.SameFile(dir, place)
 }
 
+// Gone reports whether data/ no longer leads to the store, as after a mount. Any goroutine may call it.
+func (s *Store) Gone() bool {
+	if s.place.Load() == nil { // it has yet to be made
+		entries, _ := os.ReadDir(s.files.dir)
+		return slices.ContainsFunc(entries, isSegment) || errors.Is(checkFormat(filepath.Dir(s.files.dir)), ErrFormat1)
+	}
+	return s.replaced() || !exists(s.files.dir)
+}
+
+func isSegment(entry fs.DirEntry) bool {
+	_, _, _, ok := parseSegmentName(entry.Name())
+	return ok
+}
+
 // samePlace fails if the store's folder is not the one that was surveyed. Securing can come much later than that, and
 // would overwrite any other store with what is true of this one.
 func (v *survey) samePlace() error {
@@ -30,7 +44,7 @@ func (v *survey) samePlace() error {
 		return errReplaced
 	}
 	entries, err := os.ReadDir(v.files.dir)
-	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { _, _, _, ok := parseSegmentName(entry.Name()); return ok }) {
+	if slices.ContainsFunc(entries, isSegment) {
 		return errReplaced
 	}
 	if errors.Is(err, fs.ErrNotExist) {

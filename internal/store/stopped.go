@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"hash/crc64"
 	"maps"
 	"os"
@@ -43,11 +44,23 @@ func (s *Store) NoteStop() {
 
 // whole reports whether the store has all that the node had when it was last stopped, and has not run since.
 func (v *survey) whole() bool {
-	if !slices.Contains(v.signs, StoppedFile) || v.damage != "" || v.header.cause != trusted {
+	if !hasSign(v.node, StoppedFile) || v.damage != "" || v.header.cause != trusted {
 		return false
 	}
 	path := filepath.Join(v.node, StoppedFile)
 	text, _ := v.files.readHeads(path)
 	noted, ok := decodeSlot(text, 0)
 	return ok && identify(path).born != 0 && noted == stoppedSlot(path, v.header.stamp, v.logs)
+}
+
+// forgetStop comes before the first write. If the file stayed, a copy from that stop would pass for the latest.
+func (v *survey) forgetStop() error {
+	path := filepath.Join(v.node, StoppedFile)
+	if v.stopped = v.stopped || exists(path); !v.stopped {
+		return nil
+	}
+	if err := v.files.remove(path); err != nil {
+		return fmt.Errorf("%v: the node must be able to write its folder, or that file must be deleted", err) // this is no error of data/
+	}
+	return v.syncNode()
 }

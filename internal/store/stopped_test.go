@@ -49,20 +49,6 @@ func TestOnlyTheLatestCopyOfAStoppedStoreIsWhole(t *testing.T) {
 	}
 }
 
-func TestACopyIsNotWholeIfItsNodeRanOnWithoutRemovingTheSign(t *testing.T) {
-	knownissue.Expect(t, "A letter can arrive twice if a node ran with its folder read-only and is then put back")
-	r, saved := start(t, newNode(t)), t.TempDir()
-	data, sign := filepath.Join(r.node, folder.DataDir), filepath.Join(r.node, StoppedFile)
-	r.add(disk.Own, []byte("mail"))
-	r.NoteStop()
-	must(t, errors.Join(r.Close(), os.CopyFS(saved, os.DirFS(data)), os.Rename(sign, sign+".kept"))) // as a read-only folder keeps it
-	r.reopen().add("clinic", []byte("a friend's mail"))
-	must(t, errors.Join(r.Close(), os.Rename(sign+".kept", sign), os.RemoveAll(data), os.CopyFS(data, os.DirFS(saved))))
-	if origin := r.reopen().Origin(); origin.Whole {
-		t.Errorf("%+v", origin)
-	}
-}
-
 func TestACopyIsWholeAfterAStopOnAFullDisk(t *testing.T) {
 	knownissue.Expect(t, "Moving the data of two friends can make waiting mail unknown")
 	r := &rig{t: t, node: newNode(t), before: func(step, path string) error {

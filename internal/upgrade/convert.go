@@ -68,8 +68,6 @@ type Old struct {
 	Discard func()
 	// Own says that the node's owner has vouched for it.
 	Own bool
-	// Moved says that nothing shows it to have been written where it lies, beside the node's key.
-	Moved bool
 }
 
 // A Converter sees to it that a log has all the mail of format 1 that is at hand whenever it is open. That is the node's

@@ -136,6 +136,7 @@ func TestTheCopyOfAFriendThatWasNotAskedIsConvertedWhenItComes(t *testing.T) {
 	w, r := newTown(t, 1), &reader{}
 	w.Wipe(clinic)
 	w.Wipe(mast)
+	w.VouchForFormat1(shelter) // the only friend with its copy is off
 	w.start(clinic, mast, shelter)
 	w.Run(patience)
 	if err := w.GiveUp(clinic, farm); err != nil {

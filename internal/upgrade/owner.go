@@ -28,7 +28,7 @@ type stranger struct {
 	doubt string
 }
 
-// doubt weighs what the store and its files say of its owner.
+// doubt is empty only for a store with this node's notes to itself. Where and when its file was written proves nothing.
 func (c *Converter) doubt(old *format1.Store) string {
 	self := c.Self.Certificate.Name
 	owner, corresponded := old.Names(self)
@@ -42,10 +42,8 @@ func (c *Converter) doubt(old *format1.Store) string {
 		return ""
 	case i >= 0: // format 1 dropped a copy as soon as it ran without that friend
 		return "it holds a copy for " + string(old.Holds[i]) + ", which is no friend of this node"
-	case c.Old.Moved:
-		return "it has been moved or copied, or is on a disk of its own"
 	}
-	return ""
+	return "nothing in it says whose it is"
 }
 
 // newStranger returns nil if the log or a fetched copy knows the store, or if none could.

@@ -36,6 +36,9 @@ func (n *Network) SetFormat1(name identity.Name, read func() *format1.Store) {
 	}
 }
 
+// VouchForFormat1 has a killed node's owner say that its store of format 1 is its own.
+func (n *Network) VouchForFormat1(name identity.Name) { n.killedStation(name).old.Own = true }
+
 // SetCopyLimit gives a killed node a limit on the bytes of its friends' copies.
 func (n *Network) SetCopyLimit(name identity.Name, bytes int64) {
 	n.killedStation(name).copyBytes = bytes

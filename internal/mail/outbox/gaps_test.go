@@ -1,11 +1,11 @@
 package outbox
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // The store says nothing of these gaps, as when an earlier release has noted as many others.
@@ -30,8 +30,8 @@ func TestEachGapInTheLogIsCaughtUpOnOnce(t *testing.T) {
 	}
 }
 
-func TestAnOldStoreThatNamesNoOwnerIsKnownAfterManyTrims(t *testing.T) {
-	knownissue.Expect(t, "A very old copy of data/ from 245135b keeps its node closed")
+// Nothing tells it from a stranger's.
+func TestAStoreThatNamesNoOwnerAndThatFriendsHaveForgottenNeedsItsOwnersWord(t *testing.T) {
 	s := newScript(t)
 	s.Own.Size = 1 << 19
 	s.offer(1, 1, time.Hour)
@@ -41,7 +41,10 @@ func TestAnOldStoreThatNamesNoOwnerIsKnownAfterManyTrims(t *testing.T) {
 		s.restart()
 		s.churn()
 	}
-	if s.Boot(old, disk.Origin{Suspect: "it is a copy", Unproven: true}); !s.Log.Open() {
+	if s.Boot(old, disk.Origin{Suspect: "it is a copy", Unproven: true}); s.Log.Open() || !strings.Contains(s.Log.Closed(s.Now).Cause, "data-is-mine") {
+		t.Fatal(s.Log.Closed(s.Now))
+	}
+	if s.Boot(s.Own.Memory, disk.Origin{Suspect: "it is a copy"}); !s.Log.Open() {
 		t.Error(s.Log.Closed(s.Now))
 	}
 }
@@ -64,16 +67,18 @@ func TestGivingUpAFriendOpensANodeWhoseMountHidesNothing(t *testing.T) {
 	}
 }
 
-// A node that was killed has left no word of where the hidden log ends.
-func TestGivingUpAFriendOpensAKilledNodeWhoseMountHidesNothing(t *testing.T) {
-	knownissue.Expect(t, "A node that was killed without its data disk stays closed when you give a friend up")
+// A node that was killed has left no word of where the hidden log ends. That may have the last copy of what the friend held.
+func TestAKilledNodeThatGivesAFriendUpWaitsForWhatItsMountHides(t *testing.T) {
 	s := newScript(t)
 	s.Friends[0].Dark = true
 	s.Boot(s.Own.Memory, disk.Origin{Suspect: "it is older than the mark", Unmounted: true, Hidden: true})
 	if err := s.Log.GiveUp(s.Now, "a"); err != nil {
 		t.Fatal(err)
 	}
-	if s.Wait(time.Minute); !s.Log.Open() {
+	if s.Wait(time.Minute); s.Log.Open() || !strings.Contains(s.Log.Closed(s.Now).Cause, "delete data.unmounted") {
+		t.Fatal(s.Log.Closed(s.Now))
+	}
+	if s.Boot(s.Own.Memory, disk.Origin{Suspect: "it is older than the mark", Resumed: true}); !s.Log.Open() {
 		t.Error(s.Log.Closed(s.Now))
 	}
 }
