@@ -1,0 +1,180 @@
+# Which losses and wrong answers are limits
+
+891f273 listed 38 open losses and wrong answers, here K1 to K38 in that order. Fixing them one by one had stopped converging: many are the two sides
+of one choice, so each fix opened its twin. A study called 25 of them limits or true answers. A second reader, a model like the first, then went through
+those entries clause by clause, and looked for a fix that keeps the other promises. Figures are from the simulator unless they say otherwise.
+
+A case is a limit if two histories look the same to every node that must act, and the promises ask for different things in them.
+After several lost disks a true `unknown` or an explicit failure is also a right answer, and gets no mechanism of its own.
+
+## What was refuted, and fixed
+
+| Clause | The claim | What it missed | Fix |
+|---|---|---|---|
+| K1: a friend that is given up takes its copies with it | All copies are lost. | The friend can come back with them. The node ignored them, and then had them dropped, though it keeps what a given-up disk brings back. | They are fetched like any stretch that turns up. |
+| K2: fewer sent messages come back if room was short, even for a time | Few copies. | Once there is room, nothing stops a new copy. | A line whose note gave way gets one again, from spare room only. |
+| K32: a message that was only refused is `unknown` after any old loss | Refused, or accepted and lost: the log is the same. | The browser is a witness. It knows that the draft was written after the catch-up. | A cursor of the conversations ends in the log's term. The cancel gives one from before the first offer. |
+| K36: an old `data/` shows erased conversations until it has caught up | The erasure's only copy is lost. | Friends have the erasure, and the node knows that it is behind. | The conversations get 503 then, like the inbox, and are swept before the first answer. That costs reading them during a catch-up. |
+
+**The friend that returns.** With the waiver simply removed, 4,000 seeds of `--aim mail` from 600000000 had 6,765 erased messages and not 6,951, and 289,911 delivered and not 289,852.
+`unknown` rose from 5,378 to 5,424, and no seed broke a further promise. But that aim has no friend that dies for good.
+A catch-up waits for every friend, so one friend's return would close a sound node for as long as another is off. So the copies are fetched only when all the others are answering.
+The first form of that still lost them, as the friend was told at once to drop what the new term had not kept. They now stay until a trim.
+They are also still erased if the friend holds the term of a catch-up that died. `ok/returns-with-*` and `ok/returns-to-sender` hold in the model, and `without/keep-given-up` breaks.
+
+**The notes.** Writing old lines again in the usual way was dropped on paper: notes give way in the order of their writing, so each new one would have turned over the whole megabyte.
+
+## The limits
+
+### The last copy
+
+**Histories.** A letter was accepted, and all its disks are lost. Or it was never offered. Likewise an outcome that fitted at no friend was `delivered`, or the letter still waits.
+
+**Tried.** Copies at every friend only move the line, and multiply the traffic. Refusing offers with no friend breaks acceptance in a blackout.
+Showing `delivered` only once it has a copy lets a full friend stop outcomes. Answering 503 until the destination is heard misses the deadline in the other history.
+Notes of received messages would keep K2's freed ones, but an acknowledgement must free room at friends, and a catch-up fetches all notes before it opens: 600 kB already take a minute at 64 kbit/s, and the page has 16 MiB.
+
+**Side.** `unknown` for the id, since 404 would be a silent loss. `pending` for the outcome, which the destination then gives again.
+
+### Done alone
+
+**Histories.** A friend has a letter, and goes off. The letter is cancelled, or not. The disk is lost. The same holds for an acknowledgement, an erasure, and a key's first try.
+
+**Tried.** Refusing the cancel makes the letter arrive in both. Holding recovered letters for a person breaks the 30 s. The browser could repeat an erasure, but only the device that made it, and only if it is opened first.
+A cursor could name keys, but not all of them. [An earlier entry](bugs/kb20-kb18-confirmed-alone.md) has more.
+
+**Side.** Send, show and take. Otherwise each lost disk after a blackout would fail all waiting mail.
+
+### Lost history
+
+**Histories.** A letter was taken and read, and the only friend that knew has lost that. Or it was lost on its way. To take it again doubles it in the first, and `expired` or `delivered` is false in one.
+
+- K17: a friend has only a mark, which stands for this letter or for another. If a later letter had a copy, the reader has had both or neither.
+- K18: the former friend held such a verdict, or nothing.
+- K23: each copy is the latest, or both are from before a letter that only these two disks knew of.
+- K31, K33: the sender's lost note said that the letter had left, for an era or for keys that are gone. Or there was no note.
+- Both ends are friends and lose their disks, though other friends have the letter. It never left, or the two were cut off together, each kept the other's only notes, and it was read.
+
+**Tried.** Two witnesses for each verdict break "one friend is enough". Times of day could date K31 and K33, but a wrong clock then gives a double.
+
+Four clauses are not impossible. A friend that adds a node again could still name the highest mark that it erased (K18). `data.stopped` could have its room set aside (K23).
+A letter with no copy could be taken again as `recovered` (K17). And an entry could itself say that its sender held a receipt: in seed 77301005 it is read behind a friend that cannot write,
+damage comes before the node has noted that it was safe, and the catch-up ignores it though the disk has it. That seed had been filed under K1.
+Each takes two disks' copies to be lost or unusable, gives the sender a true `unknown`, and would need a mechanism with no other job. None was built.
+
+**Side.** `unknown`, which is true in both.
+
+### An id with no record
+
+**Histories.** The key's message was delivered and forgotten, or never taken. Or it was accepted with no copy just before the disk was lost.
+
+**Tried.** An id cannot carry its age, since a repeat must get the same one after a lost disk. A filter of forgotten keys grows without bound, and each false hit is a silent loss.
+A client that can date its offer does tell them apart, which is K32's fix.
+
+**Side.** `unknown`. If the disk comes back, its outcome is given, as that is true and says more.
+
+### A lost place
+
+**Histories.** A disk is gone for good, or it comes back with a letter. Later mail must flow in the first, so it passes that letter in the second.
+For K20, `data/` was emptied, or its disk is late, and the earlier release left no sign. A read error lasts, or passes.
+On an image, a letter was accepted before those of a later term, or after them. [Recovered mail](recovered-mail.md) has the destination's side. Its two cases of a double were not refuted.
+
+**Tried.** That the letter cannot arrive in order is the limit. When it fails is only a choice, so K12's early failure could be hidden by saying `pending` until the deadline.
+The sender would then learn up to a week late what the node knows now, and the letter would arrive no more often. Where the destination is short of room, waiting also stops later mail.
+A repeat that ends with its cancelled first try does just what it does with no fault, as its test shows. A retry of an alert that has run out has been shown as failed, which must not go back.
+
+For K25, this is the node's first total loss, on the day that its clocks say. Or it is the second, and they are slow. It must number a letter before it can hear a correspondent.
+The same boot could number it again afterwards. But the id is the number at both ends, so the letter would need two, and after a further loss nobody could say under which it had left.
+That takes two total losses, which the assumptions exclude, and would turn one true failure into a delivery. It was not built.
+
+**Side.** Incoming mail comes late and marked, as its sender may have heard `delivered`. Outgoing mail fails, as its sender is there to be told.
+
+### An old image
+
+**Histories.** The machine was switched off at noon. Or it ran on, and was put back to its image of noon. No friend that saw the afternoon is in reach.
+
+**Tried.** Waiting for every friend at each start ends it, and stops a town after each blackout. The time of day has passed in both. Any file, boot id or counter on the machine is in the image, and the small boards have no counter in hardware.
+
+**Side.** It opens. Power cuts are the daily case, and whoever puts an image back can empty `data/`.
+
+### An image and a second fault
+
+**Histories.** A letter was read, the node is put back, and the friends that knew lose their disks or had only a mark. Or the letter never came, the node only restarted, and the same befell those friends.
+
+**Tried.** `unknown` in place of `expired`, whenever a friend has lost a disk and the node has restarted. That is true in both, but gives up a promised answer after one lost disk, to mend a history that the assumptions exclude.
+It also leaves the double, and the same false `expired` if the friend is on an image too.
+
+**Side.** The answer that is right with no image.
+
+### A stolen key
+
+**Histories.** The only friend in reach has been revoked. Or the other friends are merely off. A node that could write nothing starts with the same bytes as one that never heard.
+
+**Tried.** Certificates that run out need the authority on line, and right clocks. Waiting for a second friend breaks "one friend is enough". The stolen node need not pass on its own notice.
+
+**Side.** Mail flows.
+
+### Unmeasured time
+
+**Histories.** The node and its friends were off for two hours. Or for a second, and its clock was set forward.
+For an age: the question and then the letter each wait 3 s. Or the answer waits 3 s, and the destination's clock began 3 s higher.
+
+**Tried.** Friends' times of day are as often wrong. Asking until an answer is quick stops mail on a long path, and a question after the arrival can be held up too.
+Taking the other bound makes an age wrong after one wait, and not after two.
+
+**Side.** The time counts, since mail that is hours overdue can do harm and a failure is explicit. An age errs towards too young.
+
+### A pipe
+
+**Histories.** The program reads a line, saves it and exits. Or it reads it and dies. The writer sees an empty pipe with no reader.
+
+**Tried.** Acknowledging a message when the next is read never frees the last, so a program that runs once would get it at every run. A blank line after each, as a receipt, changes the output, and any reader that buffers takes it at once.
+A writer cannot wait for the exit status of a process that is not its child. Refusing pipes breaks released programs.
+
+**Side.** Reading acknowledges, as `--ack` says. `--exec` has the exit status.
+
+### Earlier releases
+
+**Histories.** A letter of e73af8b was urgent, or not: no piece, entry or outcome says. An alert of 843aa44 began after the node's loss, or before it, and a letter that is lost has arrived.
+
+**Tried.** The sender's page may still know of the urgency, but only for mail from the page, and asking needs a new message for one upgrade. The alert's age against the term's time of day would rest `expired` on a wall clock.
+
+**Side.** No mark, as marking all would raise false alarms. `unconfirmed`, which is true in both.
+
+## The judge
+
+A report counts the cases of each limit that a scenario can meet. Each condition is worked out from the scenario's faults.
+K25's excuse had covered every loss and wrong answer at that node, for good. It now covers an early failure or `unknown` of its own letters to an old correspondent, and those 4,000 seeds needed no more.
+Two cases of lost history that it had called violations are now excused: a friend that adds the node again too late, and the second reader of seed 77301005.
+
+## All 38
+
+| K | Was | Is |
+|---|---|---|
+| 1 | All disks that hold it are lost | The last copy. A friend that returns is fixed. |
+| 2 | Freed messages of the page are lost | The last copy. A passing lack of room is fixed. |
+| 3 | A program dies behind a pipe | A pipe |
+| 4 | A stranger's first store passes | [Fixed](signs-by-proof.md) |
+| 5, 6 | A stolen key works, or its notice is forgotten | A stolen key |
+| 7 | An old image answers | An old image |
+| 8 | An image and a second fault | An image and a second fault |
+| 9 | Out of order after all have lost disks | A lost place, [marked](recovered-mail.md) |
+| 10, 16 | A double after a lost catch-up | [Fixed](recovered-mail.md) as far as a cursor can name letters, and then a lost place |
+| 11 | A restore misses a newer friend | Its `expired` is fixed by doubt. Its order is a lost place. |
+| 12 | An early failure after a loss | A lost place |
+| 13 | A cancel or an outcome is undone | Done alone, and the last copy. A cancel that shows too soon is fixed. |
+| 14 | A repeated key arrives twice | Done alone |
+| 15 | Friends cannot write, and both ends lose disks | Fixed. It is now `unknown`, as lost history. |
+| 17, 18, 23, 31, 33 | `unknown` after full friends, a former friend, two moves, a blackout or new keys | Lost history |
+| 19 | A data disk comes back | A lost place, lost history, and an id with no record |
+| 20 | A late mount at the upgrade | A lost place |
+| 21, 22 | An empty mount point; a read-only folder | [Fixed](signs-by-proof.md). From e73af8b, K21 is K20. |
+| 24 | `unknown` from a peer on 843aa44 | Ends with that peer's upgrade |
+| 25 | Slow clocks after a second total loss | A lost place |
+| 26, 37 | A clock is set forward; an age is too low | Unmeasured time |
+| 27, 28, 29 | An alert's names are spoilt, or falsely `expired` | [Fixed](bars.md) |
+| 30, 38 | The upgrade takes back `expired`, or lacks urgency | Earlier releases |
+| 32 | A refused message is `unknown` | Fixed, unless it was written before the catch-up |
+| 34 | A list arrives twice after a restore | [Fixed](list-receipts.md) |
+| 35 | A forgotten key is `unknown` | An id with no record |
+| 36 | Erased conversations come back | Done alone. Its caps and the old `data/` are fixed. |
