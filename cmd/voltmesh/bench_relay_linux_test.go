@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/udp"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mesh/field"
 	"harborline.example/voltmesh/internal/mesh/link"
@@ -26,7 +27,9 @@ type stub struct {
 	ready   atomic.Bool // it has a way to the stub that it sends to
 }
 
-func (s *stub) Transmit(to netip.AddrPort, packet []byte)         { s.conn.WriteToUDPAddrPort(packet, to) }
+func (s *stub) Transmit(to link.Endpoint, packet []byte) {
+	s.conn.WriteToUDPAddrPort(packet, udp.Address(to))
+}
 func (*stub) Seen(time.Duration, *link.Link, *relay.Packet)       {}
 func (*stub) Delayed(time.Duration, *relay.Packet, time.Duration) {}
 func (s *stub) LinkChanged(time.Duration, *link.Link, bool)       {}
@@ -47,7 +50,7 @@ func newStub(m, friend *member, arrived *atomic.Int64) *stub {
 	papers := settings.Membership
 	self := identity.Self{Keys: identity.NewKeys(settings.Seed), Certificate: papers.Certificate, Authority: papers.Network.Authority}
 	s.Relay = relay.New(self, settings.Seed.Derive("stub"), s) // the keys are new, and used for this one boot
-	s.AddFriend(settings.Friends[0].Certificate).Configure(0, netip.MustParseAddrPort(friend.listen), 0)
+	s.AddFriend(settings.Friends[0].Certificate).Configure(0, udp.Endpoint(netip.MustParseAddrPort(friend.listen)), 0)
 	s.Fields.Hold(0, s.ID(), field.Top)
 	return s
 }
@@ -67,7 +70,7 @@ func (s *stub) run(to *stub, size int, left *atomic.Int64) {
 		s.conn.SetReadDeadline(start.Add(min(max(s.Due(), now+time.Millisecond), now+5*time.Millisecond)))
 		n, from, err := s.conn.ReadFromUDPAddrPort(buffer)
 		if err == nil {
-			s.Links.Receive(time.Since(start), 0, from, buffer[:n])
+			s.Links.Receive(time.Since(start), 0, udp.Endpoint(from), buffer[:n])
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/api"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/inet"
 )
 
 func (d *daemon) Grant(secret string) *access.Grant { return d.grants.Find(secret) }
@@ -49,7 +50,7 @@ func (d *daemon) setWiFi(settings folder.WiFi) error {
 	}
 	w.close()
 	w.settings, w.chain = settings, chainOf(certificate)
-	listener, err := listenTCP(w.ctx, net.ListenConfig{Control: bindInAdvance}, settings.Address)
+	listener, err := listenTCP(w.ctx, net.ListenConfig{Control: inet.BindInAdvance}, settings.Address)
 	if err != nil {
 		return fmt.Errorf(`%w; free that address, or give another to "voltmesh wifi on"`, err)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/inet"
 )
 
 const bindPause = time.Second
@@ -30,7 +31,7 @@ func bind[T any](ctx context.Context, d *daemon, setting, address string, open o
 		if !pause(ctx, wait) {
 			return none, nil
 		}
-		opened, err = open(ctx, net.ListenConfig{Control: bindInAdvance}, address)
+		opened, err = open(ctx, net.ListenConfig{Control: inet.BindInAdvance}, address)
 	}
 	if err != nil {
 		return none, fmt.Errorf("%w; free that address, or change %q in %s", err, setting, settings)
@@ -49,23 +50,6 @@ func pause(ctx context.Context, wait time.Duration) bool {
 	}
 }
 
-// listenOn calls a method of config for "udp" or "tcp". A wildcard takes both IPv4 and IPv6 if the system has them.
-// Package net would find that out by way of the loopback interface, which may not be up yet.
-func listenOn[T any](ctx context.Context, config net.ListenConfig, method func(*net.ListenConfig, context.Context, string, string) (T, error), network, address string) (T, error) {
-	literal, _ := netip.ParseAddrPort(address)
-	if ip, err := numberZone(literal.Addr()); err == nil && ip.Zone() != "" {
-		address = netip.AddrPortFrom(ip, literal.Port()).String()
-	}
-	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || literal.Addr().IsUnspecified()) {
-		both := config
-		both.Control = takeBothKinds
-		if opened, err := method(&both, ctx, network+"6", "[::]:"+port); err == nil {
-			return opened, nil
-		}
-	}
-	return method(&config, ctx, network, address)
-}
-
 func notUpYet(address string, err error) bool {
 	_, unresolved := errors.AsType[*net.DNSError](err)
 	literal, _ := netip.ParseAddrPort(address)
@@ -76,5 +60,5 @@ func notUpYet(address string, err error) bool {
 
 func listenTCP(ctx context.Context, config net.ListenConfig, address string) (net.Listener, error) {
 	config.SetMultipathTCP(false) // it gains nothing on loopback
-	return listenOn(ctx, config, (*net.ListenConfig).Listen, "tcp", address)
+	return inet.ListenOn(ctx, config, (*net.ListenConfig).Listen, "tcp", address)
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"harborline.example/voltmesh/internal/host/inet"
 )
 
 // A friend's host name is looked up at the start, when its link goes down, and then at this pace until the link is up.
@@ -62,7 +64,7 @@ func (d *daemon) maintainFriends(ctx context.Context) {
 				}
 				again = time.After(lookUpEvery)
 				for _, q := range []question{{f.Address, false, servers}, {f.Address, true, servers}} {
-					if usable := d.socket.reaches; !asked[q] {
+					if usable := d.udp.Socket().Reaches; !asked[q] {
 						asked[q] = true
 						go func() {
 							addresses, err := q.resolve(ctx, usable)
@@ -120,7 +122,7 @@ func (q question) resolve(ctx context.Context, usable func(netip.Addr) bool) (ad
 	}
 	taken := map[bool]int{}
 	for _, ip := range found {
-		if ip, err = numberZone(ip.Unmap()); err != nil {
+		if ip, err = inet.NumberZone(ip.Unmap()); err != nil {
 			return nil, err
 		}
 		if usable(ip) && taken[ip.Is4()] < mostAddresses {
@@ -148,16 +150,4 @@ func (q question) ask(ctx context.Context, host string) (found []netip.Addr, _ e
 		found = append(found, ip.WithZone(each.Zone))
 	}
 	return found, err
-}
-
-// numberZone puts its interface's present number in place of a zone's name. Package net remembers old numbers.
-func numberZone(ip netip.Addr) (netip.Addr, error) {
-	if _, err := strconv.Atoi(ip.Zone()); err == nil || ip.Zone() == "" {
-		return ip, nil
-	}
-	device, err := net.InterfaceByName(ip.Zone())
-	if err != nil {
-		return ip, fmt.Errorf("%s: %w", ip.Zone(), err)
-	}
-	return ip.WithZone(strconv.Itoa(device.Index)), nil
 }

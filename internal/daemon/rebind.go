@@ -8,6 +8,9 @@ import (
 	"net/netip"
 	"strconv"
 	"time"
+
+	"harborline.example/voltmesh/internal/host/inet"
+	"harborline.example/voltmesh/internal/host/udp"
 )
 
 // A socket can stop working for good while the node runs, and is then made anew at the same address.
@@ -30,14 +33,16 @@ type binding[T io.Closer] struct {
 
 // keepSocket serves the friends' socket and its successors, until ctx ends.
 func (d *daemon) keepSocket(ctx context.Context) {
-	binding[*socket]{
-		setting: "listen", address: withPort(d.settings.Listen, d.socket.conn.LocalAddr()), open: listen, device: d.devices["listen"], spoilt: d.unsent.full,
-		leave: func() { d.locked(func() { d.socket.retired = true }) },
-		use: func(s *socket) {
-			d.locked(func() { d.socket = s })
-			go d.serveSocket(s) // it ends with the socket
+	first := d.udp.Socket()
+	binding[*udp.Socket]{
+		setting: "listen", address: withPort(d.settings.Listen, first.LocalAddr()), open: udp.Listen, device: d.devices["listen"], spoilt: d.udp.Full(),
+		leave: func() { d.locked(d.udp.Retire) },
+		use: func(s *udp.Socket) {
+			if !d.locked(func() { d.udp.Serve(s) }) {
+				s.Close()
+			}
 		},
-	}.keep(ctx, d, d.socket)
+	}.keep(ctx, d, first)
 }
 
 // keepListener is the same for the API.
@@ -72,7 +77,7 @@ func (b binding[T]) keep(ctx context.Context, d *daemon, current T) {
 		var err error
 		for logged := false; ; logged = true {
 			b.device = deviceOf(b.address)
-			if current, err = b.open(ctx, net.ListenConfig{Control: bindInAdvance}, b.address); err == nil {
+			if current, err = b.open(ctx, net.ListenConfig{Control: inet.BindInAdvance}, b.address); err == nil {
 				break
 			}
 			if !logged {
@@ -109,7 +114,7 @@ func (b binding[T]) awaitFailure(ctx context.Context) bool {
 // deviceOf is the number of the interface that an address's zone names now, or 0.
 func deviceOf(address string) int {
 	literal, _ := netip.ParseAddrPort(address)
-	numbered, _ := numberZone(literal.Addr())
+	numbered, _ := inet.NumberZone(literal.Addr())
 	device, _ := strconv.Atoi(numbered.Zone())
 	return device
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"net/netip"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -15,8 +14,8 @@ type Bare struct{ n Node }
 
 // A LinkHost is the part of a [Host] that links need.
 type LinkHost interface {
-	// Transmit sends one UDP datagram. The packet is valid only during the call.
-	Transmit(to netip.AddrPort, packet []byte)
+	// Transmit sends one packet. The packet is valid only during the call.
+	Transmit(to Endpoint, packet []byte)
 	// LinkChanged says that the link to a friend has joined or left the circuit.
 	LinkChanged(friend identity.Name, up bool)
 }
@@ -37,7 +36,7 @@ func (b *Bare) SetFriends(now time.Duration, friends []Friend) error {
 }
 
 // Receive is like [Node.Receive].
-func (b *Bare) Receive(now, waited time.Duration, from netip.AddrPort, packet []byte) {
+func (b *Bare) Receive(now, waited time.Duration, from Endpoint, packet []byte) {
 	b.n.relay.Links.Receive(now, waited, from, packet)
 }
 

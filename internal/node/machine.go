@@ -1,7 +1,7 @@
 package node
 
 import (
-	"net/netip"
+	"io"
 	"time"
 )
 
@@ -9,13 +9,16 @@ import (
 type Machine interface {
 	// Elapsed says how long ago the "now" of the call in progress was.
 	Elapsed() time.Duration
+	// Entropy gives random bytes that cannot be worked out later from what is in memory.
+	Entropy() io.Reader
 	// TransmitFromOtherPort is like Transmit, from a port that is not the usual one. If the address answers only
 	// there, Transmit must then use that port for it too.
-	TransmitFromOtherPort(to netip.AddrPort, packet []byte)
+	TransmitFromOtherPort(to Endpoint, packet []byte)
 }
 
 func (n *Node) useMachine(host LinkHost) {
 	if m, ok := host.(Machine); ok {
 		n.relay.Links.Elapsed, n.relay.Links.FromOtherPort = m.Elapsed, m.TransmitFromOtherPort
+		n.relay.Links.Entropy = m.Entropy()
 	}
 }

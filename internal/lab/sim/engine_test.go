@@ -145,7 +145,7 @@ func TestPausedSocketIsBoundedAndCutsTakePacketsInFlight(t *testing.T) {
 	from, to := n.station("n0"), n.station("n1")
 	send := func() {
 		for range 500 {
-			from.Transmit(to.address.addrPort(), make([]byte, 1024))
+			from.Transmit(to.address, make([]byte, 1024))
 		}
 	}
 	send()

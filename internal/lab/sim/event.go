@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/node"
 )
 
 type eventKind uint8
@@ -25,12 +26,12 @@ type event struct {
 	to   *station
 	kind eventKind
 
-	port   uint8   // packetArrives: which of the station's links it comes by
-	from   address // packetArrives
-	packet []byte  // packetArrives
-	boot   uint32  // syncEnds: the boot that began the sync
-	log    string  // syncEnds
-	act    func()  // clientActs
+	port   uint8         // packetArrives: which of the station's links it comes by
+	from   node.Endpoint // packetArrives
+	packet []byte        // packetArrives
+	boot   uint32        // syncEnds: the boot that began the sync
+	log    string        // syncEnds
+	act    func()        // clientActs
 }
 
 // due places an event in the one order that all events have. The rank is made of the index of the station that

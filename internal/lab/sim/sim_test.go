@@ -152,7 +152,7 @@ func TestScriptedFaults(t *testing.T) {
 	n.Move("n1")
 	send()
 	expect("moved", 2)
-	if got, want := n.Node("n0").Status().Friends[0].Address, n.station("n1").address.addrPort(); got != want {
+	if got, want := n.Node("n0").Status().Friends[0].Address, n.station("n1").address; got != want {
 		t.Errorf("n0 has n1 at %v, want %v", got, want)
 	}
 

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 )
@@ -16,7 +15,7 @@ const (
 )
 
 // SetSpares sets the friend's further addresses. All are dialled together, and the one that answers is used.
-func (l *Link) SetSpares(now time.Duration, spares []netip.AddrPort) {
+func (l *Link) SetSpares(now time.Duration, spares []Endpoint) {
 	if !slices.Equal(spares, l.spares) {
 		l.spares, l.handshake.dials, l.handshake.redialAt = spares, 0, now
 		l.wake()
@@ -24,17 +23,17 @@ func (l *Link) SetSpares(now time.Duration, spares []netip.AddrPort) {
 }
 
 // Address is where the friend was last heard, or else where it is dialled.
-func (l *Link) Address() netip.AddrPort {
-	if l.address.IsValid() {
+func (l *Link) Address() Endpoint {
+	if l.address != nil {
 		return l.address
 	}
 	return l.configured
 }
 
 // addresses lists all at which the friend may be, each once.
-func (l *Link) addresses() (all []netip.AddrPort) {
-	for _, a := range append([]netip.AddrPort{l.handshake.knocked, l.address, l.configured}, l.spares...) {
-		if a.IsValid() && !slices.Contains(all, a) {
+func (l *Link) addresses() (all []Endpoint) {
+	for _, a := range append([]Endpoint{l.handshake.knocked, l.address, l.configured}, l.spares...) {
+		if a != nil && !slices.Contains(all, a) {
 			all = append(all, a)
 		}
 	}

@@ -1,32 +1,31 @@
 package link
 
 import (
-	"net/netip"
 	"testing"
 	"time"
 )
 
 // Each end has an IPv6 and an IPv4 address, and only the left knows the other's.
 func TestALossyLinkMovesToTheFriendsOtherAddress(t *testing.T) {
-	other := func(a netip.AddrPort) netip.AddrPort {
-		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), a.Port())
+	other := func(a Endpoint) Endpoint {
+		return place{a.(place).port, true}
 	}
 	for _, loss := range []float64{0.5, 0.85, 1} {
 		for seed := range uint64(10) {
 			p := newPair(seed)
 			left, right := p.ends[0], p.ends[1]
-			right.At(0).Configure(0, netip.AddrPort{}, 1000)
+			right.At(0).Configure(0, nil, 1000)
 			p.run(10 * time.Second)
-			left.At(0).SetSpares(p.now, []netip.AddrPort{other(right.address)})
+			left.At(0).SetSpares(p.now, []Endpoint{other(right.address)})
 			p.ahead = func(f inFlight) {
-				if f.to.Addr().Is4() {
-					p.ends[f.to.Port()-1].Receive(p.now, 0, other(f.from), f.packet)
+				if f.to.(place).ipv4 {
+					p.ends[f.to.(place).port-1].Receive(p.now, 0, other(f.from), f.packet)
 				} else if p.dice.Float64() < loss {
-					p.air[0].to = netip.AddrPort{}
+					p.air[0].to = nil
 				}
 			}
 			p.trickle(10 * time.Second)
-			if p.expect(t, true); len(right.got) != 100 || !left.At(0).Address().Addr().Is4() {
+			if p.expect(t, true); len(right.got) != 100 || !left.At(0).Address().(place).ipv4 {
 				t.Errorf("loss %v, seed %d: %d parcels arrived, by way of %s", loss, seed, len(right.got), left.At(0).Address())
 			}
 		}
@@ -36,7 +35,7 @@ func TestALossyLinkMovesToTheFriendsOtherAddress(t *testing.T) {
 func TestDialsThatFailAreAlsoTriedFromAnotherPort(t *testing.T) {
 	p := newPair(1)
 	var tried []time.Duration
-	p.ends[0].FromOtherPort = func(netip.AddrPort, []byte) { tried = append(tried, p.now) }
+	p.ends[0].FromOtherPort = func(Endpoint, []byte) { tried = append(tried, p.now) }
 	if p.run(time.Minute); len(tried) > 0 {
 		t.Fatal("a link that works was dialled from another port")
 	}

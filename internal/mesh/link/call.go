@@ -1,7 +1,6 @@
 package link
 
 import (
-	"net/netip"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -30,7 +29,7 @@ type calls struct {
 	callAt time.Duration // none is looked at before this
 }
 
-func (l *Link) call(now time.Duration, addresses []netip.AddrPort) {
+func (l *Link) call(now time.Duration, addresses []Endpoint) {
 	h, s := &l.handshake, l.set
 	if s.Proof == nil || h.dials < dialsBeforeCall || now < h.callAt {
 		return

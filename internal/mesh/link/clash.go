@@ -1,7 +1,6 @@
 package link
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -44,7 +43,7 @@ func (s *Set) NoteClashes(friends []identity.Name) {
 	}
 }
 
-func (s *Set) tellClash(now time.Duration, from netip.AddrPort, id wire.ID, dial []byte) {
+func (s *Set) tellClash(now time.Duration, from Endpoint, id wire.ID, dial []byte) {
 	for i := range s.clashes {
 		c := &s.clashes[i]
 		if c.id != id || len(dial) < knockSize || !c.stamped(dial, nil) {

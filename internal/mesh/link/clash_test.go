@@ -2,7 +2,6 @@ package link
 
 import (
 	"bytes"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -16,7 +15,7 @@ type tape struct {
 	packets [][]byte
 }
 
-func (t *tape) Transmit(_ netip.AddrPort, packet []byte) {
+func (t *tape) Transmit(_ Endpoint, packet []byte) {
 	t.packets = append(t.packets, bytes.Clone(packet))
 }
 
@@ -31,13 +30,13 @@ func TestOnlyANewDialOfAFriendsClashingKeyIsToldOfTheOther(t *testing.T) {
 	hub, now := newSet("hub", 1, &heard), time.Duration(0)
 	dialOf := func(seed byte) []byte {
 		var sent tape
-		newSet("clinic", seed, nil).Add(hub.self.Certificate).sendDial(0, netip.AddrPort{}, kindDial, sent.Transmit)
+		newSet("clinic", seed, nil).Add(hub.self.Certificate).sendDial(0, place{ipv4: true}, kindDial, sent.Transmit)
 		return sent.packets[0]
 	}
 	expect := func(what string, dial []byte, want ...[]byte) {
 		t.Helper()
 		now, heard.packets = now+clashRest, nil
-		if hub.Receive(now, 0, netip.AddrPort{}, dial); !slices.EqualFunc(heard.packets, want, bytes.Equal) {
+		if hub.Receive(now, 0, nil, dial); !slices.EqualFunc(heard.packets, want, bytes.Equal) {
 			t.Errorf("%s gets %x", what, heard.packets)
 		}
 	}

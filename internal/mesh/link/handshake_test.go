@@ -1,6 +1,8 @@
 package link
 
 import (
+	"bytes"
+	crand "crypto/rand"
 	"slices"
 	"testing"
 	"time"
@@ -69,6 +71,33 @@ func TestEndsLinkAgainWhateverComesLateAroundRestarts(t *testing.T) {
 		p.run(20 * time.Second)
 		if a, b := p.ends[0].At(0).State(), p.ends[1].At(0).State(); a != Up || b != Up {
 			t.Errorf("seed %d: the ends are in states %d and %d", seed, a, b)
+		}
+	}
+}
+
+// Two pairs with one seed stand for a boot, and for somebody who has read that boot's seed.
+func TestEphemeralKeysComeFromTheHostAndNotFromTheSeed(t *testing.T) {
+	const keySize = 32
+	ephemerals := func(fresh bool) (dial, answer []byte) {
+		p := newPair(1)
+		if fresh {
+			p.ends[0].Entropy, p.ends[1].Entropy = crand.Reader, crand.Reader
+		}
+		p.run(time.Second)
+		p.expect(t, true)
+		for _, f := range p.overheard {
+			if kind := f.packet[0] & kindMask; kind == kindDial && len(f.packet) > knockSize {
+				dial = f.packet[knockSize-stampSize:][:keySize]
+			} else if kind == kindAnswer {
+				answer = f.packet[3:][:keySize]
+			}
+		}
+		return dial, answer
+	}
+	seededDial, seededAnswer := ephemerals(false)
+	for _, fresh := range []bool{false, true} {
+		if dial, answer := ephemerals(fresh); bytes.Equal(dial, seededDial) == fresh || bytes.Equal(answer, seededAnswer) == fresh {
+			t.Errorf("fresh entropy: %t, but the keys are %x and %x", fresh, dial, answer)
 		}
 	}
 }

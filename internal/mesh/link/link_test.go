@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +21,7 @@ const ms = time.Millisecond
 type end struct {
 	*Set
 	pair           *pair
-	address        netip.AddrPort
+	address        Endpoint
 	toSend, sent   int
 	padding        int
 	acked          int
@@ -29,9 +29,29 @@ type end struct {
 	packets, bytes int
 }
 
+// A place is a UDP port on loopback.
+type place struct {
+	port uint16
+	ipv4 bool
+}
+
+func (p place) String() string {
+	if p.ipv4 {
+		return fmt.Sprint("127.0.0.1:", p.port)
+	}
+	return fmt.Sprint("[::1]:", p.port)
+}
+
+func (p place) Transport() Transport {
+	if p.ipv4 {
+		return Transport{MTU: MaxPacket, Overhead: ipHeaders}
+	}
+	return Transport{MTU: MaxPacket, Overhead: ipv6Headers}
+}
+
 type inFlight struct {
 	at       time.Duration
-	from, to netip.AddrPort
+	from, to Endpoint
 	packet   []byte
 }
 
@@ -60,7 +80,7 @@ func newPair(seed uint64) *pair {
 
 func (p *pair) boot(i int) {
 	names := [2]identity.Name{"left", "right"}
-	address := func(i int) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+i)) }
+	address := func(i int) Endpoint { return place{port: uint16(1 + i)} }
 	e := &end{pair: p, address: address(i)}
 	var seed identity.Seed
 	binary.BigEndian.PutUint64(seed[:], p.dice.Uint64())
@@ -68,7 +88,7 @@ func (p *pair) boot(i int) {
 	e.Add(testSelf(names[1-i]).Certificate).Configure(p.now, address(1-i), 1000)
 }
 
-func (e *end) Transmit(to netip.AddrPort, packet []byte) {
+func (e *end) Transmit(to Endpoint, packet []byte) {
 	p := e.pair
 	e.packets, e.bytes = e.packets+1, e.bytes+len(packet)+ipHeaders
 	p.overheard = append(p.overheard, inFlight{at: p.now, from: e.address, to: to, packet: bytes.Clone(packet)})
@@ -205,7 +225,7 @@ func TestLossyLinkSoonFindsARestartedFriendWhoCannotDial(t *testing.T) {
 		p.loss, p.overheard = 0, nil
 		p.run(3 * time.Second)
 		p.boot(quiet)
-		p.ends[quiet].At(0).Configure(p.now, netip.AddrPort{}, 1000)
+		p.ends[quiet].At(0).Configure(p.now, nil, 1000)
 		p.ends[1-quiet].send(1)
 		p.run(5 * time.Second)
 		p.expect(t, true)
@@ -242,7 +262,7 @@ func TestALongLossyLinkJoinsSoon(t *testing.T) {
 				p := newPair(seed)
 				p.delay, p.loss = 250*ms, 0.5
 				for _, i := range mute {
-					p.ends[i].At(0).Configure(0, netip.AddrPort{}, 1000)
+					p.ends[i].At(0).Configure(0, nil, 1000)
 				}
 				for p.ends[0].At(0).JoinedAt == 0 || p.ends[1].At(0).JoinedAt == 0 {
 					if p.now >= 15*time.Second {
@@ -264,7 +284,7 @@ func TestReplayDisturbsNothing(t *testing.T) {
 	p.ends[0].send(10)
 	p.run(5 * time.Second)
 	for _, f := range slices.Clone(p.overheard) {
-		f.from = netip.AddrPortFrom(netip.IPv6Loopback(), 99)
+		f.from = place{port: 99}
 		p.hand(f)
 		p.run(30 * ms)
 	}
@@ -280,7 +300,7 @@ func TestStrangerGetsNoReply(t *testing.T) {
 	impostor := testSelf("somebody")
 	impostor.Certificate.Name = "left"
 	p.ends[0].self = impostor
-	p.ends[1].At(0).Configure(0, netip.AddrPort{}, 0)
+	p.ends[1].At(0).Configure(0, nil, 0)
 	p.run(10 * time.Second)
 	if e := p.ends[1]; e.packets > 0 || e.BadPackets == 0 {
 		t.Fatalf("%d replies, %d counted", e.packets, e.BadPackets)
@@ -308,7 +328,7 @@ func FuzzReceive(f *testing.F) {
 		p := newPair(1)
 		p.run(time.Second)
 		for _, e := range p.ends {
-			e.Receive(p.now, 0, netip.AddrPortFrom(netip.IPv6Loopback(), 99), bytes.Clone(packet))
+			e.Receive(p.now, 0, place{port: 99}, bytes.Clone(packet))
 		}
 		p.run(time.Second)
 		if p.expect(t, true); len(p.ends[0].got)+len(p.ends[1].got) > 0 {

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"net/netip"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -14,7 +13,7 @@ import (
 // After a forged notice none is looked at for this long, which bounds the signatures that a stranger can have checked.
 const forgedNoticeRest = 100 * time.Millisecond
 
-func (l *Link) showNotice(now time.Duration, to netip.AddrPort) {
+func (l *Link) showNotice(now time.Duration, to Endpoint) {
 	self := &l.set.self
 	if self.Generation == 0 {
 		return
@@ -41,7 +40,7 @@ func (l *Link) signDial(packet []byte) []byte {
 }
 
 // hearOldDial takes a dial of that least size whose stamp is wrong.
-func (l *Link) hearOldDial(now time.Duration, from netip.AddrPort, packet []byte, size int) {
+func (l *Link) hearOldDial(now time.Duration, from Endpoint, packet []byte, size int) {
 	s, signed := l.set, size-stampSize
 	if s.self.Generation == 0 || l.session != nil || len(packet) < size+len(identity.Signature{}) || now < s.oldDialAt {
 		return

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"net/netip"
 	"testing"
 	"time"
 
@@ -18,8 +17,8 @@ func TestAStrangerCanHaveFewNoticesChecked(t *testing.T) {
 	for now := time.Duration(0); now < time.Second; now += time.Millisecond {
 		for _, name := range []identity.Name{"other", "friend"} {
 			packet := identity.Notice{Name: name}.Append([]byte{version | kindNotice})
-			s.Receive(now, 0, netip.AddrPort{}, packet[:int(now/time.Millisecond)%len(packet)])
-			s.Receive(now, 0, netip.AddrPort{}, packet)
+			s.Receive(now, 0, nil, packet[:int(now/time.Millisecond)%len(packet)])
+			s.Receive(now, 0, nil, packet)
 		}
 	}
 	if checks != 10 || s.BadPackets != 4000 {

@@ -2,13 +2,12 @@ package link
 
 import (
 	"bytes"
-	"net/netip"
 	"testing"
 	"time"
 )
 
 func TestALinkComesUpThroughNoise(t *testing.T) {
-	elsewhere := netip.MustParseAddrPort("[2001:db8::99]:1")
+	elsewhere := place{port: 98}
 	for name, c := range map[string]struct {
 		copies int // go just ahead of each handshake packet
 		damage func(f *inFlight)
@@ -57,7 +56,7 @@ func TestReplayedDialsDisplaceNothing(t *testing.T) {
 					for range 2 {
 						f := dials[next%len(dials)]
 						if next++; seed%2 == 0 { // or else it forges the friend's address
-							f.from = netip.AddrPortFrom(netip.IPv6Loopback(), 99)
+							f.from = place{port: 99}
 						}
 						p.hand(f)
 					}
@@ -67,7 +66,7 @@ func TestReplayedDialsDisplaceNothing(t *testing.T) {
 			p.boot(0)
 			p.boot(1)
 			if mute := seed % 3; mute < 2 {
-				p.ends[mute].At(0).Configure(p.now, netip.AddrPort{}, 1000)
+				p.ends[mute].At(0).Configure(p.now, nil, 1000)
 			}
 			p.loss = 1
 			replay(time.Second)

@@ -2,7 +2,6 @@ package link
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -20,7 +19,7 @@ type mismatch struct {
 }
 
 // hearOtherVersion takes a packet that this version cannot read. In every version a dial starts with its sender's ID.
-func (s *Set) hearOtherVersion(now time.Duration, from netip.AddrPort, first byte, sender wire.ID) {
+func (s *Set) hearOtherVersion(now time.Duration, from Endpoint, first byte, sender wire.ID) {
 	for l := range s.All() {
 		named := first&kindMask == kindDial && sender == l.ID
 		if l.session != nil || !named && from != l.address && from != l.configured && !slices.Contains(l.spares, from) {

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +12,7 @@ func TestAnotherVersionIsNamedOnceAndNotAnswered(t *testing.T) {
 	p := newPair(1)
 	listener, reports := p.ends[1], 0
 	listener.Troubled = func(*Link) { reports++ }
-	listener.At(0).Configure(0, netip.AddrPort{}, 0)
+	listener.At(0).Configure(0, nil, 0)
 	p.ahead = func(f inFlight) { f.packet[0] = 7<<versionShift | f.packet[0]&^versionMask }
 	p.run(20 * time.Minute)
 	if trouble := listener.At(0).Trouble(); !strings.Contains(trouble, "version 7") || reports != 1 || listener.packets > 0 {
@@ -30,7 +29,7 @@ func TestAnotherVersionCountsOnlyFromAFriendWhoIsDown(t *testing.T) {
 	p := newPair(1)
 	e, friend := p.ends[0], p.ends[1]
 	old := wire.AppendID([]byte{1<<versionShift | kindSealed}, 0)
-	e.Receive(0, 0, netip.AddrPortFrom(netip.IPv6Loopback(), 99), old)
+	e.Receive(0, 0, place{port: 99}, old)
 	if e.At(0).Trouble() != "" {
 		t.Error("a stranger's version was taken for the friend's")
 	}

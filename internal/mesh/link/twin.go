@@ -1,7 +1,6 @@
 package link
 
 import (
-	"net/netip"
 	"time"
 )
 
@@ -16,7 +15,7 @@ const (
 )
 
 type twin struct {
-	from  netip.AddrPort
+	from  Endpoint
 	until time.Duration // 0 if there is none
 }
 
@@ -26,7 +25,7 @@ type overlap struct {
 	at    time.Duration // of the last
 }
 
-func (l *Link) noteTwin(now time.Duration, from netip.AddrPort, c *caller) {
+func (l *Link) noteTwin(now time.Duration, from Endpoint, c *caller) {
 	o := &c.overlap
 	if o.at <= l.handshake.openedAt || now > o.at+twinMemory {
 		o.count = 0

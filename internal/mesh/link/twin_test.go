@@ -1,7 +1,6 @@
 package link
 
 import (
-	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +24,7 @@ func TestASecondCopyOfAFriendIsReported(t *testing.T) {
 		far.run(100 * ms)
 		for _, f := range far.overheard {
 			if f.to == leader.address {
-				leader.Receive(p.now, 0, netip.AddrPortFrom(netip.IPv6Loopback(), 99), f.packet)
+				leader.Receive(p.now, 0, place{port: 99}, f.packet)
 			}
 		}
 		p.run(100 * ms)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/host/udp"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/mesh/link"
@@ -51,8 +52,8 @@ type station struct {
 	length             [link.MaxLinks]time.Duration
 }
 
-func address(i int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(1+i))
+func address(i int) link.Endpoint {
+	return udp.Endpoint(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(1+i)))
 }
 
 func newStar(seed uint64, friends int, c radio.Conditions, toldKbitPerS int) *star {
@@ -75,8 +76,8 @@ func newStar(seed uint64, friends int, c radio.Conditions, toldKbitPerS int) *st
 	return s
 }
 
-func (st *station) Transmit(to netip.AddrPort, packet []byte) {
-	s, leaves, peer := st.star, st.star.now, int(to.Port())-1
+func (st *station) Transmit(to link.Endpoint, packet []byte) {
+	s, leaves, peer := st.star, st.star.now, int(udp.Address(to).Port())-1
 	if st.uplink != nil {
 		through, copies := st.uplink.Send(leaves, packet)
 		if copies == 0 {

@@ -2,7 +2,6 @@ package post
 
 import (
 	"bytes"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -21,7 +20,7 @@ type desk struct {
 	got    []Datagram
 }
 
-func (*desk) Transmit(netip.AddrPort, []byte)               {}
+func (*desk) Transmit(link.Endpoint, []byte)                {}
 func (*desk) Seen(time.Duration, *link.Link, *relay.Packet) {}
 func (*desk) LinkChanged(time.Duration, *link.Link, bool)   {}
 func (*desk) Reachable(time.Duration, identity.Name)        {}

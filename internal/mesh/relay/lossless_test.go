@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/host/udp"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mesh/field"
@@ -23,13 +24,13 @@ type station struct {
 	*Relay
 	net      *network
 	self     identity.Self
-	address  netip.AddrPort
+	address  link.Endpoint
 	mostHeld int
 }
 
 type datagram struct {
 	at       time.Duration
-	from, to netip.AddrPort
+	from, to link.Endpoint
 	bytes    []byte
 }
 
@@ -56,7 +57,7 @@ type network struct {
 	beforeEach func()        // if set, is called before each datagram arrives
 }
 
-func (s *station) Transmit(to netip.AddrPort, packet []byte) {
+func (s *station) Transmit(to link.Endpoint, packet []byte) {
 	if n := s.net; n.dice.Float64() > 0.02 {
 		heap.Push(&n.air, datagram{n.now + 5*time.Millisecond, s.address, to, slices.Clone(packet)})
 	}
@@ -75,7 +76,7 @@ func newNetwork(nodes int, links ...[3]int) *network {
 	for i := range nodes {
 		name := identity.Name(fmt.Sprint("n", i))
 		keys := identity.NewKeys(identity.Seed{byte(i)})
-		s := &station{net: n, address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+i))}
+		s := &station{net: n, address: udp.Endpoint(netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+i)))}
 		s.self = identity.Self{Keys: keys, Certificate: identity.Certificate{Name: name, Keys: keys.Public()}}
 		s.Relay = New(s.self, identity.Seed{byte(i), 1}, s)
 		s.Fields.Hold(0, s.id, field.Top/2)
@@ -106,7 +107,7 @@ func (n *network) run(d time.Duration) {
 			if n.beforeEach != nil {
 				n.beforeEach()
 			}
-			n.stations[d.to.Port()-1].Links.Receive(n.now, n.waited, d.from, d.bytes)
+			n.stations[udp.Address(d.to).Port()-1].Links.Receive(n.now, n.waited, d.from, d.bytes)
 		}
 		for _, s := range n.stations {
 			s.Advance(n.now)

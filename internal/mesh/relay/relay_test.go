@@ -3,7 +3,6 @@ package relay
 import (
 	"math"
 	"math/rand/v2"
-	"net/netip"
 	"reflect"
 	"slices"
 	"testing"
@@ -17,7 +16,7 @@ import (
 
 type testHost struct{ arrived []*Packet }
 
-func (*testHost) Transmit(netip.AddrPort, []byte)             {}
+func (*testHost) Transmit(link.Endpoint, []byte)              {}
 func (*testHost) Seen(time.Duration, *link.Link, *Packet)     {}
 func (*testHost) LinkChanged(time.Duration, *link.Link, bool) {}
 func (h *testHost) Arrived(_ time.Duration, p *Packet)        { h.arrived = append(h.arrived, p) }

@@ -1,4 +1,4 @@
-package daemon
+package udp
 
 import (
 	"net/netip"

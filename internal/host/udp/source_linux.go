@@ -1,4 +1,4 @@
-package daemon
+package udp
 
 import (
 	"net/netip"
@@ -30,7 +30,7 @@ type source struct {
 }
 
 // askForSources has the kernel say where each datagram arrived. One that refuses goes on choosing the source itself.
-func (s *socket) askForSources() {
+func (s *Socket) askForSources() {
 	level, option := unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO
 	if s.local.Is4() {
 		level, option = unix.IPPROTO_IP, unix.IP_PKTINFO
@@ -40,8 +40,8 @@ func (s *socket) askForSources() {
 	}
 }
 
-// heard notes where a burst arrived. Like send, it needs the daemon's mutex.
-func (s *socket) heard(burst []datagram) {
+// heard notes where a burst arrived. Like send, it needs the owner's mutex.
+func (s *Socket) heard(burst []datagram) {
 	if s.sources == nil {
 		return
 	}
@@ -62,7 +62,7 @@ func (s *socket) heard(burst []datagram) {
 }
 
 // sendFromSource reports false if it is for the kernel to choose the source, as when that address is gone.
-func (s *socket) sendFromSource(to netip.AddrPort, name *sockaddr, packet []byte) (_ unix.Errno, tried bool) {
+func (s *Socket) sendFromSource(to netip.AddrPort, name *sockaddr, packet []byte) (_ unix.Errno, tried bool) {
 	from, known := s.sources[to]
 	if !known || time.Since(from.heardAt) > sourceLife {
 		return 0, false

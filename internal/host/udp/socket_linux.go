@@ -1,7 +1,6 @@
-package daemon
+package udp
 
 import (
-	"cmp"
 	"encoding/binary"
 	"net/netip"
 	"os"
@@ -22,7 +21,7 @@ const maxBurst = 16
 
 type platformSocket struct {
 	raw syscall.RawConn
-	fd  uintptr // valid until Close, and the socket is retired or the daemon halts before that
+	fd  uintptr // valid until Close, and the socket is retired or its owner halts before that
 
 	sources map[netip.AddrPort]source // by remote address; nil if the socket has only one
 	infos   [maxBurst]packetInfo      // of the latest burst
@@ -37,7 +36,7 @@ type mmsghdr struct {
 	length uint32
 }
 
-func (s *socket) prepare() (err error) {
+func (s *Socket) prepare() (err error) {
 	if s.raw, err = s.conn.SyscallConn(); err != nil {
 		return err
 	}
@@ -49,8 +48,8 @@ func (s *socket) prepare() (err error) {
 }
 
 // send never waits.
-func (s *socket) send(to netip.AddrPort, packet []byte) error {
-	if !s.reaches(to.Addr()) {
+func (s *Socket) send(to netip.AddrPort, packet []byte) error {
+	if !s.Reaches(to.Addr()) {
 		return errOtherFamily
 	}
 	var name sockaddr
@@ -70,7 +69,7 @@ func (s *socket) send(to netip.AddrPort, packet []byte) error {
 }
 
 // serve hands over each burst of datagrams, until the socket is closed.
-func (s *socket) serve(handle func([]datagram)) error {
+func (s *Socket) serve(handle func([]datagram)) error {
 	in := new(struct {
 		headers  [maxBurst]mmsghdr
 		vectors  [maxBurst]unix.Iovec
@@ -149,16 +148,4 @@ func (a *sockaddr) get() netip.AddrPort {
 		ip = ip.WithZone(strconv.Itoa(int(index)))
 	}
 	return unmap(netip.AddrPortFrom(ip, port))
-}
-
-// takeBothKinds lets an IPv6 socket speak IPv4 too.
-func takeBothKinds(_, _ string, raw syscall.RawConn) (err error) {
-	failure := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0) })
-	return cmp.Or(failure, err)
-}
-
-// bindInAdvance lets a socket take an address that no interface has yet. The option holds for IPv6 too.
-func bindInAdvance(_, _ string, raw syscall.RawConn) error {
-	// If it is refused, the bind fails as before, and is tried again.
-	return raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_FREEBIND, 1) })
 }

@@ -1,4 +1,4 @@
-package daemon
+package udp
 
 import (
 	"errors"
@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/mesh/link"
 )
 
 const (
@@ -16,6 +16,8 @@ const (
 	failureMemory = 30 * time.Second
 	// mostFailures bounds the addresses that are remembered. They come only from friends and the settings.
 	mostFailures = 1024
+	// Failures are logged at gaps that double between these.
+	firstRepeat, lastRepeat = time.Minute, 24 * time.Hour
 )
 
 var (
@@ -23,7 +25,7 @@ var (
 	errOtherFamily = errors.New("the address is not of the kind (IPv4 or IPv6) that this node listens on")
 )
 
-// unsent is what is known of the packets that the system refused. It needs the daemon's mutex.
+// unsent is what is known of the packets that the system refused.
 type unsent struct {
 	count     uint64
 	latest    map[netip.AddrPort]failure
@@ -39,11 +41,11 @@ type failure struct {
 }
 
 // send counts a packet that the system refuses, and drops it as a radio would. The link sends it again.
-func (d *daemon) send(s *socket, to netip.AddrPort, packet []byte) {
+func (b *Bind) send(now time.Duration, s *Socket, to netip.AddrPort, packet []byte) {
 	if s.retired || !to.IsValid() {
 		return
 	}
-	err, u := s.send(to, packet), &d.unsent
+	err, u := s.send(to, packet), &b.unsent
 	if err == nil {
 		delete(u.latest, to)
 		return
@@ -51,18 +53,18 @@ func (d *daemon) send(s *socket, to netip.AddrPort, packet []byte) {
 	if u.latest == nil || len(u.latest) >= mostFailures {
 		u.latest = map[netip.AddrPort]failure{}
 	}
-	u.count, u.latest[to] = u.count+1, failure{err, d.now}
-	if d.now >= u.logAt {
-		d.log.Printf("a packet for %s could not be sent (%d so far): %v", to, u.count, err)
+	u.count, u.latest[to] = u.count+1, failure{err, now}
+	if now >= u.logAt {
+		b.log.Printf("a packet for %s could not be sent (%d so far): %v", to, u.count, err)
 		u.logGap = min(max(2*u.logGap, firstRepeat), lastRepeat)
-		u.logAt = d.now + u.logGap
+		u.logAt = now + u.logGap
 	}
 	switch {
 	case !errors.Is(err, errSocketFull):
-	case s != d.socket:
-		d.other.close()
-	case d.now >= u.replaceAt:
-		u.replaceAt = d.now + replaceGap
+	case s != b.socket:
+		b.other.close()
+	case now >= u.replaceAt:
+		u.replaceAt = now + replaceGap
 		select {
 		case u.full <- struct{}{}:
 		default:
@@ -70,11 +72,16 @@ func (d *daemon) send(s *socket, to netip.AddrPort, packet []byte) {
 	}
 }
 
-// explain tells of the failed sends to friends whose links are down, and know of no other trouble.
-func (u *unsent) explain(now time.Duration, friends []node.FriendStatus) {
-	for i, f := range friends {
-		if last, failed := u.latest[f.Address]; failed && now-last.at < failureMemory && !f.Up && f.Trouble == "" {
-			friends[i].Trouble = fmt.Sprintf("this machine cannot send to %s: %v", f.Address, last.err)
-		}
+// Full says when the usual socket should be replaced. It needs no mutex.
+func (b *Bind) Full() <-chan struct{} { return b.unsent.full }
+
+// FailedSends counts the packets that the system has refused.
+func (b *Bind) FailedSends() uint64 { return b.unsent.count }
+
+// Failure says why the latest packet for an endpoint was refused, if it lately was.
+func (b *Bind) Failure(now time.Duration, to link.Endpoint) error {
+	if last, failed := b.unsent.latest[Address(to)]; failed && now-last.at < failureMemory {
+		return fmt.Errorf("this machine cannot send to %s: %w", to, last.err)
 	}
+	return nil
 }

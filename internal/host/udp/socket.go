@@ -1,10 +1,12 @@
-package daemon
+package udp
 
 import (
 	"context"
 	"net"
 	"net/netip"
 	"time"
+
+	"harborline.example/voltmesh/internal/host/inet"
 )
 
 const (
@@ -17,16 +19,24 @@ const (
 	socketPause = 100 * time.Millisecond
 )
 
-// A socket is a UDP socket of the node.
-type socket struct {
+// A datagram's packet is valid until the handler that is given it returns.
+type datagram struct {
+	from    netip.AddrPort
+	packet  []byte
+	arrived time.Time // when it reached the machine
+}
+
+// A Socket is a UDP socket of the node.
+type Socket struct {
 	conn    *net.UDPConn
 	local   netip.Addr
-	retired bool // it is about to be closed; this needs the daemon's mutex
+	retired bool // it is about to be closed; this needs the owner's mutex
 	platformSocket
 }
 
-func listen(ctx context.Context, config net.ListenConfig, address string) (*socket, error) {
-	packets, err := listenOn(ctx, config, (*net.ListenConfig).ListenPacket, "udp", address)
+// Listen binds an address.
+func Listen(ctx context.Context, config net.ListenConfig, address string) (*Socket, error) {
+	packets, err := inet.ListenOn(ctx, config, (*net.ListenConfig).ListenPacket, "udp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +44,7 @@ func listen(ctx context.Context, config net.ListenConfig, address string) (*sock
 	// A system that refuses the size keeps its default, which only costs resends.
 	conn.SetReadBuffer(socketBuffer)
 	conn.SetWriteBuffer(socketBuffer)
-	s := &socket{conn: conn, local: conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()}
+	s := &Socket{conn: conn, local: conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()}
 	if err := s.prepare(); err != nil {
 		conn.Close()
 		return nil, err
@@ -42,10 +52,14 @@ func listen(ctx context.Context, config net.ListenConfig, address string) (*sock
 	return s, nil
 }
 
-func (s *socket) Close() error { return s.conn.Close() }
+// LocalAddr is the address that was bound.
+func (s *Socket) LocalAddr() net.Addr { return s.conn.LocalAddr() }
 
-// reaches reports whether the socket can send to that kind of address. One on the IPv6 wildcard speaks both kinds.
-func (s *socket) reaches(to netip.Addr) bool {
+// Close waits for a burst that is being handed over.
+func (s *Socket) Close() error { return s.conn.Close() }
+
+// Reaches reports whether the socket can send to that kind of address. One on the IPv6 wildcard speaks both kinds.
+func (s *Socket) Reaches(to netip.Addr) bool {
 	return to.Is4() == s.local.Is4() || s.local == netip.IPv6Unspecified()
 }
 

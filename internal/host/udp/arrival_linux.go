@@ -1,4 +1,4 @@
-package daemon
+package udp
 
 import (
 	"time"
@@ -16,7 +16,7 @@ type control struct {
 
 // askForArrivals has the kernel say when each datagram reached the machine, so that a wait for the processor is not
 // taken for a longer link. With one that refuses, only the links' own guesses tell the two apart.
-func (s *socket) askForArrivals() {
+func (s *Socket) askForArrivals() {
 	unix.SetsockoptInt(int(s.fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 }
 

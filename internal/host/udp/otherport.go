@@ -1,11 +1,12 @@
-package daemon
+package udp
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"time"
+
+	"harborline.example/voltmesh/internal/mesh/link"
 )
 
 // A NAT or firewall can hold a wrong entry for the node's port, for as long as its dials refresh that. So links that
@@ -17,9 +18,8 @@ const (
 	maxOtherPortFriends = 2048
 )
 
-// An otherPort needs the daemon's mutex.
 type otherPort struct {
-	*socket
+	socket  *Socket
 	usedAt  time.Duration // when it was opened, or last heard a friend
 	friends map[netip.AddrPort]heardAt
 }
@@ -27,19 +27,7 @@ type otherPort struct {
 // heardAt says when each port last heard from an address, or has 0.
 type heardAt struct{ usual, other time.Duration }
 
-// serveSocket ends only with the socket. No other error of a read is known to last.
-func (d *daemon) serveSocket(s *socket) {
-	for {
-		err := s.serve(func(burst []datagram) { d.receive(s, burst) })
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		d.log.Printf("%v; going on", err)
-		time.Sleep(socketPause)
-	}
-}
-
-func (o *otherPort) note(now time.Duration, s *socket, from netip.AddrPort) {
+func (o *otherPort) note(now time.Duration, s *Socket, from netip.AddrPort) {
 	heard, dialled := o.friends[from]
 	switch {
 	case !dialled:
@@ -53,29 +41,30 @@ func (o *otherPort) note(now time.Duration, s *socket, from netip.AddrPort) {
 }
 
 // socketFor prefers the usual port, if that has heard the address lately too.
-func (d *daemon) socketFor(to netip.AddrPort) *socket {
-	lately := max(0, d.now-otherPortLife/2)
-	if heard := d.other.friends[to]; heard.other > lately && heard.usual <= lately {
-		return d.other.socket
+func (b *Bind) socketFor(now time.Duration, to netip.AddrPort) *Socket {
+	lately := max(0, now-otherPortLife/2)
+	if heard := b.other.friends[to]; heard.other > lately && heard.usual <= lately {
+		return b.other.socket
 	}
-	return d.socket
+	return b.socket
 }
 
-// sendFromOtherPort drops the packet if there is no port to be had. The link tries again.
-func (d *daemon) sendFromOtherPort(to netip.AddrPort, packet []byte) {
-	if d.other.socket == nil || d.now-d.other.usedAt > otherPortLife || len(d.other.friends) >= maxOtherPortFriends {
-		d.other.close()
-		s, err := listen(context.Background(), net.ListenConfig{}, netip.AddrPortFrom(d.socket.local, 0).String())
+// SendFromOtherPort drops the packet if there is no port to be had. The link tries again.
+func (b *Bind) SendFromOtherPort(now time.Duration, friend link.Endpoint, packet []byte) {
+	to := Address(friend)
+	if b.other.socket == nil || now-b.other.usedAt > otherPortLife || len(b.other.friends) >= maxOtherPortFriends {
+		b.other.close()
+		s, err := Listen(context.Background(), net.ListenConfig{}, netip.AddrPortFrom(b.socket.local, 0).String())
 		if err != nil {
 			return
 		}
-		d.other = otherPort{s, d.now, map[netip.AddrPort]heardAt{}}
-		go d.serveSocket(s) // it ends with the socket
+		b.other = otherPort{s, now, map[netip.AddrPort]heardAt{}}
+		go b.read(s) // it ends with the socket
 	}
-	if _, known := d.other.friends[to]; !known {
-		d.other.friends[to] = heardAt{}
+	if _, known := b.other.friends[to]; !known {
+		b.other.friends[to] = heardAt{}
 	}
-	d.send(d.other.socket, to, packet)
+	b.send(now, b.other.socket, to, packet)
 }
 
 // close does not wait for the socket's reader, which may be waiting for the mutex.

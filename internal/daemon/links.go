@@ -1,0 +1,39 @@
+package daemon
+
+import (
+	"crypto/rand"
+	"io"
+	"time"
+
+	"harborline.example/voltmesh/internal/host/udp"
+	"harborline.example/voltmesh/internal/node"
+)
+
+var _ node.Machine = host{}
+
+func (h host) Transmit(to node.Endpoint, packet []byte) {
+	if *h.live && !h.d.halted.Load() {
+		h.d.udp.Send(h.d.now, to, packet)
+	}
+}
+
+func (h host) TransmitFromOtherPort(to node.Endpoint, packet []byte) {
+	if *h.live && !h.d.halted.Load() {
+		h.d.udp.SendFromOtherPort(h.d.now, to, packet)
+	}
+}
+
+func (host) Entropy() io.Reader { return rand.Reader }
+
+func (d *daemon) receive(burst udp.Burst) {
+	d.event(func(now time.Duration) { d.udp.Deliver(now, burst, d.core) })
+}
+
+// explainLinks adds what this machine knows to the links that are down, and know of no trouble themselves.
+func (d *daemon) explainLinks(now time.Duration, friends []node.FriendStatus) {
+	for i, f := range friends {
+		if err := d.udp.Failure(now, f.Address); err != nil && !f.Up && f.Trouble == "" {
+			friends[i].Trouble = err.Error()
+		}
+	}
+}
