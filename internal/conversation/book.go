@@ -80,6 +80,7 @@ type Book struct {
 	previews   previews
 	standIn    standIn
 	erasures   erasures
+	lastSent   place
 	unsaved    []line                // marks of reading that a full disk has not taken yet
 	cut        map[mail.NoteKey]bool // notes whose lines were dropped on purpose
 	atEnd      bool                  // the copying has reached the inbox's end since the cursor last went back
@@ -95,6 +96,7 @@ func Open(dir string, mailbox Mailbox) *Book {
 		mailbox: mailbox, file: file(filepath.Join(dir, fileName)), erasedFile: filepath.Join(dir, erasedFileName),
 		most: shareOf(store.DiskSize(dir)), grown: make(chan struct{}), cut: map[mail.NoteKey]bool{},
 	}
+	b.lastSent.Run = uint64(keyOf("", rand.Text())) | 1
 	b.mend()
 	return b
 }
@@ -223,6 +225,12 @@ func (b *Book) enter(lines ...line) error {
 	defer b.mu.Unlock()
 	if !b.kept {
 		return nil
+	}
+	for i := range lines {
+		if lines[i].Kind == client.EntrySent {
+			b.lastSent.Number++
+			lines[i].place = b.lastSent
+		}
 	}
 	return b.write(lines...)
 }

@@ -70,7 +70,7 @@ func (f *fake) OutcomeGrowth() <-chan struct{} { return f.grown }
 
 func (f *fake) arrive(bodies ...string) {
 	for _, body := range bodies {
-		f.inbox = append(f.inbox, mail.Message{ID: fmt.Sprint(len(f.inbox)), From: "b", Body: []byte(body)})
+		f.inbox = append(f.inbox, mail.Message{ID: fmt.Sprint(len(f.inbox)), From: "b", Body: []byte(body), Place: mail.Place{Run: 1, Number: uint64(len(f.inbox))}})
 	}
 }
 

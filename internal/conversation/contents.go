@@ -29,7 +29,8 @@ type contents struct {
 	searched    string              // how far the inbox has been searched for those
 	removed     map[messageKey]bool
 	passed      string
-	own         []ownLine // oldest first
+	spans       map[uint64]span // by run
+	own         []ownLine       // oldest first
 	isOwn       map[mail.NoteKey]bool
 	damaged     bool
 	synced      bool // what an earlier process wrote is known to be on disk
@@ -45,7 +46,7 @@ func keyOf(with, id string) messageKey {
 
 func (b *Book) reset(kept bool) {
 	b.kept, b.edition, b.trouble, b.unreadable = kept, rand.Text(), nil, nil
-	b.contents = contents{open: map[string]client.Reason{}, waiting: map[string]int64{}, received: map[messageKey]bool{}, unread: map[messageKey]int32{}, lost: map[messageKey]bool{}, removed: map[messageKey]bool{}, isOwn: map[mail.NoteKey]bool{}}
+	b.contents = contents{spans: map[uint64]span{}, open: map[string]client.Reason{}, waiting: map[string]int64{}, received: map[messageKey]bool{}, unread: map[messageKey]int32{}, lost: map[messageKey]bool{}, removed: map[messageKey]bool{}, isOwn: map[mail.NoteKey]bool{}}
 	b.grew()
 }
 
@@ -134,6 +135,8 @@ func (b *Book) rewrite(excess int64, unwanted func(line) bool, lost ...line) err
 	holds := maps.Clone(b.received)
 	maps.Copy(holds, b.lost)
 	list := copiedTo(b.inbox)
+	list.Spans = maps.Clone(b.spans)
+	maps.DeleteFunc(list.Spans, func(run uint64, s span) bool { return b.erasures.extents.cover(extent{strand{run, everyone}, s}) })
 	if !b.atEnd {
 		list.Passed, list.Removed = b.passed, slices.Collect(maps.Keys(b.removed))
 	}
@@ -160,7 +163,7 @@ func (b *Book) rewrite(excess int64, unwanted func(line) bool, lost ...line) err
 		defer finish()
 		return sift(func(l line, stays bool) {
 			if stays {
-				merge(line{Entry: l.Entry, Shown: l.Kind == client.EntryReceived && !b.isUnread(l)})
+				merge(line{place: l.place, Entry: l.Entry, Shown: l.Kind == client.EntryReceived && !b.isUnread(l)})
 			}
 		})
 	})
@@ -185,6 +188,12 @@ func (b *Book) note(l line) {
 		b.inbox = l.Copied
 	}
 	b.passed = cmp.Or(l.Passed, b.passed)
+	for run, s := range l.Spans {
+		b.widen(run, s)
+	}
+	if l.Run != 0 {
+		b.widen(l.Run, span{l.Number, l.Number})
+	}
 	for _, key := range l.Removed {
 		b.removed[key] = true
 	}
@@ -211,6 +220,13 @@ func (b *Book) note(l line) {
 	} else if l.State == client.Delivered || l.State == client.Failed {
 		delete(b.waiting, l.ID)
 	}
+}
+
+func (c *contents) widen(run uint64, s span) {
+	if old, known := c.spans[run]; known {
+		s = span{min(old.From, s.From), max(old.To, s.To)}
+	}
+	c.spans[run] = s
 }
 
 func (b *Book) write(lines ...line) error {

@@ -51,14 +51,14 @@ func (l line) noteKey() (_ mail.NoteKey, own bool) {
 // asNote has the body as it is, behind the other fields.
 func (l line) asNote() mail.Note {
 	key, _ := l.noteKey()
-	fields := line{Entry: l.Entry}
+	fields := line{place: l.place, Entry: l.Entry}
 	fields.Body = nil
 	return mail.Note{Key: key, Data: append(fields.encode(), l.Body...)}
 }
 
 func lineOf(note mail.Note) (l line, ok bool) {
 	fields, body, _ := bytes.Cut(note.Data, []byte("\n"))
-	err := json.Unmarshal(fields, &l.Entry)
+	err := errors.Join(json.Unmarshal(fields, &l.Entry), json.Unmarshal(fields, &l.place))
 	l.Body = body
 	key, own := l.noteKey()
 	return l, err == nil && own && key == note.Key

@@ -16,7 +16,7 @@ const erasedFileName = "conversations.erased"
 
 // Erase removes the conversations, and stops keeping them. It leaves the mailbox as it is, and copies none of them again.
 func (b *Book) Erase() error {
-	return b.withoutNotes(everyNote, everyLine, func() error {
+	return b.withoutNotes("", everyNote, everyLine, func() error {
 		defer b.resetStandIn()
 		return b.erase()
 	})
@@ -26,7 +26,8 @@ func everyNote(mail.NoteKey) bool { return true }
 func everyLine(line) bool         { return true }
 
 // withoutNotes drops the notes of some lines, notes the erasure of the doomed messages, and then lets erase change the file.
-func (b *Book) withoutNotes(dropped func(mail.NoteKey) bool, doomed func(line) bool, erase func() error) error {
+// They are all in the conversation with one name, unless that is "".
+func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed func(line) bool, erase func() error) error {
 	b.noting.Lock()
 	defer b.noting.Unlock()
 	keys, err := b.mailbox.NoteKeys()
@@ -36,7 +37,7 @@ func (b *Book) withoutNotes(dropped func(mail.NoteKey) bool, doomed func(line) b
 	if err := b.mailbox.ChangeNotes(slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return isErasure(key) || !dropped(key) }), nil); err != nil {
 		return err
 	}
-	noted, err := b.noteErasure(doomed)
+	noted, outdated, err := b.noteErasure(with, doomed)
 	if err != nil {
 		return err
 	}
@@ -45,6 +46,9 @@ func (b *Book) withoutNotes(dropped func(mail.NoteKey) bool, doomed func(line) b
 	b.mu.Unlock()
 	if err != nil && noted != nil { // or a later sweep would do what has been refused
 		return cmp.Or(b.mailbox.ChangeNotes(noted, nil), err)
+	}
+	if err == nil && outdated != nil {
+		b.mailbox.ChangeNotes(outdated, nil) // any that stay only take room
 	}
 	return err
 }
@@ -72,7 +76,7 @@ func (b *Book) erase() error {
 
 // EraseRead erases all but the unread messages, and goes on keeping conversations.
 func (b *Book) EraseRead() error {
-	return b.withoutNotes(everyNote, func(l line) bool { return !b.isUnread(l) }, func() error {
+	return b.withoutNotes("", everyNote, func(l line) bool { return !b.isUnread(l) }, func() error {
 		if err := b.ready(); err != nil || !b.kept {
 			return diskError(err)
 		}
@@ -106,7 +110,7 @@ func (b *Book) Remove(with string) error {
 	unwanted := func(l line) bool {
 		return !b.isUnread(l) && (l.With == with && (l.Kind != client.EntrySent || sent[l.ID]) || l.With == "" && sent[l.ID])
 	}
-	return b.withoutNotes(func(key mail.NoteKey) bool { return notes[key] }, unwanted, func() error {
+	return b.withoutNotes(with, func(key mail.NoteKey) bool { return notes[key] }, unwanted, func() error {
 		if err := b.ready(); err != nil || !b.kept {
 			return diskError(err)
 		}

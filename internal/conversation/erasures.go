@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
 	"harborline.example/voltmesh/client"
@@ -11,16 +12,18 @@ import (
 )
 
 // An erased message can outlive its line: in the inbox, in an old copy of the file, or in the stand-in. So each erasure
-// leaves a note with the hashes of the messages that it took. The book enters none of those again, and erases any that it finds.
-// A time or a cursor would be shorter, but could take a message that nobody has erased.
+// leaves a note of what it took. The book enters none of that again, and erases any that it finds.
+//
+// The note has extents, so its size does not depend on the number of messages. A message that no extent can stand for is
+// listed by its hash. A time or a cursor would be simpler, but could take a message that nobody has erased.
 
 const (
 	// An erasure's note has a key with this upper half, and counts up in the lower.
 	erasureKeys = mail.LastingNotes
-	// It lists so many of the newest messages at most, since mail waits behind its copies.
+	// ofExtents is set in the key of a note that has extents, and no hashes.
+	ofExtents = 1 << 31
+	// One note has so many of either at most.
 	erasedInNote = 1000
-	// The oldest of those notes are dropped past this many bytes, each with about what the log adds to it.
-	erasureBytes, erasureOverhead = 32 << 10, 40
 )
 
 func isErasure(key mail.NoteKey) bool { return key.Lasting() }
@@ -29,6 +32,7 @@ func isErasure(key mail.NoteKey) bool { return key.Lasting() }
 type erasures struct {
 	notes    []mail.Note // by key
 	messages map[messageKey]bool
+	extents  extents
 	unswept  bool // the file may have some of them
 }
 
@@ -40,7 +44,26 @@ func (l line) erasedAs() (_ messageKey, message bool) {
 	return keyOf(l.With, string(l.Kind)+" "+l.ID+" "+string(l.Body)), true
 }
 
+func readErasures(notes []mail.Note) erasures {
+	e := erasures{notes: notes, messages: map[messageKey]bool{}, unswept: true}
+	var all []extent
+	for _, note := range notes {
+		if note.Key&ofExtents != 0 {
+			all = append(all, parseExtents(note.Data)...)
+			continue
+		}
+		for data := note.Data; len(data) >= 8; data = data[8:] {
+			e.messages[messageKey(binary.BigEndian.Uint64(data))] = true
+		}
+	}
+	e.extents = gather(all)
+	return e
+}
+
 func (e *erasures) has(l line) bool {
+	if l.Run != 0 && e.extents.cover(extent{strandOf(l.Run, l.With), span{l.Number, l.Number}}) {
+		return true
+	}
 	if len(e.messages) == 0 {
 		return false
 	}
@@ -74,12 +97,7 @@ func (b *Book) noteKeys() ([]mail.NoteKey, error) {
 			return nil, err
 		}
 		slices.SortFunc(notes, func(m, n mail.Note) int { return cmp.Compare(m.Key, n.Key) })
-		b.erasures = erasures{notes: notes, messages: map[messageKey]bool{}, unswept: true}
-		for _, note := range notes {
-			for data := note.Data; len(data) >= 8; data = data[8:] {
-				b.erasures.messages[messageKey(binary.BigEndian.Uint64(data))] = true
-			}
-		}
+		b.erasures = readErasures(notes)
 	}
 	return slices.DeleteFunc(keys, isErasure), nil
 }
@@ -87,7 +105,7 @@ func (b *Book) noteKeys() ([]mail.NoteKey, error) {
 // sweep erases from the file what was erased from a later one, also if it is unread here. It tries only once, since each
 // try may fill the disk for a moment.
 func (b *Book) sweep() {
-	if !b.erasures.unswept || len(b.erasures.messages) == 0 {
+	if !b.erasures.unswept || len(b.erasures.notes) == 0 {
 		return
 	}
 	b.erasures.unswept = false
@@ -106,40 +124,78 @@ func (b *Book) sweep() {
 }
 
 // noteErasure comes before the erasure of some lines. A lack of room does not stop that, since erasing makes room.
-// It returns the key of the note, if there was anything to note.
-func (b *Book) noteErasure(doomed func(line) bool) (noted []mail.NoteKey, _ error) {
-	drop, add, err := b.planErasure(doomed)
-	if err == nil && len(add) > 0 {
-		noted, err = []mail.NoteKey{add[0].Key}, b.mailbox.ChangeNotes(drop, add)
+// It returns the keys of its notes, and of older ones that those make needless.
+func (b *Book) noteErasure(with string, doomed func(line) bool) (noted, outdated []mail.NoteKey, _ error) {
+	add, outdated, err := b.planErasure(with, doomed)
+	if err != nil || len(add) == 0 {
+		return nil, nil, err
 	}
-	if errors.Is(err, mail.ErrDiskFull) {
-		err = nil
+	for _, note := range add {
+		noted = append(noted, note.Key)
 	}
-	return noted, err
+	if err = b.mailbox.ChangeNotes(nil, add); errors.Is(err, mail.ErrDiskFull) {
+		return noted, nil, nil
+	}
+	return noted, outdated, err
 }
 
-func (b *Book) planErasure(doomed func(line) bool) (drop []mail.NoteKey, add []mail.Note, _ error) {
+func (b *Book) planErasure(with string, doomed func(line) bool) (add []mail.Note, outdated []mail.NoteKey, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if _, err := b.noteKeys(); err != nil || b.ready() != nil { // a file that cannot be read can still be erased
 		return nil, nil, err
 	}
-	note := mail.Note{Key: erasureKeys}
-	b.file.scan(0, func(l line) bool {
-		if key, message := l.erasedAs(); message && doomed(l) {
-			note.Data = binary.BigEndian.AppendUint64(note.Data, uint64(key))
+	list, hashes := b.describeErasure(with, doomed)
+	list = slices.DeleteFunc(list, b.erasures.extents.cover)
+	key, fresh := erasureKeys, gather(list)
+	for _, older := range b.erasures.notes {
+		key = max(key, older.Key&^ofExtents+1)
+		if older.Key&ofExtents != 0 && len(slices.DeleteFunc(parseExtents(older.Data), fresh.cover)) == 0 {
+			outdated = append(outdated, older.Key)
+		}
+	}
+	appendHash := func(hash messageKey, data []byte) []byte { return binary.BigEndian.AppendUint64(data, uint64(hash)) }
+	return append(notesOf(key|ofExtents, list, extent.append), notesOf(key, hashes, appendHash)...), outdated, nil
+}
+
+func notesOf[T any](firstKey mail.NoteKey, all []T, appendOne func(T, []byte) []byte) (notes []mail.Note) {
+	for some := range slices.Chunk(all, erasedInNote) {
+		note := mail.Note{Key: firstKey + mail.NoteKey(len(notes))}
+		for _, one := range some {
+			note.Data = appendOne(one, note.Data)
+		}
+		notes = append(notes, note)
+	}
+	return notes
+}
+
+// describeErasure returns all that the file has had of each run, less the messages that stay, and the hashes of doomed
+// ones that have no place. A file that may lack an unread message, which damage took, can only give hashes.
+func (b *Book) describeErasure(with string, doomed func(line) bool) (list []extent, _ []messageKey) {
+	var all, placeless []messageKey
+	whole, touched, staying := b.atEnd && len(b.lost) == 0, map[uint64]bool{}, map[uint64][]uint64{}
+	err := b.file.scan(0, func(l line) bool {
+		whole = whole && !l.damaged
+		switch key, message := l.erasedAs(); {
+		case !message || with != "" && l.With != with:
+		case !doomed(l):
+			staying[l.Run] = append(staying[l.Run], l.Number)
+		case l.Run == 0:
+			all, placeless = append(all, key), append(placeless, key)
+		default:
+			all, touched[l.Run] = append(all, key), true
 		}
 		return true
 	})
-	if note.Data = note.Data[max(0, len(note.Data)-8*erasedInNote):]; len(note.Data) == 0 {
-		return nil, nil, nil
+	if err != nil || !whole {
+		return nil, all
 	}
-	size := len(note.Data)
-	for _, older := range slices.Backward(b.erasures.notes) {
-		note.Key = max(note.Key, older.Key+1)
-		if size += len(older.Data) + erasureOverhead; size > erasureBytes {
-			drop = append(drop, older.Key)
+	for _, run := range slices.Sorted(maps.Keys(b.spans)) {
+		if with == "" || touched[run] {
+			for _, part := range b.spans[run].without(staying[run]) {
+				list = append(list, extent{strandOf(run, with), part})
+			}
 		}
 	}
-	return drop, []mail.Note{note}, nil
+	return list, placeless
 }

@@ -1,17 +1,19 @@
 package conversation
 
 import (
+	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -152,21 +154,122 @@ func eraseMany(t *testing.T, b *Book, f *fake, count int) {
 	check(t, errors.Join(b.Begin(), b.copyInbox(), b.MarkRead("b", ids), b.EraseRead()))
 }
 
-func TestTheNewestErasuresAreKeptInLittleRoom(t *testing.T) {
+func TestAnyNumberOfErasedMessagesStayErasedInLittleRoom(t *testing.T) {
 	b, f := newBook(t)
 	for range 6 {
-		eraseMany(t, b, f, erasedInNote)
+		eraseMany(t, b, f, erasedInNote+1)
 	}
-	f.inbox = f.inbox[2*erasedInNote:]
-	back := slices.ContainsFunc(readAll(t, onANewDisk(t, f)), func(e client.Entry) bool { return e.Kind == client.EntryReceived })
-	if size := f.noteBytes(); back || size > erasureBytes {
-		t.Errorf("they take %d bytes, and some came back: %v", size, back)
+	if expect(t, onANewDisk(t, f)); f.noteBytes() > 32 {
+		t.Errorf("they take %d bytes", f.noteBytes())
 	}
 }
 
-func TestALongErasedHistoryStaysErasedOnANewDisk(t *testing.T) {
-	knownissue.Expect(t, "Erased conversations can come back after a lost or absent disk")
+func TestALongHistoryOf891f273StaysErased(t *testing.T) {
 	b, f := newBook(t)
-	eraseMany(t, b, f, erasedInNote+1)
+	f.arrive(make([]string, erasedInNote+1)...)
+	placed := slices.Clone(f.inbox)
+	for i := range f.inbox {
+		f.inbox[i].Place = mail.Place{}
+	}
+	check(t, errors.Join(b.Begin(), b.copyInbox(), b.Erase()))
+	f.inbox = placed
 	expect(t, onANewDisk(t, f))
+}
+
+func TestAnErasureThat891f273NotedHoldsBehindLaterOnes(t *testing.T) {
+	b, f := newBook(t)
+	f.arrive("secret", "kept")
+	noted, err := hex.DecodeString("9653a7f85689cc52")
+	check(t, err)
+	f.notes = []mail.Note{{Key: 0x6572617300000000, Data: noted}}
+	eraseMany(t, b, f, 5*erasedInNote)
+	if expect(t, onANewDisk(t, f), "received kept"); len(f.notes) != 2 {
+		t.Errorf("there are %d notes", len(f.notes))
+	}
+}
+
+func TestWhatWasDroppedAsOldIsErasedToo(t *testing.T) {
+	b, f := newBook(t)
+	b.most = 2 << 10
+	check(t, b.Begin())
+	for i := range 40 {
+		f.arrive("secret")
+		check(t, errors.Join(b.copyInbox(), b.MarkRead("b", []string{fmt.Sprint(i)})))
+	}
+	check(t, b.EraseRead())
+	expect(t, onANewDisk(t, f))
+}
+
+func TestAnErasureSparesAnUnreadMessageThatDamageHasTaken(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		b, f := newBook(t)
+		f.arrive("read", "unread", "read too")
+		check(t, errors.Join(b.Begin(), b.copyInbox(), b.MarkRead("b", []string{"0", "2"})))
+		text, err := os.ReadFile(string(b.file))
+		check(t, err)
+		check(t, os.WriteFile(string(b.file), bytes.Replace(text, []byte(`"id":"1"`), []byte(`"id":"?"`), 1), 0o600))
+		if restart {
+			b = b.reopen()
+		}
+		check(t, b.EraseRead())
+		expect(t, onANewDisk(t, f), "received unread")
+	}
+}
+
+func TestALostOrOldDiskShowsJustWhatWasNotErased(t *testing.T) {
+	for seed := range uint64(20) {
+		random, names := rand.New(rand.NewPCG(seed, 0)), []string{"b", "c", "d"}
+		b, f := newBook(t)
+		check(t, b.Begin())
+		messages := func(b *Book) (all []string) {
+			for _, e := range readAll(t, b) {
+				if len(e.Body) > 0 {
+					all = append(all, string(e.Body))
+				}
+			}
+			return slices.Sorted(slices.Values(all))
+		}
+		putBack := copyOf(t, b.file)
+		for step := range 80 {
+			name, text := names[random.IntN(len(names))], fmt.Sprint("step ", step)
+			switch event := random.IntN(16); {
+			case event < 6 || len(f.inbox) == 0:
+				f.arrive(text)
+				m := &f.inbox[len(f.inbox)-1]
+				m.From, m.Place.Run = identity.Name(name), 1+random.Uint64N(2)
+			case event < 11:
+				m := f.inbox[random.IntN(len(f.inbox))]
+				check(t, b.MarkRead(string(m.From), []string{m.ID}))
+			case event == 11:
+				check(t, say(b, text))
+			case event == 12:
+				check(t, b.Remove(name))
+			case event == 13:
+				check(t, b.EraseRead())
+			case event == 14:
+				putBack = copyOf(t, b.file)
+			default:
+				b = b.reopen()
+			}
+			catchUp(t, b)
+		}
+		want := messages(b)
+		putBack()
+		old := b.reopen()
+		catchUp(t, old)
+		if onOld, onNew := messages(old), messages(onANewDisk(t, f)); !slices.Equal(onOld, want) || !slices.Equal(onNew, want) {
+			t.Errorf("seed %d: an old disk has %q and a new one %q, want %q", seed, onOld, onNew, want)
+		}
+	}
+}
+
+func FuzzParseExtents(f *testing.F) {
+	f.Add(extent{strand{1, 2}, span{3, 4}}.append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, e := range parseExtents(data) {
+			if again := parseExtents(e.append(nil)); len(again) != 1 || again[0] != e {
+				t.Errorf("%v became %v", e, again)
+			}
+		}
+	})
 }

@@ -20,6 +20,12 @@ import (
 // kindNote is the kind of a line that is for the book alone.
 const kindNote client.EntryKind = "note"
 
+// A place is a message's number in its run. Releases up to 891f273 wrote none.
+type place struct {
+	Run    uint64 `json:"run,omitempty"`
+	Number uint64 `json:"n,omitempty"`
+}
+
 // A line is an entry on disk.
 type line struct {
 	client.Entry
@@ -32,6 +38,9 @@ type line struct {
 	Holds []messageKey `json:"holds,omitzero"`
 	// Removed lists those that went while the inbox may still have had them past the cursor.
 	Removed []messageKey `json:"removed,omitempty"`
+	// Spans says how far each run's messages have been in the file, also those that it has let go.
+	Spans map[uint64]span `json:"spans,omitempty"`
+	place
 
 	size    int64
 	damaged bool

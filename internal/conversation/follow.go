@@ -128,7 +128,7 @@ func (b *Book) linesOf(messages []mail.Message, wanted func(messageKey) bool) (l
 }
 
 func received(m mail.Message) line {
-	return line{Entry: client.Entry{
+	return line{place: place(m.Place), Entry: client.Entry{
 		Kind: client.EntryReceived, ID: m.ID, With: string(m.From), Body: m.Body, At: now().Add(-m.Age.Truncate(time.Second)), Urgent: m.Urgent,
 		DelayS: int(m.Age.Seconds()), Recovered: m.Recovered,
 	}}

@@ -67,7 +67,7 @@ func (b *Book) absorb() error {
 			read[keyOf(l.With, id)] = true
 		}
 		if !erased(l) {
-			lines = append(lines, line{Entry: l.Entry})
+			lines = append(lines, line{place: l.place, Entry: l.Entry})
 		}
 		return true
 	})

@@ -1,0 +1,17 @@
+package inbox
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// placeInRun makes a run of what one boot put in one series. A part of that which turned up late is a run of its own.
+func (in *Inbox) placeInRun(series int, m mark.Mark) mail.Place {
+	keptIn, _ := in.log.Late(m)
+	run := binary.BigEndian.AppendUint32(make([]byte, 0, 32), m.Boot)
+	sum := sha256.Sum256(keptIn.Append(m.Term.Append(append(run, byte(series)))))
+	return mail.Place{Run: binary.BigEndian.Uint64(sum[:]) | 1, Number: m.Place}
+}
