@@ -56,7 +56,7 @@ func (c *copier) spreadTo(now time.Duration, f *friend) {
 func (c *copier) drop(now time.Duration, f *friend) {
 	floor := c.unneeded
 	if b := c.firstOwed(f, 0); b != nil {
-		floor = minMark(floor, b.from.first)
+		floor = minMark(floor, b.hauled().from.first)
 	}
 	if !f.floor.Less(floor) || c.orphaned() {
 		return
@@ -64,7 +64,7 @@ func (c *copier) drop(now time.Duration, f *friend) {
 	f.floor, f.stale = floor, floor != c.unneeded
 	c.ask(now, f, &request{Message: keeper.Message{Verb: keeper.Drop, Floor: floor}})
 	c.exposed = slices.DeleteFunc(c.exposed, func(b *batch) bool {
-		if b.from.last.Less(floor) {
+		if b.hauled().from.last.Less(floor) {
 			b.earlier &^= f.bit
 		}
 		return b.earlier == 0

@@ -1,10 +1,12 @@
 package maillog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // This file says how large a log may grow. A round of trims copies all that is live again, so a larger log costs the
@@ -15,12 +17,10 @@ const (
 	// A busy log may have this much waste for each brief, which is about what carrying one costs beside new mail.
 	wasteForBrief = 64
 	// A quiet log may have waste of this part of its briefs' size, or leastTidy.
-	tidyShare = 4
+	tidyShare = 3
 	leastTidy = 384 << 10
-	// A log is quiet once it has had no new record for so many times what a trim needs to reach its friends.
-	quietTrims = 4
-	// A batch takes 250 bytes of memory, however small it is. A log may have so many, and one more for so many live bytes.
-	spareBatches = 4096
+	// A batch takes 200 bytes of memory, however small it is. A log may have so many, and one more for so many live bytes.
+	spareBatches = 12 << 10
 	liveForBatch = 2048
 )
 
@@ -47,10 +47,30 @@ func (b bulk) untidy() bool {
 	return b.bytes > b.live()+b.records+max(int(b.briefs.bytes)/tidyShare, leastTidy)
 }
 
-// A lull is the time since the last record that was no trim.
+// A lull is the time since the last record that was no trim. A log is quiet once that is as long as a trim takes, so mail
+// waits for such a trim about as long as it had left the links idle, at most.
 type lull struct {
 	after mark.Mark
 	since time.Duration
+
+	trimBegan, trimTook time.Duration // of a full one, or 0
+}
+
+func (q *lull) trimmed(now time.Duration, size int) {
+	if q.trimBegan = 0; size >= batchSize {
+		q.trimBegan = now
+	}
+}
+
+func (q *lull) kept(now time.Duration) {
+	if q.trimBegan != 0 {
+		q.trimTook = max(now-q.trimBegan, time.Millisecond)
+	}
+}
+
+// quietAt goes by the links if the last trim took longer than they explain, as it may have waited for a friend's return.
+func (q *lull) quietAt(r *roster) time.Duration {
+	return q.since + min(cmp.Or(q.trimTook, wire.Never), r.trimTime())
 }
 
 // trimTime is how long the links need for the copies of a full batch.
