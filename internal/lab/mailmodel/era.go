@@ -15,7 +15,7 @@ func (m *model) noteBoot(i int) {
 // askAbout sends all that may be sent about a letter with no era: a question, and a cancel.
 func (m *model) askAbout(s *state, l uint8) {
 	x, to := &s.letters[l], &s.ends[dst]
-	if !m.asks || s.ends[src].phase != open || !s.unsettled(l) || to.phase != open || !m.informed(s) {
+	if !m.asks || s.ends[src].phase != open || !s.unsettled(l) || to.phase != open {
 		return
 	}
 	if _, bound := m.eraOf(s, l); !bound {
@@ -29,14 +29,15 @@ func (m *model) mayLeave(s *state, l uint8) bool {
 	e := &s.ends[src]
 	_, noted := e.find(e.log, opBind, l)
 	_, safe := e.find(m.safe(src, e)|m.copied(src, e), opBind, l)
-	return !m.asks || !noted && !m.heldByDeparture(s, l) || safe || m.without(leaveWhenSafe)
+	return !m.asks || !noted || safe || m.mayActAlone(src, e) || m.without(leaveWhenSafe)
 }
 
 // mayHaveLeft reports whether the letter in a batch may have left, though the log has no note of its era.
 func (m *model) mayHaveLeft(e *end, b uint8) bool {
 	term := e.batches[b].term
 	if m.asks {
-		return e.rank(term) < e.rank(e.terms[e.term].era) && !(e.terms[e.term].regained | e.fresh).has(b) && !m.without(doubtMayHaveLeft)
+		orphan := e.rank(term) < e.rank(e.terms[e.term].era) || e.blindSince(term) && !m.without(blindMayHaveLeft)
+		return orphan && !(e.terms[e.term].regained | e.fresh).has(b) && !m.without(doubtMayHaveLeft)
 	}
 	return term != e.term && !m.without(recoveredIsFirstEra)
 }
@@ -69,9 +70,6 @@ func (m *model) hearElsewhere(l uint8, due bool) {
 // refusalCounts reports whether the letter was ever refused in an era that its sender may believe.
 func (m *model) refusalCounts(s *state, l uint8) bool {
 	own, bound := m.eraOf(s, l)
-	if s.departures.later&(1<<l) != 0 && !m.without(refusalBeforeDeparture) {
-		return false
-	}
 	return !m.asks || !bound || s.letters[l].refusedIn&(1<<own) != 0 || m.without(refusalNamesEra)
 }
 
@@ -80,6 +78,16 @@ func (m *model) lapse(l uint8) {
 	if m.lapses && !m.from.lapsed(l) {
 		m.begin().ends[src].write(opLapse, l, 0)
 		m.finish("drops the body of letter", src, -1, l, false)
+	}
+}
+
+// judgeCancel takes a lapse for a client's cancel, which no deadline would bring back.
+func (m *model) judgeCancel(s *state, l uint8) {
+	e, x := &s.ends[src], &s.letters[l]
+	if _, safe := e.find(m.safe(src, e), opLapse, l); safe || s.lapsed(l) && m.without(cancelWhenSafe) {
+		x.shownCancelled = true
+	} else if x.shownCancelled && !s.lapsed(l) && !e.forgot {
+		m.breaks(cancelUndone)
 	}
 }
 

@@ -16,6 +16,7 @@ const (
 	lostData       = "a confirmed batch is dropped although a copy survives"
 	silentLoss     = "a confirmed batch is gone, and the era is unchanged"
 	ackUndone      = "acknowledged mail is shown again"
+	cancelUndone   = "a letter that was shown as cancelled is pending again"
 	resultUndone   = "a settled result goes back"
 	needlessDoubt  = "unknown, although no friend's disk was lost or given up, and no rollback went unnoticed"
 	lateUnknown    = "unknown, although the letter was accepted after the destination was last lost or closed"
@@ -61,6 +62,9 @@ func (m *model) judge(s *state) {
 		for l := range s.nLetters {
 			if !from.log.has(s.letters[l].batch) || s.letters[l].bar {
 				continue
+			}
+			if m.cancels {
+				m.judgeCancel(s, l)
 			}
 			id := m.id(s, l)
 			v := m.result(s, safe, id)

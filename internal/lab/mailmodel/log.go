@@ -119,7 +119,7 @@ func (m *model) retire(s *state) {
 	}
 	for i := range s.ends {
 		e := &s.ends[i]
-		if e.retired || m.departs && i == src || e.phase != open || e.secret || e.disk.away || e.losses < m.ends[i].losses && m.lossesLeft(s) > 0 {
+		if e.retired || e.phase != open || e.secret || e.disk.away || e.losses < m.ends[i].losses && m.lossesLeft(s) > 0 {
 			continue
 		}
 		all := friend{marks: 1<<e.nBatches - 1}
@@ -140,7 +140,7 @@ func (e *end) amnesic() bool {
 // forget drops what a node keeps in memory while it catches up.
 func (e *end) forget(p phase) {
 	e.phase, e.found, e.claimed, e.doubt, e.proposal = p, 0, 0, false, 0
-	e.sound, e.refuted, e.unfilled = false, false, false
+	e.sound, e.refuted, e.unfilled, e.blind = false, false, false, false
 	for f := range e.friends {
 		fr := &e.friends[f]
 		fr.heard, fr.waived, fr.agreed, fr.token, fr.seen = false, false, false, false, 0
@@ -150,7 +150,7 @@ func (e *end) forget(p phase) {
 func (m *model) boot(i int, noticed bool) {
 	e := &m.next.ends[i]
 	if i == src {
-		m.next.heard, m.next.departures = [maxTerms]uint8{}, departures{}
+		m.next.heard = [maxTerms]uint8{}
 	}
 	m.noteBoot(i)
 	for f := range m.friendsOf(i, e) {
@@ -606,7 +606,10 @@ func (m *model) ask(i int, e *end) {
 		}
 		n := &m.begin().ends[i]
 		n.found, n.claimed = n.found|fr.held, n.claimed|fr.safe
-		n.doubt = n.doubt || fr.lost && !n.sound
+		n.doubt, n.blind = n.doubt || fr.lost && !n.sound, n.blind || fr.unsteady
+		if m.restored(e) && !m.without(restoreInDoubt) {
+			n.doubt, n.doubted = true, true
+		}
 		if n.sound {
 			n.refuted, n.unfilled = n.refuted || e.ahead(&friend{marks: fr.marks, term: e.term}), n.unfilled || fr.lost
 			n.doubt = n.doubt || n.refuted && n.unfilled
@@ -620,6 +623,9 @@ func (m *model) ask(i int, e *end) {
 		}
 		m.finish("answers", i, f, nothing, true)
 
+		if m.restored(e) && left > 1 {
+			m.missFriend(i, f)
+		}
 		if m.without(freshAnswers) {
 			nf := &m.begin().ends[i].friends[f]
 			nf.heard, nf.token = true, true
@@ -665,6 +671,9 @@ func (m *model) ask(i int, e *end) {
 	m.join(i, e, &n.terms[t], c.newest)
 	if c.doubt && !m.without(newEraInDoubt) {
 		n.terms[t].era = t
+	}
+	if e.blind {
+		n.terms[t].blind = t
 	}
 	m.noteShortfall(e, &n.terms[t], c)
 	m.noteSeen(e, &n.terms[t], e.found|e.log, c.newest)
@@ -717,7 +726,9 @@ func (m *model) conclude(i int, e *end) {
 			}
 			nf.witness = !nf.removed && !nf.waived && (!nf.lost || nf.term == n.term)
 		}
-		n.forget(open)
+		if n.forget(open); i == src {
+			m.loseReceipts(&m.next)
+		}
 		m.finish("opens in term", i, -1, n.term, true)
 	}
 }

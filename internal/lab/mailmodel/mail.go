@@ -59,9 +59,6 @@ func (m *model) eraOf(s *state, l uint8) (uint8, bool) {
 	if made.arg != 0 {
 		return made.arg - 1, true
 	}
-	if era := s.departures.era[l]; era != 0 {
-		return era - 1, true
-	}
 	return 0, m.mayHaveLeft(e, s.letters[l].batch)
 }
 
@@ -285,9 +282,7 @@ func (m *model) sender() {
 		if !s.unsettled(l) {
 			continue
 		}
-		if _, bound := m.eraOf(s, l); !bound && !m.informed(s) {
-			continue
-		} else if !bound && !s.letters[l].bar {
+		if _, bound := m.eraOf(s, l); !bound && !s.letters[l].bar {
 			m.bind(l)
 			if m.without(onlyDestinationExpires) {
 				m.begin().ends[src].write(opResult, l, refused)
@@ -298,9 +293,7 @@ func (m *model) sender() {
 		m.keepReceipts(l)
 		m.lapse(l)
 		m.outrun(l)
-		m.depart(l)
 	}
-	m.hearDepartures()
 	m.hearLast()
 }
 
@@ -409,7 +402,7 @@ func (m *model) destination() {
 	}
 	last := m.last(s, all)
 	for l := range s.nLetters {
-		if !asked || m.recorded(s, all, l).verdict != 0 || m.deleted(s, all, l) {
+		if !asked && !(m.mute && s.letters[l].blank != 0) || m.recorded(s, all, l).verdict != 0 || m.deleted(s, all, l) {
 			continue
 		}
 		if m.takeAgain(l, last); m.hasOldBlank(s, l) {

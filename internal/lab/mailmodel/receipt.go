@@ -1,13 +1,13 @@
 package mailmodel
 
-// In runs with receipts the sender never loses its disk, so a letter's receipt is kept with the letter.
+// In runs with receipts a letter's receipt is kept with the letter. Only in blind.go can the sender lose it.
 //
 // With a blank one, the destination's friends may write nothing for a while. With one for an entry, the letter can be
 // taken again after a loss.
 
 // mayBeBlank lets a letter that is being bound have a blank receipt.
 func (m *model) mayBeBlank(l, era uint8) {
-	if to := &m.from.ends[dst]; m.blanks && to.phase == open && era == to.terms[to.term].era {
+	if to := &m.from.ends[dst]; m.blanks && to.phase == open && era == to.terms[to.term].era && (!m.mute || to.friends[0].unasked) {
 		n := m.begin()
 		n.ends[src].write(opBind, l, era)
 		n.letters[l].blank = to.term + 1
@@ -36,17 +36,17 @@ func (m *model) keepReceipts(l uint8) {
 	}
 }
 
-// hasOldBlank reports whether every request for a letter shows a blank receipt from before a catch-up.
+// hasOldBlank reports whether every request for a letter shows a blank receipt from before a catch-up, or counts as that.
 func (m *model) hasOldBlank(s *state, l uint8) bool {
 	x := &s.letters[l]
-	return x.blank != 0 && x.blank-1 != s.ends[dst].term && !x.bare && !m.without(oldBlankIsUnknown)
+	return x.blank != 0 && x.blank-1 != s.ends[dst].term && !x.bare && (!x.orphan || m.mayHaveTaken(s, l)) && !m.without(oldBlankIsUnknown)
 }
 
 // witness lets the destination's next batch become safe with no friend.
 func (m *model) witness() {
 	e := &m.from.ends[dst]
 	b := e.first(e.log &^ m.safe(dst, e))
-	if !m.blanks || b == nothing {
+	if !m.blanks || b == nothing || m.orphans && !m.mayActAlone(dst, e) {
 		return
 	}
 	if x := &e.batches[b]; x.op != opTake || m.from.letters[x.letter].blank != 0 || m.without(takeOnlyWithBlank) {

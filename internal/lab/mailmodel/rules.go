@@ -86,10 +86,12 @@ const (
 	keepUnseen
 	positionNamesTerm
 	lostTermHadNothing
-	departureEverywhere
-	heardDepartureWaits
-	hearBeforeBinding
-	refusalBeforeDeparture
+	blindMayHaveLeft
+	orphanSaysSo
+	orphanAsksAgain
+	steadyWhenCopied
+	restoreInDoubt
+	cancelWhenSafe
 	keepTermless
 	soundNeedsNoDoubt
 	markCoversFloor
@@ -136,7 +138,10 @@ type run struct {
 	blanks     bool  // and a blank one if no friend can write
 	lateBlanks bool  // also for a letter that has left
 	earlyDeath bool  // a record is dead once what kills it is written, and only verdicts hold the settled number
-	departs    bool  // the sender may be unable to write, and have its friends store departures
+	orphans    bool  // a friend may fail, and its node then act with no copy or mark
+	restores   bool  // an empty disk comes with the friends of a backup
+	mute       bool  // the destination takes letters with blank receipts before any friend has answered
+	cancels    bool  // each lapse is a client's cancel
 	termless   bool  // damage may take the record of a term
 	fetches    bool  // a node may catch up once with no sign, to fetch something
 	ownFull    bool  // the destination trims batches that are not safe
@@ -199,7 +204,10 @@ func receipts(r *run)    { r.asks, r.noRoom, r.receipts = true, true, true }
 func blanks(r *run)      { r.asks, r.noRoom, r.blanks = true, true, true }
 func lateBlanks(r *run)  { r.lateBlanks = true }
 func shortOfRoom(r *run) { r.removed = settledWhenSafe }
-func departs(r *run)     { r.asks, r.departs = true, true }
+func orphans(r *run)     { r.asks, r.orphans = true, true }
+func restores(r *run)    { r.asks, r.restores = true, true }
+func mute(r *run)        { r.asks, r.blanks, r.mute = true, true, true }
+func cancels(r *run)     { r.asks, r.lapses, r.cancels = true, true, true }
 func termless(r *run)    { r.amnesia, r.termless = true, true }
 func fetches(r *run)     { r.asks, r.fetches = true, true }
 func ownFull(r *run)     { r.noRoom, r.earlyDeath, r.ownFull = true, true, true }

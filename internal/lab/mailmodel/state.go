@@ -1,7 +1,7 @@
 // Package mailmodel checks the design in docs/mail.md by visiting every state of a small system.
 //
 // state.go has the state, log.go the rules for logs, friends and catching up, mail.go those for letters,
-// era.go those for asking first, departure.go those for a sender that cannot write, fork.go those for two branches and for cursors, trim.go those for trimming, late.go those for a disk that is mounted late,
+// era.go those for asking first, blind.go those for a catch-up that cannot tell what it lacks, fork.go those for two branches and for cursors, trim.go those for trimming, late.go those for a disk that is mounted late,
 // bar.go those for the end of an alert, outrun.go those for a letter that a later one has passed, judge.go the promises, rules.go what a run can vary, runs.go the systems that are checked, and search.go the search.
 //
 // The network is not a queue. Whatever was ever sent may arrive at any later time, any number of times, or never.
@@ -63,8 +63,9 @@ type batch struct {
 type term struct {
 	count uint8
 	era   uint8
-	kept  set // the earlier batches that it keeps; the others are void
-	inert set // of those, the trims that lay past a hole, and so replace nothing
+	blind uint8 // the latest term whose catch-up was
+	kept  set   // the earlier batches that it keeps; the others are void
+	inert set   // of those, the trims that lay past a hole, and so replace nothing
 
 	waivers uint8 // one bit for each term that gave a friend up, among it and those that it descends from
 	follows uint8 // in late runs, one bit for each term that it descends from
@@ -84,7 +85,7 @@ type friend struct {
 	term  uint8
 	lost  bool // it has lost a disk, and has not been refilled
 
-	departed [maxLetters]uint8 // one bit for each era
+	faltered, unsteady bool // see blind.go
 
 	// On the way to it or from it.
 	acked      set   // it has at some time said that it holds these
@@ -133,6 +134,7 @@ type end struct {
 	found    set
 	claimed  set // friends have said that these counted as safe
 	doubt    bool
+	blind    bool
 	fresh    set  // the letters that this boot has accepted
 	sound    bool // it has had no sign, and only fetches something
 	refuted  bool // and some friend has shown that its log is old after all
@@ -176,9 +178,11 @@ type letter struct {
 	// See receipt.go.
 	blank   uint8 // the destination's term, plus 1
 	bare    bool  // a copy left before that
+	orphan  bool  // the sender has lost it, and says so
 	receipt uint8 // the destination's batch, plus 1
 
-	missing bool // see outrun.go
+	shownCancelled bool // the judge's
+	missing        bool // see outrun.go
 
 	bar, expired bool // see bar.go
 }
@@ -213,8 +217,6 @@ type state struct {
 	nLetters uint8
 	settled  uint8 // one bit for each letter through which the sender has reported all as settled
 	reader   reader
-
-	departures departures
 
 	// The judge's. An id is the key of a keyed letter, and otherwise the letter.
 	shownAt  [maxLetters]uint8 // by id: the batch, plus 1
@@ -259,6 +261,7 @@ func (m *model) steps(s *state) {
 	m.from = s
 	for i := range s.ends {
 		m.faults(i)
+		m.falter(i)
 		m.moveDisk(i)
 		m.keep(i)
 		m.catchUp(i)

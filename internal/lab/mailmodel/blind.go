@@ -1,0 +1,76 @@
+package mailmodel
+
+import "slices"
+
+// In runs with orphans, a friend may fail once. Until it is told that it is steady, its node may act with no copy or mark:
+// the sender lets a letter leave on its own note, and the destination counts a letter with a blank receipt as safe.
+// A catch-up that hears such a friend is blind.
+
+func (m *model) falter(i int) {
+	e := &m.from.ends[i]
+	for f, fr := range m.friendsOf(i, e) {
+		if m.orphans && !fr.faltered {
+			nf := &m.begin().ends[i].friends[f]
+			nf.faltered, nf.unsteady = true, true
+			m.finish("can write nothing for a while", i, f, nothing, false)
+		}
+		marked := *e
+		marked.witnessed = 0
+		if fr.unsteady && e.phase == open && (m.safe(i, &marked) == e.log || m.without(steadyWhenCopied)) {
+			m.begin().ends[i].friends[f].unsteady = false
+			m.finish("is told that it is steady", i, f, nothing, false)
+		}
+	}
+}
+
+func (m *model) mayActAlone(i int, e *end) bool {
+	return slices.ContainsFunc(m.friendsOf(i, e), func(f friend) bool { return f.unsteady })
+}
+
+// blindSince reports whether the end has had a catch-up after that term which was blind or in doubt.
+func (e *end) blindSince(term uint8) bool {
+	t := &e.terms[e.term]
+	return e.rank(term) < e.rank(e.newer(t.era, t.blind))
+}
+
+// loseReceipts is called as the sender opens in a new term. A blank receipt goes with the note that had it,
+// and an orphan believes no refusal from before.
+func (m *model) loseReceipts(s *state) {
+	e := &s.ends[src]
+	for l := range s.nLetters {
+		x := &s.letters[l]
+		if e.blindSince(e.batches[x.batch].term) && !m.without(orphanAsksAgain) {
+			x.refusedIn = 0
+		}
+		switch _, noted := e.find(e.log, opBind, l); {
+		case noted || x.blank == 0 || !e.log.has(x.batch):
+		case x.sent == 0:
+			x.blank = 0
+		case e.blindSince(e.batches[x.batch].term) && !m.without(orphanSaysSo):
+			x.orphan = true
+		default:
+			x.bare = true
+		}
+	}
+}
+
+// mayHaveTaken is what the destination makes of an orphan. Clocks show at most that it is from the term of its lost receipt.
+func (m *model) mayHaveTaken(s *state, l uint8) bool {
+	e := &s.ends[dst]
+	for b := range e.nBatches {
+		if x := &e.batches[b]; e.log.has(b) && x.op == opTake && !e.blindSince(x.term) && !m.atMost(s, l, x.letter) {
+			return false
+		}
+	}
+	return e.blindSince(s.letters[l].blank - 1)
+}
+
+// In runs that restore, an empty disk comes with the settings of a backup, which may lack a friend.
+
+func (m *model) restored(e *end) bool { return m.restores && e.log == 0 }
+
+func (m *model) missFriend(i, f int) {
+	nf := &m.begin().ends[i].friends[f]
+	nf.heard, nf.waived, nf.owed, nf.witness = true, true, 0, false
+	m.finish("is newer than the backup, and is not asked", i, f, nothing, false)
+}
