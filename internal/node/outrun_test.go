@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -20,14 +21,12 @@ func outrun(t *testing.T, deadline time.Duration) (w *towns, id string) {
 // missWhile has home accept m1 alone, and run without that disk for a while.
 func missWhile(t *testing.T, deadline time.Duration, meanwhile func(*towns)) (w *towns, id string) {
 	w = twoTowns(t, 1, 1, 10_000)
-	w.Kill("h1")
+	w.Cut("home", "h1")
 	w.Run(resumption)
 	offer := keyed("clinic", "m1", 0)
 	offer.Deadline = deadline
 	id = w.accept(offer).ID
-	w.Snapshot("home")
-	w.Start("h1")
-	w.lose("home", w.Wipe)
+	w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Restore("home", "h1") })
 	meanwhile(w)
 	w.lose("home", w.Rollback)
 	w.Run(resumption)

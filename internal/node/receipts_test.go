@@ -270,7 +270,6 @@ func TestALetterThatHasACopyLeavesThoughItsNoteCanGetNone(t *testing.T) {
 }
 
 func TestALetterThatLeftBehindAnUnwritableFriendIsNotRepeatedAfterTwoLosses(t *testing.T) {
-	knownissue.Expect(t, "A letter can arrive twice if its sender's friends cannot write and both ends lose disks")
 	w := twoTowns(t, 1, 1, 10_000)
 	w.Cut("h1", "c1")
 	w.write(0, "m1")

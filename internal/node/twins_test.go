@@ -70,10 +70,10 @@ func TestAKeyWhoseFirstTryItsSenderHasLostArrivesOnce(t *testing.T) {
 func TestARepeatDoesNotFailEarlyBecauseItsFirstTryHasTurnedUp(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
-	w.Kill("h1")
+	w.Cut("home", "h1")
 	w.Send("home", keyed("clinic", "m1", 0)) // it waits for that friend, and gets no answer
 	w.Run(100 * ms)
-	w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Start("h1") })
+	w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Restore("home", "h1") })
 	w.become(resumption, "delivered", w.write(0, "m2")...)
 	w.lose("home", w.Rollback)
 	w.become(resumption, "delivered", w.accept(keyed("clinic", "m1", 0)).ID)

@@ -114,7 +114,7 @@ func (j *judge) traceLives() {
 		case scenario.Rollback, scenario.RollbackImage:
 			l.losses = append(l.losses, loss{Span: scenario.Span{From: snapshot[v], To: applied[i]}, killed: killed[v], image: f.Action == scenario.RollbackImage})
 		case scenario.Wipe, scenario.Damage:
-			l.losses = append(l.losses, loss{Span: scenario.Span{From: dawn, To: applied[i]}, killed: killed[v]})
+			l.losses = append(l.losses, loss{Span: scenario.Span{From: dawn, To: applied[i]}, killed: killed[v], backup: f.Backup})
 		case scenario.GiveUp:
 			l.giveUps = append(l.giveUps, giveUp{link: f.Link, at: applied[i]})
 		case scenario.StepClock:

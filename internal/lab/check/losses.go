@@ -18,6 +18,7 @@ const leastTrimmed = 16 << 10
 type loss struct {
 	scenario.Span
 	image    bool          // it leaves no local sign
+	backup   bool          // the settings were restored too, and may lack a friend that no other knows of
 	killed   time.Duration // when the node stopped writing
 	caughtUp time.Duration // when its 30 s to catch up were over, or forever
 }
@@ -100,9 +101,9 @@ func (j *judge) strangers(link int, by time.Duration) bool {
 	})
 }
 
-// lostCopy reports whether a node caught up from a loss without some friend's copy.
+// lostCopy reports whether a node caught up from a loss without some friend's copy, or could not know that it had all.
 func (j *judge) lostCopy(node int, own loss) bool {
-	return len(j.edges[node]) == 0 || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+	return own.backup || len(j.edges[node]) == 0 || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
 		return !j.s.Links[e.Link].Usable() || !j.strangers(e.Link, own.caughtUp) && j.copyGone(node, e, own, dawn, forever) || j.tookBack(node, e, own)
 	})
 }
@@ -244,7 +245,9 @@ func (j *judge) outcomeErasure(row int, from time.Duration) time.Duration {
 }
 
 // historyLost reports whether, by a time, an end of a message had caught up in doubt of what became of it.
-func (j *judge) historyLost(row int, by time.Duration) bool { return j.doubted(row, by, j.inDoubt) }
+func (j *judge) historyLost(row int, by time.Duration) bool {
+	return j.doubted(row, by, j.inDoubt) || j.orphaned(row, by)
+}
 
 // doubted is historyLost, for one cause of doubt. A destination's doubt covers only the letters that may have left
 // before the loss, or while an old image passed for sound. A sender's covers those that it had been offered.

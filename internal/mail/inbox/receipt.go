@@ -55,6 +55,19 @@ func (in *Inbox) proofForThisTerm(proof uint32) uint32 {
 // old reports whether a catch-up has come since a receipt was given.
 func (in *Inbox) old(r receipt) bool { return !r.None() && r.Term < in.log.Term() }
 
+// mayHaveTaken reports whether an orphan may have been taken with only its lost receipt to show for it. It must then be
+// older than a blind catch-up in this era, and no earlier letter of its sender can have come since.
+func (in *Inbox) mayHaveTaken(now time.Duration, s *source, orphan letter.Orphan) bool {
+	blind, last := in.log.Blind(), s.last
+	if orphan.Since.None() || blind == in.log.Era() || orphan.Age != 0 && orphan.Age < in.log.Age(now) {
+		return false
+	}
+	return last == nil || last.Key.Term < blind || !last.Alias.None() || !last.number.Less(orphan.Since)
+}
+
+// lostReceipt stands for the one that such an orphan may have had.
+func (in *Inbox) lostReceipt() receipt { return receipt{mark.Mark{Term: in.log.Era(), Boot: 1}, true} }
+
 // judgeLost is for a letter with an old receipt and no verdict. It gives no verdict if the letter may be taken again.
 func (in *Inbox) judgeLost(s *source, q question) (report letter.Report) {
 	report.Number = q.number

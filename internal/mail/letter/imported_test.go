@@ -33,5 +33,6 @@ func TestTheLargestRequestForAnImportedLetterFits(t *testing.T) {
 			t.Errorf("%d bytes became %+v, %v", len(b), got, err)
 		}
 		q.Oldest, q.Heard, item.Receipt = mark.Mark{}, mark.Ticket{}, mark.Ticket{Mark: late(4)}
+		item.Orphan.Since = item.Number.Mark
 	}
 }

@@ -16,7 +16,7 @@ import (
 // Called takes what a member that is not in the settings says that it holds.
 func (l *Log) Called(now time.Duration, name identity.Name, held keeper.State) {
 	list, _ := l.signedMark(held.Friends)
-	asked, retired := l.readList(list, func(Departure) {})
+	asked, retired := l.readList(list)
 	if !slices.Contains(asked, name) || l.phase == cloned || l.catchUp != nil && l.catchUp.stage == agreed {
 		return
 	}

@@ -223,18 +223,12 @@ func (h *horizon) append(b []byte) []byte {
 	for _, t := range h.tails {
 		b = t.holes.Append(b)
 	}
-	if h.since == 0 && h.younger == nil && h.shortfall.none() && !slices.ContainsFunc(h.tails, func(t tail) bool { return t.since != 0 }) {
-		return b
-	}
 	b = h.since.Append(b)
 	for _, t := range h.tails {
 		b = t.since.Append(b)
 	}
 	for _, t := range h.younger {
 		b = t.holes.Append(t.since.Append(b))
-	}
-	if h.shortfall.none() {
-		return b
 	}
 	return h.shortfall.append(append(b, 0)) // no hole is from term 0 on
 }
@@ -260,9 +254,7 @@ func readHorizon(r *wire.Reader) horizon {
 	for r.Len() > 0 {
 		since := mark.ReadTerm(r)
 		if since == 0 {
-			if h.shortfall = readShortfall(r); h.shortfall.none() {
-				r.Fail()
-			}
+			h.shortfall = readShortfall(r)
 			break
 		}
 		h.younger = append(h.younger, tail{since: since, holes: mark.ReadSet(r)})

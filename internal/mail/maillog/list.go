@@ -28,8 +28,6 @@ type friendList struct {
 	names   []identity.Name // the friends, as the settings have them
 	former  []identity.Name // that have left those, and may hold what no friend does
 	retired retirements
-
-	departures departures
 }
 
 // retirements say of former friends from which mark on all their batches had other copies. One stays when its
@@ -78,7 +76,7 @@ func (l *Log) Holders() string {
 // recall takes what Holders said in an earlier boot.
 func (l *Log) recall(holders string) {
 	sealed, _ := hex.DecodeString(holders) // the seal shows any damage
-	l.relist(l.readList(string(sealed), func(Departure) {}))
+	l.relist(l.readList(string(sealed)))
 }
 
 // askFormer comes before a catch-up. A friend's list may still show that one has been retired since.
@@ -105,27 +103,34 @@ func (l *Log) relist(former []identity.Name, retired retirements) {
 			plain = l.retired.appendOne(plain, name)
 		}
 	}
-	l.copier.list = string(l.seal('f', l.departures.append(plain)))
-}
-
-// openList is readList for a friend's list, and takes the departures as held by that friend.
-func (l *Log) openList(sealed string) (asked []identity.Name, retired retirements) {
-	return l.readList(sealed, l.departures.hear)
+	l.copier.list = string(l.seal('f', plain))
 }
 
 // readList returns nothing unless the seal is genuine.
-func (l *Log) readList(sealed string, hear func(Departure)) (asked []identity.Name, retired retirements) {
+func (l *Log) readList(sealed string) (asked []identity.Name, retired retirements) {
+	asked, retired, _ = l.parseList(sealed)
+	return asked, retired
+}
+
+// departed reports whether a list has departures. 891f273 ended it with those for letters that left while its disk took
+// no writes, and which so have no notes.
+func (l *Log) departed(sealed string) bool {
+	_, _, departed := l.parseList(sealed)
+	return departed
+}
+
+func (l *Log) parseList(sealed string) (asked []identity.Name, retired retirements, departed bool) {
 	retired = retirements{}
-	for r := l.open('f', []byte(sealed)); r.Len() > 0; {
+	for r := l.open('f', []byte(sealed)); r.Len() > 0 && !departed; {
 		if name := identity.Name(r.Bytes(identity.MaxName)); name != "" {
 			asked = append(asked, name)
 		} else if name = identity.Name(r.Bytes(identity.MaxName)); name != "" {
 			retired[name] = mark.Read(r, mark.Mark{})
 		} else {
-			hear(readDeparture(r))
+			departed = r.Err() == nil
 		}
 	}
-	return slices.DeleteFunc(asked, func(name identity.Name) bool { return name == formatGuard }), retired
+	return slices.DeleteFunc(asked, func(name identity.Name) bool { return name == formatGuard }), retired, departed
 }
 
 // retireFormer takes the former friends off the list once each Safe batch is at another that is answering. It makes a new mark
@@ -144,13 +149,13 @@ func (l *Log) retireFormer(now time.Duration) {
 
 // mergeList takes the list of a friend of an open log, and that friend's highest mark.
 func (l *Log) mergeList(sealed string, highest mark.Mark) {
-	asked, retired := l.openList(sealed)
+	asked, retired := l.readList(sealed)
 	l.relist(slices.DeleteFunc(asked, func(name identity.Name) bool { return highest.Less(l.retired[name]) }), retired)
 }
 
 // askListed is like mergeList, for a catch-up.
 func (l *Log) askListed(now time.Duration, c *catchUp, sealed string, highest mark.Mark) {
-	asked, retired := l.openList(sealed)
+	asked, retired := l.readList(sealed)
 	c.retired.add(retired)
 	for _, name := range asked {
 		if l.befriend(now, name, true) {

@@ -58,3 +58,11 @@ func TestAllOfAnEarlierReleasesLogCountsAsConfirmedAlone(t *testing.T) {
 		t.Errorf("after a restart it goes up to %v", l.copier.answered)
 	}
 }
+
+func TestACatchUpOfAnEarlierReleaseCountsAsBlind(t *testing.T) {
+	b := (&term{id: 5, horizon: horizon{ends: []end{{place: 1}}}}).append(nil)
+	now, _ := parseTerm(b)
+	if earlier, err := parseTerm(b[:len(b)-1]); err != nil || now.lastBlind() != 0 || earlier.lastBlind() != 5 {
+		t.Errorf("they are blind since %d and %d, %v", now.lastBlind(), earlier.lastBlind(), err)
+	}
+}

@@ -18,13 +18,13 @@ type shortfall struct {
 	regained mark.Set  // late batches, once nothing after them is missing
 }
 
-// HasAllAfter reports whether the log has every record that was Safe after that one was written there, or what replaces it.
+// HasAllAfter reports whether the log has every record that was acted on after that one was written there, or what replaces it.
 func (l *Log) HasAllAfter(home Home) bool {
 	return home.batch != nil && l.state.term.hasAllAfter(home.batch.Mark)
 }
 
 func (t *term) hasAllAfter(batch mark.Mark) bool {
-	return batch.Term >= t.era || t.shortfall.regained.Has(batch)
+	return batch.Term >= t.lastBlind() || t.shortfall.regained.Has(batch)
 }
 
 // madeUp reports whether the node's disk is of the term that fell short, and nothing of that is missing now. An older copy
@@ -50,6 +50,8 @@ func (e *evidence) hasAllOf(t *term, safe ...mark.Mark) bool {
 func (e *evidence) noteShortfall(c *choice, madeUp bool) {
 	t := &c.proposal
 	switch {
+	case e.blind: // no mark says how much is missing
+		return
 	case e.doubt == "":
 		t.shortfall = c.newest.shortfall
 	case !e.unmeasured:
@@ -76,8 +78,6 @@ func (e *evidence) noteShortfall(c *choice, madeUp bool) {
 		}
 	}
 }
-
-func (s *shortfall) none() bool { return !s.known && len(s.regained) == 0 }
 
 func (s *shortfall) append(b []byte) []byte {
 	return s.regained.Append(s.safe.Append(s.of.Append(wire.AppendBool(b, s.known))))

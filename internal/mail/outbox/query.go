@@ -42,7 +42,7 @@ func (query *Query) Withdraw() {
 // hearQuery takes a report that is on no letter.
 func (o *Outbox) hearQuery(now time.Duration, q *queue, report letter.Report, a *letter.Answer) {
 	i := slices.IndexFunc(q.queries, func(query *Query) bool { return query.Number == report.Number })
-	if i < 0 || q.to.era.Generation() > a.Era.Generation() {
+	if i < 0 || q.to.era.Generation() > a.Era.Generation() || o.mayBeOutdated(now, q.queries[i].message, a) {
 		return
 	}
 	switch query := q.queries[i]; report.Verdict {
@@ -55,4 +55,4 @@ func (o *Outbox) hearQuery(now time.Duration, q *queue, report letter.Report, a 
 }
 
 // mayHaveGone reports whether a letter that is owed counts as having left, since a disk may have taken all its records.
-func (o *Outbox) mayHaveGone(owed Owed) bool { return owed.Since.Term < o.log.Era() }
+func (o *Outbox) mayHaveGone(owed Owed) bool { return owed.Since.Term < o.log.Blind() }

@@ -70,7 +70,7 @@ func (o *Outbox) mayAsk(now time.Duration, q *queue, m *message) bool {
 
 // shownReceipt is none until a crash would not take it.
 func (o *Outbox) shownReceipt(m *message) mark.Ticket {
-	if !o.lasts(m.receiptAt, maillog.Safe) {
+	if !o.log.Reached(maillog.Safe, m.receiptAt) && !o.log.Reached(maillog.Confirmed, m.receiptAt) {
 		return mark.Ticket{}
 	}
 	return m.receipt

@@ -2,7 +2,6 @@ package maillog
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -21,13 +20,10 @@ func TestTheLongestListFitsAtAKeeperAndComesBack(t *testing.T) {
 		l.former, retired[name(100+i)] = append(l.former, name(i)), longest
 	}
 	l.relist(nil, retired)
-	for i := range 1000 {
-		l.Depart(Departure{identity.Name(fmt.Sprint("n", i)), mark.Term(i % 3), longest})
-	}
 	m, err := keeper.ParseMessage((&keeper.Message{Verb: keeper.Friends, State: keeper.State{Friends: l.copier.list}}).Encode())
 	next := &Log{secrets: l.secrets}
-	asked, retired := next.openList(m.Friends)
-	if err != nil || len(asked) != mostAsked || len(retired) != mostRetired || len(next.Departures()) < 32 || !slices.Equal(next.Departures(), l.departures.listed) {
-		t.Errorf("%d names, %d retired and %v came back, %v", len(asked), len(retired), next.Departures(), err)
+	asked, retired := next.readList(m.Friends)
+	if err != nil || len(asked) != mostAsked || len(retired) != mostRetired {
+		t.Errorf("%d names and %d retired came back, %v", len(asked), len(retired), err)
 	}
 }

@@ -9,8 +9,41 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// Earlier releases sent a letter blind, to the era of any record. Only clocks can show that it came after that era's end.
-// So it is with a letter after a catch-up in doubt, which counts as having left in the earliest era that it can have had.
+// A letter from before a blind catch-up is an orphan: it may have left on a note that only the lost disk had. So it counts as
+// having left in the earliest era that it can have had, and only clocks can show that it came after that era's end. So it is
+// with the letters of earlier releases, which left without asking. The note may also have had a receipt, so an orphan says what it is.
+
+// orphan is the zero value for any other letter. What an Author has accepted may have had an earlier letter, which is lost.
+func (o *Outbox) orphan(now time.Duration, m *message) letter.Orphan {
+	blind, since, accepted := o.log.Blind(), m.number, m.accepted
+	switch {
+	case blind == mark.FirstTerm(o.Self.Generation):
+		return letter.Orphan{}
+	case m.bar:
+		queries := m.to.queue.queries
+		since = queries[slices.IndexFunc(queries, func(q *Query) bool { return q.message == m })].Since
+	case m.shared != 0:
+		if shared, _ := o.author.Shared(m.shared); !shared.Since.None() && shared.Since.Less(since) {
+			since, accepted = shared.Since, shared.Accepted
+		}
+	}
+	if since.Term >= blind || o.log.Fresh(since) {
+		return letter.Orphan{}
+	}
+	age := o.Clocks.AtMost(now, since, accepted)
+	if since != m.number && !m.receipt.None() { // a piece leaves no room for both in full
+		since.Place = 0
+	}
+	if age == wire.Never || o.Origins[m.tag] != nil {
+		return letter.Orphan{Since: since}
+	}
+	return letter.Orphan{Since: since, Age: max(age, time.Millisecond)}
+}
+
+// mayBeOutdated reports whether an answer about an orphan may be from an era before the one in which that left.
+func (o *Outbox) mayBeOutdated(now time.Duration, m *message, a *letter.Answer) bool {
+	return (a.Era != m.to.era || !m.to.queue.path.JustAcked(now)) && !o.orphan(now, m).Since.None()
+}
 
 // Clocks time what an earlier boot did. It is part of [witness.Clocks].
 type Clocks interface {
@@ -18,7 +51,7 @@ type Clocks interface {
 	AtMost(now time.Duration, made mark.Mark, reading time.Duration) time.Duration
 }
 
-// BlindBoots lists those that accepted such letters which are not settled.
+// BlindBoots lists those that accepted letters which left without asking, and are not settled.
 func (o *Outbox) BlindBoots() (boots []uint32) {
 	for _, m := range o.unsettled {
 		if m.unsettled != nil && m.left && !m.asksFirst {

@@ -1,0 +1,55 @@
+package check
+
+import (
+	"testing"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// Node 0 writes to node 2 at 100 s. Node 1 is a friend of both, and node 3 of the destination alone.
+func TestUnknownAfterTwoBlindCatchUps(t *testing.T) {
+	type story struct{ restart, senderLost, destinationLost float64 } // 0 for never
+	with := func(s story, friend int) func(run) {
+		return func(r run) {
+			if s.restart != 0 {
+				r.outage(scenario.Kill, friend, s.restart, s.restart+1)
+			}
+			for node, at := range []float64{s.senderLost, 0, s.destinationLost} {
+				if at != 0 {
+					r.loseDisk(scenario.Wipe, node, at)
+				}
+			}
+			r.send(100, 0, 2).deadline(10).state(110, history.Unknown)
+		}
+	}
+	runCases(t, withLeaf(map[string]func(run){
+		"ok: both lose disks as their friend restarts":        with(story{101, 101, 101}, 1),
+		"false_status: no friend has restarted":               with(story{0, 101, 101}, 1),
+		"false_status: only the destination's has":            with(story{101, 101, 101}, 3),
+		"false_status: the restart was made good":             with(story{20, 101, 101}, 1),
+		"false_status: the sender has kept its disk":          with(story{101, 0, 101}, 1),
+		"false_status: the destination has kept its disk":     with(story{101, 101, 0}, 1),
+		"false_status: the sender's loss is before the offer": with(story{95, 95, 101}, 1),
+		"ok: no clock shows the other to be":                  func(r run) { r.outage(scenario.Kill, 3, 10, 11); with(story{101, 101, 10}, 1)(r) },
+		"false_status: the other was not blind":               with(story{101, 101, 10}, 1),
+		"false_status: a friend that has run on shows it": func(r run) {
+			r.link(0, 3, 250)
+			r.outage(scenario.Kill, 3, 10, 11)
+			with(story{101, 101, 10}, 1)(r)
+		},
+	}))
+}
+
+func TestUnknownAfterARestore(t *testing.T) {
+	restoredAt := func(r run, at float64) {
+		r.loseDisk(scenario.Wipe, 2, at)
+		r.s.Faults[len(r.s.Faults)-1].Backup = true
+		r.send(100, 0, 2).deadline(10).state(110, history.Unknown)
+	}
+	runCases(t, withLeaf(map[string]func(run){
+		"ok: the letter may have left":      func(r run) { restoredAt(r, 101) },
+		"false_status: it cannot have left": func(r run) { r.outage(scenario.Cut, 0, 99, 105); restoredAt(r, 101) },
+		"false_status: it is from after":    func(r run) { restoredAt(r, 90) },
+	}))
+}
