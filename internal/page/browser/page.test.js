@@ -151,9 +151,9 @@ test("a body stays text, and fits a phone", async () => {
   assert.deepEqual(await bodies(mobile), [...texts, "Data that is not text (3 bytes)"]);
   assert.equal(await mobile.locator("main img, .body b").count(), 0);
   for (const [i, bubble] of (await mobile.locator(".bubble").all()).entries()) {
-    // Each end of each message rests on the screen, from one call for the status to the next.
-    for (const atTop of i === 1 ? [true, false] : [true]) {
-      await bubble.evaluate((each, atTop) => each.scrollIntoView(atTop), atTop);
+    // Each part of each message rests on the screen, from one call for the status to the next.
+    for (const block of /** @type {ScrollLogicalPosition[]} */ (i === 1 ? ["start", "center", "end"] : ["start"])) {
+      await bubble.evaluate((each, block) => each.scrollIntoView({ block }), block);
       await mobile.waitForResponse("**/v1/status");
       await mobile.waitForResponse("**/v1/status");
     }
@@ -332,11 +332,9 @@ test("emptying the inbox loses no message that nobody has seen", async () => {
   await see(page, "#peers a", home, `${copied} new`);
   await see(page, "#peers a", clinic, "need insulin");
 
-  // Each message that comes into view makes room for another, and the rest stay however old they are.
+  // Each message that is read makes room for another, and the rest stay however old they are.
   await page.getByRole("link", { name: home }).click();
-  await page.waitForResponse("**/v1/status"); // the beginning rests on the screen from one of these to the next
-  await page.waitForResponse("**/v1/status");
-  await page.locator(".notes").first().scrollIntoViewIfNeeded();
+  await page.getByRole("button", { name: "Mark as read" }).first().click();
   await see(page, ".bubble", new RegExp(`\\b${copied} x`));
   await page.getByRole("button", { name: "Mark all as read" }).click();
   await see(page, ".bubble", new RegExp(`\\b${bulk - 1} x`));
