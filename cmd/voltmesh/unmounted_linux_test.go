@@ -13,7 +13,6 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/long"
 )
 
@@ -307,9 +306,9 @@ func TestACatchUpWaitsForAFriendWhoseCopiesAMountHides(t *testing.T) {
 }
 
 // moveBoth has a letter wait for a node that is off, and then copies the data/ of both ends to new disks.
-func moveBoth(t *testing.T, signal os.Signal) {
+func moveBoth(t *testing.T, signal os.Signal) (a, b *member, id string) {
 	members := line(t, 2)
-	a, b := members[0], members[1]
+	a, b = members[0], members[1]
 	if exec.Command("sh", "-c", `[ "$(stat -c %W "$0")" -gt 0 ]`, a.dir).Run() != nil {
 		t.Skip("this file system keeps no birth times")
 	}
@@ -318,24 +317,31 @@ func moveBoth(t *testing.T, signal os.Signal) {
 	b.awaitCopies()
 	b.end(signal)
 	eventually(t, "the link to go", func() bool { return !a.status().Friends[0].Up })
-	id := a.do("send", b.name, "it never left")
+	id = a.do("send", b.name, "it never left")
 	a.end(signal)
 	for _, m := range members {
 		m.shell(fmt.Sprintf("cp -a data/. %[1]q && rm -r data && ln -s %[1]q data", otherDisk(t)), m)
 		m.start()
 	}
-	a.do("sent", id, "--wait")
+	return a, b, id
 }
 
 func TestTwoFriendsThatAreStoppedAndMovedToNewDisksLoseNothing(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	moveBoth(t, syscall.SIGTERM)
+	a, _, id := moveBoth(t, syscall.SIGTERM)
+	a.do("sent", id, "--wait")
 }
 
-func TestTwoFriendsThatAreKilledAndMovedToNewDisksLoseNothing(t *testing.T) {
-	knownissue.Expect(t, "Moving the data of two friends can make waiting mail unknown")
-	moveBoth(t, syscall.SIGKILL)
+func TestLimitLostHistoryTwoFriendsThatAreKilledAndMovedCallWaitingMailUnknown(t *testing.T) {
+	t.Parallel()
+	a, b, id := moveBoth(t, syscall.SIGKILL)
+	eventually(t, "it to be unknown", func() bool {
+		outcome, _ := a.api.Sent(t.Context(), id, 0)
+		return outcome.Reason == "unknown"
+	})
+	a.do("send", b.name, "after", "--wait")
+	b.expectInbox("node-0: before", "node-0: after")
 }
 
 func TestANodeThatWaitsForItsDiskStopsNoSoundFriendsMail(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestOnlyTheLatestCopyOfAStoppedStoreIsWhole(t *testing.T) {
@@ -49,8 +48,7 @@ func TestOnlyTheLatestCopyOfAStoppedStoreIsWhole(t *testing.T) {
 	}
 }
 
-func TestACopyIsWholeAfterAStopOnAFullDisk(t *testing.T) {
-	knownissue.Expect(t, "Moving the data of two friends can make waiting mail unknown")
+func TestLimitLostHistoryACopyIsNotCalledWholeIfItsStopCouldNotBeNoted(t *testing.T) {
 	r := &rig{t: t, node: newNode(t), before: func(step, path string) error {
 		if step == "write" && filepath.Base(path) == StoppedFile {
 			return syscall.ENOSPC
@@ -61,7 +59,7 @@ func TestACopyIsWholeAfterAStopOnAFullDisk(t *testing.T) {
 	r.reopen().add(disk.Own, []byte("mail"))
 	r.NoteStop()
 	must(t, errors.Join(r.Close(), os.Rename(data, data+".old"), os.CopyFS(data, os.DirFS(data+".old"))))
-	if origin := r.reopen().Origin(); !origin.Whole {
+	if origin := r.reopen().Origin(); origin.Whole || origin.Suspect == "" {
 		t.Errorf("%+v", origin)
 	}
 }

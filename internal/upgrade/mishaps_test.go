@@ -13,7 +13,6 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/fixture"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/keeper"
@@ -232,12 +231,12 @@ func TestALetterThatIsConvertedAgainGoesBeforeNewOnes(t *testing.T) {
 }
 
 // Format 1 sent no such mark with a letter, and stored none with an entry.
-func TestUnreadMailOfFormat1KeepsItsUrgentMark(t *testing.T) {
-	knownissue.Expect(t, "Unread mail of the first version is not marked urgent")
+func TestLimitEarlierReleasesUrgentMailOfFormat1IsKeptAndNoneIsMarked(t *testing.T) {
 	upgraded(t).Do(clinic, func(n *node.Node, now time.Duration) {
 		page, _, err := n.Inbox(now, "", 100)
-		if i := slices.IndexFunc(page, func(m mail.Message) bool { return string(m.Body) == "urgent and unread!" }); err != nil || !page[i].Urgent {
-			t.Error("it is not marked urgent", err)
+		if i := slices.IndexFunc(page, func(m mail.Message) bool { return string(m.Body) == "urgent and unread!" }); err != nil || i < 0 ||
+			slices.ContainsFunc(page[:i+1], func(m mail.Message) bool { return m.Urgent }) {
+			t.Error("it is missing, or some is marked urgent", err)
 		}
 	})
 }
@@ -289,8 +288,7 @@ func TestLettersOfAConversionThatTurnsUpLaterKeepTheirOrder(t *testing.T) {
 }
 
 // A node cannot tell a disk that is lost from one that will be mounted later, so it does not wait for that.
-func TestMailOnADiskThatIsMountedLateIsAllSent(t *testing.T) {
-	knownissue.Expect(t, "Mail on a disk that is mounted late is passed by newer mail")
+func TestLimitLostPlaceMailOnADiskThatIsMountedLateFailsOnceItIsPassed(t *testing.T) {
 	unsent, outbox := letters(3, 10)
 	w := newTown(t, 1)
 	mount := w.withoutItsDisk(shelter, outbox)
@@ -298,7 +296,7 @@ func TestMailOnADiskThatIsMountedLateIsAllSent(t *testing.T) {
 	w.offer(shelter, mail.Offer{To: clinic})
 	w.Run(patience)
 	mount()
-	w.expectFate(ids(unsent), mail.Delivered, "")
+	w.expectUnsent(unsent, mail.Expired)
 }
 
 func TestAStoreThatIsMovedDuringTheUpgradeMakesNothingUnknown(t *testing.T) {
@@ -420,14 +418,13 @@ func TestALetterInAStoreThatMayYetBeReadIsNotUnknown(t *testing.T) {
 	w.expectFate(ids(unsent), mail.Delivered, "")
 }
 
-func TestLettersInAStoreThatIsReadLateAreAllSent(t *testing.T) {
-	knownissue.Expect(t, "Mail on a disk that is mounted late is passed by newer mail")
+func TestLimitLostPlaceLettersInAStoreThatIsReadLateExpireOnceTheyArePassed(t *testing.T) {
 	w := newTown(t, 1)
 	unsent, mend := w.unreadStore()
 	w.offer(shelter, mail.Offer{To: clinic})
 	w.Run(patience)
 	mend()
-	w.expectFate(ids(unsent), mail.Delivered, "")
+	w.expectUnsent(unsent, mail.Expired)
 }
 
 func TestAnotherNodesStoreIsNotShownWhileNoFriendIsInReach(t *testing.T) {
