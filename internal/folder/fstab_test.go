@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
 )
 
 func TestADiskThatTheSystemListsIsExpected(t *testing.T) {
