@@ -25,6 +25,8 @@ func TestAQuickSlice(t *testing.T) {
 		{"bars are enough", `without/bar-has-an-end|ok/bars`, true, 2},
 		{"marks hold", `ok/recovered(-and-friend)?`, false, 2},
 		{"marks are needed", `without/(mark-overtaken|mark-past-lost-stretch|cursor-names-letters)`, false, 3},
+		{"what a friend brings back is needed", `without/keep-given-up`, false, 1},
+		{"what a friend brings back is enough", `without/keep-given-up`, true, 1},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand|late-blank)`, false, 5},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -114,7 +114,7 @@ func (m *model) renew(fr *friend) {
 // retire saves states. Once an open node can lose no more disks, and no mark exists that could close it, its friends
 // can only delay it. So they are dropped, and its batches are safe at once. Runs with no lost disk do without this.
 func (m *model) retire(s *state) {
-	if m.fails || m.disks == 0 || m.strict || m.fetches || m.ownFull {
+	if m.fails || m.disks == 0 || m.strict || m.fetches || m.ownFull || m.late && m.returns {
 		return
 	}
 	for i := range s.ends {
@@ -560,6 +560,7 @@ func (m *model) catchUp(i int) {
 	switch e.phase {
 	case open, starting:
 		for f := range m.friendsOf(i, e) {
+			m.fetchReturned(i, f)
 			if fr := &e.friends[f]; m.void(e, fr) {
 				nf := &m.begin().ends[i].friends[f]
 				*nf = friend{lost: true, givenUp: nf.givenUp, unasked: nf.unasked}
@@ -605,7 +606,7 @@ func (m *model) ask(i int, e *end) {
 			continue
 		}
 		n := &m.begin().ends[i]
-		n.found, n.claimed = n.found|fr.held, n.claimed|fr.safe
+		n.found, n.claimed = n.found|m.offered(e, fr), n.claimed|fr.safe
 		n.doubt, n.blind = n.doubt || fr.lost && !n.sound, n.blind || fr.unsteady
 		if m.restored(e) && !m.without(restoreInDoubt) {
 			n.doubt, n.doubted = true, true

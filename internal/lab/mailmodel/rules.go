@@ -69,6 +69,7 @@ const (
 	missKept
 	receiptWhenCopied
 	eraseGivenUp
+	keepGivenUp
 	safeHoleInFork
 	refillWhenCopied
 	showRefusal

@@ -96,6 +96,9 @@ var runs = []run{
 	system("ok/short-of-room", side{1, 0, 1, 0}, sound, 1, 2, trims(1), shortOfRoom, outward),
 	system("random/no-room-fork-src", side{2, 1, 1, 0}, sound, 1, 3, noRoom, unnoticed, walks(300000)),
 	system("ok/returns", sound, side{2, 1, 1, 1}, 2, 1, returns),
+	system("ok/returns-with-mail", sound, side{2, 0, 1, 1}, 2, 2, late, returns, cursor, patient, only(readerHidden, readerTwice, lostData)),
+	system("ok/returns-with-cancels", sound, side{2, 0, 1, 1}, 2, 1, late, returns, asks, only(twice, falseExpired, falseDelivered, lostData)),
+	system("ok/returns-to-sender", side{2, 0, 1, 1}, sound, 2, 1, late, returns, asks, only(twice, falseExpired, falseDelivered, lostData)),
 	system("ok/returns-twice", sound, side{2, 1, 2, 1}, 3, 1, returns, patient),
 
 	// A disk that is mounted late. A node that opens in doubt without it cannot keep the order.
@@ -248,6 +251,7 @@ var runs = []run{
 	system("without/drop-when-replaced", sound, side{1, 0, 1, 0}, 1, 1, noRoom, earlyDeath, patient, trims(1), without(dropWhenReplaced), only(deliveredGone)),
 	system("without/replaced-counts-again", sound, side{1, 0, 2, 0}, 2, 1, noRoom, earlyDeath, patient, trims(1), without(replacedCountsAgain), only(deliveredGone)),
 	system("without/safe-hole-in-fork", side{1, 0, 1, 0}, sound, 1, 3, noRoom, unnoticed, patient, without(safeHoleInFork), only(lostData)),
+	system("without/keep-given-up", sound, side{2, 0, 1, 1}, 2, 1, late, returns, patient, without(keepGivenUp), only(lostData)),
 	system("without/erase-given-up", sound, side{2, 1, 1, 1}, 2, 1, returns, without(eraseGivenUp), outward),
 	system("without/wait-in-doubt", sound, side{1, 0, 1, 0}, 1, 2, waits, noRoom, cursor, patient, without(waitInDoubt), only(readerOrder)),
 	system("without/mark-overtaken", sound, side{1, 0, 1, 0}, 1, 2, late, noRoom, cursor, patient, without(markOvertaken), marked),

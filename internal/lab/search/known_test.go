@@ -38,9 +38,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 	}{
 		{"Unread mail is not called delivered while no friend has room for it", 95001531, AtMail},
 		{"A letter that a later one has passed waits for its deadline", 110310298, AtMail},
-		{"Mail is lost with all the disks that hold it", 77301005, AtDisks},
 		{"A letter that a later one has passed waits for its deadline", 77302269, AtAlerts},
-		{"Mail is lost with all the disks that hold it", 121600354, AtAll},
 		{"Mail across a slow or flooded link can be over 30 s late", 177, AtLinks},
 		{"Mail across a slow or flooded link can be over 30 s late", 91000922, AtLinks},
 		{"A message's state can be unavailable for some seconds after a restart", 77201398, AtAlerts},

@@ -28,7 +28,7 @@ func (l *Log) Called(now time.Duration, name identity.Name, held keeper.State) {
 	}
 	if l.phase != behind {
 		t := &l.state.term
-		known := slices.Contains(l.former, name) || retired[name].Less(l.retired[name]) || t.waives(name, held.Highest)
+		known := slices.Contains(l.former, name) || retired[name].Less(l.retired[name]) || l.putsOff(name, held.Highest)
 		if !l.Heard() || known || len(l.roster.friends) == mostAsked || !l.lacks(held.Highest) && !t.unseen(held.Highest) {
 			return
 		}

@@ -51,24 +51,25 @@ func (l *Log) withSignature(r *request, m *keeper.Message) []*keeper.Message {
 }
 
 // news reports whether a mark that a friend holds shows the log to be old.
-func (l *Log) news(f *friend, m mark.Mark) bool {
+func (l *Log) news(m mark.Mark) bool {
 	t := &l.state.term
-	return !keeper.IsParcel(m) && (l.lacks(m) || t.unseen(m) && !t.waives(f.name, m))
+	return !keeper.IsParcel(m) && (l.lacks(m) || t.unseen(m))
 }
 
 // askForProof reports whether an answer lists a batch that is news. The answer then counts for nothing until that has come.
 func (l *Log) askForProof(now time.Duration, f *friend, m *keeper.Message) bool {
 	t := &l.state.term
 	i := slices.IndexFunc(m.Held, func(h keeper.Holding) bool {
-		return l.news(f, h.End()) || t.hasUnseen(h.Run) && !t.waives(f.name, h.Mark)
+		return (l.news(h.End()) || t.hasUnseen(h.Run)) && !l.putsOff(f.name, h.Mark)
 	})
 	if i < 0 {
+		f.putOff = slices.ContainsFunc(m.Held, func(h keeper.Holding) bool { return t.hasUnseen(h.Run) })
 		return false
 	}
 	// The first that is news should do. It may not begin a batch, so all are asked for behind it.
 	all, first := m.Held[i].Run, m.Held[i].Run
 	first.Place += uint64(sort.Search(int(min(all.Last-all.Place, holdingPlaces)), func(n int) bool {
-		return l.news(f, mark.Mark{Term: all.Term, Place: all.Place + uint64(n), Boot: all.Boot})
+		return l.news(mark.Mark{Term: all.Term, Place: all.Place + uint64(n), Boot: all.Boot})
 	}))
 	first.Last = first.Place
 	for _, run := range []mark.Run{first, all} {
@@ -85,7 +86,7 @@ const holdingPlaces = 1 << 30
 
 // hearProof takes a batch that askForProof has asked for.
 func (l *Log) hearProof(now time.Duration, f *friend, m *keeper.Message) {
-	if _, err := l.openBatch(m); err == nil && l.news(f, m.Run.End()) {
+	if _, err := l.openBatch(m); err == nil && l.news(m.Run.End()) {
 		l.believe(now, f, *f.claimedIn, l.lacks(m.Run.End()))
 		if l.phase == behind && !l.eraLacks(m.Run.End()) {
 			l.sign, l.state.circumstances = sign{soundLacks: l.eraLacks}, l.state.circumstances|sound

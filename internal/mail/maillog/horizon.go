@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
@@ -108,11 +107,6 @@ func (t *term) unseen(m mark.Mark) bool {
 func (t *term) hasUnseen(run mark.Run) bool {
 	gap, found := t.holes.Gap(run)
 	return !found || gap != run || t.unseen(run.End())
-}
-
-// waives reports whether a friend was given up after a mark's term. That is a ruling on all that it held.
-func (t *term) waives(holder identity.Name, m mark.Mark) bool {
-	return slices.ContainsFunc(t.waivers, func(w waiver) bool { return w.name == holder && m.Term < w.in })
 }
 
 // Late returns the term that first kept a mark, if that was not the next after its own, and otherwise 0. It also

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 
-	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
@@ -13,14 +12,11 @@ import (
 // This file has a catch-up's part in what horizon.go describes.
 
 // A listing is what a friend has said it holds.
-type listing struct {
-	mark.Set
-	holder identity.Name
-}
+type listing struct{ mark.Set }
 
 // holds reports whether a friend has listed a batch.
-func (e *evidence) holds(newest *term, f *finding) bool {
-	return slices.ContainsFunc(e.held, func(l listing) bool { return l.Has(f.Mark) && !newest.waives(l.holder, f.Mark) })
+func (e *evidence) holds(f *finding) bool {
+	return slices.ContainsFunc(e.held, func(l listing) bool { return l.Has(f.Mark) })
 }
 
 // keepTails adds what no catch-up has ruled on to a choice. It may add a doubt.
@@ -161,7 +157,7 @@ func (c *choice) noteLate(batch, marks mark.Run, since mark.Term) {
 
 func (e *evidence) keepLate(c *choice, f *finding) {
 	// With no doubt since, what no friend has was never Safe.
-	if c.kept = append(c.kept, f); !e.holds(&c.newest, f) && c.newest.era <= f.Term || c.newest.unsafe.Has(f.Mark) {
+	if c.kept = append(c.kept, f); !e.holds(f) && c.newest.era <= f.Term || c.newest.unsafe.Has(f.Mark) {
 		c.proposal.unsafe.Add(f.Run)
 	}
 }

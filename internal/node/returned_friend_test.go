@@ -1,0 +1,53 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// withItsOnlyKeeperGivenUp has the clinic lose its disk with m1 unread, and give up c2, which alone has a copy.
+func withItsOnlyKeeperGivenUp(t *testing.T, seed uint64) *towns {
+	w := twoTowns(t, seed, 2, 10_000)
+	w.Kill("c1")
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Kill("c2")
+	w.restart("clinic", w.Wipe, func(identity.Name) { w.Start("c1") })
+	w.Run(resumption)
+	if err := w.GiveUp("clinic", "c2"); err != nil {
+		t.Fatal(err)
+	}
+	w.opens("clinic")
+	return w
+}
+
+func TestAFriendThatWasGivenUpBringsBackWhatItAloneHeld(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := withItsOnlyKeeperGivenUp(t, seed)
+		w.Start("c2")
+		w.reads(resumption, "m1")
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+		w.reads(resumption, "m1", "m2")
+	})
+}
+
+func TestAFriendThatWasGivenUpStopsNoMailWhileAnotherIsAway(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := withItsOnlyKeeperGivenUp(t, seed)
+		w.Kill("c1")
+		w.Run(resumption)
+		w.Start("c2")
+		if w.RunUntil(2*time.Minute, func() bool { return !w.Node("clinic").Status().Mail.CaughtUp }) {
+			t.Fatal("the clinic closed")
+		}
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+		var cursor string
+		read := w.seen(&cursor)
+		w.Start("c1")
+		if read = append(read, w.seen(&cursor)...); !slices.Equal(read, []string{"m2", "m1 (recovered)"}) {
+			t.Errorf("the reader got %q", read)
+		}
+	})
+}
