@@ -54,6 +54,8 @@ A cursor could name keys, but not all of them. [An earlier entry](bugs/kb20-kb18
 - K23: each copy is the latest, or both are from before a letter that only these two disks knew of.
 - K31, K33: the sender's lost note said that the letter had left, for an era or for keys that are gone. Or there was no note.
 - Both ends are friends and lose their disks, though other friends have the letter. It never left, or the two were cut off together, each kept the other's only notes, and it was read.
+- K15: a friend that has restarted could not write before, so only the two lost disks knew that the letter was read. Or it could, and the letter never left.
+- K11: a friend that the backup lacks is off, and has a verdict. Or there is no such friend.
 
 **Tried.** Two witnesses for each verdict break "one friend is enough". Times of day could date K31 and K33, but a wrong clock then gives a double.
 
@@ -138,6 +140,8 @@ A writer cannot wait for the exit status of a process that is not its child. Ref
 **Histories.** A letter of e73af8b was urgent, or not: no piece, entry or outcome says. An alert of 843aa44 began after the node's loss, or before it, and a letter that is lost has arrived.
 
 **Tried.** The sender's page may still know of the urgency, but only for mail from the page, and asking needs a new message for one upgrade. The alert's age against the term's time of day would rest `expired` on a wall clock.
+
+A peer that is not upgraded is no limit of the design. It keeps its own bugs, K15's double among them, and the other end could only refuse its mail.
 
 **Side.** No mark, as marking all would raise false alarms. `unconfirmed`, which is true in both.
 

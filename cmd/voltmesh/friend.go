@@ -111,7 +111,7 @@ func removeFriend(cmd *cobra.Command, dir string, args []string) error {
 
 // giveUpCost takes the friend's name.
 const giveUpCost = `Giving up %[1]s has this cost:
-  - Mail that only %[1]s holds is lost for good.
+  - Mail that only %[1]s holds is lost for good, unless it comes back.
   - Messages that were under way, to or from this node, may end as unknown, and acknowledged ones may come back.
   - %[1]s stays a friend, and is refilled if it returns. While it is away, messages that failed to reach this node stay
     unconfirmed for their senders, and the next catch-up waits for it again.

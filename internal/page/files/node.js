@@ -32,7 +32,7 @@ function worry({ warnings, friends, mail: { closed } }) {
 /** @param {string} name */
 async function giveUp(name) {
   const cost = [
-    `Mail that only ${name} holds is lost for good.`,
+    `Mail that only ${name} holds is lost for good, unless it comes back.`,
     "Messages that were under way, to or from this node, may end as Unknown, and acknowledged ones may come back.",
     `${name} stays a friend, and is refilled if it returns.`,
     `While it is away, messages that failed to reach this node stay Not confirmed for their senders, and the next catch-up waits for it again.`,
