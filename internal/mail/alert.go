@@ -3,6 +3,8 @@ package mail
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -46,11 +48,25 @@ type AlertState struct {
 	Alert
 	Cancelled  bool
 	Counts     map[State]int
-	Recipients []Recipient
+	Recipients Recipients
+}
+
+// Recipients yields an alert's names as they stood at one moment, in the order of its list. Any goroutine may call it.
+type Recipients func(yield func(Recipient) bool)
+
+// All returns them together, which takes many times the memory. It is nil if they were not asked for.
+func (r Recipients) All() []Recipient {
+	if r == nil {
+		return nil
+	}
+	return slices.Collect(iter.Seq[Recipient](r))
 }
 
 // A Recipient is one name of an alert. It has no id while it has no message.
 type Recipient struct {
 	Outcome
-	Refusal error // why it is still unsent, if that is known
+
+	// Why it is still unsent, if that is known.
+	Refusal    error
+	WaitingFor string // ForName or ForAnswer
 }

@@ -32,7 +32,7 @@ func numbered(kind string, count int) (names []identity.Name) {
 	return names
 }
 
-func alertFromClinic(t *testing.T, net *sim.Network, id string, size int, names []identity.Name) {
+func alertFromClinic(t testing.TB, net *sim.Network, id string, size int, names []identity.Name) {
 	net.Do("clinic", func(n *node.Node, now time.Duration) {
 		n.StartAlert(now, mail.Alert{ID: id, Key: id, Body: make([]byte, size), Deadline: 24 * time.Hour, Names: names}, func(_ mail.AlertState, err error) {
 			if err != nil {

@@ -13,7 +13,10 @@ import (
 	"harborline.example/voltmesh/internal/node"
 )
 
-// urgentAlert goes to so many names that are off, and then to the clinic. Past 128 names, each takes half a second.
+// crowd is enough names that are off for the next to get no letter unless it is up.
+const crowd = 1100
+
+// urgentAlert goes to so many names that are off, and then to the clinic.
 func urgentAlert(text string, off int) mail.Alert {
 	a := mail.Alert{ID: text, Key: text, Body: []byte(text), Urgent: true, Deadline: time.Hour}
 	for _, name := range append(labels("off-", 1, off), "clinic") {
@@ -39,6 +42,34 @@ func (w *towns) startAlert(a mail.Alert) {
 	}
 }
 
+// startUnsent switches the clinic off, and starts an alert that has no letter for it until it is back.
+func (w *towns) startUnsent(a mail.Alert) {
+	w.t.Helper()
+	if w.Node("clinic") != nil {
+		w.clinicGoesOff()
+	}
+	a.Urgent = false // or a landmark that restarts with an old book would get it one
+	w.startAlert(a)
+	w.within(resumption, "the first letters", func() bool {
+		status := w.Node("home").Status().Mail
+		return status.Pending+status.Unconfirmed >= 1000
+	})
+	w.Run(time.Second)
+	w.clinicBecomes(0, a.ID, "unsent")
+}
+
+func (w *towns) clinicHasNoLetterIn(id string) {
+	w.t.Helper()
+	if a, _ := w.alert(id); a.Recipients.All()[crowd].ID != "" {
+		w.t.Fatal("the clinic's turn came too soon")
+	}
+}
+
+func (w *towns) clinicGoesOff() {
+	w.Kill("clinic")
+	w.Run(2 * resumption)
+}
+
 func (w *towns) tryCancelAlert(id string) error {
 	w.t.Helper()
 	return w.callAlert(func(n *node.Node, now time.Duration, done func(mail.AlertState, error)) { n.CancelAlert(now, id, done) })
@@ -59,15 +90,16 @@ func (w *towns) alert(id string) (a mail.AlertState, err error) {
 // clinicIn is like state, for the clinic in an alert.
 func (w *towns) clinicIn(id string) string {
 	a, err := w.alert(id)
-	switch i := slices.IndexFunc(a.Recipients, func(r mail.Recipient) bool { return r.To == "clinic" }); {
+	all := a.Recipients.All()
+	switch i := slices.IndexFunc(all, func(r mail.Recipient) bool { return r.To == "clinic" }); {
 	case errors.Is(err, mail.ErrCatchingUp):
 		return "closed"
 	case i < 0:
 		return fmt.Sprint(err)
-	case a.Recipients[i].Reason != "":
-		return string(a.Recipients[i].Reason)
+	case all[i].Reason != "":
+		return string(all[i].Reason)
 	default:
-		return string(a.Recipients[i].State)
+		return string(all[i].State)
 	}
 }
 
@@ -97,14 +129,15 @@ func onLosses(t *testing.T, test func(w *towns, loss func(identity.Name))) {
 
 func TestAnAlertHasItsPlaceInTheOrderAndItsAge(t *testing.T) {
 	onLosses(t, func(w *towns, loss func(identity.Name)) {
-		w.startAlert(urgentAlert("first", 400))
+		w.startUnsent(urgentAlert("first", crowd))
 		w.Snapshot("home")
 		w.write(0, "second")
-		w.startAlert(urgentAlert("third", 400))
+		w.startAlert(urgentAlert("third", crowd))
 		w.Run(5 * time.Second)
 		w.restart("home", loss)
 		w.clinicBecomes(resumption, "third", "closed", "unsent")
 		w.startAlert(urgentAlert("fourth", 0))
+		w.Start("clinic")
 		w.clinicBecomes(resumption, "fourth", "unsent", "pending", "delivered")
 		w.Do("clinic", func(n *node.Node, now time.Duration) {
 			if messages, _, err := n.Inbox(now, "", 3); len(messages) < 3 || messages[2].Age < 4*time.Second {
@@ -118,10 +151,11 @@ func TestAnAlertHasItsPlaceInTheOrderAndItsAge(t *testing.T) {
 func TestAnAlertGoesOnAndItsStatesNeverGoBack(t *testing.T) {
 	onLosses(t, func(w *towns, loss func(identity.Name)) {
 		w.Snapshot("home")
-		w.startAlert(urgentAlert("evacuate", 300))
+		w.startUnsent(urgentAlert("evacuate", crowd))
 		w.StepClock("home", 2*time.Hour)
 		w.Run(3 * time.Second)
 		w.restart("home", loss)
+		w.Start("clinic")
 		w.clinicBecomes(2*time.Minute, "evacuate", "closed", "unsent", "pending", "delivered")
 		w.restart("home", loss)
 		w.clinicBecomes(resumption, "evacuate", "closed", "delivered")
@@ -131,9 +165,9 @@ func TestAnAlertGoesOnAndItsStatesNeverGoBack(t *testing.T) {
 
 func TestACancelledAlertStaysCancelled(t *testing.T) {
 	onLosses(t, func(w *towns, loss func(identity.Name)) {
-		w.CutPower("clinic")
+		w.clinicGoesOff()
 		w.startAlert(urgentAlert("pending", 100))
-		w.startAlert(urgentAlert("unsent", 300))
+		w.startUnsent(urgentAlert("unsent", crowd))
 		w.Snapshot("home")
 		w.SetDiskFull("home", true)
 		w.cancelAlert("pending")
@@ -155,7 +189,7 @@ func TestACancelledAlertStaysCancelled(t *testing.T) {
 func TestARefusedCancelOfAnAlertChangesNothing(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 3, 10_000)
-	w.startAlert(urgentAlert("evacuate", 150))
+	w.startUnsent(urgentAlert("evacuate", crowd))
 	w.SetDiskFailing("home", true)
 	w.StepClock("home", time.Hour) // which it tries to write
 	w.Run(2 * time.Second)
@@ -163,6 +197,7 @@ func TestARefusedCancelOfAnAlertChangesNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.SetDiskFailing("home", false)
+	w.Start("clinic")
 	w.clinicBecomes(resumption, "evacuate", "unsent", "pending", "delivered")
 }
 
@@ -170,9 +205,10 @@ func TestARefusedCancelOfAnAlertChangesNothing(t *testing.T) {
 func TestAnImageDoesNotCallAnAlertExpiredThatArrived(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 3, 10_000)
-	w.startAlert(urgentAlert("evacuate", 300))
+	w.startUnsent(urgentAlert("evacuate", crowd))
 	w.Snapshot("home")
 	w.CutPower("h3")
+	w.Start("clinic")
 	w.within(2*time.Minute, "the alert", func() bool { return w.Node("clinic").Status().Mail.Unread == 1 })
 	w.each(w.CutPower, "home", "h1", "h2")
 	w.reads(time.Second, "evacuate")
@@ -194,13 +230,14 @@ func TestALostAlertDoesNotFollowWhatAnImageHasSentSince(t *testing.T) {
 	w := twoTowns(t, 1, 3, 10_000)
 	w.Snapshot("home")
 	w.CutPower("h3")
-	w.startAlert(urgentAlert("older", 300))
+	w.startUnsent(urgentAlert("older", crowd))
 	w.each(w.CutPower, "h1", "h2")
 	w.restart("home", w.RollbackImage)
 	w.Start("h3")
+	w.Start("clinic")
 	w.become(resumption, "delivered", w.write(0, "newer")...)
 	w.each(w.Start, "h1", "h2")
-	w.within(resumption, "the lost alert", func() bool { return w.clinicIn("older") == "unsent" })
+	w.within(resumption, "the lost alert", func() bool { return slices.Contains([]string{"unsent", "pending"}, w.clinicIn("older")) })
 	w.clinicBecomes(3*time.Minute, "older", "unsent", "pending")
 	w.Run(resumption)
 	w.clinicBecomes(0, "older", "pending")
@@ -212,29 +249,32 @@ func TestALostAlertDoesNotFollowWhatAnImageHasSentSince(t *testing.T) {
 func TestAnAlertThatBothBranchesAcceptedIsOneAndKeepsItsCancel(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 3, 10_000)
-	other := urgentAlert("other", 128) // takes the allowance, so that the cancel has no outcome for a cursor to know of
-	other.Names = other.Names[:128]
+	other := urgentAlert("other", crowd) // takes the window, so that the cancel has no outcome for a cursor to know of
+	other.Names = other.Names[:crowd]
 	w.startAlert(other)
+	w.clinicGoesOff()
 	w.Snapshot("home")
 	w.CutPower("h3")
-	w.startAlert(urgentAlert("wrong", 400))
+	w.startUnsent(urgentAlert("wrong", crowd))
 	w.cancelAlert("wrong")
 	w.each(w.CutPower, "h1", "h2")
 	w.restart("home", w.RollbackImage)
 	w.Start("h3")
 	w.opens("home")
-	w.startAlert(urgentAlert("wrong", 400))
+	w.startUnsent(urgentAlert("wrong", crowd))
 	w.each(w.Start, "h1", "h2")
-	w.clinicBecomes(2*resumption, "wrong", "unsent", "closed", "unconfirmed", "expired")
+	w.clinicBecomes(resumption, "wrong", "unsent", "closed", "unconfirmed")
+	w.Start("clinic")
+	w.clinicBecomes(resumption, "wrong", "unconfirmed", "expired")
 	w.Run(5 * time.Minute)
 	w.reads(0)
 }
 
 func TestACancelSparesAnotherAlertWithTheSameKey(t *testing.T) {
 	t.Parallel()
-	for _, off := range []int{1, 200} { // the clinic is pending, or unsent
+	for _, off := range []int{1, crowd} { // the clinic is pending, or unsent
 		w := twoTowns(t, 1, 3, 10_000)
-		w.CutPower("clinic")
+		w.clinicGoesOff()
 		wrong, right := urgentAlert("boil water", off), urgentAlert("boil water", off+1)
 		right.ID = "corrected"
 		w.startAlert(wrong)
@@ -265,28 +305,37 @@ func TestAForgottenAlertCancelsNoLaterOne(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 3, 10_000)
-	w.startAlert(urgentAlert("first", 130))
-	w.startAlert(urgentAlert("second", 600))
-	w.clinicBecomes(resumption, "first", "unsent", "pending", "delivered")
+	w.Kill("c3")
+	w.clinicGoesOff()
+	for range crowd {
+		w.accept(labelled("c3", "", 0))
+	}
+	w.startUnsent(urgentAlert("first", 20))
+	w.startUnsent(urgentAlert("second", crowd))
+	w.Start("c3")
+	w.clinicBecomes(resumption, "first", "unsent", "pending")
 	w.cancelAlert("first")
 	w.Run(time.Minute)
 	for _, id := range labels("small-", 1, 17) {
 		w.startAlert(mail.Alert{ID: id, Key: id, Deadline: time.Hour, Names: []identity.Name{"h1"}})
 	}
 	w.restart("home", w.Wipe)
+	w.clinicBecomes(resumption, "second", "closed", "unsent")
+	w.Start("clinic")
 	w.clinicBecomes(10*time.Minute, "second", "closed", "unsent", "pending", "delivered")
 }
 
 func TestACancelAfterALostDiskCopiesNoBodies(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 3, 256)
-	a := urgentAlert("large", 300)
+	a := urgentAlert("large", crowd)
 	a.Body = make([]byte, 8<<10)
-	w.startAlert(a)
+	w.startUnsent(a)
 	w.Run(resumption)
 	w.restart("home", w.Wipe)
 	w.opens("home")
 	w.cancelAlert("large")
+	w.Start("clinic")
 	w.clinicBecomes(resumption, "large", "unconfirmed", "expired")
 }
 
@@ -299,9 +348,10 @@ func TestARepeatOfAForgottenAlertCancelsNoOther(t *testing.T) {
 	for _, id := range labels("small-", 1, 17) {
 		w.startAlert(mail.Alert{ID: id, Key: id, Deadline: time.Hour, Names: []identity.Name{"h1"}})
 	}
-	w.startAlert(urgentAlert("evacuate", 200))
+	w.startUnsent(urgentAlert("evacuate", crowd))
 	w.startAlert(urgentAlert("bulletin", 0))
 	w.restart("home", w.Wipe)
+	w.Start("clinic")
 	w.clinicBecomes(2*time.Minute, "evacuate", "closed", "unsent", "pending", "delivered")
 }
 
@@ -310,12 +360,13 @@ func TestACancelledAlertSettlesWhenAFriendReturnsOverAnotherWay(t *testing.T) {
 	w := twoTowns(t, 1, 3, 10_000)
 	w.Cut("home", "h3")
 	w.CutPower("h3")
-	w.startAlert(urgentAlert("boil water", 200))
+	w.startUnsent(urgentAlert("boil water", crowd))
 	w.cancelAlert("boil water")
+	w.Start("clinic")
 	w.Run(2 * time.Minute)
 	lastThatIsOff := func() mail.Reason {
 		a, _ := w.alert("boil water")
-		return a.Recipients[199].Reason
+		return a.Recipients.All()[crowd-1].Reason
 	}
 	if got := lastThatIsOff(); got != mail.Unconfirmed {
 		t.Fatalf("a name that cannot answer is %s", got)
@@ -389,12 +440,12 @@ func TestALostLetterThatItsAlertStillOwesIsNotUnknown(t *testing.T) {
 	t.Parallel()
 	for _, cancel := range []bool{false, true} {
 		w := twoTowns(t, 1, 1, 10_000)
-		w.Kill("clinic")
-		w.startAlert(urgentAlert("evacuate", 400))
+		w.startUnsent(urgentAlert("evacuate", crowd))
 		w.Kill("h1")
+		w.write(0, "later")
 		w.clinicBecomes(3*time.Minute, "evacuate", "unsent", "pending")
 		state, _ := w.alert("evacuate")
-		id := state.Recipients[400].ID
+		id := state.Recipients.All()[crowd].ID
 		w.lose("home", w.Wipe, func(identity.Name) { w.Start("h1") })
 		w.Run(time.Second)
 		if cancel {
@@ -411,7 +462,7 @@ func TestALostLetterThatItsAlertStillOwesIsNotUnknown(t *testing.T) {
 func TestACancelledAlertExpiresOnlyOnceAFriendHasTheCancel(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
-	w.startAlert(urgentAlert("evacuate", 400))
+	w.startUnsent(urgentAlert("evacuate", crowd))
 	w.restart("h1", func(name identity.Name) { w.SetDiskFailing(name, true) })
 	w.Run(resumption)
 	w.cancelAlert("evacuate")
@@ -459,19 +510,20 @@ func TestANewListRevivesNoLetterOfALostAlert(t *testing.T) {
 
 func TestAnAlertThatNoFriendHasExpiresAtItsCancel(t *testing.T) {
 	t.Parallel()
-	w, a := withAFullFriend(t), urgentAlert("evacuate", 400)
+	w, a := withAFullFriend(t), urgentAlert("evacuate", crowd)
 	for w.accept(labelled("nobody", "", 0)).Copies > 1 {
 	}
-	w.startAlert(a)
+	w.clinicGoesOff()
+	w.startUnsent(a)
 	w.cancelAlert(a.ID)
 	w.clinicBecomes(resumption, a.ID, "unconfirmed", "expired")
 }
 
 func TestAnOverdueAlertExpiresOnlyOnceAFriendHasItsEnd(t *testing.T) {
 	t.Parallel()
-	w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("evacuate", 400)
+	w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("evacuate", crowd)
 	a.Deadline = resumption
-	w.startAlert(a)
+	w.startUnsent(a)
 	w.restart("h1", func(name identity.Name) { w.SetDiskFailing(name, true) })
 	w.Run(3 * resumption)
 	w.clinicBecomes(0, a.ID, "unconfirmed")
@@ -481,7 +533,7 @@ func TestAnOverdueAlertExpiresOnlyOnceAFriendHasItsEnd(t *testing.T) {
 
 // startLostAlertAgain cancels it before the clinic's turn. The clinic has had it.
 func startLostAlertAgain(t *testing.T, ask bool) {
-	w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("evacuate", 200)
+	w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("evacuate", crowd)
 	w.restart("h1", func(name identity.Name) { w.SetDiskFailing(name, true) })
 	w.Run(resumption)
 	w.startAlert(a)
@@ -490,8 +542,9 @@ func startLostAlertAgain(t *testing.T, ask bool) {
 	if ask {
 		w.alert(a.ID)
 	}
-	w.startAlert(a)
+	w.startUnsent(a)
 	w.cancelAlert(a.ID)
+	w.Start("clinic")
 	if w.Run(2 * resumption); w.clinicIn(a.ID) == "expired" {
 		t.Error("the clinic has it, and is called expired")
 	}
@@ -517,5 +570,5 @@ func TestACancelledAlertAgreesWithItsLetters(t *testing.T) {
 	w.Do("home", func(n *node.Node, now time.Duration) { n.CancelAlert(now, "evacuate", func(mail.AlertState, error) {}) })
 	w.Run(200 * ms)
 	a, _ := w.alert("evacuate")
-	w.become(0, w.clinicIn("evacuate"), a.Recipients[0].ID)
+	w.become(0, w.clinicIn("evacuate"), a.Recipients.All()[0].ID)
 }

@@ -13,10 +13,11 @@ import (
 
 // alertOutlivesItsLetter has h2 hold an alert, and only h1 its letter to the clinic. Home then loses its disk with h1's.
 func (w *towns) alertOutlivesItsLetter(deadline time.Duration, meanwhile func()) {
-	a := urgentAlert("flood", 140)
+	a := urgentAlert("flood", crowd)
 	a.Deadline = deadline
-	w.startAlert(a)
+	w.startUnsent(a)
 	w.Kill("h2")
+	w.Start("clinic")
 	w.clinicBecomes(resumption, a.ID, "unsent", "pending", "delivered")
 	w.reads(resumption, "flood")
 	w.each(w.Kill, "home", "h1")
@@ -45,10 +46,11 @@ func TestAnAlertIsNeitherRepeatedNorExpiredWhereBothEndsHaveLostItsLetter(t *tes
 // Only the friend that is given up has the letter, and the deadline passes while home is off.
 func TestAnOverdueAlertThatArrivedIsNotExpiredAfterAGiveUp(t *testing.T) {
 	t.Parallel()
-	w, a := twoTowns(t, 1, 2, 10_000), urgentAlert("flood", 140)
+	w, a := twoTowns(t, 1, 2, 10_000), urgentAlert("flood", crowd)
 	a.Deadline = 20 * time.Second
-	w.startAlert(a)
+	w.startUnsent(a)
 	w.Kill("h2")
+	w.Start("clinic")
 	w.clinicBecomes(resumption, a.ID, "unsent", "pending", "delivered")
 	w.each(w.Kill, "home", "h1")
 	w.Wipe("home")
@@ -67,10 +69,11 @@ func TestAnAlertInDoubtGoesOnToANameWhoseEraItKnew(t *testing.T) {
 	w := twoTowns(t, 1, 2, 10_000)
 	w.loseClinicAndItsFriends()
 	w.become(resumption, "delivered", w.write(0, "m1")...)
-	w.startAlert(urgentAlert("flood", 400))
+	w.startUnsent(urgentAlert("flood", crowd))
 	w.each(w.Kill, "home", "h1")
 	w.each(w.Wipe, "home", "h1")
 	w.each(w.Start, "home", "h1")
+	w.Start("clinic")
 	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
 }
 
@@ -88,7 +91,7 @@ func TestALargeAlertToOneselfIsLostOrKeptWithItsLetter(t *testing.T) {
 		w.opens("home")
 		w.Run(time.Second)
 		if got, err := w.alert(a.ID); err == nil && got.Counts[mail.Delivered] != 1 {
-			t.Errorf("a disk that is lost after %s leaves %+v", after, got.Recipients)
+			t.Errorf("a disk that is lost after %s leaves %+v", after, got.Recipients.All())
 		}
 	}
 }
@@ -96,8 +99,9 @@ func TestALargeAlertToOneselfIsLostOrKeptWithItsLetter(t *testing.T) {
 func TestAnAlertGoesOutThoughItsSendersDiskFills(t *testing.T) {
 	knownissue.Expect(t, "An alert waits for its sender's disk and friends")
 	w := twoTowns(t, 1, 1, 10_000)
-	w.startAlert(urgentAlert("flood", 140))
+	w.startUnsent(urgentAlert("flood", crowd))
 	w.SetDiskFull("home", true)
+	w.Start("clinic")
 	w.clinicBecomes(resumption, "flood", "unsent", "pending", "delivered")
 }
 
@@ -105,13 +109,14 @@ func TestAnAlertsUnsentNameExpiresThoughAFriendOfItsSenderIsOff(t *testing.T) {
 	knownissue.Expect(t, "An alert waits for its sender's disk and friends")
 	w := twoTowns(t, 1, 2, 10_000)
 	w.Kill("h2")
-	w.startAlert(urgentAlert("flood", 400))
+	w.startUnsent(urgentAlert("flood", crowd))
 	w.cancelAlert("flood")
+	w.Start("clinic")
 	w.clinicBecomes(resumption, "flood", "unconfirmed", "expired")
 	w.Start("h2")
 	w.within(resumption, "the names that are not found to expire too", func() bool {
 		a, _ := w.alert("flood")
-		return a.Recipients[399].Reason == mail.Expired
+		return a.Recipients.All()[crowd-1].Reason == mail.Expired
 	})
 }
 
@@ -120,17 +125,18 @@ func TestALongAlertWaitsForNoDiskOrFriendOfItsSender(t *testing.T) {
 	t.Run("disk", func(t *testing.T) {
 		knownissue.Expect(t, issue)
 		w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("flood", 2000)
-		a.Names[140], a.Names[2000] = a.Names[2000], a.Names[140]
-		w.startAlert(a)
+		w.startUnsent(a)
 		w.SetDiskFull("home", true)
+		w.Start("clinic")
 		w.clinicBecomes(resumption, a.ID, "unsent", "pending", "delivered")
 	})
 	t.Run("friend", func(t *testing.T) {
 		knownissue.Expect(t, issue)
 		w := twoTowns(t, 1, 2, 10_000)
 		w.Kill("h2")
-		w.startAlert(urgentAlert("flood", 2000))
+		w.startUnsent(urgentAlert("flood", 2000))
 		w.cancelAlert("flood")
+		w.Start("clinic")
 		w.clinicBecomes(resumption, "flood", "unconfirmed", "expired")
 	})
 }
@@ -143,17 +149,19 @@ func TestAnAlertInDoubtGoesOnToANameThatOnceGotNewKeys(t *testing.T) {
 	w.Start("clinic")
 	announce(t, w.Network, "home", notice)
 	w.Run(resumption)
-	w.startAlert(urgentAlert("flood", 400))
+	w.startUnsent(urgentAlert("flood", crowd))
 	w.each(w.Kill, "home", "h1")
 	w.each(w.Wipe, "home", "h1")
 	w.each(w.Start, "home", "h1")
+	w.Start("clinic")
 	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
 }
 
 // correctsACancelledAlert cancels it before the clinic's turn.
 func (w *towns) correctsACancelledAlert() {
-	w.startAlert(urgentAlert("flood", 400))
+	w.startUnsent(urgentAlert("flood", crowd))
 	w.cancelAlert("flood")
+	w.Start("clinic")
 	w.Run(resumption)
 	right := urgentAlert("flood", 0)
 	right.ID = "right"
@@ -180,10 +188,11 @@ func TestAnAlertInDoubtGoesOnToANameThatOnceLostItsHistory(t *testing.T) {
 	w := twoTowns(t, 1, 2, 10_000)
 	w.loseClinicAndItsFriends()
 	w.Run(resumption)
-	w.startAlert(urgentAlert("flood", 400))
+	w.startUnsent(urgentAlert("flood", crowd))
 	w.each(w.Kill, "home", "h1")
 	w.each(w.Wipe, "home", "h1")
 	w.each(w.Start, "home", "h1")
+	w.Start("clinic")
 	w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "delivered")
 }
 
@@ -200,14 +209,14 @@ func TestACancelSpoilsNoLaterListAfterAnOldDoubt(t *testing.T) {
 
 func TestTheCancelOfAnAlertThatOutlivedADiskSpoilsNoLaterList(t *testing.T) {
 	w := twoTowns(t, 1, 2, 10_000)
-	w.startAlert(urgentAlert("flood", 400))
+	w.startUnsent(urgentAlert("flood", crowd))
 	w.lose("home", w.Wipe)
 	w.correctsACancelledAlert()
 }
 
 // cancelBeforeALostLetterArrives has the letter take so long. No friend can write, so the catch-up has no sign of its alert.
 func cancelBeforeALostLetterArrives(t *testing.T, delay time.Duration) {
-	w, a := twoTowns(t, 1, 2, 10_000), urgentAlert("evacuate", 200)
+	w, a := twoTowns(t, 1, 2, 10_000), urgentAlert("evacuate", crowd)
 	a.Deadline = 24 * time.Hour
 	w.Cut("h2", "c2")
 	for d := time.Second; d <= delay; d += time.Second {
@@ -229,6 +238,7 @@ func cancelBeforeALostLetterArrives(t *testing.T, delay time.Duration) {
 	w.Cut("h1", "c1")
 	w.startAlert(a)
 	w.cancelAlert(a.ID)
+	w.clinicHasNoLetterIn(a.ID)
 	w.Run(2 * time.Minute)
 	if state, has := w.clinicIn(a.ID), w.Node("clinic").Status().Mail.Unread; state != []string{"expired", "delivered"}[has] {
 		t.Errorf("the clinic has %d, and is called %s", has, state)
@@ -280,8 +290,9 @@ func TestAnAlertThatOldKeysHaveHadDoesNotGoToNewOnes(t *testing.T) {
 
 func TestANameThatIsOnExpiresInTimeThoughItsLongAlertOutlivedADisk(t *testing.T) {
 	w := twoTowns(t, 1, 2, 64)
-	w.startAlert(urgentAlert("flood", 6000))
+	w.startUnsent(urgentAlert("flood", 6000))
 	w.lose("home", w.Wipe)
 	w.cancelAlert("flood")
+	w.Start("clinic")
 	w.clinicBecomes(resumption, "flood", "unconfirmed", "expired")
 }

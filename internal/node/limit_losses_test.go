@@ -152,14 +152,14 @@ func TestLimitLostHistoryAnAlertSkipsANameThatMayHaveHadItAndForgotten(t *testin
 		"it lost all its copies, and no clock says when": func(w *towns) {
 			w.loseClinicAndItsFriends()
 			w.Run(resumption)
-			w.startAlert(urgentAlert("flood", 400))
+			w.startUnsent(urgentAlert("flood", crowd))
 			w.Kill("h2")
 			w.wipeTogether("home", "h1")
 			w.Start("h2")
 		},
 		"it has new keys": func(w *towns) {
-			w.startAlert(urgentAlert("flood", 400))
-			w.restart("clinic", func(name identity.Name) { announce(w.t, w.Network, "h2", w.Replace(name)) })
+			w.startUnsent(urgentAlert("flood", crowd))
+			announce(w.t, w.Network, "h2", w.Replace("clinic"))
 			w.IgnoreInbox("clinic", true)
 			w.Run(resumption)
 			w.clinicBecomes(0, "flood", "unsent")
@@ -169,6 +169,7 @@ func TestLimitLostHistoryAnAlertSkipsANameThatMayHaveHadItAndForgotten(t *testin
 		t.Run(name, func(t *testing.T) {
 			w := twoTowns(t, 1, 2, 10_000)
 			story(w)
+			w.Start("clinic")
 			w.clinicBecomes(5*time.Minute, "flood", "closed", "unsent", "pending", "unknown")
 			w.become(resumption, "delivered", w.write(0, "again")...)
 			w.reads(resumption, "again")

@@ -120,10 +120,9 @@ func TestLookUpsForManyMistypedNamesSlowDown(t *testing.T) {
 	net := settled(t, 1, line(3)...)
 	for i := range 160 {
 		o := offer(identity.Name(fmt.Sprint("nobody", i)), 10)
-		o.Deadline = time.Minute
+		o.Deadline = 24 * time.Hour
 		net.Send(nth(0), o)
 	}
-	// The name that exists is as long overdue, but its letter has not yet lapsed.
 	net.Kill(nth(2))
 	late := offer(nth(2), 10)
 	late.Deadline = 24 * time.Hour

@@ -68,7 +68,9 @@ func TestTheCancelOfALetterThatBothTriesHadOutlastsARestart(t *testing.T) {
 	w := firstTryTurnsUp(t, 10*time.Minute, false)
 	w.clinicBecomes(resumption, "boil water", "closed", "pending")
 	a, _ := w.alert("boil water")
-	w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, a.Recipients[0].ID, func(mail.Outcome, error) {}) })
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		n.Cancel(now, a.Recipients.All()[0].ID, func(mail.Outcome, error) {})
+	})
 	w.Run(time.Second)
 	w.lose("home")
 	w.Start("clinic")
@@ -82,13 +84,14 @@ func TestANameThatExpiredByAQueryDoesNotGetAFirstTryThatTurnsUp(t *testing.T) {
 	for _, second := range []string{"sorted", "corrected", "short", "short, and the first cancelled", "corrected, and then a third"} {
 		for _, hadLetter := range []bool{false, true} {
 			t.Run(fmt.Sprint(second, " ", hadLetter), func(t *testing.T) {
-				w, first := twoTowns(t, 1, 1, 10_000), urgentAlert("storm", 170)
+				w, first := twoTowns(t, 1, 1, 10_000), urgentAlert("storm", crowd)
 				again := first
 				again.Names = slices.Clone(first.Names)
 				if hadLetter {
 					first.Names = slices.Clone(first.Names)
 					slices.Reverse(first.Names)
 				}
+				w.clinicGoesOff()
 				w.Kill("h1")
 				w.Run(resumption)
 				w.startAlert(first)
@@ -108,9 +111,11 @@ func TestANameThatExpiredByAQueryDoesNotGetAFirstTryThatTurnsUp(t *testing.T) {
 				default:
 					again.Deadline = 3 * time.Second
 				}
-				if w.startAlert(again); again.ID != first.ID {
+				if w.startUnsent(again); again.ID != first.ID {
 					w.cancelAlert(again.ID)
 				}
+				w.Run(3 * time.Second)
+				w.Start("clinic")
 				w.clinicBecomes(time.Minute, again.ID, "unsent", "unconfirmed", "expired")
 				var want []string
 				if second == "corrected, and then a third" {
@@ -143,15 +148,17 @@ func TestANameThatExpiredByAQueryDoesNotGetAFirstTryThatTurnsUp(t *testing.T) {
 func TestAThirdTryKeepsItsOutcomeWhenTheFirstTurnsUp(t *testing.T) {
 	t.Parallel()
 	for _, arrived := range []bool{false, true} {
-		w, first := twoTowns(t, 1, 1, 10_000), urgentAlert("storm", 170)
+		w, first := twoTowns(t, 1, 1, 10_000), urgentAlert("storm", crowd)
 		second := first
 		second.ID, second.Names = "second", append([]identity.Name{"another"}, first.Names...)
+		w.clinicGoesOff()
 		w.Kill("h1")
 		w.Run(resumption)
 		w.startAlert(first)
 		w.lose("home", w.Snapshot, w.Wipe, func(identity.Name) { w.Start("h1") })
-		w.startAlert(second)
+		w.startUnsent(second)
 		w.cancelAlert(second.ID)
+		w.Start("clinic")
 		w.clinicBecomes(time.Minute, second.ID, "unsent", "unconfirmed", "expired")
 		if !arrived {
 			w.Kill("clinic")
@@ -171,7 +178,7 @@ func TestAThirdTryKeepsItsOutcomeWhenTheFirstTurnsUp(t *testing.T) {
 
 // Only c2 has the clinic's copy of the alert, and it is off when the clinic is back on an image.
 func TestAQueryDoesNotExpireANameWhoseFriendKnowsBetter(t *testing.T) {
-	w, a := twoTowns(t, 1, 2, 10_000), urgentAlert("flood", 170)
+	w, a := twoTowns(t, 1, 2, 10_000), urgentAlert("flood", crowd)
 	w.Kill("c1")
 	w.Snapshot("clinic")
 	w.startAlert(a)
@@ -188,6 +195,7 @@ func TestAQueryDoesNotExpireANameWhoseFriendKnowsBetter(t *testing.T) {
 	w.opens("clinic")
 	w.startAlert(a)
 	w.cancelAlert(a.ID)
+	w.clinicHasNoLetterIn(a.ID)
 	if w.Run(2 * time.Minute); w.clinicIn(a.ID) == "expired" {
 		t.Error("the clinic has read it, and is called expired")
 	}

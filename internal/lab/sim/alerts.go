@@ -117,10 +117,11 @@ func (c *client) askForAlerts() {
 			c.failed(err)
 			continue
 		}
+		recipients := got.Recipients.All()
 		for i, name := range a.request.Names {
 			w, state := &a.letters[i], history.Forgotten
-			if k := slices.IndexFunc(got.Recipients, func(r mail.Recipient) bool { return r.To == name }); k >= 0 {
-				state = stateOfName(got.Recipients[k], w.id)
+			if k := slices.IndexFunc(recipients, func(r mail.Recipient) bool { return r.To == name }); k >= 0 {
+				state = stateOfName(recipients[k], w.id)
 			}
 			if state != w.state {
 				w.state = state

@@ -7,7 +7,6 @@ package alerts
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mail/outbox"
+	"harborline.example/voltmesh/internal/mesh/post"
 	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -29,7 +29,7 @@ const (
 	finishedShare = 8
 	// The log soon stops asking a friend that it reaches only through the mesh, unless it is told again.
 	spreadAgain = 30 * time.Second
-	// An alert with no more names than this is written, and ended, at once.
+	// An alert with no more names than this is written at once.
 	fewNames      = 1000
 	retryWhenFull = 10 * time.Second
 	// Limits on all that are remembered.
@@ -40,7 +40,8 @@ const (
 
 // An Office finds names. It is part of [post.Office].
 type Office interface {
-	Locate(now time.Duration, to identity.Name) (era uint64, ok bool)
+	Watch(now time.Duration, r post.Roster)
+	Unwatch(r post.Roster)
 }
 
 // Config is all that a Sender starts with, besides its log.
@@ -54,29 +55,28 @@ type Config struct {
 type Sender struct {
 	name   identity.Name
 	office Office
+	wake   func()
 	door   outbox.Door
 	log    *maillog.Log
 
 	list   []*alert // oldest first
 	byMark map[mark.Mark]*alert
-	parts  map[mark.Mark]*namePart
-	owed   map[identity.Name][]*recipient // the unsent, oldest alert first
-	drafts []*draft                       // oldest first
+	parts  map[mark.Mark]*part
+	drafts []*draft // oldest first
 	live   int
-
-	maybeSent map[letter.Key]*recipient // those that seemed unsent, though they may have had a letter
 
 	lastLetter mark.Mark
 	turns      int
 	urgent     relay.Bucket
-	urgentAt   time.Duration // when that has enough for the alert whose turn it is
+	lookUps    relay.Bucket
+	slots      int
 }
 
 // New returns one with no alerts. Its driver gives it the log's records with Replay, and then opens the outbox.
 func New(config Config, log *maillog.Log) *Sender {
 	s := &Sender{
-		name: config.Name, office: config.Office, log: log,
-		byMark: map[mark.Mark]*alert{}, parts: map[mark.Mark]*namePart{}, owed: map[identity.Name][]*recipient{}, maybeSent: map[letter.Key]*recipient{},
+		name: config.Name, office: config.Office, wake: config.Outbox.Wake, log: log,
+		byMark: map[mark.Mark]*alert{}, parts: map[mark.Mark]*part{},
 	}
 	s.door = config.Outbox.SetAuthor(s)
 	log.Use(s)
@@ -86,6 +86,9 @@ func New(config Config, log *maillog.Log) *Sender {
 // Close refuses the alerts whose names are still being written.
 func (s *Sender) Close() {
 	s.refuseDrafts(errDraftEnded)
+	for _, a := range s.list {
+		s.unwatch(a)
+	}
 }
 
 var none mark.Mark
@@ -99,10 +102,13 @@ type alert struct {
 	prolonged     time.Duration // from its notes, until the log is open
 	madeUrgent    bool          // likewise
 	imported      bool
-	again         bool        // it may have been started before, and lost wholly or in part
-	size          int         // its names, of which a log in doubt may have lost some
-	parts         []mark.Mark // their records
-	recipients    []*recipient
+	again         bool              // it may have been started before, and lost wholly or in part
+	size          int               // its names, of which a log in doubt may have lost some
+	parts         []*part           // nil for one that is lost
+	records       []mark.Mark       // of those
+	byID          []place           // sorted
+	own           recipient         // if it has the node's own name
+	eras          map[int]mark.Term // by index: the earliest in which a lost letter can have left, unless that is the first of its keys
 	unsent, cost  int
 
 	// Its notes, or none. It ends at its deadline or its cancel, and is then closed once its unsent names have expired.
@@ -112,40 +118,30 @@ type alert struct {
 	expired                  []byte    // from the notes that closed it, until the log is open
 	forgotten                bool
 
-	queried bool         // see alert_query.go
-	lacking []*recipient // by their answers, and not yet expired
+	// See window.go.
+	roster   *roster
+	slots    map[int]slot // by index
+	answered []recipient  // their queries, so their letters are next
+	idle     bool         // no name is ready for a query
+	hasBars  bool         // of names that are still unsent
+	reviewAt time.Duration
 
-	turn, next, refused int
-	wasRead             bool // since this boot, and not only started
-	followedUntil       time.Duration
-	retryAt             time.Duration
+	turn, next       int
+	refusals, passed int   // since a name was last served: those that were refused, and all that it has gone by
+	refusal          error // the last
+	retryAt          time.Duration
+
+	wasRead       bool // since this boot, and not only started
+	followedUntil time.Duration
 }
-
-// A recipient is unsent, or has a letter, or has only the memory of how that ended.
-type recipient struct {
-	of        *alert
-	index     int // in the list
-	name      identity.Name
-	letter    *outbox.Letter
-	tag       letter.Tag // none if it expired with no letter
-	verdict   letter.Verdict
-	overtaken bool                // by a later letter to its name, so it may no longer arrive
-	keys      identity.Generation // of its name, when the alert was accepted
-	shown     bool                // as expired, by an earlier note than its alert's last
-	query     *outbox.Query
-	refusal   error
-	era       mark.Term // the earliest in which a letter that is lost can have left
-}
-
-func (r *recipient) unsent() bool { return r.letter == nil && r.verdict == 0 }
 
 func (a *alert) offer(to identity.Name) *mail.Offer {
 	return &mail.Offer{To: to, Body: a.Body, Urgent: a.Urgent, IdempotencyKey: a.Key + " " + string(to)}
 }
 
 // keyOf is that of a recipient's letter. It stands for the body too.
-func (s *Sender) keyOf(r *recipient) letter.Key {
-	offer := r.of.offer(r.name)
+func (s *Sender) keyOf(r recipient) letter.Key {
+	offer := r.of.offer(r.name())
 	offer.Body = nil
 	return s.door.Tag(offer).Key()
 }
@@ -162,15 +158,8 @@ func (s *Sender) findSame(request *mail.Alert) *alert {
 	if a := s.find(request.ID); a != nil {
 		return a
 	}
-	var names []identity.Name
 	for _, a := range s.list {
-		if a.Key != request.Key || a.size != len(request.Names) || a.size != len(a.recipients) {
-			continue
-		}
-		if names == nil {
-			names = slices.Sorted(slices.Values(request.Names))
-		}
-		if !slices.ContainsFunc(a.recipients, func(r *recipient) bool { _, has := slices.BinarySearch(names, r.name); return !has }) {
+		if a.Key == request.Key && a.size == len(request.Names) && !slices.ContainsFunc(request.Names, a.lacks) {
 			return a
 		}
 	}
@@ -201,7 +190,7 @@ func (s *Sender) Start(now time.Duration, request *mail.Alert, done func(mail.Al
 
 // needsNoNames reports whether there is an alert, and a repeat has nothing to add to it.
 func (a *alert) needsNoNames() bool {
-	return a != nil && (len(a.recipients) == a.size || !a.ended.None())
+	return a != nil && (len(a.byID) == a.size || !a.ended.None())
 }
 
 func (s *Sender) acceptAlert(now time.Duration, d *draft) {
@@ -221,11 +210,7 @@ func (s *Sender) acceptAlert(now time.Duration, d *draft) {
 		}
 		again := a != nil || !request.NewKey && s.log.CaughtUp() && s.door.MayLackKeys()
 		a = s.newAlert(accepted, request)
-		if a.again = again; again {
-			for _, r := range a.recipients {
-				s.maybeSent[s.keyOf(r)] = r
-			}
-		}
+		a.again = again
 		if old := s.find(request.ID); old != nil {
 			s.forgetAlert(now, old)
 		}
@@ -234,7 +219,7 @@ func (s *Sender) acceptAlert(now time.Duration, d *draft) {
 		if slices.Contains(request.Names, s.name) { // or one could be lost without the other
 			s.log.Join()
 		}
-		_ = s.sendAlertsTo(now, s.name, a.Urgent, nil) // in the alert's own batch, or else in its turn
+		_ = s.writeTo(now, s.name, a.Urgent, false, nil) // in the alert's own batch, or else in its turn
 	}
 	a.followedUntil = now + followedFor
 	s.door.Await(a.number, func(err error) {
@@ -276,7 +261,7 @@ func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*a
 	var finished []*alert
 	count, names, cost := len(s.list)+1, len(request.Names), int64(0)
 	for _, a := range s.list {
-		if names += a.size; !a.underWay() && !s.placesLetters(a) {
+		if names += a.size; !s.underWay(a) && !s.placesLetters(a) {
 			finished, cost = append(finished, a), cost+int64(a.cost)
 		}
 	}
@@ -298,69 +283,80 @@ func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*a
 // placesLetters reports whether a later alert is still owed to a name that has a letter of this one. Without its alert,
 // that letter would count from when it was written, and after a catch-up could seem to have overtaken the later one.
 func (s *Sender) placesLetters(a *alert) bool {
-	later := func(r *recipient) bool { return r.of.ended.None() && s.log.Key(a.number).Less(s.log.Key(r.of.number)) }
-	return slices.ContainsFunc(a.recipients, func(r *recipient) bool {
-		return (r.letter != nil || r.tag.Keyed()) && slices.ContainsFunc(s.owed[r.name], later)
+	return slices.ContainsFunc(s.list, func(later *alert) bool {
+		return later.unsent > 0 && later.ended.None() && s.log.Key(a.number).Less(s.log.Key(later.number)) && a.has(func(r recipient) bool {
+			if !r.is(tagged) {
+				return false
+			}
+			owed, found := later.find(r.name())
+			return found && owed.unsent()
+		})
 	})
 }
 
-func (a *alert) underWay() bool {
-	return a.ended.None() && slices.ContainsFunc(a.recipients, func(r *recipient) bool { return r.unsent() || r.letter.Pending() })
+func (s *Sender) underWay(a *alert) bool {
+	return a.ended.None() && (a.unsent > 0 || a.has(func(r recipient) bool { return s.letterOf(r).Pending() }))
 }
 
 // newAlert gives each name the message that the alert's key already has for it.
 func (s *Sender) newAlert(accepted time.Duration, request *mail.Alert) *alert {
 	a := &alert{Alert: *request, body: bodyID(request.Key), accepted: max(0, accepted), due: max(0, accepted+request.Deadline), size: len(request.Names)}
+	for names := range slices.Chunk(request.Names, namesInPart) {
+		a.parts = append(a.parts, newPart(names))
+	}
 	a.Names = nil
-	settled := map[identity.Name]*recipient{}
-	for _, other := range s.list {
-		for _, r := range other.sharing(a) {
-			if tag, _ := r.memory(); tag.Keyed() {
-				settled[r.name] = r
+	a.index()
+	for r := range a.recipients {
+		r.keys = s.door.Keys(r.name())
+		s.findLetter(r)
+	}
+	for _, other := range s.sharing(a) {
+		for settled := range other.recipients {
+			if !settled.is(tagged) || settled.verdict == 0 {
+				continue
+			}
+			if r, found := a.find(settled.name()); found && r.unsent() {
+				r.verdict = settled.verdict
+				r.setTag(settled.tag())
 			}
 		}
-	}
-	for i, name := range request.Names {
-		r := &recipient{of: a, index: i, name: name, keys: s.door.Keys(name)}
-		if r.letter = s.door.Find(s.keyOf(r)); r.letter == nil && settled[name] != nil {
-			r.tag, r.verdict = settled[name].memory()
-		}
-		a.recipients = append(a.recipients, r)
 	}
 	return a
 }
 
+// findLetter gives an unsent name the letter that the outbox has for it, if any.
+func (s *Sender) findLetter(r recipient) {
+	key := s.keyOf(r)
+	if m := s.door.Find(key); m != nil {
+		s.give(r, m)
+	}
+	r.hint = hintOf(key)
+}
+
 func (s *Sender) add(a *alert) {
 	s.list, s.byMark[a.number], s.live = append(s.list, a), a, s.live+a.cost
-	for _, r := range a.recipients {
+	a.own, _ = a.find(s.name)
+	for r := range a.recipients {
 		if r.unsent() {
-			s.owed[r.name], a.unsent = append(s.owed[r.name], r), a.unsent+1
+			a.unsent++
 		}
 	}
 }
 
 // paid is for a recipient that is no longer unsent.
-func (s *Sender) paid(r *recipient) {
-	r.endQuery()
-	r.of.unsent, r.refusal = r.of.unsent-1, nil
-	if s.owed[r.name] = slices.DeleteFunc(s.owed[r.name], func(other *recipient) bool { return other == r }); len(s.owed[r.name]) == 0 {
-		delete(s.owed, r.name)
-	}
+func (s *Sender) paid(r recipient) {
+	r.of.unsent--
+	s.freeSlot(r)
 }
 
 func (s *Sender) forgetAlert(now time.Duration, a *alert) {
-	s.door.LapseHalted(now, a.body)
 	s.noteAlert(now, a, kindAlertForgotten, nil)
-	for _, r := range a.recipients {
-		if r.unsent() {
-			s.paid(r)
-		}
-	}
-	for _, part := range a.parts {
+	s.withdraw(a)
+	s.unwatch(a)
+	for _, part := range a.records {
 		delete(s.parts, part)
 	}
 	delete(s.byMark, a.number)
-	maps.DeleteFunc(s.maybeSent, func(_ letter.Key, r *recipient) bool { return r.of == a })
 	s.list, s.live = slices.DeleteFunc(s.list, func(other *alert) bool { return other == a }), s.live-a.cost
 }
 
@@ -381,8 +377,8 @@ func (s *Sender) Cancel(now time.Duration, id string, done func(mail.AlertState,
 		return
 	}
 	was := mail.AlertState{Alert: a.Alert, Left: a.due - s.log.Clock(now), Cancelled: true, Counts: a.lost()}
-	for _, r := range a.recipients {
-		was.Counts[r.written()]++
+	for r := range a.recipients {
+		was.Counts[s.written(r)]++
 	}
 	// A repeat is written too, so that all which it has counted is Confirmed when it is answered.
 	last := s.cancelAlert(now, a)
@@ -404,26 +400,21 @@ func (s *Sender) cancelAlert(now time.Duration, a *alert) mark.Mark {
 // stopAlert cancels the letters of an alert that has ended, but for those that another still wants. It returns the mark of
 // its last record.
 func (s *Sender) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
-	wanted, lapses := s.wantedBeside(a), 0
+	s.withdraw(a)
 	stop := func(m *outbox.Letter) {
-		switch {
-		case !m.Pending() || wanted[m]:
-		case lapses >= fewNames && !m.Bound():
-			s.door.Halt(m, a.ended)
-		default:
-			last, lapses = s.door.Cancel(now, m), lapses+1
-			s.door.Halt(m, a.ended) // an earlier boot may have halted it
+		if m.Pending() && !s.wantedBeside(a, m) {
+			last = s.door.Cancel(now, m, a.ended)
 		}
 	}
-	for _, r := range a.recipients {
-		stop(r.letter)
-		if a.again && r.verdict != 0 && !r.tag.Keyed() { // a lost letter may have turned up since its name expired
+	for r := range a.recipients {
+		stop(s.letterOf(r))
+		if a.again && r.expiredUnsent() { // a lost letter may have turned up since its name expired
 			if m := s.door.Find(s.keyOf(r)); m != nil && s.log.Key(m.Number()).Less(s.log.Key(a.number)) {
 				stop(m)
 			}
 		}
 	}
-	if len(a.recipients) < a.size { // the names that it has lost may have letters
+	if len(a.byID) < a.size { // the names that it has lost may have letters
 		for _, m := range s.door.Sharing(a.body) {
 			stop(m)
 		}
@@ -441,43 +432,51 @@ func (s *Sender) knowsUnsent(a *alert) bool {
 func (s *Sender) Advance(now time.Duration) (next time.Duration) {
 	s.advanceDrafts(now)
 	next = wire.Never
-	clock := s.log.Clock(now)
 	for _, a := range s.list {
-		switch {
-		case a.ended.None() && clock < a.due:
-			next = min(next, now+a.due-clock)
-		case a.ended.None():
-			note := s.noteAlert(now, a, kindAlertEnded, nil)
-			a.ended, a.endedAt = note.Mark, note.Home
-			s.stopAlert(now, a)
+		if next = min(next, s.end(now, a)); s.serveItself(now, a) {
+			next = min(next, now+alertRest)
 		}
-		if a.unsent == 0 || a.ended.None() {
-			continue
-		}
-		s.advanceQueries(now, a)
-		// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will. And
-		// if a friend has the alert, only a copy of its end keeps it from going on after a lost disk.
-		switch {
-		case !s.knowsUnsent(a) && len(a.lacking) == 0:
-		case !s.log.Everywhere(a.ended) || !s.log.Copied(a.endedAt) && s.log.Copied(a.home):
-			s.log.Spread(now, a.ended)
-			next = min(next, now+spreadAgain)
-		case a.queried && !s.log.Room(maillog.Small, 0):
-			next = min(next, now+retryWhenFull)
-		case a.queried:
-			s.expireLacking(now, a)
-		default:
-			s.closeAlert(now, a)
-		}
+		s.review(now, a)
 	}
-	s.door.AdvanceHalts(now)
-	return min(next, s.paceAlerts(now))
+	next = min(next, s.pace(now))
+	for _, a := range s.list {
+		s.watch(now, a)
+		next = min(next, s.review(now, a))
+	}
+	return next
+}
+
+// end ends an alert at its deadline, and has the unsent names of one that has ended expire. It returns when it must next be called.
+func (s *Sender) end(now time.Duration, a *alert) (next time.Duration) {
+	if a.ended.None() {
+		if clock := s.log.Clock(now); clock < a.due {
+			return now + a.due - clock
+		}
+		note := s.noteAlert(now, a, kindAlertEnded, nil)
+		a.ended, a.endedAt = note.Mark, note.Home
+		s.stopAlert(now, a)
+	}
+	// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will. And
+	// if a friend has the alert, only a copy of its end keeps it from going on after a lost disk.
+	switch {
+	case a.unsent == 0, !s.knowsUnsent(a) && !a.hasBars:
+	case !s.log.Everywhere(a.ended) || !s.log.Copied(a.endedAt) && s.log.Copied(a.home):
+		s.log.Spread(now, a.ended)
+		return now + spreadAgain
+	case s.knowsUnsent(a):
+		s.closeAlert(now, a)
+	case !s.log.Room(maillog.Small, 0):
+		return now + retryWhenFull
+	default:
+		s.expireBarred(now, a)
+	}
+	return wire.Never
 }
 
 // closeAlert has the unsent names expire.
 func (s *Sender) closeAlert(now time.Duration, a *alert) {
 	expired := make([]byte, (a.size+7)/8)
-	for _, r := range a.recipients {
+	for r := range a.recipients {
 		if r.unsent() {
 			r.verdict = letter.Refused
 			expired[r.index/8] |= 1 << (r.index % 8)

@@ -61,8 +61,8 @@ func (s *script) churn() {
 
 func TestAnAlertOutlivesTheMemoryOfItsLetters(t *testing.T) {
 	s := newScript(t)
-	s.Own.Size = 1 << 19
-	running, cancelled := alertTo("running", 2), alertTo("cancelled", 600)
+	s.Own.Size, s.absent, s.present = 1<<20, true, "far"
+	running, cancelled := alertTo("running", 2), alertTo("cancelled", 1100)
 	cancelled.Urgent = true
 	if err := errors.Join(s.startAlert(running), s.startAlert(cancelled)); err != nil {
 		t.Fatal(err)
@@ -71,12 +71,12 @@ func TestAnAlertOutlivesTheMemoryOfItsLetters(t *testing.T) {
 	s.cancelAlert("cancelled")
 	s.churn()
 	s.restart()
-	id := s.alertIs("running", "0 unsent, 2 pending, 1 delivered, 0 failed").Recipients[0].ID
+	id := s.alertIs("running", "0 unsent, 2 pending, 1 delivered, 0 failed").Recipients.All()[0].ID
 	if _, err := s.outbox.Sent(s.Now, id); !errors.Is(err, mail.ErrNoSuchID) || id != s.outbox.IDOf(s.alerts.list[0].offer("far")) {
 		t.Errorf("the letter %q is not forgotten, or has another id: %v", id, err)
 	}
-	a := s.alertIs("cancelled", "0 unsent, 0 pending, 1 delivered, 600 failed")
-	if sent, unsent := a.Recipients[1], a.Recipients[600]; !a.Cancelled || sent.Reason != mail.Unconfirmed || unsent.Reason != mail.Expired || unsent.ID != "" {
+	a := s.alertIs("cancelled", "0 unsent, 0 pending, 1 delivered, 1100 failed")
+	if sent, unsent := a.Recipients.All()[1], a.Recipients.All()[1100]; !a.Cancelled || sent.Reason != mail.Unconfirmed || unsent.Reason != mail.Expired || unsent.ID != "" {
 		t.Errorf("cancelled is %t, with %+v and %+v", a.Cancelled, sent, unsent)
 	}
 	longer := alertTo("running", 3)
@@ -111,7 +111,7 @@ func TestOnlyAnAlertThatIsThroughIsForgotten(t *testing.T) {
 
 func TestAnAlertEndsAtItsDeadlineAndOnlyEveryFriendMakesThatFinal(t *testing.T) {
 	s := newScript(t)
-	a := alertTo("late", 300)
+	a := alertTo("late", 1300)
 	s.absent, a.Urgent, a.Deadline = true, true, 10*time.Second
 	if err := s.startAlert(a); err != nil {
 		t.Fatal(err)
@@ -119,7 +119,7 @@ func TestAnAlertEndsAtItsDeadlineAndOnlyEveryFriendMakesThatFinal(t *testing.T) 
 	s.Friends[2].Dark = true
 	s.Wait(10 * time.Second)
 	for _, want := range []mail.Reason{mail.Unconfirmed, mail.Expired} {
-		if last := s.alertIs("late", "0 unsent, 0 pending, 0 delivered, 301 failed").Recipients[300]; last.Reason != want {
+		if last := s.alertIs("late", "0 unsent, 0 pending, 0 delivered, 1301 failed").Recipients.All()[1300]; last.Reason != want {
 			t.Errorf("the last name is %+v, and not %s", last, want)
 		}
 		s.Friends[2].Dark = false
@@ -151,8 +151,9 @@ func TestLargeBodiesForNamesThatAreOffHoldUpNoOtherName(t *testing.T) {
 	if err := s.startAlert(a); err != nil {
 		t.Fatal(err)
 	}
-	if s.Wait(time.Minute); s.status().Pending != len(a.Names) {
-		t.Error("the last name has not even been looked for")
+	s.present = "far"
+	if s.Wait(time.Minute); len(s.items()) == 0 {
+		t.Error("the last name has not even been asked")
 	}
 }
 
@@ -162,7 +163,8 @@ func TestAnAlertGoesOnBehindFriendsThatOnlyRelay(t *testing.T) { restartDuringAn
 
 func restartDuringAnAlert(t *testing.T, answers bool) {
 	s := newScript(t)
-	a := alertTo("long", 300)
+	a := alertTo("long", 1300)
+	slices.Reverse(a.Names)
 	s.absent, a.Urgent = true, true
 	if err := s.startAlert(a); err != nil {
 		t.Fatal(err)
@@ -171,6 +173,7 @@ func restartDuringAnAlert(t *testing.T, answers bool) {
 		friend.Dark = true
 	}
 	s.restart()
+	s.present = "far"
 	links := func(up bool) {
 		for _, name := range []identity.Name{"a", "b", "c"} {
 			s.Log.LinkChanged(s.Now, name, up, time.Millisecond, 1000, true)
@@ -180,10 +183,10 @@ func restartDuringAnAlert(t *testing.T, answers bool) {
 	s.Wait(time.Minute)
 	links(true)
 	s.Wait(15 * time.Second)
-	s.alertIs("long", "173 unsent, 128 pending, 0 delivered, 0 failed")
+	s.alertIs("long", "301 unsent, 1000 pending, 0 delivered, 0 failed")
 	s.Friends[0].Dark = !answers
 	s.Wait(2 * time.Minute)
-	s.alertIs("long", "0 unsent, 301 pending, 0 delivered, 0 failed")
+	s.alertIs("long", "300 unsent, 1001 pending, 0 delivered, 0 failed")
 }
 
 func TestAnOldAlertKeepsItsStatesAndIsCheckedByItsLetters(t *testing.T) {
@@ -216,10 +219,12 @@ func TestAnOldAlertKeepsItsStatesAndIsCheckedByItsLetters(t *testing.T) {
 // Whatever the records of an alert have, it can be opened, shown and carried forward.
 func FuzzAlertRecords(f *testing.F) {
 	names, number := mark.Mark{Place: 1, Boot: 3}, mark.Mark{Place: 2, Boot: 3}
-	a := &alert{Alert: *alertTo("a", 1), size: 2, parts: []mark.Mark{names}, due: time.Hour}
-	part := &namePart{[]*recipient{{name: "far"}, {name: "near", verdict: letter.Taken, tag: letter.Tag{1}}}}
+	a := &alert{Alert: *alertTo("a", 1), size: 2, records: []mark.Mark{names}, due: time.Hour}
+	part := newPart([]identity.Name{"far", "near"})
+	part.entries[1].verdict = letter.Taken
+	part.setTag(1, letter.Tag{1})
 	for kind := byte(kindAlertEnded); kind <= kindAlertExpired; kind++ {
-		f.Add(part.encode()[1:], a.encode()[1:], kind, append(number.Append(nil, none), 1))
+		f.Add(new(Sender).encodePart(part)[1:], a.encode()[1:], kind, append(number.Append(nil, none), 1))
 	}
 	f.Fuzz(func(t *testing.T, part, terms []byte, kind byte, note []byte) {
 		records := []maillog.Record{
@@ -234,8 +239,8 @@ func FuzzAlertRecords(f *testing.F) {
 		}
 		o.Open(w.Now)
 		for _, a := range o.list {
-			if state, err := o.Alert(w.Now, a.ID); err == nil && len(state.Recipients) > a.size {
-				t.Errorf("%d of %d names", len(state.Recipients), a.size)
+			if state, err := o.Alert(w.Now, a.ID); err == nil && len(state.Recipients.All()) > a.size {
+				t.Errorf("%d of %d names", len(state.Recipients.All()), a.size)
 			}
 		}
 		for _, record := range records {
@@ -279,6 +284,7 @@ func TestThousandsGetOneLetterEachThroughRestarts(t *testing.T) {
 	if err := s.startAlert(a); err != nil {
 		t.Fatal(err)
 	}
+	s.absent = false // they are listed and silent, so only the allowance of urgent mail gives them letters
 	for range 10 {
 		s.Wait(50 * time.Second)
 		s.restart()
@@ -292,13 +298,13 @@ func TestThousandsGetOneLetterEachThroughRestarts(t *testing.T) {
 func TestANameThatIsRefusedHoldsUpNoOther(t *testing.T) {
 	s := newScript(t)
 	s.offer(64, 1, time.Hour)
-	s.head.Full, s.absent = true, true
+	s.head.Full, s.absent, s.present = true, true, "far"
 	s.say(0)
 	if err := s.startAlert(alertTo("long", 100)); err != nil {
 		t.Fatal(err)
 	}
 	s.Wait(10 * time.Second)
-	if far := s.alertIs("long", "1 unsent, 100 pending, 0 delivered, 0 failed").Recipients[0]; far.Refusal == nil {
+	if far := s.alertIs("long", "1 unsent, 100 pending, 0 delivered, 0 failed").Recipients.All()[0]; far.Refusal == nil {
 		t.Errorf("the full name is %+v", far)
 	}
 }

@@ -43,31 +43,53 @@ func (s *Sender) Shared(id outbox.BodyID) (shared outbox.Shared, found bool) {
 // WriteOwed writes the letters that alerts owe a name.
 func (s *Sender) WriteOwed(now time.Duration, to identity.Name, urgent bool) error {
 	s.finishDraftsTo(now, to)
-	return s.sendAlertsTo(now, to, urgent, nil)
+	return s.writeTo(now, to, urgent, false, nil)
 }
 
-// MayHaveLost reports whether a name that seemed unsent may have had a letter with that key.
-func (s *Sender) MayHaveLost(key letter.Key) (outbox.Owed, bool) {
-	if r := s.maybeSent[key]; r != nil {
-		return r.owed(), true
+// MayHaveLost reports whether a name that seems unsent may have had a letter with that key.
+func (s *Sender) MayHaveLost(to identity.Name, key letter.Key) (outbox.Owed, bool) {
+	for _, r := range s.owed(to) {
+		if s.mayHaveLost(r, key) {
+			return r.owed(), true
+		}
 	}
 	return outbox.Owed{}, false
 }
 
-// WriteLost writes such a letter now, as its alert would in its turn.
-func (s *Sender) WriteLost(now time.Duration, key letter.Key) error {
-	r := s.maybeSent[key]
-	for _, last := range [...]*recipient{nil, r} { // first for the alerts that have not ended, as one may share it
-		if !r.unsent() {
-			break
+// Settled keeps a letter's verdict.
+func (s *Sender) Settled(m *outbox.Letter) {
+	for _, r := range s.named(m.To()) {
+		if r.hasLetter() && r.tag() == m.Tag() {
+			r.verdict, _ = m.Outcome()
+			s.freeSlot(r)
 		}
-		if err := s.sendAlertsTo(now, r.name, r.of.Urgent, last); err != nil {
-			return err
+	}
+}
+
+// WriteLost writes any such letter now, as its alert would in its turn.
+func (s *Sender) WriteLost(now time.Duration, key letter.Key) error {
+	for _, a := range slices.Backward(s.list) {
+		if a.unsent == 0 || s.knowsUnsent(a) {
+			continue
+		}
+		for r := range a.recipients {
+			if !s.mayHaveLost(r, key) {
+				continue
+			}
+			// First for the alerts that have not ended, as one may share it.
+			if err := s.writeTo(now, r.name(), a.Urgent, false, nil); err != nil {
+				return err
+			}
+			return s.writeTo(now, r.name(), a.Urgent, false, a)
 		}
 	}
 	return nil
 }
 
-func (r *recipient) owed() outbox.Owed {
-	return outbox.Owed{Since: r.of.number, Era: max(r.era, mark.FirstTerm(r.keys))}
+func (r recipient) owed() outbox.Owed {
+	return outbox.Owed{Since: r.of.number, Era: max(r.of.eras[r.index], mark.FirstTerm(r.keys))}
+}
+
+func (s *Sender) mayHaveLost(r recipient, key letter.Key) bool {
+	return r.unsent() && r.hint == hintOf(key) && !s.knowsUnsent(r.of) && s.keyOf(r) == key
 }

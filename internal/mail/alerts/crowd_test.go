@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/mesh/relay"
 )
 
 // afterACrowd starts an alert to so many names that are off and then to far, while the alerts' places are taken.
@@ -27,7 +28,8 @@ func afterACrowd(t *testing.T, off int) {
 	if err := s.startAlert(a); err != nil {
 		t.Fatal(err)
 	}
-	s.Wait(30 * time.Second)
+	s.Wait(20 * time.Second)
+	s.sayItIsUp()
 	s.alertIs("late", fmt.Sprint(off, " unsent, 1 pending, 0 delivered, 0 failed"))
 }
 
@@ -39,13 +41,19 @@ func TestLettersForNamesThatAreOffDelayNoLongAlert(t *testing.T) {
 
 func TestALongOrdinaryAlertHurriesNoUrgentLetterPastTheAllowance(t *testing.T) {
 	for names, want := range map[int]post.Class{400: post.Body, 0: post.Urgent} {
-		s, urgent := newScript(t), alertTo("urgent", 400)
-		s.absent, s.present = true, "far"
-		urgent.Urgent, urgent.Names[0], urgent.Names[400] = true, urgent.Names[400], urgent.Names[0]
+		s, urgent := newScript(t), alertTo("urgent", 1400)
+		s.absent, urgent.Urgent = true, true
+		slices.Reverse(urgent.Names)
 		if err := errors.Join(s.startAlert(urgent), s.startAlert(alertTo("ordinary", names))); err != nil {
 			t.Fatal(err)
 		}
-		s.Wait(100 * time.Millisecond)
+		s.alerts.urgent += relay.Bucket(time.Hour) // other names have had its allowance
+		s.present = "far"
+		s.outbox.Reachable(s.Now, "far", true)
+		if s.Wait(100 * time.Millisecond); names > 0 {
+			s.Wait(20 * time.Second)
+			s.sayItIsUp()
+		}
 		if items := s.items(); len(items) == 0 || string(items[0].Piece) != "urgent" || !items[0].Urgent || s.class != want {
 			t.Errorf("behind it %d names, and %+v went in class %v", names, items, s.class)
 		}

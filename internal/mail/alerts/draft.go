@@ -8,7 +8,6 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/mark"
-	"harborline.example/voltmesh/internal/mail/outbox"
 )
 
 // The names of a long list are written a step at a time, and count for nothing until the alert is accepted with the last
@@ -19,11 +18,11 @@ type draft struct {
 	request  *mail.Alert
 	calledAt time.Duration // on the log's clock
 	done     []func(mail.AlertState, error)
-	names    map[identity.Name]bool
+	list     *alert // for its names
 	parts    [][]byte
 	written  []mark.Mark // the first of those
 	cost     int         // of the written
-	steps    outbox.Stepper
+	steps    stepper
 }
 
 var (
@@ -38,12 +37,9 @@ func (s *Sender) draftOf(id string) int {
 
 // draftAlert takes a call that has been admitted.
 func (s *Sender) draftAlert(d *draft) {
-	d.names = map[identity.Name]bool{}
-	for _, name := range d.request.Names {
-		d.names[name] = true
-	}
-	for recipients := range slices.Chunk(s.newAlert(d.calledAt, d.request).recipients, namesInPart) {
-		d.parts = append(d.parts, (&namePart{recipients}).encode())
+	d.list = s.newAlert(d.calledAt, d.request)
+	for _, p := range d.list.parts {
+		d.parts = append(d.parts, s.encodePart(p))
 	}
 	s.drafts = append(s.drafts, d)
 }
@@ -58,14 +54,14 @@ func (s *Sender) advanceDrafts(now time.Duration) {
 	})
 	for len(s.drafts) > 0 {
 		d := s.drafts[0]
-		step := s.door.NextStep(now, &d.steps)
+		step := d.steps.next(now, s.log)
 		if step == 0 {
 			return
 		}
 		for end := d.cost + step; d.cost < end && len(d.written) < len(d.parts); {
 			part := d.parts[len(d.written)]
-			d.steps.Last = s.log.Append(now, part).Mark
-			d.written, d.cost, s.live = append(d.written, d.steps.Last), d.cost+cost(part), s.live+cost(part)
+			d.steps.last = s.log.Append(now, part).Mark
+			d.written, d.cost, s.live = append(d.written, d.steps.last), d.cost+cost(part), s.live+cost(part)
 		}
 		if len(d.written) == len(d.parts) {
 			s.finishDrafts(now, 1)
@@ -95,7 +91,7 @@ func (s *Sender) finishDraftsWhere(now time.Duration, such func(*draft) bool) {
 // finishDraftsTo keeps the order of mail to those names.
 func (s *Sender) finishDraftsTo(now time.Duration, names ...identity.Name) {
 	s.finishDraftsWhere(now, func(d *draft) bool {
-		return slices.ContainsFunc(names, func(name identity.Name) bool { return d.names[name] })
+		return slices.ContainsFunc(names, func(name identity.Name) bool { return !d.list.lacks(name) })
 	})
 }
 

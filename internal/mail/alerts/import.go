@@ -40,15 +40,16 @@ func (s *Sender) Import(now, readAt time.Duration, old *mail.OldAlert, done func
 // recall takes the saved state of each name whose letter the log has forgotten.
 func (s *Sender) recall(a *alert, saved []mail.Outcome) error {
 	checked := false
-	for i, r := range a.recipients {
+	for r := range a.recipients {
+		i := r.index
 		_, tag, sent := letter.ParseID(s.name, saved[i].ID)
-		if sent && !checked && tag != s.door.Tag(a.offer(r.name)) {
+		if sent && !checked && tag != s.door.Tag(a.offer(r.name())) {
 			return ErrAltered
 		}
 		if checked = checked || sent; !r.unsent() || saved[i].State == mail.Unsent {
 			continue
 		}
-		switch r.tag = tag; {
+		switch r.setTag(tag); {
 		case saved[i].State == mail.Delivered:
 			r.verdict = letter.Taken
 		case saved[i].Reason == mail.Expired:

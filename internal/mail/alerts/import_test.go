@@ -73,7 +73,7 @@ func cancelledBeforeTheUpgrade(t *testing.T, lostADisk bool) {
 	old := &mail.OldAlert{Alert: *alertTo("old", 0), Saved: []mail.Outcome{{State: mail.Unsent}}, Cancelled: true}
 	s.alerts.Import(s.Now, s.Now, old, func(error) {})
 	s.Wait(time.Minute)
-	if got := s.alertIs("old", "0 unsent, 0 pending, 0 delivered, 1 failed").Recipients[0].Reason; got != mail.Expired {
+	if got := s.alertIs("old", "0 unsent, 0 pending, 0 delivered, 1 failed").Recipients.All()[0].Reason; got != mail.Expired {
 		t.Errorf("far is %s", got)
 	}
 }

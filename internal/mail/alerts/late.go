@@ -5,15 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 )
 
 // A name that has expired with no letter holds no refusal. So if an earlier alert with that key turns up afterwards, as on
 // a disk that comes back, only this node can keep it from going there.
-
-func (r *recipient) expiredUnsent() bool { return r.verdict == letter.Refused && !r.tag.Keyed() }
 
 // repeatsMissing reports whether an alert has the key of an earlier one, which the log did not have when it began.
 func (s *Sender) repeatsMissing(later, first *alert) bool {
@@ -24,22 +21,25 @@ func (s *Sender) repeatsMissing(later, first *alert) bool {
 
 // inheritExpired has the names that a later try has called expired expire in the first too, unless that knew their outcomes.
 func (s *Sender) inheritExpired(now time.Duration, first, later *alert) {
-	expired := map[identity.Name]bool{}
-	for _, r := range later.recipients {
-		expired[r.name] = r.expiredUnsent()
-	}
 	var places []byte
-	for _, r := range first.recipients {
-		if verdict, at := r.letter.Outcome(); !expired[r.name] || r.verdict != 0 || verdict != 0 && at.Less(s.log.Key(later.number)) {
+	for expired := range later.recipients {
+		if !expired.expiredUnsent() {
 			continue
 		}
-		if m := r.letter; m != nil && s.log.Key(later.number).Less(s.log.Key(m.Number())) { // a still later try has written it
+		r, found := first.find(expired.name())
+		if !found || r.verdict != 0 && !r.is(tagged) {
 			continue
 		}
 		if r.unsent() {
 			s.paid(r)
+		} else if m := s.door.Find(r.tag().Key()); m == nil || s.log.Key(later.number).Less(s.log.Key(m.Number())) { // a still later try has written it
+			continue
+		} else if verdict, at := m.Outcome(); verdict != 0 && at.Less(s.log.Key(later.number)) {
+			continue
 		}
-		r.letter, r.verdict, r.shown, places = nil, letter.Refused, true, binary.AppendUvarint(places, uint64(r.index))
+		r.setTag(letter.Tag{})
+		r.set(shown, true)
+		r.verdict, places = letter.Refused, binary.AppendUvarint(places, uint64(r.index))
 	}
 	if places != nil {
 		s.noteAlert(now, first, kindAlertExpired, places)
@@ -48,16 +48,15 @@ func (s *Sender) inheritExpired(now time.Duration, first, later *alert) {
 
 // stopExpired cancels the letters that an alert had for such names, but for those that another still wants.
 func (s *Sender) stopExpired(now time.Duration, a *alert) {
-	if s.knowsUnsent(a) || !slices.ContainsFunc(a.recipients, (*recipient).expiredUnsent) {
+	if s.knowsUnsent(a) {
 		return
 	}
-	wanted := s.wantedBeside(a)
-	for _, r := range a.recipients {
+	for r := range a.recipients {
 		if !r.expiredUnsent() {
 			continue
 		}
-		if m := s.door.Find(s.keyOf(r)); m.Pending() && !wanted[m] {
-			s.door.Cancel(now, m)
+		if m := s.door.Find(s.keyOf(r)); m.Pending() && !s.wantedBeside(a, m) {
+			s.door.Cancel(now, m, none)
 		}
 	}
 }
@@ -65,16 +64,9 @@ func (s *Sender) stopExpired(now time.Duration, a *alert) {
 // cancelledAsRepeat reports whether an alert was started again with its names in another order, and that was cancelled.
 func (s *Sender) cancelledAsRepeat(a *alert) bool {
 	return slices.ContainsFunc(s.list, func(later *alert) bool {
-		return later != a && !later.cancelled.None() && s.repeatsMissing(later, a) && slices.Equal(later.sortedNames(), a.sortedNames())
+		return later != a && !later.cancelled.None() && s.repeatsMissing(later, a) &&
+			len(later.byID) == len(a.byID) && !a.has(func(r recipient) bool { return later.lacks(r.name()) })
 	})
-}
-
-func (a *alert) sortedNames() (names []identity.Name) {
-	for _, r := range a.recipients {
-		names = append(names, r.name)
-	}
-	slices.Sort(names)
-	return names
 }
 
 // cancelledWhileLost reports whether an alert was cancelled at a time when the log did not have it.

@@ -30,8 +30,8 @@ func withoutItsFirstNames(t *testing.T) (*script, *mail.Alert, mail.AlertState) 
 	dark(false)
 	s.Wait(time.Minute)
 	before, err := s.alerts.Alert(s.Now, a.ID)
-	if err != nil || len(before.Recipients) == len(a.Names) {
-		t.Fatalf("it has %d names, %v", len(before.Recipients), err)
+	if err != nil || len(before.Recipients.All()) == len(a.Names) {
+		t.Fatalf("it has %d names, %v", len(before.Recipients.All()), err)
 	}
 	return s, a, before
 }
@@ -60,7 +60,7 @@ func TestAnAlertThatHasLostItsNamesIsFinishedByARepeat(t *testing.T) {
 	}
 	s.restart()
 	after, err := s.alerts.Alert(s.Now, a.ID)
-	if err != nil || len(after.Recipients) != len(a.Names) || after.Counts[mail.Failed] > 0 || after.Left >= before.Left {
-		t.Errorf("it has %d names, %v, and %s left, %v", len(after.Recipients), after.Counts, after.Left, err)
+	if err != nil || len(after.Recipients.All()) != len(a.Names) || after.Counts[mail.Failed] > 0 || after.Left >= before.Left {
+		t.Errorf("it has %d names, %v, and %s left, %v", len(after.Recipients.All()), after.Counts, after.Left, err)
 	}
 }

@@ -2,90 +2,78 @@ package alerts
 
 import (
 	"encoding/binary"
-	"slices"
+	"strings"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mail/outbox"
 )
 
+// askIfUp has a name's letter written once it has given any answer.
+func (s *Sender) askIfUp(now time.Duration, r recipient) {
+	s.query(now, r, r.of.number, letter.Tag{}, func(time.Duration, bool) { r.of.answered = append(r.of.answered, r) })
+}
+
+func (s *Sender) query(now time.Duration, r recipient, number mark.Mark, tag letter.Tag, heard func(time.Duration, bool)) {
+	query := &outbox.Query{To: identity.Name(strings.Clone(string(r.name()))), Number: number, Tag: tag, Owed: r.owed(), Accepted: r.of.accepted, Heard: heard}
+	s.takeSlot(now, r, query)
+	s.door.Ask(now, query)
+}
+
 // After a catch-up, an alert cannot say by itself that its unsent names never had it. A cancelled letter would settle that,
 // but its refusal would also hold for every later list with the key. So once the alert has ended, each such name is asked
 // for a bar, and then expires with no letter. A name on 891f273 hears only a query, and says that it has no verdict.
 
-// advanceQueries is for an alert that has ended with unsent names.
-func (s *Sender) advanceQueries(now time.Duration, a *alert) {
-	if s.knowsUnsent(a) {
-		return
-	}
+func (s *Sender) askForBar(now time.Duration, r recipient) {
+	a := r.of
 	if a.lastEnd = mark.Max(a.lastEnd, a.ended); a.lastEnd.Term < s.log.Term() { // a lost branch may have had higher numbers
 		a.lastEnd = s.noteAlert(now, a, kindAlertEnded, nil).Mark
 	}
-	if s.askItself(now, a); !a.queried {
-		s.queryUnsent(now, a)
-	}
-}
-
-func (s *Sender) queryUnsent(now time.Duration, a *alert) {
-	a.queried = true
-	for _, r := range a.recipients {
-		if r.unsent() && r.name != s.name {
-			r.query = &outbox.Query{To: r.name, Number: a.lastEnd, Tag: s.door.Tag(a.offer(r.name)), Owed: r.owed(), Accepted: a.accepted}
-			r.query.Heard = func(now time.Duration, barred bool) { s.hearQuery(now, r, barred) }
-			s.door.Ask(now, r.query)
+	s.query(now, r, a.lastEnd, s.door.Tag(a.offer(r.name())), func(now time.Duration, given bool) {
+		if given {
+			r.set(barred, true)
+			a.hasBars = true
+			s.freeSlot(r)
+		} else {
+			s.askByLetter(now, r)
 		}
+	})
+}
+
+// askByLetter is for a name that no query settles. It waits for any other alert that will write the letter, and for room.
+func (s *Sender) askByLetter(now time.Duration, r recipient) {
+	if r.of.ended.None() || s.wanted(r) == 0 {
+		_ = s.writeTo(now, r.name(), r.of.hurried(), false, r.of)
 	}
 }
 
-func (r *recipient) endQuery() {
-	if r.query != nil {
-		r.query.Withdraw()
-		r.query = nil
+// serveItself is for the node's own name, which cannot be queried. It reports whether that still waits.
+func (s *Sender) serveItself(now time.Duration, a *alert) bool {
+	if a.own.entry == nil || !a.own.unsent() || s.writesUnasked(a) || !a.ended.None() && s.knowsUnsent(a) {
+		return false
 	}
+	if !a.ended.None() || s.mayGoOn(now, a) {
+		s.askByLetter(now, a.own)
+	}
+	return a.own.unsent()
 }
 
-func (s *Sender) hearQuery(now time.Duration, r *recipient, barred bool) {
-	if barred {
-		r.endQuery()
-		r.of.lacking = append(r.of.lacking, r)
-	} else {
-		s.askByLetter(now, r)
-	}
-}
-
-// askByLetter is for a name that a query does not settle. If the letter cannot be written now, it is queried again.
-func (s *Sender) askByLetter(now time.Duration, r *recipient) {
-	if s.admitRecipient(now, r) == nil {
-		_ = s.sendAlertsTo(now, r.name, false, r)
-	}
-}
-
-// askItself is for the node's own name, which has no queue.
-func (s *Sender) askItself(now time.Duration, a *alert) {
-	owed := s.owed[s.name]
-	if i := slices.IndexFunc(owed, func(r *recipient) bool { return r.of == a }); i >= 0 {
-		s.askByLetter(now, owed[i])
-	}
-}
-
-// expireLacking is closeAlert for the names that have answered. It writes a note only once the last can be shown.
-func (s *Sender) expireLacking(now time.Duration, a *alert) {
+// expireBarred is closeAlert for the names that have given bars. It writes a note only once the last can be shown.
+func (s *Sender) expireBarred(now time.Duration, a *alert) {
 	if !a.closed.None() && !s.log.Reached(maillog.Confirmed, a.closed) {
 		return
 	}
-	for _, r := range a.recipients {
-		r.shown = r.verdict != 0
-	}
 	var places []byte
-	for _, r := range a.lacking {
-		if r.unsent() {
+	for r := range a.recipients {
+		if r.set(shown, r.verdict != 0); r.unsent() && r.is(barred) {
 			r.verdict, places = letter.Refused, binary.AppendUvarint(places, uint64(r.index))
 			s.paid(r)
 		}
 	}
-	if a.lacking = nil; places != nil {
+	if a.hasBars = false; places != nil {
 		a.closed = s.noteAlert(now, a, kindAlertExpired, places).Mark
 	}
 }

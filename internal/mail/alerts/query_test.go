@@ -11,19 +11,19 @@ import (
 
 // queried cancels an alert before far's turn, on a node that has once lost its disk. Number 1 is the query.
 func queried(t *testing.T) *script {
-	s, a := newScript(t), alertTo("storm", 200)
-	s.absent, s.Own.Size = true, 1<<19
+	s, a := newScript(t), alertTo("storm", 1200)
+	s.absent, s.Own.Size = true, 1<<20
 	if err := s.send(&mail.Offer{To: "other", Deadline: time.Hour}); err != nil {
 		t.Fatal(err)
 	}
 	s.Wait(time.Second)
 	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty"})
-	a.Urgent, a.Names[0], a.Names[200] = true, a.Names[200], a.Names[0]
+	a.Urgent, a.Names[0], a.Names[1200] = true, a.Names[1200], a.Names[0]
 	if err := s.startAlert(a); err != nil {
 		t.Fatal(err)
 	}
-	s.present = "far"
 	s.cancelAlert(a.ID)
+	s.present = "far"
 	s.Wait(10 * time.Second)
 	s.numbers = append(s.numbers, s.alerts.list[0].ended)
 	s.sent("query 1 after 0")
@@ -33,8 +33,8 @@ func queried(t *testing.T) *script {
 func (s *script) farIs(reason mail.Reason, hasID bool) {
 	s.Helper()
 	a, err := s.alerts.Alert(s.Now, "storm")
-	if err != nil || a.Recipients[200].Reason != reason || (a.Recipients[200].ID != "") != hasID {
-		s.Fatalf("%+v, %v", a.Recipients[200:], err)
+	if err != nil || a.Recipients.All()[1200].Reason != reason || (a.Recipients.All()[1200].ID != "") != hasID {
+		s.Fatalf("%+v, %v", a.Recipients.All()[1200:], err)
 	}
 }
 

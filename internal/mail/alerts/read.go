@@ -1,8 +1,10 @@
 package alerts
 
 import (
+	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
@@ -45,42 +47,83 @@ func (s *Sender) noted(note mark.Mark) bool {
 
 // lost begins the counts with the names that a log in doubt no longer has.
 func (a *alert) lost() map[mail.State]int {
-	return map[mail.State]int{mail.Failed: a.size - len(a.recipients)}
+	return map[mail.State]int{mail.Failed: a.size - len(a.byID)}
 }
 
 func (s *Sender) alertState(now time.Duration, a *alert, whole bool) (mail.AlertState, error) {
 	state := mail.AlertState{Alert: a.Alert, Left: a.due - s.log.Clock(now), Cancelled: s.noted(a.cancelled), Counts: a.lost()}
-	for _, r := range a.recipients {
+	view := view{sender: s.name}
+	for r := range a.recipients {
 		outcome, err := s.recipientState(now, r)
 		if err != nil {
 			return mail.AlertState{}, err
 		}
-		if state.Counts[outcome.State]++; !whole {
-			continue
+		if state.Counts[outcome.State]++; whole {
+			view.add(r, outcome)
 		}
-		if outcome.ID == "" && r.tag.Keyed() {
-			outcome.ID = letter.ID(s.name, none, r.tag)
-		}
-		recipient := mail.Recipient{Outcome: outcome}
-		if outcome.State == mail.Unsent {
-			recipient.Refusal = r.refusal
-		}
-		state.Recipients = append(state.Recipients, recipient)
+	}
+	if whole {
+		state.Recipients = view.recipients
 	}
 	return state, nil
 }
 
-// recipientState gives no id for a letter that has only left its memory.
-func (s *Sender) recipientState(now time.Duration, r *recipient) (outcome mail.Outcome, err error) {
-	a, m := r.of, r.letter
-	verdict, settledAt := m.Outcome()
-	if verdict != 0 && s.log.Reached(maillog.Confirmed, settledAt) {
-		r.tag, r.verdict = r.memory()
-		r.letter, m = nil, nil
+// A view is the states of an alert's names at one moment, in a byte each. It reads only what never changes, so any
+// goroutine can go through it.
+type view struct {
+	sender identity.Name
+	parts  []part
+	looks  []look  // each that occurs
+	names  []uint8 // their looks
+}
+
+type look struct {
+	mail.Recipient // without its name and id
+	hasID          bool
+}
+
+func (v *view) add(r recipient, outcome mail.Outcome) {
+	l := look{hasID: outcome.ID != "" || r.is(tagged) && r.verdict != 0}
+	switch l.State, l.Reason = outcome.State, outcome.Reason; {
+	case l.State != mail.Unsent:
+	case r.is(polled) && !r.is(listed):
+		l.WaitingFor = mail.ForName
+	case r.is(refused):
+		l.Refusal = r.of.refusal
+	case r.of.slots[r.index].query != nil:
+		l.WaitingFor = mail.ForAnswer
 	}
-	outcome = mail.Outcome{To: r.name, State: mail.Unsent}
+	if !slices.Contains(v.looks, l) {
+		v.looks = append(v.looks, l)
+	}
+	if v.names = append(v.names, uint8(slices.Index(v.looks, l))); r.index%namesInPart == 0 {
+		v.parts = append(v.parts, *r.part())
+	}
+}
+
+func (v *view) recipients(yield func(mail.Recipient) bool) {
+	names := v.names
+	for _, p := range v.parts {
+		for i := range p.entries {
+			l := v.looks[names[i]]
+			if l.To = p.name(i); l.hasID {
+				l.ID = letter.ID(v.sender, none, p.tags[i])
+			}
+			if !yield(l.Recipient) {
+				return
+			}
+		}
+		names = names[len(p.entries):]
+	}
+}
+
+// recipientState gives no id for a letter that has only left its memory.
+func (s *Sender) recipientState(now time.Duration, r recipient) (outcome mail.Outcome, err error) {
+	a, m := r.of, s.letterOf(r)
+	verdict, settledAt := m.Outcome()
+	outcome = mail.Outcome{To: r.name(), State: mail.Unsent}
 	switch {
-	case m == nil && r.verdict != 0 && (r.tag.Keyed() || r.shown || s.log.Reached(maillog.Confirmed, a.closed)):
+	case m == nil && r.verdict != 0 && (r.is(tagged|shown) || s.log.Reached(maillog.Confirmed, a.closed)):
 		outcome.State, outcome.Reason = outbox.StateOf(r.verdict)
 		return outcome, nil
 	case m == nil && r.verdict != 0 && !s.log.Fresh(a.closed):
@@ -99,22 +142,14 @@ func (s *Sender) recipientState(now time.Duration, r *recipient) (outcome mail.O
 	return outcome, nil
 }
 
-// memory is what is left of a letter once it has an outcome.
-func (r *recipient) memory() (letter.Tag, letter.Verdict) {
-	if verdict, _ := r.letter.Outcome(); verdict != 0 {
-		return r.letter.Tag(), verdict
-	}
-	return r.tag, r.verdict
-}
-
 // written is the state that a recipient has once all the records so far are Confirmed.
-func (r *recipient) written() mail.State {
-	switch _, verdict := r.memory(); {
+func (s *Sender) written(r recipient) mail.State {
+	switch verdict := s.verdictOf(r.part(), r.index%namesInPart); {
 	case verdict == letter.Taken:
 		return mail.Delivered
-	case verdict != 0, !r.of.ended.None(), r.letter != nil && !r.letter.Pending():
+	case verdict != 0, !r.of.ended.None(), r.hasLetter() && !s.letterOf(r).Pending():
 		return mail.Failed
-	case r.letter != nil:
+	case r.hasLetter():
 		return mail.Pending
 	}
 	return mail.Unsent

@@ -44,58 +44,51 @@ const (
 	termsCost = 2*maxAlertID + 64 + 3*(maillog.RecordOverhead+mark.MaxSize)
 )
 
-// A namePart is the recipients of one record.
-type namePart struct{ recipients []*recipient }
+// listCost is that of an alert, without its body and the text of its names.
+func listCost(names int) int {
+	return termsCost + (names/namesInPart+1)*(maillog.RecordOverhead+mark.MaxSize) + names*namesCost
+}
 
 func alertCost(a *mail.Alert) int {
-	cost := termsCost + len(a.Body) + (len(a.Names)/namesInPart+1)*(maillog.RecordOverhead+mark.MaxSize)
+	cost := listCost(len(a.Names)) + len(a.Body)
 	for _, name := range a.Names {
-		cost += len(name) + namesCost
+		cost += len(name)
 	}
 	return cost
 }
 
-func (a *alert) weigh() {
-	whole := a.Alert
-	for _, r := range a.recipients {
-		whole.Names = append(whole.Names, r.name)
-	}
-	a.cost = alertCost(&whole)
-}
-
-func (p *namePart) encode() []byte {
-	b := []byte{kindAlertNames}
-	for _, r := range p.recipients {
-		tag, verdict := r.memory()
-		if b = wire.AppendBytes(b, r.name); verdict != 0 {
-			b = tag.Append(append(b, byte(verdict)))
+func (s *Sender) encodePart(p *part) []byte {
+	b := append(make([]byte, 0, 1+len(p.text)+2*len(p.entries)), kindAlertNames)
+	for i, e := range p.entries {
+		b = wire.AppendBytes(b, p.name(i))
+		if verdict := s.verdictOf(p, i); verdict != 0 {
+			b = p.tag(i).Append(append(b, byte(verdict)))
 		} else {
-			b = append(b, wire.Bit(r.keys > 0, keysFlag)|byte(r.keys))
-		}
-		if r.letter != nil && r.letter.Forgotten() {
-			r.letter, r.tag, r.verdict = nil, tag, verdict
+			b = append(b, wire.Bit(e.keys > 0, keysFlag)|byte(e.keys))
 		}
 	}
 	return b
 }
 
 // read keeps the verdicts of an earlier copy, since the two may be of different branches.
-func (p *namePart) read(r *wire.Reader) {
-	for i := 0; r.Len() > 0 && i < namesInPart; i++ {
-		one := &recipient{name: identity.ReadName(r)}
+func (p *part) read(r *wire.Reader) {
+	text, i := make([]byte, 0, r.Len()), 0
+	p.entries = append(p.entries, make([]entry, namesInPart-len(p.entries))...)
+	for ; r.Len() > 0 && i < namesInPart; i++ {
+		name, e := identity.ReadName(r), &p.entries[i]
 		if b := r.Byte(); b&keysFlag != 0 {
-			one.keys = min(identity.Generation(b&^keysFlag), identity.LastGeneration)
+			e.keys = min(identity.Generation(b&^keysFlag), identity.LastGeneration)
 		} else if b != 0 {
-			one.verdict, one.tag = letter.Verdict(b), letter.ReadTag(r)
+			e.verdict = letter.Verdict(b)
+			p.setTag(i, letter.ReadTag(r))
 		}
-		switch {
-		case r.Err() != nil:
-		case i == len(p.recipients):
-			p.recipients = append(p.recipients, one)
-		case one.verdict != 0:
-			p.recipients[i] = one
+		if r.Err() != nil {
+			break
 		}
+		text = append(text, name...)
+		e.end = uint16(len(text))
 	}
+	p.text, p.entries = string(text), p.entries[:i]
 }
 
 func (a *alert) encode() []byte {
@@ -105,7 +98,7 @@ func (a *alert) encode() []byte {
 	// The deadline is rounded up, as nothing may fail before it.
 	b = binary.AppendUvarint(wire.AppendMillis(wire.AppendMillis(b, a.accepted), a.due+1e6-1), uint64(a.size))
 	near := none
-	for _, part := range a.parts {
+	for _, part := range a.records {
 		b, near = part.Append(b, near), part
 	}
 	return append(b, a.Body...)
@@ -117,28 +110,25 @@ func (a *alert) read(r *wire.Reader) {
 	flags := r.Byte()
 	a.imported, a.again = flags&importedFlag != 0, flags&againFlag != 0
 	a.Deadline, a.At = wire.Millis(r), time.Unix(0, int64(r.Uint64())).UTC()
-	a.accepted, a.due, a.size, a.parts = wire.Millis(r), wire.Millis(r), r.Int(mail.MaxAlertNames), nil
-	for near := none; len(a.parts)*namesInPart < a.size; a.parts = append(a.parts, near) {
+	a.accepted, a.due, a.size, a.records = wire.Millis(r), wire.Millis(r), r.Int(mail.MaxAlertNames), nil
+	for near := none; len(a.records)*namesInPart < a.size; a.records = append(a.records, near) {
 		near = mark.Read(r, near)
 	}
 	a.Body = slices.Clone(r.Take(min(r.Len(), mail.MaxBody)))
 }
 
 func (s *Sender) writeAlert(now time.Duration, a *alert, d *draft) {
-	s.door.LapseHalted(now, a.body)
-	for recipients := range slices.Chunk(a.recipients, namesInPart) {
-		part := &namePart{recipients}
+	for i, p := range a.parts {
 		var number mark.Mark
-		if i, data := len(a.parts), part.encode(); d.has(i, data) {
+		if data := s.encodePart(p); d.has(i, data) {
 			number = d.written[i]
 		} else {
 			number = s.log.Append(now, data).Mark
 		}
-		a.parts, s.parts[number] = append(a.parts, number), part
+		a.records, s.parts[number] = append(a.records, number), p
 	}
 	record := s.log.Append(now, a.encode())
 	a.number, a.home = record.Mark, record.Home
-	a.weigh()
 	s.add(a)
 }
 
@@ -154,7 +144,7 @@ func (s *Sender) Carry(record maillog.Record) []byte {
 	switch record.Data[0] {
 	case kindAlertNames:
 		if part := s.parts[record.Mark]; part != nil {
-			return part.encode()
+			return s.encodePart(part)
 		}
 		if s.drafted(record.Mark) {
 			return record.Data
@@ -181,7 +171,7 @@ func (s *Sender) Replay(record maillog.Record) {
 		return
 	case kind == kindAlertNames:
 		if s.parts[number] == nil {
-			s.parts[number] = &namePart{}
+			s.parts[number] = &part{}
 		}
 		s.parts[number].read(r)
 		return
@@ -238,12 +228,13 @@ func earliest(known, other mark.Mark) mark.Mark {
 func (s *Sender) Open(now time.Duration) {
 	all := slices.SortedFunc(maps.Values(s.byMark), func(a, b *alert) int { return s.log.Key(a.number).Compare(s.log.Key(b.number)) })
 	parts := s.parts
-	s.byMark, s.parts = map[mark.Mark]*alert{}, map[mark.Mark]*namePart{}
+	s.byMark, s.parts = map[mark.Mark]*alert{}, map[mark.Mark]*part{}
 	all = slices.DeleteFunc(all, func(a *alert) bool { return a.forgotten || a.size == 0 })
 	for at, a := range all {
-		for i, number := range a.parts {
+		a.parts, a.eras = make([]*part, len(a.records)), map[int]mark.Term{}
+		for i, number := range a.records {
 			if part := parts[number]; part != nil {
-				s.parts[number] = part
+				s.parts[number], parts[number] = part, nil
 				s.restorePart(a, i*namesInPart, part)
 			}
 		}
@@ -251,7 +242,7 @@ func (s *Sender) Open(now time.Duration) {
 		a.expired = nil
 		a.lastUntil(a.prolonged)
 		a.Urgent = a.Urgent || a.madeUrgent
-		a.weigh()
+		a.index()
 		for _, earlier := range s.list {
 			startedAgain := func(later *alert) bool { return later.ID == earlier.ID } // and then wants those names again
 			if s.repeatsMissing(a, earlier) && !slices.ContainsFunc(all[at+1:], startedAgain) {
@@ -300,21 +291,22 @@ func (a *alert) lastUntil(due time.Duration) {
 	}
 }
 
-func (s *Sender) restorePart(a *alert, first int, part *namePart) {
-	for i, r := range part.recipients[:min(len(part.recipients), a.size-first)] {
-		r.of, r.index, a.recipients = a, first+i, append(a.recipients, r)
-		switch {
+func (s *Sender) restorePart(a *alert, first int, p *part) {
+	p.entries = p.entries[:min(len(p.entries), a.size-first)]
+	a.parts[first/namesInPart] = p
+	for i := range p.entries {
+		switch r, _ := a.at(first + i); {
 		case r.index/8 < len(a.expired) && a.expired[r.index/8]>>(r.index%8)&1 == 1:
 			r.verdict = letter.Refused
 		case r.verdict == 0:
-			key := s.keyOf(r)
-			if r.letter = s.door.Find(key); r.letter == nil && !s.knowsUnsent(a) {
-				s.maybeSent[key] = r
-				r.era = s.door.EraBefore(r.name, a.number)
+			if s.findLetter(r); r.unsent() && !s.knowsUnsent(a) {
+				if era := s.door.EraBefore(r.name(), a.number); era > mark.FirstTerm(r.keys) {
+					a.eras[r.index] = era
+				}
 			}
-		case r.tag.Keyed():
-			if m := s.door.Find(r.tag.Key()); settled(m) { // it may not be Confirmed yet
-				r.letter = m
+		case r.is(tagged):
+			if m := s.door.Find(r.tag().Key()); settled(m) { // it may not be Confirmed yet
+				s.give(r, m)
 			}
 		}
 	}
@@ -327,24 +319,16 @@ func (s *Sender) findOvertaken() {
 		return
 	}
 	// A letter has the place of its alert, unless it is older. Those of an imported one are older only than the import.
-	offered := map[letter.Tag]*alert{}
-	for _, a := range slices.Backward(s.list) {
-		for _, r := range a.recipients {
-			if r.letter != nil {
-				offered[r.letter.Tag()] = a
-			} else if r.tag.Keyed() {
-				offered[r.tag] = a
+	for m := range s.door.All() {
+		all, place := s.named(m.To()), m.Number()
+		if i := slices.IndexFunc(all, func(r recipient) bool { return r.is(tagged) && r.tag() == m.Tag() }); i >= 0 {
+			if a := all[i].of; a.imported || s.log.Key(a.number).Less(s.log.Key(place)) {
+				place = a.number
 			}
 		}
-	}
-	for m := range s.door.All() {
-		place := m.Number()
-		if a := offered[m.Tag()]; a != nil && (a.imported || s.log.Key(a.number).Less(s.log.Key(place))) {
-			place = a.number
-		}
-		for _, r := range s.owed[m.To()] {
-			if a := r.of; (a.imported || !s.knowsUnsent(a)) && s.log.Key(a.number).Less(s.log.Key(place)) {
-				r.overtaken = true
+		for _, r := range all {
+			if a := r.of; r.unsent() && (a.imported || !s.knowsUnsent(a)) && s.log.Key(a.number).Less(s.log.Key(place)) {
+				r.set(overtaken, true)
 			}
 		}
 	}

@@ -29,6 +29,8 @@ type script struct {
 	requests  []letter.Request // since the last answer
 	questions []uint32         // serials that are not answered
 	head      letter.Answer    // of each answer
+	rosters   []post.Roster
+	woken     bool
 	absent    bool
 	present   identity.Name // all the same
 	class     post.Class    // of the last request with items
@@ -41,7 +43,8 @@ func newScript(t *testing.T) *script {
 }
 
 func (s *script) load(log *maillog.Log) *script {
-	s.outbox = outbox.New(outbox.Config{Self: logtest.Self, Office: s, Inbox: s, Clocks: s, FriendEra: func(identity.Name) mark.Term { return 0 }, Counts: &mail.Status{}}, log)
+	s.rosters = nil
+	s.outbox = outbox.New(outbox.Config{Self: logtest.Self, Office: s, Inbox: s, Wake: func() { s.woken = true }, Clocks: s, FriendEra: func(identity.Name) mark.Term { return 0 }, Counts: &mail.Status{}}, log)
 	s.alerts = New(Config{Name: logtest.Owner, Office: s, Outbox: s.outbox}, log)
 	return s
 }
@@ -55,12 +58,28 @@ func (s *script) Open(now time.Duration) { s.outbox.Open(now) }
 
 // Advance answers each question at once.
 func (s *script) Advance(now time.Duration) (next time.Duration) {
-	for next = s.outbox.Advance(now); len(s.questions) > 0; next = s.outbox.Advance(now) {
+	for _, r := range s.rosters {
+		r.SetListed(now, s.present.ID(), true)
+	}
+	for next = s.outbox.Advance(now); len(s.questions) > 0 || s.woken; next = s.outbox.Advance(now) {
 		a := s.head
-		a.Acks, s.questions = s.questions, nil
+		a.Acks, s.questions, s.woken = s.questions, nil, false
 		s.outbox.Receive(now, "far", &a)
 	}
 	return next
+}
+
+// Watch polls at once.
+func (s *script) Watch(now time.Duration, r post.Roster) {
+	s.Unwatch(r)
+	s.rosters = append(s.rosters, r)
+	for id, ok := r.Next(0); ok; id, ok = r.Next(id + 1) {
+		r.SetListed(now, id, !s.absent || id == s.present.ID())
+	}
+}
+
+func (s *script) Unwatch(r post.Roster) {
+	s.rosters = slices.DeleteFunc(s.rosters, func(other post.Roster) bool { return other == r })
 }
 
 func (s *script) Locate(_ time.Duration, name identity.Name) (uint64, bool) {
@@ -69,8 +88,6 @@ func (s *script) Locate(_ time.Duration, name identity.Name) (uint64, bool) {
 func (s *script) Way(time.Duration, identity.Name) (field.Limit, bool) {
 	return field.Limit{}, !s.absent
 }
-func (*script) Watch(time.Duration, post.Roster)                          {}
-func (*script) Unwatch(post.Roster)                                       {}
 func (*script) Unanswered(time.Duration, identity.Name)                   {}
 func (*script) Queued(identity.Name) int                                  { return 0 }
 func (*script) Hurry(time.Duration, identity.Name)                        {}
@@ -121,6 +138,15 @@ func (s *script) takeAll() {
 		}
 	}
 	s.say(letter.Taken, letters...)
+}
+
+// sayItIsUp has far answer its queries.
+func (s *script) sayItIsUp() {
+	var queries []int
+	for _, item := range s.items() {
+		queries, s.numbers = append(queries, len(s.numbers)), append(s.numbers, item.Number.Mark)
+	}
+	s.say(letter.Missing, queries...)
 }
 
 func (s *script) status() (status mail.Status) {

@@ -50,7 +50,7 @@ func TestALongListIsWrittenAStepAtATime(t *testing.T) {
 	}
 	s.restart()
 	s.Wait(time.Minute)
-	s.alertIs("long", "0 unsent, 10001 pending, 0 delivered, 0 failed")
+	s.alertIs("long", "9001 unsent, 1000 pending, 0 delivered, 0 failed")
 }
 
 func TestLaterMailComesAfterAListThatIsBeingWritten(t *testing.T) {
@@ -88,15 +88,14 @@ func TestACorrectedListThatIsBeingWrittenKeepsTheSharedLetters(t *testing.T) {
 			s.Now += time.Minute
 		}
 		s.Wait(time.Minute)
-		s.alertIs("right", "0 unsent, 5001 pending, 0 delivered, 0 failed")
+		s.alertIs("right", "4001 unsent, 1000 pending, 0 delivered, 0 failed")
 	}
 }
 
-// halted ends a long alert whose last name is far. Few of its lapses are written.
-func halted(t *testing.T, cancel bool) (*script, *mail.Alert) {
+// ended ends a long alert whose first name is far.
+func ended(t *testing.T, cancel bool) (*script, *mail.Alert) {
 	s, a := newScript(t), alertTo("long", 10_000)
 	s.absent, a.Deadline = true, time.Minute
-	slices.Reverse(a.Names)
 	if err := s.startAlert(a); err != nil {
 		t.Fatal(err)
 	}
@@ -117,15 +116,15 @@ func (s *script) farIsUnconfirmed(a *mail.Alert) {
 	}
 }
 
-func TestTheEndOfALongAlertHoldsForAllAndIsWrittenInSteps(t *testing.T) {
+func TestTheEndOfALongAlertHoldsForAllAndWritesLittle(t *testing.T) {
 	long.Test(t)
 	for _, cancel := range []bool{false, true} {
-		s, a := halted(t, cancel)
+		s, a := ended(t, cancel)
 		s.backlogIsShort()
 		s.alertIs("long", "0 unsent, 0 pending, 0 delivered, 10001 failed")
 		s.farIsUnconfirmed(a)
 		var status mail.Status
-		if s.outbox.Describe(s.Now, &status); status.Pending != 0 || status.Unconfirmed != len(a.Names) {
+		if s.outbox.Describe(s.Now, &status); status.Pending != 0 || status.Unconfirmed != fewLetters {
 			t.Errorf("%d are pending, and %d unconfirmed", status.Pending, status.Unconfirmed)
 		}
 		s.present = "far"
@@ -136,15 +135,15 @@ func TestTheEndOfALongAlertHoldsForAllAndIsWrittenInSteps(t *testing.T) {
 		}
 		s.restart()
 		s.Wait(10 * time.Minute)
-		if list, err := s.outbox.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != len(a.Names) {
+		if list, err := s.outbox.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != fewLetters {
 			t.Errorf("%d outcomes, %v", len(list), err)
 		}
 	}
 }
 
-func TestNoLaterRecordRevivesAHaltedLetter(t *testing.T) {
+func TestNoLaterRecordRevivesTheLetterOfAnEndedAlert(t *testing.T) {
 	for _, forget := range []bool{false, true} {
-		s, a := halted(t, true)
+		s, a := ended(t, true)
 		if again := alertTo("long", 0); forget {
 			s.alerts.forgetAlert(s.Now, s.alerts.list[0])
 		} else {
@@ -155,6 +154,21 @@ func TestNoLaterRecordRevivesAHaltedLetter(t *testing.T) {
 		s.restart()
 		s.farIsUnconfirmed(a)
 	}
+}
+
+// 891f273 let an alert's end stand for the lapses that it had yet to write.
+func TestAnEndThatWasWrittenAloneStopsItsLetters(t *testing.T) {
+	s, a := newScript(t), alertTo("long", 100)
+	s.absent = true
+	if err := s.startAlert(a); err != nil {
+		t.Fatal(err)
+	}
+	s.alerts.noteAlert(s.Now, s.alerts.list[0], kindAlertCancelled, nil)
+	s.Wait(time.Second)
+	s.present = "far"
+	s.restart()
+	s.farIsUnconfirmed(a)
+	s.sent("cancel -1")
 }
 
 func TestAnAlertToTheNodeItselfIsNotPendingPastItsDeadline(t *testing.T) {
@@ -176,9 +190,8 @@ func TestALetterToANameOnALongListHoldsUpNoOtherMail(t *testing.T) {
 }
 
 func TestTheFeedHasALongAlertsFailuresAtItsDeadline(t *testing.T) {
-	knownissue.Expect(t, "The list of outcomes lags behind the end of a long alert on a slow link")
-	s, a := halted(t, false)
-	if list, err := s.outbox.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != len(a.Names) {
+	s, a := ended(t, false)
+	if list, err := s.outbox.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != fewLetters {
 		t.Errorf("%d outcomes, %v", len(list), err)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mesh/flow"
+	"harborline.example/voltmesh/internal/mesh/relay"
 )
 
 // This file is all that an outbox and its Author know of each other.
@@ -27,9 +29,11 @@ type Author interface {
 	// WriteOwed writes the letters that must come before a new one to that name.
 	WriteOwed(now time.Duration, to identity.Name, urgent bool) error
 	// MayHaveLost reports whether it may have written a letter with that key, which the log lacks.
-	MayHaveLost(letter.Key) (Owed, bool)
-	// WriteLost writes such a letter again.
+	MayHaveLost(to identity.Name, key letter.Key) (Owed, bool)
+	// WriteLost writes any such letter again.
 	WriteLost(now time.Duration, key letter.Key) error
+	// Settled is told of each keyed letter whose outcome has become Confirmed. It may be forgotten from then on.
+	Settled(*Letter)
 }
 
 // A BodyID stands for a body that an Author stores. It is never 0.
@@ -86,11 +90,41 @@ func (d Door) EraBefore(name identity.Name, record mark.Mark) mark.Term {
 	return 0
 }
 
-// Sixteenths is how much of the outbox is taken.
-func (d Door) Sixteenths() int { return d.o.pending / (maxLetters / 16) }
+// Unsettled is the number of letters that are pending or unconfirmed.
+func (d Door) Unsettled() int { return d.o.deadlines.Len() + d.o.overdue.Len() }
 
-// Admit holds an offer to the limits of its name and of its way. It starts any look-up that those depend on.
-func (d Door) Admit(now time.Duration, offer *mail.Offer) error {
+// Progress is how the mail and the queries to one name fare.
+type Progress int
+
+// The kinds of progress.
+const (
+	Moving Progress = iota // or waiting for a turn
+	Sought                 // there is no way to the name yet
+	Silent                 // it does not answer
+	Held                   // it has answered, and has to wait for something
+)
+
+// Progress returns that of a name.
+func (d Door) Progress(name identity.Name) Progress {
+	switch q := d.o.queueOf(name); {
+	case q == nil:
+		return Held
+	case q.path.TimedOut() || q.parked:
+		return Silent
+	case q.misses > 0:
+		return Sought
+	case q.open.letters > 0 && !q.full, slices.ContainsFunc(q.queries, func(query *Query) bool { return !query.answered }):
+		return Moving
+	}
+	return Held
+}
+
+// Admit holds an offer to the limits of its name and of its way, and leaves a sixteenth of the outbox to other mail.
+// One of many also leaves it half of a loaded way.
+func (d Door) Admit(now time.Duration, offer *mail.Offer, oneOfMany bool) error {
+	if d.o.pending >= maxLetters/16*15 {
+		return errOutboxFull
+	}
 	if q := d.o.queueOf(offer.To); q != nil {
 		if err := admitTo(q, offer); err != nil {
 			return err
@@ -99,11 +133,16 @@ func (d Door) Admit(now time.Duration, offer *mail.Offer) error {
 	if offer.Urgent {
 		return nil
 	}
-	err := d.o.admitToWay(now, offer)
-	if err != nil {
-		d.o.dependsOnWay(now, offer)
+	if limit, _ := d.o.way(now, offer.To, d.o.queueOf(offer.To)); oneOfMany && limit.Load > 0 && d.o.loaded.Any() &&
+		!flow.Fits[cargo](&d.o.loaded, now, nil, limit, len(offer.Body)+relay.Allowance(limit)/2) {
+		return errLoaded
 	}
-	return err
+	return d.o.admitToWay(now, offer)
+}
+
+// LookUpWay starts a look-up if an offer is refused for what is only assumed of its way. It reports whether it did.
+func (d Door) LookUpWay(now time.Duration, offer *mail.Offer) bool {
+	return d.o.dependsOnWay(now, offer)
 }
 
 // RoomFor refuses a letter that the node has no place for.
@@ -116,6 +155,7 @@ type Terms struct {
 	Unhurried bool          // it travels as ordinary mail, even if it is marked urgent
 	Cancelled bool          // in the same batch, so its body never leaves
 	Overtaken bool          // by a later letter, so it is only asked about
+	OneOfMany bool          // so what is measured of its path is not kept
 }
 
 // Write adds the letter of an offer whose key has none.
@@ -125,6 +165,9 @@ func (d Door) Write(now time.Duration, offer mail.Offer, terms Terms) *Letter {
 		offer.Body = nil
 	}
 	m := o.enter(now, now-(o.log.Clock(now)-terms.Accepted), tag, &offer, terms.Body, terms.Unhurried)
+	if q := m.to.queue; q != nil && q.usedAt == 0 {
+		q.brief = terms.OneOfMany
+	}
 	if terms.Cancelled {
 		o.log.Join()
 		o.lapse(now, m)
@@ -155,8 +198,10 @@ func (d Door) Extend(now time.Duration, m *Letter, due time.Duration, urgent boo
 	}
 }
 
-// Cancel ends a pending letter, and returns the mark of that.
-func (d Door) Cancel(now time.Duration, m *Letter) mark.Mark {
+// Cancel ends a pending letter, and returns the mark of that. If the Author's record of the cause is from an earlier boot,
+// the letter may have been shown as unconfirmed already.
+func (d Door) Cancel(now time.Duration, m *Letter, cause mark.Mark) mark.Mark {
+	m.bodiless = m.bodiless || !cause.None() && !d.o.log.Fresh(cause)
 	d.o.lapse(now, m)
 	return m.lapse.Key
 }
@@ -220,8 +265,8 @@ const (
 	Abandoned   = abandoned
 )
 
-// And it is refused in the same words.
-var ErrBacklog, ErrFull error = errBacklog, errOutboxFull
+// ErrBacklog refuses what would pass MaxBacklog.
+var ErrBacklog error = errBacklog
 
 // NeedOf is the room that a body may use.
 func NeedOf(urgent bool) maillog.Need { return needOf(urgent) }

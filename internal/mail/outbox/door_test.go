@@ -16,5 +16,6 @@ func (noAuthor) Advance(time.Duration) time.Duration                { return wir
 func (noAuthor) Deadline() time.Duration                            { return wire.Never }
 func (noAuthor) Shared(BodyID) (Shared, bool)                       { return Shared{}, false }
 func (noAuthor) WriteOwed(time.Duration, identity.Name, bool) error { return nil }
-func (noAuthor) MayHaveLost(letter.Key) (Owed, bool)                { return Owed{}, false }
+func (noAuthor) MayHaveLost(identity.Name, letter.Key) (Owed, bool) { return Owed{}, false }
+func (noAuthor) Settled(*Letter)                                    {}
 func (noAuthor) WriteLost(time.Duration, letter.Key) error          { return nil }

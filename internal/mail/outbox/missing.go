@@ -39,11 +39,7 @@ func (o *Outbox) findOrWrite(now time.Duration, id string) (*message, error) {
 	if err != mail.ErrMayBeLost {
 		return m, err
 	}
-	key := o.lostLetterID(id).tag.Key()
-	if _, lost := o.author.MayHaveLost(key); !lost {
-		return nil, err
-	}
-	if o.author.WriteLost(now, key) != nil {
+	if o.author.WriteLost(now, o.lostLetterID(id).tag.Key()) != nil {
 		return nil, mail.ErrNoSuchIDYet
 	}
 	return o.find(id)

@@ -9,7 +9,8 @@ import (
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
-// A Query asks a name for a bar: see [letter.Item.Bar]. It waits in the name's queue as a cancel does, and has no record.
+// A Query asks a name for a bar: see [letter.Item.Bar]. With no tag, it only asks for an answer.
+// It waits in the name's queue as a cancel does, and has no record.
 type Query struct {
 	To     identity.Name
 	Number mark.Mark // of one of the Author's records
@@ -20,21 +21,24 @@ type Query struct {
 	// The query is repeated until it is withdrawn.
 	Heard func(now time.Duration, barred bool)
 
-	message *message
+	message  *message
+	answered bool
 }
 
 // Ask begins to send a query.
 func (d Door) Ask(now time.Duration, query *Query) {
-	m := &message{bar: true, number: query.Number, tag: query.Tag, to: d.o.destination(query.To), unsettled: &unsettled{accepted: query.Accepted}}
+	m := &message{bar: query.Tag.Keyed(), number: query.Number, tag: query.Tag, to: d.o.destination(query.To), unsettled: &unsettled{accepted: query.Accepted}}
 	q := d.o.queue(m.to)
 	query.message, q.queries = m, append(q.queries, query)
+	q.brief = q.brief || q.usedAt == 0
 	q.cancelled.push(m)
 	d.o.ask(now, m)
 }
 
 // Withdraw ends a query.
-func (query *Query) Withdraw() {
+func (d Door) Withdraw(query *Query) {
 	m := query.message
+	d.o.queues.Hasten(m.to.queue, 0)
 	m.chain.remove(m)
 	m.final, m.to.queue.queries = &event{}, slices.DeleteFunc(m.to.queue.queries, func(other *Query) bool { return other == query })
 }
@@ -45,7 +49,12 @@ func (o *Outbox) hearQuery(now time.Duration, q *queue, report letter.Report, a 
 	if i < 0 || q.to.era.Generation() > a.Era.Generation() || o.mayBeOutdated(now, q.queries[i].message, a) {
 		return
 	}
-	switch query := q.queries[i]; report.Verdict {
+	query := q.queries[i]
+	if query.answered = true; !query.Tag.Keyed() {
+		query.Heard(now, false)
+		return
+	}
+	switch report.Verdict {
 	case letter.OtherEra:
 		o.ask(now, query.message)
 	case letter.Missing, letter.Forgotten, letter.Stopped: // a sweep asks again

@@ -86,8 +86,8 @@ func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 		return o.outcome(m, finals), nil
 	case o.unsure(m):
 		return mail.Outcome{}, maillog.ErrUnsure
-	case m.lapse == nil && m.haltedBy.None():
-	case !m.haltedBy.None() && o.log.Reached(maillog.Durable, m.haltedBy), m.lapse != nil && o.log.Reached(maillog.Durable, m.lapse.Key):
+	case m.lapse == nil:
+	case o.log.Reached(maillog.Durable, m.lapse.Key):
 		return o.outcome(m, lapses), nil
 	case m.bodiless || o.late(now, m.due):
 		return mail.Outcome{}, errLapseUnstored

@@ -55,6 +55,7 @@ type watch struct {
 	unanswered int
 	heard      uint64  // of its arrivals
 	last       wire.ID // of those
+	behind     bool    // it has missed some, so the rest are old news
 	followAt   time.Duration
 }
 
@@ -184,19 +185,32 @@ func (w *watch) beginRound(now time.Duration, r *watched) bool {
 // hearWatched takes the answer to a poll, or the arrivals up to the so many that it counts.
 func (d *Directory) hearWatched(now time.Duration, landmark wire.ID, count uint64, ids []wire.ID) {
 	w := &d.watch
-	for _, id := range ids {
-		w.list(now, id)
-	}
-	switch before := count - uint64(len(ids)); {
+	w.pollAt = max(w.pollAt, now) + d.airtime(landmark, len(ids)*wire.IDSize*pollShare/2) // they take a third of the way back at most
+	switch {
 	case landmark != w.landmark:
+		return
 	case count == 0 || len(ids) == 0:
 		w.answered++
 	default:
-		if whole := w.heard+before == 0 || before < w.heard && w.heard <= count && ids[w.heard-before-1] == w.last; !whole {
-			w.pollAfresh()
-		}
-		if w.unanswered, w.heard, w.last, w.dueAt = 0, count, ids[len(ids)-1], now; len(ids) == mostPolled {
+		if w.dueAt = now; len(ids) == mostPolled {
 			w.followAt = min(w.followAt, now+d.airtime(landmark, mostBody*pollShare))
 		}
+		ids = w.news(count, ids)
 	}
+	for _, id := range ids {
+		w.list(now, id)
+	}
+}
+
+// news returns the arrivals that follow those which were heard. After a gap it skips to the last, and has polls make up for them.
+func (w *watch) news(count uint64, ids []wire.ID) []wire.ID {
+	known := w.heard - (count - uint64(len(ids)))
+	w.behind = w.behind || known == 0 || known > uint64(len(ids)) || ids[known-1] != w.last
+	if w.unanswered, w.heard, w.last = 0, count, ids[len(ids)-1]; !w.behind {
+		return ids[known:]
+	}
+	if w.behind = len(ids) == mostPolled; !w.behind {
+		w.pollAfresh()
+	}
+	return nil
 }

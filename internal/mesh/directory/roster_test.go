@@ -117,3 +117,14 @@ func TestARosterIsPolledAgainIfArrivalsWereMissed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldArrivalListsNoNodeThatHasGoneSince(t *testing.T) {
+	v := newVigil(1)
+	v.arrive(77)
+	v.copyLine(77*rosterStep, nil, false)
+	for range 600 {
+		if v.run(100 * time.Millisecond); v.listed[77*rosterStep] {
+			t.Fatal("it is listed after", v.now)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package node_test
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// homesOffStreets has the clinic and so many homes on the grid.
+func homesOffStreets(count int) (homes []identity.Name, links []sim.Link) {
+	homes, links = numbered("home", count), append(grid(6), cable("clinic", "n0", 3*ms, 10_000))
+	for i, home := range homes {
+		links = append(links, cable(home, nth(1+i%35), 3*ms, 1000))
+	}
+	return homes, links
+}
+
+func TestAnUrgentAlertIsNoSlowerThanAnOrdinaryOneAndRingsEverywhere(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		took := map[bool]time.Duration{}
+		for _, urgent := range []bool{false, true} {
+			homes, links := homesOffStreets(200)
+			net := settled(t, seed, links...)
+			began := net.Now()
+			net.Do("clinic", func(n *node.Node, now time.Duration) {
+				n.StartAlert(now, mail.Alert{ID: "storm", Key: "storm", Urgent: urgent, Deadline: time.Hour, Names: homes}, func(mail.AlertState, error) {})
+			})
+			expectLetters(t, net, homes, 1, time.Minute)
+			if took[urgent] = net.Now() - began; slices.ContainsFunc(homes, func(home identity.Name) bool { return net.Inbox(home)[0].Urgent != urgent }) {
+				t.Error("some home has the wrong urgency")
+			}
+		}
+		if took[true] > took[false] {
+			t.Errorf("the urgent one took %s, and the other %s", took[true], took[false])
+		}
+	})
+}
+
+// They are still listed, so only their silence shows that they are off.
+func TestHomesThatHaveJustGoneOffGetNoLettersUntilTheyAreBack(t *testing.T) {
+	long.Test(t)
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		homes, links := homesOffStreets(800)
+		net := settled(t, seed, links...)
+		for _, home := range homes {
+			net.CutPower(home)
+		}
+		alertFromClinic(t, net, "storm", 20, slices.Concat(numbered("off", crowd), homes, []identity.Name{"n35"}))
+		expectLetters(t, net, []identity.Name{"n35"}, 1, 30*time.Second)
+		if net.Run(time.Minute); net.Node("clinic").Status().Mail.Pending > crowd {
+			t.Errorf("there are %d letters", net.Node("clinic").Status().Mail.Pending)
+		}
+		for _, home := range homes {
+			net.Start(home)
+		}
+		expectLetters(t, net, homes, 1, 30*time.Second)
+	})
+}
+
+// BenchmarkAlertToAbsentNames reports the most live heap that the alert adds, in each stage. A process takes about 4 MiB
+// and one and a half times its heap, so mostHeap keeps it well under 24 MiB.
+func BenchmarkAlertToAbsentNames(b *testing.B) {
+	const names, mostHeap = 40_000, 10 << 20
+	heap := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc)
+	}
+	for b.Loop() {
+		net, err := sim.New(append(grid(2), cable("clinic", "n0", ms, 10_000)), sim.Options{Seed: 1})
+		if err != nil {
+			b.Fatal(err)
+		}
+		net.Run(time.Minute)
+		before := heap()
+		measure := func(stage string, state mail.State) {
+			most := 0.0
+			for range 30 {
+				net.Run(time.Second)
+				most = max(most, heap()-before)
+			}
+			if b.ReportMetric(most/(1<<20), "MiB-"+stage); most > mostHeap {
+				b.Errorf("%s, it takes %.0f bytes a name", stage, most/names)
+			}
+			net.Do("clinic", func(n *node.Node, now time.Duration) {
+				if a, err := n.Alert(now, "storm"); a.Counts[mail.Delivered] != 1 || a.Counts[state] < names-crowd {
+					b.Fatalf("%s, it has %v, %v", stage, a.Counts, err)
+				}
+			})
+		}
+		alertFromClinic(b, net, "storm", 20, append(numbered("home-", names), "n3"))
+		measure("running", mail.Unsent)
+		net.Kill("clinic")
+		net.Start("clinic")
+		measure("starting", mail.Unsent)
+		net.Kill("clinic")
+		net.Wipe("clinic")
+		net.Start("clinic")
+		measure("catching-up", mail.Unsent)
+		net.Do("clinic", func(n *node.Node, now time.Duration) { n.CancelAlert(now, "storm", func(mail.AlertState, error) {}) })
+		measure("cancelled", mail.Failed)
+	}
+}
