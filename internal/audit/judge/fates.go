@@ -102,7 +102,7 @@ func (j *judge) historyLost(f *fate, by record.Time) record.Time {
 	if l, ok := j.forgot(f.From, f.taken, by); ok && f.taken <= l.to {
 		return l.to
 	}
-	return never
+	return j.bothLost(f.From, f.To, f.taken, by)
 }
 
 // A course is how a letter's state went.

@@ -43,6 +43,19 @@ var plants = []struct {
 	{statesGoForward, func(s script) { s.send(1, 9).state(1.5, "failed/").deliver(2) }},
 	{settlesInTime, func(s script) { s.cut("b", "c", 0, 50); s.send(1, 9).state(10, "unconfirmed").state(80.1, "expired") }},
 	{unknownIsTrue, func(s script) { s.restart("c", 2); s.cut("c", "d", 0, 99); s.send(1, 9).state(10, "unknown") }},
+	{unknownIsTrue, func(s script) {
+		s.restart("a", 2, "wipe")
+		s.restart("c", 2, "wipe")
+		s.send(1, 9).state(10, "unknown")
+	}},
+	{unknownIsTrue, func(s script) { s.restart("b", 2); s.restart("c", 2, "wipe"); s.send(1, 9).state(10, "unknown") }},
+	{unknownIsTrue, func(s script) { s.restart("a", 2, "wipe"); s.restart("b", 2); s.send(1, 9).state(10, "unknown") }},
+	{unknownIsTrue, func(s script) { // the friend's restart had been made good
+		s.restart("b", 2)
+		s.restart("a", 42, "wipe")
+		s.restart("c", 42, "wipe")
+		s.send(41, 9).state(50, "unknown")
+	}},
 	{unknownIsTrue, func(s script) { s.restart("c", 2, "wipe"); s.send(1, 9).state(10, "unknown") }},
 	{rightPeer, func(s script) { s.send(1, 9).deliver(2).Reads[0].Node = "d" }},
 	{rightPeer, func(s script) { s.send(1, 9).deliver(2).Reads[0].From = "b" }},
@@ -318,6 +331,12 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.restart("e", 50.5, "wipe")
 			l := s.send(50, 20).call(61, 202, "id0").state(70, "unconfirmed")
 			l.first().Copies = 2
+		},
+		"both ends lose disks as their friend restarts": func(s script) {
+			s.restart("a", 2, "wipe")
+			s.restart("b", 2)
+			s.restart("c", 2, "wipe")
+			s.send(1, 9).state(10, "unknown")
 		},
 		"a friend is given up":                         func(s script) { s.gaveUp().send(12, 999).state(51, "unknown") },
 		"expired waits for a friend that was given up": func(s script) { s.gaveUp().cut("b", "c", 55, 70); s.send(60, 9).state(69, "unconfirmed") },
