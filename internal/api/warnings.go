@@ -14,7 +14,7 @@ import (
 const nearlyFull = 0.8
 
 // warningCodes are all that Warnings can give.
-var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "inbox_full", "inbox_nearly_full", "no_link", "one_copy"}
+var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "inbox_full", "inbox_nearly_full", "no_link", "one_copy", "friend_silent"}
 
 // Warnings says what the node's owner should know or do, the gravest first. The status, the page, the metrics and
 // the log all take them from here.
@@ -26,7 +26,7 @@ func (s Status) Warnings() []client.Warning {
 	}
 	switch {
 	case s.Store.Error != "":
-		warn("disk_failing", fmt.Sprintf("the disk cannot be written (%s), so new mail is refused: free some space, or mend the disk", s.Store.Error))
+		warn("disk_failing", fmt.Sprintf("the disk cannot be written (%s), so new mail is refused and waiting mail is not sent: free some space, or mend or replace the disk", s.Store.Error))
 	case m.DiskFull:
 		warn("disk_full", "the disk is full, so new mail is refused and senders wait: "+
 			"read and acknowledge mail, or free some space")
@@ -45,7 +45,12 @@ func (s Status) Warnings() []client.Warning {
 	if m.Closed == nil && !linked && len(m.Keepers) == 0 && m.Pending+m.Unread > 0 {
 		warn("one_copy", "the newest mail is only on this disk")
 	} else if len(m.FullFriends) > 0 {
-		warn("one_copy", "some mail is only on this disk, since these friends have no room for it or cannot write: "+strings.Join(convert(m.FullFriends, nameJSON), ", "))
+		warn("one_copy", "some mail is only on this disk, since these friends have no room for it or cannot write: "+strings.Join(convert(m.FullFriends, nameJSON), ", ")+
+			"; new mail can wait for them, so make room on one, mend its disk, or add a friend")
+	}
+	if len(m.MuteFriends) > 0 {
+		warn("friend_silent", "these friends are connected, but say nothing of this node's copies: "+strings.Join(convert(m.MuteFriends, nameJSON), ", ")+
+			"; failed mail to this node stays unconfirmed until you mend their disks or remove them")
 	}
 	return warnings
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -23,6 +24,7 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 		"disk_full":         {Node: node.Status{Mail: mail.Status{DiskFull: true}}},
 		"inbox_full":        {Node: node.Status{Mail: mail.Status{InboxUsed: 1}}},
 		"inbox_nearly_full": {Node: node.Status{Mail: mail.Status{InboxUsed: 0.8}}},
+		"friend_silent":     {Node: node.Status{Mail: mail.Status{MuteFriends: []identity.Name{"farm-3"}}}},
 		"one_copy":          {Node: node.Status{Mail: mail.Status{Pending: 1}}},
 	}
 	for _, code := range append(slices.Clone(warningCodes), "") {
@@ -47,6 +49,19 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 	for _, words := range []string{"its disk is empty", "farm-3 (silent for 1m30s)", "voltmesh friend give-up NAME"} {
 		if !strings.Contains(refusal.Message, words) {
 			t.Errorf("%q lacks %q", refusal.Message, words)
+		}
+	}
+}
+
+func TestEachWaitForADiskNamesItsRemedy(t *testing.T) {
+	linked := []node.FriendStatus{{Up: true}}
+	for remedy, s := range map[string]Status{
+		"waiting mail is not sent: free some space, or mend":      {Store: client.StoreStatus{Error: "read-only"}},
+		"farm-3; new mail can wait for them, so make room on one": {Node: node.Status{Mail: mail.Status{FullFriends: []identity.Name{"farm-3"}}}},
+		"until you mend their disks or remove them":               {Node: node.Status{Mail: mail.Status{MuteFriends: []identity.Name{"farm-3"}}}},
+	} {
+		if s.Node.Friends = linked; !strings.Contains(s.Warnings()[0].Text, remedy) {
+			t.Errorf("%q lacks %q", s.Warnings(), remedy)
 		}
 	}
 }

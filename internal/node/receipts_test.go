@@ -247,15 +247,21 @@ func TestACatchUpBehindAnUnwritableFriendShowsNoLetterThatHasNoReceipt(t *testin
 	w.become(resumption, "delivered", ids...)
 }
 
-func TestALetterWhoseSenderHasGoneHoldsUpNoOtherBehindAnUnwritableFriend(t *testing.T) {
-	knownissue.Expect(t, "One letter can hold up new mail while none of a node's friends can write")
+func TestALetterWhoseSenderHasGoneHoldsUpOthersUntilTheFriendThatTheStatusNamesIsMended(t *testing.T) {
+	t.Parallel()
 	w := stranded(t)
 	w.leaves("m1")
 	w.Run(2 * ms)
 	w.Cut("home", "h1")
 	w.Run(time.Second)
 	w.try("h1", labelled("clinic", "m2", 0))
-	(&reader{towns: w}).gets("m0", "m2")
+	r := &reader{towns: w}
+	r.gets("m0")
+	if named := w.Node("clinic").Status().Mail.FullFriends; !slices.Equal(named, []identity.Name{"c1"}) {
+		t.Errorf("the status names %q", named)
+	}
+	w.rebootMended("c1")
+	r.gets("m0", "m1", "m2")
 }
 
 func TestALetterThatHasACopyLeavesThoughItsNoteCanGetNone(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
 )
@@ -38,10 +37,7 @@ func TestMailIsTakenBehindFriendsThatOnlyRelay(t *testing.T) {
 	s.reads("1")
 }
 
-const onlyRelays = "A friend that cannot read its disk holds up a node that restarts"
-
 func TestMailIsTakenAfterARestartBehindFriendsThatOnlyRelay(t *testing.T) {
-	knownissue.Expect(t, onlyRelays)
 	s := newScript(t)
 	s.dark("abc")
 	s.restart()
@@ -49,10 +45,27 @@ func TestMailIsTakenAfterARestartBehindFriendsThatOnlyRelay(t *testing.T) {
 	s.reads("1")
 }
 
-func TestALetterExpiresBesideAFriendThatOnlyRelays(t *testing.T) {
-	knownissue.Expect(t, onlyRelays)
+func TestALetterWithNoReceiptIsNotTakenAfterARestartBehindFriendsThatOnlyRelay(t *testing.T) {
+	s := newScript(t)
+	s.dark("abc")
+	s.restart()
+	s.Wait(30 * time.Second)
+	s.in.Receive(s.Now, &post.Datagram{From: "far"}, &letter.Request{Items: []letter.Item{take(1, 0)}})
+	if s.Wait(time.Second); s.in.Counts.Received != 0 {
+		t.Error("it was taken, though a lost branch may have refused it")
+	}
+}
+
+func TestALetterExpiresOnlyOnceAFriendThatOnlyRelaysIsMended(t *testing.T) {
 	s := newScript(t)
 	s.dark("a")
+	if verdict := s.repeats(ask(letter.Cancel, 1)); verdict != letter.Stopped {
+		t.Errorf("while that friend may know better, it says %q", words[verdict])
+	}
+	if mute := s.Log.MuteFriends(); len(mute) != 1 || mute[0] != "a" {
+		t.Errorf("the status names %q", mute)
+	}
+	s.Friends[0].Dark = false
 	if verdict := s.repeats(ask(letter.Cancel, 1)); verdict != letter.Refused {
 		t.Errorf("it says %q", words[verdict])
 	}

@@ -153,7 +153,7 @@ func (b *Box) Status(now time.Duration) mail.Status {
 	s.CaughtUp, s.Closed = b.inbox != nil, b.log.Closed(now)
 	s.Keepers, s.Covered, s.KeptBytes = b.log.Keepers(), b.log.Covered(), int(min(b.keeper.Bytes(), math.MaxInt))
 	s.DiskFull, s.FullFriends = !b.log.Room(maillog.Ordinary, mail.MaxBody), b.log.FullFriends()
-	if s.CaughtUp {
+	if s.MuteFriends = b.log.MuteFriends(); s.CaughtUp {
 		b.inbox.Describe(&s)
 		b.outbox.Describe(now, &s)
 	}
