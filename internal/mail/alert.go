@@ -24,6 +24,7 @@ const Unsent State = "unsent"
 
 // An Alert is one message to a list of names.
 type Alert struct {
+	Fields
 	ID       string
 	Key      string // alerts with one key have one body, and share their message to a name
 	NewKey   bool   // the node has just made it up, so no earlier alert can have had it

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -155,6 +156,11 @@ func readWhileDisksComeAndGo(t *testing.T, seed uint64) {
 	r.goesOn()
 	r.goesOn()
 	unread, _ := r.page(new(string))
+	for _, labels := range [][]string{unread, r.had} {
+		for i := range labels {
+			labels[i] = strings.TrimSuffix(labels[i], recovered("")[0])
+		}
+	}
 	for _, label := range unread {
 		if !slices.Contains(r.had, label) {
 			t.Errorf("%s is hidden from a reader that had %q", label, r.had)

@@ -64,6 +64,11 @@ func (r *Reader) bigEndian(size int) (v uint64) {
 // Byte reads one byte.
 func (r *Reader) Byte() byte { return byte(r.bigEndian(1)) }
 
+// Skip reads the next byte if it has that value, and reports whether it did.
+func (r *Reader) Skip(value byte) bool {
+	return len(r.rest) > 0 && r.rest[0] == value && r.Take(1) != nil
+}
+
 // Bool reads what AppendBool wrote.
 func (r *Reader) Bool() bool { return r.Int(1) == 1 }
 

@@ -52,7 +52,7 @@ func (d *division) placeOf(v *visit, h *held) time.Duration {
 		return firstPlace
 	}
 	start := max(d.served, v.turn.end)
-	v.turn.end = start + time.Duration((len(h.entry.body)+entryOverhead)*v.far)
+	v.turn.end = start + time.Duration((len(h.entry.content)+entryOverhead)*v.far)
 	return start
 }
 

@@ -3,15 +3,13 @@ package letter
 import (
 	"encoding/binary"
 	"math/bits"
-
-	"harborline.example/voltmesh/internal/mail"
 )
 
 const (
 	// PieceSize leaves room in a datagram for the longest heads.
 	PieceSize = 760
-	// MaxPieces is the count of the largest body.
-	MaxPieces = (mail.MaxBody + PieceSize - 1) / PieceSize
+	// MaxPieces is the count of the largest letter.
+	MaxPieces = (MaxContent + PieceSize - 1) / PieceSize
 	// A sender begins a letter only while those that it has begun, and has no verdict on, cost less than Window.
 	// A destination holds that much for it, and the letter that passes it.
 	Window = 512 << 10

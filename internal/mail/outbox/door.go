@@ -41,6 +41,7 @@ type BodyID uint64
 
 // Shared is what an Author knows of the letters with one BodyID.
 type Shared struct {
+	Trailer  letter.Trailer
 	Body     []byte
 	Since    mark.Mark     // the first record that accepted them, if the log's clock has timed that
 	Accepted time.Duration // on that clock

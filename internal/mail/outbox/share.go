@@ -18,7 +18,7 @@ func (o *Outbox) shareBodies(now time.Duration) {
 		shared, found := o.author.Shared(m.shared)
 		if lostAt, was := o.disowned.at[m.shared.lostID()]; was && o.log.Key(number).Less(o.log.Key(lostAt)) {
 			delete(o.byNumber, number)
-		} else if m.sharedBody = shared.Body; !found {
+		} else if m.sharedBody, m.trailer = shared.Body, shared.Trailer; !found {
 			lost[m.shared] = true
 			delete(o.byNumber, number)
 		}

@@ -1,0 +1,116 @@
+package letter
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A Trailer is a letter's [mail.Fields], each as a kind and a value behind its length. It is empty for a plain body.
+//
+// A letter's content is its body and then its trailer, and pieces are cut from that. Each item says how long the trailer
+// is, so no body can pass for one. Earlier releases see only the body's part of a piece, and so take the body alone.
+// They see nothing of a letter for a person.
+type Trailer string
+
+// MaxTrailer holds all fields at their limits.
+const MaxTrailer = 1024
+
+// MaxContent is the most that a body and its trailer can have.
+const MaxContent = mail.MaxBody + MaxTrailer
+
+// The kinds, in the order in which they are written. Unknown ones are skipped.
+const (
+	kindPerson = iota + 1
+	kindFromPerson
+	kindType
+	kindReplyTo
+	kindChoice
+)
+
+// TrailerOf takes fields that have passed their Check.
+func TrailerOf(f *mail.Fields) Trailer {
+	var b []byte
+	add := func(kind byte, value string) {
+		if value != "" {
+			b = wire.AppendBytes(append(b, kind), value)
+		}
+	}
+	add(kindPerson, f.Person)
+	add(kindFromPerson, f.FromPerson)
+	add(kindType, f.Type)
+	add(kindReplyTo, f.ReplyTo)
+	for _, choice := range f.Ask {
+		add(kindChoice, choice)
+	}
+	return Trailer(b)
+}
+
+// Personal reports whether the letter is for a person.
+func (t Trailer) Personal() bool { return t != "" && t[0] == kindPerson }
+
+// Fields leaves out each that fails its Check, as the sender may run any program.
+func (t Trailer) Fields() (f mail.Fields) {
+	for r := wire.NewReader([]byte(t)); r.Len() > 0; {
+		with := f
+		switch kind, value := r.Byte(), string(r.Bytes(r.Len())); kind {
+		case kindPerson:
+			with.Person = value
+		case kindFromPerson:
+			with.FromPerson = value
+		case kindType:
+			with.Type = value
+		case kindReplyTo:
+			with.ReplyTo = value
+		case kindChoice:
+			with.Ask = append(f.Ask, value)
+		}
+		if r.Err() == nil && with.Check() == nil {
+			f = with
+		}
+	}
+	return f
+}
+
+// Cut makes the item one piece of a letter.
+func (item *Item) Cut(body []byte, t Trailer, index int) {
+	item.Size, item.Trailer, item.Index = len(body)+len(t), len(t), index
+	item.Hidden = t.Personal() || index >= Count(len(body))
+	if t != "" && !item.Receipt.None() {
+		item.Left = 0 // a piece leaves no room for all, and this is only a hint
+	}
+	from, to := Bounds(item.Size, index)
+	item.Piece = body[min(from, len(body)):min(to, len(body))]
+	if to > len(body) {
+		item.Piece = append(slices.Clip(item.Piece), t[max(0, from-len(body)):to-len(body)]...)
+	}
+}
+
+// inBody is how much of the piece is of the body.
+func (item *Item) inBody() int {
+	from, to := Bounds(item.Size-item.Trailer, item.Index)
+	return max(0, to-from)
+}
+
+func (item *Item) trailerField() field {
+	if item.Ask != Take || item.Trailer == 0 {
+		return field{}
+	}
+	return field{fieldTrailer, append(binary.AppendUvarint(nil, uint64(item.Trailer)), item.Piece[item.inBody():]...)}
+}
+
+func (item *Item) readTrailer(r *wire.Reader) {
+	if item.Ask != Take || item.Trailer != 0 {
+		r.Fail()
+	}
+	item.Trailer = r.Int(MaxTrailer)
+	item.Size, item.Piece = item.Size+item.Trailer, append(item.Piece, r.Rest()...) // a piece has no spare capacity
+}
+
+// cutRight reports whether the item has just the piece that it names, if any.
+func (item *Item) cutRight() bool {
+	from, to := Bounds(item.Size, item.Index)
+	return item.Ask != Take || item.Index < Count(item.Size) && len(item.Piece) == to-from
+}

@@ -1,0 +1,39 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+)
+
+func (s *script) offerTo(persons ...string) {
+	for _, person := range persons {
+		m, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: "far", Fields: mail.Fields{Person: person, Type: "a/b"}, Deadline: time.Hour})
+		if err != nil {
+			s.Fatal(err)
+		}
+		s.numbers = append(s.numbers, m.number)
+	}
+	s.Wait(time.Millisecond)
+}
+
+func TestMailForAPersonNeverLeavesForANodeThatReadsNoFields(t *testing.T) {
+	s := newScript(t)
+	s.absent = true
+	s.offerTo("ana", "", "ana", "")
+	s.restart()
+	s.absent = false
+	s.Wait(10 * time.Second)
+	s.say(letter.Taken, 2, 4)
+	s.say(letter.Refused, 1, 3)
+	s.outcomes("1 unconfirmed, 3 unconfirmed, 2 delivered, 4 delivered, 1 expired, 3 expired")
+	if s.o.Counts.Pieces != 2 {
+		t.Errorf("%d pieces left", s.o.Counts.Pieces)
+	}
+
+	s.head.ReadsFields = true
+	s.offerTo("ana")
+	s.sent("5.0 after 4")
+}
