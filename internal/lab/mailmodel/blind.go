@@ -70,7 +70,9 @@ func (m *model) mayHaveTaken(s *state, l uint8) bool {
 func (m *model) restored(e *end) bool { return m.restores && e.log == 0 }
 
 func (m *model) missFriend(i, f int) {
-	nf := &m.begin().ends[i].friends[f]
+	n := &m.begin().ends[i]
+	n.friendLosses++ // until it is heard, as in late runs
+	nf := &n.friends[f]
 	nf.heard, nf.waived, nf.owed, nf.witness = true, true, 0, false
 	m.finish("is newer than the backup, and is not asked", i, f, nothing, false)
 }
