@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 )
@@ -63,7 +62,7 @@ func TestAnOldAlertThatWasPassedFailsOnlyAtItsDeadline(t *testing.T) {
 }
 
 // cancelledBeforeTheUpgrade has an earlier release call far expired, and save it as unsent.
-func cancelledBeforeTheUpgrade(t *testing.T, lostADisk bool) {
+func cancelledBeforeTheUpgrade(t *testing.T, lostADisk bool, want mail.Reason) *script {
 	s := newScript(t)
 	if s.absent = true; lostADisk {
 		s.offer(1, 1, time.Hour)
@@ -73,16 +72,28 @@ func cancelledBeforeTheUpgrade(t *testing.T, lostADisk bool) {
 	old := &mail.OldAlert{Alert: *alertTo("old", 0), Saved: []mail.Outcome{{State: mail.Unsent}}, Cancelled: true}
 	s.alerts.Import(s.Now, s.Now, old, func(error) {})
 	s.Wait(time.Minute)
-	if got := s.alertIs("old", "0 unsent, 0 pending, 0 delivered, 1 failed").Recipients.All()[0].Reason; got != mail.Expired {
+	if got := s.alertIs("old", "0 unsent, 0 pending, 0 delivered, 1 failed").Recipients.All()[0].Reason; got != want {
 		t.Errorf("far is %s", got)
 	}
+	return s
 }
 
 func TestTheUnsentNamesOfAnOldCancelledAlertStayExpired(t *testing.T) {
-	cancelledBeforeTheUpgrade(t, false)
+	cancelledBeforeTheUpgrade(t, false, mail.Expired)
 }
 
-func TestTheUnsentNamesOfAnOldCancelledAlertStayExpiredAfterAnOldLoss(t *testing.T) {
-	knownissue.Expect(t, "The upgrade can turn an alert's expired names back to unconfirmed")
-	cancelledBeforeTheUpgrade(t, true)
+func TestLimitEarlierReleasesAnOldAlertsUnsentNamesAreUnconfirmedAfterALossUntilTheyAnswer(t *testing.T) {
+	s := cancelledBeforeTheUpgrade(t, true, mail.Unconfirmed)
+	s.absent = false
+	s.restart()
+	s.Wait(time.Minute)
+	items := slices.DeleteFunc(s.items(), func(item letter.Item) bool { return !item.Tag.Keyed() })
+	if len(items) == 0 {
+		t.Fatal("far is not asked")
+	}
+	for _, item := range items {
+		if item.Ask == letter.Take {
+			t.Fatal("far is sent the alert")
+		}
+	}
 }
