@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/lab/fixture"
+	"harborline.example/voltmesh/internal/migrate/format1"
 )
 
 var fixtureFile = flag.String("fixture", "", "write the fixture of a release to this file; -program must be that release")

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/lab/fixture"
+	"harborline.example/voltmesh/internal/migrate/format1"
 )
 
 func TestWithNoRoomToConvertNothingIsChanged(t *testing.T) {

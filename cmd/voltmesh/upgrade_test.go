@@ -13,9 +13,9 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/lab/fixture"
 	"harborline.example/voltmesh/internal/long"
+	"harborline.example/voltmesh/internal/migrate/format1"
 	"harborline.example/voltmesh/internal/store"
 )
 
@@ -56,7 +56,7 @@ func (m *member) awaitConversion() {
 
 func sameMessage(a, b client.Message) bool { return a.ID == b.ID && string(a.Body) == string(b.Body) }
 
-// By the time of day the fixture's unsent letters may have expired. The tests of internal/upgrade set the clock.
+// By the time of day the fixture's unsent letters may have expired. The tests of internal/migrate set the clock.
 func TestTheFoldersOfTheFirstReleaseAreTakenOver(t *testing.T) {
 	t.Parallel()
 	story, members := fixture.Format1.Read(), unpackTown(t, fixture.Format1)

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/format1"
+	"harborline.example/voltmesh/internal/migrate"
+	"harborline.example/voltmesh/internal/migrate/format1"
 	"harborline.example/voltmesh/internal/store"
-	"harborline.example/voltmesh/internal/upgrade"
 )
 
 // format1Tries is how often a store of format 1 is read before a read error is taken for a bad sector.
@@ -118,7 +118,7 @@ func (d *daemon) openFormat1() (release func(), _ error) {
 		}
 		return old
 	}
-	d.old = &upgrade.Old{Read: read, Own: store.Vouched(d.options.Dir), Discard: func() { go d.removeFormat1(s) }} // freeing a large file takes a while
+	d.old = &migrate.Old{Read: read, Own: store.Vouched(d.options.Dir), Discard: func() { go d.removeFormat1(s) }} // freeing a large file takes a while
 	return func() { s.file.Close() }, nil
 }
 
@@ -160,7 +160,7 @@ func (d *daemon) removeFormat1(s *oldStore) {
 }
 
 func (d *daemon) beginUpgrade(old *format1.Store) error {
-	if need, free := upgrade.Room(old), store.Free(d.options.Dir); free < need {
+	if need, free := migrate.Room(old), store.Free(d.options.Dir); free < need {
 		return fmt.Errorf("there is no room: %d KiB are free, and %d are needed; the earlier version can still run", free>>10, need>>10)
 	}
 	// Only later formats leave this file. So the old store has been put back, and lacks what came since.
@@ -175,6 +175,6 @@ func (d *daemon) beginUpgrade(old *format1.Store) error {
 		d.log.Print("converting the store of format 1")
 	}
 	return store.Build(d.options.Dir, d.settings.Membership.Certificate, restored || old.Damage != "", func(add func(string, ...[]byte) error) error {
-		return upgrade.Begin(d.settings.Membership.Certificate.Name, old, add)
+		return migrate.Begin(d.settings.Membership.Certificate.Name, old, add)
 	})
 }

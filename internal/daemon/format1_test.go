@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/lab/fixture"
+	"harborline.example/voltmesh/internal/migrate/format1"
 )
 
 func TestTheNodeBootsAgainOnceItsOldStoreCanBeRead(t *testing.T) {

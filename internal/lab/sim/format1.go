@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/upgrade"
+	"harborline.example/voltmesh/internal/migrate"
+	"harborline.example/voltmesh/internal/migrate/format1"
 )
 
 // SetIdentity gives a killed node the keys of a real one with its name. All nodes need the same authority.
@@ -16,7 +16,7 @@ func (n *Network) SetIdentity(self identity.Self) { n.killedStation(self.Certifi
 func (n *Network) PutFormat1(name identity.Name, read func() *format1.Store) {
 	s, m := n.killedStation(name), &disk.Memory{}
 	old := read()
-	err := upgrade.Begin(name, old, func(log string, records ...[]byte) error {
+	err := migrate.Begin(name, old, func(log string, records ...[]byte) error {
 		m.Commit(log, disk.Write{Append: records})
 		m.Complete(log)
 		return nil
@@ -32,7 +32,7 @@ func (n *Network) PutFormat1(name identity.Name, read func() *format1.Store) {
 func (n *Network) SetFormat1(name identity.Name, read func() *format1.Store) {
 	s := n.killedStation(name)
 	if s.old = nil; read != nil {
-		s.old = &upgrade.Old{Read: read, Discard: func() { s.old = nil }}
+		s.old = &migrate.Old{Read: read, Discard: func() { s.old = nil }}
 	}
 }
 

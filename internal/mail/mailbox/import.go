@@ -8,9 +8,10 @@ import (
 	"harborline.example/voltmesh/internal/mail/inbox"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/wire"
 )
 
-// An Importer brings the mail of an earlier format into the log. Package upgrade has the one that there is.
+// An Importer brings the mail of an earlier format into the log. Package migrate has the one that there is.
 type Importer interface {
 	// Advance follows each [maillog.Log.Advance] at once, and may keep the log closed. It returns when it is next due.
 	Advance(now time.Duration) (next time.Duration)
@@ -38,3 +39,17 @@ type OwnDesk interface {
 	// HasHadAny reports whether the reader with that cursor may have had some of it from that sender.
 	HasHadAny(now time.Duration, cursor string, sender identity.Name) bool
 }
+
+// NoImports is for a box that has never had mail of an earlier format.
+func NoImports(*maillog.Log) Importer { return noImporter{} }
+
+type (
+	noImporter   struct{}
+	emptyArchive struct{ Archive }
+)
+
+func (noImporter) Advance(time.Duration) time.Duration     { return wire.Never }
+func (noImporter) NewArchive() Archive                     { return emptyArchive{} }
+func (noImporter) Unwrap(feed.List, string) (string, bool) { return "", false }
+func (emptyArchive) Replay(maillog.Record)                 {}
+func (emptyArchive) Open(Desk) bool                        { return true }

@@ -31,7 +31,7 @@ func TestNoCallReadsAWholeLargeLog(t *testing.T) {
 			r.run(time.Millisecond)
 		}
 		host := &countedReads{desk: r.own}
-		r.own.box = New(r.now, Config{Self: r.own.box.self, Origin: origin, NewImporter: noImports}, host, r.own)
+		r.own.box = New(r.now, Config{Self: r.own.box.self, Origin: origin, NewImporter: NoImports}, host, r.own)
 		var accepted error = mail.ErrInDoubt
 		r.own.box.Send(r.now, mail.Offer{To: "own", Deadline: time.Hour}, func(_ mail.Accepted, err error) { accepted = err })
 		for calls := 0; r.own.box.inbox == nil; calls++ {
@@ -59,7 +59,7 @@ func TestNoCallIndexesAWholeLargeLog(t *testing.T) {
 		}
 	}
 	r.run(time.Millisecond)
-	box := New(r.now, Config{Self: r.own.box.self, NewImporter: noImports}, r.own, r.own)
+	box := New(r.now, Config{Self: r.own.box.self, NewImporter: NoImports}, r.own, r.own)
 	indexed := 0
 	for now := r.now; box.inbox == nil; now++ {
 		var status mail.Status

@@ -1,18 +1,19 @@
-package upgrade_test
+package migrate_test
 
 import (
 	"slices"
 	"strings"
 	"testing"
 
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/migrate/format1"
 )
 
 func TestConvertedMailIsRecoveredIfItsSenderHasWrittenSince(t *testing.T) {
 	w, r := newTown(t, 1), &reader{}
 	w.Wipe(clinic)
 	w.Wipe(mast)
+	w.VouchForFormat1(shelter) // the only friend with its copy is off
 	w.start(clinic, mast, shelter)
 	w.Run(patience)
 	if err := w.GiveUp(clinic, farm); err != nil {

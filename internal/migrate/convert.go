@@ -1,4 +1,4 @@
-package upgrade
+package migrate
 
 import (
 	"cmp"
@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/feed"
@@ -16,6 +15,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/mailbox"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/migrate/format1"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -94,9 +94,15 @@ type opening struct {
 	served   bool     // the log has been let open
 }
 
-// Importer returns [mailbox.Config.NewImporter] for a node. Old is nil if it has no store of format 1.
-func Importer(self identity.Self, old *Old, wall func() time.Time) func(*maillog.Log) mailbox.Importer {
-	return func(log *maillog.Log) mailbox.Importer { return &Converter{Self: self, Log: log, Old: old, Wall: wall} }
+// FromFormat1 is the migration that a driver gives its node. Old is nil if it has no store of format 1.
+type FromFormat1 struct{ Old *Old }
+
+// Importer makes a [Converter]. Format 1 knew only a name's first keys.
+func (f FromFormat1) Importer(self identity.Self, wall func() time.Time) (_ func(*maillog.Log) mailbox.Importer, ownKeys bool) {
+	convert := func(log *maillog.Log) mailbox.Importer {
+		return &Converter{Self: self, Log: log, Old: f.Old, Wall: wall}
+	}
+	return convert, f.Old == nil || self.Generation == 0
 }
 
 // NewArchive implements [mailbox.Importer].

@@ -1,12 +1,12 @@
-package upgrade
+package migrate
 
 import (
 	"slices"
 
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/migrate/format1"
 )
 
 // An inventory is what the log or the old store has. A copy that adds nothing to it is no sign of a loss, and is not

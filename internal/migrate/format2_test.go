@@ -1,4 +1,4 @@
-package upgrade_test
+package migrate_test
 
 import (
 	"fmt"

@@ -1,4 +1,4 @@
-// Package upgrade carries a node's mail over from format 1. docs/upgrade.md says what becomes of each part.
+// Package migrate carries a node's mail over from format 1. docs/upgrade.md says what becomes of each part.
 //
 // Letters that are not settled go to the outbox. All else is the [Past], which lies in the log beside the outbox and
 // the inbox, and is listed before them. It keeps format 1's positions, so old cursors mean what they did, and its
@@ -7,16 +7,16 @@
 //
 // Each conversion names what it has read. A store or a copy that none has read is converted whenever it turns up, in a
 // new round. What that adds is listed after the earlier rounds, to every reader.
-package upgrade
+package migrate
 
 import (
 	"encoding/binary"
 
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/migrate/format1"
 	"harborline.example/voltmesh/internal/wire"
 )
 

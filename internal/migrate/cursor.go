@@ -1,4 +1,4 @@
-package upgrade
+package migrate
 
 import (
 	"cmp"
@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"strings"
 
-	"harborline.example/voltmesh/internal/format1"
+	"harborline.example/voltmesh/internal/migrate/format1"
 	"harborline.example/voltmesh/internal/wire"
 )
 

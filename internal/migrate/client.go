@@ -1,4 +1,4 @@
-package upgrade
+package migrate
 
 import (
 	"bytes"
@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/migrate/format1"
 	"harborline.example/voltmesh/internal/wire"
 )
 

@@ -1,11 +1,11 @@
-package upgrade
+package migrate
 
 import (
 	"bytes"
 	"testing"
 
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/migrate/format1"
 	"harborline.example/voltmesh/internal/wire"
 )
 

@@ -1,13 +1,13 @@
-package upgrade
+package migrate
 
 import (
 	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/format1"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/migrate/format1"
 )
 
 const comparing = "it is comparing its mail of format 1 with a friend's copy"
