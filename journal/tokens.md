@@ -20,6 +20,7 @@ its true answer, since 401 would say that it had not.
 **Basic authentication** is taken but never asked for. A browser that was asked would remember it, and add it to other sites' requests.
 
 **Cost.** The stripped program for amd64 grew from 13291 to 13717 kB, with the server's half of TLS.
+In one run on a real process, 400 waiting calls that were opened at once over TLS took its private memory from 2.5 to 24 MiB. One of them was cut off, probably because handshakes count as unfinished headers.
 
 **For people later.** A person's token is one more field in `access.Token` and its file. Every handler can get its caller from the request. This version refuses a token's file that has a setting
 which it does not know, so it cannot mistake such a token for one of the whole node.

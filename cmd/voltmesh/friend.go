@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -144,14 +145,21 @@ func giveUpCommand() *cobra.Command {
 	return cmd
 }
 
-// tellNode has the folder's node, if it is running, take the new friends, tokens and Wi-Fi settings. It waits for one that is just starting.
-func tellNode(ctx context.Context, dir string) error {
+// tellNode has the folder's node, if it is running, take a change that has nothing to do with the Wi-Fi.
+func tellNode(ctx context.Context, dir string) error { return reloadNode(ctx, dir, "no_wifi") }
+
+// reloadNode waits for a node that is just starting. A refusal with a harmless code is about something else than the change.
+func reloadNode(ctx context.Context, dir string, harmless ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	for folder.Running(dir) {
 		c, err := openClient(dir)
 		if err == nil {
 			err = c.Reload(ctx)
+		}
+		if refusal, ok := errors.AsType[*client.Error](err); ok && slices.Contains(harmless, refusal.Code) {
+			note("The change is in force, but %s.", printable(refusal.Message, ""))
+			err = nil
 		}
 		if err == nil {
 			break

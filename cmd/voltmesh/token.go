@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -14,6 +15,11 @@ import (
 // pageRights are what the page needs for all but the owner's calls.
 const pageRights = access.Send | access.Read | access.Metrics
 
+// tellTokens is like tellNode. The node takes its tokens whatever is wrong with its settings.
+func tellTokens(ctx context.Context, dir string) error {
+	return reloadNode(ctx, dir, "no_wifi", "bad_settings")
+}
+
 func tokenCommands() *cobra.Command {
 	list := leaf("list", "Print each token's label and rights", 0, 0, func(_ *cobra.Command, dir string, _ []string) error {
 		tokens, err := folder.Tokens(dir)
@@ -24,7 +30,7 @@ func tokenCommands() *cobra.Command {
 	})
 	revoke := leaf("revoke LABEL", "Shut a token out at once", 1, 1, func(cmd *cobra.Command, dir string, args []string) error {
 		// The node is told in any case, since an earlier try may have ended between the two.
-		return cmp.Or(folder.RevokeToken(dir, args[0]), tellNode(cmd.Context(), dir))
+		return cmp.Or(folder.RevokeToken(dir, args[0]), tellTokens(cmd.Context(), dir))
 	})
 	return group("token", "Give programs and phones limited rights", addTokenCommand(), list, revoke)
 }
@@ -49,7 +55,7 @@ func addTokenCommand() *cobra.Command {
 				note("On the Wi-Fi, it opens the page: %s#token=%s", url, secret)
 			}
 		}
-		return tellNode(cmd.Context(), dir)
+		return tellTokens(cmd.Context(), dir)
 	})
 	cmd.Flags().StringArrayVar(&can, "can", nil, "what the token may do: any of "+access.All.String())
 	return cmd

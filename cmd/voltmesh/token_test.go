@@ -60,7 +60,9 @@ func TestCurlWithLimitedTokens(t *testing.T) {
 	waiting := make(chan string)
 	go func() { waiting <- curl(t, "-u", ":"+reader, api+"/v1/inbox?wait=1m") }()
 	time.Sleep(300 * time.Millisecond)
+	m.edit(folder.SettingsFile, "version =", "vresion =")
 	m.do("token", "revoke", "screen")
+	m.edit(folder.SettingsFile, "vresion =", "version =")
 	if got := <-waiting; !strings.HasPrefix(got, `401 {"code":"unauthorized"`) {
 		t.Errorf("the waiting call got %q", got)
 	}
@@ -97,6 +99,7 @@ func TestTheWiFiListenerRefusesTheOwner(t *testing.T) {
 	before, err := folder.ReadText(filepath.Join(m.dir, folder.SettingsFile))
 	check(t, err)
 	m.refuses("free that address", "wifi", "on", "--address", api)
+	m.do("token", "add", "meanwhile", "--can", "send")
 	url := m.do("wifi", "on", "--address", address)
 	phone, hint, err := m.try("", "token", "add", "phone", "--can", "send,read,metrics,admin")
 	if err != nil || !strings.Contains(hint, "http://"+address+"/#token="+phone) {

@@ -16,7 +16,7 @@ func wifiCommands() *cobra.Command {
 		if err := folder.TurnOffWiFi(dir); err != nil {
 			return err
 		}
-		return tellNode(cmd.Context(), dir)
+		return reloadNode(cmd.Context(), dir)
 	})
 	return group("wifi", "Serve the page and the API to the house's Wi-Fi, for limited tokens", wifiOnCommand(), off)
 }
@@ -34,7 +34,7 @@ func wifiOnCommand() *cobra.Command {
 		}
 		wifi, err := folder.TurnOnWiFi(dir, given)
 		if err == nil {
-			err = tellNode(cmd.Context(), dir)
+			err = reloadNode(cmd.Context(), dir)
 		}
 		if err != nil {
 			return err

@@ -25,6 +25,7 @@ var causes = []struct {
 }{
 	{mail.ErrCatchingUp, http.StatusServiceUnavailable, "catching_up", time.Second},
 	{ErrStopping, http.StatusServiceUnavailable, "stopping", time.Second},
+	{ErrNoWiFi, http.StatusConflict, "no_wifi", 0},
 	{mail.ErrDiskFull, http.StatusInsufficientStorage, "disk_full", 0},
 	{mail.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large", 0},
 	{mail.ErrBadOffer, http.StatusBadRequest, "bad_request", 0},

@@ -118,6 +118,7 @@ var (
 		"sendBulletin":       {bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.ErrKeyReused, bulletin.ErrTooMany, bulletin.TooSoon(1)},
 		"withdrawBulletin":   {bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.TooSoon(1)},
 		"bulletins":          {bulletin.ErrBadCursor},
+		"reload":             {ErrNoWiFi},
 		"giveUp":             {mail.ErrNotAwaited},
 		"outbox":             append([]error{mail.ErrBadCursor}, ofMail...),
 		"outcomes":           append([]error{mail.ErrBadCursor}, ofMail...),

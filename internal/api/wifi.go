@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"log"
 )
+
+// ErrNoWiFi is a Backend's answer to a reload that has taken all else.
+var ErrNoWiFi = errors.New("the node cannot serve the Wi-Fi as its settings say")
 
 // ForWiFi returns a second server of the same node, which takes only limited tokens and none of the owner's calls. It has
 // TLS if there is a certificate. Its connections are counted apart, so that phones cannot shut the owner out.
