@@ -11,6 +11,10 @@ type Offer struct {
 	To   string `json:"to"`
 	Body []byte `json:"body,omitempty"`
 	Key  string `json:"key,omitempty"` // its idempotency key
+
+	// These take the place of those in the options.
+	Type    string `json:"type,omitempty"`
+	ReplyTo string `json:"reply_to,omitempty"`
 }
 
 // A Result is what a Send of one offer would have been answered.

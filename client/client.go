@@ -56,6 +56,12 @@ func (options SendOptions) query() url.Values {
 	if options.Urgent {
 		query.Set("urgent", "true")
 	}
+	if options.Type != "" {
+		query.Set("type", options.Type)
+	}
+	if options.ReplyTo != "" {
+		query.Set("reply_to", options.ReplyTo)
+	}
 	return query
 }
 

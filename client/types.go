@@ -13,6 +13,10 @@ type SendOptions struct {
 	IdempotencyKey string
 	// Urgent goes ahead of ordinary mail. A node refuses more than about two small ones a second, after a burst of 128.
 	Urgent bool
+	// Type is the media type of the body, such as image/jpeg.
+	Type string
+	// ReplyTo is the ID of the message that this one answers.
+	ReplyTo string
 }
 
 // Accepted says that a message is on disk.
@@ -66,6 +70,13 @@ type Message struct {
 	// Recovered says that it turned up after a lost disk. This reader may have had later mail of its sender meanwhile, or
 	// this very message, with the same ID.
 	Recovered bool `json:"recovered,omitempty"`
+
+	// These are as its sender gave them, if it did.
+	Type       string   `json:"type,omitempty"`
+	ReplyTo    string   `json:"reply_to,omitempty"`
+	Ask        []string `json:"ask,omitempty"` // the choices for an answer
+	Person     string   `json:"person,omitempty"`
+	FromPerson string   `json:"from_person,omitempty"`
 }
 
 // An InboxPage holds messages, oldest first, and the cursor to go on from or to acknowledge.

@@ -102,7 +102,7 @@ func TestAnAlertOfTheLastReleaseGoesOn(t *testing.T) {
 func TestAnInterruptedListThatTheNodeHasForgottenIsNotCalledDelivered(t *testing.T) {
 	t.Parallel()
 	m := line(t, 1)[0]
-	run, err := beginRun(t.Context(), m.api, m.dir, "node-0\n", []byte("evacuate"))
+	run, err := beginRun(t.Context(), m.api, m.dir, "node-0\n", []byte("evacuate"), fieldsOf(client.SendOptions{}))
 	check(t, errors.Join(err, run.started(client.AlertPrefix+"forgotten")))
 	args := []string{"send", "--to-list", writeList(t, "node-0"), "evacuate", "--wait"}
 	m.refuses("nothing was sent now", args...)

@@ -20,6 +20,7 @@ import (
 	"harborline.example/voltmesh/internal/alert"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
 )
 
 var errRunOver = errors.New("an interrupted run of this command is over, so nothing was sent now: to send it to everyone, also those who had it then, repeat this command")
@@ -34,8 +35,8 @@ type listRun struct {
 }
 
 // beginRun takes up the key of an interrupted run to the same names, however old, or else saves a new one.
-func beginRun(ctx context.Context, c *client.Client, dir, list string, body []byte) (listRun, error) {
-	path := filepath.Join(dir, runFile(sortedList(list), body))
+func beginRun(ctx context.Context, c *client.Client, dir, list string, body []byte, fields mail.Fields) (listRun, error) {
+	path := filepath.Join(dir, runFile(sortedList(list)+string(letter.TrailerOf(&fields)), body))
 	if named, _ := fs.Glob(os.DirFS(dir), filepath.Base(path)+".*"); len(named) > 0 {
 		path = filepath.Join(dir, named[0])
 	}
@@ -130,7 +131,7 @@ func (r listRun) checkResumed(ctx context.Context, c *client.Client, dir string,
 	if err != nil {
 		return err
 	}
-	id := alert.New(mail.Offer{IdempotencyKey: r.key, Body: body}, names).ID
+	id := alert.New(mail.Offer{Fields: fieldsOf(options), IdempotencyKey: r.key, Body: body}, names).ID
 	_, err = patiently(true, func() (client.Alert, error) { return c.Alert(ctx, id) })
 	refusal, refused := errors.AsType[*client.Error](err)
 	if !refused || refusal.StatusCode != http.StatusNotFound {

@@ -12,9 +12,10 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
 )
 
-// New returns the alert that makes an offer to each name. With the same key and body no name gets the message twice, and
+// New returns the alert that makes an offer to each name. With the same key, body and fields no name gets the message twice, and
 // with the same names too it is the same alert.
 func New(offer mail.Offer, names []identity.Name) mail.Alert {
 	newKey := offer.IdempotencyKey == ""
@@ -22,7 +23,10 @@ func New(offer mail.Offer, names []identity.Name) mail.Alert {
 		offer.IdempotencyKey = rand.Text()
 	}
 	key := digest(offer.IdempotencyKey, offer.Body)
-	return mail.Alert{ID: idOf(key, names), Key: key, NewKey: newKey, Body: offer.Body, Urgent: offer.Urgent, Deadline: offer.Deadline, At: time.Now().UTC(), Names: names}
+	if offer.Fields.Size() > 0 {
+		key = digest(offer.IdempotencyKey, offer.Body, letter.TrailerOf(&offer.Fields))
+	}
+	return mail.Alert{ID: idOf(key, names), Key: key, NewKey: newKey, Fields: offer.Fields, Body: offer.Body, Urgent: offer.Urgent, Deadline: offer.Deadline, At: time.Now().UTC(), Names: names}
 }
 
 func idOf(key string, names []identity.Name) string { return client.AlertPrefix + digest(key, names) }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/textproto"
@@ -50,6 +51,7 @@ func (s *server) sendBatch(r *http.Request) (any, error) {
 	for i, m := range batch.Messages {
 		key := textproto.TrimString(m.Key) // as a header is, so that it is the same key in both calls
 		offers[i] = mail.Offer{To: identity.Name(m.To), Body: m.Body, IdempotencyKey: key, Deadline: terms.Deadline, Urgent: terms.Urgent, Batch: together}
+		offers[i].Fields = mail.Fields{Type: cmp.Or(m.Type, terms.Type), ReplyTo: cmp.Or(m.ReplyTo, terms.ReplyTo)}
 		if key == "" && m.Key != "" {
 			return nil, badRequest("message %d: its key is blank", i+1)
 		}

@@ -38,6 +38,10 @@ func readTerms(r *http.Request) (offer mail.Offer, err error) {
 	if _, err := idempotencyKey(r); err != nil {
 		return offer, err
 	}
+	offer.Fields = mail.Fields{Type: r.Form.Get("type"), ReplyTo: r.Form.Get("reply_to")}
+	if err := offer.Fields.Check(); err != nil {
+		return offer, badRequest("%v (a query has %%2B for +, and %%3B for ;)", err)
+	}
 	if offer.Deadline, err = durationParameter(r, "deadline", mail.DefaultDeadline, mail.MinDeadline, mail.MaxDeadline); err == nil {
 		offer.Urgent, err = boolParameter(r, "urgent")
 	}
@@ -93,7 +97,7 @@ func (s *server) inbox(r *http.Request) (any, error) {
 		messages, cursor, err := s.backend.Inbox(r.Form.Get("after"), limit)
 		bodies := 0
 		for _, m := range messages {
-			bodies += len(m.Body)
+			bodies += len(m.Body) + m.Fields.Size()
 		}
 		held.keep(inboxBytes(len(messages), bodies))
 		page = client.InboxPage{Messages: convert(messages, messageJSON), Cursor: cursor}

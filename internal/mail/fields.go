@@ -28,6 +28,15 @@ type Fields struct {
 	Ask        []string // the choices for an answer
 }
 
+// Size is the sum of their lengths.
+func (f *Fields) Size() int {
+	size := len(f.Person) + len(f.FromPerson) + len(f.Type) + len(f.ReplyTo)
+	for _, choice := range f.Ask {
+		size += len(choice)
+	}
+	return size
+}
+
 // Check names the first field that is malformed or past its limit.
 func (f *Fields) Check() error {
 	for _, person := range [...]string{f.Person, f.FromPerson} {

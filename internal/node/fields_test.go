@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/alert"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
@@ -78,4 +79,30 @@ func TestAKeyStandsForTheFieldsTooAndEachPersonHasHerOwn(t *testing.T) {
 	hers := mail.Offer{To: "clinic", IdempotencyKey: "k", Fields: mail.Fields{FromPerson: "ana"}}
 	w.accept(hers)
 	w.hasOffers("clinic", offer, hers)
+}
+
+func TestAnAlertKeepsItsQuestionThroughTrimsAndALostDisk(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.IgnoreInbox("home", true)
+	w.Kill("clinic")
+	names := []identity.Name{"home", "clinic"}
+	offer := mail.Offer{Body: []byte("are you safe?"), Deadline: time.Hour, IdempotencyKey: "k"}
+	asking := offer
+	asking.Fields = mail.Fields{FromPerson: "ben", Ask: allFields.Ask}
+	for _, o := range []mail.Offer{asking, asking, offer} {
+		w.Do("home", func(n *node.Node, now time.Duration) {
+			n.StartAlert(now, alert.New(o, names), func(_ mail.AlertState, err error) {
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		})
+		w.Run(time.Second)
+	}
+	w.trims("home")
+	w.lose("home", w.Wipe)
+	w.Start("clinic")
+	w.hasOffers("clinic", asking, offer)
+	w.hasOffers("home", asking, offer)
 }

@@ -136,7 +136,7 @@ type alert struct {
 }
 
 func (a *alert) offer(to identity.Name) *mail.Offer {
-	return &mail.Offer{To: to, Body: a.Body, Urgent: a.Urgent, IdempotencyKey: a.Key + " " + string(to)}
+	return &mail.Offer{To: to, Fields: a.Fields, Body: a.Body, Urgent: a.Urgent, IdempotencyKey: a.Key + " " + string(to)}
 }
 
 // keyOf is that of a recipient's letter. It stands for the body too.

@@ -146,7 +146,7 @@ func (p place) id() wire.ID { return wire.ID(p >> 16) }
 
 // index follows the last change to the parts.
 func (a *alert) index() {
-	a.byID, a.cost = make([]place, 0, a.size), listCost(a.size)+len(a.Body)
+	a.byID, a.cost = make([]place, 0, a.size), listCost(a.size)+len(a.Body)+a.Fields.Size()
 	for r := range a.recipients {
 		a.byID, a.cost = append(a.byID, place(r.name().ID())<<16|place(r.index)), a.cost+len(r.name())
 	}

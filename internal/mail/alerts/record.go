@@ -30,6 +30,7 @@ const (
 const (
 	importedFlag = 1 << iota
 	againFlag
+	trailerFlag
 )
 
 // keysFlag marks a generation that stands in place of a verdict. The first is written as 0.
@@ -50,7 +51,7 @@ func listCost(names int) int {
 }
 
 func alertCost(a *mail.Alert) int {
-	cost := listCost(len(a.Names)) + len(a.Body)
+	cost := listCost(len(a.Names)) + len(a.Body) + a.Fields.Size()
 	for _, name := range a.Names {
 		cost += len(name)
 	}
@@ -92,14 +93,18 @@ func (p *part) read(r *wire.Reader) {
 }
 
 func (a *alert) encode() []byte {
+	trailer := letter.TrailerOf(&a.Fields)
 	b := wire.AppendBool(wire.AppendBytes(wire.AppendBytes([]byte{kindAlert}, a.ID), a.Key), a.Urgent)
-	b = append(b, wire.Bit(a.imported, importedFlag)|wire.Bit(a.again, againFlag))
+	b = append(b, wire.Bit(a.imported, importedFlag)|wire.Bit(a.again, againFlag)|wire.Bit(trailer != "", trailerFlag))
 	b = binary.BigEndian.AppendUint64(wire.AppendMillis(b, a.Deadline), uint64(a.At.UnixNano()))
 	// The deadline is rounded up, as nothing may fail before it.
 	b = binary.AppendUvarint(wire.AppendMillis(wire.AppendMillis(b, a.accepted), a.due+1e6-1), uint64(a.size))
 	near := none
 	for _, part := range a.records {
 		b, near = part.Append(b, near), part
+	}
+	if trailer != "" {
+		b = wire.AppendBytes(b, trailer)
 	}
 	return append(b, a.Body...)
 }
@@ -113,6 +118,9 @@ func (a *alert) read(r *wire.Reader) {
 	a.accepted, a.due, a.size, a.records = wire.Millis(r), wire.Millis(r), r.Int(mail.MaxAlertNames), nil
 	for near := none; len(a.records)*namesInPart < a.size; a.records = append(a.records, near) {
 		near = mark.Read(r, near)
+	}
+	if flags&trailerFlag != 0 {
+		a.Fields = letter.Trailer(r.Bytes(letter.MaxTrailer)).Fields()
 	}
 	a.Body = slices.Clone(r.Take(min(r.Len(), mail.MaxBody)))
 }

@@ -116,7 +116,7 @@ func (s *Sender) serve(now time.Duration, r recipient, asks bool) error {
 		return nil
 	}
 	offer := a.offer(r.name())
-	offer.Urgent = a.Urgent && allowance.Take(now, letter.Count(len(a.Body)), outbox.UrgentBurst, outbox.UrgentGap) == 0
+	offer.Urgent = a.Urgent && allowance.Take(now, letter.Count(len(a.Body)+a.Fields.Size()), outbox.UrgentBurst, outbox.UrgentGap) == 0
 	if err := s.door.Admit(now, offer, !a.short()); err != nil {
 		s.lookUpWay(now, r, offer)
 		return err

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+)
+
+// expectFields compares what "inbox --json" prints, as the body's length and each field.
+func (m *member) expectFields(want ...string) {
+	m.t.Helper()
+	var got []string
+	eventually(m.t, "the mail to be listed", func() bool {
+		got = nil
+		out, _, _ := m.try("", "inbox", "--json")
+		for text := range strings.Lines(out) {
+			var message client.Message
+			check(m.t, json.Unmarshal([]byte(text), &message))
+			if len(bytes.Trim(message.Body, "x")) > 0 {
+				m.t.Errorf("a body is %.80q", message.Body)
+			}
+			got = append(got, strings.Join(strings.Fields(fmt.Sprintln(len(message.Body), message.Type, message.ReplyTo, message.Person)), " "))
+		}
+		return len(got) >= len(want)
+	})
+	if !slices.Equal(got, want) {
+		m.t.Errorf("%s has %q, not %q", m.name, got, want)
+	}
+}
+
+func xs(size int) []byte { return bytes.Repeat([]byte("x"), size) }
+
+func TestEachClientSendsATypeAndWhatItAnswers(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	a, b := members[0], members[1]
+	id, _, err := a.try(string(xs(mail.MaxBody)), "send", b.name, "--type", "image/jpeg", "--key", "photo")
+	check(t, err)
+	id = strings.TrimSpace(id)
+	a.refuses("not a media type", "send", b.name, "x", "--type", "jpeg")
+	if _, err := a.api.Send(t.Context(), b.name, xs(mail.MaxBody), client.SendOptions{IdempotencyKey: "photo", Type: "image/png"}); !strings.Contains(fmt.Sprint(err), "different message") {
+		t.Errorf("the key with another type got %v", err)
+	}
+	results, err := a.api.SendBatch(t.Context(), []client.Offer{
+		{To: b.name, Body: xs(1)}, {To: b.name, Body: xs(2), Type: "image/svg+xml", ReplyTo: id}, {To: b.name, ReplyTo: "no id"},
+	}, client.SendOptions{Type: "text/csv;header=present"})
+	if check(t, err); results[2].Status != 400 {
+		t.Errorf("the batch got %+v", results)
+	}
+	list := filepath.Join(t.TempDir(), "list")
+	check(t, os.WriteFile(list, []byte(a.name+"\n"+b.name), 0o600))
+	a.do("send", "--to-list", list, "xxx", "--type", "text/markdown", "--reply-to", id, "--wait")
+	want := []string{"65536 image/jpeg", "1 text/csv;header=present", "2 image/svg+xml " + id, "3 text/markdown " + id}
+	if _, err := exec.LookPath("curl"); err == nil {
+		address, token, err := folder.Access(a.dir)
+		check(t, err)
+		for _, query := range []string{"?type=application/json&reply_to=" + id, ""} {
+			check(t, exec.Command("curl", "-sf", "--noproxy", "*", "--oauth2-bearer", strings.TrimSpace(token), "-d", "xxxx", address+"/v1/send/"+b.name+query).Run())
+		}
+		want = append(want, "4 application/json "+id, "4")
+	}
+	a.expectFields(want[3])
+	b.expectFields(want...)
+	b.kill()
+	check(t, os.RemoveAll(filepath.Join(b.dir, folder.DataDir)))
+	b.start()
+	b.expectFields(want...)
+}
+
+// buildWithPersons builds this version so that reply_to names a person, since no client can do that yet.
+func buildWithPersons(t *testing.T) string {
+	source, err := filepath.Abs("../../internal/api/calls.go")
+	check(t, err)
+	text, err := os.ReadFile(source)
+	check(t, err)
+	dir := t.TempDir()
+	changed, overlay, program := filepath.Join(dir, "calls.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "voltmesh")
+	check(t, os.WriteFile(changed, bytes.Replace(text, []byte("ReplyTo: r.Form"), []byte("Person: r.Form"), 1), 0o600))
+	check(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, source, changed), 0o600))
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return program
+}
+
+func TestANodeOf891f273GetsBodiesWithoutFieldsAndNothingForAPerson(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	withPersons := buildWithPersons(t)
+	members := buildRelease(t, "891f273").town(2, [2]int{0, 1})
+	a, old := members[0], members[1]
+	upgrade := func(m *member, program string) {
+		m.kill()
+		m.launch(program)
+		eventually(t, m.name+" to open", func() bool { s, err := m.api.Status(t.Context()); return err == nil && s.Mail.CaughtUp })
+	}
+	send := func(size int, options client.SendOptions) string {
+		accepted, err := a.api.Send(t.Context(), old.name, xs(size), options)
+		check(t, err)
+		return accepted.ID
+	}
+	upgrade(a, withPersons)
+	var want []string
+	outcomes := map[string]string{}
+	for _, size := range []int{0, 5, letter.PieceSize - 3, letter.PieceSize, mail.MaxBody} {
+		outcomes[send(size, client.SendOptions{ReplyTo: "ana"})] = "failed expired"
+		outcomes[send(size, client.SendOptions{Type: "image/jpeg"})] = "delivered "
+		want = append(want, fmt.Sprint(size))
+	}
+	for id, state := range outcomes {
+		eventually(t, id+" to be "+state, func() bool {
+			o, _ := a.api.Sent(t.Context(), id, time.Second)
+			return fmt.Sprint(o.State, " ", o.Reason) == state
+		})
+	}
+	old.expectFields(want...)
+	_, err := old.api.Send(t.Context(), a.name, xs(7), client.SendOptions{})
+	check(t, err)
+	a.expectFields("7")
+
+	upgrade(old, binary)
+	send(9, client.SendOptions{ReplyTo: "ana", Type: "image/png"})
+	old.expectFields(append(want, "9 image/png ana")...)
+}
