@@ -11,7 +11,7 @@ type Endpoint interface {
 
 // A Transport is what a link must know of a way to carry packets.
 type Transport struct {
-	// MTU is the longest packet that it takes, without its own headers. A link finds out by itself if the path takes less.
+	// MTU is the longest packet that it takes, without its own headers: LeastMTU or more. A link finds out by itself if the path takes less.
 	MTU int
 	// Overhead is the bytes that it adds to each packet. Caps and budgets count them. Estimates of airtime go by IPv4's.
 	Overhead int

@@ -24,6 +24,8 @@ type frame struct {
 	ack     ack
 	cap     int // kbit/s, or 0; only a frame without a parcel tells it
 
+	fine bool // its sender takes fineParts; likewise
+
 	dated bool
 	clock uint16 // the sender's, if it is dated
 
@@ -67,12 +69,13 @@ const (
 	fieldCap          // a varint
 	fieldPart         // the part's place in the high 4 bits, and the number of parts
 	fieldClock        // two bytes
+	fieldFine         // its value is empty
 
 	partFields = 3 + 1
 )
 
 func (f *frame) append(b []byte) []byte {
-	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated
+	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated || f.fine
 	b = append(b, byte(f.urgency)|wire.Bit(a.missing != 0, flagMissing)|wire.Bit(fields, flagFields)|
 		wire.Bit(a.first, flagFirst)|wire.Bit(a.shared, flagShared)|byte(f.grade)<<gradeShift)
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, a.newest), uint64(min(a.held, longestHeld)/heldUnit))
@@ -87,6 +90,9 @@ func (f *frame) append(b []byte) []byte {
 	}
 	if f.dated {
 		b = binary.BigEndian.AppendUint16(append(b, fieldClock, 2), f.clock)
+	}
+	if f.fine {
+		b = append(b, fieldFine, 0)
 	}
 	if fields {
 		b = append(b, fieldEnd)
@@ -122,7 +128,7 @@ func readFrame(b []byte) (f frame, err error) {
 		seq := r.Uint16()
 		f.seq, f.lazy, f.parcel = seq&seqMask, seq > seqMask, r.Rest()
 	}
-	if f.parts > 0 && (len(f.parcel) == 0 || len(f.parcel) > partSize) {
+	if f.parts > 0 && (len(f.parcel) == 0 || len(f.parcel) > longestPart || f.parts > coarseParts && len(f.parcel) > finePart) {
 		r.Fail()
 	}
 	return f, r.Close()
@@ -137,10 +143,12 @@ func (f *frame) readField(kind byte, value *wire.Reader) (ok bool) {
 	case fieldClock:
 		f.dated, f.clock = true, value.Uint16()
 		return value.Err() == nil
+	case fieldFine:
+		f.fine = true
 	case fieldPart:
 		place := value.Byte()
 		f.part, f.parts = place>>4, place&0xf
-		return f.part < f.parts && f.parts <= mostParts
+		return f.part < f.parts && f.parts <= fineParts
 	}
 	return true
 }

@@ -12,6 +12,8 @@ import (
 func FuzzFrame(f *testing.F) {
 	for _, seed := range []frame{
 		{seq: 1, part: 1, parts: 2, parcel: []byte("x")},
+		{seq: 1, part: 7, parts: fineParts, parcel: []byte("x")},
+		{fine: true},
 		{cap: 64, dated: true, clock: 7},
 		{urgency: ackNow, grade: ruined, ack: ack{newest: 7, missing: 5, held: time.Second, first: true}, seq: 3, parcel: []byte("x")},
 	} {

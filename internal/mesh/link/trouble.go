@@ -62,8 +62,11 @@ func (l *Link) Trouble() string {
 	if l.distant {
 		return fmt.Sprintf("its round trip takes %s, so mail that crosses it is slow", l.meter.confirmed.Round(time.Second))
 	}
-	if l.narrows.reported {
-		return fmt.Sprintf("packets of %d bytes do not arrive, so they are sent in parts", l.narrows.longest+Overhead)
+	if s := l.session; s != nil && s.tellsFine && !s.takesFine && l.narrows.fine.misses >= mostMisses {
+		return fmt.Sprintf("packets of %d bytes do not arrive, and it must be upgraded to take shorter ones", l.narrows.fine.longest+Overhead)
+	}
+	if size := l.narrows.reported(); size > 0 {
+		return fmt.Sprintf("packets of %d bytes do not arrive, so they are sent in parts", size+Overhead)
 	}
 	return ""
 }
