@@ -12,13 +12,15 @@ const (
 	// have failed, every otherPortEvery-th dial goes from another port as well.
 	dialsBeforeOtherPort = 12
 	otherPortEvery       = 4
+	// A connection is dear, so the first address has a start on any other that needs one.
+	dialsBeforeStream = 2
 )
 
-// SetSpares sets the friend's further addresses. All are dialled together, and the one that answers is used.
+// SetSpares sets the friend's further addresses. All are dialled together, and the first to answer is used until another wins a race.
 func (l *Link) SetSpares(now time.Duration, spares []Endpoint) {
 	if !slices.Equal(spares, l.spares) {
-		l.spares, l.handshake.dials, l.handshake.redialAt = spares, 0, now
-		l.wake()
+		l.spares = spares
+		l.addressesChanged(now)
 	}
 }
 

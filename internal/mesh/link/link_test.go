@@ -321,6 +321,7 @@ func TestWindowAgreesWithASet(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	p := newPair(1)
 	p.run(time.Second)
+	p.ends[0].At(0).soundRival(p.now, place{port: 77})
 	for _, heard := range p.overheard {
 		f.Add(heard.packet)
 	}

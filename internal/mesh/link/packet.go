@@ -11,6 +11,7 @@ const (
 	mailBit      = 0x08
 	kindMask     = 0x07
 
+	kindSounding  = 0 // receiver's session index, a number and a stamp
 	kindDial      = 1 // sender's ID, run and count, the first Noise message unless it is a knock, and a stamp
 	kindAnswer    = 2 // dialler's session index, the second Noise message, and a stamp
 	kindSealed    = 3 // receiver's session index, the low 16 bits of the packet number, then a sealed frame

@@ -68,6 +68,9 @@ func (l *Link) Trouble() string {
 	if size := l.narrows.reported(); size > 0 {
 		return fmt.Sprintf("packets of %d bytes do not arrive, so they are sent in parts", size+Overhead)
 	}
+	if l.underrating.early == underratedAfter {
+		return fmt.Sprintf("its kbit_s of %d holds it back, as the wire seems at least twice as fast: raise that, or remove it", l.pacer.nominal)
+	}
 	return ""
 }
 

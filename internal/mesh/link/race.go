@@ -1,0 +1,124 @@
+package link
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A link that works sounds the friend's other addresses, one at a time, and moves to a rival that is clearly quicker.
+// A sounding and its echo stand outside the session's numbering, so they neither move the friend nor spoil a measurement.
+const (
+	raceGap = 20 * time.Second
+	// So many echoes in a row show that the rival loses few packets.
+	winsToMove = 9
+	// A rival must save a quarter of the round trip, and this much.
+	leastGain      = 2 * time.Millisecond
+	streamHandicap = 100 * time.Millisecond
+
+	soundingSize = 1 + 2 + 4 + stampSize
+)
+
+// A race lasts no longer than its session.
+type race struct {
+	rival          Endpoint // until its echo has come
+	sentAt, nextAt time.Duration
+	wins           int
+	rivals         int    // how many have had their turn
+	sent, heard    uint32 // the numbers of the latest soundings, which are even. An echo has the next.
+
+	left      Endpoint // packets that were on their way from there do not move the link back
+	leftUntil time.Duration
+}
+
+// runRace sets no alarm, since heartbeats come often enough.
+func (l *Link) runRace(now time.Duration) {
+	r := &l.session.race
+	if now < r.nextAt || l.state != Up {
+		return
+	}
+	r.nextAt, r.wins = now+raceGap, 0
+	others := slices.DeleteFunc(l.addresses(), func(e Endpoint) bool { return e == l.address || l.toBeat(e) <= 0 })
+	if len(others) > 0 {
+		r.rivals++
+		l.soundRival(now, others[r.rivals%len(others)])
+	}
+}
+
+// toBeat is the round trip under which a rival wins. On a stream one loss holds up all packets, so datagrams are preferred.
+func (l *Link) toBeat(rival Endpoint) time.Duration {
+	base := l.meter.base()
+	margin := max(leastGain, base/4)
+	switch from, to := l.address.Transport().Lossless, rival.Transport().Lossless; {
+	case from && !to:
+		return base + streamHandicap/2
+	case to && !from:
+		return base - margin - streamHandicap
+	}
+	return base - margin
+}
+
+func (l *Link) soundRival(now time.Duration, rival Endpoint) {
+	r := &l.session.race
+	r.rival, r.sentAt, r.nextAt, r.sent = rival, now, now+raceGap, r.sent+2
+	l.sendSounding(now, rival, r.sent)
+}
+
+func (l *Link) sendSounding(now time.Duration, to Endpoint, number uint32) {
+	packet := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16([]byte{version | kindSounding}, l.session.theirIndex), number)
+	l.emit(now, to, append(packet, l.stamp(packet, soundingContext(l.set.id, l.session.index))...))
+}
+
+func soundingContext(sender wire.ID, sendersIndex uint16) []byte {
+	return binary.BigEndian.AppendUint16(wire.AppendID(nil, sender), sendersIndex)
+}
+
+func (l *Link) receiveSounding(now time.Duration, from Endpoint, index uint16, packet []byte) bool {
+	s := l.session
+	if s == nil || index != s.index || len(packet) < soundingSize || !l.stamped(packet, soundingContext(l.ID, s.theirIndex)) {
+		return false
+	}
+	r, number := &s.race, binary.BigEndian.Uint32(packet[3:])
+	switch {
+	case number%2 == 0 && number > r.heard:
+		r.heard = number
+		l.sendSounding(now, from, number+1)
+	case number == r.sent+1 && from == r.rival:
+		r.rival = nil
+		l.hearEcho(now, from)
+	default:
+		return false
+	}
+	return true
+}
+
+func (l *Link) hearEcho(now time.Duration, rival Endpoint) {
+	r := &l.session.race
+	if r.wins > 0 && now-l.set.waited-r.sentAt >= l.toBeat(rival) || rival == l.address { // the first may have had to open the way
+		return
+	}
+	if r.wins++; r.wins < winsToMove {
+		l.soundRival(now, rival)
+		return
+	}
+	r.left, r.leftUntil = l.address, now+2*l.meter.timeout()
+	l.address, l.slowness, l.narrows, l.session.pingOwed = rival, slowness{}, narrows{}, true
+	l.wake()
+}
+
+// follow takes the source of the friend's newest packet.
+func (l *Link) follow(now time.Duration, from Endpoint) {
+	if r := &l.session.race; now >= r.leftUntil || from != r.left {
+		l.address = from
+	}
+}
+
+// addressesChanged has them tried at once.
+func (l *Link) addressesChanged(now time.Duration) {
+	if l.handshake.dials, l.handshake.redialAt = 0, now; l.session != nil {
+		l.session.race.nextAt = now
+	}
+	l.wake()
+}

@@ -1,0 +1,97 @@
+package link
+
+import (
+	"bytes"
+	"testing"
+	"time"
+)
+
+// secondWay gives a pair a way over IPv4, with its own delay and loss.
+type secondWay struct {
+	*end
+	delay *time.Duration
+	loss  *float64
+}
+
+func (w secondWay) Transmit(to Endpoint, packet []byte) {
+	p := w.pair
+	if !to.(place).ipv4 {
+		w.end.Transmit(to, packet)
+		return
+	}
+	delay, loss, address := p.delay, p.loss, w.address
+	p.delay, p.loss, w.address = *w.delay, *w.loss, place{address.(place).port, true}
+	w.end.Transmit(place{port: to.(place).port}, packet)
+	p.delay, p.loss, w.address = delay, loss, address
+}
+
+func TestALinkMovesOnlyToAWayThatIsQuickerAndSound(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay time.Duration
+		loss  float64
+		moves bool
+	}{
+		"far quicker": {2 * ms, 0, true}, "quicker": {60 * ms, 0, true},
+		"much the same": {90 * ms, 0, false}, "slower": {400 * ms, 0, false}, "quick and lossy": {2 * ms, 0.5, false}, "cut": {2 * ms, 1, false},
+	} {
+		for seed := range uint64(16) {
+			p, loss := newPair(seed), 1.0
+			p.delay = 100 * ms
+			busy, knowing, added := seed%2 == 0, 1+seed/2%2, seed/4%2 == 0
+			tell := func() {
+				for i := range knowing {
+					p.ends[i].At(0).SetSpares(p.now, []Endpoint{place{uint16(2 - i), true}})
+				}
+			}
+			for _, e := range p.ends {
+				e.handler = secondWay{e, &c.delay, &loss}
+			}
+			if !added {
+				tell()
+			}
+			p.run(time.Duration(20+seed) * time.Second)
+			loss = c.loss
+			tell()
+			wrong := 0
+			for second := range 300 {
+				if busy {
+					p.trickle(time.Second)
+				} else {
+					p.run(time.Second)
+				}
+				for _, e := range p.ends {
+					if second >= 30 && e.At(0).Address().(place).ipv4 != c.moves {
+						wrong++
+					}
+				}
+			}
+			p.run(2 * time.Second)
+			if deaths := p.ends[0].At(0).Deaths + p.ends[1].At(0).Deaths; wrong > 0 || deaths > 0 || len(p.ends[1].got) != p.ends[0].sent {
+				t.Errorf("%s, seed %d: %d looks found it on the wrong way, and it died %d times", name, seed, wrong, deaths)
+			}
+		}
+	}
+}
+
+func TestASoundingIsEchoedOnceAndMovesNothing(t *testing.T) {
+	p := settledPair(1, 50*ms, 0)
+	p.ends[0].At(0).soundRival(p.now, place{port: 77})
+	sounding, friend := p.overheard[len(p.overheard)-1].packet, p.ends[1]
+	answers := func(e *end, packet []byte) int {
+		before := e.packets
+		e.Receive(p.now, 0, place{port: 99}, bytes.Clone(packet))
+		return e.packets - before
+	}
+	for i := range sounding {
+		altered := bytes.Clone(sounding)
+		if altered[i] ^= 8; answers(friend, altered)+answers(friend, sounding[:i]) > 0 {
+			t.Errorf("it was answered though it was changed or cut at byte %d", i)
+		}
+	}
+	if own, first, again := answers(p.ends[0], sounding), answers(friend, sounding), answers(friend, sounding); own != 0 || first != 1 || again != 0 {
+		t.Errorf("its sender answered %d times, and the friend %d and %d", own, first, again)
+	}
+	if friend.At(0).Address() != p.ends[0].address {
+		t.Error("the link has moved")
+	}
+}
