@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
@@ -110,7 +109,7 @@ func TestANameThatReturnsIsFoundAmongTensOfThousands(t *testing.T) {
 		net.Kill(home)
 	}
 	net.Run(time.Minute)
-	alertFromClinic(t, net, "storm", 20, slices.Concat(homes, numbered("off", 30_000)))
+	alertFromClinic(t, net, "storm", 20, slices.Concat(homes[:2], numbered("off", 30_000), homes[2:]))
 	net.Run(20 * time.Minute)
 	for _, home := range homes {
 		net.Start(home)
@@ -124,7 +123,7 @@ func returnAmongTensOfThousands(t *testing.T, homes []identity.Name, links []sim
 	net.Run(time.Minute)
 	leave(net)
 	net.Run(5 * time.Second)
-	alertFromClinic(t, net, "storm", 20, slices.Concat(homes, numbered("off", 30_000)))
+	alertFromClinic(t, net, "storm", 20, slices.Concat(homes[:2], numbered("off", 30_000), homes[2:]))
 	net.Run(8 * time.Minute)
 	comeBack(net)
 	expectLetters(t, net, homes, 1, 30*time.Second)
@@ -150,13 +149,26 @@ func TestAHomeThatHasRunBeforeIsFoundAmongTensOfThousands(t *testing.T) {
 // The town has its own landmarks, whose pages come back in reach with no new line.
 func TestATownThatWasCutOffIsFoundAmongTensOfThousands(t *testing.T) {
 	long.Test(t)
+	townReturnsAmongTensOfThousands(t, func(*sim.Network) {})
+}
+
+func townReturnsAmongTensOfThousands(t *testing.T, meanwhile func(*sim.Network)) {
 	homes := numbered("home", 64)[56:]
 	links := []sim.Link{cable("home0", "n35", 80*ms, 1000)}
 	for _, l := range grid(8) {
 		links = append(links, cable("home"+l.A[1:], "home"+l.B[1:], 3*ms, 1000))
 	}
 	returnAmongTensOfThousands(t, homes, links,
-		func(net *sim.Network) { net.Cut("home0", "n35") }, func(net *sim.Network) { net.Restore("home0", "n35") })
+		func(net *sim.Network) { net.Cut("home0", "n35") }, func(net *sim.Network) { net.Restore("home0", "n35"); meanwhile(net) })
+}
+
+// The clinic has missed the home's arrival, and a round of polls takes minutes of its radio.
+func TestAHomeThatReturnsWhileItsSenderIsOffIsFoundAmongTensOfThousands(t *testing.T) {
+	townReturnsAmongTensOfThousands(t, func(net *sim.Network) {
+		net.Kill("clinic")
+		net.Run(time.Minute)
+		net.Start("clinic")
+	})
 }
 
 // alertBehindTensOfThousands has a second alert go to homes that have been up all along, and to so many more that are off.
@@ -196,7 +208,6 @@ func TestAnAlertPushesNoEarlierLettersLookUpBack(t *testing.T) {
 }
 
 func TestALongAlertDoesNotWaitForTheNamesOfAnother(t *testing.T) {
-	knownissue.Expect(t, "A second alert over a slow link waits behind a very large one")
 	alertBehindTensOfThousands(t, 100)
 }
 

@@ -24,10 +24,8 @@ const (
 	firstPollWait = 500 * time.Millisecond
 	pollGap       = 4 * time.Second // from the start of a round to that of the next, at least
 
-	// A poll's number has this flag until its landmark has answered one. A landmark of an earlier release never does.
+	// A poll's number has this flag until its landmark has answered one.
 	wantsAnswer = 1
-	// After this many rounds have begun with no answer, the names must be found by their look-ups alone.
-	ignoredAfter = 3
 )
 
 type poll struct {
@@ -36,17 +34,13 @@ type poll struct {
 	roundAt time.Duration
 	dueAt   time.Duration
 
-	landmark   wire.ID // of the last poll
-	answered   bool
-	unanswered int
+	landmark wire.ID // of the last poll
+	answered bool
 
 	slow       bool   // some round has been
 	arrivals   uint64 // that the landmark has told of
 	arrivalsAt time.Duration
 }
-
-// ignored reports whether the landmark seems not to know polls.
-func (p *poll) ignored() bool { return !p.answered && p.unanswered >= ignoredAfter }
 
 func prefixOf(id wire.ID) uint64 { return uint64(id) >> (8*wire.IDSize - prefixBits) }
 
@@ -64,10 +58,10 @@ func (d *Directory) sendPoll(now time.Duration) {
 		return
 	}
 	if p.landmark != near[0] {
-		p.landmark, p.answered, p.unanswered, p.arrivals = near[0], false, 0, 0
+		p.landmark, p.answered, p.arrivals = near[0], false, 0
 	}
 	if len(p.rest) == 0 {
-		p.rest, p.roundAt, p.unanswered = slices.Sorted(maps.Keys(l.open)), now, p.unanswered+1
+		p.rest, p.roundAt = slices.Sorted(maps.Keys(l.open)), now
 	}
 	d.askArrivals(now)
 	var body []byte

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -38,8 +37,7 @@ func TestAPollIsAnsweredWithTheNamesThatAreListedNow(t *testing.T) {
 }
 
 // lookUpMany has mail for names that are off, and counts those that are asked for and the questions.
-// A landmark of an earlier release ignores polls.
-func (d *desk) lookUpMany(names int, lasting time.Duration, pollsIgnored bool) (asked, questions int) {
+func (d *desk) lookUpMany(names int, lasting time.Duration) (asked, questions int) {
 	subjects := map[wire.ID]bool{}
 	d.anchoring.candidates = []anchor{{id: 7}}
 	for now := time.Duration(0); now < lasting; now += 50 * time.Millisecond {
@@ -51,7 +49,7 @@ func (d *desk) lookUpMany(names int, lasting time.Duration, pollsIgnored bool) (
 			switch {
 			case m.verb == verbLookUp && m.subject != clinicID:
 				subjects[m.subject], questions = true, questions+1
-			case m.verb == verbPoll && !pollsIgnored:
+			case m.verb == verbPoll:
 				d.hearPoll(now, relay.Address{ID: 7}, m)
 			case m.verb == verbListed:
 				d.hearListed(now, m)
@@ -64,25 +62,8 @@ func (d *desk) lookUpMany(names int, lasting time.Duration, pollsIgnored bool) (
 func TestEveryLookUpHasItsTurnThoughNoPollListsIt(t *testing.T) {
 	const names = 1000
 	d := newDesk()
-	asked, questions := d.lookUpMany(names, time.Minute, false)
+	asked, questions := d.lookUpMany(names, time.Minute)
 	if most := rationBurst + 60*relay.LeastUsualRate/rationShare/tokenBytes; asked != names || questions > most || !d.Absent(100) {
 		t.Errorf("%d names were asked for, in %d questions; absent %t", asked, questions, d.Absent(100))
-	}
-}
-
-func TestLookUpsGoFasterWhilePollsAreIgnored(t *testing.T) {
-	const names = 3000
-	d := newDesk()
-	asked, questions := d.lookUpMany(names, 30*time.Second, true)
-	if most := rationBurst + 30*relay.LeastUsualRate/2/tokenBytes; asked != names || questions > most || d.Absent(100) {
-		t.Errorf("%d names were asked for, in %d questions; absent %t", asked, questions, d.Absent(100))
-	}
-}
-
-func TestEveryNameIsAskedForInTimeThoughPollsAreIgnored(t *testing.T) {
-	knownissue.Expect(t, "After a very large alert over a slow link, a home that returns waits")
-	const names = 10_000
-	if asked, _ := newDesk().lookUpMany(names, 30*time.Second, true); asked != names {
-		t.Errorf("%d names were asked for", asked)
 	}
 }

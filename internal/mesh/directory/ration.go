@@ -17,9 +17,6 @@ const (
 	doubtTokens = 4   // it also brings a record back, and lets its user try the old address again
 	rationShare = 16  // each ration is this part of the way's rate
 
-	// While polls are ignored, the names that are off get this part of a thin way, and twice that of any other.
-	unpolledShare = 4
-
 	// A name that was not found by this many questions, which take most of an hour, may be mistyped. Many such are left to polls.
 	mistypedAfter  = 360
 	mistypedTokens = 8
@@ -91,7 +88,7 @@ func (d *Directory) claim(now time.Duration, q *lookup) {
 func (d *Directory) serveLine(now time.Duration, r *ration) {
 	gap := time.Duration(0) // a question that has nowhere to go is free
 	for _, landmark := range d.nearLandmarks() {
-		gap = max(gap, d.airtime(landmark, tokenBytes*d.share(r, landmark)))
+		gap = max(gap, d.airtime(landmark, tokenBytes*rationShare))
 	}
 	for r.line.Len() > 0 {
 		q, tokens := r.line.Front().Value.(*lookup), 1
@@ -113,17 +110,6 @@ func (d *Directory) serveLine(now time.Duration, r *ration) {
 		q.paid = time.Duration(tokens) * gap
 		d.ask(now, q)
 	}
-}
-
-// share is the part of the way to a landmark that a ration has.
-func (d *Directory) share(r *ration, landmark wire.ID) int {
-	switch l := &d.lookups; {
-	case r != &l.rations[otherClass] || !l.poll.ignored():
-		return rationShare
-	case relay.Rate(d.relay.Fields.Limit(landmark)) == 0:
-		return unpolledShare / 2
-	}
-	return unpolledShare
 }
 
 func (l *lookups) refund(now time.Duration, q *lookup) {

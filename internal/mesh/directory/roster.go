@@ -85,6 +85,10 @@ func (w *watch) lists(id wire.ID) bool {
 	return slices.ContainsFunc(w.rosters, func(r *watched) bool { return r.Listed(id) })
 }
 
+func (w *watch) ignores(id wire.ID) bool {
+	return !slices.ContainsFunc(w.rosters, func(r *watched) bool { next, ok := r.Next(id); return ok && next == id })
+}
+
 func (w *watch) list(now time.Duration, id wire.ID) {
 	for _, r := range w.rosters {
 		r.SetListed(now, id, true)
@@ -154,8 +158,8 @@ func (d *Directory) pollRoster(now time.Duration, r *watched) {
 	if !r.running && !w.beginRound(now, r) {
 		return
 	}
-	var body []byte
-	for last, names := uint64(0), 0; names < mostPolled; names++ {
+	var ids []wire.ID
+	for len(ids) < mostPolled {
 		var id wire.ID
 		if id, r.running = r.Next(r.from); !r.running {
 			r.dueAt = now + pollGap + d.slowness(now)
@@ -164,7 +168,17 @@ func (d *Directory) pollRoster(now time.Duration, r *watched) {
 		if r.first {
 			r.SetListed(now, id, d.relay.Reaches(relay.Address{ID: id}))
 		}
-		body, last, r.from = binary.AppendUvarint(body, prefixOf(id)-last), prefixOf(id), id+1
+		ids, r.from = append(ids, id), id+1
+	}
+	d.pollWatched(now, ids)
+}
+
+// pollWatched takes sorted IDs.
+func (d *Directory) pollWatched(now time.Duration, ids []wire.ID) {
+	w, last := &d.watch, uint64(0)
+	var body []byte
+	for _, id := range ids {
+		body, last = binary.AppendUvarint(body, prefixOf(id)-last), prefixOf(id)
 	}
 	if body != nil && w.landmark != 0 {
 		w.sent, w.pollAt = w.sent+1, now+d.airtime(w.landmark, (len(body)+2*pollOverhead)*pollShare)
@@ -195,22 +209,27 @@ func (d *Directory) hearWatched(now time.Duration, landmark wire.ID, count uint6
 		if w.dueAt = now; len(ids) == mostPolled {
 			w.followAt = min(w.followAt, now+d.airtime(landmark, mostBody*pollShare))
 		}
-		ids = w.news(count, ids)
+		var fresh bool
+		if ids, fresh = w.news(count, ids); !fresh { // they may have gone again
+			slices.Sort(ids)
+			d.pollWatched(now, slices.DeleteFunc(ids, w.ignores))
+			return
+		}
 	}
 	for _, id := range ids {
 		w.list(now, id)
 	}
 }
 
-// news returns the arrivals that follow those which were heard. After a gap it skips to the last, and has polls make up for them.
-func (w *watch) news(count uint64, ids []wire.ID) []wire.ID {
+// news returns the arrivals that follow those which were heard. After a gap they are not fresh, and rounds of polls follow the last.
+func (w *watch) news(count uint64, ids []wire.ID) (_ []wire.ID, fresh bool) {
 	known := w.heard - (count - uint64(len(ids)))
 	w.behind = w.behind || known == 0 || known > uint64(len(ids)) || ids[known-1] != w.last
 	if w.unanswered, w.heard, w.last = 0, count, ids[len(ids)-1]; !w.behind {
-		return ids[known:]
+		return ids[known:], true
 	}
 	if w.behind = len(ids) == mostPolled; !w.behind {
 		w.pollAfresh()
 	}
-	return nil
+	return ids, false
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -17,12 +18,13 @@ type vigil struct {
 	*desk
 	listed map[wire.ID]bool
 	now    time.Duration
+	size   wire.ID
 	loss   float64
 	dice   *rand.Rand
 }
 
 func newVigil(seed uint64) *vigil {
-	v := &vigil{desk: newDesk(), listed: map[wire.ID]bool{}, dice: rand.New(rand.NewPCG(seed, 0))}
+	v := &vigil{size: rosterSize, desk: newDesk(), listed: map[wire.ID]bool{}, dice: rand.New(rand.NewPCG(seed, 0))}
 	v.anchoring.candidates = []anchor{{id: 7}}
 	v.arrive(rosterSize + 1)
 	v.Watch(0, v)
@@ -31,7 +33,7 @@ func newVigil(seed uint64) *vigil {
 
 func (v *vigil) Next(from wire.ID) (wire.ID, bool) {
 	n := max(1, (from+rosterStep-1)/rosterStep)
-	return n * rosterStep, n <= rosterSize
+	return n * rosterStep, n <= v.size
 }
 func (v *vigil) SetListed(_ time.Duration, id wire.ID, listed bool) { v.listed[id] = listed }
 func (v *vigil) Listed(id wire.ID) bool                             { return v.listed[id] }
@@ -126,5 +128,19 @@ func TestAnOldArrivalListsNoNodeThatHasGoneSince(t *testing.T) {
 		if v.run(100 * time.Millisecond); v.listed[77*rosterStep] {
 			t.Fatal("it is listed after", v.now)
 		}
+	}
+}
+
+// A round takes as long as that of a sixth as many names on a slow radio.
+func TestANodeThatArrivesInACrowdIsListedInTime(t *testing.T) {
+	knownissue.Expect(t, "After a very large alert over a slow link, a home that returns waits")
+	v := newVigil(1)
+	v.size = 200_000
+	v.run(10 * time.Minute)
+	for n := range wire.ID(mostArrivals + 1) {
+		v.arrive(v.size + n)
+	}
+	if v.run(30 * time.Second); !v.listed[v.size*rosterStep] {
+		t.Error("it is not listed")
 	}
 }
