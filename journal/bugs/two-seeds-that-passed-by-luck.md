@@ -6,7 +6,7 @@ So the bytes were no cause, and each seed hid a fault. All figures are from the 
 | Seed | Cause | Fix | Failures in 24 dice | Test |
 |---|---|---|---|---|
 | 221555 | A ring breaks beside a node. Its old anchors' fields come back the long way round, so it took itself for reachable, and widened its own field in the small steps that are meant for a node with an address. That took four rounds of hellos, where two do. | An anchor that is no longer chosen counts only within about twice the node's reach. | 15, then 2 | `TestANodeBesideABreakInARingSoonHasNewAnchors`: a mean of 14.4 s and at worst 28.0, then 11.7 and 23.4 |
-| 228132 | A keeper's replies and the same node's own copies shared one queue. Each round of a friend's catch-up waited for whatever large batch had just been queued. | A keeper's replies take turns apart. | 17, then 5 | `TestACatchUpDoesNotWaitForItsFriendsOwnCopies`: over 10 s, then 3.0 |
+| 228132 | A keeper's replies and the same node's own copies shared one queue. Each round of a friend's catch-up waited for whatever large batch had just been queued. | A keeper's replies take turns apart, and get three quarters of the lane. Meanwhile the keeper's own copies to that friend are slower. | 17, then 5 with equal turns, and 0 with three quarters | `TestACatchUpDoesNotWaitForItsFriendsOwnCopies`: over 10 s, then 3.0 |
 
 The first fix changes nothing in two hurricanes of 1,000 nodes.
 
