@@ -22,6 +22,20 @@ func (j *judge) outside(limit report.Limit) {
 	j.r.OutsideAssumptions++
 }
 
+// broughtBack reports whether a row's last copy was at a friend that had been given up when its outcome fell due, and
+// that outcome came within 30 s of all the sender's friends being linked again.
+func (j *judge) broughtBack(row int, due time.Duration) bool {
+	m, from := &j.messages[row], j.s.Traffic[row].From
+	erased := j.senderErasure(row, m.tried)
+	linked := append(j.friendsToCatchUp(from), clearOf(j.lives[from].full))
+	for _, e := range j.edges[from] {
+		linked = append(linked, clearOf(j.timeline.Links[e.Link]))
+	}
+	return slices.ContainsFunc(j.lives[from].giveUps, func(g giveUp) bool {
+		return erased <= g.at && g.at <= due && m.left-resumeWithin <= earliest(g.at, forever, linked...)
+	})
+}
+
 // lostUncopied reports whether a destination lost its disk between a row's first read and its outcome, and none of its
 // friends had been able to write since that read.
 func (j *judge) lostUncopied(row int) bool {

@@ -21,6 +21,27 @@ func TestASecondReaderMissesOnlyAnUnknownLetterThatNoFriendCouldWrite(t *testing
 	})
 }
 
+// The only friend with a copy is given up at 20 s, and is back at 60 s.
+func TestAnOutcomeThatAFriendBringsBackIsDueWithItsReturn(t *testing.T) {
+	comes := func(at float64, givenUp bool) func(run) {
+		return func(r run) {
+			r.link(0, 2, 250)
+			r.outage(scenario.Cut, 2, 0, 12)
+			r.outage(scenario.Cut, 1, 0, 60)
+			r.outage(scenario.Cut, 0, 9, 60)
+			if r.loseDisk(scenario.Wipe, 0, 10); givenUp {
+				r.s.Faults = append(r.s.Faults, scenario.Fault{At: sec(20), Action: scenario.GiveUp, Target: 0, Link: 0})
+			}
+			r.send(5, 0, 2).deadline(20).state(at, history.Expired)
+		}
+	}
+	runCases(t, map[string]func(run){
+		"ok: soon after":                    comes(70, true),
+		"false_status: long after":          comes(95, true),
+		"false_status: it was not given up": comes(95, false),
+	})
+}
+
 func TestAFriendThatAddsANodeAgainCastsDoubtOnlyUntilItIsRefilled(t *testing.T) {
 	addedAt := func(at float64) func(run) {
 		return func(r run) {
