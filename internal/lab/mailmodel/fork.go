@@ -177,7 +177,8 @@ func (m *model) read() {
 	if r.seen&(1<<m.id(s, l)) != 0 && !m.bothForgot(s, m.id(s, l)) {
 		m.breaks(readerTwice)
 	}
-	if m.recovered(b, m.listed(s)&^unread|passed) {
+	// A mark excuses the order only of a letter that its sender has passed. All others can be kept in theirs.
+	if _, lapsed := s.ends[src].find(^set(0), opLapse, l); lapsed && m.recovered(b, m.listed(s)&^unread|passed) {
 		m.judgeMark()
 	} else if l+1 < r.highest {
 		m.breaks(readerOrder)

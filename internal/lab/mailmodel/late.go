@@ -144,7 +144,7 @@ func (m *model) readLate() {
 		what = "skips, as the cursor names it, letter"
 	case r.seen&(1<<l) != 0 && !(recovered && m.fullCursor):
 		m.breaks(readerTwice)
-	case recovered:
+	case recovered && !m.waits: // a node that can tell must keep the order
 		m.judgeMark()
 	case l+1 < r.highest:
 		m.breaks(readerOrder)
