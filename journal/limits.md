@@ -150,6 +150,7 @@ A peer that is not upgraded is no limit of the design. It keeps its own bugs, K1
 A report counts the cases of each limit that a scenario can meet. Each condition is worked out from the scenario's faults.
 K25's excuse had covered every loss and wrong answer at that node, for good. It now covers an early failure or `unknown` of its own letters to an old correspondent, and those 4,000 seeds needed no more.
 Two cases of lost history that it had called violations are now excused: a friend that adds the node again too late, and the second reader of seed 77301005.
+The outcome of a letter that a given-up friend brings back is due 30 s after the friends are linked again (seed 620001333).
 
 ## All 38
 
