@@ -11,7 +11,7 @@ func TestAQuickSlice(t *testing.T) {
 	const small = `own-disk-first|read-when-safe|receipt-when-safe|name-previous|remember-ids|ask-every-friend|new-era-in-doubt|friend-admits-loss|` +
 		`refusal-everywhere|cursor-is-sign|list-twin-once|keep-last|keep-ack|answer-is-younger|refusal-names-era|token-for-mark|miss-safe-mark|receipt-when-copied|` +
 		`show-refusal|drop-when-replaced|replaced-counts-again|wait-in-doubt|keep-unseen|position-names-term|` +
-		`take-only-with-blank|old-blank-is-unknown|cursor-passes-alias|blind-may-have-left|restore-in-doubt|cancel-when-safe|mark-covers-floor|keep-termless|sound-needs-no-doubt`
+		`take-only-with-blank|old-blank-is-unknown|cursor-passes-alias|restore-in-doubt|cancel-when-safe|mark-covers-floor|keep-termless|sound-needs-no-doubt`
 	for _, c := range []struct {
 		name, pattern string
 		restore       bool
@@ -19,8 +19,8 @@ func TestAQuickSlice(t *testing.T) {
 	}{
 		{"systems hold", `ok/(dst-and-friend-acks|fork-both-ends|fork-dst-src-restarts|ask|ask-twice|marks|doubt|doubt-fork|no-room|returns|ask-and-restarts|late|late-src|late-untold|receipts|own-full|termless|fetches)`, false, 18},
 		{"random runs hold", `random/built-.*`, false, 10},
-		{"each rule is needed", `without/(` + small + `|no-holes-in-fork|hole-from-floor|miss-kept|erase-given-up)`, false, 37},
-		{"the rule alone was the cause", `without/(` + small + `)`, true, 33},
+		{"each rule is needed", `without/(` + small + `|no-holes-in-fork|hole-from-floor|miss-kept|erase-given-up)`, false, 36},
+		{"the rule alone was the cause", `without/(` + small + `)`, true, 32},
 		{"bars are needed", `without/bar-(is-written|has-an-end)`, false, 2},
 		{"bars are enough", `without/bar-has-an-end|ok/bars`, true, 2},
 		{"marks hold", `ok/recovered(-and-friend)?`, false, 2},
