@@ -42,7 +42,7 @@ type survey struct {
 func surveyData(dir string) (s survey, _ error) {
 	for folders := []string{filepath.Join(dir, DataDir)}; len(folders) > 0; folders = folders[1:] {
 		entries, err := os.ReadDir(folders[0])
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && len(s.owners) == 0 { // the store deals with its own folder
 			return s, err
 		}
 		for _, entry := range entries {

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,4 +22,13 @@ func birth(path string) time.Time {
 		return time.Time{}
 	}
 	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec))
+}
+
+// InMemory reports whether a folder is, or would be made, on a file system that a power cut erases.
+func InMemory(dir string) bool {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err == unix.ENOENT && dir != filepath.Dir(dir) {
+		return InMemory(filepath.Dir(dir))
+	}
+	return uint32(stat.Type) == unix.TMPFS_MAGIC || uint32(stat.Type) == unix.RAMFS_MAGIC
 }

@@ -7,3 +7,6 @@ import "time"
 func mountID(string) uint64 { return 0 }
 
 func birth(string) time.Time { return time.Time{} }
+
+// InMemory is known only on Linux.
+func InMemory(string) bool { return false }

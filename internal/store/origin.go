@@ -157,7 +157,7 @@ func writable(path string) bool { return unix.Access(path, unix.W_OK) == nil }
 // Adopt makes a data/ that was copied into a node's folder look like the node's own, as if the whole machine had been
 // restored from an image. It is for testing that fault, and hides no damage.
 func Adopt(nodeDir string) error {
-	f := files{dir: filepath.Join(nodeDir, folder.DataDir, DirName)}.findHeads()
+	f := findDir(nodeDir, hooks{}).findHeads()
 	if err := removeMark(nodeDir); err != nil {
 		return err
 	}

@@ -16,7 +16,6 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/long"
 )
 
@@ -401,10 +400,24 @@ func TestABadInodeOfTheHeadsCostsOnlyACatchUp(t *testing.T) {
 }
 
 func TestABadInodeOfTheStoresFolderCostsOnlyACatchUp(t *testing.T) {
-	knownissue.Expect(t, "A damaged store folder stops mail until the disk is checked")
 	r, _ := healthy(t)
 	r.badInode(r.files.dir)
-	r.reopen().add(disk.Own, []byte("what the catch-up has fetched"))
+	staysUntilOwnWrite(r.reopen(), empty)
+	r.before, r.reading = nil, nil // fsck has mended it
+	if r.reopen().expect(trusted); filepath.Base(r.files.dir) == DirName {
+		t.Error("it has gone back to the old folder")
+	}
+}
+
+func TestABadInodeOfAFolderWithTheOnlyCopyWaitsForFsck(t *testing.T) {
+	r, _ := healthy(t)
+	must(t, folder.NoteMount(r.node, true))
+	r.badInode(r.files.dir)
+	if err := r.reopen().do(disk.Own, disk.Write{Append: numbered(1, 10)}); err == nil || !strings.Contains(err.Error(), "fsck") {
+		t.Fatal(err)
+	}
+	r.before, r.reading = nil, nil
+	r.reopen().expect(trusted)
 }
 
 func TestAStoreThatWasOutOfSightIsOldOnlyOnceTheNodeHasDoneWithoutIt(t *testing.T) {

@@ -30,7 +30,7 @@ func checkOwner(nodeDir string, owner identity.Certificate) (unproven bool, _ er
 	if err := folder.CheckOwner(nodeDir, file); err != nil {
 		return false, explain(err)
 	}
-	entries, err := os.ReadDir(filepath.Join(data, DirName))
+	entries, err := os.ReadDir(findDir(nodeDir, hooks{}).dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, explain(err)
 	}

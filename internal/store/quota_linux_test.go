@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestBlocksAreCountedInTheirOwnUnit(t *testing.T) {
@@ -81,7 +80,6 @@ func TestRoomForUrgentMailOutlastsAQuota(t *testing.T) {
 }
 
 func TestFriendsSharesGoByTheQuota(t *testing.T) {
-	knownissue.Expect(t, "Under a disk quota, friends' copies can take all the room")
 	r, quota, records := underQuota(t)
 	for quota.Store(20 << 20); r.freshRoom().Used < quota.Load()*6/10; {
 		r.add("clinic", records...)

@@ -44,6 +44,7 @@ type space struct {
 	capped atomic.Bool
 	// curious is set when the store has grown enough to probe for one again.
 	curious atomic.Bool
+	quota   farQuota
 
 	// The store's caller owns these.
 	used      int64
@@ -161,7 +162,7 @@ func (s *space) room() disk.Room {
 	// Trims write the own log again, and must not use up the reserve by that. So what it may grow is kept from new mail.
 	free = max(free, 0) - s.reserve
 	padding := min(s.padding, max(free, 0))
-	return disk.Room{Size: s.size, Used: s.used + padding, Free: free - padding, Reserve: s.reserve}
+	return disk.Room{Size: s.size, Used: s.used + padding, Free: s.underQuota(free - padding), Reserve: s.reserve}
 }
 
 // refresh measures, and starts a tidy if there is work. It does not wait for the lock, whose holder will measure, nor
@@ -192,6 +193,7 @@ func (s *space) refused(err error) {
 // settle counts a write that succeeded.
 func (s *space) settle(grown int64, dead []segment) {
 	s.used, s.refusedAt = s.used+grown, time.Time{}
+	s.quota.used.Store(s.used)
 	if s.probed = min(s.probed, s.used); s.used >= s.probed+s.segment {
 		s.probed = s.used
 		s.curious.Store(true)
@@ -282,8 +284,11 @@ func (s *space) regain() {
 		s.mu.Unlock()
 	}
 	path := s.files.path(reserveFile)
-	if (s.curious.Swap(false) || s.capped.Load()) && s.meetsQuota(path) {
-		return
+	if s.curious.Swap(false) || s.capped.Load() {
+		if s.meetsQuota(path) {
+			return
+		}
+		s.lookAhead(path)
 	}
 	held := holds(path) / s.block * s.block
 	if lack := s.reserve - s.stock.bytes.Load() - held; lack < 0 {

@@ -36,11 +36,12 @@ type Stats struct {
 
 // A Store's methods are for one goroutine at a time. Only writes run beside them.
 type Store struct {
-	files  files
-	events Events
-	origin disk.Origin
-	damage string
-	stats  Stats
+	files    files
+	events   Events
+	origin   disk.Origin
+	damage   string
+	inMemory bool
+	stats    Stats
 
 	withheld []string // the logs; see withhold
 
@@ -59,6 +60,7 @@ type Store struct {
 	secure func() error // see [survey.secure]; it does nothing once it has succeeded
 	adopt  func() error // see heads.provisional
 
+	turns   turns
 	broken  atomic.Bool
 	writing sync.WaitGroup
 }
@@ -80,6 +82,9 @@ func (s *Store) Origin() disk.Origin { return s.origin }
 // Damage describes damage that was found, or is empty. That to a friend's log neither breaks the store nor makes it suspect: its
 // records read as absent, which is all that a keeper needs to know.
 func (s *Store) Damage() string { return s.damage }
+
+// InMemory reports whether a power cut erases the store.
+func (s *Store) InMemory() bool { return s.inMemory }
 
 // Stats counts the settled writes.
 func (s *Store) Stats() Stats { return s.stats }

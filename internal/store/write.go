@@ -12,6 +12,9 @@ import (
 
 // write returns the log after the write, and the segments that may be removed once no read can want them.
 func (s *Store) write(l log, w disk.Write) (after log, dead []segment, err error) {
+	if l.name != disk.Own {
+		defer s.turns.take()()
+	}
 	if s.broken.Load() {
 		return l, nil, errInDoubt
 	}
