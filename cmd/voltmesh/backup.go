@@ -42,7 +42,7 @@ func backupCommand() *cobra.Command {
 }
 
 func restoreCommand() *cobra.Command {
-	return withPassphrase(leaf("restore FILE", "Make a node's folder from its backup, in place of init", 1, 1, func(cmd *cobra.Command, dir string, args []string) error {
+	return onlyOnDisk(withPassphrase(leaf("restore FILE", "Make a node's folder from its backup, in place of init", 1, 1, func(cmd *cobra.Command, dir string, args []string) error {
 		if _, err := os.Stat(args[0]); err != nil {
 			return err
 		}
@@ -68,7 +68,7 @@ func restoreCommand() *cobra.Command {
 		note("- Add every friend that it gained after the backup, since any of them may keep its mail.")
 		note("- Check the addresses in %s, and make sure that the old machine never runs again.", folder.SettingsFile)
 		return nil
-	}))
+	})))
 }
 
 func summary(b folder.Backup) string {

@@ -27,6 +27,7 @@ var binary string
 func TestMain(m *testing.M) {
 	flag.StringVar(&binary, "program", "", "run this build of voltmesh, and not a new one")
 	flag.Parse()
+	os.Setenv(inMemoryVariable, "1") // as /tmp may be
 	if binary != "" {
 		m.Run()
 		return

@@ -77,7 +77,7 @@ func initCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&listen, "listen", "", "the UDP address for friends (default "+folder.DefaultListen+")")
 	cmd.Flags().StringVar(&api, "api", "", "the address of the HTTP API (default "+folder.DefaultAPI+")")
-	return cmd
+	return onlyOnDisk(cmd)
 }
 
 func joinCommand() *cobra.Command {

@@ -22,6 +22,7 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 		"catching_up":       {Node: node.Status{Mail: mail.Status{Closed: behind}}},
 		"disk_failing":      {Store: client.StoreStatus{Error: "read-only"}},
 		"disk_full":         {Node: node.Status{Mail: mail.Status{DiskFull: true}}},
+		"in_memory":         {InMemory: true},
 		"inbox_full":        {Node: node.Status{Mail: mail.Status{InboxUsed: 1}}},
 		"inbox_nearly_full": {Node: node.Status{Mail: mail.Status{InboxUsed: 0.8}}},
 		"friend_silent":     {Node: node.Status{Mail: mail.Status{MuteFriends: []identity.Name{"farm-3"}}}},

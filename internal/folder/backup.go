@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"filippo.io/age"
@@ -154,19 +155,43 @@ func unseal(text, passphrase string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	key.SetMaxWorkFactor(mostWorkFactor)
 	var plain bytes.Buffer
-	opened, err := age.Decrypt(armor.NewReader(strings.NewReader(strings.Join(append(lines, armor.Footer), "\n"))), key)
+	opened, err := age.Decrypt(armor.NewReader(strings.NewReader(strings.Join(append(lines, armor.Footer), "\n"))), frugal{key})
 	if err == nil {
 		_, err = io.Copy(&plain, opened)
 	}
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, errors.New("the passphrase does not open it")
 	}
+	if costly, ok := errors.AsType[tooCostly](err); ok {
+		return nil, costly
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the backup is damaged or cut short (%w)", err)
 	}
 	return plain.Bytes(), nil
+}
+
+// frugal refuses a high work factor. age can do that too, but its error cannot be told from damage.
+type frugal struct{ age.Identity }
+
+func (f frugal) Unwrap(stanzas []*age.Stanza) ([]byte, error) {
+	for _, s := range stanzas {
+		if s.Type != "scrypt" || len(s.Args) != 2 {
+			continue
+		}
+		if factor, _ := strconv.Atoi(s.Args[1]); factor > mostWorkFactor {
+			return nil, tooCostly(factor)
+		}
+	}
+	return f.Identity.Unwrap(stanzas)
+}
+
+type tooCostly int
+
+func (factor tooCostly) Error() string {
+	return fmt.Sprintf(`it was encrypted with work factor %d, and more than %d takes too much memory: `+
+		`on a larger machine, open it with "age -d" and encrypt it again with "age -p -a"`, int(factor), mostWorkFactor)
 }
 
 func parseBackup(plain []byte) (b Backup, err error) {

@@ -2,11 +2,14 @@ package folder
 
 import (
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
+
+	"filippo.io/age/armor"
 )
 
 const passphrase = "five words would be better"
@@ -65,4 +68,16 @@ func FuzzBackup(f *testing.F) {
 			t.Fatal("a backup without an identity was taken")
 		}
 	})
+}
+
+func TestAHighWorkFactorIsNotCalledDamage(t *testing.T) {
+	const passphrase = "five random words are here"
+	file := must(io.ReadAll(armor.NewReader(strings.NewReader(must(Backup{}.Seal(passphrase))))))
+	var text strings.Builder
+	armored := armor.NewWriter(&text)
+	must(io.WriteString(armored, strings.Replace(string(file), " 15\n", " 19\n", 1))) // really sealing it so takes 512 MiB
+	check(t, armored.Close())
+	if _, err := unseal(text.String(), passphrase); err != tooCostly(19) {
+		t.Error(err)
+	}
 }

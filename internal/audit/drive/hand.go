@@ -89,7 +89,7 @@ func (h *hand) command(node, input string, args ...string) (string, int) {
 	ctx, cancel := context.WithTimeout(h.ctx, commandTimeout)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, h.program, append(args, "--dir", filepath.Join(h.dir, node))...)
-	cmd.Stdin = strings.NewReader(input)
+	cmd.Stdin, cmd.Env = strings.NewReader(input), append(cmd.Environ(), "VOLTMESH_IN_MEMORY=1")
 	output, _ := cmd.Output() // the status tells
 	return string(output), cmd.ProcessState.ExitCode()
 }
