@@ -49,6 +49,7 @@ type home struct {
 	next    time.Duration
 	stirred bool // an Advance is among the town's events
 	cursor  string
+	memory  int64 // see mailbox.Config
 	rosters []post.Roster
 	written int64 // bytes of its own log
 }
@@ -72,7 +73,10 @@ func (h *home) boot() {
 	h.boots, h.rosters = h.boots+1, nil
 	config := mailbox.Config{
 		Self: self, Friends: h.friends, Random: seed.Derive(string(rune(h.boots))), Origin: disk.Origin{New: h.boots == 1},
-		NewImporter: func(*maillog.Log) mailbox.Importer { return noImporter{} },
+		Memory: h.memory, NewImporter: func(*maillog.Log) mailbox.Importer { return noImporter{} },
+	}
+	if h.boots > 1 && len(h.Logs()) == 0 {
+		config.Origin.Suspect = "the disk is empty"
 	}
 	h.box = mailbox.New(h.town.now, config, h, h)
 	h.relink()

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
@@ -91,19 +92,19 @@ func BenchmarkAYear(b *testing.B) {
 			const mib = 1 << 20
 			dice := rand.New(rand.NewPCG(1, 54))
 			l, whom := newLife(b, role.correspondents), rand.NewZipf(dice, 1.1, 2, uint64(role.correspondents-1))
-			var disk int64
+			var used int64
 			for _, until := range []int{min(7, *days), min(30, *days), *days} {
 				for l.now < time.Duration(until)*day {
 					l.exchange(l.others[whom.Uint64()], 1)
 					l.run(time.Duration(dice.ExpFloat64() * float64(day) / float64(role.perDay)))
-					disk = max(disk, l.own.Room().Used)
+					used = max(used, l.own.Room().Used)
 				}
 				running, starting := l.own.restart()
 				b.Logf("day %d, %d letters each way: %.2f MiB running, %.2f starting, %.2f on disk, %.0f written",
-					until, l.letters, float64(running)/mib, float64(starting)/mib, float64(disk)/mib, float64(l.own.written)/mib)
+					until, l.letters, float64(running)/mib, float64(starting)/mib, float64(used)/mib, float64(l.own.written)/mib)
 				b.ReportMetric(float64(max(running, starting))/mib, "heap-MiB")
 			}
-			b.ReportMetric(float64(disk)/mib, "disk-MiB")
+			b.ReportMetric(float64(used)/mib, "disk-MiB")
 		})
 	}
 }
@@ -137,6 +138,11 @@ func TestTheLast100000AreRememberedInLittleMemory(t *testing.T) {
 		t.Errorf("the node has %d bytes of heap while it runs, and %d as it starts", running, starting)
 	}
 	l.run(time.Minute)
+	l.own.drive, l.own.written = memoryDrive{&disk.Memory{}}, 0
+	l.own.boot()
+	if !l.until(time.Minute, func() bool { return l.own.status().CaughtUp }) || l.own.written > 2*remembered*21 {
+		t.Errorf("a catch-up has fetched %d bytes: %v", l.own.written, l.own.status().Closed)
+	}
 	idOf := func(n int) string { id, _ := l.own.box.IDOf(l.now, keyed(other, n)); return id }
 	n := sent - remembered
 	if _, err := l.own.box.Sent(l.now, idOf(n-1)); !errors.Is(err, mail.ErrNoSuchID) {

@@ -36,7 +36,7 @@ type slot struct {
 func (a *alert) short() bool { return a.size <= 16 }
 
 func (s *Sender) writesUnasked(a *alert) bool {
-	return a.ended.None() && (a.short() || s.door.Unsettled() < fewLetters)
+	return a.ended.None() && (a.short() || s.door.Unsettled() < fewLetters && s.door.Roomy())
 }
 
 func (s *Sender) hasSlot(a *alert) bool {

@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
@@ -69,4 +71,26 @@ func FuzzCargo(f *testing.F) {
 	body, _ := carryAll(someRecords(1)[:20])
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) { expectCarried(t, slices.Collect(aTrim.records(body))) })
+}
+
+func TestBriefsAreScatteredOverTheFriendsThatAreAboutAsQuick(t *testing.T) {
+	s := newCopyScript(t)
+	for i, name := range []identity.Name{"a", "b", "c", "d", "e"} {
+		s.befriend(name, time.Duration(20+i)*ms, 128)
+	}
+	slow, held := s.befriend("f", 20*ms, 64), map[*friend]int{}
+	s.watch(s.now)
+	for range 100 {
+		s.write(batchSize).haul = &haul{briefs: tally{1000, batchSize}}
+		for _, r := range s.plan(s.now) {
+			held[r.to]++
+		}
+		s.sync(&s.copier, s.friends...)
+		s.raise(s.now)
+	}
+	for _, f := range s.friends {
+		if f == slow && held[f] > 0 || f != slow && held[f] < 20 {
+			t.Errorf("%s holds %d of 200 copies", f.name, held[f])
+		}
+	}
 }

@@ -94,6 +94,9 @@ func (d Door) EraBefore(name identity.Name, record mark.Mark) mark.Term {
 // Unsettled is the number of letters that are pending or unconfirmed.
 func (d Door) Unsettled() int { return d.o.deadlines.Len() + d.o.overdue.Len() }
 
+// Roomy reports whether those take under a quarter of the memory for pending ones.
+func (d Door) Roomy() bool { return d.o.share(d.Unsettled(), d.o.queued) < 4 }
+
 // Progress is how the mail and the queries to one name fare.
 type Progress int
 
@@ -123,11 +126,11 @@ func (d Door) Progress(name identity.Name) Progress {
 // Admit holds an offer to the limits of its name and of its way, and leaves a sixteenth of the outbox to other mail.
 // One of many also leaves it half of a loaded way.
 func (d Door) Admit(now time.Duration, offer *mail.Offer, oneOfMany bool) error {
-	if d.o.pending >= maxLetters/16*15 {
+	if d.o.pending >= maxLetters/16*15 || oneOfMany && d.o.share(d.o.deadlines.Len(), d.o.queued) >= 15 && !offer.Urgent {
 		return errOutboxFull
 	}
 	if q := d.o.queueOf(offer.To); q != nil {
-		if err := admitTo(q, offer); err != nil {
+		if err := d.o.admitTo(q, offer); err != nil {
 			return err
 		}
 	}
