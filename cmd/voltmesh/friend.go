@@ -29,13 +29,13 @@ func friendCommands() *cobra.Command {
 }
 
 func cardCommand() *cobra.Command {
-	var address string
+	var addresses []string
 	cmd := leaf("card", "Print this node's card", 0, 0, func(_ *cobra.Command, dir string, _ []string) error {
 		n, err := folder.Load(dir)
 		if err != nil {
 			return err
 		}
-		card, err := n.Card(address)
+		card, err := n.Card(strings.Join(addresses, " "))
 		if err != nil {
 			return err
 		}
@@ -44,19 +44,19 @@ func cardCommand() *cobra.Command {
 		}
 		return say("%s", card)
 	})
-	cmd.Flags().StringVar(&address, "address", "", "the HOST:PORT at which the friend can reach this node (default: listen, if that names one host)")
+	cmd.Flags().StringArrayVar(&addresses, "address", nil, "a HOST:PORT, ws://HOST:PORT or wss://HOST:PORT at which the friend can reach this node; may be repeated (default: listen and listen_ws, if they name one host)")
 	return cmd
 }
 
 func addCommand() *cobra.Command {
-	var address string
+	var addresses []string
 	var nominal, limit int
 	cmd := leaf("add CARD", "Add a friend, or update one; the friend must add this node too", 0, anyNumber, func(cmd *cobra.Command, dir string, args []string) error {
 		card, err := parsePasted(args, identity.ParseCard)
 		if err != nil {
 			return err
 		}
-		card.Address = cmp.Or(address, card.Address)
+		card.Address = cmp.Or(strings.Join(addresses, " "), card.Address)
 		var rates folder.Rates
 		if cmd.Flags().Changed("kbit-s") {
 			rates.Nominal = &nominal
@@ -72,7 +72,7 @@ func addCommand() *cobra.Command {
 		note(staleBackup)
 		return tellNode(cmd.Context(), dir)
 	})
-	cmd.Flags().StringVar(&address, "address", "", "the friend's HOST:PORT, in place of the one on the card")
+	cmd.Flags().StringArrayVar(&addresses, "address", nil, "the friend's address, in place of those on the card; may be repeated")
 	cmd.Flags().IntVar(&nominal, "kbit-s", 0, "the link's nominal rate in kbit/s, if it is known")
 	cmd.Flags().IntVar(&limit, "cap-kbit-s", 0, "the most that the link may carry each way in kbit/s, as on a borrowed uplink; 0 removes the cap")
 	return cmd

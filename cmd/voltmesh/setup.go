@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"harborline.example/voltmesh/internal/folder"
@@ -60,13 +62,21 @@ func askForFriends(cmd *cobra.Command, dir string) {
 }
 
 func initCommand() *cobra.Command {
-	var listen, api string
+	var listen, listenWS, api string
 	cmd := leaf("init NAME", "Make a node's folder, and print its request", 1, 1, func(cmd *cobra.Command, dir string, args []string) error {
 		name, err := identity.ParseName(args[0])
 		if err != nil {
 			return err
 		}
+		if listenWS != "" {
+			if listenWS, err = folder.ParseListenWS(listenWS); err != nil {
+				return fmt.Errorf("listen-ws: %w", err)
+			}
+		}
 		request, err := folder.Init(dir, name, listen, api)
+		if err == nil && listenWS != "" {
+			err = folder.AddListenWS(dir, listenWS)
+		}
 		if err != nil {
 			return err
 		}
@@ -76,6 +86,7 @@ func initCommand() *cobra.Command {
 		return say("%s", request)
 	})
 	cmd.Flags().StringVar(&listen, "listen", "", "the UDP address for friends (default "+folder.DefaultListen+")")
+	cmd.Flags().StringVar(&listenWS, "listen-ws", "", "a TCP address for friends whose uplinks block UDP, who then link by WebSocket")
 	cmd.Flags().StringVar(&api, "api", "", "the address of the HTTP API (default "+folder.DefaultAPI+")")
 	return onlyOnDisk(cmd)
 }

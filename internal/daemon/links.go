@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"crypto/rand"
 	"io"
 	"time"
@@ -12,13 +13,13 @@ import (
 var _ node.Machine = host{}
 
 func (h host) Transmit(to node.Endpoint, packet []byte) {
-	if *h.live && !h.d.halted.Load() {
+	if *h.live && !h.d.halted.Load() && !h.d.websocket.Send(to, packet) {
 		h.d.udp.Send(h.d.now, to, packet)
 	}
 }
 
 func (h host) TransmitFromOtherPort(to node.Endpoint, packet []byte) {
-	if *h.live && !h.d.halted.Load() {
+	if *h.live && !h.d.halted.Load() && udp.Address(to).IsValid() {
 		h.d.udp.SendFromOtherPort(h.d.now, to, packet)
 	}
 }
@@ -29,10 +30,22 @@ func (d *daemon) receive(burst udp.Burst) {
 	d.event(func(now time.Duration) { d.udp.Deliver(now, burst, d.core) })
 }
 
+func (d *daemon) receiveOne(from node.Endpoint, packet []byte) {
+	arrived := time.Now()
+	d.event(func(now time.Duration) { d.core.Receive(now, time.Since(arrived), from, packet) })
+}
+
 // explainLinks adds what this machine knows to the links that are down, and know of no trouble themselves.
 func (d *daemon) explainLinks(now time.Duration, friends []node.FriendStatus) {
 	for i, f := range friends {
-		if err := d.udp.Failure(now, f.Address); err != nil && !f.Up && f.Trouble == "" {
+		if f.Up || f.Trouble != "" {
+			continue
+		}
+		err := d.udp.Failure(now, f.Address)
+		for _, to := range cmp.Or(d.friends.find(f.Name), new(friend)).endpoints() {
+			err = cmp.Or(err, d.websocket.Failure(to))
+		}
+		if err != nil {
 			friends[i].Trouble = err.Error()
 		}
 	}

@@ -58,12 +58,9 @@ func (d *daemon) maintainFriends(ctx context.Context) {
 		again = nil
 		servers := serversChanged()
 		d.locked(func() {
-			for _, f := range d.friends.list {
-				if !f.named || f.up && f.dial.IsValid() {
-					continue
-				}
+			for _, address := range d.friends.toLookUp() {
 				again = time.After(lookUpEvery)
-				for _, q := range []question{{f.Address, false, servers}, {f.Address, true, servers}} {
+				for _, q := range []question{{address, false, servers}, {address, true, servers}} {
 					if usable := d.udp.Socket().Reaches; !asked[q] {
 						asked[q] = true
 						go func() {
@@ -81,28 +78,40 @@ func (d *daemon) maintainFriends(ctx context.Context) {
 	}
 }
 
+func (fs *friends) toLookUp() (addresses []string) {
+	for _, f := range fs.list {
+		for _, w := range f.ways {
+			if w.named && (!f.up || len(w.found) == 0) {
+				addresses = append(addresses, w.address)
+			}
+		}
+	}
+	return addresses
+}
+
 // takeAddresses gives the friends at a host its addresses.
 // A failed look-up leaves the last address in use: in a storm, name servers go before radios do.
 func (d *daemon) takeAddresses(now time.Duration, q question, addresses []netip.AddrPort, failure error) {
 	for _, f := range d.friends.list {
-		if f.Address != q.address {
+		i := slices.IndexFunc(f.ways, func(w way) bool { return w.address == q.address })
+		if i < 0 {
 			continue
 		}
-		all, err := addresses, failure
+		w, all, err := &f.ways[i], addresses, failure
 		if err == nil {
-			if q.onlyIPv4 && f.dial.IsValid() {
-				all = slices.Concat(all, slices.DeleteFunc(append([]netip.AddrPort{f.dial}, f.spares...), func(a netip.AddrPort) bool { return a.Addr().Is4() }))
+			if q.onlyIPv4 {
+				all = slices.Concat(all, slices.DeleteFunc(slices.Clone(w.found), func(a netip.AddrPort) bool { return a.Addr().Is4() }))
 			}
-			f.dial, f.spares = all[0], all[1:]
+			w.found = all
 			err = d.core.SetFriends(now, d.friends.forCore())
 		}
 		if q.onlyIPv4 {
 			continue
 		}
-		if err != nil && !f.failing {
+		if err != nil && !w.failing {
 			d.log.Printf("no address for %s yet: %v", f.Certificate.Name, err)
 		}
-		f.failing = err != nil
+		w.failing = err != nil
 	}
 }
 

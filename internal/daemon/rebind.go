@@ -45,10 +45,10 @@ func (d *daemon) keepSocket(ctx context.Context) {
 	}.keep(ctx, d, first)
 }
 
-// keepListener is the same for the API.
-func (d *daemon) keepListener(ctx context.Context, first net.Listener, serve func(net.Listener) error) {
+// keepListener is the same for a listener.
+func (d *daemon) keepListener(ctx context.Context, setting, address string, first net.Listener, serve func(net.Listener) error) {
 	binding[net.Listener]{
-		setting: "api", address: withPort(d.settings.API, first.Addr()), open: listenTCP, device: d.devices["api"], leave: func() {},
+		setting: setting, address: withPort(address, first.Addr()), open: listenTCP, device: d.devices[setting], leave: func() {},
 		use: func(l net.Listener) {
 			go func() {
 				if err := serve(l); !errors.Is(err, net.ErrClosed) {

@@ -52,6 +52,7 @@ type Node struct {
 	Seed       identity.Seed
 	Membership identity.Membership
 	Listen     string // HOST:PORT for UDP
+	ListenWS   string // HOST:PORT for WebSocket, or empty
 	API        string // HOST:PORT for HTTP
 	Token      string
 	WiFi       WiFi
@@ -62,7 +63,7 @@ type Node struct {
 // A Friend is an entry of the friend list.
 type Friend struct {
 	Certificate identity.Certificate
-	Address     string          // HOST:PORT, or empty if only the friend dials
+	Address     string          // see ParseFriendAddress; empty if only the friend dials
 	KbitPerS    int             // the link's nominal rate, or 0 if it is not known
 	CapKbitPerS int             // the most that the link may carry each way, or 0
 	Notice      identity.Notice // that of its certificate, if that replaces another
@@ -72,7 +73,8 @@ type Friend struct {
 // that listens on all cannot know which to give, and gives none.
 func (n Node) Card(address string) (identity.Card, error) {
 	listen, _ := ParseFriendAddress(n.Listen)
-	address, err := ParseFriendAddress(cmp.Or(address, listen))
+	ws, _ := ParseFriendAddress("ws://" + n.ListenWS)
+	address, err := ParseFriendAddress(cmp.Or(address, listen+" "+ws))
 	return identity.Card{Membership: n.Membership, Address: address}, err
 }
 
@@ -116,6 +118,7 @@ func load(dir string) (n Node, s *settings, err error) {
 	if s, err = readSettings(dir); err != nil {
 		return n, nil, err
 	}
+	n.ListenWS = s.listenWS
 	n.Listen, n.API, n.WiFi, n.CopyLimit = s.listen, s.api, s.wifi, int64(s.copiesMiB)<<20
 	if n.Seed, err = readKey(filepath.Join(dir, KeyFile)); err != nil {
 		return n, nil, err

@@ -24,6 +24,7 @@ type settings struct {
 	path, text  string
 	name        identity.Name
 	listen, api string
+	listenWS    string
 	copiesMiB   int
 	wifi        WiFi
 	top         table
@@ -70,6 +71,7 @@ func parseSettings(path, text string) (*settings, error) {
 		setting{"version", required, number(checkVersion, new(int))},
 		setting{"name", required, quoted(identity.ParseName, &s.name)},
 		setting{"listen", optional, quoted(parseListen, &s.listen)},
+		setting{"listen_ws", optional, quoted(ParseListenWS, &s.listenWS)},
 		setting{"api", optional, quoted(parseAPI, &s.api)},
 		setting{"copies_mib", optional, number(checkCopies, &s.copiesMiB)},
 		setting{"wifi", optional, quoted(parseAPI, &s.wifi.Address)},
@@ -190,18 +192,6 @@ func checkCap(kbitPerS int) error {
 func parseListen(text string) (string, error) { return parseAddress(text, 0) }
 
 func parseAPI(text string) (string, error) { return parseAddress(text, 1) }
-
-// ParseFriendAddress checks an address at which a friend can be dialled. It may be empty.
-func ParseFriendAddress(text string) (string, error) {
-	if strings.TrimSpace(text) == "" {
-		return "", nil
-	}
-	address, err := parseAddress(text, 1)
-	if literal, _ := netip.ParseAddrPort(address); literal.Addr().IsUnspecified() || strings.HasPrefix(address, ":") {
-		return "", fmt.Errorf("%q names no machine: give the address at which the friend's node can be reached", address)
-	}
-	return address, err
-}
 
 func parseAddress(text string, minPort uint64) (string, error) {
 	text = strings.TrimSpace(text)

@@ -7,7 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// MaxAddress is the length of the longest address on a card: a host name, a colon and a port.
+// MaxAddress is the length of all addresses on a card: room for the longest host name, a colon and a port.
 const MaxAddress = 253 + 1 + 5
 
 const requestPurpose = "voltmesh request 1"
@@ -122,7 +122,7 @@ func (m Membership) verify() error {
 // A Card is what a node gives to a friend. The address is only a hint: the handshake proves who answers there.
 type Card struct {
 	Membership Membership
-	Address    string // HOST:PORT, or empty if the card's owner does the dialling
+	Address    string // HOST:PORT or a URL, or several with spaces between; empty if the card's owner does the dialling
 }
 
 // String is the card as one line.

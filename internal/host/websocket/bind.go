@@ -1,0 +1,92 @@
+// Package websocket carries the packets of a node's links over WebSocket, for uplinks that block UDP. Each packet is one
+// binary message. A connection proves nothing and keeps nothing: the link's own session runs on top, and outlives it.
+package websocket
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	ws "github.com/coder/websocket"
+
+	"harborline.example/voltmesh/internal/mesh/link"
+)
+
+const (
+	// overhead is that of IPv4, TCP with timestamps, and a masked frame.
+	overhead = 20 + 32 + 8
+	// A connection is given up after this silence, which outlasts any link's heartbeat. TCP would wait for minutes.
+	longestSilence = 15 * time.Second
+	// mostQueued packets wait for one connection, which is over a link's largest window. Others are dropped.
+	mostQueued = 256
+)
+
+var transport = link.Transport{MTU: link.MaxPacket, Overhead: overhead, Lossless: true}
+
+// A Bind is all of a node's connections. It is safe for concurrent use.
+type Bind struct {
+	ctx     context.Context
+	receive func(from link.Endpoint, packet []byte)
+	proxy   func(*http.Request) (*url.URL, error)
+
+	mu        sync.Mutex
+	dialled   map[URL]*outgoing
+	strangers []*incoming // oldest first
+}
+
+// NewBind makes one that lasts until ctx ends. It calls receive on each connection's own goroutine.
+func NewBind(ctx context.Context, receive func(from link.Endpoint, packet []byte)) *Bind {
+	return &Bind{ctx: ctx, receive: receive, proxy: http.ProxyFromEnvironment, dialled: map[URL]*outgoing{}}
+}
+
+// Send never waits. It reports false if the endpoint is of another transport.
+func (b *Bind) Send(to link.Endpoint, packet []byte) (ours bool) {
+	var queue chan<- []byte
+	switch to := to.(type) {
+	case URL:
+		queue = b.dial(to)
+	case *incoming:
+		queue = b.answer(to)
+	default:
+		return false
+	}
+	select {
+	case queue <- bytes.Clone(packet):
+	default:
+	}
+	return true
+}
+
+// carry moves packets both ways until the connection fails, or welcome reports false for one that has come.
+func (b *Bind) carry(conn *ws.Conn, friend link.Endpoint, queue <-chan []byte, welcome func() bool) {
+	ctx, cancel := context.WithCancel(b.ctx)
+	defer cancel()
+	defer conn.CloseNow()
+	silence := time.AfterFunc(longestSilence, cancel)
+	defer silence.Stop()
+	go func() {
+		defer cancel()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case packet := <-queue:
+				if conn.Write(ctx, ws.MessageBinary, packet) != nil {
+					return
+				}
+			}
+		}
+	}()
+	conn.SetReadLimit(link.MaxPacket)
+	for {
+		_, packet, err := conn.Read(ctx)
+		if err != nil || !welcome() {
+			return
+		}
+		silence.Reset(longestSilence)
+		b.receive(friend, packet)
+	}
+}

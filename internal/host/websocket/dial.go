@@ -1,0 +1,145 @@
+package websocket
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	ws "github.com/coder/websocket"
+
+	"harborline.example/voltmesh/internal/mesh/link"
+)
+
+const (
+	// dialTimeout leaves time for a second try within the 30 s in which mail must resume.
+	dialTimeout = 15 * time.Second
+	// redialGap is the least time between two connections to one URL.
+	redialGap = time.Second
+	// failureMemory outlasts the gap between a link's dials.
+	failureMemory = time.Minute
+	longestHeader = 8 << 10
+)
+
+// A URL, of the scheme ws or wss, is an endpoint. A packet for it opens a connection if there is none.
+type URL string
+
+func (u URL) String() string { return string(u) }
+
+// Transport implements link.Endpoint.
+func (URL) Transport() link.Transport { return transport }
+
+// An outgoing is the latest connection to a URL. It needs the bind's mutex.
+type outgoing struct {
+	queue   chan []byte // nil once it has ended
+	beganAt time.Time
+	failure error // why it could not be made, or the one before while it is being made
+}
+
+// dial returns the queue of a URL's connection, or nil.
+func (b *Bind) dial(to URL) chan<- []byte {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	o := b.dialled[to]
+	if o == nil {
+		for other, o := range b.dialled {
+			if o.queue == nil && time.Since(o.beganAt) > failureMemory {
+				delete(b.dialled, other)
+			}
+		}
+		o = new(outgoing)
+		b.dialled[to] = o
+	}
+	if o.queue == nil && time.Since(o.beganAt) >= redialGap {
+		o.queue, o.beganAt = make(chan []byte, mostQueued), time.Now()
+		go b.keep(to, o, o.queue)
+	}
+	return o.queue
+}
+
+func (b *Bind) keep(to URL, o *outgoing, queue <-chan []byte) {
+	conn, err := b.connect(to)
+	b.mu.Lock()
+	o.failure = err
+	b.mu.Unlock()
+	if err == nil {
+		b.carry(conn, to, queue, func() bool { return true })
+	}
+	b.mu.Lock()
+	o.queue = nil
+	b.mu.Unlock()
+}
+
+// Failure says why the latest connection to an endpoint could not be made, if so.
+func (b *Bind) Failure(to link.Endpoint) error {
+	u, _ := to.(URL)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if o := b.dialled[u]; o != nil && o.failure != nil {
+		return fmt.Errorf("this machine cannot connect to %s: %.300q", u, o.failure.Error()) // a server has chosen some of that text
+	}
+	return nil
+}
+
+// connect follows no redirect, so a card leads only where it says.
+func (b *Bind) connect(to URL) (*ws.Conn, error) {
+	ctx, cancel := context.WithTimeout(b.ctx, dialTimeout)
+	defer cancel()
+	client := &http.Client{Transport: opener(b.proxy), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	conn, _, err := ws.Dial(ctx, string(to), &ws.DialOptions{HTTPClient: client})
+	if cause, ok := errors.AsType[*url.Error](err); ok {
+		err = cause.Err
+	}
+	return conn, err
+}
+
+// An opener sends one request by the proxy that it names. Package http would ask an HTTP proxy to forward one that has no
+// TLS, and few of them pass an upgrade on. So that gets a tunnel too, as RFC 6455 says.
+type opener func(*http.Request) (*url.URL, error)
+
+func (o opener) RoundTrip(r *http.Request) (*http.Response, error) {
+	proxy, err := o(r)
+	if err != nil {
+		return nil, err
+	}
+	t := &http.Transport{Proxy: http.ProxyURL(proxy), MaxResponseHeaderBytes: longestHeader}
+	defer t.CloseIdleConnections()
+	if proxy != nil && proxy.Scheme == "http" && r.URL.Scheme == "http" {
+		t.Proxy, t.DialContext = nil, func(_ context.Context, _, address string) (net.Conn, error) {
+			return tunnel(r.Context(), proxy, address)
+		}
+	}
+	return t.RoundTrip(r)
+}
+
+func tunnel(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
+	if err != nil {
+		return nil, fmt.Errorf("the proxy: %w", err)
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address, Header: http.Header{}}
+	if proxy.User != nil {
+		password, _ := proxy.User.Password()
+		request.Header.Set("Proxy-Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(proxy.User.Username()+":"+password)))
+	}
+	var answer *http.Response
+	if err = request.Write(conn); err == nil {
+		answer, err = http.ReadResponse(bufio.NewReader(io.LimitReader(conn, longestHeader)), request) // the client speaks next, so no more is buffered
+	}
+	if err == nil && answer.StatusCode != http.StatusOK {
+		err = errors.New(answer.Status)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("the proxy: %w", err)
+	}
+	return conn, nil
+}
