@@ -71,6 +71,8 @@ func (j *judge) lostTerms(node int, by time.Duration) (total []loss) {
 		if own.To <= by && losses[0].killed < own.killed && !slices.ContainsFunc(j.edges[node], kept) &&
 			(stepped(node) || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool { return stepped(e.Friend) })) {
 			total = append(total, own)
+		} else if own.To <= by && j.forgotTerm(node, own, min(by, own.caughtUp)) {
+			total = append(total, own)
 		}
 	}
 	return total

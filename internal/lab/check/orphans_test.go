@@ -53,3 +53,48 @@ func TestUnknownAfterARestore(t *testing.T) {
 		"false_status: it is from after":    func(r run) { restoredAt(r, 90) },
 	}))
 }
+
+func TestUnknownForALetterThatComesBackAfterABlindCatchUp(t *testing.T) {
+	with := func(restart, later bool) func(run) {
+		return func(r run) {
+			r.outage(scenario.Cut, 0, 99, 104)
+			r.fault(100.5, scenario.Snapshot, 0)
+			r.loseDisk(scenario.Wipe, 0, 101)
+			if r.loseDisk(scenario.Rollback, 0, 106); restart {
+				r.outage(scenario.Kill, 1, 101, 102)
+			}
+			if r.send(100, 0, 2).deadline(10).state(110, history.Unknown); later {
+				r.send(104, 0, 2).deliver(105)
+			}
+		}
+	}
+	runCases(t, map[string]func(run){
+		"ok: later mail has passed it":          with(true, true),
+		"false_status: none has":                with(true, false),
+		"false_status: no friend has restarted": with(false, true),
+	})
+}
+
+func TestAnEarlyFailureAfterAForgottenTerm(t *testing.T) {
+	with := func(fails bool, slow ...int) func(run) {
+		return func(r run) {
+			if fails {
+				r.outage(scenario.FailDisk, 1, 80, 99)
+			}
+			r.loseDisk(scenario.Wipe, 0, 85)
+			r.outage(scenario.Kill, 1, 95, 96)
+			r.loseDisk(scenario.Wipe, 0, 95)
+			for _, node := range slow {
+				r.s.Faults = append(r.s.Faults, scenario.Fault{At: sec(94), Action: scenario.StepClock, Target: node, Detail: scenario.Detail{Step: -sec(60)}})
+			}
+			r.send(90, 0, 2).deliver(91)
+			r.send(100, 0, 2).deadline(20).state(101, history.Expired)
+		}
+	}
+	runCases(t, map[string]func(run){
+		"ok: all clocks have gone back":       with(true, 0, 1),
+		"false_status: only the node's has":   with(true, 0),
+		"false_status: only the friend's has": with(true, 1),
+		"false_status: the friend stored it":  with(false, 0, 1),
+	})
+}
