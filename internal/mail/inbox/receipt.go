@@ -66,7 +66,9 @@ func (in *Inbox) mayHaveTaken(now time.Duration, s *source, orphan letter.Orphan
 }
 
 // lostReceipt stands for the one that such an orphan may have had.
-func (in *Inbox) lostReceipt() receipt { return receipt{mark.Mark{Term: in.log.Era(), Boot: 1}, true} }
+func (in *Inbox) lostReceipt() receipt {
+	return receipt{mark.Mark{Term: in.log.Blind() - 1, Boot: 1}, true}
+}
 
 // judgeLost is for a letter with an old receipt and no verdict. It gives no verdict if the letter may be taken again.
 func (in *Inbox) judgeLost(s *source, q question) (report letter.Report) {
