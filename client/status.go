@@ -57,6 +57,7 @@ type MailStatus struct {
 	DiskFull     bool     `json:"disk_full"`
 	Keepers      []string `json:"keepers"`      // the friends that hold the newest batch
 	FullFriends  []string `json:"full_friends"` // that have no room for mail that has no copy, or cannot write
+	MuteFriends  []string `json:"mute_friends"` // that are linked, and have long said nothing of their copies
 	Covered      bool     `json:"covered"`      // every batch has its copies at friends
 	Pending      int      `json:"pending"`      // accepted, and neither delivered nor failed
 	Unconfirmed  int      `json:"unconfirmed"`
