@@ -37,7 +37,6 @@ func TestMailAtFullFriendsIsDeliveredInTime(t *testing.T) {
 }
 
 func TestACancelIsNotShownBeforeItHasACopy(t *testing.T) {
-	knownissue.Expect(t, "A lost disk can undo a cancel, or an outcome that had no copy")
 	w := twoTowns(t, 1, 1, 32)
 	w.Kill("clinic")
 	id := w.write(0, "m1")[0]

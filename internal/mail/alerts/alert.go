@@ -382,7 +382,7 @@ func (s *Sender) Cancel(now time.Duration, id string, done func(mail.AlertState,
 	}
 	// A repeat is written too, so that all which it has counted is Confirmed when it is answered.
 	last := s.cancelAlert(now, a)
-	s.door.Await(last, func(err error) { done(was, err) })
+	s.door.AwaitCancel(last, func(err error) { done(was, err) })
 }
 
 // cancelAlert returns the mark of its last record.

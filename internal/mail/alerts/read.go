@@ -40,9 +40,9 @@ func (s *Sender) Alerts(now time.Duration) (list []mail.AlertState, _ error) {
 	return list, nil
 }
 
-// noted reports whether an alert has a note, and that is on disk.
-func (s *Sender) noted(note mark.Mark) bool {
-	return !note.None() && s.log.Reached(maillog.Durable, note)
+// noted reports whether an alert's end or cancel can be shown. Before its deadline, a lost disk must not undo that.
+func (s *Sender) noted(now time.Duration, a *alert, note mark.Mark) bool {
+	return !note.None() && (s.log.Reached(maillog.Confirmed, note) || s.log.Reached(maillog.Durable, note) && (note != a.cancelled || a.due <= s.log.Clock(now)))
 }
 
 // lost begins the counts with the names that a log in doubt no longer has.
@@ -51,7 +51,10 @@ func (a *alert) lost() map[mail.State]int {
 }
 
 func (s *Sender) alertState(now time.Duration, a *alert, whole bool) (mail.AlertState, error) {
-	state := mail.AlertState{Alert: a.Alert, Left: a.due - s.log.Clock(now), Cancelled: s.noted(a.cancelled), Counts: a.lost()}
+	if !a.cancelled.None() && !s.log.Fresh(a.cancelled) && !s.noted(now, a, a.cancelled) { // an earlier boot may have shown it
+		return mail.AlertState{}, maillog.ErrUnsure
+	}
+	state := mail.AlertState{Alert: a.Alert, Left: a.due - s.log.Clock(now), Cancelled: s.noted(now, a, a.cancelled), Counts: a.lost()}
 	view := view{sender: s.name}
 	for r := range a.recipients {
 		outcome, err := s.recipientState(now, r)
@@ -135,7 +138,7 @@ func (s *Sender) recipientState(now time.Duration, r recipient) (outcome mail.Ou
 			return outcome, err
 		}
 	}
-	if !s.noted(a.ended) {
+	if !s.noted(now, a, a.ended) {
 		return outcome, s.door.Overdue(now, a.due)
 	}
 	outcome.State, outcome.Reason = mail.Failed, mail.Unconfirmed

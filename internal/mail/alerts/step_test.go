@@ -92,6 +92,9 @@ func TestACorrectedListThatIsBeingWrittenKeepsTheSharedLetters(t *testing.T) {
 	}
 }
 
+// A cancel shows once stalled friends count as silent.
+const untilAlone = 23 * time.Second
+
 // ended ends a long alert whose first name is far.
 func ended(t *testing.T, cancel bool) (*script, *mail.Alert) {
 	s, a := newScript(t), alertTo("long", 10_000)
@@ -99,11 +102,13 @@ func ended(t *testing.T, cancel bool) (*script, *mail.Alert) {
 	if err := s.startAlert(a); err != nil {
 		t.Fatal(err)
 	}
-	s.Wait(59 * time.Second)
-	if s.stallFriends(); cancel {
+	if s.Wait(20 * time.Second); cancel {
+		s.stallFriends()
 		s.alerts.Cancel(s.Now, a.ID, func(mail.AlertState, error) {})
 		s.Wait(time.Millisecond)
 	} else {
+		s.Wait(39 * time.Second)
+		s.stallFriends()
 		s.Wait(time.Second)
 	}
 	return s, a
@@ -120,7 +125,9 @@ func TestTheEndOfALongAlertHoldsForAllAndWritesLittle(t *testing.T) {
 	long.Test(t)
 	for _, cancel := range []bool{false, true} {
 		s, a := ended(t, cancel)
-		s.backlogIsShort()
+		if s.backlogIsShort(); cancel {
+			s.Wait(untilAlone)
+		}
 		s.alertIs("long", "0 unsent, 0 pending, 0 delivered, 10001 failed")
 		s.farIsUnconfirmed(a)
 		var status mail.Status
@@ -152,6 +159,7 @@ func TestNoLaterRecordRevivesTheLetterOfAnEndedAlert(t *testing.T) {
 		}
 		s.Wait(time.Millisecond)
 		s.restart()
+		s.Wait(untilAlone)
 		s.farIsUnconfirmed(a)
 	}
 }

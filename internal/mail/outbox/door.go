@@ -206,12 +206,19 @@ func (d Door) Extend(now time.Duration, m *Letter, due time.Duration, urgent boo
 // the letter may have been shown as unconfirmed already.
 func (d Door) Cancel(now time.Duration, m *Letter, cause mark.Mark) mark.Mark {
 	m.bodiless = m.bodiless || !cause.None() && !d.o.log.Fresh(cause)
+	if !d.o.log.Reached(maillog.Confirmed, cause) && d.o.log.Clock(now) < m.due {
+		d.o.cancel(now, m)
+		return m.cancelledBy
+	}
 	d.o.lapse(now, m)
 	return m.lapse.Key
 }
 
 // Await is [maillog.Calls.Await], in turn with the calls of the outbox.
 func (d Door) Await(record mark.Mark, done func(error)) { d.o.calls.Await(d.o.log, record, done) }
+
+// AwaitCancel is Await for a record that has cancelled letters. It also waits until those show as failed.
+func (d Door) AwaitCancel(record mark.Mark, done func(error)) { d.o.awaitCancel(record, done) }
 
 // State is what a client is told of a letter.
 func (d Door) State(now time.Duration, m *Letter) (mail.Outcome, error) { return d.o.state(now, m) }

@@ -52,7 +52,7 @@ func (m *message) tooLate(last mark.Mark) bool { return m.standing != inPlace ||
 // mayWait is for a letter that its destination lacks, and will never take. One from an old image is cancelled instead.
 func (o *Outbox) mayWait(m *message) bool {
 	keptIn, unplaced := o.log.Late(m.number)
-	return (keptIn != 0 && !unplaced || m.standing != inPlace) && m.lapse == nil && !m.decided()
+	return (keptIn != 0 && !unplaced || m.standing != inPlace) && m.pending() && !m.decided()
 }
 
 // The verdicts on so many letters take half a megabyte. A destination on 843aa44 does not say when it is crowded.

@@ -65,6 +65,13 @@ func (o *Outbox) outcome(m *message, series int) mail.Outcome {
 	return outcome
 }
 
+// unconfirmed is for a letter that has lapsed, and has no outcome to show. A lost try with its key may have left.
+func (o *Outbox) unconfirmed(m *message) mail.Outcome {
+	outcome := o.outcome(m, lapses)
+	outcome.NeverLeft = m.final == nil && !m.left && !(m.tag.Keyed() && o.mayLackKeys())
+	return outcome
+}
+
 func stateOf(verdict letter.Verdict) (mail.State, mail.Reason) {
 	switch verdict {
 	case abandoned:
@@ -88,7 +95,7 @@ func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 		return mail.Outcome{}, maillog.ErrUnsure
 	case m.lapse == nil:
 	case o.log.Reached(maillog.Durable, m.lapse.Key):
-		return o.outcome(m, lapses), nil
+		return o.unconfirmed(m), nil
 	case m.bodiless || o.late(now, m.due):
 		return mail.Outcome{}, errLapseUnstored
 	}
@@ -119,35 +126,6 @@ func (o *Outbox) Sent(now time.Duration, id string) (mail.Outcome, error) {
 		return mail.Outcome{}, err
 	}
 	return o.state(now, m)
-}
-
-// Cancel moves a letter's deadline to now. It calls done once, perhaps at once.
-func (o *Outbox) Cancel(now time.Duration, id string, done func(mail.Outcome, error)) {
-	m, err := o.findOrWrite(now, id)
-	if err == mail.ErrMayBeLost {
-		o.cancelLost(now, o.lostLetterID(id), err, func(err error) { done(mail.Outcome{}, err) })
-		return
-	}
-	if err == nil && m.final == nil && m.lapse == nil && o.log.Failing() {
-		err = mail.ErrDiskFull
-	}
-	if err != nil {
-		done(mail.Outcome{}, err)
-		return
-	}
-	series, e := finals, m.final
-	if e == nil && m.lapse == nil {
-		o.lapse(now, m)
-	}
-	if e == nil {
-		series, e = lapses, m.lapse
-	}
-	o.calls.Await(o.log, e.Key, func(err error) {
-		if m.final != nil && o.log.Reached(maillog.Confirmed, m.final.Key) {
-			series = finals
-		}
-		done(o.outcome(m, series), err)
-	})
 }
 
 // IDOf returns the id of an offer with an idempotency key.
@@ -208,9 +186,9 @@ func (o *Outbox) Waiting(now time.Duration, after mark.Mark, limit int) (list []
 
 func (m *message) waitingFor() string {
 	switch q := m.to.queue; {
-	case m.final != nil:
+	case m.final != nil, m.lapse == nil && !m.cancelledBy.None():
 		return mail.ForCopies
-	case m.standing != inPlace && m.lapse == nil:
+	case m.standing != inPlace && m.pending():
 		return mail.ForTurn
 	case !m.left && q.misses > 0:
 		return mail.ForName

@@ -57,7 +57,7 @@ func (o *Outbox) hearBlank(now time.Duration, q *queue, blank mark.Ticket) {
 
 // keepReceipt takes that for an entry. One from an earlier term stays, or the destination could not tell what it has lost.
 func (o *Outbox) keepReceipt(now time.Duration, m *message, receipt mark.Ticket) {
-	if !receipt.None() && receipt != m.receipt && m.lapse == nil && (m.receipt.None() || m.receipt.Term == receipt.Term) {
+	if !receipt.None() && receipt != m.receipt && m.pending() && (m.receipt.None() || m.receipt.Term == receipt.Term) {
 		o.setReceipt(m, receipt)
 		o.log.Append(now, m.eraNote())
 	}
@@ -80,7 +80,7 @@ func (o *Outbox) shownReceipt(m *message) mark.Ticket {
 func (o *Outbox) reopenUncopied(now time.Duration, q *queue) {
 	var letters []*message
 	for m := q.uncopied.first; m != nil; m = m.after {
-		if !m.receipt.None() && m.lapse == nil {
+		if !m.receipt.None() && m.pending() {
 			letters = append(letters, m)
 		}
 	}

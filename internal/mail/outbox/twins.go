@@ -117,7 +117,7 @@ func (m *message) ranOutBefore(twin *message) bool {
 // inherit takes over what has been done with a twin: it may have left, or been shown as unconfirmed.
 func (m *message) inherit(twin *message) {
 	m.inheritEra(twin)
-	m.bodiless = m.bodiless || twin.bodiless || twin.lapse != nil
+	m.bodiless = m.bodiless || twin.bodiless || twin.lapse != nil || !twin.cancelledBy.None()
 }
 
 func (m *message) inheritEra(twin *message) {
