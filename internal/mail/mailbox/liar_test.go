@@ -51,7 +51,6 @@ func TestAFriendCannotStopANodeByAClaim(t *testing.T) {
 		"a later safe mark": func(m *keeper.Message) { m.Safe = mark.Mark{Place: m.Highest.Place + 20, Boot: m.Highest.Boot} },
 		"another boot":      func(m *keeper.Message) { m.Highest.Boot += 2 },
 		"a later term":      func(m *keeper.Message) { m.Term += 1 << 30 },
-		"a clone's session": func(m *keeper.Message) { m.Before = 3 },
 		"a later batch": func(m *keeper.Message) {
 			m.Highest.Place += 20
 			m.Held[len(m.Held)-1].Last += 20

@@ -75,17 +75,16 @@ func TestAStepOfTheClockIsWrittenBeforeAStop(t *testing.T) {
 	}
 }
 
-// A sender of an earlier release goes by that age.
+// A letter that left without asking goes by that age.
 func TestAFriendTimesAnEraWhileItsNodeIsOff(t *testing.T) {
 	r := newRig(t)
 	r.own.boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
 	r.pal.boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
 	r.run(20 * time.Second)
-	young := r.own.box.Era()
 	r.now += 2 * time.Minute
 	r.own.boot(r.own.Clone(), disk.Origin{})
-	if r.run(time.Second); letter.PublishedEra(young) == 0 || r.own.box.Era() <= young {
-		t.Errorf("it published %d, and then %d", young, r.own.box.Era())
+	if r.run(time.Second); letter.PublishedEra(r.own.box.Era()) == 0 || r.own.box.clocks.EraAge(r.now) < time.Minute {
+		t.Errorf("it publishes %d, and gives the age %s", r.own.box.Era(), r.own.box.clocks.EraAge(r.now))
 	}
 }
 

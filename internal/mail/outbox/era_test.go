@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
@@ -69,7 +68,7 @@ func TestAfterARestartOnlyWhatLeftIsUnknown(t *testing.T) {
 
 func TestAnEraThatIsLowerIsTakenFromAFreshAnswer(t *testing.T) {
 	s := newScript(t)
-	s.published, s.head.Era = letter.PublishEra(9, 0), 5
+	s.published, s.head.Era = letter.PublishEra(9), 5
 	s.offer(1, 1, time.Hour)
 	s.sent("1.0 after 0 in era 5")
 }
@@ -235,19 +234,6 @@ func TestAnAnswerSettlesNoLetterBeforeAFriendCouldShowTheDiskToBeOld(t *testing.
 	s.Wait(5 * time.Second)
 	s.outcomes("1 unconfirmed")
 	s.say(letter.Refused, 1)
-	s.outcomes("1 unconfirmed, 1 expired")
-}
-
-// The earlier release answers so for any refusal of an earlier era.
-func TestALetterThatNeverLeftIsNotUnknown(t *testing.T) {
-	knownissue.Expect(t, "A failed message that never left can end unknown if its destination runs 843aa44")
-	s := newScript(t)
-	s.deaf = true
-	s.offer(1, 1, time.Second)
-	s.Wait(2 * time.Second)
-	s.say(letter.Stopped, 1)
-	s.head.Era = 5
-	s.say(letter.Unknown, 1)
 	s.outcomes("1 unconfirmed, 1 expired")
 }
 

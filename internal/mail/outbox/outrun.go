@@ -55,7 +55,7 @@ func (o *Outbox) mayWait(m *message) bool {
 	return (keptIn != 0 && !unplaced || m.standing != inPlace) && m.pending() && !m.decided()
 }
 
-// The verdicts on so many letters take half a megabyte. A destination on 843aa44 does not say when it is crowded.
+// The verdicts on so many letters take half a megabyte at their destination, and the sender keeps their numbers in memory.
 const mostBehindOutrun = 10_000
 
 // endWaits cancels outrun letters before they hold up mail: the destination can forget no later verdict until they settle.

@@ -74,7 +74,6 @@ func TestAnOutrunLetterGivesWayAtAFullDestinationOnceLaterOutcomesAreForgotten(t
 	}
 }
 
-// A destination on 843aa44 never says that it is crowded.
 func TestAnOutrunLetterGivesWayBeforeLaterVerdictsCanFillASmallDisk(t *testing.T) {
 	const fit = 20_000 // in a megabyte
 	s := newScript(t)
