@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -90,6 +89,7 @@ func (p *Past) Inbox(now time.Duration, after string, limit int) ([]mail.Message
 		_, tag, m := readEntry(r)
 		m.ID, m.Body = letter.ID(m.From, none, tag), slices.Clone(m.Body)
 		m.Age = max(0, p.log.Clock(now)-p.convertedAt) // format 1 kept no times
+		m.Entry = e.mark.Entry()
 		m.Recovered = e.passed || e.late && (p.acked.Beyond(e.at) || c.saved.Beyond(e.at)) || p.behind.HasHadAny(now, c.later, m.From)
 		return m, nil
 	}
@@ -139,13 +139,7 @@ func (p *Past) Ack(now time.Duration, text string, done func(error)) {
 		done(err)
 		return
 	}
-	var err error
-	waiting := 2
-	both := func(failure error) {
-		if waiting, err = waiting-1, cmp.Or(err, failure); waiting == 0 {
-			done(err)
-		}
-	}
+	both := mail.AfterBoth(done)
 	p.ack(now, c, both)
 	p.behind.Ack(now, c.later, both)
 }
@@ -167,13 +161,8 @@ func (p *Past) ack(now time.Duration, c cursor, done func(error)) {
 			done(mail.ErrDiskFull)
 			return
 		}
-		var positions []format1.Position
-		for _, e := range gone {
-			positions = append(positions, e.at)
-			p.free(e)
-		}
-		p.acked, p.entries = p.acked.With(format1.Passing(positions)), rest
-		p.ackKey = p.log.Append(now, p.acked.Append([]byte{kindAcked})).Mark
+		p.writeFreed(now, gone)
+		p.entries = rest
 	}
 	if len(gone) > front {
 		p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool { return p.byMark[e.mark] != e })

@@ -143,11 +143,11 @@ func (p *Past) replayDone(c conversion, r *wire.Reader) {
 }
 
 // Open builds the lists from what was replayed.
-func (p *Past) Open(behind mailbox.Desk) (empty bool) {
+func (p *Past) Open(behind mailbox.OwnDesk) (empty bool) {
 	if p.live == 0 && p.ackKey.None() {
 		return true
 	}
-	if p.behind = behind.(mailbox.OwnDesk); p.doubt {
+	if p.behind = behind; p.doubt {
 		p.eras = format1.Eras{}
 	}
 	p.log.Use(p)

@@ -271,4 +271,4 @@ func (noImporter) Advance(time.Duration) time.Duration     { return wire.Never }
 func (noImporter) NewArchive() mailbox.Archive             { return emptyArchive{} }
 func (noImporter) Unwrap(feed.List, string) (string, bool) { return "", false }
 func (emptyArchive) Replay(maillog.Record)                 {}
-func (emptyArchive) Open(mailbox.Desk) bool                { return true }
+func (emptyArchive) Open(mailbox.OwnDesk) bool             { return true }

@@ -23,6 +23,8 @@ func TestAQuickSlice(t *testing.T) {
 		{"the rule alone was the cause", `without/(` + small + `)`, true, 32},
 		{"bars are needed", `without/bar-(is-written|has-an-end)`, false, 2},
 		{"bars are enough", `without/bar-has-an-end|ok/bars`, true, 2},
+		{"single entries are freed", `without/(free-only-that|keep-free)`, true, 2},
+		{"and only those", `without/(free-only-that|keep-free)`, false, 2},
 		{"marks hold", `ok/recovered(-and-friend)?`, false, 2},
 		{"marks are needed", `without/(mark-overtaken|mark-past-lost-stretch|cursor-names-letters)`, false, 3},
 		{"what a friend brings back is needed", `without/keep-given-up`, false, 1},

@@ -124,7 +124,7 @@ func (m *model) last(s *state, in set) uint8 {
 func (m *model) acknowledged(s *state, in set, l uint8) bool {
 	e := &s.ends[dst]
 	for b := range e.nBatches {
-		if x := &e.batches[b]; in.has(b) && x.op == opAck && m.atMost(s, l, x.letter) {
+		if x := &e.batches[b]; in.has(b) && x.op == opAck && m.atMost(s, l, x.letter) && (!m.frees || l == x.letter || m.without(freeOnlyThat)) {
 			return true
 		}
 	}
@@ -440,7 +440,9 @@ func (m *model) destination() {
 			if l := e.batches[b].letter; !m.acknowledged(s, all, l) {
 				m.begin().ends[dst].write(opAck, l, 0)
 				m.finish("writes the acknowledgement of letter", dst, -1, l, false)
-				break
+				if !m.frees {
+					break
+				}
 			}
 		}
 	}

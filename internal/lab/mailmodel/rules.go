@@ -101,6 +101,7 @@ const (
 	markOvertaken
 	markPastLostStretch
 	cursorNamesLetters
+	freeOnlyThat
 	barIsWritten
 	barHasAnEnd
 )
@@ -147,6 +148,7 @@ type run struct {
 	fetches    bool  // a node may catch up once with no sign, to fetch something
 	ownFull    bool  // the destination trims batches that are not safe
 	ownBoot    bool  // the sender knows which letters it has accepted since it last started
+	frees      bool  // an acknowledgement is of one entry, and they come in any order
 	fullCursor bool  // the reader's cursor has no room to name a letter
 	olderCopy  bool  // the disk that is mounted late may be an older copy
 	outruns    bool  // a letter that a later one has passed waits, and may be repeated
@@ -216,6 +218,7 @@ func olderCopy(r *run)   { r.late, r.olderCopy = true, true }
 func ownBoot(r *run)     { r.asks, r.ownBoot = true, true }
 func outruns(r *run)     { r.asks, r.late, r.outruns = true, true, true }
 func bars(r *run)        { r.asks, r.keyed, r.bars = true, true, true }
+func frees(r *run)       { r.acks, r.frees = true, true }
 func fullCursor(r *run)  { r.cursor, r.fullCursor = true, true }
 func overdue(r *run)     { r.overdue = true }
 func fails(r *run)       { r.fails = true }

@@ -40,6 +40,9 @@ var runs = []run{
 
 	// Trimming.
 	system("ok/trim", sound, side{2, 0, 1, 0}, 1, 1, acks, trims(2)),
+	system("ok/frees", sound, side{1, 0, 1, 0}, 1, 2, frees, patient, earlyDeath, trims(1)),
+	system("ok/frees-twice", sound, sound, 0, 2, frees, patient, earlyDeath, trims(2)),
+	system("random/frees", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, frees, cursor, secret, trims(3), walks(100000)),
 	system("ok/trim-2-letters", sound, side{2, 0, 1, 0}, 1, 2, trims(1)),
 	system("ok/trim-and-friend", sound, side{2, 0, 1, 1}, 2, 1, acks, trims(1)),
 	system("ok/trim-and-src", side{1, 0, 1, 0}, side{}, 1, 2, acks, trims(1)),
@@ -229,6 +232,8 @@ var runs = []run{
 	system("without/hole-from-floor", sound, side{1, 0, 1, 0}, 1, 2, patient, trims(1), without(holeFromFloor), outward),
 	system("without/keep-last", sound, sound, 0, 2, acks, trims(1), without(keepLast), outward),
 	system("without/keep-settled", sound, sound, 0, 1, trims(1), without(keepSettled), outward),
+	system("without/free-only-that", sound, sound, 0, 2, frees, patient, earlyDeath, trims(1), without(freeOnlyThat), outward),
+	system("without/keep-free", sound, sound, 0, 1, frees, trims(1), without(keepAck), outward),
 	system("without/keep-ack", sound, sound, 0, 1, acks, trims(1), without(keepAck), outward),
 	system("without/settled-when-safe", side{1, 0, 1, 0}, sound, 1, 1, trims(1), without(settledWhenSafe), only(needlessDoubt)),
 

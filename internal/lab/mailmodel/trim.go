@@ -189,6 +189,9 @@ func (m *model) trim() {
 					needed = needed || !m.acknowledged(s, all, x.letter)
 				case opAck:
 					needed = !m.without(keepAck) && !m.acknowledged(s, all&^(2<<b-1), x.letter)
+					if _, taken := e.find(carries|all&above, opTake, x.letter); m.frees { // it lives on only as a verdict with no body
+						needed = needed && taken
+					}
 				}
 				if needed {
 					carries |= 1 << b

@@ -67,3 +67,12 @@ func (n *Names) Add(name Name) {
 	}
 	*n = append(*n, name[:]...)
 }
+
+// Join adds those of a later cursor.
+func (n *Names) Join(later Names) {
+	for name := range slices.Chunk(later, nameSize) {
+		if !n.Has(Name(name)) {
+			n.Add(Name(name))
+		}
+	}
+}

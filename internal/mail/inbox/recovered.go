@@ -91,7 +91,7 @@ func (in *Inbox) recovered(v *verdict, reader, acked *feed.Trail) bool {
 	}
 	d := in.displaced[v]
 	had := func(later feed.Item) bool { return reader.Passed(in.log, &later) || acked.Passed(in.log, &later) }
-	return slices.ContainsFunc(d.by, had) || d.forgotten && v.Key.Less(acked.Ceiling()) ||
+	return slices.ContainsFunc(d.by, had) || d.forgotten && v.Key.Less(mark.Max(acked.Ceiling(), in.goneTo)) ||
 		!reader.KnownFrom(in.log, v.Key) || !acked.KnownFrom(in.log, v.Key)
 }
 

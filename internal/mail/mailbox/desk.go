@@ -12,6 +12,7 @@ import (
 
 // A Desk answers clients while the log is open. Its methods are those of [Box], which says what they do.
 type Desk interface {
+	Entries
 	Send(now, offeredAt time.Duration, offer *mail.Offer, done func(mail.Accepted, error))
 	Sent(now time.Duration, id string) (mail.Outcome, error)
 	Cancel(now time.Duration, id string, done func(mail.Outcome, error))

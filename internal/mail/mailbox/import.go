@@ -27,7 +27,7 @@ type Archive interface {
 	Desk
 	inbox.Archive
 	Replay(maillog.Record)
-	Open(behind Desk) (empty bool)
+	Open(behind OwnDesk) (empty bool)
 	Origins() map[letter.Tag][]byte
 	Advance(now time.Duration)
 	Close()
@@ -52,4 +52,4 @@ func (noImporter) Advance(time.Duration) time.Duration     { return wire.Never }
 func (noImporter) NewArchive() Archive                     { return emptyArchive{} }
 func (noImporter) Unwrap(feed.List, string) (string, bool) { return "", false }
 func (emptyArchive) Replay(maillog.Record)                 {}
-func (emptyArchive) Open(Desk) bool                        { return true }
+func (emptyArchive) Open(OwnDesk) bool                     { return true }

@@ -47,8 +47,9 @@ func (b *Box) open(now time.Duration) {
 	b.loading, b.clocks, b.inbox, b.outbox, b.alerts, b.annex = nil, l.clocks, l.inbox, l.outbox, l.alerts, l.annex
 	b.outbox.SlowestLink = b.slowestLink
 	b.log.Discount(b.clocks.Jump(now, b.log.Off()))
-	b.desk = ownDesk{b.outbox, b}
-	if empty := l.archive.Open(b.desk); !empty {
+	own := ownDesk{b.outbox, b}
+	b.desk = own
+	if empty := l.archive.Open(own); !empty {
 		b.desk, b.archive, b.inbox.Archive, b.outbox.Origins = l.archive, l.archive, l.archive, l.archive.Origins()
 	}
 	b.annex.Open()

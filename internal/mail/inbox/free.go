@@ -1,0 +1,134 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Entries can be freed one by one, so that each keeps its copies until its own readers have it. Who those are is up to the client.
+
+const marksInRecord = 256
+
+// Passed returns the entries that each of the cursors has passed.
+func (in *Inbox) Passed(cursors []feed.Cursor) (passed []mail.Entry) {
+	for n := range in.entries {
+		s := &in.entries[n]
+		end := len(s.Items)
+		for i := range cursors {
+			end = min(end, in.reach(s, &cursors[i][n]))
+		}
+		for _, v := range s.Items[:end] {
+			if !slices.ContainsFunc(cursors, func(c feed.Cursor) bool { return !c[n].Passed(in.log, &v.Item) }) {
+				passed = append(passed, maillog.MarkOf(v.Key).Entry())
+			}
+		}
+	}
+	return passed
+}
+
+// reach returns the index from which a reader has passed no entry.
+func (in *Inbox) reach(s *feed.Series[*verdict], t *feed.Trail) int {
+	if t.Ceiling().Term < in.takenAgain.Term { // it may have passed their aliases
+		return s.After(in.takenAgain)
+	}
+	return s.After(t.Ceiling())
+}
+
+// Backlog describes the entries that a cursor has not passed.
+func (in *Inbox) Backlog(now time.Duration, c *feed.Cursor) (b mail.Backlog) {
+	for n := range in.entries {
+		s, first := &in.entries[n], true
+		end := in.reach(s, &c[n])
+		for i := s.After(c[n].Floor(in.log)); i < len(s.Items) && i <= end; i++ {
+			if v := s.Items[i]; !c[n].Passed(in.log, &v.Item) {
+				if b.Messages++; first {
+					b.Waited, first = max(b.Waited, in.waited(now, v)), false
+				}
+			}
+		}
+		b.Messages += max(0, len(s.Items)-end-1)
+	}
+	return b
+}
+
+func (in *Inbox) waited(now time.Duration, v *verdict) time.Duration {
+	r, err := parseRecord(in.log.Read(v.home, maillog.MarkOf(v.Key)))
+	if err != nil || r.entry == nil {
+		return 0
+	}
+	return max(0, in.log.Clock(now)+v.home.Skew()-r.entry.takenAt)
+}
+
+// HasFreed reports whether any entry has ever been acknowledged.
+func (in *Inbox) HasFreed() bool { return !in.ackKey.None() }
+
+// Free frees just those entries, and ignores any that are gone. It calls done once, perhaps at once.
+func (in *Inbox) Free(now time.Duration, entries []mail.Entry, done func(error)) {
+	var freed []*verdict
+	for _, e := range entries {
+		switch v := in.byKey[in.log.Key(mark.OfEntry(e))]; {
+		case v == nil || !v.unread:
+		case in.log.Failing():
+			done(mail.ErrDiskFull)
+			return
+		default:
+			in.free(v)
+			freed = append(freed, v)
+		}
+	}
+	if len(freed) > 0 {
+		in.writeFreed(now, freed)
+	}
+	in.calls.Await(in.log, in.ackKey, done)
+}
+
+// writeFreed acknowledges those that have no unread entry before them, and names the others.
+func (in *Inbox) writeFreed(now time.Duration, freed []*verdict) {
+	var homes []maillog.Home
+	var highest mark.Mark
+	for _, v := range freed {
+		homes, highest = append(homes, v.home), mark.Max(highest, v.Key)
+	}
+	var apart []mark.Mark
+	for n := range in.entries {
+		s, front := &in.entries[n], true
+		unlist(s, s.After(highest), func(v *verdict) bool {
+			if front = front && !v.unread; front {
+				in.acked[n].Move(in.log, v.Key)
+			} else if !v.unread {
+				apart, in.goneTo = append(apart, maillog.MarkOf(v.Key)), mark.Max(in.goneTo, v.Key)
+			}
+			return !v.unread
+		})
+	}
+	homes = slices.Compact(homes)
+	for marks := range slices.Chunk(apart, marksInRecord) {
+		data, near := []byte{kindFreed}, none
+		for _, m := range marks {
+			data, near = m.Append(data, near), m
+		}
+		in.log.AppendEnd(now, data, homes...)
+	}
+	in.ackKey = in.log.AppendEnd(now, in.acked.Append([]byte{kindAck}), homes...).Mark
+}
+
+func (in *Inbox) replayFreed(r *wire.Reader) {
+	for near := none; r.Len() > 0; {
+		near = mark.Read(r, near)
+		key := in.log.Key(near)
+		in.gone[key], in.goneTo = true, mark.Max(in.goneTo, key)
+	}
+}
+
+// unlist drops some of the first entries. Those that stay move up to the rest, which is not touched.
+func unlist(s *feed.Series[*verdict], end int, gone func(*verdict) bool) {
+	stay := slices.DeleteFunc(s.Items[:end], gone)
+	copy(s.Items[end-len(stay):], stay)
+	s.DropFirst(end - len(stay))
+}
