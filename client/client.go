@@ -27,6 +27,7 @@ type Client struct {
 	HTTP *http.Client
 
 	base, authorization string
+	reader              *string // see [Client.As]
 }
 
 // New returns a client for the API at address (HOST:PORT or a URL), given one of the node's tokens.
@@ -37,7 +38,7 @@ func New(address, token string) *Client {
 	// No proxy, so that the token goes only to the node. Idle connections close before the node closes them.
 	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, DisableCompression: true}
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse } // a redirect may lead to another call
-	return &Client{&http.Client{Transport: transport, CheckRedirect: stay}, strings.TrimSuffix(address, "/"), "Bearer " + strings.TrimSpace(token)}
+	return &Client{&http.Client{Transport: transport, CheckRedirect: stay}, strings.TrimSuffix(address, "/"), "Bearer " + strings.TrimSpace(token), nil}
 }
 
 // Close drops the client's idle connections.
@@ -93,21 +94,21 @@ func (c *Client) Outcomes(ctx context.Context, after string, wait time.Duration)
 // Inbox returns messages after a cursor ("" for the oldest that is not acknowledged). If there are none, it waits
 // for up to wait.
 func (c *Client) Inbox(ctx context.Context, after string, wait time.Duration) (InboxPage, error) {
-	return call[InboxPage](ctx, c, http.MethodGet, "/v1/inbox", poll(after, wait), nil)
+	return call[InboxPage](ctx, c, http.MethodGet, "/v1/inbox", c.withReader(poll(after, wait)), nil)
 }
 
 // Next is like Inbox, but returns at most one message, so that its cursor acknowledges no later one.
 func (c *Client) Next(ctx context.Context, after string, wait time.Duration) (InboxPage, error) {
 	query := poll(after, wait)
 	query.Set("limit", "1")
-	return call[InboxPage](ctx, c, http.MethodGet, "/v1/inbox", query, nil)
+	return call[InboxPage](ctx, c, http.MethodGet, "/v1/inbox", c.withReader(query), nil)
 }
 
 // Ack frees the messages of the inbox up to a cursor.
 func (c *Client) Ack(ctx context.Context, cursor string) error {
 	body, err := json.Marshal(map[string]string{"cursor": cursor})
 	if err == nil {
-		_, err = call[struct{}](ctx, c, http.MethodPost, "/v1/inbox/ack", nil, body)
+		_, err = call[struct{}](ctx, c, http.MethodPost, "/v1/inbox/ack", c.withReader(url.Values{}), body)
 	}
 	return err
 }

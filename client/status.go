@@ -10,6 +10,7 @@ type Status struct {
 	Friends  []FriendStatus `json:"friends"`
 	Mail     MailStatus     `json:"mail"`
 	Store    StoreStatus    `json:"store"`
+	Readers  []ReaderStatus `json:"readers"`
 
 	// Settled says that the node has nothing left to do to be reachable. A connected network has settled when
 	// all of its nodes have, with the same LandmarkDigest.

@@ -23,7 +23,7 @@ type command func(cmd *cobra.Command, dir string, args []string) error
 func main() {
 	root := group("voltmesh", "Send messages by name over a mesh of friends",
 		initCommand(), joinCommand(), announceCommand(), friendCommands(), runCommand(), pageCommand(), backupCommand(), restoreCommand(),
-		sendCommand(), sentCommand(), cancelCommand(), outboxCommand(), inboxCommand(), bulletinCommand(), bulletinsCommand(),
+		sendCommand(), sentCommand(), cancelCommand(), outboxCommand(), inboxCommand(), readerCommands(), bulletinCommand(), bulletinsCommand(),
 		statusCommand(), traceCommand(), tokenCommands(), wifiCommands(), networkCommands())
 	root.PersistentFlags().String("dir", "",
 		"the node's folder (default $VOLTMESH_DIR, ~/.voltmesh or the package's "+serviceDir+"), or for \"network\" the authority's (default ~/.voltmesh-authority)")

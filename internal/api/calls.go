@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"net/http"
 
 	"harborline.example/voltmesh/client"
@@ -84,6 +83,10 @@ func (s *server) inbox(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	look, err := s.inboxOf(r)
+	if err != nil {
+		return nil, err
+	}
 	var page client.InboxPage
 	err = poll(r, s.backend.InboxGrowth, func() (bool, error) {
 		// While memory is short, a page has one message, so that many readers are served at once.
@@ -94,7 +97,7 @@ func (s *server) inbox(r *http.Request) (any, error) {
 				return false, err
 			}
 		}
-		messages, cursor, err := s.backend.Inbox(r.Form.Get("after"), limit)
+		messages, cursor, err := look(limit)
 		bodies := 0
 		for _, m := range messages {
 			bodies += len(m.Body) + m.Fields.Size()
@@ -109,23 +112,6 @@ func (s *server) inbox(r *http.Request) (any, error) {
 // inboxBytes is the memory that a page of the inbox takes, with the buffer of writeInbox.
 func inboxBytes(messages, bodies int) int {
 	return messages*entryBytes + bodies + 2*min(bodies, mail.MaxBody)
-}
-
-func (s *server) ack(r *http.Request) (any, error) {
-	body, err := readBody(r, maxAckBody, tooLarge(maxAckBody))
-	if err != nil {
-		return nil, err
-	}
-	var ack struct {
-		Cursor string `json:"cursor"`
-	}
-	if err := json.Unmarshal(body, &ack); err != nil || ack.Cursor == "" {
-		return nil, badRequest(`the body must be {"cursor": "CURSOR"}, with a cursor from /v1/inbox`)
-	}
-	if book, err := s.backend.Conversations(); err == nil {
-		book.BeforeAck()
-	}
-	return done, s.backend.Ack(ack.Cursor)
 }
 
 func (s *server) trace(r *http.Request) (any, error) {

@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/conversation"
+	"harborline.example/voltmesh/internal/readers"
 )
 
 // conversationBytes is the memory that the largest page of conversations takes.
@@ -90,7 +91,7 @@ func (s *server) eraseConversations(r *http.Request, book *conversation.Book) (a
 func (s *server) ackRead(_ *http.Request, book *conversation.Book) (any, error) {
 	cursor, err := book.ReadCursor()
 	if err == nil && cursor != "" {
-		err = s.backend.Ack(cursor)
+		err = s.backend.Ack(readers.Default, cursor)
 	}
 	return done, err
 }

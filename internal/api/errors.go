@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/conversation"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
+	"harborline.example/voltmesh/internal/readers"
 )
 
 // ErrStopping is a Backend's answer to a call that it did not begin, because the node is stopping.
@@ -33,6 +34,8 @@ var causes = []struct {
 	{mail.ErrBadCursor, http.StatusBadRequest, "bad_cursor", 0},
 	{mail.ErrNoSuchID, http.StatusNotFound, "no_such_id", 0},
 	{mail.ErrAlertMayBeLost, http.StatusNotFound, "may_be_lost", 0},
+	{readers.ErrNoSuchReader, http.StatusNotFound, "no_such_reader", 0},
+	{readers.ErrNoRoom, http.StatusConflict, "not_added", 0},
 	{mail.ErrNoSuchAlert, http.StatusNotFound, "no_such_id", 0},
 	{mail.ErrNotAwaited, http.StatusConflict, "not_awaited", 0},
 	{mail.ErrInDoubt, http.StatusInternalServerError, "result_unknown", 0},

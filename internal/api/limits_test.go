@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/conversation"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -79,7 +80,7 @@ type watched struct {
 	page  int // of the largest messages
 }
 
-func (w watched) Inbox(_ string, limit int) (messages []mail.Message, cursor string, _ error) {
+func (w watched) InboxOf(_ identity.Name, _ string, limit int) (messages []mail.Message, cursor string, _ error) {
 	for range min(limit, w.page) {
 		messages = append(messages, mail.Message{Body: make([]byte, mail.MaxBody)})
 	}

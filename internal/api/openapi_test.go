@@ -28,6 +28,7 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/readers"
 )
 
 func TestOpenAPIHasEveryRouteAndParameter(t *testing.T) {
@@ -86,7 +87,7 @@ func (f failing) Trace(context.Context, identity.Name) (node.Route, error) {
 }
 func (f failing) Status() (Status, error)                       { return f.status, f.err }
 func (f failing) ChangeNotes([]mail.NoteKey, []mail.Note) error { return f.err }
-func (f failing) Ack(string) error                              { return f.err }
+func (f failing) Ack(identity.Name, string) error               { return f.err }
 func (f failing) Reload() error                                 { return f.err }
 
 func (f *fake) SendBulletin(bulletin.Offer) (string, error) { return "bulletin-1", f.err }
@@ -123,8 +124,9 @@ var (
 		"outbox":             append([]error{mail.ErrBadCursor}, ofMail...),
 		"outcomes":           append([]error{mail.ErrBadCursor}, ofMail...),
 		"inbox":              append([]error{mail.ErrBadCursor}, ofMail...),
+		"removeReader":       append([]error{readers.ErrNoSuchReader, mail.ErrDiskFull}, ofMail...),
 		"ackRead":            append([]error{mail.ErrDiskFull}, ofMail...),
-		"ack":                append([]error{mail.ErrBadCursor, mail.ErrDiskFull}, ofMail...),
+		"ack":                append([]error{mail.ErrBadCursor, mail.ErrDiskFull, readers.ErrNoSuchReader}, ofMail...),
 	}
 )
 

@@ -14,7 +14,7 @@ import (
 const nearlyFull = 0.8
 
 // warningCodes are all that Warnings can give.
-var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "no_link", "one_copy", "friend_silent"}
+var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "one_copy", "friend_silent"}
 
 // Warnings says what the node's owner should know or do, the gravest first. The status, the page, the metrics and
 // the log all take them from here.
@@ -39,6 +39,9 @@ func (s Status) Warnings() []client.Warning {
 		warn("inbox_full", "the inbox is full, so no new messages arrive: read and acknowledge them")
 	case m.InboxUsed >= nearlyFull:
 		warn("inbox_nearly_full", "the inbox is nearly full: read and acknowledge messages, or new ones will stop arriving")
+	}
+	if text := s.stuckReaders(); text != "" {
+		warn("reader_stuck", text)
 	}
 	linked := slices.ContainsFunc(s.Node.Friends, func(f node.FriendStatus) bool { return f.Up })
 	if !linked {

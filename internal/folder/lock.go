@@ -3,6 +3,7 @@ package folder
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -110,4 +111,17 @@ func lock(path string, how int) (io.Closer, error) {
 		return nil, fmt.Errorf("locking %s: %w", path, err)
 	}
 	return file, nil
+}
+
+// ClaimReader is ClaimInbox for a named reader. Each name locks one byte of the same file.
+func ClaimReader(dir, name string) (release func(), _ error) {
+	file, err := os.OpenFile(filepath.Join(dir, TokenFile), os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: int64(crc32.ChecksumIEEE([]byte(name))), Len: 1}); err != nil {
+		file.Close()
+		return nil, fmt.Errorf(`another "inbox" with --ack or --exec is reading as %s, so this one reads none (%w)`, name, err)
+	}
+	return func() { file.Close() }, nil
 }

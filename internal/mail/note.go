@@ -16,3 +16,10 @@ const LastingNotes = NoteKey(0x65726173) << 32
 
 // Lasting reports whether a key is one of those.
 func (k NoteKey) Lasting() bool { return k>>32 == LastingNotes>>32 }
+
+// ReaderNotes is the upper half of the keys whose notes say when mail may be freed. So they are written even on a full
+// disk, and never give way. Their owner must keep them few and short.
+const ReaderNotes = NoteKey(0x72656164) << 32
+
+// OfAReader reports whether a key is one of those.
+func (k NoteKey) OfAReader() bool { return k>>32 == ReaderNotes>>32 }

@@ -14,6 +14,9 @@ func (n *Node) Notes(now time.Duration, keys []mail.NoteKey) ([]mail.Note, error
 	return n.mail.Notes(now, keys)
 }
 
+// ReaderNotes returns all that [mail.ReaderNotes] describes. NoteKeys leaves those out.
+func (n *Node) ReaderNotes(now time.Duration) ([]mail.Note, error) { return n.mail.ReaderNotes(now) }
+
 // ChangeNotes drops some and adds others. It calls done exactly once, when that has its copies.
 func (n *Node) ChangeNotes(now time.Duration, drop []mail.NoteKey, add []mail.Note, done func(error)) {
 	n.mail.ChangeNotes(now, drop, add, done)

@@ -30,12 +30,13 @@ type Annex struct {
 	last  mark.Mark // its latest record of this opening
 	calls maillog.Calls
 
+	readers map[mail.NoteKey][]byte    // nil until it has been read
 	dropped map[mail.NoteKey]mark.Mark // until it is open
 }
 
 // New returns an annex that is then given each record of the log, and opened.
 func New(log *maillog.Log) *Annex {
-	a := &Annex{log: log, notes: map[mail.NoteKey][]piece{}, dropped: map[mail.NoteKey]mark.Mark{}}
+	a := &Annex{log: log, notes: map[mail.NoteKey][]piece{}, readers: map[mail.NoteKey][]byte{}, dropped: map[mail.NoteKey]mark.Mark{}}
 	log.Use(a)
 	return a
 }
@@ -83,11 +84,15 @@ func (a *Annex) present(keys []mail.NoteKey) []mail.NoteKey {
 func (a *Annex) add(key mail.NoteKey, pieces []piece) {
 	a.remove(key)
 	a.notes[key], a.live = pieces, a.live+sizeOf(pieces)
+	if key.OfAReader() {
+		a.readers[key] = nil
+	}
 }
 
 func (a *Annex) remove(key mail.NoteKey) {
 	a.live -= sizeOf(a.notes[key])
 	delete(a.notes, key)
+	delete(a.readers, key)
 }
 
 // Live implements [maillog.User].
@@ -107,8 +112,23 @@ func (a *Annex) Carry(record maillog.Record) []byte {
 	return record.Data
 }
 
-// Keys returns those of all notes, in no order.
-func (a *Annex) Keys() []mail.NoteKey { return slices.Collect(maps.Keys(a.notes)) }
+// Keys returns those of all notes but the readers', in no order.
+func (a *Annex) Keys() []mail.NoteKey {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(a.notes)), mail.NoteKey.OfAReader)
+}
+
+// Readers returns all of the readers' notes, unless one cannot be read. Each call of the inbox needs them, so they stay in memory.
+func (a *Annex) Readers() (notes []mail.Note, ok bool) {
+	for _, key := range slices.Sorted(maps.Keys(a.readers)) {
+		if a.readers[key] == nil {
+			if a.readers[key], ok = a.read(key); !ok {
+				return nil, false
+			}
+		}
+		notes = append(notes, mail.Note{Key: key, Data: a.readers[key]})
+	}
+	return notes, true
+}
 
 // Read returns those of the notes that it has and can read, oldest first.
 func (a *Annex) Read(keys []mail.NoteKey) (notes []mail.Note) {
@@ -134,7 +154,7 @@ func (a *Annex) read(key mail.NoteKey) (all []byte, ok bool) {
 // Change drops some notes and adds others. It calls done once, when that has its copies. A note that has no room even
 // by itself is left out, and the error is then mail.ErrDiskFull, though the rest was done.
 func (a *Annex) Change(now time.Duration, drop []mail.NoteKey, add []mail.Note, done func(error)) {
-	if drop = a.present(drop); len(drop) > 0 && !a.log.Room(maillog.Last, 8*len(drop)) {
+	if drop = a.present(drop); len(drop) > 0 && !a.mayDrop(drop) {
 		done(mail.ErrDiskFull)
 		return
 	}
@@ -150,6 +170,10 @@ func (a *Annex) Change(now time.Duration, drop []mail.NoteKey, add []mail.Note, 
 		return
 	}
 	a.calls.Await(a.log, a.last, func(err error) { done(cmp.Or(err, refusal)) }) // also for a repeat of a call that was cut off
+}
+
+func (a *Annex) mayDrop(keys []mail.NoteKey) bool {
+	return a.log.Room(maillog.Last, 8*len(keys)) || keys[0].OfAReader() && !a.log.Failing()
 }
 
 func (a *Annex) drop(now time.Duration, all []mail.NoteKey) {
@@ -171,10 +195,9 @@ func (a *Annex) write(now time.Duration, n mail.Note) (written bool) {
 	for _, data := range records {
 		size += len(data) + maillog.RecordOverhead
 	}
-	if !a.fits(size) || n.Spare && !a.fits(a.live+size) {
+	if !a.makeRoom(now, n, size) {
 		return false
 	}
-	a.drop(now, a.displaced(size))
 	var pieces []piece
 	for _, data := range records {
 		p, _, _ := parsePiece(a.log.AppendAside(now, data))
@@ -182,6 +205,16 @@ func (a *Annex) write(now time.Duration, n mail.Note) (written bool) {
 	}
 	a.add(n.Key, pieces)
 	return true
+}
+
+func (a *Annex) makeRoom(now time.Duration, n mail.Note, size int) (made bool) {
+	if n.Key.OfAReader() {
+		return !a.log.Failing()
+	}
+	if made = a.fits(size) && (!n.Spare || a.fits(a.live+size)); made {
+		a.drop(now, a.displaced(size))
+	}
+	return made
 }
 
 // fits reports whether notes of that size in all are within their share.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/maillog"
 )
 
 // NoteKeys returns the keys of all notes in the annex.
@@ -21,6 +22,17 @@ func (b *Box) Notes(now time.Duration, keys []mail.NoteKey) ([]mail.Note, error)
 		return nil, b.log.Closed(now)
 	}
 	return b.annex.Read(keys), nil
+}
+
+// ReaderNotes returns all that [mail.ReaderNotes] describes. NoteKeys leaves those out.
+func (b *Box) ReaderNotes(now time.Duration) ([]mail.Note, error) {
+	if b.wake(); b.annex == nil {
+		return nil, b.log.Closed(now)
+	}
+	if notes, ok := b.annex.Readers(); ok {
+		return notes, nil
+	}
+	return nil, maillog.ErrUnsure // the store has broken, and the node is about to start again
 }
 
 // ChangeNotes drops some and adds others. It calls done exactly once, perhaps before it returns.

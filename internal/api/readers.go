@@ -1,0 +1,112 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/readers"
+)
+
+// Readers are the part of a [Backend] that [readers.Readers] describes.
+type Readers interface {
+	InboxOf(reader identity.Name, after string, limit int) ([]mail.Message, string, error)
+	Ack(reader identity.Name, cursor string) error
+	AddReader(identity.Name) error
+	RemoveReader(identity.Name) error
+}
+
+// readerParameter refuses an empty name, or a script with an unset variable would free other readers' mail.
+func readerParameter(r *http.Request) (identity.Name, error) {
+	if !r.Form.Has("reader") {
+		return readers.Default, nil
+	}
+	name, err := identity.ParseName(r.Form.Get("reader"))
+	if err != nil {
+		return "", badRequest("the reader %v", err)
+	}
+	return name, nil
+}
+
+// inboxOf returns how a request looks at the inbox. Only its first look adds a reader, so that a wait undoes no removal.
+func (s *server) inboxOf(r *http.Request) (look func(limit int) ([]mail.Message, string, error), _ error) {
+	name, err := readerParameter(r)
+	looked := false
+	look = func(limit int) ([]mail.Message, string, error) {
+		messages, cursor, err := s.backend.InboxOf(name, r.Form.Get("after"), limit)
+		isNew := !looked && errors.Is(err, readers.ErrNoSuchReader)
+		if looked = true; isNew {
+			if err = s.backend.AddReader(name); err == nil {
+				return look(limit)
+			}
+		}
+		return messages, cursor, err
+	}
+	return look, err
+}
+
+func (s *server) ack(r *http.Request) (any, error) {
+	body, err := readBody(r, maxAckBody, tooLarge(maxAckBody))
+	if err != nil {
+		return nil, err
+	}
+	var ack struct {
+		Cursor string  `json:"cursor"`
+		Reader *string `json:"reader"`
+	}
+	if err := json.Unmarshal(body, &ack); err != nil || ack.Cursor == "" {
+		return nil, badRequest(`the body must be {"cursor": "CURSOR"}, with a cursor from /v1/inbox`)
+	}
+	if ack.Reader != nil {
+		if cmp.Or(r.Form.Get("reader"), *ack.Reader) != *ack.Reader {
+			return nil, badRequest("the query and the body name different readers")
+		}
+		r.Form.Set("reader", *ack.Reader)
+	}
+	name, err := readerParameter(r)
+	if err != nil {
+		return nil, err
+	}
+	s.beforeFreeing()
+	return done, s.backend.Ack(name, ack.Cursor)
+}
+
+func (s *server) beforeFreeing() {
+	if book, err := s.backend.Conversations(); err == nil {
+		book.BeforeAck()
+	}
+}
+
+func (s *server) removeReader(r *http.Request) (any, error) {
+	name, err := nameParameter(r)
+	if err != nil {
+		return nil, err
+	}
+	s.beforeFreeing()
+	return done, s.backend.RemoveReader(name)
+}
+
+func readerJSON(s readers.State) client.ReaderStatus {
+	return client.ReaderStatus{Name: string(s.Name), Unread: s.Messages, WaitedS: seconds(s.Waited), Stuck: s.Stuck()}
+}
+
+// stuckReaders is a warning's text, or empty.
+func (s Status) stuckReaders() string {
+	var stuck []string
+	for _, r := range s.Readers {
+		if r.Stuck() {
+			stuck = append(stuck, fmt.Sprintf("%s (%d messages, for %s)", r.Name, r.Messages, r.Waited.Round(time.Minute)))
+		}
+	}
+	if stuck == nil {
+		return ""
+	}
+	return "mail is kept for readers that do not acknowledge it: " + strings.Join(stuck, ", ") + `; start each one's program, or run "voltmesh reader remove NAME"`
+}
