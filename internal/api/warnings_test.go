@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/readers"
 )
 
 func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
@@ -25,6 +26,7 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 		"in_memory":         {InMemory: true},
 		"inbox_full":        {Node: node.Status{Mail: mail.Status{InboxUsed: 1}}},
 		"inbox_nearly_full": {Node: node.Status{Mail: mail.Status{InboxUsed: 0.8}}},
+		"reader_stuck":      {Readers: []readers.State{{Backlog: mail.Backlog{Waited: readers.StuckAfter}}}},
 		"friend_silent":     {Node: node.Status{Mail: mail.Status{MuteFriends: []identity.Name{"farm-3"}}}},
 		"one_copy":          {Node: node.Status{Mail: mail.Status{Pending: 1}}},
 	}
