@@ -51,6 +51,8 @@ type Outcome struct {
 	To     string `json:"to"`
 	State  State  `json:"state"`
 	Reason Reason `json:"reason"`
+	// NeverLeft says of an unconfirmed message that the node has sent no part of it. The list of outcomes does not say.
+	NeverLeft bool `json:"never_left,omitzero"`
 }
 
 // An OutcomePage holds changes of state, oldest first, and the cursor to go on from.

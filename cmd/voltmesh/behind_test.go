@@ -125,7 +125,7 @@ func TestOutboxAndCancel(t *testing.T) {
 	if list := home.do("outbox"); !strings.Contains(list, stopped) || !strings.Contains(list, "mistyped") {
 		t.Errorf("the outbox is:\n%s", list)
 	}
-	if answer := home.do("cancel", stopped); !strings.Contains(answer, "unconfirmed") {
+	if answer := home.do("cancel", stopped); !strings.Contains(answer, "unconfirmed") || !strings.Contains(answer, "never left") {
 		t.Errorf("with the destination off: %s", answer)
 	}
 	clinic.start()

@@ -92,6 +92,8 @@ func cancelCommand() *cobra.Command {
 			return errors.New(describe(o))
 		case o.Reason == client.Expired:
 			return say("cancelled (expired): it never reached %s, and never will", o.To)
+		case o.NeverLeft:
+			return say("cancelled: it never left this node, and is listed as unconfirmed until %s answers", o.To)
 		}
 		return say(`no longer sent (unconfirmed), but a copy may have reached %s; ask again later with "voltmesh sent %s"`, o.To, o.ID)
 	}))
