@@ -10,6 +10,7 @@ export interface Entry {
   urgent?: boolean;
   unread?: boolean;
   delay_s?: number;
+  recovered?: boolean;
   ids?: string[];
   cancelled?: boolean; // set by the page, from a later entry
   state?: "delivered" | "failed";

@@ -126,6 +126,11 @@ function sentBubble(message) {
 function receivedBubble(message) {
   const { id, at, delay_s: delay = 0 } = message;
   const item = bubble(false, bodyOf(message), timeOf(at), delay >= lateSeconds ? ["wait", `Came ${span(delay)} late`, ""] : undefined);
+  if (message.recovered) {
+    item.append(
+      make("p", { class: "quiet" }, make("b", { class: "wait" }, "Recovered"), " after a lost disk. Newer messages may have come first."),
+    );
+  }
   if (message.unread && isLong(textOf(message))) {
     const skip = act("Mark as read", id, () => markRead(peer, [message]));
     item.append(make("div", { class: "actions" }, skip));
