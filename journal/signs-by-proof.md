@@ -32,7 +32,8 @@ From format 2, an empty mount that nobody has emptied is awaited. From e73af8b n
 
 **Prices.** A replacement disk needs the owner's word if friends may lack something. And if a disk is mounted over a mount on which the node has run, the node knows only that it is elsewhere, not which of the two is the real disk. It waits as before, and its status names both remedies.
 
-**A wrong turn.** The first draft let any store with no suspicion take the disk's place. A stand-in has none at its second start if the folder has no mark, so the disk would have been forgotten. The mark must name the store.
+**Two wrong turns.** The token was first noted as text in the folder. A folder whose disk was full at the upgrade could then never know its data disk, so now a file's name holds it.
+And the first draft let any store with no suspicion take the disk's place. A stand-in has none at its second start if the folder has no mark, so the disk would have been forgotten. The mark must name the store.
 
 ## A store of format 1
 

@@ -17,7 +17,7 @@ const MountTable = "/etc/fstab"
 // LastRun is when a release of format 2 last used the folder, if this is the first start since.
 func ExpectMount(dir, table string, lastRun time.Time) error {
 	listed := listedIn(table, filepath.Join(dir, DataDir)) != ""
-	arrived := listed && mounted(dir) && !has(dir, PointFile) // the node has only heard of that disk
+	arrived := listed && mounted(dir) && readStub(dir).token == "" && !has(dir, pointFile) // the node has only heard of that disk
 	switch {
 	case has(dir, MountedFile) && !apart(dir) && !arrived:
 		return nil

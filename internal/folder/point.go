@@ -12,13 +12,36 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// PointFile names a token: an empty file that the node has left on the disk of data/. A mount without it is not that disk,
-// however much it looks like one. A second line names the directory that held the token, so that the owner may empty it.
-const PointFile = "data.point"
-
-const diskTokenPrefix = "disk-"
+// The node leaves a token on the disk of data/: an empty file with a random name. A mount without it is not that disk,
+// however much it looks like one. The token's stub lies in the folder. It also names the directory that held the token,
+// so that the owner may empty that. All is in the names, so a full disk takes both.
+const (
+	diskTokenPrefix = "disk-"
+	stubPrefix      = "data."
+	// pointFile is where release 891f273 noted a mount point.
+	pointFile = "data.point"
+)
 
 var isDiskToken = regexp.MustCompile("^" + diskTokenPrefix + "[A-Z2-7]{26,}$").MatchString
+
+// A stub is zero if the folder has none.
+type stub struct{ token, directory string }
+
+func (s stub) path(dir string) string { return filepath.Join(dir, stubPrefix+s.token+"."+s.directory) }
+
+func readStub(dir string) stub {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if token, directory, ok := strings.Cut(strings.TrimPrefix(entry.Name(), stubPrefix), "."); ok && isDiskToken(token) {
+			return stub{token, directory}
+		}
+	}
+	return stub{}
+}
+
+func (s stub) matches(data string) (token, directory bool) {
+	return s.token != "" && has(data, s.token), s.directory != noID && s.directory == directoryID(data)
+}
 
 // A mount is where a file lies. Its id tells bind mounts of one device apart, and is 0 if the system does not say.
 type mount struct{ device, id uint64 }
@@ -43,52 +66,50 @@ func separate(dir string) bool {
 	return err == nil && dataErr == nil && (own.device != data.device || mounted(dir))
 }
 
-// directoryID tells a directory from every other, and from its copies. It is empty on a file system with no birth times.
+const noID = "0"
+
+// directoryID tells a directory from every other, and from its copies. It is noID on a file system with no birth times.
 func directoryID(path string) string {
 	var system unix.Statfs_t
 	var stat unix.Stat_t
 	born := birth(path)
 	if unix.Statfs(path, &system) != nil || unix.Stat(path, &stat) != nil || born.Unix() <= 0 {
-		return ""
+		return noID
 	}
-	return fmt.Sprint(system.Fsid.Val, stat.Ino, born.UnixNano())
-}
-
-// findDiskToken returns the token's path, if data/ has it. Release 891f273 wrote mount points into the file, which name none.
-func findDiskToken(dir string) (path string, sameDirectory bool) {
-	data := filepath.Join(dir, DataDir)
-	text, _ := os.ReadFile(filepath.Join(dir, PointFile))
-	token, id, _ := strings.Cut(strings.TrimSpace(string(text)), "\n")
-	if _, err := os.Lstat(filepath.Join(data, token)); err == nil && isDiskToken(token) {
-		path = filepath.Join(data, token)
-	}
-	return path, id != "" && id == directoryID(data)
+	return fmt.Sprintf("%x-%x-%x", uint32(system.Fsid.Val[0]), stat.Ino, born.UnixNano())
 }
 
 // apart reports whether data/ is on a disk of its own, and on the one that the node knows.
 func apart(dir string) bool {
-	token, sameDirectory := findDiskToken(dir)
-	return separate(dir) && (token != "" || sameDirectory)
+	token, directory := readStub(dir).matches(filepath.Join(dir, DataDir))
+	return separate(dir) && (token || directory)
 }
 
 // adoptMount makes whatever is mounted at data/ the node's disk. A copy of the disk gets a new token, so that the original
 // no longer passes for it.
 func adoptMount(dir string) error {
-	old, sameDirectory := findDiskToken(dir)
-	if !separate(dir) || old != "" && sameDirectory {
+	old, data := readStub(dir), filepath.Join(dir, DataDir)
+	if token, directory := old.matches(data); !separate(dir) || token && directory {
 		return nil
 	}
-	data, token := filepath.Join(dir, DataDir), diskTokenPrefix+rand.Text()
-	err := errors.Join(os.WriteFile(filepath.Join(data, token), nil, fileMode), SyncDir(data))
-	if err == nil {
-		err = Save(filepath.Join(dir, PointFile), token+"\n"+directoryID(data)+"\n")
+	defer removeOtherDiskTokens(dir)
+	next := stub{diskTokenPrefix + rand.Text(), directoryID(data)}
+	if err := errors.Join(os.WriteFile(filepath.Join(data, next.token), nil, fileMode), SyncDir(data)); err != nil {
+		return err
 	}
-	valid, _ := findDiskToken(dir)
+	if old.token != "" {
+		return errors.Join(os.Rename(old.path(dir), next.path(dir)), SyncDir(dir))
+	}
+	os.Remove(filepath.Join(dir, pointFile))
+	return errors.Join(os.WriteFile(next.path(dir), nil, fileMode), SyncDir(dir))
+}
+
+func removeOtherDiskTokens(dir string) {
+	valid, data := readStub(dir).token, filepath.Join(dir, DataDir)
 	entries, _ := os.ReadDir(data)
 	for _, entry := range entries {
-		if path := filepath.Join(data, entry.Name()); isDiskToken(entry.Name()) && path != valid {
-			os.Remove(path)
+		if name := entry.Name(); isDiskToken(name) && name != valid {
+			os.Remove(filepath.Join(data, name))
 		}
 	}
-	return err
 }

@@ -143,12 +143,12 @@ func TestADiskThatIsMountedBehindALinkHidesNoMail(t *testing.T) {
 func TestAFullDiskTakesTheSign(t *testing.T) {
 	dir, point, _ := linkedData(t)
 	mountOn(t, point, "")
-	check(t, errors.Join(NoteMount(dir, false), unix.Mount("", dir, "", unix.MS_REMOUNT, "size=16k")))
+	check(t, unix.Mount("", dir, "", unix.MS_REMOUNT, "size=16k"))
 	if os.WriteFile(filepath.Join(dir, "photos"), make([]byte, 1<<20), 0o600) == nil {
 		t.Fatal("the disk is not full")
 	}
 	for _, uncopied := range []bool{true, false} {
-		if err := NoteMount(dir, uncopied); err != nil || ReadMount(dir) != (Mount{Uncopied: uncopied}) {
+		if err := NoteMount(dir, uncopied); err != nil || !apart(dir) || ReadMount(dir) != (Mount{Uncopied: uncopied}) {
 			t.Errorf("%v, and the signs say %+v", err, ReadMount(dir))
 		}
 	}
@@ -182,8 +182,7 @@ func TestADiskIsKnownAtAnotherPathAndWhenItIsEmptied(t *testing.T) {
 		t.Skip("this file system keeps no birth times")
 	}
 	for range 2 { // the token is put back
-		token, _ := findDiskToken(dir)
-		check(t, os.Remove(token))
+		check(t, os.Remove(filepath.Join(disk, readStub(dir).token)))
 		expectSigns(t, dir, table, Mount{Uncopied: true})
 	}
 }
@@ -203,7 +202,7 @@ func TestAnEmptyMountPointThatIsBoundAtTheUpgradeIsNoDisk(t *testing.T) {
 	for _, signs := range []bool{false, true} { // of format 2, and of format 3
 		dir, data, point, table := boundData(t)
 		if mountOn(t, data, point); signs {
-			check(t, errors.Join(Save(filepath.Join(dir, PointFile), data+"\n"+data+"\n"), Save(filepath.Join(dir, MountedFile), "mail")))
+			check(t, errors.Join(Save(filepath.Join(dir, pointFile), data+"\n"+data+"\n"), Save(filepath.Join(dir, MountedFile), "mail")))
 		}
 		check(t, ExpectMount(dir, table, time.Now()))
 		expectSigns(t, dir, table, Mount{Elsewhere: true, UncopiedElsewhere: true})
