@@ -87,4 +87,11 @@ func TestFriendsSharesGoByTheQuota(t *testing.T) {
 	if room := r.freshRoom(); room.Used < (room.Used+room.Free)/2 {
 		t.Errorf("copies of %d bytes are still within their half", room.Used)
 	}
+	quota.Store(200 << 20)
+	for range 10 {
+		r.add(disk.Own, records...)
+	}
+	if room := r.freshRoom(); room.Free < room.Used || r.space.held() > fullReserve {
+		t.Errorf("with the quota raised it has %+v, and holds %d bytes", room, r.space.held())
+	}
 }

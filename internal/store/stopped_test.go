@@ -63,3 +63,22 @@ func TestLimitLostHistoryACopyIsNotCalledWholeIfItsStopCouldNotBeNoted(t *testin
 		t.Errorf("%+v", origin)
 	}
 }
+
+// The mark may have lost its last writes with the power.
+func TestACopyTakesTheOtherDisksPlaceOnlyInTheBootThatWroteTheMark(t *testing.T) {
+	defer func() { systemBoot = readSystemBoot }()
+	for _, boot := range []string{"first", "second"} {
+		systemBoot = func() string { return "first" }
+		r, _ := healthy(t)
+		if identify(r.node) == (fileID{}) {
+			t.Skip("this file system does not tell a file from its copy")
+		}
+		data := filepath.Join(r.node, folder.DataDir)
+		must(t, errors.Join(r.Close(), os.Rename(data, data+".old"), os.CopyFS(data, os.DirFS(data+".old"))))
+		must(t, os.WriteFile(filepath.Join(r.node, folder.MountedFile), []byte("mail"), 0o600))
+		systemBoot = func() string { return boot }
+		if origin := r.reopen().Origin(); origin.Suspect == "" || origin.Unmounted != (boot == "second") {
+			t.Errorf("in the %s boot: %+v", boot, origin)
+		}
+	}
+}
