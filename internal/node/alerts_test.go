@@ -132,7 +132,7 @@ func TestAnAlertHasItsPlaceInTheOrderAndItsAge(t *testing.T) {
 		w.startUnsent(urgentAlert("first", crowd))
 		w.Snapshot("home")
 		w.write(0, "second")
-		w.startAlert(urgentAlert("third", crowd))
+		w.startUnsent(urgentAlert("third", crowd))
 		w.Run(5 * time.Second)
 		w.restart("home", loss)
 		w.clinicBecomes(resumption, "third", "closed", "unsent")

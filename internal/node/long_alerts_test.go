@@ -23,6 +23,7 @@ func homesOffStreets(count int) (homes []identity.Name, links []sim.Link) {
 }
 
 func TestAnUrgentAlertIsNoSlowerThanAnOrdinaryOneAndRingsEverywhere(t *testing.T) {
+	long.Test(t)
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		took := map[bool]time.Duration{}
 		for _, urgent := range []bool{false, true} {

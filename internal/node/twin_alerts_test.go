@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -80,6 +81,7 @@ func TestTheCancelOfALetterThatBothTriesHadOutlastsARestart(t *testing.T) {
 
 // The first try is on a disk that is away while the second ends, and a query has the clinic expire.
 func TestANameThatExpiredByAQueryDoesNotGetAFirstTryThatTurnsUp(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, second := range []string{"sorted", "corrected", "short", "short, and the first cancelled", "corrected, and then a third"} {
 		for _, hadLetter := range []bool{false, true} {

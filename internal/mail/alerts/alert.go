@@ -6,7 +6,9 @@
 package alerts
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -27,6 +29,8 @@ const (
 	followedFor  = 30 * time.Second
 	// Those that are through take at most this part of the disk.
 	finishedShare = 8
+	// All together take half as much memory as the outbox may. But the longest list always fits.
+	leastMemory = 4 << 20
 	// The log soon stops asking a friend that it reaches only through the mesh, unless it is told again.
 	spreadAgain = 30 * time.Second
 	// An alert with no more names than this is written at once.
@@ -56,6 +60,7 @@ type Sender struct {
 	name   identity.Name
 	office Office
 	wake   func()
+	memory int64 // for lists
 	door   outbox.Door
 	log    *maillog.Log
 
@@ -75,7 +80,7 @@ type Sender struct {
 // New returns one with no alerts. Its driver gives it the log's records with Replay, and then opens the outbox.
 func New(config Config, log *maillog.Log) *Sender {
 	s := &Sender{
-		name: config.Name, office: config.Office, wake: config.Outbox.Wake, log: log,
+		name: config.Name, office: config.Office, wake: config.Outbox.Wake, memory: max(cmp.Or(config.Outbox.Memory, math.MaxInt64)/2, leastMemory), log: log,
 		byMark: map[mark.Mark]*alert{}, parts: map[mark.Mark]*part{},
 	}
 	s.door = config.Outbox.SetAuthor(s)
@@ -260,7 +265,12 @@ func (s *Sender) admitAlert(now time.Duration, request *mail.Alert, written int)
 func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*alert, _ error) {
 	var finished []*alert
 	count, names, cost := len(s.list)+1, len(request.Names), int64(0)
+	memory := footprint(alertCost(request), len(request.Names))
+	for _, d := range s.drafts {
+		memory += d.footprint()
+	}
 	for _, a := range s.list {
+		memory += footprint(a.cost, a.size)
 		if names += a.size; !s.underWay(a) && !s.placesLetters(a) {
 			finished, cost = append(finished, a), cost+int64(a.cost)
 		}
@@ -270,15 +280,22 @@ func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*a
 		large := cost > s.log.DiskSize()/finishedShare
 		idle := now >= a.followedUntil
 		watched := !idle && (a.wasRead || a == s.list[len(s.list)-1]) // nobody may have had time to read the newest
-		if old && (idle || count > maxAlerts) || names > maxAlertNames || large && !watched {
+		if old && (idle || count > maxAlerts) || names > maxAlertNames || (large || memory > s.memory) && !watched {
+			memory -= footprint(a.cost, a.size)
 			spare, count, names, cost = append(spare, a), count-1, names-a.size, cost-int64(a.cost)
 		}
 	}
 	if count > maxAlerts || names > maxAlertNames {
 		return nil, &mail.Busy{Cause: fmt.Sprintf("%d alerts are still going out, and one must end or be cancelled first", count-1), RetryAfter: retryWhenFull}
 	}
+	if memory > s.memory {
+		return nil, &mail.Busy{Cause: "the node has no memory for this list until other alerts have ended, and are no longer followed", RetryAfter: retryWhenFull}
+	}
 	return spare, nil
 }
+
+// footprint is the most memory that an alert with that cost takes.
+func footprint(cost, names int) int64 { return int64(cost + 16*names) }
 
 // placesLetters reports whether a later alert is still owed to a name that has a letter of this one. Without its alert,
 // that letter would count from when it was written, and after a catch-up could seem to have overtaken the later one.

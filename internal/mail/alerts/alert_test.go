@@ -278,6 +278,7 @@ func TestFinishedAlertsGiveASmallDiskBack(t *testing.T) {
 }
 
 func TestThousandsGetOneLetterEachThroughRestarts(t *testing.T) {
+	long.Test(t)
 	s := newScript(t)
 	a := alertTo("long", 1999)
 	s.absent, a.Urgent = true, true

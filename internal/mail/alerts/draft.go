@@ -71,11 +71,11 @@ func (s *Sender) advanceDrafts(now time.Duration) {
 
 // finishDrafts accepts or refuses the first n.
 func (s *Sender) finishDrafts(now time.Duration, n int) {
-	for _, d := range s.drafts[:n] {
-		s.live -= d.cost
+	for range n {
+		d := s.drafts[0]
+		s.drafts, s.live = slices.Delete(s.drafts, 0, 1), s.live-d.cost
 		s.acceptAlert(now, d)
 	}
-	s.drafts = slices.Delete(s.drafts, 0, n)
 }
 
 // finishDraftsWhere finishes such drafts, and those before them.
@@ -102,6 +102,9 @@ func (s *Sender) refuseDrafts(err error) {
 	}
 	s.drafts = nil
 }
+
+// footprint counts the names of its request and their records too.
+func (d *draft) footprint() int64 { return 2 * footprint(d.list.cost, d.list.size) }
 
 func (d *draft) answer(state mail.AlertState, err error) {
 	for _, done := range d.done {

@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -103,4 +104,20 @@ func TestTheCancelOfAnAlertThatOutlivedADiskLeavesTheRoomOfUrgentMail(t *testing
 
 func TestTheCancelOfAnAlertThatOutlivedADiskTakesNoRoom(t *testing.T) {
 	cancelOnASmallDisk(t, false).takes(false)
+}
+
+func TestListsTakeOnlyTheirShareOfTheMemory(t *testing.T) {
+	s := newScript(t)
+	s.absent, s.alerts.memory = true, 500<<10
+	if err := errors.Join(s.startAlert(alertTo("first", 5000)), s.startAlert(alertTo("second", 5000))); err != nil {
+		t.Fatal(err)
+	}
+	if _, busy := errors.AsType[*mail.Busy](s.startAlert(alertTo("third", 5000))); !busy {
+		t.Fatal("a third is not refused")
+	}
+	s.cancelAlert("second")
+	s.Wait(followedFor)
+	if err := s.startAlert(alertTo("third", 5000)); err != nil || s.alerts.find("first") == nil || s.alerts.find("second") != nil {
+		t.Errorf("%d alerts, %v", len(s.alerts.list), err)
+	}
 }
