@@ -37,7 +37,13 @@ func (p *Past) Passed(now time.Duration, texts []string) ([]mail.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, e := range p.entries {
+	end := len(p.entries)
+	for _, c := range cursors {
+		if !c.saved.Beyond(format1.Position{}) { // so it has passed only the first few
+			end = min(end, len(p.entries)-len(unpassed(p.entries, c)))
+		}
+	}
+	for _, e := range p.entries[:end] {
 		if !slices.ContainsFunc(cursors, func(c cursor) bool { return !c.passed(e) }) {
 			passed = append(passed, e.mark.Entry())
 		}

@@ -22,3 +22,5 @@ and `TestACursorOfAForgottenTermHidesNothingThatThisLacked` guards the other sid
 
 **Still open.** The later term begins with more or less, as when the hole's disk turns up, or the reader is away until a further catch-up. A hash cannot say which entries the reader has had, and a list of the holes has no bound.
 To skip one would lose it, so they are repeated. `TestACursorOutlivesAForgottenTermThoughItsNodeThenFindsMore` is expected to fail.
+
+**Since then** a cursor names such letters: see [recovered mail](../recovered-mail.md).

@@ -19,3 +19,5 @@ while the new term's batches were left. The next catch-up kept both entries. The
 The node lists it, since a double with the same id harms less than a loss. That is a known issue. Later fixes have shifted the seed, so its test plays the same faults with other damage.
 
 **Cost.** None.
+
+**Since then** a cursor names such letters, which tells the two histories apart: see [recovered mail](../recovered-mail.md).
