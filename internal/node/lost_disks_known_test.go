@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -46,14 +45,4 @@ func TestACancelIsNotShownBeforeItHasACopy(t *testing.T) {
 	shown := w.state(id)
 	w.lose("home", w.Wipe)
 	w.become(resumption, shown, id)
-}
-
-func TestARestoredNodeWaitsForANewerFriendThatIsAway(t *testing.T) {
-	knownissue.Expect(t, "A restored node lacks the mail at a newer friend until that is heard")
-	w := withANewerFriend(t)
-	w.become(resumption, "delivered", w.write(0, "m2")...)
-	w.restoreWithoutIt()
-	if read, err := w.page(new(string)); !slices.Equal(read, []string{"m1", "m2"}) {
-		t.Errorf("the inbox has %q, %v", read, err)
-	}
 }

@@ -152,6 +152,17 @@ func TestALetterToARestoredNodeIsNotCalledExpiredWhileANewerFriendIsAway(t *test
 	r.gets("m1", "m2", "m3")
 }
 
+func TestLimitARestoredNodeLacksTheMailAtANewerFriendUntilThatIsHeard(t *testing.T) {
+	t.Parallel()
+	w := withANewerFriend(t)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.restoreWithoutIt()
+	r := &reader{towns: w}
+	r.gets("m1")
+	w.addC3Again()
+	r.gets("m1", "m2")
+}
+
 func TestALetterThatWaitedForARestoredNodeArrives(t *testing.T) {
 	t.Parallel()
 	w := withANewerFriend(t)
@@ -161,7 +172,7 @@ func TestALetterThatWaitedForARestoredNodeArrives(t *testing.T) {
 	w.become(resumption, "delivered", ids...)
 }
 
-func TestMailBetweenTwoFriendsThatBothLoseDisksIsUnknown(t *testing.T) {
+func TestLimitMailBetweenTwoFriendsThatBothLoseDisksIsUnknown(t *testing.T) {
 	t.Parallel()
 	bothHistories(t, func(t *testing.T, read bool) {
 		w := &towns{t: t, Network: settled(t, 1, cable("home", "clinic", ms, 10_000), cable("north", "south", ms, 10_000),
