@@ -285,5 +285,5 @@ func (j *judge) reborn(row int, by time.Duration) bool {
 // end has a record of it.
 func (j *judge) forgottenAtAllEnds(row int, by time.Duration) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
-	return j.reborn(row, by) && (j.inboxErasure(row) <= by || r.From == r.To && j.onOldImage(r.To, m.offered, by))
+	return j.reborn(row, by) && (j.inboxErasure(row) <= by || j.readAloneAndLost(row, by) || r.From == r.To && j.onOldImage(r.To, m.offered, by))
 }

@@ -78,3 +78,15 @@ func (j *judge) forgotTerm(node int, own loss, by time.Duration) bool {
 		})
 	})
 }
+
+// readAloneAndLost reports whether, by a time, a destination had lost a message that was read while none of its friends
+// could write. An acknowledgement makes such a one delivered with no copy.
+func (j *judge) readAloneAndLost(row int, by time.Duration) bool {
+	m, to := &j.messages[row], j.s.Traffic[row].To
+	return j.firstLoss(to, m.arrived, func(own loss) bool {
+		return own.From <= m.arrived && !slices.ContainsFunc(j.edges[to], func(e scenario.Edge) bool {
+			spell := j.lives[e.Friend].failing.Next(m.offered)
+			return spell.From > m.offered || spell.To < own.killed
+		})
+	}) <= by
+}

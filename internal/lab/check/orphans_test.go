@@ -98,3 +98,23 @@ func TestAnEarlyFailureAfterAForgottenTerm(t *testing.T) {
 		"false_status: the friend stored it":  with(false, 0, 1),
 	})
 }
+
+func TestAKeyThatOnlyTwoLostDisksKnew(t *testing.T) {
+	with := func(failsUntil float64, lost ...int) func(run) {
+		return func(r run) {
+			r.outage(scenario.FailDisk, 1, 50, failsUntil)
+			r.outage(scenario.Cut, 0, 101.5, 105)
+			for _, node := range lost {
+				r.loseDisk(scenario.Wipe, node, 103)
+			}
+			r.send(100, 0, 2).deadline(5).deliver(101).call(110, history.Repeat, history.Accepted, 1).state(116, history.Expired)
+			r.h.Offers[0].Copies = 1
+		}
+	}
+	runCases(t, map[string]func(run){
+		"ok: its repeat expires":                     with(108, 0, 2),
+		"false_status: the friend was mended first":  with(102, 0, 2),
+		"false_status: the destination has its disk": with(108, 0),
+		"false_status: the sender has its disk":      with(108, 2),
+	})
+}
