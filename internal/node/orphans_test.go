@@ -72,10 +72,12 @@ func TestAnAlertWhoseLetterWasOnlyOnALostDiskIsUnknown(t *testing.T) {
 	t.Parallel()
 	for _, friendFails := range []bool{false, true} {
 		for _, deadline := range []time.Duration{time.Minute, time.Hour} {
-			w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("m1", 140)
+			w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("m1", crowd)
 			a.Deadline = deadline
 			w.Cut("h1", "c1")
-			w.startAlert(a)
+			w.startUnsent(a)
+			w.Start("clinic")
+			w.covered("clinic")
 			r := w.orphan(true, friendFails)
 			w.clinicBecomes(2*resumption, a.ID, "closed", "unsent", "pending", "unconfirmed", "unknown")
 			r.gets("m1")
