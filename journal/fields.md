@@ -41,5 +41,6 @@ The first worst case did not fit in a datagram: a wrapped piece with a receipt a
 
 On real processes, 891f273 took five typed bodies of 0 to 65,536 bytes whole. Five letters for a person between them expired, and it showed none. After its upgrade it got one with its fields.
 In the simulator, fields outlive trims and lost disks at both ends, also in an alert. One test pins a plain item to the bytes that 891f273 writes.
+A trial build of the search gave three offers in four some fields, and acknowledged as a named reader. 2,500 seeds of five aims had no loss, wrong answer or changed field. One was late, as it is without fields.
 
 The sender is not told that an old destination dropped the fields, nor why its letter for a person expired early.
