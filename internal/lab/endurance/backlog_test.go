@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -70,5 +72,32 @@ func TestSendersWaitForTheMemoryOfAnInbox(t *testing.T) {
 	l.expectWithin(smallMemory / 2)
 	if !l.until(time.Minute, func() bool { read += len(l.own.handle(1000)); return read == l.letters }) {
 		t.Errorf("%d of %d letters arrive", read, l.letters)
+	}
+}
+
+func TestHandledMailTakesLittleMemoryWhileANodeIsCutOff(t *testing.T) {
+	long.Test(t)
+	const letters = 40_000
+	l := newLife(t, 2)
+	l.setDark(true, l.own)
+	l.run(time.Minute)
+	for n := range letters {
+		if _, err := l.own.offer(keyed(l.own, n)); err != nil || len(l.own.handle(1)) != 1 {
+			t.Fatal(n, err)
+		}
+	}
+	l.expectWithin(10 << 20)
+	l.setDark(false, l.own)
+	if !l.until(time.Minute, func() bool { return l.own.status().Covered }) {
+		t.Fatal("its friends get no copies")
+	}
+	l.own.drive = memoryDrive{&disk.Memory{}}
+	l.own.boot()
+	l.run(time.Minute)
+	for n := 0; n < letters; n += 97 {
+		id, _ := l.own.box.IDOf(l.now, keyed(l.own, n))
+		if outcome, err := l.own.box.Sent(l.now, id); outcome.State != mail.Delivered {
+			t.Fatalf("after a lost disk, letter %d is %+v: %v", n, outcome, err)
+		}
 	}
 }

@@ -76,7 +76,8 @@ func (h *home) restart() (running, starting int) {
 	running = heap()
 	h.box = nil
 	without := heap()
-	for h.boot(); !h.status().CaughtUp; h.town.run(1) {
+	h.boot()
+	for h.town.run(0); !h.status().CaughtUp; h.town.run(max(0, h.next-h.town.now)) {
 		starting = max(starting, heap())
 	}
 	return running - without, max(starting, heap()) - without

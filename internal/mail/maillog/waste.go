@@ -35,9 +35,10 @@ func (b bulk) live() int { return b.records + int(b.briefs.bytes) }
 
 func (b bulk) allowed() int { return b.live() + b.records + wasteForBrief*int(b.briefs.count) + slack }
 
-func (b bulk) wasteful() bool {
-	return b.bytes > b.allowed() || b.batches > spareBatches+b.live()/liveForBatch
-}
+func (b bulk) wasteful() bool { return b.bytes > b.allowed() }
+
+// fragmented reports whether the index of its batches takes too much memory. That cannot wait for a friend.
+func (b bulk) fragmented() bool { return b.batches > spareBatches+b.live()/liveForBatch }
 
 // cramped is wasteful for a log with little room, on its own disk or at its friends.
 func (b bulk) cramped() bool { return b.bytes > b.live()+b.live()/8+slack/4 }
