@@ -26,7 +26,7 @@ type BulletinPage struct {
 
 // BulletinOptions may all be zero.
 type BulletinOptions struct {
-	For            time.Duration // 6 hours if 0
+	For            time.Duration // if 0, that of the bulletin that it replaces, or else 6 hours
 	Replaces       string        // the id of one of this node's bulletins, which then ends
 	IdempotencyKey string        // not with Replaces
 }

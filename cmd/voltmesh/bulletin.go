@@ -64,13 +64,19 @@ func announcePermit(ctx context.Context, dir, text string) error {
 	return tellNode(ctx, dir)
 }
 
+// commandWords follow other commands, and so are no text.
+var commandWords = strings.Fields("list ls show status help add send remove revoke cancel replace withdraw -")
+
 func bulletinCommand() *cobra.Command {
 	var options client.BulletinOptions
 	var lifetime, withdrawn string
 	var cmd *cobra.Command
 	send := func(ctx context.Context, c *client.Client, args []string) (err error) {
-		if options.For, err = api.ParseDuration(lifetime); err != nil || options.For < bulletin.LeastLifetime || options.For > bulletin.MostLifetime {
+		if options.For, err = api.ParseDuration(lifetime); cmd.Flag("for").Changed && (err != nil || options.For < bulletin.LeastLifetime || options.For > bulletin.MostLifetime) {
 			return fmt.Errorf("--for %.80q is not a duration from 1s to 7d, such as 30m or 12h", lifetime)
+		}
+		if len(args) == 1 && slices.Contains(commandWords, args[0]) {
+			return fmt.Errorf(`%q looks like a command, and would ring at every node; nothing was sent. See "voltmesh bulletins" and "voltmesh bulletin --help"`, args[0])
 		}
 		body := []byte(strings.Join(args, ""))
 		if len(args) == 0 {
@@ -108,7 +114,7 @@ func bulletinCommand() *cobra.Command {
 		}
 		return nil
 	}))
-	cmd.Flags().StringVar(&lifetime, "for", "6h", "how long it stays in force, from 1s to 7d")
+	cmd.Flags().StringVar(&lifetime, "for", "", "how long it stays in force, from 1s to 7d (default 6h, or that of the one that it replaces)")
 	cmd.Flags().StringVar(&options.Replaces, "replace", "", "end the bulletin with this `ID`, and show the text in its place")
 	cmd.Flags().StringVar(&withdrawn, "withdraw", "", "end the bulletin with this `ID`, and send no other")
 	cmd.Flags().StringVar(&options.IdempotencyKey, "key", "", "a repeat with the same key sends nothing, and prints the same id")
@@ -119,11 +125,18 @@ func bulletinCommand() *cobra.Command {
 func bulletinsCommand() *cobra.Command {
 	var follow, asJSON bool
 	cmd := leaf("bulletins", "Print the bulletins that are in force", 0, 0, online(func(ctx context.Context, c *client.Client, _ []string) error {
+		var inForce []string
 		for cursor, wait := "", time.Duration(0); ; wait = longPoll {
 			page, err := patiently(wait > 0, func() (client.BulletinPage, error) { return c.Bulletins(ctx, cursor, wait) })
 			for _, b := range page.Bulletins {
 				err = errors.Join(err, sayBulletin(b, asJSON))
 			}
+			for _, id := range inForce {
+				if err == nil && !asJSON && !slices.Contains(page.InForce, id) {
+					err = say("%s is no longer in force", id)
+				}
+			}
+			inForce = page.InForce
 			if err == nil && cursor == "" && len(page.InForce) == 0 && !asJSON {
 				note("No bulletin is in force.")
 			}
@@ -132,7 +145,7 @@ func bulletinsCommand() *cobra.Command {
 			}
 		}
 	}))
-	cmd.Flags().BoolVar(&follow, "follow", false, "keep running, and print each new one")
+	cmd.Flags().BoolVar(&follow, "follow", false, "keep running, and print each that comes or ends")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object a line")
 	return cmd
 }

@@ -40,6 +40,8 @@ func TestABulletinOutlivesItsSenderAndALostDisk(t *testing.T) {
 	first := office.do("bulletin", "leave the shore", "--key", "k")
 	second := office.do("bulletin", "boil\x1b water", "--for", "2d")
 	office.refuses("1000 bytes", "bulletin", strings.Repeat("x", 1001))
+	office.refuses("looks like a command", "bulletin", "list")
+	office.refuses("not blank", "bulletin", " ")
 	office.kill()
 	office.start()
 	if again := office.do("bulletin", "leave the shore", "--key", "k"); again != first {
@@ -74,6 +76,21 @@ func TestABulletinOutlivesItsSenderAndALostDisk(t *testing.T) {
 	office.expectBulletins()
 	office.do("announce", allowed)
 	office.refuses("may not send bulletins", "bulletin", "too late")
+}
+
+func TestABulletinThatNoDiskCouldKeepIsRefused(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	office, home := enroll(authority, "office"), enroll(authority, "home")
+	befriend(office, home)
+	office.do("announce", authority.do("network", "allow", "office", "--bulletins"))
+	check(t, os.Mkdir(filepath.Join(office.dir, folder.BulletinsFile), 0o700))
+	office.start()
+	office.refuses("no friend is in reach", "bulletin", "lost at a restart")
+	home.start()
+	office.awaitLink(home)
+	office.do("bulletin", "kept by a friend")
+	home.expectBulletins("kept by a friend")
 }
 
 func TestBulletinsInABrowser(t *testing.T) {

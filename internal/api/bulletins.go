@@ -26,7 +26,7 @@ func (s *server) sendBulletin(r *http.Request) (any, error) {
 	if r.Form.Has("replaces") && offer.Replaces == "" {
 		return nil, badRequest("replaces needs a bulletin's id")
 	}
-	if offer.Lifetime, err = durationParameter(r, "for", bulletin.DefaultLifetime, bulletin.LeastLifetime, bulletin.MostLifetime); err != nil {
+	if offer.Lifetime, err = durationParameter(r, "for", 0, bulletin.LeastLifetime, bulletin.MostLifetime); err != nil {
 		return nil, err
 	}
 	if offer.Body, err = readBody(r, bulletin.MaxBody, tooLarge(bulletin.MaxBody)); err != nil {

@@ -2,15 +2,19 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"harborline.example/voltmesh/internal/api"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
+	"harborline.example/voltmesh/internal/node"
 )
 
 // savePatience is how long a call waits for its bulletin to be saved. It is on its way meanwhile.
@@ -80,20 +84,34 @@ func (d *daemon) keepBulletins(ctx context.Context) {
 	d.keepSaved(ctx, "bulletins", d.bulletins.unsaved, d.saveBulletins)
 }
 
-// issue makes a change to this node's own bulletins, and gives its disk a moment to take that.
+func (d *daemon) saveBulletinsSoon() error {
+	saved := make(chan error, 1)
+	go func() { saved <- d.saveBulletins() }()
+	select {
+	case err := <-saved:
+		return err
+	case <-time.After(savePatience):
+		return os.ErrDeadlineExceeded
+	}
+}
+
+// issue makes a change to this node's own bulletins, unless neither its disk nor a friend could take that.
 func (d *daemon) issue(change func(*bulletin.Board, time.Duration) error) (err error) {
+	alone := false
+	d.locked(func() {
+		alone = !slices.ContainsFunc(d.core.Status().Friends, func(f node.FriendStatus) bool { return f.Up })
+	})
+	if alone {
+		if err := d.saveBulletinsSoon(); err != nil {
+			return fmt.Errorf("%w, and no friend is in reach: %v", mail.ErrDiskFull, err)
+		}
+	}
 	if !d.event(func(now time.Duration) { err = change(d.core.Bulletins(), now) }) {
 		return api.ErrStopping
-	} else if err != nil {
-		return err
+	} else if err == nil {
+		d.saveBulletinsSoon() // keepBulletins logs a failure, and tries again
 	}
-	saved := make(chan error, 1)
-	go func() { saved <- d.saveBulletins() }() // keepBulletins logs a failure, and tries again
-	select {
-	case <-saved:
-	case <-time.After(savePatience):
-	}
-	return nil
+	return err
 }
 
 // The methods below are the part of [api.Backend] for bulletins.

@@ -101,7 +101,7 @@ func (s *sender) isNews(news *bulletin) bool {
 
 // add takes a genuine bulletin that is news, and owes it to every friend.
 func (b *Board) add(now time.Duration, s *sender, news bulletin, a age) *entry {
-	e := &entry{bulletin: news, sentAt: now - a.Duration, sure: a.sure, owed: ^slots(0)}
+	e := &entry{bulletin: news, sentAt: now - a.counted, guessed: a.guessed, sure: a.sure, owed: ^slots(0)}
 	s.entries = append(slices.DeleteFunc(s.entries, func(had *entry) bool { return had.topic == e.topic }), e)
 	slices.SortFunc(s.entries, byNumber)
 	s.entries = slices.Delete(s.entries, 0, max(0, len(s.entries)-Kept))
@@ -141,7 +141,10 @@ func (b *Board) change(now time.Duration) {
 	for _, s := range b.senders {
 		for _, e := range s.entries {
 			if e.inForce(now) {
-				b.dueAt = min(b.dueAt, e.sentAt+e.lifetime, now+e.lifetime/savesInLife)
+				b.dueAt = min(b.dueAt, now+e.left(now))
+			}
+			if countedTo := e.sentAt + e.lifetime; now < countedTo {
+				b.dueAt = min(b.dueAt, countedTo, now+e.lifetime/savesInLife)
 			}
 		}
 	}

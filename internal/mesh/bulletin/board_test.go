@@ -218,6 +218,26 @@ func TestAFriendThatRanOnMendsAWrongClock(t *testing.T) {
 	expect(t, restarted, time.Hour)
 }
 
+func TestAfterABlackoutEachClockMisleadsOnlyItsOwnNode(t *testing.T) {
+	sender := office(t, "office")
+	send(t, sender, 0, hour("leave"))
+	right, fast, stopped := board("right"), board("fast"), board("stopped")
+	right.Load(0, noon.Add(20*time.Minute), sender.Save(0, noon))
+	fast.Load(0, noon.AddDate(1, 0, 0), sender.Save(0, noon))
+	meet(t, 0, right, fast)
+	expect(t, right, 39*time.Minute, "leave")
+	expect(t, right, 40*time.Minute)
+	stopped.Load(time.Hour, noon, sender.Save(0, noon))
+	meet(t, time.Hour, stopped, right)
+	expect(t, stopped, time.Hour)
+}
+
+func TestAReplacementLastsAsLongAsWhatItReplaces(t *testing.T) {
+	sender := office(t, "office")
+	send(t, sender, 0, Offer{Body: []byte("y"), Replaces: send(t, sender, 0, Offer{Body: []byte("x"), Lifetime: MostLifetime})})
+	expect(t, sender, MostLifetime-1, "y")
+}
+
 func TestFriendsThatAgreeSendOnlyDigests(t *testing.T) {
 	sender, home := office(t, identity.Name(strings.Repeat("x", identity.MaxName))), board("home")
 	if messages := meet(t, 0, home, board("other")); len(messages) != 0 {

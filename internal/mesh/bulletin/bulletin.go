@@ -52,38 +52,55 @@ func readBulletin(r *wire.Reader) (b bulletin) {
 	return b
 }
 
-// An age says how long ago a bulletin was sent. It is sure if monotonic clocks have counted all of that time. One
-// that has been through a restart rests on the time of day, which a small router may not know.
+// An age says how long ago a bulletin was sent. Monotonic clocks have counted a part of that. Time that was spent switched
+// off is a guess from the time of day, which a small router may not know.
 type age struct {
-	time.Duration
-	sure bool
+	counted, guessed time.Duration
+	sure             bool // all of it is counted
 }
 
 func (a age) append(b []byte) []byte {
-	return wire.AppendBool(wire.AppendMillis(b, a.Duration), a.sure)
+	return wire.AppendBool(wire.AppendMillis(wire.AppendMillis(b, a.counted), a.guessed), a.sure)
 }
 
-func readAge(r *wire.Reader) age { return age{min(wire.Millis(r), MostLifetime), r.Bool()} }
+func readAge(r *wire.Reader) age {
+	return age{min(wire.Millis(r), MostLifetime), min(wire.Millis(r), MostLifetime), r.Bool()}
+}
 
 // An entry is a bulletin at one node.
 type entry struct {
 	bulletin
-	sentAt time.Duration
-	sure   bool
-	owed   slots // to the friends that lack it
+	sentAt  time.Duration // or earlier
+	guessed time.Duration
+	sure    bool
+	owed    slots // to the friends that lack it
 }
 
-func (e *entry) inForce(now time.Duration) bool { return now-e.sentAt < e.lifetime }
+func (e *entry) left(now time.Duration) time.Duration { return e.sentAt + e.lifetime - e.guessed - now }
 
-func (e *entry) age(now time.Duration) age { return age{min(now-e.sentAt, e.lifetime), e.sure} }
+func (e *entry) inForce(now time.Duration) bool { return e.left(now) > 0 }
 
-// mend takes a friend's count of the age, and reports whether that was better. A sure count beats one that is not, and
-// never changes. Of two others, the greater is right.
-func (e *entry) mend(now time.Duration, a age) bool {
-	if e.sure || !a.sure && a.Duration <= e.age(now).Duration+time.Second {
-		return false
+// age stops at the lifetime, and is then sure.
+func (e *entry) age(now time.Duration) age {
+	if now-e.sentAt >= e.lifetime {
+		return age{counted: e.lifetime, sure: true}
 	}
-	e.sentAt, e.sure = now-a.Duration, a.sure
+	return age{now - e.sentAt, e.guessed, e.sure}
+}
+
+// mend takes what a friend has counted, and reports whether that was news. It never takes a guess, or one wrong clock
+// would end a warning everywhere. A sure age never changes.
+func (e *entry) mend(now time.Duration, a age) bool {
+	own := e.age(now)
+	switch gain := a.counted - own.counted; {
+	case own.sure || !a.sure && gain <= time.Second:
+		return false
+	case a.sure:
+		e.guessed = 0
+	default:
+		e.guessed = max(0, e.guessed-gain)
+	}
+	e.sentAt, e.sure = now-a.counted, a.sure
 	return true
 }
 

@@ -64,7 +64,7 @@ func (b *Board) Read(now time.Duration, after string) (page Page, _ error) {
 		if i := slices.Index(had, mark); i >= 0 {
 			had = slices.Delete(had, i, i+1)
 		} else {
-			page.Bulletins = append(page.Bulletins, Bulletin{e.id(), from[e], e.body, now - e.sentAt, e.sentAt + e.lifetime - now})
+			page.Bulletins = append(page.Bulletins, Bulletin{e.id(), from[e], e.body, e.lifetime - e.left(now), e.left(now)})
 		}
 		marks, page.InForce = append(marks, mark), append(page.InForce, e.id())
 	}

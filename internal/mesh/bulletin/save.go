@@ -14,7 +14,9 @@ func (b *Board) Save(now time.Duration, wall time.Time) []byte {
 	for _, s := range b.senders {
 		saved = append(s.permit.Append(saved), byte(len(s.entries)))
 		for _, e := range s.entries {
-			saved = e.append(age{e.age(now).Duration, e.sure && !e.inForce(now)}.append(saved))
+			a := e.age(now)
+			a.sure = false
+			saved = e.append(a.append(saved))
 		}
 	}
 	return binary.BigEndian.AppendUint64(saved, hash(saved))
@@ -37,7 +39,7 @@ func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
 		}
 		for range in.Int(Kept) {
 			a, news := readAge(in), readBulletin(in)
-			b.take(now, b.find(permit.Name.ID()), news, age{a.Duration + off, a.sure})
+			b.take(now, b.find(permit.Name.ID()), news, age{counted: a.counted, guessed: a.guessed + off})
 		}
 	}
 }

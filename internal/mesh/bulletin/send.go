@@ -2,6 +2,7 @@ package bulletin
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -21,7 +22,7 @@ const signingPurpose = "voltmesh bulletin 1"
 // Refusals.
 var (
 	ErrNotAllowed = errors.New(`this node may not send bulletins: at the authority run "voltmesh network allow NAME --bulletins", and announce what it prints`)
-	ErrBadOffer   = fmt.Errorf("a bulletin has 1 to %d bytes, and lasts from 1 s to 7 days", MaxBody)
+	ErrBadOffer   = fmt.Errorf("a bulletin is not blank, has up to %d bytes, and lasts from 1 s to 7 days", MaxBody)
 	ErrNoSuch     = errors.New("this node has sent no such bulletin, or has since replaced or withdrawn it")
 	ErrKeyReused  = errors.New("that key is of another bulletin, or of one that has been replaced or withdrawn")
 	ErrTooMany    = fmt.Errorf("nodes remember a name's last %d bulletins, and the oldest is still in force", Kept)
@@ -37,14 +38,14 @@ func (TooSoon) Error() string {
 // An Offer is a bulletin to be sent.
 type Offer struct {
 	Body     []byte
-	Lifetime time.Duration
-	Replaces string // optional: the id of a bulletin, which it ends
-	Key      string // optional: a repeat sends nothing, and gives the same id. A replacement needs none, as its repeat is refused.
+	Lifetime time.Duration // 0 for that of the bulletin that it replaces, or else the default
+	Replaces string        // optional: the id of a bulletin, which it ends
+	Key      string        // optional: a repeat sends nothing, and gives the same id. A replacement needs none, as its repeat is refused.
 }
 
 // Send signs a bulletin and starts it on its way. It keeps the body.
 func (b *Board) Send(now time.Duration, wall time.Time, o Offer) (id string, _ error) {
-	if len(o.Body) == 0 || len(o.Body) > MaxBody || o.Lifetime < LeastLifetime || o.Lifetime > MostLifetime {
+	if len(bytes.TrimSpace(o.Body)) == 0 || len(o.Body) > MaxBody || o.Lifetime != 0 && o.Lifetime < LeastLifetime || o.Lifetime > MostLifetime {
 		return "", ErrBadOffer
 	}
 	return b.issue(now, wall, o)
@@ -73,7 +74,7 @@ func (b *Board) issue(now time.Duration, wall time.Time, o Offer) (id string, _ 
 		return "", ErrNotAllowed
 	}
 	// Friends give a sender its own bulletins back. The time of day keeps its order if it sends before they have.
-	news := bulletin{number: uint64(max(0, wall.UnixMicro())), lifetime: o.Lifetime.Truncate(time.Millisecond), body: o.Body}
+	news := bulletin{number: uint64(max(0, wall.UnixMicro())), lifetime: cmp.Or(o.Lifetime, DefaultLifetime).Truncate(time.Millisecond), body: o.Body}
 	if n := len(s.entries); n > 0 {
 		news.number = max(news.number, s.entries[n-1].number+1)
 	}
@@ -83,7 +84,11 @@ func (b *Board) issue(now time.Duration, wall time.Time, o Offer) (id string, _ 
 		if i < 0 {
 			return "", ErrNoSuch
 		}
-		news.topic = s.entries[i].topic
+		if news.topic = s.entries[i].topic; o.Body == nil {
+			news.lifetime = 0
+		} else if o.Lifetime == 0 {
+			news.lifetime = s.entries[i].lifetime
+		}
 	case o.Key != "":
 		news.topic = hash([]byte(o.Key))
 		if had := s.onTopic(news.topic); had != nil && bytes.Equal(had.body, news.body) && had.lifetime == news.lifetime {

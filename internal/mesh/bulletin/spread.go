@@ -43,7 +43,7 @@ type comparison struct {
 func (s *sender) digest(now time.Duration) uint64 {
 	state := s.permit.Signature[:len(s.permit.Signature):len(s.permit.Signature)]
 	for _, e := range s.entries {
-		if e.inForce(now) && !e.sure {
+		if !e.age(now).sure {
 			return 0
 		}
 		state = wire.AppendBool(binary.BigEndian.AppendUint64(state, e.number), e.inForce(now))
