@@ -100,6 +100,7 @@ type Warning struct {
 type StoreStatus struct {
 	Commits       uint64 `json:"commits"`
 	FailedCommits uint64 `json:"failed_commits"`
-	Error         string `json:"error"`  // why the latest commit failed, or empty if it did not
-	Damage        string `json:"damage"` // what was found damaged at this start, or empty
+	Error         string `json:"error"`     // why the latest commit failed, or empty if it did not
+	Damage        string `json:"damage"`    // what was found damaged at this start, or empty
+	InMemory      bool   `json:"in_memory"` // a power cut erases it
 }

@@ -113,7 +113,8 @@ func TestTheWiFiListenerRefusesTheOwner(t *testing.T) {
 	expectCurl(t, "200", "--oauth2-bearer", phone, "-X", "POST", api+"/v1/reload")
 	m.do("wifi", "off")
 	expectCurl(t, "000", url)
-	if after, _ := folder.ReadText(filepath.Join(m.dir, folder.SettingsFile)); after != before {
+	kept := `wifi_off = "` + address + `" # for the next "voltmesh wifi on"` + "\n"
+	if after, _ := folder.ReadText(filepath.Join(m.dir, folder.SettingsFile)); strings.Replace(after, kept, "", 1) != before {
 		t.Errorf("the settings are now:\n%s", after)
 	}
 }
@@ -130,6 +131,10 @@ func TestTheWiFiListenerHasTLSOrNothing(t *testing.T) {
 	status := []string{"--cacert", certificate, "--oauth2-bearer", phone, url + "v1/status", url + "page/main.js"}
 	expectCurl(t, `200 {"name":"node-0"`, status...)
 	expectCurl(t, "400", "http://"+address+"/healthz")
+	m.do("wifi", "off")
+	expectCurl(t, "000", status...)
+	m.do("wifi", "on")
+	expectCurl(t, "200", status...)
 
 	writeCertificate(t, certificate, key) // as when it is renewed
 	expectCurl(t, "000", status...)

@@ -31,7 +31,7 @@ func (s Status) Warnings() []client.Warning {
 		warn("disk_full", "the disk is full, so new mail is refused and senders wait: "+
 			"read and acknowledge mail, or free some space")
 	}
-	if s.InMemory {
+	if s.Store.InMemory {
 		warn("in_memory", "data/ is in memory, so a power cut loses the mail that no friend has: stop the node, and move data/ to a disk")
 	}
 	switch {

@@ -23,7 +23,7 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 		"catching_up":       {Node: node.Status{Mail: mail.Status{Closed: behind}}},
 		"disk_failing":      {Store: client.StoreStatus{Error: "read-only"}},
 		"disk_full":         {Node: node.Status{Mail: mail.Status{DiskFull: true}}},
-		"in_memory":         {InMemory: true},
+		"in_memory":         {Store: client.StoreStatus{InMemory: true}},
 		"inbox_full":        {Node: node.Status{Mail: mail.Status{InboxUsed: 1}}},
 		"inbox_nearly_full": {Node: node.Status{Mail: mail.Status{InboxUsed: 0.8}}},
 		"reader_stuck":      {Readers: []readers.State{{Backlog: mail.Backlog{Waited: readers.StuckAfter}}}},

@@ -75,6 +75,7 @@ func parseSettings(path, text string) (*settings, error) {
 		setting{"api", optional, quoted(parseAPI, &s.api)},
 		setting{"copies_mib", optional, number(checkCopies, &s.copiesMiB)},
 		setting{"wifi", optional, quoted(parseAPI, &s.wifi.Address)},
+		setting{"wifi_off", optional, quoted(parseAPI, &s.wifi.Off)},
 		setting{"wifi_certificate", optional, quoted(asItIs, &s.wifi.Certificate)},
 		setting{"wifi_key", optional, quoted(asItIs, &s.wifi.Key)},
 	)

@@ -14,6 +14,7 @@ const DefaultWiFi = "0.0.0.0:7119"
 
 // WiFi is the settings of that listener.
 type WiFi struct {
+	Off              string // while it is off, the address that it last had
 	Address          string // HOST:PORT, or empty if it is off
 	Certificate, Key string // PEM files, or empty for no TLS
 }
@@ -47,7 +48,7 @@ func TurnOnWiFi(dir string, given WiFi) (w WiFi, err error) {
 			return err
 		}
 		w = WiFi{Certificate: cmp.Or(given.Certificate, s.wifi.Certificate), Key: cmp.Or(given.Key, s.wifi.Key)}
-		if w.Address, err = parseAPI(cmp.Or(given.Address, s.wifi.Address, DefaultWiFi)); err != nil {
+		if w.Address, err = parseAPI(cmp.Or(given.Address, s.wifi.Address, s.wifi.Off, DefaultWiFi)); err != nil {
 			return err
 		}
 		if _, err := w.ReadCertificate(dir); err != nil {
@@ -58,14 +59,16 @@ func TurnOnWiFi(dir string, given WiFi) (w WiFi, err error) {
 	return w, err
 }
 
-// TurnOffWiFi removes those settings.
+// TurnOffWiFi keeps the address and the certificate, so that turning it on again is no less safe.
 func TurnOffWiFi(dir string) error {
 	return editing(dir, func() error {
 		s, err := readSettings(dir)
 		if err != nil {
 			return err
 		}
-		return s.replace(s.withWiFi(WiFi{}))
+		w := s.wifi
+		w.Address, w.Off = "", cmp.Or(w.Address, w.Off)
+		return s.replace(s.withWiFi(w))
 	})
 }
 
@@ -74,6 +77,8 @@ func (s *settings) withWiFi(w WiFi) string {
 	var text string
 	if w.Address != "" {
 		text = fmt.Sprintf("wifi = %q # HTTP, for phones and programs with limited tokens\n", w.Address)
+	} else if w.Off != "" {
+		text = fmt.Sprintf("wifi_off = %q # for the next \"voltmesh wifi on\"\n", w.Off)
 	}
 	if w.Certificate != "" {
 		text += fmt.Sprintf("wifi_certificate = %q\nwifi_key = %q\n", w.Certificate, w.Key)
