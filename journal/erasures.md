@@ -23,4 +23,7 @@ messages stayed away after a lost disk, and the one unread message among them ca
 
 **What it costs.** A line is about 35 bytes longer. The notes grow by some 20 bytes for each boot, name and unread message that an erasure touches, and are bounded only by their share of the room.
 
-**What stays.** An erasure that no friend has is lost with the disk. And a span has no gaps for messages that a program freed before this file could copy them. If another copy of the file has one of those unread, and comes back, it is erased there too.
+**What stays.** An erasure that no friend has is lost with the disk.
+
+**Wrong guess:** that a span may cover messages which were freed before this file could copy them. A second reader showed the loss: another copy of the file had one of them unread, came back, and had it swept. Hashes had been right there.
+So a message that is found waiting in the inbox gets a hash if a later entry has been freed, or if it would lengthen a span from an earlier start. Hashes for all that is found waiting were tried first: one erasure of 1,001 messages then took 8 kB, and what had been dropped as old came back.

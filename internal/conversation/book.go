@@ -83,6 +83,7 @@ type Book struct {
 	lastSent   place
 	unsaved    []line                // marks of reading that a full disk has not taken yet
 	cut        map[mail.NoteKey]bool // notes whose lines were dropped on purpose
+	passRun    uint64                // the last whose span the copying began on its way to the inbox's end
 	atEnd      bool                  // the copying has reached the inbox's end since the cursor last went back
 	erasedTo   string                // copying never begins before this cursor
 	sweptIn    string                // the latest term whose erasures have reached the file

@@ -191,7 +191,7 @@ func (b *Book) note(l line) {
 	for run, s := range l.Spans {
 		b.widen(run, s)
 	}
-	if l.Run != 0 {
+	if l.Run != 0 && !l.Apart {
 		b.widen(l.Run, span{l.Number, l.Number})
 	}
 	for _, key := range l.Removed {

@@ -180,7 +180,7 @@ func (b *Book) describeErasure(with string, doomed func(line) bool) (list []exte
 		case !message || with != "" && l.With != with:
 		case !doomed(l):
 			staying[l.Run] = append(staying[l.Run], l.Number)
-		case l.Run == 0:
+		case l.Run == 0 || l.Apart:
 			all, placeless = append(all, key), append(placeless, key)
 		default:
 			all, touched[l.Run] = append(all, key), true

@@ -41,6 +41,8 @@ type line struct {
 	// Spans says how far each run's messages have been in the file, also those that it has let go.
 	Spans map[uint64]span `json:"spans,omitempty"`
 	place
+	// Apart keeps the message out of those; see Book.apart.
+	Apart bool `json:"apart,omitempty"`
 
 	size    int64
 	damaged bool

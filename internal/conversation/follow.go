@@ -121,10 +121,20 @@ func (b *Book) batch() int { return int(max(1, copyBatch*b.most/maxShare)) }
 func (b *Book) linesOf(messages []mail.Message, wanted func(messageKey) bool) (lines []line) {
 	for _, m := range messages {
 		if l := received(m); wanted(keyOf(l.With, l.ID)) && !b.erasures.has(l) {
+			l.Apart = b.apart(m)
 			lines = append(lines, l)
 		}
 	}
 	return lines
+}
+
+// apart reports whether a span to that message might cover one that was freed while another copy of the file was in use.
+// That copy may have it unread.
+func (b *Book) apart(m mail.Message) bool {
+	if _, begun := b.spans[m.Place.Run]; !begun {
+		b.passRun = m.Place.Run
+	}
+	return !b.atEnd && (m.Outlived || b.passRun != m.Place.Run)
 }
 
 func received(m mail.Message) line {
