@@ -26,8 +26,8 @@ type ids struct {
 	brief []byte // the last that was carried
 }
 
-// A digest stands for a sender and a tag, under a secret of the node's. A new letter has that of another once in 10^19.
-type digest [10]byte
+// A digest stands for a sender and a tag, under a secret of the node's. A new letter has that of another less than once in 10^16.
+type digest [9]byte
 
 // A gist is what a verdict says.
 type gist struct {

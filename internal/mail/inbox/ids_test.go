@@ -8,8 +8,8 @@ import (
 )
 
 func FuzzID(f *testing.F) {
-	f.Add([]byte("\xe8\x0a\x000123456789"))
-	f.Add([]byte("\xe8\x0a\x01\x05\x08\x00boot0123456789"))
+	f.Add([]byte("\xe8\x09\x00012345678"))
+	f.Add([]byte("\xe8\x09\x01\x05\x08\x00boot012345678"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		g, d, err := parseID(data)
 		if err != nil {
