@@ -90,7 +90,12 @@ func TestCopiesOfFormat2BringALostDiskBack(t *testing.T) {
 			w := newTown(t, seed)
 			w.Wipe(name)
 			w.start(all...)
-			w.expectEverythingOfFormat2(100)
+			w.expectEverything(100)
+			stopped := mail.Expired
+			if name == shelter { // its destination has lost a disk too, and no clock is left to show that this was before the letter
+				stopped = mail.Unknown
+			}
+			w.expectFate([]string{w.story.Stopped}, mail.Failed, stopped)
 		}
 	})
 }
