@@ -12,7 +12,7 @@ import (
 func (w *world) bothLost(from, to string, offered, by record.Time) record.Time {
 	first := never
 	for _, own := range w.losses[from] {
-		if own.to < offered || by < own.to || !w.friendRestarted(from, own) {
+		if from == to || own.to < offered || by < own.to || !w.friendRestarted(from, own) {
 			continue
 		}
 		for _, theirs := range w.losses[to] {

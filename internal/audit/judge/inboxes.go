@@ -71,7 +71,7 @@ func (j *judge) checkOrder() {
 			newest[s] = f
 		} else if j.placed(f) < ahead.taken {
 			own := f.From == f.To && j.onImage(f.To, f.taken, r.At)
-			j.foundIn(f, r.At, limitIf(own || j.repeatedOnImage(f) || r.Recovered), inOrder, "%s was read at %s, after letter %d", f, at(r.At), ahead.index)
+			j.foundIn(f, r.At, limitIf(own || j.repeatedOnImage(f) || r.Recovered && j.explainsOrder(f, r.At)), inOrder, "%s was read at %s, after letter %d", f, at(r.At), ahead.index)
 		}
 	}
 }
@@ -93,7 +93,7 @@ func (j *judge) checkBatches() {
 			last[s] = f
 		} else {
 			own := f.From == f.To && j.onImage(f.To, f.taken, r.At)
-			j.foundIn(f, r.At, limitIf(own || r.Recovered), inOrder, "%s was read at %s, after letter %d of its batch", f, at(r.At), ahead.index)
+			j.foundIn(f, r.At, limitIf(own || r.Recovered && j.explainsOrder(f, r.At)), inOrder, "%s was read at %s, after letter %d of its batch", f, at(r.At), ahead.index)
 		}
 	}
 }

@@ -2,16 +2,19 @@ package judge
 
 import "testing"
 
-func TestOnlyAMarkExcusesTheOrderAfterLostDisks(t *testing.T) {
-	for _, marked := range []bool{false, true} {
+func TestOnlyAMarkAndACopyThatComesBackExcuseTheOrderAfterLostDisks(t *testing.T) {
+	for _, c := range []struct{ marked, putBack bool }{{true, true}, {false, true}, {true, false}} {
 		s := newScript()
+		s.fault(1.5, "snapshot", "d", "")
 		s.restart("c", 2, "wipe")
-		s.restart("d", 2, "wipe")
+		if s.restart("d", 2, "wipe"); c.putBack {
+			s.restart("d", 5.5, "rollback")
+		}
 		first := s.send(1, 9)
 		s.send(4, 9).deliver(5)
-		first.deliver(6).Reads[1].Recovered = marked
-		if found := Judge(s.Network).Findings; (len(found) == 0) != marked {
-			t.Errorf("marked is %v, and the judge finds %v", marked, found)
+		first.deliver(7).Reads[1].Recovered = c.marked
+		if found := Judge(s.Network).Findings; (len(found) == 0) != (c.marked && c.putBack) {
+			t.Errorf("with %+v the judge finds %v", c, found)
 		}
 	}
 }

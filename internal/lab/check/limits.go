@@ -36,19 +36,6 @@ func (j *judge) broughtBack(row int, due time.Duration) bool {
 	})
 }
 
-// lostUncopied reports whether a destination lost its disk between a row's first read and its outcome, and none of its
-// friends had been able to write since that read.
-func (j *judge) lostUncopied(row int) bool {
-	m, to := &j.messages[row], j.s.Traffic[row].To
-	return slices.ContainsFunc(j.lives[to].losses, func(own loss) bool {
-		couldWrite := func(e scenario.Edge) bool {
-			spell := j.lives[e.Friend].full.Next(m.arrived)
-			return spell.From > m.arrived || spell.To < own.killed
-		}
-		return m.arrived <= own.killed && own.To <= m.settled && !slices.ContainsFunc(j.edges[to], couldWrite)
-	})
-}
-
 // numberedTooLow reports whether, by a time, a sender may have given a row a lower number than an earlier row to that
 // destination had. It finds that out from the first answer of one that it had written to, and then catches up in doubt.
 func (j *judge) numberedTooLow(row int, by time.Duration) bool {

@@ -7,17 +7,18 @@ import (
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
-func TestASecondReaderMissesOnlyAnUnknownLetterThatNoFriendCouldWrite(t *testing.T) {
-	missed := func(r run, state history.State) {
-		r.h.Clients, r.h.Measures.Disks = scenario.TwoReaders, &history.Disks{}
-		r.loseDisk(scenario.Wipe, 2, 20)
-		r.send(18, 0, 2).read(19).state(25, state)
+func TestASecondReaderMissesOnlyALetterThatNoDiskHas(t *testing.T) {
+	missed := func(erasures ...history.Erasure) func(run) {
+		return func(r run) {
+			r.h.Clients, r.h.Measures.Disks = scenario.TwoReaders, &history.Disks{Erasures: erasures}
+			r.fault(10, scenario.FailDisk, 1)
+			r.loseDisk(scenario.Damage, 2, 20)
+			r.send(18, 0, 2).read(19).state(25, history.Unknown)
+		}
 	}
-	failing := func(r run) { r.fault(10, scenario.FailDisk, 1) }
 	runCases(t, map[string]func(run){
-		"ok: its friend could not write": func(r run) { failing(r); missed(r, history.Unknown) },
-		"lost: it is called delivered":   func(r run) { failing(r); missed(r, history.Delivered) },
-		"lost: its friend was mended":    func(r run) { failing(r); r.fault(15, scenario.MendDisk, 1); missed(r, history.Unknown) },
+		"ok: damage took its only copy": missed(history.Erasure{Node: 2, At: sec(21), First: sec(18), Last: sec(19)}),
+		"lost: it took another record":  missed(),
 	})
 }
 

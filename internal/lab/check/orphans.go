@@ -11,7 +11,7 @@ import (
 // The sender must have lost its own since the offer. The destination's may be from before, if no clock can show that.
 func (j *judge) orphaned(row int, by time.Duration) bool {
 	r, offered := &j.s.Traffic[row], j.messages[row].offered
-	return slices.ContainsFunc(j.lives[r.From].losses, func(own loss) bool {
+	return r.From != r.To && slices.ContainsFunc(j.lives[r.From].losses, func(own loss) bool {
 		return offered <= own.To && own.To <= by && j.blind(r.From, own)
 	}) && slices.ContainsFunc(j.lives[r.To].losses, func(own loss) bool {
 		return own.To <= by && (j.blind(r.To, own) || j.inDoubt(r.To, own)) && !j.timedAfter(row, own, by)
@@ -84,7 +84,7 @@ func (j *judge) forgotTerm(node int, own loss, by time.Duration) bool {
 func (j *judge) readAloneAndLost(row int, by time.Duration) bool {
 	m, to := &j.messages[row], j.s.Traffic[row].To
 	return j.firstLoss(to, m.arrived, func(own loss) bool {
-		return own.From <= m.arrived && !slices.ContainsFunc(j.edges[to], func(e scenario.Edge) bool {
+		return own.From <= m.arrived && j.erases(to, own, m.offered, m.arrived, 0) && !slices.ContainsFunc(j.edges[to], func(e scenario.Edge) bool {
 			spell := j.lives[e.Friend].failing.Next(m.offered)
 			return spell.From > m.offered || spell.To < own.killed
 		})

@@ -33,6 +33,11 @@ func TestUnknownAfterTwoBlindCatchUps(t *testing.T) {
 		"false_status: the sender's loss is before the offer": with(story{95, 95, 101}, 1),
 		"ok: no clock shows the other to be":                  func(r run) { r.outage(scenario.Kill, 3, 10, 11); with(story{101, 101, 10}, 1)(r) },
 		"false_status: the other was not blind":               with(story{101, 101, 10}, 1),
+		"false_status: one lost disk, and mail to itself": func(r run) {
+			r.outage(scenario.Kill, 1, 101, 102)
+			r.loseDisk(scenario.Wipe, 0, 101)
+			r.send(100, 0, 0).deadline(10).state(110, history.Unknown)
+		},
 		"false_status: a friend that has run on shows it": func(r run) {
 			r.link(0, 3, 250)
 			r.outage(scenario.Kill, 3, 10, 11)
@@ -115,6 +120,11 @@ func TestAKeyThatOnlyTwoLostDisksKnew(t *testing.T) {
 		"ok: its repeat expires":                     with(108, 0, 2),
 		"false_status: the friend was mended first":  with(102, 0, 2),
 		"false_status: the destination has its disk": with(108, 0),
-		"false_status: the sender has its disk":      with(108, 2),
+		"false_status: a damaged disk still has it": func(r run) {
+			r.loseDisk(scenario.Damage, 2, 103)
+			r.h.Measures.Disks = &history.Disks{Erasures: []history.Erasure{{Node: 0, At: sec(104), First: sec(100), Last: sec(102)}}}
+			with(108, 0)(r)
+		},
+		"false_status: the sender has its disk": with(108, 2),
 	})
 }

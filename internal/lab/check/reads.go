@@ -75,7 +75,7 @@ func (j *judge) firstRead(row int, read history.Read, latest map[stream]int) {
 		latest[key] = row
 	case (m.unsure || j.reborn(row, read.At)) && (m.answer != history.Accepted || j.messages[later].offered <= m.repeated):
 		// It may have taken its place as late as its last try, and no later.
-	case read.Recovered:
+	case read.Recovered && j.explainsOrder(row, read.At):
 		j.r.Counts["recovered_out_of_order"]++
 		j.limit(report.LostPlace)
 	case r.From == r.To && j.onOldImage(r.To, m.offered, read.At):
@@ -95,7 +95,7 @@ func (j *judge) readAgain(row int, read history.Read, acks []history.Ack) {
 	switch {
 	case cursorless && !slices.ContainsFunc(acks, holds):
 		j.r.Counts["reread"]++
-	case read.Recovered && read.ID == m.id && (cursorless || j.cursorOverflowed(read, m.arrived)):
+	case read.Recovered && read.ID == m.id && j.cursorOverflowed(row, read):
 		j.r.Counts["recovered_again"]++
 		j.limit(report.LostPlace)
 	case cursorless && j.onOldImage(r.To, m.offered, read.At):

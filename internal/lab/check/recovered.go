@@ -18,27 +18,54 @@ func (j *judge) takeMark(row int, at time.Duration) {
 	}
 }
 
-// cursorOverflowed reports whether, from a time until a read, its reader has had more messages than a cursor can name.
-func (j *judge) cursorOverflowed(read history.Read, since time.Duration) bool {
-	others := 0
-	for _, r := range j.h.Reads {
-		if r.Node == read.Node && r.Reader == read.Reader && r.ID != read.ID && since <= r.At && r.At <= read.At {
-			others++
-		}
-	}
-	return others >= cursorNames
+// explainsMark reports whether, by a time, faults can have kept a row from being both listed and in order.
+func (j *judge) explainsMark(row int, by time.Duration) bool {
+	return j.onOldImage(j.s.Traffic[row].To, j.messages[row].offered, by) || j.turnedUp(row, by)
 }
 
-// explainsMark reports whether, by a time, faults can have kept a row from being both listed and in order. Its destination
-// must have lost a disk since it was offered, and then have opened without something that it had taken. One lost disk
-// among sound friends with room explains nothing, and nor does any fault at the sender.
-func (j *judge) explainsMark(row int, by time.Duration) bool {
+// explainsOrder is stricter. An image alone lets later mail pass only a letter that its sender has given up.
+func (j *judge) explainsOrder(row int, by time.Duration) bool {
+	soonest, _ := j.deadline(row, by)
+	return j.turnedUp(row, by) || soonest <= by && j.explainsMark(row, by)
+}
+
+// turnedUp reports whether, by a time, a destination may have caught up without a row that it had taken, and a copy may
+// then have come back. One lost disk among sound friends with room explains nothing, and nor does any fault at the sender.
+func (j *judge) turnedUp(row int, by time.Duration) bool {
 	r, offered := j.s.Traffic[row], j.messages[row].offered
 	return slices.ContainsFunc(j.lives[r.To].losses, func(own loss) bool {
-		if until, may := j.signless(r.To, own); may {
-			return own.To <= by && offered <= until
+		returns := func(e scenario.Edge) bool {
+			return j.putBack(e.Friend, offered, own.To, by) || j.unasked(r.To, e, own, by)
 		}
-		return own.To <= by && offered <= own.To && (j.inDoubt(r.To, own) || j.misled(r.To, own) || j.takenAlone(r, row, own))
+		return own.To <= by && offered <= own.To && (j.inDoubt(r.To, own) || j.misled(r.To, own) || j.takenAlone(r, row, own)) &&
+			(j.putBack(r.To, offered, own.To, by) || slices.ContainsFunc(j.edges[r.To], returns))
+	})
+}
+
+// putBack reports whether, between two times, a node got a copy of its disk from after an offer.
+func (j *judge) putBack(node int, offered, after, by time.Duration) bool {
+	return slices.ContainsFunc(j.lives[node].losses, func(back loss) bool { return offered <= back.From && after < back.To && back.To <= by })
+}
+
+// unasked reports whether, by a time, a catch-up had done without a friend that was given up or not in the settings.
+func (j *judge) unasked(node int, e scenario.Edge, own loss, by time.Duration) bool {
+	return slices.ContainsFunc(j.lives[node].giveUps, func(g giveUp) bool { return g.link == e.Link && own.To <= g.at && g.at <= by }) ||
+		!j.strangers(e.Link, own.To) && !j.unlistedBy(scenario.Edge{Link: e.Link, Friend: node}).UpThrough(own.To, min(by, own.caughtUp))
+}
+
+// cursorOverflowed reports whether a row's reader has had more old messages than a cursor can name, after a catch-up that
+// a further loss has taken.
+func (j *judge) cursorOverflowed(row int, read history.Read) bool {
+	m, losses := &j.messages[row], j.lives[read.Node].losses
+	return slices.ContainsFunc(losses, func(own loss) bool {
+		old := 0
+		for _, r := range j.h.Reads {
+			other, known := j.rowOf[sentID{r.From, r.ID}]
+			if known && other != row && r.Node == read.Node && r.Reader == read.Reader && m.arrived <= r.At && r.At <= read.At && j.messages[other].offered <= own.caughtUp {
+				old++
+			}
+		}
+		return old >= cursorNames && slices.ContainsFunc(losses, func(next loss) bool { return own.killed < next.killed && next.To <= read.At })
 	})
 }
 

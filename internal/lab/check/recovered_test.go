@@ -7,55 +7,82 @@ import (
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
+// Mail goes from node 0 to node 2, whose only friend is node 1.
+
 func recovered(r *history.Read) { r.Recovered = true }
 
-// wiping has mail go from node 0 to node 2, whose only friend is node 1.
-func wiping(nodes ...int) run {
-	r := line(3)
+func (r run) wipe(nodes ...int) {
 	for _, node := range nodes {
 		r.loseDisk(scenario.Wipe, node, 3)
 	}
-	return r
+}
+
+// putBack gives a node a copy of its disk from before that.
+func (r run) putBack(node int, copiedAt float64) {
+	r.fault(copiedAt, scenario.Snapshot, node)
+	r.loseDisk(scenario.Rollback, node, 10)
+}
+
+func (l letter) comesLast(changes ...func(*history.Read)) {
+	l.send(8, 0, 2).deliver(9)
+	l.deliver(13, changes...)
 }
 
 func TestAMarkNeedsFaultsThatExplainIt(t *testing.T) {
-	for name, c := range map[string]struct {
-		wiped   []int
-		offered float64
-		want    []string
-	}{
-		"no fault":                       {nil, 1, []string{"false_status"}},
-		"one disk":                       {[]int{2}, 1, []string{"false_status"}},
-		"the sender and its friend":      {[]int{0, 1}, 1, []string{"false_status"}},
-		"a letter from after the loss":   {[]int{1, 2}, 7, []string{"false_status"}},
-		"the destination and its friend": {[]int{1, 2}, 1, nil},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := wiping(c.wiped...)
-			first := r.send(c.offered, 0, 2)
-			r.send(8, 0, 2).deliver(9)
-			first.deliver(10, recovered)
-			r.expect(t, c.want...)
-		})
-	}
+	marked := func(r run) { r.send(1, 0, 2).comesLast(recovered) }
+	restore := func(r run) { r.wipe(2); r.s.Faults[len(r.s.Faults)-1].Backup = true }
+	runCases(t, map[string]func(run){
+		"ok: the friend's copy comes back":            func(r run) { r.wipe(1, 2); r.putBack(1, 2); marked(r) },
+		"ok: its own disk comes back":                 func(r run) { r.wipe(1, 2); r.putBack(2, 2); marked(r) },
+		"reordered: it has no mark":                   func(r run) { r.wipe(1, 2); r.putBack(1, 2); r.send(1, 0, 2).comesLast() },
+		"false_status reordered: no fault":            marked,
+		"false_status reordered: one disk":            func(r run) { r.wipe(2); r.putBack(2, 2); marked(r) },
+		"false_status reordered: the sender's disks":  func(r run) { r.wipe(0, 1); r.putBack(1, 2); marked(r) },
+		"false_status reordered: it is from after":    func(r run) { r.wipe(1, 2); r.putBack(1, 2); r.send(7, 0, 2).comesLast(recovered) },
+		"false_status reordered: nothing comes back":  func(r run) { r.wipe(1, 2); marked(r) },
+		"false_status reordered: the copy is too old": func(r run) { r.wipe(1, 2); r.putBack(1, 0.5); marked(r) },
+		"false_status reordered: a whole backup":      func(r run) { restore(r); marked(r) },
+		"ok: a backup that lacks a friend": func(r run) {
+			r.link(0, 2, 250)
+			restore(r)
+			r.fault(3, scenario.Unfriend, 1)
+			r.fault(12, scenario.Befriend, 1)
+			marked(r)
+		},
+	})
 }
 
-func TestLostDisksExcuseNoOrderWithoutAMark(t *testing.T) {
-	r := wiping(1, 2)
-	first := r.send(1, 0, 2)
-	r.send(8, 0, 2).deliver(9)
-	first.deliver(10)
-	r.expect(t, "reordered")
+func TestAnImageAloneExcusesOnlyTheOrderOfAnOverdueLetter(t *testing.T) {
+	onAnImage := func(r run) letter {
+		r.link(0, 2, 250)
+		r.outage(scenario.Cut, 2, 0, 6)
+		r.outage(scenario.Cut, 1, 3, 12)
+		r.fault(0.5, scenario.Snapshot, 2)
+		r.loseDisk(scenario.RollbackImage, 2, 3)
+		return r.send(1, 0, 2)
+	}
+	runCases(t, map[string]func(run){
+		"ok: overdue":        func(r run) { onAnImage(r).deadline(5).state(6, history.Unconfirmed).comesLast(recovered) },
+		"reordered: pending": func(r run) { onAnImage(r).comesLast(recovered) },
+	})
 }
 
 func TestAMarkExcusesADoubleOnlyPastWhatACursorNames(t *testing.T) {
-	for between, want := range map[int][]string{cursorNames - 1: {"duplicated"}, cursorNames: nil} {
-		r := wiping(1, 2)
-		first := r.send(1, 0, 2).deliver(2)
-		for range between {
-			r.send(8, 0, 2).deliver(9)
+	twice := func(between int, offered float64, putBack int) func(run) {
+		return func(r run) {
+			r.wipe(1, 2)
+			r.putBack(putBack, 2)
+			first := r.send(1, 0, 2).deliver(8)
+			for range between {
+				r.send(offered, 0, 2).deliver(max(9, offered))
+			}
+			first.read(100, recovered)
 		}
-		first.read(10, recovered)
-		r.expect(t, want...)
 	}
+	runCases(t, map[string]func(run){
+		"ok: it is full":                       twice(cursorNames, 1, 2),
+		"duplicated: it has room":              twice(cursorNames-1, 1, 2),
+		"duplicated: new mail takes no room":   twice(cursorNames, 90, 2),
+		"duplicated: its catch-up is not lost": twice(cursorNames, 1, 1),
+	})
 }

@@ -13,9 +13,8 @@ func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
 		seed  uint64
 		aim   Aim
 	}{
-		{report.LastCopy, 121600354, AtAll},     // a friend that was given up brings back the rest
-		{report.LostHistory, 77301005, AtDisks}, // the second reader misses it
-		{report.LastCopy, 620001333, AtMail},    // its outcome waits for such a friend
+		{report.LastCopy, 121600354, AtAll},  // a friend that was given up brings back the rest
+		{report.LastCopy, 620001333, AtMail}, // its outcome waits for such a friend
 		{report.OldImage, 81000016, AtHistory},
 		{report.LostHistory, 83000076, AtDisks},    // no friend had room
 		{report.LostHistory, 120540138, AtFriends}, // a friend added the node again while it was broken
