@@ -372,7 +372,8 @@ func TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten(t *testing.T) {
 			w.covered("clinic")
 			fail(w)
 			ids, r := w.write(2000, "m1"), &reader{towns: w}
-			(&reader{towns: w}).gets("m1")
+			first := &reader{towns: w}
+			first.gets("m1")
 			w.SetDiskFailing("c1", true)
 			w.lose("clinic", w.Wipe)
 			w.Run(resumption)
@@ -381,8 +382,9 @@ func TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten(t *testing.T) {
 			w.Run(resumption)
 			w.Disk("c1").SetFree(1 << 30)
 			w.write(0, "m2")
-			r.gets(append(r.had[:len(r.had):len(r.had)], "m2")...)
-			w.become(resumption, "unknown", ids...)
+			first.gets("m1", "m2")
+			r.gets("m1", "m2")
+			w.become(resumption, map[string]string{"with no doubt": "delivered", "in doubt": "unknown"}[name], ids...)
 		})
 	}
 }

@@ -70,8 +70,8 @@ func (in *Inbox) lostReceipt() receipt {
 	return receipt{mark.Mark{Term: in.log.Blind() - 1, Boot: 1}, true}
 }
 
-// judgeLost is for a letter with an old receipt and no verdict. It gives no verdict if the letter may be taken again.
-func (in *Inbox) judgeLost(s *source, q question) (report letter.Report) {
+// judgeLost is for a letter with an old receipt and no verdict. It answers as judge does.
+func (in *Inbox) judgeLost(s *source, q question) (report letter.Report, undecided bool) {
 	report.Number = q.number
 	switch r := q.receipt; {
 	case r.blank || !in.log.JustBefore(r.Mark):
@@ -82,18 +82,16 @@ func (in *Inbox) judgeLost(s *source, q question) (report letter.Report) {
 		report.Verdict = letter.Unknown
 	case q.era != in.log.Era():
 		report.Verdict, report.Asked, report.Receipt = letter.OtherEra, q.era, in.log.Ticket(r.Mark)
+	default: // friends that cannot write have the term only in memory, and the sender notes only a new era
+		undecided = in.log.Era() > r.Term || !in.log.Stranded()
 	}
-	return report
+	return report, undecided
 }
 
-// mayBeTakenTwice reports whether a letter was taken again in a term that is lost, or could be with no trace. A cursor
-// that had it there would not know it by its receipt. Friends that cannot write have the term only in memory, and the
-// sender notes only a new era.
+// mayBeTakenTwice reports whether a letter was taken again in a term that is lost. A cursor that had it there would not
+// know it by its receipt.
 func (in *Inbox) mayBeTakenTwice(q question) bool {
-	if q.era > q.receipt.Term {
-		return q.era != in.log.Era()
-	}
-	return in.log.Era() <= q.receipt.Term && in.log.Stranded()
+	return q.era > q.receipt.Term && q.era != in.log.Era()
 }
 
 // noteWitness is for a letter whose sender has shown a receipt.
