@@ -59,10 +59,10 @@ A cursor could name keys, but not all of them. [An earlier entry](bugs/kb20-kb18
 
 **Tried.** Two witnesses for each verdict break "one friend is enough". Times of day could date K31 and K33, but a wrong clock then gives a double.
 
-Four clauses are not impossible. A friend that adds a node again could still name the highest mark that it erased (K18). `data.stopped` could have its room set aside (K23).
-A letter with no copy could be taken again as `recovered` (K17). And an entry could itself say that its sender held a receipt: in seed 77301005 it is read behind a friend that cannot write,
-damage comes before the node has noted that it was safe, and the catch-up ignores it though the disk has it. That seed had been filed under K1.
+Three clauses are not impossible. A friend that adds a node again could still name the highest mark that it erased (K18). `data.stopped` could have its room set aside (K23).
+A letter with no copy could be taken again as `recovered` (K17).
 Each takes two disks' copies to be lost or unusable, gives the sender a true `unknown`, and would need a mechanism with no other job. None was built.
+A fourth, from seed 77301005, [was a bug](second-reading-of-the-limits.md#two-limits-that-were-refuted).
 
 **Side.** `unknown`, which is true in both.
 
@@ -149,7 +149,7 @@ A peer that is not upgraded is no limit of the design. It keeps its own bugs, K1
 
 A report counts the cases of each limit that a scenario can meet. Each condition is worked out from the scenario's faults.
 K25's excuse had covered every loss and wrong answer at that node, for good. It now covers an early failure or `unknown` of its own letters to an old correspondent, and those 4,000 seeds needed no more.
-Two cases of lost history that it had called violations are now excused: a friend that adds the node again too late, and the second reader of seed 77301005.
+One case of lost history that it had called a violation is now excused: a friend that adds the node again too late.
 The outcome of a letter that a given-up friend brings back is due 30 s after the friends are linked again (seed 620001333).
 
 ## All 38
