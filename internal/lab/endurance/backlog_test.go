@@ -101,3 +101,14 @@ func TestHandledMailTakesLittleMemoryWhileANodeIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesThatAreOffLeaveMemoryForOthers(t *testing.T) {
+	l := newSmallLife(t)
+	for n := range 5000 {
+		l.own.offer(mail.Offer{To: identity.Name(fmt.Sprint("absent-", n%5))})
+	}
+	if l.own.status().Refused == 0 {
+		t.Fatal("all was accepted")
+	}
+	l.exchange(l.others[0], 100)
+}

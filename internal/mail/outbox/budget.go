@@ -21,3 +21,6 @@ func (o *Outbox) memoryFor(urgent bool) bool {
 	share := o.share(o.deadlines.Len(), o.queued)
 	return share < 16 || urgent && share < 17
 }
+
+// hogs reports whether one name's letters take as much as is still free. So names that are off leave room for others.
+func (o *Outbox) hogs(letters int) bool { return o.share(o.deadlines.Len()+letters, o.queued) >= 16 }
