@@ -75,7 +75,7 @@ func bulletinCommand() *cobra.Command {
 		if options.For, err = api.ParseDuration(lifetime); cmd.Flag("for").Changed && (err != nil || options.For < bulletin.LeastLifetime || options.For > bulletin.MostLifetime) {
 			return fmt.Errorf("--for %.80q is not a duration from 1s to 7d, such as 30m or 12h", lifetime)
 		}
-		if len(args) == 1 && slices.Contains(commandWords, args[0]) {
+		if len(args) == 1 && slices.Contains(commandWords, strings.ToLower(strings.TrimSpace(args[0]))) {
 			return fmt.Errorf(`%q looks like a command, and would ring at every node; nothing was sent. See "voltmesh bulletins" and "voltmesh bulletin --help"`, args[0])
 		}
 		body := []byte(strings.Join(args, ""))

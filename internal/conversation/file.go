@@ -24,6 +24,7 @@ const kindNote client.EntryKind = "note"
 type place struct {
 	Run    uint64 `json:"run,omitempty"`
 	Number uint64 `json:"n,omitempty"`
+	Apart  bool   `json:"apart,omitempty"` // from its run's span; see Book.apart
 }
 
 // A line is an entry on disk.
@@ -41,8 +42,6 @@ type line struct {
 	// Spans says how far each run's messages have been in the file, also those that it has let go.
 	Spans map[uint64]span `json:"spans,omitempty"`
 	place
-	// Apart keeps the message out of those; see Book.apart.
-	Apart bool `json:"apart,omitempty"`
 
 	size    int64
 	damaged bool

@@ -138,7 +138,7 @@ func (b *Book) apart(m mail.Message) bool {
 }
 
 func received(m mail.Message) line {
-	return line{place: place(m.Place), Entry: client.Entry{
+	return line{place: place{Run: m.Place.Run, Number: m.Place.Number}, Entry: client.Entry{
 		Kind: client.EntryReceived, ID: m.ID, With: string(m.From), Body: m.Body, At: now().Add(-m.Age.Truncate(time.Second)), Urgent: m.Urgent,
 		DelayS: int(m.Age.Seconds()), Recovered: m.Recovered,
 	}}

@@ -18,6 +18,7 @@ type span struct {
 
 // without returns the parts of a span that some numbers leave.
 func (s span) without(numbers []uint64) (parts []span) {
+	numbers = slices.DeleteFunc(numbers, func(n uint64) bool { return n < s.From || n > s.To })
 	slices.Sort(numbers)
 	for _, n := range append(numbers, s.To+1) {
 		if n > s.From {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { browser, complaints, goTo, inspect, kill, open, phone, see, start } from "./rig.js";
+import { browser, complaints, goTo, inspect, kill, open, phone, see, start, voltmesh } from "./rig.js";
 
 after(() => browser.close());
 
@@ -39,5 +39,10 @@ test("a bulletin rings once, outlasts a restart, and can be replaced and withdra
 
   await office.getByRole("button", { name: "Withdraw" }).click();
   await home.locator("#bulletins").waitFor({ state: "hidden" });
+
+  await voltmesh("office", ["bulletin", "Boil all water. ".repeat(60)]);
+  await home.getByRole("button", { name: "I have read it" }).scrollIntoViewIfNeeded();
+  await voltmesh("office", ["bulletin", "Leave now"]);
+  assert.ok(((await home.getByText("Leave now").boundingBox())?.y ?? -1) > 0, "a new bulletin is out of sight");
   assert.deepEqual(complaints, []);
 });

@@ -70,7 +70,11 @@ export async function followBulletins() {
       part("bulletin").hidden = !page.may_send;
       const fresh = inForce.find(({ id }) => !rung.has(id) && !readHere().includes(id));
       for (const { id } of inForce) rung.add(id);
-      if (fresh) alarm(`Bulletin from ${fresh.from}`, textOf(fresh));
+      if (fresh) {
+        show();
+        part("bulletins").children[inForce.indexOf(fresh)]?.scrollIntoView();
+        alarm(`Bulletin from ${fresh.from}`, textOf(fresh));
+      }
     } catch {
       await sleep(2); // the top of the page says why
       [cursor, inForce] = ["", inForce.filter(({ until }) => Date.parse(until) > Date.now())];
