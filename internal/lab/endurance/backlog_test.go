@@ -104,11 +104,25 @@ func TestHandledMailTakesLittleMemoryWhileANodeIsCutOff(t *testing.T) {
 
 func TestNamesThatAreOffLeaveMemoryForOthers(t *testing.T) {
 	l := newSmallLife(t)
-	for n := range 5000 {
-		l.own.offer(mail.Offer{To: identity.Name(fmt.Sprint("absent-", n%5))})
+	off := []*home{l.add("farm", nil, "mill"), l.add("mill", nil, "farm")}
+	l.setDark(true, off...)
+	var accepted []string
+	for n := range 8000 {
+		if ids, err := l.own.offer(mail.Offer{To: off[n%2].name, Deadline: 3 * time.Second}); err == nil {
+			accepted = append(accepted, ids...)
+		}
+		if l.run(time.Millisecond); n%2900 == 0 {
+			l.exchange(l.others[0], 100)
+		}
 	}
-	if l.own.status().Refused == 0 {
+	if l.exchange(l.others[0], 100); l.own.status().Refused == 0 {
 		t.Fatal("all was accepted")
 	}
-	l.exchange(l.others[0], 100)
+	l.setDark(false, off...)
+	l.run(2 * time.Minute)
+	for _, id := range accepted {
+		if outcome, err := l.own.box.Sent(l.now, id); outcome.State != mail.Delivered && outcome.Reason != mail.Expired {
+			t.Fatalf("%+v has not settled: %v", outcome, err)
+		}
+	}
 }

@@ -1,10 +1,10 @@
 package outbox
 
 // A letter stays in memory until it is settled, and so does the queue of its name. These are the bytes that each takes
-// at a start, with the index of the letter's batch. The pending letters may take half of [Config.Memory]. The unconfirmed
-// ones have the other half, so mail that has failed keeps out no new mail.
+// at most, with the index of the letter's batch. The pending letters may take half of [Config.Memory], and the
+// unconfirmed ones the rest.
 const (
-	letterMemory = 1000
+	letterMemory = 1300
 	queueMemory  = 2000
 )
 
@@ -22,5 +22,16 @@ func (o *Outbox) memoryFor(urgent bool) bool {
 	return share < 16 || urgent && share < 17
 }
 
-// hogs reports whether one name's letters take as much as is still free. So names that are off leave room for others.
-func (o *Outbox) hogs(letters int) bool { return o.share(o.deadlines.Len()+letters, o.queued) >= 16 }
+func (o *Outbox) waiting() int { return o.deadlines.Len() + o.overdue.Len() }
+
+// hogs reports whether one name's letters take as much as is still free for pending ones, or half as much as is free in all.
+// So names that are off leave room for others, and their failed letters need not be abandoned.
+func (o *Outbox) hogs(q *queue) bool {
+	all := q.letters + q.cancelled.letters + q.unheard.letters
+	return o.share(o.deadlines.Len()+q.letters, o.queued) >= 16 || o.share(o.waiting()+2*all, o.queued) >= 32
+}
+
+// failedMailCrowdsOut reports whether unconfirmed letters to many names are about to keep out all new mail.
+func (o *Outbox) failedMailCrowdsOut() bool {
+	return o.share(o.overdue.Len(), o.queued) > 12 && o.share(o.waiting(), o.queued) >= 30
+}
