@@ -18,9 +18,10 @@ A node's links take turns to repeat a dial or a ping (`link/upkeep.go`). The gap
 | Nothing has been answered | A quarter of that time, up to 0.5 s | A silent channel can still fill. |
 | Nothing has been answered, and three friends are heard | Half of that time, up to 24 s for all links | Past a minute of queue no answer counts, so nothing is measured. |
 
-First tries never wait, nor do those of a link that falls silent while others are answered promptly. So a dead link is found as soon as before. Calls get a quarter of the allowance.
-The queue that all links have met is also remembered, with a half-life of 30 s. It stretches heartbeats, up to three times, and a link's length moves only by more than four times it.
+First tries never wait, nor do those of a link that falls silent while others are answered promptly. So without such a queue, a dead link is found as soon as before. Calls get a quarter of the allowance.
+The queue that all links have met is also remembered, with a half-life of 30 s. It stretches heartbeats up to three times, a silent link is given up as much as 10 s later, and a link's length moves only by more than four times it.
 Otherwise lengths follow the queue, and their adverts make the next one.
+A queue of over 0.6 s shrinks the links' shared window whatever else explains it, and a node that is congested answers each dial once, not three times.
 
 ## What each part gains
 
@@ -38,7 +39,7 @@ Each row changes one thing in the prototype. Differences under about 15 letters 
 | Quiet gap of 0.5 s, not 1 (kept: a node that was cut off returns sooner) | 355 | 32 | 107 | 47% |
 
 **Tried, and not kept.** Slower adverts in a queue, more patience with lazy parcels and not believing longer delays gained nothing. Making first pings wait was worse.
-Timeouts that follow the other links' queue saved a third of the false deaths and no letter. Shrinking the shared window whenever round trips pass 1 to 2 s gained about 20 letters,
+Timeouts that follow the other links' present queue saved a third of the false deaths and no letter. Shrinking the shared window whenever round trips pass 1 to 2 s gained about 20 letters,
 but would throttle a node whose links are all truly that long, and left 16 kbit/s full for longer after an outage.
 
 **Four faults of the new rule's own making.**
@@ -47,6 +48,24 @@ but would throttle a node whose links are all truly that long, and left 16 kbit/
 - A turn was for one try. A link with a dead session spent each on a ping, and never dialled.
 - A silent link pinged freely once another had been answered, however late. On 32 kbit/s one letter then caused 96 link deaths in 30 s. With the word "promptly", 0 of 180 letters on that calm channel are late, from 12.
 - The gap was the whole wait, however long. Parcels then kept the queue deep, and links took over 200 s to return from an outage on 32 kbit/s.
+
+**A pass by luck.** The test then passed on amd64, and two of its cases on 32 kbit/s failed on 386. So that shape was played with 18 seeds, through a start, an outage and a power cut.
+
+| Change, alone | Failing seeds | Until all links are up: mean, s |
+|---|---|---|
+| None | 7 | 59 |
+| (a) A deep queue shrinks the shared window | 2 | 45 |
+| (b) Timeouts follow the remembered queue | 6 | 50 |
+| (c) One answer to a dial | 5 | 51 |
+| (d) A link is given up later after a queue | 4 | 52 |
+| Fewer witnesses; a memory of 5 minutes | 7; 7 | 58; 48 |
+| A new session keeps its old measurements in a queue | 11 | 48 |
+| (a) and (c) | 2 | 38 |
+| (a), (b) and (c) | 0 | 36 |
+| **(a), (c) and (d), kept** | 0 | 37 |
+
+The means leave out runs in which the links were not all up in time. Without (b) or (d), a letter on a calm channel still took over 30 s in two seeds.
+Both find dead links later after a queue. (b) also delays detours, and made the test of five nodes on 5.5 kbit/s fail, which may have been chance.
 
 ## Results
 
@@ -60,7 +79,8 @@ but would throttle a node whose links are all truly that long, and left 16 kbit/
 | Failing seeds: survey at 60 nodes, of 120; search's `links`, of 500; `network`, of 500 | 6; 35; 3 | 6; 34; 3 |
 | Survey with `--shared-media --no-flood`, of 40: late seeds; only loud ones | 3; 0 | 1; 4 |
 
-Those were measured before the last two mends. The loud seeds carry adverts minutes after the weather. Lengths that were held back and move late are the likely cause, but they were not traced.
+Those were measured before the last two mends, and before (a) and (c). After those mends, 2 of the 40 seeds were late and 1 loud. 
+With (a), (c) and (d), p99 went from 442 to 437 ms in one storm, and from 487 and 488 to 458 and 486 in two hurricanes. The first strained one had 709, and has had 627 to 686 in other builds. The loud seeds carry adverts minutes after the weather. Lengths that were held back and move late are the likely cause, but they were not traced.
 
 ## What is left
 

@@ -24,6 +24,8 @@ const (
 	crowdHalfLife = 30 * time.Second
 	// Heartbeats are put off by this many times that queue, and a length moves only by more than this many times.
 	beatsPerCrowd, lengthPerCrowd = 16, 4
+	// A silent link is given up this many times later, since each false death adds to the queue. Packets go round it meanwhile.
+	patiencePerCrowd = 32
 )
 
 type upkeep struct {
@@ -80,9 +82,14 @@ func (s *Set) gapNow(now time.Duration) time.Duration {
 	return max(gap, min((now-u.quietSince)/4, quietGap, idleRedial/links), min((now-u.clearAt)/2, jammedRound/links))
 }
 
+// congested reports whether tries must wait though friends are heard. What goes unanswered is then more likely late than lost.
+func (s *Set) congested(now time.Duration) bool {
+	return s.gapNow(now) > 0 && s.heardSince(now-jammedRound) >= lateLinks
+}
+
 func (s *Set) heardSince(then time.Duration) (friends int) {
 	for l := range s.All() {
-		if l.budget.heardAt > then {
+		if l.budget.heardAt > max(0, then) {
 			friends++
 		}
 	}

@@ -16,6 +16,8 @@ import (
 const (
 	firstUplinkWindow = 4 * MaxPacket
 	uplinkQueue       = 100 * time.Millisecond
+	// On a shared channel other nodes' packets are ahead of even the first, so nothing excuses a queue of this length.
+	deepQueue = 500 * time.Millisecond
 )
 
 type uplink struct {
@@ -60,15 +62,15 @@ func (u *uplink) launched(f *flight) {
 // gone takes a flight that was answered, or is overdue.
 func (u *uplink) gone(f *flight) { u.left = max(u.left, f.offset) }
 
-// answered adapts the window to how late a flight was.
-func (u *uplink) answered(now time.Duration, slot int, f *flight, bytes int, late time.Duration) {
+// answered adapts the window to how late a flight was, and to the queue that all links meet.
+func (u *uplink) answered(now time.Duration, slot int, f *flight, bytes int, late, queue time.Duration) {
 	u.latest.add(slot, late)
 	unqueued := u.unqueued.Left(now, lagHalfLife)
 	if f.first && late > unqueued {
 		unqueued, u.unqueued = late, Fading{late, now}
 	}
 	switch {
-	case u.latest.least() > uplinkQueue+unqueued:
+	case u.latest.least() > uplinkQueue+unqueued || queue > deepQueue:
 		u.fullUntil = now + 2*lagHalfLife
 		u.window = max(1, u.window-max(f.size+Overhead, u.window/8))
 	case f.filling:
