@@ -30,7 +30,7 @@ repeat as needless. Twins now travel as signals, in the lane for upkeep. The sam
 
 ## Left
 
-Each of these needs a signature that relays check, which this round does not build.
+Each of these needs a signature that relays check, which this round does not build. The first has since been [mostly ended](../posers-and-trails.md), and its test passes.
 
 | Lie | Why no local rule tells it from the truth | Test, expected to fail |
 |---|---|---|

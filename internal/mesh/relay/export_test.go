@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // ShutGate has the relay believe that it is full of bodies that have come as far as any can.
@@ -25,6 +27,21 @@ type swallower struct {
 
 func (s swallower) Seen(now time.Duration, from *link.Link, p *Packet) {
 	if p.Kind == Body || s.all {
+		p.Hops = HopLimit
+	}
+	s.Host.Seen(now, from, p)
+}
+
+// SwallowFor has it do so with all packets for these nodes.
+func (r *Relay) SwallowFor(ids ...wire.ID) { r.host = picker{r.host, ids} }
+
+type picker struct {
+	Host
+	ids []wire.ID
+}
+
+func (s picker) Seen(now time.Duration, from *link.Link, p *Packet) {
+	if slices.Contains(s.ids, p.To.ID) {
 		p.Hops = HopLimit
 	}
 	s.Host.Seen(now, from, p)

@@ -28,7 +28,7 @@ type gossipParcel struct{}
 
 // Announce adds a notice to the node's own, and passes it on if it is news.
 func (r *Relay) Announce(n identity.Notice) error {
-	news, err := r.keyNotices.Add(n)
+	news, err := r.self.Notices.Add(n)
 	if news {
 		r.passOn(n, -1)
 	}
@@ -46,16 +46,16 @@ func (r *Relay) passOn(n identity.Notice, from int) {
 }
 
 func (r *Relay) gossipDue(port *port) bool {
-	return port.gossip.unacknowledged < gossipWindow && port.gossip.Due(r.keyNotices)
+	return port.gossip.unacknowledged < gossipWindow && port.gossip.Due(r.self.Notices)
 }
 
 func (r *Relay) nextGossip(port *port) link.Parcel {
 	port.gossip.unacknowledged, port.gossip.wentLast = port.gossip.unacknowledged+1, true
-	return link.Parcel{Bytes: port.gossip.Next([]byte{parcelGossip}, gossipRoom, r.keyNotices), Owner: gossipParcel{}}
+	return link.Parcel{Bytes: port.gossip.Next([]byte{parcelGossip}, gossipRoom, r.self.Notices), Owner: gossipParcel{}}
 }
 
 func (r *Relay) hearGossip(now time.Duration, slot int, in *wire.Reader) error {
-	news, err := r.ports[slot].gossip.Hear(in, r.keyNotices)
+	news, err := r.ports[slot].gossip.Hear(in, r.self.Notices)
 	for _, n := range news {
 		r.passOn(n, slot)
 	}

@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/directory"
 	"harborline.example/voltmesh/internal/mesh/field"
@@ -254,9 +255,8 @@ func TestALandmarkThatFoundNoRoomIsHeardOnceThereIsSome(t *testing.T) {
 	}
 }
 
-// Whether the lie works depends on where the liar is. Beside the sender it has worked on every seed.
 func TestAMemberCannotDrawAnothersMailAndDropIt(t *testing.T) {
-	knownissue.Expect(t, liarIssue)
+	long.Test(t)
 	for _, friend := range []string{"home", "a", "c", "e", "g", "h"} {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprint("beside ", friend, ", seed ", seed), func(t *testing.T) {

@@ -1,0 +1,70 @@
+package post
+
+import (
+	"maps"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// The field of a node that is off goes within seconds, and its anchors then stop listing it. So if a name seems to be up and
+// stays silent, a member may be posing as it. If a friend stays above this node in its own field, no answer may get here,
+// not even a landmark's. The relay then calls for the name. Everyone hears a call, so the wait is long, and doubles each time.
+const (
+	callAfter = 20 * time.Second
+	// The wait begins again while the silence has an excuse: a thin or loaded way, lag, or no sign of the name but its
+	// listing, which outlasts a cut. A poser can bring those about, so they count only for this long.
+	mostExcused = 100 * time.Second
+	// A name that has not been tried for this long starts afresh.
+	suspectedFor = 30 * time.Second
+)
+
+// A suspect is a name that seems to be up, and has not answered.
+type suspect struct {
+	since, excusedAt, triedAt time.Duration
+	wait                      time.Duration // for the next call
+}
+
+type suspects struct {
+	names   map[wire.ID]*suspect
+	sweptAt time.Duration
+}
+
+func (ss *suspects) tried(now time.Duration, id wire.ID) *suspect {
+	if now >= ss.sweptAt+suspectedFor {
+		maps.DeleteFunc(ss.names, func(_ wire.ID, n *suspect) bool { return now >= n.triedAt+suspectedFor })
+		ss.sweptAt = now
+	}
+	if len(ss.names) == 0 {
+		ss.names = map[wire.ID]*suspect{}
+	}
+	n := ss.names[id]
+	if n == nil || now >= n.triedAt+suspectedFor {
+		n = &suspect{since: now, excusedAt: now, wait: callAfter}
+		ss.names[id] = n
+	}
+	n.triedAt = now
+	return n
+}
+
+// suspect follows each try of a name that has failed.
+func (s *Service) suspect(now time.Duration, name identity.Name, id wire.ID) {
+	outshone := s.relay.Outshone()
+	if id == s.id || !s.Directory.SeemsUp(id) && (!outshone || s.Directory.Absent(id)) {
+		delete(s.suspects.names, id)
+		return
+	}
+	n := s.suspects.tried(now, id)
+	if limit, _ := s.Way(now, name); limit != (field.Limit{}) || !s.Directory.Unhurried(now) || !outshone && s.relay.Fields.Level(id) == field.None {
+		n.excusedAt = now
+	}
+	if now < min(n.excusedAt, n.since+mostExcused)+n.wait || s.Directory.Waiting(id) {
+		return
+	}
+	if s.relay.Call(now, id) {
+		n.since, n.excusedAt, n.wait = now, now, min(2*n.wait, relay.TrailLife)
+	}
+}

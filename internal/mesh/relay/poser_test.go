@@ -1,0 +1,182 @@
+package relay_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/gen"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+var posedNodes = flag.Int("posed-nodes", 60, "the size of the coast in TestMailGetsPastPosersOnACoast")
+
+// quietly is a level that is heard for a few hops only.
+const quietly = field.Floor + 24*field.Neper
+
+// pose has a member hold a node's field, and perhaps those of its anchors, and drop all that it gets for them.
+func pose(net *sim.Network, liar, victim identity.Name, level field.Level, anchorsToo bool) {
+	ids := []wire.ID{victim.ID()}
+	if anchorsToo {
+		net.Do(victim, func(n *node.Node, _ time.Duration) { ids = append(ids, n.Status().Anchors...) })
+	}
+	tamper(net, liar, func(r *relay.Relay, now time.Duration) {
+		r.SwallowFor(ids...)
+		r.Fields.Hold(now, ids[0], level)
+		for _, anchor := range ids[1:] {
+			r.Fields.Hold(now, anchor, field.Top)
+		}
+	})
+}
+
+// expectReceipt is expectLetter for a letter of several pieces, whose sender must also hear that it has come.
+func expectReceipt(t *testing.T, net *sim.Network, from, to identity.Name, within time.Duration) {
+	t.Helper()
+	began, letters, outcomes := net.Now(), len(net.Inbox(to)), len(net.Outcomes(from))
+	net.Send(from, mail.Offer{To: to, Body: make([]byte, 4000)})
+	if !net.RunUntil(within, func() bool { return len(net.Inbox(to)) > letters && len(net.Outcomes(from)) > outcomes }) {
+		t.Fatalf("%s has no receipt from %s after %v", from, to, within)
+	}
+	t.Logf("from %s to %s and back took %v", from, to, net.Now()-began)
+}
+
+func beacons(net *sim.Network) (count uint64) {
+	for _, name := range net.Names() {
+		if net.Running(name) {
+			tamper(net, name, func(r *relay.Relay, _ time.Duration) { count += r.Beacons })
+		}
+	}
+	return count
+}
+
+func town(t *testing.T, seed uint64, more ...string) *sim.Network {
+	net, err := sim.New(chains(5*time.Millisecond, append(more, "home a b c d e f g h clinic")...), sim.Options{Seed: seed})
+	if err != nil {
+		t.Fatal(err)
+	}
+	net.Settle(sim.SettleLimit)
+	return net
+}
+
+// Each poser has its own victim, and goes on lying while the next is played.
+func TestMailGetsPastPosersOnACoast(t *testing.T) {
+	long.Test(t)
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s, err := gen.Coast(gen.Options{Nodes: *posedNodes, Weather: "calm", Load: 1, Seconds: 10, Seed: seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			var links []sim.Link
+			for _, l := range s.Links {
+				links = append(links, sim.Link{A: village(l.A), B: village(l.B), Conditions: radio.Conditions{Delay: l.Delay, KbitPerS: float64(l.KbitPerS), Loss: l.Loss}})
+			}
+			ends := rand.New(rand.NewPCG(seed, 0)).Perm(*posedNodes)
+			for i := range 8 {
+				links = append(links, chains(5*time.Millisecond, fmt.Sprint(village(ends[2*i+i&1]), " liar", i))...)
+			}
+			net, err := sim.New(links, sim.Options{Seed: seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			net.Settle(sim.SettleLimit)
+			for i := range 8 {
+				level, anchorsToo := []field.Level{quietly, field.Top}[i>>1&1], i >= 4
+				t.Run(fmt.Sprint("beside the ", []string{"sender", "victim"}[i&1], ", level ", level, ", anchors ", anchorsToo), func(t *testing.T) {
+					sender, victim := village(ends[2*i]), village(ends[2*i+1])
+					pose(net, identity.Name(fmt.Sprint("liar", i)), victim, level, anchorsToo)
+					net.Run(20 * time.Second)
+					expectReceipt(t, net, sender, victim, 4*time.Minute)
+					expectReceipt(t, net, sender, victim, 10*time.Second)
+					expectReceipt(t, net, victim, sender, 10*time.Second)
+				})
+			}
+		})
+	}
+}
+
+func TestAPosersVictimCanWriteFirst(t *testing.T) {
+	for seed, friend := range []string{"home", "d", "clinic"} {
+		net := town(t, uint64(seed), friend+" liar")
+		pose(net, "liar", "clinic", field.Top, true)
+		net.Run(20 * time.Second)
+		expectReceipt(t, net, "clinic", "home", 2*time.Minute)
+	}
+}
+
+// The two keep each other's copies, so they hear from each other all the while.
+func TestMailForAFriendGetsPastAPoser(t *testing.T) {
+	net := town(t, 1, "d liar")
+	pose(net, "liar", "clinic", field.Top, false)
+	net.Run(20 * time.Second)
+	const letters = 20
+	for range letters {
+		net.Send("h", mail.Offer{To: "clinic", Body: []byte("need insulin")})
+		net.Run(3 * time.Second)
+	}
+	if got := len(net.Inbox("clinic")); got != letters {
+		t.Fatalf("%d of %d letters have come", got, letters)
+	}
+}
+
+func TestATrailIsLaidAgainAfterACutARestartOrItsTime(t *testing.T) {
+	for seed := range uint64(3) {
+		net := town(t, seed, "home liar", "c x y z e")
+		pose(net, "liar", "clinic", field.Top, false)
+		for _, fault := range []func(){
+			func() {},
+			func() { net.Cut("c", "d") },
+			func() { net.Run(relay.TrailLife) },
+			func() {
+				net.Restore("c", "d")
+				net.Cut("x", "y")
+				for _, end := range []identity.Name{"home", "clinic"} {
+					net.Kill(end)
+					net.Start(end)
+				}
+			},
+		} {
+			fault()
+			net.Run(10 * time.Second)
+			expectReceipt(t, net, "home", "clinic", 40*time.Second)
+		}
+	}
+}
+
+func TestNobodyCallsForANameThatIsOffOrMistypedOrCannotWrite(t *testing.T) {
+	net := town(t, 1, "c shop", "d school", "e mill", "home shed", "home barn")
+	expectReceipt(t, net, "home", "clinic", 10*time.Second)
+	for _, name := range []identity.Name{"clinic", "shop", "shed"} {
+		net.Kill(name)
+	}
+	net.SetDiskHung("school", true)
+	net.SetDiskHung("barn", true)
+	net.SetDiskFull("mill", true)
+	for _, name := range []identity.Name{"clinic", "shop", "shed", "clinik", "mill", "school", "barn"} {
+		net.Send("home", mail.Offer{To: name, Body: []byte("are you there?")})
+		if net.Run(90 * time.Second); beacons(net) != 0 {
+			t.Fatalf("mail for %s has caused a beacon", name)
+		}
+	}
+}
+
+// It passes the beacons on, so the trail leads through it.
+func TestMailGetsPastAPoserOnTheQuickestWay(t *testing.T) {
+	knownissue.Expect(t, liarIssue)
+	net := town(t, 1, "a x y z c")
+	pose(net, "b", "clinic", field.Top, false)
+	net.Run(20 * time.Second)
+	expectReceipt(t, net, "home", "clinic", 4*time.Minute)
+}
