@@ -12,6 +12,16 @@ import (
 )
 
 func TestAnErasureInTheStandInSparesAnUnreadMessageThatOnlyTheDiskHas(t *testing.T) {
+	for name, before := range map[string]func(*Book) error{
+		"all are read":     func(b *Book) error { return b.MarkRead("b", []string{"0", "2"}) },
+		"one stays unread": func(b *Book) error { return b.MarkRead("b", []string{"2"}) },
+		"after a rewrite":  func(b *Book) error { return errors.Join(b.Remove("c"), b.MarkRead("b", []string{"0", "2"})) },
+	} {
+		t.Run(name, func(t *testing.T) { eraseInTheStandIn(t, before) })
+	}
+}
+
+func eraseInTheStandIn(t *testing.T, before func(*Book) error) {
 	_, f := newBook(t)
 	dir := t.TempDir()
 	data, disk := filepath.Join(dir, folder.DataDir), filepath.Join(dir, "disk")
@@ -24,7 +34,7 @@ func TestAnErasureInTheStandInSparesAnUnreadMessageThatOnlyTheDiskHas(t *testing
 
 	check(t, errors.Join(os.Rename(data, disk), os.Mkdir(data, 0o700)))
 	b = openPlace(dir, folder.DiskAway, f)
-	check(t, errors.Join(b.copyInbox(), b.MarkRead("b", []string{"0", "2"}), b.EraseRead()))
+	check(t, errors.Join(b.copyInbox(), before(b), b.EraseRead()))
 
 	check(t, errors.Join(os.RemoveAll(data), os.Rename(disk, data)))
 	b = openPlace(dir, folder.OwnDisk, f)

@@ -136,13 +136,17 @@ func (f *fleet) findBinary(ctx context.Context) (string, error) {
 	return binary, nil
 }
 
-// writeFolders gives each node its identity and its friends' cards, and nothing else. Keys follow from the scenario
-// and the seed, so machines agree on them without talking. Anyone can derive them: they are for the lab alone.
-func (f *fleet) writeFolders() error {
+// keys follow from the scenario and the seed, so machines agree on them without talking. Anyone can derive them: they
+// are for the lab alone.
+func (f *fleet) keys() (authority identity.Keys, seedOf func(node int) identity.Seed) {
 	secret := identity.Seed{}.Derive(fmt.Sprint("voltmesh lab ", f.scenario.Fingerprint(), f.Seed))
-	authority := identity.NewKeys(secret.Derive("authority"))
+	return identity.NewKeys(secret.Derive("authority")), func(node int) identity.Seed { return secret.Derive("node " + f.scenario.Nodes[node].Name) }
+}
+
+// writeFolders gives each node its identity and its friends' cards, and nothing else.
+func (f *fleet) writeFolders() error {
+	authority, seedOf := f.keys()
 	network := identity.Network{Name: "lab", Authority: authority.Public().Verify}
-	seedOf := func(node int) identity.Seed { return secret.Derive("node " + f.scenario.Nodes[node].Name) }
 	certificates := make([]func() identity.Certificate, len(f.scenario.Nodes))
 	for node, n := range f.scenario.Nodes {
 		certificates[node] = sync.OnceValue(func() identity.Certificate {
