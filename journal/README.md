@@ -48,6 +48,7 @@ Each file here is one design decision: the problem, every option with its number
 - [Mail is late after a wire becomes far slower or longer](wires-that-change.md)
 - [A link says a header once](phrases.md)
 - [Real networks, backups and packages](real-networks.md)
+- [Upkeep that jams a shared medium (F57)](shared-media.md)
 
 ## Mail
 
@@ -64,6 +65,15 @@ Each file here is one design decision: the problem, every option with its number
 - [Friends with little room](friends-room.md)
 - [One rule for a friend that is late](late-friends.md)
 - [An alert to a whole town, and what counts as read](alerts.md)
+- [How an alert's unsent name expires after a catch-up](bars.md)
+- [Alerts whose memory follows the mail in flight](long-alerts.md)
+- [A letter that may have lost its stand-in says so](orphans.md)
+- [Mail that cannot be both kept and in order](recovered-mail.md)
+- [Which losses and wrong answers are limits](limits.md)
+- [Fields inside the seal](fields.md)
+- [Several readers of one inbox](named-readers.md)
+- [Bulletins](bulletins.md)
+- [Remembered mail is packed](packed-history.md)
 
 ## Disks and upgrades
 
@@ -72,11 +82,19 @@ Each file here is one design decision: the problem, every option with its number
 - [The bytes that a message writes, and the cost of its call](bytes-written.md)
 - [Old disks, damage and shortage](old-disks-and-shortage.md)
 - [Carrying mail over from format 1](upgrade.md)
+- [Format 4, and an old program on an empty disk](store-format-4.md)
+- [Three guesses about data/ become proofs](signs-by-proof.md)
+- [Eight ways in which a disk or an upgrade stopped mail](waits-that-stay.md)
+- [Friends' writes take turns](writers-take-turns.md)
+- [Old formats leave the core](old-formats-out-of-the-core.md)
 
 ## The API and the page
 
 - [Bounding the API's connections and memory](api-limits.md)
 - [Where the page's conversations live](conversations.md)
+- [Tokens with limited rights, and the listener for the Wi-Fi](tokens.md)
+- [Keeping erased conversations erased](erasures.md)
+- [When the same list may be sent again](list-receipts.md)
 
 ## Testing
 
@@ -90,3 +108,4 @@ Each file here is one design decision: the problem, every option with its number
 - [An independent check of the new mail, its judges and its tests](independent-check.md)
 - [The lab's own cost, and a model of starved processors](lab-cost.md)
 - [Tests lost their ports](ports-in-tests.md)
+- [A second reading of the changed checks and the limits](second-reading-of-the-limits.md)
