@@ -13,7 +13,10 @@ import (
 	"harborline.example/voltmesh/internal/long"
 )
 
-func TestTwoNodesThroughKills(t *testing.T) { testKills(t, 2, 0, 1) }
+func TestTwoNodesThroughKills(t *testing.T) {
+	long.Test(t)
+	testKills(t, 2, 0, 1)
+}
 func TestLineOfFiveThroughKills(t *testing.T) {
 	long.Test(t)
 	testKills(t, 5, 0, 2, 4)

@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // interrupt runs a command until something holds.
@@ -24,6 +25,7 @@ func (m *member) interrupt(args []string, what string, holds func() bool) {
 }
 
 func TestAListThatWasInterruptedBeforeItsAnswerSwallowsNoLaterOne(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := line(t, 2)
 	clinic, home := members[0], members[1]

@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/lab/fixture"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/store"
 )
 
@@ -63,6 +64,7 @@ func opensWhole(t *testing.T, folders fixture.Town) {
 
 // Earlier releases did not note on which disk data/ lay.
 func TestAnEmptyDataFolderAtTheUpgradeIsTakenForAnAbsentDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := unpackTown(t, fixture.Format2Last)
 	clinic, data := members[0], filepath.Join(members[0].dir, folder.DataDir)

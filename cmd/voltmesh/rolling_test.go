@@ -177,6 +177,7 @@ func untold(all []*correspondent) (count int) {
 // Five nodes are upgraded one by one, in a random order, and each is killed several times as it converts its store.
 // The test waits for progress and not for the clock, so a busy machine only makes it slower.
 func TestARollingUpgradeUnderTraffic(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, commit := range []string{"e73af8b", "245135b", "843aa44", "891f273"} {
 		t.Run(commit, func(t *testing.T) {
@@ -265,6 +266,7 @@ func deliversAcrossVersions(t *testing.T, commit string) {
 }
 
 func TestMailFlowsBesideTheLastRelease(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	deliversAcrossVersions(t, "891f273")
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -61,8 +60,8 @@ func (s *server) ack(r *http.Request) (any, error) {
 		Cursor string  `json:"cursor"`
 		Reader *string `json:"reader"`
 	}
-	if err := json.Unmarshal(body, &ack); err != nil || ack.Cursor == "" {
-		return nil, badRequest(`the body must be {"cursor": "CURSOR"}, with a cursor from /v1/inbox`)
+	if err := readWhole(body, &ack); err != nil || ack.Cursor == "" { // a misspelt "reader" would free another reader's mail
+		return nil, badRequest(`the body must be {"cursor": "CURSOR"}, with a cursor from /v1/inbox, and no other field but "reader"`)
 	}
 	if ack.Reader != nil {
 		if cmp.Or(r.Form.Get("reader"), *ack.Reader) != *ack.Reader {

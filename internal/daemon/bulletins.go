@@ -108,10 +108,16 @@ func (d *daemon) issue(change func(*bulletin.Board, time.Duration) error) (err e
 	}
 	if !d.event(func(now time.Duration) { err = change(d.core.Bulletins(), now) }) {
 		return api.ErrStopping
-	} else if err == nil {
-		d.saveBulletinsSoon() // keepBulletins logs a failure, and tries again
+	} else if err != nil {
+		return err
 	}
-	return err
+	unsaved := d.saveBulletinsSoon() // keepBulletins tries again
+	for end, kept := time.Now().Add(savePatience), unsaved == nil; !kept; time.Sleep(savePatience / 100) {
+		if !d.locked(func() { kept = d.core.Bulletins().Shared() }) || !kept && time.Now().After(end) {
+			return fmt.Errorf("%w: the bulletin is in force, but no friend has it yet, and a restart would lose it: %v", mail.ErrInDoubt, unsaved)
+		}
+	}
+	return nil
 }
 
 // The methods below are the part of [api.Backend] for bulletins.

@@ -7,6 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -65,6 +66,7 @@ func TestAnOverdueAlertThatArrivedIsNotExpiredAfterAGiveUp(t *testing.T) {
 }
 
 func TestAnAlertInDoubtGoesOnToANameWhoseEraItKnew(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)
 	w.loseClinicAndItsFriends()

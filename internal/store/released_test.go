@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // released returns a folder with the store that release 245135b wrote in three boots.
@@ -68,6 +69,7 @@ func TestEarlierReleasesAreKeptOut(t *testing.T) {
 }
 
 func TestAPowerCutAtEveryStepOfTheUpgrade(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for n := range 2 * seeds {
 		node := released(t, t.TempDir())

@@ -15,9 +15,11 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func TestItActsAsMemoryDoes(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(8) {
 		random, memory := rand.New(rand.NewPCG(seed, 1)), new(disk.Memory)
@@ -220,6 +222,7 @@ func TestALaterFormatIsRefused(t *testing.T) {
 }
 
 func TestBuildInstallsAllOrNothing(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for suspect, origin := range map[bool]cause{false: trusted, true: damaged} {
 		node, records := withFile(t, format1), numbered(100, 9000)

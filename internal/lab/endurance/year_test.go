@@ -16,7 +16,7 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 )
 
-var days = flag.Int("days", 365, "how long BenchmarkAYear plays")
+var days = flag.Int("days", 10, "how long BenchmarkAYear plays; the whole 365 take the clinic half an hour")
 
 const day = 24 * time.Hour
 

@@ -305,6 +305,19 @@ func TestTheRateHoldsAtTheSenderAndAtEachRelay(t *testing.T) {
 	expect(t, home, Gap/2, "199")
 }
 
+func TestABulletinIsSharedOnceAFriendHasAcknowledgedIt(t *testing.T) {
+	sender, home := office(t, "office"), board("home")
+	for pass(t, 0, sender, 0, home, 0) != nil || pass(t, 0, home, 0, sender, 0) != nil {
+	}
+	send(t, sender, 0, hour("leave"))
+	unsent := sender.Shared()
+	sender.Next(0, 0)
+	unacknowledged := sender.Shared()
+	if sender.Acknowledged(0); unsent || unacknowledged || !sender.Shared() {
+		t.Error(unsent, unacknowledged)
+	}
+}
+
 func TestARepeatedKeySendsNothing(t *testing.T) {
 	sender, offer := office(t, "office"), Offer{Body: []byte("x"), Lifetime: time.Hour, Key: "k"}
 	id := send(t, sender, 0, offer)

@@ -60,6 +60,19 @@ func (b *Board) Withdraw(now time.Duration, wall time.Time, id string) error {
 	return err
 }
 
+// Shared reports whether some friend has all of this node's own bulletins.
+func (b *Board) Shared() bool {
+	s := b.own()
+	if s == nil {
+		return false
+	}
+	have := s.known &^ b.busy
+	for _, e := range s.entries {
+		have &^= e.owed
+	}
+	return have != 0
+}
+
 // own is this node as a sender, or nil if it may not send.
 func (b *Board) own() *sender {
 	if s := b.find(b.self.Certificate.Name.ID()); b.maySend(s) && s.permit.Keys == b.self.Certificate.Keys {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/long"
 )
 
 // leader is the index of the end that dials.
@@ -59,6 +61,7 @@ func TestADialThatIsNeverAnsweredIsMadeAnew(t *testing.T) {
 }
 
 func TestEndsLinkAgainWhateverComesLateAroundRestarts(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(300) {
 		p := newPair(seed)
 		p.loss, p.duplicate, p.jitter = 0.2, 0.1, time.Duration(1+p.dice.IntN(3000))*ms

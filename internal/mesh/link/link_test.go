@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -253,6 +254,7 @@ func TestAPauseDoesNotSlowLaterResends(t *testing.T) {
 }
 
 func TestALongLossyLinkJoinsSoon(t *testing.T) {
+	long.Test(t)
 	const runs = 200
 	for name, mute := range map[string][]int{"both dial": nil, "the left dials": {1}, "the right dials": {0}} {
 		t.Run(name, func(t *testing.T) {

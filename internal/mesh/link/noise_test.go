@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/long"
 )
 
 func TestALinkComesUpThroughNoise(t *testing.T) {
@@ -46,6 +48,7 @@ func (p *pair) record(runs int) (dials []inFlight) {
 
 // No end has a clock, and both have forgotten the recorded dials, as after a power cut.
 func TestReplayedDialsDisplaceNothing(t *testing.T) {
+	long.Test(t)
 	for _, runs := range []int{2, 20, 100} {
 		for seed := range uint64(12) {
 			p := newPair(seed)

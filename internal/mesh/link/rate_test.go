@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mesh/link"
 )
 
@@ -45,6 +46,7 @@ func TestJitterPinchesNoLink(t *testing.T) {
 }
 
 func TestALinkFindsTheRateAboveWhichItsProviderDrops(t *testing.T) {
+	long.Test(t)
 	for _, c := range []radio.Conditions{
 		{Delay: 2 * ms, PolicedKbitPerS: 1000, Burst: 64_000},
 		{Delay: 20 * ms, PolicedKbitPerS: 128, Burst: 8000},

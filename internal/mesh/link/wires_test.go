@@ -13,6 +13,7 @@ import (
 	"harborline.example/voltmesh/internal/host/udp"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mesh/link"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -280,6 +281,7 @@ func TestAWireOfTwoKilobitsIsWellUsedAndStaysUp(t *testing.T) {
 }
 
 func TestLinksBehindOneSlowUplinkShareItAndStayUp(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		friends, told int
 		uplink        radio.Conditions
@@ -305,6 +307,7 @@ func TestLinksBehindOneSlowUplinkShareItAndStayUp(t *testing.T) {
 }
 
 func TestAWireThatDropsLongPacketsCarriesThemInParts(t *testing.T) {
+	long.Test(t)
 	sizes := slices.Repeat([]int{link.MaxParcel, 80, 700, 980, 497}, 10)
 	for _, c := range []radio.Conditions{
 		{Narrow: 576, Delay: 10 * ms, KbitPerS: 1000},
