@@ -7,7 +7,7 @@ import (
 
 // Some tunnels and radios drop long packets without a word. So once parcels of some length have missed more often in a row than
 // loss explains, all that are as long go in parts, and in finer ones if those miss too. Now and then the next longer
-// form goes as well, and nothing that short is split again if it arrives. A wrong guess costs only headers.
+// form goes as well, and nothing that short is split again if it arrives. A wrong guess costs headers, and more tries where packets are lost.
 const longestProbeGap = time.Minute
 
 // narrows is the evidence that a link drops long packets, for each way to split them. It outlives sessions.
@@ -70,10 +70,13 @@ func (n *narrows) reported() int {
 // fits reports whether the transport takes a flight of that size.
 func (l *Link) fits(size int) bool { return min(size+framing, MaxPacket) <= l.address.Transport().MTU }
 
-// tooLong turns true before the same misses would end the link.
+// tooLong turns true before the same misses would end the link. The meter underrates the loss of a ruined one.
 func (l *Link) tooLong(size int) bool {
-	n := l.narrows.of(size)
-	return !l.fits(size) || n.misses > 0 && size >= n.shortest && (n.reported || n.misses >= l.meter.unlikelyMisses(detourChance))
+	n, unlikely := l.narrows.of(size), mostMisses
+	if n.misses > 0 && !l.Ruined() {
+		unlikely = l.meter.unlikelyMisses(detourChance)
+	}
+	return !l.fits(size) || n.misses > 0 && size >= n.shortest && (n.reported || n.misses >= unlikely)
 }
 
 // probe sends a parcel's next longer form, if that is due. Nothing waits for it, and its loss counts for nothing.

@@ -116,3 +116,28 @@ func TestALosslessTransportRepeatsOnlyWhatIsShownLost(t *testing.T) {
 		t.Error("a dead link is still in the circuit")
 	}
 }
+
+func TestALinkThatLosesMostPacketsSendsItsParcelsWhole(t *testing.T) {
+	whole, parts := 0, 0
+	for seed := range uint64(10) {
+		p := settledPair(seed, 2*ms, 100_000)
+		p.loss = 0.85
+		for !p.ends[0].At(0).Ruined() && p.now < 5*time.Minute {
+			p.ends[0].send(20)
+			p.trickle(100 * ms)
+		}
+		p.ends[0].padding = 900
+		p.ends[0].send(200)
+		p.run(5 * time.Second)
+		for _, f := range p.overheard {
+			if len(f.packet) > 900 {
+				whole++
+			} else if len(f.packet) > 100 {
+				parts++
+			}
+		}
+	}
+	if 100*parts >= whole {
+		t.Errorf("%d packets had a whole parcel, and %d a part", whole, parts)
+	}
+}
