@@ -35,7 +35,9 @@ const (
 	// A grade takes a dozen packets, which a ruined link needs long for. Meanwhile one lucky answer must not bring it back
 	// into the circuit, so once two of three packets have come after this gap, it stays out until gaps have fallen short
 	// of it by fullSuspicion in all. That takes three packets at least.
+	// The answer that does bring it back may be the first of those three, so the rule holds until the others have come.
 	sparseGap     = 3
+	sparseSpan    = 3
 	fullSuspicion = 2*sparseGap + 1
 
 	// ruinedAfter gives the sender time to find out whether it is only sending too fast.
@@ -53,6 +55,7 @@ type reception struct {
 	gap       float64
 	sparse    uint8 // a bit for each of the latest packets that came after a gap of sparseGap or more
 	suspicion int   // above 0 while the link is suspect
+	probation int   // above 0 while the packet that brought the link back is among the latest
 	unbroken  int   // packets in a row with no gap
 	grade     grade
 	badSince  time.Duration // when the gap last passed ruinedUntil
@@ -62,7 +65,8 @@ type reception struct {
 func (r *reception) arrived(now time.Duration, number, newest uint32) {
 	gap := max(-1, min(int64(number)-int64(newest)-1, longestGap))
 	r.gap += (float64(gap) - r.gap) / gapMemory
-	r.sparse = (r.sparse<<1 | wire.Bit(gap >= sparseGap, 1)) & (1<<3 - 1)
+	r.sparse = (r.sparse<<1 | wire.Bit(gap >= sparseGap, 1)) & (1<<sparseSpan - 1)
+	r.probation = max(0, r.probation-1)
 	if r.suspicion > 0 {
 		r.suspicion = int(min(int64(r.suspicion)+gap-sparseGap, fullSuspicion))
 	} else if r.sparse&1 == 1 && bits.OnesCount8(r.sparse) > 1 {
@@ -97,7 +101,7 @@ func (l *Link) underSuspicion(now time.Duration) bool {
 }
 
 func (l *Link) tooLossy() bool {
-	suspect := l.meter.grade == ruined || l.state == Out && l.reception.suspicion > 0
+	suspect := l.meter.grade == ruined || (l.state == Out || l.reception.probation > 0) && l.reception.suspicion > 0
 	return l.meter.failureRate() > worstFailureRate || suspect && float64(l.pacer.usable())*(1-ruinedLoss) < assumedKbitPerS
 }
 

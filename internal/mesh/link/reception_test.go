@@ -118,3 +118,24 @@ func TestALinkThatIsWronglySuspectedSoonClearsItself(t *testing.T) {
 		t.Errorf("it was out for %s on average", total/runs)
 	}
 }
+
+func TestALinkThatCameBackByLuckSoonLeavesAgain(t *testing.T) {
+	var back time.Duration
+	var returns uint64
+	for seed := range uint64(200) {
+		p := settledPair(seed, 140*ms, 0)
+		p.loss, p.delay = 0.9, 400*ms
+		for range 1200 {
+			p.run(100 * ms)
+			for _, e := range p.ends {
+				if l := e.At(0); l.Deaths > 0 && l.State().InCircuit() {
+					back += 100 * ms
+				}
+			}
+		}
+		returns += p.ends[0].At(0).Deaths + p.ends[1].At(0).Deaths - 2
+	}
+	if mean := back / time.Duration(max(1, returns)); mean > 9*time.Second {
+		t.Errorf("%d ends came back, for %s on average", returns, mean)
+	}
+}
