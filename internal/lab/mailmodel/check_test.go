@@ -12,6 +12,7 @@ func TestAQuickSlice(t *testing.T) {
 		`refusal-everywhere|cursor-is-sign|list-twin-once|keep-last|keep-ack|answer-is-younger|refusal-names-era|token-for-mark|miss-safe-mark|receipt-when-copied|` +
 		`show-refusal|drop-when-replaced|replaced-counts-again|wait-in-doubt|keep-unseen|position-names-term|` +
 		`take-only-with-blank|old-blank-is-unknown|cursor-passes-alias|restore-in-doubt|cancel-when-safe|mark-covers-floor|keep-termless|sound-needs-no-doubt`
+	const ofReceipts = `witness-is-noted|receipt-outweighs-refusal|refusal-names-term|again-when-stored|wait-to-take-again`
 	for _, c := range []struct {
 		name, pattern string
 		restore       bool
@@ -29,6 +30,8 @@ func TestAQuickSlice(t *testing.T) {
 		{"marks are needed", `without/(mark-overtaken|mark-past-lost-stretch|cursor-names-letters)`, false, 3},
 		{"what a friend brings back is needed", `without/keep-given-up`, false, 1},
 		{"what a friend brings back is enough", `without/keep-given-up`, true, 1},
+		{"receipts need their rules", `without/(` + ofReceipts + `)`, false, 5},
+		{"and no others", `without/(` + ofReceipts + `)`, true, 5},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand|late-blank)`, false, 5},
 	} {
 		t.Run(c.name, func(t *testing.T) {

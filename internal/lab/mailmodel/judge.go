@@ -14,6 +14,8 @@ const (
 	readerHidden   = "a cursor has passed an entry that its reader was never shown"
 	needlessMark   = "an entry is marked as recovered, although its node has never been in doubt or on an old disk"
 	lostData       = "a confirmed batch is dropped although a copy survives"
+	listedGone     = "an entry that could be read is dropped, although the node's own disk has it"
+	givenUp        = "unknown after one lost disk, although the sender has the body and the entry's receipt"
 	silentLoss     = "a confirmed batch is gone, and the era is unchanged"
 	ackUndone      = "acknowledged mail is shown again"
 	cancelUndone   = "a letter that was shown as cancelled is pending again"
@@ -83,6 +85,9 @@ func (m *model) judge(s *state) {
 			}
 			if v == unknown && m.fetches && from.losses+to.losses == 0 && !to.doubted {
 				m.breaks(soundUnknown)
+			}
+			if v == unknown && m.memoryTerms && m.patient && s.letters[l].receipt != 0 && to.losses == 1 && to.eras == 1 {
+				m.breaks(givenUp)
 			}
 			if v == taken && s.shownAt[id] == 0 {
 				m.breaks(falseDelivered)
@@ -208,6 +213,10 @@ func (m *model) judgeRecovery(e *end, t term) {
 	if !t.kept.covers(owed&^e.floors(e.confirmed)) || m.earlyDeath && there&rash != 0 {
 		m.breaks(lostData)
 	}
+	if !t.kept.covers(e.noted) {
+		m.breaks(listedGone)
+	}
+	e.noted = 0
 	if gone := e.confirmed&^t.kept | e.orphans(t.kept)&e.confirmed; gone != 0 {
 		if e.eras&(1<<t.era) != 0 {
 			m.breaks(silentLoss)

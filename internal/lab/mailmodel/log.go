@@ -293,7 +293,7 @@ func (m *model) lose(i int, what string, b uint8, image set, t uint8, noticed, s
 		}
 		alive |= n.friends[f].owed
 	}
-	n.owed, n.witnessed, n.fresh = 0, 0, 0
+	n.owed, n.witnessed, n.fresh, n.noted = 0, 0, 0, n.noted&image
 	if sound {
 		n.owed = image & alive &^ n.replaced(image)
 	}
@@ -379,6 +379,7 @@ func (m *model) keep(i int) {
 				current := e.phase == proposing && e.proposal == t
 				nf.agreed = nf.agreed || current
 				m.finish("stores term", i, f, t, current)
+				m.keepInMemory(i, f, t)
 			}
 		}
 		if fr.lost && !fr.refilling && e.phase == open && !fr.unasked && (m.noRoom || m.without(refillFirst) || m.without(refillWhenCopied) || e.copiedBeside(f)) {
@@ -519,6 +520,7 @@ func (m *model) choose(i int, e *end) (c choice) {
 	}
 	c.kept = c.kept&found | e.replaced(c.kept&found&^c.inert)
 	c.doubt = c.doubt || !c.kept.covers(e.claimed&current) && !m.without(missSafeMark) || !c.kept.covers(base) && !m.without(missKept)
+	c.doubt = c.doubt || !c.kept.covers(e.noted) && !m.without(witnessIsNoted)
 	pastHoles := c.doubt && !m.without(keepPastHolesInDoubt) || m.without(stopAtHole)
 	// Past a hole, a branch's last may be above a letter that it never showed, and that the other branch delivered.
 	// A hole that was safe did not pass anything unseen.
@@ -561,6 +563,7 @@ func (m *model) catchUp(i int) {
 	case open, starting:
 		for f := range m.friendsOf(i, e) {
 			m.fetchReturned(i, f)
+			m.hearReturned(i, f)
 			if fr := &e.friends[f]; m.void(e, fr) {
 				nf := &m.begin().ends[i].friends[f]
 				*nf = friend{lost: true, givenUp: nf.givenUp, unasked: nf.unasked}
@@ -666,6 +669,9 @@ func (m *model) ask(i int, e *end) {
 		if m.termless && c.kept.has(b) {
 			n.terms[t].count = max(n.terms[t].count, e.terms[e.batches[b].term].count)
 		}
+	}
+	if m.memoryTerms { // the time of day keeps it above a forgotten one
+		n.terms[t].count, n.terms[t].follows = t-1, n.terms[t].follows|1<<c.newest
 	}
 	n.terms[t].count++
 	n.terms[t].kept, n.terms[t].inert = c.kept, c.inert

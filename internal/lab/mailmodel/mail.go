@@ -175,6 +175,9 @@ func (m *model) answer(s *state, l, eras uint8) reply {
 	if m.forgets && m.deleted(s, all, l) {
 		return m.answerForgotten(s, l)
 	}
+	if m.refusedLate(s, l) && !m.without(receiptOutweighsRefusal) {
+		return reply{unknown, 0}
+	}
 	if r := m.recorded(s, all, l); r.verdict != 0 {
 		if r.verdict == taken && m.without(receiptWhenSafe) {
 			return r
@@ -192,7 +195,7 @@ func (m *model) answer(s *state, l, eras uint8) reply {
 		return m.recorded(s, safe, l)
 	}
 	other := eras&^(1<<e.terms[e.term].era) != 0
-	if m.deleted(s, all, l) || other && !m.asks || m.hasOldBlank(s, l) {
+	if m.deleted(s, all, l) || other && !m.asks || m.hasOldBlank(s, l) && !m.awaitsBody(s, l) {
 		return reply{unknown, 0}
 	}
 	if other {
@@ -219,6 +222,7 @@ func (m *model) transmit(s *state) {
 		}
 		m.askAbout(s, l)
 		m.reportMissing(s, l)
+		x.lateNo = x.lateNo || m.refusedLate(s, l)
 		era := uint8(1) << s.ends[dst].terms[s.ends[dst].term].era
 		if done && !s.unsettled(l) {
 			x.replies, x.answered, x.over, x.refusedIn = 0, 0, 0, 0
@@ -290,6 +294,7 @@ func (m *model) sender() {
 			}
 		}
 		m.hearAnswers(l)
+		m.hearLateRefusal(l)
 		m.keepReceipts(l)
 		m.lapse(l)
 		m.outrun(l)
@@ -406,6 +411,7 @@ func (m *model) destination() {
 			continue
 		}
 		if m.takeAgain(l, last); m.hasOldBlank(s, l) {
+			m.refuseLate(l, era)
 			continue
 		}
 		inTurn := request(last, era)

@@ -1,5 +1,7 @@
 package mailmodel
 
+import "slices"
+
 // In runs with receipts a letter's receipt is kept with the letter. Only in blind.go can the sender lose it.
 //
 // With a blank one, the destination's friends may write nothing for a while. With one for an entry, the letter can be
@@ -50,7 +52,8 @@ func (m *model) witness() {
 		return
 	}
 	if x := &e.batches[b]; x.op != opTake || m.from.letters[x.letter].blank != 0 || m.without(takeOnlyWithBlank) {
-		m.begin().ends[dst].witnessed |= 1 << b
+		n := &m.begin().ends[dst]
+		n.witnessed, n.noted = n.witnessed|1<<b, n.noted|1<<b
 		m.finish("has no friend that can write, and counts as safe batch", dst, -1, b, false)
 	}
 }
@@ -66,7 +69,7 @@ func (m *model) marked(e *end) set {
 func (m *model) takeAgain(l, last uint8) {
 	s := m.from
 	e, receipt := &s.ends[dst], s.letters[l].receipt
-	if receipt == 0 || e.terms[e.batches[receipt-1].term].count+1 != e.terms[e.term].count {
+	if !m.justBefore(e, receipt) || m.termInMemory(e) && !m.without(againWhenStored) {
 		return
 	}
 	inTurn := last == none || !m.atMost(s, l, last)
@@ -82,5 +85,76 @@ func (m *model) takeAgain(l, last uint8) {
 // hadAlias reports whether a reader had passed an entry's old key before the catch-up.
 func (m *model) hadAlias(e *end, r reader, b uint8) bool {
 	alias := e.batches[b].alias
+	if m.memoryTerms && r.before != 0 && e.terms[e.term].follows&(1<<e.batches[r.before-1].term) == 0 {
+		return false // nothing says what a forgotten term had
+	}
 	return alias != 0 && r.before != 0 && e.place(alias-1) <= e.place(r.before-1) && !m.without(cursorPassesAlias)
+}
+
+// justBefore reports whether a receipt is for an entry of the term that the present one follows.
+func (m *model) justBefore(e *end, receipt uint8) bool {
+	if receipt == 0 {
+		return false
+	}
+	its, now := e.batches[receipt-1].term, &e.terms[e.term]
+	if m.memoryTerms {
+		return now.follows>>its == 1
+	}
+	return e.terms[its].count+1 == now.count
+}
+
+// keepInMemory has a friend agree to a term that it may store later, or never. That term begins no era, and keeps only
+// what the friend holds.
+func (m *model) keepInMemory(i, f int, t uint8) {
+	e := &m.from.ends[i]
+	if fr := &e.friends[f]; m.memoryTerms && e.phase == proposing && e.proposal == t && !fr.agreed && e.terms[t].era != t && fr.held.covers(e.terms[t].kept) {
+		m.begin().ends[i].friends[f].agreed = true
+		m.finish("cannot write, and has only in memory term", i, f, t, false)
+	}
+}
+
+func (m *model) termInMemory(e *end) bool {
+	friends := m.friendsOf(dst, e)
+	return m.memoryTerms && len(friends) > 0 && !slices.ContainsFunc(friends, func(f friend) bool { return f.term == e.term })
+}
+
+// awaitsBody reports whether the destination says nothing of a letter, as it will take that again. Other runs let it give
+// the letter up at any time, as it does on a cancel.
+func (m *model) awaitsBody(s *state, l uint8) bool {
+	e := &s.ends[dst]
+	return m.memoryTerms && m.patient && m.justBefore(e, s.letters[l].receipt) && !(m.termInMemory(e) && m.without(waitToTakeAgain))
+}
+
+// refuseLate is for a cancel that shows no receipt, as it left before its letter had one.
+func (m *model) refuseLate(l, era uint8) {
+	if m.lateCancels && m.from.letters[l].cancels&(1<<era) != 0 {
+		m.writeVerdict(opRefuse, "gets a cancel from before the receipt, and refuses letter", l, false)
+	}
+}
+
+// refusedLate reports whether a letter has a safe refusal from a later term than its receipt.
+func (m *model) refusedLate(s *state, l uint8) bool {
+	e := &s.ends[dst]
+	if !m.lateCancels || e.phase != open || !m.hasOldBlank(s, l) {
+		return false
+	}
+	for b := range e.nBatches {
+		if x := &e.batches[b]; x.op == opRefuse && x.letter == l && e.rank(x.term) > e.rank(s.letters[l].blank-1) && m.safe(dst, e).has(b) {
+			return true
+		}
+	}
+	return false
+}
+
+// hearLateRefusal is for the answer to such a cancel. The destination knew of no receipt, so only the sender can compare the terms.
+func (m *model) hearLateRefusal(l uint8) {
+	if !m.from.letters[l].lateNo {
+		return
+	}
+	v := unknown
+	if m.without(refusalNamesTerm) {
+		v = refused
+	}
+	m.begin().ends[src].write(opResult, l, v)
+	m.finish("hears the answer to the late cancel of letter", src, -1, l, false)
 }

@@ -32,3 +32,12 @@ func (m *model) offered(e *end, fr *friend) set {
 	}
 	return fr.held
 }
+
+// hearReturned lets such a friend's copies count again, as any answer says what a friend holds.
+func (m *model) hearReturned(i, f int) {
+	e := &m.from.ends[i]
+	if fr := &e.friends[f]; e.phase == open && fr.givenUp != 0 && !fr.acked.covers(fr.held&e.log) && !m.void(e, fr) && !e.ahead(fr) {
+		m.begin().ends[i].friends[f].acked |= fr.held & e.log
+		m.finish("is back after it was given up, and says what it holds", i, f, nothing, true)
+	}
+}

@@ -104,6 +104,11 @@ const (
 	freeOnlyThat
 	barIsWritten
 	barHasAnEnd
+	witnessIsNoted
+	receiptOutweighsRefusal
+	refusalNamesTerm
+	againWhenStored
+	waitToTakeAgain
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
@@ -153,6 +158,9 @@ type run struct {
 	olderCopy  bool  // the disk that is mounted late may be an older copy
 	outruns    bool  // a letter that a later one has passed waits, and may be repeated
 	bars       bool  // an alert may end with no letter after a catch-up
+
+	lateCancels bool // a cancel from before a blank receipt may come after a catch-up
+	memoryTerms bool // a friend that cannot write may agree to a term, and forget it
 
 	overdue    bool // a letter whose deadline passed may be out of order or gone after an unnoticed rollback, as in limit/fork-and-*
 	unnoticed  bool // a node may open on an old disk that nobody in reach exposed
@@ -206,6 +214,8 @@ func returns(r *run)     { r.returns = true }
 func receipts(r *run)    { r.asks, r.noRoom, r.receipts = true, true, true }
 func blanks(r *run)      { r.asks, r.noRoom, r.blanks = true, true, true }
 func lateBlanks(r *run)  { r.lateBlanks = true }
+func lateCancels(r *run) { blanks(r); r.lateCancels = true }
+func memoryTerms(r *run) { blanks(r); r.receipts, r.memoryTerms = true, true }
 func shortOfRoom(r *run) { r.removed = settledWhenSafe }
 func orphans(r *run)     { r.asks, r.orphans = true, true }
 func restores(r *run)    { r.asks, r.restores = true, true }

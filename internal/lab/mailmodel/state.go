@@ -127,6 +127,7 @@ type end struct {
 
 	log       set // on its own disk
 	witnessed set // of that; see receipt.go
+	noted     set // of that: the disk says that a receipt stood in
 	term      uint8
 	disk      absentDisk
 
@@ -180,6 +181,7 @@ type letter struct {
 	bare    bool  // a copy left before that
 	orphan  bool  // the sender has lost it, and says so
 	receipt uint8 // the destination's batch, plus 1
+	lateNo  bool  // a late cancel was answered with a refusal from a later term
 
 	shownCancelled bool // the judge's
 	missing        bool // see outrun.go
