@@ -1,8 +1,11 @@
 package keeper
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 )
 
@@ -38,5 +41,27 @@ func TestALaterFriendGetsOnlyWhatEarlierOnesHaveLeft(t *testing.T) {
 	d.keeper.SetFriends([]identity.Name{"owner", "later"})
 	if room, _ := d.keeper.room(d.keeper.shelf("later")); d.keeper.Bytes() < 60<<16 || d.keeper.Bytes()+room > 4<<20 {
 		t.Errorf("the first holds %d bytes, and the second may add %d", d.keeper.Bytes(), room)
+	}
+}
+
+func TestABatchThatAnAnswerOfferedCanBeFetchedAfterTheDiskIsMended(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	d.ask().tell(batch(1, 2))
+	d.Memory, d.writing = disk.Memory{}, false
+	d.keeper.Synced("owner", errors.New("it fails"))
+	d.behind = true
+	v := d.ask()
+	if len(v.answer.Unsynced) != 1 {
+		t.Fatalf("the answer offers %v", v.answer.Unsynced)
+	}
+	d.keeper.Advance(retryGap)
+	d.sync()
+	before := len(d.frames)
+	v.tell(Message{Verb: Fetch, Run: run(1, 2)})
+	for _, f := range d.frames[before:] {
+		v.stream.Receive(0, f.Segment)
+	}
+	if got, _, _ := v.stream.Read(); !slices.Equal(got, new(batch(1, 2)).Encode()) {
+		t.Errorf("the fetch brought %x", got)
 	}
 }

@@ -19,6 +19,7 @@ type desk struct {
 	disk.Memory
 	keeper  *Keeper
 	writing bool
+	behind  bool // the owner is
 	frames  []Frame
 	others  uint64 // datagrams that were given later than the frames, and have not gone
 }
@@ -69,7 +70,7 @@ type visit struct {
 
 func (d *desk) ask() *visit {
 	question := uint64(len(d.frames))
-	d.give(Frame{Kind: Ask, Question: question})
+	d.give(Frame{Kind: Ask, Question: question, Behind: d.behind})
 	d.sync()
 	f := d.frames[len(d.frames)-1]
 	v := &visit{desk: d, token: f.Token}

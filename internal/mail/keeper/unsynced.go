@@ -7,11 +7,11 @@ import (
 )
 
 // A write that hangs or has failed may yet reach the disk. So a catch-up is offered its batches from memory, and rules on
-// them with the rest. They count as no copy.
+// them with the rest. They count as no copy. It waits for all that it was offered, so they last as long as its session.
 
-// unsynced yields those batches, with their records.
+// unsynced yields those batches, with their records. The shelf has a session.
 func (s *shelf) unsynced(yield func(mark.Run, []byte) bool) {
-	for _, w := range [...]*write{s.undecided, s.writing} {
+	for _, w := range [...]*write{s.session.offered, s.undecided, s.writing} {
 		if w == nil || w == s.writing && !s.hung {
 			continue
 		}

@@ -1,0 +1,9 @@
+# A catch-up waited for good for a batch that its friend had forgotten
+
+- **Steps.** Seed 940000182, aimed at disks; 891f273 has it too. A friend's write of a batch fails, and the node loses its disk. Its new disk is full, so it hears every friend before it fetches, and one is cut off. Meanwhile the first friend is mended.
+- **Cause.** That friend's answer offered the batch of the failed write, from memory. Its next good write made it forget the batch, but the session went on. A fetch of what a friend lacks brings nothing, and the catch-up waits for all that it was offered.
+  The full disk only made the gap between answer and fetch long.
+- **Wrong guess.** That the catch-up had weighed its room once, and never again.
+- **Fix.** An answer stays true for its session: one that a catch-up began keeps the write that it offered. The other ways in which a shelf loses a batch unasked already end the session.
+- **Options.** Ending the session would do too, but throws away what may be the last copy. A timer at the owner would also cover friends on 891f273, but must tell a slow link from a lost batch. Behind such a friend, a restart of either node asks again.
+- **Test.** `TestABatchThatAnAnswerOfferedCanBeFetchedAfterTheDiskIsMended`.
