@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
 )
 
 // Seed 77301005 of the search once showed this.
@@ -26,5 +27,36 @@ func TestDamageToAnotherRecordTakesNoEntryBehindAnUnwritableFriend(t *testing.T)
 	w.SetDiskFailing("c1", false)
 	if w.Run(2 * resumption); !listed() {
 		t.Errorf("the disk had it whole, but the inbox lacks it, and it is %s", w.state(id))
+	}
+}
+
+func TestDamageToAnotherRecordTakesNoListedEntryThatIsPastItsDeadline(t *testing.T) {
+	t.Parallel()
+	for _, listedFor := range []time.Duration{0, time.Minute} {
+		for _, known := range []time.Duration{0, 3 * time.Second} { // that the friend has failed, as the letter comes
+			for _, mendedFirst := range []bool{false, true} {
+				w := stranded(t)
+				_, own := w.Disk("clinic").Span(disk.Own)
+				w.Send("clinic", labelled("nobody", "its own letter", 0))
+				w.Run(known)
+				id := w.accept(due("clinic", "m1", 20*time.Second)).ID
+				early := &reader{towns: w}
+				for end := w.Now() + resumption; !slices.Contains(early.had, "m1") && w.Now() < end; w.Run(ms / 10) {
+					page, _ := w.page(&early.cursor)
+					early.had = append(early.had, page...)
+				}
+				w.Run(listedFor)
+				w.CutPower("clinic")
+				w.Damage("clinic", func(log string, i uint64) bool { return log == disk.Own && i == own })
+				w.restart("c1", func(name identity.Name) { w.SetDiskFailing(name, !mendedFirst) })
+				w.Run(resumption)
+				w.Start("clinic")
+				w.Run(resumption)
+				w.SetDiskFailing("c1", false)
+				w.become(resumption, "delivered", id)
+				early.gets("m0", "m1")
+				(&reader{towns: w}).gets("m0", "m1")
+			}
+		}
 	}
 }

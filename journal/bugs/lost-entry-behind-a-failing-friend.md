@@ -5,3 +5,23 @@
 - **Fix.** The destination says nothing of it until a friend can write, and then takes it again. At its deadline or a cancel it is `unknown`, as before.
 - **Cost.** That sender's later letters wait behind it. The status names the friend and the remedy. 3,000 seeds aimed at disks showed no new lateness (simulator).
 - **Test.** `TestDamageToAnotherRecordTakesNoEntryBehindAnUnwritableFriend`.
+
+## It was still lost past its deadline
+
+Taking it again needs the sender's body, which goes at the deadline. But the entry was whole on the node's own disk, so it should never have been ignored.
+
+- **Cause.** A catch-up with no doubt ignores verdicts past a hole, as nobody can have seen them. That is false of one that a receipt made safe. Only the header of a *later* batch said so, and a quiet node writes none.
+- **Rule.** A receipt makes a batch safe only once the log has synced a note of that. A note past a hole is a doubt, and a catch-up in doubt keeps all. The note is one byte, in the entry's own batch unless the receipt comes later.
+
+The other options were only reasoned.
+
+| Option | Why it lost |
+|---|---|
+| Go by the state's record of what was safe | That is written a second later, so a power cut still loses the entry. |
+| A blind catch-up doubts any entry past a hole | It would list one that has no receipt, in a term that friends have only in memory. After a second loss that could be called `expired`. |
+| Bring the entry back when its sender shows the receipt | The sender may be off or have only a blank one, and a trim drops the entry meanwhile. |
+
+- **Cost.** Such a catch-up begins a new era. On 1,500 seeds from 940000000, aimed at disks, `unknown` went from 1,341 to 1,397 of about 100,900 (simulator, with three other fixes).
+  Seed 940000182 alone adds 66, as its [catch-up now ends](catch-up-waits-for-a-forgotten-write.md).
+- **Not covered.** If the receipt came later and the whole disk is lost, the note is lost too. A friend that had the entry past a hole before it failed then gives no doubt, and the letter is taken again or is `unknown`. No run has shown that.
+- **Test.** `TestDamageToAnotherRecordTakesNoListedEntryThatIsPastItsDeadline`. The model has `without/witness-is-noted`, and for the wait `without/again-when-stored` and `without/wait-to-take-again`.

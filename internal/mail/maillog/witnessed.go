@@ -8,8 +8,8 @@ import (
 )
 
 // While no friend can write, not even a mark can stand in for a batch. A record may then become Safe because someone
-// else would show that it is missing. No catch-up can tell, and would ignore the verdicts past that hole. So nothing
-// from there on counts as copied until a friend has the mark.
+// else would show that it is missing. No friend could tell a catch-up of that. So nothing from there on
+// counts as copied until a friend has the mark.
 
 // Stranded reports whether friends are in reach, and each has said that it can store nothing, or has long said nothing.
 func (l *Log) Stranded() bool {
@@ -17,16 +17,26 @@ func (l *Log) Stranded() bool {
 	return r.answering|r.mute != 0 && r.answering&r.those(func(f *friend) bool { return !f.answered || f.writable() }) == 0
 }
 
+// A witnessNote is a record at one place, which lets those up to another become Safe once it is Durable.
+type witnessNote struct{ at, upTo uint64 }
+
 // Witnessed lets the batches before that of a key become Safe with no friend. The zero key stands for the next record.
+// The log first notes that, if it can in the last of those batches. So a catch-up that finds them past a hole is in doubt,
+// and keeps their verdicts.
 func (l *Log) Witnessed(now time.Duration, before mark.Mark) {
-	upTo := l.head.Place
+	c, upTo := &l.copier, l.head.Place
 	if !before.None() {
 		upTo = before.Place - 1
 	}
-	if upTo > l.copier.witnessed {
-		l.copier.witnessed, l.dirty = upTo, true
-		l.copier.raise(now)
+	if n := len(c.witnessing); upTo <= c.witnessed || n > 0 && upTo <= c.witnessing[n-1].upTo {
+		return
 	}
+	l.Join()
+	at := l.AppendLazily(now, []byte{kindWitnessed}).Mark.Place
+	if before.None() {
+		upTo = at
+	}
+	c.witnessing = append(c.witnessing, witnessNote{at, upTo})
 }
 
 // Unmarked reports whether a Safe record could be lost, or lie past a hole, with no friend the wiser.
