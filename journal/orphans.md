@@ -57,7 +57,13 @@ On 500 seeds from 500000000 for each aim, `unknown` went as follows. Only `frien
 - The word to a friend first asked for a reply at once. That alone made five nodes on one channel of 5.5 kbit/s late. It now goes with the ordinary acknowledgement, and costs no write.
 - Six tests had a letter come back on a disk after its only friend had restarted, and wanted `expired` or a new place for it. That letter may have been read, so it is now `unknown`. The tests cut the friend off instead, and a new one plays both histories.
 - A piece that left before its receipt and is held up past the destination's loss looked like a limit. It is none, since each piece goes by the clock of one boot. A late cancel has no clock, so a refusal that is younger than an old receipt now gives `unknown`.
+- That rule was at first only the destination's, for requests that show the receipt. But the answer to the late cancel itself still said `refused`, and the sender believed it (`without/refusal-names-term`).
+  Such an answer now names the refusal, and the sender compares the terms too. So both ends must be upgraded for it.
 
 ## Not covered
 
-A friend that is steady, and relays mail for 22 s while every frame about copies is lost, makes its node act alone with no later sign. No run has shown that.
+A friend that is steady, and relays mail for 22 s while every frame about copies is lost, makes its node act alone with no later sign.
+With scripted friends, the destination then takes an orphan twice: `TestAnOrphanIsNotTakenAgainBehindFriendsThatHeardNothingOfCopies`. The same test passes if the friends say that they are not steady. It is a known issue.
+
+No fault of the simulator has done that to whole nodes. A link that loses packets over 500 bytes sends them in parts, and at 120 bytes the friend is mute but no mail passes.
+The likely fix is that a friend which relays without its store says so, and that silence alone lets no node act. That would stop mail behind such a friend on 891f273.

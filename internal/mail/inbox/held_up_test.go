@@ -28,6 +28,9 @@ func TestALateCancelMakesNoLetterExpiredThatWasRead(t *testing.T) {
 	cancel.Receipt = s.readAndLost()
 	s.hears("1 stopped, 1 refused", ask(letter.Cancel, 1))
 	s.hears("1 unknown", cancel)
+	if report, _ := s.in.judge(s.Now, s.in.source("far"), question{number: nth(1)}); report.Refusal.Term <= cancel.Receipt.Term {
+		t.Errorf("the sender cannot tell that %+v is younger than its receipt", report)
+	}
 }
 
 func TestALatePieceIsNotTakenAgain(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
 )
@@ -69,4 +70,13 @@ func TestALetterExpiresOnlyOnceAFriendThatOnlyRelaysIsMended(t *testing.T) {
 	if verdict := s.repeats(ask(letter.Cancel, 1)); verdict != letter.Refused {
 		t.Errorf("it says %q", words[verdict])
 	}
+}
+
+func TestAnOrphanIsNotTakenAgainBehindFriendsThatHeardNothingOfCopies(t *testing.T) {
+	knownissue.Expect(t, "A letter can arrive twice if links carry mail but no copies, and both ends then lose their disks")
+	s := newScript(t)
+	s.readAndLost()
+	orphan := take(1, 0)
+	orphan.Orphan.Since = nth(1)
+	s.hears("1 unknown", orphan)
 }
