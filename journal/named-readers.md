@@ -23,7 +23,9 @@ These were reasoned, and only the last was built.
 
 The page's notes give way to mail when room is short. A reader's must not, or a full node could never acknowledge. So readers' notes are a class of their own.
 A note's key is a hash of the name, and not a slot. Two branches of a fork would give one slot to two readers, and lose one.
-If both branches moved one reader, the later note counts, and that reader can get again what it acknowledged only on the other branch.
+At first only the later note counted if both branches moved one reader. A test then had it get again, after the catch-up, what it had acknowledged on the lost branch.
+Now a note replaces only those that its log had. The annex keeps the last of each branch, and the reader has passed what either has.
+A new key for each move would need no rule in the annex, but a hole could then keep the drop of the old note and lose the new one, and so the reader.
 
 The note and the freeing are written in one step, so an acknowledgement still waits for one round of copies.
 

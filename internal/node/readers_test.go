@@ -168,3 +168,33 @@ func TestReadersHaveALimitAndTheLastToGoLeavesTheMail(t *testing.T) {
 	}
 	w.takesJust(readers.Default, "m1")
 }
+
+func TestAReaderThatMovedOnBothBranchesOfAForkGetsNothingAgain(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 100_000)
+	w.addReader("pager")
+	w.addReader("archive")
+	w.become(resumption, "delivered", w.write(0, "m1", "m2", "m3")...)
+	w.Kill("c3")
+	w.Snapshot("clinic")
+	w.takesJust("pager", "m1", "m2", "m3")
+	w.each(w.Kill, "c1", "c2", "clinic")
+	w.RollbackImage("clinic")
+	w.each(w.Start, "c3", "clinic")
+	w.opens("clinic")
+	if got, _ := w.takes("pager", 1); !slices.Equal(got, []string{"m1"}) {
+		t.Fatalf("on the image it got %q", got)
+	}
+	w.each(w.Start, "c1", "c2")
+	w.Run(resumption)
+	w.trims("clinic")
+	w.lose("clinic", w.Wipe)
+	w.become(resumption, "delivered", w.write(0, "m4")...)
+	w.takesJust("pager", "m4")
+	w.lose("clinic")
+	w.takesJust("pager")
+	w.takesJust("archive", "m1", "m2", "m3", "m4")
+	if w.keepsJust(0); len(w.readerStates()) != 2 {
+		t.Errorf("the readers are %+v", w.readerStates())
+	}
+}

@@ -33,7 +33,11 @@ func (r Readers) load(now time.Duration) (all list, _ error) {
 	notes, err := r.box.ReaderNotes(now)
 	for _, n := range notes {
 		name, cursor, _ := strings.Cut(string(n.Data), " ")
-		all = append(all, reader{identity.Name(name), cursor})
+		if same := all.find(identity.Name(name)); same == nil {
+			all = append(all, reader{identity.Name(name), cursor})
+		} else if same.cursor, err = r.box.Join(now, same.cursor, cursor); err != nil { // it has moved on two branches
+			return nil, err
+		}
 	}
 	return all, err
 }

@@ -30,13 +30,13 @@ type Annex struct {
 	last  mark.Mark // its latest record of this opening
 	calls maillog.Calls
 
-	readers map[mail.NoteKey][]byte    // nil until it has been read
-	dropped map[mail.NoteKey]mark.Mark // until it is open
+	readers map[mail.NoteKey][]mail.Note // nil until it has been read
+	dropped map[mail.NoteKey]mark.Mark   // until it is open
 }
 
 // New returns an annex that is then given each record of the log, and opened.
 func New(log *maillog.Log) *Annex {
-	a := &Annex{log: log, notes: map[mail.NoteKey][]piece{}, readers: map[mail.NoteKey][]byte{}, dropped: map[mail.NoteKey]mark.Mark{}}
+	a := &Annex{log: log, notes: map[mail.NoteKey][]piece{}, readers: map[mail.NoteKey][]mail.Note{}, dropped: map[mail.NoteKey]mark.Mark{}}
 	log.Use(a)
 	return a
 }
@@ -61,12 +61,34 @@ func (a *Annex) Open() {
 		slices.Reverse(pieces) // of one that the log has twice, the later place counts
 		slices.SortStableFunc(pieces, a.byAge)
 		pieces = slices.CompactFunc(pieces, func(p, q piece) bool { return p.mark == q.mark })
+		if key.OfAReader() {
+			if pieces = a.rivals(pieces, a.dropped[key]); pieces != nil {
+				a.add(key, pieces)
+			}
+			continue
+		}
 		pieces = pieces[max(0, len(pieces)-1-int(pieces[len(pieces)-1].last)):]
 		if whole(pieces) && !a.log.Key(pieces[0].mark).Less(a.dropped[key]) {
 			a.add(key, slices.Clone(pieces))
 		}
 	}
 	a.dropped = nil
+}
+
+// rivals takes the writings of a reader's note, which are of one piece each. It returns those since a drop that no later
+// one has replaced. A writing replaces only what its log had, so each branch of a fork keeps its last.
+func (a *Annex) rivals(writings []piece, dropped mark.Mark) (kept []piece) {
+	for _, p := range slices.Backward(writings) {
+		key := a.log.Key(p.mark)
+		replaces := func(later piece) bool {
+			apart := func(f maillog.Fork) bool { return f.Lost(p.mark) && f.Own(later.mark) }
+			return !slices.ContainsFunc(a.log.Forks(), apart)
+		}
+		if !key.Less(dropped) && !slices.ContainsFunc(kept, replaces) {
+			kept = append(kept, p)
+		}
+	}
+	return kept
 }
 
 func (a *Annex) byAge(p, q piece) int { return a.log.Key(p.mark).Compare(a.log.Key(q.mark)) }
@@ -105,10 +127,11 @@ func (a *Annex) Carry(record maillog.Record) []byte {
 		return nil
 	}
 	pieces := a.notes[p.key]
-	if int(p.index) >= len(pieces) || pieces[p.index].mark != record.Mark {
+	i := slices.IndexFunc(pieces, func(q piece) bool { return q.mark == record.Mark })
+	if i < 0 {
 		return nil
 	}
-	pieces[p.index] = p
+	pieces[i] = p
 	return record.Data
 }
 
@@ -118,14 +141,17 @@ func (a *Annex) Keys() []mail.NoteKey {
 }
 
 // Readers returns all of the readers' notes, unless one cannot be read. Each call of the inbox needs them, so they stay in memory.
+// After a fork several may have one key, until that is written again.
 func (a *Annex) Readers() (notes []mail.Note, ok bool) {
 	for _, key := range slices.Sorted(maps.Keys(a.readers)) {
-		if a.readers[key] == nil {
-			if a.readers[key], ok = a.read(key); !ok {
+		for _, p := range a.notes[key][len(a.readers[key]):] {
+			data, ok := a.read(p)
+			if !ok {
 				return nil, false
 			}
+			a.readers[key] = append(a.readers[key], mail.Note{Key: key, Data: data})
 		}
-		notes = append(notes, mail.Note{Key: key, Data: a.readers[key]})
+		notes = append(notes, a.readers[key]...)
 	}
 	return notes, true
 }
@@ -133,15 +159,15 @@ func (a *Annex) Readers() (notes []mail.Note, ok bool) {
 // Read returns those of the notes that it has and can read, oldest first.
 func (a *Annex) Read(keys []mail.NoteKey) (notes []mail.Note) {
 	for _, key := range a.oldestFirst(a.present(keys)) {
-		if data, ok := a.read(key); ok {
+		if data, ok := a.read(a.notes[key]...); ok {
 			notes = append(notes, mail.Note{Key: key, Data: data})
 		}
 	}
 	return notes
 }
 
-func (a *Annex) read(key mail.NoteKey) (all []byte, ok bool) {
-	for _, p := range a.notes[key] {
+func (a *Annex) read(pieces ...piece) (all []byte, ok bool) {
+	for _, p := range pieces {
 		_, data, ok := parsePiece(maillog.Record{Data: a.log.Read(p.home, p.mark)})
 		if !ok {
 			return nil, false
