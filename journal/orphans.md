@@ -59,6 +59,9 @@ On 500 seeds from 500000000 for each aim, `unknown` went as follows. Only `frien
 - A piece that left before its receipt and is held up past the destination's loss looked like a limit. It is none, since each piece goes by the clock of one boot. A late cancel has no clock, so a refusal that is younger than an old receipt now gives `unknown`.
 - That rule was at first only the destination's, for requests that show the receipt. But the answer to the late cancel itself still said `refused`, and the sender believed it (`without/refusal-names-term`).
   Such an answer now names the refusal, and the sender compares the terms too. So both ends must be upgraded for it.
+- The rule also holds for the receipt that an orphan may have lost, and that has a price. A destination once had a blind catch-up, refuses a letter and takes a later one, and the sender then has a blind catch-up too.
+  The letter is `unknown`, where it was `expired`. Only the destination's last can show that the letter is younger than its loss, and that has moved on.
+  To believe the refusal would be false after a late cancel, and to store more would only make a true `unknown` after two lost disks definite. So it stays.
 
 ## Not covered
 

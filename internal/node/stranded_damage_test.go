@@ -34,9 +34,12 @@ func TestDamageToAnotherRecordTakesNoListedEntryThatIsPastItsDeadline(t *testing
 	t.Parallel()
 	for _, listedFor := range []time.Duration{0, time.Minute} {
 		for _, known := range []time.Duration{0, 3 * time.Second} { // that the friend has failed, as the letter comes
-			for _, mendedFirst := range []bool{false, true} {
+			for _, c := range []struct{ mendedFirst, copied bool }{{false, false}, {true, false}, {false, true}} {
 				w := stranded(t)
 				_, own := w.Disk("clinic").Span(disk.Own)
+				if c.copied { // so the damage leaves no hole
+					own--
+				}
 				w.Send("clinic", labelled("nobody", "its own letter", 0))
 				w.Run(known)
 				id := w.accept(due("clinic", "m1", 20*time.Second)).ID
@@ -48,7 +51,7 @@ func TestDamageToAnotherRecordTakesNoListedEntryThatIsPastItsDeadline(t *testing
 				w.Run(listedFor)
 				w.CutPower("clinic")
 				w.Damage("clinic", func(log string, i uint64) bool { return log == disk.Own && i == own })
-				w.restart("c1", func(name identity.Name) { w.SetDiskFailing(name, !mendedFirst) })
+				w.restart("c1", func(name identity.Name) { w.SetDiskFailing(name, !c.mendedFirst) })
 				w.Run(resumption)
 				w.Start("clinic")
 				w.Run(resumption)

@@ -11,7 +11,8 @@
 Taking it again needs the sender's body, which goes at the deadline. But the entry was whole on the node's own disk, so it should never have been ignored.
 
 - **Cause.** A catch-up with no doubt ignores verdicts past a hole, as nobody can have seen them. That is false of one that a receipt made safe. Only the header of a *later* batch said so, and a quiet node writes none.
-- **Rule.** A receipt makes a batch safe only once the log has synced a note of that. A note past a hole is a doubt, and a catch-up in doubt keeps all. The note is one byte, in the entry's own batch unless the receipt comes later.
+- **Rule.** A receipt makes a batch safe only once the log has synced a note of that. A note past a hole is a doubt, and a catch-up in doubt keeps all. The note lies in the entry's own batch, unless the receipt comes later.
+- **A first try** had no place in the note. A catch-up with no hole, behind a friend that still failed, then ignored an entry that had been listed for under a second.
 
 The other options were only reasoned.
 
@@ -21,7 +22,7 @@ The other options were only reasoned.
 | A blind catch-up doubts any entry past a hole | It would list one that has no receipt, in a term that friends have only in memory. After a second loss that could be called `expired`. |
 | Bring the entry back when its sender shows the receipt | The sender may be off or have only a blank one, and a trim drops the entry meanwhile. |
 
-- **Cost.** Such a catch-up begins a new era. On 1,500 seeds from 940000000, aimed at disks, `unknown` went from 1,341 to 1,397 of about 100,900 (simulator, with three other fixes).
+- **Cost.** Such a catch-up begins a new era. On 1,500 seeds from 940000000, aimed at disks, `unknown` went from 1,341 to 1,397 of about 100,900 (simulator, that first try with three other fixes).
   Seed 940000182 alone adds 66, as its [catch-up now ends](catch-up-waits-for-a-forgotten-write.md).
 - **Not covered.** If the receipt came later and the whole disk is lost, the note is lost too. A friend that had the entry past a hole before it failed then gives no doubt, and the letter is taken again or is `unknown`. No run has shown that.
 - **Test.** `TestDamageToAnotherRecordTakesNoListedEntryThatIsPastItsDeadline`. The model has `without/witness-is-noted`, and for the wait `without/again-when-stored` and `without/wait-to-take-again`.

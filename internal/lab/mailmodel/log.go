@@ -537,6 +537,9 @@ func (m *model) choose(i int, e *end) (c choice) {
 		if !(found & current &^ c.kept).has(b) || !pastHoles && (op == opTake || op == opRefuse) {
 			continue
 		}
+		if !pastHoles && m.carriesUnsafe(e, b, c.kept&^c.inert) {
+			continue
+		}
 		c.kept |= 1 << b
 		// A trim may have left out a record for the sake of one that is in the hole.
 		if op == opTrim && !m.without(voidTrimPastHole) {

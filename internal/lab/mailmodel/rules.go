@@ -109,6 +109,7 @@ const (
 	refusalNamesTerm
 	againWhenStored
 	waitToTakeAgain
+	carriedStaysUnsafe
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.

@@ -157,7 +157,7 @@ func (m *model) trim() {
 	if m.earlyDeath {
 		all = e.records(e.log)
 	}
-	if e.replaced(e.log) != e.replaced(safe) { // one trim at a time
+	if e.replaced(e.log) != e.replaced(safe) && !m.ownFull { // one trim at a time
 		return
 	}
 	if m.ownFull {
@@ -211,4 +211,15 @@ func (m *model) trim() {
 			m.finish("writes again what is live, and moves the floor past batch", dst, -1, top, false)
 		}
 	}
+}
+
+// carriesUnsafe reports whether a trim past a hole has a verdict that the other kept batches lack. A full node has then
+// trimmed that before it was safe.
+func (m *model) carriesUnsafe(e *end, trim uint8, kept set) bool {
+	for b := range e.nBatches {
+		if op := e.batches[b].op; (e.batches[trim].carries &^ kept).has(b) && (op == opTake || op == opRefuse) {
+			return m.ownFull && !m.without(carriedStaysUnsafe)
+		}
+	}
+	return false
 }

@@ -1,6 +1,7 @@
 package maillog
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -31,11 +32,15 @@ func (l *Log) Witnessed(now time.Duration, before mark.Mark) {
 	if n := len(c.witnessing); upTo <= c.witnessed || n > 0 && upTo <= c.witnessing[n-1].upTo {
 		return
 	}
-	l.Join()
-	at := l.AppendLazily(now, []byte{kindWitnessed}).Mark.Place
+	if l.filling == nil {
+		l.beginIn(now, &batch{}, mark.Mark{})
+	}
+	at := l.head.Place + 1
 	if before.None() {
 		upTo = at
 	}
+	l.Join()
+	l.AppendLazily(now, binary.AppendUvarint([]byte{kindWitnessed}, upTo))
 	c.witnessing = append(c.witnessing, witnessNote{at, upTo})
 }
 
@@ -91,7 +96,7 @@ func (c *catchUp) noteUnsafe() {
 	}
 	latest := slices.DeleteFunc(slices.Clone(c.kept), func(f *finding) bool { return f.Term != c.newest.id })
 	for _, f := range latest {
-		safe = max(safe, f.safe)
+		safe = max(safe, f.safe, f.witnessed)
 	}
 	pastHole := false
 	for _, run := range c.proposal.replaced { // a full disk trims before it is Safe
@@ -100,9 +105,12 @@ func (c *catchUp) noteUnsafe() {
 			c.proposal.unsafe.Add(run)
 		}
 	}
+	copied := safe
 	for _, f := range latest {
 		if pastHole = pastHole || f.holders == 0 && f.Last > marked; pastHole && f.Last > safe {
-			c.proposal.unsafe.Add(f.Run)
+			c.proposal.callUnsafe(f, copied)
+		} else if !pastHole { // its copy may have made it Safe with no later note
+			copied = max(copied, f.Last)
 		}
 	}
 }
