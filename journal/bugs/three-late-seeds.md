@@ -52,3 +52,5 @@ A link is kept out once two of three packets have come after gaps, but that was 
 | For 15 packets | 0 | 5.0 s | Not measured; it gains little more |
 
 **Left.** Seed 2008059 is late with 44 of 96 dice under each of these rules. It stays a known issue.
+
+Two storms and two hurricanes of 1,000 nodes give the same summaries with the three fixes as without, and all pass.
