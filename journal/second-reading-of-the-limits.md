@@ -24,6 +24,7 @@ A planted fault here is a history, written out in a test, in which the product d
 
 With the tighter judges, 10,000 new seeds had no loss or wrong answer: 1,500 each of `history`, `friends`, `disks`, `mail` and `alerts` from 940000000, and 2,500 of `disks` from 941000000.
 Nine were late, and in `disks` 940000182 mail never came. All of those but 941002217 fail at 891f273 too.
+At ce74255 the first 1,200 of `disks` all pass, that one among them. So did 3,000 of `history` from 500000000, when the judges were tightened. Five of those meet a lost place.
 
 ## The tests of alerts
 
@@ -48,7 +49,8 @@ About 40 tests had kept a name unsent by the urgent pace, which is gone. They no
 All were read. The expected failures that became `TestLimit*` or tests of a wait each assert the exact answer, and nearly all that mail flows afterwards.
 
 - Tests of departures, and of peers on 843aa44, went with that code.
-- `TestCopiesOfFormat2BringALostDiskBack` wants `unknown` where it wanted `expired`, after a loss at both ends. The histories hold for those stores, as a refusal does not say whether its cancel had been held up. New refusals could say so, which would only turn a true `unknown` into `expired`.
+- `TestCopiesOfFormat2BringALostDiskBack` wants `unknown` where it wanted `expired`, after a loss at both ends. The histories hold for those stores, as a refusal does not say whether its cancel had been held up. New refusals could say so. Without that, some letters that 891f273 rightly called `expired` are now a true `unknown`.
+- `TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten` is stricter: both readers must now get the letter, once.
 - `TestLookUpsForManyMistypedNamesSlowDown` has another workload. Its old one is in `mistyped_test.go`, with a bound on bytes.
 
 ## The scripts for real processes
@@ -60,11 +62,11 @@ The copy for absent names has only 1,000 letters waiting, so it was also played 
 ## Two limits that were refuted
 
 **An erasure's span covered a message that a program had freed (K36).** If the data disk was absent for a boot, and read messages were erased meanwhile, an unread one on that disk was erased too.
-The same test passes at 891f273, so this was a new loss. The [first fix](erasures.md) still lost it after any rewrite of the file, and while a message before it stayed unread.
+The same test passes at 891f273, so this was a new loss. The [first fix](erasures.md) still lost it after any rewrite of the file, and while a message before it stayed unread. Both are fixed too.
 
 **An entry that the disk has is ignored (seed 77301005).** The seed had stopped showing that, so its test pinned nothing. Played step by step, it took no narrow moment: the entry had been listed for a minute, and another record was damaged.
 It ended as `unknown` if the friend still could not write, and as `delivered` if that was mended first. So [waiting](bugs/lost-entry-behind-a-failing-friend.md) is right in both histories.
-An entry whose deadline passes before it can be taken again is still lost, and its sender hears `unknown`.
+That fix still lost an entry whose deadline had passed, so the catch-up now keeps it. Of 72 variants, only the four in which damage takes the overdue entry itself end as `unknown`.
 
 ## The limits against the 38 entries
 
@@ -75,6 +77,7 @@ Each fact of those entries is fixed or in a limit, but K24, which is in the page
 | `unknown` after any restore, and after losses at both ends as friends restart | The price of ending a false `expired` and a double. The histories hold. |
 | An early failure when all clocks go back and friends have forgotten a term | K25 by another way. |
 | An image behind a friend whose disk cannot be read | 891f273 waited there. In the model the false `expired` also takes a lost cancel and a late packet. |
+| The oldest failed mail stays `unconfirmed` once it fills the sender's disk or memory | A cap, with no two histories. It narrows promise 3, and says nothing false. |
 | An acknowledgement is undone; a repeat expires though its first try was read; the image is a friend's | The judge of 891f273 excused these too, and its README did not name them. |
 
 Three clauses of lost history are choices and not limits, as [the first reading](limits.md#lost-history) admits: a letter with no copy (K17), a friend that adds the node again (K18), and a stop on a full disk (K23).
