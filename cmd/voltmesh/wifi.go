@@ -1,6 +1,9 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"net"
 	"path/filepath"
 	"slices"
@@ -8,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/folder"
 )
 
@@ -32,10 +36,7 @@ func wifiOnCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		wifi, err := folder.TurnOnWiFi(dir, given)
-		if err == nil {
-			err = reloadNode(cmd.Context(), dir)
-		}
+		wifi, err := turnOnWiFi(cmd.Context(), dir, given)
 		if err != nil {
 			return err
 		}
@@ -50,6 +51,22 @@ func wifiOnCommand() *cobra.Command {
 	cmd.Flags().StringVar(&given.Key, "key", "", "a PEM file with that certificate's key")
 	cmd.MarkFlagsRequiredTogether("certificate", "key")
 	return cmd
+}
+
+// turnOnWiFi keeps no settings that the running node cannot serve, or its next start would lose the listener that works.
+func turnOnWiFi(ctx context.Context, dir string, given folder.WiFi) (folder.WiFi, error) {
+	before, err := folder.ReadWiFi(dir)
+	if err != nil {
+		return before, err
+	}
+	wifi, err := folder.TurnOnWiFi(dir, given)
+	if err == nil {
+		err = reloadNode(ctx, dir)
+	}
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "no_wifi" && folder.UndoWiFi(dir, wifi, before) == nil {
+		return before, errors.Join(fmt.Errorf("nothing was changed: %w", refusal), tellNode(ctx, dir))
+	}
+	return wifi, err
 }
 
 // wifiURLs returns where phones find the page, or nothing if that is off or cannot be known.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -29,31 +30,50 @@ type wifi struct {
 	ctx context.Context // of the boot
 	api *api.Server
 
-	mu       sync.Mutex // guards the rest
-	settings folder.WiFi
-	chain    []byte // the certificate that is served
-	stop     func() // nil while nothing listens
+	mu          sync.Mutex // guards the rest
+	settings    folder.WiFi
+	certificate *tls.Certificate
+	stop        func() // nil while nothing listens
 }
 
-// setWiFi leaves a listener alone whose address and certificate are the same, or whose new certificate cannot be read.
-func (d *daemon) setWiFi(settings folder.WiFi) error {
+// setWiFi leaves a listener alone whose address and certificate are the same, or whose successor cannot be started.
+func (d *daemon) setWiFi(settings folder.WiFi) (err error) {
 	w := &d.wifi
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	defer func() { d.unserved.set("wifi", err) }()
 	if settings.Address == "" || w.ctx.Err() != nil {
 		w.close()
 		return nil
 	}
 	certificate, err := settings.ReadCertificate(d.options.Dir)
-	if err != nil || w.stop != nil && settings == w.settings && bytes.Equal(chainOf(certificate), w.chain) {
+	if err != nil || w.stop != nil && settings == w.settings && bytes.Equal(chainOf(certificate), chainOf(w.certificate)) {
 		return err
 	}
-	w.close()
-	w.settings, w.chain = settings, chainOf(certificate)
+	err = d.serveWiFi(settings, certificate)
+	if err != nil && w.stop != nil && portOf(settings.Address) == portOf(w.settings.Address) { // the old one may be in the way
+		w.close()
+		if err = d.serveWiFi(settings, certificate); err != nil {
+			return errors.Join(err, d.serveWiFi(w.settings, w.certificate))
+		}
+	}
+	return err
+}
+
+func portOf(address string) string {
+	_, port, _ := net.SplitHostPort(address)
+	return port
+}
+
+// serveWiFi ends the old listener only once it has the new one.
+func (d *daemon) serveWiFi(settings folder.WiFi, certificate *tls.Certificate) error {
+	w := &d.wifi
 	listener, err := listenTCP(w.ctx, net.ListenConfig{Control: inet.BindInAdvance}, settings.Address)
 	if err != nil {
 		return fmt.Errorf(`%w; free that address, or give another to "voltmesh wifi on"`, err)
 	}
+	w.close()
+	w.settings, w.certificate = settings, certificate
 	ctx, cancel := context.WithCancel(w.ctx)
 	server := w.api.ForWiFi(ctx, certificate)
 	go server.Serve(listener) // it ends only when it is stopped

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -48,6 +51,32 @@ func pause(ctx context.Context, wait time.Duration) bool {
 	case <-time.After(wait):
 		return true
 	}
+}
+
+// unserved has, by setting, why an address is not served as that says.
+type unserved struct {
+	mu     sync.Mutex
+	causes map[string]error
+}
+
+func (u *unserved) set(setting string, cause error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.causes == nil {
+		u.causes = map[string]error{}
+	}
+	if u.causes[setting] = cause; cause == nil {
+		delete(u.causes, setting)
+	}
+}
+
+func (u *unserved) all() (texts []string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, setting := range slices.Sorted(maps.Keys(u.causes)) {
+		texts = append(texts, fmt.Sprintf("%s (%v)", setting, u.causes[setting]))
+	}
+	return texts
 }
 
 func notUpYet(address string, err error) bool {

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -45,10 +46,21 @@ func (d *daemon) keepSocket(ctx context.Context) {
 	}.keep(ctx, d, first)
 }
 
-// keepListener is the same for a listener.
-func (d *daemon) keepListener(ctx context.Context, setting, address string, first net.Listener, serve func(net.Listener) error) {
-	binding[net.Listener]{
-		setting: setting, address: withPort(address, first.Addr()), open: listenTCP, device: d.devices[setting], leave: func() {},
+// keepWebSocket is the same for the friends' listener. The node runs without it until its address can be bound.
+func (d *daemon) keepWebSocket(ctx context.Context) {
+	b := d.listening("listen_ws", d.settings.ListenWS, d.websocket.Serve)
+	first, ok := b.await(ctx, d)
+	if !ok {
+		return
+	}
+	d.log.Printf("friends can also link at ws://%s", first.Addr())
+	b.address = withPort(b.address, first.Addr())
+	b.keep(ctx, d, first).Close()
+}
+
+func (d *daemon) listening(setting, address string, serve func(net.Listener) error) binding[net.Listener] {
+	return binding[net.Listener]{
+		setting: setting, address: address, open: listenTCP, device: d.devices[setting], leave: func() {},
 		use: func(l net.Listener) {
 			go func() {
 				if err := serve(l); !errors.Is(err, net.ErrClosed) {
@@ -56,7 +68,7 @@ func (d *daemon) keepListener(ctx context.Context, setting, address string, firs
 				}
 			}()
 		},
-	}.keep(ctx, d, first)
+	}
 }
 
 // withPort is a setting's address with the port that was bound, which differs if the setting has 0.
@@ -66,26 +78,37 @@ func withPort(setting string, bound net.Addr) string {
 	return net.JoinHostPort(host, port)
 }
 
-func (b binding[T]) keep(ctx context.Context, d *daemon, current T) {
+func (b binding[T]) keep(ctx context.Context, d *daemon, current T) (last T) {
 	for {
 		b.use(current)
 		if !b.awaitFailure(ctx) {
-			return
+			return current
 		}
 		b.leave()
 		current.Close()
-		var err error
-		for logged := false; ; logged = true {
-			b.device = deviceOf(b.address)
-			if current, err = b.open(ctx, net.ListenConfig{Control: inet.BindInAdvance}, b.address); err == nil {
-				break
-			}
-			if !logged {
-				d.log.Printf("the address of %q cannot be bound again, and is tried until it can: %v", b.setting, err)
-			}
-			if !pause(ctx, bindPause) {
-				return
-			}
+		next, ok := b.await(ctx, d)
+		if !ok {
+			return current
+		}
+		current = next
+	}
+}
+
+// await binds the address as soon as it can. It reports false if ctx ends first.
+func (b *binding[T]) await(ctx context.Context, d *daemon) (T, bool) {
+	for logged := false; ; logged = true {
+		b.device = deviceOf(b.address)
+		opened, err := b.open(ctx, net.ListenConfig{Control: inet.BindInAdvance}, b.address)
+		if err == nil {
+			d.unserved.set(b.setting, nil)
+			return opened, true
+		}
+		d.unserved.set(b.setting, fmt.Errorf("%w; free that address, or change the setting and restart", err))
+		if !logged {
+			d.log.Printf("the address of %q cannot be bound, and is tried until it can: %v", b.setting, err)
+		}
+		if !pause(ctx, bindPause) {
+			return opened, false
 		}
 	}
 }

@@ -59,6 +59,26 @@ func TurnOnWiFi(dir string, given WiFi) (w WiFi, err error) {
 	return w, err
 }
 
+// ReadWiFi returns the settings as they are saved.
+func ReadWiFi(dir string) (WiFi, error) {
+	s, err := readSettings(dir)
+	if err != nil {
+		return WiFi{}, err
+	}
+	return s.wifi, nil
+}
+
+// UndoWiFi puts earlier settings back, unless the tried ones have been changed since.
+func UndoWiFi(dir string, tried, before WiFi) error {
+	return editing(dir, func() error {
+		s, err := readSettings(dir)
+		if err != nil || s.wifi != tried {
+			return err
+		}
+		return s.replace(s.withWiFi(before))
+	})
+}
+
 // TurnOffWiFi keeps the address and the certificate, so that turning it on again is no less safe.
 func TurnOffWiFi(dir string) error {
 	return editing(dir, func() error {
