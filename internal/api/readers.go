@@ -96,6 +96,21 @@ func readerJSON(s readers.State) client.ReaderStatus {
 	return client.ReaderStatus{Name: string(s.Name), Unread: s.Messages, WaitedS: seconds(s.Waited), Stuck: s.Stuck()}
 }
 
+// holders ends a warning about room. It is empty if only the default reader holds mail.
+func (s Status) holders() string {
+	var holders []string
+	named := false
+	for _, r := range s.Readers {
+		if r.Messages > 0 {
+			holders, named = append(holders, fmt.Sprintf("%s (%d unread)", r.Name, r.Messages)), named || r.Name != readers.Default
+		}
+	}
+	if !named {
+		return ""
+	}
+	return "; mail is kept for these readers: " + strings.Join(holders, ", ") + `; for one that is not in use, run "voltmesh reader remove NAME"`
+}
+
 // stuckReaders is a warning's text, or empty.
 func (s Status) stuckReaders() string {
 	var stuck []string

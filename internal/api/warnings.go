@@ -29,14 +29,14 @@ func (s Status) Warnings() []client.Warning {
 		warn("disk_failing", fmt.Sprintf("the disk cannot be written (%s), so new mail is refused and waiting mail is not sent: free some space, or mend or replace the disk", s.Store.Error))
 	case m.DiskFull:
 		warn("disk_full", "the disk is full, so new mail is refused and senders wait: "+
-			"read and acknowledge mail, or free some space")
+			"read and acknowledge mail, or free some space"+s.holders())
 	}
 	if s.Store.InMemory {
 		warn("in_memory", "data/ is in memory, so a power cut loses the mail that no friend has: stop the node, and move data/ to a disk")
 	}
 	switch {
 	case m.InboxUsed >= 1:
-		warn("inbox_full", "the inbox is full, so no new messages arrive: read and acknowledge them")
+		warn("inbox_full", "the inbox is full, so no new messages arrive: read and acknowledge them"+s.holders())
 	case m.InboxUsed >= nearlyFull:
 		warn("inbox_nearly_full", "the inbox is nearly full: read and acknowledge messages, or new ones will stop arriving")
 	}

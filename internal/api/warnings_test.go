@@ -69,3 +69,15 @@ func TestEachWaitForADiskNamesItsRemedy(t *testing.T) {
 		}
 	}
 }
+
+func TestALackOfRoomNamesTheReadersThatHoldMail(t *testing.T) {
+	for _, full := range []mail.Status{{DiskFull: true}, {InboxUsed: 1}} {
+		s := Status{Node: node.Status{Mail: full}, Readers: []readers.State{{Name: "typo", Backlog: mail.Backlog{Messages: 7}}, {Name: "idle"}}}
+		if text := s.Warnings()[0].Text; !strings.Contains(text, "readers: typo (7 unread);") {
+			t.Errorf("got %q", text)
+		}
+		if s.Readers[0].Name = readers.Default; strings.Contains(s.Warnings()[0].Text, "reader") {
+			t.Errorf("with only the default reader, got %q", s.Warnings()[0].Text)
+		}
+	}
+}
