@@ -20,6 +20,7 @@ test("a bulletin rings once, outlasts a restart, and can be replaced and withdra
   for (const page of [office, home]) await goTo(page, "Alerts");
 
   await office.getByLabel("The warning").fill(`<b>Leave</b> the shore now. ${"The water is rising. ".repeat(45)}`);
+  await office.locator("#bulletin-for").selectOption("7 days");
   await office.getByRole("button", { name: "Warn everyone" }).click();
   await see(home, "#bulletins article", "Bulletin from office", "<b>Leave</b> the shore");
   assert.equal(await tones(), "3");
@@ -36,6 +37,8 @@ test("a bulletin rings once, outlasts a restart, and can be replaced and withdra
   await office.getByRole("button", { name: "Replace it" }).click();
   await see(home, "#bulletins article:only-child:not(.read)", "Go to the school");
   assert.equal(await tones(), "6");
+  const { left_s } = JSON.parse(await voltmesh("home", ["bulletins", "--json"]));
+  assert.ok(left_s > 6 * 86400, `a replacement cut 7 days to ${left_s} s`);
 
   await office.getByRole("button", { name: "Withdraw" }).click();
   await home.locator("#bulletins").waitFor({ state: "hidden" });

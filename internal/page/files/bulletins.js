@@ -92,7 +92,7 @@ async function send(replaces = "") {
   const terms = `${lifetime.value} ${body}`;
   if (unanswered.terms !== terms) unanswered = { terms, key: newKey() };
   try {
-    const path = `bulletins?for=${lifetime.value}s`;
+    const path = `bulletins?${lifetime.value && `for=${lifetime.value}s`}`;
     await (replaces
       ? call("POST", `${path}&replaces=${replaces}`, { body })
       : call("POST", path, { body, headers: { "Idempotency-Key": unanswered.key } }));
@@ -100,7 +100,7 @@ async function send(replaces = "") {
     if (error instanceof Refusal && error.status < 500) unanswered.terms = "";
     throw error;
   }
-  [unanswered.terms, text.value] = ["", ""];
+  [unanswered.terms, text.value, lifetime.value] = ["", "", ""];
   return "The node has it, and passes it to each friend that is in reach.";
 }
 
