@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"slices"
 
 	"harborline.example/voltmesh/client"
@@ -121,6 +122,32 @@ func (b *Book) mend() {
 // keeps every unread message, and cuts no pending one. At each end of the file it lists the received messages that stay, so that after damage
 // the book can tell what it has lost from what it has let go. It puts back the lost lines that it is given.
 func (b *Book) rewrite(excess int64, unwanted func(line) bool, lost ...line) error {
+	fill, err := b.planRewrite(excess, unwanted, b.cut, lost)
+	if err != nil {
+		return err
+	}
+	err = b.file.replace(fill)
+	if err == nil {
+		b.unsaved = nil // they are in the lines that stay, and name none that has gone
+	}
+	b.load() // also after a failure, which may have come after the rename
+	return errors.Join(err, b.unreadable)
+}
+
+// rehearse fails where a rewrite without some lines would, and changes nothing.
+func (b *Book) rehearse(unwanted func(line) bool) error {
+	if err := b.ready(); err != nil || !b.kept {
+		return err
+	}
+	fill, err := b.planRewrite(0, unwanted, map[mail.NoteKey]bool{}, nil)
+	if err != nil {
+		return err
+	}
+	return b.file.writeAside(fill, os.Remove)
+}
+
+// planRewrite returns what fills the new file, and adds the keys of the lines that go to cut.
+func (b *Book) planRewrite(excess int64, unwanted func(line) bool, cut map[mail.NoteKey]bool, lost []line) (func(put func(line)) error, error) {
 	sift := func(visit func(l line, stays bool)) error {
 		drop := excess
 		return b.file.scan(0, func(l line) bool {
@@ -142,7 +169,7 @@ func (b *Book) rewrite(excess int64, unwanted func(line) bool, lost ...line) err
 	}
 	err := sift(func(l line, stays bool) {
 		if key, own := l.noteKey(); own && !stays {
-			b.cut[key] = true
+			cut[key] = true
 		}
 		if key := keyOf(l.With, l.ID); !stays && l.Kind == client.EntryReceived {
 			if delete(holds, key); !b.atEnd && unwanted(l) {
@@ -151,10 +178,10 @@ func (b *Book) rewrite(excess int64, unwanted func(line) bool, lost ...line) err
 		}
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	list.Holds = slices.AppendSeq([]messageKey{}, maps.Keys(holds))
-	err = b.file.replace(func(put func(line)) error {
+	return func(put func(line)) error {
 		if put(list); excess > 0 {
 			put(gap)
 		}
@@ -166,12 +193,7 @@ func (b *Book) rewrite(excess int64, unwanted func(line) bool, lost ...line) err
 				merge(line{place: l.place, Entry: l.Entry, Shown: l.Kind == client.EntryReceived && !b.isUnread(l)})
 			}
 		})
-	})
-	if err == nil {
-		b.unsaved = nil // they are in the lines that stay, and name none that has gone
-	}
-	b.load() // also after a failure, which may have come after the rename
-	return errors.Join(err, b.unreadable)
+	}, nil
 }
 
 func (b *Book) isUnread(l line) bool {

@@ -26,7 +26,8 @@ func everyNote(mail.NoteKey) bool { return true }
 func everyLine(line) bool         { return true }
 
 // withoutNotes drops the notes of some lines, notes the erasure of the doomed messages, and then lets erase change the file.
-// They are all in the conversation with one name, unless that is "".
+// They are all in the conversation with one name, unless that is "". A full disk could not take the notes back, so an erasure
+// that needs room is rehearsed first.
 func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed func(line) bool, erase func() error) error {
 	b.noting.Lock()
 	defer b.noting.Unlock()
@@ -76,16 +77,27 @@ func (b *Book) erase() error {
 
 // EraseRead erases all but the unread messages, and goes on keeping conversations.
 func (b *Book) EraseRead() error {
+	b.mu.Lock()
+	err := b.rehearse(everyLine)
+	refused := err != nil && !b.mayStartAfresh(err)
+	if b.mu.Unlock(); refused {
+		return diskError(err)
+	}
 	return b.withoutNotes("", everyNote, func(l line) bool { return !b.isUnread(l) }, func() error {
 		if err := b.ready(); err != nil || !b.kept {
 			return diskError(err)
 		}
 		err := b.rewrite(0, everyLine)
-		if errors.Is(err, syscall.ENOSPC) && b.unreadable == nil && len(b.unread)+len(b.lost) == 0 {
+		if b.mayStartAfresh(err) {
 			return errors.Join(b.erase(), b.begin())
 		}
 		return diskError(err)
 	})
+}
+
+// mayStartAfresh reports whether a rewrite has only lacked room, and would have kept no message.
+func (b *Book) mayStartAfresh(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) && b.unreadable == nil && len(b.unread)+len(b.lost) == 0
 }
 
 // Remove cancels what is pending in one conversation, and erases all of it but the unread messages, and those that are sent meanwhile.
@@ -109,6 +121,11 @@ func (b *Book) Remove(with string) error {
 	}
 	unwanted := func(l line) bool {
 		return !b.isUnread(l) && (l.With == with && (l.Kind != client.EntrySent || sent[l.ID]) || l.With == "" && sent[l.ID])
+	}
+	b.mu.Lock()
+	err = b.rehearse(unwanted)
+	if b.mu.Unlock(); err != nil {
+		return diskError(err)
 	}
 	return b.withoutNotes(with, func(key mail.NoteKey) bool { return notes[key] }, unwanted, func() error {
 		if err := b.ready(); err != nil || !b.kept {

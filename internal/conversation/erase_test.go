@@ -224,3 +224,19 @@ func TestAnErasedNameIsNotWrittenBackWithAnUnsavedMark(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedErasureLeavesTheCopies(t *testing.T) {
+	for name, erase := range map[string]func(*Book) error{"what is read": (*Book).EraseRead, "one": func(b *Book) error { return b.Remove("b") }} {
+		t.Run(name, func(t *testing.T) {
+			b, f := newBook(t)
+			check(t, errors.Join(b.Begin(), say(b, "kept")))
+			f.outcomes["kept"] = mail.Outcome{State: mail.Delivered}
+			catchUp(t, b)
+			check(t, os.MkdirAll(string(b.file)+".new/stuck", 0o700))
+			if erase(b) == nil {
+				t.Fatal("the file was replaced")
+			}
+			expect(t, onANewDisk(t, f), "sent kept", "outcome delivered")
+		})
+	}
+}

@@ -151,6 +151,14 @@ func (f file) sync() error {
 
 // replace gives the file the lines that fill puts, or leaves it as it is.
 func (f file) replace(fill func(put func(line)) error) error {
+	if err := f.writeAside(fill, func(path string) error { return os.Rename(path, string(f)) }); err != nil {
+		return err
+	}
+	return folder.SyncDir(filepath.Dir(string(f)))
+}
+
+// writeAside syncs those lines to another file, which lasts until use returns.
+func (f file) writeAside(fill func(put func(line)) error, use func(path string) error) error {
 	aside, err := os.OpenFile(string(f)+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -162,10 +170,7 @@ func (f file) replace(fill func(put func(line)) error) error {
 	if err := errors.Join(err, buffer.Flush(), aside.Sync()); err != nil {
 		return err
 	}
-	if err := os.Rename(aside.Name(), string(f)); err != nil {
-		return err
-	}
-	return folder.SyncDir(filepath.Dir(string(f)))
+	return use(aside.Name())
 }
 
 func (f file) create() error { return folder.Save(string(f), "") }
