@@ -80,11 +80,17 @@ func readHeader(text string) (table, error) {
 			}
 		}
 	}
+	if i := slices.IndexFunc(readings, table.saysNode); i >= 0 { // beside that, "name" heads the people
+		comma := readings[i].comma
+		readings = slices.DeleteFunc(readings, func(t table) bool { return t.comma == comma && !t.saysNode() })
+	}
 	if len(readings) != 1 {
-		return table{}, errors.New(`exactly one column must be called "name" or "node"`)
+		return table{}, errors.New(`exactly one column must be called "node", or else "name"`)
 	}
 	return readings[0], nil
 }
+
+func (t table) saysNode() bool { return nodesTitle.MatchString(t.titles[t.column]) }
 
 // eachOfColumn visits the names of a table, which begins with its header on the given line.
 func eachOfColumn(text string, headerLine int, visit func(string) error) error {
@@ -188,11 +194,18 @@ func trimRow(row []string) []string {
 // isNumbered reports whether a cell is a name such as home-1, which no person has.
 func isNumbered(cell string) bool { return strings.ContainsFunc(cell, unicode.IsDigit) && isName(cell) }
 
+// likelier reports whether one cell looks more like a node's name than another.
+func likelier(cell, other string) bool {
+	return isNumbered(cell) && !isNumbered(other) || isName(cell) && !isName(other)
+}
+
 // rivals looks for another column that may hold the nodes. One whose title speaks of nodes always may. So may any, if
-// the column that was taken is only called "name", and may well have people's.
+// the column that was taken is only called "name", and may well have people's. Beside "node", a column "name" may
+// only if one of its cells is the likelier.
 type rivals struct {
 	table
 	ofNodes         []bool // by column, whether its title speaks of nodes
+	ofNames         []bool // and whether it could head the names by itself
 	numbered, plain int    // the names that were taken
 	titled, other   error  // the first cell of each kind of column that could be a name
 }
@@ -201,6 +214,7 @@ func newRivals(t table) *rivals {
 	v := &rivals{table: t}
 	for _, cell := range t.titles {
 		v.ofNodes = append(v.ofNodes, nodesTitle.MatchString(cell))
+		v.ofNames = append(v.ofNames, title.MatchString(cell))
 	}
 	return v
 }
@@ -216,6 +230,8 @@ func (v *rivals) see(r row) {
 			if _, err := identity.ParseName(unquote(cell)); err == nil {
 				v.titled = v.doubt(r, i)
 			}
+		case v.ofNames[i] && v.titled == nil && likelier(cell, r.cells[v.column]):
+			v.titled = v.doubt(r, i)
 		case v.other == nil && isName(cell):
 			v.other = v.doubt(r, i)
 		}
