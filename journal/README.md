@@ -16,6 +16,7 @@ Each file here is one design decision: the problem, every option with its number
 - [Hot links](hot-links.md)
 - [Rivals](rivals.md)
 - [Trade-offs](trade-offs.md)
+- [Mail gets past a member that poses as its destination](posers-and-trails.md)
 
 ## Names
 
@@ -49,6 +50,7 @@ Each file here is one design decision: the problem, every option with its number
 - [A link says a header once](phrases.md)
 - [Real networks, backups and packages](real-networks.md)
 - [Upkeep that jams a shared medium (F57)](shared-media.md)
+- [Ways to a friend: the seam, WebSocket and choosing among addresses](ways-to-a-friend.md)
 
 ## Mail
 

@@ -43,7 +43,7 @@ Real processes, three nodes, one run each on a loaded machine. Anonymous memory 
 
 With `GOMEMLIMIT=28MiB` and that history, the outbox refused after 1,343 letters and the inbox was full at 5,593. The peak was 22.4 MiB, through a restart and a lost disk.
 
-In virtual time, a mailbox's live heap in MiB (`go test ./internal/lab/endurance -run - -bench AYear -benchtime 1x -timeout 2h -v`):
+In virtual time, a mailbox's live heap in MiB (`go test ./internal/lab/endurance -run - -bench AYear -days 365 -benchtime 1x -timeout 2h -v`):
 
 | | Before: running, starting, disk | After |
 |---|---|---|

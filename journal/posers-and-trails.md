@@ -71,3 +71,7 @@ These are reasoned, and have no test:
 - A liar's own beacons, one in 5 s, and the answers to them can use up the ration of a link under about 50 kbit/s.
 - A node calls for three names a minute. So a loud poser's victim reaches its many correspondents slowly, though all of them reach it.
 - A trail is one path, and feels no prices.
+
+## At 8,000 nodes
+
+Three hurricanes had 1%, 3% and 16% more control traffic than at 891f273, with p99 within 2%. Other changes lie between those builds, and calls were not counted, so beacons are only the likely cause. Count them before a run of 40,000.
