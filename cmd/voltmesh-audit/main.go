@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/voltmesh/internal/audit"
-	"harborline.example/voltmesh/internal/audit/judge"
-	"harborline.example/voltmesh/internal/audit/record"
+	"harborline.example/voltmesh/internal/lab/audit"
+	"harborline.example/voltmesh/internal/lab/audit/judge"
+	"harborline.example/voltmesh/internal/lab/audit/record"
 )
 
 // Clients that are this late suggest that the nodes were as well.

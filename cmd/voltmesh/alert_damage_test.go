@@ -11,9 +11,9 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/long"
-	"harborline.example/voltmesh/internal/store"
 )
 
 // ownSegment is the one file of a young node's log.

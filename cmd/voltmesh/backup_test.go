@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/long"
 )
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/host/udp"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mesh/field"

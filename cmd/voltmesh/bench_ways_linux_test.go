@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // A way is one of the ways to use a node.

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/long"
 )

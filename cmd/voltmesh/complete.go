@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // completer chooses what a shell offers for a command's arguments. A first argument NAME is a friend's, unless the

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/long"
-	"harborline.example/voltmesh/internal/store"
 )
 
 func TestNothingIsAnsweredWhileAConfirmedWriteMayBeWithheld(t *testing.T) {

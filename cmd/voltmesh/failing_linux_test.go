@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/long"
-	"harborline.example/voltmesh/internal/store"
 )
 
 // relayBetween returns three nodes, of which the outer two have another keeper each.

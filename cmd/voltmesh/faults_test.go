@@ -9,9 +9,9 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/long"
-	"harborline.example/voltmesh/internal/store"
 )
 
 // ownLog is the file of a node's own log, relative to its folder. These nodes have written too little for a second.

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 func TestFriendAddKeepsALinkedSettingsFile(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 var allNetworks = flag.Bool("networks", false, "run the slow tests between network namespaces too, and fail if there can be none")

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 const inMemoryVariable = "VOLTMESH_IN_MEMORY"

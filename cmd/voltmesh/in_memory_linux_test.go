@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 func TestAFolderInMemoryIsMadeOnlyOnRequest(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // A receipt is an empty file, named after an alert, which says that a command has told its user of that alert.

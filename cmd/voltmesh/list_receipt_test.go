@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/alert"
+	"harborline.example/voltmesh/internal/apps/lists"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
@@ -60,7 +60,7 @@ func (n *listNode) answer(r *http.Request) (status int, _ any) {
 	case r.Method == http.MethodPost:
 		for name, values := range r.Header {
 			if strings.EqualFold(name, "Idempotency-Key") {
-				id = alert.New(mail.Offer{IdempotencyKey: values[0]}, []identity.Name{"home"}).ID
+				id = lists.New(mail.Offer{IdempotencyKey: values[0]}, []identity.Name{"home"}).ID
 			}
 		}
 		if !slices.Contains(n.alerts, id) {
@@ -123,7 +123,7 @@ func (w listWorld) shape() string {
 		for name, text := range files {
 			kind, id, _ := strings.Cut(name, "-")
 			if key, rest, isRun := strings.Cut(text, "\n"); isRun {
-				kind, id = fmt.Sprint(kind, isAlert(rest)), alert.New(mail.Offer{IdempotencyKey: key}, []identity.Name{"home"}).ID
+				kind, id = fmt.Sprint(kind, isAlert(rest)), lists.New(mail.Offer{IdempotencyKey: key}, []identity.Name{"home"}).ID
 			}
 			shapes = append(shapes, fmt.Sprint(kind, slices.Index(w.alerts, id)))
 		}

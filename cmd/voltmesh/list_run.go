@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/alert"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/apps/lists"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 )
@@ -127,11 +127,11 @@ func (r listRun) save() error { return folder.Save(r.path, r.key+"\n"+r.id+"\n"+
 // run is over: the node would take the key for a new alert, and call the old letters its deliveries. An alert that never
 // began, or was lost, starts like a new one.
 func (r listRun) checkResumed(ctx context.Context, c *client.Client, dir string, body []byte, options client.SendOptions) error {
-	names, err := alert.ParseList(r.list)
+	names, err := lists.ParseList(r.list)
 	if err != nil {
 		return err
 	}
-	id := alert.New(mail.Offer{Fields: fieldsOf(options), IdempotencyKey: r.key, Body: body}, names).ID
+	id := lists.New(mail.Offer{Fields: fieldsOf(options), IdempotencyKey: r.key, Body: body}, names).ID
 	_, err = patiently(true, func() (client.Alert, error) { return c.Alert(ctx, id) })
 	refusal, refused := errors.AsType[*client.Error](err)
 	if !refused || refusal.StatusCode != http.StatusNotFound {

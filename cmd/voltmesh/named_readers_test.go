@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 func TestNamedReadersShareTheInboxThroughAKillAndALostDisk(t *testing.T) {

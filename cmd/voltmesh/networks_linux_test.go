@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/link"
 )

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 )
 

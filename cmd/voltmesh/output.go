@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // outputPath names standard output, on Linux.

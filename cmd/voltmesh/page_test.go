@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/long"
 )
 
@@ -33,7 +33,7 @@ func need(t *testing.T, names ...string) string {
 	return ""
 }
 
-// TestPageInABrowser gives internal/page/browser a diamond of nodes, one that has no friend yet, and one that waits for its only friend.
+// TestPageInABrowser gives internal/apps/page/browser a diamond of nodes, one that has no friend yet, and one that waits for its only friend.
 func TestPageInABrowser(t *testing.T) {
 	t.Parallel()
 	authority, members := newAuthority(t), map[string]*member{}
@@ -49,7 +49,7 @@ func TestPageInABrowser(t *testing.T) {
 	browse(t, "page.test.js", members)
 }
 
-// TestClinicInABrowser gives internal/page/browser a clinic with twelve homes, and a farm that has lost its disk while mail was waiting.
+// TestClinicInABrowser gives internal/apps/page/browser a clinic with twelve homes, and a farm that has lost its disk while mail was waiting.
 func TestClinicInABrowser(t *testing.T) {
 	t.Parallel()
 	authority := newAuthority(t)
@@ -84,7 +84,7 @@ func TestClinicInABrowser(t *testing.T) {
 	browse(t, "clinic.test.js", members)
 }
 
-// TestMishapsInABrowser gives internal/page/browser a clinic with nine homes.
+// TestMishapsInABrowser gives internal/apps/page/browser a clinic with nine homes.
 func TestMishapsInABrowser(t *testing.T) {
 	t.Parallel()
 	browse(t, "mishaps.test.js", clinicWithNineHomes(t))
@@ -112,7 +112,7 @@ func clinicWithNineHomes(t *testing.T) map[string]*member {
 
 // browse starts the nodes, and runs one file of tests against them.
 func browse(t *testing.T, file string, members map[string]*member) {
-	const pageDir = "../../internal/page"
+	const pageDir = "../../internal/apps/page"
 	node, chromium := need(t, "node"), need(t, "chromium", "chromium-browser", "google-chrome")
 	need(t, filepath.Join(pageDir, "node_modules/.bin/playwright-core"))
 	dirs, pids := map[string]string{}, map[string]int{}

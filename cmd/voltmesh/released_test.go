@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/lab/fixture"
 	"harborline.example/voltmesh/internal/long"
-	"harborline.example/voltmesh/internal/store"
 )
 
 // It checks nothing that changes when the fixture's deadlines pass.

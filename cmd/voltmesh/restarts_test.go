@@ -11,7 +11,7 @@ import (
 	"sync"
 	"testing"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // cutOnce is behind, and cuts the first answer to each call.

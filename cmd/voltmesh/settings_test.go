@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 func TestARunningNodeKeepsItsFriendsWhenItsSettingsAreLost(t *testing.T) {

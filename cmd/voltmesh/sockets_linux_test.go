@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/mail"
 )
 

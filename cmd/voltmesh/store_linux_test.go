@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/long"
-	"harborline.example/voltmesh/internal/store"
 )
 
 func TestAFileIsSyncedBeforeItsMailIsAcknowledged(t *testing.T) {

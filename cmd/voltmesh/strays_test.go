@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/store"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 )
 
 func TestARestoredNodeKeepsTheCopiesOfAFriendThatItsBackupLacks(t *testing.T) {

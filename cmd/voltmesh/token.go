@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/voltmesh/internal/access"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // pageRights are what the page needs for all but the owner's calls.

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // curl returns the status and then the body. The status is 000 if there is no answer.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/long"
 )
 

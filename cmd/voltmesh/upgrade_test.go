@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/lab/fixture"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/migrate/format1"
-	"harborline.example/voltmesh/internal/store"
 )
 
 // unpackTown returns the nodes of a fixture, on free ports. None is running.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // The home can reach the clinic only by TLS to a reverse proxy, until it is given the clinic's UDP address too.

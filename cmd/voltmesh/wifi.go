@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 func wifiCommands() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"harborline.example/voltmesh/internal/access"
-	"harborline.example/voltmesh/internal/page"
+	"harborline.example/voltmesh/internal/apps/page"
 )
 
 // anyone is what a route needs that takes no token.

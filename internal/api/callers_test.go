@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/access"
-	"harborline.example/voltmesh/internal/conversation"
+	"harborline.example/voltmesh/internal/apps/conversation"
 )
 
 const powerless = "a-token-with-no-right"

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/conversation"
-	"harborline.example/voltmesh/internal/readers"
+	"harborline.example/voltmesh/internal/apps/conversation"
+	"harborline.example/voltmesh/internal/apps/readers"
 )
 
 // conversationBytes is the memory that the largest page of conversations takes.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/conversation"
+	"harborline.example/voltmesh/internal/apps/conversation"
+	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
-	"harborline.example/voltmesh/internal/readers"
 )
 
 // ErrStopping is a Backend's answer to a call that it did not begin, because the node is stopping.

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/conversation"
+	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"

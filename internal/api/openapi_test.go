@@ -21,14 +21,14 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/conversation"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/apps/conversation"
+	"harborline.example/voltmesh/internal/apps/readers"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
 	"harborline.example/voltmesh/internal/node"
-	"harborline.example/voltmesh/internal/readers"
 )
 
 func TestOpenAPIHasEveryRouteAndParameter(t *testing.T) {

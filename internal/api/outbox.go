@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/conversation"
+	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/mail"
 )
 

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/readers"
 )
 
 // Readers are the part of a [Backend] that [readers.Readers] describes.

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/readers"
 )
 
 func (f *fake) InboxOf(_ identity.Name, after string, limit int) ([]mail.Message, string, error) {

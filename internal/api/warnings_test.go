@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
-	"harborline.example/voltmesh/internal/readers"
 )
 
 func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {

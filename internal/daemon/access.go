@@ -11,7 +11,7 @@ import (
 
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/api"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/host/inet"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/alert"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/apps/lists"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/alerts"
 )
@@ -65,17 +65,17 @@ func (d *daemon) orUnimported(err error) error {
 	return err
 }
 
-func (d *daemon) readOldAlerts() []alert.OldFile {
-	return alert.ReadOld(filepath.Join(d.options.Dir, folder.DataDir))
+func (d *daemon) readOldAlerts() []lists.OldFile {
+	return lists.ReadOld(filepath.Join(d.options.Dir, folder.DataDir))
 }
 
 // importAlerts needs the mutex. It moves the alerts of an earlier release into the log, and goes on trying until only
 // damaged files are left. It logs each trouble that is not among those told.
-func (d *daemon) importAlerts(ctx context.Context, files []alert.OldFile, told []string) {
+func (d *daemon) importAlerts(ctx context.Context, files []lists.OldFile, told []string) {
 	if d.importing.Store(len(files) > 0); len(files) == 0 {
 		return
 	}
-	results := make(chan alert.OldFile, len(files))
+	results := make(chan lists.OldFile, len(files))
 	for _, file := range files {
 		if file.Err != nil {
 			results <- file
@@ -106,7 +106,7 @@ func (d *daemon) importAlerts(ctx context.Context, files []alert.OldFile, told [
 }
 
 // endImport reports whether nothing more can be done for a file.
-func (d *daemon) endImport(file alert.OldFile, told *[]string) bool {
+func (d *daemon) endImport(file lists.OldFile, told *[]string) bool {
 	if d.halted.Load() { // the core's answers no longer count
 		return false
 	}
@@ -117,7 +117,7 @@ func (d *daemon) endImport(file alert.OldFile, told *[]string) bool {
 		}
 		return true
 	}
-	damaged := errors.Is(file.Err, alert.ErrDamaged) || errors.Is(file.Err, alerts.ErrAltered)
+	damaged := errors.Is(file.Err, lists.ErrDamaged) || errors.Is(file.Err, alerts.ErrAltered)
 	switch {
 	case slices.Contains(*told, file.Path):
 	case damaged:

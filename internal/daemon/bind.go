@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/host/inet"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/api"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
@@ -57,7 +57,7 @@ func (d *daemon) savedBulletins() []byte {
 	if d.core == nil {
 		return d.bulletins.saved
 	}
-	return d.core.Bulletins().Save(d.clock.now(), time.Now())
+	return d.core.Bulletins().Save(d.clock.Now(), time.Now())
 }
 
 // loadBulletins needs the mutex, and follows a change of core.

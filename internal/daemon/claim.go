@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // keepClaim claims the folder whenever nobody has it, until ctx ends. A disk that drops off takes the node's locks with

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // Locks on the files of a disk that has dropped off are not seen on the same disk when it is mounted again.

@@ -9,33 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"harborline.example/voltmesh/internal/host/udp"
-	"harborline.example/voltmesh/internal/wire"
 )
-
-func TestAlarm(t *testing.T) {
-	c, err := newClock()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.close()
-	rang := make(chan time.Duration, 10)
-	go c.serve(func() { rang <- c.now() })
-	for _, ahead := range []time.Duration{20 * time.Millisecond, 0, 5 * time.Millisecond} {
-		c.setAlarm(wire.Never)
-		at := c.now() + ahead
-		c.setAlarm(at)
-		early := 0
-		for <-rang < at {
-			early++
-		}
-		if early > 2 {
-			t.Errorf("it rang %d times before its time", early)
-		}
-	}
-}
 
 func TestResolve(t *testing.T) {
 	s, err := udp.Listen(t.Context(), net.ListenConfig{}, "127.0.0.1:0")

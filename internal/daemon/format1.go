@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/migrate"
 	"harborline.example/voltmesh/internal/migrate/format1"
-	"harborline.example/voltmesh/internal/store"
 )
 
 // format1Tries is how often a store of format 1 is read before a read error is taken for a bad sector.

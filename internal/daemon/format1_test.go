@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/lab/fixture"
 	"harborline.example/voltmesh/internal/migrate/format1"
 )

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // holdersFile lies beside the settings, and has the holders of [disk.Origin]. After a lost disk it may be all that names a

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/store"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 )
 
 // mountPoll is the pace at which a node looks for a disk that is not mounted.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/conversation"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/apps/conversation"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/node"
 )

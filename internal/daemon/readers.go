@@ -3,9 +3,9 @@ package daemon
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/readers"
 )
 
 // The methods below are [api.Readers].

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/access"
-	"harborline.example/voltmesh/internal/folder"
-	"harborline.example/voltmesh/internal/store"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 )
 
 const (

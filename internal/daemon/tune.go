@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"harborline.example/voltmesh/internal/host/clock"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 // TuneRuntime fits the Go runtime to a process that is one node: the core runs on one thread anyway, and routers have
 // little memory. GOMAXPROCS and GOGC in the environment still have the last word.
 func TuneRuntime() {
-	slackenTimers()
+	clock.SlackenTimers()
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
 	}

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/fixture"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
-	"harborline.example/voltmesh/internal/store"
 )
 
 // Formats 2 and 3 need no conversion. These tests see that it stays so.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/alert"
+	"harborline.example/voltmesh/internal/apps/lists"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
@@ -92,7 +92,7 @@ func TestAnAlertKeepsItsQuestionThroughTrimsAndALostDisk(t *testing.T) {
 	asking.Fields = mail.Fields{FromPerson: "ben", Ask: allFields.Ask}
 	for _, o := range []mail.Offer{asking, asking, offer} {
 		w.Do("home", func(n *node.Node, now time.Duration) {
-			n.StartAlert(now, alert.New(o, names), func(_ mail.AlertState, err error) {
+			n.StartAlert(now, lists.New(o, names), func(_ mail.AlertState, err error) {
 				if err != nil {
 					t.Error(err)
 				}

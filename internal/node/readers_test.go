@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
-	"harborline.example/voltmesh/internal/readers"
 )
 
 func (w *towns) addReader(name identity.Name) error {

@@ -7,7 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/mesh/flow"
+	"harborline.example/voltmesh/internal/mail/flow"
 )
 
 func urgently(o mail.Offer) mail.Offer {

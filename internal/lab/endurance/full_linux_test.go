@@ -18,11 +18,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/store"
 )
 
 var fullSeeds = flag.Uint64("full-seeds", 40, "how many sizes of disk and body to fill")

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/gen"
 	"harborline.example/voltmesh/internal/lab/scenario"

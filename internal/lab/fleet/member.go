@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/folder"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/lab/fleet/child"
 	"harborline.example/voltmesh/internal/lab/scenario"
-	"harborline.example/voltmesh/internal/store"
 )
 
 // The lab's own entries in a node's folder.

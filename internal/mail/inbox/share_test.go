@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/mesh/flow"
+	"harborline.example/voltmesh/internal/mail/flow"
 )
 
 func TestAShareLastsOnlyWhileCopiesStall(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/flow"
 	"harborline.example/voltmesh/internal/mail/mark"
-	"harborline.example/voltmesh/internal/mesh/flow"
 	"harborline.example/voltmesh/internal/mesh/post"
 )
 

@@ -7,10 +7,10 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/flow"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
-	"harborline.example/voltmesh/internal/mesh/flow"
 	"harborline.example/voltmesh/internal/mesh/relay"
 )
 

@@ -1,0 +1,299 @@
+// Package conversation keeps what a node's page shows: a copy of the mail that arrives, and of what is sent from the
+// page. The mailbox forgets both, and a browser would keep them for only one device.
+//
+// A Book is an ordinary reader of the inbox, and never acknowledges mail. It never drops a message that no page has shown:
+// when those fill it, it stops copying, and newer mail waits in the inbox. It then only previews what is urgent there.
+package conversation
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/host/store"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+const (
+	fileName = "conversations.jsonl"
+	// maxOpen is the most sent messages whose state can still change.
+	maxOpen = 1000
+	// maxShare bounds a book's most.
+	maxShare = 8 << 20
+	// pageBytes of the file end a page.
+	pageBytes = 256 << 10
+)
+
+// ErrNotKept refuses a message for a node that keeps no conversations.
+var ErrNotKept = errors.New("this node does not keep conversations")
+
+// A Mailbox is a node's mail. Its methods are safe for concurrent use.
+type Mailbox interface {
+	Send(mail.Offer) (mail.Accepted, error)
+	Sent(id string) (mail.Outcome, error)
+	Cancel(id string) (mail.Outcome, error)
+	// IDOf is the id that an offer with an idempotency key has, if it is ever accepted.
+	IDOf(mail.Offer) (string, error)
+	// Term changes with each catch-up.
+	Term() (string, error)
+	Inbox(after string, limit int) ([]mail.Message, string, error)
+
+	// Notes are kept with the mail, and have its copies. ChangeNotes waits for those.
+	NoteKeys() ([]mail.NoteKey, error)
+	Notes(keys []mail.NoteKey) ([]mail.Note, error)
+	ChangeNotes(drop []mail.NoteKey, add []mail.Note) error
+
+	// InboxGrowth and OutcomeGrowth return a channel that is closed when there may next be more to read.
+	InboxGrowth() <-chan struct{}
+	OutcomeGrowth() <-chan struct{}
+}
+
+// A Book is one node's conversations. They are kept for as long as its file exists. It is safe for concurrent use.
+type Book struct {
+	mailbox    Mailbox
+	file       file
+	erasedFile string
+	// So many bytes of messages that no page has shown stop the copying. The rest of the file is history. Past as many
+	// bytes, it is cut to its newer half.
+	most int64
+
+	offering sync.RWMutex // held for reading while the mailbox has an offer, and guards the next
+	unsaid   []messageKey // the latest offers that were cancelled before the node had them
+
+	noting   sync.Mutex     // held while notes are changed, and through an erasure; it is taken before mu
+	tooLarge []mail.NoteKey // long notes that have just been refused for lack of room
+
+	mu      sync.Mutex // guards the rest, and the file
+	kept    bool
+	edition string // new whenever an offset may have changed its meaning
+	grown   chan struct{}
+	contents
+	previews   previews
+	standIn    standIn
+	erasures   erasures
+	lastSent   place
+	unsaved    []line                // marks of reading that a full disk has not taken yet
+	cut        map[mail.NoteKey]bool // notes whose lines were dropped on purpose
+	passRun    uint64                // the last whose span the copying began on its way to the inbox's end
+	atEnd      bool                  // the copying has reached the inbox's end since the cursor last went back
+	erasedTo   string                // copying never begins before this cursor
+	sweptIn    string                // the latest term whose erasures have reached the file
+	trouble    error                 // why the latest write failed
+	unreadable error                 // why the contents are not known
+}
+
+// Open returns the book whose file is in that folder. One that cannot be read does not stop the node: Read says why.
+func Open(dir string, mailbox Mailbox) *Book {
+	b := &Book{
+		mailbox: mailbox, file: file(filepath.Join(dir, fileName)), erasedFile: filepath.Join(dir, erasedFileName),
+		most: shareOf(store.DiskSize(dir)), grown: make(chan struct{}), cut: map[mail.NoteKey]bool{},
+	}
+	b.lastSent.Run = uint64(keyOf("", rand.Text())) | 1
+	b.mend()
+	return b
+}
+
+// shareOf leaves room for mail on a small disk, also while the file is written afresh.
+func shareOf(disk int64) int64 { return min(maxShare, disk/8) }
+
+// MarkRead says that a page has shown these messages from one node, so that they may go when they are old.
+func (b *Book) MarkRead(with string, ids []string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.ready(); err != nil {
+		return diskError(err)
+	}
+	ids = slices.DeleteFunc(ids, func(id string) bool { _, unread := b.unread[keyOf(with, id)]; return !unread })
+	if len(ids) == 0 {
+		return nil
+	}
+	mark := readMark(with, ids...)
+	err := b.write(mark)
+	if !errors.Is(err, syscall.ENOSPC) {
+		return diskError(err)
+	}
+	// Only what is read can be freed or erased, which is how the disk gets room again.
+	b.note(mark)
+	b.unsaved, b.edition = append(b.unsaved, mark), rand.Text()
+	return nil
+}
+
+func diskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
+}
+
+func (b *Book) grew() {
+	close(b.grown)
+	b.grown = make(chan struct{})
+}
+
+// Growth returns a channel that is closed when Read may next say something new.
+func (b *Book) Growth() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.grown
+}
+
+// Begin starts to keep conversations, from the oldest message that is neither acknowledged nor erased.
+func (b *Book) Begin() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.begin()
+}
+
+func (b *Book) begin() error {
+	if !b.kept { // a disk that has the file may have been mounted since it was looked for
+		b.mend()
+	}
+	if err := b.ready(); err != nil || b.kept {
+		return diskError(err)
+	}
+	if err := b.file.create(); err != nil {
+		return diskError(err)
+	}
+	if b.reset(true); !b.standIn.due {
+		b.resetStandIn()
+	}
+	return nil
+}
+
+// Say sends a message and enters it. If it is sent but not entered, the error is context.Canceled, as for a call
+// that was cut off: a repeat with the same idempotency key finishes the job.
+func (b *Book) Say(offer mail.Offer) (accepted mail.Accepted, err error) {
+	if err := b.admit(offer); err != nil {
+		return accepted, err
+	}
+	accepted, err = b.offer(offer)
+	if err != nil {
+		return accepted, err
+	}
+	if b.enter(sent(accepted.ID, offer)...) != nil {
+		return accepted, context.Canceled
+	}
+	b.stepNotes(noteKeyOf(client.EntrySent, accepted.ID)) // the message goes without its note, which Follow makes once it can
+	return accepted, nil
+}
+
+// admit never refuses the repeat of a message that the mailbox has, since that will arrive.
+func (b *Book) admit(offer mail.Offer) (refusal error) {
+	b.mu.Lock()
+	kept, open := b.kept, len(b.open)
+	b.mu.Unlock()
+	if !kept {
+		refusal = ErrNotKept
+	} else if open >= maxOpen {
+		refusal = &mail.Busy{Cause: fmt.Sprintf("%d messages from the page are still waiting", open), RetryAfter: 10 * time.Second}
+	}
+	if refusal == nil || offer.IdempotencyKey == "" {
+		return refusal
+	}
+	id, err := b.mailbox.IDOf(offer)
+	if err == nil {
+		_, err = b.mailbox.Sent(id)
+	}
+	if errors.Is(err, mail.ErrNoSuchID) {
+		return refusal
+	}
+	return err
+}
+
+// sent also tells the message that this one replaces, if its key names one. That word then outlasts this conversation.
+func sent(id string, offer mail.Offer) []line {
+	lines := []line{{Entry: client.Entry{
+		Kind: client.EntrySent, ID: id, With: string(offer.To), Body: offer.Body, At: now(), Key: offer.IdempotencyKey, Urgent: offer.Urgent,
+	}}}
+	if _, replaced, ok := strings.Cut(offer.IdempotencyKey, "/again/"); ok && strings.HasPrefix(offer.IdempotencyKey, "page-") {
+		lines = append(lines, line{Entry: client.Entry{Kind: client.EntryAgain, ID: replaced}})
+	}
+	return lines
+}
+
+// enter writes lines, unless the conversations have been erased meanwhile.
+func (b *Book) enter(lines ...line) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.kept {
+		return nil
+	}
+	for i := range lines {
+		if lines[i].Kind == client.EntrySent {
+			b.lastSent.Number++
+			lines[i].place = b.lastSent
+		}
+	}
+	return b.write(lines...)
+}
+
+// Read returns entries after a cursor. With any cursor that is not of this edition, it begins at the oldest.
+func (b *Book) Read(after string) (client.ConversationPage, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	page, damaged, err := b.read(after)
+	if damaged && !b.damaged {
+		b.mend()
+		page, _, err = b.read("")
+	}
+	return page, err
+}
+
+func (b *Book) read(after string) (page client.ConversationPage, damaged bool, _ error) {
+	if err := b.ready(); err != nil {
+		return page, false, err
+	}
+	term, err := b.enterTerm()
+	if err != nil {
+		return page, false, err
+	}
+	digits, known := strings.CutPrefix(after, b.edition+".")
+	digits, _, _ = strings.Cut(digits, ".")
+	from, err := strconv.ParseUint(digits, 10, 63)
+	page = client.ConversationPage{
+		Kept: b.kept, Afresh: !known || err != nil, Entries: []client.Entry{}, Unread: len(b.unread), Full: b.full(),
+		UrgentWaiting: slices.Clone(b.previews.list),
+	}
+	if b.settled() {
+		page.InboxCursor = b.copied()
+	}
+	if page.Afresh {
+		from = 0
+	}
+	if b.trouble != nil {
+		page.Trouble = b.trouble.Error()
+	}
+	offset := int64(from)
+	if b.kept {
+		err := b.file.scan(offset, func(l line) bool {
+			if page.More = offset-int64(from) >= pageBytes; page.More {
+				return false
+			}
+			if offset, damaged = offset+l.size, damaged || l.damaged; l.Kind != kindNote {
+				l.Unread = b.isUnread(l)
+				page.Entries = append(page.Entries, l.Entry)
+			} else if len(l.ShownIDs) > 0 {
+				page.Entries = append(page.Entries, client.Entry{Kind: client.EntryRead, With: l.With, IDs: l.ShownIDs})
+			}
+			return true
+		})
+		if err != nil {
+			return page, false, fmt.Errorf("the conversations cannot be read: %w", err)
+		}
+	}
+	page.Cursor = fmt.Sprint(b.edition, ".", offset, ".", b.previews.changes, ".", term)
+	return page, damaged, nil
+}
+
+func (b *Book) full() bool { return b.unreadBytes >= b.most }
+
+func now() time.Time { return time.Now().UTC().Truncate(time.Second) }

@@ -1,0 +1,169 @@
+package conversation
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"syscall"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// erasedFileName holds the cursor up to which the inbox had been copied when the conversations were last erased.
+const erasedFileName = "conversations.erased"
+
+// Erase removes the conversations, and stops keeping them. It leaves the mailbox as it is, and copies none of them again.
+func (b *Book) Erase() error {
+	return b.withoutNotes("", everyNote, everyLine, func() error {
+		defer b.resetStandIn()
+		return b.erase()
+	})
+}
+
+func everyNote(mail.NoteKey) bool { return true }
+func everyLine(line) bool         { return true }
+
+// withoutNotes drops the notes of some lines, notes the erasure of the doomed messages, and then lets erase change the file.
+// They are all in the conversation with one name, unless that is "". A full disk could not take the notes back, so an erasure
+// that needs room is rehearsed first.
+func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed func(line) bool, erase func() error) error {
+	b.noting.Lock()
+	defer b.noting.Unlock()
+	keys, err := b.mailbox.NoteKeys()
+	if err != nil {
+		return err
+	}
+	if err := b.mailbox.ChangeNotes(slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return isErasure(key) || !dropped(key) }), nil); err != nil {
+		return err
+	}
+	noted, outdated, err := b.noteErasure(with, doomed)
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	err = erase()
+	b.mu.Unlock()
+	if err != nil && noted != nil { // or a later sweep would do what has been refused
+		return cmp.Or(b.mailbox.ChangeNotes(noted, nil), err)
+	}
+	if err == nil && outdated != nil {
+		b.mailbox.ChangeNotes(outdated, nil) // any that stay only take room
+	}
+	return err
+}
+
+func (b *Book) erase() error {
+	b.ready() // one that cannot be read can still be erased
+	erasedTo := cmp.Or(b.inbox, b.passed, b.erasedTo)
+	save := func() error {
+		if erasedTo == "" {
+			return nil
+		}
+		return folder.Save(b.erasedFile, erasedTo)
+	}
+	unsaved := save()
+	if err := b.file.remove(); err != nil {
+		return diskError(err)
+	}
+	b.erasedTo, b.unsaved = erasedTo, nil
+	b.dropPreviews()
+	if b.reset(false); unsaved != nil { // the disk was full, and now has room
+		return diskError(save())
+	}
+	return nil
+}
+
+// EraseRead erases all but the unread messages, and goes on keeping conversations.
+func (b *Book) EraseRead() error {
+	b.mu.Lock()
+	err := b.rehearse(everyLine)
+	refused := err != nil && !b.mayStartAfresh(err)
+	if b.mu.Unlock(); refused {
+		return diskError(err)
+	}
+	return b.withoutNotes("", everyNote, func(l line) bool { return !b.isUnread(l) }, func() error {
+		if err := b.ready(); err != nil || !b.kept {
+			return diskError(err)
+		}
+		err := b.rewrite(0, everyLine)
+		if b.mayStartAfresh(err) {
+			return errors.Join(b.erase(), b.begin())
+		}
+		return diskError(err)
+	})
+}
+
+// mayStartAfresh reports whether a rewrite has only lacked room, and would have kept no message.
+func (b *Book) mayStartAfresh(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) && b.unreadable == nil && len(b.unread)+len(b.lost) == 0
+}
+
+// Remove cancels what is pending in one conversation, and erases all of it but the unread messages, and those that are sent meanwhile.
+func (b *Book) Remove(with string) error {
+	sent, pending, err := b.sentTo(with)
+	if errors.Is(err, ErrNotKept) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, id := range pending {
+		if _, err := b.Cancel(id); err != nil && !errors.Is(err, mail.ErrNoSuchID) {
+			return err
+		}
+	}
+	notes := map[mail.NoteKey]bool{}
+	for id := range sent {
+		for _, kind := range ownKinds {
+			notes[noteKeyOf(kind, id)] = true
+		}
+	}
+	unwanted := func(l line) bool {
+		return !b.isUnread(l) && (l.With == with && (l.Kind != client.EntrySent || sent[l.ID]) || l.With == "" && sent[l.ID])
+	}
+	b.mu.Lock()
+	err = b.rehearse(unwanted)
+	if b.mu.Unlock(); err != nil {
+		return diskError(err)
+	}
+	return b.withoutNotes(with, func(key mail.NoteKey) bool { return notes[key] }, unwanted, func() error {
+		if err := b.ready(); err != nil || !b.kept {
+			return diskError(err)
+		}
+		return diskError(b.rewrite(0, unwanted))
+	})
+}
+
+// sentTo returns the ids of the messages to one name, also of those that only had a note.
+func (b *Book) sentTo(with string) (sent map[string]bool, pending []string, _ error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	keys, err := b.noteKeys()
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(keys) > 0 && !b.kept { // the file went with a disk
+		if err := b.begin(); err != nil {
+			return nil, nil, err
+		}
+	}
+	if err := b.ready(); err != nil || !b.kept {
+		return nil, nil, cmp.Or(diskError(err), ErrNotKept)
+	}
+	if _, err := b.restore(keys, true); err != nil {
+		return nil, nil, err
+	}
+	sent = map[string]bool{}
+	err = b.file.scan(0, func(l line) bool {
+		if l.Kind != client.EntrySent || l.With != with {
+			return true
+		}
+		sent[l.ID] = true
+		if reason, open := b.open[l.ID]; open && reason == "" {
+			pending = append(pending, l.ID)
+		}
+		return true
+	})
+	return sent, pending, diskError(err)
+}

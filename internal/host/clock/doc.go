@@ -1,0 +1,2 @@
+// Package clock gives the node its running time, and one alarm.
+package clock

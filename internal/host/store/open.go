@@ -1,0 +1,294 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// Open opens or makes the store in a node's folder, unless that is another node's. It reads every record. A disk that
+// is full or read-only does not stop it: writes then fail until that has passed.
+func Open(nodeDir string, owner identity.Certificate, events Events) (*Store, error) {
+	return open(nodeDir, owner, events, true, hooks{})
+}
+
+// Reopen is Open for a store that broke. It begins new segments, since the end of an old one may be on a bad sector.
+func Reopen(nodeDir string, owner identity.Certificate, events Events) (*Store, error) {
+	return open(nodeDir, owner, events, false, hooks{})
+}
+
+func open(nodeDir string, owner identity.Certificate, events Events, resume bool, hooks hooks) (*Store, error) {
+	spares.refill()
+	data := filepath.Join(nodeDir, folder.DataDir)
+	if err := checkFormat(data); err != nil {
+		return nil, explain(err)
+	}
+	unproven, err := checkOwner(nodeDir, owner)
+	if err != nil {
+		return nil, err
+	}
+	v := &survey{node: nodeDir, files: findDir(nodeDir, hooks).findHeads(), resume: resume}
+	if err := v.run(); err != nil {
+		return nil, explain(err)
+	}
+	if unproven = unproven && !v.ownEarlier(); !unproven {
+		v.ownerFile = folder.OwnerFile(owner.Name, owner.Keys)
+	}
+	cause := v.judge()
+	if built, _ := BuiltBy(nodeDir, owner); cause == trusted && unproven && !built && v.strayed() {
+		cause = copied // so friends must know it
+	}
+	if v.ownDamage && (cause == neverRun || cause == empty || cause == restored && v.segments == 0) {
+		v.damage = ""
+	}
+	s := newStore(v.files, events)
+	s.origin, s.damage, s.logs, s.cursor.scanner = causes[cause], v.damage, maps.Clone(v.logs), v.scanner
+	s.origin.Unproven, s.origin.Whole = unproven, cause == copied && v.whole()
+	s.heads.mark, s.heads.header = filepath.Join(nodeDir, MarkFile), header{cause: cause, stamp: v.header.stamp}
+	if cause > neverRun || v.header.stamp == 0 {
+		s.heads.header.stamp = 1 + rand.Uint64N(1<<62)
+	}
+	s.origin.Resumed = (cause == old || cause == restored) && v.header.cause == trusted && v.standInStamp(v.header.stamp) == v.header.stamp
+	latest := s.origin.Whole || cause == trusted && v.marked() || cause == copied && v.reachesMark()
+	if s.origin.Unmounted = !latest && folder.ReadMount(nodeDir).Elsewhere; s.origin.Unmounted && cause > neverRun {
+		s.heads.provisional.Store(true)
+		s.heads.header.stamp = v.standInStamp(s.heads.header.stamp)
+	}
+	s.adopt = func() error { return v.adopt(s.heads) }
+	for _, l := range s.logs {
+		s.space.used += l.blocks(s.space.block)
+	}
+	s.space.quota.used.Store(s.space.used)
+	if v.place != nil {
+		s.place.Store(v.place)
+	}
+	s.secure = untilDone(func() (err error) {
+		var place fs.FileInfo
+		if err = v.secure(s.heads); err == nil {
+			place, err = os.Stat(s.files.dir)
+		}
+		if err == nil {
+			s.place.Store(place)
+			s.direct = takesSectors(s.files.headsPath())
+			s.space.discard(v.dead)
+		}
+		return err
+	})
+
+	err = s.space.with(headsSize, s.secure)
+	if errors.Is(err, fs.ErrPermission) {
+		s.Close()
+		return nil, explain(err)
+	}
+	if err != nil {
+		s.withhold(v)
+	}
+	s.stats.Err = explain(err)
+	s.space.refused(err)
+	s.space.sweep()
+	s.space.refresh()
+	return s, nil
+}
+
+func newStore(f files, events Events) *Store {
+	return &Store{
+		files: f, inMemory: folder.InMemory(f.dir), events: events, logs: map[string]log{}, inFlight: map[string]*result{},
+		heads: &heads{files: f}, space: newSpace(f), turns: make(turns, friendsWriters),
+	}
+}
+
+// untilDone returns a function that calls do, one caller at a time, until do has succeeded.
+func untilDone(do func() error) func() error {
+	var mu sync.Mutex
+	return func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		if do == nil {
+			return nil
+		}
+		err := do()
+		if err == nil {
+			do = nil
+		}
+		return err
+	}
+}
+
+// secure makes all that the survey found and concluded outlive a power cut. It comes before the first write, and can
+// be repeated if it fails.
+func (v *survey) secure(h *heads) error {
+	f := v.files
+	if err := v.samePlace(); err != nil {
+		return err
+	}
+	if err := f.makeDir(f.dir); err != nil {
+		return err
+	}
+	if err := f.markFormat(); err != nil {
+		return err
+	}
+	if v.ownerFile != "" {
+		if err := f.nameOwner(v.ownerFile); err != nil {
+			return err
+		}
+	}
+	for _, end := range v.ends {
+		if err := v.secureEnd(end); err != nil {
+			return err
+		}
+	}
+	if err := f.noteBoot(); err != nil {
+		return err
+	}
+	file, err := f.open(f.headsPath(), os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := f.syncDir(f.dir); err != nil {
+		return err
+	}
+	if !h.provisional.Load() {
+		if err := v.forgetStop(); err != nil {
+			return err
+		}
+	}
+
+	suspect := h.header.cause > neverRun
+	if suspect {
+		// The suspicion goes first, since the heads and the mark are about to forget its evidence.
+		if err := writeAndSync(file, h.header.encode()); err != nil {
+			return err
+		}
+	}
+	if h.header, err = h.header.claimFile(file); err != nil {
+		return err
+	}
+	image := v.image(h)
+	if err := writeAndSync(file, image); err != nil {
+		return err
+	}
+	if err := errors.Join(f.syncDir(filepath.Dir(f.dir)), v.syncNode()); err != nil {
+		return err
+	}
+	if !h.provisional.Load() { // only a store that cannot vanish may be named in the mark
+		if err := v.tellFolder(h, image, suspect); err != nil {
+			return err
+		}
+	}
+	for _, seg := range v.torn {
+		if err := f.remove(f.path(seg.name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tellFolder writes the mark, and removes the signs that the heads have taken over.
+func (v *survey) tellFolder(h *heads, image []byte, sync bool) error {
+	f := v.files
+	if mark, err := f.open(h.mark, os.O_CREATE); err == nil {
+		end := byte(markEnd)
+		if v.ownerFile == "" {
+			end = unprovenEnd
+		}
+		mark.WriteAt(append(image, end), 0)
+		if sync {
+			mark.Sync()
+		}
+		mark.Close()
+	}
+	for _, sign := range v.signs {
+		if err := f.remove(filepath.Join(v.node, sign)); err != nil {
+			return err
+		}
+	}
+	if len(v.signs) > 0 || sync {
+		if err := v.syncNode(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adopt makes a provisional store the one that the node last ran on.
+func (v *survey) adopt(h *heads) error {
+	image, err := v.files.readHeads(v.files.headsPath())
+	if err == nil {
+		err = v.forgetStop()
+	}
+	if err == nil {
+		err = v.tellFolder(h, image, true)
+	}
+	h.provisional.Store(err != nil)
+	return err
+}
+
+// syncNode leaves alone a folder that is read-only outside data/.
+func (v *survey) syncNode() error {
+	if !writable(v.node) {
+		return nil
+	}
+	return v.files.syncDir(v.node)
+}
+
+// image gives every log a slot, and returns the whole heads file. No head moves, so any mix of old and new sectors is sound.
+func (v *survey) image(h *heads) []byte {
+	h.slots = nil
+	for i, old := range v.heads {
+		if old.name != "" && h.slotOf(old.name) < 0 {
+			h.slots = append(append(h.slots, make([]owner, i-len(h.slots))...), owner{old.name, v.logs[old.name].empty()})
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.logs)) {
+		if h.slotOf(name) < 0 && !v.logs[name].empty() {
+			h.take(name)
+		}
+	}
+	image := append(make([]byte, 0, headsSize), h.header.encode()...)
+	for i := range maxLogs {
+		var head head
+		if i < len(h.slots) && h.slots[i].name != "" {
+			head = v.logs[h.slots[i].name].head()
+		}
+		image = append(image, head.encode()...)
+	}
+	return image
+}
+
+// secureEnd makes a segment durable as it reads now. A process that was killed in a sync, or whose sync failed, leaves
+// records that can be read but are not on the disk. Linux does not try a failed page again, so all are written afresh.
+func (v *survey) secureEnd(seg end) error {
+	file, err := v.files.open(v.files.path(seg.name), 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if seg.unproven {
+		if _, err := io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, seg.size)); err != nil && !seg.unreadable {
+			return err
+		}
+	}
+	if !file.endsAt(seg.size) {
+		if err := file.Truncate(seg.size); err != nil {
+			return err
+		}
+	}
+	return file.Sync() // even with no change here, as a failed write may have been cut off
+}
+
+func writeAndSync(file file, b []byte) error {
+	if _, err := file.WriteAt(b, 0); err != nil {
+		return err
+	}
+	return file.Sync()
+}
