@@ -34,16 +34,19 @@ type standing struct {
 
 // NewRecorder starts the history of a run in the given mode.
 func NewRecorder(s *scenario.Scenario, mode string, clients scenario.Clients) *Recorder {
-	r := &Recorder{
-		history:  History{Mode: mode, Scenario: s.Fingerprint(), Faults: len(s.Faults), Clients: clients},
-		lastRow:  s.LastRow(),
-		leastEnd: s.LastRow(),
-		messages: map[ID]standing{},
-	}
-	if clients == scenario.NoClient || clients == scenario.Mixed {
+	r := &Recorder{history: History{Mode: mode, Faults: len(s.Faults), Clients: clients}, messages: map[ID]standing{}}
+	r.Shorten(s)
+	return r
+}
+
+// Shorten makes this the history of a scenario that has only the first rows of the traffic.
+func (r *Recorder) Shorten(s *scenario.Scenario) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.history.Scenario, r.lastRow, r.leastEnd = s.Fingerprint(), s.LastRow(), s.LastRow()
+	if clients := r.history.Clients; clients == scenario.NoClient || clients == scenario.Mixed {
 		r.leastEnd = s.FirstLook()
 	}
-	return r
 }
 
 // FollowUp records a later call about a row.
