@@ -2,34 +2,55 @@ package breakdown
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/mesh/relay"
 )
 
-func TestTheCausesOfAMessageOfTwoPieces(t *testing.T) {
+func TestTheCausesOfAMessageWhoseFirstQuestionIsLost(t *testing.T) {
 	const ms = time.Millisecond
 	s := &scenario.Scenario{
-		Nodes: []scenario.Node{{Name: "a"}, {Name: "b"}}, Towns: []string{""},
-		Links: []scenario.Link{{A: 0, B: 1, Delay: 7 * ms, KbitPerS: 1000}},
-		Traffic: []scenario.Row{
-			{At: 100 * ms, To: 1, Bytes: 900},
-			{At: 500 * ms, To: 1, Bytes: 10}, {At: 510 * ms, To: 1, Bytes: 10},
-		},
+		Nodes: []scenario.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, Towns: []string{""},
+		Links:   []scenario.Link{{A: 0, B: 1, Delay: 7 * ms, KbitPerS: 1000}, {A: 1, B: 2, Delay: ms, KbitPerS: 1000}},
+		Traffic: []scenario.Row{{At: 100 * ms, To: 1, Bytes: 900}},
 	}
-	pieces := []Piece{
-		{To: 1, Bytes: 800, Left: 105 * ms, Arrived: 130 * ms, Delay: 7 * ms, Airtime: 6 * ms},
-		{To: 1, Bytes: 200, Left: 125 * ms, Arrived: 150 * ms, Delay: 10 * ms, Airtime: 2 * ms},
-		{To: 1, Bytes: 90, Left: 505 * ms, Arrived: 520 * ms, Delay: 7 * ms},
+	trip := func(kind relay.Kind, from, to int, sent time.Duration, spent Parts) Trip {
+		arrived := sent * ms
+		for _, part := range spent {
+			arrived += part
+		}
+		return Trip{Kind: kind, To: to, Path: []Stop{{from, sent * ms}, {to, arrived}}, Spent: spent}
 	}
-	table := Table(s, []report.Wait{{Row: 0, Took: 61 * ms}}, pieces)
-	want := `(?s)before leaving.* 5\.0\n.* 20\.0\n.* 7\.0\n.* 3\.0\n.* 2\.0\n.* 13\.0\nat the destination.* 11\.0\nmessages.* 1\n$`
-	if !regexp.MustCompile(want).MatchString(table) {
+	plain := Parts{LeastDelay: 7 * ms, Airtime: 3 * ms}
+	run := New(s, []Trip{
+		trip(relay.Directory, 0, 1, 100, plain), trip(relay.Directory, 1, 0, 110, plain),
+		{Kind: relay.Signal, To: 1, Path: []Stop{{0, 120 * ms}}, Lost: true},
+		trip(relay.Signal, 0, 1, 920, plain),
+		trip(relay.Signal, 2, 1, 940, Parts{LeastDelay: ms}), // another's
+		trip(relay.Signal, 1, 0, 950, Parts{LeastDelay: 10 * ms, DeadLink: 40 * ms}),
+		trip(relay.Body, 0, 1, 1005, plain),
+		trip(relay.Keeping, 1, 2, 1015, Parts{LeastDelay: ms}), trip(relay.Keeping, 2, 1, 1021, Parts{LeastDelay: ms}),
+	}, []Sync{{0, 1000 * ms, 1005 * ms}, {1, 1015 * ms, 1020 * ms}, {2, 1016 * ms, 1021 * ms}})
+	waits := []report.Wait{{Took: 922 * ms}}
+
+	want := [legs]Parts{
+		lookUp:           {LeastDelay: 14 * ms, Airtime: 6 * ms},
+		question:         {LeastDelay: 7 * ms, Airtime: 3 * ms, Repeated: 800 * ms},
+		answer:           {LeastDelay: 7 * ms, LongerPath: 3 * ms, DeadLink: 40 * ms, Held: 20 * ms},
+		body:             {LeastDelay: 7 * ms, Airtime: 3 * ms, Synced: 5 * ms},
+		destinationsCopy: {LeastDelay: 2 * ms, Synced: 5 * ms},
+	}
+	if got := run.explain(waits[0]).spent; got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	if table := run.Table(waits); !regexp.MustCompile(`(?s)slowest 1%.* all +37\.0 .* 800\.0 +20\.0 +922\.0\n`).MatchString(table) {
 		t.Errorf("got\n%s", table)
 	}
-	if table := Table(s, []report.Wait{{Row: 1, Took: 40 * ms}}, pieces); !regexp.MustCompile(` 0\n$`).MatchString(table) {
-		t.Errorf("a message that shared its pair was counted:\n%s", table)
+	if story := run.Stories(waits, 5); !strings.Contains(story, "   signal of 0: a 20; never reached b\n * signal of 0: a 820 b 830\n * signal of 0: b 850 a 900; dead link 40\n") {
+		t.Errorf("got\n%s", story)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/breakdown"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -24,6 +25,7 @@ type shard struct {
 	firstPosted time.Duration // the earliest event that it sent to another shard since its last window began
 	failure     string        // a node's panic, for the goroutine that drives the simulation
 	hops        []hop
+	syncs       []breakdown.Sync
 
 	_       padding
 	mailbox atomic.Pointer[event] // from other shards, in any order
