@@ -197,7 +197,7 @@ func (d Door) Extend(now time.Duration, m *Letter, due time.Duration, urgent boo
 	}
 	if urgent && !m.urgent {
 		if m.urgent = true; m.to.queue.urgentTo.Less(m.number) {
-			d.o.hurry(now, m.to.queue, m)
+			m.to.queue.hurry(now, m)
 		}
 	}
 }

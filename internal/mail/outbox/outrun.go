@@ -60,9 +60,9 @@ const mostBehindOutrun = 10_000
 
 // endWaits cancels outrun letters before they hold up mail: the destination can forget no later verdict until they settle.
 // A restart counts only the later letters that it remembers. So a destination that is full may be so with their verdicts.
-func (o *Outbox) endWaits(now time.Duration, q *queue) {
-	for q.outrun.first != nil && (q.to.crowded || len(q.to.letters) > mostBehindOutrun || q.full && o.mayHaveForgottenSince(q.outrun.first.number)) {
-		o.lapse(now, q.outrun.first)
+func (q *queue) endWaits(now time.Duration) {
+	for q.outrun.first != nil && (q.to.crowded || len(q.to.letters) > mostBehindOutrun || q.full && q.o.mayHaveForgottenSince(q.outrun.first.number)) {
+		q.o.lapse(now, q.outrun.first)
 	}
 }
 

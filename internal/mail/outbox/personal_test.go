@@ -33,7 +33,7 @@ func TestMailForAPersonNeverLeavesForANodeThatReadsNoFields(t *testing.T) {
 		t.Errorf("%d pieces left", s.o.Counts.Pieces)
 	}
 
-	s.head.ReadsFields = true
+	s.head.Current = true
 	s.offerTo("ana")
 	s.sent("5.0 after 4")
 }

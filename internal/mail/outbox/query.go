@@ -44,9 +44,9 @@ func (d Door) Withdraw(query *Query) {
 }
 
 // hearQuery takes a report that is on no letter.
-func (o *Outbox) hearQuery(now time.Duration, q *queue, report letter.Report, a *letter.Answer) {
+func (q *queue) hearQuery(now time.Duration, report letter.Report, a *letter.Answer) {
 	i := slices.IndexFunc(q.queries, func(query *Query) bool { return query.Number == report.Number })
-	if i < 0 || q.to.era.Generation() > a.Era.Generation() || o.mayBeOutdated(now, q.queries[i].message, a) {
+	if i < 0 || q.to.era.Generation() > a.Era.Generation() || q.o.mayBeOutdated(now, q.queries[i].message, a) {
 		return
 	}
 	query := q.queries[i]
@@ -56,10 +56,10 @@ func (o *Outbox) hearQuery(now time.Duration, q *queue, report letter.Report, a 
 	}
 	switch report.Verdict {
 	case letter.OtherEra:
-		o.ask(now, query.message)
+		q.o.ask(now, query.message)
 	case letter.Missing, letter.Forgotten, letter.Stopped: // a sweep asks again
 	default:
-		query.Heard(now, report.Verdict == letter.Refused && (!o.mayHaveGone(query.Owed) || a.Era == query.Era))
+		query.Heard(now, report.Verdict == letter.Refused && (!q.o.mayHaveGone(query.Owed) || a.Era == query.Era))
 	}
 }
 

@@ -34,8 +34,8 @@ func (o *Outbox) setReceipt(m *message, receipt mark.Ticket) {
 
 // hearBlank takes an answer's blank receipt, if it has one. Letters that are bound from now on get that. Those that are
 // bound already get it too, and show it, since the destination can do nothing with them until then.
-func (o *Outbox) hearBlank(now time.Duration, q *queue, blank mark.Ticket) {
-	if o.log.Stuck(now) || !o.log.Room(maillog.Small, 0) {
+func (q *queue) hearBlank(now time.Duration, blank mark.Ticket) {
+	if q.o.log.Stuck(now) || !q.o.log.Room(maillog.Small, 0) {
 		blank = mark.Ticket{}
 	}
 	before := q.blank
@@ -45,10 +45,10 @@ func (o *Outbox) hearBlank(now time.Duration, q *queue, blank mark.Ticket) {
 	for _, c := range [...]*chain{&q.open, &q.cancelled} {
 		for m := c.first; m != nil; m = m.after {
 			if m.bound && m.era == q.to.era && m.receipt.None() {
-				o.setReceipt(m, blank)
-				m.receiptAt = o.log.Append(now, m.eraNote()).Mark
+				q.o.setReceipt(m, blank)
+				m.receiptAt = q.o.log.Append(now, m.eraNote()).Mark
 				if m.left {
-					o.ask(now, m)
+					q.o.ask(now, m)
 				}
 			}
 		}
@@ -64,8 +64,8 @@ func (o *Outbox) keepReceipt(now time.Duration, m *message, receipt mark.Ticket)
 }
 
 // mayAsk reports whether an ask need wait neither for its letter's record, nor for the note of its receipt.
-func (o *Outbox) mayAsk(now time.Duration, q *queue, m *message) bool {
-	return o.reached(q, m.number, maillog.Durable) && (o.log.Stuck(now) || o.reached(q, m.receiptAt, maillog.Safe))
+func (q *queue) mayAsk(now time.Duration, m *message) bool {
+	return q.reached(m.number, maillog.Durable) && (q.o.log.Stuck(now) || q.reached(m.receiptAt, maillog.Safe))
 }
 
 // shownReceipt is none until a crash would not take it.
@@ -77,7 +77,7 @@ func (o *Outbox) shownReceipt(m *message) mark.Ticket {
 }
 
 // reopenUncopied is for a destination that may have lost its disk. Later letters must follow those that it takes again.
-func (o *Outbox) reopenUncopied(now time.Duration, q *queue) {
+func (q *queue) reopenUncopied(now time.Duration) {
 	var letters []*message
 	for m := q.uncopied.first; m != nil; m = m.after {
 		if !m.receipt.None() && m.pending() {
@@ -89,8 +89,8 @@ func (o *Outbox) reopenUncopied(now time.Duration, q *queue) {
 	}
 	startOver := func(m *message) {
 		m.waiting = true
-		q.path.Add(now-(o.log.Clock(now)-m.accepted), m.size)
-		o.ask(now, m)
+		q.path.Add(now-(q.o.log.Clock(now)-m.accepted), m.size)
+		q.o.ask(now, m)
 	}
 	for _, m := range letters {
 		startOver(m)

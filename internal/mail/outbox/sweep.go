@@ -19,13 +19,13 @@ const (
 
 // sweep asks again about the first letters that the destination has acknowledged, and not answered.
 // Only open ones are sure to settle in order, so the others also take turns.
-func (o *Outbox) sweep(now time.Duration, q *queue) {
+func (q *queue) sweep(now time.Duration) {
 	asked := false
 	for _, c := range [...]*chain{&q.open, &q.cancelled, &q.stopped, &q.uncopied} {
 		if c.swept = c.first; c.round == nil && c != &q.open {
 			c.round = c.first
 		}
-		asked = o.sweepOn(now, q, c, sweepSize) || asked
+		asked = q.sweepOn(now, c, sweepSize) || asked
 	}
 	if asked {
 		q.sweeps++
@@ -33,7 +33,7 @@ func (o *Outbox) sweep(now time.Duration, q *queue) {
 	q.sweepAt = now + max(q.path.Backoff(q.sweeps), leastSweep)
 }
 
-func (o *Outbox) sweepOn(now time.Duration, q *queue, c *chain, letters int) (asked bool) {
+func (q *queue) sweepOn(now time.Duration, c *chain, letters int) (asked bool) {
 	patience := max(q.path.Timeout(), leastSweep)
 	for _, next := range [...]**message{&c.swept, &c.round} {
 		for n := 0; *next != nil && n < letters; *next, n = (*next).after, n+1 {
@@ -41,7 +41,7 @@ func (o *Outbox) sweepOn(now time.Duration, q *queue, c *chain, letters int) (as
 			held := m.asking == askAcked || m.asking == notAsking && (m.decided() || m.cancelled() || m.acked.Missing(m.size) < 0)
 			if held && now >= m.heardAt+patience {
 				asked = true
-				o.ask(now, m)
+				q.o.ask(now, m)
 			}
 		}
 	}
@@ -54,13 +54,13 @@ func (o *Outbox) answered(now time.Duration, m *message) {
 	q := m.to.queue
 	q.sweeps, q.sweepAt = 0, min(q.sweepAt, now+leastSweep)
 	if m.asking != notAsking {
-		o.sweepOn(now, q, m.chain, 2)
+		q.sweepOn(now, m.chain, 2)
 	}
 }
 
 // askApart sends a copy of the first cancels as a signal, if the path is so slow that they would wait long among bodies.
 // It is no flight of the path's, since it overtakes those. It returns when it may next be needed.
-func (o *Outbox) askApart(now time.Duration, q *queue) (next time.Duration) {
+func (q *queue) askApart(now time.Duration) (next time.Duration) {
 	if len(q.asks)+q.cancelled.letters == 0 || q.path.TimedOut() && !q.path.Held(now) || q.path.Limit().Load == 0 && !q.path.Patient(now) {
 		return wire.Never
 	}
@@ -77,15 +77,15 @@ func (o *Outbox) askApart(now time.Duration, q *queue) (next time.Duration) {
 		}
 	}
 	for _, m := range append(first, q.asks[:min(len(q.asks), sweepSize-len(first))]...) {
-		if m.final != nil || !m.cancelled() || !o.log.Reached(maillog.Durable, m.number) {
+		if m.final != nil || !m.cancelled() || !q.o.log.Reached(maillog.Durable, m.number) {
 			continue
 		}
 		if datagram == nil {
-			o.Serial = (o.Serial + 1) % letter.Serials
-			request = o.request(q, m)
+			q.o.Serial = (q.o.Serial + 1) % letter.Serials
+			request = q.request(m)
 			datagram = request.AppendHead(nil)
 		}
-		item := o.item(now, part{m, -1})
+		item := q.o.item(now, part{m, -1})
 		if longer := request.AppendItem(datagram, &item); m.asksIn() == request.Era && len(longer) <= post.MaxPayload {
 			datagram = longer
 		}
@@ -94,6 +94,6 @@ func (o *Outbox) askApart(now time.Duration, q *queue) (next time.Duration) {
 		return wire.Never
 	}
 	q.askedAt = now
-	o.Office.SendWith(now, q.to.name, post.Signal, datagram, post.Hints{})
+	q.o.Office.SendWith(now, q.to.name, post.Signal, datagram, post.Hints{})
 	return now + gap
 }
