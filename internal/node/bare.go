@@ -24,6 +24,7 @@ type LinkHost interface {
 func NewBare(self identity.Self, random identity.Seed, host LinkHost) *Bare {
 	self.Notices = identity.NewNotices(self.Authority)
 	b := &Bare{Node{self: self, relay: relay.New(self, random, bareJunction{host})}}
+	b.n.relay.Links.Self = link.Storeless
 	b.n.useMachine(host)
 	b.n.startBulletins()
 	b.n.noticeKeeper, _ = host.(NoticeKeeper)
