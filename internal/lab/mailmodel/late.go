@@ -111,6 +111,10 @@ func (m *model) hasAllUpTo(e *end, b uint8) bool {
 func (m *model) readLate() {
 	s := m.from
 	e, r := &s.ends[dst], s.reader
+	if m.forgetful && r.trail != [maxTerms]uint8{} {
+		m.begin().reader = reader{seen: r.seen, highest: r.highest}
+		m.finish("has a reader that drops its cursor", dst, -1, nothing, false)
+	}
 	listed := m.listed(s)
 	unread := listed
 	var trail []position
@@ -137,15 +141,22 @@ func (m *model) readLate() {
 	}
 	b := e.first(unread)
 	l := e.batches[b].letter
-	recovered := m.recovered(b, listed&^unread, trail...)
+	passed := listed &^ unread
+	if (trail == nil || r.trail[e.term] != 0) && !m.without(markWithNoOlderCursor) {
+		passed |= listed & m.listedWithout(e, b)
+	}
+	recovered := m.recovered(b, passed, trail...)
 	what := "shows the reader letter"
 	switch {
 	case r.named&(1<<l) != 0:
 		what = "skips, as the cursor names it, letter"
+	case r.seen&(1<<l) != 0 && m.forgetful:
+		what = "shows the reader again letter"
 	case r.seen&(1<<l) != 0 && !(recovered && m.fullCursor):
 		m.breaks(readerTwice)
 	case recovered && !m.waits: // a node that can tell must keep the order
 		m.judgeMark()
+	case m.forgetful && m.last(s, listed) != r.highest-1: // the log has lost what it read, and no cursor says so
 	case l+1 < r.highest:
 		m.breaks(readerOrder)
 	}

@@ -20,6 +20,18 @@ func (m *model) recovered(b uint8, passed set, trail ...position) bool {
 	return false
 }
 
+// listedWithout returns what the log had in the terms in which a batch was missing.
+func (m *model) listedWithout(e *end, missing uint8) (s set) {
+	for t := range uint8(maxTerms) {
+		for b := range e.nBatches {
+			if e.terms[e.term].follows&(1<<t) != 0 && !m.had(e, t, missing) && m.had(e, t, b) {
+				s |= 1 << b
+			}
+		}
+	}
+	return s
+}
+
 // knows reports whether the log can tell all that a reader has had from a batch on.
 func (m *model) knows(e *end, p position, from uint8) bool {
 	if p.in == e.term || e.place(p.at) < e.place(from) {

@@ -100,6 +100,7 @@ const (
 	staysOutrun
 	markOvertaken
 	markPastLostStretch
+	markWithNoOlderCursor
 	cursorNamesLetters
 	freeOnlyThat
 	barIsWritten
@@ -155,6 +156,7 @@ type run struct {
 	ownFull    bool  // the destination trims batches that are not safe
 	ownBoot    bool  // the sender knows which letters it has accepted since it last started
 	frees      bool  // an acknowledgement is of one entry, and they come in any order
+	forgetful  bool  // the reader may drop its cursor, having acknowledged nothing
 	fullCursor bool  // the reader's cursor has no room to name a letter
 	olderCopy  bool  // the disk that is mounted late may be an older copy
 	outruns    bool  // a letter that a later one has passed waits, and may be repeated
@@ -230,6 +232,7 @@ func ownBoot(r *run)     { r.asks, r.ownBoot = true, true }
 func outruns(r *run)     { r.asks, r.late, r.outruns = true, true, true }
 func bars(r *run)        { r.asks, r.keyed, r.bars = true, true, true }
 func frees(r *run)       { r.acks, r.frees = true, true }
+func forgetful(r *run)   { r.cursor, r.forgetful = true, true }
 func fullCursor(r *run)  { r.cursor, r.fullCursor = true, true }
 func overdue(r *run)     { r.overdue = true }
 func fails(r *run)       { r.fails = true }
