@@ -26,7 +26,7 @@ func withNoCopyOfM1(t *testing.T) *towns {
 	return w
 }
 
-func TestMailOnADiskThatComesBackIsRecoveredOnlyForAReaderThatWentOn(t *testing.T) {
+func TestMailOnADiskThatComesBackIsRecoveredForAReaderThatMayHaveGoneOn(t *testing.T) {
 	t.Parallel()
 	w := withNoCopyOfM1(t)
 	w.write(0, "m2")
@@ -34,7 +34,7 @@ func TestMailOnADiskThatComesBackIsRecoveredOnlyForAReaderThatWentOn(t *testing.
 	w.mountLate("clinic", func() { r.gets("m2") })
 	w.write(0, "m3")
 	r.gets("m2", "m1 (recovered)", "m3")
-	(&reader{towns: w}).gets("m1", "m2", "m3")
+	(&reader{towns: w}).gets("m1 (recovered)", "m2", "m3") // it may be the same one, without its cursor
 }
 
 func TestMailIsRecoveredForAReaderThatOnlyAcknowledges(t *testing.T) {

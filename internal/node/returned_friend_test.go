@@ -33,6 +33,17 @@ func TestAFriendThatWasGivenUpBringsBackWhatItAloneHeld(t *testing.T) {
 	})
 }
 
+func TestWhatSuchAFriendBringsBackIsRecoveredForAReaderWithNoCursor(t *testing.T) {
+	w := withItsOnlyKeeperGivenUp(t, 1)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	read := w.seen(new(string))
+	w.Start("c2")
+	w.Run(resumption)
+	if read = append(read, w.seen(new(string))...); !slices.Equal(read, []string{"m2", "m1 (recovered)", "m2"}) {
+		t.Errorf("the reader got %q", read)
+	}
+}
+
 func TestAFriendThatWasGivenUpStopsNoMailWhileAnotherIsAway(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		w := withItsOnlyKeeperGivenUp(t, seed)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,7 +122,7 @@ func TestMailAcceptedEachTimeThatAnImageIsPutBackIsKept(t *testing.T) {
 	}
 	w.lose("home", w.Wipe)
 	w.become(0, "delivered", ids...)
-	if page, err := w.pageOf("home", new(string)); !slices.Equal(page, notes) {
+	if page, err := w.pageOf("home", new(string)); !slices.Equal(page, append(recovered(notes[:3]...), notes[3])) {
 		t.Errorf("its inbox has %q, %v", page, err)
 	}
 	w.reads(resumption, delivered...)
@@ -155,6 +156,9 @@ func TestThreeBranchesThatComeToLightAtOnceHideNothingFromACursor(t *testing.T) 
 		for i, cursor := range cursors {
 			want := slices.DeleteFunc(slices.Clone(all), func(label string) bool { return label[0] == byte('a'+i) })
 			listed, _ := w.pageOf("home", new(string))
+			for k := range listed {
+				listed[k] = strings.TrimSuffix(listed[k], recovered("")[0])
+			}
 			for k, label := range want {
 				if slices.Index(listed, label) < slices.Index(listed, string(rune('a'+i))+"1") {
 					want[k] = recovered(label)[0]

@@ -45,6 +45,9 @@ func (t *Trail) Passed(log *maillog.Log, item *Item) bool {
 	return false
 }
 
+// Predates reports whether the reader has moved, and last did so before the log's present term.
+func (t *Trail) Predates(log *maillog.Log) bool { return t[0] != Position{} && t[0].In != log.Term() }
+
 // KnownFrom reports whether the log can tell all that the reader has had from a key on.
 func (t *Trail) KnownFrom(log *maillog.Log, key mark.Mark) bool {
 	return !slices.ContainsFunc(t.positions(), func(p Position) bool { return !log.Knows(p.In, key, mark.Max(p.At, p.Also)) })

@@ -83,14 +83,16 @@ func (in *Inbox) findDisplacedOfOne(taken []*verdict) {
 	}
 }
 
-// recovered reports whether a reader may have had an entry's letter already, or a later one of its sender. One that keeps
-// no cursor has had all that is acknowledged.
-func (in *Inbox) recovered(v *verdict, reader, acked *feed.Trail) bool {
+// recovered reports whether a reader may have had an entry's letter already, or a later one of its sender. Only a
+// cursor from before the last catch-up shows what a reader had while the entry was missing. Any other may have had all.
+func (in *Inbox) recovered(v *verdict, brought, reader, acked *feed.Trail) bool {
 	if !in.log.HasCaughtUp() {
 		return false
 	}
 	d := in.displaced[v]
-	had := func(later feed.Item) bool { return reader.Passed(in.log, &later) || acked.Passed(in.log, &later) }
+	had := func(later feed.Item) bool {
+		return !brought.Predates(in.log) || reader.Passed(in.log, &later) || acked.Passed(in.log, &later)
+	}
 	return slices.ContainsFunc(d.by, had) || d.forgotten && v.Key.Less(mark.Max(acked.Ceiling(), in.goneTo)) ||
 		!reader.KnownFrom(in.log, v.Key) || !acked.KnownFrom(in.log, v.Key)
 }
