@@ -232,7 +232,7 @@ func lateOrNever(came record.Time, late, missing Check) Check {
 // checkTimes checks whatever was due of a letter before end. What falls due while no client could see it is due when one starts.
 func (j *judge) checkTimes(f *fate, c course, end, floodOver record.Time) {
 	deadline, seen := j.deadline(f), j.watched(f.From)+readWithin
-	if due := max(j.due(f.From, deadline.to), seen); due < min(c.left, end) {
+	if due := max(j.due(f.From, deadline.to), seen); due < min(c.left, end) && !j.broughtBack(f, due, c.left) {
 		j.found(lateOrNever(c.left, outcomeInTime, outcomeComes), "%s had an outcome due at %s; the first came at %s", f, at(due), at(c.left))
 	}
 	// One friend of the destination is enough to say that a letter arrived, and it takes all to say that it did not.

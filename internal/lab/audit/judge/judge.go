@@ -228,9 +228,11 @@ func (j *judge) checkNodes() {
 func (j *judge) checkOddity(o record.Oddity) {
 	const format = "%s answered %d at %s to %s"
 	if o.Status == http.StatusServiceUnavailable {
-		if !j.mayCatchUp(o.Node, o.Begun, o.Done) {
+		if !j.mayCatchUp(o.Node, o.Begun, o.Done) && !j.mayFetch(o.Node, o.Begun, o.Done) {
 			j.found(servesInTime, format, o.Node, o.Status, at(o.Done), o.What)
 		}
+	} else if o.Status == http.StatusInternalServerError && j.mayFetch(o.Node, o.Begun, o.Done) {
+		return // a write that is under way when the node closes may or may not count
 	} else if o.Status > 0 && o.Status != http.StatusInternalServerError || j.nodes[o.Node].upThrough(o.Begun, o.Done) {
 		// A write that is under way when the node finds its image to be old may or may not count.
 		old := o.Status == http.StatusInternalServerError && j.onImage(o.Node, o.Begun, o.Done)

@@ -11,7 +11,7 @@ import (
 // checkRefusals checks that a letter was refused only without a steady path, or because of the flood if it is not urgent.
 func (j *judge) checkRefusals(f *fate, floodOver record.Time) {
 	for _, c := range f.Calls {
-		refused := c.Status == http.StatusTooManyRequests || c.Status == http.StatusServiceUnavailable
+		refused := c.Status == http.StatusTooManyRequests || c.Status == http.StatusServiceUnavailable && !j.mayFetch(f.From, c.Begun, c.Done)
 		flooded := !f.Urgent && j.Flooded(f.Letter) && c.Begun < floodOver+resumeWithin
 		if refused && !flooded && j.owed(f.From, f.To, c.Begun-resumeWithin) && j.owed(f.From, f.To, c.Done-resumeWithin) {
 			j.found(offersAreTaken, "%s got %d at %s: %s", f, c.Status, at(c.Done), c.Error)
