@@ -23,7 +23,8 @@ type shard struct {
 	agenda      agenda
 	now         time.Duration
 	firstPosted time.Duration // the earliest event that it sent to another shard since its last window began
-	failure     string        // a node's panic, for the goroutine that drives the simulation
+	bills       bills
+	failure     string // a node's panic, for the goroutine that drives the simulation
 	hops        []hop
 	syncs       []breakdown.Sync
 

@@ -1,9 +1,38 @@
 package link
 
-// Cargo returns the Owner of the parcel in a packet, or nil if it has none. It holds only while that packet is in Transmit.
+// An Errand is why a packet has no parcel.
+type Errand string
+
+// Cargo returns the Owner of the parcel in a packet, or else its Errand. It holds only while that packet is in Transmit.
 func (s *Set) Cargo(packet []byte) any {
-	if kind := packet[0] & kindMask; kind != kindSealed && kind != kindSealedOdd {
-		return nil
+	switch packet[0] & kindMask {
+	case kindSealed, kindSealedOdd:
+		return s.cargo
+	case kindDial, kindInquiry:
+		return Errand("dial")
+	case kindAnswer:
+		return Errand("dial: answer")
+	case kindSounding:
+		return Errand("ping: other address")
 	}
-	return s.cargo
+	return Errand("dial: credentials")
+}
+
+// errand is that of a frame which is about to go.
+func (s *session) errand(f *frame) any {
+	switch ping := f.urgency != ackLater; {
+	case ping && s.misses > 0:
+		return Errand("ping: silent link")
+	case ping && s.samples < firstSamples:
+		return Errand("ping: new link")
+	case ping:
+		return Errand("ping: idle link")
+	case s.owed.packets == 0:
+		return Errand("ack: gap")
+	case s.owed.bytes == 0:
+		return Errand("ack: ping")
+	case s.owed.mail:
+		return Errand("ack: mail")
+	}
+	return Errand("ack: control")
 }

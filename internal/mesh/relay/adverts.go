@@ -59,7 +59,8 @@ func (b *bucket) take(now, gap, burst time.Duration) {
 
 // batch is the Owner of a parcel of adverts.
 type batch struct {
-	lazy []byte // its adverts, if the link will not send it again
+	haste field.Haste
+	lazy  []byte // its adverts, if the link will not send it again
 }
 
 // nextAdverts returns a batch for the friend in a slot, or else when there may be one.
@@ -102,9 +103,9 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 	if len(b) == 1 {
 		return parcel, wire.Never
 	}
-	parcel = link.Parcel{Bytes: b, Owner: batch{}}
+	parcel = link.Parcel{Bytes: b, Owner: batch{haste: haste}}
 	if (haste&field.Urgent == 0 || lag > shortOfTime) && l.State() == link.Up && l.Loss() < lazyLoss {
-		parcel.Lazy, parcel.Owner = true, batch{b[1:]}
+		parcel.Lazy, parcel.Owner = true, batch{haste, b[1:]}
 	}
 	t.telling, t.tellAt = !parcel.Lazy, now+leastGap+leastGapPerLag*lag
 	t.owed = mailPerAdvert * (len(b) + link.Overhead)
