@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/voltmesh/internal/lab/couriermodel"
 	"harborline.example/voltmesh/internal/lab/mailmodel"
 )
 
@@ -25,10 +26,11 @@ func modelCommand() *cobra.Command {
 			if o.Bits < 12 || o.Bits > 34 {
 				return fmt.Errorf("--bits must be from 12 to 34")
 			}
-			switch checked, surprises := mailmodel.Check(cmd.OutOrStdout(), o); {
-			case checked == 0:
+			checked, surprises := mailmodel.Check(cmd.OutOrStdout(), o)
+			switch more, others := couriermodel.Check(cmd.OutOrStdout(), couriermodel.Options{Match: o.Match, Restore: o.Restore}); {
+			case checked+more == 0:
 				return fmt.Errorf("no run's name matches %q", pattern)
-			case surprises > 0:
+			case surprises+others > 0:
 				return errFailed
 			}
 			return nil

@@ -1,0 +1,26 @@
+package couriermodel
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"harborline.example/voltmesh/internal/long"
+)
+
+func expect(t *testing.T, pattern string, restore bool, runs int) {
+	var out strings.Builder
+	if checked, surprises := Check(&out, Options{regexp.MustCompile(pattern), restore}); checked != runs || surprises > 0 {
+		t.Errorf("%d of %d runs, %d surprises:\n%s", checked, runs, surprises, &out)
+	}
+}
+
+func TestSmallSystemsHold(t *testing.T)        { expect(t, `^ok/couriers-(one-letter|two)$`, false, 2) }
+func TestEachRuleIsNeeded(t *testing.T)        { expect(t, `^without/`, false, 9) }
+func TestTheRuleAloneWasTheCause(t *testing.T) { expect(t, `^without/`, true, 9) }
+func TestTheLimitIsReal(t *testing.T)          { expect(t, `^limit/`, false, 1) }
+
+func TestSystemsWithLostDisksHold(t *testing.T) {
+	long.Test(t)
+	expect(t, `^ok/couriers-(disks|image)$`, false, 2)
+}

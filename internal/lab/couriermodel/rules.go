@@ -1,0 +1,165 @@
+package couriermodel
+
+import "slices"
+
+// A rule can be left out of a run, to show that it is needed.
+type rule uint8
+
+const (
+	countsAsLeft    rule = 1 + iota // a letter in a pouch keeps its era for good
+	noteIsSafe                      // and a friend has the note of that before the pouch goes
+	stopAtPlain                     // a pouch ends before the first open letter with no wish
+	passOverdue                     // a letter waits for each earlier one in its pouch, but not past that one's deadline
+	lastIsListed                    // the destination's last stands in for the one that was heard only if the pouch names it
+	mentionOthers                   // so it names the cancelled letters that went with no courier
+	carryCancels                    // a cancel goes the way that its letter went
+	noBlank                         // a carried letter gets no blank receipt
+	noBlankForLater                 // nor does any other to that name, until it has settled
+)
+
+func (r *run) has(x rule) bool { return r.without != x }
+
+// judge is the destination's table of verdicts.
+func (d *destination) judge(n number, it item) verdict {
+	oldBlank := it.blank != 0 && it.blank-1 != d.term
+	switch v := d.verdicts[n]; {
+	case d.unmarked[n]:
+		return withheld
+	case v == taken:
+		return taken
+	case oldBlank || it.era != d.era:
+		return unknown
+	default:
+		return v
+	}
+}
+
+// consider is the same for a request and for a pouch.
+func (r *run) consider(s *state, n number, it item, previous number) {
+	d := &s.to
+	switch {
+	case d.judge(n, it) != undecided:
+	case it.ask == cancel:
+		d.verdicts[n], d.unmarked[n] = refused, d.stranded
+	case it.ask == take && previous == d.last() && previous < n && (!d.stranded || it.blank != 0):
+		d.verdicts[n], d.unmarked[n] = taken, d.stranded
+		r.judgeRead(s, n)
+	}
+}
+
+// pack gives a pouch to a courier.
+func (r *run) pack(s *state) (p pouch) {
+	ended, wanted := false, false
+	for n := range s.from.letters {
+		l := &s.from.letters[n]
+		switch {
+		case !l.unsettled():
+		case l.stage == open && !l.wish:
+			ended = r.has(stopAtPlain)
+		case l.stage == open && !ended:
+			if !l.left {
+				l.era, l.unsafe = s.from.era, !r.has(noteIsSafe)
+			}
+			l.left, l.carried = l.left || r.has(countsAsLeft), true
+			p.items[n], wanted = item{take, l.era, l.blank}, true
+		case l.stage == cancelled && l.carried && r.has(carryCancels):
+			p.items[n], wanted = item{cancel, l.era, l.blank}, true
+		case l.left && r.has(mentionOthers):
+			p.items[n].ask = mention
+		}
+	}
+	if p.heard = s.from.heard; !wanted {
+		return pouch{}
+	}
+	return p
+}
+
+// unpack has the destination do what the sender would, if it were there.
+func (r *run) unpack(s *state, p pouch, overdue [numbers]bool) (a answer) {
+	previous := p.heard
+	if last := s.to.last(); p.items[last].ask != nothing || !r.has(lastIsListed) {
+		previous = max(previous, last)
+	}
+	for i, it := range p.items {
+		n := number(i)
+		if it.ask == nothing || it.ask == mention {
+			continue
+		}
+		if it.ask == cancel || !overdue[n] {
+			r.consider(s, n, it, previous)
+		}
+		if it.ask == take && !(overdue[n] && r.has(passOverdue)) {
+			previous = max(previous, n)
+		}
+		a.verdicts[n] = s.to.judge(n, it)
+	}
+	if a.era, a.last = s.to.era, s.to.last(); a.last < p.heard {
+		a.lost = p.heard
+	}
+	return a
+}
+
+// hear takes an answer of any age. A last that the sender lacks has it catch up first.
+func (r *run) hear(s *state, a answer) {
+	from := &s.from
+	if from.letters[a.last].lost {
+		for n := range from.letters {
+			if l := &from.letters[n]; l.lost && l.stage == open && from.letters[onImage].stage != absent {
+				l.stage = cancelled
+			}
+			from.letters[n].lost = false
+		}
+	}
+	if a.era > from.era || a.era == from.era && a.lost == from.heard {
+		from.era, from.heard = a.era, 0
+	}
+	if a.era == from.era {
+		from.heard = max(from.heard, a.last)
+	}
+	for n, v := range a.verdicts {
+		if l := &from.letters[n]; l.unsettled() && v != undecided && v != withheld {
+			*l = letter{stage: settled}
+			r.judgeOutcome(s, number(n), v)
+		}
+	}
+}
+
+// meet is a question and its answer.
+func (r *run) meet(s *state) {
+	s.from.heard = 0 // a last that is lost is forgotten
+	r.hear(s, answer{era: s.to.era, last: s.to.last()})
+}
+
+// request makes one about a letter, just after meet. It reports false if that must wait for an earlier one to leave.
+func (r *run) request(s *state, n number) (it item, previous number, ok bool) {
+	from, l := &s.from, &s.from.letters[n]
+	previous = from.heard
+	for i, before := range from.letters[:n] {
+		if before.unsettled() && before.stage == open && l.stage == open {
+			if previous = max(previous, number(i)); !before.left {
+				return it, 0, false
+			}
+		}
+	}
+	if !l.left {
+		l.era, l.left = from.era, l.stage == open
+	}
+	r.keepBlank(s)
+	if l.stage == cancelled {
+		return item{cancel, l.era, l.blank}, 0, true
+	}
+	return item{take, l.era, l.blank}, previous, true
+}
+
+// keepBlank gives a stranded destination's receipt to the letters that have left.
+func (r *run) keepBlank(s *state) {
+	carried := func(l letter) bool { return l.unsettled() && l.carried && r.has(noBlank) }
+	if !s.to.stranded || slices.ContainsFunc(s.from.letters[:], carried) && r.has(noBlankForLater) {
+		return
+	}
+	for n := range s.from.letters {
+		if l := &s.from.letters[n]; l.unsettled() && l.left && l.era == s.to.era && l.blank == 0 && !carried(*l) {
+			l.blank = s.to.term + 1
+		}
+	}
+}
