@@ -63,10 +63,25 @@ On 500 seeds from 500000000 for each aim, `unknown` went as follows. Only `frien
   The letter is `unknown`, where it was `expired`. Only the destination's last can show that the letter is younger than its loss, and that has moved on.
   To believe the refusal would be false after a late cancel, and to store more would only make a true `unknown` after two lost disks definite. So it stays.
 
-## Not covered
+## Silence is no failure
 
-A friend that is steady, and relays mail for 22 s while every frame about copies is lost, makes its node act alone with no later sign.
-With scripted friends, the destination then takes an orphan twice: `TestAnOrphanIsNotTakenAgainBehindFriendsThatHeardNothingOfCopies`. The same test passes if the friends say that they are not steady. It is a known issue.
+At first a node also acted alone once its friends in reach had been silent for 22 s, since one that relays without its store says nothing. But a friend that is steady
+looks the same if every frame about copies is lost. No catch-up was then blind, and with scripted friends an orphan was taken twice.
+The model never allowed that: there a node acts only behind an unsteady friend. So the code was wrong, and not the rules. `without/alone-behind-unsteady*` now give the double, one for each end.
 
-No fault of the simulator has done that to whole nodes. A link that loses packets over 500 bytes sends them in parts, and at 120 bytes the friend is mute but no mail passes.
-The likely fix is that a friend which relays without its store says so, and that silence alone lets no node act. That would stop mail behind such a friend on 891f273.
+**The rule: a node acts alone only while it knows that some friend is unsteady.** Only the node itself can make a friend steady, so that knowledge cannot go stale. It comes from the friend's answer, from
+a reply with no room, or from the link's handshake, in which a program with no store says so and 891f273 says nothing. Behind a steady friend that is merely silent, mail waits, and the status names the remedy.
+
+| Other options (reasoned) | Why not |
+|---|---|
+| A friend that relays and hears nothing of copies becomes unsteady | Only two friends get a batch, so a third hears nothing for a minute anyway. It would need probes. |
+| Mail that leaves alone has a mark, which makes its first relay unsteady | A destination reads a letter without sending anything. |
+| A new session of the link makes the friend unsteady | Every storm would make catch-ups blind. |
+| The program with no store answers questions | It has no keys for datagrams, and 891f273 would still be silent. |
+
+Two more cases came out of listing who is silent, and who is asked:
+
+- A keeper that could not erase the copies of a friend's old keys never answered the new ones. Their mail had flowed after 22 s, and would now have stopped. It answers that it has nothing and no room.
+- A friend that never stored a batch and then dropped the node did not make a catch-up blind, though it may be the one that could not write. It does now.
+
+No fault of the simulator has ever kept copies from a friend while mail passed. A link that loses packets over 500 bytes sends them in parts, and at 120 bytes no mail passes either.

@@ -56,7 +56,7 @@ func (s Status) Warnings() []client.Warning {
 	}
 	if len(m.MuteFriends) > 0 {
 		warn("friend_silent", "these friends are connected, but say nothing of this node's copies: "+strings.Join(convert(m.MuteFriends, nameJSON), ", ")+
-			"; failed mail to this node stays unconfirmed until you mend their disks or remove them")
+			"; failed mail to this node stays unconfirmed until you mend their disks or remove them; if all mail waits, restart them")
 	}
 	if len(s.Unserved) > 0 {
 		warn("not_listening", "the node does not listen as these settings say: "+strings.Join(s.Unserved, ", "))

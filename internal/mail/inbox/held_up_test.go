@@ -13,7 +13,7 @@ import (
 
 // readAndLost takes the first letter on a blank receipt alone, and loses the disk.
 func (s *script) readAndLost() (receipt mark.Ticket) {
-	s.dark("abc")
+	s.storeless()
 	s.repeats(take(1, 0))
 	s.reads("1")
 	receipt = s.answers[0].Blank

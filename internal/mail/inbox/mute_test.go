@@ -4,12 +4,17 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
 )
 
-// A dark friend's link stays up, like that of a node which relays without its store.
+// storeless makes all friends dark. Their links stay up, and one says that it relays without its store.
+func (s *script) storeless() {
+	s.dark("abc")
+	s.Log.Linked("a", false)
+}
 
 // repeats sends an item for 30 s, with any blank receipt that it is given, and returns the last verdict.
 func (s *script) repeats(item letter.Item) (verdict letter.Verdict) {
@@ -31,7 +36,7 @@ func (s *script) repeats(item letter.Item) (verdict letter.Verdict) {
 
 func TestMailIsTakenBehindFriendsThatOnlyRelay(t *testing.T) {
 	s := newScript(t)
-	s.dark("abc")
+	s.storeless()
 	if verdict := s.repeats(take(1, 0)); verdict != letter.Uncopied {
 		t.Errorf("it says %q", words[verdict])
 	}
@@ -42,6 +47,7 @@ func TestMailIsTakenAfterARestartBehindFriendsThatOnlyRelay(t *testing.T) {
 	s := newScript(t)
 	s.dark("abc")
 	s.restart()
+	s.storeless()
 	s.repeats(take(1, 0))
 	s.reads("1")
 }
@@ -50,6 +56,7 @@ func TestALetterWithNoReceiptIsNotTakenAfterARestartBehindFriendsThatOnlyRelay(t
 	s := newScript(t)
 	s.dark("abc")
 	s.restart()
+	s.storeless()
 	s.Wait(30 * time.Second)
 	s.in.Receive(s.Now, &post.Datagram{From: "far"}, &letter.Request{Items: []letter.Item{take(1, 0)}})
 	if s.Wait(time.Second); s.in.Counts.Received != 0 {
@@ -73,10 +80,21 @@ func TestALetterExpiresOnlyOnceAFriendThatOnlyRelaysIsMended(t *testing.T) {
 }
 
 func TestAnOrphanIsNotTakenAgainBehindFriendsThatHeardNothingOfCopies(t *testing.T) {
-	knownissue.Expect(t, "A letter can arrive twice if links carry mail but no copies, and both ends then lose their disks")
-	s := newScript(t)
-	s.readAndLost()
-	orphan := take(1, 0)
-	orphan.Orphan.Since = nth(1)
-	s.hears("1 unknown", orphan)
+	for _, restarts := range []bool{false, true} {
+		s := newScript(t)
+		if s.dark("abc"); restarts {
+			s.restart()
+		}
+		s.repeats(take(1, 0))
+		s.repeats(take(1, 0))
+		before, _ := s.in.Read(s.Now, new(feed.Cursor), new(feed.Names), 100)
+		s.dark("")
+		s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is lost"})
+		orphan := take(1, 0)
+		orphan.Orphan.Since = nth(1)
+		s.hears("1 taken", orphan)
+		if s.reads("1"); len(before) > 0 {
+			t.Error("it could be read before the loss too")
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/stream"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -33,6 +34,13 @@ func (k *Keeper) remember(s *shelf, messages []Message) (ok bool) {
 	}
 	s.relabel(w.label)
 	return true
+}
+
+// nothingStored answers new keys while the copies of the old ones cannot be erased. It begins no session.
+func (k *Keeper) nothingStored(now time.Duration, question uint64) []byte {
+	var s stream.Stream
+	s.Write((&Message{Verb: Answer, Life: k.life, Clock: now}).Encode())
+	return (&Frame{Kind: Greet, Question: question, Token: k.random.Uint32(), Segment: s.Next()}).Encode()
 }
 
 // admitting returns a label by which the shelf is neither whole nor unused.

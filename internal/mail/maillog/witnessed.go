@@ -13,9 +13,10 @@ import (
 // counts as copied until a friend has the mark.
 
 // Stranded reports whether friends are in reach, and each has said that it can store nothing, or has long said nothing.
+// As for [Log.Alone], a catch-up must be bound to hear of it.
 func (l *Log) Stranded() bool {
 	r := &l.roster
-	return r.answering|r.mute != 0 && r.answering&r.those(func(f *friend) bool { return !f.answered || f.writable() }) == 0
+	return r.answering|r.mute != 0 && r.answering&r.those(func(f *friend) bool { return !f.answered || f.writable() }) == 0 && r.wouldBeBlind()
 }
 
 // A witnessNote is a record at one place, which lets those up to another become Safe once it is Durable.
