@@ -65,6 +65,7 @@ The nodes' logs and the records put all 27 findings of `given-up` and `ring` in 
 
 `docs/api.md` allows that 500 from a node that finds itself behind, so no answer was false. But an open node now closes for a moment, and the guide's passage on giving up does not say so.
 The judge was not changed. It needs a rule as narrow as the simulator's, with cases that it refuses, and a second reader. The faults of `given-up` are scripted, so other seeds will probably fail too.
+The rule came with 0704893: one pause, from the friend's return until the node next lists its inbox, and within 30 s of all its links being up. An outcome may wait for it only if no disk in reach had the letter. Both networks then passed, with the same seed.
 As a control, the same audit and seed played `given-up` with the programs of 891f273. That passed, with 15 letters erased and not 8.
 
 ### 2. Ages were 1.7 s too low

@@ -50,6 +50,21 @@ The first two rows also overstate what is needed. In the seed that has 19 of the
 A node still marks more than it must in two cases. A later letter that is acknowledged and settled is forgotten, so any acknowledgement past a late entry may have been of one.
 And nothing says whose letters a reader had in a stretch that is lost.
 
+## A reader that brings no cursor
+
+The mark at first took such a reader to have had just what was acknowledged. In seed 660017654 it read m2, acknowledged nothing, and then got m1 and m2 with no mark.
+The node sees the same calls if a second reader comes for the first time, and a test had asked for no mark in that case. A needless mark harms less than a missing one.
+So only a cursor from before the last catch-up now shows that a reader has not had the later letter.
+
+| Option | Verdict |
+|---|---|
+| Mark for an empty cursor only | The second page of such a reader has a cursor, and would get no mark. |
+| Mark for every reader | Simplest, but a program that keeps its cursor and was behind would be warned for nothing. |
+| Remember what was listed | A restart forgets it, unless each read is written and copied. |
+| Ask a given-up friend whose link has come back before the catch-up ends | It would have kept this seed's order, as that friend returned 50 ms before the end. A later return needs the mark anyway. Asking is waiting, which the owner has just forbidden, so it would need its own patience for a friend that is slow or mute. Not built. |
+
+The model found one more case at once: the reader had m2 in a stretch that is lost. Nothing is left that says so, which is the limit above. `ok/recovered-no-cursor` leaves it out.
+
 ## Wrong guesses
 
 - A name was at first looked up only for an entry that would be marked. The model gave two doubles with no mark: a letter with an entry in each of two terms, and one that is taken again in a new term. Names now count for every letter that is older than the catch-up.

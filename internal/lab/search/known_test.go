@@ -36,7 +36,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		seed  uint64
 		aim   Aim
 	}{
-		{"Mail that a given-up friend brings back can be out of order with no mark", 660017654, AtAll},
 		{"Answers can be wrong after a node and its friends lose disks again and again", 660003300, AtAll},
 		{"Answers can be wrong after a node and its friends lose disks again and again", 660005619, AtAll},
 		{"Answers can be wrong after a node and its friends lose disks again and again", 660007767, AtAll},
