@@ -30,6 +30,8 @@ func TestAQuickSlice(t *testing.T) {
 		{"marks are needed", `without/(mark-overtaken|mark-past-lost-stretch|mark-with-no-older-cursor|cursor-names-letters)`, false, 4},
 		{"what a friend brings back is needed", `without/keep-given-up`, false, 1},
 		{"what a friend brings back is enough", `without/keep-given-up`, true, 1},
+		{"what outlives a trim or a term needs its rules", `without/(list-all-replaced|strike-old-entries)`, false, 2},
+		{"and those are enough", `without/(list-all-replaced|strike-old-entries)`, true, 2},
 		{"receipts need their rules", `without/(` + ofReceipts + `)`, false, 5},
 		{"and no others", `without/(` + ofReceipts + `)`, true, 5},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand|late-blank)`, false, 5},

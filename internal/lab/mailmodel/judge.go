@@ -14,6 +14,8 @@ const (
 	readerHidden   = "a cursor has passed an entry that its reader was never shown"
 	needlessMark   = "an entry is marked as recovered, although its node has never been in doubt or on an old disk"
 	lostData       = "a confirmed batch is dropped although a copy survives"
+	replacedGone   = "a confirmed batch that a catch-up finds is dropped, although the trim that replaced it is lost"
+	ackIgnored     = "acknowledged mail is shown again, although the log has its acknowledgement"
 	listedGone     = "an entry that could be read is dropped, although the node's own disk has it"
 	givenUp        = "unknown after one lost disk, although the sender has the body and the entry's receipt"
 	silentLoss     = "a confirmed batch is gone, and the era is unchanged"
@@ -196,6 +198,8 @@ func (m *model) judgeInbox(s *state) {
 			s.acked |= 1 << id
 		} else if s.acked&(1<<id) != 0 && !e.forgot && !m.excused(e) {
 			m.breaks(ackUndone)
+		} else if _, has := e.find(safe, opAck, x.letter); has {
+			m.breaks(ackIgnored)
 		}
 	}
 }

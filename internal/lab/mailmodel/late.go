@@ -80,7 +80,10 @@ func (m *model) noteShortfall(e *end, t *term, c choice) {
 // noteSeen completes a term that follows the newest.
 func (m *model) noteSeen(e *end, t *term, found set, newest uint8) {
 	if m.late {
-		t.seen, t.follows = t.seen&^e.terms[newest].kept|found, t.follows|1<<newest
+		t.seen = t.seen&^e.terms[newest].kept | found
+	}
+	if m.late || m.termless && m.acks {
+		t.follows |= 1 << newest
 	}
 }
 

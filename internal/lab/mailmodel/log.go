@@ -493,7 +493,7 @@ func (m *model) choose(i int, e *end) (c choice) {
 		c.kept = found
 		return c
 	}
-	base := e.terms[c.newest].kept
+	base := e.terms[c.newest].kept &^ e.terms[c.newest].unlisted
 	c.kept, c.inert = found&base, e.terms[c.newest].inert
 	if m.without(replacedCountsAgain) {
 		c.kept &^= e.floors(base &^ c.inert)
@@ -686,6 +686,7 @@ func (m *model) ask(i int, e *end) {
 		n.terms[t].blind = t
 	}
 	m.noteShortfall(e, &n.terms[t], c)
+	m.noteReplaced(e, &n.terms[t], c)
 	m.noteSeen(e, &n.terms[t], e.found|e.log, c.newest)
 	for f := range m.friendsOf(i, n) {
 		nf := &n.friends[f]

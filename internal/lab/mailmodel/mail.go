@@ -124,8 +124,24 @@ func (m *model) last(s *state, in set) uint8 {
 func (m *model) acknowledged(s *state, in set, l uint8) bool {
 	e := &s.ends[dst]
 	for b := range e.nBatches {
-		if x := &e.batches[b]; in.has(b) && x.op == opAck && m.atMost(s, l, x.letter) && (!m.frees || l == x.letter || m.without(freeOnlyThat)) {
+		if x := &e.batches[b]; in.has(b) && x.op == opAck && m.atMost(s, l, x.letter) && (!m.frees || l == x.letter || m.without(freeOnlyThat)) && m.reaches(e, b, l) {
 			return true
+		}
+	}
+	return false
+}
+
+// reaches reports whether the log can tell that an acknowledgement came after a letter's entry. It cannot once the record of
+// its term is lost, unless the acknowledgement names that entry. The code also has a position in the entry's own
+// term, but not past a hole or in a full cursor.
+func (m *model) reaches(e *end, ack, l uint8) bool {
+	x := &e.batches[ack]
+	if !m.termless || x.term == e.term || e.terms[e.term].follows&(1<<x.term) != 0 {
+		return true
+	}
+	for b := range ack {
+		if y := &e.batches[b]; y.op == opTake && y.letter == l && x.before.has(b) {
+			return y.term == x.term || !m.without(strikeOldEntries)
 		}
 	}
 	return false

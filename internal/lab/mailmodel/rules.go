@@ -76,6 +76,7 @@ const (
 	passedElsewhere
 	dropWhenReplaced
 	replacedCountsAgain
+	listAllReplaced
 	takeOnlyWithBlank
 	oldBlankIsUnknown
 	finalWhenMarked
@@ -94,6 +95,7 @@ const (
 	restoreInDoubt
 	cancelWhenSafe
 	keepTermless
+	strikeOldEntries
 	soundNeedsNoDoubt
 	markCoversFloor
 	reachTheMark

@@ -291,6 +291,8 @@ var runs = []run{
 	system("without/stays-outrun", side{1, 0, 1, 0}, side{0, 0, 1, 0}, 2, 2, outruns, noCancel, without(staysOutrun), only(outrunTaken)),
 	system("without/mark-covers-floor", sound, side{1, 0, 1, 0}, 1, 1, ownFull, patient, trims(1), without(markCoversFloor), only(twice)),
 	system("without/carried-stays-unsafe", sound, side{1, 0, 1, 0}, 1, 2, ownFull, patient, trims(2), without(carriedStaysUnsafe), only(stuckWithAll)),
+	system("without/list-all-replaced", sound, side{1, 0, 2, 0}, 2, 1, noRoom, earlyDeath, patient, trims(1), without(listAllReplaced), only(replacedGone)),
+	system("without/strike-old-entries", sound, side{1, 0, 2, 1}, 3, 1, termless, acks, patient, without(strikeOldEntries), only(ackIgnored)),
 	system("without/keep-termless", sound, side{1, 0, 2, 1}, 3, 1, termless, patient, without(keepTermless), only(lostData)),
 	system("without/sound-needs-no-doubt", sound, side{2, 0, 0, 1}, 1, 1, fetches, without(soundNeedsNoDoubt), only(soundUnknown)),
 	system("without/mark-everywhere", sound, side{2, 0, 1, 0}, 1, 1, marksOnly, unnoticed, without(refusalEverywhere), outward),

@@ -61,11 +61,12 @@ type batch struct {
 
 // A term is named by its index, which stands for its random bits. Term 0 is the first, and so is era 0.
 type term struct {
-	count uint8
-	era   uint8
-	blind uint8 // the latest term whose catch-up was
-	kept  set   // the earlier batches that it keeps; the others are void
-	inert set   // of those, the trims that lay past a hole, and so replace nothing
+	count    uint8
+	era      uint8
+	blind    uint8 // the latest term whose catch-up was
+	kept     set   // the earlier batches that it keeps; the others are void
+	inert    set   // of those, the trims that lay past a hole, and so replace nothing
+	unlisted set   // replaced batches that it does not name; only without that rule
 
 	waivers uint8 // one bit for each term that gave a friend up, among it and those that it descends from
 	follows uint8 // in late runs, one bit for each term that it descends from

@@ -223,3 +223,14 @@ func (m *model) carriesUnsafe(e *end, trim uint8, kept set) bool {
 	}
 	return false
 }
+
+// noteReplaced completes a term, and judges it.
+func (m *model) noteReplaced(e *end, t *term, c choice) {
+	found := e.found | m.onDisk(e, e.log)
+	if !c.kept.covers(found & e.confirmed & e.floors(e.terms[c.newest].kept)) {
+		m.breaks(replacedGone)
+	}
+	if m.without(listAllReplaced) {
+		t.unlisted = e.replaced(c.kept) &^ found
+	}
+}
