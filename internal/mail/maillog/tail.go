@@ -1,9 +1,7 @@
 package maillog
 
 import (
-	"math"
 	"slices"
-	"sort"
 
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -162,9 +160,9 @@ func (e *evidence) keepLate(c *choice, f *finding) {
 	}
 }
 
-// noteHoles finds what is missing of the newest term and of what that kept, and is not replaced. What a friend has
-// listed and could not give is no hole, or it would close the node again and again.
-func (e *evidence) noteHoles(c *choice, replaced func(mark.Mark) bool) {
+// noteHoles finds what is missing of the newest term and of what that kept, and is not replaced or counts again. What a
+// friend has listed and could not give is no hole, or it would close the node again and again.
+func (e *evidence) noteHoles(c *choice, replaced func(mark.Mark) bool, revived mark.Set) {
 	known, expected := slices.Clone(e.found.marks), slices.Clone(c.newest.kept)
 	for _, l := range e.held {
 		for _, run := range l.Set {
@@ -179,10 +177,14 @@ func (e *evidence) noteHoles(c *choice, replaced func(mark.Mark) bool) {
 	}
 	for _, run := range expected {
 		for gap := range known.Gaps(run) {
-			gap.Place += uint64(sort.Search(int(min(gap.Last-gap.Place+1, math.MaxInt32)), func(i int) bool {
-				return !replaced(mark.Mark{Term: gap.Term, Place: gap.Place + uint64(i), Boot: gap.Boot})
-			}))
 			if !replaced(gap.End()) {
+				c.proposal.holes.Add(unreplaced(gap, replaced))
+			}
+		}
+	}
+	for _, run := range revived {
+		for missing := range known.Gaps(run) {
+			for gap := range c.newest.holes.Gaps(missing) {
 				c.proposal.holes.Add(gap)
 			}
 		}
