@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -109,19 +110,32 @@ func (in *Inbox) writeFreed(now time.Duration, freed []*verdict) {
 	}
 	homes = slices.Compact(homes)
 	for marks := range slices.Chunk(apart, marksInRecord) {
-		data, near := []byte{kindFreed}, none
-		for _, m := range marks {
-			data, near = m.Append(data, near), m
-		}
-		in.log.AppendEnd(now, data, homes...)
+		in.log.AppendEnd(now, encodeMarks(kindFreed, marks), homes...)
 	}
-	in.ackKey = in.log.AppendEnd(now, in.acked.Append([]byte{kindAck}), homes...).Mark
+	in.writeAck(now, freed, homes)
+}
+
+func encodeMarks(kind byte, marks []mark.Mark) []byte {
+	data, near := []byte{kind}, none
+	for _, m := range marks {
+		data, near = m.Append(data, near), m
+	}
+	return data
+}
+
+func readMarks(r *wire.Reader) iter.Seq[mark.Mark] {
+	return func(yield func(mark.Mark) bool) {
+		for near := none; r.Len() > 0; {
+			if near = mark.Read(r, near); !yield(near) {
+				return
+			}
+		}
+	}
 }
 
 func (in *Inbox) replayFreed(r *wire.Reader) {
-	for near := none; r.Len() > 0; {
-		near = mark.Read(r, near)
-		key := in.log.Key(near)
+	for m := range readMarks(r) {
+		key := in.log.Key(m)
 		in.gone[key], in.goneTo = true, mark.Max(in.goneTo, key)
 	}
 }

@@ -53,6 +53,21 @@ type Node struct {
 	world  *World
 	name   identity.Name
 	keeper *keeper.Keeper
+	boots  byte
+	epoch  uint64
+}
+
+// Restart starts a friend again on its disk.
+func (n *Node) Restart() {
+	n.keeper = keeper.New(keeper.Config{Friends: []identity.Name{Owner}, Random: identity.Seed{n.name[0], n.boots}, Limit: keeper.DefaultLimit}, n, n)
+	n.keeper.SetEpoch(n.epoch, uint32(n.boots)<<8|uint32(n.name[0]-'a'+1))
+	n.boots++
+}
+
+// Wipe starts a friend again on an empty disk.
+func (n *Node) Wipe() {
+	n.Memory, n.epoch = &disk.Memory{}, n.epoch+1
+	n.Restart()
 }
 
 // New returns a world whose log is open.
@@ -60,10 +75,8 @@ func New(newUser func(w *World) User) *World {
 	w := &World{Now: time.Second}
 	w.Own, w.newUser = &Node{Memory: &disk.Memory{}, world: w, name: Owner}, func() User { return newUser(w) }
 	for i, name := range [...]identity.Name{"a", "b", "c"} {
-		n := &Node{Memory: &disk.Memory{}, world: w, name: name}
-		n.keeper = keeper.New(keeper.Config{Friends: []identity.Name{Owner}, Random: identity.Seed{name[0]}, Limit: keeper.DefaultLimit}, n, n)
-		n.keeper.SetEpoch(0, uint32(i+1))
-		w.Friends[i] = n
+		w.Friends[i] = &Node{Memory: &disk.Memory{}, world: w, name: name}
+		w.Friends[i].Restart()
 	}
 	w.Boot(w.Own.Memory, disk.Origin{New: true})
 	return w
