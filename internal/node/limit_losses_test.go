@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -240,4 +241,51 @@ func TestLimitLostPlaceOnlyTheFirstLetterThatSlowClocksNumberTooLowFails(t *test
 	w.become(resumption, "expired", w.write(0, "m2")...)
 	w.become(resumption, "delivered", w.write(0, "m3")...)
 	w.reads(resumption, "m1", "m3")
+}
+
+func TestLimitLostPlaceOnlyTheFirstLetterThatAFriendsImageNumbersTooLowFails(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.IgnoreOutcomes("home")
+	w.Snapshot("h1")
+	w.loseAllAndWrite(0, "m1")
+	w.each(w.Kill, "home", "h1")
+	w.Wipe("home")
+	w.RollbackImage("h1")
+	w.each(w.Start, "home", "h1")
+	w.opens("home")
+	w.become(resumption, "expired", w.write(0, "m2")...)
+	w.become(resumption, "delivered", w.write(0, "m3")...)
+	w.reads(resumption, "m1", "m3")
+}
+
+// A friend's old disk closes a sound node, which has just accepted a letter with no copy, while its other friend is off.
+func TestLimitLastCopyALetterThatIsLostDuringACatchUpIsUnknown(t *testing.T) {
+	bothWays(t, "lost", func(t *testing.T, lost bool) {
+		w := twoTowns(t, 1, 2, 10_000)
+		w.IgnoreOutcomes("home")
+		first := w.write(0, "m1")
+		w.become(resumption, "delivered", first...)
+		w.Snapshot("h1")
+		w.wipeTogether("home", "h1", "h2")
+		w.opens("home")
+		w.each(w.Kill, "h1", "h2")
+		ids := w.write(0, "m2")
+		w.Rollback("h1")
+		w.Start("h1")
+		w.Run(resumption)
+		w.Do("home", func(n *node.Node, now time.Duration) {
+			if _, err := n.Sent(now, ids[0]); !errors.As(err, new(*mail.Closed)) {
+				t.Fatalf("while it waits for a friend it answers %v", err)
+			}
+		})
+		state := "delivered"
+		if lost {
+			state = mail.ErrMayBeLost.Error()
+			w.wipeTogether("home")
+		}
+		w.Start("h2")
+		w.become(resumption, state, ids...)
+		w.become(0, "delivered", first...)
+	})
 }

@@ -1,6 +1,6 @@
 # Four of 20,000 new seeds give a loss or a wrong answer
 
-They ran at ca7ae7b, in the simulator. None is fixed. Each is pinned in `TestSeedsThatAreKnownToFail`, and no judge was changed for them.
+They ran at ca7ae7b, in the simulator. This is what was known at first. The last three have [since been traced](three-seeds-of-repeated-losses.md), and [so has the first](../recovered-mail.md).
 
 | Seed | What happens | At 891f273 | What is known |
 |---|---|---|---|

@@ -46,7 +46,7 @@ Why the path falls behind with half of the dice was not traced.
 
 `expired` is true of them, and the sender's term is then high enough. In two passing runs that were traced, the letters got their numbers after that last catch-up.
 The promises describe this early failure for wrong clocks, under "A lost place", and the judge's `lostTerms` excuses it only for those. Neither names a friend's image as a cause.
-The mend is to add that case to both. It is not done, so the seed still fails.
+The mend is to add that case to both. That has [since been done](three-seeds-of-repeated-losses.md#4729).
 
 **941002217.** The destination's only friend has a full disk until 65.7 s, and nobody reads the letter. In all 272 failures of both versions, it settles within 6 s of that time.
 That fits the known issue "Unread mail is not called delivered while no friend has room for it".

@@ -49,7 +49,7 @@ func (j *judge) numberedTooLow(row int, by time.Duration) bool {
 }
 
 // lostTerms returns the losses, up to a time, in which a node that had caught up before lost its disk together with all of
-// its friends, after a clock there had been wrong. Its next term may then be below its last.
+// its friends, after a clock there had been wrong, or while each went back to an image. Its next term may then be below its last.
 func (j *judge) lostTerms(node int, by time.Duration) (total []loss) {
 	losses := j.lives[node].losses
 	for _, own := range losses {
@@ -58,9 +58,49 @@ func (j *judge) lostTerms(node int, by time.Duration) (total []loss) {
 		if own.To <= by && losses[0].killed < own.killed && !slices.ContainsFunc(j.edges[node], kept) &&
 			(stepped(node) || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool { return stepped(e.Friend) })) {
 			total = append(total, own)
-		} else if own.To <= by && j.forgotTerm(node, own, min(by, own.caughtUp)) {
+		} else if own.To <= by && (j.forgotTerm(node, own, min(by, own.caughtUp)) || j.imagesHideDoubt(node, own, by)) {
 			total = append(total, own)
 		}
 	}
 	return total
+}
+
+// imagesHideDoubt reports whether, by a time, each friend that a catch-up asked may have been on an image from before an
+// earlier one that was in doubt. They then all vouch for a node that has never lost history.
+func (j *judge) imagesHideDoubt(node int, own loss, by time.Duration) bool {
+	return slices.ContainsFunc(j.lives[node].losses, func(earlier loss) bool {
+		hides := func(theirs loss) bool {
+			return theirs.image && theirs.From <= min(earlier.caughtUp, own.killed) && own.To <= theirs.caughtUp && theirs.To <= min(by, own.caughtUp)
+		}
+		knows := func(e scenario.Edge) bool { return !slices.ContainsFunc(j.lives[e.Friend].losses, hides) }
+		return earlier.killed < own.killed && j.inDoubt(node, earlier) && len(j.edges[node]) > 0 && !slices.ContainsFunc(j.edges[node], knows)
+	})
+}
+
+// outcomeDue is when a sender must have shown a failure at a deadline. That waits for a catch-up, also for one with no
+// new loss of its own: it has opened in doubt without a friend's copy, and that friend is put back to a disk that has it.
+func (j *judge) outcomeDue(node int, deadline time.Duration) time.Duration {
+	l := &j.lives[node]
+	due, reopens := l.due(deadline), dawn
+	for _, e := range j.edges[node] {
+		for _, back := range j.lives[e.Friend].losses {
+			lacked := func(own loss) bool {
+				return own.To < back.To && slices.ContainsFunc(j.lives[e.Friend].losses, func(theirs loss) bool {
+					return back.From <= theirs.To && theirs.killed < back.killed && theirs.To <= own.caughtUp
+				}) && j.copyGone(node, e, own, back.From, forever)
+			}
+			if back.From != dawn && back.To <= due && slices.ContainsFunc(l.losses, lacked) {
+				able := earliest(back.To, forever, append(j.friendsToCatchUp(node), j.path(node, node), clearOf(l.full))...)
+				reopens = max(reopens, min(able, forever-resumeWithin)+resumeWithin)
+			}
+		}
+	}
+	if reopens <= due {
+		return due
+	}
+	i, _ := slices.BinarySearch(l.accepts, due)
+	if i < len(l.accepts) { // a node that accepts mail is open
+		reopens = min(reopens, l.accepts[i])
+	}
+	return l.due(reopens)
 }

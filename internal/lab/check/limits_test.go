@@ -55,3 +55,51 @@ func TestAFriendThatAddsANodeAgainCastsDoubtOnlyUntilItIsRefilled(t *testing.T) 
 	}
 	runCases(t, map[string]func(run){"ok: just before the loss": addedAt(99), "false_status: long before": addedAt(50)})
 }
+
+// Node 1 and its friend 0 lose their disks at 10 s. That friend is put back at 60 s, and the other is off until 100 s.
+func TestAFailureWaitsForTheCatchUpThatAFriendsOldDiskBegins(t *testing.T) {
+	comes := func(at float64, lost []int, more ...func(run)) func(run) {
+		return func(r run) {
+			r.fault(5, scenario.Snapshot, 0)
+			for _, node := range lost {
+				r.loseDisk(scenario.Wipe, node, 10)
+			}
+			r.loseDisk(scenario.Rollback, 0, 60)
+			r.outage(scenario.Kill, 2, 55, 100)
+			r.send(59, 1, 2).deadline(10).state(at, history.Expired)
+			for _, also := range more {
+				also(r)
+			}
+		}
+	}
+	both := []int{0, 1}
+	runCases(t, map[string]func(run){
+		"ok: once it could catch up":                  comes(125, both),
+		"false_status: long after":                    comes(140, both),
+		"false_status: it had lost nothing":           comes(125, both[:1]),
+		"false_status: it had had that friend's copy": comes(125, both[1:]),
+		"false_status: it accepted mail meanwhile":    comes(125, both, func(r run) { r.send(80, 1, 0).deliver(81) }),
+	})
+}
+
+// Node 0 has one friend. It loses its disk at 10 s and at 100 s, and writes after each.
+func TestOnlyAFriendsImageFromBeforeADoubtExcusesALowNumber(t *testing.T) {
+	fails := func(snapshot float64, doubt bool, putBack scenario.Action) func(run) {
+		return func(r run) {
+			r.fault(snapshot, scenario.Snapshot, 1)
+			if r.loseDisk(scenario.Wipe, 0, 10); doubt {
+				r.loseDisk(scenario.Wipe, 1, 10)
+			}
+			r.loseDisk(scenario.Wipe, 0, 100)
+			r.loseDisk(putBack, 1, 100)
+			r.send(60, 0, 2).deliver(61)
+			r.send(150, 0, 2).state(151, history.Expired)
+		}
+	}
+	runCases(t, map[string]func(run){
+		"ok: the image hides it":                          fails(5, true, scenario.RollbackImage),
+		"false_status late_resume: the image is later":    fails(50, true, scenario.RollbackImage),
+		"false_status late_resume: there was no doubt":    fails(5, false, scenario.RollbackImage),
+		"false_status late_resume: the friend has a sign": fails(5, true, scenario.Rollback),
+	})
+}

@@ -21,6 +21,7 @@ type life struct {
 	full     scenario.Outages  // its disk takes no new body, or no write
 	unread   scenario.Outages  // its client neglects the inbox
 	steps    []scenario.Fault  // of its clock
+	accepts  []time.Duration   // when it answered an offer with 202, in order
 	// firstLook is when its client starts to read. What it finds then may have come at any earlier time.
 	firstLook time.Duration
 	// Its client was sure to see outcomes, and its inbox, until these times. Each machine of a run stops by itself.
@@ -71,6 +72,7 @@ func (j *judge) traceLives() {
 			j.lives[v].firstLook = min(j.s.FirstLook(), j.h.End)
 		}
 		slices.Sort(accepts[v])
+		j.lives[v].accepts = accepts[v]
 	}
 	for _, w := range j.h.Measures.Watches {
 		for _, v := range w.Nodes {

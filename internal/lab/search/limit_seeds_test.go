@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
@@ -15,6 +16,8 @@ func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
 	}{
 		{report.LastCopy, 121600354, AtAll},  // a friend that was given up brings back the rest
 		{report.LastCopy, 620001333, AtMail}, // its outcome waits for such a friend
+		{report.LastCopy, 660003300, AtAll},  // an acknowledgement outlives the record of its term
+		{report.LostPlace, 4729, AtAll},      // a friend's image hides an earlier doubt
 		{report.OldImage, 81000016, AtHistory},
 		{report.LostHistory, 83000076, AtDisks},    // no friend had room
 		{report.LostHistory, 120540138, AtFriends}, // a friend added the node again while it was broken
@@ -27,5 +30,13 @@ func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
 				t.Errorf("it met %q, and not %s", r.Report.LimitsMet(), c.limit)
 			}
 		})
+	}
+}
+
+// A friend's old disk closes the sender, whose own is then damaged. The seed has 30,000 letters.
+func TestNoFailureIsDueWhileAFriendsOldDiskHasItsSenderCatchUp(t *testing.T) {
+	long.Test(t)
+	if r := NewTrial(660005619, AtAll).Run(); fails(r) {
+		t.Error(r)
 	}
 }
