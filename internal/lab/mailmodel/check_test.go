@@ -34,6 +34,8 @@ func TestAQuickSlice(t *testing.T) {
 		{"and those are enough", `without/(list-all-replaced|strike-old-entries)`, true, 2},
 		{"receipts need their rules", `without/(` + ofReceipts + `)`, false, 5},
 		{"and no others", `without/(` + ofReceipts + `)`, true, 5},
+		{"shortcuts need their rules", `without/(draft-is-no-letter|rider-is-secret|unasked-only-in-first-term)|limit/unasked`, false, 4},
+		{"and hold with them", `without/(draft-is-no-letter|rider-is-secret|unasked-only-in-first-term)|ok/unasked`, true, 4},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand|late-blank)`, false, 5},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -12,7 +12,7 @@ func (m *model) noteBoot(i int) {
 	}
 }
 
-// askAbout sends all that may be sent about a letter with no era: a question, and a cancel.
+// askAbout sends all that may be sent about a letter with no era: a question, a draft and a cancel.
 func (m *model) askAbout(s *state, l uint8) {
 	x, to := &s.letters[l], &s.ends[dst]
 	if !m.asks || s.ends[src].phase != open || !s.unsettled(l) || to.phase != open {
@@ -21,6 +21,7 @@ func (m *model) askAbout(s *state, l uint8) {
 	if _, bound := m.eraOf(s, l); !bound {
 		x.answered |= 1 << to.terms[to.term].era
 		x.cancels |= 1 << to.terms[to.term].era
+		m.sendDraft(s, l)
 	}
 }
 
@@ -44,10 +45,7 @@ func (m *model) mayHaveLeft(e *end, b uint8) bool {
 
 func (m *model) bind(l uint8) {
 	s := m.from
-	to, eras := &s.ends[dst], s.ends[dst].eras
-	if m.asks && !m.without(answerIsYounger) {
-		eras = s.letters[l].answered
-	}
+	to, eras := &s.ends[dst], m.erasToBind(s, l)
 	for era := range uint8(maxTerms) {
 		if eras&(1<<era) != 0 {
 			m.begin().ends[src].write(opBind, l, era)

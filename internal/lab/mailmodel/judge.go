@@ -79,7 +79,7 @@ func (m *model) judge(s *state) {
 			if old := s.reported[id]; v != 0 && (old == 0 || old == unknown || old == taken && (v == refused || from.forgot)) {
 				s.reported[id] = v
 			}
-			if v == unknown && m.asks && !s.letters[l].early && from.terms[from.term].era == 0 && !to.fooled && !from.fooled {
+			if v == unknown && m.asks && (!m.unasked || m.fails) && !s.letters[l].early && from.terms[from.term].era == 0 && !to.fooled && !from.fooled {
 				m.breaks(lateUnknown)
 			}
 			if v == unknown && to.friendLosses == 0 && !to.doubted && !to.fooled && !(m.noRoom && (to.forgot || to.losses > 1)) && !((from.fooled || from.forgot) && (m.trims > 0 || m.forgets)) {

@@ -41,7 +41,7 @@ func (m *model) keepReceipts(l uint8) {
 // hasOldBlank reports whether every request for a letter shows a blank receipt from before a catch-up, or counts as that.
 func (m *model) hasOldBlank(s *state, l uint8) bool {
 	x := &s.letters[l]
-	return x.blank != 0 && x.blank-1 != s.ends[dst].term && !x.bare && (!x.orphan || m.mayHaveTaken(s, l)) && !m.without(oldBlankIsUnknown)
+	return x.blank != 0 && x.blank-1 != s.ends[dst].term && !m.bareCounts(x) && (!x.orphan || m.mayHaveTaken(s, l)) && !m.without(oldBlankIsUnknown)
 }
 
 // witness lets the destination's next batch become safe with no friend.

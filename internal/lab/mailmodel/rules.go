@@ -61,6 +61,9 @@ const (
 	settledWhenSafe
 	answerIsYounger
 	leaveWhenSafe
+	draftIsNoLetter
+	riderIsSecret
+	unaskedOnlyInFirstTerm
 	doubtMayHaveLeft
 	refusalNamesEra
 	noHolesInFork
@@ -137,6 +140,7 @@ type run struct {
 	noExcuse   bool  // a client with no cursor may not be answered from an old disk either
 	strict     bool  // the node catches up at every start
 	asks       bool  // the sender asks first
+	unasked    bool  // but it may skip the question, as with ask_first = false
 	lapses     bool  // it writes that a deadline has passed, and later letters then pass that letter
 	forgets    bool  // the destination forgets verdicts at once, and refusals too; no offers are keyed
 	marksOnly  bool  // for a refusal, a friend may sync the mark without the batch
@@ -208,6 +212,7 @@ func noCancel(r *run)    { r.noCancel = true }
 func late(r *run)        { r.late = true }
 func waits(r *run)       { r.late, r.waits = true, true }
 func asks(r *run)        { r.asks = true }
+func unasked(r *run)     { r.asks, r.unasked = true, true }
 func lapses(r *run)      { r.asks, r.lapses = true, true }
 func forgets(r *run)     { r.forgets, r.earlyDeath, r.stops = true, true, true }
 func marksOnly(r *run)   { r.marksOnly = true }

@@ -1,0 +1,30 @@
+package mailmodel
+
+// Three ways to be quicker. A draft is a body that waits at the destination. A rider is a question that a look-up
+// carries, in the clear. An unasked sender asks no question, and binds a letter to the era of any record.
+
+// sendDraft sends a body before its letter has an era. That changes nothing: the later request that says "take it" is
+// the one that would have had the body. Without the rule, a draft counts as that request, for the first era.
+func (m *model) sendDraft(s *state, l uint8) {
+	if m.without(draftIsNoLetter) {
+		s.letters[l].sent |= request(m.previous(s, l, 0), 0)
+	}
+}
+
+// erasToBind has one bit for each era that the sender may now write for a letter. Whoever can guess a rider can have
+// it answered before its letter exists, and hold that answer back.
+func (m *model) erasToBind(s *state, l uint8) uint8 {
+	switch to := &s.ends[dst]; {
+	case !m.asks || m.unasked || m.without(answerIsYounger):
+		return to.eras
+	case m.without(riderIsSecret):
+		return s.letters[l].answered | 1 // the destination was open in the first era before any letter
+	}
+	return s.letters[l].answered
+}
+
+// bareCounts reports whether a copy that left before its letter had a blank receipt can be taken after a catch-up.
+// One that left unasked says so, and then counts only as a question about the letter.
+func (m *model) bareCounts(x *letter) bool {
+	return x.bare && (!m.unasked || m.without(unaskedOnlyInFirstTerm))
+}
