@@ -36,9 +36,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		seed  uint64
 		aim   Aim
 	}{
-		{"Answers can be wrong after a node and its friends lose disks again and again", 660003300, AtAll},
-		{"Answers can be wrong after a node and its friends lose disks again and again", 660005619, AtAll},
-		{"Answers can be wrong after a node and its friends lose disks again and again", 660007767, AtAll},
 		{"Unread mail is not called delivered while no friend has room for it", 95001531, AtMail},
 		{"A letter that a later one has passed waits for its deadline", 110310298, AtMail},
 		{"A letter that a later one has passed waits for its deadline", 77302269, AtAlerts},
