@@ -4,7 +4,7 @@ import "slices"
 
 // In runs with orphans, a friend may fail once. Until it is told that it is steady, its node may act with no copy or mark:
 // the sender lets a letter leave on its own note, and the destination counts a letter with a blank receipt as safe.
-// A catch-up that hears such a friend is blind.
+// A catch-up that hears such a friend is blind. Mere silence, which any friend may keep at any time, lets no node act.
 
 func (m *model) falter(i int) {
 	e := &m.from.ends[i]
@@ -24,7 +24,7 @@ func (m *model) falter(i int) {
 }
 
 func (m *model) mayActAlone(i int, e *end) bool {
-	return slices.ContainsFunc(m.friendsOf(i, e), func(f friend) bool { return f.unsteady })
+	return slices.ContainsFunc(m.friendsOf(i, e), func(f friend) bool { return f.unsteady }) || m.without(aloneBehindUnsteady)
 }
 
 // blindSince reports whether the end has had a catch-up after that term which was blind or in doubt.

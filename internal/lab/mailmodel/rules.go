@@ -95,6 +95,7 @@ const (
 	orphanSaysSo
 	orphanAsksAgain
 	steadyWhenCopied
+	aloneBehindUnsteady
 	restoreInDoubt
 	cancelWhenSafe
 	keepTermless

@@ -289,6 +289,8 @@ var runs = []run{
 	system("without/lost-term-had-nothing", sound, side{1, 0, 1, 2}, 3, 2, late, amnesia, cursor, patient, without(lostTermHadNothing), only(readerHidden)),
 	system("without/blind-may-have-left", side{1, 0, 1, 0}, side{1, 0, 1, 1}, 3, 1, orphans, patient, without(blindMayHaveLeft), only(twice)),
 	system("without/steady-when-copied", side{1, 0, 1, 0}, side{1, 0, 1, 1}, 3, 1, orphans, without(steadyWhenCopied), only(falseExpired)),
+	system("without/alone-behind-unsteady", side{1, 0, 1, 0}, side{1, 0, 1, 1}, 3, 1, orphans, patient, without(aloneBehindUnsteady), only(twice)),
+	system("without/alone-behind-unsteady-blanks", side{1, 0, 1, 0}, side{1, 0, 1, 0}, 2, 1, orphans, blanks, patient, without(aloneBehindUnsteady), only(twice)),
 	system("without/orphan-asks-again", side{1, 0, 1, 0}, side{1, 0, 1, 1}, 3, 1, orphans, without(orphanAsksAgain), only(falseExpired)),
 	system("without/orphan-says-so", side{1, 0, 1, 0}, side{1, 0, 1, 0}, 2, 1, orphans, blanks, patient, without(orphanSaysSo), only(twice)),
 	system("without/restore-in-doubt", sound, side{2, 0, 1, 0}, 1, 1, restores, without(restoreInDoubt), only(falseExpired)),
