@@ -21,7 +21,7 @@ type rig struct {
 func newRig() *rig { return &rig{now: time.Hour} }
 
 func (r *rig) fill() (serials []uint32) {
-	for r.SendAt(false) <= r.now {
+	for r.MaySend(false) {
 		r.serial++
 		r.Sent(r.now, r.serial, datagram, r.serial)
 		serials = append(serials, r.serial)
@@ -45,15 +45,14 @@ func (r *rig) rounds(n int, roundTrip time.Duration, marked bool) (sent int) {
 	return sent
 }
 
-func TestMarksTakeAWindowBelowADatagramAndCalmDoublesItAgain(t *testing.T) {
+func TestAWindowGrowsOnlyWhileItMeetsNoLongQueue(t *testing.T) {
 	r := newRig()
-	r.rounds(200, 100*ms, true)
-	if sent := r.rounds(160, 100*ms, true); sent > 12 || sent == 0 {
-		t.Errorf("%d datagrams in 160 marked round trips", sent)
+	if sent := r.rounds(20, 100*ms, true); sent != 20*firstWindow/(datagram+overhead) {
+		t.Errorf("%d datagrams in 20 marked round trips", sent)
 	}
-	r.rounds(70, 100*ms, false)
+	r.rounds(5, 100*ms, false)
 	if sent := r.rounds(1, 100*ms, false); sent < 200 {
-		t.Errorf("%d datagrams in a round trip, 7 s after the last mark", sent)
+		t.Errorf("%d datagrams in a round trip, five after the last mark", sent)
 	}
 }
 
@@ -154,39 +153,6 @@ func TestAGrantHoldsLettersBackButNeverTheSecond(t *testing.T) {
 	}
 }
 
-func TestTurnsGrowWhileClearAndShrinkWithMarks(t *testing.T) {
-	type user struct{ Turn }
-	var turns Turns[*user]
-	now := time.Hour
-	var held []*user
-	round := func(marked bool) int {
-		for range 1000 - turns.waiting {
-			if u := new(user); turns.Take(u, datagram) {
-				held = append(held, u)
-			}
-		}
-		now += 200 * ms
-		for _, u := range held {
-			u.Carried(datagram)
-			turns.End(now, u, marked)
-		}
-		held = nil
-		for u, ok := turns.Next(); ok; u, ok = turns.Next() {
-			held = append(held, u)
-		}
-		return len(held)
-	}
-	if a, b := round(false), round(false); a != 2*firstTurns || b != 4*firstTurns {
-		t.Errorf("%d turns, and then %d", a, b)
-	}
-	for range 50 {
-		round(true)
-	}
-	if n := round(true); n != leastTurns {
-		t.Errorf("%d turns", n)
-	}
-}
-
 func TestAPatientSenderRepeatsWhatARelayHasGivenUp(t *testing.T) {
 	r := newRig()
 	r.fill()
@@ -235,9 +201,7 @@ func TestLightMailPassesASmallAllowance(t *testing.T) {
 		t.Error("a letter passed a link that is full of light mail")
 	}
 	for r := newRig(); offer(r, tight); r = newRig() {
-		if names++; !Passes(&loaded, r.now, &r.Path) || Passes(&loaded, r.now, &flooded.Path) {
-			t.Error("the wrong name stands in line")
-		}
+		names++
 	}
 	loaded.counts = counts{}
 	if again := offer(newRig(), tight); letters != 3 || names != 3 || again {
@@ -248,35 +212,13 @@ func TestLightMailPassesASmallAllowance(t *testing.T) {
 func TestWhatIsInFlightStandsForAllThatWaits(t *testing.T) {
 	r, sum := newRig(), 0
 	r.Add(r.now, 100_000)
-	for unsent := 100_000; r.SendAt(false) <= r.now; {
+	for unsent := 100_000; r.MaySend(false); {
 		unsent -= datagram + overhead
-		sum += datagram + overhead + r.Behind(datagram, unsent, 50_000)
+		sum += datagram + overhead + r.Behind(datagram, unsent)
 		r.Sent(r.now, 0, datagram, 0)
 	}
-	if sum < 149_000 || sum > 151_000 {
+	if sum < 99_000 || sum > 101_000 {
 		t.Errorf("it stands for %d bytes", sum)
-	}
-}
-
-func TestTurnsThatALongLineHasWonGoWithIt(t *testing.T) {
-	type user struct{ Turn }
-	var turns Turns[*user]
-	line := func() (held []*user) {
-		for range 5000 {
-			if u := new(user); turns.Take(u, 0) {
-				held = append(held, u)
-			}
-		}
-		return held
-	}
-	for held := line(); len(held) > 0; held = held[1:] {
-		turns.End(time.Hour, held[0], false)
-		for u, ok := turns.Next(); ok; u, ok = turns.Next() {
-			held = append(held, u)
-		}
-	}
-	if held := len(line()); held > firstTurns+mostSpareTurns {
-		t.Errorf("%d have turns at once", held)
 	}
 }
 
@@ -289,40 +231,6 @@ func waitingFor(loaded *Loaded, load uint8, size int) *rig {
 	return r
 }
 
-func TestALittleMailForABusyWayPassesTheLineForALoadedOne(t *testing.T) {
-	var loaded Loaded
-	for range 20 {
-		waitingFor(&loaded, 12, 800)
-	}
-	passed := 0
-	for range 100 {
-		if r := waitingFor(&loaded, 1, 800); Passes(&loaded, r.now, &r.Path) {
-			passed++
-		}
-	}
-	if passed == 0 || passed*Cost(800) > firstWindow {
-		t.Errorf("%d names passed", passed)
-	}
-}
-
-func TestALineDoesNotPassAtOnceWhenItsLoadEnds(t *testing.T) {
-	var loaded Loaded
-	var line []*rig
-	for range 100 {
-		line = append(line, waitingFor(&loaded, 7, 800))
-	}
-	passed := 0
-	for _, r := range line {
-		if r.SetWay(field.Limit{}, true); Passes(&loaded, r.now, &r.Path) {
-			passed++
-		}
-		Weigh(&loaded, r.now, &r.Path)
-	}
-	if passed*Cost(800) > firstWindow {
-		t.Errorf("%d names passed", passed)
-	}
-}
-
 func TestSmallLettersMayAddALittleToALargeOneOnALoadedWay(t *testing.T) {
 	var loaded Loaded
 	const load, large, small = 9, 48_000, 900
@@ -333,5 +241,23 @@ func TestSmallLettersMayAddALittleToALargeOneOnALoadedWay(t *testing.T) {
 	}
 	if letters*small < large/10 || letters*small > large/8 {
 		t.Errorf("%d letters were accepted", letters)
+	}
+}
+
+func TestABacklogOfOneLetterForEachOfManyNamesGivesWay(t *testing.T) {
+	var loaded Loaded
+	for range 100 {
+		r := waitingFor(&loaded, 1, 800)
+		r.Yield(true)
+		if Weigh(&loaded, r.now, &r.Path); !GivesWay(&loaded, &r.Path) {
+			t.Fatal("an alert's letter does not give way")
+		}
+	}
+	first, clear := waitingFor(&loaded, 1, 800), waitingFor(&loaded, 0, 800)
+	if waitingFor(&loaded, 1, 800); GivesWay(&loaded, &first.Path) {
+		t.Error("two short letters are a backlog")
+	}
+	if waitingFor(&loaded, 1, 800); !GivesWay(&loaded, &first.Path) || GivesWay(&loaded, &clear.Path) {
+		t.Error("the wrong letter gives way")
 	}
 }

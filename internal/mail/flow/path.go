@@ -1,8 +1,8 @@
 // Package flow decides how fast a node sends to each name, when it repeats itself, and what it refuses.
 //
-// Relays drop nothing, so loss says nothing of load. A path's window follows the marks that long queues set, and can
-// fall far below one datagram a round trip. A datagram counts as lost only when a later one has been acknowledged, and
-// a silent path gets one datagram at a time. So lateness never adds load.
+// Relays drop nothing and serve senders in turn, so a queue harms only those who fill it. A path's window is bounded by
+// its way's allowance alone. A datagram counts as lost only when a later one has been acknowledged, and a silent path
+// gets one datagram at a time. So lateness never adds load.
 package flow
 
 import (
@@ -22,10 +22,7 @@ const (
 
 	firstWindow  = 8 * (datagram + overhead)
 	urgentWindow = 2 * firstWindow
-	leastWindow  = datagram / 16
 	mostWindow   = 256 * datagram
-	decrease     = 0.7 // as in CUBIC
-	calmAfter    = 4   // timeouts
 
 	// AckDelay is the longest that a destination keeps an acknowledgement back, to send it with the verdict.
 	AckDelay     = 200 * time.Millisecond
@@ -42,11 +39,8 @@ type Path[T any] struct {
 	flights []flight[T] // in the order of their sending
 	flying  int         // bytes
 
-	window   float64 // bytes; 0 stands for firstWindow
-	pressed  bool    // it has met a mark
-	markedAt time.Duration
-	cutAt    time.Duration // marks on what left before this are already answered
-	pacedTo  time.Duration
+	window   float64       // bytes; 0 stands for firstWindow
+	markedAt time.Duration // when it last met a long queue
 
 	roundTrip, deviation time.Duration
 	leastRoundTrip       time.Duration
@@ -92,17 +86,9 @@ func (p *Path[T]) windowFor(urgent bool) float64 {
 	return window
 }
 
-// SendAt is when the next datagram may go, or wire.Never if that takes an acknowledgement or a timeout.
-func (p *Path[T]) SendAt(urgent bool) time.Duration {
-	switch {
-	case p.probe:
-		return 0
-	case p.timeouts > 0 && len(p.flights) > 0, float64(p.flying) >= p.windowFor(urgent):
-		return wire.Never
-	case urgent:
-		return 0
-	}
-	return p.pacedTo
+// MaySend reports whether a datagram may go. If not, that takes an acknowledgement or a timeout.
+func (p *Path[T]) MaySend(urgent bool) bool {
+	return p.probe || (p.timeouts == 0 || len(p.flights) == 0) && float64(p.flying) < p.windowFor(urgent)
 }
 
 // Sent records a datagram with a payload of that size. It returns the hop at which that must go aside, or 0.
@@ -114,9 +100,6 @@ func (p *Path[T]) Sent(now time.Duration, serial uint32, size int, cargo T) (asi
 	p.unanswered = cmp.Or(p.unanswered, now)
 	size, p.givenUp, p.carried = size+overhead, false, true
 	p.flights, p.flying, p.probe = append(p.flights, flight[T]{serial, now, size, aside, cargo, false}), p.flying+size, false
-	if window := p.windowFor(false); window < float64(size) {
-		p.pacedTo = now + min(time.Duration(float64(p.roundTrip)*float64(size)/window), slowProbeGap)
-	}
 	return aside
 }
 
@@ -157,42 +140,13 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 	}
 	p.meter.add(now, bytes)
 	p.measure(now - newest)
-	if window := p.windowFor(false); p.pacedTo > now { // the queue that the pace allowed for may have gone
-		p.pacedTo = min(p.pacedTo, newest+time.Duration(float64(now-newest)*(datagram+overhead)/window))
-	}
-	if !p.Granted() {
+	if congested || !p.Granted() {
 		p.markedAt = now
 	}
-	switch window := p.windowFor(false); {
-	case congested:
-		p.mark(now, newest)
-	case !full:
-	default:
-		p.window = min(window+float64(bytes)*p.growth(now), mostWindow)
+	if full && !congested {
+		p.window = min(p.windowFor(false)+float64(bytes), mostWindow)
 	}
 	return true
-}
-
-// growth is the share by which the window grows in a round trip. After a cut that is one datagram. As in CUBIC, it
-// then rises with the time for which no mark has come, until the window doubles again.
-func (p *Path[T]) growth(now time.Duration) float64 {
-	if !p.pressed {
-		return 1
-	}
-	calm := float64(now-p.markedAt) / float64(calmAfter*p.Timeout())
-	return min(max(min(datagram/p.window, 0.25), calm*calm), 1)
-}
-
-func (p *Path[T]) mark(now, sentAt time.Duration) {
-	p.markedAt = now
-	if sentAt < p.cutAt {
-		return
-	}
-	factor := decrease
-	if !p.pressed {
-		factor = 0.5
-	}
-	p.window, p.pressed, p.cutAt = max(p.windowFor(false)*factor, leastWindow), true, now
 }
 
 // measure follows RFC 6298. Serials are never reused, so even a late acknowledgement measures a round trip.

@@ -23,9 +23,9 @@ func (p *Path[T]) Asked(now time.Duration, serial uint32, size int, cargo T) (as
 	return aside
 }
 
-// JustAcked reports whether the last acknowledgement is about as new as the path's pace lets one be.
+// JustAcked reports whether the last acknowledgement is about as new as one can be.
 func (p *Path[T]) JustAcked(now time.Duration) bool {
-	return p.ackedAt != 0 && now < max(p.ackedAt, p.pacedTo)+2*p.Timeout()
+	return p.ackedAt != 0 && now < p.ackedAt+2*p.Timeout()
 }
 
 // Overdue reports whether an answer has taken twice the round trip. On a very long path that is later than a timeout.

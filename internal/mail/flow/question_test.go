@@ -32,7 +32,7 @@ func TestANameThatAnswersOnlyQuestionsGetsOneDatagramAtATime(t *testing.T) {
 	now := time.Second
 	for serial := uint32(0); serial < 20; serial += 2 {
 		p.Sent(now, serial, 100, 1)
-		if serial > 0 && p.SendAt(false) <= now {
+		if serial > 0 && p.MaySend(false) {
 			t.Fatalf("a second datagram may follow number %d", serial)
 		}
 		for !p.Probing() {
@@ -64,8 +64,8 @@ func TestAnAnswerCountsThoughItsQuestionWasGivenUp(t *testing.T) {
 		p.Expire(now, func(int) {})
 	}
 	p.Asked(now, 15, 8, 15)
-	if !p.Acked(now, []uint32{0}, false, Share{}, func(c int) { got = c }) || got != 0 || !p.JustAcked(now) || p.SendAt(false) > now {
-		t.Errorf("the answer showed %d, and a datagram may go at %s", got, p.SendAt(false))
+	if !p.Acked(now, []uint32{0}, false, Share{}, func(c int) { got = c }) || got != 0 || !p.JustAcked(now) || !p.MaySend(false) {
+		t.Errorf("the answer showed %d, and a datagram may go: %t", got, p.MaySend(false))
 	}
 }
 
@@ -79,7 +79,7 @@ func TestAfterACutAnAnswerToAQuestionOpensTheWindow(t *testing.T) {
 	p.Asked(now, 2, 8, 0)
 	now += time.Millisecond
 	p.Acked(now, []uint32{2}, false, Share{}, func(int) {})
-	if p.Sent(now, 3, 100, 1); p.SendAt(false) > now {
+	if p.Sent(now, 3, 100, 1); !p.MaySend(false) {
 		t.Error("only one datagram may go")
 	}
 }
@@ -101,15 +101,15 @@ func TestNothingIsRepeatedSoonerThanSlowProcessorsCanAnswer(t *testing.T) {
 
 func TestUselessFlightsThatARelayHoldsLeaveTheWindow(t *testing.T) {
 	var p Path[bool]
-	for serial := uint32(0); p.SendAt(false) == 0; serial++ {
+	for serial := uint32(0); p.MaySend(false); serial++ {
 		p.Sent(time.Second, serial, datagram, serial > 0)
 	}
 	useless := func(c bool) bool { return c }
-	if p.Forget(time.Second, useless); p.SendAt(false) == 0 {
+	if p.Forget(time.Second, useless); p.MaySend(false) {
 		t.Error("they were forgotten with no word from a relay")
 	}
 	p.Delayed(time.Second, time.Minute)
-	if p.Forget(time.Second, useless); p.SendAt(false) != 0 || p.Idle() {
+	if p.Forget(time.Second, useless); !p.MaySend(false) || p.Idle() {
 		t.Errorf("%d flights are left", len(p.flights))
 	}
 }
@@ -123,7 +123,7 @@ func TestAQuestionThatTimesOutIsNotHeldAgainstBodiesThatArrived(t *testing.T) {
 	p.Expire(now, func(int) {})
 	p.Asked(now, 3, 8, 0)
 	p.Acked(now, []uint32{2}, false, Share{}, func(int) {})
-	if p.Sent(now, 4, 100, 1); p.SendAt(false) > now {
+	if p.Sent(now, 4, 100, 1); !p.MaySend(false) {
 		t.Error("only one body may follow the answer")
 	}
 }

@@ -9,18 +9,14 @@ import (
 	"harborline.example/voltmesh/internal/mesh/relay"
 )
 
-// When a load ends, a node's paths learn so one by one. Were the first to take their way for a clear one beside a loaded
-// one, the whole line would pass at once.
-const clearAfter = slowProbeGap
-
 // A way is what the voltages, and any notices, say of the links that a path takes.
 type way struct {
 	limit   field.Limit
-	known   bool          // the limit is the way's own
-	assumed field.Limit   // for refusals, until it is
-	counted counts        // in Loaded
-	clearAt time.Duration // from then on it has shown no load for clearAfter
+	known   bool        // the limit is the way's own
+	assumed field.Limit // for refusals, until it is
+	counted counts      // in Loaded
 
+	yields   bool
 	slowness time.Duration
 }
 
@@ -51,13 +47,13 @@ func (p *Path[T]) usualWait() time.Duration {
 	return time.Duration(relay.UsualQueue / relay.Rate(p.limit) * float64(time.Second))
 }
 
-// Behind is how many bytes at home a datagram of that size stands for, if so many have yet to be sent, and this path has that
-// share of those that stand in line. A link that holds some of what is in flight thus sees its own part of the rest.
-func (p *Path[T]) Behind(size, unsent, inLine int) int {
+// Behind is how many bytes at home a datagram of that size stands for, if so many have yet to be sent.
+// A link that holds some of what is in flight thus sees its own part of the rest.
+func (p *Path[T]) Behind(size, unsent int) int {
 	size += overhead
 	all := max(min(float64(p.flying+size+unsent), p.waiting.cost()), float64(size)) // some of what is in flight may be repeats
 	flight := min(all, max(p.windowFor(false), float64(size)))
-	return int(float64(size) * (all - flight + float64(inLine)) / flight)
+	return int(float64(size) * (all - flight) / flight)
 }
 
 // Loaded is what a node has waiting for loaded ways. A link's allowance is for the sender, and not for each name.
@@ -71,7 +67,8 @@ type counts struct {
 	paths int
 	bytes int
 	light int // of paths that have little waiting, and are not flooded
-	mild  int // of paths that one turn would do for, and whose ways are at most busy; these need not be loaded
+
+	scattered int // of those, if they do not yield
 }
 
 // Any reports whether some mail waits for a loaded way.
@@ -82,15 +79,15 @@ func Weigh[T any](l *Loaded, now time.Duration, p *Path[T]) {
 	was := p.counted
 	if p.counted = (counts{}); p.Limit().Load > 0 && p.waiting.letters > 0 {
 		owing := p.owing(now)
-		p.counted.paths, p.clearAt = 1, now+clearAfter
+		p.counted.paths = 1
 		if p.counted.bytes = min(owing, relay.Allowance(p.Limit())/2); owing <= relay.Light && !recent(now, p.refusedAt) {
 			p.counted.light = owing
 		}
 	}
-	if cost := int(p.waiting.cost()); p.known && p.limit.Load <= 1 && cost <= firstWindow {
-		p.counted.mild = cost
+	if !p.yields {
+		p.counted.scattered = p.counted.light
 	}
-	l.paths, l.mild = l.paths+p.counted.paths-was.paths, l.mild+p.counted.mild-was.mild
+	l.paths, l.scattered = l.paths+p.counted.paths-was.paths, l.scattered+p.counted.scattered-was.scattered
 	l.bytes, l.light = l.bytes+p.counted.bytes-was.bytes, l.light+p.counted.light-was.light
 }
 
@@ -126,12 +123,13 @@ func Refused[T any](l *Loaded, now time.Duration, p *Path[T]) {
 	}
 }
 
-// Passes reports whether a path need not stand in line with those for loaded ways: its own is clear, or it has
-// no bodies to send, or its mail is light. So it is if its way is only busy, and all such mail together is one turn's.
-func Passes[T any](l *Loaded, now time.Duration, p *Path[T]) bool {
-	clear := p.known && p.limit.Load == 0 && now >= p.clearAt && !p.Congested(now)
-	light, mild := p.counted.light > 0 && l.light <= relay.Light, p.counted.mild > 0 && l.mild <= firstWindow
-	return l.Any() && (clear || p.waiting.letters == 0 || light || mild)
+// Yield says whether the path has only a long alert's mail.
+func (p *Path[T]) Yield(yields bool) { p.yields = yields }
+
+// GivesWay reports whether relays should serve light mail first: the path yields, or it has part of a backlog that is
+// spread over several names. No relay could tell that from its bodies.
+func GivesWay[T any](l *Loaded, p *Path[T]) bool {
+	return p.yields || p.Limit().Load > 0 && l.paths > 1 && max(l.scattered, int(p.waiting.cost())) > relay.Light
 }
 
 // owing is about what the debt takes on a link.

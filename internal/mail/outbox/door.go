@@ -102,10 +102,10 @@ type Progress int
 
 // The kinds of progress.
 const (
-	Moving Progress = iota // or waiting for a turn
-	Sought                 // there is no way to the name yet
-	Silent                 // it does not answer
-	Held                   // it has answered, and has to wait for something
+	Moving Progress = iota
+	Sought          // there is no way to the name yet
+	Silent          // it does not answer
+	Held            // it has answered, and has to wait for something
 )
 
 // Progress returns that of a name.
@@ -185,7 +185,7 @@ func (d Door) Write(now time.Duration, offer mail.Offer, terms Terms) *Letter {
 // Prompt has a letter's name looked up ahead of others, as a single offer's is.
 func (d Door) Prompt(m *Letter) {
 	if q := m.to.queue; q != nil {
-		q.Prompt = true
+		q.prompt = true
 	}
 }
 

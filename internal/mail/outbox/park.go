@@ -45,7 +45,6 @@ func (p *parked) park(now time.Duration, q *queue) bool {
 		p.queues = map[wire.ID]*queue{}
 	}
 	q.path.Restart(q.lost)
-	o.turns.Leave(q)
 	q.parked, p.queues[id], p.sorted = true, q, nil
 	o.Office.Watch(now, p)
 	return true

@@ -12,7 +12,7 @@ func TestTriesOfASilentNameGiveWayUnlessAClientHasWrittenToIt(t *testing.T) {
 	s.deaf = true
 	s.offer(1, 10, time.Hour)
 	for _, prompt := range []bool{true, false} {
-		s.o.queueOf("far").Prompt = prompt
+		s.o.queueOf("far").prompt = prompt
 		if s.Wait(20 * time.Second); !s.hints.Repeat || s.hints.Old == prompt {
 			t.Errorf("prompt %t: the hints are %+v", prompt, s.hints)
 		}
