@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// serviceDir is the folder of the node that the Debian package runs. It belongs to the service's user.
-const serviceDir = "/var/lib/voltmesh"
+// serviceDir is the folder of the node that a package runs. It belongs to the service's user. The build for OpenWrt names another.
+var serviceDir = "/var/lib/voltmesh"
 
 // staysCaller marks a command that calls becomeOwner itself, if it writes to the folder at all.
 const staysCaller = "stays caller"

@@ -1,0 +1,36 @@
+# The OpenWrt package, and the size of the program
+
+## A firmware upgrade is an old disk
+
+`sysupgrade` packs the files that a package lists while its service still runs, and unpacks them on the new firmware. So the node comes back on a copy that is some seconds old.
+The first run of `packaging/check-openwrt` passed, but its log showed why: a friend had proved the disk old. The node had no sign of its own.
+It tells a copy by inodes, and trusts none on an overlay, which every OpenWrt has. With its friends off, it would have worked on an old image after each upgrade.
+
+| Option | Verdict |
+|---|---|
+| Keep the keys and settings, and not `data/` | Each upgrade is a lost disk. A street that upgrades on one evening could lose every copy of a letter. |
+| Stop the node while its files are packed | The same code makes OpenWrt's backups, which can be restored months later. |
+| Take a folder that is root's for a copy | It misses a backup that is unpacked over the live folder. |
+| A hard link from the folder to a file that is not kept | Chosen. Either kind of unpacking breaks it, and the service then sets the sign of a restore. |
+
+`sysupgrade -o` keeps all of the overlay, with the link, and so leaves no sign. That is an image, which is a stated limit.
+
+## Size
+
+The aim was under 12 MB for MIPS. **It is missed.** Stripped, with soft floats, at b010168:
+
+| Build | MB | With xz |
+|---|---|---|
+| As before | 15.9 | 3.7 |
+| Without HTTP/2, as in the package | 15.3 | 3.6 |
+| Also with no inlining | 13.9 | 2.9 |
+| Three lines that fetch and serve JSON over HTTPS, without HTTP/2 | 7.0 | |
+
+Of the 15.9, code is 8.7 and Go's tables of lines and functions 5.1. No one package is large. The largest of ours is the log, with 0.34 MB of code and data.
+Of libraries outside Go's own, none has over 0.1 MB. No method is kept for reflection's sake.
+So 12 MB would take no inlining, which slows the slowest machines by an amount that was not measured, and also giving up TLS, which `wss://` and the Wi-Fi listener need.
+Routers' flash is compressed, so the package's 5.4 MB says more about the room that it takes. The check only guards against growth past 16.5 MB.
+
+## Not tried
+
+A real router, `opkg` and `procd`. Debian has neither program, so the package's scripts follow OpenWrt's source and manual. There is no package for releases that use `apk`.

@@ -1,0 +1,19 @@
+name: voltmesh
+arch: ${ARCH}
+version: ${VERSION}
+version_schema: none
+section: net
+license: MIT
+maintainer: The Voltmesh maintainers <maintainers@harborline.example>
+description: Durable messages by name over a mesh of friends
+contents:
+  - { src: "${WORK}/voltmesh", dst: /usr/bin/voltmesh, expand: true }
+  - { src: "${WORK}/copyright.gz", dst: /usr/share/doc/voltmesh/copyright.gz, expand: true }
+  - { src: packaging/openwrt/init, dst: /etc/init.d/voltmesh }
+  - { src: packaging/openwrt/keep, dst: /lib/upgrade/keep.d/voltmesh }
+scripts:
+  postinstall: packaging/openwrt/postinst
+  preremove: packaging/openwrt/prerm
+ipk:
+  fields:
+    Require-User: voltmesh:voltmesh
