@@ -16,10 +16,10 @@ type division struct {
 	weights   int // of the visits that have letters held
 	measured  int // bytes a second that the copies got at the last stall, or 0
 	stalledAt time.Duration
-	served    time.Duration // the place of the turn last served
+	served    time.Duration // the place from which a sender that has had no turn of late begins
 }
 
-// A turn is a visit's place among those with a letter to take. Places count bytes, as in a relay's fair queue.
+// A turn is a visit's place among those with a letter to take. Places count bytes, up to the end of that letter.
 type turn struct {
 	timers.Timer
 	visit *visit
@@ -51,9 +51,18 @@ func (d *division) placeOf(v *visit, h *held) time.Duration {
 	if v.hurried(h) {
 		return firstPlace
 	}
-	start := max(d.served, v.turn.end)
-	v.turn.end = start + time.Duration((len(h.entry.content)+entryOverhead)*v.far)
-	return start
+	v.turn.end = max(d.served, v.turn.end) + v.turnOf(len(h.entry.content))
+	return v.turn.end
+}
+
+func (v *visit) turnOf(size int) time.Duration { return time.Duration((size + entryOverhead) * v.far) }
+
+// serve lets newcomers begin the longest letter's turn earlier, as long as others wait. Many of those may end at about that place.
+func (d *division) serve(v *visit, place time.Duration, othersWait bool) {
+	if othersWait {
+		place -= v.turnOf(mail.MaxBody)
+	}
+	d.served = max(d.served, place)
 }
 
 // weigh counts a visit into the weights or out of them, if it has letters held.
