@@ -72,6 +72,14 @@ These are reasoned, and have no test:
 - A node calls for three names a minute. So a loud poser's victim reaches its many correspondents slowly, though all of them reach it.
 - A trail is one path, and feels no prices.
 
-## At 8,000 nodes
+## Calls when the power returns
 
-Three hurricanes had 1%, 3% and 16% more control traffic than at 891f273, with p99 within 2%. Other changes lie between those builds, and calls were not counted, so beacons are only the likely cause. Count them before a run of 40,000.
+Hurricanes of 8,000 had up to 16% more control traffic than at 891f273. `sim --causes` then showed beacons in one spell only, the 10 s after the power came back:
+17 packets a node at 1,200 nodes, and 71 at 4,000. So their cost to each node grew with the size.
+
+An excuse was noted only at a try, and tries of an absent name are up to 30 s apart. The last excuse was 29.7 s old when the name's field came back, and the first try then
+called at once. Now the time between two looks counts only if neither finds an excuse, and a suspect is looked at whenever fields change.
+The hurricane of 1,200 has no beacon, nor has one of 1,000 with a blackout of 180 s.
+
+A link's ration was 5 a second. That allows 45 packets a second at a node with nine friends, and as many answers, which alone would fill a core of 40 nodes. Names that are silent for lag
+are called for after two minutes, so that could have fed itself. The gap is now 0.5 s, or 500 times the lag. The price is that fewer liars can use up a link's ration: about five, by arithmetic.

@@ -26,7 +26,18 @@ const (
 type suspect struct {
 	since, excusedAt, triedAt time.Duration
 	wait                      time.Duration // for the next call
+	excused                   bool          // at the last look
 }
+
+// look takes whether the silence has an excuse now. The time between two looks counts only if neither finds one.
+func (n *suspect) look(now time.Duration, excused bool) {
+	if excused || n.excused {
+		n.excusedAt = now
+	}
+	n.excused = excused
+}
+
+func (n *suspect) callAt() time.Duration { return min(n.excusedAt, n.since+mostExcused) + n.wait }
 
 type suspects struct {
 	names   map[wire.ID]*suspect
@@ -52,19 +63,24 @@ func (ss *suspects) tried(now time.Duration, id wire.ID) *suspect {
 
 // suspect follows each try of a name that has failed.
 func (s *Service) suspect(now time.Duration, name identity.Name, id wire.ID) {
+	n := s.suspects.tried(now, id)
+	if s.stillSuspect(now, name, id) && now >= n.callAt() && !s.Directory.Waiting(id) && s.relay.Call(now, id) {
+		n.since, n.excusedAt, n.wait = now, now, min(2*n.wait, relay.TrailLife)
+	}
+}
+
+// stillSuspect is also asked whenever fields change, since tries may be so far apart that a name goes and comes back between two.
+func (s *Service) stillSuspect(now time.Duration, name identity.Name, id wire.ID) bool {
+	n := s.suspects.names[id]
+	if n == nil {
+		return false
+	}
 	outshone := s.relay.Outshone()
 	if id == s.id || !s.Directory.SeemsUp(id) && (!outshone || s.Directory.Absent(id)) {
 		delete(s.suspects.names, id)
-		return
+		return false
 	}
-	n := s.suspects.tried(now, id)
-	if limit, _ := s.Way(now, name); limit != (field.Limit{}) || !s.Directory.Unhurried(now) || !outshone && s.relay.Fields.Level(id) == field.None {
-		n.excusedAt = now
-	}
-	if now < min(n.excusedAt, n.since+mostExcused)+n.wait || s.Directory.Waiting(id) {
-		return
-	}
-	if s.relay.Call(now, id) {
-		n.since, n.excusedAt, n.wait = now, now, min(2*n.wait, relay.TrailLife)
-	}
+	limit, _ := s.Way(now, name)
+	n.look(now, limit != (field.Limit{}) || !s.Directory.Unhurried(now) || !outshone && s.relay.Fields.Level(id) == field.None)
+	return true
 }

@@ -21,8 +21,10 @@ const (
 
 	// Those that one link carries each way, whoever made them. A node checks twice as many of one friend's.
 	linkBurst = 16
-	linkGap   = 200 * time.Millisecond
+	linkGap   = 500 * time.Millisecond
 	linkShare = 50 // they take at most one part in this many of its time
+	// A shortage of processor time silences names, and the calls for them must not add to it.
+	linkGapPerLag = 500
 )
 
 // Voltages are not signed, so any member can hold another's field and drop what comes. Trails are the way past that.
@@ -119,7 +121,7 @@ func (r *Relay) flood(now time.Duration, b *beacon, from *link.Link) {
 }
 
 func (r *Relay) passBeacon(now time.Duration, l *link.Link, b *beacon) {
-	gap := max(linkGap, linkShare*l.Airtime(longestBeacon+overhead))
+	gap := max(linkGap, linkGapPerLag*min(r.Links.Lag(now), shortOfTime), linkShare*l.Airtime(longestBeacon+overhead))
 	if l.State().InCircuit() && r.ports[l.Slot].beacons.sent.Take(now, 1, linkBurst, gap) == 0 {
 		r.SendBy(now, l.Slot, &Packet{Kind: Beacon, Upkeep: true, To: Address{ID: l.ID}, Payload: b.encode()})
 	}
