@@ -209,6 +209,6 @@ func (p *Past) Send(now, offeredAt time.Duration, offer *mail.Offer, done func(m
 	case o.tag != tag:
 		done(mail.Accepted{}, mail.ErrKeyReused)
 	default:
-		done(mail.Accepted{ID: p.show(o).ID, Copies: 1 + int(wire.Bit(p.copied() && len(p.log.Keepers()) > 0, 1))}, nil)
+		done(mail.Accepted{ID: p.show(o).ID, Copies: 1 + int(wire.Bit(p.copied() && len(p.log.Copier.Keepers()) > 0, 1))}, nil)
 	}
 }

@@ -124,33 +124,33 @@ func (c *Converter) Unwrap(list feed.List, text string) (own string, ok bool) {
 
 // Advance implements [mailbox.Importer].
 func (c *Converter) Advance(now time.Duration) (next time.Duration) {
-	if c.plan != nil && (!c.Log.Convertible() || c.openings != c.Log.Openings()) {
+	if c.plan != nil && (!c.Log.Guard.Writable() || c.openings != c.Log.Guard.Openings()) {
 		c.end()
 	}
-	if c.Log.Convertible() && c.openings != c.Log.Openings() {
-		c.openings, c.opening = c.Log.Openings(), opening{}
+	if c.Log.Guard.Writable() && c.openings != c.Log.Guard.Openings() {
+		c.openings, c.opening = c.Log.Guard.Openings(), opening{}
 		c.begin(now)
-	} else if c.Log.Convertible() && c.stranger != nil && c.admits(now) {
+	} else if c.Log.Guard.Writable() && c.stranger != nil && c.admits(now) {
 		c.stranger, c.admitted = nil, true
-		c.Log.StopPeeks()
+		c.Log.Friends.StopPeeks()
 		c.begin(now)
 	}
 	switch {
 	case c.plan == nil:
-	case !c.Log.Written():
+	case !c.Log.Import.Written():
 		if c.Log.Failing() {
-			c.Log.Hold(noRoom)
+			c.Log.Guard.Hold(noRoom)
 		}
 	case len(c.plan.tasks) > 0:
 		trouble := c.plan.advance(now, stepSize)
-		if c.Log.Hold(cmp.Or(trouble, converting)); trouble != "" {
+		if c.Log.Guard.Hold(cmp.Or(trouble, converting)); trouble != "" {
 			return now + retryAfter
 		}
 	default:
-		c.Log.Imported()
+		c.Log.Import.Imported()
 		c.end()
 	}
-	if c.Log.Convertible() && c.plan == nil && c.stranger == nil {
+	if c.Log.Guard.Writable() && c.plan == nil && c.stranger == nil {
 		c.checkFriends(now)
 	}
 	return wire.Never
@@ -158,7 +158,7 @@ func (c *Converter) Advance(now time.Duration) (next time.Duration) {
 
 func (c *Converter) end() {
 	c.plan = nil
-	c.Log.Hold("")
+	c.Log.Guard.Hold("")
 }
 
 // discard lets the old store go.
@@ -176,8 +176,8 @@ func (c *Converter) survey() *survey {
 
 // begin plans a conversion, unless one in this term has read all that is at hand.
 func (c *Converter) begin(now time.Duration) {
-	copies := c.Log.Fetched()
-	if c.Old == nil && len(copies) == 0 && !c.Log.Importing() {
+	copies := c.Log.Import.Fetched()
+	if c.Old == nil && len(copies) == 0 && !c.Log.Import.Importing() {
 		return
 	}
 	s, old := c.survey(), &format1.Store{Damage: "it is gone"}
@@ -185,8 +185,8 @@ func (c *Converter) begin(now time.Duration) {
 		old = c.Old.Read()
 		c.unread = old.Failure != nil
 	}
-	if old.Damage != "" && s.latest.done.None() && !c.Log.CaughtUp() {
-		c.Log.Distrust(now, "its store of format 1 is not whole ("+old.Damage+")")
+	if old.Damage != "" && s.latest.done.None() && !c.Log.Import.CaughtUp() {
+		c.Log.Guard.Distrust(now, "its store of format 1 is not whole ("+old.Damage+")")
 		return
 	}
 	// What is at hand may be new to the latest conversion, or only to those of this term.
@@ -211,7 +211,7 @@ func (c *Converter) begin(now time.Duration) {
 		}
 	}
 	if !lacking {
-		c.Log.Imported()
+		c.Log.Import.Imported()
 		return
 	}
 	if !c.admitted {
@@ -219,7 +219,7 @@ func (c *Converter) begin(now time.Duration) {
 			return
 		}
 		c.stranger = nil
-		c.Log.StopPeeks()
+		c.Log.Friends.StopPeeks()
 	}
 	s.findLetters()
 	needed = c.withoutStale(needed, s)
@@ -239,11 +239,11 @@ func (c *Converter) begin(now time.Duration) {
 		round++
 	}
 	c.plan = newPlan(now, s, round, m, eras, read)
-	c.Log.WindClock(now, longestAge)
-	c.Log.Hold(converting)
+	c.Log.Import.WindClock(now, longestAge)
+	c.Log.Guard.Hold(converting)
 }
 
 // byAnyFriend is for fetched parcels, whose holder only their marks tell.
 func (c *Converter) byAnyFriend(covers func(identity.Name, mark.Run) bool, parcels mark.Run) bool {
-	return covers("", parcels) || slices.ContainsFunc(c.Log.Friends(), func(holder identity.Name) bool { return covers(holder, parcels) })
+	return covers("", parcels) || slices.ContainsFunc(c.Log.Friends.Names(), func(holder identity.Name) bool { return covers(holder, parcels) })
 }

@@ -29,7 +29,7 @@ func (c *Converter) look(now time.Duration, holder identity.Name) (_ *look, wait
 		put(&c.looks, holder, l)
 	}
 	var stalled bool
-	l.done, stalled = c.Log.Peek(now, holder, &l.Peek)
+	l.done, stalled = c.Log.Friends.Peek(now, holder, &l.Peek)
 	return l, !l.done && !stalled
 }
 
@@ -37,7 +37,7 @@ func (c *Converter) look(now time.Duration, holder identity.Name) (_ *look, wait
 // catch up if that adds anything. A log that has not yet served anybody waits for that.
 func (c *Converter) checkFriends(now time.Duration) {
 	busy := false
-	for holder, parcels := range c.Log.Offered() {
+	for holder, parcels := range c.Log.Friends.Offered() {
 		if c.past == nil {
 			c.survey()
 		}
@@ -51,7 +51,7 @@ func (c *Converter) checkFriends(now time.Duration) {
 		delete(c.looks, holder)
 		s := newSurvey(c.newPast())
 		if s.findLetters(); !c.isStale(l.sample, c.inventories(s)) {
-			c.Log.FetchParcels(now, string(holder)+" holds mail of format 1 that this node may lack")
+			c.Log.Guard.FetchParcels(now, string(holder)+" holds mail of format 1 that this node may lack")
 			return
 		}
 		for _, run := range l.Read {
@@ -59,9 +59,9 @@ func (c *Converter) checkFriends(now time.Duration) {
 		}
 	}
 	if c.served = c.served || !busy; c.served {
-		c.Log.Hold("")
+		c.Log.Guard.Hold("")
 	} else {
-		c.Log.Hold(comparing)
+		c.Log.Guard.Hold(comparing)
 	}
 }
 
@@ -73,7 +73,7 @@ func (p *Past) has(holder identity.Name, parcels mark.Run) bool {
 
 // lacksNothing reports whether that is so of all that the friends who have answered hold.
 func (p *Past) lacksNothing() bool {
-	for holder, parcels := range p.log.Offered() {
+	for holder, parcels := range p.log.Friends.Offered() {
 		if !p.has(holder, parcels) {
 			return false
 		}

@@ -32,7 +32,7 @@ type stranger struct {
 func (c *Converter) doubt(old *format1.Store) string {
 	self := c.Self.Certificate.Name
 	owner, corresponded := old.Names(self)
-	i := slices.IndexFunc(old.Holds, func(name identity.Name) bool { return !slices.Contains(c.Log.Friends(), name) })
+	i := slices.IndexFunc(old.Holds, func(name identity.Name) bool { return !slices.Contains(c.Log.Friends.Names(), name) })
 	switch {
 	case owner != "" && owner != self:
 		return "it has notes of " + string(owner) + " to itself"
@@ -93,13 +93,13 @@ func (g *stranger) weigh(own format1.Traces) (known bool) {
 func (c *Converter) admits(now time.Duration) bool {
 	g, busy := c.stranger, false
 	// A catch-up has asked every friend for its copy, and a refill shows that the node has served without this store.
-	g.contradicted = g.contradicted || c.Log.CaughtUp() || c.Log.Refilled()
-	for holder, parcels := range c.Log.Offered() {
+	g.contradicted = g.contradicted || c.Log.Import.CaughtUp() || c.Log.Friends.Refilled()
+	for holder, parcels := range c.Log.Friends.Offered() {
 		if g.left(holder, parcels) {
 			return true
 		}
 	}
-	for holder := range c.Log.Offered() {
+	for holder := range c.Log.Friends.Offered() {
 		l, waits := c.look(now, holder)
 		if l.fresh && g.weigh(l.sample.Traces()) {
 			return true
@@ -108,11 +108,11 @@ func (c *Converter) admits(now time.Duration) bool {
 	}
 	switch {
 	case busy:
-		c.Log.Hold(comparing)
+		c.Log.Guard.Hold(comparing)
 	case g.contradicted:
-		c.Log.Hold(foreign)
+		c.Log.Guard.Hold(foreign)
 	case g.doubt != "":
-		c.Log.Hold(fmt.Sprintf(unproven, g.doubt))
+		c.Log.Guard.Hold(fmt.Sprintf(unproven, g.doubt))
 	}
 	return !busy && !g.contradicted && g.doubt == ""
 }

@@ -88,7 +88,7 @@ func ours(record maillog.Record) bool {
 // roundOf takes the term that first kept a record for its round, if it turned up only after a later conversion.
 func (p *Past) roundOf(record maillog.Record) uint64 {
 	_, round, _ := readHead(record.Data)
-	keptIn, _ := p.log.Late(record.Mark)
+	keptIn, _ := p.log.Past.Late(record.Mark)
 	return max(round, uint64(keptIn))
 }
 
@@ -213,7 +213,7 @@ func (p *Past) Verdict(now time.Duration, from identity.Name, item *letter.Item)
 	}
 	// After a loss under the present format, the letter's era decides.
 	if owns, claims, spared := p.eras.Owns(origin); !owns && p.log.Era() == 0 {
-		switch unheard, heard := p.log.Unheard(); {
+		switch unheard, heard := p.log.Friends.Unheard(); {
 		case claims && unheard <= min(spared, heard) && p.lacksNothing():
 		case claims && item.Ask != letter.Cancel:
 			return 0, false
@@ -232,7 +232,7 @@ func (p *Past) copyNow(now time.Duration, tag letter.Tag) (ok bool) {
 	}
 	wanted := hash(tag)
 	for _, e := range p.entries {
-		if e.tag != wanted || p.log.Copied(e.home) {
+		if e.tag != wanted || p.log.Copier.Copied(e.home) {
 			continue
 		}
 		data := p.log.Read(e.home, e.mark)
@@ -294,10 +294,10 @@ func (p *Past) Advance(now time.Duration) {
 	if p.latest.done.None() || p.latest.done.Term < p.log.Era() {
 		p.Replay(p.log.Append(now, p.encodeDone(now, p.round, sources{})))
 	}
-	if !p.copied() && p.log.CopiedThrough(p.latest.done) {
+	if !p.copied() && p.log.Import.CopiedThrough(p.latest.done) {
 		p.Replay(p.log.Append(now, []byte{kindKept}))
 	}
-	if p.copied() || p.log.Heard() && !p.log.Failing() && !p.log.Room(maillog.Urgent, 0) {
+	if p.copied() || p.log.Friends.Heard() && !p.log.Failing() && !p.log.Room(maillog.Urgent, 0) {
 		p.discard()
 	}
 }

@@ -62,7 +62,7 @@ func (s *survey) findLetters() {
 			put(&s.letters, tag, imported{to, number})
 		default:
 			put(&s.others, tag, true)
-			at := s.log.WrittenAt(record.Home)
+			at := s.log.Import.WrittenAt(record.Home)
 			if before, wrote := s.wroteTo[to]; !wrote || at.IsZero() || !before.IsZero() && at.After(before) {
 				put(&s.wroteTo, to, at)
 			}
@@ -128,7 +128,7 @@ func newPlan(now time.Duration, s *survey, round uint64, m *format1.Mail, eras [
 	})
 	p.add(len(outcomes), func(i int) []byte { return encodeOutcome(&outcomes[i]) })
 	p.tasks = append(p.tasks, task{steps: 1, step: func(now time.Duration, _ int) (int, string) {
-		done := s.log.AppendLater(now, none, s.encodeDone(now, round, read))
+		done := s.log.Import.AppendLater(now, none, s.encodeDone(now, round, read))
 		s.Replay(done)
 		return len(done.Data), ""
 	}})
@@ -168,11 +168,11 @@ func (p *plan) addLetters(letters []format1.Letter) {
 			return 0, ""
 		}
 		data := inRound(p.round, encodePlace(wanted[i]))
-		if !p.log.OwnRoom(len(data)) {
+		if !p.log.Import.OwnRoom(len(data)) {
 			return 0, noRoom
 		}
 		p.log.Append(now, data)
-		numbers[i] = p.log.Reserve(now)
+		numbers[i] = p.log.Import.Reserve(now)
 		return len(data), ""
 	}}, task{steps: len(wanted), step: func(now time.Duration, i int) (int, string) {
 		l := wanted[i]
@@ -181,12 +181,12 @@ func (p *plan) addLetters(letters []format1.Letter) {
 		switch {
 		case offer.Body == nil:
 			return 0, unreadable
-		case !p.log.OwnRoom(size):
+		case !p.log.Import.OwnRoom(size):
 			return 0, noRoom
 		}
 		outbox.Import(now, p.log, outbox.Imported{
 			Offer: offer, Number: numbers[i], Tag: tagOf(l.ID), Age: l.Age + now - p.began, Cancelled: l.GivenUp,
-			NeverLeft: l.NeverLeft() && !p.log.CaughtUp(), // or it may have left from a log that is lost
+			NeverLeft: l.NeverLeft() && !p.log.Import.CaughtUp(), // or it may have left from a log that is lost
 		})
 		return size, ""
 	}})
@@ -200,10 +200,10 @@ func (p *plan) add(count int, encode func(i int) []byte) {
 			return 0, unreadable
 		case p.written[sha256.Sum256(data)]:
 			return 0, ""
-		case !p.log.OwnRoom(len(data)):
+		case !p.log.Import.OwnRoom(len(data)):
 			return 0, noRoom
 		default:
-			return len(p.log.AppendLater(now, none, inRound(p.round, data)).Data), ""
+			return len(p.log.Import.AppendLater(now, none, inRound(p.round, data)).Data), ""
 		}
 	}})
 }

@@ -213,7 +213,7 @@ func (s *Sender) acceptAlert(now time.Duration, d *draft) {
 			done(mail.AlertState{}, err)
 			return
 		}
-		again := a != nil || !request.NewKey && s.log.CaughtUp() && s.door.MayLackKeys()
+		again := a != nil || !request.NewKey && s.log.Import.CaughtUp() && s.door.MayLackKeys()
 		a = s.newAlert(accepted, request)
 		a.again = again
 		if old := s.find(request.ID); old != nil {
@@ -242,7 +242,7 @@ func (s *Sender) acceptAlert(now time.Duration, d *draft) {
 
 // admitAlert takes the bytes of its names that are in the log already.
 func (s *Sender) admitAlert(now time.Duration, request *mail.Alert, written int) error {
-	if backlog, _ := s.log.Backlog(now); backlog-written >= outbox.MaxBacklog {
+	if backlog, _ := s.log.Copier.Backlog(now); backlog-written >= outbox.MaxBacklog {
 		return outbox.ErrBacklog
 	}
 	if request.Urgent && s.sharesOrdinary(request) {
@@ -477,8 +477,8 @@ func (s *Sender) end(now time.Duration, a *alert) (next time.Duration) {
 	// if a friend has the alert, only a copy of its end keeps it from going on after a lost disk.
 	switch {
 	case a.unsent == 0, !s.knowsUnsent(a) && !a.hasBars:
-	case !s.log.Everywhere(a.ended) || !s.log.Copied(a.endedAt) && s.log.Copied(a.home):
-		s.log.Spread(now, a.ended)
+	case !s.log.Copier.Everywhere(a.ended) || !s.log.Copier.Copied(a.endedAt) && s.log.Copier.Copied(a.home):
+		s.log.Copier.Spread(now, a.ended)
 		return now + spreadAgain
 	case s.knowsUnsent(a):
 		s.closeAlert(now, a)

@@ -176,7 +176,7 @@ func restartDuringAnAlert(t *testing.T, answers bool) {
 	s.present = "far"
 	links := func(up bool) {
 		for _, name := range []identity.Name{"a", "b", "c"} {
-			s.Log.LinkChanged(s.Now, name, up, time.Millisecond, 1000, true)
+			s.Log.Friends.LinkChanged(s.Now, name, up, time.Millisecond, 1000, true)
 		}
 	}
 	links(false)

@@ -16,7 +16,7 @@ import (
 func (s *Sender) repeatsMissing(later, first *alert) bool {
 	forked := func(f maillog.Fork) bool { return f.Lost(first.number) && f.Own(later.number) }
 	return later.Key == first.Key &&
-		(later.ID == first.ID || s.log.Lacked(later.number.Term, s.log.Key(first.number)) || slices.ContainsFunc(s.log.Forks(), forked))
+		(later.ID == first.ID || s.log.Past.Lacked(later.number.Term, s.log.Key(first.number)) || slices.ContainsFunc(s.log.Past.Forks(), forked))
 }
 
 // inheritExpired has the names that a later try has called expired expire in the first too, unless that knew their outcomes.

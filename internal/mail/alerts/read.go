@@ -160,7 +160,7 @@ func (s *Sender) written(r recipient) mail.State {
 
 // missingAlert says why an alert has no record. Its id does not tell its age, so any catch-up may have lost it.
 func (s *Sender) missingAlert() error {
-	if !s.log.Heard() || s.log.Term() > 0 {
+	if !s.log.Friends.Heard() || s.log.Term() > 0 {
 		return mail.ErrAlertMayBeLost
 	}
 	return mail.ErrNoSuchAlert

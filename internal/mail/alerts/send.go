@@ -85,7 +85,7 @@ func (s *Sender) nextAlert(now time.Duration) (first *alert, at time.Duration) {
 
 // mayGoOn is false until a friend has had its chance to answer, as the disk may be an old one that lacks the cancel.
 func (s *Sender) mayGoOn(now time.Duration, a *alert) bool {
-	return s.log.Fresh(a.number) || s.log.Heard() || s.log.Unanswered(now)
+	return s.log.Fresh(a.number) || s.log.Friends.Heard() || s.log.Friends.Unanswered(now)
 }
 
 // nextName returns the one whose turn it is, if there is one, and whether that is to be queried.

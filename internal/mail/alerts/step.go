@@ -21,7 +21,7 @@ type stepper struct {
 // next returns how many bytes may be written now. That is none until the last step has a copy.
 func (s *stepper) next(now time.Duration, log *maillog.Log) int {
 	if !log.Reached(maillog.Safe, s.last) && !log.Reached(maillog.Confirmed, s.last) {
-		_, wait := log.Backlog(now)
+		_, wait := log.Copier.Backlog(now)
 		s.slow = s.slow || wait >= stepPatience
 		return 0
 	}

@@ -24,7 +24,7 @@ func (s *script) stallFriends() {
 
 func (s *script) backlogIsShort() {
 	s.Helper()
-	if bytes, _ := s.Log.Backlog(s.Now); bytes > 3*alertStep {
+	if bytes, _ := s.Log.Copier.Backlog(s.Now); bytes > 3*alertStep {
 		s.Errorf("other mail waits behind %d bytes", bytes)
 	}
 }

@@ -82,7 +82,7 @@ func (a *Annex) rivals(writings []piece, dropped mark.Mark) (kept []piece) {
 		key := a.log.Key(p.mark)
 		replaces := func(later piece) bool {
 			apart := func(f maillog.Fork) bool { return f.Lost(p.mark) && f.Own(later.mark) }
-			return !slices.ContainsFunc(a.log.Forks(), apart)
+			return !slices.ContainsFunc(a.log.Past.Forks(), apart)
 		}
 		if !key.Less(dropped) && !slices.ContainsFunc(kept, replaces) {
 			kept = append(kept, p)
@@ -245,7 +245,7 @@ func (a *Annex) makeRoom(now time.Duration, n mail.Note, size int) (made bool) {
 
 // fits reports whether notes of that size in all are within their share.
 func (a *Annex) fits(size int) bool {
-	return a.log.Room(maillog.Ordinary, roomShare*size+mail.MaxBody) && a.log.RoomAtAFriend(roomShare*size)
+	return a.log.Room(maillog.Ordinary, roomShare*size+mail.MaxBody) && a.log.Friends.RoomAtAFriend(roomShare*size)
 }
 
 // displaced returns the oldest notes, as far as they must give way to a new one of that size. That is never more than

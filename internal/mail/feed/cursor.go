@@ -81,7 +81,7 @@ func (c *Cursor) readRest(r *wire.Reader) {
 func (c Cursor) throughForks(log *maillog.Log) Cursor {
 	for n := range c {
 		for i := range c[n].positions() {
-			for _, fork := range log.Forks() {
+			for _, fork := range log.Past.Forks() {
 				if p := &c[n][i]; fork.Own(p.At) {
 					p.At, p.Also = fork.Start(), log.Key(p.At)
 				}
@@ -121,7 +121,7 @@ func basisOf(log *maillog.Log, in mark.Term) uint64 { return log.Basis(in) &^ (1
 func (c *Cursor) rebase(log *maillog.Log, basis uint64) {
 	for n := range c {
 		for _, p := range c[n].positions() {
-			if p.In < log.Term() && !log.HadAll(p.In) && basis != 0 && basis == basisOf(log, p.In) {
+			if p.In < log.Term() && !log.Past.HadAll(p.In) && basis != 0 && basis == basisOf(log, p.In) {
 				c[n].add(Position{In: log.Term(), At: p.At})
 				break
 			}
@@ -171,12 +171,12 @@ func Parse(now time.Duration, log *maillog.Log, list List, text string) (Cursor,
 	}
 	for n := range c {
 		for i, p := range c[n].positions() {
-			c[n][i].At = log.Rewind(p.At, ancestors)
+			c[n][i].At = log.Past.Rewind(p.At, ancestors)
 		}
 	}
 	c = c.throughForks(log)
 	for n := range c {
-		if !log.Vouch(now, c[n].latest(), list == Inbox && n == 0, "a client's cursor") {
+		if !log.Guard.Vouch(now, c[n].latest(), list == Inbox && n == 0, "a client's cursor") {
 			return Cursor{}, log.Closed(now)
 		}
 	}

@@ -4,7 +4,10 @@ import (
 	"encoding/base64"
 	"errors"
 	"testing"
+	"time"
 
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -16,8 +19,9 @@ func FuzzCursor(f *testing.F) {
 	at := mark.Mark{Term: 1, Place: 7, Boot: 3}
 	f.Add(Cursor{{{In: 1, At: at, Also: at.Next()}}, {{In: 1, At: at}}}.Append(nil))
 	f.Add(Cursor{{{In: 5, At: at}, {In: 1, At: at.Next()}}}.Append(nil))
+	log := maillog.New(0, maillog.Config{Keys: identity.NewKeys(identity.Seed{})}, quietHost{&disk.Memory{}}, nil)
 	f.Fuzz(func(t *testing.T, b []byte) {
-		log, r := &maillog.Log{}, wire.NewReader(b)
+		r := wire.NewReader(b)
 		c := ReadCursor(r, log)
 		if again := ReadCursor(wire.NewReader(c.Append(nil)), log); r.Err() == nil && again != c {
 			t.Fatal(c, again)
@@ -29,3 +33,8 @@ func FuzzCursor(f *testing.F) {
 		}
 	})
 }
+
+type quietHost struct{ disk.Disk }
+
+func (quietHost) Wall() time.Time { return time.Time{} }
+func (quietHost) Say(string)      {}

@@ -21,7 +21,7 @@ type Position struct {
 func (p Position) passed(log *maillog.Log, item *Item, key mark.Mark) bool {
 	aside := maillog.OnOneBranch(key, p.Also) && key.Place <= p.Also.Place
 	gone := key.Term < item.Key.Term && item.Key.Term <= p.In
-	return !key.None() && (aside || !gone && !p.At.Less(key) && log.Had(p.In, key))
+	return !key.None() && (aside || !gone && !p.At.Less(key) && log.Past.Had(p.In, key))
 }
 
 // A Trail is a reader's positions in one series, for the latest terms in which it has moved. The last move is first.
@@ -50,13 +50,13 @@ func (t *Trail) Predates(log *maillog.Log) bool { return t[0] != Position{} && t
 
 // KnownFrom reports whether the log can tell all that the reader has had from a key on.
 func (t *Trail) KnownFrom(log *maillog.Log, key mark.Mark) bool {
-	return !slices.ContainsFunc(t.positions(), func(p Position) bool { return !log.Knows(p.In, key, mark.Max(p.At, p.Also)) })
+	return !slices.ContainsFunc(t.positions(), func(p Position) bool { return !log.Past.Knows(p.In, key, mark.Max(p.At, p.Also)) })
 }
 
 // Floor is a key up to which the reader has had every item.
 func (t *Trail) Floor(log *maillog.Log) (floor mark.Mark) {
 	for _, p := range t.positions() {
-		if log.HadAll(p.In) {
+		if log.Past.HadAll(p.In) {
 			floor = mark.Max(floor, p.At)
 		}
 	}
@@ -80,7 +80,7 @@ func (t *Trail) Move(log *maillog.Log, key mark.Mark) {
 	t.add(Position{In: log.Term(), At: key})
 	i := t.index(log.Term())
 	t[0], t[i] = t[i], t[0]
-	if log.HasAllUpTo(key) && (t.index(key.Term) >= 0 || len(t.positions()) < len(t)) {
+	if log.Past.HasAllUpTo(key) && (t.index(key.Term) >= 0 || len(t.positions()) < len(t)) {
 		t.add(Position{In: key.Term, At: key})
 	}
 }

@@ -10,10 +10,10 @@ import (
 // the entry has turned up late, or that verdict has, perhaps with no record of what its term ignored.
 func (in *Inbox) dropRejudged(all []*verdict, dropped map[*verdict]bool) {
 	for _, v := range all {
-		if keptIn, _ := in.log.Late(maillog.MarkOf(v.Key)); keptIn == 0 {
+		if keptIn, _ := in.log.Past.Late(maillog.MarkOf(v.Key)); keptIn == 0 {
 			continue
 		}
-		between := func(o *verdict) bool { return v.Key.Term < o.Key.Term && in.log.Lacked(o.Key.Term, v.Key) }
+		between := func(o *verdict) bool { return v.Key.Term < o.Key.Term && in.log.Past.Lacked(o.Key.Term, v.Key) }
 		dropped[v] = dropped[v] || v.unread && in.judgedAgain(v, between)
 		for _, earlier := range in.replacedBy(v) {
 			dropped[earlier] = dropped[earlier] || earlier.unread && earlier.Key.Term < v.Key.Term

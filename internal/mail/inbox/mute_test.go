@@ -13,7 +13,7 @@ import (
 // storeless makes all friends dark. Their links stay up, and one says that it relays without its store.
 func (s *script) storeless() {
 	s.dark("abc")
-	s.Log.Linked("a", false)
+	s.Log.Friends.Linked("a", false)
 }
 
 // repeats sends an item for 30 s, with any blank receipt that it is given, and returns the last verdict.
@@ -70,7 +70,7 @@ func TestALetterExpiresOnlyOnceAFriendThatOnlyRelaysIsMended(t *testing.T) {
 	if verdict := s.repeats(ask(letter.Cancel, 1)); verdict != letter.Stopped {
 		t.Errorf("while that friend may know better, it says %q", words[verdict])
 	}
-	if mute := s.Log.MuteFriends(); len(mute) != 1 || mute[0] != "a" {
+	if mute := s.Log.Friends.MuteFriends(); len(mute) != 1 || mute[0] != "a" {
 		t.Errorf("the status names %q", mute)
 	}
 	s.Friends[0].Dark = false

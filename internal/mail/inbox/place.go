@@ -10,7 +10,7 @@ import (
 
 // placeInRun makes a run of what one boot put in one series. A part of that which turned up late is a run of its own.
 func (in *Inbox) placeInRun(series int, m mark.Mark) mail.Place {
-	keptIn, _ := in.log.Late(m)
+	keptIn, _ := in.log.Past.Late(m)
 	run := binary.BigEndian.AppendUint32(make([]byte, 0, 32), m.Boot)
 	sum := sha256.Sum256(keptIn.Append(m.Term.Append(append(run, byte(series)))))
 	return mail.Place{Run: binary.BigEndian.Uint64(sum[:]) | 1, Number: m.Place}

@@ -58,7 +58,7 @@ func (in *Inbox) old(r receipt) bool { return !r.None() && r.Term < in.log.Term(
 // mayHaveTaken reports whether an orphan may have been taken with only its lost receipt to show for it. It must then be
 // older than a blind catch-up in this era, and no earlier letter of its sender can have come since.
 func (in *Inbox) mayHaveTaken(now time.Duration, s *source, orphan letter.Orphan) bool {
-	blind, last := in.log.Blind(), s.last
+	blind, last := in.log.Past.Blind(), s.last
 	if orphan.Since.None() || blind == in.log.Era() || orphan.Age != 0 && orphan.Age < in.log.Age(now) {
 		return false
 	}
@@ -67,14 +67,14 @@ func (in *Inbox) mayHaveTaken(now time.Duration, s *source, orphan letter.Orphan
 
 // lostReceipt stands for the one that such an orphan may have had.
 func (in *Inbox) lostReceipt() receipt {
-	return receipt{mark.Mark{Term: in.log.Blind() - 1, Boot: 1}, true}
+	return receipt{mark.Mark{Term: in.log.Past.Blind() - 1, Boot: 1}, true}
 }
 
 // judgeLost is for a letter with an old receipt and no verdict. It answers as judge does.
 func (in *Inbox) judgeLost(s *source, q question) (report letter.Report, undecided bool) {
 	report.Number = q.number
 	switch r := q.receipt; {
-	case r.blank || !in.log.JustBefore(r.Mark):
+	case r.blank || !in.log.Guard.JustBefore(r.Mark):
 		report.Verdict = letter.Unknown
 	case in.acked[others].Passed(in.log, &feed.Item{Key: in.log.LastDurable().Next(), Alias: r.Mark}):
 		report.Verdict = letter.Taken
@@ -83,7 +83,7 @@ func (in *Inbox) judgeLost(s *source, q question) (report letter.Report, undecid
 	case q.era != in.log.Era():
 		report.Verdict, report.Asked, report.Receipt = letter.OtherEra, q.era, in.log.Ticket(r.Mark)
 	default: // friends that cannot write have the term only in memory, and the sender notes only a new era
-		undecided = in.log.Era() > r.Term || !in.log.Stranded()
+		undecided = in.log.Era() > r.Term || !in.log.Copier.Stranded()
 	}
 	return report, undecided
 }
@@ -108,7 +108,7 @@ func (in *Inbox) passWitnessed(now time.Duration) {
 	}
 	waits := func(v *verdict) bool { return v.unread && !v.witnessed && v.Alias.None() }
 	before := in.stranded
-	if in.stranded = in.log.Stranded(); !in.stranded || len(in.unsafe) == 0 {
+	if in.stranded = in.log.Copier.Stranded(); !in.stranded || len(in.unsafe) == 0 {
 		return
 	}
 	if first := slices.IndexFunc(in.unsafe, waits); first < 0 {

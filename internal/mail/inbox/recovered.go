@@ -29,7 +29,7 @@ type stretch struct {
 
 func (in *Inbox) stretchOf(v *verdict) stretch {
 	m := maillog.MarkOf(v.Key)
-	keptIn, _ := in.log.Late(m)
+	keptIn, _ := in.log.Past.Late(m)
 	return stretch{m.Term, keptIn, v.Key.Place - m.Place}
 }
 
@@ -43,7 +43,7 @@ func (in *Inbox) turnOf(v *verdict) mark.Mark {
 
 // findDisplaced takes all verdicts, in the order of their keys.
 func (in *Inbox) findDisplaced(all []*verdict) {
-	if !in.log.HasCaughtUp() {
+	if !in.log.Past.HasCaughtUp() {
 		return
 	}
 	taken := map[*source][]*verdict{}
@@ -64,7 +64,7 @@ func (in *Inbox) findDisplacedOfOne(taken []*verdict) {
 		at := in.stretchOf(v)
 		stretches[at] = append(stretches[at], v)
 	}
-	forks, highest := in.log.Forks(), none
+	forks, highest := in.log.Past.Forks(), none
 	for _, v := range taken {
 		own, m := in.stretchOf(v), maillog.MarkOf(v.Key)
 		spliced := own.keptIn != 0 || slices.ContainsFunc(forks, func(f maillog.Fork) bool { return f.Lost(m) })
@@ -86,7 +86,7 @@ func (in *Inbox) findDisplacedOfOne(taken []*verdict) {
 // recovered reports whether a reader may have had an entry's letter already, or a later one of its sender. Only a
 // cursor from before the last catch-up shows what a reader had while the entry was missing. Any other may have had all.
 func (in *Inbox) recovered(v *verdict, brought, reader, acked *feed.Trail) bool {
-	if !in.log.HasCaughtUp() {
+	if !in.log.Past.HasCaughtUp() {
 		return false
 	}
 	d := in.displaced[v]
@@ -100,7 +100,7 @@ func (in *Inbox) recovered(v *verdict, brought, reader, acked *feed.Trail) bool 
 // straddles reports whether an entry's letter, at that age, is older than the last catch-up. If all records of this term
 // are lost, a disk from before it may still have the letter.
 func (in *Inbox) straddles(now time.Duration, v *verdict, age time.Duration) bool {
-	return in.log.HasCaughtUp() && (v.Key.Term < in.log.Term() || age >= in.log.Age(now))
+	return in.log.Past.HasCaughtUp() && (v.Key.Term < in.log.Term() || age >= in.log.Age(now))
 }
 
 // named reports whether a cursor names a message, and otherwise adds it. A recovered one drops no name, as that may be of

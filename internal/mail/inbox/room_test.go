@@ -23,7 +23,7 @@ func TestLinkedFriendsThatAnswerNothingAreNamed(t *testing.T) {
 	s := newScript(t)
 	s.dark("abc")
 	s.restart()
-	if s.Wait(30 * time.Second); len(s.Log.FullFriends()) != 3 {
-		t.Errorf("the status names %v", s.Log.FullFriends())
+	if s.Wait(30 * time.Second); len(s.Log.Copier.FullFriends()) != 3 {
+		t.Errorf("the status names %v", s.Log.Copier.FullFriends())
 	}
 }

@@ -122,7 +122,7 @@ func (d *division) ease(now time.Duration) {
 }
 
 func (in *Inbox) share(v *visit) (s flow.Share) {
-	capacity, weight, weights := cmp.Or(in.log.Capacity(), in.measured), nearWeight/v.far, in.weights
+	capacity, weight, weights := cmp.Or(in.log.Friends.Capacity(), in.measured), nearWeight/v.far, in.weights
 	if capacity == 0 {
 		return s
 	}

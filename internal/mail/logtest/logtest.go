@@ -91,9 +91,9 @@ func (w *World) Boot(m *disk.Memory, origin disk.Origin) {
 	}
 	w.Log = maillog.New(w.Now, config, w.Own, w.Own)
 	for _, n := range w.Friends {
-		w.Log.LinkChanged(w.Now, n.name, true, time.Millisecond, 1_000_000, false)
+		w.Log.Friends.LinkChanged(w.Now, n.name, true, time.Millisecond, 1_000_000, false)
 	}
-	for w.Wait(3 * time.Second); w.Log.Starting(); {
+	for w.Wait(3 * time.Second); w.Log.Guard.Starting(); {
 		w.Wait(time.Second)
 	}
 }
@@ -129,8 +129,8 @@ func (w *World) Step() bool {
 func (w *World) advance() (next time.Duration) {
 	next = wire.Never
 	if w.Log.Advance(w.Now); w.Log.Open() {
-		if w.openings != w.Log.Openings() {
-			w.openings, w.user = w.Log.Openings(), w.newUser()
+		if w.openings != w.Log.Guard.Openings() {
+			w.openings, w.user = w.Log.Guard.Openings(), w.newUser()
 			for record := range w.Log.Replay() {
 				w.user.Replay(record)
 			}
@@ -174,7 +174,7 @@ func (n *Node) Send(now time.Duration, to identity.Name, class post.Class, paylo
 	}
 	w.events = append(w.events, func() {
 		if to == Owner && !n.Dark {
-			w.Log.Receive(now, n.name, &frame)
+			w.Log.Friends.Receive(now, n.name, &frame)
 		}
 		for _, friend := range w.Friends {
 			if friend.name == to && !friend.Dark {

@@ -14,13 +14,13 @@ func (b *Box) Proof(owner identity.Name) []byte { return b.keeper.Proof(owner) }
 func (b *Box) Called(now time.Duration, name identity.Name, proof []byte) {
 	if held, err := keeper.ParseProof(proof); err == nil {
 		b.wake()
-		b.log.Called(now, name, held)
+		b.log.Guard.Called(now, name, held)
 		b.follow(now)
 	}
 }
 
 // Asks reports whether a catch-up has a use for that name.
-func (b *Box) Asks(name identity.Name) bool { return b.log.Asks(name) }
+func (b *Box) Asks(name identity.Name) bool { return b.log.Guard.Asks(name) }
 
 // Behind reports whether the log is closed for more than an ordinary start.
-func (b *Box) Behind() bool { return !b.log.Open() && !b.log.Starting() }
+func (b *Box) Behind() bool { return !b.log.Open() && !b.log.Guard.Starting() }

@@ -49,7 +49,7 @@ func (b *Box) sendEarlyOffers(now time.Duration) (next time.Duration) {
 		switch o := &b.earlyOffers[0]; {
 		case b.outbox != nil:
 			b.desk.Send(now, o.at, &o.offer, o.done)
-		case b.log.Starting() || b.loading != nil: // it opens by itself
+		case b.log.Guard.Starting() || b.loading != nil: // it opens by itself
 			return wire.Never
 		case now < o.at+offerPatience:
 			return o.at + offerPatience
@@ -107,7 +107,7 @@ func (b *Box) Inbox(now time.Duration, after string, limit int) ([]mail.Message,
 }
 
 // InboxHeldOff reports whether there are messages that Inbox lists only a moment after it is first called.
-func (b *Box) InboxHeldOff() bool { return b.log.HoldsOff() }
+func (b *Box) InboxHeldOff() bool { return b.log.Copier.HoldsOff() }
 
 // Ack frees the messages up to a cursor. It calls done exactly once, perhaps before it returns.
 func (b *Box) Ack(now time.Duration, cursor string, done func(error)) {
@@ -129,31 +129,31 @@ func (b *Box) Outbox(now time.Duration, after string, limit int) ([]mail.Waiting
 	})
 }
 
-// Uncopied is [maillog.Log.Uncopied].
-func (b *Box) Uncopied() bool { return b.log.Uncopied() }
+// Uncopied is [copies.Copier.Uncopied].
+func (b *Box) Uncopied() bool { return b.log.Copier.Uncopied() }
 
-// End is [maillog.Log.End].
-func (b *Box) End() string { return b.log.End() }
+// End is [copies.Copier.End].
+func (b *Box) End() string { return b.log.Copier.End() }
 
-// Holders is [maillog.Log.Holders].
-func (b *Box) Holders() string { return b.log.Holders() }
+// Holders is [copies.Guard.Holders].
+func (b *Box) Holders() string { return b.log.Guard.Holders() }
 
-// SafeAlone is [maillog.Log.SafeAlone].
-func (b *Box) SafeAlone() bool { return b.log.SafeAlone() }
+// SafeAlone is [copies.Copier.SafeAlone].
+func (b *Box) SafeAlone() bool { return b.log.Copier.SafeAlone() }
 
 // GiveUp lets a node that is behind do without a friend that it waits for.
 func (b *Box) GiveUp(now time.Duration, friend identity.Name) error {
 	b.wake()
-	return b.log.GiveUp(now, friend)
+	return b.log.Guard.GiveUp(now, friend)
 }
 
 // Status describes the box.
 func (b *Box) Status(now time.Duration) mail.Status {
 	s := b.counts
 	s.CaughtUp, s.Closed = b.inbox != nil, b.log.Closed(now)
-	s.Keepers, s.Covered, s.KeptBytes = b.log.Keepers(), b.log.Covered(), int(min(b.keeper.Bytes(), math.MaxInt))
-	s.DiskFull, s.FullFriends = !b.log.Room(maillog.Ordinary, mail.MaxBody), b.log.FullFriends()
-	if s.MuteFriends = b.log.MuteFriends(); s.CaughtUp {
+	s.Keepers, s.Covered, s.KeptBytes = b.log.Copier.Keepers(), b.log.Copier.Covered(), int(min(b.keeper.Bytes(), math.MaxInt))
+	s.DiskFull, s.FullFriends = !b.log.Room(maillog.Ordinary, mail.MaxBody), b.log.Copier.FullFriends()
+	if s.MuteFriends = b.log.Friends.MuteFriends(); s.CaughtUp {
 		b.inbox.Describe(&s)
 		b.outbox.Describe(now, &s)
 	}

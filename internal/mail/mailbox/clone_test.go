@@ -31,7 +31,7 @@ func TestCopiesThatTakeTurnsCatchingUpAreNoticed(t *testing.T) {
 	twin.boot(original.Clone(), disk.Origin{})
 	for turn, d := range []*desk{twin, twin, original} {
 		r.own = d
-		d.box.log.Contradict(r.now, "far")
+		d.box.log.Guard.Contradict(r.now, "far")
 		r.run(10 * time.Second)
 		_, _, err := d.box.Inbox(r.now, "", 1)
 		closed, _ := errors.AsType[*mail.Closed](err)

@@ -80,7 +80,7 @@ func (b *Box) parse(now time.Duration, list feed.List, text string) (feed.Cursor
 
 // closedTo answers a call while the log is closed. Its cursor may be the only sign that comes before the log opens.
 func (b *Box) closedTo(now time.Duration, list feed.List, cursor string) error {
-	if b.log.Starting() {
+	if b.log.Guard.Starting() {
 		b.parse(now, list, cursor)
 		b.follow(now)
 	}

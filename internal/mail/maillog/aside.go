@@ -1,6 +1,10 @@
 package maillog
 
-import "time"
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
+)
 
 // A new record is Safe only once all batches before it are, and every round of trims sends all that is live to the friends
 // again. Records that are no mail stay live for good, so on a slow link they would hold up mail in every round. Hence they
@@ -15,14 +19,14 @@ const (
 
 // AppendAside is Append for a record that is no mail.
 func (l *Log) AppendAside(now time.Duration, data []byte) Record {
-	if l.filling != nil && len(l.filling.body)+len(data) > asideInBatch {
-		l.filling = nil
+	if l.disk.Filling != nil && len(l.disk.Filling.Body)+len(data) > asideInBatch {
+		l.disk.Filling = nil
 	}
 	return l.Append(now, data)
 }
 
 // asideSize is 0 for a record that is mail.
-func (r Record) asideSize() int {
+func asideSize(r Record) int {
 	if r.Data[0]/FirstKind != AsideKind/FirstKind {
 		return 0
 	}
@@ -31,12 +35,12 @@ func (r Record) asideSize() int {
 
 // tooMuchAside reports whether a trim that carries so many bytes of such records must leave a batch to the next.
 // That is not so once mail dies much faster than such small trims free it.
-func (l *Log) tooMuchAside(carried int, b *batch) bool {
-	if carried == 0 || l.bytes > l.bulk.allowed()+trimSize {
+func (t *trimmer) tooMuchAside(carried int, b *batch.Batch) bool {
+	if carried == 0 || t.row.Bytes > t.bulk.allowed()+trimSize {
 		return false
 	}
-	for record := range b.records(l.body(b)) {
-		carried += record.asideSize()
+	for record := range b.Records(t.disk.Body(b)) {
+		carried += asideSize(record)
 	}
 	return carried > asideInBatch
 }

@@ -31,7 +31,7 @@ func (c *Calls) Answer(l *Log) {
 		c.waiting[0].done(nil)
 		c.waiting[0], c.waiting = call{}, c.waiting[1:]
 	}
-	if l.failing {
+	if l.Failing() {
 		c.Abandon()
 	}
 }

@@ -3,11 +3,10 @@ package maillog
 import (
 	"iter"
 
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
+	"harborline.example/voltmesh/internal/mail/maillog/local"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
-
-// The node relays nothing while a call lasts. So a large log is read in steps of about this many bytes.
-const stepSize = 1 << 20
 
 // A replay is a pass over the log's batches.
 type replay struct {
@@ -28,19 +27,19 @@ func (s bitmap) add(m mark.Mark) (had bool) {
 }
 
 func (l *Log) newReplay() *replay {
-	l.doubles = map[mark.Mark]*batch{}
+	l.trimmer.doubles = map[mark.Mark]*batch.Batch{}
 	return &replay{seen: bitmap{}}
 }
 
 // replayNext reports false if yield does.
 func (l *Log) replayNext(r *replay, yield func(Record) bool) bool {
-	b := l.batches[r.next]
+	b := l.row.Batches[r.next]
 	r.next++
-	for record := range b.records(l.body(b)) {
+	for record := range b.Records(l.disk.Body(b)) {
 		if r.seen.add(record.Mark) {
-			l.doubles[record.Mark] = b
+			l.trimmer.doubles[record.Mark] = b
 		}
-		record.Unsafe = l.state.term.unsafe.Has(record.Mark)
+		record.Unsafe = l.Past.Unsafe.Has(record.Mark)
 		if record.Data[0] >= FirstKind && !yield(record) {
 			return false
 		}
@@ -52,22 +51,22 @@ func (l *Log) replayNext(r *replay, yield func(Record) bool) bool {
 // and one may come twice.
 func (l *Log) Replay() iter.Seq[Record] {
 	return func(yield func(Record) bool) {
-		for r, end := l.newReplay(), len(l.batches); r.next < end && l.replayNext(r, yield); {
+		for r, end := l.newReplay(), len(l.row.Batches); r.next < end && l.replayNext(r, yield); {
 		}
 	}
 }
 
 // BeginReplay is for an open log whose users are about to be made anew. It writes no batch until they have had every record.
-func (l *Log) BeginReplay() { l.replay, l.users = l.newReplay(), nil }
+func (l *Log) BeginReplay() { l.replay, l.trimmer.users = l.newReplay(), nil }
 
 // ReplayStep gives the next few records, as Replay would, and reports whether those were the last.
 func (l *Log) ReplayStep(visit func(Record)) (done bool) {
 	r := l.replay
-	for bytes := 0; r.next < len(l.batches); {
-		if bytes >= stepSize {
+	for bytes := 0; r.next < len(l.row.Batches); {
+		if bytes >= local.StepSize {
 			return false
 		}
-		bytes += l.batches[r.next].size
+		bytes += l.row.Batches[r.next].Size
 		l.replayNext(r, func(record Record) bool { visit(record); return true })
 	}
 	l.replay = nil

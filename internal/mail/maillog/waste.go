@@ -2,9 +2,9 @@ package maillog
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -28,12 +28,12 @@ const (
 type bulk struct {
 	bytes, batches int
 	records        int // see User.Live
-	briefs         tally
+	briefs         batch.Tally
 }
 
-func (b bulk) live() int { return b.records + int(b.briefs.bytes) }
+func (b bulk) live() int { return b.records + int(b.briefs.Bytes) }
 
-func (b bulk) allowed() int { return b.live() + b.records + wasteForBrief*int(b.briefs.count) + slack }
+func (b bulk) allowed() int { return b.live() + b.records + wasteForBrief*int(b.briefs.Count) + slack }
 
 func (b bulk) wasteful() bool { return b.bytes > b.allowed() }
 
@@ -45,7 +45,7 @@ func (b bulk) cramped() bool { return b.bytes > b.live()+b.live()/8+slack/4 }
 
 // untidy is wasteful for a log that is quiet.
 func (b bulk) untidy() bool {
-	return b.bytes > b.live()+b.records+max(int(b.briefs.bytes)/tidyShare, leastTidy)
+	return b.bytes > b.live()+b.records+max(int(b.briefs.Bytes)/tidyShare, leastTidy)
 }
 
 // A lull is the time since the last record that was no trim. A log is quiet once that is as long as a trim takes, so mail
@@ -58,7 +58,7 @@ type lull struct {
 }
 
 func (q *lull) trimmed(now time.Duration, size int) {
-	if q.trimBegan = 0; size >= batchSize {
+	if q.trimBegan = 0; size >= batch.FullSize {
 		q.trimBegan = now
 	}
 }
@@ -70,18 +70,6 @@ func (q *lull) kept(now time.Duration) {
 }
 
 // quietAt goes by the links if the last trim took longer than they explain, as it may have waited for a friend's return.
-func (q *lull) quietAt(r *roster) time.Duration {
-	return q.since + min(cmp.Or(q.trimTook, wire.Never), r.trimTime())
-}
-
-// trimTime is how long the links need for the copies of a full batch.
-func (r *roster) trimTime() time.Duration {
-	times := make([]time.Duration, 1, 16)
-	for _, f := range r.friends {
-		if f.up {
-			times = append(times, f.transit(batchSize))
-		}
-	}
-	slices.Sort(times)
-	return times[min(copies, len(times)-1)]
+func (q *lull) quietAt(trimTime time.Duration) time.Duration {
+	return q.since + min(cmp.Or(q.trimTook, wire.Never), trimTime)
 }

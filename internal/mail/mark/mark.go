@@ -58,6 +58,14 @@ func (m Mark) Less(o Mark) bool { return m.Compare(o) < 0 }
 // None reports whether m is the zero Mark.
 func (m Mark) None() bool { return m == Mark{} }
 
+// Min returns the earlier mark.
+func Min(a, b Mark) Mark {
+	if b.Less(a) {
+		return b
+	}
+	return a
+}
+
 // Max returns the higher mark.
 func Max(a, b Mark) Mark {
 	if a.Less(b) {

@@ -57,8 +57,8 @@ func TestGivingUpAFriendOpensANodeWhoseMountHidesNothing(t *testing.T) {
 		s.offer(1, 1, time.Hour)
 		s.Wait(time.Minute)
 		s.Friends[0].Dark, s.Friends[1].Dark, s.Friends[2].Dark = true, false, false
-		s.Boot(mounted, disk.Origin{Suspect: "it is older than the mark", Unmounted: true, Hidden: true, End: s.Log.End()})
-		if err := s.Log.GiveUp(s.Now, "a"); err != nil {
+		s.Boot(mounted, disk.Origin{Suspect: "it is older than the mark", Unmounted: true, Hidden: true, End: s.Log.Copier.End()})
+		if err := s.Log.Guard.GiveUp(s.Now, "a"); err != nil {
 			t.Fatal(err)
 		}
 		if s.Wait(time.Minute); s.Log.Open() == hides {
@@ -72,7 +72,7 @@ func TestAKilledNodeThatGivesAFriendUpWaitsForWhatItsMountHides(t *testing.T) {
 	s := newScript(t)
 	s.Friends[0].Dark = true
 	s.Boot(s.Own.Memory, disk.Origin{Suspect: "it is older than the mark", Unmounted: true, Hidden: true})
-	if err := s.Log.GiveUp(s.Now, "a"); err != nil {
+	if err := s.Log.Guard.GiveUp(s.Now, "a"); err != nil {
 		t.Fatal(err)
 	}
 	if s.Wait(time.Minute); s.Log.Open() || !strings.Contains(s.Log.Closed(s.Now).Cause, "delete data.unmounted") {
@@ -88,7 +88,7 @@ func TestAGiveUpOutlastsARestartWhileTheDiskIsAbsent(t *testing.T) {
 		s := newScript(t)
 		s.Friends[0].Dark = true
 		s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty", Unmounted: true})
-		if err := s.Log.GiveUp(s.Now, "a"); err != nil {
+		if err := s.Log.Guard.GiveUp(s.Now, "a"); err != nil {
 			t.Fatal(err)
 		}
 		s.Wait(time.Second)

@@ -31,10 +31,10 @@ func Import(now time.Duration, log *maillog.Log, l Imported) {
 	if l.Cancelled {
 		m.due, m.lapse, l.Body = min(m.due, clock), &event{}, nil
 	}
-	log.AppendLater(now, l.Number, m.encodeLetter(l.Body))
+	log.Import.AppendLater(now, l.Number, m.encodeLetter(l.Body))
 	if l.Cancelled {
 		log.Join()
-		log.AppendLater(now, none, encodeNote(kindLapse, l.Number))
+		log.Import.AppendLater(now, none, encodeNote(kindLapse, l.Number))
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // passedUnsent is for a letter that its destination has no verdict on, and will never take. It reports whether that is
 // because later ones went while it was missing, or because a lost term had higher numbers than this boot gave it.
 func (o *Outbox) passedUnsent(m *message) bool {
-	keptIn, _ := o.log.Late(m.number)
+	keptIn, _ := o.log.Past.Late(m.number)
 	return (keptIn != 0 || m.asksFirst && m.refusal.None() && o.log.Fresh(m.number)) && !m.left
 }
 
@@ -23,7 +23,7 @@ func (o *Outbox) cancelUnplaced(now time.Duration, all []*message) {
 		if m.forgotten || m.final != nil {
 			continue
 		}
-		keptIn, unplaced := o.log.Late(m.number)
+		keptIn, unplaced := o.log.Past.Late(m.number)
 		if later := next[m.to]; unplaced && m.number.Term < later && later < keptIn && m.pending() {
 			o.lapse(now, m)
 		} else if keptIn == 0 && m.pending() {

@@ -11,9 +11,9 @@ import (
 // missing says why an id has no record. No catch-up can tell that no letter was lost, since one may have been accepted
 // with no copy. So that is possible for every id that may be from before one, until it would be forgotten in any case.
 func (o *Outbox) missing(number mark.Mark, tag letter.Tag) error {
-	misses, asked := o.log.Misses(number)
+	misses, asked := o.log.Guard.Misses(number)
 	switch {
-	case tag.Keyed() && !o.log.Heard(), misses && !asked:
+	case tag.Keyed() && !o.log.Friends.Heard(), misses && !asked:
 		return mail.ErrNoSuchIDYet
 	case tag.Keyed() && o.mayLackKeys(), misses, number.Term < o.log.Term() && o.forgottenBefore().Less(number):
 		return mail.ErrMayBeLost

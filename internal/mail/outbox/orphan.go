@@ -15,7 +15,7 @@ import (
 
 // orphan is the zero value for any other letter. What an Author has accepted may have had an earlier letter, which is lost.
 func (o *Outbox) orphan(now time.Duration, m *message) letter.Orphan {
-	blind, since, accepted := o.log.Blind(), m.number, m.accepted
+	blind, since, accepted := o.log.Past.Blind(), m.number, m.accepted
 	switch {
 	case blind == mark.FirstTerm(o.Self.Generation):
 		return letter.Orphan{}

@@ -51,7 +51,7 @@ func (m *message) tooLate(last mark.Mark) bool { return m.standing != inPlace ||
 
 // mayWait is for a letter that its destination lacks, and will never take. One from an old image is cancelled instead.
 func (o *Outbox) mayWait(m *message) bool {
-	keptIn, unplaced := o.log.Late(m.number)
+	keptIn, unplaced := o.log.Past.Late(m.number)
 	return (keptIn != 0 && !unplaced || m.standing != inPlace) && m.pending() && !m.decided()
 }
 

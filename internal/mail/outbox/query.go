@@ -64,4 +64,4 @@ func (q *queue) hearQuery(now time.Duration, report letter.Report, a *letter.Ans
 }
 
 // mayHaveGone reports whether a letter that is owed counts as having left, since a disk may have taken all its records.
-func (o *Outbox) mayHaveGone(owed Owed) bool { return owed.Since.Term < o.log.Blind() }
+func (o *Outbox) mayHaveGone(owed Owed) bool { return owed.Since.Term < o.log.Past.Blind() }

@@ -13,7 +13,7 @@ func TestALetterLeavesOnItsOwnNoteOnlyBehindAFriendThatWouldSaySo(t *testing.T) 
 	s.offer(1, 1, time.Hour)
 	s.Wait(2 * time.Minute)
 	s.sent("")
-	s.Log.Linked("b", false)
+	s.Log.Friends.Linked("b", false)
 	s.Wait(25 * time.Second)
 	s.sent("1.0 after 0")
 }

@@ -69,7 +69,7 @@ func (o *Outbox) chooseTwin(a, b *message) (kept, dropped *message) {
 	if o.log.Key(b.number).Less(o.log.Key(a.number)) {
 		a, b = b, a
 	}
-	keptIn, _ := o.log.Late(a.number)
+	keptIn, _ := o.log.Past.Late(a.number)
 	forked := maillog.OnOwnBranch(o.log.Key(b.number)) || b.number.Term < keptIn
 	if !forked || b.final != nil && (a.final == nil || b.verdict < a.verdict) {
 		return b, a

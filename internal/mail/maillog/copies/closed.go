@@ -1,0 +1,49 @@
+package copies
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/maillog/local"
+)
+
+const mountIt = ": mount it, or unmount any that covers it. If it is gone for good, delete data.mounted in the node's folder"
+
+// Closed says why the log is not open, and whom it waits for.
+func (g *Guard) Closed(now time.Duration) *mail.Closed {
+	closed := &mail.Closed{Cause: g.state.Cause, Behind: g.phase == behind}
+	switch {
+	case g.Open():
+		return nil
+	case g.phase == open:
+		return &mail.Closed{Cause: g.holdCause}
+	case g.phase == cloned:
+		return &mail.Closed{Cause: "another copy of this node is running with the same key", Cloned: true}
+	case g.unproven && g.phase == behind && g.roster.those(func(f *friend) bool { return !f.met && !f.excused() }) == 0:
+		return &mail.Closed{Cause: unprovenCause}
+	case g.catchUp != nil && g.catchUp.crowds:
+		return &mail.Closed{Behind: true, Cause: "the disk of data/ is not mounted, and its mail would fill the disk of the node's folder" + mountIt}
+	case g.catchUp != nil && g.catchUp.friendless():
+		closed.Cause += `, and it has no friend to ask: add one that it had, or give a revoked one's new certificate to "voltmesh announce"`
+	case g.catchUp != nil && g.catchUp.listenUntil != 0 && g.state.Began(local.Restored):
+		closed.Cause += ", and it listens some seconds for friends that are newer than its backup"
+	case g.catchUp != nil && g.catchUp.awaitsDisk() && g.origin.Hidden:
+		closed.Cause = "a disk is mounted over the data/ that the node last ran on, and " + g.catchUp.Doubt + ": stop the node, unmount that disk, and run the " +
+			"node for a minute with its friends connected. Then stop it, and do not kill it, before you mount the disk again. Or, if you have done so already or have copied that data/ to the disk, delete data.unmounted in the node's folder"
+	case g.catchUp != nil && g.catchUp.awaitsDisk():
+		closed.Cause = "the disk of data/ is not mounted, and " + g.catchUp.Doubt + mountIt
+	case g.phase == behind && g.origin.Unmounted && !g.origin.Hidden:
+		closed.Cause += ", and the disk of data/ is not mounted (if that is gone for good, delete data.mounted in the node's folder)"
+	case closed.Cause == "":
+		closed.Cause = "it has just started"
+	}
+	if g.heldUpByDisk(now) {
+		closed.Cause += "; its own disk takes no writes, so mend that or make room on it"
+	}
+	for _, f := range g.roster.friends {
+		if g.phase == starting && !f.met || g.awaits(f) && !(g.unproven && f.met) && !g.heldUpByDisk(now) {
+			closed.WaitingFor = append(closed.WaitingFor, mail.Silent{Name: f.name, For: now - f.heardAt})
+		}
+	}
+	return closed
+}

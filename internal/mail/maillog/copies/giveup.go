@@ -1,0 +1,39 @@
+package copies
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// GiveUp lets a node that is behind do without a friend that it waits for, in this catch-up.
+func (g *Guard) GiveUp(now time.Duration, name identity.Name) error {
+	f := g.roster.friend(name)
+	if f == nil || !g.awaits(f) && !f.givenUp {
+		return fmt.Errorf("%w: %s", mail.ErrNotAwaited, name)
+	}
+	if !f.givenUp && g.heldUpByDisk(now) {
+		return fmt.Errorf("%w: %s may be in reach, and this node's own disk takes no writes: mend that first", mail.ErrNotAwaited, name)
+	}
+	if !slices.Contains(g.state.GivenUp, name) { // a revoked friend is otherwise given up only until it has new keys
+		g.state.GivenUp, g.disk.Restate = append(g.state.GivenUp, name), true
+	}
+	if !f.givenUp {
+		f.givenUp = true
+		g.chooseAgain(now)
+		g.friends.renew(now, f)
+		g.host.Say(fmt.Sprintf("%s is given up: what it alone held is lost", name))
+	}
+	return nil
+}
+
+// heldUpByDisk reports whether friends may be silent only because a catch-up has no room to ask them for more. One with no
+// link may be in reach through the mesh.
+func (g *Guard) heldUpByDisk(now time.Duration) bool { return g.phase == behind && g.disk.Stuck(now) }
+
+func (g *Guard) awaits(f *friend) bool {
+	return g.phase == behind && (g.catchUp == nil && !f.excused() || g.catchUp != nil && g.catchUp.awaits(f))
+}

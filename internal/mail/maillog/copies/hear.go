@@ -1,0 +1,106 @@
+package copies
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
+	"harborline.example/voltmesh/internal/mail/maillog/local"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// copying returns the copier that is at work.
+func (g *Guard) copying() *Copier {
+	if g.catchUp != nil && g.catchUp.stage != asking {
+		return &g.catchUp.copier
+	}
+	return g.copier
+}
+
+func (g *Guard) added(now time.Duration, f *friend) {
+	f.givenUp = slices.Contains(g.state.GivenUp, f.name)
+	g.chooseAgain(now)
+}
+
+func (g *Guard) renewed(now time.Duration, f *friend) {
+	if g.catchUp != nil && g.catchUp.lose(f) {
+		g.chooseAgain(now)
+	}
+}
+
+func (g *Guard) hear(now time.Duration, f *friend, m keeper.Message) {
+	switch {
+	case f.claimedIn != nil:
+		if m.Verb == keeper.Batch {
+			g.hearProof(now, f, &m)
+		}
+	case m.Verb == keeper.Answer && !f.answered:
+		g.hearAnswer(now, f, &m)
+	case m.Verb == keeper.Batch && g.catchUp != nil && g.catchUp.wants(f, m.Run):
+		g.hearBatch(f, &m)
+	case m.Verb == keeper.Batch && g.catchUp == nil && f.peeks(m.Run):
+		f.hearParcel(&m)
+	}
+}
+
+// chooseAgain is for a change that a catch-up must take into account.
+func (g *Guard) chooseAgain(now time.Duration) {
+	if g.friends.dirty = true; g.catchUp != nil && g.catchUp.again() {
+		g.friends.renewAll(now)
+	}
+}
+
+// hearAnswer goes by the answer, and not by what the friend said before.
+func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
+	held, err := g.secrets.openTerm(m.Term, m.Sealed)
+	var signed mark.Mark
+	m.Friends, signed = g.secrets.signedMark(m.Friends)
+	m.Highest = mark.Max(m.Highest, m.Safe)
+	contradicts := g.phase != behind && (m.Term > g.row.Head.Term || g.lacks(m.Highest))
+	switch {
+	case contradicts && max(m.Term, m.Highest.Term) > g.row.Head.Term && g.state.Term.Overrules(f.name, &held):
+		f.stream.Write((&keeper.Message{Verb: keeper.Erase}).Encode()) // that ends the session
+		return
+	case contradicts && (held.ID > g.row.Head.Term || g.lacks(signed)):
+		g.believe(now, f, m.Life, true)
+		return
+	case g.phase == behind && held.ID > max(g.friends.topTerm, g.state.Term.ID) && f.knownIn(m.Life): // the other copy has caught up too
+		g.stopAsClone(now, f)
+		return
+	case g.phase != behind && g.askForProof(now, f, m):
+		return
+	case g.phase != behind && g.secrets.departed(m.Friends):
+		g.closeForDepartures(now, f)
+		return
+	case contradicts:
+		g.disbelieve(f, m)
+	case f.dropped && g.catchUp != nil && g.catchUp.stage != agreed:
+		f.dropped = false
+		g.chooseAgain(now)
+		g.friends.renew(now, f)
+		return
+	}
+	g.friends.noteAnswer(now, f, m)
+	if c := g.catchUp; c != nil {
+		c.Blind = c.Blind || g.secrets.departed(m.Friends)
+		g.unproven = g.unproven && !c.Found.KnownBy(m, &held, &c.own.Term)
+		if !c.hear(f, m, held, err == nil) {
+			g.chooseAgain(now)
+		} else if c.stage == asking && (!f.caller || g.state.Began(local.Restored)) { // else its list may name friends that are long gone
+			g.friends.askListed(now, c, m.Friends, m.Highest)
+		}
+		return
+	}
+	g.copier.hear(f, m)
+}
+
+func (g *Guard) hearBatch(f *friend, m *keeper.Message) {
+	b := &batch.Batch{Run: m.Run}
+	if body, err := g.secrets.OpenBatch(m); err != nil {
+		g.catchUp.damaged(f)
+	} else if g.catchUp.Found.Add(b, body, true) {
+		b.Body = body
+		g.disk.Add(b)
+	}
+}

@@ -1,0 +1,89 @@
+package copies
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/maillog/local"
+	"harborline.example/voltmesh/internal/mail/maillog/past"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// A closed log drops nothing as a rule, since a catch-up may find a trim to be lost. But the mail on an old disk can leave
+// no room for what has replaced it. It goes if every friend has answered, nothing is in doubt, and they list all the rest.
+
+// makeRoom reports whether the catch-up is to begin again, on a disk that has dropped its oldest batches.
+func (g *Guard) makeRoom(now time.Duration, c *catchUp) bool {
+	if c.examined || slices.ContainsFunc(g.roster.friends, func(f *friend) bool { return !f.answered && !f.retired }) {
+		return false
+	}
+	c.examined = true
+	if c.Doubt != "" || !c.vouched || c.weigh(g.roster.friends, c.Found.Marks) < g.host.Room().Free/2 {
+		return false
+	}
+	below := c.obsoleteBelow(*g.state)
+	if below == 0 {
+		return false
+	}
+	g.disk.Abandon()
+	g.disk.DropBelow(below)
+	g.catchUp = nil
+	g.friends.renewAll(now)
+	return true
+}
+
+// obsoleteBelow returns an index on the node's disk before which all batches are replaced, or 0.
+func (c *catchUp) obsoleteBelow(own local.State) (index uint64) {
+	newest, claimed := c.NewestTerm()
+	if claimed > newest.ID || len(c.Found.Parcels) > 0 || !c.listsAllPastFloor(&newest) {
+		return 0
+	}
+	safe := own.Safe
+	for _, f := range c.Found.List {
+		if f.Term == own.Term.ID && !f.Fetched {
+			safe = max(safe, f.Safe)
+		}
+	}
+	// One that was never Safe may be of a branch that only this disk has.
+	for _, f := range slices.SortedFunc(slices.Values(c.Found.List), func(a, b *past.Finding) int { return cmp.Compare(a.Index, b.Index) }) {
+		if f.Index == 0 { // it is still on its way there
+			continue
+		}
+		if !f.End().Less(c.floor) || newest.HasUnseen(f.Run) || f.Term == newest.ID && (f.Term != own.Term.ID || f.Last > safe) {
+			break
+		}
+		index = f.Index + 1
+	}
+	return index
+}
+
+// listsAllPastFloor reports whether friends list every batch from the floor to the highest mark, on one branch.
+func (c *catchUp) listsAllPastFloor(newest *past.Term) bool {
+	var listed mark.Set
+	for _, l := range c.Held {
+		for _, run := range l.Set {
+			listed.Add(run)
+		}
+	}
+	for _, run := range newest.Kept {
+		for gap := range listed.Gaps(run) {
+			if !gap.End().Less(c.floor) {
+				return false
+			}
+		}
+	}
+	next := uint64(1)
+	if c.floor.Term == newest.ID {
+		next = c.floor.Place
+	}
+	for _, run := range slices.SortedFunc(slices.Values(listed), func(a, b mark.Run) int { return a.Compare(b.Mark) }) {
+		if run.Term == newest.ID && run.Last >= next {
+			if run.Place > next || run.Place < next && next > max(1, c.floor.Place) {
+				return false
+			}
+			next = run.Last + 1
+		}
+	}
+	return c.roster.those(func(f *friend) bool { return f.Highest.Term == newest.ID && f.Highest.Place >= next }) == 0
+}

@@ -1,0 +1,68 @@
+package copies
+
+import (
+	"math"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
+)
+
+// RoomAtAFriend reports whether some friend had room for that much when it last answered, or none has answered this boot.
+func (fs *Friends) RoomAtAFriend(size int) bool {
+	return fs.roster.those(func(f *friend) bool { return f.answered }) == 0 ||
+		fs.roster.those(func(f *friend) bool { return f.answered && f.hasRoom(size) }) != 0
+}
+
+// Backlog describes what has yet to be Confirmed: its bytes, and how long it has waited or the links will need for it.
+func (c *Copier) Backlog(now time.Duration) (bytes int, wait time.Duration) {
+	i := c.row.After(batch.Confirmed)
+	if i == len(c.row.Batches) {
+		return 0, 0
+	}
+	if c.row.Places[batch.Confirmed] > c.row.Places[batch.Kept] {
+		for _, b := range c.row.Batches[i:] {
+			bytes += b.Size
+		}
+	} else {
+		bytes = c.row.Backlog
+	}
+	i = max(i, c.row.After(batch.Safe))
+	if i < len(c.row.Batches) {
+		wait = max(0, now-c.row.Batches[i].At-c.roster.leastRoundTrip()) // a long link is no queue
+	}
+	if kbitPerS := c.friends.copyKbitPerS(); kbitPerS > 0 {
+		wait = max(wait, airtime(bytes, kbitPerS))
+	}
+	return bytes, wait
+}
+
+// leastRoundTrip is that of the nearest friend whose link is up, or 0.
+func (r *roster) leastRoundTrip() (least time.Duration) {
+	for _, f := range r.friends {
+		if f.up && (least == 0 || f.roundTrip < least) {
+			least = f.roundTrip
+		}
+	}
+	return least
+}
+
+// Capacity is the bytes a second that the links can carry of each copy, or 0 if that is not known. Answers to senders,
+// acknowledgements and trims take a fifth of the links.
+func (fs *Friends) Capacity() int { return int(min(fs.copyKbitPerS()*100, math.MaxInt32)) }
+
+// copyKbitPerS allows for the two copies of a batch taking different links. It is 0 if a rate is not known.
+func (fs *Friends) copyKbitPerS() int64 {
+	var sum, fastest int64
+	for _, f := range fs.roster.friends {
+		if f.up && !f.rated {
+			return 0
+		}
+		if f.up {
+			sum, fastest = sum+int64(f.kbitPerS), max(fastest, int64(f.kbitPerS))
+		}
+	}
+	if sum == fastest {
+		return sum
+	}
+	return min(sum/copies, sum-fastest)
+}

@@ -1,0 +1,103 @@
+package copies
+
+import (
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/past"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Secrets follow from the node's keys alone, so they outlive its disk.
+type Secrets struct {
+	cipher cipher.AEAD
+	macKey identity.Seed
+}
+
+// NewSecrets returns those of a node.
+func NewSecrets(keys identity.Keys) Secrets {
+	key := keys.Secret("voltmesh log")
+	aead, err := chacha20poly1305.NewX(key[:])
+	if err != nil {
+		panic(err) // a seed has the size of a key
+	}
+	return Secrets{aead, keys.Secret("voltmesh marks")}
+}
+
+// MAC authenticates data for one purpose, as this node's own.
+func (s *Secrets) MAC(purpose byte, data []byte) uint64 {
+	h := hmac.New(sha256.New, s.macKey[:])
+	h.Write([]byte{purpose})
+	h.Write(data)
+	return binary.BigEndian.Uint64(h.Sum(nil))
+}
+
+// Ticket returns a mark of this log in the form that others can show back.
+func (s *Secrets) Ticket(m mark.Mark) mark.Ticket {
+	if m.None() {
+		return mark.Ticket{}
+	}
+	return mark.Ticket{Mark: m, MAC: uint32(s.MAC('t', m.Append(nil, mark.Mark{})))}
+}
+
+// A batch is sealed only once it is synced, and then never changes. So its run can be its nonce.
+func nonce(run mark.Run) []byte {
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(run.Term)), run.Place)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, run.Boot), uint32(run.Last))
+}
+
+func (s *Secrets) sealBatch(run mark.Run, body []byte) *keeper.Message {
+	return &keeper.Message{Verb: keeper.Batch, Run: run, Sealed: s.cipher.Seal(nil, nonce(run), body, run.Append(nil, mark.Mark{}))}
+}
+
+// OpenBatch returns the body of a friend's copy, if its seal is genuine.
+func (s *Secrets) OpenBatch(m *keeper.Message) ([]byte, error) {
+	if keeper.IsParcel(m.Run.Mark) {
+		return slices.Clone(m.Sealed), nil // each of its facts has its own seal
+	}
+	return s.cipher.Open(nil, nonce(m.Run), m.Sealed, m.Run.Append(nil, mark.Mark{}))
+}
+
+// seal is for what has no mark. The nonce comes from the contents, so equal contents seal alike.
+func (s *Secrets) seal(purpose byte, plain []byte) []byte {
+	salt := s.MAC(purpose, plain)
+	return s.cipher.Seal(binary.BigEndian.AppendUint64(nil, salt), saltNonce(purpose, salt), plain, nil)
+}
+
+func saltNonce(purpose byte, salt uint64) []byte {
+	return nonce(mark.Run{Mark: mark.Mark{Term: mark.Term(purpose), Place: salt}}) // no batch has boot 0
+}
+
+// open returns a reader that has failed if the seal is not genuine.
+func (s *Secrets) open(purpose byte, sealed []byte) *wire.Reader {
+	r := wire.NewReader(sealed)
+	plain, err := s.cipher.Open(nil, saltNonce(purpose, r.Uint64()), r.Rest(), nil)
+	r = wire.NewReader(plain)
+	if err != nil {
+		r.Fail()
+	}
+	return r
+}
+
+func (s *Secrets) sealTerm(t *past.Term) *keeper.Message {
+	return &keeper.Message{Verb: keeper.Term, State: keeper.State{Term: t.ID, Era: t.Era}, Sealed: s.seal('n', t.Append(nil))}
+}
+
+func (s *Secrets) openTerm(id mark.Term, sealed []byte) (past.Term, error) {
+	if id == 0 {
+		return past.Term{}, nil
+	}
+	t, err := past.ParseTerm(s.open('n', sealed).Rest())
+	if err != nil || t.ID != id {
+		return past.Term{}, wire.ErrMalformed
+	}
+	return t, nil
+}

@@ -1,0 +1,101 @@
+package past
+
+import (
+	"slices"
+
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// KnownBy reports whether a friend's answer, or the term that it holds, names any of the disk's boots, or its term if that
+// is not one that many nodes have.
+func (s *Findings) KnownBy(answer *keeper.Message, held, own *Term) bool {
+	boots := map[uint32]bool{}
+	for _, run := range slices.Concat(s.Marks, own.Kept) {
+		boots[run.Boot] = !keeper.IsParcel(run.Mark)
+	}
+	for _, birth := range s.Boots {
+		boots[birth.parent] = birth.parent != 0
+	}
+	theirs := slices.Concat(held.Kept, held.replaced, mark.Set{{Mark: answer.Highest}, {Mark: answer.Safe}})
+	for _, h := range answer.Held {
+		theirs = append(theirs, h.Run)
+	}
+	return slices.ContainsFunc(theirs, func(run mark.Run) bool { return boots[run.Boot] }) ||
+		own.ID > Doubtful && own.ID != mark.FirstTerm(own.ID.Generation()) && (own.ID == held.ID || own.ID == held.Era)
+}
+
+// A Finding is a batch that is on the node's disk, and may or may not belong to its log.
+type Finding struct {
+	*batch.Batch
+	batch.Header
+	Fetched   bool
+	witnessed uint64   // a place up to which receipts may have made the log Safe
+	carries   mark.Set // for each boot, from the first to the last of the records that it has written again
+}
+
+func (f *Finding) carry(m mark.Mark) {
+	if i := slices.IndexFunc(f.carries, func(r mark.Run) bool { return r.Beside(m) }); i >= 0 {
+		f.carries[i].Place, f.carries[i].Last = min(f.carries[i].Place, m.Place), max(f.carries[i].Last, m.Place)
+	} else {
+		f.carries.Add(mark.Run{Mark: m, Last: m.Place})
+	}
+}
+
+// Findings are the batches that the node's disk has.
+type Findings struct {
+	List    []*Finding
+	Parcels []*batch.Batch
+	Marks   mark.Set
+	Boots   Lineage
+}
+
+// Add reports whether the batch is new.
+func (s *Findings) Add(b *batch.Batch, body []byte, fetched bool) bool {
+	if s.Marks.Has(b.Mark) {
+		return false
+	}
+	b.Size = len(body) + batch.Overhead
+	s.Marks.Add(b.Run)
+	if keeper.IsParcel(b.Mark) {
+		s.Parcels = append(s.Parcels, b)
+		return true
+	}
+	h := batch.ReadHeader(wire.NewReader(body), b.Mark)
+	f := &Finding{Batch: b, Header: h, Fetched: fetched}
+	b.Trims, s.List = !h.Floor.None(), append(s.List, f)
+	spanned, mail := false, false
+	var hauled batch.Haul
+	hauled.Briefs = b.Read(body, func(record batch.Record) bool {
+		s.Boots.Note(record)
+		if record.Data[0] >= batch.FirstKind && !b.Has(record.Mark) {
+			f.carry(record.Mark)
+		}
+		b.Later = b.Later || record.Data[0] == batch.KindLater
+		if record.Data[0] == batch.KindWitnessed {
+			f.witnessed = wire.NewReader(record.Data[1:]).Uvarint()
+		}
+		mail = mail || record.Data[0] == batch.LetterKind || record.Data[0] == batch.EntryKind
+		if record.Data[0] == batch.KindTick && len(record.Data) > 1 {
+			b.Trims, hauled.From, spanned = true, batch.ParseSpan(record.Data), true
+		}
+		return true
+	})
+	if b.Trims && !spanned && mail { // an earlier release wrote it
+		hauled.From = batch.Span{First: mark.Mark{Place: 1}, Last: batch.MarkOf(h.Floor)}
+	}
+	if b.Trims {
+		b.Haul = new(hauled)
+	}
+	return true
+}
+
+// Order gives the findings their keys in a term, and sorts them.
+func Order(t *Term, list []*Finding) {
+	for _, f := range list {
+		f.Key = t.Key(f.Mark)
+	}
+	slices.SortFunc(list, func(a, b *Finding) int { return a.Key.Compare(b.Key) })
+}
