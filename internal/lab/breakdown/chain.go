@@ -43,7 +43,7 @@ type Sync struct {
 type Run struct {
 	s             *scenario.Scenario
 	paths         *scenario.Paths
-	sent, arrived [][]*Trip              // by node, in order
+	sent, arrived [][]*Trip              // by node, in order; the lost count where they were bound
 	syncs         map[Stop]time.Duration // from the end to the beginning
 }
 
@@ -52,7 +52,7 @@ func New(s *scenario.Scenario, trips []Trip, syncs []Sync) *Run {
 	r := &Run{s: s, paths: s.Paths(), sent: make([][]*Trip, len(s.Nodes)), arrived: make([][]*Trip, len(s.Nodes)), syncs: map[Stop]time.Duration{}}
 	for i := range trips {
 		t := &trips[i]
-		if r.sent[t.first().Node] = append(r.sent[t.first().Node], t); !t.Lost && t.last().At > t.first().At {
+		if r.sent[t.first().Node] = append(r.sent[t.first().Node], t); t.To != Landmark && t.last().At > t.first().At {
 			r.arrived[t.To] = append(r.arrived[t.To], t)
 		}
 	}
@@ -115,7 +115,7 @@ func (c *chain) isEnd(node int) bool { return node == c.row.From || node == c.ro
 // mayHaveCaused takes a packet of a third node only if something followed at once, or the sender may have asked for it.
 func (c *chain) mayHaveCaused(t *Trip) bool {
 	switch {
-	case t.first().At < c.row.At:
+	case t.Lost || t.first().At < c.row.At:
 		return false
 	case t.Kind == relay.Directory:
 		return t.last() == c.here || t.To != c.row.To

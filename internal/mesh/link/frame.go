@@ -24,7 +24,8 @@ type frame struct {
 	ack     ack
 	cap     int // kbit/s, or 0; only a frame without a parcel tells it
 
-	fine bool // its sender takes fineParts; likewise
+	fine  bool // its sender takes fineParts; likewise
+	alarm bool // its sender has just lost a link; likewise
 
 	dated bool
 	clock uint16 // the sender's, if it is dated
@@ -70,12 +71,13 @@ const (
 	fieldPart         // the part's place in the high 4 bits, and the number of parts
 	fieldClock        // two bytes
 	fieldFine         // its value is empty
+	fieldAlarm        // empty too
 
 	partFields = 3 + 1
 )
 
 func (f *frame) append(b []byte) []byte {
-	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated || f.fine
+	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated || f.fine || f.alarm
 	b = append(b, byte(f.urgency)|wire.Bit(a.missing != 0, flagMissing)|wire.Bit(fields, flagFields)|
 		wire.Bit(a.first, flagFirst)|wire.Bit(a.shared, flagShared)|byte(f.grade)<<gradeShift)
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, a.newest), uint64(min(a.held, longestHeld)/heldUnit))
@@ -90,6 +92,9 @@ func (f *frame) append(b []byte) []byte {
 	}
 	if f.dated {
 		b = binary.BigEndian.AppendUint16(append(b, fieldClock, 2), f.clock)
+	}
+	if f.alarm {
+		b = append(b, fieldAlarm, 0)
 	}
 	if f.fine {
 		b = append(b, fieldFine, 0)
@@ -143,6 +148,8 @@ func (f *frame) readField(kind byte, value *wire.Reader) (ok bool) {
 	case fieldClock:
 		f.dated, f.clock = true, value.Uint16()
 		return value.Err() == nil
+	case fieldAlarm:
+		f.alarm = true
 	case fieldFine:
 		f.fine = true
 	case fieldPart:

@@ -37,7 +37,7 @@ const (
 func (p *Packet) source() Address { return Address{p.From, p.FromAnchors} }
 
 // plainSize is the most that the packet takes with no phrases.
-func (p *Packet) plainSize() int { return maxEnvelope + len(p.Payload) }
+func (p *Packet) plainSize() int { return maxEnvelope + len(p.deadEnds)*deadEndSize + len(p.Payload) }
 
 // size is the most that the packet needs in a parcel.
 func (t *phrases) size(p *Packet) int {

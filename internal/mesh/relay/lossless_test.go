@@ -201,7 +201,7 @@ func TestBodiesThatAreStoppedOnADetourTurnBack(t *testing.T) {
 	for range 4 * stopAt {
 		n.sent++
 		p := &Packet{To: Address{ID: n.stations[3].id}, Payload: binary.BigEndian.AppendUint32(nil, n.sent)}
-		p.aside = aside{shunned: shortID(sender.id), steps: stepsRound}
+		p.deadEnds, p.cameBy = []uint16{shortID(sender.id)}, 1
 		sender.SendBy(n.now, 0, p)
 	}
 	n.expectAll(t, 2*time.Second)
