@@ -28,7 +28,8 @@ const (
 	fastLink     = 10_000                  // kbit/s; with no slower link, small letters have no such limit
 
 	// This many small letters may always wait, and one of any size behind less than relay.Light.
-	few = 8
+	few       = 8
+	smallBody = 2 * datagram
 )
 
 // A load is a number of letters, and their bytes. Each counts as leastBody or more.
@@ -49,7 +50,7 @@ func Cost(size int) int { return int(load{1, size}.cost()) }
 // A backlog is the letters that wait for one name.
 type backlog struct {
 	waiting, begun load // the second have begun to leave
-	small          load // those that fit in a datagram
+	small          load // those of up to smallBody
 	// debt is the bytes that the trickle has not covered. So mail that an outage stranded is no sign of overload.
 	debt      float64
 	paidAt    time.Duration
@@ -69,7 +70,7 @@ func (p *Path[T]) Add(at time.Duration, size int) {
 	p.pay(at)
 	p.waiting.add(1, size)
 	p.debt += float64(max(size, leastBody))
-	if size <= datagram {
+	if size <= smallBody {
 		p.small.add(1, size)
 	}
 }
@@ -83,7 +84,7 @@ func (p *Path[T]) Remove(size int, begun bool) {
 	if begun {
 		p.begun.add(-1, size)
 	}
-	if size <= datagram {
+	if size <= smallBody {
 		p.small.add(-1, size)
 	}
 	p.debt = min(p.debt, float64(p.waiting.bytes))
@@ -119,7 +120,7 @@ func recent(now, at time.Duration) bool { return at != 0 && now-at < memory }
 // Refuse returns how long to wait before a body of that size is offered again, or 0 if it can be accepted.
 // slowestLink is the node's own, in kbit/s, or 0 if none is known.
 func (p *Path[T]) Refuse(now time.Duration, size, slowestLink int) (retryAfter time.Duration) {
-	if p.waiting.letters < few && (size <= 2*datagram || p.waiting.bytes <= relay.Light) || p.small.letters < few && size <= datagram {
+	if p.waiting.letters < few && (size <= smallBody || p.waiting.bytes <= relay.Light) || p.small.letters < few && size <= datagram {
 		return 0
 	}
 	p.pay(now)

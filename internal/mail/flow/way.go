@@ -103,10 +103,12 @@ func Fits[T any](l *Loaded, now time.Duration, p *Path[T], limit field.Limit, si
 	mostLight := relay.Light
 	if p != nil {
 		// Small letters behind a large one are light too. They wait for that whatever is refused, and may add an eighth to it.
-		if size <= 2*datagram {
+		ahead := p.owing(now)
+		if size <= smallBody {
+			ahead = min(ahead, int(p.small.cost()))
 			mostLight = max(mostLight, min(int(p.waiting.cost()-p.small.cost()), Cost(mail.MaxBody))/8)
 		}
-		all, light = all+p.owing(now)-p.counted.bytes, light+min(p.owing(now), int(p.small.cost()))-p.counted.light
+		all, light = all+p.owing(now)-p.counted.bytes, light+ahead-p.counted.light
 		flooded = flooded || recent(now, p.refusedAt) && p.waiting.letters > 0
 	}
 	return all <= relay.Allowance(limit) || light <= mostLight && limit.Load < field.MostLimit && !flooded

@@ -41,3 +41,20 @@ func TestAFewShortLettersDoNotCostALargeOneItsPlace(t *testing.T) {
 		t.Error("a second large letter is accepted")
 	}
 }
+
+func TestNoSizeOfLetterPassesForLightForEver(t *testing.T) {
+	const now = time.Second
+	limit := field.Limit{Load: 10}
+	for size := 100; size < 3000; size += 10 {
+		var path flow.Path[int]
+		var loaded flow.Loaded
+		path.SetWay(limit, true)
+		for bytes := 0; flow.Fits(&loaded, now, &path, limit, size); bytes += size {
+			if bytes > 10_000 {
+				t.Fatalf("%d bytes are accepted in letters of %d", bytes, size)
+			}
+			path.Add(now, size)
+			flow.Weigh(&loaded, now, &path)
+		}
+	}
+}
