@@ -272,3 +272,9 @@ func (noImporter) NewArchive() mailbox.Archive             { return emptyArchive
 func (noImporter) Unwrap(feed.List, string) (string, bool) { return "", false }
 func (emptyArchive) Replay(maillog.Record)                 {}
 func (emptyArchive) Open(mailbox.OwnDesk) bool             { return true }
+
+// A home knows no keys, so it has no couriers.
+func (*home) CanWrap(identity.Name) bool                  { return false }
+func (*home) Recall(time.Duration, identity.Name, int)    {}
+func (*home) Wrap(identity.Name, []byte) []byte           { return nil }
+func (*home) Unwrap(identity.Name, []byte) ([]byte, bool) { return nil, false }

@@ -78,6 +78,7 @@ func (b *Box) Cancel(now time.Duration, id string, done func(mail.Outcome, error
 	if b.wake(); b.desk == nil {
 		done(mail.Outcome{}, b.log.Closed(now))
 	} else {
+		b.couriers.Cancelled(now, id)
 		b.desk.Cancel(now, id, done)
 	}
 }
@@ -155,6 +156,7 @@ func (b *Box) Status(now time.Duration) mail.Status {
 	s.DiskFull, s.FullFriends = !b.log.Room(maillog.Ordinary, mail.MaxBody), b.log.Copier.FullFriends()
 	if s.MuteFriends = b.log.Friends.MuteFriends(); s.CaughtUp {
 		b.inbox.Describe(&s)
+		b.couriers.Describe(&s)
 		b.outbox.Describe(now, &s)
 	}
 	if b.archive != nil {

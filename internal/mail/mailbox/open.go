@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/voltmesh/internal/mail/alerts"
 	"harborline.example/voltmesh/internal/mail/annex"
+	"harborline.example/voltmesh/internal/mail/courier"
 	"harborline.example/voltmesh/internal/mail/inbox"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/outbox"
@@ -13,12 +14,13 @@ import (
 
 // A loading is the log's users before they have had all its records. That may take many calls, and the box stays closed.
 type loading struct {
-	clocks  *witness.Clocks
-	inbox   *inbox.Inbox
-	outbox  *outbox.Outbox
-	alerts  *alerts.Sender
-	annex   *annex.Annex
-	archive Archive
+	clocks   *witness.Clocks
+	inbox    *inbox.Inbox
+	outbox   *outbox.Outbox
+	alerts   *alerts.Sender
+	annex    *annex.Annex
+	couriers *courier.Service
+	archive  Archive
 }
 
 func (b *Box) load() *loading {
@@ -28,6 +30,7 @@ func (b *Box) load() *loading {
 	l.inbox = inbox.New(inbox.Config{Name: b.self.Certificate.Name, Office: b.office, EraAge: l.clocks.EraAge, ClockStart: b.clockStart, Memory: b.memory / 2, Counts: &b.counts}, b.log)
 	l.outbox = outbox.New(outbox.Config{Self: b.self, Office: b.office, Wake: b.wake, Serial: b.serial, Inbox: l.inbox, Clocks: l.clocks, FriendEra: b.keeper.Era, Memory: b.memory / 2, Counts: &b.counts}, b.log)
 	l.alerts = alerts.New(alerts.Config{Name: b.self.Certificate.Name, Office: b.office, Outbox: l.outbox}, b.log)
+	l.couriers = courier.New(courier.Config{Surroundings: &b.around, Self: b.self, Office: b.office, Outbox: l.outbox, Inbox: l.inbox, Wake: b.wake}, b.log)
 	l.annex, l.archive = annex.New(b.log), b.importer.NewArchive()
 	return l
 }
@@ -39,12 +42,13 @@ func (l *loading) replay(record maillog.Record) {
 	l.outbox.Replay(record)
 	l.alerts.Replay(record)
 	l.annex.Replay(record)
+	l.couriers.Replay(record)
 }
 
 // open follows the last record.
 func (b *Box) open(now time.Duration) {
 	l := b.loading
-	b.loading, b.clocks, b.inbox, b.outbox, b.alerts, b.annex = nil, l.clocks, l.inbox, l.outbox, l.alerts, l.annex
+	b.loading, b.clocks, b.inbox, b.outbox, b.alerts, b.annex, b.couriers = nil, l.clocks, l.inbox, l.outbox, l.alerts, l.annex, l.couriers
 	b.outbox.SlowestLink = b.slowestLink
 	b.log.Discount(b.clocks.Jump(now, b.log.Off()))
 	own := ownDesk{b.outbox, b}
@@ -55,6 +59,7 @@ func (b *Box) open(now time.Duration) {
 	b.annex.Open()
 	b.inbox.Open(now)
 	b.outbox.Open(now)
+	b.couriers.Open(now)
 	b.clocks.Boots = b.outbox.BlindBoots()
 	b.importAlerts(now)
 }

@@ -68,6 +68,7 @@ func (o *Outbox) outcome(m *message, series int) mail.Outcome {
 // unconfirmed is for a letter that has lapsed, and has no outcome to show. A lost try with its key may have left.
 func (o *Outbox) unconfirmed(m *message) mail.Outcome {
 	outcome := o.outcome(m, lapses)
+	outcome.Carriage = o.carrier.Carriage(m)
 	outcome.NeverLeft = m.final == nil && !m.left && !(m.tag.Keyed() && o.mayLackKeys())
 	return outcome
 }
@@ -99,7 +100,7 @@ func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 	case m.bodiless || o.late(now, m.due):
 		return mail.Outcome{}, errLapseUnstored
 	}
-	return mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Pending}, nil
+	return mail.Outcome{ID: o.id(m), To: m.to.name, State: mail.Pending, Carriage: o.carrier.Carriage(m)}, nil
 }
 
 // late reports whether a deadline has passed so that no state can be shown until that is stored. Pending would be late, or

@@ -1,0 +1,233 @@
+package courier
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/timers"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	leastTimeout = time.Second
+	// A peer that has ignored so many offers in a row is waited for: see watch.go.
+	mostOffers = 4
+	mostWindow = 16 // pieces
+
+	// A parcel that was given or declined is offered again after this long, and then ever more seldom.
+	firstRest   = 10 * time.Second
+	longestRest = time.Hour
+
+	// A parcel that its taker wants, and that may not go yet, is looked at this often and for this long.
+	readyGap      = 50 * time.Millisecond
+	readyPatience = 30 * time.Second
+)
+
+// A job gives one parcel to one peer, again and again until it is dropped.
+type job struct {
+	label
+	sealedAt time.Duration // on the log's clock
+	hops     int           // that the parcel has taken
+	until    time.Duration // when it ends as if the peer had said never
+
+	piece func(index int) []byte
+	ready func(now time.Duration) bool // if set, it is asked before pieces go
+	ended func(now time.Duration, s status)
+
+	line  *line // nil once it is dropped
+	at    time.Duration
+	tries int
+}
+
+// A line is the jobs for one peer. They go one at a time.
+type line struct {
+	timers.Timer
+	peer identity.Name
+	jobs []*job
+	transfer
+	watched
+}
+
+type transfer struct {
+	job                 *job // nil if there is none
+	serial              uint32
+	probe               byte
+	unanswered          int // offers
+	acked, next, window int // pieces
+	wantedAt            time.Duration
+	movedAt, gap        time.Duration // the last offer or reply, and how long that reply took
+}
+
+// A giver sends parcels.
+type giver struct {
+	*common
+	lines  map[identity.Name]*line
+	due    timers.Heap[*line]
+	asleep []*line // by ID
+}
+
+// add begins a job. If the peer is likely to be off, it is not tried until it is listed.
+func (g *giver) add(now time.Duration, peer identity.Name, j *job, likelyOff bool) {
+	l := g.lines[peer]
+	if l == nil {
+		l = &line{peer: peer, watched: watched{id: peer.ID()}}
+		if g.lines[peer] = l; likelyOff {
+			g.sleep(now, l)
+		}
+	}
+	if j.line, l.jobs = l, append(l.jobs, j); !likelyOff {
+		g.rouse(now, peer)
+	}
+	g.due.Hasten(l, now)
+}
+
+func (g *giver) drop(now time.Duration, j *job) {
+	l := j.line
+	if l == nil {
+		return
+	}
+	if l.job == j {
+		l.transfer = transfer{}
+	}
+	j.line, l.jobs = nil, slices.DeleteFunc(l.jobs, func(other *job) bool { return other == j })
+	g.due.Hasten(l, now)
+}
+
+// once adds a job that ends with the peer's first word on it.
+func (g *giver) once(now time.Duration, peer identity.Name, l label, data []byte, patience time.Duration) {
+	j := &job{label: l, sealedAt: g.log.Clock(now), until: now + patience, piece: func(index int) []byte { return pieceOf(data, index) }}
+	j.ended = func(now time.Duration, _ status) { g.drop(now, j) }
+	g.replace(now, peer, j)
+}
+
+// replace is like add, and drops the peer's job for the same slot.
+func (g *giver) replace(now time.Duration, peer identity.Name, j *job) {
+	if l := g.lines[peer]; l != nil {
+		if i := slices.IndexFunc(l.jobs, func(other *job) bool { return other.slot == j.slot }); i >= 0 {
+			g.drop(now, l.jobs[i])
+		}
+	}
+	g.add(now, peer, j, false)
+}
+
+func (g *giver) advance(now time.Duration) (next time.Duration) {
+	for g.due.Next() <= now {
+		l := g.due.Pop()
+		g.due.Set(l, g.run(now, l))
+	}
+	return g.due.Next()
+}
+
+func (g *giver) run(now time.Duration, l *line) (next time.Duration) {
+	next = g.expire(now, l)
+	if len(l.jobs) == 0 {
+		g.wake(l)
+		delete(g.lines, l.peer)
+		return wire.Never
+	}
+	if l.sleeping && now < l.wakeAt {
+		return min(next, l.wakeAt)
+	}
+	if g.wake(l); l.job == nil {
+		j := slices.MinFunc(l.jobs, func(a, b *job) int { return cmp.Compare(a.at, b.at) })
+		if now < j.at {
+			return min(next, j.at)
+		}
+		g.Serial++
+		l.transfer = transfer{job: j, serial: g.Serial}
+		g.offer(now, l)
+	}
+	return min(next, g.move(now, l))
+}
+
+// expire ends the jobs whose time is up, and returns when the next one's is.
+func (g *giver) expire(now time.Duration, l *line) (next time.Duration) {
+	next = wire.Never
+	var over []*job
+	for _, j := range l.jobs {
+		if now >= j.until {
+			over = append(over, j)
+		} else {
+			next = min(next, j.until)
+		}
+	}
+	for _, j := range over {
+		g.drop(now, j)
+		j.ended(now, never)
+	}
+	return next
+}
+
+// move sends what a transfer may.
+func (g *giver) move(now time.Duration, l *line) (next time.Duration) {
+	j := l.job
+	if l.window > 0 && l.next == 0 && j.ready != nil && !j.ready(now) {
+		if now >= l.wantedAt+readyPatience {
+			g.finish(now, l, notNow)
+		}
+		return now + readyGap
+	}
+	for ; l.next < min(j.pieces(), l.acked+l.window); l.next++ {
+		g.send(now, l, &message{kind: kindPiece, index: l.next, piece: j.piece(l.next)})
+	}
+	if now < l.timeoutAt() {
+		return l.timeoutAt()
+	}
+	if l.unanswered >= mostOffers {
+		l.silences++
+		g.sleep(now, l)
+		return wire.Never
+	}
+	g.Office.Unanswered(now, l.peer)
+	g.offer(now, l)
+	return l.timeoutAt()
+}
+
+func (t *transfer) timeoutAt() time.Duration {
+	return t.movedAt + max(3*t.gap, leastTimeout<<max(0, t.unanswered-1))
+}
+
+// offer also finds out what was lost: no piece goes again until an offer that left after it is answered.
+func (g *giver) offer(now time.Duration, l *line) {
+	l.probe, l.unanswered = max(1, l.probe+1), l.unanswered+1
+	g.send(now, l, &message{kind: kindOffer, probe: l.probe, label: l.job.label, hops: l.job.hops, age: g.log.Clock(now) - l.job.sealedAt})
+}
+
+func (g *giver) send(now time.Duration, l *line, m *message) {
+	m.serial, l.movedAt = l.serial, now
+	g.Office.SendWith(now, l.peer, post.Body, m.encode(), post.Hints{Old: true})
+}
+
+func (g *giver) hear(now time.Duration, peer identity.Name, m *message) {
+	l := g.lines[peer]
+	if l == nil || l.job == nil || l.serial != m.serial {
+		return
+	}
+	g.wake(l)
+	g.due.Hasten(l, now)
+	switch l.silences = 0; {
+	case m.status != goOn:
+		g.finish(now, l, m.status)
+		return
+	case l.window == 0:
+		l.window, l.wantedAt = 2, now
+	case m.probe == l.probe && l.unanswered > 0:
+		l.window, l.next = 2, min(l.next, m.index)
+	case m.index <= l.acked:
+		return
+	case m.congested:
+		l.window = max(1, l.window/2)
+	default:
+		l.window = min(l.window+1, mostWindow)
+	}
+	l.acked, l.unanswered, l.gap, l.movedAt = min(m.index, l.next), 0, min(now-l.movedAt, intakeLife/4), now
+}
+
+func (g *giver) finish(now time.Duration, l *line, s status) {
+	j := l.job
+	l.transfer, j.at, j.tries = transfer{}, now+backoff(firstRest, longestRest, j.tries), j.tries+1
+	j.ended(now, s)
+}

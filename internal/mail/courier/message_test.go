@@ -1,0 +1,48 @@
+package courier
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mesh/post"
+)
+
+func FuzzParseMessage(f *testing.F) {
+	name := identity.Name(strings.Repeat("a", identity.MaxName))
+	for _, m := range []message{
+		{kind: kindOffer, serial: 1, probe: 2, age: time.Hour, label: label{slot{name, name, false, name}, mark.Mark{Term: 5, Place: 6, Boot: 7}, maxPouch, 9}},
+		{kind: kindPiece, serial: 1, index: maxPieces - 1, piece: make([]byte, pieceSize)},
+		{kind: kindReply, serial: 1, probe: 2, index: maxPieces, status: never, congested: true},
+	} {
+		data := m.encode()
+		if got, err := parseMessage(data); err != nil || !reflect.DeepEqual(got, m) || !Owns(data) || len(data) > post.MaxPayload {
+			f.Errorf("%+v came back from %d bytes as %+v, %v", m, len(data), got, err)
+		}
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := parseMessage(data); err == nil {
+			if again, err := parseMessage(m.encode()); err != nil || !reflect.DeepEqual(again, m) {
+				t.Fatalf("%+v came back as %+v, %v", m, again, err)
+			}
+		}
+	})
+}
+
+func FuzzReadKept(f *testing.F) {
+	k := kept{job: job{label: label{slot: slot{from: "a", to: "b"}, size: 4000}, sealedAt: -time.Hour}, sheets: []mark.Mark{{Place: 1, Boot: 1}, {Place: 2, Boot: 1}}}
+	if got := readKept(maillog.Record{Data: k.encode()}); !reflect.DeepEqual(*got, k) {
+		f.Errorf("%+v came back as %+v", k, got)
+	}
+	f.Add(k.encode()[1:])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if k := readKept(maillog.Record{Data: append([]byte{kindParcel}, data...)}); len(k.sheets)*piecesInSheet < k.pieces() || k.size > maxPouch {
+			t.Fatalf("it reads %+v", k)
+		}
+	})
+}

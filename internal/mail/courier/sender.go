@@ -1,0 +1,244 @@
+package courier
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/outbox"
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/timers"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	// Letters go to couriers once their name has not answered for this long.
+	silence   = 10 * time.Second
+	reviewGap = 5 * time.Second
+	// Letters that are offered together share a pouch.
+	gather = 500 * time.Millisecond
+	// So many friends get a pouch, besides the couriers that are named or have an earlier one.
+	mostFriends = 4
+	// A courier is asked this often whether it still has a pouch.
+	recheck = time.Hour
+
+	// Keys that are not known are asked for at this rate, and each ever more seldom.
+	recallBurst   = 16
+	recallGap     = 5 * time.Second
+	longestRecall = 5 * time.Minute
+)
+
+// A sender gives this node's letters to couriers, and takes the receipts that they bring. It is the outbox's Carrier.
+type sender struct {
+	*common
+	giver   *giver
+	hatch   outbox.Hatch
+	errands map[identity.Name]*errand
+	due     timers.Heap[*errand]
+	packed  int // the cost of all pouches
+	recalls relay.Bucket
+
+	notes    map[*outbox.Letter]note // see notes.go
+	live     int
+	calls    maillog.Calls
+	replayed []maillog.Record
+}
+
+// An errand is the letters to one name that have asked for couriers.
+type errand struct {
+	timers.Timer
+	to      identity.Name
+	letters []*outbox.Letter // some may have settled since the last review
+	heardAt time.Duration    // when it began, or the name last answered
+	pouch   *pouch           // nil if there is none as things now stand
+	holders
+
+	reviewed mark.Mark // the letters up to this one were there at the last review
+	fits     mark.Mark // and those up to this one had a place in the pouch
+	recalls  int       // in a row
+	recallAt time.Duration
+}
+
+// A pouch is sealed, and on offer.
+type pouch struct {
+	label
+	plan     uint64 // its fingerprint
+	data     []byte
+	sealedAt time.Duration
+	upTo     mark.Mark // its highest number
+	released mark.Mark // the last of its letters' notes, once a courier has wanted it
+	offers   []*offer
+}
+
+type offer struct {
+	job
+	courier identity.Name
+	result  status
+}
+
+// hopeful reports whether its courier has the pouch, or may be about to.
+func (o *offer) hopeful() bool { return o.result == accepted || o.result == goOn && !o.line.sleeping }
+
+func (s *sender) advance(now time.Duration) (next time.Duration) {
+	s.calls.Answer(s.log)
+	for s.due.Next() <= now {
+		e := s.due.Pop()
+		s.due.Set(e, s.review(now, e))
+	}
+	return s.due.Next()
+}
+
+func (s *sender) review(now time.Duration, e *errand) (next time.Duration) {
+	if s.forgetSettled(e); len(e.letters) == 0 {
+		s.end(now, e)
+		return wire.Never
+	}
+	plan, letters := s.hatch.Plan(now, e.to)
+	e.reviewed, e.fits = highest(e.letters), highest(letters)
+	if e.pouch != nil && e.pouch.plan != fingerprint(plan.Append(nil)) {
+		s.discard(now, e)
+	}
+	if now < e.heardAt+silence && e.names == nil {
+		return min(now+reviewGap, e.heardAt+silence)
+	}
+	if e.pouch == nil && letters != nil && s.hatch.Silent(e.to) && s.hasKey(now, e) {
+		s.pack(now, e, &plan, letters)
+	}
+	if e.pouch != nil {
+		s.choose(now, e)
+	}
+	return now + reviewGap
+}
+
+func highest(letters []*outbox.Letter) (number mark.Mark) {
+	for _, m := range letters {
+		number = mark.Max(number, m.Number())
+	}
+	return number
+}
+
+// end tells the couriers that they need carry nothing more, if they can soon be reached.
+func (s *sender) end(now time.Duration, e *errand) {
+	s.discard(now, e)
+	for _, courier := range e.names {
+		s.giver.once(now, courier, label{slot: slot{from: s.name, to: e.to}, version: s.log.LastDurable()}, nil, recheck)
+	}
+	s.live -= e.cost
+	delete(s.errands, e.to)
+}
+
+func (s *sender) discard(now time.Duration, e *errand) {
+	if p := e.pouch; p != nil {
+		for _, o := range p.offers {
+			s.giver.drop(now, &o.job)
+		}
+		e.pouch, s.packed = nil, s.packed-p.cost()
+	}
+}
+
+// hasKey asks for the name's key if that is not known.
+func (s *sender) hasKey(now time.Duration, e *errand) bool {
+	if s.Office.CanWrap(e.to) {
+		e.recalls = 0
+		return true
+	}
+	if now >= e.recallAt && len(s.Linked) > 0 && s.recalls.Take(now, 1, recallBurst, recallGap) == 0 {
+		s.Office.Recall(now, e.to, e.recalls)
+		e.recallAt, e.recalls = now+backoff(reviewGap, longestRecall, e.recalls/2), e.recalls+1
+	}
+	return false
+}
+
+// pack seals a pouch, unless the node's pouches would be more than any courier takes.
+func (s *sender) pack(now time.Duration, e *errand, plan *letter.Pouch, letters []*outbox.Letter) {
+	p := &pouch{plan: fingerprint(plan.Append(nil)), sealedAt: s.log.Clock(now), upTo: highest(letters)}
+	for i := range plan.Letters {
+		p.size += plan.Letters[i].Size
+	}
+	if s.packed+p.cost() > maxShare || !s.hatch.Fill(now, plan, letters) {
+		e.fits = mark.Mark{}
+		return
+	}
+	p.data = s.Office.Wrap(e.to, plan.Append(nil))
+	p.label = label{slot{from: s.name, to: e.to}, s.log.LastDurable(), len(p.data), fingerprint(p.data)}
+	e.pouch, s.packed = p, s.packed+p.cost()
+}
+
+// choose offers a pouch to those that should have it. Of the friends, those that have been on longest go first.
+func (s *sender) choose(now time.Duration, e *errand) {
+	for _, courier := range slices.Concat(s.Named, e.names) {
+		s.offer(now, e, courier)
+	}
+	friends := 0
+	for _, o := range e.pouch.offers {
+		if o.hopeful() && !slices.Contains(s.Named, o.courier) {
+			friends++
+		}
+	}
+	for _, friend := range s.Linked {
+		if friends < mostFriends && s.offer(now, e, friend) {
+			friends++
+		}
+	}
+}
+
+func (s *sender) offer(now time.Duration, e *errand, courier identity.Name) (fresh bool) {
+	p := e.pouch
+	if courier == e.to || courier == s.name || slices.ContainsFunc(p.offers, func(o *offer) bool { return o.courier == courier }) {
+		return false
+	}
+	o := &offer{courier: courier, job: job{label: p.label, sealedAt: p.sealedAt, until: wire.Never}}
+	o.piece = func(index int) []byte { return pieceOf(p.data, index) }
+	o.ready = func(now time.Duration) bool { return s.release(now, e) }
+	o.ended = func(now time.Duration, result status) {
+		if o.result = result; result == accepted && !p.released.None() {
+			o.at = now + recheck
+			s.noteHolder(now, e, courier, p.upTo)
+		}
+	}
+	p.offers = append(p.offers, o)
+	s.giver.replace(now, courier, &o.job)
+	return true
+}
+
+// release is for a pouch that a courier wants, and reports whether it may go. Only from then on do its letters count as
+// having left, so a courier that is off or full costs them nothing.
+func (s *sender) release(now time.Duration, e *errand) bool {
+	p := e.pouch
+	if p.released.None() {
+		plan, letters := s.hatch.Plan(now, e.to)
+		if p.plan != fingerprint(plan.Append(nil)) || s.log.Copier.Alone() || !s.log.Room(maillog.Small, 2*noteCost*len(letters)) {
+			return false
+		}
+		for _, m := range letters {
+			if s.Stage(m) != outbox.Carried || !m.Left() {
+				s.hatch.Release(now, m)
+				s.log.Join()
+				s.note(now, m, outbox.Carried)
+			}
+			p.released = mark.Max(p.released, s.log.Key(s.notes[m].record))
+		}
+	}
+	return s.log.Reached(maillog.Safe, p.released)
+}
+
+func (s *sender) wants(time.Duration, *label) status { return goOn }
+
+func (s *sender) receive(now time.Duration, p *parcel) (status, mark.Mark) {
+	data, ok := s.Office.Unwrap(p.from, p.data)
+	answer, err := letter.ParseAnswer(data)
+	if !ok || err != nil || answer.Era.Generation() != s.Self.Notices.Generation(p.from) {
+		return never, mark.Mark{}
+	}
+	latest, heard := s.hatch.Hear(now, p.from, &answer)
+	if !heard {
+		return notNow, mark.Mark{}
+	}
+	if e := s.errands[p.from]; e != nil {
+		s.due.Hasten(e, now+gather)
+	}
+	return accepted, latest
+}

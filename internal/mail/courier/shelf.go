@@ -1,0 +1,241 @@
+package courier
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A courier's limits. Each parcel counts with parcelOverhead.
+const (
+	maxShare = 1 << 20 // for one sender
+	maxShelf = 16 << 20
+	// The shelf takes at most this part of the room that is left on the disk.
+	roomShare = 8
+	// It takes nothing while the node's own copies are this far behind.
+	longestBacklog = 2 * time.Second
+	// No letter in a pouch has time left after this long.
+	shelfLife = mail.MaxDeadline
+
+	piecesInSheet = maillog.LargestAside / pieceSize
+)
+
+// A shelf keeps other nodes' parcels in the log, and gives each to the node that it is for.
+type shelf struct {
+	*common
+	giver   *giver
+	parcels map[slot]*kept
+	sheets  map[mark.Mark]maillog.Home
+	used    map[identity.Name]int // by client
+	total   int
+}
+
+// kept is a parcel on the shelf. Until that is open, one of size 0 stands for a record that empties the slot.
+type kept struct {
+	job
+	record mark.Mark
+	sheets []mark.Mark
+	onward []*job // see handOn
+}
+
+func (l *label) cost() int { return l.size + l.size/64 + parcelOverhead }
+
+func (s *shelf) serves(client identity.Name) bool {
+	return s.CarryFor == mail.Everyone || s.CarryFor == mail.Friends && slices.Contains(s.log.Friends.Names(), client)
+}
+
+// wants lets a receipt past the shares, as it mostly takes the place of its pouch. One for a pouch that this node has handed on
+// is labelled from here on as if it had come directly.
+func (s *shelf) wants(now time.Duration, l *label) status {
+	if l.via == s.name {
+		l.via = ""
+	}
+	old, more := s.parcels[l.slot], l.cost()
+	if old != nil {
+		more -= old.cost()
+	}
+	_, backlog := s.log.Copier.Backlog(now)
+	switch {
+	case old != nil && l.version.Less(old.version), l.receipt && s.parcels[l.opposite()] == nil:
+		return never
+	case old != nil && !l.receipt && old.label == *l && s.log.Reached(maillog.Confirmed, old.record):
+		return accepted
+	case s.log.Failing() || !s.log.Room(maillog.Small, l.cost()):
+		return notNow
+	case l.size == 0 || more <= 0:
+		return goOn
+	case l.receipt && s.log.Room(maillog.Ordinary, l.cost()) && s.total+more <= 2*maxShelf:
+		return goOn
+	case !s.serves(l.client()), s.used[l.client()]+more > maxShare, s.total+more > maxShelf, backlog > longestBacklog,
+		!s.log.Room(maillog.Ordinary, roomShare*(s.total+more)+mail.MaxBody), !s.log.Friends.RoomAtAFriend(roomShare * more):
+		return notNow
+	}
+	return goOn
+}
+
+func (s *shelf) receive(now time.Duration, p *parcel) (status, mark.Mark) {
+	if p.size == 0 {
+		return accepted, s.drop(now, p.slot)
+	}
+	k := &kept{job: job{label: p.label, hops: p.hops, sealedAt: s.log.Clock(max(p.sealedAt, now-shelfLife))}}
+	for data := range slices.Chunk(p.data, piecesInSheet*pieceSize) {
+		sheet := s.log.AppendAside(now, append([]byte{kindSheet}, data...))
+		k.sheets, s.sheets[sheet.Mark] = append(k.sheets, sheet.Mark), sheet.Home
+	}
+	k.record = s.log.AppendAside(now, k.encode()).Mark
+	s.remove(now, p.slot)
+	s.add(now, k)
+	if pouch := s.parcels[p.opposite()]; p.receipt && pouch.pouch == p.pouch {
+		s.drop(now, pouch.slot)
+	}
+	return accepted, k.record
+}
+
+func (s *shelf) add(now time.Duration, k *kept) {
+	s.parcels[k.slot], s.total = k, s.total+k.cost()
+	s.used[k.client()] += k.cost()
+	k.until = now + shelfLife - max(0, s.log.Clock(now)-k.sealedAt)
+	k.piece = func(index int) []byte { return s.piece(k, index) }
+	k.ended = func(now time.Duration, result status) {
+		if result == never || result == accepted && k.receipt { // a pouch stays until a receipt says that it is done with
+			s.drop(now, k.slot)
+		}
+	}
+	if k.receipt {
+		s.giver.add(now, k.client(), &k.job, true)
+	} else {
+		s.giver.add(now, k.to, &k.job, true)
+		s.handOn(now, k)
+	}
+}
+
+// handOn gives a pouch that has come from its sender to the couriers that this node names. They mostly stay on, and the
+// sender may never have a path to one.
+func (s *shelf) handOn(now time.Duration, k *kept) {
+	for _, courier := range s.Named {
+		if k.via != "" || courier == s.name || courier == k.from || courier == k.to {
+			continue
+		}
+		j := &job{label: k.label, hops: k.hops, sealedAt: k.sealedAt, until: wire.Never, piece: k.piece}
+		j.via, j.ended = s.name, func(now time.Duration, result status) {
+			if result == accepted {
+				j.at = now + recheck
+			}
+		}
+		k.onward = append(k.onward, j)
+		s.giver.replace(now, courier, j)
+	}
+}
+
+// piece is all zeros if the store has broken. The parcel then does not open, which ends it.
+func (s *shelf) piece(k *kept, index int) []byte {
+	sheet, piece := k.sheets[index/piecesInSheet], make([]byte, min(pieceSize, k.size-index*pieceSize))
+	if data := s.log.Read(s.sheets[sheet], sheet); len(data) > 0 {
+		copy(piece, pieceOf(data[1:], index%piecesInSheet))
+	}
+	return piece
+}
+
+// drop returns its record. With no room for one, the parcel is back after a restart, which does no harm.
+func (s *shelf) drop(now time.Duration, at slot) (record mark.Mark) {
+	if s.remove(now, at) && s.log.Room(maillog.Last, 0) {
+		record = s.log.Append(now, at.append([]byte{kindDropped})).Mark
+	}
+	return record
+}
+
+func (s *shelf) remove(now time.Duration, at slot) (had bool) {
+	k := s.parcels[at]
+	if k == nil {
+		return false
+	}
+	s.giver.drop(now, &k.job)
+	for _, j := range k.onward {
+		if j.line != nil { // a later pouch takes the place of this word, as this takes that of the job
+			s.giver.once(now, j.line.peer, label{slot: j.slot, version: j.version}, nil, recheck)
+		}
+	}
+	delete(s.parcels, at)
+	for _, sheet := range k.sheets {
+		delete(s.sheets, sheet)
+	}
+	s.total -= k.cost()
+	if s.used[at.client()] -= k.cost(); s.used[at.client()] == 0 {
+		delete(s.used, at.client())
+	}
+	return true
+}
+
+// encode gives the end of the parcel's life, since the log's clock may have begun after it was sealed.
+func (k *kept) encode() []byte {
+	b, near := wire.AppendMillis(k.label.append([]byte{kindParcel}), k.sealedAt+shelfLife), mark.Mark{}
+	b = binary.AppendUvarint(b, uint64(k.hops))
+	for _, sheet := range k.sheets {
+		b, near = sheet.Append(b, near), sheet
+	}
+	return b
+}
+
+func readKept(record maillog.Record) *kept {
+	r, k := wire.NewReader(record.Data[1:]), &kept{record: record.Mark}
+	if record.Data[0] == kindDropped {
+		k.slot = readSlot(r)
+		return k
+	}
+	k.label, k.sealedAt, k.hops = readLabel(r), wire.Millis(r)-shelfLife-record.Home.Skew(), r.Int(relay.HopLimit)
+	for near := (mark.Mark{}); len(k.sheets)*piecesInSheet < k.pieces(); k.sheets = append(k.sheets, near) {
+		near = mark.Read(r, near)
+	}
+	return k
+}
+
+func (s *shelf) byAge(a, b *kept) int { return s.log.Key(a.record).Compare(s.log.Key(b.record)) }
+
+func (s *shelf) replay(record maillog.Record) {
+	if record.Data[0] == kindSheet {
+		s.sheets[record.Mark] = record.Home
+	} else if k := readKept(record); s.parcels[k.slot] == nil || s.byAge(s.parcels[k.slot], k) <= 0 {
+		s.parcels[k.slot] = k
+	}
+}
+
+// open keeps the parcels that have all their sheets.
+func (s *shelf) open(now time.Duration) {
+	found, homes := slices.SortedFunc(maps.Values(s.parcels), s.byAge), s.sheets
+	s.parcels, s.sheets = map[slot]*kept{}, map[mark.Mark]maillog.Home{}
+	for _, k := range found {
+		if k.size > 0 && !slices.ContainsFunc(k.sheets, func(sheet mark.Mark) bool { _, ok := homes[sheet]; return !ok }) {
+			for _, sheet := range k.sheets {
+				s.sheets[sheet] = homes[sheet]
+			}
+			s.add(now, k)
+		}
+	}
+}
+
+// Live implements [maillog.User].
+func (s *shelf) Live() int { return s.total }
+
+// Carry implements [maillog.User]. A trim takes the oldest records first, so a parcel has left the log before its drop does.
+func (s *shelf) Carry(record maillog.Record) []byte {
+	switch record.Data[0] {
+	case kindSheet:
+		if _, live := s.sheets[record.Mark]; live {
+			s.sheets[record.Mark] = record.Home
+			return record.Data
+		}
+	case kindParcel:
+		if k := s.parcels[readSlot(wire.NewReader(record.Data[1:]))]; k != nil && k.record == record.Mark {
+			return k.encode()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,219 @@
+package courier
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/logtest"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/outbox"
+	"harborline.example/voltmesh/internal/mesh/post"
+)
+
+// A depot is a courier with a real log. The test plays its clients and their correspondents.
+type depot struct {
+	*logtest.World
+	Office
+	t       *testing.T
+	service *Service
+	around  Surroundings
+	sent    map[identity.Name][]message
+	serial  uint32
+}
+
+func newDepot(t *testing.T, clients mail.Clients) *depot {
+	d := &depot{t: t, sent: map[identity.Name][]message{}}
+	d.around.CarryFor = clients
+	d.World = logtest.New(func(w *logtest.World) logtest.User {
+		d.service = New(Config{Surroundings: &d.around, Self: logtest.Self, Office: d, Outbox: &outbox.Outbox{}, Wake: func() {}}, w.Log)
+		return d.service
+	})
+	return d
+}
+
+func (d *depot) Unanswered(time.Duration, identity.Name) {}
+func (d *depot) Watch(time.Duration, post.Roster)        {}
+func (d *depot) Unwatch(post.Roster)                     {}
+
+func (d *depot) SendWith(_ time.Duration, to identity.Name, _ post.Class, payload []byte, _ post.Hints) {
+	m, err := parseMessage(payload)
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	d.sent[to] = append(d.sent[to], m)
+}
+
+func (d *depot) hears(from identity.Name, m message) {
+	if !d.service.Receive(d.Now, d.Now, &post.Datagram{From: from, Payload: m.encode()}) {
+		d.t.Fatalf("it cannot read %+v", m)
+	}
+}
+
+// sentTo returns what is new for a name after that long.
+func (d *depot) sentTo(name identity.Name, after time.Duration) []message {
+	d.Wait(after)
+	defer delete(d.sent, name)
+	return d.sent[name]
+}
+
+// given sends the pieces last first, and returns the last word on them.
+func (d *depot) given(peer identity.Name, l label, data []byte) (result status) {
+	d.serial, l.size = d.serial+1, len(data)
+	d.hears(peer, message{kind: kindOffer, serial: d.serial, probe: 1, label: l})
+	for i := l.pieces() - 1; i >= 0; i-- {
+		d.hears(peer, message{kind: kindPiece, serial: d.serial, index: i, piece: pieceOf(data, i)})
+	}
+	for _, m := range d.sentTo(peer, 100*time.Millisecond) {
+		result = m.status
+	}
+	return result
+}
+
+func (d *depot) answers(want status, peer identity.Name, l label, size, parcels int) {
+	d.t.Helper()
+	if got := d.given(peer, l, make([]byte, size)); got != want || len(d.service.shelf.parcels) != parcels {
+		d.t.Fatalf("for %+v of %d bytes it says %d and holds %d, not %d and %d", l, size, got, len(d.service.shelf.parcels), want, parcels)
+	}
+}
+
+func pouchOf(from, to identity.Name, version uint64) label {
+	return label{slot: slot{from: from, to: to}, version: mark.Mark{Place: version, Boot: 1}, pouch: version}
+}
+
+func TestACourierKeepsOnlyItsClientsLatestPouchesAndTheirReceipts(t *testing.T) {
+	d := newDepot(t, mail.Friends)
+	receipt := func(from identity.Name, done uint64) label {
+		return label{slot: slot{from, "a", true, ""}, pouch: done}
+	}
+	d.answers(notNow, "stranger", pouchOf("stranger", "x", 1), 100, 0)
+	d.answers(never, "b", pouchOf("a", "x", 1), 100, 0)
+	d.answers(accepted, "a", pouchOf("a", "x", 2), 100, 1)
+	d.answers(never, "a", pouchOf("a", "x", 1), 0, 1)
+	d.answers(accepted, "a", pouchOf("a", "x", 3), 100, 1)
+	d.answers(never, "y", receipt("y", 3), 100, 1)
+	d.answers(accepted, "x", receipt("x", 2), 100, 2)
+	d.answers(accepted, "x", receipt("x", 3), 100, 1)
+	d.answers(accepted, "a", pouchOf("a", "y", 4), 100, 2)
+	d.answers(accepted, "a", pouchOf("a", "y", 5), 0, 1)
+	if d.Boot(d.Own.Memory, disk.Origin{}); len(d.service.shelf.parcels) != 1 || d.service.shelf.parcels[receipt("x", 3).slot] == nil {
+		t.Errorf("after a restart it holds %v", d.service.shelf.parcels)
+	}
+}
+
+func TestAPouchThatIsHandedOnDisplacesNoneFromItsSender(t *testing.T) {
+	d := newDepot(t, mail.Everyone)
+	d.answers(accepted, "a", pouchOf("a", "x", 1), 100, 1)
+	onward := pouchOf("a", "x", 2)
+	onward.via = "b"
+	d.answers(never, "c", onward, 100, 1)
+	d.answers(accepted, "b", onward, 100, 2)
+	d.answers(accepted, "b", onward, 0, 1)
+	d.answers(never, "b", label{slot: slot{"x", "a", true, logtest.Owner}, pouch: 1}, 100, 1)
+}
+
+func TestAPouchThatIsThereNeedNotComeAgain(t *testing.T) {
+	d := newDepot(t, mail.Friends)
+	d.answers(accepted, "a", pouchOf("a", "x", 1), 100, 1)
+	d.hears("a", message{kind: kindOffer, serial: 99, probe: 1, label: d.service.shelf.parcels[slot{from: "a", to: "x"}].label})
+	if sent := d.sentTo("a", 0); len(sent) != 1 || sent[0].status != accepted {
+		t.Errorf("it says %+v", sent)
+	}
+}
+
+func TestAPouchIsAcceptedOnlyOnceItIsSynced(t *testing.T) {
+	d := newDepot(t, mail.Friends)
+	d.Own.Stalled = true
+	d.answers(goOn, "a", pouchOf("a", "x", 1), 100, 1)
+}
+
+func TestACourierKeepsToItsLimitsAndStillTakesACancel(t *testing.T) {
+	const size = 250 << 10
+	d, held := newDepot(t, mail.Everyone), 0
+	for i := range maxShelf / maxShare {
+		client := identity.Name(fmt.Sprint("client-", i))
+		for _, to := range []identity.Name{"w", "x", "y", "z"} {
+			held++
+			d.answers(accepted, client, pouchOf(client, to, 1), size, held)
+		}
+		d.answers(notNow, client, pouchOf(client, "v", 1), size, held)
+	}
+	d.answers(notNow, "late", pouchOf("late", "x", 1), size, held)
+	d.answers(accepted, "client-0", pouchOf("client-0", "x", 2), 100, held)
+	d.answers(accepted, "late", pouchOf("late", "x", 1), size, held+1)
+}
+
+func TestUnfinishedParcelsTakeLimitedMemoryForALimitedTime(t *testing.T) {
+	d := newDepot(t, mail.Everyone)
+	for i := range 100 {
+		client := identity.Name(fmt.Sprint("client-", i))
+		d.hears(client, message{kind: kindOffer, label: label{slot: slot{from: client, to: "x"}, size: maxPouch}})
+	}
+	if used := d.service.taker.bytes; used > maxIntake || used < maxIntake/2 {
+		t.Errorf("they take %d bytes", used)
+	}
+	if d.Wait(intakeLife + time.Second); d.service.taker.bytes != 0 || len(d.service.taker.from) != 0 {
+		t.Errorf("%d of them are left", len(d.service.taker.from))
+	}
+}
+
+func TestANameGetsNothingUntilItIsListedAndLittleIfItStaysSilent(t *testing.T) {
+	d, to := newDepot(t, mail.Friends), identity.Name("x")
+	d.answers(accepted, "a", pouchOf("a", to, 1), 10_000, 1)
+	if sent := d.sentTo(to, time.Hour); len(sent) > 0 {
+		t.Fatalf("a name that is off got %d datagrams", len(sent))
+	}
+	for range time.Hour / (8 * time.Second) {
+		d.service.giver.SetListed(d.Now, to.ID(), true)
+		d.Wait(8 * time.Second)
+	}
+	if sent := d.sentTo(to, longestSilence); len(sent) == 0 || len(sent) > 32*mostOffers {
+		t.Fatalf("a silent name got %d datagrams in an hour", len(sent))
+	}
+	d.sentTo(to, time.Minute)
+	d.service.giver.SetListed(d.Now, to.ID(), true)
+	if sent := d.sentTo(to, 100*time.Millisecond); len(sent) != 1 || sent[0].age < 2*time.Hour {
+		t.Errorf("on its return it got %+v", sent)
+	}
+}
+
+func TestAPouchCrossesAWayThatLosesRepeatsAndReorders(t *testing.T) {
+	for seed := range uint64(20) {
+		d, to, dice := newDepot(t, mail.Friends), identity.Name("x"), rand.New(rand.NewPCG(seed, 0))
+		data := make([]byte, 1+dice.IntN(60_000))
+		rand.NewChaCha8([32]byte{byte(seed)}).Read(data)
+		d.given("a", pouchOf("a", to, 1), data)
+		d.Boot(d.Own.Memory, disk.Origin{})
+		var got bucket
+		far := taker{common: &common{Config: Config{Office: d}}, from: map[identity.Name]*intake{}, receiverOf: func(identity.Name, *label) receiver { return &got }}
+		cross := func(messages []message, arrive func(message)) {
+			for _, i := range dice.Perm(len(messages)) {
+				for range [...]int{0, 1, 1, 1, 1, 1, 1, 1, 1, 2}[dice.IntN(10)] {
+					arrive(messages[i])
+				}
+			}
+		}
+		for end := d.Now + 2*time.Minute; got == nil && d.Now < end; {
+			d.service.giver.SetListed(d.Now, to.ID(), true)
+			cross(d.sentTo(to, 100*time.Millisecond), func(m message) { far.hear(d.Now, d.Now, &post.Datagram{From: logtest.Owner}, &m) })
+			cross(d.sentTo(logtest.Owner, 0), func(m message) { d.hears(to, m) })
+		}
+		if !bytes.Equal(got, data) {
+			t.Errorf("seed %d: %d of %d bytes came", seed, len(got), len(data))
+		}
+	}
+}
+
+type bucket []byte
+
+func (*bucket) wants(time.Duration, *label) status { return goOn }
+
+func (b *bucket) receive(_ time.Duration, p *parcel) (status, mark.Mark) {
+	*b = p.data
+	return accepted, mark.Mark{}
+}

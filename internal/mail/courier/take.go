@@ -1,0 +1,144 @@
+package courier
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/timers"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	// Parcels that are not yet whole may take this much memory. Each peer gives one at a time.
+	maxIntake = 2 << 20
+	// Every parcel counts as this much more than its size, in memory and on disk.
+	parcelOverhead = 1 << 10
+	// A transfer is forgotten once its giver has been quiet for this long.
+	intakeLife = 2 * time.Minute
+)
+
+// A receiver is the part that a parcel is for.
+type receiver interface {
+	// wants returns goOn, or accepted if it has the parcel already, or declines.
+	wants(now time.Duration, l *label) status
+	// receive returns accepted, or declines. The giver hears of that once the record is Confirmed, if there is one.
+	receive(now time.Duration, p *parcel) (status, mark.Mark)
+}
+
+// A parcel is one that a peer gives.
+type parcel struct {
+	label
+	peer     identity.Name
+	hops     int
+	sealedAt time.Duration
+	data     []byte
+}
+
+type intake struct {
+	timers.Timer
+	parcel
+	receiver receiver // nil once it has had the parcel
+	serial   uint32
+	has      []bool
+	missing  int // the first such piece
+	status   status
+	record   mark.Mark // that the status waits for
+}
+
+// A taker puts parcels together.
+type taker struct {
+	*common
+	receiverOf func(peer identity.Name, l *label) receiver
+
+	from    map[identity.Name]*intake
+	due     timers.Heap[*intake]
+	syncing []*intake
+	bytes   int
+}
+
+func (t *taker) hear(now, cameAt time.Duration, d *post.Datagram, m *message) {
+	in := t.from[d.From]
+	if in == nil || in.serial != m.serial {
+		if m.kind != kindOffer {
+			return
+		}
+		in = t.begin(now, m.serial, parcel{label: m.label, peer: d.From, hops: m.hops + d.Hops, sealedAt: cameAt - m.age})
+	}
+	if m.kind == kindPiece && m.index < len(in.has) && len(m.piece) == len(pieceOf(in.data, m.index)) {
+		copy(pieceOf(in.data, m.index), m.piece)
+		for in.has[m.index] = true; in.missing < len(in.has) && in.has[in.missing]; {
+			in.missing++
+		}
+	}
+	if in.receiver != nil && in.missing == in.pieces() {
+		t.complete(now, in)
+	}
+	t.due.Set(in, now+intakeLife)
+	t.reply(now, in, m.probe, d.Congested)
+}
+
+func (t *taker) begin(now time.Duration, serial uint32, p parcel) *intake {
+	if old := t.from[p.peer]; old != nil {
+		t.end(old)
+	}
+	in, r := &intake{parcel: p, serial: serial, status: never}, t.receiverOf(p.peer, &p.label)
+	if t.from[p.peer] = in; r != nil && p.hops <= relay.HopLimit {
+		in.status = r.wants(now, &p.label)
+	}
+	if in.status == goOn && t.bytes+p.size+parcelOverhead > maxIntake {
+		in.status = notNow
+	}
+	if in.status == goOn {
+		in.receiver, in.data, in.has, t.bytes = r, make([]byte, p.size), make([]bool, p.pieces()), t.bytes+p.size+parcelOverhead
+	}
+	return in
+}
+
+// complete asks again, as others may have taken the room.
+func (t *taker) complete(now time.Duration, in *intake) {
+	if in.status = in.receiver.wants(now, &in.label); in.status == goOn {
+		in.status, in.record = in.receiver.receive(now, &in.parcel)
+	}
+	if t.free(in); !in.record.None() {
+		t.syncing = append(t.syncing, in)
+	}
+}
+
+func (t *taker) free(in *intake) {
+	if in.receiver != nil {
+		in.receiver, in.data, in.has, t.bytes = nil, nil, nil, t.bytes-in.size-parcelOverhead
+	}
+}
+
+func (t *taker) end(in *intake) {
+	t.free(in)
+	t.due.Set(in, wire.Never)
+	delete(t.from, in.peer)
+}
+
+func (t *taker) reply(now time.Duration, in *intake, probe byte, congested bool) {
+	m := message{kind: kindReply, serial: in.serial, probe: probe, index: in.missing, congested: congested}
+	if in.record.None() {
+		m.status = in.status
+	}
+	t.Office.SendWith(now, in.peer, post.Signal, m.encode(), post.Hints{})
+}
+
+func (t *taker) advance(now time.Duration) (next time.Duration) {
+	for t.due.Next() <= now {
+		t.end(t.due.Pop())
+	}
+	t.syncing = slices.DeleteFunc(t.syncing, func(in *intake) bool {
+		if t.log.Reached(maillog.Confirmed, in.record) {
+			in.record = mark.Mark{}
+			t.reply(now, in, 0, false)
+		}
+		return in.record.None() || t.from[in.peer] != in
+	})
+	return t.due.Next()
+}

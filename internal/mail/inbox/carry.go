@@ -1,0 +1,129 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// This file is all that an inbox knows of couriers. It turns a pouch into the requests that its sender would make now.
+// To the table of verdicts those are only late.
+
+// A Hatch is the inbox as the receiver of pouches uses it.
+type Hatch struct{ in *Inbox }
+
+// HatchOf returns that of an inbox.
+func HatchOf(in *Inbox) Hatch { return Hatch{in} }
+
+// Brought is a pouch that a courier has brought.
+type Brought struct {
+	letter.Pouch
+	From     identity.Name
+	Hops     int
+	SealedAt time.Duration // by the courier's word
+}
+
+func (b *Brought) request(e *letter.Enclosed) *letter.Request {
+	q := &letter.Request{Era: e.Era, Oldest: b.Oldest, Items: []letter.Item{e.Item}}
+	if e.Era == b.Era {
+		q.Heard = b.Heard
+	}
+	return q
+}
+
+func (b *Brought) overdue(now time.Duration, e *letter.Enclosed) bool {
+	return now-b.SealedAt >= e.Left
+}
+
+// holdsUp reports whether later letters wait for one. They do until it is overdue by its sender's clock too.
+func (b *Brought) holdsUp(now time.Duration, e *letter.Enclosed) bool {
+	return now-b.SealedAt < e.Left+e.Left/49
+}
+
+// names reports whether the sender knew of a letter. One that hears of a last which it lacks would catch up, and send nothing.
+func (b *Brought) names(number mark.Mark) bool {
+	return slices.Contains(b.Others, number) || slices.ContainsFunc(b.Letters, func(e letter.Enclosed) bool { return e.Number.Mark == number })
+}
+
+// Contradicts closes the log if a pouch shows it to be old.
+func (h Hatch) Contradicts(now time.Duration, b *Brought) bool {
+	return slices.ContainsFunc(b.Letters, func(e letter.Enclosed) bool { return h.in.contradicted(now, b.From, b.request(&e)) })
+}
+
+// Unpack considers each letter. Verdicts follow from the inbox's next Advance on.
+func (h Hatch) Unpack(now time.Duration, b *Brought) {
+	in := h.in
+	v := in.visit(now, in.source(b.From))
+	v.heardAt = now
+	previous, asked := b.Heard.Mark, len(v.asked)
+	if last := v.from.lastNumber(); b.names(last) {
+		previous = mark.Max(previous, last)
+	}
+	for i := range b.Letters {
+		e := &b.Letters[i]
+		q := b.request(e)
+		item := &q.Items[0]
+		item.Previous, item.Age = previous, e.Age+now-b.SealedAt
+		for index := 0; index < letter.Count(e.Size) && (e.Ask == letter.Cancel || !b.overdue(now, e)); index++ {
+			from, to := letter.Bounds(e.Size, index)
+			item.Index, item.Piece = index, e.Piece[from:to]
+			in.consider(now, v, q, item, b.Hops)
+		}
+		if b.holdsUp(now, e) {
+			previous = mark.Max(previous, e.Number.Mark)
+		}
+	}
+	v.asked = v.asked[:asked] // the courier takes the answers
+	in.offerTurn(v)
+	in.visits.Hasten(v, now+visitLife)
+}
+
+// Progress is how far the letters of a pouch have come, by the one that has come least far.
+type Progress int
+
+// The kinds of progress.
+const (
+	Busy    Progress = iota // a verdict is on its way
+	Waiting                 // for room, for friends or for a deadline, so the pouch should come again
+	Done
+)
+
+// Answer returns what the sender of a pouch is told, which may be longer than a datagram.
+func (h Hatch) Answer(now time.Duration, b *Brought) (answer []byte, least Progress) {
+	in, s := h.in, h.in.source(b.From)
+	a := letter.Answer{Era: in.log.Era(), EraAge: in.EraAge(now)}
+	if in.tellLast(s, &a); b.Era == a.Era && s.lastNumber().Less(b.Heard.Mark) {
+		a.Lost = b.Heard.Mark
+	}
+	answer, least = a.AppendHead(nil), Done
+	near := a.Last.Mark
+	for i := range b.Letters {
+		report, progress := h.report(now, s, b, &b.Letters[i])
+		if least = min(least, progress); report.Verdict != 0 {
+			answer, near = letter.AppendReport(answer, report, near), report.Number
+		}
+	}
+	if s.visit == nil {
+		in.tidy(s)
+	}
+	return answer, least
+}
+
+func (h Hatch) report(now time.Duration, s *source, b *Brought, e *letter.Enclosed) (letter.Report, Progress) {
+	report, undecided := h.in.judge(now, s, h.in.questionOf(now, s, e.Era, &e.Item))
+	if undecided && s.find(report.Number) == nil {
+		report.Verdict = letter.Missing
+	}
+	switch {
+	case undecided && e.Ask != letter.Cancel && b.overdue(now, e):
+		return report, Done
+	case report.Verdict == 0 && (!undecided || s.visit != nil && s.visit.queued && !s.visit.full):
+		return report, Busy
+	case undecided || report.Verdict == letter.Stopped || report.Verdict == letter.Uncopied:
+		return report, Waiting
+	}
+	return report, Done
+}

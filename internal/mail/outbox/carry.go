@@ -1,0 +1,167 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// This file is all that an outbox and its Carrier know of each other.
+
+// A Carrier gives letters to couriers. It stores for itself which have asked for that, and which have gone.
+type Carrier interface {
+	// Offered is told of each offer that has a letter. It may add to the batch of that.
+	Offered(now time.Duration, m *Letter, wish mail.Wish)
+	// Stage says how far a letter has come.
+	Stage(*Letter) Stage
+	// Carries reports whether a courier may have a letter to that name that is not settled.
+	Carries(to identity.Name) bool
+	// Carriage is nil for a letter that has not asked for couriers.
+	Carriage(*Letter) *mail.Carriage
+}
+
+// noCarrier is that of an outbox which has been given none.
+type noCarrier struct{}
+
+func (noCarrier) Offered(time.Duration, *Letter, mail.Wish) {}
+func (noCarrier) Stage(*Letter) Stage                       { return Plain }
+func (noCarrier) Carries(identity.Name) bool                { return false }
+func (noCarrier) Carriage(*Letter) *mail.Carriage           { return nil }
+
+// A Stage is stored as it is numbered here.
+type Stage byte
+
+// The stages.
+const (
+	Plain   Stage = iota
+	Wished        // it has asked for couriers
+	Carried       // one may have it
+)
+
+// A Hatch is the outbox as its Carrier uses it.
+type Hatch struct{ o *Outbox }
+
+// SetCarrier comes before Open.
+func (o *Outbox) SetCarrier(c Carrier) Hatch {
+	o.carrier = c
+	return Hatch{o}
+}
+
+// Find returns the letter that has or has had that number, or nil.
+func (h Hatch) Find(number mark.Mark, tag letter.Tag) *Letter {
+	if m := h.o.byKey[tag.Key()]; m != nil && m.tag == tag {
+		return m
+	}
+	return h.o.byNumber[number]
+}
+
+// WithID is like Find.
+func (h Hatch) WithID(id string) *Letter {
+	m, _ := h.o.find(id)
+	return m
+}
+
+// Unsettled reports whether there is a letter, and it has no verdict.
+func (m *Letter) Unsettled() bool { return m != nil && m.final == nil && !m.forgotten }
+
+// MayLackNotes reports whether a disk may have taken later records on an unsettled letter.
+func (h Hatch) MayLackNotes(m *Letter) bool { return h.o.mayHaveLeft(m) }
+
+// Silent reports whether a name does not answer, though its keys are good as far as this node knows.
+func (h Hatch) Silent(name identity.Name) bool {
+	q, notices := h.o.queueOf(name), h.o.Self.Notices
+	return q != nil && (q.path.Silent() || q.parked) && !notices.Revoked(name) && q.to.era.Generation() == notices.Generation(name)
+}
+
+// Plan returns the pouch for a name with no contents or times, and its letters. So it changes only if the pouch must.
+// An open letter that has not asked for couriers ends it, as later ones may not pass that.
+func (h Hatch) Plan(now time.Duration, name identity.Name) (p letter.Pouch, letters []*Letter) {
+	o, q, size := h.o, h.o.queueOf(name), 0
+	if q == nil {
+		return p, nil
+	}
+	enclose := func(m *message, ask letter.Ask) {
+		item := letter.Item{Ask: ask, Number: mark.Ticket{Mark: m.number}, Tag: m.tag, Refusal: m.refusal, Receipt: m.receipt, Urgent: m.urgent}
+		if item.Orphan.Since = o.orphan(now, m).Since; ask == letter.Take {
+			item.Size = m.size
+		}
+		p.Letters, letters = append(p.Letters, letter.Enclosed{Item: item, Era: m.asksIn()}), append(letters, m)
+	}
+	for m := q.open.first; m != nil && len(letters) < letter.PouchLetters; m = m.after {
+		if size += m.size; size > letter.PouchBytes || o.carrier.Stage(m) == Plain || o.Origins[m.tag] != nil || m.passed() && !m.left {
+			break
+		}
+		if m.passed() {
+			enclose(m, letter.Query)
+		} else {
+			enclose(m, letter.Take)
+		}
+	}
+	for _, c := range [...]*chain{&q.cancelled, &q.stopped, &q.uncopied} {
+		for m, n := c.last, 0; m != nil && n < letter.PouchLetters; m, n = m.before, n+1 {
+			switch carried := m.left && o.carrier.Stage(m) == Carried && len(letters) < letter.PouchLetters; {
+			case carried && m.cancelled():
+				enclose(m, letter.Cancel)
+			case carried:
+				enclose(m, letter.Query)
+			case c == &q.cancelled && m.left && q.to.last.Less(m.number):
+				p.Others = append(p.Others, m.number)
+			}
+		}
+	}
+	p.Era, p.Heard = q.to.era, q.to.last
+	return p, letters
+}
+
+// Fill completes what Plan has just returned. It reports false if the store has broken.
+func (h Hatch) Fill(now time.Duration, p *letter.Pouch, letters []*Letter) bool {
+	o, clock := h.o, h.o.log.Clock(now)
+	for i, m := range letters {
+		e := &p.Letters[i]
+		if m.chain == &m.to.queue.open {
+			e.Left = max(0, m.due-clock) + time.Millisecond
+		}
+		if e.Ask == letter.Take {
+			e.Number, e.Age = o.log.Ticket(m.number), clock-m.accepted
+			e.Piece, e.Trailer = append(slices.Clip(o.body(m)), m.trailer...), len(m.trailer)
+		}
+		if len(e.Piece) != e.Size {
+			return false
+		}
+	}
+	p.Oldest = o.oldest(letters[0].to)
+	return true
+}
+
+// Release has a letter of a Plan count as having left, in the era that this names. Its pouch may go once a later record is Safe.
+func (h Hatch) Release(now time.Duration, m *Letter) {
+	q := m.to.queue
+	if q.blank = (mark.Ticket{}); m.bound {
+		q.leave(m)
+	} else {
+		m.era, m.bound, m.left = m.asksIn(), true, true
+		m.ready, m.readyAhead = h.o.log.Append(now, m.eraNote()).Mark, maillog.Home{}
+	}
+}
+
+// Left reports whether an unsettled letter has, or may have.
+func (m *Letter) Left() bool { return m.left }
+
+// Hear takes an answer that a courier has brought, unless the node cannot yet heed or store one. It returns the latest outcome
+// that is not yet Confirmed.
+func (h Hatch) Hear(now time.Duration, from identity.Name, a *letter.Answer) (latest mark.Mark, heard bool) {
+	o := h.o
+	if !o.log.Friends.Heard() && !o.log.Friends.Unanswered(now) || !o.log.Room(maillog.Small, 0) {
+		return none, false
+	}
+	a.Acks = nil // it says nothing of the path, or of the name's era by now
+	if o.Receive(now, from, a); len(o.settling) > 0 {
+		latest = o.settling[len(o.settling)-1].final.Key
+	}
+	return latest, o.log.Open()
+}
