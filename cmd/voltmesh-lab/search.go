@@ -60,7 +60,7 @@ func searchCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var(&seeds, "seeds", 1000, "how many seeds to run")
 	flags.Uint64Var(&from, "from", 1, "the first `seed`")
-	flags.TextVar(&aim, "aim", search.AtAll, "the `part` to be hardest on: network, mail, history, limits, all of those in turn, links, disks, friends or alerts")
+	flags.TextVar(&aim, "aim", search.AtAll, "the `part` to be hardest on: network, mail, history, limits, all of those in turn, links, disks, friends, alerts or couriers")
 	flags.IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "seeds to run at once, which never affects a result")
 	flags.BoolVar(&shrink, "shrink", false, "cut each failure down to the faults and rows that it needs, and list those")
 	flags.BoolVar(&trace, "trace", false, "list each seed's faults and rows, with all that its clients were told and its nodes logged")

@@ -259,7 +259,7 @@ func (j *judge) doubted(row int, by time.Duration, doubts func(node int, own los
 		if own.image {
 			over = own.caughtUp
 		}
-		return own.To <= by && j.mayHaveLeft(row, over) && doubts(r.To, own)
+		return own.To <= by && (j.mayHaveLeft(row, over) || j.leftBlindly(row)) && doubts(r.To, own)
 	}) || slices.ContainsFunc(from.losses, func(own loss) bool {
 		return m.offered <= own.To && own.To <= by && doubts(r.From, own)
 	})

@@ -14,21 +14,22 @@ type Aim uint8
 
 // The aims.
 const (
-	AtAll     Aim = iota // each seed picks one of the others
-	AtNetwork            // any graph and any fault
-	AtMail               // few nodes, much mail, and lost disks around it
-	AtHistory            // a fork after an image, or a row of lost disks that are each made good
-	AtLimits             // small and dead friends, many letters, many boots and long times
-	AtLinks              // uneven ends, links that become far slower, and late packets; AtAll leaves it out
-	AtDisks              // friends that are small, full, read-only or hung, and lost disks beside them; likewise
-	AtFriends            // friends that are added and removed, and restores from a backup; likewise
-	AtAlerts             // alerts among the letters, under the faults of AtMail or AtDisks; likewise
+	AtAll      Aim = iota // each seed picks one of the others
+	AtNetwork             // any graph and any fault
+	AtMail                // few nodes, much mail, and lost disks around it
+	AtHistory             // a fork after an image, or a row of lost disks that are each made good
+	AtLimits              // small and dead friends, many letters, many boots and long times
+	AtLinks               // uneven ends, links that become far slower, and late packets; AtAll leaves it out
+	AtDisks               // friends that are small, full, read-only or hung, and lost disks beside them; likewise
+	AtFriends             // friends that are added and removed, and restores from a backup; likewise
+	AtAlerts              // alerts among the letters, under the faults of AtMail or AtDisks; likewise
+	AtCouriers            // ends that take turns to be on, and letters that ask for couriers; likewise
 )
 
 // From this seed on, AtAll gives every second eight seeds to AtLimits. The earlier ones keep what they stand for.
 const firstWideSeed = 10_000_000
 
-var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts"}
+var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts", "couriers"}
 
 func (a Aim) String() string { return aimNames[a] }
 
@@ -70,6 +71,8 @@ func NewTrial(seed uint64, aim Aim) Trial {
 		return friendsTrial(seed)
 	case AtAlerts:
 		return alertsTrial(seed)
+	case AtCouriers:
+		return couriersTrial(seed)
 	case AtAll:
 		aim = [...]Aim{AtNetwork, AtMail, AtNetwork, AtMail, AtNetwork, AtHistory, AtMail, AtHistory}[seed%8]
 	}

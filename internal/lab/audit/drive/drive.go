@@ -165,6 +165,9 @@ func (d *driver) send(ctx context.Context, i int) {
 	if l.Urgent {
 		terms += "&urgent=true"
 	}
+	if l.Couriers {
+		terms += "&couriers=true"
+	}
 	if l.Flood {
 		select {
 		case n.flooding <- struct{}{}:

@@ -52,6 +52,7 @@ type answer struct {
 		Hops       int
 		Urgent     bool
 		Recovered  bool
+		Couriers   []string
 		AgeS       float64 `json:"age_s"`
 		WaitingFor string  `json:"waiting_for"`
 	}

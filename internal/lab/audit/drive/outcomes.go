@@ -96,7 +96,7 @@ func (d *driver) listOutbox(ctx context.Context, n *node) {
 	d.mu.Lock()
 	ids := n.ids
 	d.mu.Unlock()
-	outbox, boots := record.Outbox{Begun: d.now(), Node: n.name}, n.boots.Load()
+	outbox, boots := record.Outbox{Begun: d.now(), Node: n.name, Couriers: map[string][]string{}}, n.boots.Load()
 	for cursor := ""; ; {
 		got, ok := d.ask(n, "outbox", func() answer { return n.page(ctx, "outbox", cursor, 0) })
 		if !ok || boots != n.boots.Load() {
@@ -105,6 +105,9 @@ func (d *driver) listOutbox(ctx context.Context, n *node) {
 		outbox.At = d.now()
 		for _, m := range got.Messages {
 			outbox.Waiting = append(outbox.Waiting, record.State{At: outbox.At, Node: n.name, ID: m.ID, To: m.To, State: m.word()})
+			if len(m.Couriers) > 0 {
+				outbox.Couriers[m.ID] = m.Couriers
+			}
 		}
 		if len(got.Messages) == 0 || slices.Contains([]string{"", cursor}, got.Cursor) {
 			outbox.Omitted = d.askOmitted(ctx, n, ids, outbox.Waiting, boots)

@@ -71,6 +71,9 @@ var (
 	floodDrains    = check(Late, "7", "what a flood got accepted drains in time")
 	probesInTime   = check(Late, "Docs", "the work by hand is done in time")
 	servesInTime   = check(Late, "8", "a node has caught up 30 s after its friends are in reach")
+
+	couriersAreChosen = check(Wrong, "API", "only a message that asks has couriers, and they are its sender's")
+	couriersDeliver   = check(Late, "API", "a courier brings a message, and its receipt, within 30 s of a path")
 )
 
 // An Excuse is why a finding is counted apart. The faults alone must show it.

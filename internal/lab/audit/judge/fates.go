@@ -96,7 +96,7 @@ func (j *judge) forked(f *fate) bool {
 
 // historyLost finds when the faults took a part of the history that decides a letter, if that was by a time, or never.
 func (j *judge) historyLost(f *fate, by record.Time) record.Time {
-	if l, ok := j.forgot(f.To, f.taken, by); ok {
+	if l, ok := j.forgot(f.To, j.leftFrom(f), by); ok {
 		return l.to
 	}
 	if l, ok := j.forgot(f.From, f.taken, by); ok && f.taken <= l.to {

@@ -87,6 +87,7 @@ func Judge(n *record.Network) Result {
 	}
 	j.checkQueries()
 	j.checkOutboxes()
+	j.checkCouriers()
 	j.checkFreed()
 	j.checkClosed()
 	j.checkNodes()

@@ -261,6 +261,8 @@ var plants = []struct {
 
 	{probesInTime, func(s script) { s.Probes = []record.Probe{{Want: "9", Got: "8", Timed: true}} }},
 	{answersProperly, func(s script) { s.imagedAt("a", 0).offer(20, 9, 500) }},
+	{couriersDeliver, func(s script) { s.carried(true, "b") }},
+	{couriersAreChosen, func(s script) { s.carried(false, "b") }},
 	{probesHold, func(s script) { s.Probes = []record.Probe{{Want: "401", Got: "200"}} }},
 }
 

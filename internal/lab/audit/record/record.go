@@ -91,6 +91,7 @@ type Letter struct {
 	Repeats     []Time // at which it is offered again under its key
 	Flood       bool
 	Urgent      bool
+	Couriers    bool          `json:",omitempty"`
 	CancelAfter time.Duration `json:",omitempty"` // its first 202, or 0 for never
 	Calls       []Call
 	Cancel      *Call `json:",omitempty"`
@@ -168,6 +169,8 @@ type Outbox struct {
 	Node      string
 	Waiting   []State
 	Omitted   []State `json:",omitempty"` // what /v1/sent said next, in the same boot, of each unlisted id whose last outcome had not been read
+
+	Couriers map[string][]string `json:",omitempty"` // of the listed ids that have any
 }
 
 // An Oddity is an answer, or a lack of one, that a reader had no use for.
