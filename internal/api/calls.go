@@ -103,7 +103,7 @@ func (s *server) inbox(r *http.Request) (any, error) {
 			bodies += len(m.Body) + m.Fields.Size()
 		}
 		held.keep(inboxBytes(len(messages), bodies))
-		page = client.InboxPage{Messages: convert(messages, messageJSON), Cursor: cursor}
+		page = client.InboxPage{Messages: convert(messages, MessageJSON), Cursor: cursor}
 		return len(messages) > 0, err
 	})
 	return page, err

@@ -14,7 +14,7 @@ import (
 const nearlyFull = 0.8
 
 // warningCodes are all that Warnings can give.
-var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "one_copy", "friend_silent", "not_listening"}
+var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "one_copy", "friend_silent", "not_listening", "forward_failing"}
 
 // Warnings says what the node's owner should know or do, the gravest first. The status, the page, the metrics and
 // the log all take them from here.
@@ -60,6 +60,9 @@ func (s Status) Warnings() []client.Warning {
 	}
 	if len(s.Unserved) > 0 {
 		warn("not_listening", "the node does not listen as these settings say: "+strings.Join(s.Unserved, ", "))
+	}
+	if len(s.Unforwarded) > 0 {
+		warn("forward_failing", "these forwards fail, so their mail is kept and tried again: "+strings.Join(s.Unforwarded, ", "))
 	}
 	return warnings
 }

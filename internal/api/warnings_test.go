@@ -28,6 +28,7 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 		"inbox_nearly_full": {Node: node.Status{Mail: mail.Status{InboxUsed: 0.8}}},
 		"reader_stuck":      {Readers: []readers.State{{Backlog: mail.Backlog{Waited: readers.StuckAfter}}}},
 		"friend_silent":     {Node: node.Status{Mail: mail.Status{MuteFriends: []identity.Name{"farm-3"}}}},
+		"forward_failing":   {Unforwarded: []string{"phone"}},
 		"not_listening":     {Unserved: []string{"wifi"}},
 		"one_copy":          {Node: node.Status{Mail: mail.Status{Pending: 1}}},
 	}

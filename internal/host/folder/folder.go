@@ -57,6 +57,7 @@ type Node struct {
 	Token      string
 	WiFi       WiFi
 	Friends    []Friend
+	Forwards   []Forward
 	CopyLimit  int64 // the bytes that all friends' copies may take, or 0 for the default
 }
 
@@ -119,6 +120,7 @@ func load(dir string) (n Node, s *settings, err error) {
 		return n, nil, err
 	}
 	n.ListenWS = s.listenWS
+	n.Forwards = s.forwards
 	n.Listen, n.API, n.WiFi, n.CopyLimit = s.listen, s.api, s.wifi, int64(s.copiesMiB)<<20
 	if n.Seed, err = readKey(filepath.Join(dir, KeyFile)); err != nil {
 		return n, nil, err

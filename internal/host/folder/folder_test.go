@@ -52,7 +52,7 @@ func sample(t testing.TB) (dir string, n Node, text string) {
 	dir = t.TempDir()
 	n = Node{seedOf("a"), member("a"), "127.0.0.1:7000", "", "[::1]:7001", NewToken(), WiFi{}, []Friend{
 		{member("b").Certificate, "b.example:7117", 250, 0, identity.Notice{}}, {member("c").Certificate, "", 0, 64, identity.Notice{}},
-	}, 0}
+	}, nil, 0}
 	check(t, Write(dir, n))
 	return dir, n, must(ReadText(filepath.Join(dir, SettingsFile)))
 }

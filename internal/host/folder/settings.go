@@ -29,6 +29,7 @@ type settings struct {
 	wifi        WiFi
 	top         table
 	friends     []friendEntry
+	forwards    []Forward
 }
 
 // A friendEntry is one [[friend]] table. Its certificate is checked only when the friend is needed.
@@ -83,8 +84,14 @@ func parseSettings(path, text string) (*settings, error) {
 		return nil, err
 	}
 	for _, t := range tables[1:] {
+		if t.name == "forward" {
+			if err := s.readForward(t); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		if t.name != "friend" {
-			return nil, t.errorAt(t.firstLine, "unknown section %.80q: the only section is [[friend]]", t.name)
+			return nil, t.errorAt(t.firstLine, "unknown section %.80q: the sections are [[friend]] and [[forward]]", t.name)
 		}
 		if len(s.friends) == node.MaxFriends {
 			return nil, t.errorAt(t.firstLine, "a node can have at most %d friends", node.MaxFriends)

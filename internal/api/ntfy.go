@@ -1,0 +1,107 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/apps/forward"
+)
+
+// keepAlive is ntfy's own pace. Its phone app gives up on a stream that is silent for much longer.
+const keepAlive = 45 * time.Second
+
+// ntfyRoutes are the part of ntfy's API by which its apps subscribe. They are not in docs/openapi.yaml.
+func (s *server) ntfyRoutes() (routes []route) {
+	for format, handler := range map[string]http.HandlerFunc{
+		"json": s.subscribe(overHTTP("application/x-ndjson; charset=utf-8", func(_ string, event []byte) string { return string(event) + "\n" })),
+		"sse":  s.subscribe(overHTTP("text/event-stream; charset=utf-8", func(kind string, event []byte) string { return fmt.Sprintf("event: %s\ndata: %s\n\n", kind, event) })),
+		"ws":   s.subscribe(overWebSocket),
+		"auth": s.serve(http.StatusOK, func(*http.Request) (any, error) { return map[string]bool{"success": true}, nil }),
+	} {
+		routes = append(routes, route{http.MethodGet, "/{topics}/" + format, access.Read, handler, nil})
+	}
+	return routes
+}
+
+// A carrier answers a request with the events that flow gives it.
+type carrier func(w http.ResponseWriter, r *http.Request, flow func(context.Context, sink))
+
+type sink func(forward.Notification) error
+
+func overHTTP(contentType string, frame func(kind string, event []byte) string) carrier {
+	return func(w http.ResponseWriter, r *http.Request, flow func(context.Context, sink)) {
+		if begin(w, http.StatusOK, contentType); r.Method == http.MethodHead {
+			return
+		}
+		phone := http.NewResponseController(w)
+		flow(r.Context(), func(n forward.Notification) error {
+			event, _ := json.Marshal(n)
+			phone.SetWriteDeadline(time.Now().Add(transferTimeout))
+			fmt.Fprint(w, frame(n.Event, event))
+			return phone.Flush()
+		})
+	}
+}
+
+func overWebSocket(w http.ResponseWriter, r *http.Request, flow func(context.Context, sink)) {
+	phone, err := websocket.Accept(w, r, nil)
+	if err != nil {
+		return
+	}
+	defer phone.Close(websocket.StatusNormalClosure, "")
+	flow(phone.CloseRead(r.Context()), func(n forward.Notification) error {
+		event, _ := json.Marshal(n)
+		ctx, cancel := context.WithTimeout(r.Context(), transferTimeout)
+		defer cancel()
+		return phone.Write(ctx, websocket.MessageText, event)
+	})
+}
+
+func (s *server) subscribe(carry carrier) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if sub, err := s.readSubscription(r); err != nil {
+			refuse(w, err)
+		} else {
+			carry(w, r, sub.flow)
+		}
+	}
+}
+
+func (s *server) readSubscription(r *http.Request) (sub *subscription, err error) {
+	if err = checkQuery(r, []string{"since", "poll", "scheduled"}); err != nil { // no message is ever scheduled
+		return nil, err
+	}
+	sub = &subscription{names: r.PathValue("topics")}
+	if sub.once, err = boolParameter(r, "poll"); err != nil {
+		return nil, err
+	}
+	for name := range strings.SplitSeq(sub.names, ",") {
+		switch name {
+		case "bulletins":
+			sub.topics[0] = s.bulletinTopic()
+		case "mail":
+			if sub.topics[1], err = s.mailTopic(r); err != nil {
+				return nil, err
+			}
+		default:
+			return nil, refusal(http.StatusNotFound, "no_such_call", "there is no topic %.80q: the topics are mail and bulletins", name)
+		}
+	}
+	since := r.Form.Get("since")
+	if unix, err := strconv.ParseInt(since, 10, 64); err == nil {
+		sub.notBefore = unix
+	} else if ago, err := ParseDuration(since); err == nil {
+		sub.notBefore = time.Now().Add(-ago).Unix()
+	} else if since != "all" && (since != "" || !sub.once) {
+		return sub, sub.skip(since)
+	}
+	return sub, nil
+}

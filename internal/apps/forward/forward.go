@@ -1,0 +1,164 @@
+// Package forward sends a node's mail and bulletins on to a webhook, an ntfy server or an SMTP server.
+//
+// A forward is a named reader. It acknowledges a message only once the server has taken it, so a crash can repeat one, and loses none.
+package forward
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/apps/readers"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/bulletin"
+)
+
+const (
+	tryFor     = 30 * time.Second
+	firstPause = 250 * time.Millisecond
+	lastPause  = 20 * time.Second
+)
+
+// A Node has what forwards send. Its methods are safe for concurrent use.
+type Node interface {
+	// Next returns the first message that a reader has not acknowledged, if any, and the cursor behind it.
+	Next(reader identity.Name) ([]client.Message, string, error)
+	Ack(reader identity.Name, cursor string) error
+	AddReader(identity.Name) error
+	Readers() ([]readers.State, error)
+	InboxGrowth() <-chan struct{}
+	Bulletins(after string) (bulletin.Page, error)
+	BulletinGrowth() <-chan struct{}
+	// Tried says how a forward's latest try ended.
+	Tried(forward identity.Name, err error)
+}
+
+// Run serves the forwards of the node in a folder, until ctx ends.
+func Run(ctx context.Context, node Node, dir string, all []folder.Forward) {
+	var running sync.WaitGroup
+	for _, settings := range all {
+		f := &forward{Forward: settings, node: node, all: all, path: filepath.Join(dir, settings.CursorFile())}
+		saved, _ := os.ReadFile(f.path) // without it, those in force are repeated
+		f.cursor = string(saved)
+		running.Go(func() { repeat(ctx, node.InboxGrowth, f.nextMessage) })
+		running.Go(func() { repeat(ctx, node.BulletinGrowth, f.nextBulletin) }) // so no backlog holds a warning up
+	}
+	running.Wait()
+}
+
+// repeat takes steps while there is work, and pauses ever longer while they fail.
+func repeat(ctx context.Context, growth func() <-chan struct{}, step func(context.Context) (idle bool, _ error)) {
+	for pause := firstPause; ctx.Err() == nil; {
+		grown := growth()
+		var again <-chan time.Time
+		if idle, err := step(ctx); err != nil {
+			grown, again, pause = nil, time.After(pause), min(2*pause, lastPause)
+		} else if pause = firstPause; !idle {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-grown:
+		case <-again:
+		}
+	}
+}
+
+type forward struct {
+	folder.Forward
+	node Node
+	all  []folder.Forward
+
+	path, cursor string   // of bulletins
+	told         []string // the ids of those that were sent past the cursor
+	taken        string   // the cursor behind the last message that was sent
+
+	mu                  sync.Mutex
+	ofMail, ofBulletins error // at the latest try
+}
+
+func (f *forward) nextMessage(ctx context.Context) (idle bool, _ error) {
+	next, cursor, err := f.node.Next(f.Name)
+	switch {
+	case errors.Is(err, readers.ErrNoSuchReader):
+		return false, f.note(&f.ofMail, f.node.AddReader(f.Name))
+	case err != nil: // the node is closed, and says so itself
+		return false, err
+	case len(next) == 0:
+		return true, f.note(&f.ofMail, nil)
+	case cursor != f.taken:
+		if err := f.note(&f.ofMail, f.send(ctx, OfMessage(next[0]))); err != nil {
+			return false, err
+		}
+		f.taken = cursor
+	}
+	if f.Ntfy != nil {
+		if err := f.keepForOwner(); err != nil {
+			return false, err
+		}
+	}
+	return false, f.node.Ack(f.Name, cursor)
+}
+
+// keepForOwner sees that some reader gets whole messages before they are freed, since a notification may have only a part.
+func (f *forward) keepForOwner() error {
+	states, err := f.node.Readers()
+	if err != nil || slices.ContainsFunc(states, func(r readers.State) bool {
+		return !slices.ContainsFunc(f.all, func(other folder.Forward) bool { return other.Name == r.Name && other.Ntfy != nil })
+	}) {
+		return err
+	}
+	return f.node.Ack(readers.Default, "")
+}
+
+// nextBulletin reads anew for each try, so it sends none that has ended meanwhile.
+func (f *forward) nextBulletin(ctx context.Context) (idle bool, _ error) {
+	page, err := f.node.Bulletins(f.cursor)
+	if errors.Is(err, bulletin.ErrBadCursor) {
+		f.cursor = ""
+	}
+	if err != nil {
+		return false, err
+	}
+	for _, b := range page.Bulletins {
+		if !slices.Contains(f.told, b.ID) {
+			if err = f.send(ctx, OfBulletin(b)); err == nil {
+				f.told = append(f.told, b.ID)
+			}
+			return false, f.note(&f.ofBulletins, err)
+		}
+	}
+	if page.Changed {
+		if err = folder.Save(f.path, page.Cursor); err == nil {
+			f.cursor, f.told = page.Cursor, nil
+		}
+	}
+	return true, f.note(&f.ofBulletins, err)
+}
+
+func (f *forward) send(ctx context.Context, item Item) error {
+	ctx, cancel := context.WithTimeout(ctx, tryFor)
+	defer cancel()
+	switch {
+	case f.Webhook != nil:
+		return f.toWebhook(ctx, item)
+	case f.Ntfy != nil:
+		return f.toNtfy(ctx, item)
+	}
+	return f.toSMTP(ctx, item)
+}
+
+func (f *forward) note(latest *error, err error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	*latest = err
+	f.node.Tried(f.Name, cmp.Or(f.ofMail, f.ofBulletins))
+	return err
+}

@@ -1,0 +1,50 @@
+package forward
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+)
+
+// web follows no redirect. That could turn the call into a GET, whose success would free a message that nobody has.
+var web = http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+func (f *forward) toWebhook(ctx context.Context, item Item) error {
+	body, _ := json.Marshal(item) // its fields always can be
+	return f.post(ctx, f.Webhook, body, http.Header{"Content-Type": {"application/json"}, "Idempotency-Key": {item.ID}})
+}
+
+// toNtfy gives a repeat the same sequence id, so it takes the place of the first on the phone.
+func (f *forward) toNtfy(ctx context.Context, item Item) error {
+	n := item.Notification("")
+	return f.post(ctx, f.Ntfy, []byte(n.Message), http.Header{
+		"X-Title": {n.Title}, "X-Priority": {strconv.Itoa(n.Priority)}, "X-Sequence-Id": {n.ID}, "X-Tags": {item.ID},
+	})
+}
+
+// post leaves the URL out of its errors, as that may be a secret, and the status shows them.
+func (f *forward) post(ctx context.Context, to *url.URL, body []byte, header http.Header) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, to.String(), bytes.NewReader(body))
+	if err != nil {
+		return errors.Unwrap(err)
+	}
+	if request.Header = header; f.Token != "" {
+		header.Set("Authorization", "Bearer "+f.Token)
+	}
+	response, err := web.Do(request)
+	if err != nil {
+		return errors.Unwrap(err)
+	}
+	defer response.Body.Close()
+	io.CopyN(io.Discard, response.Body, 64<<10) // so that the connection serves again
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the server answers %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+	}
+	return nil
+}
