@@ -57,6 +57,9 @@ func (options SendOptions) query() url.Values {
 	if options.Urgent {
 		query.Set("urgent", "true")
 	}
+	if options.Couriers != nil {
+		query.Set("couriers", strconv.FormatBool(*options.Couriers))
+	}
 	if options.Type != "" {
 		query.Set("type", options.Type)
 	}

@@ -38,6 +38,11 @@ func (c *Client) Outbox(ctx context.Context, after string) (OutboxPage, error) {
 	return call[OutboxPage](ctx, c, http.MethodGet, "/v1/outbox", poll(after, 0), nil)
 }
 
+// AskCouriers has a pending message ask for couriers, as if it had been sent with that option.
+func (c *Client) AskCouriers(ctx context.Context, id string) (Outcome, error) {
+	return call[Outcome](ctx, c, http.MethodPost, "/v1/sent/"+url.PathEscape(id)+"/couriers", nil, nil)
+}
+
 // Cancel moves a message's deadline to now. Then Expired means that this worked, and Delivered that it came too late.
 // While the outcome is Unconfirmed, it waits for up to wait.
 func (c *Client) Cancel(ctx context.Context, id string, wait time.Duration) (Outcome, error) {

@@ -68,6 +68,7 @@ type MailStatus struct {
 	Unread       int      `json:"unread"`     // in the inbox and not acknowledged
 	InboxUsed    float64  `json:"inbox_used"` // the share of its room that those take; at 1, senders wait
 	KeptBytes    int      `json:"kept_bytes"` // held for friends
+	Carrying     int      `json:"carrying"`   // pouches and receipts that it holds as a courier
 	Accepted     uint64   `json:"accepted"`
 	Refused      uint64   `json:"refused"`
 	Received     uint64   `json:"received"`

@@ -17,6 +17,8 @@ type SendOptions struct {
 	Type string
 	// ReplyTo is the ID of the message that this one answers.
 	ReplyTo string
+	// Couriers says whether couriers carry the message while the node is off. If it is nil, the node's setting does. An alert has none.
+	Couriers *bool
 }
 
 // Accepted says that a message is on disk.
@@ -53,6 +55,18 @@ type Outcome struct {
 	Reason Reason `json:"reason"`
 	// NeverLeft says of an unconfirmed message that the node has sent no part of it. The list of outcomes does not say.
 	NeverLeft bool `json:"never_left,omitzero"`
+	// Couriers is set while a message that has asked for couriers is not settled, except in the list of outcomes. See CarriedBy.
+	Couriers *[]string `json:"couriers,omitzero"`
+	// NoCourier is ForTurn or ForName if that is why none can have it.
+	NoCourier Obstacle `json:"no_courier,omitzero"`
+}
+
+// CarriedBy returns the couriers that have synced the message. With one, it can arrive while its sender is off.
+func (o Outcome) CarriedBy() []string {
+	if o.Couriers == nil {
+		return nil
+	}
+	return *o.Couriers
 }
 
 // An OutcomePage holds changes of state, oldest first, and the cursor to go on from.

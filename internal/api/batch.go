@@ -50,7 +50,7 @@ func (s *server) sendBatch(r *http.Request) (any, error) {
 	offers, together := make([]mail.Offer, len(batch.Messages)), mail.Batch{}
 	for i, m := range batch.Messages {
 		key := textproto.TrimString(m.Key) // as a header is, so that it is the same key in both calls
-		offers[i] = mail.Offer{To: identity.Name(m.To), Body: m.Body, IdempotencyKey: key, Deadline: terms.Deadline, Urgent: terms.Urgent, Batch: together}
+		offers[i] = mail.Offer{To: identity.Name(m.To), Body: m.Body, IdempotencyKey: key, Deadline: terms.Deadline, Urgent: terms.Urgent, Couriers: terms.Couriers, Batch: together}
 		offers[i].Fields = mail.Fields{Type: cmp.Or(m.Type, terms.Type), ReplyTo: cmp.Or(m.ReplyTo, terms.ReplyTo)}
 		if key == "" && m.Key != "" {
 			return nil, badRequest("message %d: its key is blank", i+1)

@@ -41,6 +41,9 @@ func readTerms(r *http.Request) (offer mail.Offer, err error) {
 	if err := offer.Fields.Check(); err != nil {
 		return offer, badRequest("%v (a query has %%2B for +, and %%3B for ;)", err)
 	}
+	if offer.Couriers, err = wishParameter(r); err != nil {
+		return offer, err
+	}
 	if offer.Deadline, err = durationParameter(r, "deadline", mail.DefaultDeadline, mail.MinDeadline, mail.MaxDeadline); err == nil {
 		offer.Urgent, err = boolParameter(r, "urgent")
 	}

@@ -107,6 +107,7 @@ func (e *exposition) mail(status Status) {
 	e.put("mail_oldest_pending_seconds", m.Oldest.Seconds(), "The age of the oldest pending message.")
 	e.put("mail_failed_total", m.Failed, "Messages that ran out of time or were cancelled.")
 	e.put("mail_unread", m.Unread, "Messages in the inbox that are not acknowledged.")
+	e.put("mail_carrying", m.Carrying, "Pouches and receipts that are held as a courier.")
 	e.put("mail_kept_bytes", m.KeptBytes, "Copies that are held for friends.")
 	e.put("mail_accepted_total", m.Accepted, "Offers that were accepted.")
 	e.put("mail_refused_total", m.Refused, "Offers that were refused.")

@@ -64,6 +64,8 @@ export interface Waiting {
   state: string;
   age_s: number;
   waiting_for: string;
+  couriers?: string[];
+  no_courier?: string;
 }
 
 export interface Recipient {

@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // The entries of a node's folder.
@@ -57,6 +58,7 @@ type Node struct {
 	Token      string
 	WiFi       WiFi
 	Friends    []Friend
+	Couriers   mail.CourierSettings
 	Forwards   []Forward
 	CopyLimit  int64 // the bytes that all friends' copies may take, or 0 for the default
 }
@@ -89,6 +91,7 @@ func Write(dir string, n Node) error {
 	if n.CopyLimit != 0 {
 		text += fmt.Sprintf("copies_mib = %d\n", n.CopyLimit>>20)
 	}
+	text += formatCouriers(n.Couriers)
 	for _, friend := range n.Friends {
 		text += formatFriend(n.Membership.Network, friend)
 	}
@@ -122,6 +125,7 @@ func load(dir string) (n Node, s *settings, err error) {
 	n.ListenWS = s.listenWS
 	n.Forwards = s.forwards
 	n.Listen, n.API, n.WiFi, n.CopyLimit = s.listen, s.api, s.wifi, int64(s.copiesMiB)<<20
+	n.Couriers = s.couriers
 	if n.Seed, err = readKey(filepath.Join(dir, KeyFile)); err != nil {
 		return n, nil, err
 	}

@@ -50,9 +50,9 @@ func wantError(t *testing.T, err error, words string) {
 // sample writes a folder that uses every setting of a friend, and returns the text of its settings.
 func sample(t testing.TB) (dir string, n Node, text string) {
 	dir = t.TempDir()
-	n = Node{seedOf("a"), member("a"), "127.0.0.1:7000", "", "[::1]:7001", NewToken(), WiFi{}, []Friend{
+	n = Node{Seed: seedOf("a"), Membership: member("a"), Listen: "127.0.0.1:7000", API: "[::1]:7001", Token: NewToken(), Friends: []Friend{
 		{member("b").Certificate, "b.example:7117", 250, 0, identity.Notice{}}, {member("c").Certificate, "", 0, 64, identity.Notice{}},
-	}, nil, 0}
+	}}
 	check(t, Write(dir, n))
 	return dir, n, must(ReadText(filepath.Join(dir, SettingsFile)))
 }

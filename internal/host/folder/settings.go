@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -27,6 +28,7 @@ type settings struct {
 	listenWS    string
 	copiesMiB   int
 	wifi        WiFi
+	couriers    mail.CourierSettings
 	top         table
 	friends     []friendEntry
 	forwards    []Forward
@@ -75,6 +77,9 @@ func parseSettings(path, text string) (*settings, error) {
 		setting{"listen_ws", optional, quoted(ParseListenWS, &s.listenWS)},
 		setting{"api", optional, quoted(parseAPI, &s.api)},
 		setting{"copies_mib", optional, number(checkCopies, &s.copiesMiB)},
+		setting{"couriers", optional, boolean(&s.couriers.Always)},
+		setting{"named_couriers", optional, namedCouriers(&s.couriers.Named)},
+		setting{"carry_for", optional, quoted(parseClients, &s.couriers.CarryFor)},
 		setting{"wifi", optional, quoted(parseAPI, &s.wifi.Address)},
 		setting{"wifi_off", optional, quoted(parseAPI, &s.wifi.Off)},
 		setting{"wifi_certificate", optional, quoted(asItIs, &s.wifi.Certificate)},

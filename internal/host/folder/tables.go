@@ -26,6 +26,7 @@ type entry struct {
 	line  int
 	kind  unstable.Kind
 	value string
+	items []entry // of a list
 }
 
 // A setting is a key that a table may have.
@@ -60,7 +61,11 @@ func parseTables(path, text string) ([]table, error) {
 			continue
 		}
 		t, value := &tables[len(tables)-1], expression.Value()
-		t.entries = append(t.entries, entry{key, line, value.Kind, string(value.Data)})
+		e := entry{key: key, line: line, kind: value.Kind, value: string(value.Data)}
+		for items := value.Children(); items.Next(); {
+			e.items = append(e.items, entry{kind: items.Node().Kind, value: string(items.Node().Data)})
+		}
+		t.entries = append(t.entries, e)
 		t.lastLine = lineAt(expression.Raw.Offset + expression.Raw.Length)
 	}
 	if err := parser.Error(); err != nil {
@@ -122,6 +127,16 @@ func quoted[T any](parse func(string) (T, error), into *T) func(entry) error {
 		}
 		*into, err = parse(e.value)
 		return err
+	}
+}
+
+func boolean(into *bool) func(entry) error {
+	return func(e entry) error {
+		if e.kind != unstable.Bool {
+			return errors.New("the value must be true or false, without quotes")
+		}
+		*into = e.value == "true"
+		return nil
 	}
 }
 

@@ -6,6 +6,7 @@
 import { showAlarm } from "./alarm.js";
 import { call, cancel, cancelSeconds, parseName } from "./api.js";
 import { book, markRead, wasSentAgain } from "./book.js";
+import { askCouriers, courierLabel, courierNotes, mayAskCouriers } from "./couriers.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 import { cancelDraft, draftEvents, drafts, forget, replaced, send } from "./drafts.js";
 import { showList } from "./list.js";
@@ -111,6 +112,7 @@ function sentBubble(message) {
   const item = bubble(true, bodyOf(message), timeOf(message.at), describe(message, waitingFor));
   const waits = !state && !cancelled;
   const actions = waits ? [act("Cancel", id, () => tryToCancel(id))] : [];
+  if (waits) item.append(...courierNotes(outbox.get(id), "p"));
   const failure = cancelled ? undefined : failedCancels.get(id);
   if (failure) item.append(make("p", { class: "quiet bad" }, make("b", {}, "The cancel failed."), waits ? ` ${failure} Try again.` : ""));
   if (wasSentAgain(message)) item.append(make("p", { class: "quiet" }, "It was sent again."));
@@ -118,6 +120,7 @@ function sentBubble(message) {
     if (state === "failed") actions.push(act("Send again", id, () => sendAgain(message)));
     if (state === "failed" || (waits && waitingFor === "name")) actions.push(act("Change the name", id, () => readdress(message)));
   }
+  if (waits && mayAskCouriers(outbox.get(id))) actions.push(act(courierLabel, id, () => askCouriers(id, outbox)));
   item.append(make("div", { class: "actions" }, ...actions));
   return item;
 }

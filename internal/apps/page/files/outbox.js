@@ -3,6 +3,7 @@
 /** @import { Waiting } from "../types.js" */
 import { call, cancel, cancelSeconds } from "./api.js";
 import { book, sentMessage } from "./book.js";
+import { askCouriers, courierLabel, courierNotes, mayAskCouriers } from "./couriers.js";
 import { attempt, button, count, make, part, update } from "./dom.js";
 import { describe, obstacle, span } from "./words.js";
 
@@ -36,7 +37,8 @@ export async function refreshOutbox(unsettled) {
 }
 
 /** @param {Waiting} message */
-function waitingRow({ id, to, age_s, waiting_for }) {
+function waitingRow(message) {
+  const { id, to, age_s, waiting_for } = message;
   const stop = async () => {
     if (!confirm(`Cancel this message to ${to}?`)) return;
     const [, word, meaning] = describe({ ...(await cancel(id, cancelSeconds)), with: to, cancelled: true });
@@ -48,5 +50,7 @@ function waitingRow({ id, to, age_s, waiting_for }) {
     make("b", {}, `To ${to}`),
     button("Cancel", id, () => attempt("waiting", stop)),
     make("span", { class: "quiet" }, `It has waited for ${span(age_s)}. ${obstacle(to, waiting_for)}`),
+    ...courierNotes(message, "span"),
+    ...(mayAskCouriers(message) ? [button(courierLabel, id, () => attempt("waiting", () => askCouriers(id, outbox)))] : []),
   );
 }

@@ -1,0 +1,42 @@
+// A clinic writes to a farm, and the two are never on together.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { ask, fresh, moment } from "./clinic.js";
+import { browser, complaints, inspect, kill, say, see, start, voltmesh } from "./rig.js";
+
+await voltmesh("harbor", ["send", "farm", "Hello", "--wait"]);
+await voltmesh("harbor", ["send", "clinic", "Hello", "--wait"]);
+await ask("clinic", "PUT", "conversations");
+after(() => browser.close());
+
+test("one tap has a friend carry what waits, and the page says when the node can be switched off", async () => {
+  while (!(await ask("farm", "GET", "status")).settled) await sleep(100);
+  await kill("farm");
+  await voltmesh("clinic", ["send", "farm", "By a program"]);
+  const page = await fresh("farm");
+  const carry = { name: "Let friends carry it" };
+  for (const text of ["First", "Second"]) {
+    await say(page, text);
+    await see(page, ".bubble", text, "keeps trying");
+  }
+  await page.locator(".bubble", { hasText: "Second" }).getByRole("button", carry).click();
+  await see(page, ".bubble", /First/, "Keep this node on", "until earlier messages have gone");
+  await page.goto(new URL("#/node", page.url()).href);
+  await page.locator("#outbox").getByRole("button", carry).waitFor();
+  await inspect(page, "couriers-outbox");
+  await page.locator("#outbox").getByRole("button", carry).click();
+  await page.goBack();
+  await see(page, ".bubble", "Second", "Safe to switch off", "harbor will bring it");
+  await inspect(page, "couriers");
+
+  await kill("clinic");
+  await start("farm");
+  while (!/By a program.*First.*Second/s.test(await voltmesh("farm", ["inbox"]))) await sleep(100);
+  await moment();
+  await kill("farm");
+  await start("clinic");
+  await see(page, ".bubble", "Second", "Delivered");
+  assert.deepEqual(complaints, []);
+});

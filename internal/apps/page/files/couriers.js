@@ -1,0 +1,52 @@
+// Couriers, who deliver a message while this node is off.
+
+/** @import { Waiting } from "../types.js" */
+import { call } from "./api.js";
+import { sentMessage } from "./book.js";
+import { make } from "./dom.js";
+
+export const courierLabel = "Let friends carry it";
+
+/** @param {Waiting | undefined} message */
+export const mayAskCouriers = (message) => message?.state === "pending" && !message.couriers;
+
+/**
+ * Has a message ask for couriers. It cannot pass the earlier ones of its conversation, so they ask too.
+ * @param {string} id
+ * @param {Map<string, Waiting>} outbox
+ */
+export async function askCouriers(id, outbox) {
+  const to = outbox.get(id)?.to;
+  for (const message of outbox.values()) {
+    if (message.to === to && mayAskCouriers(message) && (message.id === id || sentMessage(message.id))) {
+      Object.assign(message, await call("POST", `sent/${encodeURIComponent(message.id)}/couriers`));
+    }
+    if (message.id === id) return;
+  }
+}
+
+const list = new Intl.ListFormat("en");
+
+/**
+ * Says whether a message needs this node any more, if it has asked for couriers.
+ * @param {Waiting | undefined} message
+ * @param {string} tag
+ */
+export function courierNotes(message, tag) {
+  if (message?.state !== "pending" || !message.couriers) return [];
+  const { to, couriers, no_courier } = message;
+  const note = (/** @type {string} */ tone, /** @type {string} */ word, /** @type {string} */ why) => [
+    make(tag, { class: "quiet" }, make("b", { class: tone }, word), ` ${why}`),
+  ];
+  if (couriers.length > 0) return note("good", "Safe to switch off.", `${list.format(couriers)} will bring it when ${to} is in reach.`);
+  /** @type {Record<string, string>} */
+  const reasons = {
+    turn: "No friend can carry it until earlier messages have gone.",
+    name: `No friend can carry it, as nobody in reach knows ${to}.`,
+  };
+  return note(
+    "wait",
+    "Keep this node on.",
+    reasons[no_courier ?? ""] ?? "No friend has it yet. They will see whom it is for, but cannot read it.",
+  );
+}
