@@ -51,6 +51,9 @@ func (r *Relay) hopAsScout(p *Packet) int {
 	}
 	followed, wasNear := p.To.ID, p.near
 	slot := r.highestFriend(p, followed)
+	if tether := r.hopOnTether(p, false); slot < 0 && tether >= 0 && !p.keepsOutOf(r.Links.At(tether).ID) {
+		slot = tether
+	}
 	if p.near = slot >= 0; !p.near {
 		_ = slices.DeleteFunc(p.To.Anchors[:], r.uselessAnchor)
 		followed, _ = r.strongestAnchor(&p.To.Anchors)

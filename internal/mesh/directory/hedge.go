@@ -1,0 +1,38 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A look-up's first question mostly takes under 50 ms. If it is not answered soon, it has met a dead link or gone to
+// a dead node, and the other near landmarks are asked in turn. These hedges leave the look-up's slow repeats as they are.
+const (
+	hedgeSlack = 40 * time.Millisecond // about a link's resend
+	// When all answers are late, more questions would not help.
+	hedgeBurst = 8
+	hedgeGap   = 500 * time.Millisecond
+)
+
+// hedgeSoon follows a question to that node or landmark.
+func (d *Directory) hedgeSoon(now time.Duration, q *lookup, asked wire.ID) {
+	way := d.anchoring.reach
+	if asked.Landmark() {
+		way = d.distance(asked)
+	}
+	if q.unanswered = append(q.unanswered, asked); d.clearWay(now, asked) {
+		d.lookups.timed.Set(q, min(q.nextAt, now+way.Travel()+hedgeSlack))
+	}
+}
+
+func (d *Directory) hedge(now time.Duration, q *lookup) {
+	d.lookups.timed.Set(q, q.nextAt)
+	others := slices.DeleteFunc(d.nearLandmarks(), func(id wire.ID) bool { return slices.Contains(q.unanswered, id) || !d.clearWay(now, id) })
+	if q.unanswered != nil && len(others) > 0 && d.lookups.hedges.Take(now, 1, hedgeBurst, hedgeGap) == 0 {
+		d.sendQuestion(now, relay.Address{ID: others[0]}, q.id, uint64(wire.Bit(q.doubt, wantsNews))|absence)
+		d.hedgeSoon(now, q, others[0])
+	}
+}

@@ -1,0 +1,134 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// New anchors and a wider field wait for the voltages to be still, since a mistake is heard by many. Meanwhile a node
+// is adrift, and moors: it lays tethers, which cost a packet each, to the anchors that its field may have lost. If it has
+// lost all, the nearest landmarks stand in for those that are gone. Afterwards it tells the landmarks that it has left
+// where it is, so that they can forward the mail of senders who have its old address.
+const (
+	firstMooringGap = time.Second
+	// A node that is adrift for longer has another trouble.
+	longestAdrift = 20 * time.Second
+)
+
+type mooring struct {
+	tethered     []anchor // at their distances as of then
+	standIns     []wire.ID
+	since, dueAt time.Duration
+	given        []wire.ID // the landmarks that senders may have as this node's anchors
+}
+
+// Anchors are the landmarks by which this node can be reached.
+func (d *Directory) Anchors() (anchors relay.Anchors) {
+	published := d.anchoring.published
+	if len(d.mooring.standIns) == 0 {
+		return published
+	}
+	gone := func(id wire.ID) bool { return !d.inReach(id) }
+	copy(anchors[:], append(slices.DeleteFunc(published.List(), gone), d.mooring.standIns...))
+	return anchors
+}
+
+// holds reports whether this node's field seems to reach an anchor. The fall is about the same both ways.
+func (d *Directory) holds(id wire.ID) bool {
+	for _, c := range d.anchoring.chosen {
+		if c.id == id && (c.short || c.confirmed && d.distance(id) <= c.confirmedAt+field.Neper) {
+			return !c.short
+		}
+	}
+	return d.distance(id) <= d.anchoring.reach
+}
+
+// moorings are the anchors that need tethers, and the landmarks that should stand in.
+func (d *Directory) moorings() (lost, standIns []wire.ID) {
+	published := d.anchoring.published.List()
+	for _, id := range published {
+		if d.inReach(id) && !d.holds(id) {
+			lost = append(lost, id)
+		}
+	}
+	if len(published) == 0 || slices.ContainsFunc(published, d.holds) {
+		return lost, nil
+	}
+	standIns = slices.DeleteFunc(d.nearLandmarks(), func(id wire.ID) bool { return slices.Contains(published, id) })
+	const enough = 2 // the nearest may be dead, and its field still falling
+	return lost, standIns[:min(len(standIns), max(0, enough-len(lost)))]
+}
+
+// moor returns when to look again.
+func (d *Directory) moor(now time.Duration) time.Duration {
+	a, m := &d.anchoring, &d.mooring
+	if at := a.firstHeard + stillFor; a.resuming && now < at { // its anchors may be booting too
+		return at
+	}
+	lost, standIns := d.moorings()
+	if len(lost)+len(standIns) == 0 {
+		m.since = 0
+	} else if m.since == 0 {
+		m.since = now
+	}
+	if m.since == 0 || now >= m.since+longestAdrift {
+		m.tethered, m.standIns = nil, nil
+		d.leaveAddress(now)
+		return wire.Never
+	}
+	if now >= m.dueAt {
+		m.tethered, m.dueAt = nil, now+firstMooringGap+(now-m.since)/4+d.slowness(now)
+	}
+	crowded := func(id wire.ID) bool { return d.relay.Fields.Limit(id) != field.Limit{} } // a whole town may be adrift behind it
+	m.standIns = slices.DeleteFunc(standIns, crowded)
+	d.layTethers(now, append(slices.DeleteFunc(lost, crowded), m.standIns...))
+	return m.dueAt
+}
+
+// layTethers leaves those be whose landmarks have not moved.
+func (d *Directory) layTethers(now time.Duration, landmarks []wire.ID) {
+	m := &d.mooring
+	laid := m.tethered
+	m.tethered = nil
+	for _, id := range landmarks {
+		c := anchor{id: id, distance: d.distance(id)}
+		if i := slices.IndexFunc(laid, c.near); i >= 0 {
+			c = laid[i]
+		} else {
+			d.send(now, relay.Address{ID: id}, message{verb: verbTether, number: helloStamp*uint64(stampOf(d.record)) | helloPressing})
+		}
+		if m.tethered = append(m.tethered, c); !slices.Contains(m.given, id) {
+			m.given = append(m.given, id)
+		}
+	}
+}
+
+// leaveAddress gives this node's anchors to the landmarks that are no longer among them.
+func (d *Directory) leaveAddress(now time.Duration) {
+	m, anchors := &d.mooring, d.Anchors()
+	for _, id := range m.given {
+		if !slices.Contains(anchors.List(), id) && d.inReach(id) {
+			d.send(now, relay.Address{ID: id}, message{verb: verbMoved, anchors: anchors})
+		}
+	}
+	m.given = append(m.given[:0], anchors.List()...)
+}
+
+func (d *Directory) hearMoved(from wire.ID, anchors relay.Anchors) {
+	if m, ok := d.book.roll.members[from]; ok {
+		m.moved = anchors
+		d.book.roll.members[from] = m
+	}
+}
+
+// forwarding is the address that a former member has left, if any.
+func (d *Directory) forwarding(id wire.ID) (anchors relay.Anchors) {
+	if d.book == nil {
+		return anchors
+	}
+	return d.book.roll.members[id].moved
+}

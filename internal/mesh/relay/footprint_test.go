@@ -1,0 +1,64 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/mesh/link"
+)
+
+// A catcher keeps what arrives at a station, and takes each directory packet for a tether.
+type catcher struct {
+	*station
+	got []*Packet
+}
+
+func (c *catcher) Arrived(_ time.Duration, p *Packet) { c.got = append(c.got, p) }
+
+func (c *catcher) Seen(now time.Duration, from *link.Link, p *Packet) {
+	if p.Kind == Directory {
+		c.Tether(now, from.Slot, p)
+	}
+}
+
+// lineToAHiddenNode returns the ends of a line. The first has no field.
+func lineToAHiddenNode() (n *network, hidden, far *catcher) {
+	n = newNetwork(4, [3]int{0, 1, 1000}, [3]int{1, 2, 1000}, [3]int{2, 3, 1000})
+	for _, s := range n.stations {
+		s.host = &catcher{station: s}
+	}
+	hidden, far = n.stations[0].host.(*catcher), n.stations[3].host.(*catcher)
+	hidden.Fields.Hold(n.now, hidden.id, field.None)
+	n.run(10 * time.Second)
+	return n, hidden, far
+}
+
+func TestOnePromptAnswerRetracesAQuestion(t *testing.T) {
+	for after, want := range map[time.Duration]int{footprintLife / 2: 1, 2 * footprintLife: 0} {
+		n, hidden, far := lineToAHiddenNode()
+		hidden.Send(n.now, &Packet{Kind: Signal, FromAnchors: Anchors{1}, To: Address{ID: far.id}})
+		n.run(after)
+		for _, kind := range []Kind{Body, Signal, Signal} {
+			far.Send(n.now, &Packet{Kind: kind, To: Address{ID: hidden.id}})
+		}
+		if n.run(time.Second); len(hidden.got) != want || want > 0 && hidden.got[0].Kind != Signal {
+			t.Errorf("after %v, %d packets came back, want %d", after, len(hidden.got), want)
+		}
+	}
+}
+
+func TestATetherTakesMailFromALandmarkForAWhile(t *testing.T) {
+	for after, want := range map[time.Duration]int{tetherLife / 2: 2, tetherLife + time.Second: 0} {
+		n, hidden, far := lineToAHiddenNode()
+		far.Landmark = far.id | 1
+		hidden.Send(n.now, &Packet{Kind: Directory, Upkeep: true, To: Address{ID: far.id}})
+		n.run(after)
+		for _, kind := range []Kind{Body, Signal, Directory} {
+			far.Send(n.now, &Packet{Kind: kind, Upkeep: kind == Directory, To: Address{ID: hidden.id}})
+		}
+		if n.run(time.Second); len(hidden.got) != want {
+			t.Errorf("after %v, %d packets came, want %d", after, len(hidden.got), want)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package relay
+
+import (
+	"maps"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// After a cut, a node's field may fall short of its anchors, and takes seconds to widen. Their own fields still lead
+// there. So the node sends a packet to each, and its path, the tether, takes mail across the gap.
+const (
+	tetherLife  = 8 * time.Second
+	mostTethers = 1024
+	// Of the packets that come within this time, the one with the fewest hops counts. So no circle forms.
+	tetherRound = 500 * time.Millisecond
+)
+
+type tether struct {
+	laidAt     time.Duration
+	slot, hops int
+}
+
+type tethers struct {
+	to      map[wire.ID]tether
+	sweptAt time.Duration
+}
+
+// Tether takes a packet from the friend in a slot as a way to its sender.
+func (r *Relay) Tether(now time.Duration, slot int, p *Packet) {
+	ts := &r.tethers
+	t, known := ts.to[p.From]
+	if known && now < t.laidAt+tetherRound && p.Hops > t.hops || !known && len(ts.to) >= mostTethers {
+		return
+	}
+	if ts.to == nil {
+		ts.to = map[wire.ID]tether{}
+	}
+	ts.to[p.From] = tether{now, slot, p.Hops}
+	r.Fields.Changes++ // stranded packets may have a way now
+}
+
+// sweep needs no alarm, since a node with links wakes every few seconds.
+func (ts *tethers) sweep(now time.Duration) {
+	if ts.to == nil || now < ts.sweptAt+tetherRound {
+		return
+	}
+	maps.DeleteFunc(ts.to, func(_ wire.ID, t tether) bool { return now >= t.laidAt+tetherLife })
+	if ts.sweptAt = now; len(ts.to) == 0 {
+		ts.to = nil
+	}
+}
+
+// tetherSlot is the slot of a node's tether, or -1. A packet that is not near its destination takes one up only at a
+// landmark, where the newest ends: any other may be broken further on.
+func (r *Relay) tetherSlot(id wire.ID, near bool) int {
+	if t, ok := r.tethers.to[id]; ok && (near || r.Landmark != 0) && r.ports[t.slot].state == link.Up {
+		return t.slot
+	}
+	return -1
+}
+
+// hopOnTether is the slot of the tether that a packet takes, or -1. The field comes first, unless it has failed the packet
+// before. The answer to a hello takes none, since it is to prove the field.
+func (r *Relay) hopOnTether(p *Packet, inField bool) int {
+	if inField && p.fallbacks == 0 || p.Upkeep && p.Kind == Directory {
+		return -1
+	}
+	return r.tetherSlot(p.To.ID, p.near)
+}
