@@ -74,7 +74,9 @@ type speller struct {
 
 func (w *speller) packet(b []byte) []byte {
 	p := w.p
-	p.spelt = nil
+	if p.spelt = nil; p.Unsealed {
+		return w.unsealed(b)
+	}
 	var space [mostOptions]byte
 	options := p.appendOptions(space[:0])
 	if w.roomy {
@@ -85,8 +87,11 @@ func (w *speller) packet(b []byte) []byte {
 	if b = binary.AppendUvarint(b, uint64(p.Hops+1)); len(options) > 0 {
 		b = wire.AppendBytes(b, options)
 	}
-	b = w.address(w.address(b, p.source()), p.To)
-	return wire.AppendBytes(w.head(b, p.Payload[:p.Head]), p.Payload[p.Head:])
+	return w.payload(w.address(w.address(b, p.source()), p.To))
+}
+
+func (w *speller) payload(b []byte) []byte {
+	return wire.AppendBytes(w.head(b, w.p.Payload[:w.p.Head]), w.p.Payload[w.p.Head:])
 }
 
 // code appends a phrase's code, or else plain. It reports whether the text must follow, and whether that has a number.
@@ -141,9 +146,13 @@ func (t *phrases) read(flags byte, in *wire.Reader, seq uint32) *Packet {
 	r := listener{phrases: t, in: in, seq: seq}
 	from := r.address()
 	p.From, p.FromAnchors, p.To = from.ID, from.Anchors, r.address()
+	return r.payload(p)
+}
+
+func (r *listener) payload(p *Packet) *Packet {
 	head := r.head()
-	rest := in.Bytes(MaxPayload - len(head))
-	if in.Err() != nil || r.lost || p.Kind == previewsKind {
+	rest := r.in.Bytes(MaxPayload - len(head))
+	if r.in.Err() != nil || r.lost || p.Kind >= unsealedKind { // passed on, those kinds would speak for this node
 		return nil
 	}
 	p.Payload, p.Head = append(append(make([]byte, 0, len(head)+len(rest)), head...), rest...), len(head)

@@ -1,0 +1,38 @@
+package relay
+
+import (
+	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Nearly every Keeping packet crosses only the link to its friend, whose session has the same two ends as its seal would.
+// There it needs neither that nor addresses: its envelope is this byte, the head, and the length of the rest.
+const unsealedKind = previewsKind - 1
+
+// sealFor seals a packet that may not cross a link as it is.
+func (p *Packet) sealFor(l *link.Link) {
+	if p.Unsealed && (l.ID != p.To.ID || !l.Current()) {
+		p.Unsealed = false
+		p.Seal(p)
+	}
+}
+
+func (w *speller) unsealed(b []byte) []byte { return w.payload(append(b, unsealedKind)) }
+
+// readPacket believes that byte only of a friend that knows it. One on 891f273 passes it on from anybody.
+func (r *Relay) readPacket(slot int, flags byte, in *wire.Reader, seq uint32) *Packet {
+	l, t := r.Links.At(slot), &r.ports[slot].phrases
+	if flags != unsealedKind || !l.Current() {
+		return t.read(flags, in, seq)
+	}
+	return (&listener{phrases: t, in: in, seq: seq}).payload(&Packet{Kind: Keeping, Hops: 1, From: l.ID, To: Address{ID: r.id}, Unsealed: true})
+}
+
+// text is about the length of a datagram without its seal.
+func (p *Packet) text() int {
+	if p.Unsealed {
+		return len(p.Payload)
+	}
+	const countAndTag = 18
+	return len(p.Payload) - p.Head - countAndTag
+}
