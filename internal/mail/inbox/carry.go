@@ -7,6 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mesh/post"
 )
 
 // This file is all that an inbox knows of couriers. It turns a pouch into the requests that its sender would make now.
@@ -70,7 +71,7 @@ func (h Hatch) Unpack(now time.Duration, b *Brought) {
 		for index := 0; index < letter.Count(e.Size) && (e.Ask == letter.Cancel || !b.overdue(now, e)); index++ {
 			from, to := letter.Bounds(e.Size, index)
 			item.Index, item.Piece = index, e.Piece[from:to]
-			in.consider(now, v, q, item, b.Hops)
+			in.consider(now, v, q, item, &post.Datagram{Hops: b.Hops})
 		}
 		if b.holdsUp(now, e) {
 			previous = mark.Max(previous, e.Number.Mark)

@@ -17,11 +17,12 @@ type (
 	Level  = batch.Level
 	Fork   = past.Fork
 
-	Config  = copies.Config
-	Host    = copies.Host
-	Office  = copies.Office
-	Reading = copies.Reading
-	Peek    = copies.Peek
+	Config   = copies.Config
+	Host     = copies.Host
+	Office   = copies.Office
+	Reading  = copies.Reading
+	Peek     = copies.Peek
+	Passages = copies.Passages
 )
 
 // Constants.

@@ -64,9 +64,14 @@ func (h header) nonce(from wire.ID) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(from)), h.boot), h.count)
 }
 
+type pair struct {
+	cipher.AEAD
+	key [chacha20poly1305.KeySize]byte
+}
+
 // pairCipher derives the key that two nodes share from their certified keys alone. A first contact thus needs no
 // round trip, and a conversation costs each end one public-key step.
-func pairCipher(self identity.Self, name identity.Name, key identity.ExchangeKey) (cipher.AEAD, error) {
+func pairCipher(self identity.Self, name identity.Name, key identity.ExchangeKey) (*pair, error) {
 	shared, err := self.Keys.Shared(key)
 	if err != nil {
 		return nil, err
@@ -76,5 +81,6 @@ func pairCipher(self identity.Self, name identity.Name, key identity.ExchangeKey
 	if err != nil {
 		return nil, err
 	}
-	return chacha20poly1305.NewX(secret)
+	aead, err := chacha20poly1305.NewX(secret)
+	return &pair{aead, [chacha20poly1305.KeySize]byte(secret)}, err
 }

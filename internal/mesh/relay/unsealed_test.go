@@ -7,13 +7,6 @@ import (
 	"harborline.example/voltmesh/internal/mesh/link"
 )
 
-type catcher struct {
-	*station
-	got *[]*Packet
-}
-
-func (c catcher) Arrived(_ time.Duration, p *Packet) { *c.got = append(*c.got, p) }
-
 func TestKeepingIsSealedUnlessItsOwnLinkCarriesItToACurrentFriend(t *testing.T) {
 	n := newNetwork(4, [3]int{0, 1, 1000}, [3]int{1, 2, 1000})
 	home, old := n.stations[0], n.stations[3]
@@ -22,17 +15,17 @@ func TestKeepingIsSealedUnlessItsOwnLinkCarriesItToACurrentFriend(t *testing.T) 
 	old.AddFriend(home.self.Certificate).Configure(n.now, home.address, 1000)
 	n.run(5 * time.Second)
 	for i, want := range []string{"a copy", "sealed", "sealed"} {
-		var got []*Packet
 		to := n.stations[1+i]
-		to.host = catcher{to, &got}
+		c := &catcher{to, nil}
+		to.host = c
 		for range 2 { // the second has its head as a phrase
 			home.Send(n.now, &Packet{Kind: Keeping, To: Address{ID: to.id}, Payload: []byte("a copy"), Head: 2, Unsealed: true, Seal: func(p *Packet) { p.Payload = []byte("sealed") }})
 			n.run(time.Second)
 		}
-		if len(got) != 2 {
-			t.Fatalf("node %d got %d packets", 1+i, len(got))
+		if len(c.got) != 2 {
+			t.Fatalf("node %d got %d packets", 1+i, len(c.got))
 		}
-		for _, p := range got {
+		for _, p := range c.got {
 			if string(p.Payload) != want || p.Unsealed != (i == 0) || p.From != home.id || p.Kind != Keeping {
 				t.Errorf("node %d got %+v", 1+i, p)
 			}

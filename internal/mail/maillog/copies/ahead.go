@@ -33,7 +33,7 @@ func (c *Copier) handOutAhead(now time.Duration, ready uint64) {
 func (f *friend) queued() bool {
 	bytes := f.stream.Unacked()
 	for i := len(f.requests) - 1; i >= 0 && f.requests[i].end == 0; i-- { // those are not yet in the stream
-		bytes += f.requests[i].size
+		bytes += f.requests[i].size - f.requests[i].spared
 	}
 	return bytes >= leastWindow && f.transit(bytes) > 2*f.transit(0)+longestQueue
 }

@@ -63,7 +63,8 @@ type Copier struct {
 	repairs    uint64        // see Repairs
 	untold     bool          // see watchTold
 
-	out []*request
+	passages []passage // of the batches that are not Confirmed, in order
+	out      []*request
 }
 
 // restart is for a row that was made anew. It takes the mark up to which an earlier boot has Confirmed that.
@@ -204,6 +205,7 @@ func (c *Copier) raise(now time.Duration) {
 		r.Places[batch.Kept], r.Backlog, b.Body = b.Last, r.Backlog-b.Size, nil
 	}
 	r.Places[batch.Confirmed] = max(r.Places[batch.Confirmed], r.Places[batch.Kept])
+	c.passages = c.passagesFrom(r.Places[batch.Confirmed] + 1)
 	if c.alone() || c.holdsOff && r.Needed <= r.Places[batch.Safe] {
 		c.confirmAlone()
 	}
@@ -406,7 +408,7 @@ func (c *Copier) handOut(now time.Duration, ready uint64, from mark.Mark, first,
 			if f.unstored >= window || f.queued() || old && f.unstored >= leastWindow && f.transit(f.unstored)-f.transit(0) > margin {
 				return b.Key
 			}
-			c.ask(now, f, &request{batch: b})
+			c.ask(now, f, c.copyFor(f, b))
 		}
 	}
 	return r.Batches[end-1].Key.Next()
@@ -424,7 +426,7 @@ func (c *Copier) soonest(now time.Duration, b *batch.Batch, ready uint64) (best 
 			f.needed = min(f.needed, need)
 			continue
 		}
-		wait := f.wait(now, b.Size)
+		wait := f.wait(now, b.Size-c.spared(f, b))
 		// Briefs are most of what a catch-up fetches, so they are scattered over all friends that are about as quick.
 		if b.Hauled().Briefs.Bytes >= leastWindow {
 			wait += wait / 4 / 256 * time.Duration(wire.Mix(wire.Mix(b.Place)^f.bit)%256)
@@ -454,7 +456,7 @@ func (c *Copier) replaceLate(now time.Duration, ready uint64) {
 			b.Awaited &^= f.bit
 			other, wait := c.soonest(now, b, ready)
 			if r.late = muchSooner(wait, f.remaining(now, r)) && other.unstored < window; r.late {
-				c.ask(now, other, &request{batch: b})
+				c.ask(now, other, c.copyFor(other, b))
 			} else {
 				b.Awaited |= f.bit
 			}

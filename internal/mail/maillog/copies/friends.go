@@ -205,7 +205,7 @@ func (fs *Friends) noteAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	fs.noteReading(f.name, Reading{m.Life, m.Clock, f.askedAt, now})
 	fs.refilled = fs.refilled || m.Whole
 	f.State, f.highest, f.whole, f.leaf, f.life, f.metIn = m.State, m.Highest, m.Whole, m.Leaf, m.Life, m.Life
-	f.unsteady = !m.Steady || !f.writable()
+	f.unsteady, f.fills = !m.Steady || !f.writable(), m.Fills
 }
 
 // post seals requests, and puts them in their sessions.
@@ -221,7 +221,9 @@ func (fs *Friends) post(now time.Duration, requests []*request) {
 				unread = append(unread, r.to)
 				continue
 			}
-			m = fs.secrets.sealBatch(r.Run, body)
+			if m = fs.secrets.sealBatch(r.Run, body); r.Patches != nil {
+				m, r.whole, r.Patches = fs.secrets.cut(m, body, r.Patches), m, nil
+			}
 		}
 		r.to.write(r, fs.withSignature(r, m)...)
 	}

@@ -35,6 +35,8 @@ func (g *Guard) hear(now time.Duration, f *friend, m keeper.Message) {
 		if m.Verb == keeper.Batch {
 			g.hearProof(now, f, &m)
 		}
+	case m.Verb == keeper.Fetch:
+		f.sendWhole(m.Run)
 	case m.Verb == keeper.Answer && !f.answered:
 		g.hearAnswer(now, f, &m)
 	case m.Verb == keeper.Batch && g.catchUp != nil && g.catchUp.wants(f, m.Run):

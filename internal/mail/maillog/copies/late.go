@@ -77,7 +77,7 @@ func (f *friend) delay(now time.Duration) time.Duration { return max(f.usual(now
 
 // wait is how long the friend should need for a new request with that many bytes.
 func (f *friend) wait(now time.Duration, bytes int) time.Duration {
-	return f.transit(f.unstored+f.unfetched+bytes) + f.delay(now)
+	return f.transit(f.toCross()+bytes) + f.delay(now)
 }
 
 // remaining is how long it should still need for a request.

@@ -19,6 +19,7 @@ import (
 // Secrets follow from the node's keys alone, so they outlive its disk.
 type Secrets struct {
 	cipher cipher.AEAD
+	key    [chacha20poly1305.KeySize]byte // of that
 	macKey identity.Seed
 }
 
@@ -29,15 +30,19 @@ func NewSecrets(keys identity.Keys) Secrets {
 	if err != nil {
 		panic(err) // a seed has the size of a key
 	}
-	return Secrets{aead, keys.Secret("voltmesh marks")}
+	return Secrets{aead, key, keys.Secret("voltmesh marks")}
 }
 
 // MAC authenticates data for one purpose, as this node's own.
 func (s *Secrets) MAC(purpose byte, data []byte) uint64 {
+	return binary.BigEndian.Uint64(s.hash(purpose, data))
+}
+
+func (s *Secrets) hash(purpose byte, data []byte) []byte {
 	h := hmac.New(sha256.New, s.macKey[:])
 	h.Write([]byte{purpose})
 	h.Write(data)
-	return binary.BigEndian.Uint64(h.Sum(nil))
+	return h.Sum(nil)
 }
 
 // Ticket returns a mark of this log in the form that others can show back.
@@ -63,7 +68,7 @@ func (s *Secrets) OpenBatch(m *keeper.Message) ([]byte, error) {
 	if keeper.IsParcel(m.Run.Mark) {
 		return slices.Clone(m.Sealed), nil // each of its facts has its own seal
 	}
-	return s.cipher.Open(nil, nonce(m.Run), m.Sealed, m.Run.Append(nil, mark.Mark{}))
+	return s.cipher.Open(nil, nonce(m.Run), s.mend(m), m.Run.Append(nil, mark.Mark{}))
 }
 
 // seal is for what has no mark. The nonce comes from the contents, so equal contents seal alike.

@@ -29,6 +29,7 @@ type session struct {
 	greeted  bool // the token has come
 	answered bool // and the whole answer
 	viaMesh  bool // it has been heard while its link was down
+	fills    bool // see keeper.Message
 	checking bool // a reply is to show that the token is still good, and that all has come
 	stream   stream.Stream
 
@@ -46,6 +47,7 @@ type session struct {
 	stored    uint64     // an offset in the stream
 	requests  []*request // that it has yet to sync
 	unstored  int        // their bytes
+	spared    int        // of those, what patches save its link
 	fetching  []*request // whose batches the node still lacks
 	unfetched int        // their bytes
 
@@ -62,11 +64,12 @@ type request struct {
 	batch *batch.Batch // to seal into it
 	term  *past.Term   // likewise
 
-	size    int
-	end     uint64        // in the stream
-	highest mark.Mark     // that the friend has synced once it is done
-	dueAt   time.Duration // if its link were all that counted
-	late    bool          // another friend was asked too
+	size, spared int
+	whole        *keeper.Message // of a batch that went with patches
+	end          uint64          // in the stream
+	highest      mark.Mark       // that the friend has synced once it is done
+	dueAt        time.Duration   // if its link were all that counted
+	late         bool            // another friend was asked too
 }
 
 // restart begins a new session. What the friend was known to hold stands until it answers.
@@ -82,6 +85,8 @@ func (f *friend) restart(now time.Duration, question uint64) {
 func (s *session) owes() bool {
 	return !s.answered || s.checking || len(s.requests) > 0 || len(s.fetching) > 0
 }
+
+func (s *session) toCross() int { return s.unstored - s.spared + s.unfetched }
 
 // left is the friend's room once its requests are done.
 func (s *session) left() int64 { return s.room - int64(s.unstored) }
@@ -119,9 +124,9 @@ func (f *friend) book(now time.Duration, r *request) *request {
 		if highest := mark.Max(f.Safe, mark.Max(r.Highest, r.Run.End())); f.Highest.Less(highest) {
 			f.Highest, f.markAt = highest, 0
 		}
-		f.requests, f.unstored = append(f.requests, r), f.unstored+r.size
+		f.requests, f.unstored, f.spared = append(f.requests, r), f.unstored+r.size, f.spared+r.spared
 	}
-	r.to, r.highest, r.dueAt = f, f.Highest, now+f.transit(f.unstored+f.unfetched)
+	r.to, r.highest, r.dueAt = f, f.Highest, now+f.transit(f.toCross())
 	return r
 }
 
@@ -130,7 +135,7 @@ func (f *friend) write(r *request, messages ...*keeper.Message) {
 	size := 0
 	for _, m := range messages {
 		encoded := m.Encode()
-		r.end, size = f.stream.Write(encoded), size+len(encoded)
+		r.end, size = f.stream.Write(encoded), size+len(encoded)+m.Patched()
 	}
 	if r.Verb != keeper.Fetch {
 		f.unstored, r.size = f.unstored+size-r.size, size
@@ -164,7 +169,8 @@ func (f *friend) receive(now time.Duration, frame *keeper.Frame) (done []*reques
 	f.unsteady = f.unsteady || f.room+f.spare <= 0
 	n := 0
 	for ; n < len(f.requests) && f.requests[n].end <= f.stored; n++ {
-		f.highest, f.unstored = f.requests[n].highest, f.unstored-f.requests[n].size
+		r := f.requests[n]
+		f.highest, f.unstored, f.spared = r.highest, f.unstored-r.size, f.spared-r.spared
 	}
 	if done, f.requests = f.requests[:n], f.requests[n:]; n > 0 {
 		f.learn(now, now-done[n-1].dueAt)

@@ -1,0 +1,121 @@
+package copies
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/subtle"
+	"encoding/binary"
+	"slices"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// This is the owner's side of [keeper.Patch].
+
+// Passages are the stretches of a record that friends have relayed.
+type Passages []passage
+
+type passage struct {
+	via   identity.Name
+	place uint64 // the first of its batch
+	patch keeper.Patch
+}
+
+// Add notes that some bytes of a datagram will lie at that offset, if a patch would be shorter than they are.
+func (list *Passages) Add(d *post.Datagram, piece []byte, at int) {
+	if offset := bytes.Index(d.Payload, piece); d.Via != "" && offset >= 0 && len(piece) > keeper.PatchSize*3/2 {
+		*list = append(*list, passage{via: d.Via, patch: keeper.Patch{At: at, Size: len(piece), Pad: d.Pad, Offset: offset}})
+	}
+}
+
+// Relayed takes the passages in the last so many bytes of the record that was just appended to a batch. They must not overlap.
+func (c *Copier) Relayed(home batch.Home, bytes int, passages Passages) {
+	slices.SortFunc(passages, func(a, b passage) int { return a.patch.At - b.patch.At })
+	for _, p := range passages {
+		p.place, p.patch.At = home.Batch.Place, p.patch.At+len(home.Batch.Body)-bytes
+		c.passages = append(c.passages, p)
+	}
+}
+
+// passagesFrom returns those of the batches from a place on.
+func (c *Copier) passagesFrom(place uint64) []passage {
+	i, _ := slices.BinarySearchFunc(c.passages, place, func(p passage, place uint64) int { return cmp.Compare(p.place, place) })
+	if i == len(c.passages) {
+		return nil
+	}
+	return c.passages[i:]
+}
+
+// patches calls yield with those that a friend could fill in a batch.
+func (c *Copier) patches(f *friend, b *batch.Batch, yield func(*keeper.Patch)) {
+	if !f.fills || b.Term != c.row.Head.Term {
+		return
+	}
+	list := c.passagesFrom(b.Place)
+	for i := 0; i < min(len(list), keeper.MaxPatches) && list[i].place == b.Place; i++ {
+		if list[i].via == f.name {
+			yield(&list[i].patch)
+		}
+	}
+}
+
+// spared is how many of a batch's bytes need not cross a friend's link.
+func (c *Copier) spared(f *friend, b *batch.Batch) (bytes int) {
+	c.patches(f, b, func(p *keeper.Patch) { bytes += p.Size - keeper.PatchSize })
+	return bytes
+}
+
+// copyFor returns the request by which a friend gets a batch.
+func (c *Copier) copyFor(f *friend, b *batch.Batch) *request {
+	r := &request{batch: b, spared: c.spared(f, b)}
+	c.patches(f, b, func(p *keeper.Patch) { r.Patches = append(r.Patches, *p) })
+	return r
+}
+
+// sendWhole is for a friend that could not fill a batch's patches.
+func (f *friend) sendWhole(run mark.Run) {
+	if i := slices.IndexFunc(f.requests, func(r *request) bool { return r.whole != nil && r.Run == run }); i >= 0 {
+		r := f.requests[i]
+		f.stream.Write(r.whole.Encode())
+		f.spared, r.spared, r.whole = f.spared-r.spared, 0, nil
+	}
+}
+
+// cut returns a sealed batch without the stretches that a friend can fill in. The seal still covers them.
+func (s *Secrets) cut(whole *keeper.Message, body []byte, patches []keeper.Patch) *keeper.Message {
+	m, from := &keeper.Message{Verb: keeper.Batch, Run: whole.Run}, 0
+	for _, p := range patches {
+		text := slices.Clone(body[p.At:][:p.Size])
+		p.Pad.XOR(text, p.Offset)
+		s.mask(m.Run, &p)
+		m.Patches, m.Sealed, from = append(m.Patches, p.Checked(text)), append(m.Sealed, whole.Sealed[from:p.At]...), p.At+p.Size
+	}
+	m.Sealed = append(m.Sealed, whole.Sealed[from:]...)
+	return m
+}
+
+// mend returns a batch as it was sealed, if its patches are genuine.
+func (s *Secrets) mend(m *keeper.Message) (sealed []byte) {
+	if len(m.Patches) == 0 {
+		return m.Sealed
+	}
+	own, rest := post.PadOf(&s.key, nonce(m.Run)), wire.NewReader(m.Sealed)
+	for _, p := range m.Patches {
+		sealed = append(append(sealed, rest.Take(max(0, p.At-len(sealed)))...), p.Text...)
+		text := sealed[len(sealed)-len(p.Text):]
+		s.mask(m.Run, &p)
+		p.Pad.XOR(text, p.Offset)
+		own.XOR(text, p.At)
+	}
+	return append(sealed, rest.Rest()...)
+}
+
+// mask hides the key of a patch, or shows it. Each place of each batch has a mask of its own, and only ever one key.
+func (s *Secrets) mask(run mark.Run, p *keeper.Patch) {
+	subtle.XORBytes(p.Pad.Key[:], p.Pad.Key[:], s.hash('p', binary.AppendUvarint(run.Append(nil, mark.Mark{}), uint64(p.At))))
+}
