@@ -319,6 +319,41 @@ func TestACarriedLetterIsUnknownIfItsDestinationLosesItsHistory(t *testing.T) {
 	})
 }
 
+func TestACarriedLetterNeverGoesToNewKeysAndTheNextDoes(t *testing.T) {
+	clinicIsOff(t, func(w *towns) {
+		ids := w.entrusts(byCourier("m1", 0))
+		if err := w.Announce("h1", w.Replace("clinic")); err != nil {
+			w.t.Fatal(err)
+		}
+		w.IgnoreInbox("clinic", true)
+		for range 2 { // the first time, its sender gets the new key
+			w.turnOf("clinic", time.Minute)
+			w.Run(resumption)
+			w.reads(0)
+			w.turnOf("home", time.Minute)
+			w.Run(handOver)
+		}
+		w.become(0, "unknown", ids...)
+		w.entrusts(byCourier("m2", 0))
+		w.turnOf("clinic", time.Minute)
+		w.reads(resumption, "m2")
+	})
+}
+
+func TestAPouchComesAgainUntilThereIsRoom(t *testing.T) {
+	clinicIsOff(t, func(w *towns) {
+		ids := w.entrusts(byCourier("m1", 5000))
+		w.SetDiskFull("clinic", true)
+		w.turnOf("clinic", time.Minute)
+		w.reads(0)
+		w.restart("clinic")
+		w.SetDiskFull("clinic", false)
+		w.reads(time.Minute, "m1")
+		w.turnOf("home", time.Minute)
+		w.become(resumption, "delivered", ids...)
+	})
+}
+
 // On a blank receipt it would be read, lost with the disk, and then brought again.
 func TestNoLetterGoesOnABlankReceiptWhileACourierHasOne(t *testing.T) {
 	clinicIsOff(t, func(w *towns) {

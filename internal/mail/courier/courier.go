@@ -162,8 +162,10 @@ func (s *Service) Answered(now time.Duration, name identity.Name) {
 
 // Cancelled says that a client has cancelled a message, so that its couriers are told at once.
 func (s *Service) Cancelled(now time.Duration, id string) {
-	if m := s.sender.hatch.WithID(id); s.sender.Stage(m) != outbox.Plain {
-		s.sender.due.Hasten(s.sender.errands[m.To()], now)
+	if m := s.sender.hatch.WithID(id); s.sender.Stage(m) == outbox.Carried {
+		e := s.sender.errands[m.To()]
+		e.heardAt = now - silence
+		s.sender.due.Hasten(e, now)
 	}
 }
 

@@ -101,7 +101,7 @@ func (s *sender) review(now time.Duration, e *errand) (next time.Duration) {
 	if e.pouch != nil && e.pouch.plan != fingerprint(plan.Append(nil)) {
 		s.discard(now, e)
 	}
-	if now < e.heardAt+silence && e.names == nil {
+	if now < e.heardAt+silence { // also after a start, as a receipt may be about to come
 		return min(now+reviewGap, e.heardAt+silence)
 	}
 	if e.pouch == nil && letters != nil && s.hatch.Silent(e.to) && s.hasKey(now, e) {
