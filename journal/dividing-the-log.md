@@ -53,4 +53,4 @@ These are the same byte for byte before and after, in the simulator:
 - `search --trace` of 708 seeds from 680000000, with the aims `mail` (250), `history`, `disks`, `friends` (120 each), `alerts` (50) and `all` (48). That is 479,592 lines, with 1,375 catch-ups.
 - The reports and histories of a storm and a hurricane of 300 nodes and 60 s, at load 4.
 
-Three tests had reached into what is now another package, and check the same through its door. `FuzzDisk` gave its term to a new `FuzzTerm`.
+Three tests had reached into what is now another package, and check the same through its door. `FuzzDisk` gave its term to a new `FuzzTerm`. Two fuzz tests of its users had a zero `Log`, which no longer works.

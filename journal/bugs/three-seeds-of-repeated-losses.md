@@ -21,6 +21,9 @@ The kind is that a catch-up in between changed what a later one keeps. Looking f
 | The trim is lost, and the old disk turns up only after that catch-up. | What counts again and is missing is a hole. |
 | A hole lies below a replaced batch, and is then filled. The list is in runs from place 1, so it passed for replaced. | Holes are looked up first. |
 
+The model's new promise was at first too wide, and `random/built-no-room` broke it. It counted the floor of a trim that lay past a hole, which was not lost and had replaced nothing.
+A batch that is missing there is a hole. The code keeps one that turns up, as a further case in that test shows, but the model does so only in its late runs.
+
 A term grows by a run of about 8 to 16 bytes for each boot that was trimmed. Its format is the same.
 
 ## 660003300: an acknowledgement outlived the record of its term

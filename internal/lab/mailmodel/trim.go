@@ -224,10 +224,11 @@ func (m *model) carriesUnsafe(e *end, trim uint8, kept set) bool {
 	return false
 }
 
-// noteReplaced completes a term, and judges it.
+// noteReplaced completes a term, and judges it. A trim past a hole has replaced nothing, so a batch that is missing below
+// its floor is a hole too. Only late runs keep one that turns up.
 func (m *model) noteReplaced(e *end, t *term, c choice) {
-	found := e.found | m.onDisk(e, e.log)
-	if !c.kept.covers(found & e.confirmed & e.floors(e.terms[c.newest].kept)) {
+	found, newest := e.found|m.onDisk(e, e.log), &e.terms[c.newest]
+	if !c.kept.covers(found & e.confirmed & e.floors(newest.kept&^newest.inert)) {
 		m.breaks(replacedGone)
 	}
 	if m.without(listAllReplaced) {

@@ -30,6 +30,7 @@ func TestWhatALostTrimReplacedCountsAgainThoughNoCatchUpHadFoundIt(t *testing.T)
 		"only the first found it":  {"a1 a2 a3 a4/a3 | a4/a3 | a2 a3", "a2 a3"},
 		"of an earlier boot":       {"b4<a/a3 | a1 a2 a3", "a1 a2 a3"},
 		"it turns up still later":  {"a4/a3 | a1 | a1 a2 a3", "a1 a2 a3"},
+		"the trim was past a hole": {"a3/a1 +a3 | a1 a2 a3/a1", "a1 a2 a3"},
 		"not while the trim lasts": {"a4/a3 | a4/a3 | a1 a2 a3 a4/a3", "a4"},
 	} {
 		var newest Term
