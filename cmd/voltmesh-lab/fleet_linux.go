@@ -28,6 +28,7 @@ func addFleetFlags(cmd *cobra.Command, o *fleet.Options, dirUsage string) {
 	flags.StringVar(&o.Binary, "voltmesh", "", "the node's `program` (default: the one beside the lab, or a new build)")
 	flags.Uint64Var(&o.Seed, "seed", 1, "decides the keys and the links' losses")
 	flags.DurationVar(&o.SettleTimeout, "settle-timeout", 90*time.Second, "how long to wait for the network to settle")
+	addUnaskedFlag(cmd, &o.Unasked)
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) { o.Progress = cmd.ErrOrStderr() }
 }
 

@@ -19,7 +19,7 @@ func searchCommand() *cobra.Command {
 	var from, seeds uint64
 	var workers int
 	var aim search.Aim
-	var shrink, trace bool
+	var shrink, trace, unasked bool
 	cmd := &cobra.Command{
 		Use:   "search",
 		Short: "Put small simulated networks through random faults, and judge each",
@@ -28,7 +28,12 @@ func searchCommand() *cobra.Command {
 			// Each network is small and soon garbage, so the collector would otherwise run all the time.
 			defer debug.SetGCPercent(debug.SetGCPercent(1000))
 			out, sum := cmd.OutOrStdout(), searchTotals{failed: map[report.Harm][]uint64{}, limits: map[report.Limit][]uint64{}}
-			search.Seeds(from, seeds, aim, workers, func(r search.Result) {
+			draw := func(seed uint64) search.Trial {
+				t := search.NewTrial(seed, aim)
+				t.Unasked = unasked
+				return t
+			}
+			search.Trials(from, seeds, draw, workers, func(r search.Result) {
 				sum.add(r)
 				if len(r.Problems) > 0 {
 					fmt.Fprintln(out, r)
@@ -52,8 +57,12 @@ func searchCommand() *cobra.Command {
 				fmt.Fprintf(out, "PASS: %d seeds from %d broke no promise%s.\n", seeds, from, but)
 				return nil
 			}
+			same := aim.String()
+			if unasked {
+				same += " --unasked"
+			}
 			fmt.Fprintf(out, "FAIL: %d of %d seeds. To study one: voltmesh-lab search --aim %s --from %d --seeds 1 --shrink --trace\n",
-				len(failed), seeds, aim, failed[0])
+				len(failed), seeds, same, failed[0])
 			return errFailed
 		},
 	}
@@ -62,6 +71,7 @@ func searchCommand() *cobra.Command {
 	flags.Uint64Var(&from, "from", 1, "the first `seed`")
 	flags.TextVar(&aim, "aim", search.AtAll, "the `part` to be hardest on: network, mail, history, limits, all of those in turn, links, disks, friends, alerts or couriers")
 	flags.IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "seeds to run at once, which never affects a result")
+	addUnaskedFlag(cmd, &unasked)
 	flags.BoolVar(&shrink, "shrink", false, "cut each failure down to the faults and rows that it needs, and list those")
 	flags.BoolVar(&trace, "trace", false, "list each seed's faults and rows, with all that its clients were told and its nodes logged")
 	return cmd

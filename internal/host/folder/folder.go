@@ -61,6 +61,7 @@ type Node struct {
 	Couriers   mail.CourierSettings
 	Forwards   []Forward
 	CopyLimit  int64 // the bytes that all friends' copies may take, or 0 for the default
+	Unasked    bool  // ask_first = false
 }
 
 // A Friend is an entry of the friend list.
@@ -92,6 +93,9 @@ func Write(dir string, n Node) error {
 		text += fmt.Sprintf("copies_mib = %d\n", n.CopyLimit>>20)
 	}
 	text += formatCouriers(n.Couriers)
+	if n.Unasked {
+		text += "ask_first = false\n"
+	}
 	for _, friend := range n.Friends {
 		text += formatFriend(n.Membership.Network, friend)
 	}
@@ -122,7 +126,7 @@ func load(dir string) (n Node, s *settings, err error) {
 	if s, err = readSettings(dir); err != nil {
 		return n, nil, err
 	}
-	n.ListenWS = s.listenWS
+	n.ListenWS, n.Unasked = s.listenWS, !s.askFirst
 	n.Forwards = s.forwards
 	n.Listen, n.API, n.WiFi, n.CopyLimit = s.listen, s.api, s.wifi, int64(s.copiesMiB)<<20
 	n.Couriers = s.couriers

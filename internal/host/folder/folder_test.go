@@ -62,6 +62,19 @@ func loadWith(t *testing.T, dir, settings string) (Node, error) {
 	return Load(dir)
 }
 
+func TestAskFirst(t *testing.T) {
+	dir, n, text := sample(t)
+	_, err := loadWith(t, dir, `ask_first = "no"`+"\n"+text)
+	wantError(t, err, ":1: ask_first: the value must be true or false")
+	if must(loadWith(t, dir, text)).Unasked || must(loadWith(t, dir, "ask_first = true\n"+text)).Unasked {
+		t.Error("it does not ask first")
+	}
+	n.Unasked = true
+	if check(t, Write(dir, n)); !must(Load(dir)).Unasked {
+		t.Error("it asks first")
+	}
+}
+
 func TestCopyLimit(t *testing.T) {
 	dir, want, text := sample(t)
 	_, err := loadWith(t, dir, "copies_mib = 0\n"+text)

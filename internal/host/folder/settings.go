@@ -27,6 +27,7 @@ type settings struct {
 	listen, api string
 	listenWS    string
 	copiesMiB   int
+	askFirst    bool
 	wifi        WiFi
 	couriers    mail.CourierSettings
 	top         table
@@ -64,7 +65,7 @@ func readSettings(dir string) (*settings, error) {
 var plainSpaces = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
 
 func parseSettings(path, text string) (*settings, error) {
-	s := &settings{path: path, text: plainSpaces.Replace(text), listen: DefaultListen, api: DefaultAPI}
+	s := &settings{path: path, text: plainSpaces.Replace(text), listen: DefaultListen, api: DefaultAPI, askFirst: true}
 	tables, err := parseTables(path, s.text)
 	if err != nil {
 		return nil, err
@@ -80,6 +81,7 @@ func parseSettings(path, text string) (*settings, error) {
 		setting{"couriers", optional, boolean(&s.couriers.Always)},
 		setting{"named_couriers", optional, namedCouriers(&s.couriers.Named)},
 		setting{"carry_for", optional, quoted(parseClients, &s.couriers.CarryFor)},
+		setting{"ask_first", optional, boolean(&s.askFirst)},
 		setting{"wifi", optional, quoted(parseAPI, &s.wifi.Address)},
 		setting{"wifi_off", optional, quoted(parseAPI, &s.wifi.Off)},
 		setting{"wifi_certificate", optional, quoted(asItIs, &s.wifi.Certificate)},

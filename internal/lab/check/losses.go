@@ -251,6 +251,7 @@ func (j *judge) historyLost(row int, by time.Duration) bool {
 
 // doubted is historyLost, for one cause of doubt. A destination's doubt covers only the letters that may have left
 // before the loss, or while an old image passed for sound. A sender's covers those that it had been offered.
+// With ask_first = false a later letter may leave for the lost era too, unless clocks show that nobody can have taken it.
 func (j *judge) doubted(row int, by time.Duration, doubts func(node int, own loss) bool) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	from, to := &j.lives[r.From], &j.lives[r.To]
@@ -259,7 +260,7 @@ func (j *judge) doubted(row int, by time.Duration, doubts func(node int, own los
 		if own.image {
 			over = own.caughtUp
 		}
-		return own.To <= by && (j.mayHaveLeft(row, over) || j.leftBlindly(row)) && doubts(r.To, own)
+		return own.To <= by && (j.mayHaveLeft(row, over) || j.leftBlindly(row) || j.h.Unasked && !j.timedAfter(row, own, by)) && doubts(r.To, own)
 	}) || slices.ContainsFunc(from.losses, func(own loss) bool {
 		return m.offered <= own.To && own.To <= by && doubts(r.From, own)
 	})

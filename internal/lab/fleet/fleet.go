@@ -36,6 +36,7 @@ type Options struct {
 	Keep          bool             // leaves the nodes' folders and logs behind
 	Seed          uint64           // decides the keys and the links' losses
 	Clients       scenario.Clients // their kind, for Run
+	Unasked       bool             // every node has ask_first = false
 	SettleTimeout time.Duration    // how long to wait for the network to settle before going on without that
 	Progress      io.Writer        // gets lines for a person
 }

@@ -168,6 +168,7 @@ func (f *fleet) writeFolders() error {
 			Listen:     f.relay.Listen(m.node).String(),
 			API:        m.api,
 			Token:      m.token,
+			Unasked:    f.Unasked,
 		}
 		for _, edge := range f.edges[m.node] {
 			n.Friends = append(n.Friends, folder.Friend{

@@ -143,6 +143,7 @@ func (r *run) rejoin() error {
 // history is the record of all labs that have run on this machine. The measures of the earlier ones are added.
 func (r *run) history(end time.Duration, m history.Measures) (*history.History, error) {
 	h := r.recorder.Finish(end, m)
+	h.Unasked = r.Unasked
 	if len(r.past.measures) == 0 {
 		return h, nil
 	}

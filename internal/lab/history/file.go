@@ -32,6 +32,7 @@ type header struct {
 	Faults   int              `json:"faults"`
 	End      time.Duration    `json:"end_ns"`
 	Clients  scenario.Clients `json:"clients"`
+	Unasked  bool             `json:"unasked,omitempty"`
 	Measures Measures         `json:"measures"`
 }
 
@@ -70,7 +71,7 @@ func Load(paths ...string) (*History, error) {
 func (h *History) Write(w io.Writer) error {
 	zipped := gzip.NewWriter(w)
 	e := &encoder{out: bufio.NewWriter(zipped), seen: map[ID]int{}}
-	if err := json.NewEncoder(e.out).Encode(header{formatName, formatVersion, h.Mode, h.Scenario, h.Faults, h.End, h.Clients, h.Measures}); err != nil {
+	if err := json.NewEncoder(e.out).Encode(header{formatName, formatVersion, h.Mode, h.Scenario, h.Faults, h.End, h.Clients, h.Unasked, h.Measures}); err != nil {
 		return err
 	}
 	h.records(e)
@@ -98,7 +99,7 @@ func decode(r io.Reader) (*History, error) {
 	case head.Format != formatName:
 		return nil, errors.New("not a history file")
 	}
-	h := &History{Mode: head.Mode, Scenario: head.Scenario, Faults: head.Faults, End: head.End, Clients: head.Clients, Measures: head.Measures}
+	h := &History{Mode: head.Mode, Scenario: head.Scenario, Faults: head.Faults, End: head.End, Clients: head.Clients, Unasked: head.Unasked, Measures: head.Measures}
 	d := &decoder{in: bufio.NewReader(io.MultiReader(text.Buffered(), r))}
 	if b, _ := d.in.ReadByte(); b != '\n' {
 		d.fail(errors.New("no newline after the header"))

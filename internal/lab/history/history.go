@@ -20,6 +20,7 @@ type History struct {
 	Faults    int           // how many it had; Applied holds only while that is still so
 	End       time.Duration // when the clients stopped, after a last look at every running node's inbox and outcomes
 	Clients   scenario.Clients
+	Unasked   bool // senders had ask_first = false
 	Offers    []Offer
 	FollowUps []FollowUp
 	Acks      []Ack

@@ -16,7 +16,7 @@ func Merge(parts ...*History) (*History, error) {
 		if h.Mode != all.Mode || h.Scenario != all.Scenario || h.Clients != all.Clients {
 			return nil, fmt.Errorf("history %d is of another scenario or mode, or has other clients, than the first", i+1)
 		}
-		all.End = max(all.End, h.End)
+		all.End, all.Unasked = max(all.End, h.End), all.Unasked || h.Unasked
 		all.Offers = append(all.Offers, h.Offers...)
 		all.FollowUps = append(all.FollowUps, h.FollowUps...)
 		all.Acks = append(all.Acks, h.Acks...)

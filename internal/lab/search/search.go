@@ -69,7 +69,7 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 			h = nil
 		}
 	}()
-	h, err := sim.Run(s, sim.Options{Seed: t.Seed, Workers: 1, Repeats: true, CountCopies: true, Clients: t.Clients, Patience: patience, Log: log})
+	h, err := sim.Run(s, sim.Options{Seed: t.Seed, Workers: 1, Repeats: true, CountCopies: true, Clients: t.Clients, Unasked: t.Unasked, Patience: patience, Log: log})
 	if err == nil {
 		result.Report, err = check.Judge(s, h)
 	}
@@ -113,13 +113,18 @@ func (r Result) String() string {
 
 // Seeds runs count seeds on that many threads. It hands over each result as it comes, one at a time.
 func Seeds(from, count uint64, aim Aim, workers int, got func(Result)) {
+	Trials(from, count, func(seed uint64) Trial { return NewTrial(seed, aim) }, workers, got)
+}
+
+// Trials is like Seeds, for trials that the caller draws.
+func Trials(from, count uint64, draw func(seed uint64) Trial, workers int, got func(Result)) {
 	var taken atomic.Uint64
 	var handing sync.Mutex
 	var all sync.WaitGroup
 	for range max(1, workers) {
 		all.Go(func() {
 			for i := taken.Add(1) - 1; i < count; i = taken.Add(1) - 1 {
-				result := NewTrial(from+i, aim).Run()
+				result := draw(from + i).Run()
 				handing.Lock()
 				got(result)
 				handing.Unlock()

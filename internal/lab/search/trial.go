@@ -54,6 +54,7 @@ type Trial struct {
 	Plots   []string
 	Dead    []int // nodes that are never started again
 	Clients scenario.Clients
+	Unasked bool // every node has ask_first = false
 	*scenario.Scenario
 }
 

@@ -1,6 +1,10 @@
 package outbox
 
-import "time"
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/letter"
+)
 
 // theirClock is what is known of a destination's clock. See [letter.Answer.Clock].
 type theirClock struct {
@@ -17,4 +21,15 @@ func (c *theirClock) read(asked, heard, reading time.Duration) {
 		most = min(most, before)
 	}
 	c.ahead, c.at = most, heard
+}
+
+// leftAt is [letter.Request.LeftAt].
+func (q *queue) leftAt(now time.Duration) time.Duration {
+	switch {
+	case q.theirClock.ahead != 0:
+		return now + q.theirClock.ahead
+	case !q.unaskedTo.None():
+		return letter.Unasked
+	}
+	return 0
 }

@@ -1,0 +1,23 @@
+package outbox
+
+import "time"
+
+// With [Config.Unasked] a new letter is bound to the era that is known, as it is accepted, and leaves once a friend has that
+// note. If the name then turns out to be silent or in another era, the letters that have not left ask first after all.
+
+// skipQuestion is for a letter that a client has just offered. On a crowded way the question is what gets a name its
+// turn. A letter for a person must first hear that its destination knows persons.
+func (q *queue) skipQuestion(now time.Duration, m *message) {
+	if !q.o.Unasked || !q.o.HasNotices(now) || q.path.Silent() || q.misses > 1 || q.full || q.crowded(now) || m.trailer.Personal() {
+		return
+	}
+	if q.toBind() == m && m.era == q.to.era && !q.o.stopping && q.o.mayNote(m) {
+		q.bindToKnownEra(now, m)
+		q.unaskedTo = m.number
+	}
+}
+
+// goesUnasked reports whether a letter may leave though its name has not just answered.
+func (q *queue) goesUnasked(m *message) bool {
+	return m != nil && !q.unaskedTo.Less(m.number) && !q.path.TimedOut()
+}
