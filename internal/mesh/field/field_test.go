@@ -360,7 +360,7 @@ func TestADearBridgeDrawsNoCurrentFromItsCheaperTwin(t *testing.T) {
 		m.tables[0].Hold(0, landmark, Top)
 		m.run(t, 10*time.Second)
 		dear, cheap := m.cables[town][slot], m.cables[town+2][twinSlot]
-		dear.Price = mostPrice
+		dear.Price = MostPrice
 		foot.Connect(m.now, slot, dear, true)
 		for step := range 40 {
 			cheap.Price = 4 + 3*math.Sin(float64(step))

@@ -81,13 +81,16 @@ func TestLagPutsTheTickOff(t *testing.T) {
 	}
 }
 
-func TestANewWayOrADeepSagDoesNotWaitForTheTick(t *testing.T) {
-	for name, change := range map[string]advert{"rise": {level: 2 * leap, wanted: true}, "sag": {level: -5 * Neper / 2, sag: 5}} {
+func TestANewWayOrABusyFieldsSagDoesNotWaitForTheTick(t *testing.T) {
+	for name, change := range map[string]advert{"rise": {level: 2 * leap, wanted: true}, "sag": {level: -Neper / 2, sag: 1}} {
 		table, level, now := relayed(landmark)
 		table.Connect(now, 0, NewCable(0, 1<<20), true) // this cable makes up no sag
 		table.Connect(now, 1, NewCable(4*delayPerNeper, 1<<30), true)
 		table.tick(now)
 		drain(table, 1)
+		if change.sag != 0 {
+			table.Busy(now, landmark)
+		}
 		tell(table, now, 0, advert{id: landmark, level: level + change.level, sag: change.sag, wanted: change.wanted})
 		if told, haste := drain(table, 1); len(told) != 1 || haste != Quick {
 			t.Errorf("%s: told %v with haste %d", name, told, haste)

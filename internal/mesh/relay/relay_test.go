@@ -229,10 +229,10 @@ func TestOnlyABodyThatWaitedAmongSeveralIsMarked(t *testing.T) {
 func TestAnIdleLinkLosesItsPriceWithinSeconds(t *testing.T) {
 	var p Price
 	for range 100 {
-		p.Step(1, time.Second)
+		p.Step(1, time.Second, PriceStep)
 	}
 	for range 15 * time.Second / PriceStep {
-		p.Step(0, 0)
+		p.Step(0, 0, PriceStep)
 	}
 	if p.Nepers > 0 {
 		t.Errorf("it is still %.1f nepers", p.Nepers)
