@@ -462,6 +462,28 @@ func TestAPouchCrossesSlowAndLossyLinks(t *testing.T) {
 	}
 }
 
+// No friend of the courier runs on, so nothing tells its clock's step from time spent switched off.
+func TestLimitACouriersClockDecidesWhatIsOverdue(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		off, step time.Duration
+		want      []string
+	}{
+		{time.Minute, time.Hour, []string{"m2"}},
+		{20 * time.Minute, -time.Hour, []string{"m1", "m2"}},
+	} {
+		w, brief := twoTowns(t, 1, 2, 10_000), byCourier("m1", 0)
+		w.CutPower("clinic")
+		brief.Deadline = 10 * time.Minute
+		w.entrusts(brief, byCourier("m2", 0))
+		w.each(w.CutPower, "home", "h1", "h2", "c1", "c2")
+		w.Run(c.off)
+		w.StepClock("h1", c.step)
+		w.each(w.Start, "h1", "c1", "clinic")
+		w.reads(resumption, c.want...)
+	}
+}
+
 func TestACourierLetsGoAfterAWeek(t *testing.T) {
 	clinicIsOff(t, func(w *towns) {
 		w.entrusts(byCourier("m1", 0))
