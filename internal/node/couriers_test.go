@@ -386,6 +386,21 @@ func TestAPouchHoldsUpNoOtherMailWhileNoFriendCanWrite(t *testing.T) {
 	})
 }
 
+func TestAPouchHoldsUpNoOtherMailIfTheFriendsHaveFailedUnnoticed(t *testing.T) {
+	clinicIsOff(t, func(w *towns) {
+		w.entrusts(byCourier("m1", 0))
+		w.each(w.CutPower, "h1", "h2")
+		w.turnOf("clinic", time.Minute)
+		w.Run(2 * time.Minute)
+		w.SetDiskFailing("c1", true)
+		w.SetDiskFailing("c2", true)
+		w.Start("h1")
+		w.Run(resumption)
+		w.try("h1", labelled("clinic", "other", 0))
+		(&reader{towns: w}).gets("other")
+	})
+}
+
 func TestWhatDoesNotFitAPouchGoesInTheNext(t *testing.T) {
 	t.Parallel()
 	for size, fit := range map[int]int{0: 256, mail.MaxBody: 4} {
