@@ -80,9 +80,8 @@ func TestMailFlowsSoonAfterABusyRadioFallsBack(t *testing.T) {
 	}
 }
 
-// The letter and its two copies cross in turn, which alone takes 13 to 16 s.
+// The letter crosses after its sender's copy, which alone takes 9 to 11 s.
 func TestMailFlowsSoonAfterABusyRadioFallsBackToTwoKilobits(t *testing.T) {
-	knownissue.Expect(t, "Mail can be late when a radio falls back to about 2 kbit/s")
 	for _, kbitPerS := range []float64{2.4, 2} {
 		for seed := range uint64(4) {
 			deliverAsARadioFallsBack(t, seed, cable("farm", "clinic", 5*ms, 1000), kbitPerS)
@@ -90,7 +89,7 @@ func TestMailFlowsSoonAfterABusyRadioFallsBackToTwoKilobits(t *testing.T) {
 	}
 }
 
-// The letter and its two copies need 18 s where the rate is set. Here both ends must first find it.
+// Both ends must first find the rate.
 func deliverAcrossALongLinkOfUnknownRate(t *testing.T, within time.Duration) {
 	for seed := range uint64(8) {
 		link := cable("farm", "clinic", 234*ms, 128)
@@ -105,7 +104,6 @@ func deliverAcrossALongLinkOfUnknownRate(t *testing.T, within time.Duration) {
 }
 
 func TestALargeLetterIsOnTimeAcrossALongLinkOfUnknownRate(t *testing.T) {
-	knownissue.Expect(t, "A long link is slower if its rate is not set")
 	deliverAcrossALongLinkOfUnknownRate(t, 26500*ms)
 }
 

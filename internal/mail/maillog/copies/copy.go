@@ -28,6 +28,8 @@ const (
 	smallBatch = 512
 	// A friend that has had none of the latest batches for this long gets their mark. So any friend can show that a disk is old.
 	markAfter = time.Minute
+	// A friend may be this much slower for each byte that patches spare its link. The other copy is the quick one.
+	sparedByte = 200 * time.Microsecond
 )
 
 // A Copier decides which friend gets which batch, and works out from their answers how far the log has come.
@@ -416,6 +418,7 @@ func (c *Copier) handOut(now time.Duration, ready uint64, from mark.Mark, first,
 
 // soonest returns the friend that should be done first with a further copy of a batch, and how long it should need.
 func (c *Copier) soonest(now time.Duration, b *batch.Batch, ready uint64) (best *friend, least time.Duration) {
+	var cheapest time.Duration
 	least, ready = wire.Never, ready&^b.Holders&^b.Sent
 	ready = cmp.Or(ready&c.roster.those(func(f *friend) bool { return f.hasRoom(b.Size) }), ready)
 	for _, f := range c.roster.friends {
@@ -426,7 +429,8 @@ func (c *Copier) soonest(now time.Duration, b *batch.Batch, ready uint64) (best 
 			f.needed = min(f.needed, need)
 			continue
 		}
-		wait := f.wait(now, b.Size-c.spared(f, b))
+		spared := c.spared(f, b)
+		wait := f.wait(now, b.Size-spared)
 		// Briefs are most of what a catch-up fetches, so they are scattered over all friends that are about as quick.
 		if b.Hauled().Briefs.Bytes >= leastWindow {
 			wait += wait / 4 / 256 * time.Duration(wire.Mix(wire.Mix(b.Place)^f.bit)%256)
@@ -434,8 +438,8 @@ func (c *Copier) soonest(now time.Duration, b *batch.Batch, ready uint64) (best 
 		if f.leaf && f.thin() && b.Holders|b.Awaited != 0 { // it needs that link for its own mail
 			wait += secondPatience / 2
 		}
-		if wait < least {
-			best, least = f, wait
+		if cost := wait - min(time.Duration(spared)*sparedByte, margin); best == nil || cost < cheapest {
+			best, least, cheapest = f, wait, cost
 		}
 	}
 	return best, least
