@@ -75,8 +75,8 @@ func TestMailForANameThatIsOffOutlastsItsLossWhateverBefallsTheSender(t *testing
 			w.each(w.Kill, "clinic", "c3")
 			ids := w.write(700, labels("m", 2, 40)...)
 			w.Run(10 * time.Second)
-			if pieces := w.Node("home").Status().Mail.PieceCopies; pieces != 1 {
-				t.Errorf("%d pieces went to a name that is off", pieces-1)
+			if m := w.Node("home").Status().Mail; m.Pieces != 1 || m.PieceCopies > 1+4 {
+				t.Errorf("%d pieces left for a name that is off, and %d went as drafts", m.Pieces-1, m.PieceCopies-m.Pieces)
 			}
 			fault(w)
 			w.opens("home")

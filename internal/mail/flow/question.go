@@ -23,6 +23,12 @@ func (p *Path[T]) Asked(now time.Duration, serial uint32, size int, cargo T) (as
 	return aside
 }
 
+// Answered takes an answer to a question that left at that time, and was no flight. One datagram may follow it.
+func (p *Path[T]) Answered(now, sentAt time.Duration) {
+	p.overtook(now - sentAt)
+	p.unanswered, p.ackedAt, p.probe = 0, now, p.probe || p.timeouts > 0
+}
+
 // JustAcked reports whether the last acknowledgement is about as new as one can be.
 func (p *Path[T]) JustAcked(now time.Duration) bool {
 	return p.ackedAt != 0 && now < p.ackedAt+2*p.Timeout()

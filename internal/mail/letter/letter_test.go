@@ -17,6 +17,12 @@ func (q *Request) encode() []byte {
 	for i := range q.Items {
 		b = q.AppendItem(b, &q.Items[i])
 	}
+	for _, d := range q.Drafts {
+		b = d.Append(b)
+	}
+	if q.LeftAt != 0 {
+		b = q.AppendTail(b)
+	}
 	return b
 }
 
@@ -107,6 +113,8 @@ func TestATagStandsForTheKeyAndThenForTheMessage(t *testing.T) {
 func FuzzDatagrams(f *testing.F) {
 	f.Add(largestRequest.encode())
 	f.Add(someAnswer.encode())
+	f.Add(withDrafts.encode())
+	f.Add(shortAnswer().encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if q, err := ParseRequest(b); err == nil {
 			if again, err := ParseRequest(q.encode()); err != nil || !reflect.DeepEqual(again, q) {

@@ -90,6 +90,9 @@ func (item *Item) Cut(body []byte, t Trailer, index int) {
 
 // inBody is how much of the piece is of the body.
 func (item *Item) inBody() int {
+	if item.Drafted {
+		return 0
+	}
 	from, to := Bounds(item.Size-item.Trailer, item.Index)
 	return max(0, to-from)
 }
@@ -112,5 +115,5 @@ func (item *Item) readTrailer(r *wire.Reader) {
 // cutRight reports whether the item has just the piece that it names, if any.
 func (item *Item) cutRight() bool {
 	from, to := Bounds(item.Size, item.Index)
-	return item.Ask != Take || item.Index < Count(item.Size) && len(item.Piece) == to-from
+	return !item.hasPiece() || item.Index < Count(item.Size) && len(item.Piece) == to-from
 }

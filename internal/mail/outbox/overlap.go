@@ -1,0 +1,168 @@
+package outbox
+
+import (
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// On an idle way the steps of asking first overlap. The look-up carries the question, as a rider. The body goes ahead as a
+// draft, so that only a few bytes cross once the letter may leave. A short request that is late is repeated once before
+// it times out. None of that changes when a letter may be bound, or counts as having left.
+
+const (
+	fewLetters = 4
+	fewPieces  = 2
+	leastDraft = 64 // bytes; a shorter body crosses as fast as the request for it
+
+	// A node spends only so many further datagrams on speed. So their share falls as its mail grows.
+	spareBurst = 4
+	spareGap   = time.Second
+
+	// An answer is late when it has taken a quarter more than the round trip, and time for a link's resend and a verdict.
+	lateMargin = 100 * time.Millisecond
+)
+
+// overlap is a queue's part in that.
+type overlap struct {
+	rider    letter.Rider
+	riderFor mark.Mark // the newest letter as that left
+	riderAt  time.Duration
+
+	lostDrafts time.Duration // those that had left by then
+
+	roundTrip time.Duration // of the last request that was acknowledged
+	repeatAt  time.Duration // or 0
+}
+
+// idle reports whether a few letters wait for a name that is not silent, on a clear way.
+func (q *queue) idle(now time.Duration) bool {
+	return q.open.letters <= fewLetters && !q.brief && !q.full && !q.path.Silent() && q.path.Limit() == field.Limit{} && !q.path.Congested(now) &&
+		!q.o.loaded.Any() && q.o.Office.Slowness(now) < 2*lateMargin
+}
+
+// spend reports whether a further datagram may go.
+func (q *queue) spend(now time.Duration) bool {
+	return q.o.spare.Take(now, 1, spareBurst, spareGap) <= 0
+}
+
+// Rider returns the question for a look-up of that name to carry, or nil.
+func (o *Outbox) Rider(now time.Duration, name identity.Name) []byte {
+	q := o.queueOf(name)
+	if q == nil || o.Unasked || !q.idle(now) || o.Office.Tightest() != (field.Limit{}) {
+		return nil
+	}
+	if !q.awaitsRider(now) {
+		o.Serial = (o.Serial + 1) % letter.Serials
+		unique := wire.AppendMillis(binary.BigEndian.AppendUint32(o.log.LastDurable().Append(nil, none), o.Serial), now)
+		q.rider, q.riderFor, q.riderAt = letter.Rider(binary.BigEndian.AppendUint64(nil, o.log.MAC('q', unique))), q.newest, now
+	}
+	return q.rider[:]
+}
+
+// awaitsRider reports whether one is under way for all the letters.
+func (q *queue) awaitsRider(now time.Duration) bool {
+	return q.rider != letter.Rider{} && q.riderFor == q.newest && now < q.riderAt+q.path.Timeout()
+}
+
+// hearAcks reports whether an answer is to anything that was on its way, and the newest letter as that left.
+func (q *queue) hearAcks(now time.Duration, a *letter.Answer) (newest mark.Mark, acked bool) {
+	heard := func(its mark.Mark, leftAt time.Duration) {
+		newest, q.roundTrip, q.repeatAt = mark.Max(newest, its), now-leftAt, 0
+		if q.to.earlier = !a.Current; a.Clock != 0 {
+			q.theirClock.read(leftAt, now, a.Clock)
+		}
+	}
+	acked = q.path.Acked(now, a.Acks, a.Congested, a.Share, func(c cargo) {
+		heard(c.newest, c.at)
+		q.acked(now, c)
+	})
+	if q.rider == (letter.Rider{}) || a.Rider != q.rider {
+		return newest, acked
+	}
+	q.rider = letter.Rider{}
+	q.path.Answered(now, q.riderAt)
+	heard(q.riderFor, q.riderAt)
+	return newest, true
+}
+
+// toDraft returns the next letter that should go ahead, or nil.
+func (q *queue) toDraft(now time.Duration) *message {
+	if q.to.earlier || !q.idle(now) {
+		return nil
+	}
+	m := q.open.first
+	for m != nil && (m.bound || m.draftedAt != 0 || m.shared != 0 || m.size < leastDraft || letter.Count(m.size) > fewPieces || m.passed()) {
+		m = m.after
+	}
+	return m
+}
+
+func (q *queue) draftOf(now time.Duration, m *message, index int) letter.Draft {
+	m.draftedAt = now
+	q.o.Counts.PieceCopies++
+	return letter.Draft{Number: m.number, Index: index, Piece: q.o.item(now, part{m, index}).Piece}
+}
+
+// sendDrafts sends a letter's pieces from an index on, in requests that ask for no answer.
+func (q *queue) sendDrafts(now time.Duration, m *message, from int) {
+	for index := from; index < letter.Count(m.size); index++ {
+		datagram := q.draftOf(now, m, index).Append(new(letter.Request).AppendHead(nil))
+		q.o.Office.SendWith(now, q.to.name, q.bodyClass(), datagram, post.Hints{})
+	}
+}
+
+// overlapWith follows up a question that is about to leave. If that only stands in for a rider, it takes a draft along.
+func (q *queue) overlapWith(now time.Duration, question []byte, class post.Class) ([]byte, post.Class) {
+	if q.path.Idle() {
+		q.expectAnswer(now)
+	}
+	if !q.awaitsRider(now) || q.path.Probing() {
+		return question, class
+	}
+	letter.SetStandsIn(question)
+	m := q.toDraft(now)
+	if m == nil {
+		return question, class
+	}
+	q.sendDrafts(now, m, 1)
+	return q.draftOf(now, m, 0).Append(question), q.bodyClass()
+}
+
+// hasDrafts reports whether a letter's pieces should be waiting at its destination.
+func (q *queue) hasDrafts(now time.Duration, m *message) bool {
+	return m.draftedAt > q.lostDrafts && now < m.draftedAt+letter.DraftLife/2 && !q.to.earlier
+}
+
+// expectAnswer is for a short request that is about to leave.
+func (q *queue) expectAnswer(now time.Duration) {
+	if trip := cmp.Or(q.roundTrip, q.o.Office.RoundTrip(q.to.name)); trip != 0 && !q.path.Probing() {
+		q.repeatAt = now + trip*5/4 + lateMargin + q.o.Office.Slowness(now)
+	}
+}
+
+// draft sends the letters that wait for an answer, each once a friend has it. That shows the node's own links to be quick,
+// and the question is then well ahead. If the two shared a packet, it would be as slow as the body.
+func (q *queue) draft(now time.Duration) {
+	for m := q.toDraft(now); m != nil && q.reached(m.number, maillog.Safe) && q.spend(now); m = q.toDraft(now) {
+		q.sendDrafts(now, m, 0)
+	}
+}
+
+// repeatEarly lets a late request go again, unless the node's own links explain that.
+func (q *queue) repeatEarly(now time.Duration) {
+	if q.repeatAt == 0 || now < q.repeatAt {
+		return
+	}
+	if q.repeatAt = 0; now < q.path.Due() && q.idle(now) && !q.heldUp() && q.spend(now) {
+		q.path.Retry(q.lost)
+	}
+}

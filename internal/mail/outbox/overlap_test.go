@@ -1,0 +1,104 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mesh/post"
+)
+
+// newDraftScript has sent the drafts of a letter of two pieces, and has had no answer.
+func newDraftScript(t *testing.T) *script {
+	s := newScript(t)
+	s.deaf, s.head.Current = true, true
+	s.offer(1, 1000, time.Hour)
+	s.Wait(10 * time.Millisecond)
+	if s.sent(""); len(s.drafts) != 2 {
+		t.Fatalf("%d drafts went ahead", len(s.drafts))
+	}
+	return s
+}
+
+func (s *script) answerQuestions() {
+	s.deaf = false
+	s.Wait(time.Millisecond)
+}
+
+func TestADraftedBodyCrossesAgainOnlyIfItIsMissing(t *testing.T) {
+	s := newDraftScript(t)
+	s.answerQuestions()
+	if s.sent("1.0 after 0"); !s.items()[0].Drafted || s.class != post.Signal || s.o.Counts.PieceCopies != s.o.Counts.Pieces {
+		t.Errorf("%+v in class %d", s.items(), s.class)
+	}
+	s.answer(letter.Report{Verdict: letter.Missing, Held: letter.Pieces{1}}, 1)
+	if s.sent("1.1 after 0"); len(s.items()[0].Piece) != 1000-letter.PieceSize {
+		t.Errorf("%+v", s.items())
+	}
+}
+
+func TestALetterGoesWholeToAnEarlierReleaseOrAfterALongSilence(t *testing.T) {
+	for _, current := range []bool{false, true} {
+		s := newDraftScript(t)
+		if s.head.Current = current; current {
+			s.Wait(letter.DraftLife)
+		}
+		s.answerQuestions()
+		s.sent("1.0 after 0, 1.1 after 0")
+	}
+}
+
+func TestALetterOfWhichOnlyDraftsLeftGoesToANewEraAfterARestart(t *testing.T) {
+	s := newDraftScript(t)
+	s.head.Era = 5
+	s.restart()
+	s.answerQuestions()
+	if m := s.o.unsettled[0]; !m.left || m.era != 5 {
+		t.Errorf("it is for era %d", m.era)
+	}
+}
+
+func TestABusySenderDraftsLittle(t *testing.T) {
+	s := newScript(t)
+	s.head.Current = true
+	for n := range 100 {
+		s.deaf = true
+		s.offer(1, 100, time.Hour)
+		s.Wait(5 * time.Millisecond)
+		s.answerQuestions()
+		s.say(letter.Taken, n+1)
+	}
+	if len(s.drafts) > spareBurst+1 {
+		t.Errorf("%d drafts in a second", len(s.drafts))
+	}
+}
+
+func TestOnlyTheAnswerToItsOwnRiderLetsALetterLeave(t *testing.T) {
+	s := newScript(t)
+	s.deaf, s.absent = true, true
+	s.offer(1, 1, time.Hour)
+	rider := letter.Rider(s.o.Rider(s.Now, "far"))
+	s.Wait(time.Millisecond)
+	s.offer(1, 1, time.Hour)
+	s.absent, s.head.Rider = false, letter.Rider{1}
+	s.say(0)
+	s.sent("")
+	s.head.Rider = rider
+	s.say(0)
+	if s.sent("1.0 after 0"); letter.Rider(s.o.Rider(s.Now, "far")) == rider {
+		t.Error("a rider was used twice")
+	}
+}
+
+func TestALateQuestionIsRepeatedOnceBeforeItTimesOut(t *testing.T) {
+	for roundTrip, want := range map[time.Duration]int{40 * time.Millisecond: 2, time.Second: 1} {
+		s := newScript(t)
+		s.deaf, s.roundTrip = true, roundTrip
+		s.offer(1, 1, time.Hour)
+		s.Wait(200 * time.Millisecond)
+		early := len(s.questions)
+		if s.Wait(550 * time.Millisecond); early != want || len(s.questions) != want {
+			t.Errorf("on a way of %v: %d questions, and then %d", roundTrip, early, len(s.questions))
+		}
+	}
+}
