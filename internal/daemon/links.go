@@ -13,7 +13,7 @@ import (
 var _ node.Machine = host{}
 
 func (h host) Transmit(to node.Endpoint, packet []byte) {
-	if *h.live && !h.d.halted.Load() && !h.d.websocket.Send(to, packet) {
+	if *h.live && !h.d.halted.Load() && !h.d.websocket.Send(to, packet) && !h.d.radios.Send(to, packet) {
 		h.d.udp.Send(h.d.now, to, packet)
 	}
 }
@@ -43,7 +43,7 @@ func (d *daemon) explainLinks(now time.Duration, friends []node.FriendStatus) {
 		}
 		err := d.udp.Failure(now, f.Address)
 		for _, to := range cmp.Or(d.friends.find(f.Name), new(friend)).endpoints() {
-			err = cmp.Or(err, d.websocket.Failure(to))
+			err = cmp.Or(err, d.websocket.Failure(to), d.radios.Failure(to))
 		}
 		if err != nil {
 			friends[i].Trouble = err.Error()

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode"
 
+	"harborline.example/voltmesh/internal/host/serial"
 	"harborline.example/voltmesh/internal/identity"
 )
 
@@ -26,6 +27,8 @@ func ParseFriendAddress(text string) (string, error) {
 		parse := parseFriendHost
 		if IsWebSocket(word) {
 			parse = parseWebSocket
+		} else if serial.IsAddress(word) {
+			parse = parseRadio
 		}
 		address, err := parse(word)
 		if err != nil {
@@ -56,6 +59,11 @@ func parseWebSocket(text string) (string, error) {
 	}
 	_, err = parseFriendHost(net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80")))
 	return u.String(), err
+}
+
+func parseRadio(text string) (string, error) {
+	_, err := serial.Parse(text)
+	return text, err
 }
 
 // ParseListenWS checks an address at which a node takes WebSocket.

@@ -1,0 +1,141 @@
+// Package serial carries the packets of a node's links over radios that speak KISS on a serial line. Each packet is one
+// frame, with no address: all on the channel hear it, and only its friend can open it.
+package serial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.bug.st/serial"
+
+	"harborline.example/voltmesh/internal/mesh/link"
+)
+
+const (
+	reopenPause = time.Second
+	// A device is let go of after this long with nothing to send, which outlasts any link's heartbeat and dials.
+	unusedAfter = 5 * time.Minute
+	mostQueued  = 64
+)
+
+var errNoAirtime = errors.New("its airtime is used up")
+
+// A Bind is all of a node's radios. It is safe for concurrent use.
+type Bind struct {
+	ctx     context.Context
+	receive func(from link.Endpoint, packet []byte)
+
+	mu     sync.Mutex
+	radios map[string]*radio // by device
+}
+
+type radio struct {
+	queue chan []byte
+
+	// Guarded by the Bind's mutex:
+	address Address // as last used
+	airtime airtime
+	served  bool
+	failure error
+}
+
+// NewBind makes one that lasts until ctx ends. It calls receive on each radio's own goroutine.
+func NewBind(ctx context.Context, receive func(from link.Endpoint, packet []byte)) *Bind {
+	return &Bind{ctx: ctx, receive: receive, radios: map[string]*radio{}}
+}
+
+// Send never waits. It reports false if the endpoint is of another transport.
+func (b *Bind) Send(to link.Endpoint, packet []byte) (ours bool) {
+	a, ours := to.(Address)
+	if !ours || len(packet) > a.MTU {
+		return ours
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := b.radios[a.Device]
+	if r == nil {
+		r = &radio{queue: make(chan []byte, mostQueued)}
+		b.radios[a.Device] = r
+	}
+	if r.address = a; !r.served {
+		r.served = true
+		go b.serve(r, a)
+	}
+	switch {
+	case len(r.queue) == mostQueued || r.failure != nil && r.failure != errNoAirtime:
+	case r.airtime.admit(time.Now(), a, packet):
+		r.failure = nil
+		r.queue <- Frame(packet)
+	default:
+		r.failure = errNoAirtime
+	}
+	return true
+}
+
+// Failure says why a radio cannot be used, or is nil.
+func (b *Bind) Failure(to link.Endpoint) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if a, ours := to.(Address); ours && b.radios[a.Device] != nil && b.radios[a.Device].failure != nil {
+		return fmt.Errorf("the radio at %s cannot be used: %w", a.Device, b.radios[a.Device].failure)
+	}
+	return nil
+}
+
+func (b *Bind) locked(do func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	do()
+}
+
+// serve uses a device once. The next packet after that has it opened again.
+func (b *Bind) serve(r *radio, a Address) {
+	port, err := open(a)
+	if b.locked(func() { r.failure = err }); err == nil {
+		err = b.carry(r, port, a.Baud)
+		b.locked(func() { r.failure = err })
+	}
+	time.Sleep(reopenPause)
+	b.locked(func() { r.served = false })
+}
+
+// open goes by the device's name first. A friend's card can name any file, and merely opening some devices has effects.
+func open(a Address) (serial.Port, error) {
+	path, err := filepath.EvalSymlinks(a.Device)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc([]string{"/dev/tty", "/dev/pts/", "/dev/rfcomm", "/dev/cu."}, func(kind string) bool { return strings.HasPrefix(path, kind) && path != kind }) {
+		return nil, errors.New("it is not a serial port")
+	}
+	return serial.Open(path, &serial.Mode{BaudRate: a.Baud})
+}
+
+func (b *Bind) carry(r *radio, port serial.Port, baud int) error {
+	address := func() (a Address) {
+		b.locked(func() { a = r.address })
+		return a
+	}
+	ctx, stop := context.WithCancelCause(b.ctx)
+	defer stop(nil)
+	context.AfterFunc(ctx, func() { port.Close() })
+	go func() { stop(ReadFrames(port, func(packet []byte) { b.receive(address(), packet) })) }()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(unusedAfter):
+			return nil
+		case frame := <-r.queue:
+			if _, err := port.Write(frame); err != nil || address().Baud != baud {
+				return err
+			}
+		}
+	}
+}
