@@ -71,7 +71,7 @@ func (t *Table) openRequest(now time.Duration, r uint16, epoch uint32) *request 
 	if newer(epoch, q.epoch) {
 		q.epoch, q.via = epoch, -1
 	}
-	q.expires = now + rememberAskers
+	q.expires = roughly(now, rememberAskers)
 	t.requestAt = min(t.requestAt, q.expires)
 	return q
 }
@@ -81,12 +81,19 @@ func (t *Table) wantEpoch(now time.Duration, r uint16) {
 	after := echoTime
 	if !t.rows[r].pressing() {
 		after = 2 * t.period()
+	} else if t.doomed(now, t.rows[r].id) {
+		after = slowEchoTime
 	}
 	q := t.openRequest(now, r, t.rows[r].epoch)
 	if q.retryAt == wire.Never || q.via < 0 || t.bestOffer(r) != q.via {
-		q.retryAt, q.backoff = min(q.retryAt, now+after), firstRequestRetry
+		q.retryAt, q.backoff = min(q.retryAt, roughly(now, after)), firstRequestRetry
 		t.requestAt = min(t.requestAt, q.retryAt)
 	}
+}
+
+// roughly is about that long from now, at a time that other requests share, so that one alarm serves them all.
+func roughly(now, after time.Duration) time.Duration {
+	return (now + after).Round(1 << (bits.Len64(uint64(after)) - 2))
 }
 
 // bestOffer is the slot that carries the most current toward the sink, or -1.
@@ -102,8 +109,8 @@ func (t *Table) sendRequest(now time.Duration, q *request) {
 	if via := t.bestOffer(q.row); via >= 0 && (via != q.via || now-q.sentAt >= mergeRequestsFor) {
 		q.via, q.sentAt = via, now
 		haste := Quick
-		if t.rows[q.row].is(wanted) {
-			haste = Urgent
+		if w := &t.rows[q.row]; w.is(wanted) && !t.doomed(now, w.id) {
+			haste = Urgent | Sole
 		}
 		t.mark(q.row, int(via), asking, haste)
 	}
@@ -117,7 +124,7 @@ func (t *Table) chaseRequests(now time.Duration) {
 			q.retryAt = wire.Never
 			if t.rows[q.row].said == None && t.bestOffer(q.row) >= 0 {
 				t.sendRequest(now, q)
-				q.retryAt, q.backoff, q.expires = now+q.backoff, min(2*q.backoff, lastRequestRetry), now+rememberAskers
+				q.retryAt, q.backoff, q.expires = roughly(now, q.backoff), min(2*q.backoff, lastRequestRetry), roughly(now, rememberAskers)
 			} else if q.askers == 0 {
 				q.expires = now
 			}
@@ -139,7 +146,7 @@ func (t *Table) hearRequest(now time.Duration, r uint16, slot int, epoch uint32)
 	switch {
 	case w.said == None: // the asker will hear of the withdrawal
 	case newer(w.epoch, epoch):
-		t.mark(r, slot, stale, Urgent)
+		t.mark(r, slot, stale, Urgent|Sole)
 	default:
 		q := t.openRequest(now, r, epoch)
 		q.askers |= 1 << slot
@@ -162,7 +169,7 @@ func (t *Table) enterEpoch(now time.Duration, r uint16, epoch uint32) {
 		return
 	}
 	for askers := t.requests[i].askers; askers != 0; askers &= askers - 1 {
-		t.mark(r, bits.TrailingZeros64(askers), stale, Urgent)
+		t.mark(r, bits.TrailingZeros64(askers), stale, Urgent|Sole)
 	}
 	if newer(epoch, t.requests[i].epoch) {
 		t.requests = slices.Delete(t.requests, i, i+1)

@@ -153,7 +153,7 @@ func TestDeadFieldIsForgottenCheaply(t *testing.T) {
 		t.Errorf("%d adverts on each link", perLink)
 	}
 	for v, table := range m.tables {
-		if table.rowsUsed() > 0 || table.Due() != wire.Never {
+		if len(table.rows) > 0 || table.Due() != wire.Never {
 			t.Fatalf("node %d still holds a row or a timer", v)
 		}
 	}

@@ -28,17 +28,13 @@ func (t *Table) slotOf(id wire.ID) *uint16 {
 // reindex makes the index anew, with room for one more row.
 func (t *Table) reindex() {
 	size := 16
-	for crowded(t.rowsUsed()+1, size) {
+	for crowded(len(t.rows)+1, size) {
 		size *= 2
 	}
 	t.index.slots = make([]uint16, size)
 	for r := range t.rows {
-		if t.rows[r].is(used) {
-			*t.slotOf(t.rows[r].id) = uint16(r) + 1
-		}
+		*t.slotOf(t.rows[r].id) = uint16(r) + 1
 	}
 }
 
 func crowded(rows, slots int) bool { return 3*rows > 2*slots }
-
-func (t *Table) rowsUsed() int { return len(t.rows) - len(t.free) }

@@ -73,7 +73,7 @@ func (t *Table) reprice(now time.Duration, slot int, price Level) {
 		return
 	}
 	for i := range t.rows {
-		if r := uint16(i); t.rows[r].is(used) && (price == 0 || t.price(r, slot) != t.felt(r, slot, was)) {
+		if r := uint16(i); price == 0 || t.price(r, slot) != t.felt(r, slot, was) {
 			t.solve(now, r, false)
 		}
 	}

@@ -33,7 +33,8 @@ const (
 	leastBatch      = 300
 
 	// A link that loses more than this repeats its batches itself.
-	lazyLoss = 0.15
+	lazyLoss  = 0.15
+	meshLinks = 5
 
 	// While mail waits for a link, it sends this many bytes for each byte of adverts.
 	mailPerAdvert = 3
@@ -83,12 +84,15 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 		tokens, gap = &t.quick, quickGap
 	}
 	if tokens != nil {
-		again = max(again, time.Duration(*tokens))
+		again = max(again, time.Duration(*tokens).Truncate(gap)) // so that links share their alarms
 	}
 	lag := min(r.Links.Lag(now), longestLag)
 	onBeat := lag >= firstLag && time.Duration(t.spell) > now-beat
 	if onBeat && haste == field.Quick {
 		again = max(again, time.Duration(t.spell).Truncate(beat))
+	}
+	if r.Fields.Dying(now) && haste == field.Quick {
+		again, onBeat = max(again, (t.tellAt+beat).Round(beat)), true
 	}
 	if again > now {
 		return parcel, again
@@ -104,7 +108,7 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 		return parcel, wire.Never
 	}
 	parcel = link.Parcel{Bytes: b, Owner: batch{haste: haste}}
-	if (haste&field.Urgent == 0 || lag > shortOfTime) && l.State() == link.Up && l.Loss() < lazyLoss {
+	if (haste&field.Urgent == 0 || lag > shortOfTime || haste&field.Sole == 0 && r.meshed()) && l.State() == link.Up && l.Loss() < lazyLoss {
 		parcel.Lazy, parcel.Owner = true, batch{haste, b[1:]}
 	}
 	t.telling, t.tellAt = !parcel.Lazy, now+leastGap+leastGapPerLag*lag
@@ -116,6 +120,17 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 		}
 	}
 	return parcel, 0
+}
+
+// meshed reports whether this node has so many links that its friends, too, most likely hear each wave from several sides.
+func (r *Relay) meshed() bool {
+	links := 0
+	for slot := range r.ports {
+		if r.ports[slot].state == link.Up {
+			links++
+		}
+	}
+	return links >= meshLinks
 }
 
 // Lost takes a lazy batch back from its link.

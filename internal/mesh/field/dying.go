@@ -1,0 +1,46 @@
+package field
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A landmark's withdrawal is hurried only to find another way to it. Where there is one, the field is back within moments.
+// Where there is none, the haste buys nothing, and in a blackout it would be most of all packets. So a node that has lost
+// several landmarks in vain takes them to be dead, and the next ones too.
+const (
+	severalLost = 3
+	lostInVain  = 500 * time.Millisecond
+	dyingFor    = 3 * time.Second // after the last loss
+	// slowEchoTime is the echoTime while they are dying. Friends then take up to a second and a half to pass a withdrawal on.
+	slowEchoTime = 2 * time.Second
+)
+
+// losses are the first few landmarks of a spell that have gone, and have not come back.
+type losses struct {
+	first          []wire.ID
+	fullAt, lastAt time.Duration
+}
+
+func (l *losses) lost(now time.Duration, id wire.ID) {
+	if now > l.lastAt+dyingFor {
+		l.first = l.first[:0]
+	}
+	if l.lastAt = now; len(l.first) < severalLost {
+		l.first, l.fullAt = append(l.first, id), now
+	}
+}
+
+func (l *losses) found(id wire.ID) {
+	l.first = slices.DeleteFunc(l.first, func(lost wire.ID) bool { return lost == id })
+}
+
+// Dying reports whether landmarks are going for good, so that Quick news can wait.
+func (t *Table) Dying(now time.Duration) bool {
+	l := &t.losses
+	return len(l.first) == severalLost && now > l.fullAt+lostInVain && now <= l.lastAt+dyingFor
+}
+
+func (t *Table) doomed(now time.Duration, id wire.ID) bool { return id.Landmark() && t.Dying(now) }

@@ -1,0 +1,88 @@
+package field
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// bereft is a star that has just lost several landmarks. Friend 0 leads to one more, and friend 1 is a little above it there.
+func bereft() (t *Table, lost []wire.ID) {
+	t = star(2)
+	tell(t, 0, 0, advert{id: landmark, level: Top - 10*Neper})
+	tell(t, 0, 1, advert{id: landmark, level: t.Level(landmark) + Neper})
+	for i := range severalLost {
+		lost = append(lost, landmark+wire.ID(2+2*i))
+		tell(t, 0, 0, advert{id: lost[i], level: Top - 10*Neper}, advert{id: lost[i]})
+	}
+	return t, lost
+}
+
+func TestLandmarksAreDyingOnlyWhileLossesAreInVain(t *testing.T) {
+	table, lost := bereft()
+	if table.Dying(lostInVain) || !table.Dying(time.Second) || table.Dying(dyingFor+1) {
+		t.Error("the spell has the wrong start or end")
+	}
+	if tell(table, 0, 0, advert{id: lost[0], level: Top - 30*Neper, epoch: 1}); table.Dying(time.Second) {
+		t.Error("a repair passes for a death")
+	}
+}
+
+func TestAWithdrawalWaitsForTheLastWayUpUnlessLandmarksAreDying(t *testing.T) {
+	for now, withdraws := range map[time.Duration]bool{lostInVain: false, time.Second: true} {
+		table, _ := bereft()
+		if tell(table, now, 0, advert{id: landmark}); (table.Level(landmark) == None) != withdraws {
+			t.Errorf("at %v the level is %d", now, table.Level(landmark))
+		}
+	}
+}
+
+func TestLiveFieldsOutlastDeathsAndSweepsAroundThem(t *testing.T) {
+	for seed := range uint64(10) {
+		m := ring(seed, 20, int(seed))
+		idOf := func(v int) wire.ID { return landmark + wire.ID(2*v) }
+		for v, table := range m.tables {
+			table.Hold(0, idOf(v), Top)
+			table.SetLimit(0, 0, Limit{Thin: uint8(v % 3)})
+		}
+		m.run(t, 5*time.Second)
+		for v := 0; v < len(m.tables); v += 2 {
+			m.tables[v].Hold(m.now, idOf(v), None)
+		}
+		for range 6 {
+			m.run(t, time.Second)
+			m.set(end{m.dice.IntN(len(m.tables)), 0}, false)
+			m.run(t, 2*round)
+			for _, table := range m.tables {
+				table.sweep(m.now) // with adverts queued, and requests open
+			}
+		}
+		m.run(t, 15*time.Second)
+		for sink := range m.tables {
+			m.checkClimb(t, idOf(sink), sink)
+			joined := m.joined(sink)
+			for v, table := range m.tables {
+				if (table.Level(idOf(sink)) != None) != (joined[v] && sink%2 == 1) {
+					t.Fatalf("seed %d: node %d has level %d for node %d", seed, v, table.Level(idOf(sink)), sink)
+				}
+			}
+		}
+	}
+}
+
+func TestATableGivesBackTheMemoryOfFieldsThatHaveGone(t *testing.T) {
+	table := star(9)
+	for i := range wire.ID(5000) {
+		tell(table, 0, 0, advert{id: small + 2 + 2*i, level: Floor + 20*Neper}, advert{id: small + 2 + 2*i})
+	}
+	tell(table, 0, 3, advert{id: small, level: Floor + 20*Neper, limit: 7})
+	table.Advance(sweepEvery)
+	for slot := range 9 {
+		drain(table, slot)
+	}
+	table.Advance(2 * sweepEvery)
+	if table.SetLimit(2*sweepEvery, 0, Limit{Thin: 1}); table.Bytes() > 1<<10 || table.FriendLevel(small, 3) != Floor+20*Neper || table.Limit(small).Thin != 7 {
+		t.Errorf("%d bytes are left, with level %d and limit %v", table.Bytes(), table.FriendLevel(small, 3), table.Limit(small))
+	}
+}

@@ -1,0 +1,63 @@
+package field
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A withdrawn field's best level is remembered for one to two of these, so that an echo can't revive it.
+const sweepEvery = 30 * time.Second
+
+// sweep removes the rows that nothing has referred to for a whole period, and gives their memory back.
+func (t *Table) sweep(now time.Duration) {
+	t.sweepAt = wire.Never
+	kept := make([]uint16, 0, len(t.rows))
+	for i := range t.rows {
+		r, w := uint16(i), &t.rows[i]
+		switch {
+		case w.said != None:
+		case !w.is(idle) || t.findRequest(r) != nil || slices.ContainsFunc(t.cellsOf(r), func(c cell) bool { return c != 0 }):
+			w.flags, t.sweepAt = w.flags|idle, now+sweepEvery
+		default:
+			t.budgets.refund(r, w.id)
+			continue
+		}
+		kept = append(kept, r)
+	}
+	if len(kept) < len(t.rows) {
+		t.keep(kept)
+	}
+	t.askForRefused()
+}
+
+// keep closes up those rows, which are in order.
+func (t *Table) keep(rows []uint16) {
+	t.rows, t.budgets.payer, t.cells = pick(t.rows, rows, 1), pick(t.budgets.payer, rows, 1), pick(t.cells, rows, len(t.ports))
+	if t.limits.heard != nil {
+		t.limits.heard = pick(t.limits.heard, rows, len(t.ports))
+	}
+	renumber := func(r *uint16) {
+		place, _ := slices.BinarySearch(rows, *r)
+		*r = uint16(place)
+	}
+	for i := range t.requests {
+		renumber(&t.requests[i].row)
+	}
+	for _, p := range t.ports {
+		for i := range p.queue {
+			renumber(&p.queue[i])
+		}
+	}
+	t.reindex()
+}
+
+// pick copies some rows of a matrix. Those beyond its end are zero.
+func pick[T any](matrix []T, rows []uint16, width int) []T {
+	picked := make([]T, len(rows)*width)
+	for i, r := range rows {
+		copy(picked[i*width:][:width], matrix[min(int(r)*width, len(matrix)):])
+	}
+	return picked
+}
