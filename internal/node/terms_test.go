@@ -41,14 +41,19 @@ func TestNewKeysOutliveTotalLossesToo(t *testing.T) {
 	}
 }
 
+// Terms go by whole seconds, so it tries each part of one. No two disks are replaced twice within a second.
 func TestASlowClockAfterASecondTotalLossMakesNoNewLetterUnknown(t *testing.T) {
 	t.Parallel()
 	for _, step := range []time.Duration{-24 * time.Hour, -50 * 365 * 24 * time.Hour} {
-		w := twoTowns(t, 1, 1, 10_000)
-		w.IgnoreOutcomes("home")
-		w.loseAllAndWrite(0, "m1")
-		w.loseAllAndWrite(step, "m2")
-		w.loseAllAndWrite(0, "m3")
+		for phase := time.Duration(0); phase < time.Second; phase += 100 * ms {
+			w := twoTowns(t, 1, 1, 10_000)
+			w.IgnoreOutcomes("home")
+			w.Run(phase)
+			for i, step := range []time.Duration{0, step, 0} {
+				w.loseAllAndWrite(step, labels("m", 1, 3)[i])
+				w.Run(time.Second)
+			}
+		}
 	}
 }
 

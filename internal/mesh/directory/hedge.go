@@ -12,6 +12,7 @@ import (
 // a dead node, and the other near landmarks are asked in turn. These hedges leave the look-up's slow repeats as they are.
 const (
 	hedgeSlack = 40 * time.Millisecond // about a link's resend
+	hedgeHops  = 4                     // each of which may lag
 	// When all answers are late, more questions would not help.
 	hedgeBurst = 8
 	hedgeGap   = 500 * time.Millisecond
@@ -23,14 +24,14 @@ func (d *Directory) hedgeSoon(now time.Duration, q *lookup, asked wire.ID) {
 	if asked.Landmark() {
 		way = d.distance(asked)
 	}
-	if q.unanswered = append(q.unanswered, asked); d.clearWay(now, asked) {
-		d.lookups.timed.Set(q, min(q.nextAt, now+way.Travel()+hedgeSlack))
+	if q.unanswered = append(q.unanswered[max(0, len(q.unanswered)-hedgeBurst):], asked); !d.crowded(asked) {
+		d.lookups.timed.Set(q, min(q.nextAt, now+way.Travel()+hedgeSlack+hedgeHops*d.relay.Links.Lag(now)))
 	}
 }
 
 func (d *Directory) hedge(now time.Duration, q *lookup) {
 	d.lookups.timed.Set(q, q.nextAt)
-	others := slices.DeleteFunc(d.nearLandmarks(), func(id wire.ID) bool { return slices.Contains(q.unanswered, id) || !d.clearWay(now, id) })
+	others := slices.DeleteFunc(d.nearLandmarks(), func(id wire.ID) bool { return slices.Contains(q.unanswered, id) || d.crowded(id) })
 	if q.unanswered != nil && len(others) > 0 && d.lookups.hedges.Take(now, 1, hedgeBurst, hedgeGap) == 0 {
 		d.sendQuestion(now, relay.Address{ID: others[0]}, q.id, uint64(wire.Bit(q.doubt, wantsNews))|absence)
 		d.hedgeSoon(now, q, others[0])

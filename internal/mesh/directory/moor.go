@@ -83,9 +83,8 @@ func (d *Directory) moor(now time.Duration) time.Duration {
 	if now >= m.dueAt {
 		m.tethered, m.dueAt = nil, now+firstMooringGap+(now-m.since)/4+d.slowness(now)
 	}
-	crowded := func(id wire.ID) bool { return d.relay.Fields.Limit(id) != field.Limit{} } // a whole town may be adrift behind it
-	m.standIns = slices.DeleteFunc(standIns, crowded)
-	d.layTethers(now, append(slices.DeleteFunc(lost, crowded), m.standIns...))
+	m.standIns = slices.DeleteFunc(standIns, d.crowded) // a whole town may be adrift behind one link
+	d.layTethers(now, append(slices.DeleteFunc(lost, d.crowded), m.standIns...))
 	return m.dueAt
 }
 

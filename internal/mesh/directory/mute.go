@@ -47,8 +47,11 @@ type mutes struct {
 
 // clearWay reports whether nothing on the way to a landmark is known to be thin, loaded or short of processor time.
 func (d *Directory) clearWay(now time.Duration, landmark wire.ID) bool {
-	return d.relay.Fields.Limit(landmark) == field.Limit{} && d.Unhurried(now)
+	return !d.crowded(landmark) && d.Unhurried(now)
 }
+
+// crowded reports whether the way up a field is thin or loaded.
+func (d *Directory) crowded(id wire.ID) bool { return d.relay.Fields.Limit(id) != field.Limit{} }
 
 // Unhurried reports whether processors show no sign of a shortage, so that a silence is not to be put down to one.
 func (d *Directory) Unhurried(now time.Duration) bool { return d.slowness(now) < firstSlowness }

@@ -51,10 +51,10 @@ func (d *Directory) Waiting(id wire.ID) bool {
 	return q != nil && q.place != nil
 }
 
-// Hurry puts the next few questions of an open look-up ahead of the others.
+// Hurry puts the next few questions of an open look-up ahead of the others, and ends its wait for the next.
 func (d *Directory) Hurry(now time.Duration, id wire.ID) {
 	if q := d.lookups.open[id]; q != nil {
-		if q.hurried = patientLookups; q.place != nil {
+		if q.hurried = patientLookups; q.place != nil || !q.resting && now >= q.askedAt+firstLookWait {
 			d.claim(now, q)
 		}
 	}

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"time"
 
@@ -178,6 +179,21 @@ func (g *Guard) opensAt() time.Duration {
 	return max(g.proofAt, g.openAt)
 }
 
+// seekStragglers has the last few friends that a start waits for asked through the mesh, since only their links may be
+// down. It returns when to look again.
+func (g *Guard) seekStragglers(now time.Duration) time.Duration {
+	const few, after = 2, openAfterAnswer / 8 // by then most links that work are up
+	unmet := g.roster.those(func(f *friend) bool { return !f.met })
+	if g.roster.stragglers = 0; g.phase != starting || !g.friends.heard || bits.OnesCount64(unmet) > few {
+		return wire.Never
+	}
+	if at := g.friends.heardAt + after; now < at {
+		return at
+	}
+	g.roster.stragglers = unmet
+	return wire.Never
+}
+
 // Flush sends what is due, and returns when Advance must next be called. It takes [Copier.HoldsOff] as the users last saw it.
 func (g *Guard) Flush(now time.Duration, heldOff, replaying bool) (next time.Duration) {
 	if !g.friends.dirty {
@@ -198,7 +214,7 @@ func (g *Guard) Flush(now time.Duration, heldOff, replaying bool) (next time.Dur
 		g.lookAt = min(g.lookAt, g.copier.raiseAt())
 	}
 	g.friends.dirty = false
-	g.lookAt = min(g.lookAt, g.talk(now))
+	g.lookAt = min(g.lookAt, g.seekStragglers(now), g.talk(now))
 	return g.lookAt
 }
 

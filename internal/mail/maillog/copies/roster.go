@@ -73,6 +73,8 @@ type roster struct {
 
 	spread      mark.Mark // every friend is to sync this mark or a later one
 	spreadUntil time.Duration
+
+	stragglers uint64 // see Guard.seekStragglers
 }
 
 func (r *roster) friend(name identity.Name) *friend {
@@ -111,7 +113,7 @@ func (r *roster) wanted(now time.Duration, f *friend) bool {
 	switch {
 	case f.givenUp:
 		return false
-	case f.up || r.everyone:
+	case f.up || r.everyone || r.stragglers&f.bit != 0:
 		return true
 	}
 	return !f.dropped && (r.allFull || f.answered && !f.whole || f.owes() && now < f.askUntil || now < r.spreadUntil && f.highest.Less(r.spread))
