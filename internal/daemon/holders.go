@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"harborline.example/voltmesh/internal/host/folder"
 )
@@ -31,7 +30,6 @@ func (d *daemon) keepHolders(saved string) {
 		case <-d.ended:
 			return
 		case <-d.friends.changed:
-		case <-time.After(warningPoll):
 		}
 	}
 }

@@ -30,6 +30,7 @@ func (d *daemon) logWarnings(ctx context.Context) {
 		case <-ticker.C:
 		}
 		d.locked(d.write.tick)
+		nudge(d.friends.changed)
 		go d.reviewUncopied()
 		if status, err := d.Status(); err == nil {
 			logged.update(status.Uptime, status.Warnings())

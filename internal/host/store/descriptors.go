@@ -31,7 +31,8 @@ func outOfDescriptors(err error) bool {
 // open is os.OpenFile. Whoever closes the file calls refill.
 func (d *descriptors) open(path string, flags int) (*os.File, error) {
 	for start := time.Now(); ; {
-		file, err := os.OpenFile(path, flags, 0o600)
+		// A regular file ignores O_NONBLOCK. Without it, Go spends four system calls on setting and clearing it.
+		file, err := os.OpenFile(path, flags|syscall.O_NONBLOCK, 0o600)
 		if !outOfDescriptors(err) || time.Since(start) > descriptorPatience {
 			return file, err
 		}

@@ -28,6 +28,8 @@ const (
 	cowMargin = 3 << 20
 	// roomAge is how old the answer of Room may be.
 	roomAge = time.Second
+	// With ampleRoom it may be older, since each look wakes other threads. The reserve covers a disk that fills meanwhile.
+	ampleRoom, ampleRoomAge = 1 << 30, 10 * time.Second
 )
 
 // space keeps the reserve, removes dead segments and measures the room. The reserve is a file that holds blocks,
@@ -144,11 +146,18 @@ func (s *space) measure() {
 // probeDue needs mu.
 func (s *space) probeDue() bool { return s.hoarding.Load() && time.Now().After(s.probeAt) }
 
-func (s *space) room() disk.Room {
+// olderThan reports whether the room must be measured again.
+func (s *space) olderThan(age time.Duration) bool {
 	s.mu.Lock()
-	stale := time.Since(s.measured) > roomAge
-	s.mu.Unlock()
-	if stale {
+	defer s.mu.Unlock()
+	if s.free >= ampleRoom && !s.short {
+		age = ampleRoomAge
+	}
+	return time.Since(s.measured) >= age
+}
+
+func (s *space) room() disk.Room {
+	if s.olderThan(roomAge) {
 		s.refresh()
 	}
 	s.mu.Lock()
@@ -198,8 +207,9 @@ func (s *space) settle(grown int64, dead []segment) {
 		s.probed = s.used
 		s.curious.Store(true)
 	}
-	s.discard(dead)
-	s.refresh()
+	if s.discard(dead); grown != 0 || len(dead) > 0 || s.olderThan(0) {
+		s.refresh()
+	}
 }
 
 // discard takes segments that the heads on disk have let go of.

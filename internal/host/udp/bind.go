@@ -17,6 +17,7 @@ type Bind struct {
 	socket  *Socket
 	other   otherPort
 	unsent  unsent
+	senders senders
 }
 
 // A Burst is the datagrams of one read. It is valid until the function that is given it returns.
@@ -63,7 +64,7 @@ func (b *Bind) Deliver(now time.Duration, burst Burst, to Receiver) {
 	burst.socket.heard(burst.datagrams)
 	for _, d := range burst.datagrams {
 		b.other.note(now, burst.socket, d.from)
-		to.Receive(now, began.Sub(d.arrived), Endpoint(d.from), d.packet)
+		to.Receive(now, began.Sub(d.arrived), b.senders.endpoint(d.from), d.packet)
 	}
 }
 

@@ -2,6 +2,7 @@ package udp
 
 import (
 	"net/netip"
+	"slices"
 	"unique"
 
 	"harborline.example/voltmesh/internal/mesh/link"
@@ -36,4 +37,21 @@ func (e endpoint) Transport() link.Transport {
 		return link.Transport{MTU: link.MaxPacket, Overhead: ipv6Headers}
 	}
 	return link.Transport{MTU: link.MaxPacket, Overhead: ipv4Headers}
+}
+
+// senders are the endpoints that were lately heard. A process that has just been woken has cold caches, and [Endpoint]
+// then costs more than opening the packet.
+type senders struct {
+	addresses [16]netip.AddrPort
+	endpoints [16]link.Endpoint
+	next      int
+}
+
+func (s *senders) endpoint(a netip.AddrPort) link.Endpoint {
+	i := slices.Index(s.addresses[:], a)
+	if i < 0 {
+		i, s.next = s.next, (s.next+1)%len(s.addresses)
+		s.addresses[i], s.endpoints[i] = a, Endpoint(a)
+	}
+	return s.endpoints[i]
 }
