@@ -130,7 +130,7 @@ func (q *queue) overlapWith(now time.Duration, question []byte, class post.Class
 	}
 	letter.SetStandsIn(question)
 	m := q.toDraft(now)
-	if m == nil {
+	if m == nil || now > q.riderAt+lateMargin { // a look-up that took so long has most likely lost its rider
 		return question, class
 	}
 	q.sendDrafts(now, m, 1)
@@ -149,12 +149,19 @@ func (q *queue) expectAnswer(now time.Duration) {
 	}
 }
 
-// draft sends the letters that wait for an answer, each once a friend has it. That shows the node's own links to be quick,
-// and the question is then well ahead. If the two shared a packet, it would be as slow as the body.
-func (q *queue) draft(now time.Duration) {
-	for m := q.toDraft(now); m != nil && q.reached(m.number, maillog.Safe) && q.spend(now); m = q.toDraft(now) {
+// draft sends the letters that wait for an answer, each once a friend has it, which shows the node's own links to be quick.
+// It returns when to call it again. A draft that left with its question would share a packet with it, and slow it at every hop.
+func (q *queue) draft(now time.Duration) (next time.Duration) {
+	for m := q.toDraft(now); m != nil && q.reached(m.number, maillog.Safe); m = q.toDraft(now) {
+		if at := q.questionAt + time.Millisecond; now < at {
+			return at
+		}
+		if !q.spend(now) {
+			break
+		}
 		q.sendDrafts(now, m, 0)
 	}
+	return wire.Never
 }
 
 // repeatEarly lets a late request go again, unless the node's own links explain that.
