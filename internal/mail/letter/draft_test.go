@@ -36,6 +36,17 @@ func TestADraftFitsInAnyQuestionAndIsNoItem(t *testing.T) {
 	}
 }
 
+func TestAShortRequestLeavesOutWhatIsUsual(t *testing.T) {
+	full, usual := largestRequest, Request{Serial: Serials - 1, More: true, Far: 1, Current: true, Short: true}
+	full.Current, full.Short = true, true
+	for q, size := range map[*Request]int{&full: len(largestRequest.encode()), &usual: 4} {
+		b := q.encode()
+		if got, err := ParseRequest(b); err != nil || !reflect.DeepEqual(&got, q) || len(b) != size {
+			t.Errorf("%d bytes became %+v, %v", len(b), got, err)
+		}
+	}
+}
+
 func TestTheUsualAnswerToAQuestionIsShort(t *testing.T) {
 	a := Answer{Short: true, Clock: ClockStarts, Share: flow.Share{Now: 1 << 20}, Acks: []uint32{Serials - 1}}
 	if n := len(a.encode()); n > 12 {

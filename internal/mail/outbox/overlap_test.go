@@ -102,3 +102,16 @@ func TestALateQuestionIsRepeatedOnceBeforeItTimesOut(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANewerNodeThatAnswersGetsShortRequests(t *testing.T) {
+	for _, current := range []bool{false, true} {
+		s := newDraftScript(t)
+		s.head.Current = current
+		s.answerQuestions()
+		short := s.requests[0].Short
+		s.deaf = true
+		if s.Wait(5 * time.Second); short != current || s.o.queueOf("far").readsShort() {
+			t.Errorf("newer: %t; short: %t", current, short)
+		}
+	}
+}
