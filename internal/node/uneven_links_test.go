@@ -72,10 +72,12 @@ func TestANodeIsFoundThoughOnlyOneEndOfItsLinkKnowsOfALongerDelay(t *testing.T) 
 
 // The detour is longer than the longest cable.
 func TestMailLeavesAFastLongLinkThatLosesMostPackets(t *testing.T) {
-	net := settled(t, 1, cable("a", "b", 100*ms, 10_000), cable("a", "c", 200*ms, 1000), cable("c", "b", 200*ms, 1000),
-		cable("from", "a", ms, 1000), cable("b", "to", ms, 1000))
-	net.Change("a", "b", func(c *radio.Conditions) { c.Loss = 0.9 })
-	for range 20 {
-		deliverSize(t, net, "from", "to", 64<<10, 30*time.Second)
+	for seed := range uint64(6) {
+		net := settled(t, seed, cable("a", "b", 100*ms, 10_000), cable("a", "c", 200*ms, 1000), cable("c", "b", 200*ms, 1000),
+			cable("from", "a", ms, 1000), cable("b", "to", ms, 1000))
+		net.Change("a", "b", func(c *radio.Conditions) { c.Loss = 0.9 })
+		for range 20 {
+			deliverSize(t, net, "from", "to", 64<<10, 30*time.Second)
+		}
 	}
 }
