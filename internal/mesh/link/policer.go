@@ -18,6 +18,8 @@ const (
 	// A trial needs more, or one in a hundred would pass by chance at a loss of 0.3.
 	trialRound   = 2 * cleanRound
 	longestTrial = 3 * time.Second
+	// A ruined link that usually loses this much tries no limit. No round could show it to be a wrong one.
+	mostUsualLoss = 0.5
 	// A limit grows by this share after a clean round, and by twice as much after each further one.
 	firstGrowth, fastestGrowth = 1.0 / 32, 0.5
 	// The usual loss is forgotten by halves, so that it is tested again.
@@ -72,7 +74,7 @@ func (l *Link) review(now time.Duration) {
 	usual := p.usualLoss * math.Exp2(-float64(now-p.usualAt)/float64(usualHalfLife))
 	total, took, roundTrip := float64(r.arrived+r.lost), now-r.beganAt, max(l.meter.base(), l.meter.clear)
 	loss := float64(r.lost) / max(1, total)
-	lossy := float64(r.lost) >= (usual+excessLoss*(1-usual))*total+chanceLosses+math.Sqrt(total*usual*(1-usual))
+	lossy := (usual < mostUsualLoss || !l.Ruined()) && float64(r.lost) >= (usual+excessLoss*(1-usual))*total+chanceLosses+math.Sqrt(total*usual*(1-usual))
 	failed := p.trial && (float64(r.lost) > (usual+excessLoss/3)*total+chanceLosses && total >= cleanRound/2 ||
 		took > longestTrial && loss > usual+excessLoss || l.session.misses > 2*chanceLosses)
 	var enough bool // a low limit, which may be a wrong one, must not need long to be raised
