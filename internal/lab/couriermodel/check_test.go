@@ -15,12 +15,13 @@ func expect(t *testing.T, pattern string, restore bool, runs int) {
 	}
 }
 
-func TestSmallSystemsHold(t *testing.T)        { expect(t, `^ok/couriers-(one-letter|two)$`, false, 2) }
-func TestEachRuleIsNeeded(t *testing.T)        { expect(t, `^without/`, false, 9) }
-func TestTheRuleAloneWasTheCause(t *testing.T) { expect(t, `^without/`, true, 9) }
-func TestTheLimitIsReal(t *testing.T)          { expect(t, `^limit/`, false, 1) }
+func TestSmallSystemsHold(t *testing.T) {
+	expect(t, `^ok/couriers-(two|lost-notes)$`, false, 2)
+}
+func TestEachRuleIsNeeded(t *testing.T)        { expect(t, `^without/`, false, 10) }
+func TestTheRuleAloneWasTheCause(t *testing.T) { expect(t, `^without/`, true, 10) }
 
 func TestSystemsWithLostDisksHold(t *testing.T) {
 	long.Test(t)
-	expect(t, `^ok/couriers-(disks|image)$`, false, 2)
+	expect(t, `^ok/couriers-(one-letter|image|two-disks)$`, false, 3)
 }

@@ -40,7 +40,7 @@ func (r *run) judgeRead(s *state, n number) {
 		l := s.from.letters[other]
 		s.breaks(outOfOrder, s.read[other] && offeredBefore(n, other))
 		mayArrive := !l.left || s.to.judge(other, item{take, l.era, l.blank}) == undecided
-		s.breaks(passedEarly, other < n && l.stage == open && mayArrive && !s.overdue[other] && s.spent.images == 0 && !(r.liars && l.wish))
+		s.breaks(passedEarly, other < n && l.stage == open && mayArrive && !s.overdue[other] && s.spent.images == 0)
 	}
 	s.read[n] = true
 }
@@ -78,12 +78,16 @@ func (s *state) giveUp() {
 }
 
 // judgeOneTrip wants one pouch to bring each of its letters that has time, unless an end has lost what the other has heard.
+// The first mail after a blind catch-up may take two.
 func (r *run) judgeOneTrip(s state) promise {
 	if s.spent.histories+s.spent.images > 0 || s.spent.strandings > 0 && s.spent.disks > 0 || r.liars {
 		return 0
 	}
 	p := r.pack(&s)
-	r.unpack(&s, p, s.overdue)
+	if a := r.unpack(&s, p, s.overdue); s.to.blind && !s.to.cameSince {
+		r.hear(&s, a)
+		r.unpack(&s, r.pack(&s), s.overdue)
+	}
 	for n, it := range p.items {
 		s.breaks(notBrought, it.ask == take && !s.overdue[n] && !s.read[n])
 	}

@@ -1,20 +1,21 @@
 package couriermodel
 
-import "slices"
+import "cmp"
 
 // A rule can be left out of a run, to show that it is needed.
 type rule uint8
 
 const (
-	countsAsLeft    rule = 1 + iota // a letter in a pouch keeps its era for good
-	noteIsSafe                      // and a friend has the note of that before the pouch goes
-	stopAtPlain                     // a pouch ends before the first open letter with no wish
-	passOverdue                     // a letter waits for each earlier one in its pouch, but not past that one's deadline
-	lastIsListed                    // the destination's last stands in for the one that was heard only if the pouch names it
-	mentionOthers                   // so it names the cancelled letters that went with no courier
-	carryCancels                    // a cancel goes the way that its letter went
-	noBlank                         // a carried letter gets no blank receipt
-	noBlankForLater                 // nor does any other to that name, until it has settled
+	countsAsLeft  rule = 1 + iota // a letter in a pouch keeps its era for good
+	noteIsSafe                    // and a friend has the note of that before the pouch goes
+	stopAtPlain                   // a pouch ends before the first open letter with no wish
+	passOverdue                   // a letter waits for each earlier one in its pouch, but not past that one's deadline
+	lastIsListed                  // the destination's last stands in for the one that was heard only if the pouch names it
+	mentionOthers                 // so it names the cancelled letters that went with no courier
+	carryCancels                  // a cancel goes the way that its letter went
+	namesBlind                    // a pouch counts after a blind catch-up only if it names that
+	earlierSince                  // or if an earlier letter has come since
+	endsAgree                     // a letter is passed only if the ends' clocks say that it is overdue too
 )
 
 func (r *run) has(x rule) bool { return r.without != x }
@@ -43,6 +44,7 @@ func (r *run) consider(s *state, n number, it item, previous number) {
 		d.verdicts[n], d.unmarked[n] = refused, d.stranded
 	case it.ask == take && previous == d.last() && previous < n && (!d.stranded || it.blank != 0):
 		d.verdicts[n], d.unmarked[n] = taken, d.stranded
+		d.cameSince = d.blind
 		r.judgeRead(s, n)
 	}
 }
@@ -68,10 +70,15 @@ func (r *run) pack(s *state) (p pouch) {
 			p.items[n].ask = mention
 		}
 	}
-	if p.heard = s.from.heard; !wanted {
+	if p.heard, p.blind = s.from.heard, s.from.blind; !wanted {
 		return pouch{}
 	}
 	return p
+}
+
+// stale reports whether a pouch may lack a blank receipt on which a lost disk took a letter. Each catch-up here is blind.
+func (r *run) stale(d *destination, p pouch, n number) bool {
+	return r.has(namesBlind) && d.blind && p.blind != d.term && !(r.has(earlierSince) && d.cameSince && d.last() < n)
 }
 
 // unpack has the destination do what the sender would, if it were there.
@@ -85,10 +92,12 @@ func (r *run) unpack(s *state, p pouch, overdue [numbers]bool) (a answer) {
 		if it.ask == nothing || it.ask == mention {
 			continue
 		}
-		if it.ask == cancel || !overdue[n] {
+		if r.stale(&s.to, p, n) && s.to.judge(n, it) == undecided {
+			a.blind = s.to.term
+		} else if it.ask == cancel || !overdue[n] {
 			r.consider(s, n, it, previous)
 		}
-		if it.ask == take && !(overdue[n] && r.has(passOverdue)) {
+		if it.ask == take && !(overdue[n] && (s.overdue[n] || !r.has(endsAgree)) && r.has(passOverdue)) {
 			previous = max(previous, n)
 		}
 		a.verdicts[n] = s.to.judge(n, it)
@@ -102,7 +111,7 @@ func (r *run) unpack(s *state, p pouch, overdue [numbers]bool) (a answer) {
 // hear takes an answer of any age. A last that the sender lacks has it catch up first.
 func (r *run) hear(s *state, a answer) {
 	from := &s.from
-	if from.letters[a.last].lost {
+	if from.blind = cmp.Or(a.blind, from.blind); from.letters[a.last].lost {
 		for n := range from.letters {
 			if l := &from.letters[n]; l.lost && l.stage == open && from.letters[onImage].stage != absent {
 				l.stage = cancelled
@@ -153,12 +162,11 @@ func (r *run) request(s *state, n number) (it item, previous number, ok bool) {
 
 // keepBlank gives a stranded destination's receipt to the letters that have left.
 func (r *run) keepBlank(s *state) {
-	carried := func(l letter) bool { return l.unsettled() && l.carried && r.has(noBlank) }
-	if !s.to.stranded || slices.ContainsFunc(s.from.letters[:], carried) && r.has(noBlankForLater) {
+	if !s.to.stranded {
 		return
 	}
 	for n := range s.from.letters {
-		if l := &s.from.letters[n]; l.unsettled() && l.left && l.era == s.to.era && l.blank == 0 && !carried(*l) {
+		if l := &s.from.letters[n]; l.unsettled() && l.left && l.era == s.to.era && l.blank == 0 {
 			l.blank = s.to.term + 1
 		}
 	}

@@ -51,12 +51,15 @@ type sender struct {
 	letters [numbers]letter
 	era     uint8
 	heard   number
+	blind   uint8
 }
 
 type destination struct {
 	verdicts  [numbers]verdict
 	unmarked  [numbers]bool // no friend knows of that verdict
 	era, term uint8
+	blind     bool // it has caught up in this era
+	cameSince bool // and taken a letter since
 	stranded  bool // no friend can write
 }
 
@@ -77,6 +80,7 @@ type item struct {
 type pouch struct {
 	items [numbers]item
 	heard number
+	blind uint8
 }
 
 type answer struct {
@@ -84,6 +88,7 @@ type answer struct {
 	era      uint8
 	last     number
 	lost     number // the pouch's heard, if the destination lacks that
+	blind    uint8  // the term that the pouch should have named
 }
 
 type state struct {

@@ -90,7 +90,7 @@ func (d *destination) catchUp() {
 			d.verdicts[n] = undecided
 		}
 	}
-	d.term++
+	d.term, d.blind, d.cameSince = d.term+1, true, false
 	d.mend()
 }
 
@@ -108,7 +108,7 @@ func (r *run) destinationFaults(s *state, try stepper) {
 		try("D begins an era, and has lost its verdicts from letter %d on", from, s.spent.histories < r.histories, func(s *state) {
 			s.spent.histories++
 			s.to.catchUp()
-			s.to.era++
+			s.to.era, s.to.blind = s.to.era+1, false
 			clear(s.to.verdicts[from:])
 		})
 	}
