@@ -30,19 +30,32 @@ The one thing that a slow network does break is a blank receipt. A direct piece 
 If the ends meet while no friend of the destination can write, the letter is read on a blank receipt. The disk is lost, and the pouch, which shows no receipt, brings it again.
 
 - *The study's rule:* a pouch counts only in the term that it names. Then every replaced disk costs each waiting letter a round trip of days. So does every first letter to a node that has ever caught up, as records give only the era.
-- *Only after a blind catch-up:* nearly all are blind where friends restart daily.
-- *Chosen:* the sender keeps no blank receipt while a courier may have a letter to that name. My first version held back only the carried letter. Then a later one is read, the disk is lost, and the pouch brings the cancelled one out of order.
+- *Built first (92d70a9), and removed:* the sender keeps no blank receipt while a courier may have a letter to that name. Holding back only the carried letter is not enough: a later one is read, the disk is lost, and the pouch brings the cancelled one out of order.
+  Mail that never asked for couriers then waited, and a sender that lost its notes caused a double. That was called a limit, as a letter that waits at a courier while its destination replaces a disk "must arrive". It need not arrive on that trip.
+- *By the pouch's age:* it spares a pouch that was sealed after the catch-up, but a courier's wrong clock could then cause a double.
+- *Chosen:* the study's rule, but only after a blind catch-up, and only until a letter of that sender has come since. That is the test which orphans already had.
 
-The price is a wait while all of a destination's friends cannot write, and one limit (`limit/couriers-lost-notes`). Its two histories:
-(1) a letter waits at a courier while its destination replaces a disk, and must arrive; (2) the same, but its sender had lost every note of the courier, and had sent it on a blank receipt.
-The destination sees the same in both. The sender in (2) sees what one sees whose letter never asked for couriers, and that must go on a blank receipt.
+The price is one more round trip, once for each sender and blind catch-up. Nearly all catch-ups are blind where friends restart daily. The two histories:
+(1) a letter waits at a courier while its destination replaces a disk; (2) meanwhile the ends met, and it was read on a blank receipt.
+The destination sees the same in both, and only the sender knows. If records gave the catch-up as they give the era, a pouch that was sealed after it would be spared. That was not built.
 
 An entry that no friend can write holds up later ones until its sender shows a receipt. So a pouch is unpacked only after a friend has written a trial record.
 
+## A courier's clock
+
+At first the courier's word alone let a later letter pass an overdue one, so one clock that jumped failed a letter early. A pouch now has its sender's time of day, and the destination's must agree.
+If they differ, the courier's is ahead or the destination's is behind, and nothing tells which. A wait is right for both.
+An end whose clock is unset goes by the courier, or each letter that ran out would cost those behind it a round trip.
+Ends that call a letter overdue against the courier are not heeded: a clock that is a day ahead would stop all carried mail, and a late letter only turns `unconfirmed` into `delivered`.
+
+## A destination on 891f273
+
+It takes no pouch, and neither a record nor a card says what a node runs. The sender knows only from an answer in this boot, and then says `no_courier: upgrade`. Couriers still get the pouch, as the name may be upgraded while it is off.
+
 ## The model
 
-`internal/lab/couriermodel` has up to three letters and two couriers. Its ten systems hold in 36 million states, one of them with couriers that lie about ages.
-From every state, each letter can settle with the ends together, and each carried one with them apart. Each of nine rules has a counterexample without it.
+`internal/lab/couriermodel` has up to three letters and two couriers. Its twelve systems hold, one of them with couriers that lie about ages.
+From every state, each letter can settle with the ends together, and each carried one with them apart. Each of ten rules has a counterexample without it.
 It leaves out pieces, room, keyed repeats, orphans' receipts and the destination's images, which only the search and the tests try.
 
 Its first surprise was its own: an answer in a receipt must say that a last is lost, as direct ones do, or the sender names that last for ever.

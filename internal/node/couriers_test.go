@@ -354,26 +354,6 @@ func TestAPouchComesAgainUntilThereIsRoom(t *testing.T) {
 	})
 }
 
-// On a blank receipt it would be read, lost with the disk, and then brought again.
-func TestNoLetterGoesOnABlankReceiptWhileACourierHasOne(t *testing.T) {
-	clinicIsOff(t, func(w *towns) {
-		w.entrusts(byCourier("m1", 0))
-		w.CutPower("h2")
-		w.SetDiskFailing("c1", true)
-		w.SetDiskFailing("c2", true)
-		w.Start("clinic")
-		r := &reader{towns: w}
-		w.Run(2 * time.Minute)
-		r.gets()
-		w.each(w.CutPower, "home", "clinic", "c1", "c2")
-		w.SetDiskFailing("c1", false)
-		w.SetDiskFailing("c2", false)
-		w.each(w.Start, "c1", "c2", "h2", "clinic")
-		w.Run(2 * time.Minute)
-		r.gets("m1")
-	})
-}
-
 func TestAPouchHoldsUpNoOtherMailWhileNoFriendCanWrite(t *testing.T) {
 	clinicIsOff(t, func(w *towns) {
 		w.entrusts(byCourier("m1", 0))
@@ -477,28 +457,6 @@ func TestAPouchCrossesSlowAndLossyLinks(t *testing.T) {
 	}
 }
 
-// No friend of the courier runs on, so nothing tells its clock's step from time spent switched off.
-func TestLimitACouriersClockDecidesWhatIsOverdue(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct {
-		off, step time.Duration
-		want      []string
-	}{
-		{time.Minute, time.Hour, []string{"m2"}},
-		{20 * time.Minute, -time.Hour, []string{"m1", "m2"}},
-	} {
-		w, brief := twoTowns(t, 1, 2, 10_000), byCourier("m1", 0)
-		w.CutPower("clinic")
-		brief.Deadline = 10 * time.Minute
-		w.entrusts(brief, byCourier("m2", 0))
-		w.each(w.CutPower, "home", "h1", "h2", "c1", "c2")
-		w.Run(c.off)
-		w.StepClock("h1", c.step)
-		w.each(w.Start, "h1", "c1", "clinic")
-		w.reads(resumption, c.want...)
-	}
-}
-
 func TestACourierLetsGoAfterAWeek(t *testing.T) {
 	clinicIsOff(t, func(w *towns) {
 		w.entrusts(byCourier("m1", 0))
@@ -511,4 +469,15 @@ func TestACourierLetsGoAfterAWeek(t *testing.T) {
 		w.Run(time.Minute)
 		w.shelvesEmpty()
 	})
+}
+
+func TestASenderThatHasRestartedSinceItsLastLetterNeedsOneTrip(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.turnOf("home", time.Minute)
+	w.opens("home")
+	w.entrusts(byCourier("m2", 0))
+	w.turnOf("clinic", time.Minute)
+	w.reads(resumption, "m1", "m2")
 }

@@ -26,7 +26,7 @@ import (
 // The package's records.
 const (
 	kindStage   = maillog.AsideKind + 8 + iota // a letter's stage 1, number and tag
-	kindHolders                                // a name, and for each courier its name and the highest number that it has had
+	kindHolders                                // a name, its blind term, and for each courier its name and the highest number that it has had
 	kindSheet                                  // a stretch of a parcel
 	kindParcel                                 // its label, when it was sealed, its hops, and the marks of its sheets
 	kindDropped                                // the slot of an earlier parcel

@@ -28,6 +28,7 @@ const noteCost = 3 + mark.MaxSize + len(letter.Tag{}) + maillog.RecordOverhead
 type holders struct {
 	names  []identity.Name
 	upTo   []mark.Mark // for each, the highest number in its latest
+	blind  mark.Term   // that pouches must name
 	record mark.Mark
 	cost   int
 }
@@ -53,11 +54,6 @@ func (s *sender) wishLater(now time.Duration, id string, done func(error)) {
 
 func (s *sender) Stage(m *outbox.Letter) outbox.Stage { return s.notes[m].stage }
 
-func (s *sender) Carries(to identity.Name) bool {
-	e := s.errands[to]
-	return e != nil && slices.ContainsFunc(e.letters, func(m *outbox.Letter) bool { return m.Unsettled() && s.Stage(m) == outbox.Carried })
-}
-
 func (s *sender) Carriage(m *outbox.Letter) *mail.Carriage {
 	if s.Stage(m) == outbox.Plain {
 		return nil
@@ -69,7 +65,10 @@ func (s *sender) Carriage(m *outbox.Letter) *mail.Carriage {
 		}
 	}
 	switch {
-	case c.Couriers != nil || !m.Pending():
+	case !m.Pending():
+	case s.hatch.Earlier(e.to):
+		c.Obstacle = mail.ForUpgrade
+	case c.Couriers != nil:
 	case e.fits.Less(m.Number()) && !e.reviewed.Less(m.Number()):
 		c.Obstacle = mail.ForTurn
 	case e.recalls > 1:
@@ -121,11 +120,21 @@ func (s *sender) noteHolder(now time.Duration, e *errand, courier identity.Name,
 	if !known {
 		e.names, e.upTo = slices.Insert(e.names, i, courier), slices.Insert(e.upTo, i, mark.Mark{})
 	}
-	if e.upTo[i] == upTo {
-		return
+	if e.upTo[i] != upTo {
+		e.upTo[i] = upTo
+		s.storeHolders(now, e)
 	}
-	e.upTo[i] = upTo
-	data := wire.AppendBytes([]byte{kindHolders}, e.to)
+}
+
+// startOver is for a name that takes nothing from the pouches that its couriers have.
+func (s *sender) startOver(now time.Duration, e *errand) {
+	s.discard(now, e)
+	clear(e.upTo)
+	s.storeHolders(now, e)
+}
+
+func (s *sender) storeHolders(now time.Duration, e *errand) {
+	data := e.blind.Append(wire.AppendBytes([]byte{kindHolders}, e.to))
 	for i, name := range e.names {
 		data = e.upTo[i].Append(wire.AppendBytes(data, name), mark.Mark{})
 	}
@@ -162,7 +171,7 @@ func (s *sender) open(now time.Duration) {
 func (s *sender) openHolders(record maillog.Record) {
 	r := wire.NewReader(record.Data[1:])
 	if e := s.errands[identity.ReadName(r)]; e != nil {
-		for e.names, e.upTo = nil, nil; r.Len() > 0; {
+		for e.blind, e.names, e.upTo = mark.ReadTerm(r), nil, nil; r.Len() > 0; {
 			e.names, e.upTo = append(e.names, identity.ReadName(r)), append(e.upTo, mark.Read(r, mark.Mark{}))
 		}
 		s.setRecord(e, record)

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -162,6 +163,7 @@ func (s *sender) pack(now time.Duration, e *errand, plan *letter.Pouch, letters 
 		e.fits = mark.Mark{}
 		return
 	}
+	plan.Blind = e.blind
 	p.data = s.Office.Wrap(e.to, plan.Append(nil))
 	p.label = label{slot{from: s.name, to: e.to}, s.log.LastDurable(), len(p.data), fingerprint(p.data)}
 	e.pouch, s.packed = p, s.packed+p.cost()
@@ -229,7 +231,9 @@ func (s *sender) wants(time.Duration, *label) status { return goOn }
 
 func (s *sender) receive(now time.Duration, p *parcel) (status, mark.Mark) {
 	data, ok := s.Office.Unwrap(p.from, p.data)
-	answer, err := letter.ParseAnswer(data)
+	r := wire.NewReader(data)
+	lacked := mark.ReadTerm(r)
+	answer, err := letter.ParseAnswer(r.Rest())
 	if !ok || err != nil || answer.Era.Generation() != s.Self.Notices.Generation(p.from) {
 		return never, mark.Mark{}
 	}
@@ -238,6 +242,11 @@ func (s *sender) receive(now time.Duration, p *parcel) (status, mark.Mark) {
 		return notNow, mark.Mark{}
 	}
 	if e := s.errands[p.from]; e != nil {
+		takenBack := func(m *outbox.Letter) bool { return m.Pending() && s.Stage(m) == outbox.Carried && !m.Left() }
+		if blind := cmp.Or(lacked, e.blind); blind != e.blind || slices.ContainsFunc(e.letters, takenBack) {
+			e.blind = blind
+			s.startOver(now, e)
+		}
 		s.due.Hasten(e, now+gather)
 	}
 	return accepted, latest

@@ -39,9 +39,21 @@ func (b *Brought) overdue(now time.Duration, e *letter.Enclosed) bool {
 	return now-b.SealedAt >= e.Left
 }
 
-// holdsUp reports whether later letters wait for one. They do until it is overdue by its sender's clock too.
-func (b *Brought) holdsUp(now time.Duration, e *letter.Enclosed) bool {
-	return now-b.SealedAt < e.Left+e.Left/49
+// holdsUp reports whether later letters wait for one. They do until it is overdue by its sender's clock too. To pass it is
+// for good, so the two ends' times of day must agree with the courier, unless those are plainly wrong.
+func (b *Brought) holdsUp(now, timeOfDay time.Duration, e *letter.Enclosed) bool {
+	const skew = time.Hour // between clocks that were set by hand
+	age := now - b.SealedAt
+	if b.TimeOfDay != 0 && b.TimeOfDay-skew <= timeOfDay {
+		age = min(age, max(0, timeOfDay-b.TimeOfDay))
+	}
+	return age < e.Left+e.Left/49
+}
+
+// stale reports whether a pouch may be from before a blind catch-up. The lost disk may then have taken this letter, or a later
+// one, on a blank receipt that the pouch does not show. So its sender is asked for a new one.
+func (h Hatch) stale(now time.Duration, s *source, b *Brought, e *letter.Enclosed) bool {
+	return b.Blind != h.in.log.Past.Blind() && h.in.mayHaveTaken(now, s, letter.Orphan{Since: e.Number.Mark})
 }
 
 // names reports whether the sender knew of a letter. One that hears of a last which it lacks would catch up, and send nothing.
@@ -68,12 +80,13 @@ func (h Hatch) Unpack(now time.Duration, b *Brought) {
 		q := b.request(e)
 		item := &q.Items[0]
 		item.Previous, item.Age = previous, e.Age+now-b.SealedAt
-		for index := 0; index < letter.Count(e.Size) && (e.Ask == letter.Cancel || !b.overdue(now, e)); index++ {
+		counts := (e.Ask == letter.Cancel || !b.overdue(now, e)) && !h.stale(now, v.from, b, e)
+		for index := 0; index < letter.Count(e.Size) && counts; index++ {
 			from, to := letter.Bounds(e.Size, index)
 			item.Index, item.Piece = index, e.Piece[from:to]
 			in.consider(now, v, q, item, &post.Datagram{Hops: b.Hops})
 		}
-		if b.holdsUp(now, e) {
+		if b.holdsUp(now, in.log.TimeOfDay(), e) {
 			previous = mark.Max(previous, e.Number.Mark)
 		}
 	}
@@ -92,17 +105,21 @@ const (
 	Done
 )
 
-// Answer returns what the sender of a pouch is told, which may be longer than a datagram.
+// Answer returns what the sender of a pouch is told: the [letter.Pouch.Blind] that it lacked or 0, and an answer of any length.
 func (h Hatch) Answer(now time.Duration, b *Brought) (answer []byte, least Progress) {
 	in, s := h.in, h.in.source(b.From)
 	a := letter.Answer{Era: in.log.Era(), EraAge: in.EraAge(now)}
 	if in.tellLast(s, &a); b.Era == a.Era && s.lastNumber().Less(b.Heard.Mark) {
 		a.Lost = b.Heard.Mark
 	}
+	var lacked mark.Term
 	answer, least = a.AppendHead(nil), Done
 	near := a.Last.Mark
 	for i := range b.Letters {
 		report, progress := h.report(now, s, b, &b.Letters[i])
+		if report.Verdict == letter.Missing && h.stale(now, s, b, &b.Letters[i]) {
+			lacked, progress = in.log.Past.Blind(), Done
+		}
 		if least = min(least, progress); report.Verdict != 0 {
 			answer, near = letter.AppendReport(answer, report, near), report.Number
 		}
@@ -110,7 +127,7 @@ func (h Hatch) Answer(now time.Duration, b *Brought) (answer []byte, least Progr
 	if s.visit == nil {
 		in.tidy(s)
 	}
-	return answer, least
+	return append(lacked.Append(nil), answer...), least
 }
 
 func (h Hatch) report(now time.Duration, s *source, b *Brought, e *letter.Enclosed) (letter.Report, Progress) {

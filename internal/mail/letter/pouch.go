@@ -2,6 +2,7 @@ package letter
 
 import (
 	"encoding/binary"
+	"time"
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -23,6 +24,9 @@ type Pouch struct {
 	Heard   mark.Ticket
 	Others  []mark.Mark // letters that are not enclosed, and may have been taken since
 	Letters []Enclosed  // those that later ones wait for are in order
+
+	Blind     mark.Term     // the destination's last blind catch-up, if a receipt has asked for that
+	TimeOfDay time.Duration // its sender's as it was sealed, or 0
 }
 
 // Enclosed is an item whose Piece is the letter's whole content. It has no Previous, as that depends on when it comes.
@@ -43,7 +47,7 @@ func (p *Pouch) Append(b []byte) []byte {
 	for i := range p.Letters {
 		b = p.Letters[i].append(b, p.Oldest)
 	}
-	return b
+	return wire.AppendMillis(p.Blind.Append(b), p.TimeOfDay)
 }
 
 func (e *Enclosed) append(b []byte, near mark.Mark) []byte {
@@ -66,6 +70,7 @@ func ParsePouch(data []byte) (Pouch, error) {
 	for range r.Int(PouchLetters) {
 		p.Letters = append(p.Letters, readEnclosed(r, p.Oldest))
 	}
+	p.Blind, p.TimeOfDay = mark.ReadTerm(r), wire.Millis(r)
 	return p, r.Err()
 }
 

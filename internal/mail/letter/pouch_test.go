@@ -16,7 +16,7 @@ func largestPouch(letters, size int) Pouch {
 		boot++
 		return mark.Ticket{Mark: mark.Mark{Term: 1<<62 - 1, Place: mark.MaxPlace - 1, Boot: boot}, MAC: boot}
 	}
-	p := Pouch{Era: 1<<62 - 1, Oldest: far().Mark, Heard: far()}
+	p := Pouch{Era: 1<<62 - 1, Oldest: far().Mark, Heard: far(), Blind: 1<<62 - 1, TimeOfDay: 3000 * mail.MaxDeadline}
 	for range letters {
 		p.Others = append(p.Others, far().Mark)
 		p.Letters = append(p.Letters, Enclosed{Era: p.Era, Item: Item{

@@ -19,8 +19,6 @@ type Carrier interface {
 	Offered(now time.Duration, m *Letter, wish mail.Wish)
 	// Stage says how far a letter has come.
 	Stage(*Letter) Stage
-	// Carries reports whether a courier may have a letter to that name that is not settled.
-	Carries(to identity.Name) bool
 	// Carriage is nil for a letter that has not asked for couriers.
 	Carriage(*Letter) *mail.Carriage
 }
@@ -30,7 +28,6 @@ type noCarrier struct{}
 
 func (noCarrier) Offered(time.Duration, *Letter, mail.Wish) {}
 func (noCarrier) Stage(*Letter) Stage                       { return Plain }
-func (noCarrier) Carries(identity.Name) bool                { return false }
 func (noCarrier) Carriage(*Letter) *mail.Carriage           { return nil }
 
 // A Stage is stored as it is numbered here.
@@ -78,6 +75,12 @@ func (h Hatch) Silent(name identity.Name) bool {
 	return q != nil && (q.path.Silent() || q.parked) && !notices.Revoked(name) && q.to.era.Generation() == notices.Generation(name)
 }
 
+// Earlier reports whether a name runs 891f273, by its last answer. That takes no pouch.
+func (h Hatch) Earlier(name identity.Name) bool {
+	d := h.o.names[name]
+	return d != nil && d.earlier
+}
+
 // Plan returns the pouch for a name with no contents or times, and its letters. So it changes only if the pouch must.
 // An open letter that has not asked for couriers ends it, as later ones may not pass that.
 func (h Hatch) Plan(now time.Duration, name identity.Name) (p letter.Pouch, letters []*Letter) {
@@ -86,7 +89,7 @@ func (h Hatch) Plan(now time.Duration, name identity.Name) (p letter.Pouch, lett
 		return p, nil
 	}
 	enclose := func(m *message, ask letter.Ask) {
-		item := letter.Item{Ask: ask, Number: mark.Ticket{Mark: m.number}, Tag: m.tag, Refusal: m.refusal, Receipt: m.receipt, Urgent: m.urgent}
+		item := letter.Item{Ask: ask, Number: mark.Ticket{Mark: m.number}, Tag: m.tag, Refusal: m.refusal, Receipt: o.shownReceipt(m), Urgent: m.urgent}
 		if item.Orphan.Since = o.orphan(now, m).Since; ask == letter.Take {
 			item.Size = m.size
 		}
@@ -134,14 +137,14 @@ func (h Hatch) Fill(now time.Duration, p *letter.Pouch, letters []*Letter) bool 
 			return false
 		}
 	}
-	p.Oldest = o.oldest(letters[0].to)
+	p.Oldest, p.TimeOfDay = o.oldest(letters[0].to), o.log.TimeOfDay()
 	return true
 }
 
 // Release has a letter of a Plan count as having left, in the era that this names. Its pouch may go once a later record is Safe.
 func (h Hatch) Release(now time.Duration, m *Letter) {
 	q := m.to.queue
-	if q.blank = (mark.Ticket{}); m.bound {
+	if q.blank = (mark.Ticket{}); m.bound { // the next blank receipt is then news, and so reaches this letter
 		q.leave(m)
 	} else {
 		m.era, m.bound, m.left = m.asksIn(), true, true

@@ -34,9 +34,8 @@ func (o *Outbox) setReceipt(m *message, receipt mark.Ticket) {
 
 // hearBlank takes an answer's blank receipt, if it has one. Letters that are bound from now on get that. Those that are
 // bound already get it too, and show it, since the destination can do nothing with them until then.
-// None does while a courier may have a letter to that name. Its pouch shows no such receipt, and may come after a lost disk.
 func (q *queue) hearBlank(now time.Duration, blank mark.Ticket) {
-	if q.o.log.Stuck(now) || !q.o.log.Room(maillog.Small, 0) || !blank.None() && q.o.carrier.Carries(q.to.name) {
+	if q.o.log.Stuck(now) || !q.o.log.Room(maillog.Small, 0) {
 		blank = mark.Ticket{}
 	}
 	before := q.blank

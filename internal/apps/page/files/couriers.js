@@ -38,7 +38,11 @@ export function courierNotes(message, tag) {
   const note = (/** @type {string} */ tone, /** @type {string} */ word, /** @type {string} */ why) => [
     make(tag, { class: "quiet" }, make("b", { class: tone }, word), ` ${why}`),
   ];
-  if (couriers.length > 0) return note("good", "Safe to switch off.", `${list.format(couriers)} will bring it when ${to} is in reach.`);
+  if (no_courier === "upgrade") return note("wait", "Keep this node on.", `${to} takes nothing that friends carry until it is upgraded.`);
+  if (couriers.length > 0) {
+    const unless = `If ${to} has an older version or a new disk, it may wait until you are back.`;
+    return note("good", "Safe to switch off.", `${list.format(couriers)} will bring it when ${to} is in reach. ${unless}`);
+  }
   /** @type {Record<string, string>} */
   const reasons = {
     turn: "No friend can carry it until earlier messages have gone.",
