@@ -19,32 +19,22 @@ const (
 )
 
 // leftBlindly reports whether a courier may have been given a row for a history that its destination had already lost.
-// That is not so if its ends were together from 30 s before its offer until 30 s after.
-func (j *judge) leftBlindly(row int) bool {
+// That is not so if its ends were together from 30 s before its offer until 30 s after, or its sender has had no link since.
+func (j *judge) leftBlindly(row int, by time.Duration) bool {
 	r, offered := j.s.Traffic[row], j.messages[row].offered
-	return r.Couriers && !throughout(j.toDeliver(r, false), offered-resumeWithin, offered+resumeWithin)
+	return r.Couriers && !throughout(j.toDeliver(r, false), offered-resumeWithin, offered+resumeWithin) &&
+		slices.ContainsFunc(j.edges[r.From], func(e scenario.Edge) bool { return j.mayHaveLinked(e.Link, offered, by) })
 }
 
-// behindACourier is what a row needs besides, if a courier may have had it or an unsettled one between the same ends.
-// Such mail waits while none of the destination's friends can write.
-func (j *judge) behindACourier(row int) []need {
-	r, m := j.s.Traffic[row], &j.messages[row]
-	if !m.answer.Refused() && slices.ContainsFunc(j.courierRows[[2]int{r.From, r.To}], func(other int) bool {
-		return j.messages[other].offered < m.arrived && j.messages[other].settled >= m.offered
-	}) {
-		return []need{j.keeper(r.To)}
-	}
-	return nil
-}
-
-func courierRowsOf(s *scenario.Scenario) map[[2]int][]int {
-	rows := map[[2]int][]int{}
-	for row, r := range s.Traffic {
-		if ends := [2]int{r.From, r.To}; r.Couriers && r.From != r.To {
-			rows[ends] = append(rows[ends], row)
-		}
-	}
-	return rows
+// knewOf reports whether a row's sender must have heard of a loss at its destination: a letter that it wrote after that
+// was delivered before this one's offer, and it has lost nothing itself.
+func (j *judge) knewOf(row int, theirs loss, by time.Duration) bool {
+	r := j.s.Traffic[row]
+	return !slices.ContainsFunc(j.lives[r.From].losses, func(own loss) bool { return own.To <= by }) &&
+		slices.ContainsFunc(j.rowsFrom()[r.From], func(other int) bool {
+			m := &j.messages[other]
+			return j.s.Traffic[other].To == r.To && m.state == history.Delivered && theirs.caughtUp < m.offered && m.settled < j.messages[row].offered
+		})
 }
 
 // checkCarried checks that a row arrived, and that its sender heard so, as soon as any one courier owed that.

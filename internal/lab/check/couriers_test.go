@@ -49,11 +49,12 @@ func TestWhatACourierExcuses(t *testing.T) {
 		r.entrust(10, asks).deliver(arrives)
 	}
 	runCases(t, withLeaf(map[string]func(run){
-		"ok: unknown for an era that had ended":  func(r run) { lostBefore(r, true, true) },
-		"false_status: it did not ask":           func(r run) { lostBefore(r, false, true) },
-		"false_status: the ends were together":   func(r run) { lostBefore(r, true, false) },
-		"ok: a wait for a friend that can write": func(r run) { noFriendWrites(r, true, 130) },
-		"late_resume: a longer one":              func(r run) { noFriendWrites(r, true, 130.1) },
-		"late_resume: it did not ask either":     func(r run) { noFriendWrites(r, false, 101) },
+		"ok: unknown for an era that had ended":           func(r run) { lostBefore(r, true, true) },
+		"false_status: it had heard of the new one":       func(r run) { r.entrust(80, false).deliver(81); lostBefore(r, true, true) },
+		"false_status: no courier was in reach":           func(r run) { r.outage(scenario.Kill, 1, 60, 126); lostBefore(r, true, true) },
+		"false_status: it did not ask":                    func(r run) { lostBefore(r, false, true) },
+		"false_status: the ends were together":            func(r run) { lostBefore(r, true, false) },
+		"late_resume: a wait for a friend that can write": func(r run) { noFriendWrites(r, true, 101) },
+		"late_resume: it did not ask either":              func(r run) { noFriendWrites(r, false, 101) },
 	}))
 }

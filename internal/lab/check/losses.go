@@ -260,7 +260,8 @@ func (j *judge) doubted(row int, by time.Duration, doubts func(node int, own los
 		if own.image {
 			over = own.caughtUp
 		}
-		return own.To <= by && (j.mayHaveLeft(row, over) || j.leftBlindly(row) || j.h.Unasked && !j.timedAfter(row, own, by)) && doubts(r.To, own)
+		unasked := j.leftBlindly(row, by) || j.h.Unasked && !j.timedAfter(row, own, by)
+		return own.To <= by && (j.mayHaveLeft(row, over) || unasked && !j.knewOf(row, own, by)) && doubts(r.To, own)
 	}) || slices.ContainsFunc(from.losses, func(own loss) bool {
 		return m.offered <= own.To && own.To <= by && doubts(r.From, own)
 	})

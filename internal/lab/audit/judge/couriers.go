@@ -8,11 +8,18 @@ import (
 
 // leftFrom is since when a loss at a letter's destination can have taken its history. A courier may be given one for a
 // history that was lost before its offer, unless the ends were together from 30 s before that until 30 s after.
+// A sender that has lost nothing knows the history in which an earlier letter was delivered.
 func (j *judge) leftFrom(f *fate) record.Time {
-	if f.Couriers && !(j.owed(f.From, f.To, f.taken-resumeWithin) && j.owed(f.From, f.To, f.taken)) {
-		return -never
+	if !f.Couriers || j.owed(f.From, f.To, f.taken-resumeWithin) && j.owed(f.From, f.To, f.taken) {
+		return f.taken
 	}
-	return f.taken
+	known := -never
+	for i := range j.fates {
+		if o := &j.fates[i]; o.From == f.From && o.To == f.To && len(j.losses[f.From]) == 0 && j.said(o, "delivered") < f.taken {
+			known = max(known, o.taken)
+		}
+	}
+	return known
 }
 
 // checkCouriers holds each courier to what a sender's outbox has said of it.

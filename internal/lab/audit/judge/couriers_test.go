@@ -25,7 +25,7 @@ func (s script) afterLostHistory(asks, apart bool) {
 		s.cut("b", "c", 110, 150)
 	}
 	s.send(120, 999).state(149, "unknown")
-	s.Letters[0].Couriers = asks
+	s.Letters[len(s.Letters)-1].Couriers = asks
 }
 
 func TestWhatCouriersOweAndExcuse(t *testing.T) {
@@ -41,7 +41,11 @@ func TestWhatCouriersOweAndExcuse(t *testing.T) {
 		"a stranger has it":          {[]Check{couriersAreChosen}, func(s script) { s.carried(true, "d") }},
 		"unknown for an earlier era": {nil, func(s script) { s.afterLostHistory(true, true) }},
 		"the same with no courier":   {[]Check{noEarlyFailure, unknownIsTrue, arrives}, func(s script) { s.afterLostHistory(false, true) }},
-		"the same while together":    {[]Check{noEarlyFailure, unknownIsTrue, arrives}, func(s script) { s.afterLostHistory(true, false) }},
+		"the same after a delivery": {[]Check{noEarlyFailure, unknownIsTrue, arrives}, func(s script) {
+			s.send(60, 999).read(61).state(62, "delivered")
+			s.afterLostHistory(true, true)
+		}},
+		"the same while together": {[]Check{noEarlyFailure, unknownIsTrue, arrives}, func(s script) { s.afterLostHistory(true, false) }},
 	} {
 		s := newScript()
 		c.write(s)
