@@ -271,7 +271,7 @@ func TestACursorOfALostTermMissesNothingOfALowerOneThatCameLater(t *testing.T) {
 	w.page(&cursor)
 	w.each(w.Kill, "clinic", "c1")
 	w.each(w.Wipe, "clinic", "c1")
-	w.StepClock("clinic", -24*time.Hour)
+	w.each(func(name identity.Name) { w.StepClock(name, -24*time.Hour) }, "clinic", "c1")
 	w.each(w.Start, "clinic", "c1")
 	w.Run(resumption)
 	w.try("c1", labelled("clinic", "new", 0))

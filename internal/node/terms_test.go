@@ -41,7 +41,7 @@ func TestNewKeysOutliveTotalLossesToo(t *testing.T) {
 	}
 }
 
-// Terms go by whole seconds, so it tries each part of one. No two disks are replaced twice within a second.
+// Terms go by whole seconds, so it tries each part of one.
 func TestASlowClockAfterASecondTotalLossMakesNoNewLetterUnknown(t *testing.T) {
 	t.Parallel()
 	for _, step := range []time.Duration{-24 * time.Hour, -50 * 365 * 24 * time.Hour} {
@@ -51,7 +51,6 @@ func TestASlowClockAfterASecondTotalLossMakesNoNewLetterUnknown(t *testing.T) {
 			w.Run(phase)
 			for i, step := range []time.Duration{0, step, 0} {
 				w.loseAllAndWrite(step, labels("m", 1, 3)[i])
-				w.Run(time.Second)
 			}
 		}
 	}

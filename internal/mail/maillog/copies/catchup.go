@@ -53,6 +53,7 @@ type catchUp struct {
 	reminded bool   // and has run on, so it has forgotten no term
 	seconds  uint32 // the latest time of day that a friend has given
 	retired  retirements
+	agreeAt  time.Duration // at the soonest, or 0
 	firstRefill
 
 	callers     map[identity.Name]caller
@@ -185,6 +186,9 @@ func (c *catchUp) advance(m moment) (out []*request) {
 	if m.now >= c.listenUntil {
 		c.listenUntil = 0
 	}
+	if m.now >= c.agreeAt {
+		c.agreeAt = 0
+	}
 	if c.stage == asking {
 		if c.postpone(m) {
 			return nil
@@ -221,7 +225,7 @@ func (c *catchUp) advance(m moment) (out []*request) {
 		}
 	}
 	c.stored |= c.roster.those(func(f *friend) bool { return f.answered && f.Term == c.Proposal.ID && len(f.requests) == 0 })
-	if !slices.ContainsFunc(friends, func(f *friend) bool { return c.stored&f.bit == 0 && !f.excused() }) {
+	if c.agreeAt == 0 && !slices.ContainsFunc(friends, func(f *friend) bool { return c.stored&f.bit == 0 && !f.excused() }) {
 		c.stage = agreed
 	}
 	return out
@@ -234,6 +238,8 @@ func (c *catchUp) next() time.Duration {
 		return min(c.reshareAt, cmp.Or(c.listenUntil, wire.Never))
 	case copying:
 		return c.copier.lateAt
+	case proposing:
+		return cmp.Or(c.agreeAt, wire.Never)
 	}
 	return wire.Never
 }
@@ -262,6 +268,9 @@ func (c *catchUp) decide(m moment) {
 	newest, _ := c.NewestTerm()
 	c.hasAbsent = !c.absentEnd.None() && newest.ID == c.absentEnd.Term && c.HasAllOf(&newest, c.absentEnd)
 	c.stage, c.Choice = copying, c.Choose(m.newTerm, givenUp)
+	if !c.vouched && c.friendLost { // only the second puts this term above the last, and it would have to put the next above this
+		c.agreeAt = m.now + time.Second
+	}
 	c.NoteSkipped(c.skipped)
 	// In the new term all of them will count as Safe.
 	kept := &batch.Row{Head: mark.Mark{Term: c.Proposal.ID}, Marked: mark.Mark{Term: c.Proposal.ID}}
