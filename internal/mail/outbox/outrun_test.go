@@ -23,6 +23,7 @@ func TestAnOvertakenLetterIsOnlyAskedAbout(t *testing.T) {
 	s.overtake()
 	s.sent("query 1 after 0, 2.0 after 1")
 	s.say(letter.Taken, 1)
+	s.Wait(100 * time.Millisecond) // for company
 	s.outcomes("1 delivered")
 }
 

@@ -70,6 +70,9 @@ func (l *Link) owe(now time.Duration, f *frame, mail, gap bool, pause time.Durat
 	}
 }
 
+// AckDue reports, within [Handler.Next], whether a packet is about to leave even with no parcel.
+func (l *Link) AckDue(now time.Duration) bool { return l.session != nil && l.session.owed.dueAt <= now }
+
 // answerOwed sends a bare acknowledgement if one is due, or says when it will be. It would wait for a busy wire
 // anyway, and then goes with the parcel that is next.
 func (l *Link) answerOwed(now time.Duration, o obstacle) time.Duration {

@@ -82,7 +82,7 @@ func (w *speller) packet(b []byte) []byte {
 	if w.roomy {
 		options = p.appendSpare(options)
 	}
-	b = append(b, byte(p.Kind)|wire.Bit(p.Upkeep, upkeepBit)|wire.Bit(p.Congested, congestedBit)|wire.Bit(p.near, nearBit)|
+	b = append(b, p.kindByte()|wire.Bit(p.Upkeep, upkeepBit)|wire.Bit(p.Congested, congestedBit)|wire.Bit(p.near, nearBit)|
 		wire.Bit(len(options) > 0, optionsBit))
 	if b = binary.AppendUvarint(b, uint64(p.Hops+1)); len(options) > 0 {
 		b = wire.AppendBytes(b, options)
@@ -140,6 +140,9 @@ func (w *speller) head(b, head []byte) []byte {
 // read decodes a packet of the parcel with that number. It returns nil if the packet is malformed, or has a phrase that is gone.
 func (t *phrases) read(flags byte, in *wire.Reader, seq uint32) *Packet {
 	p := &Packet{Kind: Kind(flags & kindMask), Upkeep: flags&upkeepBit != 0, Congested: flags&congestedBit != 0, near: flags&nearBit != 0}
+	if p.Kind == leisurelyKind {
+		p.Kind, p.Leisurely = Signal, true
+	}
 	if p.Hops = in.Int(HopLimit); flags&optionsBit != 0 {
 		p.readOptions(in)
 	}

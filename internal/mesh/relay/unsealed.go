@@ -9,8 +9,9 @@ import (
 // There it needs neither that nor addresses: its envelope is this byte, the head, and the length of the rest.
 const unsealedKind = previewsKind - 1
 
-// sealFor seals a packet that may not cross a link as it is.
-func (p *Packet) sealFor(l *link.Link) {
+// suit changes a packet that may not cross a link as it is.
+func (p *Packet) suit(l *link.Link) {
+	p.Leisurely = p.Leisurely && l.Current()
 	if p.Unsealed && (l.ID != p.To.ID || !l.Current()) {
 		p.Unsealed = false
 		p.Seal(p)

@@ -14,10 +14,11 @@ import (
 
 // A Disk puts a row's batches on the node's own, in order. It never takes one back: after a failure it tries again.
 type Disk struct {
-	State   State
-	Restate bool         // set by whoever changes that
-	Boots   past.Lineage // of the present term
-	Filling *batch.Batch // the last batch, while it can take more records
+	State     State
+	Restate   bool          // set by whoever changes that
+	Boots     past.Lineage  // of the present term
+	Filling   *batch.Batch  // the last batch, while it can take more records
+	FillUntil time.Duration // that batch alone is no cause for a write before this
 
 	host    disk.Disk
 	row     *batch.Row
@@ -130,6 +131,8 @@ func (d *Disk) Commit(now time.Duration, behind, provisional bool) (next time.Du
 	switch {
 	case d.inFlight != nil || len(d.unwritten) == 0 && !d.Restate:
 		return d.noteAt
+	case len(d.unwritten) == 1 && d.Filling != nil && !d.Restate && now < d.FillUntil:
+		return min(d.FillUntil, d.noteAt)
 	case now < d.retryAt:
 		return min(d.retryAt, d.noteAt)
 	}

@@ -1,0 +1,52 @@
+package relay
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A receipt is half the size of the packet that it would need, and as large as that packet's acknowledgement. So on a
+// link that other mail uses, it waits a little for something to ride with. A sender's own mail never makes it wait.
+const (
+	leisure = 25 * time.Millisecond
+	busyFor = 4 * leisure
+
+	// leisurelyKind stands for such a Signal in an envelope.
+	leisurelyKind = unsealedKind - 1
+)
+
+// traffic is the last mail that has left by a link.
+type traffic struct {
+	ends  wire.ID // both together
+	until time.Duration
+}
+
+func (t *traffic) note(now time.Duration, p *Packet) {
+	if p.Kind == Body || p.Kind == Signal {
+		*t = traffic{p.From ^ p.To.ID, now + busyFor}
+	}
+}
+
+// leisureUntil is how long all that waits for a link may do so, or 0.
+func (p *port) leisureUntil() (until time.Duration) {
+	signals := p.lanes[signalLane].packets
+	if len(signals) < p.ready || p.ready == 0 {
+		return 0
+	}
+	until = wire.Never
+	for _, s := range signals {
+		if !s.Leisurely || s.since > p.traffic.until || s.From^s.To.ID == p.traffic.ends {
+			return 0
+		}
+		until = min(until, s.since+leisure)
+	}
+	return until
+}
+
+func (p *Packet) kindByte() byte {
+	if p.Leisurely {
+		return leisurelyKind
+	}
+	return byte(p.Kind)
+}
