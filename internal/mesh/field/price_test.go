@@ -37,3 +37,22 @@ func TestFieldsFeelAPriceOnAverageAndFewFeelASmallChange(t *testing.T) {
 		t.Errorf("with no price the mean sag is %.2f", sag)
 	}
 }
+
+func TestAFriendFarUphillHearsOfASagOnlyOnceItComesDown(t *testing.T) {
+	table, cable, level := star(2), NewCable(20*delayPerNeper, 250), Floor+100*Neper
+	table.Connect(0, 0, cable, true)
+	tell(table, 0, 0, advert{id: small, level: level + 10*Neper})
+	tell(table, 0, 1, advert{id: small, level: level})
+	table.tick(0)
+	drain(table, 0)
+	tell(table, 0, 1, advert{id: small, level: level - 3*Neper, sag: 6})
+	table.tick(0)
+	if told, _ := drain(table, 0); len(told) > 0 {
+		t.Errorf("it was told %v", told)
+	}
+	tell(table, 0, 0, advert{id: small, level: level - 20*Neper})
+	table.tick(0)
+	if told, _ := drain(table, 0); len(told) != 1 || told[0].sag == 0 || told[0].level != table.Level(small) {
+		t.Errorf("then it was told %v", told)
+	}
+}
