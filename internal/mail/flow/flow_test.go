@@ -50,9 +50,9 @@ func TestAWindowGrowsOnlyWhileItMeetsNoLongQueue(t *testing.T) {
 	if sent := r.rounds(20, 100*ms, true); sent != 20*firstWindow/(datagram+overhead) {
 		t.Errorf("%d datagrams in 20 marked round trips", sent)
 	}
-	r.rounds(5, 100*ms, false)
+	r.rounds(70, 100*ms, false)
 	if sent := r.rounds(1, 100*ms, false); sent < 200 {
-		t.Errorf("%d datagrams in a round trip, five after the last mark", sent)
+		t.Errorf("%d datagrams in a round trip, 7 s after the last mark", sent)
 	}
 }
 
@@ -259,5 +259,46 @@ func TestABacklogOfOneLetterForEachOfManyNamesGivesWay(t *testing.T) {
 	}
 	if waitingFor(&loaded, 1, 800); !GivesWay(&loaded, &first.Path) || GivesWay(&loaded, &clear.Path) {
 		t.Error("the wrong letter gives way")
+	}
+}
+
+func TestAShortLetterIsLightAgainSoonAfterAFlood(t *testing.T) {
+	var loaded Loaded
+	r, limit := waitingFor(&loaded, 14, 1200), field.Limit{Load: 14}
+	if Refused(&loaded, r.now, &r.Path); Fits(&loaded, r.now+time.Second, &r.Path, limit, 500) || !Fits(&loaded, r.now+3*time.Second, &r.Path, limit, 500) {
+		t.Error("it is light too soon, or too late")
+	}
+}
+
+func TestACongestedPathKeepsLittleMoreInFlightThanItCarries(t *testing.T) {
+	const perSecond = 200
+	r := newRig()
+	r.rounds(6, 100*ms, false)
+	queue := r.fill()
+	r.now += 100 * ms
+	for i := range 10 * perSecond {
+		queue, r.now = append(queue, r.fill()...), r.now+time.Second/perSecond
+		r.ack(i == 0, queue[0])
+		queue = queue[1:]
+	}
+	if len(queue) < perSecond/10 || len(queue) > perSecond*2/5 {
+		t.Errorf("%d datagrams are in flight", len(queue))
+	}
+}
+
+func TestAPieceOfABacklogThatTakesASlowerWayIsNotRepeatedAtOnce(t *testing.T) {
+	r := newRig()
+	r.Add(r.now, 60_000)
+	r.rounds(20, time.Second, true)
+	serials := r.fill()
+	r.now += ms
+	r.ack(true, serials[1])
+	r.rounds(2, time.Second, true)
+	if r.expire(); len(r.lost) > 0 {
+		t.Errorf("%v went again after two round trips", r.lost)
+	}
+	r.rounds(3, time.Second, true)
+	if r.expire(); len(r.lost) == 0 {
+		t.Error("nothing went again after five")
 	}
 }

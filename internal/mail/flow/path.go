@@ -1,8 +1,8 @@
 // Package flow decides how fast a node sends to each name, when it repeats itself, and what it refuses.
 //
 // Relays drop nothing and serve senders in turn, so a queue harms only those who fill it. A path's window is bounded by
-// its way's allowance alone. A datagram counts as lost only when a later one has been acknowledged, and a silent path
-// gets one datagram at a time. So lateness never adds load.
+// its way's allowance, and by what it has lately carried. A datagram counts as lost only when a later one has been
+// acknowledged, and a silent path gets one datagram at a time. So lateness never adds load.
 package flow
 
 import (
@@ -23,6 +23,10 @@ const (
 	firstWindow  = 8 * (datagram + overhead)
 	urgentWindow = 2 * firstWindow
 	mostWindow   = 256 * datagram
+	// A path that has met a long queue keeps about this much in queues. With more, every way would have the highest price.
+	standingQueue = 120 * time.Millisecond
+	// Pieces of a backlog take several ways, and one that is overtaken may be queued for this much longer.
+	longestOvertaking = 20 * time.Second
 
 	// AckDelay is the longest that a destination keeps an acknowledgement back, to send it with the verdict.
 	AckDelay     = 200 * time.Millisecond
@@ -80,8 +84,10 @@ func (p *Path[T]) windowFor(urgent bool) float64 {
 	window := cmp.Or(p.window, firstWindow)
 	if p.limit.Load > 0 {
 		// What waits at home can still take another way, so less of it leaves. But the allowance bounds the queue, and a
-		// window under one datagram would only let the sender's newer mail overtake this.
-		window = max(datagram+overhead, min(window, float64(relay.Allowance(p.limit)/2)))
+		// window under one datagram would only let the sender's newer mail overtake this. A long backlog must keep
+		// every bridge on its way busy.
+		least := min(max(datagram+overhead, p.waiting.cost()/16), firstWindow)
+		window = max(least, min(window, float64(relay.Allowance(p.limit)/2)))
 	}
 	return window
 }
@@ -146,7 +152,19 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 	if full && !congested {
 		p.window = min(p.windowFor(false)+float64(bytes), mostWindow)
 	}
+	if p.Congested(now) {
+		pipe := 2*(p.leastRoundTrip+p.usualWait()) + standingQueue
+		p.window = max(firstWindow, min(p.window, p.rate(now)*pipe.Seconds()))
+	}
 	return true
+}
+
+// overtaking is how much longer than a timeout a datagram may take that a later one has passed.
+func (p *Path[T]) overtaking() time.Duration {
+	if !p.Congested(p.ackedAt) || p.waiting.cost() <= firstWindow {
+		return 0
+	}
+	return min(2*(p.roundTrip+p.usualWait()), longestOvertaking)
 }
 
 // measure follows RFC 6298. Serials are never reused, so even a late acknowledgement measures a round trip.
@@ -217,7 +235,7 @@ func (p *Path[T]) Due() time.Duration {
 	case p.givenUp:
 		return p.waitingSince + min(firstTimeout<<min(p.tries(), slowAfter), longestGap(p.tries()))
 	case p.flights[0].sentAt < p.ackedSentAt:
-		return max(p.flights[0].sentAt+p.Timeout(), p.patientUntil)
+		return max(p.flights[0].sentAt+p.Timeout()+p.overtaking(), p.patientUntil)
 	}
 	return max(p.waitingSince+p.Backoff(p.tries()), p.patientUntil)
 }

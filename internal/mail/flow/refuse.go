@@ -154,7 +154,7 @@ func (p *Path[T]) room(now time.Duration, size, slowestLink int) (room float64, 
 	case p.Limit().Thin > 0:
 		room = max(room, carried(relay.Rate(p.Limit())))
 	default:
-		room = max(room, lead(size, slowestLink))
+		room, limited = max(room, lead(size, slowestLink)), room > lead(size, slowestLink)
 	}
 
 	// The destination's share judges all of them, once there is any sign that it matters.

@@ -71,6 +71,12 @@ type counts struct {
 	scattered int // of those, if they do not yield
 }
 
+// flooding reports whether a refusal at that time marks a sender that is no light one. A flood is refused all the time.
+// A longer memory would be kept alive by ordinary letters, each refused for the sake of the last.
+func flooding(now, refusedAt time.Duration) bool {
+	return refusedAt != 0 && now-refusedAt < 2*time.Second
+}
+
 // Any reports whether some mail waits for a loaded way.
 func (l *Loaded) Any() bool { return l.paths > 0 }
 
@@ -80,7 +86,7 @@ func Weigh[T any](l *Loaded, now time.Duration, p *Path[T]) {
 	if p.counted = (counts{}); p.Limit().Load > 0 && p.waiting.letters > 0 {
 		owing := p.owing(now)
 		p.counted.paths = 1
-		if p.counted.bytes = min(owing, relay.Allowance(p.Limit())/2); owing <= relay.Light && !recent(now, p.refusedAt) {
+		if p.counted.bytes = min(owing, relay.Allowance(p.Limit())/2); owing <= relay.Light && !flooding(now, p.refusedAt) {
 			p.counted.light = owing
 		}
 	}
@@ -96,8 +102,8 @@ func Fits[T any](l *Loaded, now time.Duration, p *Path[T], limit field.Limit, si
 	if limit.Load == 0 {
 		return true
 	}
-	all, light, flooded := l.bytes+Cost(size), l.light+Cost(size), recent(now, l.heavyAt)
-	if p != nil && p.Idle() && p.waiting == p.begun && l.paths == p.counted.paths && recent(now, p.ackedAt) && !recent(now, p.refusedAt) && !flooded {
+	all, light, flooded := l.bytes+Cost(size), l.light+Cost(size), flooding(now, l.heavyAt)
+	if p != nil && p.Idle() && p.waiting == p.begun && l.paths == p.counted.paths && recent(now, p.ackedAt) && !flooding(now, p.refusedAt) && !flooded {
 		return true // it waits for each letter to arrive, so the load may be no more than its own last one
 	}
 	mostLight := relay.Light
@@ -109,7 +115,7 @@ func Fits[T any](l *Loaded, now time.Duration, p *Path[T], limit field.Limit, si
 			mostLight = max(mostLight, min(int(p.waiting.cost()-p.small.cost()), Cost(mail.MaxBody))/8)
 		}
 		all, light = all+p.owing(now)-p.counted.bytes, light+ahead-p.counted.light
-		flooded = flooded || recent(now, p.refusedAt) && p.waiting.letters > 0
+		flooded = flooded || flooding(now, p.refusedAt) && p.waiting.letters > 0
 	}
 	return all <= relay.Allowance(limit) || light <= mostLight && limit.Load < field.MostLimit && !flooded
 }
