@@ -23,9 +23,9 @@ const (
 
 	// Bodies are remembered for as long as the largest letter needs on a slow link, as far as all together fit.
 	handedFor   = 2 * time.Minute
-	handedBytes = 512 << 10
-	// Senders count alike, so a patch may fit several bodies by all but its check. This many are tried.
-	mostTries = 8
+	HandedBytes = 512 << 10
+	// Senders count alike, so a patch may fit several bodies by all but its hash. This many are tried.
+	mostTries = 32
 )
 
 // A Patch is a stretch of a batch that is cut out of its seal, and stored as it was in a datagram.
@@ -37,10 +37,11 @@ type Patch struct {
 	Check    uint64
 }
 
-// Checked returns the patch with the check of a text. That covers the masked key, so no sender can make two texts with one check.
+// Checked returns the patch with the check of a text: a hash, and its first byte. The hash covers the masked key, so no sender
+// can make two texts with one check.
 func (p Patch) Checked(text []byte) Patch {
 	sum := sha256.Sum256(slices.Concat(p.Pad.Key[:], text))
-	p.Check = binary.BigEndian.Uint64(sum[:])
+	p.Check = binary.BigEndian.Uint64(sum[:])<<8 | uint64(text[0])
 	return p
 }
 
@@ -93,7 +94,8 @@ type handout struct {
 	text  []byte
 }
 
-func (h *handout) cost() int { return len(h.text) + 128 }
+// HandedCost is what a text counts toward HandedBytes.
+func HandedCost(text []byte) int { return len(text) + 128 }
 
 // Handed says that a body is going to a friend over their link. It keeps the text, which is as [post.Hidden] returns it.
 func (k *Keeper) Handed(now time.Duration, to identity.Name, count uint64, text []byte) {
@@ -101,9 +103,9 @@ func (k *Keeper) Handed(now time.Duration, to identity.Name, count uint64, text 
 	if len(text) <= PatchSize {
 		return
 	}
-	hs.list, hs.bytes = append(hs.list, h), hs.bytes+h.cost()
-	for hs.bytes > handedBytes || now >= hs.list[0].at+handedFor {
-		hs.bytes -= hs.list[0].cost()
+	hs.list, hs.bytes = append(hs.list, h), hs.bytes+HandedCost(text)
+	for hs.bytes > HandedBytes || now >= hs.list[0].at+handedFor {
+		hs.bytes -= HandedCost(hs.list[0].text)
 		hs.list[0], hs.list = handout{}, hs.list[1:]
 	}
 }
@@ -122,7 +124,7 @@ func (hs *handouts) fill(owner identity.Name, patches []Patch) bool {
 
 func (hs *handouts) find(owner identity.Name, p *Patch) []byte {
 	for i, tries := len(hs.list)-1, 0; i >= 0 && tries < mostTries; i-- {
-		if h := &hs.list[i]; h.count == p.Pad.Count && h.to == owner && p.Offset+p.Size <= len(h.text) {
+		if h := &hs.list[i]; h.count == p.Pad.Count && h.to == owner && p.Offset+p.Size <= len(h.text) && h.text[p.Offset] == byte(p.Check) {
 			if text := h.text[p.Offset:][:p.Size]; p.Checked(text).Check == p.Check {
 				return text
 			}

@@ -29,7 +29,9 @@ func TestAPatchIsFilledOnlyWithItsOwnText(t *testing.T) {
 	d, text := (&desk{T: t}).boot(0), bytes.Repeat([]byte("text"), 30)
 	v := d.ask()
 	d.keeper.Handed(0, "owner", 7, text)
-	d.keeper.Handed(0, "owner", 7, bytes.Repeat([]byte("fake"), 30))
+	for sender := range 1000 { // each has come to the same count
+		d.keeper.Handed(0, "owner", 7, bytes.Repeat([]byte{byte(sender)}, len(text)))
+	}
 	v.tell(patched(1, text)).sync()
 	if m := v.tell(Message{Verb: Fetch, Run: run(1, 1)}).heard(); len(m.Patches) != 1 || !bytes.Equal(m.Patches[0].Text, text[3:]) {
 		t.Fatalf("it has %+v", m)
@@ -43,7 +45,7 @@ func TestNothingPastAnUnfilledBatchCountsAsStored(t *testing.T) {
 		"to another": func(k *Keeper) { k.Handed(0, "other", 7, text) },
 		"long ago":   func(k *Keeper) { k.Handed(0, "owner", 7, text); k.Handed(handedFor, "owner", 8, text) },
 		"crowded out": func(k *Keeper) {
-			for count := range uint64(handedBytes / len(text)) {
+			for count := range uint64(HandedBytes / len(text)) {
 				k.Handed(0, "owner", 7+count, text)
 			}
 		},

@@ -410,7 +410,7 @@ func (c *Copier) handOut(now time.Duration, ready uint64, from mark.Mark, first,
 			if f.unstored >= window || f.queued() || old && f.unstored >= leastWindow && f.transit(f.unstored)-f.transit(0) > margin {
 				return b.Key
 			}
-			c.ask(now, f, c.copyFor(f, b))
+			c.ask(now, f, c.copyFor(now, f, b))
 		}
 	}
 	return r.Batches[end-1].Key.Next()
@@ -429,7 +429,7 @@ func (c *Copier) soonest(now time.Duration, b *batch.Batch, ready uint64) (best 
 			f.needed = min(f.needed, need)
 			continue
 		}
-		spared := c.spared(f, b)
+		spared := c.spared(now, f, b)
 		wait := f.wait(now, b.Size-spared)
 		// Briefs are most of what a catch-up fetches, so they are scattered over all friends that are about as quick.
 		if b.Hauled().Briefs.Bytes >= leastWindow {
@@ -460,7 +460,7 @@ func (c *Copier) replaceLate(now time.Duration, ready uint64) {
 			b.Awaited &^= f.bit
 			other, wait := c.soonest(now, b, ready)
 			if r.late = muchSooner(wait, f.remaining(now, r)) && other.unstored < window; r.late {
-				c.ask(now, other, c.copyFor(other, b))
+				c.ask(now, other, c.copyFor(now, other, b))
 			} else {
 				b.Awaited |= f.bit
 			}

@@ -6,8 +6,8 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"slices"
+	"time"
 
-	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -17,26 +17,37 @@ import (
 
 // This is the owner's side of [keeper.Patch].
 
+// A friend that has forgotten one body gets no patches for this long. It has likely forgotten more, and each holds up its answers.
+const restAfterMiss = 10 * time.Second
+
 // Passages are the stretches of a record that friends have relayed.
-type Passages []passage
+type Passages struct {
+	roster *roster
+	list   []passage
+}
+
+// Passages returns none so far.
+func (c *Copier) Passages() Passages { return Passages{roster: c.roster} }
 
 type passage struct {
-	via   identity.Name
-	place uint64 // the first of its batch
-	patch keeper.Patch
+	via    *friend
+	handed int64  // its count, after this one
+	place  uint64 // the first of its batch
+	patch  keeper.Patch
 }
 
 // Add notes that some bytes of a datagram will lie at that offset, if a patch would be shorter than they are.
-func (list *Passages) Add(d *post.Datagram, piece []byte, at int) {
-	if offset := bytes.Index(d.Payload, piece); d.Via != "" && offset >= 0 && len(piece) > keeper.PatchSize*3/2 {
-		*list = append(*list, passage{via: d.Via, patch: keeper.Patch{At: at, Size: len(piece), Pad: d.Pad, Offset: offset}})
+func (ps *Passages) Add(d *post.Datagram, piece []byte, at int) {
+	if f, offset := ps.roster.friend(d.Via), bytes.Index(d.Payload, piece); f != nil && offset >= 0 && len(piece) > keeper.PatchSize*3/2 {
+		f.handed += int64(keeper.HandedCost(piece))
+		ps.list = append(ps.list, passage{via: f, handed: f.handed, patch: keeper.Patch{At: at, Size: len(piece), Pad: d.Pad, Offset: offset}})
 	}
 }
 
 // Relayed takes the passages in the last so many bytes of the record that was just appended to a batch. They must not overlap.
 func (c *Copier) Relayed(home batch.Home, bytes int, passages Passages) {
-	slices.SortFunc(passages, func(a, b passage) int { return a.patch.At - b.patch.At })
-	for _, p := range passages {
+	slices.SortFunc(passages.list, func(a, b passage) int { return a.patch.At - b.patch.At })
+	for _, p := range passages.list {
 		p.place, p.patch.At = home.Batch.Place, p.patch.At+len(home.Batch.Body)-bytes
 		c.passages = append(c.passages, p)
 	}
@@ -52,37 +63,41 @@ func (c *Copier) passagesFrom(place uint64) []passage {
 }
 
 // patches calls yield with those that a friend could fill in a batch.
-func (c *Copier) patches(f *friend, b *batch.Batch, yield func(*keeper.Patch)) {
-	if !f.fills || b.Term != c.row.Head.Term {
+func (c *Copier) patches(now time.Duration, f *friend, b *batch.Batch, yield func(*keeper.Patch)) {
+	if !f.fills || now < f.patchesAt || b.Term != c.row.Head.Term {
 		return
 	}
 	list := c.passagesFrom(b.Place)
 	for i := 0; i < min(len(list), keeper.MaxPatches) && list[i].place == b.Place; i++ {
-		if list[i].via == f.name {
+		if list[i].via == f && f.handed-list[i].handed < keeper.HandedBytes*3/4 { // else it has likely forgotten
 			yield(&list[i].patch)
 		}
 	}
 }
 
 // spared is how many of a batch's bytes need not cross a friend's link.
-func (c *Copier) spared(f *friend, b *batch.Batch) (bytes int) {
-	c.patches(f, b, func(p *keeper.Patch) { bytes += p.Size - keeper.PatchSize })
+func (c *Copier) spared(now time.Duration, f *friend, b *batch.Batch) (bytes int) {
+	c.patches(now, f, b, func(p *keeper.Patch) { bytes += p.Size - keeper.PatchSize })
 	return bytes
 }
 
 // copyFor returns the request by which a friend gets a batch.
-func (c *Copier) copyFor(f *friend, b *batch.Batch) *request {
-	r := &request{batch: b, spared: c.spared(f, b)}
-	c.patches(f, b, func(p *keeper.Patch) { r.Patches = append(r.Patches, *p) })
+func (c *Copier) copyFor(now time.Duration, f *friend, b *batch.Batch) *request {
+	r := &request{batch: b, spared: c.spared(now, f, b)}
+	c.patches(now, f, b, func(p *keeper.Patch) { r.Patches = append(r.Patches, *p) })
 	return r
 }
 
-// sendWhole is for a friend that could not fill a batch's patches.
+// sendWhole is for a friend that could not fill a batch's patches. It reports no later request until it has this one.
 func (f *friend) sendWhole(run mark.Run) {
 	if i := slices.IndexFunc(f.requests, func(r *request) bool { return r.whole != nil && r.Run == run }); i >= 0 {
 		r := f.requests[i]
 		f.stream.Write(r.whole.Encode())
 		f.spared, r.spared, r.whole = f.spared-r.spared, 0, nil
+		f.patchesAt = f.heardAt + restAfterMiss
+		for _, r := range f.requests[i:] {
+			r.dueAt = f.heardAt + f.transit(f.stream.Unacked())
+		}
 	}
 }
 

@@ -35,8 +35,10 @@ type session struct {
 
 	claimedIn *uint32 // the life of an answer that has yet to be proved; see askForProof
 
-	keeper.State      // as it will be once the requests are done
-	whole, leaf  bool // likewise; see keeper.Message
+	keeper.State               // as it will be once the requests are done
+	whole, leaf  bool          // likewise; see keeper.Message
+	handed       int64         // what the bodies that it has relayed take in its memory
+	patchesAt    time.Duration // see restAfterMiss
 	refillAt     mark.Mark
 	markAt       time.Duration // when it is to hear of the batches that it has not had, or 0
 	room, spare  int64
