@@ -12,7 +12,10 @@ import (
 
 // An acknowledgement frees what the log had in the term in which its cursor moved. Only that term's record says what that
 // was, and batches can outlive it. So where nothing else would say so, a strike names the freed entries of earlier terms.
-// Trims carry as many strikes as a reader's cursor has names, since an old disk can bring a trimmed entry back.
+// Trims carry the latest strikes, since an old disk can bring a trimmed entry back.
+
+// They may take this many bytes for each record of [maillog.Log.Memory].
+const strikeRoom = 16
 
 // A strike is one that trims carry.
 type strike struct {
@@ -44,10 +47,11 @@ func (in *Inbox) replayStrike(r maillog.Record) {
 func (in *Inbox) noteStrike(r maillog.Record) {
 	s := strike{in.log.Key(r.Mark), len(r.Data) + maillog.RecordOverhead}
 	if i, known := in.findStrike(s.key); !known {
-		in.strikes, in.live = slices.Insert(in.strikes, i, s), in.live+s.cost
+		in.strikes, in.live, in.struck = slices.Insert(in.strikes, i, s), in.live+s.cost, in.struck+s.cost
 	}
-	if len(in.strikes) > feed.MostNames {
-		in.strikes, in.live = in.strikes[1:], in.live-in.strikes[0].cost
+	for in.struck > strikeRoom*in.log.Memory() {
+		cost := in.strikes[0].cost
+		in.strikes, in.live, in.struck = in.strikes[1:], in.live-cost, in.struck-cost
 	}
 }
 

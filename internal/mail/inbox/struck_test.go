@@ -54,7 +54,9 @@ func pastAHole(t *testing.T, letters uint64) *script {
 	s := newScript(t)
 	for n := range letters + 1 {
 		s.head.Oldest = nth(n + 1)
-		s.hears(fmt.Sprint(n+1, " taken"), piece(n+1, n, 20, 0))
+		item := piece(n+1, n, 20, 0)
+		item.Piece = piece(min(n+1, 9), n, 20, 0).Piece
+		s.hears(fmt.Sprint(n+1, " taken"), item)
 	}
 	s.damageAndWipeFriends(func(onDisk []byte) bool { return bytes.Contains(onDisk, bytes.Repeat([]byte("1"), 20)) })
 	return s
@@ -64,7 +66,11 @@ func isAState(onDisk []byte) bool { return onDisk[0] == 'S' }
 
 func TestAnAcknowledgementOutlivesTheRecordOfItsTerm(t *testing.T) {
 	for name, acknowledge := range map[string]func(*script){
-		"by a cursor": func(s *script) { s.in.Ack(s.Now, s.reads("23"), func(error) {}) },
+		"by a cursor": func(s *script) {
+			var cursor feed.Cursor
+			s.in.Read(s.Now, &cursor, new(feed.Names), 100)
+			s.in.Ack(s.Now, cursor, func(error) {})
+		},
 		"out of turn": func(s *script) {
 			for _, m := range slices.Backward(s.list()) {
 				s.in.Free(s.Now, []mail.Entry{m.Entry}, func(error) {})
@@ -73,7 +79,7 @@ func TestAnAcknowledgementOutlivesTheRecordOfItsTerm(t *testing.T) {
 	} {
 		for _, trimmed := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", trimmed ", trimmed), func(t *testing.T) {
-				s := pastAHole(t, 2)
+				s := pastAHole(t, 2*feed.MostNames)
 				if trimmed {
 					s.dark("ab") // one of them keeps each entry
 				}
@@ -107,11 +113,13 @@ func TestAnEntryThatNobodyAcknowledgedOutlivesThatRecordToo(t *testing.T) {
 func TestOnlyTheLatestStrikesStayLive(t *testing.T) {
 	s := newScript(t)
 	before := s.in.Live()
-	for range 3 * feed.MostNames {
+	const each = 1 + maillog.RecordOverhead
+	fit := strikeRoom * s.Log.Memory() / each
+	for range fit + 100 {
 		s.in.noteStrike(s.Log.Append(s.Now, []byte{kindStrike}))
 	}
 	for range 2 {
-		if got, want := s.in.Live()-before, feed.MostNames*(1+maillog.RecordOverhead); got != want {
+		if got, want := s.in.Live()-before, fit*each; got != want {
 			t.Errorf("%d bytes are live, not %d", got, want)
 		}
 		s.Wait(time.Second)
