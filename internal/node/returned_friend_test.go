@@ -62,3 +62,35 @@ func TestAFriendThatWasGivenUpStopsNoMailWhileAnotherIsAway(t *testing.T) {
 		}
 	})
 }
+
+func TestAFriendThatWasGivenUpIsHeardIfItIsBackInTimeAndNotAwaitedIfItLeavesAgain(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		for _, leave := range []string{"", "killed", "paused"} {
+			w := twoTowns(t, seed, 2, 10_000)
+			w.Kill("c1")
+			w.become(resumption, "delivered", w.write(0, "m1")...)
+			w.Kill("c2")
+			w.restart("clinic", w.Wipe)
+			second := w.write(0, "m2")
+			if w.Run(resumption); w.GiveUp("clinic", "c2") != nil {
+				t.Fatal("c2 is not awaited")
+			}
+			w.Start("c2")
+			switch w.Run(resumption); leave {
+			case "killed":
+				w.Kill("c2")
+			case "paused":
+				w.Pause("c2")
+			}
+			w.Start("c1")
+			w.opens("clinic")
+			if w.RunUntil(resumption, func() bool { return !w.Node("clinic").Status().Mail.CaughtUp }) {
+				t.Fatal("the clinic closed again")
+			}
+			w.become(0, "delivered", second...)
+			if read := w.seen(new(string)); !slices.Equal(read, []string{"m1", "m2"}) {
+				t.Errorf("%s: the reader got %q", leave, read)
+			}
+		}
+	})
+}

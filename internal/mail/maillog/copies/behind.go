@@ -40,6 +40,7 @@ func (g *Guard) advanceCatchUp(now time.Duration) {
 		}
 	}
 	g.giveUpRevoked(now)
+	g.endReprieves(now)
 	switch {
 	case c == nil, g.unproven:
 	case c.stage != agreed:

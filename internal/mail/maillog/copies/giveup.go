@@ -30,6 +30,27 @@ func (g *Guard) GiveUp(now time.Duration, name identity.Name) error {
 	return nil
 }
 
+// reprieve is for a given-up friend that answers for the first time. It reports whether that is in time to count.
+// One that was given up though it had answered is not asked again, as it may only be too slow.
+func (g *Guard) reprieve(f *friend) bool {
+	if g.catchUp != nil && g.catchUp.stage == asking && slices.Contains(g.state.GivenUp, f.name) {
+		f.givenUp = false
+		g.host.Say(string(f.name) + " is back, and so is asked after all")
+	}
+	return !f.givenUp
+}
+
+// endReprieves gives such a friend up again once it stops answering.
+func (g *Guard) endReprieves(now time.Duration) {
+	for _, name := range g.state.GivenUp {
+		if f := g.roster.friend(name); f != nil && g.awaits(f) && g.roster.answering&f.bit == 0 {
+			f.givenUp = true
+			g.chooseAgain(now)
+			g.friends.renew(now, f)
+		}
+	}
+}
+
 // heldUpByDisk reports whether friends may be silent only because a catch-up has no room to ask them for more. One with no
 // link may be in reach through the mesh.
 func (g *Guard) heldUpByDisk(now time.Duration) bool { return g.phase == behind && g.disk.Stuck(now) }

@@ -55,6 +55,9 @@ func (g *Guard) chooseAgain(now time.Duration) {
 
 // hearAnswer goes by the answer, and not by what the friend said before.
 func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
+	if f.givenUp && !g.reprieve(f) {
+		return
+	}
 	held, err := g.secrets.openTerm(m.Term, m.Sealed)
 	var signed mark.Mark
 	m.Friends, signed = g.secrets.signedMark(m.Friends)

@@ -111,8 +111,8 @@ func (r *roster) those(are func(*friend) bool) (set uint64) {
 // wanted reports whether the friend is spoken to. With its link down, that is only for what no other can do.
 func (r *roster) wanted(now time.Duration, f *friend) bool {
 	switch {
-	case f.givenUp:
-		return false
+	case f.givenUp: // see Guard.reprieve
+		return f.up && !f.met
 	case f.up || r.everyone || r.stragglers&f.bit != 0:
 		return true
 	}
