@@ -237,3 +237,17 @@ func TestNoFriendCanUseUpTheTerms(t *testing.T) {
 		t.Errorf("the term %x cannot be read", later)
 	}
 }
+
+func TestWhatFitsAtNoFriendIsUnsafeOnlyIfOneCannotWriteAndNothingIsInDoubt(t *testing.T) {
+	for _, c := range []struct{ writes, doubt, unsafe bool }{{false, false, true}, {true, false, false}, {false, true, false}} {
+		s := newCatchUpScript(t, 1)
+		a := s.asked("a", 1000)
+		s.answers(a, past.Term{})
+		if a.room, a.spare = 0, int64(wire.Bit(c.writes, 1)); c.doubt {
+			s.Doubts("a test says so")
+		}
+		if s.step(0, "a:term a:friends"); s.Proposal.Unsafe.Has(boot('a', 1).Mark) != c.unsafe {
+			t.Errorf("%+v: %v is unsafe", c, s.Proposal.Unsafe)
+		}
+	}
+}
