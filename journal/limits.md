@@ -108,6 +108,10 @@ It also leaves the double, and the same false `expired` if the friend is on an i
 
 **Side.** The answer that is right with no image.
 
+### A pouch of unknown age
+
+Its histories are in [couriers.md](couriers.md#blank-receipts), with those of a courier's clock.
+
 ### A stolen key
 
 **Histories.** The only friend in reach has been revoked. Or the other friends are merely off. A node that could write nothing starts with the same bytes as one that never heard.

@@ -61,9 +61,18 @@ So only a cursor from before the last catch-up now shows that a reader has not h
 | Mark for an empty cursor only | The second page of such a reader has a cursor, and would get no mark. |
 | Mark for every reader | Simplest, but a program that keeps its cursor and was behind would be warned for nothing. |
 | Remember what was listed | A restart forgets it, unless each read is written and copied. |
-| Ask a given-up friend whose link has come back before the catch-up ends | It would have kept this seed's order, as that friend returned 50 ms before the end. A later return needs the mark anyway. Asking is waiting, which the owner has just forbidden, so it would need its own patience for a friend that is slow or mute. Not built. |
+| Ask a given-up friend whose link has come back before the catch-up ends | It would have kept this seed's order, as that friend returned 50 ms before the end. A later return needs the mark anyway. It was built as well: see below. |
 
 The model found one more case at once: the reader had m2 in a stretch that is lost. Nothing is left that says so, which is the limit above. `ok/recovered-no-cursor` leaves it out.
+
+## A given-up friend that is back in time
+
+It was not asked at first, on the ground that asking is waiting, which the owner has just forbidden. But the catch-up may wait for another friend anyway.
+In a test the given-up one was linked for 30 s of that wait and then left for good, and a `delivered` letter that only it held was lost.
+
+A question holds nothing up, so a linked friend that has not answered in this boot is now asked. If it answers before the catch-up has chosen, it counts like any other, until it stops answering.
+To the model that is a later give-up or none, so it has no new rule. A friend that is given up after it has answered stays so, since the owner may have found it too slow.
+Past the choice the order is the limit above: a friend answers in the next moment, or never.
 
 ## Wrong guesses
 

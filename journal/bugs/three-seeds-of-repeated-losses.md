@@ -41,7 +41,9 @@ The first guess, that every copy of the acknowledgement had gone, was wrong. So 
 
 These were only reasoned. What was built is a **strike**: a record with the marks of the freed entries of earlier terms. It can hide nothing, as it names only what was freed.
 None is written if the acknowledgement has a position in the entry's own term, as it has after a catch-up that missed nothing.
-An old disk can bring back an entry that was trimmed, so trims carry the last 32 strikes, of up to 256 entries each. Past that it is the case of a full cursor: the entry comes again, marked.
+An old disk can bring back an entry that was trimmed, so trims carry strikes. At first they carried the last 32. A reader that freed 64 entries one by one then got 31 again, on a disk with ample room.
+They now take up to a fortieth of the disk, at least 16 kB and at most 1.6 MB. Some bound must stay, or strikes could fill a small disk for good.
+Past it, an entry was freed long ago or lay in a hole, and nothing that is left tells which. It comes again.
 `without/strike-old-entries` breaks, and holds in 125,750 states with the rule. A form of it with two letters and a real hole filled a table of 2^28 states, so the model has no position in the entry's own term.
 
 ## 660005619: a failure was not yet due
