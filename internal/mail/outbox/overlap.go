@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -15,8 +14,8 @@ import (
 )
 
 // On an idle way the steps of asking first overlap. The look-up carries the question, as a rider. The body goes ahead as a
-// draft, so that only a few bytes cross once the letter may leave. A short request that is late is repeated once before
-// it times out. None of that changes when a letter may be bound, or counts as having left.
+// draft, so that only a few bytes cross once the letter may leave.
+// None of that changes when a letter may be bound, or counts as having left.
 
 const (
 	fewLetters = 4
@@ -27,8 +26,8 @@ const (
 	spareBurst = 4
 	spareGap   = time.Second
 
-	// An answer is late when it has taken a quarter more than the round trip, and time for a link's resend and a verdict.
-	lateMargin = 100 * time.Millisecond
+	// A look-up on quick links and processors takes no longer.
+	quick = 100 * time.Millisecond
 )
 
 // overlap is a queue's part in that.
@@ -37,21 +36,14 @@ type overlap struct {
 	riderFor mark.Mark // the newest letter as that left
 	riderAt  time.Duration
 
+	current    bool          // by its last answer, the name runs a newer release than 891f273
 	lostDrafts time.Duration // those that had left by then
-
-	roundTrip time.Duration // of the last request that was acknowledged
-	repeatAt  time.Duration // or 0
 }
 
 // idle reports whether a few letters wait for a name that is not silent, on a clear way.
 func (q *queue) idle(now time.Duration) bool {
 	return q.open.letters <= fewLetters && !q.brief && !q.full && !q.path.Silent() && q.path.Limit() == field.Limit{} && !q.path.Congested(now) &&
-		!q.o.loaded.Any() && q.o.Office.Slowness(now) < 2*lateMargin
-}
-
-// spend reports whether a further datagram may go.
-func (q *queue) spend(now time.Duration) bool {
-	return q.o.spare.Take(now, 1, spareBurst, spareGap) <= 0
+		!q.o.loaded.Any() && q.o.Office.Slowness(now) < 2*quick
 }
 
 // Rider returns the question for a look-up of that name to carry, or nil.
@@ -76,7 +68,7 @@ func (q *queue) awaitsRider(now time.Duration) bool {
 // hearAcks reports whether an answer is to anything that was on its way, and the newest letter as that left.
 func (q *queue) hearAcks(now time.Duration, a *letter.Answer) (newest mark.Mark, acked bool) {
 	heard := func(its mark.Mark, leftAt time.Duration) {
-		newest, q.roundTrip, q.repeatAt = mark.Max(newest, its), now-leftAt, 0
+		newest, q.current = mark.Max(newest, its), a.Current
 		if q.to.earlier = !a.Current; a.Clock != 0 {
 			q.theirClock.read(leftAt, now, a.Clock)
 		}
@@ -120,17 +112,14 @@ func (q *queue) sendDrafts(now time.Duration, m *message, from int) {
 	}
 }
 
-// overlapWith follows up a question that is about to leave. If that only stands in for a rider, it takes a draft along.
+// overlapWith is for a question that is about to leave. If that only stands in for a rider, it takes a draft along.
 func (q *queue) overlapWith(now time.Duration, question []byte, class post.Class) ([]byte, post.Class) {
-	if q.path.Idle() {
-		q.expectAnswer(now)
-	}
 	if !q.awaitsRider(now) || q.path.Probing() {
 		return question, class
 	}
 	letter.SetStandsIn(question)
 	m := q.toDraft(now)
-	if m == nil || now > q.riderAt+lateMargin { // a look-up that took so long has most likely lost its rider
+	if m == nil || now > q.riderAt+quick { // a look-up that took so long has most likely lost its rider
 		return question, class
 	}
 	q.sendDrafts(now, m, 1)
@@ -142,13 +131,6 @@ func (q *queue) hasDrafts(now time.Duration, m *message) bool {
 	return m.draftedAt > q.lostDrafts && now < m.draftedAt+letter.DraftLife/2 && !q.to.earlier
 }
 
-// expectAnswer is for a short request that is about to leave.
-func (q *queue) expectAnswer(now time.Duration) {
-	if trip := cmp.Or(q.roundTrip, q.o.Office.RoundTrip(q.to.name)); trip != 0 && !q.path.Probing() {
-		q.repeatAt = now + trip*5/4 + lateMargin + q.o.Office.Slowness(now)
-	}
-}
-
 // draft sends the letters that wait for an answer, each once a friend has it, which shows the node's own links to be quick.
 // It returns when to call it again. A draft that left with its question would share a packet with it, and slow it at every hop.
 func (q *queue) draft(now time.Duration) (next time.Duration) {
@@ -156,20 +138,10 @@ func (q *queue) draft(now time.Duration) (next time.Duration) {
 		if at := q.questionAt + time.Millisecond; now < at {
 			return at
 		}
-		if !q.spend(now) {
+		if q.o.spare.Take(now, 1, spareBurst, spareGap) > 0 {
 			break
 		}
 		q.sendDrafts(now, m, 0)
 	}
 	return wire.Never
-}
-
-// repeatEarly lets a late request go again, unless the node's own links explain that.
-func (q *queue) repeatEarly(now time.Duration) {
-	if q.repeatAt == 0 || now < q.repeatAt {
-		return
-	}
-	if q.repeatAt = 0; now < q.path.Due() && q.idle(now) && !q.heldUp() && q.spend(now) {
-		q.path.Retry(q.lost)
-	}
 }

@@ -90,19 +90,6 @@ func TestOnlyTheAnswerToItsOwnRiderLetsALetterLeave(t *testing.T) {
 	}
 }
 
-func TestALateQuestionIsRepeatedOnceBeforeItTimesOut(t *testing.T) {
-	for roundTrip, want := range map[time.Duration]int{40 * time.Millisecond: 2, time.Second: 1} {
-		s := newScript(t)
-		s.deaf, s.roundTrip = true, roundTrip
-		s.offer(1, 1, time.Hour)
-		s.Wait(200 * time.Millisecond)
-		early := len(s.questions)
-		if s.Wait(550 * time.Millisecond); early != want || len(s.questions) != want {
-			t.Errorf("on a way of %v: %d questions, and then %d", roundTrip, early, len(s.questions))
-		}
-	}
-}
-
 func TestOnlyANewerNodeThatAnswersGetsShortRequests(t *testing.T) {
 	for _, current := range []bool{false, true} {
 		s := newDraftScript(t)
