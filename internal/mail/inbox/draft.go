@@ -15,6 +15,9 @@ const (
 	mostDraftsOfOne = 16
 )
 
+// A draft that its letter has overtaken is seldom lost, so it is not called missing at once.
+const draftPatience = 100 * time.Millisecond
+
 // drafts wait for the requests that make letters of them. The oldest is first.
 type drafts []draft
 

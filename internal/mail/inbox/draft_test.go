@@ -49,6 +49,16 @@ func TestADraftThatWasOvertakenCompletesItsLetter(t *testing.T) {
 	s.reads("1")
 }
 
+func TestADraftThatIsALittleLateIsNotAskedForAgain(t *testing.T) {
+	s := newScript(t)
+	s.in.Receive(s.Now, &post.Datagram{From: "far"}, &letter.Request{Items: []letter.Item{drafted(take(1, 0))}})
+	if s.Wait(draftPatience / 2); len(s.answers) > 0 {
+		t.Errorf("%+v", s.answers)
+	}
+	s.draft("far", take(1, 0))
+	s.hears("1 taken")
+}
+
 func TestOnlyItsOwnDraftFillsALetter(t *testing.T) {
 	s := newScript(t)
 	ofAnotherBoot := take(1, 0)
