@@ -18,8 +18,7 @@ func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
 		{report.LastCopy, 620001333, AtMail}, // its outcome waits for such a friend
 		{report.LastCopy, 660003300, AtAll},  // an acknowledgement outlives the record of its term
 		{report.LostPlace, 4729, AtAll},      // a friend's image hides an earlier doubt
-		{report.LostPlace, 660017654, AtAll}, // a reader with no cursor has read past what it brings
-		{report.OldImage, 81000016, AtHistory},
+		{report.OldImage, 736000049, AtHistory},
 		{report.LostHistory, 83000076, AtDisks},    // no friend had room
 		{report.LostHistory, 120540138, AtFriends}, // a friend added the node again while it was broken
 	} {

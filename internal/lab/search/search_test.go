@@ -116,6 +116,8 @@ func TestALetterIsOnTimeAcrossALinkThatLosesMostPackets(t *testing.T) {
 func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 	long.Test(t)
 	for bug, trial := range map[string]Trial{
+		"a reader with no cursor gets no mark":         NewTrial(660017654, AtAll),
+		"a node answers from an old image":             NewTrial(81000016, AtHistory),
 		"a passed letter fails early":                  NewTrial(73102606, AtAll),
 		"an alert's passed letter fails early":         NewTrial(16983, AtAlerts),
 		"a friend's mended disk is never used again":   NewTrial(1669, AtMail),

@@ -50,9 +50,9 @@ func TestAWindowGrowsOnlyWhileItMeetsNoLongQueue(t *testing.T) {
 	if sent := r.rounds(20, 100*ms, true); sent != 20*firstWindow/(datagram+overhead) {
 		t.Errorf("%d datagrams in 20 marked round trips", sent)
 	}
-	r.rounds(70, 100*ms, false)
+	r.rounds(50, 100*ms, false)
 	if sent := r.rounds(1, 100*ms, false); sent < 200 {
-		t.Errorf("%d datagrams in a round trip, 7 s after the last mark", sent)
+		t.Errorf("%d datagrams in a round trip, 5 s after the last mark", sent)
 	}
 }
 
