@@ -114,6 +114,7 @@ var (
 		"say":                ofAnOffer,
 		"sent":               append([]error{mail.ErrNoSuchID}, ofMail...),
 		"cancel":             ofACancel,
+		"askCouriers":        ofACancel,
 		"unsay":              ofACancel,
 		"eraseConversations": append([]error{mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
 		"sendBulletin":       {mail.ErrDiskFull, bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.ErrKeyReused, bulletin.ErrTooMany, bulletin.TooSoon(1)},
