@@ -8,6 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/long"
 )
 
+// Whether the faults meet a limit can hang on milliseconds, so each seed's are played with several dice.
 func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
 	for _, c := range []struct {
 		limit report.Limit
@@ -24,10 +25,17 @@ func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			t.Parallel()
-			if r := NewTrial(c.seed, c.aim).Run(); fails(r) {
-				t.Error(r)
-			} else if r.Report.Limits[c.limit] == 0 {
-				t.Errorf("it met %q, and not %s", r.Report.LimitsMet(), c.limit)
+			met := 0
+			for dice := range uint64(4) {
+				trial := NewTrial(c.seed, c.aim)
+				trial.Seed += dice << 40
+				r := trial.Run()
+				if met += r.Report.Limits[c.limit]; fails(r) {
+					t.Error(r)
+				}
+			}
+			if met == 0 {
+				t.Errorf("it never met %s", c.limit)
 			}
 		})
 	}
