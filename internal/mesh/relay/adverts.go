@@ -123,6 +123,7 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 }
 
 // meshed reports whether this node has so many links that its friends, too, most likely hear each wave from several sides.
+// On a crowded channel it is false, since waiting for answers is what keeps batches out of the queue.
 func (r *Relay) meshed() bool {
 	links := 0
 	for slot := range r.ports {
@@ -130,7 +131,7 @@ func (r *Relay) meshed() bool {
 			links++
 		}
 	}
-	return links >= meshLinks
+	return links >= meshLinks && r.Links.Crowding() == 0
 }
 
 // Lost takes a lazy batch back from its link.
