@@ -1,0 +1,96 @@
+# Fewer packets in a hurricane
+
+A hurricane of 40,000 real processes fills their cores when many links fail, and a wake-up is what costs. The aim was half the packets and half the processor time.
+**Both were missed:** these changes save a fifth of the packets and a tenth of the time. Figures are single runs in the simulator unless marked.
+Those marked *model* are from a throwaway program that ran the real `field.Table` over a scenario's links and faults, with landmarks only and probes for mail.
+Hurricanes of 1,000, 1,500 and 2,000 had towns of 250, to have more of them.
+
+## Where the packets went
+
+`sim --causes`, on hurricanes of 200 s. The last column has other work too, such as the links' alarm and drafts, which adds packets.
+
+| Packets a message | 1,200 nodes | 4,000 | 4,000, after |
+|---|---|---|---|
+| Quick and urgent adverts | 37 | 68 | 50 |
+| Bare answers to control, mostly to those | 21 | 37 | 15 |
+| Routine adverts | 12 | 18 | 20 |
+| Idle pings and their answers | 15 | 13 | 16 |
+| Bodies, signals and look-ups | 33 | 42 | 47 |
+| Copies | 21 | 21 | 21 |
+| Bare answers to mail | 27 | 35 | 39 |
+| [Beacons](posers-and-trails.md) | 1.0 | 4.3 | 0.5 |
+| Dials | 3 | 3 | 3 |
+| All | 179 | 252 | 223 |
+| Alarms and syncs, besides | 51 | 73 | 54 |
+
+Calm weather takes 9 or 10 packets a node and second. The blackout, the split and their two ends each took about 60 for ten seconds, and a batch then held about two adverts.
+A withdrawal waits for a node's last way up, so it follows the longest path, and stalls at every lost batch. Each landmark's wave thus keeps its own time.
+A stall of 0.2 s also starts a request for an epoch, which is urgent, answered, and in vain.
+
+## What was built
+
+| Model, hurricane of 2,000; a node's packets in 84 s, of which idle pings would take 170 | All | Worst 10 s | Alarms | A dead field lingers |
+|---|---|---|---|---|
+| Before | 904 | 270 | 189 | 1 |
+| Alone: urgent batches ask for no answer, but for requests, their answers and a new link's table | 890 | 267 | 189 | 1.0 |
+| Alone: a better way to a landmark waits for the tick | 870 | 275 | 175 | 1.0 |
+| Both, with shared alarms for requests, and a slow beat and slow requests while landmarks are dying | 675 | 181 | 128 | 1.7 |
+| And then a withdrawal follows the main way up, and not the last | 620 | 163 | 105 | 1.0 |
+| Before and after, with the tick of a large table | 1,054; 555 | 310; 152 | 203; 88 | 1.1 |
+
+| Before; after | Packets a message | Worst 10 s, a node and second | Other wake-ups a message | p99, ms | Its worst 10 s |
+|---|---|---|---|---|---|
+| Hurricane of 1,500 | 232; 182 | 53; 31 | 66; 49 | 546; 566 | 1,530; 1,526 |
+| The same, 40 a core at a strain of 9 | 176; 155 | 22; 18 | 54; 40 | 3,389; 3,329 | 5,933; 5,829 |
+| Hurricane of 1,000, mean of three seeds | 264; 212 | 53; 41 | 75; 56 | 506; 499 | 1,377; 1,500 |
+| `thin`, 1,000 | 232; 204 | 26; 22 | 49; 45 | 1,325; 1,316 | 1,835; 1,624 |
+
+The starved cores' worst 20 s fell from 86% to 73%. The three seeds' worst 10 s were 1,272 to 1,459 ms before, and 1,294 to 1,658 after.
+**The price** is a slower repair within seconds of a mass death. In the model, with a tenth of the nodes killed 3 s before `thin` loses its wide bridges, the slowest 1% of probes took 927 ms against 790.
+
+A sweep now closes up the table's rows, so its memory follows the fields that it holds, and not the most that it ever held. At 4,000 nodes that changes nothing by the end of a run (41 KiB).
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| Always withdraw when the main way goes (model) | Hurricane 8% fewer, storm 17% more, `thin` 67% more. Live fields are withdrawn far and wide. |
+| The same only after three hops, or when any way up goes (model) | Hurricane 1 to 4% fewer, `thin` 38 to 120% more. |
+| One batch a second for all (model) | Hurricane 21% fewer, but `thin` gave up 58 probes against 1. |
+| One lost landmark makes a node slow, and not three (model) | 613 against 675. Any restart of a landmark would then slow all repairs. |
+| Falls also count as losses (model) | 779 against 594, since each new epoch then ended the spell. |
+| Falls are told only to friends whom they mislead (model) | No fewer: packets then hurry them. |
+| An allowance of 10 or 14 nepers (model) | `thin` 21 and 35% fewer, hurricane 7 and 18% more, and up to 17 probes given up against 5. |
+| Longer gaps on new links and for urgent batches while landmarks die, and a burst of 3 | 1% fewer, and `thin`'s worst 10 s from 1,604 to 2,227 ms. At 1,000 nodes the buckets seldom bind. |
+| A heartbeat of 7.8 s at nodes with five links | 2% fewer in storm and hurricane. p99 rose 5% in the hurricane and on `social`. |
+| With that, a tick of 7 s | Urgent adverts made up for the routine ones. A storm's slowest resume went from 1.7 to 6.8 s. |
+| Rounding the least gap between batches, to share alarms | At most 3% of the alarms. |
+
+## The daemon
+
+Real, 200 processes on four cores of a busy machine, a hurricane of 60 s. The profile is flat: the scheduler and poller 27%, commits 21%, sending 11%, mail's own advance 7%, HTTP 7%,
+the runtime's monitor thread 5%, and collection 1%. A trace of system calls showed no stray wake-up. Stopped timers were suspected of causing some, and do not.
+
+Interning each sender's address took 3%, and is now cached. Opening a file takes four calls fewer. A disk with 1 GiB free is measured every 10 s or when the store grows,
+and not every second and after each commit. Two polls share a timer. With the changes to adverts, and one to heals that came between the two builds, three alternate runs took
+3.25, 3.13 and 3.13 ms a node-second before, and 2.73, 2.86 and 3.01 after. These were not measured apart.
+
+## What is left
+
+At 4,000 nodes, mail with its copies and answers takes 107 packets a message, and pings and ticks 36. That is 143 with no repair at all, so half of 252 is out of reach by adverts alone.
+The largest single cause is the bare answer to each hop of mail, which is what finds a dead link in one round trip.
+
+Most of the quick adverts that remain come before a node has lost anything. A split has many bridges, which are found dead one after another, and the fields count down toward each in turn.
+No sign was found that tells this from the repair on `thin`, which needs the same haste.
+
+## Mechanisms of links, switched off
+
+Thirty-five were switched off in turn. The link package's tests miss 22 of them, and the node's tests of links two more (`space`, `unwitnessed`). `Holdup` had no caller, and is deleted.
+`crowdAt`, `mayPing` and `relearn` change which seeds of the slowest street fail. Those tests miss none of `bound`, `brimful`, `congested`, `mostLate`, `callWitness`, `UplinkFull` and `Crowding`.
+They stay, since the starved hurricanes, the survey and the fault scripts were not run without them.
+
+## Tests that hold by luck
+
+- The street of 13 homes on 32 kbit/s, in `TestNoStartOrOutageJamsASharedChannel`. Over 16 seeds and 240 letters, the slowest took 25 s before these changes, 45 s with them (one over 30), and 36 s with the change to heals as well (three).
+  Urgent batches now wait for answers on a crowded channel. That makes the test's own seed pass, but over the 16 it gains nothing (36 s; four). The cause is not traced.
+- `TestVoltagesMatchADirectSolve`. Corrections come one hop a tick, and the fine band lasts three ticks, so with other timing a far node ended 1.15 nepers off. Four ticks or more cured that case.
