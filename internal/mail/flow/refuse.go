@@ -56,6 +56,7 @@ type backlog struct {
 	paidAt    time.Duration
 	busyAt    time.Duration // since when some letter has waited, and the name has not been silent
 	refusedAt time.Duration // for the sake of a rate, or 0
+	paused    bool          // see Outruns
 }
 
 // Add counts a letter that was accepted at that time.
@@ -65,7 +66,7 @@ func (p *Path[T]) Add(at time.Duration, size int) {
 		p.meter = newMeter(at)
 	}
 	if p.waiting.letters == 0 {
-		p.busyAt, p.paidAt = at, at // after a restart, that is before the clock began
+		p.busyAt, p.paidAt, p.paused = at, at, false // after a restart, that is before the clock began
 	}
 	p.pay(at)
 	p.waiting.add(1, size)
@@ -137,6 +138,17 @@ func (p *Path[T]) Refuse(now time.Duration, size, slowestLink int) (retryAfter t
 		rate = max(rate, room/Patience.Seconds())
 	}
 	return min(time.Duration((p.debt+own-room)/rate+1)*time.Second, time.Minute)
+}
+
+// Outruns reports whether a body of that size is part of a burst that a thin way has had no time to answer.
+// If a crowd begins together, what each has sent by then is enough to load the way. It says so once for each burst.
+func (p *Path[T]) Outruns(now time.Duration, size int) bool {
+	const safeWork, young = 2 * time.Second, 5 * time.Second
+	if p.Limit().Thin == 0 || p.Silent() || p.waiting.letters == 0 || p.paused || now > p.busyAt+young {
+		return false
+	}
+	p.paused = p.waiting.cost()+float64(Cost(size)) > max(relay.Light, relay.Rate(p.Limit())*safeWork.Seconds()) && (size > smallBody || p.small.cost() > relay.Light)
+	return p.paused
 }
 
 // room is how many bytes of bodies may wait. It is limited if it comes from a rate, and not from the lead.
