@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -27,7 +28,7 @@ type Client struct {
 	HTTP *http.Client
 
 	base, authorization string
-	reader              *string // see [Client.As]
+	reader, person      *string // see [Client.As] and [Client.For]
 }
 
 // New returns a client for the API at address (HOST:PORT or a URL), given one of the node's tokens.
@@ -38,7 +39,7 @@ func New(address, token string) *Client {
 	// No proxy, so that the token goes only to the node. Idle connections close before the node closes them.
 	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, DisableCompression: true}
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse } // a redirect may lead to another call
-	return &Client{&http.Client{Transport: transport, CheckRedirect: stay}, strings.TrimSuffix(address, "/"), "Bearer " + strings.TrimSpace(token), nil}
+	return &Client{&http.Client{Transport: transport, CheckRedirect: stay}, strings.TrimSuffix(address, "/"), "Bearer " + strings.TrimSpace(token), nil, nil}
 }
 
 // Close drops the client's idle connections.
@@ -65,6 +66,9 @@ func (options SendOptions) query() url.Values {
 	}
 	if options.ReplyTo != "" {
 		query.Set("reply_to", options.ReplyTo)
+	}
+	if len(options.Ask) > 0 {
+		query.Set("ask", strings.Join(options.Ask, ","))
 	}
 	return query
 }
@@ -158,6 +162,11 @@ func call[T any](ctx context.Context, c *Client, method, path string, query url.
 }
 
 func (c *Client) request(ctx context.Context, method, path string, query url.Values, body []byte) (*http.Request, error) {
+	if c.person != nil {
+		named := url.Values{"person": {*c.person}}
+		maps.Copy(named, query)
+		query = named
+	}
 	if len(query) > 0 {
 		path += "?" + query.Encode()
 	}

@@ -17,6 +17,8 @@ type SendOptions struct {
 	Type string
 	// ReplyTo is the ID of the message that this one answers.
 	ReplyTo string
+	// Ask has the choices for an answer, with no comma in any. The first should mean that all is well. Only an alert can ask.
+	Ask []string
 	// Couriers says whether couriers carry the message while the node is off. If it is nil, the node's setting does. An alert has none.
 	Couriers *bool
 }

@@ -80,26 +80,9 @@ func TestEachClientSendsATypeAndWhatItAnswers(t *testing.T) {
 	b.expectFields(want...)
 }
 
-// buildWithPersons builds this version so that reply_to names a person, since no client can do that yet.
-func buildWithPersons(t *testing.T) string {
-	source, err := filepath.Abs("../../internal/api/calls.go")
-	check(t, err)
-	text, err := os.ReadFile(source)
-	check(t, err)
-	dir := t.TempDir()
-	changed, overlay, program := filepath.Join(dir, "calls.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "voltmesh")
-	check(t, os.WriteFile(changed, bytes.Replace(text, []byte("ReplyTo: r.Form"), []byte("Person: r.Form"), 1), 0o600))
-	check(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, source, changed), 0o600))
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, ".").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return program
-}
-
 func TestANodeOf891f273GetsBodiesWithoutFieldsAndNothingForAPerson(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	withPersons := buildWithPersons(t)
 	members := buildRelease(t, "891f273").town(2, [2]int{0, 1})
 	a, old := members[0], members[1]
 	upgrade := func(m *member, program string) {
@@ -107,17 +90,17 @@ func TestANodeOf891f273GetsBodiesWithoutFieldsAndNothingForAPerson(t *testing.T)
 		m.launch(program)
 		eventually(t, m.name+" to open", func() bool { s, err := m.api.Status(t.Context()); return err == nil && s.Mail.CaughtUp })
 	}
-	send := func(size int, options client.SendOptions) string {
-		accepted, err := a.api.Send(t.Context(), old.name, xs(size), options)
+	send := func(person string, size int, options client.SendOptions) string {
+		accepted, err := a.api.Send(t.Context(), mail.Address(person, old.name), xs(size), options)
 		check(t, err)
 		return accepted.ID
 	}
-	upgrade(a, withPersons)
+	upgrade(a, binary)
 	var want []string
 	outcomes := map[string]string{}
 	for _, size := range []int{0, 5, letter.PieceSize - 3, letter.PieceSize, mail.MaxBody} {
-		outcomes[send(size, client.SendOptions{ReplyTo: "ana"})] = "failed expired"
-		outcomes[send(size, client.SendOptions{Type: "image/jpeg"})] = "delivered "
+		outcomes[send("ana", size, client.SendOptions{})] = "failed expired"
+		outcomes[send("", size, client.SendOptions{Type: "image/jpeg"})] = "delivered "
 		want = append(want, fmt.Sprint(size))
 	}
 	for id, state := range outcomes {
@@ -132,6 +115,6 @@ func TestANodeOf891f273GetsBodiesWithoutFieldsAndNothingForAPerson(t *testing.T)
 	a.expectFields("7")
 
 	upgrade(old, binary)
-	send(9, client.SendOptions{ReplyTo: "ana", Type: "image/png"})
+	send("ana", 9, client.SendOptions{Type: "image/png"})
 	old.expectFields(append(want, "9 image/png ana")...)
 }

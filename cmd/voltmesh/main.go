@@ -23,8 +23,9 @@ type command func(cmd *cobra.Command, dir string, args []string) error
 func main() {
 	root := group("voltmesh", "Send messages by name over a mesh of friends",
 		initCommand(), joinCommand(), announceCommand(), friendCommands(), runCommand(), pageCommand(), backupCommand(), restoreCommand(),
-		sendCommand(), sentCommand(), cancelCommand(), outboxCommand(), inboxCommand(), readerCommands(), bulletinCommand(), bulletinsCommand(),
-		statusCommand(), traceCommand(), tokenCommands(), wifiCommands(), networkCommands())
+		personal(sendCommand()), personal(sentCommand()), personal(cancelCommand()), personal(outboxCommand()), personal(inboxCommand()),
+		readerCommands(), bulletinCommand(), bulletinsCommand(),
+		statusCommand(), traceCommand(), tallyCommand(), personCommands(), tokenCommands(), wifiCommands(), networkCommands())
 	root.PersistentFlags().String("dir", "",
 		"the node's folder (default $VOLTMESH_DIR, ~/.voltmesh or the package's "+serviceDir+"), or for \"network\" the authority's (default ~/.voltmesh-authority)")
 	root.MarkPersistentFlagDirname("dir")

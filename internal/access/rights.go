@@ -16,17 +16,18 @@ const (
 	Read                       // read and free the node's mail
 	Metrics                    // see the status and the metrics
 	Admin                      // the owner's calls, which change the node
+	Person                     // send, read and free one person's mail; only her token has it, and has no other
 
 	All = Send | Read | Metrics | Admin
 )
 
-var rightNames = []string{"send", "read", "metrics", "admin"}
+var rightNames = []string{"send", "read", "metrics", "admin", "person"}
 
 // ParseRights reads a list such as "send,read". It is never empty.
 func ParseRights(text string) (rights Rights, _ error) {
 	for _, name := range strings.Fields(strings.ToLower(strings.ReplaceAll(text, ",", " "))) {
 		i := slices.Index(rightNames, name)
-		if i < 0 {
+		if i < 0 || 1<<i == Person {
 			return 0, fmt.Errorf("%.80q is not a right: give any of %s", name, All)
 		}
 		rights |= 1 << i

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"sync"
+
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // A Digest stands for a token's secret. Secrets are random, so a plain hash is enough.
@@ -17,6 +19,7 @@ type Token struct {
 	Label  string
 	Rights Rights
 	Digest Digest
+	Tray   mail.Tray // of the person whose name is the label, if it is hers
 }
 
 // A Grant is a token that is in force.

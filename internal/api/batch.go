@@ -52,6 +52,9 @@ func (s *server) sendBatch(r *http.Request) (any, error) {
 		key := textproto.TrimString(m.Key) // as a header is, so that it is the same key in both calls
 		offers[i] = mail.Offer{To: identity.Name(m.To), Body: m.Body, IdempotencyKey: key, Deadline: terms.Deadline, Urgent: terms.Urgent, Couriers: terms.Couriers, Batch: together}
 		offers[i].Fields = mail.Fields{Type: cmp.Or(m.Type, terms.Type), ReplyTo: cmp.Or(m.ReplyTo, terms.ReplyTo)}
+		if person, to, err := mail.ParseAddress(m.To); err == nil { // the node refuses any other by itself
+			offers[i].Person, offers[i].To = person, to
+		}
 		if key == "" && m.Key != "" {
 			return nil, badRequest("message %d: its key is blank", i+1)
 		}
@@ -59,7 +62,7 @@ func (s *server) sendBatch(r *http.Request) (any, error) {
 			return nil, badRequest("message %d: its key is not UTF-8", i+1)
 		}
 	}
-	results, err := s.backend.SendBatch(offers)
+	results, err := deskOf(r).SendBatch(offers)
 	return map[string][]client.Result{"results": convert(results, resultJSON)}, err
 }
 

@@ -85,10 +85,12 @@ func (c caller) allow(needs access.Rights) error {
 		return nil
 	case c.onWiFi && c.Grant == owner:
 		return refusal(http.StatusForbidden, "forbidden", `the node's own token is not taken on the Wi-Fi: make one with "voltmesh token add"`)
-	case c.onWiFi && (needs == access.Admin || has == access.Admin):
+	case c.onWiFi && (needs&access.All == access.Admin && has == 0 || has == access.Admin):
 		return refusal(http.StatusForbidden, "forbidden", "this is for the node's owner, and cannot be done on the Wi-Fi")
+	case has == 0 && c.Rights == access.Person:
+		return refusal(http.StatusForbidden, "forbidden", "a person's token is only for that person's mail")
 	case has == 0:
-		return refusal(http.StatusForbidden, "forbidden", "this needs the right %s, and the token %s has only %s", strings.ReplaceAll(needs.String(), ",", " or "), c.Label, c.Rights)
+		return refusal(http.StatusForbidden, "forbidden", "this needs the right %s, and the token %s has only %s", strings.ReplaceAll((needs&access.All).String(), ",", " or "), c.Label, c.Rights)
 	}
 	return nil
 }

@@ -33,8 +33,8 @@ type granting struct {
 
 func newGranting() *granting {
 	g := &granting{fake: newFake()}
-	for rights := access.Rights(1); rights <= access.All; rights++ {
-		g.tokens = append(g.tokens, access.Token{Label: "phone", Rights: rights, Digest: access.DigestOf(rights.String())})
+	for rights := access.Rights(1); rights <= access.Person; rights++ {
+		g.tokens = append(g.tokens, access.Token{Label: "ana", Rights: rights, Digest: access.DigestOf(rights.String())})
 	}
 	g.grants.Set(g.tokens)
 	return g
@@ -97,6 +97,10 @@ func refusalOf(t *testing.T, r *http.Request, dir, secret, way string, mustNotAc
 		backend = untouchable{grants: &g.grants}
 	}
 	server, w := NewServer(t.Context(), backend, token, log.Default()), httptest.NewRecorder()
+	if query := r.URL.Query(); secret != token && secret != "person" { // no other may name her
+		query.Del("person")
+		r.URL.RawQuery = query.Encode()
+	}
 	switch r.Header.Set("Authorization", "Bearer "+secret); way {
 	case "password":
 		r.SetBasicAuth("anyone", secret)

@@ -4,10 +4,11 @@ import (
 	"net/http"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/apps/lists"
 	"harborline.example/voltmesh/internal/mail"
 )
 
-func (s *server) send(r *http.Request) (any, error) { return submit(r, s.backend.Send) }
+func (s *server) send(r *http.Request) (any, error) { return submit(r, deskOf(r).Send) }
 
 // submit gives the offer in a request to send.
 func submit(r *http.Request, send func(mail.Offer) (mail.Accepted, error)) (any, error) {
@@ -20,14 +21,14 @@ func submit(r *http.Request, send func(mail.Offer) (mail.Accepted, error)) (any,
 }
 
 func readOffer(r *http.Request) (offer mail.Offer, err error) {
-	to, err := nameParameter(r)
+	person, to, err := addressParameter(r)
 	if err != nil {
 		return offer, err
 	}
 	if offer, err = readTerms(r); err != nil {
 		return offer, err
 	}
-	offer.To, offer.IdempotencyKey = to, r.Header.Get("Idempotency-Key")
+	offer.Person, offer.To, offer.IdempotencyKey = person, to, r.Header.Get("Idempotency-Key")
 	offer.Body, err = readBody(r, mail.MaxBody, mail.ErrTooLarge)
 	return offer, err
 }
@@ -38,6 +39,9 @@ func readTerms(r *http.Request) (offer mail.Offer, err error) {
 		return offer, err
 	}
 	offer.Fields = mail.Fields{Type: r.Form.Get("type"), ReplyTo: r.Form.Get("reply_to")}
+	if r.Form.Has("ask") {
+		offer.Ask = lists.ParseChoices(r.Form.Get("ask"))
+	}
 	if err := offer.Fields.Check(); err != nil {
 		return offer, badRequest("%v (a query has %%2B for +, and %%3B for ;)", err)
 	}
@@ -59,8 +63,8 @@ func idempotencyKey(r *http.Request) (string, error) {
 
 func (s *server) sent(r *http.Request) (any, error) {
 	var outcome mail.Outcome
-	err := poll(r, s.backend.OutcomeGrowth, func() (_ bool, err error) {
-		outcome, err = s.backend.Sent(r.PathValue("id"))
+	err := poll(r, deskOf(r).OutcomeGrowth, func() (_ bool, err error) {
+		outcome, err = deskOf(r).Sent(r.PathValue("id"))
 		return outcome.State != mail.Pending, err
 	})
 	outcome, err = mail.WithoutRecord(r.PathValue("id"), outcome, err)
@@ -69,11 +73,11 @@ func (s *server) sent(r *http.Request) (any, error) {
 
 func (s *server) outcomes(r *http.Request) (any, error) {
 	var page client.OutcomePage
-	err := poll(r, s.backend.OutcomeGrowth, func() (bool, error) {
+	err := poll(r, deskOf(r).OutcomeGrowth, func() (bool, error) {
 		if err := claimOf(r).take(r.Context(), outcomePage*entryBytes); err != nil {
 			return false, err
 		}
-		outcomes, cursor, err := s.backend.Outcomes(r.Form.Get("after"), outcomePage)
+		outcomes, cursor, err := deskOf(r).Outcomes(r.Form.Get("after"), outcomePage)
 		claimOf(r).keep(len(outcomes) * entryBytes)
 		page = client.OutcomePage{Outcomes: convert(outcomes, outcomeJSON), Cursor: cursor}
 		return len(outcomes) > 0, err
@@ -91,7 +95,7 @@ func (s *server) inbox(r *http.Request) (any, error) {
 		return nil, err
 	}
 	var page client.InboxPage
-	err = poll(r, s.backend.InboxGrowth, func() (bool, error) {
+	err = poll(r, deskOf(r).InboxGrowth, func() (bool, error) {
 		// While memory is short, a page has one message, so that many readers are served at once.
 		held, limit := claimOf(r), most
 		if !held.try(inboxBytes(limit, min(limit*mail.MaxBody, mail.PageBytes))) {

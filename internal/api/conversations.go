@@ -8,6 +8,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/apps/readers"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // conversationBytes is the memory that the largest page of conversations takes.
@@ -16,7 +17,7 @@ const conversationBytes = 3 << 19
 // withBook makes a call that needs the conversations, which a node has only once it has opened its store.
 func (s *server) withBook(do func(*http.Request, *conversation.Book) (any, error)) call {
 	return func(r *http.Request) (any, error) {
-		book, err := s.backend.Conversations()
+		book, err := deskOf(r).Conversations()
 		if err != nil {
 			return nil, err
 		}
@@ -56,7 +57,7 @@ func (s *server) unsay(r *http.Request, book *conversation.Book) (any, error) {
 }
 
 func (s *server) markRead(r *http.Request, book *conversation.Book) (any, error) {
-	from, err := nameParameter(r)
+	person, from, err := addressParameter(r)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +71,7 @@ func (s *server) markRead(r *http.Request, book *conversation.Book) (any, error)
 	if err := json.Unmarshal(body, &read); err != nil || read.IDs == nil {
 		return nil, badRequest(`the body must be {"ids": ["ID", ...]}`)
 	}
-	return done, book.MarkRead(string(from), read.IDs)
+	return done, book.MarkRead(mail.Address(person, from), read.IDs)
 }
 
 func (s *server) beginConversations(_ *http.Request, book *conversation.Book) (any, error) {
@@ -88,18 +89,18 @@ func (s *server) eraseConversations(r *http.Request, book *conversation.Book) (a
 	return done, book.Erase()
 }
 
-func (s *server) ackRead(_ *http.Request, book *conversation.Book) (any, error) {
+func (s *server) ackRead(r *http.Request, book *conversation.Book) (any, error) {
 	cursor, err := book.ReadCursor()
 	if err == nil && cursor != "" {
-		err = s.backend.Ack(readers.Default, cursor)
+		err = deskOf(r).Ack(readers.Default, cursor)
 	}
 	return done, err
 }
 
 func (s *server) removeConversation(r *http.Request, book *conversation.Book) (any, error) {
-	with, err := nameParameter(r)
+	person, with, err := addressParameter(r)
 	if err != nil {
 		return nil, err
 	}
-	return done, book.Remove(string(with))
+	return done, book.Remove(mail.Address(person, with))
 }

@@ -35,6 +35,8 @@ var causes = []struct {
 	{mail.ErrNoSuchID, http.StatusNotFound, "no_such_id", 0},
 	{mail.ErrAlertMayBeLost, http.StatusNotFound, "may_be_lost", 0},
 	{readers.ErrNoSuchReader, http.StatusNotFound, "no_such_reader", 0},
+	{mail.ErrNoSuchPerson, http.StatusBadRequest, "no_such_person", 0},
+	{mail.ErrNotAdded, http.StatusConflict, "not_added", 0},
 	{readers.ErrNoRoom, http.StatusConflict, "not_added", 0},
 	{mail.ErrNoSuchAlert, http.StatusNotFound, "no_such_id", 0},
 	{mail.ErrNotAwaited, http.StatusConflict, "not_awaited", 0},

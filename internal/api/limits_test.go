@@ -80,6 +80,8 @@ type watched struct {
 	page  int // of the largest messages
 }
 
+func (w watched) Desk(mail.Person) (Desk, error) { return w, nil }
+
 func (w watched) InboxOf(_ identity.Name, _ string, limit int) (messages []mail.Message, cursor string, _ error) {
 	for range min(limit, w.page) {
 		messages = append(messages, mail.Message{Body: make([]byte, mail.MaxBody)})

@@ -12,6 +12,8 @@ type forgetful struct {
 	*fake
 }
 
+func (f forgetful) Desk(mail.Person) (Desk, error) { return f, nil }
+
 func (f forgetful) Sent(string) (mail.Outcome, error) { return mail.Outcome{}, f.err }
 
 func TestAMessageThatMayBeLostHasFailed(t *testing.T) {

@@ -26,9 +26,9 @@ func (s *server) ntfyRoutes() (routes []route) {
 		"ws":   s.subscribe(overWebSocket),
 		"auth": s.serve(http.StatusOK, func(*http.Request) (any, error) { return map[string]bool{"success": true}, nil }),
 	} {
-		routes = append(routes, route{http.MethodGet, "/{topics}/" + format, access.Read, handler, nil})
+		routes = append(routes, route{http.MethodGet, "/{topics}/" + format, access.Read | access.Person, handler, nil})
 	}
-	return routes
+	return s.atDesks(routes)
 }
 
 // A carrier answers a request with the events that flow gives it.
@@ -76,7 +76,7 @@ func (s *server) subscribe(carry carrier) http.HandlerFunc {
 }
 
 func (s *server) readSubscription(r *http.Request) (sub *subscription, err error) {
-	if err = checkQuery(r, []string{"since", "poll", "scheduled"}); err != nil { // no message is ever scheduled
+	if err = checkQuery(r, []string{"since", "poll", "scheduled", "person"}); err != nil { // no message is ever scheduled
 		return nil, err
 	}
 	sub = &subscription{names: r.PathValue("topics")}

@@ -73,6 +73,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 // failing is a node whose every call fails with one cause, or none does.
 type failing struct{ *fake }
 
+func (f failing) Desk(mail.Person) (Desk, error) { return f, nil }
 func (f failing) Sent(id string) (mail.Outcome, error) {
 	return mail.Outcome{ID: id, To: "b", State: mail.Delivered}, f.err
 }
@@ -110,6 +111,9 @@ var (
 		"startAlert":         append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrInDoubt, mail.ErrKeyReused}, ofMail...),
 		"alerts":             ofMail,
 		"alert":              append([]error{mail.ErrNoSuchAlert, mail.ErrAlertMayBeLost}, ofMail...),
+		"alertTable":         append([]error{mail.ErrNoSuchAlert}, ofMail...),
+		"addPerson":          append([]error{mail.ErrNotAdded, mail.ErrDiskFull}, ofMail...),
+		"removePerson":       append([]error{mail.ErrNoSuchPerson, mail.ErrDiskFull}, ofMail...),
 		"cancelAlert":        append([]error{mail.ErrNoSuchAlert, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
 		"say":                ofAnOffer,
 		"sent":               append([]error{mail.ErrNoSuchID}, ofMail...),

@@ -12,7 +12,7 @@ func (s *server) outbox(r *http.Request) (any, error) {
 	if err := claimOf(r).take(r.Context(), outcomePage*entryBytes); err != nil {
 		return nil, err
 	}
-	waiting, cursor, err := s.backend.Outbox(r.Form.Get("after"), outcomePage)
+	waiting, cursor, err := deskOf(r).Outbox(r.Form.Get("after"), outcomePage)
 	claimOf(r).keep(len(waiting) * entryBytes)
 	return client.OutboxPage{Cursor: cursor, Messages: convert(waiting, func(w mail.Waiting) client.Waiting {
 		return client.Waiting{Outcome: outcomeJSON(w.Outcome), AgeS: seconds(w.Age), WaitingFor: client.Obstacle(w.WaitingFor)}
@@ -30,8 +30,8 @@ func (s *server) cancel(r *http.Request, book *conversation.Book) (any, error) {
 		return outcomeJSON(outcome), err
 	}
 	// The cancel is written, so a later error must not pass for a refusal. The answer is then the latest that is known.
-	poll(r, s.backend.OutcomeGrowth, func() (bool, error) {
-		latest, err := s.backend.Sent(r.PathValue("id"))
+	poll(r, deskOf(r).OutcomeGrowth, func() (bool, error) {
+		latest, err := deskOf(r).Sent(r.PathValue("id"))
 		if err == nil {
 			outcome = latest
 		}

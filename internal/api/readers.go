@@ -39,10 +39,10 @@ func (s *server) inboxOf(r *http.Request) (look func(limit int) ([]mail.Message,
 	name, err := readerParameter(r)
 	looked := false
 	look = func(limit int) ([]mail.Message, string, error) {
-		messages, cursor, err := s.backend.InboxOf(name, r.Form.Get("after"), limit)
+		messages, cursor, err := deskOf(r).InboxOf(name, r.Form.Get("after"), limit)
 		isNew := !looked && errors.Is(err, readers.ErrNoSuchReader)
 		if looked = true; isNew {
-			if err = s.backend.AddReader(name); err == nil {
+			if err = deskOf(r).AddReader(name); err == nil {
 				return look(limit)
 			}
 		}
@@ -73,12 +73,12 @@ func (s *server) ack(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.beforeFreeing()
-	return done, s.backend.Ack(name, ack.Cursor)
+	beforeFreeing(r)
+	return done, deskOf(r).Ack(name, ack.Cursor)
 }
 
-func (s *server) beforeFreeing() {
-	if book, err := s.backend.Conversations(); err == nil {
+func beforeFreeing(r *http.Request) {
+	if book, err := deskOf(r).Conversations(); err == nil {
 		book.BeforeAck()
 	}
 }
@@ -88,8 +88,8 @@ func (s *server) removeReader(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.beforeFreeing()
-	return done, s.backend.RemoveReader(name)
+	beforeFreeing(r)
+	return done, deskOf(r).RemoveReader(name)
 }
 
 func readerJSON(s readers.State) client.ReaderStatus {

@@ -38,7 +38,7 @@ func (s *server) bulletinTopic() *topic {
 // mailTopic reads one message at a time, and keeps only its notification. So a phone that stalls holds a few kB.
 func (s *server) mailTopic(r *http.Request) (*topic, error) {
 	look, err := s.inboxOf(r)
-	return &topic{growth: s.backend.InboxGrowth, read: func(after string) (list []forward.Notification, _ string, _ error) {
+	return &topic{growth: deskOf(r).InboxGrowth, read: func(after string) (list []forward.Notification, _ string, _ error) {
 		r.Form.Set("after", after)
 		messages, cursor, err := look(1)
 		for _, m := range messages {

@@ -20,7 +20,9 @@ func (d *daemon) Grant(secret string) *access.Grant { return d.grants.Find(secre
 // readTokens leaves out those that cannot be read, as that is no reason to stop mail.
 func (d *daemon) readTokens() {
 	tokens, err := folder.Tokens(d.options.Dir)
-	if d.grants.Set(tokens); err != nil {
+	personal, unread := folder.PeopleTokens(d.options.Dir)
+	d.grants.Set(append(tokens, personal...))
+	if err = errors.Join(err, unread); err != nil {
 		d.log.Printf("a token that cannot be read is refused: %v", err)
 	}
 }

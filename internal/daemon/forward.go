@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"reflect"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // forwards follow the settings while the node runs.
@@ -42,30 +44,64 @@ func (d *daemon) setForwards(settings []folder.Forward) {
 		for _, one := range old {
 			f.failing.set(string(one.Name), nil)
 		}
-		forward.Run(ctx, forwarded{d}, d.options.Dir, settings)
+		forward.Run(ctx, func(f folder.Forward) forward.Node { return forwarded{d, f} }, d.options.Dir, settings)
 	}()
 }
 
 // forwarded is a [forward.Node].
-type forwarded struct{ *daemon }
+type forwarded struct {
+	*daemon
+	settings folder.Forward
+}
+
+// desk wants more than a name that has passed on, or the new person's mail would go to the old one's server.
+func (d forwarded) desk() (desk, error) {
+	if d.settings.Person == "" {
+		return d.own(), nil
+	}
+	hers, err := d.deskOf(string(d.settings.Person))
+	if id := d.settings.PersonID; err == nil && id != hers.Tray && (hers.Successor || id != 0) {
+		err = fmt.Errorf(`%w: the name %s has passed on; if this is for the one who has it now, give person_id = "%x"`, mail.ErrNoSuchPerson, hers.Name, hers.Tray)
+	}
+	return hers, err
+}
 
 func (d forwarded) Next(reader identity.Name) (next []client.Message, _ string, _ error) {
-	messages, cursor, err := d.InboxOf(reader, "", 1)
+	desk, err := d.desk()
+	if err != nil {
+		return nil, "", err
+	}
+	messages, cursor, err := desk.InboxOf(reader, "", 1)
 	for _, m := range messages {
 		next = append(next, api.MessageJSON(m))
 	}
 	return next, cursor, err
 }
 
-func (d forwarded) Ack(reader identity.Name, cursor string) error {
-	if book, err := d.Conversations(); err == nil {
-		book.BeforeAck()
+func (d forwarded) AddReader(reader identity.Name) error {
+	desk, err := d.desk()
+	if err != nil {
+		return err
 	}
-	return d.daemon.Ack(reader, cursor)
+	return desk.AddReader(reader)
 }
 
-func (d forwarded) Readers() (states []readers.State, err error) {
-	err = d.read(func(now time.Duration) error { states, err = readers.Of(d.node).States(now); return err })
+func (d forwarded) Ack(reader identity.Name, cursor string) error {
+	desk, err := d.desk()
+	if err != nil {
+		return err
+	}
+	if book, err := desk.Conversations(); err == nil {
+		book.BeforeAck()
+	}
+	return desk.Ack(reader, cursor)
+}
+
+func (d forwarded) Readers() (states []readers.State, _ error) {
+	desk, err := d.desk()
+	if err == nil {
+		err = d.read(func(now time.Duration) error { states, err = desk.readers().States(now); return err })
+	}
 	return states, err
 }
 

@@ -1,26 +1,49 @@
 package daemon
 
 import (
+	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/apps/people"
 	"harborline.example/voltmesh/internal/mail"
 )
 
-func (d *daemon) NoteKeys() (keys []mail.NoteKey, err error) {
-	err = d.read(func(now time.Duration) error { keys, err = d.node.NoteKeys(now); return err })
+func (d desk) NoteKeys() (keys []mail.NoteKey, err error) {
+	err = d.read(func(now time.Duration) error {
+		if d.Tray.Personal() {
+			keys, err = d.people.notes.Keys(d.node, now, d.Tray)
+		} else {
+			keys, err = d.node.NoteKeys(now)
+			keys = slices.DeleteFunc(keys, people.IsPersonal)
+		}
+		return err
+	})
 	return keys, err
 }
 
-func (d *daemon) Notes(keys []mail.NoteKey) (notes []mail.Note, err error) {
-	err = d.read(func(now time.Duration) error { notes, err = d.node.Notes(now, keys); return err })
+func (d desk) Notes(keys []mail.NoteKey) (notes []mail.Note, err error) {
+	err = d.read(func(now time.Duration) error {
+		if d.Tray.Personal() {
+			notes, err = d.people.notes.Read(d.node, now, d.Tray, keys)
+		} else {
+			notes, err = d.node.Notes(now, keys)
+		}
+		return err
+	})
 	return notes, err
 }
 
-func (d *daemon) ChangeNotes(drop []mail.NoteKey, add []mail.Note) error {
-	_, err := await(d, d.ended, func(now time.Duration, done func(struct{}, error)) {
-		d.node.ChangeNotes(now, drop, add, func(err error) { done(struct{}{}, err) })
+func (d desk) ChangeNotes(drop []mail.NoteKey, add []mail.Note) error {
+	return d.change(func(now time.Duration, done func(error)) {
+		if !d.Tray.Personal() {
+			d.people.notes.Changed()
+			d.node.ChangeNotes(now, drop, add, done)
+		} else if err := d.present(now); err != nil {
+			done(err)
+		} else {
+			d.people.notes.Change(d.node, now, d.Tray, drop, add, done)
+		}
 	})
-	return err
 }
 
 func (d *daemon) Term() (term string, err error) {

@@ -7,24 +7,36 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 )
 
-func (d *daemon) Outbox(after string, limit int) (waiting []mail.Waiting, cursor string, err error) {
-	err = d.read(func(now time.Duration) error { waiting, cursor, err = d.node.Outbox(now, after, limit); return err })
+func (d desk) Outbox(after string, limit int) (waiting []mail.Waiting, cursor string, err error) {
+	err = d.read(func(now time.Duration) error {
+		waiting, cursor, err = sift(d, now, after, limit, d.node.Outbox, func(w mail.Waiting) string { return w.ID })
+		return err
+	})
 	return waiting, cursor, err
 }
 
-func (d *daemon) Cancel(id string) (mail.Outcome, error) {
-	return await(d, d.ended, func(now time.Duration, done func(mail.Outcome, error)) { d.node.Cancel(now, id, done) })
-}
-
-func (d *daemon) WishCouriers(id string) error {
-	_, err := await(d, d.ended, func(now time.Duration, done func(struct{}, error)) {
-		d.node.WishCouriers(now, id, func(err error) { done(struct{}{}, err) })
+func (d desk) Cancel(id string) (mail.Outcome, error) {
+	return await(d.daemon, d.ended, func(now time.Duration, done func(mail.Outcome, error)) {
+		if err := d.claim(now, id); err != nil {
+			done(mail.Outcome{}, err)
+		} else {
+			d.node.Cancel(now, id, done)
+		}
 	})
-	return err
 }
 
-func (d *daemon) IDOf(offer mail.Offer) (id string, err error) {
-	err = d.read(func(now time.Duration) error { id, err = d.node.IDOf(now, offer); return err })
+func (d desk) WishCouriers(id string) error {
+	return d.change(func(now time.Duration, done func(error)) {
+		if err := d.claim(now, id); err != nil {
+			done(err)
+		} else {
+			d.node.WishCouriers(now, id, done)
+		}
+	})
+}
+
+func (d desk) IDOf(offer mail.Offer) (id string, err error) {
+	err = d.read(func(now time.Duration) error { id, err = d.node.IDOf(now, d.signed(offer)); return err })
 	return id, err
 }
 

@@ -19,7 +19,7 @@ const (
 
 // The methods below are the part of [api.Backend] that the page needs besides mail.
 
-func (d *daemon) Conversations() (book *conversation.Book, err error) {
+func (d desk) Conversations() (book *conversation.Book, err error) {
 	err = d.read(func(time.Duration) error {
 		if d.unproven {
 			if closed := d.node.Status().Mail.Closed; closed != nil {
@@ -29,6 +29,9 @@ func (d *daemon) Conversations() (book *conversation.Book, err error) {
 		book = d.book
 		return nil
 	})
+	if err == nil && d.Tray.Personal() {
+		return d.personalBook()
+	}
 	return book, err
 }
 

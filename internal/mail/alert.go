@@ -35,6 +35,11 @@ type Alert struct {
 	Names    []identity.Name // each once
 }
 
+// Offer is its message to one name.
+func (a *Alert) Offer(to identity.Name) *Offer {
+	return &Offer{To: to, Fields: a.Fields, Body: a.Body, Urgent: a.Urgent, IdempotencyKey: a.Key + " " + string(to)}
+}
+
 // An OldAlert is one that was started before alerts were kept in the log.
 type OldAlert struct {
 	Alert

@@ -78,3 +78,24 @@ func isID(text string) bool {
 func isChoice(text string) bool {
 	return text != "" && len(text) <= MaxChoice && text == strings.TrimSpace(text) && utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
 }
+
+// ParseAddress reads NODE or PERSON@NODE.
+func ParseAddress(text string) (person string, node identity.Name, err error) {
+	if first, rest, personal := strings.Cut(text, "@"); personal {
+		name, err := identity.ParseName(first)
+		if err != nil {
+			return "", "", fmt.Errorf("the person %w", err)
+		}
+		person, text = string(name), rest
+	}
+	node, err = identity.ParseName(text)
+	return person, node, err
+}
+
+// Address is what ParseAddress reads.
+func Address[Name ~string](person string, node Name) string {
+	if person == "" {
+		return string(node)
+	}
+	return person + "@" + string(node)
+}

@@ -1,5 +1,10 @@
 package mail
 
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
 // A Note is data that is no mail, and is kept with the mail so that it outlives the node's disk.
 type Note struct {
 	Key  NoteKey
@@ -15,11 +20,33 @@ type NoteKey uint64
 const LastingNotes = NoteKey(0x65726173) << 32
 
 // Lasting reports whether a key is one of those.
-func (k NoteKey) Lasting() bool { return k>>32 == LastingNotes>>32 }
+func (k NoteKey) Lasting() bool {
+	return k.Class() == LastingNotes || k.Class() == LastingPersonalNotes
+}
 
-// ReaderNotes is the upper half of the keys whose notes say when mail may be freed. So they are written even on a full
-// disk, and never give way. Their owner must keep them few and short.
-const ReaderNotes = NoteKey(0x72656164) << 32
+// The upper half of a key is its class.
+const (
+	// These stand for the ordinary and the lasting notes of people's conversations.
+	PersonalNotes        = NoteKey(0x626f6f6b) << 32
+	LastingPersonalNotes = NoteKey(0x626f6f6c) << 32
 
-// OfAReader reports whether a key is one of those.
-func (k NoteKey) OfAReader() bool { return k>>32 == ReaderNotes>>32 }
+	// These are pinned.
+	ReaderNotes = NoteKey(0x72656164) << 32
+	PeopleNotes = NoteKey(0x666f6c6b) << 32
+	TallyNotes  = NoteKey(0x726f6c6c) << 32
+)
+
+// Class is the key with its lower half zero.
+func (k NoteKey) Class() NoteKey { return k >> 32 << 32 }
+
+// Pinned reports whether freeing mail depends on the note. So it is written even on a full disk, never gives way, and
+// keeps its last writing on each branch of a fork. Its owner must keep such notes few, and under 3 KiB.
+func (k NoteKey) Pinned() bool {
+	return k.Class() == ReaderNotes || k.Class() == PeopleNotes || k.Class() == TallyNotes
+}
+
+// Of returns the key in that class for a text.
+func (k NoteKey) Of(text string) NoteKey {
+	sum := sha256.Sum256([]byte(text))
+	return k | NoteKey(binary.BigEndian.Uint32(sum[:]))
+}

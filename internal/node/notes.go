@@ -14,8 +14,13 @@ func (n *Node) Notes(now time.Duration, keys []mail.NoteKey) ([]mail.Note, error
 	return n.mail.Notes(now, keys)
 }
 
-// ReaderNotes returns all that [mail.ReaderNotes] describes. NoteKeys leaves those out.
-func (n *Node) ReaderNotes(now time.Duration) ([]mail.Note, error) { return n.mail.ReaderNotes(now) }
+// PinnedKeys returns those of a class that is [mail.NoteKey.Pinned]. NoteKeys leaves those out.
+func (n *Node) PinnedKeys(class mail.NoteKey) []mail.NoteKey { return n.mail.PinnedKeys(class) }
+
+// PinnedNotes returns those with such keys. After a fork several may have one key, the newest first.
+func (n *Node) PinnedNotes(now time.Duration, keys ...mail.NoteKey) ([]mail.Note, error) {
+	return n.mail.PinnedNotes(now, keys...)
+}
 
 // ChangeNotes drops some and adds others. It calls done exactly once, when that has its copies.
 func (n *Node) ChangeNotes(now time.Duration, drop []mail.NoteKey, add []mail.Note, done func(error)) {

@@ -92,10 +92,17 @@ type Book struct {
 }
 
 // Open returns the book whose file is in that folder. One that cannot be read does not stop the node: Read says why.
-func Open(dir string, mailbox Mailbox) *Book {
+func Open(dir string, mailbox Mailbox) *Book { return open(dir, mailbox, shareOf(store.DiskSize(dir))) }
+
+// OpenPersonal is like Open, for one of many people's.
+func OpenPersonal(dir string, mailbox Mailbox) *Book {
+	return open(dir, mailbox, max(256<<10, shareOf(store.DiskSize(dir)/256)))
+}
+
+func open(dir string, mailbox Mailbox, most int64) *Book {
 	b := &Book{
 		mailbox: mailbox, file: file(filepath.Join(dir, fileName)), erasedFile: filepath.Join(dir, erasedFileName),
-		most: shareOf(store.DiskSize(dir)), grown: make(chan struct{}), cut: map[mail.NoteKey]bool{},
+		most: most, grown: make(chan struct{}), cut: map[mail.NoteKey]bool{},
 	}
 	b.lastSent.Run = uint64(keyOf("", rand.Text())) | 1
 	b.mend()
@@ -212,7 +219,8 @@ func (b *Book) admit(offer mail.Offer) (refusal error) {
 // sent also tells the message that this one replaces, if its key names one. That word then outlasts this conversation.
 func sent(id string, offer mail.Offer) []line {
 	lines := []line{{Entry: client.Entry{
-		Kind: client.EntrySent, ID: id, With: string(offer.To), Body: offer.Body, At: now(), Key: offer.IdempotencyKey, Urgent: offer.Urgent,
+		Kind: client.EntrySent, ID: id, With: mail.Address(offer.Person, offer.To), Body: offer.Body, At: now(), Key: offer.IdempotencyKey, Urgent: offer.Urgent,
+		Type: offer.Type, ReplyTo: offer.ReplyTo,
 	}}}
 	if _, replaced, ok := strings.Cut(offer.IdempotencyKey, "/again/"); ok && strings.HasPrefix(offer.IdempotencyKey, "page-") {
 		lines = append(lines, line{Entry: client.Entry{Kind: client.EntryAgain, ID: replaced}})

@@ -75,7 +75,7 @@ func (b *Book) offer(offer mail.Offer) (mail.Accepted, error) {
 }
 
 func offerKey(o mail.Offer) messageKey {
-	return keyOf(string(o.To), fmt.Sprint(len(o.IdempotencyKey), " ", o.IdempotencyKey, string(o.Body)))
+	return keyOf(mail.Address(o.Person, o.To), fmt.Sprint(len(o.IdempotencyKey), " ", o.IdempotencyKey, string(o.Body)))
 }
 
 func cancelled(id string) line {

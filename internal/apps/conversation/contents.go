@@ -26,6 +26,7 @@ type contents struct {
 	received    map[messageKey]bool
 	unread      map[messageKey]int32 // the size of each one's line
 	unreadBytes int64
+	pictures    []picture           // oldest first
 	lost        map[messageKey]bool // received messages that damage has taken
 	searched    string              // how far the inbox has been searched for those
 	removed     map[messageKey]bool
@@ -96,9 +97,9 @@ func (b *Book) ready() error {
 	return b.unreadable
 }
 
-// history is the size of the lines that may be dropped.
+// history is the size of the lines that may be dropped, but for pictures.
 func (b *Book) history() int64 {
-	size := b.size - b.unreadBytes
+	size := b.size - b.unreadBytes - b.album()
 	for _, waiting := range b.waiting {
 		size -= waiting
 	}
@@ -112,7 +113,7 @@ func (b *Book) mend() {
 	excess := b.history() - b.most
 	if excess > 0 {
 		excess += b.most / 2
-	} else if !b.damaged {
+	} else if !b.damaged && b.album() <= b.most/albumShare {
 		return
 	}
 	b.trouble = b.rewrite(excess, func(line) bool { return false })
@@ -148,13 +149,21 @@ func (b *Book) rehearse(unwanted func(line) bool) error {
 
 // planRewrite returns what fills the new file, and adds the keys of the lines that go to cut.
 func (b *Book) planRewrite(excess int64, unwanted func(line) bool, cut map[mail.NoteKey]bool, lost []line) (func(put func(line)) error, error) {
+	excessOfPictures := b.album() - b.most/albumShare
+	if excessOfPictures > 0 {
+		excessOfPictures += b.most / albumShare / 2
+	}
 	sift := func(visit func(l line, stays bool)) error {
-		drop := excess
+		text, pictures := excess, excessOfPictures
 		return b.file.scan(0, func(l line) bool {
+			drop := &text
+			if l.isPicture() {
+				drop = &pictures
+			}
 			waits := b.waiting[l.ID] > 0 && l.Kind != client.EntryReceived
-			stays := b.isUnread(l) || (drop <= 0 || waits) && l.Kind != kindNote && !unwanted(l)
+			stays := b.isUnread(l) || (*drop <= 0 || waits) && l.Kind != kindNote && !unwanted(l)
 			if visit(l, stays); !stays {
-				drop -= l.size
+				*drop -= l.size
 			}
 			return true
 		})
@@ -182,7 +191,7 @@ func (b *Book) planRewrite(excess int64, unwanted func(line) bool, cut map[mail.
 	}
 	list.Holds = slices.AppendSeq([]messageKey{}, maps.Keys(holds))
 	return func(put func(line)) error {
-		if put(list); excess > 0 {
+		if put(list); excess > 0 || excessOfPictures > 0 {
 			put(gap)
 		}
 		defer put(list)
@@ -205,6 +214,9 @@ func (b *Book) isUnread(l line) bool {
 func (b *Book) note(l line) {
 	if key, own := l.noteKey(); own && !b.isOwn[key] {
 		b.own, b.isOwn[key] = append(b.own, ownLine{key: key, offset: b.size, size: l.size}), true
+	}
+	if l.isPicture() {
+		b.pictures = append(b.pictures, picture{l.Kind, l.ID, keyOf(l.With, l.ID), l.size})
 	}
 	if b.size += l.size; l.Copied != "" {
 		b.inbox = l.Copied
@@ -264,7 +276,7 @@ func (b *Book) write(lines ...line) error {
 	for _, l := range lines {
 		b.note(l)
 	}
-	if b.history() > b.most {
+	if b.history() > b.most || b.album() > b.most/albumShare {
 		b.mend()
 	}
 	return nil

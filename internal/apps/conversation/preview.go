@@ -51,7 +51,7 @@ func (b *Book) previewSome() (more bool, _ error) {
 		return false, err
 	}
 	last := messages[len(messages)-1]
-	b.previews.cursor, b.previews.last = cursor, keyOf(string(last.From), last.ID)
+	b.previews.cursor, b.previews.last = cursor, keyOf(received(last).With, last.ID)
 	for _, l := range b.linesOf(messages, b.isNew) {
 		if l.Urgent {
 			b.previews.add(l.Entry)

@@ -17,6 +17,7 @@ import (
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
 )
 
@@ -41,9 +42,10 @@ type Node interface {
 }
 
 // Run serves the forwards of the node in a folder, until ctx ends.
-func Run(ctx context.Context, node Node, dir string, all []folder.Forward) {
+func Run(ctx context.Context, nodeFor func(folder.Forward) Node, dir string, all []folder.Forward) {
 	var running sync.WaitGroup
 	for _, settings := range all {
+		node := nodeFor(settings)
 		f := &forward{Forward: settings, node: node, all: all, path: filepath.Join(dir, settings.CursorFile())}
 		saved, _ := os.ReadFile(f.path) // without it, those in force are repeated
 		f.cursor = string(saved)
@@ -89,6 +91,8 @@ func (f *forward) nextMessage(ctx context.Context) (idle bool, _ error) {
 	switch {
 	case errors.Is(err, readers.ErrNoSuchReader):
 		return false, f.note(&f.ofMail, f.node.AddReader(f.Name))
+	case errors.Is(err, mail.ErrNoSuchPerson):
+		return false, f.note(&f.ofMail, err)
 	case err != nil: // the node is closed, and says so itself
 		return false, err
 	case len(next) == 0:

@@ -15,7 +15,7 @@ var files embed.FS
 
 // policy lets the page load only its own files and call only its own node, lets no site frame it, and makes the
 // browser refuse to turn a string into markup.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
 // contentTypes spares the node the system's table of types, which package mime would keep in memory.

@@ -11,6 +11,10 @@ export interface Entry {
   unread?: boolean;
   delay_s?: number;
   recovered?: boolean;
+  type?: string;
+  reply_to?: string;
+  ask?: string[];
+  person?: string;
   ids?: string[];
   cancelled?: boolean; // set by the page, from a later entry
   state?: "delivered" | "failed";
@@ -58,6 +62,13 @@ export interface Status {
   };
 }
 
+export interface Me {
+  node: string;
+  network: string;
+  linked: boolean;
+  person?: { name: string; id: string; unread: number; inbox_used: number; pending: number; unconfirmed: number; oldest_s: number };
+}
+
 export interface Waiting {
   id: string;
   to: string;
@@ -74,6 +85,7 @@ export interface Recipient {
   state: string;
   reason?: Entry["reason"];
   refusal?: string;
+  answer?: string;
 }
 
 export interface Alert {
@@ -86,6 +98,13 @@ export interface Alert {
   pending: number;
   delivered: number;
   failed: number;
+  until: string;
+  type?: string;
+  reply_to?: string;
+  ask?: string[];
+  answers?: Record<string, number>;
+  unanswered?: number;
+  unreached?: number;
   recipients?: Recipient[];
 }
 

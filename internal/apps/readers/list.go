@@ -1,8 +1,6 @@
 package readers
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,24 +16,36 @@ type reader struct {
 }
 
 // keyOf depends only on the name, so readers that were added on two branches of a log are all there once those are joined.
-func keyOf(name identity.Name) mail.NoteKey {
-	sum := sha256.Sum256([]byte(name))
-	return mail.ReaderNotes | mail.NoteKey(binary.BigEndian.Uint32(sum[:]))
+func (r Readers) keyOf(name identity.Name) mail.NoteKey {
+	return mail.ReaderNotes.Of(r.prefix + string(name))
 }
 
-func (r reader) note() mail.Note {
-	return mail.Note{Key: keyOf(r.name), Data: []byte(string(r.name) + " " + r.cursor)}
+func (r Readers) note(of reader) mail.Note {
+	return mail.Note{Key: r.keyOf(of.name), Data: []byte(r.prefix + string(of.name) + " " + of.cursor)}
+}
+
+// Keys returns those of the readers' notes.
+func (r Readers) Keys(now time.Duration) (keys []mail.NoteKey) {
+	all, _ := r.load(now)
+	for _, one := range all {
+		keys = append(keys, r.keyOf(one.name))
+	}
+	return keys
 }
 
 type list []reader
 
 func (r Readers) load(now time.Duration) (all list, _ error) {
-	notes, err := r.box.ReaderNotes(now)
+	notes, err := r.box.PinnedNotes(now, r.box.PinnedKeys(mail.ReaderNotes)...)
 	for _, n := range notes {
 		name, cursor, _ := strings.Cut(string(n.Data), " ")
+		name, ours := strings.CutPrefix(name, r.prefix)
+		if !ours || strings.Contains(name, "/") {
+			continue
+		}
 		if same := all.find(identity.Name(name)); same == nil {
 			all = append(all, reader{identity.Name(name), cursor})
-		} else if same.cursor, err = r.box.Join(now, same.cursor, cursor); err != nil { // it has moved on two branches
+		} else if same.cursor, err = r.tray.Join(now, same.cursor, cursor); err != nil { // it has moved on two branches
 			return nil, err
 		}
 	}
@@ -49,19 +59,17 @@ func (l list) find(name identity.Name) *reader {
 	return nil
 }
 
-// add always has room for Default.
-func (l *list) add(name identity.Name) (*reader, error) {
-	taken := []mail.NoteKey{keyOf(Default)}
-	for _, r := range *l {
-		if r.name != Default {
-			taken = append(taken, keyOf(r.name))
-		}
+// add always has room for the node's own Default.
+func (r Readers) add(l *list, name identity.Name) (*reader, error) {
+	named := len(*l)
+	if l.find(Default) != nil {
+		named--
 	}
 	switch {
-	case name == Default:
-	case len(taken) > Most:
-		return nil, fmt.Errorf("%w: the node has %d, which is the most, so remove one", ErrNoRoom, Most)
-	case slices.Contains(taken, keyOf(name)):
+	case name != Default && named >= r.most:
+		return nil, fmt.Errorf("%w: there are %d, which is the most, so remove one", ErrNoRoom, r.most)
+	case r.prefix+string(name) == string(Default):
+	case slices.Contains(append(r.box.PinnedKeys(mail.ReaderNotes), mail.ReaderNotes.Of(string(Default))), r.keyOf(name)):
 		return nil, fmt.Errorf("%w: its name has the hash of another's, so choose a different one", ErrNoRoom)
 	}
 	*l = append(*l, reader{name: name})

@@ -8,17 +8,22 @@ package readers
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mailbox"
+	"harborline.example/voltmesh/internal/node"
 )
 
 const (
 	// Most is how many named readers a node may have.
 	Most = 32
+	// MostOfAPerson is how many each person may have besides.
+	MostOfAPerson = 2
 	// Default stands for all clients that give no name. It is a reader beside named ones once it has acknowledged anything.
 	Default identity.Name = "default"
 	// A reader is stuck once a message has waited for it this long.
@@ -31,24 +36,24 @@ var (
 	ErrNoRoom       = errors.New("the reader cannot be added")
 )
 
-// A Mailbox is a node. Its methods are described there.
-type Mailbox interface {
-	Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error)
-	Ack(now time.Duration, cursor string, done func(error))
-	HasFreed() bool
-	Join(now time.Duration, a, b string) (string, error)
-	Passed(now time.Duration, cursors []string) ([]mail.Entry, error)
-	Backlog(now time.Duration, cursor string) (mail.Backlog, error)
-	Free(now time.Duration, entries []mail.Entry, done func(error))
-	ReaderNotes(now time.Duration) ([]mail.Note, error)
-	ChangeNotes(now time.Duration, drop []mail.NoteKey, add []mail.Note, done func(error))
+// Readers are those of one tray. A method that takes done calls it exactly once, when its change has its copies.
+type Readers struct {
+	box    *node.Node
+	tray   mailbox.Tray
+	prefix string // of the names in their notes
+	most   int
 }
 
-// Readers are those of one mailbox. A method that takes done calls it exactly once, when its change has its copies.
-type Readers struct{ box Mailbox }
+// Of returns the readers of a node's own mail. It costs nothing, so it may be called for each use.
+func Of(n *node.Node) Readers { return OfTray(n, mail.OwnTray) }
 
-// Of costs nothing, so it may be called for each use.
-func Of(box Mailbox) Readers { return Readers{box} }
+// OfTray is like Of, for a person's mail too.
+func OfTray(n *node.Node, tray mail.Tray) Readers {
+	if tray.Personal() {
+		return Readers{n, n.Tray(tray), fmt.Sprintf("%x/", tray), MostOfAPerson}
+	}
+	return Readers{n, n.Tray(tray), "", Most}
+}
 
 // Add makes a reader, unless there is one of that name. It begins at the oldest message that is not freed.
 func (r Readers) Add(now time.Duration, name identity.Name, done func(error)) {
@@ -57,14 +62,14 @@ func (r Readers) Add(now time.Duration, name identity.Name, done func(error)) {
 		done(err)
 		return
 	}
-	added, err := all.add(name)
+	added, err := r.add(&all, name)
 	if err != nil {
 		done(err)
 		return
 	}
-	notes := []mail.Note{added.note()}
-	if len(all) == 1 && r.box.HasFreed() { // some program was there first, and must miss nothing
-		notes = append(notes, reader{name: Default}.note())
+	notes := []mail.Note{r.note(*added)}
+	if len(all) == 1 && (r.prefix != "" || r.box.HasFreed()) { // a person or some program was there first, and must miss nothing
+		notes = append(notes, r.note(reader{name: Default}))
 	}
 	r.box.ChangeNotes(now, nil, notes, done)
 }
@@ -77,14 +82,14 @@ func (r Readers) Inbox(now time.Duration, name identity.Name, after string, limi
 	}
 	if own := all.find(name); own != nil {
 		r.free(now, all, func(error) {}) // a lost disk may have taken that, and left the cursors
-		after, err = r.box.Join(now, own.cursor, after)
+		after, err = r.tray.Join(now, own.cursor, after)
 	} else if name != Default {
 		err = ErrNoSuchReader
 	}
 	if err != nil {
 		return nil, "", err
 	}
-	return r.box.Inbox(now, after, limit)
+	return r.tray.Inbox(now, after, limit)
 }
 
 // Ack moves a reader on to a cursor, and never back.
@@ -95,19 +100,23 @@ func (r Readers) Ack(now time.Duration, name identity.Name, cursor string, done 
 		return
 	}
 	if len(all) == 0 && name == Default {
-		r.box.Ack(now, cursor, done)
+		if r.prefix == "" {
+			r.box.Ack(now, cursor, done)
+		} else {
+			r.free(now, list{{cursor: cursor}}, done)
+		}
 		return
 	}
 	own := all.find(name)
 	switch {
 	case own != nil:
 	case name == Default:
-		own, err = all.add(name)
+		own, err = r.add(&all, name)
 	default:
 		err = ErrNoSuchReader
 	}
 	if err == nil {
-		cursor, err = r.box.Join(now, own.cursor, cursor)
+		cursor, err = r.tray.Join(now, own.cursor, cursor)
 	}
 	if err != nil {
 		done(err)
@@ -116,14 +125,14 @@ func (r Readers) Ack(now time.Duration, name identity.Name, cursor string, done 
 	var moved []mail.Note
 	if own.cursor != cursor {
 		own.cursor = cursor
-		moved = append(moved, own.note())
+		moved = append(moved, r.note(*own))
 	}
 	r.change(now, all, nil, moved, done)
 }
 
 // refuse still shows the mailbox a client's cursor, which may be the only sign of an old disk that comes before it opens.
 func (r Readers) refuse(now time.Duration, cursor string, err error) error {
-	_, closed := r.box.Join(now, "", cursor)
+	_, closed := r.tray.Join(now, "", cursor)
 	return cmp.Or(closed, err)
 }
 
@@ -134,7 +143,7 @@ func (r Readers) Remove(now time.Duration, name identity.Name, done func(error))
 		done(cmp.Or(err, ErrNoSuchReader))
 		return
 	}
-	r.change(now, slices.DeleteFunc(all, func(one reader) bool { return one.name == name }), []mail.NoteKey{keyOf(name)}, nil, done)
+	r.change(now, slices.DeleteFunc(all, func(one reader) bool { return one.name == name }), []mail.NoteKey{r.keyOf(name)}, nil, done)
 }
 
 // change writes notes, and then frees what they allow. One sync and one round of copies serve both.
@@ -147,7 +156,7 @@ func (r Readers) change(now time.Duration, all list, drop []mail.NoteKey, add []
 func (r Readers) free(now time.Duration, all list, done func(error)) {
 	if len(all) == 0 {
 		done(nil)
-	} else if entries, err := r.box.Passed(now, all.cursors()); err != nil {
+	} else if entries, err := r.tray.Passed(now, all.cursors()); err != nil {
 		done(err)
 	} else {
 		r.box.Free(now, entries, done)
@@ -167,7 +176,7 @@ func (s State) Stuck() bool { return s.Waited >= StuckAfter }
 func (r Readers) States(now time.Duration) (states []State, _ error) {
 	all, err := r.load(now)
 	for _, one := range all {
-		backlog, err := r.box.Backlog(now, one.cursor)
+		backlog, err := r.tray.Backlog(now, one.cursor)
 		if err != nil {
 			return nil, err
 		}

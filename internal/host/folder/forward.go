@@ -18,6 +18,8 @@ const MaxForwards = 16
 // A Forward is one [[forward]] table. It has exactly one of the three URLs.
 type Forward struct {
 	Name                identity.Name // of its reader
+	Person              identity.Name // whose mail it sends, if not the node's own
+	PersonID            Tray          // needed once her name has had another holder
 	Webhook, Ntfy, SMTP *url.URL
 	Token               string        // for the first two
 	From, To            *mail.Address // for the last
@@ -30,6 +32,8 @@ func (s *settings) readForward(t table) error {
 	var f Forward
 	err := t.read(
 		setting{"name", required, quoted(identity.ParseName, &f.Name)},
+		setting{"person", optional, quoted(identity.ParseName, &f.Person)},
+		setting{"person_id", optional, quoted(parseTray, &f.PersonID)},
 		setting{"webhook", optional, quoted(urlWith("http", "https"), &f.Webhook)},
 		setting{"ntfy", optional, quoted(urlWith("http", "https"), &f.Ntfy)},
 		setting{"smtp", optional, quoted(urlWith("smtp", "smtps"), &f.SMTP)},

@@ -32,14 +32,14 @@ func parseLabel(text string) (string, error) {
 	return string(label), nil
 }
 
-func tokenLabels(dir string) (labels []string, _ error) {
+func tokenLabels(dir, prefix string) (labels []string, _ error) {
 	entries, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, noNode(dir)
 	}
 	for _, entry := range entries {
-		label, err := parseLabel(strings.TrimSuffix(strings.TrimPrefix(entry.Name(), tokenPrefix), tokenSuffix))
-		if err == nil && entry.Name() == tokenPath("", label) {
+		label, err := parseLabel(strings.TrimSuffix(strings.TrimPrefix(entry.Name(), prefix), tokenSuffix))
+		if err == nil && entry.Name() == prefix+label+tokenSuffix {
 			labels = append(labels, label)
 		}
 	}
@@ -47,10 +47,12 @@ func tokenLabels(dir string) (labels []string, _ error) {
 }
 
 // Tokens returns the limited tokens that can be read, and an error for the others.
-func Tokens(dir string) (tokens []access.Token, _ error) {
-	labels, failures := tokenLabels(dir)
+func Tokens(dir string) ([]access.Token, error) { return readTokens(dir, tokenPrefix) }
+
+func readTokens(dir, prefix string) (tokens []access.Token, _ error) {
+	labels, failures := tokenLabels(dir, prefix)
 	for _, label := range labels {
-		token, path := access.Token{Label: label}, tokenPath(dir, label)
+		token, path := access.Token{Label: label}, filepath.Join(dir, prefix+label+tokenSuffix)
 		text, err := ReadText(path)
 		if err == nil {
 			err = parseToken(path, text, &token)
@@ -71,10 +73,11 @@ func parseToken(path, text string, token *access.Token) error {
 	if len(tables) > 1 {
 		return tables[1].errorAt(tables[1].firstLine, "a token has no sections")
 	}
-	return tables[0].read(
-		setting{"can", required, quoted(access.ParseRights, &token.Rights)},
-		setting{"sha256", required, quoted(parseDigest, &token.Digest)},
-	)
+	scope := setting{"can", required, quoted(access.ParseRights, &token.Rights)}
+	if strings.HasPrefix(filepath.Base(path), personPrefix) {
+		scope, token.Rights = setting{"tray", required, quoted(parseTray, &token.Tray)}, access.Person
+	}
+	return tables[0].read(scope, setting{"sha256", required, quoted(parseDigest, &token.Digest)})
 }
 
 func parseDigest(text string) (access.Digest, error) {
@@ -95,7 +98,7 @@ func AddToken(dir, label string, rights access.Rights) (secret string, err error
 		if _, err := os.Stat(filepath.Join(dir, SettingsFile)); errors.Is(err, fs.ErrNotExist) {
 			return noNode(dir)
 		}
-		switch labels, err := tokenLabels(dir); {
+		switch labels, err := tokenLabels(dir, tokenPrefix); {
 		case err != nil:
 			return err
 		case slices.Contains(labels, label):

@@ -140,9 +140,7 @@ type alert struct {
 	followedUntil time.Duration
 }
 
-func (a *alert) offer(to identity.Name) *mail.Offer {
-	return &mail.Offer{To: to, Fields: a.Fields, Body: a.Body, Urgent: a.Urgent, IdempotencyKey: a.Key + " " + string(to)}
-}
+func (a *alert) offer(to identity.Name) *mail.Offer { return a.Offer(to) }
 
 // keyOf is that of a recipient's letter. It stands for the body too.
 func (s *Sender) keyOf(r recipient) letter.Key {

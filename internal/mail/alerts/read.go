@@ -40,6 +40,16 @@ func (s *Sender) Alerts(now time.Duration) (list []mail.AlertState, _ error) {
 	return list, nil
 }
 
+// Questions returns the remembered alerts that ask one, oldest first.
+func (s *Sender) Questions() (list []mail.Alert) {
+	for _, a := range s.list {
+		if len(a.Ask) > 0 {
+			list = append(list, a.Alert)
+		}
+	}
+	return list
+}
+
 // noted reports whether an alert's end or cancel can be shown. Before its deadline, a lost disk must not undo that.
 func (s *Sender) noted(now time.Duration, a *alert, note mark.Mark) bool {
 	return !note.None() && (s.log.Reached(maillog.Confirmed, note) || s.log.Reached(maillog.Durable, note) && (note != a.cancelled || a.due <= s.log.Clock(now)))

@@ -215,3 +215,5 @@ func (s *script) restart() {
 	s.requests = nil
 	s.Boot(s.Own.Memory, disk.Origin{})
 }
+
+func (s *script) RoomFor(time.Duration, mail.Fields) bool { return true }

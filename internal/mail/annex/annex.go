@@ -30,13 +30,16 @@ type Annex struct {
 	last  mark.Mark // its latest record of this opening
 	calls maillog.Calls
 
-	readers map[mail.NoteKey][]mail.Note // nil until it has been read
-	dropped map[mail.NoteKey]mark.Mark   // until it is open
+	pinned  map[mail.NoteKey]writings  // by class
+	dropped map[mail.NoteKey]mark.Mark // until it is open
 }
+
+// writings has nil for a key until it has been read.
+type writings map[mail.NoteKey][]mail.Note
 
 // New returns an annex that is then given each record of the log, and opened.
 func New(log *maillog.Log) *Annex {
-	a := &Annex{log: log, notes: map[mail.NoteKey][]piece{}, readers: map[mail.NoteKey][]mail.Note{}, dropped: map[mail.NoteKey]mark.Mark{}}
+	a := &Annex{log: log, notes: map[mail.NoteKey][]piece{}, pinned: map[mail.NoteKey]writings{}, dropped: map[mail.NoteKey]mark.Mark{}}
 	log.Use(a)
 	return a
 }
@@ -61,7 +64,7 @@ func (a *Annex) Open() {
 		slices.Reverse(pieces) // of one that the log has twice, the later place counts
 		slices.SortStableFunc(pieces, a.byAge)
 		pieces = slices.CompactFunc(pieces, func(p, q piece) bool { return p.mark == q.mark })
-		if key.OfAReader() {
+		if key.Pinned() {
 			if pieces = a.rivals(pieces, a.dropped[key]); pieces != nil {
 				a.add(key, pieces)
 			}
@@ -106,15 +109,18 @@ func (a *Annex) present(keys []mail.NoteKey) []mail.NoteKey {
 func (a *Annex) add(key mail.NoteKey, pieces []piece) {
 	a.remove(key)
 	a.notes[key], a.live = pieces, a.live+sizeOf(pieces)
-	if key.OfAReader() {
-		a.readers[key] = nil
+	if key.Pinned() {
+		if a.pinned[key.Class()] == nil {
+			a.pinned[key.Class()] = writings{}
+		}
+		a.pinned[key.Class()][key] = nil
 	}
 }
 
 func (a *Annex) remove(key mail.NoteKey) {
 	a.live -= sizeOf(a.notes[key])
 	delete(a.notes, key)
-	delete(a.readers, key)
+	delete(a.pinned[key.Class()], key)
 }
 
 // Live implements [maillog.User].
@@ -135,23 +141,29 @@ func (a *Annex) Carry(record maillog.Record) []byte {
 	return record.Data
 }
 
-// Keys returns those of all notes but the readers', in no order.
+// Keys returns those of all notes but the pinned, in no order.
 func (a *Annex) Keys() []mail.NoteKey {
-	return slices.DeleteFunc(slices.Collect(maps.Keys(a.notes)), mail.NoteKey.OfAReader)
+	return slices.DeleteFunc(slices.Collect(maps.Keys(a.notes)), mail.NoteKey.Pinned)
 }
 
-// Readers returns all of the readers' notes, unless one cannot be read. Each call of the inbox needs them, so they stay in memory.
-// After a fork several may have one key, until that is written again.
-func (a *Annex) Readers() (notes []mail.Note, ok bool) {
-	for _, key := range slices.Sorted(maps.Keys(a.readers)) {
-		for _, p := range a.notes[key][len(a.readers[key]):] {
+// PinnedKeys returns those of a pinned class, in order.
+func (a *Annex) PinnedKeys(class mail.NoteKey) []mail.NoteKey {
+	return slices.Sorted(maps.Keys(a.pinned[class]))
+}
+
+// Pinned returns pinned notes, unless one cannot be read. They are needed often, so they stay in memory. After a fork
+// several may have one key, the newest first, until that is written again.
+func (a *Annex) Pinned(keys ...mail.NoteKey) (notes []mail.Note, ok bool) {
+	for _, key := range keys {
+		read := a.pinned[key.Class()]
+		for _, p := range a.notes[key][len(read[key]):] {
 			data, ok := a.read(p)
 			if !ok {
 				return nil, false
 			}
-			a.readers[key] = append(a.readers[key], mail.Note{Key: key, Data: data})
+			read[key] = append(read[key], mail.Note{Key: key, Data: data})
 		}
-		notes = append(notes, a.readers[key]...)
+		notes = append(notes, read[key]...)
 	}
 	return notes, true
 }
@@ -199,7 +211,7 @@ func (a *Annex) Change(now time.Duration, drop []mail.NoteKey, add []mail.Note, 
 }
 
 func (a *Annex) mayDrop(keys []mail.NoteKey) bool {
-	return a.log.Room(maillog.Last, 8*len(keys)) || keys[0].OfAReader() && !a.log.Failing()
+	return a.log.Room(maillog.Last, 8*len(keys)) || keys[0].Pinned() && !a.log.Failing()
 }
 
 func (a *Annex) drop(now time.Duration, all []mail.NoteKey) {
@@ -234,7 +246,7 @@ func (a *Annex) write(now time.Duration, n mail.Note) (written bool) {
 }
 
 func (a *Annex) makeRoom(now time.Duration, n mail.Note, size int) (made bool) {
-	if n.Key.OfAReader() {
+	if n.Key.Pinned() {
 		return !a.log.Failing()
 	}
 	if made = a.fits(size) && (!n.Spare || a.fits(a.live+size)); made {

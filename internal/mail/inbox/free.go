@@ -16,8 +16,8 @@ import (
 
 const marksInRecord = 256
 
-// Passed returns the entries that each of the cursors has passed.
-func (in *Inbox) Passed(cursors []feed.Cursor) (passed []mail.Entry) {
+// Passed returns the entries of a tray that each of the cursors has passed.
+func (in *Inbox) Passed(tray mail.Tray, cursors []feed.Cursor) (passed []mail.Entry) {
 	for n := range in.entries {
 		s := &in.entries[n]
 		end := len(s.Items)
@@ -25,7 +25,7 @@ func (in *Inbox) Passed(cursors []feed.Cursor) (passed []mail.Entry) {
 			end = min(end, in.reach(s, &cursors[i][n]))
 		}
 		for _, v := range s.Items[:end] {
-			if !slices.ContainsFunc(cursors, func(c feed.Cursor) bool { return !c[n].Passed(in.log, &v.Item) }) {
+			if tray.Has(v.tray) && !slices.ContainsFunc(cursors, func(c feed.Cursor) bool { return !c[n].Passed(in.log, &v.Item) }) {
 				passed = append(passed, maillog.MarkOf(v.Key).Entry())
 			}
 		}
@@ -42,12 +42,15 @@ func (in *Inbox) reach(s *feed.Series[*verdict], t *feed.Trail) int {
 }
 
 // Backlog describes the entries that a cursor has not passed.
-func (in *Inbox) Backlog(now time.Duration, c *feed.Cursor) (b mail.Backlog) {
+func (in *Inbox) Backlog(now time.Duration, tray mail.Tray, c *feed.Cursor) (b mail.Backlog) {
 	for n := range in.entries {
 		s, first := &in.entries[n], true
 		end := in.reach(s, &c[n])
+		if tray != mail.OwnTray || in.HasPersonal() {
+			end = len(s.Items)
+		}
 		for i := s.After(c[n].Floor(in.log)); i < len(s.Items) && i <= end; i++ {
-			if v := s.Items[i]; !c[n].Passed(in.log, &v.Item) {
+			if v := s.Items[i]; tray.Has(v.tray) && !c[n].Passed(in.log, &v.Item) {
 				if b.Messages++; first {
 					b.Waited, first = max(b.Waited, in.waited(now, v)), false
 				}

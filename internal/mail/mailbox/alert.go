@@ -40,6 +40,14 @@ func (b *Box) Alerts(now time.Duration) ([]mail.AlertState, error) {
 	return b.alerts.Alerts(now)
 }
 
+// Questions returns those that ask one. A closed box has none.
+func (b *Box) Questions() []mail.Alert {
+	if b.alerts == nil {
+		return nil
+	}
+	return b.alerts.Questions()
+}
+
 // An oldAlert waits for the log to open.
 type oldAlert struct {
 	mail.OldAlert

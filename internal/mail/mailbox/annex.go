@@ -24,14 +24,23 @@ func (b *Box) Notes(now time.Duration, keys []mail.NoteKey) ([]mail.Note, error)
 	return b.annex.Read(keys), nil
 }
 
-// ReaderNotes returns all that [mail.ReaderNotes] describes. NoteKeys leaves those out.
-func (b *Box) ReaderNotes(now time.Duration) ([]mail.Note, error) {
-	if b.wake(); b.annex == nil {
+// PinnedKeys returns those of a class that is [mail.NoteKey.Pinned]. NoteKeys leaves those out. A closed box has none.
+func (b *Box) PinnedKeys(class mail.NoteKey) []mail.NoteKey {
+	if b.annex == nil {
+		return nil
+	}
+	return b.annex.PinnedKeys(class)
+}
+
+// PinnedNotes returns those with such keys. After a fork several may have one key, the newest first.
+func (b *Box) PinnedNotes(now time.Duration, keys ...mail.NoteKey) ([]mail.Note, error) {
+	if b.annex == nil {
 		return nil, b.log.Closed(now)
 	}
-	if notes, ok := b.annex.Readers(); ok {
+	if notes, ok := b.annex.Pinned(keys...); ok {
 		return notes, nil
 	}
+	b.wake()
 	return nil, maillog.ErrUnsure // the store has broken, and the node is about to start again
 }
 

@@ -24,7 +24,8 @@ type Desk interface {
 // ownDesk answers from a box's outbox and inbox.
 type ownDesk struct {
 	*outbox.Outbox
-	box *Box
+	box  *Box
+	tray mail.Tray
 }
 
 func (d ownDesk) Outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
@@ -37,7 +38,7 @@ func (d ownDesk) Inbox(now time.Duration, after string, limit int) ([]mail.Messa
 		return nil, "", err
 	}
 	list, cursor, err := page(d.box, now, feed.Inbox, after, func(c *feed.Cursor) ([]mail.Message, error) {
-		return d.box.inbox.Read(now, c, &names, limit)
+		return d.box.inbox.ReadTray(now, d.tray, c, &names, limit)
 	})
 	if err != nil {
 		return nil, "", err
@@ -53,6 +54,8 @@ func (d ownDesk) HasHadAny(now time.Duration, cursor string, sender identity.Nam
 func (d ownDesk) Ack(now time.Duration, cursor string, done func(error)) {
 	if c, err := d.box.cursor(now, feed.Inbox, cursor); err != nil {
 		done(err)
+	} else if in := d.box.inbox; in.HasPersonal() || len(d.box.PinnedKeys(mail.PeopleNotes)) > 0 { // the cursor has passed their mail too
+		in.Free(now, in.Passed(d.tray, []feed.Cursor{c}), done)
 	} else {
 		d.box.inbox.Ack(now, c, done)
 	}

@@ -81,7 +81,7 @@ func (d ownDesk) Passed(now time.Duration, cursors []string) ([]mail.Entry, erro
 	if err != nil {
 		return nil, err
 	}
-	return d.box.inbox.Passed(all), nil
+	return d.box.inbox.Passed(d.tray, all), nil
 }
 
 func (d ownDesk) Backlog(now time.Duration, cursor string) (mail.Backlog, error) {
@@ -89,7 +89,7 @@ func (d ownDesk) Backlog(now time.Duration, cursor string) (mail.Backlog, error)
 	if err != nil {
 		return mail.Backlog{}, err
 	}
-	return d.box.inbox.Backlog(now, &c), nil
+	return d.box.inbox.Backlog(now, d.tray, &c), nil
 }
 
 func (d ownDesk) Free(now time.Duration, entries []mail.Entry, done func(error)) {

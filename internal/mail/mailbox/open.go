@@ -3,6 +3,7 @@ package mailbox
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/alerts"
 	"harborline.example/voltmesh/internal/mail/annex"
 	"harborline.example/voltmesh/internal/mail/courier"
@@ -27,7 +28,7 @@ func (b *Box) load() *loading {
 	b.log.BeginReplay()
 	l := &loading{clocks: witness.New(b.log)}
 	b.log.Use(l.clocks)
-	l.inbox = inbox.New(inbox.Config{Name: b.self.Certificate.Name, Office: b.office, EraAge: l.clocks.EraAge, ClockStart: b.clockStart, Memory: b.memory / 2, Counts: &b.counts}, b.log)
+	l.inbox = inbox.New(inbox.Config{Name: b.self.Certificate.Name, Office: b.office, EraAge: l.clocks.EraAge, ClockStart: b.clockStart, TrayOf: b.People().trayOf, Memory: b.memory / 2, Counts: &b.counts}, b.log)
 	l.outbox = outbox.New(outbox.Config{Self: b.self, Office: b.office, Wake: b.wake, Serial: b.serial, Inbox: l.inbox, Clocks: l.clocks, FriendEra: b.keeper.Era, Unasked: b.unasked, HasNotices: b.hasNotices, Memory: b.memory / 2, Counts: &b.counts}, b.log)
 	l.alerts = alerts.New(alerts.Config{Name: b.self.Certificate.Name, Office: b.office, Outbox: l.outbox}, b.log)
 	l.couriers = courier.New(courier.Config{Surroundings: &b.around, Self: b.self, Office: b.office, Outbox: l.outbox, Inbox: l.inbox, Wake: b.wake}, b.log)
@@ -51,7 +52,7 @@ func (b *Box) open(now time.Duration) {
 	b.loading, b.clocks, b.inbox, b.outbox, b.alerts, b.annex, b.couriers = nil, l.clocks, l.inbox, l.outbox, l.alerts, l.annex, l.couriers
 	b.outbox.SlowestLink = b.slowestLink
 	b.log.Discount(b.clocks.Jump(now, b.log.Off()))
-	own := ownDesk{b.outbox, b}
+	own := ownDesk{b.outbox, b, mail.OwnTray}
 	b.desk = own
 	if empty := l.archive.Open(own); !empty {
 		b.desk, b.archive, b.inbox.Archive, b.outbox.Origins = l.archive, l.archive, l.archive, l.archive.Origins()

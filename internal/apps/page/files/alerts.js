@@ -5,16 +5,19 @@ import { call, callToStop } from "./api.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 import { newKey } from "./drafts.js";
 import { outbox } from "./outbox.js";
+import { askAgain, namesByAnswer, saveTable, tallyOf } from "./tally.js";
 import { bodyOf, describe, textOf, timeOf } from "./words.js";
 
 const list = find("alert-list", HTMLTextAreaElement);
 const text = find("alert-text", HTMLTextAreaElement);
 const urgent = find("alert-urgent", HTMLInputElement);
 const deadline = find("alert-deadline", HTMLSelectElement);
+const ask = find("alert-ask", HTMLInputElement);
 const file = find("alert-file", HTMLInputElement);
 
-const draft = { list: "", text: "", urgent: true, deadline: "86400", ...JSON.parse(localStorage.getItem("alert") ?? "{}") };
+const draft = { list: "", text: "", ask: "", urgent: true, deadline: "86400", ...JSON.parse(localStorage.getItem("alert") ?? "{}") };
 [list.value, text.value, urgent.checked, deadline.value] = [draft.list, draft.text, draft.urgent, draft.deadline];
+ask.value = draft.ask;
 
 /** @type {Alert[]} as the node last gave them */
 let listed = [];
@@ -48,7 +51,7 @@ async function keyFor(said, seconds) {
 }
 
 function keepForm() {
-  Object.assign(draft, { list: list.value, text: text.value, urgent: urgent.checked, deadline: deadline.value });
+  Object.assign(draft, { list: list.value, text: text.value, ask: ask.value, urgent: urgent.checked, deadline: deadline.value });
   localStorage.setItem("alert", JSON.stringify(draft));
 }
 
@@ -68,7 +71,9 @@ export async function refreshAlerts() {
   /** @type {{ alerts: Alert[] }} */
   const { alerts } = await call("GET", "alerts");
   listed = alerts;
-  const wanted = (/** @type {Alert} */ alert) => alert.id === opened || (alert.pending > 0 && sizeOf(alert) <= shortList);
+  const latest = alerts.findLast((alert) => alert.ask && !alert.reply_to);
+  const wanted = (/** @type {Alert} */ alert) =>
+    alert.id === opened || alert === latest || ((alert.pending > 0 || alert.ask) && sizeOf(alert) <= shortList);
   const whole = alerts.map((alert) => (wanted(alert) ? call("GET", `alerts/${alert.id}`) : alert));
   showAlerts(await Promise.all(whole));
 }
@@ -127,6 +132,7 @@ async function prepareAgain(id) {
   const alert = await call("GET", `alerts/${id}`);
   const missed = (alert.recipients ?? []).filter(({ state }) => state === "failed").map(({ to }) => to);
   [list.value, text.value, urgent.checked] = [missed.join("\n"), textOf(alert), alert.urgent];
+  ask.value = "";
   localStorage.removeItem("unanswered alert");
   keepForm();
   list.focus();
@@ -153,7 +159,12 @@ function alertCard(alert) {
   const refusal = alert.recipients?.find((each) => each.state === "unsent" && each.refusal)?.refusal;
   const actions = [act(id === opened ? "Hide names" : "Show names", alert, () => (opened = id === opened ? "" : id))];
   if (stoppable) actions.push(act("Stop", alert, () => stop(alert)));
-  if (failed > 0) actions.push(act("Write again to the failed", alert, () => prepareAgain(id)));
+  if (alert.ask)
+    actions.push(
+      act("Save as CSV", alert, () => saveTable(id)),
+      act("Ask the rest again", alert, () => askAgain(id)),
+    );
+  else if (failed > 0) actions.push(act("Write again to the failed", alert, () => prepareAgain(id)));
   return make(
     "li",
     { class: "card" },
@@ -166,11 +177,12 @@ function alertCard(alert) {
       make("b", { class: tone }, `Delivered to ${delivered.toLocaleString()} of ${total.toLocaleString()}`),
       rest.map(([word, n]) => ` · ${n.toLocaleString()} ${word}`).join(""),
     ),
+    ...tallyOf(alert),
     ...notFound(alert),
     ...(failure ? [make("p", { class: "bad", role: "alert" }, `${failure} Try again.`)] : []),
     make("div", { class: "actions" }, ...actions),
     ...(refusal ? [make("p", { class: "quiet" }, `The rest follow by themselves (${refusal}).`)] : []),
-    ...(id === opened ? namesByState(alert) : []),
+    ...(id === opened ? (alert.ask ? namesByAnswer : namesByState)(alert) : []),
   );
 }
 
@@ -192,13 +204,14 @@ onSubmit("alert", async () => {
   if (!form.text.trim()) throw new Error("the alert has no text");
   const body = btoa(Array.from(new TextEncoder().encode(form.text), (byte) => String.fromCharCode(byte)).join(""));
   const { key, tries } = await keyFor(form.text, Number(form.deadline));
+  const question = form.ask.trim() && `&ask=${encodeURIComponent(form.ask)}`;
   /** @type {Alert} */
-  const alert = await call("POST", `alerts?deadline=${form.deadline}s&urgent=${form.urgent}`, {
+  const alert = await call("POST", `alerts?deadline=${form.deadline}s&urgent=${form.urgent}${question}`, {
     body: JSON.stringify({ list: form.list, body }),
     headers: { "Idempotency-Key": key },
   });
   localStorage.removeItem("unanswered alert");
-  text.value = "";
+  [text.value, ask.value] = ["", ""];
   keepForm();
   await refreshAlerts();
   const names = count(sizeOf(alert), "name");

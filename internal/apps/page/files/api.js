@@ -20,7 +20,7 @@ export class Refusal extends Error {
  * @template T
  * @param {string} method
  * @param {string} path after /v1/
- * @param {{ body?: string, headers?: Record<string, string>, wait?: number }} options wait is in seconds
+ * @param {{ body?: BodyInit, headers?: Record<string, string>, wait?: number }} options wait is in seconds
  * @returns {Promise<T>}
  */
 export async function call(method, path, { body, headers, wait = 0 } = {}) {
@@ -34,7 +34,7 @@ export async function call(method, path, { body, headers, wait = 0 } = {}) {
       cache: "no-store",
       signal: AbortSignal.timeout(1000 * (wait + answerSeconds)),
     });
-    answer = await response.json();
+    answer = await (response.headers.get("Content-Type")?.startsWith("text/csv") ? response.blob() : response.json());
   } catch (cause) {
     throw new Error("the node does not answer", { cause });
   }
@@ -81,7 +81,13 @@ export async function signIn(text) {
   const wrong = new Error("this is not the node's token");
   if (!/^[!-~]+$/.test(token)) throw wrong;
   try {
-    noteNode(await call("GET", "status", { headers: { Authorization: `Bearer ${token}` } }));
+    const headers = { Authorization: `Bearer ${token}` };
+    await call("GET", "status", { headers }).then(noteNode, async (error) => {
+      /** @type {import("../types.js").Me | undefined} */
+      const me = error instanceof Refusal && error.status === 403 ? await call("GET", "me", { headers }) : undefined;
+      if (!me?.person) throw error;
+      noteNode({ name: `${me.person.id}@${me.node}`, network: me.network });
+    });
   } catch (error) {
     throw error instanceof Refusal && error.status === 401 ? wrong : error;
   }
@@ -91,8 +97,20 @@ export async function signIn(text) {
 /** Says which node the token is for. One address can lead to several in turn, as through a tunnel. */
 export const thisNode = () => localStorage.getItem("node") ?? undefined;
 
-/** @param {{ name: string, network: string }} status */
-export const noteNode = ({ name, network }) => localStorage.setItem("node", `${name} of ${network}`);
+/** Reports whether the token is one person's. */
+export const isPerson = () => thisNode()?.includes("@") ?? false;
+
+/**
+ * What one person has typed on a shared phone is not for the next.
+ * @param {{ name: string, network: string }} status
+ */
+export function noteNode({ name, network }) {
+  const node = `${name} of ${network}`;
+  if (node !== thisNode() && (isPerson() || name.includes("@"))) {
+    for (const key of Object.keys(localStorage)) if (key.startsWith("typed ")) localStorage.removeItem(key);
+  }
+  localStorage.setItem("node", node);
+}
 
 /** @param {number} seconds */
 export const sleep = (seconds) => new Promise((wake) => setTimeout(wake, 1000 * seconds));
@@ -103,9 +121,9 @@ export const sleep = (seconds) => new Promise((wake) => setTimeout(wake, 1000 * 
  */
 export function parseName(text) {
   const name = text.trim().toLowerCase();
-  if (!isName(name)) throw new Error("a name has up to 63 letters (a to z), digits and hyphens");
+  if (!isName(name)) throw new Error("a name has up to 63 letters (a to z), digits and hyphens, and a person is written as ana@shelter-4");
   return name;
 }
 
 /** @param {string} text */
-export const isName = (text) => /^[a-z0-9-]{1,63}$/.test(text);
+export const isName = (text) => /^([a-z0-9-]{1,63}@)?[a-z0-9-]{1,63}$/.test(text);

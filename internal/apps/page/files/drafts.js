@@ -3,6 +3,7 @@
 
 import { call, Refusal, sleep, thisNode } from "./api.js";
 import { explain } from "./dom.js";
+import { bytesOf } from "./photos.js";
 
 const maxBody = 64 * 1024;
 const retrySeconds = 2;
@@ -15,7 +16,8 @@ const lapseSeconds = 3;
  * @property {string} [from] the node that it was written for, which alone is offered it
  * @property {string} [after] a cursor from before the first offer, by which the node can tell that no disk has been lost with this draft
  * @property {string} to
- * @property {string} text
+ * @property {string} text in base64, if it has a type
+ * @property {Fields} [fields]
  * @property {boolean} urgent
  * @property {number} until its deadline, in milliseconds by this device's clock
  * @property {string} [trouble] why the latest offer failed
@@ -24,6 +26,8 @@ const lapseSeconds = 3;
  * @property {boolean} [confirmed] the node has it, and it stands in for its entry until the page has that
  * @property {boolean} [unentered] the conversations could not take it, so it went as plain mail, and is still to be entered
  */
+
+/** @typedef {{ type?: string, reply_to?: string }} Fields */
 
 /** Fires "change" when a draft comes, changes or goes, and "confirmed" when one becomes that. */
 export const draftEvents = new EventTarget();
@@ -107,11 +111,12 @@ export const replaced = (key) => key.split("/again/")[1] ?? "";
  * @param {number} seconds until the deadline
  * @param {boolean} urgent
  * @param {string} [inPlaceOf] the id of a message that failed
+ * @param {Fields} [fields]
  */
-export function send(to, text, seconds, urgent, inPlaceOf) {
-  if (new Blob([text]).size > maxBody) throw new Error("the message is too long: the limit is 64 KiB");
+export function send(to, text, seconds, urgent, inPlaceOf, fields) {
+  if (new Blob([fields?.type ? bytesOf(text) : text]).size > maxBody) throw new Error("the message is too long: the limit is 64 KiB");
   const key = inPlaceOf ? `${newKey()}/again/${inPlaceOf}` : newKey();
-  save({ key, from: thisNode(), after: latestCursor, to, text, urgent, until: Date.now() + 1000 * seconds });
+  save({ key, from: thisNode(), after: latestCursor, to, text, fields, urgent, until: Date.now() + 1000 * seconds });
   offerDrafts();
 }
 
@@ -147,18 +152,19 @@ async function offerAll(to) {
 }
 
 /** @param {Draft} draft */
-async function offer({ key, after = "", to, text, urgent, until, cancelling, unentered }) {
+async function offer({ key, after = "", to, text, fields = {}, urgent, until, cancelling, unentered }) {
   const seconds = Math.min(Math.floor((until - Date.now()) / 1000), 7 * 86400);
   if (seconds < 1 && !cancelling) return seconds < -lapseSeconds ? cancelDraft(key) : sleep(1);
   try {
-    const options = { body: text, headers: { "Idempotency-Key": key } };
+    const terms = new URLSearchParams([["urgent", String(urgent)], ...Object.entries(fields)]);
+    const options = { body: fields.type ? bytesOf(text) : text, headers: { "Idempotency-Key": key } };
     const path = cancelling
       ? `conversations/${to}/cancel?after=${encodeURIComponent(after)}&`
       : `conversations/${to}?deadline=${seconds}s&`;
-    await call("POST", `${path}urgent=${urgent}`, options).catch(async (error) => {
+    await call("POST", `${path}${terms}`, options).catch(async (error) => {
       if (cancelling || unentered || !(error instanceof Refusal) || error.status !== 500) throw error;
       // The node may only have failed to enter it. Once it has the message, later ones need not wait for that.
-      await call("POST", `send/${to}?deadline=${seconds}s&urgent=${urgent}`, options);
+      await call("POST", `send/${to}?deadline=${seconds}s&${terms}`, options);
       const draft = draftOf(key);
       if (draft && !draft.cancelling) save({ ...draft, confirmed: true, unentered: true });
       throw error;

@@ -52,7 +52,11 @@ function peerRow({ name, shown, draft, found, urgent, unread, failed }) {
     make("b", {}, name),
     " ", // or home-1 at 2:09 would read as home-12
     make("span", { class: "quiet" }, draft ? "" : timeOf(shown?.at)),
-    make("span", { class: "quiet", dir: "auto" }, draft?.text.slice(0, 200) ?? (shown ? bodyOf(shown, 200) : "")),
+    make(
+      "span",
+      { class: "quiet", dir: "auto" },
+      (draft?.fields?.type ? "A photo" : draft?.text.slice(0, 200)) ?? (shown ? bodyOf(shown, 200) : ""),
+    ),
     make("span", { class: "marks" }, ...marks),
   );
   if (name === current) link.ariaCurrent = "true";

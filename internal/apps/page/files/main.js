@@ -2,7 +2,7 @@
 
 /** @import { Status } from "../types.js" */
 import { refreshAlerts } from "./alerts.js";
-import { call, isName, noteNode, Refusal, signedIn, signIn, sleep } from "./api.js";
+import { call, isName, isPerson, noteNode, Refusal, signedIn, signIn, sleep, thisNode } from "./api.js";
 import { book, followBook } from "./book.js";
 import { followBulletins } from "./bulletins.js";
 import { attempt, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
@@ -11,20 +11,24 @@ import { openFriends, refreshRoute, showLinks } from "./friends.js";
 import { showMessages } from "./messages.js";
 import { showNode } from "./node.js";
 import { refreshOutbox } from "./outbox.js";
+import { refreshPerson } from "./person.js";
 import { refreshWelcome } from "./welcome.js";
 
 const refreshSeconds = 2;
 let started = false;
+/** Whose page this is, if it is one person's. */
+const whose = () => (isPerson() ? thisNode() : "");
+let startedFor = whose();
 
 /** Reads an address such as #/messages/clinic-17. */
 function place() {
   const [, tab = "", name = ""] = location.hash.split("/");
-  return { tab: ["alerts", "friends", "node"].includes(tab) ? tab : "messages", name: isName(name) ? name : "" };
+  return { tab: (isPerson() ? ["node"] : ["alerts", "friends", "node"]).includes(tab) ? tab : "messages", name: isName(name) ? name : "" };
 }
 
 function show() {
   const { tab, name } = place();
-  const welcome = tab === "messages" && book.loaded && !book.kept;
+  const welcome = tab === "messages" && book.loaded && !book.kept && !isPerson();
   const section = !started ? "locked" : welcome ? "welcome" : tab;
   for (const each of document.querySelectorAll("section")) each.hidden = each.id !== section;
   part("tabs").hidden = !started;
@@ -50,6 +54,11 @@ async function followStatus() {
   for (; ; await sleep(refreshSeconds)) {
     if (document.hidden) continue;
     try {
+      if (isPerson()) {
+        await refreshPerson();
+        show();
+        continue;
+      }
       /** @type {Status} */
       const status = await call("GET", "status");
       noteNode(status);
@@ -75,8 +84,10 @@ async function navigate() {
     history.replaceState(null, "", location.pathname);
     await attempt("unlock", () => signIn(link));
   }
+  if (started && whose() !== startedFor) return location.reload();
   if (!started && signedIn()) {
-    started = true;
+    [started, startedFor] = [true, whose()];
+    document.body.classList.toggle("person", isPerson());
     followStatus();
     followBook(show);
     followBulletins();
@@ -123,7 +134,7 @@ addEventListener("hashchange", navigate);
 document.addEventListener("visibilitychange", show);
 addEventListener("storage", () => {
   // Another tab has signed out, or has changed a draft and may be closed before it is sent.
-  if (started && !signedIn()) location.reload();
+  if (started && (!signedIn() || whose() !== startedFor)) location.reload();
   else if (started) offerDrafts();
   show();
 });

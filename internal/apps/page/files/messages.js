@@ -4,13 +4,14 @@
 /** @import { Draft } from "./drafts.js" */
 /** @import { State } from "./words.js" */
 import { showAlarm } from "./alarm.js";
-import { call, cancel, cancelSeconds, parseName } from "./api.js";
+import { call, cancel, cancelSeconds, isPerson, parseName } from "./api.js";
 import { book, markRead, wasSentAgain } from "./book.js";
 import { askCouriers, courierLabel, courierNotes, mayAskCouriers } from "./couriers.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 import { cancelDraft, draftEvents, drafts, forget, replaced, send } from "./drafts.js";
 import { showList } from "./list.js";
 import { outbox } from "./outbox.js";
+import { attachment, isFile, isPhoto, shrink } from "./photos.js";
 import { readSoFar, watchReading, whollyInView } from "./reading.js";
 import { bodyOf, describe, describeDraft, span, textOf, timeOf } from "./words.js";
 
@@ -83,7 +84,8 @@ function act(label, value, action) {
 
 /** @param {Entry} message */
 function sendAgain(message, to = peer) {
-  send(to, textOf(message), Number(deadline.value), message.urgent ?? false, message.id);
+  const [body, type] = isFile(message) ? [message.body ?? "", message.type] : [textOf(message)];
+  send(to, body, Number(deadline.value), message.urgent ?? false, message.id, { type, reply_to: message.reply_to });
   location.hash = `#/messages/${to}`;
   if (to === peer) showEnd();
 }
@@ -106,17 +108,20 @@ function tryToCancel(id) {
 }
 
 /** @param {Entry} message */
+const contentOf = (message) => (isPhoto(message) ? attachment(message) : bodyOf(message));
+
+/** @param {Entry} message */
 function sentBubble(message) {
   const { id, state, cancelled } = message;
   const waitingFor = outbox.get(id)?.waiting_for;
-  const item = bubble(true, bodyOf(message), timeOf(message.at), describe(message, waitingFor));
+  const item = bubble(true, contentOf(message), timeOf(message.at), describe(message, waitingFor));
   const waits = !state && !cancelled;
   const actions = waits ? [act("Cancel", id, () => tryToCancel(id))] : [];
   if (waits) item.append(...courierNotes(outbox.get(id), "p"));
   const failure = cancelled ? undefined : failedCancels.get(id);
   if (failure) item.append(make("p", { class: "quiet bad" }, make("b", {}, "The cancel failed."), waits ? ` ${failure} Try again.` : ""));
   if (wasSentAgain(message)) item.append(make("p", { class: "quiet" }, "It was sent again."));
-  else if (textOf(message)) {
+  else if (textOf(message) || isFile(message)) {
     if (state === "failed") actions.push(act("Send again", id, () => sendAgain(message)));
     if (state === "failed" || (waits && waitingFor === "name")) actions.push(act("Change the name", id, () => readdress(message)));
   }
@@ -128,7 +133,11 @@ function sentBubble(message) {
 /** @param {Entry} message */
 function receivedBubble(message) {
   const { id, at, delay_s: delay = 0 } = message;
-  const item = bubble(false, bodyOf(message), timeOf(at), delay >= lateSeconds ? ["wait", `Came ${span(delay)} late`, ""] : undefined);
+  const item = bubble(false, contentOf(message), timeOf(at), delay >= lateSeconds ? ["wait", `Came ${span(delay)} late`, ""] : undefined);
+  if (message.body && !textOf(message) && !isPhoto(message)) item.append(make("p", {}, attachment(message)));
+  if (message.person && !isPerson())
+    item.append(make("p", { class: "quiet" }, `It is for ${message.person}, whom this node did not have.`));
+  if (message.ask) item.append(choices(message));
   if (message.recovered) {
     item.append(
       make("p", { class: "quiet" }, make("b", { class: "wait" }, "Recovered"), " after a lost disk. Newer messages may have come first."),
@@ -139,6 +148,21 @@ function receivedBubble(message) {
     item.append(make("div", { class: "actions" }, skip));
   }
   return item;
+}
+
+/**
+ * One tap answers a question. Another changes the answer.
+ * @param {Entry} question
+ */
+function choices({ id, ask = [] }) {
+  const sent = thread().findLast((each) => each.kind === "sent" && each.reply_to === id && each.state !== "failed");
+  const given = drafts().findLast((draft) => draft.fields?.reply_to === id && !draft.stopped)?.text ?? (sent && textOf(sent));
+  const buttons = ask.map((choice) => {
+    const made = act(choice, id, () => choice !== given && send(peer, choice, Number(usualDeadline), false, "", { reply_to: id }));
+    made.ariaPressed = String(choice === given);
+    return made;
+  });
+  return make("div", { class: "actions choices" }, ...buttons);
 }
 
 /** Nobody has to scroll through all of such a text to be done with it. */
@@ -156,9 +180,9 @@ function messageBubble(message) {
 /** @param {Draft} draft */
 function draftBubble(draft) {
   const { key, trouble, cancelling, stopped } = draft;
-  const item = bubble(true, draft.text, "", describeDraft(draft));
+  const item = bubble(true, draft.fields?.type ? bodyOf({ body: draft.text, ...draft.fields }) : draft.text, "", describeDraft(draft));
   const again = () => {
-    send(draft.to, draft.text, Number(deadline.value), draft.urgent, replaced(key));
+    send(draft.to, draft.text, Number(deadline.value), draft.urgent, replaced(key), draft.fields);
     forget(key);
   };
   const actions = stopped ? [act("Send again", key, again), act("Remove", key, () => forget(key))] : [];
@@ -260,7 +284,7 @@ export function showMessages(name) {
   part("no-thread").hidden = !!peer;
   if (peer) {
     update(part("peer"), peer);
-    part("peer-route").setAttribute("href", `#/friends/${peer}`);
+    part("peer-route").setAttribute("href", `#/friends/${peer.replace(/.*@/, "")}`);
     showThread();
   }
   showList(peer);
@@ -298,6 +322,18 @@ onSubmit("compose", () => {
   text.focus();
   showEnd();
 });
+
+const photo = find("photo", HTMLInputElement);
+part("add-photo").addEventListener("click", () => photo.click());
+photo.addEventListener("change", () =>
+  attempt("compose", async () => {
+    const [to, file] = [peer, photo.files?.[0]];
+    photo.value = "";
+    if (!file) return;
+    send(to, await shrink(file), Number(deadline.value), false, "", { type: "image/jpeg" });
+    if (to === peer) showEnd();
+  }),
+);
 
 part("remove").addEventListener("click", () =>
   attempt("compose", async () => {

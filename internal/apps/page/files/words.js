@@ -3,6 +3,7 @@
 /** @import { Entry } from "../types.js" */
 /** @import { Draft } from "./drafts.js" */
 import { count, make } from "./dom.js";
+import { isFile, isPhoto } from "./photos.js";
 
 /** @typedef {[tone: string, word: string, meaning: string]} State */
 
@@ -28,9 +29,10 @@ const texts = new WeakMap();
 
 /**
  * Returns a message's text, or "" if its body is none.
- * @param {{ body?: string }} message
+ * @param {{ body?: string, type?: string }} message
  */
 export function textOf(message) {
+  if (isFile(message)) return "";
   let text = texts.get(message);
   if (text === undefined) {
     const raw = atob(message.body ?? "");
@@ -45,11 +47,13 @@ export function textOf(message) {
 }
 
 /**
- * @param {{ body?: string }} message
+ * @param {{ body?: string, type?: string }} message
  * @param {number} [most] letters
  */
 export function bodyOf(message, most) {
   if (!message.body) return make("i", {}, "An empty message");
+  if (isPhoto(message)) return make("i", {}, "A photo");
+  if (isFile(message)) return make("i", {}, `A file (${message.type}, ${count(atob(message.body).length, "byte")})`);
   return textOf(message).slice(0, most) || make("i", {}, `Data that is not text (${count(atob(message.body).length, "byte")})`);
 }
 

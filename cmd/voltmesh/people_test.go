@@ -1,0 +1,279 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/long"
+)
+
+func (m *member) withToken(token string) *client.Client {
+	address, _, err := folder.Access(m.dir)
+	check(m.t, err)
+	c := client.New(address, token)
+	m.t.Cleanup(c.Close)
+	return c
+}
+
+func (m *member) reopen(change func()) {
+	m.kill()
+	change()
+	m.start()
+	eventually(m.t, "its mail to open", func() bool { return m.status().Mail.CaughtUp })
+}
+
+func (m *member) loseDisk() {
+	eventually(m.t, "the copies", func() bool { return m.status().Mail.Covered })
+	m.reopen(func() { check(m.t, os.RemoveAll(filepath.Join(m.dir, folder.DataDir))) })
+}
+
+// holdsJust waits until an inbox has those bodies, and returns its page.
+func holdsJust(t *testing.T, c *client.Client, bodies ...string) (page client.InboxPage) {
+	t.Helper()
+	eventually(t, fmt.Sprintf("an inbox with %.40q", bodies), func() bool {
+		var err error
+		page, err = c.Inbox(t.Context(), "", 0)
+		for _, m := range page.Messages {
+			if !slices.Contains(bodies, string(m.Body)) {
+				t.Fatalf("an inbox that should have %q has %q", bodies, m.Body)
+			}
+		}
+		return err == nil && len(page.Messages) == len(bodies)
+	})
+	return page
+}
+
+func showsJust(t *testing.T, c *client.Client, bodies ...string) {
+	t.Helper()
+	eventually(t, fmt.Sprintf("conversations with %q", bodies), func() bool {
+		c.KeepConversations(t.Context(), true)
+		page, err := c.Conversations(t.Context(), "", 0)
+		shown := slices.DeleteFunc(page.Entries, func(e client.Entry) bool { return e.Body == nil })
+		for _, e := range shown {
+			if !slices.Contains(bodies, string(e.Body)) {
+				t.Fatalf("conversations that should have %q have %q", bodies, e.Body)
+			}
+		}
+		return err == nil && len(shown) == len(bodies)
+	})
+}
+
+func statusOf[T any](_ T, err error) int {
+	if refusal, is := errors.AsType[*client.Error](err); is {
+		return refusal.StatusCode
+	}
+	return 0
+}
+
+func TestEachPersonKeepsHerOwnMailThroughLostAndOldDisks(t *testing.T) {
+	t.Parallel()
+	members, ctx := line(t, 2), t.Context()
+	home, shelter := members[0], members[1]
+	ana, bob := shelter.withToken(shelter.do("person", "add", "Ana")), shelter.withToken(shelter.do("person", "add", "bob"))
+	shelter.refuses("already", "person", "add", "ana")
+	for _, to := range []string{"ana@", "", "bob@"} {
+		home.do("send", to+shelter.name, "for "+to, "--wait")
+	}
+	check(t, ana.KeepConversations(ctx, true))
+	_, err := ana.Say(ctx, home.name, []byte("from ana"), client.SendOptions{})
+	check(t, err)
+	if m := holdsJust(t, home.api, "from ana").Messages[0]; m.FromPerson != "ana" || m.From != shelter.name {
+		t.Errorf("it came as %+v", m)
+	}
+	check(t, shelter.api.Ack(ctx, holdsJust(t, shelter.api, "for ").Cursor))
+	check(t, bob.Ack(ctx, holdsJust(t, bob, "for bob@").Cursor))
+	old := filepath.Join(t.TempDir(), "old")
+	for _, mishap := range []func(){func() { shelter.reopen(func() { check(t, os.CopyFS(old, os.DirFS(shelter.dir))) }) }, shelter.loseDisk} {
+		mishap()
+		holdsJust(t, ana, "for ana@")
+		holdsJust(t, shelter.api.For("ana"), "for ana@")
+		showsJust(t, ana, "for ana@", "from ana")
+		for _, other := range []*client.Client{bob, shelter.api} {
+			holdsJust(t, other)
+			showsJust(t, other)
+		}
+	}
+	holdsJust(t, shelter.api.As("archive"))
+	holdsJust(t, bob.As("archive"))
+	reader := shelter.withToken(shelter.do("token", "add", "all", "--can", "send,read,admin"))
+	if statusOf(bob.For("ana").Inbox(ctx, "", 0)) != 403 || statusOf(reader.For("ana").Inbox(ctx, "", 0)) != 403 {
+		t.Error("another token may name her")
+	}
+
+	shelter.do("person", "remove", "ana")
+	if left := shelter.status().Mail.Unread; left != 0 {
+		t.Errorf("she has left %d messages", left)
+	}
+	shelter.do("person", "add", "ana")
+	home.do("send", "ana@"+shelter.name, "for the new one", "--wait")
+	shelter.reopen(func() { check(t, errors.Join(os.RemoveAll(shelter.dir), os.Rename(old, shelter.dir))) })
+	if got := statusOf(ana.Inbox(ctx, "", 0)); got != 401 {
+		t.Errorf("a token that an old folder brought back got %d", got)
+	}
+	successor := shelter.withToken(shelter.do("person", "renew", "ana"))
+	holdsJust(t, successor, "for the new one")
+	showsJust(t, successor, "for the new one")
+}
+
+func TestAPersonSeesAndCancelsOnlyWhatSheSentAndHasOnlyHerShare(t *testing.T) {
+	t.Parallel()
+	shelter, ctx := line(t, 2)[0], t.Context()
+	all := []*client.Client{shelter.withToken(shelter.do("person", "add", "ana")), shelter.withToken(shelter.do("person", "add", "bob")), shelter.api}
+	var ids []string
+	for i, c := range all {
+		accepted, err := c.Send(ctx, "nobody", []byte{byte(i)}, client.SendOptions{IdempotencyKey: "same"})
+		check(t, err)
+		ids = append(ids, accepted.ID)
+	}
+	for i, c := range all {
+		for j, id := range ids {
+			if i != j && (statusOf(c.Sent(ctx, id, 0)) != 404 || statusOf(c.Cancel(ctx, id, 0)) != 404) {
+				t.Errorf("%d has found the message of %d", i, j)
+			}
+		}
+		if page, err := c.Outbox(ctx, ""); len(page.Messages) != 1 || page.Messages[0].ID != ids[i] || page.Messages[0].State != client.Pending {
+			t.Errorf("the outbox of %d has %+v, %v", i, page, err)
+		}
+		_, err := c.Cancel(ctx, ids[i], 0)
+		check(t, err)
+		if page, err := c.Outcomes(ctx, "", patience); len(page.Outcomes) == 0 || slices.ContainsFunc(page.Outcomes, func(o client.Outcome) bool { return o.ID != ids[i] }) {
+			t.Errorf("the outcomes of %d are %+v, %v", i, page, err)
+		}
+	}
+	floods := []struct {
+		to         string
+		size, most int
+		options    client.SendOptions
+	}{{"nobody", 10, 24, client.SendOptions{Urgent: true}}, {"ana@" + shelter.name, 64 << 10, 64, client.SendOptions{}}, {"nobody", 64 << 10, 16, client.SendOptions{}}}
+	for _, f := range floods {
+		for taken := 0; statusOf(all[0].Send(ctx, f.to, make([]byte, f.size), f.options)) != 429; taken++ {
+			if taken > f.most {
+				t.Fatalf("%+v has no limit", f)
+			}
+		}
+		_, err := all[1].Send(ctx, strings.Replace(f.to, "ana", "bob", 1), make([]byte, f.size), f.options)
+		check(t, err)
+	}
+}
+
+func TestMailForNobodyGoesToTheOwnerAndItsSenderIsToldOnce(t *testing.T) {
+	t.Parallel()
+	members, ctx := line(t, 2), t.Context()
+	home, shelter := members[0], members[1]
+	eve := home.withToken(home.do("person", "add", "eve"))
+	id := home.do("send", "--person", "eve", "ana@"+shelter.name, "stray", "--wait")
+	const notice = "This node had no person called ana when you wrote. Your message went to the node's owner."
+	if m := holdsJust(t, eve, notice).Messages[0]; m.ReplyTo != id {
+		t.Errorf("the notice is %+v", m)
+	}
+	holdsJust(t, shelter.withToken(shelter.do("person", "add", "ana")))
+	shelter.reopen(func() {})
+	shelter.expectInbox("[for ana] eve@node-0: stray")
+	check(t, shelter.api.Ack(ctx, holdsJust(t, shelter.api, "stray").Cursor))
+	shelter.do("send", "eve@"+home.name, "last", "--wait")
+	holdsJust(t, eve, notice, "last")
+	holdsJust(t, home.api)
+}
+
+func TestForwardsAndStreamsGetOnlyTheMailThatTheyAreFor(t *testing.T) {
+	t.Parallel()
+	shelter := line(t, 2)[0]
+	var got lockedBuffer
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var item struct{ Text string }
+		json.NewDecoder(r.Body).Decode(&item)
+		fmt.Fprintf(&got, "%s=%s ", r.URL.Path, item.Text)
+	}))
+	defer hook.Close()
+	settings, err := os.OpenFile(filepath.Join(shelter.dir, folder.SettingsFile), os.O_APPEND|os.O_WRONLY, 0)
+	check(t, err)
+	fmt.Fprintf(settings, "\n[[forward]]\nname = 'own'\nwebhook = '%s/own'\n[[forward]]\nname = 'hers'\nperson = 'ana'\nwebhook = '%[1]s/ana'\n", hook.URL)
+	check(t, settings.Close())
+	address, own, err := folder.Access(shelter.dir)
+	check(t, err)
+	tokens := map[string]string{"": own, "ana@": shelter.do("person", "add", "ana"), "bob@": shelter.do("person", "add", "bob")}
+	holdsJust(t, shelter.api.As("idle")) // so that the forward frees nothing
+	for to := range tokens {
+		shelter.do("send", to+shelter.name, "for-"+to)
+	}
+	for to, token := range tokens {
+		response, err := http.Get("http://:" + strings.TrimSpace(token) + "@" + address + "/mail/json?poll=1")
+		check(t, err)
+		events, _ := io.ReadAll(response.Body)
+		if response.Body.Close(); bytes.Count(events, []byte("\n")) != 1 || !bytes.Contains(events, []byte(`"for-`+to+`"`)) {
+			t.Errorf("the stream of %q has %s", to, events)
+		}
+	}
+	eventually(t, "both forwards", func() bool { return len(strings.Fields(got.String())) == 2 })
+	shelter.do("person", "remove", "ana")
+	shelter.do("person", "add", "ana")
+	shelter.do("send", "ana@"+shelter.name, "new")
+	eventually(t, "the old forward to stop", func() bool { return strings.Contains(fmt.Sprint(shelter.status().Warnings), "has passed on") })
+	if all := slices.Sorted(strings.FieldsSeq(got.String())); !slices.Equal(all, []string{"/ana=for-ana@", "/own=for-"}) {
+		t.Errorf("the server got %q", all)
+	}
+}
+
+func TestARollCallOutlivesAnAcknowledgementAKillAndALostDisk(t *testing.T) {
+	t.Parallel()
+	members, ctx, list := line(t, 4), t.Context(), filepath.Join(t.TempDir(), "list")
+	office := members[0]
+	check(t, os.WriteFile(list, []byte("off\nnode-3\nnode-1\nnode-2\n"), 0o600))
+	office.refuses("given twice", "send", "--to-list", list, "safe?", "--ask", "a,a")
+	office.do("send", "--to-list", list, "safe?", "--ask", "Safe, =Help")
+	asked := func(home int) string { return holdsJust(t, members[home].api, "safe?").Messages[0].ID }
+	answer := func(home int, id, text string) {
+		members[home].do("send", office.name, "--reply-to", id, text, "--wait")
+	}
+	answer(1, asked(1), "safe\n")
+	answer(2, asked(2), "Safe")
+	answer(2, asked(2), "=Help")
+	answer(3, asked(1), "=Help") // another's question
+	answer(3, asked(3), "who asks?")
+	for _, mishap := range []func(){
+		func() {
+			check(t, office.api.Ack(ctx, holdsJust(t, office.api, "safe\n", "Safe", "=Help", "=Help", "who asks?").Cursor))
+			office.reopen(func() {})
+		},
+		office.loseDisk,
+	} {
+		if mishap(); office.do("tally") != "node-2\t=Help\nnode-1\tSafe\nnode-3\t(not answered)\noff\t(not reached)" {
+			t.Fatal(office.do("tally"))
+		}
+	}
+	office.do("tally", "--ask-again")
+	answer(3, holdsJust(t, members[3].api, "safe?", "safe?").Messages[1].ID, "Safe")
+	asked(1)
+	const want = "name,answer,standing,state,reason\nnode-2,'=Help,answered,delivered,\nnode-3,Safe,answered,delivered,\nnode-1,Safe,answered,delivered,\noff,,not reached,pending,"
+	var a client.Alert
+	check(t, json.Unmarshal([]byte(office.do("tally", "--json")), &a))
+	if got := office.do("tally", "--csv"); got != want || !maps.Equal(a.Answers, map[string]int{"Safe": 2, "=Help": 1}) || a.Unreached != 1 {
+		t.Errorf("%s\n%+v", got, a)
+	}
+}
+
+// TestPeopleInABrowser gives internal/apps/page/browser a shelter, a home and an office.
+func TestPeopleInABrowser(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	authority, members := newAuthority(t), map[string]*member{}
+	for _, name := range []string{"office", "shelter", "home"} {
+		if members[name] = enroll(authority, name); name != "office" {
+			befriend(members["office"], members[name])
+		}
+	}
+	browse(t, "people.test.js", members)
+}

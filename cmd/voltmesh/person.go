@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/skip2/go-qrcode"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// personal lets a command that is online act on one person's mail.
+func personal(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().String("person", "", "act as this person of the node")
+	return cmd
+}
+
+func personCommands() *cobra.Command {
+	add := personTokenCommand("add NAME", "Give a person an inbox, and print her token", func(ctx context.Context, c *client.Client, name string) error {
+		err := c.AddPerson(ctx, name)
+		if refusal, is := errors.AsType[*client.Error](err); is && refusal.Code == "not_added" {
+			return fmt.Errorf(`%w; for the same person's new token, run "voltmesh person renew %s"`, err, name)
+		}
+		return err
+	})
+	renew := personTokenCommand("renew NAME", "Print a new token for a person, and shut out her old one", func(context.Context, *client.Client, string) error { return nil })
+	list := leaf("list", "Print each person, and how many messages her inbox holds", 0, 0, online(func(ctx context.Context, c *client.Client, _ []string) error {
+		people, err := peopleOf(ctx, c)
+		for _, p := range people {
+			err = errors.Join(err, say("%s\t%d", p.Name, p.Unread))
+		}
+		return err
+	}))
+	remove := personCommand("remove NAME", "Shut a person out, and erase her inbox and conversations", func(ctx context.Context, c *client.Client, dir string, name identity.Name) error {
+		if err := c.RemovePerson(ctx, string(name)); err != nil {
+			return err
+		}
+		return cmp.Or(folder.RevokePersonToken(dir, name), tellTokens(ctx, dir))
+	})
+	return group("person", "Let people share this node, each with mail of her own", add, renew, list, remove)
+}
+
+func peopleOf(ctx context.Context, c *client.Client) ([]client.Person, error) {
+	return firstCall(true, func() ([]client.Person, error) { return c.People(ctx) })
+}
+
+// personCommand waits for the node's mail to open.
+func personCommand(use, short string, run func(_ context.Context, _ *client.Client, dir string, _ identity.Name) error) *cobra.Command {
+	return leaf(use, short, 1, 1, func(cmd *cobra.Command, dir string, args []string) error {
+		name, err := identity.ParseName(args[0])
+		if err != nil {
+			return err
+		}
+		return online(func(ctx context.Context, c *client.Client, _ []string) error {
+			if _, err := peopleOf(ctx, c); err != nil {
+				return err
+			}
+			return run(ctx, c, dir, name)
+		})(cmd, dir, args)
+	})
+}
+
+func personTokenCommand(use, short string, first func(context.Context, *client.Client, string) error) *cobra.Command {
+	var qr bool
+	cmd := personCommand(use, short, func(ctx context.Context, c *client.Client, dir string, name identity.Name) error {
+		if err := first(ctx, c, string(name)); err != nil {
+			return err
+		}
+		people, err := peopleOf(ctx, c)
+		i := slices.IndexFunc(people, func(p client.Person) bool { return p.Name == string(name) })
+		if i < 0 {
+			return cmp.Or(err, fmt.Errorf(`there is no person called %s: see "voltmesh person list"`, name))
+		}
+		secret, err := folder.SetPersonToken(dir, name, people[i].ID)
+		if err != nil {
+			return err
+		}
+		return errors.Join(tellTokens(ctx, dir), say("%s", secret), showLinks(dir, secret, qr))
+	})
+	cmd.Flags().BoolVar(&qr, "qr", false, "also draw her link as a code for a phone's camera")
+	return cmd
+}
+
+func showLinks(dir, secret string, qr bool) error {
+	n, _ := folder.Load(dir) // with a mistake in the settings, the address is not known
+	urls := wifiURLs(dir, n.WiFi)
+	if len(urls) == 0 {
+		note(`Phones cannot reach this node. For a link and its code, run "voltmesh wifi on", and then "voltmesh person renew NAME --qr".`)
+	}
+	for _, url := range urls {
+		if note("On the Wi-Fi, this opens her page: %s#token=%s", url, secret); !qr {
+			continue
+		}
+		code, err := qrcode.New(url+"#token="+secret, qrcode.Medium)
+		if err != nil {
+			return err
+		}
+		for row := range strings.Lines(code.ToSmallString(false)) {
+			if row = strings.TrimSuffix(row, "\n"); term.IsTerminal(int(os.Stderr.Fd())) {
+				row = "\x1b[97;40m" + row + "\x1b[0m" // white on black, whatever the terminal's colours are
+			}
+			note("%s", row)
+		}
+	}
+	return nil
+}

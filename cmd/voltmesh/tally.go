@@ -1,0 +1,86 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/apps/lists"
+)
+
+func tallyCommand() *cobra.Command {
+	var asCSV, asJSON, again bool
+	cmd := leaf("tally [ALERT]", "Print who has answered a roll call, or the latest one", 0, 1, online(func(ctx context.Context, c *client.Client, args []string) error {
+		a, err := firstCall(false, func() (client.Alert, error) { return rollCall(ctx, c, args) })
+		switch {
+		case err != nil:
+			return err
+		case len(a.Ask) == 0:
+			return errors.New("that alert asks no question")
+		case again:
+			return askAgain(ctx, c, a)
+		case asCSV:
+			return lists.WriteTally(os.Stdout, slices.Values(a.Recipients))
+		case asJSON:
+			return sayJSON(a)
+		}
+		var counts, rows []string
+		for _, choice := range slices.Backward(a.Ask) {
+			counts = append(counts, fmt.Sprintf("%s: %d", printable(choice, " "), a.Answers[choice]))
+		}
+		note("%s; not answered: %d; not reached: %d", strings.Join(counts, "; "), a.Unanswered, a.Unreached)
+		for _, r := range a.Recipients {
+			rows = append(rows, r.To+"\t"+cmp.Or(printable(r.Answer, " "), "("+lists.Standing(r)+")"))
+		}
+		return say("%s", strings.Join(rows, "\n"))
+	}))
+	cmd.Flags().BoolVar(&asCSV, "csv", false, "print it as CSV")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print it as JSON")
+	cmd.Flags().BoolVar(&again, "ask-again", false, "send the question to the names with no answer, but for those to which it is still on its way")
+	cmd.MarkFlagsMutuallyExclusive("csv", "json", "ask-again")
+	return cmd
+}
+
+func rollCall(ctx context.Context, c *client.Client, id []string) (client.Alert, error) {
+	if len(id) == 1 {
+		return c.Alert(ctx, strings.TrimSpace(id[0]))
+	}
+	alerts, err := c.Alerts(ctx)
+	for _, a := range slices.Backward(alerts) {
+		if len(a.Ask) > 0 && !isAlert(a.ReplyTo) {
+			return c.Alert(ctx, a.ID)
+		}
+	}
+	return client.Alert{}, cmp.Or(err, errors.New(`the node has no roll call: start one with "voltmesh send --to-list FILE --ask CHOICES"`))
+}
+
+// askAgain replies to the first alert, so that the answers count for that too.
+func askAgain(ctx context.Context, c *client.Client, a client.Alert) error {
+	var rest []string
+	for _, r := range a.Recipients {
+		if r.Answer == "" && (r.State == client.Delivered || r.State == client.Failed) {
+			rest = append(rest, r.To)
+		}
+	}
+	if len(rest) == 0 {
+		note("Nothing was sent: each name has answered, or the question is still on its way there.")
+		return nil
+	}
+	options := client.SendOptions{Deadline: a.Until.Sub(a.At), Urgent: a.Urgent, Type: a.Type, Ask: a.Ask, ReplyTo: a.ID}
+	if isAlert(a.ReplyTo) {
+		options.ReplyTo = a.ReplyTo
+	}
+	again, err := c.StartAlert(ctx, oneALine(rest), a.Body, options)
+	if err != nil {
+		return err
+	}
+	note(`The node asks %d names again. Their answers count in "voltmesh tally %s".`, len(rest), options.ReplyTo)
+	return say("%s", again.ID)
+}

@@ -1,0 +1,99 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// People are the part of a [Backend] that says who has mail there.
+type People interface {
+	People() ([]client.Person, error)
+	AddPerson(identity.Name) error
+	RemovePerson(identity.Name) error
+}
+
+type deskKey struct{}
+
+// deskOf is the only way to mail, and only a route that a person may call has one.
+func deskOf(r *http.Request) Desk { return r.Context().Value(deskKey{}).(Desk) }
+
+// atDesks gives those routes their desks, and the parameter that names one.
+func (s *server) atDesks(routes []route) []route {
+	for i, route := range routes {
+		if route.needs == anyone || route.needs&access.Person == 0 {
+			continue
+		}
+		routes[i].parameters = append(slices.Clip(route.parameters), "person")
+		routes[i].handler = func(w http.ResponseWriter, r *http.Request) {
+			desk, err := s.deskFor(r)
+			if errors.Is(err, mail.ErrCatchingUp) && route.pattern == "/v1/bulletins" { // warnings do not wait for mail
+				err = nil
+			}
+			if err != nil {
+				refuse(w, err)
+			} else {
+				route.handler(w, r.WithContext(context.WithValue(r.Context(), deskKey{}, desk)))
+			}
+		}
+	}
+	return routes
+}
+
+func (s *server) deskFor(r *http.Request) (Desk, error) {
+	c := callerOf(r)
+	var named identity.Name
+	if r.Form.Has("person") {
+		var err error
+		if named, err = identity.ParseName(r.Form.Get("person")); err != nil {
+			return nil, badRequest("the person %v", err)
+		}
+	}
+	switch {
+	case c.Rights == access.Person && (named == "" || string(named) == c.Label):
+		desk, err := s.backend.Desk(mail.Person{Name: c.Label, Tray: c.Tray})
+		if errors.Is(err, mail.ErrNoSuchPerson) {
+			err = errRevoked
+		}
+		return desk, err
+	case named != "" && c.Grant != owner:
+		return nil, refusal(http.StatusForbidden, "forbidden", "only the node's own token may name a person")
+	}
+	return s.backend.Desk(mail.Person{Name: string(named)})
+}
+
+func addressParameter(r *http.Request) (person string, node identity.Name, err error) {
+	if person, node, err = mail.ParseAddress(r.PathValue("name")); err != nil {
+		err = badRequest("%v", err)
+	}
+	return person, node, err
+}
+
+func (s *server) me(r *http.Request) (any, error) { return deskOf(r).Me() }
+
+func (s *server) people(*http.Request) (any, error) {
+	people, err := s.backend.People()
+	return map[string][]client.Person{"people": people}, err
+}
+
+func (s *server) addPerson(r *http.Request) (any, error) {
+	name, err := nameParameter(r)
+	if err != nil {
+		return nil, err
+	}
+	return done, s.backend.AddPerson(name)
+}
+
+func (s *server) removePerson(r *http.Request) (any, error) {
+	name, err := nameParameter(r)
+	if err != nil {
+		return nil, err
+	}
+	return done, s.backend.RemovePerson(name)
+}

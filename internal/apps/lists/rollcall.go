@@ -1,0 +1,50 @@
+package lists
+
+import (
+	"encoding/csv"
+	"io"
+	"iter"
+	"strings"
+
+	"harborline.example/voltmesh/client"
+)
+
+// ParseChoices reads a question's, such as "Safe, Need help".
+func ParseChoices(text string) (choices []string) {
+	for choice := range strings.SplitSeq(text, ",") {
+		choices = append(choices, strings.TrimSpace(choice))
+	}
+	return choices
+}
+
+// Standing says whether a name has answered a roll call.
+func Standing(r client.Recipient) string {
+	switch {
+	case r.Answer != "":
+		return "answered"
+	case r.State == client.Delivered:
+		return "not answered"
+	}
+	return "not reached"
+}
+
+// WriteTally writes an alert's recipients as CSV, which ParseList reads.
+func WriteTally(w io.Writer, recipients iter.Seq[client.Recipient]) error {
+	table := csv.NewWriter(w)
+	table.Write([]string{"name", "answer", "standing", "state", "reason"}) // it keeps its first error
+	for r := range recipients {
+		if table.Write([]string{asText(r.To), asText(r.Answer), Standing(r), string(r.State), string(r.Reason)}) != nil {
+			break
+		}
+	}
+	table.Flush()
+	return table.Error()
+}
+
+// asText keeps a spreadsheet from taking a cell for a formula.
+func asText(cell string) string {
+	if strings.IndexAny(cell, "=+-@") == 0 {
+		return "'" + cell
+	}
+	return cell
+}

@@ -1,0 +1,22 @@
+// The page of one person, who sees her own mail and little of the node.
+
+/** @import { Me } from "../types.js" */
+import { call } from "./api.js";
+import { book } from "./book.js";
+import { count, make, part, update, warn } from "./dom.js";
+import { refreshOutbox } from "./outbox.js";
+
+export async function refreshPerson() {
+  /** @type {Required<Me>} */
+  const { node, network, linked, person } = await call("GET", "me");
+  const address = `${person.name}@${node}`;
+  update(part("name"), address);
+  update(part("summary"), linked ? "The node is connected" : "The node is cut off, so messages wait");
+  warn("status", person.inbox_used < 1 ? "" : "Your inbox is full, so new messages wait. Read the oldest ones to make room.");
+  const facts = Object.entries({ "Your address": address, Network: network, "Waiting to go": count(person.pending, "message") });
+  update(part("facts"), ...facts.flatMap(([term, fact]) => [make("dt", {}, term), make("dd", {}, fact)]));
+  if (!book.kept) await call("PUT", "conversations");
+  // Until then, what she has read keeps its copies at the node's friends.
+  if (person.inbox_used > 0.5) await call("POST", "inbox/ack-read");
+  await refreshOutbox(person.pending + person.unconfirmed);
+}

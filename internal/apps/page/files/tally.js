@@ -1,0 +1,65 @@
+// The answers to an alert that asks a question. The node lists those who need help first.
+
+/** @import { Alert, Recipient } from "../types.js" */
+import { call } from "./api.js";
+import { count, make } from "./dom.js";
+
+const namesAtOnce = 20;
+
+/**
+ * @param {Alert} alert
+ * @returns {{ word: string, tone: string, names: string[] }[]}
+ */
+function groupsOf({ ask = [], recipients = [] }) {
+  const names = (/** @type {(each: Recipient) => boolean} */ test) => recipients.filter(test).map(({ to }) => to);
+  return [
+    ...ask.map((word, i) => ({ word, tone: i === 0 ? "good" : "bad", names: names(({ answer }) => answer === word) })).reverse(),
+    { word: "Not answered", tone: "wait", names: names(({ answer, state }) => !answer && state === "delivered") },
+    { word: "Not reached", tone: "wait", names: names(({ answer, state }) => !answer && state !== "delivered") },
+  ];
+}
+
+/**
+ * Counts each group, and names the first who need help.
+ * @param {Alert} alert
+ */
+export function tallyOf(alert) {
+  if (!alert.answers) return [];
+  return groupsOf(alert).map(({ word, tone, names }) => {
+    const first = tone === "bad" ? names.slice(0, namesAtOnce).join(", ") + (names.length > namesAtOnce ? ", …" : "") : "";
+    return make(
+      "p",
+      { class: "tally" },
+      make("b", { class: tone }, make("bdi", {}, word), `: ${names.length.toLocaleString()}`),
+      first && ` (${first})`,
+    );
+  });
+}
+
+/** @param {Alert} alert */
+export const namesByAnswer = (alert) =>
+  groupsOf(alert)
+    .filter(({ names }) => names.length > 0)
+    .map(({ word, tone, names }) => make("p", {}, make("b", { class: tone }, make("bdi", {}, word), ": "), names.join(", ")));
+
+/** @param {string} id */
+export async function saveTable(id) {
+  const href = URL.createObjectURL(await call("GET", `alerts/${id}/csv`));
+  make("a", { href, download: "roll-call.csv" }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
+/**
+ * The new alert replies to the first, so that its answers count there too.
+ * @param {string} id
+ */
+export async function askAgain(id) {
+  /** @type {Alert} */
+  const { ask = [], recipients = [], body, type = "", urgent, at, until, reply_to: first } = await call("GET", `alerts/${id}`);
+  const rest = recipients.filter(({ answer, state }) => !answer && ["delivered", "failed"].includes(state)).map(({ to }) => to);
+  if (rest.length === 0) throw new Error("no name is left: each has answered, or the question is still on its way there");
+  if (!confirm(`Ask ${count(rest.length, "name")} again?`)) return;
+  const deadline = `${Math.round((Date.parse(until) - Date.parse(at)) / 1000)}s`;
+  const terms = { ask: ask.join(), type, urgent: String(urgent), deadline, reply_to: first && !first.includes(".") ? first : id };
+  await call("POST", `alerts?${new URLSearchParams(terms)}`, { body: JSON.stringify({ list: rest.join("\n"), body }) });
+}

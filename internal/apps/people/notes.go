@@ -1,0 +1,123 @@
+package people
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Notes gives each person keys of her own for notes. Such a note is stored under a hash, and begins with her tray and her key.
+// It belongs to one boot, and its zero value is ready.
+type Notes struct {
+	labels map[mail.NoteKey]label
+	keys   map[mail.Tray][]mail.NoteKey // nil if they may have changed
+	term   string
+}
+
+type label struct {
+	tray mail.Tray
+	key  mail.NoteKey
+}
+
+const labelSize = 16
+
+func (l label) encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(l.tray)), uint64(l.key))
+}
+
+func labelOf(note mail.Note) label {
+	r := wire.NewReader(note.Data)
+	return label{mail.Tray(r.Uint64()), mail.NoteKey(r.Uint64())}
+}
+
+func (l label) stored() mail.NoteKey {
+	if l.key.Lasting() {
+		return mail.LastingPersonalNotes.Of(string(l.encode()))
+	}
+	return mail.PersonalNotes.Of(string(l.encode()))
+}
+
+// IsPersonal reports whether a key of the node stands for a person's.
+func IsPersonal(key mail.NoteKey) bool {
+	return key.Class() == mail.PersonalNotes || key.Class() == mail.LastingPersonalNotes
+}
+
+// Changed must follow any other change of the node's notes, since one note may push out another.
+func (s *Notes) Changed() { s.keys = nil }
+
+func (s *Notes) refresh(n *node.Node, now time.Duration) error {
+	term, err := n.Term(now)
+	if err != nil || term == s.term && s.keys != nil {
+		return err
+	}
+	stored, err := n.NoteKeys(now)
+	if term != s.term || len(s.labels) > 2*len(stored) {
+		s.labels = map[mail.NoteKey]label{}
+	}
+	s.term, s.keys = term, map[mail.Tray][]mail.NoteKey{}
+	for _, key := range stored {
+		if _, known := s.labels[key]; !known && IsPersonal(key) {
+			notes, _ := n.Notes(now, []mail.NoteKey{key})
+			for _, note := range notes {
+				s.labels[key] = labelOf(note)
+			}
+		}
+		if l, known := s.labels[key]; known {
+			s.keys[l.tray] = append(s.keys[l.tray], l.key)
+		}
+	}
+	return err
+}
+
+// Keys returns those of a person's notes.
+func (s *Notes) Keys(n *node.Node, now time.Duration, tray mail.Tray) ([]mail.NoteKey, error) {
+	err := s.refresh(n, now)
+	return slices.Clone(s.keys[tray]), err
+}
+
+// Stored returns the node's keys for those of a person's that have notes.
+func (s *Notes) Stored(tray mail.Tray, keys []mail.NoteKey) (stored []mail.NoteKey) {
+	for _, key := range keys {
+		if l := (label{tray, key}); s.labels[l.stored()] == l {
+			stored = append(stored, l.stored())
+		}
+	}
+	return stored
+}
+
+// Read is [node.Node.Notes] for a person.
+func (s *Notes) Read(n *node.Node, now time.Duration, tray mail.Tray, keys []mail.NoteKey) (hers []mail.Note, _ error) {
+	notes, err := n.Notes(now, s.Stored(tray, keys))
+	for _, note := range notes {
+		if l := labelOf(note); l.tray == tray && len(note.Data) >= labelSize {
+			hers = append(hers, mail.Note{Key: l.key, Data: note.Data[labelSize:]})
+		}
+	}
+	return hers, err
+}
+
+// Change is [node.Node.ChangeNotes] for a person. A note whose hash another has is left out, like one that has no room.
+func (s *Notes) Change(n *node.Node, now time.Duration, tray mail.Tray, drop []mail.NoteKey, add []mail.Note, done func(error)) {
+	refusal := s.refresh(n, now)
+	if refusal != nil {
+		done(refusal)
+		return
+	}
+	var labelled []mail.Note
+	for _, note := range add {
+		l := label{tray, note.Key}
+		if other, taken := s.labels[l.stored()]; taken && other != l {
+			refusal = mail.ErrDiskFull
+			continue
+		}
+		s.labels[l.stored()] = l
+		labelled = append(labelled, mail.Note{Key: l.stored(), Data: append(l.encode(), note.Data...), Spare: note.Spare})
+	}
+	s.Changed()
+	n.ChangeNotes(now, s.Stored(tray, drop), labelled, func(err error) { done(cmp.Or(err, refusal)) })
+}

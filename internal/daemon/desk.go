@@ -1,0 +1,113 @@
+package daemon
+
+import (
+	"cmp"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+)
+
+// A desk is an [api.Desk]: the node as one person sees it, or as its owner does.
+type desk struct {
+	*daemon
+	mail.Person
+}
+
+func (d *daemon) own() desk { return desk{daemon: d} }
+
+func (d *daemon) deskOf(name string) (hers desk, err error) {
+	err = d.read(func(now time.Duration) error { hers.Person, err = d.node.People().Find(now, name); return err })
+	return desk{d, hers.Person}, err
+}
+
+func (d *daemon) Desk(person mail.Person) (api.Desk, error) {
+	if person.Name == "" {
+		return d.own(), nil
+	}
+	hers, err := d.deskOf(person.Name)
+	if err == nil && person.Tray != 0 && person.Tray != hers.Tray {
+		err = mail.ErrNoSuchPerson
+	}
+	if err != nil {
+		return nil, err
+	}
+	return hers, nil
+}
+
+// present fails for a person who has been removed since her call began.
+func (d desk) present(now time.Duration) error {
+	if holder, err := d.node.People().Find(now, d.Name); holder.Tray != d.Tray {
+		return cmp.Or(err, mail.ErrNoSuchPerson)
+	}
+	return nil
+}
+
+func (d desk) signed(offer mail.Offer) mail.Offer {
+	if offer.FromPerson, offer.Author = d.Name, d.Tray; d.Tray.Personal() && offer.IdempotencyKey == "" {
+		offer.IdempotencyKey = rand.Text()
+	}
+	return offer
+}
+
+func (d desk) send(now time.Duration, offer mail.Offer, done func(mail.Accepted, error)) {
+	if d.Tray.Personal() {
+		if err := d.present(now); err != nil {
+			done(mail.Accepted{}, err)
+			return
+		}
+	}
+	d.node.Send(now, d.signed(offer), done)
+}
+
+// foreign returns a test for the ids of letters that are somebody else's. The owner has those of people who have left.
+func (d desk) foreign(now time.Duration) func(id string) bool {
+	if d.Tray.Personal() {
+		return func(id string) bool { return letter.AuthorOf(id) != d.Tray }
+	}
+	all, _ := d.node.People().All(now) // a closed node shows no letter either
+	return func(id string) bool {
+		if len(all) == 0 {
+			return false
+		}
+		author := letter.AuthorOf(id)
+		return slices.ContainsFunc(all, func(p mail.Person) bool { return p.Tray == author })
+	}
+}
+
+func (d desk) claim(now time.Duration, id string) error {
+	if d.foreign(now)(id) {
+		return mail.ErrNoSuchID
+	}
+	return nil
+}
+
+// sift reads a list of all letters until it has a page of this desk's, or is at the end.
+func sift[T any](d desk, now time.Duration, cursor string, limit int, list func(time.Duration, string, int) ([]T, string, error), id func(T) string) (page []T, _ string, _ error) {
+	foreign := d.foreign(now)
+	for {
+		some, next, err := list(now, cursor, limit-len(page))
+		read := len(some)
+		some = slices.DeleteFunc(some, func(item T) bool { return foreign(id(item)) })
+		if len(page) > 0 && (err != nil || len(page)+len(some) > limit) {
+			return page, cursor, nil
+		}
+		if page, cursor = append(page, some...), next; err != nil || len(some) == read || len(page) >= limit {
+			return page, cursor, err
+		}
+	}
+}
+
+func (d desk) Me() (me client.Me, _ error) {
+	err := d.read(func(now time.Duration) error {
+		m := d.settings.Membership
+		me = client.Me{Node: string(m.Certificate.Name), Network: string(m.Network.Name), Person: d.describe(now, d.Person)}
+		me.Linked = slices.ContainsFunc(d.friends.list, func(f *friend) bool { return f.up })
+		return nil
+	})
+	return me, err
+}

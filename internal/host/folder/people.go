@@ -1,0 +1,49 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// A person's token has a file like any other. It names her tray, so an old copy opens nothing of a later person with her name.
+const personPrefix = "person-"
+
+func personPath(dir string, name identity.Name) string {
+	return filepath.Join(dir, personPrefix+string(name)+tokenSuffix)
+}
+
+func parseTray(text string) (mail.Tray, error) {
+	tray, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || !mail.Tray(tray).Personal() {
+		return 0, errors.New("the value must be the id of a person")
+	}
+	return mail.Tray(tray), nil
+}
+
+// PeopleTokens is like Tokens, for those of people.
+func PeopleTokens(dir string) ([]access.Token, error) { return readTokens(dir, personPrefix) }
+
+// SetPersonToken gives a person a token in place of any that she had, and returns its secret.
+func SetPersonToken(dir string, name identity.Name, tray string) (secret string, _ error) {
+	secret = NewToken()
+	return secret, Save(personPath(dir, name), fmt.Sprintf("tray = %q\nsha256 = \"%x\"\n", tray, access.DigestOf(secret)))
+}
+
+// RevokePersonToken removes it, if she has one.
+func RevokePersonToken(dir string, name identity.Name) error {
+	if err := os.Remove(personPath(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return SyncDir(dir)
+}
+
+// A Tray is the id of a person.
+type Tray = mail.Tray

@@ -1,0 +1,117 @@
+package inbox
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// A person's unread mail may take trayBytes. Once all people's takes half of the inbox, it may take only leastTrayBytes.
+const (
+	trayBytes      = 4 << 20
+	leastTrayBytes = 32 << 10
+	// Each of her entries counts as this much more, so that short ones cannot take the node's memory.
+	trayOverhead = 2 << 10
+)
+
+// shutAfter is how long a letter waits at a full tray, with all of its sender's later mail behind it.
+const shutAfter = 10 * time.Second
+
+type fill struct {
+	entries, bytes int
+	shut           bool // a letter has waited that long since it last changed
+}
+
+// trays counts the unread entries of all trays but the node's own.
+type trays struct {
+	fills    map[mail.Tray]fill
+	personal int // bytes
+}
+
+func (t *trays) count(v *verdict, sign int) {
+	if v.tray == mail.OwnTray {
+		return
+	}
+	if t.fills == nil {
+		t.fills = map[mail.Tray]fill{}
+	}
+	f, bytes := t.fills[v.tray], sign*(int(v.size)+trayOverhead)
+	if t.fills[v.tray] = (fill{entries: f.entries + sign, bytes: f.bytes + bytes}); f.entries+sign == 0 {
+		delete(t.fills, v.tray)
+	}
+	if v.tray.Personal() {
+		t.personal += bytes
+	}
+}
+
+// used is the part of its share that a tray takes. Only a person's has one.
+func (t *trays) used(tray mail.Tray) float64 {
+	switch bytes := float64(t.fills[tray].bytes); {
+	case !tray.Personal():
+		return 0
+	case t.personal >= maxBytes/2:
+		return min(1, bytes/leastTrayBytes)
+	default:
+		return min(1, bytes/trayBytes)
+	}
+}
+
+// sort chooses the tray of an entry whose age is that of the given time.
+func (in *Inbox) sort(now time.Duration, e *entry) mail.Tray {
+	if e.trailer == 0 {
+		return mail.OwnTray
+	}
+	return in.trayFor(now, e.fields(), e.age)
+}
+
+func (in *Inbox) trayFor(now time.Duration, f mail.Fields, age time.Duration) mail.Tray {
+	switch {
+	case f.Person != "" && in.TrayOf != nil:
+		return max(mail.MarkedTray, in.TrayOf(now, f.Person, age))
+	case f.Person != "" || f.ReplyTo != "":
+		return mail.MarkedTray
+	}
+	return mail.OwnTray
+}
+
+// shutOut returns the letter that a sender should cancel, so that one person's full tray holds up no other mail.
+func (in *Inbox) shutOut(now time.Duration, v *visit) mark.Mark {
+	if !v.full || v.next() == nil {
+		return none
+	}
+	h := v.next()
+	tray := in.sort(h.cameAt, h.entry)
+	f := in.trays.fills[tray]
+	if f.shut = f.shut || now >= h.cameAt+shutAfter; !f.shut || in.trays.used(tray) < 1 {
+		return none
+	}
+	in.trays.fills[tray] = f
+	return h.number.Mark
+}
+
+// RoomFor reports whether a letter from the node itself has room in its tray.
+func (in *Inbox) RoomFor(now time.Duration, f mail.Fields) bool {
+	return in.trays.used(in.trayFor(now, f, 0)) < 1
+}
+
+// HasPersonal reports whether some person has unread mail.
+func (in *Inbox) HasPersonal() bool { return in.trays.personal > 0 }
+
+// DescribeTray gives the inbox's part of a status, for any tray but the node's own.
+func (in *Inbox) DescribeTray(tray mail.Tray) mail.TrayStatus {
+	return mail.TrayStatus{Unread: in.trays.fills[tray].entries, InboxUsed: in.trays.used(tray)}
+}
+
+// Entries returns all of a tray's, also those that cannot be shown yet.
+func (in *Inbox) Entries(tray mail.Tray) (all []mail.Entry) {
+	for n := range in.entries {
+		for _, v := range in.entries[n].Items {
+			if tray.Has(v.tray) {
+				all = append(all, maillog.MarkOf(v.Key).Entry())
+			}
+		}
+	}
+	return all
+}

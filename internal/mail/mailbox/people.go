@@ -1,0 +1,157 @@
+package mailbox
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// People are those who have trays. Each name has a pinned note, so they come back with their mail after a lost disk.
+type People struct{ box *Box }
+
+// People costs nothing.
+func (b *Box) People() People { return People{b} }
+
+// A tenancy says who has a name. It stays when she has left, with the node's own tray.
+type tenancy struct {
+	mail.Person
+	since time.Duration // on the log's clock, if another had the name before
+}
+
+func (t tenancy) note() []mail.Note {
+	data := wire.AppendMillis(binary.BigEndian.AppendUint64(nil, uint64(t.Tray)), t.since)
+	return []mail.Note{{Key: mail.PeopleNotes.Of(t.Name), Data: append(data, t.Name...)}}
+}
+
+func readTenancy(note mail.Note) (t tenancy) {
+	r := wire.NewReader(note.Data)
+	t.Tray, t.since, t.Name = mail.Tray(r.Uint64()), wire.Millis(r), string(r.Rest())
+	t.Successor = t.since > 0
+	return t
+}
+
+// under returns the tenancy that has a name's key. That may be none, or another name's.
+func (p People) under(now time.Duration, name string) (tenancy, error) {
+	notes, err := p.box.PinnedNotes(now, mail.PeopleNotes.Of(name))
+	if len(notes) == 0 {
+		return tenancy{}, err
+	}
+	return readTenancy(notes[0]), nil
+}
+
+// trayOf is [inbox.Config.TrayOf]. What was written before a name passed on is not for the one who has it now.
+func (p People) trayOf(now time.Duration, name string, age time.Duration) mail.Tray {
+	t, _ := p.under(now, name) // a store that cannot be read takes no letter either
+	if held := p.box.log.Clock(now) - t.since; t.Name != name || t.since > 0 && 0 <= held && held < age {
+		return mail.OwnTray
+	}
+	return t.Tray
+}
+
+// Find returns the person who has a name.
+func (p People) Find(now time.Duration, name string) (mail.Person, error) {
+	t, err := p.under(now, name)
+	if t.Name != name || !t.Tray.Personal() {
+		return mail.Person{}, cmp.Or(err, mail.ErrNoSuchPerson)
+	}
+	return t.Person, nil
+}
+
+// All returns them by name.
+func (p People) All(now time.Duration) (all []mail.Person, _ error) {
+	notes, err := p.box.PinnedNotes(now, p.box.PinnedKeys(mail.PeopleNotes)...)
+	for _, note := range slices.CompactFunc(notes, func(a, b mail.Note) bool { return a.Key == b.Key }) {
+		if t := readTenancy(note); t.Tray.Personal() {
+			all = append(all, t.Person)
+		}
+	}
+	slices.SortFunc(all, func(a, b mail.Person) int { return cmp.Compare(a.Name, b.Name) })
+	return all, err
+}
+
+// Add takes a person whose tray is random. It calls done once, when that has its copies.
+func (p People) Add(now time.Duration, person mail.Person, done func(error)) {
+	all, _ := p.All(now)
+	switch before, err := p.under(now, person.Name); {
+	case err != nil:
+		done(err)
+	case before.Name != "" && before.Name != person.Name:
+		done(fmt.Errorf("%w: the name has the hash of another, so choose a different one", mail.ErrNotAdded))
+	case before.Tray.Personal():
+		done(fmt.Errorf("%w: there is already one called %s", mail.ErrNotAdded, person.Name))
+	case len(all) >= mail.MaxPeople:
+		done(fmt.Errorf("%w: the node has %d, which is the most", mail.ErrNotAdded, len(all)))
+	case before.Name == "":
+		p.box.ChangeNotes(now, nil, tenancy{Person: person}.note(), done)
+	default:
+		p.box.ChangeNotes(now, nil, tenancy{person, max(time.Millisecond, p.box.log.Clock(now))}.note(), done)
+	}
+}
+
+// Remove frees her name and her inbox, and drops those notes with them. It calls done once, when that has its copies.
+func (p People) Remove(now time.Duration, person mail.Person, drop []mail.NoteKey, done func(error)) {
+	both := mail.AfterBoth(done)
+	p.box.ChangeNotes(now, drop, tenancy{Person: mail.Person{Name: person.Name}}.note(), both)
+	if p.box.inbox == nil {
+		both(p.box.log.Closed(now))
+	} else {
+		p.box.inbox.Free(now, p.box.inbox.Entries(person.Tray), both)
+	}
+}
+
+// A Tray is one part of the inbox. Its methods are those of [Box].
+type Tray struct {
+	box  *Box
+	tray mail.Tray
+}
+
+// Tray costs nothing.
+func (b *Box) Tray(tray mail.Tray) Tray { return Tray{b, tray} }
+
+type trayDesk interface {
+	Entries
+	Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error)
+}
+
+func (t Tray) desk() trayDesk {
+	if t.tray == mail.OwnTray || t.box.desk == nil {
+		return t.box
+	}
+	t.box.wake()
+	return ownDesk{t.box.outbox, t.box, t.tray} // an archive has only plain mail
+}
+
+// Inbox is [Box.Inbox].
+func (t Tray) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
+	return t.desk().Inbox(now, after, limit)
+}
+
+// Passed is [Box.Passed].
+func (t Tray) Passed(now time.Duration, cursors []string) ([]mail.Entry, error) {
+	return t.desk().Passed(now, cursors)
+}
+
+// Join is [Box.Join].
+func (t Tray) Join(now time.Duration, a, b string) (string, error) { return t.desk().Join(now, a, b) }
+
+// Backlog is [Box.Backlog].
+func (t Tray) Backlog(now time.Duration, cursor string) (mail.Backlog, error) {
+	return t.desk().Backlog(now, cursor)
+}
+
+// Empty reports whether a tray other than the node's own has no entry, or the box is closed.
+func (t Tray) Empty() bool { return t.box.inbox == nil || t.box.inbox.DescribeTray(t.tray).Unread == 0 }
+
+// Status describes a person's mail. A closed box has none.
+func (t Tray) Status(now time.Duration) (s mail.TrayStatus) {
+	if t.box.inbox != nil {
+		s = t.box.inbox.DescribeTray(t.tray)
+		t.box.outbox.DescribeTray(now, t.tray, &s)
+	}
+	return s
+}

@@ -1,0 +1,48 @@
+package mail
+
+import (
+	"errors"
+	"time"
+)
+
+// A Tray is whose mail something is: the node's own, or one person's. A letter is put in its tray when it is taken or
+// accepted, and never moves. A name can be given to a new person, but a tray cannot.
+type Tray uint64
+
+const (
+	// OwnTray has the node's own mail.
+	OwnTray Tray = iota
+	// MarkedTray is the part of that which answers a message, or names a person whom the node does not have.
+	MarkedTray
+	// MaxTray is the highest of a person.
+	MaxTray Tray = 1<<40 - 1
+
+	// MaxPeople is how many a node can have.
+	MaxPeople = 1000
+)
+
+// Personal reports whether it is a person's.
+func (t Tray) Personal() bool { return t > MarkedTray }
+
+// Has reports whether it shows what was put in that tray.
+func (t Tray) Has(put Tray) bool { return t == put || t == OwnTray && put == MarkedTray }
+
+// A Person has mail of her own at a node.
+type Person struct {
+	Name      string
+	Tray      Tray
+	Successor bool // another had the name before
+}
+
+// Errors about people.
+var (
+	ErrNoSuchPerson = errors.New("this node has no such person")
+	ErrNotAdded     = errors.New("the person cannot be added")
+)
+
+// TrayStatus is the part of a [Status] that is one person's.
+type TrayStatus struct {
+	Unread, Pending, Unconfirmed int
+	InboxUsed                    float64 // of her share
+	Oldest                       time.Duration
+}

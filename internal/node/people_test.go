@@ -1,0 +1,58 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/apps/readers"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+func TestAPersonWhoNeverReadsHoldsUpNobody(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		net := settled(t, seed, cable("home", "shelter", 5*ms, 100_000))
+		ana, bob := mail.Person{Name: "ana", Tray: 7}, mail.Person{Name: "bob", Tray: 8}
+		unread := func(p mail.Person) int { return net.Node("shelter").Tray(p.Tray).Status(0).Unread }
+		write := func(p mail.Person, size int) *sim.Answer {
+			answer := net.Send("home", mail.Offer{To: "shelter", Fields: mail.Fields{Person: p.Name}, Body: make([]byte, size)})
+			if net.Run(200 * ms); !answer.Done || answer.Err != nil {
+				t.Fatalf("the offer got %+v", answer)
+			}
+			return answer
+		}
+		net.Do("shelter", func(n *node.Node, now time.Duration) {
+			n.People().Add(now, ana, func(error) {})
+			n.People().Add(now, bob, func(error) {})
+		})
+		var hers []*sim.Answer
+		for range 70 {
+			hers = append(hers, write(ana, mail.MaxBody))
+		}
+		write(bob, 10)
+		if !net.RunUntil(20*time.Second, func() bool { return unread(bob) == 1 }) {
+			t.Fatal("his mail waits behind hers")
+		}
+		hers = append(hers, write(ana, 10))
+		write(bob, 10)
+		if net.Run(3 * time.Second); unread(bob) != 2 {
+			t.Fatal("it waits again")
+		}
+		net.Do("home", func(n *node.Node, now time.Duration) {
+			for i, answer := range hers {
+				if o, err := n.Sent(now, answer.ID); (o.State == mail.Delivered) != (i < unread(ana)) || i >= 64 && o.Reason != mail.Expired {
+					t.Errorf("she has %d, and letter %d is %+v, %v", unread(ana), i, o, err)
+				}
+			}
+		})
+		net.Do("shelter", func(n *node.Node, now time.Duration) {
+			_, cursor, _ := n.Tray(ana.Tray).Inbox(now, "", 100)
+			readers.OfTray(n, ana.Tray).Ack(now, readers.Default, cursor, func(error) {})
+		})
+		write(ana, 10)
+		if net.Run(3 * time.Second); unread(ana) != 1 || unread(bob) != 2 {
+			t.Errorf("after she has read, she has %d and he %d", unread(ana), unread(bob))
+		}
+	})
+}
