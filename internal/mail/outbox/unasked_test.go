@@ -52,6 +52,16 @@ func TestALetterAsksFirstIfItsLookUpFailsOrShowsAnotherEra(t *testing.T) {
 	}
 }
 
+func TestANameWhoseFriendsCannotWriteIsAskedForAFreshReceipt(t *testing.T) {
+	s := newUnaskedScript(t)
+	s.offer(1, 1, time.Hour)
+	s.head.Blank = s.Log.Ticket(s.numbers[1])
+	s.say(letter.Taken, 1)
+	s.requests = nil
+	s.offer(1, 1, time.Hour)
+	s.sent("")
+}
+
 func TestNoLetterLeavesUnaskedWhileNoticesMayBeMissing(t *testing.T) {
 	s := newUnaskedScript(t)
 	s.o.HasNotices = func(time.Duration) bool { return false }
