@@ -62,3 +62,23 @@ func TestATetherTakesMailFromALandmarkForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestAPacketThatMeetsABrokenTetherTriesTheNextAnchor(t *testing.T) {
+	n := newNetwork(5, [3]int{0, 1, 1000}, [3]int{1, 2, 1000}, [3]int{2, 3, 1000}, [3]int{3, 4, 1000}, [3]int{4, 0, 1000})
+	hidden, first, next := &catcher{station: n.stations[0]}, n.stations[2], n.stations[3]
+	hidden.host = hidden
+	hidden.Fields.Hold(n.now, hidden.id, field.None)
+	n.stations[1].Links.Remove(n.now, 0)
+	for _, s := range []*station{first, next} {
+		s.Landmark = s.id | 1
+		s.Fields.Hold(n.now, s.Landmark, field.Top)
+	}
+	n.run(10 * time.Second)
+	first.Tether(n.now, 0, &Packet{From: hidden.id})
+	next.Tether(n.now, 1, &Packet{From: hidden.id})
+	n.stations[4].Tether(n.now, 1, &Packet{From: hidden.id})
+	first.Send(n.now, &Packet{Kind: Signal, To: Address{hidden.id, Anchors{first.Landmark, next.Landmark}}})
+	if n.run(time.Second); len(hidden.got) != 1 {
+		t.Fatalf("%d packets came", len(hidden.got))
+	}
+}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/mesh/link"
@@ -52,20 +53,23 @@ func (ts *tethers) sweep(now time.Duration) {
 	}
 }
 
-// tetherSlot is the slot of a node's tether, or -1. A packet that is not near its destination takes one up only at a
-// landmark, where the newest ends: any other may be broken further on.
-func (r *Relay) tetherSlot(id wire.ID, near bool) int {
-	if t, ok := r.tethers.to[id]; ok && (near || r.Landmark != 0) && r.ports[t.slot].state == link.Up {
+// tetherSlot is the slot of a node's tether, or -1.
+func (r *Relay) tetherSlot(id wire.ID) int {
+	if t, ok := r.tethers.to[id]; ok && r.ports[t.slot].state == link.Up {
 		return t.slot
 	}
 	return -1
 }
 
 // hopOnTether is the slot of the tether that a packet takes, or -1. The field comes first, unless it has failed the packet
-// before. The answer to a hello takes none, since it is to prove the field.
+// before. The answer to a hello takes none, since it is to prove the field. A packet that is not near its destination
+// takes one up only at an anchor, where the newest ends: any other may be broken further on.
 func (r *Relay) hopOnTether(p *Packet, inField bool) int {
-	if inField && p.fallbacks == 0 || p.Upkeep && p.Kind == Directory {
+	if r.tethers.to == nil || inField && p.fallbacks == 0 || p.Upkeep && p.Kind == Directory {
 		return -1
 	}
-	return r.tetherSlot(p.To.ID, p.near)
+	if anchors := p.To.Anchors.List(); !p.near && len(anchors) > 0 && !slices.Contains(anchors, r.Landmark) {
+		return -1
+	}
+	return r.tetherSlot(p.To.ID)
 }
