@@ -81,6 +81,14 @@ func (m *Message) Patched() (bytes int) {
 	return bytes
 }
 
+// Unfilled is the same, if they lack their texts.
+func (m *Message) Unfilled() int {
+	if len(m.Patches) == 0 || m.Patches[0].Text != nil {
+		return 0
+	}
+	return m.Patched()
+}
+
 // handouts are the bodies that this node has lately handed to the friends that they were for, oldest first.
 type handouts struct {
 	list  []handout
@@ -165,4 +173,26 @@ func (c *session) reported() uint64 {
 		}
 	}
 	return c.stored
+}
+
+// PatchLabel names the patch at a place in the batch that begins with a mark.
+func PatchLabel(batch mark.Mark, at int) []byte {
+	return binary.AppendUvarint(batch.Append(nil, mark.Mark{}), uint64(at))
+}
+
+// PatchText returns the text of a stored patch, or nil.
+func (k *Keeper) PatchText(owner identity.Name, label []byte) []byte {
+	const largest = 128 << 10 // more than a batch with a new letter; it bounds what one label can have read
+	r, s := wire.NewReader(label), k.shelf(owner)
+	batch, at := mark.Read(r, mark.Mark{}), r.Int(largest)
+	if s == nil || s.removed || s.outdated || r.Err() != nil {
+		return nil
+	}
+	if h, held := s.batches.find(batch); held && h.size <= largest {
+		m, _ := ParseMessage(k.disk.Read(string(owner), h.index))
+		if i := slices.IndexFunc(m.Patches, func(p Patch) bool { return p.At == at }); i >= 0 {
+			return m.Patches[i].Text
+		}
+	}
+	return nil
 }

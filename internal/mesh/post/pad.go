@@ -42,6 +42,9 @@ func (p *Pad) XOR(part []byte, offset int) {
 func Hidden(packet *relay.Packet) (count uint64, text []byte) {
 	h, size, err := readHeader(packet.Payload)
 	if end := len(packet.Payload) - chacha20poly1305.Overhead; err == nil && size < end {
+		if h.encloses {
+			h.count = 0
+		}
 		return h.count, packet.Payload[size:end]
 	}
 	return 0, nil

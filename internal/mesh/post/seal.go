@@ -16,6 +16,7 @@ import (
 const (
 	classBits      = 2
 	certificateBit = 1
+	enclosureBit   = 2
 
 	// The count takes 8 bytes at most for the first 2^54 datagrams of a boot.
 	maxHeader = 1 + identity.MaxCertificate + 8 + 8
@@ -27,13 +28,14 @@ const (
 // A header is the clear but authenticated front of a datagram. All but its count and class recur, and those come last.
 type header struct {
 	class       Class
+	encloses    bool
 	certificate *identity.Certificate
 	boot, count uint64 // the nonce. The boot is random, so an old disk can't make one repeat.
 }
 
 // append also returns the length of the part that recurs.
 func (h header) append(b []byte) (_ []byte, head int) {
-	if b = append(b, wire.Bit(h.certificate != nil, certificateBit)); h.certificate != nil {
+	if b = append(b, wire.Bit(h.certificate != nil, certificateBit)|wire.Bit(h.encloses, enclosureBit)); h.certificate != nil {
 		b = h.certificate.Append(b)
 	}
 	b = binary.BigEndian.AppendUint64(b, h.boot)
@@ -50,7 +52,8 @@ func (s *Service) authenticated(anchors relay.Anchors, header []byte) []byte {
 // readHeader also returns the header's length.
 func readHeader(datagram []byte) (h header, size int, err error) {
 	in := wire.NewReader(datagram)
-	if in.Byte()&certificateBit != 0 {
+	flags := in.Byte()
+	if h.encloses = flags&enclosureBit != 0; flags&certificateBit != 0 {
 		h.certificate = new(identity.ReadCertificate(in))
 	}
 	h.boot, h.count = in.Uint64(), in.Uvarint()

@@ -37,7 +37,9 @@ const (
 func (p *Packet) source() Address { return Address{p.From, p.FromAnchors} }
 
 // plainSize is the most that the packet takes with no phrases.
-func (p *Packet) plainSize() int { return maxEnvelope + len(p.deadEnds)*deadEndSize + len(p.Payload) }
+func (p *Packet) plainSize() int {
+	return maxEnvelope + len(p.deadEnds)*deadEndSize + len(p.crossing())
+}
 
 // size is the most that the packet needs in a parcel.
 func (t *phrases) size(p *Packet) int {
@@ -91,7 +93,7 @@ func (w *speller) packet(b []byte) []byte {
 }
 
 func (w *speller) payload(b []byte) []byte {
-	return wire.AppendBytes(w.head(b, w.p.Payload[:w.p.Head]), w.p.Payload[w.p.Head:])
+	return wire.AppendBytes(w.head(b, w.p.Payload[:w.p.Head]), w.p.crossing()[w.p.Head:])
 }
 
 // code appends a phrase's code, or else plain. It reports whether the text must follow, and whether that has a number.

@@ -48,5 +48,8 @@ func (p *Packet) kindByte() byte {
 	if p.Leisurely {
 		return leisurelyKind
 	}
+	if p.abridged() {
+		return abridgedKind
+	}
 	return byte(p.Kind)
 }

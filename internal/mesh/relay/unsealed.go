@@ -12,6 +12,9 @@ const unsealedKind = previewsKind - 1
 // suit changes a packet that may not cross a link as it is.
 func (p *Packet) suit(l *link.Link) {
 	p.Leisurely = p.Leisurely && l.Current()
+	if a := p.Abridged; a != nil {
+		a.suits = l.Peer() == link.Whole && a.For(l.Friend.Name)
+	}
 	if p.Unsealed && (l.ID != p.To.ID || !l.Current()) {
 		p.Unsealed = false
 		p.Seal(p)
@@ -24,7 +27,7 @@ func (w *speller) unsealed(b []byte) []byte { return w.payload(append(b, unseale
 func (r *Relay) readPacket(slot int, flags byte, in *wire.Reader, seq uint32) *Packet {
 	l, t := r.Links.At(slot), &r.ports[slot].phrases
 	if flags != unsealedKind || !l.Current() {
-		return t.read(flags, in, seq)
+		return r.filled(l.Friend.Name, t.read(flags, in, seq))
 	}
 	return (&listener{phrases: t, in: in, seq: seq}).payload(&Packet{Kind: Keeping, Hops: 1, From: l.ID, To: Address{ID: r.id}, Unsealed: true})
 }

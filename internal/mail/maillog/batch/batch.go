@@ -68,6 +68,7 @@ type Batch struct {
 
 	// One bit for each friend that has synced it; that has it to sync; and of those, that is not late with it.
 	Holders, Sent, Awaited uint64
+	Enclosed               uint64 // and for each that was last sent it with the pieces of its letters as patches
 	// Of a trim: what it carries, and the friends that may still hold that where it was before.
 	Haul    *Haul
 	Earlier uint64
@@ -181,4 +182,9 @@ func (h Home) Skew() time.Duration {
 		return 0
 	}
 	return h.Batch.Skew
+}
+
+// Encloses reports whether some friend holds the pieces of a letter there as patches. It must be new in that batch.
+func (h Home) Encloses(number mark.Mark) bool {
+	return h.Batch != nil && h.Batch.Enclosed&h.Batch.Holders != 0 && !number.Less(h.Batch.Mark)
 }

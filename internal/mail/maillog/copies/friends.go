@@ -222,7 +222,7 @@ func (fs *Friends) post(now time.Duration, requests []*request) {
 				continue
 			}
 			if m = fs.secrets.sealBatch(r.Run, body); r.Patches != nil {
-				m, r.whole, r.Patches = fs.secrets.cut(m, body, r.Patches), m, nil
+				m, r.whole, r.Patches = fs.secrets.cut(m, body, r.Patches, r.spared == 0), m, nil
 			}
 		}
 		r.to.write(r, fs.withSignature(r, m)...)

@@ -30,15 +30,15 @@ type Passages struct {
 func (c *Copier) Passages() Passages { return Passages{roster: c.roster} }
 
 type passage struct {
-	via    *friend
-	handed int64  // its count, after this one
-	place  uint64 // the first of its batch
+	via    *friend // or nil for a piece of this node's own letter; see enclose.go
+	handed int64   // its count, after this one
+	place  uint64  // the first of its batch
 	patch  keeper.Patch
 }
 
 // Add notes that some bytes of a datagram will lie at that offset, if a patch would be shorter than they are.
 func (ps *Passages) Add(d *post.Datagram, piece []byte, at int) {
-	if f, offset := ps.roster.friend(d.Via), bytes.Index(d.Payload, piece); f != nil && offset >= 0 && len(piece) > keeper.PatchSize*3/2 {
+	if f, offset := ps.roster.friend(d.Via), bytes.Index(d.Padded, piece); f != nil && offset >= 0 && len(piece) > keeper.PatchSize*3/2 {
 		f.handed += int64(keeper.HandedCost(piece))
 		ps.list = append(ps.list, passage{via: f, handed: f.handed, patch: keeper.Patch{At: at, Size: len(piece), Pad: d.Pad, Offset: offset}})
 	}
@@ -62,9 +62,12 @@ func (c *Copier) passagesFrom(place uint64) []passage {
 	return c.passages[i:]
 }
 
+// takesPatches is false for a friend that is short of room, as they make its copies a little larger.
+func (f *friend) takesPatches() bool { return f.fills && f.hasRoom(window) }
+
 // patches calls yield with those that a friend could fill in a batch.
 func (c *Copier) patches(now time.Duration, f *friend, b *batch.Batch, yield func(*keeper.Patch)) {
-	if !f.fills || now < f.patchesAt || b.Term != c.row.Head.Term {
+	if !f.takesPatches() || now < f.patchesAt || b.Term != c.row.Head.Term {
 		return
 	}
 	list := c.passagesFrom(b.Place)
@@ -85,6 +88,15 @@ func (c *Copier) spared(now time.Duration, f *friend, b *batch.Batch) (bytes int
 func (c *Copier) copyFor(now time.Duration, f *friend, b *batch.Batch) *request {
 	r := &request{batch: b, spared: c.spared(now, f, b)}
 	c.patches(now, f, b, func(p *keeper.Patch) { r.Patches = append(r.Patches, *p) })
+	if b.Enclosed &^= f.bit; r.Patches == nil && c.encloses(f) && b.Term == c.row.Head.Term {
+		for _, p := range c.passagesFrom(b.Place) {
+			if p.place != b.Place {
+				break
+			} else if p.via == nil {
+				r.Patches, b.Enclosed = append(r.Patches, p.patch), b.Enclosed|f.bit
+			}
+		}
+	}
 	return r
 }
 
@@ -101,13 +113,18 @@ func (f *friend) sendWhole(run mark.Run) {
 	}
 }
 
-// cut returns a sealed batch without the stretches that a friend can fill in. The seal still covers them.
-func (s *Secrets) cut(whole *keeper.Message, body []byte, patches []keeper.Patch) *keeper.Message {
+// cut returns a sealed batch with patches, which its seal still covers. They have their texts only if they are to be enclosures.
+func (s *Secrets) cut(whole *keeper.Message, body []byte, patches []keeper.Patch, enclose bool) *keeper.Message {
 	m, from := &keeper.Message{Verb: keeper.Batch, Run: whole.Run}, 0
 	for _, p := range patches {
 		text := slices.Clone(body[p.At:][:p.Size])
+		if enclose {
+			p.Pad = s.padOf(m.Run.Mark, p.At, text)
+		}
 		p.Pad.XOR(text, p.Offset)
-		s.mask(m.Run, &p)
+		if s.mask(m.Run, &p); enclose {
+			p.Text = text
+		}
 		m.Patches, m.Sealed, from = append(m.Patches, p.Checked(text)), append(m.Sealed, whole.Sealed[from:p.At]...), p.At+p.Size
 	}
 	m.Sealed = append(m.Sealed, whole.Sealed[from:]...)

@@ -16,7 +16,7 @@ func FuzzAPatchedCopyOpensOnlyAsItsBatch(f *testing.F) {
 	s, body := NewSecrets(identity.NewKeys(identity.Seed{1})), bytes.Repeat([]byte("need insulin "), 30)
 	pad := post.Pad{Key: identity.Seed{2}.Derive("pad"), Count: 300}
 	patches := []keeper.Patch{{At: 5, Size: 100, Pad: pad, Offset: 70}, {At: 105, Size: len(body) - 105, Pad: pad, Offset: 171}}
-	m := s.cut(s.sealBatch(mark.Run{Mark: mark.Mark{Place: 3, Boot: 1}, Last: 4}, body), body, patches)
+	m := s.cut(s.sealBatch(mark.Run{Mark: mark.Mark{Place: 3, Boot: 1}, Last: 4}, body), body, patches, false)
 	for i, p := range patches {
 		m.Patches[i].Text = slices.Clone(body[p.At:][:p.Size])
 		p.Pad.XOR(m.Patches[i].Text, p.Offset)

@@ -137,7 +137,7 @@ func (f *friend) write(r *request, messages ...*keeper.Message) {
 	size := 0
 	for _, m := range messages {
 		encoded := m.Encode()
-		r.end, size = f.stream.Write(encoded), size+len(encoded)+m.Patched()
+		r.end, size = f.stream.Write(encoded), size+len(encoded)+m.Unfilled()
 	}
 	if r.Verb != keeper.Fetch {
 		f.unstored, r.size = f.unstored+size-r.size, size
