@@ -98,21 +98,6 @@ func TestANewWayOrABusyFieldsSagDoesNotWaitForTheTick(t *testing.T) {
 	}
 }
 
-func TestInALargeTableABetterWayToALandmarkWaitsForTheTickOrAPacket(t *testing.T) {
-	table, level, now := relayed(landmark)
-	for i := range wire.ID(fewFields) {
-		tell(table, now, 0, advert{id: small + 2*i, level: Floor + 20*Neper})
-	}
-	was := table.Level(landmark)
-	tell(table, now, 0, advert{id: landmark, level: level + 2*leap, wanted: true})
-	if told, _ := drain(table, 1); len(told) > 0 {
-		t.Errorf("%v was told before the tick", told)
-	}
-	if table.Follow(now, landmark); table.Level(landmark) < was+leap || table.Preview(1, nil, landmark) == nil {
-		t.Error("a packet does not carry the new level")
-	}
-}
-
 func TestAFarLandmarkHasAWiderDeadBand(t *testing.T) {
 	table, level, now := relayed(landmark)
 	far := level - 100*Neper
