@@ -41,20 +41,22 @@ func TestASearchThatFailsCostsNoTime(t *testing.T) {
 	}
 }
 
-// twoTriangles are joined by the link from a to x.
+// twoTriangles are joined by the link from a to x. The first has a further way from a to c.
 func twoTriangles() []sim.Link {
 	return []sim.Link{
 		cable("a", "b", 2*ms, 10_000), cable("a", "c", 2*ms, 10_000), cable("c", "b", 2*ms, 10_000), cable("a", "x", 2*ms, 10_000),
 		cable("x", "z", 40*ms, 10_000), cable("x", "y", 2*ms, 10_000), cable("y", "z", 42*ms, 10_000), cable("z", "keeper", ms, 10_000),
+		cable("a", "d", 3*ms, 10_000), cable("c", "d", 3*ms, 10_000),
 	}
 }
 
-func TestOneDeadLinkHasTheNextFoundAheadOfItsMail(t *testing.T) {
+func TestTwoDeadLinksHaveTheNextFoundAheadOfItsMail(t *testing.T) {
 	for seed := range uint64(5) {
 		net := settled(t, seed, twoTriangles()...)
 		deliver(t, net, "x", "z", time.Second)
 		net.Run(5 * time.Second)
 		net.Cut("a", "b")
+		net.Cut("a", "d")
 		net.CutOneWay("x", "z")
 		net.Send("a", offer("b", 100))
 		net.Run(350 * ms)
@@ -76,6 +78,7 @@ func TestAnIdleLinkThatFadesWithAnotherIsNotGivenUp(t *testing.T) {
 		net := settled(t, seed, twoTriangles()...)
 		net.Run(time.Minute)
 		net.Cut("a", "b")
+		net.Cut("a", "d")
 		net.Cut("x", "y")
 		net.Send("a", offer("b", 100))
 		if net.RunUntil(time.Second, func() bool { return !friendStatus(t, net, "x", "y").Up }) {

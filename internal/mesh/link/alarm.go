@@ -6,8 +6,8 @@ import (
 )
 
 // Links seldom die alone, and an idle one would be found dead only by the packet that needs it. So a node that loses a link
-// raises the alarm: it pings its other friends, and has them ping theirs. Each further loss that this finds raises it again,
-// so it runs through a storm's damage ahead of the mail, and dies out where there is none.
+// tests its others. If it finds a second loss, it raises the alarm: it has its friends test theirs. Each loss that they find
+// raises it again, so it runs through a storm's damage ahead of the mail, and dies out where there is none.
 const (
 	// A node tests its links at most once in alarmGap, and after a burst only once in alarmRest.
 	alarmGap   = 2 * time.Second
@@ -44,9 +44,10 @@ func (l *Link) raiseAlarm(now time.Duration) {
 	if s.watch.raised = s.watch.raised && s.misses > 0; s.watch.raised || l.state != Doubtful || !l.sound() || l.flaps.penalty(s.silentSince) > 0 {
 		return
 	}
-	if surplus := s.misses - l.unlikelyMisses(detourChance); surplus > 0 || surplus == 0 && now < l.set.sentry.alarmedUntil {
+	alarmed := now < l.set.sentry.alarmedUntil
+	if surplus := s.misses - l.unlikelyMisses(detourChance); surplus > 0 || surplus == 0 && alarmed {
 		s.watch.raised = true
-		l.set.testLinks(now, true)
+		l.set.testLinks(now, alarmed)
 	}
 }
 
