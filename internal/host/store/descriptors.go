@@ -31,8 +31,7 @@ func outOfDescriptors(err error) bool {
 // open is os.OpenFile. Whoever closes the file calls refill.
 func (d *descriptors) open(path string, flags int) (*os.File, error) {
 	for start := time.Now(); ; {
-		// A regular file ignores O_NONBLOCK. Without it, Go spends four system calls on setting and clearing it.
-		file, err := os.OpenFile(path, flags|syscall.O_NONBLOCK, 0o600)
+		file, err := os.OpenFile(path, flags, 0o600)
 		if !outOfDescriptors(err) || time.Since(start) > descriptorPatience {
 			return file, err
 		}
