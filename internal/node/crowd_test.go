@@ -29,3 +29,16 @@ func TestACrowdThatBeginsTogetherIsNotAcceptedForMinutesOfAThinBridge(t *testing
 		}
 	})
 }
+
+func TestABurstForAWideWayDoesNotWaitBecauseAnotherWayIsThin(t *testing.T) {
+	net := settled(t, 1, append(line(30), cable("n3", "farm", 5*ms, 16))...)
+	for from := range 3 { // one may be a landmark, which needs no look-up
+		var last *sim.Answer
+		for range 10 {
+			last = net.Send(nth(from), offer("n29", 800))
+		}
+		if net.Run(time.Second); !last.Done || last.Err != nil {
+			t.Errorf("after a second the last offer has the answer %+v", last)
+		}
+	}
+}
