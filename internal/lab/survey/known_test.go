@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // journal/late-on-thin-cuts.md has the causes of most.
@@ -25,10 +26,8 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		"pieces of failed letters still cross":   {late, 43071, 100, false},
 		"stranded mail passes full bridges":      {late, 43000, 100, false},
 		"a far town has the last of a backlog":   {late, 43007, 100, false},
-		"twin bridges are not quite full":        {late, 88013, 60, false},
 		"copies share a leaf's thin link":        {late, 43037, 100, false},
 		"the other side of a ring has room":      {late, 43039, 100, false},
-		"copies fill some of a sender's links":   {refused, 43032, 100, false},
 		"a crowd is judged by too small a share": {refused, 121, 100, true},
 		"one stream is judged by one path":       {refused, 77006, 100, false},
 	} {
@@ -38,6 +37,21 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 			if c.calm {
 				p.Weathers = nil
 			}
+			if r := p.Play(1); !r.Passed() {
+				t.Errorf("%s\n%+v", p, r.Problems)
+			}
+		})
+	}
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	long.Test(t)
+	for name, p := range map[string]Plan{
+		"twin bridges are not quite full":      NewPlan(88013, 60),
+		"copies fill some of a sender's links": NewPlan(43032, 100),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			if r := p.Play(1); !r.Passed() {
 				t.Errorf("%s\n%+v", p, r.Problems)
 			}
