@@ -1,6 +1,10 @@
 package outbox
 
-import "time"
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/letter"
+)
 
 // With [Config.Unasked] a new letter is bound to the era that is known, as it is accepted, and leaves once a friend has that
 // note. If the name then turns out to be silent or in another era, the letters that have not left ask first after all.
@@ -9,6 +13,9 @@ import "time"
 // A blank receipt that is older than the letter could make it unknown. A letter for a person must hear that its destination knows persons.
 func (q *queue) skipQuestion(now time.Duration, m *message) {
 	if !q.o.Unasked || !q.o.HasNotices(now) || q.path.Silent() || q.misses > 1 || q.full || !q.blank.None() || q.crowded(now) || m.trailer.Personal() {
+		return
+	}
+	if letter.Count(m.size) > fewPieces && !q.theirClock.fresh(now) { // if only its first pieces had to come again, it would wait for a sweep
 		return
 	}
 	if q.toBind() == m && m.era == q.to.era && !q.o.stopping && q.o.mayNote(m) {

@@ -20,7 +20,7 @@ func TestAnUnaskedLetterLeavesWithNoQuestionOnceAFriendHasItsEra(t *testing.T) {
 	s.sent("")
 	s = newUnaskedScript(t)
 	s.offer(2, 1, time.Hour)
-	if s.sent("1.0 after 0, 2.0 after 1"); len(s.questions) > 0 || s.requests[0].LeftAt != letter.Unasked {
+	if s.sent("1.0 after 0, 2.0 after 1"); len(s.questions) > 0 || !s.requests[0].Unasked() {
 		t.Errorf("%d questions, and it left at %v", len(s.questions), s.requests[0].LeftAt)
 	}
 }
@@ -77,6 +77,19 @@ func TestAnUnaskedLetterMovesToAnEraThatIsOlderThanItself(t *testing.T) {
 		s.say(letter.OtherEra, 1)
 		if s.sent(want); want == "" {
 			s.outcomes("1 unknown")
+		}
+	}
+}
+
+func TestAnUnaskedLetterGoesByNoReadingThatMayHaveDrifted(t *testing.T) {
+	for quiet, byTimeOfDay := range map[time.Duration]bool{40 * time.Second: false, 55 * time.Second: true} {
+		s := newUnaskedScript(t)
+		s.offer(1, 1, time.Hour)
+		s.head.Clock = time.Hour
+		s.say(letter.Taken, 1)
+		s.Wait(quiet)
+		if s.offer(1, 1, time.Hour); s.requests[0].Unasked() != byTimeOfDay {
+			t.Errorf("after %s it left at %s", quiet, s.requests[0].LeftAt)
 		}
 	}
 }
