@@ -124,6 +124,7 @@ Its histories are in [couriers.md](couriers.md#blank-receipts), with those of a 
 
 **Histories.** The node and its friends were off for two hours. Or for a second, and its clock was set forward.
 For an age: the question and then the letter each wait 3 s. Or the answer waits 3 s, and the destination's clock began 3 s higher.
+With `ask_first = false`: the letter comes at once. Or it waits 3 s, and its sender's time of day is 3 s ahead. [Only a question tells those apart](bugs/age-of-an-unasked-letter.md).
 
 **Tried.** Friends' times of day are as often wrong. Asking until an answer is quick stops mail on a long path, and a question after the arrival can be held up too.
 Taking the other bound makes an age wrong after one wait, and not after two.

@@ -41,4 +41,4 @@ In 2,250 search seeds under the flag nothing was lost or doubled. Besides the se
 - 5600050: the entry fits at no friend and has no reader, so it stays `uncopied`. 5700056 looks alike, and also fails with the default.
 - 5700353: a letter leaves, and its sender's disk then fails, as do those of the destination's friends. Its entry waits for a receipt that its sender cannot store, and another's mail waits behind it. With the default that letter has not left, and the seed passes.
 
-An unasked letter's age leaves out its time on the way, as its sender has not yet read the other's clock.
+An unasked letter's age [at first left out its time on the way](bugs/age-of-an-unasked-letter.md).

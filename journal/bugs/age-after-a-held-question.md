@@ -9,3 +9,6 @@
 - **Still open.** The first seed had no earlier reading. In one history the question and then the letter each wait 3 s. In the other the answer waits 3 s, the letter none, and the destination's clock began 3 s higher.
   Both ends read the same on their clocks throughout, and the true ages differ by 3 s. To ask until an answer comes quickly would stop all mail on a long path. So the age errs towards too young.
   `TestAnAgeCountsTheTimeOnTheWayAfterTheFirstQuestionWasHeldUp` is expected to fail. Its one timing had begun to pass, so it now also begins the wait at ten moments after the offer. At three of them the age is 3 s too low.
+- **Tried later: one more question** if the first bound is over 2 s wide. All ten moments then gave ages within 8 ms. But letters over a round trip of 15 s took up to 39 s, which breaks promise 6, and three waits would do what two did.
+  The sender cannot tell a long path from a wait, so this is the limit "Unmeasured time", and its test is now `TestLimitUnmeasuredTimeAnAgeLeavesOutAtMostTheShorterOfTwoWaits`. Keeping an old bound does not help for long: at 2% it is 3 s wide after 150 s.
+  `TestAnAgeCountsAWaitThatBeganBeforeTheFirstQuestionLeft` has the same two waits. It holds only while a second question happens to leave.
