@@ -147,7 +147,7 @@ func (p *Path[T]) Outruns(now time.Duration, size int) bool {
 	if p.Limit().Thin == 0 || p.Silent() || p.waiting.letters == 0 || p.paused || now > p.busyAt+young {
 		return false
 	}
-	p.paused = p.waiting.cost()+float64(Cost(size)) > max(relay.Light, relay.Rate(p.Limit())*safeWork.Seconds()) && (size > smallBody || p.small.cost() > relay.Light)
+	p.paused = p.waiting.cost() > max(relay.Light, relay.Rate(p.Limit())*safeWork.Seconds()) && (size > smallBody || p.small.cost() > relay.Light)
 	return p.paused
 }
 
