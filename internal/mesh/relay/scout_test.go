@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"testing"
 
 	"harborline.example/voltmesh/internal/mesh/link"
@@ -24,5 +25,12 @@ func TestALookUpThatIsTurnedBackIsNotTakenForItsOwnRepeat(t *testing.T) {
 	}
 	if r.Held() != 2 {
 		t.Errorf("%d are held", r.Held())
+	}
+}
+
+func TestALongListLeavesOutTheOptionsThatNoLongerFit(t *testing.T) {
+	p := &Packet{Kind: Signal, From: 2, To: Address{ID: 4}, deadEnds: make([]uint16, mostDeadEnds), later: bytes.Repeat([]byte{63 << 2}, 20)}
+	if got := readOne(new(phrases), parcelOf(p), 1); got == nil || len(got.deadEnds) != mostDeadEnds {
+		t.Errorf("it arrived as %+v", got)
 	}
 }
