@@ -53,14 +53,11 @@ func BenchmarkPeople(b *testing.B) {
 
 func openPage(ctx context.Context, c *client.Client, took chan<- time.Duration) {
 	go func() {
-		for time.Sleep(rand.N(2 * time.Second)); ctx.Err() == nil; time.Sleep(2 * time.Second) {
-			c.Me(ctx)
-		}
-	}()
-	go func() {
+		time.Sleep(rand.N(2 * time.Second))
 		for cursor := ""; ctx.Err() == nil; {
-			page, _ := c.Bulletins(ctx, cursor, 25*time.Second)
+			page, _ := c.Bulletins(ctx, cursor, 2*time.Second)
 			cursor = page.Cursor
+			c.Me(ctx)
 		}
 	}()
 	go func() {

@@ -126,6 +126,10 @@ func TestEachPersonKeepsHerOwnMailThroughLostAndOldDisks(t *testing.T) {
 	successor := shelter.withToken(shelter.do("person", "renew", "ana"))
 	holdsJust(t, successor, "for the new one")
 	showsJust(t, successor, "for the new one")
+	check(t, folder.RevokePersonToken(shelter.dir, "ana")) // as after a restore, since no backup has it
+	shelter.loseDisk()
+	holdsJust(t, shelter.api)
+	holdsJust(t, shelter.withToken(shelter.do("person", "renew", "ana")), "for the new one")
 }
 
 func TestAPersonSeesAndCancelsOnlyWhatSheSentAndHasOnlyHerShare(t *testing.T) {

@@ -7,15 +7,15 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
-	"github.com/skip2/go-qrcode"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+	"rsc.io/qr"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // personal lets a command that is online act on one person's mail.
@@ -70,7 +70,7 @@ func personCommand(use, short string, run func(_ context.Context, _ *client.Clie
 }
 
 func personTokenCommand(use, short string, first func(context.Context, *client.Client, string) error) *cobra.Command {
-	var qr bool
+	var withCode bool
 	cmd := personCommand(use, short, func(ctx context.Context, c *client.Client, dir string, name identity.Name) error {
 		if err := first(ctx, c, string(name)); err != nil {
 			return err
@@ -84,32 +84,42 @@ func personTokenCommand(use, short string, first func(context.Context, *client.C
 		if err != nil {
 			return err
 		}
-		return errors.Join(tellTokens(ctx, dir), say("%s", secret), showLinks(dir, secret, qr))
+		return errors.Join(tellTokens(ctx, dir), say("%s", secret), showLinks(dir, secret, withCode))
 	})
-	cmd.Flags().BoolVar(&qr, "qr", false, "also draw her link as a code for a phone's camera")
+	cmd.Flags().BoolVar(&withCode, "qr", false, "also draw her link as a code for a phone's camera")
 	return cmd
 }
 
-func showLinks(dir, secret string, qr bool) error {
+func showLinks(dir, secret string, withCode bool) error {
 	n, _ := folder.Load(dir) // with a mistake in the settings, the address is not known
 	urls := wifiURLs(dir, n.WiFi)
 	if len(urls) == 0 {
 		note(`Phones cannot reach this node. For a link and its code, run "voltmesh wifi on", and then "voltmesh person renew NAME --qr".`)
 	}
 	for _, url := range urls {
-		if note("On the Wi-Fi, this opens her page: %s#token=%s", url, secret); !qr {
+		if note("On the Wi-Fi, this opens her page: %s#token=%s", url, secret); !withCode {
 			continue
 		}
-		code, err := qrcode.New(url+"#token="+secret, qrcode.Medium)
+		code, err := qr.Encode(url+"#token="+secret, qr.M)
 		if err != nil {
 			return err
 		}
-		for row := range strings.Lines(code.ToSmallString(false)) {
-			if row = strings.TrimSuffix(row, "\n"); term.IsTerminal(int(os.Stderr.Fd())) {
-				row = "\x1b[97;40m" + row + "\x1b[0m" // white on black, whatever the terminal's colours are
-			}
-			note("%s", row)
-		}
+		drawCode(code)
 	}
 	return nil
+}
+
+// drawCode puts two rows in a line, and prints the light parts.
+func drawCode(code *qr.Code) {
+	const margin = 4
+	for y := -margin; y < code.Size+margin; y += 2 {
+		line := ""
+		for x := -margin; x < code.Size+margin; x++ {
+			line += [...]string{"█", "▄", "▀", " "}[wire.Bit(code.Black(x, y), 1)|wire.Bit(code.Black(x, y+1), 2)]
+		}
+		if term.IsTerminal(int(os.Stderr.Fd())) {
+			line = "\x1b[97;40m" + line + "\x1b[0m" // white on black, whatever the terminal's colours are
+		}
+		note("%s", line)
+	}
 }

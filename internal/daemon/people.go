@@ -23,12 +23,41 @@ const peopleDir = "people"
 
 // residents is what a boot keeps for the node's people.
 type residents struct {
-	ctx   context.Context // of the boot
-	clerk people.Clerk    // these two need the daemon's mutex
-	notes people.Notes
+	ctx     context.Context // of the boot
+	clerk   people.Clerk    // these three need the daemon's mutex
+	notes   people.Notes
+	watches map[mail.Tray]watch
 
 	mu    sync.Mutex // guards the next, and is taken before the daemon's
 	books map[mail.Tray]openBook
+}
+
+// A watch wakes only one person's readers. Waking all for each message would take most of a shelter's processor.
+type watch struct {
+	grown        chan struct{}
+	mayHaveGrown func() bool
+}
+
+func (p *residents) wake() {
+	for tray, w := range p.watches {
+		if w.mayHaveGrown() {
+			close(w.grown)
+			delete(p.watches, tray)
+		}
+	}
+}
+
+func (d desk) InboxGrowth() (grown <-chan struct{}) {
+	if !d.Tray.Personal() {
+		return d.daemon.InboxGrowth()
+	}
+	d.locked(func() {
+		if d.people.watches[d.Tray].grown == nil {
+			d.people.watches[d.Tray] = watch{make(chan struct{}), d.node.Tray(d.Tray).Watch()}
+		}
+		grown = d.people.watches[d.Tray].grown
+	})
+	return grown
 }
 
 type openBook struct {

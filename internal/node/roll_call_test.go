@@ -3,6 +3,7 @@ package node_test
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -83,4 +84,40 @@ func BenchmarkRollCall(b *testing.B) {
 		b.ReportMetric(at.Seconds(), "s")
 		b.ReportMetric(100*float64(counted)/float64(len(homes)), "%-counted")
 	}
+}
+
+func TestATallyHasEachHomesLatestAnswerThroughPowerCutsAndLostDisks(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		net, random := settled(t, seed, grid(2)...), rand.New(rand.NewPCG(seed, 1))
+		office, homes := nth(0), []identity.Name{nth(1), nth(2), nth(3)}
+		question := mail.Alert{ID: "safe", Key: "safe", Deadline: time.Hour, Names: homes, Fields: mail.Fields{Ask: []string{"a", "b", "c"}}}
+		net.IgnoreInbox(office, true)
+		net.Do(office, func(n *node.Node, now time.Duration) { n.StartAlert(now, question, func(mail.AlertState, error) {}) })
+		expectLetters(t, net, homes, 1, time.Minute)
+		counter, latest := new(tally.Counter), map[identity.Name]string{}
+		for step := range 20 {
+			home := homes[random.IntN(len(homes))]
+			latest[home] = question.Ask[random.IntN(len(question.Ask))]
+			net.Send(home, mail.Offer{To: office, Fields: mail.Fields{ReplyTo: net.Inbox(home)[0].ID}, Body: []byte(latest[home])})
+			net.Run(time.Duration(random.IntN(600)) * ms)
+			net.Do(office, func(n *node.Node, now time.Duration) {
+				if _, cursor, err := n.Inbox(now, "", 1+random.IntN(3)); err == nil && counter.Count(n, now) == nil {
+					n.Ack(now, cursor, func(error) {})
+				}
+			})
+			net.Run(time.Duration(random.IntN(30)) * ms)
+			if net.CutPower(office); random.IntN(3) == 0 {
+				net.Wipe(office)
+			}
+			counter = new(tally.Counter)
+			net.Start(office)
+			net.Run(30 * time.Second)
+			net.Do(office, func(n *node.Node, now time.Duration) {
+				answers, err := counter.Answers(n, now, question)
+				if i := slices.IndexFunc(homes, func(home identity.Name) bool { return answers.Of(home) != latest[home] }); i >= 0 {
+					t.Fatalf("step %d: %s has %q, not %q: %v", step, homes[i], answers.Of(homes[i]), latest[homes[i]], err)
+				}
+			})
+		}
+	})
 }

@@ -23,10 +23,12 @@ func (b *Book) Follow(ctx context.Context) {
 		var arrived, settled <-chan struct{}
 		var again <-chan time.Time
 		b.mu.Lock()
-		grown, kept := b.grown, b.kept || b.standIn.due
+		grown, kept, open := b.grown, b.kept || b.standIn.due, len(b.open)
 		b.mu.Unlock()
 		if kept {
-			arrived, settled = b.mailbox.InboxGrowth(), b.mailbox.OutcomeGrowth()
+			if arrived = b.mailbox.InboxGrowth(); open > 0 {
+				settled = b.mailbox.OutcomeGrowth()
+			}
 			if errors.Join(b.copyInbox(), b.copyOutcomes()) != nil {
 				again, grown = time.After(retryPause), nil
 			}

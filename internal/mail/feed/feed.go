@@ -38,6 +38,9 @@ type Showing struct {
 	announced mark.Mark
 }
 
+// Announced reports whether [Sources.Grew] has found that an item, and all before it, can be shown.
+func (s *Showing) Announced(key mark.Mark) bool { return !s.announced.Less(key) }
+
 func (s *Showing) showing() *Showing { return s }
 
 // A Series is a Source in a slice.

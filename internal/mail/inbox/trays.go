@@ -3,9 +3,11 @@ package inbox
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A person's unread mail may take trayBytes. Once all people's takes half of the inbox, it may take only leastTrayBytes.
@@ -21,7 +23,8 @@ const shutAfter = 10 * time.Second
 
 type fill struct {
 	entries, bytes int
-	shut           bool // a letter has waited that long since it last changed
+	newest         [2]mark.Mark // of each series
+	shut           bool         // a letter has waited that long since it last changed
 }
 
 // trays counts the unread entries of all trays but the node's own.
@@ -30,7 +33,7 @@ type trays struct {
 	personal int // bytes
 }
 
-func (t *trays) count(v *verdict, sign int) {
+func (t *trays) count(self identity.Name, v *verdict, sign int) {
 	if v.tray == mail.OwnTray {
 		return
 	}
@@ -38,7 +41,10 @@ func (t *trays) count(v *verdict, sign int) {
 		t.fills = map[mail.Tray]fill{}
 	}
 	f, bytes := t.fills[v.tray], sign*(int(v.size)+trayOverhead)
-	if t.fills[v.tray] = (fill{entries: f.entries + sign, bytes: f.bytes + bytes}); f.entries+sign == 0 {
+	if f.entries, f.bytes, f.shut = f.entries+sign, f.bytes+bytes, false; sign > 0 {
+		f.newest[wire.Bit(v.from.name == self, own)] = v.Key
+	}
+	if t.fills[v.tray] = f; f.entries == 0 {
 		delete(t.fills, v.tray)
 	}
 	if v.tray.Personal() {
@@ -94,6 +100,23 @@ func (in *Inbox) shutOut(now time.Duration, v *visit) mark.Mark {
 // RoomFor reports whether a letter from the node itself has room in its tray.
 func (in *Inbox) RoomFor(now time.Duration, f mail.Fields) bool {
 	return in.trays.used(in.trayFor(now, f, 0)) < 1
+}
+
+// A Stamp stands for what a tray can show. The zero Stamp says nothing.
+type Stamp struct {
+	of *Inbox
+	fill
+}
+
+// Stamp is for any tray but the node's own. It is zero while the tray has an entry that cannot be shown yet.
+func (in *Inbox) Stamp(tray mail.Tray) Stamp {
+	f := in.trays.fills[tray]
+	for n, key := range f.newest {
+		if !key.None() && !in.entries[n].Announced(key) {
+			return Stamp{}
+		}
+	}
+	return Stamp{in, f}
 }
 
 // HasPersonal reports whether some person has unread mail.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/inbox"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -146,6 +147,19 @@ func (t Tray) Backlog(now time.Duration, cursor string) (mail.Backlog, error) {
 
 // Empty reports whether a tray other than the node's own has no entry, or the box is closed.
 func (t Tray) Empty() bool { return t.box.inbox == nil || t.box.inbox.DescribeTray(t.tray).Unread == 0 }
+
+// Watch returns a test of whether a person's tray may since have got more to show.
+func (t Tray) Watch() (mayHaveGrown func() bool) {
+	before := t.stamp()
+	return func() bool { return before == inbox.Stamp{} || before != t.stamp() }
+}
+
+func (t Tray) stamp() inbox.Stamp {
+	if t.box.inbox == nil {
+		return inbox.Stamp{}
+	}
+	return t.box.inbox.Stamp(t.tray)
+}
 
 // Status describes a person's mail. A closed box has none.
 func (t Tray) Status(now time.Duration) (s mail.TrayStatus) {

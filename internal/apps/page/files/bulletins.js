@@ -8,6 +8,7 @@ import { newKey } from "./drafts.js";
 import { bodyOf, textOf, timeOf } from "./words.js";
 
 const wait = 25;
+const shortWait = 2;
 const most = 1000;
 
 /** @type {(Bulletin & { at: string, until: string })[]} the newest first */
@@ -57,11 +58,17 @@ function show() {
   part("bulletins").hidden = inForce.length === 0;
 }
 
-export async function followBulletins() {
+/** @param {() => Promise<void>} [meanwhile] is called every few seconds, between two waits, so that it needs no connection of its own */
+export async function followBulletins(meanwhile) {
   const rung = new Set();
-  for (let cursor = ""; ; show()) {
+  for (let cursor = ""; ; show(), await meanwhile?.()) {
     try {
-      if (cursor) await call("GET", `bulletins?after=${cursor}&wait=${wait}s`, { wait });
+      if (cursor) {
+        const seconds = meanwhile ? shortWait : wait;
+        /** @type {BulletinPage} */
+        const news = await call("GET", `bulletins?after=${cursor}&wait=${seconds}s`, { wait: seconds });
+        if (meanwhile && news.cursor === cursor) continue;
+      }
       /** @type {BulletinPage} */
       const page = await call("GET", "bulletins");
       const after = (/** @type {number} */ seconds) => new Date(Date.now() + 1000 * seconds).toISOString();

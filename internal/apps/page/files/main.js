@@ -51,30 +51,31 @@ async function refreshSection(status) {
 }
 
 async function followStatus() {
-  for (; ; await sleep(refreshSeconds)) {
-    if (document.hidden) continue;
-    try {
-      if (isPerson()) {
-        await refreshPerson();
-        show();
-        continue;
-      }
-      /** @type {Status} */
-      const status = await call("GET", "status");
-      noteNode(status);
-      showNode(status);
-      showLinks(status.friends);
-      const names = new Set([...status.friends.map(({ name }) => name), ...book.threads.keys()]);
-      update(part("names"), ...[...names].map((value) => make("option", { value })));
-      await refreshSection(status);
-      show();
-    } catch (error) {
-      if (!(error instanceof Refusal)) {
-        update(part("summary"), "No word from the node");
-        update(part("links"));
-      }
-      warn("status", `${explain(error)} Trying again…`);
+  for (; ; await sleep(refreshSeconds)) await refresh();
+}
+
+async function refresh() {
+  if (document.hidden) return;
+  try {
+    if (isPerson()) {
+      await refreshPerson();
+      return show();
     }
+    /** @type {Status} */
+    const status = await call("GET", "status");
+    noteNode(status);
+    showNode(status);
+    showLinks(status.friends);
+    const names = new Set([...status.friends.map(({ name }) => name), ...book.threads.keys()]);
+    update(part("names"), ...[...names].map((value) => make("option", { value })));
+    await refreshSection(status);
+    show();
+  } catch (error) {
+    if (!(error instanceof Refusal)) {
+      update(part("summary"), "No word from the node");
+      update(part("links"));
+    }
+    warn("status", `${explain(error)} Trying again…`);
   }
 }
 
@@ -88,9 +89,9 @@ async function navigate() {
   if (!started && signedIn()) {
     [started, startedFor] = [true, whose()];
     document.body.classList.toggle("person", isPerson());
-    followStatus();
+    if (!isPerson()) followStatus();
     followBook(show);
-    followBulletins();
+    followBulletins(isPerson() ? refresh : undefined); // hundreds of phones may share the node
     offerDrafts();
   }
   show();
