@@ -1,7 +1,7 @@
 # Fewer packets in a hurricane
 
 A hurricane of 40,000 real processes fills their cores when many links fail, and a wake-up is what costs. The aim was half the packets and half the processor time.
-**Both were missed:** these changes save a fifth of the packets and a tenth of the time. Figures are single runs in the simulator unless marked.
+**Both were missed:** these changes save a seventh of the packets and a tenth of the time. Figures are single runs in the simulator unless marked.
 Those marked *model* are from a throwaway program that ran the real `field.Table` over a scenario's links and faults, with landmarks only and probes for mail.
 Hurricanes of 1,000, 1,500 and 2,000 had towns of 250, to have more of them.
 
@@ -11,17 +11,17 @@ Hurricanes of 1,000, 1,500 and 2,000 had towns of 250, to have more of them.
 
 | Packets a message | 1,200 nodes | 4,000 | 4,000, after |
 |---|---|---|---|
-| Quick and urgent adverts | 37 | 68 | 50 |
-| Bare answers to control, mostly to those | 21 | 37 | 15 |
-| Routine adverts | 12 | 18 | 20 |
+| Quick and urgent adverts | 37 | 68 | 53 |
+| Bare answers to control, mostly to those | 21 | 37 | 14 |
+| Routine adverts | 12 | 18 | 19 |
 | Idle pings and their answers | 15 | 13 | 16 |
 | Bodies, signals and look-ups | 33 | 42 | 47 |
 | Copies | 21 | 21 | 21 |
 | Bare answers to mail | 27 | 35 | 39 |
 | [Beacons](posers-and-trails.md) | 1.0 | 4.3 | 0.5 |
 | Dials | 3 | 3 | 3 |
-| All | 179 | 252 | 223 |
-| Alarms and syncs, besides | 51 | 73 | 54 |
+| All | 179 | 252 | 224 |
+| Alarms and syncs, besides | 51 | 73 | 56 |
 
 Calm weather takes 9 or 10 packets a node and second. The blackout, the split and their two ends each took about 60 for ten seconds, and a batch then held about two adverts.
 A withdrawal waits for a node's last way up, so it follows the longest path, and stalls at every lost batch. Each landmark's wave thus keeps its own time.
@@ -40,12 +40,14 @@ A stall of 0.2 s also starts a request for an epoch, which is urgent, answered, 
 
 | Before; after | Packets a message | Worst 10 s, a node and second | Other wake-ups a message | p99, ms | Its worst 10 s |
 |---|---|---|---|---|---|
-| Hurricane of 1,500 | 232; 182 | 53; 31 | 66; 49 | 546; 566 | 1,530; 1,526 |
-| The same, 40 a core at a strain of 9 | 176; 155 | 22; 18 | 54; 40 | 3,389; 3,329 | 5,933; 5,829 |
-| Hurricane of 1,000, mean of three seeds | 264; 212 | 53; 41 | 75; 56 | 506; 499 | 1,377; 1,500 |
-| `thin`, 1,000 | 232; 204 | 26; 22 | 49; 45 | 1,325; 1,316 | 1,835; 1,624 |
+| Hurricane of 1,500, mean of three seeds | 247; 209 | 55; 36 | 69; 56 | 471; 480 | 1,297; 1,658 |
+| One seed, 40 a core at a strain of 9 | 180; 160 | 23; 19 | 53; 40 | 3,217; 3,184 | 5,791; 5,317 |
 
-The starved cores' worst 20 s fell from 86% to 73%. The three seeds' worst 10 s were 1,272 to 1,459 ms before, and 1,294 to 1,658 after.
+The starved cores' worst 20 s fell from 86% to 72%. Two of the model's gains hurt a heal, which it missed because its probes make no backlog:
+
+- **A better way that waits for the tick** is withdrawn, in 146373f, and is not in the last table. It saved 0.5 to 6% of the packets at 4,000 nodes, and took the p99 of the heal's 10 s from 2,159 to 3,495 ms.
+- **Urgent batches without answers** (`meshed`) are why the worst 10 s is worse there. The heal's p99 was 752 and 788 ms before, 1,992 and 1,687 with them, and 614 and 669 with all else. They save only 3% of the packets.
+
 **The price** is a slower repair within seconds of a mass death. In the model, with a tenth of the nodes killed 3 s before `thin` loses its wide bridges, the slowest 1% of probes took 927 ms against 790.
 
 A sweep now closes up the table's rows, so its memory follows the fields that it holds, and not the most that it ever held. At 4,000 nodes that changes nothing by the end of a run (41 KiB).
@@ -71,9 +73,9 @@ A sweep now closes up the table's rows, so its memory follows the fields that it
 Real, 200 processes on four cores of a busy machine, a hurricane of 60 s. The profile is flat: the scheduler and poller 27%, commits 21%, sending 11%, mail's own advance 7%, HTTP 7%,
 the runtime's monitor thread 5%, and collection 1%. A trace of system calls showed no stray wake-up. Stopped timers were suspected of causing some, and do not.
 
-Interning each sender's address took 3%, and is now cached. Opening a file takes four calls fewer. A disk with 1 GiB free is measured every 10 s or when the store grows,
+Interning each sender's address took 3%, and is now cached. A disk with 1 GiB free is measured every 10 s or when the store grows,
 and not every second and after each commit. Two polls share a timer. With the changes to adverts, and one to heals that came between the two builds, three alternate runs took
-3.25, 3.13 and 3.13 ms a node-second before, and 2.73, 2.86 and 3.01 after. These were not measured apart.
+3.25, 3.13 and 3.13 ms a node-second before, and 2.73, 2.86 and 3.01 after. These were not measured apart. That build also opened files with `O_NONBLOCK`, which spares four calls, and is withdrawn since a leased file does not ignore it.
 
 ## What is left
 

@@ -79,7 +79,7 @@ Hurricanes of 8,000 had up to 16% more control traffic than at 891f273. `sim --c
 
 An excuse was noted only at a try, and tries of an absent name are up to 30 s apart. The last excuse was 29.7 s old when the name's field came back, and the first try then
 called at once. Now the time between two looks counts only if neither finds an excuse, and a suspect is looked at whenever fields change.
-The hurricane of 1,200 has no beacon, nor has one of 1,000 with a blackout of 180 s.
+The hurricane of 1,200 has no beacon, nor has one of 1,000 with a blackout of 180 s. That of 4,000 still has one flood, or 9 packets a node, which is not traced.
 
 A link's ration was 5 a second. That allows 45 packets a second at a node with nine friends, and as many answers, which alone would fill a core of 40 nodes. Names that are silent for lag
 are called for after two minutes, so that could have fed itself. The gap is now 0.5 s, or 500 times the lag. The price is that fewer liars can use up a link's ration: about five, by arithmetic.
