@@ -36,9 +36,6 @@ Three traps lay beyond the prototype:
 The aim was a p99 of 240. Near p99, in the first seed, 94 ms are the least delay of the look-up, the body and two copies, 89 airtime, 34 a longer path, 29 links' resends, 13 syncs and 13 all else.
 The body's airtime alone is 72. In the prototype, fragments of 250 bytes gained 8 to 35 ms, and hurt under load.
 
-In 2,250 search seeds under the flag nothing was lost or doubled. Besides the seed above, three that aim at disks are late. These causes come from their traces and the rules, and none was tested by a change:
-
-- 5600050: the entry fits at no friend and has no reader, so it stays `uncopied`. 5700056 looks alike, and also fails with the default.
-- 5700353: a letter leaves, and its sender's disk then fails, as do those of the destination's friends. Its entry waits for a receipt that its sender cannot store, and another's mail waits behind it. With the default that letter has not left, and the seed passes.
+In 2,250 search seeds under the flag nothing was lost or doubled. Besides the seed above, [three that aim at disks are late](bugs/four-late-seeds.md).
 
 An unasked letter's age [at first left out its time on the way](bugs/age-of-an-unasked-letter.md).

@@ -410,3 +410,19 @@ func TestLostEntriesAreSentAgainThoughLaterLettersFillTheWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestALetterWhoseSenderCannotStoreItsReceiptHoldsUpNoOtherMail(t *testing.T) {
+	bothWays(t, "its disk fails too", func(t *testing.T, fails bool) {
+		if fails {
+			knownissue.Expect(t, "Mail waits if all of a node's friends stop writing just as it takes a letter")
+		}
+		w := twoTowns(t, 1, 2, 10_000)
+		w.write(0, "m1")
+		w.untilItLeaves()
+		w.clinicsFriendsFail(true)
+		w.SetDiskFailing("home", fails)
+		w.Run(resumption)
+		w.try("h1", labelled("clinic", "other", 0))
+		(&reader{towns: w}).has("m1", "other")
+	})
+}
