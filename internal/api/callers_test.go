@@ -76,7 +76,15 @@ func TestEveryCallWithEveryKindOfToken(t *testing.T) {
 						want = http.StatusUnauthorized
 					}
 					synctest.Test(t, func(t *testing.T) {
-						if got := refusalOf(t, example(t, method, path, operation, card), dir, secret, way, want != 0); got != want {
+						r := example(t, method, path, operation, card)
+						if query := r.URL.Query(); query.Has("person") && secret != token && secret != "person" { // no other may name her
+							if want == 0 && refusalOf(t, example(t, method, path, operation, card), dir, secret, way, true) != http.StatusForbidden {
+								t.Errorf("%s with %q by %s may name a person", operation.OperationID, secret, way)
+							}
+							query.Del("person")
+							r.URL.RawQuery = query.Encode()
+						}
+						if got := refusalOf(t, r, dir, secret, way, want != 0); got != want {
 							t.Errorf("%s with %q by %s: refused with %d, want %d", operation.OperationID, secret, way, got, want)
 						}
 					})
@@ -97,10 +105,6 @@ func refusalOf(t *testing.T, r *http.Request, dir, secret, way string, mustNotAc
 		backend = untouchable{grants: &g.grants}
 	}
 	server, w := NewServer(t.Context(), backend, token, log.Default()), httptest.NewRecorder()
-	if query := r.URL.Query(); secret != token && secret != "person" { // no other may name her
-		query.Del("person")
-		r.URL.RawQuery = query.Encode()
-	}
 	switch r.Header.Set("Authorization", "Bearer "+secret); way {
 	case "password":
 		r.SetBasicAuth("anyone", secret)
