@@ -67,7 +67,7 @@ Of the 240 seeds from 830000, only the 95 with floods were played. 23 failed bef
 
 | Kind | Seeds | What was seen |
 |---|---|---|
-| A stream or a crowd is refused by the rate of its copies or its one way | 830024, 830048, 830070, 830180 | In 830180 about 1,500 letters of 800 bytes a second need three times their bytes on the sender's links. The judge counts no copies, so it sees no overload. The first refusals come at the lead of 384 KiB, before any rate is known. |
+| A stream or a crowd is refused by the rate of its copies or its one way | 830024, 830048, 830070, 830180 | In 830180 about 780 letters of 800 bytes a second need three times their bytes on the sender's links. The judge counts no copies, so it sees no overload. The first refusals come at the lead of 384 KiB, before any rate is known. |
 | A backlog of 16 kB letters needs a few percent longer than the judge's queue | 830145, 830168, 830193, 830209 | In the two longest the bridges are 91 to 98% full, nearly all with bodies. The judge allows 200 bytes for each 1,000, and a piece has only 760. Over 2,000 s, the 30 s of slack are 1.5%. |
 | A far detour has room | 830075, 830119 | The other way is over 24 nepers longer, which no price can span. |
 | Twin bridges are unevenly full | 830223 | 82% and 55%. |
