@@ -46,7 +46,7 @@ A stall of 0.2 s also starts a request for an epoch, which is urgent, answered, 
 The starved cores' worst 20 s fell from 86% to 72%. Two of the model's gains hurt a heal, which it missed because its probes make no backlog:
 
 - **A better way that waits for the tick** is withdrawn, in 146373f, and is not in the last table. It saved 0.5 to 6% of the packets at 4,000 nodes, and took the p99 of the heal's 10 s from 2,159 to 3,495 ms.
-- **Urgent batches without answers** (`meshed`) are why the worst 10 s is worse there. The heal's p99 was 752 and 788 ms before, 1,992 and 1,687 with them, and 614 and 669 with all else. They save only 3% of the packets.
+- **Urgent batches without answers** (`meshed`) are why the worst 10 s is worse there. The heal's p99 was 752 and 788 ms before, 1,992 and 1,687 with them, and 614 and 669 with all else. They saved only 3% of the packets, and are withdrawn too.
 
 **The price** is a slower repair within seconds of a mass death. In the model, with a tenth of the nodes killed 3 s before `thin` loses its wide bridges, the slowest 1% of probes took 927 ms against 790.
 
@@ -94,5 +94,5 @@ They stay, since the starved hurricanes, the survey and the fault scripts were n
 ## Tests that hold by luck
 
 - The street of 13 homes on 32 kbit/s, in `TestNoStartOrOutageJamsASharedChannel`. Over 16 seeds and 240 letters, the slowest took 25 s before these changes, 45 s with them (one over 30), and 36 s with the change to heals as well (three).
-  Urgent batches now wait for answers on a crowded channel. That makes the test's own seed pass, but over the 16 it gains nothing (36 s; four). The cause is not traced.
+  Having urgent batches wait for answers on a crowded channel made the test's own seed pass, but over the 16 it gains nothing (36 s; four). The cause is not traced.
 - `TestVoltagesMatchADirectSolve`. Corrections come one hop a tick, and the fine band lasts three ticks, so with other timing a far node ended 1.15 nepers off. Four ticks or more cured that case.

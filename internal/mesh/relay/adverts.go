@@ -33,8 +33,7 @@ const (
 	leastBatch      = 300
 
 	// A link that loses more than this repeats its batches itself.
-	lazyLoss  = 0.15
-	meshLinks = 5
+	lazyLoss = 0.15
 
 	// While mail waits for a link, it sends this many bytes for each byte of adverts.
 	mailPerAdvert = 3
@@ -108,7 +107,7 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 		return parcel, wire.Never
 	}
 	parcel = link.Parcel{Bytes: b, Owner: batch{haste: haste}}
-	if (haste&field.Urgent == 0 || lag > shortOfTime || haste&field.Sole == 0 && r.meshed()) && l.State() == link.Up && l.Loss() < lazyLoss {
+	if (haste&field.Urgent == 0 || lag > shortOfTime) && l.State() == link.Up && l.Loss() < lazyLoss {
 		parcel.Lazy, parcel.Owner = true, batch{haste, b[1:]}
 	}
 	t.telling, t.tellAt = !parcel.Lazy, now+leastGap+leastGapPerLag*lag
@@ -120,18 +119,6 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 		}
 	}
 	return parcel, 0
-}
-
-// meshed reports whether this node has so many links that its friends, too, most likely hear each wave from several sides.
-// On a crowded channel it is false, since waiting for answers is what keeps batches out of the queue.
-func (r *Relay) meshed() bool {
-	links := 0
-	for slot := range r.ports {
-		if r.ports[slot].state == link.Up {
-			links++
-		}
-	}
-	return links >= meshLinks && r.Links.Crowding() == 0
 }
 
 // Lost takes a lazy batch back from its link.
