@@ -36,4 +36,4 @@ Entries whose person's note is lost with every copy are shown to nobody, and are
 Connections were a wrong guess, and stay at two only because the listener takes 512. The memory was garbage from waking 200 books, which kept the collector's loan going.
 The third was slow since an entry gets its copies sooner once a reader asks, and only the first such entry had woken any.
 
-The first library for the code, `skip2/go-qrcode`, made the MIPS program 16.58 MB. With `rsc.io/qr` it has 16.45, and before all of this it had 16.19.
+The first library for the code, `skip2/go-qrcode`, made the MIPS program 16.58 MB. With `rsc.io/qr` it has 16.45, and before all of this it had 16.19. The package now leaves inlining out of code that no packet passes through, which saves 0.2 MB.
