@@ -23,28 +23,37 @@ var allNetworks = flag.Bool("networks", false, "run the slow tests between netwo
 type host struct {
 	t     *testing.T
 	pid   string
-	names string // its /etc/hosts
+	names string   // its /etc/hosts
+	env   []string // added to the environment of its commands
+}
+
+// unable skips a test that this machine cannot run, or fails it under -networks.
+func unable(t *testing.T, format string, args ...any) {
+	if *allNetworks {
+		t.Fatalf(format, args...)
+	}
+	t.Skipf(format, args...)
+}
+
+func needTools(t *testing.T, tools ...string) {
+	for _, tool := range tools {
+		if _, err := exec.LookPath(tool); err != nil {
+			unable(t, "this needs the tools that .ci/installs fetches: %v", err)
+		}
+	}
 }
 
 func newHost(t *testing.T) *host {
-	unable := t.Skipf
-	if *allNetworks {
-		unable = t.Fatalf
-	}
-	for _, tool := range []string{"ip", "nft", "nsenter", "mount"} {
-		if _, err := exec.LookPath(tool); err != nil {
-			unable("network namespaces need iproute2, nftables and util-linux: %v", err)
-		}
-	}
+	needTools(t, "ip", "nft", "nsenter", "mount")
 	holder := exec.Command("cat")
 	holder.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
 	hold, err := holder.StdinPipe()
 	check(t, err)
 	if err := holder.Start(); err != nil {
-		unable("network namespaces need root: %v", err)
+		unable(t, "network namespaces need root: %v", err)
 	}
 	t.Cleanup(func() { hold.Close(); holder.Wait() })
-	h := &host{t, fmt.Sprint(holder.Process.Pid), filepath.Join(t.TempDir(), "hosts")}
+	h := &host{t: t, pid: fmt.Sprint(holder.Process.Pid), names: filepath.Join(t.TempDir(), "hosts")}
 	h.name()
 	resolver := filepath.Join(t.TempDir(), "resolv.conf")
 	check(t, os.WriteFile(resolver, []byte("nameserver 127.0.0.1\n"), 0o644))
@@ -53,7 +62,9 @@ func newHost(t *testing.T) *host {
 }
 
 func (h *host) command(args ...string) *exec.Cmd {
-	return exec.CommandContext(h.t.Context(), "nsenter", append([]string{"--target", h.pid, "--net", "--mount"}, args...)...)
+	cmd := exec.CommandContext(h.t.Context(), "nsenter", append([]string{"--target", h.pid, "--net", "--mount"}, args...)...)
+	cmd.Env = append(cmd.Environ(), h.env...)
+	return cmd
 }
 
 func (h *host) shell(format string, args ...any) string {
