@@ -91,6 +91,9 @@ func runCommand() *cobra.Command {
 			if spread.Journal != "" && (hosts == "" || options.Dir == "") {
 				return errors.New("--journal needs --hosts, and a --dir that outlasts the machine's outage")
 			}
+			if !(options.WebSocket >= 0 && options.WebSocket <= 1) {
+				return errors.New("--websocket is a share of the links, from 0 to 1")
+			}
 			s, err := out.prepare(args[0])
 			if err != nil {
 				return err
@@ -120,6 +123,7 @@ func runCommand() *cobra.Command {
 	addFleetFlags(cmd, &options, workDirUsage)
 	flags := cmd.Flags()
 	addClientsFlag(cmd, &options.Clients)
+	flags.Float64Var(&options.WebSocket, "websocket", 0, "put this `share` of the links, from 0 to 1, on WebSocket; --seed draws them")
 	flags.StringVar(&hosts, "hosts", "", "run one machine's share; this `file` has one HOST or HOST:PORT for each machine")
 	flags.IntVar(&spread.Index, "index", 0, "which machine of --hosts this is, counted from 0")
 	flags.StringVar(&start, "start", "", "with --hosts, the `time` when traffic starts: Unix seconds, or like 2030-06-01T12:00:00Z")
@@ -127,6 +131,7 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&spread.Journal, "journal", "", "with --hosts and --dir, record in this `file` as the run goes, so that the same command can rejoin it")
 	flags.StringVar(&cpuProfile, "cpuprofile", "", "write a profile of the lab's own processor time to this `file`")
 	cmd.MarkFlagsRequiredTogether("hosts", "index", "start")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "websocket")
 	return cmd
 }
 

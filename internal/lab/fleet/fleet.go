@@ -37,6 +37,7 @@ type Options struct {
 	Seed          uint64           // decides the keys and the links' losses
 	Clients       scenario.Clients // their kind, for Run
 	Unasked       bool             // every node has ask_first = false
+	WebSocket     float64          // the share of the links, from 0 to 1, that are on WebSocket
 	SettleTimeout time.Duration    // how long to wait for the network to settle before going on without that
 	Progress      io.Writer        // gets lines for a person
 }
@@ -44,19 +45,20 @@ type Options struct {
 // A fleet is the processes on this machine and the relay between them.
 type fleet struct {
 	Options
-	scenario *scenario.Scenario
-	edges    [][]scenario.Edge
-	log      *log.Logger
-	trunk    *udprelay.TrunkConfig // nil if every node is on this machine
-	root     string
-	needed   bool // the root, by a lab that may rejoin
-	relay    *udprelay.Relay
-	members  []*member // the nodes on this machine
-	byNode   []*member // nil for a node on another machine
-	launched time.Time
-	crashes  atomic.Int64
-	counts   map[string]float64 // for the report
-	undo     []func() error     // in the order of doing
+	scenario   *scenario.Scenario
+	edges      [][]scenario.Edge
+	log        *log.Logger
+	trunk      *udprelay.TrunkConfig // nil if every node is on this machine
+	root       string
+	needed     bool // the root, by a lab that may rejoin
+	relay      *udprelay.Relay
+	webSockets []int     // the links that are on WebSocket, in order
+	members    []*member // the nodes on this machine
+	byNode     []*member // nil for a node on another machine
+	launched   time.Time
+	crashes    atomic.Int64
+	counts     map[string]float64 // for the report
+	undo       []func() error     // in the order of doing
 }
 
 // newFleet does nothing yet. Whatever follows, the fleet must be closed.
@@ -64,6 +66,7 @@ func newFleet(s *scenario.Scenario, o Options, trunk *udprelay.TrunkConfig) *fle
 	f := &fleet{
 		Options: o, scenario: s, edges: s.Edges(), log: log.New(o.Progress, "", 0), trunk: trunk,
 		byNode: make([]*member, len(s.Nodes)), counts: map[string]float64{},
+		webSockets: drawLinks(len(s.Links), o.WebSocket, o.Seed),
 	}
 	for node := range s.Nodes {
 		if trunk == nil || trunk.MachineOf[node] == trunk.Index {
@@ -127,7 +130,10 @@ func (f *fleet) startRelay(number uint16) (err error) {
 		}
 		f.undo = append(f.undo, claim.Close)
 	}
-	config := udprelay.Config{Nodes: len(f.scenario.Nodes), Seed: f.Seed, Trunk: f.trunk, Port: number}
+	config := udprelay.Config{Nodes: len(f.scenario.Nodes), Seed: f.Seed, Trunk: f.trunk, Port: number, WebSockets: f.webSockets}
+	if len(f.webSockets) > 0 {
+		f.counts["websocket_links"] = float64(len(f.webSockets))
+	}
 	config.Links = make([]udprelay.Link, 0, len(f.scenario.Links))
 	for _, l := range f.scenario.Links {
 		conditions := radio.Conditions{Delay: l.Delay, KbitPerS: float64(l.KbitPerS), Loss: l.Loss}

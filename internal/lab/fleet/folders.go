@@ -3,6 +3,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -171,13 +172,18 @@ func (f *fleet) writeFolders() error {
 			Unasked:    f.Unasked,
 		}
 		for _, edge := range f.edges[m.node] {
+			dial, listenWS := f.wayOf(m.node, edge.Friend, edge.Link)
+			n.ListenWS = cmp.Or(n.ListenWS, listenWS)
 			n.Friends = append(n.Friends, folder.Friend{
 				Certificate: certificates[edge.Friend](),
-				Address:     f.relay.StandIn(edge.Friend).String(),
+				Address:     dial,
 				KbitPerS:    f.scenario.Links[edge.Link].KbitPerS,
 			})
 		}
-		return folder.Write(m.dir, n)
+		if err := folder.Write(m.dir, n); err != nil || n.ListenWS == "" {
+			return err
+		}
+		return folder.AddListenWS(m.dir, n.ListenWS)
 	})
 }
 

@@ -41,7 +41,7 @@ func (f *fleet) checkOpenFiles() error {
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return err
 	}
-	if need := uint64(filesPerNode*nodes + len(elsewhere) + spareFiles); need > limit.Cur {
+	if need := uint64(filesPerNode*nodes + len(elsewhere) + filesPerWebSocket*len(f.webSockets) + spareFiles); need > limit.Cur {
 		return fmt.Errorf("%d nodes need %d open files and the limit is %d: raise it with ulimit -n, "+
 			"spread the run with --hosts, or use sim", nodes, need, limit.Cur)
 	}
