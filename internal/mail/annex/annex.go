@@ -168,6 +168,11 @@ func (a *Annex) Pinned(keys ...mail.NoteKey) (notes []mail.Note, ok bool) {
 	return notes, true
 }
 
+// Safe reports whether a note would outlast the node's disk. Change does not wait for that while no friend answers.
+func (a *Annex) Safe(key mail.NoteKey) bool {
+	return !slices.ContainsFunc(a.notes[key], func(p piece) bool { return !a.log.Reached(maillog.Safe, a.log.Key(p.mark)) })
+}
+
 // Read returns those of the notes that it has and can read, oldest first.
 func (a *Annex) Read(keys []mail.NoteKey) (notes []mail.Note) {
 	for _, key := range a.oldestFirst(a.present(keys)) {

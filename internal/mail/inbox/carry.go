@@ -112,6 +112,9 @@ func (h Hatch) Answer(now time.Duration, b *Brought) (answer []byte, least Progr
 	if in.tellLast(s, &a); b.Era == a.Era && s.lastNumber().Less(b.Heard.Mark) {
 		a.Lost = b.Heard.Mark
 	}
+	if s.visit != nil {
+		a.Shut = in.shutOut(now, s.visit)
+	}
 	var lacked mark.Term
 	answer, least = a.AppendHead(nil), Done
 	near := a.Last.Mark

@@ -89,6 +89,8 @@ func (p People) Add(now time.Duration, person mail.Person, done func(error)) {
 		done(fmt.Errorf("%w: the node has %d, which is the most", mail.ErrNotAdded, len(all)))
 	case before.Name == "":
 		p.box.ChangeNotes(now, nil, tenancy{Person: person}.note(), done)
+	case !p.box.annex.Safe(mail.PeopleNotes.Of(person.Name)): // a lost disk would put the earlier one's mail back under the name
+		done(fmt.Errorf("%w: no friend has stored that the last %s has left, so wait until one is connected, or choose a different name", mail.ErrNotAdded, person.Name))
 	default:
 		p.box.ChangeNotes(now, nil, tenancy{person, max(time.Millisecond, p.box.log.Clock(now))}.note(), done)
 	}

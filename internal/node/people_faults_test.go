@@ -1,0 +1,124 @@
+package node_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/apps/people"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/long"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mailbox"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// In these, the people are the clinic's.
+
+var firstAna, secondAna = mail.Person{Name: "ana", Tray: 7}, mail.Person{Name: "ana", Tray: 8}
+
+func (w *towns) changesPeople(change func(mailbox.People, time.Duration, func(error))) (err error) {
+	w.t.Helper()
+	done := false
+	w.Do("clinic", func(n *node.Node, now time.Duration) {
+		change(n.People(), now, func(e error) { err, done = e, true })
+	})
+	w.within(resumption, "the change to be stored", func() bool { return done })
+	return err
+}
+
+func (w *towns) adds(p mail.Person, want error) {
+	w.t.Helper()
+	err := w.changesPeople(func(all mailbox.People, now time.Duration, done func(error)) { all.Add(now, p, done) })
+	if !errors.Is(err, want) {
+		w.t.Fatalf("adding %+v got %v, want %v", p, err, want)
+	}
+}
+
+// Otherwise a lost disk brings the first one's mail back under the name, and the second is given a token for it.
+func TestANameIsGivenAgainOnlyOnceAFriendHasTheRemoval(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := twoTowns(t, seed, 2, 10_000)
+		w.adds(firstAna, nil)
+		w.CutPower("c1")
+		w.CutPower("c2")
+		if err := w.changesPeople(func(all mailbox.People, now time.Duration, done func(error)) { all.Remove(now, firstAna, nil, done) }); err != nil {
+			t.Fatal(err)
+		}
+		w.adds(secondAna, mail.ErrNotAdded)
+		w.restart("clinic")
+		w.Run(resumption)
+		w.adds(secondAna, mail.ErrNotAdded)
+		w.adds(mail.Person{Name: "bob", Tray: 9}, nil)
+		w.Start("c1")
+		w.Run(resumption)
+		w.adds(secondAna, nil)
+	})
+}
+
+// behindAFullTray has couriers bring the clinic a letter for a person who has no room, and then m2.
+func behindAFullTray(t *testing.T, seed uint64) (w *towns, ids []string) {
+	w = twoTowns(t, seed, 2, 100_000)
+	w.adds(firstAna, nil)
+	for range 63 {
+		w.try("c1", mail.Offer{To: "clinic", Fields: mail.Fields{Person: "ana"}, Body: make([]byte, mail.MaxBody)})
+		w.Run(200 * ms)
+	}
+	w.within(resumption, "her tray to fill", func() bool { return w.Node("clinic").Tray(firstAna.Tray).Status(0).InboxUsed == 1 })
+	w.CutPower("clinic")
+	hers := byCourier("m1", 0)
+	hers.Person = "ana"
+	ids = w.entrusts(hers, byCourier("m2", 0))
+	w.turnOf("clinic", time.Minute)
+	return w, ids
+}
+
+func TestAReceiptTellsOfAFullTray(t *testing.T) {
+	long.Test(t)
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w, ids := behindAFullTray(t, seed)
+		w.Run(resumption)
+		w.turnOf("home", time.Minute)
+		w.Run(handOver)
+		w.turnOf("clinic", time.Minute)
+		w.reads(resumption, "m2")
+		w.turnOf("home", time.Minute)
+		w.become(resumption, "expired", ids[0])
+		w.become(resumption, "delivered", ids[1])
+	})
+}
+
+func TestAFullTrayHoldsUpNoCarriedMail(t *testing.T) {
+	knownissue.Expect(t, "A person's full inbox costs carried mail a second trip")
+	w, _ := behindAFullTray(t, 1)
+	w.reads(resumption, "m2")
+}
+
+// repliesToAStray has the clinic answer, by couriers, a carried letter for a person whom it does not have.
+func repliesToAStray(t *testing.T, first func(*node.Node, time.Duration)) {
+	w := twoTowns(t, 1, 2, 10_000)
+	w.CutPower("clinic")
+	stray := byCourier("m1", 0)
+	stray.Person = "anna"
+	w.entrusts(stray)
+	w.turnOf("clinic", time.Minute)
+	w.Run(resumption)
+	w.Do("clinic", first)
+	reply := w.Send("clinic", mail.Offer{To: "home", Body: []byte("reply"), Couriers: mail.WithCouriers})
+	w.Run(handOver)
+	w.Do("clinic", func(n *node.Node, now time.Duration) {
+		if o, err := n.Sent(now, reply.ID); err != nil || len(o.Carriage.Couriers) == 0 {
+			t.Errorf("no courier has the reply: %+v, %v", o.Carriage, err)
+		}
+	})
+}
+
+func TestCouriersCarryAReplyToACarriedLetter(t *testing.T) {
+	t.Parallel()
+	repliesToAStray(t, func(*node.Node, time.Duration) {})
+}
+
+func TestTheNoticeOfNoSuchPersonKeepsNoMailFromCouriers(t *testing.T) {
+	knownissue.Expect(t, "The reply that there is no such person keeps later mail from couriers")
+	repliesToAStray(t, func(n *node.Node, now time.Duration) { new(people.Clerk).Tell(n, now) })
+}
