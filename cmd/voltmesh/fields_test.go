@@ -118,3 +118,18 @@ func TestANodeOf891f273GetsBodiesWithoutFieldsAndNothingForAPerson(t *testing.T)
 	send("ana", 9, client.SendOptions{Type: "image/png"})
 	old.expectFields(append(want, "9 image/png ana")...)
 }
+
+func TestInboxNamesAPhotoButFreesOnlyWhatItPrints(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	home, clinic := members[0], members[1]
+	_, _, err := home.try(strings.Repeat("\xff", 5000), "send", clinic.name, "--type", "image/jpeg", "--wait")
+	check(t, err)
+	home.do("send", clinic.name, "a,b", "--type", "text/csv", "--wait")
+	if got := clinic.do("inbox"); len(got) > 200 || !strings.Contains(got, "5000 bytes of image/jpeg") || !strings.Contains(got, "a,b") {
+		t.Errorf("inbox printed %.200q", got)
+	}
+	if got := clinic.do("inbox", "--ack"); strings.Count(got, `\xff`) != 5000 {
+		t.Errorf("inbox --ack printed %.200q", got)
+	}
+}

@@ -281,3 +281,38 @@ func TestPeopleInABrowser(t *testing.T) {
 	}
 	browse(t, "people.test.js", members)
 }
+
+func TestRenewIsAdvisedOnlyForAPersonWhoExists(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	home, shelter := members[0], members[1]
+	shelter.do("person", "add", "ana")
+	shelter.refuses("person renew ana", "person", "add", "ana")
+	home.kill()
+	shelter.do("person", "remove", "ana")
+	if _, said, err := shelter.try("", "person", "add", "ana"); err == nil || !strings.Contains(said, "no friend has stored") || strings.Contains(said, "renew") {
+		t.Errorf("with its friend off, giving the name again got %v: %s", err, said)
+	}
+	shelter.do("friend", "remove", home.name)
+	eventually(t, "a node with no friends to give it again", func() bool {
+		_, _, err := shelter.try("", "person", "add", "ana")
+		return err == nil
+	})
+}
+
+func TestOneInboxCommandRunsAtATimeForEachPerson(t *testing.T) {
+	t.Parallel()
+	shelter := line(t, 2)[0]
+	shelter.do("person", "add", "ana")
+	shelter.do("person", "add", "bob")
+	owners, err := folder.ClaimInbox(shelter.dir)
+	check(t, err)
+	shelter.do("inbox", "--ack", "--person", "ana")
+	owners()
+	hers, err := folder.ClaimReader(shelter.dir, "ana's default")
+	check(t, err)
+	defer hers()
+	shelter.refuses("another", "inbox", "--ack", "--person", "Ana")
+	shelter.do("inbox", "--ack", "--person", "bob")
+	shelter.do("inbox", "--ack")
+}

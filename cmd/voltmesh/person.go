@@ -28,7 +28,9 @@ func personCommands() *cobra.Command {
 	add := personTokenCommand("add NAME", "Give a person an inbox, and print her token", func(ctx context.Context, c *client.Client, name string) error {
 		err := c.AddPerson(ctx, name)
 		if refusal, is := errors.AsType[*client.Error](err); is && refusal.Code == "not_added" {
-			return fmt.Errorf(`%w; for the same person's new token, run "voltmesh person renew %s"`, err, name)
+			if _, absent := c.For(name).Me(ctx); absent == nil {
+				return fmt.Errorf(`%w; for the same person's new token, run "voltmesh person renew %s"`, err, name)
+			}
 		}
 		return err
 	})
