@@ -101,7 +101,6 @@ func TestLimitUnmeasuredTimeAtACourier(t *testing.T) {
 }
 
 func TestACarriedLetterHoldsUpNoOtherMailIfTheFriendsFailAsItIsTaken(t *testing.T) {
-	t.Parallel()
 	knownissue.Expect(t, "Mail waits if all of a node's friends stop writing just as it takes a letter")
 	w := twoTowns(t, 1, 2, 10_000)
 	w.CutPower("clinic")
