@@ -55,6 +55,7 @@ type Path[T any] struct {
 	givenUp              bool // a relay has dropped a datagram since the last one left
 	timeouts             int
 	probe                bool // one datagram may go, whatever the window
+	nudged               bool // and it is no repeat after a timeout
 
 	answering bool // since its last silence
 	missing   bool // the last look-up found no way
@@ -100,9 +101,10 @@ func (p *Path[T]) MaySend(urgent bool) bool {
 // Sent records a datagram with a payload of that size. It returns the hop at which that must go aside, or 0.
 func (p *Path[T]) Sent(now time.Duration, serial uint32, size int, cargo T) (aside uint8) {
 	aside = p.nextAside()
-	if len(p.flights) == 0 || p.probe {
+	if (len(p.flights) == 0 || p.probe) && !(p.nudged && p.timeouts > 0) {
 		p.waitingSince = now
 	}
+	p.nudged = false
 	p.unanswered = cmp.Or(p.unanswered, now)
 	size, p.givenUp, p.carried = size+overhead, false, true
 	p.flights, p.flying, p.probe = append(p.flights, flight[T]{serial, now, size, aside, cargo, false}), p.flying+size, false
@@ -273,6 +275,14 @@ func (p *Path[T]) Retry(lost func(T)) {
 		if i <= max(0, oldest) || p.timeouts > 1 { // one timeout may be a delay, after which the others need not go again
 			lost(f.cargo)
 		}
+	}
+}
+
+// Nudge is like Retry, and does not put off the next timeout. Frequent ones would keep a dead way from being doubted.
+func (p *Path[T]) Nudge(lost func(T)) {
+	if !p.probe {
+		p.Retry(lost)
+		p.nudged = p.probe
 	}
 }
 
