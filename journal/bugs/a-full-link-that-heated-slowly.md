@@ -10,6 +10,7 @@ Use beyond 95% now counts seven times. The link is then that full for 5 to 6 s.
 |---|---|---|
 | Many writers across four bridges, rising to 950 a second: p99 of the whole run, seeds 73001; 73002 | 808; 1,539 | 976; 1,119 |
 | Its control bytes a second | 175; 164 | 203; 182 |
+| The rate that it holds | 878; 688 | 774; 688 |
 | Load 40 at 1,000 nodes, seed 73003: p99; control bytes | 550; 51 | 550; 60 |
 
-So it costs about a seventh more control traffic near the limit, and has no clear effect on p99.
+So it costs about a seventh more control traffic near the limit, and has no clear effect on p99. The first seed loses one step of its ramp, which had held by 11 ms.
