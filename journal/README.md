@@ -26,6 +26,7 @@ Each file here is one design decision: the problem, every option with its number
 - [A warm restart, and books that may lag](warm-restart.md)
 - [Coming back after a restart or a pause](coming-back.md)
 - [Taking a name from a stolen key](stolen-keys.md)
+- [The seconds after a blackout, a restart and a heal](adrift.md)
 
 ## The wait, load and scale
 
@@ -39,6 +40,15 @@ Each file here is one design decision: the problem, every option with its number
 - [When the processor is what runs short](overload-of-processors.md)
 - [Processors that stay busy after a storm](calm-after-a-storm.md)
 - [Hurricanes on real machines](real-hurricanes.md)
+- [Dead links: scouts and the alarm](dead-links.md)
+- [Letters that go far](far-letters.md)
+- [Overlapping the steps of asking first](overlap.md)
+- [`ask_first = false`](not-asking-first.md)
+- [Splitting that pays, and prices that cost few adverts](splitting.md)
+- [Overload without turns, and backlogs at the rate of their cut](simpler-overload.md)
+- [Fewer bytes for each letter](fewer-bytes.md)
+- [A body crosses a thin link once](a-body-crosses-once.md)
+- [Fewer packets in a hurricane](fewer-packets.md)
 
 ## Links
 
@@ -51,6 +61,7 @@ Each file here is one design decision: the problem, every option with its number
 - [Real networks, backups and packages](real-networks.md)
 - [Upkeep that jams a shared medium (F57)](shared-media.md)
 - [Ways to a friend: the seam, WebSocket and choosing among addresses](ways-to-a-friend.md)
+- [Serial radios](serial-radios.md)
 
 ## Mail
 
@@ -76,6 +87,8 @@ Each file here is one design decision: the problem, every option with its number
 - [Several readers of one inbox](named-readers.md)
 - [Bulletins](bulletins.md)
 - [Remembered mail is packed](packed-history.md)
+- [Couriers](couriers.md)
+- [Dividing the log](dividing-the-log.md)
 
 ## Disks and upgrades
 
@@ -89,6 +102,7 @@ Each file here is one design decision: the problem, every option with its number
 - [Eight ways in which a disk or an upgrade stopped mail](waits-that-stay.md)
 - [Friends' writes take turns](writers-take-turns.md)
 - [Old formats leave the core](old-formats-out-of-the-core.md)
+- [The OpenWrt package, and the size of the program](openwrt.md)
 
 ## The API and the page
 
@@ -97,6 +111,9 @@ Each file here is one design decision: the problem, every option with its number
 - [Tokens with limited rights, and the listener for the Wi-Fi](tokens.md)
 - [Keeping erased conversations erased](erasures.md)
 - [When the same list may be sent again](list-receipts.md)
+- [People on one node](people.md)
+- [Counting a roll call's answers](roll-call.md)
+- [Forwarding, and ntfy's stream](forwarding.md)
 
 ## Testing
 
@@ -112,3 +129,4 @@ Each file here is one design decision: the problem, every option with its number
 - [Tests lost their ports](ports-in-tests.md)
 - [A second reading of the changed checks and the limits](second-reading-of-the-limits.md)
 - [The clients' record at store format 4](record-of-format-4.md)
+- [First use of people and couriers](first-use-of-people-and-couriers.md)
