@@ -52,4 +52,34 @@ On two real processes, with their UDP cut, behind Debian's tinyproxy and nginx. 
 | UDP is mended, until the link is on it | 15 to 16 |
 | A letter after UDP is cut again | 0.7 to 4.8 |
 
-No storm has been run over WebSocket, nor TCP over a wire that loses packets. The node does not serve TLS itself.
+`TestNetworkWithNoUDPThroughTwoProxies` keeps the case with TLS and the two restarts. The node does not serve TLS itself.
+
+## A storm over WebSocket
+
+`voltmesh-lab run --websocket SHARE` had to give a TCP connection a link's conditions. Only the last of these was built.
+
+| Option | For and against |
+|---|---|
+| The kernel's TCP through netem or a TUN device | It is the real thing, but the lab would need root. |
+| A proxy of bytes with a delay and a rate | It drops nothing, so a lossy radio would look better on WebSocket than on UDP. It cannot tell control bytes from mail's. |
+| **A proxy of messages, with a small model of TCP on the same link model** | A packet that is lost, cut off or finds no room is sent again, and holds up all behind it. |
+
+The model resends when a later packet's acknowledgement would show the gap, or after a round trip and 200 ms, doubling. It has no congestion control, and its acknowledgements take no airtime and are never lost.
+So it flatters TCP, most of all on a full link. Real TCP has not been run over a wire that loses packets.
+
+The runs had 200 real processes, 919 links and 191 faults, in 60 s of the Harborline storm at load 4 (scenario seed 440113). They alternated, with `--seed` 1, 2 and 3, on four cores of a busy machine (load averages of 14 to 36 on 32 cores).
+Each delivered all 4,020 messages, with no violation and no false death of a link.
+
+| Links on WebSocket | None | A third (306) | All, one run |
+|---|---|---|---|
+| p50, ms | 103, 99, 101 | 109, 104, 104 | 132 |
+| **p99, ms** | 316, 306, 316 | 354, 344, 343 | 573 |
+| p99 of the worst 10 s, ms | 341, 344, 379 | 422, 549, 454 | 763 |
+| Slowest resume, s | 2.9, 3.4, 3.3 | 2.8, 5.4, 2.3 | 2.5 |
+| Overhead a message, kB | 6.4, 6.3, 6.3 | 6.8, 7.0, 7.0 | 8.5 |
+| Control bytes a link and second | 49, 54, 52 | 68, 71, 77 | 134 |
+| A node's processor time, ms a second | 6.1, 5.1, 5.6 | 6.9, 6.0, 6.2 | 7.5 |
+| Packets that the relay passed over 1 ms late | 0.9, 0.2, 0.3% | 2.5, 1.7, 1.9% | 4.2% |
+
+A third of the links cost 11% at p99. A little of that is the lab's: its streams wait on Go's timers, which round up to a millisecond, so each run with WebSocket drew the warning about a late relay.
+The rest has not been divided between waits behind a loss and longer headers. Nor has the rise in control bytes, which include the model's resends into cuts.
