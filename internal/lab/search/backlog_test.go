@@ -74,7 +74,7 @@ func TestABacklogDrainsNearlyAsFastAsTheKeepersCanCopyIt(t *testing.T) {
 	}{
 		"one fast path":        {backlogGrid(6, 1, 20_000, 0, []int{5}, 11_000), 1, 16_000, 1},
 		"near and far senders": {backlogGrid(5, 5, 1000, 6, []int{13, 21, 24}, 1600), 3, 1600, 3},
-		"slow links":           {backlogGrid(5, 5, 250, 6, []int{16, 18}, 400), 2, 400, 1},
+		"slow links":           {backlogGrid(5, 5, 250, 6, []int{16, 18}, 400), 2, 400, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -48,6 +48,7 @@ type Path[T any] struct {
 
 	roundTrip, deviation time.Duration
 	leastRoundTrip       time.Duration
+	leastFullTrip        time.Duration // of long datagrams, each of which every relay must hear out
 	ackedSentAt          time.Duration // when the newest datagram that was acknowledged had left
 	ackedAt              time.Duration
 	waitingSince         time.Duration // for an acknowledgement
@@ -120,6 +121,9 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 		acked := slices.Contains(serials, f.serial)
 		if acked {
 			bytes, newest, asked = bytes+f.bytes, f.sentAt, asked && f.question
+			if f.bytes >= datagram {
+				p.leastFullTrip = min(cmp.Or(p.leastFullTrip, wire.Never), now-f.sentAt)
+			}
 			if !f.question || p.missed == 0 {
 				p.missed = 0
 				p.reached(f.aside)
@@ -155,7 +159,8 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 		p.window = min(p.windowFor(false)+float64(bytes), mostWindow)
 	}
 	if p.Congested(now) {
-		pipe := 2*(p.leastRoundTrip+p.usualWait()) + standingQueue
+		trip := min(max(p.leastRoundTrip, p.leastFullTrip), 3*p.leastRoundTrip) // all long ones may have met a queue
+		pipe := 2*(trip+p.usualWait()) + standingQueue
 		p.window = max(firstWindow, min(p.window, p.rate(now)*pipe.Seconds()))
 	}
 	return true
