@@ -11,3 +11,8 @@ So the window stayed at its floor. It now goes by the least round trip of long d
 | 13e8b2f | 154 to 173 | 0 |
 | Before the fix | 154 to 198 | 6 |
 | After, without the bound of three | 211 to 230 | 0 |
+| After, with it | 205 to 237 | 0 |
+
+The rule at first held on thin ways too, where it can gain nothing. That made the pinned network seed 228132 late by 0.8 s, so thin ways keep the old window.
+**This restores that seed's luck, and does not cure it.** Over 24 other dice it fails 11 times with either window. Its link of 64 kbit/s loses 15%, and a catch-up takes 14 of the 30 s.
+It is a case of the known issue about large letters on slow links.

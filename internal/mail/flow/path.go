@@ -121,7 +121,7 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 		acked := slices.Contains(serials, f.serial)
 		if acked {
 			bytes, newest, asked = bytes+f.bytes, f.sentAt, asked && f.question
-			if f.bytes >= datagram {
+			if f.bytes >= datagram && p.limit.Thin == 0 { // the smallest window fills a thin way
 				p.leastFullTrip = min(cmp.Or(p.leastFullTrip, wire.Never), now-f.sentAt)
 			}
 			if !f.question || p.missed == 0 {
