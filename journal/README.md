@@ -130,3 +130,4 @@ Each file here is one design decision: the problem, every option with its number
 - [A second reading of the changed checks and the limits](second-reading-of-the-limits.md)
 - [The clients' record at store format 4](record-of-format-4.md)
 - [First use of people and couriers](first-use-of-people-and-couriers.md)
+- [The clients' record of the faster mail](record-of-the-faster-mail.md)

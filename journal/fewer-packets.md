@@ -96,3 +96,19 @@ They stay, since the starved hurricanes, the survey and the fault scripts were n
 - The street of 13 homes on 32 kbit/s, in `TestNoStartOrOutageJamsASharedChannel`. Over 16 seeds and 240 letters, the slowest took 25 s before these changes, 45 s with them (one over 30), and 36 s with the change to heals as well (three).
   Having urgent batches wait for answers on a crowded channel made the test's own seed pass, but over the 16 it gains nothing (36 s; four). The cause is not traced.
 - `TestVoltagesMatchADirectSolve`. Corrections come one hop a tick, and the fine band lasts three ticks, so with other timing a far node ended 1.15 nepers off. Four ticks or more cured that case.
+
+## At larger sizes
+
+The simulated hurricane of 40,000 (200 s, seed 51001, 7ef580c) sends 288 packets a message, against 363 at 891f273 and an aim of 180. It ends with 87 KiB of routing state.
+
+| Cause | Packets a message |
+|---|---|
+| Adverts: quick, urgent, routine | 47, 34, 24 |
+| Bare acknowledgements: of mail, of control | 44, 39 |
+| Mail: signals, copies, bodies | 30, 21, 9 |
+| Look-ups | 14 |
+| Pings and their answers | 14 |
+
+A node sends about 14 a second between the faults, and 47 to 78 in the ten seconds of each. The heal is the worst. Beacons are 0.6 a message, all in one such span.
+
+All of the work on the wait gains less at larger sizes. Hurricanes of 10,000 and 100 s (seeds 720201 to 720203) had a p99 of 909, 700 and 684 ms at cb59a6e, and 777, 664 and 637 at 4e1f587.

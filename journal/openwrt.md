@@ -31,6 +31,8 @@ Of libraries outside Go's own, none has over 0.1 MB. No method is kept for refle
 So 12 MB would take no inlining, which slows the slowest machines by an amount that was not measured, and also giving up TLS, which `wss://` and the Wi-Fi listener need.
 Routers' flash is compressed, so the package's 5.4 MB says more about the room that it takes. The check only guards against growth past 16.5 MB.
 
+People, couriers, forwarding and radios then took it past that. With no inlining in code that no packet passes through, it has 16.3 MB.
+
 ## Not tried
 
 A real router, `opkg` and `procd`. Debian has neither program, so the package's scripts follow OpenWrt's source and manual. There is no package for releases that use `apk`.
