@@ -76,7 +76,7 @@ So a small log and cheap copies exclude each other. A busy log keeps about the o
 | The same with W = L/4 | 27.3 s, 2.3 MB, so we kept a third |
 | A third again, while five scripts shared four cores | 30.7 s, 2.6 MB. Trims had fallen behind, since the script plays its week in a minute. |
 | Each brief a byte shorter, on a loaded machine | 24.6 s, 2.2 MB, and 28.3 s, 2.5 MB |
-| 72bc1b7 and 5125052, three runs each under changing load | 28.3, 28.0 and **66.0** s; **60.5**, 28.2 and 25.0 s. Both failures fetched over 5 MB, and had played their week fastest, so trims were probably behind. |
+| 72bc1b7; 5125052, under changing load | 28.3, 28.0 and **66.0** s; **60.5**, 28.2, 25.0 and 23.9 s. Both failures fetched over 5 MB, and had played their week fastest, so trims were probably behind. |
 
 The price: the clinic above writes 515 MiB in its first 30 days, where it wrote 146, and each byte goes to two friends. That is about 2.5 kbit/s more.
 The time grows with the history and falls with the number of friends: a full history has twice the bytes, and two friends would need three times as long.
