@@ -57,3 +57,10 @@ None of these is traced to its end.
 | A second hump of load, 45 s after the heal | Fields narrowed all at once. d4464fa narrows them in steps, and came after this run. |
 
 A hurricane of 40,000 in the simulator should show the first four, and has not been run on this code.
+
+## Asking first, at 40,000
+
+**The question:** does today's node keep every promise in a hurricane of 40,000 real processes, 40 to a core, and if not, what do the late letters wait for?
+One machine cannot answer it. Its 1,280 processes pass, but they have 54 landmarks and not 300, and a node's packets at a fault grow with those. The simulator passes at 40,000, but it did so at 3c38b59 too.
+Nor can a smaller fleet: 8,000 real processes passed just before 40,000 failed. So it takes 1,000 cores. They are 125 machines of eight, which start in a fifth of the time that 1,000 take, and so cost about half.
+Three such machines first try the commands, with a power cut and a cut of the network.

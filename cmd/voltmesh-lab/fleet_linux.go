@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/signal"
 	"strconv"
 	"syscall"
@@ -79,7 +80,7 @@ func runCommand() *cobra.Command {
 	var out outputs
 	var options fleet.Options
 	var spread fleet.Spread
-	var hosts, start, cpuProfile string
+	var hosts, start, cpuProfile, notes string
 	cmd := &cobra.Command{
 		Use:   "run SCENARIO",
 		Short: "Run a scenario with one real process a node, and judge it",
@@ -103,6 +104,15 @@ func runCommand() *cobra.Command {
 				return err
 			}
 			defer func() { err = errors.Join(err, finishProfile()) }()
+			if notes != "" {
+				// A lab that rejoins a run adds to its notes.
+				file, err := os.OpenFile(notes, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				options.Notes = file
+			}
 			if hosts != "" {
 				if spread.Start, err = parseStart(start); err != nil {
 					return err
@@ -129,6 +139,7 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&start, "start", "", "with --hosts, the `time` when traffic starts: Unix seconds, or like 2030-06-01T12:00:00Z")
 	flags.DurationVar(&spread.Overtime, "overtime", scenario.Overtime, "with --hosts, how long to go on after the last row")
 	flags.StringVar(&spread.Journal, "journal", "", "with --hosts and --dir, record in this `file` as the run goes, so that the same command can rejoin it")
+	flags.StringVar(&notes, "notes", "", "every 5 s, add to this `file` what the nodes in trouble say of themselves")
 	flags.StringVar(&cpuProfile, "cpuprofile", "", "write a profile of the lab's own processor time to this `file`")
 	cmd.MarkFlagsRequiredTogether("hosts", "index", "start")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "websocket")

@@ -15,6 +15,7 @@ func outageCommand() *cobra.Command {
 	var hosts string
 	var indices []int
 	var span scenario.Span
+	var cut bool
 	cmd := &cobra.Command{
 		Use:   "outage SCENARIO --hosts FILE --index I --from TIME --to TIME",
 		Short: "List an outage of whole machines in a scenario's faults.csv",
@@ -28,22 +29,27 @@ func outageCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var nodes int
-			if s.Faults, nodes, err = fleet.Outage(s, machines, indices, span); err != nil {
+			add, effect := fleet.Outage, "nodes are now killed"
+			if cut {
+				add, effect = fleet.CutOff, "links are now cut"
+			}
+			var count int
+			if s.Faults, count, err = add(s, machines, indices, span); err != nil {
 				return err
 			}
 			if err := replaceFaults(s, args[0]); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes are now killed from %s to %s.\n", nodes, span.From, span.To)
+			fmt.Fprintf(cmd.OutOrStdout(), "%d %s from %s to %s.\n", count, effect, span.From, span.To)
 			return nil
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&hosts, "hosts", "", "the `file` that run will be given")
 	flags.IntSliceVar(&indices, "index", nil, "the `machines` that go down, such as 3 or 0,2")
-	flags.DurationVar(&span.From, "from", 0, "when their nodes are killed, such as 100s")
-	flags.DurationVar(&span.To, "to", 0, "when they are started again")
+	flags.DurationVar(&span.From, "from", 0, "when it begins, such as 100s")
+	flags.DurationVar(&span.To, "to", 0, "when it ends")
+	flags.BoolVar(&cut, "cut", false, "leave their nodes running, and cut their links to all other machines")
 	require(cmd, "hosts", "index", "from", "to")
 	return cmd
 }

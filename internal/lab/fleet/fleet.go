@@ -40,6 +40,7 @@ type Options struct {
 	WebSocket     float64          // the share of the links, from 0 to 1, that are on WebSocket
 	SettleTimeout time.Duration    // how long to wait for the network to settle before going on without that
 	Progress      io.Writer        // gets lines for a person
+	Notes         io.Writer        // if set, gets a line of JSON for each node in trouble, every few seconds of a Run
 }
 
 // A fleet is the processes on this machine and the relay between them.

@@ -14,14 +14,8 @@ import (
 // Outage returns the scenario's faults with every node of some machines killed for a span, and how many nodes those
 // are. What a node's own faults do in the span is put off until its end, so after it the node is as it would have been.
 func Outage(s *scenario.Scenario, machines int, indices []int, span scenario.Span) (faults []scenario.Fault, nodes int, err error) {
-	if span.From < 0 || span.To <= span.From || span.To > scenario.MaxTime {
-		return nil, 0, fmt.Errorf("an outage from %s to %s is not possible: it ends after it begins, within 0s to %s",
-			span.From, span.To, scenario.MaxTime)
-	}
-	for _, index := range indices {
-		if err := checkIndex(index, machines); err != nil {
-			return nil, 0, err
-		}
+	if err := checkOutage(machines, indices, span); err != nil {
+		return nil, 0, err
 	}
 	own := map[int][]scenario.Fault{}
 	machineOf := shares(s, machines)
@@ -37,8 +31,58 @@ func Outage(s *scenario.Scenario, machines int, indices []int, span scenario.Spa
 			faults, nodes = append(faults, withOutage(node, own[node], span)...), nodes+1
 		}
 	}
+	return inOrder(faults), nodes, nil
+}
+
+// CutOff returns the scenario's faults with every link between some machines and the rest cut for a span, and how many
+// links those are.
+func CutOff(s *scenario.Scenario, machines int, indices []int, span scenario.Span) (faults []scenario.Fault, links int, err error) {
+	if err := checkOutage(machines, indices, span); err != nil {
+		return nil, 0, err
+	}
+	machineOf := shares(s, machines)
+	crosses := func(link int) bool {
+		return slices.Contains(indices, machineOf[s.Links[link].A]) != slices.Contains(indices, machineOf[s.Links[link].B])
+	}
+	switches := func(f scenario.Fault) (bears, cut bool) {
+		return f.Action == scenario.Cut || f.Action == scenario.Restore, f.Action == scenario.Cut
+	}
+	for _, f := range s.Faults {
+		if bears, _ := switches(f); !bears || f.At < span.From || f.At > span.To || !crosses(f.Target) {
+			faults = append(faults, f)
+		}
+	}
+	for link, cuts := range s.Spells(len(s.Links), switches) {
+		if !crosses(link) {
+			continue
+		}
+		links++
+		if cuts.UpAt(span.From - 1) {
+			faults = append(faults, scenario.Fault{At: span.From, Action: scenario.Cut, Target: link})
+		}
+		if cuts.UpAt(span.To) {
+			faults = append(faults, scenario.Fault{At: span.To, Action: scenario.Restore, Target: link})
+		}
+	}
+	return inOrder(faults), links, nil
+}
+
+func checkOutage(machines int, indices []int, span scenario.Span) error {
+	if span.From < 0 || span.To <= span.From || span.To > scenario.MaxTime {
+		return fmt.Errorf("an outage from %s to %s is not possible: it ends after it begins, within 0s to %s",
+			span.From, span.To, scenario.MaxTime)
+	}
+	for _, index := range indices {
+		if err := checkIndex(index, machines); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func inOrder(faults []scenario.Fault) []scenario.Fault {
 	slices.SortStableFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
-	return faults, nodes, nil
+	return faults
 }
 
 // withOutage rewrites one node's faults until the end of the span. Those at its very ends count as inside it, so

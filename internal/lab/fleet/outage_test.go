@@ -61,6 +61,40 @@ func TestOutageMergesWithAnyFaults(t *testing.T) {
 	}
 }
 
+func TestACutOffMergesWithAnyCuts(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		s := ring()
+		state := s.NewState()
+		for at := range time.Duration(40) {
+			f := scenario.Fault{At: at / 2, Action: scenario.Action(random.IntN(int(scenario.Start) + 1)), Target: random.IntN(4)}
+			if changed, _ := state.Apply(f); changed {
+				s.Faults = append(s.Faults, f)
+			}
+		}
+		before, span := s.Timeline(), scenario.Span{From: time.Duration(random.IntN(20))}
+		span.To = span.From + 1 + time.Duration(random.IntN(8))
+		faults, links, err := CutOff(s, 2, []int{random.IntN(2)}, span)
+		if err != nil || links != 2 {
+			t.Fatalf("%d links are cut: %v", links, err)
+		}
+		s.Faults, state = faults, s.NewState()
+		for _, f := range faults {
+			if changed, err := state.Apply(f); !changed {
+				t.Fatalf("a cut of %v left %+v (%v) in %v", span, f, err, faults)
+			}
+		}
+		for link, after := range s.Timeline().Links {
+			for at := range time.Duration(30) {
+				out := link%2 == 1 && at >= span.From && at < span.To
+				if want := before.Links[link].UpAt(at) && !out; after.UpAt(at) != want {
+					t.Fatalf("with a cut of %v, link %d at %d should be up: %v\n%v", span, link, at, want, faults)
+				}
+			}
+		}
+	}
+}
+
 func TestOutageRefusesNonsense(t *testing.T) {
 	for index, span := range []scenario.Span{{From: 2, To: 2}, {From: -1, To: 2}, {From: 1, To: 2}} {
 		if _, _, err := Outage(ring(), 2, []int{index}, span); err == nil {

@@ -161,6 +161,9 @@ func (r *run) play(ctx context.Context) {
 	work.Go(func() { r.showProgress(playing) })
 	work.Go(func() { r.watchMemory(playing) })
 	work.Go(func() { r.watchLoad(playing) })
+	if r.Notes != nil {
+		work.Go(func() { r.takeNotes(playing) })
+	}
 	r.dispatch(playing, &work)
 	if r.spread != nil {
 		// No machine knows whether another still waits for mail, so all use the whole overtime.

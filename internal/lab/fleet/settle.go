@@ -32,7 +32,7 @@ type survey struct {
 
 func (f *fleet) newSurvey() *survey {
 	s := &survey{fleet: f, said: f.launched}
-	pieces := f.pieces()
+	pieces := f.pieces(func(int) bool { return true })
 	size := make([]int, len(pieces)+1)
 	for _, piece := range pieces {
 		size[piece]++
@@ -129,15 +129,15 @@ func (r *run) awaitStart(ctx context.Context) error {
 	return err
 }
 
-// pieces gives the same number to all nodes that usable links join.
-func (f *fleet) pieces() []int {
+// pieces gives the same number to all nodes that are joined by links that are usable and up.
+func (f *fleet) pieces(up func(link int) bool) []int {
 	pieces := make([]int, len(f.edges))
 	for first := range pieces {
 		for todo := []int{first}; len(todo) > 0; todo = todo[1:] {
 			if node := todo[0]; pieces[node] == 0 {
 				pieces[node] = first + 1
 				for _, edge := range f.edges[node] {
-					if f.scenario.Links[edge.Link].Usable() {
+					if f.scenario.Links[edge.Link].Usable() && up(edge.Link) {
 						todo = append(todo, edge.Friend)
 					}
 				}
