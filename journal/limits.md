@@ -123,13 +123,13 @@ Its histories are in [couriers.md](couriers.md#blank-receipts), with those of a 
 ### Unmeasured time
 
 **Histories.** The node and its friends were off for two hours. Or for a second, and its clock was set forward.
-For an age: the question and then the letter each wait 3 s. Or the answer waits 3 s, and the destination's clock began 3 s higher.
+For an age: the question and then the letter each wait 3 s. Or the answer waits 3 s, and the destination's clock and its time of day are both 3 s higher.
 With `ask_first = false`: the letter comes at once. Or it waits 3 s, and its sender's time of day is 3 s ahead. [Only a question tells those apart](bugs/age-of-an-unasked-letter.md).
 
 **Tried.** Friends' times of day are as often wrong. Asking until an answer is quick stops mail on a long path, and a question after the arrival can be held up too.
 Taking the other bound makes an age wrong after one wait, and not after two.
 
-**Side.** The time counts, since mail that is hours overdue can do harm and a failure is explicit. An age errs towards too young.
+**Side.** The time counts, since mail that is hours overdue can do harm and a failure is explicit. An age [goes by the times of day](bugs/ages-behind-a-queue.md) if the round trip allows that they agree, and otherwise errs towards too young.
 
 ### A pipe
 

@@ -142,6 +142,7 @@ func TestLimitUnmeasuredTimeAnAgeLeavesOutAtMostTheShorterOfTwoWaits(t *testing.
 	var most time.Duration
 	for after := time.Duration(0); after < 20*ms; after += 2 * ms { // only some of these catch the first question
 		w := twoTowns(t, 1, 1, 10_000)
+		w.StepClock("clinic", time.Hour)
 		w.become(resumption, "delivered", w.write(0, "m1")...)
 		w.Run(5 * time.Minute)
 		accepted := w.heldUpAfter(func() { w.Send("home", labelled("clinic", "late", 0)); w.Run(after) })

@@ -6,22 +6,43 @@ import (
 	"harborline.example/voltmesh/internal/mail/letter"
 )
 
-const drift = 50 // clocks run within 2% of each other
+const (
+	drift = 50 // clocks run within 2% of each other
+	// Times of day count as agreeing unless the readings show them to be further apart than this.
+	agreeing = time.Second
+)
 
 // theirClock is what is known of a destination's clock. See [letter.Answer.Clock].
 type theirClock struct {
-	ahead time.Duration // the most by which it is, or 0 if it does not say
-	at    time.Duration // when that was so
+	least, most time.Duration // by which it can be ahead
+	at          time.Duration // when that was so
+	ahead       time.Duration // the best guess between those, or 0 if it does not say
+	skew        time.Duration // between the two times of day, if that guess is right
 }
 
-// read takes a reading that was made between two moments. A request that was held up makes the clock seem further
-// ahead, and as much of each later letter's way would not count. So a closer bound stays while it fits the readings.
-func (c *theirClock) read(asked, heard, reading time.Duration) {
-	least, most := reading-heard, reading+time.Millisecond-asked
-	if before := c.ahead + (heard-c.at)/drift; c.ahead != 0 && least <= before {
-		most = min(most, before)
+// read takes a reading that was made between two moments. They cannot tell whether the request was held up or its answer.
+// The times of day can, if they agree, or differ as they did before. If they do neither, ages err towards too young.
+func (c *theirClock) read(asked, heard time.Duration, today letter.Day, a *letter.Answer) {
+	c.narrow(heard, a.Clock-heard, a.Clock+time.Millisecond-asked)
+	if c.ahead = c.most; today == 0 || a.Day == 0 {
+		return
 	}
-	c.ahead, c.at = most, heard
+	byDay := a.Clock + today.Sub(a.Day) - heard
+	for _, guess := range [...]time.Duration{byDay, byDay + c.skew} {
+		if near := min(max(guess, c.least), c.most); (near - guess).Abs() <= agreeing {
+			c.ahead = near
+			break
+		}
+	}
+	c.skew = c.ahead - byDay
+}
+
+// narrow keeps the closer of the old and new bounds, unless they are of different clocks.
+func (c *theirClock) narrow(now, least, most time.Duration) {
+	if drifted := (now - c.at) / drift; c.ahead != 0 && least <= c.most+drifted && c.least-drifted <= most {
+		least, most = max(least, c.least-drifted), min(most, c.most+drifted)
+	}
+	c.least, c.most, c.at = least, most, now
 }
 
 // fresh reports whether there is a reading, and the clocks cannot have drifted a second from it.
