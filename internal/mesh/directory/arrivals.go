@@ -40,22 +40,22 @@ func (a *arrivals) note(now time.Duration, lines []line) {
 }
 
 // hearAskArrivals answers with those after the so many that the asker has heard. That count may be of another book.
-func (d *Directory) hearAskArrivals(now time.Duration, from relay.Address, heard uint64) {
-	a := &d.book.arrivals
+func (c *clerk) hearAskArrivals(now time.Duration, from relay.Address, heard uint64) {
+	a := &c.arrivals
 	ids := a.ids
 	if unheard := a.count - heard; unheard < uint64(len(ids)) {
 		ids = ids[len(ids)-int(unheard):]
 	}
 	if n := min(len(ids), mostPolled); n > 0 {
-		d.sendListed(now, from, a.count-uint64(len(ids)-n), ids[:n])
+		c.sendListed(now, from, a.count-uint64(len(ids)-n), ids[:n])
 	}
 }
 
 // askArrivals does so if a round is slow, and no more often than the polls' share of the way can carry the answers.
-func (d *Directory) askArrivals(now time.Duration) {
-	p := &d.lookups.poll
+func (l *lookups) askArrivals(now time.Duration) {
+	p := &l.poll
 	if p.slow = p.slow || now >= p.roundAt+slowRound; p.slow && p.answered && now >= p.arrivalsAt {
-		p.arrivalsAt = now + max(pollGap, d.airtime(p.landmark, mostBody*pollShare)) + d.slowness(now)
-		d.sendToPolled(now, message{verb: verbArrivals, number: p.arrivals})
+		p.arrivalsAt = now + max(pollGap, l.airtime(p.landmark, mostBody*pollShare)) + l.slowness(now)
+		l.sendToPolled(now, message{verb: verbArrivals, number: p.arrivals})
 	}
 }

@@ -19,21 +19,21 @@ const (
 )
 
 // hedgeSoon follows a question to that node or landmark.
-func (d *Directory) hedgeSoon(now time.Duration, q *lookup, asked wire.ID) {
-	way := d.anchoring.reach
+func (l *lookups) hedgeSoon(now time.Duration, q *lookup, asked wire.ID) {
+	way := l.anchoring.reach
 	if asked.Landmark() {
-		way = d.distance(asked)
+		way = l.distance(asked)
 	}
-	if q.unanswered = append(q.unanswered[max(0, len(q.unanswered)-hedgeBurst):], asked); !d.crowded(asked) {
-		d.lookups.timed.Set(q, min(q.nextAt, now+way.Travel()+hedgeSlack+hedgeHops*d.relay.Links.Lag(now)))
+	if q.unanswered = append(q.unanswered[max(0, len(q.unanswered)-hedgeBurst):], asked); !l.crowded(asked) {
+		l.timed.Set(q, min(q.nextAt, now+way.Travel()+hedgeSlack+hedgeHops*l.relay.Links.Lag(now)))
 	}
 }
 
-func (d *Directory) hedge(now time.Duration, q *lookup) {
-	d.lookups.timed.Set(q, q.nextAt)
-	others := slices.DeleteFunc(d.nearLandmarks(), func(id wire.ID) bool { return slices.Contains(q.unanswered, id) || d.crowded(id) })
-	if q.unanswered != nil && len(others) > 0 && d.lookups.hedges.Take(now, 1, hedgeBurst, hedgeGap) == 0 {
-		d.sendQuestion(now, relay.Address{ID: others[0]}, q.id, uint64(wire.Bit(q.doubt, wantsNews))|absence)
-		d.hedgeSoon(now, q, others[0])
+func (l *lookups) hedge(now time.Duration, q *lookup) {
+	l.timed.Set(q, q.nextAt)
+	others := slices.DeleteFunc(l.anchoring.nearLandmarks(), func(id wire.ID) bool { return slices.Contains(q.unanswered, id) || l.crowded(id) })
+	if q.unanswered != nil && len(others) > 0 && l.hedges.Take(now, 1, hedgeBurst, hedgeGap) == 0 {
+		l.sendQuestion(now, relay.Address{ID: others[0]}, q.id, uint64(wire.Bit(q.doubt, wantsNews))|absence)
+		l.hedgeSoon(now, q, others[0])
 	}
 }

@@ -54,31 +54,31 @@ func (m *message) alight() (r ride, ok bool) {
 
 // mayIntroduce reports whether a member's record should go ahead of its first letter, and not in it. The letter is
 // then shorter at each hop, but the two take more bytes in all.
-func (d *Directory) mayIntroduce(now time.Duration, member wire.ID, to relay.Address) bool {
-	return d.book.roll.members[member].stamp != 0 && d.relay.Limit(to) == field.Limit{} && !d.busy(now)
+func (c *clerk) mayIntroduce(now time.Duration, member wire.ID, to relay.Address) bool {
+	return c.roll.members[member].stamp != 0 && c.relay.Limit(to) == field.Limit{} && !c.busy(now)
 }
 
-func (d *Directory) introduce(now time.Duration, member, to relay.Address, rider []byte) {
-	m := message{verb: verbFound, subject: member.ID, body: []byte(d.book.records[member.ID])}
+func (c *clerk) introduce(now time.Duration, member, to relay.Address, rider []byte) {
+	m := message{verb: verbFound, subject: member.ID, body: []byte(c.records[member.ID])}
 	p := packetOf(to, m.carry(ride{member.Anchors, rider}))
 	p.Head = min(len(m.encode()), relay.MaxHead)
-	d.relay.Send(now, p)
+	c.relay.Send(now, p)
 }
 
 // hearIntroduction takes the record only of a stranger. Nothing vouches for the anchors, so they never replace any.
-func (d *Directory) hearIntroduction(now time.Duration, id wire.ID, encoded []byte, r ride) bool {
+func (l *lookups) hearIntroduction(now time.Duration, id wire.ID, encoded []byte, r ride) bool {
 	if len(encoded) == 0 {
 		return true
 	}
-	if !d.user.Knows(id) {
-		record, ok := d.checkRecord(id, encoded)
+	if !l.user.Knows(id) {
+		record, ok := l.checkRecord(id, encoded)
 		if !ok {
 			return false
 		}
-		d.user.Found(now, Finding{Address: relay.Address{ID: id, Anchors: r.anchors}, Record: record})
+		l.user.Found(now, Finding{Address: relay.Address{ID: id, Anchors: r.anchors}, Record: record})
 	}
-	if len(r.rider) > 0 && d.riders.Take(now, 1, riderBurst, riderGap) == 0 {
-		d.user.Ridden(now, id, r.rider)
+	if len(r.rider) > 0 && l.riders.Take(now, 1, riderBurst, riderGap) == 0 {
+		l.user.Ridden(now, id, r.rider)
 	}
 	return true
 }

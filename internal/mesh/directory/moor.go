@@ -26,50 +26,50 @@ type mooring struct {
 	given        []wire.ID // the landmarks that senders may have as this node's anchors
 }
 
-// Anchors are the landmarks by which this node can be reached.
-func (d *Directory) Anchors() (anchors relay.Anchors) {
-	published := d.anchoring.published
-	if len(d.mooring.standIns) == 0 {
+// address has the published anchors, or those that stand in for them.
+func (a *anchoring) address() (anchors relay.Anchors) {
+	published := a.published
+	if len(a.mooring.standIns) == 0 {
 		return published
 	}
-	gone := func(id wire.ID) bool { return !d.inReach(id) }
-	copy(anchors[:], append(slices.DeleteFunc(published.List(), gone), d.mooring.standIns...))
+	gone := func(id wire.ID) bool { return !a.inReach(id) }
+	copy(anchors[:], append(slices.DeleteFunc(published.List(), gone), a.mooring.standIns...))
 	return anchors
 }
 
 // holds reports whether this node's field seems to reach an anchor. The fall is about the same both ways.
-func (d *Directory) holds(id wire.ID) bool {
-	for _, c := range d.anchoring.chosen {
-		if c.id == id && (c.short || c.confirmed && d.distance(id) <= c.confirmedAt+field.Neper) {
+func (a *anchoring) holds(id wire.ID) bool {
+	for _, c := range a.chosen {
+		if c.id == id && (c.short || c.confirmed && a.distance(id) <= c.confirmedAt+field.Neper) {
 			return !c.short
 		}
 	}
-	return d.distance(id) <= d.anchoring.reach
+	return a.distance(id) <= a.reach
 }
 
 // moorings are the anchors that need tethers, and the landmarks that should stand in.
-func (d *Directory) moorings() (lost, standIns []wire.ID) {
-	published := d.anchoring.published.List()
+func (a *anchoring) moorings() (lost, standIns []wire.ID) {
+	published := a.published.List()
 	for _, id := range published {
-		if d.inReach(id) && !d.holds(id) {
+		if a.inReach(id) && !a.holds(id) {
 			lost = append(lost, id)
 		}
 	}
-	if len(published) == 0 || slices.ContainsFunc(published, d.holds) {
+	if len(published) == 0 || slices.ContainsFunc(published, a.holds) {
 		return lost, nil
 	}
-	standIns = slices.DeleteFunc(d.nearLandmarks(), func(id wire.ID) bool { return slices.Contains(published, id) })
+	standIns = slices.DeleteFunc(a.nearLandmarks(), func(id wire.ID) bool { return slices.Contains(published, id) })
 	const enough = 2 // the nearest may be dead, and its field still falling
 	return lost, standIns[:min(len(standIns), max(0, enough-len(lost)))]
 }
 
 // moor returns when to look again.
-func (d *Directory) moor(now time.Duration) time.Duration {
-	a, m := &d.anchoring, &d.mooring
+func (a *anchoring) moor(now time.Duration) time.Duration {
+	m := &a.mooring
 	if at := a.firstHeard + stillFor; a.resuming && now < at { // its anchors may be booting too
 		return at
 	}
-	lost, standIns := d.moorings()
+	lost, standIns := a.moorings()
 	if len(lost)+len(standIns) == 0 {
 		m.since = 0
 	} else if m.since == 0 {
@@ -77,28 +77,28 @@ func (d *Directory) moor(now time.Duration) time.Duration {
 	}
 	if m.since == 0 || now >= m.since+longestAdrift {
 		m.tethered, m.standIns = nil, nil
-		d.leaveAddress(now)
+		a.leaveAddress(now)
 		return wire.Never
 	}
 	if now >= m.dueAt {
-		m.tethered, m.dueAt = nil, now+firstMooringGap+(now-m.since)/4+d.slowness(now)
+		m.tethered, m.dueAt = nil, now+firstMooringGap+(now-m.since)/4+a.slowness(now)
 	}
-	m.standIns = slices.DeleteFunc(standIns, d.crowded) // a whole town may be adrift behind one link
-	d.layTethers(now, append(slices.DeleteFunc(lost, d.crowded), m.standIns...))
+	m.standIns = slices.DeleteFunc(standIns, a.crowded) // a whole town may be adrift behind one link
+	a.layTethers(now, append(slices.DeleteFunc(lost, a.crowded), m.standIns...))
 	return m.dueAt
 }
 
 // layTethers leaves those be whose landmarks have not moved.
-func (d *Directory) layTethers(now time.Duration, landmarks []wire.ID) {
-	m := &d.mooring
+func (a *anchoring) layTethers(now time.Duration, landmarks []wire.ID) {
+	m := &a.mooring
 	laid := m.tethered
 	m.tethered = nil
 	for _, id := range landmarks {
-		c := anchor{id: id, distance: d.distance(id)}
+		c := anchor{id: id, distance: a.distance(id)}
 		if i := slices.IndexFunc(laid, c.near); i >= 0 {
 			c = laid[i]
 		} else {
-			d.send(now, relay.Address{ID: id}, message{verb: verbTether, number: helloStamp*uint64(stampOf(d.record)) | helloPressing})
+			a.send(now, relay.Address{ID: id}, message{verb: verbTether, number: helloStamp*uint64(stampOf(a.record)) | helloPressing})
 		}
 		if m.tethered = append(m.tethered, c); !slices.Contains(m.given, id) {
 			m.given = append(m.given, id)
@@ -107,20 +107,20 @@ func (d *Directory) layTethers(now time.Duration, landmarks []wire.ID) {
 }
 
 // leaveAddress gives this node's anchors to the landmarks that are no longer among them.
-func (d *Directory) leaveAddress(now time.Duration) {
-	m, anchors := &d.mooring, d.Anchors()
+func (a *anchoring) leaveAddress(now time.Duration) {
+	m, anchors := &a.mooring, a.address()
 	for _, id := range m.given {
-		if !slices.Contains(anchors.List(), id) && d.inReach(id) {
-			d.send(now, relay.Address{ID: id}, message{verb: verbMoved, anchors: anchors})
+		if !slices.Contains(anchors.List(), id) && a.inReach(id) {
+			a.send(now, relay.Address{ID: id}, message{verb: verbMoved, anchors: anchors})
 		}
 	}
 	m.given = append(m.given[:0], anchors.List()...)
 }
 
-func (d *Directory) hearMoved(from wire.ID, anchors relay.Anchors) {
-	if m, ok := d.book.roll.members[from]; ok {
+func (r *roll) hearMoved(from wire.ID, anchors relay.Anchors) {
+	if m, ok := r.members[from]; ok {
 		m.moved = anchors
-		d.book.roll.members[from] = m
+		r.members[from] = m
 	}
 }
 

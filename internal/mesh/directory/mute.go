@@ -45,43 +45,32 @@ type mutes struct {
 	doublings int
 }
 
-// clearWay reports whether nothing on the way to a landmark is known to be thin, loaded or short of processor time.
-func (d *Directory) clearWay(now time.Duration, landmark wire.ID) bool {
-	return !d.crowded(landmark) && d.Unhurried(now)
-}
-
-// crowded reports whether the way up a field is thin or loaded.
-func (d *Directory) crowded(id wire.ID) bool { return d.relay.Fields.Limit(id) != field.Limit{} }
-
-// Unhurried reports whether processors show no sign of a shortage, so that a silence is not to be put down to one.
-func (d *Directory) Unhurried(now time.Duration) bool { return d.slowness(now) < firstSlowness }
-
 // noteHello counts a hello against an anchor until it answers, unless it has reason to take seconds.
-func (d *Directory) noteHello(now time.Duration, c *anchor) {
-	if c.silence.hellos == 0 || d.distance(c.id) >= promptWithin || !d.clearWay(now, c.id) {
+func (a *anchoring) noteHello(now time.Duration, c *anchor) {
+	if c.silence.hellos == 0 || a.distance(c.id) >= promptWithin || !a.clearWay(now, c.id) {
 		c.silence = silence{since: now}
 	}
 	c.silence.hellos++
 }
 
 // passOverMutes gives up the anchors if all of them are mute, and there is another landmark to try.
-func (d *Directory) passOverMutes(now time.Duration) {
-	m, chosen := &d.anchoring.mutes, d.anchoring.chosen
-	maps.DeleteFunc(m.until, func(id wire.ID, until time.Duration) bool { return now >= until || !d.inReach(id) })
+func (a *anchoring) passOverMutes(now time.Duration) {
+	m, chosen := &a.mutes, a.chosen
+	maps.DeleteFunc(m.until, func(id wire.ID, until time.Duration) bool { return now >= until || !a.inReach(id) })
 	mayAnswer := func(c anchor) bool {
-		return d.inReach(c.id) && (c.silence.hellos <= muteAfter || now < c.silence.since+mutePatience<<m.doublings)
+		return a.inReach(c.id) && (c.silence.hellos <= muteAfter || now < c.silence.since+mutePatience<<m.doublings)
 	}
 	untried := func(id wire.ID) bool {
 		return m.until[id] == 0 && !slices.ContainsFunc(chosen, func(c anchor) bool { return c.id == id })
 	}
-	if !slices.ContainsFunc(d.landmarks, func(id wire.ID) bool { return m.until[id] == 0 }) { // the others have gone
+	if !slices.ContainsFunc(a.landmarks, func(id wire.ID) bool { return m.until[id] == 0 }) { // the others have gone
 		m.until = nil
 	}
-	if slices.ContainsFunc(chosen, mayAnswer) || !slices.ContainsFunc(d.landmarks, untried) {
+	if slices.ContainsFunc(chosen, mayAnswer) || !slices.ContainsFunc(a.landmarks, untried) {
 		return
 	}
 	for _, c := range chosen {
-		if d.inReach(c.id) && m.until[c.id] == 0 && len(m.until) < mostMute {
+		if a.inReach(c.id) && m.until[c.id] == 0 && len(m.until) < mostMute {
 			if m.until == nil {
 				m.until = map[wire.ID]time.Duration{}
 			}
@@ -101,17 +90,17 @@ func (m *mutes) pardon(landmark wire.ID) bool {
 }
 
 // furtherLandmark picks one of the next nearest, for a name that those near by do not find, or find in the wrong place.
-func (d *Directory) furtherLandmark(now time.Duration, near []wire.ID, turn int) (id wire.ID, ok bool) {
-	if d.Anchors() == (relay.Anchors{}) { // its answer would have no way back
+func (a *anchoring) furtherLandmark(now time.Duration, near []wire.ID, turn int) (id wire.ID, ok bool) {
+	if a.address() == (relay.Anchors{}) { // its answer would have no way back
 		return 0, false
 	}
-	others := slices.DeleteFunc(slices.Clone(d.landmarks), func(id wire.ID) bool {
-		return slices.Contains(near, id) || !d.inReach(id) || d.anchoring.mutes.until[id] != 0
+	others := slices.DeleteFunc(slices.Clone(a.landmarks), func(id wire.ID) bool {
+		return slices.Contains(near, id) || !a.inReach(id) || a.mutes.until[id] != 0
 	})
 	if len(others) == 0 {
 		return 0, false
 	}
-	slices.SortStableFunc(others, d.byDistance)
+	slices.SortStableFunc(others, a.byDistance)
 	id = others[turn%min(len(others), furtherLandmarks)]
-	return id, d.clearWay(now, id)
+	return id, a.clearWay(now, id)
 }

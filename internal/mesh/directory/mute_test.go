@@ -14,9 +14,9 @@ func (d *desk) ignoredFor(from time.Duration, id wire.ID) time.Duration {
 	a := &d.anchoring
 	a.chosen = []anchor{{id: id}}
 	for now := from; now < from+5*time.Minute; now += time.Second {
-		d.noteHello(now, &a.chosen[0])
-		d.passOverMutes(now)
-		if !slices.ContainsFunc(d.nearest(), func(c anchor) bool { return c.id == id }) {
+		d.anchoring.noteHello(now, &a.chosen[0])
+		d.anchoring.passOverMutes(now)
+		if !slices.ContainsFunc(d.anchoring.nearest(), func(c anchor) bool { return c.id == id }) {
 			return now - from
 		}
 	}
@@ -26,7 +26,7 @@ func (d *desk) ignoredFor(from time.Duration, id wire.ID) time.Duration {
 func TestAnAnchorThatWasOnlySlowIsTakenBackAndGivenLonger(t *testing.T) {
 	d := newDesk()
 	first := d.ignoredFor(time.Second, neighbourID)
-	d.hearAnswer(time.Minute, message{verb: verbHeard, subject: neighbourID, number: uint64(stampOf(d.record))})
+	d.anchoring.hearAnswer(time.Minute, message{verb: verbHeard, subject: neighbourID, number: uint64(stampOf(d.record))})
 	if second := d.ignoredFor(time.Minute, neighbourID); first != mutePatience || second != 2*mutePatience {
 		t.Fatalf("it was passed over after %v, and then after %v", first, second)
 	}
@@ -39,7 +39,7 @@ func TestTheLastLandmarkIsNeverPassedOver(t *testing.T) {
 	}
 	d.relay.Fields.Hold(10*time.Minute, 7, field.None)
 	d.listLandmarks(10 * time.Minute)
-	if d.passOverMutes(10 * time.Minute); len(d.nearest()) != 1 {
+	if d.anchoring.passOverMutes(10 * time.Minute); len(d.anchoring.nearest()) != 1 {
 		t.Fatal("the first was not taken back when the other had gone")
 	}
 }

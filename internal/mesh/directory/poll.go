@@ -51,8 +51,8 @@ func (p *poll) begin(now time.Duration) {
 }
 
 // sendPoll sends the next packet of a round, or begins a round if one is needed.
-func (d *Directory) sendPoll(now time.Duration) {
-	l, p, near := &d.lookups, &d.lookups.poll, d.nearLandmarks()
+func (l *lookups) sendPoll(now time.Duration) {
+	p, near := &l.poll, l.anchoring.nearLandmarks()
 	if len(near) == 0 || l.rations[hurriedClass].line.Len()+l.rations[otherClass].line.Len() == 0 {
 		p.running, p.rest, p.slow = false, nil, false
 		return
@@ -63,7 +63,7 @@ func (d *Directory) sendPoll(now time.Duration) {
 	if len(p.rest) == 0 {
 		p.rest, p.roundAt = slices.Sorted(maps.Keys(l.open)), now
 	}
-	d.askArrivals(now)
+	l.askArrivals(now)
 	var body []byte
 	for last, names := uint64(0), 0; len(p.rest) > 0 && names < mostPolled; p.rest = p.rest[1:] {
 		switch q := l.open[p.rest[0]]; {
@@ -76,21 +76,21 @@ func (d *Directory) sendPoll(now time.Duration) {
 		}
 	}
 	if body != nil {
-		d.sendToPolled(now, message{verb: verbPoll, number: uint64(wire.Bit(!p.answered, wantsAnswer)), body: body})
+		l.sendToPolled(now, message{verb: verbPoll, number: uint64(wire.Bit(!p.answered, wantsAnswer)), body: body})
 	}
-	if p.dueAt = now + d.airtime(near[0], (len(body)+pollOverhead)*pollShare); len(p.rest) == 0 {
-		p.rest, p.dueAt = nil, max(p.dueAt, p.roundAt+pollGap+d.slowness(now))
+	if p.dueAt = now + l.airtime(near[0], (len(body)+pollOverhead)*pollShare); len(p.rest) == 0 {
+		p.rest, p.dueAt = nil, max(p.dueAt, p.roundAt+pollGap+l.slowness(now))
 	}
 }
 
-func (d *Directory) sendToPolled(now time.Duration, m message) {
-	packet := packetOf(relay.Address{ID: d.lookups.poll.landmark}, m)
-	packet.FromAnchors = d.Anchors()
-	d.relay.Send(now, packet)
+func (l *lookups) sendToPolled(now time.Duration, m message) {
+	packet := packetOf(relay.Address{ID: l.poll.landmark}, m)
+	packet.FromAnchors = l.anchoring.address()
+	l.relay.Send(now, packet)
 }
 
 // hearPoll answers only if some name is listed, or it is asked to.
-func (d *Directory) hearPoll(now time.Duration, from relay.Address, m message) bool {
+func (c *clerk) hearPoll(now time.Duration, from relay.Address, m message) bool {
 	var prefixes []uint64
 	in := wire.NewReader(m.body)
 	for last := uint64(0); in.Len() > 0; prefixes = append(prefixes, last) {
@@ -100,26 +100,26 @@ func (d *Directory) hearPoll(now time.Duration, from relay.Address, m message) b
 		return false
 	}
 	var listed []wire.ID
-	for _, p := range d.book.pages {
-		if d.inReach(p.landmark) {
+	for _, p := range c.pages {
+		if c.inReach(p.landmark) {
 			listed = append(listed, p.presentAmong(prefixes)...)
 		}
 	}
 	slices.Sort(listed)
 	listed = slices.Compact(listed)
 	if listed != nil || m.number&wantsAnswer != 0 {
-		d.sendListed(now, from, 0, listed[:min(len(listed), mostPolled)])
+		c.sendListed(now, from, 0, listed[:min(len(listed), mostPolled)])
 	}
 	return true
 }
 
 // sendListed gives the count of arrivals up to the last of these, or 0 in answer to a poll.
-func (d *Directory) sendListed(now time.Duration, to relay.Address, arrivals uint64, ids []wire.ID) {
+func (v *view) sendListed(now time.Duration, to relay.Address, arrivals uint64, ids []wire.ID) {
 	var body []byte
 	for _, id := range ids {
 		body = wire.AppendID(body, id)
 	}
-	d.send(now, to, message{verb: verbListed, subject: d.relay.Landmark, number: arrivals, body: body})
+	v.send(now, to, message{verb: verbListed, subject: v.relay.Landmark, number: arrivals, body: body})
 }
 
 // presentAmong returns the nodes that a page lists, of those with some sorted prefixes.
@@ -137,8 +137,8 @@ func (p *page) presentAmong(prefixes []uint64) (ids []wire.ID) {
 	return ids
 }
 
-func (d *Directory) hearListed(now time.Duration, m message) bool {
-	if p := &d.lookups.poll; m.subject == p.landmark {
+func (l *lookups) hearListed(now time.Duration, m message) bool {
+	if p := &l.poll; m.subject == p.landmark {
 		p.answered, p.arrivals = true, cmp.Or(m.number, p.arrivals)
 	}
 	if len(m.body)%wire.IDSize != 0 {
@@ -148,14 +148,14 @@ func (d *Directory) hearListed(now time.Duration, m message) bool {
 	for in := wire.NewReader(m.body); in.Len() > 0; {
 		ids = append(ids, in.ID())
 	}
-	d.hearWatched(now, m.subject, m.number, ids)
+	l.watch.hearWatched(now, m.subject, m.number, ids)
 	for _, id := range ids {
-		q := d.lookups.open[id]
+		q := l.open[id]
 		if q == nil || q.listed {
 			continue
 		}
 		if q.listed, q.absent, q.polled, q.hurried = true, false, false, 0; !q.resting {
-			d.claim(now, q)
+			l.claim(now, q)
 		}
 	}
 	return true

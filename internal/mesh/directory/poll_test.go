@@ -50,7 +50,7 @@ func (d *desk) lookUpMany(names int, lasting time.Duration) (asked, questions in
 			case m.verb == verbLookUp && m.subject != clinicID:
 				subjects[m.subject], questions = true, questions+1
 			case m.verb == verbPoll:
-				d.hearPoll(now, relay.Address{ID: 7}, m)
+				d.book.clerk.hearPoll(now, relay.Address{ID: 7}, m)
 			case m.verb == verbListed:
 				d.hearListed(now, m)
 			}

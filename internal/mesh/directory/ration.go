@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"container/list"
 	"time"
 
@@ -46,28 +45,27 @@ type claim struct {
 }
 
 // Waiting reports whether a node's look-up stands in line, behind those of other names that have not answered.
-func (d *Directory) Waiting(id wire.ID) bool {
-	q := d.lookups.open[id]
+func (l *lookups) Waiting(id wire.ID) bool {
+	q := l.open[id]
 	return q != nil && q.place != nil
 }
 
 // Hurry puts the next few questions of an open look-up ahead of the others, and ends its wait for the next.
-func (d *Directory) Hurry(now time.Duration, id wire.ID) {
-	if q := d.lookups.open[id]; q != nil {
+func (l *lookups) Hurry(now time.Duration, id wire.ID) {
+	if q := l.open[id]; q != nil {
 		if q.hurried = patientLookups; q.place != nil || !q.resting && now >= q.askedAt+firstLookWait {
-			d.claim(now, q)
+			l.claim(now, q)
 		}
 	}
 }
 
 // claim asks a look-up's next question, or puts it in line.
-func (d *Directory) claim(now time.Duration, q *lookup) {
-	l := &d.lookups
+func (l *lookups) claim(now time.Duration, q *lookup) {
 	l.unschedule(q)
 	switch q.class, q.paid = otherClass, 0; {
 	case q.hurried > 0:
 		q.class = hurriedClass
-	case q.listed || d.inReach(q.id) || d.relay.Links.Find(q.id) != nil:
+	case q.listed || l.inReach(q.id) || l.relay.Links.Find(q.id) != nil:
 		q.class = likelyClass
 	}
 	r := &l.rations[q.class]
@@ -77,7 +75,7 @@ func (d *Directory) claim(now time.Duration, q *lookup) {
 		q.place = r.line.PushBack(q)
 	}
 	if r.line.Front() == q.place {
-		d.serveLine(now, r)
+		l.serveLine(now, r)
 	}
 	if q.place != nil {
 		l.poll.begin(now)
@@ -85,15 +83,15 @@ func (d *Directory) claim(now time.Duration, q *lookup) {
 }
 
 // serveLine asks the questions that a ration allows.
-func (d *Directory) serveLine(now time.Duration, r *ration) {
+func (l *lookups) serveLine(now time.Duration, r *ration) {
 	gap := time.Duration(0) // a question that has nowhere to go is free
-	for _, landmark := range d.nearLandmarks() {
-		gap = max(gap, d.airtime(landmark, tokenBytes*rationShare))
+	for _, landmark := range l.anchoring.nearLandmarks() {
+		gap = max(gap, l.airtime(landmark, tokenBytes*rationShare))
 	}
 	for r.line.Len() > 0 {
 		q, tokens := r.line.Front().Value.(*lookup), 1
 		if q.expires <= now {
-			d.lookups.close(q)
+			l.close(q)
 			continue
 		}
 		if q.doubt {
@@ -106,19 +104,13 @@ func (d *Directory) serveLine(now time.Duration, r *ration) {
 			r.dueAt = now + wait
 			return
 		}
-		d.lookups.unschedule(q)
+		l.unschedule(q)
 		q.paid = time.Duration(tokens) * gap
-		d.ask(now, q)
+		l.ask(now, q)
 	}
 }
 
 func (l *lookups) refund(now time.Duration, q *lookup) {
 	r := &l.rations[q.class]
 	r.tokens, r.dueAt, q.paid = r.tokens-relay.Bucket(q.paid), now, 0
-}
-
-// airtime is the most that so many bytes take of the way to a landmark.
-func (d *Directory) airtime(landmark wire.ID, bytes int) time.Duration {
-	rate := cmp.Or(relay.Rate(d.relay.Fields.Limit(landmark)), relay.LeastUsualRate)
-	return time.Duration(float64(bytes) / rate * float64(time.Second))
 }

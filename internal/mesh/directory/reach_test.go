@@ -16,11 +16,11 @@ func TestAFieldIsNarrowedInSmallStepsThatAreFarApart(t *testing.T) {
 	}
 	a := &d.anchoring
 	a.chosen = []anchor{{id: neighbourID, distance: need}}
-	d.setReach(0, 50*field.Neper)
+	d.anchoring.setReach(0, 50*field.Neper)
 	var wastedUntil time.Duration
-	for now := d.narrow(time.Second); now != wire.Never; {
+	for now := d.anchoring.narrow(time.Second); now != wire.Never; {
 		was := a.reach
-		next := d.narrow(now)
+		next := d.anchoring.narrow(now)
 		if was-a.reach != spareReach || next < now+wastedAfter {
 			t.Fatalf("at %s the reach went from %d to %d, until %s", now, was, a.reach, next)
 		}
@@ -40,12 +40,12 @@ func TestAFieldIsNarrowedInSmallStepsThatAreFarApart(t *testing.T) {
 func TestAFieldAmongFewIsNarrowedInOneStepAfterACalm(t *testing.T) {
 	d := newDesk()
 	d.anchoring.chosen = []anchor{{id: neighbourID, distance: 10 * field.Neper}}
-	d.setReach(0, 50*field.Neper)
-	at := d.narrow(time.Second)
+	d.anchoring.setReach(0, 50*field.Neper)
+	at := d.anchoring.narrow(time.Second)
 	if d.anchoring.reach != 50*field.Neper || at < wastedAfter {
 		t.Fatalf("the reach is %d, until %s", d.anchoring.reach, at)
 	}
-	if d.narrow(at); d.anchoring.reach > 10*field.Neper {
+	if d.anchoring.narrow(at); d.anchoring.reach > 10*field.Neper {
 		t.Errorf("the reach is still %d", d.anchoring.reach)
 	}
 }
@@ -55,11 +55,11 @@ func TestAMarginThatALongLeapLeftIsGivenBack(t *testing.T) {
 	d := newDesk()
 	a := &d.anchoring
 	a.chosen = []anchor{{id: neighbourID, distance: distance}}
-	d.setReach(0, 40*field.Neper)
-	d.leap(0)
+	d.anchoring.setReach(0, 40*field.Neper)
+	d.anchoring.leap(0)
 	for now := time.Second; now != wire.Never; {
 		was := a.reach
-		if now = d.narrow(now); was-a.reach > spareReach {
+		if now = d.anchoring.narrow(now); was-a.reach > spareReach {
 			t.Fatalf("the reach fell from %d to %d at once", was, a.reach)
 		}
 	}
@@ -71,8 +71,8 @@ func TestAMarginThatALongLeapLeftIsGivenBack(t *testing.T) {
 func TestAFieldAmongFewIsNarrowedInStepsIfProcessorsWereLatelySlow(t *testing.T) {
 	d := newDesk()
 	d.anchoring.chosen, d.anchoring.slowUntil = []anchor{{id: neighbourID, distance: 10 * field.Neper}}, slowMemory
-	d.setReach(0, 50*field.Neper)
-	if d.narrow(d.narrow(time.Second)); d.anchoring.reach != 50*field.Neper-spareReach {
+	d.anchoring.setReach(0, 50*field.Neper)
+	if d.anchoring.narrow(d.anchoring.narrow(time.Second)); d.anchoring.reach != 50*field.Neper-spareReach {
 		t.Errorf("the reach is %d", d.anchoring.reach)
 	}
 }

@@ -17,15 +17,15 @@ const (
 
 // Recall asks once for such a record. A landmark that has begun since the node left lacks it. So besides the nearest ones,
 // each try asks another of those beyond, and some more of the nodes near by, which may have the node's card.
-func (d *Directory) Recall(now time.Duration, id wire.ID, try int) {
-	asked := d.nearLandmarks()
+func (l *lookups) Recall(now time.Duration, id wire.ID, try int) {
+	asked := l.anchoring.nearLandmarks()
 	if len(asked) > 0 {
-		if further, ok := d.furtherLandmark(now, asked, try); ok {
+		if further, ok := l.anchoring.furtherLandmark(now, asked, try); ok {
 			asked = append(asked, further)
 		}
 	}
 	var nearBy []wire.ID
-	for node := range d.relay.Fields.Small() {
+	for node := range l.relay.Fields.Small() {
 		nearBy = append(nearBy, node)
 	}
 	slices.Sort(nearBy)
@@ -33,7 +33,7 @@ func (d *Directory) Recall(now time.Duration, id wire.ID, try int) {
 		asked = append(asked, nearBy[(try*recallNearBy+i)%len(nearBy)])
 	}
 	for _, to := range asked {
-		d.sendQuestion(now, relay.Address{ID: to}, id, evenIfGone)
+		l.sendQuestion(now, relay.Address{ID: to}, id, evenIfGone)
 	}
 }
 
@@ -41,7 +41,7 @@ func (d *Directory) Recall(now time.Duration, id wire.ID, try int) {
 func (d *Directory) hearRecall(now time.Duration, from relay.Address, id wire.ID) {
 	var e entry
 	if d.book != nil && d.book.records[id] != "" {
-		e = d.entry(id, false)
+		e = d.book.entry(id, false)
 		e.record = []byte(d.book.records[id])
 	} else if l := d.relay.Links.Find(id); l != nil {
 		e.record = (&Record{Certificate: l.Friend, Era: FirstEra}).appendClaim(nil)

@@ -56,15 +56,15 @@ func parseRecord(encoded []byte) (r Record, err error) {
 }
 
 // checkRecord reports whether a record is genuine, and is of the keys that have that node's name.
-func (d *Directory) checkRecord(id wire.ID, encoded []byte) (Record, bool) {
+func (v *view) checkRecord(id wire.ID, encoded []byte) (Record, bool) {
 	r, err := parseRecord(encoded)
-	ok := err == nil && r.Certificate.Name.ID() == id && !d.self.Notices.Overrule(r.Certificate) && r.Certificate.IssuedBy(d.self.Authority) &&
+	ok := err == nil && r.Certificate.Name.ID() == id && !v.self.Notices.Overrule(r.Certificate) && r.Certificate.IssuedBy(v.self.Authority) &&
 		(r.Era == FirstEra || r.Certificate.Keys.Verify.Verify(recordPurpose, r.appendClaim(nil), r.signature))
 	return r, ok
 }
 
-func (d *Directory) genuine(id wire.ID, encoded []byte) bool {
-	_, ok := d.checkRecord(id, encoded)
+func (v *view) genuine(id wire.ID, encoded []byte) bool {
+	_, ok := v.checkRecord(id, encoded)
 	return ok
 }
 

@@ -17,7 +17,7 @@ func TestAMemberIsStruckOffAtTheSecondCallAndListedAgainAtTheFirst(t *testing.T)
 	}{{field.None, true}, {field.Top, true}, {field.None, true}, {field.None, false}, {field.Top, true}} {
 		now := time.Duration(i+1) * rollGap
 		d.relay.Fields.Hold(now, clinicID, call.level)
-		d.callRoll(now)
+		d.book.roll.callRoll(now)
 		if l, _, _ := d.book.page(d.relay.Landmark).latest(clinicID); l.present() != call.listed {
 			t.Errorf("after call %d its listing is %d", i+1, l)
 		}

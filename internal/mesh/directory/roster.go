@@ -47,6 +47,9 @@ type watched struct {
 }
 
 type watch struct {
+	*view
+	anchoring *anchoring
+
 	rosters        []*watched // the next to send a poll is first
 	sent, answered int        // polls
 	pollAt, dueAt  time.Duration
@@ -59,9 +62,7 @@ type watch struct {
 	followAt   time.Duration
 }
 
-// Watch has a roster polled afresh, and kept up to date until Unwatch.
-func (d *Directory) Watch(now time.Duration, r Roster) {
-	w := &d.watch
+func (w *watch) add(now time.Duration, r Roster) {
 	i := slices.IndexFunc(w.rosters, func(x *watched) bool { return x.Roster == r })
 	if i < 0 {
 		i, w.rosters, w.followAt = 0, slices.Insert(w.rosters, 0, &watched{Roster: r}), now
@@ -69,9 +70,8 @@ func (d *Directory) Watch(now time.Duration, r Roster) {
 	w.rosters[i].wanted, w.dueAt = true, now
 }
 
-// Unwatch ends that.
-func (d *Directory) Unwatch(r Roster) {
-	d.watch.rosters = slices.DeleteFunc(d.watch.rosters, func(x *watched) bool { return x.Roster == r })
+func (w *watch) remove(r Roster) {
+	w.rosters = slices.DeleteFunc(w.rosters, func(x *watched) bool { return x.Roster == r })
 }
 
 func (w *watch) due() time.Duration {
@@ -101,11 +101,10 @@ func (w *watch) pollAfresh() {
 	}
 }
 
-// advanceWatch does one thing at a time, and is then due again. So users can act on its hints before the node rests.
-func (d *Directory) advanceWatch(now time.Duration) {
-	w := &d.watch
+// advance does one thing at a time, and is then due again. So users can act on its hints before the node rests.
+func (w *watch) advance(now time.Duration) {
 	if w.dueAt = now; w.followAt <= now {
-		d.follow(now)
+		w.follow(now)
 		return
 	}
 	next := w.followAt
@@ -115,7 +114,7 @@ func (d *Directory) advanceWatch(now time.Duration) {
 		}
 		if next = min(next, max(r.dueAt, w.pollAt)); next <= now {
 			w.rosters = append(slices.Delete(w.rosters, i, i+1), r)
-			d.pollRoster(now, r)
+			w.pollRoster(now, r)
 			return
 		}
 	}
@@ -123,12 +122,12 @@ func (d *Directory) advanceWatch(now time.Duration) {
 }
 
 // follow lists the nodes that need no landmark, and asks for arrivals.
-func (d *Directory) follow(now time.Duration) {
-	w, near := &d.watch, d.nearLandmarks()
-	for id := range d.relay.Fields.Small() {
+func (w *watch) follow(now time.Duration) {
+	near := w.anchoring.nearLandmarks()
+	for id := range w.relay.Fields.Small() {
 		w.list(now, id)
 	}
-	for l := range d.relay.Links.All() {
+	for l := range w.relay.Links.All() {
 		if l.State().InCircuit() {
 			w.list(now, l.Friend.Name.ID())
 		}
@@ -143,18 +142,17 @@ func (d *Directory) follow(now time.Duration) {
 	}
 	// It asks for the last one again. So there is always an answer, and that shows whether the book is still the same.
 	w.unanswered++
-	d.sendToWatched(now, message{verb: verbArrivals, number: max(w.heard, 1) - 1})
+	w.sendToWatched(now, message{verb: verbArrivals, number: max(w.heard, 1) - 1})
 }
 
-func (d *Directory) sendToWatched(now time.Duration, m message) {
-	packet := packetOf(relay.Address{ID: d.watch.landmark}, m)
-	packet.FromAnchors = d.Anchors()
-	d.relay.Send(now, packet)
+func (w *watch) sendToWatched(now time.Duration, m message) {
+	packet := packetOf(relay.Address{ID: w.landmark}, m)
+	packet.FromAnchors = w.anchoring.address()
+	w.relay.Send(now, packet)
 }
 
 // pollRoster sends the next packet of a round, and begins one if that is needed.
-func (d *Directory) pollRoster(now time.Duration, r *watched) {
-	w := &d.watch
+func (w *watch) pollRoster(now time.Duration, r *watched) {
 	if !r.running && !w.beginRound(now, r) {
 		return
 	}
@@ -162,27 +160,27 @@ func (d *Directory) pollRoster(now time.Duration, r *watched) {
 	for len(ids) < mostPolled {
 		var id wire.ID
 		if id, r.running = r.Next(r.from); !r.running {
-			r.dueAt = now + pollGap + d.slowness(now)
+			r.dueAt = now + pollGap + w.slowness(now)
 			break
 		}
 		if r.first {
-			r.SetListed(now, id, d.relay.Reaches(relay.Address{ID: id}))
+			r.SetListed(now, id, w.relay.Reaches(relay.Address{ID: id}))
 		}
 		ids, r.from = append(ids, id), id+1
 	}
-	d.pollWatched(now, ids)
+	w.pollWatched(now, ids)
 }
 
 // pollWatched takes sorted IDs.
-func (d *Directory) pollWatched(now time.Duration, ids []wire.ID) {
-	w, last := &d.watch, uint64(0)
+func (w *watch) pollWatched(now time.Duration, ids []wire.ID) {
+	last := uint64(0)
 	var body []byte
 	for _, id := range ids {
 		body, last = binary.AppendUvarint(body, prefixOf(id)-last), prefixOf(id)
 	}
 	if body != nil && w.landmark != 0 {
-		w.sent, w.pollAt = w.sent+1, now+d.airtime(w.landmark, (len(body)+2*pollOverhead)*pollShare)
-		d.sendToWatched(now, message{verb: verbPoll, number: wantsAnswer, body: body})
+		w.sent, w.pollAt = w.sent+1, now+w.airtime(w.landmark, (len(body)+2*pollOverhead)*pollShare)
+		w.sendToWatched(now, message{verb: verbPoll, number: wantsAnswer, body: body})
 	}
 }
 
@@ -197,9 +195,8 @@ func (w *watch) beginRound(now time.Duration, r *watched) bool {
 }
 
 // hearWatched takes the answer to a poll, or the arrivals up to the so many that it counts.
-func (d *Directory) hearWatched(now time.Duration, landmark wire.ID, count uint64, ids []wire.ID) {
-	w := &d.watch
-	w.pollAt = max(w.pollAt, now) + d.airtime(landmark, len(ids)*wire.IDSize*pollShare/2) // they take a third of the way back at most
+func (w *watch) hearWatched(now time.Duration, landmark wire.ID, count uint64, ids []wire.ID) {
+	w.pollAt = max(w.pollAt, now) + w.airtime(landmark, len(ids)*wire.IDSize*pollShare/2) // they take a third of the way back at most
 	switch {
 	case landmark != w.landmark:
 		return
@@ -207,12 +204,12 @@ func (d *Directory) hearWatched(now time.Duration, landmark wire.ID, count uint6
 		w.answered++
 	default:
 		if w.dueAt = now; len(ids) == mostPolled {
-			w.followAt = min(w.followAt, now+d.airtime(landmark, mostBody*pollShare))
+			w.followAt = min(w.followAt, now+w.airtime(landmark, mostBody*pollShare))
 		}
 		var fresh bool
 		if ids, fresh = w.news(count, ids); !fresh { // they may have gone again
 			slices.Sort(ids)
-			d.pollWatched(now, slices.DeleteFunc(ids, w.ignores))
+			w.pollWatched(now, slices.DeleteFunc(ids, w.ignores))
 			return
 		}
 	}

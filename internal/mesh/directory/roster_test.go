@@ -40,14 +40,14 @@ func (v *vigil) Listed(id wire.ID) bool                             { return v.l
 
 func (v *vigil) arrive(n wire.ID) {
 	v.copyLine(n*rosterStep, nil, true)
-	v.book.arrivals.note(v.now, []line{lineOf(n*rosterStep, present)})
+	v.book.clerk.arrivals.note(v.now, []line{lineOf(n*rosterStep, present)})
 }
 
 // run returns how many packets the watch has sent.
 func (v *vigil) run(lasting time.Duration) (packets int) {
 	for end := v.now + lasting; v.now < end; v.now += 20 * time.Millisecond {
 		for v.watch.due() <= v.now {
-			v.advanceWatch(v.now)
+			v.watch.advance(v.now)
 		}
 		for _, m := range v.answers(v.now) {
 			if m.verb == verbPoll || m.verb == verbArrivals {
@@ -56,9 +56,9 @@ func (v *vigil) run(lasting time.Duration) (packets int) {
 			switch {
 			case v.dice.Float64() < v.loss:
 			case m.verb == verbPoll:
-				v.hearPoll(v.now, relay.Address{ID: 7}, m)
+				v.book.clerk.hearPoll(v.now, relay.Address{ID: 7}, m)
 			case m.verb == verbArrivals:
-				v.hearAskArrivals(v.now, relay.Address{ID: 7}, m.number)
+				v.book.clerk.hearAskArrivals(v.now, relay.Address{ID: 7}, m.number)
 			case m.verb == verbListed:
 				v.hearListed(v.now, m)
 			}
@@ -106,7 +106,7 @@ func TestARosterIsPolledAgainIfArrivalsWereMissed(t *testing.T) {
 			}
 		},
 		"a new book with the same count": func(v *vigil) {
-			v.book.arrivals = arrivals{}
+			v.book.clerk.arrivals = arrivals{}
 			v.arrive(2 * rosterSize)
 		},
 	} {

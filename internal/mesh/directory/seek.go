@@ -23,28 +23,27 @@ type search struct {
 
 // seek asks for a node that this book can't vouch for, unless it has just done so. It reports whether an earlier try
 // has had its time.
-func (d *Directory) seek(now time.Duration, id wire.ID, e entry) (soughtBefore bool) {
-	b := d.book
-	s, known := b.sought[id]
+func (c *clerk) seek(now time.Duration, id wire.ID, e entry) (soughtBefore bool) {
+	s, known := c.sought[id]
 	if now < s.nextAt {
 		return s.tries > 1
 	}
-	if !known && len(b.sought) >= mostAskers {
+	if !known && len(c.sought) >= mostAskers {
 		return true
 	}
 	// A name that is not listed is most likely on a page that is behind. Any landmark of that district knows it.
 	lacking := e.outdated || e.record == nil && e.present
-	m := mention{page: d.pageBehind()}
+	m := mention{page: c.copier.pageBehind()}
 	if lacking {
 		m = e.mentions[s.tries%len(e.mentions)]
 	}
 	if m.page == nil {
 		return known
 	}
-	near, wait := d.nearestWith(m, lacking), time.Duration(0)
+	near, wait := c.copier.nearestWith(m, lacking), time.Duration(0)
 	ask := func(landmark wire.ID) {
-		d.send(now, relay.Address{ID: landmark}, message{verb: verbSeek, subject: id})
-		wait = max(wait, d.roundTrip(landmark))
+		c.send(now, relay.Address{ID: landmark}, message{verb: verbSeek, subject: id})
+		wait = max(wait, c.roundTrip(landmark))
 	}
 	if near != nil {
 		ask(near.id)
@@ -52,27 +51,27 @@ func (d *Directory) seek(now time.Duration, id wire.ID, e entry) (soughtBefore b
 	}
 	switch {
 	case near != nil && (near.id == m.landmark || lacking && s.tries == 0):
-	case m.landmark == d.relay.Landmark:
+	case m.landmark == c.relay.Landmark:
 		ask(id)
 	default:
 		ask(m.landmark)
 	}
-	b.sought[id] = search{s.tries + 1, now + wait + min(firstLookWait<<min(s.tries, 4), lastLookWait)/2 + d.slowness(now)}
+	c.sought[id] = search{s.tries + 1, now + wait + min(firstLookWait<<min(s.tries, 4), lastLookWait)/2 + c.slowness(now)}
 	return known
 }
 
 // pageBehind draws a page in proportion to the lines that it lacks. It returns nil if none lacks any.
-func (d *Directory) pageBehind() (drawn *page) {
+func (c *copier) pageBehind() (drawn *page) {
 	total := 0
-	for _, p := range d.book.pages {
-		if !d.copies(p) {
+	for _, p := range c.pages {
+		if !c.copies(p) {
 			continue
 		}
-		missing := d.missing(p)
+		missing := c.missing(p)
 		if missing == 0 && p.size() == 0 { // no neighbour has it either
-			missing = max(1, d.book.lines/len(d.book.pages))
+			missing = max(1, c.lines/len(c.pages))
 		}
-		if total += missing; missing > 0 && d.random.IntN(total) < missing {
+		if total += missing; missing > 0 && c.random.IntN(total) < missing {
 			drawn = p
 		}
 	}
@@ -80,13 +79,13 @@ func (d *Directory) pageBehind() (drawn *page) {
 }
 
 // nearestWith is the nearest neighbour that has the record of a mention, or else more of its page. It may be nil.
-func (d *Directory) nearestWith(m mention, record bool) (nearest *neighbour) {
-	for _, n := range d.book.neighbours {
+func (c *copier) nearestWith(m mention, record bool) (nearest *neighbour) {
+	for _, n := range c.neighbours {
 		has := n.heard == 0 || n.offers(m.page, linesPart) > 0
 		if its := n.has[m.landmark]; record {
 			has = its.edition >= m.edition && int(its.recorded) > m.number
 		}
-		if has && d.inReach(n.id) && (nearest == nil || n.roundTrip() < nearest.roundTrip()) {
+		if has && c.inReach(n.id) && (nearest == nil || n.roundTrip() < nearest.roundTrip()) {
 			nearest = n
 		}
 	}
@@ -95,12 +94,12 @@ func (d *Directory) nearestWith(m mention, record bool) (nearest *neighbour) {
 
 // hearSeek answers with what this node has, and seeks no further.
 func (d *Directory) hearSeek(now time.Duration, from wire.ID, id wire.ID) {
-	e := entry{anchors: d.Anchors(), record: []byte(d.record), present: true}
+	e := entry{anchors: d.anchoring.address(), record: []byte(d.record), present: true}
 	if id != d.id {
 		if d.book == nil {
 			return
 		}
-		e = d.entry(id, false)
+		e = d.book.entry(id, false)
 	}
 	if e.record != nil && (e.present || !stampOf(string(e.record)).plain()) {
 		d.sendFound(now, relay.Address{ID: from | 1}, id, e, uint64(wire.Bit(e.present, foundPresent)))
@@ -119,29 +118,29 @@ func gist(p *relay.Packet) (digest uint32, ok bool) {
 }
 
 // hearSought takes the answer to a seek.
-func (d *Directory) hearSought(now time.Duration, m message) bool {
-	b, id := d.book, m.subject
-	if _, ok := b.sought[id]; !ok {
+func (c *clerk) hearSought(now time.Duration, m message) bool {
+	id := m.subject
+	if _, ok := c.sought[id]; !ok {
 		return true
 	}
-	if !d.genuine(id, m.body) {
+	if !c.genuine(id, m.body) {
 		return false
 	}
-	had := b.records[id]
-	d.keep(id, m.body)
-	e := d.entry(id, false)
-	if e.record = []byte(b.records[id]); !e.present && m.number&foundPresent != 0 {
+	had := c.records[id]
+	c.keep(id, m.body)
+	e := c.entry(id, false)
+	if e.record = []byte(c.records[id]); !e.present && m.number&foundPresent != 0 {
 		e.anchors, e.present = m.anchors, true
 	}
-	if len(e.record) > 0 && (e.present || had != b.records[id]) {
-		d.answerAskers(now, id, e)
+	if len(e.record) > 0 && (e.present || had != c.records[id]) {
+		c.answerAskers(now, id, e)
 	}
 	if e.present {
-		delete(b.sought, id)
+		delete(c.sought, id)
 	}
 	return true
 }
 
-func (b *book) forgetSearches(now time.Duration) {
-	maps.DeleteFunc(b.sought, func(_ wire.ID, s search) bool { return now >= s.nextAt+askerMemory })
+func (c *clerk) forgetSearches(now time.Duration) {
+	maps.DeleteFunc(c.sought, func(_ wire.ID, s search) bool { return now >= s.nextAt+askerMemory })
 }

@@ -23,20 +23,20 @@ func (p *page) shuns(now time.Duration, edition uint64) bool {
 }
 
 // renew begins a page again if its last edition has had its time.
-func (d *Directory) renew(now time.Duration, p *page) {
-	switch b := d.book; {
+func (b *book) renew(now time.Duration, p *page) {
+	switch b := b; {
 	case p.edition != lastEdition:
 	case p.endsAt == 0:
 		p.endsAt = now + lastEditionLife
 	case now >= p.endsAt:
-		if p.spent = (spent{shunnedUntil: now + shunnedFor}); p.landmark == d.relay.Landmark {
-			d.rewrite(0)
+		if p.spent = (spent{shunnedUntil: now + shunnedFor}); p.landmark == b.relay.Landmark {
+			b.roll.rewrite(0)
 		} else {
 			b.lines -= p.size()
 			p.begin(now, 0)
 			b.lines += p.size()
 		}
-		b.meetAfresh()
+		b.copier.meetAfresh()
 		b.pressed, b.dueAt = b.changes, now
 	}
 }
