@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/history"
@@ -14,6 +15,8 @@ const (
 	SettleLimit = 90 * time.Second
 
 	settleStep = 250 * time.Millisecond
+	// One node that has not settled is answer enough, so all are asked only this often while such a one is known.
+	surveyEvery = 2 * time.Second
 )
 
 // A Phase is a part of a run.
@@ -51,8 +54,14 @@ func (n *Network) Settle(limit time.Duration) (took time.Duration, settled bool)
 func (n *Network) settle(limit time.Duration, quiet bool) (took time.Duration, settled bool) {
 	start := n.now
 	var progress Progress
+	var unsettled []*station
 	settled = n.poll(settleStep, limit, func() bool {
-		progress = n.survey(quiet)
+		for len(unsettled) > 0 && !unsettled[0].holdsUp() {
+			unsettled = unsettled[1:]
+		}
+		if took := n.now - start; len(unsettled) == 0 || took%surveyEvery == 0 || took == limit {
+			progress, unsettled = n.survey(quiet)
+		}
 		progress.Now = n.now - start
 		n.report(progress)
 		return progress.Settled == 1
@@ -70,14 +79,18 @@ func (n *Network) report(p Progress) {
 	}
 }
 
-func (n *Network) survey(quiet bool) (p Progress) {
+// holdsUp reports whether this station alone shows that the network has not settled.
+func (s *station) holdsUp() bool {
+	return slices.ContainsFunc(s.ports, func(p *port) bool { return p.link.workingSince() != wire.Never }) && !s.status().Settled
+}
+
+func (n *Network) survey(quiet bool) (p Progress, unsettled []*station) {
 	pieces := newGroups(len(n.stations))
 	for _, l := range n.links {
 		if l.workingSince() != wire.Never {
 			pieces.join(l.ends[0].index, l.ends[1].index)
 		}
 	}
-	// A whole Status for every node, four times a second, would be a large share of a cold start's garbage.
 	type summary struct {
 		view     settle.View
 		landmark bool
@@ -101,13 +114,16 @@ func (n *Network) survey(quiet bool) (p Progress) {
 		if status.landmark {
 			p.Landmarks++
 		}
+		if !status.view.Settled {
+			unsettled = append(unsettled, n.stations[i])
+		}
 	}
 	up := len(views)
 	if up == 0 {
-		return Progress{Settled: 1}
+		return Progress{Settled: 1}, nil
 	}
 	p.Settled, p.FieldsMean = float64(up-len(settle.Laggards(views)))/float64(up), float64(fields)/float64(up)
-	return p
+	return p, unsettled
 }
 
 func (s *station) status() node.Status {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/breakdown"
+	"harborline.example/voltmesh/internal/lab/prefetch"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -23,6 +24,7 @@ type shard struct {
 	agenda      agenda
 	now         time.Duration
 	firstPosted time.Duration // the earliest event that it sent to another shard since its last window began
+	cold        bool          // the network is too large for the cache
 	bills       bills
 	failure     string // a node's panic, for the goroutine that drives the simulation
 	hops        []hop
@@ -73,6 +75,10 @@ func (s *shard) run(end time.Duration) {
 	for len(s.agenda) > 0 && s.agenda[0].at < end {
 		first := s.agenda.pop()
 		s.now, current = first.at, first.event.to
+		if s.cold && len(s.agenda) > 0 {
+			prefetch.Object(s.agenda[0].event)
+			current.warm(first.event)
+		}
 		current.handle(first.event)
 	}
 }

@@ -20,6 +20,9 @@ type hop struct {
 }
 
 func (s *station) tap(h node.Hop) {
+	if h.Step == relay.Arrived && h.Kind != relay.Directory && h.Kind != relay.Bulk {
+		s.warmMail()
+	}
 	if p := s.net.play; p != nil && (p.samples(h) || s.net.options.FollowAll) {
 		s.shard.hops = append(s.shard.hops, hop{h, s, s.shard.now - p.origin, s.receiving})
 	}
