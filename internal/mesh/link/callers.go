@@ -36,6 +36,7 @@ type caller struct {
 type stamper struct {
 	own    *identity.Keys
 	theirs identity.ExchangeKey
+	shared []byte // the secret of the two keys
 	key    []byte
 }
 
@@ -50,7 +51,7 @@ func (s *stamper) stamp(parts ...[]byte) []byte {
 		if err != nil {
 			return nil
 		}
-		s.key = mac(shared, []byte("voltmesh link stamps"))
+		s.shared, s.key = shared, mac(shared, []byte("voltmesh link stamps"))
 	}
 	return mac(s.key, parts...)[:stampSize]
 }
