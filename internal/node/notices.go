@@ -41,8 +41,9 @@ func withNotices(self identity.Self, notices []identity.Notice) (identity.Self, 
 
 // obeyNotices must come between the arrival of a notice and the next datagram that is opened or sealed.
 func (n *Node) obeyNotices(now time.Duration) {
-	if n.mail != nil {
-		n.mail.ExpectNotices(n.relay.ComparingUntil)
+	if until := n.relay.ComparingUntil; n.mail != nil && until != 0 {
+		n.relay.ComparingUntil = 0
+		n.mail.ExpectNotices(until)
 	}
 	news := n.relay.News
 	if len(news) == 0 {

@@ -29,7 +29,7 @@ func (b *budgets) under(rows uint16, kind, slot int) bool {
 
 func (b *budgets) charge(r uint16, id wire.ID, slot int) {
 	if int(r) == len(b.payer) {
-		b.payer = extend(b.payer, 1)
+		b.payer = wire.Extend(b.payer, 1)
 	}
 	b.payer[r] = uint8(slot)
 	b.all[id&1]++

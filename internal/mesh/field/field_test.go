@@ -390,7 +390,7 @@ func TestAFriendsLimitsTakeAByteEach(t *testing.T) {
 	}
 	table.Grow(friends + 1)
 	for i := range uint16(fields) {
-		if first, later := table.friendLimit(0, 3), table.friendLimit(fields+i, 3); first != 7 || later != limit(i) {
+		if first, later := table.limits.heard.at(table.place(0, 3)), table.limits.heard.at(table.place(fields+i, 3)); first != 7 || later != limit(i) {
 			t.Fatalf("field %d: the limits are %d and %d", i, first, later)
 		}
 	}

@@ -7,6 +7,7 @@ import "harborline.example/voltmesh/internal/wire"
 type index struct {
 	slots []uint16 // a row's number plus one, or 0; the length is a power of two
 	salt  uint64   // keeps a friend from choosing IDs that collide
+	read  uint64   // see touch
 }
 
 // find returns a field's row.
@@ -21,6 +22,23 @@ func (t *Table) slotOf(id wire.ID) *uint16 {
 	for i := wire.Mix(uint64(id) ^ t.index.salt); ; i++ {
 		if slot := &slots[i&uint64(len(slots)-1)]; *slot == 0 || t.rows[*slot-1].id == id {
 			return slot
+		}
+	}
+}
+
+const touchedTogether = 32
+
+// touch reads what those adverts will most likely need, only to bring it into the processor's cache. Its reads do not wait for each
+// other, where hearing one advert after another would wait for memory three times for each.
+func (t *Table) touch(adverts []advert) {
+	var entries [touchedTogether]uint16
+	slots := t.index.slots
+	for i, a := range adverts {
+		entries[i] = slots[wire.Mix(uint64(a.id)^t.index.salt)&uint64(len(slots)-1)]
+	}
+	for _, entry := range entries[:len(adverts)] {
+		if entry != 0 {
+			t.index.read += uint64(t.rows[entry-1].id) + uint64(t.cellsOf(entry - 1)[0])
 		}
 	}
 }

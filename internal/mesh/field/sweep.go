@@ -18,7 +18,7 @@ func (t *Table) sweep(now time.Duration) {
 		r, w := uint16(i), &t.rows[i]
 		switch {
 		case w.said != None:
-		case !w.is(idle) || t.findRequest(r) != nil || slices.ContainsFunc(t.cellsOf(r), func(c cell) bool { return c != 0 }):
+		case !w.is(idle) || t.findRequest(r) != nil || t.onSomeLink(r):
 			w.flags, t.sweepAt = w.flags|idle, now+sweepEvery
 		default:
 			t.budgets.refund(r, w.id)
@@ -32,12 +32,19 @@ func (t *Table) sweep(now time.Duration) {
 	t.askForRefused()
 }
 
+func (t *Table) onSomeLink(r uint16) bool {
+	for slot, c := range t.cellsOf(r) {
+		if c != 0 || t.high.at(t.place(r, slot)) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // keep closes up those rows, which are in order.
 func (t *Table) keep(rows []uint16) {
 	t.rows, t.budgets.payer, t.cells = pick(t.rows, rows, 1), pick(t.budgets.payer, rows, 1), pick(t.cells, rows, len(t.ports))
-	if t.limits.heard != nil {
-		t.limits.heard = pick(t.limits.heard, rows, len(t.ports))
-	}
+	t.high, t.limits.heard = pick(t.high, rows, len(t.ports)), pick(t.limits.heard, rows, len(t.ports))
 	renumber := func(r *uint16) {
 		place, _ := slices.BinarySearch(rows, *r)
 		*r = uint16(place)
@@ -55,6 +62,9 @@ func (t *Table) keep(rows []uint16) {
 
 // pick copies some rows of a matrix. Those beyond its end are zero.
 func pick[T any](matrix []T, rows []uint16, width int) []T {
+	if matrix == nil {
+		return nil
+	}
 	picked := make([]T, len(rows)*width)
 	for i, r := range rows {
 		copy(picked[i*width:][:width], matrix[min(int(r)*width, len(matrix)):])

@@ -119,7 +119,7 @@ func (w *speller) address(b []byte, a Address) []byte {
 	}
 	for _, anchor := range anchors {
 		if numbered {
-			b, spell, _ = w.code(b, landmarks, uint64(anchor), 0)
+			b, spell, _ = w.code(b, landmarks, maphash.Comparable(phraseSeed, anchor), 0)
 		}
 		if spell {
 			b = wire.AppendID(b, anchor)

@@ -34,13 +34,14 @@ type phrase struct {
 	hash       uint64
 	usedAt     time.Duration
 	prev, next uint16
-	known      bool // to the friend
+	same       uint16 // the next in its bucket
+	known      bool   // to the friend
 }
 
 // A numbering is the sender's side of one sort of phrase.
 type numbering struct {
-	places map[uint64]uint16 // by hash
-	ring   []phrase
+	buckets []uint16 // the first place of each, by hash. Go's map would take as much memory again as the ring.
+	ring    []phrase
 }
 
 // The sorts of phrase.
@@ -70,31 +71,62 @@ type spelling struct {
 func (t *phrases) acknowledged(now time.Duration, p *Packet) {
 	for _, s := range p.spelt {
 		if n := &t.ours[s.sort]; now-p.packedAt < shortestPhraseLife {
-			n.ring[n.places[s.hash]].known = true
+			n.ring[n.place(s.hash)].known = true
 		}
 	}
 }
 
+// pointerTo returns what refers to the phrase with that hash, or else the end of its bucket.
+func (n *numbering) pointerTo(hash uint64) *uint16 {
+	at := &n.buckets[hash&uint64(len(n.buckets)-1)]
+	for *at != 0 && n.ring[*at].hash != hash {
+		at = &n.ring[*at].same
+	}
+	return at
+}
+
+// place is 0 if no phrase has that hash.
+func (n *numbering) place(hash uint64) uint16 {
+	if n.buckets == nil {
+		return 0
+	}
+	return *n.pointerTo(hash)
+}
+
+// grow adds a place, which is in no bucket and a ring by itself.
+func (n *numbering) grow() {
+	place := uint16(len(n.ring))
+	if int(place) > len(n.buckets) {
+		n.buckets = make([]uint16, max(8, 2*len(n.buckets)))
+		for i := uint16(1); i < place; i++ {
+			*n.pointerTo(n.ring[i].hash), n.ring[i].same = i, 0
+		}
+	}
+	n.ring = wire.Extend(n.ring, 1)
+	n.ring[place] = phrase{prev: place, next: place}
+}
+
 func (n *numbering) known(hash uint64) bool {
-	place := n.places[hash]
+	place := n.place(hash)
 	return place != 0 && n.ring[place].known
 }
 
 // use returns the number of the phrase with that hash, or -1 if all are taken.
 func (n *numbering) use(hash uint64, now, life time.Duration) (number int, known bool) {
-	if n.places == nil {
-		n.places, n.ring = map[uint64]uint16{}, make([]phrase, 1, 8)
+	if n.ring == nil {
+		n.ring = make([]phrase, 1, 4)
 	}
-	place := n.places[hash]
+	place := n.place(hash)
 	if place == 0 {
 		if place = n.ring[0].next; place != 0 && now-n.ring[place].usedAt >= life {
-			delete(n.places, n.ring[place].hash)
+			*n.pointerTo(n.ring[place].hash) = n.ring[place].same
 		} else if place = uint16(len(n.ring)); place <= mostPhrases {
-			n.ring = append(n.ring, phrase{prev: place, next: place})
+			n.grow()
 		} else {
 			return -1, false
 		}
-		n.places[hash], n.ring[place].hash, n.ring[place].known = place, hash, false
+		*n.pointerTo(hash) = place
+		n.ring[place].hash, n.ring[place].same, n.ring[place].known = hash, 0, false
 	}
 	p := &n.ring[place]
 	n.ring[p.prev].next, n.ring[p.next].prev = p.next, p.prev
@@ -114,7 +146,7 @@ type entry[T any] struct {
 // learn ignores a parcel that a later spelling has overtaken.
 func (g *glossary[T]) learn(number int, text T, seq uint32) {
 	if number >= len(*g) {
-		*g = append(*g, make([]entry[T], number+1-len(*g))...)
+		*g = wire.Extend(*g, number+1-len(*g))
 	}
 	if seq >= (*g)[number].seq {
 		(*g)[number] = entry[T]{text, seq}
