@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -17,7 +18,7 @@ import (
 
 func searchCommand() *cobra.Command {
 	var from, seeds uint64
-	var workers int
+	var workers, groups int
 	var aim search.Aim
 	var shrink, trace, unasked bool
 	cmd := &cobra.Command{
@@ -30,7 +31,7 @@ func searchCommand() *cobra.Command {
 			out, sum := cmd.OutOrStdout(), searchTotals{failed: map[report.Harm][]uint64{}, limits: map[report.Limit][]uint64{}}
 			draw := func(seed uint64) search.Trial {
 				t := search.NewTrial(seed, aim)
-				t.Unasked = unasked
+				t.Unasked, t.Groups = unasked, cmp.Or(groups, t.Groups)
 				return t
 			}
 			search.Trials(from, seeds, draw, workers, func(r search.Result) {
@@ -58,6 +59,9 @@ func searchCommand() *cobra.Command {
 				return nil
 			}
 			same := aim.String()
+			if groups != 0 {
+				same += fmt.Sprint(" --groups ", groups)
+			}
 			if unasked {
 				same += " --unasked"
 			}
@@ -72,6 +76,7 @@ func searchCommand() *cobra.Command {
 	flags.TextVar(&aim, "aim", search.AtAll, "the `part` to be hardest on: network, mail, history, limits, all of those in turn, links, disks, friends, alerts or couriers")
 	flags.IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "seeds to run at once, which never affects a result")
 	addUnaskedFlag(cmd, &unasked)
+	addGroupsFlag(cmd, &groups)
 	flags.BoolVar(&shrink, "shrink", false, "cut each failure down to the faults and rows that it needs, and list those")
 	flags.BoolVar(&trace, "trace", false, "list each seed's faults and rows, with all that its clients were told and its nodes logged")
 	return cmd

@@ -37,6 +37,12 @@ func (j *judge) measureKinds() {
 	sum.Busiest = slices.Clone(flows[:min(len(flows), linksShown)])
 	slices.SortStableFunc(flows, func(a, b report.LinkFlow) int { return cmp.Compare(a.KbitPerS, b.KbitPerS) })
 	sum.Thinnest = slices.Clone(flows[:min(len(flows), linksShown)])
+	var most uint64
+	for _, f := range flows {
+		most = max(most, f.LookUps+f.Registrations)
+	}
+	sum.DirectoryMostPerS = ratio(float64(most), j.h.End.Seconds())
+	sum.DirectoryPerLinkS = ratio(float64(sum.All.LookUps+sum.All.Registrations), float64(len(flows))*j.h.End.Seconds())
 	b := sum.Bridges
 	sum.BridgeRoutingShare = ratio(float64(b.Adverts+b.LookUps+b.Registrations), float64(b.Total()))
 	j.r.LinkBytes = &sum

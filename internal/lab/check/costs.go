@@ -123,7 +123,7 @@ func (j *judge) measureNodes() {
 	if len(m.Nodes) == 0 {
 		return
 	}
-	var fields, routing, directory summary
+	var fields, routing, directory, books summary
 	var pieces, copies, forwarded, topShare float64
 	drops, dropping := 0, 0
 	for _, n := range m.Nodes {
@@ -139,7 +139,11 @@ func (j *judge) measureNodes() {
 			routing.add(float64(n.RoutingBytes) / 1024)
 			directory.add(float64(n.DirectoryBytes) / 1024)
 		}
+		if n.Landmark {
+			books.add(float64(n.DirectoryBytes))
+		}
 	}
+	r.BookBytesMax = books.max()
 	r.Violations.OverloadDrops = &drops
 	r.CopiesPerMessage, r.TopShare = ratio(copies, pieces), ratio(topShare, forwarded)
 	r.FieldsMean, r.FieldsMax, r.RoutingKiBMean, r.DirectoryKiBMean = fields.mean(), fields.max(), routing.mean(), directory.mean()

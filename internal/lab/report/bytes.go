@@ -69,9 +69,13 @@ type LinkBytes struct {
 	All     Bytes `json:"all"`
 	Bridges Bytes `json:"bridges"`
 	// BridgeRoutingShare is what adverts, look-ups and registrations took of the bridges' bytes.
-	BridgeRoutingShare *float64   `json:"bridge_routing_share"`
-	Busiest            []LinkFlow `json:"busiest"`
-	Thinnest           []LinkFlow `json:"thinnest"`
+	BridgeRoutingShare *float64 `json:"bridge_routing_share"`
+	// DirectoryPerLinkS is the bytes of look-ups and registrations a second, as a mean for each direction.
+	DirectoryPerLinkS *float64 `json:"directory_per_link_s"`
+	// DirectoryMostPerS is the same for the direction that carried most.
+	DirectoryMostPerS *float64   `json:"directory_most_per_s"`
+	Busiest           []LinkFlow `json:"busiest"`
+	Thinnest          []LinkFlow `json:"thinnest"`
 }
 
 // A LinkFlow is one direction of a link.

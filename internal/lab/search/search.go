@@ -69,7 +69,7 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 			h = nil
 		}
 	}()
-	h, err := sim.Run(s, sim.Options{Seed: t.Seed, Workers: 1, Repeats: true, CountCopies: true, Clients: t.Clients, Unasked: t.Unasked, Patience: patience, Log: log})
+	h, err := sim.Run(s, sim.Options{Seed: t.Seed, Workers: 1, Repeats: true, CountCopies: true, Clients: t.Clients, Unasked: t.Unasked, Groups: t.Groups, Patience: patience, Log: log})
 	if err == nil {
 		result.Report, err = check.Judge(s, h)
 	}

@@ -29,6 +29,9 @@ const (
 // From this seed on, AtAll gives every second eight seeds to AtLimits. The earlier ones keep what they stand for.
 const firstWideSeed = 10_000_000
 
+// From this seed on, every third has its directory divided into groups, as a large network has.
+const firstGroupedSeed = 1_000_000_000
+
 var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts", "couriers"}
 
 func (a Aim) String() string { return aimNames[a] }
@@ -55,11 +58,20 @@ type Trial struct {
 	Dead    []int // nodes that are never started again
 	Clients scenario.Clients
 	Unasked bool // every node has ask_first = false
+	Groups  int  // see sim.Options
 	*scenario.Scenario
 }
 
 // NewTrial makes a seed's trial.
 func NewTrial(seed uint64, aim Aim) Trial {
+	t := aimedTrial(seed, aim)
+	if seed >= firstGroupedSeed && seed%3 == 0 {
+		t.Groups = 8
+	}
+	return t
+}
+
+func aimedTrial(seed uint64, aim Aim) Trial {
 	if aim == AtLimits || aim == AtAll && seed >= firstWideSeed && seed/8%2 == 0 {
 		return limitsTrial(seed)
 	}

@@ -98,7 +98,11 @@ func (a *anchoring) layTethers(now time.Duration, landmarks []wire.ID) {
 		if i := slices.IndexFunc(laid, c.near); i >= 0 {
 			c = laid[i]
 		} else {
-			a.send(now, relay.Address{ID: id}, message{verb: verbTether, number: helloStamp*uint64(stampOf(a.record)) | helloPressing})
+			tether := message{verb: verbTether, number: helloStamp*uint64(stampOf(a.record)) | helloPressing}
+			if a.strangeTo(id) {
+				tether.body = []byte(a.record)
+			}
+			a.send(now, relay.Address{ID: id}, tether)
 		}
 		if m.tethered = append(m.tethered, c); !slices.Contains(m.given, id) {
 			m.given = append(m.given, id)

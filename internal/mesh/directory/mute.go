@@ -89,18 +89,15 @@ func (m *mutes) pardon(landmark wire.ID) bool {
 	return true
 }
 
-// furtherLandmark picks one of the next nearest, for a name that those near by do not find, or find in the wrong place.
-func (a *anchoring) furtherLandmark(now time.Duration, near []wire.ID, turn int) (id wire.ID, ok bool) {
+// furtherLandmark picks one of the next nearest holders, for a name that those near by do not find, or find in the wrong place.
+func (a *anchoring) furtherLandmark(now time.Duration, name wire.ID, near []wire.ID, turn int) (id wire.ID, ok bool) {
 	if a.address() == (relay.Anchors{}) { // its answer would have no way back
 		return 0, false
 	}
-	others := slices.DeleteFunc(slices.Clone(a.landmarks), func(id wire.ID) bool {
-		return slices.Contains(near, id) || !a.inReach(id) || a.mutes.until[id] != 0
-	})
+	others := slices.DeleteFunc(a.allHolders(a.groupOf(name)), func(id wire.ID) bool { return slices.Contains(near, id) })
 	if len(others) == 0 {
 		return 0, false
 	}
-	slices.SortStableFunc(others, a.byDistance)
 	id = others[turn%min(len(others), furtherLandmarks)]
 	return id, a.clearWay(now, id)
 }

@@ -44,6 +44,25 @@ type poll struct {
 
 func prefixOf(id wire.ID) uint64 { return uint64(id) >> (8*wire.IDSize - prefixBits) }
 
+// pollOf takes sorted IDs.
+func pollOf(ids []wire.ID, flags uint64) message {
+	m, last := message{verb: verbPoll, number: flags}, uint64(0)
+	for _, id := range ids {
+		m.body, last = binary.AppendUvarint(m.body, prefixOf(id)-last), prefixOf(id)
+	}
+	return m
+}
+
+// nextPolled takes one poll's worth off some sorted IDs. All of those are of one group.
+func nextPolled(ids *[]wire.ID, d depth) (some []wire.ID) {
+	n, g := 1, d.ofName((*ids)[0])
+	for n < min(len(*ids), mostPolled) && g.has((*ids)[n]) {
+		n++
+	}
+	some, *ids = (*ids)[:n], (*ids)[n:]
+	return some
+}
+
 func (p *poll) begin(now time.Duration) {
 	if !p.running {
 		p.running, p.dueAt = true, max(p.dueAt, now+firstPollWait)
@@ -76,17 +95,11 @@ func (l *lookups) sendPoll(now time.Duration) {
 		}
 	}
 	if body != nil {
-		l.sendToPolled(now, message{verb: verbPoll, number: uint64(wire.Bit(!p.answered, wantsAnswer)), body: body})
+		l.anchoring.ask(now, p.landmark, message{verb: verbPoll, number: uint64(wire.Bit(!p.answered, wantsAnswer)), body: body})
 	}
 	if p.dueAt = now + l.airtime(near[0], (len(body)+pollOverhead)*pollShare); len(p.rest) == 0 {
 		p.rest, p.dueAt = nil, max(p.dueAt, p.roundAt+pollGap+l.slowness(now))
 	}
-}
-
-func (l *lookups) sendToPolled(now time.Duration, m message) {
-	packet := packetOf(relay.Address{ID: l.poll.landmark}, m)
-	packet.FromAnchors = l.anchoring.address()
-	l.relay.Send(now, packet)
 }
 
 // hearPoll answers only if some name is listed, or it is asked to.
@@ -94,12 +107,21 @@ func (c *clerk) hearPoll(now time.Duration, from relay.Address, m message) bool 
 	var prefixes []uint64
 	in := wire.NewReader(m.body)
 	for last := uint64(0); in.Len() > 0; prefixes = append(prefixes, last) {
-		last += uint64(in.Int(1 << prefixBits))
+		last += uint64(in.Int(1<<prefixBits - 1 - int(last)))
 	}
 	if in.Err() != nil || len(prefixes) == 0 {
 		return false
 	}
-	var listed []wire.ID
+	if m.subject != 0 { // an agent has passed it on
+		from = relay.Address{ID: m.subject, Anchors: m.anchors}
+	}
+	var listed, others []wire.ID
+	for _, prefix := range prefixes {
+		if id := wire.ID(prefix << (8*wire.IDSize - prefixBits)); !c.group.has(id) {
+			others = append(others, id)
+		}
+	}
+	c.agent.passPoll(now, from, others)
 	for _, p := range c.pages {
 		if c.inReach(p.landmark) {
 			listed = append(listed, p.presentAmong(prefixes)...)
@@ -114,12 +136,12 @@ func (c *clerk) hearPoll(now time.Duration, from relay.Address, m message) bool 
 }
 
 // sendListed gives the count of arrivals up to the last of these, or 0 in answer to a poll.
-func (v *view) sendListed(now time.Duration, to relay.Address, arrivals uint64, ids []wire.ID) {
+func (c *clerk) sendListed(now time.Duration, to relay.Address, arrivals uint64, ids []wire.ID) {
 	var body []byte
 	for _, id := range ids {
 		body = wire.AppendID(body, id)
 	}
-	v.send(now, to, message{verb: verbListed, subject: v.relay.Landmark, number: arrivals, body: body})
+	c.send(now, to, message{verb: verbListed, subject: c.relay.Landmark, number: arrivals, body: body}.at(c.group.depth))
 }
 
 // presentAmong returns the nodes that a page lists, of those with some sorted prefixes.
@@ -137,10 +159,7 @@ func (p *page) presentAmong(prefixes []uint64) (ids []wire.ID) {
 	return ids
 }
 
-func (l *lookups) hearListed(now time.Duration, m message) bool {
-	if p := &l.poll; m.subject == p.landmark {
-		p.answered, p.arrivals = true, cmp.Or(m.number, p.arrivals)
-	}
+func (d *Directory) hearListed(now time.Duration, m message) bool {
 	if len(m.body)%wire.IDSize != 0 {
 		return false
 	}
@@ -148,7 +167,20 @@ func (l *lookups) hearListed(now time.Duration, m message) bool {
 	for in := wire.NewReader(m.body); in.Len() > 0; {
 		ids = append(ids, in.ID())
 	}
-	l.watch.hearWatched(now, m.subject, m.number, ids)
+	if d.hearDepth(now, m.depth()); d.book != nil && m.number == 0 {
+		d.book.agent.hearListed(now, m.subject, ids)
+	} else if d.book != nil {
+		d.book.agent.hearArrivals(now, m.subject, m.number, ids)
+	}
+	d.watch.hearListed(now, m.subject, m.number, ids)
+	d.lookups.hearListed(now, m, ids)
+	return true
+}
+
+func (l *lookups) hearListed(now time.Duration, m message, ids []wire.ID) {
+	if p := &l.poll; m.subject == p.landmark {
+		p.answered, p.arrivals = true, cmp.Or(m.number, p.arrivals)
+	}
 	for _, id := range ids {
 		q := l.open[id]
 		if q == nil || q.listed {
@@ -158,5 +190,4 @@ func (l *lookups) hearListed(now time.Duration, m message) bool {
 			l.claim(now, q)
 		}
 	}
-	return true
 }

@@ -18,9 +18,9 @@ const (
 // Recall asks once for such a record. A landmark that has begun since the node left lacks it. So besides the nearest ones,
 // each try asks another of those beyond, and some more of the nodes near by, which may have the node's card.
 func (l *lookups) Recall(now time.Duration, id wire.ID, try int) {
-	asked := l.anchoring.nearLandmarks()
+	asked := l.anchoring.holders(l.groupOf(id))
 	if len(asked) > 0 {
-		if further, ok := l.anchoring.furtherLandmark(now, asked, try); ok {
+		if further, ok := l.anchoring.furtherLandmark(now, id, asked, try); ok {
 			asked = append(asked, further)
 		}
 	}

@@ -1,7 +1,7 @@
 package directory
 
 import (
-	"encoding/binary"
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,8 +14,6 @@ import (
 // It polls again if it has missed some of those.
 const (
 	followGap = 8 * time.Second
-	// After this many questions in vain, the next nearest landmark is followed.
-	followTries = 2
 	// Rounds of polls end once the chance that a node's answers were all lost is this low. Each round is taken to lose
 	// leastLoss of them, as an answer does not say which poll it is for.
 	missChance = 0.0002
@@ -53,13 +51,10 @@ type watch struct {
 	rosters        []*watched // the next to send a poll is first
 	sent, answered int        // polls
 	pollAt, dueAt  time.Duration
+	rounds         int
 
-	landmark   wire.ID
-	unanswered int
-	heard      uint64  // of its arrivals
-	last       wire.ID // of those
-	behind     bool    // it has missed some, so the rest are old news
-	followAt   time.Duration
+	follower
+	followAt time.Duration
 }
 
 func (w *watch) add(now time.Duration, r Roster) {
@@ -136,19 +131,10 @@ func (w *watch) follow(now time.Duration) {
 		w.landmark, w.followAt = 0, now+lookAgainWithin
 		return
 	}
-	if i := slices.Index(near, w.landmark); i < 0 || w.unanswered >= followTries && len(near) > 1 {
-		w.landmark, w.unanswered, w.heard = near[(i+1)%len(near)], 0, 0
+	if w.choose(near) {
 		w.pollAfresh()
 	}
-	// It asks for the last one again. So there is always an answer, and that shows whether the book is still the same.
-	w.unanswered++
-	w.sendToWatched(now, message{verb: verbArrivals, number: max(w.heard, 1) - 1})
-}
-
-func (w *watch) sendToWatched(now time.Duration, m message) {
-	packet := packetOf(relay.Address{ID: w.landmark}, m)
-	packet.FromAnchors = w.anchoring.address()
-	w.relay.Send(now, packet)
+	w.anchoring.ask(now, w.landmark, w.question())
 }
 
 // pollRoster sends the next packet of a round, and begins one if that is needed.
@@ -171,16 +157,17 @@ func (w *watch) pollRoster(now time.Duration, r *watched) {
 	w.pollWatched(now, ids)
 }
 
-// pollWatched takes sorted IDs.
+// pollWatched takes sorted IDs. It asks holders, so that each poll has one answer.
 func (w *watch) pollWatched(now time.Duration, ids []wire.ID) {
-	last := uint64(0)
-	var body []byte
-	for _, id := range ids {
-		body, last = binary.AppendUvarint(body, prefixOf(id)-last), prefixOf(id)
-	}
-	if body != nil && w.landmark != 0 {
-		w.sent, w.pollAt = w.sent+1, now+w.airtime(w.landmark, (len(body)+2*pollOverhead)*pollShare)
-		w.sendToWatched(now, message{verb: verbPoll, number: wantsAnswer, body: body})
+	for at := now; len(ids) > 0 && w.landmark != 0; {
+		some := nextPolled(&ids, w.grouping.depth)
+		holder, m := w.landmark, pollOf(some, wantsAnswer)
+		if g := w.groupOf(some[0]); !g.heldBy(holder) {
+			holder = cmp.Or(w.inTurn(w.anchoring.allHolders(g), w.rounds), holder)
+		}
+		at += w.airtime(holder, (len(m.body)+2*pollOverhead)*pollShare)
+		w.sent, w.pollAt = w.sent+1, at
+		w.anchoring.ask(now, holder, m)
 	}
 }
 
@@ -190,24 +177,29 @@ func (w *watch) beginRound(now time.Duration, r *watched) bool {
 		r.miss = 1
 	}
 	r.running, r.first, r.wanted = r.miss > missChance, r.wanted, false
+	w.rounds++
 	r.from, r.beganAt, r.sent, r.answered = 0, now, w.sent, w.answered
 	return r.running
 }
 
-// hearWatched takes the answer to a poll, or the arrivals up to the so many that it counts.
-func (w *watch) hearWatched(now time.Duration, landmark wire.ID, count uint64, ids []wire.ID) {
+// hearListed takes the answer to a poll, or the arrivals up to the so many that it counts.
+func (w *watch) hearListed(now time.Duration, landmark wire.ID, count uint64, ids []wire.ID) {
 	w.pollAt = max(w.pollAt, now) + w.airtime(landmark, len(ids)*wire.IDSize*pollShare/2) // they take a third of the way back at most
 	switch {
-	case landmark != w.landmark:
-		return
+	case len(w.rosters) == 0:
 	case count == 0 || len(ids) == 0:
 		w.answered++
+	case landmark != w.landmark:
+		return
 	default:
 		if w.dueAt = now; len(ids) == mostPolled {
 			w.followAt = min(w.followAt, now+w.airtime(landmark, mostBody*pollShare))
 		}
 		var fresh bool
 		if ids, fresh = w.news(count, ids); !fresh { // they may have gone again
+			if !w.behind {
+				w.pollAfresh()
+			}
 			slices.Sort(ids)
 			w.pollWatched(now, slices.DeleteFunc(ids, w.ignores))
 			return
@@ -216,17 +208,4 @@ func (w *watch) hearWatched(now time.Duration, landmark wire.ID, count uint64, i
 	for _, id := range ids {
 		w.list(now, id)
 	}
-}
-
-// news returns the arrivals that follow those which were heard. After a gap they are not fresh, and rounds of polls follow the last.
-func (w *watch) news(count uint64, ids []wire.ID) (_ []wire.ID, fresh bool) {
-	known := w.heard - (count - uint64(len(ids)))
-	w.behind = w.behind || known == 0 || known > uint64(len(ids)) || ids[known-1] != w.last
-	if w.unanswered, w.heard, w.last = 0, count, ids[len(ids)-1]; !w.behind {
-		return ids[known:], true
-	}
-	if w.behind = len(ids) == mostPolled; !w.behind {
-		w.pollAfresh()
-	}
-	return ids, false
 }

@@ -40,7 +40,7 @@ func (v *vigil) Listed(id wire.ID) bool                             { return v.l
 
 func (v *vigil) arrive(n wire.ID) {
 	v.copyLine(n*rosterStep, nil, true)
-	v.book.clerk.arrivals.note(v.now, []line{lineOf(n*rosterStep, present)})
+	v.book.noteArrivals(v.now, []line{lineOf(n*rosterStep, present)})
 }
 
 // run returns how many packets the watch has sent.
@@ -58,7 +58,7 @@ func (v *vigil) run(lasting time.Duration) (packets int) {
 			case m.verb == verbPoll:
 				v.book.clerk.hearPoll(v.now, relay.Address{ID: 7}, m)
 			case m.verb == verbArrivals:
-				v.book.clerk.hearAskArrivals(v.now, relay.Address{ID: 7}, m.number)
+				v.book.clerk.hearAskArrivals(v.now, relay.Address{ID: 7}, m)
 			case m.verb == verbListed:
 				v.hearListed(v.now, m)
 			}

@@ -21,6 +21,11 @@ type search struct {
 	nextAt time.Duration
 }
 
+// again follows a try whose answer should have come by then.
+func (s search) again(by time.Duration) search {
+	return search{s.tries + 1, by + min(firstLookWait<<min(s.tries, 4), lastLookWait)/2}
+}
+
 // seek asks for a node that this book can't vouch for, unless it has just done so. It reports whether an earlier try
 // has had its time.
 func (c *clerk) seek(now time.Duration, id wire.ID, e entry) (soughtBefore bool) {
@@ -56,7 +61,7 @@ func (c *clerk) seek(now time.Duration, id wire.ID, e entry) (soughtBefore bool)
 	default:
 		ask(m.landmark)
 	}
-	c.sought[id] = search{s.tries + 1, now + wait + min(firstLookWait<<min(s.tries, 4), lastLookWait)/2 + c.slowness(now)}
+	c.sought[id] = s.again(now + wait + c.slowness(now))
 	return known
 }
 
@@ -68,7 +73,7 @@ func (c *copier) pageBehind() (drawn *page) {
 			continue
 		}
 		missing := c.missing(p)
-		if missing == 0 && p.size() == 0 { // no neighbour has it either
+		if missing == 0 && (p.size() == 0 || p.narrow) { // no neighbour has it either
 			missing = max(1, c.lines/len(c.pages))
 		}
 		if total += missing; missing > 0 && c.random.IntN(total) < missing {
@@ -85,7 +90,7 @@ func (c *copier) nearestWith(m mention, record bool) (nearest *neighbour) {
 		if its := n.has[m.landmark]; record {
 			has = its.edition >= m.edition && int(its.recorded) > m.number
 		}
-		if has && c.inReach(n.id) && (nearest == nil || n.roundTrip() < nearest.roundTrip()) {
+		if has && n.copies(m.page) && c.inReach(n.id) && (nearest == nil || n.roundTrip() < nearest.roundTrip()) {
 			nearest = n
 		}
 	}
@@ -137,6 +142,9 @@ func (c *clerk) hearSought(now time.Duration, m message) bool {
 	}
 	if e.present {
 		delete(c.sought, id)
+	}
+	if had == "" && len(c.records) > 2*mostRecords {
+		c.put(id, "")
 	}
 	return true
 }

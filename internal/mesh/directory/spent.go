@@ -33,7 +33,7 @@ func (b *book) renew(now time.Duration, p *page) {
 			b.roll.rewrite(0)
 		} else {
 			b.lines -= p.size()
-			p.begin(now, 0)
+			p.begin(now, 0, b.group.depth)
 			b.lines += p.size()
 		}
 		b.copier.meetAfresh()

@@ -25,6 +25,7 @@ type view struct {
 
 	landmarks  []wire.ID // by rank
 	digest     uint64    // of those
+	grouping   grouping
 	reviewedAt time.Duration
 	reviewAt   time.Duration
 }
@@ -48,6 +49,7 @@ func (v *view) listLandmarks(now time.Duration) {
 		v.landmarks = append(v.landmarks, id)
 	}
 	slices.Sort(v.landmarks)
+	v.grouping.review(v.landmarks)
 	if len(v.landmarks) > had+1+had/8 { // a cut has healed, and the first link that is back should not take all that has waited
 		v.relay.Links.Redial(now)
 	}

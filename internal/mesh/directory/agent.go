@@ -1,0 +1,230 @@
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A landmark answers for the names of other groups as an agent: it asks a holder, once for all of its askers. It then polls
+// for the names that are absent. So however often a town asks after those, a few bytes for each cross its bridges.
+const (
+	mostInquiries = 2048
+	// An answer that a name is present is given again for this long, but to an asker in doubt only for the shorter time.
+	presentFor = 2 * rollGap
+	doubtedFor = 2 * time.Second
+	// One that it is absent is good for an asker who has heard so before. For others it is good this long.
+	absentFor = time.Second
+
+	agentRoundGap = time.Second            // from the end of a round of polls to the next
+	agentPollGap  = 100 * time.Millisecond // between its packets
+)
+
+type agent struct {
+	*book
+	inquiries map[wire.ID]*inquiry
+	rest      []wire.ID // of this round of polls
+	rounds    int
+	pollAt    time.Duration
+
+	// While some node asks for its arrivals, it follows those of a holder of each other group.
+	arrivals              arrivals   // of all groups
+	followers             []follower // by group
+	turn                  int
+	followAt, followUntil time.Duration
+}
+
+// An inquiry is a name that the agent has lately been asked for.
+type inquiry struct {
+	search
+	answer  *entry // the last, if any
+	heardAt time.Duration
+	until   time.Duration
+}
+
+// answers reports whether the last answer will do for a look-up with those flags.
+func (q *inquiry) answers(now time.Duration, flags uint64) bool {
+	switch age := now - q.heardAt; {
+	case q.answer == nil:
+		return false
+	case !q.answer.present:
+		return flags&absence == 0 || age < absentFor
+	case flags&wantsNews != 0:
+		return age < doubtedFor
+	default:
+		return age < presentFor
+	}
+}
+
+func (a *agent) hearLookUp(now time.Duration, from relay.Address, m message, rider []byte) {
+	id, flags := m.subject, uint64(0)
+	if m.number&introduces != 0 {
+		if to := (relay.Address{ID: id, Anchors: a.pointedAt(id)}); a.relay.Reaches(to) && a.clerk.mayIntroduce(now, from.ID, to) {
+			a.clerk.introduce(now, from, to, rider)
+			flags = introduces
+		}
+	}
+	if m.number&onlyIntroduces != 0 {
+		if flags != 0 {
+			a.sendFound(now, from, id, beingSought, flags|onlyIntroduces)
+		}
+		return
+	}
+	q := a.open(now, id)
+	known := q.answers(now, m.number) && (!q.answer.present || a.relay.Reaches(relay.Address{ID: id, Anchors: q.answer.anchors}))
+	switch {
+	case !known:
+		if m.number&absence != 0 {
+			a.sendFound(now, from, id, beingSought, flags)
+		}
+		if q.answer == nil && now >= q.nextAt && flags == 0 {
+			a.askItself(now, id)
+		}
+		a.inquire(now, id, q, a.holder(id, q.tries), m.number&wantsNews)
+	case q.answer.record != nil || m.number&absence != 0:
+		a.sendFound(now, from, id, *q.answer, flags)
+	}
+	if !known || !q.answer.present || m.number&wantsNews != 0 {
+		a.clerk.noteAsker(now, asker{Address: from, about: id, unanswered: !known})
+	}
+}
+
+// open forgets all inquiries if there are too many. Their askers will ask again.
+func (a *agent) open(now time.Duration, id wire.ID) *inquiry {
+	q := a.inquiries[id]
+	if q == nil {
+		if q = new(inquiry); len(a.inquiries) == 0 || len(a.inquiries) >= mostInquiries {
+			a.inquiries = map[wire.ID]*inquiry{}
+		}
+		a.inquiries[id] = q
+	}
+	q.until = now + askerMemory
+	return q
+}
+
+func (a *agent) holder(id wire.ID, turn int) wire.ID {
+	return a.inTurn(a.holders(a.group.depth.ofName(id)), turn)
+}
+
+// holders leaves out the nearest if they ignore news.
+func (a *agent) holders(g group) []wire.ID {
+	all := a.anchoring.allHolders(g)
+	for len(all) > 1 && a.copier.isMute(all[0]) {
+		all = all[1:]
+	}
+	return all[:min(len(all), relay.MaxAnchors)]
+}
+
+// inquire does nothing if it has just asked. A holder with a deeper book is an agent in its turn, for a smaller group each time.
+func (a *agent) inquire(now time.Duration, id wire.ID, q *inquiry, holder wire.ID, flags uint64) {
+	if holder != 0 && now >= q.nextAt {
+		a.ask(now, holder, message{verb: verbLookUp, subject: id, number: flags | absence})
+		q.search = q.again(now + a.roundTrip(holder) + a.slowness(now))
+	}
+}
+
+// askItself needs no holder. On a clear way a node comes to an agent only after those have failed it.
+func (a *agent) askItself(now time.Duration, id wire.ID) {
+	if to := (relay.Address{ID: id, Anchors: a.pointedAt(id)}); a.relay.Reaches(to) && a.relay.Limit(to) == (field.Limit{}) && !a.busy(now) {
+		a.askAt(now, to, message{verb: verbLookUp, subject: id})
+	}
+}
+
+func (a *agent) ask(now time.Duration, holder wire.ID, m message) {
+	a.askAt(now, relay.Address{ID: holder}, m)
+}
+
+func (a *agent) askAt(now time.Duration, to relay.Address, m message) {
+	p := packetOf(to, m)
+	p.FromAnchors = relay.Anchors{a.relay.Landmark}
+	a.relay.Send(now, p)
+}
+
+// hearFound reports whether it has asked for that. Its askers check the record.
+func (a *agent) hearFound(now time.Duration, m message) bool {
+	q, e := a.inquiries[m.subject], entry{anchors: m.anchors, present: m.number&absence == 0}
+	if q == nil || e.present && e.anchors == (relay.Anchors{}) || len(m.body) > mostRecordSize { // an introduction has no anchors
+		return false
+	}
+	if len(m.body) > 0 {
+		e.record = bytes.Clone(m.body)
+	} else if e.present { // the holder is seeking it
+		return true
+	}
+	news := e.present && (m.number&wantsNews != 0 || q.answer != nil && !q.answer.present)
+	if q.answer, q.heardAt, q.search = &e, now, (search{}); !e.present && a.pollAt == 0 {
+		a.pollAt = now + agentRoundGap
+		a.dueAt = min(a.dueAt, a.pollAt)
+	}
+	for i := range a.clerk.askers {
+		if to := &a.clerk.askers[i]; to.about == m.subject && now < to.until && (news || to.unanswered) {
+			a.sendFound(now, to.Address, m.subject, e, uint64(wire.Bit(news, wantsNews)))
+			if to.unanswered = false; news {
+				to.until = now
+			}
+		}
+	}
+	return true
+}
+
+// poll sends the next packet of a round, and returns when to do so again.
+func (a *agent) poll(now time.Duration) time.Duration {
+	if a.pollAt == 0 || now < a.pollAt {
+		return cmp.Or(a.pollAt, wire.Never)
+	}
+	if len(a.rest) == 0 {
+		for id, q := range a.inquiries {
+			if q.answer != nil && !q.answer.present {
+				a.rest = append(a.rest, id)
+			}
+		}
+		if slices.Sort(a.rest); len(a.rest) == 0 {
+			a.pollAt = 0
+			return wire.Never
+		}
+	}
+	ids := nextPolled(&a.rest, a.group.depth)
+	a.pollAt = now + agentPollGap
+	if holder := a.holder(ids[0], a.rounds); holder != 0 {
+		m := pollOf(ids, 0)
+		a.ask(now, holder, m)
+		a.pollAt = max(a.pollAt, now+a.airtime(holder, (len(m.body)+pollOverhead)*pollShare))
+	}
+	if len(a.rest) == 0 {
+		a.rest, a.rounds, a.pollAt = nil, a.rounds+1, a.pollAt+agentRoundGap+a.slowness(now)
+	}
+	return a.pollAt
+}
+
+func (a *agent) hearListed(now time.Duration, holder wire.ID, ids []wire.ID) {
+	for _, id := range ids {
+		if q := a.inquiries[id]; q != nil && q.answer != nil && !q.answer.present {
+			a.inquire(now, id, q, holder, 0)
+		}
+	}
+}
+
+// passPoll has holders answer another node's poll, each for its own group.
+func (a *agent) passPoll(now time.Duration, from relay.Address, ids []wire.ID) {
+	if from.Anchors == (relay.Anchors{}) {
+		from.Anchors[0] = a.relay.Landmark
+	}
+	for len(ids) > 0 {
+		some := nextPolled(&ids, a.group.depth)
+		if holder := a.holder(some[0], a.random.IntN(relay.MaxAnchors)); holder != 0 {
+			m := pollOf(some, 0)
+			m.subject, m.anchors = from.ID, from.Anchors
+			a.ask(now, holder, m)
+		}
+	}
+}
+
+func (a *agent) forget(now time.Duration) {
+	maps.DeleteFunc(a.inquiries, func(_ wire.ID, q *inquiry) bool { return now >= q.until })
+}
