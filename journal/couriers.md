@@ -48,14 +48,21 @@ If they differ, the courier's is ahead or the destination's is behind, and nothi
 An end whose clock is unset goes by the courier, or each letter that ran out would cost those behind it a round trip.
 Ends that call a letter overdue against the courier are not heeded: a clock that is a day ahead would stop all carried mail, and a late letter only turns `unconfirmed` into `delivered`.
 
+## A full tray
+
+A sender cancels its letters for a person whose tray has been full for 10 s. By courier that took a second trip, and its later mail waited. Now the destination lets other mail pass such a letter, as it does an overdue one, and writes nothing.
+The sender cancels it once it hears. A refusal that nobody asked for would give `expired` one trip sooner, but would fail her letter even with nothing behind it. For the same reason her own later letters do not pass it.
+
+The reply that a node has no such person asked for no couriers, and so ended every pouch to that name for a day. It now asks. Such replies have one person's share of the outbox, which is about a third of the room for pouches.
+
 ## A destination on 891f273
 
 It takes no pouch, and neither a record nor a card says what a node runs. The sender knows only from an answer in this boot, and then says `no_courier: upgrade`. Couriers still get the pouch, as the name may be upgraded while it is off.
 
 ## The model
 
-`internal/lab/couriermodel` has up to three letters and two couriers. Its twelve systems hold, one of them with couriers that lie about ages.
-From every state, each letter can settle with the ends together, and each carried one with them apart. Each of ten rules has a counterexample without it.
+`internal/lab/couriermodel` has up to three letters and two couriers. Its fourteen systems hold, one of them with couriers that lie about ages.
+From every state, each letter can settle with the ends together, and each carried one with them apart. Each of eleven rules has a counterexample without it.
 It leaves out pieces, room, keyed repeats, orphans' receipts and the destination's images, which only the search and the tests try.
 
 Its first surprise was its own: an answer in a receipt must say that a last is lost, as direct ones do, or the sender names that last for ever.

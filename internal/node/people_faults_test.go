@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/people"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/mailbox"
@@ -56,8 +55,8 @@ func TestANameIsGivenAgainOnlyOnceAFriendHasTheRemoval(t *testing.T) {
 	})
 }
 
-// behindAFullTray has couriers bring the clinic a letter for a person who has no room, and then m2.
-func behindAFullTray(t *testing.T, seed uint64) (w *towns, ids []string) {
+// behindAFullTray has couriers bring the clinic a letter for a person who has no room, and then m2 for her or for the node.
+func behindAFullTray(t *testing.T, seed uint64, second string) (w *towns, ids []string) {
 	w = twoTowns(t, seed, 2, 100_000)
 	w.adds(firstAna, nil)
 	for range 63 {
@@ -66,9 +65,9 @@ func behindAFullTray(t *testing.T, seed uint64) (w *towns, ids []string) {
 	}
 	w.within(resumption, "her tray to fill", func() bool { return w.Node("clinic").Tray(firstAna.Tray).Status(0).InboxUsed == 1 })
 	w.CutPower("clinic")
-	hers := byCourier("m1", 0)
-	hers.Person = "ana"
-	ids = w.entrusts(hers, byCourier("m2", 0))
+	hers, next := byCourier("m1", 0), byCourier("m2", 0)
+	hers.Person, next.Person = "ana", second
+	ids = w.entrusts(hers, next)
 	w.turnOf("clinic", time.Minute)
 	return w, ids
 }
@@ -76,7 +75,7 @@ func behindAFullTray(t *testing.T, seed uint64) (w *towns, ids []string) {
 func TestAReceiptTellsOfAFullTray(t *testing.T) {
 	long.Test(t)
 	threeSeeds(t, func(t *testing.T, seed uint64) {
-		w, ids := behindAFullTray(t, seed)
+		w, ids := behindAFullTray(t, seed, "")
 		w.Run(resumption)
 		w.turnOf("home", time.Minute)
 		w.Run(handOver)
@@ -89,9 +88,25 @@ func TestAReceiptTellsOfAFullTray(t *testing.T) {
 }
 
 func TestAFullTrayHoldsUpNoCarriedMail(t *testing.T) {
-	knownissue.Expect(t, "A person's full inbox costs carried mail a second trip")
-	w, _ := behindAFullTray(t, 1)
+	t.Parallel()
+	w, _ := behindAFullTray(t, 1, "")
 	w.reads(resumption, "m2")
+}
+
+func TestCarriedMailForAFullTrayWaitsIfItHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	w, ids := behindAFullTray(t, 1, "ana")
+	w.Run(resumption)
+	if err := w.finish(func(n *node.Node, now time.Duration, done func(error)) {
+		_, cursor, _ := n.Tray(firstAna.Tray).Inbox(now, "", 10)
+		read, _ := n.Tray(firstAna.Tray).Passed(now, []string{cursor})
+		n.Free(now, read, done)
+	}); err != nil {
+		t.Fatal(err)
+	}
+	w.Run(2 * time.Minute)
+	w.turnOf("home", time.Minute)
+	w.become(resumption, "delivered", ids...)
 }
 
 // repliesToAStray has the clinic answer, by couriers, a carried letter for a person whom it does not have.
@@ -119,6 +134,6 @@ func TestCouriersCarryAReplyToACarriedLetter(t *testing.T) {
 }
 
 func TestTheNoticeOfNoSuchPersonKeepsNoMailFromCouriers(t *testing.T) {
-	knownissue.Expect(t, "The reply that there is no such person keeps later mail from couriers")
+	t.Parallel()
 	repliesToAStray(t, func(n *node.Node, now time.Duration) { new(people.Clerk).Tell(n, now) })
 }

@@ -40,7 +40,7 @@ func (r *run) judgeRead(s *state, n number) {
 		l := s.from.letters[other]
 		s.breaks(outOfOrder, s.read[other] && offeredBefore(n, other))
 		mayArrive := !l.left || s.to.judge(other, item{take, l.era, l.blank}) == undecided
-		s.breaks(passedEarly, other < n && l.stage == open && mayArrive && !s.overdue[other] && s.spent.images == 0)
+		s.breaks(passedEarly, other < n && l.stage == open && mayArrive && !s.overdue[other] && s.trays[other] == roomy && s.spent.images == 0)
 	}
 	s.read[n] = true
 }
@@ -68,10 +68,10 @@ func (r *run) judgeProgress(from *state) promise {
 	return cmp.Or(together.broken, r.judgeOneTrip(apart), r.judgeRounds(apart))
 }
 
-// giveUp cancels the letters that are overdue, or that a later one has passed.
+// giveUp cancels the letters that are overdue or shut out, or that a later one has passed.
 func (s *state) giveUp() {
 	for n := range s.from.letters {
-		if l := &s.from.letters[n]; l.stage == open && !l.lost && (s.overdue[n] || number(n) < s.from.heard) {
+		if l := &s.from.letters[n]; l.stage == open && !l.lost && (s.overdue[n] || s.trays[n] == shut || number(n) < s.from.heard) {
 			l.stage = cancelled
 		}
 	}
@@ -89,7 +89,7 @@ func (r *run) judgeOneTrip(s state) promise {
 		r.unpack(&s, r.pack(&s), s.overdue)
 	}
 	for n, it := range p.items {
-		s.breaks(notBrought, it.ask == take && !s.overdue[n] && !s.read[n])
+		s.breaks(notBrought, it.ask == take && !s.overdue[n] && s.trays[n] == roomy && !s.read[n])
 	}
 	return s.broken
 }

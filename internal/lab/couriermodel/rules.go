@@ -16,6 +16,7 @@ const (
 	namesBlind                    // a pouch counts after a blind catch-up only if it names that
 	earlierSince                  // or if an earlier letter has come since
 	endsAgree                     // a letter is passed only if the ends' clocks say that it is overdue too
+	passShut                      // or if its tray has long been full, and then by no other such letter
 )
 
 func (r *run) has(x rule) bool { return r.without != x }
@@ -42,7 +43,7 @@ func (r *run) consider(s *state, n number, it item, previous number) {
 	case d.judge(n, it) != undecided:
 	case it.ask == cancel:
 		d.verdicts[n], d.unmarked[n] = refused, d.stranded
-	case it.ask == take && previous == d.last() && previous < n && (!d.stranded || it.blank != 0):
+	case it.ask == take && previous == d.last() && previous < n && (!d.stranded || it.blank != 0) && s.trays[n] != shut:
 		d.verdicts[n], d.unmarked[n] = taken, d.stranded
 		d.cameSince = d.blind
 		r.judgeRead(s, n)
@@ -87,18 +88,25 @@ func (r *run) unpack(s *state, p pouch, overdue [numbers]bool) (a answer) {
 	if last := s.to.last(); p.items[last].ask != nothing || !r.has(lastIsListed) {
 		previous = max(previous, last)
 	}
+	inLine := previous
 	for i, it := range p.items {
 		n := number(i)
 		if it.ask == nothing || it.ask == mention {
 			continue
 		}
+		after, passed := previous, s.trays[n] == shut && r.has(passShut)
+		if passed {
+			after = inLine
+		}
 		if r.stale(&s.to, p, n) && s.to.judge(n, it) == undecided {
 			a.blind = s.to.term
 		} else if it.ask == cancel || !overdue[n] {
-			r.consider(s, n, it, previous)
+			r.consider(s, n, it, after)
 		}
 		if it.ask == take && !(overdue[n] && (s.overdue[n] || !r.has(endsAgree)) && r.has(passOverdue)) {
-			previous = max(previous, n)
+			if inLine = max(inLine, n); !passed {
+				previous = inLine
+			}
 		}
 		a.verdicts[n] = s.to.judge(n, it)
 	}

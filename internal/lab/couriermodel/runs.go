@@ -23,6 +23,8 @@ var runs = []run{
 	{name: "ok/couriers-three-history", letters: 3, couriers: 1, allWish: true, faults: faults{histories: 1, cancels: 1, deadlines: 1}},
 	{name: "ok/couriers-lost-notes", letters: 2, couriers: 1, faults: faults{notes: 1, strandings: 1, disks: 1, cancels: 1}},
 	{name: "ok/couriers-two-disks", letters: 2, couriers: 1, faults: faults{strandings: 2, disks: 2, cancels: 1}},
+	{name: "ok/couriers-trays", letters: 2, couriers: 1, allWish: true, faults: faults{trays: 2, strandings: 1, disks: 1, cancels: 1}},
+	{name: "ok/couriers-three-trays", letters: 3, couriers: 1, allWish: true, faults: faults{trays: 2, cancels: 1}},
 	{name: "ok/couriers-liars", letters: 2, couriers: 1, liars: true, faults: faults{strandings: 1, disks: 1, histories: 1, cancels: 1}},
 
 	{name: "without/couriers-counts-as-left", without: countsAsLeft, breaks: twice, letters: 1, couriers: 1, faults: faults{histories: 1}},
@@ -34,5 +36,6 @@ var runs = []run{
 	{name: "without/couriers-carry-cancels", without: carryCancels, breaks: stuckApart, letters: 1, couriers: 1, faults: faults{cancels: 1}},
 	{name: "without/couriers-names-blind", without: namesBlind, breaks: twice, letters: 1, couriers: 1, faults: faults{strandings: 1, disks: 1}},
 	{name: "without/couriers-earlier-since", without: earlierSince, breaks: notBrought, letters: 2, couriers: 1, faults: faults{disks: 1}},
+	{name: "without/couriers-pass-shut", without: passShut, breaks: notBrought, letters: 2, couriers: 1, faults: faults{trays: 1}},
 	{name: "without/couriers-ends-agree", without: endsAgree, breaks: passedEarly, letters: 2, couriers: 1, liars: true},
 }

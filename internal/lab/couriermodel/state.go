@@ -91,12 +91,22 @@ type answer struct {
 	blind    uint8  // the term that the pouch should have named
 }
 
+// A tray is that of the person whom a letter is for.
+type tray uint8
+
+const (
+	roomy tray = iota
+	shut       // it has long been full
+	emptied
+)
+
 type state struct {
 	from    sender
 	to      destination
 	pouches [2]pouch
 	answer  answer
 	overdue [numbers]bool
+	trays   [numbers]tray
 	spent   faults
 
 	// The judge's.
@@ -109,7 +119,7 @@ type state struct {
 type faults struct {
 	strandings, disks, histories uint8 // of the destination
 	images, unsafeNotes, notes   uint8 // of the sender: it loses notes that had no copy, or every copy of them
-	cancels, deadlines           uint8
+	cancels, deadlines, trays    uint8
 }
 
 func (d *destination) last() (last number) {

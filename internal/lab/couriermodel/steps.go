@@ -31,6 +31,7 @@ func (r *run) clientSteps(s *state, n number, try stepper) {
 	l, onAnImage := s.from.letters[n], s.from.letters[firstNumber].lost
 	inTurn := n == onImage && onAnImage || s.spent.images == 0 && (n == firstNumber || n > firstNumber && s.from.letters[n-1].stage != absent)
 	try("S accepts letter %d", n, l.stage == absent && inTurn, func(s *state) { s.from.letters[n] = letter{stage: open, wish: r.allWish} })
+	try("the tray for letter %d is emptied", n, s.trays[n] == shut, func(s *state) { s.trays[n] = emptied })
 	if l.stage != open || l.lost {
 		return
 	}
@@ -42,6 +43,10 @@ func (r *run) clientSteps(s *state, n number, try stepper) {
 	try("the deadline of letter %d passes", n, !s.overdue[n] && s.spent.deadlines < r.deadlines, func(s *state) {
 		s.spent.deadlines++
 		s.overdue[n] = true
+	})
+	try("the tray for letter %d has long been full", n, s.spent.trays < r.trays, func(s *state) {
+		s.spent.trays++
+		s.trays[n] = shut
 	})
 	try("S sees that of letter %d", n, s.overdue[n], func(s *state) { s.from.letters[n].stage = cancelled })
 }

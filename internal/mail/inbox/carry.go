@@ -56,6 +56,12 @@ func (h Hatch) stale(now time.Duration, s *source, b *Brought, e *letter.Enclose
 	return b.Blind != h.in.log.Past.Blind() && h.in.mayHaveTaken(now, s, letter.Orphan{Since: e.Number.Mark})
 }
 
+// shutOut reports whether a whole letter is for a tray that has long been full. Its sender would cancel it, so others pass it.
+func (h Hatch) shutOut(now time.Duration, item *letter.Item) bool {
+	tray := h.in.sort(now, &entry{age: item.Age, content: item.Piece, trailer: item.Trailer})
+	return h.in.trays.fills[tray].shut && h.in.trays.used(tray) == 1
+}
+
 // names reports whether the sender knew of a letter. One that hears of a last which it lacks would catch up, and send nothing.
 func (b *Brought) names(number mark.Mark) bool {
 	return slices.Contains(b.Others, number) || slices.ContainsFunc(b.Letters, func(e letter.Enclosed) bool { return e.Number.Mark == number })
@@ -75,11 +81,17 @@ func (h Hatch) Unpack(now time.Duration, b *Brought) {
 	if last := v.from.lastNumber(); b.names(last) {
 		previous = mark.Max(previous, last)
 	}
+	in.shutOut(now, v)
+	inLine := previous
 	for i := range b.Letters {
 		e := &b.Letters[i]
 		q := b.request(e)
 		item := &q.Items[0]
 		item.Previous, item.Age = previous, e.Age+now-b.SealedAt
+		passed := h.shutOut(now, item)
+		if passed {
+			item.Previous = inLine
+		}
 		counts := (e.Ask == letter.Cancel || !b.overdue(now, e)) && !h.stale(now, v.from, b, e)
 		for index := 0; index < letter.Count(e.Size) && counts; index++ {
 			from, to := letter.Bounds(e.Size, index)
@@ -87,7 +99,9 @@ func (h Hatch) Unpack(now time.Duration, b *Brought) {
 			in.consider(now, v, q, item, &post.Datagram{Hops: b.Hops})
 		}
 		if b.holdsUp(now, in.log.TimeOfDay(), e) {
-			previous = mark.Max(previous, e.Number.Mark)
+			if inLine = mark.Max(inLine, e.Number.Mark); !passed {
+				previous = inLine
+			}
 		}
 	}
 	v.asked = v.asked[:asked] // the courier takes the answers
@@ -135,11 +149,12 @@ func (h Hatch) Answer(now time.Duration, b *Brought) (answer []byte, least Progr
 
 func (h Hatch) report(now time.Duration, s *source, b *Brought, e *letter.Enclosed) (letter.Report, Progress) {
 	report, undecided := h.in.judge(now, s, h.in.questionOf(now, s, e.Era, &e.Item))
-	if undecided && s.find(report.Number) == nil {
+	passed := !s.lastNumber().Less(report.Number)
+	if undecided && (passed || s.find(report.Number) == nil) {
 		report.Verdict = letter.Missing
 	}
 	switch {
-	case undecided && e.Ask != letter.Cancel && b.overdue(now, e):
+	case undecided && e.Ask != letter.Cancel && (passed || b.overdue(now, e)):
 		return report, Done
 	case report.Verdict == 0 && (!undecided || s.visit != nil && s.visit.queued && !s.visit.full):
 		return report, Busy
