@@ -15,8 +15,10 @@ import (
 
 func TestALongLossyWayCarriesMailSoonAfterALongCut(t *testing.T) {
 	knownissue.Expect(t, "Mail can be late when many poor links return from a long cut")
-	if took := afterALongCut(t); took[len(took)-1] > 30*time.Second {
-		t.Errorf("the letters took %v", took)
+	for first := uint64(0); first < 300; first += 20 { // about one in fifty is late
+		if took := afterALongCut(t, first); took[len(took)-1] > 30*time.Second {
+			t.Fatalf("the letters took %v", took)
+		}
 	}
 }
 
@@ -24,13 +26,13 @@ func TestALongLossyWayCarriesMailSoonAfterALongCut(t *testing.T) {
 func TestALongLossyWayUsuallyWastesNoTimeAfterALongCut(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	if took := afterALongCut(t); took[len(took)/2] > 25*time.Second {
+	if took := afterALongCut(t, 0); took[len(took)/2] > 25*time.Second {
 		t.Errorf("the letters took %v", took)
 	}
 }
 
 // afterALongCut returns how long a letter took on each of many seeds, the quickest first.
-func afterALongCut(t *testing.T) (took []time.Duration) {
+func afterALongCut(t *testing.T, first uint64) (took []time.Duration) {
 	const hops = 12
 	name := func(i int) identity.Name { return identity.Name(fmt.Sprint("n", i)) }
 	for seed := range uint64(20) {
@@ -39,7 +41,7 @@ func afterALongCut(t *testing.T) (took []time.Duration) {
 			links = append(links, cable(name(i), name(i+1), 100*ms, 1000))
 			links[i].Loss = 0.49
 		}
-		net, err := sim.New(links, sim.Options{Seed: seed})
+		net, err := sim.New(links, sim.Options{Seed: first + seed})
 		if err != nil {
 			t.Fatal(err)
 		}

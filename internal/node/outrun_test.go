@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -102,10 +101,14 @@ func TestAnOutrunLetterIsNotSentWhenItsDestinationLosesItsLast(t *testing.T) {
 	w.become(0, "pending", id)
 }
 
-func TestAnOutrunLetterArrivesOncePathsAreUp(t *testing.T) {
-	knownissue.Expect(t, "A letter that a later one has passed waits for its deadline")
-	w, id := outrun(t, time.Hour)
-	w.become(resumption, "delivered", id)
+// Until the disk was back, this was the same as one that is gone for good. So m2 had to go.
+func TestLimitALostPlaceAnOutrunLetterFailsAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	w, id := outrun(t, 10*time.Minute)
+	w.Run(2 * resumption)
+	w.become(0, "pending", id)
+	w.become(10*time.Minute, "expired", id)
+	w.reads(0, "m2")
 }
 
 // The destination has then been told to forget all earlier letters, though its last is below them.

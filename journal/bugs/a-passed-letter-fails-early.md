@@ -12,7 +12,10 @@
 - **Tests.** `outrun_test.go` in node and in outbox, `TestARepeatDoesNotFailEarlyBecauseItsFirstTryHasTurnedUp`, `TestARepeatKeepsItsPlaceWhenAFirstTryThatWasPassedTurnsUp`, and seeds 73102606 and 16983.
 
 **It cannot arrive with no repeat.** In one history the lost disk had no letter, or is gone for good. In the other it has one that got 202, and comes back. A node cannot tell them apart, and must send later mail in the first (B6).
-So in the second, order (B5) and the arrival of that letter within 30 s (T4) cannot both hold. Order stays. `TestAnOutrunLetterArrivesOncePathsAreUp` is expected to fail.
+So in the second, order (B5) and the arrival of that letter within 30 s (T4) cannot both hold. Order stays. That is the limit "A lost place", and `TestLimitALostPlaceAnOutrunLetterFailsAtItsDeadline` pins it.
+
+**Still open.** Those histories do not cover an alert whose letter is damaged while the later one has yet to leave (seed 77302269 of `--aim alerts`). That letter would need a number below the later one's, and a number is the mark of its record.
+Numbering the later letters again changes their ids, and after damage nobody knows whether they have left. Neither was built.
 
 **Still early.** A destination can forget no later verdict until the letter settles. So it is cancelled once that is crowded, or 10,000 have followed, or else mail would stop.
 Letters of an old image whose place is in doubt are cancelled as before. Their destination could still take them, and only a cancel prevents that. `TestALetterOfAnOldImageDoesNotFailBeforeItsDeadline` is expected to fail.

@@ -172,11 +172,11 @@ func TestNobodyCallsForANameThatIsOffOrMistypedOrCannotWrite(t *testing.T) {
 	}
 }
 
-// It passes the beacons on, so the trail leads through it.
+// It passes the beacons on, so the trail leads through it. The way round it begins at no friend of its own.
 func TestMailGetsPastAPoserOnTheQuickestWay(t *testing.T) {
 	knownissue.Expect(t, liarIssue)
-	net := town(t, 1, "a x y z c")
-	pose(net, "b", "clinic", field.Top, false)
+	net := town(t, 1, "b p q r s x f")
+	pose(net, "d", "clinic", field.Top, false)
 	net.Run(20 * time.Second)
 	expectReceipt(t, net, "home", "clinic", 4*time.Minute)
 }
