@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -195,32 +196,44 @@ func goodput(l scenario.Link) float64 {
 func bytesPerSecond(l scenario.Link) float64 { return float64(l.KbitPerS) * 1000 / 8 }
 
 // narrowest finds the cut of least capacity between two nodes, and returns the side that from is on.
-// It pushes flow along shortest paths until none is left (Edmonds and Karp).
+// It pushes flow along shortest paths until none is left, with one search for all paths of a length (Dinitz).
 func narrowest(edges [][]scenario.Edge, from, to int, capacity []float64) []bool {
+	const trickle = 0.01                   // counts as nothing
 	sent := make([]float64, len(capacity)) // from the link's lower node to its higher
 	way := func(v int, e scenario.Edge) float64 { return float64(cmp.Compare(e.Friend, v)) }
 	room := func(v int, e scenario.Edge) float64 { return capacity[e.Link] - way(v, e)*sent[e.Link] }
-	reached, back := make([]bool, len(edges)), make([]scenario.Edge, len(edges))
-	for {
+	hops := make([]int32, len(edges)) // from 1; 0 for a node that is out of reach, or that can draw no more
+	var draw func(v int, wanted float64) (got float64)
+	draw = func(v int, wanted float64) (got float64) {
+		if v == from {
+			return wanted
+		}
+		for _, e := range edges[v] {
+			if in := (scenario.Edge{Friend: v, Link: e.Link}); hops[e.Friend] == hops[v]-1 && room(e.Friend, in) > trickle {
+				flow := draw(e.Friend, min(wanted-got, room(e.Friend, in)))
+				sent[e.Link] -= way(v, e) * flow
+				if got += flow; wanted-got <= trickle {
+					return got
+				}
+			}
+		}
+		hops[v] = 0
+		return got
+	}
+	for reached := make([]bool, len(edges)); ; draw(to, math.Inf(1)) {
 		clear(reached)
-		reached[from] = true
+		clear(hops)
+		reached[from], hops[from] = true, 1
 		for queue := []int{from}; len(queue) > 0 && !reached[to]; queue = queue[1:] {
 			for _, e := range edges[queue[0]] {
-				if !reached[e.Friend] && room(queue[0], e) > 0.01 {
-					reached[e.Friend], back[e.Friend] = true, scenario.Edge{Friend: queue[0], Link: e.Link}
+				if !reached[e.Friend] && room(queue[0], e) > trickle {
+					reached[e.Friend], hops[e.Friend] = true, hops[queue[0]]+1
 					queue = append(queue, e.Friend)
 				}
 			}
 		}
 		if !reached[to] {
 			return reached
-		}
-		flow := float64(forever)
-		for v := to; v != from; v = back[v].Friend {
-			flow = min(flow, room(back[v].Friend, scenario.Edge{Friend: v, Link: back[v].Link}))
-		}
-		for v := to; v != from; v = back[v].Friend {
-			sent[back[v].Link] -= way(v, back[v]) * flow
 		}
 	}
 }
