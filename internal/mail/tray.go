@@ -14,12 +14,17 @@ const (
 	OwnTray Tray = iota
 	// MarkedTray is the part of that which answers a message, or names a person whom the node does not have.
 	MarkedTray
+	// PorterTray has what porters write to each other. It is kept apart and limited as a person's is.
+	PorterTray
 	// MaxTray is the highest of a person.
 	MaxTray Tray = 1<<40 - 1
 
 	// MaxPeople is how many a node can have.
 	MaxPeople = 1000
 )
+
+// Porter is the person as whom a node itself writes to another, and whose name nobody else can have.
+const Porter = "-"
 
 // Personal reports whether it is a person's.
 func (t Tray) Personal() bool { return t > MarkedTray }

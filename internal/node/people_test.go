@@ -56,3 +56,33 @@ func TestAPersonWhoNeverReadsHoldsUpNobody(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAPorterWritesToAPorterWhoIsNoReaderOfTheNode(t *testing.T) {
+	for _, ownerReads := range []bool{false, true} {
+		net := settled(t, 1, cable("home", "shelter", 5*ms, 100_000))
+		net.IgnoreInbox("shelter", true)
+		for _, from := range []string{"", "ana", mail.Porter} {
+			net.Send("home", mail.Offer{To: "shelter", Fields: mail.Fields{Person: mail.Porter, FromPerson: from}, Body: []byte("yes")})
+		}
+		net.Run(3 * time.Second)
+		takes := func(tray mail.Tray, want int) {
+			net.Do("shelter", func(n *node.Node, now time.Duration) { n.Tray(tray).Inbox(now, "", 10) })
+			net.Run(time.Second) // entries get their copies once a reader asks
+			net.Do("shelter", func(n *node.Node, now time.Duration) {
+				messages, cursor, err := n.Tray(tray).Inbox(now, "", 10)
+				if readers.OfTray(n, tray).Ack(now, readers.Default, cursor, func(error) {}); len(messages) != want {
+					t.Errorf("tray %d has %v, %v", tray, messages, err)
+				}
+			})
+		}
+		if takes(mail.PorterTray, 1); ownerReads {
+			takes(mail.OwnTray, 2)
+		}
+		net.Do("shelter", func(n *node.Node, now time.Duration) {
+			readers.Of(n).Add(now, "hook", func(error) {})
+			if states, err := readers.Of(n).States(now); err != nil || (states[0].Name == readers.Default) != ownerReads {
+				t.Errorf("the owner reads: %v; the readers are %v, %v", ownerReads, states, err)
+			}
+		})
+	}
+}

@@ -68,7 +68,7 @@ func (r Readers) Add(now time.Duration, name identity.Name, done func(error)) {
 		return
 	}
 	notes := []mail.Note{r.note(*added)}
-	if len(all) == 1 && (r.prefix != "" || r.box.HasFreed()) { // a person or some program was there first, and must miss nothing
+	if len(all) == 1 && (r.prefix != "" || r.box.HasFreed() && !r.onlyOthersFreed(now)) { // a person or some program was there first, and must miss nothing
 		notes = append(notes, r.note(reader{name: Default}))
 	}
 	r.box.ChangeNotes(now, nil, notes, done)
@@ -100,11 +100,7 @@ func (r Readers) Ack(now time.Duration, name identity.Name, cursor string, done 
 		return
 	}
 	if len(all) == 0 && name == Default {
-		if r.prefix == "" {
-			r.box.Ack(now, cursor, done)
-		} else {
-			r.free(now, list{{cursor: cursor}}, done)
-		}
+		r.ackAlone(now, cursor, done)
 		return
 	}
 	own := all.find(name)
@@ -128,6 +124,30 @@ func (r Readers) Ack(now time.Duration, name identity.Name, cursor string, done 
 		moved = append(moved, r.note(*own))
 	}
 	r.change(now, all, nil, moved, done)
+}
+
+// othersFirst is a note that says that all mail that was freed was of other trays than the node's own. No reader has its name.
+var othersFirst = Readers{prefix: "/"}.note(reader{})
+
+func (r Readers) onlyOthersFreed(now time.Duration) bool {
+	notes, _ := r.box.PinnedNotes(now, othersFirst.Key)
+	return len(notes) > 0
+}
+
+// ackAlone is Ack for a tray with no named reader.
+func (r Readers) ackAlone(now time.Duration, cursor string, done func(error)) {
+	switch own := r.prefix == ""; {
+	case own && r.onlyOthersFreed(now):
+		both := mail.AfterBoth(done)
+		r.box.ChangeNotes(now, []mail.NoteKey{othersFirst.Key}, nil, both)
+		r.box.Ack(now, cursor, both)
+	case own:
+		r.box.Ack(now, cursor, done)
+	case r.box.HasFreed():
+		r.free(now, list{{cursor: cursor}}, done)
+	default:
+		r.change(now, list{{cursor: cursor}}, nil, []mail.Note{othersFirst}, done)
+	}
 }
 
 // refuse still shows the mailbox a client's cursor, which may be the only sign of an old disk that comes before it opens.

@@ -74,6 +74,8 @@ func (in *Inbox) sort(now time.Duration, e *entry) mail.Tray {
 
 func (in *Inbox) trayFor(now time.Duration, f mail.Fields, age time.Duration) mail.Tray {
 	switch {
+	case f.Person == mail.Porter && f.FromPerson == mail.Porter:
+		return mail.PorterTray
 	case f.Person != "" && in.TrayOf != nil:
 		return max(mail.MarkedTray, in.TrayOf(now, f.Person, age))
 	case f.Person != "" || f.ReplyTo != "":

@@ -81,6 +81,8 @@ func (p People) Add(now time.Duration, person mail.Person, done func(error)) {
 	switch before, err := p.under(now, person.Name); {
 	case err != nil:
 		done(err)
+	case person.Name == mail.Porter:
+		done(fmt.Errorf("%w: the node itself writes under that name", mail.ErrNotAdded))
 	case before.Name != "" && before.Name != person.Name:
 		done(fmt.Errorf("%w: the name has the hash of another, so choose a different one", mail.ErrNotAdded))
 	case before.Tray.Personal():
