@@ -9,7 +9,16 @@ import (
 // A Card is what a node gives to a friend.
 type Card struct {
 	Card    string `json:"card"`
-	Address string `json:"address"` // the one on the card, or empty if this node must do the dialling
+	Address string `json:"address"`                  // the one on the card, or empty if this node must do the dialling
+	Likely  string `json:"likely_address,omitempty"` // if it has none: those from which the node reaches its friends
+}
+
+// A Code is a card, read and drawn.
+type Code struct {
+	Name    string   `json:"name"`
+	Network string   `json:"network"` // with the start of its key
+	Line    string   `json:"line"`
+	Rows    []string `json:"rows"` // of its QR code, with 1 for dark and 0 for light
 }
 
 // A Friend is an entry of the friend list.
@@ -32,6 +41,16 @@ type Share struct {
 // Card returns the node's card with a HOST:PORT on it. With "", that is the node's own, if it listens on only one.
 func (c *Client) Card(ctx context.Context, address string) (Card, error) {
 	return call[Card](ctx, c, http.MethodGet, "/v1/card", url.Values{"address": {address}}, nil)
+}
+
+// SetAddress saves the address that cards and invitations give by default, and returns the card.
+func (c *Client) SetAddress(ctx context.Context, address string) (Card, error) {
+	return call[Card](ctx, c, http.MethodPut, "/v1/card", url.Values{"address": {address}}, nil)
+}
+
+// Code reads the card in a text. With the URL of a node's page, its QR code is a link that opens it there.
+func (c *Client) Code(ctx context.Context, card, page string) (Code, error) {
+	return call[Code](ctx, c, http.MethodPost, "/v1/code", url.Values{"page": {page}}, []byte(card))
 }
 
 // AddFriend adds the owner of a card to the node's friends, or updates its address.

@@ -22,14 +22,15 @@ import (
 const staleBackup = `A backup holds the friends too, so make a new one with "voltmesh backup FILE".`
 
 func friendCommands() *cobra.Command {
-	return group("friend", "Swap cards with the nodes that this one links to", cardCommand(), addCommand(),
+	return group("friend", "Choose the nodes that this one links to, by card or by invitation", append(invitationCommands(), cardCommand(), addCommand(),
 		leaf("list", "List the friends in the settings", 0, 0, listFriends),
 		leaf("remove NAME", "Remove a friend", 1, 1, removeFriend),
-		giveUpCommand())
+		giveUpCommand())...)
 }
 
 func cardCommand() *cobra.Command {
 	var addresses []string
+	var code codeFlags
 	cmd := leaf("card", "Print this node's card", 0, 0, func(_ *cobra.Command, dir string, _ []string) error {
 		n, err := folder.Load(dir)
 		if err != nil {
@@ -42,10 +43,10 @@ func cardCommand() *cobra.Command {
 		if card.Address == "" {
 			note("This card has no address, so this node must do the dialling. To be dialled too, use --address HOST:PORT.")
 		}
-		return say("%s", card)
+		return code.say(card, "")
 	})
-	cmd.Flags().StringArrayVar(&addresses, "address", nil, "a HOST:PORT, ws://HOST:PORT or wss://HOST:PORT at which the friend can reach this node; may be repeated (default: listen and listen_ws, if they name one host)")
-	return cmd
+	cmd.Flags().StringArrayVar(&addresses, "address", nil, "a HOST:PORT, ws://HOST:PORT or wss://HOST:PORT at which the friend can reach this node; may be repeated (default: the setting address, or else listen and listen_ws, if they name one host)")
+	return code.addTo(cmd)
 }
 
 func addCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/voltmesh/internal/daemon"
-	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // A command is run with the folder that it is to work on.
@@ -22,7 +22,7 @@ type command func(cmd *cobra.Command, dir string, args []string) error
 
 func main() {
 	root := group("voltmesh", "Send messages by name over a mesh of friends",
-		initCommand(), joinCommand(), announceCommand(), friendCommands(), runCommand(), pageCommand(), backupCommand(), restoreCommand(),
+		setupCommand(), initCommand(), joinCommand(), announceCommand(), friendCommands(), runCommand(), pageCommand(), backupCommand(), restoreCommand(),
 		personal(sendCommand()), personal(sentCommand()), personal(cancelCommand()), personal(outboxCommand()), personal(inboxCommand()),
 		readerCommands(), bulletinCommand(), bulletinsCommand(),
 		statusCommand(), traceCommand(), tallyCommand(), personCommands(), tokenCommands(), wifiCommands(), networkCommands())
@@ -75,22 +75,30 @@ func version() string {
 // parsePasted reads a request, certificate, notice or card from all the arguments, since wrapping may have split it, or else
 // from standard input.
 func parsePasted[T any](args []string, parse func(string) (T, error)) (none T, _ error) {
-	if len(args) > 1 || len(args) == 1 && args[0] != "-" {
-		return parse(strings.Join(args, " "))
-	}
-	text, err := readInput(identity.MaxText, "Paste it")
+	text, err := readPasted(args)
 	if err != nil {
 		return none, err
 	}
-	return parse(string(text))
+	return parse(text)
+}
+
+func readPasted(args []string) (string, error) {
+	if len(args) > 1 || len(args) == 1 && args[0] != "-" {
+		return strings.Join(args, " "), nil
+	}
+	return folder.DecodeText("the input", input("Paste it"))
 }
 
 // readInput reads one byte past the limit, so that its user can refuse what is too long.
 func readInput(limit int64, prompt string) ([]byte, error) {
+	return io.ReadAll(io.LimitReader(input(prompt), limit+1))
+}
+
+func input(prompt string) io.Reader {
 	if info, err := os.Stdin.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
 		note("%s, then press Enter and Ctrl-D.", prompt)
 	}
-	return io.ReadAll(io.LimitReader(os.Stdin, limit+1))
+	return os.Stdin
 }
 
 func runCommand() *cobra.Command {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/inet"
 )
 
 func pageCommand() *cobra.Command {
@@ -20,7 +21,7 @@ func pageCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		hosts, err := hostsOf(host)
+		hosts, err := inet.HostsOf(host)
 		if err != nil {
 			return err
 		}
@@ -40,19 +41,4 @@ func pageCommand() *cobra.Command {
 		}
 		return nil
 	})
-}
-
-// hostsOf returns the hosts at which a browser finds a server that listens on host.
-func hostsOf(host string) (hosts []string, _ error) {
-	if ip, _ := netip.ParseAddr(host); host != "" && !ip.IsUnspecified() {
-		return []string{host}, nil
-	}
-	addresses, err := net.InterfaceAddrs()
-	hosts = []string{"127.0.0.1"}
-	for _, address := range addresses {
-		if network, ok := address.(*net.IPNet); ok && network.IP.IsGlobalUnicast() {
-			hosts = append(hosts, network.IP.String())
-		}
-	}
-	return hosts, err
 }

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/inet"
 	"harborline.example/voltmesh/internal/long"
 )
 
@@ -111,7 +112,7 @@ func clinicWithNineHomes(t *testing.T) map[string]*member {
 }
 
 // browse starts the nodes, and runs one file of tests against them.
-func browse(t *testing.T, file string, members map[string]*member) {
+func browse(t *testing.T, file string, members map[string]*member, others ...place) {
 	const pageDir = "../../internal/apps/page"
 	node, chromium := need(t, "node"), need(t, "chromium", "chromium-browser", "google-chrome")
 	need(t, filepath.Join(pageDir, "node_modules/.bin/playwright-core"))
@@ -119,6 +120,9 @@ func browse(t *testing.T, file string, members map[string]*member) {
 	for name, m := range members {
 		m.start()
 		dirs[name], pids[name] = m.dir, m.process.Process.Pid
+	}
+	for _, p := range others {
+		dirs[filepath.Base(p.dir)] = p.dir
 	}
 	setting, err := json.Marshal(map[string]any{"program": binary, "chromium": chromium, "dirs": dirs, "pids": pids})
 	check(t, err)
@@ -145,7 +149,7 @@ func TestTheTokenIsInThePageLinkAndNotInTheLog(t *testing.T) {
 		t.Error("the token is in the log")
 	}
 	for host, first := range map[string]string{"0.0.0.0": "127.0.0.1", "": "127.0.0.1", "::": "127.0.0.1", "::1": "::1", "clinic.example": "clinic.example"} {
-		if hosts, err := hostsOf(host); err != nil || hosts[0] != first {
+		if hosts, err := inet.HostsOf(host); err != nil || hosts[0] != first {
 			t.Errorf("a server on %q is at %q, %v", host, hosts, err)
 		}
 	}

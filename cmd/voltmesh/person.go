@@ -5,17 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
-	"rsc.io/qr"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/wire"
 )
 
 // personal lets a command that is online act on one person's mail.
@@ -102,26 +98,9 @@ func showLinks(dir, secret string, withCode bool) error {
 		if note("On the Wi-Fi, this opens her page: %s#token=%s", url, secret); !withCode {
 			continue
 		}
-		code, err := qr.Encode(url+"#token="+secret, qr.M)
-		if err != nil {
+		if err := drawCode(url + "#token=" + secret); err != nil {
 			return err
 		}
-		drawCode(code)
 	}
 	return nil
-}
-
-// drawCode puts two rows in a line, and prints the light parts.
-func drawCode(code *qr.Code) {
-	const margin = 4
-	for y := -margin; y < code.Size+margin; y += 2 {
-		line := ""
-		for x := -margin; x < code.Size+margin; x++ {
-			line += [...]string{"█", "▄", "▀", " "}[wire.Bit(code.Black(x, y), 1)|wire.Bit(code.Black(x, y+1), 2)]
-		}
-		if term.IsTerminal(int(os.Stderr.Fd())) {
-			line = "\x1b[97;40m" + line + "\x1b[0m" // white on black, whatever the terminal's colours are
-		}
-		note("%s", line)
-	}
 }

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/voltmesh/internal/daemon"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -21,27 +23,6 @@ func networkCommands() *cobra.Command {
 		}
 		return err
 	})
-	var replace bool
-	enroll := leaf("enroll REQUEST", "Give a node its name, and print its certificate", 0, anyNumber, func(_ *cobra.Command, dir string, args []string) error {
-		request, err := parsePasted(args, identity.ParseRequest)
-		if err != nil {
-			return err
-		}
-		enroll := folder.Enroll
-		if replace {
-			enroll = folder.Replace
-		}
-		m, err := enroll(dir, request)
-		if err != nil {
-			return err
-		}
-		note("Enrolled %s in %s. On that node, give this certificate to \"voltmesh join\".", request.Name(), m.Network)
-		if replace {
-			note(`The old keys are out once the new node reaches a friend, or any node is given this certificate with "voltmesh announce".`)
-		}
-		return say("%s", m)
-	})
-	enroll.Flags().BoolVar(&replace, "replace", false, "take the name from the keys that have it, as after a theft or a lost key")
 	list := leaf("list", "Print the names that are given and not revoked, one a line", 0, 0, func(_ *cobra.Command, dir string, _ []string) error {
 		names, err := folder.Roster(dir)
 		for _, name := range names {
@@ -51,7 +32,7 @@ func networkCommands() *cobra.Command {
 		}
 		return err
 	})
-	return group("network", "Act as a network's authority", create, enroll, revokeCommand(), allowCommand(), list)
+	return group("network", "Act as a network's authority", create, enrollCommand(), revokeCommand(), allowCommand(), list)
 }
 
 // askForFriends has a running node write its friends back into settings that have been made anew.
@@ -63,6 +44,7 @@ func askForFriends(cmd *cobra.Command, dir string) {
 
 func initCommand() *cobra.Command {
 	var listen, listenWS, api string
+	var code codeFlags
 	cmd := leaf("init NAME", "Make a node's folder, and print its request", 1, 1, func(cmd *cobra.Command, dir string, args []string) error {
 		name, err := identity.ParseName(args[0])
 		if err != nil {
@@ -83,17 +65,46 @@ func initCommand() *cobra.Command {
 		askForFriends(cmd, dir)
 		note("The node %s is in %s. Give this request to the authority, for \"voltmesh network enroll\".", name, dir)
 		note("Its mail is lost with its key, so run \"voltmesh backup %s.backup\" now, and again once it has friends.", name)
-		return say("%s", request)
+		return code.say(request, "")
 	})
 	cmd.Flags().StringVar(&listen, "listen", "", "the UDP address for friends (default "+folder.DefaultListen+")")
 	cmd.Flags().StringVar(&listenWS, "listen-ws", "", "a TCP address for friends whose uplinks block UDP, who then link by WebSocket")
 	cmd.Flags().StringVar(&api, "api", "", "the address of the HTTP API (default "+folder.DefaultAPI+")")
+	return onlyOnDisk(code.addTo(cmd))
+}
+
+func setupCommand() *cobra.Command {
+	var given folder.Setup
+	var withCode bool
+	cmd := leaf("setup", "Have a new node set up from its page, in place of init and join, and print the link", 0, 0, func(_ *cobra.Command, dir string, _ []string) error {
+		setup, err := folder.PrepareSetup(dir, given)
+		if err != nil {
+			return err
+		}
+		note(`Once the node runs, as a service or by "voltmesh run", open this link to set it up. Whoever has the link can claim the node.`)
+		for _, link := range daemon.SetupLinks(setup) {
+			if err = errors.Join(err, say("%s", link)); withCode {
+				err = errors.Join(err, drawCode(link))
+			}
+		}
+		return err
+	})
+	cmd.Flags().StringVar(&given.Address, "address", "", "the address of the page (default "+folder.DefaultWiFi+")")
+	cmd.Flags().StringVar(&given.Listen, "listen", "", "the UDP address for friends (default "+folder.DefaultListen+")")
+	cmd.Flags().StringVar(&given.API, "api", "", "the address of the HTTP API (default "+folder.DefaultAPI+")")
+	cmd.Flags().BoolVar(&withCode, "qr", false, "also draw the link as a code for a phone's camera")
 	return onlyOnDisk(cmd)
 }
 
 func joinCommand() *cobra.Command {
 	return leaf("join CERTIFICATE", "Take the certificate that the authority gave", 0, anyNumber, func(_ *cobra.Command, dir string, args []string) error {
-		m, err := parsePasted(args, identity.ParseMembership)
+		m, err := parsePasted(args, func(text string) (identity.Membership, error) {
+			request, err := folder.Request(dir) // only now, since init may be at the head of the same pipeline
+			if err != nil {
+				return identity.Membership{}, err
+			}
+			return identity.ParseMembershipOf(request, text)
+		})
 		if err != nil {
 			return err
 		}

@@ -28,6 +28,7 @@ func statusCommand() *cobra.Command {
 		if asJSON {
 			return sayJSON(status)
 		}
+		defer noteInvitations(ctx, c)
 		return sayStatus(status)
 	}))
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print all of it as JSON")

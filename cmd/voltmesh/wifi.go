@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/inet"
 )
 
 func wifiCommands() *cobra.Command {
@@ -77,10 +78,7 @@ func wifiURLs(dir string, wifi folder.WiFi) (urls []string) {
 		return nil
 	}
 	scheme := "http://"
-	hosts, _ := hostsOf(host)
-	if len(hosts) > 1 {
-		hosts = hosts[1:] // the first is loopback
-	}
+	hosts := inet.HostsForPhones(host)
 	if certificate != nil {
 		scheme = "https://"
 		unfit := func(host string) bool {

@@ -16,12 +16,13 @@ const (
 	Read                       // read and free the node's mail
 	Metrics                    // see the status and the metrics
 	Admin                      // the owner's calls, which change the node
+	Friends                    // those of the owner's calls that choose friends; unlike Admin, it counts on the Wi-Fi
 	Person                     // send, read and free one person's mail; only her token has it, and has no other
 
-	All = Send | Read | Metrics | Admin
+	All = Send | Read | Metrics | Admin | Friends
 )
 
-var rightNames = []string{"send", "read", "metrics", "admin", "person"}
+var rightNames = []string{"send", "read", "metrics", "admin", "friends", "person"}
 
 // ParseRights reads a list such as "send,read". It is never empty.
 func ParseRights(text string) (rights Rights, _ error) {

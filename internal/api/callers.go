@@ -85,6 +85,8 @@ func (c caller) allow(needs access.Rights) error {
 		return nil
 	case c.onWiFi && c.Grant == owner:
 		return refusal(http.StatusForbidden, "forbidden", `the node's own token is not taken on the Wi-Fi: make one with "voltmesh token add"`)
+	case c.onWiFi && needs == access.Admin|access.Friends && has&access.Friends == 0:
+		return refusal(http.StatusForbidden, "forbidden", "this is for the node's owner, and cannot be done on the Wi-Fi without the right friends")
 	case c.onWiFi && (needs&access.All == access.Admin && has == 0 || has == access.Admin):
 		return refusal(http.StatusForbidden, "forbidden", "this is for the node's owner, and cannot be done on the Wi-Fi")
 	case has == 0 && c.Rights == access.Person:

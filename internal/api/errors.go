@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/conversation"
+	"harborline.example/voltmesh/internal/apps/invite"
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
@@ -47,6 +48,8 @@ var causes = []struct {
 	{bulletin.ErrBadCursor, http.StatusBadRequest, "bad_cursor", 0},
 	{bulletin.ErrNoSuch, http.StatusNotFound, "no_such_id", 0},
 	{bulletin.ErrTooMany, http.StatusTooManyRequests, "busy", bulletin.Gap},
+	{invite.ErrNone, http.StatusNotFound, "no_invitation", 0},
+	{invite.ErrRefused, http.StatusConflict, "not_added", 0},
 	{conversation.ErrNotKept, http.StatusConflict, "not_kept", 0},
 }
 

@@ -4,26 +4,51 @@ import (
 	"net/http"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/node"
 )
 
-func (s *server) card(r *http.Request) (any, error) {
-	card, err := s.backend.Card(r.Form.Get("address"))
+func (s *server) card(r *http.Request) (any, error) { return s.cardAt(r.Form.Get("address")) }
+
+func (s *server) cardAt(address string) (client.Card, error) {
+	card, err := s.backend.Card(address)
 	if err != nil {
-		return nil, badRequest("%v", err)
+		return client.Card{}, orElse(err, http.StatusBadRequest, "bad_request")
 	}
-	return client.Card{Card: card.String(), Address: card.Address}, nil
+	answer := client.Card{Card: card.String(), Address: card.Address}
+	if card.Address == "" {
+		answer.Likely = s.backend.LikelyAddress()
+	}
+	return answer, nil
 }
 
-func (s *server) addFriend(r *http.Request) (any, error) {
+func (s *server) setAddress(r *http.Request) (any, error) {
+	if _, err := folder.ParseFriendAddress(r.Form.Get("address")); err != nil {
+		return nil, badRequest("%v", err)
+	}
+	if err := s.backend.SetAddress(r.Form.Get("address")); err != nil {
+		return nil, err
+	}
+	return s.card(r)
+}
+
+func readCard(r *http.Request) (identity.Card, error) {
 	text, err := readBody(r, identity.MaxText, tooLarge(identity.MaxText))
 	if err != nil {
-		return nil, err
+		return identity.Card{}, err
 	}
 	card, err := identity.ParseCard(string(text))
 	if err != nil {
-		return nil, badRequest("%v", err)
+		err = badRequest("%v", err)
+	}
+	return card, err
+}
+
+func (s *server) addFriend(r *http.Request) (any, error) {
+	card, err := readCard(r)
+	if err != nil {
+		return nil, err
 	}
 	friend, err := s.backend.AddFriend(card)
 	if err != nil {

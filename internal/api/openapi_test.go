@@ -16,12 +16,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/conversation"
+	"harborline.example/voltmesh/internal/apps/invite"
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
@@ -98,6 +100,19 @@ func (f *fake) Bulletins(string) (bulletin.Page, error) {
 	return bulletin.Page{Bulletins: []bulletin.Bulletin{{From: "a", Body: []byte("x")}}, Changed: true}, f.err
 }
 
+var anInvitation = client.Invitation{Name: "clinic-17", State: client.InvitationSent}
+
+func (f *fake) SetAddress(string) error { return f.err }
+func (f *fake) LikelyAddress() string   { return "" }
+func (f *fake) Invitations() ([]client.Invitation, error) {
+	return []client.Invitation{anInvitation}, f.err
+}
+func (f *fake) Invite(identity.Name, string, time.Duration) (client.Invitation, error) {
+	return anInvitation, f.err
+}
+func (f *fake) Accept(identity.Name, string) (client.Invitation, error) { return anInvitation, f.err }
+func (f *fake) EndInvitation(identity.Name) (client.Invitation, error)  { return anInvitation, f.err }
+
 var (
 	errSurprise = errors.New("surprise")
 	ofAnyCall   = []error{ErrStopping, context.Canceled, errSurprise}
@@ -124,6 +139,9 @@ var (
 		"sendBulletin":       {mail.ErrDiskFull, bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.ErrKeyReused, bulletin.ErrTooMany, bulletin.TooSoon(1)},
 		"withdrawBulletin":   {mail.ErrDiskFull, bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.TooSoon(1)},
 		"bulletins":          {bulletin.ErrBadCursor},
+		"invite":             {invite.ErrRefused, mail.ErrDiskFull},
+		"accept":             {invite.ErrRefused, invite.ErrNone, mail.ErrDiskFull},
+		"endInvitation":      {invite.ErrNone, mail.ErrDiskFull},
 		"reload":             {ErrNoWiFi},
 		"giveUp":             {mail.ErrNotAwaited},
 		"outbox":             append([]error{mail.ErrBadCursor}, ofMail...),

@@ -49,7 +49,15 @@ func (d *daemon) Split(ctx context.Context, to identity.Name) (split []node.Shar
 	return split, nil
 }
 
-func (d *daemon) Card(address string) (identity.Card, error) { return d.settings.Card(address) }
+func (d *daemon) Card(address string) (identity.Card, error) {
+	running := d.settings
+	if saved, err := folder.Load(d.options.Dir); err == nil {
+		running.Address = saved.Address
+	}
+	return running.Card(address)
+}
+
+func (d *daemon) SetAddress(address string) error { return folder.SetAddress(d.options.Dir, address) }
 
 func (d *daemon) AddFriend(card identity.Card) (client.Friend, error) {
 	friend, err := folder.AddFriend(d.options.Dir, card, folder.Rates{})

@@ -52,7 +52,7 @@ func (d desk) InboxGrowth() (grown <-chan struct{}) {
 		return d.daemon.InboxGrowth()
 	}
 	d.locked(func() {
-		if d.people.watches[d.Tray].grown == nil {
+		if d.node != nil && d.people.watches[d.Tray].grown == nil {
 			d.people.watches[d.Tray] = watch{make(chan struct{}), d.node.Tray(d.Tray).Watch()}
 		}
 		grown = d.people.watches[d.Tray].grown
@@ -86,7 +86,7 @@ func (d *daemon) People() ([]client.Person, error) {
 }
 
 func (d *daemon) AddPerson(name identity.Name) error {
-	person := mail.Person{Name: string(name), Tray: mail.MaxTray - rand.N(mail.MaxTray-mail.MarkedTray)}
+	person := mail.Person{Name: string(name), Tray: mail.MaxTray - rand.N(mail.MaxTray-mail.PorterTray)}
 	return d.change(func(now time.Duration, done func(error)) { d.node.People().Add(now, person, done) })
 }
 

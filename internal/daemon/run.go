@@ -44,6 +44,9 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func runBoots(ctx context.Context, options Options, logger *log.Logger) error {
+	if err := awaitSetup(ctx, options.Dir, logger); err != nil {
+		return err
+	}
 	settings, claim, err := folder.Claim(options.Dir)
 	if err != nil {
 		return err

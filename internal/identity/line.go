@@ -33,6 +33,9 @@ const (
 	cardKind        kind = "card"
 	noticeKind      kind = "notice"
 	permitKind      kind = "permit"
+
+	// anyKind is a pattern.
+	anyKind = "(" + requestKind + "|" + certificateKind + "|" + cardKind + "|" + noticeKind + "|" + permitKind + ")"
 )
 
 // use says what a line of this kind is for, to someone who gave it to the wrong command.

@@ -125,3 +125,17 @@ export interface BulletinPage {
   cursor: string;
   may_send: boolean;
 }
+
+export interface Code {
+  name: string;
+  network: string;
+  line: string;
+  rows: string[];
+}
+
+export interface Invitation {
+  name: string;
+  state: string;
+  text: string;
+  left_s: number;
+}

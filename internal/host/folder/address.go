@@ -80,7 +80,36 @@ func AddListenWS(dir, address string) error {
 			return fmt.Errorf("%s already exists with other addresses: change them in %s", s.name, s.path)
 		}
 		line := fmt.Sprintf("listen_ws = %q # WebSocket, for friends whose uplinks block UDP\n", address)
-		lines := strings.SplitAfter(strings.TrimSuffix(s.text, "\n")+"\n", "\n")
-		return s.replace(strings.Join(slices.Insert(lines, s.top.lastLine, line), ""))
+		return s.replace(s.with("listen_ws", line))
 	})
+}
+
+// SetAddress saves the addresses that the node's cards and invitations give. With none, it removes the setting.
+func SetAddress(dir, address string) error {
+	address, err := ParseFriendAddress(address)
+	if err != nil {
+		return err
+	}
+	return editing(dir, func() error {
+		s, err := readSettings(dir)
+		if err != nil || s.address == address {
+			return err
+		}
+		var line string
+		if address != "" {
+			line = fmt.Sprintf("address = %q # where friends reach this node, for its cards and invitations\n", address)
+		}
+		return s.replace(s.with("address", line))
+	})
+}
+
+// with is the text with a line in place of a setting of its top, or else at the end of that.
+func (s *settings) with(key, line string) string {
+	lines := strings.SplitAfter(strings.TrimSuffix(s.text, "\n")+"\n", "\n")
+	for _, e := range s.top.entries {
+		if strings.EqualFold(e.key, key) {
+			lines[e.line-1], line = line, ""
+		}
+	}
+	return strings.Join(slices.Insert(lines, s.top.lastLine, line), "")
 }

@@ -53,13 +53,13 @@ func Enroll(dir string, request identity.Request) (identity.Membership, error) {
 		return identity.Membership{}, err
 	}
 	m := identity.Membership{Network: a.network, Certificate: identity.Issue(a.keys, request.Name(), request.Keys())}
-	if err := editing(dir, func() error { return record(dir, &m) }); err != nil {
+	if err := editing(dir, func() error { return record(dir, &m, Save) }); err != nil {
 		return identity.Membership{}, err
 	}
 	return m, nil
 }
 
-func record(dir string, m *identity.Membership) error {
+func record(dir string, m *identity.Membership, save func(path, text string) error) error {
 	name := m.Certificate.Name
 	if _, err := os.Stat(filepath.Join(dir, issuedDir)); err != nil {
 		return fmt.Errorf("the record of the names that were given is gone, so restore it from a backup: %w", err)
@@ -67,7 +67,7 @@ func record(dir string, m *identity.Membership) error {
 	path := issuedPath(dir, name, ".cert")
 	text, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Save(path, m.String()+"\n")
+		return save(path, m.String()+"\n")
 	}
 	if err != nil {
 		return err

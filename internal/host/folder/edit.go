@@ -107,6 +107,11 @@ func KeepFriends(dir string, friends []Friend) error {
 
 // Join stores the node's certificate. A node belongs to one network for good.
 func Join(dir string, m identity.Membership) error {
+	return join(dir, m, func(*settings) error { return nil })
+}
+
+// join calls prepare once the certificate is known to be right.
+func join(dir string, m identity.Membership, prepare func(*settings) error) error {
 	return editing(dir, func() error {
 		s, err := readSettings(dir)
 		if err != nil {
@@ -124,6 +129,9 @@ func Join(dir string, m identity.Membership) error {
 			return fmt.Errorf("%s already belongs to the network %s, and the certificate is from %s", s.name, old.Network, m.Network)
 		}
 		if err := CheckOwner(dir, ownerFileOf(s.name, seed)); err != nil {
+			return err
+		}
+		if err := prepare(s); err != nil {
 			return err
 		}
 		return Save(filepath.Join(dir, CertificateFile), m.String()+"\n")

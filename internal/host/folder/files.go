@@ -41,6 +41,14 @@ func ReadText(path string) (string, error) {
 		return "", err
 	}
 	defer file.Close()
+	return DecodeText(path, file)
+}
+
+// MaxText is the most that ReadText and DecodeText take.
+const MaxText = maxFile
+
+// DecodeText is ReadText for a file that is open.
+func DecodeText(path string, file io.Reader) (string, error) {
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFile+1))
 	if len(text) > maxFile {
 		return "", fmt.Errorf("%s is larger than 1 MiB", path)

@@ -54,6 +54,7 @@ type Node struct {
 	Membership identity.Membership
 	Listen     string // HOST:PORT for UDP
 	ListenWS   string // HOST:PORT for WebSocket, or empty
+	Address    string // at which friends reach it, or empty
 	API        string // HOST:PORT for HTTP
 	Token      string
 	WiFi       WiFi
@@ -73,12 +74,12 @@ type Friend struct {
 	Notice      identity.Notice // that of its certificate, if that replaces another
 }
 
-// Card returns the node's card. With no address given, a node that listens on one address can be reached there. One
+// Card returns the node's card. With no address given or set, a node that listens on one address can be reached there. One
 // that listens on all cannot know which to give, and gives none.
 func (n Node) Card(address string) (identity.Card, error) {
 	listen, _ := ParseFriendAddress(n.Listen)
 	ws, _ := ParseFriendAddress("ws://" + n.ListenWS)
-	address, err := ParseFriendAddress(cmp.Or(address, listen+" "+ws))
+	address, err := ParseFriendAddress(cmp.Or(address, n.Address, listen+" "+ws))
 	return identity.Card{Membership: n.Membership, Address: address}, err
 }
 
@@ -127,7 +128,7 @@ func load(dir string) (n Node, s *settings, err error) {
 		return n, nil, err
 	}
 	n.ListenWS, n.Unasked = s.listenWS, !s.askFirst
-	n.Forwards = s.forwards
+	n.Forwards, n.Address = s.forwards, s.address
 	n.Listen, n.API, n.WiFi, n.CopyLimit = s.listen, s.api, s.wifi, int64(s.copiesMiB)<<20
 	n.Couriers = s.couriers
 	if n.Seed, err = readKey(filepath.Join(dir, KeyFile)); err != nil {
@@ -201,9 +202,17 @@ func readToken(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	token, err := parseSecret(text)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	return token, nil
+}
+
+func parseSecret(text string) (string, error) {
 	token := strings.TrimSpace(text)
 	if len(token) < minToken || strings.ContainsFunc(token, func(c rune) bool { return c <= ' ' || c > '~' }) {
-		return "", fmt.Errorf("%s: a token is one word of at least %d ASCII characters", path, minToken)
+		return "", fmt.Errorf("a token is one word of at least %d ASCII characters", minToken)
 	}
 	return token, nil
 }

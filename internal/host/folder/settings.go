@@ -26,6 +26,7 @@ type settings struct {
 	name        identity.Name
 	listen, api string
 	listenWS    string
+	address     string
 	copiesMiB   int
 	askFirst    bool
 	wifi        WiFi
@@ -46,7 +47,7 @@ type friendEntry struct {
 }
 
 func noNode(dir string) error {
-	return missing(`there is no node in %s: run "voltmesh init NAME", or name the node's folder with --dir`, dir)
+	return missing(`there is no node in %s: run "voltmesh init NAME" or "voltmesh setup", or name the node's folder with --dir`, dir)
 }
 
 func readSettings(dir string) (*settings, error) {
@@ -76,6 +77,7 @@ func parseSettings(path, text string) (*settings, error) {
 		setting{"name", required, quoted(identity.ParseName, &s.name)},
 		setting{"listen", optional, quoted(parseListen, &s.listen)},
 		setting{"listen_ws", optional, quoted(ParseListenWS, &s.listenWS)},
+		setting{"address", optional, quoted(ParseFriendAddress, &s.address)},
 		setting{"api", optional, quoted(parseAPI, &s.api)},
 		setting{"copies_mib", optional, number(checkCopies, &s.copiesMiB)},
 		setting{"couriers", optional, boolean(&s.couriers.Always)},

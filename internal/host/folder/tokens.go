@@ -106,8 +106,12 @@ func AddToken(dir, label string, rights access.Rights) (secret string, err error
 		case len(labels) >= MaxTokens:
 			return fmt.Errorf("a node can have at most %d tokens: revoke one first", MaxTokens)
 		}
-		return Save(tokenPath(dir, label), fmt.Sprintf("can = %q\nsha256 = \"%x\"\n", rights, access.DigestOf(secret)))
+		return saveToken(dir, label, rights, secret)
 	})
+}
+
+func saveToken(dir, label string, rights access.Rights, secret string) error {
+	return Save(tokenPath(dir, label), fmt.Sprintf("can = %q\nsha256 = \"%x\"\n", rights, access.DigestOf(secret)))
 }
 
 // RevokeToken removes a token.

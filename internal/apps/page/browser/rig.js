@@ -42,11 +42,14 @@ export const browser = await chromium.launch({
  * @param {string[]} args
  * @param {Uint8Array} [input]
  */
-export async function voltmesh(node, args, input) {
+export function run(node, args, input) {
   const running = promisify(execFile)(rig.program, ["--dir", rig.dirs[node] ?? assert.fail(node), ...args], { timeout: patience });
   running.child.stdin?.end(input);
-  return (await running).stdout.trim();
+  return running;
 }
+
+/** @param {Parameters<typeof run>} command */
+export const voltmesh = async (...command) => (await run(...command)).stdout.trim();
 
 /**
  * @param {string} node
@@ -88,14 +91,25 @@ export const complaints = [];
  */
 export async function open(node, device, change = (link) => link) {
   const link = await voltmesh(node, ["page"]);
+  const page = await visit(link, device, change);
+  // A reload before the node has accepted or refused the token would lose it.
+  await page.waitForFunction(() => localStorage.getItem("token") ?? document.querySelector("#unlock output")?.textContent);
+  return page;
+}
+
+/**
+ * Is like open, for any link.
+ * @param {string} link
+ * @param {BrowserContextOptions} device
+ * @param {(link: string) => string} change
+ */
+export async function visit(link, device, change = (link) => link) {
   const page = await (await browser.newContext(device)).newPage();
   page.context().setDefaultTimeout(patience);
   page.on("pageerror", (error) => complaints.push(error.message));
   page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && complaints.push(line.text()));
   page.on("request", (request) => new URL(request.url()).origin === new URL(link).origin || complaints.push(request.url()));
   await page.goto(change(link));
-  // A reload before the node has accepted or refused the token would lose it.
-  await page.waitForFunction(() => localStorage.getItem("token") ?? document.querySelector("#unlock output")?.textContent);
   return page;
 }
 

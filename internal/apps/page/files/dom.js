@@ -96,7 +96,7 @@ export async function attempt(id, action) {
  */
 export function explain(error) {
   const text = error instanceof Error ? error.message : String(error);
-  return `${text.replace(/^(a|it|line|no|the|this) /, (word) => word.charAt(0).toUpperCase() + word.slice(1))}.`; // not a name
+  return `${text.replace(/^(a|it|line|no|the|this|there|nothing) /, (word) => word.charAt(0).toUpperCase() + word.slice(1))}.`; // not a name
 }
 
 /** @type {Map<string, HTMLElement>} */

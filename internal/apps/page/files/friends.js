@@ -1,7 +1,8 @@
 // Friends and their links, the split of mail between them, and swapping cards.
 
-/** @import { Link, Split } from "../types.js" */
+/** @import { Code, Link, Split } from "../types.js" */
 import { call, parseName } from "./api.js";
+import { copy, linkedHere, offerScan, showCode } from "./codes.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 
 // A link that is past one of these is called weak, slow or busy.
@@ -11,6 +12,7 @@ const busyPackets = 32;
 
 const address = find("address", HTMLInputElement);
 const ownCard = find("own-card", HTMLTextAreaElement);
+const theirCard = find("their-card", HTMLTextAreaElement);
 const routeName = find("route-name", HTMLInputElement);
 
 /** @param {number} share */
@@ -44,6 +46,7 @@ export function showLinks(links) {
     remove.ariaLabel = `Remove ${link.name}`;
     return make("li", {}, make("b", {}, link.name), make("b", { class: tone }, word), make("span", { class: "quiet" }, details), remove);
   });
+  part("invite").hidden = part("route").hidden = rows.length === 0;
   update(part("links"), ...(rows.length > 0 ? rows : [make("li", {}, make("span", {}, "No friends yet. Swap cards below."))]));
 }
 
@@ -79,20 +82,41 @@ function askRoute(to) {
   return refreshRoute();
 }
 
-async function refreshCard() {
+async function refreshCard(method = "GET") {
   const asked = address.value;
   ownCard.value = "";
-  /** @type {{ card: string, address: string }} */
-  const answer = await call("GET", `card?address=${encodeURIComponent(asked)}`);
-  if (asked === address.value) [ownCard.value, address.value] = [answer.card, answer.address];
+  part("card-code").firstElementChild?.setAttribute("hidden", "");
+  /** @type {{ card: string, address: string, likely_address?: string }} */
+  let answer = await call(method, `card?address=${encodeURIComponent(asked)}`);
+  if (answer.likely_address && method === "GET") answer = await call(method, `card?address=${encodeURIComponent(answer.likely_address)}`);
+  /** @type {Code} */
+  const { rows } = await call("POST", `code${linkedHere}`, { body: answer.card });
+  if (asked !== address.value) return;
+  [ownCard.value, address.value] = [answer.card, answer.address];
+  await showCode("card-code", rows);
 }
 
 /**
- * Prepares the section, with the split for a name unless that is "".
- * @param {string} to
+ * Shows whose a card is. Only the owner's tap adds it, since any site can make a link.
+ * @param {string} text
  */
-export function openFriends(to) {
+async function takeCard(text) {
+  theirCard.value = "";
+  /** @type {Code} */
+  const { name, network, line } = await call("POST", "code", { body: text });
+  theirCard.value = line;
+  return `This is the card of ${name}, of the network ${network}. Press Add friend if you want it as one.`;
+}
+
+/**
+ * Prepares the section, with the split for a name and the card from a link, unless those are "".
+ * @param {string} to
+ * @param {string} card
+ */
+export function openFriends(to, card) {
   attempt("give", refreshCard);
+  if (card) attempt("add", () => takeCard(card)).then(() => part("add").scrollIntoView());
+  else document.querySelector("#invitations .actions button")?.scrollIntoView({ block: "center" });
   if (to) {
     attempt("route", () => askRoute(to));
     part("route").scrollIntoView();
@@ -102,18 +126,17 @@ export function openFriends(to) {
 onSubmit("route", () => askRoute(parseName(routeName.value)));
 
 onSubmit("add", async () => {
-  const card = find("their-card", HTMLTextAreaElement);
   /** @type {{ name: string }} */
-  const { name } = await call("POST", "friends", { body: card.value });
-  card.value = "";
+  const { name } = await call("POST", "friends", { body: theirCard.value });
+  theirCard.value = "";
   return `${name} is now a friend. The link comes up once they have added your card too.`;
 });
 
-address.addEventListener("change", () => attempt("give", refreshCard));
+offerScan("add", takeCard);
+
+address.addEventListener("change", () => attempt("give", () => refreshCard("PUT")));
 
 onSubmit("give", async () => {
   if (!ownCard.value) await refreshCard();
-  ownCard.select();
-  // navigator.clipboard does not exist on plain HTTP, which is how a phone reaches a node.
-  return document.execCommand("copy") ? "Copied." : "The card is selected: copy it now.";
+  return copy(ownCard);
 });

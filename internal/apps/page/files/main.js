@@ -5,13 +5,16 @@ import { refreshAlerts } from "./alerts.js";
 import { call, isName, isPerson, noteNode, Refusal, signedIn, signIn, sleep, thisNode } from "./api.js";
 import { book, followBook } from "./book.js";
 import { followBulletins } from "./bulletins.js";
+import { copy } from "./codes.js";
 import { attempt, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
 import { offerDrafts } from "./drafts.js";
 import { openFriends, refreshRoute, showLinks } from "./friends.js";
+import { refreshInvitations } from "./invitations.js";
 import { showMessages } from "./messages.js";
 import { showNode } from "./node.js";
 import { refreshOutbox } from "./outbox.js";
 import { refreshPerson } from "./person.js";
+import { claim, inSetup, openPassing, openSetup } from "./setup.js";
 import { refreshWelcome } from "./welcome.js";
 
 const refreshSeconds = 2;
@@ -26,10 +29,16 @@ function place() {
   return { tab: (isPerson() ? ["node"] : ["alerts", "friends", "node"]).includes(tab) ? tab : "messages", name: isName(name) ? name : "" };
 }
 
+/** Is the request, certificate or card that a code's link has brought, or "". */
+const brought = () => location.hash.match(/^#(voltmesh-.*)/)?.[1] ?? "";
+
+/** @param {string} link */
+const follow = (link) => (link.includes("#setup=") ? claim(link) : signIn(link));
+
 function show() {
   const { tab, name } = place();
   const welcome = tab === "messages" && book.loaded && !book.kept && !isPerson();
-  const section = !started ? "locked" : welcome ? "welcome" : tab;
+  const section = brought() ? "passing" : inSetup() ? "setup" : !started ? "locked" : welcome ? "welcome" : tab;
   for (const each of document.querySelectorAll("section")) each.hidden = each.id !== section;
   part("tabs").hidden = !started;
   for (const link of part("tabs").querySelectorAll("a")) link.ariaCurrent = link.hash === `#/${tab}` ? "page" : null;
@@ -70,6 +79,7 @@ async function refresh() {
     update(part("names"), ...[...names].map((value) => make("option", { value })));
     await refreshSection(status);
     show();
+    await refreshInvitations();
   } catch (error) {
     if (!(error instanceof Refusal)) {
       update(part("summary"), "No word from the node");
@@ -81,12 +91,17 @@ async function refresh() {
 
 async function navigate() {
   const link = location.hash;
-  if (link.startsWith("#token=")) {
+  if (/^#(token|setup)=/.test(link)) {
     history.replaceState(null, "", location.pathname);
-    await attempt("unlock", () => signIn(link));
+    await attempt("unlock", () => follow(link));
   }
-  if (started && whose() !== startedFor) return location.reload();
-  if (!started && signedIn()) {
+  if (started && (inSetup() || whose() !== startedFor)) return location.reload();
+  const wanted = inSetup() ? "certificate" : signedIn() && !isPerson() ? "card" : "nothing";
+  const taken = brought().startsWith(`voltmesh-${wanted}-`) ? brought() : "";
+  if (taken) history.replaceState(null, "", "#/friends");
+  openPassing(brought());
+  if (inSetup()) openSetup(taken);
+  else if (!started && signedIn()) {
     [started, startedFor] = [true, whose()];
     document.body.classList.toggle("person", isPerson());
     if (!isPerson()) followStatus();
@@ -99,15 +114,20 @@ async function navigate() {
   const { tab, name } = place();
   const heading = document.querySelector(tab === "messages" && name ? "#peer" : "section:not([hidden]) > :not([hidden]) h2");
   if (heading instanceof HTMLElement) heading.focus();
-  if (started && tab === "friends") openFriends(name);
+  if (started && tab === "friends") openFriends(name, taken);
   if (started && tab === "alerts") refreshAlerts().catch(() => {}); // followStatus tries again, and says why
 }
 
 onSubmit("unlock", async () => {
   const input = find("token", HTMLInputElement);
-  await signIn(input.value);
+  await follow(input.value);
   input.value = "";
   await navigate();
+});
+
+onSubmit("share", () => {
+  const link = `${location.origin}${location.pathname}#token=${encodeURIComponent(localStorage.getItem("token") ?? "")}`;
+  return copy(Object.assign(find("own-link", HTMLTextAreaElement), { value: link, hidden: false }));
 });
 
 // The second half of a double tap on a link would press whatever has taken the link's place.

@@ -1,0 +1,110 @@
+package api
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log"
+	"net/http"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/apps/page"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// A setup serves a node that has not joined. Only the page uses its calls.
+type setup struct {
+	folder.Setup
+	dir string
+}
+
+// NewSetupServer returns the server of such a node. It does nothing for a caller who lacks the code.
+func NewSetupServer(ctx context.Context, dir string, settings folder.Setup, errorLog *log.Logger) *Server {
+	s, u := new(server), setup{settings, dir}
+	s.memory.free = semaphore.NewWeighted(maxMemory)
+	calls := router([]route{
+		{http.MethodGet, "/v1/setup", access.Admin, s.serve(http.StatusOK, u.request), []string{"page"}},
+		{http.MethodPut, "/v1/setup/name/{name...}", access.Admin, s.serve(http.StatusOK, u.name), nil},
+		{http.MethodPost, "/v1/setup/check", access.Admin, s.serve(http.StatusOK, u.check), nil},
+		{http.MethodPost, "/v1/setup/join", access.Admin, s.serve(http.StatusOK, u.join), nil},
+	})
+	return newServer(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case page.Serve(w, r):
+		case !strings.HasPrefix(r.URL.Path, "/v1/setup"):
+			w.Header().Set("Connection", "close")
+			refuse(w, refusal(http.StatusServiceUnavailable, "not_set_up", "the node has not joined a network yet"))
+		case subtle.ConstantTimeCompare([]byte(secretOf(r)), []byte(u.Code)) != 1:
+			w.Header().Set("Connection", "close")
+			refuse(w, refusal(http.StatusUnauthorized, "unauthorized", "this is not the node's setup code"))
+		case beginCall(r):
+			calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{Grant: owner})))
+		}
+	}), errorLog)
+}
+
+// request has no name until the node has one.
+func (u setup) request(r *http.Request) (any, error) {
+	request, err := folder.Request(u.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return client.Code{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return drawn(client.Code{Name: string(request.Name()), Line: request.String()}, r)
+}
+
+func (u setup) name(r *http.Request) (any, error) {
+	name, err := nameParameter(r)
+	if err != nil {
+		return nil, err
+	}
+	return done, u.Name(u.dir, name)
+}
+
+// certificate finds the node's own in a call.
+func (u setup) certificate(r *http.Request) (m identity.Membership, token string, _ error) {
+	var given struct{ Text, Token string }
+	body, err := readBody(r, folder.MaxText, tooLarge(folder.MaxText))
+	if err != nil {
+		return m, "", err
+	}
+	request, err := folder.Request(u.dir)
+	if err == nil {
+		err = json.Unmarshal(body, &given)
+	}
+	if err == nil {
+		m, err = identity.ParseMembershipOf(request, given.Text)
+	}
+	if err != nil {
+		return m, "", badRequest("%v", err)
+	}
+	if c := m.Certificate; c.Name != request.Name() || c.Keys != request.Keys() {
+		return m, "", badRequest("the certificate is for another node, called %s", c.Name)
+	}
+	return m, given.Token, nil
+}
+
+// check says which network a certificate would join.
+func (u setup) check(r *http.Request) (any, error) {
+	m, _, err := u.certificate(r)
+	return client.Code{Name: string(m.Certificate.Name), Network: m.Network.String()}, err
+}
+
+func (u setup) join(r *http.Request) (any, error) {
+	m, token, err := u.certificate(r)
+	if err == nil {
+		err = u.Finish(u.dir, m, token)
+	}
+	if err != nil {
+		return nil, orElse(err, http.StatusConflict, "not_added")
+	}
+	return done, nil
+}

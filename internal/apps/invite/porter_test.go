@@ -1,0 +1,263 @@
+package invite
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/long"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+var (
+	authority = identity.NewKeys(identity.Seed{1})
+	errKilled = errors.New("killed")
+)
+
+func member(name identity.Name) identity.Membership {
+	network := identity.Network{Name: "harborline", Authority: authority.Public().Verify}
+	return identity.Membership{Network: network, Certificate: identity.Issue(authority, name, authority.Public())}
+}
+
+// A home is a Node that can be killed before or after any effect.
+type home struct {
+	*Porter
+	now     time.Time
+	fuse    int // the steps until it is killed, or negative
+	file    []byte
+	saves   int
+	tray    []mail.Message
+	waiting []mail.Offer
+	sent    map[string]mail.Outcome
+	added   []identity.Card
+}
+
+func newHome(name identity.Name) *home {
+	h := &home{Porter: &Porter{Self: member(name)}, now: time.Unix(1e9, 0), sent: map[string]mail.Outcome{}}
+	h.restart()
+	return h
+}
+
+func (h *home) restart() { h.Porter, h.fuse = &Porter{Node: h, Self: h.Self}, -1 }
+
+func (h *home) do(effect func()) error {
+	for _, step := range []func(){effect, func() {}} {
+		if h.fuse == 0 {
+			return errKilled
+		}
+		h.fuse--
+		step()
+	}
+	return nil
+}
+
+func (h *home) Now() time.Time                       { return h.now }
+func (h *home) Load() ([]byte, error)                { return h.file, nil }
+func (h *home) Save(data []byte) error               { return h.do(func() { h.file, h.saves = data, h.saves+1 }) }
+func (h *home) Sent(id string) (mail.Outcome, error) { return h.sent[id], nil }
+func (h *home) Befriend(c identity.Card) error       { return h.do(func() { h.added = append(h.added, c) }) }
+
+func (h *home) Letters() ([]mail.Message, string, error) {
+	return h.tray, strconv.Itoa(len(h.tray)), nil
+}
+
+func (h *home) Free(cursor string) error {
+	n, _ := strconv.Atoi(cursor)
+	return h.do(func() { h.tray = h.tray[n:] })
+}
+
+func (h *home) Send(o mail.Offer) (mail.Accepted, error) {
+	return mail.Accepted{ID: o.IdempotencyKey}, h.do(func() {
+		if _, repeat := h.sent[o.IdempotencyKey]; !repeat {
+			h.waiting, h.sent[o.IdempotencyKey] = append(h.waiting, o), mail.Outcome{State: mail.Pending}
+		}
+	})
+}
+
+// Cancel comes too late for the first that waits.
+func (h *home) Cancel(id string) (mail.Outcome, error) {
+	err := h.do(func() {
+		if i := slices.IndexFunc(h.waiting, func(o mail.Offer) bool { return o.IdempotencyKey == id }); i > 0 {
+			h.waiting, h.sent[id] = slices.Delete(h.waiting, i, i+1), mail.Outcome{State: mail.Failed, Reason: mail.Expired}
+		}
+	})
+	return h.sent[id], err
+}
+
+func (h *home) Friends() map[identity.Name]bool {
+	all := map[identity.Name]bool{"first": true}
+	for _, card := range h.added {
+		all[card.Membership.Certificate.Name] = false
+	}
+	return all
+}
+
+func (h *home) name() identity.Name { return h.Self.Certificate.Name }
+
+func (h *home) deliver(to *home) {
+	if len(h.waiting) > 0 {
+		o := h.waiting[0]
+		h.waiting, h.sent[o.IdempotencyKey] = h.waiting[1:], mail.Outcome{State: mail.Delivered}
+		to.tray = append(to.tray, mail.Message{ID: o.IdempotencyKey, From: h.name(), Body: o.Body})
+	}
+}
+
+func (h *home) state() client.InvitationState {
+	all, _ := h.All()
+	return append(all, client.Invitation{})[0].State
+}
+
+func settle(a, b *home) {
+	for range 40 {
+		a.Tend()
+		a.deliver(b)
+		a, b = b, a
+	}
+}
+
+func TestFriendsNeedBothWordsAndGetThereThroughAnyKills(t *testing.T) {
+	long.Test(t)
+	made, unmade := 0, 0
+	for seed := range uint64(2000) {
+		random, homes := rand.New(rand.NewPCG(seed, 0)), [2]*home{newHome("a"), newHome("b")}
+		var stands, ever [2]bool
+		anyNo := false
+		for range 30 {
+			i := random.IntN(2)
+			h, other := homes[i], homes[1-i]
+			added, waiting := len(h.added), len(h.waiting)
+			var err error
+			switch n := random.IntN(20); {
+			case n < 4:
+				if n == 0 {
+					_, err = h.Invite(other.name(), "192.0.2.1:7117", Life)
+				} else {
+					_, err = h.Accept(other.name(), "192.0.2.1:7117")
+				}
+				stands[i], ever[i] = stands[i] || err == nil, ever[i] || err == nil
+			case n == 4:
+				if _, err := h.End(other.name()); err == nil {
+					stands[i], anyNo = false, true
+				}
+			case n < 10:
+				h.deliver(other)
+			default:
+				h.fuse = random.IntN(20)
+				h.Tend()
+				h.restart()
+			}
+			gaveCard := slices.ContainsFunc(h.waiting[min(waiting, len(h.waiting)):], func(o mail.Offer) bool { l, _ := readLetter(o.Body); return l.Card != "" })
+			if (gaveCard || len(h.added) > added) && !(stands[i] && ever[1-i]) {
+				t.Fatalf("seed %d: %s acted without both words: %s", seed, h.name(), h.file)
+			}
+		}
+		a, b := homes[0], homes[1]
+		both := func() bool { settle(a, b); return len(a.added) > 0 && len(b.added) > 0 }
+		if agreed := ever[0] && ever[1]; both() != agreed && (!anyNo || !agreed) || len(a.waiting)+len(b.waiting) > 0 {
+			t.Fatalf("seed %d: the owners agreed: %v, and the nodes have\n%s\n%s", seed, agreed, a.file, b.file)
+		}
+		if both() {
+			made++
+			continue
+		}
+		unmade++
+		for _, pair := range [][2]*home{{a, b}, {b, a}, {a, b}} { // whatever went before, they can still agree
+			pair[0].Invite(pair[1].name(), "192.0.2.1:7117", Life)
+			settle(a, b)
+		}
+		if !both() {
+			t.Fatalf("seed %d: they are stuck at\n%s\n%s", seed, a.file, b.file)
+		}
+	}
+	if t.Log(made, unmade); min(made, unmade) < 200 {
+		t.Error("the runs are too much alike")
+	}
+}
+
+func TestALateAcceptanceMakesNoFriendOnEitherSide(t *testing.T) {
+	for _, end := range []func(*home){func(a *home) { a.End("b") }, func(a *home) { a.now = a.now.Add(time.Hour) }} {
+		a, b := newHome("a"), newHome("b")
+		a.Invite("b", "", time.Hour)
+		settle(a, b)
+		if _, err := b.Accept("a", ""); !errors.Is(err, ErrRefused) {
+			t.Errorf("neither can be dialled, and got %v", err)
+		}
+		end(a)
+		b.Accept("a", "192.0.2.2:7117")
+		if settle(a, b); len(a.added)+len(b.added) > 0 || b.state() != client.InvitationWithdrawn {
+			t.Errorf("they have\n%s\n%s", a.file, b.file)
+		}
+		if b.now = b.now.Add(Life); b.state() != "" {
+			t.Error("it is never forgotten")
+		}
+	}
+}
+
+func TestAFloodTakesBoundedRoomGetsNoAnswerAndShutsOutNoFriend(t *testing.T) {
+	a, b := newHome("a"), newHome("b")
+	for i := range 6000 {
+		say := [...]string{sayInvite, sayNo}[i%2*min(1, 3000/(i+1))]
+		a.tray = append(a.tray, mail.Message{ID: fmt.Sprint(i), From: identity.Name(fmt.Sprint("x", i/2)), Body: fmt.Appendf(nil, `{"say":%q,"mine":"w","for_s":4000000000}`, say)})
+		if i%200 == 199 {
+			a.Tend()
+		}
+	}
+	all, _ := a.All()
+	if open := a.saved.count((*talk).open); len(all) != mostTalks || open != MostOpen || len(a.waiting)+len(a.tray) > 0 || a.saves > 16 || all[len(all)-1].LeftS > Life.Seconds() {
+		t.Errorf("it keeps %d, of which %d are open, has %d to send, and saved %d times", len(all), open, len(a.waiting), a.saves)
+	}
+	b.Invite("a", "192.0.2.2:7117", Life)
+	settle(b, a)
+	a.Invite("b", "", Life)
+	if settle(a, b); len(a.added) != 1 || len(b.added) != 1 {
+		t.Errorf("the friend has %s", b.file)
+	}
+}
+
+func TestANameThatIsDeclinedCannotAskAgainForAWeek(t *testing.T) {
+	a, b := newHome("a"), newHome("b")
+	ask := func(want client.InvitationState) {
+		t.Helper()
+		a.Invite("b", "", Life)
+		if settle(a, b); b.state() != want {
+			t.Errorf("it is %s, want %s", b.state(), want)
+		}
+	}
+	ask(client.InvitationReceived)
+	b.End("a")
+	if ask(client.InvitationDeclined); a.state() != client.InvitationDeclined {
+		t.Errorf("the asker sees %s", a.state())
+	}
+	b.now = b.now.Add(Life)
+	ask(client.InvitationReceived)
+}
+
+func TestACardMustBeItsSendersAndOpensNoDevice(t *testing.T) {
+	for owner, want := range map[identity.Name]int{"b": 1, "c": 0} {
+		a := newHome("a")
+		a.Invite("b", "", Life)
+		answer := talk{Owed: sayAccept, Mine: "w", Theirs: a.saved.Talks[0].Mine, Address: "kiss:/dev/ttyS0,192.0.2.2:7117"}
+		a.tray = []mail.Message{{ID: "1", From: "b", Body: answer.offer(member(owner)).Body}}
+		if a.Tend(); len(a.added) != want || want > 0 && a.added[0].Address != "192.0.2.2:7117" {
+			t.Errorf("the card of %s added %+v", owner, a.added)
+		}
+	}
+}
+
+func FuzzNoLetterMakesAFriendOrGetsAnAnswer(f *testing.F) {
+	card := (&talk{Owed: sayWelcome, Mine: "w"}).offer(member("b")).Body
+	f.Add([]byte(`{"say":"invite","mine":"w","for_s":60}`), card)
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		a := newHome("a")
+		a.tray = []mail.Message{{ID: "1", From: "b", Body: first}, {ID: "2", From: "b", Body: second}}
+		if _, err := a.Tend(); err != nil || len(a.added)+len(a.waiting)+len(a.tray) > 0 || len(a.file) > 1000 {
+			t.Errorf("got %v, %s", err, a.file)
+		}
+	})
+}

@@ -1,0 +1,195 @@
+// Package invite makes friends by name, across the mesh. It is a client of mail.
+//
+// It takes three letters between the nodes' porters: an invitation, an acceptance with a card, and a welcome with the
+// other card. So a node adds a friend only while its own owner's word stands, and once it has the other owner's. Each
+// letter stands alone, and replaces the one before it.
+package invite
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+const (
+	// Life is the longest that an invitation waits, and how long one that has ended is remembered.
+	Life = mail.MaxDeadline
+	// swapLife lets the acceptance and the welcome each take as long as mail may.
+	swapLife = 2 * mail.MaxDeadline
+
+	maxLetter = 2 << 10
+	maxWord   = 32
+)
+
+// What a letter can say. Anything else is skipped.
+const (
+	sayInvite  = "invite"
+	sayAccept  = "accept"
+	sayWelcome = "welcome"
+	sayNo      = "no"
+)
+
+// A letter is the body of a porter's message. A word is a random name for one yes of one owner, so no late letter counts for another.
+type letter struct {
+	Say      string `json:"say"`
+	Mine     string `json:"mine,omitempty"`  // the sender's word
+	Yours    string `json:"yours,omitempty"` // the receiver's
+	Card     string `json:"card,omitempty"`
+	ForS     uint32 `json:"for_s,omitempty"`
+	MustDial bool   `json:"must_dial,omitempty"` // the inviter has no address
+}
+
+func readLetter(body []byte) (l letter, ok bool) {
+	ok = len(body) <= maxLetter && json.Unmarshal(body, &l) == nil && len(l.Mine) <= maxWord
+	return l, ok && (l.Mine != "" || l.Say == sayNo)
+}
+
+type stage string
+
+const (
+	invited  stage = "invited"  // only this owner has said yes
+	received stage = "received" // only the other has
+	accepted stage = "accepted" // both have, and the other's card is yet to come
+	agreed   stage = "agreed"   // it has come, and is yet to be added
+
+	friends   stage = "friends"
+	declined  stage = "declined"  // by this owner
+	refused   stage = "refused"   // by the other
+	withdrawn stage = "withdrawn" // by this owner
+	recalled  stage = "recalled"  // by the other
+	expired   stage = "expired"
+)
+
+// A talk is all that is kept about one name.
+type talk struct {
+	Name         identity.Name
+	Stage        stage
+	Since        time.Time
+	For          time.Duration // after which it expires, or is forgotten
+	Mine, Theirs string        // the owners' words
+	Address      string        // this node's
+	TheyMustDial bool
+	Card         string // theirs
+
+	Owed string // what is still to be said to them
+	Key  string // of that letter, so that a crash does not double it
+	Sent string // the id of the letter before it
+}
+
+func (t *talk) willing() bool { return t.Stage == invited || t.Stage == accepted || t.Stage == agreed }
+func (t *talk) open() bool    { return t.willing() || t.Stage == received }
+
+func (t *talk) left(now time.Time) time.Duration { return t.For - now.Sub(t.Since) }
+
+func (t *talk) enter(s stage, now time.Time, life time.Duration) {
+	t.Stage, t.Since, t.For = s, now, life
+}
+
+func (t *talk) end(s stage, now time.Time) {
+	t.enter(s, now, Life)
+	t.Card, t.Owed = "", ""
+}
+
+func (t *talk) owe(say string) { t.Owed, t.Key = say, rand.Text() }
+
+// yes is the owner's word.
+func (t *talk) yes(now time.Time, address string, life time.Duration) {
+	if t.Address = address; !t.willing() {
+		t.Mine = rand.Text()
+	}
+	switch t.Stage {
+	case agreed:
+	case received, accepted:
+		t.enter(accepted, now, swapLife)
+		t.owe(sayAccept)
+	default:
+		t.Theirs = ""
+		t.enter(invited, now, life)
+		t.owe(sayInvite)
+	}
+}
+
+// no is the owner's word about a talk that is open.
+func (t *talk) no(now time.Time) {
+	if t.Stage == received {
+		t.end(declined, now)
+	} else {
+		t.end(withdrawn, now)
+	}
+	t.owe(sayNo)
+}
+
+// hear takes a letter of that age. It answers only a name about which the owner has spoken.
+func (t *talk) hear(now time.Time, l letter, age time.Duration) {
+	toMine := l.Yours != "" && l.Yours == t.Mine
+	switch l.Say {
+	case sayInvite:
+		t.hearInvitation(now, l, min(time.Duration(l.ForS)*time.Second, Life)-age)
+	case sayAccept, sayWelcome:
+		if toMine && t.willing() {
+			t.Stage, t.Theirs, t.Card, t.Owed = agreed, l.Mine, l.Card, ""
+			if l.Say == sayAccept {
+				t.owe(sayWelcome)
+			}
+		} else if toMine && t.Stage != friends {
+			t.Theirs = l.Mine
+			t.owe(sayNo)
+		} else if !toMine && l.Say == sayAccept { // it answers a word that is gone, but is still its owner's yes
+			t.hearInvitation(now, l, Life-age)
+		}
+	case sayNo:
+		if toMine && t.Stage == invited {
+			t.end(refused, now)
+		} else if t.open() && (toMine || l.Mine != "" && l.Mine == t.Theirs) {
+			t.end(recalled, now)
+		}
+	}
+}
+
+func (t *talk) hearInvitation(now time.Time, l letter, left time.Duration) {
+	if left <= 0 || t.Stage == friends && l.Mine == t.Theirs {
+		return
+	}
+	switch t.Theirs = l.Mine; {
+	case t.Stage == declined: // so that nobody can pester an owner
+		t.owe(sayNo)
+	case t.willing(): // each has invited the other
+		t.Stage = accepted
+		t.For = swapLife
+		t.owe(sayAccept)
+	default:
+		*t = talk{Name: t.Name, Theirs: l.Mine, TheyMustDial: l.MustDial, Sent: t.Sent}
+		t.enter(received, now, left)
+	}
+}
+
+// age reports whether the talk is to be forgotten.
+func (t *talk) age(now time.Time) (forgotten bool) {
+	if now.Before(t.Since) { // the clock was set back
+		t.Since = now
+	}
+	if t.open() && t.left(now) <= 0 {
+		t.end(expired, t.Since.Add(t.For))
+	}
+	return t.left(now) <= 0
+}
+
+// offer is the letter that is owed. It is the same at each try.
+func (t *talk) offer(self identity.Membership) mail.Offer {
+	l := letter{Say: t.Owed, Mine: t.Mine, Yours: t.Theirs}
+	switch t.Owed {
+	case sayInvite:
+		l.ForS, l.MustDial = uint32(t.For/time.Second), t.Address == ""
+	case sayAccept, sayWelcome:
+		l.Card = identity.Card{Membership: self, Address: t.Address}.String()
+	}
+	body, _ := json.Marshal(l)
+	return mail.Offer{
+		To: t.Name, Fields: mail.Fields{Person: mail.Porter, FromPerson: mail.Porter}, Author: mail.PorterTray,
+		Body: body, IdempotencyKey: t.Key, Deadline: cmp.Or(time.Duration(l.ForS)*time.Second, mail.MaxDeadline),
+	}
+}

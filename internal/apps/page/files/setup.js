@@ -1,0 +1,126 @@
+// Setting up a node that has not joined a network, and passing on a code that was opened at the wrong node.
+
+/** @import { Code } from "../types.js" */
+import { call, Refusal, signedIn, signIn, sleep } from "./api.js";
+import { copy, linkedHere, offerScan, showCode } from "./codes.js";
+import { attempt, find, onSubmit, part } from "./dom.js";
+
+const startSeconds = 30;
+const nameInput = find("own-name", HTMLInputElement);
+const request = find("own-request", HTMLTextAreaElement);
+const certificate = find("certificate", HTMLTextAreaElement);
+const passed = find("passed", HTMLTextAreaElement);
+
+export const inSetup = () => localStorage.getItem("setup") !== null;
+
+/**
+ * @param {string} method
+ * @param {string} path
+ * @param {{ body?: string, code?: string | null }} options
+ * @returns {Promise<Code>}
+ */
+const ask = (method, path, { body, code = localStorage.getItem("setup") } = {}) =>
+  call(method, `setup${path}`, { body, headers: { Authorization: `Bearer ${code}` } });
+
+/** @param {unknown} error */
+const isWrongSecret = (error) => error instanceof Refusal && error.status === 401;
+
+/**
+ * Remembers the code in a link from "voltmesh setup", if the node takes it.
+ * @param {string} link
+ */
+export async function claim(link) {
+  const code = link
+    .replace(/.*#setup=/s, "")
+    .replace(/\W/g, "")
+    .toUpperCase();
+  try {
+    await ask("GET", "", { code });
+    localStorage.setItem("setup", code);
+  } catch (error) {
+    if (!isWrongSecret(error)) throw error;
+    if (!signedIn()) throw new Error("this link is wrong, or the node has been set up with it already");
+  }
+}
+
+/** Goes on with the token that this browser chose, once the node has joined. */
+async function enter() {
+  for (const end = Date.now() + 1000 * startSeconds; ; await sleep(0.3)) {
+    try {
+      await signIn(localStorage.getItem("chosen") ?? "");
+      break;
+    } catch (error) {
+      if (!(error instanceof Refusal) && !(error instanceof Error && error.cause)) break; // somebody else has finished it
+      if (Date.now() > end) throw new Error("the node has joined, but has not started yet: look at its log, and then reload this page");
+    }
+  }
+  localStorage.removeItem("setup");
+  localStorage.removeItem("chosen");
+  history.replaceState(null, "", "#/friends");
+  location.reload();
+}
+
+async function refresh() {
+  const own = await ask("GET", linkedHere).catch((error) => (isWrongSecret(error) ? enter() : Promise.reject(error)));
+  if (!own?.name) return;
+  [nameInput.value, request.value] = [own.name, own.line];
+  await showCode("request-code", own.rows);
+  part("ask").hidden = part("join").hidden = false;
+}
+
+/** @param {string} text */
+async function takeCertificate(text) {
+  certificate.value = text;
+  const { name, network } = await ask("POST", "/check", { body: JSON.stringify({ text }) });
+  return `This makes the node ${name} of the network ${network}, for good. If that is your network, press Join.`;
+}
+
+/** @param {string} linked a certificate, or "" */
+export async function openSetup(linked) {
+  await attempt("naming", refresh);
+  if (!linked) return;
+  await attempt("join", () => takeCertificate(linked));
+  part("join").scrollIntoView();
+}
+
+onSubmit("naming", async () => {
+  await ask("PUT", `/name/${encodeURIComponent(nameInput.value)}`);
+  await refresh();
+  part("ask").scrollIntoView();
+});
+
+onSubmit("ask", () => copy(request));
+
+offerScan("join", takeCertificate);
+certificate.addEventListener("paste", () => setTimeout(() => attempt("join", () => takeCertificate(certificate.value))));
+
+onSubmit("join", async () => {
+  // The browser chooses its token and keeps it first, so that a lost answer cannot lock the owner out.
+  const token = localStorage.getItem("chosen") ?? crypto.getRandomValues(new Uint32Array(5)).join("-");
+  localStorage.setItem("chosen", token);
+  const body = JSON.stringify({ text: certificate.value, token });
+  await ask("POST", "/join", { body }).catch((error) => isWrongSecret(error) || Promise.reject(error));
+  await enter();
+});
+
+const purposes = new Map([
+  ["request", "This is a new node's request. Copy it, and send it to whoever gives out your network's names."],
+  ["certificate", "This is a certificate. Open it on the page of the new node that asked for it, or copy it there."],
+  ["card", "This is a friend's card. Open it on your own node's page, or copy it there."],
+]);
+
+/** @param {string} line */
+export function openPassing(line) {
+  const kind = line.split("-")[1] ?? "";
+  [passed.value, part("purpose").textContent, part("onward").hidden] = [line, purposes.get(kind) ?? "", kind === "request"];
+}
+
+onSubmit("pass", () => copy(passed));
+
+onSubmit("onward", () => {
+  const typed = find("own-page", HTMLInputElement).value.trim();
+  const page = new URL(/^https?:\/\//i.test(typed) ? typed : `http://${typed}`);
+  if (!typed.includes("://")) page.port ||= "7119";
+  page.hash = passed.value;
+  location.assign(page);
+});

@@ -1,0 +1,162 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/apps/invite"
+	"harborline.example/voltmesh/internal/apps/readers"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// invitationsFile lies beside the friend list. It is in no backup, or a restore would undo a withdrawal.
+const invitationsFile = "invitations.json"
+
+// porterPause bounds the writes that others' letters can cause.
+const porterPause = 250 * time.Millisecond
+
+type invitations struct {
+	invite.Porter
+	wake chan struct{}
+}
+
+// startPorter has the invitations tended until ctx ends.
+func (d *daemon) startPorter(ctx context.Context) {
+	p, tray := &d.invitations, desk{d, mail.Person{Name: mail.Porter, Tray: mail.PorterTray}}
+	p.Node, p.Self, p.wake = lodge{tray}, d.settings.Membership, make(chan struct{}, 1)
+	go func() {
+		const lastPause = 10 * time.Second
+		for wait := porterPause; pause(ctx, porterPause); {
+			grown := tray.InboxGrowth()
+			var again <-chan time.Time
+			if busy, err := p.Tend(); err != nil {
+				grown, again, wait = nil, time.After(wait), min(2*wait, lastPause)
+			} else if wait = porterPause; busy || grown == nil {
+				continue
+			}
+			select {
+			case <-ctx.Done():
+			case <-p.wake:
+			case <-grown:
+			case <-again:
+			}
+		}
+	}()
+}
+
+// A lodge is an [invite.Node].
+type lodge struct{ desk }
+
+func (d lodge) Now() time.Time { return time.Now().Round(0) }
+func (d lodge) path() string   { return filepath.Join(d.options.Dir, invitationsFile) }
+
+func (d lodge) Load() ([]byte, error) {
+	data, err := os.ReadFile(d.path())
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return data, err
+}
+
+func (d lodge) Save(data []byte) error {
+	if d.halted.Load() { // the next boot may have read the file
+		return context.Canceled
+	}
+	return folder.Save(d.path(), string(data))
+}
+
+func (d lodge) Letters() ([]mail.Message, string, error) {
+	var empty bool
+	err := d.read(func(now time.Duration) error {
+		_, closed := d.node.PinnedNotes(now)
+		empty = d.node.Tray(d.Tray).Empty()
+		return closed
+	})
+	if empty || err != nil { // a look would make the inbox hurry for a reader
+		return nil, "", err
+	}
+	return d.Inbox("", 256)
+}
+
+func (d lodge) Free(cursor string) error { return d.Ack(readers.Default, cursor) }
+
+func (d lodge) Send(offer mail.Offer) (mail.Accepted, error) {
+	return await(d.daemon, d.ended, func(now time.Duration, done func(mail.Accepted, error)) { d.node.Send(now, offer, done) })
+}
+
+func (d lodge) Friends() map[identity.Name]bool {
+	all := map[identity.Name]bool{}
+	d.locked(func() {
+		for _, f := range d.friends.list {
+			all[f.Certificate.Name] = f.up
+		}
+	})
+	return all
+}
+
+func (d lodge) Befriend(card identity.Card) error {
+	friend, err := d.AddFriend(card)
+	if err == nil {
+		d.log.Printf("%s is a friend by invitation: make a new backup", friend.Name)
+	}
+	return err
+}
+
+// The methods below are [api.Invitations].
+
+func (d *daemon) Invitations() ([]client.Invitation, error) { return d.invitations.All() }
+
+func (d *daemon) Invite(name identity.Name, address string, life time.Duration) (client.Invitation, error) {
+	defer nudge(d.invitations.wake)
+	return d.invitations.Invite(name, address, life)
+}
+
+func (d *daemon) Accept(name identity.Name, address string) (client.Invitation, error) {
+	defer nudge(d.invitations.wake)
+	return d.invitations.Accept(name, address)
+}
+
+func (d *daemon) EndInvitation(name identity.Name) (client.Invitation, error) {
+	defer nudge(d.invitations.wake)
+	return d.invitations.End(name)
+}
+
+// LikelyAddress asks the system from which addresses it reaches the friends. That sends nothing.
+func (d *daemon) LikelyAddress() string {
+	const most = 4
+	var far, near []string
+	port := portOf(d.settings.Listen)
+	d.locked(func() {
+		for _, f := range d.core.Status().Friends {
+			if f.Address != nil && port != "0" { // with that port, it only dials
+				far = append(far, f.Address.String())
+			}
+		}
+	})
+	for _, address := range far {
+		literal, err := netip.ParseAddrPort(address)
+		if err != nil {
+			continue
+		}
+		if route, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(literal)); err == nil {
+			if source := route.LocalAddr().(*net.UDPAddr); source.Zone == "" {
+				near = append(near, net.JoinHostPort(source.IP.String(), port))
+			}
+			route.Close()
+		}
+	}
+	slices.Sort(near)
+	near = slices.Compact(near)
+	return strings.Join(near[:min(most, len(near))], " ")
+}

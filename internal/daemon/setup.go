@@ -1,0 +1,61 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/inet"
+)
+
+// setupPoll is the pace at which the folder is looked at, since the commands can set it up too.
+const setupPoll = 250 * time.Millisecond
+
+// SetupLinks returns those that open the page of a node that waits to be set up. The house's addresses come first.
+func SetupLinks(setup folder.Setup) (links []string) {
+	host, port, _ := net.SplitHostPort(setup.Address)
+	for _, host := range inet.HostsForPhones(host) {
+		links = append(links, fmt.Sprintf("http://%s/#setup=%s", net.JoinHostPort(host, port), setup.Code))
+	}
+	return links
+}
+
+// awaitSetup serves that page until the node has joined, if its folder asks for that.
+func awaitSetup(ctx context.Context, dir string, logger *log.Logger) error {
+	path := filepath.Join(dir, folder.SetupFile)
+	if setup, err := folder.ReadSetup(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if !folder.Joined(dir) && folder.IsNew(dir) {
+		if err != nil {
+			return err
+		}
+		listener, err := listenTCP(ctx, net.ListenConfig{Control: inet.BindInAdvance}, setup.Address)
+		if err != nil {
+			return fmt.Errorf(`%w; free that address, or give another to "voltmesh setup --address"`, err)
+		}
+		for _, link := range SetupLinks(setup) {
+			logger.Printf("to set up this node, open %s", link)
+		}
+		server := api.NewSetupServer(ctx, dir, setup, logger)
+		go server.Serve(listener) // it ends only when it is stopped
+		for !folder.Joined(dir) && folder.IsNew(dir) && pause(ctx, setupPoll) {
+		}
+		listener.Close()
+		if shutDown(server); !folder.IsNew(dir) { // it would catch up without the friends that its backup lacks
+			logger.Print("the node was restored: add the friends that it gained after the backup, and then restart it")
+			<-ctx.Done()
+		}
+	}
+	if ctx.Err() == nil {
+		os.Remove(path) // one that stays counts for nothing
+	}
+	return ctx.Err()
+}

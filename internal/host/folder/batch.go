@@ -1,0 +1,64 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// mostFaults is how many of a file's mistakes are named at once.
+const mostFaults = 50
+
+// EnrollAll is Enroll for each request in a file's text. A name is given for good, so one mistake refuses them all.
+// A request that is there twice is no mistake, and gets one certificate and a remark.
+func EnrollAll(dir, file, text string) (members []identity.Membership, remarks []string, _ error) {
+	a, err := openAuthority(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	requests := identity.ParseAll(text, identity.ParseRequest)
+	if len(requests) == 0 {
+		return nil, nil, fmt.Errorf(`%s has no request: one begins with "voltmesh-request-v1-"`, file)
+	}
+	err = editing(dir, func() error {
+		var faults []error
+		seen := map[string]identity.Found[identity.Request]{}
+		for _, r := range requests {
+			name, err := r.Value.Name(), r.Err
+			place := issuedPath(dir, name, "")
+			switch first, doubled := seen[place]; {
+			case err != nil:
+			case !doubled:
+				m := identity.Membership{Network: a.network, Certificate: identity.Issue(a.keys, name, r.Value.Keys())}
+				err = record(dir, &m, func(_, _ string) error { return nil })
+				seen[place], members = r, append(members, m)
+			case first.Value == r.Value:
+				remarks = append(remarks, fmt.Sprintf("%s:%d: the request of %s is on line %d too, and counts once", file, r.Line, name, first.Line))
+			case first.Value.Name() == name:
+				err = fmt.Errorf("another node asks for the name %s on line %d", name, first.Line)
+			default:
+				err = fmt.Errorf("the name %s has the same short ID as %s on line %d: choose another name", name, first.Value.Name(), first.Line)
+			}
+			if err != nil {
+				faults = append(faults, fmt.Errorf("%s:%d: %w", file, r.Line, err))
+			}
+		}
+		if len(faults) > mostFaults {
+			faults = append(faults[:mostFaults], fmt.Errorf("and %d more", len(faults)-mostFaults))
+		}
+		if len(faults) > 0 {
+			return fmt.Errorf("nobody was enrolled; mend or remove these lines:\n%w", errors.Join(faults...))
+		}
+		for i := range members {
+			if err := record(dir, &members[i], Save); err != nil {
+				return fmt.Errorf("%w; it is safe to give the whole file again", err)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, remarks, err
+	}
+	return members, remarks, nil
+}

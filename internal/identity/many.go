@@ -1,0 +1,70 @@
+package identity
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A Found is one line of a text that may have many.
+type Found[T any] struct {
+	Value T
+	Line  int // of the text, at which it begins
+	Err   error
+}
+
+var errHeadless = errors.New(`this looks like a part of something whose beginning, "voltmesh-", is damaged or missing`)
+
+// ParseAll gives each request, certificate, card or notice in a text to parse. It skips the words between them, but not the
+// remains of one.
+func ParseAll[T fmt.Stringer](text string, parse func(string) (T, error)) (all []Found[T]) {
+	rows := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
+	var joined strings.Builder
+	var ends []int // of each row, in that
+	for _, row := range rows {
+		joined.WriteString(lettersAndDigits(row))
+		ends = append(ends, joined.Len())
+	}
+	rowOf := func(at int) int { row, _ := slices.BinarySearch(ends, at+1); return row }
+	text = joined.String()
+	used := make([]bool, len(rows))
+	heads := regexp.MustCompile(anyKind.marker()+"[0-9]").FindAllStringIndex(text, -1)
+	for i, head := range heads {
+		end := len(text)
+		if i+1 < len(heads) {
+			end = heads[i+1][0]
+		}
+		value, err := parse(text[head[0]:min(end, head[0]+MaxText)])
+		if all = append(all, Found[T]{value, rowOf(head[0]) + 1, err}); err == nil {
+			end = min(end, head[0]+len(lettersAndDigits(value.String())))
+		}
+		for row := rowOf(head[0]); row <= rowOf(end-1); row++ {
+			used[row] = true
+		}
+	}
+	remains, within := regexp.MustCompile("(?i)[a-z2-7]{40}"), false
+	for i, row := range rows {
+		before := within
+		if within = !used[i] && remains.MatchString(row); within && !before {
+			all = append(all, Found[T]{Line: i + 1, Err: errHeadless})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Found[T]) int { return a.Line - b.Line })
+	return all
+}
+
+// ParseMembershipOf is ParseMembership for a text that may have others' certificates too, such as all of a street's.
+func ParseMembershipOf(request Request, text string) (Membership, error) {
+	all := ParseAll(text, ParseMembership)
+	for _, found := range all {
+		if c := found.Value.Certificate; found.Err == nil && c.Name == request.Name() && c.Keys == request.Keys() {
+			return found.Value, nil
+		}
+	}
+	if len(all) > 1 {
+		return Membership{}, fmt.Errorf("the text has no whole certificate for this node, %s", request.Name())
+	}
+	return ParseMembership(text)
+}
