@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
 )
 
@@ -29,6 +30,36 @@ func TestOnIdleLinksALongBodyAddsLittleToTheWaitAndCrossesOnce(t *testing.T) {
 		}
 		if m := net.Node(nth(0)).Status().Mail; m.Pieces != 3 || m.PieceCopies != 3 {
 			t.Errorf("%d pieces went %d times", m.Pieces, m.PieceCopies)
+		}
+	})
+}
+
+func TestALetterWaitsForNoRoundTripToItsSendersKeeper(t *testing.T) {
+	const far, near = 40 * ms, ms
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		net := settled(t, seed, cable("a", "b", far, 20_000), cable("b", "c", near, 20_000), cable("c", "d", 2*far, 20_000), cable("d", "e", near, 20_000))
+		deliver(t, net, "a", "d", 5*time.Second)
+		net.Run(2 * time.Second)
+		net.Send("a", offer("d", 300))
+		const crossings = 3 * (3*far + near)
+		if net.Run(crossings); len(net.Inbox("d")) != 1 {
+			t.Fatal("it was read before it had crossed three times")
+		}
+		if net.Run(far); len(net.Inbox("d")) != 2 {
+			t.Error("it took longer than three crossings and four syncs")
+		}
+	})
+}
+
+func TestALetterLeavesThoughTheFriendOnItsWayCannotStoreItsNote(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		for _, spoil := range []func(*sim.Network, identity.Name, bool){(*sim.Network).SetDiskHung, (*sim.Network).SetDiskFailing} {
+			net := settled(t, seed, cable("a", "b", 20*ms, 2000), cable("b", "c", 20*ms, 2000), cable("c", "d", ms, 2000), cable("a", "k", ms, 2000), cable("a", "l", ms, 2000))
+			deliver(t, net, "a", "c", 5*time.Second)
+			net.Run(2 * time.Second)
+			spoil(net, "b", true)
+			deliverSize(t, net, "a", "c", 300, 1500*ms)
+			deliverSize(t, net, "a", "c", 300, 500*ms)
 		}
 	})
 }

@@ -103,6 +103,9 @@ func (m *model) renew(fr *friend) {
 	if !m.without(tokenForBatch) {
 		fr.parcels = 0
 	}
+	if !m.without(tokenForEscort) {
+		fr.escorted = [maxLetters]escorted{}
+	}
 	if !m.without(tokenForDrop) {
 		fr.drop = 0
 	}

@@ -75,10 +75,14 @@ func (m *model) sending(s *state, l uint8) (era uint8, body uint32, ok bool) {
 	if m.without(eraNeverChanges) {
 		era = s.ends[dst].terms[s.ends[dst].term].era
 	}
-	if s.letters[l].bar || s.stopped(l) || s.lapsed(l) || s.outrun(l) && !m.without(staysOutrun) || m.cancelled(s, l) || !m.mayLeave(s, l) {
+	if m.sendsNoBody(s, l) || !m.mayLeave(s, l) {
 		return era, 0, true
 	}
 	return era, request(m.previous(s, l, era), era), true
+}
+
+func (m *model) sendsNoBody(s *state, l uint8) bool {
+	return s.letters[l].bar || s.stopped(l) || s.lapsed(l) || s.outrun(l) && !m.without(staysOutrun) || m.cancelled(s, l)
 }
 
 func (s *state) stopped(l uint8) bool {
@@ -237,6 +241,7 @@ func (m *model) transmit(s *state) {
 			x.cancels |= 1 << era
 		}
 		m.askAbout(s, l)
+		m.escort(s, l)
 		m.reportMissing(s, l)
 		x.lateNo = x.lateNo || m.refusedLate(s, l)
 		era := uint8(1) << s.ends[dst].terms[s.ends[dst].term].era

@@ -1,7 +1,8 @@
 package mailmodel
 
-// Three ways to be quicker. A draft is a body that waits at the destination. A rider is a question that a look-up
+// Four ways to be quicker. A draft is a body that waits at the destination. A rider is a question that a look-up
 // carries, in the clear. An unasked sender asks no question, and binds a letter to the era of any record.
+// An escort is a friend that gets a request with the note of its era, and sends it on once it has stored that.
 
 // sendDraft sends a body before its letter has an era. That changes nothing: the later request that says "take it" is
 // the one that would have had the body. Without the rule, a draft counts as that request, for the first era.
@@ -27,4 +28,37 @@ func (m *model) erasToBind(s *state, l uint8) uint8 {
 // One that left unasked says so, and then counts only as a question about the letter.
 func (m *model) bareCounts(x *letter) bool {
 	return x.bare && (!m.unasked || m.without(unaskedOnlyInFirstTerm))
+}
+
+// escorted is a request that is at an escort, or on its way there.
+type escorted struct {
+	note      uint8 // the batch, plus 1
+	prev, era uint8
+}
+
+// escort hands a bound letter to every friend, and lets those send it that have its note, whatever has become of the sender.
+func (m *model) escort(s *state, l uint8) {
+	if !m.escorts {
+		return
+	}
+	e := &s.ends[src]
+	var now escorted
+	if era, body, ok := m.sending(s, l); ok && body == 0 && !m.sendsNoBody(s, l) {
+		for b := range e.nBatches {
+			if x := &e.batches[b]; x.op == opBind && x.letter == l && e.log.has(b) {
+				now = escorted{b + 1, m.previous(s, l, era), era}
+			}
+		}
+	}
+	for f := range m.friendsOf(src, e) {
+		fr := &e.friends[f]
+		held := &fr.escorted[l]
+		if held.note == 0 && !fr.unasked && !fr.removed {
+			*held = now
+		}
+		if held.note != 0 && fr.held.has(held.note-1) {
+			s.letters[l].sent |= request(held.prev, held.era)
+			*held = escorted{}
+		}
+	}
 }

@@ -63,6 +63,7 @@ const (
 	leaveWhenSafe
 	draftIsNoLetter
 	riderIsSecret
+	tokenForEscort
 	unaskedOnlyInFirstTerm
 	doubtMayHaveLeft
 	refusalNamesEra
@@ -142,6 +143,7 @@ type run struct {
 	strict     bool  // the node catches up at every start
 	asks       bool  // the sender asks first
 	unasked    bool  // but it may skip the question, as with ask_first = false
+	escorts    bool  // and it may hand a letter to a friend, which sends it on once it has the note
 	lapses     bool  // it writes that a deadline has passed, and later letters then pass that letter
 	forgets    bool  // the destination forgets verdicts at once, and refusals too; no offers are keyed
 	marksOnly  bool  // for a refusal, a friend may sync the mark without the batch
@@ -236,6 +238,7 @@ func termless(r *run)    { r.amnesia, r.termless = true, true }
 func fetches(r *run)     { r.asks, r.fetches = true, true }
 func ownFull(r *run)     { r.noRoom, r.earlyDeath, r.ownFull = true, true, true }
 func olderCopy(r *run)   { r.late, r.olderCopy = true, true }
+func escorts(r *run)     { r.asks, r.escorts = true, true }
 func ownBoot(r *run)     { r.asks, r.ownBoot = true, true }
 func outruns(r *run)     { r.asks, r.late, r.outruns = true, true, true }
 func bars(r *run)        { r.asks, r.keyed, r.bars = true, true, true }

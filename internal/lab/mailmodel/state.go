@@ -101,6 +101,8 @@ type friend struct {
 	proposed   uint8 // one bit for each term that carries its latest token
 	token      bool  // its latest token is with the node
 
+	escorted [maxLetters]escorted // under its latest token; see overlap.go
+
 	// In the memory of the node that is catching up.
 	heard, waived, agreed bool
 	seen                  uint8

@@ -91,7 +91,7 @@ func tripsOf(hops []*hop, nodes map[wire.ID]int) (trips []breakdown.Trip) {
 		case relay.Sent:
 			t, known = h.traveller(len(trips), nodes), true
 			trips = append(trips, t.Trip)
-		case relay.Came:
+		case relay.Came, relay.Escorted:
 			t, known = travellers[place{h.station.portTo(h.Friend).peer, h.station, h.Hops - 1}]
 		}
 		if !known { // it was sent before time 0
@@ -121,6 +121,9 @@ func (h *hop) traveller(sending int, nodes map[wire.ID]int) traveller {
 func (t *traveller) take(h *hop) {
 	spent, cause := h.at-t.at, breakdown.Queue
 	switch {
+	case h.Step == relay.Escorted:
+		t.Spent[breakdown.Synced], spent = t.Spent[breakdown.Synced]+syncTime, spent-syncTime
+		fallthrough
 	case h.Step == relay.Came:
 		l := h.station.portTo(h.Friend).link
 		t.Spent[breakdown.LeastDelay] += l.Delay

@@ -12,6 +12,7 @@ const (
 	Detoured             // its link has gone quiet, or it has only such a link to take
 	Stranded             // it waits for a repair
 	Arrived              // it is for this node
+	Escorted             // like Came, once this node has synced what came with it
 )
 
 func (r *Relay) show(step Step, l *link.Link, p *Packet) {

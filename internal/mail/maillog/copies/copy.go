@@ -65,8 +65,9 @@ type Copier struct {
 	repairs    uint64        // see Repairs
 	untold     bool          // see watchTold
 
-	passages []passage // of the batches that are not Confirmed, in order
-	out      []*request
+	unhurried unhurried
+	passages  []passage // of the batches that are not Confirmed, in order
+	out       []*request
 }
 
 // restart is for a row that was made anew. It takes the mark up to which an earlier boot has Confirmed that.
@@ -96,7 +97,7 @@ func (c *Copier) flush(now time.Duration, replaying bool) (next time.Duration) {
 	}
 	c.friends.post(now, c.plan(now))
 	c.steadyFriends(now)
-	return min(c.lateAt, c.markAt)
+	return min(c.lateAt, c.markAt, cmp.Or(c.unhurried.until, wire.Never))
 }
 
 // rescan has it look again at the batches that no friend could take.
@@ -297,8 +298,9 @@ func (c *Copier) plan(now time.Duration) []*request {
 	c.postpone(ready)
 	c.handOutAhead(now, ready)
 	waiting, wanted := [copies]int{r.After(batch.Safe), r.After(batch.Kept)}, min(copies, len(c.roster.friends))
+	due := [copies]int{r.After(batch.Durable), c.hurried(now)}
 	for n := range wanted {
-		c.fresh[n] = c.handOut(now, ready, c.fresh[n], waiting[n], r.After(batch.Durable), n+1, false)
+		c.fresh[n] = c.handOut(now, ready, c.fresh[n], waiting[n], due[n], n+1, false)
 	}
 	for n := range wanted {
 		c.old[n] = c.handOut(now, ready, c.old[n], 0, waiting[n], n+1, true)

@@ -1,0 +1,59 @@
+package copies
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// Escort gives a friend the one copy that a record lacks to be Safe. It returns a function that hands the friend a signal
+// to send on once it has synced that. It returns nil, and does nothing, if another friend's answer would come sooner.
+func (c *Copier) Escort(now time.Duration, name identity.Name, record mark.Mark) (entrust func(signal []byte)) {
+	r, f := c.row, c.roster.friend(name)
+	if f == nil || !r.Reached(batch.Durable, record) || r.Reached(batch.Safe, record) || !r.Reached(batch.Safe, r.Floor) || c.owesMark() {
+		return nil
+	}
+	b, ready := r.Batches[r.After(batch.Safe)], c.roster.writable(now)&c.roster.answering
+	if b.Last < record.Place || b.Holders|b.Sent != 0 || b.Size > smallBatch || b.Trims || b.Later {
+		return nil
+	}
+	if ready&f.bit == 0 || !f.up || f.Term < c.term.ID || !f.hasRoom(batch.Largest) {
+		return nil
+	}
+	if _, least := c.soonest(now, b, ready); least+margin/4 < f.wait(now, b.Size)-f.transit(0) { // one resend can make a friend seem that much slower
+		return nil
+	}
+	note := f.book(now, &request{batch: b})
+	c.friends.post(now, []*request{note})
+	if c.friends.Wake(); note.end == 0 { // the store has broken
+		return nil
+	}
+	if b.Place == b.Last {
+		c.unhurried = unhurried{b, now + secondRest}
+	}
+	return func(signal []byte) {
+		f.stream.Write((&keeper.Message{Verb: keeper.Escort, After: note.end, Sealed: signal}).Encode())
+	}
+}
+
+// The outcome of the letter has mostly come by then.
+const secondRest = 500 * time.Millisecond
+
+// Nobody waits for the second copy of a note that is escorted, so that waits to share a packet and a sync with the next batch.
+type unhurried struct {
+	note  *batch.Batch
+	until time.Duration
+}
+
+// hurried returns the index past the batches whose second copies are due.
+func (c *Copier) hurried(now time.Duration) int {
+	end := c.row.After(batch.Durable)
+	if now < c.unhurried.until && end > 0 && c.row.Batches[end-1] == c.unhurried.note {
+		return end - 1
+	}
+	c.unhurried = unhurried{}
+	return end
+}
