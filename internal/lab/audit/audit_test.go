@@ -23,7 +23,8 @@ func TestImportsNothingOfTheProductOrTheLab(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, imported := range append(pkg.Imports, pkg.TestImports...) {
-			if strings.HasPrefix(imported, module) && !strings.HasPrefix(imported+"/", module+"internal/lab/audit/") {
+			dice := dir == "plan" && imported == module+"internal/lab/draw" // they decide no verdict
+			if !dice && strings.HasPrefix(imported, module) && !strings.HasPrefix(imported+"/", module+"internal/lab/audit/") {
 				t.Errorf("%s imports %s", dir, imported)
 			}
 		}

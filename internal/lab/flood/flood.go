@@ -2,13 +2,12 @@
 package flood
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -81,26 +80,25 @@ func (f *Flood) Add(seed uint64, urgent bool) {
 			senders = append(senders, v)
 		}
 	}
-	dice, end := rand.New(rand.NewPCG(seed, 0)), f.s.LastRow()
-	pick := func(nodes []int) int { return nodes[dice.IntN(len(nodes))] }
+	d, end := draw.New(seed, 0), f.s.LastRow()
 	flooding := func(at time.Duration) scenario.Row {
-		row := scenario.Row{At: at, From: pick(senders), To: f.target, Bytes: floodBytes, Deadline: floodDeadline}
+		row := scenario.Row{At: at, From: draw.OneOf(d, senders...), To: f.target, Bytes: floodBytes, Deadline: floodDeadline}
 		if f.target < 0 {
-			row.To = pick(outside)
+			row.To = draw.OneOf(d, outside...)
 		}
 		return row
 	}
 	for range int(overload * f.bytesPerSecond() / floodBytes * (end - start).Seconds()) {
-		at := start + time.Duration(dice.Int64N(int64(end-start))).Truncate(time.Millisecond)
+		at := start + time.Duration(d.Int64N(int64(end-start))).Truncate(time.Millisecond)
 		f.s.Traffic = append(f.s.Traffic, flooding(at))
 	}
 	for at := start; at < end; at += lightGap {
-		f.s.Traffic = append(f.s.Traffic, scenario.Row{At: at, From: f.light, To: pick(outside), Bytes: lightBytes, Deadline: 2 * time.Minute})
+		f.s.Traffic = append(f.s.Traffic, scenario.Row{At: at, From: f.light, To: draw.OneOf(d, outside...), Bytes: lightBytes, Deadline: 2 * time.Minute})
 	}
 	for at := start; urgent && at < end; at += urgentGap {
 		row := flooding(at)
 		row.Bytes, row.Urgent = lightBytes, true
 		f.s.Traffic = append(f.s.Traffic, row)
 	}
-	slices.SortStableFunc(f.s.Traffic, func(a, b scenario.Row) int { return cmp.Compare(a.At, b.At) })
+	scenario.SortRows(f.s.Traffic)
 }

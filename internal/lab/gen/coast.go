@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -21,13 +22,14 @@ const (
 // A coast is a land under construction.
 type coast struct {
 	*land
-	dice
-	friends [][]int
+	draw.Dice
+	draw.Wiring
 }
 
 // newCoast lays a chain of towns along a shore. One small town in seven is outlying: it hangs on two radio bridges.
-func newCoast(nodes int, uplinks bool, d dice) *land {
-	c := &coast{land: &land{Scenario: &scenario.Scenario{}}, dice: d, friends: make([][]int, nodes)}
+func newCoast(nodes int, uplinks bool, d draw.Dice) *land {
+	c := &coast{land: &land{Scenario: &scenario.Scenario{}}, Dice: d}
+	c.Wiring = draw.NewWiring(c.Scenario, nodes, mostFriends)
 	east, named := 0.0, map[string]int{}
 	for _, size := range c.townSizes(nodes) {
 		east = c.found(size, east, named)
@@ -42,7 +44,7 @@ func newCoast(nodes int, uplinks bool, d dice) *land {
 
 func (c *coast) townSizes(nodes int) []int {
 	sizes := make([]int, townCount(nodes))
-	totals := newOdds(len(sizes), func(int) float64 { return min(6, max(0.3, c.logNormal(0, 0.8))) })
+	totals := draw.NewOdds(len(sizes), func(int) float64 { return min(6, max(0.3, c.LogNormal(0, 0.8))) })
 	floor := 0
 	if nodes < 200 { // where the weights alone could leave a town of one
 		floor = nodes / len(sizes) / 2
@@ -70,9 +72,9 @@ func (c *coast) found(size int, west float64, named map[string]int) (east float6
 		}
 		named[role]++
 		out := radius * math.Sqrt(c.Float64())
-		sin, cos := math.Sincos(c.between(0, 2*math.Pi))
+		sin, cos := math.Sincos(c.Between(0, 2*math.Pi))
 		c.Nodes = append(c.Nodes, scenario.Node{Name: fmt.Sprintf("%s-%d", role, named[role]), Town: town,
-			X: rounded(x+out*cos, 1000), Y: rounded(y+out*sin, 1000)})
+			X: draw.Thousandths(x + out*cos), Y: draw.Thousandths(y + out*sin)})
 	}
 	c.Towns, c.people, c.services = append(c.Towns, townName(town)), append(c.people, people), append(c.services, services)
 	return x + radius + gapKm
@@ -91,22 +93,12 @@ func (c *coast) chooseOutlying() {
 	}
 }
 
-// befriend adds a link, unless the two are friends already or one has no room.
-func (c *coast) befriend(a, b int, l scenario.Link) bool {
-	if a == b || max(len(c.friends[a]), len(c.friends[b])) >= mostFriends || slices.Contains(c.friends[a], b) {
-		return false
-	}
-	l.A, l.B = min(a, b), max(a, b)
-	c.Links, c.friends[a], c.friends[b] = append(c.Links, l), append(c.friends[a], b), append(c.friends[b], a)
-	return true
-}
-
 func (c *coast) delay(lowMs, highMs float64) time.Duration {
-	return time.Duration(math.Round(10*c.between(lowMs, highMs))) * 100 * time.Microsecond
+	return time.Duration(math.Round(10*c.Between(lowMs, highMs))) * 100 * time.Microsecond
 }
 
 func (c *coast) radio() scenario.Link {
-	return scenario.Link{Kind: scenario.Radio, Delay: c.delay(4, 12), KbitPerS: c.oneOf(250, 250, 1000), Loss: rounded(c.between(0.005, 0.04), 1000)}
+	return scenario.Link{Kind: scenario.Radio, Delay: c.delay(4, 12), KbitPerS: draw.OneOf(c, 250, 250, 1000), Loss: draw.Thousandths(c.Between(0.005, 0.04))}
 }
 
 func (c *coast) fiber() scenario.Link {
@@ -119,7 +111,7 @@ func (c *coast) uplink() scenario.Link {
 
 // span links two towns at random nodes. It gives up if tiny towns have run out of room.
 func (c *coast) span(from, to int, l scenario.Link) {
-	for i := 0; i < tries && !c.befriend(c.oneOf(c.people[from]...), c.oneOf(c.people[to]...), l); i++ {
+	for i := 0; i < tries && !c.Befriend(draw.OneOf(c, c.people[from]...), draw.OneOf(c, c.people[to]...), l); i++ {
 	}
 }
 
@@ -142,10 +134,10 @@ func (c *coast) joinTowns(uplinks bool) {
 		}
 	}
 	for i, town := range mainland[1:] {
-		for range c.roll(4, 10) {
+		for range c.Roll(4, 10) {
 			c.span(mainland[i], town, c.radio())
 		}
-		for range c.oneOf(0, 1, 2, 2) {
+		for range draw.OneOf(c, 0, 1, 2, 2) {
 			c.span(mainland[i], town, c.fiber())
 		}
 	}
@@ -153,14 +145,14 @@ func (c *coast) joinTowns(uplinks bool) {
 		return
 	}
 	for _, town := range mainland {
-		nearness := newOdds(len(mainland), func(i int) float64 {
+		nearness := draw.NewOdds(len(mainland), func(i int) float64 {
 			if mainland[i] == town {
 				return 0
 			}
 			return 1 / float64(apart(mainland[i], town))
 		})
 		for range len(c.people[town]) / 40 {
-			c.span(town, mainland[c.draw(nearness)], c.uplink())
+			c.span(town, mainland[c.Index(nearness)], c.uplink())
 		}
 	}
 }
@@ -177,16 +169,16 @@ func (c *coast) wire(town int) {
 		fibers := 0
 		if slices.Contains(c.services[town], v) {
 			fibers = 4
-		} else if c.chance(0.15) {
+		} else if c.Chance(0.15) {
 			fibers = 1
 		}
 		for range fibers {
-			c.befriend(v, c.oneOf(people...), c.fiber())
+			c.Befriend(v, draw.OneOf(c, people...), c.fiber())
 		}
 	}
 	var near []int
 	distance := make([]float64, len(people))
-	for _, v := range c.shuffled(people) {
+	for _, v := range c.Shuffled(people) {
 		near = near[:0]
 		for i := range 9 {
 			near = append(near, blocks[[2]int{blockOf(v)[0] + i/3 - 1, blockOf(v)[1] + i%3 - 1}]...)
@@ -195,14 +187,14 @@ func (c *coast) wire(town int) {
 			distance[u-people[0]] = math.Hypot(c.Nodes[u].X-c.Nodes[v].X, c.Nodes[u].Y-c.Nodes[v].Y)
 		}
 		slices.SortFunc(near, func(a, b int) int { return cmp.Compare(distance[a-people[0]], distance[b-people[0]]) })
-		wanted := c.roll(fewestFriends, 9)
-		for _, u := range c.shuffled(near[:min(len(near), neighbours)]) {
-			if len(c.friends[v]) < wanted {
-				c.befriend(v, u, c.radio())
+		wanted := c.Roll(fewestFriends, 9)
+		for _, u := range c.Shuffled(near[:min(len(near), neighbours)]) {
+			if len(c.Friends[v]) < wanted {
+				c.Befriend(v, u, c.radio())
 			}
 		}
-		for i := 0; i < tries && len(c.friends[v]) < fewestFriends; i++ {
-			c.befriend(v, c.oneOf(people...), c.radio())
+		for i := 0; i < tries && len(c.Friends[v]) < fewestFriends; i++ {
+			c.Befriend(v, draw.OneOf(c, people...), c.radio())
 		}
 	}
 }

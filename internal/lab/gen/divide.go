@@ -3,12 +3,13 @@ package gen
 import (
 	"slices"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
 // divide makes a land of any graph. Towns grow hop by hop from random centres, the best-connected two in each
 // hundred nodes are services, and the smallest town is the outlying one.
-func divide(graph *scenario.Scenario, d dice) *land {
+func divide(graph *scenario.Scenario, d draw.Dice) *land {
 	const none = -1
 	towns, edges := townCount(len(graph.Nodes)), graph.Edges()
 	l := &land{Scenario: &scenario.Scenario{Nodes: slices.Clone(graph.Nodes), Links: graph.Links},

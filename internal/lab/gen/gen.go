@@ -4,11 +4,10 @@ package gen
 import (
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"strings"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -37,8 +36,6 @@ const (
 	trafficStream
 	weatherStream
 )
-
-func (o Options) dice(stream uint64) dice { return dice{rand.New(rand.NewPCG(o.Seed, stream))} }
 
 func (o Options) span() time.Duration { return time.Duration(o.Seconds) * time.Second }
 
@@ -79,7 +76,7 @@ func Coast(o Options) (*scenario.Scenario, error) {
 	if err := o.validate(o.Nodes); err != nil {
 		return nil, err
 	}
-	return newCoast(o.Nodes, !o.NoUplinks, o.dice(graphStream)).animate(o), nil
+	return newCoast(o.Nodes, !o.NoUplinks, draw.New(o.Seed, graphStream)).animate(o), nil
 }
 
 // OnGraph returns the graph (see [scenario.ReadLinks]) divided into towns, with new traffic and weather.
@@ -91,12 +88,12 @@ func OnGraph(graph *scenario.Scenario, o Options) (*scenario.Scenario, error) {
 	if err := o.validate(len(graph.Nodes)); err != nil {
 		return nil, err
 	}
-	return divide(graph, o.dice(graphStream)).animate(o), nil
+	return divide(graph, draw.New(o.Seed, graphStream)).animate(o), nil
 }
 
 func (l *land) animate(o Options) *scenario.Scenario {
-	l.Traffic = l.traffic(o.perSecond(len(l.Nodes)), o.span(), o.dice(trafficStream))
-	l.Faults = l.faults(o.weather(), o.span(), o.dice(weatherStream))
+	l.Traffic = l.traffic(o.perSecond(len(l.Nodes)), o.span(), draw.New(o.Seed, trafficStream))
+	l.Faults = l.faults(o.weather(), o.span(), draw.New(o.Seed, weatherStream))
 	return l.Scenario
 }
 
@@ -104,5 +101,3 @@ func (l *land) animate(o Options) *scenario.Scenario {
 func townCount(nodes int) int { return max(nodes/500, min(4, nodes/8), 2) }
 
 func townName(town int) string { return fmt.Sprintf("town-%d", town) }
-
-func rounded(v, perUnit float64) float64 { return math.Round(v*perUnit) / perUnit }

@@ -1,11 +1,11 @@
 package gen
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -19,16 +19,16 @@ var weathers = map[string]func(*sky){
 // A sky collects the faults of one weather. Its times are shares of the run, and it hits nothing twice.
 type sky struct {
 	*land
-	dice
+	draw.Dice
 	span   time.Duration
 	whole  []int // links that have not been hit, in random order
 	events []scenario.Fault
 }
 
-func (l *land) faults(weather func(*sky), span time.Duration, d dice) []scenario.Fault {
-	s := &sky{land: l, dice: d, span: span, whole: d.Perm(len(l.Links))}
+func (l *land) faults(weather func(*sky), span time.Duration, d draw.Dice) []scenario.Fault {
+	s := &sky{land: l, Dice: d, span: span, whole: d.Perm(len(l.Links))}
 	weather(s)
-	slices.SortStableFunc(s.events, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	scenario.SortFaults(s.events)
 	return s.events
 }
 
@@ -77,16 +77,16 @@ func (s *sky) storm() {
 	s.sever(func(town int) bool { return town == island }, 0.45, 0.65)
 	s.churn()
 	for _, link := range s.take(len(s.Links) / 10) {
-		s.outage(link, 0.25, s.between(0.7, 0.8))
+		s.outage(link, 0.25, s.Between(0.7, 0.8))
 	}
 	for i, v := range s.Perm(len(s.Nodes))[:max(2, len(s.Nodes)/100)] {
 		stop, restart := scenario.Pause, scenario.Resume
 		if i%2 == 1 {
 			stop, restart = scenario.Kill, scenario.Start
 		}
-		from := s.between(0.1, 0.7)
+		from := s.Between(0.1, 0.7)
 		s.add(from, stop, v)
-		s.add(from+s.between(0.02, 0.15), restart, v)
+		s.add(from+s.Between(0.02, 0.15), restart, v)
 	}
 }
 
@@ -96,17 +96,17 @@ func (s *sky) hurricane() {
 	order := slices.Concat(s.people...)
 	dark, spared := order[len(order)/10:len(order)*3/10], order[len(order)*3/10:]
 	for _, v := range dark {
-		s.add(0.2+min(0.25, s.seconds(s.between(0, 2))), scenario.Kill, v)
-		s.add(0.5+s.seconds(s.between(0, 2)), scenario.Start, v)
+		s.add(0.2+min(0.25, s.seconds(s.Between(0, 2))), scenario.Kill, v)
+		s.add(0.5+s.seconds(s.Between(0, 2)), scenario.Start, v)
 	}
 	middle := max(1, s.Nodes[order[len(order)*6/10]].Town)
 	s.sever(func(town int) bool { return town < middle }, 0.35, 0.7)
 	for _, link := range s.take(len(s.whole) / 20) {
-		from := s.between(0.1, 0.6)
+		from := s.Between(0.1, 0.6)
 		s.outage(link, from, from+0.2)
 	}
-	for i, v := range s.shuffled(spared)[:min(len(spared), max(4, len(order)/200))] {
-		at, loss := s.between(0.3, 0.7), scenario.Wipe
+	for i, v := range s.Shuffled(spared)[:min(len(spared), max(4, len(order)/200))] {
+		at, loss := s.Between(0.3, 0.7), scenario.Wipe
 		if i%2 == 1 {
 			loss = scenario.Rollback
 			s.add(at-0.2, scenario.Snapshot, v)

@@ -190,7 +190,7 @@ func (l *loader) traffic(t *table) {
 			Deadline: t.duration(4, time.Second, MinDeadline, MaxDeadline), Urgent: t.text(5) != "" && t.whole(5, 0, 1) == 1,
 		})
 	}
-	slices.SortStableFunc(l.Traffic, func(a, b Row) int { return cmp.Compare(a.At, b.At) })
+	SortRows(l.Traffic)
 }
 
 func (l *loader) fault(action, a, b string) (Fault, error) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -16,17 +17,17 @@ func alertsTrial(seed uint64) Trial {
 	t := Trial{Seed: seed, Aim: AtAlerts, Scenario: &scenario.Scenario{Towns: []string{""}}}
 	t.Shape = d.graph(t.Scenario, mostMailNodes)
 	quicken(t.Scenario)
-	storm, episodes := d.duration(shortestStorm, longestStorm), mailEpisodes
-	if d.chance(0.3) {
+	storm, episodes := d.Duration(shortestStorm, longestStorm), mailEpisodes
+	if d.Chance(0.3) {
 		episodes = diskEpisodes
 		d.shrinkLimits(t.Scenario)
 	}
-	d.correspondence(t.Scenario, storm, d.chance(0.2))
-	t.Traffic = t.Traffic[:d.count(1, len(t.Traffic))]
+	d.correspondence(t.Scenario, storm, d.Chance(0.2))
+	t.Traffic = t.Traffic[:d.Count(1, len(t.Traffic))]
 	d.alerts(t.Scenario)
 	d.faults(t.Scenario, storm, episodes)
 	d.aftermath(t.Scenario)
-	t.Clients = oneOf(d, scenario.WithCursor, scenario.NoCursor, scenario.TwoReaders, scenario.NoClient, scenario.Mixed)
+	t.Clients = draw.OneOf(d, scenario.WithCursor, scenario.NoCursor, scenario.TwoReaders, scenario.NoClient, scenario.Mixed)
 	t.addCalls(d)
 	return t
 }
@@ -34,15 +35,15 @@ func alertsTrial(seed uint64) Trial {
 // alerts adds some, each near a letter of the same sender. A list may have the sender's own name.
 func (d dice) alerts(s *scenario.Scenario) {
 	letters := slices.Clone(s.Traffic)
-	for i := range d.count(1, mostAlerts) {
-		row := oneOf(d, letters...)
-		row.At = max(0, row.At+oneOf[time.Duration](d, -1, 0, 1)*d.duration(ms, 5*time.Second))
-		row.Alert, row.Urgent, row.Deadline = 1+i, d.chance(0.3), d.deadline()
-		if d.chance(0.3) {
-			row.CancelAfter = d.duration(ms, resumeWithin)
+	for i := range d.Count(1, mostAlerts) {
+		row := draw.OneOf(d, letters...)
+		row.At = max(0, row.At+draw.OneOf[time.Duration](d, -1, 0, 1)*d.Duration(ms, 5*time.Second))
+		row.Alert, row.Urgent, row.Deadline = 1+i, d.Chance(0.3), d.deadline()
+		if d.Chance(0.3) {
+			row.CancelAfter = d.Duration(ms, resumeWithin)
 		}
-		if d.chance(0.3) {
-			row.RepeatAfter = d.duration(ms, resumeWithin)
+		if d.Chance(0.3) {
+			row.RepeatAfter = d.Duration(ms, resumeWithin)
 		}
 		if row.Urgent {
 			row.Bytes = min(row.Bytes, 1500)
@@ -51,5 +52,5 @@ func (d dice) alerts(s *scenario.Scenario) {
 			s.Traffic = append(s.Traffic, row)
 		}
 	}
-	sortRows(s.Traffic)
+	scenario.SortRows(s.Traffic)
 }

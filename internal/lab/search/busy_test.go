@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/check"
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/gen"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/lab/sim"
@@ -34,12 +35,12 @@ func busyCoast(seed uint64, perSecond float64, sends bool) (s *scenario.Scenario
 	for _, e := range edges[busy] {
 		s.Links[e.Link].KbitPerS = 250
 	}
-	s.Links[oneOf(d, edges[busy]...).Link].KbitPerS = 1000
+	s.Links[draw.OneOf(d, edges[busy]...).Link].KbitPerS = 1000
 
 	for i := range int(perSecond * busyFor.Seconds()) {
 		row := scenario.Row{
-			At: d.within(busyFor).Round(ms), From: (busy + 1 + d.IntN(len(s.Nodes)-1)) % len(s.Nodes), To: busy,
-			Bytes: d.count(32, 1000), Deadline: oneOf(d, 45*time.Second, 10*time.Minute, time.Hour),
+			At: d.Within(busyFor).Round(ms), From: (busy + 1 + d.IntN(len(s.Nodes)-1)) % len(s.Nodes), To: busy,
+			Bytes: d.Count(32, 1000), Deadline: draw.OneOf(d, 45*time.Second, 10*time.Minute, time.Hour),
 		}
 		if i%200 == 0 {
 			row.Bytes = scenario.MaxBody
@@ -49,7 +50,7 @@ func busyCoast(seed uint64, perSecond float64, sends bool) (s *scenario.Scenario
 		}
 		s.Traffic = append(s.Traffic, row)
 	}
-	slices.SortStableFunc(s.Traffic, func(a, b scenario.Row) int { return cmp.Compare(a.At, b.At) })
+	scenario.SortRows(s.Traffic)
 
 	outage := func(begin, end scenario.Action, target int, at, length time.Duration) {
 		s.Faults = append(s.Faults, scenario.Fault{At: at, Action: begin, Target: target}, scenario.Fault{At: at + length, Action: end, Target: target})
@@ -60,14 +61,14 @@ func busyCoast(seed uint64, perSecond float64, sends bool) (s *scenario.Scenario
 		}
 	}
 	for i, v := range d.Perm(len(s.Nodes))[:30] {
-		length := d.duration(time.Second, 10*time.Second).Round(ms)
-		if at := d.within(lastTrouble - length).Round(ms); i%2 == 0 {
+		length := d.Duration(time.Second, 10*time.Second).Round(ms)
+		if at := d.Within(lastTrouble - length).Round(ms); i%2 == 0 {
 			outage(scenario.Kill, scenario.Start, v, at, length)
 		} else {
 			outage(scenario.Pause, scenario.Resume, v, at, length)
 		}
 	}
-	slices.SortStableFunc(s.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	scenario.SortFaults(s.Faults)
 	return s, busy, nil
 }
 

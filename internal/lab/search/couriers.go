@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -18,21 +19,21 @@ func couriersTrial(seed uint64) Trial {
 		t.Shape = d.graph(t.Scenario, mostMailNodes)
 	}
 	quicken(t.Scenario)
-	storm := d.duration(longestStorm, 4*longestStorm)
-	d.correspondence(t.Scenario, storm, d.chance(0.1))
-	kept, asking := oneOf(d, 0.1, 0.3, 1), oneOf(d, 1, 1, 0.9, 0.5)
-	t.Traffic = append(t.Traffic[:1], slices.DeleteFunc(t.Traffic[1:], func(scenario.Row) bool { return !d.chance(kept) })...)
+	storm := d.Duration(longestStorm, 4*longestStorm)
+	d.correspondence(t.Scenario, storm, d.Chance(0.1))
+	kept, asking := draw.OneOf(d, 0.1, 0.3, 1), draw.OneOf(d, 1, 1, 0.9, 0.5)
+	t.Traffic = append(t.Traffic[:1], slices.DeleteFunc(t.Traffic[1:], func(scenario.Row) bool { return !d.Chance(kept) })...)
 	for i := range t.Traffic {
-		t.Traffic[i].Couriers = d.chance(asking)
+		t.Traffic[i].Couriers = d.Chance(asking)
 	}
-	if d.chance(0.4) {
+	if d.Chance(0.4) {
 		t.Nodes[d.IntN(len(t.Nodes))].Shelter = true
 	}
 	p := newPlanner(d, t.Scenario)
-	for range d.count(1, 2) {
-		p.takeTurns(oneOf(d, t.Traffic...), storm)
+	for range d.Count(1, 2) {
+		p.takeTurns(draw.OneOf(d, t.Traffic...), storm)
 	}
-	d.faults(t.Scenario, storm, oneOf(d, gentleEpisodes, gentleEpisodes, networkEpisodes, mailEpisodes, mailEpisodes, diskEpisodes))
+	d.faults(t.Scenario, storm, draw.OneOf(d, gentleEpisodes, gentleEpisodes, networkEpisodes, mailEpisodes, mailEpisodes, diskEpisodes))
 	d.aftermath(t.Scenario)
 	t.vary(d)
 	return t
@@ -40,10 +41,10 @@ func couriersTrial(seed uint64) Trial {
 
 // takeTurns has a row's ends never be on together, from just before it until the storm is over.
 func (p *planner) takeTurns(row scenario.Row, storm time.Duration) {
-	on, off, since := row.From, row.To, max(0, row.At-p.within(time.Minute))
+	on, off, since := row.From, row.To, max(0, row.At-p.Within(time.Minute))
 	for at, turns := row.At, 0; on != off && (at < storm || turns < 3); turns++ {
-		stops := at + oneOf(p.dice, p.duration(5*time.Second, time.Minute), p.duration(time.Minute, 2*time.Minute))
-		at = stops + p.duration(ms, time.Minute)
+		stops := at + draw.OneOf(p.dice, p.Duration(5*time.Second, time.Minute), p.Duration(time.Minute, 2*time.Minute))
+		at = stops + p.Duration(ms, time.Minute)
 		p.restart(off, since, at)
 		on, off, since = off, on, stops
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -18,30 +19,30 @@ func friendsTrial(seed uint64) Trial {
 		t.Shape = d.graph(t.Scenario, mostMailNodes)
 	}
 	quicken(t.Scenario)
-	storm := d.duration(20*time.Second, 3*longestStorm)
-	d.correspondence(t.Scenario, storm, d.chance(0.15))
-	if d.chance(0.3) {
+	storm := d.Duration(20*time.Second, 3*longestStorm)
+	d.correspondence(t.Scenario, storm, d.Chance(0.15))
+	if d.Chance(0.3) {
 		d.alerts(t.Scenario)
 	}
-	row := oneOf(d, t.Traffic...)
-	o := newOwner(d, t.Scenario, oneOf(d, row.From, row.To))
-	steps := d.count(3, 12)
-	for at := d.within(storm / 4); steps > 0; steps-- {
-		at = oneOf(d, (*owner).change, (*owner).change, (*owner).change, (*owner).backUp, (*owner).restore, (*owner).restore, (*owner).loseDisk)(o, at)
-		at += oneOf(d, d.duration(ms, 5*time.Second), d.within(storm/4), resumeWithin+d.within(resumeWithin))
+	row := draw.OneOf(d, t.Traffic...)
+	o := newOwner(d, t.Scenario, draw.OneOf(d, row.From, row.To))
+	steps := d.Count(3, 12)
+	for at := d.Within(storm / 4); steps > 0; steps-- {
+		at = draw.OneOf(d, (*owner).change, (*owner).change, (*owner).change, (*owner).backUp, (*owner).restore, (*owner).restore, (*owner).loseDisk)(o, at)
+		at += draw.OneOf(d, d.Duration(ms, 5*time.Second), d.Within(storm/4), resumeWithin+d.Within(resumeWithin))
 	}
-	for range d.count(1, 8) - 1 {
-		strike := oneOf(d, (*planner).kill, (*planner).killAgain, (*planner).blackout, (*planner).cut, (*planner).neglect, (*planner).fillDisk)
-		strike(o.planner, oneOf(d, row.From, row.To, d.IntN(len(t.Nodes))), oneOf(d, o.Faults...).At+oneOf[time.Duration](d, 0, 1)*d.duration(ms, 10*time.Second))
+	for range d.Count(1, 8) - 1 {
+		strike := draw.OneOf(d, (*planner).kill, (*planner).killAgain, (*planner).blackout, (*planner).cut, (*planner).neglect, (*planner).fillDisk)
+		strike(o.planner, draw.OneOf(d, row.From, row.To, d.IntN(len(t.Nodes))), draw.OneOf(d, o.Faults...).At+draw.OneOf[time.Duration](d, 0, 1)*d.Duration(ms, 10*time.Second))
 	}
-	if d.chance(0.5) { // so that mail waits to be read
+	if d.Chance(0.5) { // so that mail waits to be read
 		last := slices.MaxFunc(o.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) }).At
 		o.add(0, scenario.Neglect, row.To, plain)
 		o.add(last, scenario.Attend, row.To, plain)
 	}
 	o.finish()
 	d.aftermath(t.Scenario)
-	t.Clients = oneOf(d, scenario.WithCursor, scenario.NoCursor, scenario.TwoReaders, scenario.NoClient, scenario.Mixed)
+	t.Clients = draw.OneOf(d, scenario.WithCursor, scenario.NoCursor, scenario.TwoReaders, scenario.NoClient, scenario.Mixed)
 	t.addCalls(d)
 	return t
 }
@@ -58,9 +59,9 @@ func newOwner(d dice, s *scenario.Scenario, node int) *owner {
 	friends := s.Edges()[node]
 	for v := range s.Nodes {
 		if v != node && !slices.ContainsFunc(friends, func(e scenario.Edge) bool { return e.Friend == v }) {
-			l := oneOf(d, s.Links...)
+			l := draw.OneOf(d, s.Links...)
 			l.A, l.B, l.Later = node, v, true
-			if d.chance(0.5) {
+			if d.Chance(0.5) {
 				l.A, l.B = v, node
 			}
 			s.Links = append(s.Links, l)
@@ -82,7 +83,7 @@ func (o *owner) edit(at time.Duration, action scenario.Action, link, end int) {
 
 // change adds a friend, or removes one that the network can do without. Either end may be the first to do so.
 func (o *owner) change(at time.Duration) time.Duration {
-	e, action := oneOf(o.dice, o.edges[o.node]...), scenario.Befriend
+	e, action := draw.OneOf(o.dice, o.edges[o.node]...), scenario.Befriend
 	if i := slices.Index(o.friends, e); i < 0 {
 		o.friends = append(o.friends, e)
 	} else if rest := slices.Delete(slices.Clone(o.friends), i, i+1); o.joinsAll(rest) {
@@ -90,7 +91,7 @@ func (o *owner) change(at time.Duration) time.Duration {
 	} else {
 		return at
 	}
-	first, done := oneOf(o.dice, o.node, e.Friend), at+o.duration(ms, time.Minute)
+	first, done := draw.OneOf(o.dice, o.node, e.Friend), at+o.Duration(ms, time.Minute)
 	o.edit(at, action, e.Link, first)
 	o.edit(done, action, e.Link, o.Links[e.Link].Other(first))
 	return done
@@ -120,7 +121,7 @@ func (o *owner) backUp(at time.Duration) time.Duration {
 
 // restore starts the node on an empty disk with the friends of its last backup. The owner then puts those right.
 func (o *owner) restore(at time.Duration) time.Duration {
-	back := at + o.duration(ms, 20*time.Second)
+	back := at + o.Duration(ms, 20*time.Second)
 	o.restart(o.node, at, back, scenario.Fault{Action: scenario.Wipe, Detail: scenario.Detail{Backup: true}})
 	done := back
 	for _, e := range o.edges[o.node] {
@@ -131,7 +132,7 @@ func (o *owner) restore(at time.Duration) time.Duration {
 		if slices.Contains(o.backup, e) {
 			was, is = is, was
 		}
-		mended := back + o.duration(ms, 2*time.Minute)
+		mended := back + o.Duration(ms, 2*time.Minute)
 		o.edit(at, was, e.Link, o.node)
 		o.edit(mended, is, e.Link, o.node)
 		done = max(done, mended)
@@ -141,7 +142,7 @@ func (o *owner) restore(at time.Duration) time.Duration {
 
 // loseDisk strikes the node, or one that is or may become its friend. Settings are kept.
 func (o *owner) loseDisk(at time.Duration) time.Duration {
-	back := at + o.duration(ms, 5*time.Second)
-	o.lose(oneOf(o.dice, o.node, oneOf(o.dice, o.edges[o.node]...).Friend), at, back)
+	back := at + o.Duration(ms, 5*time.Second)
+	o.lose(draw.OneOf(o.dice, o.node, draw.OneOf(o.dice, o.edges[o.node]...).Friend), at, back)
 	return back
 }

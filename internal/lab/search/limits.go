@@ -1,10 +1,10 @@
 package search
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -46,36 +46,36 @@ func limitsTrial(seed uint64) Trial {
 	}
 	quicken(t.Scenario)
 	d.shrinkLimits(t.Scenario)
-	first := d.duration(shortestStorm, 20*time.Second)
+	first := d.Duration(shortestStorm, 20*time.Second)
 	d.correspondence(t.Scenario, first, false)
-	p, ends := newPlanner(d, t.Scenario), oneOf(d, t.Traffic...)
+	p, ends := newPlanner(d, t.Scenario), draw.OneOf(d, t.Traffic...)
 	for ends.From == ends.To {
 		ends = d.ends(t.Scenario)
 	}
-	at := d.within(first)
-	for _, choices := range oneOf(d, [][]plot{plots}, [][]plot{plots[:len(plots)-1], plots}) {
-		plot := oneOf(d, choices...)
+	at := d.Within(first)
+	for _, choices := range draw.OneOf(d, [][]plot{plots}, [][]plot{plots[:len(plots)-1], plots}) {
+		plot := draw.OneOf(d, choices...)
 		t.Plots = append(t.Plots, plot.name)
 		plot.draw(p, ends, at)
 		p.finish()
-		at = t.LastRow() + resumeWithin + d.duration(time.Second, 2*time.Minute)
-		if d.chance(0.3) {
+		at = t.LastRow() + resumeWithin + d.Duration(time.Second, 2*time.Minute)
+		if d.Chance(0.3) {
 			ends.From, ends.To = ends.To, ends.From
 		}
 	}
 	span := t.LastRow()
-	for range oneOf(d, 0, d.count(1, 4)) {
-		oneOf(d, mailEpisodes...)(p, oneOf(d, ends.From, ends.To, d.IntN(len(t.Nodes))), d.within(span))
+	for range draw.OneOf(d, 0, d.Count(1, 4)) {
+		draw.OneOf(d, mailEpisodes...)(p, draw.OneOf(d, ends.From, ends.To, d.IntN(len(t.Nodes))), d.Within(span))
 	}
-	if d.chance(0.25) {
-		p.killFriendForGood(oneOf(d, ends.From, ends.To), ends, d.within(span))
+	if d.Chance(0.25) {
+		p.killFriendForGood(draw.OneOf(d, ends.From, ends.To), ends, d.Within(span))
 	}
 	p.finish()
 	t.Dead = p.dead
 	d.aftermath(t.Scenario)
-	t.Clients = oneOf(d, scenario.WithCursor, scenario.TwoReaders, scenario.NoClient)
+	t.Clients = draw.OneOf(d, scenario.WithCursor, scenario.TwoReaders, scenario.NoClient)
 	if len(t.Traffic) <= mostPolledLetters {
-		t.Clients = oneOf(d, t.Clients, t.Clients, scenario.NoCursor, scenario.Mixed)
+		t.Clients = draw.OneOf(d, t.Clients, t.Clients, scenario.NoCursor, scenario.Mixed)
 		t.addCalls(d)
 	}
 	return t
@@ -83,10 +83,10 @@ func limitsTrial(seed uint64) Trial {
 
 // shrinkLimits gives some nodes little room for their friends' copies, and a small reserve.
 func (d dice) shrinkLimits(s *scenario.Scenario) {
-	small := oneOf(d, 0, 0.3, 0.7, 1)
+	small := draw.OneOf(d, 0, 0.3, 0.7, 1)
 	for v := range s.Nodes {
-		if d.chance(small) {
-			s.Nodes[v].CopyBytes, s.Nodes[v].ReserveBytes = int64(oneOf(d, 1, 1, 2, 4))<<20, oneOf[int64](d, smallReserve, smallReserve, 0)
+		if d.Chance(small) {
+			s.Nodes[v].CopyBytes, s.Nodes[v].ReserveBytes = int64(draw.OneOf(d, 1, 1, 2, 4))<<20, draw.OneOf[int64](d, smallReserve, smallReserve, 0)
 		}
 	}
 }
@@ -101,17 +101,17 @@ func (p *planner) write(ends scenario.Row, count int, at, span time.Duration, by
 	return p.Traffic[first:]
 }
 
-func (p *planner) tiny() int     { return p.count(4, 20) }
-func (p *planner) ordinary() int { return p.count(4, 1500) }
-func (p *planner) large() int    { return p.count(scenario.MaxBody/2, scenario.MaxBody) }
+func (p *planner) tiny() int     { return p.Count(4, 20) }
+func (p *planner) ordinary() int { return p.Count(4, 1500) }
+func (p *planner) large() int    { return p.Count(scenario.MaxBody/2, scenario.MaxBody) }
 
 // part keeps two ends from each other between two times.
 func (p *planner) part(ends scenario.Row, from, to time.Duration) {
-	if p.chance(0.6) {
+	if p.Chance(0.6) {
 		p.restart(ends.To, from, to)
 		return
 	}
-	for _, e := range p.edges[oneOf(p.dice, ends.From, ends.To)] {
+	for _, e := range p.edges[draw.OneOf(p.dice, ends.From, ends.To)] {
 		p.sever(e.Link, scenario.BothWays, from, to)
 	}
 }
@@ -122,7 +122,7 @@ func (p *planner) bystander(node int, ends scenario.Row) (e scenario.Edge, found
 	if len(others) == 0 {
 		return e, false
 	}
-	return oneOf(p.dice, others...), true
+	return draw.OneOf(p.dice, others...), true
 }
 
 // killFriendForGood takes back every start of that friend from then on. Its links must not be all that the node has.
@@ -136,22 +136,22 @@ func (p *planner) killFriendForGood(node int, ends scenario.Row, at time.Duratio
 
 // largeBacklog leaves more mail at one end than a small friend has room for. That end may then lose its disk.
 func (p *planner) largeBacklog(ends scenario.Row, at time.Duration) {
-	letters := p.count(20, 120)
-	span := time.Duration(letters) * p.duration(250*ms, time.Second)
+	letters := p.Count(20, 120)
+	span := time.Duration(letters) * p.Duration(250*ms, time.Second)
 	p.write(ends, letters, at, span, p.large)
-	node, end := ends.From, at+span+p.duration(5*time.Second, time.Minute)
-	if p.chance(0.5) {
+	node, end := ends.From, at+span+p.Duration(5*time.Second, time.Minute)
+	if p.Chance(0.5) {
 		p.part(ends, at, end)
 	} else {
 		node = ends.To
 		p.add(at, scenario.Neglect, node, plain)
 		p.add(end, scenario.Attend, node, plain)
 	}
-	switch struck := at + span + p.within(5*time.Second); p.IntN(4) {
+	switch struck := at + span + p.Within(5*time.Second); p.IntN(4) {
 	case 0:
 		p.kill(node, struck)
 	case 1:
-		p.lose(node, struck, struck+p.duration(ms, 2*time.Second))
+		p.lose(node, struck, struck+p.Duration(ms, 2*time.Second))
 	case 2: // its files are moved to another card
 		p.add(struck, scenario.Snapshot, node, plain)
 		p.restart(node, struck, struck+time.Second, scenario.Fault{Action: scenario.Rollback})
@@ -160,47 +160,47 @@ func (p *planner) largeBacklog(ends scenario.Row, at time.Duration) {
 
 // tinyLetters fills what is counted by the letter: windows, indexes and remembered outcomes. They may all fail at once.
 func (p *planner) tinyLetters(ends scenario.Row, at time.Duration) {
-	letters := oneOf(p.dice, mostTinyLetters, p.count(1000, mostTinyLetters), p.count(1000, mostTinyLetters))
-	span := time.Duration(letters) * p.duration(ms, 3*ms)
+	letters := draw.OneOf(p.dice, mostTinyLetters, p.Count(1000, mostTinyLetters), p.Count(1000, mostTinyLetters))
+	span := time.Duration(letters) * p.Duration(ms, 3*ms)
 	rows := p.write(ends, letters, at, span, p.tiny)
-	if p.chance(0.75) {
-		p.part(ends, at, at+span+p.duration(3*time.Second, 20*time.Second))
+	if p.Chance(0.75) {
+		p.part(ends, at, at+span+p.Duration(3*time.Second, 20*time.Second))
 	}
-	if p.chance(0.3) {
-		for i := range rows[:p.count(100, letters)] {
+	if p.Chance(0.3) {
+		for i := range rows[:p.Count(100, letters)] {
 			rows[i].Deadline = 2 * time.Second
 		}
 	}
 }
 
 func (p *planner) manyBoots(ends scenario.Row, at time.Duration) {
-	node := oneOf(p.dice, ends.From, ends.To, oneOf(p.dice, p.edges[ends.To]...).Friend)
-	began, longest := at, p.duration(200*ms, 4*time.Second)
-	for range p.count(100, 400) {
-		back := at + p.duration(ms, 200*ms)
+	node := draw.OneOf(p.dice, ends.From, ends.To, draw.OneOf(p.dice, p.edges[ends.To]...).Friend)
+	began, longest := at, p.Duration(200*ms, 4*time.Second)
+	for range p.Count(100, 400) {
+		back := at + p.Duration(ms, 200*ms)
 		p.restart(node, at, back)
-		at = back + p.duration(5*ms, longest)
+		at = back + p.Duration(5*ms, longest)
 	}
-	p.write(ends, p.count(20, 400), began, at-began, p.ordinary)
+	p.write(ends, p.Count(20, 400), began, at-began, p.ordinary)
 }
 
 // monthsOff has mail of every state at one end, or everywhere, for the time. A node sees that time only as the
 // difference of two times of day, so the months are played as a step of its clock while it is off.
 func (p *planner) monthsOff(ends scenario.Row, at time.Duration) {
-	p.write(ends, p.count(2, 30), at, 2*time.Second, p.ordinary)
-	parted, off := at+p.within(2*time.Second), at+p.duration(2*time.Second, 20*time.Second)
-	back := off + p.duration(time.Second, 20*time.Second)
+	p.write(ends, p.Count(2, 30), at, 2*time.Second, p.ordinary)
+	parted, off := at+p.Within(2*time.Second), at+p.Duration(2*time.Second, 20*time.Second)
+	back := off + p.Duration(time.Second, 20*time.Second)
 	for _, e := range p.edges[ends.From] { // letters may get out, and no receipt comes back
-		p.sever(e.Link, oneOf(p.dice, scenario.BothWays, p.toward(ends.From, e.Link)), parted, back+p.within(10*time.Second))
+		p.sever(e.Link, draw.OneOf(p.dice, scenario.BothWays, p.toward(ends.From, e.Link)), parted, back+p.Within(10*time.Second))
 	}
-	step, everywhere := p.duration(20*day, 200*day), p.chance(0.3)
-	sleeper := oneOf(p.dice, ends.From, ends.From, ends.To)
+	step, everywhere := p.Duration(20*day, 200*day), p.Chance(0.3)
+	sleeper := draw.OneOf(p.dice, ends.From, ends.From, ends.To)
 	for v := range p.Nodes {
 		if v == sleeper || everywhere {
-			p.restart(v, off, back+p.within(2*time.Second), scenario.Fault{Action: scenario.StepClock, Detail: scenario.Detail{Step: step}})
+			p.restart(v, off, back+p.Within(2*time.Second), scenario.Fault{Action: scenario.StepClock, Detail: scenario.Detail{Step: step}})
 		}
 	}
-	p.write(ends, p.count(1, 10), back, 20*time.Second, p.ordinary)
+	p.write(ends, p.Count(1, 10), back, 20*time.Second, p.ordinary)
 }
 
 func (p *planner) toward(node, link int) scenario.Way {
@@ -212,20 +212,20 @@ func (p *planner) toward(node, link int) scenario.Way {
 
 // clockSetRight boots an end with a clock that is weeks wrong, gives it mail, sets the clock right and restarts it.
 func (p *planner) clockSetRight(ends scenario.Row, at time.Duration) {
-	node, wrong := oneOf(p.dice, ends.From, ends.From, ends.To), p.duration(day, 400*day)*oneOf[time.Duration](p.dice, -1, -1, 1)
+	node, wrong := draw.OneOf(p.dice, ends.From, ends.From, ends.To), p.Duration(day, 400*day)*draw.OneOf[time.Duration](p.dice, -1, -1, 1)
 	p.restart(node, at, at+time.Second, scenario.Fault{Action: scenario.StepClock, Detail: scenario.Detail{Step: wrong}})
-	at += p.duration(2*time.Second, 40*time.Second)
-	set := at + p.duration(8*time.Second, 40*time.Second)
-	killed := set + p.duration(100*ms, 30*time.Second)
-	p.part(ends, at, killed+p.duration(2*time.Second, 30*time.Second))
-	rows, short := p.write(ends, p.count(1, 10), at, 2*time.Second, p.ordinary), oneOf(p.dice, 0.5, 1)
+	at += p.Duration(2*time.Second, 40*time.Second)
+	set := at + p.Duration(8*time.Second, 40*time.Second)
+	killed := set + p.Duration(100*ms, 30*time.Second)
+	p.part(ends, at, killed+p.Duration(2*time.Second, 30*time.Second))
+	rows, short := p.write(ends, p.Count(1, 10), at, 2*time.Second, p.ordinary), draw.OneOf(p.dice, 0.5, 1)
 	for i := range rows {
-		if p.chance(short) {
+		if p.Chance(short) {
 			rows[i].Deadline = 3 * time.Second
 		}
 	}
 	p.add(set, scenario.StepClock, node, scenario.Detail{Step: -wrong})
-	p.restart(node, killed, killed+p.duration(ms, 2*time.Second))
+	p.restart(node, killed, killed+p.Duration(ms, 2*time.Second))
 }
 
 // fitfulLink hangs a line of three more nodes on the sender. Its middle link is thin, and is never up for as long as one
@@ -238,67 +238,67 @@ func (p *planner) fitfulLink(ends scenario.Row, at time.Duration) {
 	}
 	p.Links = append(p.Links,
 		scenario.Link{A: ends.From, B: gate, Delay: ms, KbitPerS: 10_000},
-		scenario.Link{A: gate, B: near, Delay: p.duration(ms, 100*ms), KbitPerS: oneOf(p.dice, 10, 12, 14)},
+		scenario.Link{A: gate, B: near, Delay: p.Duration(ms, 100*ms), KbitPerS: draw.OneOf(p.dice, 10, 12, 14)},
 		scenario.Link{A: near, B: far, Delay: ms, KbitPerS: 10_000})
 	*p = *newPlanner(p.dice, p.Scenario)
 	ends.To = far
-	if p.chance(0.3) {
+	if p.Chance(0.3) {
 		ends.From, ends.To = ends.To, ends.From
 	}
 	p.write(ends, 1, at, 0, func() int { return scenario.MaxBody })
 	p.write(ends, 1, at+time.Second, 0, p.tiny)
-	for range p.count(6, 10) {
-		down := at + resumeWithin + p.duration(time.Second, 8*time.Second)
-		at = down + p.duration(15*time.Second, 90*time.Second)
+	for range p.Count(6, 10) {
+		down := at + resumeWithin + p.Duration(time.Second, 8*time.Second)
+		at = down + p.Duration(15*time.Second, 90*time.Second)
 		p.sever(thin, scenario.BothWays, down, at)
 	}
 }
 
 // cancelBesideDarkFriend fails one letter in a way that its destination cannot settle, and goes on writing.
 func (p *planner) cancelBesideDarkFriend(ends scenario.Row, at time.Duration) {
-	letters := p.count(1000, mostTinyLetters/2)
-	joined, span := at+p.duration(4*time.Second, 10*time.Second), time.Duration(letters)*p.duration(2*ms, 5*ms)
+	letters := p.Count(1000, mostTinyLetters/2)
+	joined, span := at+p.Duration(4*time.Second, 10*time.Second), time.Duration(letters)*p.Duration(2*ms, 5*ms)
 	if e, found := p.bystander(ends.To, ends); found {
-		p.restart(e.Friend, at, joined+span+p.duration(40*time.Second, 2*time.Minute))
+		p.restart(e.Friend, at, joined+span+p.Duration(40*time.Second, 2*time.Minute))
 	}
 	p.part(ends, at, joined)
-	if failed := &p.write(ends, 1, at+time.Second, 0, p.ordinary)[0]; p.chance(0.5) {
+	if failed := &p.write(ends, 1, at+time.Second, 0, p.ordinary)[0]; p.Chance(0.5) {
 		failed.Deadline = time.Second
 	} else {
-		failed.CancelAfter = p.duration(ms, time.Second)
+		failed.CancelAfter = p.Duration(ms, time.Second)
 	}
 	p.write(ends, letters, joined, span, p.tiny)
 }
 
 // oldLoss costs the destination some history, and later has letters wait for it while either end restarts.
 func (p *planner) oldLoss(ends scenario.Row, at time.Duration) {
-	back := at + p.duration(ms, 2*time.Second)
+	back := at + p.Duration(ms, 2*time.Second)
 	p.lose(ends.To, at, back)
-	p.lose(oneOf(p.dice, p.edges[ends.To]...).Friend, at, back)
-	off := back + resumeWithin + p.duration(time.Second, 3*time.Minute)
-	on := off + p.duration(5*time.Second, 4*time.Minute)
+	p.lose(draw.OneOf(p.dice, p.edges[ends.To]...).Friend, at, back)
+	off := back + resumeWithin + p.Duration(time.Second, 3*time.Minute)
+	on := off + p.Duration(5*time.Second, 4*time.Minute)
 	p.part(ends, off, on)
-	p.write(ends, p.count(1, 10), off+p.within(2*time.Second), 2*time.Second, p.ordinary)
-	for range oneOf(p.dice, 0, 1, 1, 2) {
-		killed := off + 4*time.Second + p.within(on-off-4*time.Second)
-		p.restart(oneOf(p.dice, ends.From, ends.From, ends.To), killed, killed+p.duration(ms, 5*time.Second))
+	p.write(ends, p.Count(1, 10), off+p.Within(2*time.Second), 2*time.Second, p.ordinary)
+	for range draw.OneOf(p.dice, 0, 1, 1, 2) {
+		killed := off + 4*time.Second + p.Within(on-off-4*time.Second)
+		p.restart(draw.OneOf(p.dice, ends.From, ends.From, ends.To), killed, killed+p.Duration(ms, 5*time.Second))
 	}
 }
 
 // friendWhoReturns has an end give up a dead friend, who comes back. Later the end must rely on that friend.
 func (p *planner) friendWhoReturns(ends scenario.Row, at time.Duration) {
-	node := oneOf(p.dice, ends.From, ends.To)
-	e, back := oneOf(p.dice, p.edges[node]...), at+p.duration(ms, 2*time.Second)
-	tired := back + p.duration(100*ms, 20*time.Second)
-	returned := tired + p.duration(time.Second, time.Minute)
-	p.restart(e.Friend, max(0, at-p.within(2*time.Second)), returned)
+	node := draw.OneOf(p.dice, ends.From, ends.To)
+	e, back := draw.OneOf(p.dice, p.edges[node]...), at+p.Duration(ms, 2*time.Second)
+	tired := back + p.Duration(100*ms, 20*time.Second)
+	returned := tired + p.Duration(time.Second, time.Minute)
+	p.restart(e.Friend, max(0, at-p.Within(2*time.Second)), returned)
 	p.lose(node, at, back)
 	p.Faults = append(p.Faults, scenario.Fault{At: tired, Action: scenario.GiveUp, Target: node, Link: e.Link})
-	later := returned + p.duration(70*time.Second, 2*time.Minute)
-	p.write(ends, p.count(5, 50), tired, later+time.Minute-tired, p.ordinary)
+	later := returned + p.Duration(70*time.Second, 2*time.Minute)
+	p.write(ends, p.Count(5, 50), tired, later+time.Minute-tired, p.ordinary)
 	p.add(tired, scenario.Neglect, ends.To, plain)
 	p.add(later+time.Minute, scenario.Attend, ends.To, plain)
-	lost := p.chance(0.5)
+	lost := p.Chance(0.5)
 	if lost {
 		p.lose(node, later, later+time.Second)
 	}
@@ -314,7 +314,7 @@ func (p *planner) friendWhoReturns(ends scenario.Row, at time.Duration) {
 // storm is all that a trial aimed at mail has, with heavy traffic.
 func (p *planner) storm(_ scenario.Row, at time.Duration) {
 	part := scenario.Scenario{Nodes: p.Nodes, Links: p.Links}
-	length := p.duration(shortestStorm, longestStorm)
+	length := p.Duration(shortestStorm, longestStorm)
 	p.correspondence(&part, length, true)
 	p.faults(&part, length, mailEpisodes)
 	for _, r := range part.Traffic {
@@ -325,8 +325,4 @@ func (p *planner) storm(_ scenario.Row, at time.Duration) {
 		f.At += at
 		p.Faults = append(p.Faults, f)
 	}
-}
-
-func sortRows(rows []scenario.Row) {
-	slices.SortStableFunc(rows, func(a, b scenario.Row) int { return cmp.Compare(a.At, b.At) })
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -105,7 +106,7 @@ func networkTrial(seed uint64) Trial {
 	d := newDice(seed)
 	t := Trial{Seed: seed, Aim: AtNetwork, Scenario: &scenario.Scenario{Towns: []string{""}}}
 	t.Shape = d.graph(t.Scenario, mostNodes)
-	storm := d.duration(shortestStorm, longestStorm)
+	storm := d.Duration(shortestStorm, longestStorm)
 	d.traffic(t.Scenario, storm)
 	d.faults(t.Scenario, storm, networkEpisodes)
 	d.aftermath(t.Scenario)
@@ -115,17 +116,17 @@ func networkTrial(seed uint64) Trial {
 // vary draws the kind of client and its later calls, and which rollbacks are images and which full disks fail outright.
 // It has dice of its own, so that a seed keeps its graph and its times when this changes.
 func (t *Trial) vary(d dice) {
-	t.Clients = oneOf(d, scenario.WithCursor, scenario.WithCursor, scenario.NoCursor, scenario.NoCursor,
+	t.Clients = draw.OneOf(d, scenario.WithCursor, scenario.WithCursor, scenario.NoCursor, scenario.NoCursor,
 		scenario.TwoReaders, scenario.NoClient, scenario.Mixed, scenario.Mixed)
 	t.addCalls(d)
-	images, failing := oneOf(d, 0, 0.5, 1), oneOf(d, 0, 0, 0.5)
+	images, failing := draw.OneOf(d, 0, 0.5, 1), draw.OneOf(d, 0, 0, 0.5)
 	fails := make([]bool, len(t.Nodes))
 	for v := range fails {
-		fails[v] = d.chance(failing)
+		fails[v] = d.Chance(failing)
 	}
 	for i := range t.Faults {
 		switch f := &t.Faults[i]; {
-		case f.Action == scenario.Rollback && d.chance(images):
+		case f.Action == scenario.Rollback && d.Chance(images):
 			f.Action = scenario.RollbackImage
 		case f.Action == scenario.FillDisk && fails[f.Target]:
 			f.Action = scenario.FailDisk
@@ -152,16 +153,16 @@ func (t *Trial) leaveAnImageAlone() {
 
 // addCalls has some rows cancelled, and some offered again after their 202.
 func (t *Trial) addCalls(d dice) {
-	cancels, repeats := oneOf(d, 0, 0, 0.05, 0.3), oneOf(d, 0, 0, 0.05, 0.3)
+	cancels, repeats := draw.OneOf(d, 0, 0, 0.05, 0.3), draw.OneOf(d, 0, 0, 0.05, 0.3)
 	for i, row := range t.Traffic[:len(t.Traffic)-aftermathRows] {
 		if row.Alert != 0 { // it has its own
 			continue
 		}
-		if d.chance(cancels) {
-			t.Traffic[i].CancelAfter = d.duration(ms, resumeWithin)
+		if d.Chance(cancels) {
+			t.Traffic[i].CancelAfter = d.Duration(ms, resumeWithin)
 		}
-		if d.chance(repeats) {
-			t.Traffic[i].RepeatAfter = d.duration(ms, resumeWithin)
+		if d.Chance(repeats) {
+			t.Traffic[i].RepeatAfter = d.Duration(ms, resumeWithin)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -19,12 +20,12 @@ const (
 )
 
 // layouts give the town that each later town hangs on. A scattered land has no such tree: its towns are only labels.
-var layouts = map[string]func(town int, d dice) (parent int){
-	"chain": func(town int, _ dice) int { return town - 1 },
-	"ring":  func(town int, _ dice) int { return town - 1 },
-	"tree":  func(town int, d dice) int { return max(0, town-1-d.IntN(3)) },
-	"star":  func(town int, d dice) int { return d.IntN(min(town, 2)) },
-	"web":   func(town int, d dice) int { return d.IntN(town) },
+var layouts = map[string]func(town int, d draw.Dice) (parent int){
+	"chain": func(town int, _ draw.Dice) int { return town - 1 },
+	"ring":  func(town int, _ draw.Dice) int { return town - 1 },
+	"tree":  func(town int, d draw.Dice) int { return max(0, town-1-d.IntN(3)) },
+	"star":  func(town int, d draw.Dice) int { return d.IntN(min(town, 2)) },
+	"web":   func(town int, d draw.Dice) int { return d.IntN(town) },
 }
 
 // A land is a scenario under construction. Its nodes are numbered town by town, and from west to east in each.
@@ -35,12 +36,13 @@ type land struct {
 	core    [][]int // the same without the leaves
 	parent  []int   // of each town but the first; nil in a scattered land
 	bridges [][]int // from each town toward its parent, the narrowest first
-	friends [][]int
+	draw.Wiring
 }
 
 func newLand(p Plan) *land {
-	l := &land{Scenario: &scenario.Scenario{}, plan: p, friends: make([][]int, p.Nodes), bridges: make([][]int, p.Towns)}
-	d := newDice(p.Seed, graphStream)
+	l := &land{Scenario: &scenario.Scenario{}, plan: p, bridges: make([][]int, p.Towns)}
+	l.Wiring = draw.NewWiring(l.Scenario, p.Nodes, mostFriends)
+	d := draw.New(p.Seed, graphStream)
 	l.found(d)
 	if layouts[p.Layout] == nil {
 		l.wire(slices.Concat(l.core...), d, l.uplink)
@@ -55,11 +57,11 @@ func newLand(p Plan) *land {
 }
 
 // found makes square towns of uneven size, in a row.
-func (l *land) found(d dice) {
+func (l *land) found(d draw.Dice) {
 	sizes := slices.Repeat([]int{smallestTown}, l.plan.Towns)
-	town := d.weighted(len(sizes), func(int) float64 { return d.scaled(1, 10) })
+	weights := draw.NewOdds(len(sizes), func(int) float64 { return d.Scaled(1, 10) })
 	for range l.plan.Nodes - smallestTown*len(sizes) {
-		sizes[town()]++
+		sizes[d.Index(weights)]++
 	}
 	west := 0.0
 	for town, size := range sizes {
@@ -67,9 +69,9 @@ func (l *land) found(d dice) {
 		var people, core []int
 		for i := range size {
 			v, x := len(l.Nodes), west+side*float64(i)/float64(size)
-			l.Nodes = append(l.Nodes, scenario.Node{Name: fmt.Sprintf("t%d-%d", town, i), Town: town, X: thousandths(x), Y: thousandths(side * d.Float64())})
+			l.Nodes = append(l.Nodes, scenario.Node{Name: fmt.Sprintf("t%d-%d", town, i), Town: town, X: draw.Thousandths(x), Y: draw.Thousandths(side * d.Float64())})
 			people = append(people, v)
-			if i < smallestTown || !d.chance(l.plan.Leaves) {
+			if i < smallestTown || !d.Chance(l.plan.Leaves) {
 				core = append(core, v)
 			}
 		}
@@ -78,59 +80,46 @@ func (l *land) found(d dice) {
 	}
 }
 
-func thousandths(v float64) float64 { return math.Round(v*1000) / 1000 }
-
-// befriend adds a link, unless the two are friends already or one has no room.
-func (l *land) befriend(a, b int, link scenario.Link) bool {
-	if a == b || max(len(l.friends[a]), len(l.friends[b])) >= mostFriends || slices.Contains(l.friends[a], b) {
-		return false
-	}
-	link.A, link.B = min(a, b), max(a, b)
-	l.Links, l.friends[a], l.friends[b] = append(l.Links, link), append(l.friends[a], b), append(l.friends[b], a)
-	return true
-}
-
 // attach gives a node one more friend, the first of the candidates that will have it.
 func (l *land) attach(v int, candidates []int, link scenario.Link) bool {
-	return slices.ContainsFunc(candidates, func(u int) bool { return l.befriend(v, u, link) })
+	return slices.ContainsFunc(candidates, func(u int) bool { return l.Befriend(v, u, link) })
 }
 
 // some draws a few of the nodes, enough that one of them has room for a friend.
-func some(nodes []int, d dice) []int {
+func some(nodes []int, d draw.Dice) []int {
 	drawn := make([]int, 4*nearest)
 	for i := range drawn {
-		drawn[i] = oneOf(d, nodes...)
+		drawn[i] = draw.OneOf(d, nodes...)
 	}
 	return drawn
 }
 
-func (l *land) link(kind scenario.Kind, rate int, least, most time.Duration, d dice) scenario.Link {
-	delay := time.Duration(d.scaled(float64(least), float64(most))).Round(100 * time.Microsecond)
-	return scenario.Link{Kind: kind, KbitPerS: rate, Delay: delay, Loss: thousandths(l.plan.Loss * d.Float64() * d.Float64())}
+func (l *land) link(kind scenario.Kind, rate int, least, most time.Duration, d draw.Dice) scenario.Link {
+	return scenario.Link{Kind: kind, KbitPerS: rate, Delay: d.Duration(least, most), Loss: draw.Thousandths(l.plan.Loss * d.Float64() * d.Float64())}
 }
 
-func (l *land) radio(d dice) scenario.Link {
-	return l.odd(l.link(scenario.Radio, l.plan.RadioRate*oneOf(d, 1, 1, 4), 2*time.Millisecond, 12*time.Millisecond, d), d)
+func (l *land) radio(d draw.Dice) scenario.Link {
+	return l.odd(l.link(scenario.Radio, l.plan.RadioRate*draw.OneOf(d, 1, 1, 4), 2*time.Millisecond, 12*time.Millisecond, d), d)
 }
 
-func (l *land) uplink(d dice) scenario.Link {
-	return l.odd(l.link(scenario.Uplink, l.plan.RadioRate*oneOf(d, 1, 4, 8), 5*time.Millisecond, l.plan.Longest, d), d)
+func (l *land) uplink(d draw.Dice) scenario.Link {
+	return l.odd(l.link(scenario.Uplink, l.plan.RadioRate*draw.OneOf(d, 1, 4, 8), 5*time.Millisecond, l.plan.Longest, d), d)
 }
 
-func (l *land) odd(link scenario.Link, d dice) scenario.Link {
-	if d.chance(l.plan.Odd) {
+func (l *land) odd(link scenario.Link, d draw.Dice) scenario.Link {
+	if d.Chance(l.plan.Odd) {
 		link.KbitPerS = thinRate(d)
 	}
-	if d.chance(l.plan.Odd) {
-		link.Delay = d.during(l.plan.Longest/2, l.plan.Longest)
+	if d.Chance(l.plan.Odd) {
+		link.Delay = d.During(l.plan.Longest/2, l.plan.Longest)
 	}
 	return link
 }
 
-func thinRate(d dice) int { return int(d.scaled(thinnest, 100)) }
+func thinRate(d draw.Dice) int { return int(d.Scaled(thinnest, 100)) }
 
 // wire joins the nodes in one piece, by a link of the usual rate from each to an earlier one, and then gives each its friends.
-func (l *land) wire(nodes []int, d dice, link func(dice) scenario.Link) {
+func (l *land) wire(nodes []int, d draw.Dice, link func(draw.Dice) scenario.Link) {
 	for i := 1; i < len(nodes); i++ {
 		first := link(d)
 		first.KbitPerS = max(first.KbitPerS, l.plan.RadioRate)
@@ -138,14 +127,14 @@ func (l *land) wire(nodes []int, d dice, link func(dice) scenario.Link) {
 	}
 	for _, v := range nodes {
 		candidates := l.candidates(v, nodes, nearest, d)
-		for range l.plan.Friends + d.IntN(3) - len(l.friends[v]) {
+		for range l.plan.Friends + d.IntN(3) - len(l.Friends[v]) {
 			l.attach(v, candidates, link(d))
 		}
 	}
 }
 
 // candidates are a node's nearest among the others, in random order, or with no geography any of them.
-func (l *land) candidates(v int, among []int, count int, d dice) []int {
+func (l *land) candidates(v int, among []int, count int, d draw.Dice) []int {
 	if !l.plan.Geography {
 		return some(among, d)
 	}
@@ -161,14 +150,14 @@ func (l *land) candidates(v int, among []int, count int, d dice) []int {
 }
 
 // joinTowns gives each town one to three bridges to its parent. A ring and a web have more, which close circles.
-func (l *land) joinTowns(d dice) {
+func (l *land) joinTowns(d draw.Dice) {
 	l.parent = make([]int, l.plan.Towns)
 	for town := 1; town < l.plan.Towns; town++ {
 		l.parent[town] = layouts[l.plan.Layout](town, d)
-		for range oneOf(d, 1, 2, 2, 2, 3) {
+		for range draw.OneOf(d, 1, 2, 2, 2, 3) {
 			l.bridge(town, l.parent[town], d)
 		}
-		if l.plan.Layout == "web" && d.chance(0.5) {
+		if l.plan.Layout == "web" && d.Chance(0.5) {
 			l.bridge(town, d.IntN(town), d)
 		}
 	}
@@ -178,8 +167,8 @@ func (l *land) joinTowns(d dice) {
 }
 
 // bridge joins two towns, and gives each end two fibres into its town so that the bridge is the narrow place. fit sets its rate.
-func (l *land) bridge(town, other int, d dice) {
-	link := l.link(oneOf(d, scenario.Radio, scenario.Uplink), thinnest, 2*time.Millisecond, l.plan.Longest, d)
+func (l *land) bridge(town, other int, d draw.Dice) {
+	link := l.link(draw.OneOf(d, scenario.Radio, scenario.Uplink), thinnest, 2*time.Millisecond, l.plan.Longest, d)
 	if !slices.ContainsFunc(some(l.core[town], d), func(v int) bool { return l.attach(v, some(l.core[other], d), link) }) {
 		return
 	}
@@ -192,7 +181,7 @@ func (l *land) bridge(town, other int, d dice) {
 	}
 }
 
-func (l *land) hangLeaves(d dice) {
+func (l *land) hangLeaves(d draw.Dice) {
 	for town, people := range l.people {
 		for _, v := range people {
 			if _, inCore := slices.BinarySearch(l.core[town], v); inCore {

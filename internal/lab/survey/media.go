@@ -3,6 +3,7 @@ package survey
 import (
 	"slices"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -14,7 +15,7 @@ const (
 
 // addMedia puts a street of each town on one radio channel, and some other homes behind slow uplinks. Nobody knows the
 // rates of their links. The ends of bridges are left out, since the cuts have been fitted to the load.
-func (l *land) addMedia(d dice) {
+func (l *land) addMedia(d draw.Dice) {
 	edges, onBridge := l.Edges(), map[int]bool{}
 	for _, bridge := range slices.Concat(l.bridges...) {
 		onBridge[l.Links[bridge].A], onBridge[l.Links[bridge].B] = true, true
@@ -26,8 +27,8 @@ func (l *land) addMedia(d dice) {
 				l.Links[e.Link].UnknownRate, ends = true, ends+1
 			}
 		}
-		rate := max(64, float64(ends)*leastShare) * max(1, l.plan.Load) * d.scaled(1, 4)
-		l.Media = append(l.Media, scenario.Medium{Nodes: nodes, KbitPerS: int(rate), Queue: oneOf(d, 50, 1000, 1000)})
+		rate := max(64, float64(ends)*leastShare) * max(1, l.plan.Load) * d.Scaled(1, 4)
+		l.Media = append(l.Media, scenario.Medium{Nodes: nodes, KbitPerS: int(rate), Queue: draw.OneOf(d, 50, 1000, 1000)})
 	}
 	for _, people := range l.people {
 		homes := slices.DeleteFunc(slices.Clone(people), func(v int) bool { return onBridge[v] })
@@ -36,7 +37,7 @@ func (l *land) addMedia(d dice) {
 			add(homes[:street]...)
 		}
 		for _, v := range homes[street:] {
-			if d.chance(uplinkShare) {
+			if d.Chance(uplinkShare) {
 				add(v)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -15,6 +16,17 @@ const (
 	weatherFrom  = 20 * time.Second
 	weatherUntil = 80 * time.Second
 	lastOffer    = 120 * time.Second
+)
+
+// Each part of a seed has its own stream, so that a seed keeps its character at another size.
+const (
+	planStream = iota + 1
+	graphStream
+	trafficStream
+	weatherStream
+	floodStream
+	restartStream
+	mediaStream
 )
 
 // The sizes that a plan may be given.
@@ -49,26 +61,26 @@ type Plan struct {
 
 // NewPlan draws a seed's plan. With nodes at 0, the seed draws the size too.
 func NewPlan(seed uint64, nodes int) Plan {
-	d := newDice(seed, planStream)
+	d := draw.New(seed, planStream)
 	p := Plan{
-		Seed: seed, Nodes: int(d.scaled(300, 3001)),
-		Layout: oneOf(d, "chain", "tree", "tree", "star", "ring", "web", "scattered"), Towns: int(d.scaled(3, 25)),
-		Geography: d.chance(0.6), Friends: oneOf(d, 3, 4, 6, 8), RadioRate: oneOf(d, 250, 250, 1000, 10_000),
-		Loss: oneOf(d, 0.01, 0.04, 0.1), Longest: oneOf[time.Duration](d, 20, 80, 300) * time.Millisecond,
-		Odd: oneOf(d, 0, 0.02, 0.1), Leaves: oneOf(d, 0, 0.01, 0.05),
-		Load: d.scaled(0.3, 2), Local: d.between(0.2, 0.9), Use: oneOf(d, 0.1, 0.4, fullestCut, fullestCut),
+		Seed: seed, Nodes: int(d.Scaled(300, 3001)),
+		Layout: draw.OneOf(d, "chain", "tree", "tree", "star", "ring", "web", "scattered"), Towns: int(d.Scaled(3, 25)),
+		Geography: d.Chance(0.6), Friends: draw.OneOf(d, 3, 4, 6, 8), RadioRate: draw.OneOf(d, 250, 250, 1000, 10_000),
+		Loss: draw.OneOf(d, 0.01, 0.04, 0.1), Longest: draw.OneOf[time.Duration](d, 20, 80, 300) * time.Millisecond,
+		Odd: draw.OneOf(d, 0, 0.02, 0.1), Leaves: draw.OneOf(d, 0, 0.01, 0.05),
+		Load: d.Scaled(0.3, 2), Local: d.Between(0.2, 0.9), Use: draw.OneOf(d, 0.1, 0.4, fullestCut, fullestCut),
 	}
 	for _, w := range weathers {
 		own := d
 		if w.name == restarts {
-			own = newDice(seed, restartStream)
+			own = draw.New(seed, restartStream)
 		}
-		if own.chance(0.3) {
+		if own.Chance(0.3) {
 			p.Weathers = append(p.Weathers, w.name)
 		}
 	}
-	if d.chance(0.4) {
-		p.Flood = oneOf(d, "exodus", "influx", "crowd", "stream")
+	if d.Chance(0.4) {
+		p.Flood = draw.OneOf(d, "exodus", "influx", "crowd", "stream")
 	}
 	if nodes > 0 {
 		p.Nodes = nodes
@@ -81,12 +93,12 @@ func NewPlan(seed uint64, nodes int) Plan {
 // Draw makes the scenario. The same plan always gives the same one, and its weather and flood change nothing else in it.
 func (p Plan) Draw() *scenario.Scenario {
 	l := newLand(p)
-	l.Traffic = l.traffic(newDice(p.Seed, trafficStream))
+	l.Traffic = l.traffic(draw.New(p.Seed, trafficStream))
 	l.fit()
-	l.Faults = l.faults(newDice(p.Seed, weatherStream))
-	l.addFlood(newDice(p.Seed, floodStream))
+	l.Faults = l.faults(draw.New(p.Seed, weatherStream))
+	l.addFlood(draw.New(p.Seed, floodStream))
 	if p.Media {
-		l.addMedia(newDice(p.Seed, mediaStream))
+		l.addMedia(draw.New(p.Seed, mediaStream))
 	}
 	return l.Scenario
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"harborline.example/voltmesh/internal/lab/audit/record"
+	"harborline.example/voltmesh/internal/lab/draw"
 )
 
 // The cases are tiny networks with one trouble each, so that a failure there needs no further cutting down.
@@ -83,7 +84,7 @@ func (p *planner) forkedCase(a, b, c, d string) {
 	e := "e" + d[1:]
 	p.link(c, e, 1000)
 	p.cutLinks(c, []string{b}, span{18, 31})
-	p.cutLinks(c, []string{d, e}, span{30, p.between(50, calm)})
+	p.cutLinks(c, []string{d, e}, span{30, p.Between(50, calm)})
 	p.kill(c, span{30, 32}, record.Image)
 	for _, other := range []string{a, d, e} {
 		p.steady(other, c)
@@ -107,7 +108,7 @@ func (p *planner) aloneCase(_, _, c, _ string) {
 
 // givenUpCase wipes a node, which gives up the dead one of its two friends. That one may alone hold its latest mail.
 func (p *planner) givenUpCase(a, b, c, d string) {
-	p.cutLinks(c, []string{b}, span{pick(p, 12.0, 20), 24})
+	p.cutLinks(c, []string{b}, span{draw.OneOf(p, 12.0, 20), 24})
 	p.kill(c, span{20, 22}, "wipe")
 	p.giveUp(c, d, span{20, 22})
 	p.steady(a, c)

@@ -1,5 +1,7 @@
 package plan
 
+import ()
+
 // turnsCase has a home write to c, and the two take turns to be on. Their courier is restarted with the letters.
 func (p *planner) turnsCase(_, b, c, d string) {
 	home := "home" + d[1:]
@@ -16,7 +18,7 @@ func (p *planner) turnsCase(_, b, c, d string) {
 func (p *planner) askCouriers(share float64) {
 	asks := map[string]bool{}
 	for _, node := range p.nodes {
-		asks[node] = p.Float64() < share
+		asks[node] = p.Chance(share)
 	}
 	for i, l := range p.Letters {
 		p.Letters[i].Couriers = asks[l.From]

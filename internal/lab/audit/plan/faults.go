@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/internal/lab/audit/record"
+	"harborline.example/voltmesh/internal/lab/draw"
 )
 
 // storm plans a minute of faults, with that many letters a second through it and after it.
@@ -16,22 +17,22 @@ func (p *planner) storm(rate float64, flood bool) {
 	p.cutLinks(hub, p.friends[hub][1:], span{20, 58})
 	p.kill(hub, span{32, 35}, "")
 
-	lonely := pick(p, p.free()...)
+	lonely := draw.OneOf(p, p.free()...)
 	p.kill(lonely, span{40, 43}, "")
 	for _, friend := range p.friends[lonely][:len(p.friends[lonely])/2+1] {
-		p.kill(friend, span{40, p.between(50, calm)}, "")
+		p.kill(friend, span{40, p.Between(50, calm)}, "")
 	}
 	p.loseDisks()
-	flapper := pick(p, p.free()...)
+	flapper := draw.OneOf(p, p.free()...)
 	for at := 5.0; at < calm-2; at += 12 {
 		p.kill(flapper, span{at, at + 0.5}, "")
 	}
 	for range len(p.nodes) / 7 {
-		p.kill(pick(p, p.nodes...), span{27, 37}, "")
+		p.kill(draw.OneOf(p, p.nodes...), span{27, 37}, "")
 	}
 	for range 8 + len(p.nodes)/10 {
-		p.kill(pick(p, p.nodes...), p.spell(), "")
-		p.pause(pick(p, p.nodes...), p.spell())
+		p.kill(draw.OneOf(p, p.nodes...), p.spell(), "")
+		p.pause(draw.OneOf(p, p.nodes...), p.spell())
 	}
 	for range len(p.Links) / 10 {
 		link := p.IntN(len(p.Links))
@@ -41,7 +42,7 @@ func (p *planner) storm(rate float64, flood bool) {
 	p.load(rate)
 	for _, node := range p.nodes {
 		if node != p.Busy && node != p.Flood.To && !slices.Contains(p.Flood.From, node) {
-			p.Clients[node] = pick(p, clients...)
+			p.Clients[node] = draw.OneOf(p, clients...)
 		}
 	}
 }
@@ -55,8 +56,8 @@ func (p *planner) loseDisks() {
 		if len(free) == 0 {
 			return
 		}
-		node, from := pick(p, free...), p.between(10, calm-8)
-		off, friend := span{from, from + p.between(0.5, 6)}, pick(p, p.friends[node]...)
+		node, from := draw.OneOf(p, free...), p.Between(10, calm-8)
+		off, friend := span{from, from + p.Between(0.5, 6)}, draw.OneOf(p, p.friends[node]...)
 		switch i {
 		case 0, 3: // it hears no friend for 26 s
 			off = span{33, 35}
@@ -98,8 +99,8 @@ func (p *planner) free() []string {
 }
 
 func (p *planner) spell() span {
-	from := p.between(3, calm-2)
-	return span{from, min(calm, from+pick(p, 0.3, 2, 5, 12, 25))}
+	from := p.Between(3, calm-2)
+	return span{from, min(calm, from+draw.OneOf(p, 0.3, 2, 5, 12, 25))}
 }
 
 // reserve reports whether a node is free for an outage, and if so notes it.
@@ -119,7 +120,7 @@ func (p *planner) fault(at float64, action, node string) {
 func (p *planner) kill(node string, off span, loss string) {
 	held, old := off, loss == "rollback" || loss == record.Image
 	if old {
-		held.from -= p.between(2, 9)
+		held.from -= p.Between(2, 9)
 	}
 	if !p.reserve(node, held) {
 		return
@@ -153,7 +154,7 @@ func (p *planner) cutLinks(node string, friends []string, s span) {
 
 // cutOffAThird parts the nodes that are nearest to a random one from the rest.
 func (p *planner) cutOffAThird(s span) {
-	piece := []string{pick(p, p.nodes...)}
+	piece := []string{draw.OneOf(p, p.nodes...)}
 	for i := 0; i < len(piece); i++ {
 		for _, friend := range p.friends[piece[i]] {
 			if len(piece) < len(p.nodes)/3 && !slices.Contains(piece, friend) {

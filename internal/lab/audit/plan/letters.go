@@ -1,11 +1,11 @@
 package plan
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/audit/record"
+	"harborline.example/voltmesh/internal/lab/draw"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 // letter adds a letter with a body of about 200 bytes, or now and then of up to 64 KiB. The pointer is good until
 // the next one.
 func (p *planner) letter(at float64, from, to string) *record.Letter {
-	size := record.MinSize + int(min(1500, 180*math.Exp(0.7*p.NormFloat64())))
+	size := record.MinSize + int(min(1500, 180*p.LogNormal(0, 0.7)))
 	switch p.IntN(200) {
 	case 0:
 		size = 64 << 10
@@ -26,7 +26,7 @@ func (p *planner) letter(at float64, from, to string) *record.Letter {
 	}
 	p.Letters = append(p.Letters, record.Letter{
 		At: seconds(max(0, at)), From: from, To: to, Size: size, Keyed: p.IntN(5) > 0,
-		Deadline: seconds(pick(p, 1.0, 3, 10, 20, 45, 45, 120, 120, 3600, week)),
+		Deadline: seconds(draw.OneOf(p, 1.0, 3, 10, 20, 45, 45, 120, 120, 3600, week)),
 	})
 	return &p.Letters[len(p.Letters)-1]
 }
@@ -36,7 +36,7 @@ func (p *planner) inBatches() {
 	p.Batched = true
 	for _, first := range p.Letters {
 		for more := p.IntN(4); more > 0 && !first.Flood; more-- {
-			l := p.letter(0, first.From, pick(p, first.To, first.To, pick(p, p.nodes...)))
+			l := p.letter(0, first.From, draw.OneOf(p, first.To, first.To, draw.OneOf(p, p.nodes...)))
 			l.At, l.Deadline = first.At, first.Deadline
 		}
 	}
@@ -53,7 +53,7 @@ func (p *planner) markUrgent() {
 func (p *planner) markCancels() {
 	for i, l := range p.Letters {
 		if len(l.Repeats) == 0 && !l.Flood && p.IntN(20) == 0 {
-			p.Letters[i].CancelAfter = seconds(pick(p, 0.001, 0.03, 2, 15))
+			p.Letters[i].CancelAfter = seconds(draw.OneOf(p, 0.001, 0.03, 2, 15))
 		}
 	}
 }
@@ -62,15 +62,15 @@ func (p *planner) markCancels() {
 func (p *planner) load(rate float64) {
 	contacts := map[string][]string{}
 	for _, node := range p.nodes {
-		contacts[node] = []string{pick(p, p.nodes...), pick(p, p.nodes...)}
+		contacts[node] = []string{draw.OneOf(p, p.nodes...), draw.OneOf(p, p.nodes...)}
 	}
 	for at := 0.0; at < lastLetter; at += p.ExpFloat64() / rate {
-		from, to := pick(p, p.nodes...), p.Busy
+		from, to := draw.OneOf(p, p.nodes...), p.Busy
 		if p.Float64() > busyShare {
-			to = pick(p, contacts[from][0], contacts[from][0], contacts[from][1], pick(p, p.nodes...))
+			to = draw.OneOf(p, contacts[from][0], contacts[from][0], contacts[from][1], draw.OneOf(p, p.nodes...))
 		}
 		if l := p.letter(at, from, to); l.Keyed && p.IntN(8) == 0 {
-			l.Repeats = []time.Duration{seconds(min(lastLetter, at+p.between(0, 40)))}
+			l.Repeats = []time.Duration{seconds(min(lastLetter, at+p.Between(0, 40)))}
 		}
 	}
 }
@@ -78,14 +78,14 @@ func (p *planner) load(rate float64) {
 // lettersAround has letters to and from a node under way as its outage begins, and more while it lasts. Those that
 // it sent are repeated when it is back: at once, after it must have given up waiting for friends, and in the calm.
 func (p *planner) lettersAround(node string, off span) {
-	other := pick(p, p.nodes...)
+	other := draw.OneOf(p, p.nodes...)
 	for _, before := range []float64{6, 3, 0.3, 0.1, 0.03, 0, -0.02} {
 		p.letter(off.from-before, other, node)
 		l := p.letter(off.from-before, node, other)
 		l.Keyed, l.Repeats = true, []time.Duration{seconds(off.to + 1), seconds(off.to + 23), seconds(lastLetter)}
 	}
 	for range 4 {
-		p.letter(p.between(off.from, off.to+2), pick(p, other, pick(p, p.nodes...)), node)
+		p.letter(p.Between(off.from, off.to+2), draw.OneOf(p, other, draw.OneOf(p, p.nodes...)), node)
 	}
 }
 
@@ -102,7 +102,7 @@ func (p *planner) flood() {
 	rate := floodTimes * p.BytesPerSecond(to) / size
 	for at := float64(from); at < until; at += 1 / rate {
 		p.Letters = append(p.Letters, record.Letter{
-			At: seconds(at), From: pick(p, p.Flood.From...), To: to, Size: size, Deadline: 10 * time.Minute, Flood: true,
+			At: seconds(at), From: draw.OneOf(p, p.Flood.From...), To: to, Size: size, Deadline: 10 * time.Minute, Flood: true,
 		})
 	}
 }

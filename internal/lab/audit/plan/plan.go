@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"hash/crc64"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/audit/record"
+	"harborline.example/voltmesh/internal/lab/draw"
 )
 
 // The course of a storm, in seconds. All is repaired by calm, and letters go on for more than 30 s after that.
@@ -47,7 +47,7 @@ var clients = []record.Client{record.Cursor, record.Bare, record.Two, record.Abs
 
 type planner struct {
 	*record.Network
-	*rand.Rand
+	draw.Dice
 	nodes   []string
 	friends map[string][]string
 	cuts    map[int][]span    // by link
@@ -59,16 +59,16 @@ type span struct{ from, to float64 }
 
 // New draws one of the networks.
 func New(name string, seed uint64) (*record.Network, error) {
-	draw, known := networks[name]
+	plan, known := networks[name]
 	if !known {
 		return nil, fmt.Errorf("no network is called %q; there are %v", name, Names)
 	}
 	p := &planner{
 		Network: &record.Network{Name: name, Clients: map[string]record.Client{}, Wake: seconds(wake), End: seconds(end)},
-		Rand:    rand.New(rand.NewPCG(seed, crc64.Checksum([]byte(name), crc64.MakeTable(crc64.ISO)))),
+		Dice:    draw.New(seed, crc64.Checksum([]byte(name), crc64.MakeTable(crc64.ISO))),
 		friends: map[string][]string{}, cuts: map[int][]span{}, outages: map[string][]span{},
 	}
-	draw(p)
+	plan(p)
 	p.listCuts()
 	slices.SortStableFunc(p.Faults, func(a, b record.Fault) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(p.Letters, func(a, b record.Letter) int { return cmp.Compare(a.At, b.At) })
@@ -94,7 +94,3 @@ func (p *planner) listCuts() {
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s*1000) * time.Millisecond }
-
-func (p *planner) between(low, high float64) float64 { return low + (high-low)*p.Float64() }
-
-func pick[T any](p *planner, among ...T) T { return among[p.IntN(len(among))] }

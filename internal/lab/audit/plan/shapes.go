@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/internal/lab/audit/record"
+	"harborline.example/voltmesh/internal/lab/draw"
 )
 
 func name(i int) string { return fmt.Sprint("n", i) }
@@ -27,9 +28,7 @@ func (p *planner) link(a, b string, kbitS int) {
 
 // ring is 32 nodes in a circle, and a tail of 8.
 func (p *planner) ring() {
-	for i := range 32 {
-		p.link(name(i), name((i+1)%32), 4000)
-	}
+	draw.Ring(32, func(a, b int) { p.link(name(a), name(b), 4000) })
 	for i := 32; i < 40; i++ {
 		p.link(name(i-1), name(i), 2000)
 	}
@@ -38,25 +37,14 @@ func (p *planner) ring() {
 
 // grid is a square.
 func (p *planner) grid(side int) {
-	for i := range side * side {
-		if i%side > 0 {
-			p.link(name(i-1), name(i), pick(p, 500, 1000, 2000))
-		}
-		if i >= side {
-			p.link(name(i-side), name(i), pick(p, 500, 1000, 2000))
-		}
-	}
+	draw.Grid(side*side, side, func(a, b int) { p.link(name(a), name(b), draw.OneOf(p, 500, 1000, 2000)) })
 	p.Busy = name(side*side/2 + p.IntN(3) - 1)
 }
 
 // hubs is six hubs that all know each other. Each has nine leaves, and a third of those know a second hub.
 func (p *planner) hubs() {
 	const hubs = 6
-	for a := range hubs {
-		for b := range a {
-			p.link(name(b), name(a), 20_000)
-		}
-	}
+	draw.Clique(0, hubs, func(a, b int) { p.link(name(a), name(b), 20_000) })
 	for leaf := hubs; leaf < 60; leaf++ {
 		if p.link(name(leaf%hubs), name(leaf), 1000); p.IntN(3) == 0 {
 			p.link(name(p.IntN(hubs)), name(leaf), 1000)
@@ -69,7 +57,7 @@ func (p *planner) hubs() {
 // The busy name has nine links of 250 kbit/s and one of 1,000.
 func (p *planner) coast() {
 	const nodes = 180
-	rate := func() int { return pick(p, 250, 250, 250, 250, 250, 250, 1000, 1000, 1000, 20_000) }
+	rate := func() int { return draw.OneOf(p, 250, 250, 250, 250, 250, 250, 1000, 1000, 1000, 20_000) }
 	x, y := make([]float64, nodes), make([]float64, nodes)
 	for i := range nodes {
 		x[i], y[i] = 3*float64(i)/nodes, p.Float64()
