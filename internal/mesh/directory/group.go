@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -16,8 +17,11 @@ const (
 	// So a book stays at that size up to about 700,000 names, and then grows as the square root.
 	namesPerGroup     = 11_000
 	landmarksPerGroup = 12
-	// They halve while one has fewer landmarks than this in reach, as in a piece that is cut off.
+	// They halve while one has fewer landmarks or names than this in reach, as in a piece that is cut off.
 	fewestHolders = 2
+	fewestNames   = 500
+	// A book follows only after this long, since landmarks go and come in waves. Pointers serve meanwhile.
+	widenAfter = 3 * time.Second
 
 	deepest depth = 8
 )
@@ -46,7 +50,7 @@ func (g group) heldBy(landmark wire.ID) bool { return g.depth.ofLandmark(landmar
 // holders changes no book. Other nodes need not agree, since a landmark answers for any name.
 type grouping struct {
 	depth, wanted depth
-	forced        bool    // one holder is enough, so that a test can divide the smallest network
+	forced        bool    // any holder is enough, so that a test can divide the smallest network
 	size          float64 // of the network in reach
 }
 
@@ -67,7 +71,7 @@ func (g *grouping) review(landmarks []wire.ID) {
 		for _, id := range landmarks {
 			holders[g.depth.ofLandmark(id).bits]++
 		}
-		if fewest := slices.Min(holders); fewest >= fewestHolders || g.forced && fewest > 0 {
+		if fewest := slices.Min(holders); fewest >= fewestHolders && g.size >= float64(fewestNames*len(holders)) || g.forced && fewest > 0 {
 			return
 		}
 	}
@@ -104,15 +108,24 @@ func (a *anchoring) allHolders(g group) (all []wire.ID) {
 func (v *view) groupOf(name wire.ID) group { return v.grouping.depth.ofName(name) }
 
 // regroup fits the book to the depth. A narrower one drops what it no longer holds. A wider one fetches its pages again,
-// as far as neighbours offer them, so those beyond a cut are still good when it heals.
-func (b *book) regroup(now time.Duration) {
+// as far as neighbours offer them, so those beyond a cut are still good when it heals. It returns when to look again.
+func (b *book) regroup(now time.Duration) time.Duration {
 	g := b.grouping.depth.ofLandmark(b.relay.Landmark)
 	if b.staysWhole(now) {
 		g = group{}
 	}
-	if g == b.group {
-		return
+	if g.depth < b.group.depth {
+		if b.widenAt = cmp.Or(b.widenAt, now+widenAfter+b.slowness(now)); now < b.widenAt {
+			return b.widenAt
+		}
 	}
+	if b.widenAt = 0; g != b.group {
+		b.join(g)
+	}
+	return wire.Never
+}
+
+func (b *book) join(g group) {
 	b.group, b.term = g, b.term+2
 	for _, p := range b.pages {
 		if p.landmark != b.relay.Landmark {
