@@ -4,7 +4,7 @@ A forward is a named reader inside the daemon. Its cursor so has the mail's copi
 
 | Choice | Other option, and why it lost |
 |---|---|
-| Acknowledge each message | A page at a time is faster, but a crash repeats the page, and a phone rings for each. One at a time drained 500 messages at 339 a second, on real processes on a busy machine, in one run. On a radio each also waits for a friend's round trip. |
+| Acknowledge beside the sending, each time all that the server has taken | At first each message waited for its own acknowledgement. On loopback that drained 339 a second, which hid that it costs a friend's round trip. With the friend 40 ms away, `BenchmarkForward` drained 11.4, 11.5 and 11.3 a second, and now 1,377, 1,374 and 1,351, on real processes, in alternate runs. A crash or a stop repeats what was sent in the last two round trips. A page at a time would repeat the page, and a phone rings for each. |
 | Never skip a message | Giving up after a 4xx would lose mail for a mistyped token. The owner can skip. |
 | Follow no redirect | Go turns a POST into a GET on a 302. A Wi-Fi's login page would then answer 200, and the message be freed. |
 | An ntfy forward never frees mail alone | It cuts texts at 4,000 bytes and drops photos. As the only reader it would have destroyed them. So it makes `default` a reader if there is no other. |

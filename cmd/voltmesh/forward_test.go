@@ -14,8 +14,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -237,4 +239,58 @@ func BenchmarkForwardingABacklog(b *testing.B) {
 		eventually(b, "the server to have it", func() bool { return got.Load() == backlog })
 	}
 	b.ReportMetric(backlog*float64(b.N)/b.Elapsed().Seconds(), "messages/s")
+}
+
+// delayed returns an address that leads to another, and back, each way after a delay.
+func delayed(t testing.TB, address string, delay time.Duration) string {
+	socket, err := net.ListenPacket("udp", freeAddress())
+	check(t, err)
+	t.Cleanup(func() { socket.Close() })
+	far, _ := net.ResolveUDPAddr("udp", address)
+	go func() {
+		for near := net.Addr(nil); ; {
+			packet := make([]byte, 2048)
+			n, from, err := socket.ReadFrom(packet)
+			if err != nil {
+				return
+			}
+			to := near
+			if from.String() != address {
+				near, to = from, far
+			}
+			time.AfterFunc(delay, func() { socket.WriteTo(packet[:n], to) })
+		}
+	}()
+	return socket.LocalAddr().String()
+}
+
+// BenchmarkForward drains a backlog at a node whose friend is 40 ms away.
+func BenchmarkForward(b *testing.B) {
+	const messages = 300
+	for b.Loop() {
+		authority := newAuthority(b)
+		office, home := enroll(authority, "office"), enroll(authority, "home")
+		office.listen, home.listen = delayed(b, office.listen, 40*time.Millisecond), freeAddress()
+		befriend(office, home)
+		office.start()
+		home.start()
+		var sending sync.WaitGroup
+		for range messages {
+			sending.Go(func() {
+				for ; b.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+					if _, err := office.api.Send(b.Context(), "home", []byte("safe"), client.SendOptions{}); err == nil {
+						return
+					}
+				}
+			})
+		}
+		sending.Wait()
+		eventually(b, "the backlog", func() bool { return home.status().Mail.Unread == messages })
+		var count atomic.Int32
+		server, start := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { count.Add(1) })), time.Now()
+		home.forwards("hook", "webhook = %q", server.URL)
+		eventually(b, "each once", func() bool { return count.Load() == messages && home.status().Mail.Unread == 0 })
+		b.ReportMetric(messages/time.Since(start).Seconds(), "messages/s")
+		server.Close()
+	}
 }

@@ -66,12 +66,12 @@ func (d forwarded) desk() (desk, error) {
 	return hers, err
 }
 
-func (d forwarded) Next(reader identity.Name) (next []client.Message, _ string, _ error) {
+func (d forwarded) Next(reader identity.Name, after string) (next []client.Message, _ string, _ error) {
 	desk, err := d.desk()
 	if err != nil {
 		return nil, "", err
 	}
-	messages, cursor, err := desk.InboxOf(reader, "", 1)
+	messages, cursor, err := desk.InboxOf(reader, after, 1)
 	for _, m := range messages {
 		next = append(next, api.MessageJSON(m))
 	}

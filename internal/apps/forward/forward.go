@@ -1,6 +1,6 @@
 // Package forward sends a node's mail and bulletins on to a webhook, an ntfy server or an SMTP server.
 //
-// A forward is a named reader. It acknowledges a message only once the server has taken it, so a crash can repeat one, and loses none.
+// A forward is a named reader. It acknowledges a message only once the server has taken it, so a crash can repeat a few, and loses none.
 package forward
 
 import (
@@ -29,8 +29,8 @@ const (
 
 // A Node has what forwards send. Its methods are safe for concurrent use.
 type Node interface {
-	// Next returns the first message that a reader has not acknowledged, if any, and the cursor behind it.
-	Next(reader identity.Name) ([]client.Message, string, error)
+	// Next returns the first message after a cursor that a reader has not acknowledged, if any, and the cursor behind it.
+	Next(reader identity.Name, after string) ([]client.Message, string, error)
 	Ack(reader identity.Name, cursor string) error
 	AddReader(identity.Name) error
 	Readers() ([]readers.State, error)
@@ -46,10 +46,11 @@ func Run(ctx context.Context, nodeFor func(folder.Forward) Node, dir string, all
 	var running sync.WaitGroup
 	for _, settings := range all {
 		node := nodeFor(settings)
-		f := &forward{Forward: settings, node: node, all: all, path: filepath.Join(dir, settings.CursorFile())}
+		f := &forward{Forward: settings, node: node, all: all, path: filepath.Join(dir, settings.CursorFile()), unacked: make(chan string, 1)}
 		saved, _ := os.ReadFile(f.path) // without it, those in force are repeated
 		f.cursor = string(saved)
-		running.Go(func() { repeat(ctx, node.InboxGrowth, f.nextMessage) })
+		running.Go(func() { repeat(ctx, node.InboxGrowth, f.nextMessage); close(f.unacked) })
+		running.Go(func() { f.acknowledge(ctx) })
 		running.Go(func() { repeat(ctx, node.BulletinGrowth, f.nextBulletin) }) // so no backlog holds a warning up
 	}
 	running.Wait()
@@ -78,37 +79,62 @@ type forward struct {
 	node Node
 	all  []folder.Forward
 
-	path, cursor string   // of bulletins
-	told         []string // the ids of those that were sent past the cursor
-	taken        string   // the cursor behind the last message that was sent
+	path, cursor string      // of bulletins
+	told         []string    // the ids of those that were sent past the cursor
+	taken        string      // the cursor behind the last message that was sent
+	unacked      chan string // has that, until its acknowledgement begins
 
 	mu                  sync.Mutex
 	ofMail, ofBulletins error // at the latest try
 }
 
 func (f *forward) nextMessage(ctx context.Context) (idle bool, _ error) {
-	next, cursor, err := f.node.Next(f.Name)
+	next, cursor, err := f.node.Next(f.Name, f.taken)
 	switch {
 	case errors.Is(err, readers.ErrNoSuchReader):
+		f.taken = ""
 		return false, f.note(&f.ofMail, f.node.AddReader(f.Name))
 	case errors.Is(err, mail.ErrNoSuchPerson):
 		return false, f.note(&f.ofMail, err)
+	case errors.Is(err, mail.ErrBadCursor):
+		f.taken = ""
+		return false, err
 	case err != nil: // the node is closed, and says so itself
 		return false, err
 	case len(next) == 0:
 		return true, f.note(&f.ofMail, nil)
-	case cursor != f.taken:
-		if err := f.note(&f.ofMail, f.send(ctx, OfMessage(next[0]))); err != nil {
-			return false, err
-		}
-		f.taken = cursor
 	}
+	if err := f.note(&f.ofMail, f.send(ctx, OfMessage(next[0]))); err != nil {
+		return false, err
+	}
+	select {
+	case <-f.unacked: // the new cursor has passed that
+	default:
+	}
+	f.taken = cursor
+	f.unacked <- cursor
+	return false, nil
+}
+
+// acknowledge follows the sending. An acknowledgement waits for friends, so each covers all that was sent during the last.
+func (f *forward) acknowledge(ctx context.Context) {
+	for cursor := range f.unacked {
+		for pause := firstPause; f.ack(cursor) != nil && ctx.Err() == nil && len(f.unacked) == 0; pause = min(2*pause, lastPause) {
+			select {
+			case <-ctx.Done():
+			case <-time.After(pause):
+			}
+		}
+	}
+}
+
+func (f *forward) ack(cursor string) error {
 	if f.Ntfy != nil {
 		if err := f.keepForOwner(); err != nil {
-			return false, err
+			return err
 		}
 	}
-	return false, f.node.Ack(f.Name, cursor)
+	return f.node.Ack(f.Name, cursor)
 }
 
 // keepForOwner sees that some reader gets whole messages before they are freed, since a notification may have only a part.

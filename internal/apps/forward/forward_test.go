@@ -1,0 +1,82 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/bulletin"
+)
+
+const backlog = 50
+
+// numbered has that many messages. Their ids and cursors count from 1.
+type numbered struct {
+	Node
+	ack func(cursor int) error
+}
+
+func (numbered) Next(_ identity.Name, after string) ([]client.Message, string, error) {
+	n, _ := strconv.Atoi(after)
+	if n == backlog {
+		return nil, after, nil
+	}
+	return []client.Message{{ID: strconv.Itoa(n + 1)}}, strconv.Itoa(n + 1), nil
+}
+
+func (n numbered) Ack(_ identity.Name, cursor string) error {
+	upTo, _ := strconv.Atoi(cursor)
+	return n.ack(upTo)
+}
+
+func (numbered) InboxGrowth() <-chan struct{}            { return nil }
+func (numbered) BulletinGrowth() <-chan struct{}         { return nil }
+func (numbered) Bulletins(string) (bulletin.Page, error) { return bulletin.Page{}, nil }
+func (numbered) Tried(identity.Name, error)              {}
+
+func TestAcknowledgementsHoldNothingUpAndNeverPassTheServer(t *testing.T) {
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	var taken, tries, acks, acked atomic.Int32
+	all := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if tries.Add(1)%20 == 1 {
+			w.WriteHeader(http.StatusBadGateway)
+		} else if id, n := r.Header.Get("Idempotency-Key"), int(taken.Add(1)); id != strconv.Itoa(n) {
+			t.Errorf("message %d is %s", n, id)
+		} else if n == backlog {
+			close(all)
+		}
+	}))
+	defer server.Close()
+	node := numbered{ack: func(cursor int) error {
+		if cursor > int(taken.Load()) {
+			t.Errorf("%d is acknowledged before the server has it", cursor)
+		}
+		select {
+		case <-all:
+		case <-ctx.Done():
+		}
+		if acks.Add(1) == 1 {
+			return errors.New("the disk is full")
+		}
+		if acked.Store(int32(cursor)); cursor == backlog {
+			stop()
+		}
+		return nil
+	}}
+	hook, _ := url.Parse(server.URL)
+	Run(ctx, func(folder.Forward) Node { return node }, t.TempDir(), []folder.Forward{{Name: "hook", Webhook: hook}})
+	if acked.Load() != backlog || acks.Load() > 3 {
+		t.Errorf("%d were acknowledged, in %d calls", acked.Load(), acks.Load())
+	}
+}
