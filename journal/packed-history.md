@@ -76,10 +76,38 @@ So a small log and cheap copies exclude each other. A busy log keeps about the o
 | The same with W = L/4 | 27.3 s, 2.3 MB, so we kept a third |
 | A third again, while five scripts shared four cores | 30.7 s, 2.6 MB. Trims had fallen behind, since the script plays its week in a minute. |
 | Each brief a byte shorter, on a loaded machine | 24.6 s, 2.2 MB, and 28.3 s, 2.5 MB |
-| 72bc1b7; 5125052, under changing load | 28.3, 28.0 and **66.0** s; **60.5**, 28.2, 25.0 and 23.9 s. Both failures fetched over 5 MB, and had played their week fastest, so trims were probably behind. |
+| 72bc1b7; 5125052, under changing load | 28.3, 28.0 and **66.0** s; **60.5**, 28.2, 25.0 and 23.9 s. Both failures fetched over 5 MB, and had played their week fastest. |
 
 The price: the clinic above writes 515 MiB in its first 30 days, where it wrote 146, and each byte goes to two friends. That is about 2.5 kbit/s more.
 The time grows with the history and falls with the number of friends: a full history has twice the bytes, and two friends would need three times as long.
+
+### Just after a busy spell
+
+The log's size was printed each second of that script. It ended the week at 3.4 to 5 MB in all three runs, since lulls had let trims carry only 6 MB.
+The runs that passed did so because `covered` is false while a trim is under way. The script thus waited about 75 s, in which the log was tidied. A run that saw a gap between two trims would not.
+
+So a trim no longer waits for a lull if it and the copies of mail take under 100 ms together. It fills up to four batches if it has fallen behind.
+
+| Real processes, one run each | The week took | Processor | Log at its end |
+|---|---|---|---|
+| Only in lulls | 27.3 s | 10.8 s | 5.0 MB |
+| One batch at a time | 29.3 s | 13.6 s | 2.0 MB, which leaves about 1 s to spare |
+| Four | 33.1 s | 13.6 s | 1.8 MB |
+
+The script then took 25.9 to 26.6 s in six runs, with no such wait. What it costs, simulated with 40,000 keyed letters as fast as they go and then 50 a second:
+
+| Links | The flood, before and after | Its bytes | p99 at 50 a second | The same if trims always fill all that fits |
+|---|---|---|---|---|
+| 2 Mbit/s | 55.7; 55.7 s | 56; 57 MB | 125; 133 ms | 133 |
+| 10 | 19.2; 20.6 s | 57; 66 MB | 53; 68 ms | 111 |
+| 100 | 13.5; 14.4 s | 57; 68 MB | 51; 52 ms | 75 |
+
+A storm of 300 nodes at load 40 has the same median and p99, as no log there is that long.
+
+The new test found a second cause. Where links had become slower than their set rates, each request seemed late and went to a second friend too: 1.8 MB crossed for a log of 1.0.
+A catch-up now asks twice only when it has asked for everything once. With four friends the test took 41 to 47 s with only that change, 26 to 29 s with only the trims, and 23 to 25 s with both.
+
+Opening before the briefs are fetched would not have helped here, as two thirds of the bytes were waste, and live records may lie anywhere in that. A log that has just been busy on *slow* links is still as large as before.
 
 ## Wrong guesses, and what is left
 

@@ -19,6 +19,10 @@ const (
 	// A quiet log may have waste of this part of its briefs' size, or leastTidy.
 	tidyShare = 3
 	leastTidy = 384 << 10
+	// So may a busy one, while such trims and the copies of its mail together take no longer than this. One then fills
+	// several batches if it must, to keep up.
+	unnoticed  = 100 * time.Millisecond
+	mostAtOnce = 4
 	// A batch takes 200 bytes of memory, however small it is. A log may have so many, and one more for so many live bytes.
 	spareBatches = 12 << 10
 	liveForBatch = 2048
@@ -44,8 +48,10 @@ func (b bulk) fragmented() bool { return b.batches > spareBatches+b.live()/liveF
 func (b bulk) cramped() bool { return b.bytes > b.live()+b.live()/8+slack/4 }
 
 // untidy is wasteful for a log that is quiet.
-func (b bulk) untidy() bool {
-	return b.bytes > b.live()+b.records+max(int(b.briefs.Bytes)/tidyShare, leastTidy)
+func (b bulk) untidy() bool { return b.excess() > 0 }
+
+func (b bulk) excess() int {
+	return b.bytes - b.live() - b.records - max(int(b.briefs.Bytes)/tidyShare, leastTidy)
 }
 
 // A lull is the time since the last record that was no trim. A log is quiet once that is as long as a trim takes, so mail
@@ -55,18 +61,24 @@ type lull struct {
 	since time.Duration
 
 	trimBegan, trimTook time.Duration // of a full one, or 0
+	batches             int           // that it filled; trimTook is for each
 }
 
-func (q *lull) trimmed(now time.Duration, size int) {
-	if q.trimBegan = 0; size >= batch.FullSize {
+func (q *lull) trimmed(now time.Duration, batches int) {
+	if q.trimBegan, q.batches = 0, batches; batches > 0 {
 		q.trimBegan = now
 	}
 }
 
 func (q *lull) kept(now time.Duration) {
 	if q.trimBegan != 0 {
-		q.trimTook = max(now-q.trimBegan, time.Millisecond)
+		q.trimTook = max((now-q.trimBegan)/time.Duration(q.batches), time.Millisecond)
 	}
+}
+
+// fit is how many batches a trim can copy in that time, going by the last.
+func (q *lull) fit(d time.Duration) int {
+	return int(min(d/cmp.Or(q.trimTook, wire.Never), mostAtOnce))
 }
 
 // quietAt goes by the links if the last trim took longer than they explain, as it may have waited for a friend's return.

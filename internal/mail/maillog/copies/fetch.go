@@ -88,12 +88,14 @@ func (s *fetcher) plan(now time.Duration, friends []*friend, found mark.Set, unw
 	return out
 }
 
-// reshare has all that is still lacking considered again, and lets go of the requests that are late.
+// reshare has all that is still lacking considered again. It lets go of the requests that are late once all has been asked for.
+// Until then a second copy would only take the place of another batch.
 func (s *fetcher) reshare(now time.Duration, friends []*friend, found mark.Set) {
 	s.claimed, s.reshareAt, s.lacking = slices.Clone(found), wire.Never, s.weigh(friends, found)
+	more := s.unasked(friends, found)
 	for _, f := range friends {
 		for _, r := range f.fetching {
-			if gap, _ := found.Gap(r.Run); !muchSooner(s.elsewhere(now, friends, f, gap, r.size), f.remaining(now, r)) {
+			if gap, _ := found.Gap(r.Run); more || !muchSooner(s.elsewhere(now, friends, f, gap, r.size), f.remaining(now, r)) {
 				s.claimed.Add(r.Run)
 			}
 		}
@@ -101,6 +103,17 @@ func (s *fetcher) reshare(now time.Duration, friends []*friend, found mark.Set) 
 			s.sources[f].considered, s.reshareAt = s.sources[f].lacking, now+firstRetry
 		}
 	}
+}
+
+// unasked reports whether a friend holds a batch that is neither found nor being fetched.
+func (s *fetcher) unasked(friends []*friend, found mark.Set) bool {
+	asked := slices.Clone(found)
+	for _, f := range friends {
+		for _, r := range f.fetching {
+			asked.Add(r.Run)
+		}
+	}
+	return s.weigh(friends, asked) > 0
 }
 
 // weigh returns about the bytes that friends hold and that were not found.
