@@ -56,6 +56,7 @@ A cursor could name keys, but not all of them. [An earlier entry](bugs/kb20-kb18
 - Both ends are friends and lose their disks, though other friends have the letter. It never left, or the two were cut off together, each kept the other's only notes, and it was read.
 - K15: a friend that has restarted could not write before, so only the two lost disks knew that the letter was read. Or it could, and the letter never left.
 - K11: a friend that the backup lacks is off, and has a verdict. Or there is no such friend.
+- [A pouch of unknown age](couriers.md#blank-receipts) is K15 with the sender off in place of its disk lost. It was once listed as a limit of its own. It costs a trip, and no `unknown`.
 
 **Tried.** Two witnesses for each verdict break "one friend is enough". Times of day could date K31 and K33, but a wrong clock then gives a double.
 
@@ -108,10 +109,6 @@ It also leaves the double, and the same false `expired` if the friend is on an i
 
 **Side.** The answer that is right with no image.
 
-### A pouch of unknown age
-
-Its histories are in [couriers.md](couriers.md#blank-receipts), with those of a courier's clock.
-
 ### A stolen key
 
 **Histories.** The only friend in reach has been revoked. Or the other friends are merely off. A node that could write nothing starts with the same bytes as one that never heard.
@@ -149,6 +146,14 @@ A writer cannot wait for the exit status of a process that is not its child. Ref
 A peer that is not upgraded is no limit of the design. It keeps its own bugs, K15's double among them, and the other end could only refuse its mail.
 
 **Side.** No mark, as marking all would raise false alarms. `unconfirmed`, which is true in both.
+
+## Three that were not won back
+
+| Case | Histories | Looked at, and not built |
+|---|---|---|
+| A pouch after a blind catch-up | It was sealed before, and its letter was read since on a blank receipt. Or it was not read. | Only a pouch that was sealed afterwards could be spared. Dating it by clocks risks a double. Publishing the catch-up in the name's record is safe, but reaches only senders that fetch that record, and its only job is to end a wait. |
+| A courier's clock | It jumped an hour while off. Or it was off for an hour, and the destination's clock is an hour behind. | Any vote among the three clocks is wrong in one of these. With `ask_first = false`, [only a question](bugs/age-of-an-unasked-letter.md) helps, which gave up over three quarters of that setting's gain at p99. |
+| Failed mail that stays `unconfirmed` | A name comes back next month, or never. Memory is finite. | Refusing offers instead would let dead names stop a node's mail for good. 891f273 had the same rule for its disk, and ran out of memory. Asking again from the packed outcome would only turn a true `unconfirmed` into a definite answer, and letters that never left go first. |
 
 ## The judge
 

@@ -34,7 +34,7 @@ func TestAPouchFromBeforeABlindCatchUpBringsNothingTwice(t *testing.T) {
 }
 
 // To the clinic this is the same as the test above.
-func TestLimitAPouchOfUnknownAgeTakesTwoTrips(t *testing.T) {
+func TestLimitLostHistoryAPouchOfUnknownAgeTakesTwoTrips(t *testing.T) {
 	clinicIsOff(t, func(w *towns) {
 		id := w.entrusts(byCourier("m1", 0))[0]
 		w.each(w.CutPower, "home", "c1", "c2")
