@@ -31,12 +31,24 @@ func outOfDescriptors(err error) bool {
 // open is os.OpenFile. Whoever closes the file calls refill.
 func (d *descriptors) open(path string, flags int) (*os.File, error) {
 	for start := time.Now(); ; {
-		file, err := os.OpenFile(path, flags, 0o600)
+		file, err := openUnpolled(path, flags)
 		if !outOfDescriptors(err) || time.Since(start) > descriptorPatience {
 			return file, err
 		}
 		if !d.release() {
 			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// openUnpolled spares the calls with which os.OpenFile finds out that the poller takes no file on a disk.
+func openUnpolled(path string, flags int) (*os.File, error) {
+	for {
+		fd, err := syscall.Open(path, flags|syscall.O_CLOEXEC, 0o600)
+		if err == nil {
+			return os.NewFile(uintptr(fd), path), nil
+		} else if err != syscall.EINTR {
+			return nil, &os.PathError{Op: "open", Path: path, Err: err}
 		}
 	}
 }

@@ -60,6 +60,7 @@ type Store struct {
 	secure func() error // see [survey.secure]; it does nothing once it has succeeded
 	adopt  func() error // see heads.provisional
 
+	writer  writer
 	turns   turns
 	broken  atomic.Bool
 	writing sync.WaitGroup
@@ -144,12 +145,12 @@ func (s *Store) Commit(name string, w disk.Write) {
 	r, before := &result{added: w.Append}, s.log(name)
 	s.inFlight[name] = r
 	s.writing.Add(1)
-	go func() {
+	s.writer.start(func() {
 		r.log, r.dead, r.err = s.write(before, w)
 		r.grown = r.log.blocks(s.space.block) - before.blocks(s.space.block)
 		s.writing.Done()
 		s.events.Finished(name)
-	}()
+	})
 }
 
 // Settle returns the result of the log's write that has finished. If that is nil, reads see the write from now on.
@@ -181,6 +182,7 @@ func (s *Store) Settle(name string) error {
 
 // Close waits for the writes in flight.
 func (s *Store) Close() error {
+	s.writer.dismiss()
 	s.writing.Wait()
 	s.space.tidying.Wait()
 	s.cursor.close()
