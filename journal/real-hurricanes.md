@@ -64,3 +64,31 @@ A hurricane of 40,000 in the simulator should show the first four, and has not b
 One machine cannot answer it. Its 1,280 processes pass, but they have 54 landmarks and not 300, and a node's packets at a fault grow with those. The simulator passes at 40,000, but it did so at 3c38b59 too.
 Nor can a smaller fleet: 8,000 real processes passed just before 40,000 failed. So it takes 1,000 cores. They are 125 machines of eight, which start in a fifth of the time that 1,000 take, and so cost about half.
 Three such machines first try the commands, with a power cut and a cut of the network.
+
+### The first run
+
+b6c0559, `harborline.py --nodes 40000 --seconds 300 --weather hurricane --seed 820001`. On top of the weather, two machines lost their power from 80 to 125 s, and two were cut off from 230 to 260 s.
+It took 185 core-hours. Eight cores share their 320 processes, which is kinder to a busy clinic than the single cores of the earlier runs.
+
+| | 3c38b59 | b6c0559 |
+|---|---|---|
+| Violations | 592 | **0** |
+| p50 and p99, ms | 166; 3,322 | 201; 1,715 |
+| Refused | 9,460 | 111 |
+| Cores busy: at first; worst 20 s; 30 s after the last fault | 44%; 63%; 45% | 29%; 58%; 31% |
+| Packets and adverts, millions | 405; 1,210 | 280; 884 |
+| Processor, ms a node-second: node; lab | 3.8; 1.9 | 4.0; 1.8 |
+| Routing state at the end, KiB | 718 | 106 |
+
+**The aim of 1,000 ms is missed.** In calm spans p99 is 660 to 750. About 14,000 of the 854,550 eligible letters took over a second, where 8,545 may. Two moments have nine tenths of them:
+
+| | Over 1 s | What they met |
+|---|---|---|
+| The heal, across the split | 4,200 | The median was 4.0 s for those offered in its first 2 s, 2.8 in the next and 1.6 in the third. |
+| The heal, on one side | 3,700 | The median machine was 85% busy for 5 s, and 71% for 5 more. The 65,000 letters that had waited arrived at up to 16,000 a second, five times the usual load, on top of the new fields. |
+| The restart | 4,800 | 25 machines started 40 nodes a core within seconds, and were full. About 1,800 offers took over a second to be accepted. |
+
+All but one of the refusals were 503 from a node that was catching up, and 90 of them came from one machine. It was 80% busy before any fault, against a median of 25%; time that its host took counts as busy.
+
+A start costs about 50 ms of processor in its first 1.5 s (one node among 80, on a busy machine, three times). So 40 take two seconds of their core. The profile is flat: opening the store 7%, reading and checking
+the folder 7%, key exchanges 6%, packages' set-up 4%, and packets most of the rest. Nothing in it was worth a change of its own.
