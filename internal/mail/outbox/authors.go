@@ -2,7 +2,7 @@ package outbox
 
 import (
 	"fmt"
-	"iter"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
@@ -27,8 +27,8 @@ func (o *Outbox) admitAuthor(now time.Duration, offer *mail.Offer) error {
 	if offer.Author == 0 {
 		return o.admit(now, offer)
 	}
-	letters, bytes := 0, offer.Size()
-	for m := range o.writtenBy(offer.Author) {
+	w, letters, bytes := o.writer(offer.Author), 0, offer.Size()
+	for _, m := range w.letters {
 		if m.pending() {
 			letters, bytes = letters+1, bytes+m.size
 		} else {
@@ -38,7 +38,7 @@ func (o *Outbox) admitAuthor(now time.Duration, offer *mail.Offer) error {
 	if letters >= authorLetters || bytes > authorBytes {
 		return &mail.Busy{Cause: "too much of this person's mail is waiting", RetryAfter: retryWhenFull}
 	}
-	allowance := o.authors[offer.Author]
+	allowance := w.urgent
 	if pieces := letter.Count(offer.Size()); !offer.Urgent {
 		return o.admit(now, offer)
 	} else if pieces > authorBurst {
@@ -48,28 +48,45 @@ func (o *Outbox) admitAuthor(now time.Duration, offer *mail.Offer) error {
 	}
 	err := o.admit(now, offer)
 	if err == nil {
-		if o.authors == nil {
-			o.authors = map[mail.Tray]relay.Bucket{}
-		}
-		o.authors[offer.Author] = allowance
+		w.urgent = allowance
 	}
 	return err
 }
 
-// writtenBy yields a person's letters that are not settled, oldest first.
-func (o *Outbox) writtenBy(author mail.Tray) iter.Seq[*message] {
-	return func(yield func(*message) bool) {
+// A writer is one person's part of the outbox.
+type writer struct {
+	letters []*message // some may have been settled since
+	urgent  relay.Bucket
+}
+
+// writer lists just the letters that are not settled. It is made when first asked for, as any keyed letter seems to have an author.
+func (o *Outbox) writer(author mail.Tray) *writer {
+	w := o.writers[author]
+	if w == nil {
+		if w = new(writer); o.writers == nil {
+			o.writers = map[mail.Tray]*writer{}
+		}
 		for _, m := range o.unsettled {
-			if m.unsettled != nil && m.tag.Author() == author && !yield(m) {
-				return
+			if m.tag.Author() == author {
+				w.letters = append(w.letters, m)
 			}
 		}
+		o.writers[author] = w
+	}
+	w.letters = slices.DeleteFunc(w.letters, func(m *message) bool { return m.unsettled == nil })
+	return w
+}
+
+// add does nothing for nil. A repeat may bring a letter a second time.
+func (w *writer) add(m *message) {
+	if w != nil && !slices.Contains(w.letters, m) {
+		w.letters = append(w.letters, m)
 	}
 }
 
 // DescribeTray fills in the outbox's part of a person's status.
 func (o *Outbox) DescribeTray(now time.Duration, author mail.Tray, s *mail.TrayStatus) {
-	for m := range o.writtenBy(author) {
+	for _, m := range o.writer(author).letters {
 		if m.pending() {
 			s.Pending, s.Oldest = s.Pending+1, max(s.Oldest, o.log.Clock(now)-m.accepted)
 		} else {

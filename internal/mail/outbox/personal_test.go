@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -36,4 +37,32 @@ func TestMailForAPersonNeverLeavesForANodeThatReadsNoFields(t *testing.T) {
 	s.head.Current = true
 	s.offerTo("ana")
 	s.sent("5.0 after 4")
+}
+
+func TestAPersonsShareCountsJustHerWaitingLettersAlsoAfterARestart(t *testing.T) {
+	s := newScript(t)
+	fill := func(author mail.Tray, want int) {
+		t.Helper()
+		got := 0
+		for ; ; got++ {
+			m, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: "far", Author: author, IdempotencyKey: fmt.Sprint(len(s.numbers)), Deadline: time.Hour})
+			if err != nil || got > want {
+				break
+			}
+			s.numbers = append(s.numbers, m.number)
+			s.Wait(time.Millisecond)
+		}
+		if got != want {
+			t.Fatalf("%d of her letters were accepted, want %d", got, want)
+		}
+	}
+	fill(7, authorLetters)
+	fill(8, authorLetters)
+	s.say(letter.Taken, 1, 2)
+	fill(7, 2)
+	s.restart()
+	fill(7, 0)
+	s.say(letter.Taken, 3)
+	fill(7, 1)
+	fill(8, 0)
 }
