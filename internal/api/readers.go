@@ -73,12 +73,13 @@ func (s *server) ack(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	beforeFreeing(r)
+	BeforeFreeing(deskOf(r))
 	return done, deskOf(r).Ack(name, ack.Cursor)
 }
 
-func beforeFreeing(r *http.Request) {
-	if book, err := deskOf(r).Conversations(); err == nil {
+// BeforeFreeing lets the page enter the mail at a desk.
+func BeforeFreeing(d Desk) {
+	if book, err := d.Conversations(); err == nil {
 		book.BeforeAck()
 	}
 }
@@ -88,7 +89,7 @@ func (s *server) removeReader(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	beforeFreeing(r)
+	BeforeFreeing(deskOf(r))
 	return done, deskOf(r).RemoveReader(name)
 }
 

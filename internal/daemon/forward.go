@@ -91,9 +91,7 @@ func (d forwarded) Ack(reader identity.Name, cursor string) error {
 	if err != nil {
 		return err
 	}
-	if book, err := desk.Conversations(); err == nil {
-		book.BeforeAck()
-	}
+	api.BeforeFreeing(desk)
 	return desk.Ack(reader, cursor)
 }
 
