@@ -61,5 +61,5 @@ No limit, timing, workload or seed of an existing network changed.
 - **`batches`** is new, and found 5 and 8. **`alone`** plays 8 on purpose: with seed 20731 it loses 14 letters at 616a2c3, and none at ce2a25e.
 - **`hand`** now tries an alert through a kill, `send --to-list`, new keys for a name, `announce` of a revocation, and `network list`.
 
-[docs/audit.md](../docs/audit.md#what-is-checked) lists the promises, and what is not exercised. The largest gaps are loss of power, full and failing disks, steps of the clock,
+[docs/audit.md](../internal/lab/audit/README.md#what-is-checked) lists the promises, and what is not exercised. The largest gaps are loss of power, full and failing disks, steps of the clock,
 paths near 512 links, very lossy links, clones, and new keys or alerts in a storm.

@@ -1,6 +1,6 @@
 # The judges, at the limits and after outages
 
-All figures are from the simulator, unless they are marked real. [lab.md](../docs/lab.md#how-a-run-is-judged) and [audit.md](../docs/audit.md) have the rules.
+All figures are from the simulator, unless they are marked real. [lab.md](../internal/lab/check/README.md) and [audit.md](../internal/lab/audit/README.md) have the rules.
 This page lists every rule that was loosened or replaced, so that someone else can check it. The tests are in `internal/lab/check` unless a package is named.
 
 ## Rules that ask less, or were replaced

@@ -8,7 +8,7 @@ then counted the wrong answers that followed as six "dilemmas", so its PASS mean
 told the node that its disk was old, and hid every fault that a plain `voltmesh inbox` meets. It stopped 60 s after the last row,
 so it could not tell slow from stuck. All figures here are from the simulator.
 
-[lab.md](../docs/lab.md#how-a-run-is-judged) has the rules. This page lists each change with its reason, so that it can be checked.
+[lab.md](../internal/lab/check/README.md) has the rules. This page lists each change with its reason, so that it can be checked.
 
 ## Rules that ask less
 

@@ -2,7 +2,7 @@
 
 Clients and a judge that share no code with the product or the lab's checker were run against real processes. They
 use plain HTTP, the `voltmesh` commands, and `voltmesh-lab up` and `fault`. Those of rounds 1 to 5 were not kept.
-From round 6 they are `voltmesh-audit`, and [docs/audit.md](../docs/audit.md) has their list of promises.
+From round 6 they are `voltmesh-audit`, and [docs/audit.md](../internal/lab/audit/README.md) has their list of promises.
 
 ## The promises
 

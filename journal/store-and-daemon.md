@@ -1,7 +1,7 @@
 # The store and the daemon
 
 All figures are from real processes unless they say otherwise, on a 32-core virtual machine that other runs shared.
-Its load average went from 20 to over 500. [docs/node-speed.md](../docs/node-speed.md) has the commands.
+Its load average went from 20 to over 500. [docs/node-speed.md](../docs/measurements.md#one-node) has the commands.
 
 ## A commit whose last sync fails
 

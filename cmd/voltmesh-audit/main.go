@@ -1,4 +1,4 @@
-// Command voltmesh-audit checks Voltmesh's promises from outside, on real processes. docs/audit.md describes it.
+// Command voltmesh-audit checks Voltmesh's promises from outside, on real processes. internal/lab/audit/README.md describes it.
 package main
 
 import (

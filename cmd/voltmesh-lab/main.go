@@ -1,5 +1,5 @@
 // Command voltmesh-lab makes scenarios, runs them on real processes or in the simulator, and judges the result.
-// docs/fleet.md describes the commands.
+// docs/lab.md describes the commands.
 package main
 
 import (

@@ -4,8 +4,8 @@ import "fmt"
 
 // The keys of the report's counts that say how far a run can be trusted. They add up across machines.
 const (
-	countCrashes   = "node_crashes"
-	countSurprises = "unexplained_errors"
+	countCrashes   = "node_crashes"       // processes that ended by themselves
+	countSurprises = "unexplained_errors" // refusals other than 429, 503 and 507, and calls for which the lab had no socket
 	countUnsettled = "unsettled_nodes"
 	countPackets   = "relay_packets"
 	countLate      = "relay_late_packets"

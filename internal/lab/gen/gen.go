@@ -1,4 +1,11 @@
 // Package gen makes scenarios: a coast of towns or any given graph, with uneven traffic and weather.
+//
+// A coast's towns have about 500 nodes each, of very uneven size, and a clinic and a shelter for each hundred. A node has 6 to
+// 12 friends, fewer in the tiniest towns. Neighbouring towns share radios and fibres, and uplinks join distant ones. One small
+// town in seven hangs on two bridges. A given graph is divided into towns around random centres.
+//
+// Senders have uneven zeal, and write 65% to contacts, 20% to the town's services, 10% to famous services and 5% to anyone. The
+// median body has about 220 bytes, and one in 500 has 2 to 16 KB. The deadline is two minutes, or an hour for every tenth row.
 package gen
 
 import (

@@ -67,7 +67,8 @@ func Load(paths ...string) (*History, error) {
 	return Merge(parts...)
 }
 
-// Write encodes the history.
+// Write encodes the history as one gzip stream, of about 44 bytes a message. A line of JSON comes first. Then each list is a
+// count and its records, as records lays them out. Every number is a zigzag varint, and times are nanoseconds.
 func (h *History) Write(w io.Writer) error {
 	zipped := gzip.NewWriter(w)
 	e := &encoder{out: bufio.NewWriter(zipped), seen: map[ID]int{}}

@@ -1,7 +1,7 @@
 // Package history holds the record of a run: what clients sent and got back, and what the driver measured.
 //
 // Nodes, links, rows and faults are named by their index in the scenario, and times are on the scenario's clock.
-// Each machine of a run keeps its own history, and [Merge] joins them. docs/lab.md describes the file.
+// Each machine of a run keeps its own history, and [Merge] joins them. [History.Write] describes the file.
 package history
 
 import (

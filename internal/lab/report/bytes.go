@@ -1,15 +1,16 @@
 package report
 
-// Bytes is what was sent on links, with all headers, by what it was for.
+// Bytes is what was sent on links, with all headers, by what it was for. Resends count.
+// Packets that cross together share their headers, so the kinds add up to the link's bytes.
 type Bytes struct {
-	Bodies        uint64 `json:"bodies"`
-	Receipts      uint64 `json:"receipts_and_probes"`
-	Copies        uint64 `json:"copies"`
-	LookUps       uint64 `json:"look_ups"`
-	Registrations uint64 `json:"registrations"`
-	Notices       uint64 `json:"notices"`
-	Adverts       uint64 `json:"adverts"`
-	Upkeep        uint64 `json:"link_upkeep"`
+	Bodies        uint64 `json:"bodies"`              // pieces of letters
+	Receipts      uint64 `json:"receipts_and_probes"` // all else between the two ends of a letter
+	Copies        uint64 `json:"copies"`              // all between a node and its keepers
+	LookUps       uint64 `json:"look_ups"`            // what messages make the directory send
+	Registrations uint64 `json:"registrations"`       // all else that it sends
+	Notices       uint64 `json:"notices"`             // what relays tell senders of their queues
+	Adverts       uint64 `json:"adverts"`             // but for those that ride in front of another packet
+	Upkeep        uint64 `json:"link_upkeep"`         // handshakes, pings, pushing back and bare acknowledgements
 }
 
 // Kinds is how many kinds of bytes there are.

@@ -8,7 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
-// Voltmesh's packets as UDP payloads: the means that were measured in the simulator. See docs/rivals.md.
+// Voltmesh's packets as UDP payloads: the means that were measured in the simulator.
 const (
 	pieceSize       = 808 // the most of a body in one packet
 	pieceOverhead   = 148

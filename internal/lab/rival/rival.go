@@ -2,7 +2,12 @@
 //
 // A rival pays for the links as Voltmesh does: the same radio model, the same bytes for each piece, receipt and
 // acknowledgement, and resends hop by hop. All else is free. It knows the state of every link at once, and has no
-// look-ups, control traffic, keepers or disks. docs/rivals.md has the full list.
+// look-ups, control traffic, keepers or disks. A node that is killed forgets nothing, a packet that is cut off starts again
+// from its sender at once, a lost acknowledgement costs nothing, and queues have no limit, so no offer is refused.
+//
+// The state that is counted is an ID and a next hop for each destination, or for the electric rival its own and its friends'
+// full vectors at 4 bytes a value. The map that routes come from is not counted. At 40,000 nodes its table of delays takes 3.2
+// GB.
 package rival
 
 import (

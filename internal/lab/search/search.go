@@ -1,5 +1,9 @@
 // Package search looks for broken promises. Each seed stands for a small network, its traffic and a mix of faults,
-// which whole nodes play in the simulator and the checker judges. docs/simulator.md describes the mix.
+// which whole nodes play in the simulator and the checker judges.
+//
+// A seed has 2 to 40 nodes. It uses only some kinds of fault, and aims most of them at a message on its way. Each [Aim] has a
+// file that draws its trials. Every fault but a death ends, and the run goes on until no message has settled for ten minutes.
+// Seeds that are known to fail are in known_test.go.
 package search
 
 import (

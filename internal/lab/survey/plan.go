@@ -1,5 +1,17 @@
 // Package survey draws whole networks from seeds, with their traffic, weather and floods. It plays each in the simulator
-// and on the priced rival, and judges both. docs/survey.md says what a seed may draw.
+// and on the priced rival, and judges both.
+//
+// A run is calm for 20 s, which gives each link its usual level. Weather and floods last until 80 s, and letters until 120 s. A
+// seed fails on any violation, on a client's error, an oversize packet or a panic, and on these:
+//   - unsettled: the cold start took over 90 s.
+//   - undrained: a message was still open after none had settled for 330 s.
+//   - loud: 30 s after the last message, a link still carried more than its usual level and the median link's.
+//   - hop_limit_drops: a packet circled until the hop limit.
+//
+// In the table, p99 and the share within 2 s are of the ordinary letters, and a refusal counts as never, even at a flooded cut.
+// Routing is what adverts and the directory took of the bridges' bytes. Tail is all links' bytes from 100 to 120 s over those
+// of the calm: much above 1, a backlog or a jam has outlived the weather. Drain runs from the last offer until no message is
+// open.
 package survey
 
 import (

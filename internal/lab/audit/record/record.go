@@ -1,5 +1,5 @@
 // Package record holds what the audit's clients were to do on a network, and what they sent and got back.
-// A plan fills in the first, the driver adds the second, and the judge reads nothing else. docs/audit.md says more.
+// A plan fills in the first, the driver adds the second, and the judge reads nothing else. ../README.md says more.
 package record
 
 import (
