@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
 	"harborline.example/voltmesh/internal/timers"
 	"harborline.example/voltmesh/internal/wire"
@@ -193,11 +194,11 @@ func (t *transfer) timeoutAt() time.Duration {
 // offer also finds out what was lost: no piece goes again until an offer that left after it is answered.
 func (g *giver) offer(now time.Duration, l *line) {
 	l.probe, l.unanswered = max(1, l.probe+1), l.unanswered+1
-	g.send(now, l, &message{kind: kindOffer, probe: l.probe, label: l.job.label, hops: l.job.hops, age: g.log.Clock(now) - l.job.sealedAt})
+	g.send(now, l, &message{kind: kindOffer, probe: l.probe, label: l.job.label, hops: l.job.hops, day: letter.DayOf(g.log.Wall())})
 }
 
 func (g *giver) send(now time.Duration, l *line, m *message) {
-	m.serial, l.movedAt = l.serial, now
+	m.serial, m.age, l.movedAt = l.serial, g.log.Clock(now)-l.job.sealedAt, now
 	g.Office.SendWith(now, l.peer, post.Body, m.encode(), post.Hints{Old: true})
 }
 

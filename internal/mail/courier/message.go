@@ -111,7 +111,8 @@ type message struct {
 	probe  byte   // counts its offers, from 1. A reply repeats that, and has 0 for a piece.
 
 	label label
-	age   time.Duration // since the parcel was sealed
+	age   time.Duration // since the parcel was sealed; a piece has it too
+	day   letter.Day    // as the offer left
 	hops  int           // that it has taken so far
 
 	index int // of a piece; in a reply, of the first that is missing
@@ -125,9 +126,10 @@ func (m *message) encode() []byte {
 	b := binary.BigEndian.AppendUint32([]byte{m.kind}, m.serial)
 	switch m.kind {
 	case kindOffer:
-		return binary.AppendUvarint(wire.AppendMillis(m.label.append(append(b, m.probe)), m.age), uint64(m.hops))
+		b = binary.AppendUvarint(wire.AppendMillis(m.label.append(append(b, m.probe)), m.age), uint64(m.hops))
+		return binary.BigEndian.AppendUint32(b, uint32(m.day))
 	case kindPiece:
-		return append(binary.AppendUvarint(b, uint64(m.index)), m.piece...)
+		return append(wire.AppendMillis(binary.AppendUvarint(b, uint64(m.index)), m.age), m.piece...)
 	}
 	return wire.AppendBool(binary.AppendUvarint(append(b, m.probe, byte(m.status)), uint64(m.index)), m.congested)
 }
@@ -137,9 +139,9 @@ func parseMessage(datagram []byte) (message, error) {
 	m := message{kind: r.Byte(), serial: r.Uint32()}
 	switch m.kind {
 	case kindOffer:
-		m.probe, m.label, m.age, m.hops = r.Byte(), readLabel(r), wire.Millis(r), r.Int(relay.HopLimit)
+		m.probe, m.label, m.age, m.hops, m.day = r.Byte(), readLabel(r), wire.Millis(r), r.Int(relay.HopLimit), letter.Day(r.Uint32())
 	case kindPiece:
-		m.index, m.piece = r.Int(maxPieces-1), r.Rest()
+		m.index, m.age, m.piece = r.Int(maxPieces-1), wire.Millis(r), r.Rest()
 	case kindReply:
 		m.probe, m.status, m.index, m.congested = r.Byte(), status(r.Int(int(never))), r.Int(maxPieces), r.Bool()
 	default:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mesh/post"
@@ -42,6 +43,7 @@ type parcel struct {
 type intake struct {
 	timers.Timer
 	parcel
+	timing   timing
 	receiver receiver // nil once it has had the parcel
 	serial   uint32
 	has      []bool
@@ -67,8 +69,10 @@ func (t *taker) hear(now, cameAt time.Duration, d *post.Datagram, m *message) {
 		if m.kind != kindOffer {
 			return
 		}
-		in = t.begin(now, m.serial, parcel{label: m.label, peer: d.From, hops: m.hops + d.Hops, sealedAt: cameAt - m.age})
+		in = t.begin(now, m.serial, parcel{label: m.label, peer: d.From, hops: m.hops + d.Hops})
+		in.timing = newTiming(now, letter.DayOf(t.log.Wall()), m)
 	}
+	in.timing.hear(cameAt, m)
 	if m.kind == kindPiece && m.index < len(in.has) && len(m.piece) == len(pieceOf(in.data, m.index)) {
 		copy(pieceOf(in.data, m.index), m.piece)
 		for in.has[m.index] = true; in.missing < len(in.has) && in.has[in.missing]; {
@@ -102,6 +106,7 @@ func (t *taker) begin(now time.Duration, serial uint32, p parcel) *intake {
 // complete asks again, as others may have taken the room.
 func (t *taker) complete(now time.Duration, in *intake) {
 	if in.status = in.receiver.wants(now, &in.label); in.status == goOn {
+		in.sealedAt = in.timing.sealedAt()
 		in.status, in.record = in.receiver.receive(now, &in.parcel)
 	}
 	if t.free(in); !in.record.None() {

@@ -6,11 +6,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/letter"
 )
 
-const (
-	drift = 50 // clocks run within 2% of each other
-	// Times of day count as agreeing unless the readings show them to be further apart than this.
-	agreeing = time.Second
-)
+const drift = 50 // clocks run within 2% of each other
 
 // theirClock is what is known of a destination's clock. See [letter.Answer.Clock].
 type theirClock struct {
@@ -29,7 +25,7 @@ func (c *theirClock) read(asked, heard time.Duration, today letter.Day, a *lette
 	}
 	byDay := a.Clock + today.Sub(a.Day) - heard
 	for _, guess := range [...]time.Duration{byDay, byDay + c.skew} {
-		if near := min(max(guess, c.least), c.most); (near - guess).Abs() <= agreeing {
+		if near, fits := letter.Within(c.least, c.most, guess); fits {
 			c.ahead = near
 			break
 		}
