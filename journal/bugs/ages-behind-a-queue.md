@@ -24,3 +24,13 @@ Both ends see the same. The age was too low in the first, and is now too high in
 `TestLimitUnmeasuredTimeAnAnswerThatIsHeldUpLetsAWrongClockCount` pins it.
 
 **A wrong guess.** The first design kept only the last difference of the times of day. On paper, one pause in the middle of a turn would have spoiled that for as long as the mail went on. So agreement is tried first.
+
+**Afterwards** the same overloaded town held on real processes with seeds 1338183, 1304173 and 1425003: no breach in 78,430 messages.
+
+## The same kind, at couriers
+
+The simulator's judge had never looked at an age, and the audit's only for one that is too high. Once the first did, 4 of 150 seeds of `--aim couriers` from 7500000 had ages 1.1 to 1.4 s too low, with right clocks.
+A pouch was dated by its first offer alone, as if that took no time. So one wait was enough, of any length, and it also let a letter in that much past its deadline.
+
+Each piece now gives the age too, and the oldest counts, which mends one wait whatever the clocks say. A piece left after the first reply, which bounds the age from above, and the times of day choose between the two.
+`TestAPouchsAgeCountsItsTimeOnTheWay` has each case. 600 such seeds then had no wrong age outside the limit. It costs up to five bytes a piece.

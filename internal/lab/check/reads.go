@@ -56,6 +56,7 @@ func (j *judge) takeReads() {
 			m.damaged = true
 		case m.readBy&(1<<read.Reader) == 0:
 			j.firstRead(row, read, latest)
+			j.checkAge(row, read)
 		default:
 			j.readAgain(row, read, acks[entry{read.Node, read.ID}])
 		}

@@ -121,7 +121,8 @@ type Read struct {
 	Digest uint32
 	Reader int // 1 for the second of two, and otherwise 0
 
-	Recovered bool // the node marked it so
+	Age       time.Duration // as a simulated node gave it, or 0; no file has it
+	Recovered bool          // the node marked it so
 }
 
 // A State is where a sent message stands, with the reason if it failed.

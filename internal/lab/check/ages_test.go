@@ -1,0 +1,25 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+func TestAnAgeIsRightUnlessAClockWasSet(t *testing.T) {
+	aged := func(r run, age float64) {
+		r.send(1, 0, 2).deliver(11, func(read *history.Read) { read.Age = sec(age) })
+	}
+	runCases(t, map[string]func(run){
+		"ok: nearly right":                 func(r run) { aged(r, 9.5) },
+		"false_status: too young":          func(r run) { aged(r, 8) },
+		"false_status: too old":            func(r run) { aged(r, 12) },
+		"false_status: only a restart":     func(r run) { r.outage(scenario.Kill, 0, 3, 9); aged(r, 4) },
+		"false_status: a relay's clock":    func(r run) { r.step(2, 1, time.Hour); aged(r, 8) },
+		"ok: an end's clock hides a wait":  func(r run) { r.step(0, 2, time.Hour); aged(r, 8) },
+		"false_status: it follows a step":  func(r run) { r.step(2, 0, time.Hour); aged(r, 3610) },
+		"ok: a step while its node is off": func(r run) { r.outage(scenario.Kill, 0, 3, 9); r.step(4, 0, time.Minute); aged(r, 70) },
+	})
+}
