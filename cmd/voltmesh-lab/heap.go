@@ -2,6 +2,7 @@ package main
 
 import (
 	"math"
+	"os"
 	"runtime/debug"
 	"runtime/metrics"
 
@@ -11,7 +12,8 @@ import (
 )
 
 const (
-	heapPerNode = 512 << 10 // with its garbage
+	heapPerNode  = 512 << 10 // with its garbage
+	tightPercent = 35
 	// Huge pages are slow to get, so a shorter run gains nothing by them.
 	leastHugeHeap = 1 << 30
 )
@@ -22,6 +24,10 @@ func prepareHeap(nodes int) {
 	if all, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil && limit == math.MaxInt64 {
 		limit = int64(min(all, math.MaxInt64)) / 5 * 4
 		debug.SetMemoryLimit(limit)
+	}
+	// Garbage leaves holes among a cold start's lasting objects, which its later and larger tables cannot use.
+	if int64(nodes)*heapPerNode > limit && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(tightPercent)
 	}
 	if size := min(int64(nodes)*heapPerNode, limit, math.MaxInt/4); size >= leastHugeHeap {
 		prefetch.HugePages(int(size))

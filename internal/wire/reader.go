@@ -8,18 +8,19 @@ import (
 // A Reader takes fields off the front of a buffer. After its first failure it returns zero values.
 // Slices that it returns share the buffer.
 type Reader struct {
-	rest   []byte
+	buffer []byte
+	at     int // a slice that shrank would cost a write barrier for each field
 	failed bool
 }
 
 // NewReader reads from b.
-func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+func NewReader(b []byte) *Reader { return &Reader{buffer: b} }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { *r = Reader{failed: true} }
 
 // Len is the number of bytes left.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.buffer) - r.at }
 
 // Err reports whether any read so far has failed.
 func (r *Reader) Err() error {
@@ -31,7 +32,7 @@ func (r *Reader) Err() error {
 
 // Close is like Err, and also fails if bytes are left over.
 func (r *Reader) Close() error {
-	if len(r.rest) > 0 {
+	if r.Len() > 0 {
 		r.Fail()
 	}
 	return r.Err()
@@ -39,17 +40,16 @@ func (r *Reader) Close() error {
 
 // Take reads n bytes. It returns nil if there are fewer.
 func (r *Reader) Take(n int) []byte {
-	if n < 0 || n > len(r.rest) {
+	if n < 0 || n > r.Len() {
 		r.Fail()
 		return nil
 	}
-	p := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return p
+	r.at += n
+	return r.buffer[r.at-n : r.at : r.at]
 }
 
 // Rest reads all that is left.
-func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
+func (r *Reader) Rest() []byte { return r.Take(r.Len()) }
 
 // Bytes reads what AppendBytes wrote, and fails if that is longer than limit.
 func (r *Reader) Bytes(limit int) []byte { return r.Take(r.Int(limit)) }
@@ -66,7 +66,7 @@ func (r *Reader) Byte() byte { return byte(r.bigEndian(1)) }
 
 // Skip reads the next byte if it has that value, and reports whether it did.
 func (r *Reader) Skip(value byte) bool {
-	return len(r.rest) > 0 && r.rest[0] == value && r.Take(1) != nil
+	return r.Len() > 0 && r.buffer[r.at] == value && r.Take(1) != nil
 }
 
 // Bool reads what AppendBool wrote.
@@ -86,12 +86,12 @@ func (r *Reader) ID() ID { return ID(r.bigEndian(IDSize)) }
 
 // Uvarint reads what binary.AppendUvarint wrote.
 func (r *Reader) Uvarint() uint64 {
-	v, n := binary.Uvarint(r.rest)
+	v, n := binary.Uvarint(r.buffer[r.at:])
 	if n <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.rest = r.rest[n:]
+	r.at += n
 	return v
 }
 

@@ -102,14 +102,14 @@ type object struct {
 
 // Walk fetches what can be reached from root. Nothing may change that meanwhile.
 func (p Plan[T]) Walk(root *T, choice Choice) {
-	p.root.walk(unsafe.Pointer(root), choice, make([]object, 0, mostObjects))
+	p.root.walk(unsafe.Pointer(root), choice, func(unsafe.Pointer) {})
 }
 
-// walk returns the objects that it has looked into.
-func (l *layout) walk(root unsafe.Pointer, choice Choice, queue []object) []object {
+func (l *layout) walk(root unsafe.Pointer, choice Choice, entered func(unsafe.Pointer)) {
 	l.fetch(root)
-	queue = append(queue, object{root, l})
-	for i := 0; i < len(queue); i++ {
+	queue, end := [mostObjects]object{{root, l}}, 1 // an array on the stack needs no write barriers
+	for i := 0; i < end; i++ {
+		entered(queue[i].at)
 		for _, e := range queue[i].edges {
 			field := unsafe.Add(queue[i].at, e.offset)
 			at, from, to, fetched := *(*unsafe.Pointer)(field), 0, 1, false
@@ -124,13 +124,12 @@ func (l *layout) walk(root unsafe.Pointer, choice Choice, queue []object) []obje
 				if !fetched {
 					e.to.fetch(element)
 				}
-				if len(e.to.edges) > 0 && len(queue) < mostObjects {
-					queue = append(queue, object{element, e.to})
+				if len(e.to.edges) > 0 && end < mostObjects {
+					queue[end], end = object{element, e.to}, end+1
 				}
 			}
 		}
 	}
-	return queue
 }
 
 // fetchSlice fetches a short slice whole, with the place of its next element. It returns the elements to go on with.

@@ -26,9 +26,7 @@ func TestAWalkReachesWhatIsNamedAndChosen(t *testing.T) {
 	root.branches = []branch{{root, &leaf{}}, {root, &leaf{[]int{1}}}, {root, nil}}
 	plan := For[trunk]("*prefetch.trunk []prefetch.branch *prefetch.leaf []int *no.Such")
 	var got []unsafe.Pointer
-	for _, o := range plan.root.walk(unsafe.Pointer(root), Choice{Of: 3, From: 1, To: 3}, nil) {
-		got = append(got, o.at)
-	}
+	plan.root.walk(unsafe.Pointer(root), Choice{Of: 3, From: 1, To: 3}, func(at unsafe.Pointer) { got = append(got, at) })
 	want := []unsafe.Pointer{unsafe.Pointer(root), unsafe.Pointer(&root.branches[1]), unsafe.Pointer(&root.branches[2]), unsafe.Pointer(root.branches[1].leaf)}
 	if !slices.Equal(got, want) {
 		t.Errorf("reached %v, want %v", got, want)

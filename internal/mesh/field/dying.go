@@ -34,7 +34,9 @@ func (l *losses) lost(now time.Duration, id wire.ID) {
 }
 
 func (l *losses) found(id wire.ID) {
-	l.first = slices.DeleteFunc(l.first, func(lost wire.ID) bool { return lost == id })
+	if i := slices.Index(l.first, id); i >= 0 {
+		l.first = slices.Delete(l.first, i, i+1)
+	}
 }
 
 // Dying reports whether landmarks are going for good, so that Quick news can wait.

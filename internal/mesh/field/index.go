@@ -31,14 +31,17 @@ const touchedTogether = 32
 // touch reads what those adverts will most likely need, only to bring it into the processor's cache. Its reads do not wait for each
 // other, where hearing one advert after another would wait for memory three times for each.
 func (t *Table) touch(adverts []advert) {
-	var entries [touchedTogether]uint16
+	var places [touchedTogether]uint16
 	slots := t.index.slots
 	for i, a := range adverts {
-		entries[i] = slots[wire.Mix(uint64(a.id)^t.index.salt)&uint64(len(slots)-1)]
+		places[i] = uint16(wire.Mix(uint64(a.id)^t.index.salt) & uint64(len(slots)-1))
+		t.index.read += uint64(slots[places[i]])
 	}
-	for _, entry := range entries[:len(adverts)] {
-		if entry != 0 {
-			t.index.read += uint64(t.rows[entry-1].id) + uint64(t.cellsOf(entry - 1)[0])
+	for _, place := range places[:len(adverts)] {
+		for _, entry := range slots[place:min(int(place)+2, len(slots))] {
+			if entry != 0 {
+				t.index.read += uint64(t.rows[entry-1].id) + uint64(t.cellsOf(entry - 1)[0])
+			}
 		}
 	}
 }
