@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,20 +16,14 @@ func enrollCommand() *cobra.Command {
 	var replace bool
 	var file string
 	var code codeFlags
-	cmd := leaf("enroll REQUEST", "Give a node its name, and print its certificate; or do so for a file of requests", 0, anyNumber, func(_ *cobra.Command, dir string, args []string) (err error) {
+	cmd := leaf("enroll REQUEST", "Give a node its name, and print its certificate; or do so for a file of requests", 0, anyNumber, func(_ *cobra.Command, dir string, args []string) error {
 		if file != "" && len(args) > 0 {
 			return errors.New("give either a request or --file")
 		}
 		if len(args) == 1 && exists(args[0]) {
 			file = args[0]
 		}
-		text, source := "", file
-		if file == "" || file == "-" {
-			text, err = readPasted(args)
-			source = "input"
-		} else {
-			text, err = folder.ReadText(file)
-		}
+		text, source, err := readRequests(file, args)
 		switch {
 		case err != nil:
 			return err
@@ -39,6 +35,23 @@ func enrollCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&replace, "replace", false, "take the name from the keys that have it, as after a theft or a lost key")
 	cmd.Flags().StringVar(&file, "file", "", "enroll every request in this file, or none if one is wrong")
 	return code.addTo(cmd)
+}
+
+func readRequests(path string, args []string) (text, source string, err error) {
+	given := strings.Join(args, " ")
+	switch {
+	case path != "" && path != "-":
+		file, err := os.Open(path)
+		if err != nil {
+			return "", path, err
+		}
+		defer file.Close()
+		text, err = folder.ReadRequests(path, file)
+		return text, path, err
+	case len(args) == 0 || given == "-":
+		given, err = folder.ReadRequests("the input", input("Paste it"))
+	}
+	return given, "input", err
 }
 
 func enrollOne(dir, text string, replace bool, code codeFlags) error {
@@ -82,6 +95,7 @@ func enrollAll(dir, file, text string, code codeFlags) error {
 			return err
 		}
 	}
-	note("Each node can be given all of these certificates, and takes its own.")
+	const together = 2000 // well within what a node reads
+	note("Each node can be given %s of these certificates, and takes its own.", either(len(members) > together, fmt.Sprint("up to ", together), "all"))
 	return nil
 }

@@ -82,12 +82,19 @@ func invitationsCommand() *cobra.Command {
 	return cmd
 }
 
-// noteInvitations names those who wait for the owner. A node of an earlier release has no such call.
+// noteInvitations names those who wait for the owner, and accounts for letters that the outbox does not list.
+// A node of an earlier release has no such call.
 func noteInvitations(ctx context.Context, c *client.Client) {
 	all, _ := c.Invitations(ctx)
+	underWay := 0
 	for _, i := range all {
 		if i.State == client.InvitationReceived {
 			note(`%s: run "voltmesh friend accept %s", or "decline".`, i.Text, i.Name)
+		} else if i.State == client.InvitationSending || i.State == client.InvitationAccepted {
+			underWay++
 		}
+	}
+	if underWay > 0 {
+		note(`Invitations that are under way count as pending mail: see "voltmesh friend invitations" for %d.`, underWay)
 	}
 }

@@ -23,7 +23,7 @@ import (
 // A newcomer runs as the packages start it: with no name, and listening for friends on all addresses.
 type newcomer struct {
 	*member
-	page, code string
+	page, code, passphrase string
 }
 
 func prepare(t *testing.T, name string) newcomer {
@@ -35,7 +35,7 @@ func prepare(t *testing.T, name string) newcomer {
 			t.Logf("%s:\n%s", name, m.log.String())
 		}
 	})
-	n := newcomer{m, page, code}
+	n := newcomer{member: m, page: page, code: code}
 	n.switchOn()
 	return n
 }
@@ -51,7 +51,7 @@ const phoneToken = "chosen-by-the-phone"
 
 // ask makes one of the page's calls.
 func (n newcomer) ask(secret, method, path, text string) (status int, answer client.Code) {
-	body, _ := json.Marshal(map[string]string{"text": text, "token": phoneToken})
+	body, _ := json.Marshal(map[string]string{"text": text, "token": phoneToken, "passphrase": n.passphrase})
 	request, _ := http.NewRequestWithContext(n.t.Context(), method, n.page+"v1/"+path, bytes.NewReader(body))
 	request.Header.Set("Authorization", "Bearer "+secret)
 	request.Close = true
@@ -79,9 +79,9 @@ func (n newcomer) request(name string) string {
 }
 
 // join leaves it with the phone's token, on the Wi-Fi.
-func (n newcomer) join(certificate string) {
-	n.gets(200, "POST", "setup/join", certificate)
+func (n newcomer) join(certificate string) (backup string) {
 	n.api = client.New(n.page, phoneToken)
+	return n.gets(200, "POST", "setup/join", certificate).Line
 }
 
 func (m *member) awaitInvitation(name string, state client.InvitationState) {
@@ -179,14 +179,20 @@ func TestOnlyTheHolderOfTheLinkSetsANodeUpAndOnlyOnce(t *testing.T) {
 	n.gets(400, "POST", "setup/join", mistyped)
 	n.kill()
 	n.switchOn()
-	n.join(certificate)
+	n.passphrase = "five words at the cafe\u0301 "
+	spare, backup := place{t, t.TempDir()}, filepath.Join(t.TempDir(), "backup")
+	check(t, os.WriteFile(backup, []byte(n.join(certificate)), 0o600))
 	n.kill()
+	check(t, os.WriteFile(backup+".words", []byte("five words at the caf\u00e9"), 0o600))
+	spare.do("restore", backup, "--passphrase-file", backup+".words")
 	n.start()
 	refused(n.code)
 	if tokens := n.do("token", "list"); n.status().Name != "home" || tokens != "owner\tsend,read,metrics,friends" || exists(filepath.Join(n.dir, folder.SetupFile)) {
 		t.Errorf("the node is %s, with the tokens %q", n.status().Name, tokens)
 	}
-	n.refuses("set up already", "setup")
+	if n.refuses("set up already", "setup"); spare.do("friend", "card") != n.do("friend", "card") {
+		t.Error("the page's backup is not that of this node")
+	}
 }
 
 func TestTheCommandsCanSetUpOrRestoreANodeThatServesItsSetupPage(t *testing.T) {
@@ -202,6 +208,17 @@ func TestTheCommandsCanSetUpOrRestoreANodeThatServesItsSetupPage(t *testing.T) {
 	if spare.gets(0, "GET", "setup", ""); folder.Running(spare.dir) {
 		t.Error("it runs before its owner has added the newer friends")
 	}
+}
+
+func TestARestoreLeavesTheServiceStoppedSoThatSystemdCanStartIt(t *testing.T) {
+	t.Setenv("INVOCATION_ID", "1")
+	t.Setenv(passphraseVariable, "five random words are good")
+	spare, backup := prepare(t, "spare"), filepath.Join(t.TempDir(), "backup")
+	enroll(newAuthority(t), "home").do("backup", backup)
+	spare.do("restore", backup)
+	spare.gets(0, "GET", "setup", "")
+	spare.log.awaits(t, "stopped")
+	check(t, spare.process.Wait())
 }
 
 func TestAFileOfRequestsIsEnrolledWholeOrNotAtAll(t *testing.T) {
@@ -227,7 +244,7 @@ func TestAFileOfRequestsIsEnrolledWholeOrNotAtAll(t *testing.T) {
 	if names := authority.do("network", "list"); err == nil || out != "" || names != "taken" {
 		t.Fatalf("got %q, %v, and the names %q", out, err, names)
 	}
-	write("Name;Request", `a;"`+r[0]+`"`, "", "http://192.168.1.1:7119/#"+r[1], r[0], "Cleo wrote:", regexp.MustCompile(".{1,45}").ReplaceAllString(strings.ToUpper(r[2]), "> $0\r\n"), "thanks")
+	write("Name;Request", `a;"`+r[0]+`"`, "", "http://192.168.1.1:7119/#"+r[1], r[0], "Cleo wrote:", regexp.MustCompile(".{1,45}").ReplaceAllString(strings.ToUpper(r[2]), "> $0\r\n"), strings.Repeat("thanks\r\n", 140_000))
 	out, stderr, err = authority.try("", "network", "enroll", file)
 	if check(t, err); strings.Count(out, "\n") != 2 || !strings.Contains(stderr, file+":5: the request of a is on line 2 too") || out != authority.do("network", "enroll", file) {
 		t.Fatalf("got %s\n%s", out, stderr)
@@ -297,6 +314,26 @@ func TestInvitationsExpireAndCanBeWithdrawnOrDeclined(t *testing.T) {
 	}
 }
 
+func TestAnInvitationKeepsOutOfTheOwnersMailAndEndsWithARemoval(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	members := line(t, 3)
+	a, b := members[0], members[2]
+	a.do("send", b.name, "hello", "--wait")
+	b.kill()
+	a.do("friend", "invite", b.name)
+	eventually(t, "its letter", func() bool { return a.status().Mail.Pending == 1 })
+	if list := a.do("outbox"); strings.Contains(list, b.name) {
+		t.Errorf("a program sees a letter that none sent: %s", list)
+	}
+	a.do("friend", "add", b.do("friend", "card"))
+	a.do("send", b.name, "we are safe", "--couriers")
+	time.Sleep(10 * time.Second) // no courier is asked sooner
+	eventually(t, "a courier", func() bool { return strings.Contains(a.do("outbox"), "carried by") })
+	a.do("friend", "remove", b.name)
+	a.awaitInvitation(b.name, client.InvitationWithdrawn)
+}
+
 func TestANodeOf891f273SeesNothingOfAnInvitation(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
@@ -323,5 +360,5 @@ func TestJoiningInABrowser(t *testing.T) {
 	authority := newAuthority(t)
 	harbor, school := enroll(authority, "harbor"), enroll(authority, "school")
 	befriend(harbor, school)
-	browse(t, "joining.test.js", map[string]*member{"harbor": harbor, "school": school}, authority, prepare(t, "home").place)
+	browse(t, "joining.test.js", map[string]*member{"harbor": harbor, "school": school}, authority, prepare(t, "home").place, prepare(t, "cabin").place)
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/text/unicode/norm"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/access"
@@ -69,12 +70,14 @@ func (u setup) name(r *http.Request) (any, error) {
 	return done, u.Name(u.dir, name)
 }
 
+// A joining is the body of a call with a certificate.
+type joining struct{ Text, Token, Passphrase string }
+
 // certificate finds the node's own in a call.
-func (u setup) certificate(r *http.Request) (m identity.Membership, token string, _ error) {
-	var given struct{ Text, Token string }
+func (u setup) certificate(r *http.Request) (m identity.Membership, given joining, _ error) {
 	body, err := readBody(r, folder.MaxText, tooLarge(folder.MaxText))
 	if err != nil {
-		return m, "", err
+		return m, given, err
 	}
 	request, err := folder.Request(u.dir)
 	if err == nil {
@@ -84,12 +87,12 @@ func (u setup) certificate(r *http.Request) (m identity.Membership, token string
 		m, err = identity.ParseMembershipOf(request, given.Text)
 	}
 	if err != nil {
-		return m, "", badRequest("%v", err)
+		return m, given, badRequest("%v", err)
 	}
 	if c := m.Certificate; c.Name != request.Name() || c.Keys != request.Keys() {
-		return m, "", badRequest("the certificate is for another node, called %s", c.Name)
+		return m, given, badRequest("the certificate is for another node, called %s", c.Name)
 	}
-	return m, given.Token, nil
+	return m, given, nil
 }
 
 // check says which network a certificate would join.
@@ -98,13 +101,18 @@ func (u setup) check(r *http.Request) (any, error) {
 	return client.Code{Name: string(m.Certificate.Name), Network: m.Network.String()}, err
 }
 
+// join answers with a backup, if there is a passphrase. No other call does, so nobody can take the key unnoticed.
 func (u setup) join(r *http.Request) (any, error) {
-	m, token, err := u.certificate(r)
+	var backup string
+	m, given, err := u.certificate(r)
+	if err == nil && given.Passphrase != "" {
+		backup, err = u.Backup(u.dir, m, norm.NFC.String(strings.TrimSpace(given.Passphrase)))
+	}
 	if err == nil {
-		err = u.Finish(u.dir, m, token)
+		err = u.Finish(u.dir, m, given.Token)
 	}
 	if err != nil {
 		return nil, orElse(err, http.StatusConflict, "not_added")
 	}
-	return done, nil
+	return client.Code{Name: string(m.Certificate.Name), Line: backup}, nil
 }

@@ -64,18 +64,15 @@ func (d desk) send(now time.Duration, offer mail.Offer, done func(mail.Accepted,
 	d.node.Send(now, d.signed(offer), done)
 }
 
-// foreign returns a test for the ids of letters that are somebody else's. The owner has those of people who have left.
+// foreign returns a test for the ids of letters that are somebody else's, or the porter's. The owner has those of people who have left.
 func (d desk) foreign(now time.Duration) func(id string) bool {
 	if d.Tray.Personal() {
 		return func(id string) bool { return letter.AuthorOf(id) != d.Tray }
 	}
 	all, _ := d.node.People().All(now) // a closed node shows no letter either
 	return func(id string) bool {
-		if len(all) == 0 {
-			return false
-		}
 		author := letter.AuthorOf(id)
-		return slices.ContainsFunc(all, func(p mail.Person) bool { return p.Tray == author })
+		return author == mail.PorterTray || slices.ContainsFunc(all, func(p mail.Person) bool { return p.Tray == author })
 	}
 }
 

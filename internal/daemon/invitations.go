@@ -34,7 +34,8 @@ type invitations struct {
 // startPorter has the invitations tended until ctx ends.
 func (d *daemon) startPorter(ctx context.Context) {
 	p, tray := &d.invitations, desk{d, mail.Person{Name: mail.Porter, Tray: mail.PorterTray}}
-	p.Node, p.Self, p.wake = lodge{tray}, d.settings.Membership, make(chan struct{}, 1)
+	d.locked(func() { p.wake = make(chan struct{}, 1) })
+	p.Node, p.Self = lodge{tray}, d.settings.Membership
 	go func() {
 		const lastPause = 10 * time.Second
 		for wait := porterPause; pause(ctx, porterPause); {

@@ -30,7 +30,7 @@ func Run(ctx context.Context, options Options) error {
 	go func() { result <- runBoots(ctx, options, logger) }()
 	select {
 	case err := <-result:
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && !errors.Is(err, errRestored) {
 			return err
 		}
 	case <-ctx.Done():

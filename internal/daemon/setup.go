@@ -28,6 +28,9 @@ func SetupLinks(setup folder.Setup) (links []string) {
 	return links
 }
 
+// errRestored ends a run without a failure.
+var errRestored = errors.New("the node was restored")
+
 // awaitSetup serves that page until the node has joined, if its folder asks for that.
 func awaitSetup(ctx context.Context, dir string, logger *log.Logger) error {
 	path := filepath.Join(dir, folder.SetupFile)
@@ -41,6 +44,10 @@ func awaitSetup(ctx context.Context, dir string, logger *log.Logger) error {
 		if err != nil {
 			return fmt.Errorf(`%w; free that address, or give another to "voltmesh setup --address"`, err)
 		}
+		held, err := folder.HoldSetup(dir)
+		if err != nil {
+			return errors.Join(err, listener.Close())
+		}
 		for _, link := range SetupLinks(setup) {
 			logger.Printf("to set up this node, open %s", link)
 		}
@@ -49,8 +56,16 @@ func awaitSetup(ctx context.Context, dir string, logger *log.Logger) error {
 		for !folder.Joined(dir) && folder.IsNew(dir) && pause(ctx, setupPoll) {
 		}
 		listener.Close()
-		if shutDown(server); !folder.IsNew(dir) { // it would catch up without the friends that its backup lacks
+		shutDown(server)
+		restored := !folder.IsNew(dir) // it would catch up without the friends that its backup lacks
+		if restored {
 			logger.Print("the node was restored: add the friends that it gained after the backup, and then restart it")
+		}
+		// "systemctl start" does nothing to a service that waits, and procd would at once start one that ends.
+		if restored && os.Getenv("INVOCATION_ID") != "" {
+			return errRestored // the hold ends with the process
+		}
+		if held.Close(); restored {
 			<-ctx.Done()
 		}
 	}

@@ -128,7 +128,14 @@ func (p *Porter) describe(t *talk, now time.Time) client.Invitation {
 			i.State, i.Text = client.InvitationSent, "%s has the invitation, and has not answered yet"
 		case mail.Failed:
 			i.State, i.Text = client.InvitationUndelivered, "the invitation did not reach %s, which may need an upgrade: swap cards instead"
+			if outcome.Reason != mail.Expired {
+				i.Text = "the invitation may not have reached %s: invite it again, or swap cards"
+			}
 		}
+	}
+	if t.Stage == friends && !p.Node.Friends()[t.Name] {
+		i.Text += ", and is not connected. If that lasts while it is on, it has removed this node, or neither can dial the other, as behind two NATs: " +
+			"have one router forward the node's UDP port, put that address on its card, and invite again"
 	}
 	i.Name, i.Text, i.Address = string(t.Name), fmt.Sprintf(i.Text, t.Name), t.Address
 	if err := p.trouble[t.Name]; err != nil && t.Stage == agreed {

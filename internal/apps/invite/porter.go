@@ -37,6 +37,7 @@ type Node interface {
 	// Friends says of each whether its link is up.
 	Friends() map[identity.Name]bool
 	Befriend(identity.Card) error
+	RemoveFriend(identity.Name) error
 }
 
 // A Porter keeps one node's invitations. It saves each step before it acts on it, so a crash only makes it repeat one.
@@ -74,14 +75,15 @@ func (b *book) count(counts func(*talk) bool) (n int) {
 	return n
 }
 
-func (b *book) tidy(now time.Time) {
+func (b *book) tidy(now time.Time, present map[identity.Name]bool) {
 	var kept []talk
 	surplus := b.count(func(t *talk) bool { return t.Stage != "" }) - mostTalks
 	for _, t := range b.Talks {
 		if t.Stage == "" {
 			continue
 		}
-		if t.age(now) || surplus > 0 && !t.open() && t.Owed != sayWelcome {
+		_, listed := present[t.Name]
+		if t.follow(now, listed); t.age(now) || surplus > 0 && !t.open() && t.Owed != sayWelcome && !t.Undo {
 			surplus--
 		} else {
 			kept = append(kept, t)
@@ -102,7 +104,7 @@ func (p *Porter) read(now time.Time) (book, error) {
 		}
 	}
 	b := *p.saved
-	b.tidy(now)
+	b.tidy(now, p.Node.Friends())
 	return b, nil
 }
 
@@ -115,7 +117,7 @@ func (p *Porter) edit(change func(b *book, now time.Time) error) ([]talk, error)
 	if err == nil {
 		err = change(&b, now)
 	}
-	if b.tidy(now); err != nil || slices.Equal(b.Talks, p.saved.Talks) {
+	if b.tidy(now, p.Node.Friends()); err != nil || slices.Equal(b.Talks, p.saved.Talks) {
 		return b.Talks, err
 	}
 	data, _ := json.Marshal(b)
@@ -126,12 +128,13 @@ func (p *Porter) edit(change func(b *book, now time.Time) error) ([]talk, error)
 	return b.Talks, nil
 }
 
-// Tend reads letters, adds friends, and sends what is owed. It is due at a start, when the tray grows, and after an owner's
-// call. It reports whether it read any, since there may be more.
+// Tend reads letters, adds friends, and sends what is owed. It is due at a start, when the tray grows or the friends change,
+// and after an owner's call. It reports whether it read any, since there may be more.
 func (p *Porter) Tend() (busy bool, _ error) {
 	letters, cursor, closed := p.Node.Letters()
 	if closed != nil {
-		return false, closed
+		_, err := p.edit(func(*book, time.Time) error { return nil }) // the friends may change meanwhile
+		return false, errors.Join(closed, err)
 	}
 	_, err := p.edit(func(b *book, now time.Time) error { b.hear(now, letters); return nil })
 	if err == nil && len(letters) > 0 {
@@ -172,6 +175,9 @@ func (p *Porter) addFriends(b *book, now time.Time) (failures error) {
 	p.trouble = map[identity.Name]error{}
 	for i := range b.Talks {
 		t := &b.Talks[i]
+		if t.Undo {
+			failures = errors.Join(failures, p.undo(t))
+		}
 		if t.Stage != agreed {
 			continue
 		}
@@ -183,6 +189,15 @@ func (p *Porter) addFriends(b *book, now time.Time) (failures error) {
 		}
 	}
 	return failures
+}
+
+// undo removes a friend who withdrew before it had this node's card. It would never link, and every catch-up would wait for it.
+func (p *Porter) undo(t *talk) (err error) {
+	if linked, listed := p.Node.Friends()[t.Name]; listed && !linked {
+		err = p.Node.RemoveFriend(t.Name)
+	}
+	t.Undo = err != nil
+	return err
 }
 
 // befriend drops a card's radios, since those name devices of this machine, and no owner has looked at the card.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,6 +63,8 @@ func (h *home) Load() ([]byte, error)                { return h.file, nil }
 func (h *home) Save(data []byte) error               { return h.do(func() { h.file, h.saves = data, h.saves+1 }) }
 func (h *home) Sent(id string) (mail.Outcome, error) { return h.sent[id], nil }
 func (h *home) Befriend(c identity.Card) error       { return h.do(func() { h.added = append(h.added, c) }) }
+
+func (h *home) RemoveFriend(identity.Name) error { return h.do(func() { h.added = nil }) }
 
 func (h *home) Letters() ([]mail.Message, string, error) {
 	return h.tray, strconv.Itoa(len(h.tray)), nil
@@ -196,6 +199,56 @@ func TestALateAcceptanceMakesNoFriendOnEitherSide(t *testing.T) {
 		if b.now = b.now.Add(Life); b.state() != "" {
 			t.Error("it is never forgotten")
 		}
+	}
+}
+
+func TestAnAcceptanceThatIsWithdrawnLateLeavesNoFriendOnOneList(t *testing.T) {
+	for fuse := range 40 {
+		for _, byCard := range []string{"", "a", "b"} {
+			a, b := newHome("a"), newHome("b")
+			a.Invite("b", "192.0.2.1:7117", Life)
+			settle(a, b)
+			b.Accept("a", "")
+			switch byCard {
+			case "a":
+				a.Befriend(identity.Card{Membership: b.Self})
+			case "b":
+				b.Befriend(identity.Card{Membership: a.Self})
+			}
+			for range 2 { // the acceptance, and then the no
+				b.Tend()
+				b.deliver(a)
+				a.fuse = fuse
+				a.Tend()
+				a.restart()
+				b.End("a")
+			}
+			if settle(a, b); (byCard == "") != (len(a.added)+len(b.added) == 0) || byCard == "b" && fuse == 39 && len(a.added) == 0 {
+				t.Fatalf("killed at step %d, with a card at %q, they have %d and %d friends:\n%s\n%s", fuse, byCard, len(a.added), len(b.added), a.file, b.file)
+			}
+		}
+	}
+}
+
+func TestRemovingAFriendTakesBackTheYesToIt(t *testing.T) {
+	a, b := newHome("a"), newHome("b")
+	a.Invite("b", "192.0.2.1:7117", Life)
+	a.Befriend(identity.Card{Membership: b.Self})
+	settle(a, b)
+	a.RemoveFriend("b")
+	a.restart()
+	b.Accept("a", "")
+	b.Tend()
+	b.deliver(a)
+	if settle(a, b); len(a.added)+len(b.added) > 0 || b.state() != client.InvitationWithdrawn {
+		t.Fatalf("they have\n%s\n%s", a.file, b.file)
+	}
+	a.Invite("b", "192.0.2.1:7117", Life)
+	settle(a, b)
+	b.Accept("a", "")
+	settle(a, b)
+	if all, _ := a.All(); len(a.added) != 1 || len(b.added) != 1 || !strings.Contains(all[0].Text, "two NATs") {
+		t.Errorf("after a new yes, and with no link, it has %+v", all)
 	}
 }
 

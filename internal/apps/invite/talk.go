@@ -41,6 +41,7 @@ type letter struct {
 	Card     string `json:"card,omitempty"`
 	ForS     uint32 `json:"for_s,omitempty"`
 	MustDial bool   `json:"must_dial,omitempty"` // the inviter has no address
+	Listed   bool   `json:"listed,omitempty"`    // the sender of a no has the receiver as a friend all the same
 }
 
 func readLetter(body []byte) (l letter, ok bool) {
@@ -75,6 +76,10 @@ type talk struct {
 	TheyMustDial bool
 	Card         string // theirs
 
+	Listed bool // the name has been on the friend list while this owner's word stood
+	Adds   bool // it was not there when its card came
+	Undo   bool // so it must come off again, since the other's word is gone
+
 	Owed string // what is still to be said to them
 	Key  string // of that letter, so that a crash does not double it
 	Sent string // the id of the letter before it
@@ -99,7 +104,7 @@ func (t *talk) owe(say string) { t.Owed, t.Key = say, rand.Text() }
 // yes is the owner's word.
 func (t *talk) yes(now time.Time, address string, life time.Duration) {
 	if t.Address = address; !t.willing() {
-		t.Mine = rand.Text()
+		t.Mine, t.Listed, t.Adds, t.Undo = rand.Text(), false, false, false
 	}
 	switch t.Stage {
 	case agreed:
@@ -123,6 +128,16 @@ func (t *talk) no(now time.Time) {
 	t.owe(sayNo)
 }
 
+// follow takes whether the name is on the friend list. To remove a friend is to take back every yes to it.
+func (t *talk) follow(now time.Time, listed bool) {
+	if t.willing() {
+		if t.Listed && !listed {
+			t.no(now)
+		}
+		t.Listed = listed
+	}
+}
+
 // hear takes a letter of that age. It answers only a name about which the owner has spoken.
 func (t *talk) hear(now time.Time, l letter, age time.Duration) {
 	toMine := l.Yours != "" && l.Yours == t.Mine
@@ -132,6 +147,7 @@ func (t *talk) hear(now time.Time, l letter, age time.Duration) {
 	case sayAccept, sayWelcome:
 		if toMine && t.willing() {
 			t.Stage, t.Theirs, t.Card, t.Owed = agreed, l.Mine, l.Card, ""
+			t.Adds = t.Adds || !t.Listed
 			if l.Say == sayAccept {
 				t.owe(sayWelcome)
 			}
@@ -144,8 +160,9 @@ func (t *talk) hear(now time.Time, l letter, age time.Duration) {
 	case sayNo:
 		if toMine && t.Stage == invited {
 			t.end(refused, now)
-		} else if t.open() && (toMine || l.Mine != "" && l.Mine == t.Theirs) {
+		} else if undo := t.Adds && !l.Listed; (t.open() || t.Stage == friends && undo) && (toMine || l.Mine != "" && l.Mine == t.Theirs) {
 			t.end(recalled, now)
+			t.Undo = undo
 		}
 	}
 }
@@ -186,10 +203,13 @@ func (t *talk) offer(self identity.Membership) mail.Offer {
 		l.ForS, l.MustDial = uint32(t.For/time.Second), t.Address == ""
 	case sayAccept, sayWelcome:
 		l.Card = identity.Card{Membership: self, Address: t.Address}.String()
+	case sayNo:
+		l.Listed = t.Listed
 	}
 	body, _ := json.Marshal(l)
 	return mail.Offer{
 		To: t.Name, Fields: mail.Fields{Person: mail.Porter, FromPerson: mail.Porter}, Author: mail.PorterTray,
 		Body: body, IdempotencyKey: t.Key, Deadline: cmp.Or(time.Duration(l.ForS)*time.Second, mail.MaxDeadline),
+		Couriers: mail.WithCouriers, // or no later mail to that name could have them
 	}
 }

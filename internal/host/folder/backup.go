@@ -214,6 +214,13 @@ func (b Backup) Restore(dir string) error {
 	if err := MakeDir(dir); err != nil {
 		return err
 	}
+	defer func() {
+		if !IsNew(dir) {
+			if held, err := HoldSetup(dir); err == nil {
+				held.Close()
+			}
+		}
+	}()
 	return editing(dir, func() error {
 		var lacking []string
 		for _, name := range backupFiles {

@@ -3,12 +3,16 @@ package folder
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"harborline.example/voltmesh/internal/identity"
 )
 
 // mostFaults is how many of a file's mistakes are named at once.
 const mostFaults = 50
+
+// ReadRequests is DecodeText with room for a whole coast: 40,000 requests take 10 MB.
+func ReadRequests(path string, file io.Reader) (string, error) { return decodeText(path, file, 32<<20) }
 
 // EnrollAll is Enroll for each request in a file's text. A name is given for good, so one mistake refuses them all.
 // A request that is there twice is no mistake, and gets one certificate and a remark.

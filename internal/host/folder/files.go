@@ -48,10 +48,12 @@ func ReadText(path string) (string, error) {
 const MaxText = maxFile
 
 // DecodeText is ReadText for a file that is open.
-func DecodeText(path string, file io.Reader) (string, error) {
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFile+1))
-	if len(text) > maxFile {
-		return "", fmt.Errorf("%s is larger than 1 MiB", path)
+func DecodeText(path string, file io.Reader) (string, error) { return decodeText(path, file, maxFile) }
+
+func decodeText(path string, file io.Reader, most int) (string, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), int64(most)+1))
+	if len(text) > most {
+		return "", fmt.Errorf("%s is larger than %d MiB", path, most>>20)
 	}
 	return string(text), err
 }

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/identity"
@@ -77,6 +80,11 @@ func ReadSetup(dir string) (s Setup, _ error) {
 	return s, err
 }
 
+// HoldSetup is for the node that serves the page. A restore does not return until it has let go.
+func HoldSetup(dir string) (io.Closer, error) {
+	return lock(filepath.Join(dir, SetupFile), unix.LOCK_EX)
+}
+
 // Request returns that of a node that has a name.
 func Request(dir string) (identity.Request, error) {
 	s, err := readSettings(dir)
@@ -112,6 +120,19 @@ func (setup Setup) Name(dir string, name identity.Name) error {
 		_, err = Init(dir, name, setup.Listen, setup.API)
 	}
 	return err
+}
+
+// Backup returns a sealed one that has the certificate which Finish is about to store.
+func (Setup) Backup(dir string, m identity.Membership, passphrase string) (string, error) {
+	b, err := NewBackup(dir)
+	if err != nil {
+		return "", err
+	}
+	if b.Joined() || !IsNew(dir) {
+		return "", errSetUp
+	}
+	b.Files[CertificateFile] = m.String() + "\n"
+	return b.Seal(passphrase)
 }
 
 // Finish is Join, and lets the browser that has chosen a token go on where it is. The certificate is saved last, so a

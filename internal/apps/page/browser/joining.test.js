@@ -1,6 +1,7 @@
 // A new node is set up and gets its friends from a phone on plain HTTP. Every code is read from a picture of the screen.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { after, test } from "node:test";
 import decodeQR from "qr/decode.js";
 import { browser, complaints, goTo, inspect, open, otherName, phone, routeOnce, run, see, visit, voltmesh } from "./rig.js";
@@ -89,6 +90,11 @@ test("the node gets its name by one scanned exchange, though the last answer is 
   await see(home, "#join output", "home-12 of the network harborline");
   await inspect(home, "setup-join");
 
+  await home.getByLabel("Passphrase for a backup").fill("short");
+  await home.getByRole("button", { name: "Join" }).click();
+  await see(home, "#join output", "at least 12");
+  await home.getByLabel("Passphrase for a backup").fill("");
+
   await routeOnce(home, "**/setup/join", (route) =>
     route.fetch({ url: route.request().url().replace(otherName, "127.0.0.1") }).then(() => route.abort()),
   );
@@ -162,4 +168,17 @@ test("the owner's link opens a second phone, and the setup link no longer does",
   await home.getByRole("button", { name: "Copy link" }).click();
   await second.goto(await home.getByLabel("Your link").inputValue());
   await see(second, "#summary", "2 of 2");
+});
+
+test("a node that joins with a passphrase gives its backup", async () => {
+  const cabin = await visit((await voltmesh("cabin", ["setup"])).replace("127.0.0.1", otherName), phone);
+  await cabin.getByLabel("This node's name").fill("cabin");
+  await cabin.getByRole("button", { name: "Next" }).click();
+  await cabin.getByLabel("Passphrase for a backup").fill("five random words are good");
+  await cabin.locator("#certificate").fill(await voltmesh("authority", ["network", "enroll", await cabin.inputValue("#own-request")]));
+  const [backup] = await Promise.all([cabin.waitForEvent("download"), cabin.getByRole("button", { name: "Join" }).click()]);
+  assert.match(await readFile(await backup.path(), "utf8"), /^-----BEGIN AGE ENCRYPTED FILE/);
+  await inspect(cabin, "setup-backup");
+  await cabin.getByRole("button", { name: "Go on" }).click();
+  await see(cabin, "#links", "No friends yet");
 });

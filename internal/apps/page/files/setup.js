@@ -94,13 +94,22 @@ onSubmit("ask", () => copy(request));
 offerScan("join", takeCertificate);
 certificate.addEventListener("paste", () => setTimeout(() => attempt("join", () => takeCertificate(certificate.value))));
 
+let joined = false;
+
 onSubmit("join", async () => {
+  if (joined) return enter();
   // The browser chooses its token and keeps it first, so that a lost answer cannot lock the owner out.
   const token = localStorage.getItem("chosen") ?? crypto.getRandomValues(new Uint32Array(5)).join("-");
   localStorage.setItem("chosen", token);
-  const body = JSON.stringify({ text: certificate.value, token });
-  await ask("POST", "/join", { body }).catch((error) => isWrongSecret(error) || Promise.reject(error));
-  await enter();
+  const passphrase = find("passphrase", HTMLInputElement).value;
+  const body = JSON.stringify({ text: certificate.value, token, passphrase });
+  const backup = await ask("POST", "/join", { body }).catch((error) => (isWrongSecret(error) ? null : Promise.reject(error)));
+  if (!passphrase) return enter();
+  [joined, part("go-on").textContent] = [true, "Go on"];
+  if (!backup) throw new Error('the node has joined, but its backup was lost on the way: make one with "voltmesh backup"');
+  const href = URL.createObjectURL(new Blob([backup.line], { type: "application/octet-stream" }));
+  Object.assign(part("backup"), { href, download: `${backup.name}.backup`, hidden: false }).click();
+  return `The node has joined. Check that you have the file ${backup.name}.backup, and write the passphrase down.`;
 });
 
 const purposes = new Map([
