@@ -91,6 +91,7 @@ func (s *script) Way(time.Duration, identity.Name) (field.Limit, bool) {
 func (*script) Unanswered(time.Duration, identity.Name)                   {}
 func (*script) Queued(identity.Name) int                                  { return 0 }
 func (*script) Hurry(time.Duration, identity.Name)                        {}
+func (*script) Turn(now, _, _, _ time.Duration) time.Duration             { return now }
 func (*script) Slowness(time.Duration) time.Duration                      { return 0 }
 func (*script) Tightest() field.Limit                                     { return field.Limit{} }
 func (*script) Room() bool                                                { return true }

@@ -26,6 +26,9 @@ const (
 	spareBurst = 4
 	spareGap   = time.Second
 
+	// Mail that has waited longer would gain little, and after an outage there is much of it.
+	worthHaste = 3 * time.Second
+
 	// A look-up on quick links and processors takes no longer.
 	quick = 100 * time.Millisecond
 )
@@ -90,10 +93,10 @@ func (q *queue) hearAcks(now time.Duration, a *letter.Answer) (newest mark.Mark,
 
 // toDraft returns the next letter that should go ahead, or nil.
 func (q *queue) toDraft(now time.Duration) *message {
-	if q.to.earlier || !q.idle(now) {
+	m := q.open.first
+	if m == nil || q.to.earlier || !q.idle(now) || q.o.log.Clock(now) > m.accepted+worthHaste {
 		return nil
 	}
-	m := q.open.first
 	for m != nil && (m.bound || m.draftedAt != 0 || m.shared != 0 || m.size < leastDraft || letter.Count(m.size) > fewPieces || m.passed()) {
 		m = m.after
 	}

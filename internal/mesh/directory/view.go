@@ -26,6 +26,8 @@ type view struct {
 	landmarks  []wire.ID // by rank
 	digest     uint64    // of those
 	grouping   grouping
+	listed     uint64 // the table's LandmarkChanges then
+	heals      heals
 	reviewedAt time.Duration
 	reviewAt   time.Duration
 }
@@ -36,6 +38,10 @@ func (v *view) reviewSoon(now time.Duration) {
 
 // listLandmarks keeps the list sorted, and sorts only if its members have changed.
 func (v *view) listLandmarks(now time.Duration) {
+	if v.listed == v.relay.Fields.LandmarkChanges {
+		return
+	}
+	v.listed = v.relay.Fields.LandmarkChanges
 	var sum uint64
 	for id := range v.relay.Fields.Landmarks() {
 		sum += wire.Mix(uint64(id))
@@ -50,7 +56,7 @@ func (v *view) listLandmarks(now time.Duration) {
 	}
 	slices.Sort(v.landmarks)
 	v.grouping.review(v.landmarks)
-	if len(v.landmarks) > had+1+had/8 { // a cut has healed, and the first link that is back should not take all that has waited
+	if v.heals.note(now, had, len(v.landmarks)); manyMore(had, len(v.landmarks)) { // a cut has healed, and the first link that is back should not take all that has waited
 		v.relay.Links.Redial(now)
 	}
 }

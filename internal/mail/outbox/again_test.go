@@ -1,0 +1,63 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/post"
+)
+
+// healed has one letter wait for a route for 10 s, and then gives it a turn in 15 s.
+func healed(t *testing.T, offer mail.Offer) *script {
+	s := newScript(t)
+	s.absent, offer.To = true, "far"
+	m, err := s.o.accept(s.Now, s.Now, &offer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.numbers = append(s.numbers, m.number)
+	s.Wait(10 * time.Second)
+	s.absent, s.turn = false, 15*time.Second
+	s.o.Reachable(s.Now, "far", false)
+	return s
+}
+
+func TestMailTakesItsTurnAfterAHealAsFarAsItCanAfford(t *testing.T) {
+	const step = 100 * time.Millisecond
+	short := make([]byte, 200)
+	for name, c := range map[string]struct {
+		offer mail.Offer
+		wait  time.Duration
+	}{
+		"ordinary":   {mail.Offer{Body: short, Deadline: time.Hour}, 15 * time.Second},
+		"urgent":     {mail.Offer{Body: short, Deadline: time.Hour, Urgent: true}, 0},
+		"large":      {mail.Offer{Body: make([]byte, 60_000), Deadline: time.Hour}, post.BriefTurns},
+		"nearly due": {mail.Offer{Body: short, Deadline: 18 * time.Second}, 4 * time.Second},
+	} {
+		s := healed(t, c.offer)
+		began := s.Now
+		for len(s.requests) == 0 && s.Now < began+time.Minute {
+			s.Wait(step)
+		}
+		if waited := s.Now - began; (waited-c.wait).Abs() > step || len(s.drafts) > 0 {
+			t.Errorf("%s: it left after %v and %d drafts, want %v and none", name, waited, len(s.drafts), c.wait)
+		}
+	}
+}
+
+func TestANewLetterEndsTheWaitForATurn(t *testing.T) {
+	s := healed(t, mail.Offer{Body: []byte("old"), Deadline: time.Hour})
+	s.Wait(time.Second)
+	s.sent("")
+	s.offer(1, 10, time.Hour)
+	s.Wait(10 * time.Millisecond)
+	s.sent("1.0 after 0, 2.0 after 1")
+}
+
+func TestADraftIsTakenForLostWithItsQuestion(t *testing.T) {
+	s := newDraftScript(t)
+	s.Wait(time.Second)
+	s.answerQuestions()
+	s.sent("1.0 after 0, 1.1 after 0")
+}

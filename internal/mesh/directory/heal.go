@@ -1,0 +1,90 @@
+package directory
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/field"
+)
+
+// When a cut heals, all the mail that it held up could leave at once. It would fill the first link that is back, and any
+// processors that nodes share, and fresh mail would wait seconds behind it. So in a large network it leaves in turns.
+const (
+	// Mail that has waited no longer is fresh.
+	freshFor = 3 * time.Second
+	// By then most links of the cut are back.
+	firstTurn = 500 * time.Millisecond
+	// BriefTurns is how long the turns take if processors have time to spare.
+	BriefTurns = 2 * time.Second
+
+	healPause = 2 * time.Second
+
+	// With this much slowness the turns wait for the new fields' adverts to pass, and take up to longTurns, less a letter's three crossings.
+	healSlowness = 20 * time.Millisecond
+	advertsPass  = 2 * time.Second
+	longTurns    = 20 * time.Second
+)
+
+// A heal is a return of landmarks, with no pause of healPause in it.
+type heal struct {
+	before, after int // in reach
+	at, lastAt    time.Duration
+	slow          bool // processors have been since
+}
+
+func (h *heal) large() bool { return h.before > 0 && manyMore(h.before, h.after) }
+
+// heals are the latest, and the one that gives the turns. A few landmarks may come at any time, and do not end those of a large one.
+type heals struct{ latest, ruling *heal }
+
+// note takes a new number of landmarks.
+func (hs *heals) note(now time.Duration, had, has int) {
+	if has <= had {
+		return
+	}
+	if hs.latest == nil || now >= min(hs.latest.lastAt+healPause, hs.latest.at+longTurns) {
+		hs.latest = &heal{before: had, at: now}
+	}
+	h := hs.latest
+	h.after, h.lastAt = max(h.after, has), now
+	if hs.ruling == nil || h.large() || !hs.ruling.large() || now >= hs.ruling.at+longTurns {
+		hs.ruling = h
+	}
+}
+
+func manyMore(had, has int) bool { return has > had+1+had/8 }
+
+// delay is the place in the turns of mail that has waited so long. If a share p of the nodes was on this side, the mail
+// that was held up each second goes with p(1-p). So the network clears it at the same pace after any cut: about that of its usual mail.
+func (h *heal) delay(waited time.Duration) time.Duration {
+	p := float64(h.before) / float64(h.after)
+	return time.Duration(float64(waited) * p * (1 - p) * 2 / 3)
+}
+
+// Turn is when mail may leave that had no route from one time until another. It is no more than most after the heal, and may have passed.
+// The turns grow while more landmarks return, so it is to be asked again then.
+func (v *view) Turn(now, since, until, most time.Duration) time.Duration {
+	if until < since+freshFor {
+		return now
+	}
+	v.listLandmarks(now)
+	h := v.heals.ruling
+	if h == nil || h.at < since+freshFor || h.at > until || now >= h.at+longTurns || v.small() {
+		return now
+	}
+	first, last := firstTurn, BriefTurns
+	if h.slow = h.slow || v.slowness(now) >= healSlowness; h.slow && h.large() {
+		first, last = advertsPass, max(last, longTurns-3*v.longestCrossing())
+	}
+	if last = min(last, most); last <= 0 {
+		return now
+	}
+	first = min(first, last/4)
+	return h.at + first + h.delay(h.at-since)%(last-first)
+}
+
+func (v *view) longestCrossing() (longest time.Duration) {
+	for _, level := range v.relay.Fields.Landmarks() {
+		longest = max(longest, (field.Top - level).Travel())
+	}
+	return longest
+}
