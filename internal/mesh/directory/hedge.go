@@ -33,7 +33,7 @@ func (l *lookups) hedge(now time.Duration, q *lookup) {
 	l.timed.Set(q, q.nextAt)
 	others := slices.DeleteFunc(l.askable(q.id), func(id wire.ID) bool { return slices.Contains(q.unanswered, id) || l.crowded(id) })
 	if q.unanswered != nil && len(others) > 0 && l.hedges.Take(now, 1, hedgeBurst, hedgeGap) == 0 {
-		l.sendQuestion(now, relay.Address{ID: others[0]}, q.id, uint64(wire.Bit(q.doubt, wantsNews))|absence)
+		l.sendQuestion(now, relay.Address{ID: others[0]}, q.id, uint64(wire.Bit(q.doubt, wantsNews)|wire.Bit(!l.user.Knows(q.id), introduces))|absence)
 		l.hedgeSoon(now, q, others[0])
 	}
 }
