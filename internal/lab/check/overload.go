@@ -29,8 +29,8 @@ func wireBytes(body int) int { return body + max(1, (body+pieceBytes-1)/pieceByt
 const maxCutSearches = 100
 
 // overload finds the cuts between two nodes, and plays the traffic through a perfect queue in front of each.
-// It tries the links of either end, those of either end's town, the narrowest cut between the two, and the links that
-// lead into the destination's islands.
+// It tries the links of either end, those of either end's town, those of each town that every way crosses, the narrowest
+// cut between the two, and the links that lead into the destination's islands.
 type overload struct {
 	s        *scenario.Scenario
 	edges    [][]scenario.Edge
@@ -90,7 +90,7 @@ func (o *overload) search(from, to int, at time.Duration) bool {
 			capacities[link] = goodput(l)
 		}
 	}
-	for _, inside := range append(o.shores(from, to, capacities), narrowest(o.edges, from, to, capacities)) {
+	for _, inside := range append(slices.Concat(o.shores(from, to, capacities), o.passes(from, to, capacities)), narrowest(o.edges, from, to, capacities)) {
 		o.addCut(inside)
 	}
 	return true
@@ -129,6 +129,21 @@ func (o *overload) shores(from, to int, capacity []float64) (sides [][]bool) {
 		island := spread(o.edges, to, func(e scenario.Edge) bool { return capacity[e.Link] > 0 && o.s.Links[e.Link].KbitPerS >= rate })
 		if !island[from] {
 			sides = append(sides, spread(o.edges, from, func(e scenario.Edge) bool { return capacity[e.Link] > 0 && !island[e.Friend] }))
+		}
+	}
+	return sides
+}
+
+// passes returns the sender's side of the cuts before and behind each town that every way between two nodes passes through.
+func (o *overload) passes(from, to int, capacity []float64) (sides [][]bool) {
+	for town := range o.s.Towns {
+		if town == o.s.Nodes[from].Town || town == o.s.Nodes[to].Town {
+			continue
+		}
+		outside := func(e scenario.Edge) bool { return capacity[e.Link] > 0 && o.s.Nodes[e.Friend].Town != town }
+		if before := spread(o.edges, from, outside); !before[to] {
+			behind := spread(o.edges, to, outside)
+			sides = append(sides, before, spread(o.edges, from, func(e scenario.Edge) bool { return capacity[e.Link] > 0 && !behind[e.Friend] }))
 		}
 	}
 	return sides

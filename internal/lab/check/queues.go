@@ -90,7 +90,10 @@ func (o *overload) play(members []int, inside func(int) bool, rows []int) queues
 	for _, row := range rows {
 		r, d := &o.s.Traffic[row], &demands[row]
 		l := load{at: r.At, bytes: float64(wireBytes(r.Bytes))}
-		if d.offered {
+		if d.offered && len(members) == 1 && r.From == members[0] && len(o.edges[r.From]) > 1 {
+			// Two friends get a copy, and only one of those can also be the letter.
+			offered = append(offered, load{at: r.At, bytes: 2 * l.bytes})
+		} else if d.offered {
 			offered = append(offered, l)
 		}
 		if l.at, l.ends, l.demand = d.joins, [2]int{r.From, r.To}, d; d.accepted {
