@@ -302,3 +302,47 @@ func TestAPieceOfABacklogThatTakesASlowerWayIsNotRepeatedAtOnce(t *testing.T) {
 		t.Error("nothing went again after five")
 	}
 }
+
+// One datagram in ten takes a bridge at which it waits 40 s.
+func TestPiecesThatTakeTheSlowerOfTwoWaysAreNotRepeated(t *testing.T) {
+	r := newRig()
+	r.Add(r.now, 1<<20)
+	r.SetWay(field.Limit{Thin: 6, Load: 9}, true)
+	answers := map[time.Duration][]uint32{}
+	for second := range 300 {
+		for _, serial := range r.fill() {
+			at := r.now + time.Second
+			if serial%10 == 0 {
+				at += time.Duration(min(second/3, 40)) * time.Second
+			}
+			answers[at] = append(answers[at], serial)
+		}
+		r.Delayed(r.now, r.now+time.Second)
+		r.now += time.Second
+		r.ack(true, answers[r.now]...)
+		r.expire()
+	}
+	if len(r.lost) > 0 {
+		t.Errorf("%d of %d datagrams went again", len(r.lost), r.serial)
+	}
+}
+
+func TestLettersThatAreUnderWayDoNotUseUpTheLead(t *testing.T) {
+	const size = 16_000
+	r := newRig()
+	r.rounds(1, 50*ms, false)
+	for range leastLead / size {
+		r.Add(r.now, size)
+		r.Begin(size)
+	}
+	r.Add(r.now, size)
+	if r.Refuse(r.now, size, 250) != 0 {
+		t.Error("a letter is refused behind one that has yet to begin")
+	}
+	for range leastLead / size {
+		r.Add(r.now, size)
+	}
+	if r.Refuse(r.now, size, 250) == 0 {
+		t.Error("a letter is accepted behind a whole lead")
+	}
+}

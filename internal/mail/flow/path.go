@@ -26,7 +26,9 @@ const (
 	// A path that has met a long queue keeps about this much in queues. With more, every way would have the highest price.
 	standingQueue = 120 * time.Millisecond
 	// Pieces of a backlog take several ways, and one that is overtaken may be queued for this much longer.
-	longestOvertaking = 20 * time.Second
+	longestOvertaking = 2 * time.Minute
+	// The slowest round trip is forgotten by a second in each this many.
+	slowestFades = 8
 
 	// AckDelay is the longest that a destination keeps an acknowledgement back, to send it with the verdict.
 	AckDelay     = 200 * time.Millisecond
@@ -49,6 +51,7 @@ type Path[T any] struct {
 	roundTrip, deviation time.Duration
 	leastRoundTrip       time.Duration
 	leastFullTrip        time.Duration // of long datagrams, each of which every relay must hear out
+	slowestTrip          time.Duration // lately
 	ackedSentAt          time.Duration // when the newest datagram that was acknowledged had left
 	ackedAt              time.Duration
 	waitingSince         time.Duration // for an acknowledgement
@@ -116,11 +119,14 @@ func (p *Path[T]) Sent(now time.Duration, serial uint32, size int, cargo T) (asi
 func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, share Share, got func(T)) (progress bool) {
 	p.share = share
 	full, bytes, newest := 2*float64(p.flying) >= p.windowFor(false), 0, time.Duration(-1)
-	asked := true
+	asked, slowest := true, p.slowestTrip-(now-p.ackedAt)/slowestFades
 	p.flights = slices.DeleteFunc(p.flights, func(f flight[T]) bool {
 		acked := slices.Contains(serials, f.serial)
 		if acked {
 			bytes, newest, asked = bytes+f.bytes, f.sentAt, asked && f.question
+			if p.timeouts == 0 {
+				slowest = max(slowest, now-f.sentAt)
+			}
 			if f.bytes >= datagram && p.limit.Thin == 0 { // the smallest window fills a thin way
 				p.leastFullTrip = min(cmp.Or(p.leastFullTrip, wire.Never), now-f.sentAt)
 			}
@@ -138,7 +144,7 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 	}
 	p.pay(now)
 	p.carried = p.carried && slices.ContainsFunc(p.flights, func(f flight[T]) bool { return !f.question })
-	p.answering, p.ackedAt, p.unanswered, p.flying = true, now, 0, p.flying-bytes
+	p.answering, p.ackedAt, p.unanswered, p.flying, p.slowestTrip = true, now, 0, p.flying-bytes, max(0, slowest)
 	if asked && p.timeouts == 0 {
 		p.overtook(now - newest)
 		return true
@@ -167,11 +173,12 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 }
 
 // overtaking is how much longer than a timeout a datagram may take that a later one has passed.
+// The mean round trip would not do: it is mostly that of the quickest way.
 func (p *Path[T]) overtaking() time.Duration {
 	if !p.Congested(p.ackedAt) || p.waiting.cost() <= firstWindow {
 		return 0
 	}
-	return min(2*(p.roundTrip+p.usualWait()), longestOvertaking)
+	return min(2*(max(p.roundTrip, p.slowestTrip)+p.usualWait()), longestOvertaking)
 }
 
 // measure follows RFC 6298. Serials are never reused, so even a late acknowledgement measures a round trip.

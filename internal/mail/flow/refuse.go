@@ -166,7 +166,11 @@ func (p *Path[T]) room(now time.Duration, size, slowestLink int) (room float64, 
 	case p.Limit().Thin > 0:
 		room = max(room, carried(relay.Rate(p.Limit())))
 	default:
-		room, limited = max(room, lead(size, slowestLink)), room > lead(size, slowestLink)
+		least := lead(size, slowestLink)
+		if p.answering && !p.Congested(now) { // what is under way may be that much, on a path that keeps up
+			least += float64(p.begun.bytes)
+		}
+		room, limited = max(room, least), room > least
 	}
 
 	// The destination's share judges all of them, once there is any sign that it matters.

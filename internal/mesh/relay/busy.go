@@ -37,7 +37,7 @@ func (s *samples) anyBusy(now time.Duration) bool {
 	return s.busy(now, s.last[0].to) || s.busy(now, s.last[1].to)
 }
 
-// Busy reports whether a name has much of the mail that this node passes on or takes, and several kB a second.
+// Busy reports whether a name has much of the mail that this node passes on or takes, and several kB a second or a backlog.
 func (r *Relay) Busy(now time.Duration, id wire.ID) bool { return r.samples.busy(now, id) }
 
 // sample counts a packet that is leaving or has arrived.
@@ -45,6 +45,9 @@ func (r *Relay) sample(now time.Duration, p *Packet) {
 	s := &r.samples
 	if p.Kind != Body {
 		return
+	}
+	if p.Old { // a backlog needs every way, however slowly it moves
+		s.bytes += min(p.Behind, sampleEvery)
 	}
 	if s.bytes += p.wireSize(); s.bytes < sampleEvery {
 		return

@@ -25,9 +25,9 @@ func (p *Packet) farFromItsEnd() bool {
 	return p.Progress.Left*maxWireSize > 2*Light && (p.lane() == backlogLane || p.lane() == throngLane)
 }
 
-// promote lets the piece with the best claim change places with one that is next in the lane.
+// promote lets the piece with the best claim change places with one that is next in the lane, unless that letter is nearly through.
 func (l *lane) promote(now time.Duration) {
-	if len(l.packets) < 2 || l.packets[0].Progress.Left == 0 {
+	if len(l.packets) < 2 || !l.packets[0].farFromItsEnd() {
 		return
 	}
 	best, senior := 0, l.pieces%seniorEvery == seniorEvery-1

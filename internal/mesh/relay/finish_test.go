@@ -37,3 +37,19 @@ func TestALetterThatNeverEndsStarvesNoOther(t *testing.T) {
 		t.Errorf("%d of %d pieces of other letters have not crossed", left, honest*pieces)
 	}
 }
+
+func TestALetterOfTwoPiecesKeepsItsTurnAmongOlderOnes(t *testing.T) {
+	r, _ := testRelay()
+	r.ports[0].limit.Load = 9
+	piece := func(from wire.ID, underWay time.Duration) {
+		r.enqueue(0, 0, &Packet{From: from, Payload: make([]byte, 800), Old: true, Progress: Progress{2, underWay}})
+	}
+	for range 50 {
+		piece(2, time.Minute)
+	}
+	r.dequeue(0, 0, nil)
+	piece(4, 0)
+	if a, b := r.dequeue(0, 0, nil), r.dequeue(0, 0, nil); a.From != 4 && b.From != 4 {
+		t.Error("it waits for more than one piece of the other sender")
+	}
+}
