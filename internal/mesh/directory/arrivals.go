@@ -8,11 +8,9 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A round of polls for tens of thousands of names takes minutes of a slow link. Meanwhile the node also asks which names
+// A round of polls for tens of thousands of names takes minutes of a slow link. So a node also asks which names
 // have lately been listed, which costs the same however many are off.
 const (
-	// A round that has lasted this long is slow.
-	slowRound    = 10 * time.Second
 	mostArrivals = 8 * mostPolled
 	// After this many questions in vain, the next nearest landmark is followed.
 	followTries = 2
@@ -66,15 +64,6 @@ func (c *clerk) hearAskArrivals(now time.Duration, from relay.Address, m message
 	}
 	if n := min(len(ids), mostPolled); n > 0 {
 		c.sendListed(now, from, a.count-uint64(len(ids)-n), ids[:n])
-	}
-}
-
-// askArrivals does so if a round is slow, and no more often than the polls' share of the way can carry the answers.
-func (l *lookups) askArrivals(now time.Duration) {
-	p := &l.poll
-	if p.slow = p.slow || now >= p.roundAt+slowRound; p.slow && p.answered && now >= p.arrivalsAt {
-		p.arrivalsAt = now + max(pollGap, l.airtime(p.landmark, mostBody*pollShare)) + l.slowness(now)
-		l.anchoring.ask(now, p.landmark, message{verb: verbArrivals, number: p.arrivals})
 	}
 }
 

@@ -1,9 +1,7 @@
 package directory
 
 import (
-	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -11,7 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// While look-ups stand in line, a node polls its nearest landmark: which of all these names are listed? That takes two or
+// A node that waits for many names polls: which of all these names are listed? That takes two or
 // three bytes a name. The answer is only a hint of which look-ups to ask first.
 const (
 	// A poll names a node by the first bits of its ID, and gives each as the step from the one before.
@@ -20,27 +18,11 @@ const (
 	pollOverhead = 60                     // bytes of a packet on a link
 	pollShare    = 6                      // polls take this part of the way's rate at most
 
-	// The first round waits, since a line of names that are up soon ends by itself.
-	firstPollWait = 500 * time.Millisecond
-	pollGap       = 4 * time.Second // from the start of a round to that of the next, at least
+	pollGap = 4 * time.Second // between rounds
 
-	// A poll's number has this flag until its landmark has answered one.
+	// A poll's number has this flag if it wants an answer even when no name is listed.
 	wantsAnswer = 1
 )
-
-type poll struct {
-	running bool
-	rest    []wire.ID // of this round
-	roundAt time.Duration
-	dueAt   time.Duration
-
-	landmark wire.ID // of the last poll
-	answered bool
-
-	slow       bool   // some round has been
-	arrivals   uint64 // that the landmark has told of
-	arrivalsAt time.Duration
-}
 
 func prefixOf(id wire.ID) uint64 { return uint64(id) >> (8*wire.IDSize - prefixBits) }
 
@@ -61,45 +43,6 @@ func nextPolled(ids *[]wire.ID, d depth) (some []wire.ID) {
 	}
 	some, *ids = (*ids)[:n], (*ids)[n:]
 	return some
-}
-
-func (p *poll) begin(now time.Duration) {
-	if !p.running {
-		p.running, p.dueAt = true, max(p.dueAt, now+firstPollWait)
-	}
-}
-
-// sendPoll sends the next packet of a round, or begins a round if one is needed.
-func (l *lookups) sendPoll(now time.Duration) {
-	p, near := &l.poll, l.anchoring.nearLandmarks()
-	if len(near) == 0 || l.rations[hurriedClass].line.Len()+l.rations[otherClass].line.Len() == 0 {
-		p.running, p.rest, p.slow = false, nil, false
-		return
-	}
-	if p.landmark != near[0] {
-		p.landmark, p.answered, p.arrivals = near[0], false, 0
-	}
-	if len(p.rest) == 0 {
-		p.rest, p.roundAt = slices.Sorted(maps.Keys(l.open)), now
-	}
-	l.askArrivals(now)
-	var body []byte
-	for last, names := uint64(0), 0; len(p.rest) > 0 && names < mostPolled; p.rest = p.rest[1:] {
-		switch q := l.open[p.rest[0]]; {
-		case q == nil || q.listed:
-		case q.expires <= now:
-			l.close(q)
-		default:
-			q.absent, q.polled = q.absent || q.polled && p.answered, true
-			body, last, names = binary.AppendUvarint(body, prefixOf(q.id)-last), prefixOf(q.id), names+1
-		}
-	}
-	if body != nil {
-		l.anchoring.ask(now, p.landmark, message{verb: verbPoll, number: uint64(wire.Bit(!p.answered, wantsAnswer)), body: body})
-	}
-	if p.dueAt = now + l.airtime(near[0], (len(body)+pollOverhead)*pollShare); len(p.rest) == 0 {
-		p.rest, p.dueAt = nil, max(p.dueAt, p.roundAt+pollGap+l.slowness(now))
-	}
 }
 
 // hearPoll answers only if some name is listed, or it is asked to.
@@ -173,21 +116,5 @@ func (d *Directory) hearListed(now time.Duration, m message) bool {
 		d.book.agent.hearArrivals(now, m.subject, m.number, ids)
 	}
 	d.watch.hearListed(now, m.subject, m.number, ids)
-	d.lookups.hearListed(now, m, ids)
 	return true
-}
-
-func (l *lookups) hearListed(now time.Duration, m message, ids []wire.ID) {
-	if p := &l.poll; m.subject == p.landmark {
-		p.answered, p.arrivals = true, cmp.Or(m.number, p.arrivals)
-	}
-	for _, id := range ids {
-		q := l.open[id]
-		if q == nil || q.listed {
-			continue
-		}
-		if q.listed, q.absent, q.polled, q.hurried = true, false, false, 0; !q.resting {
-			l.claim(now, q)
-		}
-	}
 }

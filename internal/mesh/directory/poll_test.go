@@ -45,6 +45,9 @@ func (d *desk) lookUpMany(names int, lasting time.Duration) (asked, questions in
 			d.LookUp(now, wire.ID(100+2*i))
 		}
 		d.chaseLookups(now)
+		for d.watch.due() <= now {
+			d.watch.advance(now)
+		}
 		for _, m := range d.answers(now) {
 			switch {
 			case m.verb == verbLookUp && m.subject != clinicID:

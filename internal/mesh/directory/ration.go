@@ -1,7 +1,10 @@
 package directory
 
 import (
+	"cmp"
 	"container/list"
+	"maps"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/mesh/relay"
@@ -15,6 +18,9 @@ const (
 	tokenBytes  = 100 // about a question
 	doubtTokens = 4   // it also brings a record back, and lets its user try the old address again
 	rationShare = 16  // each ration is this part of the way's rate
+
+	// Polls wait this long, since a line of names that are up soon ends by itself.
+	firstPollWait = 500 * time.Millisecond
 
 	// A name that was not found by this many questions, which take most of an hour, may be mistyped. Many such are left to polls.
 	mistypedAfter  = 360
@@ -77,8 +83,8 @@ func (l *lookups) claim(now time.Duration, q *lookup) {
 	if r.line.Front() == q.place {
 		l.serveLine(now, r)
 	}
-	if q.place != nil {
-		l.poll.begin(now)
+	if q.place != nil && !q.polled && l.pollAt == 0 {
+		l.pollAt = now + firstPollWait
 	}
 }
 
@@ -114,3 +120,52 @@ func (l *lookups) refund(now time.Duration, q *lookup) {
 	r := &l.rations[q.class]
 	r.tokens, r.dueAt, q.paid = r.tokens-relay.Bucket(q.paid), now, 0
 }
+
+// While look-ups stand in line, all that are open are a roster. Those that it lists go first.
+type inLine struct {
+	*lookups
+	ids []wire.ID // sorted, as of the last round's start
+}
+
+func (l *lookups) watchLine(now time.Duration) {
+	switch {
+	case l.rations[hurriedClass].line.Len()+l.rations[otherClass].line.Len() == 0:
+		l.watch.remove(l.inLine)
+		l.inLine, l.pollAt = nil, 0
+	case l.pollAt != 0 && l.pollAt <= now:
+		l.inLine, l.pollAt = cmp.Or(l.inLine, &inLine{lookups: l}), 0
+		l.watch.add(now, l.inLine)
+	}
+}
+
+// Next takes the names for absent that the last round has not listed.
+func (r *inLine) Next(from wire.ID) (wire.ID, bool) {
+	if from == 0 {
+		r.ids = slices.Sorted(maps.Keys(r.open))
+		for _, q := range r.open {
+			q.absent = q.absent || q.polled && r.watch.answered > 0
+		}
+	}
+	i, _ := slices.BinarySearch(r.ids, from)
+	for _, id := range r.ids[i:] {
+		if q := r.open[id]; q != nil && !q.listed {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+func (r *inLine) SetListed(now time.Duration, id wire.ID, listed bool) {
+	switch q := r.open[id]; {
+	case q == nil || q.listed:
+	case !listed:
+		q.polled = true
+	default:
+		if q.listed, q.absent, q.polled, q.hurried = true, false, false, 0; !q.resting {
+			r.schedule(q, now)
+		}
+	}
+}
+
+// Listed has nothing to add, since each look-up has its own hint.
+func (*inLine) Listed(wire.ID) bool { return false }

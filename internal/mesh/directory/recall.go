@@ -24,6 +24,11 @@ func (l *lookups) Recall(now time.Duration, id wire.ID, try int) {
 			asked = append(asked, further)
 		}
 	}
+	for _, anchor := range l.anchoring.nearLandmarks() { // it may have been theirs
+		if !slices.Contains(asked, anchor) {
+			asked = append(asked, anchor)
+		}
+	}
 	var nearBy []wire.ID
 	for node := range l.relay.Fields.Small() {
 		nearBy = append(nearBy, node)
