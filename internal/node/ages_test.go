@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -67,4 +68,32 @@ func TestAnAgeCountsTheTimeOnTheWayAfterAQuestionWasHeldUp(t *testing.T) {
 	w := twoTowns(t, 1, 1, 10_000)
 	w.become(resumption, "delivered", w.write(0, "m1")...)
 	w.wantAge(2, w.heldUpTwice())
+}
+
+// The image has no batch, so the log's clock starts again.
+func TestAgesAndDeadlinesOutlastAnImageFromBeforeAnyMail(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Snapshot("clinic")
+	w.Run(10 * time.Minute)
+	accepted, stray := w.Now(), labelled("nobody", "m2", 0)
+	stray.Deadline = 3 * time.Minute
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	id := w.try("clinic", stray).ID
+	w.Kill("c1")
+	w.restart("clinic", w.RollbackImage)
+	w.opens("clinic")
+	w.try("clinic", labelled("home", "m3", 0))
+	w.Start("c1")
+	w.wantAge(1, accepted)
+	w.restart("clinic")
+	w.wantAge(1, accepted)
+	for _, after := range []time.Duration{-2 * time.Second, 2 * time.Second} {
+		w.Run(accepted + stray.Deadline + after - w.Now())
+		w.Do("clinic", func(n *node.Node, now time.Duration) {
+			if o, err := n.Sent(now, id); err != nil || (o.State == mail.Failed) != (after > 0) {
+				t.Errorf("%s after its deadline: %+v, %v", after, o, err)
+			}
+		})
+	}
 }
