@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/people"
+	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/mailbox"
@@ -119,12 +121,20 @@ func repliesToAStray(t *testing.T, first func(*node.Node, time.Duration)) {
 	w.turnOf("clinic", time.Minute)
 	w.Run(resumption)
 	w.Do("clinic", first)
+	carried := w.carrying()
+	if w.Run(handOver); w.carrying() != carried {
+		t.Fatal("couriers have mail that nobody has asked them to carry")
+	}
 	reply := w.Send("clinic", mail.Offer{To: "home", Body: []byte("reply"), Couriers: mail.WithCouriers})
 	w.Run(handOver)
 	w.Do("clinic", func(n *node.Node, now time.Duration) {
 		if o, err := n.Sent(now, reply.ID); err != nil || len(o.Carriage.Couriers) == 0 {
 			t.Errorf("no courier has the reply: %+v, %v", o.Carriage, err)
 		}
+	})
+	w.turnOf("home", time.Minute)
+	w.within(resumption, "the reply", func() bool {
+		return slices.ContainsFunc(w.Inbox("home"), func(m sim.Received) bool { return m.ID == reply.ID })
 	})
 }
 

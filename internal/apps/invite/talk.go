@@ -210,6 +210,5 @@ func (t *talk) offer(self identity.Membership) mail.Offer {
 	return mail.Offer{
 		To: t.Name, Fields: mail.Fields{Person: mail.Porter, FromPerson: mail.Porter}, Author: mail.PorterTray,
 		Body: body, IdempotencyKey: t.Key, Deadline: cmp.Or(time.Duration(l.ForS)*time.Second, mail.MaxDeadline),
-		Couriers: mail.WithCouriers, // or no later mail to that name could have them
 	}
 }

@@ -53,10 +53,9 @@ func (c *Clerk) Tell(n *node.Node, now time.Duration) (again bool) {
 }
 
 // notice has an author, so that strangers can fill no more of the outbox than one person can.
-// It asks for couriers, as later mail to that name could otherwise have none.
 func notice(m mail.Message) mail.Offer {
 	return mail.Offer{
-		To: m.From, Fields: mail.Fields{Person: m.FromPerson, Type: NoticeType, ReplyTo: m.ID}, Author: mail.MarkedTray, Couriers: mail.WithCouriers,
+		To: m.From, Fields: mail.Fields{Person: m.FromPerson, Type: NoticeType, ReplyTo: m.ID}, Author: mail.MarkedTray,
 		Body:           fmt.Appendf(nil, "This node had no person called %s when you wrote. Your message went to the node's owner.", m.Person),
 		IdempotencyKey: "no such person " + m.ID,
 	}

@@ -105,7 +105,7 @@ func (s *sender) review(now time.Duration, e *errand) (next time.Duration) {
 	if now < e.heardAt+silence { // also after a start, as a receipt may be about to come
 		return min(now+reviewGap, e.heardAt+silence)
 	}
-	if e.pouch == nil && letters != nil && s.hatch.Silent(e.to) && s.hasKey(now, e) {
+	if e.pouch == nil && len(letters) > 0 && s.hatch.Silent(e.to) && s.hasKey(now, e) {
 		s.pack(now, e, &plan, letters)
 	}
 	if e.pouch != nil {

@@ -82,7 +82,8 @@ func (h Hatch) Earlier(name identity.Name) bool {
 }
 
 // Plan returns the pouch for a name with no contents or times, and its letters. So it changes only if the pouch must.
-// An open letter that has not asked for couriers ends it, as later ones may not pass that.
+// An open letter that has not asked for couriers ends it, as later ones may not pass that. One that the node wrote by
+// itself goes along instead, but only if a later one has asked.
 func (h Hatch) Plan(now time.Duration, name identity.Name) (p letter.Pouch, letters []*Letter) {
 	o, q, size := h.o, h.o.queueOf(name), 0
 	if q == nil {
@@ -95,8 +96,10 @@ func (h Hatch) Plan(now time.Duration, name identity.Name) (p letter.Pouch, lett
 		}
 		p.Letters, letters = append(p.Letters, letter.Enclosed{Item: item, Era: m.asksIn()}), append(letters, m)
 	}
+	wished := 0
 	for m := q.open.first; m != nil && len(letters) < letter.PouchLetters; m = m.after {
-		if size += m.size; size > letter.PouchBytes || o.carrier.Stage(m) == Plain || o.Origins[m.tag] != nil || m.passed() && !m.left {
+		plain := o.carrier.Stage(m) == Plain
+		if size += m.size; size > letter.PouchBytes || plain && !m.automatic() || o.Origins[m.tag] != nil || m.passed() && !m.left {
 			break
 		}
 		if m.passed() {
@@ -104,7 +107,11 @@ func (h Hatch) Plan(now time.Duration, name identity.Name) (p letter.Pouch, lett
 		} else {
 			enclose(m, letter.Take)
 		}
+		if !plain {
+			wished = len(letters)
+		}
 	}
+	p.Letters, letters = p.Letters[:wished], letters[:wished]
 	for _, c := range [...]*chain{&q.cancelled, &q.stopped, &q.uncopied} {
 		for m, n := c.last, 0; m != nil && n < letter.PouchLetters; m, n = m.before, n+1 {
 			switch carried := m.left && o.carrier.Stage(m) == Carried && len(letters) < letter.PouchLetters; {
@@ -119,6 +126,11 @@ func (h Hatch) Plan(now time.Duration, name identity.Name) (p letter.Pouch, lett
 	}
 	p.Era, p.Heard = q.to.era, q.to.last
 	return p, letters
+}
+
+// automatic reports whether no client has written a letter, so that none could have asked for couriers.
+func (m *message) automatic() bool {
+	return m.tag.Author() == mail.MarkedTray || m.tag.Author() == mail.PorterTray
 }
 
 // Fill completes what Plan has just returned. It reports false if the store has broken.
