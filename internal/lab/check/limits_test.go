@@ -103,3 +103,24 @@ func TestOnlyAFriendsImageFromBeforeADoubtExcusesALowNumber(t *testing.T) {
 		"false_status late_resume: the friend has a sign": fails(5, true, scenario.Rollback),
 	})
 }
+
+func TestAnExpiredMessageMayArriveOnlyIfItIsRepeatedAfterEveryDiskIsLost(t *testing.T) {
+	after := func(repeated bool, lost ...int) func(run) {
+		return func(r run) {
+			r.outage(scenario.Cut, 1, 0, 2.5)
+			r.wipe(lost...)
+			l := r.send(1, 0, 2).deadline(1).state(2.8, history.Expired)
+			if repeated {
+				l.call(9, history.Repeat, history.Accepted, 1)
+			}
+			l.deliver(9.5)
+		}
+	}
+	runCases(t, map[string]func(run){
+		"ok: all are": after(true, 0, 1, 2),
+		"false_status false_status: it is not repeated":        after(false, 0, 1, 2),
+		"false_status false_status: the destination's is left": after(true, 0, 1),
+		"false_status false_status: the friend's is left":      after(true, 0, 2),
+		"false_status false_status: the sender's is left":      after(true, 1, 2),
+	})
+}
