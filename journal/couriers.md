@@ -53,7 +53,8 @@ Ends that call a letter overdue against the courier are not heeded: a clock that
 A sender cancels its letters for a person whose tray has been full for 10 s. By courier that took a second trip, and its later mail waited. Now the destination lets other mail pass such a letter, as it does an overdue one, and writes nothing.
 The sender cancels it once it hears. A refusal that nobody asked for would give `expired` one trip sooner, but would fail her letter even with nothing behind it. For the same reason her own later letters do not pass it.
 
-The reply that a node has no such person asked for no couriers, and so ended every pouch to that name for a day. It now asks. Such replies have one person's share of the outbox, which is about a third of the room for pouches.
+The reply that a node has no such person asked for no couriers, and so ended every pouch to that name for a day. So did an invitation. At first both were made to ask, but that told couriers of a correspondent when nobody had chosen to.
+They now go along only in front of a letter that has asked.
 
 ## A destination on 891f273
 

@@ -162,6 +162,8 @@ K25's excuse had covered every loss and wrong answer at that node, for good. It 
 One case of lost history that it had called a violation is now excused: a friend that adds the node again too late.
 The outcome of a letter that a given-up friend brings back is due 30 s after the friends are linked again (seed 620001333).
 
+An expired alert was delivered when it was repeated after both nodes of a town had lost their disks (7600302 of `--aim alerts`). No disk tells that from a first offer. The judge had looked only for a lost entry, and now counts it as done alone.
+
 ## All 38
 
 | K | Was | Is |

@@ -34,3 +34,9 @@ A pouch was dated by its first offer alone, as if that took no time. So one wait
 
 Each piece now gives the age too, and the oldest counts, which mends one wait whatever the clocks say. A piece left after the first reply, which bounds the age from above, and the times of day choose between the two.
 `TestAPouchsAgeCountsItsTimeOnTheWay` has each case. 600 such seeds then had no wrong age outside the limit. It costs up to five bytes a piece.
+
+## And after an image with no mail
+
+3,000 further seeds had one wrong age, by 13 s (7600623 of `--aim mail`). The log's clock goes on from its last batch, and an image from before the first has none. So the clock began again, behind the times in the lost branch.
+Deadlines were late by as much, which is all the time that the node had run. Stretches that turn up late were already mended by the time of day, and a lost branch now is too.
+It is compared where the branches meet, so that a step of the clock within either does not count. `TestAgesAndDeadlinesOutlastAnImageFromBeforeAnyMail` gave an age of 34 ms for 40 s before.

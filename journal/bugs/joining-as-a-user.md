@@ -8,7 +8,7 @@ The town had five nodes and one of 891f273, on four cores of a busy machine. Eac
 | What happened | Cause | Now |
 |---|---|---|
 | A home invited a name, swapped cards with it instead, and later removed it. That name accepted, and was a friend again. | A yes outlived the friendship. | A yes ends when its name leaves the friend list. |
-| After an invitation to a home that was off, no mail to it got a courier. That could last 7 days. | A letter that has not asked for couriers ends the pouch. | The porter's letters ask for them. |
+| After an invitation to a home that was off, no mail to it got a courier. That could last 7 days. | A letter that has not asked for couriers ends the pouch. | The porter's letters go along with later ones that ask. |
 | 891f273's steps, `restore` and then `systemctl start`, would leave no node running. | The new service was active already, and waited for a restart. | Under systemd it ends with status 0, and `restore` waits for that. procd would start it again at once, so elsewhere it still waits. |
 | An acceptance that was withdrawn late left a friend on one list. After a lost disk, that node would wait for it. | A talk that had ended heard no more. | The no removes the friend, if that talk added it, it has no link, and the sender does not list this node. |
 | Programs saw failures of letters that none of them had sent, and a token that may send could cancel those. | The owner's desk left out only people's letters. | It leaves out the porter's too. |

@@ -15,10 +15,11 @@ func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
 		seed  uint64
 		aim   Aim
 	}{
-		{report.LastCopy, 121600354, AtAll},  // a friend that was given up brings back the rest
-		{report.LastCopy, 620001333, AtMail}, // its outcome waits for such a friend
-		{report.LastCopy, 660003300, AtAll},  // an acknowledgement outlives the record of its term
-		{report.LostPlace, 4729, AtAll},      // a friend's image hides an earlier doubt
+		{report.LastCopy, 121600354, AtAll},   // a friend that was given up brings back the rest
+		{report.LastCopy, 620001333, AtMail},  // its outcome waits for such a friend
+		{report.LastCopy, 660003300, AtAll},   // an acknowledgement outlives the record of its term
+		{report.DoneAlone, 7600302, AtAlerts}, // an expired alert is repeated after every disk is lost
+		{report.LostPlace, 4729, AtAll},       // a friend's image hides an earlier doubt
 		{report.OldImage, 736000049, AtHistory},
 		{report.LostHistory, 83000076, AtDisks},    // no friend had room
 		{report.LostHistory, 120540138, AtFriends}, // a friend added the node again while it was broken
