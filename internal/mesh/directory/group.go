@@ -14,7 +14,7 @@ import (
 // theirs. A book has only the names of its landmark's group, and that landmark is one of their holders.
 const (
 	// The groups double when one would have more names than this, for as long as each keeps about so many landmarks.
-	// So a book stays at that size up to about 700,000 names, and then grows as the square root.
+	// So a group stays under that size up to about 700,000 names, and then grows as the square root.
 	namesPerGroup     = 11_000
 	landmarksPerGroup = 12
 	// They halve while one has fewer landmarks or names than this in reach, as in a piece that is cut off.
@@ -63,7 +63,7 @@ func (g *grouping) review(landmarks []wire.ID) {
 	if half := len(landmarks) / 2; half > 0 {
 		g.size = float64(half) / rank(landmarks[half])
 	}
-	for g.wanted < deepest && g.size > float64(namesPerGroup*g.wanted.groups()) && len(landmarks) >= 2*landmarksPerGroup*g.wanted.groups() {
+	for g.wanted < deepest && g.outgrown(len(landmarks)) {
 		g.wanted++
 	}
 	for g.depth = g.wanted; g.depth > 0; g.depth-- {
@@ -75,6 +75,12 @@ func (g *grouping) review(landmarks []wire.ID) {
 			return
 		}
 	}
+}
+
+// outgrown waits for most of the landmarks that so many names would have, since the first give a rough estimate.
+func (g *grouping) outgrown(landmarks int) bool {
+	room := namesPerGroup * g.wanted.groups()
+	return g.size > float64(room) && landmarks*landmarks >= room && landmarks >= 2*landmarksPerGroup*g.wanted.groups()
 }
 
 // hearDepth takes that of some book.

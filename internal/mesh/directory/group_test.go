@@ -173,3 +173,21 @@ func FuzzDividedReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestAnElectionSeldomLeavesTooManyGroupsOrTooFew(t *testing.T) {
+	for names, groups := range map[float64]int{8000: 1, 30_000: 4, 220_000: 32} {
+		dice, right := rand.New(rand.NewPCG(1, 1)), 0
+		for range 100 {
+			var g grouping
+			var landmarks []wire.ID
+			for rank := dice.ExpFloat64() / names; rank < highestRank(names); rank += dice.ExpFloat64() / names {
+				landmarks = append(landmarks, wire.ID(rank*(1<<48))|1)
+				g.review(landmarks)
+			}
+			right += int(wire.Bit(g.depth.groups() == groups, 1))
+		}
+		if right < 90 {
+			t.Errorf("%.0f names have %d groups in %d of 100 elections", names, groups, right)
+		}
+	}
+}
