@@ -26,12 +26,12 @@ func (p *Path[T]) Checked(serial uint32) { p.check = serial + 1 }
 // nextAside returns the hop at which the next datagram goes aside, or 0.
 func (p *Path[T]) nextAside() uint8 {
 	const straightEvery = 16 // datagrams
-	if p.suspect {
+	// A search goes straight more often, since only such a datagram follows a trail that has been laid meanwhile.
+	if p.asided++; p.suspect && p.asided%checkEvery != 0 {
 		p.tried++
 		return uint8(p.tried % mostAside)
 	}
-	p.asided++
-	if p.asided%straightEvery == 0 {
+	if p.suspect || p.asided%straightEvery == 0 {
 		return 0
 	}
 	return p.aside
