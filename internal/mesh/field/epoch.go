@@ -110,7 +110,7 @@ func (t *Table) sendRequest(now time.Duration, q *request) {
 		q.via, q.sentAt = via, now
 		haste := Quick
 		if w := &t.rows[q.row]; w.is(wanted) && !t.doomed(now, w.id) {
-			haste = Urgent
+			haste = Urgent | Sole
 		}
 		t.mark(q.row, int(via), asking, haste)
 	}
@@ -146,7 +146,7 @@ func (t *Table) hearRequest(now time.Duration, r uint16, slot int, epoch uint32)
 	switch {
 	case w.said == None: // the asker will hear of the withdrawal
 	case newer(w.epoch, epoch):
-		t.mark(r, slot, stale, Urgent)
+		t.mark(r, slot, stale, Urgent|Sole)
 	default:
 		q := t.openRequest(now, r, epoch)
 		q.askers |= 1 << slot
@@ -169,7 +169,7 @@ func (t *Table) enterEpoch(now time.Duration, r uint16, epoch uint32) {
 		return
 	}
 	for askers := t.requests[i].askers; askers != 0; askers &= askers - 1 {
-		t.mark(r, bits.TrailingZeros64(askers), stale, Urgent)
+		t.mark(r, bits.TrailingZeros64(askers), stale, Urgent|Sole)
 	}
 	if newer(epoch, t.requests[i].epoch) {
 		t.requests = slices.Delete(t.requests, i, i+1)

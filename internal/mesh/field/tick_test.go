@@ -241,3 +241,22 @@ func TestAWayHasTheTightestLimitOfItsLinks(t *testing.T) {
 		t.Fatalf("%v is left", m.tables[4].Tightest())
 	}
 }
+
+func TestRoutineNewsThatFindsNoRideIsOverdueAfterATick(t *testing.T) {
+	for _, moreNews := range []bool{false, true} {
+		table, level, now := relayed(landmark)
+		table.held = fewFields
+		tell(table, now, 0, advert{id: landmark, level: level + 2*Neper})
+		now = table.Due()
+		if table.Advance(now); moreNews {
+			tell(table, now, 0, advert{id: landmark, level: level + 2*Neper})
+		}
+		if _, haste := table.Untold(1); haste != Routine || table.Due() != now+table.period() {
+			t.Fatalf("after the tick the haste is %d, and the next work is in %v", haste, table.Due()-now)
+		}
+		table.Advance(table.Due())
+		if _, haste := table.Untold(1); haste != Routine|Overdue {
+			t.Errorf("a tick later the haste is %d", haste)
+		}
+	}
+}

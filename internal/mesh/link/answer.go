@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -17,6 +18,8 @@ const (
 	shortParcel = mtu / 3
 	// A link that fails more of its round trips than this would too often lose the packet that shows a loss, too.
 	reliable = 0.15
+	// An answer may take this much longer on the wire, which is within the slack of the friend's timeout.
+	rideAirtime = 6 * time.Millisecond
 )
 
 // A debt is the acknowledgement that the friend is owed.
@@ -72,6 +75,18 @@ func (l *Link) owe(now time.Duration, f *frame, mail, gap bool, pause time.Durat
 
 // AckDue reports, within [Handler.Next], whether a packet is about to leave even with no parcel.
 func (l *Link) AckDue(now time.Duration) bool { return l.session != nil && l.session.owed.dueAt <= now }
+
+// Offers reports, likewise, whether so many bytes could ride on a ping, or on an answer without making it late.
+func (l *Link) Offers(now time.Duration, bytes int) bool {
+	if l.slowWire() || l.set.upkeep.crowdAt(now) > 0 { // there it is the bytes that cost
+		return false
+	}
+	if l.AckDue(now) {
+		return l.Airtime(bytes) <= rideAirtime
+	}
+	s := l.session
+	return s != nil && s.heartbeatDue(now) && s.misses == 0 && !slices.ContainsFunc(s.flights, func(f flight) bool { return f.awaited() })
+}
 
 // answerOwed sends a bare acknowledgement if one is due, or says when it will be. It would wait for a busy wire
 // anyway, and then goes with the parcel that is next.

@@ -31,6 +31,7 @@ const (
 	// A batch takes about this long on the wire at most, since mail waits behind it.
 	advertAirtimeMS = 20
 	leastBatch      = 300
+	usualAdvert     = 12 // bytes
 
 	// A link that loses more than this repeats its batches itself.
 	lazyLoss = 0.15
@@ -60,6 +61,7 @@ func (b *bucket) take(now, gap, burst time.Duration) {
 // batch is the Owner of a parcel of adverts.
 type batch struct {
 	haste field.Haste
+	rides bool   // on an answer or a ping
 	lazy  []byte // its adverts, if the link will not send it again
 }
 
@@ -73,25 +75,12 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 	if t.telling || t.owed > 0 || untold == 0 {
 		return parcel, wire.Never
 	}
-	var tokens *bucket
-	gap, again := time.Duration(0), t.tellAt
-	switch {
-	case haste&field.Routine != 0:
-	case haste&field.Urgent != 0:
-		tokens, gap = &t.urgent, urgentGap
-	default:
-		tokens, gap = &t.quick, quickGap
-	}
-	if tokens != nil {
-		again = max(again, time.Duration(*tokens).Truncate(gap)) // so that links share their alarms
-	}
 	lag := min(r.Links.Lag(now), longestLag)
-	onBeat := lag >= firstLag && time.Duration(t.spell) > now-beat
-	if onBeat && haste == field.Quick {
-		again = max(again, time.Duration(t.spell).Truncate(beat))
-	}
-	if r.Fields.Dying(now) && haste == field.Quick {
-		again, onBeat = max(again, (t.tellAt+beat).Round(beat)), true
+	turn, onBeat := t.turn(now, haste, lag, r.Fields.Dying(now))
+	rides := r.ports[slot].ready == 0 && l.Offers(now, untold*usualAdvert)
+	free := rides || haste&field.Overdue != 0 || haste&field.Routine != 0 && !r.Fields.Patient()
+	if again = t.tellAt; !free {
+		again = max(again, turn)
 	}
 	if again > now {
 		return parcel, again
@@ -106,19 +95,52 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 	if len(b) == 1 {
 		return parcel, wire.Never
 	}
-	parcel = link.Parcel{Bytes: b, Owner: batch{haste: haste}}
-	if (haste&field.Urgent == 0 || lag > shortOfTime) && l.State() == link.Up && l.Loss() < lazyLoss {
-		parcel.Lazy, parcel.Owner = true, batch{haste, b[1:]}
+	parcel = link.Parcel{Bytes: b, Owner: batch{haste: haste, rides: rides}}
+	if (lag > shortOfTime || r.dispensable(l, haste)) && l.State() == link.Up && l.Loss() < lazyLoss {
+		parcel.Lazy, parcel.Owner = true, batch{haste, rides, b[1:]}
 	}
 	t.telling, t.tellAt = !parcel.Lazy, now+leastGap+leastGapPerLag*lag
 	t.owed = mailPerAdvert * (len(b) + link.Overhead)
-	if untold, _ = r.Fields.Untold(slot); untold == 0 && tokens != nil { // waiting would make a full batch no fuller
-		tokens.take(now, gap+gapPerLag*lag, burst)
-		if haste == field.Quick && time.Duration(t.spell) < now+beat { // with no lag the beat is ignored, and no debt builds up
+	if untold, _ = r.Fields.Untold(slot); untold == 0 && turn <= t.tellAt { // waiting would make a full batch no fuller
+		t.pay(now, haste, lag)
+	}
+	return parcel, 0
+}
+
+// turn is when pressing news may have a datagram of its own.
+func (t *teller) turn(now time.Duration, haste field.Haste, lag time.Duration, dying bool) (at time.Duration, onBeat bool) {
+	onBeat = lag >= firstLag && time.Duration(t.spell) > now-beat
+	switch {
+	case haste&field.Urgent != 0:
+		return time.Duration(t.urgent).Truncate(urgentGap), onBeat // truncated, so that links share their alarms
+	case haste&field.Quick == 0:
+		return wire.Never, onBeat
+	}
+	if at = time.Duration(t.quick).Truncate(quickGap); onBeat {
+		at = max(at, time.Duration(t.spell).Truncate(beat))
+	}
+	if dying {
+		at = max(at, (t.tellAt + beat).Round(beat))
+	}
+	return at, onBeat || dying
+}
+
+func (t *teller) pay(now time.Duration, haste field.Haste, lag time.Duration) {
+	switch {
+	case haste&field.Urgent != 0:
+		t.urgent.take(now, urgentGap+gapPerLag*lag, burst)
+	case haste&field.Quick != 0:
+		t.quick.take(now, quickGap+gapPerLag*lag, burst)
+		if time.Duration(t.spell) < now+beat { // with no lag the beat is ignored, and no debt builds up
 			t.spell.take(now, beat, longBurst)
 		}
 	}
-	return parcel, 0
+}
+
+// dispensable reports whether a batch that is lost may wait until that shows. On a crowded channel, waiting for answers is
+// what keeps urgent ones out of the queue.
+func (r *Relay) dispensable(l *link.Link, haste field.Haste) bool {
+	return haste&field.Urgent == 0 || haste&field.Sole == 0 && r.Fields.Bypassed(l.Slot, l.ID) && r.Links.Crowding() == 0
 }
 
 // Lost takes a lazy batch back from its link.

@@ -9,7 +9,7 @@ import (
 )
 
 // spell keeps a node's three links busy with quick news. Once that has gone on for a while,
-// it counts the moments at which the node sends adverts, on the beat and off it.
+// it counts the moments at which the node sends adverts, on the beat and off it. Those that ride on an answer cost no datagram, and are left out.
 func spell(waited, length time.Duration) (on, off int) {
 	const landmark, largeTable = wire.ID(1), 300
 	n := newNetwork(4, [3]int{0, 1, 8000}, [3]int{0, 2, 8000}, [3]int{0, 3, 8000})
@@ -17,9 +17,15 @@ func spell(waited, length time.Duration) (on, off int) {
 	for i := range wire.ID(largeTable) { // so that ticks are rare
 		hub.Fields.Hold(n.now, 2*i+3, field.Top)
 	}
+	batches := 0
+	n.sending = func(s *station, datagram []byte) {
+		if b, adverts := s.Links.Cargo(datagram).(batch); s == hub && adverts && !b.rides {
+			batches++
+		}
+	}
 	from := n.now + 4*longBurst*beat
 	for n.now < from+length {
-		now, before := n.now, hub.Fields.AdvertsSent
+		now, before := n.now, batches
 		if now >= from-longBurst*beat { // the lag begins late in the spell
 			n.waited = waited
 		}
@@ -28,7 +34,7 @@ func spell(waited, length time.Duration) (on, off int) {
 			hub.Fields.Hold(now, landmark, field.Top-field.Level(n.dice.IntN(100))*field.Neper)
 		}
 		switch n.run(time.Millisecond); {
-		case now < from || hub.Fields.AdvertsSent == before:
+		case now < from || batches == before:
 		case now%beat == 0:
 			on++
 		default:

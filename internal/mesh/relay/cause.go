@@ -26,7 +26,9 @@ func (r *Relay) Cause(datagram []byte) (string, *Packet) {
 
 func (b batch) cause() string {
 	switch {
-	case b.haste&field.Routine != 0:
+	case b.rides:
+		return "ack or ping with adverts"
+	case b.haste&(field.Quick|field.Urgent) == 0:
 		return "adverts: routine"
 	case b.haste&field.Urgent != 0:
 		return "adverts: urgent"

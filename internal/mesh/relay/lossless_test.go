@@ -53,12 +53,17 @@ type network struct {
 	sent     uint32
 	arrived  map[uint32]time.Duration
 
-	waited     time.Duration // by each datagram, for a processor
-	beforeEach func()        // if set, is called before each datagram arrives
+	loss       float64
+	sending    func(*station, []byte) // if set, is called for each datagram that is sent
+	waited     time.Duration          // by each datagram, for a processor
+	beforeEach func()                 // if set, is called before each datagram arrives
 }
 
 func (s *station) Transmit(to link.Endpoint, packet []byte) {
-	if n := s.net; n.dice.Float64() > 0.02 {
+	if s.net.sending != nil {
+		s.net.sending(s, packet)
+	}
+	if n := s.net; n.dice.Float64() > n.loss {
 		heap.Push(&n.air, datagram{n.now + 5*time.Millisecond, s.address, to, slices.Clone(packet)})
 	}
 }
@@ -72,7 +77,7 @@ func (s *station) Arrived(now time.Duration, p *Packet) {
 
 // newNetwork takes links as {a, b, kbit/s}. Every node's field reaches all.
 func newNetwork(nodes int, links ...[3]int) *network {
-	n := &network{dice: rand.New(rand.NewPCG(1, 1)), arrived: map[uint32]time.Duration{}}
+	n := &network{loss: 0.02, dice: rand.New(rand.NewPCG(1, 1)), arrived: map[uint32]time.Duration{}}
 	for i := range nodes {
 		name := identity.Name(fmt.Sprint("n", i))
 		keys := identity.NewKeys(identity.Seed{byte(i)})

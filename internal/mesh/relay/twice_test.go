@@ -15,6 +15,7 @@ func TestOnlyARationOfFarSignalsCrossesARadioTwice(t *testing.T) {
 		s.Fields.Hold(n.now, s.id|1, field.Top)
 	}
 	n.run(10 * time.Second)
+	n.loss = 0 // a resend would count as a crossing
 	const size = 500
 	crossings := func(to int) (times [4]uint64) {
 		onward := func(i int) uint64 { return n.stations[i].Links.Find(n.stations[i+1].id).MailBytes }
