@@ -112,13 +112,13 @@ func TestMailCrossesTwoDirewolves(t *testing.T) {
 	ends[1].expectInbox("home: need insulin")
 }
 
-var slowRadio = flag.Bool("radio", false, "run the benchmark of a radio, which takes four minutes")
+var slowRadio = flag.Bool("radio", false, "run the benchmark of a radio, which takes eight minutes")
 
 func BenchmarkARadioOfOneKbit(b *testing.B) {
 	if !*slowRadio {
 		b.Skip("it needs -radio")
 	}
-	const idle = time.Minute
+	const idle = 5 * time.Minute // four heartbeats
 	authority, c := newAuthority(b), &channel{t: b, bitPerS: 1000, mtu: 255}
 	home, clinic := enroll(authority, "home"), enroll(authority, "clinic")
 	c.befriend(home, clinic)
@@ -133,8 +133,10 @@ func BenchmarkARadioOfOneKbit(b *testing.B) {
 			b.Fatal(outcome, err)
 		}
 	}
+	began := time.Now()
 	home.awaitLink(clinic)
 	send()
+	first := time.Since(began)
 	time.Sleep(idle / 4)
 	c.bytes.Store(0)
 	time.Sleep(idle)
@@ -142,6 +144,7 @@ func BenchmarkARadioOfOneKbit(b *testing.B) {
 	for b.Loop() {
 		send()
 	}
+	b.ReportMetric(first.Seconds(), "s-for-the-first")
 	b.ReportMetric(100*share, "%-when-idle")
 	b.ReportMetric(float64(c.bytes.Load())/float64(b.N), "bytes/letter")
 }

@@ -55,7 +55,9 @@ func Parse(text string) (Address, error) {
 }
 
 // Transport is part of [link.Endpoint].
-func (a Address) Transport() link.Transport { return link.Transport{MTU: a.MTU, Overhead: overhead} }
+func (a Address) Transport() link.Transport {
+	return link.Transport{MTU: a.MTU, Overhead: overhead, BitPerS: a.BitPerS}
+}
 
 func (a Address) String() string { return scheme + a.Device }
 

@@ -7,20 +7,43 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/node"
 )
 
 // A Medium carries all that its nodes send, before their links do. With one node it is a home's uplink, and with several
-// a radio channel on which they take turns of one packet, without collisions. No node is told of it.
+// a radio channel on which they take turns of one packet, without collisions. No node is told of it, unless it has frames.
 type Medium struct {
 	Nodes    []identity.Name
 	KbitPerS float64
 	Queue    int // the packets that each node's radio holds
+	Frame    int // if not 0, the radios are serial ones with frames of this length, and links between them know the rate
+}
+
+// serialOverhead is what such a radio adds to a frame.
+const serialOverhead = 12
+
+// aired is an address that a serial radio reaches.
+type aired struct {
+	node.Endpoint
+	ether *ether
+}
+
+func (a aired) Transport() link.Transport { return a.ether.serial }
+
+// aired returns an address of either end of a link, as the other sees it.
+func (s *station) aired(p *port, address node.Endpoint) node.Endpoint {
+	if a := s.aerial; a != nil && a.serial.MTU > 0 && p.peer.aerial != nil && p.peer.aerial.ether == a.ether {
+		return aired{address, a.ether}
+	}
+	return address
 }
 
 // An ether is a Medium in use. Its stations share a shard.
 type ether struct {
 	radio.Conditions
-	turns []*station // those with packets; the first is sending
+	serial link.Transport // or zero
+	turns  []*station     // those with packets; the first is sending
 }
 
 // An aerial is one station's queue for a medium. It outlives the node's process, as a kernel's or a modem's does.
@@ -38,6 +61,9 @@ type queued struct {
 
 func (n *Network) share(m Medium) error {
 	e := &ether{Conditions: radio.Conditions{KbitPerS: m.KbitPerS}}
+	if m.Frame > 0 {
+		e.serial = link.Transport{MTU: m.Frame, Overhead: serialOverhead, BitPerS: int(1000 * m.KbitPerS)}
+	}
 	for _, name := range m.Nodes {
 		s := n.byName[name]
 		if s == nil || s.aerial != nil || !(m.KbitPerS > 0) || m.Queue < 1 {
@@ -64,7 +90,11 @@ func (s *station) awaitAir(p *port, packet []byte, spent report.Bytes) {
 }
 
 func (s *station) takeAir() {
-	s.schedule(s.shard.now+s.aerial.Airtime(len(s.aerial.queue[0].packet)), &event{kind: airClears})
+	size := len(s.aerial.queue[0].packet)
+	if s.aerial.serial.MTU > 0 {
+		size += serialOverhead - radio.Headers
+	}
+	s.schedule(s.shard.now+s.aerial.Airtime(size), &event{kind: airClears})
 }
 
 // leaveAir ends the station's turn.

@@ -110,7 +110,7 @@ func (l *Link) answerOwed(now time.Duration, o obstacle) time.Duration {
 // waiting for needs none: if it is lost, the friend tries again, and that shows the loss.
 func (l *Link) urgencyOf(now time.Duration, c *carried) urgency {
 	s := l.session
-	crowded := 2*s.inFlight > l.window() || 2*len(s.unacked) > ackSpan || l.set.uplink.crowded(len(c.Bytes))
+	crowded := 2*s.inFlight > l.window() || 2*len(s.unacked) > ackSpan || l.set.uplink.crowded(len(c.Bytes)) || l.fillsChannel(len(c.Bytes))
 	switch {
 	case crowded || s.misses > 0 || s.heartbeatDue(now) || len(c.Bytes) >= shortParcel && l.slowWire():
 		return ackNow

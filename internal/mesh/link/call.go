@@ -39,7 +39,11 @@ func (l *Link) call(now time.Duration, addresses []Endpoint) {
 	if now < h.calledAt+callShare*s.upkeep.cost(s.down()*len(packet)) {
 		return
 	}
-	h.callAt, h.calledAt = now+callGap, now
+	gap := longestIdle
+	for _, to := range addresses {
+		gap = min(gap, to.Transport().idleGap())
+	}
+	h.callAt, h.calledAt = now+max(callGap, gap), now
 	for _, to := range addresses {
 		if proof != nil && len(packet) <= to.Transport().MTU && l.mayEmit(now, to, len(packet)) {
 			s.handler.Transmit(to, packet)

@@ -17,4 +17,6 @@ type Transport struct {
 	Overhead int
 	// Lossless says that it repeats what its wire loses. A late answer is then no reason to send a parcel again.
 	Lossless bool
+	// BitPerS is the rate of a radio channel on which both ends take turns, or 0 for any other way.
+	BitPerS int
 }

@@ -33,14 +33,14 @@ type race struct {
 	leftUntil time.Duration
 }
 
-// runRace sets no alarm, since heartbeats come often enough.
+// runRace sets no alarm, since heartbeats come often enough. It spends no airtime on a radio that cannot win.
 func (l *Link) runRace(now time.Duration) {
 	r := &l.session.race
 	if now < r.nextAt || l.state != Up {
 		return
 	}
 	r.nextAt, r.wins = now+raceGap, 0
-	others := slices.DeleteFunc(l.addresses(), func(e Endpoint) bool { return e == l.address || l.toBeat(e) <= 0 })
+	others := slices.DeleteFunc(l.addresses(), func(e Endpoint) bool { return e == l.address || l.toBeat(e) <= e.Transport().exchange()/2 })
 	if len(others) > 0 {
 		r.rivals++
 		l.soundRival(now, others[r.rivals%len(others)])

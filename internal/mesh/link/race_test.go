@@ -95,3 +95,38 @@ func TestASoundingIsEchoedOnceAndMovesNothing(t *testing.T) {
 		t.Error("the link has moved")
 	}
 }
+
+type slowRadio struct{ place }
+
+func (slowRadio) Transport() Transport { return Transport{MTU: 255, Overhead: 12, BitPerS: 1200} }
+
+func TestASpareRadioThatCannotWinIsLeftIdle(t *testing.T) {
+	p := settledPair(1, 50*ms, 0)
+	p.ends[0].At(0).SetSpares(p.now, []Endpoint{slowRadio{}})
+	if p.run(time.Minute); p.sentTo(slowRadio{}) > 0 {
+		t.Errorf("it sent %d packets", p.sentTo(slowRadio{}))
+	}
+}
+
+func TestASpareRadioIsDialledSeldomAndSlowsNoOtherAddress(t *testing.T) {
+	dial := func(spares ...Endpoint) (wired, aired int) {
+		p := newPair(1)
+		p.loss = 1
+		p.ends[0].At(0).SetSpares(0, spares)
+		p.run(5 * time.Second)
+		return p.sentTo(p.ends[1].address), p.sentTo(slowRadio{})
+	}
+	alone, _ := dial()
+	if wired, aired := dial(slowRadio{}); wired != alone || aired == 0 || aired > 2 {
+		t.Errorf("the radio had %d dials, and the wire %d in place of %d", aired, wired, alone)
+	}
+}
+
+func (p *pair) sentTo(to Endpoint) (packets int) {
+	for _, f := range p.overheard {
+		if f.to == to {
+			packets++
+		}
+	}
+	return packets
+}
