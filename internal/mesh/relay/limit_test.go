@@ -108,6 +108,16 @@ func TestARepeatDoesNotJoinItsOriginal(t *testing.T) {
 	}
 }
 
+func TestARepeatFollowsAnOriginalThatHasJustLeftByAQuickLink(t *testing.T) {
+	r, _ := testRelay()
+	r.ports[0].state = link.Up
+	r.takeCustody(0, &Packet{From: 2, To: Address{ID: 1002}})
+	r.admit(0, &Packet{From: 2, To: Address{ID: 1002}, Repeat: true})
+	if told := r.notices(t); r.load.bodies != 2 || len(told) > 0 {
+		t.Errorf("%d bodies are held, and the sender is told %+v", r.load.bodies, told)
+	}
+}
+
 func TestOnlyAPatientSenderIsToldOfABodyThatIsGivenUp(t *testing.T) {
 	r, _ := testRelay()
 	r.admit(0, &Packet{From: 2, To: Address{ID: 1002}, Hops: 1, Patient: true})
