@@ -81,6 +81,25 @@ func TestLagPutsTheTickOff(t *testing.T) {
 	}
 }
 
+func TestABetterWayToALandmarkWaitsForTheTickWhileProcessorsAreShort(t *testing.T) {
+	for _, c := range []struct {
+		id    wire.ID
+		since time.Duration
+		told  int
+	}{{landmark, strainLasts / 2, 0}, {landmark, strainLasts, 1}, {small, 0, 1}} {
+		table, level, now := relayed(c.id)
+		table.Strained(now)
+		tell(table, now+c.since, 0, advert{id: c.id, level: level + 3*leap, wanted: true})
+		if told, _ := drain(table, 1); len(told) != c.told {
+			t.Errorf("%+v: told %v", c, told)
+		}
+		table.Advance(table.Due())
+		if told, _ := drain(table, 1); len(told) != 1-c.told {
+			t.Errorf("%+v: the tick told %v", c, told)
+		}
+	}
+}
+
 func TestANewWayOrABusyFieldsSagDoesNotWaitForTheTick(t *testing.T) {
 	for name, change := range map[string]advert{"rise": {level: 2 * leap, wanted: true}, "sag": {level: -Neper / 2, sag: 1}} {
 		table, level, now := relayed(landmark)
