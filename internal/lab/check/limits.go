@@ -36,6 +36,15 @@ func (j *judge) broughtBack(row int, due time.Duration) bool {
 	})
 }
 
+// cameBack reports whether a row's last copy was on a disk that its sender lacked when its outcome fell due, and that
+// outcome came in time once that disk was put back.
+func (j *judge) cameBack(row int, due time.Duration) bool {
+	m, from := &j.messages[row], j.s.Traffic[row].From
+	erased := j.senderErasure(row, m.tried)
+	back := j.firstLoss(from, erased, func(own loss) bool { return m.offered <= own.From && own.From <= erased && erased < own.To })
+	return erased <= due && back <= m.left && m.left <= j.outcomeDue(from, back)
+}
+
 // numberedTooLow reports whether, by a time, a sender may have given a row a lower number than an earlier row to that
 // destination had. It finds that out from the first answer of one that it had written to, and then catches up in doubt.
 func (j *judge) numberedTooLow(row int, by time.Duration) bool {

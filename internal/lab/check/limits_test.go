@@ -122,5 +122,41 @@ func TestAnExpiredMessageMayArriveOnlyIfItIsRepeatedAfterEveryDiskIsLost(t *test
 		"false_status false_status: the destination's is left": after(true, 0, 1),
 		"false_status false_status: the friend's is left":      after(true, 0, 2),
 		"false_status false_status: the sender's is left":      after(true, 1, 2),
+		"false_status false_status: the friend's was filled again": func(r run) {
+			r.outage(scenario.Cut, 1, 0, 2.5)
+			r.wipe(0, 1)
+			r.loseDisk(scenario.Wipe, 2, 100)
+			l := r.send(1, 0, 2).deadline(1).state(2.8, history.Expired)
+			l.call(109, history.Repeat, history.Accepted, 1)
+			l.deliver(109.5)
+		},
+		"false_status false_status: the destination's was filled again": func(r run) {
+			r.outage(scenario.Cut, 1, 0, 2.5)
+			r.wipe(2)
+			r.loseDisk(scenario.Wipe, 0, 100)
+			r.loseDisk(scenario.Wipe, 1, 100)
+			l := r.send(1, 0, 2).deadline(1).state(2.8, history.Expired)
+			l.call(109, history.Repeat, history.Accepted, 1)
+			l.deliver(109.5)
+		},
+	})
+}
+
+func TestAnOutcomeIsDueOnceTheOnlyDiskWithItsLetterIsBack(t *testing.T) {
+	back := func(copied, told float64, lost ...int) func(run) {
+		return func(r run) {
+			r.fault(0, scenario.Cut, 1)
+			r.fault(copied, scenario.Snapshot, 0)
+			r.wipe(lost...)
+			r.loseDisk(scenario.Rollback, 0, 60)
+			r.send(1, 0, 2).deadline(10).state(told, history.Unconfirmed)
+		}
+	}
+	runCases(t, map[string]func(run){
+		"ok: it comes with the disk":          back(2, 63, 0, 1),
+		"false_status: it comes long after":   back(2, 100, 0, 1),
+		"false_status: it comes before":       back(2, 50, 0, 1),
+		"false_status: the friend had a copy": back(2, 63, 0),
+		"false_status: that disk lacks it":    back(0.5, 63, 0, 1),
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
 // Four towns form a chain, and n1 floods the third. The links behind that town are narrower than the one into it.
@@ -54,4 +55,18 @@ func TestASendersLinksAlsoCarryOneCopy(t *testing.T) {
 		r.offer(50, 0, 1, history.Busy)
 		r.expect(t, want...)
 	}
+}
+
+func TestASenderWithOneFriendInReachNeedsNoSecondCopy(t *testing.T) {
+	r := line(3)
+	r.s.Links = nil
+	r.link(0, 1, 160)
+	r.link(0, 2, 160)
+	r.fault(0, scenario.Kill, 2)
+	for i := range 100 {
+		at := 40 + float64(i)/10
+		r.send(at, 0, 1).sized(1000).deliver(at + 3)
+	}
+	r.offer(50, 0, 1, history.Busy)
+	r.expect(t, "late_resume")
 }

@@ -90,7 +90,7 @@ func (o *overload) play(members []int, inside func(int) bool, rows []int) queues
 	for _, row := range rows {
 		r, d := &o.s.Traffic[row], &demands[row]
 		l := load{at: r.At, bytes: float64(wireBytes(r.Bytes))}
-		if d.offered && len(members) == 1 && r.From == members[0] && len(o.edges[r.From]) > 1 {
+		if d.offered && len(members) == 1 && r.From == members[0] && o.linksUp(r.From, r.At) > 1 {
 			// Two friends get a copy, and only one of those can also be the letter.
 			offered = append(offered, load{at: r.At, bytes: 2 * l.bytes})
 		} else if d.offered {
@@ -101,6 +101,15 @@ func (o *overload) play(members []int, inside func(int) bool, rows []int) queues
 		}
 	}
 	return queues{playFloods(inOrder(offered)), playBacklogs(inOrder(accepted))}
+}
+
+func (o *overload) linksUp(node int, at time.Duration) (up int) {
+	for _, e := range o.edges[node] {
+		if o.timeline.Links[e.Link].UpAt(at) {
+			up++
+		}
+	}
+	return up
 }
 
 func inOrder(loads []load) []load {

@@ -40,7 +40,7 @@ func (r *run) judgeRead(s *state, n number) {
 		l := s.from.letters[other]
 		s.breaks(outOfOrder, s.read[other] && offeredBefore(n, other))
 		mayArrive := !l.left || s.to.judge(other, item{take, l.era, l.blank}) == undecided
-		s.breaks(passedEarly, other < n && l.stage == open && mayArrive && !s.overdue[other] && s.trays[other] == roomy && s.spent.images == 0)
+		s.breaks(passedEarly, other < n && l.stage == open && mayArrive && !s.overdue[other] && s.trays[other] != shut && s.spent.images == 0)
 	}
 	s.read[n] = true
 }
