@@ -144,6 +144,7 @@ func TestLimitUnmeasuredTimeAnAgeLeavesOutAtMostTheShorterOfTwoWaits(t *testing.
 		w := twoTowns(t, 1, 1, 10_000)
 		w.StepClock("clinic", time.Hour)
 		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.lose("home") // and with it what that answer had shown
 		w.Run(5 * time.Minute)
 		accepted := w.heldUpAfter(func() { w.Send("home", labelled("clinic", "late", 0)); w.Run(after) })
 		w.Run(resumption)

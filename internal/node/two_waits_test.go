@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
 )
@@ -54,13 +55,76 @@ func TestAgesAreRightBehindAQueueThoughTheDestinationRestarts(t *testing.T) {
 	}
 }
 
-func TestAnAgeCountsTwoWaitsIfTheTimesOfDayAgree(t *testing.T) {
+func TestAnAgeCountsTwoWaitsIfTheTimesOfDayAgreeOrDifferAsBefore(t *testing.T) {
 	t.Parallel()
-	for after := time.Duration(0); after < 20*ms; after += 2 * ms {
+	for apart, meanwhile := range map[time.Duration]func(*towns){
+		0:               func(w *towns) { w.lose("home") },
+		time.Hour:       func(w *towns) { w.lose("clinic") },
+		2 * time.Second: func(w *towns) { w.StepClock("clinic", -2*time.Second) },
+	} {
+		for after := time.Duration(0); after < 20*ms; after += 2 * ms {
+			w := twoTowns(t, 1, 1, 10_000)
+			w.StepClock("clinic", apart)
+			w.become(resumption, "delivered", w.write(0, "m1")...)
+			meanwhile(w)
+			w.Run(5 * time.Minute)
+			w.wantAge(2, w.heldUpAfter(func() { w.Send("home", labelled("clinic", "late", 0)); w.Run(after) }))
+		}
+	}
+}
+
+// answerHeldUp pauses home for 5 s at several moments of a letter's question, and sends another letter a second later.
+// It returns the most by which the age of each is wrong.
+func answerHeldUp(t *testing.T, before func(*towns)) (held, next time.Duration) {
+	for after := time.Duration(0); after < 40*ms; after += 4 * ms {
 		w := twoTowns(t, 1, 1, 10_000)
-		w.become(resumption, "delivered", w.write(0, "m1")...)
-		w.Run(5 * time.Minute)
-		w.wantAge(2, w.heldUpAfter(func() { w.Send("home", labelled("clinic", "late", 0)); w.Run(after) }))
+		w.IgnoreInbox("clinic", false)
+		before(w)
+		w.Run(2 * time.Minute)
+		first, had := w.Now(), len(w.Inbox("clinic"))
+		w.Send("home", offer("clinic", 1))
+		w.Run(after)
+		w.Pause("home")
+		w.Run(5 * time.Second)
+		w.Resume("home")
+		w.Run(time.Second)
+		second := w.Now()
+		w.Send("home", offer("clinic", 1))
+		w.Run(resumption)
+		got := w.Inbox("clinic")[had:]
+		held, next = max(held, (got[0].At-first-got[0].Age).Abs()), max(next, (got[1].At-second-got[1].Age).Abs())
+	}
+	return held.Round(time.Second), next.Round(time.Second)
+}
+
+func TestAWrongClockAgesNoMailAfterAQuickAnswer(t *testing.T) {
+	t.Parallel()
+	set := func(w *towns) { w.StepClock("clinic", 3*time.Second) }
+	setBack := func(w *towns) { w.StepClock("home", -3*time.Second) }
+	write := func(w *towns) { w.become(resumption, "delivered", w.write(0, "m1")...) }
+	restart := func(w *towns) { w.lose("clinic") }
+	for name, steps := range map[string][]func(*towns){
+		"set before":            {set, write},
+		"set since":             {write, set},
+		"the sender's is set":   {write, setBack},
+		"wrong after a restart": {set, write, restart},
+	} {
+		held, next := answerHeldUp(t, func(w *towns) {
+			for _, step := range steps {
+				step(w)
+			}
+		})
+		if held != 0 || next != 0 {
+			t.Errorf("%s: the ages are wrong by %s and %s", name, held, next)
+		}
+	}
+}
+
+// The ends cannot tell this from the next test's other history, but the links between them could.
+func TestAWrongClockAgesNoFirstLetter(t *testing.T) {
+	knownissue.Expect(t, "A first letter's age can be wrong if a clock is, though the links could have timed it")
+	if held, _ := answerHeldUp(t, func(w *towns) { w.StepClock("clinic", 3*time.Second) }); held != 0 {
+		t.Errorf("its age is wrong by %s", held)
 	}
 }
 
@@ -68,25 +132,8 @@ func TestAnAgeCountsTwoWaitsIfTheTimesOfDayAgree(t *testing.T) {
 func TestLimitUnmeasuredTimeAnAnswerThatIsHeldUpLetsAWrongClockCount(t *testing.T) {
 	t.Parallel()
 	for ahead, want := range map[time.Duration]time.Duration{3 * time.Second: 3 * time.Second, 7 * time.Second: 0, -3 * time.Second: 0} {
-		var most time.Duration
-		for after := time.Duration(0); after < 20*ms; after += 4 * ms {
-			w := twoTowns(t, 1, 1, 10_000)
-			w.IgnoreInbox("clinic", false)
-			w.StepClock("clinic", ahead)
-			w.become(resumption, "delivered", w.write(0, "m1")...)
-			w.Run(2 * time.Minute)
-			accepted := w.Now()
-			w.Send("home", offer("clinic", 1))
-			w.Run(after)
-			w.Pause("home")
-			w.Run(5 * time.Second)
-			w.Resume("home")
-			w.Run(resumption)
-			m := w.Inbox("clinic")[1]
-			most = max(most, (m.At - accepted - m.Age).Abs())
-		}
-		if most.Round(time.Second) != want {
-			t.Errorf("with the clinic's clock %s ahead an age is wrong by %s", ahead, most)
+		if held, next := answerHeldUp(t, func(w *towns) { w.StepClock("clinic", ahead) }); held != want || next != 0 {
+			t.Errorf("with the clinic's clock %s ahead the ages are wrong by %s and %s", ahead, held, next)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/letter"
@@ -13,24 +14,36 @@ type theirClock struct {
 	least, most time.Duration // by which it can be ahead
 	at          time.Duration // when that was so
 	ahead       time.Duration // the best guess between those, or 0 if it does not say
-	skew        time.Duration // between the two times of day, if that guess is right
+}
+
+// A closeReading is the last that placed a name's clock to within a second. It outlasts the name's queue.
+type closeReading struct {
+	ahead time.Duration // or 0 if there has been none
+	skew  time.Duration // between the two times of day
 }
 
 // read takes a reading that was made between two moments. They cannot tell whether the request was held up or its answer.
-// The times of day can, if they agree, or differ as they did before. If they do neither, ages err towards too young.
-func (c *theirClock) read(asked, heard time.Duration, today letter.Day, a *letter.Answer) {
+// The last close reading can, and so can the times of day if they agree. Where both fit or neither, ages err towards too young.
+func (c *theirClock) read(asked, heard time.Duration, today letter.Day, a *letter.Answer, last *closeReading) {
 	c.narrow(heard, a.Clock-heard, a.Clock+time.Millisecond-asked)
 	if c.ahead = c.most; today == 0 || a.Day == 0 {
 		return
 	}
 	byDay := a.Clock + today.Sub(a.Day) - heard
-	for _, guess := range [...]time.Duration{byDay, byDay + c.skew} {
-		if near, fits := letter.Within(c.least, c.most, guess); fits {
-			c.ahead = near
-			break
-		}
+	before := cmp.Or(c.fit(cmp.Or(last.ahead, byDay)), c.fit(byDay+last.skew)) // the second is for a name that has restarted
+	agreeing := c.fit(byDay)
+	c.ahead = max(cmp.Or(before, agreeing, c.most), cmp.Or(agreeing, before, c.most))
+	if c.most-c.least <= time.Second {
+		*last = closeReading{c.ahead, c.ahead - byDay}
 	}
-	c.skew = c.ahead - byDay
+}
+
+// fit moves a guess into the bounds, or returns 0 if it is far from them.
+func (c *theirClock) fit(guess time.Duration) time.Duration {
+	if near, fits := letter.Within(c.least, c.most, guess); fits {
+		return near
+	}
+	return 0
 }
 
 // narrow keeps the closer of the old and new bounds, unless they are of different clocks.

@@ -15,6 +15,7 @@ func TestTheGuessAtAClockIsWithinItsReadingAndRightIfTheTimesOfDayAre(t *testing
 	}
 	for run := range 2000 {
 		var c theirClock
+		var last closeReading
 		var now, ahead, apart time.Duration
 		start := time.UnixMilli(420<<32 - 30_000) // the times of day wrap round
 		for step := range 20 {
@@ -26,7 +27,7 @@ func TestTheGuessAtAClockIsWithinItsReadingAndRightIfTheTimesOfDayAre(t *testing
 			}
 			asked, there, back := now+upTo(time.Minute), upTo(time.Minute), upTo(time.Minute)
 			now = asked + there + back
-			c.read(asked, now, letter.DayOf(start.Add(now)), &letter.Answer{Clock: asked + there + ahead, Day: letter.DayOf(start.Add(asked + there + apart))})
+			c.read(asked, now, letter.DayOf(start.Add(now)), &letter.Answer{Clock: asked + there + ahead, Day: letter.DayOf(start.Add(asked + there + apart))}, &last)
 			if wrong := c.ahead - ahead; wrong < -back || wrong > there+time.Millisecond || apart == 0 && wrong.Abs() > time.Millisecond {
 				t.Fatalf("run %d: wrong by %s after ways of %s and %s, with times of day %s apart", run, wrong, there, back, apart)
 			}
