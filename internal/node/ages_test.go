@@ -97,3 +97,32 @@ func TestAgesAndDeadlinesOutlastAnImageFromBeforeAnyMail(t *testing.T) {
 		})
 	}
 }
+
+// The log's clock starts again on the empty disk, so this mail is from before its zero.
+func TestMailThatAFriendBringsBackLateKeepsItsAge(t *testing.T) {
+	for name, send := range map[string]func(*towns){
+		"letter": func(w *towns) { w.accept(labelled("clinic", "m1", 0)) },
+		"alert":  func(w *towns) { w.startAlert(urgentAlert("flood", 0)) },
+		"unsent": func(w *towns) { w.startUnsent(urgentAlert("flood", crowd)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := twoTowns(t, 1, 1, 10_000)
+			w.clinicGoesOff()
+			accepted := w.Now()
+			send(w)
+			w.Run(2 * time.Minute)
+			w.Kill("h1")
+			w.restart("home", w.Wipe)
+			w.Run(resumption)
+			w.GiveUp("home", "h1")
+			w.opens("home")
+			w.accept(labelled("nobody", "m2", 0))
+			w.Start("h1")
+			w.Run(resumption)
+			w.restart("home")
+			w.Start("clinic")
+			w.wantAge(1, accepted)
+		})
+	}
+}

@@ -61,6 +61,24 @@ func AppendMillis(b []byte, d time.Duration) []byte {
 	return binary.AppendUvarint(b, uint64(min(max(0, d), century).Milliseconds()))
 }
 
+// AppendMoment is AppendMillis for a clock's reading, which may be up to ten years before its zero.
+// Those take the end of the century.
+func AppendMoment(b []byte, at time.Duration) []byte {
+	if at = at.Truncate(time.Millisecond); at < 0 {
+		at = century + max(at, -century/10)
+	}
+	return AppendMillis(b, at)
+}
+
+// Moment reads what AppendMoment wrote.
+func Moment(r *Reader) time.Duration {
+	at := Millis(r)
+	if century-century/10 <= at && at < century {
+		return at - century
+	}
+	return at
+}
+
 // Bit returns value if set, and otherwise 0.
 func Bit(set bool, value byte) byte {
 	if set {

@@ -41,3 +41,11 @@ func TestEveryDurationThatIsWrittenCanBeRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAMomentMayBeBeforeZero(t *testing.T) {
+	for _, at := range []time.Duration{-century / 10, -time.Hour - 1, -time.Millisecond, -1, 0, time.Hour, century} {
+		if got := Moment(NewReader(AppendMoment(nil, at))); got != at.Truncate(time.Millisecond) {
+			t.Errorf("%s is read as %s", at, got)
+		}
+	}
+}

@@ -315,7 +315,7 @@ func (s *Sender) underWay(a *alert) bool {
 
 // newAlert gives each name the message that the alert's key already has for it.
 func (s *Sender) newAlert(accepted time.Duration, request *mail.Alert) *alert {
-	a := &alert{Alert: *request, body: bodyID(request.Key), accepted: max(0, accepted), due: max(0, accepted+request.Deadline), size: len(request.Names)}
+	a := &alert{Alert: *request, body: bodyID(request.Key), accepted: accepted, due: max(0, accepted+request.Deadline), size: len(request.Names)}
 	for names := range slices.Chunk(request.Names, namesInPart) {
 		a.parts = append(a.parts, newPart(names))
 	}

@@ -98,7 +98,7 @@ func (a *alert) encode() []byte {
 	b = append(b, wire.Bit(a.imported, importedFlag)|wire.Bit(a.again, againFlag)|wire.Bit(trailer != "", trailerFlag))
 	b = binary.BigEndian.AppendUint64(wire.AppendMillis(b, a.Deadline), uint64(a.At.UnixNano()))
 	// The deadline is rounded up, as nothing may fail before it.
-	b = binary.AppendUvarint(wire.AppendMillis(wire.AppendMillis(b, a.accepted), a.due+1e6-1), uint64(a.size))
+	b = binary.AppendUvarint(wire.AppendMillis(wire.AppendMoment(b, a.accepted), a.due+1e6-1), uint64(a.size))
 	near := none
 	for _, part := range a.records {
 		b, near = part.Append(b, near), part
@@ -115,7 +115,7 @@ func (a *alert) read(r *wire.Reader) {
 	flags := r.Byte()
 	a.imported, a.again = flags&importedFlag != 0, flags&againFlag != 0
 	a.Deadline, a.At = wire.Millis(r), time.Unix(0, int64(r.Uint64())).UTC()
-	a.accepted, a.due, a.size, a.records = wire.Millis(r), wire.Millis(r), r.Int(mail.MaxAlertNames), nil
+	a.accepted, a.due, a.size, a.records = wire.Moment(r), wire.Millis(r), r.Int(mail.MaxAlertNames), nil
 	for near := none; len(a.records)*namesInPart < a.size; a.records = append(a.records, near) {
 		near = mark.Read(r, near)
 	}
@@ -194,7 +194,7 @@ func (s *Sender) Replay(record maillog.Record) {
 	switch kind {
 	case kindAlert:
 		a.read(r)
-		a.home, a.accepted, a.due = record.Home, max(0, a.accepted-record.Home.Skew()), max(0, a.due-record.Home.Skew())
+		a.home, a.accepted, a.due = record.Home, a.accepted-record.Home.Skew(), max(0, a.due-record.Home.Skew())
 	case kindAlertEnded:
 		a.ended, a.lastEnd = earliest(a.ended, record.Mark), mark.Max(a.lastEnd, record.Mark)
 		a.noteHome(record)
