@@ -126,7 +126,7 @@ With `ask_first = false`: the letter comes at once. Or it waits 3 s, and its sen
 **Tried.** Friends' times of day are as often wrong. Asking until an answer is quick stops mail on a long path, and a question after the arrival can be held up too.
 Taking the other bound makes an age wrong after one wait, and not after two.
 
-**Side.** The time counts, since mail that is hours overdue can do harm and a failure is explicit. An age [goes by the times of day](bugs/ages-behind-a-queue.md) if the round trip allows that they agree, and otherwise errs towards too young.
+**Side.** The time counts, since mail that is hours overdue can do harm and a failure is explicit. An age [goes by the times of day](bugs/ages-behind-a-queue.md) if the round trip allows that they agree, and otherwise errs towards too young. [An earlier quick answer](bugs/ages-read-again.md) tells the histories apart, and the links could too.
 
 ### A pipe
 
