@@ -79,8 +79,7 @@ func (v *view) Turn(now, since, until, most time.Duration) time.Duration {
 		return now
 	}
 	first = min(first, last/4)
-	span := last - first
-	return h.at + last - (h.delay(h.at-since)%(2*span) - span).Abs() // what does not fit folds back from the end
+	return h.at + first + h.delay(h.at-since)%(last-first)
 }
 
 func (v *view) longestCrossing() (longest time.Duration) {
