@@ -42,3 +42,29 @@ func TestABacklogThatIsShedStillTakesTurnsByBytes(t *testing.T) {
 		t.Errorf("%d long bodies went first, and %d are left with %d bytes", long, q.ready, q.bytes)
 	}
 }
+
+func TestManySendersShareAShortQueueAndTakeTurnsInALongOne(t *testing.T) {
+	const zealous, late = wire.ID(100), wire.ID(200)
+	for bodies, inOrder := range map[int]bool{30: true, 3000: false} {
+		r, _ := testRelay()
+		queue := func(from wire.ID) {
+			p := &Packet{From: from, To: Address{ID: 1000 + from}, Payload: make([]byte, 10)}
+			r.takeCustody(0, p)
+			r.enqueue(0, 0, p)
+		}
+		for i := range wire.ID(manyFlows) {
+			queue(2 * i)
+		}
+		for range bodies {
+			queue(zealous)
+		}
+		queue(late)
+		ahead := 0
+		for p := r.dequeue(0, 0, nil); p.From != late; p = r.dequeue(0, 0, nil) {
+			ahead += p.wireSize()
+		}
+		if (r.Queued(0) == 0) != inOrder || r.Links.At(0).Airtime(ahead) > sharedWait*11/10 {
+			t.Errorf("behind %d bodies, one waits for %d bytes and passes %d", bodies, ahead, r.Queued(0))
+		}
+	}
+}
