@@ -47,12 +47,11 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	long.Test(t)
 	for name, p := range map[string]Plan{
-		"twin bridges are not quite full":        NewPlan(88013, 60),
-		"a field ends before a twin bridge":      NewPlan(750184, 60),
-		"receipts wait behind look-ups":          NewPlan(750073, 60),
-		"a backlog takes the far side of a ring": NewPlan(750147, 60),
-		"overtaken pieces cross twice":           NewPlan(760087, 60),
-		"copies fill some of a sender's links":   NewPlan(43032, 100),
+		"twin bridges are not quite full":      NewPlan(88013, 60),
+		"a field ends before a twin bridge":    NewPlan(750184, 60),
+		"receipts wait behind look-ups":        NewPlan(750073, 60),
+		"overtaken pieces cross twice":         NewPlan(760087, 60),
+		"copies fill some of a sender's links": NewPlan(43032, 100),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -325,6 +325,9 @@ func TestPiecesThatTakeTheSlowerOfTwoWaysAreNotRepeated(t *testing.T) {
 	if len(r.lost) > 0 {
 		t.Errorf("%d of %d datagrams went again", len(r.lost), r.serial)
 	}
+	if wait := r.Due() - r.now; wait > 10*time.Second {
+		t.Errorf("if the notices end, what the relay had goes again after %s", wait)
+	}
 }
 
 func TestLettersThatAreUnderWayDoNotUseUpTheLead(t *testing.T) {

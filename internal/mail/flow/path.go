@@ -25,8 +25,8 @@ const (
 	mostWindow   = 256 * datagram
 	// A path that has met a long queue keeps about this much in queues. With more, every way would have the highest price.
 	standingQueue = 120 * time.Millisecond
-	// Pieces of a backlog take several ways, and one that is overtaken may be queued for this much longer.
-	longestOvertaking = 2 * time.Minute
+	// Pieces of a backlog take several ways, and one that is overtaken may be queued for this much longer, with no notice.
+	longestOvertaking = 20 * time.Second
 	// The slowest round trip is forgotten by a second in each this many.
 	slowestFades = 8
 
@@ -56,7 +56,8 @@ type Path[T any] struct {
 	ackedAt              time.Duration
 	waitingSince         time.Duration // for an acknowledgement
 	patientUntil         time.Duration
-	givenUp              bool // a relay has dropped a datagram since the last one left
+	noticedUntil         time.Duration // the same, but no acknowledgement ends it
+	givenUp              bool          // a relay has dropped a datagram since the last one left
 	timeouts             int
 	probe                bool // one datagram may go, whatever the window
 	nudged               bool // and it is no repeat after a timeout
@@ -173,12 +174,13 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 }
 
 // overtaking is how much longer than a timeout a datagram may take that a later one has passed.
-// The mean round trip would not do: it is mostly that of the quickest way.
+// The mean round trip is mostly that of the quickest way, so the slowest counts while a relay says that it holds some.
 func (p *Path[T]) overtaking() time.Duration {
 	if !p.Congested(p.ackedAt) || p.waiting.cost() <= firstWindow {
 		return 0
 	}
-	return min(2*(max(p.roundTrip, p.slowestTrip)+p.usualWait()), longestOvertaking)
+	held := min(2*p.slowestTrip, p.noticedUntil-p.flights[0].sentAt-p.Timeout())
+	return max(min(2*(p.roundTrip+p.usualWait()), longestOvertaking), held)
 }
 
 // measure follows RFC 6298. Serials are never reused, so even a late acknowledgement measures a round trip.
@@ -226,7 +228,7 @@ func (p *Path[T]) Delayed(now, until time.Duration) {
 		p.pay(now)
 		way := max(p.Timeout(), 2*min(until-p.waitingSince, slowProbeGap/2))
 		p.patientUntil, p.answering = max(p.patientUntil, until+way), true
-		p.markedAt = now
+		p.markedAt, p.noticedUntil = now, max(p.noticedUntil, p.patientUntil)
 	}
 }
 
