@@ -75,7 +75,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a second wipe meets a copy that was begun anew": {9967},
 		"keepers hold a stale reading of a clock":        {205401},
 		"damage leaves only an entry to oneself":         {223831},
-		"a slow copy is taken for a lost one":            {227289, 228132},
+		"a slow copy is taken for a lost one":            {227289},
 		"a lossy link is dialled too seldom":             {229431},
 		"a slow friend makes a damaged inbox guess":      {248243},
 		"a long wait behind a large body is refused":     {221555},
@@ -97,6 +97,26 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A catch-up, a refill and a new letter's copy take about 29 of the 30 s of one slow link, so a quarter of all dice
+// make an outcome a second or two late. If slow copies were taken for lost ones, all would.
+func TestALinkThatCopiesFillIsMostlyOnTime(t *testing.T) {
+	long.Test(t)
+	const dice = 32
+	late := 0
+	for d := range uint64(dice) {
+		trial := networkTrial(228132)
+		trial.Seed += d << 40
+		if r := trial.Run(); fails(r) {
+			if late++; r.Problems[0].Harm != report.Slow {
+				t.Error(r)
+			}
+		}
+	}
+	if late > dice/2 {
+		t.Errorf("%d of %d dice are late", late, dice)
 	}
 }
 

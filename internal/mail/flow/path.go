@@ -128,7 +128,7 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 			if p.timeouts == 0 {
 				slowest = max(slowest, now-f.sentAt)
 			}
-			if f.bytes >= datagram && p.limit.Thin == 0 { // the smallest window fills a thin way
+			if f.bytes >= datagram {
 				p.leastFullTrip = min(cmp.Or(p.leastFullTrip, wire.Never), now-f.sentAt)
 			}
 			if !f.question || p.missed == 0 {
