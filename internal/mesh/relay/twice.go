@@ -7,7 +7,7 @@ import (
 )
 
 // The slowest letters are those that go furthest, and most of them also lose a packet on some radio. So a short packet that
-// goes far crosses each idle radio twice, until it has a rival. Its sender rations those, so that they cost little under load.
+// goes far crosses each idle radio twice. Its sender rations those, so that they cost little under load.
 const (
 	farBurst = 6
 	farGap   = 3 * time.Second
@@ -48,6 +48,6 @@ func (r *Relay) goesFar(now time.Duration, p *Packet) bool {
 // goesTwice reports whether a packet does so in a parcel of its own. The link and the processor must have time to spare.
 func (r *Relay) goesTwice(now time.Duration, slot int, p *Packet) bool {
 	port, l := &r.ports[slot], r.Links.At(slot)
-	return p.far && !p.raced && l.KbitPerS() < radioKbitPerS && l.Airtime(len(p.Payload)) <= twiceAirtime &&
+	return p.far && l.KbitPerS() < radioKbitPerS && l.Airtime(len(p.Payload)) <= twiceAirtime &&
 		port.toll.use < spareUse && port.ready < 2 && r.Links.Lag(now) < firstLag && !r.Links.UplinkFull(now)
 }

@@ -12,8 +12,8 @@ const unsealedKind = previewsKind - 1
 // suit changes a packet that may not cross a link as it is.
 func (p *Packet) suit(l *link.Link) {
 	p.Leisurely = p.Leisurely && l.Current()
-	if !l.Current() { // it would follow another anchor, and pass the aims on
-		p.aims = 0
+	if !l.Current() { // it would follow another anchor, and pass the aim on
+		p.aim = 0
 	}
 	if a := p.Abridged; a != nil {
 		a.suits = l.Peer() == link.Whole && a.For(l.Friend.Name)
