@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 )
 
 func TestFiveNodesOnOneSlowChannelCarryTheirMail(t *testing.T) {
@@ -33,5 +34,34 @@ func TestFiveNodesOnOneSlowChannelCarryTheirMail(t *testing.T) {
 			arrive(t, net, 30*time.Second, round+1, leaves...)
 			net.Run(began + 30*time.Second - net.Now())
 		}
+	}
+}
+
+// A leaf has one link, so only that link's round trip can tell it to wait longer for pages of the directory.
+func TestFirstLettersOnASharedChannelDoNotWaitBehindRepeatedPages(t *testing.T) {
+	long.Test(t)
+	const seeds, leaves = 80, 4
+	var waited time.Duration
+	for seed := range uint64(seeds) {
+		var links []sim.Link
+		for i := range leaves {
+			l := cable(nth(9), nth(i), time.Duration(10+seed/2)*ms, 100_000)
+			l.UnknownRate = true
+			links = append(links, l)
+		}
+		net, err := sim.New(links, sim.Options{Seed: seed, Workers: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		net.ShareChannel(4+float64(seed%4), 100*ms)
+		net.Settle(5 * time.Minute)
+		began := net.Now()
+		for i := range leaves {
+			deliverSize(t, net, nth(i), nth((i+1)%leaves), 60, 5*time.Minute)
+		}
+		waited += net.Now() - began
+	}
+	if mean := waited / seeds / leaves; mean > 10*time.Second {
+		t.Errorf("they took %s on average", mean)
 	}
 }

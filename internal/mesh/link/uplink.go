@@ -23,7 +23,6 @@ const (
 type uplink struct {
 	sent, left int64 // bytes of flights so far, and how many of them are known to have left
 	window     int
-	fullUntil  time.Duration
 	latest     latest // how late flights were
 	unqueued   Fading // the lateness of packets that had nothing ahead of them
 	turns             // of one parcel
@@ -71,15 +70,11 @@ func (u *uplink) answered(now time.Duration, slot int, f *flight, bytes int, lat
 	}
 	switch {
 	case u.latest.least() > uplinkQueue+unqueued || queue > deepQueue:
-		u.fullUntil = now + 2*lagHalfLife
 		u.window = max(1, u.window-max(f.size+Overhead, u.window/8))
 	case f.filling:
 		u.window += bytes
 	}
 }
-
-// UplinkFull reports whether the links have lately had to slow down together.
-func (s *Set) UplinkFull(now time.Duration) bool { return now < s.uplink.fullUntil }
 
 // Crowding is how far the round trips of all links exceed their least, beyond what a thin link's own packets explain.
 // A node with one link cannot see that it shares a channel in any other way.

@@ -152,5 +152,5 @@ func (c *carrier) Lost(now time.Duration, slot int, owner any) {
 // add to it. The first link to heal takes all that waited, until the others are back a few seconds later.
 // But a busy name would put all its mail on a link that returns with no price.
 func (r *Relay) passingRush(now time.Duration, l *link.Link) bool {
-	return now-l.JoinedAt < healingTime && !r.samples.anyBusy(now) || r.Links.Lag(now) > shortOfTime || r.Links.UplinkFull(now)
+	return now-l.JoinedAt < healingTime && !r.samples.anyBusy(now) || r.Links.Lag(now) > shortOfTime
 }

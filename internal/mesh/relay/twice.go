@@ -49,5 +49,5 @@ func (r *Relay) goesFar(now time.Duration, p *Packet) bool {
 func (r *Relay) goesTwice(now time.Duration, slot int, p *Packet) bool {
 	port, l := &r.ports[slot], r.Links.At(slot)
 	return p.far && l.KbitPerS() < radioKbitPerS && l.Airtime(len(p.Payload)) <= twiceAirtime &&
-		port.toll.use < spareUse && port.ready < 2 && r.Links.Lag(now) < firstLag && !r.Links.UplinkFull(now)
+		port.toll.use < spareUse && port.ready < 2 && r.Links.Lag(now) < firstLag
 }
