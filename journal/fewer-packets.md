@@ -89,7 +89,22 @@ No sign was found that tells this from the repair on `thin`, which needs the sam
 
 Thirty-five were switched off in turn. The link package's tests miss 22 of them, and the node's tests of links two more (`space`, `unwitnessed`). `Holdup` had no caller, and is deleted.
 `crowdAt`, `mayPing` and `relearn` change which seeds of the slowest street fail. Those tests miss none of `bound`, `brimful`, `congested`, `mostLate`, `callWitness`, `UplinkFull` and `Crowding`.
-They stay, since the starved hurricanes, the survey and the fault scripts were not run without them.
+
+Those seven were then switched off together. `search --aim links` (16 failing seeds of 300, against 19) and the survey at 60 nodes (2 of 30, against 3) did not miss them.
+But on shared media 89.5% of letters came within 2 s against 91.5%, and three starved hurricanes of 600 had a p99 that was 3 to 16% higher. So each was tried alone, also on the shape that it came for.
+
+| Mechanism | Why it came | Without it | Fate |
+|---|---|---|---|
+| `mostLate` | A busy processor passed for longer links | 89.6% within 2 s on shared media. Each of the others alone left 91.1 to 91.5%. | Tested |
+| `callWitness` | A stall of all links passed for the death of each | p99 was higher in 6 of 8 storms, hurricanes and other shapes of 600, by 3% over all eight. (The last two were off too, and by themselves changed none of five of those runs.) | Tested |
+| `congested` | Lost dials were each answered three times | The street on 32 kbit/s took 50 s to link after an outage, against 33 (16 seeds). | Tested |
+| `Crowding` | Fetches were repeated on a shared channel | First letters of five nodes on 4 to 7 kbit/s took 11.5 s, against 8.5 (80 seeds). | Tested |
+| `brimful` | A slow wire's buffer holds few packets | Three [serial radios](serial-radios.md) took 234 s to start, against 174. The search failed 52 of 1,000, against 54. | Tested |
+| `bound` | A pause passed for a slow wire | 20 kB after a pause took 4.2 s, against 4.1 (40 seeds). But the test of the street on 32 kbit/s failed on 1 of 18 seeds, against none. That may be luck, and was not traced. | Kept |
+| `UplinkFull` | Prices cannot cure a full uplink | Mail through a full hub took 4.9 s either way, with the same control bytes (16 seeds). | Deleted |
+
+Without the last two, the search failed 118 of 2,000 new seeds against 116. Of 60 new seeds on shared media, 4 were late and 2 loud, against 2 and 7, and 90.0% of letters came within 2 s against 90.5%.
+Which seeds fail there changes with any change of timing. The fault scripts for links held. So at least five of seven that no test missed do earn their place, each on a different shape. One rate controller for all of them was not tried.
 
 ## Tests that hold by luck
 
