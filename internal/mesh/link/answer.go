@@ -88,6 +88,11 @@ func (l *Link) Offers(now time.Duration, bytes int) bool {
 	return s != nil && s.heartbeatDue(now) && s.misses == 0 && !slices.ContainsFunc(s.flights, func(f flight) bool { return f.awaited() })
 }
 
+// HeardSince reports whether a packet of the friend has come after that time.
+func (l *Link) HeardSince(then time.Duration) bool {
+	return l.session != nil && l.session.heardAt > then
+}
+
 // answerOwed sends a bare acknowledgement if one is due, or says when it will be. It would wait for a busy wire
 // anyway, and then goes with the parcel that is next.
 func (l *Link) answerOwed(now time.Duration, o obstacle) time.Duration {

@@ -35,6 +35,8 @@ const (
 
 	// A link that loses more than this repeats its batches itself.
 	lazyLoss = 0.15
+	// Repairs run where links are dying. So an urgent batch also tests a link that has been quiet for this long.
+	provenFor = 300 * time.Millisecond
 
 	// While mail waits for a link, it sends this many bytes for each byte of adverts.
 	mailPerAdvert = 3
@@ -96,7 +98,7 @@ func (r *Relay) nextAdverts(now time.Duration, slot int) (parcel link.Parcel, ag
 		return parcel, wire.Never
 	}
 	parcel = link.Parcel{Bytes: b, Owner: batch{haste: haste, rides: rides}}
-	if (lag > shortOfTime || r.dispensable(l, haste)) && l.State() == link.Up && l.Loss() < lazyLoss {
+	if (lag > shortOfTime || r.dispensable(now, l, haste)) && l.State() == link.Up && l.Loss() < lazyLoss {
 		parcel.Lazy, parcel.Owner = true, batch{haste, rides, b[1:]}
 	}
 	t.telling, t.tellAt = !parcel.Lazy, now+leastGap+leastGapPerLag*lag
@@ -139,8 +141,9 @@ func (t *teller) pay(now time.Duration, haste field.Haste, lag time.Duration) {
 
 // dispensable reports whether a batch that is lost may wait until that shows. On a crowded channel, waiting for answers is
 // what keeps urgent ones out of the queue.
-func (r *Relay) dispensable(l *link.Link, haste field.Haste) bool {
-	return haste&field.Urgent == 0 || haste&field.Sole == 0 && r.Fields.Bypassed(l.Slot, l.ID) && r.Links.Crowding() == 0
+func (r *Relay) dispensable(now time.Duration, l *link.Link, haste field.Haste) bool {
+	return haste&field.Urgent == 0 ||
+		haste&field.Sole == 0 && l.HeardSince(now-provenFor) && r.Fields.Bypassed(l.Slot, l.ID) && r.Links.Crowding() == 0
 }
 
 // Lost takes a lazy batch back from its link.

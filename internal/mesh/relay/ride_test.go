@@ -47,6 +47,11 @@ func TestAnUrgentBatchIsAnsweredOnlyIfNoOtherFriendWouldBringIt(t *testing.T) {
 	n := newNetwork(4, [3]int{0, 1, 8000}, [3]int{0, 2, 8000}, [3]int{1, 2, 8000}, [3]int{0, 3, 8000})
 	n.run(10 * time.Second)
 	hub := n.stations[0]
+	n.loss = 0
+	for friend := range hub.ports {
+		n.send(1+friend, 0)
+	}
+	n.run(provenFor / 2)
 	lazy := map[int]bool{}
 	hub.Fields.Hold(n.now, 2, field.Top/2)
 	for slot := range hub.ports {
@@ -59,7 +64,10 @@ func TestAnUrgentBatchIsAnsweredOnlyIfNoOtherFriendWouldBringIt(t *testing.T) {
 	if !lazy[0] || !lazy[1] || lazy[2] {
 		t.Errorf("by slot, the lazy ones are %v, and only the last is outside the triangle", lazy)
 	}
-	if hub.dispensable(hub.Links.At(0), field.Urgent|field.Sole) {
+	if hub.dispensable(n.now+provenFor, hub.Links.At(0), field.Urgent) {
+		t.Error("a quiet link would not be tested")
+	}
+	if hub.dispensable(n.now, hub.Links.At(0), field.Urgent|field.Sole) {
 		t.Error("a request for an epoch would not be answered")
 	}
 }
