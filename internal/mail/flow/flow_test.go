@@ -349,3 +349,22 @@ func TestLettersThatAreUnderWayDoNotUseUpTheLead(t *testing.T) {
 		t.Error("a letter is accepted behind a whole lead")
 	}
 }
+
+func TestAFloodThatRunsDryForAMomentKeepsItsPresentShare(t *testing.T) {
+	const size = 16_000
+	for pause, accepted := range map[time.Duration]bool{time.Second: true, 2 * floodedPatience: false} {
+		r := newRig()
+		r.Add(r.now, size)
+		r.refusedAt = r.now
+		serials := r.fill()
+		r.now += 2 * gathering
+		r.Acked(r.now, serials, false, Share{Now: 24_000, Lasting: 3000}, func(uint32) {})
+		r.Remove(size, false)
+		r.now += pause
+		r.Add(r.now, size)
+		r.Add(r.now, size)
+		if wait := r.Refuse(r.now, size, 250); (wait == 0) != accepted {
+			t.Errorf("after a pause of %s, a third letter must wait %s", pause, wait)
+		}
+	}
+}

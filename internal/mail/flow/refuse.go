@@ -66,7 +66,11 @@ func (p *Path[T]) Add(at time.Duration, size int) {
 		p.meter = newMeter(at)
 	}
 	if p.waiting.letters == 0 {
-		p.busyAt, p.paidAt, p.paused = at, at, false // after a restart, that is before the clock began
+		p.paidAt = at // after a restart, that is before the clock began
+		// A near sender's flood often runs dry for a moment. The others have gathered by now, so it is no new burst.
+		if !recent(at, max(p.refusedAt, p.markedAt)) || at > p.ackedAt+floodedPatience {
+			p.busyAt, p.paused = at, false
+		}
 	}
 	p.pay(at)
 	p.waiting.add(1, size)
