@@ -1,7 +1,7 @@
 # Fewer packets in a hurricane
 
 A hurricane of 40,000 real processes fills their cores when many links fail, and a wake-up is what costs. The aim was half the packets and half the processor time.
-**Both were missed:** these changes save a seventh of the packets and a tenth of the time. Figures are single runs in the simulator unless marked.
+**Both were missed:** these changes save a seventh of the packets and a tenth of the time. [Rides](rides.md) and [the cost of a wake-up](cost-of-a-wake-up.md) go on from here. Figures are single runs in the simulator unless marked.
 Those marked *model* are from a throwaway program that ran the real `field.Table` over a scenario's links and faults, with landmarks only and probes for mail.
 Hurricanes of 1,000, 1,500 and 2,000 had towns of 250, to have more of them.
 
