@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/node"
 )
 
 // These pin the limits in which something has happened that leaves no sign at the node.
@@ -134,34 +133,6 @@ func TestLimitStolenKeyWorksOnlyUntilAnotherFriendIsInReach(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestLimitUnmeasuredTimeAnAgeLeavesOutAtMostTheShorterOfTwoWaits(t *testing.T) {
-	t.Parallel()
-	const wait, slack = 3 * time.Second, 200 * ms
-	var most time.Duration
-	for after := time.Duration(0); after < 20*ms; after += 2 * ms { // only some of these catch the first question
-		w := twoTowns(t, 1, 1, 10_000)
-		w.StepClock("clinic", time.Hour)
-		w.become(resumption, "delivered", w.write(0, "m1")...)
-		w.lose("home") // and with it what that answer had shown
-		w.Run(5 * time.Minute)
-		accepted := w.heldUpAfter(func() { w.Send("home", labelled("clinic", "late", 0)); w.Run(after) })
-		w.Run(resumption)
-		w.Do("clinic", func(n *node.Node, now time.Duration) {
-			messages, _, err := n.Inbox(now, "", 3)
-			if len(messages) != 2 {
-				t.Fatal(messages, err)
-			}
-			short := w.Now() - accepted - messages[1].Age
-			if most = max(most, short); short < -slack || short > wait+slack {
-				t.Errorf("its age is short by %s", short)
-			}
-		})
-	}
-	if most < wait-slack {
-		t.Errorf("no age is short by over %s, so no first question was held up", most)
-	}
 }
 
 func TestAnAgeCountsAWaitThatBeganBeforeTheFirstQuestionLeft(t *testing.T) {

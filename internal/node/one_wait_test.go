@@ -61,7 +61,7 @@ func TestAnUnaskedLetterCrossesAgainOnlyIfTheTimesOfDayDiffer(t *testing.T) {
 	}
 }
 
-func TestLimitUnmeasuredTimeAClockThatIsAheadByAnUnaskedLettersWaitHidesIt(t *testing.T) {
+func TestAClockThatIsAheadByAnUnaskedLettersWaitDoesNotHideIt(t *testing.T) {
 	t.Parallel()
 	for _, wait := range []time.Duration{0, 3 * time.Second} {
 		w := strangers(t, true)
@@ -73,7 +73,7 @@ func TestLimitUnmeasuredTimeAClockThatIsAheadByAnUnaskedLettersWaitHidesIt(t *te
 		w.each(w.Resume, "home", "n3")
 		w.Run(time.Minute)
 		w.Do("clinic", func(n *node.Node, now time.Duration) {
-			if messages, _, err := n.Inbox(now, "", 2); len(messages) != 1 || messages[0].Age.Round(time.Second) != time.Minute {
+			if messages, _, err := n.Inbox(now, "", 2); len(messages) != 1 || messages[0].Age.Round(time.Second) != time.Minute+wait {
 				t.Errorf("after a wait of %s: %+v, %v", wait, messages, err)
 			}
 		})

@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
+	"harborline.example/voltmesh/internal/node"
 )
 
 // Nothing is paused here. The requests that read the clinic's new clock wait in the same queue as the letters.
@@ -55,10 +56,12 @@ func TestAgesAreRightBehindAQueueThoughTheDestinationRestarts(t *testing.T) {
 	}
 }
 
-func TestAnAgeCountsTwoWaitsIfTheTimesOfDayAgreeOrDifferAsBefore(t *testing.T) {
+func TestAnAgeCountsTwoWaitsWhateverTheTimesOfDay(t *testing.T) {
 	t.Parallel()
 	for apart, meanwhile := range map[time.Duration]func(*towns){
 		0:               func(w *towns) { w.lose("home") },
+		-time.Hour:      func(w *towns) { w.lose("home") },
+		2 * time.Hour:   func(w *towns) { w.lose("home") },
 		time.Hour:       func(w *towns) { w.lose("clinic") },
 		2 * time.Second: func(w *towns) { w.StepClock("clinic", -2*time.Second) },
 	} {
@@ -70,6 +73,30 @@ func TestAnAgeCountsTwoWaitsIfTheTimesOfDayAgreeOrDifferAsBefore(t *testing.T) {
 			w.Run(5 * time.Minute)
 			w.wantAge(2, w.heldUpAfter(func() { w.Send("home", labelled("clinic", "late", 0)); w.Run(after) }))
 		}
+	}
+}
+
+func TestAFirstLettersAgeCountsTwoWaitsThoughAClockIsWrong(t *testing.T) {
+	t.Parallel()
+	const slack = 200 * ms
+	for after := time.Duration(0); after < 20*ms; after += 2 * ms { // only some of these catch the first question
+		w := twoTowns(t, 1, 1, 10_000)
+		w.StepClock("clinic", time.Hour)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.lose("home") // and with it what that answer had shown
+		w.Run(5 * time.Minute)
+		accepted := w.heldUpAfter(func() { w.Send("home", labelled("clinic", "late", 0)); w.Run(after) })
+		w.Run(resumption)
+		w.Do("clinic", func(n *node.Node, now time.Duration) {
+			messages, _, err := n.Inbox(now, "", 3)
+			if len(messages) != 2 {
+				t.Fatal(messages, err)
+			}
+			short := w.Now() - accepted - messages[1].Age
+			if short.Abs() > slack {
+				t.Errorf("its age is short by %s", short)
+			}
+		})
 	}
 }
 
@@ -120,20 +147,47 @@ func TestAWrongClockAgesNoMailAfterAQuickAnswer(t *testing.T) {
 	}
 }
 
-// The ends cannot tell this from the next test's other history, but the links between them could.
 func TestAWrongClockAgesNoFirstLetter(t *testing.T) {
-	knownissue.Expect(t, "A first letter's age can be wrong if a clock is, though the links could have timed it")
-	if held, _ := answerHeldUp(t, func(w *towns) { w.StepClock("clinic", 3*time.Second) }); held != 0 {
-		t.Errorf("its age is wrong by %s", held)
+	t.Parallel()
+	for _, ahead := range []time.Duration{3 * time.Second, 7 * time.Second, -3 * time.Second} {
+		if held, next := answerHeldUp(t, func(w *towns) { w.StepClock("clinic", ahead) }); held != 0 || next != 0 {
+			t.Errorf("with the clinic's clock %s ahead the ages are wrong by %s and %s", ahead, held, next)
+		}
 	}
 }
 
-// To both ends this looks like a question and a letter that each wait 3 s, between clocks that agree.
-func TestLimitUnmeasuredTimeAnAnswerThatIsHeldUpLetsAWrongClockCount(t *testing.T) {
+// firstAgeAcross returns how much too high a first letter's age is, if the middle link of its way takes that long in each direction.
+func firstAgeAcross(t *testing.T, there, back time.Duration, always bool) time.Duration {
+	net, err := sim.New([]sim.Link{cable("home", "near", ms, 10_000), cable("near", "far", ms, 10_000), cable("far", "clinic", ms, 10_000)}, sim.Options{Seed: 1, Workers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if net.StepClock("clinic", 2*time.Second); !always {
+		net.Run(resumption)
+	}
+	net.ChangeOneWay("near", "far", func(c *radio.Conditions) { c.Delay = there })
+	net.ChangeOneWay("far", "near", func(c *radio.Conditions) { c.Delay = back })
+	net.Run(resumption)
+	accepted := net.Now()
+	net.Send("home", offer("clinic", 1))
+	net.Run(resumption)
+	m := net.Inbox("clinic")[0]
+	return (m.Age - (m.At - accepted)).Round(250 * ms)
+}
+
+func TestAnAgeCountsAWaitInsideAWire(t *testing.T) {
 	t.Parallel()
-	for ahead, want := range map[time.Duration]time.Duration{3 * time.Second: 3 * time.Second, 7 * time.Second: 0, -3 * time.Second: 0} {
-		if held, next := answerHeldUp(t, func(w *towns) { w.StepClock("clinic", ahead) }); held != want || next != 0 {
-			t.Errorf("with the clinic's clock %s ahead the ages are wrong by %s and %s", ahead, held, next)
+	for _, ways := range [][2]time.Duration{{ms, 3 * time.Second}, {3 * time.Second, ms}, {2 * time.Second, 2 * time.Second}} {
+		if wrong := firstAgeAcross(t, ways[0], ways[1], ways[0] == ways[1]); wrong != 0 {
+			t.Errorf("with ways of %s it is wrong by %s", ways, wrong)
 		}
+	}
+}
+
+// To every node these look like equal ways, with the clocks beyond the link 1.5 s apart.
+func TestLimitUnmeasuredTimeALinksQuickestRoundTripIsTakenToHaveEqualHalves(t *testing.T) {
+	t.Parallel()
+	if low, high := firstAgeAcross(t, 3*time.Second, ms, true), firstAgeAcross(t, ms, 3*time.Second, true); low != -1500*ms || high != 1500*ms {
+		t.Errorf("the ages are wrong by %s and %s", low, high)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
 	"harborline.example/voltmesh/internal/timers"
 	"harborline.example/voltmesh/internal/wire"
@@ -194,12 +193,16 @@ func (t *transfer) timeoutAt() time.Duration {
 // offer also finds out what was lost: no piece goes again until an offer that left after it is answered.
 func (g *giver) offer(now time.Duration, l *line) {
 	l.probe, l.unanswered = max(1, l.probe+1), l.unanswered+1
-	g.send(now, l, &message{kind: kindOffer, probe: l.probe, label: l.job.label, hops: l.job.hops, day: letter.DayOf(g.log.Wall())})
+	g.send(now, l, &message{kind: kindOffer, probe: l.probe, label: l.job.label, hops: l.job.hops})
 }
 
 func (g *giver) send(now time.Duration, l *line, m *message) {
 	m.serial, m.age, l.movedAt = l.serial, g.log.Clock(now)-l.job.sealedAt, now
-	g.Office.SendWith(now, l.peer, post.Body, m.encode(), post.Hints{Old: true})
+	hints := post.Hints{Old: true}
+	if m.kind == kindOffer {
+		hints.MadeAt = now
+	}
+	g.Office.SendWith(now, l.peer, post.Body, m.encode(), hints)
 }
 
 func (g *giver) hear(now time.Duration, peer identity.Name, m *message) {

@@ -112,7 +112,6 @@ type message struct {
 
 	label label
 	age   time.Duration // since the parcel was sealed; a piece has it too
-	day   letter.Day    // as the offer left
 	hops  int           // that it has taken so far
 
 	index int // of a piece; in a reply, of the first that is missing
@@ -126,8 +125,7 @@ func (m *message) encode() []byte {
 	b := binary.BigEndian.AppendUint32([]byte{m.kind}, m.serial)
 	switch m.kind {
 	case kindOffer:
-		b = binary.AppendUvarint(wire.AppendMillis(m.label.append(append(b, m.probe)), m.age), uint64(m.hops))
-		return binary.BigEndian.AppendUint32(b, uint32(m.day))
+		return binary.AppendUvarint(wire.AppendMillis(m.label.append(append(b, m.probe)), m.age), uint64(m.hops))
 	case kindPiece:
 		return append(wire.AppendMillis(binary.AppendUvarint(b, uint64(m.index)), m.age), m.piece...)
 	}
@@ -139,7 +137,7 @@ func parseMessage(datagram []byte) (message, error) {
 	m := message{kind: r.Byte(), serial: r.Uint32()}
 	switch m.kind {
 	case kindOffer:
-		m.probe, m.label, m.age, m.hops, m.day = r.Byte(), readLabel(r), wire.Millis(r), r.Int(relay.HopLimit), letter.Day(r.Uint32())
+		m.probe, m.label, m.age, m.hops = r.Byte(), readLabel(r), wire.Millis(r), r.Int(relay.HopLimit)
 	case kindPiece:
 		m.index, m.age, m.piece = r.Int(maxPieces-1), wire.Millis(r), r.Rest()
 	case kindReply:

@@ -15,7 +15,7 @@ import (
 func FuzzParseMessage(f *testing.F) {
 	name := identity.Name(strings.Repeat("a", identity.MaxName))
 	for _, m := range []message{
-		{kind: kindOffer, serial: 1, probe: 2, age: time.Hour, day: 3, label: label{slot{name, name, false, name}, mark.Mark{Term: 5, Place: 6, Boot: 7}, maxPouch, 9}},
+		{kind: kindOffer, serial: 1, probe: 2, age: time.Hour, label: label{slot{name, name, false, name}, mark.Mark{Term: 5, Place: 6, Boot: 7}, maxPouch, 9}},
 		{kind: kindPiece, serial: 1, index: maxPieces - 1, age: shelfLife, piece: make([]byte, pieceSize)},
 		{kind: kindReply, serial: 1, probe: 2, index: maxPieces, status: never, congested: true},
 	} {

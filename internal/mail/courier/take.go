@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mesh/post"
@@ -70,7 +69,7 @@ func (t *taker) hear(now, cameAt time.Duration, d *post.Datagram, m *message) {
 			return
 		}
 		in = t.begin(now, m.serial, parcel{label: m.label, peer: d.From, hops: m.hops + d.Hops})
-		in.timing = newTiming(now, letter.DayOf(t.log.Wall()), m)
+		in.timing = newTiming(now, d.MadeAt, m)
 	}
 	in.timing.hear(cameAt, m)
 	if m.kind == kindPiece && m.index < len(in.has) && len(m.piece) == len(pieceOf(in.data, m.index)) {

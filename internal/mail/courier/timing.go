@@ -3,22 +3,21 @@ package courier
 import (
 	"time"
 
-	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/wire"
 )
 
 // A timing finds when a parcel that is coming in was sealed. Each datagram gives its age as that left, which was before it came.
-// A piece left after the first reply. Between those bounds the two nodes' times of day decide, if they fit.
+// A piece left after the first reply. Between those bounds the links decide, if they have dated the offer.
 type timing struct {
 	repliedAt        time.Duration
 	earliest, latest time.Duration
-	byDay            time.Duration
+	byLinks          time.Duration
 }
 
-func newTiming(now time.Duration, today letter.Day, offer *message) timing {
-	t := timing{repliedAt: now, earliest: -wire.Never, latest: wire.Never, byDay: now - offer.age}
-	if today != 0 && offer.day != 0 {
-		t.byDay -= today.Sub(offer.day)
+func newTiming(now, madeAt time.Duration, offer *message) timing {
+	t := timing{repliedAt: now, earliest: -wire.Never, latest: wire.Never, byLinks: wire.Never}
+	if madeAt != 0 {
+		t.byLinks = madeAt - offer.age
 	}
 	return t
 }
@@ -30,8 +29,5 @@ func (t *timing) hear(cameAt time.Duration, m *message) {
 }
 
 func (t *timing) sealedAt() time.Duration {
-	if near, fits := letter.Within(t.earliest, t.latest, t.byDay); fits {
-		return near
-	}
-	return t.latest
+	return min(max(t.earliest, t.byLinks), t.latest)
 }

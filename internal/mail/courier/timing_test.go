@@ -5,26 +5,33 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mesh/post"
 )
 
 func TestAPouchsAgeCountsItsTimeOnTheWay(t *testing.T) {
 	const s = time.Second
-	for _, c := range []struct{ offer, reply, piece, clockBehind, tooYoung time.Duration }{
-		{offer: 9 * s, clockBehind: time.Hour},
-		{reply: 9 * s, clockBehind: time.Hour},
-		{piece: 9 * s, clockBehind: -time.Hour},
-		{offer: 9 * s, reply: 4 * s, piece: 6 * s},
-		// The limit "Unmeasured time".
-		{offer: 9 * s, piece: 6 * s, clockBehind: time.Hour, tooYoung: 6 * s},
-		{reply: 9 * s, clockBehind: 3 * s, tooYoung: -3 * s},
+	for _, c := range []struct {
+		offer, reply, piece, tooYoung time.Duration
+		dated                         bool
+	}{
+		{offer: 9 * s},
+		{reply: 9 * s},
+		{piece: 9 * s},
+		{offer: 9 * s, reply: 4 * s, piece: 6 * s, dated: true},
+		{offer: 9 * s, piece: 6 * s, dated: true},
+		{reply: 9 * s, dated: true},
+		{offer: 9 * s, piece: 6 * s, tooYoung: 6 * s}, // the limit "Earlier releases"
 	} {
 		d, l := newDepot(t, mail.Friends), pouchOf("a", "x", 1)
 		l.size = 1
 		sealedAt := d.Log.Clock(d.Now) - time.Minute
-		offer := message{kind: kindOffer, probe: 1, label: l, age: time.Minute, day: letter.DayOf(d.Log.Wall().Add(-c.clockBehind))}
+		offer := message{kind: kindOffer, probe: 1, label: l, age: time.Minute}
+		sent := post.Datagram{From: "a", Payload: offer.encode()}
+		if c.dated {
+			sent.MadeAt = d.Now + 1
+		}
 		d.Wait(c.offer)
-		d.hears("a", offer)
+		d.service.Receive(d.Now, d.Now, &sent)
 		d.Wait(c.reply)
 		piece := message{kind: kindPiece, age: d.Log.Clock(d.Now) - sealedAt, piece: []byte{0}}
 		d.Wait(c.piece)

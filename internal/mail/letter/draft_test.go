@@ -48,8 +48,8 @@ func TestAShortRequestLeavesOutWhatIsUsual(t *testing.T) {
 }
 
 func TestTheUsualAnswerToAQuestionIsShort(t *testing.T) {
-	a := Answer{Short: true, Clock: ClockStarts, Day: 1 << 31, Share: flow.Share{Now: 1 << 20}, Acks: []uint32{Serials - 1}}
-	if n := len(a.encode()); n > 12+4 { // with the time of day
+	a := Answer{Short: true, Clock: ClockStarts, Share: flow.Share{Now: 1 << 20}, Acks: []uint32{Serials - 1}}
+	if n := len(a.encode()); n > 12 {
 		t.Errorf("it has %d bytes", n)
 	}
 }

@@ -4,20 +4,16 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"harborline.example/voltmesh/internal/mail/letter"
 )
 
-func TestTheGuessAtAClockIsWithinItsReadingAndRightIfTheTimesOfDayAre(t *testing.T) {
+func TestTheGuessAtAClockIsWithinItsReadingAndRightIfItsDateIs(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 1))
 	upTo := func(most time.Duration) time.Duration {
 		return time.Duration(dice.Int64N(int64(most)) >> dice.IntN(12)).Truncate(time.Millisecond)
 	}
 	for run := range 2000 {
 		var c theirClock
-		var last closeReading
 		var now, ahead, apart time.Duration
-		start := time.UnixMilli(420<<32 - 30_000) // the times of day wrap round
 		for step := range 20 {
 			if step%5 == 0 {
 				ahead = time.Duration(1+run*20+step) * time.Hour // it has restarted
@@ -27,9 +23,9 @@ func TestTheGuessAtAClockIsWithinItsReadingAndRightIfTheTimesOfDayAre(t *testing
 			}
 			asked, there, back := now+upTo(time.Minute), upTo(time.Minute), upTo(time.Minute)
 			now = asked + there + back
-			c.read(asked, now, letter.DayOf(start.Add(now)), &letter.Answer{Clock: asked + there + ahead, Day: letter.DayOf(start.Add(asked + there + apart))}, &last)
-			if wrong := c.ahead - ahead; wrong < -back || wrong > there+time.Millisecond || apart == 0 && wrong.Abs() > time.Millisecond {
-				t.Fatalf("run %d: wrong by %s after ways of %s and %s, with times of day %s apart", run, wrong, there, back, apart)
+			c.read(asked, asked+there+apart, now, asked+there+ahead)
+			if wrong := c.ahead - ahead; wrong < -back || wrong > there+time.Millisecond || apart == 0 && (wrong < 0 || wrong > dateSlack) {
+				t.Fatalf("run %d: wrong by %s after ways of %s and %s, with a date that is %s out", run, wrong, there, back, apart)
 			}
 		}
 	}

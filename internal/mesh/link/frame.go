@@ -30,6 +30,8 @@ type frame struct {
 	dated bool
 	clock uint16 // the sender's, if it is dated
 
+	reading time.Duration // all of that clock, or 0
+
 	parcel      []byte
 	seq         uint16 // the parcel's number, the same in every resend
 	lazy        bool   // the frame is ignored if a later one has arrived
@@ -66,18 +68,19 @@ const (
 
 // A field is a kind and a value behind its length. Kinds that this version does not know are skipped.
 const (
-	fieldEnd   = iota // it has no value
-	fieldCap          // a varint
-	fieldPart         // the part's place in the high 4 bits, and the number of parts
-	fieldClock        // two bytes
-	fieldFine         // its value is empty
-	fieldAlarm        // empty too
+	fieldEnd     = iota // it has no value
+	fieldCap            // a varint
+	fieldPart           // the part's place in the high 4 bits, and the number of parts
+	fieldClock          // two bytes
+	fieldFine           // its value is empty
+	fieldAlarm          // empty too
+	fieldReading        // milliseconds, as a varint
 
 	partFields = 3 + 1
 )
 
 func (f *frame) append(b []byte) []byte {
-	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated || f.fine || f.alarm
+	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated || f.fine || f.alarm || f.reading != 0
 	b = append(b, byte(f.urgency)|wire.Bit(a.missing != 0, flagMissing)|wire.Bit(fields, flagFields)|
 		wire.Bit(a.first, flagFirst)|wire.Bit(a.shared, flagShared)|byte(f.grade)<<gradeShift)
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, a.newest), uint64(min(a.held, longestHeld)/heldUnit))
@@ -92,6 +95,9 @@ func (f *frame) append(b []byte) []byte {
 	}
 	if f.dated {
 		b = binary.BigEndian.AppendUint16(append(b, fieldClock, 2), f.clock)
+	}
+	if f.reading != 0 {
+		b = wire.AppendBytes(append(b, fieldReading), wire.AppendMillis(nil, f.reading))
 	}
 	if f.alarm {
 		b = append(b, fieldAlarm, 0)
@@ -147,6 +153,9 @@ func (f *frame) readField(kind byte, value *wire.Reader) (ok bool) {
 		return f.cap >= LeastCap
 	case fieldClock:
 		f.dated, f.clock = true, value.Uint16()
+		return value.Err() == nil
+	case fieldReading:
+		f.reading = wire.Millis(value)
 		return value.Err() == nil
 	case fieldAlarm:
 		f.alarm = true

@@ -44,7 +44,7 @@ func (r *round) heard(h header, packet *relay.Packet) bool {
 }
 
 // sendTwin follows a datagram that has just left, if it needs a twin.
-func (s *Service) sendTwin(now time.Duration, p *peer, class Class, payload []byte) {
+func (s *Service) sendTwin(now time.Duration, p *peer, class Class, payload []byte, madeAt time.Duration) {
 	searching := p.silences >= twinsAfter
 	if !searching && p.round.shunned == 0 || len(payload) > longestTwin || class == Keeping || class == Upkeep {
 		return
@@ -55,7 +55,7 @@ func (s *Service) sendTwin(now time.Duration, p *peer, class Class, payload []by
 	}
 	twin := s.seal(p, class, payload)
 	twin.Kind, twin.Urgent, twin.Upkeep = relay.Signal, false, true // a relay that held it as a body would drop the next repeat
-	if searching {
+	if twin.MadeAt = madeAt; searching {
 		p.round.hop = p.round.hop%mostTwinHop + 1
 		twin.GoAside(p.round.hop)
 	} else {

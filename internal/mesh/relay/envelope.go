@@ -38,7 +38,7 @@ func (p *Packet) source() Address { return Address{p.From, p.FromAnchors} }
 
 // plainSize is the most that the packet takes with no phrases.
 func (p *Packet) plainSize() int {
-	return maxEnvelope + len(p.deadEnds)*deadEndSize + len(p.crossing())
+	return maxEnvelope + p.dateSize() + len(p.deadEnds)*deadEndSize + len(p.crossing())
 }
 
 // size is the most that the packet needs in a parcel.

@@ -1,0 +1,61 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+// Each end knows how far its friend's monotonic clock is ahead of its own. So a moment can be passed from node to node,
+// however long its packet waits in a queue, a wire or a socket, or for a resend.
+const (
+	readingGap    = 5 * time.Minute  // two crystals drift apart by about 30 ms in it
+	firstReadings = 4 * firstSamples // packets of a session whose answers all give one
+	readingFields = 2 + 6 + 1
+)
+
+type offset struct {
+	ahead  time.Duration
+	known  bool
+	tellAt time.Duration
+}
+
+// giveReading uses the last of a session's first pings, which crosses before any parcel, and then a short answer now and then.
+// On a very slow wire a longer first ping would get the link given up more often.
+func (l *Link) giveReading(leaves time.Duration, f *frame) {
+	s := l.session
+	if s.samples < firstSamples-1 || !l.Current() || f.parts > 0 || len(f.parcel) > finePart-readingFields {
+		return
+	}
+	if s.samples < firstSamples || s.offset.tellAt == 0 || f.ack.first && (leaves >= s.offset.tellAt || s.received.newest <= firstReadings) {
+		f.reading, s.offset.tellAt = max(leaves, time.Millisecond), leaves+max(readingGap, 32*l.address.Transport().idleGap())
+	}
+}
+
+// takeReading comes before the frame's acknowledgement is taken.
+func (l *Link) takeReading(arrived time.Duration, in *frame) {
+	if in.reading == 0 {
+		return
+	}
+	s, least := l.session, in.reading-arrived
+	if !s.offset.known || s.offset.ahead < least {
+		s.offset.ahead, s.offset.known = least, true
+	}
+	newest := widen(in.ack.newest, s.sent)
+	i := slices.IndexFunc(s.flights, func(f flight) bool { return f.number == newest })
+	if i < 0 {
+		return
+	}
+	// Only the quickest round trips are taken to have equal halves. Another just bounds what is known.
+	rtt := max(0, arrived-s.flights[i].sentAt-in.ack.held)
+	if s.offset.ahead = min(s.offset.ahead, least+rtt); s.samples == 0 || rtt <= l.meter.base()*9/8 {
+		s.offset.ahead = least + rtt/2
+	}
+}
+
+// Ahead is what the friend's clock reads more than this node's. One on 891f273 does not say.
+func (l *Link) Ahead() (_ time.Duration, known bool) {
+	if l.session == nil {
+		return 0, false
+	}
+	return l.session.offset.ahead, l.session.offset.known
+}
