@@ -191,3 +191,21 @@ func TestLimitUnmeasuredTimeALinksQuickestRoundTripIsTakenToHaveEqualHalves(t *t
 		t.Errorf("the ages are wrong by %s and %s", low, high)
 	}
 }
+
+func TestAnAgeOutlastsManyRestarts(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	accepted := w.Now()
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	for range 50 {
+		w.lose("clinic")
+		w.try("clinic", labelled("home", "so that this boot writes", 0))
+		w.Run(1234567 * time.Microsecond)
+	}
+	w.Do("clinic", func(n *node.Node, now time.Duration) {
+		messages, _, _ := n.Inbox(now, "", 1)
+		if short := w.Now() - accepted - messages[0].Age; short < 0 || short > 100*ms {
+			t.Errorf("its age is short by %s", short)
+		}
+	})
+}
