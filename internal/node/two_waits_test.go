@@ -156,18 +156,21 @@ func TestAWrongClockAgesNoFirstLetter(t *testing.T) {
 	}
 }
 
-// firstAgeAcross returns how much too high a first letter's age is, if the middle link of its way takes that long in each direction.
-func firstAgeAcross(t *testing.T, there, back time.Duration, always bool) time.Duration {
+// ways are how long a link takes towards the clinic, and back.
+type ways [2]time.Duration
+
+// firstAgeAcross returns how much too high a first letter's age is, once its middle link has had each of those for a while.
+func firstAgeAcross(t *testing.T, stages ...ways) time.Duration {
 	net, err := sim.New([]sim.Link{cable("home", "near", ms, 10_000), cable("near", "far", ms, 10_000), cable("far", "clinic", ms, 10_000)}, sim.Options{Seed: 1, Workers: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if net.StepClock("clinic", 2*time.Second); !always {
-		net.Run(resumption)
+	net.StepClock("clinic", 2*time.Second)
+	for _, stage := range stages {
+		net.ChangeOneWay("near", "far", func(c *radio.Conditions) { c.Delay = stage[0] })
+		net.ChangeOneWay("far", "near", func(c *radio.Conditions) { c.Delay = stage[1] })
+		net.Run(time.Minute)
 	}
-	net.ChangeOneWay("near", "far", func(c *radio.Conditions) { c.Delay = there })
-	net.ChangeOneWay("far", "near", func(c *radio.Conditions) { c.Delay = back })
-	net.Run(resumption)
 	accepted := net.Now()
 	net.Send("home", offer("clinic", 1))
 	net.Run(resumption)
@@ -177,9 +180,10 @@ func firstAgeAcross(t *testing.T, there, back time.Duration, always bool) time.D
 
 func TestAnAgeCountsAWaitInsideAWire(t *testing.T) {
 	t.Parallel()
-	for _, ways := range [][2]time.Duration{{ms, 3 * time.Second}, {3 * time.Second, ms}, {2 * time.Second, 2 * time.Second}} {
-		if wrong := firstAgeAcross(t, ways[0], ways[1], ways[0] == ways[1]); wrong != 0 {
-			t.Errorf("with ways of %s it is wrong by %s", ways, wrong)
+	const s = time.Second
+	for _, stages := range [][]ways{{{ms, ms}, {ms, 3 * s}}, {{ms, ms}, {3 * s, ms}}, {{2 * s, 2 * s}}, {{3 * s, ms}, {ms, ms}, {3 * s, ms}}} {
+		if wrong := firstAgeAcross(t, stages...); wrong != 0 {
+			t.Errorf("after ways of %s it is wrong by %s", stages, wrong)
 		}
 	}
 }
@@ -187,7 +191,7 @@ func TestAnAgeCountsAWaitInsideAWire(t *testing.T) {
 // To every node these look like equal ways, with the clocks beyond the link 1.5 s apart.
 func TestLimitUnmeasuredTimeALinksQuickestRoundTripIsTakenToHaveEqualHalves(t *testing.T) {
 	t.Parallel()
-	if low, high := firstAgeAcross(t, 3*time.Second, ms, true), firstAgeAcross(t, ms, 3*time.Second, true); low != -1500*ms || high != 1500*ms {
+	if low, high := firstAgeAcross(t, ways{3 * time.Second, ms}), firstAgeAcross(t, ways{ms, 3 * time.Second}); low != -1500*ms || high != 1500*ms {
 		t.Errorf("the ages are wrong by %s and %s", low, high)
 	}
 }

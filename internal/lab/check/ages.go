@@ -25,8 +25,7 @@ func (j *judge) checkAge(row int, read history.Read) {
 	from, to := j.lives[r.From], j.lives[r.To]
 	switch {
 	case read.Age == 0 || m.offered-ageWithin <= accepted && accepted <= latest+ageWithin:
-	case setWhileOff(from), setWhileOff(to), r.Couriers && slices.ContainsFunc(j.lives, stepped),
-		(stepped(from) || stepped(to)) && read.Age <= 2*(read.At-m.offered): // it is out by no more than its own wait
+	case setWhileOff(from), setWhileOff(to), r.Couriers && slices.ContainsFunc(j.lives, stepped):
 		j.limit(report.UnmeasuredTime)
 	default:
 		j.falseState(row, report.Wrong, read.At, "read %s with the age %s", moment(read.At), read.Age)

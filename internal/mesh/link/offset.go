@@ -8,15 +8,18 @@ import (
 // Each end knows how far its friend's monotonic clock is ahead of its own. So a moment can be passed from node to node,
 // however long its packet waits in a queue, a wire or a socket, or for a resend.
 const (
-	readingGap    = 5 * time.Minute  // two crystals drift apart by about 30 ms in it
-	firstReadings = 4 * firstSamples // packets of a session whose answers all give one
+	readingGap    = 5 * time.Minute        // two crystals drift apart by about 30 ms in it
+	firstReadings = 4                      // answers in a row that give one, as some may be lost
+	closerBy      = 100 * time.Millisecond // a round trip that is so much quicker is worth another
 	readingFields = 2 + 6 + 1
 )
 
 type offset struct {
 	ahead  time.Duration
 	known  bool
+	given  uint8 // of the first readings
 	tellAt time.Duration
+	base   time.Duration // the quickest round trip as this end last told
 }
 
 // giveReading uses the last of a session's first pings, which crosses before any parcel, and then a short answer now and then.
@@ -26,7 +29,11 @@ func (l *Link) giveReading(leaves time.Duration, f *frame) {
 	if s.samples < firstSamples-1 || !l.Current() || f.parts > 0 || len(f.parcel) > finePart-readingFields {
 		return
 	}
-	if s.samples < firstSamples || s.offset.tellAt == 0 || f.ack.first && (leaves >= s.offset.tellAt || s.received.newest <= firstReadings) {
+	due := leaves >= s.offset.tellAt || s.offset.given < firstReadings || l.meter.base() < s.offset.base-closerBy
+	if s.samples < firstSamples || s.offset.tellAt == 0 || f.ack.first && due {
+		if s.offset.base = l.meter.base(); f.ack.first && s.offset.given < firstReadings {
+			s.offset.given++
+		}
 		f.reading, s.offset.tellAt = max(leaves, time.Millisecond), leaves+max(readingGap, 32*l.address.Transport().idleGap())
 	}
 }
@@ -37,9 +44,10 @@ func (l *Link) takeReading(arrived time.Duration, in *frame) {
 		return
 	}
 	s, least := l.session, in.reading-arrived
-	if !s.offset.known || s.offset.ahead < least {
-		s.offset.ahead, s.offset.known = least, true
+	if !s.offset.known {
+		s.offset.ahead, s.offset.known = least+l.meter.base()/2, true
 	}
+	s.offset.ahead = max(s.offset.ahead, least)
 	newest := widen(in.ack.newest, s.sent)
 	i := slices.IndexFunc(s.flights, func(f flight) bool { return f.number == newest })
 	if i < 0 {
