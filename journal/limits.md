@@ -120,13 +120,14 @@ It also leaves the double, and the same false `expired` if the friend is on an i
 ### Unmeasured time
 
 **Histories.** The node and its friends were off for two hours. Or for a second, and its clock was set forward.
-For an age: the question and then the letter each wait 3 s. Or the answer waits 3 s, and the destination's clock and its time of day are both 3 s higher.
-With `ask_first = false`: the letter comes at once. Or it waits 3 s, and its sender's time of day is 3 s ahead. [Only a question tells those apart](bugs/age-of-an-unasked-letter.md).
+For an age: a link has always taken 3 s one way and no time back. Or it takes 1.5 s each way, and every clock beyond it, monotonic or not, is 1.5 s higher. Every node reads the same at every event, and the true ages differ by 1.5 s.
+An earlier quick round trip tells them apart only for a while: clocks may differ by 2%, which is 1.5 s in 75 s.
 
 **Tried.** Friends' times of day are as often wrong. Asking until an answer is quick stops mail on a long path, and a question after the arrival can be held up too.
-Taking the other bound makes an age wrong after one wait, and not after two.
+Other waits were listed here, until [the links timed them](dates.md).
 
-**Side.** The time counts, since mail that is hours overdue can do harm and a failure is explicit. An age [goes by the times of day](bugs/ages-behind-a-queue.md) if the round trip allows that they agree, and otherwise errs towards too young. [An earlier quick answer](bugs/ages-read-again.md) tells the histories apart, and the links could too.
+**Side.** The time counts, since mail that is hours overdue can do harm and a failure is explicit. A link's quickest round trip has equal halves, as on nearly all real links. That also halves the worst error.
+`TestLimitUnmeasuredTimeALinksQuickestRoundTripIsTakenToHaveEqualHalves` pins it.
 
 ### A pipe
 

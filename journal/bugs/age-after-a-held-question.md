@@ -12,4 +12,4 @@
 - **Tried later: one more question** if the first bound is over 2 s wide. All ten moments then gave ages within 8 ms. But letters over a round trip of 15 s took up to 39 s, which breaks promise 6, and three waits would do what two did.
   The sender cannot tell a long path from a wait, so this is the limit "Unmeasured time", and its test is now `TestLimitUnmeasuredTimeAnAgeLeavesOutAtMostTheShorterOfTwoWaits`. Keeping an old bound does not help for long: at 2% it is 3 s wide after 150 s.
   `TestAnAgeCountsAWaitThatBeganBeforeTheFirstQuestionLeft` has the same two waits. It holds only while a second question happens to leave.
-- **Since** [times of day choose within the bound](ages-behind-a-queue.md), it also takes a wrong clock.
+- **Since** then [times of day](ages-behind-a-queue.md) chose within the bound, and now [the links do](../dates.md).

@@ -21,7 +21,7 @@
 
 **The price.** In one history the clocks agree, and the question and the letter each wait 3 s. In the other the destination's time of day is 3 s ahead, and only the answer waits.
 Both ends see the same. The age was too low in the first, and is now too high in the second. That needs a wrong clock, and the error is at most the clock's. The first needed only load, and had no bound.
-`TestLimitUnmeasuredTimeAnAnswerThatIsHeldUpLetsAWrongClockCount` pins it.
+[Dates](../dates.md) have since replaced the times of day, here and at couriers.
 
 **A wrong guess.** The first design kept only the last difference of the times of day. On paper, one pause in the middle of a turn would have spoiled that for as long as the mail went on. So agreement is tried first.
 

@@ -8,7 +8,7 @@ That went with the idle queue. So with a clock 3 s ahead, one pause made an age 
 - **Fix.** A name keeps its last reading that was good to a second, in 16 bytes of memory. That clock is taken to have run on, or after a restart the times of day to differ as before. If agreeing times of day fit too, the younger age wins.
   Four histories went from 3 s to under 0.5 s. Two waits between clocks an hour apart are now timed too.
 - **Left.** A sender with no such reading since its start. The ends cannot tell the two histories apart, but each link has had quick round trips, and could add up a packet's time hop by hop, wires and sockets included.
-  So it is a known issue, and a limit only across a link that has had none. It was not built, as it changes every packet. No direct letter fails early by it, since only its sender's clock ends it.
+  So it is a known issue, and a limit only across a link that has had none. It was not built then, as it seemed to change every packet. [Dates](../dates.md) have since replaced all of this. No direct letter fails early by it, since only its sender's clock ends it.
 - **Not taken.** Believing the times of day only if the request was marked as congested misses a pause. A friend's vote on the clock misses a town that is wrong together.
 
 **Mail from before the log's zero** (seed 91006038). After a wipe and a give-up the log's clock starts again. The times of a letter that the friend brings back later were moved onto it, but stopped at zero.

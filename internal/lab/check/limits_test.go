@@ -153,10 +153,11 @@ func TestAnOutcomeIsDueOnceTheOnlyDiskWithItsLetterIsBack(t *testing.T) {
 		}
 	}
 	runCases(t, map[string]func(run){
-		"ok: it comes with the disk":          back(2, 63, 0, 1),
-		"false_status: it comes long after":   back(2, 100, 0, 1),
-		"false_status: it comes before":       back(2, 50, 0, 1),
-		"false_status: the friend had a copy": back(2, 63, 0),
-		"false_status: that disk lacks it":    back(0.5, 63, 0, 1),
+		"ok: it comes with the disk":           back(2, 63, 0, 1),
+		"false_status: it comes long after":    back(2, 100, 0, 1),
+		"false_status: it comes before":        back(2, 50, 0, 1),
+		"false_status: the friend had a copy":  back(2, 63, 0),
+		"false_status: it was copied too late": back(20, 63, 0, 1),
+		"false_status: that disk lacks it":     back(0.5, 63, 0, 1),
 	})
 }

@@ -1,0 +1,42 @@
+# The links time a wait
+
+Figures are from the simulator, unless they say otherwise.
+
+**The problem.** A sender reads its destination's clock somewhere within a round trip. 891f273 put the whole wait on the answer, so load made ages too low.
+[Times of day](bugs/ages-behind-a-queue.md) mended that, but a clock 3 s ahead and one held answer then made a first letter 3 s too old. The ends cannot tell those apart. The links can, since each has had quick round trips.
+
+**The rule.** Friends tell each other their monotonic clocks now and then. A packet may carry the moment at which it was made, and each node moves that onto its own clock.
+Nobody times a wait, so it does not matter where that was: a queue, a resend, a wire, a paused process's socket. The round trip between the ends still bounds the result, and so what a lying relay can do.
+Only an answer with a clock, a pouch's offer and an unasked letter are dated. The first two lost their time of day, and a name no longer keeps a reading.
+
+| Case | Error before | Now |
+|---|---|---|
+| A clock 3 s ahead, and the first answer held | +3 s | under 0.5 s |
+| A clock an hour out, and question and letter held for 3 s each | -3 s | 42 ms at most |
+| An unasked letter held for 3 s, and its sender's clock 3 s ahead | -3 s | 6 ms |
+
+The third had been called a limit. On real processes the overloaded town of seed 1338183 held: no breach in 23,964 messages. The judge no longer excuses an age because an end's clock was set while it ran.
+
+**Cost.** A date is 4 or 5 bytes, where the time of day was 4. A reading is about 6 bytes: five as a session opens, and one every 5 minutes. No packet is added, and no letter waits.
+
+| Not taken | Why |
+|---|---|
+| Each holder adds its wait, past a threshold | A parcel's bytes are fixed when it first leaves, so it misses resends. It also misses wires, and many short waits. |
+| One more question if the two guesses disagree | They also disagree on a round trip of 15 s with right clocks, where that breaks promise 6. |
+| Correct the age later | A client has read it by then. |
+| Keep the times of day for ways through 891f273 | There they would still trade one wrong age for another. Such a way has that release's own rule. |
+
+**What failed.**
+
+- A reading in a session's first ping. A wire of 2 kbit/s then failed its test in 52 of 3,000 runs, against 11 with no readings. In the third ping it was 15. Why the first ping's length matters was not traced.
+- A reading every 30 s took an idle radio of 1 kbit/s from 0.95% of its channel to over 1%.
+- Readings in the answers to a session's first 12 packets. Across a link of 3 s an age was then out by the whole round trip. The answers are counted instead.
+- A link that opened behind a one-way queue was 1.5 s out for 5 minutes. It now gives a reading when its quickest round trip falls.
+
+**Left.** A link whose directions always differ is [a limit](limits.md#unmeasured-time). Readings are spaced for crystals, not for the 2% that mail's bounds allow, and the simulator's clocks do not drift.
+If a monotonic clock runs that wrongly, or stands still while its session lives, dates are out until the next reading. An age is then out by no more than its question's round trip.
+
+## Many restarts
+
+Search seed 742000020 had an age 1.4 s too low after 270 boots of its destination. Each boot that wrote left a margin of 10 ms out of the time spent off, so that nothing fails early, and those added up.
+A batch now gives the time of day that matches its clock, less the margin, so the next boot leaves out the same 10 ms. In `TestAnAgeOutlastsManyRestarts` 50 boots had lost 507 ms.
