@@ -44,6 +44,7 @@ type agent struct {
 type inquiry struct {
 	search
 	answer  *entry // the last, if any
+	listed  bool   // by a poll since then
 	heardAt time.Duration
 	until   time.Duration
 }
@@ -51,7 +52,7 @@ type inquiry struct {
 // answers reports whether the last answer will do for a look-up with those flags.
 func (q *inquiry) answers(now time.Duration, flags uint64) bool {
 	switch age := now - q.heardAt; {
-	case q.answer == nil:
+	case q.answer == nil || q.listed:
 		return false
 	case !q.answer.present:
 		return flags&absence == 0 || age < absentFor
@@ -158,7 +159,7 @@ func (a *agent) hearFound(now time.Duration, m message) bool {
 		return true
 	}
 	news := e.present && (m.number&wantsNews != 0 || q.answer != nil && !q.answer.present)
-	if q.answer, q.heardAt, q.search = &e, now, (search{}); !e.present && a.pollAt == 0 {
+	if q.answer, q.listed, q.heardAt, q.search = &e, false, now, (search{}); !e.present && a.pollAt == 0 {
 		a.pollAt = now + agentRoundGap
 		a.dueAt = min(a.dueAt, a.pollAt)
 	}
@@ -202,10 +203,13 @@ func (a *agent) poll(now time.Duration) time.Duration {
 	return a.pollAt
 }
 
+// hearListed lets the names that a heal brings back take turns, as their mail does.
 func (a *agent) hearListed(now time.Duration, holder wire.ID, ids []wire.ID) {
 	for _, id := range ids {
 		if q := a.inquiries[id]; q != nil && q.answer != nil && !q.answer.present {
-			a.inquire(now, id, q, holder, 0)
+			if q.listed = true; a.Turn(now, q.heardAt, now, lastLookWait) <= now {
+				a.inquire(now, id, q, holder, 0)
+			}
 		}
 	}
 }
