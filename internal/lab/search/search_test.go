@@ -118,6 +118,12 @@ func TestALinkThatCopiesFillIsMostlyOnTime(t *testing.T) {
 	if late > dice/2 {
 		t.Errorf("%d of %d dice are late", late, dice)
 	}
+	t.Run("always", func(t *testing.T) {
+		knownissue.Expect(t, "Mail across a slow or flooded link can be over 30 s late")
+		if late > 0 {
+			t.Errorf("%d of %d dice are late", late, dice)
+		}
+	})
 }
 
 // A link loses nine packets in ten, and is given up after 6 s. The look-up, the question and the letter then go the other
