@@ -273,3 +273,21 @@ func TestAnAnswerIsRepeatedThoughTheLinkHasLaterDatagrams(t *testing.T) {
 		t.Error("the answer was not repeated")
 	}
 }
+
+func TestARepeatedQuestionIsAnsweredAgainOnlyUntilItsTokenIsUsed(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	d.ask().tell(batch(1, 2)).sync()
+	repeat := Frame{Kind: Ask, Question: uint64(len(d.frames))}
+	answered := func() bool {
+		before := len(d.frames)
+		d.give(repeat)
+		return len(d.frames) > before
+	}
+	v := d.ask()
+	if !answered() {
+		t.Error("an answer that may be lost did not go again")
+	}
+	if v.tell(Message{Verb: Fetch, Run: run(1, 2)}); answered() {
+		t.Error("a late repeat had the fetched batches sent twice")
+	}
+}
