@@ -13,6 +13,7 @@ type search struct {
 	tried   int    // repeats, while it is
 	aside   uint8  // the hop that the last datagram to be acknowledged went aside at, or 0
 	asided  int    // datagrams, so that some try the usual way again
+	same    uint8  // the way of a question that has just been answered, plus 1
 }
 
 // NeedsCheck reports whether a check should go with the repeat that is due.
@@ -26,6 +27,10 @@ func (p *Path[T]) Checked(serial uint32) { p.check = serial + 1 }
 // nextAside returns the hop at which the next datagram goes aside, or 0.
 func (p *Path[T]) nextAside() uint8 {
 	const straightEvery = 16 // datagrams
+	if same := p.same; same != 0 {
+		p.same = 0
+		return same - 1
+	}
 	// A search goes straight more often, since only such a datagram follows a trail that has been laid meanwhile.
 	if p.asided++; p.suspect && p.asided%checkEvery != 0 {
 		p.tried++

@@ -120,11 +120,11 @@ func (p *Path[T]) Sent(now time.Duration, serial uint32, size int, cargo T) (asi
 func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, share Share, got func(T)) (progress bool) {
 	p.share = share
 	full, bytes, newest := 2*float64(p.flying) >= p.windowFor(false), 0, time.Duration(-1)
-	asked, slowest := true, p.slowestTrip-(now-p.ackedAt)/slowestFades
+	asked, aside, slowest := true, uint8(0), p.slowestTrip-(now-p.ackedAt)/slowestFades
 	p.flights = slices.DeleteFunc(p.flights, func(f flight[T]) bool {
 		acked := slices.Contains(serials, f.serial)
 		if acked {
-			bytes, newest, asked = bytes+f.bytes, f.sentAt, asked && f.question
+			bytes, newest, aside, asked = bytes+f.bytes, f.sentAt, f.aside, asked && f.question
 			if p.timeouts == 0 {
 				slowest = max(slowest, now-f.sentAt)
 			}
@@ -155,7 +155,7 @@ func (p *Path[T]) Acked(now time.Duration, serials []uint32, congested bool, sha
 	}
 	p.ackedSentAt, p.waitingSince, p.timeouts, p.patientUntil = max(p.ackedSentAt, newest), now, 0, 0
 	if p.missed > 0 {
-		p.tryAgain()
+		p.tryAgain(aside)
 	}
 	p.meter.add(now, bytes)
 	p.measure(now - newest)

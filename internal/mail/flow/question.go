@@ -52,8 +52,8 @@ func (q *questions[T]) timeOut() {
 func (q *questions[T]) wasCut() { q.carried, q.missed = false, 0 }
 
 // tryAgain follows an answer to a question, on a path that has lost something else. One datagram goes, the same way.
-func (p *Path[T]) tryAgain() {
-	p.timeouts, p.probe, p.tried = p.missed, true, max(0, p.tried-1)
+func (p *Path[T]) tryAgain(aside uint8) {
+	p.timeouts, p.probe, p.same = p.missed, true, aside+1
 }
 
 // overtook follows an answer to a question that went as a signal. That shows only that bodies take no less.
