@@ -20,6 +20,9 @@ const (
 	mostExcused = 100 * time.Second
 	// A name that has not been tried for this long starts afresh.
 	suspectedFor = 30 * time.Second
+	// An honest friend stays above a node in its own field for a few seconds. After this long the node does not wait for a
+	// long silence, since a poser that draws only part of the current causes none.
+	posedAfter = 15 * time.Second
 )
 
 // A suspect is a name that seems to be up, and has not answered.
@@ -42,6 +45,20 @@ func (n *suspect) callAt() time.Duration { return min(n.excusedAt, n.since+mostE
 type suspects struct {
 	names   map[wire.ID]*suspect
 	sweptAt time.Duration
+
+	lookedAt, onTopAt time.Duration // at this node's own field, and when it was last seen to be the highest there
+}
+
+// lookForPoser sets no timer. It starts afresh after a pause and under lag, when adverts may be stale.
+func (s *Service) lookForPoser(now time.Duration) {
+	ss := &s.suspects
+	if now < ss.lookedAt+time.Second {
+		return
+	}
+	if now > ss.lookedAt+posedAfter/2 || !s.relay.Outshone() || !s.Directory.Unhurried(now) {
+		ss.onTopAt = now
+	}
+	ss.lookedAt = now
 }
 
 func (ss *suspects) tried(now time.Duration, id wire.ID) *suspect {
@@ -64,9 +81,21 @@ func (ss *suspects) tried(now time.Duration, id wire.ID) *suspect {
 // suspect follows each try of a name that has failed.
 func (s *Service) suspect(now time.Duration, name identity.Name, id wire.ID) {
 	n := s.suspects.tried(now, id)
-	if s.stillSuspect(now, name, id) && now >= n.callAt() && !s.Directory.Waiting(id) && s.relay.Call(now, id) {
+	if !s.stillSuspect(now, name, id) || s.Directory.Waiting(id) {
+		return
+	}
+	if s.callIfPosed(now, name, id) || now >= n.callAt() && s.relay.Call(now, id) {
 		n.since, n.excusedAt, n.wait = now, now, min(2*n.wait, relay.TrailLife)
 	}
+}
+
+// callIfPosed follows the loss of a datagram to or from a name that is up. It reports whether it has called.
+func (s *Service) callIfPosed(now time.Duration, name identity.Name, id wire.ID) bool {
+	if s.suspects.lookedAt < s.suspects.onTopAt+posedAfter || s.relay.Called(now, id) {
+		return false
+	}
+	limit, _ := s.Way(now, name)
+	return limit == field.Limit{} && s.relay.Call(now, id)
 }
 
 // stillSuspect is also asked whenever fields change, since tries may be so far apart that a name goes and comes back between two.

@@ -72,7 +72,8 @@ func town(t *testing.T, seed uint64, more ...string) *sim.Network {
 // Each poser has its own victim, and goes on lying while the next is played.
 func TestMailGetsPastPosersOnACoast(t *testing.T) {
 	long.Test(t)
-	for seed := range uint64(3) {
+	// In 1, 8 and 31 a poser draws only part of the current. In 67 a trail is laid during a search for a faulty relay.
+	for _, seed := range []uint64{0, 1, 2, 8, 27, 31, 67} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s, err := gen.Coast(gen.Options{Nodes: *posedNodes, Weather: "calm", Load: 1, Seconds: 10, Seed: seed})

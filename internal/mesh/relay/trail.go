@@ -100,6 +100,12 @@ func (r *Relay) Call(now time.Duration, id wire.ID) bool {
 	return true
 }
 
+// Called reports whether this node or that one has called for the other, within a trail's life.
+func (r *Relay) Called(now time.Duration, id wire.ID) bool {
+	t := r.trails.find(now, id)
+	return t != nil && t.followed
+}
+
 func (r *Relay) sendBeacon(now time.Duration, ration *Bucket, calls wire.ID) bool {
 	if ration.Take(now, 1, ownBurst, ownGap) > 0 {
 		return false
