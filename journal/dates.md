@@ -18,6 +18,7 @@ Only an answer with a clock, a pouch's offer and an unasked letter are dated. Th
 The third had been called a limit. On real processes the overloaded town of seed 1338183 held: no breach in 23,964 messages. The judge no longer excuses an age because an end's clock was set while it ran.
 
 **Cost.** A date is 4 or 5 bytes, where the time of day was 4. A reading is about 6 bytes: five as a session opens, and one every 5 minutes. No packet is added, and no letter waits.
+Ages are less fine than perfect times of day made them. Across two links one was 2 ms too high, so all lean up to 50 ms towards too young.
 
 | Not taken | Why |
 |---|---|

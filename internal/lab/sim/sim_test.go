@@ -78,9 +78,12 @@ func TestScenarioIsPlayedAndMeasured(t *testing.T) {
 	if len(h.Reads) != 1 || len(h.Outcomes) == 0 {
 		t.Fatalf("reads %+v, outcomes %+v", h.Reads, h.Outcomes)
 	}
-	want := history.Read{Node: 2, At: h.Reads[0].At, Age: h.Reads[0].At, ID: first.ID, Hops: 2, Bytes: 300, Digest: history.Digest(s.Body(0))}
+	want := history.Read{Node: 2, At: h.Reads[0].At, Age: h.Reads[0].Age, ID: first.ID, Hops: 2, Bytes: 300, Digest: history.Digest(s.Body(0))}
 	if h.Reads[0] != want {
 		t.Errorf("read %+v, want %+v", h.Reads[0], want)
+	}
+	if short := want.At - want.Age; short < 0 || short > 50*ms { // no node knows a link's two halves exactly
+		t.Errorf("its age is short by %s", short)
 	}
 	if last := h.Outcomes[len(h.Outcomes)-1]; last.ID != first.ID || last.State != history.Delivered {
 		t.Errorf("the last outcome is %+v", last)
