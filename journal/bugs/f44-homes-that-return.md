@@ -21,3 +21,14 @@ Its test had begun to pass by chance. With 3,500 homes behind 128 kbit/s a lette
 - **Left.** A landmark of 843aa44 can only be asked name by name, at about 100 bytes each. For 10,000 names that is 62 s of a whole link of 128 kbit/s.
 
 That fix missed most real homes: see [rd1-a-home-that-has-run-before.md](rd1-a-home-that-has-run-before.md).
+
+## A keeper's answer waited for the crowd
+
+The test failed again from 01f8cd6: the clinic's offer had no 202 after 30 s.
+
+- **Wrong guess.** That commit changes how backlogs drain, so the alert's letters or a trim were thought to fill the radio. But the way out was not full.
+- **Cause.** The way back had 200 to 360 packets waiting. A keeper's answer shared a lane with receipts, and senders take turns there. With hundreds of homes, each round of copying waited for one receipt from each.
+- **Fix.** Keepers' short packets have a lane of their own. At 32 kbit/s the 202 came within 2.5 s, where it had taken over 40.
+
+`TestAnUrgentAlertIsNoSlowerThanAnOrdinaryOneAndRingsEverywhere` failed beside it, with 640 ms against 630, and passes again with no cure. It holds by luck.
+Over eight seeds the urgent alert ends from 4 ms before the ordinary one to 9 ms after, and their means differ by at most 1 ms. The test reads both to 10 ms.

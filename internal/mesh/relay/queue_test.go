@@ -68,3 +68,21 @@ func TestManySendersShareAShortQueueAndTakeTurnsInALongOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeepersAnswerPassesTheReceiptsOfACrowd(t *testing.T) {
+	var q queue
+	for sender := range wire.ID(300) {
+		q.push(&Packet{Kind: Signal, From: 10 + sender, Payload: make([]byte, 60)})
+	}
+	answer := &Packet{Kind: Keeping, From: 2, Payload: make([]byte, 40)}
+	q.push(answer)
+	for ahead := 0; ; ahead++ {
+		p := q.pop(nil)
+		if p == answer {
+			return
+		}
+		if q.served(p); ahead == 1 {
+			t.Fatal("it waits for more than one receipt")
+		}
+	}
+}
