@@ -92,3 +92,8 @@ All but one of the refusals were 503 from a node that was catching up, and 90 of
 
 A start costs about 50 ms of processor in its first 1.5 s (one node among 80, on a busy machine, three times). So 40 take two seconds of their core. The profile is flat: opening the store 7%, reading and checking
 the folder 7%, key exchanges 6%, packages' set-up 4%, and packets most of the rest. Nothing in it was worth a change of its own.
+
+### The second run
+
+**The questions:** do the backlog's turns and the smaller wave of adverts bring p99 under a second? And does the divided directory keep the promises on real processes? Books divide only past 11,000 nodes, and one machine
+holds 1,280. The starved model puts the gain at a half to two thirds of the heal's slow letters, but it has been too kind before. The scenario and the machines' faults are the same, so that only the code differs.
