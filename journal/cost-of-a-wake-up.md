@@ -63,3 +63,10 @@ A hurricane of 1,280 on 32 cores that ran nothing else (`harborline.py --seconds
 |---|---|---|---|---|
 | 17d3b70 without 6fa799a | 3.09, 3.65, 3.46 | 1.63, 1.58, 1.58 | 407, 492, 500 | 877, 1,145, 1,609 |
 | fd9a32b | 2.96, 3.38, 3.05 | 1.39, 1.44, 1.47 | 474, 519, 419 | 2,130, 2,166, 592 |
+| Later: 340f36c | 3.23, 4.86, 3.84 | 1.61, 1.51, 1.56 | 460, 1,377, 671 | 747, 2,756, 1,788 |
+| 4847c05, with much other work | 3.05, 5.03, 3.93 | 1.42, 1.38, 1.43 | 516, 1,869, 826 | 2,400, 2,261, 946 |
+
+The host was overloaded in the last two pairs of the later runs: the lab's relay was late with 14 to 35% of the packets. The other four pairs gain 4 to 12%.
+
+**Open:** in three of those four the blackout's 10 s was slower, and p99 with it. One letter took 15.9 s. That window varies more than threefold between runs of one build, and its slowest letters share a few ends, such as home-51.
+The simulator shows no loss on the same blackout: over four shifts of its time, the worst 10 s was 859 ms before and 875 after. Those letters were not traced.
