@@ -16,3 +16,5 @@ So the window stayed at its floor. It now goes by the least round trip of long d
 The rule at first held on thin ways too, where it can gain nothing. That made the pinned network seed 228132 late by 0.8 s, so thin ways keep the old window.
 **This restores that seed's luck, and does not cure it.** Over 24 other dice it fails 11 times with either window. Its link of 64 kbit/s loses 15%, and a catch-up takes 14 of the 30 s.
 It is a case of the known issue about large letters on slow links.
+
+The case for thin ways has since gone. The seed failed 6 dice with it and 6 without.

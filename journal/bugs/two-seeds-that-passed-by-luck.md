@@ -14,3 +14,12 @@ The first fix changes nothing in two hurricanes of 1,000 nodes.
 
 **Left.** Both seeds still fail with some dice. In the first, the node waits 6 s for an election that does not come. In the second the link is full throughout: bodies cross it
 once as letters and twice as copies, and a friend is refilled with batches that are about to be trimmed.
+
+## Later
+
+| Case | Failures | What was seen |
+|---|---|---|
+| 221555, 8804 | 0 of 24 dice each | |
+| 228132 | 6 of 24, by a second or two | The link is 97 to 100% full for all 30 s, with 160 kB of copies. The outcomes wait for that of a new letter of 37 kB, since batches become safe in order. That is not mended. Its test now plays 32 dice. |
+| 203085 | 4 of 24, by up to 4 s | Its 16 lossy hops take 4 to 5 s. The first question is answered 12 s after the repair, but the sender asks again 7 s later, probably once it has the name's new anchors. Three more crossings follow. |
+| 13 homes on 32 kbit/s | 1 of 60 seeds | One letter took over 30 s after the outage. It was not traced. |
