@@ -3,7 +3,7 @@
 Figures are from the simulator, at 60 nodes and one run each unless they say otherwise. Other parts changed between the tables, and a seed near its limit flips with any change of timing.
 
 Of the 240 seeds from 750000, 15 failed. Of 240 unseen ones from 780000, 9 fail at 5f6d5b2. **The target was 4.** Four of the 15 went by the judge alone, so the node's own gain is about 11 to 9,
-which is within chance. What did change is their size: the 15 had 13,060 violations, or 2,979 without those four, and the 9 have 154.
+which is within chance. What did change is their size: the 15 had 13,054 violations, or 2,973 without those four, and the 9 have 154.
 
 ## What was mended
 
@@ -45,5 +45,5 @@ which is within chance. What did change is their size: the 15 had 13,060 violati
 | A crowd's first letters | 750048 | 130 letters of 16 kB are offered each second, before any load can show. Fifty of them are 11 minutes of 10 kbit/s. |
 | A far detour | 760132, 750207 | The other way has two to five thin bridges, and a price spans 24 nepers. |
 
-**At the survey's own sizes,** 7 of 62 seeds fail, where the target was 2 of 100. They are those of up to 1,000 nodes from 790000 and from 791000. Three are in the table. In 790021 one offer
-is refused while the bridges still hold 20 s of a flood. **Not traced:** the late backlogs of 791038 and 791043, and one packet that met the hop limit in 790046.
+**At the survey's own sizes,** 9 of 66 seeds fail, where the target was 2 of 100. They are those of up to 1,000 nodes from 790000 and from 791000. Three are in the table. In 790021 one offer
+is refused while the bridges still hold 20 s of a flood. **Not traced:** the late backlogs of 791038 and 791043, seeds 791044 and 791061, and one packet that met the hop limit in 790046, as it does at 340f36c.
