@@ -51,6 +51,9 @@ A wrong guess: that those answers changed no decision. On a quiet link they also
 
 Tables under 100 fields do not wait for a ride. Their tick is too short for one to come, and at half the pace the fine band ended too early: a voltage stayed 1.08 nepers off.
 
+Rides raise the figure for control traffic under load. A calm coast of 1,000 at load 40 went from 19 to 28 B/s at fd9a32b (one simulated seed). An answer to mail that carries adverts counts whole as control,
+and other bytes fell by about 4 B/s. The rest is more batches, 0.5 a message for 0.3, probably since a ride waits for no turn and so merges less. A storm of 200 at load 40 went from 88 to 82 B/s. Neither p99 moved.
+
 ## What failed
 
 Each is the mean of two hurricanes, against its own base.
