@@ -1,12 +1,14 @@
 package maillog
 
 import (
+	"slices"
+
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
 // Calls are clients' calls that wait for their records to be Confirmed. The zero value has none.
-type Calls struct{ waiting []call }
+type Calls struct{ waiting []call } // by mark
 
 type call struct {
 	mark mark.Mark
@@ -20,16 +22,21 @@ func (c *Calls) Len() int { return len(c.waiting) }
 func (c *Calls) Await(l *Log, m mark.Mark, done func(error)) {
 	if l.Reached(Confirmed, m) {
 		done(nil)
-	} else {
-		c.waiting = append(c.waiting, call{m, done})
+		return
 	}
+	i := len(c.waiting)
+	for i > 0 && m.Less(c.waiting[i-1].mark) {
+		i--
+	}
+	c.waiting = slices.Insert(c.waiting, i, call{m, done})
 }
 
 // Answer ends the calls that need wait no longer. A write that has failed is tried again, so its call is in doubt.
 func (c *Calls) Answer(l *Log) {
 	for len(c.waiting) > 0 && l.Reached(Confirmed, c.waiting[0].mark) {
-		c.waiting[0].done(nil)
+		done := c.waiting[0].done
 		c.waiting[0], c.waiting = call{}, c.waiting[1:]
+		done(nil) // it may call Await
 	}
 	if l.Failing() {
 		c.Abandon()
