@@ -26,3 +26,14 @@ An alert that asks the rest again replies to the first, and an answer to either 
 | 200 | 1 s |
 | 1,000 | 2 s |
 | 4,000 | 5 s |
+| 12,000, at 7f79540 | 20 s |
+| 40,000, at b5e08d4 | 59 s |
+
+The target for 40,000 is 60 s, so one seed meets it with no room. The rate was 320 to 910 names a second, by 10 s.
+
+With 6,000 homes and four groups, up to 800 of the 1,000 letters in flight waited for their look-ups, most of them in line. Two changes were tried there, once each, and neither was built.
+
+| Change | Seconds, from 9 | Why not |
+|---|---|---|
+| 3,000 letters in flight, and 512 look-ups in place of 128 | 6 | It triples their memory, and queues hundreds of packets at many more relays. |
+| The list in random order, and not town by town | 7, on later code | The line of look-ups stayed as long. |
