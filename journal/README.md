@@ -27,6 +27,7 @@ Each file here is one design decision: the problem, every option with its number
 - [Coming back after a restart or a pause](coming-back.md)
 - [Taking a name from a stolen key](stolen-keys.md)
 - [The seconds after a blackout, a restart and a heal](adrift.md)
+- [A directory for 200,000 names](groups.md)
 
 ## The wait, load and scale
 
@@ -49,6 +50,13 @@ Each file here is one design decision: the problem, every option with its number
 - [Fewer bytes for each letter](fewer-bytes.md)
 - [A body crosses a thin link once](a-body-crosses-once.md)
 - [Fewer packets in a hurricane](fewer-packets.md)
+- [The survey's failing seeds, by cause](backlogs-on-all-ways.md)
+- [What limits the coast, and what its control bytes were](the-coasts-limit.md)
+- [The quickest way, escorts, and what is left of the wait](quickest-way.md)
+- [Adverts that ride](rides.md)
+- [Why a packet costs three times its floor](cost-of-a-wake-up.md)
+- [A heal on short processors](turns.md)
+- [Simulating 200,000 nodes](two-hundred-thousand.md)
 
 ## Links
 
@@ -89,6 +97,7 @@ Each file here is one design decision: the problem, every option with its number
 - [Remembered mail is packed](packed-history.md)
 - [Couriers](couriers.md)
 - [Dividing the log](dividing-the-log.md)
+- [The links time a wait](dates.md)
 
 ## Disks and upgrades
 
@@ -114,6 +123,7 @@ Each file here is one design decision: the problem, every option with its number
 - [People on one node](people.md)
 - [Counting a roll call's answers](roll-call.md)
 - [Forwarding, and ntfy's stream](forwarding.md)
+- [Joining with no terminal](joining.md)
 
 ## Testing
 
@@ -131,3 +141,4 @@ Each file here is one design decision: the problem, every option with its number
 - [The clients' record at store format 4](record-of-format-4.md)
 - [First use of people and couriers](first-use-of-people-and-couriers.md)
 - [The clients' record of the faster mail](record-of-the-faster-mail.md)
+- [The clients' record of escorts, dates and turns](record-of-escorts-and-dates.md)

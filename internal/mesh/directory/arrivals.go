@@ -92,10 +92,18 @@ func (f *follower) question() message {
 	return message{verb: verbArrivals, number: max(f.heard, 1) - 1}
 }
 
-// news returns the arrivals that follow those which were heard. After a gap they are not fresh, and rounds of polls follow the last.
+// known is how many of some arrivals have been heard before, or 0 if there is a gap before them.
+func (f *follower) known(count uint64, ids []wire.ID) uint64 {
+	if n := f.heard - (count - uint64(len(ids))); n > 0 && n <= uint64(len(ids)) && ids[n-1] == f.last {
+		return n
+	}
+	return 0
+}
+
+// news returns the arrivals that follow those which were heard. From a gap until the last they are not fresh.
 func (f *follower) news(count uint64, ids []wire.ID) (_ []wire.ID, fresh bool) {
-	known := f.heard - (count - uint64(len(ids)))
-	f.behind = f.behind || known == 0 || known > uint64(len(ids)) || ids[known-1] != f.last
+	known := f.known(count, ids)
+	f.behind = f.behind || known == 0
 	if f.unanswered, f.heard, f.last = 0, count, ids[len(ids)-1]; !f.behind {
 		return ids[known:], true
 	}
@@ -126,7 +134,11 @@ func (a *agent) hearArrivals(now time.Duration, holder wire.ID, count uint64, id
 	if g == a.group || a.followers[g.bits].landmark != holder || len(ids) == 0 {
 		return
 	}
+	if len(ids) == mostPolled { // there are more, and most likely in the other groups too
+		a.followAt = now
+	}
 	a.followAt = max(a.followAt, now+a.airtime(holder, len(ids)*wire.IDSize*pollShare))
+	a.dueAt = min(a.dueAt, a.followAt)
 	f := &a.followers[g.bits]
 	ids, fresh := f.news(count, ids)
 	a.arrivals.note(now, slices.DeleteFunc(slices.Clone(ids), func(id wire.ID) bool { return !g.has(id) }))

@@ -195,9 +195,9 @@ func (w *watch) hearListed(now time.Duration, landmark wire.ID, count uint64, id
 		if w.dueAt = now; len(ids) == mostPolled {
 			w.followAt = min(w.followAt, now+w.airtime(landmark, mostBody*pollShare))
 		}
-		var fresh bool
+		gap, fresh := w.known(count, ids) == 0, false
 		if ids, fresh = w.news(count, ids); !fresh { // they may have gone again
-			if !w.behind {
+			if gap || !w.behind { // a stream of arrivals can keep it behind for minutes
 				w.pollAfresh()
 			}
 			slices.Sort(ids)

@@ -120,6 +120,21 @@ func TestARosterIsPolledAgainIfArrivalsWereMissed(t *testing.T) {
 	}
 }
 
+// An agent that is behind passes on one gap after another, so its follower never reaches the last arrival.
+func TestARosterIsPolledWhileGapsKeepComing(t *testing.T) {
+	v := newVigil(1)
+	v.run(time.Minute)
+	v.arrive(77)
+	for n := range wire.ID(mostArrivals) {
+		v.arrive(2*rosterSize + n)
+	}
+	for end := v.now + 2*followGap; !v.listed[77*rosterStep]; v.run(time.Millisecond) {
+		if v.book.clerk.arrivals.count += 2 * mostArrivals; v.now > end {
+			t.Fatal("the arrival is missed")
+		}
+	}
+}
+
 func TestAnOldArrivalListsNoNodeThatHasGoneSince(t *testing.T) {
 	v := newVigil(1)
 	v.arrive(77)
