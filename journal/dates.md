@@ -37,6 +37,22 @@ Ages are less fine than perfect times of day made them. Across two links one was
 **Left.** A link whose directions always differ is [a limit](limits.md#unmeasured-time). Readings are spaced for crystals, not for the 2% that mail's bounds allow, and the simulator's clocks do not drift.
 If a monotonic clock runs that wrongly, or stands still while its session lives, dates are out until the next reading. An age is then out by no more than its question's round trip.
 
+## An attempt to refute the limit
+
+For one link whose directions have always differed, the two histories hold. But the node is also wrong where they do not. All clocks are right here, and each figure is from one seed.
+
+| A link's history | 891f273 | f45e1f3 |
+|---|---|---|
+| Quick for 290 s, then 3 s back for 20 s | 0 | +1.45 s |
+| The same, but 3 s on the way there | -3 s | -1.55 s |
+| Quick for a minute, then 5 s back for 2 s or more | 0 | +2.45 s |
+| Five links in a row, each always 600 ms back | 0 | +1.45 s |
+
+The first three are a known issue, since clocks drift by at most 0.4 s in 20 s. By the code, a reading replaces the offset if its round trip is near the quickest *recent* one, and a new session starts with no offset. Neither was traced.
+Keeping the last close reading for each friend, with bounds that widen by the drift, was not tried. The last row is the limit, with no link that differs by seconds.
+
+At f474800, `survey --shared-media --nodes 60 --from 830001 --seeds 20` had wrong ages in 830001, 830002, 830004, 830006 and 830018. They were not traced. Five of its eight floods were late, and 830012 did not drain.
+
 ## Many restarts
 
 Search seed 742000020 had an age 1.4 s too low after 270 boots of its destination. Each boot that wrote left a margin of 10 ms out of the time spent off, so that nothing fails early, and those added up.

@@ -44,6 +44,22 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 	}
 }
 
+func TestSeedsThatAreKnownToFailOnSharedMedia(t *testing.T) {
+	for issue, seed := range map[string]uint64{
+		"An age can be wrong by seconds":               830002,
+		"A flood on shared channels can stop draining": 830012,
+	} {
+		t.Run(issue, func(t *testing.T) {
+			knownissue.Expect(t, issue)
+			p := NewPlan(seed, 60)
+			p.Media = true
+			if r := p.Play(1); !r.Passed() {
+				t.Errorf("%s\n%+v", p, r.Problems)
+			}
+		})
+	}
+}
+
 func TestSeedsThatOnceFailed(t *testing.T) {
 	long.Test(t)
 	for name, p := range map[string]Plan{
