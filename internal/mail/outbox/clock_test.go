@@ -24,7 +24,7 @@ func TestTheGuessAtAClockIsWithinItsReadingAndRightIfItsDateIs(t *testing.T) {
 			asked, there, back := now+upTo(time.Minute), upTo(time.Minute), upTo(time.Minute)
 			now = asked + there + back
 			c.read(asked, asked+there+apart, now, asked+there+ahead)
-			if wrong := c.ahead - ahead; wrong < -back || wrong > there+time.Millisecond || apart == 0 && (wrong < 0 || wrong > dateSlack) {
+			if wrong := c.ahead - ahead; wrong < -back || wrong > there+time.Millisecond || apart == 0 && (wrong < 0 || wrong != min(50*time.Millisecond, c.most-ahead)) {
 				t.Fatalf("run %d: wrong by %s after ways of %s and %s, with a date that is %s out", run, wrong, there, back, apart)
 			}
 		}
