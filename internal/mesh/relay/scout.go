@@ -30,13 +30,18 @@ func (p *Packet) mayScout() bool {
 	return awaited && !p.Upkeep && len(p.deadEnds) <= mostDeadEnds && len(p.Payload)+mostDeadEnds*deadEndSize <= MaxPayload
 }
 
+// scoutFrom copies all that the sender has told the destination, and forgets how the packet was being steered.
+func (p *Packet) scoutFrom(id wire.ID) *Packet {
+	return &Packet{Kind: p.Kind, Urgent: p.Urgent, Hops: p.Hops, From: p.From, FromAnchors: p.FromAnchors, To: p.To,
+		Payload: slices.Clone(p.Payload), Head: p.Head, MadeAt: p.MadeAt, deadEnds: []uint16{shortID(id)}, cameBy: p.cameBy}
+}
+
 // waitFor takes a packet that stays with a doubtful link. It sends at most one scout from each node.
 func (r *Relay) waitFor(now time.Duration, doubtful int, p *Packet) {
 	if r.Links.At(doubtful).Need(now); p.scouted || !p.mayScout() {
 		return
 	}
-	scout := &Packet{Kind: p.Kind, Urgent: p.Urgent, Hops: p.Hops, From: p.From, FromAnchors: p.FromAnchors, To: p.To,
-		Payload: slices.Clone(p.Payload), Head: p.Head, deadEnds: []uint16{shortID(r.id)}, cameBy: p.cameBy}
+	scout := p.scoutFrom(r.id)
 	if slot := r.hopAsScout(scout); slot >= 0 && r.takeCustody(now, scout) {
 		p.scouted, scout.since = true, now
 		r.Detours++

@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/internal/mesh/link"
 )
@@ -31,6 +32,21 @@ func TestALookUpThatIsTurnedBackIsNotTakenForItsOwnRepeat(t *testing.T) {
 func TestALongListLeavesOutTheOptionsThatNoLongerFit(t *testing.T) {
 	p := &Packet{Kind: Signal, From: 2, To: Address{ID: 4}, deadEnds: make([]uint16, mostDeadEnds), later: bytes.Repeat([]byte{63 << 2}, 20)}
 	if got := readOne(new(phrases), parcelOf(p), 1); got == nil || len(got.deadEnds) != mostDeadEnds {
+		t.Errorf("it arrived as %+v", got)
+	}
+}
+
+func TestAScoutHasItsPacketsDate(t *testing.T) {
+	p := &Packet{Kind: Signal, From: 2, To: Address{ID: 4}, Payload: []byte("answer"), MadeAt: time.Second}
+	if scout := p.scoutFrom(3); !scout.isScout() || scout.MadeAt != time.Second {
+		t.Errorf("it left as %+v", scout)
+	}
+}
+
+func TestTheLongestListLeavesRoomForADate(t *testing.T) {
+	p := &Packet{Kind: Signal, From: 2, To: Address{ID: 4}, deadEnds: make([]uint16, mostDeadEnds), MadeAt: time.Second, Urgent: true, Behind: 1, slips: 1}
+	p.GoAside(1)
+	if got := readOne(new(phrases), parcelOf(p), 1); got == nil || got.MadeAt == 0 {
 		t.Errorf("it arrived as %+v", got)
 	}
 }
