@@ -51,7 +51,7 @@ For one link whose directions have always differed, the two histories hold. But 
 The first three are a known issue, since clocks drift by at most 0.4 s in 20 s. By the code, a reading replaces the offset if its round trip is near the quickest *recent* one, and a new session starts with no offset. Neither was traced.
 Keeping the last close reading for each friend, with bounds that widen by the drift, was not tried. The last row is the limit, with no link that differs by seconds.
 
-At f474800, `survey --shared-media --nodes 60 --from 830001 --seeds 20` had wrong ages in 830001, 830002, 830004, 830006 and 830018. They were not traced. Five of its eight floods were late, and 830012 did not drain.
+At f474800, `survey --shared-media --nodes 60 --from 830001 --seeds 20` had wrong ages in 830001, 830002, 830004, 830006 and 830018. Since [scouts have dates](bugs/a-scout-lost-its-date.md) only 830001 and 830004 do, which were not traced. Five of its eight floods were late, and 830012 did not drain.
 
 ## Many restarts
 
