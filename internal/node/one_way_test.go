@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 )
@@ -16,7 +15,6 @@ func TestAnAgeIsRightJustAfterALinkHasSlowedOneWay(t *testing.T) {
 		"between readings": {time.Minute, 5 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownissue.Expect(t, "An age can be wrong by seconds")
 			net, err := sim.New([]sim.Link{cable("home", "n0", ms, 10_000), cable("n1", "clinic", ms, 10_000), cable("n0", "n1", ms, 10_000)}, sim.Options{Seed: 1, Workers: 1})
 			if err != nil {
 				t.Fatal(err)

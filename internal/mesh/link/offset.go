@@ -22,6 +22,23 @@ type offset struct {
 	base   time.Duration // the quickest round trip as this end last told
 }
 
+// closest is the reading with the quickest round trip. It outlasts sessions, and the meter's memory of a link that was quick.
+type closest struct{ ahead, roundTrip, at time.Duration }
+
+// place gives the offset that lies within a round trip of least. That is the middle, unless a closer reading still fits,
+// as it does not once the friend has restarted. A round trip that was not measured with the reading is not remembered.
+func (c *closest) place(now, least, roundTrip time.Duration, measured bool) time.Duration {
+	const crystalsDrift = 2000 // by one part in so many, with a wide margin
+	doubt, fitted := c.roundTrip+closerBy+(now-c.at)/crystalsDrift, min(max(c.ahead, least), least+roundTrip)
+	if c.at != 0 && roundTrip > doubt && (fitted-c.ahead).Abs() <= doubt {
+		return fitted
+	}
+	if measured {
+		*c = closest{least + roundTrip/2, roundTrip, now}
+	}
+	return least + roundTrip/2
+}
+
 // giveReading uses the last of a session's first pings, which crosses before any parcel, and then a short answer now and then.
 // On a very slow wire a longer first ping would get the link given up more often.
 func (l *Link) giveReading(leaves time.Duration, f *frame) {
@@ -45,7 +62,7 @@ func (l *Link) takeReading(arrived time.Duration, in *frame) {
 	}
 	s, least := l.session, in.reading-arrived
 	if !s.offset.known {
-		s.offset.ahead, s.offset.known = least+l.meter.base()/2, true
+		s.offset.ahead, s.offset.known = l.closest.place(arrived, least, l.meter.base(), false), true
 	}
 	s.offset.ahead = max(s.offset.ahead, least)
 	newest := widen(in.ack.newest, s.sent)
@@ -56,7 +73,7 @@ func (l *Link) takeReading(arrived time.Duration, in *frame) {
 	// Only the quickest round trips are taken to have equal halves. Another just bounds what is known.
 	rtt := max(0, arrived-s.flights[i].sentAt-in.ack.held)
 	if s.offset.ahead = min(s.offset.ahead, least+rtt); s.samples == 0 || rtt <= l.meter.base()*9/8 {
-		s.offset.ahead = least + rtt/2
+		s.offset.ahead = l.closest.place(arrived, least, rtt, true)
 	}
 }
 
