@@ -57,3 +57,9 @@ At f474800, `survey --shared-media --nodes 60 --from 830001 --seeds 20` had wron
 
 Search seed 742000020 had an age 1.4 s too low after 270 boots of its destination. Each boot that wrote left a margin of 10 ms out of the time spent off, so that nothing fails early, and those added up.
 A batch now gives the time of day that matches its clock, less the margin, so the next boot leaves out the same 10 ms. In `TestAnAgeOutlastsManyRestarts` 50 boots had lost 507 ms.
+
+## One more cure, and one that is not taken
+
+- **A link keeps its closest reading,** across sessions, for as long as later round trips leave room for it. Both cases of `TestAnAgeIsRightJustAfterALinkHasSlowedOneWay` now hold. Alone, that mended neither 830001 nor 830004.
+- **Not taken: a gap between readings that doubles from 0.1 s.** In those two seeds, offsets were 0.4 to 0.7 s out on links whose quickest round trips were under 60 ms. None of their first readings had come with a quick round trip, and the next was 5 minutes away.
+  With it, seeds 830001 to 830020 showed no wrong age, though it also moves every run's timing. But `TestABusyWireThatFallsFarBelowItsRateIsNotFlooded` and `TestASlowWireCarriesLittleWithoutAnAnswer` failed, which was not traced. So the bug stays open.

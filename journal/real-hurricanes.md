@@ -97,3 +97,23 @@ the folder 7%, key exchanges 6%, packages' set-up 4%, and packets most of the re
 
 **The questions:** do the backlog's turns and the smaller wave of adverts bring p99 under a second? And does the divided directory keep the promises on real processes? Books divide only past 11,000 nodes, and one machine
 holds 1,280. The starved model puts the gain at a half to two thirds of the heal's slow letters, but it has been too kind before. The scenario and the machines' faults are the same, so that only the code differs.
+
+| Other machines, 185 core-hours | b6c0559 | dfb38b9 |
+|---|---|---|
+| Violations | 0 | **389** |
+| p50 and p99, ms | 201; 1,715 | 193; 1,162 |
+| Over 1 s in the heal's first 10 s: across the split; on one side | 4,200; 3,700 | 3,500; 1,000 |
+| Over 1 s at the restart | 4,800 | 3,700 |
+| Slowest resume, s; p99 of the backlog | 28.9; 9.4 | 27.3; 16.5 |
+| Packets, millions; a node's ms a second | 280; 4.0 | 270; 4.1 |
+| Largest process, MiB; routing state, KiB | 39; 106 | 24; 136 |
+| Not settled 108 s after the launch | 0 | 103 |
+
+The aim is still missed. The turns freed the mail that stays on one side. What crosses the split still takes 2 s at the median if it is offered in the first 2 s. The slower cold start is not traced.
+
+**The violations** were failed letters that stayed `unconfirmed` for up to two minutes after the heal. All had failed at least 5 s before it, so their senders had stopped looking and only followed a landmark's arrivals.
+
+- **Wrong guess:** that a page which returns with no new line makes no arrivals. A test of that passed at once, since the book does note them.
+- **Cause:** an agent fetched one packet of each group's arrivals every 4 s. After the heal it was far behind, and passed on a gap with each packet. Its followers polled only once they had reached the last arrival, which they never did.
+- **Fix (8c1167d):** a follower polls at each gap, and an agent asks again at once while answers are full. They were not measured apart.
+- **Check:** the same weather in the simulator with `--groups 4`, and only the rows from around the blackout. At 9,000 nodes, 40 violations became none, and at 4,000 one did. At 1,500 the fault does not show. No real run has had the fix.
