@@ -1,3 +1,31 @@
+// Package mail has the words that a node and its clients share: offers, outcomes, messages and errors.
+//
+// docs/mail.md explains the design. The packages below this one share the work:
+//
+//	mailbox          joins the rest into one state machine
+//	outbox, inbox    the sender's rules, and the destination's
+//	alerts, courier  one message to many names; mail between ends that are never on together
+//	annex            notes that are no mail, such as the page's history and named readers' cursors
+//	letter, flow     requests and answers; their pacing, and the refusal of offers
+//	feed, witness    cursors; time across restarts
+//	maillog, keeper  this node's log; the copies that it holds for friends
+//	mark, packed     names of records; compact tables of remembered mail
+//	stream           the ordered messages of a session with a keeper
+//
+// They use these words:
+//
+//   - A batch is some records of the log that are written, sealed and copied together.
+//   - A keeper is a friend, as the holder of sealed batches.
+//   - A boot is one run of the node. A term is the stretch of log between two catch-ups, which a restart does not end.
+//   - An era is the stretch over which a node knows all its verdicts. Only a catch-up that is in doubt begins a new one.
+//   - A mark names a record by its term, its place, and the random number of its boot.
+//   - A batch is safe once some friend has synced it and each one before it. If no friend has room, its mark does
+//     instead. If none can write, its senders' receipts do. In the code a receipt is that evidence, and not any answer.
+//   - A letter is an accepted message. Its number is the mark of the record that accepted it.
+//   - A verdict is the destination's record that it took a letter, or refuses it for good.
+//   - Last is the highest number that a destination has taken from one sender.
+//   - A node is behind from a sign that its disk is empty, damaged or old, until it has caught up.
+//   - A trim writes the live records of the oldest batches again, so that those can be dropped.
 package mail
 
 // Rarer variants of the limits in docs/promises.md, by their headings there. The tests named TestLimit play the limits.

@@ -1,9 +1,3 @@
-// Package store keeps a node's logs in files, as a [disk.Disk]. docs/store.md describes the layout.
-//
-// A log is a row of segment files in LevelDB's log format, which goleveldb's journal package writes, checks and reads.
-// The heads file says what each log must at least hold, so that a loss can be told from a write that a power cut tore.
-//
-// A write works on a copy of its log's state, which Settle installs. So reads take no lock and see nothing in flight.
 package store
 
 import (

@@ -135,7 +135,7 @@ func (m *model) retire(s *state) {
 	}
 }
 
-// amnesic reports whether a node that has caught up has since lost its disk, and so have all its friends. docs/mail.md assumes not.
+// amnesic reports whether a node that has caught up has since lost its disk, and so have all its friends. docs/promises.md assumes not.
 func (e *end) amnesic() bool {
 	return e.recovered && !e.witness && !slices.ContainsFunc(e.friends[:], func(f friend) bool { return f.witness })
 }
@@ -261,7 +261,7 @@ func (m *model) mayHide(i int, image set, batches uint8) bool {
 	if batches < e.calm || e.phase > starting || slices.ContainsFunc(e.friends[:], func(f friend) bool { return f.lost }) {
 		return false
 	}
-	// No letter from before the sender's last catch-up may be under way. docs/mail.md assumes that of all, and the model only where it matters.
+	// No letter from before the sender's last catch-up may be under way. docs/promises.md assumes that of all, and the model only where it matters.
 	if from := &s.ends[src]; i == dst && (m.keyed && !m.bars || from.fooled) {
 		for l := range s.nLetters {
 			old := from.phase > starting || from.batches[s.letters[l].batch].term != from.term

@@ -2,7 +2,7 @@ package mailmodel
 
 import "slices"
 
-// A rule of docs/mail.md that a run can do without.
+// A rule of mail that a run can do without.
 type rule uint8
 
 const (

@@ -1,5 +1,5 @@
 // Package signmodel checks, in every state of a small system, the rules by which a node judges the data/ that it starts on.
-// They are those of docs/store.md. Package mailmodel takes their results as given.
+// They are in packages store and folder. Package mailmodel takes their results as given.
 //
 // A node confirms up to three records, and data/ leads to one of three places. Friends lose nothing. Each step is atomic,
 // so crashes within a step are left to the tests of the store.

@@ -11,7 +11,7 @@ import (
 )
 
 // This file is all that an inbox knows of couriers. It turns a pouch into the requests that its sender would make now.
-// To the table of verdicts those are only late.
+// To [Inbox.judge] those are only late.
 
 // A Hatch is the inbox as the receiver of pouches uses it.
 type Hatch struct{ in *Inbox }

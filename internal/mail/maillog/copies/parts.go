@@ -1,10 +1,3 @@
-// Package copies has all that a log does with its friends.
-//
-//   - [Friends] has a session with each, and the list of them. It decides nothing about batches.
-//   - The [Copier] decides who gets which batch, and knows how far each has come.
-//   - The [Guard] decides whether the log is open. While it is behind, the guard runs a catchUp.
-//
-// The copier and the catch-up return their requests, so scripts can test them. Friends seals and sends those.
 package copies
 
 import (
