@@ -29,6 +29,7 @@ func main() {
 	root.PersistentFlags().String("dir", "",
 		"the node's folder (default $VOLTMESH_DIR, ~/.voltmesh or the package's "+serviceDir+"), or for \"network\" the authority's (default ~/.voltmesh-authority)")
 	root.MarkPersistentFlagDirname("dir")
+	explain(root)
 	root.Version = version()
 	root.SilenceUsage, root.SilenceErrors = true, true
 	if err := root.Execute(); err != nil {

@@ -1,12 +1,3 @@
-// Package migrate carries a node's mail over from format 1. docs/upgrade.md says what becomes of each part.
-//
-// Letters that are not settled go to the outbox. All else is the [Past], which lies in the log beside the outbox and
-// the inbox, and is listed before them. It keeps format 1's positions, so old cursors mean what they did, and its
-// records merge by union. So a conversion can be cut short, or made again from friends' copies, and nothing is listed
-// or sent twice.
-//
-// Each conversion names what it has read. A store or a copy that none has read is converted whenever it turns up, in a
-// new round. What that adds is listed after the earlier rounds, to every reader.
 package migrate
 
 import (

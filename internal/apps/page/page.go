@@ -1,5 +1,17 @@
 // Package page holds the node's web page. Its files are the same for every node and hold no secret, so they are
 // served without the token. The script in them gets all else from the API.
+//
+// A link has the token in its fragment, which a browser never sends. The page moves it to the storage of its own origin,
+// and sends it in a header. There are no cookies, and no answer allows another origin. So another site cannot call the
+// node, and a page that DNS rebinding loads under another host name has no token. Text enters the page only as text nodes.
+//
+// The files are served as they are, with no build step. To check them:
+//
+//	(cd internal/apps/page && npm ci && npm run check)   # types from JSDoc, lint and format
+//	go test ./cmd/voltmesh -run Browser -v               # Chromium and axe-core, against real nodes
+//
+// Those tests are skipped without Chromium, Node.js or the packages. With VOLTMESH_SCREENSHOTS set to a folder, they save
+// pictures there. docs/page.png is desktop-light beside clinic-list-dark.
 package page
 
 import (

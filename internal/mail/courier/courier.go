@@ -1,13 +1,3 @@
-// Package courier carries mail between ends that are never on together.
-//
-// A sender seals all that it would ask of a silent name in a pouch, and gives that to couriers. Each brings it when the name
-// is next listed, and takes a sealed receipt back in the same way. A courier reads neither, and nothing rests on what it
-// remembers: to both ends it is a network that is slow, and may repeat or lose things. Package couriermodel checks the rules.
-//
-// Every node has all three parts: the sender (sender.go), the courier's shelf (shelf.go) and the destination's porch
-// (porch.go). They move parcels, which are pouches and receipts, with give.go and take.go.
-//
-// A Service is an index of an open log, and is thrown away when that closes. It has no clock or I/O of its own.
 package courier
 
 import (

@@ -3,6 +3,11 @@
 // Every node holds the same small set: the authority's permit for each sender, and the latest bulletin on each of that
 // sender's latest topics. A bulletin stays in the set after it has ended, so that nobody can bring it back. Friends
 // compare their sets when a session opens, and then pass on what is news. Nothing is sent on a timer.
+// A network with no permit sends nothing at all. The messages are in spread.go, and go ahead of all other parcels.
+//
+// Each node checks the signature and the permit before it shows a bulletin or passes it on. So a member who runs an altered
+// program cannot forge one, or end one at a node that has run since it got it. It can misstate an age, or change the
+// order, for nodes that hear from it first after a start or a send.
 package bulletin
 
 import (

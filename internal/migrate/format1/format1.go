@@ -1,5 +1,5 @@
 // Package format1 reads what the first release wrote: its store, its cursors, and the sealed copies that friends held.
-// It changes nothing. docs/upgrade.md says what becomes of each part.
+// It changes nothing. Package migrate says what becomes of each part.
 //
 // A store was an ordered map. The keys that begin with "f" were its facts: friends held those, and copies merge by union.
 package format1
