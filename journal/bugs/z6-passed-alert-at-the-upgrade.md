@@ -6,4 +6,4 @@
 
 **Not fixed.** Once the later alert has arrived, the order and the deadline cannot both hold: to send the earlier one breaks B5, and not to send it breaks I6.
 Nor can the sender tell a later alert that has arrived, and whose receipt is lost, from one that has not. The order is kept: an "evacuate" that arrives after its "all clear" misleads,
-while the dropped alert is at least reported to its sender as failed. `TestAnOldAlertThatWasPassedFailsOnlyAtItsDeadline` shows it, and docs/upgrade.md says to let alerts finish first.
+while the dropped alert is at least reported to its sender as failed. `TestAnOldAlertThatWasPassedFailsOnlyAtItsDeadline` shows it, and docs/install.md says to let alerts finish first.
