@@ -62,4 +62,38 @@ A batch now gives the time of day that matches its clock, less the margin, so th
 
 - **A link keeps its closest reading,** across sessions, for as long as later round trips leave room for it. Both cases of `TestAnAgeIsRightJustAfterALinkHasSlowedOneWay` now hold. Alone, that mended neither 830001 nor 830004.
 - **Not taken: a gap between readings that doubles from 0.1 s.** In those two seeds, offsets were 0.4 to 0.7 s out on links whose quickest round trips were under 60 ms. None of their first readings had come with a quick round trip, and the next was 5 minutes away.
-  With it, seeds 830001 to 830020 showed no wrong age, though it also moves every run's timing. But `TestABusyWireThatFallsFarBelowItsRateIsNotFlooded` and `TestASlowWireCarriesLittleWithoutAnAnswer` failed, which was not traced. So the bug stays open.
+  With it, seeds 830001 to 830020 showed no wrong age, though it also moves every run's timing. But `TestABusyWireThatFallsFarBelowItsRateIsNotFlooded` and `TestASlowWireCarriesLittleWithoutAnAnswer` failed, which was not traced.
+
+## Bounds in place of a guess
+
+A reading places the friend's clock within its round trip, and the link kept only a point in that range. It could not know that the point was poor, nor which way an error would do harm. Now:
+
+1. **A link keeps both bounds,** and narrows them with each reading. They widen by 0.05% of the time between, and outlast sessions.
+2. **An end asks for a reading** when it sees a round trip far quicker than any that had one, and gives one too. Before, the giver guessed, and did not learn that its reading had met a queue.
+3. **A date is moved by the bound that can make no letter too old.** For an answer that is the older date, and for a body the younger.
+4. **Every reading is timed,** also one that follows a bare answer.
+5. **The first readings go in a session's first answers,** before its parcels make a queue.
+
+`survey --shared-media --nodes 60 --from 830001`, with each read's error printed. Each row adds to the one before.
+
+| Rules | Seeds | Reads | Highest, ms | Over 300 ms high | Lowest, ms | Over 400 ms low |
+|---|---|---|---|---|---|---|
+| d574af7 | 40 | 41,415 | +2,289 | 84 | -432 | 2 |
+| 1 and 2, with the middle of the bounds | 40 | 40,170 | +1,468 | 13 | -1,189 | 3 |
+| and 3 | 40 | 40,098 | +219 | 0 | -1,189 | 15 |
+| and 4 | 40 | 40,119 | +488 | 3 | -1,055 | 4 |
+| and 5 | 40 | 40,066 | +579 | 1 | -469 | 2 |
+| The same, on new seeds from 910001 | 100 | 112,217 | +333 | 1 | -351 | 0 |
+
+The judge allows 1 s. Before rule 5, a trace of three seeds showed the largest errors on links that had opened in the last 20 s, and one date dropped by a link with no reading yet.
+A link that has never had a quick round trip is still [the limit](limits.md#unmeasured-time).
+
+**Not taken.** Frames of busy links with no rate carry 16 bits of the clock, which can serve as readings for nothing. Over 60 seeds that gave +413 and -405 ms, against +292 and -454 without.
+The ends' and the couriers' bounds stay apart from the link's: each is five lines, and they allow for different drift and restarts. With the 2% that mail allows, a link's bounds would be 6 s wide after 5 minutes.
+
+**Two tests failed on the way.** Neither was about clocks.
+
+- *A wire of 2 kbit/s was given up* in 106 of 3,000 runs, against 23 before. That is why a longer first ping had mattered. A knock comes late out of the queue, so the leader dials though it has a session.
+  Hearing the friend calls such a dial off, but not once four had gone unanswered, and the late answer then ended a working session. It now does, and 5 of 3,000 fail, all late on a lossy wire.
+- *An idle radio of 1 kbit/s took just over 1% of its channel* in one seed, with no reading asked for. Twelve seeds had been at 0.94 to 1.00% before. Each ping and answer repeated that its sender takes fine parts.
+  That now ends once both have heard it, which gives 0.87 to 0.94%.

@@ -121,7 +121,7 @@ It also leaves the double, and the same false `expired` if the friend is on an i
 
 **Histories.** The node and its friends were off for two hours. Or for a second, and its clock was set forward.
 For an age: a link has always taken 3 s one way and no time back. Or it takes 1.5 s each way, and every clock beyond it, monotonic or not, is 1.5 s higher. Every node reads the same at every event, and the true ages differ by 1.5 s.
-An earlier quick round trip tells them apart only for a while: clocks may differ by 2%, which is 1.5 s in 75 s. The node can forget it sooner, which is [a bug](dates.md#an-attempt-to-refute-the-limit).
+An earlier quick round trip tells them apart only for a while: clocks may differ by 2%, which is 1.5 s in 75 s. A link [keeps it for longer](dates.md#bounds-in-place-of-a-guess), since crystals differ by far less.
 
 **Tried.** Friends' times of day are as often wrong. Asking until an answer is quick stops mail on a long path, and a question after the arrival can be held up too.
 Other waits were listed here, until [the links timed them](dates.md).

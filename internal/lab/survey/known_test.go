@@ -46,7 +46,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 
 func TestSeedsThatAreKnownToFailOnSharedMedia(t *testing.T) {
 	for issue, seed := range map[string]uint64{
-		"An age can be wrong by seconds":               830004,
 		"A flood on shared channels can stop draining": 830012,
 	} {
 		t.Run(issue, func(t *testing.T) {

@@ -30,7 +30,8 @@ type frame struct {
 	dated bool
 	clock uint16 // the sender's, if it is dated
 
-	reading time.Duration // all of that clock, or 0
+	reading     time.Duration // all of that clock, or 0
+	asksReading bool          // its sender wants one in an answer
 
 	parcel      []byte
 	seq         uint16 // the parcel's number, the same in every resend
@@ -68,19 +69,20 @@ const (
 
 // A field is a kind and a value behind its length. Kinds that this version does not know are skipped.
 const (
-	fieldEnd     = iota // it has no value
-	fieldCap            // a varint
-	fieldPart           // the part's place in the high 4 bits, and the number of parts
-	fieldClock          // two bytes
-	fieldFine           // its value is empty
-	fieldAlarm          // empty too
-	fieldReading        // milliseconds, as a varint
+	fieldEnd         = iota // it has no value
+	fieldCap                // a varint
+	fieldPart               // the part's place in the high 4 bits, and the number of parts
+	fieldClock              // two bytes
+	fieldFine               // its value is empty
+	fieldAlarm              // empty too
+	fieldReading            // milliseconds, as a varint
+	fieldAsksReading        // empty
 
 	partFields = 3 + 1
 )
 
 func (f *frame) append(b []byte) []byte {
-	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated || f.fine || f.alarm || f.reading != 0
+	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated || f.fine || f.alarm || f.reading != 0 || f.asksReading
 	b = append(b, byte(f.urgency)|wire.Bit(a.missing != 0, flagMissing)|wire.Bit(fields, flagFields)|
 		wire.Bit(a.first, flagFirst)|wire.Bit(a.shared, flagShared)|byte(f.grade)<<gradeShift)
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, a.newest), uint64(min(a.held, longestHeld)/heldUnit))
@@ -98,6 +100,9 @@ func (f *frame) append(b []byte) []byte {
 	}
 	if f.reading != 0 {
 		b = wire.AppendBytes(append(b, fieldReading), wire.AppendMillis(nil, f.reading))
+	}
+	if f.asksReading {
+		b = append(b, fieldAsksReading, 0)
 	}
 	if f.alarm {
 		b = append(b, fieldAlarm, 0)
@@ -157,6 +162,8 @@ func (f *frame) readField(kind byte, value *wire.Reader) (ok bool) {
 	case fieldReading:
 		f.reading = wire.Millis(value)
 		return value.Err() == nil
+	case fieldAsksReading:
+		f.asksReading = true
 	case fieldAlarm:
 		f.alarm = true
 	case fieldFine:

@@ -15,7 +15,7 @@ func FuzzFrame(f *testing.F) {
 		{seq: 1, part: 7, parts: fineParts, parcel: []byte("x")},
 		{fine: true},
 		{cap: 64, dated: true, clock: 7},
-		{reading: 1000 * time.Hour},
+		{reading: 1000 * time.Hour, asksReading: true},
 		{urgency: ackNow, grade: ruined, ack: ack{newest: 7, missing: 5, held: time.Second, first: true}, seq: 3, parcel: []byte("x")},
 	} {
 		f.Add(seed.append(nil))

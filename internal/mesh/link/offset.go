@@ -7,80 +7,85 @@ import (
 
 // Each end knows how far its friend's monotonic clock is ahead of its own. So a moment can be passed from node to node,
 // however long its packet waits in a queue, a wire or a socket, or for a resend.
+// A reading places that clock only within its round trip. So an end asks for another whenever it sees a far quicker one.
 const (
 	readingGap    = 5 * time.Minute        // two crystals drift apart by about 30 ms in it
-	firstReadings = 4                      // answers in a row that give one, as some may be lost
-	closerBy      = 100 * time.Millisecond // a round trip that is so much quicker is worth another
-	readingFields = 2 + 6 + 1
+	crystalsDrift = 2000                   // by one part in so many, with a wide margin
+	firstReadings = firstSamples + 2       // answers in a row that give one unasked, as some may be lost
+	closerBy      = 100 * time.Millisecond // less than this is not worth another
+	timedPackets  = 16
+	readingFields = 2 + 6 + 2 + 1
 )
 
 type offset struct {
-	ahead  time.Duration
-	known  bool
+	known    bool
+	quickest time.Duration // of the round trips of the friend's readings, each with the drift since
+	asks     bool          // for a closer one
+
 	given  uint8 // of the first readings
+	owes   bool  // the friend has asked
 	tellAt time.Duration
-	base   time.Duration // the quickest round trip as this end last told
+
+	leftAt [timedPackets]time.Duration // the last packets, since a bare answer is no flight
 }
 
-// closest is the reading with the quickest round trip. It outlasts sessions, and the meter's memory of a link that was quick.
-type closest struct{ ahead, roundTrip, at time.Duration }
+// bounds are the least and the most by which the friend's clock was ahead at some time. They outlast sessions.
+type bounds struct{ least, most, at time.Duration }
 
-// place gives the offset that lies within a round trip of least. That is the middle, unless a closer reading still fits,
-// as it does not once the friend has restarted. A round trip that was not measured with the reading is not remembered.
-func (c *closest) place(now, least, roundTrip time.Duration, measured bool) time.Duration {
-	const crystalsDrift = 2000 // by one part in so many, with a wide margin
-	doubt, fitted := c.roundTrip+closerBy+(now-c.at)/crystalsDrift, min(max(c.ahead, least), least+roundTrip)
-	if c.at != 0 && roundTrip > doubt && (fitted-c.ahead).Abs() <= doubt {
-		return fitted
+// narrow keeps what a new reading has in common with the earlier ones, unless it shows that the friend has restarted.
+func (b *bounds) narrow(now, least, most time.Duration) {
+	drifted := (now - b.at) / crystalsDrift
+	if low, high := b.least-drifted, b.most+drifted; b.at != 0 && low <= most+closerBy && least <= high+closerBy {
+		least, most = min(max(low, least), most), min(max(high, least), most)
 	}
-	if measured {
-		*c = closest{least + roundTrip/2, roundTrip, now}
-	}
-	return least + roundTrip/2
+	*b = bounds{least, most, now}
 }
 
-// giveReading uses the last of a session's first pings, which crosses before any parcel, and then a short answer now and then.
-// On a very slow wire a longer first ping would get the link given up more often.
+// giveReading uses a session's first answers, which cross before any parcel can make a queue, and then a short frame now and then.
 func (l *Link) giveReading(leaves time.Duration, f *frame) {
-	s := l.session
-	if s.samples < firstSamples-1 || !l.Current() || f.parts > 0 || len(f.parcel) > finePart-readingFields {
+	o := &l.session.offset
+	o.leftAt[(l.session.sent+1)%timedPackets] = leaves
+	if !l.Current() || f.parts > 0 || len(f.parcel) > finePart-readingFields {
 		return
 	}
-	due := leaves >= s.offset.tellAt || s.offset.given < firstReadings || l.meter.base() < s.offset.base-closerBy
-	if s.samples < firstSamples || s.offset.tellAt == 0 || f.ack.first && due {
-		if s.offset.base = l.meter.base(); f.ack.first && s.offset.given < firstReadings {
-			s.offset.given++
-		}
-		f.reading, s.offset.tellAt = max(leaves, time.Millisecond), leaves+max(readingGap, 32*l.address.Transport().idleGap())
+	f.asksReading, o.asks = o.asks, false
+	if o.owes || f.ack.first && (o.given < firstReadings || leaves >= o.tellAt) {
+		o.owes, o.given = false, min(o.given+1, firstReadings)
+		f.reading, o.tellAt = max(leaves, time.Millisecond), leaves+max(readingGap, 32*l.address.Transport().idleGap())
 	}
 }
 
 // takeReading comes before the frame's acknowledgement is taken.
 func (l *Link) takeReading(arrived time.Duration, in *frame) {
-	if in.reading == 0 {
+	o := &l.session.offset
+	o.owes = o.owes || in.asksReading
+	if !l.Current() || in.reading == 0 && o.known && o.quickest <= closerBy {
 		return
 	}
-	s, least := l.session, in.reading-arrived
-	if !s.offset.known {
-		s.offset.ahead, s.offset.known = l.closest.place(arrived, least, l.meter.base(), false), true
-	}
-	s.offset.ahead = max(s.offset.ahead, least)
-	newest := widen(in.ack.newest, s.sent)
-	i := slices.IndexFunc(s.flights, func(f flight) bool { return f.number == newest })
-	if i < 0 {
-		return
-	}
-	// Only the quickest round trips are taken to have equal halves. Another just bounds what is known.
-	rtt := max(0, arrived-s.flights[i].sentAt-in.ack.held)
-	if s.offset.ahead = min(s.offset.ahead, least+rtt); s.samples == 0 || rtt <= l.meter.base()*9/8 {
-		s.offset.ahead = l.closest.place(arrived, least, rtt, true)
+	switch rtt, timed := l.session.roundTrip(arrived, &in.ack); {
+	case timed && in.reading != 0:
+		if o.quickest += (arrived - l.clock.at) / crystalsDrift; !o.known || rtt < o.quickest {
+			o.known, o.quickest, o.asks = true, rtt, false
+		}
+		l.clock.narrow(arrived, in.reading-arrived, in.reading-arrived+rtt)
+	case !o.known && in.parcel != nil, timed && rtt+rtt/4+closerBy < o.quickest:
+		o.asks, o.owes = true, true // the friend has had the same round trips
 	}
 }
 
-// Ahead is what the friend's clock reads more than this node's. One on 891f273 does not say.
-func (l *Link) Ahead() (_ time.Duration, known bool) {
-	if l.session == nil {
-		return 0, false
+// roundTrip is the time that an acknowledgement and the newest packet that it names have spent on their ways.
+func (s *session) roundTrip(arrived time.Duration, a *ack) (_ time.Duration, timed bool) {
+	newest := widen(a.newest, s.sent)
+	leftAt, timed := s.offset.leftAt[newest%timedPackets], newest != 0 && s.sent-newest < timedPackets
+	if i := slices.IndexFunc(s.flights, func(f flight) bool { return f.number == newest }); i >= 0 {
+		leftAt, timed = s.flights[i].sentAt, true
 	}
-	return l.session.offset.ahead, l.session.offset.known
+	return max(0, arrived-leftAt-a.held), timed
+}
+
+// Ahead is the least and the most that the friend's clock reads more than this node's, if the link's quickest round trip
+// has equal halves. One on 891f273 does not say.
+func (l *Link) Ahead() (least, most time.Duration, known bool) {
+	half := min(l.clock.most-l.clock.least, l.meter.base()) / 2
+	return l.clock.least + half, l.clock.most - half, l.session != nil && l.session.offset.known
 }

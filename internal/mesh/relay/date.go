@@ -41,3 +41,12 @@ func (p *Packet) redate(now, ahead time.Duration, known bool) {
 		p.MadeAt = cmp.Or(now-(age-age.Round(dateRound)), 1)
 	}
 }
+
+// saferBound is the one that can make no letter too old. So a body is taken to be as young as it can be. An answer is taken
+// to be as old, since the rest of its round trip counts for its letter's age.
+func (p *Packet) saferBound(least, most time.Duration) time.Duration {
+	if p.Kind == Body {
+		return least
+	}
+	return most
+}
