@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// The newest alerts are remembered, and so is every one that is under way or was lately asked for.
+	// The newest alerts are remembered, and so is every one that is under way, awaits answers or was lately asked for.
 	newestAlerts = 16
 	followedFor  = 30 * time.Second
 	// Those that are through take at most this part of the disk.
@@ -278,7 +278,8 @@ func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*a
 		large := cost > s.log.DiskSize()/finishedShare
 		idle := now >= a.followedUntil
 		watched := !idle && (a.wasRead || a == s.list[len(s.list)-1]) // nobody may have had time to read the newest
-		if old && (idle || count > maxAlerts) || names > maxAlertNames || (large || memory > s.memory) && !watched {
+		awaitsAnswers := len(a.Ask) > 0 && s.log.Clock(now) < a.due
+		if old && (idle && !awaitsAnswers || count > maxAlerts) || names > maxAlertNames || (large || memory > s.memory) && !watched {
 			memory -= footprint(a.cost, a.size)
 			spare, count, names, cost = append(spare, a), count-1, names-a.size, cost-int64(a.cost)
 		}

@@ -260,6 +260,30 @@ func TestAnAlertIsNotForgottenWhileItIsFollowed(t *testing.T) {
 	s.alertIs("0", "0 unsent, 0 pending, 1 delivered, 0 failed")
 }
 
+func TestAQuestionIsKeptForItsAnswersUntilItsDeadline(t *testing.T) {
+	s := newScript(t)
+	ask := func(town int) {
+		a := alertTo(fmt.Sprint(town), 0)
+		a.Ask, a.Deadline = []string{"Safe", "Help"}, time.Hour
+		if err := s.startAlert(a); err != nil {
+			t.Fatal(err)
+		}
+		s.takeAll()
+	}
+	for town := range 2 * newestAlerts {
+		ask(town)
+		s.Wait(time.Minute)
+	}
+	s.alertIs("0", "0 unsent, 0 pending, 1 delivered, 0 failed")
+	for town := range maxAlerts { // open questions keep no new alert out
+		ask(2*newestAlerts + town)
+	}
+	s.Wait(time.Hour)
+	if ask(-1); len(s.alerts.Questions()) != newestAlerts {
+		t.Errorf("%d are kept past their deadline", len(s.alerts.Questions()))
+	}
+}
+
 func TestFinishedAlertsGiveASmallDiskBack(t *testing.T) {
 	s := newScript(t)
 	s.absent, s.Own.Size = true, 4<<20
