@@ -269,6 +269,27 @@ func TestARollCallOutlivesAnAcknowledgementAKillAndALostDisk(t *testing.T) {
 	}
 }
 
+func TestATallyKnowsWhomAskingAgainHasReachedOrStillTries(t *testing.T) {
+	t.Parallel()
+	members, ctx := line(t, 3), t.Context()
+	office, home := members[0], members[2]
+	home.kill()
+	first, err := office.api.StartAlert(ctx, home.name, []byte("safe?"), client.SendOptions{Ask: []string{"Safe", "Help"}})
+	check(t, err)
+	office.do("cancel", first.ID)
+	eventually(t, "the first question to fail", func() bool { a, _ := office.api.Alert(ctx, first.ID); return a.Failed == 1 })
+	second := office.do("tally", "--ask-again")
+	if third := office.do("tally", "--ask-again"); third != "" {
+		t.Errorf("%s asks a name to which %s is on its way", third, second)
+	}
+	home.start()
+	eventually(t, "the second to arrive", func() bool { a, _ := office.api.Alert(ctx, second); return a.Delivered == 1 })
+	a, err := office.api.Alert(ctx, first.ID)
+	if got := office.do("tally"); err != nil || got != home.name+"\t(not answered)" || a.Unanswered != 1 || a.Unreached != 0 {
+		t.Errorf("%s\n%+v, %v", got, a, err)
+	}
+}
+
 // TestPeopleInABrowser gives internal/apps/page/browser a shelter, a home and an office.
 func TestPeopleInABrowser(t *testing.T) {
 	long.Test(t)

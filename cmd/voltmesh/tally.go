@@ -65,7 +65,7 @@ func rollCall(ctx context.Context, c *client.Client, id []string) (client.Alert,
 func askAgain(ctx context.Context, c *client.Client, a client.Alert) error {
 	var rest []string
 	for _, r := range a.Recipients {
-		if r.Answer == "" && (r.State == client.Delivered || r.State == client.Failed) {
+		if r.Answer == "" && !r.Asking {
 			rest = append(rest, r.To)
 		}
 	}

@@ -22,7 +22,7 @@ func Standing(r client.Recipient) string {
 	switch {
 	case r.Answer != "":
 		return "answered"
-	case r.State == client.Delivered:
+	case r.Reached:
 		return "not answered"
 	}
 	return "not reached"

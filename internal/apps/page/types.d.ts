@@ -86,6 +86,8 @@ export interface Recipient {
   reason?: Entry["reason"];
   refusal?: string;
   answer?: string;
+  reached?: boolean;
+  asking?: boolean;
 }
 
 export interface Alert {

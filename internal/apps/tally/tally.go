@@ -166,6 +166,7 @@ func (c *Counter) save(n *node.Node, now time.Duration, questions []mail.Alert, 
 type Answers struct {
 	question mail.Alert
 	sheets   sheets
+	others   []mail.Recipients // of the roll call's other alerts
 }
 
 // Answers returns those that have come.
@@ -174,7 +175,33 @@ func (c *Counter) Answers(n *node.Node, now time.Duration, question mail.Alert) 
 	for key, i := firstKey(&question), 0; i < sheetsOfOne && err == nil; i++ {
 		err = s.load(n, now, key+mail.NoteKey(i))
 	}
-	return Answers{question, s}, err
+	a := Answers{question: question, sheets: s}
+	for _, q := range n.Questions() {
+		if q.ID != question.ID && rollCall(&q) == rollCall(&question) {
+			other, unread := n.Alert(now, q.ID)
+			a.others, err = append(a.others, other.Recipients), cmp.Or(err, unread)
+		}
+	}
+	return a, err
+}
+
+// A Progress says how far a question has come to one name.
+type Progress struct{ Reached, Asking bool }
+
+// With adds one more letter.
+func (p Progress) With(state mail.State) Progress {
+	return Progress{p.Reached || state == mail.Delivered, p.Asking || state == mail.Unsent || state == mail.Pending}
+}
+
+// Elsewhere returns the progress that the roll call's other alerts have made.
+func (a Answers) Elsewhere() map[identity.Name]Progress {
+	names := map[identity.Name]Progress{}
+	for _, recipients := range a.others {
+		for r := range recipients {
+			names[r.To] = names[r.To].With(r.State)
+		}
+	}
+	return names
 }
 
 // Of returns a name's latest choice, or "".

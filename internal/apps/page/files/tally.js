@@ -14,8 +14,8 @@ function groupsOf({ ask = [], recipients = [] }) {
   const names = (/** @type {(each: Recipient) => boolean} */ test) => recipients.filter(test).map(({ to }) => to);
   return [
     ...ask.map((word, i) => ({ word, tone: i === 0 ? "good" : "bad", names: names(({ answer }) => answer === word) })).reverse(),
-    { word: "Not answered", tone: "wait", names: names(({ answer, state }) => !answer && state === "delivered") },
-    { word: "Not reached", tone: "wait", names: names(({ answer, state }) => !answer && state !== "delivered") },
+    { word: "Not answered", tone: "wait", names: names(({ answer, reached }) => !answer && Boolean(reached)) },
+    { word: "Not reached", tone: "wait", names: names(({ answer, reached }) => !answer && !reached) },
   ];
 }
 
@@ -56,7 +56,7 @@ export async function saveTable(id) {
 export async function askAgain(id) {
   /** @type {Alert} */
   const { ask = [], recipients = [], body, type = "", urgent, at, until, reply_to: first } = await call("GET", `alerts/${id}`);
-  const rest = recipients.filter(({ answer, state }) => !answer && ["delivered", "failed"].includes(state)).map(({ to }) => to);
+  const rest = recipients.filter(({ answer, asking }) => !answer && !asking).map(({ to }) => to);
   if (rest.length === 0) throw new Error("no name is left: each has answered, or the question is still on its way there");
   if (!confirm(`Ask ${count(rest.length, "name")} again?`)) return;
   const deadline = `${Math.round((Date.parse(until) - Date.parse(at)) / 1000)}s`;
