@@ -181,3 +181,27 @@ func TestScriptedFaults(t *testing.T) {
 		t.Error("the wiped disk is not empty")
 	}
 }
+
+// The offers of a to b are answered one by one long after the last row, and those letters never settle.
+func TestPatienceStartsAgainThoughMoreMessagesOpenThanSettle(t *testing.T) {
+	s := &scenario.Scenario{
+		Nodes: []scenario.Node{{Name: "a"}, {Name: "b"}, {Name: "keeper"}, {Name: "c"}, {Name: "d"}, {Name: "relay"}},
+		Towns: []string{""},
+		Links: []scenario.Link{
+			{A: 0, B: 2, Delay: ms, KbitPerS: 64, UnknownRate: true}, {A: 1, B: 2, Delay: ms, KbitPerS: 1000},
+			{A: 3, B: 5, Delay: ms, KbitPerS: 10_000}, {A: 4, B: 5, Delay: ms, KbitPerS: 32, UnknownRate: true},
+		},
+		Faults: []scenario.Fault{{Action: scenario.Kill, Target: 1}},
+	}
+	const settling = 12
+	for i := range settling + 60 {
+		row := scenario.Row{At: time.Second, From: 3, To: 4, Bytes: 8000, Deadline: time.Hour}
+		if i >= settling {
+			row.At, row.From, row.To = 2*time.Second, 0, 1
+		}
+		s.Traffic = append(s.Traffic, row)
+	}
+	if h := mustRun(t, s, Options{Seed: 1, Patience: 15 * time.Second}); len(h.Reads) != settling {
+		t.Errorf("the run ended at %s, when %d of %d letters had arrived", h.End, len(h.Reads), settling)
+	}
+}
