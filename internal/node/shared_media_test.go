@@ -98,6 +98,43 @@ func TestNoStartOrOutageJamsASharedChannel(t *testing.T) {
 	}
 }
 
+// flood has every home offer the first one 16 kB a second for 20 s.
+func (s radioStreet) flood(net *sim.Network, size int) (offered int) {
+	for range 20 * 16_000 / size {
+		for i := 1; i < s.homes; i++ {
+			net.Send(nth(i), offer(nth(0), size))
+			offered += size
+		}
+		net.Run(time.Second * time.Duration(size) / 16_000)
+	}
+	return offered
+}
+
+// Each copy is late, and another friend would be no sooner. With copies and headers, all that is offered would cross
+// the channel about seven times.
+func TestAFloodOnASharedChannelDrains(t *testing.T) {
+	long.Test(t)
+	for _, s := range []radioStreet{{10, 8, 250, 0, 1000}, {12, 6, 400, 0.02, 50}} {
+		for seed, size := range []int{16_000, 16_000, 4000, 4000} {
+			t.Run(fmt.Sprint(s, seed), func(t *testing.T) {
+				t.Parallel()
+				net, _ := s.start(t, uint64(seed), 1)
+				net.Run(2 * time.Minute)
+				airtime := time.Duration(float64(s.flood(net, size)) * 8 / s.kbitPerS * float64(ms))
+				net.Run(9 * airtime)
+				accepted, pending := 0, 0
+				for _, name := range net.Names() {
+					status := net.Node(name).Status().Mail
+					accepted, pending = accepted+int(status.Accepted), pending+status.Pending
+				}
+				if read := len(net.Inbox(nth(0))); pending > 0 || read != accepted || accepted < 8*(s.homes-1) {
+					t.Errorf("after %s, %d of %d letters have arrived, and %d are pending", 9*airtime, read, accepted, pending)
+				}
+			})
+		}
+	}
+}
+
 func TestASharedChannelIsPlayedAlikeOnAnyNumberOfCores(t *testing.T) {
 	s := radioStreet{homes: 8, friends: 4, kbitPerS: 32, queue: 20}
 	one, _ := s.start(t, 1, 1)

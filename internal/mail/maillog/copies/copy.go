@@ -453,10 +453,12 @@ func (c *Copier) replaceLate(now time.Duration, ready uint64) {
 		return
 	}
 	c.lateAt = wire.Never
+	jammed := c.Jammed(now)
 	for _, f := range c.roster.friends {
 		for _, r := range f.requests {
 			b := r.batch
-			if b == nil || r.late || ready&f.bit == 0 || !c.row.Floor.Less(b.Key) || bits.OnesCount64(b.Holders|b.Awaited&ready) > copies {
+			if b == nil || r.late || ready&f.bit == 0 || jammed && f.crossing(r) ||
+				!c.row.Floor.Less(b.Key) || bits.OnesCount64(b.Holders|b.Awaited&ready) > copies {
 				continue
 			}
 			b.Awaited &^= f.bit
