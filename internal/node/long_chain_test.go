@@ -40,3 +40,22 @@ func TestALineOf400MastsResumesInTime(t *testing.T) {
 		t.Error("a letter has not arrived 30 s after the repair")
 	}
 }
+
+// The round trip is 8 s. Along a longer chain, repeats would crowd round the first try and slow it at every hop.
+func TestAFarNameIsNotAskedAgainBeforeItCanAnswer(t *testing.T) {
+	const masts = 40
+	var links []sim.Link
+	for i := range masts - 1 {
+		links = append(links, cable(nth(i), nth(i+1), 100*time.Millisecond, 256))
+	}
+	for seed := range uint64(2) {
+		net := settled(t, seed, links...)
+		net.Run(time.Minute)
+		middle := func() uint64 { return net.Counters(nth(masts/2), nth(masts/2+1)).OtherBytes }
+		before := middle()
+		deliver(t, net, nth(0), nth(masts-1), 30*time.Second)
+		if crossed := middle() - before; crossed > 1900 {
+			t.Errorf("seed %d: a short letter took %d bytes of the middle link", seed, crossed)
+		}
+	}
+}

@@ -196,8 +196,8 @@ func (p *Path[T]) measure(sample time.Duration) {
 
 // Timeout is how long an answer may take.
 func (p *Path[T]) Timeout() time.Duration {
-	if p.roundTrip == 0 {
-		return min(firstTimeout+p.usualWait()+p.slowness, slowProbeGap)
+	if !p.Measured() {
+		return min(max(firstTimeout, p.expected)+p.usualWait()+p.slowness, slowProbeGap)
 	}
 	// A path that is never quicker than the usual limit would otherwise time out on every datagram. One that the
 	// longest limit would not cover either gains nothing by it, and may have measured a pause.

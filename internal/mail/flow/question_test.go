@@ -99,6 +99,16 @@ func TestNothingIsRepeatedSoonerThanSlowProcessorsCanAnswer(t *testing.T) {
 	}
 }
 
+func TestAFirstQuestionIsNotRepeatedBeforeItsAnswerCanBeBack(t *testing.T) {
+	for expected, want := range map[time.Duration]time.Duration{0: firstTimeout, firstTimeout / 2: firstTimeout, 7 * time.Second: 7 * time.Second, time.Minute: slowProbeGap} {
+		var p Path[int]
+		p.Expect(expected)
+		if p.Asked(0, 1, 8, 0); p.Due() != want {
+			t.Errorf("on a way of %s, a question times out after %s", expected, p.Due())
+		}
+	}
+}
+
 func TestUselessFlightsThatARelayHoldsLeaveTheWindow(t *testing.T) {
 	var p Path[bool]
 	for serial := uint32(0); p.MaySend(false); serial++ {

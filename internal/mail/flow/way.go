@@ -18,6 +18,7 @@ type way struct {
 
 	yields   bool
 	slowness time.Duration
+	expected time.Duration
 }
 
 // SetWay says what the way to the name is like. One that is gone for now is as thin as it was.
@@ -35,6 +36,12 @@ func (p *Path[T]) SetWay(limit field.Limit, known bool) {
 
 // SetSlowness says how much longer an answer may take because processors are short. Repeats would only add to their work.
 func (p *Path[T]) SetSlowness(slowness time.Duration) { p.slowness = slowness }
+
+// Measured reports whether the path knows its round trip.
+func (p *Path[T]) Measured() bool { return p.roundTrip != 0 }
+
+// Expect gives a path a round trip to go by until then. Along a chain, early repeats would slow the first try at every hop.
+func (p *Path[T]) Expect(roundTrip time.Duration) { p.expected = roundTrip }
 
 // Limit is what an offer is judged by.
 func (p *Path[T]) Limit() field.Limit { return cmp.Or(p.limit, p.assumed) }
