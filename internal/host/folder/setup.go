@@ -122,8 +122,8 @@ func (setup Setup) Name(dir string, name identity.Name) error {
 	return err
 }
 
-// Backup returns a sealed one that has the certificate which Finish is about to store.
-func (Setup) Backup(dir string, m identity.Membership, passphrase string) (string, error) {
+// Backup returns a sealed one that has the certificate and the settings which Finish is about to store.
+func (setup Setup) Backup(dir string, m identity.Membership, passphrase string) (string, error) {
 	b, err := NewBackup(dir)
 	if err != nil {
 		return "", err
@@ -131,7 +131,12 @@ func (Setup) Backup(dir string, m identity.Membership, passphrase string) (strin
 	if b.Joined() || !IsNew(dir) {
 		return "", errSetUp
 	}
-	b.Files[CertificateFile] = m.String() + "\n"
+	s, err := readSettings(dir)
+	if err != nil {
+		return "", err
+	}
+	s.wifi.Address = setup.Address
+	b.Files[CertificateFile], b.Files[SettingsFile] = m.String()+"\n", s.withWiFi(s.wifi)
 	return b.Seal(passphrase)
 }
 
