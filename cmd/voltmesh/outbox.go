@@ -46,16 +46,35 @@ func outboxCommand() *cobra.Command {
 			}
 			cursor = page.Cursor
 		}
-		if len(rows) > 1 {
-			return sayTable(rows)
-		}
-		if !asJSON {
+		writers, err := peopleWhoseMailWaits(ctx, c)
+		switch {
+		case len(writers) > 0:
+			note(`Mail of these people is waiting: %s. See "voltmesh outbox --person NAME".`, strings.Join(writers, ", "))
+		case len(rows) == 1 && !asJSON && err == nil:
 			note("Nothing is waiting.")
 		}
-		return nil
+		if len(rows) > 1 {
+			err = errors.Join(sayTable(rows), err)
+		}
+		return err
 	}))
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object a line")
 	return cmd
+}
+
+// peopleWhoseMailWaits is for the owner, whose outbox leaves that mail out, and who may be about to switch the node off.
+func peopleWhoseMailWaits(ctx context.Context, c *client.Client) (names []string, _ error) {
+	me, err := c.Me(ctx)
+	if refusal, is := errors.AsType[*client.Error](err); is && refusal.Code == "no_such_call" || me.Person.Name != "" {
+		return nil, nil // 891f273 has no people
+	}
+	people, err := c.People(ctx)
+	for _, p := range people {
+		if p.Pending+p.Unconfirmed > 0 {
+			names = append(names, p.Name)
+		}
+	}
+	return names, err
 }
 
 // age writes seconds in the largest unit of which there are two.

@@ -261,7 +261,7 @@ func TestARollCallOutlivesAnAcknowledgementAKillAndALostDisk(t *testing.T) {
 	office.do("tally", "--ask-again")
 	answer(3, holdsJust(t, members[3].api, "safe?", "safe?").Messages[1].ID, "Safe")
 	asked(1)
-	const want = "name,answer,standing,state,reason\nnode-2,'=Help,answered,delivered,\nnode-3,Safe,answered,delivered,\nnode-1,Safe,answered,delivered,\noff,,not reached,pending,"
+	const want = "node,answer,standing,state,reason\nnode-2,'=Help,answered,delivered,\nnode-3,Safe,answered,delivered,\nnode-1,Safe,answered,delivered,\noff,,not reached,pending,"
 	var a client.Alert
 	check(t, json.Unmarshal([]byte(office.do("tally", "--json")), &a))
 	if got := office.do("tally", "--csv"); got != want || !maps.Equal(a.Answers, map[string]int{"Safe": 2, "=Help": 1}) || a.Unreached != 1 {
@@ -319,6 +319,20 @@ func TestRenewIsAdvisedOnlyForAPersonWhoExists(t *testing.T) {
 		_, _, err := shelter.try("", "person", "add", "ana")
 		return err == nil
 	})
+}
+
+func TestTheOwnersOutboxSaysThatPeoplesMailWaits(t *testing.T) {
+	t.Parallel()
+	shelter := line(t, 2)[0]
+	shelter.do("person", "add", "ana")
+	shelter.do("person", "add", "bob")
+	shelter.do("send", "--person", "ana", "off", "hello")
+	if listed, said, err := shelter.try("", "outbox"); err != nil || listed != "" || strings.Contains(said, "Nothing") || !strings.Contains(said, ": ana.") {
+		t.Errorf("the owner gets %q and %q, %v", listed, said, err)
+	}
+	if _, said, err := shelter.try("", "outbox", "--person", "bob"); err != nil || !strings.Contains(said, "Nothing is waiting") {
+		t.Errorf("for bob it says %q, %v", said, err)
+	}
 }
 
 func TestOneInboxCommandRunsAtATimeForEachPerson(t *testing.T) {

@@ -31,7 +31,7 @@ func Standing(r client.Recipient) string {
 // WriteTally writes an alert's recipients as CSV, which ParseList reads.
 func WriteTally(w io.Writer, recipients iter.Seq[client.Recipient]) error {
 	table := csv.NewWriter(w)
-	table.Write([]string{"name", "answer", "standing", "state", "reason"}) // it keeps its first error
+	table.Write([]string{"node", "answer", "standing", "state", "reason"}) // it keeps its first error
 	for r := range recipients {
 		if table.Write([]string{asText(r.To), asText(r.Answer), Standing(r), string(r.State), string(r.Reason)}) != nil {
 			break
