@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/check"
 	"harborline.example/voltmesh/internal/lab/gen"
+	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
 	"harborline.example/voltmesh/internal/node"
@@ -62,6 +63,42 @@ func TestBulletinsCrossLossyLinksInOrderAndReachThoseWhoWereAway(t *testing.T) {
 		net.Start(nth(5))
 		net.Restore(nth(15), "cut-off")
 		reach(16)
+	}
+}
+
+func TestABulletinsAgeCountsItsTimeOnLinks(t *testing.T) {
+	const held, ms = 3 * time.Second, time.Millisecond
+	for name, hold := range map[string]func(net *sim.Network){
+		"a paused relay": func(net *sim.Network) { net.Pause("mast"); net.Run(held); net.Resume("mast") },
+		"a short cut":    func(net *sim.Network) { net.Cut("mast", "home"); net.Run(held); net.Restore("mast", "home") },
+		"a new session on a long link": func(net *sim.Network) {
+			net.Kill("home")
+			net.Change("mast", "home", func(c *radio.Conditions) { c.Delay = held / 2 })
+			net.Start("home")
+		},
+		"a new session on a lossy link": func(net *sim.Network) {
+			net.Kill("home")
+			net.Change("mast", "home", func(c *radio.Conditions) { c.Loss = 0.45 })
+			net.Start("home")
+		},
+	} {
+		for seed := range uint64(8) {
+			net := settled(t, seed, cable("office", "mast", 20*ms, 10_000), cable("mast", "home", 20*ms, 10_000))
+			net.Allow("office")
+			net.Run(time.Second)
+			sentAt := net.Now()
+			warn(t, net, "office")
+			if hold(net); !net.RunUntil(30*time.Second, func() bool { return net.Running("home") && len(warnings(net, "home")) > 0 }) {
+				t.Errorf("%s, seed %d: it has not come", name, seed)
+				continue
+			}
+			net.Do("home", func(n *node.Node, now time.Duration) {
+				page, _ := n.Bulletins().Read(now, "")
+				if wrong := page.Bulletins[0].Age - (net.Now() - sentAt); wrong < -100*ms || wrong > 10*ms {
+					t.Errorf("%s, seed %d: its age is out by %s", name, seed, wrong)
+				}
+			})
+		}
 	}
 }
 

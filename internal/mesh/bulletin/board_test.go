@@ -59,7 +59,7 @@ func pass(t testing.TB, now time.Duration, from *Board, out int, to *Board, in i
 	t.Helper()
 	message, _ := from.Next(now, out)
 	if message != nil {
-		if err := to.Hear(now, in, wire.NewReader(message)); err != nil || len(message) >= link.MaxParcel {
+		if err := to.Hear(now, 0, in, wire.NewReader(message)); err != nil || len(message) >= link.MaxParcel {
 			t.Fatal(len(message), err)
 		}
 		from.Acknowledged(out)
@@ -89,6 +89,24 @@ func expect(t *testing.T, b *Board, now time.Duration, want ...string) {
 	}
 	if err != nil || !slices.Equal(got, want) {
 		t.Fatalf("%s shows %q, not %q (%v)", b.self.Certificate.Name, got, want, err)
+	}
+}
+
+func TestAgesCountTheTimeOnTheWay(t *testing.T) {
+	const way = 10 * time.Minute
+	sender, restarted := office(t, "office"), board("home")
+	send(t, sender, 0, hour("leave"))
+	restarted.Load(0, noon, sender.Save(0, noon)) // it takes its age from a list
+	for slot, home := range []*Board{board("home"), restarted} {
+		for now := way; now <= 3*way; now += way {
+			pass(t, now-way, home, 0, sender, slot)
+			if message, _ := sender.Next(now-way, slot); message != nil {
+				home.Hear(now, way, 0, wire.NewReader(message))
+				sender.Acknowledged(slot)
+			}
+		}
+		expect(t, home, time.Hour-time.Millisecond, "leave")
+		expect(t, home, time.Hour)
 	}
 }
 
@@ -345,7 +363,7 @@ func FuzzBoard(f *testing.F) {
 		if p, err := identity.ParsePermit(string(input)); err == nil {
 			home.Permit(0, p)
 		}
-		home.Hear(0, 1, wire.NewReader(input))
+		home.Hear(0, 0, 1, wire.NewReader(input))
 		home.Load(0, noon, binary.BigEndian.AppendUint64(slices.Clone(input), hash(input)))
 		page, _ := home.Read(0, string(input))
 		for _, b := range page.Bulletins {

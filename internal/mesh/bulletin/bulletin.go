@@ -68,8 +68,9 @@ func (a age) append(b []byte) []byte {
 	return wire.AppendBool(wire.AppendMillis(wire.AppendMillis(b, a.counted), a.guessed), a.sure)
 }
 
-func readAge(r *wire.Reader) age {
-	return age{min(wire.Millis(r), MostLifetime), min(wire.Millis(r), MostLifetime), r.Bool()}
+// readAge reads an age that was written so long ago.
+func readAge(r *wire.Reader, ago time.Duration) age {
+	return age{min(wire.Millis(r)+min(ago, MostLifetime), MostLifetime), min(wire.Millis(r), MostLifetime), r.Bool()}
 }
 
 // An entry is a bulletin at one node.

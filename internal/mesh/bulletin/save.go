@@ -38,7 +38,7 @@ func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
 			return
 		}
 		for range in.Int(Kept) {
-			a, news := readAge(in), readBulletin(in)
+			a, news := readAge(in, 0), readBulletin(in)
 			b.take(now, b.find(permit.Name.ID()), news, age{counted: a.counted, guessed: a.guessed + off})
 		}
 	}

@@ -20,7 +20,7 @@ const (
 // sessions have a bit for each friend, which the end of its session clears.
 type sessions struct {
 	wake           func(slot int)
-	greeted, heard slots // have been sent digests; have sent theirs, and so know of bulletins
+	greeted, heard slots // have been sent digests; have sent theirs, and so know of bulletins and can date an age
 	busy           slots // one message is on its way at a time, so they arrive in order
 }
 
@@ -122,7 +122,7 @@ func (s *sender) nextBulletin(now time.Duration, slot int, inForce bool) (messag
 }
 
 // Hear implements [relay.Spreader].
-func (b *Board) Hear(now time.Duration, slot int, in *wire.Reader) error {
+func (b *Board) Hear(now, ago time.Duration, slot int, in *wire.Reader) error {
 	defer b.wake(slot)
 	switch kind := in.Byte(); {
 	case in.Err() != nil:
@@ -137,9 +137,9 @@ func (b *Board) Hear(now time.Duration, slot int, in *wire.Reader) error {
 			}
 		}
 	case kind == kindList:
-		return b.hearList(now, slot, in)
+		return b.hearList(now, ago, slot, in)
 	case kind == kindBulletin:
-		if s, a, news := b.find(in.ID()), readAge(in), readBulletin(in); in.Err() == nil {
+		if s, a, news := b.find(in.ID()), readAge(in, ago), readBulletin(in); in.Err() == nil {
 			if e := b.take(now, s, news, a); e != nil {
 				e.owed.set(slot, false)
 			}
@@ -148,11 +148,11 @@ func (b *Board) Hear(now time.Duration, slot int, in *wire.Reader) error {
 	return in.Err()
 }
 
-func (b *Board) hearList(now time.Duration, slot int, in *wire.Reader) error {
+func (b *Board) hearList(now, ago time.Duration, slot int, in *wire.Reader) error {
 	permit, asks, ages := identity.ReadPermit(in), in.Bool(), map[uint64]age{}
 	for in.Len() > 0 {
 		number := in.Uint64()
-		ages[number] = readAge(in)
+		ages[number] = readAge(in, ago)
 	}
 	if in.Err() != nil {
 		return in.Err()
