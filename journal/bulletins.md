@@ -31,7 +31,7 @@ fast clock ended the warning everywhere. The seeded test had only right clocks. 
 
 ## What is left
 
-- On 1,000 real processes the last node took 2.2 to 3.5 s, where 40,000 simulated ones take 0.4. That was not traced. There the network has only just started, and the permit is still spreading. A tester also saw 1.5 to 3 s on loopback just after a start.
+- On 1,000 real processes the last node took 2.2 to 3.5 s, where 40,000 simulated ones take 0.4. There the permit is still spreading, and [it waited for heartbeats](bugs/a-bulletins-time-on-links.md). That run has not been repeated since.
 - A sender that has lost its whole folder, has a clock behind its last bulletin's, and sends before any friend has given those back, numbers the new one too low.
   It is then out of order, and is dropped if 32 topics are above it.
 - The simulator's stations do not save bulletins. Saving is tested in the package, and on real processes.

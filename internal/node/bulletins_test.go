@@ -66,6 +66,15 @@ func TestBulletinsCrossLossyLinksInOrderAndReachThoseWhoWereAway(t *testing.T) {
 	}
 }
 
+func TestANetworksFirstBulletinWaitsForNoHeartbeat(t *testing.T) {
+	net := settled(t, 1, grid(4)...)
+	net.Allow(nth(0))
+	warn(t, net, nth(0))
+	if net.Run(time.Second); len(warnings(net, nth(15))) == 0 {
+		t.Error("it has not crossed six idle links")
+	}
+}
+
 func TestABulletinsAgeCountsItsTimeOnLinks(t *testing.T) {
 	const held, ms = 3 * time.Second, time.Millisecond
 	for name, hold := range map[string]func(net *sim.Network){

@@ -20,12 +20,13 @@ const (
 // sessions have a bit for each friend, which the end of its session clears.
 type sessions struct {
 	wake           func(slot int)
+	open           slots // have asked for a message
 	greeted, heard slots // have been sent digests; have sent theirs, and so know of bulletins and can date an age
 	busy           slots // one message is on its way at a time, so they arrive in order
 }
 
 func (s *sessions) wakeAll() {
-	for rest := uint64(s.heard); rest != 0; rest &= rest - 1 {
+	for rest := uint64(s.open); rest != 0; rest &= rest - 1 {
 		s.wake(bits.TrailingZeros64(rest))
 	}
 }
@@ -53,7 +54,7 @@ func (s *sender) digest(now time.Duration) uint64 {
 
 // Next implements [relay.Spreader].
 func (b *Board) Next(now time.Duration, slot int) (message []byte, again time.Duration) {
-	if len(b.senders) == 0 && !b.heard.has(slot) || b.busy.has(slot) {
+	if b.open.set(slot, true); len(b.senders) == 0 && !b.heard.has(slot) || b.busy.has(slot) {
 		return nil, wire.Never
 	}
 	message, again = b.next(now, slot)
@@ -187,6 +188,7 @@ func (b *Board) Acknowledged(slot int) {
 
 // Closed implements [relay.Spreader].
 func (b *Board) Closed(slot int) {
+	b.open.set(slot, false)
 	b.greeted.set(slot, false)
 	b.heard.set(slot, false)
 	b.busy.set(slot, false)
