@@ -63,6 +63,13 @@ func initCommand() *cobra.Command {
 			return err
 		}
 		askForFriends(cmd, dir)
+		if node, err := folder.Load(dir); err == nil {
+			note("The node %s in %s has already joined %s, so the authority does not need this request.", name, dir, node.Membership.Network)
+			if listenWS != "" {
+				note("It listens for WebSocket at %s from its next start. Then give its friends a new card: see \"voltmesh friend card --help\".", listenWS)
+			}
+			return code.say(request, "")
+		}
 		note("The node %s is in %s. Give this request to the authority, for \"voltmesh network enroll\".", name, dir)
 		note("Its mail is lost with its key, so run \"voltmesh backup %s.backup\" now, and again once it has friends.", name)
 		return code.say(request, "")

@@ -153,7 +153,7 @@ func (s *settings) checkFriends(self identity.Membership) (friends []Friend, err
 // Names, addresses and certificates are printable ASCII, which Go and TOML quote alike.
 
 func formatSettings(name identity.Name, listen, api string) string {
-	return fmt.Sprintf(`# The settings of one Voltmesh node. Changes to listen and api need a restart.
+	return fmt.Sprintf(`# The settings of one Voltmesh node. Restart it after you edit this file.
 version = %d
 name = %q
 listen = %q # UDP, for friends
