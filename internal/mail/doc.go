@@ -41,6 +41,7 @@ package mail
 //     843aa44, or adds it again while the node is broken.
 //   - A letter that only lacked room at the friends is sent again, unless it was just arriving, is past its deadline, or
 //     was followed by one that had a copy.
+//   - Two trips by courier take less: a friend that restarted, failed or ran 891f273, or a catch-up under an earlier release.
 //   - The status warns of friends with no room. While a blackout's backlog is being copied, it says only "covered: false".
 //   - A letter that never left can be unknown when its disk comes back, if that is an older copy or was away for long.
 //
@@ -48,7 +49,8 @@ package mail
 // that comes back goes on even if a second try has ended meanwhile, once the node has forgotten that try.
 //
 // A lost place. A node goes on without a disk that is absent at its first start after an upgrade from e73af8b or over old
-// files, unless a mount table lists it. So it does if an old store gives read errors for over 30 s. Incoming mail comes
+// files, unless a mount table lists it. From e73af8b, an empty mount point that is bound to data/ is enough. So is an
+// old store that gives read errors for over 30 s. Incoming mail comes
 // twice only if a further loss takes its acknowledgement and every record of the catch-up, and its reader has no cursor
 // or has since read over 32 older letters. Outgoing mail fails before its deadline if:
 //   - it was accepted on an old image;
@@ -56,6 +58,8 @@ package mail
 //   - it repeats a key whose first try had failed on the returning disk, or is of an alert whose retry has run out;
 //   - it is the first to an old correspondent after a second loss of history, and its term was numbered too low. That takes
 //     wrong clocks at the node and at friends that have lost the last term, or a friend that is put back from an image.
+//
+// An old image. A key for the node itself that is repeated then takes a new place in the order.
 //
 // Unmeasured time. Small differences between links' two directions add up along a path. A courier's wrong clock makes a
 // letter fail early only if an end's clock is wrong too.
