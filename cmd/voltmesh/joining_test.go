@@ -334,6 +334,28 @@ func TestAnInvitationKeepsOutOfTheOwnersMailAndEndsWithARemoval(t *testing.T) {
 	a.awaitInvitation(b.name, client.InvitationWithdrawn)
 }
 
+func TestARemovalWhileTheNodeIsStoppedEndsAnInvitation(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	members := line(t, 3)
+	a, b := members[0], members[2]
+	a.do("friend", "invite", b.name)
+	b.awaitInvitation(a.name, client.InvitationReceived)
+	a.kill()
+	a.do("friend", "add", b.do("friend", "card"))
+	a.do("friend", "remove", b.name)
+	b.do("friend", "accept", a.name)
+	a.start()
+	b.awaitInvitation(a.name, client.InvitationWithdrawn)
+	if len(a.status().Friends)+len(b.status().Friends) != 2 {
+		t.Error("they are friends")
+	}
+	a.do("friend", "invite", b.name)
+	b.awaitInvitation(a.name, client.InvitationReceived)
+	b.do("friend", "accept", a.name)
+	a.awaitLink(b)
+}
+
 func TestANodeOf891f273SeesNothingOfAnInvitation(t *testing.T) {
 	long.Test(t)
 	t.Parallel()

@@ -20,9 +20,6 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 )
 
-// invitationsFile lies beside the friend list. It is in no backup, or a restore would undo a withdrawal.
-const invitationsFile = "invitations.json"
-
 // porterPause bounds the writes that others' letters can cause.
 const porterPause = 250 * time.Millisecond
 
@@ -60,7 +57,7 @@ func (d *daemon) startPorter(ctx context.Context) {
 type lodge struct{ desk }
 
 func (d lodge) Now() time.Time { return time.Now().Round(0) }
-func (d lodge) path() string   { return filepath.Join(d.options.Dir, invitationsFile) }
+func (d lodge) path() string   { return filepath.Join(d.options.Dir, folder.InvitationsFile) }
 
 func (d lodge) Load() ([]byte, error) {
 	data, err := os.ReadFile(d.path())
@@ -105,6 +102,8 @@ func (d lodge) Friends() map[identity.Name]bool {
 	})
 	return all
 }
+
+func (d lodge) Removals() (map[identity.Name]int, error) { return folder.Removals(d.options.Dir) }
 
 func (d lodge) Befriend(card identity.Card) error {
 	friend, err := d.AddFriend(card)

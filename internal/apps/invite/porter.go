@@ -38,6 +38,8 @@ type Node interface {
 	Friends() map[identity.Name]bool
 	Befriend(identity.Card) error
 	RemoveFriend(identity.Name) error
+	// Removals counts those of each name, also while the node was stopped.
+	Removals() (map[identity.Name]int, error)
 }
 
 // A Porter keeps one node's invitations. It saves each step before it acts on it, so a crash only makes it repeat one.
@@ -55,13 +57,15 @@ type Porter struct {
 type book struct {
 	Talks []talk   // oldest first
 	Heard []string // the ids of the letters that last changed them, which may not be freed yet
+
+	removals map[identity.Name]int // as it was read
 }
 
 // with returns a name's talk. One that stays blank is forgotten.
 func (b *book) with(name identity.Name) *talk {
 	i := slices.IndexFunc(b.Talks, func(t talk) bool { return t.Name == name })
 	if i < 0 {
-		i, b.Talks = len(b.Talks), append(b.Talks, talk{Name: name})
+		i, b.Talks = len(b.Talks), append(b.Talks, talk{Name: name, Removals: b.removals[name]})
 	}
 	return &b.Talks[i]
 }
@@ -83,7 +87,7 @@ func (b *book) tidy(now time.Time, present map[identity.Name]bool) {
 			continue
 		}
 		_, listed := present[t.Name]
-		if t.follow(now, listed); t.age(now) || surplus > 0 && !t.open() && t.Owed != sayWelcome && !t.Undo {
+		if t.follow(now, listed, b.removals[t.Name]); t.age(now) || surplus > 0 && !t.open() && t.Owed != sayWelcome && !t.Undo {
 			surplus--
 		} else {
 			kept = append(kept, t)
@@ -103,7 +107,12 @@ func (p *Porter) read(now time.Time) (book, error) {
 			p.saved = new(book)
 		}
 	}
+	removals, err := p.Node.Removals()
+	if err != nil {
+		return book{}, err
+	}
 	b := *p.saved
+	b.removals = removals
 	b.tidy(now, p.Node.Friends())
 	return b, nil
 }

@@ -3,6 +3,7 @@ package invite
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -37,10 +38,11 @@ type home struct {
 	waiting []mail.Offer
 	sent    map[string]mail.Outcome
 	added   []identity.Card
+	removed map[identity.Name]int
 }
 
 func newHome(name identity.Name) *home {
-	h := &home{Porter: &Porter{Self: member(name)}, now: time.Unix(1e9, 0), sent: map[string]mail.Outcome{}}
+	h := &home{Porter: &Porter{Self: member(name)}, now: time.Unix(1e9, 0), sent: map[string]mail.Outcome{}, removed: map[identity.Name]int{}}
 	h.restart()
 	return h
 }
@@ -64,7 +66,11 @@ func (h *home) Save(data []byte) error               { return h.do(func() { h.fi
 func (h *home) Sent(id string) (mail.Outcome, error) { return h.sent[id], nil }
 func (h *home) Befriend(c identity.Card) error       { return h.do(func() { h.added = append(h.added, c) }) }
 
-func (h *home) RemoveFriend(identity.Name) error { return h.do(func() { h.added = nil }) }
+func (h *home) RemoveFriend(name identity.Name) error {
+	return h.do(func() { h.added, h.removed[name] = nil, h.removed[name]+1 })
+}
+
+func (h *home) Removals() (map[identity.Name]int, error) { return maps.Clone(h.removed), nil }
 
 func (h *home) Letters() ([]mail.Message, string, error) {
 	return h.tray, strconv.Itoa(len(h.tray)), nil
@@ -249,6 +255,24 @@ func TestRemovingAFriendTakesBackTheYesToIt(t *testing.T) {
 	settle(a, b)
 	if all, _ := a.All(); len(a.added) != 1 || len(b.added) != 1 || !strings.Contains(all[0].Text, "two NATs") {
 		t.Errorf("after a new yes, and with no link, it has %+v", all)
+	}
+}
+
+func TestARemovalThatIsOnlyCountedOrOnlySeenTakesBackTheYes(t *testing.T) {
+	for how, remove := range map[string]func(*home){
+		"while the node is stopped": func(h *home) { h.RemoveFriend("b") },
+		"with an editor":            func(h *home) { h.Tend(); h.added = nil },
+	} {
+		a, b := newHome("a"), newHome("b")
+		a.Invite("b", "192.0.2.1:7117", Life)
+		settle(a, b)
+		a.Befriend(identity.Card{Membership: b.Self})
+		remove(a)
+		a.restart()
+		b.Accept("a", "")
+		if settle(a, b); len(a.added)+len(b.added) > 0 || b.state() != client.InvitationWithdrawn {
+			t.Errorf("%s, they have\n%s\n%s", how, a.file, b.file)
+		}
 	}
 }
 

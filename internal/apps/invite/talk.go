@@ -76,9 +76,10 @@ type talk struct {
 	TheyMustDial bool
 	Card         string // theirs
 
-	Listed bool // the name has been on the friend list while this owner's word stood
-	Adds   bool // it was not there when its card came
-	Undo   bool // so it must come off again, since the other's word is gone
+	Removals int  // of the name, so far
+	Listed   bool // the name has been on the friend list while this owner's word stood
+	Adds     bool // it was not there when its card came
+	Undo     bool // so it must come off again, since the other's word is gone
 
 	Owed string // what is still to be said to them
 	Key  string // of that letter, so that a crash does not double it
@@ -128,14 +129,16 @@ func (t *talk) no(now time.Time) {
 	t.owe(sayNo)
 }
 
-// follow takes whether the name is on the friend list. To remove a friend is to take back every yes to it.
-func (t *talk) follow(now time.Time, listed bool) {
+// follow takes whether the name is on the friend list, and how often it has been removed. To remove a friend is to take back
+// every yes to it. A removal by an editor is not counted.
+func (t *talk) follow(now time.Time, listed bool, removals int) {
 	if t.willing() {
-		if t.Listed && !listed {
+		if t.Listed && !listed || t.Removals != removals {
 			t.no(now)
 		}
 		t.Listed = listed
 	}
+	t.Removals = removals
 }
 
 // hear takes a letter of that age. It answers only a name about which the owner has spoken.

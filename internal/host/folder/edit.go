@@ -191,6 +191,9 @@ func RemoveFriend(dir string, name identity.Name) error {
 		if old == nil {
 			return fmt.Errorf("%s is %w of %s", name, ErrNoFriend, s.name)
 		}
+		if err := noteRemoval(dir, name); err != nil {
+			return err
+		}
 		return s.replace(s.without(old))
 	})
 }
