@@ -50,3 +50,10 @@ All of this adds 0.33 MB to the MIPS program. Leaving inlining out of more libra
 
 **What is left.** No real phone or camera was tried: the pictures are Chromium's, skewed, blurred and compressed. Two homes behind NATs can agree and never link.
 An acceptance that is withdrawn too late leaves a friend on the inviter's list alone. A backup, and giving up a friend, still need the command.
+
+## A removal that the node did not see
+
+To remove a friend takes back every yes to it, and the porter learnt of that by watching the friend list. So it missed a card that was added and removed while the node was stopped, and on real processes that name then became a friend.
+Each removal now adds a line to `invitations.removed`, and a yes stands only while its name's count is the same. The list is still watched, for an owner who edits the settings. One who adds and removes a name that way at a stopped node leaves no trace.
+
+Not taken: the command could end the invitation in `invitations.json` itself, but a running node keeps that file in memory and would write over it.
