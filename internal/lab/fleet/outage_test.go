@@ -11,6 +11,19 @@ import (
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
+// faultyRing tries so many faults at each of 20 moments, of all actions up to the last.
+func faultyRing(random *rand.Rand, each int, last scenario.Action) *scenario.Scenario {
+	s := ring()
+	state := s.NewState()
+	for i := range 20 * each {
+		f := scenario.Fault{At: time.Duration(i / each), Action: scenario.Action(random.IntN(int(last) + 1)), Target: random.IntN(4)}
+		if changed, _ := state.Apply(f); changed {
+			s.Faults = append(s.Faults, f)
+		}
+	}
+	return s
+}
+
 func TestOutageMergesWithAnyFaults(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	diskFaults := func(s *scenario.Scenario) (byNode [4][]scenario.Action) {
@@ -22,14 +35,7 @@ func TestOutageMergesWithAnyFaults(t *testing.T) {
 		return byNode
 	}
 	for range 2000 {
-		s := ring()
-		state := s.NewState()
-		for at := range time.Duration(80) {
-			f := scenario.Fault{At: at / 4, Action: scenario.Action(random.IntN(int(scenario.Wipe) + 1)), Target: random.IntN(4)}
-			if changed, _ := state.Apply(f); changed {
-				s.Faults = append(s.Faults, f)
-			}
-		}
+		s := faultyRing(random, 4, scenario.Wipe)
 		for range 3 {
 			before, disks, machine := s.Timeline(), diskFaults(s), random.IntN(2)
 			span := scenario.Span{From: time.Duration(random.IntN(20))}
@@ -38,7 +44,7 @@ func TestOutageMergesWithAnyFaults(t *testing.T) {
 			if s.Faults, _, err = Outage(s, 2, []int{machine}, span); err != nil {
 				t.Fatal(err)
 			}
-			state = s.NewState()
+			state := s.NewState()
 			for _, f := range s.Faults {
 				inside := !f.Action.OnLink() && f.Target/2 == machine && f.At >= span.From && f.At < span.To
 				if changed, err := state.Apply(f); !changed || inside && f.Action != scenario.Kill {
@@ -64,21 +70,15 @@ func TestOutageMergesWithAnyFaults(t *testing.T) {
 func TestACutOffMergesWithAnyCuts(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {
-		s := ring()
-		state := s.NewState()
-		for at := range time.Duration(40) {
-			f := scenario.Fault{At: at / 2, Action: scenario.Action(random.IntN(int(scenario.Start) + 1)), Target: random.IntN(4)}
-			if changed, _ := state.Apply(f); changed {
-				s.Faults = append(s.Faults, f)
-			}
-		}
+		s := faultyRing(random, 2, scenario.Start)
 		before, span := s.Timeline(), scenario.Span{From: time.Duration(random.IntN(20))}
 		span.To = span.From + 1 + time.Duration(random.IntN(8))
 		faults, links, err := CutOff(s, 2, []int{random.IntN(2)}, span)
 		if err != nil || links != 2 {
 			t.Fatalf("%d links are cut: %v", links, err)
 		}
-		s.Faults, state = faults, s.NewState()
+		state := s.NewState()
+		s.Faults = faults
 		for _, f := range faults {
 			if changed, err := state.Apply(f); !changed {
 				t.Fatalf("a cut of %v left %+v (%v) in %v", span, f, err, faults)
