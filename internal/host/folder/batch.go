@@ -4,6 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -27,7 +31,7 @@ func EnrollAll(dir, file, text string) (members []identity.Membership, remarks [
 	}
 	err = editing(dir, func() error {
 		var faults []error
-		seen := map[string]identity.Found[identity.Request]{}
+		seen, unsaved := map[string]identity.Found[identity.Request]{}, map[string]string{}
 		for _, r := range requests {
 			name, err := r.Value.Name(), r.Err
 			place := issuedPath(dir, name, "")
@@ -35,7 +39,7 @@ func EnrollAll(dir, file, text string) (members []identity.Membership, remarks [
 			case err != nil:
 			case !doubled:
 				m := identity.Membership{Network: a.network, Certificate: identity.Issue(a.keys, name, r.Value.Keys())}
-				err = record(dir, &m, func(_, _ string) error { return nil })
+				err = record(dir, &m, func(path, text string) error { unsaved[path] = text; return nil })
 				seen[place], members = r, append(members, m)
 			case first.Value == r.Value:
 				remarks = append(remarks, fmt.Sprintf("%s:%d: the request of %s is on line %d too, and counts once", file, r.Line, name, first.Line))
@@ -54,10 +58,8 @@ func EnrollAll(dir, file, text string) (members []identity.Membership, remarks [
 		if len(faults) > 0 {
 			return fmt.Errorf("nobody was enrolled; mend or remove these lines:\n%w", errors.Join(faults...))
 		}
-		for i := range members {
-			if err := record(dir, &members[i], Save); err != nil {
-				return fmt.Errorf("%w; it is safe to give the whole file again", err)
-			}
+		if err := saveTogether(filepath.Join(dir, issuedDir), unsaved); err != nil {
+			return fmt.Errorf("%w; it is safe to give the whole file again", err)
 		}
 		return nil
 	})
@@ -65,4 +67,15 @@ func EnrollAll(dir, file, text string) (members []identity.Membership, remarks [
 		return nil, remarks, err
 	}
 	return members, remarks, nil
+}
+
+// saveTogether is Save for new files of one folder. Syncs that overlap share the disk's flushes, and the folder needs one.
+func saveTogether(dir string, texts map[string]string) error {
+	const atOnce = 32
+	var saving errgroup.Group
+	saving.SetLimit(atOnce)
+	for path, text := range texts {
+		saving.Go(func() error { return replaceFile(path, text, os.Geteuid() == 0) })
+	}
+	return errors.Join(saving.Wait(), SyncDir(dir))
 }
