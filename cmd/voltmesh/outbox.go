@@ -91,6 +91,18 @@ func age(seconds float64) string {
 	}
 }
 
+// lacksName reports whether a message's destination has not been found, so that no word of it is to be expected.
+func lacksName(ctx context.Context, c *client.Client, id string) bool {
+	for page, err := c.Outbox(ctx, ""); err == nil && len(page.Messages) > 0; page, err = c.Outbox(ctx, page.Cursor) {
+		for _, w := range page.Messages {
+			if w.ID == id {
+				return w.WaitingFor == client.ForName
+			}
+		}
+	}
+	return false
+}
+
 func cancelCommand() *cobra.Command {
 	var wait bool
 	cmd := leaf("cancel ID", "Stop trying to deliver a message, and say whether that came in time", 1, 1, online(func(ctx context.Context, c *client.Client, args []string) error {
@@ -98,8 +110,14 @@ func cancelCommand() *cobra.Command {
 		if isAlert(id) {
 			return cancelAlert(ctx, c, id, wait)
 		}
-		o, err := firstCall(wait, func() (client.Outcome, error) { return c.Cancel(ctx, id, cancelWait) })
-		for wait && err == nil && o.Reason == client.Unconfirmed { // a repeat changes nothing, so it may outlast a restart
+		o, err := firstCall(wait, func() (client.Outcome, error) { return c.Cancel(ctx, id, 0) })
+		open := func() bool { return err == nil && (o.State == client.Pending || o.Reason == client.Unconfirmed) }
+		if open() && !(o.NeverLeft && lacksName(ctx, c, id)) {
+			if later, err := c.Cancel(ctx, id, cancelWait); err == nil { // the first answer stands otherwise
+				o = later
+			}
+		}
+		for wait && open() { // a repeat changes nothing, so it may outlast a restart
 			o, err = patiently(true, func() (client.Outcome, error) { return c.Cancel(ctx, id, longPoll) })
 		}
 		switch {
