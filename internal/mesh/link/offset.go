@@ -68,7 +68,7 @@ func (l *Link) takeReading(arrived time.Duration, in *frame) {
 			o.known, o.quickest, o.asks = true, rtt, false
 		}
 		l.clock.narrow(arrived, in.reading-arrived, in.reading-arrived+rtt)
-	case !o.known && in.parcel != nil, timed && rtt+rtt/4+closerBy < o.quickest:
+	case !o.known && (in.parcel != nil || l.session.samples >= firstSamples), timed && rtt+rtt/4+closerBy < o.quickest:
 		o.asks, o.owes = true, true // the friend has had the same round trips
 	}
 }
