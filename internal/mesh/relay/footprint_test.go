@@ -82,3 +82,30 @@ func TestAPacketThatMeetsABrokenTetherTriesTheNextAnchor(t *testing.T) {
 		t.Fatalf("%d packets came", len(hidden.got))
 	}
 }
+
+func TestAPacketLeavesACircleOfTethers(t *testing.T) {
+	for name, circle := range map[string][]int{"two": {2, 3}, "three": {2, 3, 4}} {
+		for _, packets := range []int{1, 5} {
+			n := newNetwork(5, [3]int{0, 1, 1000}, [3]int{1, 2, 1000}, [3]int{2, 3, 1000}, [3]int{3, 4, 1000}, [3]int{4, 2, 1000})
+			hidden, next, first := &catcher{station: n.stations[0]}, n.stations[1], n.stations[3]
+			hidden.host = hidden
+			hidden.id += 2 // nobody has heard of its field, so no hop is a slip
+			for _, s := range []*station{first, next} {
+				s.Landmark = s.id | 1
+				s.Fields.Hold(n.now, s.Landmark, field.Top)
+			}
+			n.run(10 * time.Second)
+			next.Tether(n.now, 0, &Packet{From: hidden.id})
+			for i, at := range circle {
+				s := n.stations[at]
+				s.Tether(n.now, s.friendSlot(n.stations[circle[(i+1)%len(circle)]].id), &Packet{From: hidden.id})
+			}
+			for i := range packets {
+				first.Send(n.now, &Packet{Kind: Body, To: Address{hidden.id, Anchors{first.Landmark, next.Landmark}}, Payload: []byte{byte(i)}})
+			}
+			if n.run(2 * time.Second); len(hidden.got) != packets {
+				t.Errorf("%d of %d packets came out of a circle of %s", len(hidden.got), packets, name)
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
@@ -14,13 +15,19 @@ import (
 const (
 	tetherLife  = 8 * time.Second
 	mostTethers = 1024
-	// Of the packets that come within this time, the one with the fewest hops counts. So no circle forms.
+	// Of the packets that come within this time, the one with the fewest hops counts.
 	tetherRound = 500 * time.Millisecond
+	// One that is held up for longer and then comes back lays a circle. Mail that is here again after so many hops is in one.
+	// Two copies of a packet take ways that differ by less.
+	circleHops = 16
 )
 
 type tether struct {
 	laidAt     time.Duration
 	slot, hops int
+
+	watched     uint32 // stands for a packet that has taken it
+	watchedHops int
 }
 
 type tethers struct {
@@ -38,7 +45,7 @@ func (r *Relay) Tether(now time.Duration, slot int, p *Packet) {
 	if ts.to == nil {
 		ts.to = map[wire.ID]tether{}
 	}
-	ts.to[p.From] = tether{now, slot, p.Hops}
+	ts.to[p.From] = tether{laidAt: now, slot: slot, hops: p.Hops}
 	r.Fields.Changes++ // stranded packets may have a way now
 }
 
@@ -71,5 +78,21 @@ func (r *Relay) hopOnTether(p *Packet, inField bool) int {
 	if anchors := p.To.Anchors.List(); !p.near && len(anchors) > 0 && !slices.Contains(anchors, r.Landmark) {
 		return -1
 	}
+	r.tethers.cutCircle(p)
 	return r.tetherSlot(p.To.ID)
+}
+
+// cutCircle drops a tether that has led a packet back here. A hop on one need not climb, so slips do not count it.
+// It watches one packet until another has come twice as far, or those in a circle would keep taking each other's place.
+func (ts *tethers) cutCircle(p *Packet) {
+	t, known := ts.to[p.To.ID]
+	if !known || p.Hops <= t.watchedHops+circleHops || p.isScout() || p.steps > 0 { // those search, and count their own steps
+		return
+	}
+	if mark := crc32.Update(uint32(p.From), crc32.IEEETable, p.Payload); mark == t.watched {
+		delete(ts.to, p.To.ID)
+	} else if p.Hops > 2*t.watchedHops+circleHops {
+		t.watched, t.watchedHops = mark, p.Hops
+		ts.to[p.To.ID] = t
+	}
 }
