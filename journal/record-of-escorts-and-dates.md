@@ -26,9 +26,9 @@ Escorts, wrong clocks, groups and turns needed a build with four probes, since a
 ## What turned up
 
 - **A cancel answered 3.4 s after its letter was listed as `delivered`** (43f385a). The answer was true. Both friends had just gone out of reach, and offers waited for them.
-  `maillog.Calls` answers only from the head of its line, as if marks came in order. A cancel of a letter that has its outcome waits for that older mark, behind the newer offers. This was read from the record and the code, and no fix was tried.
+  `maillog.Calls` answers only from the head of its line, as if marks came in order. A cancel of a letter that has its outcome waits for that older mark, behind the newer offers. This was read from the record and the code, and f45e1f3 fixed it.
 - **A node was cut off for 5 s and then wiped.** All 42 breaches were of what it had done alone: letters with `copies: 1`, acknowledgements, and failures that were listed twice. Those are the limits "The last copy" and "Done alone".
-- **Two runs had an age too low by 0.78 and 0.90 s.** In the others it was at most 0.39 s, and none was over 0.07 s too high. Clean records were not kept, so these are not traced. The first seed, played again, gave 0.08 s.
+- **Two runs had an age too low by 0.78 and 0.90 s.** In the others it was at most 0.39 s, and none was over 0.07 s too high. Clean records were not kept, so these are not traced. The first seed, played again, gave 0.08 s. Errors of that size were later [found in the simulator and mended](dates.md#bounds-in-place-of-a-guess), which may or may not be their cause.
 
 ## The judge
 

@@ -67,7 +67,7 @@ A third of the slow ones went 30 hops or more, so they wandered while fields wer
 
 A storm has one such cut whatever its length. So by arithmetic one of over about 65 s would pass, but none was run. The calm leaves little room: 826 ms is 2.7 times the floor for one crossing, and 79% of the letters were first letters.
 
-Not traced: the slowest letters took 19 to 24 s, though they were offered within 3 s after the cut, and three packets reached the limit of 512 hops. By estimate `--breakdown` would have needed over 10 GiB more.
+Not traced: the slowest letters took 19 to 24 s, though they were offered within 3 s after the cut, and three packets reached the limit of 512 hops, which in a small network was [a circle of tethers](bugs/a-circle-of-tethers.md). By estimate `--breakdown` would have needed over 10 GiB more.
 
 ## What else grows
 
