@@ -46,7 +46,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 
 func TestSeedsThatAreKnownToFailOnSharedMedia(t *testing.T) {
 	for issue, seed := range map[string]uint64{
-		"A flood on shared channels can stop draining": 830012,
+		"A flood on shared channels makes mail late": 830012,
 	} {
 		t.Run(issue, func(t *testing.T) {
 			knownissue.Expect(t, issue)
