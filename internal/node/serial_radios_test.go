@@ -95,3 +95,14 @@ func TestMailGoesRoundARadioLinkThatDiedWhileIdle(t *testing.T) {
 		deliverSize(t, net, nth(0), nth(2), 12, 30*time.Second)
 	}
 }
+
+func TestAQueueThatHasGoneDoesNotHideADeadRadioLink(t *testing.T) {
+	for seed := range time.Duration(8) {
+		net := onTheAir(t, uint64(seed), 4.8, 3, append(line(3), cable(nth(0), nth(2), ms, 1000))...)
+		deliverSize(t, net, nth(0), nth(2), 8000, 10*time.Minute)
+		net.Run(3*time.Minute + seed*3*time.Second)
+		net.Cut(nth(0), nth(2))
+		net.Run(seed * 3 * time.Second)
+		deliverSize(t, net, nth(0), nth(2), 12, 30*time.Second)
+	}
+}

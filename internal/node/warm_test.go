@@ -125,3 +125,23 @@ func TestALeafOnAThinLinkIsNoLandmark(t *testing.T) {
 		}
 	}
 }
+
+// A landmark that restarts twice in a few minutes stays away, but a whole town cannot do without.
+func TestATownHasLandmarksSoonAfterASecondPowerCut(t *testing.T) {
+	long.Test(t)
+	net := settled(t, 1, bridgedGrids(1000)...)
+	net.Run(20 * time.Second)
+	for range 2 {
+		for i := range townSize {
+			net.CutPower(nth(i))
+		}
+		net.Run(10 * time.Second)
+		for i := range townSize {
+			net.Start(nth(i))
+		}
+		net.Run(25 * time.Second)
+	}
+	if serving := landmarks(net); !slices.ContainsFunc(serving, func(name identity.Name) bool { return name[0] == 'n' }) {
+		t.Errorf("only %v serve", serving)
+	}
+}

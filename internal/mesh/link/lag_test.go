@@ -108,3 +108,20 @@ func TestOnePauseIsNotTakenForLag(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseInALinksFirstRoundTripIsNotTakenForItsLength(t *testing.T) {
+	for from := time.Duration(0); from < 100*ms; from += 5 * ms {
+		s := newStar(1, 1, radio.Conditions{Delay: 10 * ms, KbitPerS: 1000}, 1000)
+		s.run(from)
+		s.now += 3 * time.Second // of the whole machine, so that no packet is seen to wait
+		for i := range s.air {
+			s.air[i].at = s.now
+		}
+		s.join(t, 10*time.Second)
+		for _, l := range s.links() {
+			if l.ExpectedDelay() > 100*ms {
+				t.Errorf("paused from %s: it counts as %s long", from, l.ExpectedDelay())
+			}
+		}
+	}
+}

@@ -154,3 +154,28 @@ func TestAQueueOnTheWayBackSlowsNoLinkOfUnknownRate(t *testing.T) {
 		s.exchange(t, airtime(c, sizes)*3/2, sizes...)
 	}
 }
+
+func TestAWireThatReordersHasFewParcelsSentTwice(t *testing.T) {
+	const parcels = 1000
+	for seed := range uint64(4) {
+		s := joined(t, seed, 1, radio.Conditions{Delay: 30 * ms, KbitPerS: 5000, Reorder: 0.3, Hold: 10 * ms})
+		s.pour(t, parcels)
+		if sent := s.stations[0].wires[1].Counters.Packets; sent > parcels*11/10 {
+			t.Errorf("seed %d: they took %d packets", seed, sent)
+		}
+	}
+}
+
+func TestAnswersWaitForAFullWindowOnAWireOfUnknownRate(t *testing.T) {
+	const seeds, parcels = 12, 400
+	var sent uint64
+	for seed := range uint64(seeds) {
+		s := newStar(seed, 1, radio.Conditions{Delay: time.Duration(1+3*seed) * ms, KbitPerS: 16}, 0)
+		s.join(t, 10*time.Second)
+		s.exchange(t, time.Hour, slices.Repeat([]int{120, 60, 300, 42}, parcels/4)...)
+		sent += s.stations[0].wires[1].Counters.Packets
+	}
+	if sent/seeds > parcels*9/5 {
+		t.Errorf("%d parcels each way took %d packets", parcels, sent/seeds)
+	}
+}

@@ -238,3 +238,19 @@ func TestAnIdleLinkLosesItsPriceWithinSeconds(t *testing.T) {
 		t.Errorf("it is still %.1f nepers", p.Nepers)
 	}
 }
+
+func TestAFriendsCatchUpGetsMostOfTheCopiesLane(t *testing.T) {
+	r, _ := testRelay()
+	for i := range 200 {
+		r.enqueue(0, 0, &Packet{From: 2, Kind: Keeping, Reply: i >= 100, Payload: make([]byte, 900)})
+	}
+	replies := 0
+	for range 100 {
+		if r.dequeue(0, 0, nil).Reply {
+			replies++
+		}
+	}
+	if replies < 70 || replies > 80 {
+		t.Errorf("it had %d turns of 100", replies)
+	}
+}
