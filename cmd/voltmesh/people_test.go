@@ -335,6 +335,20 @@ func TestTheOwnersOutboxSaysThatPeoplesMailWaits(t *testing.T) {
 	}
 }
 
+func TestTheListOfPeopleSaysWhoseInboxIsFull(t *testing.T) {
+	t.Parallel()
+	shelter := line(t, 2)[0]
+	shelter.do("person", "add", "ana")
+	shelter.do("person", "add", "bob")
+	for full := false; !full; {
+		_, err := shelter.api.Send(t.Context(), "ana@"+shelter.name, make([]byte, 64<<10), client.SendOptions{})
+		full = err != nil
+	}
+	if _, said, err := shelter.try("", "person", "list"); err != nil || !strings.Contains(said, "of ana is full") || strings.Contains(said, "bob") {
+		t.Errorf("it says %q, %v", said, err)
+	}
+}
+
 func TestOneInboxCommandRunsAtATimeForEachPerson(t *testing.T) {
 	t.Parallel()
 	shelter := line(t, 2)[0]

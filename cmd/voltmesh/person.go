@@ -35,6 +35,9 @@ func personCommands() *cobra.Command {
 		people, err := peopleOf(ctx, c)
 		for _, p := range people {
 			err = errors.Join(err, say("%s\t%d", p.Name, p.Unread))
+			if p.InboxUsed >= 1 {
+				note("The inbox of %s is full, so new mail for her fails until she has read some.", p.Name)
+			}
 		}
 		return err
 	}))

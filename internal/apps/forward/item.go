@@ -48,6 +48,9 @@ func (i Item) title() string {
 	} else if i.Urgent {
 		what = "Urgent message"
 	}
+	if i.Person != "" {
+		what += " for " + i.Person
+	}
 	if i.FromPerson != "" {
 		from = i.FromPerson + "@" + from
 	}
