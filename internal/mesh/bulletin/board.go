@@ -93,15 +93,15 @@ func (s *sender) onTopic(topic uint64) *entry {
 
 // isNews reports whether a bulletin would be kept.
 func (s *sender) isNews(news *bulletin) bool {
-	if had := s.onTopic(news.topic); had != nil {
-		return news.number > had.number
+	if had := s.onTopic(news.topic); had != nil && !news.outranks(&had.bulletin) {
+		return false
 	}
 	return len(s.entries) < Kept || news.number > s.entries[0].number
 }
 
 // add takes a genuine bulletin that is news, and owes it to every friend.
 func (b *Board) add(now time.Duration, s *sender, news bulletin, a age) *entry {
-	e := &entry{bulletin: news, sentAt: now - a.counted, guessed: a.guessed, sure: a.sure, owed: ^slots(0)}
+	e := &entry{bulletin: news, label: news.labelUnder(s.permit), sentAt: now - a.counted, guessed: a.guessed, sure: a.sure, owed: ^slots(0)}
 	s.entries = append(slices.DeleteFunc(s.entries, func(had *entry) bool { return had.topic == e.topic }), e)
 	slices.SortFunc(s.entries, byNumber)
 	s.entries = slices.Delete(s.entries, 0, max(0, len(s.entries)-Kept))

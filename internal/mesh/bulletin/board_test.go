@@ -336,11 +336,58 @@ func TestABulletinIsSharedOnceAFriendHasAcknowledgedIt(t *testing.T) {
 	}
 }
 
+// The sender has lost the first bulletin, and repeats it before any friend has given it back.
+func TestARepeatAfterALossIsTheSameBulletin(t *testing.T) {
+	offer := Offer{Body: []byte("leave"), Lifetime: time.Hour, Key: "k"}
+	for name, c := range map[string]struct {
+		at        time.Duration
+		withdrawn bool
+		want      []string
+	}{"in force": {Gap, false, []string{"leave"}}, "ended": {time.Hour, false, nil}, "withdrawn": {Gap, true, nil}} {
+		t.Run(name, func(t *testing.T) {
+			sender, restarted, home, other := office(t, "office"), office(t, "office"), board("home"), board("other")
+			id := send(t, sender, 0, offer)
+			meet(t, 0, sender, home)
+			had, _ := home.Read(0, "")
+			if c.withdrawn {
+				sender.Withdraw(0, noon, id)
+				meet(t, 0, sender, home)
+			}
+			if again := send(t, restarted, c.at, offer); again != id {
+				t.Error(id, again)
+			}
+			meet(t, c.at, restarted, other)
+			meet(t, c.at, other, home)
+			meet(t, c.at, restarted, other)
+			for _, b := range []*Board{restarted, home, other} {
+				expect(t, b, c.at, c.want...)
+				expect(t, b, time.Hour)
+				if page, _ := b.Read(c.at, had.Cursor); len(page.Bulletins) > 0 {
+					t.Error("a cursor gets it again")
+				}
+			}
+		})
+	}
+}
+
+func TestAnotherTextUnderAForgottenKeyIsNotLost(t *testing.T) {
+	sender, restarted := office(t, "office"), office(t, "office")
+	sender.Withdraw(0, noon, send(t, sender, 0, Offer{Body: []byte("stay"), Key: "k"}))
+	send(t, restarted, Gap, Offer{Body: []byte("leave"), Key: "k"})
+	meet(t, Gap, restarted, sender)
+	expect(t, sender, Gap, "leave")
+}
+
 func TestARepeatedKeySendsNothing(t *testing.T) {
 	sender, offer := office(t, "office"), Offer{Body: []byte("x"), Lifetime: time.Hour, Key: "k"}
 	id := send(t, sender, 0, offer)
 	if again := send(t, sender, Gap, offer); again != id {
 		t.Error(id, again)
+	}
+	for _, other := range []Offer{{Body: []byte("y"), Lifetime: time.Hour, Key: "k"}, {Body: offer.Body, Key: "k"}} {
+		if _, err := sender.Send(Gap, noon, other); err != ErrKeyReused {
+			t.Error(err)
+		}
 	}
 	expect(t, sender, Gap, "x")
 	sender.Withdraw(Gap, noon, id)

@@ -31,17 +31,33 @@ const (
 // A bulletin is what its sender signs.
 type bulletin struct {
 	number    uint64        // its place in its sender's order
-	topic     uint64        // a later bulletin on the topic takes its place
+	topic     uint64        // it is shared with those that replace it
+	replaces  bool          // else it begins its topic
 	lifetime  time.Duration // 0 for a withdrawal
 	body      []byte
 	signature identity.Signature
 }
 
-func (b *bulletin) id() string { return "bulletin-" + hex.EncodeToString(b.signature[:8]) }
+// outranks compares two bulletins of one topic. Two that begin it are a call and its repeat, by a sender that had forgotten the first.
+func (b *bulletin) outranks(other *bulletin) bool {
+	if b.replaces {
+		return !other.replaces || b.number > other.number
+	}
+	return !other.replaces && b.number < other.number
+}
+
+// labelUnder is what readers know it by. A repeat has the same.
+func (b *bulletin) labelUnder(p identity.Permit) []byte {
+	same := *b
+	if !b.replaces {
+		same.number = 0
+	}
+	return binary.BigEndian.AppendUint64(nil, hash(same.claimUnder(p)))
+}
 
 func (b *bulletin) appendClaim(to []byte) []byte {
 	to = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(to, b.number), b.topic)
-	return wire.AppendBytes(wire.AppendMillis(to, b.lifetime), b.body)
+	return wire.AppendBytes(wire.AppendMillis(wire.AppendBool(to, b.replaces), b.lifetime), b.body)
 }
 
 // claimUnder names the permit too. So a name that loses its right, and gets it again, begins with no bulletins.
@@ -50,7 +66,7 @@ func (b *bulletin) claimUnder(p identity.Permit) []byte { return b.appendClaim(p
 func (b *bulletin) append(to []byte) []byte { return append(b.appendClaim(to), b.signature[:]...) }
 
 func readBulletin(r *wire.Reader) (b bulletin) {
-	b.number, b.topic, b.lifetime, b.body = r.Uint64(), r.Uint64(), wire.Millis(r), slices.Clone(r.Bytes(MaxBody))
+	b.number, b.topic, b.replaces, b.lifetime, b.body = r.Uint64(), r.Uint64(), r.Bool(), wire.Millis(r), slices.Clone(r.Bytes(MaxBody))
 	if copy(b.signature[:], r.Take(len(b.signature))); b.lifetime > MostLifetime {
 		r.Fail()
 	}
@@ -76,11 +92,14 @@ func readAge(r *wire.Reader, ago time.Duration) age {
 // An entry is a bulletin at one node.
 type entry struct {
 	bulletin
+	label   []byte
 	sentAt  time.Duration // or earlier
 	guessed time.Duration
 	sure    bool
 	owed    slots // to the friends that lack it
 }
+
+func (e *entry) id() string { return "bulletin-" + hex.EncodeToString(e.label) }
 
 func (e *entry) left(now time.Duration) time.Duration { return e.sentAt + e.lifetime - e.guessed - now }
 

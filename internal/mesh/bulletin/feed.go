@@ -13,7 +13,7 @@ import (
 // A cursor names the bulletins that its reader has had: those in force, a dot, and the latest others. It rests on
 // nothing that a node stores. The others are for a node that has lost its disk, and has yet to get them back.
 const (
-	markSize   = 4 // bytes of the signature
+	markSize   = 4 // bytes of the label
 	markLength = 6 // in base 64
 	mostPast   = 2 * Kept
 )
@@ -60,7 +60,7 @@ func (b *Board) Read(now time.Duration, after string) (page Page, _ error) {
 	slices.SortStableFunc(inForce, byNumber)
 	var marks []string
 	for _, e := range inForce {
-		mark := base64.RawURLEncoding.EncodeToString(e.signature[:markSize])
+		mark := base64.RawURLEncoding.EncodeToString(e.label[:markSize])
 		if i := slices.Index(had, mark); i >= 0 {
 			had = slices.Delete(had, i, i+1)
 		} else {

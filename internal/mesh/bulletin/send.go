@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A name may send, replace or withdraw Burst bulletins at once, and then one in each Gap.
@@ -97,16 +99,18 @@ func (b *Board) issue(now time.Duration, wall time.Time, o Offer) (id string, _ 
 		if i < 0 {
 			return "", ErrNoSuch
 		}
-		if news.topic = s.entries[i].topic; o.Body == nil {
+		if news.topic, news.replaces = s.entries[i].topic, true; o.Body == nil {
 			news.lifetime = 0
 		} else if o.Lifetime == 0 {
 			news.lifetime = s.entries[i].lifetime
 		}
 	case o.Key != "":
-		news.topic = hash([]byte(o.Key))
+		// Half of the topic stands for the key, and half for the terms. So other terms under a forgotten key begin another.
+		key := hash([]byte(o.Key)) >> 32
+		news.topic = key<<32 | hash(append(wire.AppendMillis(nil, news.lifetime), news.body...))>>32
 		if had := s.onTopic(news.topic); had != nil && bytes.Equal(had.body, news.body) && had.lifetime == news.lifetime {
 			return had.id(), nil
-		} else if had != nil {
+		} else if slices.ContainsFunc(s.entries, func(e *entry) bool { return e.topic>>32 == key }) {
 			return "", ErrKeyReused
 		}
 	default:
