@@ -104,6 +104,19 @@ func TestARiderIsAnsweredOnceAndBeginsNoVisit(t *testing.T) {
 	}
 }
 
+func TestARiderIsAnsweredAfterADraftButNotAfterAQuestion(t *testing.T) {
+	s := newScript(t)
+	s.Wait(time.Second)
+	s.draft("far", piece(1, 0, 1000, 1))
+	if s.in.AnswerRider(s.Now, "far", letter.Rider{7}); len(s.answers) != 1 {
+		t.Fatalf("%d answers after a draft", len(s.answers))
+	}
+	s.in.Receive(s.Now, &post.Datagram{From: "far"}, &letter.Request{Serial: 9, Current: true})
+	if s.in.AnswerRider(s.Now, "far", letter.Rider{8}); len(s.answers) != 1 {
+		t.Error("a rider was answered as well as the question that overtook it")
+	}
+}
+
 func TestOnlyASenderThatSaysSoGetsShortAnswers(t *testing.T) {
 	s := newScript(t)
 	s.hears("1 taken", take(1, 0))
