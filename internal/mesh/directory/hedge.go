@@ -29,6 +29,14 @@ func (l *lookups) hedgeSoon(now time.Duration, q *lookup, asked wire.ID) {
 	}
 }
 
+// hedgeNow is for a node whose field has receded. A small field is repaired only once a packet needs it, so a question that
+// has just followed this one has most likely found where it is broken.
+func (l *lookups) hedgeNow(now time.Duration, id wire.ID) {
+	if q := l.open[id]; q != nil && q.place == nil && now < q.nextAt && slices.Equal(q.unanswered, []wire.ID{id}) {
+		l.timed.Set(q, now)
+	}
+}
+
 func (l *lookups) hedge(now time.Duration, q *lookup) {
 	l.timed.Set(q, q.nextAt)
 	others := slices.DeleteFunc(l.askable(q.id), func(id wire.ID) bool { return slices.Contains(q.unanswered, id) || l.crowded(id) })

@@ -43,6 +43,7 @@ func (d *Directory) fieldReceded(now time.Duration, id wire.ID, slot int, gone b
 	} else {
 		l.ring[l.next], l.next = loss{id, slot, now + lossMemory}, (l.next+1)%len(l.ring)
 	}
+	d.hedgeNow(now, id)
 	if gone && d.book != nil && d.book.roll.members[id].stamp != 0 {
 		d.relay.SendBy(now, slot, packetOf(relay.Address{ID: id}, message{verb: verbShort, subject: d.relay.Landmark}))
 	}
