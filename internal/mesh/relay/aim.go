@@ -32,6 +32,7 @@ func (r *Relay) takeAim(p *Packet) {
 			p.aim, least = uint8(i+1), takes
 		}
 	}
+	r.enterRace(p, least)
 }
 
 // hopAimed is nextHop for a packet with an aim. If it returns -1, the packet has lost that.

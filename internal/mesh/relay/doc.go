@@ -4,7 +4,8 @@
 // Bodies follow the current (route.go, rotor.go). A packet leaves it in these cases:
 //
 //	aim.go         a short packet takes the quickest links to one anchor
-//	footprint.go   an answer retraces its question
+//	race.go        a copy of one that goes very far tries another anchor
+//	footprint.go   an answer retraces its question, and the request that answer
 //	scout.go       a copy looks for a way round a link that has fallen silent
 //	tether.go      mail retraces a packet from a node whose field no longer reaches its anchor
 //	aside.go       a packet avoids a relay that passes nothing on

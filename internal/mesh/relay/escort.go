@@ -25,7 +25,9 @@ func (r *Relay) Entrust(now time.Duration, to *link.Link, p *Packet) []byte {
 	r.show(Sent, nil, p)
 	r.retraces(now, p)
 	r.show(Left, to, p)
-	b := p.FromAnchors.Append(wire.AppendBool(nil, r.goesFar(now, p)))
+	far := r.goesFar(now, p)
+	r.ports[to.Slot].escortsFar = far
+	b := p.FromAnchors.Append(wire.AppendBool(nil, far))
 	b = p.To.Anchors.Append(wire.AppendID(b, p.To.ID))
 	return append(wire.AppendBytes(b, p.Payload[:p.Head]), p.Payload[p.Head:]...)
 }
@@ -43,6 +45,7 @@ func (r *Relay) Escort(now time.Duration, friend wire.ID, signal []byte) {
 		p.cameBy = l.Slot + 1
 		r.show(Escorted, l, p)
 		r.retraces(now, p)
+		r.tread(now, l.Slot, p)
 		r.admit(now, p)
 	}
 }

@@ -10,12 +10,18 @@ import (
 // A question has just shown that its path works, while the fields that lead back may be under repair or yet to come.
 // So it leaves a footprint at each node, and its answer retraces those. Where one is missing, the answer follows the
 // fields. Each is used once, so no circle of them can hold a packet.
-const footprintLife = time.Second
+const (
+	footprintLife = time.Second
+	// The answer leaves footprints for the request, and that for the receipt. Then the fields choose again, or two nodes that
+	// kept talking would keep their path for good.
+	mostReturns = 3
+)
 
 type footprint struct {
-	until time.Duration
-	pair  uint32
-	slot  uint8
+	until   time.Duration
+	pair    uint32
+	slot    uint8
+	returns uint8 // of the packet that left it
 }
 
 // footprints are a cache: a new one may take the place of another pair's.
@@ -42,20 +48,20 @@ func (r *Relay) retraces(now time.Duration, p *Packet) bool {
 	}
 	f := r.footprints.find(now, p.To.ID, p.From)
 	if f != nil {
-		f.until, p.backBy = 0, int(f.slot)+1
+		f.until, p.backBy, p.returns = 0, int(f.slot)+1, f.returns+1
 	}
 	return f != nil
 }
 
-// tread leaves the footprint of a packet that may be a question. A repeated one travels as a body.
+// tread leaves the footprint of a packet that may be replied to. A repeated question travels as a body.
 func (r *Relay) tread(now time.Duration, slot int, p *Packet) {
-	if p.Upkeep || p.FromAnchors == (Anchors{}) || p.Kind != Signal && p.Kind != Directory && !p.Repeat {
+	if p.Upkeep || p.returns >= mostReturns || p.FromAnchors == (Anchors{}) || p.Kind != Signal && p.Kind != Directory && !p.Repeat {
 		return
 	}
 	mayHaveCircled := p.slips > 0 || p.fallbacks > 0 || p.isScout() || p.aside != aside{}
 	if !mayHaveCircled || r.footprints.find(now, p.From, p.To.ID) == nil {
 		f, pair := r.footprints.of(p.From, p.To.ID)
-		*f = footprint{now + footprintLife, pair, uint8(slot)}
+		*f = footprint{now + footprintLife, pair, uint8(slot), p.returns}
 	}
 }
 

@@ -48,6 +48,21 @@ func TestOnePromptAnswerRetracesAQuestion(t *testing.T) {
 	}
 }
 
+func TestAPathIsRetracedForOneExchangeAndNoLonger(t *testing.T) {
+	n, from, to := lineToAHiddenNode()
+	for crossing := range 2 + mostReturns {
+		before := len(to.got)
+		from.Send(n.now, &Packet{Kind: Signal, FromAnchors: Anchors{1}, To: Address{ID: to.id}})
+		retraced := false
+		n.stations[2].Watch = func(step Step, _ *link.Link, p *Packet) { retraced = retraced || step == Left && p.backBy != 0 }
+		n.run(footprintLife / 2)
+		if want := crossing > 0 && crossing <= mostReturns; len(to.got) != before+1 || retraced != want {
+			t.Fatalf("crossing %d: %d arrived, and retraced is %v", crossing, len(to.got)-before, retraced)
+		}
+		from, to = to, from
+	}
+}
+
 func TestATetherTakesMailFromALandmarkForAWhile(t *testing.T) {
 	for after, want := range map[time.Duration]int{tetherLife / 2: 2, tetherLife + time.Second: 0} {
 		n, hidden, far := lineToAHiddenNode()

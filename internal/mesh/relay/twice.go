@@ -7,7 +7,7 @@ import (
 )
 
 // The slowest letters are those that go furthest, and most of them also lose a packet on some radio. So a short packet that
-// goes far crosses each idle radio twice. Its sender rations those, so that they cost little under load.
+// goes far crosses each idle radio twice, until it has a rival. Its sender rations those, so that they cost little under load.
 const (
 	farBurst = 6
 	farGap   = 3 * time.Second
@@ -30,6 +30,9 @@ type horizon struct {
 
 // goesFar is for this node's own packets.
 func (r *Relay) goesFar(now time.Duration, p *Packet) bool {
+	if p.Kind == Keeping && !p.Upkeep {
+		return r.holdsFarSignal(p)
+	}
 	if !p.short() || r.Fields.Level(p.To.ID) != field.None {
 		return false
 	}
@@ -45,9 +48,16 @@ func (r *Relay) goesFar(now time.Duration, p *Packet) bool {
 	return level != field.None && level < h.level && h.ration.Take(now, 1, farBurst, farGap) == 0
 }
 
+func (r *Relay) holdsFarSignal(p *Packet) (far bool) {
+	if slot := r.friendSlot(p.To.ID); slot >= 0 {
+		far, r.ports[slot].escortsFar = r.ports[slot].escortsFar, false
+	}
+	return far
+}
+
 // goesTwice reports whether a packet does so in a parcel of its own. The link and the processor must have time to spare.
 func (r *Relay) goesTwice(now time.Duration, slot int, p *Packet) bool {
 	port, l := &r.ports[slot], r.Links.At(slot)
-	return p.far && l.KbitPerS() < radioKbitPerS && l.Airtime(len(p.Payload)) <= twiceAirtime &&
+	return p.far && p.race&forked == 0 && l.KbitPerS() < radioKbitPerS && l.Airtime(len(p.Payload)) <= twiceAirtime &&
 		port.toll.use < spareUse && port.ready < 2 && r.Links.Lag(now) < firstLag
 }

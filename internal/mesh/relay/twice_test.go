@@ -46,3 +46,16 @@ func TestOnlyARationOfFarSignalsCrossesARadioTwice(t *testing.T) {
 		t.Errorf("%d arrived", got)
 	}
 }
+
+func TestTheMessageThatEscortsAFarSignalIsFarToo(t *testing.T) {
+	n, far := racecourse()
+	s, friend := n.stations[0], Address{ID: n.stations[1].id}
+	for _, to := range []Address{friend, far} {
+		s.Entrust(n.now, s.Links.At(0), &Packet{Kind: Signal, To: to})
+		note, next := &Packet{Kind: Keeping, To: friend}, &Packet{Kind: Keeping, To: friend}
+		s.Send(n.now, note)
+		if s.Send(n.now, next); note.far != (to == far) || next.far {
+			t.Errorf("for %v, the message has far %v, and the next %v", to, note.far, next.far)
+		}
+	}
+}
