@@ -42,9 +42,12 @@ Holding copies back from any link that is behind gains about a tenth, and could 
 
 Without shared media, the same 5 of the 240 seeds from 930000 fail before and after, with the same counts.
 
+**A fault of the rule's own making.** A node whose links are all cut needs over 2 s to give them up, and seemed jammed meanwhile. Search seeds 960002291, 960006146 and 960007237 had offers refused for that.
+Now one of the late friends must have been heard since it fell behind. That took the four drains from 659, 76, 31 and 260 s to 755, 89, 37 and 235.
+
 ## What is left
 
 Four of the eight floods among seeds 830001 to 830020 are still late, where five were.
 
-- **The first seconds.** Each sender takes eight offers before it can know. In 830012 that is 7.5 MB, which its destination must copy twice on a channel of 31 kB/s: 490 s, less what patches spare.
-- **Friends that seem silent.** A deep queue can hold up a friend's answers for 20 s, and its batches then go to others. With 1,000 packets of queue, those further copies were 30 to 70% of the two that are needed.
+- **The first seconds.** Each sender takes several offers before it can know. In 830012 that was 303 letters, or 4.8 MB. Their destination must copy them twice, and has no more than its channel's 31 kB/s: over 300 s, less what patches spare.
+- **Friends that seem silent.** A deep queue can hold up a friend's answers for 20 s, and its batches then go to others. With 1,000 packets of queue, those further copies were 23 to 70% of the two that are needed.
