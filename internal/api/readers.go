@@ -41,7 +41,7 @@ func (s *server) inboxOf(r *http.Request) (look func(limit int) ([]mail.Message,
 	look = func(limit int) ([]mail.Message, string, error) {
 		messages, cursor, err := deskOf(r).InboxOf(name, r.Form.Get("after"), limit)
 		isNew := !looked && errors.Is(err, readers.ErrNoSuchReader)
-		if looked = true; isNew {
+		if looked = looked || isNew || err == nil; isNew {
 			if err = deskOf(r).AddReader(name); err == nil {
 				return look(limit)
 			}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // checkQuery fills r.Form. A misspelt parameter is refused, or its default would quietly take its place.
@@ -114,7 +116,8 @@ func readBody(r *http.Request, limit int, tooLarge error) (body []byte, err erro
 	return body, nil
 }
 
-// poll calls look until that finds what the client waits for, or the request's wait is over.
+// poll calls look until that finds what the client waits for, or the request's wait is over. It waits out an
+// ordinary start too, so that clients do not keep asking while the node has least time for them.
 func poll(r *http.Request, growth func() <-chan struct{}, look func() (found bool, err error)) error {
 	wait, err := durationParameter(r, "wait", 0, 0, maxWait)
 	if err != nil {
@@ -124,15 +127,20 @@ func poll(r *http.Request, growth func() <-chan struct{}, look func() (found boo
 	defer over.Stop()
 	for {
 		grown := growth() // taken before the look, so that nothing falls between the two
-		if found, err := look(); found || err != nil {
+		found, err := look()
+		var again <-chan time.Time
+		if closed, is := errors.AsType[*mail.Closed](err); is && closed.Starting() {
+			again = time.After(time.Second) // nothing grows if the start turns into a catch-up
+		} else if found || err != nil {
 			return err
 		}
 		select {
 		case <-grown:
+		case <-again:
 		case <-over.C:
-			return nil
+			return err
 		case <-r.Context().Done():
-			return nil
+			return err
 		}
 	}
 }

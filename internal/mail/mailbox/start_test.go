@@ -163,3 +163,15 @@ func TestAJumpBeforeABootThatHeardNobodyHidesNoLaterTimeOff(t *testing.T) {
 		t.Error("a letter is pending past its deadline")
 	}
 }
+
+func TestOnlyAnOrdinaryStartIsWorthAReadersWait(t *testing.T) {
+	for suspect, want := range map[string]bool{"": true, "wiped": false} {
+		r := newRig(t)
+		r.cut = true
+		r.own.boot(r.own.Memory, disk.Origin{Suspect: suspect})
+		_, _, err := r.own.box.Inbox(r.now, "", 1)
+		if closed, is := errors.AsType[*mail.Closed](err); !is || closed.Starting() != want {
+			t.Errorf("%q: %+v", suspect, closed)
+		}
+	}
+}

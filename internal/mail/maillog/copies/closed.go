@@ -35,7 +35,7 @@ func (g *Guard) Closed(now time.Duration) *mail.Closed {
 	case g.phase == behind && g.origin.Unmounted && !g.origin.Hidden:
 		closed.Cause += ", and the disk of data/ is not mounted (if that is gone for good, delete data.mounted in the node's folder)"
 	case closed.Cause == "":
-		closed.Cause = "it has just started"
+		closed.Cause = mail.JustStarted
 	}
 	if g.heldUpByDisk(now) {
 		closed.Cause += "; its own disk takes no writes, so mend that or make room on it"
