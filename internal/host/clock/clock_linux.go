@@ -60,9 +60,17 @@ func (c *Clock) Serve(ring func()) error {
 	})
 }
 
-// SlackenTimers lets the sleeps of all threads run up to 1 ms over. The runtime's monitor thread otherwise wakes every
+// TimerSlack is how far the sleeps of a node may run over.
+const TimerSlack = time.Millisecond
+
+// SlackenTimers gives all threads that slack. The runtime's monitor thread otherwise wakes every
 // 20 µs during a commit, and hands the work to another thread in the middle of even a quick sync. The alarm has no
 // slack. A system that refuses, or a build with cgo, only uses a little more processor time.
+//
+// Reaching every thread takes each a turn on the processor. A process that has inherited the slack is spared that.
 func SlackenTimers() {
-	syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0)
+	if slack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); err == nil && time.Duration(slack) >= TimerSlack {
+		return
+	}
+	syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(TimerSlack), 0)
 }

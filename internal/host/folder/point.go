@@ -81,8 +81,11 @@ func directoryID(path string) string {
 
 // apart reports whether data/ is on a disk of its own, and on the one that the node knows.
 func apart(dir string) bool {
+	if !separate(dir) {
+		return false
+	}
 	token, directory := readStub(dir).matches(filepath.Join(dir, DataDir))
-	return separate(dir) && (token || directory)
+	return token || directory
 }
 
 // adoptMount makes whatever is mounted at data/ the node's disk. A copy of the disk gets a new token, so that the original

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -80,8 +81,12 @@ func (f file) ReadAt(b []byte, offset int64) (int, error) {
 
 // endsAt reports whether the file is known to have nothing but zeros past size.
 func (f file) endsAt(size int64) bool {
-	rest, err := io.ReadAll(io.NewSectionReader(f, size, 1<<62))
-	return err == nil && !slices.ContainsFunc(rest, func(b byte) bool { return b != 0 })
+	for rest := make([]byte, 8<<10); ; size += int64(len(rest)) {
+		n, err := f.ReadAt(rest, size)
+		if zeros := bytes.Count(rest[:n], []byte{0}) == n; !zeros || err != nil {
+			return zeros && err == io.EOF
+		}
+	}
 }
 
 func (f file) WriteAt(b []byte, offset int64) (n int, err error) {

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/internal/host/clock"
 )
 
 const (
@@ -28,7 +30,8 @@ var parents = sync.OnceValue(func() chan<- func() {
 	for range parentThreads {
 		go func() {
 			runtime.LockOSThread()
-			stepBack() // children inherit this thread's scheduling
+			stepBack()                                                                 // children inherit this thread's scheduling, and its slack
+			_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(clock.TimerSlack), 0, 0, 0) // a node would set it itself
 			for do := range work {
 				do()
 			}
