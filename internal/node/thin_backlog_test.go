@@ -100,3 +100,15 @@ func TestLettersThatFailInABacklogAreSoonSettled(t *testing.T) {
 		}
 	})
 }
+
+func TestAQueueLeavesAThinBridgeWhenTheFibreIsBack(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		const senders, each = 40, 5
+		fibre := cable(nth(102), eastern(nth(0)), 10*ms, 20000)
+		net := strandedTown(t, seed, senders, repeated(lasting(700), each), cable(nth(100), "east", 10*ms, 10), fibre)
+		net.Cut(fibre.A, fibre.B)
+		net.Run(time.Minute)
+		net.Restore(fibre.A, fibre.B)
+		expectInbox(t, net, senders*each, 10*time.Second)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/mesh/field"
 	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -68,5 +69,18 @@ func TestEveryLookUpHasItsTurnThoughNoPollListsIt(t *testing.T) {
 	asked, questions := d.lookUpMany(names, time.Minute)
 	if most := rationBurst + 60*relay.LeastUsualRate/rationShare/tokenBytes; asked != names || questions > most || !d.Absent(100) {
 		t.Errorf("%d names were asked for, in %d questions; absent %t", asked, questions, d.Absent(100))
+	}
+}
+
+func TestASlowLookUpAsksAgainWhenALandmarkReturns(t *testing.T) {
+	const name wire.ID = 1 << 30
+	d, now := newDesk(), time.Duration(0)
+	for d.LookUp(now, name); d.open[name].nextAt < now+lastLookWait; d.Advance(now) {
+		now = d.open[name].nextAt
+		d.LookUp(now, name)
+	}
+	d.relay.Fields.Hold(now, neighbourID+2, field.Top)
+	if d.review(now); d.open[name].nextAt > now+BriefTurns {
+		t.Errorf("it waits for %s", d.open[name].nextAt-now)
 	}
 }

@@ -76,3 +76,19 @@ func TestAFieldAmongFewIsNarrowedInStepsIfProcessorsWereLatelySlow(t *testing.T)
 		t.Errorf("the reach is %d", d.anchoring.reach)
 	}
 }
+
+// Its first yes may come of a field that is still falling.
+func TestAnAnchorThatHasMovedFarOffSoonConfirmsAgain(t *testing.T) {
+	const near = 10 * field.Neper
+	for distance, soon := range map[field.Level]bool{near: false, 3 * near: true} {
+		a := &newDesk().anchoring
+		a.setReach(0, near+firstMargin)
+		a.chosen = []anchor{{id: 7, confirmed: true}, {id: neighbourID, confirmed: true, confirmedAt: near}}
+		a.candidates = []anchor{{id: 7}, {id: neighbourID, distance: distance}}
+		a.adopt(0)
+		a.hearAnswer(0, message{verb: verbHeard, subject: neighbourID, number: uint64(stampOf(a.record))})
+		if at := a.confirm(0); !a.settled || at < time.Minute != soon {
+			t.Errorf("at a distance of %d it is asked again at %s", distance, at)
+		}
+	}
+}

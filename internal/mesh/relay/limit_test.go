@@ -139,3 +139,24 @@ func TestARepeatAtANodeWithNoFriendIsStranded(t *testing.T) {
 		t.Errorf("%d bodies are stranded", len(r.stranded))
 	}
 }
+
+func TestRepeatsOfALookUpDoNotPileUp(t *testing.T) {
+	r, _ := testRelay()
+	for range 5 {
+		r.SendBy(0, 0, &Packet{Kind: Directory, To: Address{ID: 5}, Payload: []byte("who")})
+	}
+	if r.Queued(0) != 1 {
+		t.Errorf("%d wait", r.Queued(0))
+	}
+}
+
+func TestAQueueTurnsTheCurrentBeforeAnyPriceDoes(t *testing.T) {
+	r := newNetwork(3, [3]int{0, 1, 250}, [3]int{0, 2, 250}).stations[0].Relay
+	for range 5 {
+		r.enqueue(0, 0, &Packet{From: 2, Payload: make([]byte, 900)})
+	}
+	currents := []field.Current{{Slot: 0, Amps: 9}, {Slot: 1, Amps: 1}}
+	if r.resistQueues(currents); field.Strongest(currents).Slot != 1 {
+		t.Errorf("the currents are %v", currents)
+	}
+}
