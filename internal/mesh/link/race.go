@@ -17,6 +17,7 @@ const (
 	// A rival must save a quarter of the round trip, and this much.
 	leastGain      = 2 * time.Millisecond
 	streamHandicap = 100 * time.Millisecond
+	radioHandicap  = 4 * time.Second
 
 	soundingSize = 1 + 2 + 4 + stampSize
 )
@@ -47,17 +48,24 @@ func (l *Link) runRace(now time.Duration) {
 	}
 }
 
-// toBeat is the round trip under which a rival wins. On a stream one loss holds up all packets, so datagrams are preferred.
-func (l *Link) toBeat(rival Endpoint) time.Duration {
-	base := l.meter.base()
-	margin := max(leastGain, base/4)
-	switch from, to := l.address.Transport().Lossless, rival.Transport().Lossless; {
-	case from && !to:
-		return base + streamHandicap/2
-	case to && !from:
-		return base - margin - streamHandicap
+// handicap is what a round trip does not show. On a stream one loss holds up all packets, and a radio has little airtime.
+func (t Transport) handicap() time.Duration {
+	switch {
+	case t.BitPerS > 0:
+		return radioHandicap
+	case t.Lossless:
+		return streamHandicap
 	}
-	return base - margin
+	return 0
+}
+
+// toBeat is the round trip under which a rival wins.
+func (l *Link) toBeat(rival Endpoint) time.Duration {
+	base, worse := l.meter.base(), rival.Transport().handicap()-l.address.Transport().handicap()
+	if worse < 0 {
+		return base - worse/2
+	}
+	return base - max(leastGain, base/4) - worse
 }
 
 func (l *Link) soundRival(now time.Duration, rival Endpoint) {

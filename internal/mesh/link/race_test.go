@@ -108,6 +108,53 @@ func TestASpareRadioThatCannotWinIsLeftIdle(t *testing.T) {
 	}
 }
 
+type quickRadio struct{ place }
+
+func (quickRadio) Transport() Transport { return Transport{MTU: 255, Overhead: 12, BitPerS: 64_000} }
+
+// radioWay gives a pair such a radio, which a packet crosses in 15 ms.
+type radioWay struct{ *end }
+
+func (w radioWay) Transmit(to Endpoint, packet []byte) {
+	if radio, ok := to.(quickRadio); ok {
+		w.pair.air = append(w.pair.air, inFlight{w.pair.now + 15*ms, quickRadio{w.address.(place)}, radio.place, bytes.Clone(packet)})
+	} else {
+		w.end.Transmit(to, packet)
+	}
+}
+
+func TestARadioIsUsedOnlyWhileTheWireIsCut(t *testing.T) {
+	for _, delay := range []time.Duration{5 * ms, 50 * ms, 150 * ms, 400 * ms} {
+		for seed := range uint64(8) {
+			p := newPair(seed)
+			p.delay = delay
+			for i, e := range p.ends {
+				e.handler = radioWay{e}
+				e.At(0).SetSpares(0, []Endpoint{quickRadio{place{port: uint16(2 - i)}}})
+			}
+			for spell, loss := range []float64{0, 1, 0} {
+				p.loss = loss
+				wrong := 0
+				for second := range 120 {
+					if seed%2 == 0 {
+						p.trickle(time.Second)
+					} else {
+						p.run(time.Second)
+					}
+					for _, e := range p.ends {
+						if _, aired := e.At(0).Address().(quickRadio); second >= 60 && (aired != (loss == 1) || !e.At(0).State().InCircuit()) {
+							wrong++
+						}
+					}
+				}
+				if wrong > 0 {
+					t.Errorf("a wire of %s, seed %d, spell %d: %d looks found the link down or on the wrong way", delay, seed, spell, wrong)
+				}
+			}
+		}
+	}
+}
+
 func TestASpareRadioIsDialledSeldomAndSlowsNoOtherAddress(t *testing.T) {
 	dial := func(spares ...Endpoint) (wired, aired int) {
 		p := newPair(1)
