@@ -34,3 +34,9 @@ arrived, and no run in the table had a violation.
   sender, because a bridgehead had a keeper across the bridge. They now have their own lane.
 
 **Not hurried:** look-ups and receipts, whose lane is already quick, and the copy to the keepers, who take a node's writes in order.
+
+## An urgent alert on idle links
+
+To 200 homes, an ordinary alert ends after 630 to 634 ms in eight seeds, and so does an urgent one. Within a seed they differ by -4 to +3 ms.
+Its test looked every 10 ms and allowed no difference. So it passed anything up to 9 ms more, and failed on 1 ms whenever a look fell between the two, as at 56baa66.
+It now looks every millisecond, allows a hundredth (6 ms), and also compares the homes' mean wait.

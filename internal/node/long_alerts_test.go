@@ -22,10 +22,11 @@ func homesOffStreets(count int) (homes []identity.Name, links []sim.Link) {
 	return homes, links
 }
 
+// Both alerts fill the same links, so they differ only by the simulator's jitter, which is under a hundredth.
 func TestAnUrgentAlertIsNoSlowerThanAnOrdinaryOneAndRingsEverywhere(t *testing.T) {
 	long.Test(t)
 	threeSeeds(t, func(t *testing.T, seed uint64) {
-		took := map[bool]time.Duration{}
+		last, mean := map[bool]time.Duration{}, map[bool]time.Duration{}
 		for _, urgent := range []bool{false, true} {
 			homes, links := homesOffStreets(200)
 			net := settled(t, seed, links...)
@@ -33,13 +34,21 @@ func TestAnUrgentAlertIsNoSlowerThanAnOrdinaryOneAndRingsEverywhere(t *testing.T
 			net.Do("clinic", func(n *node.Node, now time.Duration) {
 				n.StartAlert(now, mail.Alert{ID: "storm", Key: "storm", Urgent: urgent, Deadline: time.Hour, Names: homes}, func(mail.AlertState, error) {})
 			})
-			expectLetters(t, net, homes, 1, time.Minute)
-			if took[urgent] = net.Now() - began; slices.ContainsFunc(homes, func(home identity.Name) bool { return net.Inbox(home)[0].Urgent != urgent }) {
+			for waiting := slices.Clone(homes); len(waiting) > 0; {
+				if net.Run(ms); net.Now()-began > time.Minute {
+					t.Fatalf("%d homes lack it", len(waiting))
+				}
+				mean[urgent] += ms * time.Duration(len(waiting)) / time.Duration(len(homes))
+				waiting = slices.DeleteFunc(waiting, func(home identity.Name) bool { return len(net.Inbox(home)) > 0 })
+			}
+			last[urgent] = net.Now() - began
+			expectLetters(t, net, homes, 1, time.Second)
+			if slices.ContainsFunc(homes, func(home identity.Name) bool { return net.Inbox(home)[0].Urgent != urgent }) {
 				t.Error("some home has the wrong urgency")
 			}
 		}
-		if took[true] > took[false] {
-			t.Errorf("the urgent one took %s, and the other %s", took[true], took[false])
+		if last[true] > last[false]*101/100 || mean[true] > mean[false]*101/100 {
+			t.Errorf("the urgent one took %s (mean %s), and the other %s (%s)", last[true], mean[true], last[false], mean[false])
 		}
 	})
 }
