@@ -17,7 +17,7 @@ import (
 	"harborline.example/voltmesh/internal/node"
 )
 
-// savePatience is how long a call waits for its bulletin to be saved. It is on its way meanwhile.
+// savePatience is how long a call waits for a bulletin to be saved. It is on its way meanwhile.
 const savePatience = 2 * time.Second
 
 // bulletins keep the core's board through a change of core, a boot and a restart.
@@ -27,6 +27,17 @@ type bulletins struct {
 	growth  growth
 	unsaved chan struct{}
 	saving  *sync.Mutex // of all boots
+
+	safe     context.Context    // is done once the latest change is saved, or has been waited for long enough
+	markSafe context.CancelFunc // for the save that has yet to begin, or nil
+}
+
+func (b *bulletins) changed() {
+	if b.markSafe == nil {
+		b.safe, b.markSafe = context.WithTimeout(context.Background(), savePatience)
+	}
+	b.growth.grew()
+	nudge(b.unsaved)
 }
 
 // readBulletins is for the first boot. What cannot be read comes from friends again.
@@ -65,10 +76,7 @@ func (d *daemon) loadBulletins(now time.Duration, saved []byte) {
 	board := d.core.Bulletins()
 	board.Load(now, time.Now(), saved)
 	d.permit(now, d.bulletins.permits)
-	board.Changed = func() {
-		d.bulletins.growth.grew()
-		nudge(d.bulletins.unsaved)
-	}
+	board.Changed = d.bulletins.changed
 }
 
 func (d *daemon) saveBulletins() error {
@@ -76,6 +84,10 @@ func (d *daemon) saveBulletins() error {
 	defer d.bulletins.saving.Unlock()
 	d.mu.Lock()
 	saved := d.savedBulletins()
+	if markSafe := d.bulletins.markSafe; markSafe != nil && !d.halted.Load() { // else it is the next boot's
+		d.bulletins.markSafe = nil
+		defer markSafe() // a disk that fails must hide no warning
+	}
 	d.mu.Unlock()
 	return folder.Save(filepath.Join(d.options.Dir, folder.BulletinsFile), string(saved))
 }
@@ -131,11 +143,21 @@ func (d *daemon) WithdrawBulletin(id string) error {
 	return d.issue(func(b *bulletin.Board, now time.Duration) error { return b.Withdraw(now, time.Now(), id) })
 }
 
+// Bulletins shows a change once it is saved, or a crash could take it back.
 func (d *daemon) Bulletins(after string) (page bulletin.Page, err error) {
-	if !d.event(func(now time.Duration) { page, err = d.core.Bulletins().Read(now, after) }) {
-		return page, api.ErrStopping
+	for began := time.Now(); ; {
+		var safe context.Context
+		if !d.event(func(now time.Duration) {
+			page, err = d.core.Bulletins().Read(now, after)
+			safe = d.bulletins.safe
+		}) {
+			return page, api.ErrStopping
+		}
+		if safe == nil || safe.Err() != nil || time.Since(began) >= savePatience {
+			return page, err
+		}
+		<-safe.Done() // the ages have moved on by then
 	}
-	return page, err
 }
 
 func (d *daemon) BulletinGrowth() (grown <-chan struct{}) {
