@@ -97,3 +97,13 @@ The ends' and the couriers' bounds stay apart from the link's: each is five line
   Hearing the friend calls such a dial off, but not once four had gone unanswered, and the late answer then ended a working session. It now does, and 5 of 3,000 fail, all late on a lossy wire.
 - *An idle radio of 1 kbit/s took just over 1% of its channel* in one seed, with no reading asked for. Twelve seeds had been at 0.94 to 1.00% before. Each ping and answer repeated that its sender takes fine parts.
   That now ends once both have heard it, which gives 0.87 to 0.94%.
+
+On real processes at 03172fc, four runs with wrong clocks, pauses, one-way delays and overload had 19,003 messages. No age was too high, and none over 50 ms too low.
+
+## Two boots with nearly one clock
+
+Of 20,000 search seeds from 960000000, only 960017602 had a wrong answer: an age 2.3 s too low. The links were right. A piece that had left for the destination's last boot reached the next.
+Each boot's clock starts at random within 199 days, and a reading over 10 minutes from it was taken for another boot's. These two were 143 s apart. That befalls one restart in 14,000, and an age could as well be minutes too high.
+
+No reading is below its clock's start, so a second is enough on that side. One can be too high by its question's wait, and by drift, which grows with the boot's age. So that side now allows a second and a quarter of that age, up to the 10 minutes.
+A piece that is wrongly doubted only comes again. By arithmetic, a piece that comes 2 s after the start is now mistaken in one restart in 4 million. A wider range of starts would add a byte to every piece, and was not built.

@@ -41,3 +41,12 @@ func TestALatePieceIsNotTakenAgain(t *testing.T) {
 	s.hears("1 missing", take(1, 0))
 	s.reads("")
 }
+
+func TestAPieceMustComeAgainThoughTheLastBootsClockWasNearThisOnes(t *testing.T) {
+	for apart, want := range map[time.Duration]string{0: "1 taken", 2 * time.Minute: "1 missing", -2 * time.Second: "1 missing"} {
+		s := newScript(t)
+		s.in.ClockStart = 24 * time.Hour
+		s.head.LeftAt = s.in.ClockStart + apart
+		s.hears(want, take(1, 0))
+	}
+}
