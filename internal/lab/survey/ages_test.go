@@ -11,12 +11,12 @@ import (
 // After their blackouts and restarts, links open behind queues of a second or more.
 func TestAgesAreRightOnSharedMedia(t *testing.T) {
 	long.Test(t)
-	for _, seed := range []uint64{830001, 830004, 830022, 830027} {
+	for seed, onTime := range map[uint64]bool{830001: false, 830004: true, 830022: false, 830027: true} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			p := NewPlan(seed, 60)
 			p.Media = true
-			if r := p.Play(1); r.Report == nil || r.Report.Harms[report.Wrong] > 0 {
+			if r := p.Play(1); r.Report == nil || r.Report.Harms[report.Wrong] > 0 || onTime && !r.Passed() {
 				t.Errorf("%s\n%+v", p, r.Problems)
 			}
 		})
