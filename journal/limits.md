@@ -196,3 +196,17 @@ An expired alert was delivered when it was repeated after both nodes of a town h
 | 34 | A list arrives twice after a restore | [Fixed](list-receipts.md) |
 | 35 | A forgotten key is `unknown` | An id with no record |
 | 36 | Erased conversations come back | Done alone. Its caps and the old `data/` are fixed. |
+
+## The 13 stops
+
+891f273 also listed 13 ways in which mail can stop, here in that order.
+
+| Stop | Was | Is |
+|---|---|---|
+| 1 | A member who lies | Still listed. Mail [gets past one that poses](posers-and-trails.md) as its destination, with exceptions. |
+| 2 | One letter waits while no friend can write | Still listed. The wait [prevents a double](bugs/four-late-seeds.md). That is an argument, and no cure was built. |
+| 3, 7 | A disk that takes no writes sends little | It [sends nothing](orphans.md), and the status says so. |
+| 4, 6, 9 | A quota, a damaged folder, a copy after a kill | [Fixed](waits-that-stay.md), but for waits that prevent a wrong answer |
+| 5 | A friend that cannot read its disk | [Fixed in part](bugs/rc2-friend-that-only-relays.md), and otherwise such a wait |
+| 8, 10, 11, 12 | A node stays closed | [Waits that stay](waits-that-stay.md#waits-that-stay), each with a remedy |
+| 13 | The first two releases | Still listed. [Its cost was measured](waits-that-stay.md#still-open), and nothing was built. |

@@ -16,6 +16,8 @@ So in the second, order (B5) and the arrival of that letter within 30 s (T4) can
 
 **Still open.** Those histories do not cover an alert whose letter is damaged while the later one has yet to leave (seed 77302269 of `--aim alerts`). That letter would need a number below the later one's, and a number is the mark of its record.
 Numbering the later letters again changes their ids, and after damage nobody knows whether they have left. Neither was built.
+Nor was a record that gives the letter a number just below the later one's. That mark may be another letter's, and the lost letter may have left under a different one, so it needs the model first.
+The seed shrinks to a cut link, five messages, and damage to half of the records. The later messages arrive, and the name ends as a true `expired`.
 
 **Still early.** A destination can forget no later verdict until the letter settles. So it is cancelled once that is crowded, or 10,000 have followed, or else mail would stop.
 Letters of an old image whose place is in doubt are cancelled as before. Their destination could still take them, and only a cancel prevents that. `TestALetterOfAnOldImageDoesNotFailBeforeItsDeadline` is expected to fail.
