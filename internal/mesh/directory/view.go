@@ -59,6 +59,9 @@ func (v *view) listLandmarks(now time.Duration) {
 	if v.heals.note(now, had, len(v.landmarks)); manyMore(had, len(v.landmarks)) { // a cut has healed, and the first link that is back should not take all that has waited
 		v.relay.Links.Redial(now)
 	}
+	if len(v.landmarks) > had && v.heals.latest.large() && !v.small() {
+		v.relay.Fields.Healing(now)
+	}
 }
 
 // Landmarks is the number of landmarks in reach.

@@ -100,6 +100,49 @@ func TestABetterWayToALandmarkWaitsForTheTickWhileProcessorsAreShort(t *testing.
 	}
 }
 
+func TestAHealGathersBetterWaysToLandmarksWhetherOrNotAPacketWaits(t *testing.T) {
+	for _, c := range []struct {
+		id               wire.ID
+		since            time.Duration
+		wanted, strained bool
+		haste            Haste
+	}{
+		{id: landmark, haste: Better},
+		{id: landmark, wanted: true, strained: true, haste: Better},
+		{id: landmark, wanted: true, haste: Quick},
+		{id: landmark, since: healLasts},
+		{id: small},
+	} {
+		table, level, now := relayed(c.id)
+		if table.Healing(now); c.strained {
+			table.Strained(now)
+		}
+		tell(table, now+c.since, 0, advert{id: c.id, level: level + 3*leap, wanted: c.wanted})
+		if told, haste := drain(table, 1); haste != c.haste {
+			t.Errorf("%+v: told %v with haste %d", c, told, haste)
+		}
+	}
+}
+
+func TestABetterWayThatCameBeforeTheHealShowedIsToldThen(t *testing.T) {
+	table, level, now := relayed(landmark)
+	tell(table, now, 0, advert{id: landmark, level: level + 3*leap})
+	table.Healing(now)
+	if told, haste := drain(table, 1); len(told) != 1 || haste != Better {
+		t.Errorf("told %v with haste %d", told, haste)
+	}
+}
+
+func TestANewLinkIsToldOfLandmarksFirst(t *testing.T) {
+	table := star(2)
+	table.Disconnect(0, 1)
+	tell(table, 0, 0, advert{id: small, level: Floor + 100*Neper}, advert{id: landmark, level: Top})
+	table.Connect(0, 1, NewCable(2*delayPerNeper, 1<<20), true)
+	if told, _ := drain(table, 1); len(told) != 2 || told[0].id != landmark {
+		t.Errorf("it was told %v", told)
+	}
+}
+
 func TestANewWayOrABusyFieldsSagDoesNotWaitForTheTick(t *testing.T) {
 	for name, change := range map[string]advert{"rise": {level: 2 * leap, wanted: true}, "sag": {level: -Neper / 2, sag: 1}} {
 		table, level, now := relayed(landmark)

@@ -23,6 +23,10 @@ const (
 	longBurst = 10
 	beat      = time.Second
 
+	// Better ways to landmarks have a quicker beat, which spreads a heal's mail over the links of the cut before its backlog leaves.
+	betterBeat      = 200 * time.Millisecond
+	betterGapPerLag = 20
+
 	// The gaps grow with lag, until the processors have time to spare for mail. From 0.1 s of it, little but the tick is left.
 	gapPerLag      = 60
 	leastGapPerLag = 6
@@ -115,6 +119,8 @@ func (t *teller) turn(now time.Duration, haste field.Haste, lag time.Duration, d
 	switch {
 	case haste&field.Urgent != 0:
 		return time.Duration(t.urgent).Truncate(urgentGap), onBeat // truncated, so that links share their alarms
+	case haste&(field.Quick|field.Better) == field.Better:
+		return (t.tellAt + max(betterBeat, betterGapPerLag*lag)).Round(betterBeat), true
 	case haste&field.Quick == 0:
 		return wire.Never, onBeat
 	}

@@ -28,6 +28,19 @@ func TestQuickBatchesAreFewAndTheLastWordStillArrives(t *testing.T) {
 	}
 }
 
+func TestBetterWaysShareABeatThatSlowsWithLag(t *testing.T) {
+	for lag, gap := range map[time.Duration]time.Duration{firstLag: betterBeat, shortOfTime: time.Second} {
+		last := teller{tellAt: time.Hour + 70*time.Millisecond}
+		at, _ := last.turn(last.tellAt, field.Better|field.Routine, lag, false)
+		if at%betterBeat != 0 || (at-last.tellAt-gap).Abs() > betterBeat/2 {
+			t.Errorf("with a lag of %v the next batch waits %v", lag, at-last.tellAt)
+		}
+		if at, _ := last.turn(last.tellAt, field.Better|field.Quick, lag, false); at > last.tellAt {
+			t.Errorf("with a lag of %v a better way holds up quick news", lag)
+		}
+	}
+}
+
 // The network loses a datagram in fifty, and no link repeats a lazy parcel.
 func TestLazyBatchesThatAreLostAreMadeGood(t *testing.T) {
 	n := newNetwork(2, [3]int{0, 1, 8000})

@@ -28,7 +28,7 @@ func (b batch) cause() string {
 	switch {
 	case b.rides:
 		return "ack or ping with adverts"
-	case b.haste&(field.Quick|field.Urgent) == 0:
+	case b.haste&(field.Quick|field.Urgent|field.Better) == 0:
 		return "adverts: routine"
 	case b.haste&field.Urgent != 0:
 		return "adverts: urgent"
