@@ -22,7 +22,7 @@ func Standing(r client.Recipient) string {
 	switch {
 	case r.Answer != "":
 		return "answered"
-	case r.Reached:
+	case r.Reached || r.State == client.Delivered: // a plain alert has only the state
 		return "not answered"
 	}
 	return "not reached"
