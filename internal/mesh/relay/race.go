@@ -87,7 +87,7 @@ func (ws *winners) beat(now time.Duration, p *Packet) bool {
 	if p.race&forked == 0 {
 		return false
 	}
-	sum := crc32.ChecksumIEEE(p.Payload) ^ uint32(p.To.ID)
+	sum := crc32.Update(uint32(p.From), crc32.IEEETable, p.Payload) ^ uint32(p.To.ID)
 	if slices.ContainsFunc(ws[:], func(w winner) bool { return w.sum == sum && now < w.until }) {
 		return true
 	}

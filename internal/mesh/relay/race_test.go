@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/mesh/field"
 	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // racecourse has two ways from node 1 to node 5, past anchors of node 6. The nearer anchor, 2, is on the slower way.
@@ -77,5 +78,20 @@ func TestNoRivalStartsWhileProcessorsLag(t *testing.T) {
 	}
 	if nodes := n.visits(&Packet{Kind: Signal, To: to}); !slices.Equal(nodes, []int{1, 2, 5, 6, 7, 8}) {
 		t.Errorf("it came to %v", nodes)
+	}
+}
+
+// Questions for a node's record are the same from every asker.
+func TestLikePacketsOfTwoSendersAreNotOneRace(t *testing.T) {
+	n, to := racecourse()
+	for _, from := range []wire.ID{100, 102} {
+		s, p := n.stations[0], &Packet{Kind: Directory, From: from, To: to, Payload: []byte{0, 0, 0, 1}}
+		p.far = s.goesFar(n.now, p)
+		s.takeAim(p)
+		s.admit(n.now, p)
+	}
+	n.run(time.Second)
+	if arrived := len(n.stations[6].host.(*catcher).got); arrived != 2 {
+		t.Errorf("%d have arrived", arrived)
 	}
 }
