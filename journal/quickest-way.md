@@ -42,7 +42,7 @@ At load 40, p99 went from 380 to 369, and at load 48, with races, it stayed at 4
 and 109 to 112 and 330 to 351 after. Those cores were shared with other work, and the later program has other changes too. A town that was half 891f273 broke no promise.
 
 **Races lost narrowly.** A far packet forked where the ways to its anchors part, and the first copy to reach a node went on. That takes 9 ms from a storm's tail, 13 from that of `social` and 28 from that of `front`.
-It costs 5 packets and 380 bytes a letter, and packets are what fills the processors in a hurricane. They are in 3794680, and were removed after it.
+It costs 5 packets and 380 bytes a letter, and packets are what fills the processors in a hurricane. They are in 3794680, and were removed after it. [A cheaper form](races.md) came back later.
 
 ## What else failed
 
