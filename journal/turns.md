@@ -40,7 +40,7 @@ The wait is in the outbox, which every route passes, and which knows what is urg
 With the backlog out of the way, adverts still filled the cores for 2.5 s. The fronts of all 44 landmarks took 12 quick batches a node. About 70 more followed, with an advert or two in each.
 One packet that waits marks a field as wanted, the mark travels with its adverts, and every better way is then told at once to everyone. A cut's links return one by one, the radios first, so there are many.
 
-These runs have a split and its heal alone.
+These runs have a split and its heal alone. They have too little mail to show what no leaps cost: see [the first links back](first-links-back.md).
 
 | Two seeds | Letters over 1 s | Packets a node in 8 s |
 |---|---|---|
