@@ -35,7 +35,7 @@ These are real processes on a heavily shared machine. Three networks of 86 ran s
 | **Also, the timer slack is inherited, and a `data/` that is no mount is not searched for a token** | 57, 163, 85 | 38, 83, 54 |
 
 The last step is within the noise. Setting the slack of all threads took 1.6 ms of a start, in `sched_yield`. Only the lab hands the slack down so far.
-With 240 of 250 nodes restarting on six cores, in alternate runs, 104 and 155 of 547 became 87 and 96. A third pair has only its new half, 70, since the old build's run was cut off by a time limit.
+With 240 of 250 nodes restarting on six cores, in alternate runs, 104 and 155 of 547 became 87 and 96. A third pair has only its new half, 70, since the old build's run was cut off by a time limit. It had refused 552 offers by then. That was not traced; the shared disk may have stalled.
 
 ## What gained too little
 
@@ -74,7 +74,7 @@ The real run's last such letter came after 26 s, so 7% was not worth that slack.
 
 ## The slowest machine
 
-Its nodes took up to 15 s or more to read their stores. After 5 s a node relays without its store and refuses calls about mail, which explains 69 of the 72 refusals in those 30 s. Its readers then ask again as before, and it opens its links twice.
+Its nodes took up to 15 s or more to read their stores. After 5 s a node relays without its store and refuses calls about mail, which is the likely cause of 69 of the 72 refusals in those 30 s. Its readers then ask again as before, and it opens its links twice.
 Letting polls wait there too, or waiting longer before relaying, would delay the answer or the relaying of a node whose disk hangs. Both were tried with 86 nodes on one core, where nearly every letter was slow either way. That showed nothing, and neither is built.
 
 ## Where the processor time goes now
