@@ -117,3 +117,9 @@ The aim is still missed. The turns freed the mail that stays on one side. What c
 - **Cause:** an agent fetched one packet of each group's arrivals every 4 s. After the heal it was far behind, and passed on a gap with each packet. Its followers polled only once they had reached the last arrival, which they never did.
 - **Fix (8c1167d):** a follower polls at each gap, and an agent asks again at once while answers are full. They were not measured apart.
 - **Check:** the same weather in the simulator with `--groups 4`, and only the rows from around the blackout. At 9,000 nodes, 40 violations became none, and at 4,000 one did. At 1,500 the fault does not show. No real run has had the fix.
+
+### The third run
+
+**The questions:** on a new seed, does the hurricane of 40,000 real processes now have no violation, and a p99 under a second? The fix of the late outcomes has only been simulated.
+So has the heal's: the real one queued 400 to 1,100 packets on a few of its 191 links, which no run on one machine has shown. And the restart's fix is for a cost that the simulator does not charge at all.
+The target names this size and 40 processes to a core, so it takes the same 1,000 cores. The seed is 970001, the machines' faults are as before, and the nodes get 130 s to settle.
