@@ -9,16 +9,6 @@ import (
 	"harborline.example/voltmesh/internal/long"
 )
 
-// senderAndHome are friends. The office runs, and may send bulletins.
-func senderAndHome(t *testing.T) (office, home *member) {
-	authority := newAuthority(t)
-	office, home = enroll(authority, "office"), enroll(authority, "home")
-	befriend(office, home)
-	office.do("announce", authority.do("network", "allow", "office", "--bulletins"))
-	office.start()
-	return office, home
-}
-
 func (m *member) startWithSlowBulletins(eachSave string) {
 	m.start("strace", "-D", "-f", "-qq", "-o", os.DevNull, "-P", filepath.Join(m.dir, folder.BulletinsFile),
 		"-e", "trace=/rename", "-e", "inject=/rename:delay_enter="+eachSave)

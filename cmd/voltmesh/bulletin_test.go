@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,16 @@ func (m *member) expectBulletins(texts ...string) {
 		page, err := m.api.Bulletins(m.t.Context(), "", 0)
 		return err == nil && slices.EqualFunc(page.Bulletins, texts, func(b client.Bulletin, text string) bool { return string(b.Body) == text })
 	})
+}
+
+// senderAndHome are friends. The office runs, and may send bulletins.
+func senderAndHome(t *testing.T) (office, home *member) {
+	authority := newAuthority(t)
+	office, home = enroll(authority, "office"), enroll(authority, "home")
+	befriend(office, home)
+	office.do("announce", authority.do("network", "allow", "office", "--bulletins"))
+	office.start()
+	return office, home
 }
 
 func TestABulletinOutlivesItsSenderAndALostDisk(t *testing.T) {
@@ -91,6 +102,33 @@ func TestABulletinThatNoDiskCouldKeepIsRefused(t *testing.T) {
 	office.awaitLink(home)
 	office.do("bulletin", "kept by a friend")
 	home.expectBulletins("kept by a friend")
+}
+
+func TestARestoredSenderDoesNotDenyItsRight(t *testing.T) {
+	t.Parallel()
+	office, home := senderAndHome(t)
+	home.start()
+	id := office.do("bulletin", "leave the shore")
+	home.expectBulletins("leave the shore")
+	file, passphrase := filepath.Join(t.TempDir(), "backup"), passphraseFlag(t, "the right passphrase")
+	office.do("backup", file, passphrase)
+	home.kill()
+	office.kill()
+	check(t, os.RemoveAll(office.dir))
+	office.do("restore", file, passphrase)
+	for range 2 {
+		office.start()
+		err := office.api.WithdrawBulletin(t.Context(), id)
+		if refusal, is := errors.AsType[*client.Error](err); !is || refusal.Code != "catching_up" {
+			t.Errorf("with no friend in reach it says %v", err)
+		}
+		office.kill()
+	}
+	office.start()
+	home.start()
+	office.expectBulletins("leave the shore")
+	office.do("bulletin", "go to the school", "--replace", id)
+	home.expectBulletins("go to the school")
 }
 
 func TestBulletinsInABrowser(t *testing.T) {

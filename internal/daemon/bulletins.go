@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,6 +24,7 @@ const savePatience = 2 * time.Second
 // bulletins keep the core's board through a change of core, a boot and a restart.
 type bulletins struct {
 	saved   []byte // by the boot before
+	absent  bool   // a boot found none saved, not even a permit
 	permits []identity.Permit
 	growth  growth
 	unsaved chan struct{}
@@ -75,6 +77,7 @@ func (d *daemon) savedBulletins() []byte {
 func (d *daemon) loadBulletins(now time.Duration, saved []byte) {
 	board := d.core.Bulletins()
 	board.Load(now, time.Now(), saved)
+	d.bulletins.absent = d.bulletins.absent || board.Empty()
 	d.permit(now, d.bulletins.permits)
 	board.Changed = d.bulletins.changed
 }
@@ -107,6 +110,16 @@ func (d *daemon) saveBulletinsSoon() error {
 	}
 }
 
+// unlessForgotten puts off a refusal that friends may yet prove wrong, as after a restore. It needs the mutex.
+func (d *daemon) unlessForgotten(refusal error) error {
+	if d.bulletins.absent && (errors.Is(refusal, bulletin.ErrNotAllowed) || errors.Is(refusal, bulletin.ErrNoSuch)) {
+		if closed := d.core.Status().Mail.Closed; closed != nil && closed.Behind {
+			return closed
+		}
+	}
+	return refusal
+}
+
 // issue makes a change to this node's own bulletins, unless neither its disk nor a friend could take that.
 func (d *daemon) issue(change func(*bulletin.Board, time.Duration) error) (err error) {
 	alone := false
@@ -118,7 +131,7 @@ func (d *daemon) issue(change func(*bulletin.Board, time.Duration) error) (err e
 			return fmt.Errorf("%w, and no friend is in reach: %v", mail.ErrDiskFull, err)
 		}
 	}
-	if !d.event(func(now time.Duration) { err = change(d.core.Bulletins(), now) }) {
+	if !d.event(func(now time.Duration) { err = d.unlessForgotten(change(d.core.Bulletins(), now)) }) {
 		return api.ErrStopping
 	} else if err != nil {
 		return err
