@@ -54,6 +54,7 @@ These have a split of 70 s, `--groups 4 --nodes-per-core 40 --strain 1.7`, and a
 | Slowest resume, s | 15.3; 15.2 | 14.6; 14.7 | 14.6; 14.6 |
 
 Three whole hurricanes of 2,000 at a strain of 4.5 had 79 letters over a second at the heal before, and 70 after. At the restart they had 187 and 191, and in the blackout 137 and 133.
+A whole hurricane of 5,000, with only the mail across the split and seven times as much, went from a p99 of 6,779 ms to 2,213, with other changes too.
 No run had a violation. A run at load 40 gave the same p50 and p99. **No real run has had the change.**
 
 ## Where the time goes
