@@ -21,6 +21,9 @@ func (q *Request) encode() []byte {
 		b = d.Append(b)
 	}
 	if q.LeftAt != 0 {
+		b = (&Request{LeftAt: q.LeftAt}).AppendTail(b)
+	}
+	if q.Stamp != 0 {
 		b = q.AppendTail(b)
 	}
 	return b
@@ -114,6 +117,7 @@ func FuzzDatagrams(f *testing.F) {
 	f.Add(largestRequest.encode())
 	f.Add(someAnswer.encode())
 	f.Add(withDrafts.encode())
+	f.Add((&Request{Stamp: 1 << 63}).encode())
 	f.Add(shortAnswer().encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if q, err := ParseRequest(b); err == nil {

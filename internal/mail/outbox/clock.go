@@ -13,9 +13,17 @@ const (
 
 // theirClock is what is known of a destination's clock. See [letter.Answer.Clock].
 type theirClock struct {
+	boot        uint64
 	least, most time.Duration // by which it can be ahead
 	at          time.Duration // when that was so
 	ahead       time.Duration // the best guess between those, or 0 if it does not say
+}
+
+// setBoot forgets what is known of another boot's clock.
+func (c *theirClock) setBoot(boot uint64) {
+	if c.boot != boot {
+		*c = theirClock{boot: boot}
+	}
 }
 
 // read takes a reading that was made between two moments. Those cannot tell whether the request was held up or its answer, but
@@ -27,7 +35,7 @@ func (c *theirClock) read(asked, madeAt, heard, reading time.Duration) {
 	}
 }
 
-// narrow keeps the closer of the old and new bounds, unless they are of different clocks.
+// narrow keeps the closer of the old and new bounds, unless they disagree, as when either end has been suspended.
 func (c *theirClock) narrow(now, least, most time.Duration) {
 	if drifted := (now - c.at) / drift; c.ahead != 0 && least <= c.most+drifted && c.least-drifted <= most {
 		least, most = max(least, c.least-drifted), min(most, c.most+drifted)
@@ -54,4 +62,12 @@ func (q *queue) leftAt(now time.Duration) time.Duration {
 		return now + q.theirClock.ahead
 	}
 	return 0
+}
+
+// tail is the end of a request that has a piece. 891f273 would skip a stamp.
+func (q *queue) tail(request letter.Request) []byte {
+	if q.current {
+		request.TieTo(q.theirClock.boot)
+	}
+	return request.AppendTail(nil)
 }

@@ -75,6 +75,7 @@ func (q *queue) hearAcks(now time.Duration, a *letter.Answer) (newest mark.Mark,
 	heard := func(its mark.Mark, leftAt time.Duration) {
 		newest, q.current = mark.Max(newest, its), a.Current
 		if q.to.earlier = !a.Current; a.Clock != 0 {
+			q.theirClock.setBoot(a.Boot)
 			q.theirClock.read(leftAt, a.MadeAt, now, a.Clock)
 		}
 	}

@@ -130,3 +130,11 @@ func TestAnAnswerThatFindsNoRouteLeavesOnceThereIsOne(t *testing.T) {
 		}
 	}
 }
+
+func TestADatagramNamesTheBootsOfBothEnds(t *testing.T) {
+	home, clinic := newDesk(1, "home"), newDesk(1, "clinic")
+	home.boot, clinic.boot = 5, 7
+	if clinic.take(home.seal(clinic, "hello", true)); len(clinic.got) != 1 || clinic.got[0].Boot != 5 || clinic.got[0].OwnBoot != 7 {
+		t.Fatalf("got %+v", clinic.got)
+	}
+}

@@ -1,0 +1,57 @@
+package mailbox
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mesh/post"
+)
+
+// The test answers for the destination, with the clock of a box that it then hands the piece to.
+func TestAPieceMustComeAgainThoughTheLastBootHadTheVerySameClock(t *testing.T) {
+	const lastBoot, thisBoot = 1 << 60, 1 << 50
+	for name, c := range map[string]struct {
+		answeredBy uint64
+		timedOut   bool
+		unread     int
+	}{
+		"this boot":                    {thisBoot, false, 1},
+		"the last boot":                {lastBoot, false, 0},
+		"this boot, and a timeout":     {thisBoot, true, 1},
+		"the last boot, and a timeout": {lastBoot, true, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			lastRequest := func() (post.Datagram, letter.Request) {
+				for _, p := range slices.Backward(r.sent) {
+					if q, err := letter.ParseRequest(p.Payload); err == nil && p.to == "far" {
+						return p.Datagram, q
+					}
+				}
+				t.Fatal("nothing was sent")
+				return post.Datagram{}, letter.Request{}
+			}
+			r.own.offer("far", 1, time.Hour)
+			r.run(10 * time.Millisecond)
+			_, question := lastRequest()
+			answer := letter.Answer{Current: true, Clock: r.pal.box.clockStart + r.now, Acks: []uint32{question.Serial}}
+			r.own.give(post.Datagram{From: "far", Class: post.Signal, Boot: c.answeredBy, Payload: answer.AppendHead(nil)})
+			r.run(10 * time.Millisecond)
+			piece, q := lastRequest()
+			for end := r.now + time.Minute; c.timedOut && q.Short && r.now < end; piece, q = lastRequest() {
+				r.run(10 * time.Millisecond)
+			}
+			if q.Short == c.timedOut || len(q.Items) != 1 || q.Items[0].Ask != letter.Take {
+				t.Fatalf("it sent %+v", q)
+			}
+			piece.OwnBoot = thisBoot
+			r.pal.give(piece)
+			r.run(10 * time.Millisecond)
+			if got := r.pal.box.Status(r.now).Unread; got != c.unread {
+				t.Errorf("%d letters were taken", got)
+			}
+		})
+	}
+}
