@@ -54,7 +54,11 @@ func (l *Link) Trouble() string {
 		return "the authority has given this node's name to two keys, and neither has it now: replace it once more"
 	}
 	if l.mismatch.until != 0 {
-		return fmt.Sprintf("it speaks protocol version %d, and this node version %d", l.mismatch.version, Version)
+		remedy := "ask its owner to upgrade it"
+		if l.mismatch.version > Version {
+			remedy = "upgrade this node"
+		}
+		return fmt.Sprintf("it speaks protocol version %d, and this node version %d, so no mail crosses this link: %s", l.mismatch.version, Version, remedy)
 	}
 	if l.twin.until != 0 {
 		return fmt.Sprintf("it seems to be cloned: another copy with the same key keeps dialling from %s; stop one of the two", l.twin.from)

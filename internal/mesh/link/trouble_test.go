@@ -15,7 +15,7 @@ func TestAnotherVersionIsNamedOnceAndNotAnswered(t *testing.T) {
 	listener.At(0).Configure(0, nil, 0)
 	p.ahead = func(f inFlight) { f.packet[0] = 7<<versionShift | f.packet[0]&^versionMask }
 	p.run(20 * time.Minute)
-	if trouble := listener.At(0).Trouble(); !strings.Contains(trouble, "version 7") || reports != 1 || listener.packets > 0 {
+	if trouble := listener.At(0).Trouble(); !strings.Contains(trouble, "version 7") || !strings.HasSuffix(trouble, "upgrade this node") || reports != 1 || listener.packets > 0 {
 		t.Fatalf("%d reports of %q, and %d replies", reports, trouble, listener.packets)
 	}
 	p.ahead = nil
@@ -35,7 +35,7 @@ func TestAnotherVersionCountsOnlyFromAFriendWhoIsDown(t *testing.T) {
 	}
 	p.loss = 1
 	e.Receive(0, 0, friend.address, old)
-	if !strings.Contains(e.At(0).Trouble(), "version 1") {
+	if trouble := e.At(0).Trouble(); !strings.Contains(trouble, "version 1") || !strings.HasSuffix(trouble, "ask its owner to upgrade it") {
 		t.Error("a packet from the friend's address was not noted")
 	}
 	p.run(versionMemory + time.Second)
