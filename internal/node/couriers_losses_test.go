@@ -102,6 +102,10 @@ func TestLimitUnmeasuredTimeAtACourier(t *testing.T) {
 
 func TestACarriedLetterHoldsUpNoOtherMailIfTheFriendsFailAsItIsTaken(t *testing.T) {
 	knownissue.Expect(t, "Mail waits if all of a node's friends stop writing just as it takes a letter")
+	(&reader{towns: friendsFailAsAPouchIsOpened(t)}).has("m1", "other")
+}
+
+func friendsFailAsAPouchIsOpened(t *testing.T) *towns {
 	w := twoTowns(t, 1, 2, 10_000)
 	w.CutPower("clinic")
 	w.entrusts(byCourier("m1", 0))
@@ -112,5 +116,5 @@ func TestACarriedLetterHoldsUpNoOtherMailIfTheFriendsFailAsItIsTaken(t *testing.
 	w.clinicsFriendsFail(true)
 	w.Run(resumption)
 	w.try("h1", labelled("clinic", "other", 0))
-	(&reader{towns: w}).has("m1", "other")
+	return w
 }

@@ -416,13 +416,35 @@ func TestALetterWhoseSenderCannotStoreItsReceiptHoldsUpNoOtherMail(t *testing.T)
 		if fails {
 			knownissue.Expect(t, "Mail waits if all of a node's friends stop writing just as it takes a letter")
 		}
-		w := twoTowns(t, 1, 2, 10_000)
-		w.write(0, "m1")
-		w.untilItLeaves()
-		w.clinicsFriendsFail(true)
-		w.SetDiskFailing("home", fails)
+		w := friendsFailAsALetterCrosses(t, fails)
+		(&reader{towns: w}).has("m1", "other")
+	})
+}
+
+func friendsFailAsALetterCrosses(t *testing.T, senderToo bool) *towns {
+	w := twoTowns(t, 1, 2, 10_000)
+	w.write(0, "m1")
+	w.untilItLeaves()
+	w.clinicsFriendsFail(true)
+	w.SetDiskFailing("home", senderToo)
+	w.Run(resumption)
+	w.try("h1", labelled("clinic", "other", 0))
+	return w
+}
+
+func TestTheStatusNamesTheFriendsThatAnEntryWaitsForAndOneIsEnough(t *testing.T) {
+	bothWays(t, "by courier", func(t *testing.T, carried bool) {
+		var w *towns
+		if carried {
+			w = friendsFailAsAPouchIsOpened(t)
+		} else {
+			w = friendsFailAsALetterCrosses(t, true)
+		}
 		w.Run(resumption)
-		w.try("h1", labelled("clinic", "other", 0))
+		if full := w.Node("clinic").Status().Mail.FullFriends; len(full) != 2 {
+			t.Errorf("the status names %v", full)
+		}
+		w.SetDiskFailing("c2", false)
 		(&reader{towns: w}).has("m1", "other")
 	})
 }

@@ -36,6 +36,8 @@ func TestAQuickSlice(t *testing.T) {
 		{"and no others", `without/(` + ofReceipts + `)`, true, 5},
 		{"shortcuts need their rules", `without/(draft-is-no-letter|rider-is-secret|unasked-only-in-first-term)|limit/unasked`, false, 4},
 		{"and hold with them", `without/(draft-is-no-letter|rider-is-secret|unasked-only-in-first-term)|ok/unasked`, true, 4},
+		{"an entry cannot be passed with the cursors that there are", `without/cursor-keeps-holes|ok/moved-entry-no-loss`, false, 2},
+		{"but could with holes", `without/cursor-keeps-holes`, true, 1},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand|late-blank)`, false, 5},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -54,5 +56,13 @@ func TestABrokenPromiseIsASurprise(t *testing.T) {
 	result, trace, expected := r.check(Options{Bits: 16, Limit: 1e5})
 	if expected || !strings.HasPrefix(result, twice) || len(trace) == 0 {
 		t.Fatal(result, trace, expected)
+	}
+}
+
+func TestAnEntryThatIsMovedCanBeHiddenFromAReader(t *testing.T) {
+	var out strings.Builder
+	checked, surprises := Check(&out, Options{Match: regexp.MustCompile("^limit/moved-entry$"), Limit: 3e5})
+	if checked != 1 || surprises > 0 || !strings.Contains(out.String(), readerSkips) {
+		t.Error(&out)
 	}
 }

@@ -98,6 +98,9 @@ func (m *model) listed(s *state) (entries set) {
 	if m.without(readWhenSafe) {
 		in = e.log
 	}
+	if m.passes {
+		in = e.withPassing(in)
+	}
 	in = e.records(in) &^ e.terms[e.term].hidden
 	for b := range e.nBatches {
 		if in.has(b) && e.batches[b].op == opTake {
@@ -114,6 +117,7 @@ type reader struct {
 	term   uint8 // in which it last read
 	before uint8 // at, as that began
 	joined bool  // the cursor was given out after the join
+	holes  set   // see pass.go
 
 	trail [maxTerms]uint8 // in late runs: at, for each term
 	named uint8           // and the letters that its cursor names
@@ -155,7 +159,7 @@ func (m *model) read() {
 	unread := m.listed(s)
 	for b := range e.nBatches {
 		twin := unread.has(b) && m.twin(s, passed&own, e.batches[b].letter) // the entry's second mark
-		if passed.has(b) || twin || m.hadAlias(e, r, b) || r.at != 0 && e.place(b) <= e.place(r.at-1) {
+		if passed.has(b) || twin || m.hadAlias(e, r, b) || r.at != 0 && e.place(b) <= e.place(r.at-1) && !r.holes.has(b) {
 			unread &^= 1 << b
 		}
 	}
@@ -176,6 +180,13 @@ func (m *model) read() {
 	n := m.begin()
 	if r.seen&(1<<m.id(s, l)) != 0 && !m.bothForgot(s, m.id(s, l)) {
 		m.breaks(readerTwice)
+	}
+	if m.passes { // two senders' letters have no order
+		m.stepTo(&r, b)
+		r.seen |= 1 << l
+		n.reader = r
+		m.finish("shows the reader letter", dst, -1, l, false)
+		return
 	}
 	// A mark excuses the order only of a letter that its sender has passed. All others can be kept in theirs.
 	if _, lapsed := s.ends[src].find(^set(0), opLapse, l); lapsed && m.recovered(b, m.listed(s)&^unread|passed) {

@@ -46,6 +46,7 @@ func (m *model) hasOldBlank(s *state, l uint8) bool {
 
 // witness lets the destination's next batch become safe with no friend.
 func (m *model) witness() {
+	m.pass()
 	e := &m.from.ends[dst]
 	b := e.first(e.log &^ m.safe(dst, e))
 	if !m.blanks || b == nothing || m.orphans && !m.mayActAlone(dst, e) {

@@ -118,6 +118,7 @@ const (
 	againWhenStored
 	waitToTakeAgain
 	carriedStaysUnsafe
+	cursorKeepsHoles
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
@@ -178,6 +179,8 @@ type run struct {
 	unnoticed  bool // a node may open on an old disk that nobody in reach exposed
 	amnesia    bool // a node and all its friends may lose its last term
 	bindToBoot bool // a design that lost: each boot has its own era
+	passes     bool // one that is not built: each letter is another sender's, and may pass an entry that has no receipt
+	moves      bool // and that entry is written again behind it, so that cursors need no holes
 	removed    rule
 	walks      int      // if not 0, so many random runs stand in for the search
 	only       []string // the promises to check, if not all
@@ -246,6 +249,8 @@ func frees(r *run)       { r.acks, r.frees = true, true }
 func forgetful(r *run)   { r.cursor, r.forgetful = true, true }
 func fullCursor(r *run)  { r.cursor, r.fullCursor = true, true }
 func overdue(r *run)     { r.overdue = true }
+func passes(r *run)      { blanks(r); r.cursor, r.passes = true, true }
+func moves(r *run)       { passes(r); r.moves = true }
 func fails(r *run)       { r.fails = true }
 
 func trims(n uint8) func(*run)           { return func(r *run) { r.trims = n } }
@@ -255,6 +260,9 @@ func only(promises ...string) func(*run) { return func(r *run) { r.only = promis
 
 // truthful is the promises that receipts must keep. A lost disk may take what they made safe, and a lost last is not modelled.
 var truthful = only(twice, outOfOrder, falseExpired, falseDelivered, deliveredGone, readerTwice, readerOrder, resultUndone)
+
+// inAnyOrder is those for letters of different senders.
+var inAnyOrder = only(twice, falseExpired, falseDelivered, deliveredGone, readerTwice, readerSkips, resultUndone)
 
 // marked is the promises that a reader keeps when a node opens without its disk.
 var marked = only(readerHidden, readerTwice, readerOrder, needlessMark)
