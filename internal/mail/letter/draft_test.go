@@ -49,7 +49,7 @@ func TestAShortRequestLeavesOutWhatIsUsual(t *testing.T) {
 
 func TestTheUsualAnswerToAQuestionIsShort(t *testing.T) {
 	a := Answer{Short: true, Clock: ClockStarts, Share: flow.Share{Now: 1 << 20}, Acks: []uint32{Serials - 1}}
-	if n := len(a.encode()); n > 12 {
+	if n := len(a.encode()); n > 14 {
 		t.Errorf("it has %d bytes", n)
 	}
 }

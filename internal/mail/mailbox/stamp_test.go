@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
 )
@@ -24,23 +25,14 @@ func TestAPieceMustComeAgainThoughTheLastBootHadTheVerySameClock(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			lastRequest := func() (post.Datagram, letter.Request) {
-				for _, p := range slices.Backward(r.sent) {
-					if q, err := letter.ParseRequest(p.Payload); err == nil && p.to == "far" {
-						return p.Datagram, q
-					}
-				}
-				t.Fatal("nothing was sent")
-				return post.Datagram{}, letter.Request{}
-			}
 			r.own.offer("far", 1, time.Hour)
 			r.run(10 * time.Millisecond)
-			_, question := lastRequest()
+			_, question := r.lastRequest()
 			answer := letter.Answer{Current: true, Clock: r.pal.box.clockStart + r.now, Acks: []uint32{question.Serial}}
 			r.own.give(post.Datagram{From: "far", Class: post.Signal, Boot: c.answeredBy, Payload: answer.AppendHead(nil)})
 			r.run(10 * time.Millisecond)
-			piece, q := lastRequest()
-			for end := r.now + time.Minute; c.timedOut && q.Short && r.now < end; piece, q = lastRequest() {
+			piece, q := r.lastRequest()
+			for end := r.now + time.Minute; c.timedOut && q.Short && r.now < end; piece, q = r.lastRequest() {
 				r.run(10 * time.Millisecond)
 			}
 			if q.Short == c.timedOut || len(q.Items) != 1 || q.Items[0].Ask != letter.Take {
@@ -54,4 +46,44 @@ func TestAPieceMustComeAgainThoughTheLastBootHadTheVerySameClock(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnAnswerToTheLastBootLetsNoPieceLeaveThoughTheSerialsAreTheSame(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		r := newRig(t)
+		first := r.own.box.outbox.Serial
+		r.own.offer("far", 1, time.Hour)
+		r.run(10 * time.Millisecond)
+		question, asked := r.lastRequest()
+		question.Boot = 1 << 60
+		r.cut = true
+		r.pal.give(question)
+		answer := r.sent[len(r.sent)-1].Datagram
+		r.run(0)
+		answer.From, answer.OwnBoot, r.cut = "far", question.Boot, false
+		if restarts {
+			r.own.boot(r.own.Memory, disk.Origin{})
+			r.own.box.serial, answer.OwnBoot = first, 1<<50
+			r.run(100 * time.Millisecond)
+		}
+		if _, q := r.lastRequest(); q.Serial != asked.Serial {
+			t.Fatalf("it asked with %d, and then with %d", asked.Serial, q.Serial)
+		}
+		r.own.give(answer)
+		r.run(10 * time.Millisecond)
+		if _, q := r.lastRequest(); (len(q.Items) == 0) != restarts {
+			t.Errorf("restart %t: it sent %+v", restarts, q)
+		}
+	}
+}
+
+// lastRequest is of those to the name "far".
+func (r *rig) lastRequest() (post.Datagram, letter.Request) {
+	for _, p := range slices.Backward(r.sent) {
+		if q, err := letter.ParseRequest(p.Payload); err == nil && p.to == "far" {
+			return p.Datagram, q
+		}
+	}
+	r.t.Fatal("nothing was sent")
+	return post.Datagram{}, letter.Request{}
 }
