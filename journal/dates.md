@@ -107,3 +107,32 @@ Each boot's clock starts at random within 199 days, and a reading over 10 minute
 
 No reading is below its clock's start, so a second is enough on that side. One can be too high by its question's wait, and by drift, which grows with the boot's age. So that side now allows a second and a quarter of that age, up to the 10 minutes.
 A piece that is wrongly doubted only comes again. By arithmetic, a piece that comes 2 s after the start is now mistaken in one restart in 4 million. A wider range of starts would add a byte to every piece, and was not built.
+
+### Naming the boot
+
+Rarer was not enough. Every datagram already has its sender's boot in its header, as 64 random bits. So a sender knows whose clock it has read, and only the way back costs bytes.
+
+**A piece's reading has the boot added to it,** in eight bytes. That is one byte more than the plain reading with its framing. Any other boot subtracts its own number, and gets a time at random among 2^64 ms.
+A piece that is repeated after a timeout must be readable by 891f273, and is the likeliest to meet a new boot. It has both forms, for ten bytes more. The first draft had only the short form, and its review proposed only the plain one there.
+The sender also forgets its bounds when the boot changes. It had guessed that from their distance.
+
+**The sender made the same guess about its own boots.** Its serials start at random among 2^21, and an answer to its last boot passed if the serial matched. With that forced, an answer that was 5 s old put 5 s on the piece's way.
+An answer's first serial now has 19 bits of the asker's boot with it, for two bytes more, or five in the long form.
+
+| A datagram that crosses a restart is mistaken, by arithmetic | Before | Now |
+|---|---|---|
+| A piece, 2 s after the start | 1 in 4 million | 1 in 2^52 |
+| A piece, an hour after | 1 in 4,000 | 1 in 2^42 |
+| An answer, for each serial | 1 in 2 million | 1 in 2^40 |
+
+With an end on 891f273 the first column still applies. `stamp_test.go` in mailbox forces both coincidences, and each test fails without its rule.
+Search seeds 971000000 to 971001999 had no loss or wrong answer, and the same eight were late with and without the change.
+
+| Not taken | Why |
+|---|---|
+| Count boots on the disk | An image, a lost disk or a boot that cannot write repeats the count. |
+| Doubt a sender that this boot has not told its clock | The first old piece gets it told, and the second then passes. |
+| Have the seal cover the receiver's boot | It gives all 64 bits for no byte. But a piece for the last boot then does not open, so it costs a timeout and not a round trip. For answers that would do no harm. It was not tried. |
+
+Three more numbers tell boots apart, and were left: a mark's boot with 31 bits, and a keeper's life and a courier's serial, which are 32 bits wide. The first two are stored.
+A link guesses its friend's restart from the clock's distance, but keeps only what lies within the new reading. So a wrong guess costs at most that round trip.

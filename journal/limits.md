@@ -204,9 +204,9 @@ An expired alert was delivered when it was repeated after both nodes of a town h
 | Stop | Was | Is |
 |---|---|---|
 | 1 | A member who lies | Still listed. Mail [gets past one that poses](posers-and-trails.md) as its destination, with exceptions. |
-| 2 | One letter waits while no friend can write | Still listed. The wait [prevents a double](bugs/four-late-seeds.md). That is an argument, and no cure was built. |
+| 2 | One letter waits while no friend can write | Still listed. [The model](waits-that-stay.md#an-entry-that-no-other-disk-knows-of) shows that the wait prevents a double or a hidden letter, unless cursors are redesigned. The status names the remedy. |
 | 3, 7 | A disk that takes no writes sends little | It [sends nothing](orphans.md), and the status says so. |
 | 4, 6, 9 | A quota, a damaged folder, a copy after a kill | [Fixed](waits-that-stay.md), but for waits that prevent a wrong answer |
 | 5 | A friend that cannot read its disk | [Fixed in part](bugs/rc2-friend-that-only-relays.md), and otherwise such a wait |
 | 8, 10, 11, 12 | A node stays closed | [Waits that stay](waits-that-stay.md#waits-that-stay), each with a remedy |
-| 13 | The first two releases | Still listed. [Its cost was measured](waits-that-stay.md#still-open), and nothing was built. |
+| 13 | The first two releases | Still listed. [No middle release links to both](waits-that-stay.md#still-open), and no bridge was built. The status names the remedy. |

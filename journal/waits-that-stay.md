@@ -37,7 +37,32 @@ In each row the node sees the same in both histories.
 
 The second row was first taken for needless. Its test deleted both signs and expected five letters, and got four. The fifth was the one that the wait protects.
 
+## An entry that no other disk knows of
+
+All of a node's friends stop writing as it takes a letter, and the sender cannot store a receipt. Other senders' mail then waits behind that entry. Four ways round it went into the model (`pass.go`), where two letters stand for two senders.
+
+| Way | Run | Result |
+|---|---|---|
+| Show it with no copy | `without/take-only-with-blank`, which was there | After a lost disk it is taken twice. |
+| Let later entries pass | `without/cursor-keeps-holes` | A cursor moves past it, and a friend then stores it. It is `delivered`, and that reader never gets it. No disk is lost. |
+| And write it again behind them | `limit/moved-entry` | That holds with no loss. An older disk brings it back in its first place, behind the cursor, with the same result. |
+| Let them pass, and have each cursor name the entries that it stepped over | The second run with `--restore`, and `ok/passes-2-friends` | It holds with one lost disk, in 216,112 and 10,056,866 states. Acknowledgements, trims and forks were not tried. |
+
+So today's cursors need the wait, but it is no limit, and stays listed. The last way was not built, as it is not small. A cursor, a stored acknowledgement and the log's Safe level each cover a stretch with no gaps, and all would need holes.
+The warning `one_copy` names the friends, and says to mend a disk or add a friend. `TestTheStatusNamesTheFriendsThatAnEntryWaitsForAndOneIsEnough` shows that it has their names in both known cases, and that one mended disk ends the wait.
+
 ## Still open
 
 Nodes on e73af8b or 245135b have no link to this version. They drop every packet of another version, so the new node would have to speak theirs.
 Their links, relaying, fields and directories are 6,677 and 8,379 lines. That was measured, and nothing was built: it would put two more meshes into the node for one day of a town's life.
+
+**No middle release helps.** Two real processes were set up on an old release, and one was upgraded. That was done from e73af8b to each of the four later versions, and from 245135b to each of three, with either end first.
+In all 14 trials the link was still down after 25 s. In all 14 the waiting letter had arrived 12 s after the second upgrade. The wire versions are 1, 2 and then 3, and each release speaks one, so a step only adds a gap.
+
+| The status on | Says of that friend |
+|---|---|
+| e73af8b | Only `down`. It drops such packets unread, so no newer node can tell it more. |
+| 245135b, 843aa44, 891f273 | The two version numbers |
+| This version | Those, that no mail crosses the link, and which end to upgrade |
+
+**A bridge** cannot be a relay that translates, since letters are sealed between their ends. A gateway of two nodes that reads mail and offers it again would change the sender's name, see the body, and call a letter `delivered` when only the gateway had it. Neither was built.

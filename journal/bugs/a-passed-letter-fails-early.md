@@ -18,6 +18,7 @@ So in the second, order (B5) and the arrival of that letter within 30 s (T4) can
 Numbering the later letters again changes their ids, and after damage nobody knows whether they have left. Neither was built.
 Nor was a record that gives the letter a number just below the later one's. That mark may be another letter's, and the lost letter may have left under a different one, so it needs the model first.
 The seed shrinks to a cut link, five messages, and damage to half of the records. The later messages arrive, and the name ends as a true `expired`.
+The one small rule, to send the letter all the same, was tried on that seed. It then arrives after a later message, which is a wrong answer.
 
 **Still early.** A destination can forget no later verdict until the letter settles. So it is cancelled once that is crowded, or 10,000 have followed, or else mail would stop.
 Letters of an old image whose place is in doubt are cancelled as before. Their destination could still take them, and only a cancel prevents that. `TestALetterOfAnOldImageDoesNotFailBeforeItsDeadline` is expected to fail.

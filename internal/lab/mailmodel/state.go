@@ -2,7 +2,7 @@
 //
 // state.go has the state, log.go the rules for logs, friends and catching up, mail.go those for letters,
 // era.go those for asking first, overlap.go those that shorten or skip that, blind.go those for a catch-up that cannot tell what it lacks, fork.go those for two branches and for cursors, trim.go those for trimming, late.go those for a disk that is mounted late,
-// bar.go those for the end of an alert, outrun.go those for a letter that a later one has passed, judge.go the promises, rules.go what a run can vary, runs.go the systems that are checked, and search.go the search.
+// bar.go those for the end of an alert, outrun.go those for a letter that a later one has passed, pass.go some that are not built, judge.go the promises, rules.go what a run can vary, runs.go the systems that are checked, and search.go the search.
 //
 // The network is not a queue. Whatever was ever sent may arrive at any later time, any number of times, or never.
 // That covers loss, repeats, late packets, pauses, cuts, and every choice and change of keepers.
