@@ -14,7 +14,7 @@ The last round played all 36 cases at that commit on a new seed, with 93,612 mes
 | [The eight promises](../docs/promises.md), true and final states, ages, keys, batches, alerts and cursors | Kills, pauses, cuts, one-way cuts, splits, power cuts, overload, wrong clocks, and full, frozen and read-only disks | Held, but late on a slow radio |
 | One lost disk loses nothing and gives no wrong answer | `data/` wiped, damaged or copied back; catch-ups interrupted; a folder restored from its backup; each node wiped in turn; a friend off meanwhile | Held |
 | [Couriers](../docs/couriers.md) take mail in 35 s, and bring it and its receipt in 30 s, once and in order | Homes that are never on together; couriers that lose power or a disk; a wiped destination | Held |
-| [Bulletins](../docs/bulletins.md) need the right, reach all, come once and in order, end when they should, stay ended, and outlast power cuts | Sent, repeated, replaced and withdrawn through the same faults, while one sender loses its right | **Three bugs,** two mended |
+| [Bulletins](../docs/bulletins.md) need the right, reach all, come once and in order, end when they should, stay ended, and outlast power cuts | Sent, repeated, replaced and withdrawn through the same faults, while one sender loses its right | **Three bugs,** mended |
 | A roll call counts each name's latest choice, also once it is freed or the disk is lost | Up to three answers from each home, in any letter case. Some were no choice, or ran out. | Held |
 | [People](../docs/people.md) have their own mail, outbox, outcomes and keys. Mail for nobody goes to the owner, with one notice. | Two people at each node with their own tokens, one using the owner's keys; forbidden calls; a revoked token; full inboxes | Held |
 | Each named reader and each forward gets everything | Two readers, with and without cursors, and a webhook that fails | Held |
@@ -33,7 +33,8 @@ Each mended bug's failing cases were played again on its fix, with the same seed
   The id came from the signature, which covers the time, so every cursor took it for new. That turned up once under load, and a frozen file system repeats it at will. A repeat now has the same id.
 - **A spare radio beat a working wire** (2ea4973). Ways were compared by round trip alone. With no fault, two friends kept to 9,600 bit/s beside 100 Mbit/s that took 150 ms each way.
   One link left working UDP for a radio. The test's modem takes no time to key up, which favours it. A link now leaves a radio for any sound wire.
-- **A restored node said that it may not send bulletins** (b4a163f, not mended by then). It had the right, but its permit had yet to come back from a friend. The 403 came 0.13 s after its start, and told the owner to go to the authority.
+- **A restored node said that it may not send bulletins** (b4a163f). It had the right, but its permit had yet to come back from a friend. The 403 came 0.13 s after its start, and told the owner to go to the authority.
+  Since afb467b it answers 503. The same seed holds at cf4f737, but no bulletin met that moment, so this check has not shown the fix at work.
 - **Three nodes on one channel of 9,600 bit/s were late,** with a fault every 5 s. Eight letters in two runs settled up to 37 s after the last fault, and on most runs a few calls had no answer in 25 s.
   A second play logged the air: the channel was full for 35 s after the faults. No answer was wrong. This is among the [known issues](../docs/known-issues.md).
 - **The manual lacked a limit.** A person's urgent letter of over 12 kB gets 400. It now says so.
