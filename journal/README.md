@@ -57,6 +57,10 @@ Each file here is one design decision: the problem, every option with its number
 - [Why a packet costs three times its floor](cost-of-a-wake-up.md)
 - [A heal on short processors](turns.md)
 - [Simulating 200,000 nodes](two-hundred-thousand.md)
+- [The first links back](first-links-back.md)
+- [Forty starts on one core](mass-restart.md)
+- [Races again, and four small faults](races.md)
+- [The wait's last accounts](wait-accounts.md)
 
 ## Links
 
@@ -142,3 +146,8 @@ Each file here is one design decision: the problem, every option with its number
 - [First use of people and couriers](first-use-of-people-and-couriers.md)
 - [The clients' record of the faster mail](record-of-the-faster-mail.md)
 - [The clients' record of escorts, dates and turns](record-of-escorts-and-dates.md)
+- [The last record of what clients sent and got](last-record.md)
+- [The last second reading](last-second-reading.md)
+- [Last use of the features](last-use-of-the-features.md)
+- [What earns its place](what-earns-its-place.md)
+- [The manual](the-manual.md)

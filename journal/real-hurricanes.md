@@ -123,3 +123,23 @@ The aim is still missed. The turns freed the mail that stays on one side. What c
 **The questions:** on a new seed, does the hurricane of 40,000 real processes now have no violation, and a p99 under a second? The fix of the late outcomes has only been simulated.
 So has the heal's: the real one queued 400 to 1,100 packets on a few of its 191 links, which no run on one machine has shown. And the restart's fix is for a cost that the simulator does not charge at all.
 The target names this size and 40 processes to a core, so it takes the same 1,000 cores. The seed is 970001, the machines' faults are as before, and the nodes get 130 s to settle.
+
+**It passes.** It ran once, at fb58696, and took 192 core-hours.
+
+| | dfb38b9, seed 820001 | fb58696, seed 970001 |
+|---|---|---|
+| Violations | 389 | **0** |
+| p50 and p99, ms | 193; 1,162 | 186; **783** |
+| Refused | 80 | 1 |
+| Over 1 s in the heal's first 10 s: across the split; on one side | 3,500; 1,000 | 980; 320 |
+| Over 1 s at the restart | 3,700 | 3,100 |
+| Slowest resume, s; p99 of the backlog | 27.3; 16.5 | 19.5; 16.8 |
+| A node's ms a second; cores busy in the worst 20 s | 4.1; 57% | 3.6; 48% |
+| Largest process, MiB; routing state, KiB | 24; 136 | 22; 96 |
+| Settled | not in 98 s | in 67 s |
+
+- **The heal** has most of the gain, and by about the share that [the simulator gave](first-links-back.md). Nine tenths of its slow letters are now offered in its first 2 s.
+- **The restart gained nothing that can be shown.** The second run had one overloaded machine with about 650 of those letters, and this run had none. So [the waiting polls](mass-restart.md), which halved them on one machine, did not carry over.
+  These 10 s are now the worst, with a p99 of 4,666 ms. About 980 offers in them took over a second to be accepted, while 40 nodes started on each core.
+- **The seed and the machines differ too,** so not all of the gain is the code's. That machine cost the second run about 1,300 slow letters in all. As many more here would still be under the 8,533 that may take over a second.
+- In the other windows p99 is 630 to 740, but for the blackout's (1,171), the split's (890) and the heal's (1,666).
