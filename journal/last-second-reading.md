@@ -1,6 +1,6 @@
 # The last second reading
 
-A model that wrote none of them read the changes to code, tests and judges from d574af7 to b6b38d6, and the judge of [the last record](last-record.md).
+A model that wrote none of them read the changes to code, tests and judges from d574af7 to 9ec07b1, and the judge of [the last record](last-record.md).
 
 ## Faults
 
@@ -27,10 +27,13 @@ For the last, the permit could have gone into the backup, but a backup may be ol
 | The record excuses a low age across 891f273 | It is narrower than before. |
 | It excuses an early failure at a full inbox | **No.** Three planted histories passed: a failure 0.2 s after the offer, if a notice had waited minutes earlier; one 270 s after the inbox had emptied; and a notice lost to an inbox that was full for 0.3 s. All three fail now. |
 | It excuses `unknown` after a restore, and two trips by courier | **No,** by reading. The first covered a letter that had been read, and the second a sender that was back. Both were narrowed. |
+| It lets a long poll wait out a start | Nearly. Any 503 within 10 s of any fault restarts the poll's 2 s. The two records that needed this also hold when only a start's 503 does. |
+| It lets a restored sender of bulletins answer 503 | Yes, by reading. That ends once the node takes mail, and a 403 still fails. |
 
 ## Gains that come from the lab
 
-No client or generator of the lab changed, and no judge but for that patience. Two gains of [a mass restart](mass-restart.md) still depend on the lab.
+No client or generator of the lab changed, and no judge but for that patience. The lab's summary now gives the slowest resume without mail that had under 30 s left, so compare releases by the report's `resume_max_s` or `resume_max_timely_s`, which are unchanged.
+Two gains of [a mass restart](mass-restart.md) still depend on the lab.
 
 - **Long polls wait for a start.** The load that this removes came from the lab's readers, which ask again after 50 ms although `Retry-After` says 1 s. Clients that obey it would gain less, which was not measured.
   No program that follows the docs of 891f273 is broken: within its `wait` it gets either an ordinary answer or the same 503.
