@@ -11,9 +11,10 @@ Each has a test that failed before its fix.
 | A node showed a bulletin, crashed, and had none until a friend was in reach. | Reads did not wait for the save. | They do, also for a withdrawal. A disk that hangs holds a change up for 2 s, and one that fails does not. Spreading never waits. |
 | A plain alert's CSV called delivered names "not reached". | That column had come to go by a field that only roll calls have. | It also goes by the state. |
 | Of two far senders who asked for one node's record within 100 ms, one was dropped. | [A race](races.md) was known by its payload and destination, and those questions have the same bytes. | The sender counts too. |
-| A restored node answered 403 to a bulletin that it had the right to send. The last record found this. | Its permit comes back from friends. | A node that began with no permit answers 503, in place of 403 or 404, while it is behind. |
+| A restored node answered 403 to a bulletin that it had the right to send. The last record found this. | Its permit comes back from friends. | It answers 503, in place of 403 or 404, until it has caught up. |
 
 For the last, the permit could have gone into the backup, but a backup may be older than the right. The first fix asked whether the file of bulletins was missing. That failed after a second start, since a lone node writes the file to try its disk.
+The second asked whether it had no permit. Another model showed that to fail once some other sender's had come back. The rule now goes by the restore, which the log remembers.
 
 ## Changed checks
 

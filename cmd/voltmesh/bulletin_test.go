@@ -106,7 +106,11 @@ func TestABulletinThatNoDiskCouldKeepIsRefused(t *testing.T) {
 
 func TestARestoredSenderDoesNotDenyItsRight(t *testing.T) {
 	t.Parallel()
-	office, home := senderAndHome(t)
+	authority := newAuthority(t)
+	office, home := enroll(authority, "office"), enroll(authority, "home")
+	befriend(office, home)
+	office.do("announce", authority.do("network", "allow", "office", "--bulletins"))
+	office.start()
 	home.start()
 	id := office.do("bulletin", "leave the shore")
 	home.expectBulletins("leave the shore")
@@ -116,6 +120,7 @@ func TestARestoredSenderDoesNotDenyItsRight(t *testing.T) {
 	office.kill()
 	check(t, os.RemoveAll(office.dir))
 	office.do("restore", file, passphrase)
+	office.do("announce", authority.do("network", "allow", "home", "--bulletins")) // another's permit may come first
 	for range 2 {
 		office.start()
 		err := office.api.WithdrawBulletin(t.Context(), id)

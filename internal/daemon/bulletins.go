@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"harborline.example/voltmesh/internal/api"
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
@@ -24,7 +26,6 @@ const savePatience = 2 * time.Second
 // bulletins keep the core's board through a change of core, a boot and a restart.
 type bulletins struct {
 	saved   []byte // by the boot before
-	absent  bool   // a boot found none saved, not even a permit
 	permits []identity.Permit
 	growth  growth
 	unsaved chan struct{}
@@ -77,7 +78,6 @@ func (d *daemon) savedBulletins() []byte {
 func (d *daemon) loadBulletins(now time.Duration, saved []byte) {
 	board := d.core.Bulletins()
 	board.Load(now, time.Now(), saved)
-	d.bulletins.absent = d.bulletins.absent || board.Empty()
 	d.permit(now, d.bulletins.permits)
 	board.Changed = d.bulletins.changed
 }
@@ -112,8 +112,8 @@ func (d *daemon) saveBulletinsSoon() error {
 
 // unlessForgotten puts off a refusal that friends may yet prove wrong, as after a restore. It needs the mutex.
 func (d *daemon) unlessForgotten(refusal error) error {
-	if d.bulletins.absent && (errors.Is(refusal, bulletin.ErrNotAllowed) || errors.Is(refusal, bulletin.ErrNoSuch)) {
-		if closed := d.core.Status().Mail.Closed; closed != nil && closed.Behind {
+	if errors.Is(refusal, bulletin.ErrNotAllowed) || errors.Is(refusal, bulletin.ErrNoSuch) {
+		if closed := d.core.Status().Mail.Closed; closed != nil && strings.Contains(closed.Cause, store.FromBackup) {
 			return closed
 		}
 	}

@@ -43,6 +43,3 @@ func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
 		}
 	}
 }
-
-// Empty reports whether the board has no permit, and so no bulletin.
-func (b *Board) Empty() bool { return len(b.senders) == 0 }
