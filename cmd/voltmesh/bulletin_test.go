@@ -121,7 +121,10 @@ func TestARestoredSenderDoesNotDenyItsRight(t *testing.T) {
 	check(t, os.RemoveAll(office.dir))
 	office.do("restore", file, passphrase)
 	office.do("announce", authority.do("network", "allow", "home", "--bulletins")) // another's permit may come first
-	for range 2 {
+	for _, losesDisk := range []bool{false, false, true} {
+		if losesDisk {
+			check(t, os.RemoveAll(filepath.Join(office.dir, "data")))
+		}
 		office.start()
 		err := office.api.WithdrawBulletin(t.Context(), id)
 		if refusal, is := errors.AsType[*client.Error](err); !is || refusal.Code != "catching_up" {

@@ -7,13 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"harborline.example/voltmesh/internal/api"
 	"harborline.example/voltmesh/internal/host/folder"
-	"harborline.example/voltmesh/internal/host/store"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
@@ -113,7 +111,7 @@ func (d *daemon) saveBulletinsSoon() error {
 // unlessForgotten puts off a refusal that friends may yet prove wrong, as after a restore. It needs the mutex.
 func (d *daemon) unlessForgotten(refusal error) error {
 	if errors.Is(refusal, bulletin.ErrNotAllowed) || errors.Is(refusal, bulletin.ErrNoSuch) {
-		if closed := d.core.Status().Mail.Closed; closed != nil && strings.Contains(closed.Cause, store.FromBackup) {
+		if closed := d.core.Status().Mail.Closed; closed != nil && closed.Behind {
 			return closed
 		}
 	}

@@ -39,7 +39,7 @@ var causes = [...]disk.Origin{
 	damaged:  {Suspect: "the store was damaged"},
 	copied:   {Suspect: "data/ is a copy, not the files that this node made"},
 	old:      {Suspect: "data/ is older than what this node last wrote"},
-	restored: {Suspect: FromBackup, Restored: true},
+	restored: {Suspect: "the node was restored from a backup", Restored: true},
 }
 
 // A fileID tells a file from its copies. A part that the file system does not keep across restarts is zero.
@@ -213,6 +213,3 @@ func LastEarlierRun(nodeDir string) time.Time {
 	}
 	return time.Time{}
 }
-
-// FromBackup is the cause that a restored node gives while it catches up.
-const FromBackup = "the node was restored from a backup"
