@@ -161,7 +161,7 @@ func (j *judge) checkFate(f *fate, floodOver record.Time) {
 }
 
 // reoffered is an unsettled letter's new fate, if the faults erased it and a repeat was then accepted. Every friend
-// that was in reach before the loss counts as having had a copy, up to two, even if the 202 counted fewer.
+// that was in reach between the 202 and the loss counts as having had a copy, up to two, even if the 202 counted fewer.
 func (j *judge) reoffered(f *fate, c course) *fate {
 	erased, copies := j.senderErased(f), 0
 	if erased == never {
@@ -169,11 +169,11 @@ func (j *judge) reoffered(f *fate, c course) *fate {
 	}
 	own, _ := j.lost(f.From, f.accepted.Begun, f.accepted.Done)
 	for _, friend := range j.friends[f.From] {
-		if j.links[pair(f.From, friend)].nextUp(f.accepted.Begun) < own.to {
+		if j.links[pair(f.From, friend)].nextUp(f.accepted.Done) < own.to {
 			copies++
 		}
 	}
-	if j.erased(f.From, f.accepted.Begun, f.accepted.Done, min(keepers, copies), false) == never {
+	if j.erased(f.From, f.accepted.Begun, f.accepted.Done, max(f.accepted.Copies-1, min(keepers, copies)), false) == never {
 		return nil
 	}
 	again := *f

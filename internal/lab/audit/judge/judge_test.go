@@ -315,6 +315,13 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"erased, and unconfirmed again":   func(s script) { s.erasedAlone(9, "id0").state(10, "unconfirmed").state(139, "expired") },
 		"expired waits for a friend":      func(s script) { s.parted(60).send(9, 9).state(18, "unconfirmed").state(90, "expired") },
 		"a wiped node waits for a friend": func(s script) { s.wiped(60).busy("c", 90); s.send(12, 999).deliver(90); s.offer(89, 9, 429) },
+		"the only friend dies during the offer": func(s script) {
+			s.cut("a", "b", 1.005, 20)
+			s.restart("a", 15, "wipe")
+			l := s.send(1, 999)
+			l.first().Copies = 1
+			l.call(100, 202, "id0").deliver(101)
+		},
 		"the only copy is given up": func(s script) {
 			s.Links = append(s.Links, record.Link{A: "a", B: "e", KbitS: 80})
 			s.cut("a", "b", 0, 9)
