@@ -64,6 +64,7 @@ Three clauses are not impossible. A friend that adds a node again could still na
 A letter with no copy could be taken again as `recovered` (K17).
 Each takes two disks' copies to be lost or unusable, gives the sender a true `unknown`, and would need a mechanism with no other job. None was built.
 A fourth, from seed 77301005, [was a bug](second-reading-of-the-limits.md#two-limits-that-were-refuted).
+A fifth, [a loss that only a cursor shows](bugs/a-term-that-only-a-cursor-knows-of.md), is left for the same reasons as those three.
 
 **Side.** `unknown`, which is true in both.
 
