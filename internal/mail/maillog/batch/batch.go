@@ -18,6 +18,8 @@ type Record struct {
 	Mark mark.Mark
 	Data []byte
 	Home Home
+	// From is where a trim has read Data. A log may have a record twice, and each copy has the skew of its own home.
+	From Home
 	// Unsafe says that a catch-up found it past a hole or with no copy, and knew that it had never been Safe. It may have been Confirmed.
 	Unsafe bool
 }

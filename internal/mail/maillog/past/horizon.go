@@ -135,6 +135,9 @@ func (t *Term) descends(from mark.Term) bool {
 	return slices.ContainsFunc(t.ends, func(e end) bool { return e.term == from && !e.stray })
 }
 
+// Stray reports whether an earlier term is one that the log has not come from.
+func (t *Term) Stray(id mark.Term) bool { return !t.descends(id) }
+
 // Had reports whether the log had, in that term, a key that it has now. If that is not known, it did not.
 func (t *Term) Had(in mark.Term, key mark.Mark) bool {
 	switch {

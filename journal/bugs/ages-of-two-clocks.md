@@ -1,0 +1,29 @@
+# Ages were wrong after a log's clock had started again
+
+**Found by** search seeds 980001653 and 980008385, with ages 26 s and 24 s too low. All figures are from the simulator or scripted tests.
+
+No clock was set and no link was uneven, so neither is [unmeasured time](../limits.md#unmeasured-time). The node had the batches that show the right age.
+In both, the destination lost its disk, gave up a friend and found no batch, so its log's clock started at 0. The friend then came back with mail that the old clock had timed.
+[Such a batch has a skew](ra4-late-mail-outlives-its-deadline.md), which mends its times. That rule had three gaps. Each can be as large as the old log's age, which in a real town is months.
+
+| Gap | Cause | Now |
+|---|---|---|
+| 980001653: a record that the log has twice | The late batches had an entry and a trim's copy of it. Trimming the first mended its time, and gave it a home with no skew. Trimming the second took that copy's old bytes with the new home's skew. | A trim says where it read the bytes, and the skew is that place's. Letters, alerts and parcels are written from memory, and were right. |
+| 980008385: the late batches have the new clock | After further losses only the first term was known, and the later ones were kept as a tail. The clock was set by their last batch, but only late batches got a skew. | The batches that the log already had get one too. It is measured only where a term begins with another boot, so a time of day that was set within a term does not count. |
+| The late batches' clock is behind | The log went on from the old clock, and then mail of the new one turned up. A skew was never negative. A letter of 5 minutes showed 66. | A skew can be negative, for a term that the log has not come from. |
+
+The third was found by asking what else the rule assumed. The last two move deadlines as well as ages.
+
+**A negative skew must not bound an age.** It rests on the time of day, and a letter that seems younger than its destination's era may be taken again. So the witness ignores the notes in such a batch. Without that, a letter of 2 hours was "at most 64 minutes" old.
+
+**Not taken.**
+
+- A negative skew for every late batch. Where the log has come from that term, its clock has carried on, and a gain only shows that the time of day was set back.
+- Comparing all terms, late or not. That would count again a jump that the friends' clocks had taken out.
+- Naming the clock in each batch. It would leave no guess about which terms share one, but changes the store.
+
+**Left.** Only the time of day links two clocks. If it was set between a late batch and the rest of the log, ages and deadlines can be out by that step. For a term that the log has not come from, that is now also true of a step back that is shorter than the time between them. It is a known issue, by reading alone.
+
+**Tests.** `TestAgesAreRightAfterALogsClockHasStartedAgain` has the seeds, `TestAgesAreRightWhenMailOfTwoClocksComesTogether` the third gap, and `TestNoBoundRestsOnATimeOfDayThatMakesALetterYounger` the witness. Each fails without its rule.
+
+**Searches.** With 20 dice for each of the two seeds, 24 of 40 runs had a wrong age before, and none fails now. `search --aim limits --from 991000000 --seeds 1500`, and 500 more seeds in which a friend returns, had no loss or wrong answer. Thirteen were late or slow, as they are without the change.
