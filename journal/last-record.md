@@ -77,3 +77,34 @@ In the last round two cases were at first called late, since a long poll now wai
 - Mixed towns with the first three releases, and their alerts and conversations. Their stores were upgraded all at once, with no load.
 - A power cut between showing a bulletin and saving it, at a node that did not send it. None was aimed there. The model that read the judge found that a crash could undo what was shown, and mended that after b4a163f.
 - The time that a courier's second trip takes, and towns of over 25 nodes.
+
+## Repeated after the freeze
+
+Another model, which wrote none of the code, repeated the checks on real processes. No letter was lost, doubled, reordered or given a false state outside the stated limits.
+
+| Check | Commit | Size | Result |
+|---|---|---|---|
+| This record, seed 5207 | 548e53e | 36 runs, 99,056 messages, 1,072 faults | 35 held, and one was late. |
+| Again, seed 5208 | c564b92 | 36 runs, 97,437 messages, 1,159 faults | 35 held, and one was late. |
+| Twelve of its runs, on lost disks, clocks and upgrades, seed 5209 | 28fbba3 | 32,909 messages, 381 faults | All held. |
+| The audit, seed 52081 | 548e53e | 17 networks, 58,205 messages, 1,739 faults | 16 held, `coast` among them. `ring` failed. 130 findings after machine images were counted apart. |
+| The fault scripts | 548e53e | 200 | 185 held, 4 failed as limits, and 11 stopped in their set-up. |
+
+Every mixed town with 891f273 held, and the stores of all four releases opened whole at all three commits.
+100,000 handled messages each way took at most 21 MiB, and an alert to 20,000 names took 9. A catch-up after 50,000 each way fetched 2.1 MB, and an urgent letter took 23.8 s.
+
+These were the failures:
+
+- **A restored sender of bulletins still got a false 403 in two cases.** With no friend in reach it answered 503, as afb467b intends.
+  But at 548e53e it said 403 if it learned only another name's permit and then restarted. The fix, 1ed301f, said 403 if the node lost `data/` after the restore.
+  Each had guessed from one sign that the permit might be missing. Since 1cb689d the answer is 503 whenever the node is behind, and all three cases held at c564b92.
+- **Three nodes on 9,600 bit/s were late on both seeds,** which is the known issue. One letter settled 31 s after the last fault, and two calls had no answer in 24 s.
+- **The audit called one letter on `ring` late.** Its sender's only friend was killed within 19 ms of the offer, the 202 counted one copy, and the sender was then wiped. That is "The last copy".
+  The key was repeated at 100 s, and the letter came 0.7 s later. The judge had counted a copy at the dead friend, and so timed the first offer. c564b92 mends the judge. Judged again, the 17 records differ in that finding alone.
+- **Four scripts fail as stated limits:** `two_lost_disks_fail_mail_that_never_left`, `kb20_cancelled_letter_is_pending_again`, `kb18_repeated_key_arrives_twice` and `kb16_image_shows_acknowledged_mail`.
+- **Ten scripts stop in their set-up, as before.** Their [carried-over forms](bugs/scripts-that-were-carried-over.md) all held.
+- **`memory_grows_with_mail_to_an_absent_name` stopped in its set-up too.** It needs 2.1 million offers taken in 170 s, and the tester had put twelve scripts on four cores.
+  Played once more, alone and unchanged, it held in 110 s, with 377 MiB and then 386.
+
+The audit and the scripts were not played again after 548e53e. Besides the list above, this record does not judge these statements of the manual:
+a link's cap, the quotas of bulletins and couriers, the memory budgets, the reason in `waiting_for`, and that 843aa44 links to today's nodes.
