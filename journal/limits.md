@@ -120,7 +120,8 @@ It also leaves the double, and the same false `expired` if the friend is on an i
 
 ### Unmeasured time
 
-**Histories.** The node and its friends were off for two hours. Or for a second, and its clock was set forward.
+**Histories.** The node and its friends were off for two hours. Or for a second, and its clock was set forward. Or for three hours, and it was set back by one.
+The same holds [across a lost disk](bugs/ages-of-two-clocks.md#a-time-of-day-that-was-set), for mail that turns up late. `TestLimitUnmeasuredTimeOnlyTheTimeOfDaySpansALostDisk` pins that.
 For an age: a link has always taken 3 s one way and no time back. Or it takes 1.5 s each way, and every clock beyond it, monotonic or not, is 1.5 s higher. Every node reads the same at every event, and the true ages differ by 1.5 s.
 An earlier quick round trip tells them apart only for a while: clocks may differ by 2%, which is 1.5 s in 75 s. A link [keeps it for longer](dates.md#bounds-in-place-of-a-guess), since crystals differ by far less.
 

@@ -123,6 +123,35 @@ func TestALetterThatTurnsUpAfterTheClockWasLostIsNotSentPastItsDeadline(t *testi
 	w.become(5*time.Minute, "unconfirmed", later)
 }
 
+func TestALetterThatTurnsUpLateKeepsItsDeadlineThoughTheClockWasSet(t *testing.T) {
+	t.Parallel()
+	const step = 10 * time.Minute
+	for name, set := range map[string]struct{ before, after time.Duration }{
+		"forward before the loss": {before: step}, "back before the loss": {before: -step},
+		"forward after the loss": {after: step}, "back after the loss": {after: -step},
+		"to no date after the loss": {after: -40 * 365 * 24 * time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := twoTowns(t, 1, 1, 10_000)
+			w.Kill("clinic")
+			w.Run(time.Hour)
+			id := w.accept(due("clinic", "m1", 5*time.Minute)).ID
+			w.StepClock("home", set.before)
+			w.accept(labelled("nobody", "before the loss", 0))
+			w.Kill("h1")
+			w.Run(2 * time.Minute)
+			w.lose("home", w.Wipe, func(identity.Name) { w.Snapshot("h1"); w.Wipe("h1"); w.Start("h1") })
+			w.accept(labelled("nobody", "we are back", 0))
+			w.StepClock("home", set.after)
+			w.accept(labelled("nobody", "after the loss", 0))
+			w.restart("h1", w.Rollback)
+			w.Run(resumption)
+			w.become(0, "pending", id)
+			w.become(3*time.Minute, "unconfirmed", id)
+		})
+	}
+}
+
 func TestACatchUpThatItsOwnDiskStopsBlamesNoFriend(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)

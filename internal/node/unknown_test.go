@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -240,4 +241,24 @@ func TestUrgentMailAndTheLettersBeforeItWaitForNoCopiesOfEarlierMail(t *testing.
 func TestOrdinaryMailWaitsNotLongForCopiesOfLaterMail(t *testing.T) {
 	t.Parallel()
 	arrive(t, behindLargeCopies(t, false), 20*time.Second, 2, "clinic")
+}
+
+func TestFriendsThatStayOnKeepAnAgeRightThoughTheClockIsSet(t *testing.T) {
+	knownissue.Expect(t, "A restart with a wrong clock can falsify ages")
+	for _, step := range []time.Duration{0, time.Hour, -time.Hour} {
+		w := twoTowns(t, 1, 3, 10_000)
+		sent := w.Now()
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.restart("clinic", func(name identity.Name) { w.Run(10 * time.Minute); w.StepClock(name, step) })
+		w.opens("clinic")
+		w.Run(resumption)
+		want := w.Now() - sent
+		w.Do("clinic", func(n *node.Node, now time.Duration) {
+			if list, _, err := n.Inbox(now, "", 1); len(list) != 1 {
+				t.Error(list, err)
+			} else if (list[0].Age - want).Abs() > time.Minute {
+				t.Errorf("after a step of %s the age is %s, want %s", step, list[0].Age, want)
+			}
+		})
+	}
 }

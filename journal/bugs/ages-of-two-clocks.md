@@ -22,8 +22,35 @@ The third was found by asking what else the rule assumed. The last two move dead
 - Comparing all terms, late or not. That would count again a jump that the friends' clocks had taken out.
 - Naming the clock in each batch. It would leave no guess about which terms share one, but changes the store.
 
-**Left.** Only the time of day links two clocks. If it was set between a late batch and the rest of the log, ages and deadlines can be out by that step. For a term that the log has not come from, that is now also true of a step back that is shorter than the time between them. It is a known issue, by reading alone.
-
 **Tests.** `TestAgesAreRightAfterALogsClockHasStartedAgain` has the seeds, `TestAgesAreRightWhenMailOfTwoClocksComesTogether` the third gap, and `TestNoBoundRestsOnATimeOfDayThatMakesALetterYounger` the witness. Each fails without its rule.
 
 **Searches.** With 20 dice for each of the two seeds, 24 of 40 runs had a wrong age before, and none fails now. `search --aim limits --from 991000000 --seeds 1500`, and 500 more seeds in which a friend returns, had no loss or wrong answer. Thirteen were late or slow, as they are without the change.
+
+## A time of day that was set
+
+Only the time of day links two clocks. A step of 10 minutes anywhere between a late letter and the log's last batch made an age of 67 minutes read 77 or 57, and moved deadlines as far.
+
+| The step was made | Could the node know? | Now |
+|---|---|---|
+| While it ran, before the loss or after the new log's first write | Yes: two batches of one clock show it. | Fixed |
+| While it was off, and so were all its friends | No | [Unmeasured time](../limits.md#unmeasured-time) |
+| While it was off, and a friend stayed on out of reach | Not at the start, but once that friend is back | Known issue |
+| While it ran, before the new log's first write | Yes, but no batch shows it. | Known issue |
+
+A step whose batch was lost with the disk is like one made while off.
+
+**Fix.** Skews are found from dates without the steps that lie within a term. A batch with no plausible date borrows one from a neighbour on its clock. Nothing new is stored.
+
+**The limit's histories.** The node and its friends are off for an hour. Or for 10 minutes, and its clock is set 50 forward. Or for 110, and it is set 50 back. The disks and the node's dates are the same, and all monotonic clocks are new. The dates count, as at any restart.
+
+**What the fix costs.** A clock that goes wrong in the gap, and is mended after the first write, used to give the right age, as the two steps cancelled. It is now out by the step. Its batches are those of a clock that was wrong all along and is mended while the node runs, which is what the manual advises. The old result stays where the new date is implausible or earlier than the last, as on a board with no battery.
+
+**Also found, in ordinary mail.** Both are older than this fix, and are one known issue.
+
+- A destination is off for 10 minutes, its clock is set by an hour, and its friends stay on. An age of 10.5 minutes reads 70.5, or 0.5. [The witness](kb22-clock-set-forward.md) takes no notes for unread mail, and mends only a step forward.
+- With no plausible date, a restart loses the running time since the last batch: 62 minutes read 3 s. The clock is written down only while a deadline is ahead.
+
+Either cure adds writes on nodes that only hold unread mail. Neither was tried.
+
+**Tests.** `TestAClockThatIsSetWhileItsNodeRunsAgesNoLateMail`, `TestAClockThatIsPlainlyWrongForATimeAgesNoLateMail` and `TestALetterThatTurnsUpLateKeepsItsDeadlineThoughTheClockWasSet` fail without the fix.
+`search --aim limits --from 993000000 --seeds 1000` has the same totals with it and without: no loss, no wrong answer and two slow seeds. So it shows no harm, and no gain either.

@@ -6,9 +6,11 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // startWithout starts the node on an empty disk, and gives up those friends. If that is all, the log's clock starts again.
@@ -66,4 +68,118 @@ func TestAgesAreRightWhenMailOfTwoClocksComesTogether(t *testing.T) {
 			}
 		})
 	}
+}
+
+// setsClock steps the time of day while the node runs.
+func (s *script) setsClock(step time.Duration) {
+	s.Own.Ahead += step
+	s.Log.KeepTime(s.Now, wire.Never)
+	s.Wait(time.Minute)
+}
+
+// The moments of lateAge's history.
+const (
+	beforeTheLetter = "before the letter"
+	beforeTheLoss   = "before the loss"
+	whileOff        = "while off"
+	beforeAnyWrite  = "before the new log's first write"
+	afterTheLoss    = "after the loss"
+)
+
+// A clock that is set back by decades has no plausible date.
+const decades = 40 * 365 * 24 * time.Hour
+
+// steps are those of the time of day, by moment.
+type steps map[string]time.Duration
+
+// lateAge has the node take a letter, lose its disk, stay off for a time and give up its friends. They bring the letter
+// back later. It returns the age that the letter then shows, and the true one.
+func lateAge(t *testing.T, set steps, off time.Duration, friendsStayOn bool) (shown, truly time.Duration) {
+	t.Helper()
+	s := newScript(t)
+	s.Wait(5 * time.Hour)
+	s.setsClock(set[beforeTheLetter])
+	taken := s.takesFrom("far", 1)
+	s.setsClock(set[beforeTheLoss])
+	s.Now, s.Own.Ahead = s.Now+off, s.Own.Ahead+set[whileOff]
+	if !friendsStayOn {
+		for _, friend := range s.Friends {
+			friend.Restart()
+		}
+	}
+	s.startWithout("abc")
+	s.setsClock(set[beforeAnyWrite])
+	s.takesFrom("near", 2)
+	s.setsClock(set[afterTheLoss])
+	s.dark("")
+	s.Wait(time.Minute)
+	age := func() time.Duration {
+		list, err := s.in.Read(s.Now, new(feed.Cursor), new(feed.Names), 100)
+		if len(list) != 2 || string(list[0].Body) != "1" {
+			t.Fatal(set, list, err)
+		}
+		return list[0].Age
+	}
+	shown, truly = age(), s.Now-taken
+	if s.restart(); (age() - shown - (s.Now - taken - truly)).Abs() > time.Second {
+		t.Errorf("%v: a restart takes the age from %s to %s", set, shown, age())
+	}
+	return shown, truly
+}
+
+func lateAgesAreRight(t *testing.T, friendsStayOn bool, histories ...steps) {
+	t.Helper()
+	for _, set := range histories {
+		if shown, truly := lateAge(t, set, time.Hour, friendsStayOn); (shown - truly).Abs() > time.Second {
+			t.Errorf("%v: the age is %s, want %s", set, shown, truly)
+		}
+	}
+}
+
+func TestAClockThatIsSetWhileItsNodeRunsAgesNoLateMail(t *testing.T) {
+	for _, step := range []time.Duration{10 * time.Minute, -10 * time.Minute, 3 * time.Hour, -3 * time.Hour} {
+		lateAgesAreRight(t, false, steps{beforeTheLetter: step}, steps{beforeTheLoss: step}, steps{afterTheLoss: step},
+			steps{beforeTheLoss: step, afterTheLoss: step}, steps{beforeTheLoss: step, afterTheLoss: -step})
+	}
+}
+
+func TestAClockThatIsPlainlyWrongForATimeAgesNoLateMail(t *testing.T) {
+	lateAgesAreRight(t, false,
+		steps{whileOff: -3 * time.Hour, afterTheLoss: 3 * time.Hour},
+		steps{whileOff: -decades, afterTheLoss: decades},
+		steps{beforeTheLetter: -decades, beforeTheLoss: decades},
+		steps{beforeTheLoss: -decades, whileOff: decades})
+}
+
+// All were off for an hour. Or for less or more, and the node's clock was set by the difference.
+func TestLimitUnmeasuredTimeOnlyTheTimeOfDaySpansALostDisk(t *testing.T) {
+	_, want := lateAge(t, nil, time.Hour, false)
+	for _, step := range []time.Duration{0, 50 * time.Minute, -50 * time.Minute} {
+		if shown, _ := lateAge(t, steps{whileOff: step}, time.Hour-step, false); (shown - want).Abs() > time.Second {
+			t.Errorf("after a step of %s the age is %s, want %s", step, shown, want)
+		}
+	}
+}
+
+func TestAClockThatIsSetAsADiskIsReplacedAgesNoLateMail(t *testing.T) {
+	knownissue.Expect(t, "Mail that turns up late can be mistimed")
+	for _, step := range []time.Duration{10 * time.Minute, -10 * time.Minute} {
+		lateAgesAreRight(t, true, steps{whileOff: step}, steps{beforeAnyWrite: step})
+	}
+}
+
+func TestAnAgeOutlastsARestartWithNoDate(t *testing.T) {
+	knownissue.Expect(t, "A restart with a wrong clock can falsify ages")
+	s := newScript(t)
+	s.Own.Ahead = -decades
+	taken := s.takesFrom("far", 1)
+	s.Wait(time.Hour)
+	s.Log.KeepTime(s.Now, wire.Never)
+	s.Wait(time.Minute)
+	ran := s.Now - taken
+	s.restart()
+	if list, err := s.in.Read(s.Now, new(feed.Cursor), new(feed.Names), 1); len(list) != 1 || list[0].Age < ran/2 {
+		t.Errorf("after %s of running: %+v, %v", ran, list, err)
+	}
+	lateAgesAreRight(t, true, steps{afterTheLoss: -decades})
 }

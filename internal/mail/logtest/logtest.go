@@ -49,6 +49,8 @@ type Node struct {
 	Stalled bool
 	// Size, unless it is 0, is what the disk reports as its own.
 	Size int64
+	// Ahead is how far its time of day is from the true one.
+	Ahead time.Duration
 
 	world  *World
 	name   identity.Name
@@ -185,7 +187,7 @@ func (n *Node) Send(now time.Duration, to identity.Name, class post.Class, paylo
 }
 
 // Wall implements [maillog.Host].
-func (n *Node) Wall() time.Time { return time.Unix(2e9, 0).Add(n.world.Now) }
+func (n *Node) Wall() time.Time { return time.Unix(2e9, 0).Add(n.world.Now + n.Ahead) }
 
 // Say implements [maillog.Host].
 func (*Node) Say(string) {}
