@@ -50,7 +50,46 @@ A step whose batch was lost with the disk is like one made while off.
 - A destination is off for 10 minutes, its clock is set by an hour, and its friends stay on. An age of 10.5 minutes reads 70.5, or 0.5. [The witness](kb22-clock-set-forward.md) takes no notes for unread mail, and mends only a step forward.
 - With no plausible date, a restart loses the running time since the last batch: 62 minutes read 3 s. The clock is written down only while a deadline is ahead.
 
-Either cure adds writes on nodes that only hold unread mail. Neither was tried.
+The second is now bounded. A cure for the first [was built, and is not in](#a-restart-with-a-wrong-clock).
 
 **Tests.** `TestAClockThatIsSetWhileItsNodeRunsAgesNoLateMail`, `TestAClockThatIsPlainlyWrongForATimeAgesNoLateMail` and `TestALetterThatTurnsUpLateKeepsItsDeadlineThoughTheClockWasSet` fail without the fix.
 `search --aim limits --from 993000000 --seeds 1000` has the same totals with it and without: no loss, no wrong answer and two slow seeds. So it shows no harm, and no gain either.
+
+## A restart with a wrong clock
+
+**Fix.** With unread mail and no plausible date, the clock is written down every 5 minutes, if the disk has room. A restart then loses no more running time than that. A node with a date writes nothing more.
+`TestAnAgeOutlastsARestartWithNoDate` passes. `TestARestartWithNoDateTakesNothingFromAnAge` asks for those minutes too, and is expected to fail.
+
+### Friends as witnesses for unread mail: built, and left out
+
+- With unread mail, the witness's note joins a batch that is filling anyway, unless that goes ahead of others or past a friend's share. It causes no sync. It has about 15 bytes a friend, and is due once a boot, after a friend's restart, and every 6 hours. That alone mends a step forward.
+- If every witness says that more time has passed than the log's clock has counted, that clock gains the least that they are sure of.
+
+`TestFriendsThatStayOnKeepAnAgeRightThoughTheClockIsSet` passed with those. Making up time needed six guards.
+
+| Danger | Guard |
+|---|---|
+| Time off is promised to count towards a deadline only if the clock can be believed. The first draft broke `TestDeadlinesAndClocks`. | Nothing is made up while the node has letters to send or carry. |
+| An earlier restart missed the time, and letters have been taken since. | The note must be of the boot that wrote the last batch. |
+| The node slept and its monotonic clock stood still, as it may outside Linux. | A note ends with the date at its readings. What the date gained from then to the last batch is not made up. |
+| A friend lies. | The least count is taken. Against a date that has counted some time off, it takes two friends. |
+| Late batches have another clock. | Nothing is made up across a catch-up, so mail that turns up late gains nothing. |
+| An era's age would grow with the clock. | Nothing is made up once the witness has read that clock. |
+
+**Measured.** `search --from 994000000 --seeds 1500` had no loss or wrong answer, and the same five slow seeds as without it. With a draft that wrote the same notes, three storms of 1,000 nodes had p99 358, 371 and 420 ms, against 356, 368 and 431.
+
+**Why it is not in.** The riding note changes the luck of `TestABacklogDrainsNearlyAsFastAsTheKeepersCanCopyIt`, whose case of slow links wants the slower sender to get 0.70 of the faster one's rate on seeds 1 to 3.
+
+| Seeds 1 to 40 | Mean share | Mean kbit/s in all | Under 0.70 |
+|---|---|---|---|
+| Without the notes | 0.857 | 472 | Seed 10, with 0.652 |
+| With them | 0.857 | 472 | Seed 2, with 0.696 |
+
+So the uneven share is older than the notes. It is no single stall: in both seeds the nearer sender gets 6 or 7 letters through in each 4 s, and the other 9 to 11. Its cause was not found, and it must be mended first. A test of the mean would pass, but is looser for one seed, and was turned down.
+
+**What it would leave.**
+
+- Friends that have restarted since the node's last write are in no note. The cure is a write at nodes with a right clock.
+- A step back while outgoing mail waits. The cure is a stored offset for ages alone.
+- Clocks may differ by 2%, counted from a reading that can be 6 hours older than the note. A smaller error is not seen.
+- A new cost: if every witness lies, or has slept with its clock stopped, a receiver with a right date leaves its time off out of an age. Senders run that risk already.

@@ -169,7 +169,6 @@ func TestAClockThatIsSetAsADiskIsReplacedAgesNoLateMail(t *testing.T) {
 }
 
 func TestAnAgeOutlastsARestartWithNoDate(t *testing.T) {
-	knownissue.Expect(t, "A restart with a wrong clock can falsify ages")
 	s := newScript(t)
 	s.Own.Ahead = -decades
 	taken := s.takesFrom("far", 1)
@@ -181,5 +180,9 @@ func TestAnAgeOutlastsARestartWithNoDate(t *testing.T) {
 	if list, err := s.in.Read(s.Now, new(feed.Cursor), new(feed.Names), 1); len(list) != 1 || list[0].Age < ran/2 {
 		t.Errorf("after %s of running: %+v, %v", ran, list, err)
 	}
+}
+
+func TestARestartWithNoDateTakesNothingFromAnAge(t *testing.T) {
+	knownissue.Expect(t, "A restart with a wrong clock can falsify ages")
 	lateAgesAreRight(t, true, steps{afterTheLoss: -decades})
 }
