@@ -28,8 +28,10 @@ An alert that asks the rest again replies to the first, and an answer to either 
 | 4,000 | 5 s |
 | 12,000, at 7f79540 | 20 s |
 | 40,000, at b5e08d4 | 59 s |
+| 40,000 with seed 990701, at f270e18 | 66 s |
 
-The target for 40,000 is 60 s, so one seed meets it with no room. The rate was 320 to 910 names a second, by 10 s.
+The target for 40,000 is 60 s, so one seed meets it with no room, and **a new one misses it.** The first had 320 to 910 names a second, by 10 s, and the second 530 to 730.
+In the second the answers were never over 900 behind the questions, so the pace is that of the alert. With at most 1,000 letters in flight, that rate means 1.4 to 1.9 s for each.
 
 With 6,000 homes and four groups, up to 800 of the 1,000 letters in flight waited for their look-ups, most of them in line. Two changes were tried there, once each, and neither was built.
 

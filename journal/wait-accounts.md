@@ -74,3 +74,20 @@ Of the 46 slowest letters, 19 have an end that had started under 2.5 s before, a
 **`slow`.** Of the 40 slowest letters, 32 have an end that had started under 2.5 s before. The other 8 were offered within 6 s of the blackout's start.
 A node that starts [waits up to 2 s](adrift.md#the-restart) for friends that are still dark, since any of them might show its disk to be old. Where power returns house by house, many do. A question that finds no answer then waits 0.8 s for its repeat.
 Those holds and repeats are 514 of the 992 ms, which is more than the miss. The wait guards a promise, so it stays, and no change on the way can meet this aim.
+
+## Real processes, and 40,000
+
+| New seeds | Aim | Measured | |
+|---|---|---|---|
+| Storms of 1,000 real processes, at c2e35c0: p50; p99 | 145; 380 | 145, 152, 147; 355, 425, 404 | Two miss |
+| Three others at 548e53e, on a busy host | | 174, 159, 155; 623, 412, 414 | Miss |
+| Hurricanes of 1,280 real processes, at 3af4853: p99; its worst 10 s | 500; 1,200 | 520, 496, 416; 1,058, 867, 1,303 | One misses each |
+| The simulated hurricane of 40,000, at f270e18: the same | 660; 1,000 | 655; 986 | Holds, narrowly |
+
+The busy host's storms came first. The lab's relay was late with 2 to 17% of their packets, and 891f273 had 1,600, 783 and 735 there. So the storms were played once more, on new seeds.
+
+Real processes give no account of a letter, so their misses rest on the simulator's accounts above. In the two storms that miss, even the windows with no mass fault have a p99 of 348 to 415.
+So there, too, most of it is what a far letter costs in a calm. The two hurricanes that miss were not traced.
+
+Near p99 at 40,000, the 659 ms are: least delay 398, airtime 111, longer path 83, syncs 23, resends 22, and all else 23. Its two worst windows are the restart (981) and the heal (986).
+It sends 262 packets a message, against an aim of 180. [fewer-packets.md](fewer-packets.md#at-larger-sizes) has their causes.

@@ -26,3 +26,8 @@ The cursor is a sign because of [the bit](f12-slow-clock.md) that puts a term in
 That is looser than before. `TestOnlyATermThatNoFriendKnewOfCastsDoubtOnALaterLetter` has five near misses that still fail. A client that first shows its cursor after those 30 s can cause the same `unknown`, and the judge would still report it.
 
 **How often.** 1,500 seeds of `--aim limits` from 985000000, under the old judge, had no such case among 53,333 `unknown`s, and no other wrong answer.
+
+## Another `unknown`, not traced
+
+A further 20,000 seeds at c2e35c0 had one, in 1995002896. It also fails at d574af7. The destination began a new era at 11.2 s, and the letter was offered at 18.8 s, while no path joined them.
+The sender was rolled back at 21.8 s. One of its two friends had stayed on, so by the manual it could have proved that the letter was younger than the era. Why it did not was not traced. The judge is unchanged, and the seed is a known issue.
