@@ -89,8 +89,10 @@ Another model, which wrote none of the code, repeated the checks on real process
 | Twelve of its runs, on lost disks, clocks and upgrades, seed 5209 | 28fbba3 | 32,909 messages, 381 faults | All held. |
 | The audit, seed 52081 | 548e53e | 17 networks, 58,205 messages, 1,739 faults | 16 held, `coast` among them. `ring` failed. 130 findings after machine images were counted apart. |
 | The fault scripts | 548e53e | 200 | 185 held, 4 failed as limits, and 11 stopped in their set-up. |
+| This record after the last fixes, seed 5301 | c2e35c0 | 36 runs, 100,945 messages, 1,024 faults | 35 held, and one was late. |
+| The scripts on true states, guards, load and links | c2e35c0 | 16 | 14 held, one failed as a limit, and one was stopped before its end. |
 
-Every mixed town with 891f273 held, and the stores of all four releases opened whole at all three commits.
+Every mixed town with 891f273 held, and the stores of all four releases opened whole at all four commits.
 100,000 handled messages each way took at most 21 MiB, and an alert to 20,000 names took 9. A catch-up after 50,000 each way fetched 2.1 MB, and an urgent letter took 23.8 s.
 
 These were the failures:
@@ -98,13 +100,17 @@ These were the failures:
 - **A restored sender of bulletins still got a false 403 in two cases.** With no friend in reach it answered 503, as afb467b intends.
   But at 548e53e it said 403 if it learned only another name's permit and then restarted. The fix, 1ed301f, said 403 if the node lost `data/` after the restore.
   Each had guessed from one sign that the permit might be missing. Since 1cb689d the answer is 503 whenever the node is behind, and all three cases held at c564b92.
-- **Three nodes on 9,600 bit/s were late on both seeds,** which is the known issue. One letter settled 31 s after the last fault, and two calls had no answer in 24 s.
+- **Three nodes on 9,600 bit/s were late on all three seeds,** which is the known issue. One letter settled 31 s after the last fault, and two calls had no answer in 24 s. At c2e35c0 three more had none.
 - **The audit called one letter on `ring` late.** Its sender's only friend was killed within 19 ms of the offer, the 202 counted one copy, and the sender was then wiped. That is "The last copy".
   The key was repeated at 100 s, and the letter came 0.7 s later. The judge had counted a copy at the dead friend, and so timed the first offer. c564b92 mends the judge. Judged again, the 17 records differ in that finding alone.
 - **Four scripts fail as stated limits:** `two_lost_disks_fail_mail_that_never_left`, `kb20_cancelled_letter_is_pending_again`, `kb18_repeated_key_arrives_twice` and `kb16_image_shows_acknowledged_mail`.
+  Only the first was played at c2e35c0, and it failed again: none of five letters arrived, and their sender said `unknown`.
+- **`cancelled_mail_keeps_costing` has no verdict at c2e35c0.** The tester ran out of time, and stopped it after 444 s of about 505.
+- **With no date, each restart can take 5 minutes from an age** (c2e35c0, in virtual time). One restart lost at most 4 min 47 s, over 420 moments. After ten restarts 4 minutes apart, 41.5 minutes read 5.
+  This is the known issue of restarts with a wrong clock. `TestAnAgeOutlastsARestartWithNoDate` fails without its fix, but does not pin the 5 minutes: it passes with 25.
 - **Ten scripts stop in their set-up, as before.** Their [carried-over forms](bugs/scripts-that-were-carried-over.md) all held.
 - **`memory_grows_with_mail_to_an_absent_name` stopped in its set-up too.** It needs 2.1 million offers taken in 170 s, and the tester had put twelve scripts on four cores.
   Played once more, alone and unchanged, it held in 110 s, with 377 MiB and then 386.
 
-The audit and the scripts were not played again after 548e53e. Besides the list above, this record does not judge these statements of the manual:
+The audit and the other scripts were not played again after 548e53e. Besides the list above, this record does not judge these statements of the manual:
 a link's cap, the quotas of bulletins and couriers, the memory budgets, the reason in `waiting_for`, and that 843aa44 links to today's nodes.
