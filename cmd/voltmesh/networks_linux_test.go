@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/link"
 )
@@ -31,6 +32,7 @@ func TestNetworkOfIPv6Only(t *testing.T) {
 
 // Only the last of the name's addresses works. Then b moves while it is off, so that only the name can lead to it.
 func TestNetworkWithAFriendByName(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	left, right := newHost(t), newHost(t)
 	cable("four", left, "192.0.2.1/24", right, "192.0.2.2/24")
@@ -54,6 +56,7 @@ func TestNetworkWithAFriendByName(t *testing.T) {
 
 // Each time the public side speaks first, to a mapping that is gone.
 func TestNetworkBehindANAT(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	home, router, public := newHost(t), newHost(t), newHost(t)
 	cable("lan", home, "198.51.100.2/24", router, "198.51.100.1/24")
@@ -78,6 +81,7 @@ func TestNetworkBehindANAT(t *testing.T) {
 
 // Only a has the cap in its settings. Both offer far more, on a wire that would take it at once.
 func TestNetworkWithACap(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const bytesPerSecond = 400 * 125
 	left, right := newHost(t), newHost(t)
@@ -166,6 +170,7 @@ func TestNetworkAnswersFromTheAddressThatWasDialled(t *testing.T) {
 
 // The node starts before its cable is there. It cannot bind to an interface that is missing, but it can to an address.
 func TestNetworkThatComesUpLate(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ a, b, listen string }{
 		"IPv4":       {"192.0.2.1/24", "192.0.2.2/24", "192.0.2.2:7117"},

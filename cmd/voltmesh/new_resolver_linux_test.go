@@ -3,10 +3,13 @@ package main
 import (
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/long"
 )
 
 // A look-up that is under way keeps the servers, and the hosts file, that it began with.
 func TestNetworkLooksUpAgainWhileOldNameServersAreSilent(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	left, right := newHost(t), newHost(t)
 	cable("wire", left, "192.0.2.1/24", right, "192.0.2.2/24")

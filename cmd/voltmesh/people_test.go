@@ -232,6 +232,7 @@ func TestForwardsAndStreamsGetOnlyTheMailThatTheyAreFor(t *testing.T) {
 }
 
 func TestARollCallOutlivesAnAcknowledgementAKillAndALostDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members, ctx, list := line(t, 4), t.Context(), filepath.Join(t.TempDir(), "list")
 	office := members[0]

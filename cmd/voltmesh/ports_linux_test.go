@@ -1,9 +1,14 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"harborline.example/voltmesh/internal/long"
+)
 
 // The router drops all that comes from the node's own port, as one does that has a wrong entry for it.
 func TestNetworkWhoseUsualPortIsStuck(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	home, public := newHost(t), newHost(t)
 	cable("wire", home, "192.0.2.1/24", public, "192.0.2.2/24")

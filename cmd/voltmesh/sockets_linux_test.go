@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -121,6 +122,7 @@ func TestNetworkWithPoorNameServers(t *testing.T) {
 }
 
 func TestNetworkWhoseNameServersAreReplaced(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	left, right := newHost(t), newHost(t)
 	cable("wire", left, "192.0.2.1/24", right, "192.0.2.2/24")

@@ -334,6 +334,7 @@ func TestTwoFriendsThatAreStoppedAndMovedToNewDisksLoseNothing(t *testing.T) {
 }
 
 func TestLimitLostHistoryTwoFriendsThatAreKilledAndMovedCallWaitingMailUnknown(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	a, b, id := moveBoth(t, syscall.SIGKILL)
 	eventually(t, "it to be unknown", func() bool {
@@ -401,6 +402,7 @@ func TestTwoFriendsWhoseDisksAreBackDoNotBlameEachOther(t *testing.T) {
 
 // Each hidden data/ may hold the other's only copies.
 func TestTwoFriendsThatEachRanWithoutTheirDisksOpenOnTheirOwnersWord(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	members := bothRanWithoutTheirDisks(t)
 	eventually(t, "both to open", func() bool {
@@ -529,6 +531,7 @@ func TestANodeOpensOnACopyThatWasMadeAfterAKillInABlackout(t *testing.T) {
 }
 
 func TestACopyThatLacksTheLastLetterWaitsForTheOriginal(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	disk, members := otherDisk(t), line(t, 2)
 	a, b := members[0], members[1]

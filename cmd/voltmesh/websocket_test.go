@@ -11,10 +11,12 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // The home can reach the clinic only by TLS to a reverse proxy, until it is given the clinic's UDP address too.
 func TestMailCrossesWebSocketAndReturnsToUDP(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	authority := newAuthority(t)
 	home, clinic, behind := enroll(authority, "home"), enroll(authority, "clinic"), freeAddress()

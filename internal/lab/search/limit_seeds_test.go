@@ -10,6 +10,7 @@ import (
 
 // Whether the faults meet a limit can hang on milliseconds, so each seed's are played with several dice.
 func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		limit report.Limit
 		seed  uint64
