@@ -86,8 +86,21 @@ Those holds and repeats are 514 of the 992 ms, which is more than the miss. The 
 
 The busy host's storms came first. The lab's relay was late with 2 to 17% of their packets, and 891f273 had 1,600, 783 and 735 there. So the storms were played once more, on new seeds.
 
-Real processes give no account of a letter, so their misses rest on the simulator's accounts above. In the two storms that miss, even the windows with no mass fault have a p99 of 348 to 415.
-So there, too, most of it is what a far letter costs in a calm. The two hurricanes that miss were not traced.
+Real processes give no account of a letter. So the four scenarios that miss on a quiet host were played again with `sim --nodes-per-core 40 --stories 100`, at c2e35c0.
+
+| | Storm 990902 | Storm 990903 | Hurricane 990401 | Hurricane 990403 |
+|---|---|---|---|---|
+| p99: real; simulated | 425; 384 | 404; 387 | 520; 468 | 416; 400 |
+| Its worst 10 s | 966; 1,034 | 604; 419 | 1,058; 935 | 1,303; 1,323 |
+| Near the simulated p99: least delay | 177 | 173 | 160 | 158 |
+| Longer path | 50 | 50 | 62 | 58 |
+| Airtime | 73 | 68 | 72 | 69 |
+| Queues, resends and dead links | 26 | 9 | 21 | 23 |
+| Syncs | 17 | 16 | 13 | 15 |
+| Repeats by an end | 12 | 23 | 17 | 5 |
+| Held | 33 | 48 | 127 | 82 |
+
+In both simulated hurricanes the worst 10 s are the restart's. The real p99 is 16 to 52 ms above the simulated one, which is about the size of the misses. That difference was not traced.
 
 Near p99 at 40,000, the 659 ms are: least delay 398, airtime 111, longer path 83, syncs 23, resends 22, and all else 23. Its two worst windows are the restart (981) and the heal (986).
 It sends 262 packets a message, against an aim of 180. [fewer-packets.md](fewer-packets.md#at-larger-sizes) has their causes.
