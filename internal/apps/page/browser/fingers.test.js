@@ -62,7 +62,9 @@ test("a double tap on a row only opens it", async () => {
   await say(page, "Send the boat");
   await see(page, ".bubble", "Nobody called off-1");
   await page.getByRole("link", { name: "Back" }).tap();
-  const row = (await page.locator("#peers a", { hasText: "off-1" }).boundingBox()) ?? assert.fail();
+  const link = page.locator("#peers a", { hasText: "off-1" });
+  await link.tap({ trial: true }); // only waits until the list is back, and still
+  const row = (await link.boundingBox()) ?? assert.fail();
   // Wherever the row is, Cancel is under the finger.
   await page.evaluate(() =>
     document.styleSheets[0]?.insertRule(".bubble .actions :first-child { position: fixed; inset: 0; width: 100%; height: 100%; }"),
