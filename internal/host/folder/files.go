@@ -63,9 +63,13 @@ func decodeText(path string, file io.Reader, most int) (string, error) {
 func Save(path, text string) error { return save(path, text, os.Geteuid() == 0) }
 
 func save(path, text string, forFolder bool) error {
+	return saveBy(path, func(target string) error { return replaceFile(target, text, forFolder) })
+}
+
+func saveBy(path string, replace func(target string) error) error {
 	target, err := followLinks(path)
 	if err == nil {
-		err = replaceFile(target, text, forFolder)
+		err = replace(target)
 	}
 	if err != nil {
 		return fmt.Errorf("saving %s: %w", path, err)
@@ -74,6 +78,10 @@ func save(path, text string, forFolder bool) error {
 }
 
 func replaceFile(path, text string, forFolder bool) error {
+	return replaceWithRoom(path, text, forFolder, 0)
+}
+
+func replaceWithRoom(path, text string, forFolder bool, room int64) error {
 	dir := filepath.Dir(path)
 	aside, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(fileMode), renameio.WithExistingPermissions())
 	if err != nil {
@@ -89,6 +97,9 @@ func replaceFile(path, text string, forFolder bool) error {
 		if uid, gid := ownerOf(like); aside.Chown(uid, gid) != nil && uid != os.Geteuid() && uid != 0 {
 			return fmt.Errorf("it belongs to the user %d, who could no longer use it: run this as that user", uid)
 		}
+	}
+	if err := setAside(aside.File, room); err != nil {
+		return err
 	}
 	if _, err := aside.WriteString(text); err != nil {
 		return err
