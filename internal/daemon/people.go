@@ -108,6 +108,7 @@ func (d *daemon) RemovePerson(name identity.Name) error {
 	return d.change(func(now time.Duration, done func(error)) {
 		keys, _ := d.people.notes.Keys(d.node, now, hers.Tray) // if that fails, so does the removal
 		d.people.notes.Changed()
+		hers.readers().Upgrade(now)
 		d.node.People().Remove(now, hers.Person, append(hers.readers().Keys(now), d.people.notes.Stored(hers.Tray, keys)...), done)
 	})
 }

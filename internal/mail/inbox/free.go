@@ -25,7 +25,7 @@ func (in *Inbox) Passed(tray mail.Tray, cursors []feed.Cursor) (passed []mail.En
 			end = min(end, in.reach(s, &cursors[i][n]))
 		}
 		for _, v := range s.Items[:end] {
-			if tray.Has(v.tray) && !slices.ContainsFunc(cursors, func(c feed.Cursor) bool { return !c[n].Passed(in.log, &v.Item) }) {
+			if tray.Has(v.tray) && !in.trays.unshown[v] && !slices.ContainsFunc(cursors, func(c feed.Cursor) bool { return !c[n].Passed(in.log, &v.Item) }) {
 				passed = append(passed, maillog.MarkOf(v.Key).Entry())
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
@@ -31,6 +32,36 @@ type fill struct {
 type trays struct {
 	fills    map[mail.Tray]fill
 	personal int // bytes
+	// unshown are the adopted entries that no read has listed. A cursor may have passed them while they were another's.
+	unshown map[*verdict]bool
+}
+
+// Adopt follows Open. For this opening, it moves the entries of each person who is not listed to the node's own mail.
+func (in *Inbox) Adopt(listed map[mail.Tray]bool) {
+	in.trays.unshown = map[*verdict]bool{}
+	for n := range in.entries {
+		for _, v := range in.entries[n].Items {
+			if v.tray.Personal() && !listed[v.tray] {
+				in.trays.count(in.Name, v, -1)
+				v.tray, in.trays.unshown[v] = mail.OwnTray, true
+			}
+		}
+	}
+}
+
+// showSkipped shows the unshown entries that a cursor has passed, and reports whether there is room for more.
+func (in *Inbox) showSkipped(tray mail.Tray, c *feed.Cursor, show func(series int, v *verdict) bool) bool {
+	if tray != mail.OwnTray || len(in.trays.unshown) == 0 {
+		return true
+	}
+	for n := range in.entries {
+		for _, v := range in.entries[n].Items {
+			if in.trays.unshown[v] && c[n].Passed(in.log, &v.Item) && !show(n, v) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (t *trays) count(self identity.Name, v *verdict, sign int) {

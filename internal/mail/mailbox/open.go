@@ -59,6 +59,7 @@ func (b *Box) open(now time.Duration) {
 	}
 	b.annex.Open()
 	b.inbox.Open(now)
+	b.People().adoptStrays(now)
 	b.outbox.Open(now)
 	b.couriers.Open(now)
 	b.clocks.Boots = b.outbox.BlindBoots()

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -22,17 +23,31 @@ func (b *Box) People() People { return People{b} }
 type tenancy struct {
 	mail.Person
 	since time.Duration // on the log's clock, if another had the name before
+	left  []mail.Tray   // of the latest who have had the name, and were removed
 }
+
+// mostLeft keeps a tenancy's note small.
+const mostLeft = 64
 
 func (t tenancy) note() []mail.Note {
 	data := wire.AppendMillis(binary.BigEndian.AppendUint64(nil, uint64(t.Tray)), t.since)
-	return []mail.Note{{Key: mail.PeopleNotes.Of(t.Name), Data: append(data, t.Name...)}}
+	if data = append(data, t.Name...); len(t.left) > 0 {
+		data = append(data, 0)
+	}
+	for _, tray := range t.left[max(0, len(t.left)-mostLeft):] {
+		data = binary.BigEndian.AppendUint64(data, uint64(tray))
+	}
+	return []mail.Note{{Key: mail.PeopleNotes.Of(t.Name), Data: data}}
 }
 
 func readTenancy(note mail.Note) (t tenancy) {
 	r := wire.NewReader(note.Data)
-	t.Tray, t.since, t.Name = mail.Tray(r.Uint64()), wire.Millis(r), string(r.Rest())
-	t.Successor = t.since > 0
+	t.Tray, t.since = mail.Tray(r.Uint64()), wire.Millis(r)
+	name, left, _ := bytes.Cut(r.Rest(), []byte{0})
+	t.Name, t.Successor = string(name), t.since > 0
+	for ; len(left) >= 8; left = left[8:] {
+		t.left = append(t.left, mail.Tray(binary.BigEndian.Uint64(left)))
+	}
 	return t
 }
 
@@ -75,6 +90,28 @@ func (p People) All(now time.Duration) (all []mail.Person, _ error) {
 	return all, err
 }
 
+// Left returns the trays of those who are known to have been removed. One who is only missing may come back with a friend's copies.
+func (p People) Left(now time.Duration) (trays []mail.Tray, _ error) {
+	notes, err := p.box.PinnedNotes(now, p.box.PinnedKeys(mail.PeopleNotes)...)
+	for _, note := range notes {
+		trays = append(trays, readTenancy(note).left...)
+	}
+	return trays, err
+}
+
+// adoptStrays gives the node's owner the mail of those whom the log does not list.
+func (p People) adoptStrays(now time.Duration) {
+	all, err := p.All(now)
+	if err != nil {
+		return
+	}
+	listed := map[mail.Tray]bool{mail.PorterTray: true}
+	for _, person := range all {
+		listed[person.Tray] = true
+	}
+	p.box.inbox.Adopt(listed)
+}
+
 // Add takes a person whose tray is random. It calls done once, when that has its copies.
 func (p People) Add(now time.Duration, person mail.Person, done func(error)) {
 	all, _ := p.All(now)
@@ -91,22 +128,28 @@ func (p People) Add(now time.Duration, person mail.Person, done func(error)) {
 		done(fmt.Errorf("%w: the node has %d, which is the most", mail.ErrNotAdded, len(all)))
 	case before.Name == "":
 		p.box.ChangeNotes(now, nil, tenancy{Person: person}.note(), done)
-	case !p.box.annex.Safe(mail.PeopleNotes.Of(person.Name)): // a lost disk would put the earlier one's mail back under the name
+	case !p.box.annex.Copied(mail.PeopleNotes.Of(person.Name)): // a lost disk would put the earlier one's mail back under the name
 		done(fmt.Errorf("%w: no friend has stored that the last %s has left, so wait until one is connected, or choose a different name", mail.ErrNotAdded, person.Name))
 	default:
-		p.box.ChangeNotes(now, nil, tenancy{person, max(time.Millisecond, p.box.log.Clock(now))}.note(), done)
+		p.box.ChangeNotes(now, nil, tenancy{person, max(time.Millisecond, p.box.log.Clock(now)), before.left}.note(), done)
 	}
 }
 
-// Remove frees her name and her inbox, and drops those notes with them. It calls done once, when that has its copies.
+// Remove frees her name and then her inbox, and drops those notes. It calls done once, when that has its copies.
+// A refusal changes nothing.
 func (p People) Remove(now time.Duration, person mail.Person, drop []mail.NoteKey, done func(error)) {
-	both := mail.AfterBoth(done)
-	p.box.ChangeNotes(now, drop, tenancy{Person: mail.Person{Name: person.Name}}.note(), both)
-	if p.box.inbox == nil {
-		both(p.box.log.Closed(now))
-	} else {
-		p.box.inbox.Free(now, p.box.inbox.Entries(person.Tray), both)
+	before, err := p.under(now, person.Name)
+	if err == nil && p.box.log.Failing() {
+		err = mail.ErrDiskFull
 	}
+	if err != nil {
+		done(err)
+		return
+	}
+	both := mail.AfterBoth(done)
+	p.box.ChangeNotes(now, drop, nil, func(error) {}) // any that a full disk leaves only take room
+	p.box.ChangeNotes(now, nil, tenancy{Person: mail.Person{Name: person.Name}, left: append(before.left, person.Tray)}.note(), both)
+	p.box.inbox.Free(now, p.box.inbox.Entries(person.Tray), both)
 }
 
 // A Tray is one part of the inbox. Its methods are those of [Box].

@@ -1,0 +1,123 @@
+package readers
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// Needs are what a tray's mail is kept for, besides its stored readers.
+type Needs struct {
+	// Forwards are those of the settings. Each holds all mail until its reader has moved.
+	Forwards []Forward
+	// Copies are the cursors of those who must have each message, and never ask for it to be freed.
+	Copies []string
+	// Look, if set, sees the mail in the event that frees it. Nothing is acknowledged or freed if it fails.
+	Look func(now time.Duration) error
+}
+
+// A Forward is a reader that the node runs itself.
+type Forward struct {
+	Name identity.Name
+	// Notifies says that it may pass on only part of a message, so it frees nothing alone.
+	Notifies bool
+}
+
+// With returns the same readers, for a tray that has those needs.
+func (r Readers) With(needs Needs) Readers {
+	r.needs = needs
+	return r
+}
+
+// holders are the stored readers, and the forwards.
+func (r Readers) holders(stored list) list {
+	all := slices.Clone(stored)
+	for _, f := range r.needs.Forwards {
+		if all.find(f.Name) == nil {
+			all = append(all, reader{name: f.Name})
+		}
+		all.find(f.Name).notifies = f.Notifies
+	}
+	return all
+}
+
+// unneeded returns the entries that every holder has passed, if one of those takes whole messages.
+func (r Readers) unneeded(now time.Duration, holders list) ([]mail.Entry, error) {
+	if !slices.ContainsFunc(holders, func(one reader) bool { return !one.notifies }) {
+		return nil, nil
+	}
+	for _, cursor := range r.needs.Copies {
+		if _, err := r.tray.Join(now, "", cursor); errors.Is(err, mail.ErrBadCursor) { // another node's has passed nothing
+			return nil, nil
+		}
+	}
+	return r.tray.Passed(now, append(holders.cursors(), r.needs.Copies...))
+}
+
+// change is the one way in which readers free mail. It writes notes, and then frees the unneeded entries, but for those that
+// are spared. One sync and one round of copies serve both.
+func (r Readers) change(now time.Duration, holders list, drop []mail.NoteKey, add []mail.Note, spared func(mail.Entry) bool, done func(error)) {
+	entries, err := r.unneeded(now, holders)
+	if spared != nil {
+		entries = slices.DeleteFunc(entries, spared)
+	}
+	if err == nil && len(entries) > 0 && r.needs.Look != nil {
+		err = r.needs.Look(now)
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	if len(drop)+len(add)+len(entries) > 0 {
+		r.Upgrade(now)
+	}
+	both := mail.AfterBoth(done)
+	r.box.ChangeNotes(now, drop, add, both)
+	r.box.Free(now, entries, both)
+}
+
+// Review frees what nobody needs any more. It follows a change of the needs.
+func (r Readers) Review(now time.Duration) error {
+	all, err := r.load(now)
+	if err == nil {
+		r.change(now, r.holders(all), nil, nil, nil, func(error) {})
+	}
+	return err
+}
+
+// Release is for messages that Default is done with, though it cannot acknowledge all before them. They lie before a cursor.
+// It frees those that nobody else needs, and remembers nothing of the others.
+func (r Readers) Release(now time.Duration, before string, entries map[mail.Entry]bool, done func(error)) {
+	all, err := r.load(now)
+	if err != nil {
+		done(err)
+		return
+	}
+	holders := append(r.holders(all).without(Default), reader{name: Default, cursor: before})
+	r.change(now, holders, nil, nil, func(e mail.Entry) bool { return !entries[e] }, done)
+}
+
+// allStored is a note that says that Default has a note if it is a reader. Format 4 gave it none while it was alone.
+// No reader has this name.
+var allStored = Readers{prefix: "/"}.note(reader{})
+
+func (r Readers) upgraded(now time.Duration) bool {
+	notes, err := r.box.PinnedNotes(now, allStored.Key)
+	return err != nil || len(notes) > 0
+}
+
+// Upgrade must come before any mail is freed, since that is format 4's only sign of Default.
+func (r Readers) Upgrade(now time.Duration) {
+	if r.upgraded(now) {
+		return
+	}
+	own, notes := Of(r.box), []mail.Note{allStored}
+	all, _ := own.load(now)
+	if unnamed := all.find(Default); unnamed != nil {
+		notes = []mail.Note{own.note(*unnamed), allStored}
+	}
+	r.box.ChangeNotes(now, nil, notes, func(error) {}) // a log that takes no note frees no mail either
+}

@@ -1,0 +1,39 @@
+package daemon
+
+import (
+	"errors"
+
+	"harborline.example/voltmesh/internal/apps/readers"
+	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/bulletin"
+)
+
+// Bulletins stops for a person who has left. While the mail is closed that is not known, and warnings do not wait for it.
+func (d forwarded) Bulletins(after string) (bulletin.Page, error) {
+	if _, err := d.desk(); errors.Is(err, mail.ErrNoSuchPerson) {
+		return bulletin.Page{}, err
+	}
+	return d.daemon.Bulletins(after)
+}
+
+// forwardsOf returns those that send this desk's mail.
+func (d desk) forwardsOf() (hers []readers.Forward) {
+	f := &d.forwards
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	all := f.settings
+	if f.stop == nil { // none has been started yet
+		all = d.settings.Forwards
+	}
+	for _, one := range all {
+		if d.isServedBy(one) {
+			hers = append(hers, readers.Forward{Name: one.Name, Notifies: one.Ntfy != nil})
+		}
+	}
+	return hers
+}
+
+func (d desk) isServedBy(f folder.Forward) bool {
+	return string(f.Person) == d.Name && (d.Name == "" || f.PersonID == d.Tray || f.PersonID == 0 && !d.Successor)
+}
