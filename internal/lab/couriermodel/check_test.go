@@ -18,8 +18,8 @@ func expect(t *testing.T, pattern string, restore bool, runs int) {
 func TestSmallSystemsHold(t *testing.T) {
 	expect(t, `^ok/couriers-(two|lost-notes)$`, false, 2)
 }
-func TestEachRuleIsNeeded(t *testing.T)        { expect(t, `^without/`, false, 11) }
-func TestTheRuleAloneWasTheCause(t *testing.T) { expect(t, `^without/`, true, 11) }
+func TestEachRuleIsNeeded(t *testing.T)        { expect(t, `^without/`, false, 14) }
+func TestTheRuleAloneWasTheCause(t *testing.T) { expect(t, `^without/`, true, 14) }
 
 func TestSystemsWithLostDisksHold(t *testing.T) {
 	long.Test(t)

@@ -39,14 +39,14 @@ func (r *run) judgeRead(s *state, n number) {
 	for other := onImage; other < numbers; other++ {
 		l := s.from.letters[other]
 		s.breaks(outOfOrder, s.read[other] && offeredBefore(n, other))
-		mayArrive := !l.left || s.to.judge(other, item{take, l.era, l.blank}) == undecided
+		mayArrive := !l.left && !s.to.repeats[other] || s.to.judge(other, item{take, l.era, l.blank}) == undecided
 		s.breaks(passedEarly, other < n && l.stage == open && mayArrive && !s.overdue[other] && s.trays[other] != shut && s.spent.images == 0)
 	}
 	s.read[n] = true
 }
 
 func (r *run) judgeOutcome(s *state, n number, v verdict) {
-	s.breaks(falseOutcome, v == taken && !s.read[n] || v == refused && s.read[n])
+	s.breaks(falseOutcome, v == taken && !s.read[n] && !s.to.repeats[n] || v == refused && s.read[n])
 	s.breaks(needlessUnknown, v == unknown && s.spent.histories == 0 && (s.spent.disks == 0 || s.spent.strandings == 0))
 	s.told[n] = v
 }
@@ -78,18 +78,21 @@ func (s *state) giveUp() {
 }
 
 // judgeOneTrip wants one pouch to bring each of its letters that has time, unless an end has lost what the other has heard.
-// The first mail after a blind catch-up may take two.
+// The first mail after a blind catch-up may take two. A courier that lies calls every letter overdue.
 func (r *run) judgeOneTrip(s state) promise {
-	if s.spent.histories+s.spent.images > 0 || s.spent.strandings > 0 && s.spent.disks > 0 || r.liars {
+	if s.spent.histories+s.spent.images > 0 || s.spent.strandings > 0 && s.spent.disks > 0 {
 		return 0
 	}
-	p := r.pack(&s)
-	if a := r.unpack(&s, p, s.overdue); s.to.blind && !s.to.cameSince {
+	p, overdue := r.pack(&s), s.overdue
+	for n := range overdue {
+		overdue[n] = overdue[n] || r.liars && r.has(endsAgree)
+	}
+	if a := r.unpack(&s, p, overdue); s.to.blind && !s.to.cameSince {
 		r.hear(&s, a)
-		r.unpack(&s, r.pack(&s), s.overdue)
+		r.unpack(&s, r.pack(&s), overdue)
 	}
 	for n, it := range p.items {
-		s.breaks(notBrought, it.ask == take && !s.overdue[n] && s.trays[n] == roomy && !s.read[n])
+		s.breaks(notBrought, it.ask == take && !s.overdue[n] && s.trays[n] == roomy && !s.read[n] && !s.to.repeats[n])
 	}
 	return s.broken
 }

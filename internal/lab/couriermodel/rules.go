@@ -1,22 +1,28 @@
 package couriermodel
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // A rule can be left out of a run, to show that it is needed.
 type rule uint8
 
 const (
-	countsAsLeft  rule = 1 + iota // a letter in a pouch keeps its era for good
-	noteIsSafe                    // and a friend has the note of that before the pouch goes
-	stopAtPlain                   // a pouch ends before the first open letter with no wish
-	passOverdue                   // a letter waits for each earlier one in its pouch, but not past that one's deadline
-	lastIsListed                  // the destination's last stands in for the one that was heard only if the pouch names it
-	mentionOthers                 // so it names the cancelled letters that went with no courier
-	carryCancels                  // a cancel goes the way that its letter went
-	namesBlind                    // a pouch counts after a blind catch-up only if it names that
-	earlierSince                  // or if an earlier letter has come since
-	endsAgree                     // a letter is passed only if the ends' clocks say that it is overdue too
-	passShut                      // or if its tray has long been full, and then by no other such letter
+	countsAsLeft    rule = 1 + iota // a letter in a pouch keeps its era for good
+	noteIsSafe                      // and a friend has the note of that before the pouch goes
+	stopAtPlain                     // a pouch ends before the first open letter with no wish
+	passOverdue                     // a letter waits for each earlier one in its pouch, but not past that one's deadline
+	lastIsListed                    // the destination's last stands in for the one that was heard only if the pouch names it
+	mentionOthers                   // so it names the cancelled letters that went with no courier
+	carryCancels                    // a cancel goes the way that its letter went
+	namesBlind                      // a pouch counts after a blind catch-up only if it names that
+	earlierSince                    // or if an earlier letter has come since
+	endsAgree                       // a letter is passed only if the ends' clocks say that it is overdue too
+	passShut                        // or if its tray has long been full, and then by no other such letter
+	takeUntilPassed                 // a letter can be taken for as long as others wait for it
+	passRepeats                     // none waits for a letter whose key has a verdict
+	laterImplies                    // a pouch that names a letter names the earlier ones of its boot too, as it has room for few
 )
 
 func (r *run) has(x rule) bool { return r.without != x }
@@ -27,7 +33,7 @@ func (d *destination) judge(n number, it item) verdict {
 	switch v := d.verdicts[n]; {
 	case d.unmarked[n]:
 		return withheld
-	case v == taken:
+	case v == taken || d.repeats[n]:
 		return taken
 	case oldBlank || it.era != d.era:
 		return unknown
@@ -71,6 +77,13 @@ func (r *run) pack(s *state) (p pouch) {
 			p.items[n].ask = mention
 		}
 	}
+	for n, later := numbers-1, false; n >= firstNumber; n-- {
+		named := p.items[n].ask != nothing
+		if later && !r.restarts && p.items[n].ask == mention {
+			p.items[n].ask = nothing
+		}
+		later = later || named
+	}
 	if p.heard, p.blind = s.from.heard, s.from.blind; !wanted {
 		return pouch{}
 	}
@@ -82,10 +95,19 @@ func (r *run) stale(d *destination, p pouch, n number) bool {
 	return r.has(namesBlind) && d.blind && p.blind != d.term && !(r.has(earlierSince) && d.cameSince && d.last() < n)
 }
 
+// names reports whether a pouch shows that its sender knew of a letter. The one on an image has a boot of its own.
+func (r *run) names(p pouch, n number) bool {
+	end := n + 1
+	if n >= firstNumber && !r.restarts && r.has(laterImplies) {
+		end = numbers
+	}
+	return slices.ContainsFunc(p.items[n:end], func(it item) bool { return it.ask != nothing })
+}
+
 // unpack has the destination do what the sender would, if it were there.
 func (r *run) unpack(s *state, p pouch, overdue [numbers]bool) (a answer) {
 	previous := p.heard
-	if last := s.to.last(); p.items[last].ask != nothing || !r.has(lastIsListed) {
+	if last := s.to.last(); r.names(p, last) || !r.has(lastIsListed) {
 		previous = max(previous, last)
 	}
 	inLine := previous
@@ -98,12 +120,13 @@ func (r *run) unpack(s *state, p pouch, overdue [numbers]bool) (a answer) {
 		if passed {
 			after = inLine
 		}
+		over := overdue[n] && (s.overdue[n] || !r.has(endsAgree))
 		if r.stale(&s.to, p, n) && s.to.judge(n, it) == undecided {
 			a.blind = s.to.term
-		} else if it.ask == cancel || !overdue[n] {
+		} else if it.ask == cancel || !overdue[n] || !over && r.has(takeUntilPassed) {
 			r.consider(s, n, it, after)
 		}
-		if it.ask == take && !(overdue[n] && (s.overdue[n] || !r.has(endsAgree)) && r.has(passOverdue)) {
+		if it.ask == take && !(over && r.has(passOverdue)) && !(s.to.repeats[n] && r.has(passRepeats)) {
 			if inLine = max(inLine, n); !passed {
 				previous = inLine
 			}

@@ -5,10 +5,11 @@ type run struct {
 	name              string
 	letters, couriers number
 	faults
-	allWish bool // each letter asks for couriers as it is offered; otherwise any may, at any time
-	liars   bool // couriers misreport how long they have had a pouch
-	without rule
-	breaks  promise
+	allWish  bool // each letter asks for couriers as it is offered; otherwise any may, at any time
+	liars    bool // couriers misreport how long they have had a pouch
+	restarts bool // each letter is of a boot of its own
+	without  rule
+	breaks   promise
 }
 
 var runs = []run{
@@ -25,6 +26,7 @@ var runs = []run{
 	{name: "ok/couriers-two-disks", letters: 2, couriers: 1, faults: faults{strandings: 2, disks: 2, cancels: 1}},
 	{name: "ok/couriers-trays", letters: 2, couriers: 1, allWish: true, faults: faults{trays: 2, strandings: 1, disks: 1, cancels: 1}},
 	{name: "ok/couriers-three-trays", letters: 3, couriers: 1, allWish: true, faults: faults{trays: 2, cancels: 1}},
+	{name: "ok/couriers-restarts", letters: 3, couriers: 1, restarts: true, faults: faults{cancels: 1, deadlines: 1, repeats: 1}},
 	{name: "ok/couriers-liars", letters: 2, couriers: 1, liars: true, faults: faults{strandings: 1, disks: 1, histories: 1, cancels: 1}},
 
 	{name: "without/couriers-counts-as-left", without: countsAsLeft, breaks: twice, letters: 1, couriers: 1, faults: faults{histories: 1}},
@@ -32,10 +34,13 @@ var runs = []run{
 	{name: "without/couriers-stop-at-plain", without: stopAtPlain, breaks: passedEarly, letters: 2, couriers: 1},
 	{name: "without/couriers-pass-overdue", without: passOverdue, breaks: notBrought, letters: 2, couriers: 1, faults: faults{deadlines: 1}},
 	{name: "without/couriers-last-is-listed", without: lastIsListed, breaks: outOfOrder, letters: 1, couriers: 1, faults: faults{images: 1}},
-	{name: "without/couriers-mention-others", without: mentionOthers, breaks: notBrought, letters: 2, couriers: 1, faults: faults{cancels: 1}},
+	{name: "without/couriers-mention-others", without: mentionOthers, breaks: notBrought, letters: 2, couriers: 1, restarts: true, faults: faults{cancels: 1}},
 	{name: "without/couriers-carry-cancels", without: carryCancels, breaks: stuckApart, letters: 1, couriers: 1, faults: faults{cancels: 1}},
 	{name: "without/couriers-names-blind", without: namesBlind, breaks: twice, letters: 1, couriers: 1, faults: faults{strandings: 1, disks: 1}},
 	{name: "without/couriers-earlier-since", without: earlierSince, breaks: notBrought, letters: 2, couriers: 1, faults: faults{disks: 1}},
 	{name: "without/couriers-pass-shut", without: passShut, breaks: notBrought, letters: 2, couriers: 1, faults: faults{trays: 1}},
 	{name: "without/couriers-ends-agree", without: endsAgree, breaks: passedEarly, letters: 2, couriers: 1, liars: true},
+	{name: "without/couriers-take-until-passed", without: takeUntilPassed, breaks: notBrought, letters: 2, couriers: 1, liars: true, faults: faults{deadlines: 1}},
+	{name: "without/couriers-pass-repeats", without: passRepeats, breaks: notBrought, letters: 2, couriers: 1, faults: faults{repeats: 1, cancels: 1}},
+	{name: "without/couriers-later-implies", without: laterImplies, breaks: notBrought, letters: 2, couriers: 1, faults: faults{cancels: 1, images: 1}},
 }

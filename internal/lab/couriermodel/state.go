@@ -4,7 +4,7 @@
 // never, which covers every crash, lost disk and old image that it can have. The ends' logs are reduced to what package
 // mailmodel shows them to give, and ends that are on together talk with no delay, as that model has the late packets.
 //
-// It leaves out pieces, room, keyed repeats, receipts for entries, and the verdicts that a destination forgets.
+// It leaves out pieces, room, receipts for entries, and the verdicts that a destination forgets.
 package couriermodel
 
 // A number names a letter, and 0 none.
@@ -57,6 +57,7 @@ type sender struct {
 type destination struct {
 	verdicts  [numbers]verdict
 	unmarked  [numbers]bool // no friend knows of that verdict
+	repeats   [numbers]bool // its key was taken long ago, which its sender has forgotten
 	era, term uint8
 	blind     bool // it has caught up in this era
 	cameSince bool // and taken a letter since
@@ -117,9 +118,9 @@ type state struct {
 
 // faults counts those of each kind.
 type faults struct {
-	strandings, disks, histories uint8 // of the destination
-	images, unsafeNotes, notes   uint8 // of the sender: it loses notes that had no copy, or every copy of them
-	cancels, deadlines, trays    uint8
+	strandings, disks, histories       uint8 // of the destination
+	images, unsafeNotes, notes         uint8 // of the sender: it loses notes that had no copy, or every copy of them
+	cancels, deadlines, trays, repeats uint8
 }
 
 func (d *destination) last() (last number) {

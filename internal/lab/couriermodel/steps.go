@@ -31,6 +31,10 @@ func (r *run) clientSteps(s *state, n number, try stepper) {
 	l, onAnImage := s.from.letters[n], s.from.letters[firstNumber].lost
 	inTurn := n == onImage && onAnImage || s.spent.images == 0 && (n == firstNumber || n > firstNumber && s.from.letters[n-1].stage != absent)
 	try("S accepts letter %d", n, l.stage == absent && inTurn, func(s *state) { s.from.letters[n] = letter{stage: open, wish: r.allWish} })
+	try("S accepts letter %d with a key that only D remembers", n, l.stage == absent && inTurn && s.spent.repeats < r.repeats, func(s *state) {
+		s.spent.repeats++
+		s.from.letters[n], s.to.repeats[n] = letter{stage: open, wish: r.allWish}, true
+	})
 	try("the tray for letter %d is emptied", n, s.trays[n] == shut, func(s *state) { s.trays[n] = emptied })
 	if l.stage != open || l.lost {
 		return
