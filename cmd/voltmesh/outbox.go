@@ -132,6 +132,9 @@ func cancelCommand() *cobra.Command {
 		case o.NeverLeft:
 			return say("cancelled: it never left this node, and is listed as unconfirmed until %s answers", o.To)
 		}
+		if o.Couriers != nil {
+			note(`Couriers must hear of this, and take any other mail for %s again. See "voltmesh outbox" before you switch this node off.`, o.To)
+		}
 		return say(`no longer sent (unconfirmed), but a copy may have reached %s; ask again later with "voltmesh sent %s"`, o.To, o.ID)
 	}))
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until it is settled, and exit 0 only if it never arrives")

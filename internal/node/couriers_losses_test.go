@@ -77,11 +77,11 @@ func afterAStep(t *testing.T, off time.Duration, steps map[identity.Name]time.Du
 	return w
 }
 
-func TestACouriersClockThatIsAheadCostsOnlyTime(t *testing.T) {
+func TestACouriersClockThatIsAheadCostsNoLetter(t *testing.T) {
 	t.Parallel()
 	for _, skew := range []time.Duration{0, -5 * time.Minute} {
 		w := afterAStep(t, time.Minute, map[identity.Name]time.Duration{"h1": 30 * time.Minute, "clinic": skew})
-		w.reads(0)
+		w.reads(resumption, "m1", "m2")
 		w.turnOf("home", time.Minute)
 		w.Run(handOver)
 		w.turnOf("clinic", time.Minute)

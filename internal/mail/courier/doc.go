@@ -14,9 +14,9 @@
 //  1. Its name has been silent for 10 s. The sender seals a pouch with the bodies, and the cancels of letters that have gone
 //     this way. An open letter that has not asked for couriers ends the pouch. An invitation, or the reply that there is no
 //     such person, goes along if a later letter has asked.
-//  2. It offers that to its named couriers, to those with an earlier pouch, and to linked friends until four have it.
+//  2. It offers that to its named couriers, to friends with an earlier pouch, and to linked friends until four have it.
 //  3. Once one wants it, the letters count as having left, in the era that the sender knows. The pouch goes when a friend
-//     has the note of that.
+//     has the note of that, and of the courier.
 //  4. The courier syncs it in its own log, in place of any earlier one. It hands it on to the couriers that it names itself,
 //     who hand it on no further.
 //  5. The courier sends nothing until its roster lists the name. It then brings the pouch, and says how old that is.
@@ -25,13 +25,16 @@
 //
 // A new letter, a cancel, a deadline, a receipt or a restart makes a new pouch. So a letter that runs out at a courier is
 // unconfirmed, and expired after one more trip. A sender that lacks the name's key asks the landmarks of its group, and
-// nodes near by, which may have its card.
+// nodes near by, which may have its card. A transfer that is under way ends before that of a new pouch begins.
+//
+// A cancel first withdraws the old pouch from every courier that may have it (holders.go), and each of those from the couriers
+// that it names (onward.go).
 //
 // # A courier that lies
 //
 // It can drop or delay a parcel. By understating its age, it can have a letter arrive past its deadline or its cancel, but
-// never twice, out of order or after "expired". By overstating it, it can have letters wait for another courier or a new
-// pouch, but cannot have one passed while it has time left, if the ends' clocks are right.
+// never twice, out of order or after "expired". By overstating it, it cannot have one passed while it has time left, if the
+// ends' clocks are right.
 //
 // # Formats
 //

@@ -2,6 +2,7 @@ package courier
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A sender stores each letter's stage, and which couriers have had how much for each name.
+// A sender stores each letter's stage, and its holders for each name.
 
 // A note is the latest record of a letter's stage.
 type note struct {
@@ -23,15 +24,6 @@ type note struct {
 }
 
 const noteCost = 3 + mark.MaxSize + len(letter.Tag{}) + maillog.RecordOverhead
-
-// holders are the couriers that have synced a pouch.
-type holders struct {
-	names  []identity.Name
-	upTo   []mark.Mark // for each, the highest number in its latest
-	blind  mark.Term   // that pouches must name
-	record mark.Mark
-	cost   int
-}
 
 func (s *sender) Offered(now time.Duration, m *outbox.Letter, wish mail.Wish) {
 	if (wish == mail.WithCouriers || wish == mail.AsTheNodeIsSet && s.Always) && m.Pending() && s.Stage(m) == outbox.Plain {
@@ -59,9 +51,9 @@ func (s *sender) Carriage(m *outbox.Letter) *mail.Carriage {
 		return nil
 	}
 	e, c := s.errands[m.To()], &mail.Carriage{}
-	for i, name := range e.names {
-		if s.Stage(m) == outbox.Carried && !e.upTo[i].Less(m.Number()) {
-			c.Couriers = append(c.Couriers, name)
+	for _, h := range e.holders {
+		if s.Stage(m) == outbox.Carried && s.hasKeys(h) && (m.Pending() && !h.upTo.Less(m.Number()) || !m.Pending() && h.upTo.None()) {
+			c.Couriers = append(c.Couriers, h.name)
 		}
 	}
 	switch {
@@ -115,39 +107,6 @@ func (s *sender) forgetSettled(e *errand) {
 	})
 }
 
-func (s *sender) noteHolder(now time.Duration, e *errand, courier identity.Name, upTo mark.Mark) {
-	i, known := slices.BinarySearch(e.names, courier)
-	if !known {
-		e.names, e.upTo = slices.Insert(e.names, i, courier), slices.Insert(e.upTo, i, mark.Mark{})
-	}
-	if e.upTo[i] != upTo {
-		e.upTo[i] = upTo
-		s.storeHolders(now, e)
-	}
-}
-
-// startOver is for a name that takes nothing from the pouches that its couriers have.
-func (s *sender) startOver(now time.Duration, e *errand) {
-	s.discard(now, e)
-	clear(e.upTo)
-	s.storeHolders(now, e)
-}
-
-func (s *sender) storeHolders(now time.Duration, e *errand) {
-	data := e.blind.Append(wire.AppendBytes([]byte{kindHolders}, e.to))
-	for i, name := range e.names {
-		data = e.upTo[i].Append(wire.AppendBytes(data, name), mark.Mark{})
-	}
-	if s.log.Room(maillog.Small, len(data)) {
-		s.setRecord(e, s.log.Append(now, data))
-	}
-}
-
-func (s *sender) setRecord(e *errand, record maillog.Record) {
-	cost := len(record.Data) + maillog.RecordOverhead
-	e.record, e.cost, s.live = record.Mark, cost, s.live+cost-e.cost
-}
-
 func (s *sender) replay(record maillog.Record) {
 	s.replayed = append(s.replayed, maillog.Record{Mark: record.Mark, Data: bytes.Clone(record.Data)})
 }
@@ -156,7 +115,7 @@ func (s *sender) replay(record maillog.Record) {
 func (s *sender) open(now time.Duration) {
 	slices.SortStableFunc(s.replayed, func(a, b maillog.Record) int { return s.log.Key(a.Mark).Compare(s.log.Key(b.Mark)) })
 	for _, record := range s.replayed {
-		if record.Data[0] == kindHolders {
+		if record.Data[0] != kindStage {
 			s.openHolders(record)
 		} else if m, n := s.readStage(record); m.Unsettled() && n.stage > s.Stage(m) {
 			if s.hatch.MayLackNotes(m) {
@@ -166,15 +125,8 @@ func (s *sender) open(now time.Duration) {
 		}
 	}
 	s.replayed = nil
-}
-
-func (s *sender) openHolders(record maillog.Record) {
-	r := wire.NewReader(record.Data[1:])
-	if e := s.errands[identity.ReadName(r)]; e != nil {
-		for e.blind, e.names, e.upTo = mark.ReadTerm(r), nil, nil; r.Len() > 0; {
-			e.names, e.upTo = append(e.names, identity.ReadName(r)), append(e.upTo, mark.Read(r, mark.Mark{}))
-		}
-		s.setRecord(e, record)
+	for _, to := range slices.Sorted(maps.Keys(s.errands)) {
+		s.withdrawVoid(now, s.errands[to])
 	}
 }
 
@@ -188,7 +140,7 @@ func (s *sender) Carry(record maillog.Record) []byte {
 		if m, _ := s.readStage(record); m != nil && s.notes[m].record == record.Mark {
 			return encodeStage(m, s.Stage(m))
 		}
-	case kindHolders:
+	case kindHolders, kindKeylessHolders:
 		if e := s.errands[identity.ReadName(wire.NewReader(record.Data[1:]))]; e != nil && e.record == record.Mark {
 			return record.Data
 		}

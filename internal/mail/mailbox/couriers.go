@@ -9,7 +9,10 @@ import (
 )
 
 // SetCouriers replaces the settings. Parcels that the node has accepted stay.
-func (b *Box) SetCouriers(settings mail.CourierSettings) { b.around.CourierSettings = settings }
+func (b *Box) SetCouriers(settings mail.CourierSettings) {
+	b.around.CourierSettings = settings
+	b.wake()
+}
 
 // WishCouriers has a pending message ask for couriers. It calls done exactly once, perhaps before it returns.
 func (b *Box) WishCouriers(now time.Duration, id string, done func(error)) {
