@@ -180,3 +180,52 @@ func TestSteadyMailRestartsNoTransferToACourier(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPouchLeavesForARevokedName(t *testing.T) {
+	clinicIsOff(t, func(w *towns) {
+		w.SetCouriers("h2", mail.CourierSettings{CarryFor: mail.Nobody})
+		id := w.accept(byCourier("m1", 0)).ID
+		w.handsOver(id, "h1")
+		if err := w.Announce("home", w.Revoke("clinic")); err != nil {
+			w.t.Fatal(err)
+		}
+		w.SetCouriers("h2", mail.CourierSettings{})
+		if w.Run(2 * time.Minute); w.carrying() > 0 || w.carriage(id).Couriers != nil {
+			w.t.Errorf("couriers hold %d parcels, and the letter has %+v", w.carrying(), w.carriage(id))
+		}
+	})
+}
+
+func TestALetterForOldKeysHoldsUpNoneForTheNew(t *testing.T) {
+	clinicIsOff(t, func(w *towns) {
+		w.entrusts(byCourier("m1", 0))
+		w.each(w.CutPower, "home", "h1", "h2")
+		if err := w.Announce("c1", w.Replace("clinic")); err != nil {
+			w.t.Fatal(err)
+		}
+		w.IgnoreInbox("clinic", true)
+		w.turnOf("clinic", 0)
+		w.Run(time.Minute)
+		w.turnOf("home", 0)
+		w.each(w.Start, "h1", "h2")
+		w.Run(2 * time.Minute)
+		w.entrusts(byCourier("m2", 0))
+		w.turnOf("clinic", time.Minute)
+		w.reads(resumption, "m2")
+	})
+}
+
+func TestAnOldReceiptCancelsNoNewLetterForAPerson(t *testing.T) {
+	t.Parallel()
+	w, ids := behindAFullTray(t, 1, "")
+	w.reads(resumption, "m2")
+	w.each(w.CutPower, "h1", "h2")
+	w.turnOf("home", time.Minute)
+	w.opens("home")
+	later := byCourier("m3", 0)
+	later.Person = "ana"
+	id := w.accept(later).ID
+	w.each(w.Start, "h1", "h2")
+	w.become(resumption, "delivered", ids[1])
+	w.become(0, "pending", id)
+}

@@ -52,7 +52,7 @@ func (s *sender) Carriage(m *outbox.Letter) *mail.Carriage {
 	}
 	e, c := s.errands[m.To()], &mail.Carriage{}
 	for _, h := range e.holders {
-		if s.Stage(m) == outbox.Carried && s.hasKeys(h) && (m.Pending() && !h.upTo.Less(m.Number()) || !m.Pending() && h.upTo.None()) {
+		if s.Stage(m) == outbox.Carried && s.hasKeys(h) && (m.Pending() && s.hatch.ForCurrentKeys(m) && !h.upTo.Less(m.Number()) || !m.Pending() && h.upTo.None()) {
 			c.Couriers = append(c.Couriers, h.name)
 		}
 	}
