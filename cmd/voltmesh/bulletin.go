@@ -45,25 +45,6 @@ func rightOf(p identity.Permit) string {
 	return fmt.Sprint(p.Name, either(p.Allows(), " may send bulletins", " may send no bulletins"))
 }
 
-func announcePermit(ctx context.Context, dir, text string) error {
-	permit, err := identity.ParsePermit(text)
-	if err != nil {
-		return err
-	}
-	n, err := folder.Load(dir)
-	if err != nil {
-		return err
-	}
-	if !permit.IssuedBy(n.Membership.Network.Authority) {
-		return bulletin.ErrForgedPermit
-	}
-	if err := folder.AnnouncePermit(dir, permit); err != nil {
-		return err
-	}
-	note("%s, unless a later notice says otherwise. %s", rightOf(permit), spreading(dir))
-	return tellNode(ctx, dir)
-}
-
 // commandWords follow other commands, and so are no text.
 var commandWords = strings.Fields("list ls show status help add send remove revoke cancel replace withdraw -")
 

@@ -85,8 +85,8 @@ The two nodes learn each other's addresses only once both owners have agreed. Co
 to a node that is off. At most 64 wait at one node. Removing a friend withdraws its invitation.`,
 
 	"voltmesh token revoke": `
-No backup holds tokens, so a restore undoes no revocation. An old copy of the whole folder does bring
-its tokens back.`,
+No backup holds tokens, so a restore undoes no revocation. Nor does an old copy of the whole folder,
+once the node has caught up from its friends.`,
 
 	"voltmesh network enroll": `
 The same request always gives the same certificate, which does not expire. A file has up to 32 MiB.`,

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/bulletin"
 )
 
 func revokeCommand() *cobra.Command {
@@ -29,41 +31,70 @@ func revokeCommand() *cobra.Command {
 }
 
 func announceCommand() *cobra.Command {
-	return leaf("announce NOTICE", "Spread a notice of the authority, or a certificate that replaces another", 0, anyNumber, func(cmd *cobra.Command, dir string, args []string) error {
-		text, err := parsePasted(args, func(text string) (string, error) { return text, nil })
-		if err != nil {
-			return err
-		} else if identity.HasPermit(text) {
-			return announcePermit(cmd.Context(), dir, text)
-		}
-		notice, err := identity.ParseNotice(text)
+	return leaf("announce NOTICE", "Spread notices of the authority, and certificates that replace others", 0, anyNumber, func(cmd *cobra.Command, dir string, args []string) error {
+		all, err := parsePasted(args, identity.ParseAnnouncement)
 		if err != nil {
 			return err
 		}
 		n, err := folder.Load(dir)
+		if err == nil {
+			err = checkSigned(all, n.Membership.Network)
+		}
 		if err != nil {
 			return err
 		}
-		if !notice.IssuedBy(n.Membership.Network.Authority) {
-			return fmt.Errorf("the notice about %s was not signed by this node's network, %s", notice.Name, n.Membership.Network)
+		for _, line := range all.Remains {
+			note("Line %d was skipped. If it is a part of a notice, copy all of that again.", line)
 		}
-		set, err := n.Announce(dir, notice)
-		if err != nil {
-			return err
+		for _, notice := range all.Notices {
+			err = errors.Join(err, announceNotice(n, dir, notice))
 		}
-		switch held := set.Of(notice.Name); {
-		case !slices.Contains(held, notice):
-			note("This node has a later notice about %s, which stands.", notice.Name)
-		case len(held) > 1:
-			return errors.Join(tellNode(cmd.Context(), dir),
-				fmt.Errorf("the authority has given %s to two keys, and neither has it now: replace it once more", notice.Name))
-		case notice == n.Membership.Notice:
-			note("This is the node's own notice, which it shows to its friends by itself. To learn whether they take it, announce it at one of them.")
-		default:
-			note("%s %s. %s", notice.Name, either(notice.Revokes(), "is revoked", "has new keys"), spreading(dir))
+		slices.SortFunc(all.Permits, func(a, b identity.Permit) int { return cmp.Compare(a.Serial, b.Serial) })
+		for _, permit := range all.Permits {
+			err = errors.Join(err, announcePermit(dir, permit))
 		}
-		return tellNode(cmd.Context(), dir)
+		return errors.Join(err, tellNode(cmd.Context(), dir))
 	})
+}
+
+func checkSigned(all identity.Announcement, network identity.Network) error {
+	for _, notice := range all.Notices {
+		if !notice.IssuedBy(network.Authority) {
+			return fmt.Errorf("the notice about %s was not signed by this node's network, %s", notice.Name, network)
+		}
+	}
+	for _, permit := range all.Permits {
+		if !permit.IssuedBy(network.Authority) {
+			return bulletin.ErrForgedPermit
+		}
+	}
+	return nil
+}
+
+func announceNotice(n folder.Node, dir string, notice identity.Notice) error {
+	set, err := n.Announce(dir, notice)
+	if err != nil {
+		return err
+	}
+	switch held := set.Of(notice.Name); {
+	case !slices.Contains(held, notice):
+		note("This node has a later notice about %s, which stands.", notice.Name)
+	case len(held) > 1:
+		return fmt.Errorf("the authority has given %s to two keys, and neither has it now: replace it once more", notice.Name)
+	case notice == n.Membership.Notice:
+		note("This is the node's own notice, which it shows to its friends by itself. To learn whether they take it, announce it at one of them.")
+	default:
+		note("%s %s. %s", notice.Name, either(notice.Revokes(), "is revoked", "has new keys"), spreading(dir))
+	}
+	return nil
+}
+
+func announcePermit(dir string, permit identity.Permit) error {
+	err := folder.AnnouncePermit(dir, permit)
+	if err == nil {
+		note("%s, unless a later notice says otherwise. %s", rightOf(permit), spreading(dir))
+	}
+	return err
 }
 
 func spreading(dir string) string {

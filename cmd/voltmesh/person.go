@@ -83,7 +83,7 @@ func personTokenCommand(use, short string, first func(context.Context, *client.C
 		}
 		secret, err := folder.SetPersonToken(dir, name, people[i].ID)
 		if err != nil {
-			return err
+			return errors.Join(err, tellTokens(ctx, dir))
 		}
 		return errors.Join(tellTokens(ctx, dir), say("%s", secret), showLinks(dir, secret, withCode))
 	})

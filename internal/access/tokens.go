@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"sync"
 
 	"harborline.example/voltmesh/internal/mail"
@@ -25,10 +26,10 @@ type Token struct {
 // A Grant is a token that is in force.
 type Grant struct {
 	Token
-	// Life ends when the token is revoked or changed.
+	// Life ends when the token is revoked or changed, or with the cause ErrUnread.
 	Life context.Context
 
-	revoke context.CancelFunc
+	revoke context.CancelCauseFunc
 }
 
 // Grants are a running node's tokens. The zero value has none. It is safe for concurrent use.
@@ -46,7 +47,13 @@ func (g *Grants) Find(secret string) *Grant {
 }
 
 // Set puts these tokens in force, and revokes all others.
-func (g *Grants) Set(tokens []Token) {
+func (g *Grants) Set(tokens []Token) { g.Replace(tokens, func(Token) bool { return false }) }
+
+// ErrUnread refuses a token for the time being.
+var ErrUnread = errors.New("the node cannot read its tokens just now")
+
+// Replace is Set where some of the others may only be unread.
+func (g *Grants) Replace(tokens []Token, unread func(Token) bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	old := g.byDigest
@@ -55,13 +62,15 @@ func (g *Grants) Set(tokens []Token) {
 		grant := old[token.Digest]
 		if grant == nil || grant.Token != token {
 			grant = &Grant{Token: token}
-			grant.Life, grant.revoke = context.WithCancel(context.Background())
+			grant.Life, grant.revoke = context.WithCancelCause(context.Background())
 		}
 		g.byDigest[token.Digest] = grant
 	}
 	for digest, grant := range old {
-		if g.byDigest[digest] != grant {
-			grant.revoke()
+		if now := g.byDigest[digest]; now == nil && unread(grant.Token) {
+			grant.revoke(ErrUnread)
+		} else if now != grant {
+			grant.revoke(nil)
 		}
 	}
 }

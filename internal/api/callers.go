@@ -44,14 +44,15 @@ func secretOf(r *http.Request) string {
 	return ""
 }
 
-func (s *server) grantOf(r *http.Request) *access.Grant {
+func (s *server) grantOf(r *http.Request) (*access.Grant, error) {
 	switch secret := strings.TrimSpace(secretOf(r)); {
 	case secret == "":
-		return stranger
+		return stranger, nil
 	case subtle.ConstantTimeCompare([]byte(secret), s.token) == 1:
-		return owner
+		return owner, nil
 	default:
-		return cmp.Or(s.backend.Grant(secret), stranger)
+		grant, err := s.backend.Grant(secret)
+		return cmp.Or(grant, stranger), err
 	}
 }
 
@@ -61,10 +62,11 @@ func (s *server) authenticate(next http.Handler, onWiFi bool) http.Handler {
 		if page.Serve(w, r) {
 			return
 		}
-		c := caller{s.grantOf(r), onWiFi}
+		grant, unsure := s.grantOf(r)
+		c := caller{grant, onWiFi}
 		if c.Grant == stranger {
 			if w.Header().Set("Connection", "close"); r.URL.Path != "/healthz" {
-				refuse(w, errNoToken)
+				refuse(w, cmp.Or(unsure, error(errNoToken)))
 				return
 			}
 		} else if !beginCall(r) {
@@ -97,5 +99,10 @@ func (c caller) allow(needs access.Rights) error {
 	return nil
 }
 
-// revoked is checked wherever a call has waited, and has not yet acted.
-func (c caller) revoked() bool { return c.Life.Err() != nil }
+// lapsed is checked wherever a call has waited, and has not yet acted.
+func (c caller) lapsed() error {
+	if cause := context.Cause(c.Life); cause != context.Canceled {
+		return cause
+	}
+	return errRevoked
+}

@@ -18,10 +18,10 @@ import (
 
 const powerless = "a-token-with-no-right"
 
-func (f *fake) Grant(secret string) *access.Grant {
+func (f *fake) Grant(secret string) (*access.Grant, error) {
 	var grants access.Grants
 	grants.Set([]access.Token{{Digest: access.DigestOf(powerless)}})
-	return grants.Find(secret)
+	return grants.Find(secret), nil
 }
 
 // granting is a node with a token for every set of rights. Each one's secret is its list of rights.
@@ -40,7 +40,7 @@ func newGranting() *granting {
 	return g
 }
 
-func (g *granting) Grant(secret string) *access.Grant { return g.grants.Find(secret) }
+func (g *granting) Grant(secret string) (*access.Grant, error) { return g.grants.Find(secret), nil }
 
 // untouchable panics if a call gets as far as the node.
 type untouchable struct {
@@ -48,7 +48,7 @@ type untouchable struct {
 	grants *access.Grants
 }
 
-func (u untouchable) Grant(secret string) *access.Grant { return u.grants.Find(secret) }
+func (u untouchable) Grant(secret string) (*access.Grant, error) { return u.grants.Find(secret), nil }
 
 // The rights that count are those in docs/openapi.yaml.
 func TestEveryCallWithEveryKindOfToken(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/apps/invite"
 	"harborline.example/voltmesh/internal/apps/readers"
@@ -26,6 +27,7 @@ var causes = []struct {
 	retryAfter time.Duration
 }{
 	{mail.ErrCatchingUp, http.StatusServiceUnavailable, "catching_up", time.Second},
+	{access.ErrUnread, http.StatusServiceUnavailable, "catching_up", time.Second},
 	{ErrStopping, http.StatusServiceUnavailable, "stopping", time.Second},
 	{ErrNoWiFi, http.StatusConflict, "no_wifi", 0},
 	{mail.ErrDiskFull, http.StatusInsufficientStorage, "disk_full", 0},

@@ -110,8 +110,8 @@ func readBody(r *http.Request, limit int, tooLarge error) (body []byte, err erro
 	if len(body) > limit {
 		return nil, tooLarge
 	}
-	if callerOf(r).revoked() {
-		return nil, errRevoked
+	if err := callerOf(r).lapsed(); err != nil {
+		return nil, err
 	}
 	return body, nil
 }

@@ -9,23 +9,10 @@ import (
 	"net"
 	"sync"
 
-	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/api"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/host/inet"
 )
-
-func (d *daemon) Grant(secret string) *access.Grant { return d.grants.Find(secret) }
-
-// readTokens leaves out those that cannot be read, as that is no reason to stop mail.
-func (d *daemon) readTokens() {
-	tokens, err := folder.Tokens(d.options.Dir)
-	personal, unread := folder.PeopleTokens(d.options.Dir)
-	d.grants.Set(append(tokens, personal...))
-	if err = errors.Join(err, unread); err != nil {
-		d.log.Printf("a token that cannot be read is refused: %v", err)
-	}
-}
 
 // wifi is the listener for the house's Wi-Fi. Unlike the API's, it follows the settings while the node runs, and the node runs without it.
 type wifi struct {
@@ -49,6 +36,9 @@ func (d *daemon) setWiFi(settings folder.WiFi) (err error) {
 		return nil
 	}
 	certificate, err := settings.ReadCertificate(d.options.Dir)
+	if folder.Unreadable(err) {
+		nudge(d.latest.unread)
+	}
 	if err != nil || w.stop != nil && settings == w.settings && bytes.Equal(chainOf(certificate), chainOf(w.certificate)) {
 		return err
 	}
@@ -60,6 +50,21 @@ func (d *daemon) setWiFi(settings folder.WiFi) (err error) {
 		}
 	}
 	return err
+}
+
+// startWiFi begins a boot's listener. After the first boot it reads nothing, as the folder's disk may be the one that failed.
+func (d *daemon) startWiFi(ctx context.Context, server *api.Server) {
+	w, settings := &d.wifi, d.latest.Load().WiFi
+	var err error
+	if w.ctx, w.api = ctx, server; !d.again {
+		err = d.setWiFi(settings)
+	} else if settings.Address != "" && w.settings.Address != "" {
+		err = d.serveWiFi(w.settings, w.certificate)
+		d.unserved.set("wifi", err)
+	}
+	if err != nil {
+		d.log.Printf("the listener for the Wi-Fi is off: %v", err)
+	}
 }
 
 func portOf(address string) string {

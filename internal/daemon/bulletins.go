@@ -49,7 +49,7 @@ func (d *daemon) readBulletins() {
 
 func (d *daemon) readPermits() []identity.Permit {
 	permits, err := folder.Permits(d.options.Dir)
-	if err != nil {
+	if d.noteRead("permits", err); err != nil && !folder.Unreadable(err) {
 		d.log.Printf("the permits cannot all be read (%v): they will come from friends again", err)
 	}
 	return permits

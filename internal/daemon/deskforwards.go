@@ -24,7 +24,7 @@ func (d desk) forwardsOf() (hers []readers.Forward) {
 	defer f.mu.Unlock()
 	all := f.settings
 	if f.stop == nil { // none has been started yet
-		all = d.settings.Forwards
+		all = d.latest.Load().Forwards
 	}
 	for _, one := range all {
 		if d.isServedBy(one) {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"harborline.example/voltmesh/internal/host/folder"
@@ -25,13 +26,6 @@ func (n *notices) add(read *identity.Notices) {
 		n.set.Add(notice)
 	}
 	n.nudge()
-}
-
-func (d *daemon) logNotices(read *identity.Notices, err error) *identity.Notices {
-	if err != nil {
-		d.log.Printf("the notices cannot all be read (%v): they will come from friends again", err)
-	}
-	return read
 }
 
 // noticesForCore has the node's own, even if a later one has overruled it.
@@ -65,25 +59,21 @@ func (h host) Noticed(notice identity.Notice) {
 	d.notices.nudge()
 }
 
-// saveNotices does not wait for a disk of data/ that hangs, so that later notices still reach the other file.
 func (d *daemon) saveNotices(all []identity.Notice) error {
 	if len(all) == 0 {
 		return nil
 	}
-	result := make(chan error, 1)
-	go func() {
-		_, err := d.settings.Announce(d.options.Dir, all...)
-		result <- err
-	}()
-	select {
-	case err := <-result:
-		return err
-	case <-time.After(reopenPause):
-		return nil
+	inFolder, inData := d.settings.KeepNotices(d.options.Dir, all)
+	if inData == nil {
+		d.unsound.set("saving the notices", nil)
+	} else {
+		d.unsound.set("saving the notices", inFolder)
 	}
+	return errors.Join(inFolder, inData)
 }
 
 func (d *daemon) keepNotices(ctx context.Context) {
+	folder.ReserveForNotices(d.options.Dir)
 	d.keepSaved(ctx, "notices", d.notices.unsaved, func() error {
 		var all []identity.Notice
 		d.locked(func() { all = d.notices.set.All() })
@@ -112,13 +102,12 @@ func (d *daemon) keepSaved(ctx context.Context, what string, unsaved <-chan stru
 	}
 }
 
-// readNotices leaves data/ alone until the store in it has been read.
-func (d *daemon) readNotices(settings folder.Node) (*identity.Notices, error) {
-	read := settings.NoticesOutsideData
-	d.locked(func() {
-		if d.node != nil {
-			read = settings.Notices
-		}
-	})
-	return read(d.options.Dir)
+// readDataNotices takes those that a command could save only there. It leaves data/ alone until the store in it has been read.
+func (d *daemon) readDataNotices() {
+	opened := false
+	if d.locked(func() { opened = d.node != nil }); opened {
+		notices, err := d.settings.NoticesInData(d.options.Dir)
+		d.noteRead("notices in data/", err)
+		d.event(func(now time.Duration) { d.announce(now, notices) })
+	}
 }

@@ -68,3 +68,44 @@ func ParseMembershipOf(request Request, text string) (Membership, error) {
 	}
 	return ParseMembership(text)
 }
+
+// An Announcement is all that a text has of an authority's word.
+type Announcement struct {
+	Notices []Notice // also those of certificates that replace others
+	Permits []Permit
+	Remains []int // the lines that look like a part of one more
+}
+
+// ParseAnnouncement fails if any of them is damaged, or there is none. It does not check who signed them.
+func ParseAnnouncement(text string) (a Announcement, _ error) {
+	errOther := errors.New("it is nothing to announce")
+	for _, found := range ParseAll(text, func(line string) (fmt.Stringer, error) {
+		if strings.HasPrefix(line, permitKind.marker()) {
+			return ParsePermit(line)
+		} else if strings.HasPrefix(line, noticeKind.marker()) {
+			return ParseNotice(line)
+		} else if m, err := ParseMembership(line); strings.HasPrefix(line, certificateKind.marker()) && (err != nil || m.Notice != Notice{}) {
+			return m, err
+		}
+		return nil, errOther
+	}) {
+		if found.Err == errHeadless {
+			a.Remains = append(a.Remains, found.Line)
+		} else if found.Err != nil && found.Err != errOther {
+			return Announcement{}, fmt.Errorf("line %d: %w", found.Line, found.Err)
+		}
+		switch value := found.Value.(type) {
+		case Permit:
+			a.Permits = append(a.Permits, value)
+		case Notice:
+			a.Notices = append(a.Notices, value)
+		case Membership:
+			a.Notices = append(a.Notices, value.Notice)
+		}
+	}
+	if len(a.Notices)+len(a.Permits) == 0 {
+		_, err := ParseNotice(text)
+		return Announcement{}, err
+	}
+	return a, nil
+}

@@ -67,9 +67,6 @@ func ReadPermit(r *wire.Reader) (p Permit) {
 // String is the permit as one line.
 func (p Permit) String() string { return permitKind.format(p.Append(nil)) }
 
-// HasPermit reports whether a permit begins anywhere in text.
-func HasPermit(text string) bool { return len(permitKind.find(lettersAndDigits(text))) > 0 }
-
 // ParsePermit finds a permit in text. It does not check who signed it.
 func ParsePermit(text string) (p Permit, err error) {
 	err = permitKind.parse(text, func(r *wire.Reader) { p = ReadPermit(r) })

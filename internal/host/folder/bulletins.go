@@ -1,9 +1,8 @@
 package folder
 
 import (
-	"errors"
+	"context"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,21 +18,27 @@ const (
 	permitsFile = "permits"
 )
 
+func permitsIn(dir string) Small { return Small{filepath.Join(dir, permitsFile), 24 << 10} }
+
 // Permits returns those in a folder. With an error, it returns those that it could read.
-func Permits(dir string) (list []identity.Permit, _ error) {
-	path := filepath.Join(dir, permitsFile)
-	text, err := ReadText(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, line := range strings.Fields(text) {
-		if p, damage := identity.ParsePermit(line); damage == nil {
-			list = append(list, p)
-		} else {
-			err = fmt.Errorf("%s: %w", path, damage)
-		}
+func Permits(dir string) ([]identity.Permit, error) {
+	text, err := permitsIn(dir).read()
+	list, damage := parsePermits(text)
+	if err == nil && damage != nil {
+		err = fmt.Errorf("%s: %w", permitsIn(dir).Path, damage)
 	}
 	return list, err
+}
+
+func parsePermits(text []byte) (list []identity.Permit, damage error) {
+	for line := range strings.FieldsSeq(string(text)) {
+		if p, err := identity.ParsePermit(line); err == nil {
+			list = append(list, p)
+		} else {
+			damage = err
+		}
+	}
+	return list, damage
 }
 
 func permitOf(list []identity.Permit, name identity.Name) identity.Permit {
@@ -43,28 +48,33 @@ func permitOf(list []identity.Permit, name identity.Name) identity.Permit {
 	return identity.Permit{}
 }
 
-// savePermit puts a permit in place of its name's on the list.
-func savePermit(dir string, list []identity.Permit, p identity.Permit) error {
+// withPermit is the text of a list with a permit in place of its name's.
+func withPermit(list []identity.Permit, p identity.Permit) ([]byte, error) {
 	list = append(slices.DeleteFunc(list, func(had identity.Permit) bool { return had.Name == p.Name }), p)
 	if len(list) > identity.MaxPermits {
-		return identity.ErrManyPermits
+		return nil, identity.ErrManyPermits
 	}
-	return Save(filepath.Join(dir, permitsFile), formatLines(list))
+	return []byte(formatLines(list)), nil
 }
 
-// AnnouncePermit adds a permit to a node's folder, unless that has a later one.
+// AnnouncePermit adds a permit to a node's folder. It fails if that has a later one which says otherwise.
 func AnnouncePermit(dir string, p identity.Permit) error {
-	return editing(dir, func() error {
-		list, _ := Permits(dir) // any that is lost comes from friends again
-		if !p.Replaces(permitOf(list, p.Name)) {
-			return nil
+	return permitsIn(dir).Edit(context.Background(), func(old []byte) ([]byte, error) {
+		list, _ := parsePermits(old) // any that is damaged comes from friends again
+		switch had := permitOf(list, p.Name); {
+		case p.Replaces(had):
+			return withPermit(list, p)
+		case had.Keys != p.Keys:
+			return nil, fmt.Errorf(`this node has a later notice about the bulletins of %s, which stands: to change that, check the authority's clock, `+
+				`run "voltmesh network allow %[1]s --none" there, and then give the right again if it is due`, p.Name)
 		}
-		return savePermit(dir, list, p)
+		return old, nil
 	})
 }
 
 // Allow returns the permit that gives a name's present keys the right to send bulletins, or that takes it away.
-// The same request gets the same permit again.
+// A repeated gift gets the same permit, since a new one would end the name's bulletins. To take the right away always makes
+// a new one, since an authority that has gone back to a backup does not know what it gave since.
 func Allow(dir string, name identity.Name, bulletins bool) (permit identity.Permit, _ error) {
 	a, err := openAuthority(dir)
 	if err != nil {
@@ -82,12 +92,16 @@ func Allow(dir string, name identity.Name, bulletins bool) (permit identity.Perm
 			keys = last.Keys
 		}
 		list, err := Permits(dir)
-		if permit = permitOf(list, name); err != nil || permit.Name == name && permit.Keys == keys {
+		if permit = permitOf(list, name); err != nil || bulletins && permit.Keys == keys {
 			return err
 		}
 		// The time of day keeps the order if the authority has gone back to a backup.
 		permit = identity.IssuePermit(a.keys, name, keys, max(permit.Serial+1, uint64(time.Now().Unix())))
-		return savePermit(dir, list, permit)
+		text, err := withPermit(list, permit)
+		if err != nil {
+			return err
+		}
+		return Save(permitsIn(dir).Path, string(text))
 	})
 	return permit, err
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/mail"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"unicode"
 
+	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/identity"
 )
 
@@ -27,6 +29,13 @@ type Forward struct {
 
 // CursorFile is where a forward notes which bulletins it has sent.
 func (f Forward) CursorFile() string { return "forwarded-" + string(f.Name) }
+
+// Pass stands for whose mail the forward sends, and where.
+func (f Forward) Pass() access.Pass {
+	server, to := *cmp.Or(f.Webhook, f.Ntfy, f.SMTP), cmp.Or(f.To, new(mail.Address))
+	server.User = nil
+	return access.DigestOf(fmt.Sprintln("forward", f.Name, f.Person, &server, to.Address)).Pass()
+}
 
 func (s *settings) readForward(t table) error {
 	var f Forward

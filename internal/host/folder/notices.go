@@ -1,11 +1,9 @@
 package folder
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,28 +16,37 @@ import (
 // its friends again.
 const (
 	noticesFile = "notices"
-	// maxNoticesFile fits two lines for each name that can have a notice.
-	maxNoticesFile = 2 * identity.MaxNoticed * 2 * identity.MaxNotice
+	// noticesRoom is for about 250 more.
+	noticesRoom = 64 << 10
 	// backupNotices about names that are no friends take a third of the largest backup at most.
 	backupNotices = 512
 )
 
-// readNotices skips the lines that are damaged.
-func readNotices(path string) (list []identity.Notice, _ error) {
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, int64(maxNoticesFile)))
+// ErrNoticesUnknown says that a file of notices cannot be read, and that the other has none.
+var ErrNoticesUnknown = errors.New("the node cannot tell which keys are revoked")
+
+func noticesIn(dir string) Small { return Small{filepath.Join(dir, noticesFile), noticesRoom} }
+
+// dataNotices has no room set aside, since one file that takes them is enough.
+func dataNotices(dir string) Small { return Small{Path: filepath.Join(dir, DataDir, noticesFile)} }
+
+func readNotices(file Small) (list []identity.Notice, _ error) {
+	err := briefly(func(ctx context.Context) error {
+		text, err := file.Read(ctx)
+		list = parseNotices(text)
+		return err
+	})
+	return list, err
+}
+
+// parseNotices skips the lines that are damaged.
+func parseNotices(text []byte) (list []identity.Notice) {
 	for line := range strings.Lines(string(text)) {
 		if notice, err := identity.ParseNotice(line); err == nil {
 			list = append(list, notice)
 		}
 	}
-	return list, err
+	return list
 }
 
 func formatLines[T fmt.Stringer](list []T) string {
@@ -52,22 +59,37 @@ func formatLines[T fmt.Stringer](list []T) string {
 
 // Notices returns all that the node's folder holds. With an error, it returns those that it could read.
 func (n Node) Notices(dir string) (*identity.Notices, error) {
-	set, err := n.NoticesOutsideData(dir)
-	list, dataErr := readNotices(filepath.Join(dir, DataDir, noticesFile))
-	addNotices(set, list)
-	return set, errors.Join(err, dataErr)
+	list, err := readNotices(noticesIn(dir))
+	inData, dataErr := readNotices(dataNotices(dir))
+	if err != nil && (dataErr != nil || len(inData) == 0) {
+		err = fmt.Errorf("%w: %w; if that file is ruined, delete it, and friends send the notices again", ErrNoticesUnknown, err)
+	}
+	return n.noticesWith(append(list, inData...)), errors.Join(err, dataErr)
 }
 
 // NoticesOutsideData is like Notices, but does not touch the disk of data/.
 func (n Node) NoticesOutsideData(dir string) (*identity.Notices, error) {
-	list, err := readNotices(filepath.Join(dir, noticesFile))
-	list = append(list, n.Membership.Notice)
+	list, err := readNotices(noticesIn(dir))
+	return n.noticesWith(list), err
+}
+
+// NoticesInData touches only that disk.
+func (n Node) NoticesInData(dir string) (*identity.Notices, error) {
+	list, err := readNotices(dataNotices(dir))
+	return n.noticesWith(list), err
+}
+
+// NoticesOnCards returns those of the node's own certificate, and of its friends'.
+func (n Node) NoticesOnCards() *identity.Notices { return n.noticesWith(nil) }
+
+func (n Node) noticesWith(list []identity.Notice) *identity.Notices {
+	list = append(slices.Clip(list), n.Membership.Notice)
 	for _, f := range n.Friends {
 		list = append(list, f.Notice)
 	}
 	set := identity.NewNotices(n.Membership.Network.Authority)
 	addNotices(set, list)
-	return set, err
+	return set
 }
 
 func addNotices(set *identity.Notices, list []identity.Notice) {
@@ -79,7 +101,7 @@ func addNotices(set *identity.Notices, list []identity.Notice) {
 }
 
 // Announce adds notices to a node's folder, and returns all that it then holds. It fails only if neither of the two
-// files has taken them.
+// files has taken them. A node that runs copies them to data/ itself, so that no command waits for that disk.
 func (n Node) Announce(dir string, notices ...identity.Notice) (*identity.Notices, error) {
 	set, _ := n.NoticesOutsideData(dir) // saveNotices reads that file again
 	for _, notice := range notices {
@@ -87,30 +109,71 @@ func (n Node) Announce(dir string, notices ...identity.Notice) (*identity.Notice
 			return nil, err
 		}
 	}
-	data := filepath.Join(dir, DataDir)
-	err := saveNotices(dir, set)
-	dataErr := CheckOwner(dir, ownerFileOf(n.Membership.Certificate.Name, n.Seed))
-	if dataErr == nil {
-		dataErr = MakeDir(data)
+	err := saveNotices(noticesIn(dir), set.All())
+	if err == nil && Running(dir) {
+		return set, nil
 	}
-	if dataErr == nil {
-		dataErr = saveNotices(data, set)
-	}
-	if err != nil && dataErr != nil {
+	if dataErr := n.saveDataNotices(dir, set.All()); err != nil && dataErr != nil {
 		return nil, errors.Join(err, dataErr)
 	}
+	inData, _ := readNotices(dataNotices(dir))
+	addNotices(set, inData)
 	return set, nil
 }
 
-// saveNotices gives the set and a directory's file what each lacks of the other.
-func saveNotices(dir string, set *identity.Notices) error {
-	return editing(dir, func() error {
-		path := filepath.Join(dir, noticesFile)
-		had, err := readNotices(path)
-		if addNotices(set, had); err != nil || slices.Equal(had, set.All()) {
-			return err
+// KeepNotices adds genuine notices to both files. It does not wait long for either disk.
+func (n Node) KeepNotices(dir string, notices []identity.Notice) (inFolder, inData error) {
+	return saveNotices(noticesIn(dir), notices), n.saveDataNotices(dir, notices)
+}
+
+func (n Node) saveDataNotices(dir string, notices []identity.Notice) error {
+	data := filepath.Join(dir, DataDir)
+	err := briefly(func(ctx context.Context) error {
+		_, err := dataNotices(dir).inTurn(ctx, func() ([]byte, error) {
+			if err := CheckOwner(dir, ownerFileOf(n.Membership.Certificate.Name, n.Seed)); err != nil {
+				return nil, err
+			}
+			return nil, MakeDir(data)
+		})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return saveNotices(dataNotices(dir), notices)
+}
+
+// saveNotices gives a file those that it lacks.
+func saveNotices(file Small, notices []identity.Notice) error {
+	return briefly(func(ctx context.Context) error {
+		return file.Edit(ctx, func(old []byte) ([]byte, error) {
+			return withLines(old, formatLines(notices)), nil
+		})
+	})
+}
+
+// withLines drops none of the old text's lines, so it need check no signature.
+func withLines(text []byte, more string) []byte {
+	had := map[string]bool{}
+	for line := range strings.FieldsSeq(string(text)) {
+		had[line] = true
+	}
+	for line := range strings.FieldsSeq(more) {
+		if had[line] {
+			continue
 		}
-		return Save(path, formatLines(set.All()))
+		if len(text) > 0 && text[len(text)-1] != '\n' {
+			text = append(text, '\n')
+		}
+		text = append(text, line+"\n"...)
+	}
+	return text
+}
+
+// ReserveForNotices sets room aside for notices and permits, as far as the disk has any.
+func ReserveForNotices(dir string) {
+	briefly(func(ctx context.Context) error {
+		return errors.Join(noticesIn(dir).Reserve(ctx), permitsIn(dir).Reserve(ctx))
 	})
 }
 
@@ -129,10 +192,5 @@ func (n Node) forBackup(set *identity.Notices) string {
 
 // restoreNotices adds to what the folder has. A start checks their signatures.
 func restoreNotices(dir, text string) error {
-	path := filepath.Join(dir, noticesFile)
-	list, err := readNotices(path)
-	if err != nil || text == "" {
-		return err
-	}
-	return Save(path, formatLines(list)+text)
+	return noticesIn(dir).edit(func(old []byte) ([]byte, error) { return withLines(old, text), nil })
 }

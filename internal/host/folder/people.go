@@ -28,13 +28,17 @@ func parseTray(text string) (mail.Tray, error) {
 	return mail.Tray(tray), nil
 }
 
-// PeopleTokens is like Tokens, for those of people.
-func PeopleTokens(dir string) ([]access.Token, error) { return readTokens(dir, personPrefix) }
-
-// SetPersonToken gives a person a token in place of any that she had, and returns its secret.
+// SetPersonToken gives a person a token in place of any that she had, and returns its secret. Her old one goes even if the
+// disk has no room for the new.
 func SetPersonToken(dir string, name identity.Name, tray string) (secret string, _ error) {
 	secret = NewToken()
-	return secret, Save(personPath(dir, name), fmt.Sprintf("tray = %q\nsha256 = \"%x\"\n", tray, access.DigestOf(secret)))
+	err := editing(dir, func() error {
+		return Save(personPath(dir, name), fmt.Sprintf("tray = %q\nsha256 = \"%x\"\n", tray, access.DigestOf(secret)))
+	})
+	if err != nil && RevokePersonToken(dir, name) == nil {
+		err = fmt.Errorf(`%s has no token until "voltmesh person renew" succeeds: %w`, name, err)
+	}
+	return secret, err
 }
 
 // RevokePersonToken removes it, if she has one.

@@ -10,11 +10,12 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // A Small is a file that a running node rewrites, and that must take a change on a disk which others have filled.
 //
-// The file and a spare beside it each hold Room bytes of the disk. If no new file can be made, the spare is written and
+// The file and a spare beside it each hold Room bytes of the disk more than the text needs. If no new file can be made, the spare is written and
 // the two swap names, so a power cut still leaves the old text or the new one. That needs a file system that can set
 // room aside, such as ext4, XFS, F2FS or tmpfs.
 //
@@ -27,6 +28,21 @@ type Small struct {
 
 // padding, and any line ends after it, fill a spare that is longer than its text. To shorten it would give its room away.
 const padding = "\n# the rest of this file is room for a full disk"
+
+// patience is how long this package waits for such a file, where its caller gives no limit.
+const patience = 3 * time.Second
+
+func briefly(work func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return work(ctx)
+}
+
+// Unreadable reports whether an error is the disk's, and so says nothing of what a file holds, or whether it is there.
+func Unreadable(err error) bool {
+	errno, is := errors.AsType[syscall.Errno](err)
+	return is && errno != syscall.ENOENT || errors.Is(err, context.DeadlineExceeded)
+}
 
 // turns has, by path, a channel that is full while a method is at the disk.
 var turns sync.Map
@@ -80,7 +96,11 @@ func (f Small) Reserve(ctx context.Context) error {
 		if err != nil {
 			return nil, err
 		}
-		return nil, errors.Join(f.reserve(path), f.reserve(spareOf(path)))
+		var size int64
+		if info, err := os.Stat(path); err == nil {
+			size = info.Size()
+		}
+		return nil, errors.Join(f.reserve(path, size), f.reserve(spareOf(path), size))
 	})
 	return err
 }
@@ -124,7 +144,10 @@ func padded(data []byte, size int) []byte {
 func (f Small) save(data []byte) error {
 	return saveBy(f.Path, func(path string) error {
 		text, asRoot := string(padded(data, 0)), os.Geteuid() == 0
-		err := replaceWithRoom(path, text, asRoot, f.Room)
+		err := replaceWithRoom(path, text, asRoot, int64(len(text))+f.Room)
+		if err == nil && f.Room > 0 {
+			f.reserve(spareOf(path), int64(len(text))) // the next save tries again
+		}
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			if err = swapIn(path, data); err != nil {
 				err = replaceFile(path, text, asRoot)
@@ -138,7 +161,7 @@ func spareOf(path string) string {
 	return filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".spare")
 }
 
-func (f Small) reserve(path string) error {
+func (f Small) reserve(path string, size int64) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
 	if errors.Is(err, fs.ErrExist) {
 		file, err = os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
@@ -149,7 +172,7 @@ func (f Small) reserve(path string) error {
 		return err
 	}
 	defer file.Close()
-	return setAside(file, f.Room)
+	return setAside(file, size+f.Room)
 }
 
 func swapIn(path string, data []byte) error {

@@ -32,36 +32,43 @@ func parseLabel(text string) (string, error) {
 	return string(label), nil
 }
 
-func tokenLabels(dir, prefix string) (labels []string, _ error) {
+func tokenLabels(dir string) ([]string, error) {
 	entries, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, noNode(dir)
 	}
+	return labelsAmong(entries, tokenPrefix), err
+}
+
+func labelsAmong(entries []fs.DirEntry, prefix string) (labels []string) {
 	for _, entry := range entries {
 		label, err := parseLabel(strings.TrimSuffix(strings.TrimPrefix(entry.Name(), prefix), tokenSuffix))
 		if err == nil && entry.Name() == prefix+label+tokenSuffix {
 			labels = append(labels, label)
 		}
 	}
-	return labels, err
+	return labels
 }
 
 // Tokens returns the limited tokens that can be read, and an error for the others.
-func Tokens(dir string) ([]access.Token, error) { return readTokens(dir, tokenPrefix) }
-
-func readTokens(dir, prefix string) (tokens []access.Token, _ error) {
-	labels, failures := tokenLabels(dir, prefix)
+func Tokens(dir string) (tokens []access.Token, _ error) {
+	labels, failures := tokenLabels(dir)
 	for _, label := range labels {
-		token, path := access.Token{Label: label}, filepath.Join(dir, prefix+label+tokenSuffix)
-		text, err := ReadText(path)
-		if err == nil {
-			err = parseToken(path, text, &token)
-		}
+		token, err := readTokenFile(dir, tokenPrefix, label)
 		if failures = errors.Join(failures, err); err == nil {
 			tokens = append(tokens, token)
 		}
 	}
 	return tokens, failures
+}
+
+func readTokenFile(dir, prefix, label string) (access.Token, error) {
+	token, path := access.Token{Label: label}, filepath.Join(dir, prefix+label+tokenSuffix)
+	text, err := ReadText(path)
+	if err == nil {
+		err = parseToken(path, text, &token)
+	}
+	return token, err
 }
 
 // parseToken refuses what it does not know, since a later version may narrow a token by it.
@@ -98,7 +105,7 @@ func AddToken(dir, label string, rights access.Rights) (secret string, err error
 		if _, err := os.Stat(filepath.Join(dir, SettingsFile)); errors.Is(err, fs.ErrNotExist) {
 			return noNode(dir)
 		}
-		switch labels, err := tokenLabels(dir, tokenPrefix); {
+		switch labels, err := tokenLabels(dir); {
 		case err != nil:
 			return err
 		case slices.Contains(labels, label):

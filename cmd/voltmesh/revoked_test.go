@@ -1,0 +1,134 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/host/folder"
+)
+
+// codeOf returns the status with which a token's look at the inbox is answered, or 0.
+func codeOf(address, token string) int {
+	request, _ := http.NewRequest(http.MethodGet, "http://"+address+"/v1/inbox", nil)
+	request.Header.Set("Authorization", "Bearer "+token)
+	request.Close = true
+	answer, err := (&http.Client{Timeout: patience}).Do(request)
+	if err != nil {
+		return 0
+	}
+	answer.Body.Close()
+	return answer.StatusCode
+}
+
+// webhookTable returns a forward's table, and what its server gets.
+func webhookTable(t *testing.T, name string) (string, *lockedBuffer) {
+	got := new(lockedBuffer)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { io.Copy(got, r.Body) }))
+	t.Cleanup(server.Close)
+	return fmt.Sprintf("[[forward]]\nname = %q\nwebhook = %q\n", name, server.URL), got
+}
+
+func (m *member) hasWarning(code string) bool {
+	status, _ := m.api.Status(m.t.Context())
+	return slices.ContainsFunc(status.Warnings, func(w client.Warning) bool { return w.Code == code })
+}
+
+func TestAnnounceTakesEveryNoticeOfATextOrNone(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	home := enroll(authority, "home")
+	enroll(authority, "office")
+	enroll(authority, "depot")
+	office, depot := authority.do("network", "revoke", "office"), authority.do("network", "revoke", "depot")
+	permit := authority.do("network", "allow", "home", "--bulletins")
+	taken := func() int {
+		n, err := folder.Load(home.dir)
+		notices, unread := n.Notices(home.dir)
+		permits, damage := folder.Permits(home.dir)
+		check(t, errors.Join(err, unread, damage))
+		return len(notices.All()) + len(permits)
+	}
+	if home.refuses("damaged", "announce", office[:len(office)-20], permit); taken() != 0 {
+		t.Error("a part of a refused text was taken")
+	}
+	if home.do("announce", "Stolen:", office, "and so", permit, "as well as", depot, home.do("friend", "card")); taken() != 3 {
+		t.Errorf("%d of 3 were taken", taken())
+	}
+}
+
+func TestARestoredAuthorityTakesARightAway(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	office, restored := enroll(authority, "office"), place{t, t.TempDir()}
+	old := authority.do("network", "allow", "office", "--none")
+	check(t, os.CopyFS(restored.dir, os.DirFS(authority.dir)))
+	office.do("announce", authority.do("network", "allow", "office", "--bulletins"))
+	office.refuses("later notice", "announce", old)
+	time.Sleep(2 * time.Second) // serials are seconds
+	office.do("announce", restored.do("network", "allow", "office", "--none"))
+	if permits, _ := folder.Permits(office.dir); permits[0].Allows() {
+		t.Error("the office keeps its right")
+	}
+}
+
+func TestAnOldFolderBringsBackNothingThatWasRevoked(t *testing.T) {
+	t.Parallel()
+	members, image := line(t, 2), t.TempDir()
+	m, friend := members[0], members[1]
+	table, leaked := webhookTable(t, "pager")
+	m.edit(folder.SettingsFile, "[[friend]]", table+"[[friend]]")
+	address, owners := m.access()
+	revoked := []string{m.do("token", "add", "phone", "--can", "read"), m.do("person", "add", "ana"), owners}
+	kept := m.do("token", "add", "screen", "--can", "read")
+	m.kill()
+	check(t, os.CopyFS(image, os.DirFS(m.dir)))
+
+	reopen := func() {
+		var err error
+		m.api, err = client.Open(m.dir)
+		check(t, err)
+	}
+	m.edit(folder.SettingsFile, table, "")
+	m.edit(folder.TokenFile, owners, folder.NewToken())
+	reopen()
+	m.start()
+	m.do("person", "renew", "ana")
+	m.do("token", "revoke", "phone")
+	m.do("send", friend.name, "all before this has its copy", "--wait")
+	m.kill()
+	check(t, errors.Join(os.RemoveAll(m.dir), os.RemoveAll(filepath.Join(image, folder.DataDir)), os.CopyFS(m.dir, os.DirFS(image))))
+	m.process = exec.Command(binary, "run", "--dir", m.dir)
+	m.process.Stderr = &m.log
+	check(t, m.process.Start())
+	eventually(t, "a new token for the owner", func() bool { _, token := m.access(); return token != owners })
+	reopen()
+	friend.do("send", m.name, "the test is positive", "--wait")
+	for i, token := range revoked {
+		if code := codeOf(address, token); code != http.StatusUnauthorized {
+			t.Errorf("revoked token %d gets %d", i, code)
+		}
+	}
+	eventually(t, "the other token to work", func() bool { return codeOf(address, kept) == http.StatusOK })
+	eventually(t, "a true list", func() bool { return m.do("token", "list") == "screen\tread" })
+	eventually(t, "a warning of the forward", func() bool { return m.hasWarning("forward_failing") })
+	if leaked.String() != "" {
+		t.Fatalf("the deleted forward got %s", leaked)
+	}
+
+	m.edit(folder.SettingsFile, table, "")
+	check(t, m.api.Reload(t.Context()))
+	m.edit(folder.SettingsFile, "[[friend]]", table+"[[friend]]")
+	check(t, m.api.Reload(t.Context()))
+	eventually(t, "the forward that was added again", func() bool { return strings.Contains(leaked.String(), "positive") })
+}

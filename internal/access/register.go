@@ -1,0 +1,145 @@
+package access
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A Pass stands for something in a node's folder that lets mail out: a token, or a forward.
+type Pass uint64
+
+// Pass returns that of a token, or of any text with this digest.
+func (d Digest) Pass() Pass { return Pass(binary.BigEndian.Uint64(d[:])) }
+
+func (p Pass) noteKey() mail.NoteKey { return mail.RevokedNotes | mail.NoteKey(uint32(p)) }
+
+// ByHand is the place of the passes that an owner writes herself, and so can give again. A random token never returns.
+const ByHand = "by-hand"
+
+const nowhere, unseen = "-", "?"
+
+// A Register remembers which passes have left the folder, so that no old copy of the folder brings one back. It is kept
+// in the folder, which shows what was changed while the node was off, and in the node's log, which has copies at friends.
+//
+// It comes out the same in whatever order it is told of the three. The zero value is ready, and safe for concurrent use.
+type Register struct {
+	mu      sync.Mutex
+	entries map[Pass]entry
+	present map[Pass]string // nil until the folder is seen
+	unread  func(place string) bool
+}
+
+type entry struct {
+	turns uint32 // how often it was revoked or given again, so it is odd while revoked
+	place string // where it last was in the folder
+}
+
+func (e entry) revoked() bool { return e.turns%2 == 1 }
+
+// See takes the folder's passes, each with its place, which is one word. Any other is revoked, unless its place could not be read.
+func (r *Register) See(present map[Pass]string, unread func(place string) bool) {
+	r.change(func() { r.present, r.unread = present, unread })
+}
+
+// Load takes what Text once returned. It skips the lines that are damaged.
+func (r *Register) Load(text string) {
+	r.change(func() {
+		for line := range strings.Lines(text) {
+			var pass Pass
+			var e entry
+			if _, err := fmt.Sscanf(line, "%x %d %s", &pass, &e.turns, &e.place); err == nil && e.turns >= r.entries[pass].turns {
+				r.entries[pass] = e
+			}
+		}
+	})
+}
+
+// Learn takes all that the log has of Missing's notes.
+func (r *Register) Learn(notes []mail.Note) {
+	r.change(func() {
+		for pass, turns := range turnsIn(notes) {
+			e := r.entries[pass]
+			r.entries[pass] = entry{max(e.turns, turns), cmp.Or(e.place, unseen)}
+		}
+	})
+}
+
+func turnsIn(notes []mail.Note) map[Pass]uint32 {
+	turns := map[Pass]uint32{}
+	for _, note := range notes {
+		for data := wire.NewReader(note.Data); data.Len() >= 12; {
+			pass := Pass(data.Uint64())
+			turns[pass] = max(turns[pass], data.Uint32())
+		}
+	}
+	return turns
+}
+
+func (r *Register) change(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.entries == nil {
+		r.entries = map[Pass]entry{}
+	}
+	if f(); r.present == nil {
+		return
+	}
+	for pass, place := range r.present {
+		e := r.entries[pass]
+		if e.revoked() && e.place == nowhere && place == ByHand {
+			e.turns++
+		}
+		r.entries[pass] = entry{e.turns, place}
+	}
+	for pass, e := range r.entries {
+		if r.present[pass] == "" && !r.unread(e.place) {
+			r.entries[pass] = entry{e.turns | 1, nowhere}
+		}
+	}
+}
+
+// Revoked reports whether a pass is void, though the folder may have it.
+func (r *Register) Revoked(pass Pass) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.entries[pass].revoked()
+}
+
+// Text is for the folder.
+func (r *Register) Text() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var text strings.Builder
+	for _, pass := range slices.Sorted(maps.Keys(r.entries)) {
+		fmt.Fprintf(&text, "%016x %d %s\n", pass, r.entries[pass].turns, r.entries[pass].place)
+	}
+	return text.String()
+}
+
+// Missing returns the notes to write in a log that has these. A pass that was never revoked needs none.
+func (r *Register) Missing(logged []mail.Note) (notes []mail.Note) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	turns, data, due := turnsIn(logged), map[mail.NoteKey][]byte{}, map[mail.NoteKey]bool{}
+	for pass, e := range r.entries {
+		key := pass.noteKey()
+		if e.turns > 0 {
+			data[key] = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(data[key], uint64(pass)), e.turns)
+		}
+		if e.turns > turns[pass] {
+			due[key] = true
+		}
+	}
+	for key := range due {
+		notes = append(notes, mail.Note{Key: key, Data: data[key]})
+	}
+	return notes
+}

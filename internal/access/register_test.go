@@ -1,0 +1,65 @@
+package access
+
+import (
+	"testing"
+
+	"harborline.example/voltmesh/internal/mail"
+)
+
+func allRead(string) bool { return false }
+
+// started tells a new register of a folder, its file and a log, in each order, and returns one of the results.
+func started(t *testing.T, present map[Pass]string, file string, log []mail.Note) (last *Register) {
+	t.Helper()
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		r := new(Register)
+		for _, step := range order {
+			[]func(){func() { r.See(present, allRead) }, func() { r.Load(file) }, func() { r.Learn(log) }}[step]()
+		}
+		if last != nil && last.Text() != r.Text() {
+			t.Errorf("the order %v gives\n%swhere another gave\n%s", order, r.Text(), last.Text())
+		}
+		last = r
+	}
+	return last
+}
+
+func TestOnlyTheOwnerBringsBackWhatSheRevoked(t *testing.T) {
+	const token, forward = 1, 1 + 1<<32 // in one note
+	both := map[Pass]string{token: "token-phone", forward: ByHand}
+	expect := func(when string, r *Register, ofToken, ofForward bool) {
+		t.Helper()
+		if r.Revoked(token) != ofToken || r.Revoked(forward) != ofForward {
+			t.Errorf("%s:\n%s", when, r.Text())
+		}
+	}
+	first := started(t, both, "", nil)
+	if expect("at first", first, false, false); first.Missing(nil) != nil {
+		t.Error("a node that has revoked nothing writes to its log")
+	}
+	revoked := started(t, map[Pass]string{}, first.Text(), nil)
+	log := revoked.Missing(nil)
+	if expect("removed while stopped", revoked, true, true); revoked.Missing(log) != nil {
+		t.Error("it is written twice")
+	}
+	expect("an old folder", started(t, both, first.Text(), log), true, true)
+	expect("a backup", started(t, both, "", log), true, true)
+	again := started(t, both, revoked.Text(), log)
+	expect("written again", again, true, false)
+	expect("and then restored", started(t, both, "", append(again.Missing(log), log...)), true, false)
+
+	first.See(map[Pass]string{}, func(place string) bool { return place == "token-phone" })
+	expect("unreadable", first, false, true)
+}
+
+func FuzzRegister(f *testing.F) {
+	f.Add("0000000000000001 2 by-hand\n", []byte("twelve bytes"))
+	f.Fuzz(func(t *testing.T, text string, note []byte) {
+		var r, next Register
+		r.Load(text)
+		r.Learn([]mail.Note{{Data: note}})
+		if next.Load(r.Text()); next.Text() != r.Text() || next.Missing(r.Missing(nil)) != nil {
+			t.Errorf("%q comes back as %q", r.Text(), next.Text())
+		}
+	})
+}

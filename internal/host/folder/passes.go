@@ -1,0 +1,95 @@
+package folder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"harborline.example/voltmesh/internal/access"
+)
+
+// Register is the file of a node's [access.Register].
+func Register(dir string) Small { return Small{filepath.Join(dir, "revocations"), 64 << 10} }
+
+// TokenFiles is one reading of the limited tokens and those of people.
+type TokenFiles struct {
+	Tokens  []access.Token
+	Damage  error // of the files that hold no token
+	Failure error // of the disk, so there may be more
+
+	unread []string
+	listed bool
+}
+
+// ReadTokens takes a folder that has nothing of a node for one whose disk is away.
+func ReadTokens(dir string) (f TokenFiles) {
+	entries, err := os.ReadDir(dir)
+	for _, prefix := range []string{tokenPrefix, personPrefix} {
+		for _, label := range labelsAmong(entries, prefix) {
+			switch token, err := readTokenFile(dir, prefix, label); {
+			case err == nil:
+				f.Tokens = append(f.Tokens, token)
+				continue
+			case Unreadable(err):
+				f.Failure = err
+			default:
+				f.Damage = errors.Join(f.Damage, err)
+			}
+			f.unread = append(f.unread, prefix+label)
+		}
+	}
+	if !Unreadable(err) && !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return slices.Contains(backupFiles, e.Name()) }) {
+		err = fmt.Errorf("%s holds no node: %w", dir, syscall.ENODEV)
+	}
+	f.Failure, f.listed = cmp.Or(err, f.Failure), err == nil
+	return f
+}
+
+func prefixOf(token access.Token) string {
+	if token.Rights == access.Person {
+		return personPrefix
+	}
+	return tokenPrefix
+}
+
+// Places is for [access.Register.See].
+func (f *TokenFiles) Places() map[access.Pass]string {
+	places := map[access.Pass]string{}
+	for _, token := range f.Tokens {
+		places[token.Digest.Pass()] = prefixOf(token) + token.Label
+	}
+	return places
+}
+
+// Unread reports whether a token may be at that place all the same.
+func (f *TokenFiles) Unread(place string) bool {
+	return slices.Contains(f.unread, place) || !f.listed && (strings.HasPrefix(place, tokenPrefix) || strings.HasPrefix(place, personPrefix))
+}
+
+// DropToken tidies away the file of a token that is refused in any case, unless that has another by now. It needs the lock of an edit.
+func DropToken(dir string, token access.Token) {
+	if saved, err := readTokenFile(dir, prefixOf(token), token.Label); err == nil && saved.Digest == token.Digest {
+		os.Remove(filepath.Join(dir, prefixOf(token)+token.Label+tokenSuffix))
+	}
+}
+
+// ReplaceToken returns an owner's token other than the old one, even if it could not be saved.
+func ReplaceToken(dir, old string) (string, error) {
+	file, token := Small{Path: filepath.Join(dir, TokenFile)}, NewToken()
+	err := briefly(func(ctx context.Context) error {
+		text, err := file.Read(ctx)
+		if hers, damage := parseSecret(string(text)); err == nil && damage == nil && hers != old {
+			token = hers
+			return nil
+		}
+		return file.Save(ctx, []byte(token+"\n"))
+	})
+	return token, err
+}
