@@ -179,7 +179,7 @@ func untold(all []*correspondent) (count int) {
 func TestARollingUpgradeUnderTraffic(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for _, commit := range []string{"e73af8b", "245135b", "843aa44", "891f273"} {
+	for _, commit := range []string{"e73af8b", "245135b", "843aa44", "891f273", "9ca07a8"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			var all []*correspondent
@@ -265,17 +265,27 @@ func deliversAcrossVersions(t *testing.T, commit string) {
 	}
 }
 
-func TestMailFlowsBesideTheLastRelease(t *testing.T) {
+func TestMailFlowsBesideTheLastReleases(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	deliversAcrossVersions(t, "891f273")
+	deliversAcrossVersions(t, "9ca07a8")
 }
 
 // No file is left that could keep the last release out, and it would skip the records that it does not know.
 func TestTheLastReleaseDoesNotCatchUpWithThisFormat(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	old := buildRelease(t, "891f273")
+	for _, commit := range []string{"891f273", "9ca07a8"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			waitsForItsUpgrade(t, buildRelease(t, commit))
+		})
+	}
+}
+
+// waitsForItsUpgrade leaves the node's friends on the old release.
+func waitsForItsUpgrade(t *testing.T, old release) {
 	members := old.town(3, [2]int{0, 1}, [2]int{1, 2})
 	m := members[1]
 	m.end(syscall.SIGTERM)
@@ -290,7 +300,7 @@ func TestTheLastReleaseDoesNotCatchUpWithThisFormat(t *testing.T) {
 	eventually(t, "it to ask only for an upgrade", func() bool {
 		s, err := m.api.Status(t.Context())
 		return err == nil && s.Mail.Closed != nil && len(s.Mail.Closed.WaitingFor) == 1 &&
-			s.Mail.Closed.WaitingFor[0].Name == "an upgrade of its program" && s.Mail.Closed.WaitingFor[0].SilentS > 5
+			s.Mail.Closed.WaitingFor[0].Name == "an upgrade of the program" && s.Mail.Closed.WaitingFor[0].SilentS > 5
 	})
 	m.kill()
 	m.start()

@@ -13,13 +13,14 @@ import (
 
 // The programs of every format refuse a data/ with a store-*.db that they do not know.
 const (
-	// DirName is the folder of the logs. Formats 3 and 4 only add to format 2, so they keep that folder, and no store
+	// DirName is the folder of the logs. Formats 3 to 5 only add to format 2, so they keep that folder, and no store
 	// from format 2 on needs a conversion.
 	DirName = "store-2.db"
 	// FormatFile is an empty file beside that folder, which keeps the programs of earlier formats out. Its name carries
 	// the version, where no damage can change it.
-	FormatFile = "store-4.db"
+	FormatFile = "store-5.db"
 
+	format4 = "store-4.db"
 	format3 = "store-3.db"
 	format1 = "store-1.db"
 )
@@ -39,7 +40,7 @@ func checkFormat(data string) error {
 	}
 	for _, entry := range entries {
 		name := entry.Name()
-		if store, _ := filepath.Match("store-*.db", name); store && !slices.Contains([]string{format1, DirName, format3, FormatFile}, name) {
+		if store, _ := filepath.Match("store-*.db", name); store && !slices.Contains([]string{format1, DirName, format3, format4, FormatFile}, name) {
 			return fmt.Errorf("%s is in a format that this program does not read: run the version that wrote it", filepath.Join(data, name))
 		}
 	}
@@ -51,15 +52,17 @@ func checkFormat(data string) error {
 
 // hasFormatFile reports whether a program of format 3 or later has run on a data/.
 func hasFormatFile(data string) bool {
-	return exists(filepath.Join(data, FormatFile)) || exists(filepath.Join(data, format3))
+	return exists(filepath.Join(data, FormatFile)) || exists(filepath.Join(data, format4)) || exists(filepath.Join(data, format3))
 }
 
 // markFormat comes before anything of this format is written. It needs no block, and an inode only if there is no file
-// of format 3 to rename. A disk that has no inode left gives up a file that the node can make again.
+// of format 3 or 4 to rename. A disk that has no inode left gives up a file that the node can make again.
 func (f files) markFormat() error {
 	data := filepath.Dir(f.dir)
-	if earlier := filepath.Join(data, format3); exists(earlier) {
-		f.rename(earlier, filepath.Join(data, FormatFile)) // if that fails, both files stay
+	for _, name := range []string{format3, format4} {
+		if earlier := filepath.Join(data, name); exists(earlier) {
+			f.rename(earlier, filepath.Join(data, FormatFile)) // if that fails, both files stay
+		}
 	}
 	err := f.touch(filepath.Join(data, FormatFile))
 	for _, spare := range []string{filepath.Join(data, cacheDir), f.path(reserveFile)} {

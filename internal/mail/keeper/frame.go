@@ -34,6 +34,7 @@ type Frame struct {
 	Life     uint32 // the asker's; it changes when the asker, as a keeper, has forgotten its tokens
 	Behind   bool   // of an Ask: the answer is for a catch-up
 	Hidden   bool   // and a mount hides the asker's own last store, so it does not open on an answer that admits a loss
+	Format   byte   // of an Ask: the latest that the asker reads, or 0 for one before 5
 	Token    uint32
 	Stored   uint64    // the offset up to which the owner's messages are synced
 	Room     int64     // bytes that the owner may still store; negative while it is using Spare
@@ -60,10 +61,7 @@ func (f *Frame) Encode() []byte {
 	}
 	switch f.Kind {
 	case Ask:
-		if b = binary.BigEndian.AppendUint32(b, f.Life); f.Behind {
-			b = wire.AppendBool(append(b, 1), f.Hidden)
-		}
-		return b
+		return append(wire.AppendBool(wire.AppendBool(binary.BigEndian.AppendUint32(b, f.Life), f.Behind), f.Hidden), f.Format)
 	case Stranger:
 		if b = wire.AppendBool(b, f.Unused); f.Erased.None() {
 			return b
@@ -93,7 +91,9 @@ func ParseFrame(b []byte) (Frame, error) {
 	case Ask:
 		f.Life = r.Uint32()
 		f.Behind = r.Len() > 0 && r.Byte() == 1
-		f.Hidden = f.Behind && r.Len() > 0 && r.Byte() == 1
+		if f.Hidden = r.Len() > 0 && r.Byte() == 1 && f.Behind; r.Len() > 0 {
+			f.Format = r.Byte()
+		}
 	case Stranger:
 		if f.Unused = r.Len() > 0 && r.Byte() == 1; r.Len() > 0 {
 			f.Erased = mark.Read(r, mark.Mark{})

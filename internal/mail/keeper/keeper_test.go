@@ -20,6 +20,7 @@ type desk struct {
 	keeper  *Keeper
 	writing bool
 	behind  bool // the owner is
+	format  byte // the owner's
 	frames  []Frame
 	others  uint64 // datagrams that were given later than the frames, and have not gone
 }
@@ -70,7 +71,7 @@ type visit struct {
 
 func (d *desk) ask() *visit {
 	question := uint64(len(d.frames))
-	d.give(Frame{Kind: Ask, Question: question, Behind: d.behind})
+	d.give(Frame{Kind: Ask, Question: question, Behind: d.behind, Format: d.format})
 	d.sync()
 	f := d.frames[len(d.frames)-1]
 	v := &visit{desk: d, token: f.Token}

@@ -35,7 +35,7 @@ func (w *write) append(run mark.Run, record []byte) held {
 
 // plan adds an owner's messages to a write. The batches may take that many bytes.
 func (s *shelf) plan(w *write, messages []Message, epoch uint64, room int64) (ok bool) {
-	l, relabel := &w.label, false
+	l, relabel := &w.label, w.label.format != s.label.format
 	for _, m := range messages {
 		relabel = relabel || m.Verb != Batch
 		l.Safe = mark.Max(l.Safe, m.Safe)

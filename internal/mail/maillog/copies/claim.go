@@ -42,9 +42,11 @@ func (s *Secrets) signedMark(signed string) (list string, m mark.Mark) {
 func (fs *Friends) withSignature(r *request, m *keeper.Message) []*keeper.Message {
 	f := r.to
 	dropsProof := m.Verb == keeper.Drop && r.highest.Less(m.Floor)
-	if fs.stance.phase != open || !dropsProof && m.Verb != keeper.Mark && m.Verb != keeper.Refill && m.Verb != keeper.Friends {
+	unreadable := len(m.Patches) > 0 && !f.signed // to 891f273, which an image from before this boot may have
+	if fs.stance.phase != open || !dropsProof && !unreadable && m.Verb != keeper.Mark && m.Verb != keeper.Refill && m.Verb != keeper.Friends {
 		return []*keeper.Message{m}
 	}
+	f.signed = f.signed || r.highest.Boot == fs.boot
 	signed := &keeper.Message{Verb: keeper.Friends, State: m.State}
 	if signed.Friends = fs.secrets.signMark(f.Friends, r.highest); m.Verb == keeper.Mark || m.Verb == keeper.Friends {
 		return []*keeper.Message{signed}

@@ -21,8 +21,12 @@ const (
 
 // formatGuard heads every list, and is no valid name. The programs of earlier formats would skip this format's records in
 // what they fetch after a lost disk, and then answer wrongly. They take this for a holder that never answers and cannot
-// be given up, so their catch-up changes nothing, and their status says that it "waits for" these words.
-const formatGuard = "an upgrade of its program"
+// be given up, so their catch-up changes nothing, and their status says that it "waits for" these words. Each format has
+// its own. A program that reads no list, or has no room for one more holder, is stopped by [keeper.Format] alone.
+const (
+	formatGuard  = "an upgrade of the program"
+	format4Guard = "an upgrade of its program"
+)
 
 // A friendList is what each friend holds, so that a catch-up knows whom to ask.
 type friendList struct {
@@ -135,7 +139,7 @@ func (s *Secrets) parseList(sealed string) (asked []identity.Name, retired retir
 			departed = r.Err() == nil
 		}
 	}
-	return slices.DeleteFunc(asked, func(name identity.Name) bool { return name == formatGuard }), retired, departed
+	return slices.DeleteFunc(asked, func(name identity.Name) bool { return name == formatGuard || name == format4Guard }), retired, departed
 }
 
 // retireFormer takes the former friends off the list once each Safe batch is at another that is answering. It makes a new mark

@@ -30,6 +30,7 @@ type session struct {
 	answered bool // and the whole answer
 	viaMesh  bool // it has been heard while its link was down
 	fills    bool // see keeper.Message
+	signed   bool // it has been given a signed mark of this boot
 	checking bool // a reply is to show that the token is still good, and that all has come
 	stream   stream.Stream
 
@@ -215,7 +216,7 @@ func (f *friend) retry(now time.Duration, linkBusy bool) (unanswered bool) {
 func (f *friend) nextFrame(now time.Duration, life uint32) (frame keeper.Frame, class post.Class, due bool) {
 	if f.ask {
 		f.ask = false
-		return keeper.Frame{Kind: keeper.Ask, Question: f.question, Life: life}, post.Upkeep, true
+		return keeper.Frame{Kind: keeper.Ask, Question: f.question, Life: life, Format: keeper.Format}, post.Upkeep, true
 	}
 	if f.askRoomAt() <= now {
 		f.probe, f.roomAt = true, now+askRoomGap
