@@ -88,23 +88,6 @@ func (j *judge) forked(row int, by time.Duration) bool {
 	})
 }
 
-// passedOver reports whether one branch of a destination may have taken a letter, while the other refused it and took
-// a later one from the same sender. To list it after they are joined would break the order. So the image must lack the
-// letter, and both its deadline or cancel and the later offer must come before the node has caught up.
-func (j *judge) passedOver(row int) bool {
-	m, r := &j.messages[row], j.s.Traffic[row]
-	cancelled, _ := j.deadline(row, m.settled)
-	return slices.ContainsFunc(j.lives[r.To].losses, func(own loss) bool {
-		until, may := j.signless(r.To, own)
-		later := func(other int) bool {
-			o := &j.messages[other]
-			return other != row && j.s.Traffic[other].To == r.To && (o.answer == history.Accepted || o.unsure) && o.repeated >= m.offered && o.offered <= until
-		}
-		spans := m.offered <= own.To && own.From <= m.arrived && own.To <= m.settled
-		return may && spans && cancelled <= until && slices.ContainsFunc(j.rowsFrom()[r.From], later)
-	})
-}
-
 // outsideAssumptions reports whether a row had, by a time, met an image and a second fault.
 func (j *judge) outsideAssumptions(row int, by time.Duration) bool {
 	r, offered := j.s.Traffic[row], j.messages[row].offered

@@ -428,7 +428,7 @@ func TestALetterThatOneBranchTookAndTheOtherRefused(t *testing.T) {
 		}
 	}
 	runCases(t, withLeaf(map[string]func(run){
-		"ok: it ends as unknown":                            with(func(*story) {}),
+		"lost: it ends as unknown":                          with(func(*story) {}),
 		"lost: it is delivered":                             with(func(s *story) { s.outcome = history.Delivered }),
 		"lost: the image has it":                            with(func(s *story) { s.snapshot = 49.8 }),
 		"lost: no later letter goes to that name":           with(func(s *story) { s.laterTo = 1 }),

@@ -33,20 +33,14 @@ func (m *model) join(i int, e *end, t *term, newest uint8) {
 			other = t.lost
 		}
 		l := e.batches[b].letter
-		if m.twin(s, records&other, l) {
+		if m.twin(s, other, l) { // a trim leaves its id
 			if t.own.has(b) && !m.without(listTwinOnce) {
 				t.hidden |= 1 << b
 			}
-		} else if last := m.last(s, records&other); last != none && m.atMost(s, l, last) && !m.without(dropPassed) && m.ruledOn(s, records&other, l) {
+		} else if last := m.last(s, records&other); last != none && m.atMost(s, l, last) && m.without(keepPassed) {
 			t.hidden |= 1 << b
 		}
 	}
-}
-
-// ruledOn reports whether those records have refused a letter, or may have had a verdict on it.
-func (m *model) ruledOn(s *state, in set, l uint8) bool {
-	_, refused := s.ends[dst].find(in, opRefuse, l)
-	return refused || m.deleted(s, in, l) || m.without(keepOverdue)
 }
 
 // twin reports whether those batches of the destination took a letter with the same id.
@@ -189,7 +183,7 @@ func (m *model) read() {
 		return
 	}
 	// A mark excuses the order only of a letter that its sender has passed. All others can be kept in theirs.
-	if _, lapsed := s.ends[src].find(^set(0), opLapse, l); lapsed && m.recovered(b, m.listed(s)&^unread|passed) {
+	if m.givenUpOn(s, l) && m.recovered(b, m.listed(s)&^unread|passed) {
 		m.judgeMark()
 	} else if l+1 < r.highest {
 		m.breaks(readerOrder)

@@ -110,25 +110,22 @@ func (m *model) judge(s *state) {
 			}
 		}
 		for id, v := range s.reported {
-			if v == taken && there&(1<<id) == 0 && !m.overdueInFork(s, uint8(id)) {
+			if v == taken && there&(1<<id) == 0 {
 				m.breaks(deliveredGone)
 			}
 		}
 	}
 	for id, v := range s.reported {
-		if v == taken && s.reader.skipped&(1<<id) != 0 && !m.keyed && !to.forgot && !m.overdueInFork(s, uint8(id)) {
+		if v == taken && s.reader.skipped&(1<<id) != 0 && !m.keyed && !to.forgot {
 			m.breaks(readerSkips)
 		}
 	}
 }
 
-// overdueInFork reports whether a letter's deadline has passed, and its destination has worked on an old disk.
-func (m *model) overdueInFork(s *state, l uint8) bool {
-	if !m.overdue || !s.ends[dst].fooled {
-		return false
-	}
+// givenUpOn reports whether a letter's sender has let later ones pass it. After a fork it may then come late, and marked.
+func (m *model) givenUpOn(s *state, l uint8) bool {
 	_, lapsed := s.ends[src].find(^set(0), opLapse, l)
-	return lapsed
+	return lapsed || s.letters[l].cancels != 0
 }
 
 // excused reports whether a client with no cursor may now be answered from an old disk.
@@ -179,7 +176,7 @@ func (m *model) judgeInbox(s *state) {
 			m.breaks(twice)
 		}
 		s.shownAt[id] = b + 1
-		if s.passed&(1<<x.letter) != 0 && !m.overdueInFork(s, x.letter) {
+		if s.passed&(1<<x.letter) != 0 && !(e.fooled && m.givenUpOn(s, x.letter)) {
 			m.breaks(outOfOrder)
 		}
 		if left, outrun := s.ends[src].find(s.ends[src].log, opOutrun, x.letter); outrun && left == 0 {

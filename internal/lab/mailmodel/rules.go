@@ -47,7 +47,7 @@ const (
 	rememberLast
 	cursorIsSign
 	listTwinOnce
-	dropPassed
+	keepPassed
 	cursorKeepsBranch
 	cancelLostBranch
 	rewriteLive
@@ -87,7 +87,6 @@ const (
 	witnessPastHole
 	againInTurn
 	cursorPassesAlias
-	keepOverdue
 	waitInDoubt
 	keepUnseen
 	positionNamesTerm
@@ -175,7 +174,6 @@ type run struct {
 	lateCancels bool // a cancel from before a blank receipt may come after a catch-up
 	memoryTerms bool // a friend that cannot write may agree to a term, and forget it
 
-	overdue    bool // a letter whose deadline passed may be out of order or gone after an unnoticed rollback, as in limit/fork-and-*
 	unnoticed  bool // a node may open on an old disk that nobody in reach exposed
 	amnesia    bool // a node and all its friends may lose its last term
 	bindToBoot bool // a design that lost: each boot has its own era
@@ -248,7 +246,6 @@ func bars(r *run)        { r.asks, r.keyed, r.bars = true, true, true }
 func frees(r *run)       { r.acks, r.frees = true, true }
 func forgetful(r *run)   { r.cursor, r.forgetful = true, true }
 func fullCursor(r *run)  { r.cursor, r.fullCursor = true, true }
-func overdue(r *run)     { r.overdue = true }
 func passes(r *run)      { blanks(r); r.cursor, r.passes = true, true }
 func moves(r *run)       { passes(r); r.moves = true }
 func fails(r *run)       { r.fails = true }

@@ -186,7 +186,7 @@ var runs = []run{
 	system("random/built-no-room", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, noRoom, returns, acks, cursor, secret, trims(2), walks(100000)),
 	system("random/built-forgets", side{2, 1, 1, 1}, side{3, 1, 3, 2}, 5, 3, asBuilt, lapses, forgets, acks, cursor, secret, walks(100000)),
 	system("random/built-forgets-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, forgets, unnoticed, cursor, acks, walks(100000)),
-	system("random/built-overdue-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, lapses, forgets, unnoticed, cursor, acks, walks(100000), overdue),
+	system("random/built-overdue-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, lapses, forgets, unnoticed, cursor, acks, walks(100000)),
 	system("random/built-outrun", side{2, 1, 1, 0}, side{2, 1, 0, 0}, 1, 2, asBuilt, outruns, keyed, lapses, only(twice, outOfOrder, outrunTaken, falseExpired, falseDelivered), walks(100000)),
 	system("random/built-fork", side{2, 1, 2, 1}, side{2, 1, 3, 1}, 4, 3, asBuilt, unnoticed, cursor, acks, trims(1), walks(100000)),
 
@@ -233,8 +233,8 @@ var runs = []run{
 	system("without/remember-last", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, without(rememberLast), outward),
 	system("without/cursor-is-sign", sound, side{2, 0, 1, 0}, 1, 1, unnoticed, cursor, without(cursorIsSign), outward),
 	system("without/list-twin-once", sound, side{2, 0, 1, 0}, 1, 1, unnoticed, cursor, without(listTwinOnce), only(readerTwice)),
-	system("without/drop-passed", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, cursor, without(dropPassed), only(readerOrder)),
-	system("without/keep-overdue", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, lapses, noCancel, without(keepOverdue), only(deliveredGone)),
+	system("without/keep-refused", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, lapses, patient, without(keepPassed), only(deliveredGone)),
+	system("without/keep-overdue", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, lapses, noCancel, without(keepPassed), only(deliveredGone)),
 	system("without/cursor-keeps-branch", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, cursor, patient, without(cursorKeepsBranch), outward),
 	system("without/cancel-lost-branch", side{1, 0, 1, 0}, sound, 1, 2, unnoticed, without(cancelLostBranch), outward),
 
@@ -325,7 +325,6 @@ var runs = []run{
 	system("ok/moved-entry-no-loss", sound, side{1, 0, 0, 0}, 0, 2, moves, patient, only(readerTwice, readerSkips)),
 	system("limit/moved-entry", sound, side{1, 0, 1, 0}, 1, 2, moves, patient, only(readerTwice, readerSkips), fails),
 	system("limit/late-blank", sound, side{1, 0, 1, 0}, 1, 1, blanks, lateBlanks, only(twice), fails),
-	system("limit/fork-and-late-packet", sound, side{2, 0, 1, 0}, 1, 2, unnoticed, lapses, patient, only(deliveredGone), fails),
 	system("limit/amnesia-doubles", sound, side{1, 0, 2, 1}, 3, 1, amnesia, only(twice), fails),
 	system("limit/strict-waits", sound, side{2, 1, 0, 0}, 0, 1, strict, fails),
 	system("limit/boot-eras-strand", sound, side{2, 1, 0, 0}, 0, 1, bindToBoot, fails),

@@ -38,3 +38,16 @@ func TestLettersThatWaitForRoomShutOutNoUrgentOne(t *testing.T) {
 	s.Wait(time.Second)
 	s.reads("2")
 }
+
+// Their sender has cancelled them all meanwhile, and the cancels need several datagrams.
+func TestLettersThatOutlastASilenceAreTakenOnlyOnceTheyAreNamedAgain(t *testing.T) {
+	s := newScript(t)
+	s.in.bytes = maxBytes
+	s.hears("", take(1, 0), take(2, 1), take(3, 2))
+	s.Wait(2 * visitLife)
+	s.in.bytes = 0
+	s.hears("")
+	s.hears("3 stopped, 3 refused", ask(letter.Cancel, 3))
+	s.reads("")
+	s.hears("1 taken", ask(letter.Query, 1))
+}

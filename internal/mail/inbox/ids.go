@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
+	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/feed"
@@ -18,7 +19,7 @@ import (
 // Its head is a gist, and its tail a digest.
 const kindID = maillog.BriefKind + 8
 
-// ids has the verdicts on the latest keyed letters, in about 27 bytes each. They are in the order of their keys once
+// ids has the verdicts on the latest keyed or early letters, in about 27 bytes each. They are in the order of their keys once
 // the inbox is open.
 type ids struct {
 	*packed.Table[gist, digest]
@@ -63,16 +64,29 @@ func (t *ids) find(d digest, key mark.Mark) int {
 	return i
 }
 
-// add takes any verdict, also for a second time.
-func (t *ids) add(v *verdict, own bool) {
-	if !v.tag.Keyed() {
-		return
+// idTag stands for a letter's id. If it has no key, that is its number.
+func idTag(number mark.Mark, tag letter.Tag) letter.Tag {
+	if tag.Keyed() {
+		return tag
 	}
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, len(tag)), uint64(number.Term))
+	return letter.Tag(binary.BigEndian.AppendUint64(b, number.Place<<32|uint64(number.Boot)))
+}
+
+// mayPredateBoot reports whether a letter of that age may be older than this boot. If the boot began on an image, a lost
+// branch may then have taken it too. Only its id shows that once the entry is freed.
+func (in *Inbox) mayPredateBoot(now, age time.Duration) bool {
+	const slack = 5 * time.Second // ages err towards too young
+	return age+age/16+slack >= in.log.Uptime(now)
+}
+
+// add takes a verdict, also for a second time.
+func (t *ids) add(v *verdict, own bool) {
 	g := gist{refused: v.refused, own: own, era: v.era}
 	if v.bar {
 		g.bars = v.number.Mark
 	}
-	t.put(v.Key, g, t.digest(v.from.name, v.tag))
+	t.put(v.Key, g, t.digest(v.from.name, idTag(v.number.Mark, v.tag)))
 }
 
 func (t *ids) put(key mark.Mark, g gist, d digest) {

@@ -98,14 +98,18 @@ func (q *queue) toDraft(now time.Duration) *message {
 	if m == nil || q.to.earlier || !q.idle(now) || q.o.log.Clock(now) > m.accepted+worthHaste {
 		return nil
 	}
-	for m != nil && (m.bound || m.draftedAt != 0 || m.shared != 0 || m.size < leastDraft || letter.Count(m.size) > fewPieces || m.passed()) {
+	for m != nil && (m.bound || m.draftedAt != 0 || !m.draftable() || m.passed()) {
 		m = m.after
 	}
 	return m
 }
 
+func (m *message) draftable() bool {
+	return m.shared == 0 && m.size >= leastDraft && letter.Count(m.size) <= fewPieces
+}
+
 func (q *queue) draftOf(now time.Duration, m *message, index int) letter.Draft {
-	m.draftedAt = now
+	m.draftedAt, m.exposed = now, true
 	q.o.Counts.PieceCopies++
 	return letter.Draft{Number: m.number, Index: index, Piece: q.o.item(now, part{m, index}).Piece}
 }

@@ -102,3 +102,17 @@ func TestOnlyANewerNodeThatAnswersGetsShortRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestALetterWhoseBodyWentAheadIsNotSaidNeverToHaveLeft(t *testing.T) {
+	s := newDraftScript(t)
+	s.offer(1, 5000, time.Hour)
+	s.Wait(time.Hour + time.Second)
+	for range 2 {
+		for n, want := range map[int]bool{1: false, 2: true} {
+			if got, err := s.o.Sent(s.Now, s.o.id(s.o.byNumber[s.numbers[n]])); err != nil || got.NeverLeft != want {
+				t.Errorf("letter %d: %+v, %v", n, got, err)
+			}
+		}
+		s.restart()
+	}
+}

@@ -69,7 +69,7 @@ func (o *Outbox) outcome(m *message, series int) mail.Outcome {
 func (o *Outbox) unconfirmed(m *message) mail.Outcome {
 	outcome := o.outcome(m, lapses)
 	outcome.Carriage = o.carrier.Carriage(m)
-	outcome.NeverLeft = m.final == nil && !m.left && !(m.tag.Keyed() && o.mayLackKeys())
+	outcome.NeverLeft = m.final == nil && !m.left && !m.exposed && !(m.tag.Keyed() && o.mayLackKeys())
 	return outcome
 }
 
