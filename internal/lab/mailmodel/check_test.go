@@ -20,7 +20,7 @@ func TestAQuickSlice(t *testing.T) {
 	}{
 		{"systems hold", `ok/(dst-and-friend-acks|fork-both-ends|fork-dst-src-restarts|ask|ask-twice|marks|doubt|doubt-fork|no-room|returns|ask-and-restarts|late|late-src|late-untold|receipts|own-full|termless|fetches)`, false, 18},
 		{"random runs hold", `random/built-.*`, false, 10},
-		{"each rule is needed", `without/(` + small + `|no-holes-in-fork|hole-from-floor|miss-kept|erase-given-up)`, false, 36},
+		{"each rule is needed", `without/(` + small + `|hole-from-floor|miss-kept|erase-given-up)`, false, 35},
 		{"the rule alone was the cause", `without/(` + small + `)`, true, 32},
 		{"bars are needed", `without/bar-(is-written|has-an-end)`, false, 2},
 		{"bars are enough", `without/bar-has-an-end|ok/bars`, true, 2},

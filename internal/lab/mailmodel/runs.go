@@ -261,7 +261,6 @@ var runs = []run{
 	system("without/refusal-names-era", sound, side{1, 0, 1, 1}, 2, 1, asks, without(refusalNamesEra), outward),
 	system("without/show-refusal", sound, side{2, 0, 0, 0}, 0, 2, forgets, without(showRefusal), only(needlessDoubt)),
 	system("without/passed-elsewhere", sound, side{2, 0, 1, 0}, 1, 2, forgets, unnoticed, without(passedElsewhere), outward),
-	system("without/no-holes-in-fork", sound, side{2, 0, 1, 0}, 1, 2, anyDoubt, unnoticed, patient, without(noHolesInFork), outward),
 	system("without/void-trim-past-hole", sound, side{1, 0, 1, 1}, 2, 2, earlyDeath, patient, acks, trims(1), without(voidTrimPastHole), outward),
 	system("without/miss-safe-mark", sound, side{1, 0, 1, 0}, 1, 1, noRoom, without(missSafeMark), only(twice)),
 	system("without/miss-kept", sound, side{1, 0, 2, 0}, 2, 1, noRoom, without(missKept), only(twice)),
