@@ -209,7 +209,8 @@ func TestForwardsAndStreamsGetOnlyTheMailThatTheyAreFor(t *testing.T) {
 	address, own, err := folder.Access(shelter.dir)
 	check(t, err)
 	tokens := map[string]string{"": own, "ana@": shelter.do("person", "add", "ana"), "bob@": shelter.do("person", "add", "bob")}
-	holdsJust(t, shelter.api.As("idle")) // so that the forward frees nothing
+	holdsJust(t, shelter.api.As("idle")) // so that the forwards free nothing
+	holdsJust(t, shelter.api.For("ana").As("idle"))
 	for to := range tokens {
 		shelter.do("send", to+shelter.name, "for-"+to)
 	}

@@ -25,6 +25,11 @@ func (s *server) withBook(do func(*http.Request, *conversation.Book) (any, error
 	}
 }
 
+// changeBook is [conversation.Call] for a call that has no result.
+func changeBook(book *conversation.Book, change func() error) (any, error) {
+	return conversation.Call(book, func() (any, error) { return done, change() })
+}
+
 func (s *server) conversations(r *http.Request, book *conversation.Book) (any, error) {
 	var page client.ConversationPage
 	after := r.Form.Get("after")
@@ -32,7 +37,7 @@ func (s *server) conversations(r *http.Request, book *conversation.Book) (any, e
 		if err := claimOf(r).take(r.Context(), conversationBytes); err != nil {
 			return false, err
 		}
-		page, err = book.Read(after)
+		page, err = conversation.Call(book, func() (client.ConversationPage, error) { return book.Read(after) })
 		size := 0
 		for _, e := range slices.Concat(page.Entries, page.UrgentWaiting) {
 			size += entryBytes + 3*len(e.Body) + entryBytes/2*len(e.IDs) // the body, and its base64 in a buffer that doubles
@@ -44,7 +49,9 @@ func (s *server) conversations(r *http.Request, book *conversation.Book) (any, e
 }
 
 func (s *server) say(r *http.Request, book *conversation.Book) (any, error) {
-	return submit(r, book.Say)
+	return submit(r, func(offer mail.Offer) (mail.Accepted, error) {
+		return conversation.Call(book, func() (mail.Accepted, error) { return book.Say(offer) })
+	})
 }
 
 func (s *server) unsay(r *http.Request, book *conversation.Book) (any, error) {
@@ -52,7 +59,8 @@ func (s *server) unsay(r *http.Request, book *conversation.Book) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := book.Unsay(offer, r.Form.Get("after"))
+	after := r.Form.Get("after")
+	outcome, err := conversation.Call(book, func() (mail.Outcome, error) { return book.Unsay(offer, after) })
 	return outcomeJSON(outcome), err
 }
 
@@ -71,11 +79,11 @@ func (s *server) markRead(r *http.Request, book *conversation.Book) (any, error)
 	if err := json.Unmarshal(body, &read); err != nil || read.IDs == nil {
 		return nil, badRequest(`the body must be {"ids": ["ID", ...]}`)
 	}
-	return done, book.MarkRead(mail.Address(person, from), read.IDs)
+	return changeBook(book, func() error { return book.MarkRead(mail.Address(person, from), read.IDs) })
 }
 
 func (s *server) beginConversations(_ *http.Request, book *conversation.Book) (any, error) {
-	return done, book.Begin()
+	return changeBook(book, book.Begin)
 }
 
 func (s *server) eraseConversations(r *http.Request, book *conversation.Book) (any, error) {
@@ -84,15 +92,19 @@ func (s *server) eraseConversations(r *http.Request, book *conversation.Book) (a
 		return nil, err
 	}
 	if keepUnread {
-		return done, book.EraseRead()
+		return changeBook(book, book.EraseRead)
 	}
-	return done, book.Erase()
+	return changeBook(book, book.Erase)
 }
 
 func (s *server) ackRead(r *http.Request, book *conversation.Book) (any, error) {
-	cursor, err := book.ReadCursor()
-	if err == nil && cursor != "" {
-		err = deskOf(r).Ack(readers.Default, cursor)
+	ctx := r.Context()
+	shown, err := conversation.Call(book, func() (conversation.Shown, error) { return book.PrepareFreeing(ctx) })
+	if err == nil && shown.Cursor != "" {
+		err = deskOf(r).Ack(readers.Default, shown.Cursor)
+	}
+	if err == nil && len(shown.Others) > 0 {
+		err = deskOf(r).Release(shown.End, shown.Others)
 	}
 	return done, err
 }
@@ -102,5 +114,5 @@ func (s *server) removeConversation(r *http.Request, book *conversation.Book) (a
 	if err != nil {
 		return nil, err
 	}
-	return done, book.Remove(mail.Address(person, with))
+	return changeBook(book, func() error { return book.Remove(mail.Address(person, with)) })
 }

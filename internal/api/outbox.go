@@ -24,14 +24,15 @@ func (s *server) cancel(r *http.Request, book *conversation.Book) (any, error) {
 	if _, err := durationParameter(r, "wait", 0, 0, maxWait); err != nil {
 		return nil, err
 	}
-	outcome, err := book.Cancel(r.PathValue("id"))
+	id := r.PathValue("id")
+	outcome, err := conversation.Call(book, func() (mail.Outcome, error) { return book.Cancel(id) })
 	if err != nil {
-		outcome, err = mail.WithoutRecord(r.PathValue("id"), outcome, err)
+		outcome, err = mail.WithoutRecord(id, outcome, err)
 		return outcomeJSON(outcome), err
 	}
 	// The cancel is written, so a later error must not pass for a refusal. The answer is then the latest that is known.
 	poll(r, deskOf(r).OutcomeGrowth, func() (bool, error) {
-		latest, err := deskOf(r).Sent(r.PathValue("id"))
+		latest, err := deskOf(r).Sent(id)
 		if err == nil {
 			outcome = latest
 		}

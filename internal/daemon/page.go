@@ -20,17 +20,19 @@ const (
 // The methods below are the part of [api.Backend] that the page needs besides mail.
 
 func (d desk) Conversations() (book *conversation.Book, err error) {
-	err = d.read(func(time.Duration) error {
+	err = d.read(func(now time.Duration) error {
 		if d.unproven {
 			if closed := d.node.Status().Mail.Closed; closed != nil {
 				return closed
 			}
 		}
-		book = d.book
+		if book = d.book; d.Tray.Personal() {
+			return d.present(now)
+		}
 		return nil
 	})
 	if err == nil && d.Tray.Personal() {
-		return d.personalBook()
+		return d.people.shelf.Book(d.Tray, d)
 	}
 	return book, err
 }

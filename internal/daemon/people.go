@@ -5,31 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"sync"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/apps/people"
-	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 )
 
-// peopleDir has a folder for each person's conversations, which is named after her tray.
-const peopleDir = "people"
-
 // residents is what a boot keeps for the node's people.
 type residents struct {
-	ctx     context.Context // of the boot
-	clerk   people.Clerk    // these three need the daemon's mutex
+	shelf   *conversation.Shelf // set with the daemon's node
+	clerk   people.Clerk        // these three need the daemon's mutex
 	notes   people.Notes
 	watches map[mail.Tray]watch
-
-	mu    sync.Mutex // guards the next, and is taken before the daemon's
-	books map[mail.Tray]openBook
 }
 
 // A watch wakes only one person's readers. Waking all for each message would take most of a shelter's processor.
@@ -60,11 +52,6 @@ func (d desk) InboxGrowth() (grown <-chan struct{}) {
 	return grown
 }
 
-type openBook struct {
-	*conversation.Book
-	close context.CancelFunc
-}
-
 func (d *daemon) describe(now time.Duration, p mail.Person) client.Person {
 	if !p.Tray.Personal() {
 		return client.Person{}
@@ -90,59 +77,73 @@ func (d *daemon) AddPerson(name identity.Name) error {
 	return d.change(func(now time.Duration, done func(error)) { d.node.People().Add(now, person, done) })
 }
 
-// RemovePerson erases her conversations first, since nothing names them once she has gone.
+// RemovePerson erases her conversations last, so that a refusal leaves them. If it is cut off, eraseLeft finishes.
 func (d *daemon) RemovePerson(name identity.Name) error {
-	d.people.mu.Lock()
-	defer d.people.mu.Unlock()
 	hers, err := d.deskOf(string(name))
 	if err != nil {
 		return err
 	}
-	if book, open := d.people.books[hers.Tray]; open {
-		book.close()
-		delete(d.people.books, hers.Tray)
-	}
-	if err := errors.Join(os.RemoveAll(hers.bookDir("")), os.RemoveAll(hers.bookDir(folder.DataDir))); err != nil {
+	if err := d.change(hers.remove); err != nil {
 		return err
 	}
-	return d.change(func(now time.Duration, done func(error)) {
-		keys, _ := d.people.notes.Keys(d.node, now, hers.Tray) // if that fails, so does the removal
-		d.people.notes.Changed()
-		hers.readers().Upgrade(now)
-		d.node.People().Remove(now, hers.Person, append(hers.readers().Keys(now), d.people.notes.Stored(hers.Tray, keys)...), done)
-	})
+	return d.people.shelf.Erase(hers.Tray)
 }
 
-func (d desk) bookDir(under string) string {
-	return filepath.Join(d.options.Dir, under, peopleDir, fmt.Sprintf("%x", d.Tray))
-}
-
-// personalBook opens it at its first use. While the data disk is away, it is not where that would hide it.
-func (d desk) personalBook() (*conversation.Book, error) {
-	p := &d.people
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if book, open := p.books[d.Tray]; open {
-		return book.Book, nil
+func (d desk) remove(now time.Duration, done func(error)) {
+	if err := d.present(now); err != nil {
+		done(err)
+		return
 	}
-	if err := d.read(d.present); err != nil {
+	keys, _ := d.people.notes.Keys(d.node, now, d.Tray) // if that fails, so does the removal
+	d.people.notes.Changed()
+	hers := readers.OfTray(d.node, d.Tray)
+	hers.Upgrade(now)
+	d.node.People().Remove(now, d.Person, append(hers.Keys(now), d.people.notes.Stored(d.Tray, keys)...), done)
+}
+
+// keepPeople does the boot's work for them, until ctx ends.
+func (d *daemon) keepPeople(ctx context.Context) {
+	go d.people.shelf.Keep(d.bookOf)
+	go d.eraseLeft(ctx)
+	d.tellOfStrays(ctx)
+}
+
+func (d *daemon) bookOf(tray mail.Tray) (*conversation.Book, error) {
+	hers := desk{d, mail.Person{Tray: tray}}
+	err := d.read(func(now time.Duration) error {
+		all, err := d.node.People().All(now)
+		if i := slices.IndexFunc(all, func(p mail.Person) bool { return p.Tray == tray }); i >= 0 {
+			hers.Person = all[i]
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	dir := d.bookDir(folder.DataDir)
-	if folder.DataPlace(d.options.Dir) == folder.DiskAway {
-		dir = d.bookDir("")
+	return hers.Conversations()
+}
+
+// eraseLeft erases the conversations of those who have been removed, after the start and after each catch-up.
+func (d *daemon) eraseLeft(ctx context.Context) {
+	for erasedIn := ""; ctx.Err() == nil; {
+		var left []mail.Tray
+		term, err := erasedIn, error(nil)
+		d.locked(func() {
+			if term, err = d.node.Term(d.now); err == nil && term != erasedIn {
+				left, err = d.node.People().Left(d.now)
+			}
+		})
+		for _, tray := range left {
+			err = errors.Join(err, d.people.shelf.Erase(tray))
+		}
+		if err == nil {
+			erasedIn = term
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(warningPoll):
+		}
 	}
-	if err := folder.MakeDir(dir); err != nil {
-		return nil, fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
-	}
-	if p.books == nil {
-		p.books = map[mail.Tray]openBook{}
-	}
-	ctx, cancel := context.WithCancel(p.ctx)
-	book := conversation.OpenPersonal(dir, d)
-	p.books[d.Tray] = openBook{book, cancel}
-	go book.Follow(ctx)
-	return book, nil
 }
 
 // tellOfStrays has the senders of mail for nobody told, until ctx ends.

@@ -30,6 +30,7 @@ type fake struct {
 	noteRoom int // in bytes, or 0 for no limit
 	err      error
 	looks    int
+	reviews  int
 	grown    chan struct{}
 }
 
@@ -65,6 +66,8 @@ func (f *fake) Inbox(after string, limit int) ([]mail.Message, string, error) {
 	return f.inbox[start:end], fmt.Sprint(end), f.err
 }
 
+func (f *fake) Review() error { f.reviews++; return nil }
+
 func (f *fake) InboxGrowth() <-chan struct{}   { return f.grown }
 func (f *fake) OutcomeGrowth() <-chan struct{} { return f.grown }
 
@@ -94,11 +97,18 @@ func check(t testing.TB, err error) {
 }
 
 func newBook(t *testing.T) (*Book, *fake) {
-	f := &fake{outcomes: map[string]mail.Outcome{}, grown: make(chan struct{})}
+	f := newFake()
 	return Open(t.TempDir(), f), f
 }
 
 func (b *Book) reopen() *Book { return Open(filepath.Dir(string(b.file)), b.mailbox) }
+
+func (b *Book) limitTo(most int64) { b.most, b.mostHistory = most, most }
+
+func (b *Book) readCursor() (string, error) {
+	shown, err := b.PrepareFreeing(context.Background())
+	return shown.Cursor, err
+}
 
 func readAll(t *testing.T, b *Book) (entries []client.Entry) {
 	t.Helper()
@@ -366,7 +376,7 @@ func TestTheBookKeepsToItsShareOfASmallDisk(t *testing.T) {
 	long.Test(t)
 	const disk = 12 << 20
 	b, f := newBook(t)
-	b.most = shareOf(disk)
+	b.limitTo(shareOf(disk))
 	check(t, b.Begin())
 	f.arrive(slices.Repeat([]string{strings.Repeat("x", 30_000)}, 400)...)
 	for i := range f.inbox {

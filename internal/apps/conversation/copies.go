@@ -16,8 +16,8 @@ import (
 )
 
 // Friends hold the inbox, but not the file. So the lines that tell what was sent, and how that ended, are also kept as the
-// mailbox's notes. A line is written before its note, and is erased after it. So a note with no line shows that the file
-// has lost one.
+// mailbox's notes. A line is written before its note. So a note with no line shows that the file has lost one,
+// unless an erasure covers it.
 
 const (
 	// The notes are of the newest lines, up to this part of the history's limit.
@@ -29,9 +29,10 @@ const (
 
 // An ownLine is one that has a note, or may have one.
 type ownLine struct {
-	key          mail.NoteKey
-	offset, size int64
-	hadNote      bool
+	key     mail.NoteKey
+	offset  int64
+	size    int32
+	hadNote bool
 }
 
 var ownKinds = []client.EntryKind{client.EntrySent, client.EntryOutcome, client.EntryCancel, client.EntryAgain}
@@ -42,6 +43,9 @@ func noteKeyOf(kind client.EntryKind, id string) mail.NoteKey {
 
 // noteKey is false for a line that the mailbox can give again.
 func (l line) noteKey() (_ mail.NoteKey, own bool) {
+	if l.Kind == client.EntryReceived {
+		return keyOf(l.With, l.ID).note(), true
+	}
 	if !slices.Contains(ownKinds, l.Kind) || l.State == client.Pending || l.Reason == client.Unconfirmed {
 		return 0, false
 	}
@@ -59,7 +63,9 @@ func (l line) asNote() mail.Note {
 func lineOf(note mail.Note) (l line, ok bool) {
 	fields, body, _ := bytes.Cut(note.Data, []byte("\n"))
 	err := errors.Join(json.Unmarshal(fields, &l.Entry), json.Unmarshal(fields, &l.place))
-	l.Body = body
+	if l.Body = body; l.Kind == client.EntryReceived { // its neighbours in the run may be unread in another file
+		l.Shown, l.Apart = true, true
+	}
 	key, own := l.noteKey()
 	return l, err == nil && own && key == note.Key
 }
@@ -139,11 +145,8 @@ func (b *Book) planNotes(awaited []mail.NoteKey) (drop []mail.NoteKey, add []mai
 	if err != nil {
 		return nil, nil, err
 	}
-	first := len(b.own)
-	for room := b.most / notesShare; first > 0 && room > 0; room -= b.own[first].size {
-		first--
-	}
-	lines, spare := b.unnoted(b.own[first:], noted)
+	newest, got := b.newest(func(key mail.NoteKey) bool { return noted[key] })
+	lines, spare := b.unnoted(newest, noted)
 	size := 0
 	for _, own := range lines {
 		if size < notesStep || slices.Contains(awaited, own.key) {
@@ -154,7 +157,7 @@ func (b *Book) planNotes(awaited []mail.NoteKey) (drop []mail.NoteKey, add []mai
 			add, size = append(add, note), size+len(note.Data)
 		}
 	}
-	for _, own := range b.own[first:] {
+	for _, own := range slices.Concat(newest, got) {
 		delete(noted, own.key)
 	}
 	return slices.Collect(maps.Keys(noted)), add, nil
@@ -203,7 +206,7 @@ func (b *Book) restore(keys []mail.NoteKey, now bool) (noted map[mail.NoteKey]bo
 		noted[key] = true
 	}
 	maps.DeleteFunc(b.cut, func(key mail.NoteKey, _ bool) bool { return !noted[key] })
-	keys = slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return b.isOwn[key] || b.cut[key] })
+	keys = slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return b.hasLine(key) || b.cut[key] })
 	if len(keys) == 0 {
 		return noted, nil
 	} else if !now {
@@ -214,14 +217,15 @@ func (b *Book) restore(keys []mail.NoteKey, now bool) (noted map[mail.NoteKey]bo
 		return nil, err
 	}
 	var lost []line
+	erased := b.erasures.filter()
 	for _, note := range notes {
-		if l, ok := lineOf(note); ok && !b.erasures.has(l) {
+		if l, ok := lineOf(note); ok && !erased(l) {
 			lost = append(lost, l)
 		} else {
 			b.cut[note.Key] = true
 		}
 	}
-	b.trouble = b.rewrite(0, func(line) bool { return false }, lost...)
+	b.trouble = b.rewrite(excess{}, noLine, lost...)
 	return noted, diskError(b.trouble)
 }
 
@@ -231,27 +235,4 @@ func (b *Book) readNotes(keys []mail.NoteKey) ([]mail.Note, error) {
 		err = errors.New("the mailbox cannot read its notes")
 	}
 	return notes, err
-}
-
-// merger returns a put that also puts lost lines, and a function for the end. A sent message goes before the first that
-// is newer. What is said of it comes last.
-func merger(put func(line), lost []line) (_ func(line), finish func()) {
-	sent := slices.DeleteFunc(slices.Clone(lost), func(l line) bool { return l.Kind != client.EntrySent })
-	slices.SortStableFunc(sent, func(a, b line) int { return a.At.Compare(b.At) })
-	merge := func(l line) {
-		for ; len(sent) > 0 && l.At.After(sent[0].At); sent = sent[1:] {
-			put(sent[0])
-		}
-		put(l)
-	}
-	return merge, func() {
-		for _, l := range sent {
-			put(l)
-		}
-		for _, l := range lost {
-			if l.Kind != client.EntrySent {
-				put(l)
-			}
-		}
-	}
 }

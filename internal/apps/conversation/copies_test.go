@@ -128,7 +128,7 @@ func TestWhatWasErasedStaysErasedOnANewDisk(t *testing.T) {
 
 func TestNotesAreOfTheNewestAndBringBackNoOldHistory(t *testing.T) {
 	b, f := newBook(t)
-	b.most = 64 << 10
+	b.limitTo(64 << 10)
 	check(t, b.Begin())
 	for i := range 20 {
 		check(t, say(b, fmt.Sprint(i, strings.Repeat(".", 200))))

@@ -2,6 +2,7 @@ package conversation
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"syscall"
@@ -25,17 +26,14 @@ func (b *Book) Erase() error {
 func everyNote(mail.NoteKey) bool { return true }
 func everyLine(line) bool         { return true }
 
-// withoutNotes drops the notes of some lines, notes the erasure of the doomed messages, and then lets erase change the file.
-// They are all in the conversation with one name, unless that is "". A full disk could not take the notes back, so an erasure
-// that needs room is rehearsed first.
+// withoutNotes notes the erasure of the doomed messages, lets erase change the file, and only then drops the notes of some
+// lines, so that a refusal has destroyed nothing. They are all in the conversation with one name, unless that is "".
+// If it is done only in part, the error is context.Canceled, and a repeat finishes the job.
 func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed func(line) bool, erase func() error) error {
 	b.noting.Lock()
 	defer b.noting.Unlock()
 	keys, err := b.mailbox.NoteKeys()
 	if err != nil {
-		return err
-	}
-	if err := b.mailbox.ChangeNotes(slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return isErasure(key) || !dropped(key) }), nil); err != nil {
 		return err
 	}
 	noted, outdated, err := b.noteErasure(with, doomed)
@@ -45,13 +43,20 @@ func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed
 	b.mu.Lock()
 	err = erase()
 	b.mu.Unlock()
-	if err != nil && noted != nil { // or a later sweep would do what has been refused
-		return cmp.Or(b.mailbox.ChangeNotes(noted, nil), err)
+	if err != nil {
+		if noted != nil && b.mailbox.ChangeNotes(noted, nil) != nil { // a later sweep will do it after all
+			return context.Canceled
+		}
+		return err
 	}
-	if err == nil && outdated != nil {
-		b.mailbox.ChangeNotes(outdated, nil) // any that stay only take room
+	if b.oweErasure(with) != nil {
+		return context.Canceled
 	}
-	return err
+	keys = slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return isErasure(key) || !dropped(key) })
+	if b.mailbox.ChangeNotes(append(keys, outdated...), nil) != nil && len(keys) > 0 { // outdated ones only take room
+		return context.Canceled
+	}
+	return nil
 }
 
 func (b *Book) erase() error {
@@ -87,7 +92,7 @@ func (b *Book) EraseRead() error {
 		if err := b.ready(); err != nil || !b.kept {
 			return diskError(err)
 		}
-		err := b.rewrite(0, everyLine)
+		err := b.rewrite(excess{}, everyLine)
 		if b.mayStartAfresh(err) {
 			return errors.Join(b.erase(), b.begin())
 		}
@@ -102,9 +107,12 @@ func (b *Book) mayStartAfresh(err error) bool {
 
 // Remove cancels what is pending in one conversation, and erases all of it but the unread messages, and those that are sent meanwhile.
 func (b *Book) Remove(with string) error {
-	sent, pending, err := b.sentTo(with)
+	notes := map[mail.NoteKey]bool{}
+	sent, pending, err := b.sentTo(with, notes)
 	if errors.Is(err, ErrNotKept) {
-		return nil
+		b.noting.Lock()
+		defer b.noting.Unlock()
+		return diskError(b.oweErasure(with))
 	} else if err != nil {
 		return err
 	}
@@ -113,7 +121,6 @@ func (b *Book) Remove(with string) error {
 			return err
 		}
 	}
-	notes := map[mail.NoteKey]bool{}
 	for id := range sent {
 		for _, kind := range ownKinds {
 			notes[noteKeyOf(kind, id)] = true
@@ -131,12 +138,13 @@ func (b *Book) Remove(with string) error {
 		if err := b.ready(); err != nil || !b.kept {
 			return diskError(err)
 		}
-		return diskError(b.rewrite(0, unwanted))
+		return diskError(b.rewrite(excess{}, unwanted))
 	})
 }
 
-// sentTo returns the ids of the messages to one name, also of those that only had a note.
-func (b *Book) sentTo(with string) (sent map[string]bool, pending []string, _ error) {
+// sentTo returns the ids of the messages to one name, also of those that only had a note. It adds the keys
+// of the messages from that name to notes.
+func (b *Book) sentTo(with string, notes map[mail.NoteKey]bool) (sent map[string]bool, pending []string, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	keys, err := b.noteKeys()
@@ -156,6 +164,9 @@ func (b *Book) sentTo(with string) (sent map[string]bool, pending []string, _ er
 	}
 	sent = map[string]bool{}
 	err = b.file.scan(0, func(l line) bool {
+		if l.Kind == client.EntryReceived && l.With == with {
+			notes[keyOf(with, l.ID).note()] = true
+		}
 		if l.Kind != client.EntrySent || l.With != with {
 			return true
 		}

@@ -148,7 +148,7 @@ func TestOnlyTheReadFrontOfTheInboxIsFreed(t *testing.T) {
 	check(t, errors.Join(b.copyInbox(), b.MarkRead("b", []string{"4"})))
 	f.arrive("not copied")
 	for _, want := range []string{"3", "5"} {
-		if cursor, err := b.ReadCursor(); cursor != want || err != nil {
+		if cursor, err := b.readCursor(); cursor != want || err != nil {
 			t.Errorf("got %q, %v, want %s", cursor, err, want)
 		}
 		check(t, b.MarkRead("b", []string{"3"}))
@@ -177,7 +177,7 @@ func TestWhatIsDealtWithJustAfterAnUpgradeDoesNotReturn(t *testing.T) {
 
 func TestAWaitingMessageOutlastsAnyHistory(t *testing.T) {
 	b, f := newBook(t)
-	b.most = 1 << 10
+	b.limitTo(1 << 10)
 	check(t, errors.Join(b.Begin(), say(b, strings.Repeat("large", 400)), say(b, "waits")))
 	edition := b.edition
 	if check(t, b.enter(gap)); b.edition != edition {
@@ -201,7 +201,7 @@ func TestOnAFullDiskMailCanStillBeReadAndFreed(t *testing.T) {
 	err := b.MarkRead("b", []string{"0"})
 	syncFile = (*os.File).Sync
 	b.load() // as after an erasure that did not fit
-	if cursor, failure := b.ReadCursor(); cursor != "1" || errors.Join(err, failure) != nil {
+	if cursor, failure := b.readCursor(); cursor != "1" || errors.Join(err, failure) != nil {
 		t.Errorf("the cursor is %q: %v, %v", cursor, err, failure)
 	}
 	if check(t, b.MarkRead("b", []string{"1"})); len(b.reopen().unread) != 0 {

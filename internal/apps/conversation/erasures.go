@@ -119,7 +119,7 @@ func (b *Book) sweep() {
 		return true
 	})
 	if found {
-		b.trouble = b.rewrite(0, b.erasures.filter())
+		b.trouble = b.rewrite(excess{}, b.erasures.filter())
 	}
 }
 

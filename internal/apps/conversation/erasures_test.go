@@ -190,7 +190,7 @@ func TestAnErasureThat891f273NotedHoldsBehindLaterOnes(t *testing.T) {
 
 func TestWhatWasDroppedAsOldIsErasedToo(t *testing.T) {
 	b, f := newBook(t)
-	b.most = 2 << 10
+	b.limitTo(2 << 10)
 	check(t, b.Begin())
 	for i := range 40 {
 		f.arrive("secret")

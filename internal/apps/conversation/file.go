@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,6 +85,21 @@ var syncFile = (*os.File).Sync
 
 // A file holds lines of JSON, oldest first. It is open only during a call, so that it costs an idle node nothing.
 type file string
+
+func fileIn(dir string) file { return file(filepath.Join(dir, fileName)) }
+
+const absent = -1
+
+// size is absent only for a file that is surely not there. One that cannot be looked at counts as large.
+func (f file) size() int64 {
+	switch info, err := os.Stat(string(f)); {
+	case err == nil:
+		return info.Size()
+	case errors.Is(err, os.ErrNotExist):
+		return absent
+	}
+	return math.MaxInt64
+}
 
 // scan visits the lines from an offset on, until visit returns false. A damaged line is a gap.
 func (f file) scan(offset int64, visit func(line) bool) error {
@@ -173,7 +189,12 @@ func (f file) writeAside(fill func(put func(line)) error, use func(path string) 
 	return use(aside.Name())
 }
 
-func (f file) create() error { return folder.Save(string(f), "") }
+func (f file) create() error {
+	if err := folder.MakeDir(filepath.Dir(string(f))); err != nil {
+		return err
+	}
+	return folder.Save(string(f), "")
+}
 
 func (f file) remove() error {
 	for _, path := range []string{string(f) + ".new", string(f)} {

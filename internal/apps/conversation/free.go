@@ -2,6 +2,7 @@ package conversation
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -22,17 +23,56 @@ func (b *Book) settled() bool {
 // copied is how far the inbox has been copied, or erased.
 func (b *Book) copied() string { return cmp.Or(b.inbox, b.erasedTo) }
 
-// ReadCursor returns the inbox's cursor before the first message that no page has shown, or "" if that is the oldest.
+// Shown is the mail in the inbox that pages have shown.
+type Shown struct {
+	// Cursor is before the first message that none has, or "" if that is the oldest.
+	Cursor string
+	// Others are those between that and End. Only a person's book gives them: her inbox is small, and must not fill
+	// behind one message that she leaves unread.
+	Others map[mail.Entry]bool
+	End    string
+}
+
+// PrepareFreeing returns the mail that the page may free, once that has its notes.
 // Friends hold the inbox and not the book, so a message that is freed unread would go with the node's disk.
-func (b *Book) ReadCursor() (cursor string, _ error) {
+func (b *Book) PrepareFreeing(ctx context.Context) (Shown, error) {
+	freed := map[mail.NoteKey]bool{}
+	shown, err := b.findShown(freed)
+	if err == nil {
+		err = b.noteFreed(ctx, freed)
+	}
+	return shown, err
+}
+
+// findShown adds the messages' keys to freed.
+func (b *Book) findShown(freed map[mail.NoteKey]bool) (shown Shown, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.ready(); err != nil {
-		return "", err
+		return shown, err
 	}
 	if !b.settled() {
-		return "", errUnsettled
+		return shown, errUnsettled
 	}
+	if shown.Cursor, err = b.firstUnread(freed); err != nil || !b.personal {
+		return shown, err
+	}
+	for shown.Others, shown.End = map[mail.Entry]bool{}, shown.Cursor; ; {
+		messages, next, err := b.mailbox.Inbox(shown.End, searchPage)
+		if err != nil || len(messages) == 0 {
+			return shown, err
+		}
+		for _, m := range messages {
+			l := received(m)
+			if key := keyOf(l.With, l.ID); !b.isUnread(l) && (b.received[key] || b.erasures.has(l)) {
+				shown.Others[m.Entry], freed[key.note()] = true, true
+			}
+		}
+		shown.End = next
+	}
+}
+
+func (b *Book) firstUnread(freed map[mail.NoteKey]bool) (cursor string, _ error) {
 	for limit := searchPage; limit > 0; {
 		messages, next, err := b.mailbox.Inbox(cursor, limit)
 		if err != nil {
@@ -49,9 +89,12 @@ func (b *Book) ReadCursor() (cursor string, _ error) {
 		first := slices.IndexFunc(messages, func(m mail.Message) bool { return waiting[m.ID] || b.isUnread(received(m)) })
 		if first >= 0 || len(messages) == 0 {
 			limit = first
-		} else {
-			cursor = next
+			continue
 		}
+		for _, m := range messages {
+			freed[keyOf(received(m).With, m.ID).note()] = true
+		}
+		cursor = next
 	}
 	return cursor, nil
 }

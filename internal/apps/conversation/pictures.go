@@ -6,9 +6,6 @@ import (
 	"harborline.example/voltmesh/client"
 )
 
-// Old pictures have room of their own, so that they push no text out of the history. It is this part of a book's most.
-const albumShare = 2
-
 // isPicture is also true of any other large body that is not text.
 func (l line) isPicture() bool {
 	return len(l.Body) >= 2<<10 && l.Type != "" && !strings.HasPrefix(strings.ToLower(l.Type), "text/")

@@ -9,7 +9,7 @@ import (
 
 func TestPicturesPushOutOnlyPicturesThatHaveBeenShown(t *testing.T) {
 	b, f := newBook(t)
-	b.most = 256 << 10
+	b.limitTo(256 << 10)
 	check(t, b.Begin())
 	arrive := func(id, kind string, size int, shown bool) {
 		f.inbox = append(f.inbox, mail.Message{ID: id, From: "a", Body: make([]byte, size), Fields: mail.Fields{Type: kind}})

@@ -14,7 +14,7 @@ import (
 
 func flooded(t *testing.T) (*Book, *fake) {
 	b, f := newBook(t)
-	b.most = 1 << 20
+	b.limitTo(1 << 20)
 	f.arrive(slices.Repeat([]string{strings.Repeat("x", mail.MaxBody)}, 30)...)
 	check(t, errors.Join(b.Begin(), b.copyInbox()))
 	return b, f

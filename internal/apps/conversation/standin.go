@@ -15,27 +15,35 @@ import (
 // which is a file beside data/, and enters that in the disk's own file later. While the disk is there, the stand-in is
 // empty, and only says that conversations are kept.
 
-// OpenNode returns the book of a node's folder.
-func OpenNode(dir string, mailbox Mailbox) *Book {
-	return openPlace(dir, folder.DataPlace(dir), mailbox)
-}
-
-func openPlace(dir string, place folder.Place, mailbox Mailbox) *Book {
-	data := filepath.Join(dir, folder.DataDir)
-	if _, err := os.Stat(filepath.Join(data, fileName)); place == folder.DiskAway && errors.Is(err, fs.ErrNotExist) {
-		return Open(dir, mailbox)
+// find reads a new book from its folder in data/, or from that of its stand-in, if it has one. It then unlocks the book.
+func (b *Book) find(data, beside string) {
+	defer close(b.found)
+	defer b.mu.Unlock()
+	if b.shelf.place == folder.DiskAway && leavesData(data, beside) {
+		data, b.standIn.inUse = beside, true
+	} else if beside != "" {
+		b.standIn = standIn{file: fileIn(beside), wanted: b.shelf.place == folder.OwnDisk, due: fileIn(beside).size() > 0, mayOwe: true}
 	}
-	b := Open(data, mailbox)
-	b.standIn = standIn{file: file(filepath.Join(dir, fileName)), wanted: place == folder.OwnDisk}
-	info, err := os.Stat(string(b.standIn.file))
-	if b.standIn.due = err == nil && info.Size() > 0; !b.standIn.due && b.kept {
+	b.file, b.erasedFile = fileIn(data), filepath.Join(data, erasedFileName)
+	if b.mend(); !b.standIn.due && !b.standIn.mayOwe && b.kept {
 		b.resetStandIn()
 	}
-	return b
+}
+
+// leavesData reports whether data/ has no file to go on with. One that lies where the disk was mounted would be hidden
+// again, so it becomes the stand-in.
+func leavesData(data, beside string) bool {
+	if fileIn(data).size() != absent && fileIn(beside).size() == 0 && os.Rename(string(fileIn(data)), string(fileIn(beside))) == nil {
+		os.Rename(filepath.Join(data, erasedFileName), filepath.Join(beside, erasedFileName)) // most books have none
+		folder.SyncDir(data)                                                                  // the book syncs its own folder
+	}
+	return fileIn(data).size() == absent
 }
 
 type standIn struct {
 	file   file // none for a book that is itself one
+	inUse  bool // the book is itself one
+	mayOwe bool // see eraseOwed
 	wanted bool
 	due    bool // it has lines for the book
 }
@@ -67,6 +75,9 @@ func (b *Book) absorb() error {
 			read[keyOf(l.With, id)] = true
 		}
 		if !erased(l) {
+			if key, own := l.noteKey(); own && b.hasLine(key) {
+				l.Body = nil // it would only take memory
+			}
 			lines = append(lines, line{place: l.place, Entry: l.Entry})
 		}
 		return true
@@ -80,7 +91,7 @@ func (b *Book) absorb() error {
 		key, own := l.noteKey()
 		received := keyOf(l.With, l.ID)
 		switch l.Shown = l.Kind == client.EntryReceived && read[received]; {
-		case l.Kind == client.EntryReceived && b.isNew(received), own && !b.isOwn[key]:
+		case l.Kind == client.EntryReceived && b.isNew(received), l.Kind != client.EntryReceived && own && !b.isOwn[key]:
 			news = append(news, l)
 		case l.Shown && b.isUnread(l):
 			news = append(news, readMark(l.With, l.ID))

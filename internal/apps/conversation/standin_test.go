@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -8,6 +9,10 @@ import (
 
 	"harborline.example/voltmesh/internal/host/folder"
 )
+
+func openPlace(dir string, place folder.Place, mailbox Mailbox) *Book {
+	return newShelf(context.Background(), dir, place, budgetFor(1<<30, 1<<30)).open(mailbox)
+}
 
 func TestABootWithoutTheDataDiskHidesNoConversation(t *testing.T) {
 	for _, startedBefore := range []bool{true, false} {
@@ -45,5 +50,39 @@ func TestABootWithoutTheDataDiskHidesNoConversation(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(dir, fileName)); err == nil {
 			t.Error("a boot without the disk would keep conversations that were stopped")
 		}
+	}
+}
+
+func TestWhatIsDoneWithoutTheDataDiskHoldsOnceThatIsBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		oldCopy bool
+		do      func(*Book) error
+		want    []string
+	}{
+		"reading":         {true, func(b *Book) error { looksAt(t, b, "", "meanwhile"); return nil }, []string{"received before", "read", "received meanwhile"}},
+		"erasing":         {false, (*Book).Erase, nil},
+		"removing":        {false, func(b *Book) error { return b.Remove("b") }, nil},
+		"removing others": {false, func(b *Book) error { return b.Remove("c") }, []string{"received before"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, f := t.TempDir(), newFake()
+			data, disk := filepath.Join(dir, folder.DataDir), filepath.Join(dir, "disk")
+			b := openPlace(dir, folder.OwnDisk, f)
+			check(t, b.Begin())
+			looksAt(t, b, "", "before")
+			if check(t, os.Rename(data, disk)); c.oldCopy {
+				check(t, os.CopyFS(data, os.DirFS(disk)))
+			} else {
+				f.inbox = nil
+			}
+			check(t, c.do(openPlace(dir, folder.DiskAway, f)))
+			f.inbox = nil
+			check(t, errors.Join(os.RemoveAll(data), os.Rename(disk, data)))
+			b = openPlace(dir, folder.OwnDisk, f)
+			check(t, b.copyInbox())
+			if expect(t, b, c.want...); b.kept != (name != "erasing") {
+				t.Errorf("kept: %v", b.kept)
+			}
+		})
 	}
 }

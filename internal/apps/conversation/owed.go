@@ -1,0 +1,69 @@
+package conversation
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/host/folder"
+)
+
+// An erasure in the stand-in cannot name the lines that only the absent disk has. So it leaves word beside the stand-in,
+// and the disk's file is not shown or written until it has followed.
+
+// owedFileName lists the hashes of the names whose conversations were erased.
+const owedFileName = "conversations.owed"
+
+func (f file) owed() string { return filepath.Join(filepath.Dir(string(f)), owedFileName) }
+
+func owedAs(with string) string { return fmt.Sprint(strandOf(0, with).with) }
+
+func (f file) readOwed() ([]string, error) {
+	text, err := folder.ReadText(f.owed())
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return strings.Fields(text), err
+}
+
+// oweErasure does nothing unless the book is a stand-in.
+func (b *Book) oweErasure(with string) error {
+	if !b.standIn.inUse {
+		return nil
+	}
+	owed, err := b.file.readOwed()
+	if err != nil || slices.Contains(owed, owedAs(with)) {
+		return err
+	}
+	return errors.Join(folder.MakeDir(filepath.Dir(b.file.owed())), folder.Save(b.file.owed(), strings.Join(append(owed, owedAs(with)), "\n")))
+}
+
+// eraseOwed spares unread messages, which whoever erased has not seen.
+func (b *Book) eraseOwed() error {
+	if !b.standIn.mayOwe || b.unreadable != nil {
+		return nil
+	}
+	owed, err := b.standIn.file.readOwed()
+	if len(owed) > 0 && b.kept {
+		all, sent := slices.Contains(owed, owedAs("")), map[string]bool{}
+		err = b.rewrite(excess{}, func(l line) bool {
+			erased := all || slices.Contains(owed, owedAs(l.With))
+			if erased && l.Kind == client.EntrySent {
+				sent[l.ID] = true
+			}
+			return erased || l.With == "" && sent[l.ID]
+		})
+		if err == nil && all && len(b.unread) == 0 && b.standIn.file.size() == absent { // they were stopped as well
+			err = b.erase()
+		}
+	}
+	if len(owed) > 0 && err == nil {
+		err = file(b.standIn.file.owed()).remove()
+	}
+	b.standIn.mayOwe = err != nil
+	return err
+}
