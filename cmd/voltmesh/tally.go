@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,21 +26,18 @@ func tallyCommand() *cobra.Command {
 		case len(a.Ask) == 0:
 			return errors.New("that alert asks no question")
 		case again:
-			return askAgain(ctx, c, a)
+			err = askAgain(ctx, c, a)
 		case asCSV:
-			return lists.WriteTally(os.Stdout, slices.Values(a.Recipients))
+			err = lists.WriteTally(os.Stdout, slices.Values(a.Recipients))
 		case asJSON:
-			return sayJSON(a)
+			err = sayJSON(a)
+		default:
+			err = sayTally(a)
 		}
-		var counts, rows []string
-		for _, choice := range slices.Backward(a.Ask) {
-			counts = append(counts, fmt.Sprintf("%s: %d", printable(choice, " "), a.Answers[choice]))
+		if err == nil && a.Lost > 0 {
+			return fmt.Errorf("the tally is incomplete: %d names were lost with a disk. To count their answers, send the list again with the same text, --ask and --key", a.Lost)
 		}
-		note("%s; not answered: %d; not reached: %d", strings.Join(counts, "; "), a.Unanswered, a.Unreached)
-		for _, r := range a.Recipients {
-			rows = append(rows, r.To+"\t"+cmp.Or(printable(r.Answer, " "), "("+lists.Standing(r)+")"))
-		}
-		return say("%s", strings.Join(rows, "\n"))
+		return err
 	}))
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print it as CSV")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print it as JSON")
@@ -48,13 +46,26 @@ func tallyCommand() *cobra.Command {
 	return cmd
 }
 
+func sayTally(a client.Alert) error {
+	var counts, rows []string
+	for _, choice := range slices.Backward(a.Ask) {
+		counts = append(counts, fmt.Sprintf("%s: %d", printable(choice, " "), a.Answers[choice]))
+	}
+	note("%s asked %.80q, %s ago.", a.ID, a.Body, age(time.Since(a.At).Seconds()))
+	note("%s; not answered: %d; not reached: %d", strings.Join(counts, "; "), a.Unanswered, a.Unreached)
+	for _, r := range a.Recipients {
+		rows = append(rows, r.To+"\t"+cmp.Or(printable(r.Answer, " "), "("+lists.Standing(r)+")"))
+	}
+	return say("%s", strings.Join(rows, "\n"))
+}
+
 func rollCall(ctx context.Context, c *client.Client, id []string) (client.Alert, error) {
 	if len(id) == 1 {
 		return c.Alert(ctx, strings.TrimSpace(id[0]))
 	}
 	alerts, err := c.Alerts(ctx)
 	for _, a := range slices.Backward(alerts) {
-		if len(a.Ask) > 0 && !isAlert(a.ReplyTo) {
+		if a.RollCall == a.ID {
 			return c.Alert(ctx, a.ID)
 		}
 	}
@@ -73,10 +84,7 @@ func askAgain(ctx context.Context, c *client.Client, a client.Alert) error {
 		note("Nothing was sent: each name has answered, or the question is still on its way there.")
 		return nil
 	}
-	options := client.SendOptions{Deadline: a.Until.Sub(a.At), Urgent: a.Urgent, Type: a.Type, Ask: a.Ask, ReplyTo: a.ID}
-	if isAlert(a.ReplyTo) {
-		options.ReplyTo = a.ReplyTo
-	}
+	options := client.SendOptions{Deadline: a.Until.Sub(a.At), Urgent: a.Urgent, Type: a.Type, Ask: a.Ask, ReplyTo: a.RollCall}
 	again, err := c.StartAlert(ctx, oneALine(rest), a.Body, options)
 	if err != nil {
 		return err

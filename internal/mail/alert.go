@@ -54,6 +54,8 @@ type AlertState struct {
 	Alert
 	Cancelled  bool
 	Counts     map[State]int
+	Lost       int    // names that went with a disk, which count as failed
+	RollCall   string // for a question, the id of [Questions.First]
 	Recipients Recipients
 }
 

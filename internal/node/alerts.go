@@ -28,3 +28,9 @@ func (n *Node) Alerts(now time.Duration) ([]mail.AlertState, error) { return n.m
 func (n *Node) ImportAlert(now time.Duration, alert mail.OldAlert, done func(error)) {
 	n.mail.ImportAlert(now, alert, done)
 }
+
+// MayLackAlerts reports whether one that was lost with a disk may yet come back.
+func (n *Node) MayLackAlerts() bool { return n.mail.MayLackAlerts() }
+
+// MayHaveLostAlert reports whether an id may be that of a letter of such an alert.
+func (n *Node) MayHaveLostAlert(id string) bool { return n.mail.MayHaveLostAlert(id) }

@@ -104,6 +104,8 @@ export interface Alert {
   type?: string;
   reply_to?: string;
   ask?: string[];
+  roll_call?: string;
+  lost?: number;
   answers?: Record<string, number>;
   unanswered?: number;
   unreached?: number;

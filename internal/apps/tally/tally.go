@@ -6,212 +6,185 @@ package tally
 
 import (
 	"bytes"
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/node"
 )
 
-// A question's answers are spread over notes by a hash of the name, so that a new one rewrites only a few others. A note
-// is a sheet of lines, each with more of that hash and the number of a choice.
+// An orphan is a short reply to a letter that may have been lost with a disk. It is kept in case that was a question, and
+// comes back. Its line has its sender and the letter's id, and its text.
+var orphans = bookOf(mail.TallyNotes.Of("orphans"))
+
 const (
-	sheetsOfOne = 1 << 11
-	lineSize    = 7
+	orphanBytes   = 1 << 10 // of a sheet, past which the oldest gives way
+	longestAnswer = 3 * mail.MaxChoice
 )
 
 // A Counter belongs to one boot of a node. Its zero value is ready.
 type Counter struct {
-	cursor string // all answers before it are in notes that have their copies
+	term    string
+	keys    []string // of the questions for which the orphans have been gone through
+	cursor  string   // all answers before it are stored or unsaved
+	unsaved sheets   // with lines that the notes may lack
 }
 
-// sheets are notes as they have been read, or are to be written.
-type sheets map[mail.NoteKey][]byte
-
-func firstKey(q *mail.Alert) mail.NoteKey { return mail.TallyNotes.Of(q.Key) &^ (sheetsOfOne - 1) }
-
-func placeOf(q *mail.Alert, name identity.Name) (_ mail.NoteKey, hash []byte) {
-	sum := sha256.Sum256([]byte(q.Key + " " + string(name)))
-	return firstKey(q) | mail.NoteKey(binary.BigEndian.Uint16(sum[lineSize:])%sheetsOfOne), sum[:lineSize-1]
+// A reply may be an answer.
+type reply struct {
+	from     identity.Name
+	to, text string
+	turn     mark.Mark
 }
 
-// lineOf returns the line that begins with a hash, or nil.
-func lineOf(sheet, hash []byte) []byte {
-	for line := range slices.Chunk(sheet, lineSize) {
-		if len(line) == lineSize && bytes.HasPrefix(line, hash) {
-			return line
+// caseless is the same for a text in any letter case. The language is not known, so that goes for the Turkish i too.
+func caseless(text string) string {
+	return strings.ReplaceAll(norm.NFD.String(cases.Fold().String(strings.ToUpper(text))), "i\u0307", "i")
+}
+
+func choiceOf(q *mail.Alert, text string) int {
+	if choice := slices.Index(q.Ask, text); choice >= 0 {
+		return choice
+	}
+	return slices.IndexFunc(q.Ask, func(choice string) bool { return caseless(choice) == caseless(text) })
+}
+
+func (c *Counter) note(key mail.NoteKey, l line) {
+	c.unsaved[key] = parseSheet(c.unsaved[key]).with(l).encode()
+}
+
+// enter reports whether a reply is to a question. It must name the letter that went to its own sender.
+func (c *Counter) enter(n *node.Node, now time.Duration, questions mail.Questions, r reply) bool {
+	for i := range questions {
+		q := &questions[i]
+		if id, err := n.IDOf(now, *q.Offer(r.from)); err != nil || id != r.to {
+			continue
+		}
+		if choice := choiceOf(q, r.text); choice >= 0 {
+			number, who := placeOf(q.Key, r.from)
+			c.note(book(q)|number, line{who, string([]byte{byte(choice)}), r.turn})
+		}
+		return true
+	}
+	return false
+}
+
+// read takes a message of the inbox. A node answers once, so what its people write does not count.
+func (c *Counter) read(n *node.Node, now time.Duration, questions mail.Questions, m *mail.Message) {
+	text := bytes.TrimSpace(m.Body)
+	if m.ReplyTo == "" || m.FromPerson != "" || len(text) > longestAnswer {
+		return
+	}
+	r := reply{m.From, m.ReplyTo, string(text), mark.OfEntry(m.Turn)}
+	if !c.enter(n, now, questions, r) && n.MayHaveLostAlert(r.to) {
+		number, _ := placeOf(r.to, r.from)
+		c.note(orphans|number, line{string(r.from) + " " + r.to, r.text, r.turn})
+	}
+}
+
+// load returns a sheet with its unsaved lines, so it may have several for one name.
+func (c *Counter) load(n *node.Node, now time.Duration, key mail.NoteKey) ([]byte, error) {
+	data, err := stored(n, now, key)
+	return append(slices.Clip(data), c.unsaved[key]...), err
+}
+
+// adopt enters the orphans of the questions that are new to the counter.
+func (c *Counter) adopt(n *node.Node, now time.Duration, questions mail.Questions) error {
+	fresh := slices.DeleteFunc(slices.Clone(questions), func(q mail.Alert) bool { return slices.Contains(c.keys, q.Key) })
+	for number := mail.NoteKey(0); number < sheetsOfOne && len(fresh) > 0; number++ {
+		data, err := c.load(n, now, orphans|number)
+		if err != nil {
+			return err
+		}
+		for _, l := range parseSheet(data) {
+			from, to, _ := strings.Cut(l.who, " ")
+			c.enter(n, now, fresh, reply{identity.Name(from), to, l.said, l.turn})
+		}
+	}
+	c.keys = c.keys[:0]
+	for i := range questions {
+		c.keys = append(c.keys, questions[i].Key)
+	}
+	return nil
+}
+
+// count reads the inbox on. It writes nothing.
+func (c *Counter) count(n *node.Node, now time.Duration, questions mail.Questions) error {
+	term, err := n.Term(now)
+	if err != nil {
+		return err
+	}
+	if term != c.term { // a catch-up may have taken or brought any note
+		*c = Counter{term: term, unsaved: sheets{}}
+	}
+	if err := c.adopt(n, now, questions); err != nil {
+		return err
+	}
+	for (len(questions) > 0 || n.MayLackAlerts()) && !n.Tray(mail.MarkedTray).Empty() {
+		messages, next, err := n.Tray(mail.MarkedTray).Inbox(now, c.cursor, 256)
+		if err != nil {
+			return err
+		}
+		for i := range messages {
+			c.read(n, now, questions, &messages[i])
+		}
+		if c.cursor = next; len(messages) == 0 {
+			break
 		}
 	}
 	return nil
 }
 
-// load gives a copy of a sheet, with what any branch of a fork has written.
-func (s sheets) load(n *node.Node, now time.Duration, key mail.NoteKey) error {
-	if _, loaded := s[key]; loaded {
-		return nil
-	}
-	notes, err := n.PinnedNotes(now, key)
-	for i, note := range notes {
-		for line := range slices.Chunk(note.Data, lineSize) {
-			if i == 0 || lineOf(s[key], line[:len(line)-1]) == nil {
-				s[key] = append(s[key], line...)
-			}
-		}
-	}
-	return err
-}
-
-// enter lets a later answer replace an earlier one. A recovered message may be the earlier.
-func (s sheets) enter(n *node.Node, now time.Duration, q *mail.Alert, m *mail.Message) error {
-	text := string(bytes.TrimSpace(m.Body))
-	choice := slices.Index(q.Ask, text)
-	if choice < 0 {
-		choice = slices.IndexFunc(q.Ask, func(choice string) bool { return strings.EqualFold(choice, text) })
-	}
-	if choice < 0 {
-		return nil
-	}
-	key, hash := placeOf(q, m.From)
-	err := s.load(n, now, key)
-	if line := lineOf(s[key], hash); line == nil {
-		s[key] = append(append(s[key], hash...), byte(choice))
-	} else if !m.Recovered {
-		line[len(hash)] = byte(choice)
-	}
-	return err
-}
-
-// rollCall is the same for an alert and those that ask the rest again, which reply to it.
-func rollCall(q *mail.Alert) string {
-	if q.ReplyTo != "" && !strings.Contains(q.ReplyTo, ".") { // a message's id has a dot
-		return q.ReplyTo
-	}
-	return q.ID
-}
-
-// answered returns the questions for which a message counts. It must name the letter that went to its own sender.
-func answered(n *node.Node, now time.Duration, questions []mail.Alert, m *mail.Message) []mail.Alert {
-	var calls []string
-	for i := range questions {
-		if id, err := n.IDOf(now, *questions[i].Offer(m.From)); err == nil && id == m.ReplyTo {
-			calls = append(calls, rollCall(&questions[i]))
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(questions), func(q mail.Alert) bool { return !slices.Contains(calls, rollCall(&q)) })
-}
-
-// Count notes the answers that are in the inbox. It must succeed in the same event as any call that frees the node's own mail.
+// Count stores the answers that are in the inbox. It must succeed in the same event as any call that frees the node's own mail.
 func (c *Counter) Count(n *node.Node, now time.Duration) error {
-	_, err := c.count(n, now)
-	return err
-}
-
-func (c *Counter) count(n *node.Node, now time.Duration) (sheets, error) {
-	s := sheets{}
 	if n.Tray(mail.MarkedTray).Empty() {
-		return s, nil
+		return nil
 	}
-	for questions, cursor := n.Questions(), c.cursor; len(questions) > 0; {
-		messages, next, err := n.Tray(mail.MarkedTray).Inbox(now, cursor, 256)
-		for i := range messages {
-			for _, q := range answered(n, now, questions, &messages[i]) {
-				err = cmp.Or(err, s.enter(n, now, &q, &messages[i]))
-			}
-		}
-		if cursor = next; err != nil {
-			return nil, err
-		} else if len(messages) == 0 {
-			c.save(n, now, questions, s, cursor)
-			break
-		}
-	}
-	return s, nil
-}
-
-// save also drops the sheets of alerts that the node has forgotten.
-func (c *Counter) save(n *node.Node, now time.Duration, questions []mail.Alert, s sheets, cursor string) {
-	if len(s) == 0 {
-		c.cursor = cursor
-		return
+	questions := n.Questions()
+	if err := c.count(n, now, questions); err != nil {
+		return err
 	}
 	var changed []mail.Note
 	begun := false
-	for _, key := range slices.Sorted(maps.Keys(s)) {
-		if old, _ := n.PinnedNotes(now, key); len(old) != 1 || !bytes.Equal(old[0].Data, s[key]) {
-			changed, begun = append(changed, mail.Note{Key: key, Data: s[key]}), begun || len(old) == 0
+	for _, key := range slices.Sorted(maps.Keys(c.unsaved)) {
+		old, err := stored(n, now, key)
+		if err != nil {
+			return err
+		}
+		s := sheet{}.with(parseSheet(old)...).with(parseSheet(c.unsaved[key])...)
+		for bookOf(key) == orphans && len(s.encode()) > orphanBytes {
+			s = s[1:]
+		}
+		if data := s.encode(); !bytes.Equal(old, data) {
+			changed, begun = append(changed, mail.Note{Key: key, Data: data}), begun || len(old) == 0
 		}
 	}
 	var forgotten []mail.NoteKey
 	if begun {
-		asked := map[mail.NoteKey]bool{}
-		for i := range questions {
-			asked[firstKey(&questions[i])] = true
-		}
-		forgotten = slices.DeleteFunc(n.PinnedKeys(mail.TallyNotes), func(key mail.NoteKey) bool { return asked[key&^(sheetsOfOne-1)] })
+		forgotten = unneeded(n, questions)
 	}
-	n.ChangeNotes(now, forgotten, changed, func(err error) {
-		if err == nil {
-			c.cursor = cursor
-		}
-	})
+	var refusal error // which comes at once, if at all
+	if len(changed) > 0 {
+		n.ChangeNotes(now, forgotten, changed, func(err error) { refusal = err })
+	}
+	if refusal == nil {
+		clear(c.unsaved)
+	}
+	return refusal
 }
 
-// Answers are those to one alert, at one moment. Any goroutine may read them. The zero value has none.
-type Answers struct {
-	question mail.Alert
-	sheets   sheets
-	others   []mail.Recipients // of the roll call's other alerts
-}
-
-// Answers returns those that have come.
-func (c *Counter) Answers(n *node.Node, now time.Duration, question mail.Alert) (Answers, error) {
-	s, err := c.count(n, now)
-	for key, i := firstKey(&question), 0; i < sheetsOfOne && err == nil; i++ {
-		err = s.load(n, now, key+mail.NoteKey(i))
+// unneeded returns the sheets of alerts that the node has forgotten.
+func unneeded(n *node.Node, questions mail.Questions) []mail.NoteKey {
+	kept := map[mail.NoteKey]bool{orphans: n.MayLackAlerts()}
+	for i := range questions {
+		kept[book(&questions[i])], kept[oldBook(&questions[i])] = true, true
 	}
-	a := Answers{question: question, sheets: s}
-	for _, q := range n.Questions() {
-		if q.ID != question.ID && rollCall(&q) == rollCall(&question) {
-			other, unread := n.Alert(now, q.ID)
-			a.others, err = append(a.others, other.Recipients), cmp.Or(err, unread)
-		}
-	}
-	return a, err
-}
-
-// A Progress says how far a question has come to one name.
-type Progress struct{ Reached, Asking bool }
-
-// With adds one more letter.
-func (p Progress) With(state mail.State) Progress {
-	return Progress{p.Reached || state == mail.Delivered, p.Asking || state == mail.Unsent || state == mail.Pending}
-}
-
-// Elsewhere returns the progress that the roll call's other alerts have made.
-func (a Answers) Elsewhere() map[identity.Name]Progress {
-	names := map[identity.Name]Progress{}
-	for _, recipients := range a.others {
-		for r := range recipients {
-			names[r.To] = names[r.To].With(r.State)
-		}
-	}
-	return names
-}
-
-// Of returns a name's latest choice, or "".
-func (a Answers) Of(name identity.Name) string {
-	if len(a.sheets) == 0 {
-		return ""
-	}
-	key, hash := placeOf(&a.question, name)
-	if line := lineOf(a.sheets[key], hash); line != nil && int(line[len(hash)]) < len(a.question.Ask) {
-		return a.question.Ask[line[len(hash)]]
-	}
-	return ""
+	return slices.DeleteFunc(n.PinnedKeys(mail.TallyNotes), func(key mail.NoteKey) bool { return kept[bookOf(key)] })
 }

@@ -7,7 +7,6 @@ package alerts
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -211,7 +210,7 @@ func (s *Sender) acceptAlert(now time.Duration, d *draft) {
 			done(mail.AlertState{}, err)
 			return
 		}
-		again := a != nil || !request.NewKey && s.log.Import.CaughtUp() && s.door.MayLackKeys()
+		again := a != nil || !request.NewKey && s.MayLackAlerts()
 		a = s.newAlert(accepted, request)
 		a.again = again
 		if old := s.find(request.ID); old != nil {
@@ -257,61 +256,6 @@ func (s *Sender) admitAlert(now time.Duration, request *mail.Alert, written int)
 		return mail.ErrDiskFull
 	}
 	return nil
-}
-
-// spareAlerts returns those that are to be forgotten for a new one, oldest first.
-func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*alert, _ error) {
-	var finished []*alert
-	count, names, cost := len(s.list)+1, len(request.Names), int64(0)
-	memory := footprint(alertCost(request), len(request.Names))
-	for _, d := range s.drafts {
-		memory += d.footprint()
-	}
-	for _, a := range s.list {
-		memory += footprint(a.cost, a.size)
-		if names += a.size; !s.underWay(a) && !s.placesLetters(a) {
-			finished, cost = append(finished, a), cost+int64(a.cost)
-		}
-	}
-	for _, a := range finished {
-		old := slices.Index(s.list, a) <= len(s.list)-newestAlerts
-		large := cost > s.log.DiskSize()/finishedShare
-		idle := now >= a.followedUntil
-		watched := !idle && (a.wasRead || a == s.list[len(s.list)-1]) // nobody may have had time to read the newest
-		awaitsAnswers := len(a.Ask) > 0 && s.log.Clock(now) < a.due
-		if old && (idle && !awaitsAnswers || count > maxAlerts) || names > maxAlertNames || (large || memory > s.memory) && !watched {
-			memory -= footprint(a.cost, a.size)
-			spare, count, names, cost = append(spare, a), count-1, names-a.size, cost-int64(a.cost)
-		}
-	}
-	if count > maxAlerts || names > maxAlertNames {
-		return nil, &mail.Busy{Cause: fmt.Sprintf("%d alerts are still going out, and one must end or be cancelled first", count-1), RetryAfter: retryWhenFull}
-	}
-	if memory > s.memory {
-		return nil, &mail.Busy{Cause: "the node has no memory for this list until other alerts have ended, and are no longer followed", RetryAfter: retryWhenFull}
-	}
-	return spare, nil
-}
-
-// footprint is the most memory that an alert with that cost takes.
-func footprint(cost, names int) int64 { return int64(cost + 16*names) }
-
-// placesLetters reports whether a later alert is still owed to a name that has a letter of this one. Without its alert,
-// that letter would count from when it was written, and after a catch-up could seem to have overtaken the later one.
-func (s *Sender) placesLetters(a *alert) bool {
-	return slices.ContainsFunc(s.list, func(later *alert) bool {
-		return later.unsent > 0 && later.ended.None() && s.log.Key(a.number).Less(s.log.Key(later.number)) && a.has(func(r recipient) bool {
-			if !r.is(tagged) {
-				return false
-			}
-			owed, found := later.find(r.name())
-			return found && owed.unsent()
-		})
-	})
-}
-
-func (s *Sender) underWay(a *alert) bool {
-	return a.ended.None() && (a.unsent > 0 || a.has(func(r recipient) bool { return s.letterOf(r).Pending() }))
 }
 
 // newAlert gives each name the message that the alert's key already has for it.

@@ -41,13 +41,22 @@ func (s *Sender) Alerts(now time.Duration) (list []mail.AlertState, _ error) {
 }
 
 // Questions returns the remembered alerts that ask one, oldest first.
-func (s *Sender) Questions() (list []mail.Alert) {
+func (s *Sender) Questions() (list mail.Questions) {
 	for _, a := range s.list {
 		if len(a.Ask) > 0 {
 			list = append(list, a.Alert)
 		}
 	}
 	return list
+}
+
+// MayLackAlerts reports whether one that was lost with a disk may yet come back.
+func (s *Sender) MayLackAlerts() bool { return s.log.Import.CaughtUp() && s.door.MayLackKeys() }
+
+// LacksLetter reports whether an id has the form that an alert's letter has, and the outbox does not know it.
+func (s *Sender) LacksLetter(id string) bool {
+	_, tag, own := letter.ParseID(s.name, id)
+	return own && tag.Keyed() && s.door.Find(tag.Key()) == nil
 }
 
 // noted reports whether an alert's end or cancel can be shown. Before its deadline, a lost disk must not undo that.
@@ -64,7 +73,10 @@ func (s *Sender) alertState(now time.Duration, a *alert, whole bool) (mail.Alert
 	if !a.cancelled.None() && !s.log.Fresh(a.cancelled) && !s.noted(now, a, a.cancelled) { // an earlier boot may have shown it
 		return mail.AlertState{}, maillog.ErrUnsure
 	}
-	state := mail.AlertState{Alert: a.Alert, Left: a.due - s.log.Clock(now), Cancelled: s.noted(now, a, a.cancelled), Counts: a.lost()}
+	state := mail.AlertState{Alert: a.Alert, Left: a.due - s.log.Clock(now), Cancelled: s.noted(now, a, a.cancelled), Counts: a.lost(), Lost: a.size - len(a.byID)}
+	if len(a.Ask) > 0 {
+		state.RollCall = s.Questions().First(&a.Alert).ID
+	}
 	view := view{sender: s.name}
 	for r := range a.recipients {
 		outcome, err := s.recipientState(now, r)

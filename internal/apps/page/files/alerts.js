@@ -71,7 +71,7 @@ export async function refreshAlerts() {
   /** @type {{ alerts: Alert[] }} */
   const { alerts } = await call("GET", "alerts");
   listed = alerts;
-  const latest = alerts.findLast((alert) => alert.ask && !alert.reply_to);
+  const latest = alerts.findLast((alert) => alert.roll_call === alert.id);
   const wanted = (/** @type {Alert} */ alert) =>
     alert.id === opened || alert === latest || ((alert.pending > 0 || alert.ask) && sizeOf(alert) <= shortList);
   const whole = alerts.map((alert) => (wanted(alert) ? call("GET", `alerts/${alert.id}`) : alert));

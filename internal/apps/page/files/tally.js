@@ -25,7 +25,7 @@ function groupsOf({ ask = [], recipients = [] }) {
  */
 export function tallyOf(alert) {
   if (!alert.answers) return [];
-  return groupsOf(alert).map(({ word, tone, names }) => {
+  const groups = groupsOf(alert).map(({ word, tone, names }) => {
     const first = tone === "bad" ? names.slice(0, namesAtOnce).join(", ") + (names.length > namesAtOnce ? ", …" : "") : "";
     return make(
       "p",
@@ -34,6 +34,9 @@ export function tallyOf(alert) {
       first && ` (${first})`,
     );
   });
+  if (!alert.lost) return groups;
+  const warning = `This count is incomplete: ${count(alert.lost, "name")} went missing with a disk.`;
+  return [make("p", { class: "tally" }, make("b", { class: "bad" }, warning)), ...groups];
 }
 
 /** @param {Alert} alert */
@@ -55,11 +58,11 @@ export async function saveTable(id) {
  */
 export async function askAgain(id) {
   /** @type {Alert} */
-  const { ask = [], recipients = [], body, type = "", urgent, at, until, reply_to: first } = await call("GET", `alerts/${id}`);
+  const { ask = [], recipients = [], body, type = "", urgent, at, until, roll_call: first = id } = await call("GET", `alerts/${id}`);
   const rest = recipients.filter(({ answer, asking }) => !answer && !asking).map(({ to }) => to);
   if (rest.length === 0) throw new Error("no name is left: each has answered, or the question is still on its way there");
   if (!confirm(`Ask ${count(rest.length, "name")} again?`)) return;
   const deadline = `${Math.round((Date.parse(until) - Date.parse(at)) / 1000)}s`;
-  const terms = { ask: ask.join(), type, urgent: String(urgent), deadline, reply_to: first && !first.includes(".") ? first : id };
+  const terms = { ask: ask.join(), type, urgent: String(urgent), deadline, reply_to: first };
   await call("POST", `alerts?${new URLSearchParams(terms)}`, { body: JSON.stringify({ list: rest.join("\n"), body }) });
 }

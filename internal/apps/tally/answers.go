@@ -1,0 +1,87 @@
+package tally
+
+import (
+	"cmp"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// Answers are those to one roll call, at one moment. Any goroutine may read them. The zero value has none.
+type Answers struct {
+	parts  []part
+	ask    []string
+	sheets sheets
+	others []mail.Recipients // of the alerts besides the one that was asked for
+}
+
+// A part is one alert of a roll call.
+type part struct {
+	key           string
+	book, oldBook mail.NoteKey
+}
+
+// Answers returns those that have come to any part of a question's roll call. It writes nothing.
+func (c *Counter) Answers(n *node.Node, now time.Duration, question mail.Alert) (Answers, error) {
+	questions := mail.Questions(n.Questions())
+	a, err := Answers{ask: question.Ask, sheets: sheets{}}, c.count(n, now, questions)
+	for i := 0; i < len(questions) && err == nil; i++ {
+		q := &questions[i]
+		if questions.RollCall(q) != questions.RollCall(&question) {
+			continue
+		}
+		p := part{q.Key, book(q), oldBook(q)}
+		a.parts = append(a.parts, p)
+		for number := range mail.NoteKey(sheetsOfOne) {
+			for _, key := range [...]mail.NoteKey{p.book | number, p.oldBook | number} {
+				data, unread := c.load(n, now, key)
+				if err = cmp.Or(err, unread); len(data) > 0 {
+					a.sheets[key] = data
+				}
+			}
+		}
+		if q.ID != question.ID {
+			other, unread := n.Alert(now, q.ID)
+			a.others, err = append(a.others, other.Recipients), cmp.Or(err, unread)
+		}
+	}
+	return a, err
+}
+
+// A Progress says how far a question has come to one name.
+type Progress struct{ Reached, Asking bool }
+
+// With adds one more letter.
+func (p Progress) With(state mail.State) Progress {
+	return Progress{p.Reached || state == mail.Delivered, p.Asking || state == mail.Unsent || state == mail.Pending}
+}
+
+// Elsewhere returns the progress that the roll call's other alerts have made.
+func (a Answers) Elsewhere() map[identity.Name]Progress {
+	names := map[identity.Name]Progress{}
+	for _, recipients := range a.others {
+		for r := range recipients {
+			names[r.To] = names[r.To].With(r.State)
+		}
+	}
+	return names
+}
+
+// Of returns a name's latest choice, or "".
+func (a Answers) Of(name identity.Name) string {
+	var latest line
+	for _, p := range a.parts {
+		number, who := placeOf(p.key, name)
+		for _, l := range append(parseSheet(a.sheets[p.book|number]), parseOldSheet(a.sheets[p.oldBook|number])...) {
+			if l.who == who && (latest.said == "" || latest.turn.Less(l.turn)) {
+				latest = l
+			}
+		}
+	}
+	if latest.said == "" || int(latest.said[0]) >= len(a.ask) {
+		return ""
+	}
+	return a.ask[latest.said[0]]
+}

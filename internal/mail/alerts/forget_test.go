@@ -1,0 +1,67 @@
+package alerts
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+)
+
+func (s *script) starts(a *mail.Alert) {
+	s.Helper()
+	if err := s.startAlert(a); err != nil {
+		s.Fatal(a.ID, err)
+	}
+}
+
+func (s *script) ask(id, text, replyTo string, deadline time.Duration) {
+	s.Helper()
+	a := alertTo(id, 0)
+	a.Ask, a.Body, a.ReplyTo, a.Deadline = []string{"Yes", "No"}, []byte(text), replyTo, deadline
+	s.starts(a)
+	s.takeAll()
+}
+
+func TestARollCallIsKeptWholeWhileAnyPartIsOpen(t *testing.T) {
+	s := newScript(t)
+	s.ask("over", "safe?", "", time.Minute)
+	s.ask("first", "safe?", "bulletin-1", time.Minute)
+	s.ask("again", "safe?", "first", time.Hour)
+	s.ask("latest", "water?", "first", time.Minute)
+	s.Wait(2 * time.Minute)
+	for i := range maxAlerts {
+		s.starts(alertTo(fmt.Sprint(i), 0))
+		s.takeAll()
+	}
+	for id, want := range map[string]string{"over": "", "first": "first", "again": "first", "latest": "latest"} {
+		if a, err := s.alerts.Alert(s.Now, id); a.RollCall != want {
+			t.Errorf("%s is of the roll call %q, %v", id, a.RollCall, err)
+		}
+	}
+}
+
+func TestAnAlertIsRefusedIfOnlyAnOpenRollCallCouldMakeRoom(t *testing.T) {
+	s := newScript(t)
+	for i := range maxAlerts {
+		s.ask(fmt.Sprint(i), "safe?", "", time.Hour)
+	}
+	if _, busy := errors.AsType[*mail.Busy](s.startAlert(alertTo("more", 0))); !busy {
+		t.Fatal("it is not refused")
+	}
+	s.cancelAlert("0")
+	s.starts(alertTo("more", 0))
+}
+
+func TestAFinishedAlertWhoseLettersCameFirstMakesRoom(t *testing.T) {
+	s := newScript(t)
+	s.absent, s.present, s.alerts.memory = true, "far", 500<<10
+	s.starts(alertTo("first", 5000))
+	s.takeAll()
+	s.cancelAlert("first")
+	s.present = ""
+	s.starts(alertTo("second", 5000))
+	s.Wait(followedFor)
+	s.starts(alertTo("third", 5000))
+}

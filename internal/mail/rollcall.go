@@ -1,0 +1,24 @@
+package mail
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Questions are a node's alerts that ask one, oldest first.
+type Questions []Alert
+
+// First returns the alert that q asks again, or else q. To ask again is to reply to an alert with its own text and choices.
+func (all Questions) First(q *Alert) *Alert {
+	for range all {
+		i := slices.IndexFunc(all, func(asked Alert) bool { return asked.ID == q.ReplyTo })
+		if i < 0 || !bytes.Equal(all[i].Body, q.Body) || !slices.Equal(all[i].Ask, q.Ask) {
+			break
+		}
+		q = &all[i]
+	}
+	return q
+}
+
+// RollCall is the same for the parts of one: an alert, its corrected lists, and the alerts that ask any of those again.
+func (all Questions) RollCall(q *Alert) string { return all.First(q).Key }

@@ -1,0 +1,66 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/apps/tally"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// In the steps, a digit is an answer, p is a person's, a acknowledges, l looks at the tally, and q asks. The shop goes off at x,
+// and at w the office loses its disk and gives up the mast, which returns at the end.
+func TestTheLatestAnswerCountsWhenAFriendThatWasGivenUpReturns(t *testing.T) {
+	for _, steps := range []string{"q0x1awl", "q0x1awa", "xqw1a", "xq0aw1a", "xq01w", "qx0w1a", "q1paxw"} {
+		t.Run(steps, func(t *testing.T) {
+			net, counter := settled(t, 1, grid(2)...), new(tally.Counter)
+			office, mast, shop, home := nth(0), nth(1), nth(2), nth(3)
+			question := mail.Alert{ID: "safe", Key: "safe", Deadline: time.Hour, Names: []identity.Name{home}, Fields: mail.Fields{Ask: []string{"0", "1"}}}
+			net.IgnoreInbox(office, true)
+			for _, step := range steps {
+				switch step {
+				case 'q':
+					net.Do(office, func(n *node.Node, now time.Duration) { n.StartAlert(now, question, func(mail.AlertState, error) {}) })
+				case 'x':
+					net.Kill(shop)
+				case 'w':
+					net.Kill(mast)
+					net.Kill(office)
+					net.Wipe(office)
+					net.Start(shop)
+					net.Start(office)
+					net.Run(time.Minute)
+					if err := net.GiveUp(office, mast); err != nil {
+						t.Fatal(err)
+					}
+					counter = new(tally.Counter)
+					net.Send(home, mail.Offer{To: office, Body: []byte("are you coming?")})
+				case 'l':
+					net.Do(office, func(n *node.Node, now time.Duration) { counter.Answers(n, now, question) })
+				case 'a':
+					net.Do(office, func(n *node.Node, now time.Duration) {
+						_, cursor, err := n.Inbox(now, "", 100)
+						if err != nil || counter.Count(n, now) != nil {
+							t.Fatal("it cannot count", err)
+						}
+						n.Ack(now, cursor, func(error) {})
+					})
+				case 'p':
+					net.Send(home, mail.Offer{To: office, Fields: mail.Fields{ReplyTo: net.Inbox(home)[0].ID, FromPerson: "ana"}, Body: []byte("0")})
+				default:
+					net.Send(home, mail.Offer{To: office, Fields: mail.Fields{ReplyTo: net.Inbox(home)[0].ID}, Body: []byte{byte(step)}})
+				}
+				net.Run(time.Minute)
+			}
+			net.Start(mast)
+			net.Run(2 * time.Minute)
+			net.Do(office, func(n *node.Node, now time.Duration) {
+				if answers, err := counter.Answers(n, now, question); answers.Of(home) != "1" {
+					t.Errorf("the tally has %q, %v", answers.Of(home), err)
+				}
+			})
+		})
+	}
+}
