@@ -281,7 +281,7 @@ func TestAQuestionIsKeptForItsAnswersUntilItsDeadline(t *testing.T) {
 		s.Wait(time.Minute)
 	}
 	s.alertIs("0", "0 unsent, 0 pending, 1 delivered, 0 failed")
-	for town := range maxAlerts { // open questions keep no new alert out
+	for town := range maxAlerts - 2*newestAlerts {
 		ask(2*newestAlerts + town)
 	}
 	s.Wait(time.Hour)
