@@ -106,18 +106,12 @@ func bulletinCommand() *cobra.Command {
 func bulletinsCommand() *cobra.Command {
 	var follow, asJSON bool
 	cmd := leaf("bulletins", "Print the bulletins that are in force", 0, 0, online(func(ctx context.Context, c *client.Client, _ []string) error {
-		var inForce []string
+		follower := bulletinFollower{asJSON: asJSON}
 		for cursor, wait := "", time.Duration(0); ; wait = longPoll {
-			page, err := patiently(wait > 0, func() (client.BulletinPage, error) { return c.Bulletins(ctx, cursor, wait) })
-			for _, b := range page.Bulletins {
-				err = errors.Join(err, sayBulletin(b, asJSON))
+			page, err := patiently(wait > 0, func() (client.BulletinPage, error) { return allAfterChange(ctx, c, cursor, wait) })
+			if err == nil {
+				err = follower.show(page)
 			}
-			for _, id := range inForce {
-				if err == nil && !asJSON && !slices.Contains(page.InForce, id) {
-					err = say("%s is no longer in force", id)
-				}
-			}
-			inForce = page.InForce
 			if err == nil && cursor == "" && len(page.InForce) == 0 && !asJSON {
 				note("No bulletin is in force.")
 			}
@@ -129,6 +123,40 @@ func bulletinsCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep running, and print each that comes or ends")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object a line")
 	return cmd
+}
+
+// allAfterChange returns all that are in force. A cursor would leave out one that the node had lost, and has back.
+func allAfterChange(ctx context.Context, c *client.Client, cursor string, wait time.Duration) (client.BulletinPage, error) {
+	page, err := c.Bulletins(ctx, cursor, wait)
+	if err != nil || len(page.Bulletins) == len(page.InForce) {
+		return page, err
+	}
+	return c.Bulletins(ctx, "", 0)
+}
+
+// A bulletinFollower prints how each page differs from the one before.
+type bulletinFollower struct {
+	asJSON  bool
+	inForce []string
+}
+
+func (f *bulletinFollower) show(page client.BulletinPage) (err error) {
+	for _, b := range page.Bulletins {
+		if !slices.Contains(f.inForce, b.ID) {
+			err = errors.Join(err, sayBulletin(b, f.asJSON))
+		}
+	}
+	for _, id := range f.inForce {
+		switch {
+		case err != nil || slices.Contains(page.InForce, id):
+		case f.asJSON:
+			err = sayJSON(map[string]any{"id": id, "ended": true, "left_s": 0})
+		default:
+			err = say("%s is no longer in force", id)
+		}
+	}
+	f.inForce = page.InForce
+	return err
 }
 
 func sayBulletin(b client.Bulletin, asJSON bool) error {

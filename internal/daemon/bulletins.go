@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,9 +23,18 @@ import (
 // savePatience is how long a call waits for a bulletin to be saved. It is on its way meanwhile.
 const savePatience = 2 * time.Second
 
+const (
+	// bulletinsRoom holds over 100 of the longest on a full disk.
+	bulletinsRoom = 128 << 10
+	// The file has the time of day, so it is saved again within this time once that has been set by more than this.
+	clockCheck = 5 * time.Second
+)
+
 // bulletins keep the core's board through a change of core, a boot and a restart.
 type bulletins struct {
 	saved   []byte // by the boot before
+	unread  error  // why the file has not been read, so that it may not be written
+	run     uint64
 	permits []identity.Permit
 	growth  growth
 	unsaved chan struct{}
@@ -41,10 +52,31 @@ func (b *bulletins) changed() {
 	nudge(b.unsaved)
 }
 
-// readBulletins is for the first boot. What cannot be read comes from friends again.
+func (d *daemon) bulletinsFile() folder.Small {
+	return folder.Small{Path: filepath.Join(d.options.Dir, folder.BulletinsFile), Room: bulletinsRoom}
+}
+
+// readBulletins is for the first boot. If it fails, each save tries again.
 func (d *daemon) readBulletins() {
-	saved, _ := os.ReadFile(filepath.Join(d.options.Dir, folder.BulletinsFile))
-	d.bulletins = bulletins{saved: saved, permits: d.readPermits(), unsaved: make(chan struct{}, 1), saving: new(sync.Mutex)}
+	d.bulletins = bulletins{run: rand.Uint64(), permits: d.readPermits(), unsaved: make(chan struct{}, 1), saving: new(sync.Mutex)}
+	d.bulletins.saved, d.bulletins.unread = d.bulletinsFile().Read(context.Background())
+}
+
+// readBulletinsAgain adds the file to the board, if that is still to be done.
+func (d *daemon) readBulletinsAgain() error {
+	d.mu.Lock()
+	unread := d.bulletins.unread
+	if d.mu.Unlock(); unread == nil {
+		return nil
+	}
+	saved, err := d.bulletinsFile().Read(context.Background())
+	if err == nil && !d.event(func(now time.Duration) {
+		d.core.Bulletins().Load(now, time.Now(), saved)
+		d.bulletins.unread = nil
+	}) {
+		return unread
+	}
+	return err
 }
 
 func (d *daemon) readPermits() []identity.Permit {
@@ -75,6 +107,7 @@ func (d *daemon) savedBulletins() []byte {
 // loadBulletins needs the mutex, and follows a change of core.
 func (d *daemon) loadBulletins(now time.Duration, saved []byte) {
 	board := d.core.Bulletins()
+	board.Run = d.bulletins.run
 	board.Load(now, time.Now(), saved)
 	d.permit(now, d.bulletins.permits)
 	board.Changed = d.bulletins.changed
@@ -83,6 +116,9 @@ func (d *daemon) loadBulletins(now time.Duration, saved []byte) {
 func (d *daemon) saveBulletins() error {
 	d.bulletins.saving.Lock()
 	defer d.bulletins.saving.Unlock()
+	if err := d.readBulletinsAgain(); err != nil {
+		return err
+	}
 	d.mu.Lock()
 	saved := d.savedBulletins()
 	if markSafe := d.bulletins.markSafe; markSafe != nil && !d.halted.Load() { // else it is the next boot's
@@ -90,11 +126,43 @@ func (d *daemon) saveBulletins() error {
 		defer markSafe() // a disk that fails must hide no warning
 	}
 	d.mu.Unlock()
-	return folder.Save(filepath.Join(d.options.Dir, folder.BulletinsFile), string(saved))
+	err := d.bulletinsFile().Save(context.Background(), saved)
+	if err == nil {
+		d.bulletinsFile().Reserve(context.Background()) // or else after the next save
+	}
+	return err
 }
 
 func (d *daemon) keepBulletins(ctx context.Context) {
+	go d.watchBulletins(ctx)
 	d.keepSaved(ctx, "bulletins", d.bulletins.unsaved, d.saveBulletins)
+}
+
+// watchBulletins asks for a save while the file is unread, and when the clock has been set. A restart would take that step for time spent off.
+func (d *daemon) watchBulletins(ctx context.Context) {
+	for ticks, since := time.Tick(clockCheck), time.Now(); ctx.Err() == nil; {
+		now := time.Now()
+		set := (now.Round(0).Sub(since) - now.Sub(since)).Abs() > clockCheck
+		if set {
+			since = now
+		}
+		d.locked(func() {
+			if d.bulletins.unread != nil || set && d.core.Bulletins().Timed() {
+				nudge(d.bulletins.unsaved)
+			}
+		})
+		select {
+		case <-ctx.Done():
+		case <-ticks:
+		}
+	}
+}
+
+// saveBulletinsAtStop is for a daemon that has halted.
+func (d *daemon) saveBulletinsAtStop() {
+	if d.core != nil && !d.core.Bulletins().Blank() {
+		d.saveBulletinsSoon() // or else the last save stands
+	}
 }
 
 func (d *daemon) saveBulletinsSoon() error {
@@ -111,11 +179,28 @@ func (d *daemon) saveBulletinsSoon() error {
 // unlessForgotten puts off a refusal that friends may yet prove wrong, as after a restore. It needs the mutex.
 func (d *daemon) unlessForgotten(refusal error) error {
 	if errors.Is(refusal, bulletin.ErrNotAllowed) || errors.Is(refusal, bulletin.ErrNoSuch) {
-		if closed := d.core.Status().Mail.Closed; closed != nil && closed.Behind {
-			return closed
-		}
+		return cmp.Or(d.mayLackBulletins(), refusal)
 	}
 	return refusal
+}
+
+// mayLackBulletins says why the board may lack what it once had. It needs the mutex.
+func (d *daemon) mayLackBulletins() error {
+	if closed := d.core.Status().Mail.Closed; closed != nil && closed.Behind {
+		return closed
+	}
+	if err := d.bulletins.unread; err != nil {
+		return &mail.Closed{Cause: fmt.Sprintf("its bulletins cannot be read (%v)", err)}
+	}
+	return nil
+}
+
+// changeOwn puts off a bulletin that could get a lower number than those before it. It needs the mutex.
+func (d *daemon) changeOwn(now time.Duration, change func(*bulletin.Board, time.Duration) error) error {
+	if err := d.mayLackBulletins(); err != nil && d.core.Bulletins().MayLackOwn() {
+		return err
+	}
+	return d.unlessForgotten(change(d.core.Bulletins(), now))
 }
 
 // issue makes a change to this node's own bulletins, unless neither its disk nor a friend could take that.
@@ -129,7 +214,7 @@ func (d *daemon) issue(change func(*bulletin.Board, time.Duration) error) (err e
 			return fmt.Errorf("%w, and no friend is in reach: %v", mail.ErrDiskFull, err)
 		}
 	}
-	if !d.event(func(now time.Duration) { err = d.unlessForgotten(change(d.core.Bulletins(), now)) }) {
+	if !d.event(func(now time.Duration) { err = d.changeOwn(now, change) }) {
 		return api.ErrStopping
 	} else if err != nil {
 		return err
@@ -160,6 +245,9 @@ func (d *daemon) Bulletins(after string) (page bulletin.Page, err error) {
 		var safe context.Context
 		if !d.event(func(now time.Duration) {
 			page, err = d.core.Bulletins().Read(now, after)
+			if page.Changed && d.core.Bulletins().Blank() { // what the cursor had in force may be lost, and not ended
+				err = d.mayLackBulletins()
+			}
 			safe = d.bulletins.safe
 		}) {
 			return page, api.ErrStopping

@@ -32,12 +32,15 @@ type sender struct {
 type Board struct {
 	// Changed, if set, hears that Read or Save may now give something else. It may not call the board.
 	Changed func()
+	// Run, if set before Load, is a random number that stays the same for as long as the node counts time.
+	Run uint64
 
 	self    identity.Self
 	senders []*sender
 	dueAt   time.Duration
 	sent    relay.Bucket
 	sessions
+	witnesses
 }
 
 // NewBoard makes an empty board, which calls wake when it has something for the friend in a slot.
@@ -76,12 +79,20 @@ func (b *Board) Permit(now time.Duration, p identity.Permit) error {
 	return nil
 }
 
-// Noticed ends the bulletins of keys that have lost their name.
+// Noticed follows a notice about a name. The bulletins of keys that have lost their name are neither shown nor passed on.
+// They are still taken, since the notice that gives those keys the name may be on its way.
 func (b *Board) Noticed(now time.Duration, name identity.Name) {
-	if s := b.find(name.ID()); s != nil && !b.maySend(s) {
-		s.entries = nil
+	if b.find(name.ID()) != nil {
 		b.change(now)
 	}
+}
+
+// Timed reports whether some bulletin's age still matters.
+func (b *Board) Timed() bool { return b.dueAt != wire.Never }
+
+// Blank reports whether it has no bulletin, not even one that has ended.
+func (b *Board) Blank() bool {
+	return !slices.ContainsFunc(b.senders, func(s *sender) bool { return len(s.entries) > 0 })
 }
 
 func (s *sender) onTopic(topic uint64) *entry {
@@ -101,7 +112,7 @@ func (s *sender) isNews(news *bulletin) bool {
 
 // add takes a genuine bulletin that is news, and owes it to every friend.
 func (b *Board) add(now time.Duration, s *sender, news bulletin, a age) *entry {
-	e := &entry{bulletin: news, label: news.labelUnder(s.permit), sentAt: now - a.counted, guessed: a.guessed, sure: a.sure, owed: ^slots(0)}
+	e := &entry{bulletin: news, label: news.labelUnder(s.permit), sentAt: now - a.counted, guessed: a.guessed, sure: a.sure, borrowed: !a.own, owed: ^slots(0)}
 	s.entries = append(slices.DeleteFunc(s.entries, func(had *entry) bool { return had.topic == e.topic }), e)
 	slices.SortFunc(s.entries, byNumber)
 	s.entries = slices.Delete(s.entries, 0, max(0, len(s.entries)-Kept))
@@ -115,7 +126,7 @@ func byNumber(a, b *entry) int {
 
 // take checks a bulletin that comes from outside, and returns its entry, or nil if it has none.
 func (b *Board) take(now time.Duration, s *sender, news bulletin, a age) *entry {
-	if !b.maySend(s) {
+	if s == nil || !s.permit.Allows() {
 		return nil
 	}
 	if had := s.onTopic(news.topic); had != nil && had.number == news.number {

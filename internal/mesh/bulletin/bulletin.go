@@ -78,6 +78,7 @@ func readBulletin(r *wire.Reader) (b bulletin) {
 type age struct {
 	counted, guessed time.Duration
 	sure             bool // all of it is counted
+	own, ofWitness   bool // where it comes from, which is not written
 }
 
 func (a age) append(b []byte) []byte {
@@ -86,17 +87,18 @@ func (a age) append(b []byte) []byte {
 
 // readAge reads an age that was written so long ago.
 func readAge(r *wire.Reader, ago time.Duration) age {
-	return age{min(wire.Millis(r)+min(ago, MostLifetime), MostLifetime), min(wire.Millis(r), MostLifetime), r.Bool()}
+	return age{counted: min(wire.Millis(r)+min(ago, MostLifetime), MostLifetime), guessed: min(wire.Millis(r), MostLifetime), sure: r.Bool()}
 }
 
 // An entry is a bulletin at one node.
 type entry struct {
 	bulletin
-	label   []byte
-	sentAt  time.Duration // or earlier
-	guessed time.Duration
-	sure    bool
-	owed    slots // to the friends that lack it
+	label    []byte
+	sentAt   time.Duration // or earlier
+	guessed  time.Duration
+	sure     bool
+	borrowed bool  // the guess is a friend's
+	owed     slots // to the friends that lack it
 }
 
 func (e *entry) id() string { return "bulletin-" + hex.EncodeToString(e.label) }
@@ -110,18 +112,22 @@ func (e *entry) age(now time.Duration) age {
 	if now-e.sentAt >= e.lifetime {
 		return age{counted: e.lifetime, sure: true}
 	}
-	return age{now - e.sentAt, e.guessed, e.sure}
+	return age{counted: now - e.sentAt, guessed: e.guessed, sure: e.sure}
 }
 
-// mend takes what a friend has counted, and reports whether that was news. It never takes a guess, or one wrong clock
-// would end a warning everywhere. A sure age never changes.
+// mend takes what a friend has counted, and reports whether that was news. It never takes a higher guess, or one wrong
+// clock would end a warning everywhere. It takes a lower one from a witness, or if it has none of its own. A sure age never changes.
 func (e *entry) mend(now time.Duration, a age) bool {
 	own := e.age(now)
 	switch gain := a.counted - own.counted; {
-	case own.sure || !a.sure && gain <= time.Second:
+	case own.sure:
 		return false
 	case a.sure:
 		e.guessed = 0
+	case (a.ofWitness || e.borrowed) && e.guessed > max(0, a.guessed+gain)+time.Second:
+		e.guessed, a.counted = max(0, a.guessed+min(0, gain)), max(a.counted, own.counted)
+	case gain <= time.Second:
+		return false
 	default:
 		e.guessed = max(0, e.guessed-gain)
 	}

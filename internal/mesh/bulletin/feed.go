@@ -11,11 +11,12 @@ import (
 )
 
 // A cursor names the bulletins that its reader has had: those in force, a dot, and the latest others. It rests on
-// nothing that a node stores. The others are for a node that has lost its disk, and has yet to get them back.
+// nothing that a node stores. The others are for a node that has lost its disk, and has yet to get them back, so a cursor never gets shorter.
 const (
 	markSize   = 4 // bytes of the label
 	markLength = 6 // in base 64
-	mostPast   = 2 * Kept
+	leastPast  = 2 * Kept
+	mostMarks  = identity.MaxPermits*Kept + leastPast
 )
 
 // ErrBadCursor refuses a cursor that Read did not give.
@@ -52,7 +53,7 @@ func (b *Board) Read(now time.Duration, after string) (page Page, _ error) {
 	var inForce []*entry
 	for _, s := range b.senders {
 		for _, e := range s.entries {
-			if e.inForce(now) {
+			if e.inForce(now) && b.maySend(s) {
 				inForce, from[e] = append(inForce, e), s.permit.Name
 			}
 		}
@@ -69,7 +70,8 @@ func (b *Board) Read(now time.Duration, after string) (page Page, _ error) {
 		marks, page.InForce = append(marks, mark), append(page.InForce, e.id())
 	}
 	current := strings.Join(marks, "")
-	page.Cursor = current + "." + strings.Join(had[:min(len(had), mostPast)], "")
+	kept := max(leastPast, min(len(was+past)/markLength, mostMarks)-len(marks))
+	page.Cursor = current + "." + strings.Join(had[:min(len(had), kept)], "")
 	page.Changed, page.MaySend = current != was, b.own() != nil
 	return page, nil
 }

@@ -1,6 +1,7 @@
 package bulletin
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -8,9 +9,12 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// Save encodes the board for the next boot: the time of day, each permit with its bulletins and their ages, and a sum.
+// withRuns begins all files but those of format 4.
+const withRuns = "runs"
+
+// Save encodes the board for the next boot: the runs that it has met, the time of day, each permit with its bulletins and their ages, and a sum.
 func (b *Board) Save(now time.Duration, wall time.Time) []byte {
-	saved := binary.BigEndian.AppendUint64(nil, uint64(wall.UnixMilli()))
+	saved := binary.BigEndian.AppendUint64(b.appendRuns([]byte(withRuns)), uint64(wall.UnixMilli()))
 	for _, s := range b.senders {
 		saved = append(s.permit.Append(saved), byte(len(s.entries)))
 		for _, e := range s.entries {
@@ -28,7 +32,11 @@ func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
 	if end < 0 || binary.BigEndian.Uint64(saved[end:]) != hash(saved[:end]) {
 		return
 	}
-	in, off := wire.NewReader(saved[:end]), time.Duration(0)
+	saved, hasRuns := bytes.CutPrefix(saved[:end], []byte(withRuns))
+	in, off := wire.NewReader(saved), time.Duration(0)
+	if hasRuns {
+		b.readRuns(in)
+	}
 	if then := time.UnixMilli(int64(in.Uint64())); wire.Plausible(then) && wire.Plausible(wall) {
 		off = max(0, wall.Sub(then))
 	}
@@ -39,7 +47,7 @@ func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
 		}
 		for range in.Int(Kept) {
 			a, news := readAge(in, 0), readBulletin(in)
-			b.take(now, b.find(permit.Name.ID()), news, age{counted: a.counted, guessed: a.guessed + off})
+			b.take(now, b.find(permit.Name.ID()), news, age{counted: a.counted, guessed: a.guessed + off, own: true})
 		}
 	}
 }

@@ -36,6 +36,7 @@ type comparison struct {
 	known    slots // the entries say what these are owed
 	asked    slots
 	owesList slots
+	highest  uint64 // number on a friend's list
 	// Keys that ignore the rate get no further than their own friends. A link passes twice the rate, to catch up.
 	passed map[int]relay.Bucket
 }
@@ -70,6 +71,9 @@ func (b *Board) next(now time.Duration, slot int) (message []byte, again time.Du
 		for _, s := range b.senders {
 			message = binary.BigEndian.AppendUint64(wire.AppendID(message, s.id), s.digest(now))
 		}
+		if b.Run != 0 {
+			message = binary.BigEndian.AppendUint64(wire.AppendID(message, runID), b.Run)
+		}
 		return message, again
 	}
 	if !b.heard.has(slot) {
@@ -84,6 +88,9 @@ func (b *Board) next(now time.Duration, slot int) (message []byte, again time.Du
 	}
 	for _, inForce := range []bool{true, false} {
 		for _, s := range b.senders {
+			if !b.maySend(s) {
+				continue
+			}
 			message, wait := s.nextBulletin(now, slot, inForce)
 			if message != nil {
 				return message, wire.Never
@@ -130,7 +137,10 @@ func (b *Board) Hear(now, ago time.Duration, slot int, in *wire.Reader) error {
 	case kind == kindDigests && !b.heard.has(slot):
 		b.heard.set(slot, true)
 		for in.Len() > 0 {
-			if s, digest := b.find(in.ID()), in.Uint64(); s != nil && digest != 0 && digest == s.digest(now) {
+			id, digest := in.ID(), in.Uint64()
+			if id == runID && in.Len() == 0 && in.Err() == nil {
+				b.meet(slot, digest)
+			} else if s := b.find(id); s != nil && digest != 0 && digest == s.digest(now) {
 				s.known.set(slot, true)
 				for _, e := range s.entries {
 					e.owed.set(slot, false)
@@ -167,12 +177,15 @@ func (b *Board) hearList(now, ago time.Duration, slot int, in *wire.Reader) erro
 	}
 	for _, e := range s.entries {
 		a, has := ages[e.number]
-		if has {
+		if a.ofWitness = b.stayedOn.has(slot); has {
 			b.mend(now, s, e, a)
 		}
 		if has || !s.known.has(slot) { // else it may be on its way
 			e.owed.set(slot, !has)
 		}
+	}
+	for number := range ages {
+		s.highest = max(s.highest, number)
 	}
 	if s.known.set(slot, true); asks {
 		s.owesList.set(slot, true)
@@ -189,6 +202,7 @@ func (b *Board) Acknowledged(slot int) {
 // Closed implements [relay.Spreader].
 func (b *Board) Closed(slot int) {
 	b.open.set(slot, false)
+	b.stayedOn.set(slot, false)
 	b.greeted.set(slot, false)
 	b.heard.set(slot, false)
 	b.busy.set(slot, false)

@@ -1,0 +1,78 @@
+package bulletin
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+func TestABulletinThatOutrunsItsSendersNewKeyIsShownOnceThatComes(t *testing.T) {
+	sender, home := office(t, "office"), board("home")
+	send(t, sender, 0, hour("leave"))
+	home.self.Notices.Add(identity.IssueNotice(authority, "office", 0, identity.PublicKeys{}))
+	meet(t, 0, sender, home)
+	expect(t, home, 0)
+	home.self.Notices.Add(identity.IssueNotice(authority, "office", 1, keysOf("office").Public()))
+	home.Noticed(0, "office")
+	expect(t, home, 0, "leave")
+}
+
+func TestOnlyAFriendThatStayedOnMendsAGuess(t *testing.T) {
+	run := uint64(0)
+	restart := func(b *Board, off time.Duration) *Board {
+		next := board(b.self.Certificate.Name)
+		run++
+		next.Run = run
+		next.Load(0, noon.Add(off), b.Save(0, noon))
+		return next
+	}
+	sender := office(t, "office")
+	send(t, sender, 0, hour("leave"))
+	sender, router, home := restart(sender, time.Second), restart(sender, time.Second), board("home")
+	meet(t, 0, sender, router)
+	router = restart(router, 8*time.Hour)
+	meet(t, 0, router, home)
+	meet(t, 0, sender, router)
+	meet(t, 0, router, home)
+	expect(t, router, 0, "leave")
+	expect(t, home, 0, "leave")
+	sender, router = restart(sender, 0), restart(router, 8*time.Hour)
+	meet(t, 0, sender, router)
+	expect(t, router, 0)
+}
+
+func TestACursorKeepsAllThatWereInForceThroughALostDisk(t *testing.T) {
+	home := board("home")
+	for i := range 8 {
+		sender := office(t, identity.Name(fmt.Sprint("office-", i)))
+		for j := range Burst {
+			send(t, sender, 0, hour(fmt.Sprint(j)))
+		}
+		meet(t, 0, sender, home)
+	}
+	var page Page
+	for _, b := range []*Board{home, board("home"), board("home"), home} {
+		page, _ = b.Read(0, page.Cursor)
+	}
+	if len(page.Bulletins) > 0 {
+		t.Errorf("%d come twice", len(page.Bulletins))
+	}
+}
+
+func TestABulletinThatNoPageCanShowIsRefused(t *testing.T) {
+	if _, err := office(t, "office").Send(0, noon, hour("caf\xe9")); err != ErrBadOffer {
+		t.Error(err)
+	}
+}
+
+func TestAFileWithNoRunsIsLoaded(t *testing.T) {
+	sender, home := office(t, "office"), board("home")
+	send(t, sender, 0, hour("leave"))
+	saved := append(permit("office").Append(binary.BigEndian.AppendUint64(nil, uint64(noon.UnixMilli()))), 1)
+	saved = sender.senders[0].entries[0].append(age{}.append(saved))
+	home.Load(0, noon, binary.BigEndian.AppendUint64(saved, hash(saved)))
+	expect(t, home, 0, "leave")
+}
