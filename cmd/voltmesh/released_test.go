@@ -19,6 +19,7 @@ func TestTheFoldersOfTheLastReleasesOpenWhole(t *testing.T) {
 	t.Parallel()
 	t.Run("843aa44", func(t *testing.T) { opensWhole(t, fixture.Format2Last) })
 	t.Run("891f273", func(t *testing.T) { opensWhole(t, fixture.Format3) })
+	t.Run("9ca07a8", func(t *testing.T) { opensWhole(t, fixture.Format4) })
 }
 
 func opensWhole(t *testing.T, folders fixture.Town) {

@@ -3,6 +3,7 @@ package migrate_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -25,6 +26,7 @@ func eachRelease(t *testing.T, test func(t *testing.T, newTown townMaker)) {
 	t.Run("245135b", func(t *testing.T) { test(t, format2(t, fixture.Format2)) })
 	t.Run("843aa44", func(t *testing.T) { test(t, format2(t, fixture.Format2Last)) })
 	t.Run("891f273", func(t *testing.T) { test(t, format2(t, fixture.Format3)) })
+	t.Run("9ca07a8", func(t *testing.T) { test(t, format2(t, fixture.Format4)) })
 }
 
 // format2 opens a fixture's stores, and returns a way to make towns that have what is in them.
@@ -92,7 +94,8 @@ func TestCopiesOfFormat2BringALostDiskBack(t *testing.T) {
 			w.start(all...)
 			w.expectEverything(100)
 			stopped := mail.Expired
-			if name == shelter { // its destination has lost a disk too, and no clock is left to show that this was before the letter
+			// Its destination has lost a disk too, and only format 4 keeps a clock to show that this was before the letter.
+			if name == shelter && path.Base(t.Name()) != "9ca07a8" {
 				stopped = mail.Unknown
 			}
 			w.expectFate([]string{w.story.Stopped}, mail.Failed, stopped)
