@@ -41,7 +41,8 @@ func TestARestoredNodeKeepsTheCopiesOfAFriendThatItsBackupLacks(t *testing.T) {
 	home.expectInbox("shelter: unread")
 
 	hub.do("friend", "remove", home.name)
-	eventually(t, "a removal to erase the copies", func() bool {
+	hub.do("announce", authority.do("network", "revoke", home.name))
+	eventually(t, "a revocation to erase the copies", func() bool {
 		files, _ := filepath.Glob(filepath.Join(hub.dir, folder.DataDir, store.DirName, home.name+".*"))
 		return len(files) == 0
 	})

@@ -23,7 +23,7 @@ func TestAFriendThatDroppedTheNodeLongAgoCastsNoDoubt(t *testing.T) {
 }
 
 // Were the letter taken again, the reader would have it twice.
-func TestAFriendThatDroppedTheOnlyCopyCastsDoubt(t *testing.T) {
+func TestAFriendThatDroppedTheNodeStillServesTheOnlyCopy(t *testing.T) {
 	t.Parallel()
 	for _, droppedBefore := range []bool{false, true} {
 		w := threeFriends(t)
@@ -47,7 +47,10 @@ func TestAFriendThatDroppedTheOnlyCopyCastsDoubt(t *testing.T) {
 		w.Restore("c1", "home")
 		w.Wipe("clinic")
 		w.each(w.Start, "clinic", "home", "c2", "c3")
-		w.become(2*resumption, "unknown", ids...)
+		w.become(2*resumption, "delivered", ids...)
+		if again, _ := w.page(&cursor); len(again) > 0 {
+			t.Errorf("the reader gets %v again", again)
+		}
 	}
 }
 

@@ -64,7 +64,7 @@ func (k *Keeper) mend(now time.Duration, s *shelf) (next time.Duration) {
 		hungAt = s.triedAt + hungTooAfter
 	}
 	switch {
-	case s.removed || s.outdated || s.hung:
+	case k.expired(s) || s.outdated || s.hung:
 	case s.writing != nil && now < hungAt:
 		return hungAt
 	case s.writing != nil && !s.writing.Erase:

@@ -9,7 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A former friend is told so many times that its copies are erased, at gaps that double from the first.
+// A former friend is told so many times that it is one, at gaps that double from the first.
 const (
 	farewells        = 7
 	firstFarewellGap = 500 * time.Millisecond

@@ -156,7 +156,7 @@ func (fs *Friends) Receive(now time.Duration, from identity.Name, frame *keeper.
 		fs.askAgain(now, f)
 	case frame.Kind == keeper.Stranger:
 		if frame.Question == f.question && !f.greeted && !f.dropped {
-			fs.say(string(f.name) + " no longer has this node as a friend, and holds no copies for it")
+			fs.say(string(f.name) + " no longer has this node as a friend, and takes no more copies for it")
 			f.dropped, f.unused, f.erased, fs.dirty = true, frame.Unused, frame.Erased, true
 			fs.listener.copying().forget(f)
 		}

@@ -1,0 +1,65 @@
+package keeper
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A card may be missing by mistake, or be removed while its node is broken, and the shelf may then be the last copy.
+// So a former friend's shelf stays for 30 days, and is served to its owner's catch-ups. Only time in which this node runs
+// counts, in watches that the label keeps, so no step of a clock erases anything.
+const (
+	watchLength = 6 * time.Hour
+	watches     = 30 * 4
+
+	// mostShelves is how many logs the store has for friends, present and former.
+	mostShelves = 126
+)
+
+func (s *shelf) setRemoved(removed bool) {
+	if removed != s.removed {
+		s.removed, s.session, s.steady, s.watchEnd = removed, nil, false, 0
+	}
+}
+
+// expired reports whether a former friend's shelf is to be erased.
+func (k *Keeper) expired(s *shelf) bool {
+	return s.removed && (s.end == 0 || s.label.unlisted >= watches || k.notices.Revoked(s.owner))
+}
+
+// servesFormer is false for an owner that is open, which must find other keepers.
+func (k *Keeper) servesFormer(s *shelf, f *Frame) bool {
+	return !k.expired(s) && !s.outdated && (f.Kind != Ask || f.Behind)
+}
+
+// watch counts the time for which the owner is no friend, and returns when it is next needed.
+func (s *shelf) watch(now time.Duration) (next time.Duration) {
+	l := s.label
+	switch {
+	case s.writing != nil: // its end would replace the label
+		return wire.Never
+	case !s.removed:
+		l.unlisted = 0
+	case s.watchEnd == 0:
+		s.watchEnd = now + watchLength
+	case now >= s.watchEnd:
+		l.unlisted, s.watchEnd = min(l.unlisted+1, watches), now+watchLength
+	}
+	if l.unlisted != s.label.unlisted {
+		s.relabel(l)
+		return now + 1
+	}
+	return cmp.Or(s.watchEnd, wire.Never)
+}
+
+// limitFormer ends the time of those that have been kept longest, if there are too many.
+func (k *Keeper) limitFormer() {
+	former := slices.DeleteFunc(slices.Clone(k.shelves), func(s *shelf) bool { return !s.removed || k.expired(s) })
+	slices.SortStableFunc(former, func(a, b *shelf) int { return cmp.Compare(a.label.unlisted, b.label.unlisted) })
+	for _, s := range former[min(len(former), max(0, mostShelves-k.friends)):] {
+		s.label.unlisted = watches
+	}
+}
