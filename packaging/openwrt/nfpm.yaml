@@ -11,6 +11,7 @@ contents:
   - { src: "${WORK}/copyright.gz", dst: /usr/share/doc/voltmesh/copyright.gz, expand: true }
   - { src: packaging/openwrt/init, dst: /etc/init.d/voltmesh }
   - { src: packaging/openwrt/keep, dst: /lib/upgrade/keep.d/voltmesh }
+  - { src: packaging/openwrt/keep-data, dst: /lib/upgrade/voltmesh.sh }
 scripts:
   postinstall: packaging/openwrt/postinst
   preremove: packaging/openwrt/prerm
