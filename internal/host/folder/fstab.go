@@ -33,17 +33,18 @@ func has(dir, name string) bool {
 }
 
 // writeFirstSign takes a disk for absent if two of these hold: data/ is empty, a table has a disk there, and there is a
-// last run. A data/ that has been emptied since then was no mount point.
+// last run. A data/ that has been emptied since then was no mount point. The first release left no sign of its last run.
 func writeFirstSign(dir string, listed bool, lastRun time.Time) error {
 	data := filepath.Join(dir, DataDir)
 	entries, err := os.ReadDir(data)
+	ofFirstRelease := err == nil && lastRun.IsZero() && !has(dir, MarkFile) && !has(dir, RestoredFile)
 	if errors.Is(err, fs.ErrNotExist) { // so it is no mount point, unless a table says so
 		lastRun = time.Time{}
 	} else if err != nil {
 		return nil
 	}
 	empty, hasRun, upgraded := len(entries) == 0, !has(dir, NeverRunFile), !lastRun.IsZero()
-	absent := hasRun && (empty && listed || listed && upgraded || empty && upgraded && !timesOf(data+"/.").changedAfter(lastRun))
+	absent := hasRun && (empty && (listed || ofFirstRelease) || listed && upgraded || empty && upgraded && !timesOf(data+"/.").changedAfter(lastRun))
 	switch {
 	case separate(dir) && (!absent || mounted(dir) && !(empty && upgraded)):
 		return errors.Join(adoptMount(dir), NoteMount(dir, hasRun && !empty)) // until the node has seen that friends know of all

@@ -18,8 +18,10 @@ func TestADiskThatTheSystemListsIsExpected(t *testing.T) {
 	}{
 		"it is listed":                {table: listed, expected: true},
 		"data/ is a link to it":       {table: "LABEL=mail DIR/disk ext4", linked: true, expected: true},
-		"its line is a comment":       {table: "#LABEL=mail DIR/data ext4\n# DIR/data\n"},
-		"only the folder is listed":   {table: "LABEL=mail DIR ext4\n"},
+		"its line is a comment":       {table: "#LABEL=mail DIR/data ext4\n# DIR/data\n", file: MarkFile},
+		"only the folder is listed":   {table: "LABEL=mail DIR ext4\n", file: MarkFile},
+		"the first release ran here":  {expected: true},
+		"it was restored":             {file: RestoredFile},
 		"it was given up":             {table: listed, file: UnmountedFile},
 		"the node has never run":      {table: listed, file: NeverRunFile},
 		"the node has run without it": {table: listed, file: "data/store-3.db"},

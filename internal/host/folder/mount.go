@@ -17,6 +17,9 @@ const (
 	UnmountedFile = "data.unmounted"
 )
 
+// MarkFile is the store's. Every release but the first leaves it in the folder.
+const MarkFile = "data.mark"
+
 // signs returns the paths of the sign for the place where data/ is now, and for the other.
 func signs(dir string) (here, other string) {
 	if here, other = filepath.Join(dir, MountedFile), filepath.Join(dir, UnmountedFile); apart(dir) {

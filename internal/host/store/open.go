@@ -57,6 +57,9 @@ func open(nodeDir string, owner identity.Certificate, events Events, resume bool
 	if cause > neverRun || v.header.stamp == 0 {
 		s.heads.header.stamp = 1 + rand.Uint64N(1<<62)
 	}
+	if v.readOnly && cause > neverRun { // see findSigns
+		s.heads.header.stamp = v.standInStamp(s.heads.header.stamp)
+	}
 	s.origin.Resumed = (cause == old || cause == restored) && v.header.cause == trusted && v.standInStamp(v.header.stamp) == v.header.stamp
 	latest := s.origin.Whole || cause == trusted && v.marked() || cause == copied && v.reachesMark()
 	if s.origin.Unmounted = !latest && folder.ReadMount(nodeDir).Elsewhere; s.origin.Unmounted && cause > neverRun {
@@ -207,6 +210,9 @@ func (v *survey) tellFolder(h *heads, image []byte, sync bool) error {
 		}
 		mark.Close()
 	}
+	if v.readOnly {
+		return nil
+	}
 	for _, sign := range v.signs {
 		if err := f.remove(filepath.Join(v.node, sign)); err != nil {
 			return err
@@ -220,8 +226,15 @@ func (v *survey) tellFolder(h *heads, image []byte, sync bool) error {
 	return nil
 }
 
-// adopt makes a provisional store the one that the node last ran on.
+// adopt makes a provisional store the one that the node last ran on. It also tells a folder that has become writable.
 func (v *survey) adopt(h *heads) error {
+	if v.readOnly && writable(v.node) {
+		if v.readOnly = false; hasSign(v.node, folder.NeverRunFile) {
+			v.signs = append(v.signs, folder.NeverRunFile)
+		}
+	} else if !h.provisional.Load() {
+		return nil
+	}
 	image, err := v.files.readHeads(v.files.headsPath())
 	if err == nil {
 		err = v.forgetStop()

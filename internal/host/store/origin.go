@@ -17,7 +17,7 @@ import (
 
 // MarkFile lies in the node's folder. It is a copy of the heads that is never ahead of the store, so a store that is
 // behind it, or is not the one that it names, has been put back.
-const MarkFile = "data.mark"
+const MarkFile = folder.MarkFile
 
 // A cause is what the header says of the store's past. The numbers are part of the format.
 type cause uint64
@@ -78,7 +78,7 @@ func (v *survey) judge() cause {
 	switch {
 	case bare && slices.Contains(v.signs, folder.NeverRunFile) && !v.behindMark():
 		return neverRun // the heads may be half made, as the sign stays until they are whole
-	case slices.Contains(v.signs, folder.RestoredFile):
+	case slices.Contains(v.signs, folder.RestoredFile) && !(v.readOnly && v.standInStamp(v.header.stamp) == v.header.stamp):
 		return restored
 	case bare && !exists(headsPath):
 		return empty
@@ -96,6 +96,16 @@ func (v *survey) judge() cause {
 		return empty
 	}
 	return trusted
+}
+
+// findSigns heeds a restore even in a read-only folder. The store's stamp then shows that it has done so once.
+func (v *survey) findSigns() {
+	if v.signs, v.readOnly = nil, !writable(v.node); hasSign(v.node, folder.NeverRunFile) {
+		v.signs = append(v.signs, folder.NeverRunFile)
+	}
+	if exists(filepath.Join(v.node, folder.RestoredFile)) {
+		v.signs = append(v.signs, folder.RestoredFile)
+	}
 }
 
 // hasSign does not count a sign that cannot be removed, which would outlive the start that it is for.

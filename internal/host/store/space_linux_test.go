@@ -186,6 +186,39 @@ func TestAFolderThatIsReadOnlyOutsideData(t *testing.T) {
 	}
 }
 
+// readOnlyOutsideData returns such a folder, with a sign in it.
+func readOnlyOutsideData(t *testing.T, sign string, hasRun bool) *rig {
+	node := withSign(t, mount(t, t.TempDir(), "8m"))
+	data := filepath.Join(node, folder.DataDir)
+	must(t, os.Mkdir(data, 0o700))
+	if mount(t, data, "8m"); hasRun {
+		r := start(t, node)
+		r.add(disk.Own, []byte("old"))
+		r.Close()
+	}
+	must(t, os.WriteFile(filepath.Join(node, sign), nil, 0o600))
+	must(t, unix.Mount("", node, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	return &rig{t: t, node: node}
+}
+
+func TestARestoreCountsOnceInAReadOnlyFolder(t *testing.T) {
+	if withMounts(t) {
+		staysUntilOwnWrite(readOnlyOutsideData(t, folder.RestoredFile, true), restored)
+	}
+}
+
+func TestAFolderThatBecomesWritableLearnsOfTheFirstRun(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	r := readOnlyOutsideData(t, folder.NeverRunFile, false).reopen()
+	must(t, unix.Mount("", r.node, "", unix.MS_REMOUNT, ""))
+	r.add(disk.Own, []byte("mail"))
+	r.Close()
+	mount(t, filepath.Join(r.node, folder.DataDir), "8m")
+	r.reopen().expect(empty)
+}
+
 func TestAReleasedStoreOpensWithNoBlockAndNoInodeLeft(t *testing.T) {
 	if !withMounts(t) {
 		return

@@ -108,14 +108,14 @@ func TestAStuckSyncHoldsUpNoReadAndNoOtherLog(t *testing.T) {
 	must(t, r.Settle(<-r.finished))
 }
 
-func TestACommitSyncsOnceAndReadsChangeNothing(t *testing.T) {
+func TestACommitSyncsTwiceAndReadsChangeNothing(t *testing.T) {
 	t.Parallel()
 	var steps []string
 	r := (&rig{t: t, node: newNode(t), before: func(step, _ string) error { steps = append(steps, step); return nil }}).reopen()
 	r.add(disk.Own, []byte("first"))
 	steps = nil
 	r.add(disk.Own, numbered(10, 400)...)
-	if n := strings.Count(strings.Join(steps, " "), "sync"); n != 1 {
+	if n := strings.Count(strings.Join(steps, " "), "sync"); n != 2 {
 		t.Error(steps)
 	}
 	steps = nil

@@ -13,11 +13,12 @@ import (
 	"syscall"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // A survey is what Open finds in the files. Making it changes nothing.
 type survey struct {
+	readOnly bool // the node's folder is, so it has yet to be told of this store
+
 	place     fs.FileInfo // of the store's folder, or nil if there was none
 	node      string
 	ownerFile string
@@ -80,7 +81,7 @@ func (v *survey) run() error {
 	if v.mark, err = v.files.readHeads(filepath.Join(v.node, MarkFile)); outOfDescriptors(err) || errors.Is(err, syscall.ENOMEM) {
 		return err
 	}
-	v.signs = slices.DeleteFunc([]string{folder.NeverRunFile, folder.RestoredFile}, func(name string) bool { return !hasSign(v.node, name) })
+	v.findSigns()
 	var headerOK, headsOK bool
 	var copy []byte
 	v.header, headerOK = decodeHeader(image)

@@ -57,7 +57,7 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 	if s.replaced() {
 		return l, nil, errReplaced
 	}
-	if l.name == disk.Own && !w.Provisional && s.heads.provisional.Load() {
+	if l.name == disk.Own && !w.Provisional {
 		if err := s.adopt(); err != nil {
 			return l, nil, err
 		}
@@ -81,10 +81,10 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 			return l, nil, inDoubt(err)
 		}
 	}
-	// A head may lag behind its records, so it needs no sync of its own. But it must let go of a segment before the
-	// segment goes, or the next boot would miss it.
+	// The head is synced before the write counts, or the loss of the log's end would pass for a torn write. And it must
+	// let go of a segment before the segment goes, or the next boot would miss it.
 	after, dead = appended.dropBelow(w.DropBelow)
-	err = s.heads.put(after.head(), len(dead) > 0)
+	err = s.heads.put(after.head(), len(dead) > 0 || len(w.Append) > 0)
 	switch {
 	case err == nil || errors.Is(err, errInDoubt):
 		return after, dead, err
