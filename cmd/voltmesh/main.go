@@ -24,7 +24,7 @@ func main() {
 	root := group("voltmesh", "Send messages by name over a mesh of friends",
 		setupCommand(), initCommand(), joinCommand(), announceCommand(), friendCommands(), runCommand(), pageCommand(), backupCommand(), restoreCommand(),
 		personal(sendCommand()), personal(sentCommand()), personal(cancelCommand()), personal(outboxCommand()), personal(inboxCommand()),
-		readerCommands(), bulletinCommand(), bulletinsCommand(),
+		withPersonal("remove", readerCommands()), bulletinCommand(), bulletinsCommand(),
 		statusCommand(), traceCommand(), tallyCommand(), personCommands(), tokenCommands(), wifiCommands(), networkCommands())
 	root.PersistentFlags().String("dir", "",
 		"the node's folder (default $VOLTMESH_DIR, ~/.voltmesh or the package's "+serviceDir+"), or for \"network\" the authority's (default ~/.voltmesh-authority)")

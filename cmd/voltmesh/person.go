@@ -20,6 +20,13 @@ func personal(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
+// withPersonal does that for one command of a group.
+func withPersonal(name string, group *cobra.Command) *cobra.Command {
+	cmd, _, _ := group.Find([]string{name})
+	personal(cmd)
+	return group
+}
+
 func personCommands() *cobra.Command {
 	add := personTokenCommand("add NAME", "Give a person an inbox, and print her token", func(ctx context.Context, c *client.Client, name string) error {
 		err := c.AddPerson(ctx, name)

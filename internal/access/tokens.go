@@ -46,6 +46,24 @@ func (g *Grants) Find(secret string) *Grant {
 	return g.byDigest[digest]
 }
 
+// Interrupt ends the calls that a person's tokens have under way. The tokens stay.
+func (g *Grants) Interrupt(person string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for digest, grant := range g.byDigest {
+		if grant.Rights == Person && grant.Label == person {
+			grant.revoke(nil)
+			g.byDigest[digest] = newGrant(grant.Token)
+		}
+	}
+}
+
+func newGrant(token Token) *Grant {
+	grant := &Grant{Token: token}
+	grant.Life, grant.revoke = context.WithCancelCause(context.Background())
+	return grant
+}
+
 // Set puts these tokens in force, and revokes all others.
 func (g *Grants) Set(tokens []Token) { g.Replace(tokens, func(Token) bool { return false }) }
 
@@ -61,8 +79,7 @@ func (g *Grants) Replace(tokens []Token, unread func(Token) bool) {
 	for _, token := range tokens {
 		grant := old[token.Digest]
 		if grant == nil || grant.Token != token {
-			grant = &Grant{Token: token}
-			grant.Life, grant.revoke = context.WithCancelCause(context.Background())
+			grant = newGrant(token)
 		}
 		g.byDigest[token.Digest] = grant
 	}

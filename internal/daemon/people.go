@@ -83,7 +83,8 @@ func (d *daemon) RemovePerson(name identity.Name) error {
 	if err != nil {
 		return err
 	}
-	if err := d.change(hers.remove); err != nil {
+	err = d.change(hers.remove)
+	if d.passes.grants.Interrupt(hers.Name); err != nil { // she may be gone all the same
 		return err
 	}
 	return d.people.shelf.Erase(hers.Tray)

@@ -70,15 +70,20 @@ func lineOf(note mail.Note) (l line, ok bool) {
 	return l, err == nil && own && key == note.Key
 }
 
-// followNotes keeps the notes up to date until ctx ends.
-func (b *Book) followNotes(ctx context.Context) {
+// followNotes keeps the notes up to date until ctx ends. A file with no places may be an earlier release's.
+func (b *Book) followNotes(ctx context.Context, placeless bool) {
 	for ctx.Err() == nil {
 		grown, opened := b.Growth(), b.mailbox.OutcomeGrowth()
+		if placeless {
+			err := b.noteOldErasures()
+			placeless = errors.Is(err, mail.ErrCatchingUp) || errors.Is(err, context.Canceled)
+		}
 		more, err := b.stepNotes()
 		if more && err == nil {
 			continue
 		}
 		switch {
+		case placeless:
 		case errors.Is(err, mail.ErrDiskFull):
 			pause, end := context.WithTimeout(ctx, roomPause-retryPause)
 			awaitEither(pause, grown, nil)

@@ -154,9 +154,10 @@ func (b *Book) planErasure(with string, doomed func(line) bool) (add []mail.Note
 			outdated = append(outdated, older.Key)
 		}
 	}
-	appendHash := func(hash messageKey, data []byte) []byte { return binary.BigEndian.AppendUint64(data, uint64(hash)) }
-	return append(notesOf(key|ofExtents, list, extent.append), notesOf(key, hashes, appendHash)...), outdated, nil
+	return append(notesOf(key|ofExtents, list, extent.append), notesOf(key, hashes, messageKey.append)...), outdated, nil
 }
+
+func (k messageKey) append(data []byte) []byte { return binary.BigEndian.AppendUint64(data, uint64(k)) }
 
 func notesOf[T any](firstKey mail.NoteKey, all []T, appendOne func(T, []byte) []byte) (notes []mail.Note) {
 	for some := range slices.Chunk(all, erasedInNote) {

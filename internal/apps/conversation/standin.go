@@ -86,6 +86,10 @@ func (b *Book) absorb() error {
 		b.trouble = fmt.Errorf("the conversations cannot be read: %w", err)
 		return b.trouble
 	}
+	if len(lines) == 0 { // it could only not be looked at
+		b.resetStandIn()
+		return nil
+	}
 	var news []line
 	for _, l := range lines {
 		key, own := l.noteKey()

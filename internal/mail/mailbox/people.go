@@ -195,6 +195,14 @@ func (t Tray) Backlog(now time.Duration, cursor string) (mail.Backlog, error) {
 // Empty reports whether a tray other than the node's own has no entry, or the box is closed.
 func (t Tray) Empty() bool { return t.box.inbox == nil || t.box.inbox.DescribeTray(t.tray).Unread == 0 }
 
+// Used is the part of its share that a person's tray takes.
+func (t Tray) Used() float64 {
+	if t.box.inbox == nil {
+		return 0
+	}
+	return t.box.inbox.DescribeTray(t.tray).InboxUsed
+}
+
 // Watch returns a test of whether a person's tray may since have got more to show.
 func (t Tray) Watch() (mayHaveGrown func() bool) {
 	before := t.stamp()
