@@ -217,8 +217,8 @@ func TestALetterForOldKeysHoldsUpNoneForTheNew(t *testing.T) {
 
 func TestAnOldReceiptCancelsNoNewLetterForAPerson(t *testing.T) {
 	t.Parallel()
-	w, ids := behindAFullTray(t, 1, "")
-	w.reads(resumption, "m2")
+	w, _ := behindAFullTray(t, 1, "ana")
+	w.Run(2 * resumption)
 	w.each(w.CutPower, "h1", "h2")
 	w.turnOf("home", time.Minute)
 	w.opens("home")
@@ -226,6 +226,6 @@ func TestAnOldReceiptCancelsNoNewLetterForAPerson(t *testing.T) {
 	later.Person = "ana"
 	id := w.accept(later).ID
 	w.each(w.Start, "h1", "h2")
-	w.become(resumption, "delivered", ids[1])
+	w.Run(resumption)
 	w.become(0, "pending", id)
 }

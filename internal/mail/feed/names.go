@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 
 	"harborline.example/voltmesh/internal/mail"
@@ -24,6 +25,7 @@ const (
 // ParseNames takes a client's whole cursor.
 func ParseNames(cursor string) (Names, error) {
 	_, text, _ := strings.Cut(cursor, namesMark)
+	text, _, _ = strings.Cut(text, namesMark)
 	n, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(n)%nameSize != 0 || len(n) > MostNames*nameSize {
 		return nil, mail.ErrBadCursor
@@ -31,12 +33,18 @@ func ParseNames(cursor string) (Names, error) {
 	return n, nil
 }
 
-// Suffix is what follows [Cursor.Format].
-func (n Names) Suffix() string {
-	if len(n) == 0 {
-		return ""
-	}
-	return namesMark + base64.RawURLEncoding.EncodeToString(n)
+// Suffix is what follows [Cursor.Format] in a cursor of that tray.
+func (n Names) Suffix(tray mail.Tray) string {
+	return namesMark + base64.RawURLEncoding.EncodeToString(n) + trayMark(tray)
+}
+
+// trayMark has enough of a person's random tray to show a mistake.
+func trayMark(tray mail.Tray) string { return namesMark + strconv.FormatUint(uint64(uint32(tray)), 36) }
+
+// OfAnotherTray reports whether a client's whole cursor is. It has then passed mail that it never listed.
+// Those of 9ca07a8 do not say.
+func OfAnotherTray(cursor string, tray mail.Tray) bool {
+	return strings.Count(cursor, namesMark) > 1 && !strings.HasSuffix(cursor, trayMark(tray))
 }
 
 // A Name stands for one id.

@@ -6,10 +6,10 @@ import (
 )
 
 func FuzzNames(f *testing.F) {
-	f.Add("cursor" + Names("sixsixSIXSIX").Suffix())
+	f.Add("cursor" + Names("sixsixSIXSIX").Suffix(0))
 	f.Fuzz(func(t *testing.T, cursor string) {
 		names, err := ParseNames(cursor)
-		if again, _ := ParseNames(names.Suffix()); err == nil && !slices.Equal(again, names) || len(names) > MostNames*nameSize {
+		if again, _ := ParseNames(names.Suffix(0)); err == nil && !slices.Equal(again, names) || len(names) > MostNames*nameSize {
 			t.Errorf("%x became %x", names, again)
 		}
 	})

@@ -37,22 +37,32 @@ func (d ownDesk) Inbox(now time.Duration, after string, limit int) ([]mail.Messa
 	if err != nil {
 		return nil, "", err
 	}
-	list, cursor, err := page(d.box, now, feed.Inbox, after, func(c *feed.Cursor) ([]mail.Message, error) {
-		return d.box.inbox.ReadTray(now, d.tray, c, &names, limit)
-	})
+	c, err := d.cursor(now, after)
 	if err != nil {
 		return nil, "", err
 	}
-	return list, cursor + names.Suffix(), nil
+	list, err := d.box.inbox.ReadTray(now, d.tray, &c, &names, limit)
+	if err != nil {
+		return nil, "", err
+	}
+	return list, c.Format(d.box.log, feed.Inbox) + names.Suffix(d.tray), nil
+}
+
+// cursor reads one of the desk's tray.
+func (d ownDesk) cursor(now time.Duration, text string) (feed.Cursor, error) {
+	if feed.OfAnotherTray(text, d.tray) {
+		return feed.Cursor{}, mail.ErrBadCursor
+	}
+	return d.box.cursor(now, feed.Inbox, text)
 }
 
 func (d ownDesk) HasHadAny(now time.Duration, cursor string, sender identity.Name) bool {
-	c, err := d.box.cursor(now, feed.Inbox, cursor)
+	c, err := d.cursor(now, cursor)
 	return err == nil && d.box.inbox.HasHadAny(c, sender)
 }
 
 func (d ownDesk) Ack(now time.Duration, cursor string, done func(error)) {
-	if c, err := d.box.cursor(now, feed.Inbox, cursor); err != nil {
+	if c, err := d.cursor(now, cursor); err != nil {
 		done(err)
 	} else if in := d.box.inbox; in.HasPersonal() || len(d.box.PinnedKeys(mail.PeopleNotes)) > 0 { // the cursor has passed their mail too
 		in.Free(now, in.Passed(d.tray, []feed.Cursor{c}), done)

@@ -55,7 +55,7 @@ func (b *Box) Free(now time.Duration, entries []mail.Entry, done func(error)) {
 
 func (d ownDesk) cursors(now time.Duration, texts ...string) (all []feed.Cursor, _ error) {
 	for _, text := range texts {
-		c, err := d.box.cursor(now, feed.Inbox, text)
+		c, err := d.cursor(now, text)
 		if err != nil {
 			return nil, err
 		}
@@ -73,7 +73,7 @@ func (d ownDesk) Join(now time.Duration, a, b string) (string, error) {
 	}
 	both[0].Join(both[1])
 	names.Join(more)
-	return both[0].Format(d.box.log, feed.Inbox) + names.Suffix(), nil
+	return both[0].Format(d.box.log, feed.Inbox) + names.Suffix(d.tray), nil
 }
 
 func (d ownDesk) Passed(now time.Duration, cursors []string) ([]mail.Entry, error) {
