@@ -12,6 +12,8 @@ END
 
 page=$(call "http://$api/v1/inbox?wait=30s")
 # A body that is not UTF-8 is also given exactly, in base64.
-printf %s "$page" | jq -c '.messages[] | {from, text: (.body | @base64d), body} | if (.text | @base64) == .body then del(.body) else . end'
+printf %s "$page" | jq -c '.messages[] | {from, text: (.body | @base64d), body}
+  + ({from_person, person, type, reply_to, urgent} | with_entries(select(.value | . and . != ""))) + if .ask then {ask, id} else {} end
+  | if (.text | @base64) == .body then del(.body) else . end'
 if [ -f /dev/stdout ]; then sync /dev/stdout; fi # or a power cut could lose both copies
 call --data-raw "$(printf %s "$page" | jq -c '{cursor}')" "http://$api/v1/inbox/ack" >/dev/null

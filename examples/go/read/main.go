@@ -16,6 +16,22 @@ import (
 	"harborline.example/voltmesh/client"
 )
 
+// remarks are what else is lost once the message is freed.
+func remarks(m client.Message) (text string) {
+	for _, field := range [][2]string{{"by", m.FromPerson}, {"for", m.Person}, {"type", m.Type}, {"in reply to", m.ReplyTo}} {
+		if field[1] != "" {
+			text += fmt.Sprintf(", %s %q", field[0], field[1])
+		}
+	}
+	if m.Urgent {
+		text += ", urgent"
+	}
+	if len(m.Ask) > 0 {
+		text += fmt.Sprintf(", reply to %s with one of %q", m.ID, m.Ask)
+	}
+	return text
+}
+
 func main() {
 	if len(os.Args) != 2 {
 		log.Fatal("usage: read DIR")
@@ -32,7 +48,7 @@ func main() {
 		page, err := node.Inbox(ctx, cursor, 30*time.Second)
 		if len(page.Messages) > 0 {
 			for _, message := range page.Messages {
-				if _, err := fmt.Printf("%s: %q\n", message.From, message.Body); err != nil {
+				if _, err := fmt.Printf("%s%s: %q\n", message.From, remarks(message), message.Body); err != nil {
 					log.Fatal(err)
 				}
 			}

@@ -7,21 +7,43 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 )
 
 // web follows no redirect. That could turn the call into a GET, whose success would free a message that nobody has.
-var web = http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+var web = func() http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.Proxy = func(r *http.Request) (*url.URL, error) { return proxyFor(r, http.ProxyFromEnvironment) }
+	transport.TLSHandshakeTimeout = 0 // the try has a limit of its own
+	return http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}()
 
-func (f *forward) toWebhook(ctx context.Context, item Item) error {
+// proxyFor uses the proxy of the node's links only as a tunnel out of the house, in which that can read nothing.
+func proxyFor(r *http.Request, ofLinks func(*http.Request) (*url.URL, error)) (*url.URL, error) {
+	proxy, err := ofLinks(r)
+	if proxy == nil || r.URL.Scheme != "https" {
+		return nil, err
+	}
+	ips, _ := net.DefaultResolver.LookupIP(r.Context(), "ip", r.URL.Hostname()) // perhaps only the proxy can find it
+	if slices.ContainsFunc(ips, inTheHouse) {
+		return nil, nil
+	}
+	return proxy, nil
+}
+
+func inTheHouse(ip net.IP) bool { return ip.IsLoopback() || ip.IsPrivate() || ip.IsLinkLocalUnicast() }
+
+func (f *destination) toWebhook(ctx context.Context, item Item) error {
 	body, _ := json.Marshal(item) // its fields always can be
 	return f.post(ctx, f.Webhook, body, http.Header{"Content-Type": {"application/json"}, "Idempotency-Key": {item.ID}})
 }
 
 // toNtfy gives a repeat the same sequence id, so it takes the place of the first on the phone.
-func (f *forward) toNtfy(ctx context.Context, item Item) error {
+func (f *destination) toNtfy(ctx context.Context, item Item) error {
 	n := item.Notification("")
 	return f.post(ctx, f.Ntfy, []byte(n.Message), http.Header{
 		"X-Title": {n.Title}, "X-Priority": {strconv.Itoa(n.Priority)}, "X-Sequence-Id": {n.ID}, "X-Tags": {item.ID},
@@ -29,7 +51,7 @@ func (f *forward) toNtfy(ctx context.Context, item Item) error {
 }
 
 // post leaves the URL out of its errors, as that may be a secret, and the status shows them.
-func (f *forward) post(ctx context.Context, to *url.URL, body []byte, header http.Header) error {
+func (f *destination) post(ctx context.Context, to *url.URL, body []byte, header http.Header) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, to.String(), bytes.NewReader(body))
 	if err != nil {
 		return errors.Unwrap(err)

@@ -41,6 +41,18 @@ func (i Item) sentAt() time.Time {
 	return time.Now().Add(-time.Duration(i.AgeS * float64(time.Second)))
 }
 
+// remarks are what a reader must know besides the body, or empty.
+func (i Item) remarks() string {
+	var lines []string
+	if i.ReplyTo != "" {
+		lines = append(lines, "In reply to "+i.ReplyTo)
+	}
+	if len(i.Ask) > 0 {
+		lines = append(lines, "Answer message "+i.ID+" at your node, with one of: "+strings.Join(i.Ask, " / "))
+	}
+	return strings.Join(lines, "\n")
+}
+
 func (i Item) title() string {
 	what, from := "Message", i.From
 	if i.Kind == "bulletin" {

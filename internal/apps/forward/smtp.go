@@ -4,22 +4,36 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/base64"
+	"errors"
 	"fmt"
 	"net"
 	"net/smtp"
 	"slices"
+	"strings"
 	"time"
 )
 
-// toSMTP sends nothing in the clear beyond the house's network, and no password beyond the machine.
-func (f *forward) toSMTP(ctx context.Context, item Item) error {
+const dialPatience = 30 * time.Second
+
+var errSpareTLS = errors.New("TLS has failed where it is not needed")
+
+// toSMTP sends nothing in the clear beyond the house's network, and no password beyond the machine. Elsewhere it uses
+// whatever TLS the server offers, as that may insist on it.
+func (f *destination) toSMTP(ctx context.Context, item Item) error {
+	err := f.converse(ctx, item, true)
+	if err == errSpareTLS {
+		err = f.converse(ctx, item, false)
+	}
+	return err
+}
+
+func (f *destination) converse(ctx context.Context, item Item, spareTLS bool) error {
 	host, user, secure := f.SMTP.Hostname(), f.SMTP.User, f.SMTP.Scheme == "smtps"
 	port := "25"
 	if secure {
 		port = "465"
 	}
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(host, cmp.Or(f.SMTP.Port(), port)))
+	tcp, err := (&net.Dialer{Timeout: dialPatience}).DialContext(ctx, "tcp", net.JoinHostPort(host, cmp.Or(f.SMTP.Port(), port)))
 	if err != nil {
 		return err
 	}
@@ -30,23 +44,74 @@ func (f *forward) toSMTP(ctx context.Context, item Item) error {
 		conn = tls.Client(tcp, config)
 	}
 	server, err := smtp.NewClient(conn, host)
+	if err == nil {
+		err = server.Hello(addressLiteral(tcp.LocalAddr().(*net.TCPAddr).IP))
+	}
 	if err != nil {
 		return err
 	}
-	if ip := tcp.RemoteAddr().(*net.TCPAddr).IP; !secure && !ip.IsLoopback() && (!ip.IsPrivate() || user != nil) {
+	offered, _ := server.Extension("STARTTLS")
+	switch ip := tcp.RemoteAddr().(*net.TCPAddr).IP; {
+	case secure:
+	case !ip.IsLoopback() && (!ip.IsPrivate() || user != nil):
 		if err := server.StartTLS(config); err != nil {
 			return fmt.Errorf("this server must use TLS: %w", err)
 		}
+	case offered && spareTLS && server.StartTLS(&tls.Config{ServerName: host, InsecureSkipVerify: true}) != nil:
+		return errSpareTLS
 	}
 	if password, _ := user.Password(); user != nil {
-		if err := server.Auth(smtp.PlainAuth("", user.Username(), password, host)); err != nil {
+		if err := server.Auth(&login{user: user.Username(), password: password}); err != nil {
 			return err
 		}
 	}
 	return f.submit(server, item)
 }
 
-func (f *forward) submit(server *smtp.Client, item Item) error {
+// addressLiteral is the name of a client that has none: RFC 5321, 4.1.3.
+func addressLiteral(ip net.IP) string {
+	if ip.To4() == nil {
+		return "[IPv6:" + ip.String() + "]"
+	}
+	return "[" + ip.String() + "]"
+}
+
+// A login gives a password by a mechanism that the server offers. Package smtp lacks LOGIN, and has its own idea of a safe connection.
+type login struct {
+	user, password string
+	cram           smtp.Auth
+	replies        []string
+}
+
+func (l *login) Start(server *smtp.ServerInfo) (mechanism string, first []byte, _ error) {
+	offers := func(name string) bool {
+		return slices.ContainsFunc(server.Auth, func(offered string) bool { return strings.EqualFold(offered, name) })
+	}
+	switch {
+	case offers("PLAIN"):
+	case offers("LOGIN"):
+		l.replies = []string{l.user, l.password}
+		return "LOGIN", nil, nil
+	case offers("CRAM-MD5"):
+		l.cram = smtp.CRAMMD5Auth(l.user, l.password)
+		return l.cram.Start(server)
+	}
+	return "PLAIN", []byte("\x00" + l.user + "\x00" + l.password), nil
+}
+
+func (l *login) Next(challenge []byte, more bool) (reply []byte, _ error) {
+	switch {
+	case l.cram != nil:
+		return l.cram.Next(challenge, more)
+	case more && len(l.replies) == 0:
+		return nil, errors.New("the server asks for more than a name and a password")
+	case more:
+		reply, l.replies = []byte(l.replies[0]), l.replies[1:]
+	}
+	return reply, nil
+}
+
+func (f *destination) submit(server *smtp.Client, item Item) error {
 	if err := cmp.Or(server.Mail(cmp.Or(f.From, f.To).Address), server.Rcpt(f.To.Address)); err != nil {
 		return err
 	}
@@ -59,20 +124,4 @@ func (f *forward) submit(server *smtp.Client, item Item) error {
 	}
 	defer server.Quit() // it has taken the message by then, or refused it
 	return data.Close()
-}
-
-// email makes an attachment of all but plain text, so that a mail program shows no sender's HTML.
-func (f *forward) email(item Item) []byte {
-	content := "text/plain; charset=utf-8"
-	if !item.isText() {
-		content = cmp.Or(item.Type, "application/octet-stream") + "\r\nContent-Disposition: attachment"
-	}
-	b := fmt.Appendf(nil, "From: %s\r\nTo: %s\r\nSubject: %s\r\nDate: %s\r\nMessage-ID: <%s@voltmesh.invalid>\r\nAuto-Submitted: auto-generated\r\n"+
-		"MIME-Version: 1.0\r\nContent-Type: %s\r\nContent-Transfer-Encoding: base64\r\n\r\n",
-		cmp.Or(f.From, f.To), f.To, item.title(), item.sentAt().Format(time.RFC1123Z), item.ID, content)
-	const bytesInALine = 57
-	for line := range slices.Chunk(item.Body, bytesInALine) {
-		b = append(base64.StdEncoding.AppendEncode(b, line), "\r\n"...)
-	}
-	return b
 }

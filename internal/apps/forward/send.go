@@ -1,0 +1,46 @@
+package forward
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/voltmesh/internal/host/folder"
+)
+
+// A try that is cut short may have been taken, and is repeated whole. So it has time for a slow server and a slow uplink.
+const (
+	firstPatience = time.Minute
+	mostDoublings = 4 // which is past the ten minutes of RFC 5321, 4.5.3.2
+	timeForAByte  = time.Second / 250
+)
+
+// A destination is the server of a forward. Its methods are safe for concurrent use.
+type destination struct {
+	folder.Forward
+	timeouts atomic.Int32 // in a row
+}
+
+func (f *destination) send(ctx context.Context, item Item) error {
+	to := f.toSMTP
+	if f.Webhook != nil {
+		to = f.toWebhook
+	} else if f.Ntfy != nil {
+		to = f.toNtfy
+	}
+	return f.patiently(ctx, item, to)
+}
+
+func (f *destination) patiently(ctx context.Context, item Item, try func(context.Context, Item) error) error {
+	patience := firstPatience<<min(f.timeouts.Load(), mostDoublings) + time.Duration(len(item.Body))*timeForAByte
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := try(ctx, item)
+	if err != nil && ctx.Err() == context.DeadlineExceeded {
+		f.timeouts.Add(1)
+		return fmt.Errorf("the server has not answered in %s", patience.Round(time.Second))
+	}
+	f.timeouts.Store(0)
+	return err
+}
