@@ -9,7 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/host/folder"
 )
 
-const inMemoryVariable = "VOLTMESH_IN_MEMORY"
+const inMemoryVariable = folder.InMemoryVariable
 
 // onlyOnDisk is for a command that makes a node's folder.
 func onlyOnDisk(cmd *cobra.Command) *cobra.Command {

@@ -198,3 +198,15 @@ func TestARestoredNodeDoesWithoutARetiredFriendThatIsRemovedAgain(t *testing.T) 
 	w.lose("clinic", remove)
 	w.reads(resumption, "m1", "m2")
 }
+
+func TestARestoredNodeHearsANewerFriendThroughTheMesh(t *testing.T) {
+	t.Parallel()
+	w := withANewerFriend(t)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.Cut("c3", "clinic")
+	w.restoreBeforeC3()
+	w.Run(2 * time.Minute)
+	if read, err := w.page(new(string)); len(read) != 2 {
+		t.Errorf("the inbox has %q, %v", read, err)
+	}
+}

@@ -2,8 +2,10 @@ package folder
 
 import (
 	"path/filepath"
+	"strings"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -30,5 +32,33 @@ func InMemory(dir string) bool {
 	if err := unix.Statfs(dir, &stat); err == unix.ENOENT && dir != filepath.Dir(dir) {
 		return InMemory(filepath.Dir(dir))
 	}
+	return isMemory(&stat) || OverMemory(dir)
+}
+
+func isMemory(stat *unix.Statfs_t) bool {
 	return uint32(stat.Type) == unix.TMPFS_MAGIC || uint32(stat.Type) == unix.RAMFS_MAGIC
+}
+
+// OverMemory reports whether a folder is, or would be made, on an overlay whose changes go to memory, as with a
+// read-only root. An upper layer that is out of sight, as in a container, counts as a disk.
+func OverMemory(dir string) bool {
+	var stat, upper unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err == unix.ENOENT && dir != filepath.Dir(dir) {
+		return OverMemory(filepath.Dir(dir))
+	}
+	if uint32(stat.Type) != unix.OVERLAYFS_SUPER_MAGIC {
+		return false
+	}
+	id := mountID(dir)
+	overlays, _ := mountinfo.GetMounts(mountinfo.FSTypeFilter("overlay")) // a system may have no /proc
+	for _, m := range overlays {
+		for option := range strings.SplitSeq(m.VFSOptions, ",") {
+			// An overlay reports the size of its upper layer.
+			path, ok := strings.CutPrefix(option, "upperdir=")
+			if ok && (id == 0 || id == uint64(m.ID)) && unix.Statfs(path, &upper) == nil && isMemory(&upper) && upper.Blocks == stat.Blocks {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -10,3 +10,6 @@ func birth(string) time.Time { return time.Time{} }
 
 // InMemory is known only on Linux.
 func InMemory(string) bool { return false }
+
+// OverMemory is known only on Linux.
+func OverMemory(string) bool { return false }

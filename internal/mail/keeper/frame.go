@@ -41,6 +41,7 @@ type Frame struct {
 	Spare    int64     // more room, for marks and for trims
 	Unused   bool      // of a Stranger; see Message
 	Erased   mark.Mark // likewise; see Tombstones
+	Proof    []byte    // of a Stale that answers nothing; see Keeper.Proof
 	stream.Segment
 }
 
@@ -71,7 +72,7 @@ func (f *Frame) Encode() []byte {
 	b = binary.BigEndian.AppendUint32(b, f.Token)
 	switch f.Kind {
 	case Stale:
-		return b
+		return append(b, f.Proof...)
 	case Greet, Reply:
 		b = binary.AppendUvarint(b, f.Stored)
 		b = binary.AppendUvarint(b, uint64(min(max(0, f.Room+f.Spare)/RoomUnit, maxRoom)))
@@ -99,7 +100,9 @@ func ParseFrame(b []byte) (Frame, error) {
 			f.Erased = mark.Read(r, mark.Mark{})
 		}
 	case Stale:
-		f.Token = r.Uint32()
+		if f.Token = r.Uint32(); r.Len() > 0 {
+			f.Proof = r.Rest()
+		}
 	case Put, Probe:
 		f.Token, f.Segment = r.Uint32(), stream.ReadSegment(r)
 	case Greet, Reply:

@@ -9,10 +9,32 @@ import (
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/local"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A friend that was added after a backup, while all others were off, is on no list but its own. It calls with that.
 // Only the list is under the node's seal. So the caller's mark decides nothing but whether an open log looks into it.
+
+// callGap is how often a friend that is out of touch is called through the mesh.
+const callGap = time.Minute
+
+// call returns when it is next needed. The link's own calls take an address, and a frame that holds one whole.
+func (g *Guard) call(now time.Duration, f *friend) (next time.Duration) {
+	if f.up || g.keeper == nil {
+		return wire.Never
+	}
+	if at := max(f.heardAt, f.calledAt) + callGap; now < at {
+		return at
+	}
+	frame := keeper.Frame{Kind: keeper.Stale, Proof: g.keeper.Proof(f.name)}
+	if payload := frame.Encode(); frame.Proof != nil && len(payload) <= post.MaxPayload {
+		g.friends.office.Unanswered(now, f.name) // a restored node has a new place in the mesh
+		g.friends.office.Send(now, f.name, post.Upkeep, payload)
+	}
+	f.calledAt = now
+	return now + callGap
+}
 
 // Called takes what a member that is not in the settings says that it holds.
 func (g *Guard) Called(now time.Duration, name identity.Name, held keeper.State) {

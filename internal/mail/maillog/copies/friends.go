@@ -38,6 +38,7 @@ type listener interface {
 	added(now time.Duration, f *friend)
 	renewed(now time.Duration, f *friend)
 	hear(now time.Duration, f *friend, m keeper.Message)
+	Called(now time.Duration, name identity.Name, held keeper.State)
 	copying() *Copier
 }
 
@@ -151,7 +152,13 @@ func (fs *Friends) askAgain(now time.Duration, f *friend) {
 func (fs *Friends) Receive(now time.Duration, from identity.Name, frame *keeper.Frame) (ok bool) {
 	f := fs.roster.friend(from)
 	switch {
-	case f == nil || fs.stance.phase == cloned:
+	case f == nil && frame.Proof != nil:
+		held, err := keeper.ParseProof(frame.Proof)
+		if err != nil {
+			return false
+		}
+		fs.listener.Called(now, from, held)
+	case f == nil || frame.Proof != nil || fs.stance.phase == cloned:
 	case frame.Kind == keeper.Stranger && frame.Question == 0: // it may be old
 		fs.askAgain(now, f)
 	case frame.Kind == keeper.Stranger:

@@ -53,6 +53,7 @@ type Guard struct {
 	friends *Friends
 	roster  *roster // theirs
 	copier  *Copier
+	keeper  *keeper.Keeper // the node's, once it has been briefed
 
 	adopt   func(*past.Findings) // see Owner
 	dismiss func()
@@ -117,6 +118,7 @@ func (g *Guard) Openings() int { return g.openings }
 
 // Brief tells the node's keeper what the log knows of losses on its disk, and stores what the keeper knows.
 func (g *Guard) Brief(k *keeper.Keeper) {
+	g.keeper = k
 	k.SetEpoch(g.state.Epoch, g.life)
 	var needed int64
 	if c := g.catchUp; c != nil && c.stage == asking {
@@ -234,7 +236,7 @@ func (g *Guard) talk(now time.Duration) (next time.Duration) {
 		if g.takeUp(now, f); g.roster.wanted(now, f) {
 			next = min(next, g.friends.talkTo(now, f))
 		}
-		next = min(next, f.watchAt(now))
+		next = min(next, f.watchAt(now), g.call(now, f))
 	}
 	return next
 }

@@ -37,6 +37,7 @@ type friend struct {
 	askUntil time.Duration // it may have lost its disk, so it is asked even with its link down
 	given    uint64        // datagrams for it, up to the last frame; later ones are replies about its own copies
 	heardAt  time.Duration
+	calledAt time.Duration // see Guard.call
 	goneAt   time.Duration // when it stopped answering, or Never
 
 	met     bool      // it has answered this boot
