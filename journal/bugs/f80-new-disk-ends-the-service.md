@@ -7,3 +7,5 @@
 **Fix.** With a disk mounted at `data/`, the node relays, names the remedy and tries again. The manual has the step.
 
 **Test.** `TestANodeRelaysWhileItMayNotUseItsNewDisk`. **Cost.** None.
+
+**Left.** The script still fails, as its letter is not `delivered` within 35 s. The likely cause is F73: each end waits 22 s for an only friend that has no store.
