@@ -75,7 +75,7 @@ func (w *towns) nextOf(l *ledger, from int, list func(*node.Node, time.Duration)
 
 func TestMailIsFreedJustWhenAllItsHoldersHaveIt(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range uint64(24) {
 		w, random := twoTowns(t, seed, 1+int(seed%3), 100_000), rand.New(rand.NewPCG(seed, 2))
 		must := func(call func(*node.Node, time.Duration, func(error))) {
 			t.Helper()
@@ -83,6 +83,8 @@ func TestMailIsFreedJustWhenAllItsHoldersHaveIt(t *testing.T) {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 		}
+		// Nobody waits for what a review frees, so a loss may bring that back, and a new holder then rightly keeps it.
+		awaitFreed := func(n *node.Node, now time.Duration, done func(error)) { n.Free(now, nil, done) }
 		all := []*ledger{newLedger("", mail.OwnTray), newLedger("ana", 7), newLedger("bob", 8)}
 		w.adds(all[1].Person, nil)
 		w.adds(all[2].Person, nil)
@@ -107,12 +109,14 @@ func TestMailIsFreedJustWhenAllItsHoldersHaveIt(t *testing.T) {
 			case step < 16 && l.forwards[name]:
 				delete(l.forwards, name)
 			case step < 16 && name != readers.Default:
+				must(awaitFreed)
 				l.forwards[name] = true
 			case step < 18 && stored:
 				must(func(n *node.Node, now time.Duration, done func(error)) { l.readers(n).Remove(now, name, done) })
 				delete(l.acked, name)
 				l.free(name)
 			case step < 20 && l.page == nil:
+				must(awaitFreed)
 				l.page, l.copied = []string{""}, 0
 			case step == 20:
 				l.page = nil
