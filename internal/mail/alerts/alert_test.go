@@ -69,12 +69,6 @@ func TestAnAlertOutlivesTheMemoryOfItsLetters(t *testing.T) {
 	}
 	s.takeAll()
 	s.cancelAlert("cancelled")
-	for n := range s.Log.Memory() / 16 { // a key ages only once others have followed it
-		s.outbox.Send(s.Now, s.Now, &mail.Offer{To: "far", Deadline: time.Hour, IdempotencyKey: fmt.Sprint(n)}, func(mail.Accepted, error) {})
-		s.Wait(time.Millisecond)
-		s.takeAll()
-	}
-	s.Wait(mail.KeyLife)
 	s.churn()
 	s.restart()
 	id := s.alertIs("running", "0 unsent, 2 pending, 1 delivered, 0 failed").Recipients.All()[0].ID

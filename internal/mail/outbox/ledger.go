@@ -9,7 +9,6 @@ import (
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mail/packed"
-	"harborline.example/voltmesh/internal/wire"
 )
 
 // A ledger has the changes of state that are remembered, which are the two series of the feed. Once an outcome is
@@ -18,7 +17,6 @@ type ledger struct {
 	finals events[finalRow]
 	lapses events[struct{}]
 	names  packed.Pool[*destination]
-	keys   int // outcomes that have one
 	stale  int // lapses whose letters are forgotten
 }
 
@@ -108,7 +106,7 @@ func (l *ledger) putLapse(i int, number mark.Mark, e *event) {
 func (l *ledger) putFinal(i int, m *message) {
 	row := finalRow{tag: m.tag}
 	if i < 0 {
-		row.to, l.keys = l.names.Add(m.to), l.keys+keysIn(m.tag)
+		row.to = l.names.Add(m.to)
 	}
 	l.finals.put(i, m.number, m.final.Item, eventCommon{home: m.home, verdict: m.verdict}, row)
 }
@@ -163,16 +161,9 @@ func (l *ledger) withKey(key letter.Key) iter.Seq[int] {
 }
 
 // strike marks an outcome, which sweep then removes.
-func (l *ledger) strike(m *message) { l.strikeRow(l.finals.of(m.number)) }
-
-func (l *ledger) strikeRow(i int) { l.finals.Set(i, l.finals.Key(i), eventCommon{}) }
-
-func keysIn(tag letter.Tag) int { return int(wire.Bit(tag.Keyed(), 1)) }
-
-// release is for an outcome that is about to be removed.
-func (l *ledger) release(i int) {
-	l.names.Release(l.finals.Row(i).more.to)
-	l.keys -= keysIn(l.tag(i))
+func (l *ledger) strike(m *message) {
+	i := l.finals.of(m.number)
+	l.finals.put(i, m.number, m.final.Item, eventCommon{}, finalRow{})
 }
 
 func (l *ledger) struck(i int) bool { return l.finals.Shared(i).verdict == 0 }
@@ -181,7 +172,7 @@ func (l *ledger) struck(i int) bool { return l.finals.Shared(i).verdict == 0 }
 func (l *ledger) sweep(unsettled map[mark.Mark]*message) {
 	l.finals.DeleteFunc(func(i int) bool {
 		if l.struck(i) {
-			l.release(i)
+			l.names.Release(l.finals.Row(i).more.to)
 		}
 		return l.struck(i)
 	})
@@ -196,12 +187,15 @@ func (l *ledger) sweepLapses(unsettled map[mark.Mark]*message) {
 	})
 }
 
-func (l *ledger) forgetOldest(unsettled map[mark.Mark]*message) {
+// forgetOldest returns that letter's destination.
+func (l *ledger) forgetOldest(unsettled map[mark.Mark]*message) *destination {
+	to := l.to(0)
 	if l.lapses.of(l.finals.number(0)) >= 0 {
 		l.stale++
 	}
-	l.release(0)
+	l.names.Release(l.finals.Row(0).more.to)
 	if l.finals.DropFirst(); 2*l.stale > l.lapses.Len() {
 		l.sweepLapses(unsettled)
 	}
+	return to
 }

@@ -27,7 +27,7 @@ func TestLimitNoRecordAKeyIsUnknownOnlyAfterALostDisk(t *testing.T) {
 		}
 	}
 	for history, play := range map[string]func(*script){
-		"forgotten":      func(s *script) { accept(s); s.takeAll(); s.ageKeys(); s.churn(); isUnheardOf(s) },
+		"forgotten":      func(s *script) { accept(s); s.takeAll(); s.churn(); isUnheardOf(s) },
 		"never taken":    func(s *script) { s.churn(); isUnheardOf(s) },
 		"accepted alone": func(s *script) { s.churn(); darken(s, true); accept(s); s.Wait(time.Minute); darken(s, false) },
 	} {

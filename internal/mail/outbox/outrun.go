@@ -68,7 +68,7 @@ func (q *queue) endWaits(now time.Duration) {
 
 // mayHaveForgottenSince reports whether outcomes that came after a record may have been forgotten.
 func (o *Outbox) mayHaveForgottenSince(record mark.Mark) bool {
-	return o.ledger.finals.Len() >= o.log.Memory() && record.Less(o.pastAllForgotten())
+	return o.ledger.finals.Len() >= o.log.Memory() && record.Less(o.ledger.finals.Key(0))
 }
 
 // repeat gives an outrun letter the place of an offer with its key. Its first record stays as a twin until it is trimmed.

@@ -132,10 +132,9 @@ func (o *Outbox) Sent(now time.Duration, id string) (mail.Outcome, error) {
 // IDOf returns the id of an offer with an idempotency key.
 func (o *Outbox) IDOf(offer *mail.Offer) string { return o.id(&message{tag: o.tagger.Tag(offer)}) }
 
-// Outcomes returns at most limit changes of state, and moves the cursor past them. If the cursor may have missed some,
-// a [mail.Gap] comes before those.
+// Outcomes returns at most limit changes of state, and moves the cursor past them.
 func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err error) {
-	listed, missed := *c, c[finals].Ceiling().Less(o.retention.forgottenTo)
+	listed := *c
 	unsure := o.ledger.feed().Read(o.log, c, func(series, i int) bool {
 		var m *message
 		if series == finals {
@@ -159,9 +158,6 @@ func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err e
 	})
 	if unsure && len(list) == 0 {
 		return nil, maillog.ErrUnsure
-	}
-	if missed {
-		list = slices.Insert(list, 0, mail.Gap)
 	}
 	return list, nil
 }
