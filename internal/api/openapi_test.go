@@ -247,6 +247,9 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 			try(func(f *fake, r *http.Request, _ string) { r.Header.Del("Idempotency-Key"); Check(t, f.book.Erase()) }) // so it is no repeat
 			try(func(_ *fake, _ *http.Request, dir string) { Check(t, os.RemoveAll(dir)) })
 			try(func(f *fake, _ *http.Request, dir string) { Check(t, errors.Join(f.book.Erase(), os.RemoveAll(dir))) })
+			try(func(f *fake, _ *http.Request, dir string) { // the folder cannot be made again
+				Check(t, errors.Join(f.book.Erase(), os.RemoveAll(dir), os.Symlink(dir+"-absent/disk", dir)))
+			})
 			for _, cause := range slices.Concat(ofAnyCall, causesOf[operation.OperationID]) {
 				try(func(f *fake, _ *http.Request, _ string) { f.err = cause })
 			}

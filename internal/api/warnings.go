@@ -14,7 +14,7 @@ import (
 const nearlyFull = 0.8
 
 // warningCodes are all that Warnings can give.
-var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "one_copy", "friend_silent", "not_listening", "forward_failing"}
+var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "one_copy", "friend_silent", "not_listening", "forward_failing", "folder_failing"}
 
 // Warnings says what the node's owner should know or do, the gravest first. The status, the page, the metrics and
 // the log all take them from here.
@@ -30,6 +30,9 @@ func (s Status) Warnings() []client.Warning {
 	case m.DiskFull:
 		warn("disk_full", "the disk is full, so new mail is refused and senders wait: "+
 			"read and acknowledge mail, or free some space"+s.holders())
+	}
+	if len(s.Unsound) > 0 {
+		warn("folder_failing", "the node keeps trying these, so free some space, or mend the file or its disk: "+strings.Join(s.Unsound, ", "))
 	}
 	if s.Store.InMemory {
 		warn("in_memory", "data/ is in memory, so a power cut loses the mail that no friend has: stop the node, and move data/ to a disk")

@@ -29,6 +29,7 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 		"reader_stuck":      {Readers: []readers.State{{Backlog: mail.Backlog{Waited: readers.StuckAfter}}}},
 		"friend_silent":     {Node: node.Status{Mail: mail.Status{MuteFriends: []identity.Name{"farm-3"}}}},
 		"forward_failing":   {Unforwarded: []string{"phone"}},
+		"folder_failing":    {Unsound: []string{"reading the tokens"}},
 		"not_listening":     {Unserved: []string{"wifi"}},
 		"one_copy":          {Node: node.Status{Mail: mail.Status{Pending: 1}}},
 	}

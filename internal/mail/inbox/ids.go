@@ -76,8 +76,7 @@ func idTag(number mark.Mark, tag letter.Tag) letter.Tag {
 // mayPredateBoot reports whether a letter of that age may be older than this boot. If the boot began on an image, a lost
 // branch may then have taken it too. Only its id shows that once the entry is freed.
 func (in *Inbox) mayPredateBoot(now, age time.Duration) bool {
-	const slack = 5 * time.Second // ages err towards too young
-	return age+age/16+slack >= in.log.Uptime(now)
+	return age >= in.log.Uptime(now) // restoring an image takes longer than an age errs by
 }
 
 // add takes a verdict, also for a second time.

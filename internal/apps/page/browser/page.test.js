@@ -338,7 +338,7 @@ test("emptying the inbox loses no message that nobody has seen", async () => {
   await see(page, ".bubble", new RegExp(`\\b${copied} x`));
   await page.getByRole("button", { name: "Mark all as read" }).click();
   await see(page, ".bubble", new RegExp(`\\b${bulk - 1} x`));
-  await see(page, "#gap", "had been read");
+  assert.ok(await page.locator("#gap").isHidden(), "read messages were dropped far below the budget");
   await page.context().close();
 });
 

@@ -1,0 +1,36 @@
+package faults
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"harborline.example/voltmesh/internal/knownissue"
+)
+
+func TestOpenBugs(t *testing.T) {
+	if os.Getenv(builtVariable) == "" {
+		t.Skip("faults on real processes: set VOLTMESH_FAULTS=1 to play them")
+	}
+	for title, scripts := range open {
+		for _, script := range scripts {
+			t.Run(script, func(t *testing.T) {
+				knownissue.Expect(t, title)
+				play(t, script)
+			})
+		}
+	}
+}
+
+func TestFixedBugs(t *testing.T) {
+	files, _ := filepath.Glob("scripts/*.py")
+	failing := slices.Concat(slices.Collect(maps.Values(open))...)
+	for _, file := range files {
+		if script := strings.TrimSuffix(filepath.Base(file), ".py"); !strings.HasSuffix(script, "rig") && !slices.Contains(failing, script) {
+			t.Run(script, func(t *testing.T) { play(t, script) })
+		}
+	}
+}
