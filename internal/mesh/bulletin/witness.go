@@ -13,7 +13,7 @@ import (
 const (
 	// runID stands among the digests before the run of their sender. Release 9ca07a8 skips it.
 	runID    wire.ID = 0
-	keptRuns wire.ID = 256
+	keptRuns int     = 256
 )
 
 type witnesses struct {
