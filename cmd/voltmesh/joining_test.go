@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -47,6 +48,9 @@ func (n newcomer) switchOn() {
 	eventually(n.t, "the page", func() bool { status, _ := n.ask(n.code, "GET", "setup", ""); return status == 200 })
 }
 
+// pastTheWarning is a browser that has been told to take the node's own certificate.
+var pastTheWarning = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+
 const phoneToken = "chosen-by-the-phone"
 
 // ask makes one of the page's calls.
@@ -55,7 +59,7 @@ func (n newcomer) ask(secret, method, path, text string) (status int, answer cli
 	request, _ := http.NewRequestWithContext(n.t.Context(), method, n.page+"v1/"+path, bytes.NewReader(body))
 	request.Header.Set("Authorization", "Bearer "+secret)
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := pastTheWarning.Do(request)
 	if err != nil {
 		return 0, answer
 	}
@@ -81,6 +85,7 @@ func (n newcomer) request(name string) string {
 // join leaves it with the phone's token, on the Wi-Fi.
 func (n newcomer) join(certificate string) (backup string) {
 	n.api = client.New(n.page, phoneToken)
+	n.api.HTTP = pastTheWarning
 	return n.gets(200, "POST", "setup/join", certificate).Line
 }
 
@@ -160,7 +165,9 @@ func TestThirtyHomesGetSixFriendsEachFromTwoExchanges(t *testing.T) {
 func TestOnlyTheHolderOfTheLinkSetsANodeUpAndOnlyOnce(t *testing.T) {
 	t.Parallel()
 	authority, n := newAuthority(t), prepare(t, "home")
-	n.log.awaits(t, n.page+"#setup="+n.code)
+	if n.log.awaits(t, "voltmesh setup"); strings.Contains(n.log.String(), n.code) {
+		t.Error("the code is in the log")
+	}
 	mistyped := authority.do("network", "enroll", n.request("hmoe"))
 	certificate := authority.do("network", "enroll", n.request("Home"))
 	refused := func(secrets ...string) {

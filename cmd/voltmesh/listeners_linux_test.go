@@ -36,7 +36,7 @@ func TestAFailedWiFiOnLeavesTheListenerThatWorked(t *testing.T) {
 	for _, taken := range []string{freeAddress(), strings.Replace(address, "127.0.0.1", "127.0.0.2", 1)} {
 		occupy(t, taken)
 		m.refuses("nothing was changed", "wifi", "on", "--address", taken)
-		if expectCurl(t, "200", url); m.warns("not_listening") {
+		if expectCurl(t, "200", "--insecure", url); m.warns("not_listening") {
 			t.Error("it warns of settings that were not kept")
 		}
 	}
@@ -47,7 +47,7 @@ func TestAFailedWiFiOnLeavesTheListenerThatWorked(t *testing.T) {
 	m.do("token", "add", "meanwhile", "--can", "send")
 	other.Close()
 	m.do("wifi", "on")
-	if expectCurl(t, "200", url); m.warns("not_listening") {
+	if expectCurl(t, "200", "--insecure", url); m.warns("not_listening") {
 		t.Error("the warning stays")
 	}
 }

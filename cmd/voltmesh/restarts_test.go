@@ -26,7 +26,7 @@ func (m *member) behind(cuts func(*http.Request) bool) place {
 	check(m.t, err)
 	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !cuts(r) {
+		if r.URL.Path == "/healthz" || !cuts(r) {
 			node.ServeHTTP(w, r)
 			return
 		}

@@ -88,7 +88,7 @@ func setupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		note(`Once the node runs, as a service or by "voltmesh run", open this link to set it up. Whoever has the link can claim the node.`)
+		note(`Once the node runs, as a service or by "voltmesh run", open this link to set it up. Whoever has the link can claim the node. %s`, ownCertificateNote)
 		for _, link := range daemon.SetupLinks(setup) {
 			if err = errors.Join(err, say("%s", link)); withCode {
 				err = errors.Join(err, drawCode(link))

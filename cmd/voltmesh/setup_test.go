@@ -36,7 +36,7 @@ func TestThePagesBackupBringsThePageBack(t *testing.T) {
 	check(t, os.WriteFile(backup, []byte(n.join(newAuthority(t).do("network", "enroll", n.request("home")))), 0o600))
 	check(t, os.WriteFile(backup+".words", []byte(n.passphrase), 0o600))
 	spare.do("restore", backup, "--passphrase-file", backup+".words")
-	if restored, err := folder.Load(spare.dir); err != nil || "http://"+restored.WiFi.Address+"/" != n.page {
+	if restored, err := folder.Load(spare.dir); err != nil || "https://"+restored.WiFi.Address+"/" != n.page {
 		t.Errorf("the page was at %s, and is restored at %q, %v", n.page, restored.WiFi.Address, err)
 	}
 }

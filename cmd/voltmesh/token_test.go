@@ -102,9 +102,11 @@ func TestTheWiFiListenerRefusesTheOwner(t *testing.T) {
 	m.do("token", "add", "meanwhile", "--can", "send")
 	url := m.do("wifi", "on", "--address", address)
 	phone, hint, err := m.try("", "token", "add", "phone", "--can", "send,read,metrics,admin")
-	if err != nil || !strings.Contains(hint, "http://"+address+"/#token="+phone) {
+	if err != nil || !strings.Contains(hint, "https://"+address+"/#token="+phone) {
 		t.Errorf("got %q, %v", hint, err)
 	}
+	expectCurl(t, "200", "--insecure", "--oauth2-bearer", phone, url+"v1/status")
+	url = "http://" + address + "/"
 	expectCurl(t, "200 <!doctype", url)
 	expectCurl(t, "401", url+"v1/status")
 	expectCurl(t, "202", "--oauth2-bearer", phone, "-d", "safe", url+"v1/send/node-1")

@@ -16,6 +16,8 @@ import (
 	"harborline.example/voltmesh/internal/host/inet"
 )
 
+const ownCertificateNote = "The node makes its own certificate, so each browser warns once."
+
 func wifiCommands() *cobra.Command {
 	off := leaf("off", "Stop serving them", 0, 0, func(cmd *cobra.Command, dir string, _ []string) error {
 		if err := folder.TurnOffWiFi(dir); err != nil {
@@ -42,7 +44,7 @@ func wifiOnCommand() *cobra.Command {
 			return err
 		}
 		if wifi.Certificate == "" {
-			note("With no --certificate, tokens and mail cross the Wi-Fi in the clear.")
+			note("%s Programs that use http:// show their tokens and mail to the Wi-Fi.", ownCertificateNote)
 		}
 		note(`For a link that opens the page on a phone, run "voltmesh token add LABEL --can %s".`, pageRights)
 		return say("%s", strings.Join(wifiURLs(dir, wifi), "\n"))
@@ -77,10 +79,8 @@ func wifiURLs(dir string, wifi folder.WiFi) (urls []string) {
 	if off != nil || err != nil {
 		return nil
 	}
-	scheme := "http://"
 	hosts := inet.HostsForPhones(host)
 	if certificate != nil {
-		scheme = "https://"
 		unfit := func(host string) bool {
 			return strings.HasPrefix(host, "*") || certificate.Leaf.VerifyHostname(host) != nil
 		}
@@ -89,7 +89,7 @@ func wifiURLs(dir string, wifi folder.WiFi) (urls []string) {
 		}
 	}
 	for _, host := range hosts {
-		urls = append(urls, scheme+net.JoinHostPort(host, port)+"/")
+		urls = append(urls, "https://"+net.JoinHostPort(host, port)+"/")
 	}
 	return urls
 }

@@ -59,7 +59,7 @@ func (s *server) grantOf(r *http.Request) (*access.Grant, error) {
 // authenticate gives a request its caller, and a context that ends if the token is revoked.
 func (s *server) authenticate(next http.Handler, onWiFi bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if page.Serve(w, r) {
+		if page.Serve(w, r) || !onWiFi && s.prove(w, r) {
 			return
 		}
 		grant, unsure := s.grantOf(r)
@@ -69,7 +69,7 @@ func (s *server) authenticate(next http.Handler, onWiFi bool) http.Handler {
 				refuse(w, cmp.Or(unsure, error(errNoToken)))
 				return
 			}
-		} else if !beginCall(r) {
+		} else if !beginCall(r, c.Grant) {
 			return
 		}
 		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), callerKey{}, c))

@@ -11,9 +11,12 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"harborline.example/voltmesh/internal/access"
 )
 
 // maxUnfinished is the most bytes of unfinished headers, over all connections. A parsed header can take 20 times
@@ -29,23 +32,27 @@ const acceptPause = 50 * time.Millisecond
 // maxTurningAway connections past the limit are answered at once. Further ones wait in the kernel's queue.
 const maxTurningAway = 16
 
+// sureCalls of one limited token never give way to others.
+const sureCalls = 8
+
 // A Server serves the API and the page.
 type Server struct {
 	*http.Server
 	connections connections
 	tls         *tls.Config // nil for none
+	alsoPlain   bool        // HTTP without that is served too
 	wifiHandler http.Handler
 }
 
 type connKey struct{}
 
 func newServer(ctx context.Context, handler http.Handler, errorLog *log.Logger) *Server {
-	return &Server{Server: &http.Server{
+	return &Server{connections: connections{calls: map[*access.Grant][]*conn{}}, Server: &http.Server{
 		Handler:     handler,
 		ErrorLog:    errorLog,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, connOf(c))
+			return context.WithValue(ctx, connKey{}, c)
 		},
 		MaxHeaderBytes:    maxHeader,
 		ReadHeaderTimeout: headerTimeout,
@@ -62,23 +69,27 @@ func newServer(ctx context.Context, handler http.Handler, errorLog *log.Logger) 
 func connOf(c net.Conn) *conn {
 	if secured, ok := c.(*tls.Conn); ok {
 		c = secured.NetConn()
+	} else if either, ok := c.(*eitherConn); ok {
+		c = either.Conn
 	}
 	return c.(*conn)
 }
 
 // Serve serves the connections of a TCP listener until the server is closed.
 func (s *Server) Serve(tcp net.Listener) error {
-	return s.Server.Serve(listener{tcp, &s.connections, make(chan struct{}, maxTurningAway), s.tls})
+	return s.Server.Serve(listener{tcp, &s.connections, make(chan struct{}, maxTurningAway), s.tls, s.alsoPlain})
 }
 
 // connections bounds what is open. Only a connection that is in a call with the token is sure of its place. The
-// others give way, the one that has been resting longest first.
+// others give way, the one that has been resting longest first. With none of those, so does a limited token's oldest call, if
+// it has the most, and more than a browser makes.
 type connections struct {
 	halved bool // there may be only half as many as the API has
 
 	mu         sync.Mutex
 	open       int
-	resting    list.List // of *conn
+	resting    list.List                 // of *conn
+	calls      map[*access.Grant][]*conn // of limited tokens, oldest first
 	unfinished int
 }
 
@@ -92,6 +103,7 @@ type conn struct {
 
 	// Guarded by all.mu:
 	place      *list.Element // in resting, or nil during a call
+	grant      *access.Grant // during a limited token's call
 	since      time.Time     // when it began to rest
 	closed     bool
 	read       int // bytes since it began to rest
@@ -100,16 +112,19 @@ type conn struct {
 
 type listener struct {
 	net.Listener
-	all     *connections
-	turning chan struct{} // a place for each connection that is being turned away
-	tls     *tls.Config
+	all       *connections
+	turning   chan struct{} // a place for each connection that is being turned away
+	tls       *tls.Config
+	alsoPlain bool
 }
 
 func (l listener) secure(c net.Conn) net.Conn {
 	if l.tls == nil {
 		return c
+	} else if l.alsoPlain {
+		return &eitherConn{Conn: c, config: l.tls}
 	}
-	return tls.Server(c, l.tls)
+	return secured(c, l.tls)
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -125,7 +140,7 @@ func (l listener) Accept() (net.Conn, error) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		c := &conn{TCPConn: tcp.(*net.TCPConn), all: l.all, begun: l.tls != nil} // under TLS, a header's end cannot be seen
+		c := &conn{TCPConn: tcp.(*net.TCPConn), all: l.all}
 		most := mostConnections()
 		if l.all.halved {
 			most /= 2
@@ -164,14 +179,26 @@ func (all *connections) admit(c *conn, most int) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for all.open >= most {
-		if all.resting.Len() == 0 {
+		if all.resting.Len() > 0 {
+			all.resting.Front().Value.(*conn).drop()
+		} else if calls := all.ofGreediest(); len(calls) > sureCalls {
+			calls[0].drop()
+		} else {
 			return false
 		}
-		all.resting.Front().Value.(*conn).drop()
 	}
 	all.open++
 	c.place, c.since = all.resting.PushBack(c), time.Now()
 	return true
+}
+
+func (all *connections) ofGreediest() (most []*conn) {
+	for _, calls := range all.calls {
+		if len(calls) > len(most) {
+			most = calls
+		}
+	}
+	return most
 }
 
 // Read gives nothing of the first header until that is whole or too long. A connection that has given way keeps what it
@@ -222,14 +249,17 @@ func (c *conn) readCounted(p []byte) (int, error) {
 }
 
 // beginCall makes a request's connection sure of its place. It reports false if that has already given way.
-func beginCall(r *http.Request) bool {
-	c, ok := r.Context().Value(connKey{}).(*conn)
+func beginCall(r *http.Request, grant *access.Grant) bool {
+	outer, ok := r.Context().Value(connKey{}).(net.Conn)
 	if !ok {
 		return true
 	}
+	c := connOf(outer)
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	c.leave()
+	if c.leave(); !c.closed && grant != owner {
+		c.grant, c.all.calls[grant] = grant, append(c.all.calls[grant], c)
+	}
 	return !c.closed
 }
 
@@ -251,6 +281,12 @@ func (c *conn) Close() error {
 // leave and drop need all.mu.
 
 func (c *conn) leave() {
+	if calls := c.all.calls; c.grant != nil {
+		if calls[c.grant] = slices.DeleteFunc(calls[c.grant], func(other *conn) bool { return other == c }); len(calls[c.grant]) == 0 {
+			delete(calls, c.grant)
+		}
+		c.grant = nil
+	}
 	if c.place != nil {
 		c.all.resting.Remove(c.place)
 		c.all.unfinished -= c.unfinished

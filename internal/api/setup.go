@@ -9,6 +9,7 @@ import (
 	"log"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/text/unicode/norm"
@@ -23,12 +24,13 @@ import (
 // A setup serves a node that has not joined. Only the page uses its calls.
 type setup struct {
 	folder.Setup
-	dir string
+	dir       string
+	overheard *atomic.Bool // the code has come without TLS
 }
 
 // NewSetupServer returns the server of such a node. It does nothing for a caller who lacks the code.
 func NewSetupServer(ctx context.Context, dir string, settings folder.Setup, errorLog *log.Logger) *Server {
-	s, u := new(server), setup{settings, dir}
+	s, u := new(server), setup{settings, dir, new(atomic.Bool)}
 	s.memory.free = semaphore.NewWeighted(maxMemory)
 	calls := router([]route{
 		{http.MethodGet, "/v1/setup", access.Admin, s.serve(http.StatusOK, u.request), []string{"page"}},
@@ -36,19 +38,22 @@ func NewSetupServer(ctx context.Context, dir string, settings folder.Setup, erro
 		{http.MethodPost, "/v1/setup/check", access.Admin, s.serve(http.StatusOK, u.check), nil},
 		{http.MethodPost, "/v1/setup/join", access.Admin, s.serve(http.StatusOK, u.join), nil},
 	})
-	return newServer(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
+	server := newServer(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch saved, err := folder.ReadSetup(dir); {
 		case page.Serve(w, r):
-		case !strings.HasPrefix(r.URL.Path, "/v1/setup"):
+		case !strings.HasPrefix(r.URL.Path, "/v1/setup"), err == nil && saved != settings: // then this server is about to be replaced
 			w.Header().Set("Connection", "close")
 			refuse(w, refusal(http.StatusServiceUnavailable, "not_set_up", "the node has not joined a network yet"))
 		case subtle.ConstantTimeCompare([]byte(secretOf(r)), []byte(u.Code)) != 1:
 			w.Header().Set("Connection", "close")
 			refuse(w, refusal(http.StatusUnauthorized, "unauthorized", "this is not the node's setup code"))
-		case beginCall(r):
+		case beginCall(r, owner):
+			u.overheard.CompareAndSwap(false, inTheClear(r))
 			calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{Grant: owner})))
 		}
-	}), errorLog)
+	}), log.New(withoutHandshakes{errorLog}, "", 0))
+	server.OfferTLS(folder.OwnCertificate(dir))
+	return server
 }
 
 // request has no name until the node has one.
@@ -106,6 +111,9 @@ func (u setup) join(r *http.Request) (any, error) {
 	var backup string
 	m, given, err := u.certificate(r)
 	if err == nil && given.Passphrase != "" {
+		if u.overheard.Load() {
+			return nil, refusal(http.StatusForbidden, "forbidden", `the link was used without https, so others may have it: join with no passphrase, and then run "voltmesh backup"`)
+		}
 		backup, err = u.Backup(u.dir, m, norm.NFC.String(strings.TrimSpace(given.Passphrase)))
 	}
 	if err == nil {

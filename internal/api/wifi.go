@@ -11,8 +11,8 @@ import (
 // ErrNoWiFi is a Backend's answer to a reload that has taken all else.
 var ErrNoWiFi = errors.New("the node cannot serve the Wi-Fi as its settings say")
 
-// ForWiFi returns a second server of the same node, which takes only limited tokens and none of the owner's calls. It has
-// TLS if there is a certificate. Its connections are counted apart, so that phones cannot shut the owner out.
+// ForWiFi returns a second server of the same node, which takes only limited tokens and none of the owner's calls.
+// Its connections are counted apart, so that phones cannot shut the owner out.
 func (s *Server) ForWiFi(ctx context.Context, certificate *tls.Certificate) *Server {
 	wifi := newServer(ctx, s.wifiHandler, log.New(withoutHandshakes{s.ErrorLog}, "", 0))
 	wifi.connections.halved = true
@@ -20,6 +20,11 @@ func (s *Server) ForWiFi(ctx context.Context, certificate *tls.Certificate) *Ser
 		wifi.tls = &tls.Config{Certificates: []tls.Certificate{*certificate}}
 	}
 	return wifi
+}
+
+// OfferTLS has a server without TLS speak it with those clients that ask for it.
+func (s *Server) OfferTLS(certificate *tls.Certificate) {
+	s.tls, s.alsoPlain = &tls.Config{Certificates: []tls.Certificate{*certificate}}, true
 }
 
 // withoutHandshakes keeps failed handshakes out of a log, since anyone on the Wi-Fi can cause them.

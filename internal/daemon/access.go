@@ -21,8 +21,9 @@ type wifi struct {
 
 	mu          sync.Mutex // guards the rest
 	settings    folder.WiFi
-	certificate *tls.Certificate
-	stop        func() // nil while nothing listens
+	certificate *tls.Certificate // the owner's
+	own         *tls.Certificate // once it was needed
+	stop        func()           // nil while nothing listens
 }
 
 // setWiFi leaves a listener alone whose address and certificate are the same, or whose successor cannot be started.
@@ -83,7 +84,13 @@ func (d *daemon) serveWiFi(settings folder.WiFi, certificate *tls.Certificate) e
 	w.settings, w.certificate = settings, certificate
 	ctx, cancel := context.WithCancel(w.ctx)
 	server := w.api.ForWiFi(ctx, certificate)
-	go server.Serve(listener) // it ends only when it is stopped
+	if certificate == nil {
+		if w.own == nil {
+			w.own = folder.OwnCertificate(d.options.Dir)
+		}
+		server.OfferTLS(w.own)
+	}
+	go server.Serve(inet.ForHouse(listener)) // it ends only when it is stopped
 	w.stop = func() { cancel(); listener.Close(); shutDown(server) }
 	d.log.Printf("the listener for the Wi-Fi is on %s", listener.Addr())
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log"
 	"net"
@@ -23,7 +24,7 @@ const setupPoll = 250 * time.Millisecond
 func SetupLinks(setup folder.Setup) (links []string) {
 	host, port, _ := net.SplitHostPort(setup.Address)
 	for _, host := range inet.HostsForPhones(host) {
-		links = append(links, fmt.Sprintf("http://%s/#setup=%s", net.JoinHostPort(host, port), setup.Code))
+		links = append(links, fmt.Sprintf("https://%s/#setup=%s", net.JoinHostPort(host, port), setup.Code))
 	}
 	return links
 }
@@ -40,23 +41,10 @@ func awaitSetup(ctx context.Context, dir string, logger *log.Logger) error {
 		if err != nil {
 			return err
 		}
-		listener, err := listenTCP(ctx, net.ListenConfig{Control: inet.BindInAdvance}, setup.Address)
+		held, err := serveSetup(ctx, dir, setup, logger)
 		if err != nil {
-			return fmt.Errorf(`%w; free that address, or give another to "voltmesh setup --address"`, err)
+			return err
 		}
-		held, err := folder.HoldSetup(dir)
-		if err != nil {
-			return errors.Join(err, listener.Close())
-		}
-		for _, link := range SetupLinks(setup) {
-			logger.Printf("to set up this node, open %s", link)
-		}
-		server := api.NewSetupServer(ctx, dir, setup, logger)
-		go server.Serve(listener) // it ends only when it is stopped
-		for !folder.Joined(dir) && folder.IsNew(dir) && pause(ctx, setupPoll) {
-		}
-		listener.Close()
-		shutDown(server)
 		restored := !folder.IsNew(dir) // it would catch up without the friends that its backup lacks
 		if restored {
 			logger.Print("the node was restored: add the friends that it gained after the backup, and then restart it")
@@ -73,4 +61,31 @@ func awaitSetup(ctx context.Context, dir string, logger *log.Logger) error {
 		os.Remove(path) // one that stays counts for nothing
 	}
 	return ctx.Err()
+}
+
+// serveSetup follows the file while the node waits. It returns its hold on that.
+func serveSetup(ctx context.Context, dir string, setup folder.Setup, logger *log.Logger) (io.Closer, error) {
+	listener, err := listenTCP(ctx, net.ListenConfig{Control: inet.BindInAdvance}, setup.Address)
+	if err != nil {
+		return nil, fmt.Errorf(`%w; free that address, or give another to "voltmesh setup --address"`, err)
+	}
+	held, err := folder.HoldSetup(dir)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	logger.Printf("this node waits to be set up, on %s; for the link, run: voltmesh setup --dir %q", setup.Address, dir)
+	server := api.NewSetupServer(ctx, dir, setup, logger)
+	go server.Serve(inet.ForHouse(listener)) // it ends only when it is stopped
+	next := setup
+	for next == setup && !folder.Joined(dir) && folder.IsNew(dir) && pause(ctx, setupPoll) {
+		if saved, err := folder.ReadSetup(dir); err == nil {
+			next = saved
+		}
+	}
+	listener.Close()
+	if shutDown(server); next == setup {
+		return held, nil
+	}
+	held.Close()
+	return serveSetup(ctx, dir, next, logger)
 }

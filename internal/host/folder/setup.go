@@ -55,6 +55,9 @@ func PrepareSetup(dir string, given Setup) (s Setup, err error) {
 		if err := cmp.Or(address, listen, api); err != nil || s == old {
 			return err
 		}
+		if named, err := readSettings(dir); err == nil && (given.Listen != "" && s.Listen != named.listen || given.API != "" && s.API != named.api) {
+			return fmt.Errorf("%s already has its addresses: change them in %s", named.name, named.path)
+		}
 		return Save(filepath.Join(dir, SetupFile), fmt.Sprintf("code = %q\naddress = %q\nlisten = %q\napi = %q\n", s.Code, s.Address, s.Listen, s.API))
 	})
 	return s, err

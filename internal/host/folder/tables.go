@@ -76,7 +76,7 @@ func parseTables(path, text string) ([]table, error) {
 		if strings.ContainsAny(written, "“”„") {
 			err = errors.New("quotes must be straight")
 		}
-		return nil, tables[0].errorAt(line, "%v, in %.80q; a setting looks like: listen = %q", err, written, DefaultListen)
+		return nil, tables[0].errorAt(line, "%v; a setting looks like: listen = %q", err, DefaultListen) // the line may hold a password
 	}
 	return tables, nil
 }

@@ -16,7 +16,7 @@ const DefaultWiFi = "0.0.0.0:7119"
 type WiFi struct {
 	Off              string // while it is off, the address that it last had
 	Address          string // HOST:PORT, or empty if it is off
-	Certificate, Key string // PEM files, or empty for no TLS
+	Certificate, Key string // PEM files, or empty for the node's own
 }
 
 // ReadCertificate returns nil if none is set. A path that is not absolute starts at the node's folder.

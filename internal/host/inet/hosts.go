@@ -23,8 +23,12 @@ func HostsOf(host string) (hosts []string, _ error) {
 	return slices.Concat([]string{"127.0.0.1"}, private, public), err
 }
 
-// HostsForPhones leaves out loopback, if there is another.
+// HostsForPhones leaves out what [ForHouse] does not answer, and loopback if there is another.
 func HostsForPhones(host string) []string {
 	hosts, _ := HostsOf(host)
+	hosts = append(hosts[:1], slices.DeleteFunc(hosts[1:], func(host string) bool {
+		ip := netip.MustParseAddr(host)
+		return !inHouse(ip, ip)
+	})...)
 	return hosts[min(1, len(hosts)-1):]
 }

@@ -1,4 +1,4 @@
-// A new node is set up and gets its friends from a phone on plain HTTP. Every code is read from a picture of the screen.
+// A new node is set up and gets its friends from a phone on plain HTTP, and another by TLS. Every code is read from a picture of the screen.
 
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
@@ -13,7 +13,7 @@ after(async () => {
   assert.deepEqual(complaints, []);
 });
 
-const link = (await voltmesh("home", ["setup"])).replace("127.0.0.1", otherName);
+const link = (await voltmesh("home", ["setup"])).replace("https://127.0.0.1", `http://${otherName}`);
 const base = link.replace(/#.*/, "");
 const home = await visit(base, phone);
 const [harbor, school] = [await open("harbor", phone), await open("school", phone)];
@@ -90,9 +90,9 @@ test("the node gets its name by one scanned exchange, though the last answer is 
   await see(home, "#join output", "home-12 of the network harborline");
   await inspect(home, "setup-join");
 
-  await home.getByLabel("Passphrase for a backup").fill("short");
+  await home.getByLabel("Passphrase for a backup").fill("five random words are good");
   await home.getByRole("button", { name: "Join" }).click();
-  await see(home, "#join output", "at least 12");
+  await see(home, "#join output", "without https");
   await home.getByLabel("Passphrase for a backup").fill("");
 
   await routeOnce(home, "**/setup/join", (route) =>
@@ -174,8 +174,11 @@ test("a node that joins with a passphrase gives its backup", async () => {
   const cabin = await visit((await voltmesh("cabin", ["setup"])).replace("127.0.0.1", otherName), phone);
   await cabin.getByLabel("This node's name").fill("cabin");
   await cabin.getByRole("button", { name: "Next" }).click();
-  await cabin.getByLabel("Passphrase for a backup").fill("five random words are good");
+  await cabin.getByLabel("Passphrase for a backup").fill("short");
   await cabin.locator("#certificate").fill(await voltmesh("authority", ["network", "enroll", await cabin.inputValue("#own-request")]));
+  await cabin.getByRole("button", { name: "Join" }).click();
+  await see(cabin, "#join output", "at least 12");
+  await cabin.getByLabel("Passphrase for a backup").fill("five random words are good");
   const [backup] = await Promise.all([cabin.waitForEvent("download"), cabin.getByRole("button", { name: "Join" }).click()]);
   assert.match(await readFile(await backup.path(), "utf8"), /^-----BEGIN AGE ENCRYPTED FILE/);
   await inspect(cabin, "setup-backup");

@@ -32,6 +32,7 @@ export const browser = await chromium.launch({
     "--disable-background-networking",
     "--disable-component-update",
     "--disable-sync",
+    "--ignore-certificate-errors",
     `--host-resolver-rules=MAP ${otherName} 127.0.0.1`,
   ],
 });
@@ -104,7 +105,7 @@ export async function open(node, device, change = (link) => link) {
  * @param {(link: string) => string} change
  */
 export async function visit(link, device, change = (link) => link) {
-  const page = await (await browser.newContext(device)).newPage();
+  const page = await (await browser.newContext({ ...device, ignoreHTTPSErrors: true })).newPage();
   page.context().setDefaultTimeout(patience);
   page.on("pageerror", (error) => complaints.push(error.message));
   page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && complaints.push(line.text()));

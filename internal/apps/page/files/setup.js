@@ -128,8 +128,11 @@ onSubmit("pass", () => copy(passed));
 
 onSubmit("onward", () => {
   const typed = find("own-page", HTMLInputElement).value.trim();
-  const page = new URL(/^https?:\/\//i.test(typed) ? typed : `http://${typed}`);
-  if (!typed.includes("://")) page.port ||= "7119";
+  const page = new URL(/^https?:\/\//i.test(typed) ? typed : `https://${typed}`);
+  if (!typed.includes("://")) {
+    page.port ||= "7119";
+    if (["localhost", "127.0.0.1", "[::1]"].includes(page.hostname)) page.protocol = "http:"; // the owner's own port has no TLS
+  }
   page.hash = passed.value;
   location.assign(page);
 });

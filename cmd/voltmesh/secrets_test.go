@@ -1,0 +1,85 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/host/folder"
+)
+
+func TestACommandGivesTheTokenToNoOtherProgramOnThePort(t *testing.T) {
+	t.Parallel()
+	m, heard := line(t, 1)[0], new(lockedBuffer)
+	address, token := m.access()
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Write(heard)
+		io.WriteString(w, `{"ok":true}`)
+	}))
+	defer other.Close()
+	m.edit(folder.SettingsFile, address, other.Listener.Addr().String())
+	eventually(t, "its files", func() bool { return !folder.RunByEarlierRelease(m.dir) })
+	m.refuses("does not show", "status")
+	m.kill()
+	if m.refuses("not running", "status"); heard.String() == "" || strings.Contains(heard.String(), token) {
+		t.Errorf("the other program heard %q", heard)
+	}
+}
+
+func TestAMistakeInTheSettingsQuotesNoValue(t *testing.T) {
+	t.Parallel()
+	m := enroll(newAuthority(t), "home")
+	for _, line := range []string{"smtp = “smtp://desk:Tr0ub4dor@mail.invalid”\n", "token = Tr0ub4dor\n", "token Tr0ub4dor=\n", "Tr0ub4dor\n"} {
+		m.edit(folder.SettingsFile, "version =", line+"version =")
+		if _, said, err := m.try("", "friend", "card"); err == nil || strings.Contains(said, "ub4dor") {
+			t.Errorf("got %v, %s", err, said)
+		}
+		m.edit(folder.SettingsFile, line, "")
+	}
+}
+
+func TestASetupCodeThatCrossedInTheClearGetsNoBackup(t *testing.T) {
+	t.Parallel()
+	n := prepare(t, "home")
+	certificate := newAuthority(t).do("network", "enroll", n.request("home"))
+	n.passphrase = "five random words are good"
+	plain := n
+	plain.page = strings.Replace(n.page, "https:", "http:", 1)
+	plain.gets(http.StatusForbidden, "POST", "setup/join", certificate)
+	n.gets(http.StatusForbidden, "POST", "setup/join", certificate)
+}
+
+func TestASetupPageThatIsServedFollowsANewAddress(t *testing.T) {
+	t.Parallel()
+	old, address := prepare(t, "home"), freeAddress()
+	n := old
+	n.page, _, _ = strings.Cut(n.do("setup", "--address", address), "#")
+	eventually(t, "the page", func() bool { status, _ := n.ask(n.code, "GET", "setup", ""); return status == 200 })
+	old.gets(0, "GET", "setup", "")
+	n.join(newAuthority(t).do("network", "enroll", n.request("home")))
+	if wifi, err := folder.ReadWiFi(n.dir); wifi.Address != address {
+		t.Errorf("it serves %q, %v", wifi.Address, err)
+	}
+}
+
+func TestOneTokenCannotTakeAllOfTheWiFi(t *testing.T) {
+	t.Parallel()
+	m, address := line(t, 1)[0], freeAddress()
+	m.do("wifi", "on", "--address", address)
+	ana, bo := m.do("person", "add", "ana"), m.do("person", "add", "bo")
+	for range api.MaxConnections / 2 {
+		conn, err := net.Dial("tcp", address)
+		check(t, err)
+		defer conn.Close()
+		fmt.Fprintf(conn, "GET /mail/json HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n\r\n", ana)
+		conn.Read(make([]byte, 1))
+	}
+	if code := codeOf(address, bo); code != http.StatusOK {
+		t.Errorf("the other person gets %d", code)
+	}
+}
