@@ -90,7 +90,7 @@ func (r *robbed) expectShutOut(when string) {
 func (r *robbed) expectWell(when string) {
 	r.t.Helper()
 	eventually(r.t, "the node to be well "+when, func() bool {
-		return codeOf(r.wifi, r.kept[0]) == http.StatusOK && codeOf(r.wifi, r.kept[1]) == http.StatusOK && !r.hasWarning("folder_failing")
+		return codeOf(r.wifi, r.kept[0]) == http.StatusOK && codeOf(r.wifi, r.kept[1]) == http.StatusOK && !r.hasWarning("folder_failing") && !r.hasWarning("disk_failing")
 	})
 	r.expectShutOut(when)
 	r.do("send", "home", when)
@@ -111,6 +111,35 @@ func (m *member) failCalls(calls, how string, files ...string) (heal func()) {
 	check(m.t, tracer.Start())
 	eventually(m.t, "strace", func() bool { return strings.Contains(said.String(), "attached") })
 	return func() { tracer.Process.Signal(syscall.SIGTERM); tracer.Wait() }
+}
+
+// startFailing starts a node whose calls fail from its first moment. It does not wait for it.
+func (m *member) startFailing(calls string, files ...string) (heal func()) {
+	m.process = exec.Command("sh", "-c", `read go; exec "$0" run --dir "$1"`, binary, m.dir)
+	begin, err := m.process.StdinPipe()
+	m.process.Stderr = &m.log
+	check(m.t, errors.Join(err, m.process.Start()))
+	defer begin.Close()
+	return m.failCalls(calls, "error=EIO", files...)
+}
+
+func TestANodeThatCanReadNoNoticesRelaysForNoThief(t *testing.T) {
+	long.Test(t)
+	need(t, "strace")
+	t.Parallel()
+	r := newRobbed(t)
+	r.revoke()
+	r.kill()
+	heal := r.startFailing("read", "notices", filepath.Join(folder.DataDir, "notices"))
+	eventually(t, "the node to run without its store", func() bool {
+		_, err := r.api.Status(t.Context())
+		return err == nil
+	})
+	time.Sleep(2 * time.Second) // for the thief to link
+	r.expectShutOut("while no notices can be read")
+	heal()
+	eventually(t, "the store", func() bool { return r.api.Health(t.Context()) == nil })
+	r.expectWell("once they can")
 }
 
 func TestNoFailedReadOrWriteOfTheFolderUndoesARevocation(t *testing.T) {
@@ -139,12 +168,7 @@ func TestNoFailedReadOrWriteOfTheFolderUndoesARevocation(t *testing.T) {
 				r.expectWell("after the fault")
 
 				r.kill()
-				r.process = exec.Command("sh", "-c", `read go; exec "$0" run --dir "$1"`, binary, r.dir)
-				begin, err := r.process.StdinPipe()
-				r.process.Stderr = &r.log
-				check(t, errors.Join(err, r.process.Start()))
-				heal = r.failCalls(calls, "error=EIO", file)
-				begin.Close()
+				heal = r.startFailing(calls, file)
 				refused := false
 				eventually(t, "a start or a refusal", func() bool {
 					refused = strings.Contains(r.log.String(), "\nvoltmesh: ")

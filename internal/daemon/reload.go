@@ -58,6 +58,7 @@ func (d *daemon) Reload() error {
 	if !d.event(func(now time.Duration) {
 		d.announce(now, notices)
 		d.permit(now, permits)
+		d.friends.unvetted = d.friends.unvetted && folder.Unreadable(unread)
 		for _, f := range d.friends.list {
 			had = append(had, f.Friend)
 		}
