@@ -111,7 +111,7 @@ func (w listWorld) run(t *testing.T, dir string, killAt int, busy bool) (after l
 	}()
 	c := client.New("node", "token")
 	c.HTTP.Transport = &listNode{&w, killAt, busy}
-	if err := sendToList(t.Context(), c, dir, "home\n", nil, client.SendOptions{}, false); err == nil || strings.HasSuffix(err.Error(), "repeat this command") {
+	if err := sendToList(t.Context(), c, dir, "home\n", nil, client.SendOptions{}, false, func() {}); err == nil || strings.HasSuffix(err.Error(), "repeat this command") {
 		w.untold = false
 	}
 	return w, true

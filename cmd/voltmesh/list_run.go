@@ -11,9 +11,11 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"harborline.example/voltmesh/client"
@@ -36,10 +38,7 @@ type listRun struct {
 
 // beginRun takes up the key of an interrupted run to the same names, however old, or else saves a new one.
 func beginRun(ctx context.Context, c *client.Client, dir, list string, body []byte, fields mail.Fields) (listRun, error) {
-	path := filepath.Join(dir, runFile(sortedList(list)+string(letter.TrailerOf(&fields)), body))
-	if named, _ := fs.Glob(os.DirFS(dir), filepath.Base(path)+".*"); len(named) > 0 {
-		path = filepath.Join(dir, named[0])
-	}
+	path := runPath(dir, list, body, fields)
 	r, err := readRun(path, list)
 	if errors.Is(err, fs.ErrNotExist) {
 		r, err = oldRun(ctx, c, filepath.Join(dir, folder.DataDir), list, body)
@@ -59,6 +58,22 @@ func beginRun(ctx context.Context, c *client.Client, dir, list string, body []by
 		return r, fmt.Errorf("%w; with --key, the command needs no file", err)
 	}
 	return r, nil
+}
+
+// runWithKey returns the interrupted run whose key a command was given, or else the zero one.
+func runWithKey(dir, list string, body []byte, options client.SendOptions) listRun {
+	if r, err := readRun(runPath(dir, list, body, fieldsOf(options)), list); err == nil && r.key == options.IdempotencyKey {
+		return r
+	}
+	return listRun{}
+}
+
+func runPath(dir, list string, body []byte, fields mail.Fields) string {
+	path := filepath.Join(dir, runFile(sortedList(list)+string(letter.TrailerOf(&fields)), body))
+	if named, _ := fs.Glob(os.DirFS(dir), filepath.Base(path)+".*"); len(named) > 0 {
+		path = filepath.Join(dir, named[0])
+	}
+	return path
 }
 
 const runPrefix = "sending-"
@@ -160,6 +175,9 @@ func (r listRun) failed(err error) error {
 	}
 	return r.end()
 }
+
+// outlastInterrupts is for a run that is about to end. If that seemed interrupted, its repeat would be a new alert.
+func outlastInterrupts() { signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP) }
 
 // end gives up the key, also through a power cut.
 func (r listRun) end() error {

@@ -7,6 +7,7 @@ package alerts
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -242,8 +243,11 @@ func (s *Sender) admitAlert(now time.Duration, request *mail.Alert, written int)
 	if backlog, _ := s.log.Copier.Backlog(now); backlog-written >= outbox.MaxBacklog {
 		return outbox.ErrBacklog
 	}
-	if request.Urgent && s.sharesOrdinary(request) {
-		return errNotUrgent
+	if err := s.mayShare(request); err != nil {
+		return err
+	}
+	if full, is := errors.AsType[*mail.Busy](s.door.RoomFor(&mail.Offer{Urgent: request.Urgent})); is {
+		return full
 	}
 	spare, err := s.spareAlerts(now, request)
 	if err != nil {
@@ -361,6 +365,9 @@ func (s *Sender) cancelAlert(now time.Duration, a *alert) mark.Mark {
 // its last record.
 func (s *Sender) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
 	s.withdraw(a)
+	for _, other := range s.sharing(a) { // they may have passed names on to this one
+		other.idle = false
+	}
 	stop := func(m *outbox.Letter) {
 		if m.Pending() && !s.wantedBeside(a, m) {
 			last = s.door.Cancel(now, m, a.ended)
@@ -419,7 +426,7 @@ func (s *Sender) end(now time.Duration, a *alert) (next time.Duration) {
 	// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will. And
 	// if a friend has the alert, only a copy of its end keeps it from going on after a lost disk.
 	switch {
-	case a.unsent == 0, !s.knowsUnsent(a) && !a.hasBars:
+	case a.unsent == 0, !s.knowsUnsent(a) && !a.hasBars, s.knowsUnsent(a) && !a.closed.None() && s.heirs(a) != nil:
 	case !s.log.Copier.Everywhere(a.ended) || !s.log.Copier.Copied(a.endedAt) && s.log.Copier.Copied(a.home):
 		s.log.Copier.Spread(now, a.ended)
 		return now + spreadAgain
@@ -433,11 +440,12 @@ func (s *Sender) end(now time.Duration, a *alert) (next time.Duration) {
 	return wire.Never
 }
 
-// closeAlert has the unsent names expire.
+// closeAlert has the unsent names expire, but for those that are passed on.
 func (s *Sender) closeAlert(now time.Duration, a *alert) {
 	expired := make([]byte, (a.size+7)/8)
+	wasShown := !a.closed.None() && s.log.Reached(maillog.Confirmed, a.closed)
 	for r := range a.recipients {
-		if r.unsent() {
+		if r.set(shown, r.is(shown) || wasShown && r.verdict != 0); r.unsent() && !s.passedOn(r) {
 			r.verdict = letter.Refused
 			expired[r.index/8] |= 1 << (r.index % 8)
 			s.paid(r)

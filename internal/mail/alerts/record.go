@@ -202,7 +202,10 @@ func (s *Sender) Replay(record maillog.Record) {
 		a.ended, a.cancelled = earliest(a.ended, record.Mark), earliest(a.cancelled, record.Mark)
 		a.noteHome(record)
 	case kindAlertClosed:
-		a.closed, a.expired = record.Mark, slices.Clone(r.Rest())
+		a.closed, a.expired = mark.Max(a.closed, record.Mark), append(a.expired, make([]byte, max(0, r.Len()-len(a.expired)))...)
+		for i, bits := range r.Rest() {
+			a.expired[i] |= bits
+		}
 	case kindAlertExpired:
 		a.closed = mark.Max(a.closed, record.Mark)
 		for r.Len() > 0 {
@@ -216,6 +219,12 @@ func (s *Sender) Replay(record maillog.Record) {
 	case kindAlertProlonged:
 		a.prolonged = max(a.prolonged, wire.Millis(r)-record.Home.Skew())
 		a.madeUrgent = a.madeUrgent || r.Len() > 0 && r.Bool()
+	}
+	if a.forgotten { // the log may have far more of those than fit in memory
+		for _, part := range a.records {
+			delete(s.parts, part)
+		}
+		a.Alert, a.records, a.expired = mail.Alert{}, nil, nil
 	}
 }
 

@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -100,7 +101,7 @@ func (s *Sender) nextName(a *alert) (r recipient, asks, ok bool) {
 		if a.next, a.passed = (a.next+1)%a.size, min(a.passed+1, a.size); !ok || !r.unsent() || asks && !r.is(listed) && !a.short() {
 			continue
 		}
-		if _, queried := a.slots[r.index]; !asks || !queried && !r.is(barred) && r.name() != s.name {
+		if _, queried := a.slots[r.index]; !asks || !queried && !r.is(barred) && r.name() != s.name && !s.passedOn(r) {
 			return r, asks, true
 		}
 	}
@@ -157,7 +158,7 @@ func (s *Sender) wanted(r recipient) (due time.Duration) {
 // they are unhurried.
 func (s *Sender) writeTo(now time.Duration, name identity.Name, urgent, unhurried bool, last *alert) error {
 	for _, r := range s.owed(name) {
-		if r.unsent() && (r.of.ended.None() || r.of == last) {
+		if r.unsent() && (r.of.ended.None() || r.of == last || s.passedOn(r)) {
 			offer := r.of.offer(name)
 			offer.Urgent = urgent || r.of.hurried()
 			if name != s.name { // only the inbox takes a copy of the body
@@ -179,7 +180,8 @@ func (s *Sender) writeTo(now time.Duration, name identity.Name, urgent, unhurrie
 // Its destination then says whether a lost one did.
 func (s *Sender) writeLetter(now time.Duration, r recipient, unhurried bool) {
 	a, offer, own := r.of, r.of.offer(identity.Name(strings.Clone(string(r.name())))), r.name() == s.name
-	tag, cancelled := s.door.Tag(offer), r.is(overtaken) && own || !a.ended.None()
+	tag, cancelled := s.door.Tag(offer), r.is(overtaken) && own || !a.ended.None() && !s.passedOn(r)
+	offer.Urgent = offer.Urgent || slices.ContainsFunc(s.heirs(a), (*alert).hurried)
 	m := s.door.Find(tag.Key())
 	if m == nil && cancelled && own { // the log that would know is the one that may have lost it
 		r.setTag(tag)

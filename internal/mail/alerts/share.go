@@ -32,6 +32,48 @@ func (s *Sender) prolong(now time.Duration, a *alert, hurry bool) {
 
 var errNotUrgent = fmt.Errorf("%w, which is not urgent and still waits for some of these names: give this one a new key", mail.ErrKeyReused)
 
+var (
+	errHasFailed = fmt.Errorf("%w, which has ended and failed for some of these names: send it to those who lack it, with a new key", mail.ErrKeyReused)
+)
+
+// mayShare refuses a corrected list that some name could not get on the terms that it asks for.
+func (s *Sender) mayShare(request *mail.Alert) error {
+	if request.Urgent && s.sharesOrdinary(request) {
+		return errNotUrgent
+	}
+	if s.findSame(request) != nil {
+		return nil
+	}
+	for _, a := range s.list {
+		failed := func(name identity.Name) bool {
+			r, found := a.find(name)
+			return found && r.is(tagged) && !s.letterOf(r).Pending() && s.written(r) == mail.Failed
+		}
+		if a.Key == request.Key && !a.ended.None() && slices.ContainsFunc(request.Names, failed) {
+			return errHasFailed
+		}
+	}
+	return nil
+}
+
+// heirs returns the alerts that go on for one that has ended: those with its key that began between its start and its end.
+func (s *Sender) heirs(a *alert) (heirs []*alert) {
+	if a.ended.None() {
+		return nil
+	}
+	for _, other := range s.list[slices.Index(s.list, a)+1:] {
+		if other.body == a.body && other.ended.None() && s.log.Key(other.number).Less(s.log.Key(a.ended)) {
+			heirs = append(heirs, other)
+		}
+	}
+	return heirs
+}
+
+// passedOn reports whether an heir has a recipient's name too. Their letter then keeps the first alert's age, and its place in the order.
+func (s *Sender) passedOn(r recipient) bool {
+	return slices.ContainsFunc(s.heirs(r.of), func(heir *alert) bool { return !heir.lacks(r.name()) })
+}
+
 // sharing returns the other alerts with the same key.
 func (s *Sender) sharing(a *alert) []*alert {
 	return slices.DeleteFunc(slices.Clone(s.list), func(other *alert) bool { return other == a || other.Key != a.Key })
