@@ -13,14 +13,8 @@ import (
 	"harborline.example/voltmesh/internal/host/folder"
 )
 
-// A receipt is an empty file, named after an alert, which says that a command has told its user of that alert.
-const (
-	receiptPrefix = "sent-"
-	// oldReceiptPrefix is what 891f273 wrote when it told of one by a refusal.
-	oldReceiptPrefix = "refused-"
-)
-
-func saveReceipt(dir, id string) error { return folder.Save(filepath.Join(dir, receiptPrefix+id), "") }
+// oldReceiptPrefix is what 891f273 wrote when it told of an alert by a refusal.
+const oldReceiptPrefix = "refused-"
 
 // checkReceipt lets an alert start only if the node's last one with that text and those names has a receipt. So a lost
 // file causes a refusal, and never a double. If that alert is over, the refusal is its receipt.
@@ -30,16 +24,16 @@ func checkReceipt(ctx context.Context, c *client.Client, dir, list string, body 
 		return err
 	}
 	a := alerts[len(alerts)-1]
-	if exists(filepath.Join(dir, receiptPrefix+a.ID)) || exists(filepath.Join(dir, oldReceiptPrefix+a.ID)) {
+	if exists(filepath.Join(dir, folder.ReceiptPrefix+a.ID)) || exists(filepath.Join(dir, oldReceiptPrefix+a.ID)) {
 		return nil
 	}
-	const began = "the node began this alert for another program, or before it was restored or upgraded"
+	const began = "the node began this alert for another program, or before it was restored"
 	if !isOver(a) && a.Unsent+a.Pending > 0 {
 		return fmt.Errorf("%s, and goes on with it as %s: %d have it, and %d are waiting. Nothing was sent now. To send it to everyone again, give a --key",
 			began, a.ID, a.Delivered, a.Unsent+a.Pending)
 	}
 	again := "repeat this command"
-	if saveReceipt(dir, a.ID) != nil {
+	if folder.SaveReceipt(dir, a.ID) != nil {
 		again = "give a --key"
 	}
 	return fmt.Errorf("%s, as %s, which is over: %d have it. Nothing was sent now. To send it to everyone again, %s", began, a.ID, a.Delivered, again)
@@ -48,7 +42,7 @@ func checkReceipt(ctx context.Context, c *client.Client, dir, list string, body 
 // pruneReceipts removes those of alerts that the node has forgotten. What it fails to remove waits for the next run.
 func pruneReceipts(ctx context.Context, c *client.Client, dir string) {
 	// The files are listed first, or one that another run has just written would seem old.
-	receipts, _ := fs.Glob(os.DirFS(dir), receiptPrefix+client.AlertPrefix+"*")
+	receipts, _ := fs.Glob(os.DirFS(dir), folder.ReceiptPrefix+client.AlertPrefix+"*")
 	old, _ := fs.Glob(os.DirFS(dir), oldReceiptPrefix+client.AlertPrefix+"*")
 	alerts, err := c.Alerts(ctx)
 	if err != nil {

@@ -153,3 +153,21 @@ func interruptedInALostFolder(t *testing.T) (clinic, home *member, args []string
 	check(t, os.Remove(runs[0]))
 	return clinic, home, args
 }
+
+func TestAListThatRanThroughUnder891f273IsSentAgain(t *testing.T) {
+	t.Parallel()
+	office, _ := senderAndHome(t)
+	list := filepath.Join(t.TempDir(), "homes.txt")
+	check(t, os.WriteFile(list, []byte("cottage\n"), 0o600))
+	receipts := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(office.dir, "sent-*"))
+		return paths
+	}
+	office.do("send", "--to-list", list, "the river is rising")
+	office.kill()
+	check(t, os.Remove(receipts()[0]))
+	check(t, os.Rename(filepath.Join(office.dir, "data/store-5.db"), filepath.Join(office.dir, "data/store-3.db")))
+	office.start()
+	eventually(t, "the receipt", func() bool { return len(receipts()) == 1 && !strings.Contains(filepath.Base(receipts()[0]), ".") })
+	office.do("send", "--to-list", list, "the river is rising")
+}

@@ -128,3 +128,26 @@ func (d *daemon) endImport(file lists.OldFile, told *[]string) bool {
 	*told = append(slices.DeleteFunc(*told, func(path string) bool { return path == file.Path }), file.Path)
 	return damaged
 }
+
+// makeUpReceipts is for the first boot after 891f273, whose commands left none. If the node has lost nothing since one of its
+// alerts began, that run has either finished or still has its file.
+func (d *daemon) makeUpReceipts(ctx context.Context) {
+	for {
+		opened := d.OutcomeGrowth()
+		states, err := d.Alerts()
+		for _, a := range states {
+			if a.Inherited {
+				folder.SaveReceipt(d.options.Dir, a.ID) // without it, a repeat is only refused
+			}
+		}
+		if err == nil {
+			return
+		}
+		select {
+		case <-opened:
+		case <-time.After(reopenPause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}

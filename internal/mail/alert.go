@@ -33,6 +33,8 @@ type Alert struct {
 	Deadline time.Duration
 	At       time.Time       // only to be shown
 	Names    []identity.Name // each once
+	// KeyWith returns the Key that a request would have with other fields. It may be nil.
+	KeyWith func(Fields) string
 }
 
 // Offer is its message to one name.
@@ -54,6 +56,7 @@ type AlertState struct {
 	Alert
 	Cancelled  bool
 	Counts     map[State]int
+	Inherited  bool   // from an earlier boot, with no catch-up since it began
 	Lost       int    // names that went with a disk, which count as failed
 	RollCall   string // for a question, the id of [Questions.First]
 	Recipients Recipients

@@ -4,6 +4,6 @@
 
 **Cause.** Replay held all their bodies.
 
-**Fix.** It drops each at its note.
+**Fix.** It drops each at its note. The first form kept its size, so a live alert with the same key could get its empty body; the tests of twin alerts caught that.
 
 **Test.** `TestAStartHoldsNoForgottenAlertInMemory`.

@@ -22,11 +22,14 @@ func New(offer mail.Offer, names []identity.Name) mail.Alert {
 	if newKey {
 		offer.IdempotencyKey = rand.Text()
 	}
-	key := digest(offer.IdempotencyKey, offer.Body)
-	if offer.Fields.Size() > 0 {
-		key = digest(offer.IdempotencyKey, offer.Body, letter.TrailerOf(&offer.Fields))
+	keyWith := func(fields mail.Fields) string {
+		if fields.Size() == 0 {
+			return digest(offer.IdempotencyKey, offer.Body)
+		}
+		return digest(offer.IdempotencyKey, offer.Body, letter.TrailerOf(&fields))
 	}
-	return mail.Alert{ID: idOf(key, names), Key: key, NewKey: newKey, Fields: offer.Fields, Body: offer.Body, Urgent: offer.Urgent, Deadline: offer.Deadline, At: time.Now().UTC(), Names: names}
+	key := keyWith(offer.Fields)
+	return mail.Alert{ID: idOf(key, names), Key: key, KeyWith: keyWith, NewKey: newKey, Fields: offer.Fields, Body: offer.Body, Urgent: offer.Urgent, Deadline: offer.Deadline, At: time.Now().UTC(), Names: names}
 }
 
 func idOf(key string, names []identity.Name) string { return client.AlertPrefix + digest(key, names) }

@@ -38,7 +38,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 	}{
 		{"After losses at both ends, mail that never left can be unknown", 1995002896, AtAll},
 		{"Unread mail is not called delivered while no friend has room for it", 95001531, AtMail},
-		{"An alert can skip a name after damage to its sender's disk", 77302269, AtAlerts},
 		{"Mail across a slow or flooded link can be over 30 s late", 177, AtLinks},
 		{"Mail across a slow or flooded link can be over 30 s late", 91000922, AtLinks},
 		{"A message's state can be unavailable for some seconds after a restart", 77201398, AtAlerts},

@@ -128,6 +128,7 @@ type alert struct {
 	slots    map[int]slot // by index
 	answered []recipient  // their queries, so their letters are next
 	idle     bool         // no name is ready for a query
+	sparing  bool         // it has found the outbox mostly full, and goes on as a long one does
 	hasBars  bool         // of names that are still unsent
 	reviewAt time.Duration
 
@@ -246,7 +247,7 @@ func (s *Sender) admitAlert(now time.Duration, request *mail.Alert, written int)
 	if err := s.mayShare(request); err != nil {
 		return err
 	}
-	if full, is := errors.AsType[*mail.Busy](s.door.RoomFor(&mail.Offer{Urgent: request.Urgent})); is {
+	if full, is := errors.AsType[*mail.Busy](s.door.RoomFor(&mail.Offer{Urgent: request.Urgent}, 0)); is {
 		return full
 	}
 	spare, err := s.spareAlerts(now, request)
@@ -268,7 +269,7 @@ func (s *Sender) newAlert(accepted time.Duration, request *mail.Alert) *alert {
 	for names := range slices.Chunk(request.Names, namesInPart) {
 		a.parts = append(a.parts, newPart(names))
 	}
-	a.Names = nil
+	a.Names, a.KeyWith = nil, nil
 	a.index()
 	for r := range a.recipients {
 		r.keys = s.door.Keys(r.name())

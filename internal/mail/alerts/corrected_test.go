@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/apps/lists"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
 )
@@ -62,7 +64,19 @@ func TestAStartHoldsNoForgottenAlertInMemory(t *testing.T) {
 	s.starts(alertTo("old", 3))
 	a := s.alerts.find("old")
 	s.alerts.Replay(maillog.Record{Data: a.number.Append([]byte{kindAlertForgotten}, none)})
-	if a.Body != nil || len(s.alerts.parts) > 0 {
+	if _, found := s.alerts.Shared(a.body); found || a.Body != nil || len(s.alerts.parts) > 0 {
 		t.Error("its body or its names are held")
 	}
+}
+
+func TestACorrectedListIsRefusedIfItLacksTheChoices(t *testing.T) {
+	s, offer := newScript(t), mail.Offer{IdempotencyKey: "key", Body: []byte("safe?"), Deadline: time.Hour}
+	plain := lists.New(offer, []identity.Name{"far", "near"})
+	offer.Ask = []string{"Safe"}
+	first, corrected := lists.New(offer, plain.Names[:1]), lists.New(offer, plain.Names)
+	s.starts(&first)
+	if err := s.startAlert(&plain); err != errOtherFields {
+		t.Error(err)
+	}
+	s.starts(&corrected)
 }

@@ -74,6 +74,7 @@ func (s *Sender) alertState(now time.Duration, a *alert, whole bool) (mail.Alert
 		return mail.AlertState{}, maillog.ErrUnsure
 	}
 	state := mail.AlertState{Alert: a.Alert, Left: a.due - s.log.Clock(now), Cancelled: s.noted(now, a, a.cancelled), Counts: a.lost(), Lost: a.size - len(a.byID)}
+	state.Inherited = !s.log.Fresh(a.number) && a.number.Term == s.log.Term()
 	if len(a.Ask) > 0 {
 		state.RollCall = s.Questions().First(&a.Alert).ID
 	}

@@ -224,7 +224,7 @@ func (s *Sender) Replay(record maillog.Record) {
 		for _, part := range a.records {
 			delete(s.parts, part)
 		}
-		a.Alert, a.records, a.expired = mail.Alert{}, nil, nil
+		a.Alert, a.size, a.records, a.expired = mail.Alert{}, 0, nil, nil
 	}
 }
 

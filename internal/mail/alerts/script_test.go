@@ -31,6 +31,8 @@ type script struct {
 	head      letter.Answer    // of each answer
 	rosters   []post.Roster
 	woken     bool
+	inboxFull bool
+	ownAge    time.Duration // of the last letter to the node itself
 	absent    bool
 	present   identity.Name // all the same
 	class     post.Class    // of the last request with items
@@ -88,16 +90,15 @@ func (s *script) Locate(_ time.Duration, name identity.Name) (uint64, bool) {
 func (s *script) Way(time.Duration, identity.Name) (field.Limit, bool) {
 	return field.Limit{}, !s.absent
 }
-func (*script) Unanswered(time.Duration, identity.Name)                   {}
-func (*script) Queued(identity.Name) int                                  { return 0 }
-func (*script) Hurry(time.Duration, identity.Name)                        {}
-func (*script) Turn(now, _, _, _ time.Duration) time.Duration             { return now }
-func (*script) RoundTrip(identity.Name) time.Duration                     { return 0 }
-func (*script) Slowness(time.Duration) time.Duration                      { return 0 }
-func (*script) Tightest() field.Limit                                     { return field.Limit{} }
-func (*script) Room() bool                                                { return true }
-func (*script) TakeOwn(time.Duration, mark.Mark, letter.Tag, *mail.Offer) {}
-func (s *script) EraAge(now time.Duration) time.Duration                  { return s.Log.Age(now) }
+func (*script) Unanswered(time.Duration, identity.Name)       {}
+func (*script) Queued(identity.Name) int                      { return 0 }
+func (*script) Hurry(time.Duration, identity.Name)            {}
+func (*script) Turn(now, _, _, _ time.Duration) time.Duration { return now }
+func (*script) RoundTrip(identity.Name) time.Duration         { return 0 }
+func (*script) Slowness(time.Duration) time.Duration          { return 0 }
+func (*script) Tightest() field.Limit                         { return field.Limit{} }
+func (s *script) Room() bool                                  { return !s.inboxFull }
+func (s *script) EraAge(now time.Duration) time.Duration      { return s.Log.Age(now) }
 
 func (s *script) AtMost(now time.Duration, _ mark.Mark, reading time.Duration) time.Duration {
 	return s.Log.Clock(now) - reading
@@ -219,3 +220,7 @@ func (s *script) restart() {
 }
 
 func (s *script) RoomFor(time.Duration, mail.Fields) bool { return true }
+
+func (s *script) TakeOwn(_, age time.Duration, _ mark.Mark, _ letter.Tag, _ *mail.Offer) {
+	s.ownAge = age
+}

@@ -68,6 +68,7 @@ func (a *alert) noteRefusal(now time.Duration, r recipient, err error) {
 func (s *Sender) nextAlert(now time.Duration) (first *alert, at time.Duration) {
 	at = wire.Never
 	for _, a := range s.list {
+		a.sparing = a.sparing || a.unsent > 0 && a.ended.None() && s.door.Filled() >= mostlyFull
 		if a.unsent == 0 || !a.ended.None() && s.knowsUnsent(a) || len(a.answered) == 0 && !s.writesUnasked(a) && (a.idle || !s.hasSlot(a)) {
 			continue
 		}
@@ -118,6 +119,9 @@ func (s *Sender) serve(now time.Duration, r recipient, asks bool) error {
 	}
 	offer := a.offer(r.name())
 	offer.Urgent = a.Urgent && allowance.Take(now, letter.Count(len(a.Body)+a.Fields.Size()), outbox.UrgentBurst, outbox.UrgentGap) == 0
+	if !offer.Urgent && s.door.Filled() >= nearlyFull && a.lettersInSlots() >= spareLetters {
+		return outbox.ErrFull
+	}
 	if err := s.door.Admit(now, offer, !a.short()); err != nil {
 		s.lookUpWay(now, r, offer)
 		return err
@@ -164,7 +168,7 @@ func (s *Sender) writeTo(now time.Duration, name identity.Name, urgent, unhurrie
 			if name != s.name { // only the inbox takes a copy of the body
 				offer.Body = nil
 			}
-			if err := s.door.RoomFor(offer); err != nil {
+			if err := s.door.RoomFor(offer, spareLetters); err != nil {
 				return err
 			}
 			s.writeLetter(now, r, unhurried)

@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -30,10 +31,10 @@ func (s *Sender) prolong(now time.Duration, a *alert, hurry bool) {
 	}
 }
 
-var errNotUrgent = fmt.Errorf("%w, which is not urgent and still waits for some of these names: give this one a new key", mail.ErrKeyReused)
-
 var (
-	errHasFailed = fmt.Errorf("%w, which has ended and failed for some of these names: send it to those who lack it, with a new key", mail.ErrKeyReused)
+	errOtherFields = fmt.Errorf("%w, with this text but other choices, another type or another reply_to: give the same ones to correct its list, or else a new key", mail.ErrKeyReused)
+	errNotUrgent   = fmt.Errorf("%w, which is not urgent and still waits for some of these names: give this one a new key", mail.ErrKeyReused)
+	errHasFailed   = fmt.Errorf("%w, which has ended and failed for some of these names: send it to those who lack it, with a new key", mail.ErrKeyReused)
 )
 
 // mayShare refuses a corrected list that some name could not get on the terms that it asks for.
@@ -49,7 +50,13 @@ func (s *Sender) mayShare(request *mail.Alert) error {
 			r, found := a.find(name)
 			return found && r.is(tagged) && !s.letterOf(r).Pending() && s.written(r) == mail.Failed
 		}
-		if a.Key == request.Key && !a.ended.None() && slices.ContainsFunc(request.Names, failed) {
+		switch {
+		case a.Key != request.Key:
+			if request.KeyWith != nil && a.FromPerson == request.FromPerson && bytes.Equal(a.Body, request.Body) && request.KeyWith(a.Fields) == a.Key {
+				return errOtherFields
+			}
+		case !a.cancelled.None() && s.MayLackAlerts(): // the request may start a lost alert again, which shared those letters
+		case !a.ended.None() && slices.ContainsFunc(request.Names, failed):
 			return errHasFailed
 		}
 	}

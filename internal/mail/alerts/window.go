@@ -20,6 +20,13 @@ const (
 	ownSlots    = 16
 	urgentSlots = outbox.UrgentBurst
 
+	// In sixteenths of the outbox's memory: from the first on, even a short alert writes only to names that answer.
+	// From the second on, an alert leaves the rest to other mail, but for a few spare letters at a time. Those fit even in a
+	// full outbox, so mail for names that are off cannot stop an alert that was accepted.
+	mostlyFull   = 12
+	nearlyFull   = 15
+	spareLetters = 16
+
 	reviewGap = time.Second
 	// A query that has stalled keeps its slot this long, though others wait.
 	leastStay = 5 * time.Second
@@ -33,7 +40,16 @@ type slot struct {
 }
 
 // short reports whether an alert is like as many single offers. It needs no slots, and its look-ups go ahead of all earlier ones.
-func (a *alert) short() bool { return a.size <= 16 }
+func (a *alert) short() bool { return a.size <= 16 && !a.sparing }
+
+func (a *alert) lettersInSlots() (letters int) {
+	for _, held := range a.slots {
+		if held.query == nil {
+			letters++
+		}
+	}
+	return letters
+}
 
 func (s *Sender) writesUnasked(a *alert) bool {
 	return a.ended.None() && (a.short() || s.door.Unsettled() < fewLetters && s.door.Roomy())

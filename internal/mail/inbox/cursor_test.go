@@ -20,7 +20,7 @@ func readAcrossALostBranch(t *testing.T, restart bool) {
 	s := newScript(t)
 	write := func(bodies string) {
 		for i := range bodies {
-			s.in.TakeOwn(s.Now, s.Log.Append(s.Now, []byte{0xff}).Mark, letter.Tag{}, &mail.Offer{Body: []byte{bodies[i]}})
+			s.in.TakeOwn(s.Now, 0, s.Log.Append(s.Now, []byte{0xff}).Mark, letter.Tag{}, &mail.Offer{Body: []byte{bodies[i]}})
 		}
 		s.Wait(time.Minute)
 	}

@@ -16,9 +16,26 @@ func (o *Outbox) share(letters, names int) int {
 	return int((int64(letters)*letterMemory + int64(min(letters, names))*queueMemory) * 2 * 16 / o.Memory)
 }
 
-// memoryFor lets urgent mail go a sixteenth further.
-func (o *Outbox) memoryFor(urgent bool) bool {
-	share := o.share(o.deadlines.Len(), o.queued)
+// excused is how many pending letters keep out no new mail. An earlier release wrote one for each name of an alert, whatever
+// its memory, and those cannot be unwritten. So the alerts' letters of earlier boots count for eleven sixteenths at most.
+func (o *Outbox) excused() int {
+	return max(0, o.inherited-int(o.Memory/2*11/16/(letterMemory+queueMemory)))
+}
+
+func (o *Outbox) countInherited(m *message, by int) {
+	if m.shared != 0 && !o.log.Fresh(m.number) {
+		o.inherited += by
+	}
+}
+
+// filled is the share of the pending letters, with so many more.
+func (o *Outbox) filled(more int) int {
+	return o.share(max(0, o.deadlines.Len()-o.excused()+more), o.queued)
+}
+
+// memoryFor lets urgent mail go a sixteenth further. It overlooks so many letters.
+func (o *Outbox) memoryFor(urgent bool, overlooked int) bool {
+	share := o.filled(-overlooked)
 	return share < 16 || urgent && share < 17
 }
 
@@ -28,7 +45,7 @@ func (o *Outbox) waiting() int { return o.deadlines.Len() + o.overdue.Len() }
 // So names that are off leave room for others, and their failed letters need not be abandoned.
 func (o *Outbox) hogs(q *queue) bool {
 	all := q.letters + q.cancelled.letters + q.unheard.letters
-	return o.share(o.deadlines.Len()+q.letters, o.queued) >= 16 || o.share(o.waiting()+2*all, o.queued) >= 32
+	return q.letters > 0 && o.filled(q.letters) >= 16 || o.share(o.waiting()-o.excused()+2*all, o.queued) >= 32
 }
 
 // failedMailCrowdsOut reports whether unconfirmed letters to many names are about to keep out all new mail.

@@ -97,6 +97,9 @@ func (d Door) Unsettled() int { return d.o.deadlines.Len() + d.o.overdue.Len() }
 // Roomy reports whether those take under a quarter of the memory for pending ones.
 func (d Door) Roomy() bool { return d.o.share(d.Unsettled(), d.o.queued) < 4 }
 
+// Filled is how much of that memory keeps out new mail, in sixteenths.
+func (d Door) Filled() int { return d.o.filled(0) }
+
 // Progress is how the mail and the queries to one name fare.
 type Progress int
 
@@ -126,7 +129,7 @@ func (d Door) Progress(name identity.Name) Progress {
 // Admit holds an offer to the limits of its name and of its way, and leaves a sixteenth of the outbox to other mail.
 // One of many also leaves it half of a loaded way.
 func (d Door) Admit(now time.Duration, offer *mail.Offer, oneOfMany bool) error {
-	if d.o.pending >= maxLetters/16*15 || oneOfMany && d.o.share(d.o.deadlines.Len(), d.o.queued) >= 15 && !offer.Urgent {
+	if d.o.pending >= maxLetters/16*15 {
 		return errOutboxFull
 	}
 	if q := d.o.queueOf(offer.To); q != nil {
@@ -149,8 +152,8 @@ func (d Door) LookUpWay(now time.Duration, offer *mail.Offer) bool {
 	return d.o.dependsOnWay(now, offer)
 }
 
-// RoomFor refuses a letter that the node has no place for.
-func (d Door) RoomFor(offer *mail.Offer) error { return d.o.roomFor(offer) }
+// RoomFor refuses a letter that the node has no place for, if it has memory for so many spare ones.
+func (d Door) RoomFor(offer *mail.Offer, spare int) error { return d.o.roomPast(offer, spare) }
 
 // Terms say how an Author's letter differs from an offer that is made now.
 type Terms struct {
@@ -278,6 +281,9 @@ const (
 
 // ErrBacklog refuses what would pass MaxBacklog.
 var ErrBacklog error = errBacklog
+
+// ErrFull refuses a letter for want of memory.
+var ErrFull error = errOutboxFull
 
 // NeedOf is the room that a body may use.
 func NeedOf(urgent bool) maillog.Need { return needOf(urgent) }

@@ -26,6 +26,7 @@ func FuzzRecord(f *testing.F) {
 	}
 	m.shared, m.size = 7, 4
 	f.Add(byte(kindLetter), m.encodeLetter(nil)[1:])
+	f.Add(byte(kindReminder), m.encodeReminder()[1:])
 	self := identity.Self{Keys: identity.NewKeys(identity.Seed{})}
 	f.Fuzz(func(t *testing.T, kind byte, rest []byte) {
 		o, record := New(Config{Self: self}, &maillog.Log{Past: &past.Term{}}), maillog.Record{Mark: number, Data: append([]byte{kind}, rest...)}

@@ -1,0 +1,65 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// An Author can write a lost letter again, but not in its old place. So if damage took such a letter and spared a later one
+// to its name, it could never arrive. Until a friend has it, each batch with a later letter therefore has a reminder of it:
+// its number, and its record once more. That is short, as it has no body.
+
+// mostReminders is how many of the latest such letters to one name are looked after.
+const mostReminders = 16
+
+// An exposure is a letter that may need reminders, and the last batch that tells of it.
+type exposure struct {
+	*message
+	told maillog.Home
+}
+
+// expose is for each letter that is queued.
+func (q *queue) expose(m *message) {
+	if m.shared != 0 && m.pending() {
+		q.exposures = append(q.exposures[max(0, len(q.exposures)+1-mostReminders):], exposure{m, m.home})
+	}
+}
+
+// remind follows the record of a new letter.
+func (q *queue) remind(now time.Duration, home maillog.Home) {
+	log := q.o.log
+	q.exposures = slices.DeleteFunc(q.exposures, func(e exposure) bool { return !e.pending() || e.standing != inPlace || log.Copier.Copied(e.home) })
+	for i, e := range q.exposures {
+		if e.told.Batch != home.Batch {
+			log.Join()
+			q.exposures[i].told = log.Append(now, e.encodeReminder()).Home
+		}
+	}
+}
+
+func (m *message) encodeReminder() []byte {
+	return append(encodeNote(kindReminder, m.number), m.encodeLetter(nil)[1:]...)
+}
+
+// replayReminder has it stand in for a letter whose own record has not come. That may still follow, if it was carried forward.
+func (o *Outbox) replayReminder(record maillog.Record, m *message, r *wire.Reader) {
+	if m.to == nil || m.standIn == record.Mark {
+		reminder := record.Mark
+		record.Mark = m.number
+		o.replayLetter(record, readLetter(r))
+		m.standIn = reminder
+	}
+}
+
+func (o *Outbox) carryReminder(record maillog.Record, r *wire.Reader) []byte {
+	_, number := readNote(r, record.Mark)
+	m := o.byNumber[number]
+	if m == nil || m.final != nil || m.standIn != record.Mark {
+		return nil
+	}
+	m.home = record.Home
+	return m.encodeReminder()
+}
