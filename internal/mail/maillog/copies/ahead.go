@@ -37,3 +37,20 @@ func (f *friend) queued() bool {
 	}
 	return bytes >= leastWindow && f.transit(bytes) > 2*f.transit(0)+longestQueue
 }
+
+// A pace is about the bytes that a friend had synced in the half second before some moment.
+type pace struct {
+	bytes int
+	at    time.Duration
+}
+
+func (p pace) lately(now time.Duration) int {
+	const span = longestQueue / 2
+	return int(time.Duration(p.bytes) * span / (span + now - p.at))
+}
+
+// busy reports whether a further old batch would hold up new ones. A link may be far slower than its stated rate, so the
+// friend must also have shown that it can take so much.
+func (f *friend) busy(now time.Duration) bool {
+	return f.unstored >= leastWindow && (f.transit(f.unstored)-f.transit(0) > margin || f.unstored >= leastWindow+f.pace.lately(now))
+}

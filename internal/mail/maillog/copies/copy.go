@@ -21,7 +21,7 @@ const (
 	// New batches wait this long at most for the copies of those that were confirmed without them.
 	backlogPatience = 5 * time.Second
 	// A friend is sent no further batch while it has this many bytes to sync. Old batches may hold up new ones only
-	// for the margin, or by leastWindow.
+	// briefly, or by leastWindow.
 	window      = 128 << 10
 	leastWindow = 4 << 10
 	// A batch of this size has a short letter, or some outcomes and acknowledgements.
@@ -409,7 +409,7 @@ func (c *Copier) handOut(now time.Duration, ready uint64, from mark.Mark, first,
 				c.skipped = mark.Min(cmp.Or(c.skipped, b.Key), b.Key)
 				break
 			}
-			if f.unstored >= window || f.queued() || old && f.unstored >= leastWindow && f.transit(f.unstored)-f.transit(0) > margin {
+			if f.unstored >= window || f.queued() || old && f.busy(now) {
 				return b.Key
 			}
 			c.ask(now, f, c.copyFor(now, f, b))

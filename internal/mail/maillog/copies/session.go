@@ -53,6 +53,7 @@ type session struct {
 	spared    int        // of those, what patches save its link
 	fetching  []*request // whose batches the node still lacks
 	unfetched int        // their bytes
+	pace      pace
 
 	movedAt    time.Duration // when it last made progress, or began to owe some
 	retryAt    time.Duration
@@ -174,6 +175,7 @@ func (f *friend) receive(now time.Duration, frame *keeper.Frame) (done []*reques
 	for ; n < len(f.requests) && f.requests[n].end <= f.stored; n++ {
 		r := f.requests[n]
 		f.highest, f.unstored, f.spared = r.highest, f.unstored-r.size, f.spared-r.spared
+		f.pace = pace{f.pace.lately(now) + r.size, now}
 	}
 	if done, f.requests = f.requests[:n], f.requests[n:]; n > 0 {
 		f.learn(now, now-done[n-1].dueAt)
